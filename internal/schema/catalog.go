@@ -1,0 +1,115 @@
+// Package schema holds the catalog of databases, tables and constraints, and derives it by replaying
+// schema commits. A Catalog and everything reachable from it is immutable. The package does no I/O.
+package schema
+
+import (
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/value"
+)
+
+// ID is the stable ID of a database, index, constraint or stored object.
+type ID uint64
+
+// Catalog is the schema after a set of schema commits.
+type Catalog struct {
+	Databases []*Database // live databases, sorted by name
+	// Tables holds every table ever created, dropped ones included: their rows can still arrive.
+	Tables map[commit.TableID]*Table
+	// Conflicts lists the unresolved changes that could not apply as written.
+	Conflicts []Conflict
+}
+
+// Database is a namespace of tables and stored objects.
+type Database struct {
+	ID        ID
+	Name      string
+	Collation string
+	Tables    []*Table // live tables, sorted by name
+}
+
+// Table describes a table. A row's values are a slice parallel to Columns; an index into it is a position.
+type Table struct {
+	ID           commit.TableID
+	DatabaseName string
+	Name         string
+	Columns      []*Column // live columns in SQL order; a hidden primary key is last
+	// Primary is the primary key. Its StorageID is the table's ID.
+	Primary *Index
+	// Indexes, ForeignKeys and Checks are empty in a dropped table. Indexes excludes Primary.
+	Indexes     []*Index
+	ForeignKeys []*ForeignKey
+	Checks      []*Check
+	// ReferencedBy lists the foreign keys whose Parent is this table.
+	ReferencedBy []*ForeignKey
+	// DroppedColumns lists the columns that were dropped.
+	DroppedColumns []*Column
+	// Drop is nil unless the table, or its database, was dropped.
+	Drop *Drop
+}
+
+// Drop records what the authors of a drop had seen. Other writes to the dropped object are conflicts.
+type Drop struct {
+	Seen causal.Coverage
+}
+
+// Column describes a column.
+type Column struct {
+	// ID is 1, 2, ... for the columns of CREATE TABLE, which keeps rows small, and a hash with its top
+	// bit set for columns added later.
+	ID      commit.ColumnID
+	Name    string
+	Type    *value.Type
+	NotNull bool
+	// Fill is shown by rows that have no version of the column, because it was added after them.
+	Fill value.Value
+	// IsStored is false for primary key and generated columns, which have no register.
+	IsStored bool
+	// MayHoldOtherTypes is true if any node may have written the column under another type, so that
+	// stored values need Type.Coerce.
+	MayHoldOtherTypes bool
+	Group             string // from COMMENT 'mesh:group=NAME'
+	MergesByMax       bool   // from COMMENT 'mesh:merge=max' or ON UPDATE CURRENT_TIMESTAMP
+	Hidden            bool   // the primary key of a table declared without one
+	Drop              *Drop
+}
+
+// Index describes a primary key or secondary index.
+type Index struct {
+	ID   ID
+	Name string
+	// StorageID prefixes the index's entries. It changes whenever the entry of any row could change,
+	// and no two indexes of a catalog share it.
+	StorageID uint64
+	Positions []int
+	Unique    bool
+	Hidden    bool // exists only because a foreign key needs it
+}
+
+// ForeignKey describes a foreign key. The first ColumnCount key components of ChildIndex and
+// ParentIndex are its columns, encoded alike. Either index can be a primary key.
+type ForeignKey struct {
+	ID          ID
+	Name        string
+	ColumnCount int
+	Child       *Table
+	ChildIndex  *Index
+	// Parent and ParentIndex are nil while the referenced table does not exist.
+	Parent      *Table
+	ParentIndex *Index
+}
+
+// Check describes an enforced or unenforced CHECK constraint.
+type Check struct {
+	ID   ID
+	Name string
+}
+
+// Conflict is a schema change that could not apply as written.
+type Conflict struct {
+	ID        ID // equal on every node
+	Commit    causal.Dot
+	Table     commit.TableID // zero if the change names no table
+	Statement string         // the change, as SQL or a description
+	Reason    string
+}
