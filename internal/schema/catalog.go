@@ -25,15 +25,18 @@ type Database struct {
 	ID        ID
 	Name      string
 	Collation string
-	Tables    []*Table // live tables, sorted by name
+	Tables    []*Table        // live tables, sorted by name
+	Objects   []*StoredObject // in order of creation
 }
 
 // Table describes a table. A row's values are a slice parallel to Columns; an index into it is a position.
 type Table struct {
 	ID           commit.TableID
+	DatabaseID   ID
 	DatabaseName string
 	Name         string
-	Columns      []*Column // live columns in SQL order; a hidden primary key is last
+	TableOptions
+	Columns []*Column // live columns in SQL order; a hidden primary key is last
 	// Primary is the primary key. Its StorageID is the table's ID.
 	Primary *Index
 	// Indexes, ForeignKeys and Checks are empty in a dropped table. Indexes excludes Primary.
@@ -57,10 +60,8 @@ type Drop struct {
 type Column struct {
 	// ID is 1, 2, ... for the columns of CREATE TABLE, which keeps rows small, and a hash with its top
 	// bit set for columns added later.
-	ID      commit.ColumnID
-	Name    string
-	Type    *value.Type
-	NotNull bool
+	ID commit.ColumnID
+	ColumnDefinition
 	// Fill is shown by rows that have no version of the column, because it was added after them.
 	Fill value.Value
 	// IsStored is false for primary key and generated columns, which have no register.
@@ -76,21 +77,18 @@ type Column struct {
 
 // Index describes a primary key or secondary index.
 type Index struct {
-	ID   ID
-	Name string
+	IndexDefinition
 	// StorageID prefixes the index's entries. It changes whenever the entry of any row could change,
 	// and no two indexes of a catalog share it.
 	StorageID uint64
 	Positions []int
-	Unique    bool
 	Hidden    bool // exists only because a foreign key needs it
 }
 
 // ForeignKey describes a foreign key. The first ColumnCount key components of ChildIndex and
 // ParentIndex are its columns, encoded alike. Either index can be a primary key.
 type ForeignKey struct {
-	ID          ID
-	Name        string
+	ForeignKeyDefinition
 	ColumnCount int
 	Child       *Table
 	ChildIndex  *Index
@@ -101,8 +99,7 @@ type ForeignKey struct {
 
 // Check describes an enforced or unenforced CHECK constraint.
 type Check struct {
-	ID   ID
-	Name string
+	CheckDefinition
 }
 
 // Conflict is a schema change that could not apply as written.

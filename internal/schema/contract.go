@@ -6,21 +6,11 @@ import (
 	"meshdb/internal/value"
 )
 
-// Change is one step of a DDL statement. It names existing objects by ID.
-type Change struct{}
-
 // EncodeChanges returns the value of commit.Header.Schema.
 func EncodeChanges(changes []Change) []byte { panic("unimplemented") }
 
 // DecodeChanges is the inverse of EncodeChanges. It rejects malformed changes.
 func DecodeChanges(encoded []byte) ([]Change, error) { panic("unimplemented") }
-
-// Record is the schema changes of one commit.
-type Record struct {
-	Clock   causal.Clock
-	Dot     causal.Dot
-	Changes []Change
-}
 
 // NewCatalog returns the catalog of the empty commit set.
 func NewCatalog() *Catalog { panic("unimplemented") }
@@ -60,3 +50,31 @@ func (t *Table) ComputeGenerated(values []value.Value) { panic("unimplemented") 
 // IsSatisfied reports whether a row's values pass the check. An evaluation error is a failure; an
 // unenforced check always passes. It is safe for concurrent use.
 func (c *Check) IsSatisfied(values []value.Value) bool { panic("unimplemented") }
+
+// GetColumn returns the live column with that name, compared without case, or nil.
+func (t *Table) GetColumn(name string) *Column { panic("unimplemented") }
+
+// GetIndex returns the declared secondary index with that name, compared without case, or nil.
+func (t *Table) GetIndex(name string) *Index { panic("unimplemented") }
+
+// GetForeignKey returns the foreign key with that name, compared without case, or nil.
+func (t *Table) GetForeignKey(name string) *ForeignKey { panic("unimplemented") }
+
+// GetCheck returns the check with that name, compared without case, or nil.
+func (t *Table) GetCheck(name string) *Check { panic("unimplemented") }
+
+// GetObject returns the stored object of that kind and name, compared without case, or nil.
+func (d *Database) GetObject(kind ObjectKind, name string) *StoredObject { panic("unimplemented") }
+
+// GetDefinition returns a definition that creates a table like t. The caller can modify it.
+func (t *Table) GetDefinition() TableDefinition { panic("unimplemented") }
+
+// RecreateTable returns the changes that replace an empty table by one with another definition, such
+// as another primary key. Foreign keys that refer to the table move to its replacement.
+func RecreateTable(table *Table, definition TableDefinition) []Change { panic("unimplemented") }
+
+// Invert returns the changes that undo a record's changes, to be given to Plan in order.
+func (c *Catalog) Invert(changes []Change) ([]Change, error) { panic("unimplemented") }
+
+// Describe returns a planned change as SQL, or as similar text where SQL has no such statement.
+func (c *Change) Describe() string { panic("unimplemented") }

@@ -1,0 +1,202 @@
+package schema
+
+import (
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/value"
+)
+
+// Kind says what a Change does. The strings are part of the disk and wire formats.
+type Kind string
+
+// The kinds of change, one for each constructor.
+const (
+	KindCreateDatabase  Kind = "create_database"
+	KindAlterDatabase   Kind = "alter_database"
+	KindDropDatabase    Kind = "drop_database"
+	KindRestoreDatabase Kind = "restore_database"
+	KindCreateTable     Kind = "create_table"
+	KindRenameTable     Kind = "rename_table"
+	KindAlterTable      Kind = "alter_table"
+	KindDropTable       Kind = "drop_table"
+	KindRestoreTable    Kind = "restore_table"
+	KindAddColumn       Kind = "add_column"
+	KindModifyColumn    Kind = "modify_column"
+	KindDropColumn      Kind = "drop_column"
+	KindRestoreColumn   Kind = "restore_column"
+	KindCreateIndex     Kind = "create_index"
+	KindRenameIndex     Kind = "rename_index"
+	KindDropIndex       Kind = "drop_index"
+	KindAddForeignKey   Kind = "add_foreign_key"
+	KindDropForeignKey  Kind = "drop_foreign_key"
+	KindAddCheck        Kind = "add_check"
+	KindDropCheck       Kind = "drop_check"
+	KindCreateObject    Kind = "create_object"
+	KindDropObject      Kind = "drop_object"
+	KindDismissConflict Kind = "dismiss_conflict"
+)
+
+// Change is one step of a DDL statement. It names existing objects by ID. Build one with a constructor
+// and complete it with Catalog.Plan; only a completed change can go into a Record.
+type Change struct {
+	Kind Kind
+	// ID is equal for the same step of the same migration on two nodes, so the step applies once.
+	ID ID
+
+	// The target of the change, or what it creates.
+	Database ID              `json:",omitzero"`
+	Table    commit.TableID  `json:",omitzero"`
+	Column   commit.ColumnID `json:",omitzero"`
+	Object   ID              `json:",omitzero"` // an index, constraint, stored object or conflict
+
+	// The names that the author saw, for Describe.
+	TableName  string `json:",omitzero"`
+	TargetName string `json:",omitzero"`
+
+	// What the change writes.
+	Name          string                `json:",omitzero"`
+	Options       TableOptions          `json:",omitzero"`
+	NewTable      *TableDefinition      `json:",omitzero"`
+	NewColumn     *ColumnDefinition     `json:",omitzero"`
+	NewIndex      *IndexDefinition      `json:",omitzero"`
+	NewForeignKey *ForeignKeyDefinition `json:",omitzero"`
+	NewCheck      *CheckDefinition      `json:",omitzero"`
+	NewObject     *StoredObject         `json:",omitzero"`
+	Order         ColumnOrder           `json:",omitzero"`
+	Fill          value.Value           `json:",omitempty"`
+
+	// Expected is what the change replaces. If replay finds something else, the change is a Conflict.
+	Expected Expected `json:",omitzero"`
+	// Seen holds, for each table that a drop affects, the writes that its author had seen.
+	Seen map[commit.TableID]causal.Coverage `json:",omitempty"`
+	// Dependents lists the indexes and constraints on a dropped object that the author knew of.
+	Dependents []ID `json:",omitempty"`
+	// Widened lists, as "table.column", the columns that the change made BIGINT because they hold
+	// AUTO_INCREMENT values. The SQL layer warns of each.
+	Widened []string `json:",omitempty"`
+}
+
+// Expected holds the attributes that the author of a Change saw before it.
+type Expected struct {
+	Database ID                `json:",omitzero"`
+	Name     string            `json:",omitzero"`
+	Options  TableOptions      `json:",omitzero"`
+	Column   *ColumnDefinition `json:",omitzero"`
+	Order    ColumnOrder       `json:",omitzero"`
+}
+
+// Record is the schema changes of one commit.
+type Record struct {
+	Clock   causal.Clock
+	Dot     causal.Dot
+	Changes []Change
+}
+
+// CreateDatabase is CREATE DATABASE. An empty collation means the server's default.
+func CreateDatabase(name, collation string) Change {
+	return Change{Kind: KindCreateDatabase, Name: name, Options: TableOptions{Collation: collation}}
+}
+
+// AlterDatabase sets a database's default collation.
+func AlterDatabase(database ID, collation string) Change {
+	return Change{Kind: KindAlterDatabase, Database: database, Options: TableOptions{Collation: collation}}
+}
+
+// DropDatabase drops a database and its tables.
+func DropDatabase(database ID) Change { return Change{Kind: KindDropDatabase, Database: database} }
+
+// RestoreDatabase undoes the drop of a database and its stored objects. Its tables stay dropped.
+func RestoreDatabase(database ID) Change {
+	return Change{Kind: KindRestoreDatabase, Database: database}
+}
+
+// CreateTable is CREATE TABLE. The planned change's Table is the new table's ID.
+func CreateTable(database ID, definition TableDefinition) Change {
+	return Change{Kind: KindCreateTable, Database: database, NewTable: &definition}
+}
+
+// RenameTable gives a table a name in database, which can be the one that it is in.
+func RenameTable(table commit.TableID, database ID, name string) Change {
+	return Change{Kind: KindRenameTable, Table: table, Database: database, Name: name}
+}
+
+// AlterTable replaces a table's options.
+func AlterTable(table commit.TableID, options TableOptions) Change {
+	return Change{Kind: KindAlterTable, Table: table, Options: options}
+}
+
+// DropTable is DROP TABLE. Foreign keys that refer to the table bind to the next table of its name.
+func DropTable(table commit.TableID) Change { return Change{Kind: KindDropTable, Table: table} }
+
+// RestoreTable undoes the drop of a table, and of its database.
+func RestoreTable(table commit.TableID) Change { return Change{Kind: KindRestoreTable, Table: table} }
+
+// AddColumn is ADD COLUMN. Existing rows show fill. If fill is nil, Plan uses a constant default, or
+// else the implicit default of a NOT NULL column, or else NULL.
+func AddColumn(table commit.TableID, definition ColumnDefinition, order ColumnOrder, fill value.Value) Change {
+	return Change{Kind: KindAddColumn, Table: table, NewColumn: &definition, Order: order, Fill: fill}
+}
+
+// ModifyColumn renames, retypes, moves or otherwise redefines a column. Concurrent changes to
+// different attributes merge.
+func ModifyColumn(table commit.TableID, column commit.ColumnID, definition ColumnDefinition, order ColumnOrder) Change {
+	return Change{Kind: KindModifyColumn, Table: table, Column: column, NewColumn: &definition, Order: order}
+}
+
+// DropColumn is DROP COLUMN. The column leaves every index, and checks on it alone go with it.
+func DropColumn(table commit.TableID, column commit.ColumnID) Change {
+	return Change{Kind: KindDropColumn, Table: table, Column: column}
+}
+
+// RestoreColumn undoes the drop of a column, and of the indexes and checks that went with it.
+func RestoreColumn(table commit.TableID, column commit.ColumnID) Change {
+	return Change{Kind: KindRestoreColumn, Table: table, Column: column}
+}
+
+// CreateIndex is CREATE INDEX.
+func CreateIndex(table commit.TableID, definition IndexDefinition) Change {
+	return Change{Kind: KindCreateIndex, Table: table, NewIndex: &definition}
+}
+
+// RenameIndex is RENAME INDEX.
+func RenameIndex(table commit.TableID, index ID, name string) Change {
+	return Change{Kind: KindRenameIndex, Table: table, Object: index, Name: name}
+}
+
+// DropIndex is DROP INDEX. A foreign key that used the index gets a hidden one.
+func DropIndex(table commit.TableID, index ID) Change {
+	return Change{Kind: KindDropIndex, Table: table, Object: index}
+}
+
+// AddForeignKey is ADD FOREIGN KEY. The parent table need not exist yet.
+func AddForeignKey(table commit.TableID, definition ForeignKeyDefinition) Change {
+	return Change{Kind: KindAddForeignKey, Table: table, NewForeignKey: &definition}
+}
+
+// DropForeignKey is DROP FOREIGN KEY.
+func DropForeignKey(table commit.TableID, foreignKey ID) Change {
+	return Change{Kind: KindDropForeignKey, Table: table, Object: foreignKey}
+}
+
+// AddCheck is ADD CHECK.
+func AddCheck(table commit.TableID, definition CheckDefinition) Change {
+	return Change{Kind: KindAddCheck, Table: table, NewCheck: &definition}
+}
+
+// DropCheck is DROP CHECK.
+func DropCheck(table commit.TableID, check ID) Change {
+	return Change{Kind: KindDropCheck, Table: table, Object: check}
+}
+
+// CreateObject creates a view, trigger or stored procedure.
+func CreateObject(database ID, object StoredObject) Change {
+	return Change{Kind: KindCreateObject, Database: database, NewObject: &object}
+}
+
+// DropObject drops a view, trigger or stored procedure.
+func DropObject(database, object ID) Change {
+	return Change{Kind: KindDropObject, Database: database, Object: object}
+}
+
+// DismissConflict closes a Conflict and keeps the catalog as it is.
+func DismissConflict(conflict ID) Change { return Change{Kind: KindDismissConflict, Object: conflict} }
