@@ -1,0 +1,309 @@
+package value
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"meshdb/internal/wire"
+)
+
+// ErrDoesNotFit reports a value that is outside its type's range or of another kind.
+var ErrDoesNotFit = errors.New("value does not fit the type")
+
+func (t *Type) newFitError() error { return fmt.Errorf("%w %s", ErrDoesNotFit, t.text) }
+
+// Encode converts a go-mysql-server value, or text, to this type. It fails if the value does not fit.
+// As in SQL, excess fractional digits are rounded.
+func (t *Type) Encode(sqlValue any) (Value, error) {
+	if sqlValue == nil {
+		return Null, nil
+	}
+	if text, ok := sqlValue.(string); ok && t.class == classText {
+		if v := FromText(text); t.fits(v) {
+			return v, nil
+		}
+	}
+	converted, err := t.convert(sqlValue)
+	if err != nil {
+		return nil, err
+	}
+	v, err := t.encodeConverted(converted)
+	if err != nil {
+		return nil, err
+	}
+	if !t.fits(v) {
+		return nil, t.newFitError()
+	}
+	return v, nil
+}
+
+// convert is sql.Type.Convert, after refusing the input that it would truncate silently or panic on.
+func (t *Type) convert(sqlValue any) (any, error) {
+	ctx := context.Background()
+	if _, isJSON := sqlValue.(sql.JSONWrapper); !isJSON {
+		var err error
+		if sqlValue, err = sql.UnwrapAny(ctx, sqlValue); err != nil {
+			return nil, err
+		}
+	}
+	if t.class == classText || t.class == classGeometry || t.class == classJSON {
+		if data, ok := getStringBytes(sqlValue); ok {
+			switch {
+			case t.class == classJSON:
+				return parseJSON(data)
+			case t.class == classText && !utf8.Valid(data):
+				return nil, fmt.Errorf("%w: the text is not valid UTF-8", t.newFitError())
+			case t.class == classGeometry && !isGeometry(data):
+				return nil, sql.ErrInvalidGISData.New(t.text)
+			}
+		}
+	}
+	converted, inRange, err := t.sqlType.Convert(ctx, sqlValue)
+	if err == nil && inRange != sql.InRange {
+		err = t.newFitError()
+	}
+	return converted, err
+}
+
+func getStringBytes(sqlValue any) ([]byte, bool) {
+	if text, ok := sqlValue.(string); ok {
+		return []byte(text), true
+	}
+	data, ok := sqlValue.([]byte)
+	return data, ok
+}
+
+func (t *Type) encodeConverted(converted any) (Value, error) {
+	switch t.class {
+	case classEnum:
+		label, _ := t.sqlType.(sql.EnumType).At(int(converted.(uint16)))
+		return FromText(label), nil
+	case classSet:
+		labels, err := t.sqlType.(sql.SetType).BitsToString(converted.(uint64))
+		return FromText(labels), err
+	}
+	switch typed := converted.(type) {
+	case int8:
+		return FromInteger(int64(typed)), nil
+	case int16:
+		return FromInteger(int64(typed)), nil
+	case int32:
+		return FromInteger(int64(typed)), nil
+	case int64:
+		return FromInteger(typed), nil
+	case uint8:
+		return FromInteger(int64(typed)), nil
+	case uint16:
+		return FromInteger(int64(typed)), nil
+	case uint32:
+		return FromInteger(int64(typed)), nil
+	case uint64:
+		return appendUnsigned(nil, typed), nil
+	case float32:
+		return appendFloat(nil, widenFloat(typed)), nil
+	case float64:
+		return appendFloat(nil, typed), nil
+	case string:
+		return FromText(typed), nil
+	case []byte:
+		return FromBytes(typed), nil
+	case time.Time:
+		if t.class == classDate {
+			return binary.AppendVarint(Value{TagDate}, typed.Unix()/secondsPerDay), nil
+		}
+		return appendDatetime(nil, typed.UnixMicro()), nil
+	case types.Timespan:
+		return binary.AppendVarint(Value{TagDuration}, typed.AsMicroseconds()), nil
+	case *apd.Decimal:
+		return t.encodeDecimal(typed)
+	case types.GeometryValue:
+		return wire.AppendBytes(Value{TagGeometry}, typed.Serialize()), nil
+	case sql.JSONWrapper:
+		text, err := types.JsonToMySqlBytes(context.Background(), typed)
+		return wire.AppendBytes(Value{TagJSON}, text), err
+	default:
+		return nil, t.newFitError()
+	}
+}
+
+func (t *Type) encodeDecimal(decimal *apd.Decimal) (Value, error) {
+	var rounded apd.Decimal
+	if _, err := apd.BaseContext.WithPrecision(uint32(t.precision)).Quantize(&rounded, decimal, int32(-t.scale)); err != nil {
+		return nil, t.newFitError()
+	}
+	rounded.Negative = rounded.Negative && !rounded.IsZero()
+	return wire.AppendBytes(Value{TagDecimal}, rounded.Text('f')), nil
+}
+
+func appendUnsigned(buffer []byte, number uint64) []byte {
+	if number <= math.MaxInt64 {
+		return binary.AppendVarint(append(buffer, TagInteger), int64(number))
+	}
+	return binary.AppendUvarint(append(buffer, TagUnsigned), number)
+}
+
+func appendFloat(buffer []byte, number float64) []byte {
+	if number == 0 {
+		number = 0 // -0 equals 0 in SQL
+	}
+	return binary.BigEndian.AppendUint64(append(buffer, TagFloat), math.Float64bits(number))
+}
+
+func appendDatetime(buffer []byte, unixMicros int64) []byte {
+	if unixMicros%microsPerSecond == 0 {
+		return binary.AppendVarint(append(buffer, TagSeconds), unixMicros/microsPerSecond)
+	}
+	return binary.AppendVarint(append(buffer, TagDatetime), unixMicros)
+}
+
+// widenFloat returns the float64 with the same shortest decimal text as number. A FLOAT is stored so,
+// which lets 0.1 stay 0.1 when it is shown without its type, or when its column becomes DECIMAL.
+func widenFloat(number float32) float64 {
+	var storage [24]byte
+	wide, _ := strconv.ParseFloat(string(strconv.AppendFloat(storage[:0], float64(number), 'e', -1, 32)), 64)
+	if float32(wide) != number {
+		return float64(number) // rounding twice changed it
+	}
+	return wide
+}
+
+// Decode returns the go-mysql-server value of v, which must fit this type. The result does not alias v.
+func (t *Type) Decode(v Value) (any, error) {
+	if v.IsNull() {
+		return nil, nil
+	}
+	var storage [uuidTextLength]byte
+	switch {
+	case t.class == classText && v.isText():
+		return string(v.getText(&storage)), nil
+	case t.class == classJSON && v[0] == TagJSON:
+		return parseJSON(v.GetPayload())
+	case !t.fits(v):
+		return nil, t.newFitError()
+	}
+	switch t.class {
+	case classInteger:
+		return t.decodeInteger(v), nil
+	case classFloat:
+		if t.baseType == sqltypes.Float32 {
+			return float32(v.getFloat()), nil
+		}
+		return v.getFloat(), nil
+	case classDecimal:
+		decimal, _, err := apd.NewFromString(string(v.GetPayload()))
+		return decimal, err
+	case classDate, classDatetime:
+		return time.UnixMicro(v.getUnixMicros()).UTC(), nil
+	case classDuration:
+		return types.Timespan(v.GetInteger()), nil
+	case classEnum:
+		return uint16(t.ordinals[string(v.getText(&storage))]), nil
+	case classSet:
+		bits, _ := t.getSetBits(v.getText(&storage))
+		return bits, nil
+	case classGeometry:
+		return t.convert(v.GetPayload())
+	default:
+		return bytes.Clone(v.GetPayload()), nil
+	}
+}
+
+func (t *Type) decodeInteger(v Value) any {
+	if v[0] == TagUnsigned {
+		return v.getUnsigned()
+	}
+	switch number := v.GetInteger(); t.baseType {
+	case sqltypes.Int8:
+		return int8(number)
+	case sqltypes.Int16, sqltypes.Year:
+		return int16(number)
+	case sqltypes.Int24, sqltypes.Int32:
+		return int32(number)
+	case sqltypes.Int64:
+		return number
+	case sqltypes.Uint8:
+		return uint8(number)
+	case sqltypes.Uint16:
+		return uint16(number)
+	case sqltypes.Uint24, sqltypes.Uint32:
+		return uint32(number)
+	default:
+		return uint64(number)
+	}
+}
+
+// parseJSON is go-mysql-server's JSON conversion, except that it keeps integers that float64 would round.
+func parseJSON(text []byte) (any, error) {
+	if !json.Valid(text) {
+		return nil, sql.ErrInvalidJson.New("the text is not one JSON value")
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	var document any
+	err := decoder.Decode(&document)
+	if err == nil {
+		document, err = convertJSONNumbers(document)
+	}
+	if err != nil {
+		return nil, sql.ErrInvalidJson.New(err.Error())
+	}
+	return types.JSONDocument{Val: document}, nil
+}
+
+func convertJSONNumbers(node any) (_ any, err error) {
+	switch typed := node.(type) {
+	case json.Number:
+		number, err := typed.Float64()
+		if math.Abs(number) >= 1<<53 {
+			if signed, err := typed.Int64(); err == nil {
+				return signed, nil
+			}
+			if unsigned, err := strconv.ParseUint(typed.String(), 10, 64); err == nil {
+				return unsigned, nil
+			}
+		}
+		return number, err
+	case []any:
+		for i, element := range typed {
+			if typed[i], err = convertJSONNumbers(element); err != nil {
+				return nil, err
+			}
+		}
+	case map[string]any:
+		for key, member := range typed {
+			if typed[key], err = convertJSONNumbers(member); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return node, nil
+}
+
+// GetZero returns the implicit default of a NOT NULL column of this type, or Null if it has none.
+func (t *Type) GetZero() Value {
+	zero := t.sqlType.Zero()
+	switch t.class {
+	case classEnum:
+		zero = t.labels[0]
+	case classJSON, classGeometry:
+		return Null
+	}
+	v, err := t.Encode(zero)
+	if err != nil {
+		return Null
+	}
+	return v
+}

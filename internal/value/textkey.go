@@ -1,0 +1,175 @@
+package value
+
+import (
+	"encoding/binary"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+)
+
+// Text that starts like a UUID, with eight hexadecimal digits and a dash, has a key of its own shape:
+// keyText, that head, the greatest UUID tail that is not above the rest of the text, and a flag. Unless
+// the flag is tailExact, the escaped rest follows. Any other text differs from it within the head.
+const (
+	uuidHeadLength = 9
+	uuidTailLength = 12
+	uuidKeyLength  = 1 + uuidHeadLength + uuidTailLength + 1
+	uuidTailLayout = "xxxx-xxxx-xxxx-xxxxxxxxxxxx"
+
+	tailBelow = 0 // the rest is below every UUID tail; the tail in the key is zero
+	tailExact = 1
+	tailAbove = 2
+)
+
+func hasUUIDHead(text []byte) bool {
+	return len(text) >= uuidHeadLength && text[8] == '-' &&
+		hexDigits[text[0]]|hexDigits[text[1]]|hexDigits[text[2]]|hexDigits[text[3]]|
+			hexDigits[text[4]]|hexDigits[text[5]]|hexDigits[text[6]]|hexDigits[text[7]] != notHex
+}
+
+func appendTextKey(key, text []byte) []byte {
+	key = append(key, keyText)
+	if !hasUUIDHead(text) {
+		return appendEscaped(key, text)
+	}
+	tail, flag := findUUIDTail(text[uuidHeadLength:])
+	key = append(append(append(key, text[:uuidHeadLength]...), tail[:]...), flag)
+	if flag == tailExact {
+		return key
+	}
+	return appendEscaped(key, text[uuidHeadLength:])
+}
+
+func appendUUIDKey(key []byte, uuid *[16]byte) []byte {
+	// Spread the head's eight nibbles over eight bytes, then turn them all into digits at once.
+	nibbles := uint64(binary.BigEndian.Uint32(uuid[:]))
+	nibbles = (nibbles | nibbles<<16) & 0x0000ffff0000ffff
+	nibbles = (nibbles | nibbles<<8) & 0x00ff00ff00ff00ff
+	nibbles = (nibbles | nibbles<<4) & 0x0f0f0f0f0f0f0f0f
+	letters := (nibbles + 0x0606060606060606) >> 4 & 0x0101010101010101
+	key = binary.BigEndian.AppendUint64(append(key, keyText), nibbles+0x3030303030303030+letters*('a'-'0'-10))
+	return append(append(append(key, '-'), uuid[4:]...), tailExact)
+}
+
+// appendUUIDValue is the inverse of appendUUIDKey.
+func appendUUIDValue(buffer, component []byte) []byte {
+	digits := binary.BigEndian.Uint64(component[1:])
+	nibbles := digits&0x0f0f0f0f0f0f0f0f + digits>>6&0x0101010101010101*9
+	nibbles = (nibbles | nibbles>>4) & 0x00ff00ff00ff00ff
+	nibbles = (nibbles | nibbles>>8) & 0x0000ffff0000ffff
+	buffer = binary.BigEndian.AppendUint32(append(buffer, TagUUID), uint32(nibbles|nibbles>>16))
+	return append(buffer, component[1+uuidHeadLength:uuidKeyLength-1]...)
+}
+
+// findUUIDTail returns the greatest UUID tail whose text is not above rest, and how rest relates to it.
+func findUUIDTail(rest []byte) (tail [uuidTailLength]byte, flag byte) {
+	var digits [2 * uuidTailLength]byte
+	digitCount, offset := 0, 0
+	for ; offset < min(len(rest), len(uuidTailLayout)); offset++ {
+		if uuidTailLayout[offset] == '-' {
+			if rest[offset] != '-' {
+				break
+			}
+		} else if digit := hexDigits[rest[offset]]; digit != notHex {
+			digits[digitCount] = digit
+			digitCount++
+		} else {
+			break
+		}
+	}
+	flag = tailAbove
+	switch {
+	case offset == len(uuidTailLayout):
+		if offset == len(rest) {
+			flag = tailExact
+		}
+	case offset < len(rest) && uuidTailLayout[offset] == '-' && rest[offset] > '-', offset < len(rest) && rest[offset] > 'f':
+		// rest is above every tail that starts with the matched digits.
+	case offset < len(rest) && rest[offset] > '9':
+		digits[digitCount] = 9
+		digitCount++
+	default:
+		// rest is below every tail that starts with the matched digits, so decrement those.
+		for digitCount > 0 && digits[digitCount-1] == 0 {
+			digitCount--
+		}
+		if digitCount == 0 {
+			return tail, tailBelow
+		}
+		digits[digitCount-1]--
+	}
+	for i := digitCount; i < len(digits); i++ {
+		digits[i] = 0xf
+	}
+	for i := range tail {
+		tail[i] = digits[2*i]<<4 | digits[2*i+1]
+	}
+	return tail, flag
+}
+
+// decodeTextKey decodes a whole keyText component that is not a UUID's.
+func decodeTextKey(buffer, component []byte) ([]byte, bool) {
+	if !hasUUIDHead(component[1:]) {
+		return appendUnescaped(buffer, TagText, nil, component[1:])
+	}
+	extended, ok := appendUnescaped(buffer, TagText, component[1:1+uuidHeadLength], component[uuidKeyLength:])
+	if !ok {
+		return buffer, false
+	}
+	tail, flag := findUUIDTail(Value(extended[len(buffer):]).GetPayload()[uuidHeadLength:])
+	if flag != component[uuidKeyLength-1] || tail != [uuidTailLength]byte(component[1+uuidHeadLength:]) {
+		return buffer, false
+	}
+	return extended, true
+}
+
+// collator writes keys under a collation. go-mysql-server compares text rune by rune, by one weight
+// each, and pads no collation with spaces; so a key is the weights in an order-preserving encoding.
+type collator struct {
+	getWeight sql.CollationSorter
+	// asciiWeights spares ASCII text the map lookups of getWeight.
+	asciiWeights [utf8.RuneSelf]uint32
+}
+
+// collators maps a sql.CollationID to its only *collator, so that types compare collators by pointer.
+var collators sync.Map
+
+// getCollator returns nil for the collations that order valid UTF-8 as its bytes do.
+func getCollator(collation sql.CollationID) *collator {
+	if collation == sql.Collation_utf8mb4_0900_bin || collation == sql.Collation_utf8mb4_bin {
+		return nil
+	}
+	created := &collator{getWeight: collation.Sorter()}
+	for character := range created.asciiWeights {
+		created.asciiWeights[character] = uint32(created.getWeight(rune(character)))
+	}
+	cached, _ := collators.LoadOrStore(collation, created)
+	return cached.(*collator)
+}
+
+// appendKey encodes each weight as a first byte that gives the length, then groups of seven bits with
+// the top bit set, so that no byte is keyTerminator.
+func (c *collator) appendKey(key, text []byte) []byte {
+	key = append(key, keyCollated)
+	for len(text) > 0 {
+		var weight uint32
+		if text[0] < utf8.RuneSelf {
+			weight, text = c.asciiWeights[text[0]], text[1:]
+		} else {
+			character, length := utf8.DecodeRune(text)
+			weight, text = uint32(c.getWeight(character)), text[length:]
+		}
+		switch {
+		case weight < 0x7f:
+			key = append(key, byte(weight+1))
+		case weight < 0x60<<7:
+			key = append(key, 0x80+byte(weight>>7), byte(weight)|0x80)
+		case weight < 0x1f<<14:
+			key = append(key, 0xe0+byte(weight>>14), byte(weight>>7)|0x80, byte(weight)|0x80)
+		default:
+			key = append(key, 0xff, byte(weight>>28)|0x80, byte(weight>>21)|0x80, byte(weight>>14)|0x80, byte(weight>>7)|0x80, byte(weight)|0x80)
+		}
+	}
+	return append(key, keyTerminator)
+}
