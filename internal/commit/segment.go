@@ -1,14 +1,13 @@
 package commit
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
+	"cmp"
 	"errors"
 	"fmt"
-
-	"github.com/klauspost/compress/zstd"
+	"unsafe"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/commit/entropy"
 	"meshdb/internal/wire"
 )
 
@@ -39,166 +38,164 @@ func EncodeSegment(commits []Commit) *Segment {
 	return &Segment{Headers: EncodeHeaders(commits), Bodies: EncodeBodies(commits)}
 }
 
-const formatVersion = 1
-
-var (
-	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(2))
-	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(1<<30))
-)
-
-// Size is what decoding a segment yields, for memory budgeting.
+// Size is what decoding a segment yields.
 type Size struct {
 	CommitCount, OperationCount int
-	// DecodedBytes estimates the memory of the result of Decode.
+	// HeaderBytes is the memory of the headers' variable-length fields, and BodyBytes that of the bodies.
+	HeaderBytes, BodyBytes int
+	// DecodedBytes is the memory of the result of Decode.
 	DecodedBytes int
 }
 
-// DecodeSize returns the size of s without decompressing anything. Decode fails rather than exceed it.
+const commitBytes = int(unsafe.Sizeof(Commit{}))
+
+// AddCommit adds one commit to s.
+func (s *Size) AddCommit(c *Commit) {
+	headerBytes := c.countVariableBytes()
+	s.CommitCount++
+	s.OperationCount += c.OperationCount
+	s.HeaderBytes += headerBytes
+	s.BodyBytes += len(c.Body)
+	s.DecodedBytes += commitBytes + headerBytes + len(c.Body)
+}
+
+// IsFull reports whether a writer must close a segment of this size. Until then, the segment stays
+// within the limits of Decode when any commit that passes Validate is added.
+func (s *Size) IsFull() bool {
+	return s.OperationCount >= SegmentOperationCount || s.DecodedBytes >= fullSegmentBytes
+}
+
+// DecodeSize returns the size of s, for memory budgeting, without decompressing anything or reading
+// s.Bodies. Decode fails unless the commits have exactly this size.
 func (s *Segment) DecodeSize() (Size, error) {
-	prefix, _, err := readPrefix(s.Headers)
-	return prefix.size, err
-}
-
-type prefix struct {
-	size   Size
-	ranges []causal.Range
-	hashes map[causal.Epoch]causal.Hash
-	digest causal.Hash
-}
-
-func digestChains(ranges []causal.Range, hashes map[causal.Epoch]causal.Hash) causal.Hash {
-	var input []byte
-	for _, epochRange := range ranges {
-		hash := hashes[epochRange.Epoch]
-		input = append(input, hash[:]...)
-	}
-	digest := sha256.Sum256(input)
-	return causal.Hash(digest[:16])
+	reader := wire.NewReader(s.Headers)
+	size, _, err := readSize(&reader)
+	return size, wrapSegmentError(err)
 }
 
 // EncodeHeaders returns Segment.Headers for sealed commits.
 func EncodeHeaders(commits []Commit) []byte {
-	var ranges []causal.Range
-	var firstHashes []causal.Hash
-	var rows []byte
-	var size Size
-	indexes, lastHashes := map[causal.Epoch]int{}, map[causal.Epoch]causal.Hash{}
-	for i := range commits {
-		c := &commits[i]
-		if _, found := indexes[c.Dot.Epoch]; !found {
-			indexes[c.Dot.Epoch] = len(ranges)
-			ranges, firstHashes = append(ranges, causal.Range{Epoch: c.Dot.Epoch, First: c.Dot.Sequence}), append(firstHashes, c.PreviousHash)
-		}
-		ranges[indexes[c.Dot.Epoch]].Last, lastHashes[c.Dot.Epoch] = c.Dot.Sequence, c.Hash
-		rows = AppendHeader(rows, &c.Header)
-		size.OperationCount += c.OperationCount
-		size.DecodedBytes += len(c.Body) + 256
+	segmentSummary, epochIndexes := summarizeCommits(commits)
+	encoder := headerEncoder{headerModel: newHeaderModel(segmentSummary.ranges), writer: entropy.NewWriter()}
+	for index := range commits {
+		encoder.writeHeader(&commits[index].Header, epochIndexes[index])
 	}
-	buffer := []byte{formatVersion}
-	for _, number := range []int{len(commits), size.OperationCount, size.DecodedBytes, len(ranges)} {
-		buffer = binary.AppendUvarint(buffer, uint64(number))
-	}
-	for i, epochRange := range ranges {
-		buffer = causal.AppendDot(buffer, causal.Dot{Epoch: epochRange.Epoch, Sequence: epochRange.First})
-		buffer = append(binary.AppendUvarint(buffer, epochRange.Last), firstHashes[i][:]...)
-	}
-	digest := digestChains(ranges, lastHashes)
-	return encoder.EncodeAll(rows, append(buffer, digest[:]...))
-}
-
-// EncodeBodies returns Segment.Bodies. It reads only each commit's Body and OperationCount.
-func EncodeBodies(commits []Commit) []byte {
-	var rows []byte
-	for i := range commits {
-		rows = append(rows, commits[i].Body...)
-	}
-	return encoder.EncodeAll(rows, nil)
-}
-
-func readPrefix(headers []byte) (result prefix, rest []byte, err error) {
-	reader := wire.NewReader(headers)
-	if version := reader.ReadUint8(); version != formatVersion {
-		return result, nil, fmt.Errorf("unknown segment format version %d", version)
-	}
-	result.size = Size{int(reader.ReadUvarint()), int(reader.ReadUvarint()), int(reader.ReadUvarint())}
-	result.hashes = map[causal.Epoch]causal.Hash{}
-	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
-		first := causal.ReadDot(&reader)
-		result.ranges = append(result.ranges, causal.Range{Epoch: first.Epoch, First: first.Sequence, Last: reader.ReadUvarint()})
-		var hash causal.Hash
-		copy(hash[:], reader.ReadFixed(len(hash)))
-		result.hashes[first.Epoch] = hash
-	}
-	copy(result.digest[:], reader.ReadFixed(len(result.digest)))
-	return result, reader.Remaining(), reader.Err()
+	return encoder.writer.Finish(segmentSummary.encode())
 }
 
 // DecodeRanges returns the commits in Segment.Headers by epoch, without decompressing anything.
 func DecodeRanges(headers []byte) ([]causal.Range, error) {
-	prefix, _, err := readPrefix(headers)
-	return prefix.ranges, err
+	reader := wire.NewReader(headers)
+	segmentSummary, err := readSummary(&reader)
+	return segmentSummary.ranges, wrapSegmentError(err)
 }
 
 // DecodeHeaders returns the headers in Segment.Headers, unverified.
 func DecodeHeaders(headers []byte) ([]Header, error) {
-	_, compressed, err := readPrefix(headers)
+	reader := wire.NewReader(headers)
+	segmentSummary, err := readSummary(&reader)
 	if err != nil {
-		return nil, err
+		return nil, wrapSegmentError(err)
 	}
-	rows, err := decoder.DecodeAll(compressed, nil)
-	if err != nil {
-		return nil, err
+	result := make([]Header, segmentSummary.size.CommitCount)
+	if _, err := readHeaders(&reader, &segmentSummary, func(index int) *Header { return &result[index] }); err != nil {
+		return nil, wrapSegmentError(err)
 	}
-	var result []Header
-	reader := wire.NewReader(rows)
-	for len(reader.Remaining()) > 0 {
-		h := Header{Dot: causal.ReadDot(&reader)}
-		if h.Dot.Sequence == 1 {
-			h.Node, h.Continues = reader.ReadString(), causal.ReadDot(&reader)
-		}
-		h.Parents, h.Clock, h.UnixMillis = causal.ReadDots(&reader), causal.Clock(reader.ReadUvarint()), reader.ReadVarint()
-		h.Kind, h.Author, h.Message = Kind(reader.ReadUint8()), reader.ReadString(), reader.ReadString()
-		h.Schema = append([]byte(nil), reader.ReadBytes()...)
-		for range reader.ReadCount() {
-			h.Settings = append(h.Settings, Setting{reader.ReadString(), append([]byte(nil), reader.ReadBytes()...)})
-		}
-		h.OperationCount = int(reader.ReadUvarint())
-		result = append(result, h)
-	}
-	return result, reader.Err()
+	return result, nil
 }
 
 // Decode returns the sealed commits of s. It fails unless every operation is well formed and the
 // recomputed hash chains match the digest. The result does not alias s.
 func (s *Segment) Decode() ([]Commit, error) {
-	headers, err := DecodeHeaders(s.Headers)
+	commits, err := s.decodeCommits()
+	if err != nil {
+		return nil, wrapSegmentError(err)
+	}
+	return commits, nil
+}
+
+// ErrInvalidSegment is wrapped by every error from decoding a segment.
+var ErrInvalidSegment = errors.New("invalid segment")
+
+func wrapSegmentError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrInvalidSegment, err)
+}
+
+func (s *Segment) decodeCommits() ([]Commit, error) {
+	reader := wire.NewReader(s.Headers)
+	segmentSummary, err := readSummary(&reader)
 	if err != nil {
 		return nil, err
 	}
-	prefix, _, _ := readPrefix(s.Headers)
-	rows, err := decoder.DecodeAll(s.Bodies, nil)
+	chunks, err := readChunks(s.Bodies, segmentSummary.size)
 	if err != nil {
 		return nil, err
 	}
-	commits := make([]Commit, len(headers))
-	reader := wire.NewReader(rows)
-	var operation Operation
-	for i := range commits {
-		c, start := &commits[i], reader.Remaining()
-		c.Header = headers[i]
-		for range c.OperationCount {
-			if err := operation.Read(&reader); err != nil {
-				return nil, err
-			}
-		}
-		if length := len(start) - len(reader.Remaining()); length > 0 {
-			c.Body = start[:length:length]
-		}
-		c.Seal(prefix.hashes[c.Dot.Epoch], HashBody(c.Body))
-		prefix.hashes[c.Dot.Epoch] = c.Hash
+	commits := make([]Commit, segmentSummary.size.CommitCount)
+	epochIndexes, err := readHeaders(&reader, &segmentSummary, func(index int) *Header { return &commits[index].Header })
+	if err != nil {
+		return nil, err
 	}
-	if digestChains(prefix.ranges, prefix.hashes) != prefix.digest {
-		return nil, errors.New("segment hash chains do not match the digest")
+	bodies, err := decodeChunks(chunks, segmentSummary.size.BodyBytes)
+	if err != nil {
+		return nil, err
 	}
-	return commits, reader.Finish()
+	bodyReader, chainHashes := wire.NewReader(bodies), segmentSummary.previousHashes
+	for index := range commits {
+		c, chainHash := &commits[index], &chainHashes[epochIndexes[index]]
+		if c.Body = readBody(&bodyReader, c.OperationCount); len(c.Body) > MaxBodyBytes {
+			return nil, c.Validate()
+		}
+		c.Seal(*chainHash, HashBody(c.Body))
+		*chainHash = c.Hash
+	}
+	if digestHashes(chainHashes) != segmentSummary.digest {
+		return nil, errors.New("the hash chains do not match the digest")
+	}
+	return commits, nil
+}
+
+// readBody consumes operationCount valid operations, and returns their bytes or nil if there are none.
+func readBody(reader *wire.Reader, operationCount int) []byte {
+	if operationCount == 0 {
+		return nil
+	}
+	remaining := reader.Remaining()
+	for range operationCount {
+		ReadEnvelope(reader)
+	}
+	length := len(remaining) - len(reader.Remaining())
+	return remaining[:length:length]
+}
+
+// readHeaders decodes each header into getHeader(index), validates it, checks the headers against
+// segmentSummary, and returns for each the index of its epoch's range.
+func readHeaders(input *wire.Reader, segmentSummary *summary, getHeader func(index int) *Header) ([]int32, error) {
+	size := segmentSummary.size
+	decoder := headerDecoder{
+		headerModel:    newHeaderModel(segmentSummary.ranges),
+		reader:         entropy.NewReader(input, getHeaderIntegerLimit(size), size.HeaderBytes),
+		parents:        make([]causal.Dot, segmentSummary.parentCount),
+		remainingBytes: size.HeaderBytes,
+	}
+	epochIndexes, operationCount := make([]int32, size.CommitCount), int64(0)
+	var err error
+	for index := 0; index < size.CommitCount && err == nil && !decoder.reader.HasFailed(); index++ {
+		header := getHeader(index)
+		decoder.readHeader(header)
+		epochIndexes[index], operationCount = int32(decoder.epochIndex), operationCount+int64(header.OperationCount)
+		if !decoder.reader.HasFailed() {
+			err = header.Validate()
+		}
+	}
+	if streamErr := cmp.Or(decoder.reader.Finish(), input.Finish()); err == nil && streamErr != nil {
+		err = fmt.Errorf("headers: %w", streamErr)
+	}
+	if err == nil && (operationCount != int64(size.OperationCount) || !decoder.hasConsumed(segmentSummary.ranges)) {
+		err = errors.New("the headers do not match the segment's ranges and sizes")
+	}
+	return epochIndexes, err
 }

@@ -1,0 +1,221 @@
+package commit
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"meshdb/internal/commit/entropy"
+	"meshdb/internal/value"
+	"meshdb/internal/wire"
+)
+
+// maxIntegersPerByte bounds the integers in a chunk's stream by its decoded length. The worst case is a
+// one-byte key component whose value takes maxKeyExpansion bytes.
+const maxIntegersPerByte = 4 * maxKeyExpansion
+
+// columnDecoder reads the column form of one chunk. It rebuilds each operation with AppendOperation from
+// values that it encodes itself, so its output is well formed and canonical for any input.
+type columnDecoder struct {
+	chunkModel
+	reader *entropy.Reader
+	texts  *entropy.TextReader
+
+	shapes []decodedShape
+	uuids  [][16]byte // every occurrence
+	// valueData holds the values of the current operation, in at most valueByteLimit bytes.
+	valueData, key []byte
+	valueByteLimit int
+}
+
+// decodedShape is a shape with an operation in which the decoder replaces the key, IDs and values.
+type decodedShape struct {
+	*shape
+	operation Operation
+	repeatsID []bool // of each reference
+}
+
+// decodeColumns fills body with the operationCount operations of payload.
+func decodeColumns(body, payload []byte, operationCount int) error {
+	input := wire.NewReader(payload)
+	d := columnDecoder{chunkModel: chunkModel{tables: map[TableID]*tableModel{}}, valueByteLimit: maxKeyExpansion * len(body)}
+	d.reader = entropy.NewReader(&input, maxIntegersPerByte*len(body), d.valueByteLimit)
+	d.texts = entropy.NewTextReader(&input, d.valueByteLimit)
+	output := body[:0:len(body)]
+	for ; operationCount > 0 && len(output) <= len(body); operationCount-- {
+		operation := d.readOperation()
+		if operation == nil || d.reader.HasFailed() || d.texts.HasFailed() {
+			break
+		}
+		output = AppendOperation(output, operation)
+	}
+	if errors.Join(d.reader.Finish(), d.texts.Finish(), input.Finish()) != nil || operationCount > 0 || len(output) != len(body) {
+		return wire.ErrMalformed
+	}
+	return nil
+}
+
+// readOperation returns nil if the operation's shape is malformed.
+func (d *columnDecoder) readOperation() *Operation {
+	code := d.reader.ReadCount(&d.shapeCodes, len(d.shapes))
+	if code == 0 {
+		if !d.readShapeDefinition() {
+			return nil
+		}
+		code = len(d.shapes)
+	}
+	operationShape := &d.shapes[code-1]
+	operation := &operationShape.operation
+	d.valueData = d.valueData[:0]
+	operation.Key = d.readKey(operationShape.shape)
+	var id VersionID
+	for index, repeatsID := range operationShape.repeatsID {
+		if !repeatsID {
+			id = d.readVersionID(operationShape.table)
+		}
+		operation.Supersedes[index].ID = id
+	}
+	for index, column := range operationShape.writeColumns {
+		if column != nil {
+			operation.Writes[index].Value = d.readValue(column, roleWrite)
+		}
+	}
+	return operation
+}
+
+func (d *columnDecoder) readShapeDefinition() bool {
+	var result decodedShape
+	operation := &result.operation
+	operation.Table = TableID(d.reader.ReadPair(&d.tableIDs).Prefix)
+	componentCount := d.reader.ReadCount(&d.keyCounts, maxKeyComponentCount)
+	entryLimit := min(maxShapeEntryCount-d.shapeEntryCount, d.valueByteLimit)
+
+	operation.Supersedes = make([]Reference, d.reader.ReadCount(&d.referenceCounts, entryLimit))
+	result.repeatsID = make([]bool, len(operation.Supersedes))
+	var column ColumnID
+	for index := range operation.Supersedes {
+		column += ColumnID(d.reader.ReadSigned(&d.referenceSteps))
+		operation.Supersedes[index].Column = column
+		result.repeatsID[index] = index > 0 && d.reader.ReadCount(&d.referenceRepeats, 1) == 1
+	}
+
+	operation.Writes = make([]Write, d.reader.ReadCount(&d.writeCounts, entryLimit))
+	column = PresenceColumn
+	for index := range operation.Writes {
+		step := uint64(d.reader.ReadInteger(&d.writeSteps))
+		if step > uint64(math.MaxUint32-column) {
+			return false
+		}
+		column += ColumnID(step)
+		write := &operation.Writes[index]
+		write.Column, write.Priority = column, Priority(d.reader.ReadCount(&d.writePriorities, int(Direct)))
+		if column == PresenceColumn {
+			if code := d.reader.ReadCount(&d.writtenPresences, maxPresenceCode); code > 0 {
+				write.Value = value.Value{value.TagInteger, byte(code - 1)}
+			}
+		}
+	}
+
+	var fits bool
+	result.shape, fits = d.addShape(operation, componentCount)
+	d.shapes = append(d.shapes, result)
+	return fits && len(operation.Writes) > 0
+}
+
+func (d *columnDecoder) readKey(operationShape *shape) []byte {
+	if !operationShape.isKeySplit {
+		return d.readByteString(operationShape.keyColumns[0], value.TagBytes).GetPayload()
+	}
+	d.key = d.key[:0]
+	for _, column := range operationShape.keyColumns {
+		d.key = value.AppendReversibleKey(d.key, d.readValue(column, operationShape.keyRole))
+	}
+	return d.key
+}
+
+func (d *columnDecoder) readVersionID(table *tableModel) (id VersionID) {
+	switch d.reader.ReadCount(&d.referenceCodes, referenceIsExplicit) {
+	case referenceIsPredicted:
+		return table.predictedID
+	case referenceIsMissed:
+		id = table.missedID
+	default:
+		id = VersionID{Dot: readDot(d.reader, &d.dots), Ordinal: uint32(d.reader.ReadInteger(&d.ordinals))}
+	}
+	table.observeReference(id)
+	return id
+}
+
+// readValue returns a well-formed value that is valid until the next operation.
+func (d *columnDecoder) readValue(column *columnModel, valueRole role) value.Value {
+	start := len(d.valueData)
+	switch form := value.Tag(d.reader.ReadCount(&column.forms, int(formCount-1))); form {
+	case value.TagNull:
+		return value.Null
+	case value.TagText, value.TagBytes, value.TagDecimal, value.TagJSON, value.TagGeometry:
+		return d.readByteString(column, form)
+	case value.TagUUID, formKnownUUID:
+		d.uuids = append(d.uuids, d.readUUID(form, valueRole))
+		d.valueData = append(append(d.valueData, value.TagUUID), d.uuids[len(d.uuids)-1][:]...)
+	case value.TagFloat:
+		scale := d.reader.ReadCount(&column.selectors, floatAsBits)
+		floatBits := joinFloat(scale, d.reader.ReadInteger(&column.fields[scale]))
+		d.valueData = binary.BigEndian.AppendUint64(append(d.valueData, form), floatBits)
+	case formLargeInteger:
+		pair := d.reader.ReadPair(&column.largeIntegers)
+		number := int64(pair.Prefix<<largeIntegerSuffixBits | pair.Suffix)
+		d.valueData = binary.AppendVarint(append(d.valueData, value.TagInteger), number)
+	default:
+		d.valueData = binary.AppendVarint(append(d.valueData, form), d.reader.ReadInteger(&column.fields[form]))
+	}
+	return d.valueData[start:]
+}
+
+func (d *columnDecoder) readUUID(form value.Tag, valueRole role) (uuid [16]byte) {
+	if form == formKnownUUID {
+		distance := d.reader.ReadCount(&d.uuidDistances, len(d.uuids))
+		if distance == 0 {
+			d.reader.Fail()
+			return uuid
+		}
+		return d.uuids[len(d.uuids)-distance]
+	}
+	prefix, middle := d.reader.ReadInteger(&d.uuidPrefixes[valueRole]), d.reader.ReadInteger(&d.uuidMiddles)
+	binary.BigEndian.PutUint64(uuid[:], uint64(prefix<<16|middle))
+	binary.BigEndian.PutUint64(uuid[8:], uint64(d.reader.ReadInteger(&d.uuidSuffixes)))
+	return uuid
+}
+
+func (d *columnDecoder) readByteString(column *columnModel, tag value.Tag) value.Value {
+	entry := d.readTemplate(column, tag)
+	start := len(d.valueData)
+	if start+len(entry.data) > d.valueByteLimit {
+		d.reader.Fail()
+		entry = &template{}
+	}
+	d.valueData = wire.AppendBytes(append(d.valueData, tag), entry.data)
+	data := d.valueData[len(d.valueData)-len(entry.data):]
+	for index, field := range entry.fields {
+		field.insertNumber(data, uint64(d.reader.ReadInteger(&column.fields[index])))
+	}
+	return d.valueData[start:]
+}
+
+func (d *columnDecoder) readTemplate(column *columnModel, tag value.Tag) *template {
+	if len(column.templates) > 0 {
+		if code := d.reader.ReadCount(&column.templateCodes, len(column.templates)); code > 0 {
+			return &column.templates[code-1]
+		}
+	}
+	var entry template
+	if tag == value.TagText {
+		entry.data = d.texts.ReadText()
+	} else {
+		entry.data = d.reader.ReadBytes(&column.selectors)
+	}
+	var fieldStorage [fieldCount]digitField
+	entry.fields = slices.Clone(findDigitFields(&fieldStorage, entry.data))
+	column.templates = append(column.templates, entry)
+	return &column.templates[len(column.templates)-1]
+}

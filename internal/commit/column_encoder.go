@@ -1,0 +1,255 @@
+package commit
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"meshdb/internal/commit/entropy"
+	"meshdb/internal/value"
+	"meshdb/internal/wire"
+)
+
+// columnEncoder writes the column form of one chunk.
+type columnEncoder struct {
+	chunkModel
+	writer *entropy.Writer
+	texts  []string
+
+	shapes       []*shape
+	shapeIndexes map[string]int
+	// uuidPositions holds, for each UUID, the value of uuidCount at its last occurrence.
+	uuidPositions map[[16]byte]int32
+	uuidCount     int32
+
+	// Buffers reused between operations.
+	shapeKey, keyData, restoredKey, numericTemplate []byte
+	keyValues                                       []value.Value
+}
+
+// appendColumns appends the column form of chunk. It returns false if an operation is malformed or the
+// chunk exceeds a limit of that form.
+func appendColumns(buffer []byte, chunk *bodyChunk) ([]byte, bool) {
+	e := columnEncoder{
+		chunkModel:    chunkModel{tables: map[TableID]*tableModel{}},
+		writer:        entropy.NewWriter(),
+		shapeIndexes:  map[string]int{},
+		uuidPositions: map[[16]byte]int32{},
+	}
+	var operation Operation
+	for _, part := range chunk.parts {
+		for reader := wire.NewReader(part); len(reader.Remaining()) > 0; {
+			if operation.Read(&reader) != nil || !e.writeOperation(&operation) {
+				return nil, false
+			}
+		}
+	}
+	return entropy.AppendTexts(e.writer.Finish(buffer), e.texts), true
+}
+
+func (e *columnEncoder) writeOperation(operation *Operation) bool {
+	if !e.splitKey(operation.Key) {
+		e.keyValues = e.keyValues[:0]
+	}
+	operationShape, fits := e.writeShape(operation)
+	if !fits {
+		return false
+	}
+	if !operationShape.isKeySplit {
+		e.writeByteString(operationShape.keyColumns[0], value.TagBytes, operation.Key)
+	}
+	for index, component := range e.keyValues {
+		e.writeValue(operationShape.keyColumns[index], component, operationShape.keyRole)
+	}
+	for index, reference := range operation.Supersedes {
+		if !repeatsPreviousID(operation.Supersedes, index) {
+			e.writeVersionID(operationShape.table, reference.ID)
+		}
+	}
+	for index, column := range operationShape.writeColumns {
+		if column != nil {
+			e.writeValue(column, operation.Writes[index].Value, roleWrite)
+		}
+	}
+	return true
+}
+
+// splitKey sets e.keyValues to the components of key, and reports whether they restore it exactly.
+func (e *columnEncoder) splitKey(key []byte) bool {
+	e.keyData, e.keyValues, e.restoredKey = e.keyData[:0], e.keyValues[:0], e.restoredKey[:0]
+	for remaining := key; len(remaining) > 0; {
+		length := value.GetKeyLength(remaining)
+		if length <= 0 || len(e.keyValues) == maxKeyComponentCount {
+			return false
+		}
+		keyData, isReversible := value.DecodeKey(e.keyData, remaining[:length])
+		if !isReversible || len(keyData)-len(e.keyData) > maxKeyExpansion*length {
+			return false
+		}
+		component := value.Value(keyData[len(e.keyData):])
+		e.keyData, e.keyValues = keyData, append(e.keyValues, component)
+		e.restoredKey, remaining = value.AppendReversibleKey(e.restoredKey, component), remaining[length:]
+	}
+	return bytes.Equal(e.restoredKey, key)
+}
+
+func (e *columnEncoder) writeShape(operation *Operation) (result *shape, fits bool) {
+	e.shapeKey = appendShapeKey(e.shapeKey[:0], operation, len(e.keyValues))
+	if index, found := e.shapeIndexes[string(e.shapeKey)]; found {
+		e.writer.WriteCount(&e.shapeCodes, index+1)
+		return e.shapes[index], true
+	}
+	e.writer.WriteCount(&e.shapeCodes, 0)
+	e.writeShapeDefinition(operation)
+	result, fits = e.addShape(operation, len(e.keyValues))
+	e.shapeIndexes[string(e.shapeKey)] = len(e.shapes)
+	e.shapes = append(e.shapes, result)
+	return result, fits
+}
+
+// appendShapeKey appends bytes that are equal for two operations exactly when their shapes are.
+func appendShapeKey(buffer []byte, operation *Operation, componentCount int) []byte {
+	buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(operation.Table)), byte(componentCount))
+	buffer = binary.AppendUvarint(buffer, uint64(len(operation.Supersedes)))
+	for index, reference := range operation.Supersedes {
+		repeatCount := countIf(repeatsPreviousID(operation.Supersedes, index))
+		buffer = binary.AppendUvarint(buffer, uint64(reference.Column)<<1|uint64(repeatCount))
+	}
+	for index := range operation.Writes {
+		write := &operation.Writes[index]
+		buffer = binary.AppendUvarint(buffer, uint64(write.Column)<<flagBits|uint64(write.Priority))
+		buffer = append(buffer, byte(getPresenceCode(write)))
+	}
+	return buffer
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (e *columnEncoder) writeShapeDefinition(operation *Operation) {
+	e.writer.WritePair(&e.tableIDs, entropy.Pair{Prefix: uint64(operation.Table)})
+	e.writer.WriteCount(&e.keyCounts, len(e.keyValues))
+	e.writer.WriteCount(&e.referenceCounts, len(operation.Supersedes))
+	var previous ColumnID
+	for index, reference := range operation.Supersedes {
+		e.writer.WriteSigned(&e.referenceSteps, int64(reference.Column)-int64(previous))
+		if index > 0 {
+			e.writer.WriteCount(&e.referenceRepeats, countIf(repeatsPreviousID(operation.Supersedes, index)))
+		}
+		previous = reference.Column
+	}
+	e.writer.WriteCount(&e.writeCounts, len(operation.Writes))
+	previous = PresenceColumn
+	for index := range operation.Writes {
+		write := &operation.Writes[index]
+		e.writer.WriteInteger(&e.writeSteps, int64(write.Column-previous))
+		e.writer.WriteCount(&e.writePriorities, int(write.Priority))
+		if write.Column == PresenceColumn {
+			e.writer.WriteCount(&e.writtenPresences, getPresenceCode(write))
+		}
+		previous = write.Column
+	}
+}
+
+func (e *columnEncoder) writeVersionID(table *tableModel, id VersionID) {
+	switch id {
+	case table.predictedID:
+		e.writer.WriteCount(&e.referenceCodes, referenceIsPredicted)
+	case table.missedID:
+		e.writer.WriteCount(&e.referenceCodes, referenceIsMissed)
+	default:
+		e.writer.WriteCount(&e.referenceCodes, referenceIsExplicit)
+		writeDot(e.writer, &e.dots, id.Dot)
+		e.writer.WriteInteger(&e.ordinals, int64(id.Ordinal))
+	}
+	table.observeReference(id)
+}
+
+func (e *columnEncoder) writeValue(column *columnModel, v value.Value, valueRole role) {
+	switch tag := v[0]; {
+	case tag == value.TagNull:
+		e.writer.WriteCount(&column.forms, int(tag))
+	case tag == value.TagUUID:
+		e.writeUUID(column, [16]byte(v[1:]), valueRole)
+	case tag == value.TagFloat:
+		scale, integer := splitFloat(binary.BigEndian.Uint64(v[1:]))
+		e.writer.WriteCount(&column.forms, int(tag))
+		e.writer.WriteCount(&column.selectors, scale)
+		e.writer.WriteInteger(&column.fields[scale], integer)
+	case tag >= value.TagText:
+		e.writer.WriteCount(&column.forms, int(tag))
+		e.writeByteString(column, tag, v.GetPayload())
+	default:
+		// Reading a TagUnsigned as a zigzag varint changes the number, but the decoder changes it back.
+		number, _ := binary.Varint(v[1:])
+		e.writeNumber(column, tag, number)
+	}
+}
+
+func (e *columnEncoder) writeNumber(column *columnModel, tag value.Tag, number int64) {
+	if tag == value.TagInteger && number >= minLargeInteger {
+		e.writer.WriteCount(&column.forms, int(formLargeInteger))
+		e.writer.WritePair(&column.largeIntegers, entropy.Pair{
+			Prefix: uint64(number) >> largeIntegerSuffixBits,
+			Suffix: uint64(number) & (1<<largeIntegerSuffixBits - 1),
+		})
+		return
+	}
+	e.writer.WriteCount(&column.forms, int(tag))
+	e.writer.WriteInteger(&column.fields[tag], number)
+}
+
+// writeUUID splits a new UUID so that its version and its variant each lead a part, where they cost
+// nothing if they are constant. It codes a known UUID by the distance to its last occurrence.
+func (e *columnEncoder) writeUUID(column *columnModel, uuid [16]byte, valueRole role) {
+	if position, found := e.uuidPositions[uuid]; found {
+		e.writer.WriteCount(&column.forms, int(formKnownUUID))
+		e.writer.WriteCount(&e.uuidDistances, int(e.uuidCount-position))
+	} else {
+		high := binary.BigEndian.Uint64(uuid[:])
+		e.writer.WriteCount(&column.forms, int(value.TagUUID))
+		e.writer.WriteInteger(&e.uuidPrefixes[valueRole], int64(high>>16))
+		e.writer.WriteInteger(&e.uuidMiddles, int64(uint16(high)))
+		e.writer.WriteInteger(&e.uuidSuffixes, int64(binary.BigEndian.Uint64(uuid[8:])))
+	}
+	e.uuidPositions[uuid] = e.uuidCount
+	e.uuidCount++
+}
+
+func (e *columnEncoder) writeByteString(column *columnModel, tag value.Tag, data []byte) {
+	var fieldStorage [fieldCount]digitField
+	var numbers [fieldCount]int64
+	fields := findDigitFields(&fieldStorage, data)
+	if len(fields) > 0 {
+		e.numericTemplate = append(e.numericTemplate[:0], data...)
+		data = e.numericTemplate
+		for index, field := range fields {
+			numbers[index] = field.extractNumber(data)
+		}
+	}
+	e.writeTemplate(column, tag, data)
+	for index := range fields {
+		e.writer.WriteInteger(&column.fields[index], numbers[index])
+	}
+}
+
+func (e *columnEncoder) writeTemplate(column *columnModel, tag value.Tag, data []byte) {
+	if column.templateIndexes == nil {
+		column.templateIndexes = map[string]int{}
+	} else if index, found := column.templateIndexes[string(data)]; found {
+		e.writer.WriteCount(&column.templateCodes, index+1)
+		return
+	} else {
+		e.writer.WriteCount(&column.templateCodes, 0)
+	}
+	text := string(data)
+	column.templateIndexes[text] = len(column.templateIndexes)
+	if tag == value.TagText {
+		e.texts = append(e.texts, text)
+	} else {
+		e.writer.WriteBytes(&column.selectors, data)
+	}
+}

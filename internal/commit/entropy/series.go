@@ -1,0 +1,73 @@
+// Package entropy compresses interleaved series of integers, and blocks of bytes.
+//
+// A caller assigns each integer to a Series: a context whose values have a similar distribution, such
+// as one column. The Writer chooses a coding for each series from all of its values. A Reader must read
+// the same series in the same order, so the stream stores no series IDs and no counts.
+//
+// A Reader accepts any input. It never panics, and its memory is proportional to the limit it is given.
+package entropy
+
+import "math/bits"
+
+// Series identifies a context within one Writer or one Reader. The zero value is a new series.
+type Series struct {
+	index int32 // 1-based, in order of first use
+}
+
+// MaxSeriesCount is the number of series that a Reader accepts in one stream. It bounds the Reader's state.
+const MaxSeriesCount = 1 << 18
+
+// coding maps the values of a series to bits. Each value, or its zigzag-encoded difference from the
+// previous value, equals base + step*offset. An offset is coded as a token and extra bits, or else in
+// truncated binary, which is optimal for a uniform distribution and takes no bits when span is 0.
+type coding struct {
+	flags    uint8
+	previous int64
+	base     int64
+	step     uint64
+	span     uint64 // the largest offset
+}
+
+// The flags of a coding, which say which fields its descriptor holds.
+const (
+	hasTokens = 1 << iota
+	hasDeltas
+	hasStep
+	flagLimit
+)
+
+// A token holds an offset below 1<<exactBits exactly, or else its bit length and the mantissaBits after
+// its leading 1. The 256 tokens cover every uint64.
+const (
+	exactBits    = 4
+	mantissaBits = 2
+)
+
+// splitOffset returns the token of offset, and the number of low bits that the token omits.
+func splitOffset(offset uint64) (token uint8, extraBitCount uint) {
+	if offset < 1<<exactBits {
+		return uint8(offset), 0
+	}
+	extraBitCount = uint(bits.Len64(offset)) - 1 - mantissaBits
+	return uint8(uint64(extraBitCount+1)<<mantissaBits + offset>>extraBitCount), extraBitCount
+}
+
+// expandToken returns the smallest offset that has token, and the number of low bits that token omits.
+func expandToken(token uint8) (offset uint64, extraBitCount uint) {
+	if token < 1<<exactBits {
+		return uint64(token), 0
+	}
+	extraBitCount = uint(token>>mantissaBits) - 2
+	return uint64(1<<mantissaBits|token&(1<<mantissaBits-1)) << extraBitCount, extraBitCount
+}
+
+// getTruncatedBinary returns the code of offsets 0 through span, which must be positive: an offset below
+// shortCount takes shortWidth bits, and any other takes one more.
+func getTruncatedBinary(span uint64) (shortWidth uint, shortCount uint64) {
+	shortWidth = uint(bits.Len64(span)) - 1
+	return shortWidth, 2<<shortWidth - span - 1
+}
+
+func encodeZigzag(number int64) int64 { return number<<1 ^ number>>63 }
+
+func decodeZigzag(number int64) int64 { return int64(uint64(number)>>1) ^ -(number & 1) }
