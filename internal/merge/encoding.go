@@ -1,0 +1,157 @@
+package merge
+
+import (
+	"encoding/binary"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/value"
+	"meshdb/internal/wire"
+)
+
+// An encoded row is:
+//
+//	row     = flags (1 byte), version count, version..., history record...
+//	version = column, attributes (1 byte), [stamp], [ordinal], [value]
+//	stamp   = epoch (8 bytes), sequence<<3 | commit kind, clock
+//	record  = stamp, version count, version...
+//
+// Numbers are varints. The first distinct stamps of a list are written once and then named by index, so
+// a row written by one commit pays for one stamp.
+const (
+	flagShown      = 1 << 0
+	flagTombstone  = 1 << 1
+	flagHasArchive = 1 << 2
+
+	attributePriorityMask = 1<<2 - 1
+	attributeHasOrdinal   = 1 << 2
+	attributeHasNoValue   = 1 << 3
+	attributeStampShift   = 4
+	inlineStampIndex      = 7
+
+	kindBits = 3
+)
+
+// IsShownEncoding reports whether an encoded row, which can be empty, is shown.
+func IsShownEncoding(encoded []byte) bool { return len(encoded) > 0 && encoded[0]&flagShown != 0 }
+
+// IsTombstoneEncoding reports whether an encoded row, which can be empty, is deleted and still holds
+// its last values.
+func IsTombstoneEncoding(encoded []byte) bool {
+	return len(encoded) > 0 && encoded[0]&flagTombstone != 0
+}
+
+// Append appends the row's encoding.
+func (r *Row) Append(buffer []byte) []byte {
+	var flags byte
+	if r.IsShown() {
+		flags |= flagShown
+	} else if r.History.GetSize() > 0 {
+		flags |= flagTombstone
+	}
+	if r.History.HasArchive {
+		flags |= flagHasArchive
+	}
+	buffer = binary.AppendUvarint(append(buffer, flags), uint64(len(r.Versions)))
+	var stamps stampDictionary
+	for index := range r.Versions {
+		buffer = stamps.appendVersion(buffer, &r.Versions[index])
+	}
+	return r.History.Append(buffer)
+}
+
+// Decode replaces the row with an encoded one, which it aliases. Empty input is the unwritten row.
+func (r *Row) Decode(encoded []byte) error {
+	r.Reset()
+	if len(encoded) == 0 {
+		return nil
+	}
+	reader := wire.NewReader(encoded)
+	r.History.HasArchive = reader.ReadUint8()&flagHasArchive != 0
+	r.Versions = readVersions(&reader, r.Versions, false)
+	r.History.stored = reader.Remaining()
+	return reader.Err()
+}
+
+type stampDictionary struct {
+	stamps [inlineStampIndex]Stamp
+	count  int
+}
+
+func (d *stampDictionary) add(stamp Stamp) {
+	if d.count < len(d.stamps) {
+		d.stamps[d.count] = stamp
+		d.count++
+	}
+}
+
+func (d *stampDictionary) appendVersion(buffer []byte, version *Version) []byte {
+	stampIndex := inlineStampIndex
+	for index := range d.count {
+		if d.stamps[index] == version.Stamp {
+			stampIndex = index
+			break
+		}
+	}
+	attributes := byte(stampIndex)<<attributeStampShift | byte(version.Priority)
+	if version.Ordinal != 0 {
+		attributes |= attributeHasOrdinal
+	}
+	if version.Value == nil {
+		attributes |= attributeHasNoValue
+	}
+	buffer = append(binary.AppendUvarint(buffer, uint64(version.Column)), attributes)
+	if stampIndex == inlineStampIndex {
+		buffer = appendStamp(buffer, version.Stamp)
+		d.add(version.Stamp)
+	}
+	if version.Ordinal != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(version.Ordinal))
+	}
+	return append(buffer, version.Value...)
+}
+
+func readVersions(reader *wire.Reader, versions []Version, allowsNoValue bool) []Version {
+	var stamps stampDictionary
+	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
+		versions = append(versions, Version{})
+		version := &versions[len(versions)-1]
+		version.Column = commit.ColumnID(reader.ReadUvarint())
+		attributes := reader.ReadUint8()
+		version.Priority = commit.Priority(attributes & attributePriorityMask)
+		switch stampIndex := int(attributes >> attributeStampShift); {
+		case stampIndex < stamps.count:
+			version.Stamp = stamps.stamps[stampIndex]
+		case stampIndex == inlineStampIndex:
+			version.Stamp = readStamp(reader)
+			stamps.add(version.Stamp)
+		default:
+			reader.Fail()
+		}
+		if attributes&attributeHasOrdinal != 0 {
+			version.Ordinal = uint32(reader.ReadUvarint())
+		}
+		if attributes&attributeHasNoValue == 0 || !allowsNoValue {
+			version.Value = value.Read(reader)
+		}
+		if version.Priority > commit.Direct {
+			reader.Fail()
+		}
+	}
+	return versions
+}
+
+func appendStamp(buffer []byte, stamp Stamp) []byte {
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(stamp.Dot.Epoch))
+	buffer = binary.AppendUvarint(buffer, stamp.Dot.Sequence<<kindBits|uint64(stamp.Kind))
+	return binary.AppendUvarint(buffer, uint64(stamp.Clock))
+}
+
+func readStamp(reader *wire.Reader) Stamp {
+	epoch, word := causal.Epoch(reader.ReadUint64()), reader.ReadUvarint()
+	kind := commit.Kind(word & (1<<kindBits - 1))
+	if kind >= commit.KindCount {
+		reader.Fail()
+	}
+	return Stamp{causal.Dot{Epoch: epoch, Sequence: word >> kindBits}, causal.Clock(reader.ReadUvarint()), kind}
+}

@@ -1,0 +1,122 @@
+package merge
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+// ErrMalformedKey reports a row key that does not match its table's primary key.
+var ErrMalformedKey = errors.New("row key does not match the table's primary key")
+
+// Projection computes the SQL values of rows. Its zero value is ready, and it reuses its buffers.
+type Projection struct {
+	values    []value.Value
+	keyValues []byte
+}
+
+// GetValues returns a row's values by position, or nil if the row is not shown. The result is valid
+// until the next call.
+func (p *Projection) GetValues(table *schema.Table, key []byte, row *Row) ([]value.Value, error) {
+	if !row.IsShown() {
+		return nil, nil
+	}
+	return p.GetHiddenValues(table, key, row)
+}
+
+// GetHiddenValues is GetValues without regard to presence. A column without versions has its Fill.
+func (p *Projection) GetHiddenValues(table *schema.Table, key []byte, row *Row) ([]value.Value, error) {
+	p.values = slices.Grow(p.values[:0], len(table.Columns))[:len(table.Columns)]
+	for position, column := range table.Columns {
+		p.values[position] = column.Fill
+	}
+	for start := 0; start < len(row.Versions); {
+		end := row.findRegisterEnd(start+1, row.Versions[start].Column)
+		if position := table.GetPosition(row.Versions[start].Column); position >= 0 {
+			p.values[position] = GetShownValue(table.Columns[position], row.Versions[start:end])
+		}
+		start = end
+	}
+	if err := p.decodeKey(table, key, row); err != nil {
+		return nil, err
+	}
+	table.ComputeGenerated(p.values)
+	return p.values, nil
+}
+
+// decodeKey sets the primary key's values: from the key itself, or from the highest presence version.
+func (p *Projection) decodeKey(table *schema.Table, key []byte, row *Row) error {
+	var spelling []byte
+	if presence := row.GetPresence(); len(presence) > 0 {
+		_, spelling = splitPresence(presence[0].Value)
+	}
+	p.keyValues = p.keyValues[:0]
+	for _, position := range table.Primary.Positions {
+		length := value.GetKeyLength(key)
+		if length < 0 {
+			return ErrMalformedKey
+		}
+		column := table.Columns[position]
+		var keyValue value.Value
+		if column.Type.HasReversibleKey() {
+			extended, isValid := value.DecodeKey(p.keyValues, key[:length])
+			if !isValid {
+				return ErrMalformedKey
+			}
+			keyValue, p.keyValues = extended[len(p.keyValues):], extended
+		} else if valueLength := value.GetLength(spelling); valueLength > 0 {
+			keyValue, spelling = spelling[:valueLength], spelling[valueLength:]
+		} else {
+			return ErrMalformedKey
+		}
+		// A key value that no longer fits stays as written: it is the row's identity.
+		p.values[position], key = normalize(column, keyValue), key[length:]
+	}
+	if len(key) > 0 {
+		return ErrMalformedKey
+	}
+	return nil
+}
+
+// GetShownValue returns what a column shows for its register: the highest version, or the greatest
+// value if it merges by maximum. A value that does not fit the column's type shows as NULL.
+func GetShownValue(column *schema.Column, register []Version) value.Value {
+	if len(register) == 0 {
+		return column.Fill
+	}
+	shown := coerce(column, register[0].Value)
+	if column.MergesByMax {
+		for _, version := range register[1:] {
+			candidate := coerce(column, version.Value)
+			if bytes.Compare(column.Type.AppendKey(nil, candidate), column.Type.AppendKey(nil, shown)) > 0 {
+				shown = candidate
+			}
+		}
+	}
+	return shown
+}
+
+func coerce(column *schema.Column, stored value.Value) value.Value {
+	if column.MayHoldOtherTypes {
+		stored, _ = column.Type.Coerce(stored)
+	}
+	return stored
+}
+
+// normalize returns stored in the column's current type, or unchanged if it does not fit.
+func normalize(column *schema.Column, stored value.Value) value.Value {
+	if column.MayHoldOtherTypes {
+		if coerced, fits := column.Type.Coerce(stored); fits {
+			return coerced
+		}
+	}
+	return stored
+}
+
+// HaveSameValue reports whether two stored values of a column are the same in its current type.
+func HaveSameValue(column *schema.Column, left, right value.Value) bool {
+	return bytes.Equal(left, right) || column.MayHoldOtherTypes && bytes.Equal(normalize(column, left), normalize(column, right))
+}

@@ -1,0 +1,168 @@
+// Package merge holds the rules by which row operations combine. It is pure: no I/O, time or randomness.
+//
+// A row is one multi-value register per column, plus one for presence. An operation removes the
+// versions that it names and adds its own, so concurrent operations commute, and a row's versions are
+// a function of the set of commits applied. What the row shows, and its conflicts, derive from its
+// versions and the table's definition.
+package merge
+
+import (
+	"cmp"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/value"
+)
+
+// Stamp identifies the commit that wrote or superseded a version.
+type Stamp struct {
+	Dot   causal.Dot
+	Clock causal.Clock // zero in a deletion marker
+	Kind  commit.Kind
+}
+
+// GetStamp returns the stamp of a commit's versions.
+func GetStamp(header *commit.Header) Stamp { return Stamp{header.Dot, header.Clock, header.Kind} }
+
+// Version is one value in a register.
+type Version struct {
+	Stamp
+	Column   commit.ColumnID
+	Ordinal  uint32
+	Priority commit.Priority
+	Value    value.Value
+}
+
+// GetID returns the version's ID within its register.
+func (v *Version) GetID() commit.VersionID { return commit.VersionID{Dot: v.Dot, Ordinal: v.Ordinal} }
+
+// GetReference returns the reference with which an operation supersedes the version.
+func (v *Version) GetReference() commit.Reference {
+	return commit.Reference{Column: v.Column, ID: v.GetID()}
+}
+
+// compareVersions orders versions by column, then highest first. Presence versions ignore the clock,
+// which a deletion marker does not keep.
+func compareVersions(left, right *Version) int {
+	if left.Column != right.Column {
+		return cmp.Compare(left.Column, right.Column)
+	}
+	clockOrder := 0
+	if left.Column != commit.PresenceColumn {
+		clockOrder = cmp.Compare(right.Clock, left.Clock)
+	}
+	return cmp.Or(cmp.Compare(right.Priority, left.Priority), clockOrder,
+		right.Dot.Compare(left.Dot), cmp.Compare(left.Ordinal, right.Ordinal))
+}
+
+// Row is the replicated state of one primary key. The zero Row was never written. Values alias the
+// buffers that the row was decoded or built from.
+type Row struct {
+	// Versions holds every register, ordered by column and then highest first.
+	Versions []Version
+	// History is local: it depends on arrival order and retention, and never affects what is shown.
+	History History
+}
+
+// Reset empties the row and keeps its capacity.
+func (r *Row) Reset() {
+	r.Versions = r.Versions[:0]
+	r.History.Reset()
+}
+
+// GetRegister returns the versions of a column, highest first.
+func (r *Row) GetRegister(column commit.ColumnID) []Version {
+	start := r.findRegister(column)
+	return r.Versions[start:r.findRegisterEnd(start, column)]
+}
+
+func (r *Row) findRegister(column commit.ColumnID) int {
+	low, high := 0, len(r.Versions)
+	for low < high {
+		if middle := (low + high) / 2; r.Versions[middle].Column < column {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+func (r *Row) findRegisterEnd(start int, column commit.ColumnID) int {
+	for start < len(r.Versions) && r.Versions[start].Column == column {
+		start++
+	}
+	return start
+}
+
+// Apply applies an operation of the commit with the given stamp. Each operation applies once, after
+// the operations that its author had seen. The superseded versions move to the row's history.
+func (r *Row) Apply(operation *commit.Operation, stamp Stamp) {
+	if len(operation.Supersedes) > 0 {
+		r.supersede(operation.Supersedes, stamp)
+	}
+	ordinal := uint32(0)
+	for index := range operation.Writes {
+		write := &operation.Writes[index]
+		if ordinal++; index == 0 || operation.Writes[index-1].Column != write.Column {
+			ordinal = 0
+		}
+		r.AddVersion(Version{stamp, write.Column, ordinal, write.Priority, write.Value})
+	}
+}
+
+// AddVersion inserts a version at its rank.
+func (r *Row) AddVersion(version Version) {
+	index := len(r.Versions)
+	r.Versions = append(r.Versions, version)
+	for ; index > 0 && compareVersions(&version, &r.Versions[index-1]) < 0; index-- {
+		r.Versions[index] = r.Versions[index-1]
+	}
+	r.Versions[index] = version
+}
+
+func (r *Row) supersede(references []commit.Reference, stamp Stamp) {
+	record := r.History.beginRecord(stamp, len(references))
+	next := 0
+	for _, reference := range references {
+		// References usually follow the row's order, which makes a resolution of many versions linear.
+		index := next
+		if index >= len(r.Versions) || r.Versions[index].GetReference() != reference {
+			index = r.findVersion(reference)
+		}
+		if index < 0 {
+			// A concurrent operation removed the version, and its record holds the value.
+			record.add(&Version{Stamp: Stamp{Dot: reference.ID.Dot}, Column: reference.Column, Ordinal: reference.ID.Ordinal})
+			continue
+		}
+		record.add(&r.Versions[index])
+		r.Versions[index].Value = nil
+		next = index + 1
+	}
+	r.Versions = slices.DeleteFunc(r.Versions, func(version Version) bool { return version.Value == nil })
+}
+
+func (r *Row) findVersion(reference commit.Reference) int {
+	for index := r.findRegister(reference.Column); index < len(r.Versions) && r.Versions[index].Column == reference.Column; index++ {
+		if r.Versions[index].GetID() == reference.ID {
+			return index
+		}
+	}
+	return -1
+}
+
+// GetFingerprint returns a hash of the IDs of the row's versions. Any operation changes it, and
+// garbage collection does not.
+func (r *Row) GetFingerprint() uint64 {
+	const prime = 0x9e3779b97f4a7c15
+	var fingerprint uint64
+	for index := range r.Versions {
+		version := &r.Versions[index]
+		for _, word := range [...]uint64{uint64(version.Dot.Epoch), version.Dot.Sequence, uint64(version.Column)} {
+			fingerprint = (fingerprint ^ word) * prime
+			fingerprint ^= fingerprint >> 32
+		}
+	}
+	return fingerprint
+}

@@ -1,0 +1,78 @@
+package store
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"meshdb/internal/causal"
+)
+
+// confirmations tracks which commits written on this disk are durable on another node. A commit that
+// came from a peer was durable there. Losing an update only makes the store more conservative.
+type confirmations struct {
+	mutex sync.Mutex
+	// unconfirmed has a range for each epoch written here that is current or not wholly confirmed.
+	unconfirmed map[causal.Epoch]causal.Range
+}
+
+func writeConfirmation(batch *pebble.Batch, epoch causal.Epoch, confirmedSequence uint64) error {
+	return batch.Set(unconfirmedSpace.getKey(encodeNumbers(uint64(epoch))), encodeNumbers(confirmedSequence), nil)
+}
+
+func (c *confirmations) load(source state, records map[causal.Epoch]causal.EpochRecord) error {
+	c.unconfirmed = map[causal.Epoch]causal.Range{}
+	return source.scanPrefix(unconfirmedSpace, nil, func(key, confirmed []byte) error {
+		epoch := causal.Epoch(binary.BigEndian.Uint64(key))
+		c.unconfirmed[epoch] = causal.Range{Epoch: epoch, First: binary.BigEndian.Uint64(confirmed) + 1, Last: records[epoch].Last}
+		return nil
+	})
+}
+
+// track records that the local commits through dot exist.
+func (c *confirmations) track(dot causal.Dot) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.unconfirmed[dot.Epoch] = causal.Range{Epoch: dot.Epoch, First: max(1, c.unconfirmed[dot.Epoch].First), Last: dot.Sequence}
+}
+
+// Confirm records that another node holds the commits in coverage durably.
+func (s *Store) Confirm(coverage causal.Coverage) error {
+	s.confirmations.mutex.Lock()
+	defer s.confirmations.mutex.Unlock()
+	batch := s.database.NewBatch()
+	defer batch.Close()
+	for epoch, pending := range s.confirmations.unconfirmed {
+		confirmed := min(coverage[epoch], pending.Last)
+		var err error
+		switch {
+		case max(confirmed, pending.First-1) == pending.Last && epoch != s.getLocalEpoch():
+			delete(s.confirmations.unconfirmed, epoch)
+			err = batch.Delete(unconfirmedSpace.getKey(encodeNumbers(uint64(epoch))), nil)
+		case confirmed >= pending.First:
+			pending.First = confirmed + 1
+			s.confirmations.unconfirmed[epoch] = pending
+			err = writeConfirmation(batch, epoch, confirmed)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if batch.Empty() {
+		return nil
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// ListUnconfirmed returns the commits written on this disk that no other node has confirmed.
+func (s *Store) ListUnconfirmed() (ranges []causal.Range) {
+	s.confirmations.mutex.Lock()
+	defer s.confirmations.mutex.Unlock()
+	for _, pending := range s.confirmations.unconfirmed {
+		if pending.First <= pending.Last {
+			ranges = append(ranges, pending)
+		}
+	}
+	return ranges
+}

@@ -1,0 +1,308 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+// parentLookupsPerTask splits the lookups in a heavily referenced table among workers.
+const parentLookupsPerTask = 8192
+
+// constraintTask finds conflict changes by reading the state after the row changes.
+type constraintTask func(after state, report func(*schema.Table) *conflictChanges) error
+
+// checkConstraints finds the foreign_key and unique conflicts that the index changes open and close.
+// It reads only the values that changed, in key order.
+func (f *foldedRows) checkConstraints(pool workerPool, after state) error {
+	var tasks []constraintTask
+	var parents []*parentLookups
+	for _, changed := range f.tables {
+		for ordinal, changes := range changed.indexChanges {
+			if len(changes.entries) == 0 {
+				continue
+			}
+			table, index := changed.table, changed.getIndex(ordinal)
+			if index.Unique && index != table.Primary {
+				tasks = append(tasks, checkUnique(table, index, changes))
+			}
+			for _, key := range table.ReferencedBy {
+				if key.ParentIndex == index {
+					tasks = append(tasks, checkChangedParents(key, changes))
+				}
+			}
+			for _, key := range table.ForeignKeys {
+				if key.ChildIndex == index {
+					tasks = append(tasks, checkRemovedChildren(key, changes))
+					parents = addParentLookups(parents, key, changes)
+				}
+			}
+		}
+	}
+	if err := pool.run(len(parents), func(index int) error { parents[index].sortGroups(); return nil }); err != nil {
+		return err
+	}
+	for _, lookups := range parents {
+		for groups := range slices.Chunk(lookups.groups, parentLookupsPerTask) {
+			tasks = append(tasks, lookups.checkAddedChildren(groups))
+		}
+	}
+	return f.runConstraintTasks(pool, after, tasks)
+}
+
+func (f *foldedRows) runConstraintTasks(pool workerPool, after state, tasks []constraintTask) error {
+	reports := make([]map[*schema.Table]*conflictChanges, len(tasks))
+	err := pool.run(len(tasks), func(index int) error {
+		return tasks[index](after, func(table *schema.Table) *conflictChanges {
+			if reports[index] == nil {
+				reports[index] = map[*schema.Table]*conflictChanges{}
+			}
+			if reports[index][table] == nil {
+				reports[index][table] = new(conflictChanges)
+			}
+			return reports[index][table]
+		})
+	})
+	for _, report := range reports {
+		for table, changes := range report {
+			f.addConflicts(table.ID, changes)
+		}
+	}
+	return err
+}
+
+// checkUnique recounts the rows that hold each changed value of a UNIQUE index.
+func checkUnique(table *schema.Table, index *schema.Index, changes *run) constraintTask {
+	return func(after state, report func(*schema.Table) *conflictChanges) (err error) {
+		conflict := merge.Conflict{Kind: merge.ConflictUnique, Subject: uint64(index.ID)}
+		stored, rows := newConflictReader(after, table, conflict), newIndexReader(after, table, index, len(index.Positions))
+		defer closeCursor(stored.cursor, &err)
+		defer closeCursor(rows.cursor, &err)
+		var firstKey []byte
+		for group := range groupByValue(changes, len(index.Positions)) {
+			if !group.hasAddition && stored.isEmpty {
+				continue
+			}
+			stored.reportObsolete(report, group.value)
+			rowCount := 0
+			for rowKey := range rows.findRows(group.value) {
+				if rowCount++; rowCount == 1 {
+					firstKey = append(firstKey[:0], rowKey...)
+					continue
+				} else if rowCount == 2 {
+					report(table).require(conflict, group.value, firstKey)
+				}
+				report(table).require(conflict, group.value, rowKey)
+			}
+		}
+		return nil
+	}
+}
+
+func getForeignKeyConflict(key *schema.ForeignKey) merge.Conflict {
+	return merge.Conflict{Kind: merge.ConflictForeignKey, Subject: uint64(key.ID)}
+}
+
+// checkChangedParents closes the conflicts of children whose parent appeared, and opens those of
+// children whose parent disappeared.
+func checkChangedParents(key *schema.ForeignKey, changes *run) constraintTask {
+	return func(after state, report func(*schema.Table) *conflictChanges) (err error) {
+		conflict := getForeignKeyConflict(key)
+		stored := newConflictReader(after, key.Child, conflict)
+		defer closeCursor(stored.cursor, &err)
+		if stored.isEmpty && !slices.ContainsFunc(changes.entries, entry.isDeletion) {
+			return nil
+		}
+		parents := newIndexReader(after, key.Parent, key.ParentIndex, key.ColumnCount)
+		children := newIndexReader(after, key.Child, key.ChildIndex, key.ColumnCount)
+		defer closeCursor(parents.cursor, &err)
+		defer closeCursor(children.cursor, &err)
+		for group := range groupByValue(changes, key.ColumnCount) {
+			if group.hasAddition {
+				stored.reportObsolete(report, group.value)
+			} else if !parents.hasRow(group.value) {
+				for rowKey := range children.findRows(group.value) {
+					report(key.Child).require(conflict, group.value, rowKey)
+				}
+			}
+		}
+		return nil
+	}
+}
+
+// checkRemovedChildren closes the conflicts of rows that no longer refer to a missing parent.
+func checkRemovedChildren(key *schema.ForeignKey, changes *run) constraintTask {
+	return func(after state, report func(*schema.Table) *conflictChanges) (err error) {
+		conflict := getForeignKeyConflict(key)
+		stored := newConflictReader(after, key.Child, conflict)
+		defer closeCursor(stored.cursor, &err)
+		if stored.isEmpty {
+			return nil
+		}
+		for group := range groupByValue(changes, key.ColumnCount) {
+			for _, change := range changes.entries[group.start:group.end] {
+				if change.isDeletion() {
+					rowKey := getRowKey(key.Child, key.ChildIndex, changes.getKey(change))
+					report(key.Child).obsolete.add(encodeConflictKey(conflict, group.value, rowKey), nil)
+				}
+			}
+		}
+		return nil
+	}
+}
+
+// parentLookups collects the new references to one parent index from all of its foreign keys, so that
+// the parent is read in one ordered pass however many tables refer to it.
+type parentLookups struct {
+	keys    []*schema.ForeignKey
+	changes []*run // parallel to keys
+	groups  []childGroup
+}
+
+// childGroup is the changes of one foreign key that share a value.
+type childGroup struct {
+	valuePrefix          uint64
+	keyIndex, start, end int32
+	valueLength          int32
+}
+
+func addParentLookups(parents []*parentLookups, key *schema.ForeignKey, changes *run) []*parentLookups {
+	index := slices.IndexFunc(parents, func(lookups *parentLookups) bool {
+		return lookups.keys[0].ParentIndex == key.ParentIndex && lookups.keys[0].ColumnCount == key.ColumnCount
+	})
+	if index < 0 {
+		index, parents = len(parents), append(parents, new(parentLookups))
+	}
+	parents[index].keys = append(parents[index].keys, key)
+	parents[index].changes = append(parents[index].changes, changes)
+	return parents
+}
+
+func (p *parentLookups) getValue(group childGroup) []byte {
+	changes := p.changes[group.keyIndex]
+	return changes.getKey(changes.entries[group.start])[:group.valueLength]
+}
+
+func (p *parentLookups) sortGroups() {
+	for keyIndex, key := range p.keys {
+		for group := range groupByValue(p.changes[keyIndex], key.ColumnCount) {
+			if group.hasAddition {
+				p.groups = append(p.groups, childGroup{getSortPrefix(group.value), int32(keyIndex), int32(group.start), int32(group.end), int32(len(group.value))})
+			}
+		}
+	}
+	// Any order is correct, and the prefix alone brings equal and neighbouring values together.
+	slices.SortFunc(p.groups, func(left, right childGroup) int { return cmp.Compare(left.valuePrefix, right.valuePrefix) })
+}
+
+// checkAddedChildren opens the conflicts of new references to missing parents.
+func (p *parentLookups) checkAddedChildren(groups []childGroup) constraintTask {
+	return func(after state, report func(*schema.Table) *conflictChanges) (err error) {
+		hasParent := func([]byte) bool { return false }
+		if first := p.keys[0]; first.Parent != nil {
+			parents := newIndexReader(after, first.Parent, first.ParentIndex, first.ColumnCount)
+			defer closeCursor(parents.cursor, &err)
+			hasParent = parents.hasRow
+		}
+		var current []byte
+		var exists bool
+		for _, group := range groups {
+			if referenced := p.getValue(group); !bytes.Equal(referenced, current) {
+				current, exists = referenced, hasParent(referenced)
+			}
+			if exists {
+				continue
+			}
+			key, changes := p.keys[group.keyIndex], p.changes[group.keyIndex]
+			for _, change := range changes.entries[group.start:group.end] {
+				if !change.isDeletion() {
+					report(key.Child).require(getForeignKeyConflict(key), current, getRowKey(key.Child, key.ChildIndex, changes.getKey(change)))
+				}
+			}
+		}
+		return nil
+	}
+}
+
+// valueGroup is the consecutive index changes whose leading components are value.
+type valueGroup struct {
+	value       []byte
+	start, end  int
+	hasAddition bool
+}
+
+// groupByValue groups sorted index changes by their first columnCount components. It skips values that
+// hold a NULL, to which no constraint applies.
+func groupByValue(changes *run, columnCount int) iter.Seq[valueGroup] {
+	return func(yield func(valueGroup) bool) {
+		for start := 0; start < len(changes.entries); {
+			key := changes.getKey(changes.entries[start])
+			length, hasNull := measureComponents(key, columnCount)
+			group := valueGroup{value: key[:length], start: start, end: start}
+			for ; group.end < len(changes.entries) && bytes.HasPrefix(changes.getKey(changes.entries[group.end]), group.value); group.end++ {
+				group.hasAddition = group.hasAddition || !changes.entries[group.end].isDeletion()
+			}
+			if !hasNull && !yield(group) {
+				return
+			}
+			start = group.end
+		}
+	}
+}
+
+// measureComponents returns the length of the first count components of a well-formed key.
+func measureComponents(key []byte, count int) (length int, hasNull bool) {
+	for range count {
+		hasNull = hasNull || value.IsNullKey(key[length:])
+		length += value.GetKeyLength(key[length:])
+	}
+	return length, hasNull
+}
+
+// getRowKey returns the primary key at the end of an index entry's key.
+func getRowKey(table *schema.Table, index *schema.Index, entryKey []byte) []byte {
+	if index == table.Primary {
+		return entryKey
+	}
+	length, _ := measureComponents(entryKey, len(index.Positions))
+	return entryKey[length:]
+}
+
+// indexReader finds the shown rows by the leading components of an index.
+type indexReader struct {
+	cursor     cursor
+	table      *schema.Table
+	index      *schema.Index
+	isWholeKey bool
+}
+
+func newIndexReader(source state, table *schema.Table, index *schema.Index, columnCount int) *indexReader {
+	isWholeKey := index == table.Primary && columnCount == len(index.Positions)
+	return &indexReader{source.newCursor(getIndexSpace(table, index)), table, index, isWholeKey}
+}
+
+func (r *indexReader) findRows(prefix []byte) iter.Seq[[]byte] {
+	return func(yield func(rowKey []byte) bool) {
+		for valid := r.cursor.seek(prefix); valid && bytes.HasPrefix(r.cursor.getKey(), prefix); valid = r.cursor.next() {
+			isShown := r.index != r.table.Primary || merge.IsShownEncoding(r.cursor.getValue())
+			if isShown && !yield(getRowKey(r.table, r.index, r.cursor.getKey())) {
+				return
+			}
+		}
+	}
+}
+
+func (r *indexReader) hasRow(prefix []byte) bool {
+	if r.isWholeKey {
+		return merge.IsShownEncoding(r.cursor.lookup(prefix))
+	}
+	for range r.findRows(prefix) {
+		return true
+	}
+	return false
+}

@@ -1,0 +1,185 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+// maxInlineHistoryBytes bounds the history inside a shown row, so that a row edited thousands of times
+// costs no more to read and rewrite than any other.
+const maxInlineHistoryBytes = 512
+
+// foldTask changes rows of one table, in ascending key order. The tasks of a table are listed in key
+// order and do not overlap.
+type foldTask struct {
+	table *schema.Table
+	run   func(*rowFolder) error
+}
+
+// foldOutput is what one task wrote.
+type foldOutput struct {
+	rows, archive *run
+	// indexChanges has the entries added to and removed from each of the table's indexes, and last the
+	// keys that appeared in or disappeared from the table.
+	indexChanges []*run
+	conflicts    conflictChanges
+	counts       TableCounts
+}
+
+// rowFolder turns changes of rows into writes, index changes and row-local conflict changes.
+type rowFolder struct {
+	table        *schema.Table
+	rows         cursor
+	hasConflicts bool
+	tracksKeys   bool
+	output       foldOutput
+
+	row                             merge.Row
+	operation                       commit.Operation
+	before, after                   merge.Projection
+	conflictsBefore, conflictsAfter []merge.Conflict
+	rowRun, archiveRun              run
+	indexRuns                       []run
+	encoded, keyBefore, keyAfter    []byte
+}
+
+var rowFolderPool = sync.Pool{New: func() any { return new(rowFolder) }}
+
+// runFoldTask runs task against base.
+func runFoldTask(base state, task foldTask) (output foldOutput, err error) {
+	folder := rowFolderPool.Get().(*rowFolder)
+	table := task.table
+	folder.table, folder.rows = table, base.newCursor(getRowSpace(table.ID))
+	defer closeCursor(folder.rows, &err)
+	folder.hasConflicts = base.counts[table.ID].Conflicts > 0
+	folder.tracksKeys = isPrimaryKeyInForeignKey(table)
+	for len(folder.indexRuns) <= len(table.Indexes) {
+		folder.indexRuns = append(folder.indexRuns, run{})
+	}
+	if err := task.run(folder); err != nil {
+		return output, fmt.Errorf("table %s: %w", table.Name, err)
+	}
+	output, folder.output = folder.output, foldOutput{}
+	output.rows, output.archive = folder.rowRun.take(), folder.archiveRun.take()
+	for index := range len(table.Indexes) + 1 {
+		output.indexChanges = append(output.indexChanges, folder.indexRuns[index].take())
+	}
+	folder.rows = nil
+	rowFolderPool.Put(folder)
+	return output, nil
+}
+
+func isPrimaryKeyInForeignKey(table *schema.Table) bool {
+	return slices.ContainsFunc(table.ForeignKeys, func(key *schema.ForeignKey) bool { return key.ChildIndex == table.Primary }) ||
+		slices.ContainsFunc(table.ReferencedBy, func(key *schema.ForeignKey) bool { return key.ParentIndex == table.Primary })
+}
+
+// editRow lets edit change the row at key, and records the consequences.
+func (f *rowFolder) editRow(key []byte, edit func(*merge.Row) error) error {
+	stored := f.rows.lookup(key)
+	if err := f.row.Decode(stored); err != nil {
+		return markCorrupt(err)
+	}
+	before, err := f.before.GetValues(f.table, key, &f.row)
+	if err != nil {
+		return markCorrupt(err)
+	}
+	f.conflictsBefore = f.conflictsBefore[:0]
+	if f.hasConflicts {
+		f.conflictsBefore = f.row.AppendConflicts(f.conflictsBefore, f.table, before)
+	}
+	if err := edit(&f.row); err != nil {
+		return err
+	}
+	if f.row.History.GetSize() > maxInlineHistoryBytes && f.row.IsShown() {
+		f.archiveHistory(key)
+	}
+	f.encoded = f.row.Append(f.encoded[:0])
+	f.rowRun.add(key, f.encoded)
+	f.output.counts.addRow(stored, -1)
+	f.output.counts.addRow(f.encoded, 1)
+	return f.deriveChanges(key, before)
+}
+
+// deriveRow records the index entries and conflicts of a stored row as if it were new.
+func (f *rowFolder) deriveRow(key, stored []byte) error {
+	if err := f.row.Decode(stored); err != nil {
+		return markCorrupt(err)
+	}
+	f.conflictsBefore = f.conflictsBefore[:0]
+	f.output.counts.addRow(stored, 1)
+	return f.deriveChanges(key, nil)
+}
+
+// archiveHistory moves the row's history to a key named by its content, so that writing it twice is harmless.
+func (f *rowFolder) archiveHistory(key []byte) {
+	f.encoded = f.row.History.Append(f.encoded[:0])
+	f.keyAfter = binary.BigEndian.AppendUint64(append(f.keyAfter[:0], key...), xxhash.Sum64(f.encoded))
+	f.archiveRun.add(f.keyAfter, f.encoded)
+	f.row.History.Reset()
+	f.row.History.HasArchive = true
+}
+
+func (f *rowFolder) deriveChanges(key []byte, before []value.Value) error {
+	after, err := f.after.GetValues(f.table, key, &f.row)
+	if err != nil {
+		return err
+	}
+	for ordinal, index := range f.table.Indexes {
+		f.updateIndex(&f.indexRuns[ordinal], index, key, before, after)
+	}
+	if keys := &f.indexRuns[len(f.table.Indexes)]; f.tracksKeys && before == nil && after != nil {
+		keys.add(key, emptyValue)
+	} else if f.tracksKeys && before != nil && after == nil {
+		keys.add(key, nil)
+	}
+	f.conflictsAfter = f.row.AppendConflicts(f.conflictsAfter[:0], f.table, after)
+	for _, conflict := range f.conflictsBefore {
+		if !slices.Contains(f.conflictsAfter, conflict) {
+			f.output.conflicts.obsolete.add(encodeConflictKey(conflict, nil, key), nil)
+		}
+	}
+	for _, conflict := range f.conflictsAfter {
+		if !slices.Contains(f.conflictsBefore, conflict) {
+			f.output.conflicts.require(conflict, nil, key)
+		}
+	}
+	return nil
+}
+
+// emptyValue is the value of an index entry. It is not nil, which would be a deletion.
+var emptyValue = []byte{}
+
+func (f *rowFolder) updateIndex(changes *run, index *schema.Index, key []byte, before, after []value.Value) {
+	if before != nil && after != nil && !slices.ContainsFunc(index.Positions, func(position int) bool {
+		return !bytes.Equal(before[position], after[position])
+	}) {
+		return
+	}
+	f.keyBefore, f.keyAfter = f.keyBefore[:0], f.keyAfter[:0]
+	if before != nil {
+		f.keyBefore = append(f.table.AppendKey(f.keyBefore, index, before), key...)
+	}
+	if after != nil {
+		f.keyAfter = append(f.table.AppendKey(f.keyAfter, index, after), key...)
+	}
+	if bytes.Equal(f.keyBefore, f.keyAfter) {
+		return
+	}
+	if before != nil {
+		changes.add(f.keyBefore, nil)
+	}
+	if after != nil {
+		changes.add(f.keyAfter, emptyValue)
+	}
+}

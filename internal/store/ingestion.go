@@ -1,0 +1,153 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// stagingDirectory, inside the store's directory, holds tables until Pebble links them. Open empties it.
+	stagingDirectory = "staging"
+	minTableBytes    = 2 << 20
+	maxTableBytes    = 16 << 20
+	// entryCostBytes weighs the work per entry against the work per byte when splitting a layer.
+	entryCostBytes = 40
+	// tableBytesPerSync spreads a table's write-back, so that it does not delay a local commit's fsync.
+	tableBytesPerSync = 512 << 10
+)
+
+// ingestion is a set of sorted tables that Pebble adds in one atomic step.
+//
+// Pebble cannot commit a batch in the same step. The batch therefore travels in a table of its own, under
+// redoKey, and is committed right after the ingestion, or by Open after a crash. No view is published
+// in between.
+type ingestion struct {
+	store *Store
+	paths []string
+}
+
+// tablePart is consecutive entries of one run.
+type tablePart struct {
+	target  space
+	source  *run
+	entries []entry
+}
+
+// writeLayer writes a layer as tables with disjoint key ranges, in parallel.
+func (g *ingestion) writeLayer(pool workerPool, writes layer) error {
+	entryCount, byteCount := writes.measure()
+	tables := splitLayer(writes, min(max((byteCount+entryCount*entryCostBytes)/(2*pool.size), minTableBytes), maxTableBytes))
+	first := len(g.paths)
+	for range tables {
+		g.addPath()
+	}
+	return pool.run(len(tables), func(index int) error { return g.writeTable(g.paths[first+index], tables[index]) })
+}
+
+func splitLayer(writes layer, tableBytes int) (tables [][]tablePart) {
+	size := tableBytes
+	for _, target := range writes.listSpaces() {
+		for _, source := range writes[target] {
+			for entries := source.entries; len(entries) > 0; {
+				if size >= tableBytes {
+					tables, size = append(tables, nil), 0
+				}
+				count := 0
+				for ; count < len(entries) && size < tableBytes; count++ {
+					size += int(entries[count].keyLength) + int(entries[count].valueLength) + entryCostBytes
+				}
+				tables[len(tables)-1] = append(tables[len(tables)-1], tablePart{target, source, entries[:count]})
+				entries = entries[count:]
+			}
+		}
+	}
+	return tables
+}
+
+func (g *ingestion) addPath() string {
+	options := &g.store.options
+	path := options.FileSystem.PathJoin(options.Directory, stagingDirectory, fmt.Sprintf("%d.sst", g.store.nextStagingID.Add(1)))
+	g.paths = append(g.paths, path)
+	return path
+}
+
+func (g *ingestion) writeTable(path string, parts []tablePart) (err error) {
+	file, err := g.store.options.FileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: tableBytesPerSync})
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), g.store.writerOptions)
+	defer func() { err = errors.Join(err, writer.Close()) }()
+	var fullKey []byte
+	for _, part := range parts {
+		for _, written := range part.entries {
+			fullKey = part.target.appendKey(fullKey[:0], part.source.getKey(written))
+			if written.isDeletion() {
+				err = writer.Delete(fullKey)
+			} else {
+				err = writer.Set(fullKey, part.source.getValue(written))
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// commit makes the tables and then batch durable, both or neither. The caller holds the write lock.
+func (g *ingestion) commit(batch *pebble.Batch) error {
+	redo := new(run)
+	redo.add(nil, batch.Repr())
+	if err := g.writeTable(g.addPath(), []tablePart{{redoSpace, redo, redo.entries}}); err != nil {
+		return err
+	}
+	err := g.store.database.Ingest(context.Background(), g.paths)
+	if err == nil {
+		g.paths = nil
+	} else if stored, readErr := getValue(g.store.database, redoKey); stored == nil && readErr == nil {
+		return err
+	}
+	if err := completeIngestion(g.store.database, batch); err != nil {
+		// Pebble now holds a state that no commit set produces. Only recovery may continue from it.
+		panic(fmt.Errorf("completing an ingestion: %w", err))
+	}
+	return nil
+}
+
+// completeIngestion needs no fsync: until the batch is durable, so is its copy under redoKey, and the
+// write-ahead log makes no later write durable before it.
+func completeIngestion(database *pebble.DB, batch *pebble.Batch) error {
+	if err := batch.Delete(redoKey, nil); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// recoverIngestion completes an ingestion that a crash interrupted.
+func recoverIngestion(database *pebble.DB) error {
+	redo, err := getValue(database, redoKey)
+	if redo == nil {
+		return err
+	}
+	batch := database.NewBatch()
+	defer batch.Close()
+	if err := batch.SetRepr(redo); err != nil {
+		return markCorrupt(err)
+	}
+	return completeIngestion(database, batch)
+}
+
+// removeFiles deletes the tables unless Pebble took them. Open removes any that this leaves.
+func (g *ingestion) removeFiles() {
+	for _, path := range g.paths {
+		_ = g.store.options.FileSystem.Remove(path)
+	}
+}

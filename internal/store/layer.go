@@ -1,0 +1,201 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// run is a list of writes to one space, held in two allocations without pointers, so that millions of
+// entries cost the garbage collector nothing.
+type run struct {
+	data    []byte
+	entries []entry
+}
+
+type entry struct {
+	prefix      uint64 // the key's first bytes, which decide most comparisons
+	offset      uint32
+	keyLength   uint32
+	valueLength int32 // deletionLength for a deletion
+}
+
+const deletionLength = -1
+
+func (e entry) isDeletion() bool { return e.valueLength == deletionLength }
+
+func getSortPrefix(key []byte) uint64 {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
+	var padded [8]byte
+	copy(padded[:], key)
+	return binary.BigEndian.Uint64(padded[:])
+}
+
+func (r *run) getKey(e entry) []byte { return r.data[e.offset : e.offset+e.keyLength] }
+
+// getValue returns nil for a deletion, and otherwise a non-nil slice.
+func (r *run) getValue(e entry) []byte {
+	if e.isDeletion() {
+		return nil
+	}
+	return r.data[e.offset+e.keyLength:][:e.valueLength]
+}
+
+// add appends a write. A nil value is a deletion.
+func (r *run) add(key, value []byte) {
+	added := entry{getSortPrefix(key), uint32(len(r.data)), uint32(len(key)), int32(len(value))}
+	if value == nil {
+		added.valueLength = deletionLength
+	}
+	r.entries = append(r.entries, added)
+	r.data = append(append(r.data, key...), value...)
+}
+
+// take returns an exactly sized copy of the run and empties the run for reuse.
+func (r *run) take() *run {
+	taken := &run{slices.Clone(r.data), slices.Clone(r.entries)}
+	r.data, r.entries = r.data[:0], r.entries[:0]
+	return taken
+}
+
+// combineRuns returns the writes of runs in key order. Of several writes to a key, the last one stays.
+func combineRuns(runs ...*run) *run {
+	dataLength, entryCount := 0, 0
+	for _, part := range runs {
+		dataLength, entryCount = dataLength+len(part.data), entryCount+len(part.entries)
+	}
+	combined := &run{make([]byte, 0, dataLength), make([]entry, 0, entryCount)}
+	for _, part := range runs {
+		for _, moved := range part.entries {
+			moved.offset += uint32(len(combined.data))
+			combined.entries = append(combined.entries, moved)
+		}
+		combined.data = append(combined.data, part.data...)
+	}
+	slices.SortFunc(combined.entries, func(left, right entry) int {
+		if left.prefix != right.prefix {
+			return cmp.Compare(left.prefix, right.prefix)
+		}
+		return cmp.Or(bytes.Compare(combined.getKey(left), combined.getKey(right)), cmp.Compare(right.offset, left.offset))
+	})
+	combined.entries = slices.CompactFunc(combined.entries, func(left, right entry) bool {
+		return left.prefix == right.prefix && bytes.Equal(combined.getKey(left), combined.getKey(right))
+	})
+	return combined
+}
+
+// isAtLeast reports whether e's key is not below key, whose sort prefix is given.
+func (r *run) isAtLeast(e entry, prefix uint64, key []byte) bool {
+	if e.prefix != prefix {
+		return e.prefix > prefix
+	}
+	return bytes.Compare(r.getKey(e), key) >= 0
+}
+
+// sortedRuns is the writes to one space: sorted, non-empty runs with ascending, disjoint key ranges.
+type sortedRuns []*run
+
+// search returns the location of the first write whose key is not below key. runIndex is len(s) if
+// there is none.
+func (s sortedRuns) search(key []byte) (runIndex, entryIndex int) {
+	prefix := getSortPrefix(key)
+	runIndex = sort.Search(len(s), func(index int) bool {
+		return s[index].isAtLeast(s[index].entries[len(s[index].entries)-1], prefix, key)
+	})
+	if runIndex == len(s) {
+		return runIndex, 0
+	}
+	found := s[runIndex]
+	return runIndex, sort.Search(len(found.entries), func(index int) bool { return found.isAtLeast(found.entries[index], prefix, key) })
+}
+
+// lookup returns the write to key, if there is one. The value of a deletion is nil.
+func (s sortedRuns) lookup(key []byte) (value []byte, found bool) {
+	runIndex, entryIndex := s.search(key)
+	if runIndex == len(s) {
+		return nil, false
+	}
+	candidate := s[runIndex].entries[entryIndex]
+	if !bytes.Equal(s[runIndex].getKey(candidate), key) {
+		return nil, false
+	}
+	return s[runIndex].getValue(candidate), true
+}
+
+// iterate yields each write in key order. The value of a deletion is nil.
+func (s sortedRuns) iterate() iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for _, part := range s {
+			for _, e := range part.entries {
+				if !yield(part.getKey(e), part.getValue(e)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// layer is a set of writes that is not in Pebble yet.
+type layer map[space]sortedRuns
+
+// addRun adds a sorted run whose keys follow those already in the space.
+func (l layer) addRun(target space, added *run) {
+	if len(added.entries) > 0 {
+		l[target] = append(l[target], added)
+	}
+}
+
+// overlay returns l's writes with upper's applied on top.
+func (l layer) overlay(upper layer) layer {
+	result := maps.Clone(upper)
+	for target, lowerRuns := range l {
+		if upperRuns := upper[target]; upperRuns != nil {
+			lowerRuns = sortedRuns{combineRuns(slices.Concat(lowerRuns, upperRuns)...)}
+		}
+		result[target] = lowerRuns
+	}
+	return result
+}
+
+func (l layer) listSpaces() []space {
+	return slices.SortedFunc(maps.Keys(l), func(left, right space) int {
+		return cmp.Or(cmp.Compare(left.kind, right.kind), cmp.Compare(left.id, right.id))
+	})
+}
+
+func (l layer) measure() (entryCount, byteCount int) {
+	for _, runs := range l {
+		for _, part := range runs {
+			entryCount, byteCount = entryCount+len(part.entries), byteCount+len(part.data)
+		}
+	}
+	return entryCount, byteCount
+}
+
+func (l layer) writeTo(batch *pebble.Batch) error {
+	var fullKey []byte
+	for _, target := range l.listSpaces() {
+		for key, value := range l[target].iterate() {
+			fullKey = target.appendKey(fullKey[:0], key)
+			if err := writeOrDelete(batch, fullKey, value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func writeOrDelete(batch *pebble.Batch, fullKey, value []byte) error {
+	if value == nil {
+		return batch.Delete(fullKey, nil)
+	}
+	return batch.Set(fullKey, value, nil)
+}

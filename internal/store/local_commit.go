@@ -1,0 +1,226 @@
+package store
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+)
+
+// localCommit is a transaction's net effect, before it has an ID and parents.
+type localCommit struct {
+	commit     commit.Commit
+	bodyDigest [sha256.Size]byte
+	options    CommitOptions
+	changes    []schema.Change
+	base       *View
+	// expected holds, for each row written or locked, its fingerprint in base.
+	expected layer
+
+	result CommitResult
+	err    error
+	done   chan struct{}
+}
+
+func (s *Store) getLocalEpoch() causal.Epoch { return causal.Epoch(s.localEpoch.Load()) }
+
+func (s *Store) generateEpoch() (causal.Epoch, error) {
+	s.randomMutex.Lock()
+	defer s.randomMutex.Unlock()
+	var random [8]byte
+	if _, err := io.ReadFull(s.options.Random, random[:]); err != nil {
+		return 0, fmt.Errorf("generating an epoch: %w", err)
+	}
+	return causal.Epoch(max(1, binary.BigEndian.Uint64(random[:]))), nil
+}
+
+// setTime gives header the wall time, and a clock above that of every commit seen so far.
+func (s *Store) setTime(header *commit.Header) {
+	now := s.options.Now()
+	header.UnixMillis = now.UnixMilli()
+	for {
+		previous := s.clock.Load()
+		if header.Clock = causal.Clock(previous).Advance(now); s.clock.CompareAndSwap(previous, uint64(header.Clock)) {
+			return
+		}
+	}
+}
+
+func (s *Store) observeClock(observed causal.Clock) {
+	for previous := s.clock.Load(); previous < uint64(observed) && !s.clock.CompareAndSwap(previous, uint64(observed)); {
+		previous = s.clock.Load()
+	}
+}
+
+// findContinuedCommit returns the commit that a new epoch follows. That is the last commit written on this
+// disk, unless the disk was restored and has since received its node's later commits: continuing one of
+// those avoids a fork.
+func (s *Store) findContinuedCommit(lastLocal causal.Dot) causal.Dot {
+	if lastLocal.Epoch == s.getLocalEpoch() && !lastLocal.IsZero() {
+		return lastLocal
+	}
+	vector := s.graph.GetVector()
+	if slices.Contains(vector, lastLocal) {
+		return lastLocal
+	}
+	for _, tip := range vector {
+		if record, _ := s.graph.GetRecord(tip.Epoch); record.Node == s.options.Node && s.graph.Expand(causal.Vector{tip}).Covers(lastLocal) {
+			return tip
+		}
+	}
+	return lastLocal
+}
+
+// admitLocalLocked completes and admits a commit whose dot and time are set.
+func (s *Store) admitLocalLocked(admitted *admission, local *localCommit, current *View) error {
+	header := &local.commit.Header
+	header.Parents = current.summary.heads
+	if !admitted.lastLocal.IsZero() {
+		header.Parents = []causal.Dot{admitted.lastLocal}
+	}
+	header.Node, header.Continues = "", causal.Dot{}
+	if header.Dot.Sequence == 1 {
+		header.Node, header.Continues = s.options.Node, s.findContinuedCommit(current.summary.lastLocal)
+	}
+	local.commit.Seal(admitted.getRecord(header.Dot.Epoch).Hash, local.bodyDigest)
+	admitted.lastLocal = header.Dot
+	_, err := admitted.admit(&local.commit)
+	return err
+}
+
+// validateRows fails if a row that the transaction wrote or locked differs in current.
+func (c *localCommit) validateRows(current *View) error {
+	if current == c.base {
+		return nil
+	}
+	var row merge.Row
+	for target, expected := range c.expected {
+		err := func() (err error) {
+			rows := current.state.newCursor(target)
+			defer closeCursor(rows, &err)
+			for key, fingerprint := range expected.iterate() {
+				if err := row.Decode(rows.lookup(key)); err != nil {
+					return markCorrupt(err)
+				}
+				if row.GetFingerprint() != binary.BigEndian.Uint64(fingerprint) {
+					return ErrSerialization
+				}
+			}
+			return nil
+		}()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findRefusedKind returns a kind of conflict in opened that the transaction may not open.
+func (c *localCommit) findRefusedKind(opened *openedConflicts) (merge.ConflictKind, bool) {
+	for _, kind := range []merge.ConflictKind{merge.ConflictSchema, merge.ConflictUnique, merge.ConflictCheck, merge.ConflictForeignKey} {
+		if opened[kind].count > 0 && !slices.Contains(c.options.AllowedConflicts, kind) {
+			return kind, true
+		}
+	}
+	return 0, false
+}
+
+func (c *localCommit) validateConstraints(opened *openedConflicts) error {
+	if kind, isRefused := c.findRefusedKind(opened); isRefused {
+		return &ConstraintError{opened[kind].first}
+	}
+	return nil
+}
+
+// commitAsMergeJob commits a large transaction, a schema change or a dry run. The caller holds the merge lock.
+//
+// The commit's dot is written into its rows while small commits keep taking sequence numbers, so it opens
+// a new epoch. That epoch continues whichever local commit is last when the job installs.
+func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error {
+	job := s.startMergeJob(ctx)
+	defer job.close()
+	if len(local.changes) > 0 && job.base.GetCatalog() != local.base.GetCatalog() {
+		return ErrSerialization
+	}
+	if err := local.validateRows(job.base); err != nil {
+		return err
+	}
+	epoch, err := s.generateEpoch()
+	if err != nil {
+		return err
+	}
+	header := &local.commit.Header
+	header.Dot = causal.Dot{Epoch: epoch, Sequence: 1}
+	s.setTime(header)
+
+	entry := logEntry{weight: getWeight([]commit.Commit{local.commit})}
+	encoded := make(chan struct{})
+	defer func() { <-encoded }()
+	go func(bodies commit.Commit) {
+		defer close(encoded)
+		if !local.options.DryRun {
+			local.bodyDigest, entry.segment.Bodies = commit.HashBody(bodies.Body), commit.EncodeBodies([]commit.Commit{bodies})
+		}
+	}(local.commit)
+
+	if len(local.changes) > 0 {
+		if err := job.applySchema([]schema.Record{{Clock: header.Clock, Dot: header.Dot, Changes: local.changes}}); err != nil {
+			return err
+		}
+	}
+	if err := job.applyOperations([]*commit.Commit{&local.commit}); err != nil {
+		return err
+	}
+	local.result.ConflictCount = job.result.opened.getTotal()
+	if err := local.validateConstraints(&job.result.opened); err != nil || local.options.DryRun {
+		return err
+	}
+
+	<-encoded
+	s.moveBodies(&entry, job.result.writes)
+	job.validateReplay = func(group *localGroup) error {
+		if haveCommonKey(group.delta.writes, local.expected) {
+			return ErrSerialization
+		}
+		return nil
+	}
+	job.finalize = func(current *View, _ *pebble.Batch) error {
+		if _, isRefused := local.findRefusedKind(&job.replayOpened); isRefused {
+			return ErrSerialization
+		}
+		if err := s.admitLocalLocked(job.admission, local, current); err != nil {
+			return err
+		}
+		entry.segment.Headers = commit.EncodeHeaders([]commit.Commit{local.commit})
+		job.admission.logEntries = []logEntry{entry}
+		return nil
+	}
+	if err := job.install(); err != nil {
+		return err
+	}
+	local.result.Commit = header.Dot
+	return nil
+}
+
+// haveCommonKey reports whether two layers write a common key. It iterates over the first.
+func haveCommonKey(small, large layer) bool {
+	for target, runs := range small {
+		if other := large[target]; other != nil {
+			for key := range runs.iterate() {
+				if _, found := other.lookup(key); found {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}

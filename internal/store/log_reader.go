@@ -1,0 +1,194 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+)
+
+// ReadSegments calls visit with segments that hold exactly the commits in ranges, in causal order, until
+// visit returns an error. ranges has at most one range per epoch. Stored segments are passed on without
+// decoding where possible. It fails before the first call if a commit is unknown or pruned.
+func (v *View) ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) (err error) {
+	positions, err := v.findPositions(ranges)
+	if err != nil {
+		return err
+	}
+	selection := make(rangeSet, len(ranges))
+	for _, selected := range ranges {
+		selection[selected.Epoch] = selected
+	}
+	entries := v.state.newCursor(logSpace)
+	defer closeCursor(entries, &err)
+	combiner := segmentCombiner{emit: visit}
+	for _, position := range positions {
+		stored, err := decodeLogEntry(entries.lookup(encodeNumbers(position)))
+		if err != nil {
+			return err
+		}
+		held, err := stored.getRanges()
+		if err != nil {
+			return err
+		}
+		if selection.containsAll(held) && (!stored.isSmall() || len(positions) == 1) {
+			err = combiner.addStored(v.state, &stored)
+		} else {
+			err = combiner.addSelected(v.state, &stored, selection)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return combiner.flush()
+}
+
+type rangeSet map[causal.Epoch]causal.Range
+
+func (s rangeSet) contains(dot causal.Dot) bool {
+	return s[dot.Epoch].First <= dot.Sequence && dot.Sequence <= s[dot.Epoch].Last
+}
+
+func (s rangeSet) containsAll(ranges []causal.Range) bool {
+	return !slices.ContainsFunc(ranges, func(held causal.Range) bool {
+		return held.First < s[held.Epoch].First || held.Last > s[held.Epoch].Last
+	})
+}
+
+// segmentCombiner encodes the commits of small or partly selected entries together, which compresses better.
+type segmentCombiner struct {
+	emit    func(*commit.Segment) error
+	pending []commit.Commit
+	weight  int
+}
+
+func (c *segmentCombiner) addStored(source state, stored *logEntry) error {
+	segment, err := stored.loadSegment(source)
+	if err != nil {
+		return err
+	}
+	if err := c.flush(); err != nil {
+		return err
+	}
+	return c.emit(segment)
+}
+
+func (c *segmentCombiner) addSelected(source state, stored *logEntry, selection rangeSet) error {
+	commits, err := stored.loadCommits(source)
+	if err != nil {
+		return err
+	}
+	commits = slices.DeleteFunc(commits, func(held commit.Commit) bool { return !selection.contains(held.Dot) })
+	c.pending, c.weight = append(c.pending, commits...), c.weight+getWeight(commits)
+	if c.weight < commit.SegmentOperationCount {
+		return nil
+	}
+	return c.flush()
+}
+
+func (c *segmentCombiner) flush() error {
+	if len(c.pending) == 0 {
+		return nil
+	}
+	segment := commit.EncodeSegment(c.pending)
+	c.pending, c.weight = nil, 0
+	return c.emit(segment)
+}
+
+// findPositions returns the sorted positions of the entries that hold the commits in ranges.
+func (v *View) findPositions(ranges []causal.Range) (positions []uint64, err error) {
+	index := v.state.newCursor(logIndexSpace)
+	defer closeCursor(index, &err)
+	for _, selected := range ranges {
+		first := causal.Dot{Epoch: selected.Epoch, Sequence: selected.First}
+		// The graph is at least as new as the view, so this errs only toward "pruned".
+		if record, _ := v.store.graph.GetRecord(first.Epoch); first.Sequence > 0 && first.Sequence <= record.Pruned {
+			return nil, fmt.Errorf("%w: %s", ErrPruned, first)
+		}
+		epochKey, last := encodeNumbers(uint64(selected.Epoch)), uint64(0)
+		for valid := index.seek(encodeNumbers(uint64(first.Epoch), first.Sequence)); valid && bytes.HasPrefix(index.getKey(), epochKey); valid = index.next() {
+			positions = append(positions, binary.BigEndian.Uint64(index.getValue()))
+			if last = binary.BigEndian.Uint64(index.getKey()[len(epochKey):]); last >= selected.Last {
+				break
+			}
+		}
+		if last < selected.Last || selected.First == 0 || selected.First > selected.Last {
+			return nil, fmt.Errorf("%w: %s", ErrCommitNotFound, causal.Dot{Epoch: selected.Epoch, Sequence: selected.Last})
+		}
+	}
+	slices.Sort(positions)
+	return slices.Compact(positions), nil
+}
+
+// LogBlock is the commits of one log entry, in the order in which this node applied them.
+type LogBlock struct {
+	view  *View
+	entry logEntry
+}
+
+// GetRanges returns the block's commits by epoch. It is much cheaper than GetHeaders.
+func (b *LogBlock) GetRanges() ([]causal.Range, error) { return b.entry.getRanges() }
+
+// GetHeaders returns the block's headers. It is much cheaper than GetCommits.
+func (b *LogBlock) GetHeaders() ([]commit.Header, error) {
+	headers, err := commit.DecodeHeaders(b.entry.segment.Headers)
+	return headers, markCorrupt(err)
+}
+
+// GetCommits returns the block's commits.
+func (b *LogBlock) GetCommits() ([]commit.Commit, error) { return b.entry.loadCommits(b.view.state) }
+
+// FindLogBlock returns the block that holds a commit, or ErrCommitNotFound or ErrPruned.
+func (v *View) FindLogBlock(dot causal.Dot) (*LogBlock, error) {
+	positions, err := v.findPositions([]causal.Range{{Epoch: dot.Epoch, First: dot.Sequence, Last: dot.Sequence}})
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := v.state.get(logSpace, encodeNumbers(positions[0]))
+	if err != nil {
+		return nil, err
+	}
+	stored, err := decodeLogEntry(encoded)
+	return &LogBlock{v, stored}, err
+}
+
+// GetCommit returns a retained commit, or ErrCommitNotFound or ErrPruned.
+func (v *View) GetCommit(dot causal.Dot) (*commit.Commit, error) {
+	block, err := v.FindLogBlock(dot)
+	if err != nil {
+		return nil, err
+	}
+	commits, err := block.GetCommits()
+	if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(commits, func(held commit.Commit) bool { return held.Dot == dot })
+	if index < 0 {
+		return nil, markCorrupt(fmt.Errorf("the log index names the wrong entry for commit %s", dot))
+	}
+	return &commits[index], nil
+}
+
+// ScanLog calls visit for each block of the log, oldest or newest first, until visit returns an error.
+// A block stays valid while the view is held.
+func (v *View) ScanLog(newestFirst bool, visit func(*LogBlock) error) (err error) {
+	entries := newPebbleCursor(v.state.snapshot, logSpace)
+	defer closeCursor(entries, &err)
+	start, advance := entries.seek, entries.next
+	if newestFirst {
+		start, advance = entries.seekBelow, entries.previous
+	}
+	for valid := start(nil); valid; valid = advance() {
+		stored, err := decodeLogEntry(bytes.Clone(entries.getValue()))
+		if err != nil {
+			return err
+		}
+		if err := visit(&LogBlock{v, stored}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

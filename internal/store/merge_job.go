@@ -1,0 +1,232 @@
+package store
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+)
+
+const (
+	// A layer above either limit is ingested as sorted tables. Below them, a batch holds the write lock
+	// for less time than an ingestion's fsyncs do.
+	maxBatchEntryCount = 8192
+	maxBatchByteCount  = 2 << 20
+	// minParallelOperationCount is where starting workers costs less than it saves.
+	minParallelOperationCount = 256
+	// maxUnlockedReplayCount bounds the rounds that replay local commits before taking the write lock.
+	// Each round is shorter than the one before, unless local writers saturate a core.
+	maxUnlockedReplayCount = 4
+	maxLockedReplayGroups  = 4
+)
+
+// localGroup is a group of local commits that became visible while a merge job was running.
+type localGroup struct {
+	commits []*commit.Commit
+	delta   delta
+}
+
+// mergeJob applies a change of any size without making local writers wait for it.
+//
+// The job computes its writes from a snapshot. Local commits continue meanwhile, and the job's writes
+// would overwrite theirs. Operations commute, so the job undoes each such commit's keys, applies the
+// commit again on top of its own result, and installs those corrections atomically with its writes.
+// Only the last few commits are replayed under the write lock.
+//
+// One job runs at a time: its caller holds the merge lock.
+type mergeJob struct {
+	store     *Store
+	pool      workerPool
+	base      *View
+	admission *admission
+	result    delta
+
+	// validateReplay, if set, can refuse the job because of local commits made meanwhile.
+	validateReplay func(group *localGroup) error
+	// replayOpened counts the conflicts that those commits open after the job, minus those they had opened.
+	replayOpened openedConflicts
+	// finalize, if set, runs under the write lock just before the installation, and can add to its batch.
+	finalize func(current *View, batch *pebble.Batch) error
+}
+
+// startMergeJob starts a job on the latest view. The caller holds the merge lock, and closes the job.
+func (s *Store) startMergeJob(ctx context.Context) *mergeJob {
+	s.viewMutex.Lock()
+	defer s.viewMutex.Unlock()
+	s.isMerging = true
+	base := s.view.Retain()
+	return &mergeJob{
+		store: s, pool: workerPool{ctx, s.options.WorkerCount}, base: base,
+		admission: newAdmission(s.graph), result: delta{writes: layer{}, after: base.state},
+	}
+}
+
+func (j *mergeJob) close() {
+	j.store.viewMutex.Lock()
+	j.store.isMerging, j.store.concurrentGroups = false, nil
+	j.store.viewMutex.Unlock()
+	j.base.Release()
+}
+
+// addDelta adds a change that was computed against j.result.after.
+func (j *mergeJob) addDelta(added delta, err error) error {
+	if err != nil {
+		return err
+	}
+	j.result.writes = j.result.writes.overlay(added.writes)
+	j.result.opened.addAll(added.opened)
+	j.result.after = added.after
+	j.result.after.layers = []layer{j.result.writes}
+	return nil
+}
+
+// applySchema adds the effect of schema commits. It precedes the row operations of the same job, which
+// is valid because the state is a function of the commit set, not of its order.
+func (j *mergeJob) applySchema(records []schema.Record) error {
+	if len(records) == 0 {
+		return nil
+	}
+	return j.addDelta(changeCatalog(j.pool, j.result.after, j.result.after.catalog.Replay(records)))
+}
+
+// applyOperations adds the effect of the row operations of commits.
+func (j *mergeJob) applyOperations(commits []*commit.Commit) error {
+	return j.addDelta(applyCommits(j.choosePool(commits), j.result.after, commits))
+}
+
+func (j *mergeJob) choosePool(commits []*commit.Commit) workerPool {
+	operationCount := 0
+	for _, applied := range commits {
+		if operationCount += applied.OperationCount; operationCount >= minParallelOperationCount {
+			return j.pool
+		}
+	}
+	return inlinePool
+}
+
+// install makes the job's result durable and visible, atomically.
+func (j *mergeJob) install() error {
+	s := j.store
+	batch := s.database.NewBatch()
+	defer batch.Close()
+	tables := &ingestion{store: s}
+	defer tables.removeFiles()
+	if entryCount, byteCount := j.result.writes.measure(); entryCount > s.options.MaxBatchEntryCount || byteCount > maxBatchByteCount {
+		if err := tables.writeLayer(j.pool, j.result.writes); err != nil {
+			return err
+		}
+	} else if err := j.result.writes.writeTo(batch); err != nil {
+		return err
+	}
+	s.options.BeforeInstall()
+
+	for range maxUnlockedReplayCount {
+		groups := s.takeConcurrentGroups()
+		if err := j.replay(groups, batch); err != nil {
+			return err
+		}
+		if len(groups) <= maxLockedReplayGroups {
+			break
+		}
+	}
+	if err := s.writeLock.acquire(j.pool.ctx); err != nil {
+		return err
+	}
+	defer s.writeLock.release()
+	if err := j.replay(s.takeConcurrentGroups(), batch); err != nil {
+		return err
+	}
+	if j.finalize != nil {
+		if err := j.finalize(s.view, batch); err != nil {
+			return err
+		}
+	}
+	return s.commitLocked(batch, tables, j.admission, j.result.after, nil)
+}
+
+func (s *Store) takeConcurrentGroups() []*localGroup {
+	s.viewMutex.Lock()
+	defer s.viewMutex.Unlock()
+	groups := s.concurrentGroups
+	s.concurrentGroups = nil
+	return groups
+}
+
+// replay adds to batch the corrections for local commits that Pebble holds and the job's snapshot does not.
+func (j *mergeJob) replay(groups []*localGroup, batch *pebble.Batch) error {
+	if len(groups) == 0 {
+		return nil
+	}
+	var commits []*commit.Commit
+	for _, group := range groups {
+		commits = append(commits, group.commits...)
+		for kind, opened := range group.delta.opened {
+			j.replayOpened[kind].count -= opened.count
+		}
+		if j.validateReplay != nil {
+			if err := j.validateReplay(group); err != nil {
+				return err
+			}
+		}
+	}
+	replayed, err := applyCommits(j.choosePool(commits), j.result.after, commits)
+	if err != nil {
+		return err
+	}
+	for kind, opened := range replayed.opened {
+		j.replayOpened[kind].count += opened.count
+	}
+	j.result.after = replayed.after
+	for _, group := range groups {
+		if err := undoStaleWrites(batch, group.delta.writes, replayed); err != nil {
+			return err
+		}
+	}
+	return replayed.writes.writeTo(batch)
+}
+
+// undoStaleWrites restores the keys that local commits wrote at first and do not write when replayed,
+// such as the index entry of a row that the job deletes.
+func undoStaleWrites(batch *pebble.Batch, original layer, replayed delta) error {
+	for target, runs := range original {
+		for key := range runs.iterate() {
+			if _, isRewritten := replayed.writes[target].lookup(key); isRewritten {
+				continue
+			}
+			value, err := replayed.after.get(target, key)
+			if err != nil {
+				return err
+			}
+			if err := writeOrDelete(batch, target.getKey(key), value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// commitLocked makes batch and tables durable together with the admission's metadata, and then
+// publishes the state after. The caller holds the write lock.
+func (s *Store) commitLocked(batch *pebble.Batch, tables *ingestion, admitted *admission, after state, local *localGroup) error {
+	next, err := admitted.write(batch, s.view, after)
+	if err != nil {
+		return err
+	}
+	if tables == nil || len(tables.paths) == 0 {
+		err = batch.Commit(pebble.Sync)
+	} else {
+		err = tables.commit(batch)
+	}
+	if err != nil {
+		return err
+	}
+	if !admitted.lastLocal.IsZero() {
+		s.localEpoch.Store(uint64(admitted.lastLocal.Epoch))
+		s.confirmations.track(admitted.lastLocal)
+	}
+	s.publishLocked(after, next, admitted.records, local)
+	s.sealer.notify(admitted.logEntries)
+	return nil
+}

@@ -1,0 +1,106 @@
+package store
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Options configures a store. Only Directory and Node are required.
+type Options struct {
+	Directory string
+	// Node is the member name recorded in this process's epochs.
+	Node       string
+	FileSystem vfs.FS
+	Now        func() time.Time
+	// Random supplies epochs.
+	Random io.Reader
+	Logger *slog.Logger
+	// CacheBytes is the size of the block cache.
+	CacheBytes int64
+	// WorkerCount is the parallelism of a merge. It defaults to the number of usable cores.
+	WorkerCount int
+
+	// The remaining options let tests and the simulator reach rare paths with little data.
+
+	// MaxBatchEntryCount is the number of keys above which a merge ingests tables.
+	MaxBatchEntryCount int
+	// MaxGroupedRowCount is the number of rows above which a local commit runs as a merge job.
+	MaxGroupedRowCount int
+	// BeforeInstall is called by each merge job between computing its writes and installing them. The
+	// function can make small local commits.
+	BeforeInstall func()
+	// DisableBackgroundWork leaves SealLog to the caller.
+	DisableBackgroundWork bool
+}
+
+const (
+	defaultCacheBytes = 32 << 20
+	// maxGroupedRowCount keeps a transaction's time under the write lock to a few milliseconds.
+	maxGroupedRowCount = 512
+)
+
+func (o Options) withDefaults() Options {
+	o.FileSystem = cmp.Or(o.FileSystem, vfs.Default)
+	o.Random = cmp.Or(o.Random, rand.Reader)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
+	o.WorkerCount = cmp.Or(o.WorkerCount, runtime.GOMAXPROCS(0))
+	o.MaxBatchEntryCount = cmp.Or(o.MaxBatchEntryCount, maxBatchEntryCount)
+	o.MaxGroupedRowCount = cmp.Or(o.MaxGroupedRowCount, maxGroupedRowCount)
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	if o.BeforeInstall == nil {
+		o.BeforeInstall = func() {}
+	}
+	return o
+}
+
+// newPebbleOptions tunes Pebble for merges that read in key order and ingest their result.
+func newPebbleOptions(options Options) *pebble.Options {
+	result := &pebble.Options{
+		FS:                 options.FileSystem,
+		Logger:             pebbleLogger{options.Logger},
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		CacheSize:          options.CacheBytes,
+		MemTableSize:       16 << 20,
+		// An ingestion queues like a memtable, and would block on a flush if the queue were full.
+		MemTableStopWritesThreshold: 64,
+		// Each batch of a long catch-up adds a sublevel. Local writers must not stall behind them.
+		L0StopWritesThreshold: 1000,
+	}
+	// Ordered seeks look like hot reads, and index updates like dense tombstones. Compacting for either
+	// rewrites hundreds of megabytes after every large merge.
+	result.Experimental.ReadSamplingMultiplier = -1
+	result.Experimental.TombstoneDenseCompactionThreshold = 2
+	for level := range result.Levels {
+		result.Levels[level].BlockSize = 16 << 10
+		result.Levels[level].IndexBlockSize = 32 << 10
+		result.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+		result.TargetFileSizes[level] = maxTableBytes
+	}
+	result.EnsureDefaults()
+	return result
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("storage error", "error", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf is called when the write-ahead log or manifest cannot be written. Pebble must not continue.
+func (pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic(fmt.Errorf("unrecoverable storage error: "+format, arguments...))
+}

@@ -1,0 +1,176 @@
+// Package store keeps a node's rows, indexes, conflicts and commit log in Pebble.
+//
+// Invariants:
+//   - Rows, indexes and conflicts are a function of the applied commit set. One pipeline maintains them
+//     for local and remote commits (pipeline.go).
+//   - Readers see only a View, which is published after its commits are durable. Pebble itself shows a
+//     write before its fsync.
+//   - Small local commits hold the write lock for one group commit (group_commit.go). Everything else is
+//     a merge job, which holds it only to install its result (merge_job.go).
+//
+// The lock order is merge lock, exclusive gate, write lock, view mutex.
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/schema"
+)
+
+// Store is one node's database, or one branch's. It is safe for concurrent use.
+type Store struct {
+	options       Options
+	database      *pebble.DB
+	writerOptions sstable.WriterOptions
+	graph         *causal.Graph
+
+	mergeLock, writeLock lock
+	// exclusiveGate is held for writing by an exclusive transaction, and for reading by other small commits.
+	exclusiveGate sync.RWMutex
+
+	queueMutex sync.Mutex
+	queue      []*localCommit
+
+	viewMutex        sync.Mutex
+	view             *View // replaced under both the write lock and viewMutex, so either suffices to read it
+	isMerging        bool
+	concurrentGroups []*localGroup
+	openViews        sync.WaitGroup
+
+	localEpoch    atomic.Uint64 // zero until this process commits
+	clock         atomic.Uint64
+	randomMutex   sync.Mutex
+	lastBodyID    atomic.Uint64
+	nextStagingID atomic.Uint64
+	confirmations confirmations
+	sealer        logSealer
+
+	stopBackground context.CancelFunc
+	background     sync.WaitGroup
+}
+
+// Open opens the store in options.Directory, or creates an empty one, and recovers from a crash.
+func Open(options Options) (*Store, error) {
+	options = options.withDefaults()
+	pebbleOptions := newPebbleOptions(options)
+	database, err := pebble.Open(options.Directory, pebbleOptions)
+	if err != nil {
+		return nil, fmt.Errorf("opening store %s: %w", options.Directory, err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Store{
+		options: options, database: database, graph: causal.NewGraph(),
+		writerOptions: pebbleOptions.MakeWriterOptions(0, database.TableFormat()),
+		mergeLock:     newLock(ctx), writeLock: newLock(ctx), stopBackground: cancel,
+	}
+	s.sealer.wakeup = make(chan struct{}, 1)
+	if err := s.load(); err != nil {
+		cancel()
+		return nil, errors.Join(fmt.Errorf("opening store %s: %w", options.Directory, err), database.Close())
+	}
+	if !options.DisableBackgroundWork {
+		s.background.Go(func() { s.runSealer(ctx) })
+	}
+	return s, nil
+}
+
+func (s *Store) load() error {
+	if err := s.checkFormat(); err != nil {
+		return err
+	}
+	if err := recoverIngestion(s.database); err != nil {
+		return err
+	}
+	fileSystem := s.options.FileSystem
+	staging := fileSystem.PathJoin(s.options.Directory, stagingDirectory)
+	if err := errors.Join(fileSystem.RemoveAll(staging), fileSystem.MkdirAll(staging, 0o700)); err != nil {
+		return err
+	}
+	source := state{snapshot: s.database}
+	loadedSummary, summaryErr := loadSummary(s.database)
+	records, recordsErr := loadEpochRecords(source)
+	counts, countsErr := loadTableCounts(source)
+	schemaRecords, schemaErr := loadSchemaRecords(source)
+	lastBodyID, bodyErr := loadLastBodyID(s.database)
+	if err := errors.Join(summaryErr, recordsErr, countsErr, schemaErr, bodyErr, s.confirmations.load(source, records)); err != nil {
+		return err
+	}
+	s.lastBodyID.Store(lastBodyID)
+	s.publishLocked(state{catalog: schema.NewCatalog().Replay(schemaRecords), counts: counts}, loadedSummary, records, nil)
+	return nil
+}
+
+func (s *Store) checkFormat() error {
+	stored, err := getValue(s.database, formatKey)
+	if err != nil {
+		return err
+	}
+	if stored == nil {
+		return s.database.Set(formatKey, binary.AppendUvarint(nil, formatVersion), pebble.Sync)
+	}
+	if version, _ := binary.Uvarint(stored); version != formatVersion {
+		return fmt.Errorf("the data has format version %d, and this build reads version %d; upgrade meshdb", version, formatVersion)
+	}
+	return nil
+}
+
+// Close fails later writes with ErrClosed, and waits for running writes and for every view and
+// transaction to be released. No other method may be called afterwards.
+func (s *Store) Close() error {
+	s.stopBackground()
+	s.background.Wait()
+	s.mergeLock.drain()
+	s.writeLock.drain()
+	s.view.Release()
+	s.openViews.Wait()
+	return s.database.Close()
+}
+
+// GetGraph returns the live graph of the durable commit set. The caller must not update it.
+func (s *Store) GetGraph() *causal.Graph { return s.graph }
+
+// GetOptions returns the store's options, with defaults filled in.
+func (s *Store) GetOptions() Options { return s.options }
+
+// Checkpoint writes an independent copy of the store to a new directory, which Open accepts. On one file
+// system the copy shares the immutable files, so it takes milliseconds.
+func (s *Store) Checkpoint(ctx context.Context, directory string) error {
+	if err := s.writeLock.acquire(ctx); err != nil {
+		return err
+	}
+	defer s.writeLock.release()
+	return s.database.Checkpoint(directory, pebble.WithFlushedWAL())
+}
+
+// lock is a mutex whose waiters give up when their context ends or the store closes.
+type lock struct {
+	slot   chan struct{}
+	closed <-chan struct{}
+}
+
+func newLock(lifetime context.Context) lock { return lock{make(chan struct{}, 1), lifetime.Done()} }
+
+func (l lock) acquire(ctx context.Context) error {
+	select {
+	case l.slot <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-l.closed:
+		return ErrClosed
+	}
+}
+
+func (l lock) release() { <-l.slot }
+
+// drain acquires the lock for good.
+func (l lock) drain() { l.slot <- struct{}{} }

@@ -1,0 +1,193 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+// MaxTransactionBytes bounds the keys and values that one transaction writes. Every node holds a commit
+// in memory to apply it. A million rows of 500 bytes fit.
+const MaxTransactionBytes = 512 << 20
+
+// Transaction is a snapshot plus a write set. It is not safe for concurrent use, and ends with Commit or
+// Rollback.
+type Transaction struct {
+	store   *Store
+	view    *View
+	unlock  []func()
+	mode    lockMode
+	pending Savepoint
+}
+
+type lockMode int
+
+const (
+	modeConcurrent lockMode = iota
+	modeSerial
+	modeExclusive
+)
+
+// Savepoint is the uncommitted state of a transaction.
+type Savepoint struct {
+	// writes maps the full key of a row to its concatenated values, or to nil if it is deleted. It also
+	// holds locks and index entries; see transaction_scan.go.
+	writes         *btree.Map[string, []byte]
+	byteCount      int
+	catalog        *schema.Catalog
+	changes        []schema.Change
+	operations     []byte
+	operationCount int
+}
+
+// Kinds of space that exist only in a write set.
+const (
+	kindLock      = 'l' // per table: the rows locked
+	kindIndexFlag = 'm' // per index: present once the index's entries are in the write set
+)
+
+// Begin starts a transaction on the latest view. It blocks nobody, and its commit can lose a race.
+func (s *Store) Begin() *Transaction {
+	view := s.AcquireView()
+	return &Transaction{store: s, view: view, pending: Savepoint{writes: btree.NewMap[string, []byte](16), catalog: view.GetCatalog()}}
+}
+
+// BeginSerial starts a transaction during which only small local commits are applied: no merge, schema
+// change or other serial transaction. It suits DDL, reverts and branch merges.
+func (s *Store) BeginSerial(ctx context.Context) (*Transaction, error) {
+	return s.beginLocked(ctx, modeSerial)
+}
+
+// BeginExclusive starts a transaction during which nothing else is applied, so that it cannot lose a
+// race. It is the last resort of a statement that keeps losing.
+func (s *Store) BeginExclusive(ctx context.Context) (*Transaction, error) {
+	return s.beginLocked(ctx, modeExclusive)
+}
+
+func (s *Store) beginLocked(ctx context.Context, mode lockMode) (*Transaction, error) {
+	if err := s.mergeLock.acquire(ctx); err != nil {
+		return nil, err
+	}
+	unlock := []func(){s.mergeLock.release}
+	if mode == modeExclusive {
+		s.exclusiveGate.Lock()
+		unlock = append(unlock, s.exclusiveGate.Unlock)
+	}
+	transaction := s.Begin()
+	transaction.mode, transaction.unlock = mode, unlock
+	return transaction, nil
+}
+
+// Rollback ends the transaction. It does nothing if the transaction has ended. Open iterators stay valid.
+func (t *Transaction) Rollback() {
+	if t.view == nil {
+		return
+	}
+	t.view.Release()
+	for _, unlock := range t.unlock {
+		unlock()
+	}
+	t.view = nil
+}
+
+// GetView returns the snapshot that the transaction reads. It is valid until the transaction ends.
+func (t *Transaction) GetView() *View { return t.view }
+
+// GetCatalog returns the schema, with the transaction's own changes.
+func (t *Transaction) GetCatalog() *schema.Catalog { return t.pending.catalog }
+
+// HasChanges reports whether the transaction has written or locked a row or changed the schema.
+func (t *Transaction) HasChanges() bool { return t.pending.byteCount > 0 || len(t.pending.changes) > 0 }
+
+// CreateSavepoint returns the current state, in constant time.
+func (t *Transaction) CreateSavepoint() Savepoint { return t.pending.clone() }
+
+// RollbackTo returns to a savepoint, which stays usable.
+func (t *Transaction) RollbackTo(savepoint Savepoint) { t.pending = savepoint.clone() }
+
+func (s Savepoint) clone() Savepoint {
+	s.writes, s.changes, s.operations = s.writes.Copy(), slices.Clip(s.changes), slices.Clip(s.operations)
+	return s
+}
+
+// ChangeSchema validates a schema change and applies it to the transaction's catalog. It must precede
+// the transaction's row writes.
+func (t *Transaction) ChangeSchema(change schema.Change) error {
+	if t.pending.byteCount > 0 {
+		return errors.New("a schema change cannot follow row changes in one transaction")
+	}
+	planned, catalog, err := t.pending.catalog.Plan(change, t.collectDots)
+	if err != nil {
+		return err
+	}
+	t.pending.changes, t.pending.catalog = append(t.pending.changes, planned), catalog
+	t.pending.writes = btree.NewMap[string, []byte](16)
+	return nil
+}
+
+// collectDots returns a coverage of every version in table. For the table's rows it is equivalent to the
+// node's version vector, and it needs no ancestry to interpret.
+func (t *Transaction) collectDots(table *schema.Table) (causal.Coverage, error) {
+	seen := causal.Coverage{}
+	return seen, t.view.ScanRows(table.ID, func(_ []byte, row *merge.Row) error {
+		for index := range row.Versions {
+			seen.Add(row.Versions[index].Dot)
+		}
+		return nil
+	})
+}
+
+// Put inserts or replaces the row whose primary key is in values, which is parallel to table.Columns.
+// Constraints are checked at commit.
+func (t *Transaction) Put(table *schema.Table, values []value.Value) error {
+	values = slices.Clone(values)
+	table.ComputeGenerated(values)
+	key := table.AppendKey(nil, table.Primary, values)
+	for _, index := range table.Indexes {
+		if t.hasIndexEntries(index) {
+			t.addIndexEntry(table, index, key, values)
+		}
+	}
+	return t.write(getRowSpace(table.ID), key, slices.Concat(values...))
+}
+
+// Delete deletes the row at key, if there is one.
+func (t *Transaction) Delete(table *schema.Table, key []byte) error {
+	return t.write(getRowSpace(table.ID), key, nil)
+}
+
+// Lock makes the commit fail with ErrSerialization if another commit changes the row at key first.
+func (t *Transaction) Lock(table commit.TableID, key []byte) error {
+	return t.write(space{kindLock, uint64(table)}, key, nil)
+}
+
+func (t *Transaction) write(target space, key, values []byte) error {
+	previous, replaced := t.pending.writes.Set(string(target.getKey(key)), values)
+	if replaced {
+		return t.addBytes(len(values) - len(previous))
+	}
+	return t.addBytes(len(key) + len(values))
+}
+
+func (t *Transaction) addBytes(byteCount int) error {
+	if t.pending.byteCount += byteCount; t.pending.byteCount > MaxTransactionBytes {
+		return ErrTransactionTooLarge
+	}
+	return nil
+}
+
+// AddOperations adds count operations, encoded by commit.AppendOperation, to the commit as they are. The
+// transaction's reads do not see them, and they commute with other commits unless their rows are locked.
+// A transaction has at most one operation or Put per row.
+func (t *Transaction) AddOperations(body []byte, count int) error {
+	t.pending.operations, t.pending.operationCount = append(t.pending.operations, body...), t.pending.operationCount+count
+	return t.addBytes(len(body))
+}

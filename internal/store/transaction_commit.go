@@ -1,0 +1,177 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+	"meshdb/internal/wire"
+)
+
+// CommitOptions describes a local commit.
+type CommitOptions struct {
+	// Kind defaults to KindWrite, or to KindSchema if the transaction changes the schema.
+	Kind     commit.Kind
+	Author   string
+	Message  string
+	Settings []commit.Setting
+	// AllowedConflicts lists the kinds of constraint break that are recorded instead of refused. Update
+	// and delete conflicts are always allowed.
+	AllowedConflicts []merge.ConflictKind
+	// DryRun computes the result and commits nothing.
+	DryRun bool
+}
+
+// AllConstraintConflicts is the CommitOptions.AllowedConflicts that refuses nothing.
+var AllConstraintConflicts = []merge.ConflictKind{merge.ConflictForeignKey, merge.ConflictUnique, merge.ConflictCheck, merge.ConflictSchema}
+
+// CommitResult describes a finished transaction.
+type CommitResult struct {
+	Commit        causal.Dot // zero after a dry run, or if the transaction had no net effect
+	RowCount      int
+	ConflictCount int // conflicts opened
+}
+
+// Commit ends the transaction. When it returns nil, the commit is durable and visible; otherwise nothing
+// was committed. It fails with ErrSerialization or a *ConstraintError if validation does.
+func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (CommitResult, error) {
+	defer t.Rollback()
+	if !t.HasChanges() && len(options.Settings) == 0 {
+		return CommitResult{}, nil
+	}
+	local, err := t.buildCommit(options)
+	if err != nil {
+		return CommitResult{}, err
+	}
+	header, s := &local.commit.Header, t.store
+	local.result.RowCount = header.OperationCount
+	switch {
+	case header.OperationCount == 0 && len(local.changes) == 0 && len(header.Settings) == 0:
+		// A write of the values that the snapshot showed is still a write: it must not be acknowledged if
+		// the row has other values by now.
+		current := s.AcquireView()
+		defer current.Release()
+		err = local.validateRows(current)
+	case getWeight([]commit.Commit{local.commit}) > s.options.MaxGroupedRowCount || len(local.changes) > 0 || options.DryRun:
+		if t.mode == modeConcurrent {
+			if err := s.mergeLock.acquire(ctx); err != nil {
+				return CommitResult{}, err
+			}
+			defer s.mergeLock.release()
+		}
+		err = s.commitAsMergeJob(ctx, local)
+	default:
+		if t.mode != modeExclusive {
+			s.exclusiveGate.RLock()
+			defer s.exclusiveGate.RUnlock()
+		}
+		err = s.commitInGroup(local)
+	}
+	if err != nil {
+		return CommitResult{}, err
+	}
+	return local.result, nil
+}
+
+// buildCommit turns the write set into operations, by comparing it with the transaction's snapshot.
+func (t *Transaction) buildCommit(options CommitOptions) (*localCommit, error) {
+	local := &localCommit{options: options, changes: t.pending.changes, base: t.view, expected: layer{}}
+	local.commit.Header = commit.Header{
+		Kind: options.Kind, Author: options.Author, Message: options.Message,
+		Settings: options.Settings, OperationCount: t.pending.operationCount,
+	}
+	local.commit.Body = t.pending.operations
+	if len(local.changes) > 0 {
+		local.commit.Schema = schema.EncodeChanges(local.changes)
+		if options.Kind == commit.KindWrite {
+			local.commit.Kind = commit.KindSchema
+		}
+	}
+	builder := operationBuilder{local: local, catalog: t.pending.catalog}
+	var err error
+	for _, kind := range []byte{kindLock, kindRow} {
+		t.pending.writes.Ascend(string(kind), func(fullKey string, values []byte) bool {
+			if fullKey[0] != kind || err != nil {
+				return false
+			}
+			err = builder.addRow([]byte(fullKey), values)
+			return true
+		})
+		if finishErr := builder.finishTable(); err == nil {
+			err = finishErr
+		}
+	}
+	return local, err
+}
+
+// operationBuilder receives a write set's rows in key order.
+type operationBuilder struct {
+	local   *localCommit
+	catalog *schema.Catalog
+
+	table      *schema.Table
+	rows       *RowReader
+	expected   *run
+	projection merge.Projection
+	operation  commit.Operation
+	after      []value.Value
+}
+
+func (b *operationBuilder) addRow(fullKey, encodedValues []byte) error {
+	tableID, key := commit.TableID(binary.BigEndian.Uint64(fullKey[1:])), fullKey[spacePrefixLength:]
+	if b.table == nil || b.table.ID != tableID {
+		if err := b.finishTable(); err != nil {
+			return err
+		}
+		b.table, b.rows, b.expected = b.catalog.Tables[tableID], b.local.base.NewRowReader(tableID), new(run)
+	}
+	row, err := b.rows.GetRow(key)
+	if err != nil {
+		return err
+	}
+	var fingerprint [8]byte
+	binary.BigEndian.PutUint64(fingerprint[:], row.GetFingerprint())
+	b.expected.add(key, fingerprint[:])
+	if fullKey[0] == kindLock {
+		return nil
+	}
+	before, err := b.projection.GetValues(b.table, key, row)
+	if err != nil {
+		return markCorrupt(err)
+	}
+	var after []value.Value
+	if encodedValues != nil {
+		b.after = splitValues(b.after[:0], encodedValues)
+		after = b.after
+	}
+	if merge.BuildWrite(&b.operation, b.table, row, before, after) {
+		b.operation.Table, b.operation.Key = tableID, key
+		b.local.commit.Body = commit.AppendOperation(b.local.commit.Body, &b.operation)
+		b.local.commit.OperationCount++
+	}
+	return nil
+}
+
+func (b *operationBuilder) finishTable() error {
+	if b.table == nil {
+		return nil
+	}
+	target := getRowSpace(b.table.ID)
+	if locked := b.local.expected[target]; locked != nil {
+		b.expected = combineRuns(append(slices.Clip(locked), b.expected)...)
+	}
+	b.local.expected[target], b.table = sortedRuns{b.expected}, nil
+	return b.rows.Close()
+}
+
+func splitValues(values []value.Value, encoded []byte) []value.Value {
+	for reader := wire.NewReader(encoded); len(reader.Remaining()) > 0; {
+		values = append(values, value.Read(&reader))
+	}
+	return values
+}

@@ -1,0 +1,193 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"fmt"
+	"maps"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/wire"
+)
+
+// VerifyReport is the result of View.Verify.
+type VerifyReport struct {
+	RowCount        int64 `json:"row_count"`
+	IndexEntryCount int64 `json:"index_entry_count"`
+	ConflictCount   int64 `json:"conflict_count"`
+	CommitCount     int64 `json:"commit_count"`
+	// Problems is empty if the store is consistent. It names tables and commits, never row values.
+	Problems []string `json:"problems"`
+}
+
+func (r *VerifyReport) addProblem(format string, arguments ...any) {
+	r.Problems = append(r.Problems, fmt.Sprintf(format, arguments...))
+}
+
+// Verify recomputes indexes, conflicts and counts from the rows, and the hash chains from the log, and
+// compares them with what is stored. It calls reportProgress, if not nil, after each table.
+func (v *View) Verify(ctx context.Context, reportProgress func(doneRowCount, totalRowCount int64)) (VerifyReport, error) {
+	report := VerifyReport{Problems: []string{}}
+	pool := workerPool{ctx, v.store.options.WorkerCount}
+	totalRowCount := v.GetTotalCounts().Rows
+	for _, table := range ListTables(v.state.catalog) {
+		if err := v.verifyTable(pool, table, &report); ctx.Err() != nil {
+			return report, ctx.Err()
+		} else if err != nil {
+			report.addProblem("table %s: %v", table.Name, err)
+		}
+		if reportProgress != nil {
+			reportProgress(min(report.RowCount, totalRowCount), totalRowCount)
+		}
+	}
+	if err := v.verifyConflictIDs(&report); err != nil {
+		report.addProblem("conflict IDs: %v", err)
+	}
+	if err := v.verifyLog(ctx, &report); ctx.Err() != nil {
+		return report, ctx.Err()
+	} else if err != nil {
+		report.addProblem("log: %v", err)
+	}
+	return report, nil
+}
+
+func (v *View) verifyTable(pool workerPool, table *schema.Table, report *VerifyReport) error {
+	folded, err := deriveTables(pool, v.state, []*schema.Table{table}, func(space) bool { return false })
+	if err != nil {
+		return err
+	}
+	var counts TableCounts
+	for ordinal, index := range table.Indexes {
+		expected := new(run)
+		if len(folded.tables) > 0 {
+			expected = folded.tables[0].indexChanges[ordinal]
+		}
+		matchCount, storedCount := 0, 0
+		err := v.state.scanPrefix(getIndexSpace(table, index), nil, func(key, _ []byte) error {
+			if storedCount < len(expected.entries) && bytes.Equal(key, expected.getKey(expected.entries[storedCount])) {
+				matchCount++
+			}
+			storedCount++
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if report.IndexEntryCount += int64(storedCount); matchCount != storedCount || storedCount != len(expected.entries) {
+			report.addProblem("table %s: index %s (%d entries) differs from the rows (%d entries)", table.Name, index.Name, storedCount, len(expected.entries))
+		}
+	}
+	differences, err := folded.finish(v.state, maps.Clone(v.state.counts))
+	if err != nil {
+		return err
+	}
+	if differenceCount, _ := differences.writes.measure(); differenceCount > 0 {
+		report.addProblem("table %s: the stored conflicts differ from those of the rows", table.Name)
+	}
+	if len(folded.tables) > 0 {
+		counts = folded.tables[0].counts
+	}
+	err = v.state.scanPrefix(getConflictSpace(table.ID), nil, func(_, _ []byte) error { counts.Conflicts++; return nil })
+	if stored := v.state.counts[table.ID]; err == nil && counts != stored {
+		report.addProblem("table %s: the stored counts %+v differ from the actual %+v", table.Name, stored, counts)
+	}
+	report.RowCount, report.ConflictCount = report.RowCount+counts.Rows, report.ConflictCount+counts.Conflicts
+	return err
+}
+
+func (v *View) verifyConflictIDs(report *VerifyReport) error {
+	var idCount int64
+	err := v.state.scanPrefix(conflictIDSpace, nil, func(key, _ []byte) error {
+		idCount++
+		decoder := wire.NewReader(key[len(ConflictID{}):])
+		stored, err := v.state.get(space{kindConflict, decoder.ReadUint64()}, decoder.Remaining())
+		if stored == nil && err == nil {
+			err = fmt.Errorf("ID %x names a closed conflict", key[:len(ConflictID{})])
+		}
+		return err
+	})
+	if err == nil && idCount != report.ConflictCount {
+		report.addProblem("%d conflict IDs are stored for %d conflicts", idCount, report.ConflictCount)
+	}
+	return err
+}
+
+// verifyLog checks that the retained commits form unbroken hash chains up to each epoch's recorded tip.
+func (v *View) verifyLog(ctx context.Context, report *VerifyReport) error {
+	records, err := loadEpochRecords(v.state)
+	if err != nil {
+		return err
+	}
+	verified := map[causal.Epoch]causal.EpochRecord{}
+	err = scanLog(v.state, 0, func(_ uint64, stored *logEntry) error {
+		commits, err := stored.loadCommits(v.state)
+		for index := range commits {
+			held := &commits[index]
+			previous, found := verified[held.Dot.Epoch]
+			if found && (held.Dot.Sequence != previous.Last+1 || held.PreviousHash != previous.Hash) ||
+				!found && held.Dot.Sequence > records[held.Dot.Epoch].Pruned+1 {
+				return fmt.Errorf("commit %s does not continue its epoch's hash chain", held.Dot)
+			}
+			verified[held.Dot.Epoch] = causal.EpochRecord{Last: held.Dot.Sequence, Hash: held.Hash}
+			report.CommitCount++
+		}
+		if err != nil {
+			return err
+		}
+		return ctx.Err()
+	})
+	if err != nil {
+		return err
+	}
+	var actual summary
+	for epoch, record := range records {
+		if last := verified[epoch]; record.Pruned < record.Last && (last.Last != record.Last || last.Hash != record.Hash) {
+			report.addProblem("the log does not end at commit %s with its recorded hash", record.GetTip())
+		}
+		actual.commitCount += record.Last
+		subtle.XORBytes(actual.commitSet[:], actual.commitSet[:], record.Hash[:])
+	}
+	if actual.commitCount != v.summary.commitCount || actual.commitSet != v.summary.commitSet {
+		report.addProblem("the commit count or commit set digest differs from the epoch records")
+	}
+	return nil
+}
+
+// DigestTables returns a digest of the names, columns and shown rows of all live tables.
+func (v *View) DigestTables(ctx context.Context) ([sha256.Size]byte, error) {
+	var tables []*schema.Table
+	for _, database := range v.state.catalog.Databases {
+		tables = append(tables, database.Tables...)
+	}
+	digests := make([]byte, len(tables)*sha256.Size)
+	err := workerPool{ctx, v.store.options.WorkerCount}.run(len(tables), func(index int) error {
+		digest, err := v.digestTable(tables[index])
+		copy(digests[index*sha256.Size:], digest)
+		return err
+	})
+	return sha256.Sum256(digests), err
+}
+
+func (v *View) digestTable(table *schema.Table) ([]byte, error) {
+	buffer := wire.AppendBytes(wire.AppendBytes(nil, table.DatabaseName), table.Name)
+	for _, column := range table.Columns {
+		buffer = wire.AppendBytes(wire.AppendBytes(buffer, column.Name), column.Type.GetSQLType().String())
+	}
+	hash := sha256.New()
+	hash.Write(buffer)
+	var projection merge.Projection
+	err := v.ScanRows(table.ID, func(key []byte, row *merge.Row) error {
+		values, err := projection.GetValues(table, key, row)
+		buffer = buffer[:0]
+		for _, shown := range values {
+			buffer = append(buffer, shown...)
+		}
+		hash.Write(buffer)
+		return markCorrupt(err)
+	})
+	return hash.Sum(nil), err
+}
