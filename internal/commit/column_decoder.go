@@ -42,6 +42,7 @@ func decodeColumns(body, payload []byte, operationCount int) error {
 	d := columnDecoder{chunkModel: chunkModel{tables: map[TableID]*tableModel{}}, valueByteLimit: maxKeyExpansion * len(body)}
 	d.reader = entropy.NewReader(&input, maxIntegersPerByte*len(body), d.valueByteLimit)
 	d.texts = entropy.NewTextReader(&input, d.valueByteLimit)
+	d.uuids = make([][16]byte, 0, expectedUUIDCount*operationCount+operationCount/2)
 	output := body[:0:len(body)]
 	for ; operationCount > 0 && len(output) <= len(body); operationCount-- {
 		operation := d.readOperation()

@@ -33,7 +33,7 @@ func appendColumns(buffer []byte, chunk *bodyChunk) ([]byte, bool) {
 		chunkModel:    chunkModel{tables: map[TableID]*tableModel{}},
 		writer:        entropy.NewWriter(),
 		shapeIndexes:  map[string]int{},
-		uuidPositions: map[[16]byte]int32{},
+		uuidPositions: make(map[[16]byte]int32, expectedUUIDCount*chunk.operationCount),
 	}
 	var operation Operation
 	for _, part := range chunk.parts {

@@ -45,6 +45,9 @@ const (
 // maxKeyComponentCount is MySQL's limit on the columns of a key.
 const maxKeyComponentCount = 16
 
+// expectedUUIDCount sizes the UUID dictionary for each operation's key and one foreign key.
+const expectedUUIDCount = 2
+
 // maxKeyExpansion bounds the length of a key component's value relative to the component, so that a
 // decoder can derive its limits from the length of the chunk.
 const maxKeyExpansion = 2

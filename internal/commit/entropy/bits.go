@@ -9,7 +9,7 @@ type bitWriter struct {
 	pendingCount uint // below 64
 }
 
-// writeBits appends the low width bits of field, where width is at most 63.
+// writeBits appends the low width bits of field, where width is at most 64.
 func (w *bitWriter) writeBits(field uint64, width uint) {
 	field &= 1<<width - 1
 	w.pending |= field << w.pendingCount

@@ -31,7 +31,7 @@ type planner struct {
 	scratch fse.Scratch
 }
 
-// planSeries returns the coding of values, and replaces each value by its offset.
+// planSeries returns the coding of values, which it overwrites.
 func (p *planner) planSeries(values []int64) coding {
 	var result coding
 	if p.prefersDeltas(values) {

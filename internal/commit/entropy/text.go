@@ -2,6 +2,7 @@ package entropy
 
 import (
 	"bytes"
+	"encoding/binary"
 	"strings"
 
 	"meshdb/internal/wire"
@@ -27,27 +28,45 @@ type textModel struct {
 	lengths, wordCounts, capitals, wordCodes Series
 }
 
-// AppendTexts appends texts in the shorter of the two codings.
+// AppendTexts appends texts in the coding that is shorter.
 func AppendTexts(buffer []byte, texts []string) []byte {
+	encoded, fits := encodeWords(texts)
+	if !fits || len(texts) < minSampledTextCount || estimateShortestLiterals(texts) < len(encoded) {
+		if literals := encodeLiterals(texts); !fits || len(literals) < len(encoded) {
+			encoded = literals
+		}
+	}
+	return append(buffer, encoded...)
+}
+
+// Compressing all of a long list with zstd only to discard the result would take a fifth of a segment's
+// encoding time, so a sample decides whether it could win.
+const (
+	minSampledTextCount = 1024
+	sampleDivisor       = 8
+)
+
+// estimateShortestLiterals extrapolates from a sample, allowing for the whole to compress a third better.
+func estimateShortestLiterals(texts []string) int {
+	return len(encodeLiterals(texts[:len(texts)/sampleDivisor])) * sampleDivisor * 2 / 3
+}
+
+func encodeLiterals(texts []string) []byte {
 	var model textModel
 	writer := NewWriter()
 	for _, text := range texts {
 		writer.WriteString(&model.lengths, text)
 	}
-	start := len(buffer)
-	buffer = writer.Finish(append(buffer, textsAsLiterals))
-	if words, fits := encodeWords(texts); fits && len(words) < len(buffer)-start {
-		return append(buffer[:start], words...)
-	}
-	return buffer
+	return writer.Finish([]byte{textsAsLiterals})
 }
 
 func encodeWords(texts []string) (encoded []byte, fits bool) {
 	var model textModel
 	var lowered []byte
 	codes := map[string]int{}
-	writer := NewWriter()
+	writer, byteCount := NewWriter(), 0
 	for _, text := range texts {
+		byteCount += len(text) + 1
 		lowered = append(lowered[:0], text...)
 		if len(text) > 0 && 'A' <= text[0] && text[0] <= 'Z' {
 			lowered[0] ^= letterCaseBit
@@ -65,7 +84,7 @@ func encodeWords(texts []string) (encoded []byte, fits bool) {
 			}
 		}
 	}
-	return writer.Finish([]byte{textsAsWords}), len(codes) <= maxWordCount
+	return writer.Finish(binary.AppendUvarint([]byte{textsAsWords}, uint64(byteCount))), len(codes) <= maxWordCount
 }
 
 // TextReader reads the texts that AppendTexts wrote, in order.
@@ -74,19 +93,21 @@ type TextReader struct {
 	model     textModel
 	usesWords bool
 	words     [][]byte
-	arena     []byte
-	byteLimit int
+	arena     []byte // every text read, followed by a space; its capacity is the declared total
 }
 
 // NewTextReader consumes one list of texts from input. The lengths of the texts, plus one for each, may
 // total byteLimit, which must be below 1<<29. Finish releases the reader.
 func NewTextReader(input *wire.Reader, byteLimit int) *TextReader {
-	form := input.ReadUint8()
-	if form > textsAsWords {
+	r := &TextReader{}
+	if form := input.ReadUint8(); form == textsAsWords {
+		r.usesWords, r.arena = true, make([]byte, 0, min(input.ReadUvarint(), uint64(byteLimit)))
+	} else if form != textsAsLiterals {
 		input.Fail()
 	}
 	// An empty text takes four integers.
-	return &TextReader{Reader: NewReader(input, 4*byteLimit, byteLimit), usesWords: form == textsAsWords, byteLimit: byteLimit}
+	r.Reader = NewReader(input, 4*byteLimit, byteLimit)
+	return r
 }
 
 // ReadText returns the next text, which later calls do not overwrite.
@@ -96,17 +117,18 @@ func (r *TextReader) ReadText() []byte {
 	}
 	start := len(r.arena)
 	isCapital := r.ReadCount(&r.model.capitals, 1) == 1
-	for range r.ReadCount(&r.model.wordCounts, r.byteLimit-start) {
+	for range r.ReadCount(&r.model.wordCounts, cap(r.arena)-start) {
 		code := r.ReadCount(&r.model.wordCodes, len(r.words))
 		if code == 0 {
 			r.words = append(r.words, r.ReadBytes(&r.model.lengths))
 			code = len(r.words)
 		}
-		r.arena = append(append(r.arena, r.words[code-1]...), ' ')
-		if len(r.arena) > r.byteLimit || len(r.words) > maxWordCount {
+		word := r.words[code-1]
+		if len(r.arena)+len(word) >= cap(r.arena) || len(r.words) > maxWordCount {
 			r.Fail()
 			return nil
 		}
+		r.arena = append(append(r.arena, word...), ' ')
 	}
 	if len(r.arena) == start {
 		r.Fail()

@@ -99,10 +99,9 @@ func (w *Writer) appendPacked(buffer []byte) []byte {
 		w.codings = append(w.codings, w.planner.planSeries(w.groupedValues[w.cursors[index+1]:w.cursors[index+2]]))
 	}
 	writer := bitWriter{data: w.bits[:0]}
-	for _, index := range w.seriesIndexes {
+	for position, index := range w.seriesIndexes {
 		if seriesCoding := &w.codings[index]; seriesCoding.span > 0 {
-			seriesCoding.writeOffset(&writer, uint64(w.groupedValues[w.cursors[index]]))
-			w.cursors[index]++
+			seriesCoding.writeOffset(&writer, seriesCoding.computeOffset(w.values[position]))
 		}
 	}
 	w.bits = writer.finishBytes()
@@ -128,6 +127,18 @@ func (w *Writer) groupBySeries() {
 	}
 }
 
+// computeOffset returns the offset of the series' next value. The planner computed it too, but reading
+// groupedValues in the order of the stream would miss the cache.
+func (c *coding) computeOffset(number int64) uint64 {
+	if c.flags&hasDeltas != 0 {
+		number, c.previous = encodeZigzag(number-c.previous), number
+	}
+	if c.flags&hasStep != 0 {
+		return uint64(number-c.base) / c.step
+	}
+	return uint64(number - c.base)
+}
+
 // writeOffset writes the bits of offset that its token, if any, does not hold.
 func (c *coding) writeOffset(writer *bitWriter, offset uint64) {
 	if c.flags&hasTokens != 0 {
@@ -136,10 +147,9 @@ func (c *coding) writeOffset(writer *bitWriter, offset uint64) {
 		return
 	}
 	shortWidth, shortCount := getTruncatedBinary(c.span)
-	if offset < shortCount {
-		writer.writeBits(offset, shortWidth)
-		return
+	if excess := offset - shortCount; offset >= shortCount {
+		offset = shortCount + excess>>1 | excess&1<<shortWidth
+		shortWidth++
 	}
-	writer.writeBits(shortCount+(offset-shortCount)>>1, shortWidth)
-	writer.writeBits(offset-shortCount, 1)
+	writer.writeBits(offset, shortWidth)
 }
