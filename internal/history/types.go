@@ -1,0 +1,96 @@
+// Package history reads a node's past (log, show, diff, the history of a row) and reverts commits.
+//
+// Requests carry commit IDs, table names and row keys as users type them, and results marshal to JSON,
+// so that the command line, SQL and HTTP share one implementation. A table is named "table", which
+// means the database main or else the only table of that name, or "database.table".
+package history
+
+import (
+	"encoding/json"
+	"time"
+
+	"meshdb/internal/causal"
+)
+
+// Commit describes a retained commit. For a pruned one, only ID, Node and IsPruned are set.
+type Commit struct {
+	ID       causal.Dot   `json:"id"`
+	Node     string       `json:"node"`
+	Author   string       `json:"author"`
+	Time     time.Time    `json:"time,omitzero"`
+	Kind     string       `json:"kind"`
+	Message  string       `json:"message"`
+	Parents  []causal.Dot `json:"parents"`
+	RowCount int          `json:"row_count"`
+	IsPruned bool         `json:"pruned,omitzero"`
+}
+
+// Page selects a part of a list. A Limit of zero selects everything from Offset on.
+type Page struct {
+	Offset int `json:"offset"`
+	Limit  int `json:"limit"`
+}
+
+// RowName identifies a row for users.
+type RowName struct {
+	Database string `json:"database"`
+	Table    string `json:"table_name"`
+	// Key is a JSON array of the primary key's values.
+	Key json.RawMessage `json:"row_key"`
+}
+
+// The values of RowChange.Action and RowEvent.Action.
+const (
+	ActionInsert = "insert"
+	ActionUpdate = "update"
+	ActionDelete = "delete"
+)
+
+// RowChange is a change of one row.
+type RowChange struct {
+	RowName
+	Action  string         `json:"action"`
+	Columns []ColumnChange `json:"columns"`
+	// IsPending is true for a deletion that only opened a conflict.
+	IsPending bool `json:"pending,omitzero"`
+}
+
+// ColumnChange is a change of one cell. Before and After are JSON scalars. Before is absent in an insert
+// or if it is no longer retained, and After is absent in a delete.
+type ColumnChange struct {
+	Column string          `json:"column"`
+	Before json.RawMessage `json:"before,omitempty"`
+	After  json.RawMessage `json:"after,omitempty"`
+	// IsPending is true for a value that only opened a conflict.
+	IsPending bool `json:"pending,omitzero"`
+}
+
+// Changes is one page of the changes of a commit, a range of commits or a branch.
+type Changes struct {
+	SchemaChanges []string    `json:"schema_changes"`
+	RowCount      int         `json:"row_count"` // on all pages
+	Rows          []RowChange `json:"rows"`
+}
+
+// ChangeFilter selects row changes.
+type ChangeFilter struct {
+	Table string `json:"table"`
+	Page
+}
+
+// CommitOptions holds what a revert, a merge and a resolution have in common.
+type CommitOptions struct {
+	Author string `json:"-"`
+	// Message defaults to a description of the request.
+	Message string `json:"message"`
+	DryRun  bool   `json:"dry_run"`
+}
+
+// CommitResult describes the commit of a revert, a merge or a resolution.
+type CommitResult struct {
+	// Commit is zero, and absent from the JSON, after a dry run or if there was nothing to commit.
+	Commit        causal.Dot `json:"commit,omitzero"`
+	RowCount      int        `json:"row_count"`
+	ConflictCount int        `json:"conflict_count"` // conflicts opened
+	DryRun        bool       `json:"dry_run,omitzero"`
+}
