@@ -1,5 +1,12 @@
 // Package schema holds the catalog of databases, tables and constraints, and derives it by replaying
 // schema commits. A Catalog and everything reachable from it is immutable. The package does no I/O.
+//
+// A catalog is a pure function of its set of records, and is valid for every set: names are distinct,
+// every index and constraint refers to live columns of fitting types, and every table and column that
+// any record created is in it, live or dropped. What had to give way for that is listed as a Conflict.
+//
+// Plan binds a local change to IDs, Replay applies changes to an internal state that forgets nothing,
+// and buildCatalog derives the valid schema from that state.
 package schema
 
 import (
@@ -18,6 +25,12 @@ type Catalog struct {
 	Tables map[commit.TableID]*Table
 	// Conflicts lists the unresolved changes that could not apply as written.
 	Conflicts []Conflict
+
+	state        *state
+	records      []Record // sorted
+	replayed     *state   // the state of records alone; it differs from state after Plan
+	builtTables  map[*tableState]*builtTable
+	allConflicts []Conflict // dismissed ones included
 }
 
 // Database is a namespace of tables and stored objects.
@@ -49,6 +62,10 @@ type Table struct {
 	DroppedColumns []*Column
 	// Drop is nil unless the table, or its database, was dropped.
 	Drop *Drop
+
+	creationPositions  []int // indexed by column ID; -1 for no live column
+	addedColumns       []addedColumn
+	generatedPositions []int // in order of evaluation
 }
 
 // Drop records what the authors of a drop had seen. Other writes to the dropped object are conflicts.
@@ -73,6 +90,8 @@ type Column struct {
 	MergesByMax       bool   // from COMMENT 'mesh:merge=max' or ON UPDATE CURRENT_TIMESTAMP
 	Hidden            bool   // the primary key of a table declared without one
 	Drop              *Drop
+
+	generator boundProgram
 }
 
 // Index describes a primary key or secondary index.
@@ -100,6 +119,8 @@ type ForeignKey struct {
 // Check describes an enforced or unenforced CHECK constraint.
 type Check struct {
 	CheckDefinition
+
+	condition boundProgram
 }
 
 // Conflict is a schema change that could not apply as written.
@@ -109,4 +130,7 @@ type Conflict struct {
 	Table     commit.TableID // zero if the change names no table
 	Statement string         // the change, as SQL or a description
 	Reason    string
+
+	cause  error
+	column commit.ColumnID
 }

@@ -1,0 +1,161 @@
+package expression
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"sync"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	_ "github.com/dolthub/go-mysql-server/sql/variables" // defines the variables of a session
+
+	"meshdb/internal/value"
+)
+
+// sessionSettings overrides every variable that an expression reads, since a new session otherwise
+// inherits this node's SET GLOBAL.
+var sessionSettings = map[string]any{
+	"time_zone":                "+00:00",
+	"sql_mode":                 sql.DefaultSqlMode,
+	"character_set_client":     sql.Collation_Default.CharacterSet().Name(),
+	"character_set_connection": sql.Collation_Default.CharacterSet().Name(),
+	"character_set_results":    sql.Collation_Default.CharacterSet().Name(),
+	"collation_connection":     sql.Collation_Default.Name(),
+	"default_week_format":      0,
+	"div_precision_increment":  4,
+}
+
+// contexts holds idle *sql.Context values, which are costly to make and collect warnings.
+var contexts = sync.Pool{New: func() any {
+	ctx := sql.NewContext(context.Background())
+	for name, setting := range sessionSettings {
+		if err := ctx.SetSessionVariable(ctx, name, setting); err != nil {
+			panic(err)
+		}
+	}
+	return ctx
+}}
+
+func releaseContext(ctx *sql.Context) {
+	if ctx.WarningCount() > 0 {
+		ctx.ClearWarnings()
+	}
+	contexts.Put(ctx)
+}
+
+// Program is a compiled deterministic expression. It is safe for concurrent use.
+type Program struct {
+	text       string // with the references named by getInputName
+	inputTypes []*value.Type
+	resultType *value.Type
+	// instances holds idle *instance values. Some go-mysql-server expressions, such as REGEXP, keep
+	// state while they evaluate, so goroutines cannot share one.
+	instances sync.Pool
+}
+
+type instance struct {
+	root sql.Expression
+	row  sql.Row // the builder numbers columns from 1, so row[0] is unused
+}
+
+// programs maps an expression's text and types to its *Program.
+var programs sync.Map
+
+func getInputName(index int) string { return "input_" + strconv.Itoa(index) }
+
+// Compile compiles a template whose references have inputTypes. resultType is nil for a condition.
+func Compile(template *Template, inputTypes []*value.Type, resultType *value.Type) (*Program, error) {
+	names := make([]string, len(inputTypes))
+	for i := range names {
+		names[i] = getInputName(i)
+	}
+	program := &Program{text: template.Render(names), inputTypes: inputTypes, resultType: resultType}
+	cacheKey := fmt.Sprintf("%q %q %v", program.text, inputTypes, resultType)
+	if cached, ok := programs.Load(cacheKey); ok {
+		return cached.(*Program), nil
+	}
+	if err := program.validate(); err != nil {
+		return nil, err
+	}
+	programs.Store(cacheKey, program)
+	return program, nil
+}
+
+func (p *Program) validate() (err error) {
+	defer convertPanic(&err)
+	usesDates, err := checkFunctions(p.text)
+	if err != nil {
+		return err
+	}
+	ctx := contexts.Get().(*sql.Context)
+	defer releaseContext(ctx)
+	built := p.buildInstance(ctx)
+	defer p.instances.Put(built)
+	return checkTimeConversions(ctx, built.root, usesDates || p.resultType != nil && types.IsTime(p.resultType.GetSQLType()))
+}
+
+// buildInstance builds the expression as the generated column of a table of its inputs. It panics if
+// the expression is invalid.
+func (p *Program) buildInstance(ctx *sql.Context) *instance {
+	var columns sql.Schema
+	for i, inputType := range p.inputTypes {
+		columns = append(columns, &sql.Column{Name: getInputName(i), Type: inputType.GetSQLType(), Nullable: true})
+	}
+	result := &sql.Column{
+		Name: "result", Type: types.Boolean, Nullable: true,
+		Generated: sql.NewUnresolvedColumnDefaultValue("(" + p.text + "\n)"),
+	}
+	if p.resultType != nil {
+		result.Type = p.resultType.GetSQLType()
+	}
+	builder := planbuilder.NewBuilderForColumnDefaultResolution(ctx, sql.EngineOverrides{})
+	generated := builder.ResolveSchemaDefaults("", "", append(columns, result))[len(columns)].Generated
+	built := &instance{root: generated, row: make(sql.Row, 1+len(columns))}
+	if p.resultType == nil {
+		built.root = generated.Expr
+	}
+	return built
+}
+
+// evaluate decodes only the values that the expression refers to: reference i is values[positions[i]].
+func (p *Program) evaluate(values []value.Value, positions []int) (result any, err error) {
+	defer convertPanic(&err)
+	ctx := contexts.Get().(*sql.Context)
+	defer releaseContext(ctx)
+	idle, ok := p.instances.Get().(*instance)
+	if !ok {
+		idle = p.buildInstance(ctx)
+	}
+	for i, position := range positions {
+		if idle.row[1+i], err = p.inputTypes[i].Decode(values[position]); err != nil {
+			p.instances.Put(idle)
+			return nil, err
+		}
+	}
+	result, err = idle.root.Eval(ctx, idle.row)
+	if _, isBool := result.(bool); p.resultType == nil && err == nil && result != nil && !isBool {
+		result, err = sql.ConvertToBool(ctx, result)
+	}
+	if err == nil {
+		// An instance that failed is discarded, in case it remembers the failure.
+		p.instances.Put(idle)
+	}
+	return result, err
+}
+
+// IsSatisfied reports whether a condition is true or NULL, as CHECK requires. An error is a failure.
+func (p *Program) IsSatisfied(values []value.Value, positions []int) bool {
+	result, err := p.evaluate(values, positions)
+	return err == nil && result != false
+}
+
+// Compute returns the expression's value in its result type.
+func (p *Program) Compute(values []value.Value, positions []int) (value.Value, error) {
+	result, err := p.evaluate(values, positions)
+	if err != nil {
+		return nil, err
+	}
+	return p.resultType.Encode(result)
+}

@@ -1,0 +1,173 @@
+package schema
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/value"
+)
+
+func newColumnState(id commit.ColumnID, definition *ColumnDefinition, fill value.Value) columnState {
+	return columnState{
+		ColumnDefinition: *definition, id: id, created: definition, fill: fill,
+		heldNames: []string{strings.ToLower(definition.Name)}, holdsAutoIncrement: definition.AutoIncrement,
+	}
+}
+
+// addWrittenType records that some node may write the column under writtenType.
+func (c *columnState) addWrittenType(writtenType *value.Type) {
+	c.mayHoldOtherTypes = c.mayHoldOtherTypes || !c.Type.Contains(writtenType)
+}
+
+// compareCreation handles a second creation of a column under its ID. The first one stands.
+func (c *columnState) compareCreation(definition *ColumnDefinition) error {
+	c.addWrittenType(definition.Type)
+	other := *definition
+	other.Name = c.created.Name // the names can differ only in case
+	if !other.isEquivalent(c.created) {
+		return newError(ErrConcurrentChange, "column %s was created as %s", c.Name, c.created.describe())
+	}
+	return nil
+}
+
+func (d *ColumnDefinition) isEquivalent(other *ColumnDefinition) bool {
+	return d.Name == other.Name && d.Type.Equals(other.Type) && d.NotNull == other.NotNull &&
+		d.AutoIncrement == other.AutoIncrement && d.Virtual == other.Virtual && d.Comment == other.Comment &&
+		d.Default.isEquivalent(other.Default) && d.OnUpdate.isEquivalent(other.OnUpdate) && d.Generated.isEquivalent(other.Generated)
+}
+
+// merge applies to d the attributes in which desired differs from expected.
+func (d *ColumnDefinition) merge(expected, desired *ColumnDefinition) error {
+	var merge attributeMerge
+	mergeAttribute(&merge, "name", &d.Name, expected.Name, desired.Name)
+	mergeAttributeFunc(&merge, "type", &d.Type, expected.Type, desired.Type, (*value.Type).Equals)
+	mergeAttribute(&merge, "nullability", &d.NotNull, expected.NotNull, desired.NotNull)
+	mergeAttribute(&merge, "AUTO_INCREMENT", &d.AutoIncrement, expected.AutoIncrement, desired.AutoIncrement)
+	mergeAttributeFunc(&merge, "default", &d.Default, expected.Default, desired.Default, Expression.isEquivalent)
+	mergeAttributeFunc(&merge, "ON UPDATE", &d.OnUpdate, expected.OnUpdate, desired.OnUpdate, Expression.isEquivalent)
+	mergeAttributeFunc(&merge, "expression", &d.Generated, expected.Generated, desired.Generated, Expression.isEquivalent)
+	mergeAttribute(&merge, "storage", &d.Virtual, expected.Virtual, desired.Virtual)
+	mergeAttribute(&merge, "comment", &d.Comment, expected.Comment, desired.Comment)
+	return merge.getError()
+}
+
+func (t *tableState) addColumn(change *Change, origin causal.Dot) error {
+	if existing := t.findColumn(change.Column); existing != nil {
+		return existing.compareCreation(change.NewColumn)
+	}
+	column := newColumnState(change.Column, change.NewColumn, change.Fill)
+	column.origin = origin
+	err := t.claimColumnName(&column)
+	position := len(t.columns)
+	if t.columns[position-1].isHidden {
+		position--
+	}
+	t.columns = slices.Insert(t.columns, position, column)
+	t.moveColumn(change.Column, change.Order)
+	return err
+}
+
+// claimColumnName names a column that is about to become live.
+func (t *tableState) claimColumnName(column *columnState) (err error) {
+	isTaken := func(name string) bool { return t.findLiveColumn(name) != nil }
+	column.Name, err = claimName(column.Name, column.id, isTaken, ErrColumnExists)
+	return err
+}
+
+// moveColumn ignores concurrent moves, since no order loses anything.
+func (t *tableState) moveColumn(id commit.ColumnID, order ColumnOrder) {
+	findPosition := func(id commit.ColumnID) int {
+		return slices.IndexFunc(t.columns, func(column columnState) bool { return column.id == id })
+	}
+	if after := t.findColumn(order.After.ID); !order.First && (after == nil || after.id == id || after.isHidden) {
+		return
+	}
+	position := findPosition(id)
+	column := t.columns[position]
+	t.columns = slices.Delete(t.columns, position, position+1)
+	if position = 0; !order.First {
+		position = findPosition(order.After.ID) + 1
+	}
+	t.columns = slices.Insert(t.columns, position, column)
+}
+
+func (e *editor) changeColumn(table *tableState, change *Change) (err error) {
+	column := table.findColumn(change.Column)
+	if column == nil || column.isHidden {
+		return newError(ErrUnknownColumn, "%s", change.TargetName)
+	}
+	switch change.Kind {
+	case KindModifyColumn:
+		err = table.modifyColumn(column, change)
+		if err == nil && column.drop != nil {
+			err = errColumnDropped
+		}
+		table.moveColumn(column.id, change.Order)
+	case KindDropColumn:
+		if table.isKeyColumn(column.id) {
+			return newPrimaryKeyError(column.Name + " is in the primary key")
+		}
+		column.addDrop(change.Seen[table.id], change.Dependents)
+	case KindRestoreColumn:
+		if column.drop != nil {
+			err = table.claimColumnName(column)
+			column.dropState = dropState{}
+			e.closeConflicts(errColumnDropped, table.id, column.id)
+		}
+	}
+	return err
+}
+
+func newPrimaryKeyError(detail string) error {
+	return newError(ErrPrimaryKeyChange, "%s; create a table under a new name and copy the rows with INSERT ... SELECT", detail)
+}
+
+func (t *tableState) modifyColumn(column *columnState, change *Change) error {
+	merged, expected, desired := column.ColumnDefinition, *change.Expected.Column, change.NewColumn
+	if merged.Generated.IsSet() != desired.Generated.IsSet() || merged.Generated.IsSet() != expected.Generated.IsSet() {
+		return newError(ErrNotReplicable, "column %s cannot become or stop being generated: add a column and drop this one", column.Name)
+	}
+	if desired.Name != expected.Name && merged.Name == getConflictName(expected.Name, column.id, 0) {
+		expected.Name = merged.Name // the author had not seen the column lose its name
+	}
+	err := merged.merge(&expected, desired)
+	if holder := t.findLiveColumn(merged.Name); holder != nil && holder != column && column.drop == nil {
+		err, merged.Name = newError(ErrColumnExists, "%s", merged.Name), column.Name
+	}
+	if t.isKeyColumn(column.id) {
+		merged.NotNull = true
+		if merged.Type = getKeyType(column.Type, expected.Type, desired.Type); merged.Type == nil {
+			return newPrimaryKeyError("key column " + column.Name + " can only be widened, within its kind of type and its collation")
+		}
+	}
+	previousType := column.Type
+	column.ColumnDefinition = merged
+	column.addWrittenType(previousType)
+	column.addWrittenType(desired.Type)
+	column.heldNames = append(slices.Clip(column.heldNames), strings.ToLower(merged.Name))
+	column.holdsAutoIncrement = column.holdsAutoIncrement || desired.AutoIncrement
+	return err
+}
+
+// getKeyType returns the type of a primary key column after a change from expected to desired, or nil
+// if that change could alter or lose keys. A key that does not fit cannot be shown as NULL, so of two
+// concurrent changes the wider wins.
+func getKeyType(current, expected, desired *value.Type) *value.Type {
+	if desired.Equals(expected) {
+		return current
+	}
+	// Two nodes that each appended a label would give one key to two values.
+	if sqlType := desired.GetSQLType(); !desired.Contains(expected) || types.IsEnum(sqlType) || types.IsSet(sqlType) {
+		return nil
+	}
+	for _, candidate := range []*value.Type{desired, current, signedBigint} {
+		if candidate.Contains(current) && candidate.Contains(desired) {
+			return candidate
+		}
+	}
+	return current
+}

@@ -1,0 +1,76 @@
+package schema
+
+import "slices"
+
+func (e *editor) createDatabase(change *Change) error {
+	collation := change.Options.Collation
+	if existing, ok := e.databases[change.Database]; ok {
+		if existing.createdCollation != collation {
+			return newError(ErrConcurrentChange, "the database was created with another collation")
+		}
+		return nil
+	}
+	return e.activateDatabase(change.Database, databaseState{name: change.Name, collation: collation, createdCollation: collation})
+}
+
+// activateDatabase makes a new or dropped database live.
+func (e *editor) activateDatabase(id ID, database databaseState) (err error) {
+	isTaken := func(name string) bool { return e.findLiveDatabase(name) != 0 }
+	database.name, err = claimName(database.name, id, isTaken, ErrDatabaseExists)
+	database.isDropped = false
+	e.databases[id] = database
+	return err
+}
+
+func (e *editor) restoreDatabase(id ID) error {
+	if database := e.databases[id]; database.isDropped {
+		return e.activateDatabase(id, database)
+	}
+	return nil
+}
+
+func (e *editor) changeDatabase(change *Change) (err error) {
+	database, ok := e.databases[change.Database]
+	if !ok {
+		return newError(ErrUnknownDatabase, "%s", change.TargetName)
+	}
+	switch change.Kind {
+	case KindRestoreDatabase:
+		return e.restoreDatabase(change.Database)
+	case KindAlterDatabase:
+		var merge attributeMerge
+		mergeAttribute(&merge, "collation", &database.collation, change.Expected.Options.Collation, change.Options.Collation)
+		err = merge.getError()
+	case KindDropDatabase:
+		database.isDropped = true
+		e.dropTablesOfDatabase(change)
+	case KindCreateObject:
+		database.objects = addMember(database.objects, change.NewObject.ID, e.dot, *change.NewObject)
+		if database.isDropped {
+			err = newError(ErrConcurrentChange, "the database was dropped")
+		}
+	case KindDropObject:
+		database.objects = slices.Clone(database.objects)
+		for _, id := range slices.Concat([]ID{change.Object}, change.Dependents) {
+			err = getFirstError(err, dropMember(database.objects, id))
+		}
+	}
+	e.databases[change.Database] = database
+	return err
+}
+
+func (e *editor) dropTablesOfDatabase(change *Change) {
+	for id, table := range e.tables {
+		if seen, isKnown := change.Seen[id]; isKnown {
+			e.editTable(id).addDrop(seen, change.Dependents)
+		} else if table.name.database == change.Database && table.drop == nil {
+			e.editTable(id).dropWithDatabase()
+		}
+	}
+}
+
+// dropWithDatabase drops a table that the author of its database's drop had not seen there.
+func (t *tableState) dropWithDatabase() {
+	t.addDrop(nil, nil)
+	t.isUnknownToAuthors = true
+}

@@ -1,0 +1,110 @@
+package schema
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/value"
+)
+
+var (
+	signedBigint   = value.MustParseType("bigint")
+	unsignedBigint = value.MustParseType("bigint unsigned")
+)
+
+// getBigint returns the BIGINT that contains an integer type, or nil for another type.
+func getBigint(columnType *value.Type) *value.Type {
+	switch sqlType := columnType.GetSQLType(); {
+	case !types.IsInteger(sqlType):
+		return nil
+	case types.IsUnsigned(sqlType):
+		return unsignedBigint
+	default:
+		return signedBigint
+	}
+}
+
+func isNarrowInteger(columnType *value.Type) bool {
+	bigint := getBigint(columnType)
+	return bigint != nil && !bigint.Equals(columnType)
+}
+
+func (t *tableState) addForeignKey(definition ForeignKeyDefinition, origin causal.Dot) {
+	t.foreignKeys = addMember(t.foreignKeys, definition.ID, origin, definition)
+	for _, reference := range definition.Columns {
+		// A node with other records may have widened the column, even if this replay never does.
+		if column := t.findColumn(reference.ID); column != nil && isNarrowInteger(column.Type) {
+			column.mayHoldOtherTypes = true
+		}
+	}
+}
+
+// bindForeignKeys binds each foreign key without a live parent to the table that has the parent's name.
+func (e *editor) bindForeignKeys() {
+	for id, child := range e.tables {
+		for i := 0; i < len(child.foreignKeys) && child.drop == nil; i++ {
+			foreignKey := &child.foreignKeys[i]
+			if parent := e.tables[foreignKey.definition.ParentID]; foreignKey.isDropped || parent != nil && parent.drop == nil {
+				continue
+			}
+			definition := e.showForeignKey(child, foreignKey.definition)
+			if parent := e.findLiveTable(tableName{e.findLiveDatabase(definition.ParentDatabase), definition.ParentTable}); parent != nil {
+				definition.bindParent(parent)
+				e.editTable(id).foreignKeys[i].definition = definition
+			}
+		}
+	}
+}
+
+// bindParent leaves the ID of a missing parent column zero, which makes the foreign key a Conflict.
+func (d *ForeignKeyDefinition) bindParent(parent *tableState) {
+	d.ParentID, d.ParentColumns = parent.id, slices.Clone(d.ParentColumns)
+	for i, reference := range d.ParentColumns {
+		d.ParentColumns[i].ID = 0
+		if column := parent.findLiveColumn(reference.Name); column != nil && !column.isHidden {
+			d.ParentColumns[i].ID = column.id
+		}
+	}
+}
+
+// forEachAutoIncrementReference visits the columns of child that refer to AUTO_INCREMENT values.
+func (s *state) forEachAutoIncrementReference(child *tableState, visit func(commit.ColumnID)) {
+	for i := range child.foreignKeys {
+		definition := &child.foreignKeys[i].definition
+		parent := s.tables[definition.ParentID]
+		if parent == nil || child.foreignKeys[i].isDropped {
+			continue
+		}
+		for j, reference := range definition.ParentColumns {
+			if column := parent.findColumn(reference.ID); column != nil && column.holdsAutoIncrement && !isNarrowInteger(column.Type) {
+				visit(definition.Columns[j].ID)
+			}
+		}
+	}
+}
+
+// widenForeignKeys makes BIGINT every column that refers to AUTO_INCREMENT values, directly or not.
+func (e *editor) widenForeignKeys() {
+	for hasChanged := true; hasChanged; {
+		hasChanged = false
+		for id, child := range e.tables {
+			e.forEachAutoIncrementReference(child, func(columnID commit.ColumnID) {
+				if column := e.tables[id].findColumn(columnID); column != nil && (!column.holdsAutoIncrement || isNarrowInteger(column.Type)) {
+					column = e.editTable(id).findColumn(columnID)
+					column.holdsAutoIncrement, hasChanged = true, true
+					e.widenColumn(child.name.name, &column.ColumnDefinition)
+				}
+			})
+		}
+	}
+}
+
+func (e *editor) widenColumn(table string, definition *ColumnDefinition) {
+	if definition.Type != nil && isNarrowInteger(definition.Type) {
+		definition.Type = getBigint(definition.Type)
+		e.widened = append(e.widened, table+"."+definition.Name)
+	}
+}

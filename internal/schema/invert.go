@@ -1,0 +1,131 @@
+package schema
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+)
+
+// Invert returns the changes that undo a record's changes, to be given to Plan in order. It fails with
+// ErrNotInvertible if what they made has changed since. The inverse of a creation is a drop, so the
+// getSeen given to Plan decides whether rows written since become conflicts.
+func (c *Catalog) Invert(changes []Change) ([]Change, error) {
+	var inverses []Change
+	seeNothing := func(*Table) (causal.Coverage, error) { return nil, nil }
+	for _, change := range slices.Backward(changes) {
+		steps, err := c.state.invert(&change)
+		for i := 0; i < len(steps) && err == nil; i++ {
+			_, c, err = c.Plan(steps[i], seeNothing)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w: %s: %w", ErrNotInvertible, change.Describe(), err)
+		}
+		inverses = append(inverses, steps...)
+	}
+	return inverses, nil
+}
+
+func (s *state) invert(change *Change) ([]Change, error) {
+	var inverse Change
+	var merge attributeMerge
+	switch database := s.databases[change.Database]; change.Kind {
+	case KindDismissConflict:
+		return nil, newError(ErrInvalidDefinition, "a dismissed conflict cannot reopen")
+	case KindCreateDatabase, KindRestoreDatabase:
+		inverse = DropDatabase(change.Database)
+	case KindAlterDatabase:
+		mergeAttribute(&merge, "collation", &database.collation, change.Options.Collation, change.Expected.Options.Collation)
+		inverse = AlterDatabase(change.Database, database.collation)
+	case KindDropDatabase:
+		steps := []Change{RestoreDatabase(change.Database)}
+		for _, id := range slices.Sorted(maps.Keys(change.Seen)) {
+			steps = append(steps, RestoreTable(id))
+		}
+		return steps, nil
+	case KindCreateObject:
+		inverse = DropObject(change.Database, change.NewObject.ID)
+	case KindDropObject:
+		object := findMember(database.objects, change.Object)
+		if object == nil {
+			return nil, ErrUnknownObject
+		}
+		inverse = CreateObject(change.Database, object.definition)
+	default:
+		table := s.tables[change.Table]
+		if table == nil {
+			return nil, ErrUnknownTable
+		}
+		inverse, err := s.invertTableChange(table, change)
+		return []Change{inverse}, err
+	}
+	return []Change{inverse}, merge.getError()
+}
+
+func (s *state) invertTableChange(table *tableState, change *Change) (Change, error) {
+	var merge attributeMerge
+	switch change.Kind {
+	case KindCreateTable, KindRestoreTable:
+		return DropTable(table.id), nil
+	case KindDropTable:
+		return RestoreTable(table.id), nil
+	case KindRenameTable:
+		name := table.name
+		mergeAttribute(&merge, "name", &name, tableName{change.Database, change.Name}, tableName{change.Expected.Database, change.Expected.Name})
+		return RenameTable(table.id, name.database, name.name), merge.getError()
+	case KindAlterTable:
+		options := table.options
+		options.merge(&merge, change.Options, change.Expected.Options)
+		return AlterTable(table.id, options), merge.getError()
+	case KindAddColumn, KindRestoreColumn:
+		return DropColumn(table.id, change.Column), nil
+	case KindDropColumn:
+		return RestoreColumn(table.id, change.Column), nil
+	case KindModifyColumn:
+		if column := table.findColumn(change.Column); column != nil {
+			definition, order := column.ColumnDefinition, change.Expected.Order
+			err := definition.merge(change.NewColumn, change.Expected.Column)
+			if order.After.ID != 0 {
+				order.After.Name = table.getColumnName(order.After.ID)
+			}
+			return ModifyColumn(table.id, column.id, table.showColumn(definition), order), err
+		}
+	case KindCreateIndex:
+		return DropIndex(table.id, change.NewIndex.ID), nil
+	case KindRenameIndex:
+		if index := findMember(table.indexes, change.Object); index != nil {
+			name := index.definition.Name
+			mergeAttribute(&merge, "name", &name, change.Name, change.Expected.Name)
+			return RenameIndex(table.id, index.id, name), merge.getError()
+		}
+	case KindDropIndex:
+		if index := findMember(table.indexes, change.Object); index != nil {
+			return CreateIndex(table.id, table.showIndex(index.definition)), table.checkLive(getColumnIDs(index.definition.Columns))
+		}
+	case KindAddForeignKey:
+		return DropForeignKey(table.id, change.NewForeignKey.ID), nil
+	case KindDropForeignKey:
+		if foreignKey := findMember(table.foreignKeys, change.Object); foreignKey != nil {
+			return AddForeignKey(table.id, s.showForeignKey(table, foreignKey.definition)), table.checkLive(getColumnIDs(foreignKey.definition.Columns))
+		}
+	case KindAddCheck:
+		return DropCheck(table.id, change.NewCheck.ID), nil
+	case KindDropCheck:
+		if check := findMember(table.checks, change.Object); check != nil {
+			return AddCheck(table.id, table.showCheck(check.definition)), table.checkLive(check.definition.Expression.Columns)
+		}
+	}
+	return Change{}, ErrUnknownObject
+}
+
+// checkLive fails if a column was dropped, since its name may now belong to another.
+func (t *tableState) checkLive(ids []commit.ColumnID) error {
+	for _, id := range ids {
+		if column := t.findColumn(id); column == nil || column.drop != nil {
+			return newError(ErrUnknownColumn, "%s was dropped", t.getColumnName(id))
+		}
+	}
+	return nil
+}

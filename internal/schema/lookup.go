@@ -1,0 +1,60 @@
+package schema
+
+import "strings"
+
+// findByName returns the item with that name, compared without case, or nil.
+func findByName[T any](items []*T, name string, getName func(*T) string) *T {
+	for _, item := range items {
+		if strings.EqualFold(getName(item), name) {
+			return item
+		}
+	}
+	return nil
+}
+
+// GetDatabase returns the live database with that name, compared without case, or nil.
+func (c *Catalog) GetDatabase(name string) *Database {
+	return findByName(c.Databases, name, func(database *Database) string { return database.Name })
+}
+
+// GetTable returns the live table with that name, compared without case, or nil.
+func (d *Database) GetTable(name string) *Table {
+	return findByName(d.Tables, name, func(table *Table) string { return table.Name })
+}
+
+// GetObject returns the stored object of that kind and name, compared without case, or nil.
+func (d *Database) GetObject(kind ObjectKind, name string) *StoredObject {
+	for _, object := range d.Objects {
+		if object.Kind == kind && strings.EqualFold(object.Name, name) {
+			return object
+		}
+	}
+	return nil
+}
+
+// GetColumn returns the live column with that name, compared without case, or nil.
+func (t *Table) GetColumn(name string) *Column {
+	return findByName(t.Columns, name, func(column *Column) string { return column.Name })
+}
+
+// GetIndex returns the declared secondary index with that name, compared without case, or nil.
+func (t *Table) GetIndex(name string) *Index {
+	if index := findByName(t.Indexes, name, func(index *Index) string { return index.Name }); index != nil && !index.Hidden {
+		return index
+	}
+	return nil
+}
+
+func (t *Table) isIndexNameTaken(name string) bool {
+	return t.GetIndex(name) != nil || strings.EqualFold(name, PrimaryKeyName)
+}
+
+// GetForeignKey returns the foreign key with that name, compared without case, or nil.
+func (t *Table) GetForeignKey(name string) *ForeignKey {
+	return findByName(t.ForeignKeys, name, func(foreignKey *ForeignKey) string { return foreignKey.Name })
+}
+
+// GetCheck returns the check with that name, compared without case, or nil.
+func (t *Table) GetCheck(name string) *Check {
+	return findByName(t.Checks, name, func(check *Check) string { return check.Name })
+}

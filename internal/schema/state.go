@@ -1,0 +1,283 @@
+package schema
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/value"
+)
+
+// state is what replay accumulates: everything ever created, bound by ID, whether or not it is valid
+// now. buildCatalog derives the valid part. Successive states share the tables that did not change.
+type state struct {
+	databases map[ID]databaseState
+	tables    map[commit.TableID]*tableState
+	applied   map[ID]bool // by Change.ID
+	dismissed map[ID]bool // by Conflict.ID
+	conflicts []Conflict  // those that arose during replay; buildCatalog derives the others
+}
+
+type databaseState struct {
+	name      string
+	collation string
+	// createdCollation is compared with that of a second CREATE DATABASE under the same ID.
+	createdCollation string
+	isDropped        bool
+	objects          []member[StoredObject]
+}
+
+type tableState struct {
+	id             commit.TableID
+	origin         causal.Dot
+	name           tableName
+	heldNames      []tableName // every name that the table has had, in lowercase
+	options        TableOptions
+	createdOptions TableOptions
+	columns        []columnState // in SQL order, dropped ones included
+	primaryKey     []commit.ColumnID
+	indexes        []member[IndexDefinition]
+	foreignKeys    []member[ForeignKeyDefinition]
+	checks         []member[CheckDefinition]
+	dropState
+}
+
+type tableName struct {
+	database ID
+	name     string
+}
+
+func (n tableName) toLower() tableName { return tableName{n.database, strings.ToLower(n.name)} }
+
+type columnState struct {
+	ColumnDefinition
+	id                commit.ColumnID
+	origin            causal.Dot
+	created           *ColumnDefinition // compared with a second creation under the same ID
+	heldNames         []string          // in lowercase
+	fill              value.Value       // under the type that the column was added with
+	isHidden          bool
+	mayHoldOtherTypes bool
+	// holdsAutoIncrement stays set once the column has been AUTO_INCREMENT or has referred to such a one.
+	holdsAutoIncrement bool
+	dropState
+}
+
+// dropState is the zero value for a live table or column.
+type dropState struct {
+	drop *Drop
+	// knownDependents holds the indexes and constraints that an author of the drop chose to lose with it.
+	knownDependents []ID
+	// isUnknownToAuthors is true for a table that only drops of its database, made without it, have dropped.
+	isUnknownToAuthors bool
+}
+
+func (d *dropState) addDrop(seen causal.Coverage, dependents []ID) {
+	union := causal.Coverage{}
+	if d.drop != nil {
+		maps.Copy(union, d.drop.Seen)
+	}
+	for epoch, sequence := range seen {
+		union.Add(causal.Dot{Epoch: epoch, Sequence: sequence})
+	}
+	*d = dropState{drop: &Drop{Seen: union}, knownDependents: slices.Concat(d.knownDependents, dependents)}
+}
+
+// member is an index, constraint or stored object. Its ID hashes its definition, so two creations under
+// one ID are identical.
+type member[T any] struct {
+	id         ID
+	origin     causal.Dot
+	isDropped  bool
+	definition T
+}
+
+func findMember[T any](members []member[T], id ID) *member[T] {
+	for i := range members {
+		if members[i].id == id {
+			return &members[i]
+		}
+	}
+	return nil
+}
+
+func addMember[T any](members []member[T], id ID, origin causal.Dot, definition T) []member[T] {
+	if findMember(members, id) != nil {
+		return members
+	}
+	return append(slices.Clip(members), member[T]{id: id, origin: origin, definition: definition})
+}
+
+func dropMember[T any](members []member[T], id ID) error {
+	found := findMember(members, id)
+	if found == nil {
+		return newError(ErrUnknownObject, "ID %s", id)
+	}
+	found.isDropped = true
+	return nil
+}
+
+func (t *tableState) findColumn(id commit.ColumnID) *columnState {
+	for i := range t.columns {
+		if t.columns[i].id == id {
+			return &t.columns[i]
+		}
+	}
+	return nil
+}
+
+func (t *tableState) findLiveColumn(name string) *columnState {
+	for i := range t.columns {
+		if t.columns[i].drop == nil && strings.EqualFold(t.columns[i].Name, name) {
+			return &t.columns[i]
+		}
+	}
+	return nil
+}
+
+func (t *tableState) isKeyColumn(id commit.ColumnID) bool { return slices.Contains(t.primaryKey, id) }
+
+// findLiveDatabase returns zero if no live database has the name.
+func (s *state) findLiveDatabase(name string) ID {
+	for id, database := range s.databases {
+		if !database.isDropped && strings.EqualFold(database.name, name) {
+			return id
+		}
+	}
+	return 0
+}
+
+func (s *state) findLiveTable(name tableName) *tableState {
+	for _, table := range s.tables {
+		if table.name.database == name.database && table.drop == nil && strings.EqualFold(table.name.name, name.name) {
+			return table
+		}
+	}
+	return nil
+}
+
+// countHolders counts the tables, other than except, that have or once had the name.
+func (s *state) countHolders(name tableName, except commit.TableID) int {
+	name = name.toLower()
+	count := 0
+	for id, table := range s.tables {
+		if id != except && slices.Contains(table.heldNames, name) {
+			count++
+		}
+	}
+	return count
+}
+
+// claimName returns name if it is free. Otherwise it returns a free name that every node derives alike
+// from the claimant's ID, and an error that wraps sentinel.
+func claimName(name string, claimant any, isTaken func(string) bool, sentinel error) (string, error) {
+	if !isTaken(name) {
+		return name, nil
+	}
+	for attempt := 0; ; attempt++ {
+		if alternative := getConflictName(name, claimant, attempt); !isTaken(alternative) {
+			return alternative, &nameError{sentinel, name, alternative}
+		}
+	}
+}
+
+func getConflictName(name string, claimant any, attempt int) string {
+	return addNameSuffix(name, fmt.Sprintf("_conflict_%04x", uint16(hashID(claimant, attempt))))
+}
+
+// addNameSuffix shortens name if the result would be too long.
+func addNameSuffix(name, suffix string) string {
+	return fmt.Sprintf("%.*s%s", maxNameLength-len(suffix), name, suffix)
+}
+
+// nameError reports that an object took an alternative name, because another had the one it asked for.
+type nameError struct {
+	sentinel          error
+	name, alternative string
+}
+
+func (e *nameError) Error() string { return fmt.Sprintf("%v: %s", e.sentinel, e.name) }
+func (e *nameError) Unwrap() error { return e.sentinel }
+
+// render returns e's text with each reference named by getName. e must be valid.
+func (e Expression) render(getName func(commit.ColumnID) string) Expression {
+	if len(e.Columns) == 0 {
+		return e
+	}
+	names := make([]string, len(e.Columns))
+	for i, id := range e.Columns {
+		names[i] = getName(id)
+	}
+	template, _ := e.parse()
+	return Expression{Text: template.Render(names), Columns: e.Columns}
+}
+
+// getCanonicalText returns text that does not depend on the names of e's columns.
+func (e Expression) getCanonicalText() string {
+	return e.render(func(id commit.ColumnID) string { return fmt.Sprint(id) }).Text
+}
+
+func (e Expression) isEquivalent(other Expression) bool {
+	return e.getCanonicalText() == other.getCanonicalText()
+}
+
+// getColumnName returns a column's current or last name. Only a malformed change names an unknown column.
+func (t *tableState) getColumnName(id commit.ColumnID) string {
+	if column := t.findColumn(id); column != nil {
+		return column.Name
+	}
+	return fmt.Sprintf("column_%d", id)
+}
+
+// The show methods return a definition under the current names.
+
+func (t *tableState) showReferences(references []ColumnReference) []ColumnReference {
+	shown := slices.Clone(references)
+	for i, reference := range shown {
+		if column := t.findColumn(reference.ID); column != nil {
+			shown[i].Name = column.Name
+		}
+	}
+	return shown
+}
+
+func (t *tableState) showColumn(definition ColumnDefinition) ColumnDefinition {
+	for _, e := range definition.getExpressions() {
+		*e = e.render(t.getColumnName)
+	}
+	return definition
+}
+
+func (t *tableState) showIndex(definition IndexDefinition) IndexDefinition {
+	definition.Columns = t.showReferences(definition.Columns)
+	return definition
+}
+
+func (t *tableState) showCheck(definition CheckDefinition) CheckDefinition {
+	definition.Expression = definition.Expression.render(t.getColumnName)
+	return definition
+}
+
+func (s *state) showForeignKey(child *tableState, definition ForeignKeyDefinition) ForeignKeyDefinition {
+	definition.Columns = child.showReferences(definition.Columns)
+	if parent := s.tables[definition.ParentID]; parent != nil {
+		definition.ParentDatabase, definition.ParentTable = s.databases[parent.name.database].name, parent.name.name
+		definition.ParentColumns = parent.showReferences(definition.ParentColumns)
+	}
+	return definition
+}
+
+func (d *ColumnDefinition) getExpressions() [3]*Expression {
+	return [...]*Expression{&d.Default, &d.OnUpdate, &d.Generated}
+}
+
+func getColumnIDs(references []ColumnReference) []commit.ColumnID {
+	ids := make([]commit.ColumnID, len(references))
+	for i, reference := range references {
+		ids[i] = reference.ID
+	}
+	return ids
+}
