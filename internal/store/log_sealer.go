@@ -67,7 +67,7 @@ func (s *Store) SealLog(ctx context.Context) error {
 		first = encodeNumbers(0)
 	}
 	var positions []uint64
-	weight := 0
+	weight, hasCombined := 0, false
 	err = scanLog(source, binary.BigEndian.Uint64(first), func(position uint64, stored *logEntry) error {
 		if position >= end {
 			return nil
@@ -78,6 +78,7 @@ func (s *Store) SealLog(ctx context.Context) error {
 				return nil
 			}
 		}
+		hasCombined = hasCombined || len(positions) > 1
 		err := s.combineEntries(source, positions, position+1)
 		positions, weight = positions[:0], 0
 		if err != nil {
@@ -86,7 +87,10 @@ func (s *Store) SealLog(ctx context.Context) error {
 		return ctx.Err()
 	})
 	s.sealer.pendingWeight.Add(int64(weight))
-	return err
+	if err != nil || !hasCombined {
+		return err
+	}
+	return s.refreshView(ctx)
 }
 
 // combineEntries replaces the entries at positions with one at the last of them, so that no commit

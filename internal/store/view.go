@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -71,6 +72,16 @@ func (s *Store) publishLocked(after state, newSummary summary, records map[causa
 		close(previous.superseded)
 		previous.Release()
 	}
+}
+
+// refreshView publishes the same commit set again, so that readers see a reorganized log.
+func (s *Store) refreshView(ctx context.Context) error {
+	if err := s.writeLock.acquire(ctx); err != nil {
+		return err
+	}
+	defer s.writeLock.release()
+	s.publishLocked(s.view.state, s.view.summary, nil, nil)
+	return nil
 }
 
 // GetSuperseded returns a channel that is closed when a newer view exists. It stays valid after Release.
