@@ -24,9 +24,9 @@ const (
 	chunkAsColumns        // see chunkModel
 )
 
-// minColumnOperationCount is the size of a chunk below which the column form's descriptors cost more than
-// the form saves.
-const minColumnOperationCount = 48
+// minColumnOperationCount is the size of a chunk below which the column form saves under a fifth of the
+// bytes, and takes several times as long as rows.
+const minColumnOperationCount = 64
 
 // bodyChunk is a chunk to encode.
 type bodyChunk struct {

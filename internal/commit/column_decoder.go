@@ -89,48 +89,58 @@ func (d *columnDecoder) readShapeDefinition() bool {
 	var result decodedShape
 	operation := &result.operation
 	operation.Table = TableID(d.reader.ReadPair(&d.tableIDs).Prefix)
-	componentCount := d.reader.ReadCount(&d.keyCounts, maxKeyComponentCount)
+	layout := keyLayout{
+		componentCount: d.reader.ReadCount(&d.keyCounts, maxKeyComponentCount),
+		collationCode:  d.reader.ReadCount(&d.keyCollations, len(uuidCollationNames)),
+	}
 	entryLimit := min(maxShapeEntryCount-d.shapeEntryCount, d.valueByteLimit)
-
-	operation.Supersedes = make([]Reference, d.reader.ReadCount(&d.referenceCounts, entryLimit))
-	result.repeatsID = make([]bool, len(operation.Supersedes))
-	var column ColumnID
-	for index := range operation.Supersedes {
-		column += ColumnID(d.reader.ReadSigned(&d.referenceSteps))
-		operation.Supersedes[index].Column = column
-		result.repeatsID[index] = index > 0 && d.reader.ReadCount(&d.referenceRepeats, 1) == 1
-	}
-
-	operation.Writes = make([]Write, d.reader.ReadCount(&d.writeCounts, entryLimit))
-	column = PresenceColumn
-	for index := range operation.Writes {
-		step := uint64(d.reader.ReadInteger(&d.writeSteps))
-		if step > uint64(math.MaxUint32-column) {
-			return false
-		}
-		column += ColumnID(step)
-		write := &operation.Writes[index]
-		write.Column, write.Priority = column, Priority(d.reader.ReadCount(&d.writePriorities, int(Direct)))
-		if column == PresenceColumn {
-			if code := d.reader.ReadCount(&d.writtenPresences, maxPresenceCode); code > 0 {
-				write.Value = value.Value{value.TagInteger, byte(code - 1)}
-			}
-		}
-	}
-
+	operation.Supersedes, result.repeatsID = d.readShapeReferences(entryLimit)
+	operation.Writes = d.readShapeWrites(entryLimit)
 	var fits bool
-	result.shape, fits = d.addShape(operation, componentCount)
+	result.shape, fits = d.addShape(operation, layout)
 	d.shapes = append(d.shapes, result)
 	return fits && len(operation.Writes) > 0
 }
 
+func (d *columnDecoder) readShapeReferences(countLimit int) (references []Reference, repeatsID []bool) {
+	references = make([]Reference, d.reader.ReadCount(&d.referenceCounts, countLimit))
+	repeatsID = make([]bool, len(references))
+	var column ColumnID
+	for index := range references {
+		column += ColumnID(d.reader.ReadSigned(&d.referenceSteps))
+		references[index].Column = column
+		repeatsID[index] = index > 0 && d.reader.ReadCount(&d.referenceRepeats, 1) == 1
+	}
+	return references, repeatsID
+}
+
+// readShapeWrites returns nil if a column ID overflows.
+func (d *columnDecoder) readShapeWrites(countLimit int) []Write {
+	writes := make([]Write, d.reader.ReadCount(&d.writeCounts, countLimit))
+	var column ColumnID
+	for index := range writes {
+		step := uint64(d.reader.ReadInteger(&d.writeSteps))
+		if step > uint64(math.MaxUint32-column) {
+			return nil
+		}
+		column += ColumnID(step)
+		writes[index] = Write{Column: column, Priority: Priority(d.reader.ReadCount(&d.writePriorities, int(Direct)))}
+		if column == PresenceColumn {
+			if code := d.reader.ReadCount(&d.writtenPresences, len(plainPresences)); code > 0 {
+				writes[index].Value = plainPresences[code-1]
+			}
+		}
+	}
+	return writes
+}
+
 func (d *columnDecoder) readKey(operationShape *shape) []byte {
-	if !operationShape.isKeySplit {
-		return d.readByteString(operationShape.keyColumns[0], value.TagBytes).GetPayload()
+	if operationShape.keyLayout.componentCount == 0 {
+		return d.readByteString(operationShape.keyColumns[0], value.TagBytes, nil).GetPayload()
 	}
 	d.key = d.key[:0]
 	for _, column := range operationShape.keyColumns {
-		d.key = value.AppendReversibleKey(d.key, d.readValue(column, operationShape.keyRole))
+		d.key = operationShape.keyLayout.appendComponent(d.key, d.readValue(column, operationShape.keyRole))
 	}
 	return d.key
 }
@@ -155,7 +165,9 @@ func (d *columnDecoder) readValue(column *columnModel, valueRole role) value.Val
 	case value.TagNull:
 		return value.Null
 	case value.TagText, value.TagBytes, value.TagDecimal, value.TagJSON, value.TagGeometry:
-		return d.readByteString(column, form)
+		return d.readByteString(column, form, nil)
+	case formSpelledUUID:
+		return d.readSpelledUUID(column)
 	case value.TagUUID, formKnownUUID:
 		d.uuids = append(d.uuids, d.readUUID(form, valueRole))
 		d.valueData = append(append(d.valueData, value.TagUUID), d.uuids[len(d.uuids)-1][:]...)
@@ -164,7 +176,7 @@ func (d *columnDecoder) readValue(column *columnModel, valueRole role) value.Val
 		floatBits := joinFloat(scale, d.reader.ReadInteger(&column.fields[scale]))
 		d.valueData = binary.BigEndian.AppendUint64(append(d.valueData, form), floatBits)
 	case formLargeInteger:
-		pair := d.reader.ReadPair(&column.largeIntegers)
+		pair := d.reader.ReadPair(&d.largeIntegers)
 		number := int64(pair.Prefix<<largeIntegerSuffixBits | pair.Suffix)
 		d.valueData = binary.AppendVarint(append(d.valueData, value.TagInteger), number)
 	default:
@@ -188,17 +200,29 @@ func (d *columnDecoder) readUUID(form value.Tag, valueRole role) (uuid [16]byte)
 	return uuid
 }
 
-func (d *columnDecoder) readByteString(column *columnModel, tag value.Tag) value.Value {
+func (d *columnDecoder) readSpelledUUID(column *columnModel) value.Value {
+	if len(d.uuids) == 0 {
+		d.reader.Fail()
+		return value.Null
+	}
+	lastUUID := [1 + 16]byte{value.TagUUID}
+	copy(lastUUID[1:], d.uuids[len(d.uuids)-1][:])
+	return d.readByteString(column, value.TagBytes, lastUUID[:])
+}
+
+// readByteString returns a value whose payload is the next byte string of column, followed by suffix.
+func (d *columnDecoder) readByteString(column *columnModel, tag value.Tag, suffix []byte) value.Value {
 	entry := d.readTemplate(column, tag)
 	start := len(d.valueData)
 	if start+len(entry.data) > d.valueByteLimit {
 		d.reader.Fail()
 		entry = &template{}
 	}
-	d.valueData = wire.AppendBytes(append(d.valueData, tag), entry.data)
-	data := d.valueData[len(d.valueData)-len(entry.data):]
+	d.valueData = binary.AppendUvarint(append(d.valueData, tag), uint64(len(entry.data)+len(suffix)))
+	payloadStart := len(d.valueData)
+	d.valueData = append(append(d.valueData, entry.data...), suffix...)
 	for index, field := range entry.fields {
-		field.insertNumber(data, uint64(d.reader.ReadInteger(&column.fields[index])))
+		field.insertNumber(d.valueData[payloadStart:], uint64(d.reader.ReadInteger(&column.fields[index])))
 	}
 	return d.valueData[start:]
 }

@@ -20,10 +20,11 @@ type columnEncoder struct {
 	// uuidPositions holds, for each UUID, the value of uuidCount at its last occurrence.
 	uuidPositions map[[16]byte]int32
 	uuidCount     int32
+	lastUUID      [1 + 16]byte // as a value
 
 	// Buffers reused between operations.
-	shapeKey, keyData, restoredKey, numericTemplate []byte
-	keyValues                                       []value.Value
+	key                       keySplitter
+	shapeKey, numericTemplate []byte
 }
 
 // appendColumns appends the column form of chunk. It returns false if an operation is malformed or the
@@ -47,17 +48,15 @@ func appendColumns(buffer []byte, chunk *bodyChunk) ([]byte, bool) {
 }
 
 func (e *columnEncoder) writeOperation(operation *Operation) bool {
-	if !e.splitKey(operation.Key) {
-		e.keyValues = e.keyValues[:0]
-	}
+	e.key.splitKey(operation.Key)
 	operationShape, fits := e.writeShape(operation)
 	if !fits {
 		return false
 	}
-	if !operationShape.isKeySplit {
+	if len(e.key.values) == 0 {
 		e.writeByteString(operationShape.keyColumns[0], value.TagBytes, operation.Key)
 	}
-	for index, component := range e.keyValues {
+	for index, component := range e.key.values {
 		e.writeValue(operationShape.keyColumns[index], component, operationShape.keyRole)
 	}
 	for index, reference := range operation.Supersedes {
@@ -73,42 +72,23 @@ func (e *columnEncoder) writeOperation(operation *Operation) bool {
 	return true
 }
 
-// splitKey sets e.keyValues to the components of key, and reports whether they restore it exactly.
-func (e *columnEncoder) splitKey(key []byte) bool {
-	e.keyData, e.keyValues, e.restoredKey = e.keyData[:0], e.keyValues[:0], e.restoredKey[:0]
-	for remaining := key; len(remaining) > 0; {
-		length := value.GetKeyLength(remaining)
-		if length <= 0 || len(e.keyValues) == maxKeyComponentCount {
-			return false
-		}
-		keyData, isReversible := value.DecodeKey(e.keyData, remaining[:length])
-		if !isReversible || len(keyData)-len(e.keyData) > maxKeyExpansion*length {
-			return false
-		}
-		component := value.Value(keyData[len(e.keyData):])
-		e.keyData, e.keyValues = keyData, append(e.keyValues, component)
-		e.restoredKey, remaining = value.AppendReversibleKey(e.restoredKey, component), remaining[length:]
-	}
-	return bytes.Equal(e.restoredKey, key)
-}
-
 func (e *columnEncoder) writeShape(operation *Operation) (result *shape, fits bool) {
-	e.shapeKey = appendShapeKey(e.shapeKey[:0], operation, len(e.keyValues))
+	e.shapeKey = appendShapeKey(e.shapeKey[:0], operation, e.key.layout)
 	if index, found := e.shapeIndexes[string(e.shapeKey)]; found {
 		e.writer.WriteCount(&e.shapeCodes, index+1)
 		return e.shapes[index], true
 	}
 	e.writer.WriteCount(&e.shapeCodes, 0)
 	e.writeShapeDefinition(operation)
-	result, fits = e.addShape(operation, len(e.keyValues))
+	result, fits = e.addShape(operation, e.key.layout)
 	e.shapeIndexes[string(e.shapeKey)] = len(e.shapes)
 	e.shapes = append(e.shapes, result)
 	return result, fits
 }
 
 // appendShapeKey appends bytes that are equal for two operations exactly when their shapes are.
-func appendShapeKey(buffer []byte, operation *Operation, componentCount int) []byte {
-	buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(operation.Table)), byte(componentCount))
+func appendShapeKey(buffer []byte, operation *Operation, layout keyLayout) []byte {
+	buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(operation.Table)), byte(layout.componentCount), byte(layout.collationCode))
 	buffer = binary.AppendUvarint(buffer, uint64(len(operation.Supersedes)))
 	for index, reference := range operation.Supersedes {
 		repeatCount := countIf(repeatsPreviousID(operation.Supersedes, index))
@@ -131,7 +111,8 @@ func countIf(condition bool) int {
 
 func (e *columnEncoder) writeShapeDefinition(operation *Operation) {
 	e.writer.WritePair(&e.tableIDs, entropy.Pair{Prefix: uint64(operation.Table)})
-	e.writer.WriteCount(&e.keyCounts, len(e.keyValues))
+	e.writer.WriteCount(&e.keyCounts, e.key.layout.componentCount)
+	e.writer.WriteCount(&e.keyCollations, e.key.layout.collationCode)
 	e.writer.WriteCount(&e.referenceCounts, len(operation.Supersedes))
 	var previous ColumnID
 	for index, reference := range operation.Supersedes {
@@ -174,11 +155,15 @@ func (e *columnEncoder) writeValue(column *columnModel, v value.Value, valueRole
 		e.writer.WriteCount(&column.forms, int(tag))
 	case tag == value.TagUUID:
 		e.writeUUID(column, [16]byte(v[1:]), valueRole)
+		copy(e.lastUUID[:], v)
 	case tag == value.TagFloat:
 		scale, integer := splitFloat(binary.BigEndian.Uint64(v[1:]))
 		e.writer.WriteCount(&column.forms, int(tag))
 		e.writer.WriteCount(&column.selectors, scale)
 		e.writer.WriteInteger(&column.fields[scale], integer)
+	case tag == value.TagBytes && e.uuidCount > 0 && bytes.HasSuffix(v.GetPayload(), e.lastUUID[:]):
+		e.writer.WriteCount(&column.forms, int(formSpelledUUID))
+		e.writeByteString(column, tag, bytes.TrimSuffix(v.GetPayload(), e.lastUUID[:]))
 	case tag >= value.TagText:
 		e.writer.WriteCount(&column.forms, int(tag))
 		e.writeByteString(column, tag, v.GetPayload())
@@ -192,7 +177,7 @@ func (e *columnEncoder) writeValue(column *columnModel, v value.Value, valueRole
 func (e *columnEncoder) writeNumber(column *columnModel, tag value.Tag, number int64) {
 	if tag == value.TagInteger && number >= minLargeInteger {
 		e.writer.WriteCount(&column.forms, int(formLargeInteger))
-		e.writer.WritePair(&column.largeIntegers, entropy.Pair{
+		e.writer.WritePair(&e.largeIntegers, entropy.Pair{
 			Prefix: uint64(number) >> largeIntegerSuffixBits,
 			Suffix: uint64(number) & (1<<largeIntegerSuffixBits - 1),
 		})

@@ -1,7 +1,9 @@
 package commit
 
 import (
+	"bytes"
 	"math"
+	"slices"
 
 	"meshdb/internal/commit/entropy"
 	"meshdb/internal/value"
@@ -19,13 +21,15 @@ type chunkModel struct {
 
 	shapeCodes entropy.Series
 	// The parts of a new shape.
-	tableIDs                                      entropy.PairSeries
-	keyCounts, referenceCounts, writeCounts       entropy.Series
-	referenceSteps, referenceRepeats              entropy.Series
-	writeSteps, writePriorities, writtenPresences entropy.Series
+	tableIDs                                               entropy.PairSeries
+	keyCounts, keyCollations, referenceCounts, writeCounts entropy.Series
+	referenceSteps, referenceRepeats                       entropy.Series
+	writeSteps, writePriorities, writtenPresences          entropy.Series
 
 	referenceCodes, ordinals entropy.Series
 	dots                     entropy.PairSeries
+
+	largeIntegers entropy.PairSeries
 
 	// uuidPrefixes is indexed by role, because only keys tend to be sorted or ordered by time.
 	uuidPrefixes                             [roleCount]entropy.Series
@@ -42,38 +46,31 @@ const (
 	roleCount
 )
 
-// maxKeyComponentCount is MySQL's limit on the columns of a key.
-const maxKeyComponentCount = 16
-
 // expectedUUIDCount sizes the UUID dictionary for each operation's key and one foreign key.
 const expectedUUIDCount = 2
-
-// maxKeyExpansion bounds the length of a key component's value relative to the component, so that a
-// decoder can derive its limits from the length of the chunk.
-const maxKeyExpansion = 2
 
 // A shape is an operation without its key, version IDs and values. Most operations repeat one.
 type shape struct {
 	table *tableModel
-	// keyColumns has one element per key component if isKeySplit, and else one for the key as a byte string.
+	// keyColumns has one element per key component, or one for a key that is not split.
 	keyColumns []*columnModel
-	isKeySplit bool
+	keyLayout  keyLayout
 	keyRole    role
 	// writeColumns is nil for a write whose value is part of the shape; see getPresenceCode.
 	writeColumns []*columnModel
 }
 
-// getPresenceCode returns a positive code if write sets the presence column to a one-byte integer. Such
-// a value says whether the operation is an insert or a delete, which its shape implies.
-func getPresenceCode(write *Write) int {
-	if write.Column == PresenceColumn && len(write.Value) == 2 && write.Value[0] == value.TagInteger {
-		return 1 + int(write.Value[1])
-	}
-	return 0
-}
+// plainPresences are the usual values of the presence column: live and deleted. They say whether an
+// operation is an insert or a delete, which its shape implies, so they are part of the shape.
+var plainPresences = [...]value.Value{value.FromInteger(0), value.Null}
 
-// maxPresenceCode is the code of the largest one-byte varint.
-const maxPresenceCode = 1 + 0x7f
+// getPresenceCode returns the 1-based index in plainPresences of the presence that write sets, or 0.
+func getPresenceCode(write *Write) int {
+	if write.Column != PresenceColumn {
+		return 0
+	}
+	return 1 + slices.IndexFunc(plainPresences[:], func(presence value.Value) bool { return bytes.Equal(presence, write.Value) })
+}
 
 // tableModel is the state of one table.
 type tableModel struct {
@@ -109,6 +106,9 @@ const (
 	formLargeInteger = value.TagGeometry + 1 + iota
 	// formKnownUUID is a TagUUID that occurred earlier in the chunk, in any key or column.
 	formKnownUUID
+	// formSpelledUUID is a TagBytes that ends with the last UUID value, as a presence does if it spells
+	// out the key. Only the bytes before that value are coded.
+	formSpelledUUID
 	formCount
 
 	minLargeInteger        = 1 << 32
@@ -120,9 +120,8 @@ const fieldCount = 8
 
 // columnModel is the state of one column, or of one component of a table's key.
 type columnModel struct {
-	forms         entropy.Series
-	fields        [fieldCount]entropy.Series
-	largeIntegers entropy.PairSeries
+	forms  entropy.Series
+	fields [fieldCount]entropy.Series
 	// templateCodes holds a byte string's code in the column's dictionary of templates. It omits the
 	// first code, which is 0, so that the series of a column with one template is constant.
 	templateCodes entropy.Series
@@ -182,14 +181,14 @@ func (m *chunkModel) getKeyColumns(table *tableModel, componentCount int, keyRol
 	return columns
 }
 
-// addShape returns the shape of operation, whose key has componentCount components (0 if it is not
-// split). It returns false if the chunk then exceeds maxColumnCount or maxShapeEntryCount.
-func (m *chunkModel) addShape(operation *Operation, componentCount int) (*shape, bool) {
-	result := &shape{table: m.getTable(operation.Table), keyRole: roleNewKey, isKeySplit: componentCount > 0}
+// addShape returns the shape of operation, and false if the chunk then exceeds maxColumnCount or
+// maxShapeEntryCount.
+func (m *chunkModel) addShape(operation *Operation, layout keyLayout) (*shape, bool) {
+	result := &shape{table: m.getTable(operation.Table), keyRole: roleNewKey, keyLayout: layout}
 	if len(operation.Supersedes) > 0 {
 		result.keyRole = roleExistingKey
 	}
-	result.keyColumns = m.getKeyColumns(result.table, componentCount, result.keyRole)
+	result.keyColumns = m.getKeyColumns(result.table, layout.componentCount, result.keyRole)
 	result.writeColumns = make([]*columnModel, len(operation.Writes))
 	for index := range operation.Writes {
 		if write := &operation.Writes[index]; getPresenceCode(write) == 0 && m.columnCount <= maxColumnCount {

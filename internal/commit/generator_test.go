@@ -136,7 +136,7 @@ func (g *generator) generateClinicOperation() *Operation {
 		operation.Supersedes = []Reference{{ColumnID(2 + column), version}}
 		addWrite(column)
 	default:
-		operation.Writes = []Write{{PresenceColumn, Direct, value.FromInteger(1)}}
+		operation.Writes = []Write{{PresenceColumn, Direct, value.Null}}
 		operation.Supersedes = []Reference{{PresenceColumn, version}}
 		for column := range columnCount {
 			operation.Supersedes = append(operation.Supersedes, Reference{ColumnID(2 + column), version})
@@ -216,6 +216,8 @@ func (g *generator) generateEdgeCaseValue() value.Value {
 		return encodeFloat(pickOne(g, 0, math.Copysign(0, -1), 0.1, -36.6, 1e-7, 1<<53, 1e300, math.Inf(1), math.Float64frombits(g.Uint64())))
 	case tag == value.TagUUID:
 		return pickOne(g, g.patients[g.IntN(3)], append(value.Value{tag}, g.generateBytes(16)...))
+	case tag == value.TagBytes && g.IntN(2) == 0:
+		return value.FromBytes(append([]byte(g.generateEdgeCaseText()), g.patients[g.IntN(3)]...))
 	case tag >= value.TagText:
 		return wire.AppendBytes(value.Value{tag}, g.generateEdgeCaseText())
 	default:

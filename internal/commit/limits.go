@@ -1,22 +1,23 @@
 package commit
 
 // The limits of a segment. Decoding refuses a segment above them before it allocates, so a writer must
-// refuse a commit that Commit.Validate rejects, and close a segment before it exceeds them.
+// refuse a commit that Commit.Validate rejects, and close segments by Commit.GetWeight.
 const (
 	// MaxBodyBytes bounds one commit's Body: 1,000,000 rows of 1 KiB.
 	MaxBodyBytes = 1 << 30
 	// MaxHeaderBytes bounds the variable-length fields of one header. A schema of thousands of tables fits.
 	MaxHeaderBytes = 64 << 20
 
-	// MaxSegmentBodyBytes and MaxSegmentHeaderBytes leave room for a largest commit at the end of a
-	// segment that is not yet full; see Size.IsFull.
-	MaxSegmentBodyBytes   = MaxBodyBytes + fullSegmentBytes
-	MaxSegmentHeaderBytes = MaxHeaderBytes + fullSegmentBytes
+	// MaxSegmentBodyBytes and MaxSegmentHeaderBytes leave room for a largest commit after others.
+	MaxSegmentBodyBytes   = MaxBodyBytes + segmentSlackBytes
+	MaxSegmentHeaderBytes = MaxHeaderBytes + segmentSlackBytes
 	// MaxSegmentCommitCount bounds the decoded commits, which can compress to nothing, at about 256 MiB.
 	MaxSegmentCommitCount = 1 << 20
 
-	// fullSegmentBytes closes a segment of wide rows before it has SegmentOperationCount operations.
-	fullSegmentBytes = 64 << 20
+	// bytesPerWeight closes a segment of wide rows at 8 to 16 MiB; see Commit.GetWeight.
+	bytesPerWeight = 512
+	// segmentSlackBytes is four such segments, so a writer may also join segments that are not full.
+	segmentSlackBytes = 4 * SegmentOperationCount * 2 * bytesPerWeight
 
 	// maxClock leaves two bits free in a clock, so advancing it cannot overflow.
 	maxClock = 1<<62 - 1

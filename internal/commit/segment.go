@@ -49,8 +49,7 @@ type Size struct {
 
 const commitBytes = int(unsafe.Sizeof(Commit{}))
 
-// AddCommit adds one commit to s.
-func (s *Size) AddCommit(c *Commit) {
+func (s *Size) addCommit(c *Commit) {
 	headerBytes := c.countVariableBytes()
 	s.CommitCount++
 	s.OperationCount += c.OperationCount
@@ -59,10 +58,11 @@ func (s *Size) AddCommit(c *Commit) {
 	s.DecodedBytes += commitBytes + headerBytes + len(c.Body)
 }
 
-// IsFull reports whether a writer must close a segment of this size. Until then, the segment stays
-// within the limits of Decode when any commit that passes Validate is added.
-func (s *Size) IsFull() bool {
-	return s.OperationCount >= SegmentOperationCount || s.DecodedBytes >= fullSegmentBytes
+// GetWeight measures c in operations, counting an empty commit as one and a large one by its bytes. A
+// writer that closes a segment when the weights reach SegmentOperationCount stays within the limits of
+// Decode, provided that every commit passes Validate.
+func (c *Commit) GetWeight() int {
+	return max(1, c.OperationCount, (len(c.Body)+c.countVariableBytes())/bytesPerWeight)
 }
 
 // DecodeSize returns the size of s, for memory budgeting, without decompressing anything or reading

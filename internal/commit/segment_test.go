@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,7 +34,7 @@ func requireRoundTrip(t *testing.T, commits []Commit) *Segment {
 	for index, expected := range commits {
 		require.Equal(t, expected, decoded[index])
 		require.Equal(t, expected.Header, headers[index])
-		expectedSize.AddCommit(&expected)
+		expectedSize.addCommit(&expected)
 		rangeIndex := slices.IndexFunc(expectedRanges, func(r causal.Range) bool { return r.Epoch == expected.Dot.Epoch })
 		if rangeIndex < 0 {
 			rangeIndex = len(expectedRanges)
@@ -257,13 +258,31 @@ func TestValidateRefusesOversizedCommit(t *testing.T) {
 	require.ErrorContains(t, c.Validate(), "above the limit")
 }
 
-func TestSizeIsFullByOperationsOrBytes(t *testing.T) {
-	for _, last := range []Commit{{Header: Header{OperationCount: SegmentOperationCount - 1}}, {Body: make([]byte, fullSegmentBytes)}} {
-		var size Size
-		size.AddCommit(&Commit{Header: Header{OperationCount: 1}})
-		require.False(t, size.IsFull())
-		size.AddCommit(&last)
-		require.True(t, size.IsFull())
+func TestWeightCountsOperationsOrBytes(t *testing.T) {
+	require.Equal(t, 1, (&Commit{}).GetWeight())
+	require.Equal(t, 5, (&Commit{Header: Header{OperationCount: 5}, Body: make([]byte, 100)}).GetWeight())
+	large := Commit{Header: Header{OperationCount: 1, Message: strings.Repeat("m", 3*bytesPerWeight)}, Body: make([]byte, 4*bytesPerWeight)}
+	require.Equal(t, 7, large.GetWeight())
+}
+
+func TestCollatedUUIDKeysCostNoMoreThanTheirUUIDs(t *testing.T) {
+	for _, name := range uuidCollationNames {
+		keyType, err := value.ParseType("varchar(40) collate " + name)
+		require.NoError(t, err)
+		g := newGenerator(9, 1)
+		const rowCount = 1000
+		c := g.generateCommit(rowCount, func() *Operation {
+			uuid := g.generateUUID()
+			spelling := value.FromBytes(append(value.FromInteger(0), uuid...))
+			return &Operation{Key: keyType.AppendKey(nil, uuid), Writes: []Write{{PresenceColumn, Direct, spelling}}}
+		}, nil)
+		require.Less(t, len(requireRoundTrip(t, []Commit{c}).Bodies), 16*rowCount, name)
+
+		c = g.generateCommit(rowCount, func() *Operation {
+			key := keyType.AppendKey(nil, pickOne(g, g.generateUUID(), value.FromText(strings.Repeat("z", 36))))
+			key = value.AppendReversibleKey(key, pickOne(g, g.generateUUID(), value.FromInteger(1)))
+			return &Operation{Key: key, Writes: []Write{{Column: 2, Value: value.Null}}}
+		}, nil)
+		requireRoundTrip(t, []Commit{c})
 	}
-	require.Less(t, fullSegmentBytes/commitBytes, MaxSegmentCommitCount)
 }

@@ -39,7 +39,7 @@ func summarizeCommits(commits []Commit) (result summary, epochIndexes []int) {
 			result.previousHashes, lastHashes = append(result.previousHashes, c.PreviousHash), append(lastHashes, c.Hash)
 		}
 		result.ranges[rangeIndex].Last, lastHashes[rangeIndex], epochIndexes[index] = c.Dot.Sequence, c.Hash, rangeIndex
-		result.size.AddCommit(c)
+		result.size.addCommit(c)
 		result.parentCount += len(c.Parents)
 	}
 	result.digest = digestHashes(lastHashes)

@@ -16,8 +16,6 @@ const (
 	smallEntryWeight = commit.SegmentOperationCount / 2
 	// Bodies above maxInlineBodyBytes have a key of their own, so that reading headers does not load them.
 	maxInlineBodyBytes = 4 << 10
-	// bodyBytesPerWeight makes commits of large values close a segment as many operations would.
-	bodyBytesPerWeight = 512
 )
 
 // logEntry is one segment of the log. Entries are stored by position, in an order in which their commits
@@ -31,8 +29,7 @@ type logEntry struct {
 // getWeight measures commits in operations, for deciding where a segment ends.
 func getWeight(commits []commit.Commit) (weight int) {
 	for index := range commits {
-		current := &commits[index]
-		weight += max(1, current.OperationCount, (len(current.Body)+len(current.Schema))/bodyBytesPerWeight)
+		weight += commits[index].GetWeight()
 	}
 	return weight
 }

@@ -12,7 +12,7 @@ import (
 const (
 	// minCompressedBlockBytes keeps the block of a typical single commit out of zstd, which would save
 	// little and take longer than the rest of the encoding.
-	minCompressedBlockBytes = 1024
+	minCompressedBlockBytes = 2048
 	// windowBytes bounds the memory of a zstd encoder.
 	windowBytes = 1 << 20
 	// maxZstdRatio is the expansion of zstd's densest block: 128 KiB of one repeated byte in 4 bytes.
