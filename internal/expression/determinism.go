@@ -16,7 +16,7 @@ var ErrNotDeterministic = errors.New("the expression could evaluate differently 
 
 // pureFunctions depend only on their arguments. Listing these, rather than the others, refuses a
 // function that a later go-mysql-server adds. Logarithms, exponentials and trigonometry are absent
-// because their last bit depends on the processor.
+// because their last bit depends on the processor, and STR_TO_DATE because %j uses the local time zone.
 var pureFunctions = strings.Fields(`
 	abs bit_count ceil ceiling conv crc32 floor greatest least mod pi round sign sqrt truncate
 	coalesce if ifnull isnull nullif
@@ -37,7 +37,7 @@ var pureFunctions = strings.Fields(`
 // dateFunctions are pure, except that they complete a TIME with today's date.
 var dateFunctions = strings.Fields(`
 	adddate date date_add date_format date_sub datediff day dayname dayofmonth dayofweek dayofyear
-	from_days last_day month monthname quarter str_to_date subdate timestamp to_days week weekday
+	from_days last_day month monthname quarter subdate timestamp to_days week weekday
 	weekofyear year yearweek`)
 
 // checkFunctions refuses the impure parts of text, and reports whether it computes with dates.

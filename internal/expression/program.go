@@ -56,9 +56,18 @@ type Program struct {
 }
 
 type instance struct {
-	root sql.Expression
-	row  sql.Row // the builder numbers columns from 1, so row[0] is unused
+	root sql.Expression // nil until first used
+	row  sql.Row        // the builder numbers columns from 1, so row[0] is unused
+	// results caches a condition by its concatenated inputs. Most checks are on a status, a quantity or
+	// another column with few distinct values.
+	results map[string]bool
 }
+
+// These bound an instance's cache at about 50 KB.
+const (
+	maxCachedResultCount = 512
+	maxCachedInputLength = 64
+)
 
 // programs maps an expression's text and types to its *Program.
 var programs sync.Map
@@ -91,14 +100,12 @@ func (p *Program) validate() (err error) {
 	}
 	ctx := contexts.Get().(*sql.Context)
 	defer releaseContext(ctx)
-	built := p.buildInstance(ctx)
-	defer p.instances.Put(built)
-	return checkTimeConversions(ctx, built.root, usesDates || p.resultType != nil && types.IsTime(p.resultType.GetSQLType()))
+	return checkTimeConversions(ctx, p.build(ctx), usesDates || p.resultType != nil && types.IsTime(p.resultType.GetSQLType()))
 }
 
-// buildInstance builds the expression as the generated column of a table of its inputs. It panics if
+// build builds the expression as the generated column of a table of its inputs. It panics if
 // the expression is invalid.
-func (p *Program) buildInstance(ctx *sql.Context) *instance {
+func (p *Program) build(ctx *sql.Context) sql.Expression {
 	var columns sql.Schema
 	for i, inputType := range p.inputTypes {
 		columns = append(columns, &sql.Column{Name: getInputName(i), Type: inputType.GetSQLType(), Nullable: true})
@@ -112,48 +119,71 @@ func (p *Program) buildInstance(ctx *sql.Context) *instance {
 	}
 	builder := planbuilder.NewBuilderForColumnDefaultResolution(ctx, sql.EngineOverrides{})
 	generated := builder.ResolveSchemaDefaults("", "", append(columns, result))[len(columns)].Generated
-	built := &instance{root: generated, row: make(sql.Row, 1+len(columns))}
 	if p.resultType == nil {
-		built.root = generated.Expr
+		return generated.Expr
 	}
-	return built
+	return generated
+}
+
+// takeInstance returns an instance for the caller's sole use, to be put back in p.instances.
+func (p *Program) takeInstance() *instance {
+	if idle, ok := p.instances.Get().(*instance); ok {
+		return idle
+	}
+	return &instance{results: map[string]bool{}}
 }
 
 // evaluate decodes only the values that the expression refers to: reference i is values[positions[i]].
-func (p *Program) evaluate(values []value.Value, positions []int) (result any, err error) {
+func (p *Program) evaluate(state *instance, values []value.Value, positions []int) (result any, err error) {
 	defer convertPanic(&err)
 	ctx := contexts.Get().(*sql.Context)
 	defer releaseContext(ctx)
-	idle, ok := p.instances.Get().(*instance)
-	if !ok {
-		idle = p.buildInstance(ctx)
+	if state.root == nil {
+		state.root, state.row = p.build(ctx), make(sql.Row, 1+len(p.inputTypes))
 	}
 	for i, position := range positions {
-		if idle.row[1+i], err = p.inputTypes[i].Decode(values[position]); err != nil {
-			p.instances.Put(idle)
+		if state.row[1+i], err = p.inputTypes[i].Decode(values[position]); err != nil {
 			return nil, err
 		}
 	}
-	result, err = idle.root.Eval(ctx, idle.row)
-	if _, isBool := result.(bool); p.resultType == nil && err == nil && result != nil && !isBool {
-		result, err = sql.ConvertToBool(ctx, result)
+	// An expression that fails or panics is discarded, in case it remembers the failure.
+	root := state.root
+	state.root = nil
+	if result, err = root.Eval(ctx, state.row); err != nil {
+		return nil, err
 	}
-	if err == nil {
-		// An instance that failed is discarded, in case it remembers the failure.
-		p.instances.Put(idle)
+	state.root = root
+	if p.resultType == nil && result != nil {
+		return sql.ConvertToBool(ctx, result)
 	}
-	return result, err
+	return result, nil
 }
 
 // IsSatisfied reports whether a condition is true or NULL, as CHECK requires. An error is a failure.
 func (p *Program) IsSatisfied(values []value.Value, positions []int) bool {
-	result, err := p.evaluate(values, positions)
-	return err == nil && result != false
+	state := p.takeInstance()
+	defer p.instances.Put(state)
+	var storage [maxCachedInputLength]byte
+	inputs := storage[:0]
+	for _, position := range positions {
+		inputs = append(inputs, values[position]...)
+	}
+	isSatisfied, isCached := state.results[string(inputs)]
+	if !isCached {
+		result, err := p.evaluate(state, values, positions)
+		isSatisfied = err == nil && result != false
+		if len(inputs) <= maxCachedInputLength && len(state.results) < maxCachedResultCount {
+			state.results[string(inputs)] = isSatisfied
+		}
+	}
+	return isSatisfied
 }
 
 // Compute returns the expression's value in its result type.
 func (p *Program) Compute(values []value.Value, positions []int) (value.Value, error) {
-	result, err := p.evaluate(values, positions)
+	state := p.takeInstance()
+	defer p.instances.Put(state)
+	result, err := p.evaluate(state, values, positions)
 	if err != nil {
 		return nil, err
 	}

@@ -102,7 +102,11 @@ func (e *editor) changeColumn(table *tableState, change *Change) (err error) {
 	}
 	switch change.Kind {
 	case KindModifyColumn:
+		previousName := column.Name
 		err = table.modifyColumn(column, change)
+		if column.Name != previousName {
+			e.closeConflicts(ErrColumnExists, table.id, column.id)
+		}
 		if err == nil && column.drop != nil {
 			err = errColumnDropped
 		}
@@ -112,6 +116,7 @@ func (e *editor) changeColumn(table *tableState, change *Change) (err error) {
 			return newPrimaryKeyError(column.Name + " is in the primary key")
 		}
 		column.addDrop(change.Seen[table.id], change.Dependents)
+		e.closeConflicts(ErrColumnExists, table.id, column.id)
 	case KindRestoreColumn:
 		if column.drop != nil {
 			err = table.claimColumnName(column)

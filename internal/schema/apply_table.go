@@ -95,6 +95,7 @@ func (e *editor) changeTable(table *tableState, change *Change) error {
 		table.options.merge(&merge, change.Expected.Options, change.Options)
 	case KindDropTable:
 		table.addDrop(change.Seen[table.id], change.Dependents)
+		e.closeConflicts(ErrTableExists, table.id, 0)
 	case KindRestoreTable:
 		if table.drop != nil {
 			table.dropState = dropState{}
@@ -143,6 +144,7 @@ func (e *editor) renameTable(table *tableState, change *Change) error {
 	if holder := e.findLiveTable(name); holder != nil && holder != table {
 		return newError(ErrTableExists, "%s", name.name)
 	}
+	e.closeConflicts(ErrTableExists, table.id, 0)
 	return e.claimTableName(table, name)
 }
 

@@ -150,6 +150,7 @@ var (
 	errColumnDropped = newError(ErrConcurrentChange, "the column was dropped")
 )
 
+// closeConflicts removes the conflicts of a table, or of one of its columns, whose cause has gone.
 func (e *editor) closeConflicts(cause error, table commit.TableID, column commit.ColumnID) {
 	e.conflicts = slices.DeleteFunc(e.conflicts, func(conflict Conflict) bool {
 		return errors.Is(conflict.cause, cause) && conflict.Table == table && (column == 0 || conflict.column == column)

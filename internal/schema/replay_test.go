@@ -82,9 +82,14 @@ func TestConcurrentChanges(t *testing.T) {
 			expected: baseTable + "; u (a int); u_conflict (b int)",
 		},
 		{
-			name: "the later table can be renamed by its author", reason: "table already exists",
+			name:  "renaming the later table closes its conflict",
 			first: "create table u (a int)", second: "create table u (b int); rename table u to v",
 			expected: baseTable + "; u (a int); v (b int)",
+		},
+		{
+			name:  "dropping the later column closes its conflict",
+			first: "alter table t rename column a to x", second: "alter table t add x text; alter table t drop x",
+			expected: "t (id int NOT NULL, x int, b int, PRIMARY KEY (id))",
 		},
 		{
 			name: "one table with two column types", reason: "column a was created as `a` int",

@@ -3,7 +3,6 @@ package value
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"math"
 	"slices"
 	"strconv"
@@ -69,7 +68,11 @@ func (t *Type) fits(v Value) bool {
 		_, whole, fraction, ok := splitDecimal(v.GetPayload())
 		return t.class == classDecimal && ok && len(fraction) == t.scale && len(whole) <= t.precision-t.scale
 	case TagJSON:
-		return t.class == classJSON && json.Valid(v.GetPayload())
+		if t.class != classJSON {
+			return false
+		}
+		_, err := parseJSON(v.GetPayload())
+		return err == nil
 	default:
 		if t.class != classGeometry {
 			return false
