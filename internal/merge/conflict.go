@@ -99,13 +99,15 @@ func (r *Row) hasDeleteConflict(table *schema.Table) bool {
 	})
 }
 
-// hasWriteUnseenBy reports whether versions holds data that the author of a drop had not seen. A
-// deletion agrees with the drop, and a resolution accepts it.
 func (r *Row) hasWriteUnseenBy(drop *schema.Drop, versions []Version) bool {
-	return slices.ContainsFunc(versions, func(version Version) bool {
-		isDeletion := version.Column == commit.PresenceColumn && version.IsDeletion()
-		return !isDeletion && version.Kind != commit.KindResolution && !drop.Seen.Covers(version.Dot)
-	})
+	return slices.ContainsFunc(versions, func(version Version) bool { return version.IsUnseenBy(drop) })
+}
+
+// IsUnseenBy reports whether v is data that the author of a drop had not seen. A deletion agrees with
+// the drop, and a resolution accepts it.
+func (v *Version) IsUnseenBy(drop *schema.Drop) bool {
+	isDeletion := v.Column == commit.PresenceColumn && v.IsDeletion()
+	return !isDeletion && v.Kind != commit.KindResolution && !drop.Seen.Covers(v.Dot)
 }
 
 func fitsType(column *schema.Column, register []Version) bool {

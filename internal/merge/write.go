@@ -65,7 +65,7 @@ func AddDeletion(operation *commit.Operation, table *schema.Table, row *Row, val
 	}
 	for _, column := range table.DroppedColumns {
 		for _, version := range row.GetRegister(column.ID) {
-			if column.Drop.Seen.Covers(version.Dot) || version.Kind == commit.KindResolution {
+			if !version.IsUnseenBy(column.Drop) {
 				operation.Supersedes = append(operation.Supersedes, version.GetReference())
 			}
 		}

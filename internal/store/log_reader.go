@@ -18,10 +18,7 @@ func (v *View) ReadSegments(ranges []causal.Range, visit func(*commit.Segment) e
 	if err != nil {
 		return err
 	}
-	selection := make(rangeSet, len(ranges))
-	for _, selected := range ranges {
-		selection[selected.Epoch] = selected
-	}
+	selection := newRangeSet(ranges)
 	entries := v.state.newCursor(logSpace)
 	defer closeCursor(entries, &err)
 	combiner := segmentCombiner{emit: visit}
@@ -47,6 +44,14 @@ func (v *View) ReadSegments(ranges []causal.Range, visit func(*commit.Segment) e
 }
 
 type rangeSet map[causal.Epoch]causal.Range
+
+func newRangeSet(ranges []causal.Range) rangeSet {
+	set := make(rangeSet, len(ranges))
+	for _, selected := range ranges {
+		set[selected.Epoch] = selected
+	}
+	return set
+}
 
 func (s rangeSet) contains(dot causal.Dot) bool {
 	return s[dot.Epoch].First <= dot.Sequence && dot.Sequence <= s[dot.Epoch].Last
@@ -147,7 +152,11 @@ func (v *View) FindLogBlock(dot causal.Dot) (*LogBlock, error) {
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := v.state.get(logSpace, encodeNumbers(positions[0]))
+	return v.getLogBlock(positions[0])
+}
+
+func (v *View) getLogBlock(position uint64) (*LogBlock, error) {
+	encoded, err := v.state.get(logSpace, encodeNumbers(position))
 	if err != nil {
 		return nil, err
 	}

@@ -141,16 +141,6 @@ func (s *Store) GetGraph() *causal.Graph { return s.graph }
 // GetOptions returns the store's options, with defaults filled in.
 func (s *Store) GetOptions() Options { return s.options }
 
-// Checkpoint writes an independent copy of the store to a new directory, which Open accepts. On one file
-// system the copy shares the immutable files, so it takes milliseconds.
-func (s *Store) Checkpoint(ctx context.Context, directory string) error {
-	if err := s.writeLock.acquire(ctx); err != nil {
-		return err
-	}
-	defer s.writeLock.release()
-	return s.database.Checkpoint(directory, pebble.WithFlushedWAL())
-}
-
 // lock is a mutex whose waiters give up when their context ends or the store closes.
 type lock struct {
 	slot   chan struct{}

@@ -1,0 +1,142 @@
+package merge
+
+import (
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+// draftClock is above the clock of every commit, so a drafted version ranks as it will once committed.
+const draftClock causal.Clock = 1 << 62
+
+// Draft is a row with uncommitted steps applied: reverts, a branch's change, or resolutions. Each step sees
+// the result of those before it, and BuildOperation gives their net effect. A Draft reuses its buffers.
+type Draft struct {
+	table  *schema.Table
+	stored *Row
+	row    Row
+	// stamp is that of the current step. Its epoch is zero, which no commit has.
+	stamp      Stamp
+	keepsShown bool
+	relations  []relation
+}
+
+// Reset starts a draft of stored, for a commit of the given kind. stored must stay valid and unchanged.
+func (d *Draft) Reset(table *schema.Table, stored *Row, kind commit.Kind) {
+	d.table, d.stored, d.keepsShown = table, stored, false
+	d.row.Versions = append(d.row.Versions[:0], stored.Versions...)
+	d.stamp = Stamp{Clock: draftClock, Kind: kind}
+}
+
+// KeepShown makes a revert or branch change that would delete the row write a pending deletion instead.
+func (d *Draft) KeepShown() { d.keepsShown = true }
+
+// GetRow returns the row after the steps so far.
+func (d *Draft) GetRow() *Row { return &d.row }
+
+func (d *Draft) beginStep() {
+	d.stamp.Dot.Sequence++
+	d.stamp.Clock++
+}
+
+func (v *Version) isDrafted() bool { return v.Dot.Epoch == 0 }
+
+func (d *Draft) supersede(isSuperseded func(*Version) bool) {
+	kept := d.row.Versions[:0]
+	for index := range d.row.Versions {
+		if version := &d.row.Versions[index]; !isSuperseded(version) {
+			kept = append(kept, *version)
+		}
+	}
+	d.row.Versions = kept
+}
+
+func (d *Draft) supersedeRegister(column commit.ColumnID) {
+	start := d.row.findRegister(column)
+	d.row.Versions = slices.Delete(d.row.Versions, start, d.row.findRegisterEnd(start, column))
+}
+
+func (d *Draft) write(column commit.ColumnID, priority commit.Priority, written value.Value) {
+	d.row.AddVersion(Version{Stamp: d.stamp, Column: column, Priority: priority, Value: written})
+}
+
+// writePresence writes the state isDeleted with the key spelling of model, a presence value.
+func (d *Draft) writePresence(model value.Value, isDeleted bool, priority commit.Priority) {
+	d.write(commit.PresenceColumn, priority, changePresence(model, isDeleted))
+}
+
+func changePresence(presence value.Value, isDeleted bool) value.Value {
+	state := presenceLive
+	if isDeleted {
+		state = presenceDeleted
+	}
+	if _, spelling := splitPresence(presence); spelling != nil {
+		return value.FromBytes(slices.Concat(state, spelling))
+	}
+	return state
+}
+
+// writeValues writes the values of versions, which are in rank order and do not alias the draft. The first
+// has the given priority. The others are pending, so they compete with it as they did.
+func (d *Draft) writeValues(column *schema.Column, versions []Version, priority commit.Priority) {
+	switch {
+	case len(versions) == 0:
+	case column.MergesByMax && len(versions) > 1:
+		d.write(column.ID, priority, GetShownValue(column, versions))
+	case column.Group == "" && !HasCompetingValues(column, versions):
+		d.write(column.ID, priority, versions[0].Value)
+	default:
+		// Equal values stay distinct in a group, whose columns name one write by one ordinal.
+		for index := range versions {
+			d.row.AddVersion(Version{d.stamp, column.ID, uint32(index), priority, versions[index].Value})
+			priority = commit.Pending
+		}
+	}
+}
+
+// getRestorePriority returns the priority at which a restored value leaves a surviving edit shown.
+func (d *Draft) getRestorePriority(column commit.ColumnID) commit.Priority {
+	if register := d.row.GetRegister(column); len(register) > 0 && register[0].Priority != commit.Pending {
+		return commit.Pending
+	}
+	return commit.Derived
+}
+
+// BuildOperation sets the references and writes of operation to the net effect of the steps. It returns
+// false if there is none.
+func (d *Draft) BuildOperation(operation *commit.Operation) bool {
+	operation.Supersedes, operation.Writes = operation.Supersedes[:0], operation.Writes[:0]
+	stored := d.stored.Versions
+	for index := range d.row.Versions {
+		version := &d.row.Versions[index]
+		if version.isDrafted() {
+			operation.Writes = append(operation.Writes, commit.Write{Column: version.Column, Priority: version.Priority, Value: version.Value})
+			continue
+		}
+		for ; stored[0].GetReference() != version.GetReference(); stored = stored[1:] {
+			operation.Supersedes = append(operation.Supersedes, stored[0].GetReference())
+		}
+		stored = stored[1:]
+	}
+	SupersedeAll(operation, stored)
+	if len(operation.Writes) == 0 && len(operation.Supersedes) > 0 {
+		// An operation needs a write. A pending repetition of the row's state changes nothing that is shown.
+		presence := changePresence(d.row.GetPresence()[0].Value, d.row.IsDeleted())
+		operation.Writes = append(operation.Writes, commit.Write{Column: commit.PresenceColumn, Priority: commit.Pending, Value: presence})
+	}
+	return len(operation.Writes) > 0
+}
+
+// FindColumn returns the live or dropped column of table with the given ID, or nil.
+func FindColumn(table *schema.Table, id commit.ColumnID) *schema.Column {
+	if position := table.GetPosition(id); position >= 0 {
+		return table.Columns[position]
+	}
+	if index := slices.IndexFunc(table.DroppedColumns, func(column *schema.Column) bool { return column.ID == id }); index >= 0 {
+		return table.DroppedColumns[index]
+	}
+	return nil
+}

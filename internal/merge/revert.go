@@ -1,0 +1,155 @@
+package merge
+
+import (
+	"bytes"
+	"slices"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+)
+
+// Revert adds a step that undoes target. Several targets are reverted newest first.
+func (d *Draft) Revert(target *Effect) {
+	d.beginChange(func(version *Version) relation { return d.relateToTarget(version, target) })
+	switch {
+	case target.IsInsertion():
+		d.revertInsertion(target)
+	case target.Written.IsDeleted() && target.Superseded.IsDeleted():
+		d.revertRepeatedDeletion(target)
+	case target.Written.IsDeleted():
+		d.revertDeletion(target)
+	default:
+		d.revertUpdate(target)
+	}
+}
+
+func (d *Draft) relateToTarget(version *Version, target *Effect) relation {
+	if version.Dot == target.Dot || d.isPutBack(version, target) {
+		return relationExpected
+	}
+	// A restore writes a pending value exactly where it found a surviving edit.
+	written := target.Written.GetRegister(version.Column)
+	if isColumn(version.Column) && len(written) > 0 && written[0].Priority == commit.Pending && version.Clock < target.Clock {
+		return relationKnown
+	}
+	return relationEdit
+}
+
+// isPutBack reports whether a revert wrote version with the value that target had written: in a group,
+// with all of its values. A committed pending version does not count, because it never took effect.
+func (d *Draft) isPutBack(version *Version, target *Effect) bool {
+	if version.Kind != commit.KindRevert || version.Priority == commit.Pending && !version.isDrafted() {
+		return false
+	}
+	hasTargetValue := func(id commit.ColumnID) bool {
+		written := target.Written.GetRegister(id)
+		return len(written) > 0 && slices.ContainsFunc(d.row.GetRegister(id), func(member Version) bool {
+			return member.GetID() == version.GetID() && bytes.Equal(member.Value, written[0].Value)
+		})
+	}
+	if position := d.table.GetPosition(version.Column); position >= 0 && d.table.Columns[position].Group != "" {
+		return !slices.ContainsFunc(d.table.Columns, func(column *schema.Column) bool {
+			return column.IsStored && column.Group == d.table.Columns[position].Group && !hasTargetValue(column.ID)
+		})
+	}
+	return hasTargetValue(version.Column)
+}
+
+func (d *Draft) revertInsertion(target *Effect) {
+	if d.row.IsShown() && d.deleteUnlessEdited() {
+		d.putBackCells(target, false)
+		d.putBackDisputedPresence(target)
+	}
+}
+
+// isDeletedOnlyBy reports whether target's deletion is still there, or only resolutions and reverts, which
+// repeat a deletion and make no new one, keep the row deleted.
+func (d *Draft) isDeletedOnlyBy(target *Effect) bool {
+	presence := d.row.GetPresence()
+	return slices.ContainsFunc(presence, func(version Version) bool { return version.Dot == target.Dot }) ||
+		d.row.IsDeleted() && !slices.ContainsFunc(presence, func(version Version) bool {
+			return version.isEffectiveDeletion() && version.Kind != commit.KindResolution && version.Kind != commit.KindRevert
+		})
+}
+
+// revertDeletion writes every column's prior value, so that none is lost whatever arrives later.
+func (d *Draft) revertDeletion(target *Effect) {
+	isRestored := d.isDeletedOnlyBy(target)
+	d.supersedeExpected(isColumn)
+	if isRestored {
+		d.supersedeRegister(commit.PresenceColumn)
+		d.writePresence(target.Written.GetPresence()[0].Value, false, commit.Derived)
+		d.putBackDisputedPresence(target)
+	}
+	for _, column := range d.table.Columns {
+		priority := commit.Pending
+		if isRestored {
+			priority = d.getRestorePriority(column.ID)
+		}
+		d.writeValues(column, target.Superseded.GetRegister(column.ID), priority)
+	}
+}
+
+// revertRepeatedDeletion undoes the deletion of a row that was deleted already, as a resolution makes. The
+// row stays deleted, and the edits that target discarded return.
+func (d *Draft) revertRepeatedDeletion(target *Effect) {
+	isRepeated := d.isDeletedOnlyBy(target)
+	d.supersedeExpected(func(id commit.ColumnID) bool { return isColumn(id) || isRepeated })
+	if isRepeated {
+		d.supersede(func(version *Version) bool { return version.Dot == target.Dot })
+		d.writePresence(target.Written.GetPresence()[0].Value, true, commit.Derived)
+	}
+	d.putBackCells(target, !isRepeated && d.row.IsDeleted())
+	d.putBackDisputedPresence(target)
+}
+
+func (d *Draft) revertUpdate(target *Effect) {
+	isDeleted := d.row.IsDeleted()
+	d.supersedeExpected(isColumn)
+	d.putBackCells(target, isDeleted)
+	for _, column := range d.table.Columns {
+		// An effective write that superseded nothing was the row's first value of a column added later.
+		written := target.Written.GetRegister(column.ID)
+		if len(written) > 0 && written[0].Priority != commit.Pending && len(target.Superseded.GetRegister(column.ID)) == 0 {
+			d.replaceCell(column, []Version{{Value: column.Fill}}, isDeleted)
+		}
+	}
+
+	isExpected := func(version *Version) bool { return version.Dot == target.Dot || version.Kind == commit.KindRevert }
+	written, superseded := target.Written.GetPresence(), target.Superseded.GetPresence()
+	if len(written) > 0 && written[0].IsDeletion() != isDeleted {
+		d.supersede(func(version *Version) bool {
+			return !isColumn(version.Column) && version.Priority == commit.Pending && version.IsDeletion() != isDeleted &&
+				(version.Dot == target.Dot || version.isDrafted())
+		})
+	}
+	if len(written) > 0 && written[0].Priority != commit.Pending && !isDeleted {
+		d.respellKey(superseded[0].Value, isExpected)
+	}
+	d.putBackDisputedPresence(target)
+}
+
+// putBackCells writes the values that target superseded.
+func (d *Draft) putBackCells(target *Effect, isDeletedSince bool) {
+	superseded := &target.Superseded
+	for start := len(superseded.GetPresence()); start < len(superseded.Versions); {
+		id := superseded.Versions[start].Column
+		end := superseded.findRegisterEnd(start, id)
+		if column := FindColumn(d.table, id); column != nil {
+			d.replaceCell(column, superseded.Versions[start:end], isDeletedSince)
+		}
+		start = end
+	}
+}
+
+// putBackDisputedPresence reopens the delete conflict that target closed by superseding a pending deletion
+// of a shown row, or a live version of a deleted one.
+func (d *Draft) putBackDisputedPresence(target *Effect) {
+	isDeleted := d.row.IsDeleted()
+	for _, version := range target.Superseded.GetPresence() {
+		if version.IsDeletion() != isDeleted && (version.Priority == commit.Pending || isDeleted && target.Superseded.IsDeleted()) {
+			d.write(commit.PresenceColumn, commit.Pending, version.Value)
+			return
+		}
+	}
+}

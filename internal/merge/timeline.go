@@ -1,0 +1,249 @@
+package merge
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+)
+
+// ErrContentCollected reports a prior value that garbage collection removed, or that this node never held.
+var ErrContentCollected = errors.New("prior values are no longer retained on this node")
+
+// Effect is what one commit did to one row.
+type Effect struct {
+	Stamp
+	// Superseded and Written hold the versions that the commit removed and added. Their History is unused.
+	Superseded, Written Row
+}
+
+// IsInsertion reports whether the commit made the row appear to its author.
+func (e *Effect) IsInsertion() bool {
+	written := e.Written.GetPresence()
+	return len(written) > 0 && written[0].Priority != commit.Pending && !e.Written.IsDeleted() && !e.Superseded.IsShown()
+}
+
+// Timeline is a row together with its retained history.
+type Timeline struct {
+	row     *Row
+	records []Supersession
+	// superseded indexes the versions in records that have a value. Most uses never need it.
+	superseded map[commit.Reference]*Version
+}
+
+// NewTimeline returns the timeline of row, whose decoded history is records.
+func NewTimeline(row *Row, records []Supersession) Timeline {
+	return Timeline{row: row, records: records}
+}
+
+// GetRow returns the row's current versions.
+func (t *Timeline) GetRow() *Row { return t.row }
+
+func (t *Timeline) getSuperseded() map[commit.Reference]*Version {
+	if t.superseded == nil {
+		t.superseded = map[commit.Reference]*Version{}
+		for _, record := range t.records {
+			for index := range record.Versions {
+				if version := &record.Versions[index]; version.Value != nil {
+					t.superseded[version.GetReference()] = version
+				}
+			}
+		}
+	}
+	return t.superseded
+}
+
+func (t *Timeline) findRecord(by causal.Dot) *Supersession {
+	for index := len(t.records) - 1; index >= 0; index-- {
+		if t.records[index].By.Dot == by {
+			return &t.records[index]
+		}
+	}
+	return nil
+}
+
+// appendCompleted appends the versions of record. An entry without a value is completed from the record
+// that has it, or else left out, which makes isComplete false.
+func (t *Timeline) appendCompleted(versions []Version, record *Supersession) (_ []Version, isComplete bool) {
+	isComplete = true
+	for index := range record.Versions {
+		version := &record.Versions[index]
+		if version.Value == nil {
+			version = t.getSuperseded()[version.GetReference()]
+		}
+		if version == nil {
+			isComplete = false
+		} else {
+			versions = append(versions, *version)
+		}
+	}
+	return versions, isComplete
+}
+
+func sortVersions(versions []Version) {
+	slices.SortFunc(versions, func(left, right Version) int { return compareVersions(&left, &right) })
+}
+
+// LoadEffect sets effect to that of an applied operation, reusing its capacity. With ErrContentCollected,
+// the effect is still set, but lacks some superseded versions.
+func (t *Timeline) LoadEffect(effect *Effect, operation *commit.Operation, stamp Stamp) error {
+	effect.Stamp = stamp
+	effect.Written.Reset()
+	effect.Written.Apply(&commit.Operation{Writes: operation.Writes}, stamp)
+	superseded := effect.Superseded.Versions[:0]
+	if record := t.findRecord(stamp.Dot); record != nil && len(record.Versions) == len(operation.Supersedes) {
+		superseded, _ = t.appendCompleted(superseded, record)
+	} else {
+		for _, reference := range operation.Supersedes {
+			if version := t.getSuperseded()[reference]; version != nil {
+				superseded = append(superseded, *version)
+			}
+		}
+	}
+	sortVersions(superseded)
+	effect.Superseded.Versions = superseded
+	if len(superseded) < len(operation.Supersedes) {
+		return ErrContentCollected
+	}
+	return nil
+}
+
+// ListEffects returns the effect of every commit that the timeline mentions, oldest first. The effect of
+// a pruned commit can be incomplete.
+func (t *Timeline) ListEffects() []*Effect {
+	effects := map[causal.Dot]*Effect{}
+	getEffect := func(stamp Stamp) *Effect {
+		if effects[stamp.Dot] == nil {
+			effects[stamp.Dot] = &Effect{Stamp: stamp}
+		}
+		effect := effects[stamp.Dot]
+		effect.Clock = max(effect.Clock, stamp.Clock)
+		return effect
+	}
+	for index := range t.records {
+		superseded := &getEffect(t.records[index].By).Superseded
+		superseded.Versions, _ = t.appendCompleted(nil, &t.records[index])
+		sortVersions(superseded.Versions)
+	}
+	for _, version := range t.listVersions() {
+		written := &getEffect(version.Stamp).Written
+		written.Versions = append(written.Versions, version)
+	}
+	return slices.SortedFunc(maps.Values(effects), func(left, right *Effect) int {
+		return cmp.Or(cmp.Compare(left.Clock, right.Clock), left.Dot.Compare(right.Dot))
+	})
+}
+
+// listVersions returns every version, current or superseded, in the order of a row.
+func (t *Timeline) listVersions() []Version {
+	versions := slices.Clone(t.row.Versions)
+	for _, version := range t.getSuperseded() {
+		versions = append(versions, *version)
+	}
+	sortVersions(versions)
+	return versions
+}
+
+// Rewind sets past to the row as it was without the commits for which isUndone is true. With a commit,
+// those must include every commit that depends on it.
+func (t *Timeline) Rewind(past *Row, isUndone func(causal.Dot) bool) error {
+	past.Reset()
+	past.Versions = append(past.Versions, t.row.Versions...)
+	hasConcurrentRecords := false
+	for index := range t.records {
+		record, isComplete := &t.records[index], true
+		if isUndone(record.By.Dot) {
+			past.Versions, isComplete = t.appendCompleted(past.Versions, record)
+		}
+		if !isComplete {
+			return ErrContentCollected
+		}
+		hasConcurrentRecords = hasConcurrentRecords || slices.ContainsFunc(record.Versions, func(version Version) bool { return version.Value == nil })
+	}
+	// A version that an undone commit superseded stays superseded if a remaining commit did so too.
+	var stillSuperseded map[commit.Reference]bool
+	if hasConcurrentRecords {
+		stillSuperseded = t.collectReferences(func(by causal.Dot) bool { return !isUndone(by) })
+	}
+	past.Versions = slices.DeleteFunc(past.Versions, func(version Version) bool {
+		return isUndone(version.Dot) || stillSuperseded[version.GetReference()]
+	})
+	sortVersions(past.Versions)
+	past.Versions = slices.CompactFunc(past.Versions, func(left, right Version) bool { return left.GetReference() == right.GetReference() })
+	return nil
+}
+
+// collectReferences returns the versions superseded by the commits for which isSelected is true.
+func (t *Timeline) collectReferences(isSelected func(by causal.Dot) bool) map[commit.Reference]bool {
+	references := map[commit.Reference]bool{}
+	for _, record := range t.records {
+		if isSelected(record.By.Dot) {
+			for index := range record.Versions {
+				references[record.Versions[index].GetReference()] = true
+			}
+		}
+	}
+	return references
+}
+
+// Tombstone is the content of a deleted row.
+type Tombstone struct {
+	// Deletions lists the commits that keep the row deleted, and the deletions that those superseded.
+	Deletions []causal.Dot
+	// Last holds the row's presence, and for each column the last version that the deletions removed.
+	Last Row
+	// IsComplete is false if garbage collection may have removed a version of Last.
+	IsComplete bool
+	// overwritten holds the versions that a commit other than the deletions superseded.
+	overwritten map[commit.Reference]bool
+}
+
+// GetTombstone returns the content of the row, which is deleted.
+func (t *Timeline) GetTombstone() Tombstone {
+	tombstone := Tombstone{Deletions: t.row.ListDeletions(), IsComplete: true}
+	var removed []Version
+	for next := 0; next < len(tombstone.Deletions); next++ {
+		record := t.findRecord(tombstone.Deletions[next])
+		if record == nil {
+			tombstone.IsComplete = false
+			continue
+		}
+		versions, isComplete := t.appendCompleted(nil, record)
+		tombstone.IsComplete = tombstone.IsComplete && isComplete
+		for _, version := range versions {
+			if version.Column != commit.PresenceColumn {
+				removed = append(removed, version)
+			} else if version.isEffectiveDeletion() && !slices.Contains(tombstone.Deletions, version.Dot) {
+				tombstone.Deletions = append(tombstone.Deletions, version.Dot)
+			}
+		}
+	}
+	tombstone.overwritten = t.collectReferences(func(by causal.Dot) bool { return !slices.Contains(tombstone.Deletions, by) })
+	sortVersions(removed)
+	last := slices.Clone(t.row.GetPresence())
+	for _, version := range removed {
+		// One deletion can have removed an edit, and a concurrent one the value before that edit.
+		if previous := &last[len(last)-1]; previous.Column != version.Column {
+			last = append(last, version)
+		} else if tombstone.overwritten[previous.GetReference()] && !tombstone.overwritten[version.GetReference()] {
+			*previous = version
+		}
+	}
+	tombstone.Last.Versions = last
+	return tombstone
+}
+
+func (v *Version) isEffectiveDeletion() bool { return v.Priority != commit.Pending && v.IsDeletion() }
+
+// ListDeletions returns the commits whose deletions hide the row.
+func (r *Row) ListDeletions() (deletions []causal.Dot) {
+	for _, version := range r.GetPresence() {
+		if version.isEffectiveDeletion() {
+			deletions = append(deletions, version.Dot)
+		}
+	}
+	return deletions
+}
