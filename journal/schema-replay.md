@@ -29,7 +29,7 @@ either, or "drop, restore" on two nodes would end dropped.
 
 ## Apply eagerly, or derive
 
-The first design removed an index when its column was dropped. That needs one rule for "index, then drop", another for
+The first design, which was never built, removed an index when its column was dropped. That needs one rule for "index, then drop", another for
 "drop, then index", and a third to put the index back on a restore, for each kind of dependent. Instead the replay state
 keeps every definition, bound by ID, and the catalog is derived: an index whose column is dropped is inactive, and is a
 conflict unless the drop lists it as known. Both orders give one result, and a restore needs no code.
