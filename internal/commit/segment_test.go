@@ -64,6 +64,7 @@ func listChunkForms(t *testing.T, segment *Segment) (forms []byte) {
 }
 
 func TestEdgeCasesRoundTrip(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(120) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			g := newGenerator(seed, 1+int(seed%7))
@@ -73,6 +74,7 @@ func TestEdgeCasesRoundTrip(t *testing.T) {
 }
 
 func TestClinicTrafficRoundTripsCompactly(t *testing.T) {
+	t.Parallel()
 	for _, epochCount := range []int{1, 640} {
 		segment := requireRoundTrip(t, newGenerator(1, epochCount).generateClinicCommits(SegmentOperationCount))
 		require.Equal(t, []byte{chunkAsColumns}, listChunkForms(t, segment))
@@ -88,6 +90,7 @@ func TestSingleCommitUsesRowForm(t *testing.T) {
 }
 
 func TestLargeCommitIsSplitIntoChunks(t *testing.T) {
+	t.Parallel()
 	g := newGenerator(2, 2)
 	commits := g.generateClinicCommits(10)
 	commits = append(commits, g.generateCommit(2*maxChunkOperationCount, g.generateClinicOperation, nil))
@@ -96,6 +99,7 @@ func TestLargeCommitIsSplitIntoChunks(t *testing.T) {
 }
 
 func TestOperationAboveChunkLimitHasItsOwnChunk(t *testing.T) {
+	t.Parallel()
 	g := newGenerator(3, 1)
 	commits := append(g.generateClinicCommits(500), g.generateCommit(1, func() *Operation {
 		return &Operation{Writes: []Write{{Column: 2, Value: value.FromBytes(make([]byte, 2*maxChunkBytes))}}}
@@ -105,6 +109,7 @@ func TestOperationAboveChunkLimitHasItsOwnChunk(t *testing.T) {
 }
 
 func TestChunkAboveModelLimitsUsesRowForm(t *testing.T) {
+	t.Parallel()
 	for name, generateOperation := range map[string]func(g *generator) *Operation{
 		"columns": func(g *generator) *Operation {
 			return &Operation{Table: TableID(g.Uint64()), Writes: []Write{{Column: 2, Value: value.Null}}}
@@ -135,24 +140,32 @@ func TestBodiesDependOnlyOnOperations(t *testing.T) {
 }
 
 func TestFlippedBitIsDetectedOrHarmless(t *testing.T) {
-	for _, commits := range [][]Commit{
-		newGenerator(6, 2).generateEdgeCaseCommits(3),
-		newGenerator(6, 2).generateClinicCommits(minColumnOperationCount),
-	} {
-		segment := EncodeSegment(commits)
-		for _, data := range [][]byte{segment.Headers, segment.Bodies} {
-			for bit := range 8 * len(data) {
-				data[bit/8] ^= 1 << (bit % 8)
-				if decoded, err := segment.Decode(); err == nil {
-					require.Equal(t, commits, decoded, "bit %d", bit)
-				}
-				data[bit/8] ^= 1 << (bit % 8)
+	t.Parallel()
+	for bit := range 8 {
+		t.Run(fmt.Sprint("bit ", bit), func(t *testing.T) {
+			t.Parallel()
+			requireFlipsDetected(t, newGenerator(6, 2).generateEdgeCaseCommits(3), 1<<bit)
+			requireFlipsDetected(t, newGenerator(6, 2).generateClinicCommits(minColumnOperationCount), 1<<bit)
+		})
+	}
+}
+
+// requireFlipsDetected applies mask to each byte of the segment in turn.
+func requireFlipsDetected(t *testing.T, commits []Commit, mask byte) {
+	segment := EncodeSegment(commits)
+	for _, data := range [][]byte{segment.Headers, segment.Bodies} {
+		for offset := range data {
+			data[offset] ^= mask
+			if decoded, err := segment.Decode(); err == nil {
+				require.Equal(t, commits, decoded, "offset %d", offset)
 			}
+			data[offset] ^= mask
 		}
 	}
 }
 
 func TestTruncatedOrExtendedSegmentIsRefused(t *testing.T) {
+	t.Parallel()
 	segment := EncodeSegment(newGenerator(7, 2).generateClinicCommits(minColumnOperationCount))
 	for _, part := range []*[]byte{&segment.Headers, &segment.Bodies} {
 		original := *part

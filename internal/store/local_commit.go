@@ -91,6 +91,9 @@ func (s *Store) admitLocalLocked(admitted *admission, local *localCommit, curren
 	if header.Dot.Sequence == 1 {
 		header.Node, header.Continues = s.options.Node, s.findContinuedCommit(current.summary.lastLocal)
 	}
+	if err := local.commit.Validate(); err != nil {
+		return err
+	}
 	local.commit.Seal(admitted.getRecord(header.Dot.Epoch).Hash, local.bodyDigest)
 	admitted.lastLocal = header.Dot
 	_, err := admitted.admit(&local.commit)
