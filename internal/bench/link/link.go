@@ -1,0 +1,165 @@
+// Package link is a TCP proxy on loopback that behaves as a slow, distant or broken network link.
+//
+// Each direction has its own bandwidth, which all connections share. The proxy reads no faster than the
+// link carries, so senders feel backpressure, and bytes in flight at a cut are lost.
+package link
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"meshdb/internal/bench/measure"
+)
+
+const (
+	chunkBytes = 16 << 10
+	// queueLength bounds the chunks in flight on one connection, as a TCP window does.
+	queueLength = 1024
+)
+
+// Conditions describes a link. The zero value adds no limit.
+type Conditions struct {
+	// BitsPerSecond is the bandwidth of each direction.
+	BitsPerSecond float64
+	RoundTrip     time.Duration
+}
+
+// Link forwards the connections made to its address to one target.
+type Link struct {
+	conditions Conditions
+	target     string
+	listener   net.Listener
+	group      sync.WaitGroup
+
+	mutex sync.Mutex
+	// connected ends at the next cut.
+	connected context.Context
+	cut       context.CancelFunc
+	isDown    bool
+	up, down  direction
+}
+
+type direction struct {
+	busyUntil time.Time
+	byteCount int64
+}
+
+// Listen starts a link to the address target. The caller closes it.
+func Listen(target string, conditions Conditions) (*Link, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	link := &Link{conditions: conditions, target: target, listener: listener}
+	link.connected, link.cut = context.WithCancel(context.Background())
+	link.group.Go(func() {
+		for {
+			connection, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			link.group.Go(func() { link.serveConnection(connection) })
+		}
+	})
+	return link, nil
+}
+
+// GetAddress returns the address to dial instead of the target.
+func (l *Link) GetAddress() string { return l.listener.Addr().String() }
+
+// CountBytes returns the bytes that the link has carried towards the target and back from it.
+func (l *Link) CountBytes() (up, down int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.up.byteCount, l.down.byteCount
+}
+
+// Cut closes every connection. While isDown is true, new connections are closed too.
+func (l *Link) Cut(isDown bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.cut()
+	l.connected, l.cut = context.WithCancel(context.Background())
+	l.isDown = isDown
+}
+
+// Close ends every connection and stops listening.
+func (l *Link) Close() error {
+	err := l.listener.Close()
+	l.Cut(true)
+	l.group.Wait()
+	return err
+}
+
+func (l *Link) serveConnection(client net.Conn) {
+	defer client.Close()
+	l.mutex.Lock()
+	ctx, cancel := context.WithCancel(l.connected)
+	isDown := l.isDown
+	l.mutex.Unlock()
+	defer cancel()
+	// The TCP handshake takes a round trip.
+	if isDown || measure.Sleep(ctx, l.conditions.RoundTrip) != nil {
+		return
+	}
+	server, err := new(net.Dialer).DialContext(ctx, "tcp", l.target)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { client.Close(); server.Close() })
+	var group sync.WaitGroup
+	group.Go(func() { l.forwardBytes(ctx, cancel, client, server, &l.up) })
+	l.forwardBytes(ctx, cancel, server, client, &l.down)
+	group.Wait()
+}
+
+type chunk struct {
+	content []byte
+	arrival time.Time
+}
+
+// forwardBytes copies source to destination, and calls cancel if destination fails.
+func (l *Link) forwardBytes(ctx context.Context, cancel func(), source, destination net.Conn, direction *direction) {
+	queue := make(chan chunk, queueLength)
+	go func() {
+		defer close(queue)
+		for {
+			content := make([]byte, chunkBytes)
+			length, err := source.Read(content)
+			if err != nil {
+				return
+			}
+			start, end := l.reserveBandwidth(direction, length)
+			queue <- chunk{content[:length], end.Add(l.conditions.RoundTrip / 2)}
+			// Reading one chunk ahead of the link keeps it busy although timers fire late.
+			if measure.Sleep(ctx, time.Until(start)) != nil {
+				return
+			}
+		}
+	}()
+	for next := range queue {
+		if measure.Sleep(ctx, time.Until(next.arrival)) == nil {
+			if _, err := destination.Write(next.content); err != nil {
+				cancel()
+			}
+		}
+	}
+	_ = destination.(*net.TCPConn).CloseWrite()
+}
+
+// reserveBandwidth returns the interval in which the link transmits byteCount more bytes.
+func (l *Link) reserveBandwidth(direction *direction, byteCount int) (start, end time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if start = time.Now(); direction.busyUntil.After(start) {
+		start = direction.busyUntil
+	}
+	direction.busyUntil = start
+	if l.conditions.BitsPerSecond > 0 {
+		direction.busyUntil = start.Add(time.Duration(float64(8*byteCount) / l.conditions.BitsPerSecond * float64(time.Second)))
+	}
+	direction.byteCount += int64(byteCount)
+	return start, direction.busyUntil
+}

@@ -1,0 +1,103 @@
+// Package measure holds the benchmarks' instruments: an open-loop schedule, percentiles and the resource
+// use of a process.
+package measure
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// Sleep waits for duration, and returns the cause if ctx ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return context.Cause(ctx)
+}
+
+// RunOpenLoop calls request rate times a second until ctx ends, then waits for the calls in progress. Each
+// call has its own goroutine, so a slow one delays no other. Latency must be counted from scheduled, which
+// includes any time that a request was queued.
+func RunOpenLoop(ctx context.Context, rate float64, request func(index int, scheduled time.Time)) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	start := time.Now()
+	for index := 0; rate > 0; index++ {
+		scheduled := start.Add(time.Duration(float64(index) / rate * float64(time.Second)))
+		if Sleep(ctx, time.Until(scheduled)) != nil {
+			return
+		}
+		group.Go(func() { request(index, scheduled) })
+	}
+}
+
+// Latency summarizes durations, in milliseconds.
+type Latency struct {
+	Count   int     `json:"count"`
+	P50     float64 `json:"p50_ms"`
+	P99     float64 `json:"p99_ms"`
+	Maximum float64 `json:"max_ms"`
+}
+
+// SummarizeLatency returns nearest-rank percentiles of samples.
+func SummarizeLatency(samples []time.Duration) Latency {
+	if len(samples) == 0 {
+		return Latency{}
+	}
+	sorted := slices.Sorted(slices.Values(samples))
+	getPercentile := func(percent float64) float64 {
+		return float64(sorted[int(math.Ceil(percent*float64(len(sorted))/100))-1]) / float64(time.Millisecond)
+	}
+	return Latency{len(sorted), getPercentile(50), getPercentile(99), getPercentile(100)}
+}
+
+func (l Latency) String() string {
+	return fmt.Sprintf("p50 %.1f ms, p99 %.1f ms, max %.1f ms (%d samples)", l.P50, l.P99, l.Maximum, l.Count)
+}
+
+// Usage is the resource use of a process since it started. Memory is the resident set, in 10^6 bytes.
+type Usage struct {
+	CPUSeconds    float64 `json:"cpu_seconds"`
+	Megabytes     float64 `json:"memory_mb"`
+	PeakMegabytes float64 `json:"peak_memory_mb"`
+}
+
+// ReadUsage returns the resource use of a running process. It is zero on systems other than Linux.
+func ReadUsage(processID int) (Usage, error) {
+	if runtime.GOOS != "linux" {
+		return Usage{}, nil
+	}
+	process, err := procfs.NewProc(processID)
+	if err != nil {
+		return Usage{}, fmt.Errorf("read the resource use of process %d: %w", processID, err)
+	}
+	statistics, err := process.Stat()
+	if err != nil {
+		return Usage{}, err
+	}
+	status, err := process.NewStatus()
+	return Usage{statistics.CPUTime(), float64(status.VmRSS) / 1e6, float64(status.VmHWM) / 1e6}, err
+}
+
+// WaitUntilIdle waits until a process uses under a tenth of a core, as it does once its compactions end.
+func WaitUntilIdle(ctx context.Context, processID int) error {
+	const interval, idleShare = 300 * time.Millisecond, 0.1
+	for previous := math.Inf(-1); ; {
+		usage, err := ReadUsage(processID)
+		if err != nil || usage.CPUSeconds-previous < idleShare*interval.Seconds() {
+			return err
+		}
+		previous = usage.CPUSeconds
+		if err := Sleep(ctx, interval); err != nil {
+			return err
+		}
+	}
+}
