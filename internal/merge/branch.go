@@ -94,6 +94,9 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	d.beginChange(change.relate)
 	wasShown, isShown := change.Before.IsShown(), change.After.IsShown()
 	presence := change.After.GetPresence()[0].Value
+	if !isShown && len(d.row.Versions) == 0 {
+		return
+	}
 	if wasShown && !isShown && d.row.IsShown() {
 		d.deleteUnlessEdited()
 		d.writeBranchCells(change, true)

@@ -80,3 +80,35 @@ func (r IndexReader) FindRows(prefix []byte) iter.Seq[[]byte] { return r.reader.
 
 // Close releases the reader.
 func (r IndexReader) Close() error { return r.reader.cursor.close() }
+
+// RowReaders reads rows of any table, with one RowReader for each. It is not safe for concurrent use, and
+// must be closed.
+type RowReaders struct {
+	view    *View
+	readers map[commit.TableID]*RowReader
+}
+
+// NewRowReaders returns readers of the view's rows.
+func (v *View) NewRowReaders() *RowReaders {
+	return &RowReaders{v, map[commit.TableID]*RowReader{}}
+}
+
+// GetReader returns the reader of table.
+func (r *RowReaders) GetReader(table commit.TableID) *RowReader {
+	if r.readers[table] == nil {
+		r.readers[table] = r.view.NewRowReader(table)
+	}
+	return r.readers[table]
+}
+
+// GetRow is RowReader.GetRow. The row is valid until the next read of the same table.
+func (r *RowReaders) GetRow(table commit.TableID, key []byte) (*merge.Row, error) {
+	return r.GetReader(table).GetRow(key)
+}
+
+// Close releases the readers. GetRow has returned any read error.
+func (r *RowReaders) Close() {
+	for _, reader := range r.readers {
+		_ = reader.Close()
+	}
+}

@@ -1,0 +1,220 @@
+package changeset
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+	"meshdb/internal/value"
+)
+
+// Editor applies a change set to rows of one table. It is not safe for concurrent use.
+type Editor interface {
+	// EditRow adds the change's steps to draft, a draft of stored, which rows has just read. The steps
+	// can alias the editor's buffers until the next call.
+	EditRow(draft *merge.Draft, changed *Row, stored *merge.Row, rows *store.RowReader) error
+	Close() error
+}
+
+// ChangeSet is a change to the rows in Chunks.
+type ChangeSet struct {
+	Kind   commit.Kind
+	Chunks []Chunk
+	// Tables holds the definitions after the commit's schema changes.
+	Tables map[commit.TableID]*schema.Table
+	// NewEditor is called concurrently.
+	NewEditor func(commit.TableID) Editor
+	// MinChildClock, if not zero, lets a parent be deleted under children whose reference is older.
+	MinChildClock causal.Clock
+}
+
+// Plan is the operations of a change set on one view.
+type Plan struct {
+	set    *ChangeSet
+	view   *store.View
+	chunks []plannedChunk
+}
+
+type plannedChunk struct {
+	table *schema.Table
+	rows  []plannedRow
+}
+
+type plannedRow struct {
+	*Row
+	table *schema.Table
+	// operation is encoded, and empty if the change set leaves the row as it is.
+	operation         []byte
+	wasShown, isShown bool
+	// references is parallel to table.ForeignKeys: the value that the row refers to afterwards.
+	// referenced is parallel to table.ReferencedBy: the value by which children refer to the row, before
+	// the change if it was shown then. A value is empty if it has a NULL.
+	references, referenced []string
+}
+
+func (r *plannedRow) isDeleted() bool { return r.wasShown && !r.isShown }
+
+// BuildPlan applies the change set to the rows of view.
+func (s *ChangeSet) BuildPlan(ctx context.Context, view *store.View) (*Plan, error) {
+	plan := &Plan{set: s, view: view, chunks: make([]plannedChunk, len(s.Chunks))}
+	err := RunParallel(ctx, len(s.Chunks), func(index int) (err error) {
+		chunk := s.Chunks[index]
+		planner := plan.newRowPlanner(s.Tables[chunk.Table])
+		defer planner.close(&err)
+		rows := make([]plannedRow, len(chunk.Rows))
+		for position := 0; position < len(rows) && err == nil; position++ {
+			rows[position] = plannedRow{Row: &chunk.Rows[position], table: planner.table}
+			err = planner.planRow(&rows[position], false)
+		}
+		plan.chunks[index] = plannedChunk{planner.table, rows}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return plan, plan.keepReferencedParents(ctx)
+}
+
+// findRow returns the planned row at key, or nil.
+func (p *Plan) findRow(table commit.TableID, key []byte) *plannedRow {
+	index, _ := slices.BinarySearchFunc(p.chunks, key, func(chunk plannedChunk, key []byte) int {
+		return cmp.Or(cmp.Compare(chunk.table.ID, table), bytes.Compare(chunk.rows[len(chunk.rows)-1].Key, key))
+	})
+	if index == len(p.chunks) || p.chunks[index].table.ID != table {
+		return nil
+	}
+	rows := p.chunks[index].rows
+	if position, found := slices.BinarySearchFunc(rows, key, func(row plannedRow, key []byte) int { return bytes.Compare(row.Key, key) }); found {
+		return &rows[position]
+	}
+	return nil
+}
+
+// rowPlanner plans rows of one table.
+type rowPlanner struct {
+	kind       commit.Kind
+	table      *schema.Table
+	rows       *store.RowReader
+	editor     Editor
+	draft      merge.Draft
+	operation  commit.Operation
+	projection merge.Projection
+	body       []byte
+}
+
+func (p *Plan) newRowPlanner(table *schema.Table) *rowPlanner {
+	return &rowPlanner{kind: p.set.Kind, table: table, rows: p.view.NewRowReader(table.ID), editor: p.set.NewEditor(table.ID)}
+}
+
+func (p *rowPlanner) close(result *error) {
+	*result = errors.Join(*result, p.rows.Close(), p.editor.Close())
+}
+
+func (p *rowPlanner) planRow(row *plannedRow, keepsShown bool) error {
+	stored, err := p.rows.GetRow(row.Key)
+	if err != nil {
+		return err
+	}
+	p.draft.Reset(p.table, stored, p.kind)
+	if keepsShown {
+		p.draft.KeepShown()
+	}
+	if err := p.editor.EditRow(&p.draft, row.Row, stored, p.rows); err != nil {
+		return err
+	}
+	row.wasShown, row.isShown, row.operation = stored.IsShown(), p.draft.GetRow().IsShown(), nil
+	if p.draft.BuildOperation(&p.operation) {
+		p.operation.Table, p.operation.Key = p.table.ID, row.Key
+		start := len(p.body)
+		p.body = commit.AppendOperation(p.body, &p.operation)
+		row.operation = p.body[start:]
+	}
+	return p.recordReferences(row, stored)
+}
+
+func (p *rowPlanner) recordReferences(row *plannedRow, stored *merge.Row) (err error) {
+	var values []value.Value
+	if row.isShown && len(p.table.ForeignKeys) > 0 {
+		if values, err = p.projection.GetValues(p.table, row.Key, p.draft.GetRow()); err != nil {
+			return err
+		}
+		row.references = make([]string, len(p.table.ForeignKeys))
+		for index, key := range p.table.ForeignKeys {
+			row.references[index] = EncodeReference(key, values)
+		}
+	}
+	if len(p.table.ReferencedBy) == 0 || !row.wasShown && !row.isShown {
+		return nil
+	}
+	if !row.wasShown {
+		stored = p.draft.GetRow()
+	}
+	if values, err = p.projection.GetValues(p.table, row.Key, stored); err != nil {
+		return err
+	}
+	row.referenced = make([]string, len(p.table.ReferencedBy))
+	for index, key := range p.table.ReferencedBy {
+		// Dozens of foreign keys can refer to one index.
+		if index > 0 && HaveSameTarget(key, p.table.ReferencedBy[index-1]) {
+			row.referenced[index] = row.referenced[index-1]
+		} else {
+			row.referenced[index] = EncodeReferenced(key, values)
+		}
+	}
+	return nil
+}
+
+// maxLockedDeletionCount bounds the deletions that a commit locks. Among more, a busy node's edits would
+// make nearly every attempt fail.
+const maxLockedDeletionCount = 4096
+
+// AddTo adds the operations to transaction, whose view the plan was built on.
+//
+// A small local commit can be applied between that view and the plan's commit. Its writes are direct, so
+// they outrank the plan's, and each overlap is a conflict. Only a deletion would hide such a write, in a
+// delete conflict. locksDeletions prevents that for a moderate number of deletions, at the risk of a retry.
+func (p *Plan) AddTo(transaction *store.Transaction, locksDeletions bool) error {
+	var body []byte
+	var deletions []*plannedRow
+	operationCount := 0
+	for _, chunk := range p.chunks {
+		for index := range chunk.rows {
+			row := &chunk.rows[index]
+			if len(row.operation) > 0 {
+				body, operationCount = append(body, row.operation...), operationCount+1
+			}
+			if row.isDeleted() {
+				deletions = append(deletions, row)
+			}
+		}
+	}
+	if locksDeletions && len(deletions) <= maxLockedDeletionCount {
+		for _, row := range deletions {
+			if err := transaction.Lock(row.table.ID, row.Key); err != nil {
+				return err
+			}
+		}
+	}
+	return transaction.AddOperations(body, operationCount)
+}
+
+// optimisticAttemptCount is the number of attempts before the last.
+const optimisticAttemptCount = 3
+
+// RetryCommit calls attempt until it does not lose a race with another commit. The last attempt is told so,
+// and must then not be able to lose one.
+func RetryCommit(attempt func(isLast bool) error) error {
+	for range optimisticAttemptCount {
+		if err := attempt(false); !errors.Is(err, store.ErrSerialization) {
+			return err
+		}
+	}
+	return attempt(true)
+}

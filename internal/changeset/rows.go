@@ -1,0 +1,119 @@
+// Package changeset turns a change that was made against an older state, such as a revert or a branch's
+// work, into the operations of one commit. The rules for a single row are in package merge. This package
+// applies them to many rows in parallel, and keeps a parent from being deleted under a shown child.
+package changeset
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+	"meshdb/internal/wire"
+)
+
+// chunkRowCount is large enough to amortize a chunk's iterators, and small enough to balance workers.
+const chunkRowCount = 2048
+
+// Row is a row that some commits wrote.
+type Row struct {
+	Key []byte
+	// Operations is in the order of the commits.
+	Operations []EncodedOperation
+}
+
+// EncodedOperation is one commit's operation on a Row.
+type EncodedOperation struct {
+	Header   *commit.Header
+	key      []byte
+	body     []byte // from the operation on
+	position int
+}
+
+// Decode decodes the operation into decoded, reusing its slices.
+func (o *EncodedOperation) Decode(decoded *commit.Operation) error {
+	reader := wire.NewReader(o.body)
+	return decoded.Read(&reader)
+}
+
+// Chunk is rows of one table, in ascending key order.
+type Chunk struct {
+	Table commit.TableID
+	Rows  []Row
+}
+
+// GroupByRow returns the rows that commits wrote, ordered by table ID and key. They alias commits.
+func GroupByRow(commits []commit.Commit) (chunks []Chunk) {
+	operationsByTable := map[commit.TableID][]EncodedOperation{}
+	for position := range commits {
+		for reader := wire.NewReader(commits[position].Body); len(reader.Remaining()) > 0; {
+			body := reader.Remaining()
+			table, key, _ := commit.ReadEnvelope(&reader)
+			operationsByTable[table] = append(operationsByTable[table], EncodedOperation{&commits[position].Header, key, body, position})
+		}
+	}
+	for _, table := range slices.Sorted(maps.Keys(operationsByTable)) {
+		operations := operationsByTable[table]
+		slices.SortFunc(operations, func(left, right EncodedOperation) int {
+			return cmp.Or(bytes.Compare(left.key, right.key), cmp.Compare(left.position, right.position))
+		})
+		rows := make([]Row, 0, len(operations))
+		for start, end := 0, 0; start < len(operations); start = end {
+			for end++; end < len(operations) && bytes.Equal(operations[start].key, operations[end].key); {
+				end++
+			}
+			rows = append(rows, Row{operations[start].key, operations[start:end]})
+		}
+		for part := range slices.Chunk(rows, chunkRowCount) {
+			chunks = append(chunks, Chunk{table, part})
+		}
+	}
+	return chunks
+}
+
+// RunParallel calls task for every index below taskCount, on all cores, and returns the first error.
+func RunParallel(ctx context.Context, taskCount int, task func(index int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range taskCount {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return task(index)
+		})
+	}
+	return group.Wait()
+}
+
+// ReadTimeline returns the row at key with its history. It is valid until the next read.
+func ReadTimeline(rows *store.RowReader, key []byte) (merge.Timeline, error) {
+	row, err := rows.GetRow(key)
+	if err != nil {
+		return merge.Timeline{}, err
+	}
+	records, err := rows.GetHistory(key, row)
+	return merge.NewTimeline(row, records), err
+}
+
+// ListSchemaChanges returns the schema changes of commits, in order.
+func ListSchemaChanges(commits []commit.Commit) (changes []schema.Change, err error) {
+	for index := range commits {
+		if encoded := commits[index].Schema; len(encoded) > 0 {
+			decoded, err := schema.DecodeChanges(encoded)
+			if err != nil {
+				return nil, err
+			}
+			changes = append(changes, decoded...)
+		}
+	}
+	return changes, nil
+}

@@ -1,0 +1,248 @@
+package conflict
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/changeset"
+	"meshdb/internal/commit"
+	"meshdb/internal/history"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+	"meshdb/internal/value"
+)
+
+// detail is Conflict.Detail. It must be equal on all nodes with the same commits, so it uses only the
+// catalog and current versions, and of a presence version only what a deletion marker keeps.
+type detail struct {
+	Reason     string `json:"reason,omitempty"`
+	Statement  string `json:"statement,omitempty"`
+	Constraint string `json:"constraint,omitempty"`
+	Expression string `json:"expression,omitempty"`
+	Group      string `json:"group,omitempty"`
+	// Values is parallel to Columns, and holds what the row shows.
+	Columns     []string `json:"columns,omitempty"`
+	Values      []any    `json:"values,omitempty"`
+	ParentTable string   `json:"parent_table,omitempty"`
+
+	Versions []versionDetail `json:"versions"`
+	// Insertions and Deletions hold the row's presence. In a foreign_key conflict, Deletions is the parent's.
+	Insertions []origin `json:"insertions,omitempty"`
+	Deletions  []origin `json:"deletions,omitempty"`
+	// Change is the commit of a schema change.
+	Change *origin `json:"change,omitempty"`
+}
+
+type origin struct {
+	Commit    causal.Dot `json:"commit"`
+	Node      string     `json:"node"`
+	IsPending bool       `json:"pending,omitzero"`
+}
+
+type versionDetail struct {
+	ID       string     `json:"id"`
+	Column   string     `json:"column"`
+	Value    any        `json:"value"`
+	Commit   causal.Dot `json:"commit"`
+	Node     string     `json:"node"`
+	Priority string     `json:"priority"`
+	IsShown  bool       `json:"shown"`
+	// GroupValues holds what the same write put in each column of the group.
+	GroupValues map[string]any `json:"group_values,omitempty"`
+}
+
+// listCommits returns the distinct commits that the detail names, in its order.
+func (d *detail) listCommits() (dots []causal.Dot) {
+	isListed := map[causal.Dot]bool{}
+	add := func(dot causal.Dot) {
+		if !isListed[dot] {
+			isListed[dot], dots = true, append(dots, dot)
+		}
+	}
+	for index := range d.Versions {
+		add(d.Versions[index].Commit)
+	}
+	for _, presence := range slices.Concat(d.Insertions, d.Deletions) {
+		add(presence.Commit)
+	}
+	if d.Change != nil {
+		add(d.Change.Commit)
+	}
+	return dots
+}
+
+// formatVersionID returns a commit's ID, followed by ".ORDINAL" if the commit wrote the cell more than once.
+func formatVersionID(id commit.VersionID) string {
+	if id.Ordinal == 0 {
+		return id.Dot.String()
+	}
+	return fmt.Sprintf("%s.%d", id.Dot, id.Ordinal)
+}
+
+func parseVersionID(text string) (commit.VersionID, bool) {
+	dotText, ordinalText, _ := strings.Cut(text, ".")
+	dot, dotErr := causal.ParseDot(dotText)
+	ordinal, ordinalErr := strconv.ParseUint(cmp.Or(ordinalText, "0"), 10, 32)
+	return commit.VersionID{Dot: dot, Ordinal: uint32(ordinal)}, dotErr == nil && ordinalErr == nil
+}
+
+// detailBuilder describes one conflict of one row.
+type detailBuilder struct {
+	detail
+	rows  *store.RowReaders
+	view  *store.View
+	table *schema.Table
+	row   *merge.Row
+	// values is nil unless the row is shown.
+	values []value.Value
+}
+
+func (b *detailBuilder) describeConflict(open *store.Conflict) error {
+	b.Versions = []versionDetail{}
+	column := merge.FindColumn(b.table, commit.ColumnID(open.Subject))
+	switch open.Kind {
+	case merge.ConflictUpdate:
+		b.Group = column.Group
+		b.addVersions(column, b.row.GetRegister(column.ID))
+		b.addGroupValues(column)
+	case merge.ConflictDelete:
+		b.addRow()
+	case merge.ConflictForeignKey:
+		return b.describeForeignKey(open)
+	case merge.ConflictUnique:
+		index := findByID(b.table.Indexes, open, func(index *schema.Index) schema.ID { return index.ID })
+		b.Constraint = index.Name
+		b.addColumns(index.Positions)
+	case merge.ConflictCheck:
+		b.describeCheck(open, column)
+	default:
+		b.describeSchema(column)
+	}
+	return nil
+}
+
+// findByID returns the constraint or index that is the subject of a conflict, or nil.
+func findByID[T any](candidates []*T, open *store.Conflict, getID func(*T) schema.ID) *T {
+	for _, candidate := range candidates {
+		if uint64(getID(candidate)) == open.Subject {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func getForeignKey(open *store.Conflict) *schema.ForeignKey {
+	return findByID(open.Table.ForeignKeys, open, func(key *schema.ForeignKey) schema.ID { return key.ID })
+}
+
+func (b *detailBuilder) describeForeignKey(open *store.Conflict) error {
+	key := getForeignKey(open)
+	b.Constraint, b.ParentTable = key.Name, key.ParentTable
+	b.addColumns(key.ChildIndex.Positions[:key.ColumnCount])
+	if !changeset.RefersToPrimaryKey(key) {
+		return nil
+	}
+	parent, err := b.rows.GetRow(key.Parent.ID, open.ConstraintValue)
+	if err == nil {
+		b.Deletions = b.listPresence(parent, true)
+	}
+	return err
+}
+
+func (b *detailBuilder) describeCheck(open *store.Conflict, column *schema.Column) {
+	check := findByID(b.table.Checks, open, func(check *schema.Check) schema.ID { return check.ID })
+	if check == nil {
+		b.Constraint = "NOT NULL"
+		b.addColumns([]int{b.table.GetPosition(column.ID)})
+		return
+	}
+	b.Constraint, b.Expression = check.Name, check.Expression.Text
+	var positions []int
+	for position, column := range b.table.Columns {
+		if slices.Contains(check.Expression.Columns, column.ID) {
+			positions = append(positions, position)
+		}
+	}
+	b.addColumns(positions)
+}
+
+func (b *detailBuilder) describeSchema(column *schema.Column) {
+	switch {
+	case b.table.Drop != nil:
+		b.Reason = "the table was dropped by a commit that had not seen this row's values"
+		b.addRow()
+	case column.Drop != nil:
+		b.Reason, b.Columns = "the column was dropped by a commit that had not seen this value", []string{column.Name}
+		b.addVersions(column, slices.DeleteFunc(slices.Clone(b.row.GetRegister(column.ID)), func(version merge.Version) bool {
+			return !version.IsUnseenBy(column.Drop)
+		}))
+	default:
+		b.Reason = "the value does not fit the type " + column.Type.String()
+		b.addColumns([]int{b.table.GetPosition(column.ID)})
+	}
+}
+
+func (b *detailBuilder) addRow() {
+	for _, column := range b.table.Columns {
+		b.addVersions(column, b.row.GetRegister(column.ID))
+	}
+	b.Insertions, b.Deletions = b.listPresence(b.row, false), b.listPresence(b.row, true)
+}
+
+// addColumns adds the values that the row shows at positions, and the versions behind them.
+func (b *detailBuilder) addColumns(positions []int) {
+	for _, position := range positions {
+		column := b.table.Columns[position]
+		b.Columns, b.Values = append(b.Columns, column.Name), append(b.Values, history.ConvertValue(column, b.values[position]))
+		if register := b.row.GetRegister(column.ID); len(register) > 0 {
+			b.addVersions(column, register[:1])
+		} else {
+			b.Insertions = b.listPresence(b.row, false)
+		}
+	}
+}
+
+func (b *detailBuilder) addVersions(column *schema.Column, register []merge.Version) {
+	position := b.table.GetPosition(column.ID)
+	for index := range register {
+		version := &register[index]
+		b.Versions = append(b.Versions, versionDetail{
+			ID: formatVersionID(version.GetID()), Column: column.Name, Value: history.ConvertValue(column, version.Value),
+			Commit: version.Dot, Node: b.view.GetNodeName(version.Dot), Priority: version.Priority.String(),
+			IsShown: b.values != nil && position >= 0 && merge.HaveSameValue(column, version.Value, b.values[position]),
+		})
+	}
+}
+
+// addGroupValues completes Versions, which holds the register of column.
+func (b *detailBuilder) addGroupValues(column *schema.Column) {
+	if column.Group == "" {
+		return
+	}
+	writes := map[commit.VersionID]map[string]any{}
+	for index, version := range b.row.GetRegister(column.ID) {
+		b.Versions[index].GroupValues = map[string]any{}
+		writes[version.GetID()] = b.Versions[index].GroupValues
+	}
+	for _, member := range b.table.Columns {
+		for _, version := range b.row.GetRegister(member.ID) {
+			if write := writes[version.GetID()]; write != nil && member.Group == column.Group {
+				write[member.Name] = history.ConvertValue(member, version.Value)
+			}
+		}
+	}
+}
+
+func (b *detailBuilder) listPresence(row *merge.Row, isDeletion bool) (origins []origin) {
+	for _, version := range row.GetPresence() {
+		if version.IsDeletion() == isDeletion {
+			origins = append(origins, origin{version.Dot, b.view.GetNodeName(version.Dot), version.Priority == commit.Pending})
+		}
+	}
+	return origins
+}

@@ -1,0 +1,141 @@
+// Package conflict lists and resolves open conflicts. Its errors have the classes of package history.
+//
+// The store derives which conflicts are open. This package describes them, from nothing that depends on
+// arrival order or garbage collection, and turns a resolution into one commit.
+package conflict
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"iter"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/history"
+	"meshdb/internal/store"
+	"meshdb/internal/wire"
+)
+
+// Conflict is an open conflict. Except for Commits, it is equal on all nodes with the same commits.
+type Conflict struct {
+	ID   string `json:"id"`
+	Kind string `json:"kind"`
+	// RowName.Key is the empty array in a conflict between schema changes, whose table can be empty too.
+	history.RowName
+	// Column is empty unless Kind is "update".
+	Column string          `json:"column_name,omitempty"`
+	Detail json.RawMessage `json:"detail"`
+	// Actions lists the actions that fit the kind.
+	Actions []Action `json:"actions"`
+	// Commits says who wrote the versions in Detail, and when. Only List and Get set it.
+	Commits []history.Commit `json:"commits,omitempty"`
+}
+
+// Filter selects conflicts. Its zero value selects all.
+type Filter struct {
+	Table string `json:"table"`
+	Kind  string `json:"kind"`
+	// Commit selects the conflicts that hold a version written by the commit with this ID.
+	Commit string `json:"commit"`
+}
+
+// errStopScan ends a scan early.
+var errStopScan = errors.New("scan stopped")
+
+// Read iterates over the open conflicts that pass filter, in an order that is equal on every node. An
+// error ends the iteration.
+func Read(ctx context.Context, view *store.View, filter Filter) iter.Seq2[Conflict, error] {
+	return func(yield func(Conflict, error) bool) {
+		reader := newReader(view)
+		defer reader.close()
+		err := reader.scan(ctx, filter, func(open *openConflict) error {
+			described, err := reader.describe(open)
+			if err == nil && !yield(described, nil) {
+				return errStopScan
+			}
+			return err
+		})
+		if err != nil && !errors.Is(err, errStopScan) {
+			yield(Conflict{}, err)
+		}
+	}
+}
+
+// Listing is one page of conflicts.
+type Listing struct {
+	Conflicts     []Conflict `json:"conflicts"`
+	ConflictCount int        `json:"conflict_count"` // on all pages
+}
+
+// List returns one page of Read, with each conflict's Commits.
+func List(ctx context.Context, view *store.View, filter Filter, page history.Page) (Listing, error) {
+	if err := page.Validate(); err != nil {
+		return Listing{}, err
+	}
+	reader := newReader(view)
+	defer reader.close()
+	listing := Listing{Conflicts: []Conflict{}}
+	var commitLists [][]causal.Dot
+	err := reader.scan(ctx, filter, func(open *openConflict) error {
+		if listing.ConflictCount++; !page.Contains(listing.ConflictCount - 1) {
+			return nil
+		}
+		described, err := reader.describe(open)
+		if err == nil {
+			listing.Conflicts, commitLists = append(listing.Conflicts, described), append(commitLists, open.detail.listCommits())
+		}
+		return err
+	})
+	if err != nil {
+		return Listing{}, err
+	}
+	return listing, addCommits(ctx, view, listing.Conflicts, commitLists)
+}
+
+// addCommits sets the Commits of conflicts, to which commitLists is parallel.
+func addCommits(ctx context.Context, view *store.View, conflicts []Conflict, commitLists [][]causal.Dot) error {
+	commits, err := history.DescribeCommits(ctx, view, slices.Concat(commitLists...))
+	for index, dots := range commitLists {
+		for _, dot := range dots {
+			conflicts[index].Commits = append(conflicts[index].Commits, commits[dot])
+		}
+	}
+	return err
+}
+
+// Get returns the conflict with the given ID, or history.ErrNotFound if it is not open.
+func Get(view *store.View, id string) (Conflict, error) {
+	reader := newReader(view)
+	defer reader.close()
+	open, err := reader.find(id)
+	if err != nil {
+		return Conflict{}, err
+	}
+	described, err := reader.describe(open)
+	if err != nil {
+		return Conflict{}, err
+	}
+	conflicts := []Conflict{described}
+	err = addCommits(context.Background(), view, conflicts, [][]causal.Dot{open.detail.listCommits()})
+	return conflicts[0], err
+}
+
+// ComputeDigest returns a hexadecimal digest of all open conflicts with their details.
+func ComputeDigest(ctx context.Context, view *store.View) (string, error) {
+	digest := sha256.New()
+	var encoded []byte
+	for open, err := range Read(ctx, view, Filter{}) {
+		if err != nil {
+			return "", err
+		}
+		encoded = encoded[:0]
+		for _, field := range []string{open.ID, open.Kind, open.Database, open.Table, string(open.Key), open.Column, string(open.Detail)} {
+			encoded = wire.AppendBytes(encoded, field)
+		}
+		digest.Write(encoded)
+	}
+	return hex.EncodeToString(digest.Sum(nil)), nil
+}

@@ -1,0 +1,253 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/changeset"
+	"meshdb/internal/commit"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+	"meshdb/internal/value"
+)
+
+// maxDiffWeight bounds the operations of a diff, which are in memory together, at about 1 GiB.
+const maxDiffWeight = 5_000_000
+
+// CommitDetail is a commit with one page of its changes.
+type CommitDetail struct {
+	Commit Commit `json:"commit"`
+	// RevertedBy is the revert that is in effect, if there is one.
+	RevertedBy causal.Dot `json:"reverted_by,omitzero"`
+	Changes
+}
+
+// ShowCommit returns a commit with the values before and after it.
+func ShowCommit(ctx context.Context, view *store.View, id string, filter ChangeFilter) (detail CommitDetail, err error) {
+	dot, err := ParseCommitID(id)
+	if err != nil {
+		return detail, err
+	}
+	shown, err := view.GetCommit(dot)
+	if err != nil {
+		return detail, classifyLogError(err, ErrNotFound)
+	}
+	detail.Commit = describeHeader(view, &shown.Header)
+	if detail.RevertedBy, err = findRevert(view, dot); err != nil {
+		return detail, err
+	}
+	chunks, err := detail.start(view, []commit.Commit{*shown}, filter)
+	if err != nil {
+		return detail, err
+	}
+	var operation commit.Operation
+	var effect merge.Effect
+	return detail, detail.addPage(ctx, view, chunks, filter.Page, func(table *schema.Table, row *changeset.Row, timeline *merge.Timeline) (RowChange, error) {
+		if err := row.Operations[0].Decode(&operation); err != nil {
+			return RowChange{}, err
+		}
+		// The only error is a collected prior value, which the result leaves out.
+		_ = timeline.LoadEffect(&effect, &operation, merge.GetStamp(&shown.Header))
+		return describeEffect(table, &effect), nil
+	})
+}
+
+// start sets the schema changes of commits that pass filter, and returns their rows that do.
+func (c *Changes) start(view *store.View, commits []commit.Commit, filter ChangeFilter) ([]changeset.Chunk, error) {
+	isExcluded := func(commit.TableID) bool { return false }
+	if filter.Table != "" {
+		table, err := FindTable(view.GetCatalog(), filter.Table)
+		if err != nil {
+			return nil, err
+		}
+		isExcluded = func(id commit.TableID) bool { return id != table.ID }
+	}
+	changes, err := changeset.ListSchemaChanges(commits)
+	c.SchemaChanges, c.Rows = []string{}, []RowChange{}
+	for _, change := range changes {
+		if !isExcluded(change.Table) {
+			c.SchemaChanges = append(c.SchemaChanges, change.Describe())
+		}
+	}
+	chunks := slices.DeleteFunc(changeset.GroupByRow(commits), func(chunk changeset.Chunk) bool { return isExcluded(chunk.Table) })
+	return chunks, errors.Join(err, filter.Validate())
+}
+
+// addPage counts the rows of chunks, and reads and describes those that are on page.
+func (c *Changes) addPage(ctx context.Context, view *store.View, chunks []changeset.Chunk, page Page,
+	describe func(*schema.Table, *changeset.Row, *merge.Timeline) (RowChange, error),
+) error {
+	addChunk := func(chunk changeset.Chunk) error {
+		table, rows := view.GetCatalog().Tables[chunk.Table], view.NewRowReader(chunk.Table)
+		defer rows.Close()
+		for index := range chunk.Rows {
+			if c.RowCount++; !page.Contains(c.RowCount - 1) {
+				continue
+			}
+			timeline, err := changeset.ReadTimeline(rows, chunk.Rows[index].Key)
+			if err != nil {
+				return err
+			}
+			change, err := describe(table, &chunk.Rows[index], &timeline)
+			if err != nil {
+				return err
+			}
+			if change.RowName, err = NameRow(table, chunk.Rows[index].Key, timeline.GetRow()); err != nil {
+				return err
+			}
+			c.Rows = append(c.Rows, change)
+		}
+		return ctx.Err()
+	}
+	for _, chunk := range chunks {
+		if err := addChunk(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// DiffCommits returns the net change of what the tables showed on this node between two commits of its
+// log: after from, through to. An empty to means the latest commit.
+func DiffCommits(ctx context.Context, view *store.View, from, to string, filter ChangeFilter) (Changes, error) {
+	var suffixes [2]logSuffix
+	var dots [2]causal.Dot
+	for index, id := range []string{from, to} {
+		if index == 1 && id == "" {
+			break
+		}
+		var err error
+		if dots[index], err = ParseCommitID(id); err != nil {
+			return Changes{}, err
+		}
+		if suffixes[index], err = findLogSuffix(view, dots[index], math.MaxInt); err != nil {
+			return Changes{}, err
+		}
+	}
+	afterFrom, afterTo := suffixes[0], suffixes[1]
+	if afterTo.contains(dots[0]) {
+		return Changes{}, NewError(ErrInvalidInput, "this node applied commit %s after commit %s; name the earlier one first", from, to)
+	}
+	if weight := afterFrom.weight - afterTo.weight; weight > maxDiffWeight {
+		return Changes{}, NewError(ErrRefused, "the commits have about %d row changes, above the limit of %d for one diff", weight, maxDiffWeight)
+	}
+	var ranges []causal.Range
+	for epoch, included := range afterFrom.ranges {
+		if excluded, found := afterTo.ranges[epoch]; found {
+			included.Last = excluded.First - 1
+		}
+		if included.First <= included.Last {
+			ranges = append(ranges, included)
+		}
+	}
+	commits, err := view.ReadCommits(ctx, ranges)
+	if err != nil {
+		return Changes{}, classifyLogError(err, ErrRefused)
+	}
+	return Span{commits, afterFrom.contains, afterTo.contains}.Diff(ctx, view, filter)
+}
+
+// Span is consecutive commits of a log.
+type Span struct {
+	Commits []commit.Commit
+	// IsAfterStart is true for Commits and all later commits, and IsAfterEnd only for the later ones.
+	IsAfterStart, IsAfterEnd func(causal.Dot) bool
+}
+
+// Diff returns the net change of what the tables showed before and after the span.
+func (s Span) Diff(ctx context.Context, view *store.View, filter ChangeFilter) (changes Changes, err error) {
+	chunks, err := changes.start(view, s.Commits, filter)
+	if err != nil {
+		return changes, err
+	}
+	if err := changeset.RunParallel(ctx, len(chunks), func(index int) error { return s.removeUnchangedRows(view, &chunks[index]) }); err != nil {
+		return changes, err
+	}
+	comparison := rowComparison{span: s}
+	return changes, changes.addPage(ctx, view, chunks, filter.Page, func(table *schema.Table, row *changeset.Row, timeline *merge.Timeline) (RowChange, error) {
+		err := comparison.load(table, row, timeline)
+		return comparison.describe(table), err
+	})
+}
+
+func (s Span) removeUnchangedRows(view *store.View, chunk *changeset.Chunk) error {
+	table, rows := view.GetCatalog().Tables[chunk.Table], view.NewRowReader(chunk.Table)
+	defer rows.Close()
+	comparison, changed := rowComparison{span: s}, chunk.Rows[:0]
+	for _, row := range chunk.Rows {
+		timeline, err := changeset.ReadTimeline(rows, row.Key)
+		if err == nil {
+			err = comparison.load(table, &row, &timeline)
+		}
+		if err != nil {
+			return classifyContentError(err, table)
+		}
+		if !slices.EqualFunc(comparison.values[0], comparison.values[1], func(before, after value.Value) bool { return bytes.Equal(before, after) }) {
+			changed = append(changed, row)
+		}
+	}
+	chunk.Rows = changed
+	return nil
+}
+
+func classifyContentError(err error, table *schema.Table) error {
+	if errors.Is(err, merge.ErrContentCollected) {
+		return NewError(ErrRefused, "table %s: %w, because gc removed them; try a node that retains them", table.Name, err)
+	}
+	return err
+}
+
+// rowComparison holds what a row showed before (index 0) and after (index 1) a span.
+type rowComparison struct {
+	span        Span
+	operation   commit.Operation
+	effect      merge.Effect
+	rows        [2]merge.Row
+	projections [2]merge.Projection
+	values      [2][]value.Value
+}
+
+func (c *rowComparison) load(table *schema.Table, row *changeset.Row, timeline *merge.Timeline) (err error) {
+	// Rewind cannot tell that a whole record is missing, but the operations name what it held.
+	if first := &row.Operations[0]; first.Decode(&c.operation) == nil {
+		err = timeline.LoadEffect(&c.effect, &c.operation, merge.GetStamp(first.Header))
+	}
+	for side, isUndone := range []func(causal.Dot) bool{c.span.IsAfterStart, c.span.IsAfterEnd} {
+		if err == nil {
+			err = timeline.Rewind(&c.rows[side], isUndone)
+		}
+		if err == nil {
+			c.values[side], err = c.projections[side].GetValues(table, row.Key, &c.rows[side])
+		}
+	}
+	return err
+}
+
+func (c *rowComparison) describe(table *schema.Table) RowChange {
+	before, after := c.values[0], c.values[1]
+	change := RowChange{Action: ActionUpdate, Columns: []ColumnChange{}}
+	if before == nil {
+		change.Action = ActionInsert
+	} else if after == nil {
+		change.Action = ActionDelete
+	}
+	for position, column := range table.Columns {
+		if before != nil && after != nil && bytes.Equal(before[position], after[position]) {
+			continue
+		}
+		cell := ColumnChange{Column: column.Name}
+		if before != nil {
+			cell.Before = encodeValue(column, before[position])
+		}
+		if after != nil {
+			cell.After = encodeValue(column, after[position])
+		}
+		change.Columns = append(change.Columns, cell)
+	}
+	return change
+}

@@ -1,0 +1,159 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/changeset"
+	"meshdb/internal/commit"
+	"meshdb/internal/store"
+)
+
+func describeHeader(view *store.View, header *commit.Header) Commit {
+	return Commit{
+		ID: header.Dot, Node: view.GetNodeName(header.Dot), Author: header.Author, Time: time.UnixMilli(header.UnixMillis).UTC(),
+		Kind: header.Kind.String(), Message: header.Message, Parents: append([]causal.Dot{}, header.Parents...), RowCount: header.OperationCount,
+	}
+}
+
+// classifyLogError gives an unknown commit the class ErrNotFound, and a pruned one the class prunedClass.
+func classifyLogError(err, prunedClass error) error {
+	switch {
+	case errors.Is(err, store.ErrCommitNotFound):
+		return NewError(ErrNotFound, "%w", err)
+	case errors.Is(err, store.ErrPruned):
+		return NewError(prunedClass, "%w", err)
+	}
+	return err
+}
+
+// GetCommit describes a retained commit. It returns ErrNotFound for an unknown or pruned one.
+func GetCommit(view *store.View, id string) (Commit, error) {
+	dot, err := ParseCommitID(id)
+	if err != nil {
+		return Commit{}, err
+	}
+	described, err := DescribeCommits(context.Background(), view, []causal.Dot{dot})
+	if err == nil && described[dot].IsPruned {
+		err = NewError(ErrNotFound, "%w: %s", store.ErrPruned, dot)
+	}
+	return described[dot], err
+}
+
+// DescribeCommits describes applied commits, pruned or not. It decodes each block of the log at most once.
+func DescribeCommits(ctx context.Context, view *store.View, dots []causal.Dot) (map[causal.Dot]Commit, error) {
+	described := make(map[causal.Dot]Commit, len(dots))
+	for _, dot := range dots {
+		described[dot] = Commit{ID: dot, Node: view.GetNodeName(dot), Parents: []causal.Dot{}, IsPruned: true}
+	}
+	blocks, err := findBlocks(view, slices.SortedFunc(slices.Values(dots), causal.Dot.Compare))
+	if err != nil {
+		return nil, classifyLogError(err, ErrNotFound)
+	}
+	var mutex sync.Mutex
+	return described, changeset.RunParallel(ctx, len(blocks), func(index int) error {
+		headers, err := blocks[index].GetHeaders()
+		mutex.Lock()
+		defer mutex.Unlock()
+		for position := range headers {
+			if _, isRequested := described[headers[position].Dot]; isRequested {
+				described[headers[position].Dot] = describeHeader(view, &headers[position])
+			}
+		}
+		return err
+	})
+}
+
+// findBlocks returns the distinct blocks that hold the retained commits among dots, which are sorted.
+func findBlocks(view *store.View, dots []causal.Dot) (blocks []*store.LogBlock, err error) {
+	isFound := map[causal.Range]bool{} // by a block's first range
+	var current []causal.Range
+	for _, dot := range dots {
+		if containsDot(current, dot) {
+			continue
+		}
+		block, err := view.FindLogBlock(dot)
+		if errors.Is(err, store.ErrPruned) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if current, err = block.GetRanges(); err != nil {
+			return nil, err
+		}
+		if !isFound[current[0]] {
+			isFound[current[0]], blocks = true, append(blocks, block)
+		}
+	}
+	return blocks, nil
+}
+
+func containsDot(ranges []causal.Range, dot causal.Dot) bool {
+	return slices.ContainsFunc(ranges, func(held causal.Range) bool {
+		return held.Epoch == dot.Epoch && held.First <= dot.Sequence && dot.Sequence <= held.Last
+	})
+}
+
+// errStopScan ends a scan of the store early.
+var errStopScan = errors.New("scan stopped")
+
+func ignoreStop(err error) error {
+	if errors.Is(err, errStopScan) {
+		return nil
+	}
+	return err
+}
+
+// logSuffix is the commits that this node applied after a given one.
+type logSuffix struct {
+	ranges map[causal.Epoch]causal.Range
+	// weight is an upper bound of the operations that reading the commits decodes.
+	weight int
+}
+
+func (s *logSuffix) contains(dot causal.Dot) bool {
+	held, found := s.ranges[dot.Epoch]
+	return found && dot.Sequence >= held.First
+}
+
+// prepend adds commits that precede all others of their epoch in the suffix.
+func (s *logSuffix) prepend(earlier causal.Range) {
+	earlier.Last = max(earlier.Last, s.ranges[earlier.Epoch].Last)
+	s.ranges[earlier.Epoch] = earlier
+}
+
+// findLogSuffix returns the commits after dot, a retained commit. It stops early, with an incomplete result,
+// once the weight exceeds maxWeight.
+func findLogSuffix(view *store.View, dot causal.Dot, maxWeight int) (logSuffix, error) {
+	suffix := logSuffix{ranges: map[causal.Epoch]causal.Range{}}
+	if _, err := view.FindLogBlock(dot); err != nil {
+		return suffix, classifyLogError(err, ErrNotFound)
+	}
+	return suffix, ignoreStop(view.ScanLog(true, func(block *store.LogBlock) error {
+		ranges, err := block.GetRanges()
+		if err != nil {
+			return err
+		}
+		if containsDot(ranges, dot) {
+			headers, err := block.GetHeaders()
+			for index := len(headers) - 1; index >= 0 && headers[index].Dot != dot; index-- {
+				later := headers[index].Dot
+				suffix.prepend(causal.Range{Epoch: later.Epoch, First: later.Sequence, Last: later.Sequence})
+				suffix.weight += max(1, headers[index].OperationCount)
+			}
+			return cmp.Or(err, errStopScan)
+		}
+		for _, held := range ranges {
+			suffix.prepend(held)
+		}
+		if suffix.weight += block.GetWeight(); suffix.weight > maxWeight {
+			return errStopScan
+		}
+		return nil
+	}))
+}

@@ -1,0 +1,221 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/changeset"
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+	"meshdb/internal/wire"
+)
+
+// LogFilter selects commits. Its zero value selects all.
+type LogFilter struct {
+	Since   time.Time `json:"since"` // inclusive
+	Until   time.Time `json:"until"` // exclusive
+	Author  string    `json:"author"`
+	Node    string    `json:"node"`
+	Kind    string    `json:"kind"`
+	Message string    `json:"message"` // a substring, compared without case
+	Table   string    `json:"table"`
+	RowKey  string    `json:"row_key"` // needs Table
+	// Before is a commit ID. The list starts after that commit, which pages through the log.
+	Before string `json:"before"`
+	Limit  int    `json:"limit"` // zero for no limit
+}
+
+// ReadLog iterates over the retained commits that pass filter, from the last that this node applied to the
+// first. With a RowKey, the order is that of the row's history. An error ends the iteration.
+func ReadLog(ctx context.Context, view *store.View, filter LogFilter) iter.Seq2[Commit, error] {
+	return func(yield func(Commit, error) bool) {
+		commitCount := 0
+		search := logSearch{ctx: ctx, view: view, filter: filter, emit: func(found Commit) error {
+			if commitCount++; !yield(found, nil) || commitCount == filter.Limit {
+				return errStopScan
+			}
+			return nil
+		}}
+		if err := ignoreStop(search.run()); err != nil {
+			yield(Commit{}, err)
+		}
+	}
+}
+
+// ListCommits collects ReadLog.
+func ListCommits(ctx context.Context, view *store.View, filter LogFilter) ([]Commit, error) {
+	commits := []Commit{}
+	for found, err := range ReadLog(ctx, view, filter) {
+		if err != nil {
+			return nil, err
+		}
+		commits = append(commits, found)
+	}
+	return commits, nil
+}
+
+type logSearch struct {
+	ctx    context.Context
+	view   *store.View
+	filter LogFilter
+	emit   func(Commit) error
+	table  *schema.Table
+	before causal.Dot
+}
+
+func (s *logSearch) run() error {
+	if err := s.parseFilter(); err != nil {
+		return err
+	}
+	if s.filter.RowKey != "" {
+		return s.searchRow()
+	}
+	return s.searchLog()
+}
+
+func (s *logSearch) parseFilter() (err error) {
+	var kinds []string
+	for kind := range commit.KindCount {
+		kinds = append(kinds, kind.String())
+	}
+	switch filter := &s.filter; {
+	case filter.Kind != "" && !slices.Contains(kinds, filter.Kind):
+		return NewError(ErrInvalidInput, "unknown commit kind %q: expected one of %s", filter.Kind, strings.Join(kinds, ", "))
+	case filter.RowKey != "" && filter.Table == "":
+		return NewError(ErrInvalidInput, "a row key needs a table")
+	case filter.Limit < 0:
+		return NewError(ErrInvalidInput, "limit %d must not be negative", filter.Limit)
+	}
+	s.filter.Message = strings.ToLower(s.filter.Message)
+	if s.filter.Before != "" {
+		before, err := GetCommit(s.view, s.filter.Before)
+		if err != nil {
+			return err
+		}
+		s.before = before.ID
+	}
+	if s.filter.Table != "" {
+		s.table, err = FindTable(s.view.GetCatalog(), s.filter.Table)
+	}
+	return err
+}
+
+// matches applies the filters that need neither the commit's node nor its body.
+func (f *LogFilter) matches(author, kind, message string, unixMillis int64) bool {
+	return (f.Author == "" || f.Author == author) && (f.Kind == "" || f.Kind == kind) &&
+		(f.Since.IsZero() || !time.UnixMilli(unixMillis).Before(f.Since)) &&
+		(f.Until.IsZero() || time.UnixMilli(unixMillis).Before(f.Until)) &&
+		(f.Message == "" || strings.Contains(strings.ToLower(message), f.Message))
+}
+
+func (s *logSearch) matchesNode(epoch causal.Epoch) bool {
+	return s.filter.Node == "" || s.filter.Node == s.view.GetNodeName(causal.Dot{Epoch: epoch})
+}
+
+// searchRow takes the commits from the row's own versions and history.
+func (s *logSearch) searchRow() error {
+	rowHistory, err := GetRowHistory(s.view, s.filter.Table, s.filter.RowKey)
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	events := rowHistory.Events
+	events = events[slices.IndexFunc(events, func(event RowEvent) bool { return event.Commit.ID == s.before })+1:]
+	for _, event := range events {
+		found := event.Commit
+		if !found.IsPruned && s.matchesNode(found.ID.Epoch) && s.filter.matches(found.Author, found.Kind, found.Message, found.Time.UnixMilli()) {
+			if err := s.emit(found); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// searchLog decodes blocks in parallel batches. The batches start at one block and double, so that a search
+// with a small limit decodes little.
+func (s *logSearch) searchLog() error {
+	var batch []*store.LogBlock
+	batchWeight, maxBatchWeight := 0, 1
+	isSkipping := !s.before.IsZero()
+	err := s.view.ScanLog(true, func(block *store.LogBlock) error {
+		ranges, err := block.GetRanges()
+		isSkipping = isSkipping && !containsDot(ranges, s.before)
+		if err != nil || isSkipping || !slices.ContainsFunc(ranges, func(held causal.Range) bool { return s.matchesNode(held.Epoch) }) {
+			return err
+		}
+		batch = append(batch, block)
+		if batchWeight += block.GetWeight(); batchWeight < maxBatchWeight {
+			return nil
+		}
+		maxBatchWeight = min(2*batchWeight, 2*runtime.GOMAXPROCS(0)*commit.SegmentOperationCount)
+		err = s.searchBlocks(batch)
+		batch, batchWeight = batch[:0], 0
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.searchBlocks(batch)
+}
+
+func (s *logSearch) searchBlocks(blocks []*store.LogBlock) error {
+	found := make([][]commit.Header, len(blocks))
+	err := changeset.RunParallel(s.ctx, len(blocks), func(index int) (err error) {
+		found[index], err = s.searchBlock(blocks[index])
+		return err
+	})
+	for _, headers := range found {
+		for index := len(headers) - 1; index >= 0 && err == nil; index-- {
+			err = s.emit(describeHeader(s.view, &headers[index]))
+		}
+	}
+	return err
+}
+
+// searchBlock returns the headers that pass the filter, oldest first.
+func (s *logSearch) searchBlock(block *store.LogBlock) ([]commit.Header, error) {
+	headers, err := block.GetHeaders()
+	if err != nil {
+		return nil, err
+	}
+	var found []commit.Header
+	var commits []commit.Commit // parallel to headers; decoded only if a header passes
+	for index := 0; index < len(headers) && headers[index].Dot != s.before; index++ {
+		header := &headers[index]
+		if !s.filter.matches(header.Author, header.Kind.String(), header.Message, header.UnixMillis) || !s.matchesNode(header.Dot.Epoch) {
+			continue
+		}
+		if s.table != nil && commits == nil {
+			if commits, err = block.GetCommits(); err != nil {
+				return nil, err
+			}
+		}
+		if s.table == nil || changesTable(&commits[index], s.table.ID) {
+			found = append(found, *header)
+		}
+	}
+	return found, nil
+}
+
+// changesTable reports whether a commit changes rows of a table, or its definition.
+func changesTable(candidate *commit.Commit, table commit.TableID) bool {
+	for reader := wire.NewReader(candidate.Body); len(reader.Remaining()) > 0; {
+		if written, _, _ := commit.ReadEnvelope(&reader); written == table {
+			return true
+		}
+	}
+	if len(candidate.Schema) == 0 {
+		return false
+	}
+	changes, _ := schema.DecodeChanges(candidate.Schema) // the store has validated them
+	return slices.ContainsFunc(changes, func(change schema.Change) bool { return change.Table == table })
+}

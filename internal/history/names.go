@@ -1,0 +1,161 @@
+package history
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+	"meshdb/internal/value"
+)
+
+// defaultDatabase holds the table that an unqualified name means, if several databases have one.
+const defaultDatabase = "main"
+
+// ParseCommitID parses a commit ID. Text that is no commit ID names no commit, so the error is ErrNotFound.
+func ParseCommitID(text string) (causal.Dot, error) {
+	dot, err := causal.ParseDot(text)
+	switch {
+	case text == "":
+		return dot, NewError(ErrInvalidInput, "a commit ID is required")
+	case err != nil:
+		return dot, NewError(ErrNotFound, "unknown commit: %w", err)
+	case dot.Epoch == 0 || dot.Sequence == 0:
+		return dot, NewError(ErrNotFound, "%w: %s", store.ErrCommitNotFound, text)
+	}
+	return dot, nil
+}
+
+// FindTable returns the table with the given name. A live table has precedence over a dropped one.
+func FindTable(catalog *schema.Catalog, name string) (*schema.Table, error) {
+	tables := slices.DeleteFunc(store.ListTables(catalog), func(table *schema.Table) bool {
+		return !strings.EqualFold(table.Name, name) && !strings.EqualFold(table.DatabaseName+"."+table.Name, name)
+	})
+	for _, isPreferred := range []func(*schema.Table) bool{
+		func(table *schema.Table) bool { return table.Drop == nil },
+		func(table *schema.Table) bool { return table.DatabaseName == defaultDatabase },
+	} {
+		if slices.ContainsFunc(tables, isPreferred) {
+			tables = slices.DeleteFunc(tables, func(table *schema.Table) bool { return !isPreferred(table) })
+		}
+	}
+	switch len(tables) {
+	case 0:
+		return nil, NewError(ErrNotFound, "unknown table %q", name)
+	case 1:
+		return tables[0], nil
+	}
+	return nil, NewError(ErrInvalidInput, "%d tables are or were named %q; use the form database.table", len(tables), name)
+}
+
+// ParseRowKey encodes a primary key given as a JSON array or, for a key of one column, as plain text. A
+// binary value is hexadecimal with the prefix 0x, as in results.
+func ParseRowKey(table *schema.Table, text string) (key []byte, err error) {
+	var parts []any
+	decoder := json.NewDecoder(strings.NewReader(text))
+	decoder.UseNumber()
+	if !json.Valid([]byte(text)) || decoder.Decode(&parts) != nil || parts == nil {
+		parts = []any{text}
+	}
+	if len(parts) != len(table.Primary.Positions) {
+		return nil, NewError(ErrInvalidInput, "the row key has %d values, and the primary key of %s is (%s); give a JSON array with one value for each column",
+			len(parts), table.Name, strings.Join(schema.GetColumnNames(table.Primary.Columns), ", "))
+	}
+	for index, position := range table.Primary.Positions {
+		column := table.Columns[position]
+		encoded, err := parseKeyValue(column.Type, parts[index])
+		if err != nil {
+			return nil, NewError(ErrInvalidInput, "invalid row key for column %s.%s: %w", table.Name, column.Name, err)
+		}
+		key = column.Type.AppendKey(key, encoded)
+	}
+	return key, nil
+}
+
+func parseKeyValue(keyType *value.Type, part any) (value.Value, error) {
+	switch typed := part.(type) {
+	case json.Number:
+		return keyType.Encode(typed.String())
+	case string:
+		if digits, isHexadecimal := strings.CutPrefix(typed, "0x"); isHexadecimal && types.IsBinaryType(keyType.GetSQLType()) {
+			if decoded, err := hex.DecodeString(digits); err == nil {
+				return keyType.Encode(decoded)
+			}
+		}
+		return keyType.Encode(typed)
+	}
+	return nil, fmt.Errorf("expected a string or a number, got %v", part)
+}
+
+// NameRow returns the name of row, which is at key and has been written.
+func NameRow(table *schema.Table, key []byte, row *merge.Row) (RowName, error) {
+	values, err := new(merge.Projection).GetHiddenValues(table, key, &merge.Row{Versions: row.GetPresence()})
+	if err != nil {
+		return RowName{}, fmt.Errorf("table %s: %w", table.Name, err)
+	}
+	keyValues := make([]any, len(table.Primary.Positions))
+	for index, position := range table.Primary.Positions {
+		keyValues[index] = ConvertValue(table.Columns[position], values[position])
+	}
+	return RowName{table.DatabaseName, table.Name, EncodeJSON(keyValues)}, nil
+}
+
+// ReadRowName returns the name of the row at key, which has been written.
+func ReadRowName(rows *store.RowReaders, table *schema.Table, key []byte) (RowName, error) {
+	row, err := rows.GetRow(table.ID, key)
+	if err != nil {
+		return RowName{}, err
+	}
+	return NameRow(table, key, row)
+}
+
+// String returns a form such as `patients [7]`, for error messages.
+func (n RowName) String() string { return n.Table + " " + string(n.Key) }
+
+// ConvertValue returns a stored value as a JSON scalar: in the column's type, or as written if it does not fit.
+func ConvertValue(column *schema.Column, stored value.Value) any {
+	if column.MayHoldOtherTypes {
+		coerced, fits := column.Type.Coerce(stored)
+		if !fits {
+			return stored.ToJSON()
+		}
+		stored = coerced
+	}
+	return column.Type.ToJSON(stored)
+}
+
+// EncodeJSON encodes a structure of scalars. Unlike json.Marshal, it leaves <, > and & as they are.
+func EncodeJSON(encoded any) json.RawMessage {
+	var buffer bytes.Buffer
+	encoder := json.NewEncoder(&buffer)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(encoded); err != nil {
+		panic(fmt.Errorf("encoding %T as JSON: %w", encoded, err))
+	}
+	return bytes.TrimSuffix(buffer.Bytes(), []byte("\n"))
+}
+
+func encodeValue(column *schema.Column, stored value.Value) json.RawMessage {
+	return EncodeJSON(ConvertValue(column, stored))
+}
+
+// Validate refuses a negative Offset or Limit.
+func (p Page) Validate() error {
+	if p.Offset < 0 || p.Limit < 0 {
+		return NewError(ErrInvalidInput, "offset %d and limit %d must not be negative", p.Offset, p.Limit)
+	}
+	return nil
+}
+
+// Contains reports whether the list element at index is on the page.
+func (p Page) Contains(index int) bool {
+	return index >= p.Offset && (p.Limit == 0 || index-p.Offset < p.Limit)
+}

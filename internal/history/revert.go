@@ -1,0 +1,210 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/changeset"
+	"meshdb/internal/commit"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+)
+
+// revertKeyPrefix starts the replicated setting that exists while a commit is reverted. The commit's ID
+// follows it.
+const revertKeyPrefix = "revert/"
+
+var revertedValue = []byte{1}
+
+// RevertResult describes a revert or its dry run.
+type RevertResult struct {
+	CommitResult
+	// DependentRows lists at most MaxDependentRowCount of the DependentRowCount rows that were written
+	// since the reverted commits and refer to rows that the revert changes.
+	DependentRows     []DependentRow `json:"dependent_rows"`
+	DependentRowCount int            `json:"dependent_row_count"`
+}
+
+// Revert undoes the commits with the given IDs, as one new commit.
+func Revert(ctx context.Context, target *store.Store, ids []string, options CommitOptions) (result RevertResult, err error) {
+	targets, err := loadTargets(ctx, target, ids)
+	if err != nil {
+		return result, err
+	}
+	options.Message = cmp.Or(options.Message, "Revert "+strings.Join(ids, ", "))
+	chunks := changeset.GroupByRow(targets)
+	err = changeset.RetryCommit(func(isLast bool) error {
+		transaction, err := target.BeginSerial(ctx)
+		if err != nil {
+			return err
+		}
+		defer transaction.Rollback()
+		settings, err := markReverted(transaction.GetView(), targets)
+		if err != nil {
+			return err
+		}
+		plan, err := planRevert(ctx, transaction, targets, chunks)
+		if err != nil {
+			return err
+		}
+		if result, err = listDependentRows(ctx, transaction.GetView(), plan, targets); err != nil {
+			return err
+		}
+		if err := plan.AddTo(transaction, !isLast); err != nil {
+			return err
+		}
+		result.CommitResult, err = options.Commit(ctx, transaction, commit.KindRevert, settings, store.AllConstraintConflicts)
+		return err
+	})
+	if errors.Is(err, store.ErrTransactionTooLarge) {
+		err = NewError(ErrRefused, "%w; revert fewer commits at once", err)
+	}
+	return result, err
+}
+
+// Commit ends transaction with a commit or a dry run. allowed lists the constraint breaks to record.
+func (o CommitOptions) Commit(ctx context.Context, transaction *store.Transaction, kind commit.Kind, settings []commit.Setting, allowed []merge.ConflictKind) (CommitResult, error) {
+	result, err := transaction.Commit(ctx, store.CommitOptions{
+		Kind: kind, Author: o.Author, Message: o.Message, Settings: settings, AllowedConflicts: allowed, DryRun: o.DryRun,
+	})
+	return CommitResult{result.Commit, result.RowCount, result.ConflictCount, o.DryRun}, err
+}
+
+// loadTargets returns the distinct commits with the given IDs, newest first.
+func loadTargets(ctx context.Context, source *store.Store, ids []string) ([]commit.Commit, error) {
+	if len(ids) == 0 {
+		return nil, NewError(ErrInvalidInput, "a commit ID is required")
+	}
+	view := source.AcquireView()
+	defer view.Release()
+	isTarget := map[causal.Dot]bool{}
+	for _, id := range ids {
+		dot, err := ParseCommitID(id)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := view.FindLogBlock(dot); err != nil {
+			return nil, classifyLogError(err, ErrRefused)
+		}
+		isTarget[dot] = true
+	}
+	blocks, err := findBlocks(view, slices.SortedFunc(maps.Keys(isTarget), causal.Dot.Compare))
+	if err != nil {
+		return nil, err
+	}
+	parts := make([][]commit.Commit, len(blocks))
+	err = changeset.RunParallel(ctx, len(blocks), func(index int) error {
+		held, err := blocks[index].GetCommits()
+		parts[index] = slices.DeleteFunc(held, func(candidate commit.Commit) bool { return !isTarget[candidate.Dot] })
+		return err
+	})
+	targets := slices.Concat(parts...)
+	if err == nil && len(targets) < len(isTarget) {
+		err = NewError(ErrRefused, "%w: gc has just pruned one of the commits", store.ErrPruned)
+	}
+	slices.SortFunc(targets, func(left, right commit.Commit) int {
+		return cmp.Or(cmp.Compare(right.Clock, left.Clock), right.Dot.Compare(left.Dot))
+	})
+	return targets, err
+}
+
+// findRevert returns the revert of dot that is in effect, or the zero Dot.
+func findRevert(view *store.View, dot causal.Dot) (causal.Dot, error) {
+	key := revertKeyPrefix + dot.String()
+	writers, err := view.ListSettingCommits(key)
+	return writers[key], err
+}
+
+// markReverted refuses targets that cannot be reverted, and returns the settings that record the revert.
+// Reverting a revert inverts that revert's own settings, so its targets become revertible again.
+func markReverted(view *store.View, targets []commit.Commit) (settings []commit.Setting, err error) {
+	values := map[string][]byte{}
+	for _, target := range targets {
+		if target.Kind == commit.KindMembership || target.Kind == commit.KindAccount {
+			return nil, NewError(ErrRefused, "commit %s is of kind %s, which cannot be reverted; make the opposite change instead", target.Dot, target.Kind)
+		}
+		key := revertKeyPrefix + target.Dot.String()
+		revert, err := findRevert(view, target.Dot)
+		if err != nil {
+			return nil, err
+		}
+		if marked, isChanged := values[key]; len(marked) > 0 || !isChanged && !revert.IsZero() {
+			return nil, NewError(ErrRefused, "commit %s is already reverted, by commit %s; revert that one to undo it", target.Dot, revert)
+		}
+		values[key] = revertedValue
+		for _, setting := range target.Settings {
+			if strings.HasPrefix(setting.Key, revertKeyPrefix) {
+				if values[setting.Key] = nil; len(setting.Value) == 0 {
+					values[setting.Key] = revertedValue
+				}
+			}
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		settings = append(settings, commit.Setting{Key: key, Value: values[key]})
+	}
+	return settings, nil
+}
+
+// planRevert adds the inverse schema changes to transaction, and returns the plan for the rows.
+func planRevert(ctx context.Context, transaction *store.Transaction, targets []commit.Commit, chunks []changeset.Chunk) (*changeset.Plan, error) {
+	if err := revertSchema(transaction, targets); err != nil {
+		return nil, err
+	}
+	view := transaction.GetView()
+	set := changeset.ChangeSet{
+		Kind: commit.KindRevert, Chunks: chunks, Tables: transaction.GetCatalog().Tables,
+		NewEditor: func(id commit.TableID) changeset.Editor {
+			return newRevertEditor(view.GetCatalog().Tables[id], transaction.GetCatalog().Tables[id])
+		},
+	}
+	// Undoing a restore reopens the foreign_key conflicts of the children that it had served.
+	if !slices.ContainsFunc(targets, func(target commit.Commit) bool { return target.Kind != commit.KindResolution }) {
+		set.MinChildClock = targets[len(targets)-1].Clock
+	}
+	return set.BuildPlan(ctx, view)
+}
+
+// revertEditor inverts the operations on a row, which are newest first.
+type revertEditor struct {
+	table *schema.Table
+	// dropped lists the columns that the revert itself drops. A write to one would only open a conflict.
+	dropped   []commit.ColumnID
+	operation commit.Operation
+	effect    merge.Effect
+}
+
+func newRevertEditor(before, after *schema.Table) *revertEditor {
+	editor := &revertEditor{table: after}
+	for _, column := range listDroppedColumns(before, after) {
+		editor.dropped = append(editor.dropped, column.ID)
+	}
+	return editor
+}
+
+func (e *revertEditor) EditRow(draft *merge.Draft, changed *changeset.Row, stored *merge.Row, rows *store.RowReader) error {
+	records, err := rows.GetHistory(changed.Key, stored)
+	if err != nil {
+		return err
+	}
+	timeline := merge.NewTimeline(stored, records)
+	for index := range changed.Operations {
+		if err := changed.Operations[index].Decode(&e.operation); err != nil {
+			return err
+		}
+		e.operation.Supersedes = slices.DeleteFunc(e.operation.Supersedes, func(reference commit.Reference) bool { return slices.Contains(e.dropped, reference.Column) })
+		if err := timeline.LoadEffect(&e.effect, &e.operation, merge.GetStamp(changed.Operations[index].Header)); err != nil {
+			return classifyContentError(err, e.table)
+		}
+		draft.Revert(&e.effect)
+	}
+	return nil
+}
+
+func (*revertEditor) Close() error { return nil }
