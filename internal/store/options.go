@@ -43,7 +43,8 @@ type Options struct {
 }
 
 const (
-	defaultCacheBytes = 32 << 20
+	defaultCacheBytes = 48 << 20
+	memTableBytes     = 16 << 20
 	// maxGroupedRowCount keeps a transaction's time under the write lock to a few milliseconds.
 	maxGroupedRowCount = 512
 )
@@ -71,8 +72,9 @@ func newPebbleOptions(options Options) *pebble.Options {
 		FS:                 options.FileSystem,
 		Logger:             pebbleLogger{options.Logger},
 		FormatMajorVersion: pebble.FormatValueSeparation,
-		CacheSize:          options.CacheBytes,
-		MemTableSize:       16 << 20,
+		// Pebble charges the current and the recycled memtable to the cache.
+		CacheSize:    options.CacheBytes + 2*memTableBytes,
+		MemTableSize: memTableBytes,
 		// An ingestion queues like a memtable, and would block on a flush if the queue were full.
 		MemTableStopWritesThreshold: 64,
 		// Each batch of a long catch-up adds a sublevel. Local writers must not stall behind them.
