@@ -1,17 +1,14 @@
-// Package api is a node's JSON API and its Go client.
 package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 )
-
-// Prefix starts the path of every JSON endpoint.
-const Prefix = "/api/v1"
 
 // Client calls the API of one node. It is safe for concurrent use.
 type Client struct {
@@ -33,6 +30,7 @@ func (c *Client) Send(ctx context.Context, method, path string, body io.Reader) 
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.token)
+	request.Header.Set("TE", "trailers")
 	response, err := c.client.Do(request)
 	if err != nil || response.StatusCode < http.StatusBadRequest {
 		return response, err
@@ -49,21 +47,58 @@ func (c *Client) Send(ctx context.Context, method, path string, body io.Reader) 
 // Call sends request, unless it is nil, as JSON to a path under Prefix, and decodes the response into result,
 // unless that is nil.
 func (c *Client) Call(ctx context.Context, method, path string, request, result any) error {
-	var body bytes.Buffer
-	if request != nil {
-		if err := json.NewEncoder(&body).Encode(request); err != nil {
-			return err
-		}
+	response, err := c.sendJSON(ctx, method, path, request)
+	if err != nil {
+		return err
 	}
-	response, err := c.Send(ctx, method, Prefix+path, &body)
+	return decodeResponse(response, result)
+}
+
+// Upload posts a stream to a path under Prefix, and decodes the response into result.
+func (c *Client) Upload(ctx context.Context, path string, input io.Reader, result any) error {
+	response, err := c.Send(ctx, http.MethodPost, Prefix+path, input)
+	if err != nil {
+		return err
+	}
+	return decodeResponse(response, result)
+}
+
+// Download posts request to a path under Prefix, copies the response to output, and decodes its closing report
+// into result. After an error, output can hold a part of the response.
+func (c *Client) Download(ctx context.Context, path string, request any, output io.Writer, result any) error {
+	response, err := c.sendJSON(ctx, http.MethodPost, path, request)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	if result == nil {
-		result = new(json.RawMessage)
+	if _, err := io.Copy(output, response.Body); err != nil {
+		return err
 	}
-	return json.NewDecoder(response.Body).Decode(result)
+	if text := response.Trailer.Get(errorTrailer); text != "" {
+		failure := new(Error)
+		return cmp.Or(json.Unmarshal([]byte(text), failure), error(failure))
+	}
+	return json.Unmarshal([]byte(response.Trailer.Get(resultTrailer)), result)
+}
+
+func (c *Client) sendJSON(ctx context.Context, method, path string, request any) (*http.Response, error) {
+	var body bytes.Buffer
+	if request != nil {
+		if err := json.NewEncoder(&body).Encode(request); err != nil {
+			return nil, err
+		}
+	}
+	return c.Send(ctx, method, Prefix+path, &body)
+}
+
+func decodeResponse(response *http.Response, result any) error {
+	defer response.Body.Close()
+	// Reading to the end lets the transport reuse the connection.
+	content, err := io.ReadAll(response.Body)
+	if err != nil || result == nil {
+		return err
+	}
+	return json.Unmarshal(content, result)
 }
 
 // CheckHealth returns nil if the node accepts SQL.
@@ -72,7 +107,7 @@ func (c *Client) CheckHealth(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return response.Body.Close()
+	return decodeResponse(response, nil)
 }
 
 // GetStatus returns the node's status.

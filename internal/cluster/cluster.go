@@ -86,15 +86,11 @@ func (c *Cluster) InitNode(ctx context.Context, name string) (*Node, error) {
 // JoinNode adds a node that administrator invites and that copies its data from the running node source. The
 // node is not started.
 func (c *Cluster) JoinNode(ctx context.Context, name string, administrator, source *Node) (*Node, error) {
-	invitation, err := administrator.CreateInvitation(ctx, name)
-	if err != nil {
-		return nil, err
-	}
 	node, err := c.AddNode(name)
 	if err != nil {
 		return nil, err
 	}
-	return node, node.Join(ctx, invitation, source.SyncAddress)
+	return node, node.Enrol(ctx, administrator, source)
 }
 
 // ListNodes returns the nodes in the order in which they were added.

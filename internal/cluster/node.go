@@ -53,6 +53,15 @@ func (n *Node) Join(ctx context.Context, invitation, address string) error {
 	return err
 }
 
+// Enrol is Join with an invitation from administrator, through the running node source.
+func (n *Node) Enrol(ctx context.Context, administrator, source *Node) error {
+	invitation, err := administrator.CreateInvitation(ctx, n.Name)
+	if err != nil {
+		return err
+	}
+	return n.Join(ctx, invitation, source.SyncAddress)
+}
+
 // RunCommand is Cluster.RunCommand with --data set to the node's directory.
 func (n *Node) RunCommand(ctx context.Context, arguments ...string) (string, error) {
 	return n.cluster.RunCommand(ctx, nil, append(arguments[:len(arguments):len(arguments)], "--data", n.Directory)...)

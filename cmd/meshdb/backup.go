@@ -1,0 +1,30 @@
+package main
+
+import (
+	"net/http"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"meshdb/internal/api"
+)
+
+func newBackupCommand() *cobra.Command {
+	return newClientCommand(&cobra.Command{
+		Use:   "backup --data DIR DESTINATION",
+		Short: "Copy a node, running or not, to a new directory",
+		Long: `Write a consistent copy of the node, with its branches, keys and token, to a new or empty directory.
+Writers do not wait for it. To restore, serve the copy; the node gets newer commits back from its peers.`,
+		Example: `  meshdb backup --data north /backups/north-monday
+  meshdb serve --data /backups/north-monday --peer south.example:7470`,
+		Args: acceptArguments(1, 1),
+	}, func(i *invocation) error {
+		destination, err := filepath.Abs(i.arguments[0])
+		if err != nil {
+			return err
+		}
+		return callAPI(i, "Copying", http.MethodPost, "/backup", api.Backup{Directory: destination}, func(backup api.Backup) {
+			i.printLine("Wrote a backup to %s. It holds the node's keys and all its data, unencrypted.", backup.Directory)
+		})
+	})
+}

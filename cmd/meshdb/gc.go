@@ -1,0 +1,36 @@
+package main
+
+import (
+	"net/http"
+
+	"github.com/spf13/cobra"
+
+	"meshdb/internal/api"
+	"meshdb/internal/node"
+	"meshdb/internal/store"
+	"meshdb/internal/terminal"
+)
+
+func newGCCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "gc --data DIR",
+		Short: "Prune old history and collect tombstones now",
+		Long: `Prune old commits and drop the values of deleted rows, as a serving node does in the background.
+Tables and conflicts do not change, but this node can no longer revert what it has pruned.
+A commit that no other node has confirmed is kept.`,
+		Example: "  meshdb gc --data north --older-than 30d",
+	}
+	var olderThan node.Duration
+	command.Flags().Var(durationFlag{&olderThan}, "older-than", "the age to collect from")
+	command.Flags().Lookup("older-than").DefValue = "the --retention of the last serve"
+	return newClientCommand(command, func(i *invocation) error {
+		var request api.CollectionRequest
+		if command.Flags().Changed("older-than") {
+			request.OlderThan = &olderThan
+		}
+		return callAPI(i, "Collecting", http.MethodPost, "/gc", request, func(result store.CollectionResult) {
+			i.printLine("Collected %s and pruned %s.",
+				terminal.FormatCount(result.TombstonesCollected, "tombstone"), terminal.FormatCount(result.CommitsPruned, "commit"))
+		})
+	})
+}

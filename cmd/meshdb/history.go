@@ -1,0 +1,59 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"meshdb/internal/history"
+	"meshdb/internal/terminal"
+)
+
+func newHistoryCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "history --data DIR TABLE KEY",
+		Short: "Show each version of one row",
+		Long: `Show each retained change to one row, newest first, with its author, time and version vector.
+KEY is the primary key's value, or a JSON array for a key of several columns.`,
+		Example: `  meshdb history --data north patients 17
+  meshdb history --data north stock '["north", 204]'`,
+		Args: acceptArguments(2, 2),
+	}
+	query := url.Values{}
+	addParameterFlag(command, query, "branch", "look at the branch `NAME`")
+	return newClientCommand(command, func(i *invocation) error {
+		query.Set("table", i.arguments[0])
+		query.Set("row_key", i.arguments[1])
+		return readAPI(i, "/history", query, func(row history.RowHistory) { printRowHistory(i, row) })
+	})
+}
+
+func printRowHistory(i *invocation, row history.RowHistory) {
+	state := "shown"
+	if row.Values == nil {
+		state = "deleted"
+	}
+	i.printLine("%s is %s, and has %s.", formatRowName(row.RowName), state, terminal.FormatCount(len(row.Events), "retained version"))
+	for _, event := range row.Events {
+		var vector []string
+		for _, name := range slices.Sorted(maps.Keys(event.VersionVector)) {
+			vector = append(vector, name+"="+event.VersionVector[name].String())
+		}
+		i.printLine("")
+		i.printLine("%s in %s%s", event.Action, describeCommit(event.Commit), describePending(event.IsPending))
+		i.printLine("version vector: %s", strings.Join(vector, " "))
+		printColumnChanges(i, event.Columns)
+	}
+}
+
+// describeCommit says who made a commit, where and when.
+func describeCommit(commit history.Commit) string {
+	if commit.IsPruned {
+		return fmt.Sprintf("%s on %s (pruned)", commit.ID, commit.Node)
+	}
+	return fmt.Sprintf("%s by %s on %s at %s", commit.ID, commit.Author, commit.Node, terminal.FormatTime(commit.Time))
+}

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"net/http"
+
+	"github.com/spf13/cobra"
+
+	"meshdb/internal/api"
+	"meshdb/internal/node"
+	"meshdb/internal/peer"
+)
+
+func newInviteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "invite --data DIR --name NAME",
+		Short: "Print an invitation for a new node",
+		Long: `On an administrator, print an invitation for the node NAME, to pass to "meshdb join".
+An invitation is a secret: whoever holds it can copy all the data.`,
+		Example: `  meshdb invite --data north --name laptop-7
+  meshdb invite --data north --name clinic-south --admin --expires 1d`,
+	}
+	request := api.InvitationRequest{Lifetime: node.Duration(peer.DefaultInvitationLifetime)}
+	command.Flags().StringVar(&request.Name, "name", "", "the new node's `NAME`")
+	command.Flags().BoolVar(&request.IsAdministrator, "admin", false, "let the new node invite and revoke")
+	command.Flags().Var(durationFlag{&request.Lifetime}, "expires", "how long the invitation is valid")
+	markRequired(command, "name")
+	return newClientCommand(command, func(i *invocation) error {
+		return callAPI(i, "Inviting", http.MethodPost, "/invitations", request, func(invitation api.Invitation) {
+			i.printLine("%s", invitation.Text)
+		})
+	})
+}

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"net/url"
+
+	"github.com/spf13/cobra"
+
+	"meshdb/internal/api"
+	"meshdb/internal/terminal"
+)
+
+func newLogCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "log --data DIR",
+		Short: "List commits, newest first",
+		Long:  "List the retained commits in the reverse of the order in which this node applied them.",
+		Example: `  meshdb log --data north --since 7d --node laptop-7
+  meshdb log --data north --table patients --row 17`,
+	}
+	query := url.Values{}
+	command.Flags().Var(timeFlag{parameterFlag{query, "since"}}, "since", "only from this `TIME` on: a date, a date and time, or an age such as 7d")
+	command.Flags().Var(timeFlag{parameterFlag{query, "until"}}, "until", "only before this `TIME`")
+	command.Flags().Var(parameterFlag{query, "row_key"}, "row", "only commits to the row with this `KEY`; needs --table")
+	addParameterFlag(command, query, "table", "only commits to this `TABLE`")
+	addParameterFlag(command, query, "author", "only commits by this `ACCOUNT`")
+	addParameterFlag(command, query, "node", "only commits made on the node `NAME`")
+	addParameterFlag(command, query, "kind", "only commits of this `KIND`, such as write, schema or revert")
+	addParameterFlag(command, query, "message", "only commits whose message contains `TEXT`")
+	addParameterFlag(command, query, "before", "continue a listing after this `COMMIT`")
+	addParameterFlag(command, query, "branch", "list the log of the branch `NAME`")
+	addLimitFlag(command, query, "50")
+	return newClientCommand(command, func(i *invocation) error {
+		return readAPI(i, "/commits", query, func(list api.CommitList) {
+			table := terminal.NewTable(i.output, "COMMIT", "TIME", "NODE", "AUTHOR", "KIND", "ROWS", "MESSAGE")
+			defer table.Flush()
+			for _, commit := range list.Commits {
+				table.AddRow(commit.ID, terminal.FormatTime(commit.Time), commit.Node, commit.Author, commit.Kind, commit.RowCount, commit.Message)
+			}
+		})
+	})
+}

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"cmp"
+	"net/http"
+	"net/url"
+
+	"github.com/spf13/cobra"
+
+	"meshdb/internal/api"
+	"meshdb/internal/peer"
+	"meshdb/internal/terminal"
+)
+
+func newMembersCommand() *cobra.Command {
+	command := newClientCommand(&cobra.Command{
+		Use:   "members --data DIR",
+		Short: "List or revoke the cluster's members",
+		Long:  "List the members, with this node's last contact with each and the number of commits that each has not confirmed.",
+		Example: `  meshdb members --data north
+  meshdb members revoke --data north laptop-7`,
+	}, listMembers)
+	command.AddCommand(
+		newClientCommand(&cobra.Command{Use: "list --data DIR", Short: "List the members"}, listMembers),
+		newClientCommand(&cobra.Command{
+			Use:   "revoke --data DIR NAME",
+			Short: "Refuse a member's connections from now on",
+			Long: `On an administrator, revoke a member's credentials and invitations. The revocation spreads as a commit.
+The member keeps the data that it has. A new invitation lets it join again with its unsynced commits.`,
+			Example: "  meshdb members revoke --data north laptop-7",
+			Args:    acceptArguments(1, 1),
+		}, revokeMember),
+	)
+	return command
+}
+
+func listMembers(i *invocation) error {
+	return readAPI(i, "/members", nil, func(list api.MemberList) {
+		table := terminal.NewTable(i.output, "NAME", "ROLE", "LAST CONTACT", "COMMITS BEHIND", "ADDRESS")
+		defer table.Flush()
+		for _, member := range list.Members {
+			table.AddRow(member.Name, describeRole(member), describeContact(member), member.CommitsBehind, cmp.Or(member.Address, "-"))
+		}
+	})
+}
+
+func describeRole(member peer.Member) string {
+	switch {
+	case member.IsRevoked:
+		return "revoked"
+	case member.IsAdministrator:
+		return "administrator"
+	}
+	return "member"
+}
+
+func describeContact(member peer.Member) string {
+	switch {
+	case member.IsSelf:
+		return "this node"
+	case member.IsConnected:
+		return "connected"
+	}
+	return terminal.FormatTime(member.LastContact)
+}
+
+func revokeMember(i *invocation) error {
+	return callAPI(i, "Revoking", http.MethodPost, "/members/"+url.PathEscape(i.arguments[0])+"/revoke", nil, func(revocation api.Revocation) {
+		i.printLine("Revoked %s in commit %s. Each member refuses it once that commit arrives.", revocation.Name, revocation.Commit)
+	})
+}

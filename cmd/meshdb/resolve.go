@@ -1,0 +1,51 @@
+package main
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/spf13/cobra"
+
+	"meshdb/internal/api"
+	"meshdb/internal/conflict"
+	"meshdb/internal/terminal"
+)
+
+func newResolveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "resolve --data DIR [ID] ACTION [VERSION]",
+		Short: "Resolve one conflict, or many as one commit",
+		Long: `Resolve the conflict ID. With --table, --kind, --commit or --all, omit the ID to resolve every matching conflict.
+
+Actions:
+  keep      what the tables show stands
+  choose    VERSION wins: an ID from "meshdb conflicts", or in bulk a commit ID, by default that of --commit
+  restore   bring back the deleted row or the missing parent
+  delete    delete the listed row`,
+		Example: `  meshdb resolve --data north 5be1c0de77a04f3b9d21e6aa restore
+  meshdb resolve --data north 5be1c0de77a04f3b9d21e6aa choose 9f3c0a17be52d4c8-41
+  meshdb resolve --data north --table prescriptions --kind update keep --dry-run`,
+		Args: acceptArguments(1, 3),
+	}
+	var request api.BulkResolveRequest
+	command.Flags().StringVar(&request.Table, "table", "", tableFilterUsage)
+	command.Flags().StringVar(&request.Kind, "kind", "", kindFilterUsage)
+	command.Flags().StringVar(&request.Commit, "commit", "", commitFilterUsage)
+	command.Flags().BoolVar(&request.All, "all", false, "every open conflict")
+	addCommitFlags(command, &request.CommitOptions)
+	return newClientCommand(command, func(i *invocation) error {
+		printText := func(result conflict.Result) {
+			printCommitResult(i, result.CommitResult)
+			i.printLine("It resolves %s.", terminal.FormatCount(result.ResolvedCount, "conflict"))
+		}
+		switch isBulk := request.All || request.Filter != (conflict.Filter{}); {
+		case isBulk && len(i.arguments) <= 2:
+			request.Action, request.Version = conflict.Action(i.arguments[0]), i.getArgument(1)
+			return callAPI(i, "Resolving", http.MethodPost, "/conflicts/resolve", request, printText)
+		case !isBulk && len(i.arguments) >= 2:
+			request.Action, request.Version = conflict.Action(i.arguments[1]), i.getArgument(2)
+			return callAPI(i, "Resolving", http.MethodPost, getConflictPath(i.arguments[0])+"/resolve", request.Request, printText)
+		}
+		return addUsageHint(command, errors.New("give an action, and either a conflict's ID or --table, --kind, --commit or --all"))
+	})
+}

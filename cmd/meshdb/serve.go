@@ -1,0 +1,123 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/BurntSushi/toml"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"meshdb/internal/node"
+	"meshdb/internal/server"
+)
+
+type serveFlags struct {
+	server.Options
+	directory         *string
+	configPath        string
+	clockOffset       node.Duration
+	cacheMiB          uint32
+	logLevel          slog.Level
+	logsJSON          bool
+	exitsOnInputClose bool
+}
+
+func newServeCommand() *cobra.Command {
+	var options serveFlags
+	command := &cobra.Command{
+		Use:   "serve --data DIR",
+		Short: "Run a node",
+		Long: `Run a node until SIGINT or SIGTERM. It syncs continuously with each --peer and with members that
+--advertise, and dials nothing else.
+
+The file DIR/token holds the password of the SQL account root, which is also the HTTP API's bearer token.
+SQL and HTTP need --tls-cert and --tls-key to listen beyond loopback. Sync always uses mutual TLS.`,
+		Example: `  meshdb serve --data laptop --peer north.example:7470
+  meshdb serve --data north --sync-listen :7470 --advertise north.example:7470
+  meshdb serve --config /etc/meshdb/meshdb.toml`,
+		Args: acceptArguments(0, 0),
+		RunE: func(command *cobra.Command, _ []string) error { return runServe(command, &options) },
+	}
+	options.directory, options.Retention = addDataFlag(command), node.DefaultRetention
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&options.configPath, "config", "", "a TOML `FILE` whose keys are these flags' names; flags override it")
+	flags.StringVar(&options.SQLAddress, "sql-listen", "127.0.0.1:3306", "`HOST:PORT` for MySQL clients")
+	flags.StringVar(&options.HTTPAddress, "http-listen", "127.0.0.1:8470", "`HOST:PORT` for the API, console and metrics")
+	flags.StringVar(&options.SyncAddress, "sync-listen", "127.0.0.1:7470", "`HOST:PORT` for other members")
+	flags.StringArrayVar(&options.Node.Peers, "peer", nil, "a member's sync address `HOST:PORT`; repeatable")
+	flags.StringVar(&options.Node.AdvertisedAddress, "advertise", "", "the sync address `HOST:PORT` that other members should dial")
+	flags.Var(durationFlag{&options.Retention}, "retention", "how long to keep history and deleted rows' values")
+	flags.StringVar(&options.CertificateFile, "tls-cert", "", "the PEM certificate `FILE` for SQL and HTTP")
+	flags.StringVar(&options.KeyFile, "tls-key", "", "the PEM private key `FILE` for SQL and HTTP")
+	flags.Uint32Var(&options.cacheMiB, "cache-mib", 0, "the block cache's size in `MiB`, if not the default")
+	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "log from this `LEVEL` up: debug, info, warn or error")
+	flags.BoolVar(&options.logsJSON, "json", false, "log JSON instead of key=value text")
+	flags.BoolVar(&options.API.EnableProfiling, "pprof", false, "serve /debug/pprof/ to administrators")
+	flags.Var(durationFlag{&options.clockOffset}, "clock-offset", "shift the node's wall clock, for tests")
+	flags.BoolVar(&options.exitsOnInputClose, "exit-on-stdin-close", false, "shut down when standard input ends, to follow a parent process")
+	return command
+}
+
+func runServe(command *cobra.Command, options *serveFlags) error {
+	if options.configPath != "" {
+		if err := applyConfigFile(command.Flags(), options.configPath); err != nil {
+			return fmt.Errorf("--config %s: %w", options.configPath, err)
+		}
+	}
+	if *options.directory == "" {
+		return addUsageHint(command, errMissingDirectory)
+	}
+	options.Node.Directory = *options.directory
+	options.Node.ClockOffset = time.Duration(options.clockOffset)
+	options.Node.CacheBytes = int64(options.cacheMiB) << 20
+	options.Node.Logger = newLogger(options.logLevel, options.logsJSON)
+	ctx, cancel := context.WithCancel(command.Context())
+	defer cancel()
+	if options.exitsOnInputClose {
+		go func() {
+			_, _ = io.Copy(io.Discard, command.InOrStdin())
+			cancel()
+		}()
+	}
+	return server.Serve(ctx, options.Options)
+}
+
+func newLogger(level slog.Level, isJSON bool) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if isJSON {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+// applyConfigFile sets each flag that the file has a key for and the command line does not give.
+func applyConfigFile(flags *pflag.FlagSet, path string) error {
+	var settings map[string]any
+	if _, err := toml.DecodeFile(path, &settings); err != nil {
+		return err
+	}
+	for name, setting := range settings {
+		if flags.Lookup(name) == nil {
+			return fmt.Errorf("unknown key %q; the keys are the flags in \"meshdb serve --help\"", name)
+		}
+		if flags.Changed(name) {
+			continue
+		}
+		values, isList := setting.([]any)
+		if !isList {
+			values = []any{setting}
+		}
+		for _, value := range values {
+			if err := flags.Set(name, fmt.Sprint(value)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"meshdb/internal/api"
+	"meshdb/internal/peer"
+	"meshdb/internal/terminal"
+)
+
+type statusReport struct {
+	api.Status
+	// Peers lists the members that this node has had contact with.
+	Peers  []peer.Member `json:"peers"`
+	Digest *api.Digest   `json:"digest,omitempty"`
+}
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status --data DIR",
+		Short: "Show the node's data, unsynced commits and peers",
+		Example: `  meshdb status --data laptop
+  meshdb status --data laptop --digest --json`,
+	}
+	hasDigest := command.Flags().Bool("digest", false, "also read all rows, for digests to compare with another node's")
+	return newClientCommand(command, func(i *invocation) (err error) {
+		var report statusReport
+		if report.Status, err = i.client.GetStatus(i.ctx); err != nil {
+			return err
+		}
+		var members api.MemberList
+		if err := i.client.Call(i.ctx, http.MethodGet, "/members", nil, &members); err != nil {
+			return err
+		}
+		report.Peers = slices.DeleteFunc(members.Members, func(member peer.Member) bool {
+			return member.IsSelf || member.LastContact.IsZero() && !member.IsConnected
+		})
+		if *hasDigest {
+			if err := i.client.Call(i.ctx, http.MethodGet, "/digest", nil, &report.Digest); err != nil {
+				return err
+			}
+		}
+		return i.printResult(report, func() { printStatus(i, report) })
+	})
+}
+
+func printStatus(i *invocation, report statusReport) {
+	table := terminal.NewTable(i.output)
+	table.AddRow("Node", report.Node)
+	table.AddRow("Cluster", report.Cluster)
+	table.AddRow("State", describeState(report.Status))
+	table.AddRow("Rows", report.RowCount)
+	table.AddRow("Commits", report.CommitCount)
+	if report.UnconfirmedCommitCount == 0 {
+		table.AddRow("Only here", "nothing; every commit is also saved on another node")
+	} else {
+		table.AddRow("Only here", terminal.FormatCount(report.UnconfirmedCommitCount, "commit")+" that no other node has confirmed")
+	}
+	table.AddRow("Open conflicts", report.OpenConflicts)
+	table.AddRow("Tombstones", report.Tombstones)
+	table.AddRow("Commit set", report.CommitSet)
+	if report.Digest != nil {
+		table.AddRow("Table digest", report.Digest.Tables)
+		table.AddRow("Conflict digest", report.Digest.Conflicts)
+	}
+	table.Flush()
+	if len(report.Peers) > 0 {
+		i.printLine("")
+		printPeers(i, report)
+	}
+}
+
+func describeState(status api.Status) string {
+	state := "stopped"
+	if status.IsServing {
+		state = fmt.Sprintf("serving; sent %s, received %s", terminal.FormatBytes(status.BytesSent), terminal.FormatBytes(status.BytesReceived))
+	}
+	if !status.IsReady {
+		state += "; answers no SQL until it has caught up with a peer"
+	}
+	return state
+}
+
+func printPeers(i *invocation, report statusReport) {
+	table := terminal.NewTable(i.output, "PEER", "LAST CONTACT", "COMMITS TO SEND", "TO RECEIVE")
+	defer table.Flush()
+	for _, member := range report.Peers {
+		index := slices.IndexFunc(report.Links, func(link peer.Link) bool { return link.Member == member.Name })
+		if index < 0 {
+			table.AddRow(member.Name, terminal.FormatTime(member.LastContact), member.CommitsBehind, "unknown")
+		} else {
+			table.AddRow(member.Name, "connected", report.Links[index].CommitsToSend, report.Links[index].CommitsToReceive)
+		}
+	}
+}

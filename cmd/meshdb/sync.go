@@ -1,0 +1,53 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"meshdb/internal/terminal"
+)
+
+func newSyncCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "sync --data DIR {--peer HOST:PORT | HOST:PORT}",
+		Short:   "Exchange commits with one member now",
+		Long:    "Exchange commits with the member at a sync address, and return once each side durably holds all that the other had.",
+		Example: "  meshdb sync --data laptop --peer north.example:7470",
+		Args:    acceptArguments(0, 1),
+	}
+	address := command.Flags().String("peer", "", "the member's sync address `HOST:PORT`")
+	return newClientCommand(command, func(i *invocation) error {
+		if (*address == "") == (len(i.arguments) == 0) {
+			return addUsageHint(command, errors.New("name one peer"))
+		}
+		return syncWithPeer(i, cmp.Or(*address, i.getArgument(0)))
+	})
+}
+
+func syncWithPeer(i *invocation, address string) error {
+	stopProgress := terminal.ShowProgress(func() string { return describeSync(i, address) })
+	traffic, err := i.client.SyncWith(i.ctx, address)
+	stopProgress()
+	if err != nil {
+		return err
+	}
+	return i.printResult(traffic, func() {
+		i.printLine("In sync with %s: sent %s (%s), received %s (%s).", address,
+			terminal.FormatCount(traffic.CommitsSent, "commit"), terminal.FormatBytes(traffic.BytesSent),
+			terminal.FormatCount(traffic.CommitsReceived, "commit"), terminal.FormatBytes(traffic.BytesReceived))
+	})
+}
+
+func describeSync(i *invocation, address string) string {
+	status, _ := i.client.GetStatus(i.ctx)
+	for _, link := range status.Links {
+		if link.Address == address {
+			return fmt.Sprintf("Syncing with %s: %d commits to send, %d to receive, %s transferred", link.Member,
+				link.CommitsToSend, link.CommitsToReceive, terminal.FormatBytes(link.BytesSent+link.BytesReceived))
+		}
+	}
+	return "Syncing with " + address
+}

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"meshdb/internal/terminal"
+)
+
+// byteCounter is a writer that only counts.
+type byteCounter struct{ atomic.Int64 }
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	c.Add(int64(len(data)))
+	return len(data), nil
+}
+
+func (c *byteCounter) showProgress(activity string) (stop func()) {
+	return terminal.ShowProgress(func() string { return activity + ": " + terminal.FormatBytes(c.Load()) })
+}
+
+// uploadFile calls send with the content of a file, or of standard input for "-", and shows progress.
+func uploadFile(i *invocation, path string, send func(io.Reader) error) error {
+	input, err := i.openInput(path)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	var counter byteCounter
+	defer counter.showProgress("Reading " + path)()
+	if err := send(io.TeeReader(input, &counter)); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// downloadFile lets receive write a file that only its owner can read, and shows progress. The file appears, or
+// replaces an older one, only once it is complete and durable.
+func downloadFile(path string, receive func(io.Writer) error) error {
+	// A rename would replace a device or a link instead of writing through it.
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s exists and is not a regular file", path)
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return fmt.Errorf("create %s: %w", path, errors.Unwrap(err))
+	}
+	defer os.Remove(file.Name())
+	var counter byteCounter
+	defer counter.showProgress("Writing " + path)()
+	if err := errors.Join(receive(io.MultiWriter(file, &counter)), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/spf13/cobra"
+
+	"meshdb/internal/store"
+	"meshdb/internal/terminal"
+)
+
+func newVerifyCommand() *cobra.Command {
+	return newClientCommand(&cobra.Command{
+		Use:     "verify --data DIR",
+		Short:   "Check indexes, conflicts and hash chains",
+		Long:    "Recompute the indexes and conflicts from the rows, and the hash chains from the log. Exit non-zero if any differs.",
+		Example: "  meshdb verify --data north",
+	}, func(i *invocation) error {
+		var report store.VerifyReport
+		stopProgress := terminal.ShowProgress(func() string { return describeVerification(i) })
+		err := i.client.Call(i.ctx, http.MethodPost, "/verify", nil, &report)
+		stopProgress()
+		if err != nil {
+			return err
+		}
+		err = i.printResult(report, func() {
+			for _, problem := range report.Problems {
+				i.printLine("%s", problem)
+			}
+			i.printLine("Checked %d rows, %d index entries, %d conflicts and %d commits: %s.", report.RowCount,
+				report.IndexEntryCount, report.ConflictCount, report.CommitCount, terminal.FormatCount(len(report.Problems), "problem"))
+		})
+		if len(report.Problems) > 0 {
+			return fmt.Errorf("%s is damaged; sync its commits to a peer, then restore a backup or join again in a new directory", i.directory)
+		}
+		return err
+	})
+}
+
+func describeVerification(i *invocation) string {
+	status, _ := i.client.GetStatus(i.ctx)
+	if status.Verification == nil {
+		return "Verifying"
+	}
+	return fmt.Sprintf("Verifying: %d of %d rows", status.Verification.DoneRowCount, status.Verification.TotalRowCount)
+}

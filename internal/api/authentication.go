@@ -1,0 +1,117 @@
+package api
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
+	"maps"
+	"sync"
+	"time"
+
+	"meshdb/internal/sqlengine"
+)
+
+const (
+	loginLifetime = 12 * time.Hour
+	// maxLoginsPerAccount bounds the table. A further login ends that account's oldest one.
+	maxLoginsPerAccount = 100
+)
+
+// LoginRequest is the body of POST /login.
+type LoginRequest struct {
+	Account  string `json:"account"`
+	Password string `json:"password"`
+}
+
+// Account describes the caller.
+type Account struct {
+	Name            string `json:"account"`
+	IsAdministrator bool   `json:"administrator"`
+}
+
+// Login is the response of POST /login. Token is a bearer token.
+type Login struct {
+	Account
+	Token     string    `json:"token"`
+	ExpiresAt time.Time `json:"expires_at"`
+}
+
+// login keeps the credentials to check them on each request, so a changed password or a dropped account, on
+// any node, ends it.
+type login struct {
+	credentials LoginRequest
+	expiresAt   time.Time
+}
+
+// loginTable holds logins by the hash of their token, so that the time of a lookup reveals nothing of a token.
+type loginTable struct {
+	mutex  sync.Mutex
+	logins map[[sha256.Size]byte]login
+}
+
+func (t *loginTable) addLogin(token string, added login) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.logins == nil {
+		t.logins = map[[sha256.Size]byte]login{}
+	}
+	maps.DeleteFunc(t.logins, func(_ [sha256.Size]byte, old login) bool { return time.Now().After(old.expiresAt) })
+	var oldest [sha256.Size]byte
+	count := 0
+	for key, other := range t.logins {
+		if other.credentials.Account == added.credentials.Account {
+			if count++; count == 1 || other.expiresAt.Before(t.logins[oldest].expiresAt) {
+				oldest = key
+			}
+		}
+	}
+	if count >= maxLoginsPerAccount {
+		delete(t.logins, oldest)
+	}
+	t.logins[sha256.Sum256([]byte(token))] = added
+}
+
+func (t *loginTable) findLogin(token string) (found login, isValid bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	found = t.logins[sha256.Sum256([]byte(token))]
+	return found, time.Now().Before(found.expiresAt)
+}
+
+func (t *loginTable) removeLogin(token string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.logins, sha256.Sum256([]byte(token)))
+}
+
+func (s *Server) authenticate(token string) (sqlengine.Account, error) {
+	if subtle.ConstantTimeCompare([]byte(token), []byte(s.node.Token)) == 1 {
+		return sqlengine.Account{Name: sqlengine.RootAccount, IsAdministrator: true}, nil
+	}
+	if found, isValid := s.logins.findLogin(token); isValid {
+		return s.node.Engine.Authenticate(found.credentials.Account, found.credentials.Password)
+	}
+	return sqlengine.Account{}, classUnauthorized.newError(
+		`the request needs "Authorization: Bearer TOKEN", with the content of the data directory's token file or an unexpired login's token`)
+}
+
+func (s *Server) logIn(_ *call, request LoginRequest) (Login, error) {
+	account, err := s.node.Engine.Authenticate(request.Account, request.Password)
+	if err != nil {
+		return Login{}, err
+	}
+	response := Login{Account: convertAccount(account), Token: rand.Text(), ExpiresAt: time.Now().Add(loginLifetime)}
+	s.logins.addLogin(response.Token, login{credentials: request, expiresAt: response.ExpiresAt})
+	return response, nil
+}
+
+func (s *Server) logOut(c *call) (struct{}, error) {
+	s.logins.removeLogin(c.getBearerToken())
+	return struct{}{}, nil
+}
+
+func (s *Server) getAccount(c *call) (Account, error) { return convertAccount(c.account), nil }
+
+func convertAccount(account sqlengine.Account) Account {
+	return Account{Name: account.Name, IsAdministrator: account.IsAdministrator}
+}

@@ -1,0 +1,212 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"meshdb/internal/history"
+	"meshdb/internal/sqlengine"
+)
+
+const (
+	// maxBodyBytes bounds a JSON request. It holds a revert of 100,000 commits; a larger script uses /session.
+	maxBodyBytes = 4 << 20
+	// maxAnonymousBodyBytes bounds a login.
+	maxAnonymousBodyBytes = 4 << 10
+	// defaultLimit is the length of a page of a list or a query result.
+	defaultLimit = 1000
+	// transferTimeout bounds the transfer of a JSON request or response, and a stall in an upload.
+	transferTimeout = time.Minute
+
+	// A download reports its outcome in one of these trailers, as JSON, if the request has "TE: trailers".
+	resultTrailer = "Meshdb-Result"
+	errorTrailer  = "Meshdb-Error"
+)
+
+// call is one request and its response.
+type call struct {
+	http.ResponseWriter
+	request *http.Request
+	account sqlengine.Account // zero before authentication
+	// hasWritten is true once the status can no longer change.
+	hasWritten bool
+	err        error // of the routed handler
+}
+
+type handler func(*call) error
+
+// respond adapts a function whose result is the JSON response.
+func respond[Response any](handle func(*call) (Response, error)) handler {
+	return func(c *call) error {
+		response, err := handle(c)
+		if err == nil {
+			c.writeJSON(http.StatusOK, response)
+		}
+		return err
+	}
+}
+
+// respondToBody is respond for a function that takes the JSON request.
+func respondToBody[Request, Response any](handle func(*call, Request) (Response, error)) handler {
+	return respond(func(c *call) (response Response, err error) {
+		var request Request
+		if err := c.readJSON(&request); err != nil {
+			return response, err
+		}
+		return handle(c, request)
+	})
+}
+
+func adaptHandler(standard http.Handler) handler {
+	return func(c *call) error {
+		standard.ServeHTTP(c, c.request)
+		return nil
+	}
+}
+
+func (c *call) Write(data []byte) (int, error) {
+	c.hasWritten = true
+	return c.ResponseWriter.Write(data)
+}
+
+// Unwrap lets http.ResponseController reach the connection.
+func (c *call) Unwrap() http.ResponseWriter { return c.ResponseWriter }
+
+func (c *call) getContext() context.Context { return c.request.Context() }
+
+func (c *call) getBearerToken() string {
+	scheme, token, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return token
+}
+
+// setReadTimeout bounds the following reads, and returns a function that lifts the bound. A deadline that
+// stayed would cancel a long request.
+func (c *call) setReadTimeout() (clearTimeout func()) {
+	controller := http.NewResponseController(c)
+	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout))
+	return func() { _ = controller.SetReadDeadline(time.Time{}) }
+}
+
+// Read reads an uploaded stream, and fails if it stalls.
+func (c *call) Read(buffer []byte) (int, error) {
+	defer c.setReadTimeout()()
+	count, err := c.request.Body.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = classInvalidInput.newError("read the request body: %v", err)
+	}
+	return count, err
+}
+
+// readJSON decodes the body, which can be empty. It refuses unknown fields, because a misspelt "dry_run" must
+// not commit.
+func (c *call) readJSON(request any) error {
+	defer c.setReadTimeout()()
+	limit := int64(maxBodyBytes)
+	if c.account.Name == "" {
+		limit = maxAnonymousBodyBytes
+	}
+	decoder := json.NewDecoder(http.MaxBytesReader(c.ResponseWriter, c.request.Body, limit))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(request)
+	if err == nil {
+		if _, err = decoder.Token(); err == nil {
+			err = errors.New("text follows the first value")
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	failure := classifyError(err, classInvalidInput)
+	failure.Message = "invalid JSON request: " + failure.Message
+	return failure
+}
+
+func (c *call) writeJSON(status int, response any) {
+	_ = http.NewResponseController(c).SetWriteDeadline(time.Now().Add(transferTimeout))
+	c.Header().Set("Content-Type", "application/json")
+	c.WriteHeader(status)
+	// Only a lost connection fails this, and then nobody is left to tell.
+	_ = json.NewEncoder(c).Encode(response)
+}
+
+func (c *call) writeError(failure *Error) {
+	switch {
+	case !c.hasWritten:
+		c.writeJSON(failure.Status, errorResponse{failure})
+	case c.request.Header.Get("TE") == "trailers":
+		c.setTrailer(errorTrailer, failure)
+	default:
+		// A client that reads no trailer must not take a partial download for a whole one.
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// beginDownload precedes the first write of a response that ends with setTrailer.
+func (c *call) beginDownload(contentType string) {
+	c.Header().Set("Content-Type", contentType)
+	c.Header().Set("Trailer", resultTrailer+", "+errorTrailer)
+}
+
+func (c *call) setTrailer(name string, content any) {
+	encoded, _ := json.Marshal(content)
+	c.Header().Set(name, string(encoded))
+}
+
+// parameters reads a request's query string, and keeps the errors of malformed values.
+type parameters struct {
+	call *call
+	err  error
+}
+
+func (c *call) readParameters() *parameters { return &parameters{call: c} }
+
+func (p *parameters) getText(name string) string { return p.call.request.URL.Query().Get(name) }
+
+func parseParameter[Value any](p *parameters, name, expected string, parse func(string) (Value, error)) (value Value) {
+	if text := p.getText(name); text != "" {
+		var err error
+		if value, err = parse(text); err != nil {
+			p.err = classInvalidInput.newError("parameter %s is %.40q, which is not %s", name, text, expected)
+		}
+	}
+	return value
+}
+
+func (p *parameters) getCount(name string) int {
+	return int(parseParameter(p, name, "a number of zero or more", func(text string) (uint64, error) {
+		return strconv.ParseUint(text, 10, 31)
+	}))
+}
+
+func (p *parameters) getBoolean(name string) bool {
+	return parseParameter(p, name, "true or false", strconv.ParseBool)
+}
+
+func (p *parameters) getTime(name string) time.Time {
+	return parseParameter(p, name, "an RFC 3339 time", func(text string) (time.Time, error) { return time.Parse(time.RFC3339, text) })
+}
+
+// getLimit returns the parameter limit, where 0 means none, or a default that keeps a response small.
+func (p *parameters) getLimit() int {
+	if p.getText("limit") == "" {
+		return defaultLimit
+	}
+	return p.getCount("limit")
+}
+
+func (p *parameters) getPage() history.Page {
+	return history.Page{Offset: p.getCount("offset"), Limit: p.getLimit()}
+}
+
+func (p *parameters) getChangeFilter() history.ChangeFilter {
+	return history.ChangeFilter{Table: p.getText("table"), Page: p.getPage()}
+}

@@ -1,0 +1,41 @@
+package api
+
+import (
+	"meshdb/internal/conflict"
+	"meshdb/internal/store"
+)
+
+// BulkResolveRequest is the body of POST /conflicts/resolve. Without a filter it needs All.
+type BulkResolveRequest struct {
+	conflict.Filter
+	All bool `json:"all"`
+	conflict.Request
+}
+
+func (s *Server) listConflicts(c *call) (conflict.Listing, error) {
+	query := c.readParameters()
+	filter := conflict.Filter{Table: query.getText("table"), Kind: query.getText("kind"), Commit: query.getText("commit")}
+	page := query.getPage()
+	return readView(s, query, func(view *store.View) (conflict.Listing, error) {
+		return conflict.List(c.getContext(), view, filter, page)
+	})
+}
+
+func (s *Server) getConflict(c *call) (conflict.Conflict, error) {
+	return readView(s, c.readParameters(), func(view *store.View) (conflict.Conflict, error) {
+		return conflict.Get(view, c.request.PathValue("id"))
+	})
+}
+
+func (s *Server) resolveConflict(c *call, request conflict.Request) (conflict.Result, error) {
+	request.Author = c.account.Name
+	return conflict.Resolve(c.getContext(), s.node.Store, c.request.PathValue("id"), request)
+}
+
+func (s *Server) resolveConflicts(c *call, request BulkResolveRequest) (conflict.Result, error) {
+	if request.Filter == (conflict.Filter{}) && !request.All {
+		return conflict.Result{}, classInvalidInput.newError(`the request needs "table", "kind", "commit" or "all"`)
+	}
+	request.Author = c.account.Name
+	return conflict.ResolveAll(c.getContext(), s.node.Store, request.Filter, request.Request)
+}

@@ -1,0 +1,171 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"meshdb/internal/node"
+	"meshdb/internal/sqlengine"
+	"meshdb/internal/tabular"
+)
+
+// maxQueryResultBytes bounds the rows that POST /query holds in memory. POST /session streams any number.
+const maxQueryResultBytes = 64 << 20
+
+// Target names the database of a SQL request. Its zero value is the default database on the node.
+type Target struct {
+	Database string `json:"database,omitempty"`
+	Branch   string `json:"branch,omitempty"`
+}
+
+// QueryRequest is the body of POST /query.
+type QueryRequest struct {
+	Target
+	// SQL is one or more statements, which run in one session.
+	SQL string `json:"sql"`
+	// Limit bounds the rows returned for each statement, and defaults to 1,000.
+	Limit int `json:"limit,omitzero"`
+}
+
+// Column describes a column of a result set.
+type Column struct {
+	Name string `json:"name"`
+	// Type is the protocol's type, such as INT64 or VARCHAR.
+	Type     string `json:"type"`
+	IsNumber bool   `json:"number,omitzero"`
+}
+
+// Row holds MySQL's text of each value, or nil for NULL. Text keeps 64-bit integers and decimals exact in
+// every JSON parser.
+type Row []*string
+
+// Format returns each value's text, with "NULL" for NULL.
+func (r Row) Format() []string {
+	texts := make([]string, len(r))
+	for index, cell := range r {
+		texts[index] = "NULL"
+		if cell != nil {
+			texts[index] = *cell
+		}
+	}
+	return texts
+}
+
+// Summary describes a finished statement.
+type Summary struct {
+	// RowCount counts the rows returned or affected.
+	RowCount     uint64   `json:"row_count"`
+	LastInsertID uint64   `json:"last_insert_id,omitzero"`
+	Warnings     []string `json:"warnings,omitempty"`
+}
+
+// StatementResult is the outcome of one statement. Columns and Rows are absent if it has no result set.
+type StatementResult struct {
+	Columns []Column `json:"columns,omitzero"`
+	Rows    []Row    `json:"rows,omitzero"`
+	// IsTruncated is true if the result set has more rows than Rows.
+	IsTruncated bool `json:"truncated,omitzero"`
+	Summary
+}
+
+// QueryResult is the response of POST /query.
+type QueryResult struct {
+	Results []StatementResult `json:"results"`
+}
+
+func (t Target) getDatabaseName() string { return cmp.Or(t.Database, node.DefaultDatabase) }
+
+func (p *parameters) getTarget() Target {
+	return Target{Database: p.getText("database"), Branch: p.getText("branch")}
+}
+
+func (s *Server) openSession(c *call, target Target) (*sqlengine.Session, error) {
+	database := target.getDatabaseName()
+	if target.Branch != "" {
+		database += "@" + target.Branch
+	}
+	return s.node.Engine.NewSession(c.account.Name, database)
+}
+
+func (s *Server) runQuery(c *call, request QueryRequest) (QueryResult, error) {
+	response := QueryResult{Results: []StatementResult{}}
+	if request.Limit < 0 {
+		return response, classInvalidInput.newError("limit %d is negative", request.Limit)
+	}
+	session, err := s.openSession(c, request.Target)
+	if err != nil {
+		return response, err
+	}
+	defer session.Close()
+	collector := rowCollector{rowLimit: cmp.Or(request.Limit, defaultLimit)}
+	for statement, err := range sqlengine.SplitScript(strings.NewReader(request.SQL)) {
+		if err != nil {
+			return response, classifyError(err, classInvalidInput)
+		}
+		result, err := collector.runStatement(c.getContext(), session, statement.Text)
+		if err != nil {
+			failure := classifyError(err, classInternal)
+			if len(response.Results) > 0 {
+				failure.Message += fmt.Sprintf(" (line %d; the %d statements before it ran)", statement.Line, len(response.Results))
+			}
+			return response, failure
+		}
+		response.Results = append(response.Results, result)
+	}
+	return response, nil
+}
+
+// rowCollector gathers the result sets of one request, within its limits.
+type rowCollector struct {
+	rowLimit  int
+	byteCount int
+}
+
+func (r *rowCollector) runStatement(ctx context.Context, session *sqlengine.Session, statement string) (StatementResult, error) {
+	const cellOverheadBytes = 24
+	var result StatementResult
+	summary, err := session.Execute(ctx, statement, sqlengine.RowHandler{
+		HandleColumns: func(columns []sqlengine.Column) error {
+			result.Columns, result.Rows = convertColumns(columns), []Row{}
+			return nil
+		},
+		// The statement runs to its end even past the limits: stopping it would undo what a CALL wrote.
+		HandleRow: func(row []sqltypes.Value) error {
+			if result.IsTruncated = len(result.Rows) >= r.rowLimit || r.byteCount > maxQueryResultBytes; !result.IsTruncated {
+				result.Rows = append(result.Rows, convertRow(row))
+				for _, cell := range row {
+					r.byteCount += cell.Len() + cellOverheadBytes
+				}
+			}
+			return nil
+		},
+	})
+	result.Summary = convertSummary(summary)
+	return result, err
+}
+
+func convertColumns(columns []sqlengine.Column) []Column {
+	converted := make([]Column, len(columns))
+	for index, column := range columns {
+		converted[index] = Column{Name: column.Name, Type: column.Type.String(), IsNumber: tabular.IsNumber(column.Type)}
+	}
+	return converted
+}
+
+func convertRow(row []sqltypes.Value) Row {
+	converted := make(Row, len(row))
+	for index, cell := range row {
+		if !cell.IsNull() {
+			converted[index] = new(tabular.FormatCell(cell))
+		}
+	}
+	return converted
+}
+
+func convertSummary(result sqlengine.Result) Summary {
+	return Summary{RowCount: result.RowCount, LastInsertID: result.LastInsertID, Warnings: result.Warnings}
+}

@@ -1,0 +1,152 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"meshdb/internal/sqlengine"
+)
+
+// POST /session is a SQL session that lasts as long as the request, so it needs no expiry, and a lost client
+// rolls back. Both bodies are JSON lines: statements in, and the events of each statement out.
+
+// maxSessionLineBytes holds the base64 of a statement of 64 MiB.
+const maxSessionLineBytes = 96 << 20
+
+type sessionStatement struct {
+	// SQL is base64 in JSON, because a dump holds binary strings that are not UTF-8.
+	SQL []byte `json:"sql"`
+}
+
+// sessionEvent has one field set. A statement ends with Summary or Error.
+type sessionEvent struct {
+	Columns []Column `json:"columns,omitempty"`
+	Row     Row      `json:"row,omitempty"`
+	Summary *Summary `json:"summary,omitempty"`
+	Error   *Error   `json:"error,omitempty"`
+}
+
+func (s *Server) runSession(c *call) error {
+	controller := http.NewResponseController(c)
+	session, err := s.openSession(c, c.readParameters().getTarget())
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	c.Header().Set("Content-Type", "application/jsonl")
+	if err := controller.Flush(); err != nil {
+		return err
+	}
+	// The body is read ahead, so that a closed connection cancels the running statement.
+	statements, readErr := make(chan []byte, 1), error(nil)
+	go func() {
+		defer close(statements)
+		readErr = readStatements(c.request.Body, statements)
+	}()
+	events := json.NewEncoder(c)
+	for statement := range statements {
+		// A lost connection ends the context and the reader. A COMMIT that was read ahead must not run then.
+		if c.getContext().Err() == nil {
+			_ = events.Encode(streamStatement(c.getContext(), session, string(statement), events))
+			_ = controller.Flush()
+		}
+	}
+	if readErr != nil {
+		_ = events.Encode(sessionEvent{Error: classInvalidInput.newError("read a statement: %v", readErr)})
+	}
+	return nil
+}
+
+func readStatements(body io.Reader, statements chan<- []byte) error {
+	lines := bufio.NewScanner(body)
+	lines.Buffer(nil, maxSessionLineBytes)
+	for lines.Scan() {
+		var statement sessionStatement
+		if err := json.Unmarshal(lines.Bytes(), &statement); err != nil {
+			return err
+		}
+		statements <- statement.SQL
+	}
+	return lines.Err()
+}
+
+// streamStatement writes a statement's result set, and returns its last event.
+func streamStatement(ctx context.Context, session *sqlengine.Session, statement string, events *json.Encoder) sessionEvent {
+	result, err := session.Execute(ctx, statement, sqlengine.RowHandler{
+		HandleColumns: func(columns []sqlengine.Column) error {
+			return events.Encode(sessionEvent{Columns: convertColumns(columns)})
+		},
+		HandleRow: func(row []sqltypes.Value) error { return events.Encode(sessionEvent{Row: convertRow(row)}) },
+	})
+	if err != nil {
+		return sessionEvent{Error: classifyError(err, classInternal)}
+	}
+	return sessionEvent{Summary: new(convertSummary(result))}
+}
+
+// Session is the client of POST /session. It is not safe for concurrent use, and must be closed.
+type Session struct {
+	statements *io.PipeWriter
+	response   *http.Response
+	events     *json.Decoder
+}
+
+// ResultHandler receives a result set as it arrives.
+type ResultHandler interface {
+	HandleColumns(columns []Column) error
+	HandleRow(row Row) error
+}
+
+// OpenSession opens a SQL session, which ends with ctx.
+func (c *Client) OpenSession(ctx context.Context, target Target) (*Session, error) {
+	body, statements := io.Pipe()
+	// The transport waits for its read of the body before it reports a cancellation.
+	context.AfterFunc(ctx, func() { statements.CloseWithError(ctx.Err()) })
+	response, err := c.Send(ctx, http.MethodPost, Prefix+"/session?"+target.getParameters().Encode(), body)
+	if err != nil {
+		statements.Close()
+		return nil, err
+	}
+	return &Session{statements: statements, response: response, events: json.NewDecoder(response.Body)}, nil
+}
+
+func (t Target) getParameters() url.Values {
+	return url.Values{"database": {t.Database}, "branch": {t.Branch}}
+}
+
+// Execute runs one statement. After an *Error the session is still usable; after any other error it is not.
+func (s *Session) Execute(statement string, handler ResultHandler) (Summary, error) {
+	if err := json.NewEncoder(s.statements).Encode(sessionStatement{SQL: []byte(statement)}); err != nil {
+		return Summary{}, fmt.Errorf("send the statement to the node: %w", err)
+	}
+	for {
+		var event sessionEvent
+		err := s.events.Decode(&event)
+		switch {
+		case err != nil:
+			return Summary{}, fmt.Errorf("the connection to the node ended, and the statement may or may not have run: %w", err)
+		case event.Error != nil:
+			return Summary{}, event.Error
+		case event.Summary != nil:
+			return *event.Summary, nil
+		case event.Columns != nil:
+			err = handler.HandleColumns(event.Columns)
+		default:
+			err = handler.HandleRow(event.Row)
+		}
+		if err != nil {
+			return Summary{}, err
+		}
+	}
+}
+
+// Close ends the session, which rolls back its open transaction.
+func (s *Session) Close() error { return errors.Join(s.statements.Close(), s.response.Body.Close()) }

@@ -1,0 +1,143 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/sqlengine"
+	"meshdb/internal/tabular"
+)
+
+// The values of ExportRequest.Format.
+const (
+	FormatCSV     = "csv"
+	FormatParquet = "parquet"
+)
+
+// ImportRequest is the query string of POST /import, whose body is the CSV file.
+type ImportRequest struct {
+	Target
+	Table string
+	tabular.ReadOptions
+}
+
+// ImportResult is the response of POST /import.
+type ImportResult struct {
+	// Commit is absent if the file has no rows.
+	Commit   causal.Dot `json:"commit,omitzero"`
+	RowCount int        `json:"row_count"`
+	// HeaderLine is above 1 if a title was skipped.
+	HeaderLine int `json:"header_line"`
+}
+
+// ExportRequest is the body of POST /export. It names a table or a query.
+type ExportRequest struct {
+	Target
+	Table  string `json:"table,omitempty"`
+	SQL    string `json:"sql,omitempty"`
+	Format string `json:"format,omitempty"` // CSV by default
+}
+
+// ExportResult closes the response of POST /export.
+type ExportResult struct {
+	RowCount uint64 `json:"row_count"`
+}
+
+// ImportCSV streams a CSV file into a table.
+func (c *Client) ImportCSV(ctx context.Context, request ImportRequest, input io.Reader) (result ImportResult, err error) {
+	query := request.getParameters()
+	query.Set("table", request.Table)
+	query.Set("encoding", request.Encoding)
+	query.Set("date_order", request.DateOrder)
+	query.Set("decimal_separator", request.DecimalSeparator)
+	err = c.Upload(ctx, "/import?"+query.Encode(), input, &result)
+	return result, err
+}
+
+func (s *Server) importCSV(c *call) (ImportResult, error) {
+	query := c.readParameters()
+	options := tabular.ReadOptions{
+		Encoding:         query.getText("encoding"),
+		DateOrder:        query.getText("date_order"),
+		DecimalSeparator: query.getText("decimal_separator"),
+	}
+	if err := options.Validate(); err != nil {
+		return ImportResult{}, classifyError(err, classInvalidInput)
+	}
+	session, err := s.openSession(c, query.getTarget())
+	if err != nil {
+		return ImportResult{}, err
+	}
+	defer session.Close()
+	table, err := s.findTable(query)
+	if err != nil {
+		return ImportResult{}, err
+	}
+	reader, err := tabular.NewCSVReader(c, table, options)
+	if err != nil {
+		return ImportResult{}, err
+	}
+	result, err := session.LoadRows(c.getContext(), table.Name, reader.GetColumns(), reader.ReadRecords())
+	if failed, ok := errors.AsType[*sqlengine.RecordError](err); ok {
+		err = &tabular.Error{Line: failed.Number, Column: failed.Column, Err: failed.Err}
+	}
+	return ImportResult{Commit: result.Commit, RowCount: result.RowCount, HeaderLine: reader.GetHeaderLine()}, err
+}
+
+// GetStatement returns the query whose result set is exported.
+func (r ExportRequest) GetStatement() string {
+	if r.SQL != "" {
+		return r.SQL
+	}
+	return "SELECT * FROM " + sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(r.Table)
+}
+
+func (s *Server) exportRows(c *call) error {
+	var request ExportRequest
+	if err := c.readJSON(&request); err != nil {
+		return err
+	}
+	if (request.Table == "") == (request.SQL == "") {
+		return classInvalidInput.newError(`the request needs either "table" or "sql"`)
+	}
+	var writer tabular.Writer
+	switch request.Format {
+	case "", FormatCSV:
+		c.beginDownload("text/csv; charset=utf-8")
+		writer = tabular.NewCSVWriter(c)
+	case FormatParquet:
+		c.beginDownload("application/vnd.apache.parquet")
+		writer = tabular.NewParquetWriter(c)
+	default:
+		return classInvalidInput.newError("format %.40q is neither %s nor %s", request.Format, FormatCSV, FormatParquet)
+	}
+	rowCount, err := s.writeResultSet(c, request, writer)
+	if err == nil {
+		c.setTrailer(resultTrailer, ExportResult{RowCount: rowCount})
+	}
+	return err
+}
+
+func (s *Server) writeResultSet(c *call, request ExportRequest, writer tabular.Writer) (rowCount uint64, err error) {
+	session, err := s.openSession(c, request.Target)
+	if err != nil {
+		return 0, err
+	}
+	defer session.Close()
+	if _, err := session.Execute(c.getContext(), "START TRANSACTION READ ONLY", sqlengine.RowHandler{}); err != nil {
+		return 0, err
+	}
+	result, err := session.Execute(c.getContext(), request.GetStatement(),
+		sqlengine.RowHandler{HandleColumns: writer.WriteColumns, HandleRow: writer.WriteRow})
+	if err != nil {
+		return 0, err
+	}
+	if !result.HasResultSet {
+		return 0, classInvalidInput.newError("the statement has no result set to export")
+	}
+	return result.RowCount, writer.Close()
+}

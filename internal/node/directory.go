@@ -1,0 +1,162 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/gofrs/flock"
+
+	"meshdb/internal/peer"
+)
+
+// The entries of a data directory, besides peer.IdentityFileName, which is written last and so marks it as complete.
+const (
+	tokenFileName         = "token"
+	lockFileName          = "lock"
+	storeDirectoryName    = "store"
+	branchesDirectoryName = "branches"
+)
+
+// ErrLocked reports a data directory that another process has open.
+var ErrLocked = errors.New("another meshdb process has the data directory open")
+
+// CheckDirectory returns an error that names the next step unless directory holds a node. It creates nothing.
+func CheckDirectory(directory string) error {
+	_, err := os.Stat(filepath.Join(directory, peer.IdentityFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s is not a meshdb data directory; check --data, or create a node with `meshdb init` or `meshdb join`", directory)
+	}
+	return err
+}
+
+// ReadToken returns the API token of a data directory, which is also the password of the SQL account root.
+func ReadToken(directory string) (string, error) {
+	path := filepath.Join(directory, tokenFileName)
+	content, err := os.ReadFile(path)
+	token := strings.TrimSpace(string(content))
+	if err == nil && token == "" {
+		err = fmt.Errorf("%s is empty; delete it, and the node generates a new token when it starts", path)
+	}
+	return token, err
+}
+
+func readOrCreateToken(directory string) (string, error) {
+	token, err := ReadToken(directory)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return token, err
+	}
+	token = rand.Text()
+	return token, writeSecret(directory, tokenFileName, []byte(token))
+}
+
+// lockDirectory takes the lock that makes this process the directory's only user, or fails with ErrLocked.
+// It also restores the directory's mode, which a copy loses.
+func lockDirectory(directory string) (*flock.Flock, error) {
+	lock := flock.New(filepath.Join(directory, lockFileName))
+	isLocked, err := lock.TryLock()
+	if err != nil {
+		return nil, err
+	}
+	if !isLocked {
+		return nil, fmt.Errorf("%s: %w", directory, ErrLocked)
+	}
+	if err := os.Chmod(directory, 0o700); err != nil {
+		return nil, errors.Join(err, lock.Unlock())
+	}
+	return lock, nil
+}
+
+// createEmptyDirectory creates directory or accepts an empty one. It returns a function that undoes the creation
+// unless the directory has gained content.
+func createEmptyDirectory(directory string) (removeIfEmpty func(), err error) {
+	_, err = os.Stat(directory)
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	if err := checkEmpty(directory); err != nil {
+		return nil, err
+	}
+	return func() {
+		if isNew && checkEmpty(directory) == nil {
+			_ = os.RemoveAll(directory)
+		}
+	}, syncDirectory(filepath.Dir(filepath.Clean(directory)))
+}
+
+func checkEmpty(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	if CheckDirectory(directory) == nil {
+		return fmt.Errorf("%s already holds a meshdb node; name another directory", directory)
+	}
+	for _, entry := range entries {
+		if !slices.Contains([]string{lockFileName, "lost+found"}, entry.Name()) {
+			return fmt.Errorf("%s is not empty (it holds %s); name a new or empty directory", directory, entry.Name())
+		}
+	}
+	return nil
+}
+
+// writeSecret durably and atomically writes a file that only its owner can read.
+func writeSecret(directory, name string, content []byte) error {
+	file, err := os.CreateTemp(directory, name+".*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), filepath.Join(directory, name)); err != nil {
+		return err
+	}
+	return syncDirectory(directory)
+}
+
+func syncDirectory(directory string) error {
+	file, err := vfs.Default.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// Backup writes a copy of the node, with its branches, identity and token, to a new or empty directory. An
+// interrupted copy lacks the identity, so it cannot be mistaken for a node.
+func (n *Node) Backup(ctx context.Context, destination string) error {
+	removeIfEmpty, err := createEmptyDirectory(destination)
+	if err != nil {
+		return newInputError(err)
+	}
+	defer removeIfEmpty()
+	lock, err := lockDirectory(destination)
+	if err != nil {
+		return err
+	}
+	defer lock.Unlock() //nolint:errcheck // Exiting releases the lock too.
+	if err := n.Store.Backup(ctx, filepath.Join(destination, storeDirectoryName)); err != nil {
+		return err
+	}
+	for _, name := range []string{tokenFileName, peer.IdentityFileName} {
+		content, err := os.ReadFile(filepath.Join(n.options.Directory, name))
+		if err != nil {
+			return err
+		}
+		if err := writeSecret(destination, name, content); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,186 @@
+// Package node opens a data directory and wires its store, branches, SQL engine and peer network together.
+//
+// Invariants:
+//   - One process at a time has a directory open.
+//   - Only Init and Join create a directory, with mode 0700.
+//   - A node that is not ready answers no SQL: its first copy is incomplete, or it is getting back commits
+//     that its disk has lost.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"meshdb/internal/branch"
+	"meshdb/internal/history"
+	"meshdb/internal/peer"
+	"meshdb/internal/sqlengine"
+	"meshdb/internal/store"
+)
+
+// DefaultDatabase is the database that Init creates.
+const DefaultDatabase = "main"
+
+// Options configures a node. Only Directory is required.
+type Options struct {
+	Directory string
+	Logger    *slog.Logger
+	// ClockOffset shifts the wall clock.
+	ClockOffset time.Duration
+	// CacheBytes is the size of the store's block cache.
+	CacheBytes int64
+	// SyncListener, Peers and AdvertisedAddress are those of peer.Options.
+	SyncListener      net.Listener
+	Peers             []string
+	AdvertisedAddress string
+}
+
+// Node is an open data directory. Its parts are safe for concurrent use until Close.
+type Node struct {
+	Identity *peer.Identity
+	// Token is the API token and the password of the SQL account root.
+	Token    string
+	Store    *store.Store
+	Branches *branch.Manager
+	Network  *peer.Network
+	Engine   *sqlengine.Engine
+
+	options Options
+	closers []func() error // in order of opening
+}
+
+// Open opens an existing node. It fails with ErrLocked if another process has it open.
+func Open(options Options) (*Node, error) {
+	if err := CheckDirectory(options.Directory); err != nil {
+		return nil, err
+	}
+	return openAfter(options, func() error { return nil })
+}
+
+// openAfter locks the directory, calls prepare, and opens the node.
+func openAfter(options Options, prepare func() error) (*Node, error) {
+	lock, err := lockDirectory(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	node := &Node{options: options, closers: []func() error{lock.Unlock}}
+	if err = prepare(); err == nil {
+		err = node.openParts()
+	}
+	if err != nil {
+		return nil, errors.Join(err, node.Close())
+	}
+	return node, nil
+}
+
+func (n *Node) openParts() (err error) {
+	directory := n.options.Directory
+	if n.Identity, err = peer.LoadIdentity(directory); err != nil {
+		return err
+	}
+	if n.Token, err = readOrCreateToken(directory); err != nil {
+		return err
+	}
+	if n.Store, err = openStore(n.options, n.Identity.GetName()); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.Store.Close)
+	if n.Branches, err = branch.OpenManager(n.Store, filepath.Join(directory, branchesDirectoryName)); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.Branches.Close)
+	n.Network, err = peer.Start(peer.Options{
+		Store:             n.Store,
+		Identity:          n.Identity,
+		Listener:          n.options.SyncListener,
+		Peers:             n.options.Peers,
+		AdvertisedAddress: n.options.AdvertisedAddress,
+	})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.Network.Close)
+	n.Engine, err = sqlengine.New(sqlengine.Options{
+		Store:           n.Store,
+		RootPassword:    n.Token,
+		Branches:        n.Branches,
+		WaitForReplicas: n.Network.WaitForReplicas,
+		Logger:          n.options.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.Engine.Close)
+	return nil
+}
+
+func openStore(options Options, name string) (*store.Store, error) {
+	opened, err := store.Open(store.Options{
+		Directory:  filepath.Join(options.Directory, storeDirectoryName),
+		Node:       name,
+		Now:        func() time.Time { return time.Now().Add(options.ClockOffset) },
+		Logger:     options.Logger,
+		CacheBytes: options.CacheBytes,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the store in %s: %w", options.Directory, err)
+	}
+	return opened, nil
+}
+
+// Close closes the parts in reverse order and unlocks the directory. The caller has ended its own use of them.
+func (n *Node) Close() error {
+	var errs []error
+	for _, closePart := range slices.Backward(n.closers) {
+		errs = append(errs, closePart())
+	}
+	return errors.Join(errs...)
+}
+
+// GetLogger returns the node's logger.
+func (n *Node) GetLogger() *slog.Logger { return n.options.Logger }
+
+// ErrNotReady reports a node that may not answer SQL yet.
+var ErrNotReady = errors.New("the node is not ready")
+
+// CheckReady returns nil if the node may answer SQL, and otherwise ErrNotReady with the reason.
+func (n *Node) CheckReady() error {
+	select {
+	case <-n.Network.GetReady():
+		return nil
+	default:
+	}
+	if n.isEmpty() {
+		return fmt.Errorf("%w: its first copy is incomplete; run `meshdb join` again, or `meshdb serve` with a --peer", ErrNotReady)
+	}
+	return fmt.Errorf("%w: it is fetching from its peers any commits that its disk has lost; retry shortly", ErrNotReady)
+}
+
+// WaitUntilReady is CheckReady, except that it waits for the check that a starting node makes with its peers.
+func (n *Node) WaitUntilReady(ctx context.Context) error {
+	const startupTimeout = 3 * time.Second
+	if n.CheckReady() != nil && !n.isEmpty() {
+		select {
+		case <-n.Network.GetReady():
+		case <-time.After(startupTimeout):
+		case <-ctx.Done():
+		}
+	}
+	return n.CheckReady()
+}
+
+func (n *Node) isEmpty() bool {
+	view := n.Store.AcquireView()
+	defer view.Release()
+	return view.GetCommitCount() == 0
+}
+
+func newInputError(err error) error { return history.NewError(history.ErrInvalidInput, "%v", err) }

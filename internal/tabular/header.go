@@ -1,0 +1,106 @@
+package tabular
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"meshdb/internal/schema"
+)
+
+const (
+	// The header must lie within both limits.
+	maxPreambleBytes   = 256 << 10
+	maxPreambleRecords = 20
+
+	delimiters = ",;\t|"
+)
+
+// header is the record that names the columns.
+type header struct {
+	delimiter byte
+	line      int
+	names     []string
+	// columns is parallel to names, with nil for a name that is no column.
+	columns    []*schema.Column
+	matchCount int
+	// preceding describes the records above the header.
+	preceding []recordSize
+}
+
+type recordSize struct{ line, fieldCount, valueCount int }
+
+// findHeader returns the record of preamble that names the most columns of table, under any delimiter.
+func findHeader(preamble []byte, table *schema.Table) (header, error) {
+	var best header
+	for _, delimiter := range []byte(delimiters) {
+		records := newScanner(bufio.NewReader(bytes.NewReader(preamble)), delimiter)
+		var preceding []recordSize
+		for len(preceding) < maxPreambleRecords && records.scanRecord() == nil {
+			if candidate := matchHeader(records, table); candidate.matchCount > best.matchCount {
+				best, best.preceding = candidate, preceding
+			}
+			preceding = append(preceding, recordSize{records.recordLine, len(records.fields), countValues(records.fields)})
+		}
+	}
+	if best.matchCount == 0 {
+		return best, &Error{Line: 1, Err: fmt.Errorf("found no header row that names a column of table %s (%s)", table.Name, listColumns(table))}
+	}
+	return best, best.validate(table)
+}
+
+func matchHeader(records *scanner, table *schema.Table) header {
+	candidate := header{delimiter: records.delimiter, line: records.recordLine}
+	for _, field := range records.fields {
+		name := unescapeFormula(strings.TrimSpace(field.text))
+		column := table.GetColumn(name)
+		if column == nil {
+			column = table.GetColumn(strings.NewReplacer(" ", "_", "-", "_").Replace(name))
+		}
+		if column != nil {
+			candidate.matchCount++
+		}
+		candidate.names, candidate.columns = append(candidate.names, name), append(candidate.columns, column)
+	}
+	return candidate
+}
+
+func (h *header) validate(table *schema.Table) error {
+	for index, column := range h.columns {
+		if column == nil && h.names[index] != "" {
+			return newFieldError(h.line, index, "table %s has no column %q; its columns are %s", table.Name, h.names[index], listColumns(table))
+		}
+		if column != nil && slices.Contains(h.columns[:index], column) {
+			return newFieldError(h.line, index, "the header names column %s twice", column.Name)
+		}
+	}
+	// Sorting a sheet together with its header moves data above it. Skipping that as a title would lose rows.
+	for _, record := range h.preceding {
+		if record.fieldCount == len(h.names) && record.valueCount > max(1, h.matchCount/2) {
+			return &Error{Line: record.line, Err: errors.New("a row of data precedes the header; move the header to the top")}
+		}
+	}
+	return nil
+}
+
+func countValues(fields []field) (count int) {
+	for _, field := range fields {
+		if field.isQuoted || strings.TrimSpace(field.text) != "" {
+			count++
+		}
+	}
+	return count
+}
+
+func listColumns(table *schema.Table) string {
+	var names []string
+	for _, column := range table.Columns {
+		if !column.Hidden {
+			names = append(names, column.Name)
+		}
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,82 @@
+package tabular
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"meshdb/internal/value"
+)
+
+var (
+	// Each pattern captures the sign, the whole part with its digit grouping, the fraction and the exponent.
+	pointNumberPattern = regexp.MustCompile(`^([+-]?)(\d*|[1-9]\d{0,2}(?:[, '’\x{a0}\x{202f}]\d{3})+)(?:\.(\d+))?([eE][+-]?\d+)?$`)
+	commaNumberPattern = regexp.MustCompile(`^([+-]?)(\d*|[1-9]\d{0,2}(?:[. '’\x{a0}\x{202f}]\d{3})+)(?:,(\d+))?([eE][+-]?\d+)?$`)
+	nonDigitPattern    = regexp.MustCompile(`\D`)
+)
+
+type numberParser struct {
+	columnType       *value.Type
+	decimalSeparator string // empty if unknown
+	delimiter        byte
+}
+
+// parseNumber returns MySQL's text of a number that has one reading.
+func (p numberParser) parseNumber(text string) (string, error) {
+	baseType := p.columnType.GetSQLType().Type()
+	if baseType != sqltypes.Year && strings.Trim(text, "0123456789") == "" {
+		return text, nil
+	}
+	isInteger := sqltypes.IsIntegral(baseType) || baseType == sqltypes.Bit
+	switch {
+	case isInteger && strings.EqualFold(text, "true"):
+		return "1", nil
+	case isInteger && strings.EqualFold(text, "false"):
+		return "0", nil
+	}
+	number, err := p.chooseReading(text, isInteger)
+	switch {
+	case err != nil || sqltypes.IsFloat(baseType):
+		return number, err
+	case isInteger && strings.ContainsAny(number, "eE"):
+		return "", fmt.Errorf("%.80q is in scientific notation, in which a spreadsheet drops digits; format the column as a number and save it again", text)
+	}
+	return coerceText(p.columnType, number)
+}
+
+func (p numberParser) chooseReading(text string, isInteger bool) (string, error) {
+	var withPoint, withComma string
+	if p.decimalSeparator != "," {
+		withPoint = matchNumber(pointNumberPattern, text)
+	}
+	if p.decimalSeparator != "." {
+		withComma = matchNumber(commaNumberPattern, text)
+	}
+	switch {
+	case withPoint == "" && withComma == "":
+		return "", fmt.Errorf("%.80q is not a number", text)
+	case withPoint == "":
+		return withComma, nil
+	case withComma == "" || withComma == withPoint:
+		return withPoint, nil
+	case p.delimiter == ',' && !isInteger && !strings.Contains(text, ","):
+		// A locale with decimal commas does not separate fields by commas, so 1.234 has a fraction.
+		return withPoint, nil
+	}
+	return "", fmt.Errorf(`%q is ambiguous: it can mean %s or %s; give --decimal-separator "." or ","`, text, withPoint, withComma)
+}
+
+// matchNumber returns text without grouping and with a decimal point, or "" if it does not match.
+func matchNumber(pattern *regexp.Regexp, text string) string {
+	parts := pattern.FindStringSubmatch(strings.Replace(text, "\u2212", "-", 1))
+	if parts == nil || parts[2]+parts[3] == "" {
+		return ""
+	}
+	number := parts[1] + nonDigitPattern.ReplaceAllString(parts[2], "")
+	if parts[3] != "" {
+		number += "." + parts[3]
+	}
+	return number + parts[4]
+}
