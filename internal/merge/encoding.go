@@ -22,6 +22,7 @@ const (
 	flagShown      = 1 << 0
 	flagTombstone  = 1 << 1
 	flagHasArchive = 1 << 2
+	flagHasHistory = 1 << 3 // inline
 
 	attributePriorityMask = 1<<2 - 1
 	attributeHasOrdinal   = 1 << 2
@@ -41,6 +42,11 @@ func IsTombstoneEncoding(encoded []byte) bool {
 	return len(encoded) > 0 && encoded[0]&flagTombstone != 0
 }
 
+// HasHistoryEncoding reports whether an encoded row, which can be empty, has superseded versions.
+func HasHistoryEncoding(encoded []byte) bool {
+	return len(encoded) > 0 && encoded[0]&(flagHasHistory|flagHasArchive) != 0
+}
+
 // Append appends the row's encoding.
 func (r *Row) Append(buffer []byte) []byte {
 	var flags byte
@@ -48,6 +54,9 @@ func (r *Row) Append(buffer []byte) []byte {
 		flags |= flagShown
 	} else if r.History.GetSize() > 0 {
 		flags |= flagTombstone
+	}
+	if r.History.GetSize() > 0 {
+		flags |= flagHasHistory
 	}
 	if r.History.HasArchive {
 		flags |= flagHasArchive

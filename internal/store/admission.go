@@ -25,6 +25,7 @@ type admission struct {
 	settings      map[string]settingVersion
 	logEntries    []logEntry
 	lastLocal     causal.Dot // zero unless the commits were written here
+	isCollection  bool       // the write frees disk space, so it may use the reserve
 }
 
 func newAdmission(graph *causal.Graph) *admission {

@@ -14,6 +14,7 @@ import (
 // state is a consistent database: a Pebble snapshot with layers of pending writes on top. It is immutable.
 type state struct {
 	snapshot pebble.Reader
+	spilled  *spill  // below the layers; nil except in a snapshot's join
 	layers   []layer // lowest first
 	catalog  *schema.Catalog
 	counts   map[commit.TableID]TableCounts
@@ -30,6 +31,12 @@ func (s state) get(target space, key []byte) ([]byte, error) {
 	for _, pending := range slices.Backward(s.layers) {
 		if value, found := pending[target].lookup(key); found {
 			return value, nil
+		}
+	}
+	if writes := s.spilled.newReader(target); writes != nil {
+		found := writes.seek(key) && bytes.Equal(writes.key, key)
+		if value, err := bytes.Clone(writes.value), writes.close(); found || err != nil {
+			return value, err
 		}
 	}
 	return getValue(s.snapshot, target.getKey(key))
@@ -60,6 +67,9 @@ type cursor interface {
 
 func (s state) newCursor(target space) cursor {
 	var result cursor = newPebbleCursor(s.snapshot, target)
+	if writes := s.spilled.newReader(target); writes != nil {
+		result = &spillCursor{lower: result, upper: writes}
+	}
 	for _, pending := range s.layers {
 		if runs := pending[target]; runs != nil {
 			result = &overlayCursor{lower: result, runs: runs}

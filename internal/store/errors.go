@@ -22,6 +22,12 @@ var (
 	ErrPruned = errors.New("commit is no longer retained on this node")
 	// ErrCorrupt reports stored data that cannot be decoded.
 	ErrCorrupt = errors.New("stored data is corrupt")
+	// ErrDiskFull reports a write that would use the disk space reserved for the storage engine. Nothing
+	// was written, and a retry succeeds once there is room.
+	ErrDiskFull = errors.New("not enough free disk space")
+	// ErrInvalidSnapshot reports a snapshot chunk that is damaged or out of order, or a snapshot that no
+	// correct node exports for this one. Nothing was joined.
+	ErrInvalidSnapshot = errors.New("invalid snapshot")
 	// ErrClosed reports a write to a closed store.
 	ErrClosed = errors.New("store is closed")
 )
@@ -31,6 +37,13 @@ func markCorrupt(err error) error {
 		return nil
 	}
 	return fmt.Errorf("%w: %w", ErrCorrupt, err)
+}
+
+func markInvalidSnapshot(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
 }
 
 // MissingDependencyError reports a commit offered before one that it depends on. Nothing was applied.

@@ -62,7 +62,7 @@ func runFoldTask(base state, task foldTask) (output foldOutput, err error) {
 	folder.table, folder.rows = table, base.newCursor(getRowSpace(table.ID))
 	defer closeCursor(folder.rows, &err)
 	folder.hasConflicts = base.counts[table.ID].Conflicts > 0
-	folder.tracksKeys = isPrimaryKeyInForeignKey(table)
+	folder.tracksKeys = isIndexInForeignKey(table, table.Primary)
 	for len(folder.indexRuns) <= len(table.Indexes) {
 		folder.indexRuns = append(folder.indexRuns, run{})
 	}
@@ -79,9 +79,9 @@ func runFoldTask(base state, task foldTask) (output foldOutput, err error) {
 	return output, nil
 }
 
-func isPrimaryKeyInForeignKey(table *schema.Table) bool {
-	return slices.ContainsFunc(table.ForeignKeys, func(key *schema.ForeignKey) bool { return key.ChildIndex == table.Primary }) ||
-		slices.ContainsFunc(table.ReferencedBy, func(key *schema.ForeignKey) bool { return key.ParentIndex == table.Primary })
+func isIndexInForeignKey(table *schema.Table, index *schema.Index) bool {
+	return slices.ContainsFunc(table.ForeignKeys, func(key *schema.ForeignKey) bool { return key.ChildIndex == index }) ||
+		slices.ContainsFunc(table.ReferencedBy, func(key *schema.ForeignKey) bool { return key.ParentIndex == index })
 }
 
 // editRow lets edit change the row at key, and records the consequences.

@@ -78,7 +78,7 @@ func (g *ingestion) addPath() string {
 }
 
 func (g *ingestion) writeTable(path string, parts []tablePart) (err error) {
-	file, err := g.store.options.FileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := g.store.disk.Create(path, stagedWriteCategory)
 	if err != nil {
 		return err
 	}

@@ -31,6 +31,7 @@ const (
 
 // The spaces that exist once.
 var (
+	arrivalSpace     = space{kind: 'A'} // age -> version vector; see ageClock
 	bodySpace        = space{kind: 'B'} // blob ID -> Segment.Bodies of a large log entry
 	epochSpace       = space{kind: 'E'} // epoch -> causal.EpochRecord
 	logSpace         = space{kind: 'L'} // position -> logEntry
@@ -47,6 +48,7 @@ var (
 )
 
 var (
+	ageKey     = metadataSpace.getKey([]byte("age"))
 	formatKey  = metadataSpace.getKey([]byte("format"))
 	summaryKey = metadataSpace.getKey([]byte("summary"))
 	sealedKey  = metadataSpace.getKey([]byte("sealed"))

@@ -134,8 +134,12 @@ func takeCommits(batch *pebble.Batch, source state, positions []uint64) (commits
 	return commits, nil
 }
 
-// writeLogEntry encodes commits as the entry at position.
+// writeLogEntry encodes the commits that are not pruned as the entry at position. A pruned commit can
+// precede a gap in its epoch, which a segment cannot hold.
 func (s *Store) writeLogEntry(batch *pebble.Batch, commits []commit.Commit, position uint64) error {
+	if commits = s.dropPrunedCommits(commits); len(commits) == 0 {
+		return nil
+	}
 	written, bodies := newLogEntry(commit.Batch{Commits: commits}), layer{}
 	s.moveBodies(&written, bodies)
 	if err := bodies.writeTo(batch); err != nil {

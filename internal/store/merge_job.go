@@ -42,6 +42,8 @@ type mergeJob struct {
 	base      *View
 	admission *admission
 	result    delta
+	// spilledPaths lists tables in the staging directory that are installed with the result; see spill.
+	spilledPaths []string
 
 	// validateReplay, if set, can refuse the job because of local commits made meanwhile.
 	validateReplay func(group *localGroup) error
@@ -111,7 +113,7 @@ func (j *mergeJob) install() error {
 	s := j.store
 	batch := s.database.NewBatch()
 	defer batch.Close()
-	tables := &ingestion{store: s}
+	tables := &ingestion{store: s, paths: j.spilledPaths}
 	defer tables.removeFiles()
 	if entryCount, byteCount := j.result.writes.measure(); entryCount > s.options.MaxBatchEntryCount || byteCount > maxBatchByteCount {
 		if err := tables.writeLayer(j.pool, j.result.writes); err != nil {
@@ -214,10 +216,17 @@ func (s *Store) commitLocked(batch *pebble.Batch, tables *ingestion, admitted *a
 	if err != nil {
 		return err
 	}
+	writer := writerCommit
+	if admitted.isCollection {
+		writer = writerMaintenance
+	}
+	if err := s.disk.checkSpace(writer, batch.Len()); err != nil {
+		return err
+	}
 	if tables == nil || len(tables.paths) == 0 {
 		err = batch.Commit(pebble.Sync)
 	} else {
-		err = tables.commit(batch)
+		err = markDiskFull(tables.commit(batch))
 	}
 	if err != nil {
 		return err

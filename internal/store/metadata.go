@@ -62,7 +62,7 @@ func loadEpochRecords(source state) (map[causal.Epoch]causal.EpochRecord, error)
 }
 
 func writeTableCounts(batch *pebble.Batch, table commit.TableID, counts TableCounts) error {
-	encoded := encodeNumbers(uint64(counts.Rows), uint64(counts.Tombstones), uint64(counts.Conflicts))
+	encoded := encodeNumbers(uint64(counts.Rows), uint64(counts.Tombstones), uint64(counts.Conflicts), uint64(counts.Histories))
 	return batch.Set(countSpace.getKey(encodeNumbers(uint64(table))), encoded, nil)
 }
 
@@ -70,7 +70,7 @@ func loadTableCounts(source state) (map[commit.TableID]TableCounts, error) {
 	counts := map[commit.TableID]TableCounts{}
 	return counts, source.scanPrefix(countSpace, nil, func(key, encoded []byte) error {
 		decoder := wire.NewReader(encoded)
-		counts[commit.TableID(binary.BigEndian.Uint64(key))] = TableCounts{int64(decoder.ReadUint64()), int64(decoder.ReadUint64()), int64(decoder.ReadUint64())}
+		counts[commit.TableID(binary.BigEndian.Uint64(key))] = TableCounts{int64(decoder.ReadUint64()), int64(decoder.ReadUint64()), int64(decoder.ReadUint64()), int64(decoder.ReadUint64())}
 		return markCorrupt(decoder.Finish())
 	})
 }

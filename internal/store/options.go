@@ -21,7 +21,9 @@ type Options struct {
 	Node       string
 	FileSystem vfs.FS
 	Now        func() time.Time
-	// Random supplies epochs.
+	// GetUptime returns the monotonic time since any fixed moment. Retention uses it, and never Now.
+	GetUptime func() time.Duration
+	// Random supplies epochs and snapshot IDs.
 	Random io.Reader
 	Logger *slog.Logger
 	// CacheBytes is the size of the block cache.
@@ -38,7 +40,7 @@ type Options struct {
 	// BeforeInstall is called by each merge job between computing its writes and installing them. The
 	// function can make small local commits.
 	BeforeInstall func()
-	// DisableBackgroundWork leaves SealLog to the caller.
+	// DisableBackgroundWork leaves SealLog and RecordArrivals to the caller.
 	DisableBackgroundWork bool
 }
 
@@ -59,6 +61,9 @@ func (o Options) withDefaults() Options {
 	o.MaxGroupedRowCount = cmp.Or(o.MaxGroupedRowCount, maxGroupedRowCount)
 	if o.Now == nil {
 		o.Now = time.Now
+	}
+	if start := time.Now(); o.GetUptime == nil {
+		o.GetUptime = func() time.Duration { return time.Since(start) }
 	}
 	if o.BeforeInstall == nil {
 		o.BeforeInstall = func() {}

@@ -13,13 +13,18 @@ type TableCounts struct {
 	Rows       int64 // shown rows
 	Tombstones int64 // deleted rows that still hold their last values
 	Conflicts  int64 // open conflicts
+	Histories  int64 // rows, shown or not, that hold superseded versions
 }
 
 func (c *TableCounts) add(other TableCounts) {
 	c.Rows, c.Tombstones, c.Conflicts = c.Rows+other.Rows, c.Tombstones+other.Tombstones, c.Conflicts+other.Conflicts
+	c.Histories += other.Histories
 }
 
 func (c *TableCounts) addRow(encoded []byte, sign int64) {
+	if merge.HasHistoryEncoding(encoded) {
+		c.Histories += sign
+	}
 	if merge.IsShownEncoding(encoded) {
 		c.Rows += sign
 	} else if merge.IsTombstoneEncoding(encoded) {

@@ -65,6 +65,9 @@ func (v *View) GetSettingsGeneration() uint64 { return v.summary.settingsGenerat
 // SetLocal stores a value that belongs to this disk and does not replicate. A nil value deletes the key.
 // Unless isDurable is set, a power loss can undo the write.
 func (s *Store) SetLocal(key string, value []byte, isDurable bool) error {
+	if err := s.disk.checkSpace(writerMaintenance, len(value)); err != nil {
+		return err
+	}
 	batch := s.database.NewBatch()
 	defer batch.Close()
 	if err := writeOrDelete(batch, localSpace.getKey([]byte(key)), value); err != nil {

@@ -8,7 +8,7 @@
 //   - Small local commits hold the write lock for one group commit (group_commit.go). Everything else is
 //     a merge job, which holds it only to install its result (merge_job.go).
 //
-// The lock order is merge lock, exclusive gate, write lock, view mutex.
+// The lock order is collection lock, merge lock, sealer mutex, exclusive gate, write lock, view mutex.
 package store
 
 import (
@@ -32,8 +32,9 @@ type Store struct {
 	database      *pebble.DB
 	writerOptions sstable.WriterOptions
 	graph         *causal.Graph
+	disk          *diskGuard
 
-	mergeLock, writeLock lock
+	collectionLock, mergeLock, writeLock lock
 	// exclusiveGate is held for writing by an exclusive transaction, and for reading by other small commits.
 	exclusiveGate sync.RWMutex
 
@@ -53,7 +54,10 @@ type Store struct {
 	nextStagingID atomic.Uint64
 	confirmations confirmations
 	sealer        logSealer
+	age           ageClock
+	staging       snapshotStaging
 
+	lifetime       context.Context // ends when Close is called
 	stopBackground context.CancelFunc
 	background     sync.WaitGroup
 }
@@ -62,15 +66,20 @@ type Store struct {
 func Open(options Options) (*Store, error) {
 	options = options.withDefaults()
 	pebbleOptions := newPebbleOptions(options)
-	database, err := pebble.Open(options.Directory, pebbleOptions)
+	ctx, cancel := context.WithCancel(context.Background())
+	var database *pebble.DB
+	disk, err := newDiskGuard(options, pebbleOptions, ctx.Done())
+	if err == nil {
+		database, err = pebble.Open(options.Directory, pebbleOptions)
+	}
 	if err != nil {
+		cancel()
 		return nil, fmt.Errorf("opening store %s: %w", options.Directory, err)
 	}
-	ctx, cancel := context.WithCancel(context.Background())
 	s := &Store{
-		options: options, database: database, graph: causal.NewGraph(),
-		writerOptions: pebbleOptions.MakeWriterOptions(0, database.TableFormat()),
-		mergeLock:     newLock(ctx), writeLock: newLock(ctx), stopBackground: cancel,
+		options: options, database: database, graph: causal.NewGraph(), disk: disk,
+		writerOptions:  pebbleOptions.MakeWriterOptions(0, database.TableFormat()),
+		collectionLock: newLock(ctx), mergeLock: newLock(ctx), writeLock: newLock(ctx), lifetime: ctx, stopBackground: cancel,
 	}
 	s.sealer.wakeup = make(chan struct{}, 1)
 	if err := s.load(); err != nil {
@@ -79,6 +88,7 @@ func Open(options Options) (*Store, error) {
 	}
 	if !options.DisableBackgroundWork {
 		s.background.Go(func() { s.runSealer(ctx) })
+		s.background.Go(func() { s.runAgeClock(ctx) })
 	}
 	return s, nil
 }
@@ -102,6 +112,12 @@ func (s *Store) load() error {
 	schemaRecords, schemaErr := loadSchemaRecords(source)
 	lastBodyID, bodyErr := loadLastBodyID(s.database)
 	if err := errors.Join(summaryErr, recordsErr, countsErr, schemaErr, bodyErr, s.confirmations.load(source, records)); err != nil {
+		return err
+	}
+	if err := s.age.load(source, s.options.GetUptime); err != nil {
+		return err
+	}
+	if err := s.loadStagedSnapshots(); err != nil {
 		return err
 	}
 	s.lastBodyID.Store(lastBodyID)
@@ -128,6 +144,7 @@ func (s *Store) checkFormat() error {
 func (s *Store) Close() error {
 	s.stopBackground()
 	s.background.Wait()
+	s.collectionLock.drain()
 	s.mergeLock.drain()
 	s.writeLock.drain()
 	s.view.Release()

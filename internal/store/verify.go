@@ -127,6 +127,9 @@ func (v *View) verifyLog(ctx context.Context, report *VerifyReport) error {
 		commits, err := stored.loadCommits(v.state)
 		for index := range commits {
 			held := &commits[index]
+			if held.Dot.Sequence <= records[held.Dot.Epoch].Pruned {
+				continue
+			}
 			previous, found := verified[held.Dot.Epoch]
 			if found && (held.Dot.Sequence != previous.Last+1 || held.PreviousHash != previous.Hash) ||
 				!found && held.Dot.Sequence > records[held.Dot.Epoch].Pruned+1 {

@@ -145,18 +145,27 @@ func (r *RowReader) GetRow(key []byte) (*merge.Row, error) {
 
 // GetHistory returns the retained supersessions of row, which is at key, in no particular order.
 func (r *RowReader) GetHistory(key []byte, row *merge.Row) ([]merge.Supersession, error) {
+	return loadHistory(r.view.state, r.table, key, row)
+}
+
+func loadHistory(source state, table commit.TableID, key []byte, row *merge.Row) (_ []merge.Supersession, err error) {
 	var encoded []byte
 	if row.History.HasArchive {
-		err := r.view.state.scanPrefix(getArchiveSpace(r.table), key, func(_, records []byte) error {
-			encoded = append(encoded, records...)
-			return nil
-		})
-		if err != nil {
+		if encoded, err = appendArchive(nil, source, table, key); err != nil {
 			return nil, err
 		}
 	}
 	records, err := merge.DecodeHistory(nil, row.History.Append(encoded))
 	return records, markCorrupt(err)
+}
+
+// appendArchive appends the archived history records of the row at key.
+func appendArchive(encoded []byte, source state, table commit.TableID, key []byte) ([]byte, error) {
+	err := source.scanPrefix(getArchiveSpace(table), key, func(_, records []byte) error {
+		encoded = append(encoded, records...)
+		return nil
+	})
+	return encoded, err
 }
 
 // Close releases the reader.

@@ -1,0 +1,69 @@
+package snapshot
+
+import (
+	"encoding/binary"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/wire"
+)
+
+// MaxFrameBytes bounds an encoded frame. A largest segment fits even if it does not compress.
+const MaxFrameBytes = commit.MaxSegmentBodyBytes + commit.MaxSegmentHeaderBytes + 64<<20
+
+// Frame is any frame after the first, which is a Manifest:
+//
+//	frame   = block count, block..., segment count, segment...
+//	block   = table (8 bytes), first key, last key, row count, value bytes, metadata bytes, values, metadata
+//	segment = headers, bodies
+type Frame struct {
+	Blocks   []RowBlock
+	Segments []commit.Segment
+}
+
+// Encode returns the frame's encoding.
+func (f *Frame) Encode() []byte {
+	encoded := binary.AppendUvarint(nil, uint64(len(f.Blocks)))
+	for _, block := range f.Blocks {
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(block.Table))
+		encoded = wire.AppendBytes(wire.AppendBytes(encoded, block.FirstKey), block.LastKey)
+		for _, number := range [...]int{block.RowCount, block.valueBytes, block.metadataBytes} {
+			encoded = binary.AppendUvarint(encoded, uint64(number))
+		}
+		encoded = wire.AppendBytes(wire.AppendBytes(encoded, block.values), block.metadata)
+	}
+	encoded = binary.AppendUvarint(encoded, uint64(len(f.Segments)))
+	for _, segment := range f.Segments {
+		encoded = wire.AppendBytes(wire.AppendBytes(encoded, segment.Headers), segment.Bodies)
+	}
+	return encoded
+}
+
+// DecodeFrame returns a Frame that aliases encoded. It decompresses nothing.
+func DecodeFrame(encoded []byte) (frame Frame, err error) {
+	reader := wire.NewReader(encoded)
+	for count := readNumber(&reader, MaxBlockRowCount); count > 0 && reader.Err() == nil; count-- {
+		block := RowBlock{Table: commit.TableID(reader.ReadUint64()), FirstKey: reader.ReadBytes(), LastKey: reader.ReadBytes()}
+		block.RowCount = readNumber(&reader, MaxBlockRowCount)
+		byteLimit := maxDecodedBlockBytes
+		if block.RowCount == 1 {
+			byteLimit = commit.MaxBodyBytes
+		}
+		block.valueBytes, block.metadataBytes = readNumber(&reader, byteLimit), readNumber(&reader, min(byteLimit, maxMetadataBytes))
+		block.values, block.metadata = reader.ReadBytes(), reader.ReadBytes()
+		frame.Blocks = append(frame.Blocks, block)
+	}
+	for count := readNumber(&reader, commit.SegmentOperationCount); count > 0 && reader.Err() == nil; count-- {
+		frame.Segments = append(frame.Segments, commit.Segment{Headers: reader.ReadBytes(), Bodies: reader.ReadBytes()})
+	}
+	return frame, reader.Finish()
+}
+
+// readNumber reads a varint, and fails reader if it is above limit.
+func readNumber(reader *wire.Reader, limit int) int {
+	number := reader.ReadUvarint()
+	if number > uint64(limit) {
+		reader.Fail()
+		return 0
+	}
+	return int(number)
+}

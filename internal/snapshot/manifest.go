@@ -1,0 +1,120 @@
+package snapshot
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/commit/entropy"
+	"meshdb/internal/wire"
+)
+
+const (
+	// maxManifestBytes holds about 2,000,000 epochs: eight years of daily restarts of 640 nodes.
+	maxManifestBytes = 128 << 20
+	// maxClock is the limit of a commit's clock.
+	maxClock = 1<<62 - 1
+)
+
+// Manifest is the first frame of a snapshot. It describes the sender's commit set relative to the base,
+// the commit set for which the snapshot was exported.
+type Manifest struct {
+	Clock causal.Clock
+	Heads []causal.Dot
+	// Epochs lists, in ascending order, the epochs with commits outside the base and those in the sender's
+	// version vector. The receiver has the records of their ancestors.
+	Epochs []Epoch
+	// Schema and Settings list only what commits outside the base wrote.
+	Schema   []SchemaRecord
+	Settings []Setting
+}
+
+// Epoch is the sender's record of an epoch. The snapshot holds its commits above both Base and Pruned.
+type Epoch struct {
+	causal.EpochRecord
+	Base uint64 // the base holds commits 1 through Base, which is at most Last
+}
+
+// GetLoggedRange returns the commits of the epoch that the snapshot holds. It is empty if First > Last.
+func (e *Epoch) GetLoggedRange() causal.Range {
+	return causal.Range{Epoch: e.Epoch, First: max(e.Base, e.Pruned) + 1, Last: e.Last}
+}
+
+// SchemaRecord is the schema changes of one commit.
+type SchemaRecord struct {
+	Dot     causal.Dot
+	Clock   causal.Clock
+	Changes []byte // as in commit.Header.Schema
+}
+
+// Setting is the winning write of a replicated setting.
+type Setting struct {
+	Dot   causal.Dot
+	Clock causal.Clock
+	commit.Setting
+}
+
+// Encode returns the manifest's frame.
+func (m *Manifest) Encode() []byte {
+	encoded := causal.AppendDots(binary.AppendUvarint(nil, uint64(m.Clock)), m.Heads)
+	encoded = binary.AppendUvarint(encoded, uint64(len(m.Epochs)))
+	for _, epoch := range m.Epochs {
+		encoded = causal.AppendDot(wire.AppendBytes(causal.AppendDot(encoded, epoch.GetTip()), epoch.Node), epoch.Continues)
+		encoded = binary.AppendUvarint(binary.AppendUvarint(append(encoded, epoch.Hash[:]...), epoch.Pruned), epoch.Base)
+	}
+	encoded = binary.AppendUvarint(encoded, uint64(len(m.Schema)))
+	for _, record := range m.Schema {
+		encoded = wire.AppendBytes(binary.AppendUvarint(causal.AppendDot(encoded, record.Dot), uint64(record.Clock)), record.Changes)
+	}
+	encoded = binary.AppendUvarint(encoded, uint64(len(m.Settings)))
+	for _, setting := range m.Settings {
+		encoded = binary.AppendUvarint(causal.AppendDot(encoded, setting.Dot), uint64(setting.Clock))
+		encoded = wire.AppendBytes(wire.AppendBytes(encoded, setting.Key), setting.Value)
+	}
+	return entropy.AppendBlock(nil, encoded)
+}
+
+// DecodeManifest is the inverse of Manifest.Encode. The result may alias frame.
+func DecodeManifest(frame []byte) (*Manifest, error) {
+	compressed := wire.NewReader(frame)
+	reader := wire.NewReader(entropy.ReadBlock(&compressed, maxManifestBytes))
+	m := &Manifest{Clock: readClock(&reader, maxClock), Heads: causal.ReadDots(&reader)}
+	for count, previous := reader.ReadCount(), causal.Epoch(0); count > 0 && reader.Err() == nil; count-- {
+		epoch := readEpoch(&reader)
+		if epoch.Epoch <= previous {
+			reader.Fail()
+		}
+		m.Epochs, previous = append(m.Epochs, epoch), epoch.Epoch
+	}
+	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
+		m.Schema = append(m.Schema, SchemaRecord{causal.ReadDot(&reader), readClock(&reader, m.Clock), reader.ReadBytes()})
+	}
+	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
+		m.Settings = append(m.Settings, Setting{causal.ReadDot(&reader), readClock(&reader, m.Clock), commit.Setting{Key: reader.ReadString(), Value: reader.ReadBytes()}})
+	}
+	if compressed.Finish() != nil || reader.Finish() != nil {
+		return nil, fmt.Errorf("manifest: %w", wire.ErrMalformed)
+	}
+	return m, nil
+}
+
+func readClock(reader *wire.Reader, limit causal.Clock) causal.Clock {
+	clock := causal.Clock(reader.ReadUvarint())
+	if clock > limit {
+		reader.Fail()
+	}
+	return clock
+}
+
+func readEpoch(reader *wire.Reader) (epoch Epoch) {
+	tip := causal.ReadDot(reader)
+	epoch.Epoch, epoch.Last, epoch.Node, epoch.Continues = tip.Epoch, tip.Sequence, reader.ReadString(), causal.ReadDot(reader)
+	copy(epoch.Hash[:], reader.ReadFixed(len(epoch.Hash)))
+	epoch.Pruned, epoch.Base = reader.ReadUvarint(), reader.ReadUvarint()
+	first := commit.Header{Dot: causal.Dot{Epoch: tip.Epoch, Sequence: 1}, Node: epoch.Node, Continues: epoch.Continues}
+	if first.Validate() != nil || epoch.Last == 0 || epoch.Last > causal.MaxSequence || max(epoch.Pruned, epoch.Base) > epoch.Last {
+		reader.Fail()
+	}
+	return epoch
+}

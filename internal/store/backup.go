@@ -1,0 +1,55 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Backup writes a copy of the store to a new directory, which Open accepts. Unlike a checkpoint, the copy
+// shares no file with the store, and writers do not wait while it is written. The directory appears only
+// when the copy is complete and durable.
+func (s *Store) Backup(ctx context.Context, directory string) (err error) {
+	fileSystem := s.options.FileSystem
+	directory = fileSystem.PathJoin(directory)
+	if _, err := fileSystem.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(fmt.Errorf("backup directory %s must not exist", directory), err)
+	}
+	// The checkpoint links the store's files, so compactions cannot delete them during the copy.
+	id := s.nextStagingID.Add(1)
+	checkpoint := fileSystem.PathJoin(s.options.Directory, stagingDirectory, fmt.Sprintf("%d.checkpoint", id))
+	partial := fmt.Sprintf("%s.partial-%d", directory, s.options.Now().UnixNano())
+	defer func() {
+		if err = errors.Join(err, fileSystem.RemoveAll(checkpoint), fileSystem.RemoveAll(partial)); err != nil {
+			err = fmt.Errorf("backing up to %s: %w", directory, markDiskFull(err))
+		}
+	}()
+	if err := s.Checkpoint(ctx, checkpoint); err != nil {
+		return err
+	}
+	if err := copyDirectory(ctx, fileSystem, checkpoint, partial); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(partial, directory); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, fileSystem.PathDir(directory))
+}
+
+// copyDirectory durably copies the files in source, which has no subdirectories.
+func copyDirectory(ctx context.Context, fileSystem vfs.FS, source, destination string) error {
+	names, err := fileSystem.List(source)
+	if err := errors.Join(err, fileSystem.MkdirAll(destination, 0o700)); err != nil {
+		return err
+	}
+	err = workerPool{ctx, 1}.run(len(names), func(index int) error {
+		return vfs.Copy(fileSystem, fileSystem.PathJoin(source, names[index]), fileSystem.PathJoin(destination, names[index]))
+	})
+	if err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, destination)
+}

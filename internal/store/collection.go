@@ -1,0 +1,120 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"meshdb/internal/causal"
+)
+
+// maxCollectionInterval bounds how late RunCollector collects. A pass can rewrite every table that changed,
+// so it is not worth running more often.
+const maxCollectionInterval = 24 * time.Hour
+
+// CollectionResult counts what CollectGarbage removed.
+type CollectionResult struct {
+	TombstonesCollected int64 `json:"tombstones_collected"`
+	CommitsPruned       int64 `json:"commits_pruned"`
+}
+
+// CollectGarbage prunes the commits that arrived at least olderThan ago and that another node holds, drops
+// the history that they superseded, turns their tombstones into deletion markers, and returns the disk space.
+// It keeps the tombstones that open conflicts need. Tables and conflicts do not change.
+//
+// olderThan counts only the time for which the store was open. Each step is atomic, and a later call
+// completes an interrupted one.
+func (s *Store) CollectGarbage(ctx context.Context, olderThan time.Duration) (CollectionResult, error) {
+	expired, err := s.findExpiredCommits(olderThan)
+	if err != nil {
+		return CollectionResult{}, err
+	}
+	return s.collectExpired(ctx, expired)
+}
+
+// RunCollector collects what is older than retention periodically, and logs its errors, until ctx ends. It
+// must return before the store is closed. While no commit expires, it reads no table.
+func (s *Store) RunCollector(ctx context.Context, retention time.Duration) {
+	interval := min(max(retention/ageResolution, arrivalInterval), maxCollectionInterval)
+	var collected causal.Coverage
+	// The schedule follows the age clock, so a node that restarts more often than interval still collects.
+	for sleep(ctx, interval-s.age.getAge()%interval) {
+		expired, err := s.findExpiredCommits(retention)
+		if err == nil && !maps.Equal(expired, collected) {
+			var result CollectionResult
+			if result, err = s.collectExpired(ctx, expired); err == nil {
+				collected = expired
+				s.options.Logger.Debug("collected garbage", "tombstones", result.TombstonesCollected, "commits", result.CommitsPruned)
+			}
+		}
+		if err := errors.Join(err, s.discardAbandonedSnapshots()); err != nil && ctx.Err() == nil {
+			s.options.Logger.Error("garbage collection failed", "error", err)
+		}
+	}
+}
+
+// findExpiredCommits returns the commits that arrived at least olderThan ago, except unconfirmed ones.
+func (s *Store) findExpiredCommits(olderThan time.Duration) (causal.Coverage, error) {
+	if olderThan < 0 {
+		return nil, fmt.Errorf("the age %s of the history to collect must not be negative", olderThan)
+	}
+	if err := s.RecordArrivals(); err != nil {
+		return nil, err
+	}
+	expired, err := s.findArrivedCommits(olderThan)
+	if err != nil {
+		return nil, err
+	}
+	for _, unconfirmed := range s.ListUnconfirmed() {
+		if expired[unconfirmed.Epoch] = min(expired[unconfirmed.Epoch], unconfirmed.First-1); expired[unconfirmed.Epoch] == 0 {
+			delete(expired, unconfirmed.Epoch)
+		}
+	}
+	return expired, nil
+}
+
+func (s *Store) collectExpired(ctx context.Context, expired causal.Coverage) (result CollectionResult, err error) {
+	if err := s.collectionLock.acquire(ctx); err != nil {
+		return result, err
+	}
+	defer s.collectionLock.release()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.lifetime, cancel)()
+	if err := s.discardAbandonedSnapshots(); err != nil || len(expired) == 0 {
+		return result, err
+	}
+
+	// The log goes first: a retained commit must have its history, and on a full disk the log's space
+	// is the cheapest to return.
+	if result.CommitsPruned, err = s.pruneCommits(ctx, expired); err != nil {
+		return result, err
+	}
+	isTrimmed, err := s.trimLog(ctx)
+	if err == nil && isTrimmed {
+		err = s.compactSpaces(ctx, KeyRange{}, bodySpace, logSpace, logIndexSpace)
+	}
+	if err != nil {
+		return result, err
+	}
+	rows := rowCollector{store: s, expired: expired}
+	err = rows.collectTables(ctx)
+	result.TombstonesCollected = rows.tombstoneCount
+	return result, err
+}
+
+// compactSpaces returns the disk space of what was deleted or overwritten in keys of each target. What an
+// older view still reads stays until Pebble next compacts it, and so does all of it if the disk is too full.
+func (s *Store) compactSpaces(ctx context.Context, keys KeyRange, targets ...space) error {
+	for _, target := range targets {
+		lower, upper := (&pebbleCursor{target: target, keys: keys}).getBounds()
+		if err := s.database.Compact(ctx, lower, upper, true); errors.Is(err, ErrDiskFull) {
+			s.options.Logger.Warn("collected data keeps its disk space until there is room to compact it", "error", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}

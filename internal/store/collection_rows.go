@@ -1,0 +1,134 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+)
+
+// collectionStepBytes is the stored rows that one step scans. It bounds the step's memory, its time under
+// the merge lock, and the free space that its compaction needs.
+const collectionStepBytes = 32 << 20
+
+// rowCollector drops expired history from rows. Each step is a merge job, so local commits do not wait.
+type rowCollector struct {
+	store          *Store
+	expired        causal.Coverage
+	pins           tombstonePins
+	tombstoneCount int64
+}
+
+func (c *rowCollector) collectTables(ctx context.Context) error {
+	view := c.store.AcquireView()
+	tables := slices.DeleteFunc(ListTables(view.GetCatalog()), func(table *schema.Table) bool { return view.GetTableCounts(table.ID).Histories == 0 })
+	view.Release()
+	for _, table := range tables {
+		for keys := (KeyRange{Upper: []byte{}}); keys.Upper != nil; {
+			var isChanged bool
+			var err error
+			keys.Lower = keys.Upper
+			if keys.Upper, isChanged, err = c.runStep(ctx, table.ID, keys.Lower); isChanged && err == nil {
+				err = c.store.compactSpaces(ctx, keys, getRowSpace(table.ID), getArchiveSpace(table.ID))
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// runStep collects rows of a table from firstKey on. nextKey is nil at the end of the table.
+func (c *rowCollector) runStep(ctx context.Context, tableID commit.TableID, firstKey []byte) (nextKey []byte, isChanged bool, err error) {
+	if err := c.store.mergeLock.acquire(ctx); err != nil {
+		return nil, false, err
+	}
+	defer c.store.mergeLock.release()
+	job := c.store.startMergeJob(ctx)
+	defer job.close()
+	job.admission.isCollection = true
+	base := job.base.state
+	if base.counts[tableID].Tombstones > 0 {
+		if err := c.pins.update(job.base); err != nil {
+			return nil, false, err
+		}
+	}
+	var selected run
+	if nextKey, err = c.selectRows(&selected, base, tableID, firstKey); err != nil || len(selected.entries) == 0 {
+		return nextKey, false, err
+	}
+	var tasks []foldTask
+	for entries := range slices.Chunk(selected.entries, foldTaskOperationCount) {
+		tasks = append(tasks, foldTask{base.catalog.Tables[tableID], func(folder *rowFolder) error {
+			return c.collectRows(folder, base, &run{selected.data, entries})
+		}})
+	}
+	if err := job.addDelta(applyTasks(job.pool, base, tasks)); err != nil {
+		return nil, false, err
+	}
+	collectedCount := base.counts[tableID].Tombstones - job.result.after.counts[tableID].Tombstones
+	if err := job.install(); err != nil {
+		return nil, false, err
+	}
+	c.tombstoneCount += collectedCount
+	return nextKey, true, nil
+}
+
+// selectRows adds to selected the keys of one step's rows that have history to collect.
+func (c *rowCollector) selectRows(selected *run, base state, tableID commit.TableID, firstKey []byte) (nextKey []byte, err error) {
+	rows := base.newCursor(getRowSpace(tableID))
+	defer closeCursor(rows, &err)
+	var row merge.Row
+	for valid, byteCount := rows.seek(firstKey), 0; valid; valid = rows.next() {
+		key, stored := rows.getKey(), rows.getValue()
+		if byteCount >= collectionStepBytes {
+			return bytes.Clone(key), nil
+		}
+		byteCount += len(key) + len(stored)
+		if !merge.HasHistoryEncoding(stored) || merge.IsTombstoneEncoding(stored) && c.pins.contains(tableID, key) {
+			continue
+		}
+		if err := row.Decode(stored); err != nil {
+			return nil, markCorrupt(err)
+		}
+		history, err := loadHistory(base, tableID, key, &row)
+		if err != nil {
+			return nil, err
+		}
+		if row.CanCollect(history, c.expired) {
+			selected.add(key, emptyValue)
+		}
+		if row.History.HasArchive {
+			byteCount += len(history) * entryCostBytes
+		}
+	}
+	return nil, nil
+}
+
+func (c *rowCollector) collectRows(folder *rowFolder, base state, keys *run) error {
+	tableID := folder.table.ID
+	for key := range (sortedRuns{keys}).iterate() {
+		err := folder.editRow(key, func(row *merge.Row) error {
+			history, err := loadHistory(base, tableID, key, row)
+			if err == nil && row.History.HasArchive {
+				// editRow archives what remains, if that is still long.
+				err = base.scanPrefix(getArchiveSpace(tableID), key, func(archiveKey, _ []byte) error {
+					folder.archiveRun.add(archiveKey, nil)
+					return nil
+				})
+			}
+			row.Collect(history, c.expired)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	folder.archiveRun = *combineRuns(&folder.archiveRun)
+	return nil
+}

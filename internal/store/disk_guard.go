@@ -1,0 +1,184 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// The reserve is an eighth of the disk, up to maxReserveBytes: room for the memtables to flush, and for
+	// the compactions with which a collection returns space.
+	maxReserveBytes  = 256 << 20
+	minMemTableBytes = 256 << 10
+	// diskRetryDelay spaces out retries. Pebble restarts a failed flush or compaction without any delay.
+	diskRetryDelay = time.Second
+	// stagedWriteCategory marks the tables that the store writes for an ingestion.
+	stagedWriteCategory vfs.DiskWriteCategory = "meshdb-staged"
+)
+
+// diskWriter is a kind of writer. Its value is the sixteenths of the reserve that it must leave free.
+type diskWriter uint64
+
+const (
+	writerCommit      diskWriter = 16
+	writerMaintenance diskWriter = 8 // collection, tables before their ingestion, and node-local values
+	writerCompaction  diskWriter = 4
+	writerFlush       diskWriter = 1
+	// writerLog is Pebble's write-ahead log and manifest. Pebble cannot continue after either fails.
+	writerLog diskWriter = 0
+)
+
+// diskGuard is the file system under Pebble. As the disk fills, it stops the writers in the order in which
+// their failure is harmless. If another process takes the rest, the log waits for room instead of failing.
+type diskGuard struct {
+	vfs.FS
+	directory    string
+	reserveBytes uint64
+	closed       <-chan struct{}
+}
+
+// newDiskGuard guards the disk of options.Directory, and adapts pebbleOptions to its size.
+func newDiskGuard(options Options, pebbleOptions *pebble.Options, closed <-chan struct{}) (*diskGuard, error) {
+	g := &diskGuard{FS: options.FileSystem, directory: options.Directory, closed: closed}
+	usage, err := g.getUsage()
+	if err != nil {
+		return nil, err
+	}
+	g.reserveBytes = min(usage.TotalBytes/8, maxReserveBytes)
+	unitBytes := max(g.reserveBytes/4, minMemTableBytes)
+	pebbleOptions.FS, pebbleOptions.MemTableSize = g, min(pebbleOptions.MemTableSize, unitBytes)
+	for level, fileBytes := range pebbleOptions.TargetFileSizes {
+		pebbleOptions.TargetFileSizes[level] = min(fileBytes, int64(unitBytes))
+	}
+	// Pebble does not finish opening until it has flushed the log that it replays.
+	return g, g.checkSpace(writerFlush, int(pebbleOptions.MemTableSize))
+}
+
+// getUsage returns the usage of the disk that holds, or will hold, the store's directory. A file system
+// that has no size, like one in memory, never fills.
+func (g *diskGuard) getUsage() (vfs.DiskUsage, error) {
+	for directory := g.directory; ; directory = g.PathDir(directory) {
+		usage, err := g.GetDiskUsage(directory)
+		if errors.Is(err, vfs.ErrUnsupported) || err == nil && usage.TotalBytes == 0 {
+			return vfs.DiskUsage{AvailBytes: math.MaxUint64, TotalBytes: math.MaxUint64}, nil
+		} else if !errors.Is(err, fs.ErrNotExist) || directory == g.PathDir(directory) {
+			return usage, err
+		}
+	}
+}
+
+// checkSpace returns ErrDiskFull unless writer may write byteCount more bytes.
+func (g *diskGuard) checkSpace(writer diskWriter, byteCount int) error {
+	usage, err := g.getUsage()
+	if required := g.reserveBytes/16*uint64(writer) + uint64(byteCount); err == nil && usage.AvailBytes < required {
+		return fmt.Errorf("%w: %s has %d KiB available, and this write needs %d KiB including the reserve",
+			ErrDiskFull, g.directory, usage.AvailBytes>>10, required>>10)
+	}
+	return err
+}
+
+// waitToRetry returns false at once if the store is closing.
+func (g *diskGuard) waitToRetry() bool {
+	select {
+	case <-time.After(diskRetryDelay):
+		return true
+	case <-g.closed:
+		return false
+	}
+}
+
+// Unwrap implements vfs.FS.
+func (g *diskGuard) Unwrap() vfs.FS { return g.FS }
+
+// Create implements vfs.FS.
+func (g *diskGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return g.openFile(category, func() (vfs.File, error) { return g.FS.Create(name, category) })
+}
+
+// ReuseForWrite implements vfs.FS.
+func (g *diskGuard) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return g.openFile(category, func() (vfs.File, error) { return g.FS.ReuseForWrite(oldName, newName, category) })
+}
+
+func (g *diskGuard) openFile(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (_ vfs.File, err error) {
+	file := &guardedFile{guard: g, writer: writerMaintenance}
+	switch category {
+	case "pebble-wal", "pebble-manifest":
+		file.writer = writerLog
+	case "pebble-memtable-flush":
+		file.writer = writerFlush
+	case "pebble-compaction":
+		file.writer = writerCompaction
+	case vfs.WriteCategoryUnspecified:
+		return open()
+	}
+	for file.File, err = open(); file.handleError(err); {
+		file.File, err = open()
+	}
+	if err != nil {
+		return nil, markDiskFull(err)
+	}
+	return file, nil
+}
+
+type guardedFile struct {
+	vfs.File
+	guard  *diskGuard
+	writer diskWriter
+	// allowedBytes is what the file may write before it checks the free space again.
+	allowedBytes int
+}
+
+// handleError delays a background writer that ran out of space, and reports whether to retry the operation.
+func (f *guardedFile) handleError(err error) (shouldRetry bool) {
+	isDiskFull := err != nil && errors.Is(markDiskFull(err), ErrDiskFull)
+	return isDiskFull && f.writer != writerMaintenance && f.guard.waitToRetry() && f.writer == writerLog
+}
+
+// Write implements vfs.File.
+func (f *guardedFile) Write(data []byte) (writtenCount int, err error) {
+	for {
+		count := 0
+		if err = f.reserveSpace(len(data) - writtenCount); err == nil {
+			count, err = f.File.Write(data[writtenCount:])
+		}
+		if writtenCount += count; !f.handleError(err) {
+			return writtenCount, markDiskFull(err)
+		}
+	}
+}
+
+func (f *guardedFile) reserveSpace(byteCount int) error {
+	if f.writer != writerLog && byteCount > f.allowedBytes {
+		allowedBytes := max(byteCount, int(f.guard.reserveBytes>>8))
+		if err := f.guard.checkSpace(f.writer, allowedBytes); err != nil {
+			return err
+		}
+		f.allowedBytes = allowedBytes
+	}
+	f.allowedBytes -= byteCount
+	return nil
+}
+
+// Preallocate implements vfs.File. Pebble ignores its error, and preallocates more than a memtable for
+// each log file, which must not come out of the reserve.
+func (f *guardedFile) Preallocate(offset, length int64) error {
+	if err := f.guard.checkSpace(writerCommit, int(length)); err != nil {
+		return err
+	}
+	return f.File.Preallocate(offset, length)
+}
+
+// markDiskFull wraps the operating system's error for a full disk in ErrDiskFull.
+func markDiskFull(err error) error {
+	if err != nil && !errors.Is(err, ErrDiskFull) && vfs.IsNoSpaceError(err) {
+		return fmt.Errorf("%w: %w", ErrDiskFull, err)
+	}
+	return err
+}

@@ -1,0 +1,333 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/snapshot"
+)
+
+const (
+	// MaxSnapshotChunkBytes bounds the length of a chunk.
+	MaxSnapshotChunkBytes = snapshot.MaxChunkBytes
+	// maxPendingFrameCount bounds an exporter's memory. The scan cannot feed more encoders.
+	maxPendingFrameCount = 6
+	// maxScannedFrameBytes ends a frame in a long run of unchanged rows, so that the peer sees progress.
+	maxScannedFrameBytes = 64 << 20
+	logFrameBytes        = snapshot.MaxChunkBytes / 2
+)
+
+// SnapshotID identifies the chunks of one SnapshotExporter.
+type SnapshotID = snapshot.ID
+
+// NeedsStateSync reports whether a peer that holds the commits in peer needs a snapshot: it is empty, or
+// it lacks a commit that this node has pruned.
+func (s *Store) NeedsStateSync(peer causal.Coverage) bool {
+	return slices.ContainsFunc(s.graph.ListRecords(), func(record causal.EpochRecord) bool {
+		return len(peer) == 0 || peer[record.Epoch] < record.Pruned
+	})
+}
+
+// SnapshotExporter yields what a peer lacks of one view, as opaque chunks numbered from zero. It holds the
+// view until it is closed, and is not safe for concurrent use.
+type SnapshotExporter struct {
+	id             SnapshotID
+	view           *View
+	tables         []*schema.Table
+	base, coverage causal.Coverage
+	manifest       *snapshot.Manifest
+	loggedRanges   rangeSet
+
+	// starts has an element for each frame up to the current one, whose chunks are in chunks.
+	starts    []frameStart
+	chunks    []snapshot.Chunk
+	nextIndex uint64 // of the chunk after them
+	pending   []pendingFrame
+	next      exportPosition // of the frame after the pending ones
+}
+
+// exportPosition is where a frame starts. A frame is a function of the view, the base and its position.
+type exportPosition struct {
+	section     exportSection
+	tableIndex  int
+	key         []byte
+	logPosition uint64
+}
+
+type exportSection int
+
+const (
+	sectionManifest exportSection = iota
+	sectionRows
+	sectionLog
+	sectionEnd
+)
+
+type frameStart struct {
+	position   exportPosition
+	firstIndex uint64
+}
+
+// pendingFrame is a frame that was read from the view, and that a goroutine is encoding.
+type pendingFrame struct {
+	position exportPosition
+	isLast   bool
+	result   chan encodedFrame
+}
+
+type encodedFrame struct {
+	encoded []byte
+	err     error
+}
+
+// frameEncoder does not read the view, so it can outlive the exporter.
+type frameEncoder func() ([]byte, error)
+
+// NewSnapshotExporter returns an exporter of the latest view, for any store that holds at least the
+// commits in peer. A nil peer exports everything.
+func (s *Store) NewSnapshotExporter(peer causal.Coverage) (*SnapshotExporter, error) {
+	view := s.AcquireView()
+	e := &SnapshotExporter{view: view, tables: ListTables(view.GetCatalog()), base: maps.Clone(peer)}
+	s.randomMutex.Lock()
+	_, err := io.ReadFull(s.options.Random, e.id[:])
+	s.randomMutex.Unlock()
+	if err := errors.Join(err, e.buildManifest()); err != nil {
+		view.Release()
+		return nil, fmt.Errorf("starting a snapshot: %w", err)
+	}
+	return e, nil
+}
+
+func (e *SnapshotExporter) buildManifest() error {
+	source := e.view.state
+	records, recordsErr := loadEpochRecords(source)
+	schemaRecords, schemaErr := loadSchemaRecords(source)
+	graph := causal.NewGraph()
+	graph.Update(maps.Values(records))
+	vector := graph.GetVector()
+	e.coverage, e.loggedRanges = graph.Expand(vector), rangeSet{}
+	e.manifest = &snapshot.Manifest{Clock: e.view.summary.clock, Heads: e.view.summary.heads}
+	for _, epochID := range slices.Sorted(maps.Keys(records)) {
+		epoch := snapshot.Epoch{EpochRecord: records[epochID], Base: min(e.base[epochID], records[epochID].Last)}
+		if _, isTip := slices.BinarySearchFunc(vector, epoch.GetTip(), causal.Dot.Compare); isTip || epoch.Base < epoch.Last {
+			e.manifest.Epochs = append(e.manifest.Epochs, epoch)
+		}
+		if logged := epoch.GetLoggedRange(); logged.First <= logged.Last {
+			e.loggedRanges[epochID] = logged
+		}
+	}
+	for _, record := range schemaRecords {
+		if !e.base.Covers(record.Dot) {
+			e.manifest.Schema = append(e.manifest.Schema, snapshot.SchemaRecord{Dot: record.Dot, Clock: record.Clock, Changes: schema.EncodeChanges(record.Changes)})
+		}
+	}
+	settingsErr := source.scanPrefix(settingSpace, nil, func(key, stored []byte) error {
+		if version := decodeSetting(stored); !e.base.Covers(version.dot) {
+			setting := commit.Setting{Key: string(key), Value: bytes.Clone(version.value)}
+			e.manifest.Settings = append(e.manifest.Settings, snapshot.Setting{Dot: version.dot, Clock: version.clock, Setting: setting})
+		}
+		return nil
+	})
+	return errors.Join(recordsErr, schemaErr, settingsErr)
+}
+
+// GetID returns the ID in every chunk.
+func (e *SnapshotExporter) GetID() SnapshotID { return e.id }
+
+// GetCoverage returns the commits that the receiver holds after the join, at least. The caller must not
+// modify it.
+func (e *SnapshotExporter) GetCoverage() causal.Coverage { return e.coverage }
+
+// Close releases the view. Closing again does nothing.
+func (e *SnapshotExporter) Close() {
+	if e.view != nil {
+		e.view.Release()
+		e.view, e.chunks, e.pending = nil, nil, nil
+	}
+}
+
+// ReadChunk returns a chunk, and encodes the following ones in parallel. Reading an index again, as a
+// resumed transfer does, returns the same bytes.
+func (e *SnapshotExporter) ReadChunk(ctx context.Context, index uint64) (chunk []byte, isLast bool, err error) {
+	if index < e.nextIndex-uint64(len(e.chunks)) {
+		e.rewind(index)
+	}
+	for index >= e.nextIndex {
+		if err := e.advanceFrame(ctx); err != nil {
+			return nil, false, fmt.Errorf("reading chunk %d of snapshot %s: %w", index, e.id, err)
+		}
+	}
+	selected := &e.chunks[index-e.chunks[0].Index]
+	return selected.Encode(), selected.IsLast, nil
+}
+
+// rewind makes the frame that holds an earlier chunk the next one.
+func (e *SnapshotExporter) rewind(index uint64) {
+	frameIndex := len(e.starts) - 1
+	for e.starts[frameIndex].firstIndex > index {
+		frameIndex--
+	}
+	e.next, e.nextIndex = e.starts[frameIndex].position, e.starts[frameIndex].firstIndex
+	e.starts, e.chunks, e.pending = e.starts[:frameIndex], nil, nil
+}
+
+// advanceFrame makes the next frame the current one.
+func (e *SnapshotExporter) advanceFrame(ctx context.Context) error {
+	for e.next.section != sectionEnd && len(e.pending) < min(e.view.store.options.WorkerCount+1, maxPendingFrameCount) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		encode, next, err := e.readFrame(e.next)
+		if err != nil {
+			return err
+		}
+		started := pendingFrame{e.next, next.section == sectionEnd, make(chan encodedFrame, 1)}
+		e.pending, e.next = append(e.pending, started), next
+		go func() {
+			encoded, err := encode()
+			started.result <- encodedFrame{encoded, err}
+		}()
+	}
+	if len(e.pending) == 0 {
+		return fmt.Errorf("it has only %d chunks", e.nextIndex)
+	}
+	first := e.pending[0]
+	result := <-first.result
+	if result.err != nil {
+		e.pending, e.next = nil, first.position
+		return result.err
+	}
+	e.pending, e.starts = e.pending[1:], append(e.starts, frameStart{first.position, e.nextIndex})
+	e.chunks = snapshot.SplitFrame(e.id, e.nextIndex, result.encoded, first.isLast)
+	e.nextIndex += uint64(len(e.chunks))
+	return nil
+}
+
+func (e *SnapshotExporter) readFrame(position exportPosition) (frameEncoder, exportPosition, error) {
+	switch position.section {
+	case sectionManifest:
+		return func() ([]byte, error) { return e.manifest.Encode(), nil }, exportPosition{section: sectionRows}, nil
+	case sectionRows:
+		return e.readRowFrame(position)
+	default:
+		return e.readLogFrame(position)
+	}
+}
+
+// rowFrame is the stored rows of one frame, each with its whole history inline.
+type rowFrame struct {
+	tables                            []commit.TableID
+	rows                              []*run // parallel to tables
+	rowCount, byteCount, scannedBytes int
+}
+
+func (e *SnapshotExporter) readRowFrame(position exportPosition) (frameEncoder, exportPosition, error) {
+	frame := new(rowFrame)
+	encode := func() ([]byte, error) { return frame.encode(e.base) }
+	for ; position.tableIndex < len(e.tables); position.tableIndex++ {
+		var isFull bool
+		var err error
+		if position.key, isFull, err = e.readRows(frame, e.tables[position.tableIndex].ID, position.key); isFull || err != nil {
+			return encode, position, err
+		}
+	}
+	if len(e.loggedRanges) == 0 {
+		return encode, exportPosition{section: sectionEnd}, nil
+	}
+	return encode, exportPosition{section: sectionLog}, nil
+}
+
+// readRows adds to frame the changed rows of a table from firstKey on, until the frame is full.
+func (e *SnapshotExporter) readRows(frame *rowFrame, table commit.TableID, firstKey []byte) (nextKey []byte, isFull bool, err error) {
+	rows, selected := e.view.state.newCursor(getRowSpace(table)), new(run)
+	defer closeCursor(rows, &err)
+	var row merge.Row
+	for valid := rows.seek(firstKey); valid; valid = rows.next() {
+		key, stored := rows.getKey(), rows.getValue()
+		if frame.scannedBytes >= maxScannedFrameBytes {
+			return bytes.Clone(key), true, nil
+		}
+		frame.scannedBytes += len(key) + len(stored)
+		if err := row.Decode(stored); err != nil {
+			return nil, false, markCorrupt(err)
+		}
+		if !row.HasVersionOutside(e.base) {
+			continue
+		}
+		if row.History.HasArchive {
+			// The history ends a row's encoding, so the archived records can follow it.
+			if stored, err = appendArchive(slices.Clip(stored), e.view.state, table, key); err != nil {
+				return nil, false, err
+			}
+		}
+		frame.rowCount, frame.byteCount = frame.rowCount+1, frame.byteCount+len(key)+len(stored)
+		if frame.rowCount > snapshot.MaxBlockRowCount || frame.rowCount > 1 && frame.byteCount > snapshot.MaxBlockBytes {
+			return bytes.Clone(key), true, nil
+		}
+		if selected.add(key, stored); len(selected.entries) == 1 {
+			frame.tables, frame.rows = append(frame.tables, table), append(frame.rows, selected)
+		}
+	}
+	return nil, false, nil
+}
+
+func (f *rowFrame) encode(base causal.Coverage) ([]byte, error) {
+	var frame snapshot.Frame
+	var row merge.Row
+	var delta merge.RowDelta
+	for index, table := range f.tables {
+		var encoder snapshot.RowEncoder
+		for key, stored := range (sortedRuns{f.rows[index]}).iterate() {
+			if err := errors.Join(row.Decode(stored), delta.Extract(&row, base)); err != nil {
+				return nil, markCorrupt(err)
+			}
+			encoder.Add(key, &delta)
+		}
+		frame.Blocks = append(frame.Blocks, encoder.Finish(table))
+	}
+	return frame.Encode(), nil
+}
+
+// readLogFrame reads the view's log itself: ReadSegments would refuse the commits that were pruned since.
+func (e *SnapshotExporter) readLogFrame(position exportPosition) (frameEncoder, exportPosition, error) {
+	var frame snapshot.Frame
+	byteCount, next := 0, exportPosition{section: sectionEnd}
+	combiner := segmentCombiner{emit: func(segment *commit.Segment) error {
+		frame.Segments, byteCount = append(frame.Segments, *segment), byteCount+len(segment.Headers)+len(segment.Bodies)
+		return nil
+	}}
+	err := scanLog(e.view.state, position.logPosition, func(logPosition uint64, stored *logEntry) error {
+		if byteCount >= logFrameBytes {
+			next = exportPosition{section: sectionLog, logPosition: logPosition}
+			return errFrameIsFull
+		}
+		held, err := stored.getRanges()
+		switch {
+		case err != nil || !slices.ContainsFunc(held, e.loggedRanges.overlaps):
+			return err
+		case e.loggedRanges.containsAll(held) && !stored.isSmall():
+			return combiner.addStored(e.view.state, stored)
+		default:
+			return combiner.addSelected(e.view.state, stored, e.loggedRanges)
+		}
+	})
+	if err == nil || errors.Is(err, errFrameIsFull) {
+		err = combiner.flush()
+	}
+	return func() ([]byte, error) { return frame.Encode(), nil }, next, err
+}
+
+var errFrameIsFull = errors.New("the frame is full")
+
+func (s rangeSet) overlaps(held causal.Range) bool {
+	return held.First <= s[held.Epoch].Last && s[held.Epoch].First <= held.Last
+}

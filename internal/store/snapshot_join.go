@@ -1,0 +1,244 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+	"meshdb/internal/snapshot"
+)
+
+// JoinResult describes a joined snapshot.
+type JoinResult struct {
+	CommitCount uint64 // commits added to the commit set, retained or not
+	RowCount    int64  // rows and deletion markers received
+}
+
+// JoinSnapshot joins a completely staged snapshot into the store. When it returns nil, the result is
+// durable and visible; otherwise, and after a crash, either all of it or nothing is. An empty store thus
+// has a commit count of zero until its first copy is complete. Memory is bounded, and small local commits
+// do not wait for it.
+//
+// It discards the chunks unless a retry can succeed. It fails with ErrInvalidSnapshot, also wrapping a
+// *MissingDependencyError if the store lacks a commit that the snapshot was exported for, or with
+// ErrHashMismatch.
+func (s *Store) JoinSnapshot(ctx context.Context, id SnapshotID) (JoinResult, error) {
+	if err := s.mergeLock.acquire(ctx); err != nil {
+		return JoinResult{}, err
+	}
+	defer s.mergeLock.release()
+	if progress := s.GetSnapshotProgress(id); !progress.IsComplete {
+		return JoinResult{}, fmt.Errorf("%w: snapshot %s is incomplete after %d chunks", ErrInvalidSnapshot, id, progress.ChunkCount)
+	}
+	join := &snapshotJoin{}
+	err := join.run(ctx, s, id)
+	if errors.Is(err, ErrInvalidSnapshot) || errors.Is(err, ErrHashMismatch) {
+		err = errors.Join(err, s.DiscardSnapshot(id))
+	}
+	if err != nil {
+		return JoinResult{}, fmt.Errorf("joining snapshot %s: %w", id, err)
+	}
+	// The join stands whatever happens to these, and the next sync or collection repeats them.
+	err = errors.Join(s.DiscardSnapshot(id), s.Confirm(join.remoteSet))
+	if join.hasStaleLog {
+		_, trimErr := s.trimLog(ctx)
+		err = errors.Join(err, trimErr)
+	}
+	if err != nil {
+		s.options.Logger.Warn("cleaning up after a state sync failed", "error", err)
+	}
+	return join.result, nil
+}
+
+// snapshotJoin is a merge job whose writes are spilled to disk step by step, and installed at once.
+type snapshotJoin struct {
+	job                 *mergeJob
+	localSet, remoteSet causal.Coverage
+	// hasStaleLog is true if the join prunes commits that the log holds; see addEpoch.
+	hasStaleLog bool
+	result      JoinResult
+}
+
+func (j *snapshotJoin) run(ctx context.Context, s *Store, id SnapshotID) (err error) {
+	file, err := s.options.FileSystem.Open(s.getSnapshotPath(id.String()))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	reader := &chunkReader{file: file}
+	frame, err := reader.readFrame()
+	if err != nil {
+		return err
+	}
+	manifest, err := snapshot.DecodeManifest(frame)
+	if err != nil {
+		return markInvalidSnapshot(err)
+	}
+	j.job = s.startMergeJob(ctx)
+	defer j.job.close()
+	if err := j.admitCommitSet(manifest); err != nil || j.result.CommitCount == 0 {
+		return err
+	}
+	if err := j.admitSchemaAndSettings(manifest); err != nil {
+		return err
+	}
+	spilled := newSpill(s)
+	defer spilled.files.removeFiles()
+	if err := j.joinFrames(reader, spilled); err != nil {
+		return err
+	}
+	j.job.spilledPaths = spilled.listPaths()
+	return j.job.install()
+}
+
+func (j *snapshotJoin) joinFrames(reader *chunkReader, spilled *spill) error {
+	rows, err := newRowJoin(j.job, spilled, j.localSet, j.remoteSet)
+	if err != nil {
+		return err
+	}
+	log := newLogJoin(j.job, spilled)
+	for !reader.staged.IsComplete {
+		encoded, err := reader.readFrame()
+		if err != nil {
+			return err
+		}
+		frame, err := snapshot.DecodeFrame(encoded)
+		if err != nil {
+			return markInvalidSnapshot(fmt.Errorf("the frame that ends at chunk %d: %w", reader.staged.ChunkCount-1, err))
+		}
+		if err := rows.addBlocks(frame.Blocks); err != nil {
+			return err
+		}
+		if err := log.addSegments(frame.Segments); err != nil {
+			return err
+		}
+	}
+	if err := log.finish(); err != nil {
+		return err
+	}
+	j.result.RowCount = rows.rowCount
+	return rows.finish()
+}
+
+// admitCommitSet checks the sender's commit set against the local one, and admits their union.
+func (j *snapshotJoin) admitCommitSet(manifest *snapshot.Manifest) error {
+	records, err := loadEpochRecords(j.job.base.state)
+	if err != nil {
+		return err
+	}
+	j.localSet = make(causal.Coverage, len(records))
+	for epoch, record := range records {
+		j.localSet[epoch] = record.Last
+	}
+	if err := j.expandRemoteSet(manifest, records); err != nil {
+		return err
+	}
+	var behind []snapshot.Epoch
+	for _, remote := range manifest.Epochs {
+		local, isKnown := records[remote.Epoch]
+		switch {
+		case isKnown && (remote.Node != local.Node || remote.Continues != local.Continues || remote.Last == local.Last && remote.Hash != local.Hash):
+			return newSnapshotMismatch(local.GetTip())
+		case remote.Last > local.Last && remote.Epoch == j.job.store.getLocalEpoch():
+			return fmt.Errorf("%w: commit %s is in this process's epoch, but was not written by it", ErrHashMismatch, remote.GetTip())
+		case remote.Last > local.Last:
+			j.addEpoch(remote.EpochRecord, local)
+		case local.Pruned < remote.Last && remote.Last < local.Last:
+			behind = append(behind, remote)
+		}
+	}
+	// A commit of the sender that is not one of its heads is a dependency of one.
+	admitted := j.job.admission
+	admitted.clock, admitted.referenced = manifest.Clock, maps.Clone(j.remoteSet)
+	for _, head := range manifest.Heads {
+		if head.Sequence == 0 || admitted.referenced[head.Epoch] != head.Sequence {
+			return fmt.Errorf("%w: head %s is not the last commit of its epoch", ErrInvalidSnapshot, head)
+		}
+		admitted.referenced[head.Epoch]--
+	}
+	return j.compareTips(behind)
+}
+
+// expandRemoteSet sets j.remoteSet. The local commit set must hold every part of it that the snapshot omits.
+func (j *snapshotJoin) expandRemoteSet(manifest *snapshot.Manifest, records map[causal.Epoch]causal.EpochRecord) error {
+	known, tips := maps.Clone(records), make(causal.Vector, len(manifest.Epochs))
+	for index, remote := range manifest.Epochs {
+		known[remote.Epoch], tips[index] = remote.EpochRecord, remote.GetTip()
+	}
+	graph := causal.NewGraph()
+	graph.Update(maps.Values(known))
+	j.remoteSet = graph.Expand(tips)
+	omitted := maps.Clone(j.remoteSet)
+	for _, remote := range manifest.Epochs {
+		if omitted[remote.Epoch] = remote.Base; j.remoteSet[remote.Epoch] != remote.Last {
+			return fmt.Errorf("%w: an epoch continues a commit after %s", ErrInvalidSnapshot, remote.GetTip())
+		}
+	}
+	for _, epoch := range slices.Sorted(maps.Keys(omitted)) {
+		if required := (causal.Dot{Epoch: epoch, Sequence: omitted[epoch]}); !j.localSet.Covers(required) {
+			return markInvalidSnapshot(&MissingDependencyError{Commit: tips[0], Dependency: required})
+		}
+	}
+	return nil
+}
+
+// addEpoch admits an epoch in which the sender is ahead. The log holds a suffix of each epoch, so if the
+// sender has pruned a commit that this node lacks, the earlier commits are pruned here too.
+func (j *snapshotJoin) addEpoch(remote, local causal.EpochRecord) {
+	if remote.Pruned <= local.Last {
+		remote.Pruned = local.Pruned
+	} else if local.Pruned < local.Last {
+		j.hasStaleLog = true
+	}
+	j.job.admission.records[remote.Epoch] = remote
+	j.result.CommitCount += remote.Last - local.Last
+}
+
+// compareTips compares the sender's last commit of each epoch in behind with the one in the local log.
+func (j *snapshotJoin) compareTips(behind []snapshot.Epoch) error {
+	ranges, hashes := make([]causal.Range, len(behind)), map[causal.Dot]causal.Hash{}
+	for index, remote := range behind {
+		ranges[index], hashes[remote.GetTip()] = causal.Range{Epoch: remote.Epoch, First: remote.Last, Last: remote.Last}, remote.Hash
+	}
+	return j.job.base.ReadSegments(ranges, func(segment *commit.Segment) error {
+		commits, err := segment.Decode()
+		for index := range commits {
+			if held := &commits[index]; held.Hash != hashes[held.Dot] {
+				return newSnapshotMismatch(held.Dot)
+			}
+		}
+		return markCorrupt(err)
+	})
+}
+
+func newSnapshotMismatch(dot causal.Dot) error {
+	return fmt.Errorf("%w: the snapshot holds a different history under commit ID %s", ErrHashMismatch, dot)
+}
+
+func (j *snapshotJoin) admitSchemaAndSettings(manifest *snapshot.Manifest) error {
+	admitted := j.job.admission
+	for _, record := range manifest.Schema {
+		changes, err := schema.DecodeChanges(bytes.Clone(record.Changes))
+		if err != nil || !j.remoteSet.Covers(record.Dot) {
+			return markInvalidSnapshot(errors.Join(fmt.Errorf("the schema record of commit %s is malformed or outside the commit set", record.Dot), err))
+		}
+		if !j.localSet.Covers(record.Dot) {
+			admitted.schemaRecords = append(admitted.schemaRecords, schema.Record{Clock: record.Clock, Dot: record.Dot, Changes: changes})
+		}
+	}
+	for _, setting := range manifest.Settings {
+		if !j.remoteSet.Covers(setting.Dot) {
+			return fmt.Errorf("%w: a setting of commit %s is outside the commit set", ErrInvalidSnapshot, setting.Dot)
+		}
+		if !j.localSet.Covers(setting.Dot) {
+			admitted.addSetting(setting.Key, settingVersion{setting.Clock, setting.Dot, setting.Value})
+		}
+	}
+	return j.job.applySchema(admitted.schemaRecords)
+}

@@ -1,0 +1,116 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+)
+
+// logStepBytes bounds the decoded segments of one step, unless a single segment is larger.
+const logStepBytes = 48 << 20
+
+// logJoin adds a snapshot's retained commits to the log. Their effects come with the rows, so it verifies
+// them and applies nothing.
+type logJoin struct {
+	job     *mergeJob
+	spilled *spill
+	// chains checks hash chains and causal order. It starts each epoch where the log will continue it, and
+	// must end at the records that the job admits.
+	chains *admission
+
+	step      []commit.Segment
+	stepBytes int
+}
+
+func newLogJoin(job *mergeJob, spilled *spill) *logJoin {
+	chains := newAdmission(job.store.graph)
+	for epoch, record := range job.admission.records {
+		if record.Pruned > chains.getRecord(epoch).Last {
+			record.Last = record.Pruned
+			chains.records[epoch] = record
+		}
+	}
+	return &logJoin{job: job, spilled: spilled, chains: chains}
+}
+
+func (l *logJoin) addSegments(segments []commit.Segment) error {
+	for _, segment := range segments {
+		size, err := segment.DecodeSize()
+		if err != nil {
+			return markInvalidSnapshot(err)
+		}
+		if l.stepBytes+size.DecodedBytes > logStepBytes {
+			if err := l.runStep(); err != nil {
+				return err
+			}
+		}
+		// The job keeps the headers until it installs, and must not keep the whole frame with them.
+		segment.Headers = bytes.Clone(segment.Headers)
+		l.step, l.stepBytes = append(l.step, segment), l.stepBytes+size.DecodedBytes
+	}
+	return nil
+}
+
+func (l *logJoin) runStep() error {
+	segments := l.step
+	l.step, l.stepBytes = nil, 0
+	batches := make([]commit.Batch, len(segments))
+	err := l.job.pool.run(len(segments), func(index int) error {
+		commits, err := segments[index].Decode()
+		batches[index] = commit.Batch{Commits: commits, Segment: &segments[index]}
+		return markInvalidSnapshot(err)
+	})
+	if err != nil {
+		return err
+	}
+	var logged []commit.Batch
+	for _, batch := range batches {
+		admitted, err := l.admitBatch(batch)
+		if err != nil {
+			return err
+		}
+		logged = append(logged, splitBatch(admitted)...)
+	}
+	if err := l.job.appendToLog(logged); err != nil {
+		return err
+	}
+	bodies := layer{bodySpace: l.job.result.writes[bodySpace]}
+	delete(l.job.result.writes, bodySpace)
+	return l.spilled.addLayer(l.job.pool, bodies)
+}
+
+// admitBatch returns the commits of batch that the log lacks.
+func (l *logJoin) admitBatch(batch commit.Batch) (commit.Batch, error) {
+	for index := range batch.Commits {
+		// After a gap in the log, nothing here attests the hash that the first commit continues.
+		first := &batch.Commits[index]
+		if record, found := l.chains.records[first.Dot.Epoch]; found && record.Last == record.Pruned && first.Dot.Sequence == record.Last+1 {
+			record.Hash = first.PreviousHash
+			l.chains.records[first.Dot.Epoch] = record
+		}
+	}
+	admitted, err := l.job.store.admitBatch(l.chains, batch)
+	l.chains.commits, l.chains.schemaRecords, l.chains.settings = nil, nil, nil
+	if !errors.Is(err, ErrHashMismatch) {
+		err = markInvalidSnapshot(err)
+	}
+	return admitted, err
+}
+
+func (l *logJoin) finish() error {
+	if err := l.runStep(); err != nil {
+		return err
+	}
+	expected := l.job.admission.records
+	for _, records := range [...]map[causal.Epoch]causal.EpochRecord{expected, l.chains.records} {
+		for epoch := range records {
+			if l.chains.records[epoch] != expected[epoch] {
+				return fmt.Errorf("%w: the commits of epoch %016x do not match its record", ErrInvalidSnapshot, uint64(epoch))
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,190 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/snapshot"
+)
+
+const (
+	// A step joins at most rowStepFrameCount frames. That bounds the rows that it writes, however little of
+	// each travels. rowStepBytes bounds what it decodes.
+	rowStepFrameCount = 12
+	rowStepBytes      = 48 << 20
+	// constraintStepBytes bounds the index changes whose constraints are checked together.
+	constraintStepBytes = 32 << 20
+
+	// kindKeyChange exists only in a spill. Per table: the keys that appeared in or disappeared from it.
+	kindKeyChange = 'k'
+)
+
+// rowJoin runs a snapshot's rows through the merge pipeline in bounded memory. It folds the rows in steps
+// and spills the writes. It checks constraints only afterwards, against the final state, because a child
+// can arrive many steps before its parent. Only the conflict changes stay in memory.
+type rowJoin struct {
+	job                 *mergeJob
+	spilled             *spill
+	localSet, remoteSet causal.Coverage
+
+	step                      []foldTask
+	stepFrameCount, stepBytes int
+	previous                  snapshot.RowBlock // only Table and LastKey are set
+	rowCount                  int64
+
+	counts    map[commit.TableID]TableCounts
+	conflicts map[commit.TableID][]*conflictChanges
+}
+
+func newRowJoin(job *mergeJob, spilled *spill, localSet, remoteSet causal.Coverage) (*rowJoin, error) {
+	// The entries of an index that the schema change added precede the changes that the rows make to it.
+	indexes := maps.Clone(job.result.writes)
+	maps.DeleteFunc(indexes, func(target space, _ sortedRuns) bool { return target.kind != kindIndex })
+	maps.DeleteFunc(job.result.writes, func(target space, _ sortedRuns) bool { return target.kind == kindIndex })
+	job.result.after.layers = []layer{job.result.writes}
+	return &rowJoin{
+		job: job, spilled: spilled, localSet: localSet, remoteSet: remoteSet,
+		counts: maps.Clone(job.result.after.counts), conflicts: map[commit.TableID][]*conflictChanges{},
+	}, spilled.addLayer(job.pool, indexes)
+}
+
+// addBlocks adds the row blocks of one frame.
+func (r *rowJoin) addBlocks(blocks []snapshot.RowBlock) error {
+	for _, block := range blocks {
+		table := r.job.result.after.catalog.Tables[block.Table]
+		if table == nil || block.Table < r.previous.Table || block.Table == r.previous.Table && bytes.Compare(block.FirstKey, r.previous.LastKey) <= 0 {
+			return fmt.Errorf("%w: table %016x is unknown, or its rows are out of order", ErrInvalidSnapshot, uint64(block.Table))
+		}
+		if r.stepBytes+block.GetDecodedBytes() > rowStepBytes {
+			if err := r.runStep(); err != nil {
+				return err
+			}
+		}
+		r.previous = snapshot.RowBlock{Table: block.Table, LastKey: block.LastKey}
+		r.step = append(r.step, foldTask{table, func(folder *rowFolder) error { return r.joinBlock(folder, &block) }})
+		r.stepBytes, r.rowCount = r.stepBytes+block.GetDecodedBytes(), r.rowCount+int64(block.RowCount)
+	}
+	if r.stepFrameCount++; r.stepFrameCount < rowStepFrameCount && len(blocks) > 0 {
+		return nil
+	}
+	return r.runStep()
+}
+
+func (r *rowJoin) joinBlock(folder *rowFolder, block *snapshot.RowBlock) error {
+	err := block.Decode(func(key []byte, delta *merge.RowDelta) error {
+		return folder.editRow(key, func(row *merge.Row) error { return row.Join(delta, r.localSet, r.remoteSet) })
+	})
+	if errors.Is(err, snapshot.ErrInvalidBlock) || errors.Is(err, merge.ErrInvalidDelta) || errors.Is(err, merge.ErrMalformedKey) && !errors.Is(err, ErrCorrupt) {
+		return markInvalidSnapshot(err)
+	}
+	return err
+}
+
+func (r *rowJoin) runStep() error {
+	tasks := r.step
+	r.step, r.stepFrameCount, r.stepBytes = nil, 0, 0
+	folded, err := foldRows(r.job.pool, r.job.result.after, tasks)
+	if err != nil {
+		return err
+	}
+	for _, changed := range folded.tables {
+		counts := r.counts[changed.table.ID]
+		counts.add(changed.counts)
+		r.counts[changed.table.ID] = counts
+		folded.writes.addRun(getChangeSpace(changed.table, changed.table.Primary), changed.indexChanges[len(changed.table.Indexes)])
+	}
+	for tableID, changes := range folded.conflicts {
+		for _, part := range changes {
+			// The original is a field of a fold's output, which would keep the step's rows in memory.
+			r.conflicts[tableID] = append(r.conflicts[tableID], &conflictChanges{part.required, part.obsolete})
+		}
+	}
+	return r.spilled.addLayer(r.job.pool, folded.writes)
+}
+
+// getChangeSpace returns the space of the spill that has the changes of an index.
+func getChangeSpace(table *schema.Table, index *schema.Index) space {
+	if index == table.Primary {
+		return space{kindKeyChange, uint64(table.ID)}
+	}
+	return getIndexSpace(table, index)
+}
+
+// finish checks the constraints, and completes the job's result.
+func (r *rowJoin) finish() error {
+	if err := r.runStep(); err != nil {
+		return err
+	}
+	if err := r.spilled.mergeOverlaps(r.job.pool); err != nil {
+		return err
+	}
+	after := r.job.result.after
+	after.spilled = r.spilled
+	checker := constraintSteps{pool: r.job.pool, after: after, folded: foldedRows{writes: layer{}, conflicts: r.conflicts}}
+	for _, table := range ListTables(after.catalog) {
+		if err := checker.addTable(table); err != nil {
+			return err
+		}
+	}
+	if err := checker.runStep(); err != nil {
+		return err
+	}
+	maps.DeleteFunc(r.spilled.tables, func(target space, _ []spilledTable) bool { return target.kind == kindKeyChange })
+	return r.job.addDelta(checker.folded.finish(after, r.counts))
+}
+
+// constraintSteps checks the constraints of spilled index changes, a bounded number at a time. Each check
+// recounts its value in the final state, so a step can end anywhere.
+type constraintSteps struct {
+	pool      workerPool
+	after     state
+	folded    foldedRows
+	stepBytes int
+}
+
+func (c *constraintSteps) addTable(table *schema.Table) error {
+	for ordinal, index := range append(slices.Clip(table.Indexes), table.Primary) {
+		changes := c.after.spilled.newReader(getChangeSpace(table, index))
+		if changes == nil || !index.Unique && !isIndexInForeignKey(table, index) {
+			continue
+		}
+		var err error
+		for valid := changes.seek(nil); valid && err == nil; {
+			part := c.addPart(table, ordinal)
+			for ; valid && c.stepBytes < constraintStepBytes; valid = changes.next() {
+				part.add(changes.key, changes.value)
+				c.stepBytes += len(changes.key) + entryCostBytes
+			}
+			if c.stepBytes >= constraintStepBytes {
+				err = c.runStep()
+			}
+		}
+		if err := errors.Join(err, changes.close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addPart adds to the step an empty run of changes to one index.
+func (c *constraintSteps) addPart(table *schema.Table, ordinal int) *run {
+	changed := &tableChanges{table: table, indexChanges: make([]*run, len(table.Indexes)+1)}
+	for index := range changed.indexChanges {
+		changed.indexChanges[index] = new(run)
+	}
+	c.folded.tables = append(c.folded.tables, changed)
+	return changed.indexChanges[ordinal]
+}
+
+func (c *constraintSteps) runStep() error {
+	err := c.folded.checkConstraints(c.pool, c.after)
+	c.folded.tables, c.stepBytes = nil, 0
+	return err
+}

@@ -1,0 +1,245 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshdb/internal/snapshot"
+)
+
+const (
+	// snapshotDirectory, inside the store's directory, has one file per staged snapshot, named by its ID.
+	// The file is the chunks in order, each after its length. Whatever follows the last valid chunk is a torn
+	// write, which the next chunk overwrites.
+	snapshotDirectory = "snapshots"
+	chunkLengthBytes  = 4
+	// maxStagedSnapshotCount bounds the disk space of abandoned transfers. The least recently used one goes first.
+	maxStagedSnapshotCount = 8
+	// stagedSnapshotLifetime is the time without a chunk after which CollectGarbage discards a transfer.
+	stagedSnapshotLifetime = 24 * time.Hour
+)
+
+// SnapshotProgress describes a staged snapshot.
+type SnapshotProgress struct {
+	ID SnapshotID
+	// ChunkCount is the number of durable chunks, and so the index at which the transfer resumes.
+	ChunkCount uint64
+	IsComplete bool
+}
+
+type stagedSnapshot struct {
+	SnapshotProgress
+	byteCount int64
+	lastUse   time.Duration // on the age clock
+}
+
+// add accounts for the next chunk, whose encoding has encodedLength bytes.
+func (t *stagedSnapshot) add(chunk *snapshot.Chunk, encodedLength int) {
+	t.ChunkCount, t.IsComplete, t.byteCount = t.ChunkCount+1, chunk.IsLast, t.byteCount+chunkLengthBytes+int64(encodedLength)
+}
+
+// snapshotStaging lists the files in snapshotDirectory.
+type snapshotStaging struct {
+	mutex     sync.Mutex
+	snapshots []stagedSnapshot // most recently used first
+}
+
+func (g *snapshotStaging) getLocked(id SnapshotID) stagedSnapshot {
+	for _, staged := range g.snapshots {
+		if staged.ID == id {
+			return staged
+		}
+	}
+	return stagedSnapshot{SnapshotProgress: SnapshotProgress{ID: id}}
+}
+
+func (g *snapshotStaging) removeLocked(id SnapshotID) {
+	g.snapshots = slices.DeleteFunc(g.snapshots, func(staged stagedSnapshot) bool { return staged.ID == id })
+}
+
+func (s *Store) getSnapshotPath(name string) string {
+	return s.options.FileSystem.PathJoin(s.options.Directory, snapshotDirectory, name)
+}
+
+// loadStagedSnapshots finds the valid chunks of each staged snapshot.
+func (s *Store) loadStagedSnapshots() error {
+	fileSystem := s.options.FileSystem
+	if err := fileSystem.MkdirAll(s.getSnapshotPath(""), 0o700); err != nil {
+		return err
+	}
+	names, err := fileSystem.List(s.getSnapshotPath(""))
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		file, err := fileSystem.Open(s.getSnapshotPath(name))
+		if err != nil {
+			return err
+		}
+		reader := chunkReader{file: file}
+		for _, err = reader.readChunk(); err == nil && !reader.staged.IsComplete; {
+			_, err = reader.readChunk()
+		}
+		if err := file.Close(); err != nil {
+			return err
+		}
+		if reader.staged.lastUse = s.age.getAge(); reader.staged.ChunkCount > 0 && reader.staged.ID.String() == name {
+			s.staging.snapshots = append(s.staging.snapshots, reader.staged)
+		} else if err := fileSystem.Remove(s.getSnapshotPath(name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// StageSnapshotChunk verifies a chunk and stores it durably. The chunks of a snapshot arrive in order; one
+// that is already staged is ignored. Staging changes nothing that a view shows.
+func (s *Store) StageSnapshotChunk(encoded []byte) (SnapshotProgress, error) {
+	chunk, err := snapshot.DecodeChunk(encoded)
+	if err != nil {
+		return SnapshotProgress{}, markInvalidSnapshot(err)
+	}
+	s.staging.mutex.Lock()
+	defer s.staging.mutex.Unlock()
+	staged := s.staging.getLocked(chunk.ID)
+	if chunk.Index < staged.ChunkCount {
+		return staged.SnapshotProgress, nil
+	} else if chunk.Index > staged.ChunkCount || staged.IsComplete {
+		return staged.SnapshotProgress, fmt.Errorf("%w: chunk %d does not follow the %d staged chunks of snapshot %s",
+			ErrInvalidSnapshot, chunk.Index, staged.ChunkCount, chunk.ID)
+	}
+	if err := s.writeChunk(&staged, encoded); err != nil {
+		return staged.SnapshotProgress, fmt.Errorf("staging chunk %d of snapshot %s: %w", chunk.Index, chunk.ID, markDiskFull(err))
+	}
+	staged.add(&chunk, len(encoded))
+	staged.lastUse = s.age.getAge()
+	s.staging.removeLocked(chunk.ID)
+	s.staging.snapshots = slices.Insert(s.staging.snapshots, 0, staged)
+	if len(s.staging.snapshots) > maxStagedSnapshotCount {
+		err = s.discardSnapshotLocked(s.staging.snapshots[maxStagedSnapshotCount].ID)
+	}
+	return staged.SnapshotProgress, err
+}
+
+func (s *Store) writeChunk(staged *stagedSnapshot, encoded []byte) (err error) {
+	if err := s.disk.checkSpace(writerCommit, len(encoded)); err != nil {
+		return err
+	}
+	fileSystem := s.options.FileSystem
+	file, err := fileSystem.OpenReadWrite(s.getSnapshotPath(staged.ID.String()), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	record := append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)
+	if _, err := file.WriteAt(record, staged.byteCount); err != nil {
+		return err
+	}
+	if err := file.SyncData(); err != nil || staged.ChunkCount > 0 {
+		return err
+	}
+	return errors.Join(syncDirectory(fileSystem, s.getSnapshotPath("")), syncDirectory(fileSystem, s.options.Directory))
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// GetSnapshotProgress returns where the transfer of a snapshot resumes, also after a crash.
+func (s *Store) GetSnapshotProgress(id SnapshotID) SnapshotProgress {
+	s.staging.mutex.Lock()
+	defer s.staging.mutex.Unlock()
+	return s.staging.getLocked(id).SnapshotProgress
+}
+
+// ListStagedSnapshots returns the snapshots that have chunks staged. Those that this process used most
+// recently come first.
+func (s *Store) ListStagedSnapshots() (snapshots []SnapshotProgress) {
+	s.staging.mutex.Lock()
+	defer s.staging.mutex.Unlock()
+	for _, staged := range s.staging.snapshots {
+		snapshots = append(snapshots, staged.SnapshotProgress)
+	}
+	return snapshots
+}
+
+// DiscardSnapshot deletes the staged chunks of a snapshot, if there are any.
+func (s *Store) DiscardSnapshot(id SnapshotID) error {
+	s.staging.mutex.Lock()
+	defer s.staging.mutex.Unlock()
+	return s.discardSnapshotLocked(id)
+}
+
+func (s *Store) discardSnapshotLocked(id SnapshotID) error {
+	s.staging.removeLocked(id)
+	return s.options.FileSystem.RemoveAll(s.getSnapshotPath(id.String()))
+}
+
+func (s *Store) discardAbandonedSnapshots() (err error) {
+	s.staging.mutex.Lock()
+	defer s.staging.mutex.Unlock()
+	for _, staged := range slices.Clone(s.staging.snapshots) {
+		if s.age.getAge()-staged.lastUse > stagedSnapshotLifetime {
+			err = errors.Join(err, s.discardSnapshotLocked(staged.ID))
+		}
+	}
+	return err
+}
+
+// chunkReader reads a staged snapshot from its start, and verifies each chunk again.
+type chunkReader struct {
+	file   io.Reader
+	staged stagedSnapshot // the chunks read so far
+}
+
+func (r *chunkReader) readChunk() (snapshot.Chunk, error) {
+	var length [chunkLengthBytes]byte
+	if err := r.readFully(length[:]); err != nil {
+		return snapshot.Chunk{}, err
+	}
+	encoded := make([]byte, min(binary.BigEndian.Uint32(length[:]), snapshot.MaxChunkBytes))
+	if err := r.readFully(encoded); err != nil {
+		return snapshot.Chunk{}, err
+	}
+	chunk, err := snapshot.DecodeChunk(encoded)
+	if err == nil && (chunk.Index != r.staged.ChunkCount || chunk.Index > 0 && chunk.ID != r.staged.ID) {
+		err = fmt.Errorf("chunk %d is stored at index %d", chunk.Index, r.staged.ChunkCount)
+	}
+	if err != nil {
+		return snapshot.Chunk{}, markInvalidSnapshot(err)
+	}
+	r.staged.ID = chunk.ID
+	r.staged.add(&chunk, len(encoded))
+	return chunk, nil
+}
+
+func (r *chunkReader) readFully(buffer []byte) error {
+	_, err := io.ReadFull(r.file, buffer)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: the staged file ends after %d chunks", ErrInvalidSnapshot, r.staged.ChunkCount)
+	}
+	return err
+}
+
+// readFrame returns the next frame.
+func (r *chunkReader) readFrame() (frame []byte, err error) {
+	for len(frame) <= snapshot.MaxFrameBytes {
+		chunk, err := r.readChunk()
+		if frame = append(frame, chunk.Payload...); chunk.EndsFrame || err != nil {
+			return frame, err
+		}
+	}
+	return nil, fmt.Errorf("%w: a frame is above the limit of %d bytes", ErrInvalidSnapshot, snapshot.MaxFrameBytes)
+}

@@ -1,0 +1,160 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"container/heap"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+)
+
+// spilledTableBytes is small enough to give each worker a table in every step of a join.
+const spilledTableBytes = 8 << 20
+
+// spill is a layer too large for memory. It is kept as sorted tables in the staging directory, which a
+// state can read as part of the database, and which Pebble finally ingests as they are.
+//
+// The tables of a space can overlap while they are added, the later ones taking precedence. After
+// mergeOverlaps they are ascending and disjoint, and only then may a state refer to the spill.
+type spill struct {
+	mutex  sync.Mutex // guards files while workers add tables
+	files  ingestion
+	tables map[space][]spilledTable
+}
+
+type spilledTable struct {
+	path              string
+	firstKey, lastKey []byte
+}
+
+func newSpill(s *Store) *spill {
+	return &spill{files: ingestion{store: s}, tables: map[space][]spilledTable{}}
+}
+
+// addLayer writes a layer to new tables, in parallel.
+func (p *spill) addLayer(pool workerPool, writes layer) error {
+	var planned [][]tablePart
+	for _, target := range writes.listSpaces() {
+		planned = append(planned, splitLayer(layer{target: writes[target]}, spilledTableBytes)...)
+	}
+	written := make([]spilledTable, len(planned))
+	err := pool.run(len(planned), func(index int) (err error) {
+		written[index], err = p.writeTable(planned[index])
+		return err
+	})
+	for index, parts := range planned {
+		p.tables[parts[0].target] = append(p.tables[parts[0].target], written[index])
+	}
+	return err
+}
+
+func (p *spill) writeTable(parts []tablePart) (spilledTable, error) {
+	p.mutex.Lock()
+	path := p.files.addPath()
+	p.mutex.Unlock()
+	first, last := parts[0], parts[len(parts)-1]
+	firstKey, lastKey := first.source.getKey(first.entries[0]), last.source.getKey(last.entries[len(last.entries)-1])
+	return spilledTable{path, bytes.Clone(firstKey), bytes.Clone(lastKey)}, p.files.writeTable(path, parts)
+}
+
+// mergeOverlaps completes the external sort of each space whose tables overlap.
+func (p *spill) mergeOverlaps(pool workerPool) error {
+	var targets []space
+	for target, tables := range p.tables {
+		for index := 1; index < len(tables); index++ {
+			if bytes.Compare(tables[index-1].lastKey, tables[index].firstKey) >= 0 {
+				targets = append(targets, target)
+				break
+			}
+		}
+	}
+	// The largest merges start first, so that the workers finish together.
+	slices.SortFunc(targets, func(left, right space) int { return cmp.Compare(len(p.tables[right]), len(p.tables[left])) })
+	merged := make([][]spilledTable, len(targets))
+	err := pool.run(len(targets), func(index int) (err error) {
+		merged[index], err = p.mergeTables(targets[index])
+		return err
+	})
+	for index, target := range targets {
+		for _, input := range p.tables[target] {
+			err = errors.Join(err, p.files.store.options.FileSystem.Remove(input.path))
+		}
+		p.tables[target] = merged[index]
+	}
+	return err
+}
+
+func (p *spill) mergeTables(target space) (merged []spilledTable, err error) {
+	var inputs mergeHeap
+	for index := range p.tables[target] {
+		input := mergeInput{&spillReader{store: p.files.store, target: target, tables: p.tables[target][index : index+1]}, index}
+		defer func() { err = errors.Join(err, input.close()) }()
+		if input.seek(nil) {
+			inputs = append(inputs, input)
+		}
+	}
+	var output run
+	var previousKey []byte
+	for heap.Init(&inputs); len(inputs) > 0; {
+		if first := inputs[0]; previousKey == nil || !bytes.Equal(first.key, previousKey) {
+			output.add(first.key, first.value)
+			previousKey = append(previousKey[:0], first.key...)
+		}
+		if inputs[0].next() {
+			heap.Fix(&inputs, 0)
+		} else {
+			heap.Pop(&inputs)
+		}
+		if len(output.data) >= spilledTableBytes || len(inputs) == 0 && len(output.entries) > 0 {
+			written, err := p.writeTable([]tablePart{{target, &output, output.entries}})
+			if err != nil {
+				return nil, err
+			}
+			merged, output.data, output.entries = append(merged, written), output.data[:0], output.entries[:0]
+		}
+	}
+	return merged, nil
+}
+
+type mergeInput struct {
+	*spillReader
+	precedence int
+}
+
+// mergeHeap orders inputs by their current key, and then the latest first.
+type mergeHeap []mergeInput
+
+func (h mergeHeap) Len() int             { return len(h) }
+func (h mergeHeap) Swap(left, right int) { h[left], h[right] = h[right], h[left] }
+func (h *mergeHeap) Push(input any)      { *h = append(*h, input.(mergeInput)) }
+
+func (h mergeHeap) Less(left, right int) bool {
+	return cmp.Or(bytes.Compare(h[left].key, h[right].key), h[right].precedence-h[left].precedence) < 0
+}
+
+func (h *mergeHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// newReader returns a reader of the writes to target, or nil if there are none. p can be nil.
+func (p *spill) newReader(target space) *spillReader {
+	if p == nil || len(p.tables[target]) == 0 {
+		return nil
+	}
+	return &spillReader{store: p.files.store, target: target, tables: p.tables[target]}
+}
+
+// listPaths returns the tables to ingest.
+func (p *spill) listPaths() (paths []string) {
+	for tables := range maps.Values(p.tables) {
+		for _, table := range tables {
+			paths = append(paths, table.path)
+		}
+	}
+	slices.Sort(paths)
+	return paths
+}

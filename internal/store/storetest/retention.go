@@ -1,0 +1,70 @@
+package storetest
+
+import (
+	"context"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/store"
+)
+
+// CollectAll collects all garbage that is eligible, whatever its age.
+func (n *Node) CollectAll() store.CollectionResult {
+	n.t.Helper()
+	result, err := n.CollectGarbage(context.Background(), 0)
+	require.NoError(n.t, err)
+	return result
+}
+
+// GetTotalCounts returns the sizes of all tables together.
+func (n *Node) GetTotalCounts() store.TableCounts {
+	view := n.AcquireView()
+	defer view.Release()
+	return view.GetTotalCounts()
+}
+
+// ExportSnapshot returns the chunks of a snapshot for a peer that holds coverage.
+func (n *Node) ExportSnapshot(coverage causal.Coverage) (chunks [][]byte) {
+	n.t.Helper()
+	exporter, err := n.NewSnapshotExporter(coverage)
+	require.NoError(n.t, err)
+	defer exporter.Close()
+	for isLast := false; !isLast; {
+		var chunk []byte
+		chunk, isLast, err = exporter.ReadChunk(context.Background(), uint64(len(chunks)))
+		require.NoError(n.t, err)
+		chunks = append(chunks, chunk)
+	}
+	return chunks
+}
+
+// StageSnapshot stages chunks, and returns their snapshot's ID.
+func (n *Node) StageSnapshot(chunks [][]byte) (id store.SnapshotID) {
+	n.t.Helper()
+	for _, chunk := range chunks {
+		progress, err := n.StageSnapshotChunk(chunk)
+		require.NoError(n.t, err)
+		id = progress.ID
+	}
+	return id
+}
+
+// PullSnapshot is Pull by state sync.
+func (n *Node) PullSnapshot(source *Node) store.JoinResult {
+	n.t.Helper()
+	result, err := n.JoinSnapshot(context.Background(), n.StageSnapshot(source.ExportSnapshot(n.GetCoverage())))
+	require.NoError(n.t, err)
+	require.NoError(n.t, source.Confirm(n.GetCoverage()))
+	return result
+}
+
+// CatchUp is Pull or PullSnapshot, whichever source would choose.
+func (n *Node) CatchUp(source *Node) {
+	n.t.Helper()
+	if source.NeedsStateSync(n.GetCoverage()) {
+		n.PullSnapshot(source)
+	} else {
+		n.Pull(source)
+	}
+}
