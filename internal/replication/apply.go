@@ -1,0 +1,230 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/store"
+)
+
+type segmentState int
+
+const (
+	stateBuffered segmentState = iota
+	stateDecoding
+	stateDecoded
+	stateApplying
+	stateDropped
+)
+
+// pendingSegment is a received segment on its way into the store.
+type pendingSegment struct {
+	request   *request
+	state     segmentState
+	batch     commit.Batch
+	itemBytes int
+	ranges    []causal.Range
+	size      commit.Size
+	// dependencies holds, for each epoch, the last commit outside the segment that it depends on.
+	dependencies []causal.Dot
+}
+
+func (s *pendingSegment) addTo(coverage causal.Coverage) {
+	for _, held := range s.ranges {
+		coverage.Add(causal.Dot{Epoch: held.Epoch, Sequence: held.Last})
+	}
+}
+
+// batchSize measures decoded segments against the limits of one Apply.
+type batchSize struct{ operationCount, byteCount int }
+
+func (b *batchSize) add(size commit.Size, sign int) {
+	b.operationCount += sign * size.OperationCount
+	b.byteCount += sign * size.DecodedBytes
+}
+
+func (b *batchSize) isFull() bool {
+	return b.operationCount >= maxBatchOperationCount || b.byteCount >= maxBatchBytes
+}
+
+// applier is the state of the pipeline from received segments to Replica.Apply. Whatever is decoded when an
+// Apply ends forms the next one, so batches grow by themselves when data arrives faster than it applies.
+type applier struct {
+	bufferedBytes int       // of all links, open or closed
+	waiting       batchSize // segments that are decoding or decoded
+	decodingCount int
+	isApplying    bool
+	// isolatedCount is the number of segments to apply one by one, to find which of them made an Apply fail.
+	isolatedCount int
+}
+
+func (m *Machine) scheduleDecoding() {
+	for requestIndex, pending := range m.requests {
+		for segmentIndex, segment := range pending.segments {
+			if m.decodingCount >= m.decoderCount {
+				return
+			}
+			if segment.state != stateBuffered {
+				continue
+			}
+			isExempt := segmentIndex == 0 && (requestIndex == 0 || segment.size.DecodedBytes <= smallSegmentBytes)
+			if m.waiting.isFull() && !isExempt {
+				break
+			}
+			m.decode(segment)
+		}
+	}
+}
+
+func (m *Machine) decode(segment *pendingSegment) {
+	segment.state = stateDecoding
+	segment.request.link.addBufferedBytes(-segment.itemBytes)
+	m.waiting.add(segment.size, 1)
+	m.decodingCount++
+	var err error
+	m.startTask(func(context.Context) {
+		if segment.batch.Commits, err = segment.batch.Segment.Decode(); err == nil {
+			segment.dependencies = listDependencies(segment.batch.Commits, segment.ranges)
+		}
+	}, func() {
+		m.decodingCount--
+		if segment.state == stateDropped {
+			return
+		}
+		if segment.state = stateDecoded; err != nil {
+			m.reject(segment.request, err)
+		}
+	})
+}
+
+func listDependencies(commits []commit.Commit, ranges []causal.Range) []causal.Dot {
+	firsts, dependencies := make(causal.Coverage, len(ranges)), causal.Coverage{}
+	for _, held := range ranges {
+		firsts[held.Epoch] = held.First
+	}
+	addIfOutside := func(dot causal.Dot) {
+		if first, isHeld := firsts[dot.Epoch]; !isHeld || dot.Sequence < first {
+			dependencies.Add(dot)
+		}
+	}
+	for index := range commits {
+		addIfOutside(commits[index].GetPredecessor())
+		for _, parent := range commits[index].Parents {
+			addIfOutside(parent)
+		}
+	}
+	dots := make([]causal.Dot, 0, len(dependencies))
+	for _, epoch := range slices.Sorted(maps.Keys(dependencies)) {
+		dots = append(dots, causal.Dot{Epoch: epoch, Sequence: dependencies[epoch]})
+	}
+	return dots
+}
+
+// reject ends the link that delivered an unusable segment, and drops what is left of it.
+func (m *Machine) reject(rejected *request, cause error) {
+	m.cancelRequests(func(pending *request) bool { return pending.link == rejected.link && pending.id >= rejected.id }, true)
+	m.Abort(rejected.link, cause)
+}
+
+// dropSegments drops a request's segments that are not being applied, and passes their ranges to abandon.
+func (m *Machine) dropSegments(pending *request, abandon func(causal.Range)) {
+	pending.segments = slices.DeleteFunc(pending.segments, func(segment *pendingSegment) bool {
+		switch segment.state {
+		case stateApplying:
+			return false
+		case stateBuffered:
+			pending.link.addBufferedBytes(-segment.itemBytes)
+		default:
+			m.waiting.add(segment.size, -1)
+		}
+		segment.state = stateDropped
+		pending.link.addCounts(Counts{Duplicates: int64(segment.size.CommitCount)})
+		for _, held := range segment.ranges {
+			abandon(held)
+		}
+		return true
+	})
+}
+
+// selectBatch returns decoded segments whose dependencies are held or precede them. One pass finds them
+// all, because a request depends only on older ones.
+func (m *Machine) selectBatch() (selected []*pendingSegment) {
+	var size batchSize
+	added := causal.Coverage{}
+	isMissing := func(dot causal.Dot) bool { return !m.local.Covers(dot) && !added.Covers(dot) }
+	for requestIndex, pending := range m.requests {
+		for _, segment := range pending.segments {
+			if size.isFull() || m.isolatedCount > 0 && len(selected) > 0 {
+				return selected
+			}
+			if segment.state != stateDecoded {
+				break
+			}
+			if index := slices.IndexFunc(segment.dependencies, isMissing); index >= 0 {
+				if requestIndex > 0 || len(selected) > 0 {
+					break
+				}
+				m.reject(pending, fmt.Errorf("%w: a segment depends on commit %s, which was not announced before it", ErrProtocol, segment.dependencies[index]))
+				return m.selectBatch()
+			}
+			selected = append(selected, segment)
+			segment.addTo(added)
+			size.add(segment.size, 1)
+		}
+	}
+	return selected
+}
+
+func (m *Machine) scheduleApply() {
+	if m.isApplying || len(m.requests) == 0 {
+		return
+	}
+	selected := m.selectBatch()
+	if len(selected) == 0 {
+		return
+	}
+	m.isApplying = true
+	batches, duplicateCounts := make([]commit.Batch, len(selected)), make([]int64, len(selected))
+	for index, segment := range selected {
+		segment.state, batches[index] = stateApplying, segment.batch
+		m.waiting.add(segment.size, -1)
+		for _, held := range segment.ranges {
+			duplicateCounts[index] += int64(min(max(m.local[held.Epoch], held.First-1), held.Last) - (held.First - 1))
+		}
+	}
+	var result store.ApplyResult
+	var err error
+	m.startTask(func(ctx context.Context) { result, err = m.replica.Apply(ctx, batches) }, func() {
+		m.isApplying, m.isolatedCount = false, max(0, m.isolatedCount-1)
+		if err != nil {
+			m.failApply(selected, err)
+			return
+		}
+		m.refresh()
+		for index, segment := range selected {
+			segment.request.segments[0] = nil
+			segment.request.segments = segment.request.segments[1:]
+			segment.request.link.addCounts(Counts{Duplicates: duplicateCounts[index]})
+			result.DuplicateCount -= int(duplicateCounts[index])
+		}
+		// The rest entered the store by another way during the Apply.
+		m.totals.Duplicates += int64(result.DuplicateCount)
+		m.removeFinishedRequests()
+	})
+}
+
+func (m *Machine) failApply(selected []*pendingSegment, cause error) {
+	for _, segment := range selected {
+		segment.state = stateDecoded
+		m.waiting.add(segment.size, 1)
+	}
+	if slices.ContainsFunc(selected, func(segment *pendingSegment) bool { return segment.request.link != selected[0].request.link }) {
+		m.isolatedCount = len(selected)
+		return
+	}
+	m.reject(selected[0].request, fmt.Errorf("applying commits from %s: %w", selected[0].request.link.options.Member, cause))
+}

@@ -1,0 +1,85 @@
+package replication
+
+import (
+	"time"
+
+	"meshdb/internal/commit"
+)
+
+// Sizes. Together they bound the memory that a peer can make this node use.
+const (
+	// MaxMessageBytes bounds a message. The largest is a request with a range for each of a million epochs.
+	MaxMessageBytes = 32 << 20
+	// maxItemBytes bounds a segment or snapshot chunk. It leaves room for a largest commit that does not
+	// compress. The buffer grows only as bytes arrive.
+	maxItemBytes = commit.MaxSegmentBodyBytes + commit.MaxSegmentHeaderBytes + 64<<20
+	// maxEpochCount bounds the epochs in which a peer can differ from this node: three times as many as
+	// 640 nodes open in 500 restarts each.
+	maxEpochCount = 1 << 20
+	// maxReasonBytes bounds the text of a Close, which ends up in the log.
+	maxReasonBytes = 1024
+	// dataBytes is the payload of a Data message: one TLS record. Other messages pass between two of them.
+	dataBytes = 16<<10 - 64
+
+	// maxRequestCount bounds a link's unanswered requests. At one announcement per maxAnnouncementDelay,
+	// it fills a round trip of 400 ms.
+	maxRequestCount = 8
+	// maxBufferedBytes bounds a link's received segments that wait for a decoder, and so its window: about
+	// one batch, and enough for 800 Mbit/s over 80 ms.
+	maxBufferedBytes = 8 << 20
+	// maxTotalBufferedBytes stops new requests while closed links' segments wait to be applied.
+	maxTotalBufferedBytes = 16 * maxBufferedBytes
+	// minWindowBytes is the credit with which a link starts. It fills 2 Mbit/s over 200 ms.
+	minWindowBytes = 64 << 10
+	// readAheadBytes is how much of a response is read from the store before it is sent.
+	readAheadBytes = 1 << 20
+
+	// A batch closes at either limit. The store's cost per operation is flat from about 250,000 operations.
+	// One batch is applied while the next is decoded.
+	maxBatchOperationCount = 250_000
+	maxBatchBytes          = 48 << 20
+	// smallSegmentBytes is the decoded size up to which a request's first segment is decoded whatever
+	// else waits, so that segments with missing dependencies cannot starve other links.
+	smallSegmentBytes = 4 << 20
+
+	// maxPartialItemCount bounds the interrupted items kept for a later connection: a clinic's laptops.
+	maxPartialItemCount = 16
+	// maxExportCount bounds the open snapshots, each of which holds a view and a few chunks. Further
+	// requests wait.
+	maxExportCount = 16
+	// maxBaselineCount bounds the members whose last summaries are remembered, at 30 KB each in a fleet of 640.
+	maxBaselineCount = 128
+)
+
+// Timeouts.
+const (
+	// After announcing n commits a node waits n times announcementDelayPerCommit, up to
+	// maxAnnouncementDelay. Below 200 commits/s each commit is thus announced at once, and above it the
+	// number of messages does not grow with the load.
+	announcementDelayPerCommit = 5 * time.Millisecond
+	maxAnnouncementDelay       = 50 * time.Millisecond
+
+	// A silent link is pinged after minPingInterval. While nothing else happens the interval grows by
+	// pingIntervalFactor up to maxPingInterval, which costs about 400 KB a day and keeps NAT entries alive.
+	minPingInterval    = 2 * time.Second
+	maxPingInterval    = time.Minute
+	pingIntervalFactor = 4
+	// A link whose ping is unanswered for unresponsiveTimeout gets no request and is replaced. It is closed
+	// only after deadTimeout, because it may be the only one.
+	unresponsiveTimeout = 3 * time.Second
+	deadTimeout         = 15 * time.Second
+	// heartbeatInterval is the longest that a receiver stays silent. The sender's pings wait behind its data.
+	heartbeatInterval = time.Second
+
+	// ratePeriod is the time over which the rate of a link with unanswered requests is measured.
+	ratePeriod = 2 * time.Second
+	// fastRate, in bytes per ratePeriod, is where a link delivers about as fast as the store applies.
+	fastRate = 8 << 20
+	// For penaltyDuration after requests were moved off a link, it gets a request only for commits that
+	// no other link has announced within penaltyDelay.
+	penaltyDuration = 30 * time.Second
+	penaltyDelay    = time.Second
+
+	// resumeTimeout is how long a partial item or a snapshot waits for its peer to reconnect.
+	resumeTimeout = 5 * time.Minute
+)

@@ -1,0 +1,178 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meshdb/internal/causal"
+)
+
+// ErrClosedByPeer reports a link that the other side ended, and is followed by its reason.
+var ErrClosedByPeer = errors.New("the peer closed the connection")
+
+// LinkOptions describes a connection.
+type LinkOptions struct {
+	// Member is the authenticated name of the other side.
+	Member string
+	// IsOneShot, on the dialling side, ends the link without an error once each side holds durably all that
+	// the other held at the start.
+	IsOneShot bool
+	// Confirmed is the last Link.GetConfirmed of earlier links to the member.
+	Confirmed causal.Vector
+}
+
+// Link is the protocol state of one connection. Its methods need the same exclusion as its machine's.
+type Link struct {
+	machine  *Machine
+	options  LinkOptions
+	openedAt time.Duration
+	counts   Counts
+	isClosed bool
+	err      error
+	// finalConfirmed is GetConfirmed at the end of the link, after which held is no longer maintained.
+	finalConfirmed causal.Vector
+
+	comparison
+	// held is the peer's commit set as a difference: for an epoch that is absent, the peer holds what
+	// Machine.local does. It is nil until the vectors are compared.
+	held        causal.Coverage
+	unannounced map[causal.Epoch]Tip
+	// confirmationNumber names the last task that carries what the peer has confirmed.
+	confirmationNumber uint64
+
+	liveness
+	requester
+	receiver
+	responder
+	isFinishSent, isFinishRequested bool
+}
+
+// GetError returns why the link ended, which is nil for a completed one-shot sync.
+func (l *Link) GetError() error { return l.err }
+
+// GetCounts returns the commits that crossed the link.
+func (l *Link) GetCounts() Counts { return l.counts }
+
+// IsCompared reports whether both sides know each other's commit set.
+func (l *Link) IsCompared() bool { return l.held != nil && l.isComparedByPeer }
+
+// IsResponsive reports whether the link is open and has answered recently.
+func (l *Link) IsResponsive() bool { return !l.isClosed && !l.isUnresponsive }
+
+// IsRecovering reports whether the peer holds commits that this node has lost and not yet got back.
+func (l *Link) IsRecovering() bool { return !l.isClosed && l.hasLostCommits && len(l.awaitedHere) > 0 }
+
+// Holds reports whether the peer has confirmed dot, which this node holds.
+func (l *Link) Holds(dot causal.Dot) bool {
+	return l.held != nil && !l.isClosed && dot.Sequence <= l.getHeld(dot.Epoch)
+}
+
+func (l *Link) getHeld(epoch causal.Epoch) uint64 {
+	if last, differs := l.held[epoch]; differs {
+		return last
+	}
+	return l.machine.local[epoch]
+}
+
+// CountDifference returns the numbers of commits that only this node and only the peer hold.
+func (l *Link) CountDifference() (onlyHere, onlyThere int64) {
+	for epoch, last := range l.held {
+		difference := int64(l.machine.local[epoch]) - int64(last)
+		onlyHere, onlyThere = onlyHere+max(0, difference), onlyThere+max(0, -difference)
+	}
+	return onlyHere, onlyThere
+}
+
+// GetConfirmed returns a vector of the commits that both sides hold, or nil before the comparison.
+func (l *Link) GetConfirmed() causal.Vector {
+	if l.held == nil || l.isClosed {
+		return l.finalConfirmed
+	}
+	vector := causal.Vector{}
+	for _, tip := range l.machine.tips {
+		dot := tip.Dot
+		for !dot.IsZero() && l.getHeld(dot.Epoch) == 0 {
+			dot = l.machine.getContinued(dot.Epoch)
+		}
+		if !dot.IsZero() {
+			vector = append(vector, causal.Dot{Epoch: dot.Epoch, Sequence: min(dot.Sequence, l.getHeld(dot.Epoch))})
+		}
+	}
+	return vector
+}
+
+func (l *Link) send(message Message) {
+	if !l.isClosed {
+		l.observeSent(message)
+		l.machine.output.Messages = append(l.machine.output.Messages, Envelope{l, message})
+	}
+}
+
+func (l *Link) addCounts(added Counts) {
+	for _, counts := range []*Counts{&l.counts, &l.machine.totals} {
+		counts.Sent += added.Sent
+		counts.Received += added.Received
+		counts.Duplicates += added.Duplicates
+	}
+}
+
+// isExpected reports whether the link's state allows the peer to send message.
+func (l *Link) isExpected(message Message) bool {
+	switch message.(type) {
+	case *Close, *Ping, *Pong, *Credit:
+		return true
+	case *Hello:
+		return !l.hasHello
+	case *Summary:
+		return l.hasHello && !l.hasSummary
+	case *AncestryQuery:
+		return l.hasSummary && !l.isQueryAnswered
+	case *Ancestry:
+		return l.hasSummary && l.held == nil
+	case *Comparison:
+		return l.hasSummary && !l.isComparedByPeer
+	default:
+		return l.IsCompared()
+	}
+}
+
+// finish tracks the exchange of what each side held at the start, and ends a one-shot sync after it.
+func (l *Link) finish() {
+	m := l.machine
+	if !l.IsCompared() || l.isClosed {
+		return
+	}
+	wasRecovering := l.IsRecovering()
+	l.awaitedHere = dropSatisfied(l.awaitedHere, m.local.Covers)
+	l.awaitedThere = dropSatisfied(l.awaitedThere, l.Holds)
+	m.output.HasLinkChanged = m.output.HasLinkChanged || wasRecovering != l.IsRecovering()
+
+	if l.options.IsOneShot && !l.isFinishSent && len(l.awaitedHere)+len(l.awaitedThere) == 0 && m.isConfirmed(l) {
+		l.flushAnnouncement()
+		l.send(&Finish{})
+		l.isFinishSent = true
+	}
+	if l.isFinishRequested && m.isConfirmed(l) {
+		l.send(&Close{})
+		m.Disconnect(l, nil)
+	}
+}
+
+// dropSatisfied removes satisfied tips from the end of tips, so that repeated calls take linear time in total.
+func dropSatisfied(tips []Tip, isSatisfied func(causal.Dot) bool) []Tip {
+	for index, tip := range slices.Backward(tips) {
+		if !isSatisfied(tip.Dot) {
+			return tips[:index+1]
+		}
+	}
+	return nil
+}
+
+func (l *Link) getCloseError(message *Close) error {
+	if message.Reason == "" && l.isFinishSent {
+		return nil
+	}
+	return fmt.Errorf("%w: %q", ErrClosedByPeer, message.Reason)
+}

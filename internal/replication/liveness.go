@@ -1,0 +1,85 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// ErrTimeout reports a peer that stopped answering.
+var ErrTimeout = errors.New("the peer does not answer")
+
+// liveness detects a dead or paused peer: within seconds while the link is or was recently in use, and at
+// almost no cost while it is idle.
+type liveness struct {
+	lastHeardAt, lastSentAt time.Duration
+	pingInterval            time.Duration
+	pingSentAt              time.Duration
+	isPingOutstanding       bool
+	isUnresponsive          bool
+	// isHeartbeatOwed means that bulk data arrived after this side last sent anything.
+	isHeartbeatOwed bool
+}
+
+// ObserveTraffic tells the machine that a part of a long message has arrived.
+func (m *Machine) ObserveTraffic(now time.Duration, link *Link) {
+	m.now = now
+	link.observeMessage(&Data{})
+}
+
+func isKeepalive(message Message) bool {
+	switch message.(type) {
+	case *Ping, *Pong:
+		return true
+	default:
+		return false
+	}
+}
+
+func (l *Link) observeMessage(message Message) {
+	if l.isUnresponsive {
+		l.machine.output.HasLinkChanged = true
+	}
+	l.lastHeardAt, l.isPingOutstanding, l.isUnresponsive = l.machine.now, false, false
+	if _, isData := message.(*Data); isData {
+		l.isHeartbeatOwed = true
+	}
+	if !isKeepalive(message) {
+		l.pingInterval = minPingInterval
+	}
+}
+
+func (l *Link) observeSent(message Message) {
+	l.lastSentAt, l.isHeartbeatOwed = l.machine.now, false
+	if !isKeepalive(message) {
+		l.pingInterval = minPingInterval
+	}
+}
+
+func (l *Link) sendKeepalive() {
+	m := l.machine
+	if l.isHeartbeatOwed && m.isDue(l.lastSentAt+heartbeatInterval) {
+		l.send(&Pong{})
+	}
+	if !l.isPingOutstanding && m.isDue(l.lastHeardAt+l.pingInterval) {
+		l.send(&Ping{})
+		l.pingSentAt, l.isPingOutstanding = m.now, true
+		if l.IsCompared() && !l.options.IsOneShot && !l.isAwaitingData() {
+			l.pingInterval = min(l.pingInterval*pingIntervalFactor, maxPingInterval)
+		}
+		m.isDue(m.now + unresponsiveTimeout)
+	}
+}
+
+func (l *Link) detectFailure() {
+	m := l.machine
+	if !l.isPingOutstanding {
+		return
+	}
+	if !l.isUnresponsive && m.isDue(l.pingSentAt+unresponsiveTimeout) {
+		l.isUnresponsive, m.output.HasLinkChanged = true, true
+	}
+	if m.isDue(l.pingSentAt + deadTimeout) {
+		m.Abort(l, fmt.Errorf("%w: no reply to a ping for %s", ErrTimeout, deadTimeout))
+	}
+}

@@ -1,0 +1,155 @@
+package replication
+
+import (
+	"meshdb/internal/causal"
+	"meshdb/internal/store"
+)
+
+// ProtocolVersion is the version of the messages in this file. Both sides of a link must have the same.
+const ProtocolVersion = 1
+
+// Message is one of the pointer types in this file. A message is immutable once it is sent.
+type Message interface {
+	// code encodes or decodes the message's fields.
+	code(c *coder)
+}
+
+// Tip is the last commit that a node holds of one epoch.
+type Tip struct {
+	causal.Dot
+	// Fingerprint is the start of the commit's chain hash, or zero if the sender does not know it.
+	Fingerprint uint64
+}
+
+// Hello opens a link. Its version comes first in every version of the protocol.
+type Hello struct {
+	Version uint64
+	// Baseline is the digest of the last Summary received from the other member, or zero.
+	Baseline uint64
+}
+
+// Summary answers Hello with the sender's version vector.
+type Summary struct {
+	// IsDelta means that the vector is the baseline without Removed, and with Tips added or replaced.
+	IsDelta bool
+	Tips    []Tip
+	Removed []causal.Epoch
+}
+
+// AncestryQuery names the epochs in a Summary that the sender has no record of.
+type AncestryQuery struct{ Epochs []causal.Epoch }
+
+// Ancestry answers AncestryQuery with the commits that those epochs continue, recursively, up to and
+// including the first in an epoch that the other side knows.
+type Ancestry struct{ Dots []causal.Dot }
+
+// Comparison says that the sender knows the receiver's commit set, and accepts announcements.
+type Comparison struct {
+	// HasLostCommits means that the sender holds commits that the receiver once had and now lacks.
+	HasLostCommits bool
+}
+
+// Announcement lists every epoch that advanced since the Summary or the previous Announcement. It both
+// offers those commits and confirms that they are durable.
+type Announcement struct{ Tips []Tip }
+
+// ResumePoint names the bytes of an item that an earlier connection delivered.
+type ResumePoint struct {
+	Digest uint64
+	Offset uint64
+}
+
+// LogRequest asks for announced commits, as segments in causal order. Requests are answered in order.
+type LogRequest struct {
+	ID     uint64
+	Ranges []causal.Range
+	Resume ResumePoint
+}
+
+// SnapshotRequest asks for the chunks of a snapshot of what the sender lacks.
+type SnapshotRequest struct {
+	ID uint64
+	// Staged lists interrupted transfers, of which the receiver continues one if it still can.
+	Staged []store.SnapshotProgress
+	Resume ResumePoint
+}
+
+// Cancel ends a request. For a snapshot it is also sent after the last chunk is durable.
+type Cancel struct{ ID uint64 }
+
+// Data is a part of an item, which is a segment or a snapshot chunk.
+type Data struct {
+	ID             uint64
+	Digest         uint64 // of the whole item
+	Length, Offset uint64
+	Bytes          []byte
+}
+
+// Pruned answers a LogRequest for commits that the sender no longer retains.
+type Pruned struct{ ID uint64 }
+
+// Credit allows Data until the total length of Data.Bytes on the link reaches Limit.
+type Credit struct{ Limit uint64 }
+
+// Ping asks for a Pong.
+type Ping struct{}
+
+// Pong answers Ping.
+type Pong struct{}
+
+// Finish asks the receiver to record the sender's confirmations and then to send Close.
+type Finish struct{}
+
+// Close is the last message of a link. Reason is empty if it answers Finish.
+type Close struct{ Reason string }
+
+func (m *Hello) code(c *coder) {
+	c.codeNumber(&m.Version)
+	if m.Version == ProtocolVersion {
+		c.codeDigest(&m.Baseline)
+	} else {
+		c.skipRest()
+	}
+}
+
+func (m *Summary) code(c *coder) {
+	c.codeFlag(&m.IsDelta)
+	codeList(c, &m.Tips, c.codeTip)
+	codeList(c, &m.Removed, c.codeEpoch)
+}
+
+func (m *AncestryQuery) code(c *coder) { codeList(c, &m.Epochs, c.codeEpoch) }
+func (m *Ancestry) code(c *coder)      { codeList(c, &m.Dots, c.codeDot) }
+func (m *Comparison) code(c *coder)    { c.codeFlag(&m.HasLostCommits) }
+func (m *Announcement) code(c *coder)  { codeList(c, &m.Tips, c.codeTip) }
+
+func (m *LogRequest) code(c *coder) {
+	c.codeNumber(&m.ID)
+	codeList(c, &m.Ranges, c.codeRange)
+	c.codeResumePoint(&m.Resume)
+}
+
+func (m *SnapshotRequest) code(c *coder) {
+	c.codeNumber(&m.ID)
+	codeList(c, &m.Staged, func(staged *store.SnapshotProgress) {
+		c.codeArray(staged.ID[:])
+		c.codeNumber(&staged.ChunkCount)
+	})
+	c.codeResumePoint(&m.Resume)
+}
+
+func (m *Data) code(c *coder) {
+	c.codeNumber(&m.ID)
+	c.codeDigest(&m.Digest)
+	c.codeNumber(&m.Length)
+	c.codeNumber(&m.Offset)
+	c.codeBytes(&m.Bytes)
+}
+
+func (m *Cancel) code(c *coder) { c.codeNumber(&m.ID) }
+func (m *Pruned) code(c *coder) { c.codeNumber(&m.ID) }
+func (m *Credit) code(c *coder) { c.codeNumber(&m.Limit) }
+func (*Ping) code(*coder)       {}
+func (*Pong) code(*coder)       {}
+func (*Finish) code(*coder)     {}
+func (m *Close) code(c *coder)  { c.codeText(&m.Reason, maxReasonBytes) }

@@ -1,0 +1,49 @@
+package replication
+
+import (
+	"context"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/store"
+)
+
+// Replica is what a machine needs of a store; the methods of store.Store and store.View document them.
+// The machine itself calls only GetGraph. The other methods are called by Task.Run, possibly concurrently.
+type Replica interface {
+	GetGraph() *causal.Graph
+	ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) error
+	Apply(ctx context.Context, batches []commit.Batch) (store.ApplyResult, error)
+	Confirm(coverage causal.Coverage) error
+
+	NewSnapshotExporter(peer causal.Coverage) (*store.SnapshotExporter, error)
+	ListStagedSnapshots() []store.SnapshotProgress
+	StageSnapshotChunk(chunk []byte) (store.SnapshotProgress, error)
+	JoinSnapshot(ctx context.Context, id store.SnapshotID) (store.JoinResult, error)
+	DiscardSnapshot(id store.SnapshotID) error
+}
+
+// StoreReplica is the Replica of a store.
+type StoreReplica struct{ *store.Store }
+
+// ReadSegments reads from the latest view, which holds every commit in the graph.
+func (r StoreReplica) ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) error {
+	view := r.AcquireView()
+	defer view.Release()
+	return view.ReadSegments(ranges, visit)
+}
+
+// Task is store work that a machine hands to its driver. Tasks can run concurrently and finish in any order.
+type Task struct {
+	run    func(ctx context.Context)
+	finish func()
+}
+
+// Run does the work, on any goroutine. The driver must run every task once, even with a cancelled ctx,
+// because some release views. It then passes the task to Machine.Complete.
+func (t *Task) Run(ctx context.Context) { t.run(ctx) }
+
+// startTask outputs a task. run must not touch the machine; finish runs inside Complete.
+func (m *Machine) startTask(run func(ctx context.Context), finish func()) {
+	m.output.Tasks = append(m.output.Tasks, &Task{run, finish})
+}

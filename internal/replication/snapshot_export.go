@@ -1,0 +1,124 @@
+package replication
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/store"
+)
+
+// export is an open snapshot. It outlives its link, so that a cut transfer can resume.
+type export struct {
+	// exporter is created by the first read, and used by one task at a time. id is set after that read.
+	exporter    *store.SnapshotExporter
+	id          store.SnapshotID
+	peer        causal.Coverage
+	commitCount int64
+	isBusy      bool
+
+	// link and requestID name the last request that used the export.
+	link       *Link
+	requestID  uint64
+	expiresAt  time.Duration // zero while link is open
+	isReleased bool
+}
+
+// snapshotSource reads the chunks of a SnapshotRequest.
+type snapshotSource struct {
+	replica   Replica
+	request   *SnapshotRequest
+	export    *export
+	nextIndex uint64
+}
+
+func (l *Link) receiveSnapshotRequest(received *SnapshotRequest) error {
+	return l.addResponse(received.ID, received.Resume, &snapshotSource{replica: l.machine.replica, request: received})
+}
+
+func (s *snapshotSource) prepare(link *Link) bool {
+	if s.export == nil && !s.resumeExport(link) && !s.openExport(link) {
+		return false
+	}
+	// A newer link that resumed the export means that this one is dead, and about to time out.
+	if s.export.isBusy || s.export.link != link {
+		return false
+	}
+	s.export.isBusy = true
+	return true
+}
+
+func (s *snapshotSource) resumeExport(link *Link) bool {
+	for _, open := range link.machine.exports {
+		index := slices.IndexFunc(s.request.Staged, func(staged store.SnapshotProgress) bool { return staged.ID == open.id })
+		if index >= 0 && !open.isReleased && open.link.options.Member == link.options.Member {
+			open.link, open.requestID, open.expiresAt = link, s.request.ID, 0
+			s.export, s.nextIndex = open, s.request.Staged[index].ChunkCount
+			return true
+		}
+	}
+	return false
+}
+
+func (s *snapshotSource) openExport(link *Link) bool {
+	m := link.machine
+	if len(m.exports) >= maxExportCount {
+		index := slices.IndexFunc(m.exports, func(open *export) bool { return open.link.isClosed && !open.isBusy })
+		if index < 0 {
+			return false
+		}
+		m.exports[index].isReleased = true
+		m.closeExports()
+	}
+	peer := maps.Clone(m.local)
+	maps.Copy(peer, link.held)
+	maps.DeleteFunc(peer, func(_ causal.Epoch, last uint64) bool { return last == 0 })
+	s.export = &export{peer: peer, link: link, requestID: s.request.ID}
+	m.exports = append(m.exports, s.export)
+	return true
+}
+
+func (s *snapshotSource) readItem(ctx context.Context) (_ item, _ bool, err error) {
+	open := s.export
+	if open.exporter == nil {
+		if open.exporter, err = s.replica.NewSnapshotExporter(open.peer); err != nil {
+			return item{}, false, err
+		}
+		open.commitCount = causal.CountCommits(open.exporter.GetCoverage().ListMissing(open.peer))
+	}
+	chunk, isLast, err := open.exporter.ReadChunk(ctx, s.nextIndex)
+	s.nextIndex++
+	if isLast {
+		return newItem(chunk, open.commitCount), true, err
+	}
+	return newItem(chunk, 0), false, err
+}
+
+func (s *snapshotSource) finishReading() {
+	if s.export.isBusy = false; s.export.exporter != nil {
+		s.export.id = s.export.exporter.GetID()
+	}
+}
+
+// release leaves the export open: the last chunks may still be lost.
+func (*snapshotSource) release(*Machine) {}
+
+// closeExports closes the snapshots that their peers have received, cancelled or not come back for.
+func (m *Machine) closeExports() {
+	m.exports = slices.DeleteFunc(m.exports, func(open *export) bool {
+		if open.link.isClosed && open.expiresAt == 0 {
+			open.expiresAt = m.now + resumeTimeout
+		}
+		if open.isBusy || !open.isReleased && (open.expiresAt == 0 || !m.isDue(open.expiresAt)) {
+			return false
+		}
+		m.startTask(func(context.Context) {
+			if open.exporter != nil {
+				open.exporter.Close()
+			}
+		}, func() {})
+		return true
+	})
+}

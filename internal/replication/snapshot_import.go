@@ -1,0 +1,112 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"meshdb/internal/store"
+)
+
+// snapshotImport is the one snapshot that a node receives at a time. It is outside the order of requests:
+// it depends on none, and reserves no commit, so a slow snapshot delays no other link.
+type snapshotImport struct {
+	link      *Link
+	requestID uint64 // zero until the request is sent
+	chunks    [][]byte
+	isBusy    bool // a task is running
+	isStopped bool // no further chunk is accepted
+}
+
+func (i *snapshotImport) isReceivingFrom(link *Link) bool {
+	return i != nil && i.link == link && !i.isStopped
+}
+
+func (i *snapshotImport) stopReceiving() {
+	if i.isStopped {
+		return
+	}
+	if i.isStopped = true; i.requestID != 0 {
+		i.link.keepPartialItem()
+		i.link.send(&Cancel{ID: i.requestID})
+	}
+}
+
+// startImport requests a snapshot, unless a crash left one that only needs to be joined.
+func (m *Machine) startImport(link *Link) {
+	m.cancelTransfers(link)
+	started := &snapshotImport{link: link, isBusy: true}
+	m.snapshotImport, link.needsSnapshot = started, true
+	var staged []store.SnapshotProgress
+	m.startTask(func(context.Context) { staged = m.replica.ListStagedSnapshots() }, func() {
+		started.isBusy = false
+		if index := slices.IndexFunc(staged, func(progress store.SnapshotProgress) bool { return progress.IsComplete }); index >= 0 {
+			m.joinSnapshot(staged[index].ID)
+		} else if !started.isStopped {
+			m.lastRequestID++
+			started.requestID = m.lastRequestID
+			link.send(&SnapshotRequest{ID: started.requestID, Staged: staged, Resume: link.getResumePoint()})
+		}
+	})
+}
+
+func (m *Machine) scheduleStaging() {
+	current := m.snapshotImport
+	if current == nil || current.isBusy {
+		return
+	}
+	if len(current.chunks) == 0 {
+		if current.isStopped {
+			m.endImport(nil)
+		}
+		return
+	}
+	chunk := current.chunks[0]
+	current.chunks, current.isBusy = slices.Delete(current.chunks, 0, 1), true
+	current.link.addBufferedBytes(-len(chunk))
+	var progress store.SnapshotProgress
+	var err error
+	m.startTask(func(context.Context) { progress, err = m.replica.StageSnapshotChunk(chunk) }, func() {
+		current.isBusy = false
+		if err != nil {
+			m.endImport(err)
+		} else if progress.IsComplete {
+			m.joinSnapshot(progress.ID)
+		}
+	})
+}
+
+func (m *Machine) joinSnapshot(id store.SnapshotID) {
+	current := m.snapshotImport
+	current.stopReceiving()
+	current.isBusy = true
+	var result store.JoinResult
+	var err error
+	m.startTask(func(ctx context.Context) {
+		if result, err = m.replica.JoinSnapshot(ctx, id); errors.Is(err, store.ErrInvalidSnapshot) || errors.Is(err, store.ErrHashMismatch) {
+			err = errors.Join(err, m.replica.DiscardSnapshot(id))
+		}
+	}, func() {
+		current.link.addCounts(Counts{Received: int64(result.CommitCount)})
+		for _, link := range m.links {
+			link.needsSnapshot = false
+		}
+		m.refresh()
+		m.endImport(err)
+	})
+}
+
+func (m *Machine) endImport(cause error) {
+	ended := m.snapshotImport
+	for _, chunk := range ended.chunks {
+		ended.link.addBufferedBytes(-len(chunk))
+	}
+	if cause != nil {
+		m.Abort(ended.link, fmt.Errorf("importing a snapshot from %s: %w", ended.link.options.Member, cause))
+	}
+	m.snapshotImport = nil
+	for _, link := range m.links {
+		link.mayOffer = true
+	}
+}
