@@ -83,8 +83,8 @@ func (l *Link) addBufferedBytes(byteCount int) {
 
 // assembleItem adds data to the current item, and returns the item once it is whole.
 func (l *Link) assembleItem(data *Data) ([]byte, error) {
-	if data.Length > maxItemBytes {
-		return nil, fmt.Errorf("%w: an item of %d bytes is above the limit of %d", ErrProtocol, data.Length, maxItemBytes)
+	if data.Length > MaxItemBytes {
+		return nil, fmt.Errorf("%w: an item of %d bytes is above the limit of %d", ErrProtocol, data.Length, MaxItemBytes)
 	}
 	if l.item == nil && data.Offset > 0 && l.resumable != nil && uint64(len(l.resumable.bytes)) >= data.Offset {
 		l.item = &partialItem{digest: l.resumable.digest, length: l.resumable.length, bytes: slices.Clip(l.resumable.bytes[:data.Offset])}

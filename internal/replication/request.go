@@ -74,7 +74,9 @@ func (m *Machine) requestOffered(link *Link) {
 	}
 	ranges := link.listOffered()
 	// A bundle or a snapshot can have brought commits since the last refresh.
-	if slices.ContainsFunc(ranges, func(offered causal.Range) bool { return m.graph.Covers(causal.Dot{Epoch: offered.Epoch, Sequence: offered.First}) }) {
+	if slices.ContainsFunc(ranges, func(offered causal.Range) bool {
+		return m.graph.Covers(causal.Dot{Epoch: offered.Epoch, Sequence: offered.First})
+	}) {
 		m.refresh()
 		m.isDue(m.now + announcementDelayPerCommit)
 		ranges = link.listOffered()
@@ -91,14 +93,12 @@ func (m *Machine) requestOffered(link *Link) {
 	switch {
 	case len(ranges) == 0:
 		link.needsSnapshot = false
-	case link.needsSnapshot || isSnapshotReady && len(m.local) == 0:
+	case link.needsSnapshot || len(m.local) == 0:
 		m.startImport(link)
 	default:
 		m.sendLogRequest(link, ranges)
 	}
 }
-
-const isSnapshotReady = false
 
 func (m *Machine) sendLogRequest(link *Link, ranges []causal.Range) {
 	m.lastRequestID++

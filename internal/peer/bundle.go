@@ -1,0 +1,173 @@
+package peer
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/replication"
+	"meshdb/internal/store"
+)
+
+// BundleReport describes a bundle that was written or applied.
+type BundleReport struct {
+	Writer         string `json:"writer"`
+	Recipient      string `json:"recipient"`
+	IsSnapshot     bool   `json:"snapshot"`
+	CommitCount    int64  `json:"commit_count"`    // written, or newly applied
+	DuplicateCount int64  `json:"duplicate_count"` // already held
+	ByteCount      int64  `json:"byte_count"`
+}
+
+// byteCounter is a writer that only counts.
+type byteCounter struct{ total *int64 }
+
+func (c byteCounter) Write(data []byte) (int, error) {
+	*c.total += int64(len(data))
+	return len(data), nil
+}
+
+// WriteBundle writes what the named member lacks, encrypted to the cluster. The bundle starts from what that
+// member last confirmed, so it includes every earlier bundle that may not have arrived.
+func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient string) (BundleReport, error) {
+	members, err := n.getMembership()
+	if err != nil {
+		return BundleReport{}, err
+	}
+	recorded := n.getContact(recipient)
+	if _, isMember := members.newest[recipient]; !isMember && recorded.heardAt.IsZero() {
+		return BundleReport{}, fmt.Errorf("%w %q", ErrUnknownMember, recipient)
+	}
+	if members.isRevoked(recipient) {
+		return BundleReport{}, fmt.Errorf("%w: %s is revoked", ErrRefused, recipient)
+	}
+	graph := n.store.GetGraph()
+	header := bundleHeader{Recipient: recipient, Vector: graph.GetVector()}
+	header.Base = slices.DeleteFunc(slices.Clone(recorded.confirmed), func(dot causal.Dot) bool { return !graph.Covers(dot) })
+	base := graph.Expand(header.Base)
+	missing := graph.Expand(header.Vector).ListMissing(base)
+	header.IsSnapshot = len(missing) > 0 && n.store.NeedsStateSync(base)
+
+	report := BundleReport{Writer: n.identity.GetName(), Recipient: recipient, IsSnapshot: header.IsSnapshot, CommitCount: causal.CountCommits(missing)}
+	writer, err := newBundleWriter(io.MultiWriter(output, byteCounter{&report.ByteCount}), n.identity, header)
+	if err != nil {
+		return BundleReport{}, err
+	}
+	if header.IsSnapshot {
+		err = n.writeSnapshot(ctx, writer, base)
+	} else {
+		err = replication.StoreReplica{Store: n.store}.ReadSegments(missing, func(segment *commit.Segment) error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return writer.writeRecord(replication.EncodeSegment(segment))
+		})
+	}
+	if err == nil {
+		err = writer.finish()
+	}
+	return report, err
+}
+
+func (n *Network) writeSnapshot(ctx context.Context, writer *bundleWriter, base causal.Coverage) error {
+	exporter, err := n.store.NewSnapshotExporter(base)
+	if err != nil {
+		return err
+	}
+	defer exporter.Close()
+	for index := uint64(0); ; index++ {
+		chunk, isLast, err := exporter.ReadChunk(ctx, index)
+		if err == nil {
+			err = writer.writeRecord(chunk)
+		}
+		if err != nil || isLast {
+			return err
+		}
+	}
+}
+
+// ApplyBundle applies a bundle. Applying one again changes nothing.
+func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleReport, error) {
+	var report BundleReport
+	reader, err := newBundleReader(io.TeeReader(input, byteCounter{&report.ByteCount}), n.identity)
+	if err != nil {
+		return BundleReport{}, err
+	}
+	if _, err := n.authorize(reader.writer); err != nil {
+		return BundleReport{}, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	header, graph := reader.header, n.store.GetGraph()
+	report.Writer, report.Recipient, report.IsSnapshot = reader.writer.getLeaf().name, header.Recipient, header.IsSnapshot
+	switch {
+	case !n.holdsAll(header.Base):
+		err = fmt.Errorf("%w: it continues from commits that %s had confirmed and this node lacks; apply a bundle from this node on %s, and write a new one there",
+			ErrBundleOutOfOrder, header.Recipient, report.Writer)
+	case !header.IsSnapshot:
+		err = n.applySegments(ctx, reader, &report)
+	case n.holdsAll(header.Vector):
+		report.DuplicateCount = causal.CountCommits(graph.Expand(header.Vector).ListMissing(graph.Expand(header.Base)))
+	default:
+		err = n.applySnapshot(ctx, reader, &report)
+	}
+	// The writer's vector is authentic whatever became of the items, and lets the next bundle fit.
+	n.step(func(now time.Duration) { n.recordConfirmedLocked(report.Writer, now, header.Vector) })
+	signal(n.contactsChanged)
+	if err != nil {
+		return report, err
+	}
+	return report, n.store.Confirm(graph.Expand(header.Vector))
+}
+
+func (n *Network) holdsAll(dots []causal.Dot) bool {
+	return !slices.ContainsFunc(dots, func(dot causal.Dot) bool { return !n.store.GetGraph().Covers(dot) })
+}
+
+func (n *Network) applySegments(ctx context.Context, reader *bundleReader, report *BundleReport) error {
+	var batches []commit.Batch
+	decodedBytes := 0
+	applyBatches := func() error {
+		result, err := n.store.Apply(ctx, batches)
+		report.CommitCount += int64(result.AppliedCount)
+		report.DuplicateCount += int64(result.DuplicateCount)
+		batches, decodedBytes = nil, 0
+		return err
+	}
+	err := reader.readItems(func(item []byte) error {
+		segment := replication.SplitSegment(item)
+		commits, err := segment.Decode()
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalidBundle, err)
+		}
+		batches = append(batches, commit.Batch{Commits: commits, Segment: segment})
+		size, err := segment.DecodeSize()
+		if decodedBytes += size.DecodedBytes; err != nil || decodedBytes < maxBundleBatchBytes {
+			return err
+		}
+		return applyBatches()
+	})
+	if err != nil {
+		return err
+	}
+	return applyBatches()
+}
+
+func (n *Network) applySnapshot(ctx context.Context, reader *bundleReader, report *BundleReport) error {
+	var progress store.SnapshotProgress
+	err := reader.readItems(func(chunk []byte) (err error) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		progress, err = n.store.StageSnapshotChunk(chunk)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	result, err := n.store.JoinSnapshot(ctx, progress.ID)
+	report.CommitCount = int64(result.CommitCount)
+	return err
+}

@@ -1,0 +1,145 @@
+package peer
+
+import (
+	"bufio"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"filippo.io/age"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/replication"
+)
+
+const bundleVersion = 1
+
+// A bundle is an age file, encrypted to the cluster's bundle key. Its content is a sequence of records: the
+// header, the items, and an empty record. Each record is a frame followed by the writer's signature of the
+// hash chain through it, so a record is authentic before it is used.
+type bundleHeader struct {
+	Version    int    `json:"version"`
+	Chain      []byte `json:"chain"`
+	Recipient  string `json:"recipient"`
+	IsSnapshot bool   `json:"snapshot"`
+	// Base is what a node must hold to apply the bundle, and Vector what the writer held.
+	Base   causal.Vector `json:"base"`
+	Vector causal.Vector `json:"vector"`
+}
+
+// recordChain is the hash of the records so far.
+type recordChain [sha256.Size]byte
+
+// extend adds a record, and returns the text to sign.
+func (c *recordChain) extend(payload []byte) []byte {
+	payloadDigest := sha256.Sum256(payload)
+	*c = sha256.Sum256(append(c[:], payloadDigest[:]...))
+	return append([]byte("meshdb bundle\x00"), c[:]...)
+}
+
+type bundleWriter struct {
+	key       ed25519.PrivateKey
+	encryptor io.WriteCloser
+	buffer    *bufio.Writer
+	records   recordChain
+}
+
+func newBundleWriter(output io.Writer, identity *Identity, header bundleHeader) (*bundleWriter, error) {
+	bundleKey, err := age.ParseX25519Identity(identity.secrets.BundleKey)
+	if err != nil {
+		return nil, err
+	}
+	encryptor, err := age.Encrypt(output, bundleKey.Recipient())
+	if err != nil {
+		return nil, err
+	}
+	header.Version, header.Chain = bundleVersion, identity.chain.encode()
+	encoded, err := json.Marshal(header)
+	if err != nil {
+		return nil, err
+	}
+	writer := &bundleWriter{key: identity.key, encryptor: encryptor, buffer: bufio.NewWriter(encryptor)}
+	return writer, writer.writeRecord(encoded)
+}
+
+func (w *bundleWriter) writeRecord(payload []byte) error {
+	if err := writeFrame(w.buffer, payload); err != nil {
+		return err
+	}
+	return writeFrame(w.buffer, ed25519.Sign(w.key, w.records.extend(payload)))
+}
+
+func (w *bundleWriter) finish() error {
+	return errors.Join(w.writeRecord(nil), w.buffer.Flush(), w.encryptor.Close())
+}
+
+// bundleReader reads a bundle whose writer holds the leaf key of writer. That chain is not yet verified.
+type bundleReader struct {
+	header  bundleHeader
+	writer  *chain
+	buffer  *bufio.Reader
+	records recordChain
+}
+
+func newBundleReader(input io.Reader, identity *Identity) (*bundleReader, error) {
+	bundleKey, err := age.ParseX25519Identity(identity.secrets.BundleKey)
+	if err != nil {
+		return nil, err
+	}
+	content, err := age.Decrypt(input, bundleKey)
+	if err != nil {
+		return nil, fmt.Errorf("%w: the file is damaged, or is no bundle of this cluster: %w", ErrInvalidBundle, err)
+	}
+	reader := &bundleReader{buffer: bufio.NewReader(content)}
+	encoded, err := readFrame(reader.buffer, replication.MaxMessageBytes, nil)
+	if err == nil {
+		err = reader.decodeHeader(encoded)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidBundle, err)
+	}
+	return reader, nil
+}
+
+func (r *bundleReader) decodeHeader(encoded []byte) (err error) {
+	err = json.Unmarshal(encoded, &r.header)
+	if r.header.Version != bundleVersion {
+		return fmt.Errorf("it has format version %d, and this build reads version %d", r.header.Version, bundleVersion)
+	} else if err != nil {
+		return err
+	}
+	if r.writer, err = decodeChain(r.header.Chain); err != nil {
+		return err
+	}
+	return r.verifyRecord(encoded)
+}
+
+func (r *bundleReader) verifyRecord(payload []byte) error {
+	signature, err := readFrame(r.buffer, ed25519.SignatureSize, nil)
+	if err == nil && !isSignatureValid(r.writer.getLeaf().nodeKey, r.records.extend(payload), signature) {
+		err = fmt.Errorf("a record is not signed by %s", r.writer.getLeaf().name)
+	}
+	return err
+}
+
+// readItems calls visit for each item, until visit returns an error.
+func (r *bundleReader) readItems(visit func(item []byte) error) error {
+	for {
+		item, err := readFrame(r.buffer, replication.MaxItemBytes, nil)
+		if err == nil {
+			err = r.verifyRecord(item)
+		}
+		if err != nil {
+			return fmt.Errorf("%w: the file is truncated or damaged: %w", ErrInvalidBundle, err)
+		}
+		if len(item) == 0 {
+			return nil
+		}
+		if err := visit(item); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package peer
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+// chainExtensionID is the X.509 extension that carries a chain. It is under the arc for examples, and only
+// members interpret it.
+var chainExtensionID = asn1.ObjectIdentifier{2, 999, 1, 1}
+
+// errSelfConnection reports an address that leads back to this process.
+var errSelfConnection = errors.New("the address is this node's own")
+
+// newTLSConfig returns the configuration for both directions. TLS proves that the peer holds the key of
+// its self-signed certificate. The chain in that certificate is verified after the handshake and before any
+// data, so that a refusal can carry its reason.
+func newTLSConfig(key ed25519.PrivateKey, own *chain) (*tls.Config, error) {
+	template := &x509.Certificate{ExtraExtensions: []pkix.Extension{{Id: chainExtensionID, Value: own.encode()}}}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return nil, fmt.Errorf("creating a TLS certificate: %w", err)
+	}
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		Certificates:       []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: key}},
+		ClientAuth:         tls.RequireAnyClientCert,
+		InsecureSkipVerify: true,
+		// Every connection presents its chain, so that it is judged by the current revocations.
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}, nil
+}
+
+type byteCounts struct{ sent, received atomic.Int64 }
+
+// countingSocket counts the bytes under TLS, for itself and in the node's totals.
+type countingSocket struct {
+	net.Conn
+	own    byteCounts
+	totals *byteCounts
+}
+
+func (s *countingSocket) Read(buffer []byte) (int, error) {
+	byteCount, err := s.Conn.Read(buffer)
+	s.own.received.Add(int64(byteCount))
+	s.totals.received.Add(int64(byteCount))
+	return byteCount, err
+}
+
+func (s *countingSocket) Write(buffer []byte) (int, error) {
+	byteCount, err := s.Conn.Write(buffer)
+	s.own.sent.Add(int64(byteCount))
+	s.totals.sent.Add(int64(byteCount))
+	return byteCount, err
+}
+
+// channel is a TLS connection to the holder of the leaf key of peer. That chain is not yet verified.
+type channel struct {
+	socket *countingSocket
+	stream *tls.Conn
+	reader *bufio.Reader
+	writer *bufio.Writer
+	peer   *chain
+}
+
+// greeting is the first frame in each direction.
+type greeting struct {
+	Refusal    string     `json:"refusal,omitempty"`
+	Admission  *admission `json:"admission,omitempty"`
+	UnixMillis int64      `json:"time,omitempty"`
+	IsOneShot  bool       `json:"one_shot,omitempty"`
+}
+
+func dialChannel(ctx context.Context, config *tls.Config, address string, totals *byteCounts) (*channel, error) {
+	socket, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return openChannel(ctx, config, socket, tls.Client, totals)
+}
+
+// openChannel runs the TLS handshake, and closes socket if that fails. The socket keeps a deadline for
+// the greetings.
+func openChannel(ctx context.Context, config *tls.Config, socket net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, totals *byteCounts) (*channel, error) {
+	opened := &channel{socket: &countingSocket{Conn: socket, totals: totals}}
+	opened.stream = wrap(opened.socket, config)
+	opened.reader, opened.writer = bufio.NewReader(opened.stream), bufio.NewWriterSize(opened.stream, framePieceBytes)
+	err := socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	// Go's default TCP keepalives would use most of an idle link's budget. The protocol has its own.
+	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP && err == nil {
+		err = tcpSocket.SetKeepAlive(false)
+	}
+	if err == nil {
+		err = opened.stream.HandshakeContext(ctx)
+	}
+	if err == nil {
+		opened.peer, err = extractChain(opened.stream.ConnectionState().PeerCertificates[0], config)
+	}
+	if err != nil {
+		socket.Close()
+		return nil, fmt.Errorf("TLS handshake: %w", err)
+	}
+	return opened, nil
+}
+
+func extractChain(presented *x509.Certificate, config *tls.Config) (*chain, error) {
+	// The serial number is random, so a clone of this node's disk presents another certificate.
+	if bytes.Equal(presented.Raw, config.Certificates[0].Certificate[0]) {
+		return nil, errSelfConnection
+	}
+	for _, extension := range presented.Extensions {
+		if extension.Id.Equal(chainExtensionID) {
+			peer, err := decodeChain(extension.Value)
+			if err == nil && !ed25519.PublicKey(peer.getLeaf().nodeKey).Equal(presented.PublicKey) {
+				err = fmt.Errorf("%w: the peer does not hold the key of %s", ErrRefused, peer.getLeaf().name)
+			}
+			return peer, err
+		}
+	}
+	return nil, fmt.Errorf("%w: the peer's certificate is not that of a meshdb node", ErrRefused)
+}
+
+// bufferGreeting leaves the greeting for the next flush.
+func (c *channel) bufferGreeting(sent greeting) error {
+	encoded, err := json.Marshal(sent)
+	if err != nil {
+		return err
+	}
+	return writeFrame(c.writer, encoded)
+}
+
+// readGreeting returns the peer's greeting, or its refusal as an error.
+func (c *channel) readGreeting() (received greeting, err error) {
+	encoded, err := readFrame(c.reader, maxGreetingBytes, nil)
+	if err == nil {
+		err = json.Unmarshal(encoded, &received)
+	}
+	if err != nil {
+		return greeting{}, fmt.Errorf("reading the greeting of %s: %w", c.peer.getLeaf().name, err)
+	}
+	if received.Refusal != "" {
+		return greeting{}, fmt.Errorf("%w by %s: %.1024q", ErrRefused, c.peer.getLeaf().name, received.Refusal)
+	}
+	return received, nil
+}
+
+// sendLastGreeting sends a greeting and closes the channel.
+func (c *channel) sendLastGreeting(sent greeting) error {
+	defer c.socket.Close()
+	err := errors.Join(c.bufferGreeting(sent), c.writer.Flush(), c.stream.CloseWrite(), c.socket.SetDeadline(time.Now().Add(lingerTimeout)))
+	c.drain()
+	return err
+}
+
+// drain reads until the peer closes or the deadline passes. Closing a socket with unread data would reset
+// the connection, and the peer could lose the last message.
+func (c *channel) drain() { _, _ = io.Copy(io.Discard, c.reader) }
+
+// refuse tells the peer the reason, closes the channel, and returns the reason as an error.
+func (c *channel) refuse(reason error) error {
+	_ = c.sendLastGreeting(greeting{Refusal: reason.Error()}) // the refusal stands whether or not it arrives
+	return fmt.Errorf("%w: %w", ErrRefused, reason)
+}

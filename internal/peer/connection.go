@@ -1,0 +1,259 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"meshdb/internal/replication"
+)
+
+// connection carries one link of the machine.
+type connection struct {
+	*channel
+	member     string
+	address    string
+	isOutbound bool
+	// authorizedGeneration is the settings generation by which the peer was authorized.
+	authorizedGeneration uint64
+	// closed is closed when the link has ended.
+	closed chan struct{}
+
+	// These fields are guarded by Network.mutex.
+	link        *replication.Link
+	isOneShot   bool
+	lastHeardAt time.Duration // since Network.startedAt
+
+	queueMutex sync.Mutex
+	queue      []replication.Message
+	wakeup     chan struct{}
+}
+
+func (n *Network) acceptConnections() {
+	handshakeSlots := make(chan struct{}, maxHandshakeCount)
+	for {
+		handshakeSlots <- struct{}{}
+		socket, err := n.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			<-handshakeSlots
+			n.logger.Warn("accepting a sync connection failed", "error", err)
+			if !sleep(n.lifetime, shortRedialDelay) {
+				return
+			}
+			continue
+		}
+		n.workers.Go(func() {
+			defer func() { <-handshakeSlots }()
+			if err := n.accept(socket); err != nil && n.lifetime.Err() == nil && !errors.Is(err, io.EOF) {
+				n.logger.Warn("rejected a sync connection", "address", socket.RemoteAddr().String(), "error", err)
+			}
+		})
+	}
+}
+
+func (n *Network) accept(socket net.Conn) error {
+	opened, err := openChannel(n.lifetime, n.tlsConfig, socket, tls.Server, &n.byteTotals)
+	if err != nil {
+		return err
+	}
+	if opened.peer.getStage() == stageAccepted {
+		return n.enrol(opened)
+	}
+	_, err = n.startConnection(&connection{channel: opened, address: socket.RemoteAddr().String()})
+	return err
+}
+
+func (n *Network) dial(ctx context.Context, address string, isOneShot bool) (*connection, error) {
+	opened, err := dialChannel(ctx, n.tlsConfig, address, &n.byteTotals)
+	if err != nil {
+		return nil, err
+	}
+	return n.startConnection(&connection{channel: opened, address: address, isOutbound: true, isOneShot: isOneShot})
+}
+
+// startConnection authorizes the peer and starts the protocol, without waiting for the peer's greeting.
+func (n *Network) startConnection(c *connection) (*connection, error) {
+	c.member, c.closed, c.wakeup = c.peer.getLeaf().name, make(chan struct{}), make(chan struct{}, 1)
+	var err error
+	if c.authorizedGeneration, err = n.authorize(c.peer); err != nil {
+		return nil, c.refuse(err)
+	}
+	err = errors.Join(c.bufferGreeting(greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot}), c.socket.SetDeadline(time.Time{}))
+	if err == nil {
+		n.step(func(now time.Duration) { err = n.addConnectionLocked(now, c) })
+	}
+	if err != nil {
+		c.socket.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (n *Network) addConnectionLocked(now time.Duration, c *connection) error {
+	if n.isClosed {
+		return ErrClosed
+	}
+	if len(n.connections) >= maxConnectionCount {
+		return fmt.Errorf("this node has %d sync connections, which is the limit", maxConnectionCount)
+	}
+	c.link = n.machine.Connect(now, replication.LinkOptions{
+		Member: c.member, IsOneShot: c.isOneShot, Confirmed: n.getContactLocked(c.member).confirmed,
+	})
+	n.connections[c.link] = c
+	// A revocation can have been enforced since the authorization.
+	n.enforceMembershipLocked(c)
+	n.workers.Go(func() {
+		var halves sync.WaitGroup
+		halves.Go(func() { n.disconnect(c, c.writeMessages()) })
+		n.disconnect(c, n.readMessages(c))
+		c.drain()
+		halves.Wait()
+		c.socket.Close()
+	})
+	return nil
+}
+
+// disconnect ends a link whose connection failed, unless it has ended.
+func (n *Network) disconnect(c *connection, cause error) {
+	if errors.Is(cause, io.EOF) {
+		cause = fmt.Errorf("the connection to %s was cut: %w", c.member, cause)
+	}
+	if cause != nil {
+		n.step(func(time.Duration) { n.machine.Abort(c.link, cause) })
+	}
+}
+
+func (n *Network) readMessages(c *connection) error {
+	received, err := c.readGreeting()
+	if err != nil {
+		return err
+	}
+	n.step(func(time.Duration) {
+		c.isOneShot = c.isOneShot || received.IsOneShot
+		n.recordClockSkewLocked(c.member, time.UnixMilli(received.UnixMillis).Sub(n.getWallTime()))
+	})
+	reportPiece := func() { n.step(func(now time.Duration) { n.machine.ObserveTraffic(now, c.link) }) }
+	for {
+		encoded, err := readFrame(c.reader, replication.MaxMessageBytes, reportPiece)
+		if err != nil {
+			return err
+		}
+		message, err := replication.DecodeMessage(encoded)
+		if err != nil {
+			return err
+		}
+		n.step(func(now time.Duration) {
+			c.lastHeardAt = now
+			n.machine.Receive(now, c.link, message)
+		})
+	}
+}
+
+// enqueue never blocks. It closes the socket of a peer that does not read.
+func (c *connection) enqueue(message replication.Message) {
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	if len(c.queue) >= maxQueuedMessageCount {
+		c.socket.Close()
+		return
+	}
+	c.queue = append(c.queue, message)
+	signal(c.wakeup)
+}
+
+// writeMessages sends the queue until the link has ended and its last messages are out.
+func (c *connection) writeMessages() error {
+	var encoded []byte
+	for isLast := false; !isLast; {
+		select {
+		case <-c.wakeup:
+		case <-c.closed:
+			isLast = true
+		}
+		c.queueMutex.Lock()
+		messages := c.queue
+		c.queue = nil
+		c.queueMutex.Unlock()
+		for _, message := range messages {
+			encoded = replication.AppendMessage(encoded[:0], message)
+			if err := writeFrame(c.writer, encoded); err != nil {
+				return err
+			}
+		}
+		if err := c.writer.Flush(); err != nil {
+			return err
+		}
+	}
+	return c.stream.CloseWrite()
+}
+
+// removeConnectionLocked is called when the machine has ended c's link.
+func (n *Network) removeConnectionLocked(c *connection) {
+	n.recordContactLocked(c)
+	signal(n.contactsChanged)
+	delete(n.connections, c.link)
+	_ = c.socket.SetDeadline(time.Now().Add(lingerTimeout)) // fails only on a closed socket
+	close(c.closed)
+	// Whoever dialled reports an outbound connection's end.
+	if err := c.link.GetError(); err != nil && !c.isOutbound && !n.isClosed {
+		n.logDisconnection(c.member, c.address, err)
+	}
+}
+
+// Traffic counts what crossed one or all connections. Bytes are counted on the socket. CommitsReceived
+// includes the duplicates.
+type Traffic struct {
+	BytesSent                int64 `json:"bytes_sent"`
+	BytesReceived            int64 `json:"bytes_received"`
+	CommitsSent              int64 `json:"commits_sent"`
+	CommitsReceived          int64 `json:"commits_received"`
+	DuplicateCommitsReceived int64 `json:"duplicate_commits_received"`
+}
+
+func newTraffic(bytes *byteCounts, commits replication.Counts) Traffic {
+	return Traffic{bytes.sent.Load(), bytes.received.Load(), commits.Sent, commits.Received, commits.Duplicates}
+}
+
+// GetTotals returns the traffic since Start.
+func (n *Network) GetTotals() Traffic {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return newTraffic(&n.byteTotals, n.machine.GetTotals())
+}
+
+// Link describes an open connection.
+type Link struct {
+	Member     string `json:"member"`
+	Address    string `json:"address"`
+	IsOutbound bool   `json:"outbound"`
+	Traffic
+	// CommitsToSend and CommitsToReceive count the commits that only one side holds.
+	CommitsToSend    int64 `json:"commits_to_send"`
+	CommitsToReceive int64 `json:"commits_to_receive"`
+}
+
+func (c *connection) describeLocked() Link {
+	toSend, toReceive := c.link.CountDifference()
+	return Link{c.member, c.address, c.isOutbound, newTraffic(&c.socket.own, c.link.GetCounts()), toSend, toReceive}
+}
+
+// ListLinks returns the open connections, ordered by member.
+func (n *Network) ListLinks() []Link {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	links := make([]Link, 0, len(n.connections))
+	for _, c := range n.connections {
+		links = append(links, c.describeLocked())
+	}
+	slices.SortFunc(links, func(left, right Link) int { return strings.Compare(left.Member, right.Member) })
+	return links
+}

@@ -1,0 +1,46 @@
+package peer
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// writeFrame writes payload after its varint length.
+func writeFrame(writer *bufio.Writer, payload []byte) error {
+	if _, err := writer.Write(binary.AppendUvarint(writer.AvailableBuffer(), uint64(len(payload)))); err != nil {
+		return err
+	}
+	_, err := writer.Write(payload)
+	return err
+}
+
+// readFrame returns the next payload, or io.EOF between frames. It allocates only as bytes arrive, and calls
+// reportPiece, if not nil, after each piece of a long frame.
+func readFrame(reader *bufio.Reader, maxLength uint64, reportPiece func()) ([]byte, error) {
+	length, err := binary.ReadUvarint(reader)
+	if err != nil {
+		return nil, err
+	}
+	if length > maxLength {
+		return nil, fmt.Errorf("a message of %d bytes is above the limit of %d", length, maxLength)
+	}
+	var payload []byte
+	for start := 0; start < int(length); start = len(payload) {
+		if start > 0 && reportPiece != nil {
+			reportPiece()
+		}
+		pieceBytes := min(int(length)-start, framePieceBytes)
+		payload = slices.Grow(payload, pieceBytes)[:start+pieceBytes]
+		if _, err := io.ReadFull(reader, payload[start:]); err != nil {
+			if errors.Is(err, io.EOF) {
+				err = io.ErrUnexpectedEOF
+			}
+			return nil, fmt.Errorf("a message of %d bytes is truncated: %w", length, err)
+		}
+	}
+	return payload, nil
+}

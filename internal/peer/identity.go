@@ -1,0 +1,173 @@
+package peer
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"unicode"
+
+	"filippo.io/age"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshdb/internal/causal"
+)
+
+// IdentityFileName is the file, in a data directory, that holds the node's keys. Its mode is 0600.
+const IdentityFileName = "identity"
+
+const identityVersion = 1
+
+// Identity is a member's name, keys and certificate chain.
+type Identity struct {
+	key     ed25519.PrivateKey
+	chain   *chain
+	secrets clusterSecrets
+	// firstCopy is the heads of the member that enrolled this one. The first copy is complete with them.
+	firstCopy []causal.Dot
+}
+
+// clusterSecrets are the keys that every member receives at enrolment.
+type clusterSecrets struct {
+	EndorsementSeed []byte `json:"endorsement_seed"`
+	BundleKey       string `json:"bundle_key"` // an age X25519 identity
+}
+
+type identityFile struct {
+	Version   int            `json:"version"`
+	Seed      []byte         `json:"seed"`
+	Chain     []byte         `json:"chain"`
+	Secrets   clusterSecrets `json:"cluster"`
+	FirstCopy []causal.Dot   `json:"first_copy,omitempty"`
+}
+
+// GetName returns the member's name, which is store.Options.Node.
+func (i *Identity) GetName() string { return i.chain.getLeaf().name }
+
+// IsAdministrator reports whether the member can invite and revoke.
+func (i *Identity) IsAdministrator() bool { return i.chain.getLeaf().isAdministrator }
+
+// GetClusterID returns a text that is equal on all members of one cluster.
+func (i *Identity) GetClusterID() string { return i.chain.getClusterID() }
+
+// ValidateName returns an error unless name can name a member.
+func ValidateName(name string) error {
+	isForbidden := func(character rune) bool {
+		return !unicode.In(character, unicode.Letter, unicode.Mark, unicode.Digit) && !strings.ContainsRune("._-", character)
+	}
+	if name == "" || len(name) > maxNameBytes || strings.ContainsFunc(name, isForbidden) {
+		return fmt.Errorf("%w %q: expected 1 to %d bytes of letters, digits, '.', '_' and '-'", ErrInvalidName, name, maxNameBytes)
+	}
+	return nil
+}
+
+func generateKey() ed25519.PrivateKey {
+	seed := make([]byte, ed25519.SeedSize)
+	_, _ = rand.Read(seed) // documented never to fail
+	return ed25519.NewKeyFromSeed(seed)
+}
+
+func getPublicKey(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }
+
+// CreateCluster writes the identity of a new cluster's first administrator to an existing directory.
+func CreateCluster(directory, name string) (*Identity, error) {
+	if err := ValidateName(name); err != nil {
+		return nil, err
+	}
+	if _, err := LoadIdentity(directory); !errors.Is(err, ErrNotEnrolled) {
+		return nil, errors.Join(fmt.Errorf("%s already belongs to a cluster", directory), err)
+	}
+	bundleKey, err := age.GenerateX25519Identity()
+	if err != nil {
+		return nil, err
+	}
+	key, endorsementKey := generateKey(), generateKey()
+	identity := &Identity{
+		key:     key,
+		chain:   &chain{founderName: name, founderKey: getPublicKey(key), endorsementKey: getPublicKey(endorsementKey)},
+		secrets: clusterSecrets{EndorsementSeed: endorsementKey.Seed(), BundleKey: bundleKey.String()},
+	}
+	return identity, identity.save(directory)
+}
+
+// LoadIdentity reads the identity in directory, or fails with ErrNotEnrolled.
+func LoadIdentity(directory string) (*Identity, error) {
+	path := filepath.Join(directory, IdentityFileName)
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %s does not exist", ErrNotEnrolled, path)
+	} else if err != nil {
+		return nil, err
+	}
+	identity, err := decodeIdentity(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", path, err)
+	}
+	return identity, nil
+}
+
+func decodeIdentity(encoded []byte) (*Identity, error) {
+	var stored identityFile
+	if err := json.Unmarshal(encoded, &stored); err != nil {
+		return nil, err
+	}
+	if stored.Version != identityVersion {
+		return nil, fmt.Errorf("the file has format version %d, and this build reads version %d", stored.Version, identityVersion)
+	}
+	decoded, err := decodeChain(stored.Chain)
+	if err != nil {
+		return nil, err
+	}
+	key, err := restoreKey(stored.Seed, decoded.getLeaf().nodeKey)
+	if err != nil {
+		return nil, err
+	}
+	identity := &Identity{key, decoded, stored.Secrets, stored.FirstCopy}
+	return identity, identity.validate()
+}
+
+// restoreKey returns the private key of seed, which must belong to publicKey.
+func restoreKey(seed, publicKey []byte) (ed25519.PrivateKey, error) {
+	if len(seed) == ed25519.SeedSize {
+		if key := ed25519.NewKeyFromSeed(seed); getPublicKey(key).Equal(ed25519.PublicKey(publicKey)) {
+			return key, nil
+		}
+	}
+	return nil, errors.New("a private key does not match its certificate")
+}
+
+func (i *Identity) validate() error {
+	_, endorsementErr := restoreKey(i.secrets.EndorsementSeed, i.chain.endorsementKey)
+	_, bundleErr := age.ParseX25519Identity(i.secrets.BundleKey)
+	return errors.Join(i.chain.verify(stageEndorsed), endorsementErr, bundleErr)
+}
+
+// save replaces the identity file atomically and durably.
+func (i *Identity) save(directory string) error {
+	encoded, err := json.MarshalIndent(identityFile{identityVersion, i.key.Seed(), i.chain.encode(), i.secrets, i.firstCopy}, "", "  ")
+	if err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(directory, IdentityFileName+"-*.tmp") // mode 0600
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(encoded)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), filepath.Join(directory, IdentityFileName)); err != nil {
+		return err
+	}
+	parent, err := vfs.Default.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}

@@ -1,0 +1,48 @@
+package peer
+
+import "time"
+
+// Sizes.
+const (
+	maxNameBytes = 64
+	// maxChainLength bounds the signatures that a stranger can make a node verify. It is the number of
+	// administrators, each invited by the one before, between the founder and a member.
+	maxChainLength = 32
+	// maxGreetingBytes leaves room for the heads of a fleet of thousands in an enrolment's reply.
+	maxGreetingBytes = 1 << 20
+	// maxHandshakeCount bounds the unauthenticated connections. Further ones wait in the listener's backlog.
+	maxHandshakeCount = 256
+	// maxConnectionCount lets a fleet of 2,000 fall back to its last server.
+	maxConnectionCount = 4096
+	// maxQueuedMessageCount is eight times the messages in the largest window. Only a peer that grants
+	// credit or sends pings without reading can reach it.
+	maxQueuedMessageCount = 4096
+	// framePieceBytes is how much of a frame is allocated before it has arrived.
+	framePieceBytes = 32 << 10
+	// maxBundleBatchBytes is the decoded size at which a bundle's segments are applied.
+	maxBundleBatchBytes = 32 << 20
+
+	// randomLinkCount is the number of links that a server opens besides the one to its successor on the
+	// ring. With as many inbound, 40 servers are at most 3 hops apart and 640 about 5.
+	randomLinkCount = 3
+)
+
+// Timeouts.
+const (
+	// handshakeTimeout covers the TCP and TLS handshakes and the greetings, with retransmissions on a bad link.
+	handshakeTimeout = 10 * time.Second
+	// lingerTimeout is how long a closing connection waits for its last messages to be read.
+	lingerTimeout = time.Second
+	// dialGracePeriod is how long a connection attempt may take before a substitute is dialled too.
+	dialGracePeriod = 1500 * time.Millisecond
+	// The delay between attempts doubles from minRedialDelay to shortRedialDelay. It grows beyond that, to a
+	// tenth of the outage, up to maxRedialDelay.
+	minRedialDelay   = 50 * time.Millisecond
+	shortRedialDelay = time.Second
+	maxRedialDelay   = 15 * time.Second
+	// startupGuardTimeout is how long a starting node waits to hear from its peers.
+	startupGuardTimeout = 2 * time.Second
+	// contactSaveInterval is how stale the stored contact of a connected member can be after a crash.
+	contactSaveInterval = time.Minute
+	progressInterval    = 250 * time.Millisecond
+)

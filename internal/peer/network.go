@@ -1,0 +1,270 @@
+// Package peer connects a store to the other members of its cluster: identity and membership, TLS, the
+// choice of links, the goroutines that drive a replication.Machine, and sync by file.
+//
+// Creating a cluster is CreateCluster, store.Open and Start. Joining one is Enrol, store.Open, Start and
+// Network.Sync with the same address; every step can be repeated after a failure.
+//
+// Invariants:
+//   - No data crosses a connection before the peer's chain is verified. Only enrolment reads a clock.
+//   - Network.mutex guards the machine. Nothing waits for a socket or the disk while holding it.
+//   - A node dials only its configured peers, advertised addresses and the address given to Sync.
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/replication"
+	"meshdb/internal/store"
+)
+
+// Options configures a Network. The wall clock and the logger are those of the store.
+type Options struct {
+	Store    *store.Store
+	Identity *Identity
+	// Listener accepts other members' connections, and is closed by Network.Close. Without one, the
+	// network dials only in Sync, and ignores Peers and AdvertisedAddress.
+	Listener net.Listener
+	// Peers are addresses to sync with continuously.
+	Peers []string
+	// AdvertisedAddress, if set, is published for other members to dial.
+	AdvertisedAddress string
+}
+
+// Network syncs one store with other members. It is safe for concurrent use.
+type Network struct {
+	store             *store.Store
+	identity          *Identity
+	listener          net.Listener
+	advertisedAddress string
+	tlsConfig         *tls.Config
+	logger            *slog.Logger
+	getWallTime       func() time.Time
+	startedAt         time.Time
+
+	lifetime        context.Context
+	stop            context.CancelFunc
+	workers         sync.WaitGroup
+	ready           chan struct{}
+	contactsChanged chan struct{}
+	byteTotals      byteCounts
+	membership      atomic.Pointer[membership]
+	// enrolmentMutex keeps two nodes from redeeming one invitation at once.
+	enrolmentMutex sync.Mutex
+
+	mutex       sync.Mutex
+	isClosed    bool
+	machine     *replication.Machine
+	timer       *time.Timer
+	deadline    time.Duration // of timer, or zero
+	connections map[*replication.Link]*connection
+	contacts    map[string]contact
+	waiters     []*waiter
+	// enforced is the membership by which the connections and dialers were last checked.
+	enforced *membership
+	topology
+}
+
+// Start returns a running network without waiting for any peer.
+func Start(options Options) (*Network, error) {
+	for _, address := range append([]string{options.AdvertisedAddress}, options.Peers...) {
+		if _, _, err := net.SplitHostPort(address); address != "" && err != nil {
+			return nil, fmt.Errorf("expected HOST:PORT: %w", err)
+		}
+	}
+	storeOptions := options.Store.GetOptions()
+	n := &Network{
+		store: options.Store, identity: options.Identity, listener: options.Listener, advertisedAddress: options.AdvertisedAddress,
+		logger: storeOptions.Logger, getWallTime: storeOptions.Now, startedAt: time.Now(),
+		ready: make(chan struct{}), contactsChanged: make(chan struct{}, 1),
+		machine:     replication.NewMachine(replication.StoreReplica{Store: options.Store}, storeOptions.WorkerCount),
+		connections: map[*replication.Link]*connection{},
+		topology:    topology{peerAddresses: options.Peers, dialers: map[string]*dialer{}},
+	}
+	var tlsErr, contactsErr, membershipErr error
+	n.tlsConfig, tlsErr = newTLSConfig(n.identity.key, n.identity.chain)
+	n.contacts, contactsErr = loadContacts(n.store)
+	members, membershipErr := n.getMembership()
+	if err := errors.Join(tlsErr, contactsErr, membershipErr); err != nil {
+		return nil, err
+	}
+	n.lifetime, n.stop = context.WithCancel(context.Background())
+	n.timer = time.AfterFunc(time.Hour, func() { n.step(func(time.Duration) { n.deadline = 0 }) })
+	n.step(func(time.Duration) { n.setMembershipLocked(members) })
+	n.workers.Go(func() { n.watchCommits(members) })
+	n.workers.Go(n.saveContactsPeriodically)
+	n.workers.Go(n.guardStartup)
+	if n.listener != nil {
+		n.workers.Go(n.acceptConnections)
+	}
+	return n, nil
+}
+
+// Close ends every connection. It must precede closing the store, and does nothing when called again.
+func (n *Network) Close() (err error) {
+	wasClosed := false
+	n.step(func(time.Duration) {
+		wasClosed, n.isClosed = n.isClosed, true
+		n.stop()
+		n.machine.Shutdown(ErrClosed)
+	})
+	if wasClosed {
+		return nil
+	}
+	if n.listener != nil {
+		err = n.listener.Close()
+	}
+	n.workers.Wait()
+	n.timer.Stop()
+	return errors.Join(err, n.saveContacts())
+}
+
+// step passes inputs to the machine, and carries out its output.
+func (n *Network) step(giveInputs func(now time.Duration)) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	now := time.Since(n.startedAt)
+	giveInputs(now)
+	output := n.machine.Advance(now)
+	for _, envelope := range output.Messages {
+		n.connections[envelope.Link].enqueue(envelope.Message)
+	}
+	for _, link := range output.Closed {
+		n.removeConnectionLocked(n.connections[link])
+	}
+	for _, task := range output.Tasks {
+		n.workers.Go(func() {
+			task.Run(n.lifetime)
+			n.step(func(time.Duration) { n.machine.Complete(task) })
+		})
+	}
+	// A timer that fires early costs one idle step, which is cheaper than moving it for every message.
+	if output.Deadline != 0 && (n.deadline == 0 || output.Deadline < n.deadline) && !n.isClosed {
+		n.deadline = output.Deadline
+		n.timer.Reset(output.Deadline - now)
+	}
+	if output.HasLinkChanged {
+		n.updateDialersLocked()
+	}
+	n.waiters = slices.DeleteFunc(n.waiters, (*waiter).notifyIfSatisfied)
+}
+
+// waiter is a condition on the state that Network.mutex guards.
+type waiter struct {
+	isSatisfied func() bool
+	done        chan struct{}
+}
+
+func (w *waiter) notifyIfSatisfied() bool {
+	if !w.isSatisfied() {
+		return false
+	}
+	close(w.done)
+	return true
+}
+
+// waitUntil returns once isSatisfied, which is called under the mutex after every step, returns true.
+func (n *Network) waitUntil(ctx context.Context, isSatisfied func() bool) (err error) {
+	added := &waiter{isSatisfied, make(chan struct{})}
+	n.step(func(time.Duration) { n.waiters = append(n.waiters, added) })
+	select {
+	case <-added.done:
+		return nil
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	case <-n.lifetime.Done():
+		err = ErrClosed
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.waiters = slices.DeleteFunc(n.waiters, func(other *waiter) bool { return other == added })
+	return err
+}
+
+// watchCommits tells the machine of every new view, and enforces changes of the membership.
+func (n *Network) watchCommits(members *membership) {
+	for {
+		view := n.store.AcquireView()
+		superseded := view.GetSuperseded()
+		view.Release()
+		if latest, err := n.getMembership(); err != nil {
+			n.logger.Error("membership changes are not enforced", "error", err)
+		} else {
+			members = latest
+		}
+		n.step(func(time.Duration) {
+			n.machine.NotifyCommit()
+			n.setMembershipLocked(members)
+		})
+		select {
+		case <-superseded:
+		case <-n.lifetime.Done():
+			return
+		}
+	}
+}
+
+func (n *Network) setMembershipLocked(members *membership) {
+	if members == n.enforced {
+		return
+	}
+	n.enforced = members
+	for _, c := range n.connections {
+		n.enforceMembershipLocked(c)
+	}
+	n.rankServers(n.identity.GetName(), members)
+	n.updateDialersLocked()
+}
+
+func (n *Network) enforceMembershipLocked(c *connection) {
+	// The connection can have been authorized by a newer membership than the watcher has seen.
+	if n.enforced.settingsGeneration < c.authorizedGeneration {
+		return
+	}
+	if err := n.enforced.checkStanding(c.peer); err != nil {
+		n.machine.Abort(c.link, fmt.Errorf("%w: %w", ErrRefused, err))
+	}
+}
+
+// logDisconnection logs at the level that the cause deserves: links come and go, but bad data needs a person.
+func (n *Network) logDisconnection(member, address string, cause error) {
+	level := slog.LevelInfo
+	for _, serious := range []error{ErrRefused, replication.ErrVersionMismatch, replication.ErrProtocol, store.ErrDiskFull} {
+		if errors.Is(cause, serious) {
+			level = slog.LevelWarn
+		}
+	}
+	for _, corruption := range []error{store.ErrHashMismatch, store.ErrInvalidCommit, store.ErrInvalidSnapshot, store.ErrCorrupt, commit.ErrInvalidSegment} {
+		if errors.Is(cause, corruption) {
+			level = slog.LevelError
+		}
+	}
+	n.logger.Log(n.lifetime, level, "sync link is down", "member", member, "address", address, "error", cause)
+}
+
+// signal wakes the receiver of a channel of capacity one.
+func signal(wakeup chan<- struct{}) {
+	select {
+	case wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
