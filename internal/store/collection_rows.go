@@ -11,11 +11,9 @@ import (
 	"meshdb/internal/schema"
 )
 
-// collectionStepBytes is the stored rows that one step scans. It bounds the step's memory, its time under
-// the merge lock, and the free space that its compaction needs.
-const collectionStepBytes = 32 << 20
-
 // rowCollector drops expired history from rows. Each step is a merge job, so local commits do not wait.
+// A step scans Options.StepBytes of rows, which bounds its memory, its time under the merge lock, and the
+// free space that its compaction needs.
 type rowCollector struct {
 	store          *Store
 	expired        causal.Coverage
@@ -86,7 +84,7 @@ func (c *rowCollector) selectRows(selected *run, base state, tableID commit.Tabl
 	var row merge.Row
 	for valid, byteCount := rows.seek(firstKey), 0; valid; valid = rows.next() {
 		key, stored := rows.getKey(), rows.getValue()
-		if byteCount >= collectionStepBytes {
+		if byteCount >= c.store.options.StepBytes {
 			return bytes.Clone(key), nil
 		}
 		byteCount += len(key) + len(stored)

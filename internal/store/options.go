@@ -37,6 +37,9 @@ type Options struct {
 	MaxBatchEntryCount int
 	// MaxGroupedRowCount is the number of rows above which a local commit runs as a merge job.
 	MaxGroupedRowCount int
+	// StepBytes scales the steps of a collection and of a state sync, and so their memory. It can only be
+	// below the default.
+	StepBytes int
 	// BeforeInstall is called by each merge job between computing its writes and installing them. The
 	// function can make small local commits.
 	BeforeInstall func()
@@ -45,6 +48,7 @@ type Options struct {
 }
 
 const (
+	maxStepBytes      = 32 << 20
 	defaultCacheBytes = 48 << 20
 	memTableBytes     = 16 << 20
 	// maxGroupedRowCount keeps a transaction's time under the write lock to a few milliseconds.
@@ -59,6 +63,7 @@ func (o Options) withDefaults() Options {
 	o.WorkerCount = cmp.Or(o.WorkerCount, runtime.GOMAXPROCS(0))
 	o.MaxBatchEntryCount = cmp.Or(o.MaxBatchEntryCount, maxBatchEntryCount)
 	o.MaxGroupedRowCount = cmp.Or(o.MaxGroupedRowCount, maxGroupedRowCount)
+	o.StepBytes = min(cmp.Or(o.StepBytes, maxStepBytes), maxStepBytes)
 	if o.Now == nil {
 		o.Now = time.Now
 	}

@@ -79,6 +79,7 @@ func newRetentionFleet(t *testing.T, seed uint64) *retentionFleet {
 			options.GetUptime = func() time.Duration { return f.uptime }
 			options.Now = func() time.Time { return time.Unix(1_800_000_000, 0).Add(f.uptime) }
 			options.MaxBatchEntryCount = 1 + 100*(index%2)
+			options.StepBytes = 64 * (index / 2)
 			options.BeforeInstall = func() {
 				if write := f.writeDuringInstall; write != nil {
 					f.writeDuringInstall = nil

@@ -46,6 +46,7 @@ type SnapshotExporter struct {
 	base, coverage causal.Coverage
 	manifest       *snapshot.Manifest
 	loggedRanges   rangeSet
+	maxFrameBytes  int // of stored rows
 
 	// starts has an element for each frame up to the current one, whose chunks are in chunks.
 	starts    []frameStart
@@ -97,6 +98,7 @@ type frameEncoder func() ([]byte, error)
 func (s *Store) NewSnapshotExporter(peer causal.Coverage) (*SnapshotExporter, error) {
 	view := s.AcquireView()
 	e := &SnapshotExporter{view: view, tables: ListTables(view.GetCatalog()), base: maps.Clone(peer)}
+	e.maxFrameBytes = min(s.options.StepBytes/8, snapshot.MaxBlockBytes)
 	s.randomMutex.Lock()
 	_, err := io.ReadFull(s.options.Random, e.id[:])
 	s.randomMutex.Unlock()
@@ -270,7 +272,7 @@ func (e *SnapshotExporter) readRows(frame *rowFrame, table commit.TableID, first
 			}
 		}
 		frame.rowCount, frame.byteCount = frame.rowCount+1, frame.byteCount+len(key)+len(stored)
-		if frame.rowCount > snapshot.MaxBlockRowCount || frame.rowCount > 1 && frame.byteCount > snapshot.MaxBlockBytes {
+		if frame.rowCount > snapshot.MaxBlockRowCount || frame.rowCount > 1 && frame.byteCount > e.maxFrameBytes {
 			return bytes.Clone(key), true, nil
 		}
 		if selected.add(key, stored); len(selected.entries) == 1 {
@@ -306,7 +308,7 @@ func (e *SnapshotExporter) readLogFrame(position exportPosition) (frameEncoder, 
 		return nil
 	}}
 	err := scanLog(e.view.state, position.logPosition, func(logPosition uint64, stored *logEntry) error {
-		if byteCount >= logFrameBytes {
+		if byteCount > min(logFrameBytes, e.maxFrameBytes) {
 			next = exportPosition{section: sectionLog, logPosition: logPosition}
 			return errFrameIsFull
 		}

@@ -19,8 +19,6 @@ const (
 	// each travels. rowStepBytes bounds what it decodes.
 	rowStepFrameCount = 12
 	rowStepBytes      = 48 << 20
-	// constraintStepBytes bounds the index changes whose constraints are checked together.
-	constraintStepBytes = 32 << 20
 
 	// kindKeyChange exists only in a spill. Per table: the keys that appeared in or disappeared from it.
 	kindKeyChange = 'k'
@@ -127,7 +125,10 @@ func (r *rowJoin) finish() error {
 	}
 	after := r.job.result.after
 	after.spilled = r.spilled
-	checker := constraintSteps{pool: r.job.pool, after: after, folded: foldedRows{writes: layer{}, conflicts: r.conflicts}}
+	checker := constraintSteps{
+		pool: r.job.pool, after: after, maxStepBytes: r.job.store.options.StepBytes,
+		folded: foldedRows{writes: layer{}, conflicts: r.conflicts},
+	}
 	for _, table := range ListTables(after.catalog) {
 		if err := checker.addTable(table); err != nil {
 			return err
@@ -143,10 +144,10 @@ func (r *rowJoin) finish() error {
 // constraintSteps checks the constraints of spilled index changes, a bounded number at a time. Each check
 // recounts its value in the final state, so a step can end anywhere.
 type constraintSteps struct {
-	pool      workerPool
-	after     state
-	folded    foldedRows
-	stepBytes int
+	pool                    workerPool
+	after                   state
+	folded                  foldedRows
+	stepBytes, maxStepBytes int
 }
 
 func (c *constraintSteps) addTable(table *schema.Table) error {
@@ -158,11 +159,11 @@ func (c *constraintSteps) addTable(table *schema.Table) error {
 		var err error
 		for valid := changes.seek(nil); valid && err == nil; {
 			part := c.addPart(table, ordinal)
-			for ; valid && c.stepBytes < constraintStepBytes; valid = changes.next() {
+			for ; valid && c.stepBytes < c.maxStepBytes; valid = changes.next() {
 				part.add(changes.key, changes.value)
 				c.stepBytes += len(changes.key) + entryCostBytes
 			}
-			if c.stepBytes >= constraintStepBytes {
+			if c.stepBytes >= c.maxStepBytes {
 				err = c.runStep()
 			}
 		}
