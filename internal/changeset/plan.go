@@ -82,6 +82,13 @@ func (s *ChangeSet) BuildPlan(ctx context.Context, view *store.View) (*Plan, err
 	return plan, plan.keepReferencedParents(ctx)
 }
 
+// HasOperations reports whether the plan changes any row.
+func (p *Plan) HasOperations() bool {
+	return slices.ContainsFunc(p.chunks, func(chunk plannedChunk) bool {
+		return slices.ContainsFunc(chunk.rows, func(row plannedRow) bool { return len(row.operation) > 0 })
+	})
+}
+
 // findRow returns the planned row at key, or nil.
 func (p *Plan) findRow(table commit.TableID, key []byte) *plannedRow {
 	index, _ := slices.BinarySearchFunc(p.chunks, key, func(chunk plannedChunk, key []byte) int {

@@ -115,7 +115,7 @@ func (b *detailBuilder) describeConflict(open *store.Conflict) error {
 	case merge.ConflictForeignKey:
 		return b.describeForeignKey(open)
 	case merge.ConflictUnique:
-		index := findByID(b.table.Indexes, open, func(index *schema.Index) schema.ID { return index.ID })
+		index := getUniqueIndex(open)
 		b.Constraint = index.Name
 		b.addColumns(index.Positions)
 	case merge.ConflictCheck:
@@ -138,6 +138,10 @@ func findByID[T any](candidates []*T, open *store.Conflict, getID func(*T) schem
 
 func getForeignKey(open *store.Conflict) *schema.ForeignKey {
 	return findByID(open.Table.ForeignKeys, open, func(key *schema.ForeignKey) schema.ID { return key.ID })
+}
+
+func getUniqueIndex(open *store.Conflict) *schema.Index {
+	return findByID(open.Table.Indexes, open, func(index *schema.Index) schema.ID { return index.ID })
 }
 
 func (b *detailBuilder) describeForeignKey(open *store.Conflict) error {

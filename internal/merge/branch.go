@@ -91,12 +91,16 @@ func (c *BranchChange) hasDisputedPresence() bool {
 
 // MergeBranch adds a step that applies a branch's change.
 func (d *Draft) MergeBranch(change *BranchChange) {
+	if len(d.row.Versions) == 0 {
+		if !change.After.IsShown() {
+			return
+		}
+		// The node lacks the whole row, even if an earlier merge skipped it because its table was dropped.
+		change = &BranchChange{State: new(BranchState), Table: change.Table, Before: new(Row), After: change.After}
+	}
 	d.beginChange(change.relate)
 	wasShown, isShown := change.Before.IsShown(), change.After.IsShown()
 	presence := change.After.GetPresence()[0].Value
-	if !isShown && len(d.row.Versions) == 0 {
-		return
-	}
 	if wasShown && !isShown && d.row.IsShown() {
 		d.deleteUnlessEdited()
 		d.writeBranchCells(change, true)

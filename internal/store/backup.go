@@ -36,7 +36,7 @@ func (s *Store) Backup(ctx context.Context, directory string) (err error) {
 	if err := fileSystem.Rename(partial, directory); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, fileSystem.PathDir(directory))
+	return SyncDirectory(fileSystem, fileSystem.PathDir(directory))
 }
 
 // copyDirectory durably copies the files in source, which has no subdirectories.
@@ -51,5 +51,5 @@ func copyDirectory(ctx context.Context, fileSystem vfs.FS, source, destination s
 	if err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, destination)
+	return SyncDirectory(fileSystem, destination)
 }

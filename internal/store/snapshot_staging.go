@@ -146,10 +146,11 @@ func (s *Store) writeChunk(staged *stagedSnapshot, encoded []byte) (err error) {
 	if err := file.SyncData(); err != nil || staged.ChunkCount > 0 {
 		return err
 	}
-	return errors.Join(syncDirectory(fileSystem, s.getSnapshotPath("")), syncDirectory(fileSystem, s.options.Directory))
+	return errors.Join(SyncDirectory(fileSystem, s.getSnapshotPath("")), SyncDirectory(fileSystem, s.options.Directory))
 }
 
-func syncDirectory(fileSystem vfs.FS, path string) error {
+// SyncDirectory makes the creations, renames and removals in a directory durable.
+func SyncDirectory(fileSystem vfs.FS, path string) error {
 	directory, err := fileSystem.OpenDir(path)
 	if err != nil {
 		return err

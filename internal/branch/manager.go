@@ -1,0 +1,254 @@
+// Package branch manages a node's branches: private, durable, writable copies of its store. Its errors
+// have the classes of package history.
+//
+// Invariants:
+//   - A branch is a store of its own, which is never synced or garbage collected. It shares immutable files
+//     with the node, and depends on none of the node's history.
+//   - What has been merged is recorded only on the node, in the merge's own commit (merge.go).
+//   - A branch is refreshed, deleted or closed only while it has no Handle.
+package branch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/history"
+	"meshdb/internal/store"
+)
+
+// Manager owns the branches in one directory. It is safe for concurrent use.
+type Manager struct {
+	node      *store.Store
+	directory directory
+	// handleTimeout bounds the wait of Refresh and Delete for a branch's handles.
+	handleTimeout time.Duration
+
+	mutex sync.Mutex
+	// changed is signalled when a branch stops being reserved or loses a handle.
+	changed  sync.Cond
+	branches map[string]*branch // by lower-case name
+	// idle lists the open branches without handles, least recently used first.
+	idle     []*branch
+	isClosed bool
+}
+
+// branch is guarded by Manager.mutex. While it is reserved, its store belongs to the reserver.
+type branch struct {
+	manifest manifest
+	// exists is false until the branch is created, and after it is deleted.
+	exists      bool
+	store       *store.Store // nil unless open
+	handleCount int
+	isReserved  bool
+}
+
+// Info describes a branch.
+type Info struct {
+	Name string `json:"name"`
+	// BaseTime and Base are the time and the node's heads when the branch was created or last refreshed.
+	BaseTime time.Time    `json:"base_time"`
+	Base     []causal.Dot `json:"base"`
+	// UnmergedCommitCount counts the branch's commits since its last merge.
+	UnmergedCommitCount int `json:"unmerged_commit_count"`
+}
+
+func newInfo(described manifest, unmergedCommitCount int) Info {
+	return Info{described.Name, described.BaseTime, described.Base, unmergedCommitCount}
+}
+
+// OpenManager opens or creates path, on the file system of node, and removes what a crash left in it.
+func OpenManager(node *store.Store, path string) (*Manager, error) {
+	m := &Manager{node: node, directory: directory{node.GetOptions().FileSystem, path}, handleTimeout: defaultHandleTimeout, branches: map[string]*branch{}}
+	m.changed.L = &m.mutex
+	if err := m.directory.create(); err != nil {
+		return nil, fmt.Errorf("opening branches: %w", err)
+	}
+	manifests, err := m.directory.load()
+	if err != nil {
+		return nil, fmt.Errorf("opening branches: %w", err)
+	}
+	for _, described := range manifests {
+		m.branches[strings.ToLower(described.Name)] = &branch{manifest: described, exists: true}
+	}
+	return m, nil
+}
+
+// Close closes the open branches. It waits for every Handle to be released, and precedes closing the node.
+func (m *Manager) Close() (err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isClosed = true
+	m.changed.Broadcast()
+	for _, closed := range slices.Collect(maps.Values(m.branches)) {
+		for closed.isReserved || closed.handleCount > 0 {
+			m.changed.Wait()
+		}
+		err = errors.Join(err, closed.closeStore())
+	}
+	return err
+}
+
+// Create creates a branch of the node's current state. Names are compared without case.
+func (m *Manager) Create(ctx context.Context, name string) (Info, error) {
+	created, err := m.reserveName(name)
+	if err != nil {
+		return Info{}, err
+	}
+	defer m.endReservation(created)
+	described, err := m.createStore(ctx, name)
+	if err != nil {
+		return Info{}, err
+	}
+	// After an error the manifest may exist, so the store stays until OpenManager decides.
+	if err := m.directory.writeManifest(described); err != nil {
+		return Info{}, fmt.Errorf("creating branch %s: %w", name, err)
+	}
+	m.setManifest(created, described, true)
+	return newInfo(described, 0), nil
+}
+
+func (m *Manager) createStore(ctx context.Context, name string) (described manifest, err error) {
+	described = newManifest(name, m.node.GetOptions().Now())
+	if described.Base, err = m.node.CheckpointWithHeads(ctx, m.directory.getStorePath(described)); err != nil {
+		return described, errors.Join(fmt.Errorf("copying the node for branch %s: %w", name, err), m.directory.removeStore(described))
+	}
+	return described, nil
+}
+
+// ListNames returns the sorted names of the branches without opening any.
+func (m *Manager) ListNames() []string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	names := []string{}
+	for _, key := range slices.Sorted(maps.Keys(m.branches)) {
+		if listed := m.branches[key]; listed.exists {
+			names = append(names, listed.manifest.Name)
+		}
+	}
+	return names
+}
+
+// List describes the branches, sorted by name.
+func (m *Manager) List() ([]Info, error) {
+	infos := []Info{}
+	err := m.visitBranches(func(handle *Handle) error {
+		work, err := handle.source.findUnmergedWorkOn(m.node)
+		if err == nil {
+			infos = append(infos, newInfo(handle.source.manifest, work.countCommits()))
+			work.view.Release()
+		}
+		return err
+	})
+	return infos, err
+}
+
+// Backup copies every branch to a new directory, which OpenManager accepts. Back up the node afterwards, so
+// that its copy holds the base of each branch.
+func (m *Manager) Backup(ctx context.Context, path string) error {
+	destination := directory{m.directory.fileSystem, path}
+	if err := destination.create(); err != nil {
+		return err
+	}
+	return m.visitBranches(func(handle *Handle) error {
+		if err := handle.GetStore().Backup(ctx, destination.getStorePath(handle.source.manifest)); err != nil {
+			return err
+		}
+		return destination.writeManifest(handle.source.manifest)
+	})
+}
+
+func (m *Manager) visitBranches(visit func(*Handle) error) error {
+	for _, name := range m.ListNames() {
+		handle, err := m.Acquire(name)
+		if errors.Is(err, history.ErrNotFound) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		err = visit(handle)
+		if handle.Release(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Refresh gives a branch the node's current state as its base. Its unmerged changes are applied on top by
+// the rules of a merge, as one unmerged commit, and its earlier commits are discarded.
+func (m *Manager) Refresh(ctx context.Context, name string) (Info, error) {
+	refreshed, err := m.reserve(ctx, name)
+	if err != nil {
+		return Info{}, err
+	}
+	defer m.endReservation(refreshed)
+	if err := m.ensureOpen(refreshed); err != nil {
+		return Info{}, err
+	}
+	previous := refreshed.getSource()
+	described, err := m.createStore(ctx, previous.manifest.Name)
+	if err != nil {
+		return Info{}, err
+	}
+	commitCount, err := m.carryOver(ctx, previous, described)
+	if err != nil {
+		return Info{}, errors.Join(err, m.directory.removeStore(described))
+	}
+	if err := m.directory.writeManifest(described); err != nil {
+		return Info{}, errors.Join(fmt.Errorf("refreshing branch %s: %w", name, err), m.directory.writeManifest(previous.manifest))
+	}
+	m.setManifest(refreshed, described, true)
+	return newInfo(described, commitCount), errors.Join(refreshed.closeStore(), m.directory.removeStore(previous.manifest))
+}
+
+// carryOver applies the unmerged work of previous to the new store of next, and returns the commits it made.
+func (m *Manager) carryOver(ctx context.Context, previous source, next manifest) (commitCount int, err error) {
+	target, err := m.openStore(next)
+	if err != nil {
+		return 0, err
+	}
+	result, err := previous.mergeInto(ctx, target, history.CommitOptions{Message: "Unmerged changes from before the refresh"})
+	if !result.Commit.IsZero() {
+		commitCount = 1
+	}
+	return commitCount, errors.Join(err, target.Close())
+}
+
+// Delete deletes a branch. Unless discardsUnmerged is set, it refuses one that has unmerged changes.
+func (m *Manager) Delete(ctx context.Context, name string, discardsUnmerged bool) error {
+	deleted, err := m.reserve(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer m.endReservation(deleted)
+	// A forced deletion does not open the store, so it also removes a damaged branch.
+	if !discardsUnmerged {
+		if err := m.checkMerged(ctx, deleted); err != nil {
+			return err
+		}
+	}
+	if err := m.directory.removeManifest(name); err != nil {
+		return fmt.Errorf("deleting branch %s: %w", name, err)
+	}
+	m.setManifest(deleted, deleted.manifest, false)
+	return errors.Join(deleted.closeStore(), m.directory.removeStore(deleted.manifest))
+}
+
+func (m *Manager) checkMerged(ctx context.Context, reserved *branch) error {
+	if err := m.ensureOpen(reserved); err != nil {
+		return err
+	}
+	transaction := m.node.Begin()
+	defer transaction.Rollback()
+	record, err := reserved.getSource().addUnmergedWork(ctx, transaction, false)
+	if err == nil && record != nil {
+		return history.NewError(history.ErrRefused, "branch %s has unmerged changes; merge it first, or force the deletion to discard them", reserved.manifest.Name)
+	}
+	return err
+}

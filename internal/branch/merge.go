@@ -1,0 +1,147 @@
+package branch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/changeset"
+	"meshdb/internal/commit"
+	"meshdb/internal/history"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+)
+
+// Diff returns the branch's net changes since its last merge.
+func (m *Manager) Diff(ctx context.Context, name string, filter history.ChangeFilter) (history.Changes, error) {
+	handle, err := m.Acquire(name)
+	if err != nil {
+		return history.Changes{}, err
+	}
+	defer handle.Release()
+	work, err := handle.source.findUnmergedWorkOn(m.node)
+	if err != nil {
+		return history.Changes{}, err
+	}
+	defer work.view.Release()
+	commits, err := work.view.ReadCommits(ctx, work.ranges)
+	if err != nil {
+		return history.Changes{}, err
+	}
+	span := history.Span{Commits: commits, IsAfterStart: work.state.IsUnmerged, IsAfterEnd: func(causal.Dot) bool { return false }}
+	return span.Diff(ctx, work.view, filter)
+}
+
+// Merge applies the branch's net changes since its last merge to the node, as one commit. If there are
+// none, the result has no Commit.
+func (m *Manager) Merge(ctx context.Context, name string, options history.CommitOptions) (history.CommitResult, error) {
+	handle, err := m.Acquire(name)
+	if err != nil {
+		return history.CommitResult{}, err
+	}
+	defer handle.Release()
+	options.Message = cmp.Or(options.Message, "Merge branch "+handle.source.manifest.Name)
+	return handle.source.mergeInto(ctx, m.node, options)
+}
+
+// mergeInto merges the branch into target: the node, or a copy of it.
+func (s source) mergeInto(ctx context.Context, target *store.Store, options history.CommitOptions) (result history.CommitResult, err error) {
+	if slices.ContainsFunc(s.manifest.Base, func(head causal.Dot) bool { return !target.GetGraph().Covers(head) }) {
+		return result, history.NewError(history.ErrRefused, "the node lacks commits that branch %s is based on; sync first", s.manifest.Name)
+	}
+	result.DryRun = options.DryRun
+	err = changeset.RetryCommit(func(isLast bool) error {
+		transaction, err := target.BeginSerial(ctx)
+		if err != nil {
+			return err
+		}
+		defer transaction.Rollback()
+		record, err := s.addUnmergedWork(ctx, transaction, !isLast)
+		if record != nil && err == nil {
+			result, err = options.Commit(ctx, transaction, commit.KindMerge, []commit.Setting{*record}, store.AllConstraintConflicts)
+		}
+		return err
+	})
+	if errors.Is(err, store.ErrTransactionTooLarge) {
+		err = history.NewError(history.ErrRefused, "merging branch %s: %w", s.manifest.Name, err)
+	}
+	return result, err
+}
+
+// addUnmergedWork adds the branch's net changes to transaction. It returns the setting that records their
+// merge, or nil if there are none.
+func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transaction, locksDeletions bool) (*commit.Setting, error) {
+	work, err := s.findUnmergedWork(transaction.GetView())
+	if err != nil {
+		return nil, err
+	}
+	defer work.view.Release()
+	commits, err := work.view.ReadCommits(ctx, work.ranges)
+	if err != nil {
+		return nil, err
+	}
+	changes, err := changeset.ListSchemaChanges(commits)
+	if err != nil {
+		return nil, err
+	}
+	work.extendDrops(changes)
+	transaction.AddSchemaChanges(changes)
+	branchTables := work.view.GetCatalog().Tables
+	set := changeset.ChangeSet{
+		Kind: commit.KindMerge, Tables: transaction.GetCatalog().Tables,
+		Chunks: slices.DeleteFunc(changeset.GroupByRow(commits), func(chunk changeset.Chunk) bool { return branchTables[chunk.Table].Drop != nil }),
+		NewEditor: func(id commit.TableID) changeset.Editor {
+			return &mergeEditor{rows: work.view.NewRowReader(id), change: merge.BranchChange{State: &work.state, Table: branchTables[id], Before: new(merge.Row)}}
+		},
+	}
+	plan, err := set.BuildPlan(ctx, transaction.GetView())
+	if err != nil || len(changes) == 0 && !plan.HasOperations() {
+		return nil, err
+	}
+	return s.newMergeSetting(work.view.GetHeads()[0]), plan.AddTo(transaction, locksDeletions)
+}
+
+// extendDrops makes the branch's drops cover its earlier merges, whose rows their author had seen under
+// other IDs. A coverage includes a commit's predecessors, so a merge is left out if one of those is unseen.
+func (w *unmergedWork) extendDrops(changes []schema.Change) {
+	seen := maps.Clone(w.state.Held)
+	for _, dot := range slices.SortedFunc(maps.Keys(w.state.MergeCommits), causal.Dot.Compare) {
+		if seen[dot.Epoch]+1 != dot.Sequence {
+			continue
+		}
+		seen.Add(dot)
+		for _, change := range changes {
+			for table := range change.Seen {
+				extended := causal.Coverage{}
+				maps.Copy(extended, change.Seen[table])
+				extended.Add(dot)
+				change.Seen[table] = extended
+			}
+		}
+	}
+}
+
+// mergeEditor applies the branch's net change to each row.
+type mergeEditor struct {
+	rows   *store.RowReader // of the branch
+	change merge.BranchChange
+}
+
+func (e *mergeEditor) EditRow(draft *merge.Draft, changed *changeset.Row, _ *merge.Row, _ *store.RowReader) error {
+	timeline, err := changeset.ReadTimeline(e.rows, changed.Key)
+	if err != nil {
+		return err
+	}
+	if err := timeline.Rewind(e.change.Before, e.change.State.IsUnmerged); err != nil {
+		return err
+	}
+	e.change.After = timeline.GetRow()
+	draft.MergeBranch(&e.change)
+	return nil
+}
+
+func (e *mergeEditor) Close() error { return e.rows.Close() }

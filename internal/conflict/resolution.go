@@ -1,0 +1,102 @@
+package conflict
+
+import (
+	"bytes"
+
+	"meshdb/internal/changeset"
+	"meshdb/internal/commit"
+	"meshdb/internal/history"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+	"meshdb/internal/value"
+)
+
+// resolution is one attempt at a resolution's commit. It drafts the rows that it changes, so that several
+// conflicts and cascades can affect one row.
+type resolution struct {
+	*reader
+	transaction *store.Transaction
+	request     Request
+	// allowedConflicts lists the constraint breaks that the commit may open.
+	allowedConflicts []merge.ConflictKind
+
+	drafts     map[rowID]*draftRow
+	loadedRows []*draftRow
+	// searches caches the scans for rows that no index finds.
+	searches map[search]map[string][][]byte
+}
+
+type rowID struct {
+	table commit.TableID
+	key   string
+}
+
+type draftRow struct {
+	table  *schema.Table
+	key    []byte
+	stored merge.Row
+	draft  merge.Draft
+}
+
+func newResolution(transaction *store.Transaction, request Request) *resolution {
+	r := &resolution{
+		reader: newReader(transaction.GetView()), transaction: transaction, request: request,
+		drafts: map[rowID]*draftRow{}, searches: map[search]map[string][][]byte{},
+	}
+	if request.Action == ActionRestore {
+		// SQL cannot repair a hidden row, so a break that lies in the row itself must not block its return.
+		r.allowedConflicts = []merge.ConflictKind{merge.ConflictCheck, merge.ConflictSchema}
+	}
+	return r
+}
+
+// loadRow returns the draft of the row at key, which has no versions if it was never written.
+func (r *resolution) loadRow(table *schema.Table, key []byte) (*draftRow, error) {
+	id := rowID{table.ID, string(key)}
+	if row := r.drafts[id]; row != nil {
+		return row, nil
+	}
+	stored, err := r.rows.GetRow(table.ID, key)
+	if err != nil {
+		return nil, err
+	}
+	row := &draftRow{table: table, key: bytes.Clone(key)}
+	// The reader reuses its buffer, so the draft needs a copy.
+	if err := row.stored.Decode(stored.Append(nil)); err != nil {
+		return nil, err
+	}
+	row.draft.Reset(table, &row.stored, commit.KindResolution)
+	r.drafts[id], r.loadedRows = row, append(r.loadedRows, row)
+	return row, nil
+}
+
+// getValues returns what the draft shows, or nil.
+func (d *draftRow) getValues() ([]value.Value, error) {
+	return new(merge.Projection).GetValues(d.table, d.key, d.draft.GetRow())
+}
+
+// refuse returns an ErrRefused whose message is the row's name followed by problem.
+func (d *draftRow) refuse(problem string) error {
+	name, err := history.NameRow(d.table, d.key, &d.stored)
+	if err != nil {
+		return err
+	}
+	return history.NewError(history.ErrRefused, "row %s %s", name, problem)
+}
+
+// listShownRows returns the rows that the view finds in index under prefix, and that their drafts still show.
+func (r *resolution) listShownRows(table *schema.Table, index *schema.Index, prefix []byte) (rows []*draftRow, err error) {
+	err = r.view.FindRows(table, index, prefix, func(key []byte) error {
+		row, err := r.loadRow(table, key)
+		if err == nil && row.draft.GetRow().IsShown() {
+			rows = append(rows, row)
+		}
+		return err
+	})
+	return rows, err
+}
+
+func (r *resolution) readTimeline(table *schema.Table, key []byte) (merge.Timeline, error) {
+	return changeset.ReadTimeline(r.rows.GetReader(table.ID), key)
+}

@@ -1,0 +1,201 @@
+package conflict
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"meshdb/internal/changeset"
+	"meshdb/internal/commit"
+	"meshdb/internal/history"
+	"meshdb/internal/merge"
+	"meshdb/internal/store"
+	"meshdb/internal/value"
+)
+
+// Action is a way to resolve a conflict.
+type Action string
+
+// The actions.
+const (
+	ActionKeep    Action = "keep"    // what the tables show stands
+	ActionChoose  Action = "choose"  // the version named by Request.Version wins
+	ActionRestore Action = "restore" // the deleted row, missing parent, or dropped table or column returns
+	ActionDelete  Action = "delete"  // the listed row is deleted
+)
+
+// Request says how to resolve conflicts.
+type Request struct {
+	Action Action `json:"action"`
+	// Version is an ID from detail.versions[].id. In bulk it is a commit ID, and defaults to Filter.Commit.
+	Version string `json:"version"`
+	history.CommitOptions
+}
+
+// Result describes a resolution or its dry run.
+type Result struct {
+	history.CommitResult
+	ResolvedCount int `json:"resolved_count"`
+}
+
+// Resolve resolves the conflict with the given ID.
+func Resolve(ctx context.Context, target *store.Store, id string, request Request) (Result, error) {
+	request.Message = cmp.Or(request.Message, fmt.Sprintf("Resolve conflict %s: %s", id, request.Action))
+	return resolveSelected(ctx, target, request, func(conflicts *reader) ([]*openConflict, error) {
+		open, err := conflicts.find(id)
+		return []*openConflict{open}, err
+	})
+}
+
+// ResolveAll resolves every conflict that passes filter, as one commit. If the action is refused for one
+// of them, none is resolved. If there are none, the result has no Commit.
+func ResolveAll(ctx context.Context, target *store.Store, filter Filter, request Request) (Result, error) {
+	request.Message = cmp.Or(request.Message, fmt.Sprintf("Resolve conflicts: %s", request.Action))
+	request.Version = cmp.Or(request.Version, filter.Commit)
+	return resolveSelected(ctx, target, request, func(conflicts *reader) (selected []*openConflict, err error) {
+		err = conflicts.scan(ctx, filter, func(open *openConflict) error {
+			selected = append(selected, &openConflict{Conflict: open.Conflict, change: open.change})
+			return nil
+		})
+		return selected, err
+	})
+}
+
+// resolveSelected locks the rows that it writes, because a resolution is direct: it would otherwise
+// displace a local write that the resolver had not seen.
+func resolveSelected(ctx context.Context, target *store.Store, request Request, selectConflicts func(*reader) ([]*openConflict, error)) (result Result, err error) {
+	if !slices.Contains([]Action{ActionKeep, ActionChoose, ActionRestore, ActionDelete}, request.Action) {
+		return result, history.NewError(history.ErrInvalidInput, "unknown action %q: expected keep, choose, restore or delete", request.Action)
+	}
+	err = changeset.RetryCommit(func(isLast bool) error {
+		begin := target.BeginSerial
+		if isLast {
+			begin = target.BeginExclusive
+		}
+		transaction, err := begin(ctx)
+		if err != nil {
+			return err
+		}
+		defer transaction.Rollback()
+		resolving := newResolution(transaction, request)
+		defer resolving.close()
+		selected, err := selectConflicts(resolving.reader)
+		if err == nil {
+			err = resolving.resolveConflicts(ctx, selected)
+		}
+		if err == nil {
+			result.CommitResult, err = resolving.commit(ctx)
+			result.ResolvedCount = len(selected)
+		}
+		return err
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	return result, nil
+}
+
+func (r *resolution) resolveConflicts(ctx context.Context, selected []*openConflict) error {
+	for _, open := range selected {
+		if err := cmp.Or(ctx.Err(), r.checkAction(open)); err != nil {
+			return err
+		}
+		if err := r.resolveConflict(open); err != nil {
+			return err
+		}
+	}
+	return r.checkUniqueHolders(selected)
+}
+
+func (r *resolution) checkAction(open *openConflict) error {
+	actions := open.listActions()
+	if slices.Contains(actions, r.request.Action) {
+		return nil
+	}
+	reason := "does not fit its kind"
+	if r.request.Action == ActionKeep {
+		reason = "would leave the constraint broken"
+	}
+	return history.NewError(history.ErrRefused, "conflict %s is of kind %s, and %s %s; use %s, or change the rows with SQL",
+		open.getID(), open.Kind, r.request.Action, reason, strings.Trim(strings.ReplaceAll(fmt.Sprint(actions), " ", " or "), "[]"))
+}
+
+func (r *resolution) resolveConflict(open *openConflict) error {
+	action := r.request.Action
+	if open.Kind == merge.ConflictSchema && action != ActionDelete {
+		return r.resolveSchemaConflict(open)
+	}
+	if open.Kind == merge.ConflictForeignKey && action == ActionRestore {
+		return r.restoreParent(getForeignKey(&open.Conflict), string(open.ConstraintValue))
+	}
+	row, err := r.loadRow(open.Table, open.RowKey)
+	switch {
+	case err != nil:
+		return err
+	case action == ActionDelete:
+		return r.deleteRow(row, func([]value.Value) { row.draft.Delete() })
+	case open.Kind == merge.ConflictUpdate:
+		return r.chooseVersion(open, row)
+	case row.stored.IsShown():
+		row.draft.KeepRow()
+	case action == ActionKeep:
+		row.draft.Delete()
+	default:
+		return r.restoreRow(row)
+	}
+	return nil
+}
+
+func (r *resolution) chooseVersion(open *openConflict, row *draftRow) error {
+	column := open.getColumn()
+	register := row.stored.GetRegister(column.ID)
+	id := register[0].GetID()
+	if r.request.Action == ActionChoose {
+		if r.request.Version == "" {
+			return history.NewError(history.ErrInvalidInput, "choose needs a version: an ID from the conflict's detail.versions")
+		}
+		var isValid bool
+		if id, isValid = parseVersionID(r.request.Version); !isValid || !slices.ContainsFunc(register, func(version merge.Version) bool { return version.GetID() == id }) {
+			return history.NewError(history.ErrRefused, "conflict %s has no version %q; see its detail.versions", open.getID(), r.request.Version)
+		}
+	}
+	row.draft.Choose(column, id)
+	return nil
+}
+
+// commit adds the drafts to the transaction and commits it.
+func (r *resolution) commit(ctx context.Context) (history.CommitResult, error) {
+	body, operationCount := []byte(nil), 0
+	var operation commit.Operation
+	for _, row := range r.loadedRows {
+		if !row.draft.BuildOperation(&operation) {
+			continue
+		}
+		operation.Table, operation.Key = row.table.ID, row.key
+		body, operationCount = commit.AppendOperation(body, &operation), operationCount+1
+		if err := r.transaction.Lock(row.table.ID, row.key); err != nil {
+			return history.CommitResult{}, err
+		}
+	}
+	if err := r.transaction.AddOperations(body, operationCount); err != nil {
+		return history.CommitResult{}, history.NewError(history.ErrRefused, "%w; resolve fewer conflicts at once", err)
+	}
+	// The readers must not outlive the transaction's view.
+	r.close()
+	result, err := r.request.Commit(ctx, r.transaction, commit.KindResolution, nil, r.allowedConflicts)
+	if broken := (*store.ConstraintError)(nil); errors.As(err, &broken) {
+		return result, r.explainBreak(&broken.Conflict)
+	}
+	return result, err
+}
+
+func (r *resolution) explainBreak(broken *store.Conflict) error {
+	problem := fmt.Sprintf("break a %s constraint of table %s", broken.Kind, broken.Table.Name)
+	if key := getForeignKey(broken); key != nil {
+		problem = fmt.Sprintf("leave a row of table %s without its parent in table %s (foreign key %s)", broken.Table.Name, key.ParentTable, key.Name)
+	}
+	return history.NewError(history.ErrRefused, "%s would %s; change the rows with SQL first", r.request.Action, problem)
+}

@@ -1,0 +1,68 @@
+package conflict
+
+import (
+	"slices"
+
+	"meshdb/internal/history"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+	"meshdb/internal/value"
+)
+
+// resolveSchemaConflict applies keep or restore to a conflict of kind schema.
+func (r *resolution) resolveSchemaConflict(open *openConflict) error {
+	switch {
+	case open.change != nil:
+		return r.changeSchema(schema.DismissConflict(open.change.ID))
+	case r.request.Action == ActionRestore:
+		return r.undoDrop(open)
+	}
+	row, err := r.loadRow(open.Table, open.RowKey)
+	if err != nil {
+		return err
+	}
+	if column := open.getColumn(); open.Table.Drop != nil {
+		row.draft.AcceptDrop(open.Table.Drop, nil)
+	} else if column.Drop != nil {
+		row.draft.AcceptDrop(column.Drop, column)
+	} else {
+		return row.replaceUnfitValue(column)
+	}
+	return nil
+}
+
+func (r *resolution) changeSchema(change schema.Change) error {
+	if err := r.transaction.ChangeSchema(change); err != nil {
+		return history.NewError(history.ErrRefused, "%w", err)
+	}
+	return nil
+}
+
+// undoDrop restores the dropped table or column of a conflict, unless an earlier conflict has done so.
+func (r *resolution) undoDrop(open *openConflict) error {
+	// The data returns as it is, whatever has changed around it meanwhile.
+	r.allowedConflicts = store.AllConstraintConflicts
+	table, column := r.transaction.GetCatalog().Tables[open.Table.ID], open.getColumn()
+	switch {
+	case table.Drop != nil:
+		return r.changeSchema(schema.RestoreTable(table.ID))
+	case column != nil && table.GetPosition(column.ID) < 0:
+		return r.changeSchema(schema.RestoreColumn(table.ID, column.ID))
+	}
+	return nil
+}
+
+// replaceUnfitValue stores the NULL that a value shows because it does not fit its column's type.
+func (d *draftRow) replaceUnfitValue(column *schema.Column) error {
+	if column.NotNull {
+		return d.refuse("cannot keep NULL in the NOT NULL column " + column.Name + "; set a value with UPDATE")
+	}
+	after, err := d.getValues()
+	if err != nil {
+		return err
+	}
+	position, before := d.table.GetPosition(column.ID), slices.Clone(after)
+	before[position], after[position] = d.stored.GetRegister(column.ID)[0].Value, value.Null
+	d.draft.Write(before, after)
+	return nil
+}
