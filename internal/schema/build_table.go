@@ -171,7 +171,7 @@ func (t *Table) getFingerprint(subject any, positions []int) ID {
 	parts := []any{subject}
 	for _, position := range positions {
 		column := t.Columns[position]
-		parts = append(parts, column.ID, column.Type, []byte(column.Fill), column.generator.fingerprint)
+		parts = append(parts, column.ID, column.Type, []byte(column.Fill), column.MergesByMax, column.generator.fingerprint)
 	}
 	return hashID(parts...)
 }
