@@ -1,6 +1,9 @@
 export GOFLAGS := -tags=gms_pure_go
 
-.PHONY: build demo test lint
+VERSION ?= $(shell git describe --tags --always --dirty)
+PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64 windows-arm64
+
+.PHONY: build demo test lint release
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -15,3 +18,15 @@ lint:
 	test -z "$$(gofmt -l . | tee /dev/stderr)"
 	go vet ./...
 	golangci-lint run
+
+# Writes an archive for each platform, and their checksums, to dist/.
+release: $(addprefix release-,$(PLATFORMS))
+	cd dist && shasum -a 256 meshdb-$(VERSION)-* > SHA256SUMS
+
+release-%:
+	rm -rf dist/meshdb-$(VERSION)-$*
+	CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) \
+		go build -trimpath -ldflags=-s -o dist/meshdb-$(VERSION)-$*/ ./cmd/meshdb
+	cp -R $(wildcard README.md CHANGELOG.md LICENSE*) docs deploy dist/meshdb-$(VERSION)-$*/
+	tar -C dist -czf dist/meshdb-$(VERSION)-$*.tar.gz meshdb-$(VERSION)-$*
+	rm -r dist/meshdb-$(VERSION)-$*

@@ -138,7 +138,7 @@ func ForEach(ctx context.Context, nodes []*Node, action func(context.Context, *N
 
 // WaitUntilConverged waits until nodes, which are running, report one commit set.
 func WaitUntilConverged(ctx context.Context, nodes ...*Node) error {
-	return waitUntil(ctx, func() error {
+	return WaitUntil(ctx, func() error {
 		var expected string
 		for index, node := range nodes {
 			status, err := node.GetClient().GetStatus(ctx)
@@ -155,9 +155,9 @@ func WaitUntilConverged(ctx context.Context, nodes ...*Node) error {
 	})
 }
 
-// waitUntil polls check until it returns nil or ctx ends. The interval grows with the time waited, so the
+// WaitUntil polls check until it returns nil or ctx ends. The interval grows with the time waited, so the
 // delay that it adds stays near a tenth.
-func waitUntil(ctx context.Context, check func() error) error {
+func WaitUntil(ctx context.Context, check func() error) error {
 	const minInterval, maxInterval = 2 * time.Millisecond, 200 * time.Millisecond
 	start := time.Now()
 	for {

@@ -111,7 +111,7 @@ func (n *Node) WaitUntilHealthy(ctx context.Context) error {
 		}
 	}()
 	client := n.GetClient()
-	return waitUntil(ctx, func() error { return client.CheckHealth(ctx) })
+	return WaitUntil(ctx, func() error { return client.CheckHealth(ctx) })
 }
 
 // Stop shuts the node down cleanly, or kills it when ctx ends. It fails unless the process exits with status

@@ -18,7 +18,7 @@ const maxRowGroupBytes = 64 << 20
 
 type parquetWriter struct {
 	output        io.Writer
-	writer        *parquet.Writer
+	writer        *parquet.GenericWriter[any]
 	columns       []parquetColumn
 	row           parquet.Row
 	bufferedBytes int
@@ -37,13 +37,13 @@ func (w *parquetWriter) WriteColumns(columns []sqlengine.Column) error {
 	root := orderedGroup{Group: parquet.Group{}}
 	for index, column := range columns {
 		if root.Group[column.Name] != nil {
-			return &Error{Line: 1, Column: column.Name, Err: fmt.Errorf("Parquet needs distinct column names; rename column %d with AS", index+1)}
+			return &Error{Line: 1, Column: column.Name, Err: fmt.Errorf("a Parquet file needs distinct column names; rename column %d with AS", index+1)}
 		}
 		converted := newParquetColumn(column)
 		root.Group[column.Name], root.names = parquet.Optional(converted.node), append(root.names, column.Name)
 		w.columns = append(w.columns, converted)
 	}
-	w.writer = parquet.NewWriter(w.output, parquet.NewSchema("rows", root), parquet.Compression(&parquet.Zstd))
+	w.writer = parquet.NewGenericWriter[any](w.output, parquet.NewSchema("rows", root), parquet.Compression(&parquet.Zstd))
 	return nil
 }
 
