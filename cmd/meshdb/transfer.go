@@ -1,13 +1,12 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 
+	"meshdb/internal/atomicfile"
 	"meshdb/internal/terminal"
 )
 
@@ -45,15 +44,7 @@ func downloadFile(path string, receive func(io.Writer) error) error {
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s exists and is not a regular file", path)
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
-	if err != nil {
-		return fmt.Errorf("create %s: %w", path, errors.Unwrap(err))
-	}
-	defer os.Remove(file.Name())
 	var counter byteCounter
 	defer counter.showProgress("Writing " + path)()
-	if err := errors.Join(receive(io.MultiWriter(file, &counter)), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
+	return atomicfile.WriteStream(path, func(output io.Writer) error { return receive(io.MultiWriter(output, &counter)) })
 }

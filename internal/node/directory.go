@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -11,9 +10,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
 
+	"meshdb/internal/atomicfile"
 	"meshdb/internal/peer"
 )
 
@@ -54,7 +53,7 @@ func readOrCreateToken(directory string) (string, error) {
 		return token, err
 	}
 	token = rand.Text()
-	return token, writeSecret(directory, tokenFileName, []byte(token))
+	return token, atomicfile.Write(filepath.Join(directory, tokenFileName), []byte(token))
 }
 
 // lockDirectory takes the lock that makes this process the directory's only user, or fails with ErrLocked.
@@ -89,7 +88,7 @@ func createEmptyDirectory(directory string) (removeIfEmpty func(), err error) {
 		if isNew && checkEmpty(directory) == nil {
 			_ = os.RemoveAll(directory)
 		}
-	}, syncDirectory(filepath.Dir(filepath.Clean(directory)))
+	}, atomicfile.SyncParent(directory)
 }
 
 func checkEmpty(directory string) error {
@@ -103,59 +102,6 @@ func checkEmpty(directory string) error {
 	for _, entry := range entries {
 		if !slices.Contains([]string{lockFileName, "lost+found"}, entry.Name()) {
 			return fmt.Errorf("%s is not empty (it holds %s); name a new or empty directory", directory, entry.Name())
-		}
-	}
-	return nil
-}
-
-// writeSecret durably and atomically writes a file that only its owner can read.
-func writeSecret(directory, name string, content []byte) error {
-	file, err := os.CreateTemp(directory, name+".*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), filepath.Join(directory, name)); err != nil {
-		return err
-	}
-	return syncDirectory(directory)
-}
-
-func syncDirectory(directory string) error {
-	file, err := vfs.Default.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
-// Backup writes a copy of the node, with its branches, identity and token, to a new or empty directory. An
-// interrupted copy lacks the identity, so it cannot be mistaken for a node.
-func (n *Node) Backup(ctx context.Context, destination string) error {
-	removeIfEmpty, err := createEmptyDirectory(destination)
-	if err != nil {
-		return newInputError(err)
-	}
-	defer removeIfEmpty()
-	lock, err := lockDirectory(destination)
-	if err != nil {
-		return err
-	}
-	defer lock.Unlock() //nolint:errcheck // Exiting releases the lock too.
-	if err := n.Store.Backup(ctx, filepath.Join(destination, storeDirectoryName)); err != nil {
-		return err
-	}
-	for _, name := range []string{tokenFileName, peer.IdentityFileName} {
-		content, err := os.ReadFile(filepath.Join(n.options.Directory, name))
-		if err != nil {
-			return err
-		}
-		if err := writeSecret(destination, name, content); err != nil {
-			return err
 		}
 	}
 	return nil

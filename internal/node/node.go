@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"meshdb/internal/branch"
-	"meshdb/internal/history"
 	"meshdb/internal/peer"
 	"meshdb/internal/sqlengine"
 	"meshdb/internal/store"
@@ -182,5 +181,3 @@ func (n *Node) isEmpty() bool {
 	defer view.Release()
 	return view.GetCommitCount() == 0
 }
-
-func newInputError(err error) error { return history.NewError(history.ErrInvalidInput, "%v", err) }

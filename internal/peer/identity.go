@@ -13,8 +13,8 @@ import (
 	"unicode"
 
 	"filippo.io/age"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meshdb/internal/atomicfile"
 	"meshdb/internal/causal"
 )
 
@@ -153,21 +153,5 @@ func (i *Identity) save(directory string) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(directory, IdentityFileName+"-*.tmp") // mode 0600
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(encoded)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), filepath.Join(directory, IdentityFileName)); err != nil {
-		return err
-	}
-	parent, err := vfs.Default.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return atomicfile.Write(filepath.Join(directory, IdentityFileName), encoded)
 }

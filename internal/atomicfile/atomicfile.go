@@ -1,0 +1,46 @@
+// Package atomicfile writes files that only their owner can read, so that a crash leaves the old content or the
+// whole new one.
+package atomicfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Write durably creates or replaces the file at path.
+func Write(path string, content []byte) error {
+	return WriteStream(path, func(output io.Writer) error {
+		_, err := output.Write(content)
+		return err
+	})
+}
+
+// WriteStream is Write for content that produce writes. If produce fails, the file at path does not change.
+func WriteStream(path string, produce func(io.Writer) error) error {
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return fmt.Errorf("create %s: %w", path, errors.Unwrap(err))
+	}
+	defer os.Remove(file.Name())
+	if err := errors.Join(produce(file), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return SyncParent(path)
+}
+
+// SyncParent makes the creation of the file or directory at path durable.
+func SyncParent(path string) error {
+	parent, err := vfs.Default.OpenDir(filepath.Dir(filepath.Clean(path)))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"meshdb/internal/atomicfile"
+	"meshdb/internal/history"
+	"meshdb/internal/peer"
+)
+
+// Backup writes a copy of the node, with its branches, identity and token, to a new or empty directory. An
+// interrupted copy lacks the identity, so it cannot be mistaken for a node.
+func (n *Node) Backup(ctx context.Context, destination string) error {
+	removeIfEmpty, err := createEmptyDirectory(destination)
+	if err != nil {
+		return history.NewError(history.ErrInvalidInput, "%v", err)
+	}
+	defer removeIfEmpty()
+	lock, err := lockDirectory(destination)
+	if err != nil {
+		return err
+	}
+	return errors.Join(n.copyTo(ctx, destination), lock.Unlock())
+}
+
+func (n *Node) copyTo(ctx context.Context, destination string) error {
+	if err := n.Store.Backup(ctx, filepath.Join(destination, storeDirectoryName)); err != nil {
+		return err
+	}
+	for _, name := range []string{tokenFileName, peer.IdentityFileName} {
+		content, err := os.ReadFile(filepath.Join(n.options.Directory, name))
+		if err != nil {
+			return err
+		}
+		if err := atomicfile.Write(filepath.Join(destination, name), content); err != nil {
+			return err
+		}
+	}
+	return nil
+}
