@@ -46,6 +46,8 @@ type rowFolder struct {
 
 	row                             merge.Row
 	operation                       commit.Operation
+	gathered                        []gatheredOperation
+	gatheredBytes                   []byte
 	before, after                   merge.Projection
 	conflictsBefore, conflictsAfter []merge.Conflict
 	rowRun, archiveRun              run

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"slices"
 
 	"meshdb/internal/causal"
@@ -84,7 +85,7 @@ func (s *Store) writeGroupLocked(group []*localCommit) (isAmbiguous bool, err er
 			return false, err
 		}
 	}
-	applied, err := applyCommits(inlinePool, current.state, admitted.commits)
+	applied, err := applyCommits(workerPool{context.Background(), s.options.WorkerCount}, current.state, admitted.commits)
 	if len(group) > 1 && (err != nil || applied.opened.getTotal() > 0) {
 		return true, nil
 	} else if err != nil {

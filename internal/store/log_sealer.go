@@ -24,10 +24,7 @@ type logSealer struct {
 func (l *logSealer) notify(entries []logEntry) {
 	for _, appended := range entries {
 		if l.pendingWeight.Add(int64(appended.weight)) >= commit.SegmentOperationCount {
-			select {
-			case l.wakeup <- struct{}{}:
-			default:
-			}
+			signal(l.wakeup)
 		}
 	}
 }

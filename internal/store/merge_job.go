@@ -14,8 +14,8 @@ const (
 	// for less time than an ingestion's fsyncs do.
 	maxBatchEntryCount = 8192
 	maxBatchByteCount  = 2 << 20
-	// minParallelOperationCount is where starting workers costs less than it saves.
-	minParallelOperationCount = 256
+	// minLargeOperationCount is the size of a merge that postpones compactions.
+	minLargeOperationCount = 32768
 	// maxUnlockedReplayCount bounds the rounds that replay local commits before taking the write lock.
 	// Each round is shorter than the one before, unless local writers saturate a core.
 	maxUnlockedReplayCount = 4
@@ -42,6 +42,7 @@ type mergeJob struct {
 	base      *View
 	admission *admission
 	result    delta
+	isLarge   bool
 	// spilledPaths lists tables in the staging directory that are installed with the result; see spill.
 	spilledPaths []string
 
@@ -70,6 +71,9 @@ func (j *mergeJob) close() {
 	j.store.isMerging, j.store.concurrentGroups = false, nil
 	j.store.viewMutex.Unlock()
 	j.base.Release()
+	if j.isLarge {
+		j.store.compactions.setMerging(false)
+	}
 }
 
 // addDelta adds a change that was computed against j.result.after.
@@ -95,17 +99,10 @@ func (j *mergeJob) applySchema(records []schema.Record) error {
 
 // applyOperations adds the effect of the row operations of commits.
 func (j *mergeJob) applyOperations(commits []*commit.Commit) error {
-	return j.addDelta(applyCommits(j.choosePool(commits), j.result.after, commits))
-}
-
-func (j *mergeJob) choosePool(commits []*commit.Commit) workerPool {
-	operationCount := 0
-	for _, applied := range commits {
-		if operationCount += applied.OperationCount; operationCount >= minParallelOperationCount {
-			return j.pool
-		}
+	if j.isLarge = countOperations(commits) >= minLargeOperationCount; j.isLarge {
+		j.store.compactions.setMerging(true)
 	}
-	return inlinePool
+	return j.addDelta(applyCommits(j.pool, j.result.after, commits))
 }
 
 // install makes the job's result durable and visible, atomically.
@@ -173,7 +170,7 @@ func (j *mergeJob) replay(groups []*localGroup, batch *pebble.Batch) error {
 			}
 		}
 	}
-	replayed, err := applyCommits(j.choosePool(commits), j.result.after, commits)
+	replayed, err := applyCommits(j.pool, j.result.after, commits)
 	if err != nil {
 		return err
 	}

@@ -18,22 +18,16 @@ const foldTaskOperationCount = 4096
 
 // operationLocation is an operation within a list of commits.
 type operationLocation struct {
-	keyPrefix   uint64
-	commitIndex uint32
-	offset      uint32
+	keyPrefix      uint64
+	commitIndex    uint32
+	offset, length uint32
 }
 
 // operationSorter orders the operations of commits by row, and causally within a row.
 type operationSorter []*commit.Commit
 
-func (s operationSorter) newReader(location operationLocation) wire.Reader {
-	return wire.NewReader(s[location.commitIndex].Body[location.offset:])
-}
-
 func (s operationSorter) getKey(location operationLocation) []byte {
-	reader := s.newReader(location)
-	_, key, _ := commit.ReadEnvelope(&reader)
-	return key
+	return getOperationKey(s[location.commitIndex].Body[location.offset:])
 }
 
 func (s operationSorter) compare(left, right operationLocation) int {
@@ -64,7 +58,7 @@ func planOperations(pool workerPool, catalog *schema.Catalog, commits []*commit.
 				locations = new([]operationLocation)
 				locationsByTable[tableID] = locations
 			}
-			*locations = append(*locations, operationLocation{getSortPrefix(key), uint32(commitIndex), uint32(offset)})
+			*locations = append(*locations, operationLocation{getSortPrefix(key), uint32(commitIndex), uint32(offset), uint32(len(applied.Body) - len(reader.Remaining()) - offset)})
 		}
 	}
 	tableIDs := slices.Sorted(maps.Keys(locationsByTable))
@@ -87,23 +81,57 @@ func planOperations(pool workerPool, catalog *schema.Catalog, commits []*commit.
 	return tasks, err
 }
 
+// gatheredOperation is what a task needs of one operation.
+type gatheredOperation struct {
+	stamp   merge.Stamp
+	encoded []byte
+}
+
+// gather copies sorted operations to the folder's contiguous buffers. They lie at random addresses, and
+// in these two short loops the processor overlaps the cache misses that the fold would take one by one.
+func (s operationSorter) gather(folder *rowFolder, locations []operationLocation) []gatheredOperation {
+	gathered, byteCount := slices.Grow(folder.gathered[:0], len(locations))[:len(locations)], 0
+	for index, location := range locations {
+		source := s[location.commitIndex]
+		gathered[index] = gatheredOperation{merge.GetStamp(&source.Header), source.Body[location.offset:][:location.length]}
+		byteCount += int(location.length)
+	}
+	buffer := slices.Grow(folder.gatheredBytes[:0], byteCount)
+	for index := range gathered {
+		start := len(buffer)
+		buffer = append(buffer, gathered[index].encoded...)
+		gathered[index].encoded = buffer[start:]
+	}
+	folder.gathered, folder.gatheredBytes = gathered, buffer
+	return gathered
+}
+
+func getOperationKey(encoded []byte) []byte {
+	reader := wire.NewReader(encoded)
+	_, key, _ := commit.ReadEnvelope(&reader)
+	return key
+}
+
 // fold applies sorted operations, with one read and one write per row.
 func (s operationSorter) fold(folder *rowFolder, locations []operationLocation) error {
+	pending := s.gather(folder, locations)
 	applyToRow := func(row *merge.Row) error {
-		for first := locations[0]; ; {
-			reader := s.newReader(locations[0])
-			header := &s[locations[0].commitIndex].Header
+		for {
+			reader := wire.NewReader(pending[0].encoded)
 			if err := folder.operation.Read(&reader); err != nil {
-				return fmt.Errorf("%w: commit %s: %w", ErrInvalidCommit, header.Dot, err)
+				return fmt.Errorf("%w: commit %s: %w", ErrInvalidCommit, pending[0].stamp.Dot, err)
 			}
-			row.Apply(&folder.operation, merge.GetStamp(header))
-			if locations = locations[1:]; len(locations) == 0 || !s.isSameRow(first, locations[0]) {
+			row.Apply(&folder.operation, pending[0].stamp)
+			applied := pending[0].stamp.Dot
+			if pending = pending[1:]; len(pending) == 0 || !bytes.Equal(getOperationKey(pending[0].encoded), folder.operation.Key) {
 				return nil
+			} else if pending[0].stamp.Dot == applied {
+				return fmt.Errorf("%w: commit %s has two operations on one row", ErrInvalidCommit, applied)
 			}
 		}
 	}
-	for len(locations) > 0 {
-		if err := folder.editRow(s.getKey(locations[0]), applyToRow); err != nil {
+	for len(pending) > 0 {
+		if err := folder.editRow(getOperationKey(pending[0].encoded), applyToRow); err != nil {
 			return err
 		}
 	}

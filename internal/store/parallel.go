@@ -13,9 +13,6 @@ type workerPool struct {
 	size int
 }
 
-// inlinePool runs tasks on the caller's goroutine, which is faster for a few rows.
-var inlinePool = workerPool{context.Background(), 1}
-
 // run calls task for every index below taskCount, and stops at the first error or when the pool's
 // context ends.
 func (p workerPool) run(taskCount int, task func(index int) error) error {

@@ -40,8 +40,21 @@ type delta struct {
 	opened openedConflicts
 }
 
+// minParallelOperationCount is where starting workers costs less than it saves.
+const minParallelOperationCount = 16
+
+func countOperations(commits []*commit.Commit) (operationCount int) {
+	for _, counted := range commits {
+		operationCount += counted.OperationCount
+	}
+	return operationCount
+}
+
 // applyCommits returns the effect of the row operations of commits, which are in causal order.
 func applyCommits(pool workerPool, base state, commits []*commit.Commit) (delta, error) {
+	if countOperations(commits) < minParallelOperationCount {
+		pool.size = 1
+	}
 	tasks, err := planOperations(pool, base.catalog, commits)
 	if err != nil {
 		return delta{}, err

@@ -32,6 +32,7 @@ type Store struct {
 	database      *pebble.DB
 	writerOptions sstable.WriterOptions
 	graph         *causal.Graph
+	compactions   *compactionScheduler
 	disk          *diskGuard
 
 	collectionLock, mergeLock, writeLock lock
@@ -65,7 +66,8 @@ type Store struct {
 // Open opens the store in options.Directory, or creates an empty one, and recovers from a crash.
 func Open(options Options) (*Store, error) {
 	options = options.withDefaults()
-	pebbleOptions := newPebbleOptions(options)
+	pebbleOptions, compactions := newPebbleOptions(options), newCompactionScheduler()
+	pebbleOptions.Experimental.CompactionScheduler = compactions
 	ctx, cancel := context.WithCancel(context.Background())
 	var database *pebble.DB
 	disk, err := newDiskGuard(options, pebbleOptions, ctx.Done())
@@ -77,7 +79,7 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("opening store %s: %w", options.Directory, err)
 	}
 	s := &Store{
-		options: options, database: database, graph: causal.NewGraph(), disk: disk,
+		options: options, database: database, graph: causal.NewGraph(), compactions: compactions, disk: disk,
 		writerOptions:  pebbleOptions.MakeWriterOptions(0, database.TableFormat()),
 		collectionLock: newLock(ctx), mergeLock: newLock(ctx), writeLock: newLock(ctx), lifetime: ctx, stopBackground: cancel,
 	}

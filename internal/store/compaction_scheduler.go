@@ -1,0 +1,104 @@
+package store
+
+import (
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// A catch-up is a series of large merges. Compactions wait for compactionQuietPeriod after each, so that
+	// the series gets the cores, and its output is compacted once instead of after every batch.
+	compactionQuietPeriod = 300 * time.Millisecond
+	// maxCompactionDelay bounds that wait, because every uncompacted batch slows the reads of the next.
+	maxCompactionDelay = 5 * time.Second
+)
+
+// compactionScheduler runs one of Pebble's compactions at a time, and postpones them during large merges.
+// It implements pebble.CompactionScheduler and pebble.CompactionGrantHandle.
+type compactionScheduler struct {
+	wakeup, finished, stop chan struct{}
+	running                sync.WaitGroup
+
+	mutex                  sync.Mutex
+	isMerging              bool
+	seriesStart, seriesEnd time.Time
+}
+
+func newCompactionScheduler() *compactionScheduler {
+	return &compactionScheduler{wakeup: make(chan struct{}, 1), finished: make(chan struct{}, 1), stop: make(chan struct{})}
+}
+
+// setMerging marks the start or end of a large merge.
+func (c *compactionScheduler) setMerging(isMerging bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	if !c.isMerging && now.After(c.seriesEnd) {
+		c.seriesStart = now
+	}
+	c.isMerging, c.seriesEnd = isMerging, now.Add(compactionQuietPeriod)
+}
+
+func (c *compactionScheduler) isPostponed() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return (c.isMerging || time.Now().Before(c.seriesEnd)) && time.Since(c.seriesStart) < maxCompactionDelay
+}
+
+func (c *compactionScheduler) run(database pebble.DBForCompaction) {
+	for c.waitFor(c.wakeup, nil) {
+		for {
+			for c.isPostponed() {
+				if !c.waitFor(nil, time.After(compactionQuietPeriod/4)) {
+					return
+				}
+			}
+			if isWaiting, _ := database.GetWaitingCompaction(); !isWaiting || !database.Schedule(c) || !c.waitFor(c.finished, nil) {
+				break
+			}
+		}
+	}
+}
+
+// waitFor returns false if the scheduler stops before event or timeout.
+func (c *compactionScheduler) waitFor(event <-chan struct{}, timeout <-chan time.Time) bool {
+	select {
+	case <-event:
+	case <-timeout:
+	case <-c.stop:
+		return false
+	}
+	return true
+}
+
+func (c *compactionScheduler) Register(_ int, database pebble.DBForCompaction) {
+	c.running.Go(func() { c.run(database) })
+}
+
+func (c *compactionScheduler) Unregister() {
+	close(c.stop)
+	c.running.Wait()
+}
+
+// TrySchedule is called with Pebble's mutex held, so it leaves the decision to the scheduler's goroutine.
+func (c *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	signal(c.wakeup)
+	return false, nil
+}
+
+func (c *compactionScheduler) Done() { signal(c.finished) }
+
+func (*compactionScheduler) UpdateGetAllowedWithoutPermission()                {}
+func (*compactionScheduler) Started()                                          {}
+func (*compactionScheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (*compactionScheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}
+
+// signal marks a channel of capacity one as ready, without blocking.
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
