@@ -1,11 +1,17 @@
 package main
 
 import (
+	"cmp"
+	"encoding/json"
+	"fmt"
 	"net/url"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/conflict"
+	"meshdb/internal/terminal"
 )
 
 func newConflictsCommand() *cobra.Command {
@@ -44,7 +50,58 @@ const (
 
 func getConflictPath(id string) string { return "/conflicts/" + url.PathEscape(id) }
 
+// conflictDetail is the part of a conflict's JSON detail that is printed. Values stay JSON, so numbers stay exact.
+type conflictDetail struct {
+	Reason, Statement, Constraint string
+	ParentTable                   string `json:"parent_table"`
+	Versions                      []struct {
+		ID, Column string
+		Value      json.RawMessage
+		Commit     causal.Dot
+		Shown      bool
+	}
+	Deletions []struct {
+		Commit  causal.Dot
+		Pending bool
+	}
+}
+
 func printConflict(i *invocation, open conflict.Conflict) {
-	i.printLine("%s  %s  %s %s", open.ID, open.Kind, formatRowName(open.RowName), open.Column)
-	i.printLine("  %s", open.Detail)
+	var detail conflictDetail
+	_ = json.Unmarshal(open.Detail, &detail) // The client has decoded it once already.
+	i.printLine("%s  %s conflict in %s", open.ID, open.Kind, strings.TrimSpace(formatRowName(open.RowName)+" "+open.Column))
+	for _, text := range []string{detail.Statement, detail.Reason} {
+		if text != "" {
+			i.printLine("  %s", text)
+		}
+	}
+	if detail.Constraint != "" {
+		i.printLine("  breaks %s", detail.Constraint)
+	}
+	printVersions(i, open, detail)
+	i.printLine("  actions: %s", strings.Trim(fmt.Sprint(open.Actions), "[]"))
+}
+
+// printVersions lists who wrote each competing value and deletion.
+func printVersions(i *invocation, open conflict.Conflict, detail conflictDetail) {
+	writers := map[causal.Dot]string{}
+	for _, commit := range open.Commits {
+		writers[commit.ID] = describeWriter(commit)
+	}
+	table := terminal.NewTable(i.output)
+	defer table.Flush()
+	for _, version := range detail.Versions {
+		state := "hidden"
+		if version.Shown {
+			state = "shown"
+		}
+		table.AddRow("  "+version.Column+" = "+string(version.Value), state, version.ID, writers[version.Commit])
+	}
+	for _, deletion := range detail.Deletions {
+		state := "applied"
+		if deletion.Pending {
+			state = "pending"
+		}
+		table.AddRow("  deletion from "+cmp.Or(detail.ParentTable, open.Table), state, deletion.Commit, writers[deletion.Commit])
+	}
 }

@@ -44,16 +44,16 @@ func printRowHistory(i *invocation, row history.RowHistory) {
 			vector = append(vector, name+"="+event.VersionVector[name].String())
 		}
 		i.printLine("")
-		i.printLine("%s in %s%s", event.Action, describeCommit(event.Commit), describePending(event.IsPending))
+		i.printLine("%s in %s %s%s", event.Action, event.Commit.ID, describeWriter(event.Commit), describePending(event.IsPending))
 		i.printLine("version vector: %s", strings.Join(vector, " "))
 		printColumnChanges(i, event.Columns)
 	}
 }
 
-// describeCommit says who made a commit, where and when.
-func describeCommit(commit history.Commit) string {
+// describeWriter says who made a commit, where and when.
+func describeWriter(commit history.Commit) string {
 	if commit.IsPruned {
-		return fmt.Sprintf("%s on %s (pruned)", commit.ID, commit.Node)
+		return "on " + commit.Node + " (pruned)"
 	}
-	return fmt.Sprintf("%s by %s on %s at %s", commit.ID, commit.Author, commit.Node, terminal.FormatTime(commit.Time))
+	return fmt.Sprintf("by %s on %s at %s", commit.Author, commit.Node, terminal.FormatTime(commit.Time))
 }

@@ -27,6 +27,10 @@ func (n *Node) Backup(ctx context.Context, destination string) error {
 }
 
 func (n *Node) copyTo(ctx context.Context, destination string) error {
+	// The node's copy comes second, so that it holds the base of every branch.
+	if err := n.Branches.Backup(ctx, filepath.Join(destination, branchesDirectoryName)); err != nil {
+		return err
+	}
 	if err := n.Store.Backup(ctx, filepath.Join(destination, storeDirectoryName)); err != nil {
 		return err
 	}

@@ -152,15 +152,16 @@ var ErrNotReady = errors.New("the node is not ready")
 
 // CheckReady returns nil if the node may answer SQL, and otherwise ErrNotReady with the reason.
 func (n *Node) CheckReady() error {
+	// Init commits a database, so even the first node is empty only if its store was lost.
+	if n.isEmpty() {
+		return fmt.Errorf("%w: its first copy is incomplete; run `meshdb join` again, or `meshdb serve` with a --peer", ErrNotReady)
+	}
 	select {
 	case <-n.Network.GetReady():
 		return nil
 	default:
+		return fmt.Errorf("%w: it is catching up with its peers; retry shortly", ErrNotReady)
 	}
-	if n.isEmpty() {
-		return fmt.Errorf("%w: its first copy is incomplete; run `meshdb join` again, or `meshdb serve` with a --peer", ErrNotReady)
-	}
-	return fmt.Errorf("%w: it is fetching from its peers any commits that its disk has lost; retry shortly", ErrNotReady)
 }
 
 // WaitUntilReady is CheckReady, except that it waits for the check that a starting node makes with its peers.
