@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -127,19 +128,42 @@ func (c *localCommit) validateRows(current *View) error {
 	return nil
 }
 
-// findRefusedKind returns a kind of conflict in opened that the transaction may not open.
-func (c *localCommit) findRefusedKind(opened *openedConflicts) (merge.ConflictKind, bool) {
-	for _, kind := range []merge.ConflictKind{merge.ConflictSchema, merge.ConflictUnique, merge.ConflictCheck, merge.ConflictForeignKey} {
-		if opened[kind].count > 0 && !slices.Contains(c.options.AllowedConflicts, kind) {
-			return kind, true
-		}
-	}
-	return 0, false
+// constraintKinds lists the kinds of conflict for which a local commit is refused, in order of reporting.
+var constraintKinds = []merge.ConflictKind{merge.ConflictSchema, merge.ConflictUnique, merge.ConflictCheck, merge.ConflictForeignKey}
+
+// isRefused reports whether the transaction may not open a conflict of the given kind.
+func (c *localCommit) isRefused(kind merge.ConflictKind) bool {
+	return slices.Contains(constraintKinds, kind) && !slices.Contains(c.options.AllowedConflicts, kind)
 }
 
 func (c *localCommit) validateConstraints(opened *openedConflicts) error {
-	if kind, isRefused := c.findRefusedKind(opened); isRefused {
-		return &ConstraintError{opened[kind].first}
+	for _, kind := range constraintKinds {
+		if opened[kind].count > 0 && c.isRefused(kind) {
+			return &ConstraintError{opened[kind].first}
+		}
+	}
+	return nil
+}
+
+// validateReplayedConflicts fails if the job, which opens no refused conflict in its snapshot, opens one in
+// current. Only a conflict that the commits in between touched can be such a one.
+func (c *localCommit) validateReplayedConflicts(job *mergeJob, current *View) error {
+	for _, writes := range job.concurrentWrites {
+		for target, runs := range writes {
+			if target.kind != kindConflict {
+				continue
+			}
+			for key := range runs.iterate() {
+				before, beforeErr := current.state.get(target, key)
+				after, afterErr := job.result.after.get(target, key)
+				if err := errors.Join(beforeErr, afterErr); err != nil {
+					return err
+				}
+				if before == nil && after != nil && c.isRefused(merge.ConflictKind(key[0])) {
+					return ErrSerialization
+				}
+			}
+		}
 	}
 	return nil
 }
@@ -197,8 +221,8 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 		return nil
 	}
 	job.finalize = func(current *View, _ *pebble.Batch) error {
-		if _, isRefused := local.findRefusedKind(&job.replayOpened); isRefused {
-			return ErrSerialization
+		if err := local.validateReplayedConflicts(job, current); err != nil {
+			return err
 		}
 		if err := s.admitLocalLocked(job.admission, local, current); err != nil {
 			return err

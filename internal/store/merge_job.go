@@ -48,8 +48,8 @@ type mergeJob struct {
 
 	// validateReplay, if set, can refuse the job because of local commits made meanwhile.
 	validateReplay func(group *localGroup) error
-	// replayOpened counts the conflicts that those commits open after the job, minus those they had opened.
-	replayOpened openedConflicts
+	// concurrentWrites holds the writes of those commits, both as they were made and as they were replayed.
+	concurrentWrites []layer
 	// finalize, if set, runs under the write lock just before the installation, and can add to its batch.
 	finalize func(current *View, batch *pebble.Batch) error
 }
@@ -161,9 +161,7 @@ func (j *mergeJob) replay(groups []*localGroup, batch *pebble.Batch) error {
 	var commits []*commit.Commit
 	for _, group := range groups {
 		commits = append(commits, group.commits...)
-		for kind, opened := range group.delta.opened {
-			j.replayOpened[kind].count -= opened.count
-		}
+		j.concurrentWrites = append(j.concurrentWrites, group.delta.writes)
 		if j.validateReplay != nil {
 			if err := j.validateReplay(group); err != nil {
 				return err
@@ -174,9 +172,7 @@ func (j *mergeJob) replay(groups []*localGroup, batch *pebble.Batch) error {
 	if err != nil {
 		return err
 	}
-	for kind, opened := range replayed.opened {
-		j.replayOpened[kind].count += opened.count
-	}
+	j.concurrentWrites = append(j.concurrentWrites, replayed.writes)
 	j.result.after = replayed.after
 	for _, group := range groups {
 		if err := undoStaleWrites(batch, group.delta.writes, replayed); err != nil {
