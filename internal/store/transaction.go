@@ -56,8 +56,9 @@ const (
 
 // Begin starts a transaction on the latest view. It blocks nobody, and its commit can lose a race.
 func (s *Store) Begin() *Transaction {
-	view := s.AcquireView()
-	return &Transaction{store: s, view: view, pending: Savepoint{writes: btree.NewMap[string, []byte](16), catalog: view.GetCatalog()}}
+	transaction := &Transaction{store: s, view: s.AcquireView()}
+	transaction.DiscardChanges()
+	return transaction
 }
 
 // BeginSerial starts a transaction during which only small local commits are applied: no merge, schema

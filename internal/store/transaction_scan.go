@@ -72,12 +72,17 @@ func (t *Transaction) Get(table *schema.Table, key []byte) ([]value.Value, error
 // Scan returns an iterator over the shown rows in the order of index, which can be table.Primary. It sees
 // the transaction's writes up to this call, and no later ones.
 func (t *Transaction) Scan(table *schema.Table, index *schema.Index, keys KeyRange) (*Iterator, error) {
-	if index != table.Primary && t.HasChanges() && !t.hasIndexEntries(index) {
-		if err := t.addIndexEntries(table, index); err != nil {
-			return nil, err
-		}
+	if err := t.prepareScan(table, index); err != nil {
+		return nil, err
 	}
 	return t.newIterator(table, index, keys), nil
+}
+
+func (t *Transaction) prepareScan(table *schema.Table, index *schema.Index) error {
+	if index != table.Primary && t.HasChanges() && !t.hasIndexEntries(index) {
+		return t.addIndexEntries(table, index)
+	}
+	return nil
 }
 
 type rowDecoder struct {

@@ -1,0 +1,199 @@
+package backend
+
+import (
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"meshdb/internal/schema"
+)
+
+// database names a database. It reads the definition from the session's transaction on each use.
+type database struct {
+	name, branchName  string
+	showsDeclarations bool
+}
+
+var (
+	_ sql.CollatedDatabase        = (*database)(nil)
+	_ sql.ViewDatabase            = (*database)(nil)
+	_ sql.TriggerDatabase         = (*database)(nil)
+	_ sql.StoredProcedureDatabase = (*database)(nil)
+)
+
+func (d *database) Name() string { return joinDatabaseName(d.name, d.branchName) }
+
+func (d *database) getDefinition(ctx *sql.Context) (*schema.Database, error) {
+	source, err := getTransaction(ctx).open(ctx, d.branchName)
+	if err != nil {
+		return nil, err
+	}
+	definition := source.GetCatalog().GetDatabase(d.name)
+	if definition == nil {
+		return nil, sql.ErrDatabaseNotFound.New(d.Name())
+	}
+	return definition, nil
+}
+
+func (d *database) changeSchema(ctx *sql.Context, build func(*schema.Database) (schema.Change, error)) error {
+	definition, err := d.getDefinition(ctx)
+	if err != nil {
+		return err
+	}
+	change, err := build(definition)
+	if err != nil {
+		return err
+	}
+	return changeSchema(ctx, d.branchName, change)
+}
+
+func (d *database) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
+	definition, err := d.getDefinition(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	tableDefinition := definition.GetTable(name)
+	if tableDefinition == nil {
+		found, ok := findSystemTable(d, name)
+		return found, ok, nil
+	}
+	transaction := getTransaction(ctx)
+	if d.showsDeclarations || transaction.Statement.NeedsDeclarations {
+		return newDeclaredTable(tableDefinition, d.branchName), true, nil
+	}
+	found, err := transaction.getTable(ctx, tableDefinition, d.branchName)
+	return found, err == nil, err
+}
+
+// GetTableNames leaves out the system tables, so that dumps and ORMs do not see them.
+func (d *database) GetTableNames(ctx *sql.Context) ([]string, error) {
+	definition, err := d.getDefinition(ctx)
+	if err != nil {
+		return nil, err
+	}
+	names := make([]string, len(definition.Tables))
+	for i, table := range definition.Tables {
+		names[i] = table.Name
+	}
+	return names, nil
+}
+
+func (d *database) GetCollation(ctx *sql.Context) sql.CollationID {
+	definition, err := d.getDefinition(ctx)
+	if err != nil {
+		return sql.Collation_Default
+	}
+	return parseCollation(definition.Collation)
+}
+
+func (d *database) SetCollation(ctx *sql.Context, collation sql.CollationID) error {
+	return d.changeSchema(ctx, func(definition *schema.Database) (schema.Change, error) {
+		return schema.AlterDatabase(definition.ID, formatCollation(collation)), nil
+	})
+}
+
+// createObject fails with errExists if the name is taken: go-mysql-server tests for its own error kinds.
+func (d *database) createObject(ctx *sql.Context, object schema.StoredObject, errExists error) error {
+	return d.changeSchema(ctx, func(definition *schema.Database) (schema.Change, error) {
+		if definition.GetObject(object.Kind, object.Name) != nil {
+			return schema.Change{}, errExists
+		}
+		object.CreatedUnixMicros = ctx.QueryTime().UnixMicro()
+		return schema.CreateObject(definition.ID, object), nil
+	})
+}
+
+func (d *database) dropObject(ctx *sql.Context, kind schema.ObjectKind, name string, errMissing error) error {
+	return d.changeSchema(ctx, func(definition *schema.Database) (schema.Change, error) {
+		object := definition.GetObject(kind, name)
+		if object == nil {
+			return schema.Change{}, errMissing
+		}
+		return schema.DropObject(definition.ID, object.ID), nil
+	})
+}
+
+func findObject[T any](ctx *sql.Context, d *database, kind schema.ObjectKind, name string, convert func(*schema.StoredObject) T) (converted T, found bool, err error) {
+	definition, err := d.getDefinition(ctx)
+	if err != nil {
+		return converted, false, err
+	}
+	if object := definition.GetObject(kind, name); object != nil {
+		return convert(object), true, nil
+	}
+	return converted, false, nil
+}
+
+func listObjects[T any](ctx *sql.Context, d *database, kind schema.ObjectKind, convert func(*schema.StoredObject) T) (converted []T, err error) {
+	definition, err := d.getDefinition(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, object := range definition.Objects {
+		if object.Kind == kind {
+			converted = append(converted, convert(object))
+		}
+	}
+	return converted, nil
+}
+
+func convertView(object *schema.StoredObject) sql.ViewDefinition {
+	return sql.ViewDefinition{Name: object.Name, TextDefinition: object.Body, CreateViewStatement: object.Statement, SqlMode: object.SQLMode}
+}
+
+func (d *database) CreateView(ctx *sql.Context, name, body, statement string) error {
+	if err := validateTableName(name); err != nil {
+		return err
+	}
+	view := schema.StoredObject{Kind: schema.ObjectView, Name: name, Statement: statement, Body: body, SQLMode: sql.LoadSqlMode(ctx).String()}
+	return d.createObject(ctx, view, sql.ErrExistingView.New(d.Name(), name))
+}
+
+func (d *database) DropView(ctx *sql.Context, name string) error {
+	return d.dropObject(ctx, schema.ObjectView, name, sql.ErrViewDoesNotExist.New(d.Name(), name))
+}
+
+func (d *database) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDefinition, bool, error) {
+	return findObject(ctx, d, schema.ObjectView, name, convertView)
+}
+
+func (d *database) AllViews(ctx *sql.Context) ([]sql.ViewDefinition, error) {
+	return listObjects(ctx, d, schema.ObjectView, convertView)
+}
+
+func (d *database) GetTriggers(ctx *sql.Context) ([]sql.TriggerDefinition, error) {
+	return listObjects(ctx, d, schema.ObjectTrigger, func(object *schema.StoredObject) sql.TriggerDefinition {
+		return sql.TriggerDefinition{Name: object.Name, CreateStatement: object.Statement, CreatedAt: time.UnixMicro(object.CreatedUnixMicros).UTC(), SqlMode: object.SQLMode}
+	})
+}
+
+func (d *database) CreateTrigger(ctx *sql.Context, trigger sql.TriggerDefinition) error {
+	object := schema.StoredObject{Kind: schema.ObjectTrigger, Name: trigger.Name, Statement: trigger.CreateStatement, SQLMode: trigger.SqlMode}
+	return d.createObject(ctx, object, schema.ErrObjectExists)
+}
+
+func (d *database) DropTrigger(ctx *sql.Context, name string) error {
+	return d.dropObject(ctx, schema.ObjectTrigger, name, sql.ErrTriggerDoesNotExist.New(name))
+}
+
+func convertProcedure(object *schema.StoredObject) sql.StoredProcedureDetails {
+	created := time.UnixMicro(object.CreatedUnixMicros).UTC()
+	return sql.StoredProcedureDetails{Name: object.Name, CreateStatement: object.Statement, CreatedAt: created, ModifiedAt: created, SqlMode: object.SQLMode}
+}
+
+func (d *database) GetStoredProcedure(ctx *sql.Context, name string) (sql.StoredProcedureDetails, bool, error) {
+	return findObject(ctx, d, schema.ObjectProcedure, name, convertProcedure)
+}
+
+func (d *database) GetStoredProcedures(ctx *sql.Context) ([]sql.StoredProcedureDetails, error) {
+	return listObjects(ctx, d, schema.ObjectProcedure, convertProcedure)
+}
+
+func (d *database) SaveStoredProcedure(ctx *sql.Context, procedure sql.StoredProcedureDetails) error {
+	object := schema.StoredObject{Kind: schema.ObjectProcedure, Name: procedure.Name, Statement: procedure.CreateStatement, SQLMode: procedure.SqlMode}
+	return d.createObject(ctx, object, sql.ErrStoredProcedureAlreadyExists.New(procedure.Name))
+}
+
+func (d *database) DropStoredProcedure(ctx *sql.Context, name string) error {
+	return d.dropObject(ctx, schema.ObjectProcedure, name, sql.ErrStoredProcedureDoesNotExist.New(name))
+}

@@ -1,0 +1,112 @@
+package backend
+
+import (
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+// This file converts go-mysql-server's descriptions of columns and constraints to the catalog's.
+
+// formatExpression returns SQL text whose column references are quoted and name no table.
+func formatExpression(ctx *sql.Context, formatted sql.Expression) (string, error) {
+	quoted, _, err := transform.Expr(ctx, formatted, func(ctx *sql.Context, node sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+		if field, ok := node.(*expression.GetField); ok {
+			unqualified := expression.NewGetField(field.Index(), field.Type(ctx), field.Name(), field.IsNullable(ctx))
+			return unqualified.WithQuotedNames(sql.GetSchemaFormatter(sql.EngineOverrides{}), true), transform.NewTree, nil
+		}
+		return node, transform.SameTree, nil
+	})
+	if err != nil {
+		return "", err
+	}
+	return quoted.String(), nil
+}
+
+func defineExpression(ctx *sql.Context, declared *sql.ColumnDefaultValue) (schema.Expression, error) {
+	if declared == nil {
+		return schema.Expression{}, nil
+	}
+	if unresolved, ok := declared.Expr.(*sql.UnresolvedColumnDefault); ok {
+		return schema.Expression{Text: unresolved.ExprString}, nil
+	}
+	text, err := formatExpression(ctx, declared.Expr)
+	// ColumnDefaultValue.String knows which expressions take parentheses.
+	wrapped := sql.ColumnDefaultValue{Expr: &sql.UnresolvedColumnDefault{ExprString: text}, Literal: declared.Literal}
+	return schema.Expression{Text: wrapped.String()}, err
+}
+
+func defineColumn(ctx *sql.Context, column *sql.Column, tableCollation sql.CollationID) (definition schema.ColumnDefinition, err error) {
+	definition = schema.ColumnDefinition{
+		Name: column.Name, NotNull: !column.Nullable, AutoIncrement: column.AutoIncrement, Virtual: column.Virtual && column.Generated != nil, Comment: column.Comment,
+	}
+	sqlType := column.Type
+	if collated, ok := sqlType.(sql.TypeWithCollation); ok && collated.Collation() == sql.Collation_Unspecified {
+		if sqlType, err = collated.WithNewCollation(tableCollation); err != nil {
+			return definition, err
+		}
+	}
+	if definition.Type, err = value.NewType(sqlType); err != nil {
+		return definition, err
+	}
+	if definition.Default, err = defineExpression(ctx, column.Default); err != nil {
+		return definition, err
+	}
+	if definition.OnUpdate, err = defineExpression(ctx, column.OnUpdate); err != nil {
+		return definition, err
+	}
+	definition.Generated, err = defineExpression(ctx, column.Generated)
+	return definition, err
+}
+
+func defineOrder(order *sql.ColumnOrder) schema.ColumnOrder {
+	if order == nil {
+		return schema.ColumnOrder{}
+	}
+	return schema.ColumnOrder{First: order.First, After: schema.ColumnReference{Name: order.AfterColumn}}
+}
+
+func defineIndex(index *sql.IndexDef) (schema.IndexDefinition, error) {
+	definition := schema.IndexDefinition{Name: index.Name, Columns: schema.ReferToColumns(index.ColumnNames()...), Unique: index.IsUnique(), Comment: index.Comment}
+	if index.IsFullText() || index.IsSpatial() || index.IsVector() {
+		return definition, NewUnsupportedError("a FULLTEXT, SPATIAL or VECTOR index", "use an ordinary index, or search with LIKE or REGEXP")
+	}
+	for _, column := range index.Columns {
+		if column.Expression != nil {
+			return definition, NewUnsupportedError("an index on an expression", "add a generated column and index it")
+		}
+		if column.Length > 0 && index.IsPrimary() {
+			return definition, NewUnsupportedError("a prefix length in a primary key", "use the whole column, as VARCHAR or VARBINARY")
+		}
+		definition.PrefixLengths = append(definition.PrefixLengths, int(column.Length))
+	}
+	return definition, nil
+}
+
+func defineCheck(ctx *sql.Context, check *sql.CheckConstraint) (schema.CheckDefinition, error) {
+	text, err := formatExpression(ctx, check.Expr)
+	return schema.CheckDefinition{Name: check.Name, Expression: schema.Expression{Text: text}, NotEnforced: !check.Enforced}, err
+}
+
+func defineForeignKey(key *sql.ForeignKeyConstraint) (schema.ForeignKeyDefinition, error) {
+	_, branchName := SplitDatabaseName(key.Database)
+	parentDatabase, parentBranchName := SplitDatabaseName(key.ParentDatabase)
+	if branchName != parentBranchName {
+		return schema.ForeignKeyDefinition{}, NewUnsupportedError("a foreign key across branches", "refer to the table of the same branch")
+	}
+	if key.OnDelete == sql.ForeignKeyReferentialAction_SetDefault || key.OnUpdate == sql.ForeignKeyReferentialAction_SetDefault {
+		return schema.ForeignKeyDefinition{}, NewUnsupportedError("the referential action SET DEFAULT", "use SET NULL")
+	}
+	defineAction := func(action sql.ForeignKeyReferentialAction) string {
+		return strings.TrimPrefix(string(action), string(sql.ForeignKeyReferentialAction_DefaultAction))
+	}
+	return schema.ForeignKeyDefinition{
+		Name: key.Name, Columns: schema.ReferToColumns(key.Columns...), OnDelete: defineAction(key.OnDelete), OnUpdate: defineAction(key.OnUpdate),
+		ParentDatabase: parentDatabase, ParentTable: key.ParentTable, ParentColumns: schema.ReferToColumns(key.ParentColumns...),
+	}, nil
+}

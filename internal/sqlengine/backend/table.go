@@ -1,0 +1,217 @@
+package backend
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+	"meshdb/internal/value"
+)
+
+// table is a table as queries and DML see it. It shows no foreign keys and no checks, because the
+// editor enforces those.
+type table struct {
+	definition *schema.Table
+	branchName string
+	columns    sql.PrimaryKeySchema // parallel to definition.Columns, perhaps without the hidden key
+	indexes    []sql.Index
+
+	// A scan returns the columns at positions. projection is nil if those are all.
+	projection []string
+	positions  []int
+	projected  sql.Schema
+}
+
+var (
+	_ sql.IndexAddressableTable = (*table)(nil)
+	_ sql.IndexedTable          = (*table)(nil)
+	_ sql.ProjectedTable        = (*table)(nil)
+	_ sql.PrimaryKeyTable       = (*table)(nil)
+	_ sql.StatisticsTable       = (*table)(nil)
+	_ sql.AutoIncrementTable    = (*table)(nil)
+	_ sql.InsertableTable       = (*table)(nil)
+	_ sql.UpdatableTable        = (*table)(nil)
+	_ sql.DeletableTable        = (*table)(nil)
+	_ sql.ReplaceableTable      = (*table)(nil)
+)
+
+// tableKey identifies a cached table.
+type tableKey struct {
+	branchName string
+	id         commit.TableID
+	hasRowID   bool
+}
+
+// getTable returns the table that the running statement must plan with.
+func (t *Transaction) getTable(ctx *sql.Context, definition *schema.Table, branchName string) (*table, error) {
+	view, err := t.GetView(ctx, branchName)
+	if err != nil {
+		return nil, err
+	}
+	broken, err := findBrokenConstraints(view, definition)
+	if err != nil {
+		return nil, err
+	}
+	// Only a write needs the hidden key, to tell equal rows apart.
+	key := tableKey{branchName, definition.ID, !t.Statement.IsQuery && hasHiddenKey(definition)}
+	if len(broken) > 0 {
+		return newTable(definition, branchName, key.hasRowID, broken), nil
+	}
+	if cached, ok := t.provider.tables.Load(key); ok && cached.(*table).definition == definition {
+		return cached.(*table), nil
+	}
+	created := newTable(definition, branchName, key.hasRowID, nil)
+	t.provider.tables.Store(key, created)
+	return created, nil
+}
+
+func hasHiddenKey(definition *schema.Table) bool {
+	return definition.Columns[definition.Primary.Positions[0]].Hidden
+}
+
+func getUniqueConflict(index *schema.Index) merge.Conflict {
+	return merge.Conflict{Kind: merge.ConflictUnique, Subject: uint64(index.ID)}
+}
+
+// getNullConflicts returns the conflicts under which a NOT NULL column can show NULL.
+func getNullConflicts(column *schema.Column) []merge.Conflict {
+	return []merge.Conflict{{Kind: merge.ConflictCheck, Subject: uint64(column.ID)}, {Kind: merge.ConflictSchema, Subject: uint64(column.ID)}}
+}
+
+// findBrokenConstraints returns the open conflicts that contradict a UNIQUE or NOT NULL declaration.
+func findBrokenConstraints(view *store.View, definition *schema.Table) ([]merge.Conflict, error) {
+	if view.GetTableCounts(definition.ID).Conflicts == 0 {
+		return nil, nil
+	}
+	var candidates []merge.Conflict
+	for _, index := range definition.Indexes {
+		if index.Unique {
+			candidates = append(candidates, getUniqueConflict(index))
+		}
+	}
+	for _, column := range definition.Columns {
+		if column.NotNull {
+			candidates = append(candidates, getNullConflicts(column)...)
+		}
+	}
+	slices.SortFunc(candidates, func(left, right merge.Conflict) int { return int(left.Kind) - int(right.Kind) })
+	return view.FindOpenConflicts(definition, candidates)
+}
+
+func newTable(definition *schema.Table, branchName string, hasRowID bool, broken []merge.Conflict) *table {
+	t := &table{definition: definition, branchName: branchName}
+	isBroken := func(conflict merge.Conflict) bool { return slices.Contains(broken, conflict) }
+	for position, column := range definition.Columns {
+		if column.Hidden && !hasRowID {
+			continue
+		}
+		converted := t.convertColumn(column)
+		converted.Nullable = converted.Nullable || slices.ContainsFunc(getNullConflicts(column), isBroken)
+		t.columns.Schema, t.positions = append(t.columns.Schema, converted), append(t.positions, position)
+	}
+	if !hasHiddenKey(definition) {
+		t.columns.PkOrdinals = definition.Primary.Positions
+		for _, position := range t.columns.PkOrdinals {
+			t.columns.Schema[position].PrimaryKey = true
+		}
+		t.indexes = append(t.indexes, newIndex(t, definition.Primary, true))
+	}
+	for _, index := range definition.Indexes {
+		t.indexes = append(t.indexes, newIndex(t, index, index.Unique && !isBroken(getUniqueConflict(index))))
+	}
+	t.projected = t.columns.Schema
+	return t
+}
+
+func (t *table) convertColumn(column *schema.Column) *sql.Column {
+	converted := &sql.Column{
+		Name: column.Name, Type: column.Type.GetSQLType(), Source: t.Name(), DatabaseSource: t.getDatabaseName(),
+		Nullable: !column.NotNull, AutoIncrement: column.AutoIncrement, Comment: column.Comment,
+		Default: convertExpression(column.Default), OnUpdate: convertExpression(column.OnUpdate), Generated: convertExpression(column.Generated),
+	}
+	if column.AutoIncrement {
+		converted.Extra = "auto_increment"
+	}
+	if column.Hidden {
+		// The name differs between tables, so that NATURAL JOIN ignores the column.
+		converted.Name = fmt.Sprintf("%s%x", sql.HiddenSystemColumnPrefix, uint64(t.definition.ID))
+		converted.HiddenSystem, converted.Nullable = true, true
+	}
+	return converted
+}
+
+func convertExpression(expression schema.Expression) *sql.ColumnDefaultValue {
+	if !expression.IsSet() {
+		return nil
+	}
+	return sql.NewUnresolvedColumnDefaultValue(expression.Text)
+}
+
+func (t *table) getDatabaseName() string {
+	return joinDatabaseName(t.definition.DatabaseName, t.branchName)
+}
+
+func (t *table) Name() string                                       { return t.definition.Name }
+func (t *table) String() string                                     { return t.definition.Name }
+func (t *table) Comment() string                                    { return t.definition.Comment }
+func (t *table) Collation() sql.CollationID                         { return parseCollation(t.definition.Collation) }
+func (t *table) Schema(*sql.Context) sql.Schema                     { return t.projected }
+func (t *table) PrimaryKeySchema(*sql.Context) sql.PrimaryKeySchema { return t.columns }
+func (t *table) Projections() []string                              { return t.projection }
+
+func (t *table) WithProjections(_ *sql.Context, names []string) (sql.Table, error) {
+	projected := *t
+	projected.projection = append([]string{}, names...)
+	projected.positions, projected.projected = make([]int, len(names)), make(sql.Schema, len(names))
+	for i, name := range names {
+		position := t.columns.IndexOfColName(name)
+		if position < 0 {
+			return nil, sql.ErrTableColumnNotFound.New(t.Name(), name)
+		}
+		projected.positions[i], projected.projected[i] = position, t.columns.Schema[position]
+	}
+	return &projected, nil
+}
+
+// decodeRow converts the projected columns of a stored row.
+func (t *table) decodeRow(values []value.Value) (row sql.Row, err error) {
+	row = make(sql.Row, len(t.positions))
+	for i, position := range t.positions {
+		if row[i], err = t.definition.Columns[position].Type.Decode(values[position]); err != nil {
+			return nil, fmt.Errorf("reading column %s of table %s: %w", t.projected[i].Name, t.Name(), err)
+		}
+	}
+	return row, nil
+}
+
+// GetIndexes returns a copy, because go-mysql-server sorts the result.
+func (t *table) GetIndexes(*sql.Context) ([]sql.Index, error) { return slices.Clone(t.indexes), nil }
+
+func (t *table) IndexedAccess(*sql.Context, sql.IndexLookup) sql.IndexedTable { return t }
+
+// PreciseMatch is false because a lookup can return more than its ranges; see getKeyRanges.
+func (t *table) PreciseMatch() bool { return false }
+
+// RowCount is exact, so that COUNT(*) needs no scan, if nothing can change it before the plan runs.
+func (t *table) RowCount(ctx *sql.Context) (count uint64, isExact bool, err error) {
+	transaction := getTransaction(ctx)
+	source, err := transaction.open(ctx, t.branchName)
+	if err != nil {
+		return 0, false, err
+	}
+	isExact = transaction.Statement.IsQuery && !transaction.Statement.LocksRows && !source.HasChanges()
+	return uint64(source.GetView().GetTableCounts(t.definition.ID).Rows), isExact, nil
+}
+
+// estimatedValueBytes is the size of a value in DataLength, which only information_schema shows.
+const estimatedValueBytes = 16
+
+func (t *table) DataLength(ctx *sql.Context) (uint64, error) {
+	rowCount, _, err := t.RowCount(ctx)
+	return rowCount * uint64(len(t.definition.Columns)) * estimatedValueBytes, err
+}

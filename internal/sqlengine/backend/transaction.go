@@ -1,0 +1,237 @@
+package backend
+
+import (
+	"context"
+	"errors"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/merge"
+	"meshdb/internal/store"
+)
+
+// Session is what the sql.Session of every context given to this package must implement.
+type Session interface {
+	GetBackendTransaction() *Transaction
+	// CanSelect reports whether the account can read a table.
+	CanSelect(ctx *sql.Context, databaseName, tableName string) bool
+}
+
+func getTransaction(ctx *sql.Context) *Transaction {
+	return ctx.Session.(Session).GetBackendTransaction()
+}
+
+// LockMode says what a statement excludes on the store that it writes.
+type LockMode int
+
+// The lock modes; see store.Begin, BeginSerial and BeginExclusive.
+const (
+	LockNone LockMode = iota
+	LockSerial
+	LockExclusive
+)
+
+// Statement holds what the backend must know about the running statement.
+type Statement struct {
+	// IsQuery is true if the statement cannot write.
+	IsQuery bool
+	// NeedsDeclarations is true if the statement shows or changes the schema and plans no query, so
+	// that tables must appear as they were declared.
+	NeedsDeclarations bool
+	// LocksRows is true for SELECT ... FOR UPDATE.
+	LocksRows bool
+	// IsReadOnly is true in a READ ONLY transaction.
+	IsReadOnly bool
+	// Lock is taken on the store of LockedBranch if that is set. Otherwise the first write fails with a
+	// *LockRequiredError, since only then is the store known.
+	Lock         LockMode
+	LockedBranch *string
+}
+
+// LockRequiredError asks the caller to run the statement again with Statement.LockedBranch set.
+type LockRequiredError struct{ BranchName string }
+
+func (*LockRequiredError) Error() string {
+	return "the statement needs a lock on the store that it writes"
+}
+
+// Transaction is a session's snapshots and uncommitted writes. It takes a snapshot of each store on
+// first use, and can be used again after it ends. It is not safe for concurrent use.
+type Transaction struct {
+	Statement Statement
+
+	provider *Provider
+	sources  []*source
+	// hasUsedTable is false while only database names were resolved, which fixes no snapshot.
+	hasUsedTable bool
+	// cursors holds the open cursors. go-mysql-server abandons some, and each pins a snapshot.
+	cursors map[sql.Closer]struct{}
+}
+
+// source is a transaction on the store of the node or of one branch.
+type source struct {
+	*store.Transaction
+	branchName string
+	release    func()
+	isLocked   bool
+	// allowsOrphans is true after a write under foreign_key_checks=0.
+	allowsOrphans bool
+}
+
+// NewTransaction returns a transaction that holds nothing yet.
+func (p *Provider) NewTransaction() *Transaction {
+	return &Transaction{provider: p, cursors: map[sql.Closer]struct{}{}}
+}
+
+// open returns the source of a branch, or of the node if branchName is empty.
+func (t *Transaction) open(ctx context.Context, branchName string) (*source, error) {
+	for _, opened := range t.sources {
+		if opened.branchName == branchName {
+			return opened, nil
+		}
+	}
+	target, release, err := t.provider.AcquireStore(branchName)
+	if err != nil {
+		return nil, err
+	}
+	locked := t.Statement.LockedBranch
+	opened := &source{branchName: branchName, release: release, isLocked: locked != nil && *locked == branchName}
+	switch {
+	case !opened.isLocked:
+		opened.Transaction = target.Begin()
+	case t.Statement.Lock == LockSerial:
+		opened.Transaction, err = target.BeginSerial(ctx)
+	default:
+		opened.Transaction, err = target.BeginExclusive(ctx)
+	}
+	if err != nil {
+		release()
+		return nil, err
+	}
+	t.sources = append(t.sources, opened)
+	return opened, nil
+}
+
+// openForWrite is open for a caller that is about to write or lock.
+func (t *Transaction) openForWrite(ctx *sql.Context, branchName string) (*source, error) {
+	if t.Statement.IsReadOnly {
+		return nil, sql.ErrReadOnlyTransaction.New()
+	}
+	if written := t.findWritten(); written != nil && written.branchName != branchName {
+		return nil, NewUnsupportedError("a transaction that writes to a branch and to the node or another branch", "commit between the writes")
+	}
+	opened, err := t.open(ctx, branchName)
+	if err != nil {
+		return nil, err
+	}
+	if t.Statement.Lock != LockNone && !opened.isLocked {
+		return nil, &LockRequiredError{branchName}
+	}
+	t.hasUsedTable = true
+	opened.allowsOrphans = opened.allowsOrphans || !checksForeignKeys(ctx)
+	return opened, nil
+}
+
+func checksForeignKeys(ctx *sql.Context) bool {
+	setting, _ := ctx.GetSessionVariable(ctx, "foreign_key_checks")
+	return setting != int8(0)
+}
+
+func (t *Transaction) findWritten() *source {
+	for _, opened := range t.sources {
+		if opened.HasChanges() {
+			return opened
+		}
+	}
+	return nil
+}
+
+// HasChanges reports whether the transaction has written or locked anything.
+func (t *Transaction) HasChanges() bool { return t.findWritten() != nil }
+
+// HasSnapshot reports whether the transaction has used a table, so that it must keep its snapshots.
+func (t *Transaction) HasSnapshot() bool { return t.hasUsedTable }
+
+// GetView fixes and returns the snapshot of a branch, or of the node if branchName is empty.
+func (t *Transaction) GetView(ctx context.Context, branchName string) (*store.View, error) {
+	opened, err := t.open(ctx, branchName)
+	if err != nil {
+		return nil, err
+	}
+	t.hasUsedTable = true
+	return opened.GetView(), nil
+}
+
+// CloseCursors closes what the finished statement left open. Each cursor removes itself.
+func (t *Transaction) CloseCursors() {
+	for cursor := range t.cursors {
+		_ = cursor.Close(nil) // nobody reads from it any more
+	}
+}
+
+// Savepoint is the uncommitted state of a Transaction. The zero value is the state without changes.
+type Savepoint struct {
+	written *source
+	state   store.Savepoint
+}
+
+// CreateSavepoint returns the current state.
+func (t *Transaction) CreateSavepoint() Savepoint {
+	if written := t.findWritten(); written != nil {
+		return Savepoint{written, written.CreateSavepoint()}
+	}
+	return Savepoint{}
+}
+
+// RollbackTo undoes the changes made after savepoint, and keeps the snapshots.
+func (t *Transaction) RollbackTo(savepoint Savepoint) {
+	for _, opened := range t.sources {
+		if opened == savepoint.written {
+			opened.RollbackTo(savepoint.state)
+		} else if opened.HasChanges() {
+			opened.DiscardChanges()
+		}
+	}
+}
+
+// Rollback ends the transaction and releases its snapshots and locks.
+func (t *Transaction) Rollback() {
+	t.CloseCursors()
+	for _, opened := range t.sources {
+		opened.Rollback()
+		opened.release()
+	}
+	clear(t.sources)
+	t.sources, t.hasUsedTable = t.sources[:0], false
+}
+
+// CommitResult describes a finished transaction.
+type CommitResult struct {
+	Commit     causal.Dot // zero if the transaction had no net effect
+	RowCount   int
+	BranchName string // of the store written, even if the commit failed
+}
+
+// Commit ends the transaction, and returns once its changes are durable. It fails with
+// store.ErrSerialization if it lost a race.
+func (t *Transaction) Commit(ctx context.Context, author, message string) (CommitResult, error) {
+	defer t.Rollback()
+	written := t.findWritten()
+	if written == nil {
+		return CommitResult{}, nil
+	}
+	options := store.CommitOptions{Author: author, Message: message}
+	if written.allowsOrphans {
+		options.AllowedConflicts = []merge.ConflictKind{merge.ConflictForeignKey}
+	}
+	result, err := written.Commit(ctx, options)
+	if broken, ok := errors.AsType[*store.ConstraintError](err); ok {
+		err = convertConflict(broken.Conflict)
+		// The editor has checked each row against the snapshot, so another commit caused the break.
+		if t.Statement.Lock == LockNone {
+			err = store.ErrSerialization
+		}
+	}
+	return CommitResult{result.Commit, result.RowCount, written.branchName}, err
+}
