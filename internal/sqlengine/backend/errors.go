@@ -19,6 +19,16 @@ func NewUnsupportedError(feature, alternative string) error {
 	return mysql.NewSQLError(mysql.ERNotSupportedYet, mysql.SSClientError, "%s is not supported: %s", feature, alternative)
 }
 
+// constraintRaceError is the store.ErrSerialization of a transaction whose rows, together with those of
+// another commit, break a constraint.
+type constraintRaceError struct{ conflict store.Conflict }
+
+func (e *constraintRaceError) Unwrap() error { return store.ErrSerialization }
+
+func (e *constraintRaceError) Error() string {
+	return fmt.Sprintf("together with another commit, the transaction would break a %s constraint of table %s", e.conflict.Kind, e.conflict.Table.Name)
+}
+
 // formatValues formats the values at positions as MySQL does in a constraint error.
 func formatValues(values []value.Value, positions []int) string {
 	texts := make([]string, len(positions))

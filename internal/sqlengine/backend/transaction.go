@@ -230,7 +230,7 @@ func (t *Transaction) Commit(ctx context.Context, author, message string) (Commi
 		err = convertConflict(broken.Conflict)
 		// The editor has checked each row against the snapshot, so another commit caused the break.
 		if t.Statement.Lock == LockNone {
-			err = store.ErrSerialization
+			err = &constraintRaceError{broken.Conflict}
 		}
 	}
 	return CommitResult{result.Commit, result.RowCount, written.branchName}, err

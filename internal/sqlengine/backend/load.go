@@ -1,0 +1,218 @@
+package backend
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+	"meshdb/internal/value"
+)
+
+// Field is one field of a record to load.
+type Field struct {
+	Text   string
+	IsNull bool
+}
+
+// Record is one row to load. Number identifies it in errors; use its line in the file.
+type Record struct {
+	Number int
+	Fields []Field // parallel to the column names; not retained
+}
+
+// RecordError reports the record, and the column if there is one, that failed a load.
+type RecordError struct {
+	Number int
+	Column string
+	Err    error
+}
+
+func (e *RecordError) Error() string {
+	if e.Column == "" {
+		return fmt.Sprintf("line %d: %v", e.Number, e.Err)
+	}
+	return fmt.Sprintf("line %d, column %s: %v", e.Number, e.Column, e.Err)
+}
+
+func (e *RecordError) Unwrap() error { return e.Err }
+
+// Load is a bulk insert. It leaves UNIQUE indexes, foreign keys and checks to the store's commit, which
+// verifies them in sorted passes, and lets a row precede its parent.
+type Load struct {
+	table    *table
+	source   *source
+	keys     *keyGenerator
+	versions *store.RowReader
+	// fieldIndexes gives the field of each column, or -1 for a column that takes its entry of defaults.
+	fieldIndexes []int
+	fieldCount   int
+	defaults     []sql.Expression
+	// recordNumbers maps the key of each loaded row to its Record.Number.
+	recordNumbers map[string]int
+}
+
+// LoadRows writes records to a table of the current database, in the session's transaction.
+func LoadRows(ctx *sql.Context, tableName string, columnNames []string, records iter.Seq2[Record, error]) (*Load, error) {
+	definition, branchName, err := findTableDefinition(ctx, ctx.GetCurrentDatabase(), tableName)
+	if err != nil {
+		return nil, err
+	}
+	transaction := getTransaction(ctx)
+	l := &Load{table: newTable(definition, branchName, false, nil), keys: &transaction.provider.keys, recordNumbers: map[string]int{}}
+	if l.source, err = transaction.openForWrite(ctx, branchName); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(l.refuseTriggers(), l.mapColumns(ctx, columnNames)); err != nil {
+		return nil, err
+	}
+	l.versions = l.source.GetView().NewRowReader(definition.ID)
+	defer l.versions.Close()
+	values := make([]value.Value, len(definition.Columns))
+	for record, err := range records {
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		if column, err := l.addRecord(ctx, record, values); err != nil {
+			return nil, &RecordError{record.Number, column, err}
+		}
+	}
+	return l, nil
+}
+
+func (l *Load) refuseTriggers() error {
+	definition := l.table.definition
+	for _, object := range l.source.GetCatalog().GetDatabase(definition.DatabaseName).Objects {
+		if object.Kind != schema.ObjectTrigger {
+			continue
+		}
+		parsed, err := sqlparser.ParseWithOptions(sql.NewEmptyContext(), object.Statement, sql.NewSqlModeFromString(object.SQLMode).ParserOptions())
+		if err != nil {
+			return err
+		}
+		if trigger := parsed.(*sqlparser.DDL); trigger.TriggerSpec.Event == sqlparser.InsertStr && strings.EqualFold(trigger.Table.Name.String(), definition.Name) {
+			return fmt.Errorf("table %s has the insert trigger %s, which a bulk load does not run: use INSERT statements, or drop the trigger first", definition.Name, object.Name)
+		}
+	}
+	return nil
+}
+
+func (l *Load) mapColumns(ctx *sql.Context, names []string) error {
+	definition := l.table.definition
+	l.fieldCount, l.fieldIndexes = len(names), slices.Repeat([]int{-1}, len(definition.Columns))
+	for fieldIndex, name := range names {
+		switch position := l.table.columns.IndexOfColName(name); {
+		case position < 0:
+			return sql.ErrTableColumnNotFound.New(definition.Name, name)
+		case l.fieldIndexes[position] >= 0:
+			return sql.ErrColumnSpecifiedTwice.New(name)
+		default:
+			l.fieldIndexes[position] = fieldIndex
+		}
+	}
+	l.defaults = make([]sql.Expression, len(definition.Columns))
+	resolver := planbuilder.NewBuilderForColumnDefaultResolution(ctx, sql.EngineOverrides{})
+	for position, column := range resolver.ResolveSchemaDefaults(l.table.getDatabaseName(), definition.Name, l.table.columns.Schema) {
+		if column.Default == nil || l.fieldIndexes[position] >= 0 {
+			continue
+		}
+		var err error
+		l.defaults[position], _, err = transform.Expr(ctx, column.Default, func(_ *sql.Context, node sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+			if field, ok := node.(*expression.GetField); ok {
+				return field.WithIndex(l.table.columns.IndexOfColName(field.Name())), transform.NewTree, nil
+			}
+			return node, transform.SameTree, nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addRecord uses values as scratch space. It returns the column that an error is about, if there is one.
+func (l *Load) addRecord(ctx *sql.Context, record Record, values []value.Value) (columnName string, err error) {
+	definition := l.table.definition
+	if len(record.Fields) != l.fieldCount {
+		return "", fmt.Errorf("expected %d fields, found %d", l.fieldCount, len(record.Fields))
+	}
+	for position, column := range definition.Columns {
+		if values[position], err = l.convertField(column, record, l.fieldIndexes[position]); err != nil {
+			return column.Name, err
+		}
+	}
+	for position, column := range definition.Columns {
+		if l.defaults[position] != nil {
+			if values[position], err = l.evaluateDefault(ctx, position, values); err != nil {
+				return column.Name, err
+			}
+		}
+		if column.NotNull && values[position].IsNull() && !column.Generated.IsSet() {
+			return column.Name, errors.New("the column is NOT NULL, and the record has no value for it")
+		}
+	}
+	definition.ComputeGenerated(values)
+	key := definition.AppendKey(nil, definition.Primary, values)
+	if earlier, isRepeated := l.recordNumbers[string(key)]; isRepeated {
+		return "", fmt.Errorf("duplicate primary key '%s', which line %d has too", formatValues(values, definition.Primary.Positions), earlier)
+	}
+	if row, err := l.versions.GetRow(key); err != nil {
+		return "", err
+	} else if row.IsShown() {
+		return "", fmt.Errorf("duplicate primary key '%s', which the table already has", formatValues(values, definition.Primary.Positions))
+	}
+	l.recordNumbers[string(key)] = record.Number
+	return "", l.source.Put(definition, values)
+}
+
+func (l *Load) convertField(column *schema.Column, record Record, fieldIndex int) (value.Value, error) {
+	switch {
+	case fieldIndex >= 0 && !record.Fields[fieldIndex].IsNull:
+		return encodeValue(column, record.Fields[fieldIndex].Text)
+	case column.Hidden:
+		return l.keys.generateRowID(), nil
+	case column.AutoIncrement:
+		generated, err := l.keys.generateAutoIncrement(l.source, l.table.definition, l.versions)
+		return value.FromInteger(int64(generated)), err
+	default:
+		return value.Null, nil
+	}
+}
+
+func (l *Load) evaluateDefault(ctx *sql.Context, position int, values []value.Value) (_ value.Value, err error) {
+	column := l.table.definition.Columns[position]
+	var row sql.Row
+	if len(column.Default.Columns) > 0 {
+		if row, err = l.table.decodeRow(values); err != nil {
+			return nil, err
+		}
+	}
+	evaluated, err := l.defaults[position].Eval(ctx, row)
+	if err != nil {
+		return nil, err
+	}
+	return column.Type.Encode(evaluated)
+}
+
+// ExplainFailure returns the record that made the commit of the load fail with err, or nil.
+func (l *Load) ExplainFailure(err error) error {
+	raced, ok := errors.AsType[*constraintRaceError](err)
+	if !ok || raced.conflict.Kind == merge.ConflictSchema {
+		return nil
+	}
+	// A duplicate can be reported for the row that the table already had.
+	if number, isLoaded := l.recordNumbers[string(raced.conflict.RowKey)]; isLoaded {
+		return &RecordError{Number: number, Err: convertConflict(raced.conflict)}
+	}
+	return convertConflict(raced.conflict)
+}

@@ -1,0 +1,111 @@
+// Package sqlengine runs SQL on a store and its branches, in process and over the MySQL protocol.
+//
+// Invariants:
+//   - Every statement of every interface goes through Session.runStatement, which alone begins, commits
+//     and retries transactions. go-mysql-server never does.
+//   - The result of a statement that writes is held back until its commit is durable.
+//   - No store lock is held between statements, or while a client reads a result.
+//   - No SQL text and no value is logged.
+package sqlengine
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+
+	sqle "github.com/dolthub/go-mysql-server"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	vitesslog "github.com/dolthub/vitess/go/vt/log"
+	"github.com/sirupsen/logrus"
+
+	"meshdb/internal/branch"
+	"meshdb/internal/causal"
+	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/store"
+)
+
+// ErrClosed reports the use of a closed engine or session.
+var ErrClosed = errors.New("the SQL engine is closed")
+
+// Options configures an Engine. Store and RootPassword are required.
+type Options struct {
+	Store        *store.Store
+	RootPassword string
+	Branches     *branch.Manager
+	// WaitForReplicas is called after each commit of a session whose mesh_min_replicas is above zero. It
+	// returns nil once replicaCount other nodes hold the commit durably, or the error of ctx.
+	WaitForReplicas func(ctx context.Context, commit causal.Dot, replicaCount int) error
+	Logger          *slog.Logger
+}
+
+// Engine runs SQL on a store and its branches. It is safe for concurrent use.
+type Engine struct {
+	options  Options
+	provider *backend.Provider
+	executor *sqle.Engine
+	accounts *accounts
+
+	mutex         sync.Mutex
+	isClosed      bool
+	listeners     []net.Listener
+	sessions      map[uint32]*Session
+	lastSessionID uint32
+	openSessions  sync.WaitGroup
+}
+
+// configureLibraries sets the process-wide state of go-mysql-server and vitess. Both log SQL text.
+var configureLibraries = sync.OnceFunc(func() {
+	logrus.SetOutput(io.Discard)
+	logrus.SetLevel(logrus.PanicLevel)
+	discard, discardFormatted := func(...any) {}, func(string, ...any) {}
+	vitesslog.Info, vitesslog.Warning, vitesslog.Error = discard, discard, discard
+	vitesslog.Infof, vitesslog.Warningf, vitesslog.Errorf = discardFormatted, discardFormatted, discardFormatted
+	registerVariables()
+})
+
+// New returns an engine. It must be closed before the store and the branches.
+func New(options Options) (*Engine, error) {
+	if options.RootPassword == "" {
+		return nil, errors.New("the SQL engine needs a root password")
+	}
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	configureLibraries()
+	e := &Engine{options: options, provider: backend.NewProvider(options.Store, options.Branches), sessions: map[uint32]*Session{}}
+	planner := analyzer.NewDefault(e.provider)
+	e.executor = sqle.New(planner, nil)
+	planner.Runner, planner.ExecBuilder.Runner = nestedRunner{}, nestedRunner{}
+	planner.ExecBuilder.PriorityBuilder = nodeInterceptor{}
+	planner.Catalog.RegisterFunction(sql.NewEmptyContext(), sql.NewFunction0(lastCommitFunctionName, newLastCommitFunction))
+	e.accounts = newAccounts(options.Store, planner.Catalog.MySQLDb, options.RootPassword)
+	return e, e.accounts.refresh()
+}
+
+// Close stops the listeners, cancels running statements and ends every session.
+func (e *Engine) Close() error {
+	e.mutex.Lock()
+	e.isClosed = true
+	for _, listener := range e.listeners {
+		_ = listener.Close() // its owner may have closed it
+	}
+	e.mutex.Unlock()
+	for _, session := range e.listSessions() {
+		session.terminate()
+	}
+	e.openSessions.Wait()
+	return nil
+}
+
+func (e *Engine) listSessions() (sessions []*Session) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, session := range e.sessions {
+		sessions = append(sessions, session)
+	}
+	return sessions
+}

@@ -1,0 +1,114 @@
+package sqlengine
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/dolthub/vitess/go/mysql"
+)
+
+const (
+	// MaxConnectionCount bounds the MySQL connections of one listener.
+	MaxConnectionCount = 1000
+	// MaxPacketBytes bounds one statement with its parameters. It is MySQL's default.
+	MaxPacketBytes = 64 << 20
+
+	// maxRequestBytes is where reading stops. It is above MaxPacketBytes so that a client that exceeds
+	// that by a plausible amount gets an error message instead of a closed connection.
+	maxRequestBytes = 2 * MaxPacketBytes
+	// maxHandshakeBytes bounds each request of a client that has not authenticated.
+	maxHandshakeBytes = 64 << 10
+	handshakeTimeout  = 10 * time.Second
+	// acceptRetryDelay lets connections end when the process has no file descriptor left.
+	acceptRetryDelay = 100 * time.Millisecond
+)
+
+// Serve accepts MySQL connections until the engine closes, which closes listener. tlsConfig can be nil;
+// clients that are not on loopback must use TLS.
+func (e *Engine) Serve(listener net.Listener, tlsConfig *tls.Config) error {
+	e.mutex.Lock()
+	isClosed := e.isClosed
+	e.listeners = append(e.listeners, listener)
+	e.mutex.Unlock()
+	if isClosed {
+		_ = listener.Close()
+		return nil
+	}
+	server, err := mysql.NewListenerWithConfig(mysql.ListenerConfig{
+		Listener: &limitedListener{Listener: listener, engine: e}, Handler: protocolHandler{e},
+		AuthServer: e.accounts.grants, ConnReadBufferSize: mysql.DefaultConnBufferSize,
+	})
+	if err != nil {
+		return err
+	}
+	server.TLSConfig = tlsConfig
+	server.Accept()
+	return nil
+}
+
+// limitedListener enforces the limits that the protocol library lacks.
+type limitedListener struct {
+	net.Listener
+	engine          *Engine
+	connectionCount atomic.Int64
+}
+
+func (l *limitedListener) Accept() (net.Conn, error) {
+	for {
+		accepted, err := l.Listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return nil, err
+		case err != nil:
+			l.engine.options.Logger.Warn("accepting a SQL connection failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+		case l.connectionCount.Load() >= MaxConnectionCount:
+			refuseConnection(accepted)
+		default:
+			l.connectionCount.Add(1)
+			return &limitedConnection{Conn: accepted, listener: l}, nil
+		}
+	}
+}
+
+// refuseConnection sends an error packet instead of the handshake, as MySQL does.
+func refuseConnection(refused net.Conn) {
+	const errorPacketType, tooManyConnections = 0xff, 1040
+	payload := fmt.Appendf(binary.LittleEndian.AppendUint16([]byte{errorPacketType}, tooManyConnections), "Too many connections: the limit is %d", MaxConnectionCount)
+	_, _ = refused.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(payload))), payload...))
+	_ = refused.Close()
+}
+
+// limitedConnection bounds what a client can send without waiting for an answer.
+type limitedConnection struct {
+	net.Conn
+	listener                  *limitedListener
+	requestBytes              atomic.Int64
+	isAuthenticated, isClosed atomic.Bool
+}
+
+func (c *limitedConnection) Read(buffer []byte) (int, error) {
+	if byteCount := c.requestBytes.Load(); byteCount > maxRequestBytes || byteCount > maxHandshakeBytes && !c.isAuthenticated.Load() {
+		return 0, errPacketTooLarge
+	}
+	byteCount, err := c.Conn.Read(buffer)
+	c.requestBytes.Add(int64(byteCount))
+	return byteCount, err
+}
+
+func (c *limitedConnection) Write(buffer []byte) (int, error) {
+	c.requestBytes.Store(0)
+	return c.Conn.Write(buffer)
+}
+
+func (c *limitedConnection) Close() error {
+	if !c.isClosed.Swap(true) {
+		c.listener.connectionCount.Add(-1)
+	}
+	return c.Conn.Close()
+}

@@ -1,0 +1,167 @@
+package sqlengine
+
+import (
+	"context"
+	"maps"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/proto/query"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// protocolHandler runs the commands of MySQL clients in sessions.
+type protocolHandler struct{ engine *Engine }
+
+// clientState is the mysql.Conn.ClientData of a connection.
+type clientState struct {
+	socket   *limitedConnection
+	session  *Session // nil if the engine had closed
+	prepared map[uint32]parsedStatement
+}
+
+func getClient(connection *mysql.Conn) *clientState { return connection.ClientData.(*clientState) }
+
+func (h protocolHandler) NewConnection(connection *mysql.Conn) {
+	client := &clientState{socket: connection.Conn.(*limitedConnection), prepared: map[uint32]parsedStatement{}}
+	connection.ClientData, connection.StatusFlags = client, mysql.ServerStatusAutocommit
+	disconnect := func() { _ = client.socket.Close() }
+	session, err := h.engine.registerSession(disconnect)
+	if err != nil || client.socket.SetDeadline(time.Now().Add(handshakeTimeout)) != nil {
+		disconnect()
+	}
+	if client.session = session; session != nil {
+		connection.ConnectionID = session.id
+	}
+}
+
+func (protocolHandler) ConnectionAuthenticated(connection *mysql.Conn) error {
+	client, user := getClient(connection), connection.UserData.(sql.MysqlConnectionUser)
+	client.socket.isAuthenticated.Store(true)
+	client.session.resetState(sql.Client{User: user.User, Address: user.Host, Capabilities: connection.Capabilities})
+	return client.socket.SetDeadline(time.Time{})
+}
+
+func (protocolHandler) ConnectionAborted(*mysql.Conn, string) error { return nil }
+
+func (protocolHandler) ConnectionClosed(connection *mysql.Conn) {
+	if session := getClient(connection).session; session != nil {
+		session.Close()
+	}
+}
+
+func (protocolHandler) ComInitDB(connection *mysql.Conn, name string) error {
+	return getClient(connection).session.useDatabase(name)
+}
+
+func (protocolHandler) ComResetConnection(connection *mysql.Conn) error {
+	client := getClient(connection)
+	database := client.session.state.GetCurrentDatabase()
+	client.session.resetState(client.session.state.Client())
+	clear(client.prepared)
+	return client.session.useDatabase(database)
+}
+
+func (protocolHandler) WarningCount(connection *mysql.Conn) uint16 {
+	return getClient(connection).session.state.WarningCount()
+}
+
+func (protocolHandler) ParserOptionsForConnection(connection *mysql.Conn) (sqlparser.ParserOptions, error) {
+	return sql.LoadSqlMode(getClient(connection).session.newContext(context.Background(), "")).ParserOptions(), nil
+}
+
+func (protocolHandler) ComQuery(ctx context.Context, connection *mysql.Conn, text string, send mysql.ResultSpoolFn) error {
+	_, err := runText(ctx, connection, text, false, send)
+	return err
+}
+
+func (protocolHandler) ComMultiQuery(ctx context.Context, connection *mysql.Conn, text string, send mysql.ResultSpoolFn) (string, error) {
+	return runText(ctx, connection, text, true, send)
+}
+
+// runText runs the first statement of text. An error leaves no remainder, since it ends the request.
+func runText(ctx context.Context, connection *mysql.Conn, text string, allowsMore bool, send mysql.ResultSpoolFn) (remainder string, _ error) {
+	session := getClient(connection).session
+	err := session.runCommand(ctx, text, func(ctx *sql.Context) (err error) {
+		var statement parsedStatement
+		if statement, remainder, err = session.parseStatement(ctx, text, allowsMore); err != nil {
+			return err
+		}
+		remainder = strings.TrimSpace(remainder)
+		return sendToClient(ctx, connection, statement, func(batch *sqltypes.Result) error { return send(batch, remainder != "") })
+	})
+	if err != nil {
+		return "", err
+	}
+	return remainder, nil
+}
+
+func sendToClient(ctx *sql.Context, connection *mysql.Conn, statement parsedStatement, send func(*sqltypes.Result) error) error {
+	session, isFirst := getClient(connection).session, true
+	return session.sendResult(ctx, statement, func(batch *sqltypes.Result) error {
+		// With a cursor, later batches are produced while another goroutine uses the flags.
+		if isFirst {
+			isFirst = false
+			connection.StatusFlags &^= mysql.ServerStatusAutocommit | mysql.ServerInTransaction
+			if isAutocommit(ctx) {
+				connection.StatusFlags |= mysql.ServerStatusAutocommit
+			}
+			if session.explicit.isBegun || !isAutocommit(ctx) && session.transaction.HasSnapshot() {
+				connection.StatusFlags |= mysql.ServerInTransaction
+			}
+		}
+		return send(batch)
+	})
+}
+
+func (protocolHandler) ComPrepare(ctx context.Context, connection *mysql.Conn, text string, prepare *mysql.PrepareData) (fields []*query.Field, _ error) {
+	client := getClient(connection)
+	if len(client.prepared) > 2*len(connection.PrepareData) {
+		// The library closes statements without telling its handler.
+		maps.DeleteFunc(client.prepared, func(id uint32, _ parsedStatement) bool { return connection.PrepareData[id] == nil })
+	}
+	err := client.session.runCommand(ctx, text, func(ctx *sql.Context) error {
+		statement, _, err := client.session.parseStatement(ctx, text, false)
+		if err != nil {
+			return err
+		}
+		columns, err := client.session.describeResult(ctx, statement)
+		client.prepared[prepare.StatementID], fields = statement, describeColumns(ctx, columns)
+		return err
+	})
+	if err != nil {
+		delete(connection.PrepareData, prepare.StatementID)
+	}
+	return fields, err
+}
+
+func (protocolHandler) ComStmtExecute(ctx context.Context, connection *mysql.Conn, prepare *mysql.PrepareData, send func(*sqltypes.Result) error) error {
+	client := getClient(connection)
+	statement := client.prepared[prepare.StatementID]
+	return client.session.runCommand(ctx, statement.text, func(ctx *sql.Context) (err error) {
+		if statement.bindings, err = convertParameters(prepare.BindVars); err != nil {
+			return err
+		}
+		return sendToClient(ctx, connection, statement, send)
+	})
+}
+
+func convertParameters(parameters map[string]*query.BindVariable) (map[string]sqlparser.Expr, error) {
+	bindings, byteCount := make(map[string]sqlparser.Expr, len(parameters)), 0
+	for name, parameter := range parameters {
+		converted, err := sqltypes.BindVariableToValue(parameter)
+		if err != nil {
+			return nil, err
+		}
+		if byteCount += converted.Len(); byteCount > MaxPacketBytes {
+			return nil, errPacketTooLarge
+		}
+		if bindings[name], err = sqlparser.ExprFromValue(converted); err != nil {
+			return nil, err
+		}
+	}
+	return bindings, nil
+}

@@ -1,0 +1,121 @@
+package sqlengine
+
+import (
+	"errors"
+	"io"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/proto/query"
+)
+
+// batchBytes is the size at which rows are sent. The protocol library can report an error only before the
+// first batch, and closes the connection after it, so most results should fit in one.
+const batchBytes = 256 << 10
+
+// valueOverheadBytes counts the memory of a value besides its text.
+const valueOverheadBytes = 32
+
+// sendResult runs a statement and calls send at least once, with batches of rows or with the number of
+// rows affected. send can keep a batch.
+func (s *Session) sendResult(ctx *sql.Context, statement parsedStatement, send func(*sqltypes.Result) error) error {
+	result, err := s.runStatement(ctx, statement)
+	if err != nil {
+		return err
+	}
+	last, err := result.sendFullBatches(ctx, send)
+	if closeErr := result.rows.Close(ctx); err == nil {
+		err = closeErr
+	}
+	if err != nil {
+		return err
+	}
+	s.releaseUnusedSnapshots()
+	return send(last)
+}
+
+// sendFullBatches returns the last batch without sending it.
+func (r resultSet) sendFullBatches(ctx *sql.Context, send func(*sqltypes.Result) error) (*sqltypes.Result, error) {
+	batch, byteCount := &sqltypes.Result{Fields: describeColumns(ctx, r.columns)}, 0
+	for {
+		row, err := r.rows.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			return batch, ctx.Err()
+		} else if err != nil {
+			return nil, err
+		}
+		if types.IsOkResult(row) {
+			batch = convertOkResult(row[0].(types.OkResult))
+		}
+		if len(batch.Fields) == 0 {
+			continue
+		}
+		values := make([]sqltypes.Value, len(r.columns))
+		for i, column := range r.columns {
+			if row[i] != nil {
+				if values[i], err = column.Type.SQL(ctx, nil, row[i]); err != nil {
+					return nil, err
+				}
+			}
+			byteCount += values[i].Len() + valueOverheadBytes
+		}
+		if batch.Rows = append(batch.Rows, values); byteCount >= batchBytes {
+			if err := send(batch); err != nil {
+				return nil, err
+			}
+			batch, byteCount = &sqltypes.Result{Fields: batch.Fields}, 0
+		}
+	}
+}
+
+func convertOkResult(result types.OkResult) *sqltypes.Result {
+	converted := &sqltypes.Result{RowsAffected: result.RowsAffected, InsertID: result.InsertID}
+	if result.Info != nil {
+		converted.Info = result.Info.String()
+	}
+	return converted
+}
+
+// describeColumns returns the protocol's column definitions, of which an OK result has none.
+func describeColumns(ctx *sql.Context, columns sql.Schema) []*query.Field {
+	if types.IsOkResultSchema(columns) {
+		return nil
+	}
+	textCharset := ctx.GetCharacterSetResults()
+	if textCharset == sql.CharacterSet_Unspecified {
+		textCharset = sql.Collation_Default.CharacterSet()
+	}
+	fields := make([]*query.Field, len(columns))
+	for i, column := range columns {
+		field := &query.Field{
+			Name: column.Name, OrgName: column.Name, Table: column.Source, OrgTable: column.Source, Database: column.DatabaseSource,
+			Type: column.Type.Type(), ColumnLength: column.Type.MaxTextResponseByteLength(ctx), Charset: uint32(textCharset), Flags: getColumnFlags(column),
+		}
+		if types.IsBinaryType(column.Type) {
+			field.Charset = uint32(sql.Collation_binary)
+		}
+		switch columnType := column.Type.(type) {
+		case sql.DecimalType:
+			field.Decimals = uint32(columnType.Scale())
+		case sql.DatetimeType:
+			field.Decimals = uint32(columnType.Precision())
+		}
+		fields[i] = field
+	}
+	return fields
+}
+
+func getColumnFlags(column *sql.Column) uint32 {
+	var flags query.MySqlFlag
+	set := func(flag query.MySqlFlag, condition bool) {
+		if condition {
+			flags |= flag
+		}
+	}
+	set(query.MySqlFlag_NOT_NULL_FLAG, !column.Nullable)
+	set(query.MySqlFlag_PRI_KEY_FLAG, column.PrimaryKey)
+	set(query.MySqlFlag_AUTO_INCREMENT_FLAG, column.AutoIncrement)
+	set(query.MySqlFlag_UNSIGNED_FLAG, types.IsUnsigned(column.Type))
+	return uint32(flags)
+}

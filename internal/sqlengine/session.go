@@ -1,0 +1,254 @@
+package sqlengine
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/proto/query"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/sqlengine/backend"
+)
+
+// Session is a connection, in process or of a MySQL client. It runs one command at a time, and must
+// be closed.
+type Session struct {
+	engine *Engine
+	id     uint32
+	// disconnect closes a client's socket. It is nil in process.
+	disconnect func()
+
+	// commandMutex is held while a command runs, and guards the fields below it.
+	commandMutex sync.Mutex
+	isClosed     bool
+	state        *sessionState
+	transaction  *backend.Transaction
+	explicit     explicitTransaction
+	lastCommit   causal.Dot
+	// isInStatement is true while a statement that is not a CALL runs, so that those of its triggers join it.
+	isInStatement bool
+	// calledDatabase is the database that the running CALL names.
+	calledDatabase string
+
+	activity activity
+}
+
+// sessionState is the sql.Session of a Session.
+type sessionState struct {
+	*sql.BaseSession
+	owner             *Session
+	replacedVariables map[string]userVariable
+}
+
+func (s *sessionState) GetBackendTransaction() *backend.Transaction { return s.owner.transaction }
+
+func (s *sessionState) CanSelect(ctx *sql.Context, databaseName, tableName string) bool {
+	return s.owner.engine.accounts.hasPrivilege(ctx, sql.PrivilegeCheckSubject{Database: databaseName, Table: tableName}, sql.PrivilegeType_Select)
+}
+
+func getSession(ctx *sql.Context) *Session { return ctx.Session.(*sessionState).owner }
+
+// NewSession opens a session of account, without checking a password. database can be "main@NAME", or empty.
+func (e *Engine) NewSession(account, database string) (*Session, error) {
+	user, err := e.accounts.findUser(account)
+	if err != nil {
+		return nil, err
+	}
+	session, err := e.registerSession(nil)
+	if err != nil {
+		return nil, err
+	}
+	session.resetState(sql.Client{User: user.User, Address: user.Host})
+	if err := session.useDatabase(database); err != nil {
+		session.Close()
+		return nil, err
+	}
+	return session, nil
+}
+
+func (e *Engine) registerSession(disconnect func()) (*Session, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isClosed {
+		return nil, ErrClosed
+	}
+	e.lastSessionID++
+	session := &Session{engine: e, id: e.lastSessionID, disconnect: disconnect, transaction: e.provider.NewTransaction()}
+	e.sessions[session.id] = session
+	e.openSessions.Add(1)
+	return session, nil
+}
+
+// resetState gives the session the state of a new connection of client.
+func (s *Session) resetState(client sql.Client) {
+	s.releaseResources()
+	s.state = &sessionState{sql.NewBaseSessionWithClientServer("", client, s.id), s, map[string]userVariable{}}
+	s.lastCommit = causal.Dot{}
+	s.activity.finish(s.state)
+}
+
+func (s *Session) releaseResources() {
+	s.rollback()
+	if s.state != nil {
+		_, _ = s.engine.executor.LS.ReleaseAll(s.newContext(context.Background(), "")) // GET_LOCK's; it cannot fail for their holder
+	}
+}
+
+// Close rolls back the open transaction, if any, and ends the session.
+func (s *Session) Close() {
+	s.commandMutex.Lock()
+	defer s.commandMutex.Unlock()
+	if s.isClosed {
+		return
+	}
+	s.isClosed = true
+	s.releaseResources()
+	s.engine.mutex.Lock()
+	delete(s.engine.sessions, s.id)
+	s.engine.mutex.Unlock()
+	s.engine.openSessions.Done()
+}
+
+// terminate ends the session from another goroutine, without waiting for it.
+func (s *Session) terminate() {
+	s.activity.cancelCommand(true)
+	if s.disconnect != nil {
+		s.disconnect()
+	} else {
+		go s.Close()
+	}
+}
+
+func (s *Session) newContext(ctx context.Context, text string) *sql.Context {
+	return sql.NewContext(ctx, sql.WithSession(s.state), sql.WithQuery(text), sql.WithMemoryManager(s.engine.executor.MemoryManager),
+		sql.WithProcessList(processList{session: s}), sql.WithServices(sql.Services{KillConnection: s.engine.killSession}))
+}
+
+// runCommand runs one request of the session's client. Its error is a *mysql.SQLError.
+func (s *Session) runCommand(ctx context.Context, text string, run func(*sql.Context) error) (err error) {
+	if !s.commandMutex.TryLock() {
+		return mysql.NewSQLError(mysql.CRCommandsOutOfSync, "", "the session is still running another command")
+	}
+	defer s.commandMutex.Unlock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if s.isClosed || !s.activity.start(text, cancel) {
+		return convertError(ErrClosed)
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = s.recoverFromPanic(cause)
+		}
+		s.releaseUnusedSnapshots()
+		s.activity.finish(s.state)
+	}()
+	if len(text) > MaxPacketBytes {
+		return errPacketTooLarge
+	}
+	if err := s.engine.accounts.refresh(); err != nil {
+		return convertError(err)
+	}
+	return convertError(run(s.newContext(ctx, text)))
+}
+
+func (s *Session) useDatabase(name string) error {
+	if name == "" {
+		return nil
+	}
+	return s.runCommand(context.Background(), "", func(ctx *sql.Context) error {
+		database, err := s.engine.executor.Analyzer.Catalog.Database(ctx, name)
+		if err == nil {
+			ctx.SetCurrentDatabase(database.Name())
+		}
+		return err
+	})
+}
+
+// Column describes a column of a result set.
+type Column struct {
+	Name string
+	Type query.Type
+}
+
+// RowHandler receives a result set as it is produced. Either function can be nil.
+type RowHandler struct {
+	// HandleColumns is called once, before the rows, and only if the statement has a result set.
+	HandleColumns func(columns []Column) error
+	// HandleRow receives MySQL's text of each value (IsNull, Raw, ToString), valid during the call.
+	HandleRow func(row []sqltypes.Value) error
+}
+
+// Result summarizes a statement.
+type Result struct {
+	HasResultSet bool
+	RowCount     uint64 // rows returned or affected
+	LastInsertID uint64
+	Warnings     []string
+}
+
+// Execute runs one statement. A SQL error is a *mysql.SQLError of github.com/dolthub/vitess/go/mysql;
+// an error of handler is returned as it is.
+func (s *Session) Execute(ctx context.Context, statement string, handler RowHandler) (result Result, _ error) {
+	var handlerErr error
+	err := s.runCommand(ctx, statement, func(ctx *sql.Context) error {
+		parsed, _, err := s.parseStatement(ctx, statement, false)
+		if err != nil {
+			return err
+		}
+		err = s.sendResult(ctx, parsed, func(batch *sqltypes.Result) error {
+			handlerErr = result.addBatch(batch, handler)
+			return handlerErr
+		})
+		warnings := ctx.Warnings()
+		for _, warning := range warnings[:min(len(warnings), int(ctx.WarningCount()))] {
+			result.Warnings = append(result.Warnings, warning.Message)
+		}
+		return err
+	})
+	if handlerErr != nil {
+		return result, handlerErr
+	}
+	return result, err
+}
+
+func (r *Result) addBatch(batch *sqltypes.Result, handler RowHandler) error {
+	if len(batch.Fields) == 0 {
+		r.RowCount, r.LastInsertID = batch.RowsAffected, batch.InsertID
+		return nil
+	}
+	if !r.HasResultSet && handler.HandleColumns != nil {
+		columns := make([]Column, len(batch.Fields))
+		for i, field := range batch.Fields {
+			columns[i] = Column{field.Name, field.Type}
+		}
+		if err := handler.HandleColumns(columns); err != nil {
+			return err
+		}
+	}
+	r.HasResultSet, r.RowCount = true, r.RowCount+uint64(len(batch.Rows))
+	for _, row := range batch.Rows {
+		if handler.HandleRow == nil {
+			break
+		} else if err := handler.HandleRow(row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// parseStatement parses the only statement of text or, if allowsMore is set, the first.
+func (s *Session) parseStatement(ctx *sql.Context, text string, allowsMore bool) (_ parsedStatement, remainder string, _ error) {
+	tree, parsedText, remainder, err := s.engine.executor.Parser.Parse(ctx, text, allowsMore)
+	if errors.Is(err, sqlparser.ErrEmpty) || errors.Is(err, io.EOF) {
+		return parsedStatement{}, "", nil
+	} else if err != nil {
+		return parsedStatement{}, "", sql.ErrSyntaxError.New(err.Error())
+	}
+	return parsedStatement{text: parsedText, tree: tree}, remainder, nil
+}

@@ -1,0 +1,311 @@
+package sqlengine
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/store"
+)
+
+// maxOptimisticAttempts is the number of races that an autocommit statement can lose before it excludes
+// all other writers, after which it cannot lose.
+const maxOptimisticAttempts = 3
+
+// parsedStatement is a statement with the values of its parameters. tree is nil for empty text.
+type parsedStatement struct {
+	text     string
+	tree     sqlparser.Statement
+	bindings map[string]sqlparser.Expr
+}
+
+// resultSet is the result of a statement. One without rows has types.OkResultSchema or no columns.
+type resultSet struct {
+	columns sql.Schema
+	rows    sql.RowIter
+}
+
+func newOkResult() resultSet { return resultSet{types.OkResultSchema, backend.NewOkIterator()} }
+
+// runStatement runs a statement. Only a query that a client reads is still running on return.
+func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+	tree := statement.tree
+	if execute, ok := tree.(*sqlparser.Execute); ok {
+		if prepared, found := ctx.GetPreparedQuery(execute.Name); found {
+			tree = prepared
+		}
+	}
+	if isHandled, err := s.controlTransaction(ctx, tree, statement.text); isHandled {
+		return newOkResult(), err
+	}
+	switch tree := tree.(type) {
+	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete:
+		return s.runWrite(ctx, backend.Statement{}, func() (resultSet, error) { return s.collectResult(ctx, statement) })
+	case *sqlparser.DDL, *sqlparser.AlterTable, *sqlparser.DBDDL:
+		if definition, ok := tree.(*sqlparser.DDL); ok && !definition.User.IsEmpty() {
+			return s.runAccountStatement(ctx, statement)
+		}
+		return s.runDDL(ctx, statement, tree)
+	case *sqlparser.CreateUser, *sqlparser.RenameUser, *sqlparser.DropUser, *sqlparser.CreateRole, *sqlparser.DropRole,
+		*sqlparser.GrantPrivilege, *sqlparser.GrantRole, *sqlparser.RevokePrivilege, *sqlparser.RevokeRole:
+		return s.runAccountStatement(ctx, statement)
+	case *sqlparser.Load:
+		return resultSet{}, backend.NewUnsupportedError("LOAD DATA", "use meshdb import")
+	case *sqlparser.Call:
+		return s.runCall(ctx, statement, tree)
+	case *sqlparser.Set:
+		return s.runSet(ctx, statement)
+	case *sqlparser.Show:
+		s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true, NeedsDeclarations: true}
+		return s.startExecution(ctx, statement)
+	default:
+		return s.runQuery(ctx, statement, tree)
+	}
+}
+
+// startExecution hands a statement to go-mysql-server.
+func (s *Session) startExecution(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+	if len(statement.bindings) > 0 {
+		// go-mysql-server binds parameters only to a tree that it finds under the statement's text.
+		ctx.PrepareQuery(statement.text, statement.tree)
+		defer ctx.UnprepareQuery(statement.text)
+	}
+	columns, rows, _, err := s.engine.executor.QueryWithBindings(ctx.WithQuery(statement.text), statement.text, statement.tree, statement.bindings, nil)
+	return resultSet{columns, rows}, err
+}
+
+// collectResult runs a statement to its end.
+func (s *Session) collectResult(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+	result, err := s.startExecution(ctx, statement)
+	if err != nil {
+		return result, err
+	}
+	return result.materialize(ctx)
+}
+
+func (r resultSet) materialize(ctx *sql.Context) (resultSet, error) {
+	rows, err := sql.RowIterToRows(ctx, r.rows)
+	return resultSet{r.columns, sql.RowsToRowIter(rows...)}, err
+}
+
+func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sqlparser.Statement) (resultSet, error) {
+	// Outside a transaction a lock would end with the statement, so it has no effect.
+	if s.isInTransaction(ctx) && !s.explicit.isReadOnly && hasLockingClause(tree) {
+		return s.runWrite(ctx, backend.Statement{IsQuery: true, LocksRows: true}, func() (resultSet, error) { return s.collectResult(ctx, statement) })
+	}
+	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
+	return s.startExecution(ctx, statement)
+}
+
+func hasLockingClause(tree sqlparser.Statement) (found bool) {
+	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+		switch node := node.(type) {
+		case *sqlparser.Select:
+			found = found || node != nil && node.Lock != nil && node.Lock.Type != ""
+		case *sqlparser.SetOp:
+			found = found || node != nil && node.Lock != nil && node.Lock.Type != ""
+		}
+		return !found, nil
+	}, tree)
+	return found
+}
+
+// runWrite runs a statement atomically: inside the open transaction, or else as its own commit.
+func (s *Session) runWrite(ctx *sql.Context, properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
+	if !s.isInTransaction(ctx) {
+		return s.runAndCommit(ctx, properties, execute)
+	}
+	properties.IsReadOnly = s.explicit.isReadOnly
+	savepoint := s.transaction.CreateSavepoint()
+	result, err := s.runAttempt(ctx, properties, execute)
+	if err != nil {
+		s.transaction.RollbackTo(savepoint)
+	}
+	return result, err
+}
+
+func (s *Session) runAttempt(ctx *sql.Context, properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
+	s.transaction.Statement, s.isInStatement = properties, true
+	result, err := execute()
+	s.isInStatement = false
+	if err == nil {
+		err = ctx.Err() // some of go-mysql-server's iterators take a cancellation for the end of their rows
+	}
+	return result, err
+}
+
+// runAndCommit runs a statement as one commit, again if it loses a race.
+func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
+	defer func() { s.transaction.Statement = backend.Statement{} }()
+	restoreSession := s.state.saveStatementEffects()
+	for lossCount := 0; ; {
+		s.transaction.Rollback()
+		result, err := s.runAttempt(ctx, properties, execute)
+		var committed backend.CommitResult
+		if err == nil {
+			committed, err = s.commit(ctx)
+		}
+		s.transaction.Rollback()
+		if lockRequired, ok := errors.AsType[*backend.LockRequiredError](sql.UnwrapError(err)); ok {
+			if properties.LockedBranch != nil {
+				return result, backend.NewUnsupportedError("a statement that changes a branch and the node or another branch", "use one statement for each")
+			}
+			properties.LockedBranch = &lockRequired.BranchName
+		} else if !errors.Is(err, store.ErrSerialization) || properties.Lock == backend.LockExclusive {
+			return result, err
+		} else if lossCount++; lossCount >= maxOptimisticAttempts {
+			properties.Lock, properties.LockedBranch = backend.LockExclusive, &committed.BranchName
+		}
+		restoreSession()
+	}
+}
+
+func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlparser.Statement) (resultSet, error) {
+	if err := s.commitImplicitly(ctx); err != nil {
+		return resultSet{}, err
+	}
+	definition, _ := tree.(*sqlparser.DDL)
+	// The body of a trigger or procedure is analyzed as it will run, like the query of a new table.
+	plansQuery := definition != nil && (definition.OptSelect != nil || definition.TriggerSpec != nil || definition.ProcedureSpec != nil)
+	return s.runAndCommit(ctx, backend.Statement{NeedsDeclarations: !plansQuery, Lock: backend.LockSerial}, func() (resultSet, error) {
+		if definition != nil && definition.Action == sqlparser.RenameStr {
+			return newOkResult(), s.renameTables(ctx, definition)
+		}
+		alteration, _ := tree.(*sqlparser.AlterTable)
+		if alteration == nil {
+			return s.collectResult(ctx, statement)
+		}
+		return newOkResult(), s.alterTable(ctx, statement.text, alteration)
+	})
+}
+
+// alterTable plans each clause after the earlier ones have applied, so that it can name what they added.
+func (s *Session) alterTable(ctx *sql.Context, text string, alteration *sqlparser.AlterTable) error {
+	if len(alteration.PartitionSpecs) > 0 {
+		return backend.NewUnsupportedError("partitioning", "use an index on the partitioning columns")
+	}
+	var renames []*sqlparser.DDL
+	for _, clause := range alteration.Statements {
+		if clause.Action == sqlparser.RenameStr {
+			renames = append(renames, clause)
+			continue
+		}
+		single := *alteration
+		single.Statements = []*sqlparser.DDL{clause}
+		ctx.LockWarnings()
+		_, err := s.collectResult(ctx, parsedStatement{text: text, tree: &single})
+		ctx.UnlockWarnings()
+		if err != nil {
+			return err
+		}
+	}
+	for _, rename := range renames {
+		if err := s.renameTables(ctx, rename); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// renameTables replaces go-mysql-server's RENAME TABLE, which ignores the databases that it names.
+func (s *Session) renameTables(ctx *sql.Context, rename *sqlparser.DDL) error {
+	resolveDatabase := func(name sqlparser.TableName) string {
+		if name.DbQualifier.IsEmpty() {
+			return ctx.GetCurrentDatabase()
+		}
+		return name.DbQualifier.String()
+	}
+	for i, from := range rename.FromTables {
+		to := rename.ToTables[i]
+		names := []string{resolveDatabase(from), from.Name.String(), resolveDatabase(to), to.Name.String()}
+		request := sqlparser.AuthInformation{AuthType: sqlparser.AuthType_RENAME, TargetType: sqlparser.AuthTargetType_Ignore, TargetNames: names}
+		if err := s.engine.executor.Analyzer.Catalog.AuthorizationHandler().HandleAuth(ctx, nil, request); err != nil {
+			return err
+		}
+		if err := backend.RenameTable(ctx, names[0], names[1], names[2], names[3]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runCall runs a procedure, whose statements come back through nestedRunner.
+func (s *Session) runCall(ctx *sql.Context, statement parsedStatement, call *sqlparser.Call) (resultSet, error) {
+	s.calledDatabase = call.ProcName.Qualifier.String()
+	s.transaction.Statement = backend.Statement{}
+	return s.collectResult(ctx, statement)
+}
+
+func (s *Session) runSet(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+	wasAutocommit := isAutocommit(ctx)
+	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
+	result, err := s.collectResult(ctx, statement)
+	if err == nil && !wasAutocommit && isAutocommit(ctx) {
+		err = s.commitImplicitly(ctx)
+	}
+	return result, err
+}
+
+// describeResult returns the columns that a prepared statement will return.
+func (s *Session) describeResult(ctx *sql.Context, statement parsedStatement) (sql.Schema, error) {
+	switch statement.tree.(type) {
+	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Show, *sqlparser.Explain:
+	default:
+		return nil, nil
+	}
+	if !s.transaction.HasSnapshot() {
+		defer s.transaction.Rollback()
+	}
+	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
+	node, _, err := planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil).BindOnly(statement.tree, statement.text, nil)
+	if err != nil {
+		return nil, err
+	}
+	switch tree := statement.tree.(type) {
+	case *sqlparser.Insert:
+		if len(tree.Returning) == 0 {
+			return nil, nil
+		}
+	case *sqlparser.Update, *sqlparser.Delete:
+		return nil, nil
+	}
+	return node.Schema(ctx), nil
+}
+
+// nestedRunner runs the statements of stored procedures.
+type nestedRunner struct{}
+
+func (nestedRunner) QueryWithBindings(ctx *sql.Context, text string, tree sqlparser.Statement, bindings map[string]sqlparser.Expr, _ *sql.QueryFlags) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
+	s, statement := getSession(ctx), parsedStatement{text, tree, bindings}
+	if s.isInStatement {
+		result, err := s.runInTrigger(ctx, statement)
+		return result.columns, result.rows, nil, err
+	}
+	defer s.releaseUnusedSnapshots()
+	result, err := s.runStatement(ctx, statement)
+	if err == nil {
+		result, err = result.materialize(ctx) // a cursor outlives its statement's snapshot
+	}
+	return result.columns, result.rows, nil, err
+}
+
+// runInTrigger runs a statement of a procedure that a trigger called, as part of the triggering statement.
+func (s *Session) runInTrigger(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+	switch statement.tree.(type) {
+	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Set, *sqlparser.Call:
+		savepoint := s.transaction.CreateSavepoint()
+		result, err := s.collectResult(ctx, statement)
+		if err != nil {
+			s.transaction.RollbackTo(savepoint)
+		}
+		return result, err
+	default:
+		keyword, _, _ := strings.Cut(sqlparser.String(statement.tree), " ")
+		return resultSet{}, backend.NewUnsupportedError(strings.ToUpper(keyword)+" inside a trigger", "run it as a statement of its own")
+	}
+}

@@ -1,0 +1,143 @@
+package sqlengine
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/sqlengine/backend"
+)
+
+// explicitTransaction is the state that BEGIN and SAVEPOINT create.
+type explicitTransaction struct {
+	isBegun, isReadOnly bool
+	savepoints          []namedSavepoint // oldest first
+}
+
+type namedSavepoint struct {
+	name  string
+	state backend.Savepoint
+}
+
+func isAutocommit(ctx *sql.Context) bool {
+	return getVariable[int8](ctx, sql.AutoCommitSessionVar) != 0
+}
+
+// isInTransaction reports whether the next statement's changes will wait for COMMIT.
+func (s *Session) isInTransaction(ctx *sql.Context) bool {
+	return s.explicit.isBegun || !isAutocommit(ctx)
+}
+
+// releaseUnusedSnapshots runs after each statement. As in MySQL, a transaction's snapshot dates from its
+// first use of a table.
+func (s *Session) releaseUnusedSnapshots() {
+	if s.transaction.HasSnapshot() && s.isInTransaction(&sql.Context{Context: context.Background(), Session: s.state}) {
+		s.transaction.CloseCursors()
+	} else {
+		s.transaction.Rollback()
+	}
+}
+
+// controlTransaction runs tree and returns true if it is a transaction control statement, or empty.
+func (s *Session) controlTransaction(ctx *sql.Context, tree sqlparser.Statement, text string) (bool, error) {
+	var err error
+	switch tree := tree.(type) {
+	case nil:
+	case *sqlparser.Begin:
+		err = s.begin(ctx, tree, text)
+	case *sqlparser.Commit:
+		err = s.commitImplicitly(ctx)
+	case *sqlparser.Rollback:
+		s.rollback()
+	case *sqlparser.Savepoint:
+		s.explicit.savepoints = slices.DeleteFunc(s.explicit.savepoints, func(other namedSavepoint) bool { return strings.EqualFold(other.name, tree.Identifier) })
+		if s.isInTransaction(ctx) {
+			s.explicit.savepoints = append(s.explicit.savepoints, namedSavepoint{tree.Identifier, s.transaction.CreateSavepoint()})
+		}
+	case *sqlparser.RollbackSavepoint:
+		err = s.returnToSavepoint(tree.Identifier, true)
+	case *sqlparser.ReleaseSavepoint:
+		err = s.returnToSavepoint(tree.Identifier, false)
+	default:
+		return false, nil
+	}
+	ctx.ClearWarnings()
+	return true, err
+}
+
+func (s *Session) begin(ctx *sql.Context, begin *sqlparser.Begin, text string) error {
+	if err := s.commitImplicitly(ctx); err != nil {
+		return err
+	}
+	s.explicit = explicitTransaction{isBegun: true, isReadOnly: begin.TransactionCharacteristic == sqlparser.TxReadOnly}
+	// The parser drops WITH CONSISTENT SNAPSHOT.
+	if strings.Contains(strings.ToLower(text), "consistent") {
+		_, err := s.transaction.GetView(ctx, "")
+		return err
+	}
+	return nil
+}
+
+// returnToSavepoint removes the later savepoints, and then rolls back to the named one or releases it.
+func (s *Session) returnToSavepoint(name string, rollsBack bool) error {
+	index := slices.IndexFunc(s.explicit.savepoints, func(savepoint namedSavepoint) bool { return strings.EqualFold(savepoint.name, name) })
+	if index < 0 {
+		return sql.ErrSavepointDoesNotExist.New(name)
+	}
+	if rollsBack {
+		s.transaction.RollbackTo(s.explicit.savepoints[index].state)
+		index++
+	}
+	s.explicit.savepoints = s.explicit.savepoints[:index]
+	return nil
+}
+
+func (s *Session) rollback() {
+	s.explicit = explicitTransaction{}
+	s.transaction.Rollback()
+}
+
+// commitImplicitly ends the open transaction, if there is one.
+func (s *Session) commitImplicitly(ctx *sql.Context) error {
+	s.explicit = explicitTransaction{}
+	_, err := s.commit(ctx)
+	return err
+}
+
+func (s *Session) commit(ctx *sql.Context) (backend.CommitResult, error) {
+	result, err := s.transaction.Commit(ctx, ctx.Client().User, getVariable[string](ctx, messageVariable))
+	if err != nil {
+		return result, err
+	}
+	return result, s.acknowledge(ctx, result.Commit, result.BranchName)
+}
+
+// acknowledge records a durable commit, which can be zero, and waits for the replicas that the session asks for.
+func (s *Session) acknowledge(ctx *sql.Context, commit causal.Dot, branchName string) error {
+	if commit.IsZero() {
+		return nil
+	}
+	s.lastCommit = commit
+	replicaCount := int(getVariable[int64](ctx, minReplicasVariable))
+	if replicaCount == 0 || branchName != "" {
+		return nil
+	}
+	err := errors.New("this process has no peers")
+	if wait := s.engine.options.WaitForReplicas; wait != nil {
+		timeout := time.Duration(getVariable[float64](ctx, replicaTimeoutVariable) * float64(time.Second))
+		waitContext, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		if err = wait(waitContext, commit, replicaCount); err == nil {
+			return nil
+		}
+	}
+	return mysql.NewSQLError(errorDuringCommit, "", "commit %s is durable on this node and will replicate, so do not repeat it; "+
+		"but it is not confirmed by %s = %d other nodes: %v", commit, minReplicasVariable, replicaCount, err)
+}
