@@ -49,9 +49,11 @@ func exportRows(i *invocation, request api.ExportRequest, path string) error {
 	download := func(output io.Writer) error { return i.client.Download(i.ctx, "/export", request, output, &result) }
 	if path == "" || path == "-" {
 		if i.isJSON {
-			return runSession(i, request.Target, func(runner *statementRunner) error {
-				return runner.runReadOnly(request.GetStatement())
-			})
+			statement, err := request.GetStatement()
+			if err != nil {
+				return err
+			}
+			return runSession(i, request.Target, func(runner *statementRunner) error { return runner.runStatement(statement) })
 		}
 		return download(i.output)
 	}

@@ -76,13 +76,6 @@ func (r *statementRunner) runScript(script io.Reader) error {
 	return nil
 }
 
-func (r *statementRunner) runReadOnly(statement string) error {
-	if _, err := r.session.Execute("START TRANSACTION READ ONLY", nil); err != nil {
-		return err
-	}
-	return r.runStatement(statement)
-}
-
 func (r *statementRunner) runStatement(statement string) error {
 	var printer resultPrinter = &textPrinter{statementRunner: r}
 	if r.isJSON {

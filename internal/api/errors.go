@@ -63,12 +63,12 @@ var sentinelClasses = []struct {
 }{
 	{classDiskFull, []error{store.ErrDiskFull}},
 	{classTooLarge, []error{store.ErrTransactionTooLarge}},
-	{classInvalidInput, []error{history.ErrInvalidInput, peer.ErrInvalidName, peer.ErrInvalidBundle}},
+	{classInvalidInput, []error{history.ErrInvalidInput, peer.ErrInvalidName, peer.ErrInvalidBundle, tabular.ErrNotExportable}},
 	{classUnauthorized, []error{sqlengine.ErrAccessDenied}},
 	{classForbidden, []error{peer.ErrNotAdministrator}},
 	{classNotFound, []error{history.ErrNotFound, peer.ErrUnknownMember}},
 	{classRefused, []error{history.ErrRefused, peer.ErrBundleOutOfOrder, store.ErrSerialization}},
-	{classUnavailable, []error{node.ErrNotReady, store.ErrClosed, peer.ErrClosed, context.Canceled}},
+	{classUnavailable, []error{node.ErrNotReady, store.ErrClosed, peer.ErrClosed, sqlengine.ErrClosed, context.Canceled}},
 }
 
 // classifyError returns the response for err. An error of no known class gets fallback.

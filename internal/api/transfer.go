@@ -2,10 +2,10 @@ package api
 
 import (
 	"context"
-	"errors"
 	"io"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/sqlengine"
@@ -82,27 +82,34 @@ func (s *Server) importCSV(c *call) (ImportResult, error) {
 		return ImportResult{}, err
 	}
 	result, err := session.LoadRows(c.getContext(), table.Name, reader.GetColumns(), reader.ReadRecords())
-	if failed, ok := errors.AsType[*sqlengine.RecordError](err); ok {
-		err = &tabular.Error{Line: failed.Number, Column: failed.Column, Err: failed.Err}
+	if err != nil {
+		return ImportResult{}, classifyError(err, classInvalidInput)
 	}
-	return ImportResult{Commit: result.Commit, RowCount: result.RowCount, HeaderLine: reader.GetHeaderLine()}, err
+	return ImportResult{Commit: result.Commit, RowCount: result.RowCount, HeaderLine: reader.GetHeaderLine()}, nil
 }
 
-// GetStatement returns the query whose result set is exported.
-func (r ExportRequest) GetStatement() string {
-	if r.SQL != "" {
-		return r.SQL
+// GetStatement returns the query whose result set is exported. It refuses a statement that could write.
+func (r ExportRequest) GetStatement() (string, error) {
+	if (r.Table == "") == (r.SQL == "") {
+		return "", classInvalidInput.newError("an export needs either a table or a query")
 	}
-	return "SELECT * FROM " + sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(r.Table)
+	if r.Table != "" {
+		return "SELECT * FROM " + sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(r.Table), nil
+	}
+	parsed, err := sqlparser.Parse(r.SQL)
+	if err != nil {
+		return "", classSQL.newError("%v", err)
+	}
+	if _, isQuery := parsed.(sqlparser.SelectStatement); !isQuery {
+		return "", classInvalidInput.newError("an export's query must be a SELECT")
+	}
+	return r.SQL, nil
 }
 
 func (s *Server) exportRows(c *call) error {
 	var request ExportRequest
 	if err := c.readJSON(&request); err != nil {
 		return err
-	}
-	if (request.Table == "") == (request.SQL == "") {
-		return classInvalidInput.newError(`the request needs either "table" or "sql"`)
 	}
 	var writer tabular.Writer
 	switch request.Format {
@@ -123,16 +130,16 @@ func (s *Server) exportRows(c *call) error {
 }
 
 func (s *Server) writeResultSet(c *call, request ExportRequest, writer tabular.Writer) (rowCount uint64, err error) {
+	statement, err := request.GetStatement()
+	if err != nil {
+		return 0, err
+	}
 	session, err := s.openSession(c, request.Target)
 	if err != nil {
 		return 0, err
 	}
 	defer session.Close()
-	if _, err := session.Execute(c.getContext(), "START TRANSACTION READ ONLY", sqlengine.RowHandler{}); err != nil {
-		return 0, err
-	}
-	result, err := session.Execute(c.getContext(), request.GetStatement(),
-		sqlengine.RowHandler{HandleColumns: writer.WriteColumns, HandleRow: writer.WriteRow})
+	result, err := session.Execute(c.getContext(), statement, sqlengine.RowHandler{HandleColumns: writer.WriteColumns, HandleRow: writer.WriteRow})
 	if err != nil {
 		return 0, err
 	}

@@ -174,6 +174,8 @@ func (s *Session) useDatabase(name string) error {
 type Column struct {
 	Name string
 	Type query.Type
+	// MaxLength bounds the bytes of a value's text, and Scale is the number of its fractional digits.
+	MaxLength, Scale int
 }
 
 // RowHandler receives a result set as it is produced. Either function can be nil.
@@ -225,7 +227,7 @@ func (r *Result) addBatch(batch *sqltypes.Result, handler RowHandler) error {
 	if !r.HasResultSet && handler.HandleColumns != nil {
 		columns := make([]Column, len(batch.Fields))
 		for i, field := range batch.Fields {
-			columns[i] = Column{field.Name, field.Type}
+			columns[i] = Column{field.Name, field.Type, int(field.ColumnLength), int(field.Decimals)}
 		}
 		if err := handler.HandleColumns(columns); err != nil {
 			return err

@@ -17,6 +17,8 @@ type converter func(text string) (sqlengine.Field, error)
 
 func newConverter(columnType *value.Type, options ReadOptions, delimiter byte) converter {
 	switch baseType := columnType.GetSQLType().Type(); {
+	case baseType == sqltypes.Bit:
+		return newScalarConverter(numberParser{columnType, options.DecimalSeparator, delimiter}.parseBits)
 	case IsNumber(baseType):
 		return newScalarConverter(numberParser{columnType, options.DecimalSeparator, delimiter}.parseNumber)
 	case baseType == sqltypes.Date || baseType == sqltypes.Datetime || baseType == sqltypes.Timestamp:

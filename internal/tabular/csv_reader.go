@@ -136,7 +136,7 @@ func (r *CSVReader) convertRecord(record *sqlengine.Record) error {
 		}
 		converted, err := convertField(fields[index], convert)
 		if err != nil {
-			return &Error{Line: line, Column: r.header.columns[index].Name, Err: err}
+			return &Error{Number: line, Column: r.header.columns[index].Name, Err: err}
 		}
 		record.Fields = append(record.Fields, converted)
 	}

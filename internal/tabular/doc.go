@@ -10,25 +10,13 @@ package tabular
 import (
 	"fmt"
 	"strconv"
+
+	"meshdb/internal/sqlengine"
 )
 
-// Error reports input that cannot be imported.
-type Error struct {
-	Line int // from 1
-	// Column is a column's name or a field's number, and is empty if the error concerns the whole line.
-	Column string
-	Err    error
-}
-
-func (e *Error) Error() string {
-	if e.Column == "" {
-		return fmt.Sprintf("line %d: %v", e.Line, e.Err)
-	}
-	return fmt.Sprintf("line %d, column %s: %v", e.Line, e.Column, e.Err)
-}
-
-func (e *Error) Unwrap() error { return e.Err }
+// Error reports input that cannot be imported. Number is the line, and Column a column's name or a field's number.
+type Error = sqlengine.RecordError
 
 func newFieldError(line, fieldIndex int, format string, arguments ...any) *Error {
-	return &Error{Line: line, Column: strconv.Itoa(fieldIndex + 1), Err: fmt.Errorf(format, arguments...)}
+	return &Error{Number: line, Column: strconv.Itoa(fieldIndex + 1), Err: fmt.Errorf(format, arguments...)}
 }

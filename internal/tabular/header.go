@@ -47,7 +47,7 @@ func findHeader(preamble []byte, table *schema.Table) (header, error) {
 		}
 	}
 	if best.matchCount == 0 {
-		return best, &Error{Line: 1, Err: fmt.Errorf("found no header row that names a column of table %s (%s)", table.Name, listColumns(table))}
+		return best, &Error{Number: 1, Err: fmt.Errorf("found no header row that names a column of table %s (%s)", table.Name, listColumns(table))}
 	}
 	return best, best.validate(table)
 }
@@ -80,7 +80,7 @@ func (h *header) validate(table *schema.Table) error {
 	// Sorting a sheet together with its header moves data above it. Skipping that as a title would lose rows.
 	for _, record := range h.preceding {
 		if record.fieldCount == len(h.names) && record.valueCount > max(1, h.matchCount/2) {
-			return &Error{Line: record.line, Err: errors.New("a row of data precedes the header; move the header to the top")}
+			return &Error{Number: record.line, Err: errors.New("a row of data precedes the header; move the header to the top")}
 		}
 	}
 	return nil

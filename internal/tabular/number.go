@@ -1,8 +1,10 @@
 package tabular
 
 import (
+	"encoding/binary"
 	"fmt"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -44,6 +46,19 @@ func (p numberParser) parseNumber(text string) (string, error) {
 		return "", fmt.Errorf("%.80q is in scientific notation, in which a spreadsheet drops digits; format the column as a number and save it again", text)
 	}
 	return coerceText(p.columnType, number)
+}
+
+// parseBits returns a number as big-endian bytes, which is how MySQL reads text for a BIT column.
+func (p numberParser) parseBits(text string) (string, error) {
+	number, err := p.parseNumber(text)
+	if err != nil {
+		return "", err
+	}
+	bits, err := strconv.ParseUint(number, 10, 64)
+	if err != nil {
+		return "", fmt.Errorf("%.80q does not fit type %s", text, p.columnType)
+	}
+	return string(binary.BigEndian.AppendUint64(nil, bits)), nil
 }
 
 func (p numberParser) chooseReading(text string, isInteger bool) (string, error) {

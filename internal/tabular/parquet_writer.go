@@ -1,10 +1,13 @@
 package tabular
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -13,8 +16,15 @@ import (
 	"meshdb/internal/sqlengine"
 )
 
-// maxRowGroupBytes bounds the values that the writer holds before it writes them out.
-const maxRowGroupBytes = 64 << 20
+const (
+	// maxRowGroupBytes bounds the values that the writer holds before it writes them out.
+	maxRowGroupBytes = 64 << 20
+	// Most analysis tools read no wider decimal than this one, so a wider one is written as text.
+	maxDecimalPrecision, decimalBytes = 38, 16
+)
+
+// ErrNotExportable reports a result set that has no Parquet form.
+var ErrNotExportable = errors.New("cannot write Parquet")
 
 type parquetWriter struct {
 	output        io.Writer
@@ -35,9 +45,9 @@ func NewParquetWriter(output io.Writer) Writer { return &parquetWriter{output: o
 
 func (w *parquetWriter) WriteColumns(columns []sqlengine.Column) error {
 	root := orderedGroup{Group: parquet.Group{}}
-	for index, column := range columns {
+	for _, column := range columns {
 		if root.Group[column.Name] != nil {
-			return &Error{Line: 1, Column: column.Name, Err: fmt.Errorf("a Parquet file needs distinct column names; rename column %d with AS", index+1)}
+			return fmt.Errorf("%w: two columns are named %s; rename one with AS", ErrNotExportable, column.Name)
 		}
 		converted := newParquetColumn(column)
 		root.Group[column.Name], root.names = parquet.Optional(converted.node), append(root.names, column.Name)
@@ -58,7 +68,7 @@ func (w *parquetWriter) WriteRow(row []sqltypes.Value) error {
 			}
 			var err error
 			if converted, err = w.columns[index].convert(text); err != nil {
-				return fmt.Errorf("column %s has a value that Parquet cannot hold; CAST it to CHAR in a query", w.columns[index].name)
+				return fmt.Errorf("%w: column %s has a value that its type cannot hold; CAST it to CHAR in a query", ErrNotExportable, w.columns[index].name)
 			}
 			definitionLevel = 1
 		}
@@ -83,6 +93,9 @@ func newParquetColumn(column sqlengine.Column) parquetColumn {
 		converted.node, converted.convert = parquet.Int(64), convertToInteger
 	case sqltypes.IsFloat(baseType):
 		converted.node, converted.convert = parquet.Leaf(parquet.DoubleType), convertToDouble
+	case baseType == sqltypes.Decimal && getPrecision(column) <= maxDecimalPrecision:
+		converted.node = parquet.Decimal(column.Scale, maxDecimalPrecision, parquet.FixedLenByteArrayType(decimalBytes))
+		converted.convert = func(text string) (parquet.Value, error) { return convertToDecimal(text, column.Scale) }
 	case baseType == sqltypes.Date:
 		converted.node, converted.convert = parquet.Date(), convertToDate
 	case baseType == sqltypes.Datetime || baseType == sqltypes.Timestamp:
@@ -110,6 +123,24 @@ func convertToInteger(text string) (parquet.Value, error) {
 func convertToDouble(text string) (parquet.Value, error) {
 	number, err := strconv.ParseFloat(text, 64)
 	return parquet.DoubleValue(number), err
+}
+
+// getPrecision returns the digits of a DECIMAL, whose text also has a sign and, with a fraction, a point.
+func getPrecision(column sqlengine.Column) int { return column.MaxLength - 1 - min(column.Scale, 1) }
+
+// convertToDecimal returns the unscaled number in big-endian two's complement.
+func convertToDecimal(text string, scale int) (parquet.Value, error) {
+	whole, fraction, _ := strings.Cut(text, ".")
+	fraction = strings.TrimRight(fraction, "0")
+	if len(fraction) > scale || len(strings.TrimLeft(whole, "-0"))+scale > maxDecimalPrecision {
+		return parquet.Value{}, strconv.ErrRange
+	}
+	unscaled, isValid := new(big.Int).SetString(whole+fraction+strings.Repeat("0", scale-len(fraction)), 10)
+	if !isValid {
+		return parquet.Value{}, strconv.ErrSyntax
+	}
+	unscaled.Mod(unscaled, new(big.Int).Lsh(big.NewInt(1), 8*decimalBytes))
+	return parquet.FixedLenByteArrayValue(unscaled.FillBytes(make([]byte, decimalBytes))), nil
 }
 
 func convertToDate(text string) (parquet.Value, error) {

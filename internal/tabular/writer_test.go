@@ -59,9 +59,10 @@ func TestParquetKeepsOrderTypesAndNulls(t *testing.T) {
 	columns := []sqlengine.Column{
 		{Name: "id", Type: sqltypes.Int32}, {Name: "born", Type: sqltypes.Date}, {Name: "seen", Type: sqltypes.Datetime},
 		{Name: "label", Type: sqltypes.VarChar}, {Name: "weight", Type: sqltypes.Float64},
+		{Name: "fee", Type: sqltypes.Decimal, MaxLength: 11, Scale: 2},
 	}
 	var row []sqltypes.Value
-	for index, text := range []string{"-7", "1969-12-31", "1970-01-01 00:00:01.5", "=1+1", "70.5"} {
+	for index, text := range []string{"-7", "1969-12-31", "1970-01-01 00:00:01.5", "=1+1", "70.5", "-2.50"} {
 		row = append(row, sqltypes.MakeTrusted(columns[index].Type, []byte(text)))
 	}
 	exported := writeAll(t, NewParquetWriter, columns, row, make([]sqltypes.Value, len(columns)))
@@ -72,7 +73,7 @@ func TestParquetKeepsOrderTypesAndNulls(t *testing.T) {
 	for _, field := range file.Schema().Fields() {
 		described = append(described, field.Name()+" "+field.Type().String())
 	}
-	require.Equal(t, "id INT(64,true); born DATE; seen TIMESTAMP(isAdjustedToUTC=false,unit=MICROS); label STRING; weight DOUBLE",
+	require.Equal(t, "id INT(64,true); born DATE; seen TIMESTAMP(isAdjustedToUTC=false,unit=MICROS); label STRING; weight DOUBLE; fee DECIMAL(38,2)",
 		strings.Join(described, "; "))
 
 	rows := make([]parquet.Row, 2)
@@ -84,4 +85,5 @@ func TestParquetKeepsOrderTypesAndNulls(t *testing.T) {
 		require.Equal(t, expected, rows[0][index].String())
 		require.True(t, rows[1][index].IsNull())
 	}
+	require.Equal(t, strings.Repeat("\xff", 15)+"\x06", string(rows[0][5].ByteArray()), "-250 in two's complement")
 }

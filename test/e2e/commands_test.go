@@ -226,8 +226,8 @@ func TestImportAndExportCommands(t *testing.T) {
 		content, err := os.ReadFile(parquetPath)
 		require.NoError(t, err)
 		require.True(t, strings.HasSuffix(string(content), "PAR1"), "a failed export leaves the older file")
-		laptop.requireFailure("READ ONLY", "export", "--query", "DELETE FROM patients")
-		laptop.requireFailure("", "export", "--query", "DROP TABLE prescriptions")
+		laptop.requireFailure("must be a SELECT", "export", "--query", "DELETE FROM patients", "--json")
+		laptop.requireFailure("must be a SELECT", "export", "--query", "DROP TABLE prescriptions")
 		require.Equal(t, commitSet, laptop.getStatus().CommitSet)
 	})
 }
