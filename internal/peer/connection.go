@@ -106,7 +106,7 @@ func (n *Network) addConnectionLocked(now time.Duration, c *connection) error {
 		return fmt.Errorf("this node has %d sync connections, which is the limit", maxConnectionCount)
 	}
 	c.link = n.machine.Connect(now, replication.LinkOptions{
-		Member: c.member, IsOneShot: c.isOneShot, Confirmed: n.getContactLocked(c.member).confirmed,
+		Member: c.member, IsOutbound: c.isOutbound, IsOneShot: c.isOneShot, Confirmed: n.getContactLocked(c.member).confirmed,
 	})
 	n.connections[c.link] = c
 	// A revocation can have been enforced since the authorization.

@@ -74,19 +74,36 @@ func (n *Network) syncOnce(ctx context.Context, address string, reportProgress f
 	}
 }
 
-// WaitForReplicas returns once replicaCount other members have confirmed that they hold dot durably.
+// WaitForReplicas returns once replicaCount other members have confirmed that they hold dot durably, to this
+// node or to one of its neighbours.
 func (n *Network) WaitForReplicas(ctx context.Context, dot causal.Dot, replicaCount int) error {
 	holders := map[string]bool{}
-	err := n.waitUntil(ctx, func() bool {
-		for _, c := range n.connections {
-			if c.member != n.identity.GetName() && c.link.Holds(dot) {
-				holders[c.member] = true
+	hasEnoughHolders := func() bool {
+		for link := range n.connections {
+			for _, member := range link.ListHolders(dot) {
+				holders[member] = true
 			}
 		}
+		delete(holders, n.identity.GetName()) // a clone of this disk is no other node
 		return len(holders) >= replicaCount
-	})
-	if err != nil {
-		return fmt.Errorf("commit %s is durable here and on %d of %d other nodes: %w", dot, len(holders), replicaCount, err)
 	}
-	return nil
+	for interval := minHolderQueryInterval; ; interval = min(2*interval, maxHolderQueryInterval) {
+		attempt, cancel := context.WithTimeout(ctx, interval)
+		err := n.waitUntil(attempt, hasEnoughHolders)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() != nil || errors.Is(err, ErrClosed) {
+			return fmt.Errorf("commit %s is durable here and on %d of %d other nodes: %w", dot, len(holders), replicaCount, err)
+		}
+		// A neighbour's neighbour can hold the commit only after a neighbour does.
+		if replicaCount > 1 && len(holders) > 0 {
+			n.step(func(time.Duration) {
+				for link := range n.connections {
+					link.QueryHolders(dot.Epoch)
+				}
+			})
+		}
+	}
 }

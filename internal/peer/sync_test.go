@@ -292,4 +292,8 @@ func TestWaitForReplicas(t *testing.T) {
 	second.start(Options{Peers: []string{server.address}})
 	require.NoError(t, server.network.WaitForReplicas(server.getContext(), dot, 2))
 	require.True(t, second.GetGraph().Covers(dot))
+
+	relayed := first.writeNote(8)
+	require.NoError(t, first.network.WaitForReplicas(first.getContext(), relayed, 2))
+	require.True(t, second.GetGraph().Covers(relayed))
 }

@@ -16,8 +16,8 @@ const (
 	// maxEpochCount bounds the epochs in which a peer can differ from this node: three times as many as
 	// 640 nodes open in 500 restarts each.
 	maxEpochCount = 1 << 20
-	// maxReasonBytes bounds the text of a Close, which ends up in the log.
-	maxReasonBytes = 1024
+	// maxTextBytes bounds a name, or the reason in a Close, which ends up in the log.
+	maxTextBytes = 1024
 	// dataBytes is the payload of a Data message: one TLS record. Other messages pass between two of them.
 	dataBytes = 16<<10 - 64
 
@@ -60,7 +60,7 @@ const (
 	maxAnnouncementDelay       = 50 * time.Millisecond
 
 	// A silent link is pinged after minPingInterval. While nothing else happens the interval grows by
-	// pingIntervalFactor up to maxPingInterval, which costs about 400 KB a day and keeps NAT entries alive.
+	// pingIntervalFactor up to maxPingInterval, which costs about 500 KB a day and keeps NAT entries alive.
 	minPingInterval    = 2 * time.Second
 	maxPingInterval    = time.Minute
 	pingIntervalFactor = 4

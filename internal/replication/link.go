@@ -16,6 +16,8 @@ var ErrClosedByPeer = errors.New("the peer closed the connection")
 type LinkOptions struct {
 	// Member is the authenticated name of the other side.
 	Member string
+	// IsOutbound is set on the side that dialled.
+	IsOutbound bool
 	// IsOneShot, on the dialling side, ends the link without an error once each side holds durably all that
 	// the other held at the start.
 	IsOneShot bool
@@ -46,6 +48,7 @@ type Link struct {
 	requester
 	receiver
 	responder
+	holderSurvey
 	isFinishSent, isFinishRequested bool
 }
 
@@ -64,8 +67,8 @@ func (l *Link) IsResponsive() bool { return !l.isClosed && !l.isUnresponsive }
 // IsRecovering reports whether the peer holds commits that this node has lost and not yet got back.
 func (l *Link) IsRecovering() bool { return !l.isClosed && l.hasLostCommits && len(l.awaitedHere) > 0 }
 
-// Holds reports whether the peer has confirmed dot, which this node holds.
-func (l *Link) Holds(dot causal.Dot) bool {
+// holds reports whether the peer has confirmed dot, which this node holds.
+func (l *Link) holds(dot causal.Dot) bool {
 	return l.held != nil && !l.isClosed && dot.Sequence <= l.getHeld(dot.Epoch)
 }
 
@@ -146,7 +149,7 @@ func (l *Link) finish() {
 	}
 	wasRecovering := l.IsRecovering()
 	l.awaitedHere = dropSatisfied(l.awaitedHere, m.local.Covers)
-	l.awaitedThere = dropSatisfied(l.awaitedThere, l.Holds)
+	l.awaitedThere = dropSatisfied(l.awaitedThere, l.holds)
 	m.output.HasLinkChanged = m.output.HasLinkChanged || wasRecovering != l.IsRecovering()
 
 	if l.options.IsOneShot && !l.isFinishSent && len(l.awaitedHere)+len(l.awaitedThere) == 0 && m.isConfirmed(l) {

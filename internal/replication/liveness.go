@@ -65,10 +65,18 @@ func (l *Link) sendKeepalive() {
 		l.send(&Ping{})
 		l.pingSentAt, l.isPingOutstanding = m.now, true
 		if l.IsCompared() && !l.options.IsOneShot && !l.isAwaitingData() {
-			l.pingInterval = min(l.pingInterval*pingIntervalFactor, maxPingInterval)
+			l.pingInterval = min(l.pingInterval*pingIntervalFactor, l.getMaxPingInterval())
 		}
 		m.isDue(m.now + unresponsiveTimeout)
 	}
+}
+
+// getMaxPingInterval differs between the sides, so that only one of them pings an idle link.
+func (l *Link) getMaxPingInterval() time.Duration {
+	if l.options.IsOutbound {
+		return maxPingInterval
+	}
+	return 2 * maxPingInterval
 }
 
 func (l *Link) detectFailure() {

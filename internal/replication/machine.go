@@ -175,6 +175,10 @@ func (m *Machine) dispatch(link *Link, message Message) error {
 		link.receivePruned(message)
 	case *Credit:
 		link.sendLimit = max(link.sendLimit, message.Limit)
+	case *HolderQuery:
+		link.receiveHolderQuery(message)
+	case *Holders:
+		link.isHolderQueryOutstanding, link.reportedHolders = false, *message
 	case *Ping:
 		link.send(&Pong{})
 	case *Finish:

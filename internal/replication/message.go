@@ -91,6 +91,21 @@ type Pruned struct{ ID uint64 }
 // Credit allows Data until the total length of Data.Bytes on the link reaches Limit.
 type Credit struct{ Limit uint64 }
 
+// HolderQuery asks how far the receiver's other neighbours hold an epoch.
+type HolderQuery struct{ Epoch causal.Epoch }
+
+// Holders answers HolderQuery.
+type Holders struct {
+	Epoch   causal.Epoch
+	Holders []Holder
+}
+
+// Holder is a member that has confirmed the commits of an epoch through Last.
+type Holder struct {
+	Member string
+	Last   uint64
+}
+
 // Ping asks for a Pong.
 type Ping struct{}
 
@@ -146,10 +161,20 @@ func (m *Data) code(c *coder) {
 	c.codeBytes(&m.Bytes)
 }
 
+func (m *HolderQuery) code(c *coder) { c.codeEpoch(&m.Epoch) }
+
+func (m *Holders) code(c *coder) {
+	c.codeEpoch(&m.Epoch)
+	codeList(c, &m.Holders, func(holder *Holder) {
+		c.codeText(&holder.Member, maxTextBytes)
+		c.codeSequence(&holder.Last)
+	})
+}
+
 func (m *Cancel) code(c *coder) { c.codeNumber(&m.ID) }
 func (m *Pruned) code(c *coder) { c.codeNumber(&m.ID) }
 func (m *Credit) code(c *coder) { c.codeNumber(&m.Limit) }
 func (*Ping) code(*coder)       {}
 func (*Pong) code(*coder)       {}
 func (*Finish) code(*coder)     {}
-func (m *Close) code(c *coder)  { c.codeText(&m.Reason, maxReasonBytes) }
+func (m *Close) code(c *coder)  { c.codeText(&m.Reason, maxTextBytes) }

@@ -1,0 +1,126 @@
+package peer
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/store/storetest"
+)
+
+func (n *testNode) writeBundle(recipient string) ([]byte, BundleReport) {
+	n.t.Helper()
+	var file bytes.Buffer
+	report, err := n.network.WriteBundle(n.t.Context(), &file, recipient)
+	require.NoError(n.t, err)
+	require.Equal(n.t, int64(file.Len()), report.ByteCount)
+	return file.Bytes(), report
+}
+
+func (n *testNode) tryApplyBundle(file []byte) error {
+	_, err := n.network.ApplyBundle(n.t.Context(), bytes.NewReader(file))
+	return err
+}
+
+func (n *testNode) applyBundle(file []byte) BundleReport {
+	n.t.Helper()
+	report, err := n.network.ApplyBundle(n.t.Context(), bytes.NewReader(file))
+	require.NoError(n.t, err)
+	return report
+}
+
+func TestBundlesInAnyOrderConvergeAndConfirm(t *testing.T) {
+	t.Parallel()
+	server := createFounder(t, "server")
+	site := server.addMember("site")
+	server.Write(func(writer *storetest.Writer) { writer.Insert("notes", "key", "diagnosis") })
+	first, _ := server.writeBundle("site")
+	require.NotContains(t, string(first), "diagnosis")
+	server.writeNotes(2)
+	second, written := server.writeBundle("site")
+	require.Equal(t, BundleReport{Writer: "server", Recipient: "site", CommitCount: 3, ByteCount: written.ByteCount}, written)
+
+	require.Equal(t, written, site.applyBundle(second))
+	require.Equal(t, int64(1), site.applyBundle(first).DuplicateCount)
+	require.Equal(t, int64(3), site.applyBundle(second).DuplicateCount)
+	require.NotEmpty(t, server.ListUnconfirmed())
+
+	site.writeNotes(4)
+	reply, _ := site.writeBundle("server")
+	require.Equal(t, int64(4), server.applyBundle(reply).CommitCount)
+	requireConverged(server, site)
+	require.Empty(t, server.ListUnconfirmed())
+	empty, written := server.writeBundle("site")
+	require.Zero(t, written.CommitCount)
+	site.applyBundle(empty)
+	require.Empty(t, site.ListUnconfirmed())
+}
+
+func TestBundleForUnknownStateOrPrunedCommitsIsASnapshot(t *testing.T) {
+	t.Parallel()
+	server := createFounder(t, "server")
+	site, other := server.addMember("site"), server.addMember("other")
+	site.writeNotes(1)
+	server.writeNotes(3)
+	other.syncWith(server)
+	_, err := server.CollectGarbage(t.Context(), 0)
+	require.NoError(t, err)
+	for _, writer := range []*testNode{server, other} {
+		writer.writeNotes(1)
+		file, written := writer.writeBundle("site")
+		require.True(t, written.IsSnapshot)
+		require.Positive(t, site.applyBundle(file).CommitCount)
+		require.Zero(t, site.applyBundle(file).CommitCount)
+	}
+	require.Len(t, site.ListRows("notes"), 6)
+}
+
+func TestBundleForARestoredNodeSaysWhatToDo(t *testing.T) {
+	t.Parallel()
+	server := createFounder(t, "server")
+	site := server.addMember("site")
+	backup := site.CopyDisk()
+	server.writeNotes(1)
+	site.syncWith(server)
+	site.stop()
+	site.Restore(backup)
+	site.start(Options{})
+	server.writeNotes(1)
+	file, _ := server.writeBundle("site")
+	require.ErrorIs(t, site.tryApplyBundle(file), ErrBundleOutOfOrder)
+
+	reply, _ := site.writeBundle("server")
+	server.applyBundle(reply)
+	file, _ = server.writeBundle("site")
+	site.applyBundle(file)
+	requireConverged(server, site)
+}
+
+func TestUnusableBundleChangesNothing(t *testing.T) {
+	t.Parallel()
+	server := createFounder(t, "server")
+	site := server.addMember("site")
+	site.writeNote(200_000)
+	file, _ := site.writeBundle("server")
+	require.ErrorIs(t, createFounder(t, "foreign").tryApplyBundle(file), ErrInvalidBundle)
+
+	before := server.GetDigest()
+	for _, position := range []int{0, 40, 300, len(file) / 2, len(file) - 1} {
+		require.ErrorIs(t, server.tryApplyBundle(file[:position]), ErrInvalidBundle)
+		damaged := bytes.Clone(file)
+		damaged[position] ^= 1
+		require.ErrorIs(t, server.tryApplyBundle(damaged), ErrInvalidBundle)
+	}
+	site.network.identity.key = generateKey()
+	unsigned, _ := site.writeBundle("server")
+	require.ErrorContains(t, server.tryApplyBundle(unsigned), "not signed by site")
+	require.Equal(t, before, server.GetDigest())
+
+	server.revoke("site")
+	require.ErrorIs(t, server.tryApplyBundle(file), ErrRefused)
+	_, err := server.network.WriteBundle(t.Context(), new(bytes.Buffer), "site")
+	require.ErrorIs(t, err, ErrRefused)
+	_, err = server.network.WriteBundle(t.Context(), new(bytes.Buffer), "nobody")
+	require.ErrorIs(t, err, ErrUnknownMember)
+}

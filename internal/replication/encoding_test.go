@@ -1,0 +1,66 @@
+package replication
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/store"
+)
+
+var (
+	exampleTip = Tip{causal.Dot{Epoch: 7, Sequence: 300}, 9}
+	// ExampleMessages has one message of each type, in the order of messageTypes.
+	ExampleMessages = []Message{
+		&Hello{ProtocolVersion, 5},
+		&Close{"reason"},
+		&Summary{true, []Tip{exampleTip}, []causal.Epoch{3}},
+		&AncestryQuery{[]causal.Epoch{3, 4}},
+		&Ancestry{[]causal.Dot{exampleTip.Dot}},
+		&Comparison{true},
+		&Announcement{[]Tip{exampleTip}},
+		&LogRequest{1, []causal.Range{{Epoch: 1, First: 1, Last: 1}}, ResumePoint{4, 5}},
+		&SnapshotRequest{2, []store.SnapshotProgress{{ID: store.SnapshotID{1}, ChunkCount: 3}}, ResumePoint{}},
+		&Cancel{1},
+		&Data{1, 2, 10, 4, []byte("data")},
+		&Pruned{1},
+		&Credit{1 << 40},
+		&Ping{}, &Pong{}, &Finish{},
+		&HolderQuery{7},
+		&Holders{7, []Holder{{"clinic", 3}}},
+	}
+)
+
+func TestMessagesRoundTripAndRefuseOtherLengths(t *testing.T) {
+	require.Len(t, ExampleMessages, len(messageTypes))
+	for index, message := range ExampleMessages {
+		encoded := AppendMessage(nil, message)
+		require.Equal(t, byte(index), encoded[0])
+		decoded, err := DecodeMessage(encoded)
+		require.NoError(t, err)
+		require.Equal(t, message, decoded)
+		for length := range len(encoded) {
+			_, err := DecodeMessage(encoded[:length])
+			require.ErrorIs(t, err, ErrProtocol, "%T cut to %d bytes", message, length)
+		}
+		_, err = DecodeMessage(append(encoded, 0))
+		require.ErrorIs(t, err, ErrProtocol)
+	}
+}
+
+func FuzzDecodeMessage(f *testing.F) {
+	for _, message := range ExampleMessages {
+		f.Add(AppendMessage(nil, message))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		message, err := DecodeMessage(encoded)
+		if err != nil {
+			require.ErrorIs(t, err, ErrProtocol)
+			return
+		}
+		again, err := DecodeMessage(AppendMessage(nil, message))
+		require.NoError(t, err)
+		require.Equal(t, message, again)
+	})
+}

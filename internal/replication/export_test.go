@@ -1,0 +1,20 @@
+package replication
+
+import "fmt"
+
+// DescribeResources returns a line for each kind of resource that the machine still holds.
+func (m *Machine) DescribeResources() (held []string) {
+	for name, count := range map[string]int{
+		"links": len(m.links), "requests": len(m.requests), "requested epochs": len(m.requested),
+		"buffered bytes": m.bufferedBytes, "decoded bytes": m.waiting.byteCount, "decoders": m.decodingCount,
+		"partial items": len(m.partialItems), "exports": len(m.exports),
+	} {
+		if count != 0 {
+			held = append(held, fmt.Sprintf("%d %s", count, name))
+		}
+	}
+	if m.snapshotImport != nil {
+		held = append(held, "an import")
+	}
+	return held
+}
