@@ -22,9 +22,9 @@ const (
 	// maxBundleBatchBytes is the decoded size at which a bundle's segments are applied.
 	maxBundleBatchBytes = 32 << 20
 
-	// randomLinkCount is the number of links that a server opens besides the one to its successor on the
+	// RandomLinkCount is the number of links that a server opens besides the one to its successor on the
 	// ring. With as many inbound, 40 servers are at most 3 hops apart and 640 about 5.
-	randomLinkCount = 3
+	RandomLinkCount = 3
 )
 
 // Timeouts.

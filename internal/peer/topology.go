@@ -15,7 +15,7 @@ import (
 var errLinkReplaced = errors.New("the link is no longer needed")
 
 // topology decides whom to dial. A server links to its first reachable successor on a ring of all servers,
-// which keeps every partition connected, and to randomLinkCount others, which keeps paths short. Servers
+// which keeps every partition connected, and to RandomLinkCount others, which keeps paths short. Servers
 // that it had to skip are retried, so the links return to the same set when a partition heals.
 type topology struct {
 	peerAddresses []string
@@ -82,7 +82,7 @@ func (n *Network) updateDialersLocked() {
 	visited := map[string]bool{}
 	if n.advertisedAddress != "" {
 		n.linkServersLocked(n.ringOrder, 1, visited, kept)
-		n.linkServersLocked(n.randomOrder, randomLinkCount, visited, kept)
+		n.linkServersLocked(n.randomOrder, RandomLinkCount, visited, kept)
 	} else if !hasWorkingPeer {
 		n.linkServersLocked(n.randomOrder, 1, visited, kept)
 	}

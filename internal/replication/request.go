@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -200,6 +201,7 @@ func (m *Machine) cancelRequests(isSelected func(*request) bool, shouldDropSegme
 		}
 		pending.addTo(m.requested)
 	}
+	maps.DeleteFunc(m.requested, func(epoch causal.Epoch, last uint64) bool { return last <= m.local[epoch] })
 	m.removeFinishedRequests()
 	for _, link := range m.links {
 		link.mayOffer = true
