@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/go-sql-driver/mysql"
@@ -89,7 +90,7 @@ func ScanRows(ctx context.Context, session Session, query string, visit func(row
 type Conflict struct {
 	ID, Kind, Table, Column string
 	Key                     []string
-	// DetailValues holds the text of every scalar in the detail column.
+	// DetailValues holds the text of every scalar in the detail column, sorted.
 	DetailValues []string
 }
 
@@ -98,6 +99,7 @@ func ListConflicts(ctx context.Context, session Session) (conflicts []Conflict, 
 	err = ScanRows(ctx, session, "SELECT id, kind, table_name, column_name, row_key, detail FROM mesh_conflicts", func(row []string) error {
 		key, keyErr := listScalars(row[4])
 		detailValues, detailErr := listScalars(row[5])
+		slices.Sort(detailValues)
 		conflicts = append(conflicts, Conflict{row[0], row[1], row[2], row[3], key, detailValues})
 		return errors.Join(keyErr, detailErr)
 	})

@@ -34,11 +34,19 @@ type Link struct {
 	group      sync.WaitGroup
 
 	mutex sync.Mutex
-	// connected ends at the next cut.
-	connected context.Context
-	cut       context.CancelFunc
-	isDown    bool
-	up, down  direction
+	// connections holds the function that closes each open connection.
+	connections map[net.Conn]context.CancelFunc
+	filter      Filter
+	up, down    direction
+}
+
+// Filter reports whether the link refuses the client that dialled from clientPort.
+type Filter func(clientPort int) bool
+
+func refuseAll(int) bool { return true }
+
+func (f Filter) isRefused(client net.Conn) bool {
+	return f != nil && f(client.RemoteAddr().(*net.TCPAddr).Port)
 }
 
 type direction struct {
@@ -52,8 +60,7 @@ func Listen(target string, conditions Conditions) (*Link, error) {
 	if err != nil {
 		return nil, err
 	}
-	link := &Link{conditions: conditions, target: target, listener: listener}
-	link.connected, link.cut = context.WithCancel(context.Background())
+	link := &Link{conditions: conditions, target: target, listener: listener, connections: make(map[net.Conn]context.CancelFunc)}
 	link.group.Go(func() {
 		for {
 			connection, err := listener.Accept()
@@ -76,32 +83,47 @@ func (l *Link) CountBytes() (up, down int64) {
 	return l.up.byteCount, l.down.byteCount
 }
 
-// Cut closes every connection. While isDown is true, new connections are closed too.
-func (l *Link) Cut(isDown bool) {
+// Cut closes every connection, and accepts new ones.
+func (l *Link) Cut() {
+	l.SetFilter(refuseAll)
+	l.SetFilter(nil)
+}
+
+// SetFilter closes the connections that filter refuses, now and until the next call. nil refuses none.
+func (l *Link) SetFilter(filter Filter) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.cut()
-	l.connected, l.cut = context.WithCancel(context.Background())
-	l.isDown = isDown
+	l.filter = filter
+	for client, cancel := range l.connections {
+		if filter.isRefused(client) {
+			cancel()
+		}
+	}
 }
 
 // Close ends every connection and stops listening.
 func (l *Link) Close() error {
 	err := l.listener.Close()
-	l.Cut(true)
+	l.SetFilter(refuseAll)
 	l.group.Wait()
 	return err
 }
 
 func (l *Link) serveConnection(client net.Conn) {
 	defer client.Close()
+	ctx, cancel := context.WithCancel(context.Background())
 	l.mutex.Lock()
-	ctx, cancel := context.WithCancel(l.connected)
-	isDown := l.isDown
+	l.connections[client] = cancel
+	filter := l.filter
 	l.mutex.Unlock()
-	defer cancel()
+	defer func() {
+		cancel()
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		delete(l.connections, client)
+	}()
 	// The TCP handshake takes a round trip.
-	if isDown || measure.Sleep(ctx, l.conditions.RoundTrip) != nil {
+	if filter.isRefused(client) || measure.Sleep(ctx, l.conditions.RoundTrip) != nil {
 		return
 	}
 	server, err := new(net.Dialer).DialContext(ctx, "tcp", l.target)

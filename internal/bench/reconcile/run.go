@@ -106,7 +106,11 @@ func (r *run) startNodes(ctx context.Context, nodes *cluster.Cluster) error {
 		if len(cores) > 0 && slices.Max(cores) >= runtime.NumCPU() {
 			return fmt.Errorf("cores %v are not among this machine's %d", cores, runtime.NumCPU())
 		}
-		if err := node.Start(ctx, cluster.ServeOptions{CPUs: cores}); err != nil {
+		options := cluster.ServeOptions{CPUs: cores}
+		if r.ProfilePrefix != "" {
+			options.Flags = []string{"--pprof"}
+		}
+		if err := node.Start(ctx, options); err != nil {
 			return err
 		}
 		return measure.WaitUntilIdle(ctx, node.GetProcessID())

@@ -37,7 +37,7 @@ func (r *run) syncLaptop(ctx context.Context, laptop *cluster.Node) (result tran
 
 func (r *run) syncUntilCut(ctx context.Context, laptop *cluster.Node, proxy *link.Link) (wasCut bool, err error) {
 	if r.CutInterval > 0 {
-		timer := time.AfterFunc(r.CutInterval, func() { proxy.Cut(false) })
+		timer := time.AfterFunc(r.CutInterval, proxy.Cut)
 		defer func() { wasCut = !timer.Stop() }()
 	}
 	_, err = laptop.GetClient().SyncWith(ctx, proxy.GetAddress())

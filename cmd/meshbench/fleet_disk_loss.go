@@ -1,0 +1,29 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meshdb/internal/bench/fleet"
+	"meshdb/internal/bench/record"
+)
+
+func newFleetDiskLossCommand() *cobra.Command {
+	var backupSeconds int64
+	command := &cobra.Command{
+		Use:   "disk-loss HISTORY_DIRECTORY NODE",
+		Short: "Record that a stopped node's disk was restored or replaced",
+		Long: `Record that a stopped node's disk was restored or replaced, before the node starts again. The checker then
+accepts the loss of edits that only this disk held. Without this record, every loss is a violation.`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			return recordHistory(arguments[0], func(recorder *record.Recorder) error {
+				fleet.RecordDiskLoss(recorder, arguments[1], record.Time(time.Unix(backupSeconds, 0).UnixMicro()), record.GetTime())
+				return nil
+			})
+		},
+	}
+	command.Flags().Int64Var(&backupSeconds, "backup-time", 0, "when the restored backup began, in Unix seconds; 0 for an empty disk")
+	return command
+}

@@ -1,0 +1,176 @@
+// Package checker tests the history of a fleet run against the database's five promises.
+//
+// It does no I/O and shares no code with the database. It reports only what is certain: an unanswered
+// request may excuse an observation but never obliges one, unless a session counter shows that it committed.
+package checker
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"meshdb/internal/bench/record"
+)
+
+// Promise is one of the five promises.
+type Promise int
+
+// The promises.
+const (
+	Durability Promise = 1 + iota
+	Convergence
+	Causality
+	Deletion
+	ConflictVisibility
+)
+
+func (p Promise) String() string {
+	return [...]string{
+		Durability:         "acknowledged edits are never lost",
+		Convergence:        "equal commit sets show equal tables and conflicts",
+		Causality:          "commits show whole and after their dependencies",
+		Deletion:           "deleted rows stay deleted",
+		ConflictVisibility: "overlaps and constraint breaks are listed",
+	}[p]
+}
+
+const (
+	// maximumClockError bounds the difference between the clocks of two recorders.
+	maximumClockError   = time.Second
+	maximumExampleCount = 5
+)
+
+// Verdict is the outcome for one promise.
+type Verdict struct {
+	Promise Promise `json:"promise"`
+	// AssertionCount shows whether the history exercised the promise.
+	AssertionCount int      `json:"assertions"`
+	ViolationCount int      `json:"violations"`
+	Examples       []string `json:"examples,omitempty"`
+}
+
+// Report holds a Verdict for each promise, in order.
+type Report []Verdict
+
+// ListBroken returns the promises that have a violation.
+func (r Report) ListBroken() (broken []Promise) {
+	for _, verdict := range r {
+		if verdict.ViolationCount > 0 {
+			broken = append(broken, verdict.Promise)
+		}
+	}
+	return broken
+}
+
+func (r Report) String() string {
+	var text strings.Builder
+	for _, verdict := range r {
+		outcome := "kept"
+		if verdict.ViolationCount > 0 {
+			outcome = "BROKEN"
+		}
+		fmt.Fprintf(&text, "promise %d %s: %v (%d violations in %d assertions)\n", verdict.Promise, outcome, verdict.Promise, verdict.ViolationCount, verdict.AssertionCount)
+		for _, example := range verdict.Examples {
+			fmt.Fprintf(&text, "    %s\n", example)
+		}
+	}
+	return text.String()
+}
+
+type sessionPosition struct {
+	session  string
+	sequence int
+}
+
+type checker struct {
+	report     Report
+	operations []*record.Operation
+	byID       map[string]*record.Operation
+	// sessionWrites holds the transactions that did not fail. A session ends at its first unanswered one, so
+	// there is at most one for each position.
+	sessionWrites map[sessionPosition]*record.Operation
+	// byPatient holds the writes that did not fail, by start time.
+	byPatient  map[int64][]*record.Operation
+	reverts    map[string]*record.Operation // by target
+	diskLosses map[string][]*record.Operation
+	final      *record.State
+}
+
+// Check tests operations, which are ordered by start time. It fails if they do not include a final state.
+func Check(operations []*record.Operation) (Report, error) {
+	c := &checker{
+		operations: operations, byID: make(map[string]*record.Operation), sessionWrites: make(map[sessionPosition]*record.Operation),
+		byPatient: make(map[int64][]*record.Operation), reverts: make(map[string]*record.Operation), diskLosses: make(map[string][]*record.Operation),
+	}
+	for promise := Durability; promise <= ConflictVisibility; promise++ {
+		c.report = append(c.report, Verdict{Promise: promise})
+	}
+	for _, operation := range operations {
+		c.indexOperation(operation)
+	}
+	if c.final == nil {
+		return nil, errors.New("the history holds no final state; record one after the load has ended")
+	}
+	c.checkDurability()
+	c.checkConvergence()
+	c.checkSnapshots()
+	c.checkFinalRows()
+	c.checkConstraints()
+	return c.report, nil
+}
+
+func (c *checker) indexOperation(operation *record.Operation) {
+	c.byID[operation.ID] = operation
+	if operation.Outcome == record.Failed {
+		return
+	}
+	if operation.Session != "" {
+		c.sessionWrites[sessionPosition{operation.Session, operation.Sequence}] = operation
+	}
+	if operation.PatientID != 0 {
+		c.byPatient[operation.PatientID] = append(c.byPatient[operation.PatientID], operation)
+	}
+	switch {
+	case operation.Kind == record.KindRevert:
+		c.reverts[operation.Target] = operation
+	case operation.Kind == record.KindDiskLoss:
+		c.diskLosses[operation.Node] = append(c.diskLosses[operation.Node], operation)
+	case operation.State != nil:
+		c.final = operation.State
+	}
+}
+
+// assertThat counts an assertion of promise, and a violation unless isTrue.
+func (c *checker) assertThat(promise Promise, isTrue bool, format string, arguments ...any) {
+	verdict := &c.report[promise-1]
+	verdict.AssertionCount++
+	if isTrue {
+		return
+	}
+	if verdict.ViolationCount++; len(verdict.Examples) < maximumExampleCount {
+		verdict.Examples = append(verdict.Examples, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// mustBeFinal reports whether the final state certainly includes a write.
+func (c *checker) mustBeFinal(write *record.Operation) bool {
+	if write.Session != "" {
+		return c.mayBeFinal(write)
+	}
+	return write.Outcome == record.Acknowledged && !slices.ContainsFunc(c.diskLosses[write.Node], func(loss *record.Operation) bool {
+		return write.End >= loss.BackupTime && write.Start <= loss.End
+	})
+}
+
+// mayBeFinal reports whether the final state can include a write.
+func (c *checker) mayBeFinal(write *record.Operation) bool {
+	return write.Outcome != record.Failed && (write.Session == "" || c.final.Counters[write.Session] >= write.Sequence)
+}
+
+// mayPrecede reports whether something that began at start can have happened before operation did. An
+// unanswered request can take effect at any later time.
+func mayPrecede(start record.Time, operation *record.Operation) bool {
+	return operation.Outcome == record.Unanswered || start.Subtract(operation.End) < maximumClockError
+}

@@ -1,0 +1,163 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"meshdb/internal/bench/measure"
+	"meshdb/internal/bench/record"
+	"meshdb/internal/bench/workload"
+	"meshdb/internal/cluster"
+)
+
+// Fault is a kind of failure that RunLocal injects.
+type Fault = string
+
+// The faults.
+const (
+	FaultKill  Fault = "kill"
+	FaultPause Fault = "pause"
+	// FaultRestore copies a node's directory, lets the node run on, then puts the copy back.
+	FaultRestore Fault = "restore"
+	// FaultClock restarts a node with its clock up to maximumClockOffset wrong.
+	FaultClock Fault = "clock"
+	// FaultPartition splits the nodes in two. It needs Linux.
+	FaultPartition Fault = "partition"
+)
+
+// AllFaults lists every Fault.
+var AllFaults = []Fault{FaultKill, FaultPause, FaultRestore, FaultClock, FaultPartition}
+
+const (
+	maximumFaultDuration = 4 * time.Second
+	maximumClockOffset   = 3 * 365 * 24 * time.Hour
+	// nodesPerInjector sets the share of nodes that can be failing at once.
+	nodesPerInjector = 6
+	// recoveryTimeout fails the run if a node does not serve again after a fault.
+	recoveryTimeout = 2 * time.Minute
+)
+
+func validateFaults(faults []Fault) error {
+	for _, fault := range faults {
+		if !slices.Contains(AllFaults, fault) {
+			return fmt.Errorf("unknown fault %q: expected one of %v", fault, AllFaults)
+		}
+	}
+	return nil
+}
+
+// injector injects faults one after another, and undoes each before it returns.
+type injector struct {
+	*localFleet
+	random *rand.Rand
+	// ended is done when no further fault should start.
+	ended context.Context
+}
+
+// startFaults injects faults in group for duration. Each injector has nodes of its own.
+func (f *localFleet) startFaults(ctx context.Context, group *errgroup.Group, duration time.Duration) {
+	startInjector := func(index int, inject func(*injector) error) {
+		group.Go(func() error {
+			ended, cancel := context.WithTimeout(ctx, duration)
+			defer cancel()
+			for i := (&injector{f, rand.New(rand.NewPCG(f.Load.Seed, uint64(index))), ended}); i.waitRandomly(); {
+				if err := inject(i); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	injectorCount := (len(f.nodes) + nodesPerInjector - 1) / nodesPerInjector
+	if slices.Contains(f.Faults, FaultPartition) {
+		startInjector(injectorCount, (*injector).partitionNodes)
+	}
+	nodeFaults := slices.DeleteFunc(slices.Clone(f.Faults), func(fault Fault) bool { return fault == FaultPartition })
+	for index := 0; index < injectorCount && len(nodeFaults) > 0; index++ {
+		startInjector(index, func(i *injector) error {
+			ownNodeCount := (len(f.nodes) - index + injectorCount - 1) / injectorCount
+			// The servers come first, and the skew fails them more often than the laptops.
+			node := f.nodes[index+injectorCount*workload.DrawSkewed(i.random, ownNodeCount, 0.7)]
+			fault := nodeFaults[i.random.IntN(len(nodeFaults))]
+			if err := i.injectFault(ctx, node, fault); err != nil {
+				return fmt.Errorf("fault %s on %s: %w", fault, node.Name, err)
+			}
+			return nil
+		})
+	}
+}
+
+// waitRandomly reports false if the faults have ended.
+func (i *injector) waitRandomly() bool {
+	return measure.Sleep(i.ended, time.Duration(i.random.Int64N(int64(maximumFaultDuration)))) == nil
+}
+
+// recordFault returns a function that records a fault as lasting from this call until that one.
+func (i *injector) recordFault(node, description string) func() {
+	operation := &record.Operation{ID: i.recorder.NewID(), Node: node, Phase: string(PhaseMixed), Kind: record.KindFault, Target: description, Start: record.GetTime()}
+	return func() { i.recorder.RecordResponse(operation, record.Acknowledged, nil) }
+}
+
+func (i *injector) injectFault(ctx context.Context, node *cluster.Node, fault Fault) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	if node.GetProcessID() == 0 {
+		return fmt.Errorf("the node exited by itself; see %s", node.LogPath)
+	}
+	defer i.recordFault(node.Name, fault)()
+	switch fault {
+	case FaultPause:
+		if err := node.Pause(); err != nil {
+			return err
+		}
+		i.waitRandomly()
+		return node.Resume()
+	case FaultRestore:
+		return i.restoreNode(ctx, node)
+	case FaultClock:
+		if err := node.Stop(ctx); err != nil {
+			return err
+		}
+		offset := time.Duration(i.random.Int64N(int64(2*maximumClockOffset))) - maximumClockOffset
+		return i.startNode(ctx, node, "--clock-offset="+offset.Truncate(time.Second).String())
+	}
+	if err := node.Kill(); err != nil {
+		return err
+	}
+	i.waitRandomly()
+	return i.startNode(ctx, node)
+}
+
+func (i *injector) restoreNode(ctx context.Context, node *cluster.Node) error {
+	backupDirectory, backupTime := node.Directory+"-backup", record.GetTime()
+	if err := node.Kill(); err != nil {
+		return err
+	}
+	if err := cluster.CopyDirectory(node.Directory, backupDirectory); err != nil {
+		return err
+	}
+	if err := i.startNode(ctx, node); err != nil {
+		return err
+	}
+	i.waitRandomly()
+	start := record.GetTime()
+	if err := errors.Join(node.Kill(), os.RemoveAll(node.Directory), os.Rename(backupDirectory, node.Directory)); err != nil {
+		return err
+	}
+	RecordDiskLoss(i.recorder, node.Name, backupTime, start)
+	return i.startNode(ctx, node)
+}
+
+// RecordDiskLoss records that the disk of a node, which stopped after start and has not yet restarted, was
+// replaced by a backup that began at backupTime, or by an empty disk if that is 0.
+func RecordDiskLoss(recorder *record.Recorder, node string, backupTime, start record.Time) {
+	operation := &record.Operation{ID: recorder.NewID(), Node: node, Kind: record.KindDiskLoss, Start: start, BackupTime: backupTime}
+	recorder.RecordResponse(operation, record.Acknowledged, nil)
+}

@@ -1,0 +1,172 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"meshdb/internal/bench/measure"
+	"meshdb/internal/bench/record"
+)
+
+// Phase is a kind of load. Figures are reported for each.
+type Phase string
+
+// The phases.
+const (
+	// PhaseSteady runs the sessions' transactions.
+	PhaseSteady Phase = "steady"
+	// PhaseBurst makes every server insert rows in an open loop.
+	PhaseBurst Phase = "burst"
+	// PhaseMixed adds reverts, branch merges, resolutions, collection and migrations to PhaseSteady.
+	PhaseMixed Phase = "mixed"
+	// PhaseIdle sends no SQL.
+	PhaseIdle Phase = "idle"
+)
+
+const (
+	laptopRateShare      = 0.2
+	maintenanceRateShare = 0.1
+	// quietShare is the part of each digest interval without writes, which lets commit sets become equal.
+	quietShare = 0.15
+	// settleDuration is how long probes are still read after the last write.
+	settleDuration = 2 * time.Second
+)
+
+// LoadOptions configures the load. All recorders of a run must use the same values.
+type LoadOptions struct {
+	Seed uint64
+	// Rate is the number of transactions a second on a server. A laptop gets laptopRateShare of it.
+	Rate float64
+	// BurstRate is the number of edits a second on a server in PhaseBurst.
+	BurstRate float64
+	// CohortCount divides the sessions, because a transaction reads the counters of a whole cohort.
+	CohortCount int
+	// Probers are the nodes whose commits are timed until they are visible on each other node.
+	Probers []string
+	// DigestInterval is the time between digests in PhaseMixed, which are aligned by the wall clock.
+	DigestInterval time.Duration
+}
+
+func (o LoadOptions) validate() error {
+	if !(o.Rate > 0 && o.BurstRate > 0) || o.CohortCount < 1 || o.DigestInterval <= 0 {
+		return fmt.Errorf("rate (%g), burst rate (%g), cohort count (%d) and digest interval (%v) must be positive", o.Rate, o.BurstRate, o.CohortCount, o.DigestInterval)
+	}
+	return nil
+}
+
+// Load drives and records one phase on each endpoint. A node that fails a request does not fail Load.
+func Load(ctx context.Context, endpoints []Endpoint, recorder *record.Recorder, phase Phase, duration time.Duration, options LoadOptions) error {
+	if !slices.Contains([]Phase{PhaseSteady, PhaseBurst, PhaseMixed, PhaseIdle}, phase) {
+		return fmt.Errorf("unknown phase %q: expected steady, burst, mixed or idle", phase)
+	}
+	if err := options.validate(); err != nil {
+		return err
+	}
+	err := runDrivers(endpoints, recorder, phase, func(d *driver) { d.runPhase(ctx, duration, options) })
+	return errors.Join(err, context.Cause(ctx))
+}
+
+// runDrivers calls run concurrently with a driver for each endpoint.
+func runDrivers(endpoints []Endpoint, recorder *record.Recorder, phase Phase, run func(*driver)) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	for _, endpoint := range endpoints {
+		d, err := newDriver(endpoint, recorder, phase)
+		if err != nil {
+			return err
+		}
+		group.Go(func() {
+			defer d.database.Close()
+			run(d)
+		})
+	}
+	return nil
+}
+
+func (d *driver) runPhase(ctx context.Context, duration time.Duration, options LoadOptions) {
+	d.recordStatus(ctx)
+	defer d.recordStatus(ctx)
+	if d.phase == PhaseIdle {
+		_ = measure.Sleep(ctx, duration)
+		return
+	}
+	readContext, cancelReads := context.WithTimeout(ctx, duration+settleDuration)
+	defer cancelReads()
+	ctx, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { d.watchProbes(readContext) })
+	group.Go(func() { repeatAction(ctx, func() time.Duration { return statusInterval }, d.recordStatus) })
+	startWriter := func(getDelay func() time.Duration, write func(context.Context)) {
+		group.Go(func() {
+			repeatAction(ctx, getDelay, func(ctx context.Context) {
+				if d.phase != PhaseMixed || getTimeUntilDigest(options).Seconds() > quietShare*options.DigestInterval.Seconds() {
+					write(ctx)
+				}
+			})
+		})
+	}
+	if slices.Contains(options.Probers, d.Name) {
+		startWriter(func() time.Duration { return probeInterval }, d.writeProbe)
+	}
+	if d.phase == PhaseBurst {
+		if isServer(d.Name) {
+			d.insertMeasurements(ctx, options.BurstRate)
+		}
+		return
+	}
+	sessionActor := d.newActor(options, "session")
+	startWriter(sessionActor.getDelaySource(options.Rate), sessionActor.runSessionTransaction)
+	if d.phase == PhaseMixed {
+		maintenanceActor := d.newActor(options, "maintenance")
+		startWriter(maintenanceActor.getDelaySource(options.Rate*maintenanceRateShare), maintenanceActor.runMaintenance)
+		repeatAction(ctx, func() time.Duration { return getTimeUntilDigest(options) }, d.recordDigest)
+	}
+}
+
+func repeatAction(ctx context.Context, getDelay func() time.Duration, action func(context.Context)) {
+	for measure.Sleep(ctx, getDelay()) == nil {
+		action(ctx)
+	}
+}
+
+func getTimeUntilDigest(options LoadOptions) time.Duration {
+	return time.Until(time.Now().Truncate(options.DigestInterval).Add(options.DigestInterval))
+}
+
+func hashText(text string) uint64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(text))
+	return hash.Sum64()
+}
+
+func (d *driver) newActor(options LoadOptions, role string) *actor {
+	return &actor{
+		driver: d, random: rand.New(rand.NewPCG(options.Seed, hashText(d.Name+role+string(d.phase)))),
+		cohort: int(hashText(d.Name) % uint64(options.CohortCount)), cohortCount: options.CohortCount,
+	}
+}
+
+// getDelaySource returns exponentially distributed delays for a node whose rate on a server is serverRate.
+func (a *actor) getDelaySource(serverRate float64) func() time.Duration {
+	rate := serverRate
+	if !isServer(a.Name) {
+		rate *= laptopRateShare
+	}
+	return func() time.Duration { return time.Duration(a.random.ExpFloat64() / rate * float64(time.Second)) }
+}
+
+func (d *driver) insertMeasurements(ctx context.Context, rate float64) {
+	measure.RunOpenLoop(ctx, rate, func(_ int, scheduled time.Time) {
+		operation := d.newOperation(record.KindMeasure)
+		operation.Start = record.Time(scheduled.UnixMicro())
+		d.executeStatement(ctx, operation, "INSERT INTO measurements VALUES (?, ?, ?, NOW())", operation.ID, 1+rand.IntN(patientCount), float64(rand.IntN(5000))/10)
+	})
+}

@@ -1,0 +1,160 @@
+// Package record defines the history of a fleet run: every request that a client made and what came back.
+//
+// A history is a set of files of JSON lines. A request that can change data is written before it is sent,
+// and its response in a second line with the same ID. A client that dies thus leaves no unrecorded write,
+// and a request without a response may or may not have taken effect.
+package record
+
+import (
+	"time"
+
+	"meshdb/internal/bench/client"
+	"meshdb/internal/bench/measure"
+)
+
+// Kind says what an Operation asked for.
+type Kind string
+
+// The kinds of transaction. Each first reads a Snapshot. A written cell or key holds the operation's ID.
+const (
+	KindRead      Kind = "read"
+	KindEdit      Kind = "edit"      // writes Column of the snapshot's patient
+	KindNarrow    Kind = "narrow"    // moves one bound of the patient's CHECK towards the other
+	KindAdmit     Kind = "admit"     // inserts the patient PatientID
+	KindPrescribe Kind = "prescribe" // inserts a prescription of the patient
+	KindDelete    Kind = "delete"    // deletes the patient, which cascades to its prescriptions
+)
+
+// The other requests that change a node.
+const (
+	KindMeasure Kind = "measure" // inserts one row into measurements
+	KindProbe   Kind = "probe"   // sets the node's row of probes to Start
+	KindRevert  Kind = "revert"  // reverts the operation whose ID is Target
+	KindResolve Kind = "resolve" // resolves a conflict of the patient with the action Target
+	KindMigrate Kind = "migrate" // adds Column to patients
+	KindCollect Kind = "gc"
+)
+
+// The observations.
+const (
+	KindProbeRead Kind = "probe_read"
+	KindStatus    Kind = "status"
+	KindDigest    Kind = "digest"
+	KindFinal     Kind = "final"
+)
+
+// The faults. The checker needs only KindDiskLoss.
+const (
+	KindFault Kind = "fault" // described by Target
+	// KindDiskLoss says that between Start and End, the node's disk was replaced by a copy that holds at
+	// least what the node had at BackupTime. A BackupTime of 0 is an empty disk.
+	KindDiskLoss Kind = "disk_loss"
+)
+
+// Outcome says how a request ended.
+type Outcome string
+
+// The outcomes.
+const (
+	Unanswered   Outcome = ""
+	Acknowledged Outcome = "ok"
+	// Failed requests certainly changed nothing.
+	Failed Outcome = "failed"
+)
+
+// Time is a wall-clock time in microseconds since the Unix epoch.
+type Time int64
+
+// GetTime returns the current time.
+func GetTime() Time { return Time(time.Now().UnixMicro()) }
+
+// Subtract returns the duration from earlier to t.
+func (t Time) Subtract(earlier Time) time.Duration {
+	return time.Duration(t-earlier) * time.Microsecond
+}
+
+// Operation is one request and its response.
+type Operation struct {
+	ID      string  `json:"id"`
+	Node    string  `json:"node,omitempty"`
+	Phase   string  `json:"phase,omitempty"`
+	Kind    Kind    `json:"kind,omitempty"`
+	Start   Time    `json:"start,omitempty"`
+	End     Time    `json:"end,omitempty"`
+	Outcome Outcome `json:"outcome,omitempty"`
+	Error   string  `json:"error,omitempty"`
+
+	// A session is a chain of transactions on one node, each of which also sets the session's counter to
+	// its Sequence. The counters in a snapshot therefore say exactly which of them it includes.
+	Session    string `json:"session,omitempty"`
+	Sequence   int    `json:"sequence,omitempty"`
+	PatientID  int64  `json:"patient_id,omitempty"`
+	Column     string `json:"column,omitempty"`
+	Target     string `json:"target,omitempty"`
+	BackupTime Time   `json:"backup_time,omitempty"`
+	// IsOnBranch says that the transaction ran on a branch. Its outcome is that of the branch's merge.
+	IsOnBranch bool `json:"on_branch,omitempty"`
+
+	Snapshot *Snapshot       `json:"snapshot,omitempty"`
+	Probes   map[string]Time `json:"probes,omitempty"`
+	Status   *Status         `json:"status,omitempty"`
+	Digest   *Digest         `json:"digest,omitempty"`
+	// StateHash is a hash of the node's State, which not every KindFinal operation holds in full.
+	StateHash string `json:"state_hash,omitempty"`
+	State     *State `json:"state,omitempty"`
+
+	isLogged bool
+}
+
+// Counters maps a session to the Sequence of its last transaction.
+type Counters map[string]int
+
+// Snapshot is what one transaction read.
+type Snapshot struct {
+	// Time is when the reads had finished.
+	Time Time `json:"time"`
+	// Counters holds the sessions of Cohort. Mirrors is a second table that the same transactions write.
+	Cohort   int      `json:"cohort"`
+	Counters Counters `json:"counters"`
+	Mirrors  Counters `json:"mirrors"`
+	Patient  *Patient `json:"patient,omitempty"`
+}
+
+// Patient is a row of patients with the IDs of its prescriptions.
+type Patient struct {
+	ID    int64  `json:"id"`
+	Chart string `json:"chart"`
+	// Cells holds the columns that KindEdit writes.
+	Cells         map[string]string `json:"cells"`
+	Low           int               `json:"low"`
+	High          int               `json:"high"`
+	Prescriptions []string          `json:"prescriptions,omitempty"`
+}
+
+// State is everything that the workload can see on a node.
+type State struct {
+	Counters Counters           `json:"counters"`
+	Mirrors  Counters           `json:"mirrors"`
+	Patients map[int64]*Patient `json:"patients"`
+	// Prescriptions maps each prescription to its patient, who may be missing.
+	Prescriptions map[string]int64  `json:"prescriptions"`
+	Measurements  []string          `json:"measurements"`
+	Columns       []string          `json:"columns"`
+	Conflicts     []client.Conflict `json:"conflicts"`
+}
+
+// Status holds a node's totals since its start.
+type Status struct {
+	CommitCount              int64 `json:"commit_count"`
+	BytesSent                int64 `json:"bytes_sent"`
+	BytesReceived            int64 `json:"bytes_received"`
+	DuplicateCommitsReceived int64 `json:"duplicate_commits_received"`
+	measure.Usage
+}
+
+// Digest is the response of GET /api/v1/digest.
+type Digest struct {
+	CommitSet string `json:"commit_set"`
+	Tables    string `json:"tables"`
+	Conflicts string `json:"conflicts"`
+}
