@@ -45,7 +45,7 @@ type diskGuard struct {
 
 // newDiskGuard guards the disk of options.Directory, and adapts pebbleOptions to its size.
 func newDiskGuard(options Options, pebbleOptions *pebble.Options, closed <-chan struct{}) (*diskGuard, error) {
-	g := &diskGuard{FS: options.FileSystem, directory: options.Directory, closed: closed}
+	g := &diskGuard{FS: markerOrderFS{options.FileSystem}, directory: options.Directory, closed: closed}
 	usage, err := g.getUsage()
 	if err != nil {
 		return nil, err
