@@ -18,9 +18,9 @@ type converter func(text string) (sqlengine.Field, error)
 func newConverter(columnType *value.Type, options ReadOptions, delimiter byte) converter {
 	switch baseType := columnType.GetSQLType().Type(); {
 	case baseType == sqltypes.Bit:
-		return newScalarConverter(numberParser{columnType, options.DecimalSeparator, delimiter}.parseBits)
+		return newScalarConverter(newNumberParser(columnType, options, delimiter).parseBits)
 	case IsNumber(baseType):
-		return newScalarConverter(numberParser{columnType, options.DecimalSeparator, delimiter}.parseNumber)
+		return newScalarConverter(newNumberParser(columnType, options, delimiter).parseNumber)
 	case baseType == sqltypes.Date || baseType == sqltypes.Datetime || baseType == sqltypes.Timestamp:
 		return newScalarConverter(dateParser{columnType, options.DateOrder}.parseDate)
 	case baseType == sqltypes.Time:

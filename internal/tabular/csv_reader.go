@@ -53,6 +53,7 @@ func NewCSVReader(input io.Reader, table *schema.Table, options ReadOptions) (*C
 		return nil, err
 	}
 	reader.records = newScanner(text, reader.header.delimiter)
+	reader.records.isSpaced = reader.header.isSpaced
 	for reader.records.recordLine < reader.header.line {
 		if err := reader.records.scanRecord(); err != nil {
 			return nil, err
@@ -156,9 +157,12 @@ func convertField(input field, convert converter) (sqlengine.Field, error) {
 // checkFieldCount requires as many fields as the header has, even if the surplus is empty: an unquoted
 // delimiter shifts the later values. The unnamed columns that spreadsheets pad a sheet with must be empty.
 func (r *CSVReader) checkFieldCount(fields []field, line int) error {
-	if expected := len(r.header.names); len(fields) != expected {
-		return newFieldError(line, min(len(fields), expected),
-			"the row has %d fields and the header has %d; a value that contains %q needs quotes", len(fields), expected, r.header.delimiter)
+	switch expected := len(r.header.names); {
+	case len(fields) < expected:
+		return newFieldError(line, len(fields), "the row ends after field %d of the header's %d", len(fields), expected)
+	case len(fields) > expected:
+		return newFieldError(line, expected, "the row has %d fields and the header has %d; a value that contains %q needs quotes",
+			len(fields), expected, r.header.delimiter)
 	}
 	for index, name := range r.header.names {
 		if name == "" && strings.TrimSpace(fields[index].text) != "" {

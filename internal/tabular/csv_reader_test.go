@@ -47,19 +47,20 @@ func TestReadsSpreadsheetLayouts(t *testing.T) {
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(plain, ",", "\t"))
 	require.NoError(t, err)
 	for name, content := range map[string]string{
-		"plain":              plain,
-		"no final newline":   strings.TrimSuffix(plain, "\n"),
-		"byte order mark":    "\ufeff" + plain,
-		"CRLF":               strings.ReplaceAll(plain, "\n", "\r\n"),
-		"CR":                 strings.ReplaceAll(plain, "\n", "\r"),
-		"semicolons":         strings.ReplaceAll(plain, ",", ";"),
-		"separator line":     "sep=;\n" + strings.ReplaceAll(plain, ",", ";"),
-		"UTF-16 with tabs":   utf16,
-		"header spelling":    strings.Replace(plain, "id,short_label,notes", `"ID", Short Label ,NOTES`, 1),
-		"blank rows":         "\n" + strings.ReplaceAll(plain, "\n", "\n,,\n\n  \n"),
-		"title":              "Exported 3 May, by the north clinic\n\n" + plain,
-		"title names column": "Notes,,\n" + plain,
-		"padded columns":     strings.ReplaceAll(plain, "\n", ",,\n"),
+		"plain":               plain,
+		"no final newline":    strings.TrimSuffix(plain, "\n"),
+		"byte order mark":     "\ufeff" + plain,
+		"CRLF":                strings.ReplaceAll(plain, "\n", "\r\n"),
+		"CR":                  strings.ReplaceAll(plain, "\n", "\r"),
+		"semicolons":          strings.ReplaceAll(plain, ",", ";"),
+		"spaces after commas": strings.ReplaceAll(plain, ",", ", "),
+		"separator line":      "sep=;\n" + strings.ReplaceAll(plain, ",", ";"),
+		"UTF-16 with tabs":    utf16,
+		"header spelling":     strings.Replace(plain, "id,short_label,notes", `"ID", Short Label ,NOTES`, 1),
+		"blank rows":          "\n" + strings.ReplaceAll(plain, "\n", "\n,,\n\n  \n"),
+		"title":               "Exported 3 May, by the north clinic\n\n" + plain,
+		"title names column":  "Notes,,\n" + plain,
+		"padded columns":      strings.ReplaceAll(plain, "\n", ",,\n"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			lines, err := readAll(newTable(t, noteColumns), content, ReadOptions{})
@@ -88,7 +89,7 @@ func TestRefusesMalformedFiles(t *testing.T) {
 		"id,colour\n1,red\n":               `line 1, column 2: table notes has no column "colour"`,
 		"id,notes,ID\n":                    "line 1, column 3: the header names column id twice",
 		"1,a\nid,notes\n2,b\n":             "line 1: a row of data precedes the header",
-		"id,notes\n1,\"a\nb\"\n2\n":        "line 4, column 2: the row has 1 fields and the header has 2",
+		"id,notes\n1,\"a\nb\"\n2\n":        "line 4, column 2: the row ends after field 1 of the header's 2",
 		"id,short_label,notes\n1,a, b,\n":  "line 2, column 4: the row has 4 fields",
 		"id,,notes\n1,a,b\n":               "line 2, column 2: the header names no column",
 		"id,notes\n1,a\n2,\"open\n3,c\n":   "line 3, column 2: the quote is never closed",
@@ -162,6 +163,15 @@ func TestConvertsValues(t *testing.T) {
 			require.Equal(t, "1|"+test.expected, lines[1])
 		})
 	}
+}
+
+func TestEarlierValuesSettleOnlyAFraction(t *testing.T) {
+	table := newTable(t, "id INT PRIMARY KEY, weight DOUBLE")
+	lines, err := readAll(table, "id;weight\n1;70,5\n2;64,125\n", ReadOptions{})
+	require.NoError(t, err)
+	require.Equal(t, "2|64.125", lines[2])
+	_, err = readAll(table, "id;weight\n1;70,5\n2;64.125\n", ReadOptions{})
+	require.ErrorContains(t, err, "line 3, column weight")
 }
 
 func FuzzReader(f *testing.F) {

@@ -22,8 +22,10 @@ const (
 // header is the record that names the columns.
 type header struct {
 	delimiter byte
-	line      int
-	names     []string
+	// isSpaced is true if a space follows each delimiter, as in a typed file.
+	isSpaced bool
+	line     int
+	names    []string
 	// columns is parallel to names, with nil for a name that is no column.
 	columns    []*schema.Column
 	matchCount int
@@ -53,8 +55,11 @@ func findHeader(preamble []byte, table *schema.Table) (header, error) {
 }
 
 func matchHeader(records *scanner, table *schema.Table) header {
-	candidate := header{delimiter: records.delimiter, line: records.recordLine}
-	for _, field := range records.fields {
+	candidate := header{delimiter: records.delimiter, line: records.recordLine, isSpaced: true}
+	for index, field := range records.fields {
+		if index > 0 && (field.isQuoted || !strings.HasPrefix(field.text, " ")) {
+			candidate.isSpaced = false
+		}
 		name := unescapeFormula(strings.TrimSpace(field.text))
 		column := table.GetColumn(name)
 		if column == nil {

@@ -22,12 +22,25 @@ var (
 type numberParser struct {
 	columnType       *value.Type
 	decimalSeparator string // empty if unknown
-	delimiter        byte
+	// fractionMark is "." or "," once it is known to precede the column's fractions.
+	fractionMark string
+}
+
+func newNumberParser(columnType *value.Type, options ReadOptions, delimiter byte) *numberParser {
+	parser := &numberParser{columnType: columnType, decimalSeparator: options.DecimalSeparator}
+	// A locale with decimal commas does not separate fields by commas.
+	if delimiter == ',' {
+		parser.fractionMark = "."
+	}
+	return parser
 }
 
 // parseNumber returns MySQL's text of a number that has one reading.
-func (p numberParser) parseNumber(text string) (string, error) {
+func (p *numberParser) parseNumber(text string) (string, error) {
 	baseType := p.columnType.GetSQLType().Type()
+	if baseType == sqltypes.Year && strings.Trim(text, "0") == "" {
+		return "0000", nil // MySQL reads the text "0" as the year 2000
+	}
 	if baseType != sqltypes.Year && strings.Trim(text, "0123456789") == "" {
 		return text, nil
 	}
@@ -49,7 +62,7 @@ func (p numberParser) parseNumber(text string) (string, error) {
 }
 
 // parseBits returns a number as big-endian bytes, which is how MySQL reads text for a BIT column.
-func (p numberParser) parseBits(text string) (string, error) {
+func (p *numberParser) parseBits(text string) (string, error) {
 	number, err := p.parseNumber(text)
 	if err != nil {
 		return "", err
@@ -61,7 +74,7 @@ func (p numberParser) parseBits(text string) (string, error) {
 	return string(binary.BigEndian.AppendUint64(nil, bits)), nil
 }
 
-func (p numberParser) chooseReading(text string, isInteger bool) (string, error) {
+func (p *numberParser) chooseReading(text string, isInteger bool) (string, error) {
 	var withPoint, withComma string
 	if p.decimalSeparator != "," {
 		withPoint = matchNumber(pointNumberPattern, text)
@@ -72,15 +85,24 @@ func (p numberParser) chooseReading(text string, isInteger bool) (string, error)
 	switch {
 	case withPoint == "" && withComma == "":
 		return "", fmt.Errorf("%.80q is not a number", text)
+	case withPoint == withComma:
+		return withPoint, nil
 	case withPoint == "":
-		return withComma, nil
-	case withComma == "" || withComma == withPoint:
-		return withPoint, nil
-	case p.delimiter == ',' && !isInteger && !strings.Contains(text, ","):
-		// A locale with decimal commas does not separate fields by commas, so 1.234 has a fraction.
-		return withPoint, nil
+		return p.noteFractionMark(withComma, ","), nil
+	case withComma == "":
+		return p.noteFractionMark(withPoint, "."), nil
+	case !isInteger && p.fractionMark != "" && strings.Contains(text, p.fractionMark):
+		return map[string]string{".": withPoint, ",": withComma}[p.fractionMark], nil
 	}
 	return "", fmt.Errorf(`%q is ambiguous: it can mean %s or %s; give --decimal-separator "." or ","`, text, withPoint, withComma)
+}
+
+// noteFractionMark returns number, which had only one reading.
+func (p *numberParser) noteFractionMark(number, mark string) string {
+	if strings.Contains(number, ".") {
+		p.fractionMark = mark
+	}
+	return number
 }
 
 // matchNumber returns text without grouping and with a decimal point, or "" if it does not match.

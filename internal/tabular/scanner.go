@@ -21,7 +21,9 @@ func (f field) isAbsent() bool { return f.text == "" && !f.isQuoted }
 type scanner struct {
 	input     *bufio.Reader
 	delimiter byte
-	line      int // of the next byte, from 1
+	// isSpaced is true if a space belongs to each delimiter.
+	isSpaced bool
+	line     int // of the next byte, from 1
 
 	// The current record.
 	recordLine int
@@ -70,6 +72,9 @@ func (s *scanner) scanField() (isQuoted, isLast bool, err error) {
 		case err != nil:
 			return false, false, err
 		case character == s.delimiter:
+			if s.isSpaced {
+				s.skipByte(' ')
+			}
 			return isQuoted, false, nil
 		case character == '\r' || character == '\n':
 			if character == '\r' {
