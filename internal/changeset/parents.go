@@ -27,7 +27,7 @@ func (p *Plan) indexParents(isSelected func(*plannedRow) bool) map[referenceTarg
 			}
 			for index, referenced := range row.referenced {
 				keys := chunk.table.ReferencedBy
-				if referenced != "" && (index == 0 || !HaveSameTarget(keys[index], keys[index-1])) {
+				if referenced != "" && (index == 0 || !haveSameTarget(keys[index], keys[index-1])) {
 					target := referenceTarget{keys[index].ParentIndex, referenced}
 					parents[target] = append(parents[target], row)
 				}
@@ -44,16 +44,22 @@ func (p *Plan) keepReferencedParents(ctx context.Context) (err error) {
 	if len(deleted) == 0 {
 		return nil
 	}
-	kept, err := p.findParentsOfUnplannedChildren(ctx)
-	if err != nil {
+	required, err := p.findTargetsOfUnplannedChildren(ctx)
+	if err := errors.Join(err, p.removeHeldTargets(deleted)); err != nil {
 		return err
+	}
+	var kept []*plannedRow
+	keepTarget := func(target referenceTarget) {
+		kept = append(kept, deleted[target]...)
+		delete(deleted, target)
 	}
 	keepParents := func(child *plannedRow) {
 		for index, reference := range child.references {
-			target := referenceTarget{child.table.ForeignKeys[index].ParentIndex, reference}
-			kept = append(kept, deleted[target]...)
-			delete(deleted, target)
+			keepTarget(referenceTarget{child.table.ForeignKeys[index].ParentIndex, reference})
 		}
+	}
+	for _, target := range required {
+		keepTarget(target)
 	}
 	for _, chunk := range p.chunks {
 		for index := range chunk.rows {
@@ -78,9 +84,36 @@ func (p *Plan) keepReferencedParents(ctx context.Context) (err error) {
 	return err
 }
 
-// findParentsOfUnplannedChildren returns the deleted rows that have a child outside the change set.
-func (p *Plan) findParentsOfUnplannedChildren(ctx context.Context) ([]*plannedRow, error) {
-	found := make([][]*plannedRow, len(p.chunks))
+// removeHeldTargets removes from deleted the values that a shown row holds afterwards. Unlike a primary key,
+// a UNIQUE value can move to another row, or be shared with one.
+func (p *Plan) removeHeldTargets(deleted map[referenceTarget][]*plannedRow) (err error) {
+	for _, chunk := range p.chunks {
+		for keyIndex, key := range chunk.table.ReferencedBy {
+			if RefersToPrimaryKey(key) {
+				continue
+			}
+			holders := p.view.NewIndexReader(key.Parent, key.ParentIndex)
+			for index := range chunk.rows {
+				if row := &chunk.rows[index]; row.isShown {
+					delete(deleted, referenceTarget{key.ParentIndex, row.referencedAfter[keyIndex]})
+				} else if row.wasShown && row.referenced[keyIndex] != "" {
+					for holder := range holders.FindRows([]byte(row.referenced[keyIndex])) {
+						if p.findRow(key.Parent.ID, holder) == nil {
+							delete(deleted, referenceTarget{key.ParentIndex, row.referenced[keyIndex]})
+							break
+						}
+					}
+				}
+			}
+			err = errors.Join(err, holders.Close())
+		}
+	}
+	return err
+}
+
+// findTargetsOfUnplannedChildren returns the values of deleted rows that a child outside the change set refers to.
+func (p *Plan) findTargetsOfUnplannedChildren(ctx context.Context) ([]referenceTarget, error) {
+	found := make([][]referenceTarget, len(p.chunks))
 	err := RunParallel(ctx, len(p.chunks), func(index int) error {
 		return p.visitChildren(&p.chunks[index], (*plannedRow).isDeleted, func(key *schema.ForeignKey, parent *plannedRow, childKey []byte, children *store.RowReader) (bool, error) {
 			if p.findRow(key.Child.ID, childKey) != nil {
@@ -92,7 +125,7 @@ func (p *Plan) findParentsOfUnplannedChildren(ctx context.Context) ([]*plannedRo
 					return true, err
 				}
 			}
-			found[index] = append(found[index], parent)
+			found[index] = append(found[index], referenceTarget{key.ParentIndex, parent.referenced[slices.Index(parent.table.ReferencedBy, key)]})
 			return false, nil
 		})
 	})

@@ -54,9 +54,9 @@ type plannedRow struct {
 	operation         []byte
 	wasShown, isShown bool
 	// references is parallel to table.ForeignKeys: the value that the row refers to afterwards.
-	// referenced is parallel to table.ReferencedBy: the value by which children refer to the row, before
-	// the change if it was shown then. A value is empty if it has a NULL.
-	references, referenced []string
+	// referenced and referencedAfter are parallel to table.ReferencedBy: the value by which children refer
+	// to the row before the change, if it was shown then, and after it. A value is empty if it has a NULL.
+	references, referenced, referencedAfter []string
 }
 
 func (r *plannedRow) isDeleted() bool { return r.wasShown && !r.isShown }
@@ -146,36 +146,39 @@ func (p *rowPlanner) planRow(row *plannedRow, keepsShown bool) error {
 	return p.recordReferences(row, stored)
 }
 
-func (p *rowPlanner) recordReferences(row *plannedRow, stored *merge.Row) (err error) {
-	var values []value.Value
-	if row.isShown && len(p.table.ForeignKeys) > 0 {
-		if values, err = p.projection.GetValues(p.table, row.Key, p.draft.GetRow()); err != nil {
-			return err
-		}
-		row.references = make([]string, len(p.table.ForeignKeys))
-		for index, key := range p.table.ForeignKeys {
-			row.references[index] = EncodeReference(key, values)
-		}
-	}
-	if len(p.table.ReferencedBy) == 0 || !row.wasShown && !row.isShown {
+func (p *rowPlanner) recordReferences(row *plannedRow, stored *merge.Row) error {
+	if len(p.table.ForeignKeys)+len(p.table.ReferencedBy) == 0 {
 		return nil
 	}
-	if !row.wasShown {
-		stored = p.draft.GetRow()
+	after, err := p.projection.GetValues(p.table, row.Key, p.draft.GetRow())
+	if after != nil {
+		row.references = make([]string, len(p.table.ForeignKeys))
+		for index, key := range p.table.ForeignKeys {
+			row.references[index] = EncodeReference(key, after)
+		}
+		row.referencedAfter = p.encodeReferenced(after)
 	}
-	if values, err = p.projection.GetValues(p.table, row.Key, stored); err != nil {
-		return err
-	}
-	row.referenced = make([]string, len(p.table.ReferencedBy))
-	for index, key := range p.table.ReferencedBy {
-		// Dozens of foreign keys can refer to one index.
-		if index > 0 && HaveSameTarget(key, p.table.ReferencedBy[index-1]) {
-			row.referenced[index] = row.referenced[index-1]
-		} else {
-			row.referenced[index] = EncodeReferenced(key, values)
+	if row.referenced = row.referencedAfter; err == nil && row.wasShown && len(p.table.ReferencedBy) > 0 {
+		var before []value.Value
+		if before, err = p.projection.GetValues(p.table, row.Key, stored); err == nil {
+			row.referenced = p.encodeReferenced(before)
 		}
 	}
-	return nil
+	return err
+}
+
+func (p *rowPlanner) encodeReferenced(values []value.Value) (referenced []string) {
+	keys := p.table.ReferencedBy
+	referenced = slices.Grow(referenced, len(keys))
+	for index, key := range keys {
+		// Dozens of foreign keys can refer to one index.
+		if index > 0 && haveSameTarget(key, keys[index-1]) {
+			referenced = append(referenced, referenced[index-1])
+		} else {
+			referenced = append(referenced, EncodeReferenced(key, values))
+		}
+	}
+	return referenced
 }
 
 // maxLockedDeletionCount bounds the deletions that a commit locks. Among more, a busy node's edits would

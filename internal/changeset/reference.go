@@ -28,8 +28,8 @@ func encodeComponents(table *schema.Table, positions []int, values []value.Value
 	return string(components)
 }
 
-// HaveSameTarget reports whether two foreign keys refer to the same columns.
-func HaveSameTarget(left, right *schema.ForeignKey) bool {
+// haveSameTarget reports whether two foreign keys refer to the same columns.
+func haveSameTarget(left, right *schema.ForeignKey) bool {
 	return left.ParentIndex == right.ParentIndex && left.ColumnCount == right.ColumnCount
 }
 

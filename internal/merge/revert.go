@@ -27,18 +27,25 @@ func (d *Draft) relateToTarget(version *Version, target *Effect) relation {
 	if version.Dot == target.Dot || d.isPutBack(version, target) {
 		return relationExpected
 	}
-	// A restore writes a pending value exactly where it found a surviving edit.
+	// A restore writes a pending value exactly where it found a surviving edit, unless that is pending itself.
 	written := target.Written.GetRegister(version.Column)
-	if isColumn(version.Column) && len(written) > 0 && written[0].Priority == commit.Pending && version.Clock < target.Clock {
+	if isColumn(version.Column) && len(written) > 0 && version.Clock < target.Clock &&
+		(written[0].Priority == commit.Pending || version.Priority == commit.Pending) {
 		return relationKnown
 	}
 	return relationEdit
 }
 
 // isPutBack reports whether a revert wrote version with the value that target had written: in a group,
-// with all of its values. A committed pending version does not count, because it never took effect.
+// with all of its values. A pending version never took effect, so it counts only within one draft.
 func (d *Draft) isPutBack(version *Version, target *Effect) bool {
-	if version.Kind != commit.KindRevert || version.Priority == commit.Pending && !version.isDrafted() {
+	written := target.Written.GetRegister(version.Column)
+	if version.Kind != commit.KindRevert || len(written) == 0 || version.Priority == commit.Pending && !version.isDrafted() {
+		return false
+	}
+	// Undoing a write that replaced nothing and was not shown writes nothing back. If that removed any
+	// version but the target's own, it could leave a shown row without a value.
+	if len(target.Superseded.GetRegister(version.Column)) == 0 && (written[0].Priority == commit.Pending || target.Written.IsDeleted()) {
 		return false
 	}
 	hasTargetValue := func(id commit.ColumnID) bool {
@@ -63,13 +70,17 @@ func (d *Draft) revertInsertion(target *Effect) {
 }
 
 // isDeletedOnlyBy reports whether target's deletion is still there, or only resolutions and reverts, which
-// repeat a deletion and make no new one, keep the row deleted.
+// can have taken its place, keep the row deleted.
 func (d *Draft) isDeletedOnlyBy(target *Effect) bool {
 	presence := d.row.GetPresence()
 	return slices.ContainsFunc(presence, func(version Version) bool { return version.Dot == target.Dot }) ||
 		d.row.IsDeleted() && !slices.ContainsFunc(presence, func(version Version) bool {
-			return version.isEffectiveDeletion() && version.Kind != commit.KindResolution && version.Kind != commit.KindRevert
+			return version.isEffectiveDeletion() && !version.mayRepeatDeletion()
 		})
+}
+
+func (v *Version) mayRepeatDeletion() bool {
+	return v.Kind == commit.KindResolution || v.Kind == commit.KindRevert
 }
 
 // revertDeletion writes every column's prior value, so that none is lost whatever arrives later.
@@ -78,7 +89,7 @@ func (d *Draft) revertDeletion(target *Effect) {
 	d.supersedeExpected(isColumn)
 	if isRestored {
 		d.supersedeRegister(commit.PresenceColumn)
-		d.writePresence(target.Written.GetPresence()[0].Value, false, commit.Derived)
+		d.writePresence(target.Superseded.GetPresence()[0].Value, false, commit.Derived)
 		d.putBackDisputedPresence(target)
 	}
 	for _, column := range d.table.Columns {
@@ -94,9 +105,11 @@ func (d *Draft) revertDeletion(target *Effect) {
 // row stays deleted, and the edits that target discarded return.
 func (d *Draft) revertRepeatedDeletion(target *Effect) {
 	isRepeated := d.isDeletedOnlyBy(target)
-	d.supersedeExpected(func(id commit.ColumnID) bool { return isColumn(id) || isRepeated })
+	d.supersedeExpected(isColumn)
 	if isRepeated {
-		d.supersede(func(version *Version) bool { return version.Dot == target.Dot })
+		d.supersede(func(version *Version) bool {
+			return version.Dot == target.Dot || !isColumn(version.Column) && version.isEffectiveDeletion() && version.mayRepeatDeletion()
+		})
 		d.writePresence(target.Written.GetPresence()[0].Value, true, commit.Derived)
 	}
 	d.putBackCells(target, !isRepeated && d.row.IsDeleted())

@@ -1,0 +1,74 @@
+package conflict_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/conflict"
+	"meshdb/internal/history"
+	ht "meshdb/internal/history/historytest"
+	"meshdb/internal/store/storetest"
+	"meshdb/internal/value"
+)
+
+// newConflictedNode returns a node on which writerCount nodes concurrently wrote the phone of rowCount patients.
+func newConflictedNode(b *testing.B, rowCount, writerCount int) *storetest.Node {
+	node := ht.NewDiskNode(b, "clinic")
+	node.ChangeSchema(ht.Schema)
+	insertion := node.Write(func(w *storetest.Writer) {
+		for id := range rowCount {
+			w.Insert("patients", id, "name", "phone", nil)
+		}
+	})
+	writer := node.BeginWriter()
+	defer writer.Rollback()
+	table := writer.GetTable("patients")
+	phone := table.GetColumn("phone").ID
+	commits := make([]commit.Commit, writerCount)
+	for index := range commits {
+		written := &commits[index]
+		written.Header = commit.Header{
+			Dot: causal.Dot{Epoch: causal.Epoch(1 + index), Sequence: 1}, Node: fmt.Sprint("laptop", index),
+			Parents: []causal.Dot{insertion}, Clock: causal.Clock(1 + index), OperationCount: rowCount,
+		}
+		for id := range rowCount {
+			written.Body = commit.AppendOperation(written.Body, &commit.Operation{
+				Table: table.ID, Key: writer.EncodeKey("patients", id),
+				Supersedes: []commit.Reference{{Column: phone, ID: commit.VersionID{Dot: insertion}}},
+				Writes:     []commit.Write{{Column: phone, Priority: commit.Direct, Value: value.FromText(written.Node)}},
+			})
+		}
+		written.Seal(causal.Hash{}, commit.HashBody(written.Body))
+	}
+	_, err := node.Apply(ctx, []commit.Batch{{Commits: commits}})
+	require.NoError(b, err)
+	return node
+}
+
+func BenchmarkConflicts(b *testing.B) {
+	for _, size := range []struct{ rowCount, writerCount int }{{100_000, 2}, {1, 640}, {1, 6400}} {
+		node := newConflictedNode(b, size.rowCount, size.writerCount)
+		b.Run(fmt.Sprintf("List/%dx%d", size.rowCount, size.writerCount), func(b *testing.B) {
+			view := ht.AcquireView(b, node)
+			for b.Loop() {
+				listing, err := conflict.List(ctx, view, conflict.Filter{}, history.Page{})
+				require.NoError(b, err)
+				require.Len(b, listing.Conflicts[size.rowCount-1].Commits, size.writerCount)
+			}
+		})
+		b.Run(fmt.Sprintf("Resolve/%dx%d", size.rowCount, size.writerCount), func(b *testing.B) {
+			for b.Loop() {
+				result, err := conflict.ResolveAll(ctx, node.Store, conflict.Filter{}, conflict.Request{Action: conflict.ActionKeep})
+				b.StopTimer()
+				require.NoError(b, err)
+				require.Equal(b, size.rowCount, result.ResolvedCount)
+				ht.Revert(b, node, result.Commit)
+				b.StartTimer()
+			}
+		})
+	}
+}
