@@ -5,10 +5,11 @@ import (
 	"meshdb/internal/store"
 )
 
-// BulkResolveRequest is the body of POST /conflicts/resolve. Without a filter it needs All.
+// BulkResolveRequest is the body of POST /conflicts/resolve. It has IDs, or else a filter or All.
 type BulkResolveRequest struct {
 	conflict.Filter
-	All bool `json:"all"`
+	IDs []string `json:"ids,omitempty"`
+	All bool     `json:"all"`
 	conflict.Request
 }
 
@@ -33,9 +34,12 @@ func (s *Server) resolveConflict(c *call, request conflict.Request) (conflict.Re
 }
 
 func (s *Server) resolveConflicts(c *call, request BulkResolveRequest) (conflict.Result, error) {
-	if request.Filter == (conflict.Filter{}) && !request.All {
-		return conflict.Result{}, classInvalidInput.newError(`the request needs "table", "kind", "commit" or "all"`)
+	if hasFilter := request.Filter != (conflict.Filter{}) || request.All; hasFilter == (len(request.IDs) > 0) {
+		return conflict.Result{}, classInvalidInput.newError(`the request needs "table", "kind", "commit" or "all", or only "ids"`)
 	}
 	request.Author = c.account.Name
+	if len(request.IDs) > 0 {
+		return conflict.ResolveListed(c.getContext(), s.node.Store, request.IDs, request.Request)
+	}
 	return conflict.ResolveAll(c.getContext(), s.node.Store, request.Filter, request.Request)
 }

@@ -44,9 +44,25 @@ type Result struct {
 // Resolve resolves the conflict with the given ID.
 func Resolve(ctx context.Context, target *store.Store, id string, request Request) (Result, error) {
 	request.Message = cmp.Or(request.Message, fmt.Sprintf("Resolve conflict %s: %s", id, request.Action))
-	return resolveSelected(ctx, target, request, func(conflicts *reader) ([]*openConflict, error) {
-		open, err := conflicts.find(id)
-		return []*openConflict{open}, err
+	return ResolveListed(ctx, target, []string{id}, request)
+}
+
+// ResolveListed resolves the conflicts with the given IDs, as one commit. If one of them is not open, or the
+// action is refused for it, none is resolved.
+func ResolveListed(ctx context.Context, target *store.Store, ids []string, request Request) (Result, error) {
+	request.Message = cmp.Or(request.Message, fmt.Sprintf("Resolve conflicts: %s", request.Action))
+	return resolveSelected(ctx, target, request, func(conflicts *reader) (selected []*openConflict, _ error) {
+		isSelected := map[string]bool{}
+		for _, id := range ids {
+			open, err := conflicts.find(id)
+			if err != nil {
+				return nil, err
+			}
+			if !isSelected[open.getID()] {
+				isSelected[open.getID()], selected = true, append(selected, open)
+			}
+		}
+		return selected, nil
 	})
 }
 
