@@ -18,6 +18,7 @@ lint:
 	test -z "$$(gofmt -l . | tee /dev/stderr)"
 	go vet ./...
 	golangci-lint run
+	cd internal/console && npm ci --ignore-scripts --no-audit --no-fund && npm run lint
 
 # Writes an archive for each platform, and their checksums, to dist/.
 release: $(addprefix release-,$(PLATFORMS))

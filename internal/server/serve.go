@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"meshdb/internal/api"
+	"meshdb/internal/console"
 	"meshdb/internal/node"
 )
 
@@ -116,7 +117,7 @@ func shutDown(served *node.Node, httpServer *httpServer, announcement *announcem
 	}
 }
 
-// httpServer serves a node's API.
+// httpServer serves a node's API and console.
 type httpServer struct {
 	http.Server
 	api            *api.Server
@@ -127,7 +128,7 @@ func newHTTPServer(served *node.Node, options api.Options) *httpServer {
 	ctx, cancel := context.WithCancel(context.Background())
 	handler := api.NewServer(served, options)
 	return &httpServer{api: handler, cancelRequests: cancel, Server: http.Server{
-		Handler:           handler,
+		Handler:           console.NewHandler(handler),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,

@@ -1,0 +1,104 @@
+// The client of the JSON API, and the login that it uses.
+
+import { encodeParameters } from './navigation.js';
+
+// sessionStorage ends with the tab, which suits shared computers. Unlike a cookie, it is separate for each port.
+const tokenKey = 'meshdb-token';
+
+export class APIError extends Error {
+  /** @param {number} status 0 if there was no response. @param {string} message */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/** @typedef {{query?: import('./navigation.js').Parameters, body?: object, signal?: AbortSignal}} RequestOptions */
+
+/**
+ * Is JSON.parse, except that an integer outside the safe range becomes a string of its digits.
+ * @param {string} text
+ */
+export function parseJSON(text) {
+  const stringOrNumber = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+  return JSON.parse(text.replace(stringOrNumber, (token) =>
+    /^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token)) ? `"${token}"` : token));
+}
+
+/** @param {string} method @param {string} path @param {RequestOptions} options */
+async function sendRequest(method, path, { query = {}, body, signal }) {
+  const headers = { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}`, 'Content-Type': 'application/json' };
+  const response = await fetch(`api/v1${path}${encodeParameters(query)}`, { method, headers, body: JSON.stringify(body), signal })
+    .catch(() => {
+      signal?.throwIfAborted();
+      const outcome = method === 'GET' ? '' : ' The request may have run: check History before repeating it.';
+      throw new APIError(0, `The node does not respond. Check that meshdb is running.${outcome}`);
+    });
+  if (response.ok) return response;
+  if (response.status === 401 && isLoggedIn()) endLogin();
+  const failure = await response.json().catch(() => null);
+  throw new APIError(response.status, failure?.error?.message ?? `The request failed with HTTP status ${response.status}.`);
+}
+
+/**
+ * @param {string} method @param {string} path @param {RequestOptions} options
+ * @returns {Promise<any>}
+ */
+export async function callAPI(method, path, options = {}) {
+  return parseJSON(await (await sendRequest(method, path, options)).text());
+}
+
+/** @param {object} request The body of POST /export. */
+export async function exportCSV(request) {
+  return (await sendRequest('POST', '/export', { body: request })).blob();
+}
+
+/**
+ * @param {string} branch Empty for main. @param {AbortSignal} signal
+ * @returns {Promise<Table[]>}
+ */
+export async function listTables(branch, signal) {
+  return (await callAPI('GET', '/tables', { query: { branch }, signal })).tables;
+}
+
+/**
+ * @param {AbortSignal} signal
+ * @returns {Promise<Branch[]>}
+ */
+export async function listBranches(signal) {
+  return (await callAPI('GET', '/branches', { signal })).branches;
+}
+
+/**
+ * Returns a rejection handler that yields `fallback` for the HTTP status `status`, and rethrows other errors.
+ * @template Value
+ * @param {number} status @param {Value} fallback
+ * @returns {(error: unknown) => Value}
+ */
+export function recoverFromStatus(status, fallback) {
+  return (error) => {
+    if (error instanceof APIError && error.status === status) return fallback;
+    throw error;
+  };
+}
+
+export function isLoggedIn() {
+  return sessionStorage.getItem(tokenKey) !== null;
+}
+
+/** @param {string} account @param {string} password */
+export async function logIn(account, password) {
+  sessionStorage.setItem(tokenKey, (await callAPI('POST', '/login', { body: { account, password } })).token);
+}
+
+/** Reloads the page, which discards all data in the DOM and in memory. */
+function endLogin() {
+  sessionStorage.removeItem(tokenKey);
+  location.reload();
+}
+
+export async function logOut() {
+  // The fragment can hold a row key or a search text.
+  history.replaceState(null, '', location.pathname);
+  await callAPI('POST', '/logout').finally(endLogin);
+}

@@ -1,0 +1,61 @@
+// Converts values to text.
+
+const timeFormat = new Intl.DateTimeFormat(undefined, { day: 'numeric', month: 'short', year: 'numeric', hour: '2-digit', minute: '2-digit' });
+const relativeTimeFormat = new Intl.RelativeTimeFormat('en');
+
+/** @type {Record<string, string>} */
+export const commitKindLabels = {
+  write: 'Edit',
+  revert: 'Revert',
+  merge: 'Branch merge',
+  resolution: 'Resolution',
+  schema: 'Schema change',
+  membership: 'Membership change',
+  account: 'Account change',
+};
+
+/** @param {number} count @param {string} noun The singular of a regular noun. */
+export function formatCount(count, noun) {
+  return `${count.toLocaleString()} ${noun}${count === 1 ? '' : 's'}`;
+}
+
+/** @param {number} byteCount */
+export function formatBytes(byteCount) {
+  const units = ['B', 'kB', 'MB', 'GB', 'TB'];
+  const exponent = Math.min(Math.floor(Math.log10(byteCount || 1) / 3), units.length - 1);
+  return `${(byteCount / 1000 ** exponent).toFixed(exponent ? 1 : 0)} ${units[exponent]}`;
+}
+
+/** @param {string} time In RFC 3339 format. */
+export function formatTime(time) {
+  return timeFormat.format(new Date(time));
+}
+
+/** @param {string} time In RFC 3339 format. */
+export function formatAge(time) {
+  const seconds = (Date.parse(time) - Date.now()) / 1000;
+  for (const [unit, unitSeconds] of /** @type {const} */ ([['day', 86400], ['hour', 3600], ['minute', 60]])) {
+    if (Math.abs(seconds) >= unitSeconds) return relativeTimeFormat.format(Math.trunc(seconds / unitSeconds), unit);
+  }
+  return 'just now';
+}
+
+/**
+ * Returns the name by which the API and users identify a table.
+ * @param {string} database @param {string} table
+ */
+export function formatTableName(database, table) {
+  return database === 'main' || !table ? table : `${database}.${table}`;
+}
+
+/** @param {RowName} row */
+export function formatRowName(row) {
+  return `${formatTableName(row.database, row.table_name)} #${row.row_key.join(', ')}`;
+}
+
+/** @param {Commit} commit */
+export function formatCommitTitle(commit) {
+  if (commit.pruned) return 'Commit past the retention period';
+  const label = commitKindLabels[commit.kind];
+  return commit.message || (commit.kind === 'write' ? `${label} of ${formatCount(commit.row_count, 'row')}` : label);
+}

@@ -1,0 +1,93 @@
+// The entry point: shows the login or the application, and routes to views.
+
+import { callAPI, isLoggedIn } from './api.js';
+import { renderButton, renderEmptyState, renderError, renderHeader, renderLoadingState, toastRegion } from './components.js';
+import { createElement, setContent } from './dom.js';
+import { parseLocation, reloadView } from './navigation.js';
+import { applyStoredTheme, markSection, renderSidebar } from './sidebar.js';
+import { pollStatus, refreshStatus } from './status.js';
+import { renderBranchView } from './views/branch.js';
+import { renderBranchesView } from './views/branches.js';
+import { renderCommitView } from './views/commit.js';
+import { renderConflictsView } from './views/conflicts.js';
+import { renderHistoryView } from './views/history.js';
+import { renderLoginView } from './views/login.js';
+import { renderQueryView } from './views/query.js';
+import { renderRowView } from './views/row.js';
+import { renderSyncView } from './views/sync.js';
+import { renderTableView } from './views/table.js';
+import { renderTablesView } from './views/tables.js';
+
+/** @import { ViewContext } from './navigation.js' */
+
+/** @type {Map<string, {section: string, renderView: (context: ViewContext) => Promise<Content>}>} */
+const routes = new Map([
+  ['conflicts', { section: 'conflicts', renderView: renderConflictsView }],
+  ['history', { section: 'history', renderView: renderHistoryView }],
+  ['commit', { section: 'history', renderView: renderCommitView }],
+  ['row', { section: 'history', renderView: renderRowView }],
+  ['branches', { section: 'branches', renderView: renderBranchesView }],
+  ['branch', { section: 'branches', renderView: renderBranchView }],
+  ['tables', { section: 'tables', renderView: renderTablesView }],
+  ['table', { section: 'tables', renderView: renderTableView }],
+  ['query', { section: 'query', renderView: renderQueryView }],
+  ['sync', { section: 'sync', renderView: renderSyncView }],
+]);
+
+const mainElement = createElement('main', 'stack');
+let viewController = new AbortController();
+
+/** @param {unknown} error */
+function renderFailedView(error) {
+  return [
+    renderHeader('This page could not be loaded', null),
+    renderError(error),
+    createElement('div', 'actions', renderButton('Try again', reloadView, 'primary'), renderButton('Go back', () => history.back())),
+  ];
+}
+
+async function showView() {
+  viewController.abort();
+  viewController = new AbortController();
+  const { signal } = viewController;
+  const { view, parameters } = parseLocation();
+  const route = routes.get(view);
+  // A filter control keeps the focus across the reload that it causes.
+  const focusedName = document.activeElement?.closest('.filters') && document.activeElement.getAttribute('name');
+  markSection(route?.section);
+  mainElement.ariaBusy = 'true';
+  mainElement.append(createElement('div', 'loading-overlay', renderLoadingState()));
+  const content = route
+    ? await route.renderView({ parameters, signal }).catch(renderFailedView)
+    : renderEmptyState('This page does not exist', 'Choose a page in the navigation bar.');
+  if (signal.aborted) return;
+  setContent(mainElement, content);
+  mainElement.ariaBusy = 'false';
+  // The title names only the section, because browsers keep titles in their history.
+  document.title = `meshdb ${route?.section ?? ''}`;
+  /** @type {HTMLElement | null} */ (mainElement.querySelector(focusedName ? `[name="${focusedName}"]` : 'h1'))?.focus({ preventScroll: true });
+}
+
+/** @param {HashChangeEvent} event */
+async function handleNavigation(event) {
+  refreshStatus();
+  await showView();
+  // The event of reloadView has no URLs, and keeps the scroll position.
+  if (event.newURL) scrollTo(0, 0);
+}
+
+async function startApplication() {
+  try {
+    setContent(document.body, createElement('div', 'application', renderSidebar(await callAPI('GET', '/account')), mainElement), toastRegion);
+  } catch (error) {
+    setContent(document.body, createElement('main', 'login', renderError(error), renderButton('Try again', startApplication)));
+    return;
+  }
+  addEventListener('hashchange', handleNavigation);
+  pollStatus();
+  showView();
+}
+
+applyStoredTheme();
+if (isLoggedIn()) startApplication();
+else setContent(document.body, renderLoginView(startApplication));

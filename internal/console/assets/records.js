@@ -1,0 +1,106 @@
+// Renders values, rows, commits and changes.
+
+import { renderBadge, renderLink, renderTable } from './components.js';
+import { createElement } from './dom.js';
+import { formatAge, formatCommitTitle, formatRowName, formatTableName, formatTime } from './format.js';
+import { buildURL } from './navigation.js';
+
+/** Longer values are collapsed. */
+const maxInlineLength = 240;
+
+const actionBadges = { insert: ['Added', 'success'], update: ['Changed', 'info'], delete: ['Deleted', 'danger'] };
+
+/**
+ * The bdi element keeps a value's direction marks from reordering the text around it.
+ * @param {Scalar | undefined} value undefined is a value that is not retained.
+ */
+export function renderValue(value) {
+  if (value === undefined) return createElement('span', 'placeholder', 'not recorded');
+  if (value === null) return createElement('span', { class: 'placeholder', title: 'NULL' }, 'no value');
+  if (value === '') return createElement('span', 'placeholder', 'empty text');
+  const text = String(value);
+  if (text.length <= maxInlineLength) return createElement('bdi', 'value', text);
+  return createElement('details', 'long-value',
+    createElement('summary', '', `${text.slice(0, maxInlineLength / 4)}…`), createElement('bdi', 'value', text));
+}
+
+/** @param {[string, Content][]} entries */
+export function renderProperties(entries) {
+  return createElement('dl', 'properties',
+    entries.map(([name, content]) => [createElement('dt', '', name), createElement('dd', '', content)]));
+}
+
+/**
+ * Returns a row's values in the column order of its table. JSON objects have no order.
+ * @param {RowHistory} row @param {Table[]} tables
+ * @returns {[string, Scalar][]}
+ */
+export function listRowValues(row, tables) {
+  const { values } = row;
+  const table = tables.find(({ database, name }) => database === row.database && name === row.table_name);
+  return values && table ? table.columns.map(({ name }) => [name, values[name]]) : [];
+}
+
+/** @param {RowName} row */
+export function getRowParameters(row) {
+  return { table: formatTableName(row.database, row.table_name), row_key: JSON.stringify(row.row_key) };
+}
+
+/** @param {RowName} row @param {string} [branch] */
+export function renderRowLink(row, branch) {
+  return renderLink(buildURL('row', { ...getRowParameters(row), branch }), formatRowName(row));
+}
+
+/** @param {Commit} commit @param {string} [branch] */
+export function renderCommitLink(commit, branch) {
+  const title = formatCommitTitle(commit);
+  return commit.pruned ? title : renderLink(buildURL('commit', { id: commit.id, branch }), title);
+}
+
+/** @param {string} time In RFC 3339 format. */
+export function renderTime(time) {
+  return createElement('time', { datetime: time, title: formatAge(time) }, formatTime(time));
+}
+
+/** @param {{author?: string, node: string, time?: string}} commit */
+export function renderAttribution({ author, node, time }) {
+  return createElement('span', 'attribution',
+    author && [createElement('bdi', '', author), ' on '], createElement('bdi', '', node), time && [' · ', renderTime(time)]);
+}
+
+/** @param {RowEffect} effect */
+export function renderActionBadge({ action, pending }) {
+  const [label, variant] = pending ? ['Deletion became a conflict', 'warning'] : actionBadges[action];
+  return renderBadge(label, variant);
+}
+
+/** @param {RowEffect} effect */
+export function renderColumnChanges({ action, columns }) {
+  return createElement('div', `column-changes ${action}`, renderProperties(columns.map(({ column, before, after, pending }) => [column, [
+    action !== 'insert' && createElement('del', '', renderValue(before)),
+    action === 'update' && createElement('span', 'muted', ' → '),
+    action !== 'delete' && createElement('ins', '', renderValue(after)),
+    pending && [' ', renderBadge('Became a conflict', 'warning')],
+  ]])));
+}
+
+/** @param {Changes} changes @param {string} [branch] */
+export function renderChanges(changes, branch) {
+  return [
+    changes.schema_changes.length > 0 && renderTable(['Schema change'], changes.schema_changes.map((change) => [createElement('code', '', change)])),
+    changes.rows.length > 0 && renderTable(['Row', 'Action', 'Values'],
+      changes.rows.map((row) => [renderRowLink(row, branch), renderActionBadge(row), renderColumnChanges(row)]), ['', '', 'wide']),
+  ];
+}
+
+/**
+ * @param {StatementResult} result
+ * @param {(row: (string | null)[]) => Content} [renderRowAction] Adds a first column.
+ */
+export function renderResultSet({ columns = [], rows = [] }, renderRowAction) {
+  const actionHeadings = renderRowAction ? [createElement('span', 'visually-hidden', 'Actions')] : [];
+  return createElement('div', 'result-set', renderTable(
+    [...actionHeadings, ...columns.map(({ name }) => name)],
+    rows.map((row) => [...(renderRowAction ? [renderRowAction(row)] : []), ...row.map(renderValue)]),
+    [...actionHeadings.map(() => 'narrow'), ...columns.map(({ number }) => (number ? 'number' : ''))]));
+}

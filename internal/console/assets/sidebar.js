@@ -1,0 +1,77 @@
+// The navigation bar, with the node's status and the account.
+
+import { logOut } from './api.js';
+import { renderButton, renderLink } from './components.js';
+import { createElement, createSVGElement, setContent } from './dom.js';
+import { formatCount } from './format.js';
+import { buildURL } from './navigation.js';
+import { subscribeToStatus } from './status.js';
+
+const themeKey = 'meshdb-theme';
+
+const sections = [
+  { name: 'conflicts', label: 'Conflicts', iconPath: 'M3 13l3-8h12l3 8v6H3zM3 13h5l1.5 3h5l1.5-3h5' },
+  { name: 'history', label: 'History', iconPath: 'M12 3a9 9 0 1 0 0 18 9 9 0 0 0 0-18zM12 7v5l3.5 2' },
+  { name: 'branches', label: 'Branches', iconPath: 'M7 3v18M7 16c0-5 10-2 10-8M17 3a2.5 2.5 0 1 0 0 5 2.5 2.5 0 0 0 0-5z' },
+  { name: 'tables', label: 'Tables', iconPath: 'M3 5h18v14H3zM3 10h18M9 10v9' },
+  { name: 'query', label: 'Query', iconPath: 'M5 7l5 5-5 5M12 17h7' },
+  { name: 'sync', label: 'Sync', iconPath: 'M4 8h15M15 4l4 4-4 4M20 16H5M9 12l-4 4 4 4' },
+];
+
+export function applyStoredTheme() {
+  document.documentElement.style.colorScheme = localStorage.getItem(themeKey) ?? '';
+}
+
+function toggleTheme() {
+  const systemTheme = matchMedia('(prefers-color-scheme: dark)').matches ? 'dark' : 'light';
+  const nextTheme = (localStorage.getItem(themeKey) ?? systemTheme) === 'dark' ? 'light' : 'dark';
+  if (nextTheme === systemTheme) localStorage.removeItem(themeKey);
+  else localStorage.setItem(themeKey, nextTheme);
+  applyStoredTheme();
+}
+
+/** @param {string | undefined} name */
+export function markSection(name) {
+  for (const link of document.querySelectorAll('[data-section]')) {
+    link.ariaCurrent = link.getAttribute('data-section') === name ? 'page' : null;
+  }
+}
+
+export function renderLogo() {
+  return createElement('img', { src: 'console/assets/icon.svg', alt: '', width: 32, height: 32 });
+}
+
+/**
+ * @param {NodeStatus | null} status
+ * @returns {[variant: string, label: string]}
+ */
+function summarizeStatus(status) {
+  if (!status) return ['danger', 'The node does not respond'];
+  if (!status.ready) return ['warning', 'Catching up with a peer'];
+  if (status.unconfirmed_commit_count > 0) return ['warning', `${formatCount(status.unconfirmed_commit_count, 'commit')} saved only here`];
+  return ['success', 'Also saved elsewhere'];
+}
+
+/** @param {Account} account */
+export function renderSidebar(account) {
+  const nodeName = createElement('span', 'muted');
+  const conflictCount = createElement('span', 'count');
+  const statusLink = renderLink(buildURL('sync'), null);
+  subscribeToStatus((status) => {
+    const [variant, label] = summarizeStatus(status);
+    statusLink.className = `indicator ${variant}`;
+    setContent(statusLink, label);
+    if (!status) return;
+    setContent(nodeName, status.node);
+    setContent(conflictCount, status.open_conflicts > 0 && status.open_conflicts.toLocaleString());
+  });
+  return createElement('aside', 'sidebar',
+    createElement('div', 'brand', renderLogo(), createElement('div', '', createElement('strong', '', 'meshdb'), nodeName)),
+    createElement('nav', { 'aria-label': 'Sections' }, sections.map(({ name, label, iconPath }) =>
+      createElement('a', { href: buildURL(name), 'data-section': name },
+        createSVGElement('svg', { viewBox: '0 0 24 24', 'aria-hidden': 'true' }, createSVGElement('path', { d: iconPath })),
+        label, name === 'conflicts' && conflictCount))),
+    createElement('footer', '', statusLink,
+      createElement('p', 'muted', 'Logged in as ', createElement('bdi', '', account.account)),
+      createElement('div', 'actions', renderButton('Log out', logOut, 'small'), renderButton('Light / dark', toggleTheme, 'small'))));
+}

@@ -1,0 +1,99 @@
+// One branch: its unmerged changes, and the dialogs that merge, refresh and delete it.
+
+import { callAPI } from '../api.js';
+import {
+  parseOffset, renderButton, renderEmptyState, renderHeader, renderLink, renderNotice, renderOffsetPagination, showToast,
+} from '../components.js';
+import { confirmAction, renderCommitPreview, renderMessageField, reportCommit } from '../dialog.js';
+import { createElement } from '../dom.js';
+import { formatCount } from '../format.js';
+import { buildURL, navigateTo } from '../navigation.js';
+import { renderChanges } from '../records.js';
+
+const pageSize = 50;
+
+/** @param {string} name */
+function getBranchPath(name) {
+  return `/branches/${encodeURIComponent(name)}`;
+}
+
+/**
+ * Returns an empty string if there are no changes.
+ * @param {Changes} changes
+ */
+function summarizeChanges({ row_count: rowCount, schema_changes: { length: schemaChangeCount } }) {
+  return [rowCount > 0 && formatCount(rowCount, 'changed row'), schemaChangeCount > 0 && formatCount(schemaChangeCount, 'schema change')]
+    .filter(Boolean).join(' and ');
+}
+
+/** @param {string} name */
+function confirmMerge(name) {
+  const path = `${getBranchPath(name)}/merge`;
+  confirmAction({
+    title: `Merge ${name} into main?`,
+    confirmLabel: 'Merge',
+    fields: renderMessageField(`Merge branch ${name}`),
+    loadPreview: async () => [
+      createElement('p', 'muted', 'The branch’s changes become one commit on main, which can be reverted from History.'),
+      renderCommitPreview(await callAPI('POST', path, { body: { dry_run: true } })),
+    ],
+    async runAction({ message }) {
+      reportCommit(`Branch ${name} was merged.`, await callAPI('POST', path, { body: { message } }), buildURL('branch', { name }));
+    },
+  });
+}
+
+/** @param {string} name */
+function confirmRefresh(name) {
+  confirmAction({
+    title: `Refresh ${name} from main?`,
+    confirmLabel: 'Refresh',
+    loadPreview: async () => createElement('p', '',
+      'The branch receives everything that main holds now. Its unmerged changes are kept, combined into one commit. Main does not change.'),
+    async runAction() {
+      await callAPI('POST', `${getBranchPath(name)}/refresh`);
+      showToast(`Branch ${name} was refreshed.`);
+      navigateTo(buildURL('branch', { name }));
+    },
+  });
+}
+
+/** @param {string} name */
+function confirmDeletion(name) {
+  let unmergedSummary = '';
+  confirmAction({
+    title: `Delete branch ${name}?`,
+    confirmLabel: 'Delete the branch',
+    isDestructive: true,
+    async loadPreview() {
+      unmergedSummary = summarizeChanges(await callAPI('GET', `${getBranchPath(name)}/diff`, { query: { limit: 1 } }));
+      return unmergedSummary
+        ? renderNotice('danger', createElement('strong', '', `${unmergedSummary} will be lost. `), 'The branch was not merged, and this cannot be undone.')
+        : createElement('p', '', 'The branch has no unmerged changes. Main does not change.');
+    },
+    async runAction() {
+      await callAPI('DELETE', getBranchPath(name), { query: { force: unmergedSummary !== '' } });
+      showToast(`Branch ${name} was deleted.`);
+      navigateTo(buildURL('branches'));
+    },
+  });
+}
+
+/** @param {import('../navigation.js').ViewContext} context */
+export async function renderBranchView({ parameters, signal }) {
+  const { name } = parameters;
+  const offset = parseOffset(parameters);
+  /** @type {Changes} */
+  const changes = await callAPI('GET', `${getBranchPath(name)}/diff`, { query: { offset, limit: pageSize }, signal });
+  const summary = summarizeChanges(changes);
+  return [
+    renderHeader(`Branch ${name}`, summary ? `${summary}, saved only on this node until merged.` : 'A private copy of the data on this node.',
+      renderButton('Delete…', () => confirmDeletion(name), 'caution'),
+      renderButton('Refresh…', () => confirmRefresh(name)),
+      summary && renderButton('Merge into main…', () => confirmMerge(name), 'primary')),
+    createElement('div', 'actions', [['tables', 'Browse its tables'], ['query', 'Query or edit it'], ['history', 'View its history']]
+      .map(([view, label]) => renderLink(buildURL(view, { branch: name }), label, 'button small'))),
+    summary ? renderChanges(changes, name) : renderEmptyState('Nothing to merge', 'Edits on this branch will be listed here.'),
+    changes.row_count > 0 && renderOffsetPagination(offset, pageSize, changes.row_count),
+  ];
+}

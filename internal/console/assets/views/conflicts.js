@@ -1,0 +1,105 @@
+// The conflict inbox: filters, one page of conflicts, and actions on a selection.
+
+import { callAPI, listTables } from '../api.js';
+import {
+  getLastOffset, parseOffset, renderButton, renderEmptyState, renderField, renderFilterForm, renderHeader, renderLink, renderNotice,
+  renderOffsetPagination, renderSelect,
+} from '../components.js';
+import { createElement, setContent } from '../dom.js';
+import { formatCount, formatTableName } from '../format.js';
+import { buildURL, modifyURL } from '../navigation.js';
+import { conflictKindLabels, renderConflictCard } from './conflict-card.js';
+import { bulkResolutions, confirmBulkResolution } from './resolution.js';
+
+/** @import { ViewContext } from '../navigation.js' */
+/** @typedef {{kind?: string, table?: string, commit?: string}} ConflictFilter */
+
+const pageSize = 20;
+
+/** @param {ConflictFilter} filter @param {Table[]} tables */
+function renderFilters(filter, tables) {
+  const tableOptions = tables.filter((table) => table.conflict_count > 0).map((table) => {
+    const name = formatTableName(table.database, table.name);
+    return [name, `${name} (${table.conflict_count.toLocaleString()})`];
+  });
+  return renderFilterForm(
+    renderField('Kind', renderSelect('kind', [['', 'All kinds'], ...Object.entries(conflictKindLabels)], filter.kind)),
+    renderField('Table', renderSelect('table', [['', 'All tables'], ...tableOptions], filter.table)));
+}
+
+/**
+ * Returns a checkbox for each conflict, and the toolbar that resolves the checked ones.
+ * @param {Conflict[]} conflicts @param {number} totalCount @param {ConflictFilter} filter
+ */
+function createSelection(conflicts, totalCount, filter) {
+  const checkboxes = conflicts.map(() =>
+    createElement('input', { type: 'checkbox', 'aria-label': 'Select this conflict', onchange: () => updateToolbar(false) }));
+  const pageCheckbox = createElement('input', { type: 'checkbox', onchange: togglePage });
+  const summary = createElement('span');
+  const actions = createElement('div', 'actions');
+
+  function togglePage() {
+    for (const checkbox of checkboxes) checkbox.checked = pageCheckbox.checked;
+    updateToolbar(false);
+  }
+
+  /** @param {boolean} includesAllPages */
+  function updateToolbar(includesAllPages) {
+    const selected = conflicts.filter((_, index) => checkboxes[index].checked);
+    pageCheckbox.checked = selected.length === conflicts.length;
+    pageCheckbox.indeterminate = selected.length > 0 && !pageCheckbox.checked;
+    if (selected.length === 0) {
+      setContent(summary, totalCount > conflicts.length ? 'Select this page' : 'Select all');
+      setContent(actions);
+      return;
+    }
+    const target = includesAllPages ? { ...filter, all: true } : { ids: selected.map(({ id }) => id) };
+    // In bulk, choose takes the version that the filter's commit wrote.
+    const fitting = bulkResolutions.filter(({ action }) =>
+      (action !== 'choose' || filter.commit) && selected.every((conflict) => conflict.actions.includes(action)));
+    setContent(summary, `${formatCount(includesAllPages ? totalCount : selected.length, 'conflict')} selected`);
+    setContent(actions,
+      pageCheckbox.checked && !includesAllPages && totalCount > conflicts.length
+        && renderButton(`Select all ${totalCount.toLocaleString()}`, () => updateToolbar(true), 'small quiet'),
+      fitting.map((resolution) =>
+        renderButton(resolution.label, () => confirmBulkResolution({ ...resolution, version: filter.commit }, target), 'small')),
+      fitting.length === 0 && createElement('span', 'muted', 'No action fits all of them. Filter by kind first.'));
+  }
+
+  updateToolbar(false);
+  return { checkboxes, toolbar: createElement('div', 'selection-toolbar', createElement('label', '', pageCheckbox, summary), actions) };
+}
+
+/**
+ * @param {ViewContext} context
+ * @returns {Promise<Content>}
+ */
+export async function renderConflictsView({ parameters, signal }) {
+  const filter = { kind: parameters.kind, table: parameters.table, commit: parameters.commit };
+  const offset = parseOffset(parameters);
+  /** @type {[{conflicts: Conflict[], conflict_count: number}, Table[]]} */
+  const [{ conflicts, conflict_count: totalCount }, tables] = await Promise.all([
+    callAPI('GET', '/conflicts', { query: { ...filter, offset, limit: pageSize }, signal }),
+    listTables('', signal),
+  ]);
+  // Resolving the last page's conflicts removes that page.
+  if (conflicts.length === 0 && totalCount > 0) location.replace(modifyURL({ offset: getLastOffset(pageSize, totalCount) }));
+
+  const introduction = [
+    renderHeader('Conflicts', 'Edits that overlapped while nodes were apart. Every value is kept until somebody decides.', renderFilters(filter, tables)),
+    filter.commit && renderNotice('info', 'Only the conflicts of ', renderLink(buildURL('commit', { id: filter.commit }), 'one commit'),
+      ' are listed. ', renderLink(modifyURL({ commit: '', offset: 0 }), 'List all')),
+  ];
+  if (conflicts.length === 0) {
+    return [introduction, Object.values(filter).some(Boolean)
+      ? renderEmptyState('No conflict matches these filters', renderLink(buildURL('conflicts'), 'Clear the filters'))
+      : renderEmptyState('No open conflicts', 'All edits that this node has received fit together.')];
+  }
+  const { checkboxes, toolbar } = createSelection(conflicts, totalCount, filter);
+  return [
+    introduction,
+    toolbar,
+    conflicts.map((conflict, index) => renderConflictCard(conflict, checkboxes[index], tables, signal)),
+    renderOffsetPagination(offset, pageSize, totalCount),
+  ];
+}

@@ -1,0 +1,120 @@
+/** What createElement accepts as children. false, null and undefined render nothing. */
+type Content = Node | string | false | null | undefined | Content[];
+
+// The rest is the JSON API's responses, as far as the console reads them. The Go types are in packages api,
+// history and conflict.
+
+/** A cell's value. An integer outside the safe range is a string; see parseJSON in assets/api.js. */
+type Scalar = string | number | null;
+
+interface Account { account: string; administrator: boolean }
+
+interface NodeStatus {
+  node: string;
+  ready: boolean;
+  commit_count: number;
+  unconfirmed_commit_count: number;
+  row_count: number;
+  open_conflicts: number;
+  bytes_sent: number;
+  bytes_received: number;
+  links: Link[];
+}
+
+interface Link {
+  member: string;
+  commits_sent: number;
+  commits_received: number;
+  commits_to_send: number;
+  commits_to_receive: number;
+}
+
+interface Member {
+  name: string;
+  administrator: boolean;
+  revoked: boolean;
+  self: boolean;
+  address?: string;
+  last_contact?: string;
+  commits_behind: number;
+}
+
+interface Commit {
+  id: string;
+  node: string;
+  author: string;
+  time?: string;
+  kind: string;
+  message: string;
+  parents: string[];
+  row_count: number;
+  pruned?: boolean;
+}
+
+interface CommitResult { commit?: string; row_count: number; conflict_count: number }
+interface ResolutionResult extends CommitResult { resolved_count: number }
+interface RevertResult extends CommitResult { dependent_rows: DependentRow[] | null; dependent_row_count: number }
+interface DependentRow extends RowName { parent: RowName; commit: string }
+
+interface TableName { database: string; table_name: string }
+interface RowName extends TableName { row_key: Scalar[] }
+interface ColumnChange { column: string; before?: Scalar; after?: Scalar; pending?: boolean }
+interface RowEffect { action: 'insert' | 'update' | 'delete'; columns: ColumnChange[]; pending?: boolean }
+interface Changes { schema_changes: string[]; row_count: number; rows: (RowName & RowEffect)[] }
+interface CommitDetail extends Changes { commit: Commit; reverted_by?: string }
+
+interface RowHistory extends RowName {
+  values: Record<string, Scalar> | null;
+  versions: (RowEffect & { commit: Commit })[];
+}
+
+type ResolutionAction = 'keep' | 'choose' | 'restore' | 'delete';
+interface Origin { commit: string; node: string; pending?: boolean }
+
+interface Version extends Origin {
+  id: string;
+  column: string;
+  value: Scalar;
+  shown: boolean;
+  group_values?: Record<string, Scalar>;
+}
+
+interface Conflict extends RowName {
+  id: string;
+  kind: string;
+  column_name?: string;
+  actions: ResolutionAction[];
+  commits?: Commit[];
+  detail: {
+    reason?: string;
+    statement?: string;
+    constraint?: string;
+    expression?: string;
+    columns?: string[];
+    values?: Scalar[];
+    parent_table?: string;
+    versions: Version[];
+    insertions?: Origin[];
+    deletions?: Origin[];
+    change?: Origin;
+  };
+}
+
+interface Branch { name: string; base_time: string; unmerged_commit_count: number }
+
+interface Table {
+  database: string;
+  name: string;
+  columns: { name: string; type: string }[];
+  primary_key: string[];
+  row_count: number;
+  conflict_count: number;
+}
+
+interface StatementResult {
+  columns?: { name: string; number?: boolean }[];
+  rows?: (string | null)[][];
+  truncated?: boolean;
+  row_count: number;
+  warnings?: string[];
+}
