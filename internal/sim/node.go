@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/sim/reference"
+	"meshdb/internal/store"
+	"meshdb/internal/store/storetest"
+)
+
+// smallCommitRowCount is the most rows that one edit of the workload writes. A commit of that size never
+// waits for a merge job, so it can run inside one.
+const smallCommitRowCount = 2
+
+// node is one machine of a cluster.
+type node struct {
+	*storetest.Node
+	*cluster
+	// label names the machine in the trace. After a disk is cloned, two machines have one member name.
+	label       string
+	clockOffset time.Duration
+	// durable holds the commits that the disk has shown or acknowledged.
+	durable causal.Coverage
+	// pending is a transaction that has read its snapshot and commits in a later step.
+	pending *transaction
+	// concurrentCommitCount is the number of local commits to make inside the next merge job.
+	concurrentCommitCount int
+}
+
+// addNode starts a machine on disk. Its limits are random, so that a few rows can take the paths of millions.
+func (c *cluster) addNode(name string, disk *vfs.MemFS) *node {
+	n := &node{cluster: c, label: fmt.Sprintf("%s#%d", name, len(c.nodes)), durable: causal.Coverage{}}
+	n.Node = storetest.OpenNode(c.t, name, disk, func(options *store.Options) {
+		options.Random = c.drawStream()
+		options.Now = func() time.Time { return startTime.Add(c.now + n.clockOffset) }
+		options.GetUptime = func() time.Duration { return c.now }
+		options.WorkerCount = chooseItem(c.random, 1, 1, 3)
+		options.MaxBatchEntryCount = chooseItem(c.random, 1, 12, 0, 0)
+		options.MaxGroupedRowCount = chooseItem(c.random, smallCommitRowCount, 0)
+		options.BeforeInstall = n.runInsideMergeJob
+	})
+	c.t.Cleanup(n.stopProcess)
+	c.nodes = append(c.nodes, n)
+	return n
+}
+
+func (n *node) logStep(format string, arguments ...any) {
+	n.trace = append(n.trace, n.label+": "+fmt.Sprintf(format, arguments...))
+}
+
+// checkState records the node's new commits, and checks the promises.
+func (n *node) checkState() {
+	for _, made := range n.recordCommits(n.Store) {
+		n.logStep("made %s commit %s with %d operations", made.Kind, made.Dot, made.OperationCount)
+		n.checkNewCommit(made, n.durable)
+	}
+	n.durable = n.checkStore(n.Store, n.durable)
+}
+
+func (n *node) getCurrentState() *reference.State { return n.getState(n.durable) }
+
+// runInsideMergeJob makes the local commits that the job must replay on top of its result.
+func (n *node) runInsideMergeJob() {
+	options := n.GetOptions()
+	if names, _ := n.Disk.List(n.Disk.PathJoin(options.Directory, "staging")); slices.ContainsFunc(names, func(name string) bool {
+		return strings.HasSuffix(name, ".sst")
+	}) {
+		n.paths["ingestion"]++
+		n.paths["local commit during an ingestion"] += n.concurrentCommitCount
+	}
+	commitCount := n.concurrentCommitCount
+	n.concurrentCommitCount = 0
+	for range commitCount {
+		n.paths["local commit during a merge job"]++
+		n.logStep("inside a merge job")
+		n.commitTransaction(n.beginTransaction(1))
+	}
+}
+
+// stopProcess releases all that holds the store open.
+func (n *node) stopProcess() {
+	n.concurrentCommitCount = 0
+	if n.pending != nil {
+		n.pending.Rollback()
+		n.pending = nil
+	}
+}
+
+// restartOn restarts the node on disk, which must hold the commits in n.durable.
+func (n *node) restartOn(disk *vfs.MemFS) {
+	n.stopProcess()
+	n.Restore(disk)
+	n.checkState()
+}
+
+func (n *node) restart() {
+	n.logStep("restart")
+	n.restartOn(n.Disk)
+}
+
+func (n *node) cutPower() {
+	n.logStep("power loss")
+	n.paths["power loss"]++
+	n.restartOn(n.CopyDisk())
+}
+
+// pullAll takes what source has without a connection, as a bundle file does.
+func (n *node) pullAll(source *node) {
+	n.logStep("pull from %s", source.label)
+	if len(n.durable) > 0 && source.NeedsStateSync(n.durable) {
+		n.paths["state sync into a node with data"]++
+	}
+	n.CatchUp(source.Node)
+	n.checkState()
+}
+
+// applyCommits applies commits, which are in causal order, as batches of random sizes.
+func (n *node) applyCommits(commits []*commit.Commit) {
+	var batches []commit.Batch
+	for _, applied := range commits {
+		if len(batches) == 0 || n.drawChance(30) {
+			batches = append(batches, commit.Batch{})
+		}
+		batches[len(batches)-1].Commits = append(batches[len(batches)-1].Commits, *applied)
+	}
+	n.logStep("apply %d commits in %d batches", len(commits), len(batches))
+	_, err := n.Apply(context.Background(), batches)
+	require.NoError(n.t, err)
+	for _, applied := range commits {
+		require.True(n.t, n.GetGraph().Covers(applied.Dot), "Apply skipped commit %s", applied.Dot)
+	}
+	n.checkState()
+}

@@ -1,0 +1,127 @@
+package reference
+
+import (
+	"slices"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+func (s *State) findConflicts() {
+	for id, row := range s.Versions {
+		table := s.Catalog.Tables[id.Table]
+		s.findDropConflicts(table, id, row)
+		if table.Drop == nil && row.hasDeleteConflict(table) {
+			s.Conflicts[Conflict{Kind: KindDelete, Row: id}] = true
+		}
+	}
+	for id, values := range s.Rows {
+		table := s.Catalog.Tables[id.Table]
+		s.findColumnConflicts(table, id, values)
+		s.findUniqueConflicts(table, id, values)
+		s.findForeignKeyConflicts(table, id, values)
+		for _, check := range table.Checks {
+			if !check.IsSatisfied(values) {
+				s.Conflicts[Conflict{Kind: KindCheck, Row: id, Subject: uint64(check.ID)}] = true
+			}
+		}
+	}
+}
+
+// isMissedBy reports whether version is data that the author of drop did not have. A deletion holds no
+// data, and a resolution is how such data is accepted.
+func (v Version) isMissedBy(drop *schema.Drop) bool {
+	return !drop.Seen.Covers(v.ID.Dot) && !IsDeletion(v.Write) && v.Origin.Kind != commit.KindResolution
+}
+
+func (s *State) findDropConflicts(table *schema.Table, id RowID, row Row) {
+	if table.Drop != nil {
+		for _, register := range row {
+			if slices.ContainsFunc(register, func(version Version) bool { return version.isMissedBy(table.Drop) }) {
+				s.Conflicts[Conflict{Kind: KindSchema, Row: id}] = true
+			}
+		}
+		return
+	}
+	for _, column := range table.DroppedColumns {
+		if slices.ContainsFunc(row[column.ID], func(version Version) bool { return version.isMissedBy(column.Drop) }) {
+			s.Conflicts[Conflict{Kind: KindSchema, Row: id, Subject: uint64(column.ID)}] = true
+		}
+	}
+}
+
+func (r Row) hasDeleteConflict(table *schema.Table) bool {
+	presence := r[commit.PresenceColumn]
+	if r.IsShown() {
+		return slices.ContainsFunc(presence, func(version Version) bool { return IsDeletion(version.Write) })
+	}
+	return slices.ContainsFunc(presence, func(version Version) bool { return !IsDeletion(version.Write) }) ||
+		slices.ContainsFunc(table.Columns, func(column *schema.Column) bool { return len(r[column.ID]) > 0 })
+}
+
+func (s *State) findColumnConflicts(table *schema.Table, id RowID, values []value.Value) {
+	row := s.Versions[id]
+	for position, column := range table.Columns {
+		register := row[column.ID]
+		if slices.ContainsFunc(register, func(version Version) bool { return row.isLosing(column, version) }) {
+			s.Conflicts[Conflict{Kind: KindUpdate, Row: id, Subject: uint64(column.ID)}] = true
+		}
+		fits := true
+		if len(register) > 0 {
+			_, fits = column.Type.Coerce(register[0].Value)
+		}
+		if !fits {
+			s.Conflicts[Conflict{Kind: KindSchema, Row: id, Subject: uint64(column.ID)}] = true
+		} else if column.NotNull && values[position].IsNull() {
+			s.Conflicts[Conflict{Kind: KindCheck, Row: id, Subject: uint64(column.ID)}] = true
+		}
+	}
+}
+
+// encodeColumns returns a string that is equal for rows whose columns are equal by type and collation, or
+// "" if one of them is NULL. prefixLengths is empty or parallel to columns.
+func encodeColumns(table *schema.Table, columns []schema.ColumnReference, prefixLengths []int, values []value.Value) string {
+	var encoded []byte
+	for index, reference := range columns {
+		position, prefixLength := table.GetPosition(reference.ID), 0
+		if values[position].IsNull() {
+			return ""
+		}
+		if len(prefixLengths) > 0 {
+			prefixLength = prefixLengths[index]
+		}
+		encoded = table.Columns[position].Type.AppendPrefixKey(encoded, values[position], prefixLength)
+	}
+	return string(encoded)
+}
+
+func (s *State) countRows(table *schema.Table, columns []schema.ColumnReference, prefixLengths []int, encoded string) (rowCount int) {
+	for id, values := range s.Rows {
+		if id.Table == table.ID && encodeColumns(table, columns, prefixLengths, values) == encoded {
+			rowCount++
+		}
+	}
+	return rowCount
+}
+
+func (s *State) findUniqueConflicts(table *schema.Table, id RowID, values []value.Value) {
+	for _, index := range table.Indexes {
+		if !index.Unique {
+			continue
+		}
+		shared := encodeColumns(table, index.Columns, index.PrefixLengths, values)
+		if shared != "" && s.countRows(table, index.Columns, index.PrefixLengths, shared) > 1 {
+			s.Conflicts[Conflict{KindUnique, id, uint64(index.ID), shared}] = true
+		}
+	}
+}
+
+func (s *State) findForeignKeyConflicts(table *schema.Table, id RowID, values []value.Value) {
+	for _, key := range table.ForeignKeys {
+		referenced := encodeColumns(table, key.Columns, nil, values)
+		if referenced != "" && (key.Parent == nil || s.countRows(key.Parent, key.ParentColumns, nil, referenced) == 0) {
+			s.Conflicts[Conflict{KindForeignKey, id, uint64(key.ID), referenced}] = true
+		}
+	}
+}

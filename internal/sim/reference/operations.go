@@ -1,0 +1,144 @@
+package reference
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+// WriteSet holds what a transaction leaves in each row that it writes: its values, or nil for no row.
+type WriteSet map[RowID][]value.Value
+
+// BuildOperations returns the operations of a SQL transaction that ran on s, ordered by row.
+func (s *State) BuildOperations(writes WriteSet) (operations []commit.Operation) {
+	for _, id := range slices.SortedFunc(maps.Keys(writes), CompareRowIDs) {
+		builder := operationBuilder{commit.Operation{Table: id.Table, Key: []byte(id.Key)}, s.Catalog.Tables[id.Table], s.Versions[id]}
+		switch before, after := s.Rows[id], writes[id]; {
+		case before == nil && after != nil:
+			builder.addInsert(after)
+		case before != nil && after != nil:
+			builder.addUpdate(before, after)
+		case before != nil:
+			builder.addDelete(before)
+		}
+		if len(builder.Writes) > 0 {
+			SortOperation(&builder.Operation)
+			operations = append(operations, builder.Operation)
+		}
+	}
+	return operations
+}
+
+// CompareRowIDs orders rows by table and key.
+func CompareRowIDs(left, right RowID) int {
+	return cmp.Or(cmp.Compare(left.Table, right.Table), cmp.Compare(left.Key, right.Key))
+}
+
+// SortOperation sorts the references and writes of operation, so that equivalent operations are equal.
+func SortOperation(operation *commit.Operation) {
+	slices.SortStableFunc(operation.Writes, func(left, right commit.Write) int { return cmp.Compare(left.Column, right.Column) })
+	slices.SortFunc(operation.Supersedes, func(left, right commit.Reference) int {
+		return cmp.Or(cmp.Compare(left.Column, right.Column), left.ID.Dot.Compare(right.ID.Dot), cmp.Compare(left.ID.Ordinal, right.ID.Ordinal))
+	})
+}
+
+type operationBuilder struct {
+	commit.Operation
+	table *schema.Table
+	row   Row
+}
+
+func (b *operationBuilder) addInsert(values []value.Value) {
+	b.replacePresence(b.encodePresence(value.FromInteger(0), values))
+	for position, column := range b.table.Columns {
+		if column.MergesByMax {
+			// An edit that outlived the key's deletion could otherwise exceed the inserted value.
+			b.supersedeShown(column)
+		}
+		if column.IsStored {
+			b.write(column.ID, values[position])
+		}
+	}
+}
+
+func (b *operationBuilder) addUpdate(before, after []value.Value) {
+	changedGroups := map[string]bool{}
+	for position, column := range b.table.Columns {
+		if column.Group != "" && !slices.Equal(before[position], after[position]) {
+			changedGroups[column.Group] = true
+		}
+	}
+	for position, column := range b.table.Columns {
+		if column.IsStored && (changedGroups[column.Group] || !slices.Equal(before[position], after[position])) {
+			b.supersedeShown(column)
+			b.write(column.ID, after[position])
+		}
+	}
+	// A key that is equal under its collation but spelled differently.
+	live := value.FromInteger(0)
+	if presence := b.encodePresence(live, after); !slices.Equal(presence, b.encodePresence(live, before)) {
+		b.replacePresence(presence)
+	}
+}
+
+func (b *operationBuilder) addDelete(values []value.Value) {
+	b.replacePresence(b.encodePresence(value.Null, values))
+	for _, column := range b.table.Columns {
+		b.supersedeShown(column)
+	}
+	for _, column := range b.table.DroppedColumns {
+		b.supersede(column.ID, func(version Version) bool { return !version.isMissedBy(column.Drop) })
+	}
+}
+
+func (b *operationBuilder) encodePresence(state value.Value, values []value.Value) value.Value {
+	var spelling []byte
+	for _, position := range b.table.Primary.Positions {
+		if !b.table.Columns[position].Type.HasReversibleKey() {
+			spelling = append(spelling, values[position]...)
+		}
+	}
+	if spelling == nil {
+		return state
+	}
+	return value.FromBytes(slices.Concat([]byte(state), spelling))
+}
+
+func (b *operationBuilder) replacePresence(presence value.Value) {
+	b.supersede(commit.PresenceColumn, func(Version) bool { return true })
+	b.write(commit.PresenceColumn, presence)
+}
+
+// supersedeShown supersedes the versions whose value the author was shown. The value of a grouped column
+// is that of its whole group.
+func (b *operationBuilder) supersedeShown(column *schema.Column) {
+	b.supersede(column.ID, func(version Version) bool {
+		if version.ID == b.row[column.ID][0].ID {
+			return true
+		}
+		for _, member := range b.table.Columns {
+			if member == column || column.Group != "" && member.Group == column.Group {
+				if slices.ContainsFunc(b.row[member.ID], func(other Version) bool { return other.ID == version.ID && b.row.isLosing(member, other) }) {
+					return false
+				}
+			}
+		}
+		return true
+	})
+}
+
+func (b *operationBuilder) supersede(column commit.ColumnID, isSuperseded func(Version) bool) {
+	for _, version := range b.row[column] {
+		if isSuperseded(version) {
+			b.Supersedes = append(b.Supersedes, commit.Reference{Column: column, ID: version.ID})
+		}
+	}
+}
+
+func (b *operationBuilder) write(column commit.ColumnID, written value.Value) {
+	b.Writes = append(b.Writes, commit.Write{Column: column, Priority: commit.Direct, Value: written})
+}

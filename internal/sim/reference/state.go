@@ -1,0 +1,199 @@
+// Package reference is a slow, obvious second implementation of the merge rules. It recomputes tables and
+// conflicts from a whole commit set, with maps and full scans, so it has no notion of order, batch or index.
+//
+// It shares the commit format, value types and the schema catalog with the product. It must not import
+// the packages that it checks: merge and store.
+package reference
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+	"meshdb/internal/wire"
+)
+
+// RowID identifies a row by its table and encoded primary key.
+type RowID struct {
+	Table commit.TableID
+	Key   string
+}
+
+// Version is a write that no commit of the set supersedes.
+type Version struct {
+	commit.Write
+	ID     commit.VersionID
+	Origin *commit.Header
+}
+
+// Row holds the registers of one key, each with its highest version first.
+type Row map[commit.ColumnID][]Version
+
+// State is everything that follows from one commit set.
+type State struct {
+	Snapshot
+	// Versions has every row that was ever written, shown or not.
+	Versions map[RowID]Row
+}
+
+// ComputeCatalog returns the schema after commits, which can be in any order.
+func ComputeCatalog(commits []*commit.Commit) (*schema.Catalog, error) {
+	var records []schema.Record
+	for _, held := range commits {
+		if len(held.Schema) > 0 {
+			changes, err := schema.DecodeChanges(held.Schema)
+			if err != nil {
+				return nil, fmt.Errorf("commit %s: %w", held.Dot, err)
+			}
+			records = append(records, schema.Record{Clock: held.Clock, Dot: held.Dot, Changes: changes})
+		}
+	}
+	return schema.NewCatalog().Replay(records), nil
+}
+
+// ComputeState returns the state after commits, which can be in any order. catalog is their ComputeCatalog.
+func ComputeState(catalog *schema.Catalog, commits []*commit.Commit) (*State, error) {
+	rows, err := collectVersions(commits)
+	if err != nil {
+		return nil, err
+	}
+	state := &State{Snapshot: NewSnapshot(catalog), Versions: rows}
+	for id, row := range rows {
+		if table := catalog.Tables[id.Table]; table.Drop == nil && row.IsShown() {
+			state.Rows[id] = row.computeValues(table, []byte(id.Key))
+		}
+	}
+	state.findConflicts()
+	return state, nil
+}
+
+// collectVersions returns all writes minus all superseded versions.
+func collectVersions(commits []*commit.Commit) (map[RowID]Row, error) {
+	rows, superseded := map[RowID]Row{}, map[RowID][]commit.Reference{}
+	for _, held := range commits {
+		for operation, err := range commit.ReadOperations(held.Body) {
+			if err != nil {
+				return nil, fmt.Errorf("commit %s: %w", held.Dot, err)
+			}
+			id := RowID{operation.Table, string(operation.Key)}
+			if rows[id] == nil {
+				rows[id] = Row{}
+			}
+			rows[id].addWrites(&held.Header, operation.Writes)
+			superseded[id] = append(superseded[id], operation.Supersedes...)
+		}
+	}
+	for id, row := range rows {
+		for _, reference := range superseded[id] {
+			row[reference.Column] = slices.DeleteFunc(row[reference.Column], func(version Version) bool { return version.ID == reference.ID })
+		}
+		for _, register := range row {
+			slices.SortFunc(register, func(left, right Version) int { return compareRanks(right, left) })
+		}
+	}
+	return rows, nil
+}
+
+func (r Row) addWrites(origin *commit.Header, writes []commit.Write) {
+	for _, write := range writes {
+		id, register := commit.VersionID{Dot: origin.Dot}, r[write.Column]
+		if len(register) > 0 && register[len(register)-1].Origin == origin {
+			id.Ordinal = register[len(register)-1].ID.Ordinal + 1
+		}
+		r[write.Column] = append(register, Version{write, id, origin})
+	}
+}
+
+// compareRanks orders versions by priority, clock and dot. Of one operation's writes the first is highest.
+func compareRanks(left, right Version) int {
+	return cmp.Or(cmp.Compare(left.Priority, right.Priority), cmp.Compare(left.getClock(), right.getClock()),
+		left.ID.Dot.Compare(right.ID.Dot), cmp.Compare(right.ID.Ordinal, left.ID.Ordinal))
+}
+
+// getClock returns zero for a presence version, whose rank must survive the loss of its clock to collection.
+func (v Version) getClock() causal.Clock {
+	if v.Column == commit.PresenceColumn {
+		return 0
+	}
+	return v.Origin.Clock
+}
+
+// decodePresence returns the values in a presence value: NULL for `deleted` or zero for `live`, and then
+// the key's collated columns as the author spelled them.
+func decodePresence(presence value.Value) (values []value.Value) {
+	if presence[0] != value.TagBytes {
+		return []value.Value{presence}
+	}
+	for reader := wire.NewReader(presence.GetPayload()); len(reader.Remaining()) > 0; {
+		values = append(values, value.Read(&reader))
+	}
+	return values
+}
+
+// IsDeletion reports whether write is `deleted`, at any priority.
+func IsDeletion(write commit.Write) bool {
+	return write.Column == commit.PresenceColumn && decodePresence(write.Value)[0].IsNull()
+}
+
+// IsEffectiveDeletion reports whether write is a `deleted` that hides its row.
+func IsEffectiveDeletion(write commit.Write) bool {
+	return IsDeletion(write) && write.Priority != commit.Pending
+}
+
+// IsShown reports whether the row has a presence version, and none that is an effective deletion.
+func (r Row) IsShown() bool {
+	presence := r[commit.PresenceColumn]
+	return len(presence) > 0 && !slices.ContainsFunc(presence, func(version Version) bool { return IsEffectiveDeletion(version.Write) })
+}
+
+func (r Row) computeValues(table *schema.Table, key []byte) []value.Value {
+	values := make([]value.Value, len(table.Columns))
+	for position, column := range table.Columns {
+		values[position] = r.computeValue(column)
+	}
+	spelling := decodePresence(r[commit.PresenceColumn][0].Value)[1:]
+	for _, position := range table.Primary.Positions {
+		column, length := table.Columns[position], value.GetKeyLength(key)
+		written, _ := value.DecodeKey(nil, key[:length])
+		if !column.Type.HasReversibleKey() {
+			written, spelling = spelling[0], spelling[1:]
+		}
+		values[position], key = convertIfFitting(column, written), key[length:]
+	}
+	table.ComputeGenerated(values)
+	return values
+}
+
+// computeValue returns what a column shows. A value that does not fit the column's type shows as NULL.
+func (r Row) computeValue(column *schema.Column) value.Value {
+	var candidates []value.Value
+	for _, version := range r[column.ID] {
+		converted, _ := column.Type.Coerce(version.Value)
+		candidates = append(candidates, converted)
+	}
+	switch {
+	case len(candidates) == 0:
+		return column.Fill
+	case column.MergesByMax:
+		return slices.MaxFunc(candidates, func(left, right value.Value) int {
+			return slices.Compare(column.Type.AppendKey(nil, left), column.Type.AppendKey(nil, right))
+		})
+	}
+	return candidates[0]
+}
+
+func convertIfFitting(column *schema.Column, written value.Value) value.Value {
+	if converted, fits := column.Type.Coerce(written); fits {
+		return converted
+	}
+	return written
+}
+
+// isLosing reports whether version holds another value than the highest version of its column.
+func (r Row) isLosing(column *schema.Column, version Version) bool {
+	return !column.MergesByMax && !slices.Equal(convertIfFitting(column, version.Value), convertIfFitting(column, r[column.ID][0].Value))
+}
