@@ -183,3 +183,19 @@ func FuzzReader(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkReadRecords(b *testing.B) {
+	table := newTable(b, "id CHAR(36) PRIMARY KEY, patient_id CHAR(36), visited_on DATE, fee INT, notes TEXT")
+	const uuid = "0004346a-e59f-4d52-b163-bef1d2deeb33"
+	content := "id,patient_id,visited_on,fee,notes\n" + strings.Repeat(uuid+","+uuid+",2026-02-13,117,\"Reports a mild cough, and continues\"\n", 10_000)
+	b.SetBytes(int64(len(content)))
+	for b.Loop() {
+		reader, err := NewCSVReader(strings.NewReader(content), table, ReadOptions{})
+		require.NoError(b, err)
+		for _, err := range reader.ReadRecords() {
+			if err != nil {
+				b.Fatal(err)
+			}
+		}
+	}
+}

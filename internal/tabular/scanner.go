@@ -65,6 +65,9 @@ func (s *scanner) scanField() (isQuoted, isLast bool, err error) {
 		}
 	}
 	for {
+		if !isQuoted {
+			s.copyBufferedText(s.delimiter)
+		}
 		character, err := s.readByte()
 		switch {
 		case errors.Is(err, io.EOF):
@@ -92,6 +95,7 @@ func (s *scanner) scanField() (isQuoted, isLast bool, err error) {
 
 func (s *scanner) scanQuotedText() error {
 	for startLine := s.line; ; {
+		s.copyBufferedText('"')
 		character, err := s.readByte()
 		switch {
 		case errors.Is(err, io.EOF):
@@ -105,6 +109,17 @@ func (s *scanner) scanQuotedText() error {
 		}
 		s.text = append(s.text, character)
 	}
+}
+
+// copyBufferedText moves the buffered bytes before the next terminator or line break to s.text at once.
+func (s *scanner) copyBufferedText(terminator byte) {
+	buffered, _ := s.input.Peek(s.input.Buffered())
+	length := 0
+	for length < len(buffered) && buffered[length] != terminator && buffered[length] > '\r' {
+		length++
+	}
+	s.text = append(s.text, buffered[:length]...)
+	_, _ = s.input.Discard(length)
 }
 
 func (s *scanner) readByte() (byte, error) {

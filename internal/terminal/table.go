@@ -40,7 +40,10 @@ func EscapeLines(text string) string {
 }
 
 func isUnsafe(character rune) bool {
-	return unicode.In(character, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
+	if character <= unicode.MaxLatin1 {
+		return unicode.IsControl(character)
+	}
+	return unicode.In(character, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
 }
 
 // maxAlignedRowCount bounds the rows that a Table holds. It aligns each such group separately.

@@ -36,6 +36,9 @@ func (t *Type) Encode(sqlValue any) (Value, error) {
 			return v, nil
 		}
 	}
+	if sqlValue == "0000" && t.baseType == sqltypes.Year {
+		return FromInteger(0), nil // go-mysql-server reads it as 2000
+	}
 	converted, err := t.convert(sqlValue)
 	if err != nil {
 		return nil, err

@@ -178,7 +178,12 @@ func (l *Load) addRecord(ctx *sql.Context, record Record, values []value.Value) 
 func (l *Load) convertField(column *schema.Column, record Record, fieldIndex int) (value.Value, error) {
 	switch {
 	case fieldIndex >= 0 && !record.Fields[fieldIndex].IsNull:
-		return encodeValue(column, record.Fields[fieldIndex].Text)
+		encoded, err := encodeValue(column, record.Fields[fieldIndex].Text)
+		if err != nil {
+			// go-mysql-server's own message prints long text as a list of bytes.
+			return nil, fmt.Errorf("%.80q does not fit type %s", record.Fields[fieldIndex].Text, column.Type)
+		}
+		return encoded, nil
 	case column.Hidden:
 		return l.keys.generateRowID(), nil
 	case column.AutoIncrement:
