@@ -30,7 +30,7 @@ type scenario struct {
 	// writerCount is the number of nodes that write, servers first.
 	writerCount, commitsPerSecond int
 	duration                      time.Duration
-	// hasFailure makes one server stop answering halfway through, without closing its connections.
+	// hasFailure makes one server stop answering after a second of load, without closing its connections.
 	hasFailure bool
 }
 
@@ -123,10 +123,10 @@ func main() {
 	var scenarios []scenario
 	for _, nodesPerServer := range []int{16, 1} {
 		for _, nodeCount := range []int{40, 160, 640} {
-			scenarios = append(scenarios, scenario{(nodeCount + nodesPerServer - 1) / nodesPerServer, nodeCount, nodeCount, 100, 20 * time.Second, false})
+			scenarios = append(scenarios, scenario{(nodeCount + nodesPerServer - 1) / nodesPerServer, nodeCount, nodeCount, 100, 5 * time.Second, false})
 		}
 	}
-	scenarios = append(scenarios, scenario{40, 160, 40, 12_000, 3 * time.Second, false}, scenario{40, 640, 40, 300, 20 * time.Second, true})
+	scenarios = append(scenarios, scenario{40, 160, 40, 12_000, 2 * time.Second, false}, scenario{40, 640, 40, 1000, 10 * time.Second, true})
 
 	rows := make([][2]string, len(scenarios))
 	var runs errgroup.Group

@@ -23,7 +23,7 @@ func newPull(shared *run) *pull {
 		p.nodes[index].MaxTaskDelay = maxStoreDelay
 	}
 	if p.hasFailure {
-		p.Schedule(p.duration/2, func() { p.nodes[failingServer].SetPaused(true) })
+		p.Schedule(2*time.Second, func() { p.nodes[failingServer].SetPaused(true) })
 	}
 	return p
 }

@@ -43,6 +43,9 @@ type Graph struct {
 	records   map[Epoch]EpochRecord
 	continued map[Dot]struct{}
 	tips      map[Epoch]uint64
+	// updates is a ring of the epochs of the last records that Update was given, of updateCount in all.
+	updates     [1024]Epoch
+	updateCount uint64
 }
 
 // NewGraph returns the graph of the empty commit set.
@@ -56,6 +59,8 @@ func (g *Graph) Update(records iter.Seq[EpochRecord]) {
 	defer g.mutex.Unlock()
 	for record := range records {
 		g.records[record.Epoch] = record
+		g.updates[g.updateCount%uint64(len(g.updates))] = record.Epoch
+		g.updateCount++
 		g.continued[record.Continues] = struct{}{}
 		g.updateTipLocked(record.Epoch)
 		g.updateTipLocked(record.Continues.Epoch)

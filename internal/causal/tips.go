@@ -2,6 +2,7 @@ package causal
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -15,6 +16,21 @@ func (g *Graph) ListTipRecords() []EpochRecord {
 	}
 	slices.SortFunc(records, func(left, right EpochRecord) int { return cmp.Compare(left.Epoch, right.Epoch) })
 	return records
+}
+
+// ListUpdates returns, as of one instant, at least the records that changed after the call that returned
+// cursor, in no particular order and possibly repeated. The first cursor is zero. A frequent caller pays
+// only for the changes.
+func (g *Graph) ListUpdates(cursor uint64) (records []EpochRecord, nextCursor uint64) {
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	if g.updateCount-cursor > uint64(len(g.updates)) {
+		return slices.Collect(maps.Values(g.records)), g.updateCount
+	}
+	for ; cursor < g.updateCount; cursor++ {
+		records = append(records, g.records[g.updates[cursor%uint64(len(g.updates))]])
+	}
+	return records, cursor
 }
 
 // ListMissing returns the commits of c that other lacks, ordered by epoch.

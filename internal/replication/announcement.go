@@ -14,42 +14,40 @@ import (
 // request the same ranges.
 type announcer struct {
 	isStale            bool // the graph may be ahead of Machine.local
+	graphCursor        uint64
 	unannouncedCount   uint64
 	nextAnnouncementAt time.Duration
 }
 
 func getFingerprint(record causal.EpochRecord) uint64 { return binary.BigEndian.Uint64(record.Hash[:]) }
 
-// refresh brings m.local up to the graph, in time proportional to the vector and the new epochs.
+func getTip(record causal.EpochRecord) Tip { return Tip{record.GetTip(), getFingerprint(record)} }
+
+// refresh brings m.local up to the graph, in time proportional to the change.
 func (m *Machine) refresh() {
+	var records []causal.EpochRecord
+	records, m.graphCursor = m.graph.ListUpdates(m.graphCursor)
 	m.isStale = false
-	records := m.graph.ListTipRecords()
-	m.tips = make([]Tip, len(records))
-	for index, record := range records {
-		m.tips[index] = Tip{record.GetTip(), getFingerprint(record)}
+	for _, record := range records {
 		if !m.local.Covers(record.GetTip()) {
-			m.addLocal(m.tips[index])
+			m.addLocal(getTip(record))
 		}
 	}
 }
 
-// addLocal extends m.local through tip and the commits that its epoch continues.
 func (m *Machine) addLocal(tip Tip) {
-	for !m.local.Covers(tip.Dot) {
-		previous := m.local[tip.Epoch]
-		for _, link := range m.links {
-			if link.hasHello {
-				link.unannounced[tip.Epoch] = tip
-			}
-			if link.held != nil {
-				link.setHeld(tip.Epoch, link.getHeld(tip.Epoch), tip.Sequence)
-			}
+	for _, link := range m.links {
+		if link.hasHello {
+			link.unannounced[tip.Epoch] = tip
 		}
-		m.local[tip.Epoch], m.unannouncedCount = tip.Sequence, m.unannouncedCount+tip.Sequence-previous
-		if m.requested[tip.Epoch] <= tip.Sequence {
-			delete(m.requested, tip.Epoch)
+		if link.held != nil {
+			link.setHeld(tip.Epoch, link.getHeld(tip.Epoch), tip.Sequence)
 		}
-		tip = Tip{Dot: m.getContinued(tip.Epoch)}
+	}
+	m.unannouncedCount += tip.Sequence - m.local[tip.Epoch]
+	m.local[tip.Epoch] = tip.Sequence
+	if m.requested[tip.Epoch] <= tip.Sequence {
+		delete(m.requested, tip.Epoch)
 	}
 }
 
@@ -107,7 +105,7 @@ func (l *Link) receiveAnnouncement(announcement *Announcement) error {
 func (m *Machine) checkFingerprints(link *Link, tips []Tip) error {
 	for _, tip := range tips {
 		record, _ := m.graph.GetRecord(tip.Epoch)
-		if record.Last == tip.Sequence && tip.Fingerprint != 0 && tip.Fingerprint != getFingerprint(record) {
+		if record.Last == tip.Sequence && tip.Fingerprint != getFingerprint(record) {
 			return fmt.Errorf("%w: %s and its peer hold different histories under commit ID %s; run verify on both",
 				store.ErrHashMismatch, link.options.Member, tip.Dot)
 		}

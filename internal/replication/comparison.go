@@ -24,9 +24,8 @@ type comparison struct {
 	roundTrip time.Duration
 	// offeredBaseline is the vector whose digest this side's Hello carried.
 	offeredBaseline []Tip
-	// sentTips and receivedTips are the two summaries.
-	sentTips, receivedTips []Tip
-	// awaitedHere and awaitedThere are the parts of those that may not have arrived yet.
+	receivedTips    []Tip
+	// awaitedHere and awaitedThere are the parts of the received and the sent summary that may not have arrived yet.
 	awaitedHere, awaitedThere []Tip
 	hasLostCommits            bool
 }
@@ -88,12 +87,18 @@ func (l *Link) receiveHello(hello *Hello) error {
 	}
 	m := l.machine
 	m.refresh()
-	l.hasHello, l.sentTips, l.awaitedThere = true, m.tips, m.tips
-	summary, previous := &Summary{Tips: m.tips}, m.getBaseline(l.options.Member)
-	if hello.Baseline != 0 && hello.Baseline == digestTips(previous.sent) {
-		summary = encodeDelta(previous.sent, m.tips)
+	var tips []Tip
+	for _, record := range m.graph.ListTipRecords() {
+		tips = append(tips, getTip(record))
 	}
-	previous.sent = m.tips
+	// The graph can change at any time. The second refresh makes m.local cover tips, and announces the rest.
+	l.hasHello, l.awaitedThere = true, tips
+	m.refresh()
+	summary, previous := &Summary{Tips: tips}, m.getBaseline(l.options.Member)
+	if hello.Baseline != 0 && hello.Baseline == digestTips(previous.sent) {
+		summary = encodeDelta(previous.sent, tips)
+	}
+	previous.sent = tips
 	l.send(summary)
 	return nil
 }

@@ -34,6 +34,11 @@ const (
 	// readAheadBytes is how much of a response is read from the store before it is sent.
 	readAheadBytes = 1 << 20
 
+	// maxSharedReadCount responses of up to maxSharedReadBytes are kept for other links that request the same
+	// commits: those of the last few announcements.
+	maxSharedReadCount = 8
+	maxSharedReadBytes = 256 << 10
+
 	// A batch closes at either limit. The store's cost per operation is flat from about 250,000 operations.
 	// One batch is applied while the next is decoded.
 	maxBatchOperationCount = 250_000

@@ -94,8 +94,7 @@ func (l *Link) GetConfirmed() causal.Vector {
 		return l.finalConfirmed
 	}
 	vector := causal.Vector{}
-	for _, tip := range l.machine.tips {
-		dot := tip.Dot
+	for _, dot := range l.machine.graph.GetVector() {
 		for !dot.IsZero() && l.getHeld(dot.Epoch) == 0 {
 			dot = l.machine.getContinued(dot.Epoch)
 		}

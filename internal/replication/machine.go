@@ -32,9 +32,8 @@ type Machine struct {
 	links        []*Link
 	totals       Counts
 
-	// local is the durable commit set as of the last refresh, and tips its version vector.
+	// local is the durable commit set as of the last refresh.
 	local causal.Coverage
-	tips  []Tip
 	announcer
 	confirmer
 	baselines []*baseline // least recently used first
@@ -47,6 +46,7 @@ type Machine struct {
 	partialItems  []*partialItem // oldest first
 	applier
 
+	sharedReads    []*sharedRead // oldest first
 	exports        []*export
 	snapshotImport *snapshotImport // nil unless a snapshot is being received
 }

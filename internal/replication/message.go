@@ -17,7 +17,7 @@ type Message interface {
 // Tip is the last commit that a node holds of one epoch.
 type Tip struct {
 	causal.Dot
-	// Fingerprint is the start of the commit's chain hash, or zero if the sender does not know it.
+	// Fingerprint is the start of the commit's chain hash.
 	Fingerprint uint64
 }
 

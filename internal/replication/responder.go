@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/causal"
-	"meshdb/internal/commit"
 	"meshdb/internal/store"
 )
 
@@ -107,7 +105,7 @@ func (l *Link) respond() {
 			l.sendData(current)
 		}
 		if !current.isExhausted && !current.isReading && current.queuedBytes < readAheadBytes && current.source.prepare(l) {
-			l.readItems(current)
+			l.readNextItem(current)
 		}
 		if !current.isExhausted || len(current.items) > 0 {
 			return
@@ -134,8 +132,8 @@ func (l *Link) sendData(current *response) {
 	}
 }
 
-// readItems reads one item. The next is read while it is sent.
-func (l *Link) readItems(current *response) {
+// readNextItem reads one item. The next is read while it is sent.
+func (l *Link) readNextItem(current *response) {
 	var next item
 	var isLast bool
 	var err error
@@ -156,54 +154,4 @@ func (l *Link) readItems(current *response) {
 			current.queuedBytes += len(next.bytes)
 		}
 	})
-}
-
-// logSource reads the segments of a LogRequest. It holds a view from its first item to its last.
-type logSource struct {
-	replica        Replica
-	ranges         []causal.Range
-	remainingCount int64
-	next           func() (*commit.Segment, error, bool)
-	stop           func()
-}
-
-var errStopped = errors.New("the response was dropped")
-
-func (*logSource) prepare(*Link) bool { return true }
-
-func (*logSource) finishReading() {}
-
-func (s *logSource) iterateSegments(yield func(*commit.Segment, error) bool) {
-	err := s.replica.ReadSegments(s.ranges, func(segment *commit.Segment) error {
-		if !yield(segment, nil) {
-			return errStopped
-		}
-		return nil
-	})
-	if !errors.Is(err, errStopped) {
-		yield(nil, errors.Join(err, errors.New("the log ends before the requested commits")))
-	}
-}
-
-func (s *logSource) readItem(context.Context) (item, bool, error) {
-	if s.next == nil {
-		s.next, s.stop = iter.Pull2(s.iterateSegments)
-		s.remainingCount = causal.CountCommits(s.ranges)
-	}
-	segment, err, _ := s.next()
-	if err != nil {
-		return item{}, false, err
-	}
-	size, err := segment.DecodeSize()
-	if s.remainingCount -= int64(size.CommitCount); s.remainingCount == 0 {
-		s.stop()
-		s.stop = nil
-	}
-	return newItem(EncodeSegment(segment), int64(size.CommitCount)), s.remainingCount == 0, err
-}
-
-func (s *logSource) release(m *Machine) {
-	if s.stop != nil {
-		m.startTask(func(context.Context) { s.stop() }, func() {})
-	}
 }

@@ -215,3 +215,14 @@ func TestRunsAreDeterministic(t *testing.T) {
 	}
 	require.Equal(t, describeRun(), describeRun())
 }
+
+func TestEqualRequestsShareOneRead(t *testing.T) {
+	f := newFleet(t, 1, 16)
+	for laptop := 1; laptop < len(f.nodes); laptop++ {
+		f.link(laptop, 0, localPath)
+	}
+	f.Run(time.Second)
+	f.write(0, 10, 100)
+	f.requireConvergence(time.Second)
+	require.Equal(t, 1, f.nodes[0].ReadCount)
+}

@@ -25,6 +25,8 @@ type MemoryReplica struct {
 	OnApply func(added []*commit.Commit) error
 	// Confirmed is all that Confirm was called with.
 	Confirmed causal.Coverage
+	// ReadCount counts the calls of ReadSegments.
+	ReadCount int
 
 	name      string
 	random    *rand.Rand
@@ -133,6 +135,7 @@ func (r *MemoryReplica) Apply(_ context.Context, batches []commit.Batch) (result
 
 // ReadSegments implements replication.Replica.
 func (r *MemoryReplica) ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) error {
+	r.ReadCount++
 	var positions []int
 	for _, selected := range ranges {
 		if selected.Last > uint64(len(r.positions[selected.Epoch])) {

@@ -1,0 +1,105 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+)
+
+// sharedRead is the response to one set of ranges. All of a clinic's laptops answer an announcement with the
+// same request, and recent commits must be encoded for it, so the first read serves the others.
+type sharedRead struct {
+	ranges []causal.Range
+	isDone bool
+	// whole is nil unless the response is one small item.
+	whole *item
+}
+
+// logSource reads the segments of a LogRequest. It holds a view from its first item to its last.
+type logSource struct {
+	replica Replica
+	ranges  []causal.Range
+	shared  *sharedRead
+	// whole is the whole response, if another source has read it or it is fit for sharing.
+	whole *item
+
+	remainingCount int64
+	next           func() (*commit.Segment, error, bool)
+	stop           func()
+}
+
+var errStopped = errors.New("the response was dropped")
+
+func (s *logSource) prepare(link *Link) bool {
+	if s.shared != nil {
+		return true
+	}
+	m := link.machine
+	index := slices.IndexFunc(m.sharedReads, func(shared *sharedRead) bool { return slices.Equal(shared.ranges, s.ranges) })
+	if index < 0 {
+		s.shared = &sharedRead{ranges: s.ranges}
+		m.sharedReads = append(slices.Delete(m.sharedReads, 0, max(0, len(m.sharedReads)+1-maxSharedReadCount)), s.shared)
+	} else if m.sharedReads[index].isDone {
+		s.shared, s.whole = m.sharedReads[index], m.sharedReads[index].whole
+	}
+	return s.shared != nil
+}
+
+func (s *logSource) finishReading() {
+	if !s.shared.isDone {
+		s.shared.isDone, s.shared.whole = true, s.whole
+	}
+}
+
+func (s *logSource) iterateSegments(yield func(*commit.Segment, error) bool) {
+	err := s.replica.ReadSegments(s.ranges, func(segment *commit.Segment) error {
+		if !yield(segment, nil) {
+			return errStopped
+		}
+		return nil
+	})
+	if err == nil {
+		err = errors.New("the log ends before the requested commits")
+	}
+	if !errors.Is(err, errStopped) {
+		yield(nil, err)
+	}
+}
+
+func (s *logSource) readItem(context.Context) (item, bool, error) {
+	if s.whole != nil {
+		return *s.whole, true, nil
+	}
+	isFirst := s.next == nil
+	if isFirst {
+		s.next, s.stop = iter.Pull2(s.iterateSegments)
+		s.remainingCount = causal.CountCommits(s.ranges)
+	}
+	segment, err, _ := s.next()
+	if err != nil {
+		return item{}, false, err
+	}
+	size, err := segment.DecodeSize()
+	if err != nil {
+		return item{}, false, err
+	}
+	next := newItem(EncodeSegment(segment), int64(size.CommitCount))
+	if s.remainingCount -= next.commitCount; s.remainingCount > 0 {
+		return next, false, nil
+	}
+	s.stop()
+	if s.stop = nil; isFirst && len(next.bytes) <= maxSharedReadBytes {
+		s.whole = &next
+	}
+	return next, true, nil
+}
+
+func (s *logSource) release(m *Machine) {
+	if s.stop != nil {
+		m.startTask(func(context.Context) { s.stop() }, func() {})
+	}
+}
