@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
@@ -13,7 +14,7 @@ import (
 	"meshdb/internal/store"
 )
 
-// Dependent is a row outside the change set that refers to a row that the plan changes.
+// Dependent is a row that refers to a row that the plan changes.
 type Dependent struct {
 	ForeignKey          *schema.ForeignKey
 	ChildKey, ParentKey []byte
@@ -42,10 +43,13 @@ func (p *Plan) FindDependents(ctx context.Context, since causal.Clock) ([]Depend
 	err := RunParallel(ctx, len(p.chunks), func(index int) error {
 		return p.visitChildren(&p.chunks[index], (*plannedRow).isChangedParent, func(key *schema.ForeignKey, parent *plannedRow, childKey []byte, children *store.RowReader) (bool, error) {
 			child, err := children.GetRow(childKey)
-			if err == nil {
-				found[index] = p.appendDependent(found[index], key, parent, childKey, child, since)
+			if err != nil {
+				return false, err
 			}
-			return true, err
+			if stamp := GetReferenceStamp(key, child); stamp.Clock > since {
+				found[index] = p.appendDependent(found[index], Dependent{ForeignKey: key, ChildKey: bytes.Clone(childKey), Commit: stamp.Dot}, parent)
+			}
+			return true, nil
 		})
 	})
 	return sortDependents(found), err
@@ -53,49 +57,67 @@ func (p *Plan) FindDependents(ctx context.Context, since causal.Clock) ([]Depend
 
 // FindDependentsIn is FindDependents among the rows that commits wrote. It reads only those rows.
 func (p *Plan) FindDependentsIn(ctx context.Context, commits []commit.Commit, since causal.Clock) ([]Dependent, error) {
-	parents, chunks := p.indexParents((*plannedRow).isChangedParent), GroupByRow(commits)
-	found := make([][]Dependent, len(chunks))
+	chunks := GroupByRow(commits)
+	var mutex sync.Mutex
+	candidates := map[referenceTarget][]Dependent{}
 	err := RunParallel(ctx, len(chunks), func(index int) error {
-		table := p.set.Tables[chunks[index].Table]
-		if len(table.ForeignKeys) == 0 {
-			return nil
-		}
-		children := p.view.NewRowReader(table.ID)
-		defer children.Close()
-		var projection merge.Projection
-		for _, row := range chunks[index].Rows {
-			child, err := children.GetRow(row.Key)
-			if err != nil {
-				return err
+		return p.visitReferences(chunks[index], func(key *schema.ForeignKey, reference string, childKey []byte, child *merge.Row) {
+			if stamp := GetReferenceStamp(key, child); stamp.Clock > since {
+				mutex.Lock()
+				defer mutex.Unlock()
+				target := referenceTarget{key.ParentIndex, reference}
+				candidates[target] = append(candidates[target], Dependent{ForeignKey: key, ChildKey: childKey, Commit: stamp.Dot})
 			}
-			values, err := projection.GetValues(table, row.Key, child)
-			if err != nil {
-				return err
-			} else if values == nil {
-				continue
-			}
-			for _, key := range table.ForeignKeys {
-				for _, parent := range parents[referenceTarget{key.ParentIndex, EncodeReference(key, values)}] {
-					found[index] = p.appendDependent(found[index], key, parent, row.Key, child, since)
-				}
-			}
-		}
-		return nil
+		})
 	})
-	return sortDependents(found), err
+	if err != nil || len(candidates) == 0 {
+		return nil, err
+	}
+	var found []Dependent
+	p.visitTargets((*plannedRow).isChangedParent, func(target referenceTarget, parent *plannedRow) {
+		for _, candidate := range candidates[target] {
+			found = p.appendDependent(found, candidate, parent)
+		}
+	})
+	return sortDependents([][]Dependent{found}), nil
 }
 
-func (p *Plan) appendDependent(found []Dependent, key *schema.ForeignKey, parent *plannedRow, childKey []byte, child *merge.Row, since causal.Clock) []Dependent {
-	stamp := GetReferenceStamp(key, child)
-	if stamp.Clock <= since {
-		return found
+// visitReferences calls visit for each reference that a row of chunk shows.
+func (p *Plan) visitReferences(chunk Chunk, visit func(key *schema.ForeignKey, reference string, childKey []byte, child *merge.Row)) error {
+	table := p.set.Tables[chunk.Table]
+	if len(table.ForeignKeys) == 0 {
+		return nil
 	}
-	// The change set decides about a reference that it changes itself.
-	if planned := p.findRow(key.Child.ID, childKey); planned != nil &&
+	children := p.view.NewRowReader(table.ID)
+	defer children.Close()
+	var projection merge.Projection
+	for _, row := range chunk.Rows {
+		child, err := children.GetRow(row.Key)
+		if err != nil {
+			return err
+		}
+		values, err := projection.GetValues(table, row.Key, child)
+		if err != nil {
+			return err
+		} else if values == nil {
+			continue
+		}
+		for _, key := range table.ForeignKeys {
+			visit(key, EncodeReference(key, values), row.Key, child)
+		}
+	}
+	return nil
+}
+
+// appendDependent appends candidate as a child of parent, unless the plan itself removes that reference.
+func (p *Plan) appendDependent(found []Dependent, candidate Dependent, parent *plannedRow) []Dependent {
+	key := candidate.ForeignKey
+	if planned := p.findRow(key.Child.ID, candidate.ChildKey); planned != nil &&
 		(!planned.isShown || !slices.Contains(parent.referenced, planned.references[slices.Index(key.Child.ForeignKeys, key)])) {
 		return found
 	}
-	return append(found, Dependent{key, bytes.Clone(childKey), parent.Key, stamp.Dot})
+	candidate.ParentKey = parent.Key
+	return append(found, candidate)
 }
 
 func sortDependents(parts [][]Dependent) []Dependent {

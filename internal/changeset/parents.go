@@ -16,9 +16,8 @@ type referenceTarget struct {
 	value string
 }
 
-// indexParents returns the planned rows for which isSelected is true, by the values that refer to them.
-func (p *Plan) indexParents(isSelected func(*plannedRow) bool) map[referenceTarget][]*plannedRow {
-	parents := map[referenceTarget][]*plannedRow{}
+// visitTargets calls visit with each value that can refer to a planned row for which isSelected is true.
+func (p *Plan) visitTargets(isSelected func(*plannedRow) bool, visit func(referenceTarget, *plannedRow)) {
 	for _, chunk := range p.chunks {
 		for position := range chunk.rows {
 			row := &chunk.rows[position]
@@ -28,55 +27,44 @@ func (p *Plan) indexParents(isSelected func(*plannedRow) bool) map[referenceTarg
 			for index, referenced := range row.referenced {
 				keys := chunk.table.ReferencedBy
 				if referenced != "" && (index == 0 || !haveSameTarget(keys[index], keys[index-1])) {
-					target := referenceTarget{keys[index].ParentIndex, referenced}
-					parents[target] = append(parents[target], row)
+					visit(referenceTarget{keys[index].ParentIndex, referenced}, row)
 				}
 			}
 		}
 	}
-	return parents
 }
 
 // keepReferencedParents turns the deletion of each row that a shown child would refer to into a pending
 // one. Such a row stays shown, and can in turn keep its own parents.
 func (p *Plan) keepReferencedParents(ctx context.Context) (err error) {
-	deleted := p.indexParents((*plannedRow).isDeleted)
+	deleted := p.indexDeletedParents()
 	if len(deleted) == 0 {
 		return nil
 	}
 	required, err := p.findTargetsOfUnplannedChildren(ctx)
-	if err := errors.Join(err, p.removeHeldTargets(deleted)); err != nil {
-		return err
-	}
-	var kept []*plannedRow
-	keepTarget := func(target referenceTarget) {
-		kept = append(kept, deleted[target]...)
-		delete(deleted, target)
-	}
-	keepParents := func(child *plannedRow) {
+	requireParents := func(child *plannedRow) {
 		for index, reference := range child.references {
-			keepTarget(referenceTarget{child.table.ForeignKeys[index].ParentIndex, reference})
+			if target := (referenceTarget{child.table.ForeignKeys[index].ParentIndex, reference}); deleted[target] != nil {
+				required = append(required, target)
+			}
 		}
-	}
-	for _, target := range required {
-		keepTarget(target)
 	}
 	for _, chunk := range p.chunks {
 		for index := range chunk.rows {
-			keepParents(&chunk.rows[index])
+			requireParents(&chunk.rows[index])
 		}
 	}
 	planners := map[commit.TableID]*rowPlanner{}
-	for next := 0; next < len(kept) && err == nil; next++ {
-		row := kept[next]
-		if !row.isDeleted() {
-			continue
+	for next := 0; next < len(required) && err == nil; next++ {
+		var parents []*plannedRow
+		parents, err = p.takeLastHolders(deleted, required[next])
+		for _, parent := range parents {
+			if planners[parent.table.ID] == nil {
+				planners[parent.table.ID] = p.newRowPlanner(parent.table)
+			}
+			err = errors.Join(err, planners[parent.table.ID].planRow(parent, true))
+			requireParents(parent)
 		}
-		if planners[row.table.ID] == nil {
-			planners[row.table.ID] = p.newRowPlanner(row.table)
-		}
-		err = planners[row.table.ID].planRow(row, true)
-		keepParents(row)
 	}
 	for _, planner := range planners {
 		planner.close(&err)
@@ -84,31 +72,39 @@ func (p *Plan) keepReferencedParents(ctx context.Context) (err error) {
 	return err
 }
 
-// removeHeldTargets removes from deleted the values that a shown row holds afterwards. Unlike a primary key,
-// a UNIQUE value can move to another row, or be shared with one.
-func (p *Plan) removeHeldTargets(deleted map[referenceTarget][]*plannedRow) (err error) {
+// indexDeletedParents returns the deleted rows by each value that no planned row holds afterwards. Unlike a
+// primary key, a UNIQUE value can move to another row.
+func (p *Plan) indexDeletedParents() map[referenceTarget][]*plannedRow {
+	deleted := map[referenceTarget][]*plannedRow{}
+	p.visitTargets((*plannedRow).isDeleted, func(target referenceTarget, row *plannedRow) { deleted[target] = append(deleted[target], row) })
 	for _, chunk := range p.chunks {
 		for keyIndex, key := range chunk.table.ReferencedBy {
-			if RefersToPrimaryKey(key) {
-				continue
-			}
-			holders := p.view.NewIndexReader(key.Parent, key.ParentIndex)
-			for index := range chunk.rows {
+			for index := 0; index < len(chunk.rows) && len(deleted) > 0 && !RefersToPrimaryKey(key); index++ {
 				if row := &chunk.rows[index]; row.isShown {
 					delete(deleted, referenceTarget{key.ParentIndex, row.referencedAfter[keyIndex]})
-				} else if row.wasShown && row.referenced[keyIndex] != "" {
-					for holder := range holders.FindRows([]byte(row.referenced[keyIndex])) {
-						if p.findRow(key.Parent.ID, holder) == nil {
-							delete(deleted, referenceTarget{key.ParentIndex, row.referenced[keyIndex]})
-							break
-						}
-					}
 				}
 			}
-			err = errors.Join(err, holders.Close())
 		}
 	}
-	return err
+	return deleted
+}
+
+// takeLastHolders removes target from deleted and returns its rows, unless a row outside the change set
+// shares the value with them.
+func (p *Plan) takeLastHolders(deleted map[referenceTarget][]*plannedRow, target referenceTarget) ([]*plannedRow, error) {
+	holders := deleted[target]
+	delete(deleted, target)
+	if len(holders) == 0 || target.index == holders[0].table.Primary && target.value == string(holders[0].Key) {
+		return holders, nil
+	}
+	table := holders[0].table
+	err := p.view.FindRows(table, target.index, []byte(target.value), func(key []byte) error {
+		if p.findRow(table.ID, key) == nil {
+			holders = nil
+		}
+		return nil
+	})
+	return holders, err
 }
 
 // findTargetsOfUnplannedChildren returns the values of deleted rows that a child outside the change set refers to.

@@ -189,18 +189,23 @@ func newRevertEditor(before, after *schema.Table) *revertEditor {
 }
 
 func (e *revertEditor) EditRow(draft *merge.Draft, changed *changeset.Row, stored *merge.Row, rows *store.RowReader) error {
-	records, err := rows.GetHistory(changed.Key, stored)
-	if err != nil {
-		return err
-	}
-	timeline := merge.NewTimeline(stored, records)
+	var timeline merge.Timeline // read only if an effect is not inline
 	for index := range changed.Operations {
 		if err := changed.Operations[index].Decode(&e.operation); err != nil {
 			return err
 		}
 		e.operation.Supersedes = slices.DeleteFunc(e.operation.Supersedes, func(reference commit.Reference) bool { return slices.Contains(e.dropped, reference.Column) })
-		if err := timeline.LoadEffect(&e.effect, &e.operation, merge.GetStamp(changed.Operations[index].Header)); err != nil {
-			return classifyContentError(err, e.table)
+		if stamp := merge.GetStamp(changed.Operations[index].Header); !e.effect.LoadInline(stored, &e.operation, stamp) {
+			if timeline.GetRow() == nil {
+				records, err := rows.GetHistory(changed.Key, stored)
+				if err != nil {
+					return err
+				}
+				timeline = merge.NewTimeline(stored, records)
+			}
+			if err := timeline.LoadEffect(&e.effect, &e.operation, stamp); err != nil {
+				return classifyContentError(err, e.table)
+			}
 		}
 		draft.Revert(&e.effect)
 	}

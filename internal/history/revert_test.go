@@ -184,6 +184,17 @@ func TestRevertKeepsAncestorsOfEditedRow(t *testing.T) {
 	require.Len(t, clinic.ListRows("visits"), 4)
 }
 
+func TestRevertDeletesParentWhoseUniqueValueAnotherRowHolds(t *testing.T) {
+	clinic, laptop := ht.NewClinic(t)
+	duplicate := ht.Insert(laptop, "patients", 4, "Cyrus", nil, "C")
+	ht.Insert(clinic, "patients", 3, "Cy", nil, "C")
+	ht.Insert(clinic, "invoices", 1, "C", 10, 0)
+	ht.Sync(t, clinic, laptop)
+	ht.Revert(t, clinic, duplicate)
+	require.Len(t, clinic.ListRows("patients"), 3)
+	require.Empty(t, clinic.DescribeConflicts())
+}
+
 func TestRevertChainAndRefusals(t *testing.T) {
 	clinic, laptop := ht.NewClinic(t)
 	before := ht.ListAllRows(clinic)

@@ -8,6 +8,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/wire"
 )
 
 // ErrContentCollected reports a prior value that garbage collection removed, or that this node never held.
@@ -25,6 +26,33 @@ func (e *Effect) IsInsertion() bool {
 	written := e.Written.GetPresence()
 	return len(written) > 0 && written[0].Priority != commit.Pending && !e.Written.IsDeleted() && !e.Superseded.IsShown()
 }
+
+func (e *Effect) start(operation *commit.Operation, stamp Stamp) {
+	e.Stamp = stamp
+	e.Superseded.Reset()
+	e.Written.Reset()
+	e.Written.Apply(&commit.Operation{Writes: operation.Writes}, stamp)
+}
+
+// LoadInline is Timeline.LoadEffect for the usual case, in which the operation's whole record is inside the
+// stored row. It allocates nothing, and returns false if the timeline is needed.
+func (e *Effect) LoadInline(row *Row, operation *commit.Operation, stamp Stamp) bool {
+	e.start(operation, stamp)
+	if len(operation.Supersedes) == 0 {
+		return true
+	}
+	for reader := wire.NewReader(row.History.stored); len(reader.Remaining()) > 0; {
+		by := readStamp(&reader)
+		versions := readVersions(&reader, e.Superseded.Versions[:0], true)
+		if e.Superseded.Versions = versions; by.Dot == stamp.Dot && reader.Err() == nil {
+			sortVersions(versions)
+			return len(versions) == len(operation.Supersedes) && !slices.ContainsFunc(versions, lacksValue)
+		}
+	}
+	return false
+}
+
+func lacksValue(version Version) bool { return version.Value == nil }
 
 // Timeline is a row together with its retained history.
 type Timeline struct {
@@ -90,10 +118,8 @@ func sortVersions(versions []Version) {
 // LoadEffect sets effect to that of an applied operation, reusing its capacity. With ErrContentCollected,
 // the effect is still set, but lacks some superseded versions.
 func (t *Timeline) LoadEffect(effect *Effect, operation *commit.Operation, stamp Stamp) error {
-	effect.Stamp = stamp
-	effect.Written.Reset()
-	effect.Written.Apply(&commit.Operation{Writes: operation.Writes}, stamp)
-	superseded := effect.Superseded.Versions[:0]
+	effect.start(operation, stamp)
+	superseded := effect.Superseded.Versions
 	if record := t.findRecord(stamp.Dot); record != nil && len(record.Versions) == len(operation.Supersedes) {
 		superseded, _ = t.appendCompleted(superseded, record)
 	} else {
@@ -161,7 +187,7 @@ func (t *Timeline) Rewind(past *Row, isUndone func(causal.Dot) bool) error {
 		if !isComplete {
 			return ErrContentCollected
 		}
-		hasConcurrentRecords = hasConcurrentRecords || slices.ContainsFunc(record.Versions, func(version Version) bool { return version.Value == nil })
+		hasConcurrentRecords = hasConcurrentRecords || slices.ContainsFunc(record.Versions, lacksValue)
 	}
 	// A version that an undone commit superseded stays superseded if a remaining commit did so too.
 	var stillSuperseded map[commit.Reference]bool

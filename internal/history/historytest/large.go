@@ -3,6 +3,7 @@ package historytest
 import (
 	"context"
 	"fmt"
+	"runtime/pprof"
 	"slices"
 	"sync"
 	"testing"
@@ -69,7 +70,8 @@ func SetPhones(node *storetest.Node, rowCount int, phone string) causal.Dot {
 }
 
 // RunUnderLoad times b.N calls of the function that prepare returns, while clinic takes 300 edits a second.
-// It reports the longest wait of an edit, counted from when the edit was due.
+// It reports the longest wait of an edit, counted from when the edit was due. The calls have the profile label
+// "benchmark".
 func RunUnderLoad(b *testing.B, clinic *storetest.Node, prepare func(iteration int) func()) {
 	var waits []time.Duration
 	b.ResetTimer()
@@ -91,7 +93,7 @@ func RunUnderLoad(b *testing.B, clinic *storetest.Node, prepare func(iteration i
 			}
 		})
 		b.StartTimer()
-		measured()
+		pprof.Do(ctx, pprof.Labels("benchmark", b.Name()), func(context.Context) { measured() })
 		b.StopTimer()
 		stop()
 		editor.Wait()
