@@ -130,7 +130,7 @@ func (d *Draft) revertUpdate(target *Effect) {
 
 	isExpected := func(version *Version) bool { return version.Dot == target.Dot || version.Kind == commit.KindRevert }
 	written, superseded := target.Written.GetPresence(), target.Superseded.GetPresence()
-	if len(written) > 0 && written[0].IsDeletion() != isDeleted {
+	if slices.ContainsFunc(written, func(version Version) bool { return version.IsDeletion() != isDeleted }) {
 		d.supersede(func(version *Version) bool {
 			return !isColumn(version.Column) && version.Priority == commit.Pending && version.IsDeletion() != isDeleted &&
 				(version.Dot == target.Dot || version.isDrafted())
