@@ -33,16 +33,24 @@ type cluster struct {
 	nodes  []*node
 	paths  PathCounts
 	trace  []string
+	// connections holds those of which at least one end is open.
+	connections []*connection
 }
 
-// newCluster returns nodeCount nodes that hold workload.Schema. If the test fails, it logs the steps.
-func newCluster(t testing.TB, seed uint64, nodeCount int) *cluster {
+// newEmptyCluster returns a cluster without nodes. If the test fails, it logs the steps.
+func newEmptyCluster(t testing.TB, seed uint64) *cluster {
 	c := &cluster{checker: newChecker(t), random: rand.New(rand.NewPCG(seed, seed)), paths: PathCounts{}}
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("steps of seed %d:\n%s", seed, strings.Join(c.trace, "\n"))
 		}
 	})
+	return c
+}
+
+// newCluster returns nodeCount nodes that hold workload.Schema.
+func newCluster(t testing.TB, seed uint64, nodeCount int) *cluster {
+	c := newEmptyCluster(t, seed)
 	first := c.addNode("n0", vfs.NewCrashableMem())
 	first.ChangeSchema(workload.Schema)
 	first.checkState()

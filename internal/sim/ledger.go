@@ -47,16 +47,6 @@ func getCoverage(source *store.Store) causal.Coverage {
 	return coverage
 }
 
-// subtractCoverage returns the commits of coverage that other lacks.
-func subtractCoverage(coverage, other causal.Coverage) (ranges []causal.Range) {
-	for _, epoch := range slices.Sorted(maps.Keys(coverage)) {
-		if coverage[epoch] > other[epoch] {
-			ranges = append(ranges, causal.Range{Epoch: epoch, First: other[epoch] + 1, Last: coverage[epoch]})
-		}
-	}
-	return ranges
-}
-
 func addCoverage(coverage, added causal.Coverage) {
 	for epoch, last := range added {
 		coverage.Add(causal.Dot{Epoch: epoch, Sequence: last})
@@ -75,7 +65,7 @@ func formatCoverage(coverage causal.Coverage) string {
 func (l *ledger) recordCommits(source *store.Store) []*commit.Commit {
 	view := source.AcquireView()
 	defer view.Release()
-	added, err := view.ReadCommits(context.Background(), subtractCoverage(getCoverage(source), l.coverage))
+	added, err := view.ReadCommits(context.Background(), getCoverage(source).ListMissing(l.coverage))
 	require.NoError(l.t, err)
 	for index := range added {
 		l.addCommit(&added[index])

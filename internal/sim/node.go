@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -10,9 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/causal"
 	"meshdb/internal/commit"
-	"meshdb/internal/sim/reference"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
@@ -23,13 +20,12 @@ const smallCommitRowCount = 2
 
 // node is one machine of a cluster.
 type node struct {
-	*storetest.Node
-	*cluster
-	// label names the machine in the trace. After a disk is cloned, two machines have one member name.
-	label       string
+	replica
+	syncProcess
+	branchProcess
 	clockOffset time.Duration
-	// durable holds the commits that the disk has shown or acknowledged.
-	durable causal.Coverage
+	// backup is an earlier image of the disk, or nil.
+	backup *diskImage
 	// pending is a transaction that has read its snapshot and commits in a later step.
 	pending *transaction
 	// concurrentCommitCount is the number of local commits to make inside the next merge job.
@@ -38,7 +34,10 @@ type node struct {
 
 // addNode starts a machine on disk. Its limits are random, so that a few rows can take the paths of millions.
 func (c *cluster) addNode(name string, disk *vfs.MemFS) *node {
-	n := &node{cluster: c, label: fmt.Sprintf("%s#%d", name, len(c.nodes)), durable: causal.Coverage{}}
+	n := &node{replica: replica{cluster: c, label: name}}
+	for slices.ContainsFunc(c.nodes, func(other *node) bool { return other.label == n.label }) {
+		n.label += "-clone"
+	}
 	n.Node = storetest.OpenNode(c.t, name, disk, func(options *store.Options) {
 		options.Random = c.drawStream()
 		options.Now = func() time.Time { return startTime.Add(c.now + n.clockOffset) }
@@ -53,20 +52,16 @@ func (c *cluster) addNode(name string, disk *vfs.MemFS) *node {
 	return n
 }
 
-func (n *node) logStep(format string, arguments ...any) {
-	n.trace = append(n.trace, n.label+": "+fmt.Sprintf(format, arguments...))
-}
-
-// checkState records the node's new commits, and checks the promises.
-func (n *node) checkState() {
-	for _, made := range n.recordCommits(n.Store) {
-		n.logStep("made %s commit %s with %d operations", made.Kind, made.Dot, made.OperationCount)
-		n.checkNewCommit(made, n.durable)
+// advancePendingTransaction begins a transaction, or commits the one that began in an earlier step.
+func (n *node) advancePendingTransaction() {
+	if begun := n.pending; begun != nil {
+		n.pending = nil
+		n.commitTransaction(begun)
+	} else {
+		n.logStep("begin")
+		n.pending = n.beginTransaction(2)
 	}
-	n.durable = n.checkStore(n.Store, n.durable)
 }
-
-func (n *node) getCurrentState() *reference.State { return n.getState(n.durable) }
 
 // runInsideMergeJob makes the local commits that the job must replay on top of its result.
 func (n *node) runInsideMergeJob() {
@@ -86,31 +81,15 @@ func (n *node) runInsideMergeJob() {
 	}
 }
 
-// stopProcess releases all that holds the store open.
+// stopProcess releases all that holds the store open. Peers hear nothing of it.
 func (n *node) stopProcess() {
 	n.concurrentCommitCount = 0
 	if n.pending != nil {
 		n.pending.Rollback()
 		n.pending = nil
 	}
-}
-
-// restartOn restarts the node on disk, which must hold the commits in n.durable.
-func (n *node) restartOn(disk *vfs.MemFS) {
-	n.stopProcess()
-	n.Restore(disk)
-	n.checkState()
-}
-
-func (n *node) restart() {
-	n.logStep("restart")
-	n.restartOn(n.Disk)
-}
-
-func (n *node) cutPower() {
-	n.logStep("power loss")
-	n.paths["power loss"]++
-	n.restartOn(n.CopyDisk())
+	n.stopSync()
+	n.closeBranches()
 }
 
 // pullAll takes what source has without a connection, as a bundle file does.
@@ -119,7 +98,9 @@ func (n *node) pullAll(source *node) {
 	if len(n.durable) > 0 && source.NeedsStateSync(n.durable) {
 		n.paths["state sync into a node with data"]++
 	}
-	n.CatchUp(source.Node)
+	if len(source.durable) > 0 {
+		n.CatchUp(source.Node)
+	}
 	n.checkState()
 }
 

@@ -69,7 +69,7 @@ func (n *node) deliverInRandomOrder(coverage causal.Coverage, hasLocalCommits bo
 func (c *cluster) shuffleCausally(commits []*commit.Commit) (ordered []*commit.Commit) {
 	for delivered := (causal.Coverage{}); len(ordered) < len(commits); {
 		ready := slices.DeleteFunc(slices.Clone(commits), func(held *commit.Commit) bool {
-			return delivered.Covers(held.Dot) || len(subtractCoverage(c.ancestors[held.Dot], delivered)) > 0
+			return delivered.Covers(held.Dot) || len(c.ancestors[held.Dot].ListMissing(delivered)) > 0
 		})
 		next := chooseItem(c.random, ready...)
 		ordered = append(ordered, next)

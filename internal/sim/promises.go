@@ -62,7 +62,7 @@ func labelFailures(promise string, failures []string) []string {
 }
 
 func findLostCommits(durable, coverage causal.Coverage) (failures []string) {
-	for _, lost := range subtractCoverage(durable, coverage) {
+	for _, lost := range durable.ListMissing(coverage) {
 		failures = append(failures, fmt.Sprintf("commits %s through %d are missing", causal.Dot{Epoch: lost.Epoch, Sequence: lost.First}, lost.Last))
 	}
 	return failures
@@ -84,7 +84,7 @@ func (c *checker) findMissingDependencies(coverage causal.Coverage) (failures []
 		if !c.coverage.Covers(tip) {
 			failures = append(failures, fmt.Sprintf("no node made commit %s", tip))
 		}
-		if missing := subtractCoverage(c.ancestors[tip], coverage); len(missing) > 0 {
+		if missing := c.ancestors[tip].ListMissing(coverage); len(missing) > 0 {
 			failures = append(failures, fmt.Sprintf("commit %s is applied without its ancestors %v", tip, missing))
 		}
 	}
@@ -106,16 +106,13 @@ func (c *checker) findResurrectedRows(coverage causal.Coverage, actual reference
 }
 
 // checkNewCommit fails the test unless a commit depends on all that its node held, and supersedes only
-// versions that its node had.
+// versions of its ancestors.
 func (c *checker) checkNewCommit(made *commit.Commit, held causal.Coverage) {
-	require.Empty(c.t, subtractCoverage(held, c.ancestors[made.Dot]), "%s: commit %s omits dependencies", promiseCausality, made.Dot)
-	before := c.getState(c.ancestors[made.Dot])
+	require.Empty(c.t, held.ListMissing(c.ancestors[made.Dot]), "%s: commit %s omits dependencies", promiseCausality, made.Dot)
 	for operation, err := range commit.ReadOperations(made.Body) {
 		require.NoError(c.t, err)
-		row := before.Versions[reference.RowID{Table: operation.Table, Key: string(operation.Key)}]
 		for _, superseded := range operation.Supersedes {
-			isHeld := slices.ContainsFunc(row[superseded.Column], func(version reference.Version) bool { return version.ID == superseded.ID })
-			require.True(c.t, isHeld, "%s: commit %s supersedes %v, which its node did not hold", promiseConflicts, made.Dot, superseded)
+			require.True(c.t, c.ancestors[made.Dot].Covers(superseded.ID.Dot), "%s: commit %s supersedes %v, which is no ancestor", promiseCausality, made.Dot, superseded)
 		}
 	}
 }

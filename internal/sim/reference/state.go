@@ -153,7 +153,7 @@ func (r Row) IsShown() bool {
 func (r Row) computeValues(table *schema.Table, key []byte) []value.Value {
 	values := make([]value.Value, len(table.Columns))
 	for position, column := range table.Columns {
-		values[position] = r.computeValue(column)
+		values[position] = r.GetValue(column)
 	}
 	spelling := decodePresence(r[commit.PresenceColumn][0].Value)[1:]
 	for _, position := range table.Primary.Positions {
@@ -168,8 +168,8 @@ func (r Row) computeValues(table *schema.Table, key []byte) []value.Value {
 	return values
 }
 
-// computeValue returns what a column shows. A value that does not fit the column's type shows as NULL.
-func (r Row) computeValue(column *schema.Column) value.Value {
+// GetValue returns what a column shows. A value that does not fit the column's type shows as NULL.
+func (r Row) GetValue(column *schema.Column) value.Value {
 	var candidates []value.Value
 	for _, version := range r[column.ID] {
 		converted, _ := column.Type.Coerce(version.Value)

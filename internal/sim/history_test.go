@@ -1,0 +1,25 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestHistories(t *testing.T) {
+	expectedPaths := []string{
+		"merge from a link", "state sync over a link into a node with data", "completed one-shot sync", "link timeout",
+		"message lost in a cut", "partition", "pause", "power loss", "restored disk", "cloned disk", "empty disk", "clock skew",
+		"fork of a node's history", "pruned commit", "collected tombstone", "local commit during an ingestion",
+		"conflict opened by a revert", "conflict opened by a branch merge", "resolution of update by choose",
+		"resolution of delete by restore", "schema conflict",
+	}
+	runSeeds(t, 60, expectedPaths, func(t testing.TB, seed uint64) PathCounts { return RunHistory(t, seed).Paths })
+}
+
+func TestHistoryReplaysFromItsSeed(t *testing.T) {
+	runSeeds(t, 6, nil, func(t testing.TB, seed uint64) PathCounts {
+		require.Equal(t, RunHistory(t, seed), RunHistory(t, seed))
+		return nil
+	})
+}

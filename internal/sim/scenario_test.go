@@ -1,0 +1,269 @@
+package sim
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/conflict"
+	"meshdb/internal/history"
+	"meshdb/internal/sqlengine"
+)
+
+// TestScenarios runs the scripts in testdata; docs/testing.md lists their commands. After each command, every
+// node is also checked against the reference.
+func TestScenarios(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		t.Parallel()
+		var current *scenario
+		datadriven.RunTest(t, path, func(_ *testing.T, command *datadriven.TestData) string {
+			if command.Cmd == "init" {
+				current = newScenario(t, command)
+			}
+			return current.runCommand(command)
+		})
+	})
+}
+
+var commitIDPattern = regexp.MustCompile(`[0-9a-f]{16}-\d+`)
+
+type scenario struct {
+	*cluster
+	command *datadriven.TestData
+	output  strings.Builder
+	// commitIDs maps the names that a script gives with as= to commit IDs.
+	commitIDs map[string]string
+}
+
+func newScenario(t *testing.T, command *datadriven.TestData) *scenario {
+	s := &scenario{cluster: newEmptyCluster(t, 1), command: command, commitIDs: map[string]string{}}
+	for _, name := range s.getArguments("nodes") {
+		s.addNode(name, vfs.NewCrashableMem())
+	}
+	s.nodes[0].ChangeSchema("")
+	return s
+}
+
+func (s *scenario) getArguments(key string) []string {
+	argument, _ := s.command.Arg(key)
+	return argument.Vals
+}
+
+func (s *scenario) getArgument(key string) string { return strings.Join(s.getArguments(key), ",") }
+
+// getNodes returns the nodes that the command names, or else all.
+func (s *scenario) getNodes() []*node {
+	var nodes []*node
+	for _, name := range append(s.getArguments("node"), s.getArguments("nodes")...) {
+		index := slices.IndexFunc(s.nodes, func(n *node) bool { return n.label == name })
+		require.NotEqual(s.t, -1, index, "%s: unknown node %s", s.command.Pos, name)
+		nodes = append(nodes, s.nodes[index])
+	}
+	if nodes == nil {
+		return s.nodes
+	}
+	return nodes
+}
+
+// runCommand takes one simulated second, so that of two concurrent writes the later in the script is higher.
+func (s *scenario) runCommand(command *datadriven.TestData) string {
+	s.command, s.now = command, s.now+time.Second
+	s.output.Reset()
+	nodes, commitCount := s.getNodes(), len(s.commits)
+	if err := s.dispatch(nodes[0], nodes); err != nil {
+		fmt.Fprintln(&s.output, "error:", err)
+	}
+	for _, n := range s.nodes {
+		n.checkState()
+		verifyStore(s.t, n.Store)
+	}
+	if name := s.getArgument("as"); name != "" {
+		require.Greater(s.t, len(s.commits), commitCount, "%s made no commit: %s", command.Pos, s.output.String())
+		s.commitIDs[name] = s.commits[len(s.commits)-1].Dot.String()
+	}
+	return commitIDPattern.ReplaceAllStringFunc(s.output.String(), s.getCommitName)
+}
+
+func (s *scenario) getCommitName(id string) string {
+	for name, named := range s.commitIDs {
+		if named == id {
+			return name
+		}
+	}
+	return "?"
+}
+
+func (s *scenario) dispatch(n *node, nodes []*node) (err error) {
+	ctx := context.Background()
+	switch s.command.Cmd {
+	case "init":
+		s.runSQL(n, s.command.Input)
+		syncNodes(nodes)
+	case "sql":
+		s.runSQL(n, s.command.Input)
+	case "sync":
+		if syncNodes(nodes); !s.command.HasArg("quiet") {
+			s.showAgreedState(nodes)
+		}
+	case "show":
+		s.showAgreedState(nodes)
+	case "revert":
+		return s.revertCommits(n)
+	case "resolve":
+		return s.resolveConflict(n)
+	case "branch":
+		_, err = n.getBranches().Create(ctx, branchName)
+	case "merge":
+		_, err = n.getBranches().Merge(ctx, branchName, history.CommitOptions{})
+	case "refresh":
+		_, err = n.getBranches().Refresh(ctx, branchName)
+	case "collect":
+		result := n.CollectAll()
+		fmt.Fprintf(&s.output, "%d commits pruned, %d tombstones collected\n", result.CommitsPruned, result.TombstonesCollected)
+	case "backup", "restore":
+		require.Equal(s.t, s.command.Cmd == "restore", n.backup != nil, "%s: backup and restore must alternate", s.command.Pos)
+		n.advanceBackup()
+	case "clone":
+		n.cloneDisk()
+	case "power-loss":
+		n.cutPower()
+	case "clock":
+		n.clockOffset, err = time.ParseDuration(s.getArgument("offset"))
+	case "status":
+		fmt.Fprintf(&s.output, "%d commits, %d version vector entries\n", len(n.selectCommits(n.durable)), len(n.GetGraph().GetVector()))
+	default:
+		s.t.Fatalf("%s: unknown command %s", s.command.Pos, s.command.Cmd)
+	}
+	return err
+}
+
+func syncNodes(nodes []*node) {
+	nodes[0].checkState()
+	for _, other := range nodes[1:] {
+		nodes[0].pullAll(other)
+	}
+	for _, other := range nodes[1:] {
+		other.pullAll(nodes[0])
+	}
+}
+
+// runSQL runs a script in one session, and prints its rows, warnings and errors.
+func (s *scenario) runSQL(n *node, script string) {
+	engine, err := sqlengine.New(sqlengine.Options{Store: n.Store, RootPassword: "unused", Branches: n.getBranches()})
+	require.NoError(s.t, err)
+	defer engine.Close()
+	database := "main"
+	if s.command.HasArg("branch") {
+		database += "@" + branchName
+	}
+	session, err := engine.NewSession(sqlengine.RootAccount, database)
+	require.NoError(s.t, err)
+	defer session.Close()
+	for statement, err := range sqlengine.SplitScript(strings.NewReader(script)) {
+		require.NoError(s.t, err)
+		result, err := session.Execute(context.Background(), statement.Text, sqlengine.RowHandler{HandleRow: s.printRow})
+		if err != nil {
+			fmt.Fprintln(&s.output, "error:", err)
+		}
+		for _, warning := range result.Warnings {
+			fmt.Fprintln(&s.output, "warning:", warning)
+		}
+	}
+}
+
+func (s *scenario) printRow(row []sqltypes.Value) error {
+	fields := make([]string, len(row))
+	for position, field := range row {
+		if fields[position] = field.ToString(); field.IsNull() {
+			fields[position] = "NULL"
+		}
+	}
+	_, err := fmt.Fprintln(&s.output, " ", strings.Join(fields, " | "))
+	return err
+}
+
+func (s *scenario) revertCommits(n *node) error {
+	var ids []string
+	for _, name := range s.getArguments("commit") {
+		ids = append(ids, s.commitIDs[name])
+	}
+	result, err := history.Revert(context.Background(), n.Store, ids, history.CommitOptions{DryRun: s.command.HasArg("dry-run")})
+	for _, dependent := range result.DependentRows {
+		fmt.Fprintf(&s.output, "to review: %s %s refers to %s %s\n", dependent.Table, dependent.Key, dependent.Parent.Table, dependent.Parent.Key)
+	}
+	return err
+}
+
+// resolveConflict resolves the first conflict of the given kind and, if one is given, row key.
+func (s *scenario) resolveConflict(n *node) error {
+	open := n.listConflicts()
+	index := slices.IndexFunc(open, func(candidate conflict.Conflict) bool {
+		return candidate.Kind == s.getArgument("kind") && (!s.command.HasArg("key") || string(candidate.Key) == "["+s.getArgument("key")+"]")
+	})
+	require.NotEqual(s.t, -1, index, "%s: no such conflict", s.command.Pos)
+	request := conflict.Request{Action: conflict.Action(s.getArgument("action")), Version: s.commitIDs[s.getArgument("version")]}
+	_, err := conflict.Resolve(context.Background(), n.Store, open[index].ID, request)
+	return err
+}
+
+// showAgreedState prints the tables and conflicts of nodes, which must hold the same commits.
+func (s *scenario) showAgreedState(nodes []*node) {
+	for _, other := range nodes[1:] {
+		require.Equal(s.t, nodes[0].durable, other.durable, "%s: the nodes hold different commits", s.command.Pos)
+	}
+	for _, table := range nodes[0].getCurrentState().Catalog.GetDatabase("main").Tables {
+		var names []string
+		for _, column := range table.Columns {
+			if !column.Hidden {
+				names = append(names, column.Name)
+			}
+		}
+		fmt.Fprintf(&s.output, "%s (%s)\n", table.Name, strings.Join(names, ", "))
+		s.runSQL(nodes[0], fmt.Sprintf("SELECT * FROM `%s` ORDER BY 1", table.Name))
+	}
+	var lines []string
+	for _, open := range nodes[0].listConflicts() {
+		lines = append(lines, s.describeConflict(open))
+	}
+	slices.Sort(lines)
+	s.output.WriteString(strings.Join(lines, ""))
+}
+
+// describeConflict returns a line with a conflict's versions, as "column=value (node, priority unless direct)".
+func (s *scenario) describeConflict(open conflict.Conflict) string {
+	var detail struct {
+		Constraint, Statement, Reason string
+		Versions                      []struct {
+			Column, Node, Priority string
+			Value                  json.RawMessage
+		}
+		Deletions []struct {
+			Node    string
+			Pending bool
+		}
+	}
+	require.NoError(s.t, json.Unmarshal(open.Detail, &detail))
+	parts := []string{detail.Constraint, detail.Statement, detail.Reason}
+	for _, version := range detail.Versions {
+		parts = append(parts, fmt.Sprintf("%s=%s (%s)", version.Column, version.Value, strings.TrimSuffix(version.Node+", "+version.Priority, ", direct")))
+	}
+	var deletions []string
+	for _, deletion := range detail.Deletions {
+		if deletion.Pending {
+			deletion.Node += ", pending"
+		}
+		deletions = append(deletions, "deleted ("+deletion.Node+")")
+	}
+	parts = slices.DeleteFunc(append(parts, slices.Sorted(slices.Values(deletions))...), func(part string) bool { return part == "" })
+	return fmt.Sprintf("%s conflict, %s %s: %s\n", open.Kind, open.Table, open.Key, strings.Join(parts, "; "))
+}
