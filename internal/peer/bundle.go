@@ -31,15 +31,14 @@ func (c byteCounter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// WriteBundle writes what the named member lacks, encrypted to the cluster. The bundle starts from what that
+// WriteBundle writes what the named member lacks, encrypted to the cluster's members. It starts from what that
 // member last confirmed, so it includes every earlier bundle that may not have arrived.
 func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient string) (BundleReport, error) {
 	members, err := n.getMembership()
 	if err != nil {
 		return BundleReport{}, err
 	}
-	recorded := n.getContact(recipient)
-	if _, isMember := members.newest[recipient]; !isMember && recorded.heardAt.IsZero() {
+	if _, isMember := members.newest[recipient]; !isMember {
 		return BundleReport{}, fmt.Errorf("%w %q", ErrUnknownMember, recipient)
 	}
 	if members.isRevoked(recipient) {
@@ -47,13 +46,13 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	}
 	graph := n.store.GetGraph()
 	header := bundleHeader{Recipient: recipient, Vector: graph.GetVector()}
-	header.Base = slices.DeleteFunc(slices.Clone(recorded.confirmed), func(dot causal.Dot) bool { return !graph.Covers(dot) })
+	header.Base = slices.DeleteFunc(slices.Clone(n.getContact(recipient).confirmed), func(dot causal.Dot) bool { return !graph.Covers(dot) })
 	base := graph.Expand(header.Base)
 	missing := graph.Expand(header.Vector).ListMissing(base)
 	header.IsSnapshot = len(missing) > 0 && n.store.NeedsStateSync(base)
 
 	report := BundleReport{Writer: n.identity.GetName(), Recipient: recipient, IsSnapshot: header.IsSnapshot, CommitCount: causal.CountCommits(missing)}
-	writer, err := newBundleWriter(io.MultiWriter(output, byteCounter{&report.ByteCount}), n.identity, header)
+	writer, err := newBundleWriter(io.MultiWriter(output, byteCounter{&report.ByteCount}), n.identity, members.listKeys(), header)
 	if err != nil {
 		return BundleReport{}, err
 	}

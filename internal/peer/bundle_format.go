@@ -10,6 +10,8 @@ import (
 	"io"
 
 	"filippo.io/age"
+	"filippo.io/age/agessh"
+	"golang.org/x/crypto/ssh"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/replication"
@@ -17,8 +19,8 @@ import (
 
 const bundleVersion = 1
 
-// A bundle is an age file, encrypted to the cluster's bundle key. Its content is a sequence of records: the
-// header, the items, and an empty record. Each record is a frame followed by the writer's signature of the
+// A bundle is an age file, encrypted to the keys of the members that are not revoked. Its content is a sequence
+// of records: the header, the items, and an empty record. Each record is a frame followed by the writer's signature of the
 // hash chain through it, so a record is authentic before it is used.
 type bundleHeader struct {
 	Version    int    `json:"version"`
@@ -47,12 +49,19 @@ type bundleWriter struct {
 	records   recordChain
 }
 
-func newBundleWriter(output io.Writer, identity *Identity, header bundleHeader) (*bundleWriter, error) {
-	bundleKey, err := age.ParseX25519Identity(identity.secrets.BundleKey)
-	if err != nil {
-		return nil, err
+func newBundleWriter(output io.Writer, identity *Identity, readerKeys []ed25519.PublicKey, header bundleHeader) (*bundleWriter, error) {
+	recipients := make([]age.Recipient, len(readerKeys))
+	for index, key := range readerKeys {
+		// age accepts an Ed25519 key in its SSH form.
+		sshKey, err := ssh.NewPublicKey(key)
+		if err != nil {
+			return nil, err
+		}
+		if recipients[index], err = agessh.NewEd25519Recipient(sshKey); err != nil {
+			return nil, err
+		}
 	}
-	encryptor, err := age.Encrypt(output, bundleKey.Recipient())
+	encryptor, err := age.Encrypt(output, recipients...)
 	if err != nil {
 		return nil, err
 	}
@@ -85,13 +94,13 @@ type bundleReader struct {
 }
 
 func newBundleReader(input io.Reader, identity *Identity) (*bundleReader, error) {
-	bundleKey, err := age.ParseX25519Identity(identity.secrets.BundleKey)
+	key, err := agessh.NewEd25519Identity(identity.key)
 	if err != nil {
 		return nil, err
 	}
-	content, err := age.Decrypt(input, bundleKey)
+	content, err := age.Decrypt(input, key)
 	if err != nil {
-		return nil, fmt.Errorf("%w: the file is damaged, or is no bundle of this cluster: %w", ErrInvalidBundle, err)
+		return nil, fmt.Errorf("%w: the file is damaged, or its writer did not know this node as a member: %w", ErrInvalidBundle, err)
 	}
 	reader := &bundleReader{buffer: bufio.NewReader(content)}
 	encoded, err := readFrame(reader.buffer, replication.MaxMessageBytes, nil)

@@ -112,13 +112,17 @@ func TestUnusableBundleChangesNothing(t *testing.T) {
 		damaged[position] ^= 1
 		require.ErrorIs(t, server.tryApplyBundle(damaged), ErrInvalidBundle)
 	}
+	key := site.network.identity.key
 	site.network.identity.key = generateKey()
 	unsigned, _ := site.writeBundle("server")
+	site.network.identity.key = key
 	require.ErrorContains(t, server.tryApplyBundle(unsigned), "not signed by site")
 	require.Equal(t, before, server.GetDigest())
 
 	server.revoke("site")
 	require.ErrorIs(t, server.tryApplyBundle(file), ErrRefused)
+	later, _ := server.writeBundle("server")
+	require.ErrorContains(t, site.tryApplyBundle(later), "did not know this node as a member")
 	_, err := server.network.WriteBundle(t.Context(), new(bytes.Buffer), "site")
 	require.ErrorIs(t, err, ErrRefused)
 	_, err = server.network.WriteBundle(t.Context(), new(bytes.Buffer), "nobody")

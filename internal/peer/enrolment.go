@@ -16,9 +16,9 @@ const enrolledKeyPrefix = "peer/enrolled/"
 
 // admission is what an enrolling node receives.
 type admission struct {
-	Endorsement []byte         `json:"endorsement"`
-	Secrets     clusterSecrets `json:"cluster"`
-	Heads       []causal.Dot   `json:"heads"`
+	Endorsement     []byte       `json:"endorsement"`
+	EndorsementSeed []byte       `json:"endorsement_seed"`
+	Heads           []causal.Dot `json:"heads"`
 }
 
 // Enrol redeems an invitation through the member at address, and writes the identity to an existing
@@ -41,7 +41,7 @@ func Enrol(ctx context.Context, directory, invitationText, address string) (*Ide
 		return nil, fmt.Errorf("enrolling through %s: %w", address, err)
 	}
 	leaf.endorsementSignature = admitted.Endorsement
-	identity := &Identity{key, accepted, admitted.Secrets, admitted.Heads}
+	identity := &Identity{key, accepted, admitted.EndorsementSeed, admitted.Heads}
 	if err := identity.validate(); err != nil {
 		return nil, fmt.Errorf("enrolling through %s: %w", address, err)
 	}
@@ -99,9 +99,9 @@ func (n *Network) enrol(opened *channel) error {
 	heads := view.GetHeads()
 	view.Release()
 	text := opened.peer.getSignedText(opened.peer.getLeaf(), stageEndorsed)
-	endorsement := ed25519.Sign(ed25519.NewKeyFromSeed(n.identity.secrets.EndorsementSeed), text)
+	endorsement := ed25519.Sign(ed25519.NewKeyFromSeed(n.identity.endorsementSeed), text)
 	n.logger.Info("enrolled a member", "member", opened.peer.getLeaf().name, "address", opened.socket.RemoteAddr().String())
-	return opened.sendLastGreeting(greeting{Admission: &admission{endorsement, n.identity.secrets, heads}})
+	return opened.sendLastGreeting(greeting{Admission: &admission{endorsement, n.identity.endorsementSeed, heads}})
 }
 
 func (n *Network) recordEnrolment(accepted *chain) error {

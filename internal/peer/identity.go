@@ -12,8 +12,6 @@ import (
 	"strings"
 	"unicode"
 
-	"filippo.io/age"
-
 	"meshdb/internal/atomicfile"
 	"meshdb/internal/causal"
 )
@@ -25,25 +23,20 @@ const identityVersion = 1
 
 // Identity is a member's name, keys and certificate chain.
 type Identity struct {
-	key     ed25519.PrivateKey
-	chain   *chain
-	secrets clusterSecrets
+	key   ed25519.PrivateKey
+	chain *chain
+	// endorsementSeed is the cluster's endorsement key, which every member receives at enrolment.
+	endorsementSeed []byte
 	// firstCopy is the heads of the member that enrolled this one. The first copy is complete with them.
 	firstCopy []causal.Dot
 }
 
-// clusterSecrets are the keys that every member receives at enrolment.
-type clusterSecrets struct {
-	EndorsementSeed []byte `json:"endorsement_seed"`
-	BundleKey       string `json:"bundle_key"` // an age X25519 identity
-}
-
 type identityFile struct {
-	Version   int            `json:"version"`
-	Seed      []byte         `json:"seed"`
-	Chain     []byte         `json:"chain"`
-	Secrets   clusterSecrets `json:"cluster"`
-	FirstCopy []causal.Dot   `json:"first_copy,omitempty"`
+	Version         int          `json:"version"`
+	Seed            []byte       `json:"seed"`
+	Chain           []byte       `json:"chain"`
+	EndorsementSeed []byte       `json:"endorsement_seed"`
+	FirstCopy       []causal.Dot `json:"first_copy,omitempty"`
 }
 
 // GetName returns the member's name, which is store.Options.Node.
@@ -82,15 +75,11 @@ func CreateCluster(directory, name string) (*Identity, error) {
 	if _, err := LoadIdentity(directory); !errors.Is(err, ErrNotEnrolled) {
 		return nil, errors.Join(fmt.Errorf("%s already belongs to a cluster", directory), err)
 	}
-	bundleKey, err := age.GenerateX25519Identity()
-	if err != nil {
-		return nil, err
-	}
 	key, endorsementKey := generateKey(), generateKey()
 	identity := &Identity{
-		key:     key,
-		chain:   &chain{founderName: name, founderKey: getPublicKey(key), endorsementKey: getPublicKey(endorsementKey)},
-		secrets: clusterSecrets{EndorsementSeed: endorsementKey.Seed(), BundleKey: bundleKey.String()},
+		key:             key,
+		chain:           &chain{founderName: name, founderKey: getPublicKey(key), endorsementKey: getPublicKey(endorsementKey)},
+		endorsementSeed: endorsementKey.Seed(),
 	}
 	return identity, identity.save(directory)
 }
@@ -127,7 +116,7 @@ func decodeIdentity(encoded []byte) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	identity := &Identity{key, decoded, stored.Secrets, stored.FirstCopy}
+	identity := &Identity{key, decoded, stored.EndorsementSeed, stored.FirstCopy}
 	return identity, identity.validate()
 }
 
@@ -142,14 +131,13 @@ func restoreKey(seed, publicKey []byte) (ed25519.PrivateKey, error) {
 }
 
 func (i *Identity) validate() error {
-	_, endorsementErr := restoreKey(i.secrets.EndorsementSeed, i.chain.endorsementKey)
-	_, bundleErr := age.ParseX25519Identity(i.secrets.BundleKey)
-	return errors.Join(i.chain.verify(stageEndorsed), endorsementErr, bundleErr)
+	_, endorsementErr := restoreKey(i.endorsementSeed, i.chain.endorsementKey)
+	return errors.Join(i.chain.verify(stageEndorsed), endorsementErr)
 }
 
 // save replaces the identity file atomically and durably.
 func (i *Identity) save(directory string) error {
-	encoded, err := json.MarshalIndent(identityFile{identityVersion, i.key.Seed(), i.chain.encode(), i.secrets, i.firstCopy}, "", "  ")
+	encoded, err := json.MarshalIndent(identityFile{identityVersion, i.key.Seed(), i.chain.encode(), i.endorsementSeed, i.firstCopy}, "", "  ")
 	if err != nil {
 		return err
 	}

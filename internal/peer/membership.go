@@ -3,6 +3,7 @@ package peer
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -34,7 +35,7 @@ type enrolment struct {
 // membership is the immutable content of the membership settings in one view.
 type membership struct {
 	settingsGeneration uint64
-	enrolments         map[string]enrolment // by setting key
+	enrolments         map[string]enrolment // by setting key, which the founder has none of
 	// newest holds, by name, an enrolment of the highest generation.
 	newest map[string]enrolment
 	// minGenerations holds, by name, the lowest generation that is not revoked.
@@ -62,10 +63,10 @@ func (n *Network) getMembership() (*membership, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the membership: %w", err)
 	}
-	founder := n.identity.chain.founderName
+	founder := enrolment{Name: n.identity.chain.founderName, IsAdministrator: true, NodeKey: n.identity.chain.founderKey}
 	loaded := &membership{
-		settingsGeneration: view.GetSettingsGeneration(), enrolments: map[string]enrolment{},
-		newest:         map[string]enrolment{founder: {Name: founder, IsAdministrator: true}},
+		settingsGeneration: view.GetSettingsGeneration(), enrolments: map[string]enrolment{"": founder},
+		newest:         map[string]enrolment{founder.Name: founder},
 		minGenerations: map[string]uint64{}, addresses: map[string]string{},
 	}
 	for key, value := range settings {
@@ -108,6 +109,16 @@ func (m *membership) getGeneration(name string) uint64 {
 // isRevoked reports whether every known enrolment of name is revoked.
 func (m *membership) isRevoked(name string) bool {
 	return m.newest[name].Generation < m.minGenerations[name]
+}
+
+// listKeys returns the node keys of the enrolments that are not revoked.
+func (m *membership) listKeys() (keys []ed25519.PublicKey) {
+	for _, enrolled := range m.enrolments {
+		if enrolled.Generation >= m.minGenerations[enrolled.Name] {
+			keys = append(keys, enrolled.NodeKey)
+		}
+	}
+	return keys
 }
 
 func (m *membership) isEnrolled(checked *certificate) bool {

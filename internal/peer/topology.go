@@ -156,8 +156,8 @@ func (n *Network) runDialer(ctx context.Context, d *dialer, address string) {
 		if ctx.Err() != nil {
 			return
 		}
-		// A link that fails at once, every time, is retried like an address that does not answer.
-		if wasCompared && time.Since(attemptStartedAt) > delay+minRedialDelay {
+		// A link that is cut at once or ends in an error, such as a full disk, is retried like a failed attempt.
+		if duration := time.Since(attemptStartedAt); wasCompared && (duration > maxRedialDelay || isCut(err) && duration > delay+minRedialDelay) {
 			delay, outageStartedAt, lastError = 0, time.Now(), ""
 		} else {
 			delay = min(max(2*delay, minRedialDelay), max(shortRedialDelay, time.Since(outageStartedAt)/10), maxRedialDelay)

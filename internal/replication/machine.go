@@ -198,11 +198,11 @@ func (m *Machine) Advance(now time.Duration) Output {
 	}
 	m.scheduleApply()
 	m.scheduleDecoding()
-	m.scheduleStaging()
 	m.announce()
 	for _, link := range m.links {
 		m.moveSlowRequests(link)
 	}
+	m.scheduleStaging()
 	for _, link := range m.links {
 		m.requestOffered(link)
 		link.grantCredit()
