@@ -20,6 +20,7 @@ type resolution struct {
 	request     Request
 	// allowedConflicts lists the constraint breaks that the commit may open.
 	allowedConflicts []merge.ConflictKind
+	acceptedDrops    []*schema.Drop
 
 	drafts     map[rowID]*draftRow
 	loadedRows []*draftRow

@@ -21,14 +21,25 @@ func (r *resolution) resolveSchemaConflict(open *openConflict) error {
 	if err != nil {
 		return err
 	}
-	if column := open.getColumn(); open.Table.Drop != nil {
+	switch column := open.getColumn(); {
+	case open.Table.Drop != nil:
 		row.draft.AcceptDrop(open.Table.Drop, nil)
-	} else if column.Drop != nil {
+		return r.acceptDrop(open.Table.Drop, schema.AcceptDrop(open.Table.ID, 0))
+	case column.Drop != nil:
 		row.draft.AcceptDrop(column.Drop, column)
-	} else {
+		return r.acceptDrop(column.Drop, schema.AcceptDrop(open.Table.ID, column.ID))
+	default:
 		return row.replaceUnfitValue(column)
 	}
-	return nil
+}
+
+// acceptDrop adds change, which accepts drop, unless an earlier conflict has done so.
+func (r *resolution) acceptDrop(drop *schema.Drop, change schema.Change) error {
+	if slices.Contains(r.acceptedDrops, drop) {
+		return nil
+	}
+	r.acceptedDrops = append(r.acceptedDrops, drop)
+	return r.changeSchema(change)
 }
 
 func (r *resolution) changeSchema(change schema.Change) error {

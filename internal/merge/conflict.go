@@ -104,10 +104,10 @@ func (r *Row) hasWriteUnseenBy(drop *schema.Drop, versions []Version) bool {
 }
 
 // IsUnseenBy reports whether v is data that the author of a drop had not seen. A deletion agrees with
-// the drop, and a resolution accepts it.
+// the drop.
 func (v *Version) IsUnseenBy(drop *schema.Drop) bool {
 	isDeletion := v.Column == commit.PresenceColumn && v.IsDeletion()
-	return !isDeletion && v.Kind != commit.KindResolution && !drop.Seen.Covers(v.Dot)
+	return !isDeletion && !drop.Seen.Covers(v.Dot)
 }
 
 func fitsType(column *schema.Column, register []Version) bool {

@@ -75,9 +75,9 @@ func (d *Draft) Restore(tombstone *Tombstone) error {
 	return nil
 }
 
-// AcceptDrop adds a step that rewrites the versions that the author of a drop had not seen. That closes
-// their conflict and keeps their values, which show again if the drop is undone. column is nil for the
-// drop of the table.
+// AcceptDrop adds a step that rewrites the versions that the author of a drop had not seen. With
+// schema.AcceptDrop in the same commit, that closes their conflict and keeps their values, which show again
+// if the drop is undone. column is nil for the drop of the table.
 func (d *Draft) AcceptDrop(drop *schema.Drop, column *schema.Column) {
 	d.beginStep()
 	var accepted []Version

@@ -34,6 +34,7 @@ const (
 	KindCreateObject    Kind = "create_object"
 	KindDropObject      Kind = "drop_object"
 	KindDismissConflict Kind = "dismiss_conflict"
+	KindAcceptDrop      Kind = "accept_drop"
 )
 
 // Change is one step of a DDL statement. It names existing objects by ID. Build one with a constructor
@@ -200,3 +201,9 @@ func DropObject(database, object ID) Change {
 
 // DismissConflict closes a Conflict and keeps the catalog as it is.
 func DismissConflict(conflict ID) Change { return Change{Kind: KindDismissConflict, Object: conflict} }
+
+// AcceptDrop makes the drop of a table, or of its column unless that is zero, cover the change's own commit.
+// A resolution uses it to rewrite values that the drop had missed, which closes their conflicts.
+func AcceptDrop(table commit.TableID, column commit.ColumnID) Change {
+	return Change{Kind: KindAcceptDrop, Table: table, Column: column}
+}

@@ -57,6 +57,8 @@ func (c *Change) Describe() string {
 		return c.NewObject.Statement
 	case KindDropObject:
 		return "DROP " + c.TargetName
+	case KindAcceptDrop:
+		return "ACCEPT DROPPED VALUES OF " + table
 	case KindDismissConflict:
 		return "DISMISS SCHEMA CONFLICT " + c.Object.String()
 	default:

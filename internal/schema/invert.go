@@ -32,6 +32,9 @@ func (s *state) invert(change *Change) ([]Change, error) {
 	var inverse Change
 	var merge attributeMerge
 	switch database := s.databases[change.Database]; change.Kind {
+	case KindAcceptDrop:
+		// It covers only its own commit, whose versions a revert supersedes.
+		return nil, nil
 	case KindDismissConflict:
 		return nil, newError(ErrInvalidDefinition, "a dismissed conflict cannot reopen")
 	case KindCreateDatabase, KindRestoreDatabase:

@@ -84,7 +84,9 @@ func (p *planner) completeChange() error {
 	if table == nil {
 		return newError(ErrUnknownTable, "ID %x", change.Table)
 	}
-	change.TableName = table.name.name
+	if change.TableName = table.name.name; change.Kind == KindAcceptDrop {
+		return nil
+	}
 	if err := checkDropped(change.Kind == KindRestoreTable, table.drop != nil, ErrUnknownTable, change.TableName); err != nil {
 		return err
 	}

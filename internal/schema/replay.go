@@ -92,8 +92,8 @@ func (k Kind) isDrop() bool {
 }
 
 func (e *editor) apply(change *Change, dot causal.Dot) {
-	// A repeated drop adds what its author had seen, so it applies, and so must the restore after it.
-	if e.applied[change.ID] && !change.Kind.isDrop() && !change.Kind.isRestore() {
+	// A repeated drop or acceptance adds what its author had seen, so it applies, and so must the restore after it.
+	if e.applied[change.ID] && !change.Kind.isDrop() && !change.Kind.isRestore() && change.Kind != KindAcceptDrop {
 		return
 	}
 	e.applied[change.ID], e.dot = true, dot
@@ -137,6 +137,10 @@ func (e *editor) dispatch(change *Change) error {
 		return newError(ErrUnknownTable, "%s", change.TableName)
 	}
 	table := e.editTable(change.Table)
+	if change.Kind == KindAcceptDrop {
+		table.acceptDrop(change.Column, e.dot)
+		return nil
+	}
 	err := e.changeTable(table, change)
 	if err == nil && table.drop != nil && !change.Kind.isDrop() {
 		return errTableDropped

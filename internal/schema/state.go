@@ -86,6 +86,20 @@ func (d *dropState) addDrop(seen causal.Coverage, dependents []ID) {
 	*d = dropState{drop: &Drop{Seen: union}, knownDependents: slices.Concat(d.knownDependents, dependents)}
 }
 
+// acceptDrop adds dot to what the drop of the table, or of one of its columns, has seen. The coverage gains
+// no other commit, because a schema commit is the first of its epoch.
+func (t *tableState) acceptDrop(columnID commit.ColumnID, dot causal.Dot) {
+	target := &t.dropState
+	if column := t.findColumn(columnID); column != nil {
+		target = &column.dropState
+	}
+	if target.drop != nil {
+		seen := maps.Clone(target.drop.Seen)
+		seen.Add(dot)
+		target.drop = &Drop{Seen: seen}
+	}
+}
+
 // member is an index, constraint or stored object. Its ID hashes its definition, so two creations under
 // one ID are identical.
 type member[T any] struct {

@@ -73,7 +73,7 @@ func (c *Change) validate() error {
 		return validateName(c.Name)
 	case KindAlterDatabase, KindDropDatabase, KindRestoreDatabase, KindAlterTable, KindDropTable, KindRestoreTable,
 		KindDropColumn, KindRestoreColumn, KindDropIndex, KindDropForeignKey, KindDropCheck, KindDropObject,
-		KindDismissConflict:
+		KindDismissConflict, KindAcceptDrop:
 		return nil
 	default:
 		return newError(ErrInvalidDefinition, "unknown or incomplete change of kind %q", c.Kind)

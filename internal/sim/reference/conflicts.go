@@ -29,10 +29,9 @@ func (s *State) findConflicts() {
 	}
 }
 
-// isMissedBy reports whether version is data that the author of drop did not have. A deletion holds no
-// data, and a resolution is how such data is accepted.
+// isMissedBy reports whether version is data that the author of drop did not have. A deletion holds none.
 func (v Version) isMissedBy(drop *schema.Drop) bool {
-	return !drop.Seen.Covers(v.ID.Dot) && !IsDeletion(v.Write) && v.Origin.Kind != commit.KindResolution
+	return !drop.Seen.Covers(v.ID.Dot) && !IsDeletion(v.Write)
 }
 
 func (s *State) findDropConflicts(table *schema.Table, id RowID, row Row) {
