@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	devtools "github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -32,9 +33,10 @@ type browser struct {
 
 // openConsole returns a tab that shows the login page of a running node.
 func (n testNode) openConsole() browser {
+	// chromedp adds --no-sandbox only as root, where Chromium needs it.
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(requireProgram(n.t, "chromium")), chromedp.DisableGPU, chromedp.Flag("disable-quic", true),
-		chromedp.Flag("disable-component-update", true), chromedp.Flag("lang", "en-US"), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("lang", "en-US"))
 	allocator, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, closeTab := chromedp.NewContext(allocator)
 	b := browser{n.t, ctx}
@@ -70,14 +72,18 @@ func (b browser) runActions(actions ...chromedp.Action[chromedp.Void]) {
 	require.NoError(b.t, chromedp.Do(b.ctx, actions...))
 }
 
+func (b browser) waitUntil(check func() error) error {
+	ctx, cancel := context.WithTimeout(b.t.Context(), browserStepTimeout)
+	defer cancel()
+	return cluster.WaitUntil(ctx, check)
+}
+
 // pollPage calls a JavaScript function, which can be asynchronous, until it returns without throwing.
 func pollPage[Result any](b browser, function string, arguments ...any) (result Result) {
 	b.t.Helper()
 	encoded, err := json.Marshal(append([]any{}, arguments...))
 	require.NoError(b.t, err)
-	ctx, cancel := context.WithTimeout(b.t.Context(), browserStepTimeout)
-	defer cancel()
-	err = cluster.WaitUntil(ctx, func() (err error) {
+	err = b.waitUntil(func() (err error) {
 		result, err = chromedp.Run(b.ctx, chromedp.Evaluate[Result](fmt.Sprintf("(%s)(...%s)", function, encoded), chromedp.EvalAwaitPromise))
 		return err
 	})
@@ -94,7 +100,7 @@ func (b browser) requireText(selector string, expected ...string) {
 	b.t.Helper()
 	pollPage[bool](b, `(selector, expected) => {
 		const texts = [...document.querySelectorAll(selector)].map((element) => element.innerText.replace(/\s+/g, ' '));
-		if (!document.querySelector('[aria-busy=true]') && texts.some((text) => expected.every((part) => text.includes(part)))) return true;
+		if (!document.querySelector('[aria-busy=true]') && texts.some((text) => (expected ?? []).every((part) => text.includes(part)))) return true;
 		throw new Error('no ' + selector + ' contains ' + JSON.stringify(expected) + ' in the page: ' + document.body.innerText);
 	}`, selector, expected)
 }
@@ -159,6 +165,22 @@ func (b browser) selectOption(name, value string) {
 		[...control.options].find((option) => option.value === value).selected = true;
 		return control.dispatchEvent(new Event('change', {bubbles: true}));
 	}`, name, value)
+}
+
+// downloadFile clicks a button, and returns the content of the file that it saves.
+func (b browser) downloadFile(label, fileName string) string {
+	b.t.Helper()
+	directory := b.t.TempDir()
+	_, err := chromedp.CallBrowser(b.ctx, devtools.SetDownloadBehavior, devtools.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: directory})
+	require.NoError(b.t, err)
+	b.clickElement("button", label)
+	var content []byte
+	require.NoError(b.t, b.waitUntil(func() (err error) {
+		// Chromium renames the complete file to fileName.
+		content, err = os.ReadFile(filepath.Join(directory, fileName))
+		return err
+	}))
+	return string(content)
 }
 
 func (b browser) logIn(account, password string) {

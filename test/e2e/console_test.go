@@ -79,12 +79,13 @@ func TestConsoleShowsTheDemo(t *testing.T) {
 
 func TestConsoleResolvesEachConflictKind(t *testing.T) {
 	clinic, laptop := startDisconnectedPair(t, patientSchema+`;
-		CREATE TABLE beds (id INT PRIMARY KEY, code VARCHAR(9) UNIQUE, low INT, high INT, note TEXT, CHECK (low < high));
-		INSERT INTO beds VALUES (1, 'A1', 1, 9, NULL)`)
+		CREATE TABLE beds (id INT PRIMARY KEY, code VARCHAR(9) UNIQUE, low INT, high INT, CHECK (low < high));
+		CREATE TABLE rooms (id INT PRIMARY KEY, note TEXT);
+		INSERT INTO beds VALUES (1, 'A1', 1, 9); INSERT INTO rooms VALUES (1, NULL)`)
 	clinic.runSQL(`UPDATE patients SET phone = '111' WHERE id = 1; DELETE FROM patients WHERE id IN (2, 3);
-		INSERT INTO beds (id, code) VALUES (2, 'B1'); UPDATE beds SET low = 6 WHERE id = 1; ALTER TABLE beds DROP COLUMN note`)
+		INSERT INTO beds (id, code) VALUES (2, 'B1'); UPDATE beds SET low = 6 WHERE id = 1; ALTER TABLE rooms DROP COLUMN note`)
 	laptop.runSQL(`UPDATE patients SET phone = '222' WHERE id IN (1, 2); INSERT INTO prescriptions VALUES (7, 3, 'amoxicillin');
-		INSERT INTO beds (id, code) VALUES (3, 'B1'); UPDATE beds SET high = 4, note = 'window' WHERE id = 1`)
+		INSERT INTO beds (id, code) VALUES (3, 'B1'); UPDATE beds SET high = 4 WHERE id = 1; UPDATE rooms SET note = 'window'`)
 	laptop.syncWith(clinic)
 	b := clinic.openConsoleAsRoot()
 	b.requireCount(".conflict", 7)
@@ -98,10 +99,10 @@ func TestConsoleResolvesEachConflictKind(t *testing.T) {
 		actionCount, remainingCount int
 		query, expected             string
 	}{
-		{"update", "phone was given different values", "Use this value", 2, 6, "SELECT phone FROM patients WHERE id = 1", "111"},
+		{"update", "gave phone different values", "Use this value", 2, 6, "SELECT phone FROM patients WHERE id = 1", "111"},
 		{"delete", "deleted while somebody else edited it", "Restore the row", 2, 5, "SELECT label, phone FROM patients WHERE id = 2", "Patient 2|222"},
 		{"foreign_key", "refers to patients #3, which was deleted", "Restore patients #3", 2, 4, "SELECT label FROM patients WHERE id = 3", "Patient 3"},
-		{"schema", "the column was dropped", "Undo the drop", 2, 3, "SELECT note FROM beds WHERE id = 1", "window"},
+		{"schema", "the column was dropped", "Undo the drop", 2, 3, "SELECT note FROM rooms WHERE id = 1", "window"},
 		{"unique", "Another row has the same code", "Delete this row", 2, 1, "SELECT COUNT(*) FROM beds WHERE code = 'B1'", "1"},
 		{"check", "breaks the rule", "Delete this row", 1, 0, "SELECT COUNT(*) FROM beds WHERE id = 1", "0"},
 	} {
@@ -127,7 +128,7 @@ func TestConsoleRefusesToResolveAChangedConflict(t *testing.T) {
 	b.saveScreenshot("resolve")
 	clinic.runSQL("UPDATE patients SET phone = '333' WHERE id = 1")
 	b.clickElement("dialog button", "Resolve")
-	b.requireText("dialog [role=alert]", "Another edit has changed this conflict.")
+	b.requireText("dialog [role=alert]", "The conflicts have changed since this page loaded.")
 	b.runActions(chromedp.KeyEvent(kb.Escape))
 	b.requireCount("dialog", 0)
 	require.Equal(t, "333", clinic.runSQL("SELECT phone FROM patients WHERE id = 1"))
@@ -170,6 +171,7 @@ func TestConsolePagesAndResolvesInBulk(t *testing.T) {
 	b.clickElement(".pagination a", "Next")
 	b.requireText(".pagination", "51–61 of 61")
 	b.requireCount("tbody tr", 11)
+	require.Len(t, strings.Fields(b.downloadFile("Download CSV", "stock.csv")), 1+61)
 }
 
 func TestConsoleSearchesHistoryAndReverts(t *testing.T) {
@@ -279,7 +281,7 @@ func TestConsoleReportsUnsyncedCommits(t *testing.T) {
 	b.clickElement("button", "Sync now")
 	b.typeText("peer", clinic.SyncAddress)
 	b.confirmDialog()
-	b.requireText("body", "Everything here is also saved elsewhere")
+	b.requireText("main", "Synced: 1 commit sent", "Everything here is also saved elsewhere")
 	require.Equal(t, "222", clinic.runSQL("SELECT phone FROM patients WHERE id = 1"))
 
 	laptop.stop()

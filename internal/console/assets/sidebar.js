@@ -49,7 +49,7 @@ function summarizeStatus(status) {
   if (!status) return ['danger', 'The node does not respond'];
   if (!status.ready) return ['warning', 'Catching up with a peer'];
   if (status.unconfirmed_commit_count > 0) return ['warning', `${formatCount(status.unconfirmed_commit_count, 'commit')} saved only here`];
-  return ['success', 'Also saved elsewhere'];
+  return ['success', 'Synced to another node'];
 }
 
 /** @param {Account} account */

@@ -58,7 +58,7 @@ function listWrites({ detail }, isShown) {
 /** @param {Conflict} conflict @param {string} text @returns {Side[]} */
 function listDeletions({ detail }, text) {
   return (detail.deletions ?? []).map((origin) => ({
-    label: 'Deletion', origin, isShown: !origin.pending, content: createElement('span', 'deletion', text),
+    label: 'Deletion', origin, isShown: conflict.kind === 'delete' && !origin.pending, content: createElement('span', 'deletion', text),
   }));
 }
 
@@ -74,7 +74,7 @@ function describeUpdate(conflict) {
     const content = version.group_values ? renderValues(entries) : createElement('div', 'large-value', renderValue(version.value));
     return { label: version.column, origin: version, isShown: version.shown, content, resolution };
   });
-  return { explanation: `${conflict.column_name} was given different values by edits that did not see each other. Choose the right one.`, sides, resolutions: [] };
+  return { explanation: `Separate edits gave ${conflict.column_name} different values. Choose the right one.`, sides, resolutions: [] };
 }
 
 /** @param {Conflict} conflict @returns {Description} */
@@ -118,7 +118,7 @@ function describeBrokenConstraint(conflict) {
     ? `Another row has the same ${columnNames}, which must be unique. Each of them is listed.`
     : `This row breaks the rule ${expression ?? `that ${columnNames} needs a value`}.`;
   return {
-    explanation: `${problem} Correcting the value closes the conflict, and so does deleting the row.`,
+    explanation: `${problem} Correct the value in your application, or delete the row.`,
     sides: listWrites(conflict),
     resolutions: [describeRowDeletion(conflict)],
   };
@@ -154,14 +154,14 @@ const describersByKind = {
 /** @param {Conflict} conflict @param {Resolution} resolution */
 function renderResolutionButton(conflict, resolution) {
   return conflict.actions.includes(resolution.action)
-    && renderButton(resolution.label, () => confirmResolution(conflict, resolution), resolution.action === 'delete' ? 'caution' : '');
+    && renderButton(resolution.label, () => confirmResolution([conflict], resolution), resolution.action === 'delete' ? 'caution' : '');
 }
 
 /** @param {Conflict} conflict @param {Side} side */
 function renderSide(conflict, { label, origin, content, isShown, resolution }) {
   const commit = conflict.commits?.find(({ id }) => id === origin.commit);
   return createElement('section', isShown ? 'side shown' : 'side',
-    createElement('header', '', createElement('h3', '', label), isShown && renderBadge('Shown now', 'success')),
+    createElement('header', '', createElement('h3', '', label), isShown && renderBadge('In effect now', 'success')),
     content,
     createElement('footer', '',
       createElement('p', '', commit && renderCommitLink(commit), renderAttribution(commit ?? origin)),

@@ -9,10 +9,10 @@ import { createElement, setContent } from '../dom.js';
 import { formatCount, formatTableName } from '../format.js';
 import { buildURL, modifyURL } from '../navigation.js';
 import { conflictKindLabels, renderConflictCard } from './conflict-card.js';
-import { bulkResolutions, confirmBulkResolution } from './resolution.js';
+import { bulkResolutions, confirmFilteredResolution, confirmResolution } from './resolution.js';
 
 /** @import { ViewContext } from '../navigation.js' */
-/** @typedef {{kind?: string, table?: string, commit?: string}} ConflictFilter */
+/** @import { ConflictFilter, Resolution } from './resolution.js' */
 
 const pageSize = 20;
 
@@ -53,7 +53,9 @@ function createSelection(conflicts, totalCount, filter) {
       setContent(actions);
       return;
     }
-    const target = includesAllPages ? { ...filter, all: true } : { ids: selected.map(({ id }) => id) };
+    /** @param {Resolution} resolution */
+    const confirmSelected = (resolution) =>
+      (includesAllPages ? confirmFilteredResolution(filter, totalCount, resolution) : confirmResolution(selected, resolution));
     // In bulk, choose takes the version that the filter's commit wrote.
     const fitting = bulkResolutions.filter(({ action }) =>
       (action !== 'choose' || filter.commit) && selected.every((conflict) => conflict.actions.includes(action)));
@@ -61,8 +63,7 @@ function createSelection(conflicts, totalCount, filter) {
     setContent(actions,
       pageCheckbox.checked && !includesAllPages && totalCount > conflicts.length
         && renderButton(`Select all ${totalCount.toLocaleString()}`, () => updateToolbar(true), 'small quiet'),
-      fitting.map((resolution) =>
-        renderButton(resolution.label, () => confirmBulkResolution({ ...resolution, version: filter.commit }, target), 'small')),
+      fitting.map((resolution) => renderButton(resolution.label, () => confirmSelected({ ...resolution, version: filter.commit }), 'small')),
       fitting.length === 0 && createElement('span', 'muted', 'No action fits all of them. Filter by kind first.'));
   }
 

@@ -43,7 +43,7 @@ function renderCommitList(commits, isSearch, branch) {
 
 /** @param {Record<string, string>} parameters @param {boolean} isSearch @param {AbortSignal} signal */
 async function loadPage(parameters, isSearch, signal) {
-  // `before` lists the last commit of each earlier page. A cursor costs the same at any depth, unlike an offset.
+  // `before` lists the last commit of each earlier page. Unlike an offset, a cursor does not move when commits arrive.
   const cursors = parameters.before?.split(',') ?? [];
   const [since, until] = [parameters.since, parameters.until].map((localTime) => localTime && new Date(localTime).toISOString());
   /** @type {{commits: Commit[]}} */

@@ -1,11 +1,14 @@
 // The dialogs that resolve one conflict or many.
 
-import { callAPI } from '../api.js';
+import { callAPI, recoverFromStatus } from '../api.js';
 import { createElement } from '../dom.js';
 import { confirmAction, renderMessageField, reportCommit } from '../dialog.js';
 import { formatCount, formatRowName } from '../format.js';
 
 /** @typedef {{action: ResolutionAction, version?: string, label: string, effect: Content}} Resolution */
+/** @typedef {{kind?: string, table?: string, commit?: string}} ConflictFilter */
+
+const stalePageMessage = 'The conflicts have changed since this page loaded. Reload it to see them before deciding.';
 
 /** @type {Resolution[]} */
 export const bulkResolutions = [
@@ -17,9 +20,16 @@ export const bulkResolutions = [
 
 /**
  * @param {Resolution} resolution @param {string} defaultMessage
- * @param {(body: {dry_run?: boolean, message?: string}) => Promise<ResolutionResult>} sendResolution
+ * @param {object} target The request's fields that select conflicts.
+ * @param {() => Promise<void>} checkTarget Precedes each request, and throws if the page is out of date.
  */
-function openDialog({ action, label, effect }, defaultMessage, sendResolution) {
+function openDialog({ action, version, label, effect }, defaultMessage, target, checkTarget) {
+  /** @param {{dry_run?: boolean, message?: string}} options @returns {Promise<ResolutionResult>} */
+  async function sendResolution(options) {
+    await checkTarget();
+    return callAPI('POST', '/conflicts/resolve', { body: { ...target, action, version, ...options } });
+  }
+
   confirmAction({
     title: `${label}?`,
     confirmLabel: 'Resolve',
@@ -42,23 +52,30 @@ function openDialog({ action, label, effect }, defaultMessage, sendResolution) {
   });
 }
 
-/** @param {Conflict} conflict @param {Resolution} resolution */
-export function confirmResolution(conflict, resolution) {
-  const { action, version } = resolution;
-  const path = `/conflicts/${conflict.id}`;
-  const subject = conflict.row_key.length > 0 ? formatRowName(conflict) : 'the schema';
-  openDialog(resolution, `Resolve a conflict in ${subject}`, async (body) => {
-    // A resolution supersedes every version, including one that arrived after the page loaded.
-    if (JSON.stringify((await callAPI('GET', path)).detail) !== JSON.stringify(conflict.detail)) {
-      throw new Error('Another edit has changed this conflict. Reload the page to see it before deciding.');
-    }
-    return callAPI('POST', `${path}/resolve`, { body: { action, version, ...body } });
-  });
+/**
+ * Throws if one of `conflicts` differs from its state on the node. A resolution supersedes every version,
+ * including one that arrived after the page loaded.
+ * @param {Conflict[]} conflicts
+ */
+async function checkUnchanged(conflicts) {
+  for (const { id, detail } of conflicts) {
+    const current = await callAPI('GET', `/conflicts/${id}`).catch(recoverFromStatus(404, null));
+    if (JSON.stringify(current?.detail) !== JSON.stringify(detail)) throw new Error(stalePageMessage);
+  }
 }
 
-/** @param {Resolution} resolution @param {object} target Either `ids`, or `all` with a filter. */
-export function confirmBulkResolution(resolution, target) {
-  const { action, version, label } = resolution;
-  openDialog(resolution, `Resolve conflicts: ${label.toLowerCase()}`, (body) =>
-    callAPI('POST', '/conflicts/resolve', { body: { ...target, action, version, ...body } }));
+/** @param {Conflict[]} conflicts @param {Resolution} resolution */
+export function confirmResolution(conflicts, resolution) {
+  const [first] = conflicts;
+  const hasOneRow = conflicts.length === 1 && first.row_key.length > 0;
+  openDialog(resolution, hasOneRow ? `Resolve a conflict in ${formatRowName(first)}` : `Resolve ${formatCount(conflicts.length, 'conflict')}`,
+    { ids: conflicts.map(({ id }) => id) }, () => checkUnchanged(conflicts));
+}
+
+/** @param {ConflictFilter} filter @param {number} conflictCount The number that the page showed. @param {Resolution} resolution */
+export function confirmFilteredResolution(filter, conflictCount, resolution) {
+  openDialog(resolution, `Resolve ${formatCount(conflictCount, 'conflict')}`, { ...filter, all: true }, async () => {
+    const listing = await callAPI('GET', '/conflicts', { query: { ...filter, limit: 1 } });
+    if (listing.conflict_count !== conflictCount) throw new Error(stalePageMessage);
+  });
 }

@@ -1,18 +1,27 @@
 // Whether this node's data is saved elsewhere, and the state of each peer. It updates with each status poll.
 
 import { callAPI, listBranches, recoverFromStatus } from '../api.js';
-import { renderBadge, renderButton, renderEmptyState, renderError, renderField, renderHeader, renderLink, renderTable, showToast } from '../components.js';
+import {
+  loadInto, renderBadge, renderButton, renderEmptyState, renderError, renderField, renderHeader, renderLink, renderNotice, renderTable,
+} from '../components.js';
 import { confirmAction } from '../dialog.js';
 import { createElement, setContent } from '../dom.js';
 import { formatAge, formatBytes, formatCount, formatTime } from '../format.js';
-import { buildURL, reloadView } from '../navigation.js';
+import { buildURL } from '../navigation.js';
 import { renderCommitLink, renderTime } from '../records.js';
-import { subscribeToStatus } from '../status.js';
+import { refreshStatus, subscribeToStatus } from '../status.js';
 
 const maxListedCommitCount = 5;
 
-/** @param {Member[]} members */
-function confirmSync(members) {
+/** @param {string} peer */
+async function syncWithPeer(peer) {
+  const result = await callAPI('POST', '/sync', { body: { peer } });
+  await refreshStatus();
+  return renderNotice('info', `Synced: ${formatCount(result.commits_sent, 'commit')} sent, ${result.commits_received.toLocaleString()} received.`);
+}
+
+/** @param {Member[]} members @param {Element} outcome */
+function confirmSync(members, outcome) {
   confirmAction({
     title: 'Sync now',
     confirmLabel: 'Sync',
@@ -22,18 +31,19 @@ function confirmSync(members) {
       createElement('datalist', { id: 'peer-addresses' },
         members.map(({ name, address, self }) => address && !self && createElement('option', { value: address }, name))),
     ],
-    async runAction({ peer }) {
-      const result = await callAPI('POST', '/sync', { body: { peer: peer.trim() } });
-      showToast(`Synced: ${formatCount(result.commits_sent, 'commit')} sent, ${result.commits_received.toLocaleString()} received.`);
-      reloadView();
-    },
+    // The dialog closes at once, because a sync can take minutes and the view shows its progress.
+    runAction: async ({ peer }) => void loadInto(outcome, () => syncWithPeer(peer.trim()), 'Syncing…'),
   });
 }
 
-/** @param {NodeStatus} status @param {Commit[]} commits The newest unconfirmed commits. @param {Branch[]} branches */
+/**
+ * @param {NodeStatus} status
+ * @param {Commit[]} commits The newest unconfirmed commits.
+ * @param {Branch[] | null} branches null if they cannot be listed.
+ */
 function renderDurability(status, commits, branches) {
   const commitCount = status.unconfirmed_commit_count;
-  const unmergedBranches = branches.filter((branch) => branch.unmerged_commit_count > 0);
+  const unmergedBranches = branches?.filter((branch) => branch.unmerged_commit_count > 0) ?? [];
   /** @type {(variant: string, title: string, ...content: Content[]) => Content} */
   const renderSummary = (variant, title, ...content) =>
     createElement('section', `notice durability stack compact ${variant}`, createElement('h2', '', title), content);
@@ -44,7 +54,7 @@ function renderDurability(status, commits, branches) {
         createElement('p', '', 'If this disk is lost before the next sync, these changes are lost with it.'),
         createElement('ul', '', commits.map((commit) => createElement('li', '', renderCommitLink(commit), commit.time && [' · ', renderTime(commit.time)])),
           commitCount > commits.length && commits.length > 0 && createElement('li', '', renderLink(buildURL('history', { node: status.node }), 'and earlier ones'))))
-      : renderSummary('success', `Everything ${unmergedBranches.length > 0 ? 'on main' : 'here'} is also saved elsewhere`,
+      : renderSummary('success', `Everything ${branches && unmergedBranches.length === 0 ? 'here' : 'on main'} is also saved elsewhere`,
         createElement('p', '', 'Another node has confirmed every commit that was made here.')),
     unmergedBranches.length > 0 && renderSummary('warning', 'Unmerged branches are saved only on this node',
       createElement('ul', '', unmergedBranches.map(({ name }) => createElement('li', '', renderLink(buildURL('branch', { name }), name))))),
@@ -102,7 +112,7 @@ async function loadSections(status, signal) {
   const [{ members }, { commits }, branches] = await Promise.all([
     callAPI('GET', '/members', { signal }),
     status.ready && limit > 0 ? callAPI('GET', '/commits', { query: { node: status.node, limit }, signal }).catch(recoverFromStatus(403, noCommits)) : noCommits,
-    status.ready ? listBranches(signal).catch(recoverFromStatus(403, [])) : [],
+    status.ready ? listBranches(signal).catch(recoverFromStatus(403, null)) : null,
   ]);
   return { members, sections: [renderDurability(status, commits, branches), renderTotals(status), renderPeers(status, members)] };
 }
@@ -112,6 +122,7 @@ export async function renderSyncView({ signal }) {
   /** @type {[Account, NodeStatus]} */
   const [account, initialStatus] = await Promise.all([callAPI('GET', '/account', { signal }), callAPI('GET', '/status', { signal })]);
   const { members, sections } = await loadSections(initialStatus, signal);
+  const outcome = createElement('div');
   const containers = sections.map((section) => createElement('div', 'stack', section));
   subscribeToStatus(async (status) => {
     const updated = status
@@ -125,7 +136,8 @@ export async function renderSyncView({ signal }) {
   }, signal);
   return [
     renderHeader('Sync', `This is node ${initialStatus.node}. It exchanges commits with its peers whenever it can reach them.`,
-      account.administrator && renderButton('Sync now…', () => confirmSync(members))),
+      account.administrator && renderButton('Sync now…', () => confirmSync(members, outcome))),
+    outcome,
     containers,
   ];
 }
