@@ -54,12 +54,19 @@ func TestConsoleShowsTheDemo(t *testing.T) {
 	nodes := newCluster(t)
 	_, err := demo.Run(nodes.ctx, nodes.Cluster, io.Discard)
 	require.NoError(t, err)
-	clinic := testNode{nodes.ListNodes()[0], nodes}
+	clinic, laptop := testNode{nodes.ListNodes()[0], nodes}, testNode{nodes.ListNodes()[3], nodes}
+	laptop.stop()
+	laptop.runSQL("SET mesh_message = 'Prescribe on the ward'; INSERT INTO prescriptions VALUES (103, 9, 'amoxicillin', 500)")
+	clinic.runSQL("SET mesh_message = 'Remove a patient who moved away'; DELETE FROM patients WHERE id = 9")
+	laptop.start().syncWith(clinic)
 	b := clinic.openConsoleAsRoot()
 	b.requireText(".row-context", "Patient 21")
+	b.requireText(".row-context", "amoxicillin")
+	b.requireText(".sidebar", "Conflicts 2")
 	b.requireText(".side.shown", "555-0177", "Record a new phone number", "root on laptop-field")
 	b.requireText(".side:not(.shown)", "555-0121", "root on clinic-south")
-	b.saveScreenshot("conflicts")
+	b.runActions(chromedp.EmulateViewport(viewportWidth, 800))
+	b.saveScreenshot("conflicts") // docs/images/console.png
 
 	b.clickElement(".conflict h2 a", "patients #21")
 	b.requireText(".timeline-entry", "Merge Patient 22 into Patient 21", "allergies no value → penicillin")

@@ -56,9 +56,9 @@ function listWrites({ detail }, isShown) {
 }
 
 /** @param {Conflict} conflict @param {string} text @returns {Side[]} */
-function listDeletions({ detail }, text) {
+function listDeletions({ detail, kind }, text) {
   return (detail.deletions ?? []).map((origin) => ({
-    label: 'Deletion', origin, isShown: conflict.kind === 'delete' && !origin.pending, content: createElement('span', 'deletion', text),
+    label: 'Deletion', origin, isShown: kind === 'delete' && !origin.pending, content: createElement('span', 'deletion', text),
   }));
 }
 

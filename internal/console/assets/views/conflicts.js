@@ -63,7 +63,8 @@ function createSelection(conflicts, totalCount, filter) {
     setContent(actions,
       pageCheckbox.checked && !includesAllPages && totalCount > conflicts.length
         && renderButton(`Select all ${totalCount.toLocaleString()}`, () => updateToolbar(true), 'small quiet'),
-      fitting.map((resolution) => renderButton(resolution.label, () => confirmSelected({ ...resolution, version: filter.commit }), 'small')),
+      fitting.map((resolution) => renderButton(resolution.label, () => confirmSelected({ ...resolution, version: filter.commit }),
+        resolution.action === 'delete' ? 'small caution' : 'small')),
       fitting.length === 0 && createElement('span', 'muted', 'No action fits all of them. Filter by kind first.'));
   }
 
