@@ -96,7 +96,8 @@ func TestConsoleResolvesEachConflictKind(t *testing.T) {
 	laptop.syncWith(clinic)
 	b := clinic.openConsoleAsRoot()
 	b.requireCount(".conflict", 7)
-	b.requireCount(".row-context:not(:empty)", 6)
+	b.requireCount(".row-context:not(:empty)", 7)
+	b.requireText("[data-kind=delete] .row-context", "Patient 2")
 	b.runActions(chromedp.EmulateViewport(viewportWidth, 3*viewportHeight))
 	b.saveScreenshot("kinds")
 	b.runActions(chromedp.EmulateViewport(viewportWidth, viewportHeight))
@@ -110,14 +111,14 @@ func TestConsoleResolvesEachConflictKind(t *testing.T) {
 		{"delete", "deleted while somebody else edited it", "Restore the row", 2, 5, "SELECT label, phone FROM patients WHERE id = 2", "Patient 2|222"},
 		{"foreign_key", "refers to patients #3, which was deleted", "Restore patients #3", 2, 4, "SELECT label FROM patients WHERE id = 3", "Patient 3"},
 		{"schema", "the column was dropped", "Undo the drop", 2, 3, "SELECT note FROM rooms WHERE id = 1", "window"},
-		{"unique", "Another row has the same code", "Delete this row", 2, 1, "SELECT COUNT(*) FROM beds WHERE code = 'B1'", "1"},
-		{"check", "breaks the rule", "Delete this row", 1, 0, "SELECT COUNT(*) FROM beds WHERE id = 1", "0"},
+		{"unique", "Another row has the same code", "Delete beds #", 2, 1, "SELECT COUNT(*) FROM beds WHERE code = 'B1'", "1"},
+		{"check", "breaks the rule", "Delete beds #", 1, 0, "SELECT COUNT(*) FROM beds WHERE id = 1", "0"},
 	} {
 		card := fmt.Sprintf("[data-kind=%s]", step.kind)
 		b.requireText(card, step.explanation)
 		b.requireCount(card+" button", step.actionCount)
 		b.clickElement(card+" button", step.action)
-		b.confirmDialog(step.action+"?", "This resolves 1 conflict")
+		b.confirmDialog(step.action, "This resolves 1 conflict")
 		b.requireCount(".conflict", step.remainingCount)
 		require.Equal(t, step.expected, clinic.runSQL(step.query), step.kind)
 	}

@@ -17,7 +17,7 @@ import { confirmResolution } from './resolution.js';
  * @property {boolean} [isShown] Whether the tables show this side.
  * @property {Resolution} [resolution]
  */
-/** @typedef {{explanation: string, sides: Side[], resolutions: Resolution[]}} Description */
+/** @typedef {{explanation: Content, sides: Side[], resolutions: Resolution[]}} Description */
 
 /** One cell can hold a version from each of hundreds of nodes. */
 const sideBatchSize = 6;
@@ -35,7 +35,8 @@ export const conflictKindLabels = {
 
 /** @param {Conflict} conflict @returns {Resolution} */
 function describeRowDeletion(conflict) {
-  return { action: 'delete', label: 'Delete this row', effect: `${formatRowName(conflict)} will be deleted, with the rows that its table deletes in cascade.` };
+  const name = formatRowName(conflict);
+  return { action: 'delete', label: `Delete ${name}`, effect: `${name} will be deleted, with any rows that are set to be deleted along with it.` };
 }
 
 /** @param {[string, Scalar][]} entries */
@@ -99,9 +100,12 @@ function describeDelete(conflict) {
 
 /** @param {Conflict} conflict @returns {Description} */
 function describeForeignKey(conflict) {
-  const parent = `${conflict.detail.parent_table} #${conflict.detail.values?.join(', ')}`;
+  const { parent_table: parentTable = '', values = [], deletions } = conflict.detail;
+  const parentRow = { database: conflict.database, table_name: parentTable, row_key: values };
+  const parent = formatRowName(parentRow);
   return {
-    explanation: `This row refers to ${parent}, which ${conflict.detail.deletions ? 'was deleted' : 'does not exist'}. The row itself is still shown.`,
+    explanation: ['This row refers to ', deletions ? [renderRowLink(parentRow), ', which was deleted.'] : `${parent}, which does not exist.`,
+      ' The row itself is still shown.'],
     sides: [...listWrites(conflict), ...listDeletions(conflict, `${parent} deleted`)],
     resolutions: [
       { action: 'restore', label: `Restore ${parent}`, effect: `${parent} will return, with the rows that were deleted along with it.` },
@@ -169,13 +173,17 @@ function renderSide(conflict, { label, origin, content, isShown, resolution }) {
 }
 
 /**
- * Returns the row's other values, which identify it better than its key. They load after the page.
+ * Returns the row's other values, or its last ones if it is deleted, which identify it better than its key.
+ * They load after the page.
  * @param {Conflict} conflict @param {Table[]} tables @param {AbortSignal} signal
  */
 function renderRowContext(conflict, tables, signal) {
   const container = createElement('div', 'row-context');
   callAPI('GET', '/history', { query: getRowParameters(conflict), signal }).then((/** @type {RowHistory} */ row) => {
-    const entries = listRowValues(row, tables).filter(([column, value]) => column !== conflict.column_name && value !== null);
+    const deletedCells = row.versions.find(({ action }) => action === 'delete')?.columns ?? [];
+    /** @type {[string, Scalar][]} */
+    const values = row.values ? listRowValues(row, tables) : deletedCells.map(({ column, before }) => [column, before ?? null]);
+    const entries = values.filter(([column, value]) => column !== conflict.column_name && value !== null);
     setContent(container, entries.slice(0, maxContextColumnCount).map(([column, value]) =>
       createElement('div', '', createElement('span', 'muted', column), ' ', renderValue(value))));
   }, (error) => setContent(container, renderError(error)));

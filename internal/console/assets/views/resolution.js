@@ -15,7 +15,7 @@ export const bulkResolutions = [
   { action: 'keep', label: 'Keep what is shown', effect: 'The tables will stay as they are, and the competing edits will be discarded.' },
   { action: 'choose', label: 'Use this commit’s values', effect: 'Each cell will take the value that the commit wrote.' },
   { action: 'restore', label: 'Restore deleted data', effect: 'The deleted rows, missing parent rows or dropped columns will return.' },
-  { action: 'delete', label: 'Delete the rows', effect: 'The row of each conflict will be deleted, with the rows that its table deletes in cascade.' },
+  { action: 'delete', label: 'Delete the rows', effect: 'The row of each conflict will be deleted, with any rows that are set to be deleted along with it.' },
 ];
 
 /**
