@@ -116,6 +116,9 @@ func (s *Server) runQuery(c *call, request QueryRequest) (QueryResult, error) {
 		}
 		response.Results = append(response.Results, result)
 	}
+	if session.HasUncommittedChanges() {
+		return response, classSQL.newError("the last transaction has no COMMIT or ROLLBACK, so its changes were rolled back")
+	}
 	return response, nil
 }
 

@@ -35,6 +35,13 @@ func (s *Session) isInTransaction(ctx *sql.Context) bool {
 	return s.explicit.isBegun || !isAutocommit(ctx)
 }
 
+// HasUncommittedChanges reports whether Close would roll back a write.
+func (s *Session) HasUncommittedChanges() bool {
+	s.commandMutex.Lock()
+	defer s.commandMutex.Unlock()
+	return s.transaction.HasChanges()
+}
+
 // releaseUnusedSnapshots runs after each statement. As in MySQL, a transaction's snapshot dates from its
 // first use of a table.
 func (s *Session) releaseUnusedSnapshots() {

@@ -97,6 +97,8 @@ func TestHTTPErrorsHaveOneShape(t *testing.T) {
 	clinic.requireResponse(400, "POST", "/branches", `{"name": "../outside"}`)
 	clinic.requireResponse(400, "POST", "/conflicts/resolve", `{"action": "delete"}`)
 	clinic.requireResponse(400, "POST", "/query", `{"sql": "SELEC 1"}`)
+	clinic.requireResponse(400, "POST", "/query", `{"sql": "CREATE TABLE drafts (id INT PRIMARY KEY); BEGIN; INSERT INTO drafts VALUES (1)"}`)
+	require.Equal(t, "0", clinic.runSQL("SELECT COUNT(*) FROM drafts"))
 	clinic.requireResponse(413, "POST", "/query", `{"sql": "`+strings.Repeat(" ", 4<<20)+`"}`)
 	clinic.requireResponse(502, "POST", "/sync", `{"peer": "`+clinic.addNode("stopped").SyncAddress+`"}`)
 }
