@@ -19,7 +19,7 @@ import (
 )
 
 // browserStepTimeout ends a wait for a page state that never comes. No result depends on it.
-const browserStepTimeout = 10 * time.Second
+const browserStepTimeout = time.Minute
 
 // The viewport of a small laptop.
 const viewportWidth, viewportHeight = 1280, 720

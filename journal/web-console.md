@@ -1,0 +1,75 @@
+# The web console
+
+## Problem
+
+Clinic staff must resolve conflicts and undo mistakes without SQL, on laptops that are offline for weeks. Building
+meshdb must need only Go. Every value on a page was typed by somebody, possibly on another node.
+
+## Rendering
+
+| Option | Why not, or why |
+|---|---|
+| Go templates on the server | A second set of handlers beside the JSON API, each with its own privilege check, and cookies with CSRF protection. Not built. |
+| A framework with a bundler | Either `go build` needs npm, or a generated bundle is committed and can go stale. Not built. |
+| Plain ES modules over the JSON API | Chosen. The API's privilege checks are the only ones. TypeScript checks the JSDoc types, and caught an undefined variable before the browser test did. |
+
+One function builds elements, and it appends strings as text nodes. The Content-Security-Policy requires Trusted Types
+and allows no policy, so a future `innerHTML` throws instead of depending on review.
+
+A view is a function of the URL fragment, and is rendered again after each write. There is no client-side cache to
+invalidate.
+
+## Login
+
+The API's rule is that every request except `GET /health` needs the token, but a navigation cannot carry one. `GET /`
+from a browser therefore gets the page with status 401, which browsers render. Scripts and style sheets do not load
+with that status, so the embedded files under `/console/assets/` return 200. Any other request gets the API's JSON 401.
+
+The login's token is in `sessionStorage`. A cookie would be sent to every port of the host, so the nodes of a local
+cluster would overwrite and receive each other's tokens. The cost is a new login in each tab.
+
+## Numbers
+
+`JSON.parse` turns the key 9007199254740993 into 9007199254740992, which is another row. The reviver's source text
+would avoid that, but only recent browsers have it. A regular expression that skips strings quotes the unsafe integers
+before parsing. The API accepts a key's value as a string, and DECIMAL is a string already.
+
+## What the first version got wrong
+
+- A resolution supersedes every version of a cell, including one that arrived after the page loaded. The console now
+  reads the conflicts again before the dry run and before the commit, and refuses if they differ. For "select all" it
+  compares only the count. A window of one round trip remains; closing it needs a precondition in the API.
+- Resolving a selection with one request for each conflict would have made many commits and could stop halfway. The
+  API got `ids`.
+- `BEGIN; UPDATE ...` on the query page would have shown the affected rows and then been rolled back with the session.
+  `POST /query` now fails in that case.
+- The screenshots showed that "patients #2 was deleted" does not tell anybody who that is. Each card now loads the
+  row's other values, or its last ones. They are not in the conflict's `detail`, which may hold only what garbage
+  collection keeps.
+- The sync dialog stayed open until the sync ended, and covered the progress that it should have shown.
+
+## The commit graph
+
+A fixed lane for each node was the first idea, and fails on paper: with 640 nodes it has no bounded width, and an edge
+that runs along a node's lane passes through commits that are not its ancestors. Lanes now belong to edges, as in Git
+viewers, color identifies the node, and there are at most 12. A search result has no edges.
+
+## Figures
+
+Time from a navigation to the rendered view in headless Chromium, three runs each, with 100,000 open conflicts in a
+table of 100,000 rows and 112,026 commits, on a busy shared 32-core machine. The test's polling adds up to a tenth.
+
+| View | Milliseconds |
+|---|---|
+| Conflicts, first page | 123, 127, 154 |
+| Conflicts, last page | 112, 130, 107 |
+| History, first page | 97, 83, 49 |
+| History, a search that matches nothing | 118, 96, 133 |
+| Table, first page | 62, 40, 61 |
+| Table, last page | 149, 163, 143 |
+| Table, search in all columns | 695, 641, 593 |
+| Resolving all 100,000 conflicts: preview, then commit (one run) | 1,232, then 1,148 |
+
+The history pages by cursor and shows no total, so a page holds 50 commits whatever the log's size. It was not measured
+at 10,000,000 commits. Tables page by `OFFSET`, which is linear in the offset but can jump to the last page and needs no
+SQL literal for each key type.
