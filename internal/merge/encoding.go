@@ -42,6 +42,11 @@ func IsTombstoneEncoding(encoded []byte) bool {
 	return len(encoded) > 0 && encoded[0]&flagTombstone != 0
 }
 
+// HasArchiveEncoding is Row.History.HasArchive for an encoded row, which can be empty.
+func HasArchiveEncoding(encoded []byte) bool {
+	return len(encoded) > 0 && encoded[0]&flagHasArchive != 0
+}
+
 // HasHistoryEncoding reports whether an encoded row, which can be empty, has superseded versions.
 func HasHistoryEncoding(encoded []byte) bool {
 	return len(encoded) > 0 && encoded[0]&(flagHasHistory|flagHasArchive) != 0

@@ -60,7 +60,7 @@ func (m *metadataModel) getStampSeries(slot int) *entropy.Series {
 	return &m.laterStampIndexes
 }
 
-// RowEncoder builds one RowBlock. The zero value is ready.
+// RowEncoder builds row blocks. Its zero value is ready, and it reuses its buffers.
 type RowEncoder struct {
 	block      RowBlock
 	operations []byte
@@ -102,7 +102,7 @@ func (e *RowEncoder) Add(key []byte, delta *merge.RowDelta) {
 	e.rows = append(e.rows, encodedRow{shapeIndex, len(e.row.stamps)})
 }
 
-// Finish returns the block of the added rows. The encoder must not be used afterwards.
+// Finish returns the block of the rows added since the last call.
 func (e *RowEncoder) Finish(table commit.TableID) RowBlock {
 	var model metadataModel
 	writer := entropy.NewWriter()
@@ -123,6 +123,7 @@ func (e *RowEncoder) Finish(table commit.TableID) RowBlock {
 	block.metadataBytes += 1 + stampBytes*len(e.stamps) + len(e.rows) + len(e.rowStamps)
 	block.metadata = writer.Finish(nil)
 	block.values = commit.EncodeBodies([]commit.Commit{{Header: commit.Header{OperationCount: len(e.rows)}, Body: e.operations}})
+	*e = RowEncoder{operations: e.operations[:0], stamps: e.stamps[:0], rows: e.rows[:0], rowStamps: e.rowStamps[:0]}
 	return block
 }
 

@@ -10,9 +10,13 @@ import (
 	"meshdb/internal/causal"
 )
 
-// maxCollectionInterval bounds how late RunCollector collects. A pass can rewrite every table that changed,
-// so it is not worth running more often.
-const maxCollectionInterval = 24 * time.Hour
+const (
+	// maxCollectionInterval bounds how late RunCollector collects. A pass can rewrite every table that changed,
+	// so it is not worth running more often.
+	maxCollectionInterval = 24 * time.Hour
+	deletionPollInterval  = 2 * time.Millisecond
+	maxDeletionPollCount  = 500
+)
 
 // CollectionResult counts what CollectGarbage removed.
 type CollectionResult struct {
@@ -94,7 +98,9 @@ func (s *Store) collectExpired(ctx context.Context, expired causal.Coverage) (re
 	}
 	isTrimmed, err := s.trimLog(ctx)
 	if err == nil && isTrimmed {
-		err = s.compactSpaces(ctx, KeyRange{}, bodySpace, logSpace, logIndexSpace)
+		// Only small spaces lie between those of the log.
+		_, upper := logIndexSpace.getBounds()
+		err = s.compactRange(ctx, bodySpace.getKey(nil), upper)
 	}
 	if err != nil {
 		return result, err
@@ -105,16 +111,36 @@ func (s *Store) collectExpired(ctx context.Context, expired causal.Coverage) (re
 	return result, err
 }
 
-// compactSpaces returns the disk space of what was deleted or overwritten in keys of each target. What an
+// compactRange returns the disk space of what was deleted or overwritten between two Pebble keys. What an
 // older view still reads stays until Pebble next compacts it, and so does all of it if the disk is too full.
-func (s *Store) compactSpaces(ctx context.Context, keys KeyRange, targets ...space) error {
-	for _, target := range targets {
-		lower, upper := (&pebbleCursor{target: target, keys: keys}).getBounds()
-		if err := s.database.Compact(ctx, lower, upper, true); errors.Is(err, ErrDiskFull) {
-			s.options.Logger.Warn("collected data keeps its disk space until there is room to compact it", "error", err)
-		} else if err != nil {
-			return err
+func (s *Store) compactRange(ctx context.Context, lower, upper []byte) error {
+	// Compact first waits for a flush, which Pebble retries for as long as the disk is full.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	select {
+	case <-s.disk.flushFailed:
+	default:
+	}
+	go func() {
+		select {
+		case <-s.disk.flushFailed:
+			cancel(fmt.Errorf("%w: a flush failed", ErrDiskFull))
+		case <-ctx.Done():
+		}
+	}()
+	err := s.database.Compact(ctx, lower, upper, true)
+	if errors.Is(err, context.Canceled) {
+		err = context.Cause(ctx)
+	}
+	if errors.Is(err, ErrDiskFull) {
+		s.options.Logger.Warn("collected data keeps its disk space until there is room to compact it", "error", err)
+		return nil
+	}
+	// Pebble deletes the replaced files in the background, and the next range may need their space.
+	for range maxDeletionPollCount {
+		if err != nil || s.database.Metrics().Table.ObsoleteCount == 0 || !sleep(ctx, deletionPollInterval) {
+			break
 		}
 	}
-	return nil
+	return err
 }

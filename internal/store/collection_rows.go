@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
@@ -12,31 +13,49 @@ import (
 )
 
 // rowCollector drops expired history from rows. Each step is a merge job, so local commits do not wait.
-// A step scans Options.StepBytes of rows, which bounds its memory, its time under the merge lock, and the
-// free space that its compaction needs.
+// A step scans Options.StepBytes of rows, which bounds its memory and its time under the merge lock.
 type rowCollector struct {
 	store          *Store
 	expired        causal.Coverage
 	pins           tombstonePins
 	tombstoneCount int64
+
+	// rewrittenFrom is the Pebble key of the first row that was rewritten and is not compacted yet, or nil.
+	// scannedBytes counts the rows from there on.
+	rewrittenFrom     []byte
+	scannedBytes      int
+	hasChangedArchive atomic.Bool
 }
 
 func (c *rowCollector) collectTables(ctx context.Context) error {
 	view := c.store.AcquireView()
 	tables := slices.DeleteFunc(ListTables(view.GetCatalog()), func(table *schema.Table) bool { return view.GetTableCounts(table.ID).Histories == 0 })
 	view.Release()
-	for _, table := range tables {
+	for index, table := range tables {
 		for keys := (KeyRange{Upper: []byte{}}); keys.Upper != nil; {
 			var isChanged bool
 			var err error
 			keys.Lower = keys.Upper
-			if keys.Upper, isChanged, err = c.runStep(ctx, table.ID, keys.Lower); isChanged && err == nil {
-				err = c.store.compactSpaces(ctx, keys, getRowSpace(table.ID), getArchiveSpace(table.ID))
-			}
-			if err != nil {
+			if keys.Upper, isChanged, err = c.runStep(ctx, table.ID, keys.Lower); err != nil {
 				return err
 			}
+			lower, upper := (&pebbleCursor{target: getRowSpace(table.ID), keys: keys}).getBounds()
+			if c.rewrittenFrom == nil && isChanged {
+				c.rewrittenFrom, c.scannedBytes = lower, 0
+			}
+			// A compaction rewrites the files at both ends of its range in every level, so a long range is
+			// cheaper. Its output must fit in the disk's reserve.
+			isLast := index == len(tables)-1 && keys.Upper == nil
+			if c.rewrittenFrom != nil && (isLast || uint64(c.scannedBytes) >= c.store.disk.reserveBytes/2) {
+				if err := c.store.compactRange(ctx, c.rewrittenFrom, upper); err != nil {
+					return err
+				}
+				c.rewrittenFrom = nil
+			}
 		}
+	}
+	if c.hasChangedArchive.Load() {
+		return c.store.compactRange(ctx, []byte{kindArchive}, []byte{kindArchive + 1})
 	}
 	return nil
 }
@@ -82,7 +101,9 @@ func (c *rowCollector) selectRows(selected *run, base state, tableID commit.Tabl
 	rows := base.newCursor(getRowSpace(tableID))
 	defer closeCursor(rows, &err)
 	var row merge.Row
-	for valid, byteCount := rows.seek(firstKey), 0; valid; valid = rows.next() {
+	byteCount := 0
+	defer func() { c.scannedBytes += byteCount }()
+	for valid := rows.seek(firstKey); valid; valid = rows.next() {
 		key, stored := rows.getKey(), rows.getValue()
 		if byteCount >= c.store.options.StepBytes {
 			return bytes.Clone(key), nil
@@ -114,6 +135,7 @@ func (c *rowCollector) collectRows(folder *rowFolder, base state, keys *run) err
 		err := folder.editRow(key, func(row *merge.Row) error {
 			history, err := loadHistory(base, tableID, key, row)
 			if err == nil && row.History.HasArchive {
+				c.hasChangedArchive.Store(true)
 				// editRow archives what remains, if that is still long.
 				err = base.scanPrefix(getArchiveSpace(tableID), key, func(archiveKey, _ []byte) error {
 					folder.archiveRun.add(archiveKey, nil)

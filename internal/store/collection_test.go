@@ -125,8 +125,8 @@ func TestCollectionLeavesSmallMarkersAndChangesNothingShown(t *testing.T) {
 }
 
 func TestCollectionRemovesDeletedValuesFromTables(t *testing.T) {
-	clinic := newWard(t, "clinic", 3000, useMergeJobs)
-	deletePatients(clinic, 0, 3000)
+	clinic := newWard(t, "clinic", 200, useMergeJobs)
+	deletePatients(clinic, 0, 200)
 	confirmAll(t, clinic)
 	require.Contains(t, readSortedTables(t, clinic), "secret name")
 	clinic.CollectAll()

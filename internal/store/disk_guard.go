@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,9 +27,12 @@ const (
 type diskWriter uint64
 
 const (
-	writerCommit      diskWriter = 16
-	writerMaintenance diskWriter = 8 // collection, tables before their ingestion, and node-local values
-	writerCompaction  diskWriter = 4
+	writerCommit     diskWriter = 16
+	writerIngestion  diskWriter = 5
+	writerCompaction diskWriter = 4
+	// writerMaintenance makes the small writes of a collection, and node-local values. A compaction that
+	// does not fit is retried forever, and must not lock it out.
+	writerMaintenance diskWriter = 2
 	writerFlush       diskWriter = 1
 	// writerLog is Pebble's write-ahead log and manifest. Pebble cannot continue after either fails.
 	writerLog diskWriter = 0
@@ -41,11 +45,18 @@ type diskGuard struct {
 	directory    string
 	reserveBytes uint64
 	closed       <-chan struct{}
+
+	// unflushedBytes estimates what the memtables will write as tables. Pebble keeps their log files for
+	// reuse, so a flush frees nothing.
+	unflushedBytes atomic.Int64
+	// hasFailed is set when a flush or compaction runs out of space, and delays the next one.
+	hasFailed   atomic.Bool
+	flushFailed chan struct{}
 }
 
 // newDiskGuard guards the disk of options.Directory, and adapts pebbleOptions to its size.
 func newDiskGuard(options Options, pebbleOptions *pebble.Options, closed <-chan struct{}) (*diskGuard, error) {
-	g := &diskGuard{FS: markerOrderFS{options.FileSystem}, directory: options.Directory, closed: closed}
+	g := &diskGuard{FS: markerOrderFS{options.FileSystem}, directory: options.Directory, closed: closed, flushFailed: make(chan struct{}, 1)}
 	usage, err := g.getUsage()
 	if err != nil {
 		return nil, err
@@ -53,9 +64,16 @@ func newDiskGuard(options Options, pebbleOptions *pebble.Options, closed <-chan 
 	g.reserveBytes = min(usage.TotalBytes/8, maxReserveBytes)
 	unitBytes := max(g.reserveBytes/4, minMemTableBytes)
 	pebbleOptions.FS, pebbleOptions.MemTableSize = g, min(pebbleOptions.MemTableSize, unitBytes)
+	pebbleOptions.LBaseMaxBytes = min(pebbleOptions.LBaseMaxBytes, int64(unitBytes))
+	pebbleOptions.FlushSplitBytes = min(pebbleOptions.FlushSplitBytes, int64(unitBytes))
 	for level, fileBytes := range pebbleOptions.TargetFileSizes {
 		pebbleOptions.TargetFileSizes[level] = min(fileBytes, int64(unitBytes))
 	}
+	pebbleOptions.AddEventListener(pebble.EventListener{FlushEnd: func(flush pebble.FlushInfo) {
+		if flush.Err == nil && !flush.Ingest {
+			g.unflushedBytes.Add(-min(int64(flush.InputBytes), g.unflushedBytes.Load()))
+		}
+	}})
 	// Pebble does not finish opening until it has flushed the log that it replays.
 	return g, g.checkSpace(writerFlush, int(pebbleOptions.MemTableSize))
 }
@@ -76,7 +94,11 @@ func (g *diskGuard) getUsage() (vfs.DiskUsage, error) {
 // checkSpace returns ErrDiskFull unless writer may write byteCount more bytes.
 func (g *diskGuard) checkSpace(writer diskWriter, byteCount int) error {
 	usage, err := g.getUsage()
-	if required := g.reserveBytes/16*uint64(writer) + uint64(byteCount); err == nil && usage.AvailBytes < required {
+	required := g.reserveBytes/16*uint64(writer) + uint64(byteCount)
+	if writer == writerCommit {
+		required += uint64(g.unflushedBytes.Load())
+	}
+	if err == nil && usage.AvailBytes < required {
 		return fmt.Errorf("%w: %s has %d KiB available, and this write needs %d KiB including the reserve",
 			ErrDiskFull, g.directory, usage.AvailBytes>>10, required>>10)
 	}
@@ -107,7 +129,7 @@ func (g *diskGuard) ReuseForWrite(oldName, newName string, category vfs.DiskWrit
 }
 
 func (g *diskGuard) openFile(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (_ vfs.File, err error) {
-	file := &guardedFile{guard: g, writer: writerMaintenance}
+	file := &guardedFile{guard: g, writer: writerIngestion}
 	switch category {
 	case "pebble-wal", "pebble-manifest":
 		file.writer = writerLog
@@ -117,6 +139,9 @@ func (g *diskGuard) openFile(category vfs.DiskWriteCategory, open func() (vfs.Fi
 		file.writer = writerCompaction
 	case vfs.WriteCategoryUnspecified:
 		return open()
+	}
+	if file.isBackground() && g.hasFailed.Swap(false) {
+		g.waitToRetry()
 	}
 	for file.File, err = open(); file.handleError(err); {
 		file.File, err = open()
@@ -135,14 +160,29 @@ type guardedFile struct {
 	allowedBytes int
 }
 
-// handleError delays a background writer that ran out of space, and reports whether to retry the operation.
+func (f *guardedFile) isBackground() bool {
+	return f.writer == writerFlush || f.writer == writerCompaction
+}
+
+// handleError reports whether to retry an operation. It waits before that.
 func (f *guardedFile) handleError(err error) (shouldRetry bool) {
-	isDiskFull := err != nil && errors.Is(markDiskFull(err), ErrDiskFull)
-	return isDiskFull && f.writer != writerMaintenance && f.guard.waitToRetry() && f.writer == writerLog
+	if err == nil || !errors.Is(markDiskFull(err), ErrDiskFull) {
+		return false
+	}
+	if f.isBackground() {
+		f.guard.hasFailed.Store(true)
+	}
+	if f.writer == writerFlush {
+		signal(f.guard.flushFailed)
+	}
+	return f.writer == writerLog && f.guard.waitToRetry()
 }
 
 // Write implements vfs.File.
 func (f *guardedFile) Write(data []byte) (writtenCount int, err error) {
+	if f.writer == writerLog {
+		f.guard.unflushedBytes.Add(int64(len(data)))
+	}
 	for {
 		count := 0
 		if err = f.reserveSpace(len(data) - writtenCount); err == nil {

@@ -62,9 +62,12 @@ func (r *run) add(key, value []byte) {
 // take returns an exactly sized copy of the run and empties the run for reuse.
 func (r *run) take() *run {
 	taken := &run{slices.Clone(r.data), slices.Clone(r.entries)}
-	r.data, r.entries = r.data[:0], r.entries[:0]
+	r.reset()
 	return taken
 }
+
+// reset empties the run and keeps its capacity.
+func (r *run) reset() { r.data, r.entries = r.data[:0], r.entries[:0] }
 
 // combineRuns returns the writes of runs in key order. Of several writes to a key, the last one stays.
 func combineRuns(runs ...*run) *run {

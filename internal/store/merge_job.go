@@ -59,7 +59,10 @@ func (s *Store) startMergeJob(ctx context.Context) *mergeJob {
 	s.viewMutex.Lock()
 	defer s.viewMutex.Unlock()
 	s.isMerging = true
-	base := s.view.Retain()
+	return s.newMergeJob(ctx, s.view.Retain())
+}
+
+func (s *Store) newMergeJob(ctx context.Context, base *View) *mergeJob {
 	return &mergeJob{
 		store: s, pool: workerPool{ctx, s.options.WorkerCount}, base: base,
 		admission: newAdmission(s.graph), result: delta{writes: layer{}, after: base.state},

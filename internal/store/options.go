@@ -43,7 +43,7 @@ type Options struct {
 	// BeforeInstall is called by each merge job between computing its writes and installing them. The
 	// function can make small local commits.
 	BeforeInstall func()
-	// DisableBackgroundWork leaves SealLog and RecordArrivals to the caller.
+	// DisableBackgroundWork leaves SealLog and RecordArrivals to the caller, and all of a join to JoinSnapshot.
 	DisableBackgroundWork bool
 }
 

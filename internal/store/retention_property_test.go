@@ -213,7 +213,7 @@ func describeVersions(t *testing.T, node *storetest.Node) []string {
 			for index := range row.GetPresence() {
 				row.Versions[index].Clock = 0
 			}
-			lines = append(lines, fmt.Sprint(table.Name, key, row.GetFingerprint(), row.Versions))
+			lines = append(lines, fmt.Sprintf("%s %x %x %v", table.Name, key, row.GetFingerprint(), row.Versions))
 			return nil
 		}))
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
@@ -227,14 +228,31 @@ func (e *SnapshotExporter) readFrame(position exportPosition) (frameEncoder, exp
 
 // rowFrame is the stored rows of one frame, each with its whole history inline.
 type rowFrame struct {
-	tables                            []commit.TableID
-	rows                              []*run // parallel to tables
-	rowCount, byteCount, scannedBytes int
+	rows         run
+	blocks       []rowFrameBlock
+	scannedBytes int
+	encoder      snapshot.RowEncoder
 }
 
+type rowFrameBlock struct {
+	table    commit.TableID
+	rowCount int
+}
+
+// rowFramePool keeps the buffers of frames. Growing them anew took a sixth of an export's processor time.
+var rowFramePool = sync.Pool{New: func() any { return new(rowFrame) }}
+
 func (e *SnapshotExporter) readRowFrame(position exportPosition) (frameEncoder, exportPosition, error) {
-	frame := new(rowFrame)
-	encode := func() ([]byte, error) { return frame.encode(e.base) }
+	frame := rowFramePool.Get().(*rowFrame)
+	frame.rows.reset()
+	frame.blocks, frame.scannedBytes = nil, 0
+	encode := func() ([]byte, error) {
+		encoded, err := frame.encode(e.base)
+		if err == nil {
+			rowFramePool.Put(frame)
+		}
+		return encoded, err
+	}
 	for ; position.tableIndex < len(e.tables); position.tableIndex++ {
 		var isFull bool
 		var err error
@@ -250,7 +268,7 @@ func (e *SnapshotExporter) readRowFrame(position exportPosition) (frameEncoder, 
 
 // readRows adds to frame the changed rows of a table from firstKey on, until the frame is full.
 func (e *SnapshotExporter) readRows(frame *rowFrame, table commit.TableID, firstKey []byte) (nextKey []byte, isFull bool, err error) {
-	rows, selected := e.view.state.newCursor(getRowSpace(table)), new(run)
+	rows := e.view.state.newCursor(getRowSpace(table))
 	defer closeCursor(rows, &err)
 	var row merge.Row
 	for valid := rows.seek(firstKey); valid; valid = rows.next() {
@@ -259,25 +277,28 @@ func (e *SnapshotExporter) readRows(frame *rowFrame, table commit.TableID, first
 			return bytes.Clone(key), true, nil
 		}
 		frame.scannedBytes += len(key) + len(stored)
-		if err := row.Decode(stored); err != nil {
-			return nil, false, markCorrupt(err)
+		// This scan is the serial part of an export, so a first copy skips the decoding.
+		if len(e.base) > 0 {
+			if err := row.Decode(stored); err != nil {
+				return nil, false, markCorrupt(err)
+			} else if !row.HasVersionOutside(e.base) {
+				continue
+			}
 		}
-		if !row.HasVersionOutside(e.base) {
-			continue
-		}
-		if row.History.HasArchive {
+		if merge.HasArchiveEncoding(stored) {
 			// The history ends a row's encoding, so the archived records can follow it.
 			if stored, err = appendArchive(slices.Clip(stored), e.view.state, table, key); err != nil {
 				return nil, false, err
 			}
 		}
-		frame.rowCount, frame.byteCount = frame.rowCount+1, frame.byteCount+len(key)+len(stored)
-		if frame.rowCount > snapshot.MaxBlockRowCount || frame.rowCount > 1 && frame.byteCount > e.maxFrameBytes {
+		if rowCount := len(frame.rows.entries); rowCount == snapshot.MaxBlockRowCount || rowCount > 0 && len(frame.rows.data)+len(key)+len(stored) > e.maxFrameBytes {
 			return bytes.Clone(key), true, nil
 		}
-		if selected.add(key, stored); len(selected.entries) == 1 {
-			frame.tables, frame.rows = append(frame.tables, table), append(frame.rows, selected)
+		if len(frame.blocks) == 0 || frame.blocks[len(frame.blocks)-1].table != table {
+			frame.blocks = append(frame.blocks, rowFrameBlock{table: table})
 		}
+		frame.rows.add(key, stored)
+		frame.blocks[len(frame.blocks)-1].rowCount++
 	}
 	return nil, false, nil
 }
@@ -286,15 +307,15 @@ func (f *rowFrame) encode(base causal.Coverage) ([]byte, error) {
 	var frame snapshot.Frame
 	var row merge.Row
 	var delta merge.RowDelta
-	for index, table := range f.tables {
-		var encoder snapshot.RowEncoder
-		for key, stored := range (sortedRuns{f.rows[index]}).iterate() {
-			if err := errors.Join(row.Decode(stored), delta.Extract(&row, base)); err != nil {
+	entries := f.rows.entries
+	for _, block := range f.blocks {
+		for _, stored := range entries[:block.rowCount] {
+			if err := errors.Join(row.Decode(f.rows.getValue(stored)), delta.Extract(&row, base)); err != nil {
 				return nil, markCorrupt(err)
 			}
-			encoder.Add(key, &delta)
+			f.encoder.Add(f.rows.getKey(stored), &delta)
 		}
-		frame.Blocks = append(frame.Blocks, encoder.Finish(table))
+		frame.Blocks, entries = append(frame.Blocks, f.encoder.Finish(block.table)), entries[block.rowCount:]
 	}
 	return frame.Encode(), nil
 }

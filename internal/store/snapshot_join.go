@@ -36,8 +36,7 @@ func (s *Store) JoinSnapshot(ctx context.Context, id SnapshotID) (JoinResult, er
 	if progress := s.GetSnapshotProgress(id); !progress.IsComplete {
 		return JoinResult{}, fmt.Errorf("%w: snapshot %s is incomplete after %d chunks", ErrInvalidSnapshot, id, progress.ChunkCount)
 	}
-	join := &snapshotJoin{}
-	err := join.run(ctx, s, id)
+	join, err := s.installSnapshot(ctx, id)
 	if errors.Is(err, ErrInvalidSnapshot) || errors.Is(err, ErrHashMismatch) {
 		err = errors.Join(err, s.DiscardSnapshot(id))
 	}
@@ -56,22 +55,47 @@ func (s *Store) JoinSnapshot(ctx context.Context, id SnapshotID) (JoinResult, er
 	return join.result, nil
 }
 
+// installSnapshot runs the merge job of a join. The caller holds the merge lock.
+func (s *Store) installSnapshot(ctx context.Context, id SnapshotID) (*snapshotJoin, error) {
+	join := s.takeFirstCopy(ctx, id)
+	job := s.startMergeJob(ctx)
+	defer job.close()
+	if join != nil {
+		defer join.closeFirstCopy()
+	}
+	if join != nil && job.base == join.job.base {
+		job.admission, job.result = join.job.admission, join.job.result
+	} else {
+		file, err := s.options.FileSystem.Open(s.getSnapshotPath(id.String()))
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		join = &snapshotJoin{job: job, spilled: newSpill(s)}
+		defer join.spilled.files.removeFiles()
+		if err := join.prepare(&chunkReader{file: file}); err != nil {
+			return nil, err
+		}
+	}
+	if join.result.CommitCount == 0 {
+		return join, nil
+	}
+	job.spilledPaths = join.spilled.listPaths()
+	return join, job.install()
+}
+
 // snapshotJoin is a merge job whose writes are spilled to disk step by step, and installed at once.
 type snapshotJoin struct {
 	job                 *mergeJob
+	spilled             *spill
 	localSet, remoteSet causal.Coverage
 	// hasStaleLog is true if the join prunes commits that the log holds; see addEpoch.
 	hasStaleLog bool
 	result      JoinResult
 }
 
-func (j *snapshotJoin) run(ctx context.Context, s *Store, id SnapshotID) (err error) {
-	file, err := s.options.FileSystem.Open(s.getSnapshotPath(id.String()))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	reader := &chunkReader{file: file}
+// prepare computes the job's result. It writes only to the spill.
+func (j *snapshotJoin) prepare(reader *chunkReader) error {
 	frame, err := reader.readFrame()
 	if err != nil {
 		return err
@@ -80,29 +104,21 @@ func (j *snapshotJoin) run(ctx context.Context, s *Store, id SnapshotID) (err er
 	if err != nil {
 		return markInvalidSnapshot(err)
 	}
-	j.job = s.startMergeJob(ctx)
-	defer j.job.close()
 	if err := j.admitCommitSet(manifest); err != nil || j.result.CommitCount == 0 {
 		return err
 	}
 	if err := j.admitSchemaAndSettings(manifest); err != nil {
 		return err
 	}
-	spilled := newSpill(s)
-	defer spilled.files.removeFiles()
-	if err := j.joinFrames(reader, spilled); err != nil {
-		return err
-	}
-	j.job.spilledPaths = spilled.listPaths()
-	return j.job.install()
+	return j.joinFrames(reader)
 }
 
-func (j *snapshotJoin) joinFrames(reader *chunkReader, spilled *spill) error {
-	rows, err := newRowJoin(j.job, spilled, j.localSet, j.remoteSet)
+func (j *snapshotJoin) joinFrames(reader *chunkReader) error {
+	rows, err := newRowJoin(j.job, j.spilled, j.localSet, j.remoteSet)
 	if err != nil {
 		return err
 	}
-	log := newLogJoin(j.job, spilled)
+	log := newLogJoin(j.job, j.spilled)
 	for !reader.staged.IsComplete {
 		encoded, err := reader.readFrame()
 		if err != nil {

@@ -17,7 +17,7 @@ import (
 const (
 	// A step joins at most rowStepFrameCount frames. That bounds the rows that it writes, however little of
 	// each travels. rowStepBytes bounds what it decodes.
-	rowStepFrameCount = 12
+	rowStepFrameCount = 8
 	rowStepBytes      = 48 << 20
 
 	// kindKeyChange exists only in a spill. Per table: the keys that appeared in or disappeared from it.
@@ -125,67 +125,54 @@ func (r *rowJoin) finish() error {
 	}
 	after := r.job.result.after
 	after.spilled = r.spilled
-	checker := constraintSteps{
-		pool: r.job.pool, after: after, maxStepBytes: r.job.store.options.StepBytes,
-		folded: foldedRows{writes: layer{}, conflicts: r.conflicts},
-	}
-	for _, table := range ListTables(after.catalog) {
-		if err := checker.addTable(table); err != nil {
+	folded := &foldedRows{writes: layer{}, conflicts: r.conflicts}
+	for _, step := range r.planConstraintSteps(after.catalog) {
+		folded.tables = make([]*tableChanges, len(step))
+		err := r.job.pool.run(len(step), func(index int) (err error) {
+			folded.tables[index], err = r.loadChanges(step[index])
+			return err
+		})
+		if err != nil {
 			return err
 		}
-	}
-	if err := checker.runStep(); err != nil {
-		return err
+		if err := folded.checkConstraints(r.job.pool, after); err != nil {
+			return err
+		}
 	}
 	maps.DeleteFunc(r.spilled.tables, func(target space, _ []spilledTable) bool { return target.kind == kindKeyChange })
-	return r.job.addDelta(checker.folded.finish(after, r.counts))
+	return r.job.addDelta(folded.finish(after, r.counts))
 }
 
-// constraintSteps checks the constraints of spilled index changes, a bounded number at a time. Each check
+// spilledChanges is some of the changes to one index.
+type spilledChanges struct {
+	table   *schema.Table
+	ordinal int // as in tableChanges.indexChanges
+	source  spilledTable
+}
+
+// planConstraintSteps divides the changes to constrained indexes into steps of bounded size. Each check
 // recounts its value in the final state, so a step can end anywhere.
-type constraintSteps struct {
-	pool                    workerPool
-	after                   state
-	folded                  foldedRows
-	stepBytes, maxStepBytes int
-}
-
-func (c *constraintSteps) addTable(table *schema.Table) error {
-	for ordinal, index := range append(slices.Clip(table.Indexes), table.Primary) {
-		changes := c.after.spilled.newReader(getChangeSpace(table, index))
-		if changes == nil || !index.Unique && !isIndexInForeignKey(table, index) {
-			continue
-		}
-		var err error
-		for valid := changes.seek(nil); valid && err == nil; {
-			part := c.addPart(table, ordinal)
-			for ; valid && c.stepBytes < c.maxStepBytes; valid = changes.next() {
-				part.add(changes.key, changes.value)
-				c.stepBytes += len(changes.key) + entryCostBytes
+func (r *rowJoin) planConstraintSteps(catalog *schema.Catalog) (steps [][]spilledChanges) {
+	remainingBytes := 0
+	for _, table := range ListTables(catalog) {
+		for ordinal, index := range append(slices.Clip(table.Indexes), table.Primary) {
+			if !index.Unique && !isIndexInForeignKey(table, index) {
+				continue
 			}
-			if c.stepBytes >= c.maxStepBytes {
-				err = c.runStep()
+			for _, source := range r.spilled.tables[getChangeSpace(table, index)] {
+				if remainingBytes <= 0 {
+					steps, remainingBytes = append(steps, nil), r.job.store.options.StepBytes
+				}
+				steps[len(steps)-1] = append(steps[len(steps)-1], spilledChanges{table, ordinal, source})
+				remainingBytes -= source.byteCount + source.entryCount*entryCostBytes
 			}
 		}
-		if err := errors.Join(err, changes.close()); err != nil {
-			return err
-		}
 	}
-	return nil
+	return steps
 }
 
-// addPart adds to the step an empty run of changes to one index.
-func (c *constraintSteps) addPart(table *schema.Table, ordinal int) *run {
-	changed := &tableChanges{table: table, indexChanges: make([]*run, len(table.Indexes)+1)}
-	for index := range changed.indexChanges {
-		changed.indexChanges[index] = new(run)
-	}
-	c.folded.tables = append(c.folded.tables, changed)
-	return changed.indexChanges[ordinal]
-}
-
-func (c *constraintSteps) runStep() error {
-	err := c.folded.checkConstraints(c.pool, c.after)
-	c.folded.tables, c.stepBytes = nil, 0
-	return err
+func (r *rowJoin) loadChanges(changes spilledChanges) (loaded *tableChanges, err error) {
+	loaded = &tableChanges{table: changes.table, indexChanges: slices.Repeat([]*run{{}}, len(changes.table.Indexes)+1)}
+	loaded.indexChanges[changes.ordinal], err = r.spilled.loadTable(getChangeSpace(changes.table, loaded.getIndex(changes.ordinal)), changes.source)
+	return loaded, err
 }

@@ -49,6 +49,7 @@ func (t *stagedSnapshot) add(chunk *snapshot.Chunk, encodedLength int) {
 type snapshotStaging struct {
 	mutex     sync.Mutex
 	snapshots []stagedSnapshot // most recently used first
+	firstCopy *firstCopy
 }
 
 func (g *snapshotStaging) getLocked(id SnapshotID) stagedSnapshot {
@@ -123,6 +124,7 @@ func (s *Store) StageSnapshotChunk(encoded []byte) (SnapshotProgress, error) {
 	staged.lastUse = s.age.getAge()
 	s.staging.removeLocked(chunk.ID)
 	s.staging.snapshots = slices.Insert(s.staging.snapshots, 0, staged)
+	s.advanceFirstCopyLocked(staged)
 	if len(s.staging.snapshots) > maxStagedSnapshotCount {
 		err = s.discardSnapshotLocked(s.staging.snapshots[maxStagedSnapshotCount].ID)
 	}
@@ -184,6 +186,9 @@ func (s *Store) DiscardSnapshot(id SnapshotID) error {
 }
 
 func (s *Store) discardSnapshotLocked(id SnapshotID) error {
+	if preparing := s.staging.firstCopy; preparing != nil && preparing.id == id {
+		s.stopFirstCopyLocked()
+	}
 	s.staging.removeLocked(id)
 	return s.options.FileSystem.RemoveAll(s.getSnapshotPath(id.String()))
 }

@@ -316,3 +316,30 @@ func FuzzJoinSnapshot(f *testing.F) {
 		laptop.GetDigest()
 	})
 }
+
+func TestFirstCopyPreparedDuringTheTransfer(t *testing.T) {
+	clinic := newWard(t, "clinic", 50, useSmallSteps)
+	chunks, otherChunks := clinic.ExportSnapshot(nil), clinic.ExportSnapshot(nil)
+	for name, interrupt := range map[string]func(laptop *storetest.Node){
+		"no interruption":  func(*storetest.Node) {},
+		"restart":          (*storetest.Node).Restart,
+		"discard":          func(laptop *storetest.Node) { require.NoError(t, laptop.DiscardSnapshot(laptop.StageSnapshot(chunks))) },
+		"another transfer": func(laptop *storetest.Node) { laptop.StageSnapshot(otherChunks[:3]) },
+		"another join":     func(laptop *storetest.Node) { require.NoError(t, joinChunks(laptop, otherChunks)) },
+		"local commit":     func(laptop *storetest.Node) { laptop.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY)") },
+	} {
+		for _, stagedCount := range []int{len(chunks) / 2, len(chunks)} {
+			laptop := storetest.NewNode(t, "laptop", func(options *store.Options) { options.DisableBackgroundWork = false })
+			laptop.StageSnapshot(chunks[:stagedCount])
+			interrupt(laptop)
+			require.NoError(t, joinChunks(laptop, chunks), name)
+			reference := storetest.NewNode(t, "reference")
+			reference.Pull(clinic)
+			reference.Pull(laptop)
+			storetest.RequireConverged(reference, laptop)
+			leftovers, err := laptop.Disk.List("store/staging")
+			require.NoError(t, err)
+			require.Empty(t, leftovers, name)
+		}
+	}
+}

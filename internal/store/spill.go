@@ -10,9 +10,6 @@ import (
 	"sync"
 )
 
-// spilledTableBytes is small enough to give each worker a table in every step of a join.
-const spilledTableBytes = 8 << 20
-
 // spill is a layer too large for memory. It is kept as sorted tables in the staging directory, which a
 // state can read as part of the database, and which Pebble finally ingests as they are.
 //
@@ -22,22 +19,25 @@ type spill struct {
 	mutex  sync.Mutex // guards files while workers add tables
 	files  ingestion
 	tables map[space][]spilledTable
+	// tableBytes is small enough to give several workers a table in every step of a join.
+	tableBytes int
 }
 
 type spilledTable struct {
-	path              string
-	firstKey, lastKey []byte
+	path                  string
+	firstKey, lastKey     []byte
+	entryCount, byteCount int
 }
 
 func newSpill(s *Store) *spill {
-	return &spill{files: ingestion{store: s}, tables: map[space][]spilledTable{}}
+	return &spill{files: ingestion{store: s}, tables: map[space][]spilledTable{}, tableBytes: s.options.StepBytes / 4}
 }
 
 // addLayer writes a layer to new tables, in parallel.
 func (p *spill) addLayer(pool workerPool, writes layer) error {
 	var planned [][]tablePart
 	for _, target := range writes.listSpaces() {
-		planned = append(planned, splitLayer(layer{target: writes[target]}, spilledTableBytes)...)
+		planned = append(planned, splitLayer(layer{target: writes[target]}, p.tableBytes)...)
 	}
 	written := make([]spilledTable, len(planned))
 	err := pool.run(len(planned), func(index int) (err error) {
@@ -56,7 +56,23 @@ func (p *spill) writeTable(parts []tablePart) (spilledTable, error) {
 	p.mutex.Unlock()
 	first, last := parts[0], parts[len(parts)-1]
 	firstKey, lastKey := first.source.getKey(first.entries[0]), last.source.getKey(last.entries[len(last.entries)-1])
-	return spilledTable{path, bytes.Clone(firstKey), bytes.Clone(lastKey)}, p.files.writeTable(path, parts)
+	written := spilledTable{path: path, firstKey: bytes.Clone(firstKey), lastKey: bytes.Clone(lastKey)}
+	for _, part := range parts {
+		for _, write := range part.entries {
+			written.entryCount, written.byteCount = written.entryCount+1, written.byteCount+int(write.keyLength)+max(0, int(write.valueLength))
+		}
+	}
+	return written, p.files.writeTable(path, parts)
+}
+
+// loadTable returns the writes in one table of target.
+func (p *spill) loadTable(target space, table spilledTable) (*run, error) {
+	loaded := &run{make([]byte, 0, table.byteCount), make([]entry, 0, table.entryCount)}
+	reader := spillReader{store: p.files.store, target: target, tables: []spilledTable{table}}
+	for valid := reader.seek(nil); valid; valid = reader.next() {
+		loaded.add(reader.key, reader.value)
+	}
+	return loaded, reader.close()
 }
 
 // mergeOverlaps completes the external sort of each space whose tables overlap.
@@ -95,7 +111,7 @@ func (p *spill) mergeTables(target space) (merged []spilledTable, err error) {
 			inputs = append(inputs, input)
 		}
 	}
-	var output run
+	output := run{make([]byte, 0, p.tableBytes), make([]entry, 0, p.tableBytes/entryCostBytes)}
 	var previousKey []byte
 	for heap.Init(&inputs); len(inputs) > 0; {
 		if first := inputs[0]; previousKey == nil || !bytes.Equal(first.key, previousKey) {
@@ -107,12 +123,13 @@ func (p *spill) mergeTables(target space) (merged []spilledTable, err error) {
 		} else {
 			heap.Pop(&inputs)
 		}
-		if len(output.data) >= spilledTableBytes || len(inputs) == 0 && len(output.entries) > 0 {
+		if len(output.entries) > 0 && (len(inputs) == 0 || len(output.data)+len(output.entries)*entryCostBytes >= p.tableBytes) {
 			written, err := p.writeTable([]tablePart{{target, &output, output.entries}})
 			if err != nil {
 				return nil, err
 			}
-			merged, output.data, output.entries = append(merged, written), output.data[:0], output.entries[:0]
+			merged = append(merged, written)
+			output.reset()
 		}
 	}
 	return merged, nil
