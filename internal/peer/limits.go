@@ -44,9 +44,9 @@ const (
 	startupGuardTimeout = 2 * time.Second
 	// contactSaveInterval is how stale the stored contact of a connected member can be after a crash.
 	contactSaveInterval = time.Minute
-	// While a commit waits for more replicas than have confirmed it, the neighbours are asked about theirs at
+	// While a commit waits for more replicas than have confirmed it, the neighbours are asked again at
 	// intervals that double between these bounds.
-	minHolderQueryInterval = 10 * time.Millisecond
+	minHolderQueryInterval = 20 * time.Millisecond
 	maxHolderQueryInterval = 500 * time.Millisecond
 	progressInterval       = 250 * time.Millisecond
 )

@@ -88,6 +88,11 @@ func (n *Network) WaitForReplicas(ctx context.Context, dot causal.Dot, replicaCo
 		return len(holders) >= replicaCount
 	}
 	for interval := minHolderQueryInterval; ; interval = min(2*interval, maxHolderQueryInterval) {
+		n.step(func(time.Duration) {
+			for link := range n.connections {
+				link.QueryHolders(dot)
+			}
+		})
 		attempt, cancel := context.WithTimeout(ctx, interval)
 		err := n.waitUntil(attempt, hasEnoughHolders)
 		cancel()
@@ -96,14 +101,6 @@ func (n *Network) WaitForReplicas(ctx context.Context, dot causal.Dot, replicaCo
 		}
 		if ctx.Err() != nil || errors.Is(err, ErrClosed) {
 			return fmt.Errorf("commit %s is durable here and on %d of %d other nodes: %w", dot, len(holders), replicaCount, err)
-		}
-		// A neighbour's neighbour can hold the commit only after a neighbour does.
-		if replicaCount > 1 && len(holders) > 0 {
-			n.step(func(time.Duration) {
-				for link := range n.connections {
-					link.QueryHolders(dot.Epoch)
-				}
-			})
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 type announcer struct {
 	isStale            bool // the graph may be ahead of Machine.local
 	graphCursor        uint64
-	unannouncedCount   uint64
+	hasUnannounced     bool
 	nextAnnouncementAt time.Duration
 }
 
@@ -35,6 +35,12 @@ func (m *Machine) refresh() {
 	}
 }
 
+// refreshOutOfTurn is refresh for a caller that runs after announce in Advance.
+func (m *Machine) refreshOutOfTurn() {
+	m.refresh()
+	m.isDue(m.now + announcementInterval)
+}
+
 func (m *Machine) addLocal(tip Tip) {
 	for _, link := range m.links {
 		if link.hasHello {
@@ -44,8 +50,7 @@ func (m *Machine) addLocal(tip Tip) {
 			link.setHeld(tip.Epoch, link.getHeld(tip.Epoch), tip.Sequence)
 		}
 	}
-	m.unannouncedCount += tip.Sequence - m.local[tip.Epoch]
-	m.local[tip.Epoch] = tip.Sequence
+	m.local[tip.Epoch], m.hasUnannounced = tip.Sequence, true
 	if m.requested[tip.Epoch] <= tip.Sequence {
 		delete(m.requested, tip.Epoch)
 	}
@@ -63,12 +68,11 @@ func (m *Machine) announce() {
 	if m.isStale && m.isDue(m.nextAnnouncementAt) {
 		m.refresh()
 	}
-	if m.unannouncedCount > 0 {
+	if m.hasUnannounced {
 		if !m.isDue(m.nextAnnouncementAt) {
 			return
 		}
-		commitCount := min(m.unannouncedCount, uint64(maxAnnouncementDelay/announcementDelayPerCommit))
-		m.unannouncedCount, m.nextAnnouncementAt = 0, m.now+time.Duration(commitCount)*announcementDelayPerCommit
+		m.hasUnannounced, m.nextAnnouncementAt = false, m.now+announcementInterval
 	}
 	for _, link := range m.links {
 		link.flushAnnouncement()

@@ -126,3 +126,22 @@ func TestSilentPeerIsDetected(t *testing.T) {
 	require.True(t, f.RunUntil(15*time.Second, end.IsClosed))
 	require.ErrorIs(t, end.Link.GetError(), replication.ErrTimeout)
 }
+
+func TestHolderQueryBypassesTheAnnouncementInterval(t *testing.T) {
+	f := newFleet(t, 1, 3)
+	end := f.link(0, 1, localPath)
+	f.link(1, 2, localPath)
+	f.Run(time.Second)
+	var dot causal.Dot
+	query := func() { f.nodes[0].Step(func() { end.Link.QueryHolders(dot) }) }
+	for range 20 {
+		dot = f.nodes[0].Write(10).Dot
+		f.nodes[0].NotifyCommit()
+		query()
+		require.True(t, f.RunUntil(15*time.Millisecond, func() bool { return len(end.Link.ListHolders(dot)) > 0 }))
+	}
+	f.Run(time.Second)
+	query()
+	f.Run(5 * time.Millisecond)
+	require.Equal(t, []string{"node-1", "node-2"}, end.Link.ListHolders(dot))
+}

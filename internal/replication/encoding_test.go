@@ -27,7 +27,7 @@ var (
 		&Pruned{1},
 		&Credit{1 << 40},
 		&Ping{}, &Pong{}, &Finish{},
-		&HolderQuery{7},
+		&HolderQuery{exampleTip.Dot},
 		&Holders{7, []Holder{{"clinic", 3}}},
 	}
 )

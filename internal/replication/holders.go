@@ -2,18 +2,19 @@ package replication
 
 import "meshdb/internal/causal"
 
-// holderSurvey lets a node with one link count more than one replica of a commit, by asking that neighbour
-// about its own.
+// holderSurvey serves a commit that waits for replicas. It bypasses announcementInterval in both directions,
+// and lets a node with one link count that neighbour's neighbours too. One query is outstanding at a time.
 type holderSurvey struct {
-	isHolderQueryOutstanding bool
-	reportedHolders          Holders
+	queuedQuery, receivedQuery causal.Dot // zero if there is none
+	isHolderQueryOutstanding   bool
+	reportedHolders            Holders
 }
 
-// QueryHolders asks the peer how far its other neighbours hold epoch, unless a query is unanswered.
-func (l *Link) QueryHolders(epoch causal.Epoch) {
-	if l.IsCompared() && !l.isHolderQueryOutstanding {
-		l.isHolderQueryOutstanding = true
-		l.send(&HolderQuery{Epoch: epoch})
+// QueryHolders asks the peer to confirm dot without delay, and to report which of its neighbours hold it. A
+// later call replaces a query that is not yet sent.
+func (l *Link) QueryHolders(dot causal.Dot) {
+	if dot.Epoch != l.queuedQuery.Epoch || dot.Sequence > l.queuedQuery.Sequence {
+		l.queuedQuery = dot
 	}
 }
 
@@ -31,12 +32,24 @@ func (l *Link) ListHolders(dot causal.Dot) (members []string) {
 	return members
 }
 
-func (l *Link) receiveHolderQuery(query *HolderQuery) {
-	answer := &Holders{Epoch: query.Epoch}
-	for _, other := range l.machine.links {
-		if other != l && other.IsCompared() && other.getHeld(query.Epoch) > 0 {
-			answer.Holders = append(answer.Holders, Holder{other.options.Member, other.getHeld(query.Epoch)})
+func (l *Link) exchangeHolders() {
+	m := l.machine
+	if !l.queuedQuery.IsZero() && !l.isHolderQueryOutstanding && l.IsCompared() {
+		m.refreshOutOfTurn()
+		l.flushAnnouncement()
+		l.send(&HolderQuery{Dot: l.queuedQuery})
+		l.queuedQuery, l.isHolderQueryOutstanding = causal.Dot{}, true
+	}
+	if l.receivedQuery.IsZero() || !m.local.Covers(l.receivedQuery) {
+		return
+	}
+	answer := &Holders{Epoch: l.receivedQuery.Epoch}
+	for _, other := range m.links {
+		if other != l && other.IsCompared() && other.getHeld(answer.Epoch) > 0 {
+			answer.Holders = append(answer.Holders, Holder{other.options.Member, other.getHeld(answer.Epoch)})
 		}
 	}
+	l.flushAnnouncement()
 	l.send(answer)
+	l.receivedQuery = causal.Dot{}
 }

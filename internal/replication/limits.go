@@ -21,7 +21,7 @@ const (
 	// dataBytes is the payload of a Data message: one TLS record. Other messages pass between two of them.
 	dataBytes = 16<<10 - 64
 
-	// maxRequestCount bounds a link's unanswered requests. At one announcement per maxAnnouncementDelay,
+	// maxRequestCount bounds a link's unanswered requests. At one announcement per announcementInterval,
 	// it fills a round trip of 400 ms.
 	maxRequestCount = 8
 	// maxBufferedBytes bounds a link's received segments that wait for a decoder, and so its window: about
@@ -58,11 +58,9 @@ const (
 
 // Timeouts.
 const (
-	// After announcing n commits a node waits n times announcementDelayPerCommit, up to
-	// maxAnnouncementDelay. Below 200 commits/s each commit is thus announced at once, and above it the
-	// number of messages does not grow with the load.
-	announcementDelayPerCommit = 5 * time.Millisecond
-	maxAnnouncementDelay       = 50 * time.Millisecond
+	// announcementInterval is the least time between announcements. A commit after a quiet spell is announced
+	// at once, and under load neither messages nor the receivers' fsyncs grow with the commit rate.
+	announcementInterval = 50 * time.Millisecond
 
 	// A silent link is pinged after minPingInterval. While nothing else happens the interval grows by
 	// pingIntervalFactor up to maxPingInterval, which costs about 500 KB a day and keeps NAT entries alive.

@@ -176,7 +176,7 @@ func (m *Machine) dispatch(link *Link, message Message) error {
 	case *Credit:
 		link.sendLimit = max(link.sendLimit, message.Limit)
 	case *HolderQuery:
-		link.receiveHolderQuery(message)
+		link.receivedQuery = message.Dot
 	case *Holders:
 		link.isHolderQueryOutstanding, link.reportedHolders = false, *message
 	case *Ping:
@@ -205,6 +205,7 @@ func (m *Machine) Advance(now time.Duration) Output {
 	m.scheduleStaging()
 	for _, link := range m.links {
 		m.requestOffered(link)
+		link.exchangeHolders()
 		link.grantCredit()
 		link.respond()
 		link.sendKeepalive()

@@ -91,10 +91,10 @@ type Pruned struct{ ID uint64 }
 // Credit allows Data until the total length of Data.Bytes on the link reaches Limit.
 type Credit struct{ Limit uint64 }
 
-// HolderQuery asks how far the receiver's other neighbours hold an epoch.
-type HolderQuery struct{ Epoch causal.Epoch }
+// HolderQuery asks the receiver to confirm a commit as soon as it holds it, and then to send Holders.
+type HolderQuery struct{ Dot causal.Dot }
 
-// Holders answers HolderQuery.
+// Holders says how far the sender's other neighbours hold the epoch of a HolderQuery.
 type Holders struct {
 	Epoch   causal.Epoch
 	Holders []Holder
@@ -161,7 +161,7 @@ func (m *Data) code(c *coder) {
 	c.codeBytes(&m.Bytes)
 }
 
-func (m *HolderQuery) code(c *coder) { c.codeEpoch(&m.Epoch) }
+func (m *HolderQuery) code(c *coder) { c.codeDot(&m.Dot) }
 
 func (m *Holders) code(c *coder) {
 	c.codeEpoch(&m.Epoch)
