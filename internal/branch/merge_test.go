@@ -139,6 +139,19 @@ func TestMergeAcrossSchemaChangesOfNode(t *testing.T) {
 	require.Equal(t, []string{"schema scores 2", "schema visits 10"}, clinic.DescribeConflicts(), "only the node's row is unseen by the drop")
 }
 
+func TestMergeOfTableWhoseNameIsTaken(t *testing.T) {
+	clinic, _, manager := newBranch(t)
+	manager.useBranch("work", func(branch *storetest.Node) {
+		branch.ChangeSchema("CREATE TABLE scores (patient INT PRIMARY KEY)")
+		ht.Insert(branch, "scores", 1)
+	})
+	clinic.ChangeSchema("CREATE TABLE scores (name VARCHAR(9) PRIMARY KEY)")
+	result := manager.merge("work")
+	require.Equal(t, []int{1, 1}, []int{result.RowCount, result.ConflictCount})
+	require.Empty(t, clinic.ListRows("scores"))
+	require.Equal(t, []string{"1"}, clinic.ListRows(ht.ListConflicts(t, clinic)[0].Table))
+}
+
 func TestRefreshKeepsUnmergedChanges(t *testing.T) {
 	clinic, _, manager := newBranch(t)
 	manager.setPhone("work", 1, "merged")

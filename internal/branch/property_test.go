@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,8 +24,8 @@ import (
 
 var historyCount = flag.Int("histories", 24, "number of random histories in TestRandomHistories")
 
-// TestRandomHistories mixes multi-row writes, reverts, branch merges and resolutions on three nodes, and
-// checks each step against the promises. A subtest's name is its seed.
+// TestRandomHistories mixes multi-row writes, reverts, branch merges, resolutions and garbage collection on
+// three nodes, and checks each step against the promises. A subtest's name is its seed.
 func TestRandomHistories(t *testing.T) {
 	for seed := range *historyCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -44,7 +45,8 @@ type randomHistory struct {
 	nodes    []*storetest.Node
 	managers []testManager
 	// bases holds the commits of each node when its branch was created or refreshed.
-	bases []causal.Coverage
+	bases        []causal.Coverage
+	hasCollected bool
 }
 
 func newRandomHistory(t *testing.T, seed uint64) *randomHistory {
@@ -90,6 +92,12 @@ func (h *randomHistory) runStep() {
 		h.checkRoundTrip(node)
 	case draw < 82:
 		h.resolveConflict(node)
+	case draw < 83:
+		// A node can pull only what its source has not pruned.
+		ht.Sync(h.t, h.nodes...)
+		ht.CollectGarbage(h.t, node)
+		ht.Sync(h.t, h.nodes...)
+		h.hasCollected = true
 	default:
 		node.Pull(h.nodes[(index+1+h.random.IntN(2))%len(h.nodes)])
 	}
@@ -189,7 +197,7 @@ func (h *randomHistory) requireEditsKept(node *storetest.Node, before map[string
 				require.Equal(h.t, version, register[0], "an edit of %q was displaced", name)
 			}
 			// Undoing a restore hides the edit that it had brought back, as the deletion had.
-			isRestored := slices.ContainsFunc(row.GetPresence(), func(presence merge.Version) bool { return presence.Kind != commit.KindWrite })
+			isRestored := slices.ContainsFunc(row.GetPresence(), func(presence merge.Version) bool { return presence.Kind != commit.KindWrite && mayReplace(presence) })
 			require.True(h.t, !row.IsShown() || after[name].IsShown() || isRestored, "the edited row %q was hidden", name)
 		}
 	}
@@ -209,7 +217,9 @@ func (h *randomHistory) revertCommits(node *storetest.Node) {
 	}
 	before := readRows(h.t, node)
 	if _, err = ht.TryRevert(node, targets...); err != nil {
-		require.Regexp(h.t, "already reverted|ID is required", err.Error())
+		if !h.hasCollected || !errors.Is(err, merge.ErrContentCollected) {
+			require.Regexp(h.t, "already reverted|ID is required", err.Error())
+		}
 		return
 	}
 	h.requireEditsKept(node, before, func(version merge.Version) bool { return slices.Contains(targets, version.Dot) })
@@ -305,7 +315,7 @@ func (h *randomHistory) resolveConflict(node *storetest.Node) {
 	}
 	result, err := conflict.Resolve(ctx, node.Store, open.ID, request)
 	if errors.Is(err, history.ErrRefused) {
-		require.NotContains(h.t, err.Error(), "cannot be restored")
+		require.True(h.t, h.hasCollected || !strings.Contains(err.Error(), "cannot be restored"), "%v", err)
 		return
 	}
 	require.NoError(h.t, err)

@@ -65,9 +65,6 @@ func TestEveryActionOnEveryKind(t *testing.T) {
 				_, err = tryResolve(laptop, open, action, version)
 				require.ErrorIs(t, err, history.ErrNotFound)
 
-				if kind == "schema" && action != "keep" {
-					return // the dropped column's value is not put back, and a restored column is not dropped over it
-				}
 				ht.Revert(t, laptop, result.Commit)
 				ht.Sync(t, clinic, laptop)
 				require.Equal(t, rows, ht.ListAllRows(clinic))

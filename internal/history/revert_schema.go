@@ -33,10 +33,10 @@ func revertSchema(transaction *store.Transaction, targets []commit.Commit) error
 		}
 		for _, inverse := range inverses {
 			before, savepoint := transaction.GetCatalog(), transaction.CreateSavepoint()
-			if err := transaction.ChangeSchema(inverse); err != nil {
+			if err := transaction.RevertSchemaChange(inverse, target.Dot); err != nil {
 				return NewError(ErrRefused, "commit %s cannot be reverted: %w", target.Dot, err)
 			}
-			err := checkDrops(transaction.GetView(), before, transaction.GetCatalog(), isTarget)
+			err := checkDrops(transaction.GetView(), before, transaction.GetCatalog(), &target.Header, isTarget)
 			if errors.Is(err, ErrRefused) && target.OperationCount > 0 {
 				transaction.RollbackTo(savepoint)
 			} else if err != nil {
@@ -52,14 +52,22 @@ func listDroppedColumns(before, after *schema.Table) []*schema.Column {
 	return slices.DeleteFunc(slices.Clone(before.Columns), func(column *schema.Column) bool { return after.GetPosition(column.ID) >= 0 })
 }
 
-// checkDrops returns ErrRefused if after drops a table or column that shows data of commits other than the
-// targets and reverts.
-func checkDrops(view *store.View, before, after *schema.Catalog, isTarget map[causal.Dot]bool) error {
-	isLater := func(version merge.Version) bool { return !isTarget[version.Dot] && version.Kind != commit.KindRevert }
+// checkDrops returns ErrRefused if after drops a table or column that shows data written since target
+// created or restored it. What the other targets and reverts wrote does not count.
+func checkDrops(view *store.View, before, after *schema.Catalog, target *commit.Header, isTarget map[causal.Dot]bool) error {
 	for _, table := range store.ListTables(before) {
 		isDropped, columns := after.Tables[table.ID].Drop != nil, listDroppedColumns(table, after.Tables[table.ID])
 		if table.Drop != nil || !isDropped && len(columns) == 0 {
 			continue
+		}
+		// Older data in a created object comes from the same migration on another node, and counts too.
+		var droppedColumn commit.ColumnID
+		if !isDropped {
+			droppedColumn = columns[0].ID
+		}
+		isRestored := view.GetCatalog().FindUndoneDrop(target.Dot, table.ID, droppedColumn) != nil
+		isLater := func(version merge.Version) bool {
+			return !isTarget[version.Dot] && version.Kind != commit.KindRevert && (!isRestored || version.Clock > target.Clock)
 		}
 		err := view.ScanRows(table.ID, func(_ []byte, row *merge.Row) error {
 			if !row.IsShown() {

@@ -276,15 +276,23 @@ func TestRevertSchemaCommits(t *testing.T) {
 	clinic, laptop := ht.NewClinic(t)
 	expected := ht.ListAllRows(clinic)
 	for _, ddl := range []string{"DROP TABLE prescriptions", "ALTER TABLE patients DROP COLUMN phone", "RENAME TABLE visits TO encounters"} {
-		ht.Revert(t, clinic, clinic.ChangeSchema(ddl))
+		target := clinic.ChangeSchema(ddl)
+		ht.Revert(t, clinic, ht.Revert(t, clinic, target).Commit)
+		require.Empty(t, ht.ListConflicts(t, clinic))
+		ht.Revert(t, clinic, target)
 		require.Equal(t, expected, ht.ListAllRows(clinic), ddl)
 	}
+	restore := ht.Revert(t, clinic, clinic.ChangeSchema("DROP TABLE tags")).Commit
+	tag := ht.Insert(clinic, "tags", 2, "Gout")
+	_, err := ht.TryRevert(clinic, restore)
+	require.ErrorIs(t, err, history.ErrRefused)
+	ht.Revert(t, clinic, tag)
 
 	addition := clinic.ChangeSchema("ALTER TABLE patients ADD COLUMN age INT DEFAULT 7")
 	ht.Revert(t, clinic, ht.Update(clinic, "patients", 1, "age", 30))
 	require.Equal(t, "1|Ada|111|A|7", clinic.ListRows("patients")[0])
 	edit := ht.Update(clinic, "patients", 2, "age", 40)
-	_, err := ht.TryRevert(clinic, addition)
+	_, err = ht.TryRevert(clinic, addition)
 	require.ErrorIs(t, err, history.ErrRefused)
 	require.ErrorContains(t, err, "patients.age")
 	ht.Revert(t, clinic, addition, edit)

@@ -89,7 +89,7 @@ func (d *Draft) revertDeletion(target *Effect) {
 	d.supersedeExpected(isColumn)
 	if isRestored {
 		d.supersedeRegister(commit.PresenceColumn)
-		d.writePresence(target.Superseded.GetPresence()[0].Value, false, commit.Derived)
+		d.writePresence(slices.Concat(target.Superseded.GetPresence(), target.Written.GetPresence())[0].Value, false, commit.Derived)
 		d.putBackDisputedPresence(target)
 	}
 	for _, column := range d.table.Columns {
@@ -98,6 +98,12 @@ func (d *Draft) revertDeletion(target *Effect) {
 			priority = d.getRestorePriority(column.ID)
 		}
 		d.writeValues(column, target.Superseded.GetRegister(column.ID), priority)
+	}
+	// A value of a dropped column returns only if it was in a schema conflict, which writing it reopens.
+	for _, column := range d.table.DroppedColumns {
+		if register := target.Superseded.GetRegister(column.ID); d.row.hasWriteUnseenBy(column.Drop, register) {
+			d.writeValues(column, register, d.getRestorePriority(column.ID))
+		}
 	}
 }
 

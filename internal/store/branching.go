@@ -32,3 +32,14 @@ func (t *Transaction) AddSchemaChanges(changes []schema.Change) {
 	t.pending.changes = changes
 	t.pending.catalog = t.pending.catalog.Replay([]schema.Record{{Clock: math.MaxUint64, Changes: changes}})
 }
+
+// RevertSchemaChange is ChangeSchema for the inverse of a change of the commit reverted. If that commit undid
+// a drop, the new drop has seen only what the original had, so the original's conflicts reopen.
+func (t *Transaction) RevertSchemaChange(inverse schema.Change, reverted causal.Dot) error {
+	return t.changeSchema(inverse, func(table *schema.Table) (causal.Coverage, error) {
+		if drop := t.view.GetCatalog().FindUndoneDrop(reverted, table.ID, inverse.Column); drop != nil {
+			return drop.Seen, nil
+		}
+		return t.collectDots(table)
+	})
+}

@@ -122,10 +122,14 @@ func (s Savepoint) clone() Savepoint {
 // ChangeSchema validates a schema change and applies it to the transaction's catalog. It must precede
 // the transaction's row writes.
 func (t *Transaction) ChangeSchema(change schema.Change) error {
+	return t.changeSchema(change, t.collectDots)
+}
+
+func (t *Transaction) changeSchema(change schema.Change, getSeen func(*schema.Table) (causal.Coverage, error)) error {
 	if t.pending.byteCount > 0 {
 		return errors.New("a schema change cannot follow row changes in one transaction")
 	}
-	planned, catalog, err := t.pending.catalog.Plan(change, t.collectDots)
+	planned, catalog, err := t.pending.catalog.Plan(change, getSeen)
 	if err != nil {
 		return err
 	}
