@@ -105,6 +105,11 @@ func (g *diskGuard) checkSpace(writer diskWriter, byteCount int) error {
 	return err
 }
 
+// checkBatch is checkSpace for a batch, which Pebble writes twice: to its log, and then to a table.
+func (g *diskGuard) checkBatch(writer diskWriter, batch *pebble.Batch) error {
+	return g.checkSpace(writer, 2*batch.Len())
+}
+
 // waitToRetry returns false at once if the store is closing.
 func (g *diskGuard) waitToRetry() bool {
 	select {

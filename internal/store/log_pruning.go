@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -73,13 +74,13 @@ func (s *Store) trimLog(ctx context.Context) (isTrimmed bool, err error) {
 			partlyPruned = append(partlyPruned, position)
 			return nil
 		}
-		return s.editLog(ctx, func(batch *pebble.Batch) error { return stored.delete(batch, position) })
+		return s.editLog(ctx, writerMaintenance, func(batch *pebble.Batch) error { return stored.delete(batch, position) })
 	})
 	if err != nil || !isTrimmed {
 		return isTrimmed, err
 	}
 	err = workerPool{ctx, s.options.WorkerCount}.run(len(partlyPruned), func(index int) error {
-		return s.editLog(ctx, func(batch *pebble.Batch) error {
+		return s.editLog(ctx, writerCommit, func(batch *pebble.Batch) error {
 			commits, err := takeCommits(batch, source, partlyPruned[index:index+1])
 			if err != nil {
 				return err
@@ -87,20 +88,21 @@ func (s *Store) trimLog(ctx context.Context) (isTrimmed bool, err error) {
 			return s.writeLogEntry(batch, commits, partlyPruned[index])
 		})
 	})
-	if err != nil {
+	// A rewrite needs room before it frees any, so on a full disk it is left to a later collection.
+	if err != nil && !errors.Is(err, ErrDiskFull) {
 		return true, err
 	}
 	return true, s.refreshView(ctx)
 }
 
 // editLog commits the batch that edit fills. A crash can undo it.
-func (s *Store) editLog(ctx context.Context, edit func(*pebble.Batch) error) error {
+func (s *Store) editLog(ctx context.Context, writer diskWriter, edit func(*pebble.Batch) error) error {
 	batch := s.database.NewBatch()
 	defer batch.Close()
 	if err := edit(batch); err != nil {
 		return err
 	}
-	if err := s.disk.checkSpace(writerMaintenance, batch.Len()); err != nil {
+	if err := s.disk.checkBatch(writer, batch); err != nil {
 		return err
 	}
 	if err := batch.Commit(pebble.NoSync); err != nil {

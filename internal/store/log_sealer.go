@@ -107,6 +107,9 @@ func (s *Store) combineEntries(source state, positions []uint64, sealedEnd uint6
 	if err := batch.Set(sealedKey, encodeNumbers(sealedEnd), nil); err != nil {
 		return err
 	}
+	if err := s.disk.checkBatch(writerCommit, batch); err != nil {
+		return err
+	}
 	return batch.Commit(pebble.NoSync)
 }
 

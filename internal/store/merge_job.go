@@ -216,7 +216,7 @@ func (s *Store) commitLocked(batch *pebble.Batch, tables *ingestion, admitted *a
 	if admitted.isCollection {
 		writer = writerMaintenance
 	}
-	if err := s.disk.checkSpace(writer, batch.Len()); err != nil {
+	if err := s.disk.checkBatch(writer, batch); err != nil {
 		return err
 	}
 	if tables == nil || len(tables.paths) == 0 {

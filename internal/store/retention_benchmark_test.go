@@ -5,7 +5,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meshdb/internal/bench/workload"
+	"meshdb/internal/commit"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 	"meshdb/internal/value"
@@ -116,7 +119,12 @@ func BenchmarkStateSync(b *testing.B) {
 				start := time.Now()
 				id, byteCount := transferSnapshot(b, sender, receiver)
 				b.ReportMetric(time.Since(start).Seconds(), "transfer-s")
+				stopWriter := func() {}
+				if pair[1] != "empty" {
+					stopWriter = startLatencyProbe(b, receiver)
+				}
 				result, err := receiver.JoinSnapshot(context.Background(), id)
+				stopWriter()
 				require.NoError(b, err)
 				b.ReportMetric(float64(result.RowCount), "rows")
 				b.ReportMetric(float64(byteCount)/float64(result.RowCount), "wire-B/row")
@@ -152,10 +160,34 @@ func BenchmarkCollectGarbage(b *testing.B) {
 		server := openCopy(b, prepared, "server")
 		b.ReportMetric(measureMegabytes(b, server), "before-MB")
 		b.StartTimer()
+		stopWriter := startLatencyProbe(b, server)
 		result, err := server.CollectGarbage(context.Background(), 0)
+		stopWriter()
 		require.NoError(b, err)
 		b.ReportMetric(measureMegabytes(b, server), "after-MB")
 		b.ReportMetric(float64(result.TombstonesCollected), "tombstones")
+	}
+}
+
+// startLatencyProbe commits up to 300 times a second until stop, which reports the commits' latencies.
+func startLatencyProbe(b *testing.B, probed *store.Store) (stop func()) {
+	var latencies []float64
+	var writer errgroup.Group
+	var isStopped atomic.Bool
+	writer.Go(func() (err error) {
+		for ; err == nil && !isStopped.Load(); time.Sleep(time.Second / 300) {
+			start := time.Now()
+			_, err = probed.Begin().Commit(context.Background(), store.CommitOptions{Settings: []commit.Setting{{Key: "probe"}}})
+			latencies = append(latencies, time.Since(start).Seconds()*1000)
+		}
+		return err
+	})
+	return func() {
+		isStopped.Store(true)
+		require.NoError(b, writer.Wait())
+		slices.Sort(latencies)
+		b.ReportMetric(latencies[len(latencies)*99/100], "commit-p99-ms")
+		b.ReportMetric(slices.Max(latencies), "commit-max-ms")
 	}
 }
 

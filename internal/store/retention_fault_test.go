@@ -205,6 +205,21 @@ func TestFullDiskRefusesWritesUntilCollectionMakesRoom(t *testing.T) {
 	storetest.Sync(clinic, peer)
 }
 
+func TestSealingTheLogDoesNotUseTheReserve(t *testing.T) {
+	var disk smallDisk
+	clinic := newWard(t, "clinic", 1, disk.configure)
+	for index := range 3 {
+		clinic.Write(func(w *storetest.Writer) { w.Update("patients", 0, "number", 1+index) })
+	}
+	// A large entry makes the small ones before it due for sealing.
+	clinic.ChangeSchema("CREATE TABLE scans (id INT PRIMARY KEY, image LONGBLOB)")
+	clinic.Write(func(w *storetest.Writer) { w.Insert("scans", 1, make([]byte, 5<<20)) })
+	disk.foreignBytes.Store(smallDiskBytes)
+	require.ErrorIs(t, clinic.SealLog(context.Background()), store.ErrDiskFull)
+	disk.foreignBytes.Store(0)
+	require.NoError(t, clinic.SealLog(context.Background()))
+}
+
 func TestLogWaitsForRoomInsteadOfFailing(t *testing.T) {
 	t.Parallel()
 	var disk smallDisk
