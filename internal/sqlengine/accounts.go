@@ -1,11 +1,19 @@
 package sqlengine
 
 import (
-	"errors"
+	"cmp"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"meshdb/internal/commit"
 	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/store"
 )
@@ -13,45 +21,173 @@ import (
 // RootAccount is the account whose password is Options.RootPassword. It has every privilege.
 const RootAccount = "root"
 
-// ErrAccessDenied reports a wrong account name or password.
-var ErrAccessDenied = errors.New("access denied")
+// accountKeyPrefix starts the key of each account's setting. The value is go-mysql-server's serialization
+// of the account with its privileges and roles, so concurrent changes to different accounts merge.
+const accountKeyPrefix = "account/"
 
-// Account describes an authenticated account.
-type Account struct {
-	Name string
-	// IsAdministrator is true if the account has every privilege on every database.
-	IsAdministrator bool
-}
-
+// accounts keeps go-mysql-server's grant tables equal to the store's settings plus this node's root.
 type accounts struct {
-	grants *mysql_db.MySQLDb
+	store        *store.Store
+	grants       *mysql_db.MySQLDb
+	rootPassword string
+
+	// mutex is held while the grant tables are loaded or changed.
+	mutex sync.Mutex
+	// loadedGeneration is one more than the settings generation that the tables reflect, or zero.
+	loadedGeneration atomic.Uint64
 }
 
-func newAccounts(_ *store.Store, grants *mysql_db.MySQLDb, rootPassword string) *accounts {
-	editor := grants.Editor()
+func newAccounts(source *store.Store, grants *mysql_db.MySQLDb, rootPassword string) *accounts {
+	grants.SetPersister(&mysql_db.NoopPersister{})
+	return &accounts{store: source, grants: grants, rootPassword: rootPassword}
+}
+
+// refresh reloads the grant tables if a commit may have changed an account.
+func (a *accounts) refresh() error {
+	view := a.store.AcquireView()
+	isCurrent := a.loadedGeneration.Load() == view.GetSettingsGeneration()+1
+	if view.Release(); isCurrent {
+		return nil
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.loadLocked()
+}
+
+func (a *accounts) loadLocked() error {
+	view := a.store.AcquireView()
+	defer view.Release()
+	settings, err := view.ListSettings(accountKeyPrefix)
+	if err != nil {
+		return err
+	}
+	loaded := mysql_db.CreateEmptyMySQLDb()
+	for key, encoded := range settings {
+		if err := loaded.LoadData(nil, encoded); err != nil {
+			return fmt.Errorf("loading %s: %w", key, err)
+		}
+	}
+	reader := loaded.Reader()
+	defer reader.Close()
+	editor := a.grants.Editor()
 	defer editor.Close()
-	grants.AddEphemeralSuperUser(editor, RootAccount, "%", rootPassword)
-	return &accounts{grants}
+	var stale []mysql_db.UserPrimaryKey
+	editor.VisitUsers(func(user *mysql_db.User) { stale = append(stale, mysql_db.UserPrimaryKey{Host: user.Host, User: user.User}) })
+	for _, key := range stale {
+		editor.RemoveUser(key)
+		editor.RemoveRoleEdgesToKey(mysql_db.RoleEdgesToKey{ToHost: key.Host, ToUser: key.User})
+	}
+	reader.VisitUsers(editor.PutUser)
+	reader.VisitRoleEdges(editor.PutRoleEdge)
+	a.grants.AddSuperUser(editor, RootAccount, "%", a.rootPassword)
+	a.loadedGeneration.Store(view.GetSettingsGeneration() + 1)
+	return nil
 }
 
-func (a *accounts) refresh() error { return nil }
+// serializedGrants receives the output of MySQLDb.Persist.
+type serializedGrants []byte
+
+func (s *serializedGrants) Persist(_ *sql.Context, data []byte) error {
+	*s = data
+	return nil
+}
+
+// accountState is a copy of everything that one account's setting holds.
+type accountState struct {
+	user  *mysql_db.User
+	roles map[mysql_db.RoleEdge]bool
+}
+
+// copyAccounts returns every account in the grant tables by its setting's key.
+func (a *accounts) copyAccounts() map[string]accountState {
+	reader := a.grants.Reader()
+	defer reader.Close()
+	copies := map[string]accountState{}
+	reader.VisitUsers(func(user *mysql_db.User) {
+		state := accountState{mysql_db.UserCopy(user), map[mysql_db.RoleEdge]bool{}}
+		for _, edge := range reader.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToHost: user.Host, ToUser: user.User}) {
+			state.roles[*edge] = true
+		}
+		copies[fmt.Sprintf("%s%q@%q", accountKeyPrefix, user.User, user.Host)] = state
+	})
+	return copies
+}
+
+// encode returns the setting's value, which is empty for the zero state of a dropped account.
+func (s accountState) encode() ([]byte, error) {
+	if s.user == nil {
+		return nil, nil
+	}
+	single, output := mysql_db.CreateEmptyMySQLDb(), new(serializedGrants)
+	single.SetPersister(output)
+	editor := single.Editor()
+	defer editor.Close()
+	editor.PutUser(s.user)
+	for edge := range s.roles {
+		editor.PutRoleEdge(&edge)
+	}
+	err := single.Persist(nil, editor)
+	return *output, err
+}
+
+// change commits what edit does to the grant tables, and undoes it if either fails.
+func (a *accounts) change(ctx *sql.Context, options store.CommitOptions, edit func() error) (result store.CommitResult, err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.loadedGeneration.Store(0) // other sessions now wait in refresh
+	defer func() { err = cmp.Or(err, a.loadLocked()) }()
+	before := a.copyAccounts()
+	if err := edit(); err != nil {
+		return result, err
+	}
+	if options.Settings, err = diffAccounts(before, a.copyAccounts()); err != nil {
+		return result, err
+	}
+	return a.store.Begin().Commit(ctx, options)
+}
+
+func diffAccounts(before, after map[string]accountState) (settings []commit.Setting, _ error) {
+	all := maps.Clone(before)
+	maps.Copy(all, after)
+	for _, key := range slices.Sorted(maps.Keys(all)) {
+		if reflect.DeepEqual(before[key], after[key]) {
+			continue
+		}
+		switch all[key].user.User {
+		case RootAccount:
+			return nil, backend.NewUnsupportedError("changing the account root", "its password is each node's token; create another account")
+		case "":
+			return nil, backend.NewUnsupportedError("an anonymous account", "give the account a name")
+		}
+		encoded, err := after[key].encode()
+		if err != nil {
+			return nil, err
+		}
+		settings = append(settings, commit.Setting{Key: key, Value: encoded})
+	}
+	return settings, nil
+}
 
 func (a *accounts) hasPrivilege(ctx *sql.Context, subject sql.PrivilegeCheckSubject, privilege sql.PrivilegeType) bool {
 	return a.grants.UserHasPrivileges(ctx, sql.NewPrivilegedOperation(subject, privilege))
 }
 
-func (a *accounts) findUser(name string) (*mysql_db.User, error) {
-	reader := a.grants.Reader()
-	defer reader.Close()
-	if user := a.grants.GetUser(reader, name, "localhost", false); user != nil {
-		return user, nil
+// runAccountStatement runs a statement that changes accounts or grants, as one commit.
+func (s *Session) runAccountStatement(ctx *sql.Context, statement parsedStatement, tree sqlparser.Statement) (resultSet, error) {
+	if creation, ok := tree.(*sqlparser.CreateUser); ok && creation.Locked {
+		return resultSet{}, backend.NewUnsupportedError("ACCOUNT LOCK", "create the account without a password, with which it cannot log in")
 	}
-	return nil, ErrAccessDenied
-}
-
-// Authenticate verifies a password. It fails with ErrAccessDenied.
-func (e *Engine) Authenticate(account, password string) (Account, error) { panic("unimplemented") }
-
-func (s *Session) runAccountStatement(*sql.Context, parsedStatement) (resultSet, error) {
-	return resultSet{}, backend.NewUnsupportedError("an account statement", "use root")
+	if err := s.commitImplicitly(ctx); err != nil {
+		return resultSet{}, err
+	}
+	s.transaction.Statement = backend.Statement{IsReadOnly: true, NeedsDeclarations: true}
+	options := store.CommitOptions{Kind: commit.KindAccount, Author: ctx.Client().User, Message: getVariable[string](ctx, messageVariable)}
+	committed, err := s.engine.accounts.change(ctx, options, func() error {
+		_, err := s.collectResult(ctx, statement)
+		return err
+	})
+	if err != nil {
+		return resultSet{}, err
+	}
+	return newOkResult(), s.acknowledge(ctx, committed.Commit, "")
 }

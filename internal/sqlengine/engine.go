@@ -17,21 +17,20 @@ import (
 	"sync"
 
 	sqle "github.com/dolthub/go-mysql-server"
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	vitesslog "github.com/dolthub/vitess/go/vt/log"
 	"github.com/sirupsen/logrus"
 
 	"meshdb/internal/branch"
 	"meshdb/internal/causal"
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/planner"
 	"meshdb/internal/store"
 )
 
 // ErrClosed reports the use of a closed engine or session.
 var ErrClosed = errors.New("the SQL engine is closed")
 
-// Options configures an Engine. Store and RootPassword are required.
+// Options configures an Engine. Store, RootPassword and Branches are required.
 type Options struct {
 	Store        *store.Store
 	RootPassword string
@@ -77,12 +76,11 @@ func New(options Options) (*Engine, error) {
 	}
 	configureLibraries()
 	e := &Engine{options: options, provider: backend.NewProvider(options.Store, options.Branches), sessions: map[uint32]*Session{}}
-	planner := analyzer.NewDefault(e.provider)
-	e.executor = sqle.New(planner, nil)
-	planner.Runner, planner.ExecBuilder.Runner = nestedRunner{}, nestedRunner{}
-	planner.ExecBuilder.PriorityBuilder = nodeInterceptor{}
-	planner.Catalog.RegisterFunction(sql.NewEmptyContext(), sql.NewFunction0(lastCommitFunctionName, newLastCommitFunction))
-	e.accounts = newAccounts(options.Store, planner.Catalog.MySQLDb, options.RootPassword)
+	analyzer := planner.NewAnalyzer(extendedProvider{e.provider})
+	e.executor = sqle.New(analyzer, nil)
+	analyzer.Runner, analyzer.ExecBuilder.Runner = nestedRunner{}, nestedRunner{}
+	analyzer.ExecBuilder.PriorityBuilder = nodeInterceptor{}
+	e.accounts = newAccounts(options.Store, analyzer.Catalog.MySQLDb, options.RootPassword)
 	return e, e.accounts.refresh()
 }
 

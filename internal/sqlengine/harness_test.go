@@ -8,45 +8,56 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 	_ "github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/store"
+	"meshdb/internal/branch"
+	"meshdb/internal/store/storetest"
 )
 
 const testPassword = "root-token"
 
-// testNode is an engine on an in-memory store with an empty database main.
+// testNode is an engine on an in-memory store.
 type testNode struct {
 	*Engine
-	t     testing.TB
-	store *store.Store
-	root  testSession
+	t    testing.TB
+	node *storetest.Node
+	root testSession
 }
 
+// newTestNode returns a node with an empty database main, which is current in its root session.
 func newTestNode(t testing.TB) *testNode {
-	node := openTestNode(t, store.Options{Directory: "data", Node: "clinic", FileSystem: vfs.NewMem()})
-	node.root.execute("CREATE DATABASE main; USE main")
+	node := startEngine(t, storetest.NewNode(t, "clinic"))
+	node.root.execute("CREATE DATABASE IF NOT EXISTS main; USE main")
 	return node
 }
 
-func openTestNode(t testing.TB, options store.Options) *testNode {
-	opened, err := store.Open(options)
+func startEngine(t testing.TB, node *storetest.Node) *testNode {
+	branches, err := branch.OpenManager(node.Store, "branches")
 	require.NoError(t, err)
-	engine, err := New(Options{Store: opened, RootPassword: testPassword})
+	engine, err := New(Options{Store: node.Store, Branches: branches, RootPassword: testPassword})
 	require.NoError(t, err)
-	// Closing the store waits for every view, so each test also checks that none leaks.
+	// Closing a store waits for every view, so each test also checks that none leaks.
 	t.Cleanup(func() {
 		require.NoError(t, engine.Close())
-		require.NoError(t, opened.Close())
+		require.NoError(t, branches.Close())
 	})
-	node := &testNode{Engine: engine, t: t, store: opened}
-	node.root = node.openSession(RootAccount, "")
-	return node
+	started := &testNode{Engine: engine, t: t, node: node}
+	started.root = started.openSession(RootAccount, "")
+	return started
 }
+
+// newPeer returns another node with the same commits.
+func (n *testNode) newPeer() *testNode {
+	peer := startEngine(n.t, storetest.NewNode(n.t, "laptop"))
+	n.syncWith(peer)
+	peer.root.execute("USE main")
+	return peer
+}
+
+func (n *testNode) syncWith(other *testNode) { storetest.Sync(n.node, other.node) }
 
 func (n *testNode) openSession(account, database string) testSession {
 	session, err := n.NewSession(account, database)

@@ -1,15 +1,77 @@
 package sqlengine
 
 import (
+	"strings"
+
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"meshdb/internal/sqlengine/backend"
 )
 
-// nodeInterceptor sees each plan node just before go-mysql-server executes it, wherever it is nested.
+// nodeInterceptor sees each plan node just before go-mysql-server executes it, including those in
+// triggers, procedures and prepared statements.
 type nodeInterceptor struct{}
 
-// Build returns a nil iterator to leave node to go-mysql-server.
-func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, _ sql.Row) (sql.RowIter, error) {
+// Build returns a nil iterator and no error to leave node to go-mysql-server.
+func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
+	switch node := node.(type) {
+	case *plan.Into:
+		if node.Outfile != "" || node.Dumpfile != "" {
+			return nil, backend.NewUnsupportedError("SELECT ... INTO a file", "use meshdb export")
+		}
+	case *plan.LoadData:
+		return nil, errLoadData
+	case *plan.Set:
+		return nil, checkVariableScopes(ctx, node)
+	case *plan.InsertInto:
+		return nil, refuseGrantTables(node.Destination)
+	case *plan.DeleteFrom:
+		return nil, refuseGrantTables(node.GetDeleteTargets()...)
+	case *plan.Truncate:
+		return nil, refuseGrantTables(node.Child)
+	case *plan.Update:
+		return buildUpdate(ctx, node, row)
+	}
 	return backend.ExecuteDDL(ctx, node)
+}
+
+var errLoadData = backend.NewUnsupportedError("LOAD DATA", "use meshdb import")
+
+func checkVariableScopes(ctx *sql.Context, set *plan.Set) error {
+	for _, assignment := range set.Exprs {
+		variable, ok := assignment.Children()[0].(*expression.SystemVar)
+		if ok && !variable.Scope.IsSessionOnly() && !getSession(ctx).engine.accounts.hasPrivilege(ctx, sql.PrivilegeCheckSubject{}, sql.PrivilegeType_Super) {
+			return sql.ErrPrivilegeCheckFailed.New(ctx.Client().User)
+		}
+	}
+	return nil
+}
+
+// refuseGrantTables refuses a direct write to the database mysql, which would neither persist nor replicate.
+func refuseGrantTables(targets ...sql.Node) error {
+	for _, target := range targets {
+		if database := plan.GetDatabase(target); database != nil && strings.EqualFold(database.Name(), "mysql") {
+			return backend.NewUnsupportedError("writing to the database mysql", "use CREATE USER, ALTER USER, GRANT and REVOKE")
+		}
+	}
+	return nil
+}
+
+func buildUpdate(ctx *sql.Context, update *plan.Update, row sql.Row) (sql.RowIter, error) {
+	targets := []sql.Node{update.Child}
+	if join, ok := update.Child.(*plan.UpdateJoin); ok {
+		for _, target := range join.UpdateTargets {
+			targets = append(targets, target)
+		}
+	}
+	if err := refuseGrantTables(targets...); err != nil {
+		return nil, err
+	}
+	exact, isChanged, err := backend.CompareUpdatedColumnsExactly(ctx, update)
+	if err != nil || !isChanged {
+		return nil, err
+	}
+	return getSession(ctx).engine.executor.Analyzer.ExecBuilder.Build(ctx, exact, row)
 }

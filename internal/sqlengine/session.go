@@ -56,7 +56,7 @@ func getSession(ctx *sql.Context) *Session { return ctx.Session.(*sessionState).
 
 // NewSession opens a session of account, without checking a password. database can be "main@NAME", or empty.
 func (e *Engine) NewSession(account, database string) (*Session, error) {
-	user, err := e.accounts.findUser(account)
+	user, err := e.accounts.findUser(account, "localhost")
 	if err != nil {
 		return nil, err
 	}

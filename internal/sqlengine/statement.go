@@ -44,18 +44,20 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 		return newOkResult(), err
 	}
 	switch tree := tree.(type) {
-	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete:
+	case *sqlparser.Insert:
+		return s.runWrite(ctx, backend.Statement{InsertedTable: tree.Table.Name.String()}, func() (resultSet, error) { return s.executeInsert(ctx, statement) })
+	case *sqlparser.Update, *sqlparser.Delete:
 		return s.runWrite(ctx, backend.Statement{}, func() (resultSet, error) { return s.collectResult(ctx, statement) })
 	case *sqlparser.DDL, *sqlparser.AlterTable, *sqlparser.DBDDL:
 		if definition, ok := tree.(*sqlparser.DDL); ok && !definition.User.IsEmpty() {
-			return s.runAccountStatement(ctx, statement)
+			return s.runAccountStatement(ctx, statement, tree)
 		}
 		return s.runDDL(ctx, statement, tree)
 	case *sqlparser.CreateUser, *sqlparser.RenameUser, *sqlparser.DropUser, *sqlparser.CreateRole, *sqlparser.DropRole,
 		*sqlparser.GrantPrivilege, *sqlparser.GrantRole, *sqlparser.RevokePrivilege, *sqlparser.RevokeRole:
-		return s.runAccountStatement(ctx, statement)
+		return s.runAccountStatement(ctx, statement, tree)
 	case *sqlparser.Load:
-		return resultSet{}, backend.NewUnsupportedError("LOAD DATA", "use meshdb import")
+		return resultSet{}, errLoadData
 	case *sqlparser.Call:
 		return s.runCall(ctx, statement, tree)
 	case *sqlparser.Set:
@@ -91,6 +93,37 @@ func (s *Session) collectResult(ctx *sql.Context, statement parsedStatement) (re
 func (r resultSet) materialize(ctx *sql.Context) (resultSet, error) {
 	rows, err := sql.RowIterToRows(ctx, r.rows)
 	return resultSet{r.columns, sql.RowsToRowIter(rows...)}, err
+}
+
+// executeInsert sets the insert ID as MySQL does. go-mysql-server misses the values that REPLACE and
+// INSERT ... SELECT generate, takes those of triggers, and repeats an earlier statement's.
+func (s *Session) executeInsert(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+	lastInsertID := &ctx.GetLastQueryInfo().LastInsertId
+	previousID := lastInsertID.Load()
+	result, err := s.startExecution(ctx, statement)
+	if err != nil {
+		return result, err
+	}
+	rows, err := sql.RowIterToRows(ctx, result.rows)
+	if err != nil {
+		return result, err
+	}
+	ids := s.transaction.Statement.InsertIDs
+	reportedID := ids.LastWritten
+	if ids.FirstGenerated != 0 {
+		reportedID = ids.FirstGenerated
+		lastInsertID.Store(int64(reportedID))
+	} else if ids.IsGeneratedByTrigger {
+		lastInsertID.Store(previousID)
+	} else if assigned := lastInsertID.Load(); assigned != previousID { // by LAST_INSERT_ID(expression)
+		reportedID = uint64(assigned)
+	}
+	if len(rows) == 1 && types.IsOkResult(rows[0]) {
+		summary := rows[0][0].(types.OkResult)
+		summary.InsertID = reportedID
+		rows[0][0] = summary
+	}
+	return resultSet{result.columns, sql.RowsToRowIter(rows...)}, nil
 }
 
 func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sqlparser.Statement) (resultSet, error) {

@@ -41,27 +41,3 @@ func getVariable[T any](ctx *sql.Context, name string) T {
 	typed, _ := setting.(T)
 	return typed
 }
-
-const lastCommitFunctionName = "mesh_last_commit"
-
-// lastCommitFunction returns the ID of the session's last commit, or NULL.
-type lastCommitFunction struct{}
-
-func newLastCommitFunction(*sql.Context) sql.Expression { return lastCommitFunction{} }
-
-func (lastCommitFunction) String() string               { return lastCommitFunctionName + "()" }
-func (lastCommitFunction) Resolved() bool               { return true }
-func (lastCommitFunction) Type(*sql.Context) sql.Type   { return types.TinyText }
-func (lastCommitFunction) IsNullable(*sql.Context) bool { return true }
-func (lastCommitFunction) Children() []sql.Expression   { return nil }
-
-func (f lastCommitFunction) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
-	return f, nil
-}
-
-func (lastCommitFunction) Eval(ctx *sql.Context, _ sql.Row) (any, error) {
-	if commit := getSession(ctx).lastCommit; !commit.IsZero() {
-		return commit.String(), nil
-	}
-	return nil, nil
-}

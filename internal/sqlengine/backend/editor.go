@@ -54,7 +54,7 @@ func (e *editor) Insert(ctx *sql.Context, row sql.Row) error {
 			return err
 		}
 	}
-	return writer.writeRow(definition, nil, values)
+	return e.writeRow(ctx, writer, nil, values)
 }
 
 // Update writes only the columns that differ between the rows, over the current row: a cascade of the
@@ -72,7 +72,15 @@ func (e *editor) Update(ctx *sql.Context, oldRow, newRow sql.Row) error {
 			return err
 		}
 	}
-	return writer.writeRow(e.table.definition, before, after)
+	return e.writeRow(ctx, writer, before, after)
+}
+
+func (e *editor) writeRow(ctx *sql.Context, writer rowWriter, before, after []value.Value) error {
+	err := writer.writeRow(e.table.definition, before, after)
+	if err == nil {
+		getTransaction(ctx).Statement.recordWrite(e.table.definition, after)
+	}
+	return err
 }
 
 func (e *editor) Delete(ctx *sql.Context, row sql.Row) error {

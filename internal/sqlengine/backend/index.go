@@ -83,15 +83,15 @@ func (i *Index) IsPrimary() bool { return i.definition == i.table.definition.Pri
 // EstimateRowCount returns the expected number of rows that share the values of the first columnCount
 // columns, which is the table's size if columnCount is zero. It needs no statistics beyond row counts: the
 // children of a foreign key are taken to be spread evenly over its parents.
-func (i *Index) EstimateRowCount(ctx *sql.Context, columnCount int) (float64, error) {
+func (i *Index) EstimateRowCount(ctx *sql.Context, columnCount int) float64 {
 	view, err := getTransaction(ctx).GetView(ctx, i.table.branchName)
 	if err != nil {
-		return 0, err
+		return 1 // the scan will report the error
 	}
 	countRows := func(table *schema.Table) float64 { return max(1, float64(view.GetTableCounts(table.ID).Rows)) }
 	estimate := countRows(i.table.definition)
 	if i.definition.Unique && columnCount == len(i.definition.Positions) {
-		return 1, nil
+		return 1
 	}
 	for _, position := range i.definition.Positions[:columnCount] {
 		distinctCount := float64(defaultDistinctCount)
@@ -102,7 +102,7 @@ func (i *Index) EstimateRowCount(ctx *sql.Context, columnCount int) (float64, er
 		}
 		estimate /= distinctCount
 	}
-	return max(1, estimate), nil
+	return max(1, estimate)
 }
 
 // defaultDistinctCount is the assumed number of values of an indexed column that is no foreign key.

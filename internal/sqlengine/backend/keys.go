@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -80,7 +81,7 @@ func (g *keyGenerator) generateAutoIncrement(source *source, table *schema.Table
 }
 
 func isAutoIncrementTaken(source *source, table *schema.Table, versions *store.RowReader, candidate uint64) (bool, error) {
-	position := slices.IndexFunc(table.Columns, func(column *schema.Column) bool { return column.AutoIncrement })
+	position := findAutoIncrementPosition(table)
 	key := table.Columns[position].Type.AppendKey(nil, value.FromInteger(int64(candidate)))
 	if slices.Equal(table.Primary.Positions, []int{position}) {
 		row, err := versions.GetRow(key)
@@ -108,7 +109,36 @@ func (t *table) GetNextAutoIncrementValue(ctx *sql.Context, explicit any) (uint6
 	}
 	versions := source.GetView().NewRowReader(t.definition.ID)
 	defer versions.Close()
-	return transaction.provider.keys.generateAutoIncrement(source, t.definition, versions)
+	generated, err := transaction.provider.keys.generateAutoIncrement(source, t.definition, versions)
+	if statement := &transaction.Statement; strings.EqualFold(statement.InsertedTable, t.Name()) {
+		statement.InsertIDs.lastGenerated = generated
+	} else {
+		statement.InsertIDs.IsGeneratedByTrigger = true
+	}
+	return generated, err
+}
+
+// InsertIDs holds the AUTO_INCREMENT values that MySQL reports of an INSERT. Zero means none.
+type InsertIDs struct {
+	FirstGenerated, LastWritten uint64
+	IsGeneratedByTrigger        bool
+	lastGenerated               uint64 // its row may turn out to be a duplicate
+}
+
+func (s *Statement) recordWrite(table *schema.Table, values []value.Value) {
+	if !strings.EqualFold(s.InsertedTable, table.Name) {
+		return
+	}
+	if position := findAutoIncrementPosition(table); position >= 0 && values[position][0] == value.TagInteger {
+		ids := &s.InsertIDs
+		if ids.LastWritten = uint64(values[position].GetInteger()); ids.FirstGenerated == 0 && ids.LastWritten == ids.lastGenerated {
+			ids.FirstGenerated = ids.LastWritten
+		}
+	}
+}
+
+func findAutoIncrementPosition(table *schema.Table) int {
+	return slices.IndexFunc(table.Columns, func(column *schema.Column) bool { return column.AutoIncrement })
 }
 
 // PeekNextAutoIncrementValue returns the value that SHOW CREATE TABLE omits, so that a table's

@@ -34,7 +34,7 @@ type Provider struct {
 
 var _ sql.CollatedDatabaseProvider = (*Provider)(nil)
 
-// NewProvider returns the provider of a node's store. branches can be nil.
+// NewProvider returns the provider of a node's store and branches.
 func NewProvider(node *store.Store, branches *branch.Manager) *Provider {
 	return &Provider{store: node, branches: branches}
 }
@@ -56,9 +56,6 @@ func joinDatabaseName(databaseName, branchName string) string {
 func (p *Provider) AcquireStore(branchName string) (_ *store.Store, release func(), _ error) {
 	if branchName == "" {
 		return p.store, func() {}, nil
-	}
-	if p.branches == nil {
-		return nil, nil, history.NewError(history.ErrNotFound, "branch %s does not exist", branchName)
 	}
 	handle, err := p.branches.Acquire(branchName)
 	if err != nil {

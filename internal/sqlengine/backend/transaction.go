@@ -47,6 +47,10 @@ type Statement struct {
 	// *LockRequiredError, since only then is the store known.
 	Lock         LockMode
 	LockedBranch *string
+
+	// InsertedTable is the table that an INSERT names. The backend records its InsertIDs.
+	InsertedTable string
+	InsertIDs     InsertIDs
 }
 
 // LockRequiredError asks the caller to run the statement again with Statement.LockedBranch set.

@@ -1,0 +1,96 @@
+package backend
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+)
+
+// CompareUpdatedColumnsExactly gives the assigned columns of a planned UPDATE a binary collation in the
+// schemas of its rows. go-mysql-server skips a row whose old and new values compare as equal, which
+// would lose a change from 'smith' to 'Smith'. Conditions keep their collations: they hold their own types.
+func CompareUpdatedColumnsExactly(ctx *sql.Context, update *plan.Update) (_ sql.Node, isChanged bool, _ error) {
+	var columns assignedColumns
+	transform.Inspect(update, func(node sql.Node) bool {
+		if source, ok := node.(*plan.UpdateSource); ok {
+			for _, assignment := range source.UpdateExprs.ExplicitUpdateExprs() {
+				if field, ok := assignment.Children()[0].(*expression.GetField); ok && getExactType(field.Type(ctx)) != nil {
+					columns = append(columns, strings.ToLower(field.Name()))
+				}
+			}
+			return false
+		}
+		return true
+	})
+	if len(columns) == 0 {
+		return update, false, nil
+	}
+	rewritten, identity, err := transform.Node(ctx, update, columns.rewriteNode)
+	return rewritten, identity == transform.NewTree, err
+}
+
+// getExactType returns a string type with its character set's binary collation, or nil if it has that or is no string.
+func getExactType(columnType sql.Type) sql.Type {
+	text, ok := columnType.(sql.StringType)
+	if !ok || text.Collation() == sql.Collation_Default || text.Collation() == text.CharacterSet().BinaryCollation() {
+		return nil
+	}
+	exact, _ := columnType.(sql.TypeWithCollation).WithNewCollation(text.CharacterSet().BinaryCollation())
+	return exact
+}
+
+type assignedColumns []string
+
+func (c assignedColumns) getExactType(name string, columnType sql.Type) sql.Type {
+	if !slices.Contains(c, strings.ToLower(name)) {
+		return nil
+	}
+	return getExactType(columnType)
+}
+
+func (c assignedColumns) rewriteNode(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	switch node := node.(type) {
+	case *plan.ResolvedTable:
+		if exact := c.rewriteTable(node.UnderlyingTable()); exact != nil {
+			rewritten, err := node.ReplaceTable(ctx, exact)
+			return rewritten, transform.NewTree, err
+		}
+	case *plan.IndexedTableAccess:
+		resolved, identity, err := c.rewriteNode(ctx, node.TableNode)
+		rewritten := *node
+		rewritten.TableNode, _ = resolved.(sql.TableNode)
+		return &rewritten, identity, err
+	case *plan.Project: // restores the column order above a join
+		return transform.OneNodeExpressions(ctx, node, func(ctx *sql.Context, projection sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+			if field, ok := projection.(*expression.GetField); ok {
+				if exact := c.getExactType(field.Name(), field.Type(ctx)); exact != nil {
+					return expression.NewGetFieldWithTable(field.Index(), int(field.TableId()), exact, field.Database(), field.Table(), field.Name(), true), transform.NewTree, nil
+				}
+			}
+			return projection, transform.SameTree, nil
+		})
+	}
+	return node, transform.SameTree, nil
+}
+
+// rewriteTable returns nil if the table needs no change.
+func (c assignedColumns) rewriteTable(original sql.Table) (rewritten *table) {
+	source, ok := original.(*table)
+	if !ok {
+		return nil
+	}
+	for i, column := range source.projected {
+		if exact := c.getExactType(column.Name, column.Type); exact != nil {
+			if rewritten == nil {
+				rewritten = new(*source)
+				rewritten.projected = source.projected.Copy()
+			}
+			rewritten.projected[i].Type = exact
+		}
+	}
+	return rewritten
+}

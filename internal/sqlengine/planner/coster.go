@@ -1,0 +1,188 @@
+package planner
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/memo"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/sqlengine/backend"
+)
+
+// Costs are in units of one row read by a scan of its table.
+const (
+	seekCost      = 8 // to position a cursor
+	indexRowCost  = 5 // to read a row through a secondary index
+	hashBuildCost = 4 // to add a row to a hash table
+	hashProbeCost = 2
+	// prohibitiveCost rules out a plan that can return wrong rows.
+	prohibitiveCost = 1e100
+)
+
+// The assumed fraction of rows that pass a condition on which no index gives information.
+const (
+	filterSelectivity = 0.1
+	rangeSelectivity  = 0.25
+)
+
+// coster is a memo.Coster. go-mysql-server's own assumes that an equality on a non-unique index keeps half
+// of a table, so it scans every table to join the visits of one patient.
+type coster struct{}
+
+// EstimateCost returns the cost of one operator, to which the memo adds those of its inputs. Reading a
+// table is charged to the join above it, because a lookup join does not scan its right side.
+func (coster) EstimateCost(ctx *sql.Context, operator memo.RelExpr, _ sql.StatsProvider) (float64, error) {
+	join, ok := operator.(memo.JoinRel)
+	if !ok {
+		return 0, nil
+	}
+	base := join.JoinPrivate()
+	left, right := estimateGroup(ctx, base.Left), estimateGroup(ctx, base.Right)
+	switch join := join.(type) {
+	case *memo.LookupJoin:
+		return left.readCost + left.rowCount*getLookupCost(ctx, join.Lookup), nil
+	case *memo.ConcatJoin:
+		cost := left.readCost
+		for _, lookup := range join.Concat {
+			cost += left.rowCount * getLookupCost(ctx, lookup)
+		}
+		return cost, nil
+	case *memo.MergeJoin:
+		return getOrderedScanCost(ctx, join.InnerScan) + getOrderedScanCost(ctx, join.OuterScan), nil
+	case *memo.HashJoin:
+		return left.readCost + right.readCost + left.rowCount*hashProbeCost + right.rowCount*hashBuildCost, nil
+	case *memo.RangeHeapJoin:
+		return left.readCost + right.readCost + (left.rowCount+right.rowCount)*seekCost, nil
+	default: // a nested loop, which runs its right side for each left row
+		return left.readCost + left.rowCount*(seekCost+right.readCost+right.rowCount+base.Right.Cost), nil
+	}
+}
+
+// estimate is the output of a group of equivalent operators.
+type estimate struct {
+	rowCount float64
+	readCost float64 // of the table below it, unless a join in the group has been charged for that
+}
+
+func estimateGroup(ctx *sql.Context, group *memo.ExprGroup) estimate {
+	operator := group.Best
+	if operator == nil {
+		operator = group.First
+	}
+	switch operator := operator.(type) {
+	case *memo.IndexScan:
+		return estimateIndexScan(ctx, operator)
+	case *memo.Filter:
+		input := estimateGroup(ctx, operator.Child)
+		if _, isIndexed := operator.Child.First.(*memo.IndexScan); !isIndexed { // such a filter repeats the scan's conditions
+			input.rowCount = max(1, input.rowCount*filterSelectivity)
+		}
+		return input
+	case *memo.Project:
+		return estimateGroup(ctx, operator.Child)
+	case *memo.Distinct:
+		return estimateGroup(ctx, operator.Child)
+	case memo.JoinRel:
+		return estimate{rowCount: max(1, estimateJoinRowCount(ctx, operator.JoinPrivate()))}
+	default:
+		rowCount := max(1, float64(group.RelProps.GetStats().RowCount()))
+		return estimate{rowCount, rowCount}
+	}
+}
+
+func estimateIndexScan(ctx *sql.Context, scan *memo.IndexScan) (result estimate) {
+	index, isStored := scan.Table.Index().(*backend.Index)
+	if !isStored || !scan.Table.IsStatic() {
+		return estimate{1, seekCost}
+	}
+	lookup, _, _ := scan.Table.GetLookup(ctx, nil) // a static lookup evaluates nothing
+	ranges, _ := lookup.Ranges.(sql.MySQLRangeCollection)
+	for _, columnRanges := range ranges {
+		equalityCount, selectivity := 0, 1.0
+		for _, columnRange := range columnRanges {
+			if _, isEquality := backend.GetEqualityValue(ctx, columnRange); !isEquality {
+				if columnRange.Type() != sql.RangeType_All {
+					selectivity = rangeSelectivity
+				}
+				break
+			}
+			equalityCount++
+		}
+		rowCount := index.EstimateRowCount(ctx, equalityCount) * selectivity
+		result.rowCount += rowCount
+		result.readCost += seekCost + rowCount*getRowCost(index)
+	}
+	result.rowCount = max(1, result.rowCount)
+	return result
+}
+
+func getRowCost(index *backend.Index) float64 {
+	if index.IsPrimary() {
+		return 1
+	}
+	return indexRowCost
+}
+
+// estimateJoinRowCount takes the number of matches per row from an index on the join's columns, if any
+// operator of the group has one.
+func estimateJoinRowCount(ctx *sql.Context, join *memo.JoinBase) float64 {
+	left, right := estimateGroup(ctx, join.Left).rowCount, estimateGroup(ctx, join.Right).rowCount
+	if join.Op.IsPartial() {
+		return left
+	}
+	rowCount := max(left, right)
+	if join.Op.IsCross() {
+		rowCount = left * right
+	}
+	for operator := join.Group().First; operator != nil; operator = operator.Next() {
+		lookup, ok := operator.(*memo.LookupJoin)
+		if !ok || (lookup.Left != join.Left || lookup.Right != join.Right) && (lookup.Left != join.Right || lookup.Right != join.Left) {
+			continue
+		}
+		if index, ok := lookup.Lookup.Index.SqlIdx().(*backend.Index); ok {
+			rowCount = left * right * index.EstimateRowCount(ctx, len(lookup.Lookup.Table.Expressions())) / index.EstimateRowCount(ctx, 0)
+			break
+		}
+	}
+	if join.Op.IsLeftOuter() || join.Op.IsFullOuter() {
+		return max(rowCount, left)
+	}
+	return rowCount
+}
+
+func getLookupCost(ctx *sql.Context, lookup *memo.IndexScan) float64 {
+	keys, columns := lookup.Table.Expressions(), lookup.Index.SqlIdx().ColumnExpressionTypes(ctx)
+	for i, key := range keys {
+		if _, isLiteral := key.(*expression.Literal); !isLiteral && !convertsExactly(key.Type(ctx), columns[i].Type) {
+			return prohibitiveCost
+		}
+	}
+	index, isStored := lookup.Index.SqlIdx().(*backend.Index)
+	if !isStored {
+		return seekCost
+	}
+	return seekCost + index.EstimateRowCount(ctx, len(keys))*getRowCost(index)
+}
+
+// convertsExactly reports whether a lookup finds just the rows that equal a key. It converts the key
+// to the column's type and applies no filter, so 1.5 would find the integer 2.
+func convertsExactly(keyType, columnType sql.Type) bool {
+	switch {
+	case types.IsInteger(keyType):
+		return types.IsInteger(columnType) || types.IsDecimal(columnType)
+	case types.IsTextOnly(keyType):
+		return types.IsTextOnly(columnType)
+	case types.IsBinaryType(keyType) && columnType.Type() != keyType.Type():
+		return types.IsBinaryType(columnType)
+	default:
+		return keyType.Promote().Equals(columnType.Promote()) && (keyType.Equals(columnType) || !types.IsDecimal(keyType) && !types.IsTime(keyType))
+	}
+}
+
+func getOrderedScanCost(ctx *sql.Context, scan *memo.IndexScan) float64 {
+	index, isStored := scan.Index.SqlIdx().(*backend.Index)
+	if !isStored || index.Order(ctx) == sql.IndexOrderNone {
+		return prohibitiveCost
+	}
+	return index.EstimateRowCount(ctx, 0) * (getRowCost(index) + 1)
+}

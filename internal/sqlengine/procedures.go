@@ -1,0 +1,199 @@
+package sqlengine
+
+import (
+	"cmp"
+	"encoding/json"
+	"io"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/spf13/pflag"
+
+	"meshdb/internal/branch"
+	"meshdb/internal/conflict"
+	"meshdb/internal/history"
+	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/store"
+)
+
+// extendedProvider adds meshdb's procedures and functions to every database.
+type extendedProvider struct{ *backend.Provider }
+
+var (
+	_ sql.ExternalStoredProcedureProvider = extendedProvider{}
+	_ sql.FunctionProvider                = extendedProvider{}
+)
+
+// procedure is a built-in procedure. It takes text arguments, of which those starting with "--" are options.
+type procedure struct {
+	usage              string // its arguments, which name the options that it accepts
+	minCount, maxCount int    // of arguments other than options; a maxCount of zero is no limit
+	columns            sql.Schema
+	run                func(*procedureCall) (sql.Row, error)
+}
+
+func defineCommitColumns(extra ...*sql.Column) sql.Schema {
+	return append(sql.Schema{{Name: "commit", Type: types.TinyText, Nullable: true}, {Name: "row_count", Type: types.Int64}, {Name: "conflict_count", Type: types.Int64}}, extra...)
+}
+
+var (
+	branchColumns     = sql.Schema{{Name: "name", Type: types.TinyText}}
+	revertColumns     = defineCommitColumns(&sql.Column{Name: "dependent_row_count", Type: types.Int64}, &sql.Column{Name: "dependent_rows", Type: types.LongText})
+	resolutionColumns = defineCommitColumns(&sql.Column{Name: "resolved_count", Type: types.Int64})
+)
+
+var procedures = map[string]procedure{
+	"mesh_revert":         {"id [, id ...] [, '--dry-run']", 1, 0, revertColumns, (*procedureCall).revert},
+	"mesh_resolve":        {"id, action [, version] [, '--dry-run']", 2, 3, resolutionColumns, (*procedureCall).resolve},
+	"mesh_resolve_all":    {"action [, version] [, '--table=NAME'] [, '--kind=KIND'] [, '--commit=ID'] [, '--dry-run']", 1, 2, resolutionColumns, (*procedureCall).resolveAll},
+	"mesh_branch":         {"name", 1, 1, branchColumns, (*procedureCall).createBranch},
+	"mesh_branch_refresh": {"name", 1, 1, branchColumns, (*procedureCall).refreshBranch},
+	"mesh_branch_delete":  {"name [, '--force']", 1, 1, branchColumns, (*procedureCall).deleteBranch},
+	"mesh_merge":          {"name [, '--dry-run']", 1, 1, defineCommitColumns(), (*procedureCall).mergeBranch},
+}
+
+// ExternalStoredProcedure marks each procedure AdminOnly, so that EXECUTE on a database does not cover
+// it: it can change every database.
+func (extendedProvider) ExternalStoredProcedure(_ *sql.Context, name string, _ int) (*sql.ExternalStoredProcedureDetails, error) {
+	name = strings.ToLower(name)
+	called, ok := procedures[name]
+	if !ok {
+		return nil, nil
+	}
+	return &sql.ExternalStoredProcedureDetails{Name: name, Schema: called.columns, AdminOnly: true, Function: func(ctx *sql.Context, arguments ...string) (sql.RowIter, error) {
+		row, err := called.call(ctx, name, arguments)
+		return sql.RowsToRowIter(row), err
+	}}, nil
+}
+
+func (p extendedProvider) ExternalStoredProcedures(ctx *sql.Context, name string) ([]sql.ExternalStoredProcedureDetails, error) {
+	details, err := p.ExternalStoredProcedure(ctx, name, 0)
+	if details == nil {
+		return nil, err
+	}
+	return []sql.ExternalStoredProcedureDetails{*details}, err
+}
+
+// procedureCall is one call of a procedure, with its parsed arguments.
+type procedureCall struct {
+	ctx        *sql.Context
+	session    *Session
+	branchName string // of the database in which it was called
+	arguments  []string
+	options    history.CommitOptions
+	filter     conflict.Filter
+	isForced   bool
+}
+
+func (p procedure) call(ctx *sql.Context, name string, arguments []string) (sql.Row, error) {
+	session := getSession(ctx)
+	if session.isInStatement || session.transaction.HasChanges() {
+		return nil, mysql.NewSQLError(mysql.ERCantDoThisDuringAnTransaction, "25000", "%s cannot run in a trigger or a transaction that has changes: COMMIT or ROLLBACK first", name)
+	}
+	call := &procedureCall{ctx: ctx, session: session, options: history.CommitOptions{Author: ctx.Client().User, Message: getVariable[string](ctx, messageVariable)}}
+	_, call.branchName = backend.SplitDatabaseName(cmp.Or(session.calledDatabase, ctx.GetCurrentDatabase()))
+	if !call.parseArguments(p, arguments) {
+		return nil, mysql.NewSQLError(mysql.ERWrongArguments, "", "wrong arguments: expected CALL %s(%s)", name, p.usage)
+	}
+	// The call ends the transaction, as DDL does. Its snapshot would hide the result and keep a branch in use.
+	session.rollback()
+	return p.run(call)
+}
+
+func (c *procedureCall) parseArguments(called procedure, arguments []string) bool {
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.SetOutput(io.Discard)
+	flags.BoolVar(&c.options.DryRun, "dry-run", false, "")
+	flags.BoolVar(&c.isForced, "force", false, "")
+	flags.StringVar(&c.filter.Table, "table", "", "")
+	flags.StringVar(&c.filter.Kind, "kind", "", "")
+	flags.StringVar(&c.filter.Commit, "commit", "", "")
+	isValid := flags.Parse(arguments) == nil
+	flags.Visit(func(flag *pflag.Flag) { isValid = isValid && strings.Contains(called.usage, "--"+flag.Name) })
+	c.arguments = flags.Args()
+	return isValid && len(c.arguments) >= called.minCount && (called.maxCount == 0 || len(c.arguments) <= called.maxCount)
+}
+
+// finishCommit acknowledges a procedure's commit and returns its row.
+func (c *procedureCall) finishCommit(result history.CommitResult, branchName string, extra ...any) (sql.Row, error) {
+	var id any
+	if !result.Commit.IsZero() {
+		id = result.Commit.String()
+	}
+	return append(sql.Row{id, int64(result.RowCount), int64(result.ConflictCount)}, extra...), c.session.acknowledge(c.ctx, result.Commit, branchName)
+}
+
+// runOnStore runs an operation on the store of the database in which the procedure was called.
+func runOnStore[T any](c *procedureCall, operation func(*store.Store) (T, error)) (result T, _ error) {
+	target, release, err := c.session.engine.provider.AcquireStore(c.branchName)
+	if err != nil {
+		return result, err
+	}
+	defer release()
+	return operation(target)
+}
+
+func (c *procedureCall) revert() (sql.Row, error) {
+	result, err := runOnStore(c, func(target *store.Store) (history.RevertResult, error) {
+		return history.Revert(c.ctx, target, c.arguments, c.options)
+	})
+	if err != nil {
+		return nil, err
+	}
+	dependents, err := json.Marshal(append([]history.DependentRow{}, result.DependentRows...))
+	if err != nil {
+		return nil, err
+	}
+	return c.finishCommit(result.CommitResult, c.branchName, int64(result.DependentRowCount), string(dependents))
+}
+
+func (c *procedureCall) resolve() (sql.Row, error) {
+	return c.runResolution(c.arguments[1:], func(target *store.Store, request conflict.Request) (conflict.Result, error) {
+		return conflict.Resolve(c.ctx, target, c.arguments[0], request)
+	})
+}
+
+func (c *procedureCall) resolveAll() (sql.Row, error) {
+	return c.runResolution(c.arguments, func(target *store.Store, request conflict.Request) (conflict.Result, error) {
+		return conflict.ResolveAll(c.ctx, target, c.filter, request)
+	})
+}
+
+// runResolution takes the arguments action and, optionally, version.
+func (c *procedureCall) runResolution(arguments []string, resolve func(*store.Store, conflict.Request) (conflict.Result, error)) (sql.Row, error) {
+	request := conflict.Request{Action: conflict.Action(strings.ToLower(arguments[0])), CommitOptions: c.options}
+	if len(arguments) > 1 {
+		request.Version = arguments[1]
+	}
+	result, err := runOnStore(c, func(target *store.Store) (conflict.Result, error) { return resolve(target, request) })
+	if err != nil {
+		return nil, err
+	}
+	return c.finishCommit(result.CommitResult, c.branchName, int64(result.ResolvedCount))
+}
+
+func (c *procedureCall) getBranches() *branch.Manager { return c.session.engine.options.Branches }
+
+func (c *procedureCall) createBranch() (sql.Row, error) {
+	created, err := c.getBranches().Create(c.ctx, c.arguments[0])
+	return sql.Row{created.Name}, err
+}
+
+func (c *procedureCall) refreshBranch() (sql.Row, error) {
+	refreshed, err := c.getBranches().Refresh(c.ctx, c.arguments[0])
+	return sql.Row{refreshed.Name}, err
+}
+
+func (c *procedureCall) deleteBranch() (sql.Row, error) {
+	return sql.Row{c.arguments[0]}, c.getBranches().Delete(c.ctx, c.arguments[0], c.isForced)
+}
+
+func (c *procedureCall) mergeBranch() (sql.Row, error) {
+	result, err := c.getBranches().Merge(c.ctx, c.arguments[0], c.options)
+	if err != nil {
+		return nil, err
+	}
+	return c.finishCommit(result, "")
+}
