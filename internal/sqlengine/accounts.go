@@ -72,7 +72,9 @@ func (a *accounts) loadLocked() error {
 	editor := a.grants.Editor()
 	defer editor.Close()
 	var stale []mysql_db.UserPrimaryKey
-	editor.VisitUsers(func(user *mysql_db.User) { stale = append(stale, mysql_db.UserPrimaryKey{Host: user.Host, User: user.User}) })
+	editor.VisitUsers(func(user *mysql_db.User) {
+		stale = append(stale, mysql_db.UserPrimaryKey{Host: user.Host, User: user.User})
+	})
 	for _, key := range stale {
 		editor.RemoveUser(key)
 		editor.RemoveRoleEdgesToKey(mysql_db.RoleEdgesToKey{ToHost: key.Host, ToUser: key.User})

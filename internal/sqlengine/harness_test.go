@@ -7,6 +7,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -126,4 +127,9 @@ func (s testSession) requireError(script string, expectedNumber int) *mysql.SQLE
 	require.ErrorAs(s.t, err, &sqlErr, script)
 	require.Equal(s.t, expectedNumber, sqlErr.Num, "%v", err)
 	return sqlErr
+}
+
+// waitForLock returns once another session has taken a lock with GET_LOCK.
+func (s testSession) waitForLock(name string) {
+	require.Eventually(s.t, func() bool { return s.execute("SELECT IS_FREE_LOCK('" + name + "')")[0] == "0" }, time.Minute, time.Millisecond)
 }

@@ -1,6 +1,8 @@
 package sqlengine
 
 import (
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -16,6 +18,12 @@ type nodeInterceptor struct{}
 
 // Build returns a nil iterator and no error to leave node to go-mysql-server.
 func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
+	s := getSession(ctx)
+	if node == s.bufferedInput {
+		s.bufferedInput = nil
+		rows, err := s.engine.executor.Analyzer.ExecBuilder.Build(ctx, node, row)
+		return &bufferedRows{RowIter: rows}, err
+	}
 	switch node := node.(type) {
 	case *plan.Into:
 		if node.Outfile != "" || node.Dumpfile != "" {
@@ -26,13 +34,18 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 	case *plan.Set:
 		return nil, checkVariableScopes(ctx, node)
 	case *plan.InsertInto:
+		// The projection generates AUTO_INCREMENT values, which must alternate with the inserts.
+		if projection, ok := skipTriggers(node.Source).(*plan.Project); ok {
+			s.bufferIfRereading(ctx, projection.Child)
+		}
 		return nil, refuseGrantTables(node.Destination)
 	case *plan.DeleteFrom:
+		s.bufferIfRereading(ctx, skipTriggers(node.Child))
 		return nil, refuseGrantTables(node.GetDeleteTargets()...)
 	case *plan.Truncate:
 		return nil, refuseGrantTables(node.Child)
 	case *plan.Update:
-		return buildUpdate(ctx, node, row)
+		return s.buildUpdate(ctx, node, row)
 	}
 	return backend.ExecuteDDL(ctx, node)
 }
@@ -59,19 +72,18 @@ func refuseGrantTables(targets ...sql.Node) error {
 	return nil
 }
 
-func buildUpdate(ctx *sql.Context, update *plan.Update, row sql.Row) (sql.RowIter, error) {
-	targets := []sql.Node{update.Child}
-	if join, ok := update.Child.(*plan.UpdateJoin); ok {
-		for _, target := range join.UpdateTargets {
-			targets = append(targets, target)
-		}
+func (s *Session) buildUpdate(ctx *sql.Context, update *plan.Update, row sql.Row) (sql.RowIter, error) {
+	source, targets := skipTriggers(update.Child), []sql.Node{update.Child}
+	if join, ok := source.(*plan.UpdateJoin); ok {
+		source, targets = skipTriggers(join.Child), slices.Collect(maps.Values(join.UpdateTargets))
 	}
 	if err := refuseGrantTables(targets...); err != nil {
 		return nil, err
 	}
 	exact, isChanged, err := backend.CompareUpdatedColumnsExactly(ctx, update)
 	if err != nil || !isChanged {
+		s.bufferIfRereading(ctx, source)
 		return nil, err
 	}
-	return getSession(ctx).engine.executor.Analyzer.ExecBuilder.Build(ctx, exact, row)
+	return s.engine.executor.Analyzer.ExecBuilder.Build(ctx, exact, row)
 }

@@ -2,8 +2,10 @@ package sqlengine
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -99,12 +101,35 @@ func runText(ctx context.Context, connection *mysql.Conn, text string, allowsMor
 	return remainder, nil
 }
 
+// disconnectWatchDelay spares quick statements the cost of a watch.
+const disconnectWatchDelay = 100 * time.Millisecond
+
+// watchForDisconnect cancels the running statement if its client goes away before stop is called.
+func watchForDisconnect(connection *mysql.Conn, session *Session) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	finished := make(chan struct{})
+	timer := time.AfterFunc(disconnectWatchDelay, func() {
+		defer close(finished)
+		if err := connection.WaitForClientActivity(ctx); err != nil && !errors.Is(err, mysql.ErrClientWroteWhileBusy) {
+			session.activity.cancelCommand(false)
+		}
+	})
+	return sync.OnceFunc(func() {
+		if cancel(); !timer.Stop() {
+			<-finished
+		}
+	})
+}
+
 func sendToClient(ctx *sql.Context, connection *mysql.Conn, statement parsedStatement, send func(*sqltypes.Result) error) error {
 	session, isFirst := getClient(connection).session, true
+	stopWatching := watchForDisconnect(connection, session)
+	defer stopWatching()
 	return session.sendResult(ctx, statement, func(batch *sqltypes.Result) error {
 		// With a cursor, later batches are produced while another goroutine uses the flags.
 		if isFirst {
 			isFirst = false
+			stopWatching()
 			connection.StatusFlags &^= mysql.ServerStatusAutocommit | mysql.ServerInTransaction
 			if isAutocommit(ctx) {
 				connection.StatusFlags |= mysql.ServerStatusAutocommit

@@ -1,6 +1,11 @@
 package sqlengine
 
 import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,4 +37,97 @@ func TestClientRunsPreparedStatementsAndTransactions(t *testing.T) {
 	_, err = pool.Exec("DELETE FROM patients")
 	require.NoError(t, err)
 	node.root.requireRows("SELECT * FROM visits")
+}
+
+func TestErrorEndsMultipleStatements(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(accountsTable)
+	pool := node.connect(node.listen(), RootAccount, testPassword, "multiStatements=true")
+	_, err := pool.Exec("DELETE FROM t WHERE id = 1; SELECT missing; DELETE FROM t")
+	require.ErrorContains(t, err, "1054")
+	_, err = pool.Exec("DELETE FROM t WHERE id = 2; -- a last comment")
+	require.NoError(t, err)
+	node.root.requireRows("SELECT id FROM t", "3")
+}
+
+func TestLargeResultIsStreamed(t *testing.T) {
+	node := newTestNode(t)
+	rows, err := node.connect(node.listen(), RootAccount, testPassword, "").Query(
+		"WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < ?) SELECT i, REPEAT('x', 1000) FROM n", 900)
+	require.NoError(t, err)
+	rowCount := 0
+	for ; rows.Next(); rowCount++ {
+		var number, text string
+		require.NoError(t, rows.Scan(&number, &text))
+		require.Len(t, text, 1000)
+	}
+	require.NoError(t, rows.Err())
+	require.Equal(t, 900, rowCount)
+}
+
+// remoteListener reports each loopback connection as coming from another machine.
+type remoteListener struct{ net.Listener }
+
+type remoteConnection struct{ net.Conn }
+
+func (l remoteListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	return remoteConnection{accepted}, err
+}
+
+func (remoteConnection) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)} }
+
+func TestRemoteClientNeedsTLS(t *testing.T) {
+	certificateSource := httptest.NewTLSServer(nil)
+	defer certificateSource.Close()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	node := newTestNode(t)
+	go func() {
+		_ = node.Serve(remoteListener{listener}, &tls.Config{Certificates: certificateSource.TLS.Certificates})
+	}()
+	require.ErrorContains(t, node.connect(listener.Addr().String(), RootAccount, testPassword, "").Ping(), "must connect with TLS")
+	require.NoError(t, node.connect(listener.Addr().String(), RootAccount, testPassword, "tls=skip-verify").Ping())
+}
+
+func TestLimitsAreRefusedClearly(t *testing.T) {
+	node := newTestNode(t)
+	address := node.listen()
+	pool := node.connect(address, RootAccount, testPassword, "maxAllowedPacket=200000000")
+	_, err := pool.Exec("SELECT '" + strings.Repeat("x", MaxPacketBytes) + "'")
+	require.ErrorContains(t, err, "exceeds max_allowed_packet")
+
+	for range MaxConnectionCount - 1 {
+		connection, err := pool.Conn(context.Background())
+		require.NoError(t, err)
+		defer connection.Close()
+	}
+	require.NoError(t, pool.Ping())
+	require.ErrorContains(t, node.connect(address, RootAccount, testPassword, "").Ping(), "Too many connections")
+}
+
+func TestCloseEndsRunningStatementsAndTransactions(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(accountsTable + "; BEGIN; DELETE FROM t")
+	pool := node.connect(node.listen(), RootAccount, testPassword, "")
+	finished := make(chan error)
+	go func() {
+		_, err := pool.Exec("SELECT GET_LOCK('started', 0) + SLEEP(600) FROM t")
+		finished <- err
+	}()
+	node.root.waitForLock("started")
+	require.NoError(t, node.Close())
+	require.Error(t, <-finished)
+	node.root.requireError("COMMIT", 1053)
+	require.Len(t, node.node.ListRows("t"), 3)
+}
+
+func TestDisconnectCancelsStatement(t *testing.T) {
+	node := newTestNode(t)
+	ctx, cancel := context.WithCancel(context.Background())
+	pool := node.connect(node.listen(), RootAccount, testPassword, "")
+	go func() { _, _ = pool.ExecContext(ctx, "SELECT GET_LOCK('started', 0) + SLEEP(600)") }()
+	node.root.waitForLock("started")
+	cancel()
+	node.root.requireRows("SELECT GET_LOCK('started', 60)", "1")
 }

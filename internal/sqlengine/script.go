@@ -110,3 +110,24 @@ func (s *scriptSplitter) finishStatement(statements []Statement) []Statement {
 	}
 	return statements
 }
+
+// separateMinusSigns puts a space inside each "--" that MySQL reads as two operators. The parser takes
+// any "--" for a comment, so "SET n = n--1 WHERE id = 7" would change every row.
+func separateMinusSigns(text string) string {
+	if !strings.Contains(text, "--") {
+		return text
+	}
+	var scanner scriptSplitter
+	var separated strings.Builder
+	for line := range strings.Lines(text) {
+		for line != "" {
+			length, isCode := scanner.scanToken(line)
+			separated.WriteString(line[:length])
+			if isCode && scanner.closer == "" && strings.HasPrefix(line, "--") {
+				separated.WriteByte(' ')
+			}
+			line = line[length:]
+		}
+	}
+	return separated.String()
+}

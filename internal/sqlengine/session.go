@@ -35,6 +35,8 @@ type Session struct {
 	isInStatement bool
 	// calledDatabase is the database that the running CALL names.
 	calledDatabase string
+	// bufferedInput is the plan node that nodeInterceptor must read to its end when it is built.
+	bufferedInput sql.Node
 
 	activity activity
 }
@@ -246,7 +248,7 @@ func (r *Result) addBatch(batch *sqltypes.Result, handler RowHandler) error {
 
 // parseStatement parses the only statement of text or, if allowsMore is set, the first.
 func (s *Session) parseStatement(ctx *sql.Context, text string, allowsMore bool) (_ parsedStatement, remainder string, _ error) {
-	tree, parsedText, remainder, err := s.engine.executor.Parser.Parse(ctx, text, allowsMore)
+	tree, parsedText, remainder, err := s.engine.executor.Parser.Parse(ctx, separateMinusSigns(text), allowsMore)
 	if errors.Is(err, sqlparser.ErrEmpty) || errors.Is(err, io.EOF) {
 		return parsedStatement{}, "", nil
 	} else if err != nil {

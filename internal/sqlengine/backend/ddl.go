@@ -20,6 +20,8 @@ func ExecuteDDL(ctx *sql.Context, node sql.Node) (sql.RowIter, error) {
 	switch node := node.(type) {
 	case *plan.CreateTable:
 		err = createTable(ctx, node)
+	case *plan.TableCopier: // the caller inserts the rows
+		return ExecuteDDL(ctx, node.Destination)
 	case *plan.DropTable:
 		err = dropTables(ctx, node)
 	default:
@@ -44,8 +46,28 @@ func changeSchema(ctx *sql.Context, branchName string, changes ...schema.Change)
 		if err := source.ChangeSchema(change); err != nil {
 			return err
 		}
-		for _, name := range source.GetLastChange().Widened {
+		planned := source.GetLastChange()
+		if err := validateSetNull(source.GetCatalog().Tables[planned.Table]); err != nil {
+			return err
+		}
+		for _, name := range planned.Widened {
 			ctx.Warn(mysql.ERUnknownError, "column %s was widened to BIGINT, because AUTO_INCREMENT values are up to 53 bits long", name)
+		}
+	}
+	return nil
+}
+
+// validateSetNull refuses a foreign key of table, which can be nil, that would set a NOT NULL column to NULL.
+func validateSetNull(table *schema.Table) error {
+	if table == nil {
+		return nil
+	}
+	for _, key := range table.ForeignKeys {
+		for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
+			const setNull = string(sql.ForeignKeyReferentialAction_SetNull)
+			if column := table.Columns[position]; column.NotNull && (key.OnDelete == setNull || key.OnUpdate == setNull) {
+				return sql.ErrForeignKeySetNullNonNullable.New(column.Name)
+			}
 		}
 	}
 	return nil

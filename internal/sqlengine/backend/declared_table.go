@@ -3,8 +3,13 @@ package backend
 import (
 	"errors"
 	"slices"
+	"strconv"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
@@ -14,19 +19,23 @@ import (
 // shared, because go-mysql-server modifies the columns of a table that it alters.
 type declaredTable struct {
 	*table
-	foreignKeyHooks
+	unusedHooks
 }
 
 var (
-	_ sql.ForeignKeyTable   = declaredTable{}
-	_ sql.CheckTable        = declaredTable{}
-	_ sql.TruncateableTable = declaredTable{}
+	_ sql.ForeignKeyTable     = declaredTable{}
+	_ sql.IndexAlterableTable = declaredTable{}
+	_ sql.CheckTable          = declaredTable{}
+	_ sql.TruncateableTable   = declaredTable{}
 )
 
 func newDeclaredTable(definition *schema.Table, branchName string) declaredTable {
 	declared := newTable(definition, branchName, false, nil)
 	for position, column := range declared.columns.Schema {
 		column.Virtual = definition.Columns[position].Virtual
+		if label, ok := getDefaultLabel(definition.Columns[position]); ok {
+			column.Default = &sql.ColumnDefaultValue{Expr: expression.NewLiteral(label, types.LongText), Literal: true, OutType: types.LongText}
+		}
 		if column.Generated != nil && column.Virtual {
 			column.Extra = "VIRTUAL GENERATED"
 		} else if column.Generated != nil {
@@ -36,6 +45,27 @@ func newDeclaredTable(definition *schema.Table, branchName string) declaredTable
 	declared.columns.PkOrdinals = slices.Clone(declared.columns.PkOrdinals)
 	declared.indexes = slices.DeleteFunc(declared.indexes, func(listed sql.Index) bool { return listed.(*Index).definition.Hidden })
 	return declaredTable{table: declared}
+}
+
+// getDefaultLabel returns the literal default of an ENUM or SET column as text. SHOW CREATE TABLE would
+// print its ordinal in quotes, which reads back as an error or as another label.
+func getDefaultLabel(column *schema.Column) (label string, ok bool) {
+	if sqlType := column.Type.GetSQLType(); !types.IsEnum(sqlType) && !types.IsSet(sqlType) {
+		return "", false
+	}
+	tokens := sqlparser.NewStringTokenizer(column.Default.Text)
+	kind, literal := tokens.Scan()
+	var declared any = string(literal)
+	if ordinal, err := strconv.ParseUint(string(literal), 10, 64); kind == sqlparser.INTEGRAL && err == nil {
+		declared = ordinal
+	} else if kind != sqlparser.STRING {
+		return "", false
+	}
+	encoded, err := column.Type.Encode(declared)
+	if err != nil {
+		return "", false
+	}
+	return encoded.String(), true
 }
 
 func (t declaredTable) GetChecks(*sql.Context) (checks []sql.CheckDefinition, _ error) {
@@ -87,23 +117,31 @@ func (t declaredTable) Truncate(ctx *sql.Context) (int, error) {
 	return rowCount, errors.Join(err, rows.Close())
 }
 
-// foreignKeyHooks completes sql.ForeignKeyTable. Builder replaces every caller of these methods.
-type foreignKeyHooks struct{}
+// DropIndex is called by the analyzer, for DROP CONSTRAINT of a UNIQUE index.
+func (t declaredTable) DropIndex(ctx *sql.Context, name string) error {
+	return alteration{ctx, t.definition, t.branchName}.alterIndex(&plan.AlterIndex{Action: plan.IndexAction_Drop, IndexName: name})
+}
 
-func (foreignKeyHooks) CreateIndexForForeignKey(*sql.Context, sql.IndexDef) error {
+// unusedHooks completes the interfaces that the analyzer requires of a table that it alters. ExecuteDDL
+// replaces every caller of these methods.
+type unusedHooks struct{}
+
+func (unusedHooks) CreateIndexForForeignKey(*sql.Context, sql.IndexDef) error {
 	return errors.ErrUnsupported
 }
 
-func (foreignKeyHooks) AddForeignKey(*sql.Context, sql.ForeignKeyConstraint) error {
+func (unusedHooks) AddForeignKey(*sql.Context, sql.ForeignKeyConstraint) error {
 	return errors.ErrUnsupported
 }
 
-func (foreignKeyHooks) DropForeignKey(*sql.Context, string, string, string) error {
+func (unusedHooks) DropForeignKey(*sql.Context, string, string, string) error {
 	return errors.ErrUnsupported
 }
 
-func (foreignKeyHooks) UpdateForeignKey(*sql.Context, string, sql.ForeignKeyConstraint) error {
+func (unusedHooks) UpdateForeignKey(*sql.Context, string, sql.ForeignKeyConstraint) error {
 	return errors.ErrUnsupported
 }
 
-func (foreignKeyHooks) GetForeignKeyEditor(*sql.Context) sql.ForeignKeyEditor { return nil }
+func (unusedHooks) GetForeignKeyEditor(*sql.Context) sql.ForeignKeyEditor { return nil }
+func (unusedHooks) CreateIndex(*sql.Context, sql.IndexDef) error          { return errors.ErrUnsupported }
+func (unusedHooks) RenameIndex(*sql.Context, string, string) error        { return errors.ErrUnsupported }

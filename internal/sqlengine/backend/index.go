@@ -2,6 +2,7 @@ package backend
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/schema"
 )
@@ -17,9 +18,22 @@ func newIndexDescription(databaseName, tableName string, columns sql.Schema) ind
 	description := indexDescription{databaseName, tableName, make([]string, len(columns)), make([]sql.ColumnExpressionType, len(columns))}
 	for i, column := range columns {
 		description.expressions[i] = tableName + "." + column.Name
-		description.types[i] = sql.ColumnExpressionType{Type: column.Type, Expression: description.expressions[i]}
+		description.types[i] = sql.ColumnExpressionType{Type: getLookupType(column.Type), Expression: description.expressions[i]}
 	}
 	return description
+}
+
+// getLookupType returns the type to which the planner converts a value that it looks up. A column's own
+// type would round the value or reject it; getKeyRanges deals with values that the column cannot hold.
+func getLookupType(columnType sql.Type) sql.Type {
+	switch {
+	case types.IsDecimal(columnType):
+		return types.InternalDecimalType
+	case types.IsTime(columnType):
+		return types.DatetimeMaxPrecision
+	default:
+		return columnType
+	}
 }
 
 func (d indexDescription) Database() string      { return d.databaseName }

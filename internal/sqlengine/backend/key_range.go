@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/store"
 	"meshdb/internal/value"
@@ -76,7 +77,7 @@ func (i *Index) convertRange(ctx *sql.Context, columnRanges sql.MySQLRange) (res
 			return result, bytes.Compare(result.Lower, result.Upper) < 0
 		}
 		encoded, err := component.columnType.Encode(sqlValue)
-		if err != nil {
+		if err != nil || component.isRounded(ctx, encoded, sqlValue) {
 			return result, false // the column holds no such value
 		}
 		prefix = component.appendValue(prefix, encoded)
@@ -111,6 +112,17 @@ type keyComponent struct {
 
 func (c keyComponent) appendValue(key []byte, encoded value.Value) []byte {
 	return c.columnType.AppendPrefixKey(slices.Clip(key), encoded, c.prefixLength)
+}
+
+// isRounded reports whether encoding sqlValue dropped fractional digits or a time of day.
+func (c keyComponent) isRounded(ctx *sql.Context, encoded value.Value, sqlValue any) bool {
+	sqlType := c.columnType.GetSQLType()
+	if sqlValue == nil || !types.IsDecimal(sqlType) && !types.IsTime(sqlType) {
+		return false
+	}
+	decoded, _ := c.columnType.Decode(encoded)
+	order, err := getLookupType(sqlType).Compare(ctx, decoded, sqlValue)
+	return err != nil || order != 0
 }
 
 // appendBound returns the key at cut. Where no key is exactly there, it errs toward a larger range.

@@ -60,6 +60,7 @@ type Load struct {
 	defaults     []sql.Expression
 	// recordNumbers maps the key of each loaded row to its Record.Number.
 	recordNumbers map[string]int
+	written       store.Savepoint
 }
 
 // LoadRows writes records to a table of the current database, in the session's transaction.
@@ -87,6 +88,7 @@ func LoadRows(ctx *sql.Context, tableName string, columnNames []string, records 
 			return nil, &RecordError{record.Number, column, err}
 		}
 	}
+	l.written = l.source.CreateSavepoint()
 	return l, nil
 }
 
@@ -210,14 +212,31 @@ func (l *Load) evaluateDefault(ctx *sql.Context, position int, values []value.Va
 }
 
 // ExplainFailure returns the record that made the commit of the load fail with err, or nil.
-func (l *Load) ExplainFailure(err error) error {
+func (l *Load) ExplainFailure(ctx *sql.Context, err error) error {
 	raced, ok := errors.AsType[*constraintRaceError](err)
 	if !ok || raced.conflict.Kind == merge.ConflictSchema {
 		return nil
 	}
-	// A duplicate can be reported for the row that the table already had.
-	if number, isLoaded := l.recordNumbers[string(raced.conflict.RowKey)]; isLoaded {
-		return &RecordError{Number: number, Err: convertConflict(raced.conflict)}
+	conflict, definition := raced.conflict, l.table.definition
+	position := slices.IndexFunc(definition.Indexes, func(index *schema.Index) bool { return getUniqueConflict(index) == conflict.Conflict })
+	if position < 0 {
+		return &RecordError{Number: l.recordNumbers[string(conflict.RowKey)], Err: convertConflict(conflict)}
 	}
-	return convertConflict(raced.conflict)
+	// The conflict can name the row that the table already had, so find the last record with its value.
+	source, err := getTransaction(ctx).open(ctx, l.table.branchName)
+	if err != nil {
+		return err
+	}
+	source.RollbackTo(l.written)
+	index := definition.Indexes[position]
+	holders, err := rowWriter{source: source}.findRows(definition, index, conflict.ConstraintValue, 0)
+	if err != nil {
+		return err
+	}
+	failure := &RecordError{Err: convertConflict(conflict)}
+	for _, holder := range holders {
+		failure.Number = max(failure.Number, l.recordNumbers[string(definition.AppendKey(nil, definition.Primary, holder))])
+		failure.Err = fmt.Errorf("duplicate value '%s' for UNIQUE key %s", formatValues(holder, index.Positions), index.Name)
+	}
+	return failure
 }

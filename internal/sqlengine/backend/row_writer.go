@@ -224,7 +224,7 @@ func (w rowWriter) applyReferentialAction(key *schema.ForeignKey, reference []by
 		return err
 	case isRestricted:
 		return sql.ErrForeignKeyParentViolation.New(key.Name, key.Child.Name, key.ParentTable, "["+formatValues(before, key.ParentIndex.Positions[:key.ColumnCount])+"]")
-	case w.depth >= maxCascadeDepth:
+	case w.depth+1 >= maxCascadeDepth:
 		return sql.ErrForeignKeyDepthLimit.New()
 	}
 	w.depth++

@@ -8,25 +8,43 @@ import (
 	"github.com/dolthub/go-mysql-server/memory"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 )
 
-// protectNotInRuleID is outside the range of go-mysql-server's own rules.
-const protectNotInRuleID analyzer.RuleId = 10_000
+// ruleID is outside the range of go-mysql-server's own rules, which it selects by ID.
+const ruleID analyzer.RuleId = 10_000
+
+// Simple writes bypass an analyzer's own batches, and run only this global one.
+func init() {
+	analyzer.OnceAfterAll = append(analyzer.OnceAfterAll, analyzer.Rule{Id: ruleID, Apply: checkAssignmentRanges}, analyzer.Rule{Id: ruleID, Apply: correctComparisons})
+	analyzer.OnceAfterAll = slices.Insert(analyzer.OnceAfterAll, 0, analyzer.Rule{Id: ruleID, Apply: indexTriggerLookups})
+}
 
 // NewAnalyzer returns the analyzer for the databases of provider.
 func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
-	created := analyzer.NewDefault(provider)
+	created := analyzer.NewBuilder(provider).AddOverrides(sql.EngineOverrides{CostedIndexScanExpressionFilter: triggerConditionFilter{}}).Build()
 	created.Coster = coster{}
 	created.Catalog.StatsProvider = noStatistics{memory.NewStatsProv()}
 	for _, batch := range created.Batches {
-		if batch.Desc == "default-rules" {
-			batch.Rules = slices.Concat([]analyzer.Rule{{Id: protectNotInRuleID, Apply: protectNotIn}}, batch.Rules)
+		switch batch.Desc {
+		case "once-before":
+			batch.Rules = slices.Concat([]analyzer.Rule{{Id: ruleID, Apply: allowRenameUnderCheck}}, batch.Rules)
+		case "default-rules":
+			batch.Rules = slices.Concat([]analyzer.Rule{{Id: ruleID, Apply: protectNotIn}}, batch.Rules)
+			wrapRule(batch, "unnestInSubqueries", extendToDelete)
+		case "once-after":
+			wrapRule(batch, "optimizeJoins", keepAliases)
+			wrapRule(batch, "optimizeJoins", hideOuterConditions)
 		}
 	}
 	return created
+}
+
+func wrapRule(batch *analyzer.Batch, name string, wrap func(analyzer.RuleFunc) analyzer.RuleFunc) {
+	batch.Rules = slices.Clone(batch.Rules) // every analyzer shares the original
+	rule := &batch.Rules[slices.IndexFunc(batch.Rules, func(rule analyzer.Rule) bool { return rule.Id.String() == name })]
+	rule.Apply = wrap(rule.Apply)
 }
 
 // noStatistics ignores ANALYZE TABLE, whose figures would go stale while the store's counts are exact.
@@ -35,70 +53,27 @@ type noStatistics struct{ sql.StatsProvider }
 func (noStatistics) AnalyzeTable(*sql.Context, sql.Table, string) error { return nil }
 func (noStatistics) SetStats(*sql.Context, sql.Statistic) error         { return nil }
 
-// protectNotIn rewrites NOT (x IN (subquery)) in a filter to the equivalent (x IN (subquery)) IS FALSE if
-// either side can be NULL. The analyzer turns only the former into an anti join, which ignores NULLs
-// under a lookup or merge plan, and which a hint can force whatever it costs. The latter runs the
-// subquery once, into a hash set.
-func protectNotIn(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
-	if !flags.SubqueryIsSet() {
-		return root, transform.SameTree, nil
+// allowRenameUnderCheck lifts the refusal to rename a column that a CHECK uses: the catalog follows it by ID.
+func allowRenameUnderCheck(_ *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	if rename, ok := root.(*plan.RenameColumn); ok {
+		return rename.WithChecks(nil), transform.NewTree, nil
 	}
-	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-		filter, ok := node.(*plan.Filter)
-		if !ok {
-			return node, transform.SameTree, nil
-		}
-		conditions, identity := expression.SplitConjunction(ctx, filter.Expression), transform.SameTree
-		for i, condition := range conditions {
-			if negation, ok := condition.(*expression.Not); ok && isNullableSubqueryTest(ctx, negation.Child, filter.Child) {
-				conditions[i], identity = expression.NewIsFalse(negation.Child), transform.NewTree
-			}
-		}
-		if identity == transform.SameTree {
-			return node, identity, nil
-		}
-		return plan.NewFilter(ctx, expression.JoinAnd(conditions...), filter.Child), identity, nil
-	})
+	return root, transform.SameTree, nil
 }
 
-func isNullableSubqueryTest(ctx *sql.Context, test sql.Expression, input sql.Node) bool {
-	switch test := test.(type) {
-	case *plan.InSubquery:
-		subquery, ok := test.RightChild.(*plan.Subquery)
-		if !ok {
-			return false
+// extendToDelete also applies the rule that turns IN (subquery) into a join to the input of a DELETE,
+// which would otherwise scan its table.
+func extendToDelete(unnest analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+		deletion, ok := root.(*plan.DeleteFrom)
+		if !ok || deletion.HasExplicitTargets() {
+			return unnest(ctx, a, root, scope, selector, flags)
 		}
-		projection, ok := subquery.Query.(*plan.Project)
-		return !ok || len(projection.Projections) != 1 || canBeNull(ctx, test.LeftChild, input) || canBeNull(ctx, projection.Projections[0], projection.Child)
-	case expression.Comparer:
-		_, isSubquery := test.Right().(*plan.Subquery) // NULL if it has no row
-		return isSubquery
-	default:
-		return false
-	}
-}
-
-// canBeNull is false only for a NOT NULL column that reaches it unchanged: an outer join adds NULLs
-// without marking its columns as nullable.
-func canBeNull(ctx *sql.Context, operand sql.Expression, input sql.Node) bool {
-	field, isColumn := operand.(*expression.GetField)
-	if !isColumn || field.IsNullable(ctx) {
-		return true
-	}
-	isDeclared, isPlain := false, true
-	transform.Inspect(input, func(node sql.Node) bool {
-		switch node := node.(type) {
-		case *plan.ResolvedTable:
-			isDeclared = isDeclared || node.Columns().Contains(field.Id())
-		case *plan.TableAlias:
-			isDeclared = isDeclared || node.Columns().Contains(field.Id())
-		case *plan.JoinNode:
-			isPlain = isPlain && (node.Op.IsInner() || node.Op.IsCross())
-		case nil, *plan.Filter:
-		default:
-			isPlain = false
+		input, identity, err := unnest(ctx, a, deletion.Child, scope, selector, flags)
+		if err != nil || identity == transform.SameTree {
+			return root, identity, err
 		}
-		return isPlain
-	})
-	return !isDeclared || !isPlain
+		rewritten, err := deletion.WithChildren(ctx, input)
+		return rewritten, identity, err
+	}
 }

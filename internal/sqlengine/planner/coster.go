@@ -172,10 +172,14 @@ func convertsExactly(keyType, columnType sql.Type) bool {
 		return types.IsInteger(columnType) || types.IsDecimal(columnType)
 	case types.IsTextOnly(keyType):
 		return types.IsTextOnly(columnType)
-	case types.IsBinaryType(keyType) && columnType.Type() != keyType.Type():
+	case types.IsBinaryType(keyType):
 		return types.IsBinaryType(columnType)
+	case types.IsDecimal(keyType):
+		return types.IsDecimal(columnType)
+	case types.IsTime(keyType):
+		return types.IsTime(columnType)
 	default:
-		return keyType.Promote().Equals(columnType.Promote()) && (keyType.Equals(columnType) || !types.IsDecimal(keyType) && !types.IsTime(keyType))
+		return keyType.Equals(columnType)
 	}
 }
 

@@ -1,0 +1,80 @@
+package sqlengine
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAccountsReplicateWithoutRootPassword(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(accountsTable + "; CREATE USER ada IDENTIFIED BY 'one'; CREATE ROLE reader; GRANT SELECT ON main.* TO reader; GRANT reader TO ada")
+	node.root.requireRows("SELECT kind FROM mesh_commits WHERE id = mesh_last_commit()", "account")
+	peer := node.newPeer()
+	node.root.execute("GRANT UPDATE ON main.t TO ada")
+	peer.root.execute("CREATE USER bob IDENTIFIED WITH caching_sha2_password BY 'two'; GRANT ALL ON *.* TO bob")
+	node.syncWith(peer)
+
+	ada := peer.openSession("ada", "main")
+	ada.requireRows("UPDATE t SET n = 0; SELECT author FROM mesh_commits WHERE id = mesh_last_commit()", "ada")
+	for name, password := range map[string]string{"ada": "one", "bob": "two", RootAccount: testPassword} {
+		account, err := node.Authenticate(name, password)
+		require.NoError(t, err)
+		require.Equal(t, Account{name, name != "ada"}, account)
+		_, err = node.Authenticate(name, "wrong")
+		require.ErrorIs(t, err, ErrAccessDenied)
+	}
+	view := node.node.AcquireView()
+	defer view.Release()
+	settings, err := view.ListSettings(accountKeyPrefix)
+	require.NoError(t, err)
+	require.Len(t, settings, 3)
+
+	node.root.execute("DROP USER ada")
+	node.syncWith(peer)
+	ada.requireError("SELECT * FROM t", 1045)
+}
+
+func TestRootAccountCannotChange(t *testing.T) {
+	node := newTestNode(t)
+	for _, statement := range []string{"ALTER USER root IDENTIFIED BY 'x'", "DROP USER root", "CREATE USER ada, root@localhost", "DELETE FROM mysql.user", "UPDATE mysql.user SET plugin = ''"} {
+		node.root.requireError(statement, 1235)
+	}
+	node.root.requireRows("SELECT user FROM mysql.user", RootAccount)
+	_, err := node.Authenticate(RootAccount, testPassword)
+	require.NoError(t, err)
+}
+
+func TestLoginNeedsCredentials(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE USER ada IDENTIFIED BY 'one', passwordless; GRANT SELECT ON main.* TO ada, passwordless")
+	address := node.listen()
+	require.NoError(t, node.connect(address, "ada", "one", "").Ping())
+	for name, password := range map[string]string{RootAccount: "", "ada": "two", "passwordless": "", "unknown": "one", "": ""} {
+		require.ErrorContains(t, node.connect(address, name, password, "").Ping(), "1045", name)
+	}
+}
+
+func TestUnprivilegedAccountIsConfined(t *testing.T) {
+	node := newConflictedNode(t)
+	node.root.execute("CREATE USER ada IDENTIFIED BY 'one'; GRANT SELECT ON main.visits TO ada; CALL mesh_branch('trial'); CREATE DATABASE own; GRANT ALL ON own.* TO ada")
+	ada := node.openSession("ada", "main")
+	file := filepath.ToSlash(filepath.Join(t.TempDir(), "file"))
+	for statement, number := range map[string]int{
+		"SELECT * FROM patients": 1142, "SELECT * FROM mesh_conflicts": 1142, "SELECT * FROM mesh_commits": 1142, "DELETE FROM visits": 1142,
+		"SELECT * FROM `main@trial`.visits": 1044, "CALL mesh_branch('other')": 1142, "CALL own.mesh_merge('trial')": 1142,
+		"RENAME TABLE patients TO own.patients": 1142, "ALTER TABLE visits ADD x INT": 1142, "CREATE TABLE own.twin AS SELECT * FROM patients": 1142,
+		"CREATE USER eve": 1142, "SELECT * FROM mysql.user": 1044, "KILL 1": 1142,
+		"SET GLOBAL max_connections = 1": 1142, "SET @@GLOBAL.max_connections = 1": 1142,
+		"SELECT LOAD_FILE('" + file + "')": 1235, "SELECT 1 INTO OUTFILE '" + file + "'": 1235, "LOAD DATA INFILE '" + file + "' INTO TABLE visits": 1235,
+	} {
+		ada.requireError(statement, number)
+	}
+	require.NoFileExists(t, file)
+	ada.requireRows("SELECT DISTINCT table_name FROM own.mesh_conflicts", "visits")
+	ada.requireRows("SELECT user FROM information_schema.processlist", "ada")
+
+	node.root.execute("GRANT EXECUTE ON PROCEDURE main.mesh_branch TO ada; GRANT SELECT ON `main@other`.visits TO ada")
+	ada.requireRows("CALL mesh_branch('other'); SELECT COUNT(*) FROM `main@other`.visits", "4")
+}

@@ -1,0 +1,116 @@
+package sqlengine
+
+import (
+	"context"
+	gosql "database/sql"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/store"
+	"meshdb/internal/store/storetest"
+)
+
+const (
+	benchmarkPatientCount = 20_000
+	benchmarkVisitCount   = 200_000
+)
+
+func getUUID(number int) string {
+	return fmt.Sprintf("%08x-0000-4000-8000-%012x", uint32(number)*2654435761, number)
+}
+
+func loadGenerated(b *testing.B, session testSession, table string, rowCount int, generate func(number int) []string, columns ...string) {
+	_, err := session.LoadRows(context.Background(), table, columns, func(yield func(Record, error) bool) {
+		for number := range rowCount {
+			record := Record{Number: number}
+			for _, text := range generate(number) {
+				record.Fields = append(record.Fields, Field{Text: text})
+			}
+			if !yield(record, nil) {
+				return
+			}
+		}
+	})
+	require.NoError(b, err)
+}
+
+// newBenchmarkNode returns a node on the real disk, with patients and their visits.
+func newBenchmarkNode(b *testing.B) *testNode {
+	directory := b.TempDir()
+	b.Chdir(directory)
+	node := startEngine(b, storetest.NewNode(b, "clinic", func(options *store.Options) {
+		*options = store.Options{Directory: "store", Node: "clinic", FileSystem: vfs.Default}
+	}))
+	node.root.execute(`CREATE DATABASE main; USE main;
+		CREATE TABLE patients (id CHAR(36) PRIMARY KEY, number INT NOT NULL UNIQUE, name VARCHAR(80), born DATE, state VARCHAR(9) DEFAULT 'active');
+		CREATE TABLE visits (id BIGINT AUTO_INCREMENT PRIMARY KEY, patient_id CHAR(36) NOT NULL, pulse INT CHECK (pulse >= 0), note TEXT, state VARCHAR(9) DEFAULT 'open',
+			started DATETIME DEFAULT CURRENT_TIMESTAMP, FOREIGN KEY (patient_id) REFERENCES patients (id))`)
+	loadGenerated(b, node.root, "patients", benchmarkPatientCount, func(number int) []string {
+		return []string{getUUID(number), strconv.Itoa(number), "Patient " + strconv.Itoa(number), "1980-05-17"}
+	}, "id", "number", "name", "born")
+	loadVisits(b, node.root, 0)
+	return node
+}
+
+func loadVisits(b *testing.B, session testSession, firstID int) {
+	loadGenerated(b, session, "visits", benchmarkVisitCount, func(number int) []string {
+		return []string{strconv.Itoa(firstID + number + 1), getUUID(number % benchmarkPatientCount), strconv.Itoa(number % 90), "routine check", "2024-03-01 10:00:00"}
+	}, "id", "patient_id", "pulse", "note", "started")
+}
+
+func BenchmarkLoad(b *testing.B) {
+	node := newBenchmarkNode(b)
+	for firstID := benchmarkVisitCount; b.Loop(); firstID += benchmarkVisitCount {
+		loadVisits(b, node.root, firstID)
+	}
+	b.ReportMetric(float64(b.N*benchmarkVisitCount)/b.Elapsed().Seconds(), "rows/s")
+}
+
+// BenchmarkStatement measures statements over loopback, client included.
+func BenchmarkStatement(b *testing.B) {
+	node := newBenchmarkNode(b)
+	pool := node.connect(node.listen(), RootAccount, testPassword, "interpolateParams=true")
+	pool.SetMaxIdleConns(32)
+	pickPatient := func() []any { return []any{getUUID(rand.IntN(benchmarkPatientCount))} }
+	for _, test := range []struct {
+		name, statement string
+		generate        func() []any
+		clientCounts    []int
+	}{
+		{"select", "SELECT * FROM patients WHERE id = ?", pickPatient, []int{1, 32}},
+		{"join", "SELECT name, note FROM patients p JOIN visits v ON v.patient_id = p.id WHERE p.id = ?", pickPatient, []int{1}},
+		{"insert", "INSERT INTO visits (patient_id, pulse, note) VALUES (?, 60, 'new')", pickPatient, []int{1, 32}},
+		{"update", "UPDATE visits SET pulse = pulse + 1 WHERE id = ?", func() []any { return []any{1 + rand.IntN(benchmarkVisitCount)} }, []int{1, 32}},
+		{"scan", "SELECT pulse, COUNT(*) FROM visits WHERE id <= 200000 GROUP BY pulse", func() []any { return nil }, []int{1}},
+		{"update_many", "UPDATE visits SET pulse = pulse + 1 WHERE id <= 100000", func() []any { return nil }, []int{1}},
+	} {
+		for _, clientCount := range test.clientCounts {
+			b.Run(fmt.Sprintf("%s/clients=%d", test.name, clientCount), func(b *testing.B) {
+				runClients(b, pool, clientCount, test.statement, test.generate)
+			})
+		}
+	}
+}
+
+func runClients(b *testing.B, pool *gosql.DB, clientCount int, statement string, generate func() []any) {
+	var started atomic.Int64
+	var clients sync.WaitGroup
+	for range clientCount {
+		clients.Go(func() {
+			for started.Add(1) <= int64(b.N) {
+				_, err := pool.Exec(statement, generate()...)
+				assert.NoError(b, err)
+			}
+		})
+	}
+	clients.Wait()
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "statements/s")
+}

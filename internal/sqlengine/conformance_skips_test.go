@@ -1,0 +1,92 @@
+package sqlengine
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+// conformanceSkips lists, by reason, the names of the scripts and the queries whose expectation does not
+// apply to meshdb.
+var conformanceSkips = map[string][]string{
+	"it expects go-mysql-server's own account, version or process list": {
+		"SELECT CURRENT_user",
+		"SHOW VARIABLES WHERE Variable_name > 'version' and variable_name like '%_%'",
+		"show full processlist",
+		"enum conversion with system variables",
+	},
+	"a clause of ALTER TABLE can name a column that an earlier clause added": {
+		"Error queries",
+		"multi-alter ddl column errors",
+		"variety of alter column statements in a single statement",
+	},
+	"InnoDB's limit on the size of a row does not apply": {
+		"multi alter with invalid schemas",
+	},
+	"a change of type that would round a value is refused": {
+		"alter modify column type float to bigint",
+	},
+	"POW can differ between processors, so a generated column cannot use it": {
+		"stored generated column with spaces",
+		"virtual generated column with spaces",
+	},
+	"the two sides of a foreign key can have any types that compare alike": {
+		"ALTER TABLE MODIFY COLUMN type change allowed when lengthening string",
+		"ALTER TABLE MODIFY COLUMN type change not allowed",
+		"ALTER TABLE MODIFY COLUMN type change only cares about foreign key columns",
+		"CREATE TABLE Disallow TEXT/BLOB",
+		"mixed int type foreign key tests",
+		"datetime with foreign keys",
+		"decimals with foreign keys",
+		"timestamps with foreign keys",
+	},
+	"the two sides of a foreign key need the same collation or labels": {
+		"May use different collations as long as the character sets are equivalent",
+		"enums with foreign keys",
+		"enums with foreign keys and joins",
+		"set with foreign keys",
+		"set with foreign keys and cascade",
+	},
+	"a foreign key gets hidden indexes on both sides where it needs them": {
+		"ALTER TABLE ADD CONSTRAINT for different database",
+		"Create foreign key onto primary key",
+		"Indexes used by foreign keys can't be dropped",
+		"Naming automatically created FK indexes",
+		"Parent table index required",
+		"Referenced index includes implicit primary key columns",
+		"Reordered foreign key columns do not match",
+		"indexes with prefix lengths are ignored for foreign keys",
+	},
+	"a cascade that returns to a deleted row does not count toward the depth limit": {
+		"Cyclic 3-table delete cascade depth limit",
+		"Self-referential delete cascade depth limit",
+	},
+	"a generated constraint name takes the lowest free number": {
+		"foreign key naming",
+	},
+	"a cascade recomputes generated columns, so their inputs can have referential actions": {
+		"stored generated column foreign keys",
+	},
+	"a SET is stored by its labels, so the empty label is the empty set": {
+		"set with empty string",
+	},
+}
+
+func skipIfListed(t *testing.T, name string) {
+	for reason, names := range conformanceSkips {
+		if slices.Contains(names, name) {
+			t.Skip(reason)
+		}
+	}
+}
+
+func skipByKeyword(t *testing.T, statements string) {
+	for keyword, reason := range map[string]string{
+		"auto_increment": "AUTO_INCREMENT columns are BIGINT and start at a random value",
+		"global":         "it sets a variable of the process, which parallel tests share",
+	} {
+		if strings.Contains(strings.ToLower(statements), keyword) {
+			t.Skip(reason)
+		}
+	}
+}

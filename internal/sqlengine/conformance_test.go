@@ -1,0 +1,198 @@
+package sqlengine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/dolthub/go-mysql-server/enginetest"
+	"github.com/dolthub/go-mysql-server/enginetest/queries"
+	"github.com/dolthub/go-mysql-server/enginetest/scriptgen/setup"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/store/storetest"
+)
+
+// This file runs go-mysql-server's own test data through Session.runStatement. Its harness is not used,
+// because that commits by itself and expects its own error types; here an expected error must be an error.
+
+type setupData = [][]setup.SetupScript
+
+var writeSetup = setupData{
+	setup.MydbData, setup.MytableData, setup.Mytable_del_idxData, setup.KeylessData, setup.Keyless_idxData, setup.NiltableData, setup.TypestableData,
+	setup.EmptytableData, setup.OthertableData, setup.Othertable_del_idxData, setup.FloattableData, setup.Pk_tablesData, setup.TabletestData, setup.AutoincrementData,
+}
+
+func TestConformanceOfQueries(t *testing.T) {
+	t.Parallel()
+	for name, suite := range map[string]struct {
+		data  setupData
+		tests []queries.QueryTest
+	}{
+		"query":   {setup.SimpleSetup, slices.Concat(queries.QueryTests, queries.KeylessQueries)},
+		"join":    {append(setupData{setup.Comp_index_tablesData}, setup.SimpleSetup...), queries.JoinQueryTests},
+		"index":   {setup.ComplexIndexSetup, queries.ComplexIndexQueries},
+		"null":    {setupData{setup.MydbData, setup.Null_rangesData}, queries.NullRangeTests},
+		"ordinal": {setupData{setup.MydbData, setup.Ordinals_ddlData}, queries.OrdinalDDLQueries},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			session := newConformanceNode(t, append(setupData{setup.MydbData}, suite.data...)).root
+			for _, test := range suite.tests {
+				if !test.Skip && test.Dialect != "postgres" {
+					t.Run(test.Query, func(t *testing.T) {
+						skipIfListed(t, test.Query)
+						session.checkAssertion(t, queries.ScriptTestAssertion{Query: test.Query, Expected: test.Expected, Bindings: test.Bindings})
+					})
+				}
+			}
+		})
+	}
+}
+
+func TestConformanceOfWrites(t *testing.T) {
+	t.Parallel()
+	session := newConformanceNode(t, writeSetup).root
+	for _, test := range slices.Concat(queries.InsertQueries, queries.ReplaceQueries, queries.UpdateWriteQueryTests, queries.UpdateIgnoreTests, queries.DeleteTests, queries.DeleteJoinTests) {
+		if test.Skip || test.Dialect == "postgres" {
+			continue
+		}
+		t.Run(test.WriteQuery, func(t *testing.T) {
+			skipIfListed(t, test.WriteQuery)
+			skipByKeyword(t, test.WriteQuery)
+			session.execute("BEGIN")
+			defer session.execute("ROLLBACK")
+			session.checkAssertion(t, queries.ScriptTestAssertion{Query: test.WriteQuery, Expected: test.ExpectedWriteResult, Bindings: test.Bindings})
+			session.checkAssertion(t, queries.ScriptTestAssertion{Query: test.SelectQuery, Expected: test.ExpectedSelect})
+		})
+	}
+}
+
+func TestConformanceOfScripts(t *testing.T) {
+	t.Parallel()
+	for name, suite := range map[string]struct {
+		data    setupData
+		scripts []queries.ScriptTest
+	}{
+		"join":            {nil, slices.Concat(queries.JoinScriptTests, queries.LateralJoinScriptTests, queries.SQLLogicJoinTests, queries.SQLLogicSubqueryTests)},
+		"index":           {nil, slices.Concat(queries.IndexQueries, queries.IndexPrefixQueries)},
+		"insert":          {nil, slices.Concat(queries.InsertScripts, queries.InsertIgnoreScripts, queries.InsertErrorScripts, queries.InsertDuplicateKeyKeyless, queries.IgnoreWithDuplicateUniqueKeyKeylessScripts)},
+		"update":          {nil, slices.Concat(queries.UpdateScriptTests, queries.UpdateIgnoreScripts, queries.UpdateErrorScripts)},
+		"foreign key":     {setupData{setup.Parent_childData}, queries.ForeignKeyTests},
+		"foreign key ddl": {nil, slices.Concat(queries.CreateForeignKeyTests, queries.DropForeignKeyTests)},
+		"check":           {nil, queries.ChecksOnUpdateScriptTests},
+		"alter":           {setupData{setup.Pk_tablesData}, slices.Concat(queries.AlterTableScripts, queries.AddDropPrimaryKeyScripts)},
+		"create":          {nil, slices.Concat(queries.CreateTableScriptTests, queries.GeneratedColumnTests, queries.ColumnDefaultTests, queries.ViewScripts)},
+		"trigger":         {setupData{setup.FooData}, slices.Concat(queries.TriggerTests, queries.RollbackTriggerTests)},
+		"procedure":       {nil, queries.ProcedureLogicTests},
+		"general":         {nil, queries.ScriptTests},
+	} {
+		for _, script := range suite.scripts {
+			if !script.Skip && script.Dialect != "postgres" {
+				t.Run(name+"/"+script.Name, func(t *testing.T) {
+					t.Parallel()
+					runConformanceScript(t, suite.data, script)
+				})
+			}
+		}
+	}
+}
+
+func TestConformanceOfTransactions(t *testing.T) {
+	t.Parallel()
+	for _, test := range queries.TransactionTests {
+		t.Run(test.Name, func(t *testing.T) {
+			runConformanceScript(t, nil, queries.ScriptTest{Name: test.Name, SetUpScript: test.SetUpScript, Assertions: test.Assertions})
+		})
+	}
+}
+
+var (
+	clientPattern     = regexp.MustCompile(`^/\* client (\w+) \*/`)
+	foreignKeyPattern = regexp.MustCompile(`(?s)CREATE TABLE.*  KEY `)
+)
+
+func runConformanceScript(t *testing.T, data setupData, script queries.ScriptTest) {
+	if len(script.Assertions) == 0 {
+		script.Assertions = []queries.ScriptTestAssertion{{Query: script.Query, Expected: script.Expected, ExpectedErr: script.ExpectedErr}}
+	}
+	skipIfListed(t, script.Name)
+	skipByKeyword(t, fmt.Sprint(script.SetUpScript, script.Assertions))
+	node := newConformanceNode(t, append(setupData{setup.MydbData}, data...))
+	for _, statement := range script.SetUpScript {
+		node.root.checkAssertion(t, queries.ScriptTestAssertion{Query: statement, SkipResultsCheck: true})
+	}
+	sessions := map[string]testSession{"": node.root}
+	for _, assertion := range script.Assertions {
+		client := clientPattern.FindString(assertion.Query)
+		if _, exists := sessions[client]; !exists || assertion.NewSession {
+			sessions[client] = node.openSession(RootAccount, "mydb")
+		}
+		// MySQL shows the index that it adds for a foreign key; meshdb hides it.
+		assertion.SkipResultsCheck = assertion.SkipResultsCheck || foreignKeyPattern.MatchString(fmt.Sprint(assertion.Expected))
+		if !assertion.Skip && assertion.Dialect != "postgres" {
+			sessions[client].checkAssertion(t, assertion)
+		}
+	}
+}
+
+func newConformanceNode(t *testing.T, data setupData) *testNode {
+	node := startEngine(t, storetest.NewNode(t, "clinic"))
+	var finished []*setup.SetupScript
+	for _, scripts := range data {
+		for i, script := range scripts {
+			if slices.Contains(finished, &scripts[i]) {
+				continue
+			}
+			finished = append(finished, &scripts[i])
+			for _, statement := range script {
+				node.root.checkAssertion(t, queries.ScriptTestAssertion{Query: statement, SkipResultsCheck: true})
+			}
+		}
+	}
+	return node
+}
+
+// checkAssertion skips the rest of the test if meshdb refuses the statement by name.
+func (s testSession) checkAssertion(t *testing.T, assertion queries.ScriptTestAssertion) {
+	var columns sql.Schema
+	var rows []sql.Row
+	err := s.runCommand(context.Background(), assertion.Query, func(ctx *sql.Context) error {
+		statement, _, err := s.parseStatement(ctx, assertion.Query, false)
+		if err != nil {
+			return err
+		}
+		statement.bindings = assertion.Bindings
+		result, err := s.runStatement(ctx, statement)
+		if columns = result.columns; err == nil {
+			rows, err = sql.RowIterToRows(ctx, result.rows)
+		}
+		return err
+	})
+	if assertion.ExpectedErr != nil || assertion.ExpectedErrStr != "" {
+		require.Error(t, err, assertion.Query)
+		require.NotContains(t, err.Error(), "internal error", assertion.Query)
+		return
+	}
+	if refusal, ok := errors.AsType[*mysql.SQLError](err); ok && refusal.Num == mysql.ERNotSupportedYet {
+		t.Skip(refusal.Message)
+	}
+	require.NoError(t, err, assertion.Query)
+	if assertion.Expected != nil && !assertion.SkipResultsCheck {
+		enginetest.CheckResults(sql.NewEmptyContext(), t, nil, removeEmptyOk(assertion.Expected), nil, columns, removeEmptyOk(rows), assertion.Query, nil)
+	}
+}
+
+// removeEmptyOk makes the two ways to say OK equal: no row, and a row that counts nothing.
+func removeEmptyOk(rows []sql.Row) []sql.Row {
+	if len(rows) == 0 || len(rows) == 1 && types.IsOkResult(rows[0]) && rows[0][0] == (types.OkResult{}) {
+		return nil
+	}
+	return rows
+}

@@ -1,0 +1,80 @@
+package sqlengine
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSchemaChangeIsOneCommitWithoutRows(t *testing.T) {
+	session, _ := newSessionPair(t, clinicTables)
+	for _, statement := range []string{
+		"CREATE TABLE notes (id INT PRIMARY KEY, visit_id INT UNIQUE, KEY (visit_id, id), CHECK (id > 0), FOREIGN KEY (visit_id) REFERENCES visits (id))",
+		"ALTER TABLE patients ADD COLUMN ward INT NOT NULL DEFAULT 7 AFTER id, ADD INDEX (ward), ADD CHECK (ward > 0), ADD seen DATETIME DEFAULT CURRENT_TIMESTAMP",
+		"ALTER TABLE patients RENAME COLUMN age TO years, MODIFY number VARCHAR(20), DROP COLUMN note, RENAME TO people",
+	} {
+		session.execute("SELECT COUNT(*) INTO @count FROM mesh_commits;" + statement)
+		session.requireRows("SELECT kind, row_count, (SELECT COUNT(*) FROM mesh_commits) - @count FROM mesh_commits WHERE id = mesh_last_commit()", "schema 0 1")
+	}
+	session.requireRows("SELECT id, ward, years, seen IS NULL FROM people WHERE ward = 7", "1 7 30 0", "2 7 40 0")
+}
+
+func TestSchemaChangeThatRowsBreakChangesNothing(t *testing.T) {
+	session, _ := newSessionPair(t, clinicTables+"; UPDATE patients SET age = 30")
+	before := session.execute("SHOW CREATE TABLE patients")
+	for clause, number := range map[string]int{
+		"ADD UNIQUE (age)": 1062, "ADD CHECK (age > 50)": 3819, "MODIFY note TEXT NOT NULL": 1048, "MODIFY number INT": 1265,
+		"ADD FOREIGN KEY (age) REFERENCES visits (id)": 1452, "ADD FOREIGN KEY (age) REFERENCES missing (id)": 1146, "DROP COLUMN missing": 1054,
+	} {
+		session.requireError("ALTER TABLE patients ADD COLUMN added INT, "+clause, number)
+	}
+	session.requireRows("SHOW CREATE TABLE patients", before...)
+}
+
+func TestSchemaChangeCommitsOpenTransaction(t *testing.T) {
+	session, _ := newSessionPair(t, accountsTable)
+	session.requireRows("BEGIN; DELETE FROM t WHERE id > 1; CREATE TABLE other (id INT); ROLLBACK; SELECT id FROM t", "1")
+}
+
+func TestUnreplicableStatementsAreRefusedByName(t *testing.T) {
+	session, _ := newSessionPair(t, accountsTable+"; CREATE TABLE twin LIKE t")
+	for statement, phrase := range map[string]string{
+		"ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (u)":     "changing the primary key",
+		"ALTER TABLE t MODIFY id VARCHAR(9)":                      "changing the primary key",
+		"ALTER TABLE t ADD token CHAR(36) DEFAULT (UUID())":       "default differs between rows",
+		"RENAME TABLE t TO old, twin TO t":                        "another table once had the name",
+		"CREATE TEMPORARY TABLE scratch (id INT)":                 "TEMPORARY",
+		"CREATE TABLE d (body TEXT, FULLTEXT (body))":             "FULLTEXT",
+		"CREATE EVENT e ON SCHEDULE EVERY 1 DAY DO DELETE FROM t": "event",
+		"CREATE DATABASE `main@x`":                                "mesh_branch",
+	} {
+		require.Contains(t, session.requireError(statement, 1235).Message, phrase)
+	}
+	session.requireRows("ALTER TABLE twin DROP PRIMARY KEY, ADD PRIMARY KEY (n, id); SELECT column_name FROM information_schema.key_column_usage WHERE table_name = 'twin' AND constraint_name = 'PRIMARY'", "n", "id")
+}
+
+func TestShowCreateTableRoundTrips(t *testing.T) {
+	session, _ := newSessionPair(t, clinicTables+`; CREATE TABLE original (
+		id INT UNSIGNED AUTO_INCREMENT, kind ENUM('a', 'it''s') NOT NULL DEFAULT 'a', name VARCHAR(20) COLLATE utf8mb4_0900_ai_ci DEFAULT 'o''\\k' COMMENT 'mesh:group=g',
+		price DECIMAL(8,2) DEFAULT 1.5, total DECIMAL(9,2) AS (price * 2) STORED, body TEXT, patient_id INT,
+		changed TIMESTAMP(3) NULL DEFAULT CURRENT_TIMESTAMP(3) ON UPDATE CURRENT_TIMESTAMP(3), token CHAR(36) DEFAULT (UUID()),
+		PRIMARY KEY (id, kind), UNIQUE KEY by_name (name), KEY by_body (body(8)), CONSTRAINT positive CHECK (price > 0 AND name <> 'x'),
+		CONSTRAINT of_patient FOREIGN KEY (patient_id) REFERENCES patients (id) ON DELETE SET NULL) COMMENT 'Prices'`)
+	shown := session.execute("SHOW CREATE TABLE original")
+	session.requireRows("DROP TABLE original;"+strings.TrimPrefix(shown[0], "original ")+"; SHOW CREATE TABLE original", shown...)
+	session.requireRows("INSERT INTO original () VALUES (); SELECT kind, name, total, LENGTH(token) FROM original", `a o'\k 3.00 36`)
+}
+
+func TestCreateTableAsSelect(t *testing.T) {
+	session, _ := newSessionPair(t, accountsTable)
+	const creation = "CREATE TABLE IF NOT EXISTS twin (serial INT AUTO_INCREMENT PRIMARY KEY, origin CHAR(1) DEFAULT 't') AS SELECT n + 1, u FROM t WHERE id < 3;"
+	session.requireRows(creation+creation+"SELECT serial > 0, origin, `n + 1`, u FROM twin", "1 t 11 1", "1 t 21 2")
+}
+
+func TestStoredObjectsReplicate(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(accountsTable + `; CREATE VIEW total AS SELECT SUM(n) FROM t; CREATE TRIGGER doubling BEFORE INSERT ON t FOR EACH ROW SET NEW.n = NEW.n * 2;
+		CREATE PROCEDURE add_row(added INT) INSERT INTO t VALUES (added, added, added)`)
+	node.newPeer().root.requireRows("TRUNCATE t; CALL add_row(4); SELECT * FROM total", "8")
+}

@@ -1,0 +1,50 @@
+package sqlengine
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// load takes a header and records as comma-separated lines, in which an empty field is NULL.
+func (s testSession) load(table, header string, lines ...string) error {
+	_, err := s.LoadRows(context.Background(), table, strings.Split(header, ","), func(yield func(Record, error) bool) {
+		for i, line := range lines {
+			record := Record{Number: i + 2}
+			for text := range strings.SplitSeq(line, ",") {
+				record.Fields = append(record.Fields, Field{Text: text, IsNull: text == ""})
+			}
+			if !yield(record, nil) {
+				return
+			}
+		}
+	})
+	return err
+}
+
+func TestLoadAppliesDefaults(t *testing.T) {
+	session, _ := newSessionPair(t, `CREATE TABLE log (n INT);
+		CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, n INT, ward CHAR(1) DEFAULT 'a', later INT DEFAULT (n + 1), twice INT AS (n * 2), day DATE)`)
+	require.NoError(t, session.load("t", "N,day", "1,2024-02-29", ","))
+	session.requireRows("SELECT id > 0, n, ward, later, twice, day FROM t", "1 1 a 2 2 2024-02-29", "1 NULL a NULL NULL NULL")
+	session.requireRows("SELECT row_count FROM mesh_commits WHERE id = mesh_last_commit()", "2")
+	require.NoError(t, session.load("log", "n", "1", "1"))
+	session.requireRows("SELECT * FROM log", "1", "1")
+}
+
+func TestFailedLoadNamesRecordAndChangesNothing(t *testing.T) {
+	session, _ := newSessionPair(t, clinicTables)
+	for record, expected := range map[string]string{
+		"4,d,old": "line 3, column age", "4,d,": "line 3, column age: the column is NOT NULL", "4,d": "line 3: expected 3 fields",
+		"3,d,1": "line 3: duplicate primary key '3', which line 2 has", "1,d,1": "line 3: duplicate primary key '1', which the table",
+		"4,a,1": "line 3: duplicate value 'a'", "4,d,-1": "line 3: Check constraint",
+	} {
+		require.ErrorContains(t, session.load("patients", "id,number,age", "3,c,1", record), expected)
+	}
+	require.ErrorContains(t, session.load("visits", "id,patient_id", "2,1", "3,9"), "line 3: a row of table visits has no parent")
+	session.execute("CREATE TRIGGER noting BEFORE INSERT ON visits FOR EACH ROW SET NEW.note = ''")
+	require.ErrorContains(t, session.load("visits", "id", "2"), "insert trigger noting")
+	session.requireRows("SELECT (SELECT COUNT(*) FROM patients), COUNT(*) FROM visits", "2 1")
+}

@@ -1,0 +1,163 @@
+package planner
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"meshdb/internal/sqlengine/backend"
+)
+
+// keepAliases restores the alias of a table that chose its own index, which the rule drops outside joins.
+func keepAliases(chooseIndexes analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+		aliases := map[sql.TableId]string{}
+		transform.Inspect(root, func(node sql.Node) bool {
+			if alias, ok := node.(*plan.TableAlias); ok {
+				if table, ok := alias.Child.(*plan.ResolvedTable); ok {
+					aliases[table.Id()] = alias.Name()
+				}
+			}
+			return true
+		})
+		indexed, identity, err := chooseIndexes(ctx, a, root, scope, selector, flags)
+		if err != nil || len(aliases) == 0 {
+			return indexed, identity, err
+		}
+		aliased, _, err := transform.Node(ctx, indexed, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+			if filter, ok := node.(*plan.Filter); ok {
+				if access, ok := filter.Child.(*plan.IndexedTableAccess); ok && aliases[access.Id()] != "" {
+					return plan.NewFilter(ctx, filter.Expression, plan.NewTableAlias(aliases[access.Id()], access)), transform.NewTree, nil
+				}
+			}
+			return node, transform.SameTree, nil
+		})
+		return aliased, identity, err
+	}
+}
+
+// opaqueCondition is a condition from which no index range can be derived.
+type opaqueCondition struct{ sql.Expression }
+
+func (c *opaqueCondition) Children() []sql.Expression { return []sql.Expression{c.Expression} }
+
+func (c *opaqueCondition) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &opaqueCondition{children[0]}, nil
+}
+
+// isOuterCondition reports whether condition compares a column for which isOuter holds with no other
+// column. Index selection matches columns by name alone, so it would take outer.id = 2 for a condition on
+// the id of the scanned table.
+func isOuterCondition(condition sql.Expression, isOuter func(*expression.GetField) bool) bool {
+	_, left, right, isIndexable := analyzer.IndexLeafChildren(condition)
+	leftField, isLeftField := left.(*expression.GetField)
+	rightField, isRightField := right.(*expression.GetField)
+	return isIndexable && (isLeftField && !isRightField && isOuter(leftField) || isRightField && !isLeftField && isOuter(rightField))
+}
+
+// hideOuterConditions hides a subquery's conditions on columns of the outer query from index selection.
+func hideOuterConditions(chooseIndexes analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+		if scope.IsEmpty() {
+			return chooseIndexes(ctx, a, root, scope, selector, flags)
+		}
+		hidden, hiddenIdentity, err := transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+			filter, ok := node.(*plan.Filter)
+			if !ok {
+				return node, transform.SameTree, nil
+			}
+			table, ok := filter.Child.(plan.TableIdNode)
+			isOuter := func(field *expression.GetField) bool { return ok && !table.Columns().Contains(field.Id()) }
+			return transform.OneNodeExpressions(ctx, node, func(_ *sql.Context, condition sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+				if isOuterCondition(condition, isOuter) {
+					return &opaqueCondition{condition}, transform.NewTree, nil
+				}
+				return condition, transform.SameTree, nil
+			})
+		})
+		if err != nil {
+			return nil, hiddenIdentity, err
+		}
+		indexed, identity, err := chooseIndexes(ctx, a, hidden, scope, selector, flags)
+		return indexed, identity && hiddenIdentity, err
+	}
+}
+
+// triggerConditionFilter hides conditions on NEW and OLD from index selection in a trigger's simple
+// writes, which hideOuterConditions does not reach.
+type triggerConditionFilter struct{}
+
+func (triggerConditionFilter) Next(condition sql.Expression) sql.Expression {
+	if isOuterCondition(condition, backend.IsTriggerField) {
+		return &opaqueCondition{condition}
+	}
+	return condition
+}
+
+// indexTriggerLookups uses an index for "WHERE id = NEW.patient_id", for which go-mysql-server scans the
+// table once for each triggering row.
+func indexTriggerLookups(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	if scope.IsEmpty() {
+		return root, transform.SameTree, nil
+	}
+	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		filter, ok := node.(*plan.Filter)
+		if !ok {
+			return node, transform.SameTree, nil
+		}
+		table, ok := filter.Child.(*plan.ResolvedTable)
+		if !ok {
+			return node, transform.SameTree, nil
+		}
+		index, keys := chooseTriggerIndex(ctx, table, findTriggerKeys(ctx, filter.Expression, table))
+		if index == nil {
+			return node, transform.SameTree, nil
+		}
+		access, err := plan.NewIndexedAccessForTableNode(ctx, table, plan.NewLookupBuilder(ctx, index, keys, make([]bool, len(keys))))
+		return plan.NewFilter(ctx, filter.Expression, access), transform.NewTree, err
+	})
+}
+
+// findTriggerKeys returns, by lowercase "table.column", the field of NEW or OLD that a column must equal.
+func findTriggerKeys(ctx *sql.Context, condition sql.Expression, table *plan.ResolvedTable) map[string]sql.Expression {
+	keys := map[string]sql.Expression{}
+	for _, conjunct := range expression.SplitConjunction(ctx, condition) {
+		equality, ok := conjunct.(*expression.Equals)
+		if !ok {
+			continue
+		}
+		for _, sides := range [][2]sql.Expression{{equality.Left(), equality.Right()}, {equality.Right(), equality.Left()}} {
+			column, isColumn := sides[0].(*expression.GetField)
+			key, isField := sides[1].(*expression.GetField)
+			if isColumn && isField && backend.IsTriggerField(key) && table.Columns().Contains(column.Id()) && convertsExactly(key.Type(ctx), column.Type(ctx)) {
+				keys[strings.ToLower(table.Name()+"."+column.Name())] = key
+			}
+		}
+	}
+	return keys
+}
+
+func chooseTriggerIndex(ctx *sql.Context, table *plan.ResolvedTable, keysByColumn map[string]sql.Expression) (best *backend.Index, bestKeys []sql.Expression) {
+	addressable, ok := table.UnderlyingTable().(sql.IndexAddressableTable)
+	if !ok {
+		return nil, nil
+	}
+	indexes, _ := addressable.GetIndexes(ctx) // a table without them is scanned
+	for _, listed := range indexes {
+		var keys []sql.Expression
+		for _, column := range listed.Expressions() {
+			keys = append(keys, keysByColumn[strings.ToLower(column)])
+		}
+		keys = keys[:slices.Index(append(keys, nil), nil)]
+		index, isStored := listed.(*backend.Index)
+		if isStored && len(keys) > 0 && (best == nil || index.EstimateRowCount(ctx, len(keys)) < best.EstimateRowCount(ctx, len(bestKeys))) {
+			best, bestKeys = index, keys
+		}
+	}
+	return best, bestKeys
+}

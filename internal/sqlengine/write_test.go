@@ -1,0 +1,130 @@
+package sqlengine
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const clinicTables = `
+	CREATE TABLE patients (id INT PRIMARY KEY, number VARCHAR(5) UNIQUE, age INT NOT NULL, note TEXT, CHECK (age >= 0));
+	CREATE TABLE visits (id INT PRIMARY KEY, patient_id INT, note TEXT, FOREIGN KEY (patient_id) REFERENCES patients (id));
+	INSERT INTO patients VALUES (1, 'a', 30, NULL), (2, 'b', 40, NULL);
+	INSERT INTO visits VALUES (1, 1, NULL)`
+
+func TestErrorsHaveMySQLCodes(t *testing.T) {
+	session, _ := newSessionPair(t, clinicTables)
+	for statement, number := range map[string]int{
+		"INSERT INTO patients VALUES (1, 'c', 1, NULL)":                                                 1062,
+		"UPDATE patients SET number = 'a' WHERE id = 2":                                                 1062,
+		"DELETE FROM patients WHERE id = 1":                                                             1451,
+		"UPDATE patients SET id = 7 WHERE id = 1":                                                       1451,
+		"INSERT INTO visits VALUES (2, 9, NULL)":                                                        1452,
+		"UPDATE patients SET age = -1":                                                                  3819,
+		"UPDATE patients SET age = NULL":                                                                1048,
+		"INSERT INTO patients (id) VALUES (3)":                                                          1364,
+		"INSERT INTO patients VALUES (3, 'too long', 1, NULL)":                                          1406,
+		"UPDATE patients SET age = 99999999999":                                                         1264,
+		"INSERT INTO patients VALUES (1, 'a', 1, NULL) ON DUPLICATE KEY UPDATE age = age * 99999999999": 1264,
+		"SELECT missing FROM patients":                                                                  1054,
+		"SELECT * FROM missing":                                                                         1146,
+		"SELEC 1":                                                                                       1064,
+		"USE `main@missing`":                                                                            1049,
+		"CREATE TABLE patients (id INT)":                                                                1050,
+		"CREATE TABLE mesh_commits (id INT)":                                                            1050,
+		"TRUNCATE patients":                                                                             1701,
+		"DROP TABLE patients":                                                                           3730,
+	} {
+		session.requireError(statement, number)
+	}
+	require.Equal(t, "Duplicate entry 'a' for key 'patients.number'", session.requireError("INSERT INTO patients VALUES (3, 'a', 1, NULL)", 1062).Message)
+}
+
+func TestUpdateChangesCaseUnderInsensitiveCollation(t *testing.T) {
+	session, _ := newSessionPair(t, `CREATE TABLE people (id VARCHAR(9) PRIMARY KEY, name VARCHAR(9), KEY (name)) COLLATE utf8mb4_0900_ai_ci;
+		CREATE TABLE fixes (name VARCHAR(9)) COLLATE utf8mb4_0900_ai_ci; INSERT INTO people VALUES ('a', 'jose'); INSERT INTO fixes VALUES ('JOSÉ')`)
+	for statement, expected := range map[string]string{
+		"UPDATE people SET name = 'Jose'":                                           "a Jose",
+		"UPDATE people SET name = 'José' WHERE name = 'JOSE'":                       "a José",
+		"UPDATE people p SET p.id = 'A' WHERE p.id = 'A'":                           "A jose",
+		"UPDATE people p JOIN fixes f ON f.name = p.name SET p.name = f.name":       "a JOSÉ",
+		"UPDATE people SET name = 'joSe' WHERE name IN (SELECT name FROM fixes)":    "a joSe",
+		"INSERT INTO people VALUES ('A', '') ON DUPLICATE KEY UPDATE name = 'JOSE'": "a JOSE",
+	} {
+		session.requireRows("BEGIN;"+statement+"; SELECT * FROM people", expected)
+		session.execute("ROLLBACK")
+	}
+}
+
+func TestStatementDoesNotReadItsOwnWrites(t *testing.T) {
+	session, _ := newSessionPair(t, accountsTable+"; CREATE INDEX by_n ON t (n)")
+	for statement, expected := range map[string]string{
+		"UPDATE t SET n = n + 10 WHERE n IN (10, 20, 30)":                                     "20,30,40",
+		"UPDATE t a CROSS JOIN t b SET b.n = b.n + 1":                                         "11,21,31",
+		"UPDATE t SET n = (SELECT SUM(n) FROM t other WHERE other.id <= t.id)":                "10,30,60",
+		"DELETE a FROM t a JOIN t b ON a.id = b.id + 1":                                       "10",
+		"INSERT INTO t SELECT id + 3, n, NULL FROM t UNION ALL SELECT id + 9, 0, NULL FROM t": "10,20,30,10,20,30,0,0,0",
+	} {
+		session.requireRows("BEGIN;"+statement+"; SELECT GROUP_CONCAT(n ORDER BY id) FROM t", expected)
+		session.execute("ROLLBACK")
+	}
+}
+
+func TestTableWithoutPrimaryKeyKeepsEqualRowsApart(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE log (n INT); INSERT INTO log VALUES (1), (1), (1), (2)")
+	peer := node.newPeer()
+	node.root.requireRows("UPDATE log SET n = 5 WHERE n = 1 LIMIT 1; DELETE FROM log WHERE n = 1 LIMIT 1; SELECT * FROM log", "5", "1", "2")
+	peer.root.execute("INSERT INTO log VALUES (2)")
+	node.syncWith(peer)
+	peer.root.requireRows("SELECT * FROM log a NATURAL JOIN log b ORDER BY n", "1", "2", "2", "2", "2", "5")
+	require.NotContains(t, peer.root.execute("SHOW CREATE TABLE log")[0], "row_id")
+}
+
+func insertAndGetID(t *testing.T, session testSession, statement string) uint64 {
+	result, err := session.Execute(context.Background(), statement, RowHandler{})
+	require.NoError(t, err)
+	return result.LastInsertID
+}
+
+func TestAutoIncrementIsDistinctAcrossNodes(t *testing.T) {
+	node := newTestNode(t)
+	created, err := node.root.Execute(context.Background(), "CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY) AUTO_INCREMENT = 5", RowHandler{})
+	require.NoError(t, err)
+	require.Contains(t, created.Warnings[0], "t.id was widened to BIGINT")
+	peer := node.newPeer()
+	first := insertAndGetID(t, node.root, "INSERT INTO t VALUES (), ()")
+	require.True(t, first >= 1<<40 && first < 1<<53, first)
+	node.root.requireRows("SELECT LAST_INSERT_ID()", strconv.FormatUint(first, 10))
+	remote := insertAndGetID(t, peer.root, "INSERT INTO t VALUES (NULL), (0)")
+	node.syncWith(peer)
+	node.root.requireRows("SELECT COUNT(*) FROM t", "4")
+
+	// Explicit values do not move the counter, which skips the keys that exist or existed.
+	node.root.execute(fmt.Sprintf("INSERT INTO t VALUES (%d), (%d), (%d); DELETE FROM t WHERE id = %[2]d", first+2, first+3, remote+1000))
+	require.Equal(t, first+4, insertAndGetID(t, node.root, "INSERT INTO t VALUES ()"))
+}
+
+func TestLastInsertIDIsThatOfTheNamedTable(t *testing.T) {
+	session, _ := newSessionPair(t, `CREATE TABLE t (id BIGINT AUTO_INCREMENT PRIMARY KEY, u INT UNIQUE); CREATE TABLE audit (id BIGINT AUTO_INCREMENT PRIMARY KEY);
+		CREATE TRIGGER record AFTER INSERT ON t FOR EACH ROW INSERT INTO audit VALUES ()`)
+	for u, statement := range []string{
+		"INSERT INTO t (u) VALUES (0), (10)", "REPLACE INTO t (u) VALUES (1)", "INSERT INTO t SELECT NULL, 2",
+		"INSERT IGNORE INTO t (u) VALUES (0), (3)", "INSERT INTO t (u) VALUES (0), (4) ON DUPLICATE KEY UPDATE u = u",
+	} {
+		id := strconv.FormatUint(insertAndGetID(t, session, statement), 10)
+		session.requireRows(fmt.Sprintf("SELECT id, LAST_INSERT_ID() FROM t WHERE u = %d", u), id+" "+id)
+	}
+}
+
+func TestCascadesReplicate(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(`CREATE TABLE a (id INT PRIMARY KEY); INSERT INTO a VALUES (1), (2);
+		CREATE TABLE b (id INT PRIMARY KEY, a INT, FOREIGN KEY (a) REFERENCES a (id) ON DELETE CASCADE ON UPDATE CASCADE); INSERT INTO b VALUES (1, 1), (2, 2);
+		CREATE TABLE c (b INT, FOREIGN KEY (b) REFERENCES b (id) ON DELETE SET NULL); INSERT INTO c VALUES (1), (2);
+		DELETE FROM a WHERE id = 1; UPDATE a SET id = 5`)
+	node.newPeer().root.requireRows("SELECT c.b, b.a FROM c LEFT JOIN b ON b.id = c.b ORDER BY 1", "NULL NULL", "2 5")
+}
