@@ -18,11 +18,13 @@ import (
 )
 
 func TestRuralLinkWithCutsStaysBusyAndRepeatsLittle(t *testing.T) {
+	t.Parallel()
 	const totalBytes = 30 << 20
 	// TCP and TLS take two round trips before the protocol starts.
 	const reconnectDelay = 450 * time.Millisecond
 	for name, commitCount := range map[string]int{"many commits": 3000, "one commit": 1} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			f := newFleet(t, 1, 2)
 			f.write(1, commitCount, totalBytes/commitCount)
 			f.write(0, 150, 10_000)
@@ -44,6 +46,7 @@ func TestRuralLinkWithCutsStaysBusyAndRepeatsLittle(t *testing.T) {
 }
 
 func TestWindowGrowsToFillAFastLongLink(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, 1, 2)
 	f.write(1, 3000, 10_000)
 	f.link(0, 1, replicationtest.Path{Delay: 40 * time.Millisecond, BytesPerSecond: 12_500_000})
@@ -51,6 +54,7 @@ func TestWindowGrowsToFillAFastLongLink(t *testing.T) {
 }
 
 func TestEachCommitCrossesOnceInAMesh(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, 1, 8)
 	for from := range f.nodes {
 		for to := range from {
@@ -70,6 +74,7 @@ func TestEachCommitCrossesOnceInAMesh(t *testing.T) {
 }
 
 func TestRequestMovesToAnotherNeighbour(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(f *fleet, first *replicationtest.End){
 		"cut":     func(_ *fleet, first *replicationtest.End) { first.Cut() },
 		"silent":  func(_ *fleet, first *replicationtest.End) { first.Drop() },
@@ -78,6 +83,7 @@ func TestRequestMovesToAnotherNeighbour(t *testing.T) {
 	}
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			f := newFleet(t, 1, 3)
 			f.write(1, 500, 10_000)
 			f.sync(1, 2)
@@ -93,6 +99,7 @@ func TestRequestMovesToAnotherNeighbour(t *testing.T) {
 }
 
 func TestEquallySlowNeighboursDoNotTradeARequestForever(t *testing.T) {
+	t.Parallel()
 	const totalBytes = 20_000_000
 	f := newFleet(t, 1, 4)
 	f.write(1, 2000, totalBytes/2000)
@@ -104,6 +111,7 @@ func TestEquallySlowNeighboursDoNotTradeARequestForever(t *testing.T) {
 }
 
 func TestSlowPeerDelaysNobodyAndGrowsNoQueue(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, 1, 3)
 	f.write(2, 1000, 10_000)
 	slow := f.link(2, 0, replicationtest.Path{Delay: 100 * time.Millisecond, BytesPerSecond: 20_000})
@@ -119,6 +127,7 @@ func TestSlowPeerDelaysNobodyAndGrowsNoQueue(t *testing.T) {
 }
 
 func TestBacklogIsAppliedInLargeBoundedBatches(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, 1, 2)
 	f.write(1, 1500, 100_000)
 	end := f.link(0, 1, localPath)
@@ -135,6 +144,7 @@ func TestBacklogIsAppliedInLargeBoundedBatches(t *testing.T) {
 }
 
 func TestRefusedCommitEndsOnlyItsLink(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, 1, 4)
 	for index := 1; index < 4; index++ {
 		f.write(index, 1, 10)
@@ -157,6 +167,7 @@ func TestRefusedCommitEndsOnlyItsLink(t *testing.T) {
 }
 
 func TestInvalidMessagesEndTheLinkAndChangeNothing(t *testing.T) {
+	t.Parallel()
 	replaceItem := func(getItem func(original []byte) []byte) func(*replication.Data) replication.Message {
 		return func(data *replication.Data) replication.Message {
 			item := getItem(bytes.Clone(data.Bytes))
@@ -209,6 +220,7 @@ func TestInvalidMessagesEndTheLinkAndChangeNothing(t *testing.T) {
 }
 
 func TestRunsAreDeterministic(t *testing.T) {
+	t.Parallel()
 	describeRun := func() string {
 		f := runRandomFleet(t, 7)
 		return fmt.Sprint(f.Now, f.countDuplicates(), f.Random.Uint64())
@@ -217,6 +229,7 @@ func TestRunsAreDeterministic(t *testing.T) {
 }
 
 func TestEqualRequestsShareOneRead(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, 1, 16)
 	for laptop := 1; laptop < len(f.nodes); laptop++ {
 		f.link(laptop, 0, localPath)
