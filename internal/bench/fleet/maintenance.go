@@ -93,7 +93,7 @@ func (a *actor) editOnBranch(ctx context.Context) {
 	operation := a.newOperation(record.KindEdit)
 	operation.IsOnBranch = true
 	a.performOperation(ctx, operation, func(ctx context.Context, send sendFunction) error {
-		if _, err := a.database.ExecContext(ctx, "CALL mesh_branch(?)", operation.ID); err != nil {
+		if err := a.HTTP.Call(ctx, http.MethodPost, "/branches", map[string]string{"name": operation.ID}, nil); err != nil {
 			return err
 		}
 		defer func() { _ = a.HTTP.Call(ctx, http.MethodDelete, "/branches/"+operation.ID+"?force=true", nil, nil) }()

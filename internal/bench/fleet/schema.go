@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"database/sql"
@@ -73,10 +74,11 @@ func readCounters(ctx context.Context, session client.Session, condition string,
 	return counters, mirrors, readTable("mirrors", mirrors)
 }
 
+// parsePatient accepts NULL in any column but the key, so that a damaged row reaches the checker.
 func parsePatient(row []string) (*record.Patient, error) {
 	id, idErr := strconv.ParseInt(row[0], 10, 64)
-	low, lowErr := strconv.Atoi(row[4])
-	high, highErr := strconv.Atoi(row[5])
+	low, lowErr := strconv.Atoi(cmp.Or(row[4], "0"))
+	high, highErr := strconv.Atoi(cmp.Or(row[5], "0"))
 	cells := map[string]string{editedColumns[0]: row[2], editedColumns[1]: row[3]}
 	return &record.Patient{ID: id, Chart: row[1], Cells: cells, Low: low, High: high}, errors.Join(idErr, lowErr, highErr)
 }

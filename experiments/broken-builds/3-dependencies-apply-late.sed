@@ -1,0 +1,16 @@
+# internal/store/apply.go
+# The operations of every seventh commit of a peer are applied with the next batch.
+s/job.applyOperations(job.admission.commits)/job.applyOperations(delayCommits(job.admission.commits))/
+$a\
+var delayedCommits []*commit.Commit\
+func delayCommits(commits []*commit.Commit) (ready []*commit.Commit) {\
+	ready, delayedCommits = delayedCommits, nil\
+	for _, next := range commits {\
+		if next.Dot.Sequence%7 == 0 && len(commits) < 4 {\
+			delayedCommits = append(delayedCommits, next)\
+		} else {\
+			ready = append(ready, next)\
+		}\
+	}\
+	return ready\
+}

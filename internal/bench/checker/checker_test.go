@@ -1,0 +1,158 @@
+package checker
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/bench/client"
+	"meshdb/internal/bench/record"
+)
+
+// testStep is the time between operations, which is well above maximumClockError.
+const testStep = 10_000_000
+
+type testHistory struct {
+	operations []*record.Operation
+	final      *record.State
+}
+
+func (h *testHistory) addOperation(operation record.Operation) *record.Operation {
+	operation.Start = record.Time(testStep * (1 + len(h.operations)))
+	operation.End, operation.Outcome = operation.Start+2, record.Acknowledged
+	if operation.Snapshot != nil {
+		operation.Snapshot.Time = operation.Start + 1
+	}
+	h.operations = append(h.operations, &operation)
+	return &operation
+}
+
+func (h *testHistory) getOperation(id string) *record.Operation {
+	return h.operations[slices.IndexFunc(h.operations, func(operation *record.Operation) bool { return operation.ID == id })]
+}
+
+func (h *testHistory) addRead(node string, counters record.Counters, patient *record.Patient) *record.Operation {
+	return h.addOperation(record.Operation{ID: "read", Node: node, Kind: record.KindRead, Snapshot: newSnapshot(counters, patient)})
+}
+
+// loseSouthEdit removes south's edit from the final state.
+func (h *testHistory) loseSouthEdit() {
+	delete(h.final.Counters, "s")
+	delete(h.final.Mirrors, "s")
+	h.final.Conflicts = nil
+}
+
+func newSnapshot(counters record.Counters, patient *record.Patient) *record.Snapshot {
+	return &record.Snapshot{Counters: counters, Mirrors: maps.Clone(counters), Patient: patient}
+}
+
+func newPatient(id int64, phone string) *record.Patient {
+	return &record.Patient{ID: id, Chart: phone, Cells: map[string]string{"phone": phone}}
+}
+
+// newTestHistory returns a correct history. North and south edit patient 1 concurrently, and west deletes
+// patient 2 after it has seen north's edit.
+func newTestHistory() *testHistory {
+	h := &testHistory{final: &record.State{
+		Counters: record.Counters{"n": 1, "s": 1, "w": 1}, Mirrors: record.Counters{"n": 1, "s": 1, "w": 1},
+		Patients:      map[int64]*record.Patient{1: newPatient(1, "northEdit")},
+		Prescriptions: map[string]int64{},
+		Conflicts:     []client.Conflict{{Kind: "update", Table: "patients", Column: "phone", Key: []string{"1"}, DetailValues: []string{"northEdit", "southEdit"}}},
+	}}
+	for _, node := range []string{"north", "south"} {
+		h.addOperation(record.Operation{
+			ID: node + "Edit", Node: node, Kind: record.KindEdit, Session: node[:1], Sequence: 1, PatientID: 1, Column: "phone",
+			Snapshot: newSnapshot(record.Counters{}, newPatient(1, "")),
+		})
+	}
+	h.addOperation(record.Operation{
+		ID: "deletion", Node: "west", Kind: record.KindDelete, Session: "w", Sequence: 1, PatientID: 2,
+		Snapshot: newSnapshot(record.Counters{"n": 1}, newPatient(2, "")),
+	})
+	return h
+}
+
+func TestCheck(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		modify   func(*testHistory)
+		expected []Promise
+	}{
+		{"correct history", func(*testHistory) {}, nil},
+
+		{"acknowledged edit is lost", (*testHistory).loseSouthEdit, []Promise{Durability}},
+		{"unanswered edit may be lost", func(h *testHistory) {
+			h.getOperation("southEdit").Outcome = record.Unanswered
+			h.loseSouthEdit()
+		}, nil},
+		{"edit is lost with the only disk that held it", func(h *testHistory) {
+			h.addOperation(record.Operation{ID: "loss", Node: "south", Kind: record.KindDiskLoss})
+			h.loseSouthEdit()
+		}, nil},
+		{"edit is lost although the backup held it", func(h *testHistory) {
+			h.addOperation(record.Operation{ID: "loss", Node: "south", Kind: record.KindDiskLoss, BackupTime: 3 * testStep})
+			h.loseSouthEdit()
+		}, []Promise{Durability}},
+		{"edit is lost although another node showed it", func(h *testHistory) {
+			h.addRead("east", record.Counters{"s": 1}, nil)
+			h.addOperation(record.Operation{ID: "loss", Node: "south", Kind: record.KindDiskLoss})
+			h.loseSouthEdit()
+		}, []Promise{Durability}},
+		{"node forgets its edit for a while", func(h *testHistory) { h.addRead("south", record.Counters{}, nil) }, []Promise{Durability}},
+		{"measurement is lost", func(h *testHistory) { h.addOperation(record.Operation{ID: "m", Kind: record.KindMeasure}) }, []Promise{Durability}},
+		{"row vanishes", func(h *testHistory) {
+			h.final.Patients, h.final.Conflicts[0].Kind = nil, "delete"
+		}, []Promise{Durability}},
+
+		{"digests differ at one commit set", func(h *testHistory) {
+			h.addOperation(record.Operation{ID: "digest", Kind: record.KindDigest, Digest: &record.Digest{CommitSet: "all", Tables: "other"}})
+		}, []Promise{Convergence}},
+		{"final rows differ", func(h *testHistory) {
+			h.addOperation(record.Operation{ID: "other", Kind: record.KindFinal, Digest: &record.Digest{CommitSet: "all"}, StateHash: "other"})
+		}, []Promise{Convergence}},
+		{"node never converges", func(h *testHistory) {
+			h.addOperation(record.Operation{ID: "other", Kind: record.KindFinal, Digest: &record.Digest{CommitSet: "some"}})
+		}, []Promise{Convergence}},
+
+		{"dependency is missing", func(h *testHistory) { h.addRead("east", record.Counters{"w": 1}, nil) }, []Promise{Causality}},
+		{"commit is partly shown", func(h *testHistory) { h.addRead("east", record.Counters{"n": 1}, nil).Snapshot.Mirrors = nil }, []Promise{Causality}},
+		{"value is shown without its counter", func(h *testHistory) { h.addRead("east", record.Counters{}, newPatient(1, "northEdit")) }, []Promise{Causality}},
+		{"refused transaction is shown", func(h *testHistory) { h.getOperation("southEdit").Outcome = record.Failed }, []Promise{Causality}},
+
+		{"deleted row returns for a while", func(h *testHistory) { h.addRead("east", record.Counters{"n": 1, "w": 1}, newPatient(2, "")) }, []Promise{Deletion}},
+		{"deleted row returns", func(h *testHistory) { h.final.Patients[2] = newPatient(2, "") }, []Promise{Deletion}},
+		{"deleted row returns through an unanswered revert", func(h *testHistory) {
+			h.addOperation(record.Operation{ID: "revert", Kind: record.KindRevert, PatientID: 2, Target: "deletion"}).Outcome = record.Unanswered
+			h.final.Patients[2] = newPatient(2, "")
+		}, nil},
+
+		{"overlap is dropped", func(h *testHistory) { h.final.Conflicts = nil }, []Promise{ConflictVisibility}},
+		{"overlap of an unanswered edit that committed is dropped", func(h *testHistory) {
+			h.getOperation("southEdit").Outcome, h.final.Conflicts = record.Unanswered, nil
+		}, []Promise{ConflictVisibility}},
+		{"overlap is resolved", func(h *testHistory) {
+			h.addOperation(record.Operation{ID: "resolution", Kind: record.KindResolve, PatientID: 1})
+			h.final.Conflicts = nil
+		}, nil},
+		{"orphan is not listed", func(h *testHistory) { h.final.Prescriptions["orphan"] = 2 }, []Promise{ConflictVisibility}},
+		{"duplicate is not listed", func(h *testHistory) { h.final.Patients[3] = newPatient(3, "northEdit") }, []Promise{ConflictVisibility}},
+		{"failed CHECK is not listed", func(h *testHistory) { h.final.Patients[1].Low = 1 }, []Promise{ConflictVisibility}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			history := newTestHistory()
+			test.modify(history)
+			history.addOperation(record.Operation{ID: "final", Node: "north", Kind: record.KindFinal, Digest: &record.Digest{CommitSet: "all"}, State: history.final})
+			report, err := Check(history.operations)
+			require.NoError(t, err)
+			assert.Equal(t, test.expected, report.ListBroken(), "%v", report)
+		})
+	}
+}
+
+func TestCheckNeedsFinalState(t *testing.T) {
+	_, err := Check(newTestHistory().operations)
+	assert.ErrorContains(t, err, "no final state")
+}
