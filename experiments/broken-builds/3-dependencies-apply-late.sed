@@ -1,10 +1,12 @@
 # internal/store/apply.go
-# The operations of every seventh commit of a peer are applied with the next batch.
+# The operations of every seventh commit of a peer wait until three such commits have arrived.
 s/job.applyOperations(job.admission.commits)/job.applyOperations(delayCommits(job.admission.commits))/
 $a\
 var delayedCommits []*commit.Commit\
 func delayCommits(commits []*commit.Commit) (ready []*commit.Commit) {\
-	ready, delayedCommits = delayedCommits, nil\
+	if len(delayedCommits) >= 3 {\
+		ready, delayedCommits = delayedCommits, nil\
+	}\
 	for _, next := range commits {\
 		if next.Dot.Sequence%7 == 0 && len(commits) < 4 {\
 			delayedCommits = append(delayedCommits, next)\
