@@ -15,6 +15,9 @@ import (
 
 const (
 	patientSkewExponent = 1.1
+	// permanentPatientCount patients are only edited. Every other busy patient is soon deleted, which turns
+	// its update conflicts into a delete conflict before the checker sees them.
+	permanentPatientCount = 12
 	// chartLifetime is how long all nodes give new patients the same few chart numbers, so that some collide.
 	chartLifetime = 2 * time.Second
 )
@@ -51,11 +54,18 @@ func (a *actor) runTransaction(ctx context.Context, database *sql.DB, operation 
 		return err
 	}
 	defer func() { _ = transaction.Rollback() }()
-	operation.Snapshot, err = readSnapshot(ctx, transaction, cohort, 1+workload.DrawSkewed(a.random, patientCount, patientSkewExponent))
+	operation.Snapshot, err = readSnapshot(ctx, transaction, cohort, a.drawPatientID(operation.Kind))
 	if err != nil {
 		return err
 	}
 	return body(connection, transaction)
+}
+
+func (a *actor) drawPatientID(kind record.Kind) int {
+	if (kind == record.KindEdit || kind == record.KindNarrow) && a.random.IntN(3) == 0 {
+		return 1 + a.random.IntN(permanentPatientCount)
+	}
+	return 1 + permanentPatientCount + workload.DrawSkewed(a.random, patientCount-permanentPatientCount, patientSkewExponent)
 }
 
 // runSessionTransaction performs the next transaction of the node's session, or a read of any cohort.
