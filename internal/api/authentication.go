@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"maps"
+	"net"
 	"sync"
 	"time"
 
@@ -84,23 +85,41 @@ func (t *loginTable) removeLogin(token string) {
 	delete(t.logins, sha256.Sum256([]byte(token)))
 }
 
-func (s *Server) authenticate(token string) (sqlengine.Account, error) {
+// authenticate sets the account of a call from its bearer token.
+func (s *Server) authenticate(c *call) (err error) {
+	token := c.getBearerToken()
 	if subtle.ConstantTimeCompare([]byte(token), []byte(s.node.Token)) == 1 {
-		return sqlengine.Account{Name: sqlengine.RootAccount, IsAdministrator: true}, nil
+		c.account = sqlengine.Account{Name: sqlengine.RootAccount, IsAdministrator: true}
+		c.privileges, err = s.node.Engine.GetPrivileges(sqlengine.RootAccount)
+		return err
 	}
 	if found, isValid := s.logins.findLogin(token); isValid {
-		return s.node.Engine.Authenticate(found.credentials.Account, found.credentials.Password)
+		return s.checkCredentials(c, found.credentials)
 	}
-	return sqlengine.Account{}, classUnauthorized.newError(
+	return classUnauthorized.newError(
 		`the request needs "Authorization: Bearer TOKEN", with the content of the data directory's token file or an unexpired login's token`)
 }
 
-func (s *Server) logIn(_ *call, request LoginRequest) (Login, error) {
-	account, err := s.node.Engine.Authenticate(request.Account, request.Password)
-	if err != nil {
+// checkCredentials sets the account of a call from a password.
+func (s *Server) checkCredentials(c *call, credentials LoginRequest) (err error) {
+	if c.account, err = s.node.Engine.Authenticate(credentials.Account, credentials.Password); err != nil {
+		return err
+	}
+	if c.privileges, err = s.node.Engine.GetPrivileges(credentials.Account); err != nil {
+		return err
+	}
+	// Sessions run as clients on localhost, so an account limited to some hosts must admit the caller's too.
+	if host, _, _ := net.SplitHostPort(c.request.RemoteAddr); !c.privileges.AllowsHost(host) {
+		return sqlengine.ErrAccessDenied
+	}
+	return nil
+}
+
+func (s *Server) logIn(c *call, request LoginRequest) (Login, error) {
+	if err := s.checkCredentials(c, request); err != nil {
 		return Login{}, err
 	}
-	response := Login{Account: convertAccount(account), Token: rand.Text(), ExpiresAt: time.Now().Add(loginLifetime)}
+	response := Login{Account: convertAccount(c.account), Token: rand.Text(), ExpiresAt: time.Now().Add(loginLifetime)}
 	s.logins.addLogin(response.Token, login{credentials: request, expiresAt: response.ExpiresAt})
 	return response, nil
 }

@@ -33,7 +33,9 @@ const (
 type call struct {
 	http.ResponseWriter
 	request *http.Request
-	account sqlengine.Account // zero before authentication
+	// account and privileges are zero before authentication.
+	account    sqlengine.Account
+	privileges sqlengine.Privileges
 	// hasWritten is true once the status can no longer change.
 	hasWritten bool
 	err        error // of the routed handler

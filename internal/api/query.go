@@ -79,16 +79,20 @@ type QueryResult struct {
 
 func (t Target) getDatabaseName() string { return cmp.Or(t.Database, node.DefaultDatabase) }
 
+// getSQLName returns the name under which SQL knows the database, such as "main@study".
+func (t Target) getSQLName() string {
+	if t.Branch == "" {
+		return t.getDatabaseName()
+	}
+	return t.getDatabaseName() + "@" + t.Branch
+}
+
 func (p *parameters) getTarget() Target {
 	return Target{Database: p.getText("database"), Branch: p.getText("branch")}
 }
 
 func (s *Server) openSession(c *call, target Target) (*sqlengine.Session, error) {
-	database := target.getDatabaseName()
-	if target.Branch != "" {
-		database += "@" + target.Branch
-	}
-	return s.node.Engine.NewSession(c.account.Name, database)
+	return s.node.Engine.NewSession(c.account.Name, target.getSQLName())
 }
 
 func (s *Server) runQuery(c *call, request QueryRequest) (QueryResult, error) {

@@ -76,16 +76,16 @@ func (s *Server) addRoutes() {
 		{"GET", "/history", s.allowReader, s.whenReady(respond(s.getRowHistory))},
 		{"GET", "/conflicts", s.allowReader, s.whenReady(respond(s.listConflicts))},
 		{"GET", "/conflicts/{id}", s.allowReader, s.whenReady(respond(s.getConflict))},
-		{"GET", "/branches", s.allowReader, s.whenReady(respond(s.listBranches))},
+		{"GET", "/branches", allowAccount, s.whenReady(respond(s.listBranches))},
 		{"GET", "/branches/{name}/diff", s.allowReader, s.whenReady(respond(s.diffBranch))},
 
-		{"POST", "/revert", s.allowCaller("mesh_revert"), s.whenReady(respondToBody(s.revertCommits))},
-		{"POST", "/conflicts/resolve", s.allowCaller("mesh_resolve"), s.whenReady(respondToBody(s.resolveConflicts))},
-		{"POST", "/conflicts/{id}/resolve", s.allowCaller("mesh_resolve"), s.whenReady(respondToBody(s.resolveConflict))},
-		{"POST", "/branches", s.allowCaller("mesh_branch"), s.whenReady(respondToBody(s.createBranch))},
-		{"POST", "/branches/{name}/refresh", s.allowCaller("mesh_branch"), s.whenReady(respond(s.refreshBranch))},
-		{"DELETE", "/branches/{name}", s.allowCaller("mesh_branch"), s.whenReady(respond(s.deleteBranch))},
-		{"POST", "/branches/{name}/merge", s.allowCaller("mesh_merge"), s.whenReady(respondToBody(s.mergeBranch))},
+		{"POST", "/revert", allowCaller("mesh_revert"), s.whenReady(respondToBody(s.revertCommits))},
+		{"POST", "/conflicts/resolve", allowCaller("mesh_resolve_all"), s.whenReady(respondToBody(s.resolveConflicts))},
+		{"POST", "/conflicts/{id}/resolve", allowCaller("mesh_resolve"), s.whenReady(respondToBody(s.resolveConflict))},
+		{"POST", "/branches", allowCaller("mesh_branch"), s.whenReady(respondToBody(s.createBranch))},
+		{"POST", "/branches/{name}/refresh", allowCaller("mesh_branch_refresh"), s.whenReady(respond(s.refreshBranch))},
+		{"DELETE", "/branches/{name}", allowCaller("mesh_branch_delete"), s.whenReady(respond(s.deleteBranch))},
+		{"POST", "/branches/{name}/merge", allowCaller("mesh_merge"), s.whenReady(respondToBody(s.mergeBranch))},
 
 		{"POST", "/sync", allowAdministrator, respondToBody(s.syncWithPeer)},
 		{"POST", "/invitations", allowAdministrator, s.whenReady(respondToBody(s.createInvitation))},
@@ -130,7 +130,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func (s *Server) dispatch(c *call) (err error) {
+func (s *Server) dispatch(c *call) error {
 	if !s.activeRequests.TryRLock() {
 		return classUnavailable.newError("the node is shutting down")
 	}
@@ -141,7 +141,7 @@ func (s *Server) dispatch(c *call) (err error) {
 	case "POST " + Prefix + "/login":
 		return respondToBody(s.logIn)(c)
 	}
-	if c.account, err = s.authenticate(c.getBearerToken()); err != nil {
+	if err := s.authenticate(c); err != nil {
 		c.Header().Set("WWW-Authenticate", "Bearer")
 		return err
 	}

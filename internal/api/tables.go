@@ -1,6 +1,8 @@
 package api
 
 import (
+	"github.com/dolthub/go-mysql-server/sql"
+
 	"meshdb/internal/history"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
@@ -30,11 +32,13 @@ type TableColumn struct {
 
 // listTables lists the tables that the account can read.
 func (s *Server) listTables(c *call) (TableList, error) {
-	return readView(s, c.readParameters(), func(view *store.View) (TableList, error) {
+	query := c.readParameters()
+	return readView(s, query, func(view *store.View) (TableList, error) {
 		list := TableList{Tables: []Table{}}
 		for _, database := range view.GetCatalog().Databases {
+			databaseName := Target{database.Name, query.getText("branch")}.getSQLName()
 			for _, table := range database.Tables {
-				if s.allowReader(c) == nil {
+				if c.privileges.HasPrivilege(sql.PrivilegeType_Select, databaseName, table.Name) {
 					list.Tables = append(list.Tables, describeTable(table, view.GetTableCounts(table.ID)))
 				}
 			}

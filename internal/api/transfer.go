@@ -68,6 +68,10 @@ func (s *Server) importCSV(c *call) (ImportResult, error) {
 	if err := options.Validate(); err != nil {
 		return ImportResult{}, classifyError(err, classInvalidInput)
 	}
+	// The load checks this too, but an error in the header would list the table's columns first.
+	if !c.privileges.HasPrivilege(sql.PrivilegeType_Insert, query.getTarget().getSQLName(), query.getText("table")) {
+		return ImportResult{}, classForbidden.newError("account %s needs INSERT on table %.80q", c.account.Name, query.getText("table"))
+	}
 	session, err := s.openSession(c, query.getTarget())
 	if err != nil {
 		return ImportResult{}, err

@@ -156,9 +156,15 @@ func TestLoginHasItsAccountsPrivileges(t *testing.T) {
 		requireAPIError(t, 403, call("POST", path, nil))
 	}
 
-	clinic.runSQL("GRANT SELECT ON *.* TO pharmacy")
+	clinic.runSQL("GRANT SELECT ON main.* TO pharmacy; CALL mesh_branch('study')")
 	require.NoError(t, call("GET", "/commits/"+insertion, nil))
+	requireAPIError(t, 403, call("GET", "/commits?branch=study", nil))
+	requireAPIError(t, 403, call("GET", "/branches/study/diff", nil))
 	requireAPIError(t, 403, call("POST", "/revert", api.RevertRequest{Commit: insertion}))
+	clinic.runSQL("GRANT EXECUTE ON PROCEDURE main.mesh_revert TO pharmacy")
+	require.NoError(t, call("POST", "/revert", api.RevertRequest{Commit: insertion}))
+	clinic.runSQL("CREATE DATABASE payroll; CREATE TABLE payroll.salaries (id INT PRIMARY KEY)")
+	requireAPIError(t, 403, call("GET", "/commits", nil))
 
 	clinic.runSQL("ALTER USER pharmacy IDENTIFIED BY 'second'")
 	requireAPIError(t, 401, call("GET", "/status", nil))
