@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -121,4 +122,33 @@ func TestIncompleteFirstCopyAnswersNoSQL(t *testing.T) {
 	laptop.stop()
 	require.NoError(t, resumed.Join(nodes.ctx, invitation, clinic.SyncAddress))
 	require.Equal(t, "3", resumed.runSQL("SELECT COUNT(*) FROM patients"))
+}
+
+func TestVerifyFailsOnADamagedStore(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic")
+	clinic.runSQL(patientSchema)
+	// Opening the store again moves the rows from its log to a table file.
+	clinic.runCommand("verify")
+	paths, err := filepath.Glob(filepath.Join(clinic.Directory, "store", "*.sst"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte("Patient 2"), []byte("Patient 9")), 0o600))
+	}
+	_, err = clinic.Node.RunCommand(clinic.ctx, "verify")
+	require.ErrorContains(t, err, "exit status 1")
+	require.ErrorContains(t, err, "checksum")
+}
+
+func TestNodeThatLostItsStoreCopiesItAgain(t *testing.T) {
+	nodes := newCluster(t)
+	clinic := nodes.initNode("clinic").start()
+	clinic.runSQL(patientSchema)
+	laptop := nodes.joinNode("laptop", clinic).start()
+	clinic.stop()
+	require.NoError(t, os.RemoveAll(filepath.Join(clinic.Directory, "store")))
+	clinic.requireFailure("first copy is incomplete", "sql", "SELECT 1")
+	require.Equal(t, "3", clinic.start(laptop).runSQL("SELECT COUNT(*) FROM patients"))
 }

@@ -184,3 +184,19 @@ func createCertificate(nodes *testCluster) ([]string, *tls.Config) {
 		"--tls-key", nodes.writeFile("key.pem", string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}))),
 	}, &tls.Config{RootCAs: roots, ServerName: hostName}
 }
+
+func TestPausedPeerDelaysNoWrite(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows cannot pause a process")
+	}
+	nodes := newCluster(t)
+	clinic := nodes.initNode("clinic").start()
+	laptop := nodes.joinNode("laptop", clinic).start(clinic)
+	nodes.requireConverged(clinic, laptop)
+	require.NoError(t, laptop.Pause())
+	clinic.runSQL(patientSchema)
+	require.NoError(t, laptop.Resume())
+	nodes.requireConverged(clinic, laptop)
+	require.NoError(t, laptop.Restart(nodes.ctx))
+	require.Equal(t, "3", laptop.runSQL("SELECT COUNT(*) FROM patients"))
+}
