@@ -33,9 +33,8 @@ func (e *Engine) Authenticate(account, password string) (Account, error) {
 	if !canLogIn(user) || user.SslType != "" && user.SslType != "ANY" || !matchesPassword(user, password) {
 		return Account{}, ErrAccessDenied
 	}
-	ctx := sql.NewEmptyContext()
-	ctx.SetClient(sql.Client{User: user.User, Address: user.Host})
-	return Account{user.User, e.accounts.hasPrivilege(ctx, sql.PrivilegeCheckSubject{}, sql.PrivilegeType_Super)}, nil
+	privileges, err := e.GetPrivileges(account)
+	return Account{user.User, err == nil && privileges.HasPrivilege(sql.PrivilegeType_Super, "", "")}, err
 }
 
 // findUser returns a copy of the account that a client at host would get.
