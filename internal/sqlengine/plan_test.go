@@ -92,6 +92,7 @@ func TestConditionsCompareAsInMySQL(t *testing.T) {
 	for query, expected := range map[string][]string{
 		"SELECT id FROM t WHERE id + 0 IN (3, 1.5)":                                               {"3"},
 		"SELECT id FROM names WHERE s IN ('ADA', 'eve')":                                          {"1", "2"},
+		"SELECT s NOT IN ('ADA', NULL) FROM names":                                                {"0", "0", "NULL"},
 		"SELECT id FROM names WHERE s = 'ADA'":                                                    {"1", "2"},
 		"SELECT id FROM names WHERE s <=> 'ADA'":                                                  {"1", "2"},
 		"SELECT id FROM names WHERE s LIKE 'AD%'":                                                 {"1", "2"},
@@ -111,5 +112,9 @@ func TestTriggerLooksRowsUpByIndex(t *testing.T) {
 		CREATE TRIGGER paying AFTER INSERT ON payments FOR EACH ROW UPDATE t SET n = n + 1 WHERE id = NEW.t_id;
 		CREATE TRIGGER bonus AFTER INSERT ON payments FOR EACH ROW UPDATE t SET n = n + 100 WHERE NEW.id = 2 AND n > 0`)
 	session.requireRows("INSERT INTO payments VALUES (1, 3), (2, 3), (3, NULL); SELECT n FROM t", "110", "120", "132")
-	assert.Contains(t, strings.Join(session.execute("EXPLAIN PLAN INSERT INTO payments VALUES (4, 1)"), "\n"), "keys: new.t_id")
+
+	// A scan would evaluate the first condition for each of the three rows.
+	session.execute(`CREATE TABLE probes (t_id INT); SET @dummy = LAST_INSERT_ID(0);
+		CREATE TRIGGER probing AFTER INSERT ON probes FOR EACH ROW DELETE FROM t WHERE LAST_INSERT_ID(LAST_INSERT_ID() + 1) = 0 AND id = NEW.t_id`)
+	session.requireRows("INSERT INTO probes VALUES (2); SELECT LAST_INSERT_ID()", "1")
 }

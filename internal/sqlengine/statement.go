@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/planner"
 	"meshdb/internal/store"
 )
 
@@ -24,6 +25,16 @@ type parsedStatement struct {
 	bindings map[string]sqlparser.Expr
 }
 
+// getExecutedTree returns the statement's tree or, for EXECUTE, that of the prepared statement.
+func (s parsedStatement) getExecutedTree(ctx *sql.Context) sqlparser.Statement {
+	if execute, ok := s.tree.(*sqlparser.Execute); ok {
+		if prepared, found := ctx.GetPreparedQuery(execute.Name); found {
+			return prepared
+		}
+	}
+	return s.tree
+}
+
 // resultSet is the result of a statement. One without rows has types.OkResultSchema or no columns.
 type resultSet struct {
 	columns sql.Schema
@@ -34,12 +45,7 @@ func newOkResult() resultSet { return resultSet{types.OkResultSchema, backend.Ne
 
 // runStatement runs a statement. Only a query that a client reads is still running on return.
 func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
-	tree := statement.tree
-	if execute, ok := tree.(*sqlparser.Execute); ok {
-		if prepared, found := ctx.GetPreparedQuery(execute.Name); found {
-			tree = prepared
-		}
-	}
+	tree := statement.getExecutedTree(ctx)
 	if isHandled, err := s.controlTransaction(ctx, tree, statement.text); isHandled {
 		return newOkResult(), err
 	}
@@ -77,7 +83,8 @@ func (s *Session) startExecution(ctx *sql.Context, statement parsedStatement) (r
 		ctx.PrepareQuery(statement.text, statement.tree)
 		defer ctx.UnprepareQuery(statement.text)
 	}
-	columns, rows, _, err := s.engine.executor.QueryWithBindings(ctx.WithQuery(statement.text), statement.text, statement.tree, statement.bindings, nil)
+	flags := planner.GetQueryFlags(statement.getExecutedTree(ctx))
+	columns, rows, _, err := s.engine.executor.QueryWithBindings(ctx.WithQuery(statement.text), statement.text, statement.tree, statement.bindings, flags)
 	return resultSet{columns, rows}, err
 }
 

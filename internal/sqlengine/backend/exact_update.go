@@ -18,7 +18,7 @@ func CompareUpdatedColumnsExactly(ctx *sql.Context, update *plan.Update) (_ sql.
 	transform.Inspect(update, func(node sql.Node) bool {
 		if source, ok := node.(*plan.UpdateSource); ok {
 			for _, assignment := range source.UpdateExprs.ExplicitUpdateExprs() {
-				if field, ok := assignment.Children()[0].(*expression.GetField); ok && getExactType(field.Type(ctx)) != nil {
+				if field, ok := assignment.Children()[0].(*expression.GetField); ok && IsCollated(field.Type(ctx)) {
 					columns = append(columns, strings.ToLower(field.Name()))
 				}
 			}
@@ -33,23 +33,24 @@ func CompareUpdatedColumnsExactly(ctx *sql.Context, update *plan.Update) (_ sql.
 	return rewritten, identity == transform.NewTree, err
 }
 
-// getExactType returns a string type with its character set's binary collation, or nil if it has that or is no string.
-func getExactType(columnType sql.Type) sql.Type {
-	text, ok := columnType.(sql.StringType)
-	if !ok || text.Collation() == sql.Collation_Default || text.Collation() == text.CharacterSet().BinaryCollation() {
-		return nil
-	}
-	exact, _ := columnType.(sql.TypeWithCollation).WithNewCollation(text.CharacterSet().BinaryCollation())
-	return exact
+// IsCollated reports whether values of a type can be equal without having equal bytes.
+func IsCollated(sqlType sql.Type) bool {
+	text, ok := sqlType.(sql.StringType)
+	return ok && text.Collation() != sql.Collation_Default && text.Collation() != text.CharacterSet().BinaryCollation()
 }
 
+// assignedColumns holds lowercase names.
 type assignedColumns []string
 
+// getExactType returns a column's type with the binary collation of its character set, or nil if the
+// column needs no other type.
 func (c assignedColumns) getExactType(name string, columnType sql.Type) sql.Type {
-	if !slices.Contains(c, strings.ToLower(name)) {
+	if !slices.Contains(c, strings.ToLower(name)) || !IsCollated(columnType) {
 		return nil
 	}
-	return getExactType(columnType)
+	text := columnType.(sql.TypeWithCollation)
+	exact, _ := text.WithNewCollation(text.Collation().CharacterSet().BinaryCollation())
+	return exact
 }
 
 func (c assignedColumns) rewriteNode(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
