@@ -53,6 +53,8 @@ type plannedRow struct {
 	// operation is encoded, and empty if the change set leaves the row as it is.
 	operation         []byte
 	wasShown, isShown bool
+	// writesDeletion is true if the operation deletes the row, or repeats its deletion.
+	writesDeletion bool
 	// references is parallel to table.ForeignKeys: the value that the row refers to afterwards.
 	// referenced and referencedAfter are parallel to table.ReferencedBy: the value by which children refer
 	// to the row before the change, if it was shown then, and after it. A value is empty if it has a NULL.
@@ -136,8 +138,10 @@ func (p *rowPlanner) planRow(row *plannedRow, keepsShown bool) error {
 	if err := p.editor.EditRow(&p.draft, row.Row, stored, p.rows); err != nil {
 		return err
 	}
-	row.wasShown, row.isShown, row.operation = stored.IsShown(), p.draft.GetRow().IsShown(), nil
+	row.wasShown, row.isShown, row.operation, row.writesDeletion = stored.IsShown(), p.draft.GetRow().IsShown(), nil, false
 	if p.draft.BuildOperation(&p.operation) {
+		highest := p.operation.Writes[0]
+		row.writesDeletion = !row.isShown && highest.Column == commit.PresenceColumn && highest.Priority != commit.Pending
 		p.operation.Table, p.operation.Key = p.table.ID, row.Key
 		start := len(p.body)
 		p.body = commit.AppendOperation(p.body, &p.operation)
@@ -200,7 +204,7 @@ func (p *Plan) AddTo(transaction *store.Transaction, locksDeletions bool) error 
 			if len(row.operation) > 0 {
 				body, operationCount = append(body, row.operation...), operationCount+1
 			}
-			if row.isDeleted() {
+			if row.writesDeletion {
 				deletions = append(deletions, row)
 			}
 		}

@@ -387,3 +387,23 @@ func TestRevertIsAtomicUnderPowerLoss(t *testing.T) {
 		})
 	}
 }
+
+// Reverting an insert and the delete after it repeats the deletion, which must not hide a racing insert of the key.
+func TestRevertKeepsInsertThatRacesWithRepeatedDeletion(t *testing.T) {
+	race := func() {}
+	clinic, _ := ht.NewClinic(t, func(options *store.Options) {
+		options.MaxGroupedRowCount = 1
+		options.BeforeInstall = func() { race() }
+	})
+	insertion := clinic.Write(func(w *storetest.Writer) {
+		w.Insert("patients", 3, "first", nil, nil)
+		w.Update("patients", 1, "phone", "wrong")
+	})
+	deletion := clinic.Write(func(w *storetest.Writer) { w.Remove("patients", 3) })
+	race = func() {
+		race = func() {}
+		ht.Insert(clinic, "patients", 3, "racing", nil, nil)
+	}
+	ht.Revert(t, clinic, insertion, deletion)
+	require.Contains(t, clinic.ListRows("patients"), "3|racing|NULL|NULL")
+}
