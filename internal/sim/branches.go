@@ -101,6 +101,7 @@ func (n *node) refreshBranch() {
 }
 
 func (n *node) mergeBranch() {
+	held := n.durable
 	result, err := n.getBranches().Merge(context.Background(), branchName, history.CommitOptions{})
 	n.logStep("merge of the branch: %v", err)
 	n.checkState()
@@ -109,8 +110,12 @@ func (n *node) mergeBranch() {
 	}
 	n.paths["branch merge"]++
 	n.paths["conflict opened by a branch merge"] += result.ConflictCount
-	n.checkEditsKept(result.Commit, func(version reference.Version) bool { return !n.branch.durable.Covers(version.ID.Dot) })
-	n.checkWorkKept(n.branch, n.getCurrentState())
+	n.checkEditsKept(result.Commit, func(_ reference.RowID, version reference.Version) bool {
+		return !n.branch.durable.Covers(version.ID.Dot)
+	})
+	if !n.recordRace(result.Commit, held) {
+		n.checkWorkKept(n.branch, n.getCurrentState())
+	}
 	n.branch.merged = n.branch.durable
 }
 
@@ -127,11 +132,7 @@ func (n *node) checkWorkKept(model branchModel, after *reference.State) {
 			if len(register) == 0 || model.merged.Covers(register[0].ID.Dot) || base.Rows[id] != nil && slices.Equal(base.Versions[id].GetValue(column), values[position]) {
 				continue
 			}
-			isHeld := slices.ContainsFunc(after.Versions[id][column.ID], func(version reference.Version) bool {
-				converted, _ := column.Type.Coerce(version.Value)
-				return slices.Equal(converted, values[position])
-			})
-			require.True(n.t, isHeld || column.MergesByMax, "%s: the branch's value of column %s of %s is lost", promiseDurability, column.Name, work.DescribeRow(id))
+			require.True(n.t, after.Versions[id].HoldsValue(column, register[0].Value) || column.MergesByMax, "%s: the branch's value of column %s of %s is lost", promiseDurability, column.Name, work.DescribeRow(id))
 		}
 	}
 	for id := range base.Rows {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/sim/workload"
 )
 
@@ -33,13 +34,15 @@ type cluster struct {
 	nodes  []*node
 	paths  PathCounts
 	trace  []string
+	// racedCommits holds the results of recordRace.
+	racedCommits map[causal.Dot]bool
 	// connections holds those of which at least one end is open.
 	connections []*connection
 }
 
 // newEmptyCluster returns a cluster without nodes. If the test fails, it logs the steps.
 func newEmptyCluster(t testing.TB, seed uint64) *cluster {
-	c := &cluster{checker: newChecker(t), random: rand.New(rand.NewPCG(seed, seed)), paths: PathCounts{}}
+	c := &cluster{checker: newChecker(t), random: rand.New(rand.NewPCG(seed, seed)), paths: PathCounts{}, racedCommits: map[causal.Dot]bool{}}
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("steps of seed %d:\n%s", seed, strings.Join(c.trace, "\n"))

@@ -29,8 +29,10 @@ var actions = []action{
 	{24, (*node).writeRandomRows},
 	{4, (*node).advancePendingTransaction},
 	{4, (*node).changeSchema},
+	{1, (*node).writeSetting},
 	{7, (*node).revertRandomCommits},
 	{7, (*node).resolveRandomConflict},
+	{1, (*node).resolveConflictsInBulk},
 	{6, (*node).advanceBranch},
 	{4, (*node).collectGarbage},
 

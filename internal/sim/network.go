@@ -185,6 +185,9 @@ func (e *endpoint) receiveMessage() {
 	} else {
 		message, err := replication.DecodeMessage(e.inbox[0])
 		require.NoError(n.t, err)
+		if data, isData := message.(*replication.Data); isData && data.Offset > 0 {
+			n.paths["item in several messages"]++
+		}
 		e.inbox = e.inbox[1:]
 		n.machine.Receive(n.now, e.link, message)
 	}

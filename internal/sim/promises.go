@@ -96,7 +96,9 @@ func (c *checker) findMissingDependencies(coverage causal.Coverage) (failures []
 func (c *checker) findResurrectedRows(coverage causal.Coverage, actual reference.Snapshot) (failures []string) {
 	for id := range actual.Rows {
 		for _, deletion := range c.deletions[id] {
-			isUndoneBy := func(creation causal.Dot) bool { return coverage.Covers(creation) && c.ancestors[creation].Covers(deletion) }
+			isUndoneBy := func(creation causal.Dot) bool {
+				return coverage.Covers(creation) && c.ancestors[creation].Covers(deletion)
+			}
 			if coverage.Covers(deletion) && !slices.ContainsFunc(c.creations[id], isUndoneBy) {
 				failures = append(failures, fmt.Sprintf("row %s is shown after its deletion by commit %s", actual.DescribeRow(id), deletion))
 			}
@@ -163,6 +165,9 @@ func computeDigest(t testing.TB, source *store.Store) string {
 	require.NoError(t, err)
 	var digest strings.Builder
 	fmt.Fprintf(&digest, "%d commits %x, vector %v, heads %v, tables %x", view.GetCommitCount(), view.GetCommitSet(), source.GetGraph().GetVector(), view.GetHeads(), tables)
+	settings, err := view.ListSettingCommits("")
+	require.NoError(t, err)
+	fmt.Fprintf(&digest, ", settings %v", slices.SortedFunc(maps.Values(settings), causal.Dot.Compare))
 	for open, err := range conflict.Read(context.Background(), view, conflict.Filter{}) {
 		require.NoError(t, err)
 		fmt.Fprintf(&digest, "\n%s %s %s %s %s %s", open.ID, open.Kind, open.Table, open.Key, open.Column, open.Detail)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 
@@ -10,7 +9,6 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
-	"meshdb/internal/conflict"
 	"meshdb/internal/history"
 	"meshdb/internal/sim/reference"
 )
@@ -36,6 +34,7 @@ func (r *replica) revertRandomCommits() {
 	for _, index := range r.random.Perm(len(candidates))[:min(len(candidates), chooseItem(r.random, 1, 1, 1, 2, 3))] {
 		targets, ids = append(targets, candidates[index]), append(ids, candidates[index].Dot.String())
 	}
+	held := r.durable
 	result, err := history.Revert(context.Background(), r.Store, ids, history.CommitOptions{})
 	r.logStep("revert of %v: %v", ids, err)
 	r.checkState()
@@ -45,24 +44,53 @@ func (r *replica) revertRandomCommits() {
 	}
 	r.paths["revert of a "+targets[0].Kind.String()+" commit"]++
 	r.paths["conflict opened by a revert"] += result.ConflictCount
-	r.checkEditsKept(result.Commit, func(version reference.Version) bool {
+	r.checkEditsKept(result.Commit, func(id reference.RowID, version reference.Version) bool {
 		return version.Column != commit.PresenceColumn && !slices.ContainsFunc(targets, func(target *commit.Commit) bool {
-			return target.Dot == version.ID.Dot || r.ancestors[target.Dot].Covers(version.ID.Dot)
+			return target.Dot == version.ID.Dot || r.ancestors[target.Dot].Covers(version.ID.Dot) || r.isRestoredBeside(target, id, version)
 		})
 	})
-	if len(targets) == 1 {
+	if !r.recordRace(result.Commit, held) && len(targets) == 1 {
+		r.checkPriorValues(targets[0], result.Commit)
 		r.checkExactRevert(targets[0], result.Commit)
 	}
 }
 
+// isRestoredBeside reports whether target wrote a pending value to the cell of an older version. Undoing a
+// restore deletes the row again over such a version, which a delete conflict then holds.
+func (r *replica) isRestoredBeside(target *commit.Commit, id reference.RowID, version reference.Version) bool {
+	_, after := r.getStatesAround(target.Dot)
+	return version.Origin.Clock < target.Clock && slices.ContainsFunc(after.Versions[id][version.Column], func(written reference.Version) bool {
+		return written.ID.Dot == target.Dot && written.Priority == commit.Pending
+	})
+}
+
+// checkPriorValues requires that the revert of a SQL write puts back each value that the write superseded,
+// shown or in a conflict, whichever way the node learned of it.
+func (r *replica) checkPriorValues(target *commit.Commit, revert causal.Dot) {
+	if target.Kind != commit.KindWrite {
+		return
+	}
+	original, changed := r.getStatesAround(target.Dot)
+	_, reverted := r.getStatesAround(revert)
+	for id := range original.Rows {
+		for _, column := range reverted.Catalog.Tables[id.Table].Columns {
+			prior := original.Versions[id][column.ID]
+			if len(prior) == 0 || column.MergesByMax || slices.ContainsFunc(changed.Versions[id][column.ID], func(kept reference.Version) bool { return kept.ID == prior[0].ID }) {
+				continue
+			}
+			require.True(r.t, reverted.Versions[id].HoldsValue(column, prior[0].Value), "revert %s omits the prior value of column %s of %s", revert, column.Name, reverted.DescribeRow(id))
+		}
+	}
+}
+
 // checkEditsKept requires that a revert or merge displaces no direct version for which isEdit is true.
-func (r *replica) checkEditsKept(dot causal.Dot, isEdit func(reference.Version) bool) {
+func (r *replica) checkEditsKept(dot causal.Dot, isEdit func(reference.RowID, reference.Version) bool) {
 	before, after := r.getStatesAround(dot)
 	for id, row := range before.Versions {
 		for column, register := range row {
 			for rank, version := range register {
 				isLiveColumn := after.Catalog.Tables[id.Table].GetPosition(column) >= 0
-				if version.Priority != commit.Direct || !isEdit(version) || !isLiveColumn && !reference.IsDeletion(version.Write) {
+				if version.Priority != commit.Direct || !isEdit(id, version) || !isLiveColumn && !reference.IsDeletion(version.Write) {
 					continue
 				}
 				newRank := slices.IndexFunc(after.Versions[id][column], func(kept reference.Version) bool { return kept.ID == version.ID })
@@ -79,58 +107,19 @@ func (r *replica) checkEditsKept(dot causal.Dot, isEdit func(reference.Version) 
 func (r *replica) checkExactRevert(target *commit.Commit, revert causal.Dot) {
 	original, changed := r.getStatesAround(target.Dot)
 	current, reverted := r.getStatesAround(revert)
-	if current == changed && len(original.Conflicts) == 0 && len(target.Schema) == 0 && !r.isRaced(target, original) {
+	if current == changed && len(original.Conflicts) == 0 && len(target.Schema) == 0 && !r.racedCommits[target.Dot] {
 		r.paths["exact revert"]++
-		require.Empty(r.t, append(original.DiffRows(reverted.Snapshot), original.DiffConflicts(reverted.Snapshot)...), "after revert %s", revert)
-	}
-}
-
-// isRaced reports whether made supersedes a version that is not in before. A revert or merge locks no row
-// that it updates, so a local commit during its merge job is concurrent with it, although it is a parent.
-func (r *replica) isRaced(made *commit.Commit, before *reference.State) bool {
-	for operation, err := range commit.ReadOperations(made.Body) {
-		require.NoError(r.t, err)
-		row := before.Versions[reference.RowID{Table: operation.Table, Key: string(operation.Key)}]
-		for _, superseded := range operation.Supersedes {
-			if !slices.ContainsFunc(row[superseded.Column], func(version reference.Version) bool { return version.ID == superseded.ID }) {
-				return true
-			}
+		require.Empty(r.t, original.DiffRows(reverted.Snapshot), "after revert %s", revert)
+		for open := range reverted.Conflicts {
+			// What a revert writes to a dropped table or column is new to the drop.
+			require.Equal(r.t, reference.KindSchema, open.Kind, "conflict of %s after revert %s", reverted.DescribeRow(open.Row), revert)
 		}
 	}
-	return false
 }
 
-func (r *replica) listConflicts() []conflict.Conflict {
-	view := r.AcquireView()
-	defer view.Release()
-	listing, err := conflict.List(context.Background(), view, conflict.Filter{}, history.Page{})
-	require.NoError(r.t, err)
-	return listing.Conflicts
-}
-
-// resolveRandomConflict requires that a resolution is refused, or closes its conflict.
-func (r *replica) resolveRandomConflict() {
-	open := r.listConflicts()
-	if len(open) == 0 {
-		return
-	}
-	resolved, held := chooseItem(r.random, open...), r.durable
-	request := conflict.Request{Action: chooseItem(r.random, resolved.Actions...)}
-	if request.Action == conflict.ActionChoose {
-		var detail struct{ Versions []struct{ ID string } }
-		require.NoError(r.t, json.Unmarshal(resolved.Detail, &detail))
-		request.Version = chooseItem(r.random, detail.Versions...).ID
-	}
-	result, err := conflict.Resolve(context.Background(), r.Store, resolved.ID, request)
-	r.logStep("%s %s of %s conflict of %s%s %s: %v", request.Action, request.Version, resolved.Kind, resolved.Table, resolved.Key, resolved.Detail, err)
-	r.checkState()
-	if r.isRefusal(err) {
-		r.paths["refused resolution"]++
-		return
-	}
-	r.paths["resolution of "+resolved.Kind+" by "+string(request.Action)]++
-	if len(r.ancestors[result.Commit].ListMissing(held)) == 0 {
-		isOpen := slices.ContainsFunc(r.listConflicts(), func(remaining conflict.Conflict) bool { return remaining.ID == resolved.ID })
-		require.False(r.t, isOpen, "the conflict is open after its resolution")
-	}
+// recordRace reports whether a local commit came between held, the commits at the start of a request, and
+// the request's commit. A revert or merge locks no row that it updates, so it may not have seen that parent.
+func (r *replica) recordRace(dot causal.Dot, held causal.Coverage) bool {
+	r.racedCommits[dot] = len(r.ancestors[dot].ListMissing(held)) > 0
+	return r.racedCommits[dot]
 }

@@ -128,3 +128,17 @@ func (r *replica) changeSchema() {
 		require.Empty(r.t, listOpenedBreaks(r.getStatesAround(dot)), "commit %s breaks a constraint", dot)
 	}
 }
+
+// writeSetting commits a replicated setting. A large one makes its segment span several messages, and
+// exceed a new link's credit.
+func (r *replica) writeSetting() {
+	if len(r.durable) == 0 {
+		return
+	}
+	setting := commit.Setting{Key: chooseItem(r.random, "first", "second"), Value: make([]byte, chooseItem(r.random, 0, 8, 70<<10))}
+	_, err := r.drawStream().Read(setting.Value)
+	require.NoError(r.t, err)
+	_, err = r.Begin().Commit(context.Background(), store.CommitOptions{Settings: []commit.Setting{setting}})
+	require.NoError(r.t, err)
+	r.checkState()
+}

@@ -197,3 +197,10 @@ func convertIfFitting(column *schema.Column, written value.Value) value.Value {
 func (r Row) isLosing(column *schema.Column, version Version) bool {
 	return !column.MergesByMax && !slices.Equal(convertIfFitting(column, version.Value), convertIfFitting(column, r[column.ID][0].Value))
 }
+
+// HoldsValue reports whether any version of a column, shown or not, has the given value.
+func (r Row) HoldsValue(column *schema.Column, held value.Value) bool {
+	return slices.ContainsFunc(r[column.ID], func(version Version) bool {
+		return slices.Equal(convertIfFitting(column, version.Value), convertIfFitting(column, held))
+	})
+}

@@ -17,8 +17,8 @@ CREATE TABLE patients (
 	last_seen INT COMMENT 'mesh:merge=max',
 	UNIQUE KEY by_code (code),
 	KEY by_name (name),
-	CONSTRAINT has_guardian FOREIGN KEY (guardian) REFERENCES patients (id),
-	CONSTRAINT is_plausible CHECK (weight + code < 8));
+	CONSTRAINT has_guardian FOREIGN KEY (guardian) REFERENCES patients (id) ON DELETE SET NULL,
+	CONSTRAINT is_plausible CHECK (weight + code < 7));
 CREATE TABLE visits (
 	patient INT,
 	number INT,
@@ -28,14 +28,14 @@ CREATE TABLE visits (
 	remark VARCHAR(20),
 	PRIMARY KEY (patient, number),
 	UNIQUE KEY by_dose (daily_dose, remark),
-	CONSTRAINT has_patient FOREIGN KEY (patient) REFERENCES patients (id));
+	CONSTRAINT has_patient FOREIGN KEY (patient) REFERENCES patients (id) ON DELETE CASCADE);
 CREATE TABLE notes (
 	id INT PRIMARY KEY,
 	patient INT,
 	number INT,
 	code INT,
 	name VARCHAR(20) COLLATE utf8mb4_0900_ai_ci,
-	CONSTRAINT has_visit FOREIGN KEY (patient, number) REFERENCES visits (patient, number),
+	CONSTRAINT has_visit FOREIGN KEY (patient, number) REFERENCES visits (patient, number) ON DELETE CASCADE,
 	CONSTRAINT has_any_visit FOREIGN KEY (patient) REFERENCES visits (patient),
 	CONSTRAINT has_code FOREIGN KEY (code) REFERENCES patients (code),
 	CONSTRAINT has_name FOREIGN KEY (name) REFERENCES patients (name));
@@ -44,7 +44,7 @@ CREATE TABLE tags (
 	note INT,
 	caption VARCHAR(20),
 	UNIQUE KEY by_initial (caption(1)),
-	CONSTRAINT has_note FOREIGN KEY (note) REFERENCES notes (id))`
+	CONSTRAINT has_note FOREIGN KEY (note) REFERENCES notes (id) ON DELETE CASCADE)`
 
 // migrations holds statements that duplicate, contradict and undo each other. Many do not apply to a given catalog.
 var migrations = []string{

@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/conflict"
+	"meshdb/internal/history"
+)
+
+func (r *replica) listConflicts() []conflict.Conflict {
+	view := r.AcquireView()
+	defer view.Release()
+	listing, err := conflict.List(context.Background(), view, conflict.Filter{}, history.Page{})
+	require.NoError(r.t, err)
+	return listing.Conflicts
+}
+
+// resolveRandomConflict requires that a resolution is refused, or closes its conflict.
+func (r *replica) resolveRandomConflict() {
+	open := r.listConflicts()
+	if len(open) == 0 {
+		return
+	}
+	resolved, held := chooseItem(r.random, open...), r.durable
+	request := conflict.Request{Action: chooseItem(r.random, resolved.Actions...)}
+	if request.Action == conflict.ActionChoose {
+		var detail struct{ Versions []struct{ ID string } }
+		require.NoError(r.t, json.Unmarshal(resolved.Detail, &detail))
+		request.Version = chooseItem(r.random, detail.Versions...).ID
+	}
+	result, err := conflict.Resolve(context.Background(), r.Store, resolved.ID, request)
+	r.logStep("%s %s of %s conflict of %s%s %s: %v", request.Action, request.Version, resolved.Kind, resolved.Table, resolved.Key, resolved.Detail, err)
+	r.checkState()
+	if r.isRefusal(err) {
+		r.paths["refused resolution"]++
+		return
+	}
+	r.paths["resolution of "+resolved.Kind+" by "+string(request.Action)]++
+	if !r.recordRace(result.Commit, held) {
+		r.requireClosed([]conflict.Conflict{resolved})
+	}
+}
+
+// resolveConflictsInBulk requires that resolving all conflicts of a kind is refused, or closes them all.
+func (r *replica) resolveConflictsInBulk() {
+	open, held := r.listConflicts(), r.durable
+	if len(open) == 0 {
+		return
+	}
+	sample := chooseItem(r.random, open...)
+	action := chooseItem(r.random, slices.DeleteFunc(slices.Clone(sample.Actions), func(action conflict.Action) bool { return action == conflict.ActionChoose })...)
+	result, err := conflict.ResolveAll(context.Background(), r.Store, conflict.Filter{Kind: sample.Kind}, conflict.Request{Action: action})
+	r.logStep("%s of all %s conflicts: %v", action, sample.Kind, err)
+	r.checkState()
+	if !r.isRefusal(err) && !r.recordRace(result.Commit, held) {
+		r.paths["resolution in bulk"]++
+		r.requireClosed(slices.DeleteFunc(open, func(other conflict.Conflict) bool { return other.Kind != sample.Kind }))
+	}
+}
+
+func (r *replica) requireClosed(resolved []conflict.Conflict) {
+	for _, remaining := range r.listConflicts() {
+		isResolved := slices.ContainsFunc(resolved, func(other conflict.Conflict) bool { return other.ID == remaining.ID })
+		require.False(r.t, isResolved, "the %s conflict of %s %s is open after its resolution: %s", remaining.Kind, remaining.Table, remaining.Key, remaining.Detail)
+	}
+}
