@@ -42,19 +42,25 @@ func (r *crashRecorder) start(disk *vfs.MemFS, getDurable func() causal.Coverage
 }
 
 func (r *crashRecorder) wrapDisk(disk *vfs.MemFS) vfs.FS {
-	return errorfs.Wrap(serialLinkFS{disk, &r.mutex}, errorfs.InjectorFunc(r.observeStep))
+	return errorfs.Wrap(serialFS{disk, &r.mutex}, errorfs.InjectorFunc(r.observeStep))
 }
 
-// serialLinkFS excludes CrashClone during Link, which takes the clone's lock twice and would deadlock.
-type serialLinkFS struct {
+// serialFS excludes CrashClone during the operations that take its read lock twice, which would deadlock.
+type serialFS struct {
 	vfs.FS
 	mutex *sync.Mutex
 }
 
-func (s serialLinkFS) Link(oldName, newName string) error {
+func (s serialFS) Link(oldName, newName string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.FS.Link(oldName, newName)
+}
+
+func (s serialFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.FS.ReuseForWrite(oldName, newName, category)
 }
 
 func (r *crashRecorder) observeStep(step errorfs.Op) error {

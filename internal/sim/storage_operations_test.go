@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"testing"
 
@@ -75,6 +76,7 @@ func newStorageFixture(t testing.TB, operation storageOperation, wrapDisk func(*
 	f, disk := &storageFixture{checker: newChecker(t), beforeInstall: func() {}}, vfs.NewCrashableMem()
 	f.server = storetest.OpenNode(t, "server", disk, func(options *store.Options) {
 		options.FileSystem = wrapDisk(disk)
+		options.Logger = slog.New(slog.DiscardHandler)
 		options.MaxBatchEntryCount, options.MaxGroupedRowCount = 16, 4
 		options.BeforeInstall = func() { f.beforeInstall() }
 	})
