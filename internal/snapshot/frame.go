@@ -22,7 +22,11 @@ type Frame struct {
 
 // Encode returns the frame's encoding.
 func (f *Frame) Encode() []byte {
-	encoded := binary.AppendUvarint(nil, uint64(len(f.Blocks)))
+	capacity := 2 * binary.MaxVarintLen32
+	for _, segment := range f.Segments {
+		capacity += 2*binary.MaxVarintLen32 + len(segment.Headers) + len(segment.Bodies)
+	}
+	encoded := binary.AppendUvarint(make([]byte, 0, capacity), uint64(len(f.Blocks)))
 	for _, block := range f.Blocks {
 		encoded = binary.BigEndian.AppendUint64(encoded, uint64(block.Table))
 		encoded = wire.AppendBytes(wire.AppendBytes(encoded, block.FirstKey), block.LastKey)

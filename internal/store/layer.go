@@ -55,6 +55,10 @@ func (r *run) add(key, value []byte) {
 	if value == nil {
 		added.valueLength = deletionLength
 	}
+	if length := len(key) + len(value); length > cap(r.data)-len(r.data) {
+		// append grows a large slice by a quarter, which copies it five times over.
+		r.data = slices.Grow(r.data, max(length, len(r.data)))
+	}
 	r.entries = append(r.entries, added)
 	r.data = append(append(r.data, key...), value...)
 }

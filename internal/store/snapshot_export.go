@@ -185,7 +185,7 @@ func (e *SnapshotExporter) rewind(index uint64) {
 
 // advanceFrame makes the next frame the current one.
 func (e *SnapshotExporter) advanceFrame(ctx context.Context) error {
-	for e.next.section != sectionEnd && len(e.pending) < min(e.view.store.options.WorkerCount+1, maxPendingFrameCount) {
+	for e.next.section != sectionEnd && len(e.pending) < e.getPendingFrameLimit() {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -213,6 +213,14 @@ func (e *SnapshotExporter) advanceFrame(ctx context.Context) error {
 	e.chunks = snapshot.SplitFrame(e.id, e.nextIndex, result.encoded, first.isLast)
 	e.nextIndex += uint64(len(e.chunks))
 	return nil
+}
+
+func (e *SnapshotExporter) getPendingFrameLimit() int {
+	if e.next.section == sectionLog {
+		// Stored segments need no encoding, and one can hold a commit of any size.
+		return 1
+	}
+	return min(e.view.store.options.WorkerCount, maxPendingFrameCount)
 }
 
 func (e *SnapshotExporter) readFrame(position exportPosition) (frameEncoder, exportPosition, error) {

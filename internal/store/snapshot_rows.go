@@ -76,6 +76,7 @@ func (r *rowJoin) addBlocks(blocks []snapshot.RowBlock) error {
 }
 
 func (r *rowJoin) joinBlock(folder *rowFolder, block *snapshot.RowBlock) error {
+	folder.rowRun.data = slices.Grow(folder.rowRun.data, min(block.GetDecodedBytes()*3/2, snapshot.MaxBlockBytes))
 	err := block.Decode(func(key []byte, delta *merge.RowDelta) error {
 		return folder.editRow(key, func(row *merge.Row) error { return row.Join(delta, r.localSet, r.remoteSet) })
 	})

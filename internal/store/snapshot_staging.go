@@ -240,11 +240,15 @@ func (r *chunkReader) readFully(buffer []byte) error {
 }
 
 // readFrame returns the next frame.
-func (r *chunkReader) readFrame() (frame []byte, err error) {
-	for len(frame) <= snapshot.MaxFrameBytes {
+func (r *chunkReader) readFrame() ([]byte, error) {
+	var payloads [][]byte
+	for byteCount := 0; byteCount <= snapshot.MaxFrameBytes; {
 		chunk, err := r.readChunk()
-		if frame = append(frame, chunk.Payload...); chunk.EndsFrame || err != nil {
-			return frame, err
+		if err != nil || chunk.EndsFrame && payloads == nil {
+			return chunk.Payload, err
+		}
+		if payloads, byteCount = append(payloads, chunk.Payload), byteCount+len(chunk.Payload)+chunkLengthBytes; chunk.EndsFrame {
+			return slices.Concat(payloads...), nil
 		}
 	}
 	return nil, fmt.Errorf("%w: a frame is above the limit of %d bytes", ErrInvalidSnapshot, snapshot.MaxFrameBytes)
