@@ -42,32 +42,7 @@ func (r *crashRecorder) start(disk *vfs.MemFS, getDurable func() causal.Coverage
 }
 
 func (r *crashRecorder) wrapDisk(disk *vfs.MemFS) vfs.FS {
-	return errorfs.Wrap(serialFS{disk, &r.mutex}, errorfs.InjectorFunc(r.observeStep))
-}
-
-// serialFS excludes CrashClone during the operations that take its read lock twice, which would deadlock.
-type serialFS struct {
-	vfs.FS
-	mutex *sync.Mutex
-}
-
-func (s serialFS) Link(oldName, newName string) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.FS.Link(oldName, newName)
-}
-
-func (s serialFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.FS.ReuseForWrite(oldName, newName, category)
-}
-
-func (r *crashRecorder) observeStep(step errorfs.Op) error {
-	if step.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-		r.takeImages(fmt.Sprintf("file operation %d on %s", step.Kind, step.Path))
-	}
-	return nil
+	return storetest.WatchWrites(disk, func(step errorfs.Op) { r.takeImages(fmt.Sprintf("file operation %d on %s", step.Kind, step.Path)) })
 }
 
 // takeImages skips an image with the file names, sizes and commits of an earlier one, unless it is torn.

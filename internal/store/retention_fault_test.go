@@ -29,15 +29,14 @@ type crashImages struct {
 
 func (c *crashImages) configure(options *store.Options) {
 	disk, random := options.FileSystem.(*vfs.MemFS), rand.New(rand.NewPCG(1, 1))
-	options.FileSystem = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	options.FileSystem = storetest.WatchWrites(disk, func(errorfs.Op) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if c.isRecording && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+		if c.isRecording {
 			// A power loss keeps some or none of the unsynced data, and a killed process all of it.
 			c.disks = append(c.disks, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}))
 		}
-		return nil
-	}))
+	})
 }
 
 func (c *crashImages) record(action func()) []*vfs.MemFS {

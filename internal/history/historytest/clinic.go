@@ -177,15 +177,14 @@ type CrashRecorder struct {
 func (r *CrashRecorder) Configure(options *store.Options) {
 	disk := options.FileSystem.(*vfs.MemFS)
 	random := rand.New(rand.NewPCG(1, 1))
-	options.FileSystem = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	options.FileSystem = storetest.WatchWrites(disk, func(errorfs.Op) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if r.isRecording && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+		if r.isRecording {
 			// Alternate between losing all unsynced data and none of it.
 			r.disks = append(r.disks, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: len(r.disks) % 2 * 100, RNG: random}))
 		}
-		return nil
-	}))
+	})
 }
 
 // Record returns the disks for every crash during action, and last for one just after it.
