@@ -3,6 +3,7 @@ package history_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,6 +28,10 @@ func BenchmarkLargeClinic(b *testing.B) {
 			})
 		})
 	}
+	b.Run("Idle", func(b *testing.B) {
+		// The edits' wait without a revert is what the machine itself adds.
+		ht.RunUnderLoad(b, clinic, func(int) func() { return func() { time.Sleep(time.Second) } })
+	})
 	benchmarkRevert("RevertUpdate", func() causal.Dot {
 		target := ht.SetPhones(clinic, ht.BulkRowCount, fmt.Sprint("wrong ", generation))
 		ht.SetPhones(clinic, laterEditCount, fmt.Sprint("edit ", generation))
