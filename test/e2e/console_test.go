@@ -125,6 +125,20 @@ func TestConsoleResolvesEachConflictKind(t *testing.T) {
 	b.requireText("main", "No open conflicts")
 }
 
+func TestConsoleChoosesAColumnGroupAsAWhole(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, `CREATE TABLE orders (id INT PRIMARY KEY,
+		drug VARCHAR(20) COMMENT 'mesh:group=order', dose INT COMMENT 'mesh:group=order'); INSERT INTO orders VALUES (1, 'metformin', 500)`)
+	clinic.runSQL("UPDATE orders SET drug = 'gliclazide'")
+	laptop.runSQL("UPDATE orders SET dose = 850")
+	laptop.syncWith(clinic)
+	b := clinic.openConsoleAsRoot()
+	b.requireText(".side.shown", "dose 850 drug metformin")
+	b.clickElement("button", "Use this value")
+	b.confirmDialog("dose 500 drug gliclazide")
+	b.requireText("main", "No open conflicts")
+	require.Equal(t, "gliclazide|500", clinic.runSQL("SELECT drug, dose FROM orders"))
+}
+
 func TestConsoleRefusesToResolveAChangedConflict(t *testing.T) {
 	clinic, laptop := startDisconnectedPair(t, patientSchema)
 	clinic.runSQL("UPDATE patients SET phone = '111' WHERE id = 1")

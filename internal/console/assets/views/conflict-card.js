@@ -65,15 +65,18 @@ function listDeletions({ detail, kind }, text) {
 
 /** @param {Conflict} conflict @returns {Description} */
 function describeUpdate(conflict) {
-  const sides = conflict.detail.versions.map((version) => {
+  const { versions } = conflict.detail;
+  const sides = versions.map((version) => {
+    // `shown` compares one column. The tables show the whole group of the first version.
+    const isShown = version.shown && JSON.stringify(version.group_values) === JSON.stringify(versions[0].group_values);
     const entries = Object.entries(version.group_values ?? { [version.column]: version.value });
     /** @type {Resolution} */
     const resolution = {
-      action: 'choose', version: version.id, label: version.shown ? 'Keep this value' : 'Use this value',
+      action: 'choose', version: version.id, label: isShown ? 'Keep this value' : 'Use this value',
       effect: [`${formatRowName(conflict)} will hold:`, renderValues(entries)],
     };
     const content = version.group_values ? renderValues(entries) : createElement('div', 'large-value', renderValue(version.value));
-    return { label: version.column, origin: version, isShown: version.shown, content, resolution };
+    return { label: version.group_values ? 'Values that belong together' : version.column, origin: version, isShown, content, resolution };
   });
   return { explanation: `Separate edits gave ${conflict.column_name} different values. Choose the right one.`, sides, resolutions: [] };
 }
