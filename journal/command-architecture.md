@@ -41,7 +41,7 @@ corrupt the BLOBs of a dump.
 
 ## Logins
 
-A login keeps its password in memory and is checked again on each request. That costs two SHA-1 hashes, and makes a
+A login keeps its password in memory and is checked again on each request. That costs one password hash, and makes a
 password change or `DROP USER` that arrives by sync end the login, with no invalidation logic. Tokens go in a header, not
 a cookie, so there is no cross-site request forgery to defend against.
 

@@ -36,6 +36,9 @@ type sessionEvent struct {
 
 func (s *Server) runSession(c *call) error {
 	controller := http.NewResponseController(c)
+	if err := controller.EnableFullDuplex(); err != nil {
+		return err
+	}
 	session, err := s.openSession(c, c.readParameters().getTarget())
 	if err != nil {
 		return err

@@ -205,13 +205,18 @@ func (s *Session) Execute(ctx context.Context, statement string, handler RowHand
 		if err != nil {
 			return err
 		}
+		earlierWarnings := ctx.Warnings() // some statements, such as SET, keep them
 		err = s.sendResult(ctx, parsed, func(batch *sqltypes.Result) error {
 			handlerErr = result.addBatch(batch, handler)
 			return handlerErr
 		})
 		warnings := ctx.Warnings()
 		for _, warning := range warnings[:min(len(warnings), int(ctx.WarningCount()))] {
-			result.Warnings = append(result.Warnings, warning.Message)
+			if len(earlierWarnings) > 0 && warning == earlierWarnings[0] {
+				break
+			} else if warning.Level != "Note" {
+				result.Warnings = append(result.Warnings, warning.Message)
+			}
 		}
 		return err
 	})

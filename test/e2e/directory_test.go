@@ -66,7 +66,7 @@ func TestCopyOfAServedDirectoryNeverReachesTheOriginal(t *testing.T) {
 	var writers errgroup.Group
 	for index := range 8 {
 		writers.Go(func() error {
-			_, err := copied.Node.RunCommand(nodes.ctx, "sql", fmt.Sprintf("INSERT INTO prescriptions VALUES (%d, 1, NULL)", index))
+			_, err := copied.RunCommand(nodes.ctx, "sql", fmt.Sprintf("INSERT INTO prescriptions VALUES (%d, 1, NULL)", index))
 			return err
 		})
 	}
@@ -137,7 +137,7 @@ func TestVerifyFailsOnADamagedStore(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte("Patient 2"), []byte("Patient 9")), 0o600))
 	}
-	_, err = clinic.Node.RunCommand(clinic.ctx, "verify")
+	_, err = clinic.RunCommand(clinic.ctx, "verify")
 	require.ErrorContains(t, err, "exit status 1")
 	require.ErrorContains(t, err, "checksum")
 }

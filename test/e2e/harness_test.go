@@ -139,7 +139,7 @@ func (n testNode) stop() {
 // runCommand runs a command with --data, and returns its standard output.
 func (n testNode) runCommand(arguments ...string) string {
 	n.t.Helper()
-	output, err := n.Node.RunCommand(n.ctx, arguments...)
+	output, err := n.RunCommand(n.ctx, arguments...)
 	require.NoError(n.t, err)
 	return output
 }
@@ -147,7 +147,7 @@ func (n testNode) runCommand(arguments ...string) string {
 // requireFailure requires that a command fails with expectedText on standard error.
 func (n testNode) requireFailure(expectedText string, arguments ...string) {
 	n.t.Helper()
-	_, err := n.Node.RunCommand(n.ctx, arguments...)
+	_, err := n.RunCommand(n.ctx, arguments...)
 	require.ErrorContains(n.t, err, expectedText)
 }
 

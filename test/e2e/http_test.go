@@ -185,6 +185,20 @@ func TestQueryEndpointLimitsRows(t *testing.T) {
 	require.EqualValues(t, 3, last.RowCount)
 }
 
+func TestSessionAcceptsABodyOfKnownLength(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic").start()
+	var body strings.Builder
+	for _, statement := range []string{"SET @a = 1 / 0", "SET @b = 2"} {
+		require.NoError(t, json.NewEncoder(&body).Encode(map[string][]byte{"sql": []byte(statement)}))
+	}
+	response, err := clinic.GetClient().Send(clinic.ctx, http.MethodPost, api.Prefix+"/session", strings.NewReader(body.String()))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	events, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, `{"summary":{"row_count":0,"warnings":["Division by 0"]}}`+"\n"+`{"summary":{"row_count":0}}`+"\n", string(events))
+}
+
 // readText returns the body of a GET request.
 func (n testNode) readText(path string) (string, error) {
 	response, err := n.GetClient().Send(n.ctx, http.MethodGet, path, nil)
