@@ -39,6 +39,7 @@ func (s *Session) alterTable(ctx *sql.Context, text string, alteration *sqlparse
 	if len(alteration.PartitionSpecs) > 0 {
 		return backend.NewUnsupportedError("partitioning", "use an index on the partitioning columns")
 	}
+	ctx.ClearWarnings()
 	var renames []*sqlparser.DDL
 	for _, clause := range alteration.Statements {
 		if clause.Action == sqlparser.RenameStr {

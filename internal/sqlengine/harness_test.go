@@ -120,13 +120,13 @@ func (s testSession) requireRows(script string, expected ...string) {
 	require.Equal(s.t, expected, s.execute(script), script)
 }
 
-func (s testSession) requireError(script string, expectedNumber int) *mysql.SQLError {
+func (s testSession) requireError(script string, expectedNumber int) mysql.SQLError {
 	s.t.Helper()
 	_, err := s.run(script)
 	var sqlErr *mysql.SQLError
 	require.ErrorAs(s.t, err, &sqlErr, script)
 	require.Equal(s.t, expectedNumber, sqlErr.Num, "%v", err)
-	return sqlErr
+	return *sqlErr
 }
 
 // waitForLock returns once another session has taken a lock with GET_LOCK.

@@ -20,6 +20,7 @@ const valueOverheadBytes = 32
 // sendResult runs a statement and calls send at least once, with batches of rows or with the number of
 // rows affected. send can keep a batch.
 func (s *Session) sendResult(ctx *sql.Context, statement parsedStatement, send func(*sqltypes.Result) error) error {
+	ctx.ClearWarningCount() // SET keeps the last warnings for SHOW WARNINGS, but must not report them as its own
 	result, err := s.runStatement(ctx, statement)
 	if err != nil {
 		return err
@@ -41,7 +42,7 @@ func (r resultSet) sendFullBatches(ctx *sql.Context, send func(*sqltypes.Result)
 	for {
 		row, err := r.rows.Next(ctx)
 		if errors.Is(err, io.EOF) {
-			return batch, ctx.Err()
+			return batch, nil
 		} else if err != nil {
 			return nil, err
 		}

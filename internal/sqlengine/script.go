@@ -111,23 +111,25 @@ func (s *scriptSplitter) finishStatement(statements []Statement) []Statement {
 	return statements
 }
 
-// separateMinusSigns puts a space inside each "--" that MySQL reads as two operators. The parser takes
-// any "--" for a comment, so "SET n = n--1 WHERE id = 7" would change every row.
-func separateMinusSigns(text string) string {
-	if !strings.Contains(text, "--") {
+// normalizeComments rewrites what the parser and MySQL disagree is a comment. The parser takes any "--"
+// for one, so "SET n = n--1 WHERE id = 7" would change every row. And it runs MariaDB's /*M! comments, one of
+// which starts every dump.
+func normalizeComments(text string) string {
+	if !strings.Contains(text, "--") && !strings.Contains(text, "/*M!") {
 		return text
 	}
 	var scanner scriptSplitter
-	var separated strings.Builder
+	var normalized strings.Builder
 	for line := range strings.Lines(text) {
 		for line != "" {
+			isOutside := scanner.closer == ""
 			length, isCode := scanner.scanToken(line)
-			separated.WriteString(line[:length])
-			if isCode && scanner.closer == "" && strings.HasPrefix(line, "--") {
-				separated.WriteByte(' ')
+			normalized.WriteString(line[:length])
+			if isOutside && (isCode && strings.HasPrefix(line, "--") || strings.HasPrefix(line, "/*M!")) {
+				normalized.WriteByte(' ')
 			}
 			line = line[length:]
 		}
 	}
-	return separated.String()
+	return normalized.String()
 }

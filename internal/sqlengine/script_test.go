@@ -39,3 +39,7 @@ func TestTwoMinusSignsAreNoComment(t *testing.T) {
 	session, _ := newSessionPair(t, accountsTable)
 	session.requireRows("UPDATE t SET n = n--1 WHERE id = 1; SELECT SUM(n), '--x' -- a comment\nFROM t", "61 --x")
 }
+
+func TestMariaDBCommentIsIgnored(t *testing.T) {
+	newTestNode(t).root.requireRows("SELECT /*M!999999 enable the sandbox mode */ '/*M!'", "/*M!")
+}

@@ -1,7 +1,9 @@
 package sqlengine
 
 import (
+	"cmp"
 	"errors"
+	"io"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -139,7 +141,20 @@ func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sql
 		return s.runWrite(ctx, backend.Statement{IsQuery: true, LocksRows: true}, func() (resultSet, error) { return s.collectResult(ctx, statement) })
 	}
 	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
-	return s.startExecution(ctx, statement)
+	result, err := s.startExecution(ctx, statement)
+	return resultSet{result.columns, cancellableRows{result.rows}}, err
+}
+
+// cancellableRows fails a cancelled query: some of go-mysql-server's iterators take a cancellation for the
+// end of their rows.
+type cancellableRows struct{ sql.RowIter }
+
+func (r cancellableRows) Next(ctx *sql.Context) (sql.Row, error) {
+	row, err := r.RowIter.Next(ctx)
+	if errors.Is(err, io.EOF) {
+		err = cmp.Or(ctx.Err(), err)
+	}
+	return row, err
 }
 
 func hasLockingClause(tree sqlparser.Statement) (found bool) {
@@ -174,7 +189,7 @@ func (s *Session) runAttempt(ctx *sql.Context, properties backend.Statement, exe
 	result, err := execute()
 	s.isInStatement = false
 	if err == nil {
-		err = ctx.Err() // some of go-mysql-server's iterators take a cancellation for the end of their rows
+		err = ctx.Err() // see cancellableRows
 	}
 	return result, err
 }

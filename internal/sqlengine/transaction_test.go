@@ -137,6 +137,8 @@ func TestCommitRecordsAuthorAndMessage(t *testing.T) {
 	other.requireRows("SELECT mesh_last_commit()", "NULL")
 	session.execute("SET mesh_message = 'Fix doses'; BEGIN; UPDATE t SET n = 0; DELETE FROM t WHERE id = 1; COMMIT")
 	session.requireRows("SELECT node, author, kind, message, JSON_LENGTH(parents), row_count FROM mesh_commits WHERE id = mesh_last_commit()", "clinic root write Fix doses 1 3")
+	session.requireError("SET mesh_message = REPEAT('x', 65536)", 1231)
+	session.requireRows("SELECT @@mesh_message", "Fix doses")
 	id := session.execute("SELECT mesh_last_commit()")[0]
 	other.requireRows("SELECT message FROM mesh_commits WHERE id IN ('"+id+"', 'unknown')", "Fix doses")
 }

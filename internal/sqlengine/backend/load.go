@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/merge"
@@ -180,7 +183,7 @@ func (l *Load) addRecord(ctx *sql.Context, record Record, values []value.Value) 
 func (l *Load) convertField(column *schema.Column, record Record, fieldIndex int) (value.Value, error) {
 	switch {
 	case fieldIndex >= 0 && !record.Fields[fieldIndex].IsNull:
-		encoded, err := encodeValue(column, record.Fields[fieldIndex].Text)
+		encoded, err := encodeValue(column, parseCommonText(column.Type.GetSQLType(), record.Fields[fieldIndex].Text))
 		if err != nil {
 			// go-mysql-server's own message prints long text as a list of bytes.
 			return nil, fmt.Errorf("%.80q does not fit type %s", record.Fields[fieldIndex].Text, column.Type)
@@ -194,6 +197,24 @@ func (l *Load) convertField(column *schema.Column, record Record, fieldIndex int
 	default:
 		return value.Null, nil
 	}
+}
+
+// parseCommonText parses an integer or date in its usual form, and returns any other text as it is.
+// go-mysql-server's conversion, which tries every form, took 40% of a load.
+func parseCommonText(sqlType sql.Type, text string) (parsed any) {
+	var err error
+	switch {
+	case types.IsInteger(sqlType):
+		parsed, err = strconv.ParseInt(text, 10, 64)
+	case types.IsTime(sqlType) && len(text) == len(time.DateOnly):
+		parsed, err = time.Parse(time.DateOnly, text)
+	case types.IsTime(sqlType):
+		parsed, err = time.Parse(time.DateTime, text)
+	}
+	if parsed == nil || err != nil {
+		return text
+	}
+	return parsed
 }
 
 func (l *Load) evaluateDefault(ctx *sql.Context, position int, values []value.Value) (_ value.Value, err error) {
