@@ -11,11 +11,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meshdb/internal/memory"
 	"meshdb/internal/node"
 	"meshdb/internal/terminal"
 )
 
 func main() {
+	memory.TuneCollector()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for a clean end, and a second one kills.
 	context.AfterFunc(ctx, stop)

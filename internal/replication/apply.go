@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
@@ -27,6 +28,7 @@ type pendingSegment struct {
 	state     segmentState
 	batch     commit.Batch
 	itemBytes int
+	arrivedAt time.Duration
 	ranges    []causal.Range
 	size      commit.Size
 	// dependencies holds, for each epoch, the last commit outside the segment that it depends on.
@@ -179,12 +181,24 @@ func (m *Machine) selectBatch() (selected []*pendingSegment) {
 	return selected
 }
 
+// shouldAwaitMore reports whether a large response is still filling the batch. An Apply reads most of the
+// store's blocks whether it has 20,000 operations or 300,000, so one that starts early delays the rest.
+func (m *Machine) shouldAwaitMore(selected []*pendingSegment) bool {
+	last := selected[len(selected)-1]
+	hasMore := len(last.request.missing) > 0 || last != last.request.segments[len(last.request.segments)-1]
+	var size batchSize
+	for _, segment := range selected {
+		size.add(segment.size, 1)
+	}
+	return hasMore && !size.isFull() && m.isolatedCount == 0 && !m.isDue(selected[0].arrivedAt+maxBatchDelay)
+}
+
 func (m *Machine) scheduleApply() {
 	if m.isApplying || len(m.requests) == 0 {
 		return
 	}
 	selected := m.selectBatch()
-	if len(selected) == 0 {
+	if len(selected) == 0 || m.shouldAwaitMore(selected) {
 		return
 	}
 	m.isApplying = true

@@ -39,10 +39,11 @@ const (
 	maxSharedReadCount = 8
 	maxSharedReadBytes = 256 << 10
 
-	// A batch closes at either limit. The store's cost per operation is flat from about 250,000 operations.
+	// A batch closes at either limit. Larger batches cost the store less per operation, and a laptop's
+	// 512 MB allow this size.
 	// One batch is applied while the next is decoded.
-	maxBatchOperationCount = 250_000
-	maxBatchBytes          = 48 << 20
+	maxBatchOperationCount = 340_000
+	maxBatchBytes          = 72 << 20
 	// smallSegmentBytes is the decoded size up to which a request's first segment is decoded whatever
 	// else waits, so that segments with missing dependencies cannot starve other links.
 	smallSegmentBytes = 4 << 20
@@ -61,6 +62,9 @@ const (
 	// announcementInterval is the least time between announcements. A commit after a quiet spell is announced
 	// at once, and under load neither messages nor the receivers' fsyncs grow with the commit rate.
 	announcementInterval = 50 * time.Millisecond
+
+	// maxBatchDelay is how long a segment waits for the rest of its response before it is applied.
+	maxBatchDelay = 400 * time.Millisecond
 
 	// A silent link is pinged after minPingInterval. While nothing else happens the interval grows by
 	// pingIntervalFactor up to maxPingInterval, which costs about 500 KB a day and keeps NAT entries alive.

@@ -148,7 +148,7 @@ func (l *Link) getResumePoint() ResumePoint {
 // receiveSegment adds a segment to the oldest unanswered request, whose next commits it must hold.
 func (l *Link) receiveSegment(item []byte) (err error) {
 	answered := l.unanswered[0]
-	arrived := &pendingSegment{request: answered, batch: commit.Batch{Segment: SplitSegment(item)}, itemBytes: len(item)}
+	arrived := &pendingSegment{request: answered, batch: commit.Batch{Segment: SplitSegment(item)}, itemBytes: len(item), arrivedAt: l.machine.now}
 	if arrived.ranges, err = commit.DecodeRanges(arrived.batch.Segment.Headers); err != nil {
 		return err
 	}

@@ -14,10 +14,12 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"meshdb/internal/api"
 	"meshdb/internal/console"
+	"meshdb/internal/memory"
 	"meshdb/internal/node"
 )
 
@@ -64,7 +66,12 @@ func Serve(ctx context.Context, options Options) error {
 		err = announcement.publish(listeners.describe())
 	}
 	if err == nil {
+		idleContext, stopReleasing := context.WithCancel(ctx)
+		var releasing sync.WaitGroup
+		releasing.Go(func() { memory.ReleaseWhenIdle(idleContext, served.Store.DropCache) })
 		err = acceptUntilDone(ctx, served, httpServer, listeners)
+		stopReleasing()
+		releasing.Wait()
 	}
 	return errors.Join(err, shutDown(served, httpServer, announcement))
 }

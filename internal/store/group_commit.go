@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"slices"
+	"time"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
@@ -44,6 +45,7 @@ func (c *localCommit) finish(err error) {
 
 // commitGroupLocked finishes every transaction of queued.
 func (s *Store) commitGroupLocked(queued []*localCommit) {
+	s.lastGroupTime.Store(new(time.Now()))
 	var group []*localCommit
 	for _, local := range queued {
 		err := local.validateRows(s.view)

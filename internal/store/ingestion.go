@@ -1,12 +1,12 @@
 package store
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -83,7 +83,7 @@ func (g *ingestion) writeTable(path string, parts []tablePart) (err error) {
 		return err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: tableBytesPerSync})
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), g.store.writerOptions)
+	writer := sstable.NewWriter(&tableFile{file, bufio.NewWriterSize(file, tableBytesPerSync)}, g.store.writerOptions)
 	defer func() { err = errors.Join(err, writer.Close()) }()
 	var fullKey []byte
 	for _, part := range parts {
@@ -101,6 +101,22 @@ func (g *ingestion) writeTable(path string, parts []tablePart) (err error) {
 	}
 	return nil
 }
+
+// tableFile is an objstorage.Writable. Pebble's own writes each block with a system call of its own.
+type tableFile struct {
+	file   vfs.File
+	buffer *bufio.Writer
+}
+
+func (f *tableFile) Write(data []byte) error {
+	_, err := f.buffer.Write(data)
+	return err
+}
+
+func (f *tableFile) Finish() error {
+	return errors.Join(f.buffer.Flush(), f.file.Sync(), f.file.Close())
+}
+func (f *tableFile) Abort() { _ = f.file.Close() }
 
 // commit makes the tables and then batch durable, both or neither. The caller holds the write lock.
 func (g *ingestion) commit(batch *pebble.Batch) error {

@@ -14,8 +14,6 @@ const (
 	// for less time than an ingestion's fsyncs do.
 	maxBatchEntryCount = 8192
 	maxBatchByteCount  = 2 << 20
-	// minLargeOperationCount is the size of a merge that postpones compactions.
-	minLargeOperationCount = 32768
 	// maxUnlockedReplayCount bounds the rounds that replay local commits before taking the write lock.
 	// Each round is shorter than the one before, unless local writers saturate a core.
 	maxUnlockedReplayCount = 4
@@ -37,12 +35,12 @@ type localGroup struct {
 //
 // One job runs at a time: its caller holds the merge lock.
 type mergeJob struct {
-	store     *Store
-	pool      workerPool
-	base      *View
-	admission *admission
-	result    delta
-	isLarge   bool
+	store            *Store
+	pool             workerPool
+	base             *View
+	admission        *admission
+	result           delta
+	releaseResources func() // nil unless the job is large
 	// spilledPaths lists tables in the staging directory that are installed with the result; see spill.
 	spilledPaths []string
 
@@ -64,7 +62,7 @@ func (s *Store) startMergeJob(ctx context.Context) *mergeJob {
 
 func (s *Store) newMergeJob(ctx context.Context, base *View) *mergeJob {
 	return &mergeJob{
-		store: s, pool: workerPool{ctx, s.options.WorkerCount}, base: base,
+		store: s, pool: workerPool{ctx, s.getWorkerCount()}, base: base,
 		admission: newAdmission(s.graph), result: delta{writes: layer{}, after: base.state},
 	}
 }
@@ -74,8 +72,8 @@ func (j *mergeJob) close() {
 	j.store.isMerging, j.store.concurrentGroups = false, nil
 	j.store.viewMutex.Unlock()
 	j.base.Release()
-	if j.isLarge {
-		j.store.compactions.setMerging(false)
+	if j.releaseResources != nil {
+		j.releaseResources()
 	}
 }
 
@@ -102,8 +100,8 @@ func (j *mergeJob) applySchema(records []schema.Record) error {
 
 // applyOperations adds the effect of the row operations of commits.
 func (j *mergeJob) applyOperations(commits []*commit.Commit) error {
-	if j.isLarge = countOperations(commits) >= minLargeOperationCount; j.isLarge {
-		j.store.compactions.setMerging(true)
+	if countOperations(commits) >= minLargeOperationCount {
+		j.releaseResources = j.store.claimResources()
 	}
 	return j.addDelta(applyCommits(j.pool, j.result.after, commits))
 }

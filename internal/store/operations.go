@@ -16,6 +16,9 @@ import (
 // foldTaskOperationCount is large enough to amortize a task's iterator, and small enough to balance workers.
 const foldTaskOperationCount = 4096
 
+// locateTaskCommitCount is the number of commits whose operations one task lists.
+const locateTaskCommitCount = 8192
+
 // operationLocation is an operation within a list of commits.
 type operationLocation struct {
 	keyPrefix      uint64
@@ -42,33 +45,56 @@ func (s operationSorter) isSameRow(left, right operationLocation) bool {
 	return left.keyPrefix == right.keyPrefix && bytes.Equal(s.getKey(left), s.getKey(right))
 }
 
-// planOperations returns the tasks that apply commits, which are in causal order.
-func planOperations(pool workerPool, catalog *schema.Catalog, commits []*commit.Commit) ([]foldTask, error) {
-	sorter := operationSorter(commits)
+// locate lists the operations of the commits from first to end, by table.
+func (s operationSorter) locate(first, end int) map[commit.TableID]*[]operationLocation {
 	locationsByTable := map[commit.TableID]*[]operationLocation{}
-	for commitIndex, applied := range commits {
-		for reader := wire.NewReader(applied.Body); len(reader.Remaining()) > 0; {
-			offset := len(applied.Body) - len(reader.Remaining())
+	for commitIndex := first; commitIndex < end; commitIndex++ {
+		body := s[commitIndex].Body
+		for reader := wire.NewReader(body); len(reader.Remaining()) > 0; {
+			offset := len(body) - len(reader.Remaining())
 			tableID, key, _ := commit.ReadEnvelope(&reader)
 			locations := locationsByTable[tableID]
 			if locations == nil {
-				if catalog.Tables[tableID] == nil {
-					return nil, fmt.Errorf("%w: commit %s writes to unknown table %016x", ErrInvalidCommit, applied.Dot, uint64(tableID))
-				}
 				locations = new([]operationLocation)
 				locationsByTable[tableID] = locations
 			}
-			*locations = append(*locations, operationLocation{getSortPrefix(key), uint32(commitIndex), uint32(offset), uint32(len(applied.Body) - len(reader.Remaining()) - offset)})
+			length := len(body) - len(reader.Remaining()) - offset
+			*locations = append(*locations, operationLocation{getSortPrefix(key), uint32(commitIndex), uint32(offset), uint32(length)})
 		}
 	}
-	tableIDs := slices.Sorted(maps.Keys(locationsByTable))
-	err := pool.run(len(tableIDs), func(index int) error {
-		slices.SortFunc(*locationsByTable[tableIDs[index]], sorter.compare)
+	return locationsByTable
+}
+
+// planOperations returns the tasks that apply commits, which are in causal order.
+func planOperations(pool workerPool, catalog *schema.Catalog, commits []*commit.Commit) ([]foldTask, error) {
+	sorter := operationSorter(commits)
+	located := make([]map[commit.TableID]*[]operationLocation, (len(commits)+locateTaskCommitCount-1)/locateTaskCommitCount)
+	err := pool.run(len(located), func(index int) error {
+		located[index] = sorter.locate(index*locateTaskCommitCount, min((index+1)*locateTaskCommitCount, len(commits)))
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	partsByTable := map[commit.TableID][][]operationLocation{}
+	for _, part := range located {
+		for tableID, locations := range part {
+			if catalog.Tables[tableID] == nil {
+				return nil, fmt.Errorf("%w: commit %s writes to unknown table %016x", ErrInvalidCommit, commits[(*locations)[0].commitIndex].Dot, uint64(tableID))
+			}
+			partsByTable[tableID] = append(partsByTable[tableID], *locations)
+		}
+	}
+	tableIDs := slices.Sorted(maps.Keys(partsByTable))
+	sorted := make([][]operationLocation, len(tableIDs))
+	err = pool.run(len(tableIDs), func(index int) error {
+		sorted[index] = slices.Concat(partsByTable[tableIDs[index]]...)
+		slices.SortFunc(sorted[index], sorter.compare)
 		return nil
 	})
 	var tasks []foldTask
-	for _, tableID := range tableIDs {
-		for locations := *locationsByTable[tableID]; len(locations) > 0; {
+	for index, tableID := range tableIDs {
+		for locations := sorted[index]; len(locations) > 0; {
 			count := min(len(locations), foldTaskOperationCount)
 			for count < len(locations) && sorter.isSameRow(locations[count-1], locations[count]) {
 				count++

@@ -83,7 +83,7 @@ func newPebbleOptions(options Options) *pebble.Options {
 		Logger:             pebbleLogger{options.Logger},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// Pebble charges the current and the recycled memtable to the cache.
-		CacheSize:    options.CacheBytes + 2*memTableBytes,
+		Cache:        pebble.NewCache(options.CacheBytes + 2*memTableBytes),
 		MemTableSize: memTableBytes,
 		// An ingestion queues like a memtable, and would block on a flush if the queue were full.
 		MemTableStopWritesThreshold: 64,

@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -30,6 +31,7 @@ import (
 type Store struct {
 	options       Options
 	database      *pebble.DB
+	cache         *pebble.Cache
 	writerOptions sstable.WriterOptions
 	graph         *causal.Graph
 	compactions   *compactionScheduler
@@ -50,6 +52,7 @@ type Store struct {
 
 	localEpoch    atomic.Uint64 // zero until this process commits
 	clock         atomic.Uint64
+	lastGroupTime atomic.Pointer[time.Time] // of the last group commit
 	randomMutex   sync.Mutex
 	lastBodyID    atomic.Uint64
 	nextStagingID atomic.Uint64
@@ -68,6 +71,7 @@ func Open(options Options) (*Store, error) {
 	options = options.withDefaults()
 	pebbleOptions, compactions := newPebbleOptions(options), newCompactionScheduler()
 	pebbleOptions.Experimental.CompactionScheduler = compactions
+	defer pebbleOptions.Cache.Unref()
 	ctx, cancel := context.WithCancel(context.Background())
 	var database *pebble.DB
 	disk, err := newDiskGuard(options, pebbleOptions, ctx.Done())
@@ -79,7 +83,7 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("opening store %s: %w", options.Directory, err)
 	}
 	s := &Store{
-		options: options, database: database, graph: causal.NewGraph(), compactions: compactions, disk: disk,
+		options: options, database: database, cache: pebbleOptions.Cache, graph: causal.NewGraph(), compactions: compactions, disk: disk,
 		writerOptions:  pebbleOptions.MakeWriterOptions(0, database.TableFormat()),
 		collectionLock: newLock(ctx), mergeLock: newLock(ctx), writeLock: newLock(ctx), lifetime: ctx, stopBackground: cancel,
 	}
