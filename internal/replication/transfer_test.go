@@ -129,18 +129,18 @@ func TestSlowPeerDelaysNobodyAndGrowsNoQueue(t *testing.T) {
 func TestBacklogIsAppliedInLargeBoundedBatches(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1, 2)
-	f.write(1, 1500, 100_000)
+	f.write(1, 2200, 100_000)
 	end := f.link(0, 1, localPath)
 	appliedBytes, maxBatchBytes := 0, 0
 	f.nodes[0].OnApply = func(added []*commit.Commit) error {
 		// Only the store is slow: the network and the decoders run on.
 		f.Run(5 * time.Second)
-		require.Less(t, end.Peer.SentBytes-appliedBytes, 110<<20)
+		require.Less(t, end.Peer.SentBytes-appliedBytes, (2*72+14)<<20)
 		appliedBytes, maxBatchBytes = appliedBytes+len(added)*100_000, max(maxBatchBytes, len(added)*100_000)
 		return nil
 	}
 	f.requireConvergence(time.Minute)
-	require.InDelta(t, 48<<20, maxBatchBytes, 1<<20)
+	require.InDelta(t, 72<<20, maxBatchBytes, 1<<20)
 }
 
 func TestRefusedCommitEndsOnlyItsLink(t *testing.T) {
