@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -26,6 +27,9 @@ const (
 	maxScannedFrameBytes = 64 << 20
 	logFrameBytes        = snapshot.MaxChunkBytes / 2
 )
+
+// frameEncoderSlots bounds the running encoders of all exporters together. Each works in about 30 MB.
+var frameEncoderSlots = make(chan struct{}, min(runtime.GOMAXPROCS(0), maxPendingFrameCount))
 
 // SnapshotID identifies the chunks of one SnapshotExporter.
 type SnapshotID = snapshot.ID
@@ -196,7 +200,9 @@ func (e *SnapshotExporter) advanceFrame(ctx context.Context) error {
 		started := pendingFrame{e.next, next.section == sectionEnd, make(chan encodedFrame, 1)}
 		e.pending, e.next = append(e.pending, started), next
 		go func() {
+			frameEncoderSlots <- struct{}{}
 			encoded, err := encode()
+			<-frameEncoderSlots
 			started.result <- encodedFrame{encoded, err}
 		}()
 	}

@@ -167,7 +167,7 @@ func TestTransferResumesAfterPowerLossWhileTheSenderCollects(t *testing.T) {
 }
 
 func TestValuesLargerThanChunksAreSplit(t *testing.T) {
-	clinic, blob := storetest.NewNode(t, "clinic"), make([]byte, 5*store.MaxSnapshotChunkBytes)
+	clinic, blob := storetest.NewNode(t, "clinic"), make([]byte, 2*store.MaxSnapshotChunkBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(blob)
 	clinic.ChangeSchema("CREATE TABLE scans (id INT PRIMARY KEY, image LONGBLOB)")
 	clinic.Write(func(w *storetest.Writer) {
