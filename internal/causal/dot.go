@@ -98,6 +98,9 @@ type Clock uint64
 // ClockCounterBits is the width of a Clock's logical counter. Overflow carries into the milliseconds.
 const ClockCounterBits = 10
 
+// MaxClock leaves two bits free in a clock, so advancing it cannot overflow.
+const MaxClock Clock = 1<<62 - 1
+
 // Advance returns the first clock that is above c and not behind the wall time now.
 func (c Clock) Advance(now time.Time) Clock {
 	return max(c+1, Clock(max(now.UnixMilli(), 0))<<ClockCounterBits)

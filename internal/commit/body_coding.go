@@ -120,9 +120,9 @@ func readChunks(bodies []byte, size Size) ([]encodedChunk, error) {
 	for len(reader.Remaining()) > 0 {
 		chunk := encodedChunk{
 			form:           reader.ReadUint8(),
-			operationCount: readNumber(&reader, maxChunkOperationCount),
+			operationCount: reader.ReadNumber(maxChunkOperationCount),
 			offset:         offset,
-			byteCount:      readNumber(&reader, size.BodyBytes-offset),
+			byteCount:      reader.ReadNumber(size.BodyBytes - offset),
 			payload:        reader.ReadBytes(),
 		}
 		if reader.Err() != nil || !chunk.hasPossibleSize() {

@@ -190,7 +190,7 @@ func (g *generator) generateForeignDot() causal.Dot {
 
 func (g *generator) adjustHeader(header *Header) {
 	header.Kind, header.Author, header.Message = Kind(g.IntN(int(KindCount))), g.generateEdgeCaseText(), g.generateEdgeCaseText()
-	header.Clock = pickOne(g, header.Clock, 0, maxClock, causal.Clock(g.Uint64N(maxClock)))
+	header.Clock = pickOne(g, header.Clock, 0, causal.MaxClock, causal.Clock(g.Uint64N(uint64(causal.MaxClock))))
 	header.UnixMillis = pickOne(g, header.UnixMillis, g.generateEdgeCaseInteger())
 	if header.Dot.Sequence == 1 {
 		header.Continues = pickOne(g, causal.Dot{}, g.generateForeignDot())

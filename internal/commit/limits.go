@@ -19,8 +19,6 @@ const (
 	// segmentSlackBytes is four such segments, so a writer may also join segments that are not full.
 	segmentSlackBytes = 4 * SegmentOperationCount * 2 * bytesPerWeight
 
-	// maxClock leaves two bits free in a clock, so advancing it cannot overflow.
-	maxClock = 1<<62 - 1
 	// minOperationBytes is the length of an operation with an empty key and one NULL write.
 	minOperationBytes = 16
 

@@ -79,16 +79,6 @@ func checkVersion(reader *wire.Reader) error {
 	return reader.Err()
 }
 
-// readNumber reads a varint, and fails reader if it is above limit.
-func readNumber(reader *wire.Reader, limit int) int {
-	number := reader.ReadUvarint()
-	if number > uint64(limit) {
-		reader.Fail()
-		return 0
-	}
-	return int(number)
-}
-
 func readHash(reader *wire.Reader) (hash causal.Hash) {
 	copy(hash[:], reader.ReadFixed(len(hash)))
 	return hash
@@ -129,9 +119,9 @@ func readSummary(reader *wire.Reader) (result summary, err error) {
 		return summary{}, err
 	}
 	commitCount := 0
-	for count := readNumber(reader, result.size.CommitCount); count > 0; count-- {
+	for count := reader.ReadNumber(result.size.CommitCount); count > 0; count-- {
 		first := causal.ReadDot(reader)
-		last := causal.Dot{Epoch: first.Epoch, Sequence: first.Sequence + uint64(readNumber(reader, result.size.CommitCount-commitCount))}
+		last := causal.Dot{Epoch: first.Epoch, Sequence: first.Sequence + uint64(reader.ReadNumber(result.size.CommitCount-commitCount))}
 		var previousHash causal.Hash
 		if first.Sequence != 1 {
 			previousHash = readHash(reader)

@@ -57,8 +57,8 @@ func (h *Header) checkFields() error {
 		return fmt.Errorf("it cannot continue %v", h.Continues)
 	case h.Kind >= KindCount:
 		return fmt.Errorf("unknown kind %d", uint8(h.Kind))
-	case h.Clock > maxClock:
-		return fmt.Errorf("the clock %d is above the limit of %d", h.Clock, causal.Clock(maxClock))
+	case h.Clock > causal.MaxClock:
+		return fmt.Errorf("the clock %d is above the limit of %d", h.Clock, causal.MaxClock)
 	case h.countVariableBytes() > MaxHeaderBytes:
 		return fmt.Errorf("the header has %d bytes, above the limit of %d", h.countVariableBytes(), MaxHeaderBytes)
 	}

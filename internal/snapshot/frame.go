@@ -45,29 +45,19 @@ func (f *Frame) Encode() []byte {
 // DecodeFrame returns a Frame that aliases encoded. It decompresses nothing.
 func DecodeFrame(encoded []byte) (frame Frame, err error) {
 	reader := wire.NewReader(encoded)
-	for count := readNumber(&reader, MaxBlockRowCount); count > 0 && reader.Err() == nil; count-- {
+	for count := reader.ReadNumber(MaxBlockRowCount); count > 0 && reader.Err() == nil; count-- {
 		block := RowBlock{Table: commit.TableID(reader.ReadUint64()), FirstKey: reader.ReadBytes(), LastKey: reader.ReadBytes()}
-		block.RowCount = readNumber(&reader, MaxBlockRowCount)
+		block.RowCount = reader.ReadNumber(MaxBlockRowCount)
 		byteLimit := maxDecodedBlockBytes
 		if block.RowCount == 1 {
 			byteLimit = commit.MaxBodyBytes
 		}
-		block.valueBytes, block.metadataBytes = readNumber(&reader, byteLimit), readNumber(&reader, min(byteLimit, maxMetadataBytes))
+		block.valueBytes, block.metadataBytes = reader.ReadNumber(byteLimit), reader.ReadNumber(min(byteLimit, maxMetadataBytes))
 		block.values, block.metadata = reader.ReadBytes(), reader.ReadBytes()
 		frame.Blocks = append(frame.Blocks, block)
 	}
-	for count := readNumber(&reader, commit.SegmentOperationCount); count > 0 && reader.Err() == nil; count-- {
+	for count := reader.ReadNumber(commit.SegmentOperationCount); count > 0 && reader.Err() == nil; count-- {
 		frame.Segments = append(frame.Segments, commit.Segment{Headers: reader.ReadBytes(), Bodies: reader.ReadBytes()})
 	}
 	return frame, reader.Finish()
-}
-
-// readNumber reads a varint, and fails reader if it is above limit.
-func readNumber(reader *wire.Reader, limit int) int {
-	number := reader.ReadUvarint()
-	if number > uint64(limit) {
-		reader.Fail()
-		return 0
-	}
-	return int(number)
 }

@@ -13,8 +13,6 @@ import (
 const (
 	// maxManifestBytes holds about 2,000,000 epochs: eight years of daily restarts of 640 nodes.
 	maxManifestBytes = 128 << 20
-	// maxClock is the limit of a commit's clock.
-	maxClock = 1<<62 - 1
 )
 
 // Manifest is the first frame of a snapshot. It describes the sender's commit set relative to the base,
@@ -79,7 +77,7 @@ func (m *Manifest) Encode() []byte {
 func DecodeManifest(frame []byte) (*Manifest, error) {
 	compressed := wire.NewReader(frame)
 	reader := wire.NewReader(entropy.ReadBlock(&compressed, maxManifestBytes))
-	m := &Manifest{Clock: readClock(&reader, maxClock), Heads: causal.ReadDots(&reader)}
+	m := &Manifest{Clock: readClock(&reader, causal.MaxClock), Heads: causal.ReadDots(&reader)}
 	for count, previous := reader.ReadCount(), causal.Epoch(0); count > 0 && reader.Err() == nil; count-- {
 		epoch := readEpoch(&reader)
 		if epoch.Epoch <= previous {

@@ -117,7 +117,7 @@ func (s *shape) readVersions(reader *wire.Reader) {
 }
 
 func (s *shape) readSlot(reader *wire.Reader) int {
-	slot := readNumber(reader, s.stampCount)
+	slot := reader.ReadNumber(s.stampCount)
 	s.stampCount = max(s.stampCount, slot+1)
 	return slot
 }

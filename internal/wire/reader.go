@@ -85,6 +85,16 @@ func (r *Reader) ReadVarint() int64 {
 	return int64(encoded>>1) ^ -int64(encoded&1)
 }
 
+// ReadNumber reads an unsigned varint, and fails if it is above limit.
+func (r *Reader) ReadNumber(limit int) int {
+	number := r.ReadUvarint()
+	if number > uint64(limit) {
+		r.Fail()
+		return 0
+	}
+	return int(number)
+}
+
 // ReadCount reads the length of a list whose elements take at least one byte each. It fails on a
 // count above the remaining input, which bounds the caller's allocation.
 func (r *Reader) ReadCount() int {
