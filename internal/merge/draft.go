@@ -89,10 +89,15 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 	case column.Group == "" && !HasCompetingValues(column, versions):
 		d.write(column.ID, priority, versions[0].Value)
 	default:
-		// Equal values stay distinct in a group, whose columns name one write by one ordinal.
+		// A value is written once, or each restore of a row would double its versions. Equal values stay
+		// distinct in a group, whose columns name one write by one ordinal.
+		isWritten, ordinal := make(map[string]bool), uint32(0)
 		for index := range versions {
-			d.row.AddVersion(Version{d.stamp, column.ID, uint32(index), priority, versions[index].Value})
-			priority = commit.Pending
+			if written := versions[index].Value; column.Group != "" || !isWritten[string(written)] {
+				d.row.AddVersion(Version{d.stamp, column.ID, ordinal, priority, written})
+				isWritten[string(written)], priority = true, commit.Pending
+				ordinal++
+			}
 		}
 	}
 }
