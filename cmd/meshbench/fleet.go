@@ -31,7 +31,7 @@ func addLayoutFlags(flags *pflag.FlagSet, layout *fleet.Layout) {
 
 func addLoadFlags(flags *pflag.FlagSet, options *fleet.LoadOptions) {
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the load and the faults")
-	flags.Float64Var(&options.Rate, "rate", 25, "transactions a second on a server; a laptop gets a fifth")
+	flags.Float64Var(&options.Rate, "rate", 25, "most transactions a second on a server; a laptop gets a fifth")
 	flags.Float64Var(&options.BurstRate, "burst-rate", 300, "edits a second on each server in the burst")
 	flags.IntVar(&options.CohortCount, "cohorts", 1, "groups of sessions that a transaction reads one of; use one for each 30 nodes")
 	flags.StringSliceVar(&options.Probers, "probers", []string{"server2", "laptop1"}, "nodes whose commits are timed until visible elsewhere")

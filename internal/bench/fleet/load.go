@@ -41,7 +41,8 @@ const (
 // LoadOptions configures the load. All recorders of a run must use the same values.
 type LoadOptions struct {
 	Seed uint64
-	// Rate is the number of transactions a second on a server. A laptop gets laptopRateShare of it.
+	// Rate is the inverse of the mean delay, in seconds, between the end of one transaction on a server and
+	// the start of the next. A laptop gets laptopRateShare of it.
 	Rate float64
 	// BurstRate is the number of edits a second on a server in PhaseBurst.
 	BurstRate float64
