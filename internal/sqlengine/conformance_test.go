@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/dolthub/go-mysql-server/enginetest"
@@ -152,7 +153,9 @@ func newConformanceNode(t *testing.T, data setupData) *testNode {
 			}
 			finished = append(finished, &scripts[i])
 			for _, statement := range script {
-				node.root.checkAssertion(t, queries.ScriptTestAssertion{Query: statement, SkipResultsCheck: true})
+				if !strings.Contains(statement, "comp_vector_index") { // no query here uses it
+					node.root.execute(statement)
+				}
 			}
 		}
 	}

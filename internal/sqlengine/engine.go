@@ -17,6 +17,9 @@ import (
 	"sync"
 
 	sqle "github.com/dolthub/go-mysql-server"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/variables"
 	vitesslog "github.com/dolthub/vitess/go/vt/log"
 	"github.com/sirupsen/logrus"
 
@@ -63,6 +66,7 @@ var configureLibraries = sync.OnceFunc(func() {
 	discard, discardFormatted := func(...any) {}, func(string, ...any) {}
 	vitesslog.Info, vitesslog.Warning, vitesslog.Error = discard, discard, discard
 	vitesslog.Infof, vitesslog.Warningf, vitesslog.Errorf = discardFormatted, discardFormatted, discardFormatted
+	variables.InitStatusVariables()
 	registerVariables()
 })
 
@@ -77,7 +81,10 @@ func New(options Options) (*Engine, error) {
 	configureLibraries()
 	e := &Engine{options: options, provider: backend.NewProvider(options.Store, options.Branches), sessions: map[uint32]*Session{}}
 	analyzer := planner.NewAnalyzer(extendedProvider{e.provider})
-	e.executor = sqle.New(analyzer, nil)
+	// sqle.New would reset the process's status variables under the sessions of other engines.
+	e.executor = &sqle.Engine{Analyzer: analyzer, Parser: analyzer.Parser, LS: sql.NewLockSubsystem(), MemoryManager: sql.NewMemoryManager(sql.ProcessMemory)}
+	ctx := sql.NewEmptyContext()
+	analyzer.Catalog.RegisterFunction(ctx, append(function.GetLockingFuncs(ctx, e.executor.LS), sql.FunctionN{Name: "version", Fn: function.NewVersion("")})...)
 	analyzer.Runner, analyzer.ExecBuilder.Runner = nestedRunner{}, nestedRunner{}
 	analyzer.ExecBuilder.PriorityBuilder = nodeInterceptor{}
 	e.accounts = newAccounts(options.Store, analyzer.Catalog.MySQLDb, options.RootPassword)

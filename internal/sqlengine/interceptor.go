@@ -25,6 +25,8 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 		return &bufferedRows{RowIter: rows}, err
 	}
 	switch node := node.(type) {
+	case *plan.GroupBy:
+		s.bufferIfConcurrent(ctx, node)
 	case *plan.Into:
 		if node.Outfile != "" || node.Dumpfile != "" {
 			return nil, backend.NewUnsupportedError("SELECT ... INTO a file", "use meshdb export")

@@ -118,3 +118,9 @@ func TestTriggerLooksRowsUpByIndex(t *testing.T) {
 		CREATE TRIGGER probing AFTER INSERT ON probes FOR EACH ROW DELETE FROM t WHERE LAST_INSERT_ID(LAST_INSERT_ID() + 1) = 0 AND id = NEW.t_id`)
 	session.requireRows("INSERT INTO probes VALUES (2); SELECT LAST_INSERT_ID()", "1")
 }
+
+// TestGroupByWithSubqueryDoesNotRace needs the race detector.
+func TestGroupByWithSubqueryDoesNotRace(t *testing.T) {
+	session, _ := newSessionPair(t, accountsTable)
+	session.requireRows("SELECT a.id, SUM((SELECT MAX(n) FROM t WHERE t.id < b.id)) FROM t a JOIN t b ON b.n >= a.n GROUP BY a.id ORDER BY 1", "1 30", "2 30", "3 20")
+}

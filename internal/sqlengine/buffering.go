@@ -24,16 +24,29 @@ func skipTriggers(node sql.Node) sql.Node {
 // start a scan later than that. Such a scan would see the statement's own writes: a join would update a
 // row once for each match.
 func (s *Session) bufferIfRereading(ctx *sql.Context, input sql.Node) {
-	isSubquery := func(_ *sql.Context, inspected sql.Expression) bool {
-		_, ok := inspected.(*plan.Subquery)
-		return ok
-	}
 	transform.InspectWithOpaque(ctx, input, func(ctx *sql.Context, node sql.Node) bool {
-		holder, hasExpressions := node.(sql.Expressioner)
-		if len(node.Children()) > 1 || hasExpressions && slices.ContainsFunc(holder.Expressions(), func(root sql.Expression) bool { return transform.InspectExpr(ctx, root, isSubquery) }) {
+		if len(node.Children()) > 1 || hasSubquery(ctx, node) {
 			s.bufferedInput = input
 		}
 		return true
+	})
+}
+
+// bufferIfConcurrent has the input of a GROUP BY read completely before its subqueries run. go-mysql-server
+// reads that input in a second goroutine, and a transaction is not safe for concurrent use.
+func (s *Session) bufferIfConcurrent(ctx *sql.Context, grouping *plan.GroupBy) {
+	if len(grouping.GroupByExprs) > 0 && hasSubquery(ctx, grouping) {
+		s.bufferedInput = grouping.Child
+	}
+}
+
+func hasSubquery(ctx *sql.Context, node sql.Node) bool {
+	holder, ok := node.(sql.Expressioner)
+	return ok && slices.ContainsFunc(holder.Expressions(), func(root sql.Expression) bool {
+		return transform.InspectExpr(ctx, root, func(_ *sql.Context, inspected sql.Expression) bool {
+			_, isSubquery := inspected.(*plan.Subquery)
+			return isSubquery
+		})
 	})
 }
 
