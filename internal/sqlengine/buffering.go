@@ -32,14 +32,6 @@ func (s *Session) bufferIfRereading(ctx *sql.Context, input sql.Node) {
 	})
 }
 
-// bufferIfConcurrent has the input of a GROUP BY read completely before its subqueries run. go-mysql-server
-// reads that input in a second goroutine, and a transaction is not safe for concurrent use.
-func (s *Session) bufferIfConcurrent(ctx *sql.Context, grouping *plan.GroupBy) {
-	if len(grouping.GroupByExprs) > 0 && hasSubquery(ctx, grouping) {
-		s.bufferedInput = grouping.Child
-	}
-}
-
 func hasSubquery(ctx *sql.Context, node sql.Node) bool {
 	holder, ok := node.(sql.Expressioner)
 	return ok && slices.ContainsFunc(holder.Expressions(), func(root sql.Expression) bool {

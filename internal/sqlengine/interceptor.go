@@ -26,7 +26,10 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 	}
 	switch node := node.(type) {
 	case *plan.GroupBy:
-		s.bufferIfConcurrent(ctx, node)
+		if len(node.GroupByExprs) > 0 {
+			input, err := s.engine.executor.Analyzer.ExecBuilder.Build(ctx, node.Child, row)
+			return &groupingIterator{node: node, input: input}, err
+		}
 	case *plan.Into:
 		if node.Outfile != "" || node.Dumpfile != "" {
 			return nil, backend.NewUnsupportedError("SELECT ... INTO a file", "use meshdb export")

@@ -124,3 +124,8 @@ func TestGroupByWithSubqueryDoesNotRace(t *testing.T) {
 	session, _ := newSessionPair(t, accountsTable)
 	session.requireRows("SELECT a.id, SUM((SELECT MAX(n) FROM t WHERE t.id < b.id)) FROM t a JOIN t b ON b.n >= a.n GROUP BY a.id ORDER BY 1", "1 30", "2 30", "3 20")
 }
+
+func TestErrorInGroupByEndsStatement(t *testing.T) {
+	session, _ := newSessionPair(t, accountsTable)
+	session.requireError("SELECT SUM((SELECT n FROM t)) FROM t a, t b, t c, t d, t e, t f, t g GROUP BY a.id", 1242)
+}
