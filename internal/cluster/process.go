@@ -71,24 +71,28 @@ func (n *Node) Launch(options ServeOptions) error {
 	return nil
 }
 
-func (n *Node) buildServeCommand(options ServeOptions) *exec.Cmd {
-	var arguments []string
-	if len(options.CPUs) > 0 {
-		cores := make([]string, len(options.CPUs))
-		for index, core := range options.CPUs {
-			cores[index] = strconv.Itoa(core)
-		}
-		arguments = append(arguments, "taskset", "--cpu-list", strings.Join(cores, ","))
+// PinCommand returns a command line that runs arguments on cores, or on any core if cores is empty.
+func PinCommand(cores []int, arguments []string) []string {
+	if len(cores) == 0 {
+		return arguments
 	}
-	arguments = append(arguments, n.cluster.options.Binary, "serve", "--data", n.Directory, "--exit-on-stdin-close",
-		"--sql-listen", n.SQLAddress, "--http-listen", n.HTTPAddress, "--sync-listen", n.SyncAddress)
+	names := make([]string, len(cores))
+	for index, core := range cores {
+		names[index] = strconv.Itoa(core)
+	}
+	return append([]string{"taskset", "--cpu-list", strings.Join(names, ",")}, arguments...)
+}
+
+func (n *Node) buildServeCommand(options ServeOptions) *exec.Cmd {
+	arguments := []string{n.cluster.options.Binary, "serve", "--data", n.Directory, "--exit-on-stdin-close",
+		"--sql-listen", n.SQLAddress, "--http-listen", n.HTTPAddress, "--sync-listen", n.SyncAddress}
 	for _, address := range options.Peers {
 		arguments = append(arguments, "--peer", address)
 	}
 	if options.Advertise {
 		arguments = append(arguments, "--advertise", n.SyncAddress)
 	}
-	arguments = append(arguments, options.Flags...)
+	arguments = PinCommand(options.CPUs, append(arguments, options.Flags...))
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Env = append(os.Environ(), options.Environment...)
 	command.SysProcAttr = getProcessGroupAttributes()

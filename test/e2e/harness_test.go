@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -18,6 +17,7 @@ import (
 
 	"meshdb/internal/api"
 	"meshdb/internal/cluster"
+	"meshdb/test/harness"
 )
 
 // testTimeout ends a test that hangs. No result depends on it.
@@ -27,17 +27,7 @@ const testTimeout = 5 * time.Minute
 var binaryPath string
 
 func TestMain(m *testing.M) {
-	directory, err := os.MkdirTemp("", "meshdb-e2e-")
-	if err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(directory)
-	binaryPath = filepath.Join(directory, "meshdb.exe") // Windows needs the extension, and others ignore it
-	build := exec.Command("go", "build", "-tags", "gms_pure_go", "-o", binaryPath, "meshdb/cmd/meshdb")
-	if output, err := build.CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("build meshdb: %v\n%s", err, output))
-	}
-	m.Run()
+	harness.RunWithBinary(m, &binaryPath)
 }
 
 // testCluster is a cluster whose methods fail the test on an error. Its nodes are killed when the test ends.
@@ -56,18 +46,7 @@ type testNode struct {
 // newCluster returns an empty cluster, and marks the test as parallel.
 func newCluster(t *testing.T) *testCluster {
 	t.Parallel()
-	nodes, err := cluster.New(cluster.Options{Binary: binaryPath, Directory: t.TempDir()})
-	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	t.Cleanup(func() {
-		cancel()
-		require.NoError(t, nodes.Close())
-		for _, member := range nodes.ListNodes() {
-			if log, err := os.ReadFile(member.LogPath); err == nil && t.Failed() {
-				t.Logf("log of %s:\n%s", member.Name, log[max(0, len(log)-4000):])
-			}
-		}
-	})
+	ctx, nodes := harness.NewCluster(t, binaryPath, testTimeout)
 	return &testCluster{Cluster: nodes, t: t, ctx: ctx}
 }
 
@@ -216,12 +195,7 @@ func (n testNode) getDigest() api.Digest {
 
 // requireProgram returns the path of an installed program. Only outside CI can a test be skipped for lack of it.
 func requireProgram(t *testing.T, name string) string {
-	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("CI") == "" {
-		t.Skipf("%s is not installed", name)
-	}
-	require.NoError(t, err)
-	return path
+	return harness.RequireProgram(t, name)
 }
 
 // patientSchema is a small data set for tests that need no particular one.

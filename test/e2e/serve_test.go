@@ -1,13 +1,8 @@
 package e2e
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
-	"encoding/pem"
 	"fmt"
 	"net/http"
 	"os"
@@ -16,13 +11,13 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/api"
 	"meshdb/internal/cluster"
+	"meshdb/test/harness"
 )
 
 func pingSQL(n testNode, config *mysql.Config) error {
@@ -168,21 +163,8 @@ func TestSQLAndHTTPOfferTLS(t *testing.T) {
 
 // createCertificate returns the serve flags of a self-signed certificate, and a configuration that trusts it.
 func createCertificate(nodes *testCluster) ([]string, *tls.Config) {
-	const hostName = "clinic.example"
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	require.NoError(nodes.t, err)
-	template := &x509.Certificate{DNSNames: []string{hostName}, NotAfter: time.Now().Add(time.Hour)}
-	certificateDER, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	require.NoError(nodes.t, err)
-	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
-	require.NoError(nodes.t, err)
-	certificatePEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER})
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(certificatePEM)
-	return []string{
-		"--tls-cert", nodes.writeFile("certificate.pem", string(certificatePEM)),
-		"--tls-key", nodes.writeFile("key.pem", string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}))),
-	}, &tls.Config{RootCAs: roots, ServerName: hostName}
+	certificate := harness.CreateCertificate(nodes.t, "clinic.example")
+	return certificate.ServeFlags, certificate.ClientConfig
 }
 
 func TestPausedPeerDelaysNoWrite(t *testing.T) {
