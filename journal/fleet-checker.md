@@ -63,7 +63,7 @@ Two of these passed at first.
 
 ## What it found
 
-No promise was broken in five runs of 6 to 40 nodes, with about 250 faults in all.
+No promise was broken in four runs of 6 to 40 nodes, with about 250 faults in all.
 
 One run ended because a node could not shut down: a `restore` had been running for over half a minute. A restore repeated
 each surviving version of a cell without superseding it, so each cycle of deletion and restore doubled them, and one cell had
