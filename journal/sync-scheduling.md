@@ -39,14 +39,18 @@ A partly received segment is kept, by digest, for the next connection, so one co
 
 | 2 Mbit/s, 200 ms, cut every 30 s | Link busy | Extra bytes |
 |---|---|---|
-| Simulated, 30 MB in 3,000 commits | 94.4% | 1.9% |
-| Simulated, 30 MB in one commit | 94.3% | 1.7% |
+| Simulated, 20 MiB in 3,000 commits | 94.3% | 1.3% |
+| Simulated, 20 MiB in one commit | 94.2% | 1.4% |
 | `meshbench return`, 500,000 operations down and 50,000 up, 58 s with one cut, one run | 92.7% | 0.8% |
 
 Most of the idle time is the five or six round trips from dialling to the first data.
 
 Batch size needs no tuning either: whatever is decoded when an Apply ends is the next batch. On the slow link each segment
 was applied alone, which cost the laptop 30 CPU seconds on a loaded machine, but never held up the link.
+
+On a fast link the batch limit trades time for memory. With 500,000 operations down, 4 cores a node and a loaded machine, a
+limit of 250,000 operations peaked at 457, 484 and 513 MB on the laptop, and one of 125,000 at 392 and 415 MB. Back to back, they
+took 1.47 s against 1.88 and 2.14 s, which is too few runs to trust. The limit stays at 250,000. With 32 workers it peaked at 635 MB.
 
 ## Liveness on a budget
 

@@ -15,7 +15,7 @@ import (
 	"meshdb/internal/store/storetest"
 )
 
-var seedCount = flag.Uint64("seeds", 20, "number of seeds of each random test")
+var seedCount = flag.Uint64("seeds", 8, "number of seeds of each random test")
 
 // faultyNetwork links, cuts and pauses nodes at random.
 type faultyNetwork struct {

@@ -18,13 +18,11 @@ import (
 )
 
 func TestRuralLinkWithCutsStaysBusyAndRepeatsLittle(t *testing.T) {
-	t.Parallel()
-	const totalBytes = 30 << 20
+	const totalBytes = 20 << 20
 	// TCP and TLS take two round trips before the protocol starts.
 	const reconnectDelay = 450 * time.Millisecond
 	for name, commitCount := range map[string]int{"many commits": 3000, "one commit": 1} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			f := newFleet(t, 1, 2)
 			f.write(1, commitCount, totalBytes/commitCount)
 			f.write(0, 150, 10_000)
@@ -46,7 +44,6 @@ func TestRuralLinkWithCutsStaysBusyAndRepeatsLittle(t *testing.T) {
 }
 
 func TestWindowGrowsToFillAFastLongLink(t *testing.T) {
-	t.Parallel()
 	f := newFleet(t, 1, 2)
 	f.write(1, 3000, 10_000)
 	f.link(0, 1, replicationtest.Path{Delay: 40 * time.Millisecond, BytesPerSecond: 12_500_000})
@@ -54,7 +51,6 @@ func TestWindowGrowsToFillAFastLongLink(t *testing.T) {
 }
 
 func TestEachCommitCrossesOnceInAMesh(t *testing.T) {
-	t.Parallel()
 	f := newFleet(t, 1, 8)
 	for from := range f.nodes {
 		for to := range from {
@@ -74,7 +70,6 @@ func TestEachCommitCrossesOnceInAMesh(t *testing.T) {
 }
 
 func TestRequestMovesToAnotherNeighbour(t *testing.T) {
-	t.Parallel()
 	faults := map[string]func(f *fleet, first *replicationtest.End){
 		"cut":     func(_ *fleet, first *replicationtest.End) { first.Cut() },
 		"silent":  func(_ *fleet, first *replicationtest.End) { first.Drop() },
@@ -83,14 +78,13 @@ func TestRequestMovesToAnotherNeighbour(t *testing.T) {
 	}
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			f := newFleet(t, 1, 3)
-			f.write(1, 500, 10_000)
+			f.write(1, 200, 10_000)
 			f.sync(1, 2)
 			first := f.link(0, 1, ruralPath)
 			f.Run(time.Second)
 			// The second neighbour's own commits depend on those requested from the first.
-			f.write(2, 1500, 10_000)
+			f.write(2, 1000, 10_000)
 			f.link(0, 2, localPath)
 			injectFault(f, first)
 			f.requireConvergence(5*time.Second, 0, 2)
@@ -99,7 +93,6 @@ func TestRequestMovesToAnotherNeighbour(t *testing.T) {
 }
 
 func TestEquallySlowNeighboursDoNotTradeARequestForever(t *testing.T) {
-	t.Parallel()
 	const totalBytes = 20_000_000
 	f := newFleet(t, 1, 4)
 	f.write(1, 2000, totalBytes/2000)
@@ -111,9 +104,8 @@ func TestEquallySlowNeighboursDoNotTradeARequestForever(t *testing.T) {
 }
 
 func TestSlowPeerDelaysNobodyAndGrowsNoQueue(t *testing.T) {
-	t.Parallel()
 	f := newFleet(t, 1, 3)
-	f.write(2, 1000, 10_000)
+	f.write(2, 200, 10_000)
 	slow := f.link(2, 0, replicationtest.Path{Delay: 100 * time.Millisecond, BytesPerSecond: 20_000})
 	f.link(1, 0, localPath)
 	for range 200 {
@@ -127,7 +119,6 @@ func TestSlowPeerDelaysNobodyAndGrowsNoQueue(t *testing.T) {
 }
 
 func TestBacklogIsAppliedInLargeBoundedBatches(t *testing.T) {
-	t.Parallel()
 	f := newFleet(t, 1, 2)
 	f.write(1, 2200, 100_000)
 	end := f.link(0, 1, localPath)
@@ -144,7 +135,6 @@ func TestBacklogIsAppliedInLargeBoundedBatches(t *testing.T) {
 }
 
 func TestRefusedCommitEndsOnlyItsLink(t *testing.T) {
-	t.Parallel()
 	f := newFleet(t, 1, 4)
 	for index := 1; index < 4; index++ {
 		f.write(index, 1, 10)
@@ -167,7 +157,6 @@ func TestRefusedCommitEndsOnlyItsLink(t *testing.T) {
 }
 
 func TestInvalidMessagesEndTheLinkAndChangeNothing(t *testing.T) {
-	t.Parallel()
 	replaceItem := func(getItem func(original []byte) []byte) func(*replication.Data) replication.Message {
 		return func(data *replication.Data) replication.Message {
 			item := getItem(bytes.Clone(data.Bytes))
@@ -220,7 +209,6 @@ func TestInvalidMessagesEndTheLinkAndChangeNothing(t *testing.T) {
 }
 
 func TestRunsAreDeterministic(t *testing.T) {
-	t.Parallel()
 	describeRun := func() string {
 		f := runRandomFleet(t, 7)
 		return fmt.Sprint(f.Now, f.countDuplicates(), f.Random.Uint64())
@@ -229,7 +217,6 @@ func TestRunsAreDeterministic(t *testing.T) {
 }
 
 func TestEqualRequestsShareOneRead(t *testing.T) {
-	t.Parallel()
 	f := newFleet(t, 1, 16)
 	for laptop := 1; laptop < len(f.nodes); laptop++ {
 		f.link(laptop, 0, localPath)

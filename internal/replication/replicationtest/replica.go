@@ -59,9 +59,9 @@ func (r *MemoryReplica) OpenEpoch() { r.epoch = causal.Epoch(r.random.Uint64() |
 
 // Write adds a local commit with one value of valueBytes that do not compress.
 func (r *MemoryReplica) Write(valueBytes int) *commit.Commit {
-	content := make([]byte, valueBytes)
-	for index := range content {
-		content[index] = byte(r.random.Uint32())
+	content := make([]byte, 0, valueBytes+7)
+	for len(content) < valueBytes {
+		content = binary.LittleEndian.AppendUint64(content, r.random.Uint64())
 	}
 	record, _ := r.graph.GetRecord(r.epoch)
 	written := &commit.Commit{
@@ -71,7 +71,7 @@ func (r *MemoryReplica) Write(valueBytes int) *commit.Commit {
 		},
 		Body: commit.AppendOperation(nil, &commit.Operation{
 			Table: 1, Key: binary.BigEndian.AppendUint32(nil, r.random.Uint32()),
-			Writes: []commit.Write{{Column: 1, Priority: commit.Direct, Value: value.FromBytes(content)}},
+			Writes: []commit.Write{{Column: 1, Priority: commit.Direct, Value: value.FromBytes(content[:valueBytes])}},
 		}),
 	}
 	if record.Last == 0 {
