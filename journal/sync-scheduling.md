@@ -45,12 +45,13 @@ A partly received segment is kept, by digest, for the next connection, so one co
 
 Most of the idle time is the five or six round trips from dialling to the first data.
 
-Batch size needs no tuning either: whatever is decoded when an Apply ends is the next batch. On the slow link each segment
+Batches size themselves: whatever is decoded when an Apply ends is the next batch. On the slow link each segment
 was applied alone, which cost the laptop 30 CPU seconds on a loaded machine, but never held up the link.
 
 On a fast link the batch limit trades time for memory. With 500,000 operations down, 4 cores a node and a loaded machine, a
 limit of 250,000 operations peaked at 457, 484 and 513 MB on the laptop, and one of 125,000 at 392 and 415 MB. Back to back, they
-took 1.47 s against 1.88 and 2.14 s, which is too few runs to trust. The limit stays at 250,000. With 32 workers it peaked at 635 MB.
+took 1.47 s against 1.88 and 2.14 s, which is too few runs to trust. With 32 workers, 250,000 peaked at 635 MB.
+main-job-speed.md has the later work that bounded the heap, raised the limit, and made an Apply wait briefly for a fuller batch.
 
 ## Liveness on a budget
 
