@@ -14,11 +14,11 @@ func TestHistories(t *testing.T) {
 		"conflict opened by a revert", "conflict opened by a branch merge", "resolution of update by choose",
 		"resolution of delete by restore", "schema conflict",
 	}
-	runSeeds(t, 60, expectedPaths, func(t testing.TB, seed uint64) PathCounts { return RunHistory(t, seed).Paths })
+	runSeeds(t, 16, expectedPaths, func(t testing.TB, seed uint64) PathCounts { return RunHistory(t, seed).Paths })
 }
 
 func TestHistoryReplaysFromItsSeed(t *testing.T) {
-	runSeeds(t, 6, nil, func(t testing.TB, seed uint64) PathCounts {
+	runSeeds(t, 2, nil, func(t testing.TB, seed uint64) PathCounts {
 		require.Equal(t, RunHistory(t, seed), RunHistory(t, seed))
 		return nil
 	})

@@ -19,7 +19,7 @@ func TestDeliveryOrder(t *testing.T) {
 		"schema change", "refused foreign_key break", "refused unique break", "refused check break",
 		"update conflict", "delete conflict", "foreign_key conflict", "unique conflict", "check conflict", "schema conflict",
 	}
-	runSeeds(t, 24, expectedPaths, func(t testing.TB, seed uint64) PathCounts {
+	runSeeds(t, 8, expectedPaths, func(t testing.TB, seed uint64) PathCounts {
 		c := newCluster(t, seed, 3)
 		for range 60 {
 			makeConcurrentCommit(chooseItem(c.random, c.nodes...))

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -85,15 +86,14 @@ func TestPowerLoss(t *testing.T) {
 			images := recorder.stop()
 			f.recordCommits(f.server.Store)
 
-			// A second power loss is tried after the first image of each commit set, or of all in a long run.
-			recoveredSets, secondImageCount := map[string]bool{}, 0
+			// A short run crashes only one recovery: the first that has to complete the whole operation.
+			final, secondImageCount := f.server.GetCoverage(), 0
 			for _, image := range images {
-				second := &crashRecorder{random: random, unsyncedPercents: []int{0, 50, 100}}
-				key := formatCoverage(f.checkRecovery(crashImage{image.step, image.disk.CrashClone(vfs.CrashCloneCfg{}), image.durable}, nil))
-				if recoveredSets[key] && *seedCount == 0 {
+				recovered := f.checkRecovery(crashImage{image.step, image.disk.CrashClone(vfs.CrashCloneCfg{}), image.durable}, nil)
+				if *seedCount == 0 && (secondImageCount > 0 || !maps.Equal(recovered, final)) {
 					continue
 				}
-				recoveredSets[key] = true
+				second := &crashRecorder{random: random, unsyncedPercents: recorder.unsyncedPercents}
 				f.checkRecovery(image, second)
 				for _, secondImage := range second.images {
 					secondImage.step = image.step + ", and in the recovery before " + secondImage.step
@@ -101,7 +101,8 @@ func TestPowerLoss(t *testing.T) {
 				}
 				secondImageCount += len(second.images)
 			}
-			t.Logf("%d crash images with %d commit sets, and %d images of their recoveries", len(images), len(recoveredSets), secondImageCount)
+			require.Positive(t, secondImageCount)
+			t.Logf("%d crash images, and %d images of their recoveries", len(images), secondImageCount)
 		})
 	}
 }

@@ -21,10 +21,10 @@ import (
 )
 
 // TestScenarios runs the scripts in testdata; docs/testing.md lists their commands. After each command, every
-// node is also checked against the reference.
+// node is also checked against the reference. Scripts run one at a time, because creating an engine writes
+// global variables of go-mysql-server.
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		t.Parallel()
 		var current *scenario
 		datadriven.RunTest(t, path, func(_ *testing.T, command *datadriven.TestData) string {
 			if command.Cmd == "init" {

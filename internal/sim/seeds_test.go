@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -18,51 +19,68 @@ var (
 	seedCount = flag.Int("histories", 0, "the number of histories, with consecutive seeds; 0 selects a short run")
 )
 
-// maxFailureCount ends a long run that has found enough to debug.
-const maxFailureCount = 10
+const (
+	// maxFailureCount ends a long run that has found enough to debug.
+	maxFailureCount = 10
+	// maxShortCount bounds a short run that goes on because it has not reached every expected path.
+	maxShortCount = 300
+)
 
-// runSeeds runs histories in parallel. The default run, of shortCount seeds, must reach all expectedPaths.
+// seedRun accumulates the results of histories. It is safe for concurrent use.
+type seedRun struct {
+	mutex                 sync.Mutex
+	totals, historyCounts PathCounts
+	failureCount          int
+}
+
+func (r *seedRun) addResult(paths PathCounts, isPassed bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for path, count := range paths {
+		r.totals[path], r.historyCounts[path] = r.totals[path]+count, r.historyCounts[path]+min(count, 1)
+	}
+	if !isPassed {
+		r.failureCount++
+	}
+}
+
+func (r *seedRun) getProgress(expectedPaths []string) (missingPaths []string, failureCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(expectedPaths), func(path string) bool { return r.totals[path] > 0 }), r.failureCount
+}
+
+// runSeeds runs histories in parallel. A short run has shortCount, and more until it has reached all expectedPaths.
 func runSeeds(t *testing.T, shortCount int, expectedPaths []string, runHistory func(t testing.TB, seed uint64) PathCounts) {
-	historyCount := *seedCount
-	if historyCount == 0 {
-		historyCount = shortCount
+	if *seedCount > 0 {
+		expectedPaths = nil
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	var mutex sync.Mutex
-	totals, historyCounts, failureCount := PathCounts{}, PathCounts{}, 0
-	for offset := range uint64(historyCount) {
-		mutex.Lock()
-		hasEnoughFailures := failureCount >= maxFailureCount
-		mutex.Unlock()
-		if hasEnoughFailures {
+	run := &seedRun{totals: PathCounts{}, historyCounts: PathCounts{}}
+	for offset := 0; ; offset++ {
+		missingPaths, failureCount := run.getProgress(expectedPaths)
+		isComplete := offset >= cmp.Or(*seedCount, shortCount) && (len(missingPaths) == 0 || offset >= maxShortCount)
+		if isComplete || failureCount >= maxFailureCount {
 			break
 		}
 		group.Go(func() error {
-			seed, paths := *firstSeed+offset, PathCounts(nil)
+			seed, paths := *firstSeed+uint64(offset), PathCounts(nil)
 			isPassed := t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 				defer reportPanic(t)
 				paths = runHistory(t, seed)
 			})
-			mutex.Lock()
-			defer mutex.Unlock()
-			for path, count := range paths {
-				totals[path], historyCounts[path] = totals[path]+count, historyCounts[path]+min(count, 1)
-			}
-			if !isPassed {
-				failureCount++
+			if run.addResult(paths, isPassed); !isPassed {
 				t.Errorf("replay with: go test ./internal/sim -run '^%s$' -seed %d -histories 1", t.Name(), seed)
 			}
 			return nil
 		})
 	}
 	assert.NoError(t, group.Wait())
-	for _, path := range slices.Sorted(maps.Keys(totals)) {
-		t.Logf("%9d times in %7d histories: %s", totals[path], historyCounts[path], path)
+	for _, path := range slices.Sorted(maps.Keys(run.totals)) {
+		t.Logf("%9d times in %7d histories: %s", run.totals[path], run.historyCounts[path], path)
 	}
-	if *seedCount == 0 && !t.Failed() {
-		for _, path := range expectedPaths {
-			assert.Positive(t, totals[path], "no history reached the path %q", path)
-		}
+	if missingPaths, failureCount := run.getProgress(expectedPaths); failureCount == 0 {
+		assert.Empty(t, missingPaths, "no history reached these paths")
 	}
 }

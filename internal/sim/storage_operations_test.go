@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"testing"
 
@@ -54,9 +55,7 @@ var storageOperations = []storageOperation{
 		}
 		return f.applyLaptopCommits(4)
 	}},
-	{name: "log sealing", prepare: (*storageFixture).appendLargeLogEntry, run: func(f *storageFixture) error {
-		return errors.Join(f.server.SealLog(context.Background()), f.insertPatients(100, 1))
-	}},
+	{name: "log sealing", prepare: (*storageFixture).appendLargeLogEntry, run: (*storageFixture).sealLog},
 	{name: "revert", run: func(f *storageFixture) error {
 		// The third commit inserts the prescriptions.
 		_, err := history.Revert(context.Background(), f.server.Store, []string{f.commits[2].Dot.String()}, history.CommitOptions{})
@@ -170,28 +169,41 @@ func (f *storageFixture) commitInGroups() error {
 			writers.Go(func() { results[index] = f.insertPatients(firstID+index, 1) })
 		}
 		writers.Wait()
-		if hasGroup, err := f.hasGroupCommit(); hasGroup || errors.Join(append(results, err)...) != nil {
+		if isShared, err := f.hasSharedLogEntry(); isShared || errors.Join(append(results, err)...) != nil {
 			return errors.Join(append(results, err)...)
 		}
 	}
 }
 
-func (f *storageFixture) hasGroupCommit() (hasGroup bool, err error) {
+func (f *storageFixture) hasSharedLogEntry() (isShared bool, err error) {
 	view := f.server.AcquireView()
 	defer view.Release()
 	err = view.ScanLog(false, func(block *store.LogBlock) error {
 		headers, err := block.GetHeaders()
-		hasGroup = hasGroup || len(headers) > 1
+		isShared = isShared || len(headers) > 1
 		return err
 	})
-	return hasGroup, err
+	return isShared, err
 }
 
 // appendLargeLogEntry makes the small entries before it eligible for sealing. A commit's weight counts its bytes.
 func (f *storageFixture) appendLargeLogEntry() {
-	setting := commit.Setting{Key: "large", Value: make([]byte, commit.SegmentOperationCount/2*512)}
-	_, err := f.server.Begin().Commit(context.Background(), store.CommitOptions{Settings: []commit.Setting{setting}})
+	writer := f.server.BeginWriter()
+	writer.Insert("patients", 99, 99, "")
+	_, err := writer.Commit(context.Background(), store.CommitOptions{Message: strings.Repeat("m", commit.SegmentOperationCount/2*512)})
 	require.NoError(f.t, err)
+}
+
+// sealLog commits afterwards, because sealing does not sync its writes.
+func (f *storageFixture) sealLog() error {
+	if err := errors.Join(f.server.SealLog(context.Background()), f.insertPatients(100, 1)); err != nil {
+		return err
+	}
+	isShared, err := f.hasSharedLogEntry()
+	if err == nil && !isShared {
+		err = errors.New("SealLog combined no entries")
+	}
+	return err
 }
 
 func (f *storageFixture) pruneLaptop() {
