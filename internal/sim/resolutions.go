@@ -19,6 +19,24 @@ func (r *replica) listConflicts() []conflict.Conflict {
 	return listing.Conflicts
 }
 
+// conflictDetail is the part of a conflict's detail that histories and scenarios read.
+type conflictDetail struct {
+	Constraint, Statement, Reason string
+	Versions                      []struct {
+		ID, Column, Node, Priority string
+		Value                      json.RawMessage
+	}
+	Deletions []struct {
+		Node    string
+		Pending bool
+	}
+}
+
+func (c *cluster) decodeDetail(open conflict.Conflict) (detail conflictDetail) {
+	require.NoError(c.t, json.Unmarshal(open.Detail, &detail))
+	return detail
+}
+
 // resolveRandomConflict requires that a resolution is refused, or closes its conflict.
 func (r *replica) resolveRandomConflict() {
 	open := r.listConflicts()
@@ -28,9 +46,7 @@ func (r *replica) resolveRandomConflict() {
 	resolved, held := chooseItem(r.random, open...), r.durable
 	request := conflict.Request{Action: chooseItem(r.random, resolved.Actions...)}
 	if request.Action == conflict.ActionChoose {
-		var detail struct{ Versions []struct{ ID string } }
-		require.NoError(r.t, json.Unmarshal(resolved.Detail, &detail))
-		request.Version = chooseItem(r.random, detail.Versions...).ID
+		request.Version = chooseItem(r.random, r.decodeDetail(resolved).Versions...).ID
 	}
 	result, err := conflict.Resolve(context.Background(), r.Store, resolved.ID, request)
 	r.logStep("%s %s of %s conflict of %s%s %s: %v", request.Action, request.Version, resolved.Kind, resolved.Table, resolved.Key, resolved.Detail, err)
@@ -62,9 +78,12 @@ func (r *replica) resolveConflictsInBulk() {
 	}
 }
 
+// requireClosed allows a new reason under a resolved ID: a value of a restored column may not fit its type.
 func (r *replica) requireClosed(resolved []conflict.Conflict) {
 	for _, remaining := range r.listConflicts() {
-		isResolved := slices.ContainsFunc(resolved, func(other conflict.Conflict) bool { return other.ID == remaining.ID })
+		isResolved := slices.ContainsFunc(resolved, func(other conflict.Conflict) bool {
+			return other.ID == remaining.ID && r.decodeDetail(other).Reason == r.decodeDetail(remaining).Reason
+		})
 		require.False(r.t, isResolved, "the %s conflict of %s %s is open after its resolution: %s", remaining.Kind, remaining.Table, remaining.Key, remaining.Detail)
 	}
 }

@@ -1,8 +1,8 @@
 package sim
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"regexp"
 	"slices"
@@ -128,13 +128,14 @@ func (s *scenario) dispatch(n *node, nodes []*node) (err error) {
 	case "refresh":
 		_, err = n.getBranches().Refresh(ctx, branchName)
 	case "collect":
-		result := n.CollectAll()
-		fmt.Fprintf(&s.output, "%d commits pruned, %d tombstones collected\n", result.CommitsPruned, result.TombstonesCollected)
+		return s.collectGarbage(n)
 	case "backup", "restore":
 		require.Equal(s.t, s.command.Cmd == "restore", n.backup != nil, "%s: backup and restore must alternate", s.command.Pos)
 		n.advanceBackup()
 	case "clone":
 		n.cloneDisk()
+	case "replace-disk":
+		n.replaceDisk()
 	case "power-loss":
 		n.cutPower()
 	case "clock":
@@ -192,6 +193,14 @@ func (s *scenario) printRow(row []sqltypes.Value) error {
 	return err
 }
 
+func (s *scenario) collectGarbage(n *node) error {
+	olderThan, err := time.ParseDuration(cmp.Or(s.getArgument("older-than"), "0s"))
+	require.NoError(s.t, err)
+	result, err := n.CollectGarbage(context.Background(), olderThan)
+	fmt.Fprintf(&s.output, "%d commits pruned, %d tombstones collected\n", result.CommitsPruned, result.TombstonesCollected)
+	return err
+}
+
 func (s *scenario) revertCommits(n *node) error {
 	var ids []string
 	for _, name := range s.getArguments("commit") {
@@ -241,18 +250,7 @@ func (s *scenario) showAgreedState(nodes []*node) {
 
 // describeConflict returns a line with a conflict's versions, as "column=value (node, priority unless direct)".
 func (s *scenario) describeConflict(open conflict.Conflict) string {
-	var detail struct {
-		Constraint, Statement, Reason string
-		Versions                      []struct {
-			Column, Node, Priority string
-			Value                  json.RawMessage
-		}
-		Deletions []struct {
-			Node    string
-			Pending bool
-		}
-	}
-	require.NoError(s.t, json.Unmarshal(open.Detail, &detail))
+	detail := s.decodeDetail(open)
 	parts := []string{detail.Constraint, detail.Statement, detail.Reason}
 	for _, version := range detail.Versions {
 		parts = append(parts, fmt.Sprintf("%s=%s (%s)", version.Column, version.Value, strings.TrimSuffix(version.Node+", "+version.Priority, ", direct")))
