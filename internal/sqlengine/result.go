@@ -3,7 +3,10 @@ package sqlengine
 import (
 	"errors"
 	"io"
+	"math"
+	"strconv"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -55,7 +58,7 @@ func (r resultSet) sendFullBatches(ctx *sql.Context, send func(*sqltypes.Result)
 		values := make([]sqltypes.Value, len(r.columns))
 		for i, column := range r.columns {
 			if row[i] != nil {
-				if values[i], err = column.Type.SQL(ctx, nil, row[i]); err != nil {
+				if values[i], err = formatValue(ctx, column.Type, row[i]); err != nil {
 					return nil, err
 				}
 			}
@@ -68,6 +71,25 @@ func (r resultSet) sendFullBatches(ctx *sql.Context, send func(*sqltypes.Result)
 			batch, byteCount = &sqltypes.Result{Fields: batch.Fields}, 0
 		}
 	}
+}
+
+// MySQL writes a DOUBLE without an exponent if its magnitude is in this range.
+const minPlainDouble, maxPlainDouble = 1e-15, 1e15
+
+// formatValue returns MySQL's text of a value that is not NULL. go-mysql-server gives SUM the type DOUBLE,
+// and would write 3000000 as 3e+06, which clients cannot read as an integer, and round a DECIMAL total.
+func formatValue(ctx *sql.Context, columnType sql.Type, sqlValue any) (sqltypes.Value, error) {
+	if columnType.Type() == sqltypes.Float64 {
+		switch number := sqlValue.(type) {
+		case *apd.Decimal:
+			return sqltypes.MakeTrusted(sqltypes.Float64, number.Append(nil, 'f')), nil
+		case float64:
+			if magnitude := math.Abs(number); magnitude >= minPlainDouble && magnitude < maxPlainDouble {
+				return sqltypes.MakeTrusted(sqltypes.Float64, strconv.AppendFloat(nil, number, 'f', -1, 64)), nil
+			}
+		}
+	}
+	return columnType.SQL(ctx, nil, sqlValue)
 }
 
 func convertOkResult(result types.OkResult) *sqltypes.Result {

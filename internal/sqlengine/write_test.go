@@ -128,3 +128,13 @@ func TestCascadesReplicate(t *testing.T) {
 		DELETE FROM a WHERE id = 1; UPDATE a SET id = 5`)
 	node.newPeer().root.requireRows("SELECT c.b, b.a FROM c LEFT JOIN b ON b.id = c.b ORDER BY 1", "NULL NULL", "2 5")
 }
+
+func TestRoundingLeavesDecimalUnchanged(t *testing.T) {
+	session, _ := newSessionPair(t, `CREATE TABLE t (x DECIMAL(4,1), whole DECIMAL(4,1) CHECK (whole = FLOOR(whole)), up INT AS (CEIL(x)));
+		INSERT INTO t (x) VALUES (1.5), (2.5)`)
+	session.requireRows("SELECT x, FLOOR(x), CEIL(x), -x, x, up FROM t", "1.5 1 2 -1.5 1.5 2", "2.5 2 3 -2.5 2.5 3")
+	session.requireRows("SELECT MIN(x), SUM(x), AVG(x) = 2, MAX(x) FROM t", "1.5 4.0 1 2.5")
+	session.requireRows("SELECT SUM(up * 1000000) FROM t", "5000000")
+	session.requireError("UPDATE t SET whole = x", 3819)
+	session.requireRows("UPDATE t SET x = FLOOR(x); SELECT x FROM t", "1.0", "2.0")
+}

@@ -200,7 +200,7 @@ func (l *Load) convertField(column *schema.Column, record Record, fieldIndex int
 }
 
 // parseCommonText parses an integer or date in its usual form, and returns any other text as it is.
-// go-mysql-server's conversion, which tries every form, took 40% of a load.
+// go-mysql-server's conversion, which tries every form, is slower.
 func parseCommonText(sqlType sql.Type, text string) (parsed any) {
 	var err error
 	switch {

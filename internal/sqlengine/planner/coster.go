@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/memo"
@@ -40,6 +42,7 @@ func (coster) EstimateCost(ctx *sql.Context, operator memo.RelExpr, _ sql.StatsP
 	left, right := estimateGroup(ctx, base.Left), estimateGroup(ctx, base.Right)
 	switch join := join.(type) {
 	case *memo.LookupJoin:
+		join.Filter = slices.Concat(join.Filter, getRoundingGuards(ctx, join.Lookup))
 		return left.readCost + left.rowCount*getLookupCost(ctx, join.Lookup), nil
 	case *memo.ConcatJoin:
 		cost := left.readCost
@@ -162,6 +165,18 @@ func getLookupCost(ctx *sql.Context, lookup *memo.IndexScan) float64 {
 		return seekCost
 	}
 	return seekCost + index.EstimateRowCount(ctx, len(keys))*getRowCost(index)
+}
+
+// getRoundingGuards returns a condition for each key that a lookup would round to an integer. The cost of
+// such a lookup is prohibitive, but a hint overrides costs.
+func getRoundingGuards(ctx *sql.Context, lookup *memo.IndexScan) (guards []sql.Expression) {
+	columns := lookup.Index.SqlIdx().ColumnExpressionTypes(ctx)
+	for i, key := range lookup.Table.Expressions() {
+		if types.IsInteger(columns[i].Type) && !types.IsInteger(key.Type(ctx)) {
+			guards = append(guards, expression.NewEquals(key, expression.NewConvert(key, expression.ConvertToSigned)))
+		}
+	}
+	return guards
 }
 
 // convertsExactly reports whether a lookup finds just the rows that equal a key. It converts the key
