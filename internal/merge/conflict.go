@@ -103,11 +103,11 @@ func (r *Row) hasWriteUnseenBy(drop *schema.Drop, versions []Version) bool {
 	return slices.ContainsFunc(versions, func(version Version) bool { return version.IsUnseenBy(drop) })
 }
 
-// IsUnseenBy reports whether v is data that the author of a drop had not seen. A deletion agrees with
-// the drop.
+// IsUnseenBy reports whether v is data that the author of a drop had not seen. A deletion and a NULL
+// hold none: an INSERT writes NULL to every column that it omits.
 func (v *Version) IsUnseenBy(drop *schema.Drop) bool {
-	isDeletion := v.Column == commit.PresenceColumn && v.IsDeletion()
-	return !isDeletion && !drop.Seen.Covers(v.Dot)
+	isEmpty := v.Value.IsNull() || v.Column == commit.PresenceColumn && v.IsDeletion()
+	return !isEmpty && !drop.Seen.Covers(v.Dot)
 }
 
 func fitsType(column *schema.Column, register []Version) bool {

@@ -29,9 +29,9 @@ func (s *State) findConflicts() {
 	}
 }
 
-// isMissedBy reports whether version is data that the author of drop did not have. A deletion holds none.
+// isMissedBy reports whether version is data that the author of drop did not have. A deletion or a NULL holds none.
 func (v Version) isMissedBy(drop *schema.Drop) bool {
-	return !drop.Seen.Covers(v.ID.Dot) && !IsDeletion(v.Write)
+	return !drop.Seen.Covers(v.ID.Dot) && !IsDeletion(v.Write) && !v.Write.Value.IsNull()
 }
 
 func (s *State) findDropConflicts(table *schema.Table, id RowID, row Row) {
