@@ -32,6 +32,13 @@ type Conflict struct {
 	Actions []Action `json:"actions"`
 	// Commits says who wrote the versions in Detail, and when. Only List and Get set it.
 	Commits []history.Commit `json:"commits,omitempty"`
+	// Revision changes whenever Detail does; see Request.Revisions. Only List and Get set it.
+	Revision string `json:"revision,omitempty"`
+}
+
+func (c *Conflict) computeRevision() string {
+	digest := sha256.Sum256(c.Detail)
+	return hex.EncodeToString(digest[:8])
 }
 
 // Filter selects conflicts. Its zero value selects all.
@@ -92,13 +99,14 @@ func List(ctx context.Context, view *store.View, filter Filter, page history.Pag
 	if err != nil {
 		return Listing{}, err
 	}
-	return listing, addCommits(ctx, view, listing.Conflicts, commitLists)
+	return listing, annotateConflicts(ctx, view, listing.Conflicts, commitLists)
 }
 
-// addCommits sets the Commits of conflicts, to which commitLists is parallel.
-func addCommits(ctx context.Context, view *store.View, conflicts []Conflict, commitLists [][]causal.Dot) error {
+// annotateConflicts sets the Commits and Revision of conflicts, to which commitLists is parallel.
+func annotateConflicts(ctx context.Context, view *store.View, conflicts []Conflict, commitLists [][]causal.Dot) error {
 	commits, err := history.DescribeCommits(ctx, view, slices.Concat(commitLists...))
 	for index, dots := range commitLists {
+		conflicts[index].Revision = conflicts[index].computeRevision()
 		for _, dot := range dots {
 			conflicts[index].Commits = append(conflicts[index].Commits, commits[dot])
 		}
@@ -119,7 +127,7 @@ func Get(view *store.View, id string) (Conflict, error) {
 		return Conflict{}, err
 	}
 	conflicts := []Conflict{described}
-	err = addCommits(context.Background(), view, conflicts, [][]causal.Dot{open.detail.listCommits()})
+	err = annotateConflicts(context.Background(), view, conflicts, [][]causal.Dot{open.detail.listCommits()})
 	return conflicts[0], err
 }
 

@@ -32,6 +32,11 @@ type Request struct {
 	Action Action `json:"action"`
 	// Version is an ID from detail.versions[].id. In bulk it is a commit ID, and defaults to Filter.Commit.
 	Version string `json:"version"`
+	// Revisions holds, by ID, the Conflict.Revision that the caller decided on. The request is refused if
+	// one of these conflicts has changed since, because it would supersede a version that nobody saw.
+	Revisions map[string]string `json:"revisions,omitempty"`
+	// ExpectedCount, unless zero, refuses the request if it selects another number of conflicts.
+	ExpectedCount int `json:"expected_count,omitempty"`
 	history.CommitOptions
 }
 
@@ -115,8 +120,11 @@ func resolveSelected(ctx context.Context, target *store.Store, request Request, 
 }
 
 func (r *resolution) resolveConflicts(ctx context.Context, selected []*openConflict) error {
+	if expected := r.request.ExpectedCount; expected != 0 && expected != len(selected) {
+		return history.NewError(history.ErrRefused, "the conflicts have changed since they were listed: %d match, expected %d; list them again", len(selected), expected)
+	}
 	for _, open := range selected {
-		if err := cmp.Or(ctx.Err(), r.checkAction(open)); err != nil {
+		if err := cmp.Or(ctx.Err(), r.checkRevision(open), r.checkAction(open)); err != nil {
 			return err
 		}
 		if err := r.resolveConflict(open); err != nil {
@@ -124,6 +132,18 @@ func (r *resolution) resolveConflicts(ctx context.Context, selected []*openConfl
 		}
 	}
 	return r.checkUniqueHolders(selected)
+}
+
+func (r *resolution) checkRevision(open *openConflict) error {
+	expected, isExpected := r.request.Revisions[open.getID()]
+	if !isExpected {
+		return nil
+	}
+	current, err := r.reader.describe(open)
+	if err == nil && current.computeRevision() != expected {
+		return history.NewError(history.ErrRefused, "conflict %s has changed since it was listed; list it again", open.getID())
+	}
+	return err
 }
 
 func (r *resolution) checkAction(open *openConflict) error {

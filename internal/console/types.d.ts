@@ -81,6 +81,7 @@ interface Version extends Origin {
 
 interface Conflict extends RowName {
   id: string;
+  revision: string;
   kind: string;
   column_name?: string;
   actions: ResolutionAction[];

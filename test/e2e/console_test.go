@@ -150,7 +150,7 @@ func TestConsoleRefusesToResolveAChangedConflict(t *testing.T) {
 	b.saveScreenshot("resolve")
 	clinic.runSQL("UPDATE patients SET phone = '333' WHERE id = 1")
 	b.clickElement("dialog button", "Resolve")
-	b.requireText("dialog [role=alert]", "The conflicts have changed since this page loaded.")
+	b.requireText("dialog [role=alert]", "has changed since it was listed")
 	b.runActions(chromedp.KeyEvent(kb.Escape))
 	b.requireCount("dialog", 0)
 	require.Equal(t, "333", clinic.runSQL("SELECT phone FROM patients WHERE id = 1"))

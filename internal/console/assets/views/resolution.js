@@ -1,14 +1,12 @@
 // The dialogs that resolve one conflict or many.
 
-import { callAPI, recoverFromStatus } from '../api.js';
+import { callAPI } from '../api.js';
 import { createElement } from '../dom.js';
 import { confirmAction, renderMessageField, reportCommit } from '../dialog.js';
 import { formatCount, formatRowName } from '../format.js';
 
 /** @typedef {{action: ResolutionAction, version?: string, label: string, effect: Content}} Resolution */
 /** @typedef {{kind?: string, table?: string, commit?: string}} ConflictFilter */
-
-const stalePageMessage = 'The conflicts have changed since this page loaded. Reload it to see them before deciding.';
 
 /** @type {Resolution[]} */
 export const bulkResolutions = [
@@ -20,13 +18,11 @@ export const bulkResolutions = [
 
 /**
  * @param {Resolution} resolution @param {string} defaultMessage
- * @param {object} target The request's fields that select conflicts.
- * @param {() => Promise<void>} checkTarget Precedes each request, and throws if the page is out of date.
+ * @param {object} target The request's fields that select conflicts, and refuse it if the page is out of date.
  */
-function openDialog({ action, version, label, effect }, defaultMessage, target, checkTarget) {
+function openDialog({ action, version, label, effect }, defaultMessage, target) {
   /** @param {{dry_run?: boolean, message?: string}} options @returns {Promise<ResolutionResult>} */
-  async function sendResolution(options) {
-    await checkTarget();
+  function sendResolution(options) {
     return callAPI('POST', '/conflicts/resolve', { body: { ...target, action, version, ...options } });
   }
 
@@ -52,30 +48,15 @@ function openDialog({ action, version, label, effect }, defaultMessage, target, 
   });
 }
 
-/**
- * Throws if one of `conflicts` differs from its state on the node. A resolution supersedes every version,
- * including one that arrived after the page loaded.
- * @param {Conflict[]} conflicts
- */
-async function checkUnchanged(conflicts) {
-  for (const { id, detail } of conflicts) {
-    const current = await callAPI('GET', `/conflicts/${id}`).catch(recoverFromStatus(404, null));
-    if (JSON.stringify(current?.detail) !== JSON.stringify(detail)) throw new Error(stalePageMessage);
-  }
-}
-
 /** @param {Conflict[]} conflicts @param {Resolution} resolution */
 export function confirmResolution(conflicts, resolution) {
   const [first] = conflicts;
   const hasOneRow = conflicts.length === 1 && first.row_key.length > 0;
   openDialog(resolution, hasOneRow ? `Resolve a conflict in ${formatRowName(first)}` : `Resolve ${formatCount(conflicts.length, 'conflict')}`,
-    { ids: conflicts.map(({ id }) => id) }, () => checkUnchanged(conflicts));
+    { ids: conflicts.map(({ id }) => id), revisions: Object.fromEntries(conflicts.map(({ id, revision }) => [id, revision])) });
 }
 
 /** @param {ConflictFilter} filter @param {number} conflictCount The number that the page showed. @param {Resolution} resolution */
 export function confirmFilteredResolution(filter, conflictCount, resolution) {
-  openDialog(resolution, `Resolve ${formatCount(conflictCount, 'conflict')}`, { ...filter, all: true }, async () => {
-    const listing = await callAPI('GET', '/conflicts', { query: { ...filter, limit: 1 } });
-    if (listing.conflict_count !== conflictCount) throw new Error(stalePageMessage);
-  });
+  openDialog(resolution, `Resolve ${formatCount(conflictCount, 'conflict')}`, { ...filter, all: true, expected_count: conflictCount });
 }
