@@ -185,6 +185,23 @@ func (c *pebbleCursor) close() error {
 	return c.err
 }
 
+// lastSeek remembers a cursor's seek until the cursor moves. A seek steps over every pending deletion up to
+// the next key, so without it ascending seeks into n adjacent deletions would take n² steps.
+type lastSeek struct {
+	key            []byte
+	isSet, isValid bool
+}
+
+func (s *lastSeek) record(key []byte, isValid bool) bool {
+	s.key, s.isSet, s.isValid = append(s.key[:0], key...), true, isValid
+	return isValid
+}
+
+// answers reports whether a seek of key would leave reader where it is.
+func (s *lastSeek) answers(reader cursor, key []byte) bool {
+	return s.isSet && bytes.Compare(s.key, key) <= 0 && (!s.isValid || bytes.Compare(key, reader.getKey()) <= 0)
+}
+
 // overlayCursor reads a lower cursor with pending writes applied on top.
 type overlayCursor struct {
 	lower                cursor
@@ -192,15 +209,20 @@ type overlayCursor struct {
 	runs                 sortedRuns
 	runIndex, entryIndex int
 	isAtUpper            bool
+	lastSeek             lastSeek
 }
 
 func (c *overlayCursor) seek(key []byte) bool {
+	if c.lastSeek.answers(c, key) {
+		return c.lastSeek.isValid
+	}
 	c.isLowerValid = c.lower.seek(key)
 	c.runIndex, c.entryIndex = c.runs.search(key)
-	return c.settle()
+	return c.lastSeek.record(key, c.settle())
 }
 
 func (c *overlayCursor) next() bool {
+	c.lastSeek.isSet = false
 	if c.isAtUpper {
 		c.advanceUpper()
 	} else {
@@ -252,6 +274,7 @@ func (c *overlayCursor) getValue() []byte {
 }
 
 func (c *overlayCursor) lookup(key []byte) []byte {
+	c.lastSeek.isSet = false
 	if value, found := c.runs.lookup(key); found {
 		return value
 	}

@@ -104,14 +104,19 @@ type spillCursor struct {
 	lower                                 cursor
 	upper                                 *spillReader
 	isLowerValid, isUpperValid, isAtUpper bool
+	lastSeek                              lastSeek
 }
 
 func (c *spillCursor) seek(key []byte) bool {
+	if c.lastSeek.answers(c, key) {
+		return c.lastSeek.isValid
+	}
 	c.isLowerValid, c.isUpperValid = c.lower.seek(key), c.upper.seek(key)
-	return c.settle()
+	return c.lastSeek.record(key, c.settle())
 }
 
 func (c *spillCursor) next() bool {
+	c.lastSeek.isSet = false
 	if c.isAtUpper {
 		c.isUpperValid = c.upper.next()
 	} else {
@@ -152,6 +157,7 @@ func (c *spillCursor) getValue() []byte {
 }
 
 func (c *spillCursor) lookup(key []byte) []byte {
+	c.lastSeek.isSet = false
 	if c.upper.seek(key) && bytes.Equal(c.upper.key, key) {
 		return c.upper.value
 	}
