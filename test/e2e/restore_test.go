@@ -1,0 +1,133 @@
+package e2e
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/history"
+)
+
+const noteSchema = "CREATE TABLE notes (id INT AUTO_INCREMENT PRIMARY KEY, body VARCHAR(40))"
+
+// addNote inserts a row with a generated key, and returns the commit.
+func (n testNode) addNote(body string) string {
+	n.t.Helper()
+	return n.commitSQL("INSERT INTO notes (body) VALUES ('" + body + "')")
+}
+
+// replaceDirectory crashes the node, and moves backupDirectory to its data directory.
+func (n testNode) replaceDirectory(backupDirectory string) {
+	n.t.Helper()
+	require.NoError(n.t, n.Kill())
+	require.NoError(n.t, os.RemoveAll(n.Directory))
+	require.NoError(n.t, os.Rename(backupDirectory, n.Directory))
+}
+
+func TestRestoredServerWritesBeforeItMeetsAPeer(t *testing.T) {
+	t.Parallel()
+	for name, isCollected := range map[string]bool{"retained": false, "collected": true} {
+		t.Run(name, func(t *testing.T) {
+			group := startDisconnectedNodes(t, patientSchema+";"+noteSchema, "clinic", "district", "laptop")
+			clinic, district := group[0], group[1]
+			backup := clinic.addNode("backup").Directory
+			clinic.addNote("in the backup")
+			clinic.runCommand("backup", backup)
+			lostCommit := clinic.addNote("after the backup")
+			clinic.runSQL("UPDATE patients SET phone = 'before' WHERE id = 1; DELETE FROM patients WHERE id = 3")
+			district.syncWith(clinic)
+			if isCollected {
+				require.EqualValues(t, 1, district.collectAll().TombstonesCollected)
+			}
+
+			clinic.replaceDirectory(backup)
+			require.NotEqual(t, lostCommit, clinic.start().addNote("after the restore"))
+			clinic.runSQL("UPDATE patients SET phone = 'after' WHERE id IN (1, 3)")
+			group[2].syncWith(clinic)
+			group.syncAll()
+			group.requireRows("SELECT body FROM notes", "in the backup", "after the backup", "after the restore")
+			group.requireRows("SELECT id, phone FROM patients", "1|after", "2|")
+			group.requireConflicts("update patients [1] phone", "delete patients [3]")
+		})
+	}
+}
+
+func TestRestoredServerCatchesUpBeforeItAnswers(t *testing.T) {
+	group := startLargeClinic(t).addMembers("district")
+	clinic, district := group[0], group[1]
+	backup := clinic.addNode("backup").Directory
+	clinic.runCommand("backup", backup)
+	clinic.runSQL("UPDATE patients SET phone = 'after the backup'")
+	district.syncWith(clinic)
+
+	clinic.replaceDirectory(backup)
+	clinic.start(district)
+	group.requireRows("SELECT DISTINCT phone FROM patients", "after the backup")
+	group.requireConflicts()
+}
+
+func TestBothCopiesOfAClonedLaptopWrite(t *testing.T) {
+	group := startDisconnectedNodes(t, patientSchema+";"+noteSchema, "clinic", "laptop")
+	laptop := group[1]
+	laptop.addNote("before the clone")
+	laptop.stop()
+	clone := laptop.copyNode("clone", laptop).start()
+	laptop.start()
+	group = append(group, clone)
+	for _, round := range []string{"1", "2"} {
+		require.NotEqual(t, laptop.addNote("laptop "+round), clone.addNote("clone "+round))
+		group.syncAll()
+	}
+	laptop.runSQL("UPDATE patients SET phone = 'laptop' WHERE id = 1")
+	clone.runSQL("UPDATE patients SET phone = 'clone' WHERE id = 1")
+	clone.syncWith(laptop)
+
+	// Both copies also keep a link to the clinic at the same time.
+	for _, member := range group[1:] {
+		member.stop()
+		member.start(group[0]).addNote(member.Name + " 3")
+	}
+	laptop.requireConverged(group...)
+	group.requireRows("SELECT body FROM notes", "before the clone", "laptop 1", "clone 1", "laptop 2", "clone 2", "laptop 3", "clone 3")
+	group.requireConflicts("update patients [1] phone")
+}
+
+func TestEmptyDiskIsInvitedAgainAndGetsItsCommitsBack(t *testing.T) {
+	group := startDisconnectedNodes(t, noteSchema, "clinic", "laptop", "tablet")
+	clinic, laptop, tablet := group[0], group[1], group[2]
+	laptop.addNote("synced to the clinic")
+	laptop.syncWith(clinic)
+	lostCommit := laptop.addNote("synced to the tablet")
+	laptop.syncWith(tablet)
+
+	require.NoError(t, laptop.Kill())
+	require.NoError(t, os.RemoveAll(laptop.Directory))
+	require.NoError(t, laptop.Enrol(clinic.ctx, clinic.Node, clinic.Node))
+	require.NotEqual(t, lostCommit, laptop.start().addNote("on the new disk"))
+	laptop.syncWith(tablet)
+	group.syncAll()
+	group.requireRows("SELECT body FROM notes", "synced to the clinic", "synced to the tablet", "on the new disk")
+	group.requireConflicts()
+}
+
+func TestVersionVectorsDoNotGrowOverRestarts(t *testing.T) {
+	group := startDisconnectedNodes(t, patientSchema, "clinic", "laptop")
+	clinic, laptop := group[0], group[1]
+	editAfterRestarts := func(restartCount int) (idleSyncBytes int64) {
+		for range restartCount {
+			for _, member := range group {
+				member.killAndStart()
+				member.runSQL("UPDATE patients SET phone = LEFT(UUID(), 20) WHERE id = 1")
+				laptop.syncWith(clinic)
+			}
+		}
+		traffic := laptop.syncWith(clinic)
+		return traffic.BytesSent + traffic.BytesReceived
+	}
+	initialBytes := editAfterRestarts(1)
+	// An entry for each of these 30 epochs would add at least 9 bytes in each direction.
+	require.Less(t, editAfterRestarts(15), initialBytes+100)
+	require.Len(t, runJSON[history.RowHistory](clinic, "history", "patients", "1").Events[0].VersionVector, 2)
+	group.requireConflicts()
+}
