@@ -139,7 +139,7 @@ func (r *resolution) checkRevision(open *openConflict) error {
 	if !isExpected {
 		return nil
 	}
-	current, err := r.reader.describe(open)
+	current, err := r.describe(open)
 	if err == nil && current.computeRevision() != expected {
 		return history.NewError(history.ErrRefused, "conflict %s has changed since it was listed; list it again", open.getID())
 	}
