@@ -41,22 +41,16 @@ func newReturnCommand(global *globalOptions) *cobra.Command {
   meshbench return --fixture fixtures/clinic --runs 3
   meshbench return --fixture fixtures/clinic --link-mbit 2 --round-trip 200ms --cut-every 30s`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return c.runBenchmark(command) },
+		RunE: func(command *cobra.Command, _ []string) error { return c.runWithFixture(command, c.runBenchmark) },
 	}
+	c.addSharedFlags(command)
 	flags, clinic := command.Flags(), &c.specification.Clinic
-	flags.Uint64Var(&clinic.Seed, "seed", 1, "seed of the clinic generator")
-	flags.Float64Var(&clinic.Scale, "scale", 1, "multiplier of the 3,000,000 base rows, from 0.01 to 10")
 	flags.IntVar(&clinic.Backlog, "backlog", 0, "operations that the laptops missed (default 1,000,000, times a scale below 1)")
 	flags.IntVar(&clinic.LaptopBacklog, "laptop-backlog", 0, "operations of each laptop (default 50,000, times a scale below 1)")
 	flags.IntVar(&clinic.LaptopCount, "laptops", 1, "laptops that return at once")
-	flags.IntVar(&c.specification.AuthorCount, "authors", 32, "SQL accounts that write the backlogs")
 	flags.StringVar(&c.specification.WorkloadDirectory, "workload", "", "load this workload directory instead of generating one")
-	flags.StringVar(&c.fixtureDirectory, "fixture", "", "keep the prepared nodes in this directory, and reuse them if they are there")
 	flags.IntVar(&c.runCount, "runs", 1, "timed runs")
-	flags.IntVar(&c.options.CoreCount, "cores", 4, "cores that each node is pinned to, or 0 for no pinning")
 	flags.IntVar(&c.options.LaptopCoreCount, "laptop-cores", 0, "cores of each laptop (default --cores)")
-	flags.IntVar(&c.options.FirstCore, "first-core", 0, "the server's first core; the laptops' cores follow")
-	flags.Float64Var(&c.options.EditRate, "edit-rate", 300, "edits a second on the server")
 	flags.DurationVar(&c.options.Tail, "tail", 5*time.Second, "how long the edits continue after the sync")
 	flags.Float64Var(&c.linkMegabits, "link-mbit", 0, "bandwidth of each laptop's link in Mbit/s, each way")
 	flags.DurationVar(&c.options.Link.RoundTrip, "round-trip", 0, "round-trip time of each laptop's link")
@@ -68,7 +62,20 @@ func newReturnCommand(global *globalOptions) *cobra.Command {
 	return command
 }
 
-func (c *returnCommand) runBenchmark(command *cobra.Command) (err error) {
+// addSharedFlags adds the flags of every command that runs on a fixture.
+func (c *returnCommand) addSharedFlags(command *cobra.Command) {
+	flags, clinic := command.Flags(), &c.specification.Clinic
+	flags.Uint64Var(&clinic.Seed, "seed", 1, "seed of the clinic generator")
+	flags.Float64Var(&clinic.Scale, "scale", 1, "multiplier of the 3,000,000 base rows, from 0.01 to 10")
+	flags.IntVar(&c.specification.AuthorCount, "authors", 32, "SQL accounts that write the backlogs")
+	flags.StringVar(&c.fixtureDirectory, "fixture", "", "keep the prepared nodes in this directory, and reuse them if they are there")
+	flags.IntVar(&c.options.CoreCount, "cores", 4, "cores that each node is pinned to, or 0 for no pinning")
+	flags.IntVar(&c.options.FirstCore, "first-core", 0, "the server's first core; the laptops' cores follow")
+	flags.Float64Var(&c.options.EditRate, "edit-rate", 300, "edits a second on the server")
+}
+
+// runWithFixture calls action with the fixture that the flags name, or with a temporary one.
+func (c *returnCommand) runWithFixture(command *cobra.Command, action func(*cobra.Command, *reconcile.Fixture) error) (err error) {
 	c.options.Binary, c.options.Link.BitsPerSecond = c.binary, c.linkMegabits*1e6
 	if c.fixtureDirectory == "" {
 		if c.fixtureDirectory, err = os.MkdirTemp("", "meshbench"); err != nil {
@@ -80,6 +87,10 @@ func (c *returnCommand) runBenchmark(command *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
+	return action(command, fixture)
+}
+
+func (c *returnCommand) runBenchmark(command *cobra.Command, fixture *reconcile.Fixture) (err error) {
 	var uncut reconcile.Result
 	if c.options.CutInterval > 0 {
 		options := c.options

@@ -35,7 +35,7 @@ func (r *run) checkConflictCounts(ctx context.Context) error {
 
 // checkNodes compares every node with the expectation. A single laptop is checked as the timed sync left
 // it. Several need another sync first, because each may have finished before the others' edits arrived.
-func (r *run) checkNodes(ctx context.Context, edits *editLoad) error {
+func (r *run) checkNodes(ctx context.Context, edits *EditLoad) error {
 	defer logDuration("checked the nodes")()
 	server, laptops := r.nodes[0], r.nodes[1:]
 	syncLaptop := func(ctx context.Context, laptop *cluster.Node) error {
@@ -53,7 +53,7 @@ func (r *run) checkNodes(ctx context.Context, edits *editLoad) error {
 			return err
 		}
 		defer database.Close()
-		return r.fixture.Expectation.Check(ctx, database, edits.listEdits(node == server))
+		return r.fixture.Expectation.Check(ctx, database, edits.ListEdits(node == server))
 	})
 	if err != nil {
 		return err

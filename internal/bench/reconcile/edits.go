@@ -14,7 +14,8 @@ import (
 	"meshdb/internal/bench/workload"
 )
 
-const editConnectionCount = 32
+// EditConnectionCount is the size of the pool that StartEdits needs.
+const EditConnectionCount = 32
 
 // editTarget is a cell that the server's clients edit during the merge.
 type editTarget struct {
@@ -31,8 +32,8 @@ type editSample struct {
 	latency   time.Duration
 }
 
-// editLoad is the open-loop stream of single-row updates on the server.
-type editLoad struct {
+// EditLoad is the open-loop stream of single-row updates on the server.
+type EditLoad struct {
 	targets []*editTarget
 	cancel  context.CancelFunc
 	group   sync.WaitGroup
@@ -42,8 +43,9 @@ type editLoad struct {
 	err     error
 }
 
-func startEdits(ctx context.Context, database *sql.DB, expectation *oracle.Expectation, rate float64) *editLoad {
-	load := &editLoad{}
+// StartEdits makes rate edits a second of the editable rows of expectation, until StopEdits.
+func StartEdits(ctx context.Context, database *sql.DB, expectation *oracle.Expectation, rate float64) *EditLoad {
+	load := &EditLoad{}
 	for _, table := range expectation.Tables {
 		for index := range table.EditableRows {
 			row := &table.EditableRows[index]
@@ -82,15 +84,15 @@ func (t *editTarget) writeValue(ctx context.Context, database *sql.DB, value str
 	return client.WriteRow(ctx, database, statement, arguments...)
 }
 
-// stopEdits waits for the edits in progress, and fails if any edit did.
-func (l *editLoad) stopEdits() error {
+// StopEdits waits for the edits in progress, and fails if any edit did.
+func (l *EditLoad) StopEdits() error {
 	l.cancel()
 	l.group.Wait()
 	return l.err
 }
 
-// summarizeLatency covers the edits that were scheduled from start until end.
-func (l *editLoad) summarizeLatency(start, end time.Time) measure.Latency {
+// SummarizeLatency covers the edits that were scheduled from start until end.
+func (l *EditLoad) SummarizeLatency(start, end time.Time) measure.Latency {
 	var latencies []time.Duration
 	for _, sample := range l.samples {
 		if !sample.scheduled.Before(start) && sample.scheduled.Before(end) {
@@ -100,9 +102,9 @@ func (l *editLoad) summarizeLatency(start, end time.Time) measure.Latency {
 	return measure.SummarizeLatency(latencies)
 }
 
-// listEdits returns what each edited cell may show: its last value on a node that holds every edit, and
+// ListEdits returns what each edited cell may show: its last value on a node that holds every edit, and
 // otherwise any value that it has had.
-func (l *editLoad) listEdits(hasEveryEdit bool) oracle.Edits {
+func (l *EditLoad) ListEdits(hasEveryEdit bool) oracle.Edits {
 	edits := make(oracle.Edits)
 	for _, target := range l.targets {
 		if edits[target.row] = target.values; hasEveryEdit {

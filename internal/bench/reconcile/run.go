@@ -19,8 +19,8 @@ import (
 	"meshdb/internal/cluster"
 )
 
-// warmUpDuration is how long the edits run before the timed part, to open connections.
-const warmUpDuration = time.Second
+// WarmUpDuration is how long the edits run before the timed part, to open connections.
+const WarmUpDuration = time.Second
 
 // Options configures a run.
 type Options struct {
@@ -41,8 +41,8 @@ type Options struct {
 	ProfilePrefix string
 }
 
-// listCores returns the cores of the node at nodeIndex, where the server is 0.
-func (o Options) listCores(nodeIndex int) (cores []int) {
+// ListCores returns the cores of the node at nodeIndex, where the server is 0.
+func (o Options) ListCores(nodeIndex int) (cores []int) {
 	first, count := o.FirstCore, o.CoreCount
 	if nodeIndex > 0 && count > 0 {
 		count = cmp.Or(o.LaptopCoreCount, count)
@@ -66,65 +66,73 @@ type run struct {
 
 // Run times one return on a copy of the fixture, and checks its outcome.
 func (f *Fixture) Run(ctx context.Context, options Options) (Result, error) {
-	directory, err := os.MkdirTemp(f.directory, "run")
-	if err != nil {
-		return Result{}, err
-	}
-	defer os.RemoveAll(directory)
-	nodes, err := cluster.New(cluster.Options{Binary: options.Binary, Directory: directory})
-	if err != nil {
-		return Result{}, err
-	}
-	defer nodes.Close()
 	r := &run{Options: options, fixture: f, result: Result{
 		OperationsUp: f.OperationsUp, OperationsDown: f.OperationsDown,
 		CheckedRows: f.Expectation.CountRows(), CheckedConflicts: f.Expectation.CountConflicts(),
 	}}
-	if err := r.startNodes(ctx, nodes); err != nil {
-		return Result{}, err
-	}
-	edits, err := r.measureUnderLoad(ctx)
-	if err != nil {
-		return Result{}, err
-	}
-	return r.result, r.checkNodes(ctx, edits)
-}
-
-func (r *run) startNodes(ctx context.Context, nodes *cluster.Cluster) error {
-	for _, name := range append([]string{serverName}, r.fixture.LaptopNames...) {
-		node, err := nodes.AddNode(name)
+	err := f.RunOnCopy(ctx, options, func(nodes *cluster.Cluster) error {
+		r.nodes = nodes.ListNodes()
+		edits, err := r.measureUnderLoad(ctx)
 		if err != nil {
 			return err
 		}
-		r.nodes = append(r.nodes, node)
+		return r.checkNodes(ctx, edits)
+	})
+	return r.result, err
+}
+
+// RunOnCopy starts a copy of the fixture, calls action with its idle nodes, of which the first is the
+// server, and deletes the copy.
+func (f *Fixture) RunOnCopy(ctx context.Context, options Options, action func(*cluster.Cluster) error) error {
+	directory, err := os.MkdirTemp(f.directory, "run")
+	if err != nil {
+		return err
 	}
-	return cluster.ForEach(ctx, r.nodes, func(ctx context.Context, node *cluster.Node) error {
-		if err := cluster.CopyDirectory(filepath.Join(r.fixture.directory, node.Name), node.Directory); err != nil {
+	defer os.RemoveAll(directory)
+	nodes, err := cluster.New(cluster.Options{Binary: options.Binary, Directory: directory})
+	if err != nil {
+		return err
+	}
+	defer nodes.Close()
+	if err := f.startNodes(ctx, options, nodes); err != nil {
+		return err
+	}
+	return action(nodes)
+}
+
+func (f *Fixture) startNodes(ctx context.Context, options Options, nodes *cluster.Cluster) error {
+	for _, name := range append([]string{serverName}, f.LaptopNames...) {
+		if _, err := nodes.AddNode(name); err != nil {
 			return err
 		}
-		cores := r.listCores(slices.Index(r.nodes, node))
+	}
+	return cluster.ForEach(ctx, nodes.ListNodes(), func(ctx context.Context, node *cluster.Node) error {
+		if err := cluster.CopyDirectory(filepath.Join(f.directory, node.Name), node.Directory); err != nil {
+			return err
+		}
+		cores := options.ListCores(slices.Index(nodes.ListNodes(), node))
 		if len(cores) > 0 && slices.Max(cores) >= runtime.NumCPU() {
 			return fmt.Errorf("cores %v are not among this machine's %d", cores, runtime.NumCPU())
 		}
-		options := cluster.ServeOptions{CPUs: cores}
-		if r.ProfilePrefix != "" {
-			options.Flags = []string{"--pprof"}
+		serveOptions := cluster.ServeOptions{CPUs: cores}
+		if options.ProfilePrefix != "" {
+			serveOptions.Flags = []string{"--pprof"}
 		}
-		if err := node.Start(ctx, options); err != nil {
+		if err := node.Start(ctx, serveOptions); err != nil {
 			return err
 		}
 		return measure.WaitUntilIdle(ctx, node.GetProcessID())
 	})
 }
 
-func (r *run) measureUnderLoad(ctx context.Context) (*editLoad, error) {
-	database, err := client.Open(r.nodes[0].GetSQLConfig(client.DatabaseName), editConnectionCount)
+func (r *run) measureUnderLoad(ctx context.Context) (*EditLoad, error) {
+	database, err := client.Open(r.nodes[0].GetSQLConfig(client.DatabaseName), EditConnectionCount)
 	if err != nil {
 		return nil, err
 	}
 	defer database.Close()
-	edits := startEdits(ctx, database, r.fixture.Expectation, r.EditRate)
-	err = measure.Sleep(ctx, warmUpDuration)
+	edits := StartEdits(ctx, database, r.fixture.Expectation, r.EditRate)
+	err = measure.Sleep(ctx, WarmUpDuration)
 	var start, end time.Time
 	if err == nil {
 		start, end, err = r.measureSync(ctx)
@@ -135,11 +143,11 @@ func (r *run) measureUnderLoad(ctx context.Context) (*editLoad, error) {
 	if err == nil {
 		err = measure.Sleep(ctx, r.Tail)
 	}
-	if err := errors.Join(err, edits.stopEdits()); err != nil {
+	if err := errors.Join(err, edits.StopEdits()); err != nil {
 		return nil, err
 	}
-	r.result.AcknowledgementDuringSync = edits.summarizeLatency(start, end)
-	r.result.Acknowledgement = edits.summarizeLatency(start, time.Now())
+	r.result.AcknowledgementDuringSync = edits.SummarizeLatency(start, end)
+	r.result.Acknowledgement = edits.SummarizeLatency(start, time.Now())
 	usages, err := r.readUsages()
 	for index, usage := range usages {
 		node := &r.result.Nodes[index]
