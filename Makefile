@@ -3,10 +3,14 @@ export GOFLAGS := -tags=gms_pure_go
 VERSION ?= $(shell git describe --tags --always --dirty)
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64 windows-arm64
 
-.PHONY: build demo test lint release
+.PHONY: build install demo test lint release
 
+# Go uses cgo if it finds a C compiler, and Pebble's block cache is faster with C's allocator.
 build:
-	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+	go build -o bin/ ./cmd/...
+
+install:
+	go install ./cmd/meshdb
 
 demo: build
 	bin/meshdb demo
@@ -20,7 +24,7 @@ lint:
 	golangci-lint run
 	cd internal/console && npm ci --ignore-scripts --no-audit --no-fund && npm run lint
 
-# Writes an archive for each platform, and their checksums, to dist/.
+# Writes an archive for each platform, and their checksums, to dist/. Without cgo, they need no C library.
 release: $(addprefix release-,$(PLATFORMS))
 	cd dist && shasum -a 256 meshdb-$(VERSION)-* > SHA256SUMS
 
