@@ -71,7 +71,7 @@ func (t *Type) fits(v Value) bool {
 		if t.class != classJSON {
 			return false
 		}
-		_, err := parseJSON(v.GetPayload())
+		_, err := ParseJSON(v.GetPayload())
 		return err == nil
 	default:
 		if t.class != classGeometry {

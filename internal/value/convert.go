@@ -63,10 +63,10 @@ func (t *Type) convert(sqlValue any) (any, error) {
 		}
 	}
 	if t.class == classText || t.class == classGeometry || t.class == classJSON {
-		if data, ok := getStringBytes(sqlValue); ok {
+		if data, ok := GetStringBytes(sqlValue); ok {
 			switch {
 			case t.class == classJSON:
-				return parseJSON(data)
+				return ParseJSON(data)
 			case t.class == classText && !utf8.Valid(data):
 				return nil, fmt.Errorf("%w: the text is not valid UTF-8", t.newFitError())
 			case t.class == classGeometry && !isGeometry(data):
@@ -81,7 +81,8 @@ func (t *Type) convert(sqlValue any) (any, error) {
 	return converted, err
 }
 
-func getStringBytes(sqlValue any) ([]byte, bool) {
+// GetStringBytes returns the bytes of a SQL value that is a text or binary string.
+func GetStringBytes(sqlValue any) ([]byte, bool) {
 	if text, ok := sqlValue.(string); ok {
 		return []byte(text), true
 	}
@@ -193,7 +194,7 @@ func (t *Type) Decode(v Value) (any, error) {
 	case t.class == classText && v.isText():
 		return string(v.getText(&storage)), nil
 	case t.class == classJSON && v[0] == TagJSON:
-		return parseJSON(v.GetPayload())
+		return ParseJSON(v.GetPayload())
 	case !t.fits(v):
 		return nil, t.newFitError()
 	}
@@ -248,8 +249,8 @@ func (t *Type) decodeInteger(v Value) any {
 	}
 }
 
-// parseJSON is go-mysql-server's JSON conversion, except that it keeps integers that float64 would round.
-func parseJSON(text []byte) (any, error) {
+// ParseJSON is go-mysql-server's JSON conversion, except that it keeps integers that float64 would round.
+func ParseJSON(text []byte) (any, error) {
 	if !json.Valid(text) {
 		return nil, sql.ErrInvalidJson.New("the text is not one JSON value")
 	}

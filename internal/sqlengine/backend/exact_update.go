@@ -1,6 +1,9 @@
 package backend
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -8,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 // CompareUpdatedColumnsExactly gives the assigned columns of a planned UPDATE a binary collation in the
@@ -18,7 +22,7 @@ func CompareUpdatedColumnsExactly(ctx *sql.Context, update *plan.Update) (_ sql.
 	transform.Inspect(update, func(node sql.Node) bool {
 		if source, ok := node.(*plan.UpdateSource); ok {
 			for _, assignment := range source.UpdateExprs.ExplicitUpdateExprs() {
-				if field, ok := assignment.Children()[0].(*expression.GetField); ok && IsCollated(field.Type(ctx)) {
+				if field, ok := assignment.Children()[0].(*expression.GetField); ok && (IsCollated(field.Type(ctx)) || types.IsJSON(field.Type(ctx))) {
 					columns = append(columns, strings.ToLower(field.Name()))
 				}
 			}
@@ -42,10 +46,24 @@ func IsCollated(sqlType sql.Type) bool {
 // assignedColumns holds lowercase names.
 type assignedColumns []string
 
-// getExactType returns a column's type with the binary collation of its character set, or nil if the
-// column needs no other type.
+// exactJSONType tells apart the integers above 2^53, which go-mysql-server compares as float64.
+type exactJSONType struct{ types.JsonType }
+
+func (exactJSONType) Compare(_ context.Context, left, right any) (int, error) {
+	leftValue, leftErr := jsonType.Encode(left)
+	rightValue, rightErr := jsonType.Encode(right)
+	return bytes.Compare(leftValue, rightValue), errors.Join(leftErr, rightErr)
+}
+
+// getExactType returns a type that compares a column's values by their bytes, or nil if the column needs no
+// other type.
 func (c assignedColumns) getExactType(name string, columnType sql.Type) sql.Type {
-	if !slices.Contains(c, strings.ToLower(name)) || !IsCollated(columnType) {
+	switch {
+	case !slices.Contains(c, strings.ToLower(name)):
+		return nil
+	case types.IsJSON(columnType):
+		return exactJSONType{}
+	case !IsCollated(columnType):
 		return nil
 	}
 	text := columnType.(sql.TypeWithCollation)

@@ -18,6 +18,7 @@ const ruleID analyzer.RuleId = 10_000
 // Simple writes bypass an analyzer's own batches, and run only this global one.
 func init() {
 	analyzer.OnceAfterAll = append(analyzer.OnceAfterAll, analyzer.Rule{Id: ruleID, Apply: checkAssignmentRanges}, analyzer.Rule{Id: ruleID, Apply: correctComparisons})
+	analyzer.OnceAfterAll = append(analyzer.OnceAfterAll, analyzer.Rule{Id: ruleID, Apply: parseJSONExactly})
 	analyzer.OnceAfterAll = slices.Insert(analyzer.OnceAfterAll, 0, analyzer.Rule{Id: ruleID, Apply: indexTriggerLookups})
 }
 

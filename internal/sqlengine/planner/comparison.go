@@ -15,12 +15,13 @@ import (
 )
 
 // GetQueryFlags returns the flags to analyze a statement with. A SELECT of one table takes a shortcut that
-// runs no added rule, so one that needs correctComparisons is marked as having a subquery.
+// runs no added rule, so one that needs correctComparisons or parseJSONExactly is marked as having a subquery.
 func GetQueryFlags(statement sqlparser.Statement) *sql.QueryFlags {
 	flags := new(sql.QueryFlags)
 	if query, ok := statement.(*sqlparser.Select); ok {
 		_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
-			if comparison, ok := node.(*sqlparser.ComparisonExpr); ok && slices.Contains([]string{sqlparser.InStr, sqlparser.NotInStr, sqlparser.NullSafeEqualStr}, comparison.Operator) {
+			comparison, ok := node.(*sqlparser.ComparisonExpr)
+			if ok && slices.Contains([]string{sqlparser.InStr, sqlparser.NotInStr, sqlparser.NullSafeEqualStr}, comparison.Operator) || readsJSONText(node) {
 				flags.Set(sql.QFlagScalarSubquery)
 			}
 			return true, nil

@@ -1,0 +1,171 @@
+package planner
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/value"
+)
+
+const allArguments = -1
+
+// documentArgumentCounts gives, for each function that reads JSON text, the number of leading arguments that
+// are documents.
+var documentArgumentCounts = map[string]int{
+	"json_array_append": 1, "json_array_insert": 1, "json_extract": 1, "json_insert": 1, "json_pretty": 1,
+	"json_remove": 1, "json_replace": 1, "json_set": 1, "json_contains": 2, "json_overlaps": 2,
+	"json_merge_patch": allArguments, "json_merge_preserve": allArguments,
+}
+
+func readsJSONText(node sqlparser.SQLNode) bool {
+	switch node := node.(type) {
+	case *sqlparser.FuncExpr:
+		return documentArgumentCounts[node.Name.Lowered()] != 0
+	case *sqlparser.ConvertExpr:
+		return strings.EqualFold(node.Type.Type, expression.ConvertToJSON)
+	case *sqlparser.BinaryExpr:
+		return node.Operator == sqlparser.JSONExtractOp || node.Operator == sqlparser.JSONUnquoteExtractOp
+	default:
+		return false
+	}
+}
+
+// parseJSONExactly parses JSON text before go-mysql-server does, because it reads every number as a float64
+// and so rounds integers above 2^53.
+func parseJSONExactly(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	return addJSONParsers(ctx, root)
+}
+
+func addJSONParsers(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		node, identity, err := transform.OneNodeExpressions(ctx, node, addOperandParsers)
+		if call, isCall := node.(*plan.Call); isCall && err == nil && call.Procedure != nil {
+			return addArgumentParsers(ctx, call)
+		}
+		insert, isInsert := node.(*plan.InsertInto)
+		if err != nil || !isInsert {
+			return node, identity, err
+		}
+		source, sourceIdentity, err := addJSONParsers(ctx, insert.Source)
+		if err != nil {
+			return nil, identity, err
+		}
+		source, columnIdentity, err := addColumnParsers(ctx, source)
+		return insert.WithSource(source), identity && sourceIdentity && columnIdentity, err
+	})
+}
+
+func addArgumentParsers(ctx *sql.Context, call *plan.Call) (sql.Node, transform.TreeIdentity, error) {
+	arguments := slices.Clone(call.Params)
+	for index, parameter := range call.Procedure.Params {
+		if index < len(arguments) && parameter.Direction == plan.ProcedureParamDirection_In && types.IsJSON(parameter.Type) {
+			arguments[index] = &jsonParser{arguments[index]}
+		}
+	}
+	rewritten, err := call.WithExpressions(ctx, arguments...)
+	return rewritten, transform.NewTree, err
+}
+
+// addColumnParsers handles the projection that gives the source of an INSERT the columns of its table.
+func addColumnParsers(ctx *sql.Context, source sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	if project, ok := source.(*plan.Project); ok {
+		var projections []sql.Expression
+		for position, projection := range project.Projections {
+			if _, isField := projection.(*expression.GetField); isField && types.IsJSON(projection.Type(ctx)) {
+				if projections == nil {
+					projections = slices.Clone(project.Projections)
+				}
+				projections[position] = &jsonParser{projection}
+			}
+		}
+		if projections == nil {
+			return source, transform.SameTree, nil
+		}
+		rewritten, err := project.WithExpressions(ctx, projections...)
+		return rewritten, transform.NewTree, err
+	}
+	trigger, ok := source.(*plan.TriggerExecutor)
+	if !ok {
+		return source, transform.SameTree, nil
+	}
+	input, identity, err := addColumnParsers(ctx, trigger.Left())
+	if err != nil || identity == transform.SameTree {
+		return source, identity, err
+	}
+	rewritten, err := trigger.WithChildren(ctx, input, trigger.Right())
+	return rewritten, identity, err
+}
+
+func addOperandParsers(ctx *sql.Context, candidate sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	switch candidate := candidate.(type) {
+	case *plan.Subquery:
+		query, identity, err := addJSONParsers(ctx, candidate.Query)
+		if err != nil || identity == transform.SameTree {
+			return candidate, identity, err
+		}
+		return candidate.WithQuery(query), identity, nil
+	case *expression.SetField:
+		if types.IsJSON(candidate.LeftChild.Type(ctx)) {
+			return wrapChildren(ctx, candidate, 1, 2)
+		}
+	case *sql.ColumnDefaultValue:
+		if candidate != nil && types.IsJSON(candidate.OutType) {
+			return wrapChildren(ctx, candidate, 0, 1)
+		}
+	case *expression.Convert:
+		if types.IsJSON(candidate.Type(ctx)) {
+			return wrapChildren(ctx, candidate, 0, 1)
+		}
+	case sql.FunctionExpression:
+		if count := documentArgumentCounts[candidate.FunctionName()]; count == allArguments {
+			return wrapChildren(ctx, candidate, 0, len(candidate.Children()))
+		} else if count > 0 {
+			return wrapChildren(ctx, candidate, 0, count)
+		}
+	}
+	return candidate, transform.SameTree, nil
+}
+
+// wrapChildren puts a jsonParser around the children from index start up to end.
+func wrapChildren(ctx *sql.Context, parent sql.Expression, start, end int) (sql.Expression, transform.TreeIdentity, error) {
+	children := slices.Clone(parent.Children())
+	for index := start; index < end; index++ {
+		if _, isWrapped := children[index].(*jsonParser); !isWrapped {
+			children[index] = &jsonParser{children[index]}
+		}
+	}
+	rewritten, err := parent.WithChildren(ctx, children...)
+	return rewritten, transform.NewTree, err
+}
+
+// longDigitRun matches every integer from 2^53 on.
+var longDigitRun = regexp.MustCompile(`\d{16}`)
+
+// jsonParser parses JSON text that can hold a large integer. Any other value, invalid text included, is left
+// to its consumer, which has MySQL's error for it.
+type jsonParser struct{ sql.Expression }
+
+func (p *jsonParser) Children() []sql.Expression { return []sql.Expression{p.Expression} }
+
+func (p *jsonParser) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &jsonParser{children[0]}, nil
+}
+
+func (p *jsonParser) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	operand, err := p.Expression.Eval(ctx, row)
+	if text, isText := value.GetStringBytes(operand); isText && longDigitRun.Match(text) {
+		if document, parseErr := value.ParseJSON(text); parseErr == nil {
+			return document, err
+		}
+	}
+	return operand, err
+}
