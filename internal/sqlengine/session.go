@@ -31,6 +31,8 @@ type Session struct {
 	transaction  *backend.Transaction
 	explicit     explicitTransaction
 	lastCommit   causal.Dot
+	// hasWriteLock is true from LOCK TABLES ... WRITE until UNLOCK TABLES or BEGIN.
+	hasWriteLock bool
 	// isInStatement is true while a statement that is not a CALL runs, so that those of its triggers join it.
 	isInStatement bool
 	// calledDatabase is the database that the running CALL names.

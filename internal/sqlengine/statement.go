@@ -64,6 +64,8 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 	case *sqlparser.CreateUser, *sqlparser.RenameUser, *sqlparser.DropUser, *sqlparser.CreateRole, *sqlparser.DropRole,
 		*sqlparser.GrantPrivilege, *sqlparser.GrantRole, *sqlparser.RevokePrivilege, *sqlparser.RevokeRole:
 		return s.runAccountStatement(ctx, statement, tree)
+	case *sqlparser.LockTables:
+		return s.lockTables(ctx, statement, tree)
 	case *sqlparser.Load:
 		return resultSet{}, errLoadData
 	case *sqlparser.Call:
@@ -142,6 +144,7 @@ func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sql
 	}
 	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
 	result, err := s.startExecution(ctx, statement)
+	s.warnOfWriteLock(ctx)
 	return resultSet{result.columns, cancellableRows{result.rows}}, err
 }
 

@@ -18,6 +18,7 @@ import (
 // explicitTransaction is the state that BEGIN and SAVEPOINT create.
 type explicitTransaction struct {
 	isBegun, isReadOnly bool
+	isReadLock          bool             // begun by LOCK TABLES
 	savepoints          []namedSavepoint // oldest first
 }
 
@@ -63,6 +64,8 @@ func (s *Session) controlTransaction(ctx *sql.Context, tree sqlparser.Statement,
 		err = s.commitImplicitly(ctx)
 	case *sqlparser.Rollback:
 		s.rollback()
+	case *sqlparser.UnlockTables:
+		err = s.unlockTables(ctx)
 	case *sqlparser.Savepoint:
 		s.explicit.savepoints = slices.DeleteFunc(s.explicit.savepoints, func(other namedSavepoint) bool { return strings.EqualFold(other.name, tree.Identifier) })
 		if s.isInTransaction(ctx) {
@@ -83,6 +86,7 @@ func (s *Session) begin(ctx *sql.Context, begin *sqlparser.Begin, text string) e
 	if err := s.commitImplicitly(ctx); err != nil {
 		return err
 	}
+	s.hasWriteLock = false
 	s.explicit = explicitTransaction{isBegun: true, isReadOnly: begin.TransactionCharacteristic == sqlparser.TxReadOnly}
 	// The parser drops WITH CONSISTENT SNAPSHOT.
 	if strings.Contains(strings.ToLower(text), "consistent") {
