@@ -3,10 +3,15 @@ package sqlengine
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
+	"strconv"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"meshdb/internal/expression"
 	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/store"
 )
@@ -19,6 +24,7 @@ type (
 )
 
 // LoadRows inserts records into a table of the session's database as one commit, or changes nothing.
+// Insert triggers run, in the order of the records.
 // Omitted columns get their defaults. Loads of different sessions can run in parallel. An error of
 // records is returned as it is, and that of one record as a *RecordError.
 func (s *Session) LoadRows(ctx context.Context, table string, columns []string, records iter.Seq2[Record, error]) (result store.CommitResult, loadErr error) {
@@ -32,7 +38,14 @@ func (s *Session) LoadRows(ctx context.Context, table string, columns []string, 
 		defer s.rollback()
 		s.transaction.Statement = backend.Statement{}
 		var load *backend.Load
-		if load, loadErr = backend.LoadRows(ctx, table, columns, records); loadErr != nil {
+		if load, loadErr = backend.LoadRows(ctx, table, columns, records); errors.Is(loadErr, backend.ErrHasInsertTrigger) {
+			if result.RowCount, loadErr = s.insertRecords(ctx, table, columns, records); loadErr != nil {
+				return nil
+			}
+			committed, err := s.commit(ctx)
+			result.Commit = committed.Commit
+			return err
+		} else if loadErr != nil {
 			return nil
 		}
 		committed, err := s.commit(ctx)
@@ -44,4 +57,36 @@ func (s *Session) LoadRows(ctx context.Context, table string, columns []string, 
 		return err
 	})
 	return result, errors.Join(err, loadErr)
+}
+
+// insertRecords runs an INSERT, with its triggers, for each record, and leaves the transaction open.
+func (s *Session) insertRecords(ctx *sql.Context, table string, columns []string, records iter.Seq2[Record, error]) (recordCount int, _ error) {
+	names, placeholders := make([]string, len(columns)), make([]string, len(columns))
+	for index, column := range columns {
+		names[index], placeholders[index] = expression.QuoteIdentifier(column), "?"
+	}
+	text := fmt.Sprintf("INSERT INTO %s (%s) VALUES (%s)", expression.QuoteIdentifier(table), strings.Join(names, ", "), strings.Join(placeholders, ", "))
+	insert, _, err := s.parseStatement(ctx, text, false)
+	if err != nil {
+		return 0, err
+	}
+	s.explicit.isBegun, insert.bindings = true, map[string]sqlparser.Expr{}
+	for record, err := range records {
+		if err != nil {
+			return 0, err
+		}
+		for index, field := range record.Fields {
+			var literal sqlparser.Expr = &sqlparser.NullVal{}
+			if !field.IsNull {
+				literal = sqlparser.NewStrVal([]byte(field.Text))
+			}
+			insert.bindings["v"+strconv.Itoa(index+1)] = literal
+		}
+		if _, err := s.runStatement(ctx, insert); err != nil {
+			return 0, &RecordError{Number: record.Number, Err: convertError(err)}
+		}
+		s.transaction.CloseCursors()
+		recordCount++
+	}
+	return recordCount, nil
 }

@@ -44,7 +44,16 @@ func TestFailedLoadNamesRecordAndChangesNothing(t *testing.T) {
 		require.ErrorContains(t, session.load("patients", "id,number,age", "3,c,1", record), expected)
 	}
 	require.ErrorContains(t, session.load("visits", "id,patient_id", "2,1", "3,9"), "line 3: a row of table visits has no parent")
-	session.execute("CREATE TRIGGER noting BEFORE INSERT ON visits FOR EACH ROW SET NEW.note = ''")
-	require.ErrorContains(t, session.load("visits", "id", "2"), "insert trigger noting")
 	session.requireRows("SELECT (SELECT COUNT(*) FROM patients), COUNT(*) FROM visits", "2 1")
+}
+
+func TestLoadRunsInsertTriggersInOneCommit(t *testing.T) {
+	session, _ := newSessionPair(t, `CREATE TABLE t (id INT PRIMARY KEY, note TEXT, code VARBINARY(4), day DATE); CREATE TABLE audit (id INT);
+		CREATE TRIGGER noting BEFORE INSERT ON t FOR EACH ROW SET NEW.note = UPPER(NEW.note);
+		CREATE TRIGGER auditing AFTER INSERT ON t FOR EACH ROW INSERT INTO audit VALUES (NEW.id)`)
+	require.ErrorContains(t, session.load("t", "id", "1", "1"), "line 3: Duplicate entry")
+	session.requireRows("SELECT * FROM audit")
+	require.NoError(t, session.load("t", "id,note,code,day", "1,it's,\xff\x00,2024-02-29", "2,,,"))
+	session.requireRows("SELECT id, note, HEX(code), day FROM t JOIN audit USING (id) ORDER BY id", "1 IT'S FF00 2024-02-29", "2 NULL NULL NULL")
+	session.requireRows("SELECT row_count FROM mesh_commits WHERE id = mesh_last_commit()", "4")
 }

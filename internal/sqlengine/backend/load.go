@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -77,7 +78,7 @@ func LoadRows(ctx *sql.Context, tableName string, columnNames []string, records 
 	if l.source, err = transaction.openForWrite(ctx, branchName); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(l.refuseTriggers(), l.mapColumns(ctx, columnNames)); err != nil {
+	if err := cmp.Or(l.mapColumns(ctx, columnNames), l.refuseTriggers()); err != nil {
 		return nil, err
 	}
 	l.versions = l.source.GetView().NewRowReader(definition.ID)
@@ -95,6 +96,9 @@ func LoadRows(ctx *sql.Context, tableName string, columnNames []string, records 
 	return l, nil
 }
 
+// ErrHasInsertTrigger reports, before any record is read, a table that LoadRows cannot load because it runs no triggers.
+var ErrHasInsertTrigger = errors.New("the table has an insert trigger")
+
 func (l *Load) refuseTriggers() error {
 	definition := l.table.definition
 	for _, object := range l.source.GetCatalog().GetDatabase(definition.DatabaseName).Objects {
@@ -106,7 +110,7 @@ func (l *Load) refuseTriggers() error {
 			return err
 		}
 		if trigger := parsed.(*sqlparser.DDL); trigger.TriggerSpec.Event == sqlparser.InsertStr && strings.EqualFold(trigger.Table.Name.String(), definition.Name) {
-			return fmt.Errorf("table %s has the insert trigger %s, which a bulk load does not run: use INSERT statements, or drop the trigger first", definition.Name, object.Name)
+			return ErrHasInsertTrigger
 		}
 	}
 	return nil
