@@ -81,6 +81,7 @@ type channel struct {
 // greeting is the first frame in each direction.
 type greeting struct {
 	Refusal    string     `json:"refusal,omitempty"`
+	Failure    string     `json:"failure,omitempty"`
 	Admission  *admission `json:"admission,omitempty"`
 	UnixMillis int64      `json:"time,omitempty"`
 	IsOneShot  bool       `json:"one_shot,omitempty"`
@@ -144,7 +145,7 @@ func (c *channel) bufferGreeting(sent greeting) error {
 	return writeFrame(c.writer, encoded)
 }
 
-// readGreeting returns the peer's greeting, or its refusal as an error.
+// readGreeting returns the peer's greeting, or its refusal or failure as an error.
 func (c *channel) readGreeting() (received greeting, err error) {
 	encoded, err := readFrame(c.reader, maxGreetingBytes, nil)
 	if err == nil {
@@ -155,6 +156,9 @@ func (c *channel) readGreeting() (received greeting, err error) {
 	}
 	if received.Refusal != "" {
 		return greeting{}, fmt.Errorf("%w by %s: %.1024q", ErrRefused, c.peer.getLeaf().name, received.Refusal)
+	}
+	if received.Failure != "" {
+		return greeting{}, fmt.Errorf("%s failed; try again later or through another member: %.1024q", c.peer.getLeaf().name, received.Failure)
 	}
 	return received, nil
 }

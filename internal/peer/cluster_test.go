@@ -56,13 +56,13 @@ func (b *logBuffer) String() string {
 }
 
 // newTestNode returns a node with an empty store and no identity.
-func newTestNode(t testing.TB, name string) *testNode {
+func newTestNode(t testing.TB, name string, configure ...func(*store.Options)) *testNode {
 	node := &testNode{t: t, name: name, directory: t.TempDir(), address: "127.0.0.1:0"}
-	node.Node = storetest.NewNode(t, name, func(options *store.Options) {
+	node.Node = storetest.NewNode(t, name, append(configure, func(options *store.Options) {
 		options.Random = nil // several nodes of a test can have one name
 		options.Logger = slog.New(slog.NewTextHandler(&node.log, nil))
 		options.Now = func() time.Time { return time.Now().Add(time.Duration(node.clockOffset.Load())) }
-	})
+	})...)
 	t.Cleanup(func() {
 		if node.stop(); t.Failed() {
 			t.Logf("log of %s:\n%s", name, &node.log)
@@ -72,8 +72,8 @@ func newTestNode(t testing.TB, name string) *testNode {
 }
 
 // createFounder returns the running first node of a new cluster with a table of notes.
-func createFounder(t testing.TB, name string) *testNode {
-	node := newTestNode(t, name)
+func createFounder(t testing.TB, name string, configure ...func(*store.Options)) *testNode {
+	node := newTestNode(t, name, configure...)
 	_, err := CreateCluster(node.directory, name)
 	require.NoError(t, err)
 	node.ChangeSchema("CREATE TABLE notes (id VARCHAR(80) PRIMARY KEY, body LONGTEXT)")

@@ -14,6 +14,9 @@ import (
 // enrolledKeyPrefix, with an enrolment's setting key, holds locally the commit that this node made for it.
 const enrolledKeyPrefix = "peer/enrolled/"
 
+// errNotRecorded reports a valid enrolment that this node could not store.
+var errNotRecorded = errors.New("recording the enrolment")
+
 // admission is what an enrolling node receives.
 type admission struct {
 	Endorsement     []byte       `json:"endorsement"`
@@ -92,7 +95,9 @@ func (n *Network) enrol(opened *channel) error {
 	n.enrolmentMutex.Lock()
 	err := n.recordEnrolment(opened.peer)
 	n.enrolmentMutex.Unlock()
-	if err != nil {
+	if errors.Is(err, errNotRecorded) {
+		return errors.Join(err, opened.sendLastGreeting(greeting{Failure: err.Error()}))
+	} else if err != nil {
 		return opened.refuse(err)
 	}
 	view := n.store.AcquireView()
@@ -126,10 +131,13 @@ func (n *Network) recordEnrolment(accepted *chain) error {
 		return err
 	}
 	dot, err := n.commitSetting(n.lifetime, accepted.getIssuer().name, "Enrol "+leaf.name, getEnrolmentKey(leaf), encodeEnrolment(leaf))
-	if err != nil {
-		return fmt.Errorf("recording the enrolment: %w", err)
+	if err == nil {
+		err = n.store.SetLocal(enrolledKeyPrefix+getEnrolmentKey(leaf), []byte(dot.String()), true)
 	}
-	return n.store.SetLocal(enrolledKeyPrefix+getEnrolmentKey(leaf), []byte(dot.String()), true)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errNotRecorded, err)
+	}
+	return nil
 }
 
 // isFirstCopyPending reports whether this node enrolled a node with leaf's invitation that has not finished

@@ -28,6 +28,7 @@ type errorCode struct {
 
 var sentinelCodes = map[error]errorCode{
 	store.ErrSerialization:       {1213, "40001"},
+	store.ErrDiskFull:            {1021, "HY000"},
 	store.ErrTransactionTooLarge: {1197, "HY000"},
 	ErrClosed:                    {1053, "08S01"},
 	context.Canceled:             {1317, "70100"},
