@@ -5,7 +5,9 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"maps"
+	"math"
 	"net"
+	"strconv"
 	"sync"
 	"time"
 
@@ -109,16 +111,27 @@ func (s *Server) checkCredentials(c *call, credentials LoginRequest) (err error)
 		return err
 	}
 	// Sessions run as clients on localhost, so an account limited to some hosts must admit the caller's too.
-	if host, _, _ := net.SplitHostPort(c.request.RemoteAddr); !c.privileges.AllowsHost(host) {
+	if !c.privileges.AllowsHost(c.getRemoteHost()) {
 		return sqlengine.ErrAccessDenied
 	}
 	return nil
 }
 
+func (c *call) getRemoteHost() string {
+	host, _, _ := net.SplitHostPort(c.request.RemoteAddr)
+	return host
+}
+
 func (s *Server) logIn(c *call, request LoginRequest) (Login, error) {
+	if delay := s.loginLimiter.reserveAttempt(c.getRemoteHost(), time.Now()); delay > 0 {
+		delaySeconds := int(math.Ceil(delay.Seconds()))
+		c.Header().Set("Retry-After", strconv.Itoa(delaySeconds))
+		return Login{}, classTooManyLogins.newError("too many failed logins from %s; try again in %d s", c.getRemoteHost(), delaySeconds)
+	}
 	if err := s.checkCredentials(c, request); err != nil {
 		return Login{}, err
 	}
+	s.loginLimiter.refundAttempt(c.getRemoteHost())
 	response := Login{Account: convertAccount(c.account), Token: rand.Text(), ExpiresAt: time.Now().Add(loginLifetime)}
 	s.logins.addLogin(response.Token, login{credentials: request, expiresAt: response.ExpiresAt})
 	return response, nil

@@ -47,6 +47,7 @@ var (
 	classMethodNotAllowed = errorClass{http.StatusMethodNotAllowed, "method_not_allowed"}
 	classRefused          = errorClass{http.StatusConflict, "refused"}
 	classTooLarge         = errorClass{http.StatusRequestEntityTooLarge, "too_large"}
+	classTooManyLogins    = errorClass{http.StatusTooManyRequests, "too_many_logins"}
 	classInternal         = errorClass{http.StatusInternalServerError, "internal"}
 	classSyncFailed       = errorClass{http.StatusBadGateway, "sync_failed"}
 	classUnavailable      = errorClass{http.StatusServiceUnavailable, "unavailable"}
@@ -96,11 +97,13 @@ func classifyError(err error, fallback errorClass) *Error {
 }
 
 func convertSQLError(sqlError *mysql.SQLError) *Error {
-	const tableAccessDenied, routineAccessDenied = 1142, 1370
+	const diskFull, tableAccessDenied, routineAccessDenied = 1021, 1142, 1370
 	class := classSQL
 	switch sqlError.Num {
 	case mysql.ERAccessDeniedError, mysql.ERDBAccessDenied, mysql.ERSpecifiedAccessDenied, tableAccessDenied, routineAccessDenied:
 		class = classForbidden
+	case diskFull:
+		class = classDiskFull
 	}
 	converted := class.newError("ERROR %d (%s): %s", sqlError.Num, sqlError.State, sqlError.Message)
 	converted.SQLCode = sqlError.Num

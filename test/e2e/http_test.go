@@ -174,6 +174,16 @@ func TestLoginHasItsAccountsPrivileges(t *testing.T) {
 	requireAPIError(t, 401, call("GET", "/status", nil))
 }
 
+func TestFailedLoginsAreLimited(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic").start()
+	status := http.StatusUnauthorized
+	for attempt := 0; attempt < 1000 && status == http.StatusUnauthorized; attempt++ {
+		status, _ = clinic.sendRequest("", "POST", "/api/v1/login", `{"account": "root", "password": "mistyped"}`)
+	}
+	require.Equal(t, http.StatusTooManyRequests, status)
+	require.Equal(t, "clinic", clinic.getStatus().Node, "a token still works")
+}
+
 func TestQueryEndpointLimitsRows(t *testing.T) {
 	clinic := newCluster(t).initNode("clinic").start()
 	var response api.QueryResult
