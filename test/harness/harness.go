@@ -11,11 +11,14 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -39,9 +42,26 @@ func RunWithBinary(m *testing.M, binaryPath *string) {
 	m.Run()
 }
 
+// registerSources lists the binary's source directories, because go test's cache knows only the packages that a
+// test imports and the files that it opens. It records nothing before m.Run, so TestMain cannot do this.
+var registerSources = sync.OnceValue(func() error {
+	const moduleRoot = "../.." // every test package is a directory of test/
+	var errs []error
+	for _, name := range []string{"go.mod", "cmd", "internal"} {
+		errs = append(errs, filepath.WalkDir(filepath.Join(moduleRoot, name), func(_ string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.Name() == "node_modules" {
+				return fs.SkipDir
+			}
+			return err
+		}))
+	}
+	return errors.Join(errs...)
+})
+
 // NewCluster returns an empty cluster and a context that ends after timeout. When the test ends the nodes
 // are killed and, if it failed, their logs are printed.
 func NewCluster(t *testing.T, binaryPath string, timeout time.Duration) (context.Context, *cluster.Cluster) {
+	require.NoError(t, registerSources())
 	nodes, err := cluster.New(cluster.Options{Binary: binaryPath, Directory: t.TempDir()})
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
