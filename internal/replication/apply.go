@@ -184,13 +184,14 @@ func (m *Machine) selectBatch() (selected []*pendingSegment) {
 // shouldAwaitMore reports whether a large response is still filling the batch. An Apply reads most of the
 // store's blocks whether it has 20,000 operations or 300,000, so one that starts early delays the rest.
 func (m *Machine) shouldAwaitMore(selected []*pendingSegment) bool {
-	last := selected[len(selected)-1]
-	hasMore := len(last.request.missing) > 0 || last != last.request.segments[len(last.request.segments)-1]
 	var size batchSize
 	for _, segment := range selected {
 		size.add(segment.size, 1)
+		if segments := segment.request.segments; len(segment.request.missing) == 0 && segment == segments[len(segments)-1] {
+			return false // a complete response waits for no other
+		}
 	}
-	return hasMore && !size.isFull() && m.isolatedCount == 0 && !m.isDue(selected[0].arrivedAt+maxBatchDelay)
+	return !size.isFull() && m.isolatedCount == 0 && !m.isDue(selected[0].arrivedAt+maxBatchDelay)
 }
 
 func (m *Machine) scheduleApply() {

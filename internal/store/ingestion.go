@@ -47,6 +47,8 @@ func (g *ingestion) writeLayer(pool workerPool, writes layer) error {
 	for range tables {
 		g.addPath()
 	}
+	// A worker that waits for its table's fsync uses no core.
+	pool.size += pool.size / 2
 	return pool.run(len(tables), func(index int) error { return g.writeTable(g.paths[first+index], tables[index]) })
 }
 

@@ -99,6 +99,17 @@ func combineRuns(runs ...*run) *run {
 	return combined
 }
 
+// compact stores the run's data in the order of its entries, so that each later pass reads it sequentially.
+func (r *run) compact() {
+	data := make([]byte, 0, len(r.data))
+	for index := range r.entries {
+		moved := &r.entries[index]
+		source := r.data[moved.offset:][:moved.keyLength+uint32(max(0, moved.valueLength))]
+		moved.offset, data = uint32(len(data)), append(data, source...)
+	}
+	r.data = data
+}
+
 // isAtLeast reports whether e's key is not below key, whose sort prefix is given.
 func (r *run) isAtLeast(e entry, prefix uint64, key []byte) bool {
 	if e.prefix != prefix {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"slices"
 
 	"meshdb/internal/commit"
 	"meshdb/internal/merge"
@@ -136,6 +137,8 @@ func foldRows(pool workerPool, base state, tasks []foldTask) (*foldedRows, error
 			sorts = append(sorts, indexSort{changes, ordinal, outputs[start:end]})
 		}
 	}
+	// The longest sorts start first, so that the workers finish together.
+	slices.SortStableFunc(sorts, func(left, right indexSort) int { return len(right.outputs) - len(left.outputs) })
 	err = pool.run(len(sorts), func(index int) error {
 		task := sorts[index]
 		parts := make([]*run, len(task.outputs))
@@ -143,6 +146,9 @@ func foldRows(pool workerPool, base state, tasks []foldTask) (*foldedRows, error
 			parts[part], output.indexChanges[task.ordinal] = output.indexChanges[task.ordinal], nil
 		}
 		task.changes.indexChanges[task.ordinal] = combineRuns(parts...)
+		if len(parts) > 1 {
+			task.changes.indexChanges[task.ordinal].compact()
+		}
 		return nil
 	})
 	if err != nil {
