@@ -111,7 +111,7 @@ func (r resultSet) materialize(ctx *sql.Context) (resultSet, error) {
 func (s *Session) executeInsert(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
 	lastInsertID := &ctx.GetLastQueryInfo().LastInsertId
 	previousID := lastInsertID.Load()
-	result, err := s.startExecution(ctx, statement)
+	result, err := s.startInsert(ctx, statement)
 	if err != nil {
 		return result, err
 	}
