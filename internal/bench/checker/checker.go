@@ -159,9 +159,23 @@ func (c *checker) mustBeFinal(write *record.Operation) bool {
 	if write.Session != "" {
 		return c.mayBeFinal(write)
 	}
-	return write.Outcome == record.Acknowledged && !slices.ContainsFunc(c.diskLosses[write.Node], func(loss *record.Operation) bool {
-		return write.End >= loss.BackupTime && write.Start <= loss.End
-	})
+	return write.Outcome == record.Acknowledged && !c.mayBeDestroyed(write)
+}
+
+// mayBeDestroyed reports whether the recorded disk losses can have destroyed every copy that write's
+// acknowledgement stood for.
+func (c *checker) mayBeDestroyed(write *record.Operation) bool {
+	destroysCopy := func(loss *record.Operation) bool { return write.End >= loss.BackupTime && write.Start <= loss.End }
+	if !slices.ContainsFunc(c.diskLosses[write.Node], destroysCopy) {
+		return false
+	}
+	lostDiskCount := 0
+	for _, losses := range c.diskLosses {
+		if slices.ContainsFunc(losses, destroysCopy) {
+			lostDiskCount++
+		}
+	}
+	return lostDiskCount > write.ReplicaCount
 }
 
 // mayBeFinal reports whether the final state can include a write.

@@ -103,6 +103,15 @@ func TestCheck(t *testing.T) {
 		}, []Promise{Durability}},
 		{"node forgets its edit for a while", func(h *testHistory) { h.addRead("south", record.Counters{}, nil) }, []Promise{Durability}},
 		{"measurement is lost", func(h *testHistory) { h.addOperation(record.Operation{ID: "m", Kind: record.KindMeasure}) }, []Promise{Durability}},
+		{"measurement is lost although a replica survives", func(h *testHistory) {
+			h.addOperation(record.Operation{ID: "m", Node: "south", Kind: record.KindMeasure, ReplicaCount: 1})
+			h.addOperation(record.Operation{ID: "loss", Node: "south", Kind: record.KindDiskLoss})
+		}, []Promise{Durability}},
+		{"measurement is lost with its replica", func(h *testHistory) {
+			h.addOperation(record.Operation{ID: "m", Node: "south", Kind: record.KindMeasure, ReplicaCount: 1})
+			h.addOperation(record.Operation{ID: "loss", Node: "south", Kind: record.KindDiskLoss})
+			h.addOperation(record.Operation{ID: "otherLoss", Node: "east", Kind: record.KindDiskLoss})
+		}, nil},
 		{"row vanishes", func(h *testHistory) {
 			h.final.Patients, h.final.Conflicts[0].Kind = nil, "delete"
 		}, []Promise{Durability}},
@@ -116,6 +125,7 @@ func TestCheck(t *testing.T) {
 		{"node never converges", func(h *testHistory) {
 			h.addOperation(record.Operation{ID: "other", Kind: record.KindFinal, Digest: &record.Digest{CommitSet: "some"}})
 		}, []Promise{Convergence}},
+		{"node has no final state", func(h *testHistory) { h.addRead("absent", record.Counters{}, nil) }, []Promise{Convergence}},
 
 		{"dependency is missing", func(h *testHistory) { h.addRead("east", record.Counters{"w": 1}, nil) }, []Promise{Causality}},
 		{"commit is partly shown", func(h *testHistory) { h.addRead("east", record.Counters{"n": 1}, nil).Snapshot.Mirrors = nil }, []Promise{Causality}},
@@ -144,7 +154,9 @@ func TestCheck(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			history := newTestHistory()
 			test.modify(history)
-			history.addOperation(record.Operation{ID: "final", Node: "north", Kind: record.KindFinal, Digest: &record.Digest{CommitSet: "all"}, State: history.final})
+			for _, node := range []string{"north", "south", "east", "west", ""} {
+				history.addOperation(record.Operation{ID: "final" + node, Node: node, Kind: record.KindFinal, Digest: &record.Digest{CommitSet: "all"}, State: history.final})
+			}
 			report, err := Check(history.operations)
 			require.NoError(t, err)
 			assert.Equal(t, test.expected, report.ListBroken(), "%v", report)

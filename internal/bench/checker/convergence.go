@@ -1,13 +1,22 @@
 package checker
 
-import "meshdb/internal/bench/record"
+import (
+	"maps"
+	"slices"
+
+	"meshdb/internal/bench/record"
+)
 
 // checkConvergence compares the digests that were taken at equal commit sets, and the final states. The
 // latter were read through SQL, so they do not rely on the digests.
 func (c *checker) checkConvergence() {
 	byCommitSet := make(map[string]*record.Operation)
 	var firstFinal *record.Operation
+	hasFinal := make(map[string]bool)
 	for _, operation := range c.operations {
+		if operation.Kind != record.KindFault {
+			hasFinal[operation.Node] = hasFinal[operation.Node] || operation.Kind == record.KindFinal
+		}
 		if operation.Kind == record.KindFinal {
 			c.assertThat(Convergence, operation.Outcome == record.Acknowledged, "%s has no final state: %s", operation.Node, operation.Error)
 		}
@@ -29,5 +38,8 @@ func (c *checker) checkConvergence() {
 		} else {
 			c.assertThat(Convergence, firstFinal.StateHash == operation.StateHash, "%s and %s end with different rows or conflicts in SQL", firstFinal.Node, operation.Node)
 		}
+	}
+	for _, node := range slices.Sorted(maps.Keys(hasFinal)) {
+		c.assertThat(Convergence, hasFinal[node], "%s took requests, but nobody recorded its final state", node)
 	}
 }

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -25,6 +26,12 @@ type PhaseFigures struct {
 	// counts the pairs of probe and node where that did not happen within the phase.
 	Visibility       measure.Latency `json:"visibility"`
 	UnseenProbeCount int             `json:"unseen_probes"`
+	// ServerVisibility is Visibility on the servers alone, which is their lag.
+	ServerVisibility measure.Latency `json:"server_visibility"`
+	// FleetVisibility has a sample for each probe: the time until 99% of the other nodes show it. It omits
+	// the UnspreadProbeCount probes where that did not happen within the phase.
+	FleetVisibility    measure.Latency `json:"fleet_visibility"`
+	UnspreadProbeCount int             `json:"unspread_probes"`
 	// Acknowledgement covers the open-loop edits of PhaseBurst.
 	Acknowledgement measure.Latency `json:"acknowledgement"`
 	Servers         RoleFigures     `json:"servers"`
@@ -43,6 +50,8 @@ type RoleFigures struct {
 	// Megabytes is the resident memory at the end of the phase.
 	Megabytes     float64 `json:"memory_mb"`
 	PeakMegabytes float64 `json:"peak_memory_mb"`
+	// Cores is the CPU time over the elapsed time.
+	Cores float64 `json:"cores"`
 	// MegabytesPerDay extrapolates the bytes sent and received.
 	MegabytesPerDay float64 `json:"traffic_mb_per_day"`
 }
@@ -90,7 +99,7 @@ func (p *PhaseFigures) addOutcomes(operations []*record.Operation) {
 		default:
 			counts.Unanswered++
 		}
-		if kind == record.KindMeasure && operation.End != 0 {
+		if kind == record.KindMeasure && operation.ReplicaCount == 0 && operation.End != 0 {
 			latencies = append(latencies, operation.End.Subtract(operation.Start))
 		}
 	}
@@ -114,6 +123,7 @@ func (p *PhaseFigures) addTraffic(operations []*record.Operation) {
 		role.Megabytes, role.PeakMegabytes = max(role.Megabytes, last.Status.Megabytes), max(role.PeakMegabytes, growth.PeakMegabytes)
 		if days := last.Start.Subtract(first.Start).Hours() / 24; days > 0 {
 			role.MegabytesPerDay = max(role.MegabytesPerDay, float64(growth.BytesSent+growth.BytesReceived)/1e6/days)
+			role.Cores = max(role.Cores, growth.CPUSeconds/last.Start.Subtract(first.Start).Seconds())
 		}
 		p.CommitCount = max(p.CommitCount, growth.CommitCount)
 		fleet.CommitCount += growth.CommitCount
@@ -140,6 +150,7 @@ func sumGrowth(samples []*record.Operation) (growth record.Status) {
 		growth.BytesSent += status.BytesSent - previous.BytesSent
 		growth.BytesReceived += status.BytesReceived - previous.BytesReceived
 		growth.DuplicateCommitsReceived += max(0, status.DuplicateCommitsReceived-previous.DuplicateCommitsReceived)
+		growth.CPUSeconds += max(0, status.CPUSeconds-previous.CPUSeconds)
 		growth.PeakMegabytes = max(growth.PeakMegabytes, status.PeakMegabytes)
 		previous = status
 	}
@@ -158,7 +169,8 @@ func (p *PhaseFigures) addVisibility(operations []*record.Operation) {
 			reads[operation.Node] = []*record.Operation{}
 		}
 	}
-	var latencies []time.Duration
+	var latencies, serverLatencies []time.Duration
+	byProbe := make(map[*record.Operation][]time.Duration)
 	for node, reads := range reads {
 		for prober, unseen := range probes {
 			if prober == node {
@@ -166,13 +178,32 @@ func (p *PhaseFigures) addVisibility(operations []*record.Operation) {
 			}
 			for _, read := range reads {
 				for ; len(unseen) > 0 && unseen[0].Start <= read.Probes[prober]; unseen = unseen[1:] {
-					latencies = append(latencies, max(0, read.End.Subtract(unseen[0].End)))
+					latency := max(0, read.End.Subtract(unseen[0].End))
+					latencies, byProbe[unseen[0]] = append(latencies, latency), append(byProbe[unseen[0]], latency)
+					if isServer(node) {
+						serverLatencies = append(serverLatencies, latency)
+					}
 				}
 			}
 			p.UnseenProbeCount += len(unseen)
 		}
 	}
-	p.Visibility = measure.SummarizeLatency(latencies)
+	p.Visibility, p.ServerVisibility = measure.SummarizeLatency(latencies), measure.SummarizeLatency(serverLatencies)
+	p.addFleetVisibility(slices.Concat(slices.Collect(maps.Values(probes))...), byProbe, len(reads)-1)
+}
+
+func (p *PhaseFigures) addFleetVisibility(probes []*record.Operation, byProbe map[*record.Operation][]time.Duration, readerCount int) {
+	requiredCount := max(1, readerCount-readerCount/100)
+	var latencies []time.Duration
+	for _, probe := range probes {
+		if len(byProbe[probe]) < requiredCount {
+			p.UnspreadProbeCount++
+			continue
+		}
+		slices.Sort(byProbe[probe])
+		latencies = append(latencies, byProbe[probe][requiredCount-1])
+	}
+	p.FleetVisibility = measure.SummarizeLatency(latencies)
 }
 
 func (f Figures) String() string {
@@ -188,6 +219,8 @@ func (f Figures) String() string {
 			fmt.Fprintf(&text, "  ok/failed/unanswered  %s\n", strings.Join(outcomes, ", "))
 			fmt.Fprintf(&text, "  traffic               %.3f crossings per commit, %.0f bytes per node per commit\n", p.CrossingsPerCommit, p.BytesPerNodePerCommit)
 			fmt.Fprintf(&text, "  visibility            %v, %d unseen\n", p.Visibility, p.UnseenProbeCount)
+			fmt.Fprintf(&text, "    on servers          %v\n", p.ServerVisibility)
+			fmt.Fprintf(&text, "    on 99%% of nodes     %v, %d never\n", p.FleetVisibility, p.UnspreadProbeCount)
 		}
 		if p.Acknowledgement.Count > 0 {
 			fmt.Fprintf(&text, "  acknowledgement       %v\n", p.Acknowledgement)
@@ -198,5 +231,5 @@ func (f Figures) String() string {
 }
 
 func (r RoleFigures) String() string {
-	return fmt.Sprintf("memory %.0f MB (peak %.0f MB), traffic %.2f MB a day", r.Megabytes, r.PeakMegabytes, r.MegabytesPerDay)
+	return fmt.Sprintf("memory %.0f MB (peak %.0f MB), %.2f cores, traffic %.2f MB a day", r.Megabytes, r.PeakMegabytes, r.Cores, r.MegabytesPerDay)
 }

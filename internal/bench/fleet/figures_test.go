@@ -32,4 +32,7 @@ func TestComputeFigures(t *testing.T) {
 	assert.InDelta(t, 50, figures[0].BytesPerNodePerCommit, 1e-9)
 	assert.Equal(t, measure.Latency{Count: 2, P50: 5, P99: 7, Maximum: 7}, figures[0].Visibility)
 	assert.Equal(t, 1, figures[0].UnseenProbeCount)
+	assert.Zero(t, figures[0].ServerVisibility)
+	assert.Equal(t, figures[0].Visibility, figures[0].FleetVisibility)
+	assert.Equal(t, 1, figures[0].UnspreadProbeCount)
 }

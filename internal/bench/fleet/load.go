@@ -7,6 +7,7 @@ import (
 	"hash/fnv"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -32,6 +33,8 @@ const (
 const (
 	laptopRateShare      = 0.2
 	maintenanceRateShare = 0.1
+	// replicaCount lets a run with two lost disks still demand every edit that waited for replicas.
+	replicaCount = 2
 	// quietShare is the part of each digest interval without writes, which lets commit sets become equal.
 	quietShare = 0.15
 	// settleDuration is how long probes are still read after the last write.
@@ -128,6 +131,7 @@ func (d *driver) runPhase(ctx context.Context, duration time.Duration, options L
 	if d.phase == PhaseMixed {
 		maintenanceActor := d.newActor(options, "maintenance")
 		startWriter(maintenanceActor.getDelaySource(options.Rate*maintenanceRateShare), maintenanceActor.runMaintenance)
+		startWriter(d.newActor(options, "replicas").getDelaySource(options.Rate*maintenanceRateShare), d.insertReplicatedMeasurement)
 		repeatAction(ctx, func() time.Duration { return getTimeUntilDigest(options) }, d.recordDigest)
 	}
 }
@@ -168,6 +172,26 @@ func (d *driver) insertMeasurements(ctx context.Context, rate float64) {
 	measure.RunOpenLoop(ctx, rate, func(_ int, scheduled time.Time) {
 		operation := d.newOperation(record.KindMeasure)
 		operation.Start = record.Time(scheduled.UnixMicro())
-		d.executeStatement(ctx, operation, "INSERT INTO measurements VALUES (?, ?, ?, NOW())", operation.ID, 1+rand.IntN(patientCount), float64(rand.IntN(5000))/10)
+		d.insertMeasurement(ctx, operation)
 	})
+}
+
+func (d *driver) insertMeasurement(ctx context.Context, operation *record.Operation) {
+	d.executeStatement(ctx, operation, "INSERT INTO measurements VALUES (?, ?, ?, NOW())", operation.ID, 1+rand.IntN(patientCount), float64(rand.IntN(5000))/10)
+}
+
+// insertReplicatedMeasurement uses a pool of its own, whose connections wait for replicaCount other nodes.
+func (d *driver) insertReplicatedMeasurement(ctx context.Context) {
+	endpoint := d.Endpoint
+	endpoint.SQL = endpoint.SQL.Clone()
+	endpoint.SQL.Params = map[string]string{"mesh_min_replicas": strconv.Itoa(replicaCount)}
+	replicated, err := newDriver(endpoint, d.recorder, d.phase)
+	operation := d.newOperation(record.KindMeasure)
+	operation.ReplicaCount = replicaCount
+	if err != nil {
+		d.recorder.RecordResponse(operation, record.Failed, err)
+		return
+	}
+	defer replicated.database.Close()
+	replicated.insertMeasurement(ctx, operation)
 }

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"strconv"
@@ -71,6 +72,9 @@ func (d *driver) recordFinalState(ctx context.Context, isFull bool) {
 	if err == nil {
 		operation.State, operation.StateHash, err = readState(ctx, d.database)
 	}
+	if err == nil {
+		err = d.verifyStore(ctx)
+	}
 	if !isFull {
 		operation.State = nil
 	}
@@ -78,6 +82,16 @@ func (d *driver) recordFinalState(ctx context.Context, isFull bool) {
 		outcome = record.Failed
 	}
 	d.recorder.RecordResponse(operation, outcome, err)
+}
+
+// verifyStore fails if the node's indexes, conflicts or hash chains differ from their recomputation.
+func (d *driver) verifyStore(ctx context.Context) error {
+	var response struct{ Problems []any }
+	err := d.HTTP.Call(ctx, http.MethodPost, "/verify", struct{}{}, &response)
+	if err == nil && len(response.Problems) > 0 {
+		return fmt.Errorf("verify found %d problems, the first being %v", len(response.Problems), response.Problems[0])
+	}
+	return err
 }
 
 // RecordFinalStates records the state of each node, in full for the first if includesState. The caller has

@@ -92,6 +92,8 @@ type Operation struct {
 	Column     string `json:"column,omitempty"`
 	Target     string `json:"target,omitempty"`
 	BackupTime Time   `json:"backup_time,omitempty"`
+	// ReplicaCount is the number of other nodes that had to hold the commit before its acknowledgement.
+	ReplicaCount int `json:"replica_count,omitempty"`
 	// IsOnBranch says that the transaction ran on a branch. Its outcome is that of the branch's merge.
 	IsOnBranch bool `json:"on_branch,omitempty"`
 
