@@ -65,8 +65,18 @@ type cursor interface {
 	close() error
 }
 
-func (s state) newCursor(target space) cursor {
-	var result cursor = newPebbleCursor(s.snapshot, target)
+func (s state) newCursor(target space) cursor { return s.newPrefixCursor(target, nil) }
+
+// newPrefixCursor returns a cursor whose keys are valid only while they start with prefix. A seek that
+// finds none stops there, and does not step over all of Pebble's later tombstones.
+func (s state) newPrefixCursor(target space, prefix []byte) cursor {
+	stored := newPebbleCursor(s.snapshot, target)
+	for length := len(prefix); length > 0 && stored.keys.Upper == nil; length-- {
+		if last := prefix[length-1]; last < 0xff {
+			stored.keys.Upper = append(slices.Clone(prefix[:length-1]), last+1)
+		}
+	}
+	var result cursor = stored
 	if writes := s.spilled.newReader(target); writes != nil {
 		result = &spillCursor{lower: result, upper: writes}
 	}
@@ -80,7 +90,7 @@ func (s state) newCursor(target space) cursor {
 
 // scanPrefix calls visit for each key that starts with prefix, until visit returns an error.
 func (s state) scanPrefix(target space, prefix []byte, visit func(key, value []byte) error) (err error) {
-	reader := s.newCursor(target)
+	reader := s.newPrefixCursor(target, prefix)
 	defer closeCursor(reader, &err)
 	for valid := reader.seek(prefix); valid && bytes.HasPrefix(reader.getKey(), prefix); valid = reader.next() {
 		if err := visit(reader.getKey(), reader.getValue()); err != nil {

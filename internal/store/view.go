@@ -186,7 +186,7 @@ func (v *View) ScanRows(table commit.TableID, visit func(key []byte, row *merge.
 // FindRows calls visit with the key of each shown row whose entry in index starts with the key
 // components in prefix, until visit returns an error. The key is valid during the call.
 func (v *View) FindRows(table *schema.Table, index *schema.Index, prefix []byte, visit func(rowKey []byte) error) (err error) {
-	reader := newIndexReader(v.state, table, index, 0)
+	reader := indexReader{cursor: v.state.newPrefixCursor(getIndexSpace(table, index), prefix), table: table, index: index}
 	defer closeCursor(reader.cursor, &err)
 	for rowKey := range reader.findRows(prefix) {
 		if err := visit(rowKey); err != nil {

@@ -105,3 +105,21 @@ func TestResolutionIsRefusedIfItsConflictsHaveChanged(t *testing.T) {
 	north.requireResponse(200, "POST", "/conflicts/"+id+"/resolve", readRequest())
 	group[:1].requireConflicts()
 }
+
+// Each restore looks for its parent among index entries that are all deleted.
+func TestLargeDeletionIsRestoredInBulk(t *testing.T) {
+	const rowCount = 30_000
+	group := startDisconnectedNodes(t, `CREATE TABLE patients (id INT PRIMARY KEY, chart INT UNIQUE);
+		CREATE TABLE visits (id INT PRIMARY KEY, chart INT, note VARCHAR(10), FOREIGN KEY (chart) REFERENCES patients (chart) ON DELETE CASCADE)`, "clinic", "laptop")
+	clinic, laptop := group[0], group[1]
+	clinic.importRows("patients", "id,chart", formatRange("%[1]d,%[1]d", 0, rowCount))
+	clinic.importRows("visits", "id,chart", formatRange("%[1]d,%[1]d", 0, rowCount))
+	group.syncAll()
+	clinic.runSQL("DELETE FROM patients")
+	laptop.runSQL("UPDATE visits SET note = 'laptop'")
+	group.syncAll()
+	laptop.runCommand("resolve", "--kind", "delete", "restore")
+	group.syncAll()
+	group.requireRows("SELECT patients.id, note FROM patients JOIN visits USING (chart)", formatRange("%d|laptop", 0, rowCount)...)
+	group.requireConflicts()
+}
