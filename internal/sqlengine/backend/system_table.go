@@ -1,7 +1,7 @@
 package backend
 
 import (
-	"encoding/json"
+	"context"
 	"errors"
 	"io"
 	"iter"
@@ -105,19 +105,27 @@ func readConflicts(ctx *sql.Context, view *store.View, branchName string, id *st
 		if open.Column != "" {
 			column = open.Column
 		}
-		key, keyErr := decodeJSON(open.Key)
-		detail, detailErr := decodeJSON(open.Detail)
-		return sql.Row{open.ID, open.Kind, open.Table, key, column, detail}, errors.Join(keyErr, detailErr)
+		key, err := value.ParseJSON(open.Key)
+		return sql.Row{open.ID, open.Kind, open.Table, key, column, lazyJSON(open.Detail)}, err
 	})
 }
 
-// decodeJSON keeps 64-bit integers exact, which go-mysql-server's own conversion does not.
-func decodeJSON(text json.RawMessage) (any, error) {
-	encoded, err := jsonType.Encode(string(text))
+// lazyJSON is a document that is parsed only if a query looks inside it; a client receives its text. Unlike
+// types.LazyJSONDocument it keeps 64-bit integers exact.
+type lazyJSON string
+
+var _ types.JSONBytes = lazyJSON("")
+
+func (j lazyJSON) Clone(context.Context) sql.JSONWrapper { return j }
+
+func (j lazyJSON) GetBytes(context.Context) ([]byte, error) { return []byte(j), nil }
+
+func (j lazyJSON) ToInterface(context.Context) (any, error) {
+	document, err := value.ParseJSON([]byte(j))
 	if err != nil {
 		return nil, err
 	}
-	return jsonType.Decode(encoded)
+	return document.(types.JSONDocument).Val, nil
 }
 
 // systemTable is a system table of one database. It shows the snapshot of that database's store.
