@@ -56,8 +56,8 @@ causes that its source shows: `CONVERT_TZ` and `STR_TO_DATE` read the local time
 with today's date. A new session copies the global variables, so the evaluating session overrides those that expressions read.
 `REGEXP` keeps match state in the expression node, so goroutines take instances from a pool.
 
-Two gaps remain. A build without the `gms_pure_go` tag evaluates `REGEXP` with ICU, and could disagree on unusual
-patterns. Go leaves the conversion of an out-of-range float to an integer to the processor.
+A build without the `gms_pure_go` tag evaluates `REGEXP` with ICU, and could disagree on unusual patterns, so it
+refuses to start. One gap remains: Go leaves the conversion of an out-of-range float to an integer to the processor.
 
 Evaluating through the engine costs about a microsecond, mostly in boxing and type conversion. A second evaluator for
 common shapes would be faster, but would have to agree with the engine in every corner. Caching results by input bytes
