@@ -31,7 +31,7 @@ func (s *State) findConflicts() {
 
 // isMissedBy reports whether version is data that the author of drop did not have. A deletion or a NULL holds none.
 func (v Version) isMissedBy(drop *schema.Drop) bool {
-	return !drop.Seen.Covers(v.ID.Dot) && !IsDeletion(v.Write) && !v.Write.Value.IsNull()
+	return !drop.Seen.Covers(v.ID.Dot) && !IsDeletion(v.Write) && !v.Value.IsNull()
 }
 
 func (s *State) findDropConflicts(table *schema.Table, id RowID, row Row) {
