@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/operator"
 )
 
 // nodeInterceptor sees each plan node just before go-mysql-server executes it, including those in
@@ -24,12 +25,10 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 		rows, err := s.engine.executor.Analyzer.ExecBuilder.Build(ctx, node, row)
 		return &bufferedRows{RowIter: rows}, err
 	}
+	if rows, err := operator.Build(ctx, s.engine.executor.Analyzer.ExecBuilder, node, row); rows != nil || err != nil {
+		return rows, err
+	}
 	switch node := node.(type) {
-	case *plan.GroupBy:
-		if len(node.GroupByExprs) > 0 {
-			input, err := s.engine.executor.Analyzer.ExecBuilder.Build(ctx, node.Child, row)
-			return &groupingIterator{node: node, input: input}, err
-		}
 	case *plan.Into:
 		if node.Outfile != "" || node.Dumpfile != "" {
 			return nil, backend.NewUnsupportedError("SELECT ... INTO a file", "use meshdb export")

@@ -13,6 +13,8 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sqlengine/planner"
 )
 
 // protocolHandler runs the commands of MySQL clients in sessions.
@@ -187,6 +189,7 @@ func convertParameters(parameters map[string]*query.BindVariable) (map[string]sq
 		if bindings[name], err = sqlparser.ExprFromValue(converted); err != nil {
 			return nil, err
 		}
+		bindings[name] = planner.ProtectLiteral(bindings[name])
 	}
 	return bindings, nil
 }

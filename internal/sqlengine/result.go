@@ -42,7 +42,7 @@ func (s *Session) sendResult(ctx *sql.Context, statement parsedStatement, send f
 // sendFullBatches returns the last batch without sending it.
 func (r resultSet) sendFullBatches(ctx *sql.Context, send func(*sqltypes.Result) error) (*sqltypes.Result, error) {
 	batch, byteCount := &sqltypes.Result{Fields: describeColumns(ctx, r.columns)}, 0
-	for {
+	for isFirstBatch := true; ; {
 		row, err := r.rows.Next(ctx)
 		if errors.Is(err, io.EOF) {
 			return batch, nil
@@ -57,10 +57,14 @@ func (r resultSet) sendFullBatches(ctx *sql.Context, send func(*sqltypes.Result)
 		}
 		values := make([]sqltypes.Value, len(r.columns))
 		for i, column := range r.columns {
+			if _, isDecimal := row[i].(*apd.Decimal); isDecimal && isFirstBatch && batch.Fields[i].Type == sqltypes.Float64 {
+				declareDecimal(batch, i)
+			}
 			if row[i] != nil {
 				if values[i], err = formatValue(ctx, column.Type, row[i]); err != nil {
 					return nil, err
 				}
+				values[i] = sqltypes.MakeTrusted(batch.Fields[i].Type, values[i].Raw())
 			}
 			byteCount += values[i].Len() + valueOverheadBytes
 		}
@@ -68,7 +72,18 @@ func (r resultSet) sendFullBatches(ctx *sql.Context, send func(*sqltypes.Result)
 			if err := send(batch); err != nil {
 				return nil, err
 			}
-			batch, byteCount = &sqltypes.Result{Fields: batch.Fields}, 0
+			batch, byteCount, isFirstBatch = &sqltypes.Result{Fields: batch.Fields}, 0, false
+		}
+	}
+}
+
+// declareDecimal makes a DOUBLE column of an unsent batch a DECIMAL, as an exact SUM or AVG is in MySQL. A
+// client would round it otherwise.
+func declareDecimal(batch *sqltypes.Result, column int) {
+	batch.Fields[column].Type = sqltypes.Decimal
+	for _, values := range batch.Rows {
+		if !values[column].IsNull() {
+			values[column] = sqltypes.MakeTrusted(sqltypes.Decimal, values[column].Raw())
 		}
 	}
 }

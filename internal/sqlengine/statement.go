@@ -9,10 +9,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/sqlengine/backend"
-	"meshdb/internal/sqlengine/planner"
 	"meshdb/internal/store"
 )
 
@@ -87,8 +87,7 @@ func (s *Session) startExecution(ctx *sql.Context, statement parsedStatement) (r
 		ctx.PrepareQuery(statement.text, statement.tree)
 		defer ctx.UnprepareQuery(statement.text)
 	}
-	flags := planner.GetQueryFlags(statement.getExecutedTree(ctx))
-	columns, rows, _, err := s.engine.executor.QueryWithBindings(ctx.WithQuery(statement.text), statement.text, statement.tree, statement.bindings, flags)
+	columns, rows, _, err := s.engine.executor.QueryWithBindings(ctx.WithQuery(statement.text), statement.text, statement.tree, statement.bindings, nil)
 	return resultSet{columns, rows}, err
 }
 
@@ -131,10 +130,20 @@ func (s *Session) executeInsert(ctx *sql.Context, statement parsedStatement) (re
 	}
 	if len(rows) == 1 && types.IsOkResult(rows[0]) {
 		summary := rows[0][0].(types.OkResult)
-		summary.InsertID = reportedID
+		summary.InsertID, summary.RowsAffected = reportedID, countAffectedRows(ctx, s.transaction.Statement.RowCounts)
 		rows[0][0] = summary
 	}
 	return resultSet{result.columns, sql.RowsToRowIter(rows...)}, nil
+}
+
+// countAffectedRows follows MySQL. go-mysql-server counts at most one deletion for each row of a REPLACE, and
+// no update that the column's collation ignores.
+func countAffectedRows(ctx *sql.Context, counts backend.RowCounts) uint64 {
+	total := counts.Inserted + counts.Deleted + 2*counts.Changed
+	if ctx.Client().Capabilities&mysql.CapabilityClientFoundRows != 0 {
+		total += counts.Unchanged
+	}
+	return total
 }
 
 func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sqlparser.Statement) (resultSet, error) {

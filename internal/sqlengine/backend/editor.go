@@ -78,7 +78,7 @@ func (e *editor) Update(ctx *sql.Context, oldRow, newRow sql.Row) error {
 func (e *editor) writeRow(ctx *sql.Context, writer rowWriter, before, after []value.Value) error {
 	err := writer.writeRow(e.table.definition, before, after)
 	if err == nil {
-		getTransaction(ctx).Statement.recordWrite(e.table.definition, after)
+		getTransaction(ctx).Statement.recordWrite(e.table.definition, before, after)
 	}
 	return err
 }
@@ -88,6 +88,7 @@ func (e *editor) Delete(ctx *sql.Context, row sql.Row) error {
 	if before == nil {
 		return err
 	}
+	getTransaction(ctx).Statement.recordWrite(e.table.definition, before, nil)
 	return writer.deleteRow(e.table.definition, before)
 }
 

@@ -31,6 +31,8 @@ func getLookupType(columnType sql.Type) sql.Type {
 		return types.InternalDecimalType
 	case types.IsTime(columnType):
 		return types.DatetimeMaxPrecision
+	case types.IsText(columnType):
+		return columnType.Promote()
 	default:
 		return columnType
 	}

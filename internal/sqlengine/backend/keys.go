@@ -125,13 +125,25 @@ type InsertIDs struct {
 	lastGenerated               uint64 // its row may turn out to be a duplicate
 }
 
-func (s *Statement) recordWrite(table *schema.Table, values []value.Value) {
+// recordWrite takes nil as before for an insert, and as after for a deletion.
+func (s *Statement) recordWrite(table *schema.Table, before, after []value.Value) {
 	if !strings.EqualFold(s.InsertedTable, table.Name) {
 		return
 	}
-	if position := findAutoIncrementPosition(table); position >= 0 && values[position][0] == value.TagInteger {
+	switch {
+	case after == nil:
+		s.RowCounts.Deleted++
+		return
+	case before == nil:
+		s.RowCounts.Inserted++
+	case slices.EqualFunc(before, after, slices.Equal):
+		s.RowCounts.Unchanged++
+	default:
+		s.RowCounts.Changed++
+	}
+	if position := findAutoIncrementPosition(table); position >= 0 && after[position][0] == value.TagInteger {
 		ids := &s.InsertIDs
-		if ids.LastWritten = uint64(values[position].GetInteger()); ids.FirstGenerated == 0 && ids.LastWritten == ids.lastGenerated {
+		if ids.LastWritten = uint64(after[position].GetInteger()); ids.FirstGenerated == 0 && ids.LastWritten == ids.lastGenerated {
 			ids.FirstGenerated = ids.LastWritten
 		}
 	}

@@ -48,10 +48,14 @@ type Statement struct {
 	Lock         LockMode
 	LockedBranch *string
 
-	// InsertedTable is the table that an INSERT names. The backend records its InsertIDs.
+	// InsertedTable is the table that an INSERT names. The backend records its InsertIDs and RowCounts.
 	InsertedTable string
 	InsertIDs     InsertIDs
+	RowCounts     RowCounts
 }
+
+// RowCounts counts the writes of an INSERT or REPLACE to the table that it names.
+type RowCounts struct{ Inserted, Changed, Unchanged, Deleted uint64 }
 
 // LockRequiredError asks the caller to run the statement again with Statement.LockedBranch set.
 type LockRequiredError struct{ BranchName string }

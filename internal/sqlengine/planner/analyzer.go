@@ -17,14 +17,17 @@ const ruleID analyzer.RuleId = 10_000
 
 // Simple writes bypass an analyzer's own batches, and run only this global one.
 func init() {
-	analyzer.OnceAfterAll = append(analyzer.OnceAfterAll, analyzer.Rule{Id: ruleID, Apply: checkAssignmentRanges}, analyzer.Rule{Id: ruleID, Apply: correctComparisons})
-	analyzer.OnceAfterAll = append(analyzer.OnceAfterAll, analyzer.Rule{Id: ruleID, Apply: parseJSONExactly})
-	analyzer.OnceAfterAll = slices.Insert(analyzer.OnceAfterAll, 0, analyzer.Rule{Id: ruleID, Apply: indexTriggerLookups})
+	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, analyzer.Rule{Id: ruleID, Apply: alignOperands})
+	analyzer.OnceAfterAll = append(analyzer.OnceAfterAll, analyzer.Rule{Id: ruleID, Apply: checkAssignmentRanges}, analyzer.Rule{Id: ruleID, Apply: parseJSONExactly})
+	analyzer.OnceAfterAll = slices.Insert(analyzer.OnceAfterAll, 0, analyzer.Rule{Id: ruleID, Apply: indexTriggerLookups}, analyzer.Rule{Id: ruleID, Apply: deleteRowsOnce})
 }
 
 // NewAnalyzer returns the analyzer for the databases of provider.
 func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
-	created := analyzer.NewBuilder(provider).AddOverrides(sql.EngineOverrides{CostedIndexScanExpressionFilter: triggerConditionFilter{}}).Build()
+	created := analyzer.NewBuilder(provider).AddOverrides(sql.EngineOverrides{
+		Builder:                         sql.BuilderOverrides{Parser: protectingParser{sql.NewMysqlParser()}},
+		CostedIndexScanExpressionFilter: triggerConditionFilter{},
+	}).Build()
 	created.Coster = coster{}
 	created.Catalog.StatsProvider = noStatistics{memory.NewStatsProv()}
 	for _, batch := range created.Batches {
@@ -35,8 +38,11 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			batch.Rules = slices.Concat([]analyzer.Rule{{Id: ruleID, Apply: protectNotIn}}, batch.Rules)
 			wrapRule(batch, "unnestInSubqueries", extendToDelete)
 		case "once-after":
+			batch.Rules = slices.Concat([]analyzer.Rule{{Id: ruleID, Apply: widenSubqueryTests}}, batch.Rules)
 			wrapRule(batch, "optimizeJoins", keepAliases)
 			wrapRule(batch, "optimizeJoins", hideOuterConditions)
+			wrapRule(batch, "optimizeJoins", protectJoins)
+			wrapRule(batch, "replaceIdxSort", skipUnderOuterMerge)
 		}
 	}
 	return created

@@ -3,7 +3,6 @@ package planner
 import (
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
@@ -11,7 +10,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/value"
 )
@@ -24,19 +22,6 @@ var documentArgumentCounts = map[string]int{
 	"json_array_append": 1, "json_array_insert": 1, "json_extract": 1, "json_insert": 1, "json_pretty": 1,
 	"json_remove": 1, "json_replace": 1, "json_set": 1, "json_contains": 2, "json_overlaps": 2,
 	"json_merge_patch": allArguments, "json_merge_preserve": allArguments,
-}
-
-func readsJSONText(node sqlparser.SQLNode) bool {
-	switch node := node.(type) {
-	case *sqlparser.FuncExpr:
-		return documentArgumentCounts[node.Name.Lowered()] != 0
-	case *sqlparser.ConvertExpr:
-		return strings.EqualFold(node.Type.Type, expression.ConvertToJSON)
-	case *sqlparser.BinaryExpr:
-		return node.Operator == sqlparser.JSONExtractOp || node.Operator == sqlparser.JSONUnquoteExtractOp
-	default:
-		return false
-	}
 }
 
 // parseJSONExactly parses JSON text before go-mysql-server does, because it reads every number as a float64

@@ -1,0 +1,118 @@
+package operator
+
+import (
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// maxExactFloatBits is the size of the largest integers that a float64 holds exactly.
+const maxExactFloatBits = 53
+
+// newBuffer returns the state of an aggregate for one group. Any other expression takes the first row's value.
+func newBuffer(ctx *sql.Context, selected sql.Expression) (sql.AggregationBuffer, error) {
+	switch selected := selected.(type) {
+	case *aggregation.CountDistinct:
+		if _, isStar := selected.Children()[0].(*expression.Star); !isStar {
+			return &distinctCount{newExpressionEncoder(ctx, selected.Children()), map[string]bool{}}, nil
+		}
+	case *aggregation.Sum:
+		if types.IsInteger(selected.Child.Type(ctx)) {
+			operand, err := transform.Clone(ctx, selected.Child) // DISTINCT keeps its state in the operand
+			return &integerSum{operand: operand}, err
+		}
+	case *aggregation.Min:
+		if enumType, isEnum := selected.Child.Type(ctx).(sql.EnumType); isEnum {
+			return newEnumExtremum(ctx, enumType, aggregation.NewMin(expression.NewEnumToString(selected.Child)))
+		}
+	case *aggregation.Max:
+		if enumType, isEnum := selected.Child.Type(ctx).(sql.EnumType); isEnum {
+			return newEnumExtremum(ctx, enumType, aggregation.NewMax(expression.NewEnumToString(selected.Child)))
+		}
+	}
+	if aggregate, isAggregate := selected.(sql.Aggregation); isAggregate {
+		return aggregate.NewBuffer(ctx)
+	}
+	return aggregation.NewFirst(selected).NewBuffer(ctx)
+}
+
+// isSummary reports whether selected is an aggregate other than ANY_VALUE.
+func isSummary(selected sql.Expression) bool {
+	_, isAggregate := selected.(sql.Aggregation)
+	_, isAnyValue := selected.(*aggregation.AnyValue)
+	return isAggregate && !isAnyValue
+}
+
+// distinctCount is COUNT(DISTINCT).
+type distinctCount struct {
+	encoder *keyEncoder
+	seen    map[string]bool
+}
+
+func (c *distinctCount) Update(ctx *sql.Context, row sql.Row) error {
+	key, err := c.encoder.encodeRow(ctx, row)
+	if !c.encoder.hasNull && !c.seen[string(key)] {
+		c.seen[string(key)] = true
+	}
+	return err
+}
+
+func (c *distinctCount) Eval(*sql.Context) (any, error) { return int64(len(c.seen)), nil }
+func (c *distinctCount) Dispose(*sql.Context)           {}
+
+// integerSum is SUM of integers. Its value is a float64, as the plan declares, unless that would round it.
+type integerSum struct {
+	operand  sql.Expression
+	total    apd.BigInt
+	hasValue bool
+}
+
+func (s *integerSum) Update(ctx *sql.Context, row sql.Row) error {
+	value, err := s.operand.Eval(ctx, row)
+	if err != nil || value == nil {
+		return err
+	}
+	var term apd.BigInt
+	if unsigned, isUnsigned := value.(uint64); isUnsigned {
+		term.SetUint64(unsigned)
+	} else if value, _, err = types.Int64.Convert(ctx, value); err == nil {
+		term.SetInt64(value.(int64))
+	}
+	s.total.Add(&s.total, &term)
+	s.hasValue = true
+	return err
+}
+
+func (s *integerSum) Eval(*sql.Context) (any, error) {
+	switch {
+	case !s.hasValue:
+		return nil, nil
+	case s.total.BitLen() <= maxExactFloatBits:
+		return float64(s.total.Int64()), nil
+	default:
+		return apd.NewWithBigInt(&s.total, 0), nil
+	}
+}
+
+func (s *integerSum) Dispose(ctx *sql.Context) { expression.Dispose(ctx, s.operand) }
+
+// enumExtremum is MIN or MAX of an ENUM, which MySQL orders by text here, unlike in ORDER BY.
+type enumExtremum struct {
+	sql.AggregationBuffer
+	enumType sql.EnumType
+}
+
+func newEnumExtremum(ctx *sql.Context, enumType sql.EnumType, overText sql.Aggregation) (sql.AggregationBuffer, error) {
+	buffer, err := overText.NewBuffer(ctx)
+	return enumExtremum{buffer, enumType}, err
+}
+
+func (e enumExtremum) Eval(ctx *sql.Context) (value any, err error) {
+	if value, err = e.AggregationBuffer.Eval(ctx); err == nil {
+		value, _, err = e.enumType.Convert(ctx, value)
+	}
+	return value, err
+}

@@ -1,0 +1,115 @@
+package operator
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/iters"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+)
+
+// filteredIterator returns the rows of its input that isKept accepts.
+type filteredIterator struct {
+	sql.RowIter
+	isKept func(*sql.Context, sql.Row) (bool, error)
+}
+
+func (f *filteredIterator) Next(ctx *sql.Context) (sql.Row, error) {
+	for {
+		row, err := f.RowIter.Next(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if isKept, err := f.isKept(ctx, row); isKept || err != nil {
+			return row, err
+		}
+	}
+}
+
+// newDistinctIterator returns the first row for each value of expressions or, without any, of columns.
+func newDistinctIterator(ctx *sql.Context, input sql.RowIter, columns sql.Schema, expressions []sql.Expression) sql.RowIter {
+	encoder, seen := newRowEncoder(columns), map[string]bool{}
+	if len(expressions) > 0 {
+		encoder = newExpressionEncoder(ctx, expressions)
+	}
+	return &filteredIterator{input, func(ctx *sql.Context, row sql.Row) (bool, error) {
+		key, err := encoder.encodeRow(ctx, row)
+		if err != nil || seen[string(key)] {
+			return false, err
+		}
+		seen[string(key)] = true
+		return true, nil
+	}}
+}
+
+func buildSetOperation(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.SetOp, outerRow sql.Row) (sql.RowIter, error) {
+	var offset, limit int64
+	var err error
+	if node.Offset != nil {
+		if offset, err = iters.GetInt64Value(ctx, node.Offset); err != nil {
+			return nil, err
+		}
+	}
+	if node.Limit != nil {
+		if limit, err = iters.GetInt64Value(ctx, node.Limit); err != nil {
+			return nil, err
+		}
+	}
+	rows, err := combineSides(ctx, builder, node, outerRow)
+	if err != nil {
+		return nil, err
+	}
+	if len(node.SortConditions) > 0 {
+		rows = iters.NewSortIter(node.SortConditions, rows)
+	}
+	rows = &filteredIterator{rows, func(*sql.Context, sql.Row) (bool, error) { offset--; return offset < 0, nil }}
+	if node.Limit != nil {
+		rows = &iters.LimitIter{Limit: limit, ChildIter: rows}
+	}
+	return rows, nil
+}
+
+func combineSides(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.SetOp, outerRow sql.Row) (sql.RowIter, error) {
+	columns := node.Left().Schema(ctx) // the plan converts both sides to one type
+	buildRight := func(ctx *sql.Context) (sql.RowIter, error) { return builder.Build(ctx, node.Right(), outerRow) }
+	rows, err := builder.Build(ctx, node.Left(), outerRow)
+	if err != nil {
+		return nil, err
+	}
+	if node.SetOpType == plan.UnionType {
+		rows = &iters.UnionIter{Cur: rows, NextIter: buildRight}
+	}
+	if node.Distinct {
+		rows = newDistinctIterator(ctx, rows, columns, nil)
+	}
+	if node.SetOpType == plan.UnionType {
+		return rows, nil
+	}
+	encoder := newRowEncoder(columns)
+	var unmatchedCounts map[string]int // of the right side's rows
+	return &filteredIterator{rows, func(ctx *sql.Context, row sql.Row) (_ bool, err error) {
+		if unmatchedCounts == nil {
+			if unmatchedCounts, err = countKeys(ctx, encoder, buildRight); err != nil {
+				return false, err
+			}
+		}
+		key, err := encoder.encodeRow(ctx, row)
+		isMatched := unmatchedCounts[string(key)] > 0
+		if isMatched {
+			unmatchedCounts[string(key)]--
+		}
+		return isMatched == (node.SetOpType == plan.IntersectType), err
+	}}, nil
+}
+
+func countKeys(ctx *sql.Context, encoder *keyEncoder, build func(*sql.Context) (sql.RowIter, error)) (map[string]int, error) {
+	rows, err := build(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close(ctx)
+	counts := map[string]int{}
+	return counts, forEachRow(ctx, rows, func(row sql.Row) error {
+		key, err := encoder.encodeRow(ctx, row)
+		counts[string(key)]++
+		return err
+	})
+}

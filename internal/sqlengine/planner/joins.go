@@ -1,0 +1,210 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/sqlengine/operator"
+)
+
+// protectJoins prepares joins for the rule that reorders them, so that each order returns the same rows.
+func protectJoins(reorder analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+		protected, protectedIdentity, err := transform.NodeWithCtx(ctx, root, nil, protectJoin)
+		if err != nil {
+			return nil, protectedIdentity, err
+		}
+		reordered, identity, err := reorder(ctx, a, protected, scope, selector, flags)
+		if err != nil || identity == transform.SameTree {
+			return reordered, protectedIdentity, err
+		}
+		reordered, _, err = transform.Node(ctx, reordered, replaceHashKeys)
+		return reordered, transform.NewTree, err
+	}
+}
+
+func protectJoin(ctx *sql.Context, position transform.Context) (sql.Node, transform.TreeIdentity, error) {
+	join, ok := position.Node.(*plan.JoinNode)
+	if !ok {
+		return position.Node, transform.SameTree, nil
+	}
+	var result sql.Node = join
+	if join.Op.IsSemi() && join.Filter != nil {
+		if conditions := expression.SplitConjunction(ctx, join.Filter); hideRepeatingConditions(ctx, conditions) {
+			result = join.WithFilter(expression.JoinAnd(conditions...))
+		}
+	}
+	// Reordering drops a condition of an inner join if it moves the outer join that the condition refers to
+	// above it. A filter repeats such conditions, above all the joins that can change places.
+	if parent, isJoined := position.Parent.(*plan.JoinNode); !isJoined || position.ChildNum == 1 && !isInnerJoin(parent) {
+		if conditions, _ := findDroppableConditions(ctx, join); len(conditions) > 0 {
+			result = plan.NewFilter(ctx, &opaqueCondition{expression.JoinAnd(conditions...)}, result)
+		}
+	}
+	return result, transform.TreeIdentity(result == sql.Node(join)), nil
+}
+
+func isInnerJoin(join *plan.JoinNode) bool { return join.Op.IsInner() || join.Op.IsCross() }
+
+// findDroppableConditions returns the conditions of inner joins that refer to optionalTables, those that
+// an outer join below node can leave NULL.
+func findDroppableConditions(ctx *sql.Context, node sql.Node) (conditions []sql.Expression, optionalTables []sql.TableId) {
+	switch node := node.(type) {
+	case *plan.Filter:
+		return findDroppableConditions(ctx, node.Child)
+	case *plan.JoinNode:
+		conditions, optionalTables = findDroppableConditions(ctx, node.Left())
+		if node.Op.IsLeftOuter() {
+			return conditions, append(optionalTables, listTables(node.Right())...)
+		} else if !isInnerJoin(node) {
+			return conditions, optionalTables
+		}
+		rightConditions, rightTables := findDroppableConditions(ctx, node.Right())
+		conditions, optionalTables = append(conditions, rightConditions...), append(optionalTables, rightTables...)
+		for _, condition := range expression.SplitConjunction(ctx, node.Filter) {
+			if refersToAny(ctx, condition, optionalTables) {
+				conditions = append(conditions, condition)
+			}
+		}
+	}
+	return conditions, optionalTables
+}
+
+func listTables(root sql.Node) (tables []sql.TableId) {
+	transform.Inspect(root, func(node sql.Node) bool {
+		if table, ok := node.(plan.TableIdNode); ok {
+			tables = append(tables, table.Id())
+		}
+		return true
+	})
+	return tables
+}
+
+func refersToAny(ctx *sql.Context, condition sql.Expression, tables []sql.TableId) bool {
+	return len(tables) > 0 && transform.InspectExpr(ctx, condition, func(_ *sql.Context, inspected sql.Expression) bool {
+		field, isField := inspected.(*expression.GetField)
+		_, isSubquery := inspected.(*plan.Subquery)
+		return isSubquery || isField && slices.Contains(tables, field.TableId())
+	})
+}
+
+// hideRepeatingConditions hides the conditions of a semi join that two distinct right rows can satisfy. The
+// planner would turn it into an inner join with the distinct right rows, and so repeat the left row.
+func hideRepeatingConditions(ctx *sql.Context, conditions []sql.Expression) (isChanged bool) {
+	isPlain := func(operand sql.Expression) bool {
+		return !transform.InspectExpr(ctx, operand, func(_ *sql.Context, inspected sql.Expression) bool {
+			_, isArithmetic := inspected.(*expression.Arithmetic)
+			return isArithmetic
+		})
+	}
+	for i, condition := range conditions {
+		switch condition := condition.(type) {
+		case *opaqueCondition:
+			continue
+		case *expression.Equals:
+			leftType, rightType := condition.Left().Type(ctx), condition.Right().Type(ctx)
+			if isPlain(condition) && (leftType.Equals(rightType) || getCommonType(leftType, rightType) != nil) {
+				continue
+			}
+		}
+		conditions[i], isChanged = &opaqueCondition{condition}, true
+	}
+	return isChanged
+}
+
+// skipUnderOuterMerge skips the rule that takes a sort order from an index if the plan has an outer merge
+// join, whose unmatched rows have their NULLs out of order.
+func skipUnderOuterMerge(replaceSort analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+		hasOuterMerge := false
+		transform.InspectWithOpaque(ctx, root, func(_ *sql.Context, node sql.Node) bool {
+			join, ok := node.(*plan.JoinNode)
+			hasOuterMerge = hasOuterMerge || ok && join.Op.IsMerge() && join.Op.IsLeftOuter()
+			return !hasOuterMerge
+		})
+		if hasOuterMerge {
+			return root, transform.SameTree, nil
+		}
+		return replaceSort(ctx, a, root, scope, selector, flags)
+	}
+}
+
+// replaceHashKeys gives a hash join keys that are equal whenever its condition holds. go-mysql-server's key of
+// several columns ignores their collations and converts nothing.
+func replaceHashKeys(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	lookup, ok := node.(*plan.HashLookup)
+	if !ok {
+		return node, transform.SameTree, nil
+	}
+	entries, areEntriesOriginal := lookup.RightEntryKey.(expression.Tuple)
+	probes, areProbesOriginal := lookup.LeftProbeKey.(expression.Tuple)
+	if !areEntriesOriginal || !areProbesOriginal || len(entries) == 0 {
+		return node, transform.SameTree, nil
+	}
+	entryKey, probeKey := &hashKey{}, &hashKey{}
+	for i, entry := range entries {
+		entryType, probeType := entry.Type(ctx), probes[i].Type(ctx)
+		common := getCommonType(entryType, probeType)
+		probe := probes[i]
+		switch {
+		case types.IsTuple(entryType), common == nil && !entryType.Equals(probeType):
+			if len(entries) == 1 && !isLiteral(entry) && !isLiteral(probe) {
+				return node, transform.SameTree, nil // the key of one column is converted
+			}
+			continue // the join still checks its whole condition
+		case common == nil, types.IsInteger(entryType) && types.IsInteger(probeType): // their keys are equal already
+		default:
+			entry, probe = &conversion{entry, common}, &conversion{probe, common}
+		}
+		entryKey.Tuple, probeKey.Tuple = append(entryKey.Tuple, entry), append(probeKey.Tuple, probe)
+	}
+	return plan.NewHashLookup(ctx, lookup.Child, entryKey, probeKey, lookup.JoinType), transform.NewTree, nil
+}
+
+// hashKey is the concatenated operator.AppendKey of its elements.
+type hashKey struct{ expression.Tuple }
+
+func (k *hashKey) Type(*sql.Context) sql.Type { return types.LongBlob }
+
+func (k *hashKey) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &hashKey{children}, nil
+}
+
+func (k *hashKey) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	key := make([]byte, 0, 48) // holds a UUID
+	for _, element := range k.Tuple {
+		value, err := element.Eval(ctx, row)
+		if err == nil {
+			key, err = operator.AppendKey(ctx, key, element.Type(ctx), value)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return key, nil
+}
+
+// deleteRowsOnce removes the repetitions of a row from the input of DELETE ... JOIN, for each of which it would
+// be counted and fire triggers.
+func deleteRowsOnce(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	deletion, ok := root.(*plan.DeleteFrom)
+	if !ok || !deletion.HasExplicitTargets() {
+		return root, transform.SameTree, nil
+	}
+	var fields []sql.Expression
+	for _, target := range deletion.GetDeleteTargets() {
+		table, ok := target.(plan.TableIdNode)
+		if !ok || table.Columns().Len() != len(table.Schema(ctx)) {
+			return root, transform.SameTree, nil
+		}
+		fields = append(fields, expression.SchemaToGetFields(table.Schema(ctx), table.Columns())...)
+	}
+	rewritten, err := deletion.WithChildren(ctx, plan.NewDistinct(deletion.Child, fields...))
+	return rewritten, transform.NewTree, err
+}

@@ -1,0 +1,309 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/sqlengine/backend"
+)
+
+// alignOperands gives the operands of each comparison one type, before any index is chosen. Filters, index
+// ranges and joins each convert mixed operands in their own way, and most of those round or overflow.
+func alignOperands(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	if plan.IsDDLNode(root) { // its expressions are stored as text
+		return root, transform.SameTree, nil
+	}
+	return aligner{}.alignNodes(ctx, root)
+}
+
+// aligner holds the columns of derived tables whose types alignSetColumns has changed.
+type aligner map[sql.ColumnId]sql.Type
+
+func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		switch node := node.(type) {
+		case *plan.SetOp:
+			return alignSetColumns(ctx, node)
+		case *plan.SubqueryAlias:
+			if operation, ok := node.Child.(*plan.SetOp); ok {
+				id, _ := node.Columns().Next(1)
+				for i, column := range operation.Left().Schema(ctx) {
+					a[id+sql.ColumnId(i)] = column.Type
+				}
+			}
+			return node, transform.SameTree, nil
+		case *plan.Filter, *plan.Having, *plan.JoinNode, *plan.Project, *plan.GroupBy, *plan.Window, *plan.Sort, *plan.UpdateSource, *plan.Values:
+			return transform.OneNodeExpressions(ctx, node, a.alignExpression)
+		default:
+			return node, transform.SameTree, nil
+		}
+	})
+}
+
+func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	var aligned sql.Expression
+	switch original := original.(type) {
+	case *expression.GetField:
+		if fieldType := a[original.Id()]; fieldType != nil && !fieldType.Equals(original.Type(ctx)) {
+			aligned = retypeField(ctx, original, fieldType)
+		}
+	case *function.Coalesce:
+		aligned = getProtectedLiteral(original)
+	case *plan.Subquery:
+		query, identity, err := a.alignNodes(ctx, original.Query)
+		if err != nil || identity == transform.SameTree {
+			return original, transform.SameTree, err
+		}
+		return original.WithQuery(query), identity, nil
+	case *expression.Equals, *expression.LessThan, *expression.LessThanOrEqual, *expression.GreaterThan, *expression.GreaterThanOrEqual:
+		aligned = alignComparison(ctx, original.(expression.Comparer))
+	case *expression.NullSafeEquals:
+		aligned = expandNullSafeEquals(ctx, original.Left(), original.Right())
+	case *expression.Between:
+		lower, upper := expression.NewGreaterThanOrEqual(original.Val, original.Lower), expression.NewLessThanOrEqual(original.Val, original.Upper)
+		if alignComparison(ctx, lower) != nil || alignComparison(ctx, upper) != nil {
+			aligned = expression.NewAnd(getAligned(ctx, lower), getAligned(ctx, upper))
+		}
+	case *expression.InTuple:
+		aligned = alignList(ctx, original)
+	case *plan.InSubquery:
+		if losesDigits(original.LeftChild.Type(ctx), original.RightChild.Type(ctx)) { // even as a join's equality
+			aligned = widenSubqueryTest(ctx, original)
+		}
+	}
+	if aligned == nil {
+		return original, transform.SameTree, nil
+	}
+	return aligned, transform.NewTree, nil
+}
+
+func getAligned(ctx *sql.Context, comparison expression.Comparer) sql.Expression {
+	if aligned := alignComparison(ctx, comparison); aligned != nil {
+		return aligned
+	}
+	return comparison
+}
+
+// expandNullSafeEquals replaces <=>, which ignores collations and as a join condition misses NULLs.
+func expandNullSafeEquals(ctx *sql.Context, left, right sql.Expression) sql.Expression {
+	if types.IsTuple(left.Type(ctx)) {
+		return nil
+	}
+	if isLiteral(left) {
+		left, right = right, left
+	}
+	equality := getAligned(ctx, expression.NewEquals(left, right))
+	if literal, ok := right.(*expression.Literal); !ok {
+		return expression.NewOr(expression.NewIsTrue(equality), expression.NewAnd(expression.NewIsNull(left), expression.NewIsNull(right)))
+	} else if literal.Value() == nil {
+		return expression.NewIsNull(left)
+	}
+	return expression.NewAnd(equality, expression.NewNot(expression.NewIsNull(left)))
+}
+
+// alignList keeps IN if each element can take the type of the left operand, and otherwise expands it.
+func alignList(ctx *sql.Context, test *expression.InTuple) sql.Expression {
+	list, ok := test.Right().(expression.Tuple)
+	if !ok || len(list) == 0 || types.IsTuple(test.Left().Type(ctx)) {
+		return nil
+	}
+	elements, equalities := slices.Clone(list), make([]sql.Expression, len(list))
+	isChanged, isExpanded := false, backend.IsCollated(test.Left().Type(ctx)) // IN compares text by bytes
+	for i, element := range list {
+		original := expression.NewEquals(test.Left(), element)
+		equalities[i] = getAligned(ctx, original)
+		if equality, ok := equalities[i].(*expression.Equals); ok && isSameOperand(equality.Left(), test.Left()) {
+			elements[i], isChanged = equality.Right(), isChanged || equality != original
+		} else {
+			isExpanded = true
+		}
+	}
+	// IN converts each element to the type in which it compares the first.
+	getCompareType := func(element sql.Expression) sql.Type {
+		return types.GetCompareType(test.Left().Type(ctx).Promote(), element.Type(ctx).Promote())
+	}
+	hasOtherType := func(element sql.Expression) bool { return !getCompareType(element).Equals(getCompareType(elements[0])) }
+	switch {
+	case isExpanded, slices.ContainsFunc(elements, hasOtherType):
+		return joinDisjuncts(equalities)
+	case isChanged:
+		return expression.NewInTuple(test.Left(), elements)
+	default:
+		return nil
+	}
+}
+
+func isSameOperand(aligned, original sql.Expression) bool {
+	return fmt.Sprintf("%T", aligned) == fmt.Sprintf("%T", original) // aligning can only wrap it
+}
+
+// joinDisjuncts returns a balanced tree.
+func joinDisjuncts(conditions []sql.Expression) sql.Expression {
+	if len(conditions) == 1 {
+		return conditions[0]
+	}
+	return expression.NewOr(joinDisjuncts(conditions[:len(conditions)/2]), joinDisjuncts(conditions[len(conditions)/2:]))
+}
+
+func isLiteral(operand sql.Expression) bool {
+	_, ok := operand.(*expression.Literal)
+	return ok
+}
+
+// alignComparison returns nil if comparison needs no change.
+func alignComparison(ctx *sql.Context, comparison expression.Comparer) sql.Expression {
+	left, right := comparison.Left(), comparison.Right()
+	if isLiteral(left) && !isLiteral(right) {
+		return alignComparison(ctx, swapOperands(comparison))
+	}
+	leftType, rightType := left.Type(ctx), right.Type(ctx)
+	if literal, ok := right.(*expression.Literal); ok && !isLiteral(left) {
+		if aligned, isHandled := alignLiteral(ctx, comparison, literal); isHandled {
+			return aligned
+		}
+	}
+	_, isEquality := comparison.(*expression.Equals)
+	switch {
+	case types.IsEnum(leftType) && (types.IsTextOnly(rightType) || types.IsEnum(rightType) && !(isEquality && leftType.Equals(rightType))),
+		types.IsEnum(rightType) && types.IsTextOnly(leftType):
+		return replaceOperands(ctx, comparison, convertEnumToText(ctx, left), convertEnumToText(ctx, right))
+	case losesDigits(leftType, rightType):
+		common := getCommonType(leftType, rightType)
+		return replaceOperands(ctx, comparison, &conversion{left, common}, &conversion{right, common})
+	default:
+		return nil
+	}
+}
+
+// losesDigits reports whether go-mysql-server compares numbers of two types in one that rounds either.
+func losesDigits(left, right sql.Type) bool {
+	isWide := func(integer sql.Type) bool { return integer.Equals(types.Int64) || integer.Equals(types.Uint64) }
+	isFractional := func(number sql.Type) bool { return types.IsDecimal(number) || types.IsFloat(number) }
+	return !left.Equals(right) && (isWide(left) && isWide(right) || isFractional(left) && isFractional(right) && (types.IsDecimal(left) || types.IsDecimal(right)))
+}
+
+func convertEnumToText(ctx *sql.Context, operand sql.Expression) sql.Expression {
+	if types.IsEnum(operand.Type(ctx)) {
+		return expression.NewEnumToString(operand)
+	}
+	return operand
+}
+
+func replaceOperands(ctx *sql.Context, comparison sql.Expression, left, right sql.Expression) sql.Expression {
+	replaced, _ := comparison.WithChildren(ctx, left, right) // fails only on a wrong number of children
+	return replaced
+}
+
+func swapOperands(comparison expression.Comparer) expression.Comparer {
+	left, right := comparison.Right(), comparison.Left()
+	switch comparison.(type) {
+	case *expression.LessThan:
+		return expression.NewGreaterThan(left, right)
+	case *expression.LessThanOrEqual:
+		return expression.NewGreaterThanOrEqual(left, right)
+	case *expression.GreaterThan:
+		return expression.NewLessThan(left, right)
+	case *expression.GreaterThanOrEqual:
+		return expression.NewLessThanOrEqual(left, right)
+	default:
+		return expression.NewEquals(left, right)
+	}
+}
+
+// alignLiteral converts literal, the right operand, to the kind of the left one, which keeps an index usable.
+// aligned is nil if it has that kind already.
+func alignLiteral(ctx *sql.Context, comparison expression.Comparer, literal *expression.Literal) (aligned sql.Expression, isHandled bool) {
+	left := comparison.Left()
+	leftType, literalType := left.Type(ctx), literal.Type(ctx)
+	_, isEquality := comparison.(*expression.Equals)
+	switch {
+	case literal.Value() == nil, leftType.Equals(literalType):
+		return nil, true
+	case types.IsInteger(leftType), types.IsDecimal(leftType):
+		return alignNumber(ctx, comparison, literal)
+	case types.IsFloat(leftType) && types.IsNumber(literalType):
+		number, _, err := types.Float64.Convert(ctx, literal.Value())
+		return replaceOperands(ctx, comparison, left, expression.NewLiteral(number, types.Float64)), err == nil
+	case types.IsTimespan(leftType) && types.IsText(literalType):
+		duration, err := types.Time.ConvertToTimespan(literal.Value())
+		return replaceOperands(ctx, comparison, left, expression.NewLiteral(duration, leftType)), err == nil
+	case types.IsYear(leftType), types.IsEnum(leftType) && isEquality:
+		if _, _, err := leftType.Convert(ctx, literal.Value()); err != nil { // an index range would fail
+			return &opaqueCondition{replaceOperands(ctx, comparison, convertEnumToText(ctx, left), literal)}, true
+		}
+		return nil, true
+	default:
+		return nil, false
+	}
+}
+
+// alignNumber is alignLiteral for an integer or DECIMAL operand.
+func alignNumber(ctx *sql.Context, comparison expression.Comparer, literal *expression.Literal) (aligned sql.Expression, isHandled bool) {
+	left, literalType := comparison.Left(), literal.Type(ctx)
+	leftType := left.Type(ctx)
+	if types.IsSigned(leftType) && types.IsSigned(literalType) || types.IsUnsigned(leftType) && types.IsUnsigned(literalType) {
+		return nil, true
+	} else if !types.IsNumber(literalType) && !types.IsTextOnly(literalType) {
+		return nil, false
+	}
+	number, _, err := apd.NewFromString(strings.TrimSpace(fmt.Sprint(literal.Value())))
+	if err != nil || number.Form != apd.Finite || number.NumDigits()+int64(max(number.Exponent, -number.Exponent)) > 2*types.DecimalTypeMaxPrecision {
+		return &opaqueCondition{comparison}, true
+	}
+	inDecimal := replaceOperands(ctx, comparison, &conversion{left, types.InternalDecimalType}, expression.NewLiteral(number, types.InternalDecimalType))
+	if _, isColumn := left.(*expression.GetField); !isColumn && types.IsDecimal(leftType) {
+		return inDecimal, true // a computed value can have more digits than its type declares
+	}
+	floor, isExact := roundDown(ctx, number, leftType)
+	_, isEquality := comparison.(*expression.Equals)
+	switch {
+	case floor == nil, isEquality && !isExact:
+		return inDecimal, true
+	case isExact:
+		return replaceOperands(ctx, comparison, left, floor), true
+	}
+	switch comparison.(type) {
+	case *expression.LessThan, *expression.LessThanOrEqual:
+		return expression.NewLessThanOrEqual(left, floor), true
+	default:
+		return expression.NewGreaterThan(left, floor), true
+	}
+}
+
+// roundDown returns the greatest value with the scale and sign of numberType that is at most number, or nil if
+// 64 bits cannot hold it.
+func roundDown(ctx *sql.Context, number *apd.Decimal, numberType sql.Type) (floor *expression.Literal, isExact bool) {
+	var scale int32
+	decimalType, isDecimal := numberType.(sql.DecimalType)
+	if isDecimal {
+		scale = int32(decimalType.Scale())
+	}
+	rounding := apd.BaseContext.WithPrecision(4 * types.DecimalTypeMaxPrecision)
+	rounding.Rounding = apd.RoundFloor
+	rounded, shifted := new(apd.Decimal), new(apd.Decimal).Set(number)
+	shifted.Exponent += scale
+	if _, err := rounding.Floor(rounded, shifted); err != nil {
+		return nil, false
+	}
+	rounded.Exponent -= scale
+	isExact = rounded.Cmp(number) == 0
+	if isDecimal {
+		return expression.NewLiteral(rounded, types.InternalDecimalType), isExact
+	}
+	integerType := numberType.Promote()
+	integer, inRange, err := integerType.Convert(ctx, rounded)
+	if err != nil || inRange != sql.InRange {
+		return nil, false
+	}
+	return expression.NewLiteral(integer, integerType), isExact
+}
