@@ -52,7 +52,7 @@ allocated cold memory and evicted another block. With a small cache the allocato
 ## Left alone
 
 - **Builds without cgo take about 25% longer** (4.1 s against 3.3 s, both under the profiler). Pebble then allocates every block
-  that it reads on Go's heap, 1.5 GB of garbage per job, and has no option to reuse buffers outside compactions.
+  that it reads on Go's heap, an estimated 1.5 GB of garbage per job, and has no option to reuse buffers outside compactions.
 - **Skipping parent lookups** (0.6 CPU s). A child's author saw its parent, so only deleted parents can be missing. That stops
   being true with `foreign_key_checks=0`, reverts, composite keys merged from two edits and concurrent `ADD FOREIGN KEY`, and one
   missed case would make two nodes list different conflicts.
