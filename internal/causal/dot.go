@@ -51,6 +51,14 @@ func ParseDot(text string) (Dot, error) {
 // MarshalText implements encoding.TextMarshaler.
 func (d Dot) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
 
+// MarshalJSON implements json.Marshaler. The zero dot, which names no commit, is null.
+func (d Dot) MarshalJSON() ([]byte, error) {
+	if d.IsZero() {
+		return []byte("null"), nil
+	}
+	return []byte(`"` + d.String() + `"`), nil
+}
+
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Dot) UnmarshalText(text []byte) (err error) {
 	*d, err = ParseDot(string(text))

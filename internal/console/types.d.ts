@@ -51,7 +51,7 @@ interface Commit {
   pruned?: boolean;
 }
 
-interface CommitResult { commit?: string; row_count: number; conflict_count: number }
+interface CommitResult { commit: string | null; row_count: number; conflict_count: number }
 interface ResolutionResult extends CommitResult { resolved_count: number }
 interface RevertResult extends CommitResult { dependent_rows: DependentRow[] | null; dependent_row_count: number }
 interface DependentRow extends RowName { parent: RowName; commit: string }

@@ -88,8 +88,8 @@ type CommitOptions struct {
 
 // CommitResult describes the commit of a revert, a merge or a resolution.
 type CommitResult struct {
-	// Commit is zero, and absent from the JSON, after a dry run or if there was nothing to commit.
-	Commit        causal.Dot `json:"commit,omitzero"`
+	// Commit is zero, and null in the JSON, after a dry run or if there was nothing to commit.
+	Commit        causal.Dot `json:"commit"`
 	RowCount      int        `json:"row_count"`
 	ConflictCount int        `json:"conflict_count"` // conflicts opened
 	DryRun        bool       `json:"dry_run,omitzero"`
