@@ -130,8 +130,11 @@ func (s *Session) terminate() {
 }
 
 func (s *Session) newContext(ctx context.Context, text string) *sql.Context {
-	return sql.NewContext(ctx, sql.WithSession(s.state), sql.WithQuery(text), sql.WithMemoryManager(s.engine.executor.MemoryManager),
+	created := sql.NewContext(ctx, sql.WithSession(s.state), sql.WithQuery(text), sql.WithMemoryManager(s.engine.executor.MemoryManager),
 		sql.WithProcessList(processList{session: s}), sql.WithServices(sql.Services{KillConnection: s.engine.killSession}))
+	// NOW() reads the clock that stamps the commits.
+	created.SetQueryTime(s.engine.options.Store.GetOptions().Now())
+	return created
 }
 
 // runCommand runs one request of the session's client. Its error is a *mysql.SQLError.

@@ -124,6 +124,7 @@ func TestClocksThatAreYearsWrongChangeNoOutcome(t *testing.T) {
 
 	commits := runJSON[api.CommitList](clinic, "log", "--table", "patients", "--row", "1", "--limit", "2").Commits
 	require.InDelta(t, 2*87600, commits[1].Time.Sub(commits[0].Time).Hours(), 1)
+	nodeGroup{past}.requireRows("SELECT TIMESTAMPDIFF(HOUR, MAX(time), UTC_TIMESTAMP()) FROM mesh_commits WHERE node = 'past' AND kind = 'write'", "0")
 	require.Zero(t, future.requireResponse(200, "POST", "/gc", `{"older_than": "30d"}`)["commits_pruned"])
 
 	// Enrolment works through a member with either clock.
