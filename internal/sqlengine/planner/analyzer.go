@@ -34,6 +34,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 		switch batch.Desc {
 		case "once-before":
 			batch.Rules = slices.Concat([]analyzer.Rule{{Id: ruleID, Apply: allowRenameUnderCheck}}, batch.Rules)
+			wrapRule(batch, "validateGroupBy", allowRowIndependent)
 		case "default-rules":
 			batch.Rules = slices.Concat([]analyzer.Rule{{Id: ruleID, Apply: protectNotIn}}, batch.Rules)
 			wrapRule(batch, "unnestInSubqueries", extendToDelete)
