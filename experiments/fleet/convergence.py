@@ -1,6 +1,6 @@
 """Polls this machine's nodes until the whole fleet has one commit set, or prints the figures of that wait.
 
-Usage: convergence.py watch COORDINATOR_URL LABEL NODE_COUNT START_TIME TIMEOUT NODE...
+Usage: convergence.py watch COORDINATOR_URL LABEL FLEET_SIZE START_TIME TIMEOUT NODE...
        convergence.py print COORDINATOR_URL LABEL
 NODE is as for "meshbench fleet load". Peak memory counts from the start of the process.
 """

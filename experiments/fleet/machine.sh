@@ -21,7 +21,7 @@ wait_at_barrier() { barrier_time=$(curl -fsS -X POST "$FLEET_COORDINATOR/barrier
 
 get_endpoint() {
 	local index=$(get_index "$1")
-	echo "$1,127.0.0.1:$((3306 + index)),http://127.0.0.1:$((8470 + index)),$FLEET_DATA/$1/token,$(<"$FLEET_RESULTS/$1.pid")"
+	echo "$1,127.0.0.1:$((3306 + index)),http://127.0.0.1:$((8470 + index)),$FLEET_DIRECTORY/$1/token,$(<"$FLEET_RESULTS/$1.pid")"
 }
 
 list_endpoints() { for name in "${FLEET_NODES[@]}"; do echo "$@" "$(get_endpoint "$name")"; done; }
@@ -33,7 +33,7 @@ join_node() {
 	local attempt
 	for attempt in {1..300}; do
 		curl -fs "$FLEET_COORDINATOR/plan/$2.invitation" |
-			meshdb join --data "$FLEET_DATA/$2" --invite - --peer "$1" >>"$FLEET_RESULTS/$2.log" 2>&1 && return
+			meshdb join --data "$FLEET_DIRECTORY/$2" --invite - --peer "$1" >>"$FLEET_RESULTS/$2.log" 2>&1 && return
 		sleep 1
 	done
 	return 1
@@ -41,7 +41,7 @@ join_node() {
 
 start_node() {
 	local index=$(get_index "$1")
-	meshdb serve --data "$FLEET_DATA/$1" --sql-listen "127.0.0.1:$((3306 + index))" --http-listen "127.0.0.1:$((8470 + index))" \
+	meshdb serve --data "$FLEET_DIRECTORY/$1" --sql-listen "127.0.0.1:$((3306 + index))" --http-listen "127.0.0.1:$((8470 + index))" \
 		--sync-listen ":$((7470 + index))" "${FLEET_SERVE_FLAGS[@]}" >>"$FLEET_RESULTS/$1.log" 2>&1 &
 	echo $! >"$FLEET_RESULTS/$1.pid"
 }
@@ -53,32 +53,32 @@ stop_node() {
 	while [[ -e /proc/$process_id/exe ]]; do sleep 0.05; done
 }
 
-run_sql() { meshdb sql --data "$FLEET_DATA/$2" "$1"; }
+run_sql() { meshdb sql --data "$FLEET_DIRECTORY/$2" "$1"; }
 
 # run_load LABEL PHASE DURATION FLAG...
 run_load() { meshbench fleet load "$history_directory/$1" $(list_endpoints --node) --phase "$2" --duration "$3" "${@:4}"; }
 
 back_up_node() {
 	date +%s >"$FLEET_RESULTS/$1.backup-time"
-	rm -rf "$FLEET_DATA/$1.backup"
-	meshdb backup --data "$FLEET_DATA/$1" "$FLEET_DATA/$1.backup"
+	rm -rf "$FLEET_DIRECTORY/$1.backup"
+	meshdb backup --data "$FLEET_DIRECTORY/$1" "$FLEET_DIRECTORY/$1.backup"
 }
 
 # restore_node LABEL NAME and erase_node LABEL NAME need the node stopped.
 restore_node() {
 	meshbench fleet disk-loss "$history_directory/$1" "$2" --backup-time "$(<"$FLEET_RESULTS/$2.backup-time")" &&
-		rm -r "${FLEET_DATA:?}/$2" && mv "$FLEET_DATA/$2.backup" "$FLEET_DATA/$2"
+		rm -r "${FLEET_DIRECTORY:?}/$2" && mv "$FLEET_DIRECTORY/$2.backup" "$FLEET_DIRECTORY/$2"
 }
 
-erase_node() { meshbench fleet disk-loss "$history_directory/$1" "$2" && rm -r "${FLEET_DATA:?}/$2"; }
+erase_node() { meshbench fleet disk-loss "$history_directory/$1" "$2" && rm -r "${FLEET_DIRECTORY:?}/$2"; }
 
 # reinvite_node NAME runs on the first server, and replaces the invitation that join_node reads.
 reinvite_node() {
-	meshdb invite --data "$FLEET_DATA/server1" --name "$1" | curl -fsS -X PUT --data-binary @- "$FLEET_COORDINATOR/plan/$1.invitation"
+	meshdb invite --data "$FLEET_DIRECTORY/server1" --name "$1" | curl -fsS -X PUT --data-binary @- "$FLEET_COORDINATOR/plan/$1.invitation"
 }
 
 # wait_until_converged LABEL START_TIME TIMEOUT_SECONDS
-wait_until_converged() { python3 "$script_directory/convergence.py" watch "$FLEET_COORDINATOR" "$1" "$FLEET_NODE_COUNT" "$2" "$3" $(list_endpoints); }
+wait_until_converged() { python3 "$script_directory/convergence.py" watch "$FLEET_COORDINATOR" "$1" "$FLEET_SIZE" "$2" "$3" $(list_endpoints); }
 
 print_convergence() { python3 "$script_directory/convergence.py" print "$FLEET_COORDINATOR" "$1"; }
 
