@@ -1,0 +1,132 @@
+// Package compatibility tests this build against data directories, protocol messages and bundles that earlier
+// builds wrote. testdata/README.md describes them.
+package compatibility
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/history"
+	"meshdb/internal/node"
+	"meshdb/internal/sqlengine"
+)
+
+// testNode is an open data directory that accepts peers on loopback.
+type testNode struct {
+	*node.Node
+	t         *testing.T
+	address   string
+	closeOnce func() error
+}
+
+func startNode(t *testing.T, directory string, open func(node.Options) (*node.Node, error)) *testNode {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	opened, err := open(node.Options{Directory: directory, SyncListener: listener, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	started := &testNode{opened, t, listener.Addr().String(), sync.OnceValue(opened.Close)}
+	t.Cleanup(func() { require.NoError(t, started.closeOnce()) })
+	return started
+}
+
+// copyDirectory copies a member's data directory. As in a checkout, the files do not keep their modes.
+func copyDirectory(t *testing.T, fixtures, member string) string {
+	directory := filepath.Join(t.TempDir(), member)
+	require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(fixtures, member))))
+	return directory
+}
+
+func openCopy(t *testing.T, fixtures, member string) *testNode {
+	return startNode(t, copyDirectory(t, fixtures, member), node.Open)
+}
+
+// execute runs a script as root, and returns a line for each row of its results.
+func (n *testNode) execute(script string) string {
+	n.t.Helper()
+	session, err := n.Engine.NewSession(sqlengine.RootAccount, node.DefaultDatabase)
+	require.NoError(n.t, err)
+	defer session.Close()
+	var lines []string
+	handler := sqlengine.RowHandler{HandleRow: func(row []sqltypes.Value) error {
+		texts := make([]string, len(row))
+		for index, value := range row {
+			if texts[index] = value.ToString(); value.IsNull() {
+				texts[index] = "NULL"
+			}
+		}
+		lines = append(lines, strings.Join(texts, " | "))
+		return nil
+	}}
+	for statement, err := range sqlengine.SplitScript(strings.NewReader(script)) {
+		require.NoError(n.t, err)
+		_, err = session.Execute(n.t.Context(), statement.Text, handler)
+		require.NoError(n.t, err, statement.Text)
+	}
+	return strings.Join(lines, "\n")
+}
+
+func (n *testNode) syncWith(peer *testNode) {
+	n.t.Helper()
+	_, err := n.Network.Sync(n.t.Context(), peer.address, nil)
+	require.NoError(n.t, err)
+}
+
+func (n *testNode) describeQueries(queries ...string) string {
+	var text strings.Builder
+	for _, query := range queries {
+		fmt.Fprintf(&text, "> %s\n%s\n\n", query, n.execute(query))
+	}
+	return text.String()
+}
+
+// describeReplicatedState verifies the store, and returns what nodes with equal commits have in common.
+func (n *testNode) describeReplicatedState() string {
+	view := n.Store.AcquireView()
+	defer view.Release()
+	report, err := view.Verify(n.t.Context(), func(int64, int64) {})
+	require.NoError(n.t, err)
+	require.Empty(n.t, report.Problems)
+	return fmt.Sprintf("%d commits, with the digest %x\n\n", view.GetCommitCount(), view.GetCommitSet()) + n.describeQueries(
+		"SELECT * FROM patients ORDER BY id",
+		"SELECT * FROM visits ORDER BY id",
+		"SELECT id FROM patients WHERE email = 'SHARED@example.org' ORDER BY id",
+		"SELECT name, small, large, amount, ratio, day, moment, duration, HEX(content), document, color, ST_AsText(location) FROM samples ORDER BY name",
+		"SELECT COUNT(*), SUM(pulse), SUM(CRC32(CONCAT_WS(',', id, pulse, taken_at, remark))) FROM readings",
+		"SELECT * FROM counters",
+		"SELECT * FROM visit_counts ORDER BY patient_id",
+		"SHOW GRANTS FOR nurse",
+		"SELECT id, kind, table_name, row_key, column_name, detail FROM mesh_conflicts ORDER BY id",
+	)
+}
+
+// describeLocalState returns the log, history, tombstones and branch of the clinic.
+func (n *testNode) describeLocalState() string {
+	view := n.Store.AcquireView()
+	defer view.Release()
+	text := n.describeQueries(
+		"SELECT id, node, author, time, kind, message, parents, row_count FROM mesh_commits",
+		"SELECT * FROM `main@trial`.patients ORDER BY id",
+	)
+	for _, row := range [][2]string{{"patients", "1"}, {"patients", "8"}, {"counters", "1"}} {
+		rowHistory, err := history.GetRowHistory(view, row[0], row[1])
+		require.NoError(n.t, err)
+		text += fmt.Sprintf("> history of %s %s\n", row[0], row[1])
+		for _, event := range rowHistory.Events {
+			columns, err := json.Marshal(event.Columns)
+			require.NoError(n.t, err)
+			text += fmt.Sprintf("%s %s %s\n", event.Commit.ID, event.Action, columns)
+		}
+		text += "\n"
+	}
+	return text
+}
