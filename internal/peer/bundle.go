@@ -112,6 +112,10 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 	default:
 		err = n.applySnapshot(ctx, reader, &report)
 	}
+	if report.Writer == n.identity.GetName() {
+		// This node's own bundle says nothing of what another node holds.
+		return report, err
+	}
 	// The writer's vector is authentic whatever became of the items, and lets the next bundle fit.
 	n.step(func(now time.Duration) { n.recordConfirmedLocked(report.Writer, now, header.Vector) })
 	signal(n.contactsChanged)

@@ -128,3 +128,14 @@ func TestUnusableBundleChangesNothing(t *testing.T) {
 	_, err = server.network.WriteBundle(t.Context(), new(bytes.Buffer), "nobody")
 	require.ErrorIs(t, err, ErrUnknownMember)
 }
+
+func TestBundleAppliedOnItsWriterConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	server := createFounder(t, "server")
+	server.addMember("site").stop()
+	server.writeNotes(3)
+	file, _ := server.writeBundle("site")
+	server.applyBundle(file)
+	require.NotEmpty(t, server.ListUnconfirmed())
+	require.Zero(t, server.getMember("server").LastContact)
+}
