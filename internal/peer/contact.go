@@ -159,7 +159,7 @@ func (n *Network) ListMembers() ([]Member, error) {
 	var listed []Member
 	for _, name := range slices.Sorted(maps.Keys(members.newest)) {
 		member := Member{
-			Name: name, IsAdministrator: members.newest[name].IsAdministrator, IsRevoked: members.isRevoked(name),
+			Name: name, IsAdministrator: members.newest[name].getLeaf().isAdministrator, IsRevoked: members.isRevoked(name),
 			IsSelf: name == n.identity.GetName(), IsConnected: isConnected[name], Address: members.addresses[name],
 			LastContact: contacts[name].heardAt,
 		}

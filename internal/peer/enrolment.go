@@ -130,7 +130,7 @@ func (n *Network) recordEnrolment(accepted *chain) error {
 	if err := n.checkExpiry(accepted); err != nil {
 		return err
 	}
-	dot, err := n.commitSetting(n.lifetime, accepted.getIssuer().name, "Enrol "+leaf.name, getEnrolmentKey(leaf), encodeEnrolment(leaf))
+	dot, err := n.commitSetting(n.lifetime, accepted.getIssuer().name, "Enrol "+leaf.name, getEnrolmentKey(leaf), accepted.encode())
 	if err == nil {
 		err = n.store.SetLocal(enrolledKeyPrefix+getEnrolmentKey(leaf), []byte(dot.String()), true)
 	}

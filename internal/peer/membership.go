@@ -5,9 +5,9 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/hex"
-	"encoding/json"
+	"errors"
 	"fmt"
-	"strconv"
+	"slices"
 	"strings"
 
 	"meshdb/internal/causal"
@@ -15,107 +15,147 @@ import (
 	"meshdb/internal/store"
 )
 
-// The replicated settings of the cluster. Each revocation has a key of its own, so that no concurrent
-// write undoes it.
+// The replicated settings of the cluster. Any member can write any setting, so an enrolment or a revocation
+// counts only with an administrator's signature.
 const (
 	settingPrefix    = "member/"
-	enrolmentPrefix  = settingPrefix + "enrolment/"  // NAME/INVITATION: an enrolment
-	revocationPrefix = settingPrefix + "revocation/" // NAME/GENERATION: older generations are revoked
+	enrolmentPrefix  = settingPrefix + "enrolment/"  // NAME/INVITATION: the accepted chain
+	revocationPrefix = settingPrefix + "revocation/" // NAME/SIGNATURE: a signedRevocation
 	addressPrefix    = settingPrefix + "address/"    // NAME: the advertised address
 )
-
-// enrolment records which node redeemed an invitation.
-type enrolment struct {
-	Name            string `json:"name"`
-	Generation      uint64 `json:"generation"`
-	IsAdministrator bool   `json:"administrator"`
-	NodeKey         []byte `json:"node_key"`
-}
 
 // membership is the immutable content of the membership settings in one view.
 type membership struct {
 	settingsGeneration uint64
-	enrolments         map[string]enrolment // by setting key, which the founder has none of
-	// newest holds, by name, an enrolment of the highest generation.
-	newest map[string]enrolment
-	// minGenerations holds, by name, the lowest generation that is not revoked.
-	minGenerations map[string]uint64
-	addresses      map[string]string
+	enrolments         map[string]*chain // by setting key, which the founder has none of
+	// newest holds, by name, the enrolment that ranks highest; see compareEnrolments.
+	newest      map[string]*chain
+	revocations map[string][]*revocation // by name
+	addresses   map[string]string
+	// records lets the next membership verify only the settings that changed.
+	records map[settingText]membershipRecord
+}
+
+type settingText struct{ key, value string }
+
+// membershipRecord is a verified setting. It is zero if the setting is invalid.
+type membershipRecord struct {
+	enrolment  *chain
+	revocation *revocation
 }
 
 func getEnrolmentKey(enrolled *certificate) string {
 	return enrolmentPrefix + enrolled.name + "/" + hex.EncodeToString(enrolled.invitationKey)
 }
 
-func encodeEnrolment(enrolled *certificate) []byte {
-	encoded, _ := json.Marshal(enrolment{enrolled.name, enrolled.generation, enrolled.isAdministrator, enrolled.nodeKey}) // cannot fail
-	return encoded
-}
-
 // getMembership returns the membership in the latest view.
 func (n *Network) getMembership() (*membership, error) {
 	view := n.store.AcquireView()
 	defer view.Release()
-	if cached := n.membership.Load(); cached != nil && cached.settingsGeneration == view.GetSettingsGeneration() {
-		return cached, nil
+	previous := n.membership.Load()
+	if previous == nil {
+		previous = new(membership)
+	} else if previous.settingsGeneration == view.GetSettingsGeneration() {
+		return previous, nil
 	}
 	settings, err := view.ListSettings(settingPrefix)
 	if err != nil {
 		return nil, fmt.Errorf("reading the membership: %w", err)
 	}
-	founder := enrolment{Name: n.identity.chain.founderName, IsAdministrator: true, NodeKey: n.identity.chain.founderKey}
+	founder := *n.identity.chain
+	founder.certificates = nil
 	loaded := &membership{
-		settingsGeneration: view.GetSettingsGeneration(), enrolments: map[string]enrolment{"": founder},
-		newest:         map[string]enrolment{founder.Name: founder},
-		minGenerations: map[string]uint64{}, addresses: map[string]string{},
+		settingsGeneration: view.GetSettingsGeneration(), enrolments: map[string]*chain{"": &founder}, newest: map[string]*chain{},
+		revocations: map[string][]*revocation{}, addresses: map[string]string{}, records: map[settingText]membershipRecord{},
 	}
 	for key, value := range settings {
 		// Failing here would cut the node off for good, since a commit cannot be taken back.
-		if err := loaded.addSetting(key, value); err != nil {
-			n.logger.Error("ignoring a malformed membership setting", "key", key, "error", err)
+		if err := loaded.addSetting(&founder, key, value, previous); err != nil {
+			n.logger.Error("ignoring an invalid membership setting", "key", key, "error", err)
+		}
+	}
+	for _, enrolled := range loaded.enrolments {
+		if name := enrolled.getLeaf().name; loaded.newest[name] == nil || loaded.compareEnrolments(enrolled, loaded.newest[name]) > 0 {
+			loaded.newest[name] = enrolled
 		}
 	}
 	n.membership.Store(loaded)
 	return loaded, nil
 }
 
-func (m *membership) addSetting(key string, value []byte) error {
+func (m *membership) addSetting(root *chain, key string, value []byte, previous *membership) (err error) {
 	if name, isAddress := strings.CutPrefix(key, addressPrefix); isAddress {
 		m.addresses[name] = string(value)
 		return nil
 	}
-	if suffix, isRevocation := strings.CutPrefix(key, revocationPrefix); isRevocation {
-		name, generationText, _ := strings.Cut(suffix, "/")
-		generation, err := strconv.ParseUint(generationText, 10, 63)
-		m.minGenerations[name] = max(m.minGenerations[name], generation)
-		return err
+	text := settingText{key, string(value)}
+	record, isVerified := previous.records[text]
+	switch {
+	case isVerified:
+	case strings.HasPrefix(key, revocationPrefix):
+		record.revocation, err = verifyRevocation(root, value)
+	default:
+		record.enrolment, err = verifyEnrolment(root, key, value)
 	}
-	var added enrolment
-	if err := json.Unmarshal(value, &added); err != nil {
-		return err
+	m.records[text] = record
+	if added := record.revocation; added != nil {
+		m.revocations[added.Name] = append(m.revocations[added.Name], added)
+	} else if record.enrolment != nil {
+		m.enrolments[key] = record.enrolment
 	}
-	m.enrolments[key] = added
-	if known := m.newest[added.Name]; added.Generation > known.Generation || added.Generation == known.Generation && !known.IsAdministrator {
-		m.newest[added.Name] = added
+	return err
+}
+
+func verifyEnrolment(root *chain, key string, value []byte) (*chain, error) {
+	accepted, err := decodeChain(value)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	if err := root.verifyPeer(accepted, stageAccepted); err != nil {
+		return nil, err
+	}
+	if getEnrolmentKey(accepted.getLeaf()) != key {
+		return nil, errors.New("the enrolment is stored under another invitation's key")
+	}
+	return accepted, nil
+}
+
+// compareEnrolments ranks two enrolments of one name: by not being revoked, then by generation, then by role.
+func (m *membership) compareEnrolments(left, right *chain) int {
+	getRank := func(enrolled *chain) []uint64 {
+		rank := []uint64{0, enrolled.getLeaf().generation, 0}
+		if m.checkRevocations(enrolled) == nil {
+			rank[0] = 1
+		}
+		if enrolled.getLeaf().isAdministrator {
+			rank[2] = 1
+		}
+		return rank
+	}
+	return slices.Compare(getRank(left), getRank(right))
 }
 
 // getGeneration returns the generation of a new invitation for name.
 func (m *membership) getGeneration(name string) uint64 {
-	return max(m.minGenerations[name], m.newest[name].Generation)
+	if m.newest[name] == nil || m.isRevoked(name) {
+		return m.getMinGeneration(name)
+	}
+	return m.newest[name].getLeaf().generation
 }
 
 // isRevoked reports whether every known enrolment of name is revoked.
 func (m *membership) isRevoked(name string) bool {
-	return m.newest[name].Generation < m.minGenerations[name]
+	if m.newest[name] == nil {
+		return m.getMinGeneration(name) > 0
+	}
+	return m.checkRevocations(m.newest[name]) != nil
 }
 
 // listKeys returns the node keys of the enrolments that are not revoked.
 func (m *membership) listKeys() (keys []ed25519.PublicKey) {
 	for _, enrolled := range m.enrolments {
-		if enrolled.Generation >= m.minGenerations[enrolled.Name] {
-			keys = append(keys, enrolled.NodeKey)
+		if m.checkRevocations(enrolled) == nil {
+			keys = append(keys, enrolled.getLeaf().nodeKey)
 		}
 	}
 	return keys
@@ -123,22 +163,7 @@ func (m *membership) listKeys() (keys []ed25519.PublicKey) {
 
 func (m *membership) isEnrolled(checked *certificate) bool {
 	recorded, found := m.enrolments[getEnrolmentKey(checked)]
-	return found && bytes.Equal(recorded.NodeKey, checked.nodeKey)
-}
-
-// checkRevocations refuses a revoked leaf. Revoking an administrator leaves the members that it had enrolled
-// by then, and refuses all others, which whoever holds its key could have made.
-func (m *membership) checkRevocations(checked *chain) error {
-	if leaf := checked.getLeaf(); leaf.generation < m.minGenerations[leaf.name] {
-		return fmt.Errorf("the credentials of %s were revoked; an administrator can invite it again", leaf.name)
-	}
-	for index := range checked.certificates {
-		issuer, issued := checked.getCertificate(index-1), checked.getCertificate(index)
-		if issuer.generation < m.minGenerations[issuer.name] && !m.isEnrolled(issued) {
-			return fmt.Errorf("%s was invited by %s, which is revoked; another administrator can invite it again", issued.name, issuer.name)
-		}
-	}
-	return nil
+	return found && bytes.Equal(recorded.getLeaf().nodeKey, checked.nodeKey)
 }
 
 // checkStanding refuses a verified chain that is revoked, or whose invitation another node has redeemed.
@@ -179,27 +204,6 @@ func (n *Network) getMembershipAsAdministrator() (*membership, error) {
 		return nil, fmt.Errorf("%w: %w", ErrNotAdministrator, err)
 	}
 	return members, nil
-}
-
-// Revoke commits the revocation of every credential and invitation issued so far for a member. author is
-// recorded in the commit.
-func (n *Network) Revoke(ctx context.Context, name, author string) (causal.Dot, error) {
-	members, err := n.getMembershipAsAdministrator()
-	if err != nil {
-		return causal.Dot{}, err
-	}
-	if name == n.identity.GetName() {
-		return causal.Dot{}, fmt.Errorf("%w: %s is this node, and cannot revoke itself; revoke it on another administrator", ErrInvalidName, name)
-	}
-	invited, err := n.store.GetLocal(invitedKeyPrefix + name)
-	if err != nil {
-		return causal.Dot{}, err
-	}
-	if _, isMember := members.newest[name]; !isMember && invited == nil {
-		return causal.Dot{}, fmt.Errorf("%w %q", ErrUnknownMember, name)
-	}
-	key := revocationPrefix + name + "/" + strconv.FormatUint(members.getGeneration(name)+1, 10)
-	return n.commitSetting(ctx, author, "Revoke "+name, key, []byte{1})
 }
 
 // publishAddress commits the advertised address, or its removal, if it has changed.

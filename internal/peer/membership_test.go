@@ -263,3 +263,45 @@ func FuzzDecodeChain(f *testing.F) {
 		require.Equal(t, decoded.verify(stageEndorsed), again.verify(stageEndorsed))
 	})
 }
+
+func TestRevokedAdministratorAddsNoMemberThroughAStaleNode(t *testing.T) {
+	t.Parallel()
+	founder := createFounder(t, "founder")
+	stale, stolen := founder.addMember("stale"), founder.addAdministrator("stolen")
+	earlier := stolen.addMember("earlier")
+	founder.syncWith(stolen)
+	founder.revoke("stolen")
+
+	later := newTestNode(t, "later")
+	require.NoError(t, later.join(stolen.invite(InviteOptions{Name: "later", IsAdministrator: true}), stale.address))
+	stale.syncWith(founder)
+	requireRefusal(later, founder, "which is revoked")
+	require.True(t, founder.getMember("later").IsRevoked)
+	file, _ := founder.writeBundle("stale")
+	require.ErrorIs(t, later.tryApplyBundle(file), ErrInvalidBundle, "the bundle is not encrypted to its key")
+	earlier.syncWith(founder)
+
+	require.NoError(t, later.join(founder.invite(InviteOptions{Name: "later"}), founder.address))
+	require.False(t, founder.getMember("later").IsRevoked)
+}
+
+func TestMembershipSettingsNeedAnAdministratorsSignature(t *testing.T) {
+	t.Parallel()
+	founder := createFounder(t, "founder")
+	server, laptop := founder.addAdministrator("server"), founder.addMember("laptop")
+	identity := laptop.network.identity
+	unsigned := *server.network.identity.chain.getLeaf()
+	unsigned.nodeKey, unsigned.endorsementSignature = getPublicKey(generateKey()), nil
+	revocationKey, revocationValue := (&revocation{Name: "server", MinGeneration: 1}).sign(identity)
+	for key, value := range map[string][]byte{
+		revocationKey:                 revocationValue,
+		revocationPrefix + "server/1": {1},
+		getEnrolmentKey(&unsigned):    founder.network.identity.chain.extend(unsigned).encode(),
+	} {
+		_, err := laptop.network.commitSetting(t.Context(), "root", "", key, value)
+		require.NoError(t, err)
+	}
+	laptop.syncWith(founder)
+	server.syncWith(founder)
+	founder.waitForLog("ignoring an invalid membership setting")
+}
