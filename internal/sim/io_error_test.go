@@ -3,6 +3,8 @@ package sim
 import (
 	"context"
 	"fmt"
+	"os"
+	"os/exec"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -76,8 +78,18 @@ func runWithFailingStep(t *testing.T, operation storageOperation, stepIndex int)
 }
 
 // TestFailedLogSyncIsNotAcknowledged requires that a commit whose fsync fails stops the process before any
-// client or peer learns of it.
+// client or peer learns of it, even in a goroutine that recovers panics as the SQL and HTTP servers do.
 func TestFailedLogSyncIsNotAcknowledged(t *testing.T) {
+	const childVariable, survivalText = "MESHDB_TEST_FAILED_LOG_SYNC", "the process outlived the commit"
+	if os.Getenv(childVariable) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"=1")
+		output, err := child.CombinedOutput()
+		require.NotContains(t, string(output), survivalText)
+		require.Error(t, err)
+		require.Contains(t, string(output), "unrecoverable storage error")
+		return
+	}
 	var isBroken atomic.Bool
 	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(step errorfs.Op) error {
 		if isBroken.Load() && step.Kind == errorfs.OpFileSyncData && strings.HasSuffix(step.Path, ".log") {
@@ -89,8 +101,6 @@ func TestFailedLogSyncIsNotAcknowledged(t *testing.T) {
 	abandoned, err := store.Open(store.Options{Directory: "store", Node: "server", FileSystem: disk, DisableBackgroundWork: true})
 	require.NoError(t, err)
 	isBroken.Store(true)
-	require.Panics(t, func() {
-		_, _ = abandoned.Begin().Commit(context.Background(), store.CommitOptions{Settings: []commit.Setting{{Key: "key", Value: []byte("value")}}})
-	})
-	require.Empty(t, getCoverage(abandoned))
+	defer func() { fmt.Println(survivalText, recover()) }()
+	_, _ = abandoned.Begin().Commit(context.Background(), store.CommitOptions{Settings: []commit.Setting{{Key: "key", Value: []byte("value")}}})
 }

@@ -135,7 +135,7 @@ func (g *ingestion) commit(batch *pebble.Batch) error {
 	}
 	if err := completeIngestion(g.store.database, batch); err != nil {
 		// Pebble now holds a state that no commit set produces. Only recovery may continue from it.
-		panic(fmt.Errorf("completing an ingestion: %w", err))
+		stopProcess(fmt.Errorf("completing an ingestion: %w", err))
 	}
 	return nil
 }

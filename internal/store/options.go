@@ -119,5 +119,12 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 
 // Fatalf is called when the write-ahead log or manifest cannot be written. Pebble must not continue.
 func (pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic(fmt.Errorf("unrecoverable storage error: "+format, arguments...))
+	stopProcess(fmt.Errorf("unrecoverable storage error: "+format, arguments...))
+}
+
+// stopProcess panics where nothing recovers, and never returns. The SQL and HTTP servers recover a panic of
+// their own goroutines, which would leave the node serving from a broken store.
+func stopProcess(cause error) {
+	go panic(cause)
+	select {}
 }
