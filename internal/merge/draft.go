@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"meshdb/internal/causal"
@@ -110,9 +111,44 @@ func (d *Draft) getRestorePriority(column commit.ColumnID) commit.Priority {
 	return commit.Derived
 }
 
+// dropRepeatedGroupWrites does for groups what writeValues does for other columns: it drops each drafted
+// pending write that has, in every column of its group, the values of a higher drafted write.
+func (d *Draft) dropRepeatedGroupWrites() {
+	if !slices.ContainsFunc(d.row.Versions, func(version Version) bool { return version.isDrafted() && version.Ordinal > 0 }) {
+		return
+	}
+	type groupWrite struct {
+		group string
+		id    commit.VersionID
+	}
+	getWrite := func(version *Version) (write groupWrite) {
+		if position := d.table.GetPosition(version.Column); position >= 0 && version.isDrafted() {
+			write = groupWrite{d.table.Columns[position].Group, version.GetID()}
+		}
+		return write
+	}
+	contents := map[groupWrite][]byte{}
+	for index := range d.row.Versions {
+		version := &d.row.Versions[index]
+		if write := getWrite(version); write.group != "" {
+			contents[write] = append(binary.AppendUvarint(contents[write], uint64(version.Column)), version.Value...)
+		}
+	}
+	highestWrites := map[string]groupWrite{} // by content
+	d.supersede(func(version *Version) bool {
+		write := getWrite(version)
+		content := string(contents[write])
+		if _, isRepeated := highestWrites[content]; !isRepeated {
+			highestWrites[content] = write
+		}
+		return write.group != "" && version.Priority == commit.Pending && highestWrites[content] != write
+	})
+}
+
 // BuildOperation sets the references and writes of operation to the net effect of the steps. It returns
 // false if there is none.
 func (d *Draft) BuildOperation(operation *commit.Operation) bool {
+	d.dropRepeatedGroupWrites()
 	operation.Supersedes, operation.Writes = operation.Supersedes[:0], operation.Writes[:0]
 	stored := d.stored.Versions
 	for index := range d.row.Versions {
