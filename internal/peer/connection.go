@@ -141,6 +141,9 @@ func (n *Network) readMessages(c *connection) error {
 		c.isOneShot = c.isOneShot || received.IsOneShot
 		n.recordClockSkewLocked(c.member, time.UnixMilli(received.UnixMillis).Sub(n.getWallTime()))
 	})
+	if !c.isOutbound && !received.IsOneShot {
+		n.recordInboundLink()
+	}
 	reportPiece := func() { n.step(func(now time.Duration) { n.machine.ObserveTraffic(now, c.link) }) }
 	for {
 		encoded, err := readFrame(c.reader, replication.MaxMessageBytes, reportPiece)

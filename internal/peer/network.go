@@ -58,6 +58,7 @@ type Network struct {
 	contactsChanged chan struct{}
 	byteTotals      byteCounts
 	membership      atomic.Pointer[membership]
+	wasDialled      atomic.Bool // see dialledKey
 	// enrolmentMutex keeps two nodes from redeeming one invitation at once.
 	enrolmentMutex sync.Mutex
 
@@ -94,15 +95,17 @@ func Start(options Options) (*Network, error) {
 	n.tlsConfig, tlsErr = newTLSConfig(n.identity.key, n.identity.chain)
 	n.contacts, contactsErr = loadContacts(n.store)
 	members, membershipErr := n.getMembership()
-	if err := errors.Join(tlsErr, contactsErr, membershipErr); err != nil {
+	dialled, dialledErr := n.store.GetLocal(dialledKey)
+	if err := errors.Join(tlsErr, contactsErr, membershipErr, dialledErr); err != nil {
 		return nil, err
 	}
+	n.wasDialled.Store(dialled != nil)
 	n.lifetime, n.stop = context.WithCancel(context.Background())
 	n.timer = time.AfterFunc(time.Hour, func() { n.step(func(time.Duration) { n.deadline = 0 }) })
 	n.step(func(time.Duration) { n.setMembershipLocked(members) })
 	n.workers.Go(func() { n.watchCommits(members) })
 	n.workers.Go(n.saveContactsPeriodically)
-	n.workers.Go(n.guardStartup)
+	n.workers.Go(func() { n.guardStartup(dialled != nil && n.listener != nil) })
 	if n.listener != nil {
 		n.workers.Go(n.acceptConnections)
 	}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -296,4 +297,29 @@ func TestWaitForReplicas(t *testing.T) {
 	relayed := first.writeNote(8)
 	require.NoError(t, first.network.WaitForReplicas(first.getContext(), relayed, 2))
 	require.True(t, second.GetGraph().Covers(relayed))
+}
+
+func TestRestoredNodeThatDialsNobodyWaitsForItsPeers(t *testing.T) {
+	t.Parallel()
+	server := createFounder(t, "server")
+	laptop := server.addMember("laptop")
+	laptop.start(Options{Peers: []string{server.address}})
+	laptop.writeNote(8)
+	waitForConvergence(server, laptop)
+	server.stop()
+	backup := server.CopyDisk()
+	lost := server.writeNote(8)
+	laptop.CatchUp(server.Node)
+	laptop.stop()
+
+	server.Restore(backup)
+	startedAt := time.Now()
+	server.start(Options{})
+	laptop.start(Options{Peers: []string{server.address}})
+	<-server.network.GetReady()
+	require.True(t, server.GetGraph().Covers(lost) || time.Since(startedAt) >= startupGuardTimeout)
+
+	laptop.stop()
+	server.start(Options{})
+	waitUntil(t, "ready with no peer in reach", server.isReady)
 }
