@@ -109,7 +109,20 @@ const ClockCounterBits = 10
 // MaxClock leaves two bits free in a clock, so advancing it cannot overflow.
 const MaxClock Clock = 1<<62 - 1
 
+const (
+	// maxWallClock is the clock of the year 73,000.
+	maxWallClock Clock = 1 << 61
+	// ticksPerCommit leaves room for the ticks that dry runs and refused commits use.
+	ticksPerCommit = 1 << 16
+)
+
+// GetClockLimit returns the highest clock in a valid set of commitCount commits. It grows with the set, so
+// whatever clock a node accepts, its next commit has room above it.
+func GetClockLimit(commitCount uint64) Clock {
+	return maxWallClock + Clock(min(commitCount, uint64(MaxClock-maxWallClock)/ticksPerCommit))*ticksPerCommit
+}
+
 // Advance returns the first clock that is above c and not behind the wall time now.
 func (c Clock) Advance(now time.Time) Clock {
-	return max(c+1, Clock(max(now.UnixMilli(), 0))<<ClockCounterBits)
+	return max(c+1, Clock(min(max(now.UnixMilli(), 0), int64(maxWallClock>>ClockCounterBits)))<<ClockCounterBits)
 }

@@ -135,6 +135,9 @@ func (a *admission) write(batch *pebble.Batch, current *View, after state) (summ
 			}
 		}
 	}
+	if limit := causal.GetClockLimit(next.commitCount); a.clock > limit {
+		return next, fmt.Errorf("%w: its clock %d is above the limit of %d", ErrInvalidCommit, a.clock, limit)
+	}
 	for _, added := range a.logEntries {
 		if err := added.write(batch, next.nextPosition); err != nil {
 			return next, err
