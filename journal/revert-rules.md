@@ -57,8 +57,9 @@ only writes newer than the restore, and reuses the original's coverage, so its c
 A revert plans on a snapshot while small local commits continue. Their writes are direct and the revert's are not, so an
 overlap is a conflict with the edit shown, without any lock. Only a deletion hides an edit. Locking the deleted rows fixes
 that, but a 100,000-row deletion among 3,000,000 rows at 300 edits/s would lose almost every race (about five hits in half a
-second, by arithmetic), and an exclusive transaction would stall the node for the whole revert. So up to 4,096 deletions
-are locked, for three attempts. Beyond that the edit is held in a `delete` conflict, as an offline laptop's would be.
+second, by arithmetic), and an exclusive transaction would stall the node for the whole revert. The first version therefore
+locked at most 4,096 deletions, and beyond that hid the edit in a `delete` conflict. Now all are locked, and a retry reserves
+its rows; [code-audit.md](code-audit.md) has the reasoning.
 
 ## Speed
 

@@ -246,7 +246,7 @@ func (m *Manager) checkMerged(ctx context.Context, reserved *branch) error {
 	}
 	transaction := m.node.Begin()
 	defer transaction.Rollback()
-	record, err := reserved.getSource().addUnmergedWork(ctx, transaction, false)
+	record, err := reserved.getSource().addUnmergedWork(ctx, transaction)
 	if err == nil && record != nil {
 		return history.NewError(history.ErrRefused, "branch %s has unmerged changes; merge it first, or force the deletion to discard them", reserved.manifest.Name)
 	}

@@ -54,13 +54,8 @@ func (s source) mergeInto(ctx context.Context, target *store.Store, options hist
 		return result, history.NewError(history.ErrRefused, "the node lacks commits that branch %s is based on; sync first", s.manifest.Name)
 	}
 	result.DryRun = options.DryRun
-	err = changeset.RetryCommit(func(isLast bool) error {
-		transaction, err := target.BeginSerial(ctx)
-		if err != nil {
-			return err
-		}
-		defer transaction.Rollback()
-		record, err := s.addUnmergedWork(ctx, transaction, !isLast)
+	err = changeset.RetryCommit(ctx, target, func(transaction *store.Transaction) error {
+		record, err := s.addUnmergedWork(ctx, transaction)
 		if record != nil && err == nil {
 			result, err = options.Commit(ctx, transaction, commit.KindMerge, []commit.Setting{*record}, store.AllConstraintConflicts)
 		}
@@ -74,7 +69,7 @@ func (s source) mergeInto(ctx context.Context, target *store.Store, options hist
 
 // addUnmergedWork adds the branch's net changes to transaction. It returns the setting that records their
 // merge, or nil if there are none.
-func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transaction, locksDeletions bool) (*commit.Setting, error) {
+func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transaction) (*commit.Setting, error) {
 	work, err := s.findUnmergedWork(transaction.GetView())
 	if err != nil {
 		return nil, err
@@ -102,7 +97,7 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 	if err != nil || len(changes) == 0 && !plan.HasOperations() {
 		return nil, err
 	}
-	return s.newMergeSetting(work.view.GetHeads()[0]), plan.AddTo(transaction, locksDeletions)
+	return s.newMergeSetting(work.view.GetHeads()[0]), plan.AddTo(transaction)
 }
 
 // extendDrops makes the branch's drops cover its earlier merges, whose rows their author had seen under

@@ -62,7 +62,7 @@ func (p *Plan) keepReferencedParents(ctx context.Context) (err error) {
 			if planners[parent.table.ID] == nil {
 				planners[parent.table.ID] = p.newRowPlanner(parent.table)
 			}
-			err = errors.Join(err, planners[parent.table.ID].planRow(parent, true))
+			err = errors.Join(err, ctx.Err(), planners[parent.table.ID].planRow(parent, true))
 			requireParents(parent)
 		}
 	}

@@ -185,18 +185,13 @@ func (p *rowPlanner) encodeReferenced(values []value.Value) (referenced []string
 	return referenced
 }
 
-// maxLockedDeletionCount bounds the deletions that a commit locks. Among more, a busy node's edits would
-// make nearly every attempt fail.
-const maxLockedDeletionCount = 4096
-
 // AddTo adds the operations to transaction, whose view the plan was built on.
 //
 // A small local commit can be applied between that view and the plan's commit. Its writes are direct, so
-// they outrank the plan's, and each overlap is a conflict. Only a deletion would hide such a write, in a
-// delete conflict. locksDeletions prevents that for a moderate number of deletions, at the risk of a retry.
-func (p *Plan) AddTo(transaction *store.Transaction, locksDeletions bool) error {
+// they outrank the plan's, and each overlap is a conflict. Only a deletion would hide such a write, so the
+// deleted rows are locked.
+func (p *Plan) AddTo(transaction *store.Transaction) error {
 	var body []byte
-	var deletions []*plannedRow
 	operationCount := 0
 	for _, chunk := range p.chunks {
 		for index := range chunk.rows {
@@ -205,30 +200,35 @@ func (p *Plan) AddTo(transaction *store.Transaction, locksDeletions bool) error 
 				body, operationCount = append(body, row.operation...), operationCount+1
 			}
 			if row.writesDeletion {
-				deletions = append(deletions, row)
-			}
-		}
-	}
-	if locksDeletions && len(deletions) <= maxLockedDeletionCount {
-		for _, row := range deletions {
-			if err := transaction.Lock(row.table.ID, row.Key); err != nil {
-				return err
+				if err := transaction.Lock(row.table.ID, row.Key); err != nil {
+					return err
+				}
 			}
 		}
 	}
 	return transaction.AddOperations(body, operationCount)
 }
 
-// optimisticAttemptCount is the number of attempts before the last.
-const optimisticAttemptCount = 3
+// serialAttemptCount is the number of attempts that let other rows' writers continue.
+const serialAttemptCount = 3
 
-// RetryCommit calls attempt until it does not lose a race with another commit. The last attempt is told so,
-// and must then not be able to lose one.
-func RetryCommit(attempt func(isLast bool) error) error {
-	for range optimisticAttemptCount {
-		if err := attempt(false); !errors.Is(err, store.ErrSerialization) {
+// RetryCommit calls attempt, which commits its transaction, until it does not lose a race. A retry reserves
+// the rows of the attempt before it, so it loses only if it needs others. The last attempt excludes all writers.
+func RetryCommit(ctx context.Context, target *store.Store, attempt func(*store.Transaction) error) error {
+	runAttempt := func(transaction *store.Transaction) error {
+		defer transaction.Rollback()
+		return attempt(transaction)
+	}
+	transaction, err := target.BeginSerial(ctx)
+	for attemptCount := 1; err == nil; attemptCount++ {
+		switch err = runAttempt(transaction); {
+		case !errors.Is(err, store.ErrSerialization) || attemptCount > serialAttemptCount:
 			return err
+		case attemptCount < serialAttemptCount:
+			transaction, err = target.BeginRetry(ctx, transaction)
+		default:
+			transaction, err = target.BeginExclusive(ctx)
 		}
 	}
-	return attempt(true)
+	return err
 }

@@ -2,6 +2,8 @@ package conflict
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 
 	"meshdb/internal/changeset"
 	"meshdb/internal/commit"
@@ -16,6 +18,8 @@ import (
 // conflicts and cascades can affect one row.
 type resolution struct {
 	*reader
+	// ctx is checked for each row that is read, since one conflict can cascade to any number.
+	ctx         context.Context
 	transaction *store.Transaction
 	request     Request
 	// allowedConflicts lists the constraint breaks that the commit may open.
@@ -40,9 +44,9 @@ type draftRow struct {
 	draft  merge.Draft
 }
 
-func newResolution(transaction *store.Transaction, request Request) *resolution {
+func newResolution(ctx context.Context, transaction *store.Transaction, request Request) *resolution {
 	r := &resolution{
-		reader: newReader(transaction.GetView()), transaction: transaction, request: request,
+		reader: newReader(transaction.GetView()), ctx: ctx, transaction: transaction, request: request,
 		drafts: map[rowID]*draftRow{}, searches: map[search]map[string][][]byte{},
 	}
 	if request.Action == ActionRestore {
@@ -59,7 +63,7 @@ func (r *resolution) loadRow(table *schema.Table, key []byte) (*draftRow, error)
 		return row, nil
 	}
 	stored, err := r.rows.GetRow(table.ID, key)
-	if err != nil {
+	if err = cmp.Or(err, r.ctx.Err()); err != nil {
 		return nil, err
 	}
 	row := &draftRow{table: table, key: bytes.Clone(key)}
@@ -99,5 +103,6 @@ func (r *resolution) listShownRows(table *schema.Table, index *schema.Index, pre
 }
 
 func (r *resolution) readTimeline(table *schema.Table, key []byte) (merge.Timeline, error) {
-	return changeset.ReadTimeline(r.rows.GetReader(table.ID), key)
+	timeline, err := changeset.ReadTimeline(r.rows.GetReader(table.ID), key)
+	return timeline, cmp.Or(err, r.ctx.Err())
 }

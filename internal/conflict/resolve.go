@@ -91,24 +91,15 @@ func resolveSelected(ctx context.Context, target *store.Store, request Request, 
 	if !slices.Contains([]Action{ActionKeep, ActionChoose, ActionRestore, ActionDelete}, request.Action) {
 		return result, history.NewError(history.ErrInvalidInput, "unknown action %q: expected keep, choose, restore or delete", request.Action)
 	}
-	err = changeset.RetryCommit(func(isLast bool) error {
-		begin := target.BeginSerial
-		if isLast {
-			begin = target.BeginExclusive
-		}
-		transaction, err := begin(ctx)
-		if err != nil {
-			return err
-		}
-		defer transaction.Rollback()
-		resolving := newResolution(transaction, request)
+	err = changeset.RetryCommit(ctx, target, func(transaction *store.Transaction) error {
+		resolving := newResolution(ctx, transaction, request)
 		defer resolving.close()
 		selected, err := selectConflicts(resolving.reader)
 		if err == nil {
-			err = resolving.resolveConflicts(ctx, selected)
+			err = resolving.resolveConflicts(selected)
 		}
 		if err == nil {
-			result.CommitResult, err = resolving.commit(ctx)
+			result.CommitResult, err = resolving.commit()
 			result.ResolvedCount = len(selected)
 		}
 		return err
@@ -119,12 +110,12 @@ func resolveSelected(ctx context.Context, target *store.Store, request Request, 
 	return result, nil
 }
 
-func (r *resolution) resolveConflicts(ctx context.Context, selected []*openConflict) error {
+func (r *resolution) resolveConflicts(selected []*openConflict) error {
 	if expected := r.request.ExpectedCount; expected != 0 && expected != len(selected) {
 		return history.NewError(history.ErrRefused, "the conflicts have changed since they were listed: %d match, expected %d; list them again", len(selected), expected)
 	}
 	for _, open := range selected {
-		if err := cmp.Or(ctx.Err(), r.checkRevision(open), r.checkAction(open)); err != nil {
+		if err := cmp.Or(r.ctx.Err(), r.checkRevision(open), r.checkAction(open)); err != nil {
 			return err
 		}
 		if err := r.resolveConflict(open); err != nil {
@@ -203,7 +194,7 @@ func (r *resolution) chooseVersion(open *openConflict, row *draftRow) error {
 }
 
 // commit adds the drafts to the transaction and commits it.
-func (r *resolution) commit(ctx context.Context) (history.CommitResult, error) {
+func (r *resolution) commit() (history.CommitResult, error) {
 	body, operationCount := []byte(nil), 0
 	var operation commit.Operation
 	for _, row := range r.loadedRows {
@@ -221,7 +212,7 @@ func (r *resolution) commit(ctx context.Context) (history.CommitResult, error) {
 	}
 	// The readers must not outlive the transaction's view.
 	r.close()
-	result, err := r.request.Commit(ctx, r.transaction, commit.KindResolution, nil, r.allowedConflicts)
+	result, err := r.request.Commit(r.ctx, r.transaction, commit.KindResolution, nil, r.allowedConflicts)
 	if broken := (*store.ConstraintError)(nil); errors.As(err, &broken) {
 		return result, r.explainBreak(&broken.Conflict)
 	}

@@ -49,7 +49,7 @@ func (r *resolution) restoreRow(row *draftRow) error {
 func (r *resolution) readTombstone(table *schema.Table, key []byte, row *merge.Row) (merge.Tombstone, error) {
 	records, err := r.rows.GetReader(table.ID).GetHistory(key, row)
 	timeline := merge.NewTimeline(row, records)
-	return timeline.GetTombstone(), err
+	return timeline.GetTombstone(), cmp.Or(err, r.ctx.Err())
 }
 
 // restoreParent restores the row that reference refers to, unless one is shown.

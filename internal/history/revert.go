@@ -39,12 +39,7 @@ func Revert(ctx context.Context, target *store.Store, ids []string, options Comm
 	}
 	options.Message = cmp.Or(options.Message, "Revert "+strings.Join(ids, ", "))
 	chunks := changeset.GroupByRow(targets)
-	err = changeset.RetryCommit(func(isLast bool) error {
-		transaction, err := target.BeginSerial(ctx)
-		if err != nil {
-			return err
-		}
-		defer transaction.Rollback()
+	err = changeset.RetryCommit(ctx, target, func(transaction *store.Transaction) error {
 		settings, err := markReverted(transaction.GetView(), targets)
 		if err != nil {
 			return err
@@ -56,7 +51,7 @@ func Revert(ctx context.Context, target *store.Store, ids []string, options Comm
 		if result, err = listDependentRows(ctx, transaction.GetView(), plan, targets); err != nil {
 			return err
 		}
-		if err := plan.AddTo(transaction, !isLast); err != nil {
+		if err := plan.AddTo(transaction); err != nil {
 			return err
 		}
 		result.CommitResult, err = options.Commit(ctx, transaction, commit.KindRevert, settings, store.AllConstraintConflicts)

@@ -340,23 +340,24 @@ func TestRevertKeepsLocalCommitThatLandsBeforeInstall(t *testing.T) {
 	})
 	target := clinic.Write(func(w *storetest.Writer) {
 		w.Update("patients", 1, "phone", "wrong")
-		for id := 3; id <= 8; id++ {
+		for id := 3; id <= 5000; id++ {
 			w.Insert("patients", id, "new", nil, nil)
 		}
 	})
-	// Each attempt loses to an edit of a row that it would delete. The last one commits regardless.
-	for id := 3; id <= 6; id++ {
-		races = append(races, func() {
-			ht.Update(clinic, "patients", id, "phone", "racing")
-			if id == 6 {
-				ht.Update(clinic, "patients", 1, "phone", "racing")
-			}
-		})
+	// The first attempt loses to an edit of a row that it would delete. During the second, such an edit loses.
+	races = []func(){
+		func() { ht.Update(clinic, "patients", 3, "phone", "racing") },
+		func() {
+			_, err := clinic.TryWrite(func(w *storetest.Writer) { w.Update("patients", 4, "phone", "racing") })
+			require.ErrorIs(t, err, store.ErrSerialization)
+			ht.Update(clinic, "patients", 1, "phone", "racing")
+		},
 	}
 	ht.Revert(t, clinic, target)
 	require.Empty(t, races)
-	require.Equal(t, []string{"1|Ada|racing|A", "2|Ben|222|B", "3|new|racing|NULL", "4|new|racing|NULL", "5|new|racing|NULL"}, clinic.ListRows("patients"))
-	require.Subset(t, ht.DescribeConflicts(t, clinic), []string{"delete patients [6]: phone=racing", "update patients [1]: phone=racing phone=111"})
+	require.Equal(t, []string{"1|Ada|racing|A", "2|Ben|222|B", "3|new|racing|NULL"}, clinic.ListRows("patients"))
+	require.Contains(t, ht.DescribeConflicts(t, clinic), "update patients [1]: phone=racing phone=111")
+	ht.Insert(clinic, "patients", 4, "again", nil, nil)
 	clinic.GetDigest()
 }
 

@@ -49,6 +49,9 @@ func (s *Store) commitGroupLocked(queued []*localCommit) {
 	var group []*localCommit
 	for _, local := range queued {
 		err := local.validateRows(s.view)
+		if reserved := s.reservedRows.Load(); reserved != nil && !local.isSerial && haveCommonKey(local.expected, *reserved) {
+			err = ErrSerialization
+		}
 		if err == nil && slices.ContainsFunc(group, func(earlier *localCommit) bool { return haveCommonKey(local.expected, earlier.expected) }) {
 			err = ErrSerialization
 		}

@@ -26,6 +26,8 @@ type localCommit struct {
 	base       *View
 	// expected holds, for each row written or locked, its fingerprint in base.
 	expected layer
+	// isSerial is true if the transaction holds the merge lock, and so owns any reservation.
+	isSerial bool
 
 	result CommitResult
 	err    error

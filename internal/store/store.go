@@ -40,6 +40,8 @@ type Store struct {
 	collectionLock, mergeLock, writeLock lock
 	// exclusiveGate is held for writing by an exclusive transaction, and for reading by other small commits.
 	exclusiveGate sync.RWMutex
+	// reservedRows is set while a transaction of BeginRetry runs.
+	reservedRows atomic.Pointer[layer]
 
 	queueMutex sync.Mutex
 	queue      []*localCommit

@@ -26,6 +26,8 @@ type Transaction struct {
 	unlock  []func()
 	mode    lockMode
 	pending Savepoint
+	// contendedRows is set by Commit, to the rows that it validates.
+	contendedRows layer
 }
 
 type lockMode int
@@ -64,16 +66,22 @@ func (s *Store) Begin() *Transaction {
 // BeginSerial starts a transaction during which only small local commits are applied: no merge, schema
 // change or other serial transaction. It suits DDL, reverts and branch merges.
 func (s *Store) BeginSerial(ctx context.Context) (*Transaction, error) {
-	return s.beginLocked(ctx, modeSerial)
+	return s.beginLocked(ctx, modeSerial, nil)
+}
+
+// BeginRetry is BeginSerial for the next attempt of lost, whose commit failed with ErrSerialization. Until it
+// ends, other commits lose the race for the rows that lost wrote or locked. Writers of other rows do not wait.
+func (s *Store) BeginRetry(ctx context.Context, lost *Transaction) (*Transaction, error) {
+	return s.beginLocked(ctx, modeSerial, lost.contendedRows)
 }
 
 // BeginExclusive starts a transaction during which nothing else is applied, so that it cannot lose a
 // race. It is the last resort of a statement that keeps losing.
 func (s *Store) BeginExclusive(ctx context.Context) (*Transaction, error) {
-	return s.beginLocked(ctx, modeExclusive)
+	return s.beginLocked(ctx, modeExclusive, nil)
 }
 
-func (s *Store) beginLocked(ctx context.Context, mode lockMode) (*Transaction, error) {
+func (s *Store) beginLocked(ctx context.Context, mode lockMode, reservedRows layer) (*Transaction, error) {
 	if err := s.mergeLock.acquire(ctx); err != nil {
 		return nil, err
 	}
@@ -81,6 +89,13 @@ func (s *Store) beginLocked(ctx context.Context, mode lockMode) (*Transaction, e
 	if mode == modeExclusive {
 		s.exclusiveGate.Lock()
 		unlock = append(unlock, s.exclusiveGate.Unlock)
+	}
+	if reservedRows != nil {
+		// The gate waits for the small commits that were validated without the reservation.
+		s.exclusiveGate.Lock()
+		s.reservedRows.Store(&reservedRows)
+		s.exclusiveGate.Unlock()
+		unlock = slices.Insert(unlock, 0, func() { s.reservedRows.Store(nil) })
 	}
 	transaction := s.Begin()
 	transaction.mode, transaction.unlock = mode, unlock

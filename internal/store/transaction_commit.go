@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -45,9 +46,10 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 		return CommitResult{}, nil
 	}
 	local, err := t.buildCommit(options)
-	if err != nil {
+	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return CommitResult{}, err
 	}
+	t.contendedRows = local.expected
 	header, s := &local.commit.Header, t.store
 	local.result.RowCount = header.OperationCount
 	switch {
@@ -80,7 +82,7 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 
 // buildCommit turns the write set into operations, by comparing it with the transaction's snapshot.
 func (t *Transaction) buildCommit(options CommitOptions) (*localCommit, error) {
-	local := &localCommit{options: options, changes: t.pending.changes, base: t.view, expected: layer{}}
+	local := &localCommit{options: options, changes: t.pending.changes, base: t.view, expected: layer{}, isSerial: t.mode != modeConcurrent}
 	local.commit.Header = commit.Header{
 		Kind: options.Kind, Author: options.Author, Message: options.Message,
 		Settings: options.Settings, OperationCount: t.pending.operationCount,
