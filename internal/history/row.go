@@ -104,7 +104,9 @@ func describeEffect(table *schema.Table, effect *merge.Effect) RowChange {
 	}
 	for _, column := range slices.Concat(table.Columns, table.DroppedColumns) {
 		cell := ColumnChange{Column: column.Name}
-		if before := effect.Superseded.GetRegister(column.ID); len(before) > 0 {
+		if before := effect.Superseded.GetRegister(column.ID); len(before) > 1 && column.MergesByMax {
+			cell.Before = encodeValue(column, merge.GetShownValue(column, before))
+		} else if len(before) > 0 {
 			cell.Before = encodeValue(column, before[0].Value)
 		}
 		if after := effect.Written.GetRegister(column.ID); len(after) > 0 {
