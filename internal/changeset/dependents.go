@@ -9,6 +9,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
@@ -40,7 +41,7 @@ func (p *Plan) CountChildLookups() (lookupCount int) {
 // every changed row.
 func (p *Plan) FindDependents(ctx context.Context, since causal.Clock) ([]Dependent, error) {
 	found := make([][]Dependent, len(p.chunks))
-	err := RunParallel(ctx, len(p.chunks), func(index int) error {
+	err := concurrent.RunOnAllCores(ctx, len(p.chunks), func(index int) error {
 		return p.visitChildren(&p.chunks[index], (*plannedRow).isChangedParent, func(key *schema.ForeignKey, parent *plannedRow, childKey []byte, children *store.RowReader) (bool, error) {
 			child, err := children.GetRow(childKey)
 			if err != nil {
@@ -60,7 +61,7 @@ func (p *Plan) FindDependentsIn(ctx context.Context, commits []commit.Commit, si
 	chunks := GroupByRow(commits)
 	var mutex sync.Mutex
 	candidates := map[referenceTarget][]Dependent{}
-	err := RunParallel(ctx, len(chunks), func(index int) error {
+	err := concurrent.RunOnAllCores(ctx, len(chunks), func(index int) error {
 		return p.visitReferences(chunks[index], func(key *schema.ForeignKey, reference string, childKey []byte, child *merge.Row) {
 			if stamp := GetReferenceStamp(key, child); stamp.Clock > since {
 				mutex.Lock()

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
 )
@@ -110,7 +111,7 @@ func (p *Plan) takeLastHolders(deleted map[referenceTarget][]*plannedRow, target
 // findTargetsOfUnplannedChildren returns the values of deleted rows that a child outside the change set refers to.
 func (p *Plan) findTargetsOfUnplannedChildren(ctx context.Context) ([]referenceTarget, error) {
 	found := make([][]referenceTarget, len(p.chunks))
-	err := RunParallel(ctx, len(p.chunks), func(index int) error {
+	err := concurrent.RunOnAllCores(ctx, len(p.chunks), func(index int) error {
 		return p.visitChildren(&p.chunks[index], (*plannedRow).isDeleted, func(key *schema.ForeignKey, parent *plannedRow, childKey []byte, children *store.RowReader) (bool, error) {
 			if p.findRow(key.Child.ID, childKey) != nil {
 				return true, nil

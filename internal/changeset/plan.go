@@ -9,6 +9,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
@@ -66,7 +67,7 @@ func (r *plannedRow) isDeleted() bool { return r.wasShown && !r.isShown }
 // BuildPlan applies the change set to the rows of view.
 func (s *ChangeSet) BuildPlan(ctx context.Context, view *store.View) (*Plan, error) {
 	plan := &Plan{set: s, view: view, chunks: make([]plannedChunk, len(s.Chunks))}
-	err := RunParallel(ctx, len(s.Chunks), func(index int) (err error) {
+	err := concurrent.RunOnAllCores(ctx, len(s.Chunks), func(index int) (err error) {
 		chunk := s.Chunks[index]
 		planner := plan.newRowPlanner(s.Tables[chunk.Table])
 		defer planner.close(&err)

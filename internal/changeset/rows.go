@@ -6,12 +6,8 @@ package changeset
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"maps"
-	"runtime"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"meshdb/internal/commit"
 	"meshdb/internal/merge"
@@ -77,21 +73,6 @@ func GroupByRow(commits []commit.Commit) (chunks []Chunk) {
 		}
 	}
 	return chunks
-}
-
-// RunParallel calls task for every index below taskCount, on all cores, and returns the first error.
-func RunParallel(ctx context.Context, taskCount int, task func(index int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index := range taskCount {
-		group.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			return task(index)
-		})
-	}
-	return group.Wait()
 }
 
 // ReadTimeline returns the row at key with its history. It is valid until the next read.

@@ -22,6 +22,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"meshdb/internal/concurrent"
 )
 
 // maxConcurrency bounds the calls that ForEach runs at once, so that thousands of nodes do not start together.
@@ -165,10 +167,8 @@ func WaitUntil(ctx context.Context, check func() error) error {
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w (last check: %w)", context.Cause(ctx), err)
-		case <-time.After(min(minInterval+time.Since(start)/10, maxInterval)):
+		if cause := concurrent.Sleep(ctx, min(minInterval+time.Since(start)/10, maxInterval)); cause != nil {
+			return fmt.Errorf("%w (last check: %w)", cause, err)
 		}
 	}
 }

@@ -2,15 +2,14 @@ package commit
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"meshdb/internal/commit/entropy"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/wire"
 )
 
@@ -39,24 +38,11 @@ func EncodeBodies(commits []Commit) []byte {
 	chunks := splitBodies(commits)
 	encoded := make([][]byte, 1+len(chunks))
 	encoded[0] = []byte{formatVersion}
-	_ = runInParallel(len(chunks), func(index int) error {
+	_ = concurrent.RunOnAllCores(context.Background(), len(chunks), func(index int) error {
 		encoded[1+index] = encodeChunk(&chunks[index])
 		return nil
 	})
 	return slices.Concat(encoded...)
-}
-
-// runInParallel calls process with each index below count, on at most one goroutine per core.
-func runInParallel(count int, process func(index int) error) error {
-	if count == 1 {
-		return process(0)
-	}
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index := range count {
-		group.Go(func() error { return process(index) })
-	}
-	return group.Wait()
 }
 
 // splitBodies cuts the bodies into chunks of about equal operation counts, within the limits of a chunk.
@@ -150,7 +136,7 @@ func (c *encodedChunk) hasPossibleSize() bool {
 // decodeChunks returns the concatenated bodies, every operation of which is valid.
 func decodeChunks(chunks []encodedChunk, byteCount int) ([]byte, error) {
 	arena := make([]byte, byteCount)
-	return arena, runInParallel(len(chunks), func(index int) error {
+	return arena, concurrent.RunOnAllCores(context.Background(), len(chunks), func(index int) error {
 		chunk, decode := &chunks[index], decodeRows
 		if chunk.form == chunkAsColumns {
 			decode = decodeColumns
@@ -188,4 +174,15 @@ func decodeRows(body, payload []byte, operationCount int) error {
 		return errors.New("an operation is not in its canonical encoding")
 	}
 	return nil
+}
+
+// DecodeBodies is the inverse of EncodeBodies without the headers: it returns the concatenated operations,
+// each of which is well formed. It fails unless they number operationCount and have byteCount bytes, which
+// the caller has bounded.
+func DecodeBodies(bodies []byte, operationCount, byteCount int) ([]byte, error) {
+	chunks, err := readChunks(bodies, Size{OperationCount: operationCount, BodyBytes: byteCount})
+	if err != nil {
+		return nil, err
+	}
+	return decodeChunks(chunks, byteCount)
 }

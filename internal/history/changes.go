@@ -10,6 +10,7 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/changeset"
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
@@ -165,7 +166,7 @@ func (s Span) Diff(ctx context.Context, view *store.View, filter ChangeFilter) (
 	if err != nil {
 		return changes, err
 	}
-	if err := changeset.RunParallel(ctx, len(chunks), func(index int) error { return s.removeUnchangedRows(view, &chunks[index]) }); err != nil {
+	if err := concurrent.RunOnAllCores(ctx, len(chunks), func(index int) error { return s.removeUnchangedRows(view, &chunks[index]) }); err != nil {
 		return changes, err
 	}
 	comparison := rowComparison{span: s}

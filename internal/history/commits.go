@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"meshdb/internal/causal"
-	"meshdb/internal/changeset"
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/store"
 )
 
@@ -56,7 +56,7 @@ func DescribeCommits(ctx context.Context, view *store.View, dots []causal.Dot) (
 		return nil, classifyLogError(err, ErrNotFound)
 	}
 	var mutex sync.Mutex
-	return described, changeset.RunParallel(ctx, len(blocks), func(index int) error {
+	return described, concurrent.RunOnAllCores(ctx, len(blocks), func(index int) error {
 		headers, err := blocks[index].GetHeaders()
 		mutex.Lock()
 		defer mutex.Unlock()

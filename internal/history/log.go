@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"meshdb/internal/causal"
-	"meshdb/internal/changeset"
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
 	"meshdb/internal/wire"
@@ -169,7 +169,7 @@ func (s *logSearch) searchLog() error {
 
 func (s *logSearch) searchBlocks(blocks []*store.LogBlock) error {
 	found := make([][]commit.Header, len(blocks))
-	err := changeset.RunParallel(s.ctx, len(blocks), func(index int) (err error) {
+	err := concurrent.RunOnAllCores(s.ctx, len(blocks), func(index int) (err error) {
 		found[index], err = s.searchBlock(blocks[index])
 		return err
 	})

@@ -11,6 +11,7 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/changeset"
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
@@ -96,7 +97,7 @@ func loadTargets(ctx context.Context, source *store.Store, ids []string) ([]comm
 		return nil, err
 	}
 	parts := make([][]commit.Commit, len(blocks))
-	err = changeset.RunParallel(ctx, len(blocks), func(index int) error {
+	err = concurrent.RunOnAllCores(ctx, len(blocks), func(index int) error {
 		held, err := blocks[index].GetCommits()
 		parts[index] = slices.DeleteFunc(held, func(candidate commit.Commit) bool { return !isTarget[candidate.Dot] })
 		return err

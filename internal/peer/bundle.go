@@ -9,6 +9,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/replication"
 	"meshdb/internal/store"
 )
@@ -118,7 +119,7 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 	}
 	// The writer's vector is authentic whatever became of the items, and lets the next bundle fit.
 	n.step(func(now time.Duration) { n.recordConfirmedLocked(report.Writer, now, header.Vector) })
-	signal(n.contactsChanged)
+	concurrent.Signal(n.contactsChanged)
 	if err != nil {
 		return report, err
 	}

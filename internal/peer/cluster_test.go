@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
@@ -257,7 +258,7 @@ func (p *testProxy) forward(ctx context.Context, client net.Conn, target string)
 	buffer := make([]byte, 1024)
 	for total := int64(0); total < p.cutAfterBytes.Load() || p.cutAfterBytes.Load() == 0; {
 		byteCount, err := server.Read(buffer)
-		for limit := p.pauseAfterBytes.Load(); limit != 0 && total+int64(byteCount) > limit && sleep(ctx, pollInterval); {
+		for limit := p.pauseAfterBytes.Load(); limit != 0 && total+int64(byteCount) > limit && concurrent.Sleep(ctx, pollInterval) == nil; {
 			limit = p.pauseAfterBytes.Load()
 		}
 		if index := p.corruptAtByte.Load() - 1 - total; index >= 0 && index < int64(byteCount) {

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"meshdb/internal/concurrent"
 	"meshdb/internal/replication"
 )
 
@@ -46,7 +47,7 @@ func (n *Network) acceptConnections() {
 		} else if err != nil {
 			<-handshakeSlots
 			n.logger.Warn("accepting a sync connection failed", "error", err)
-			if !sleep(n.lifetime, shortRedialDelay) {
+			if concurrent.Sleep(n.lifetime, shortRedialDelay) != nil {
 				return
 			}
 			continue
@@ -170,7 +171,7 @@ func (c *connection) enqueue(message replication.Message) {
 		return
 	}
 	c.queue = append(c.queue, message)
-	signal(c.wakeup)
+	concurrent.Signal(c.wakeup)
 }
 
 // writeMessages sends the queue until the link has ended and its last messages are out.
@@ -202,7 +203,7 @@ func (c *connection) writeMessages() error {
 // removeConnectionLocked is called when the machine has ended c's link.
 func (n *Network) removeConnectionLocked(c *connection) {
 	n.recordContactLocked(c)
-	signal(n.contactsChanged)
+	concurrent.Signal(n.contactsChanged)
 	delete(n.connections, c.link)
 	_ = c.socket.SetDeadline(time.Now().Add(lingerTimeout)) // fails only on a closed socket
 	close(c.closed)

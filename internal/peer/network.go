@@ -253,21 +253,3 @@ func (n *Network) logDisconnection(member, address string, cause error) {
 	}
 	n.logger.Log(n.lifetime, level, "sync link is down", "member", member, "address", address, "error", cause)
 }
-
-// signal wakes the receiver of a channel of capacity one.
-func signal(wakeup chan<- struct{}) {
-	select {
-	case wakeup <- struct{}{}:
-	default:
-	}
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

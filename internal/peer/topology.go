@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"meshdb/internal/concurrent"
 )
 
 // errLinkReplaced closes a link that the topology no longer includes.
@@ -150,7 +152,7 @@ func (n *Network) updateDialer(update func()) {
 
 func (n *Network) runDialer(ctx context.Context, d *dialer, address string) {
 	delay, outageStartedAt, lastError := time.Duration(0), time.Now(), ""
-	for sleep(ctx, delay/2+rand.N(delay/2+1)) {
+	for concurrent.Sleep(ctx, delay/2+rand.N(delay/2+1)) == nil {
 		attemptStartedAt := time.Now()
 		member, wasCompared, err := n.holdConnection(ctx, d, address)
 		if ctx.Err() != nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"meshdb/internal/api"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/node"
 )
 
@@ -75,10 +76,8 @@ func retryWhileLocked[Result any](ctx context.Context, options node.Options, att
 		case waited > lockNoticeDelay:
 			logWait()
 		}
-		select {
-		case <-ctx.Done():
-			return result, ctx.Err()
-		case <-time.After(lockRetryInterval):
+		if err := concurrent.Sleep(ctx, lockRetryInterval); err != nil {
+			return result, err
 		}
 	}
 }

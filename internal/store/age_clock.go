@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/wire"
 )
 
@@ -123,7 +124,7 @@ func (s *Store) runAgeClock(ctx context.Context) {
 		view := s.AcquireView()
 		superseded := view.GetSuperseded()
 		view.Release()
-		isClosing = !sleep(ctx, arrivalInterval)
+		isClosing = concurrent.Sleep(ctx, arrivalInterval) != nil
 		if err := s.RecordArrivals(); err != nil && !errors.Is(err, ErrDiskFull) {
 			s.options.Logger.Error("recording the age of commits failed", "error", err)
 		}
@@ -132,15 +133,5 @@ func (s *Store) runAgeClock(ctx context.Context) {
 		case <-time.After(idleAgeInterval):
 		case <-ctx.Done():
 		}
-	}
-}
-
-// sleep returns false if ctx ends before duration has passed.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/concurrent"
 )
 
 const (
@@ -44,7 +45,7 @@ func (s *Store) RunCollector(ctx context.Context, retention time.Duration) {
 	interval := min(max(retention/ageResolution, arrivalInterval), maxCollectionInterval)
 	var collected causal.Coverage
 	// The schedule follows the age clock, so a node that restarts more often than interval still collects.
-	for sleep(ctx, interval-s.age.getAge()%interval) {
+	for concurrent.Sleep(ctx, interval-s.age.getAge()%interval) == nil {
 		expired, err := s.findExpiredCommits(retention)
 		if err == nil && !maps.Equal(expired, collected) {
 			var result CollectionResult
@@ -138,7 +139,7 @@ func (s *Store) compactRange(ctx context.Context, lower, upper []byte) error {
 	}
 	// Pebble deletes the replaced files in the background, and the next range may need their space.
 	for range maxDeletionPollCount {
-		if err != nil || s.database.Metrics().Table.ObsoleteCount == 0 || !sleep(ctx, deletionPollInterval) {
+		if err != nil || s.database.Metrics().Table.ObsoleteCount == 0 || concurrent.Sleep(ctx, deletionPollInterval) != nil {
 			break
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"meshdb/internal/concurrent"
 )
 
 const (
@@ -84,21 +86,13 @@ func (c *compactionScheduler) Unregister() {
 
 // TrySchedule is called with Pebble's mutex held, so it leaves the decision to the scheduler's goroutine.
 func (c *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	signal(c.wakeup)
+	concurrent.Signal(c.wakeup)
 	return false, nil
 }
 
-func (c *compactionScheduler) Done() { signal(c.finished) }
+func (c *compactionScheduler) Done() { concurrent.Signal(c.finished) }
 
 func (*compactionScheduler) UpdateGetAllowedWithoutPermission()                {}
 func (*compactionScheduler) Started()                                          {}
 func (*compactionScheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
 func (*compactionScheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}
-
-// signal marks a channel of capacity one as ready, without blocking.
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshdb/internal/concurrent"
 )
 
 const (
@@ -178,7 +180,7 @@ func (f *guardedFile) handleError(err error) (shouldRetry bool) {
 		f.guard.hasFailed.Store(true)
 	}
 	if f.writer == writerFlush {
-		signal(f.guard.flushFailed)
+		concurrent.Signal(f.guard.flushFailed)
 	}
 	return f.writer == writerLog && f.guard.waitToRetry()
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 )
 
 // logSealer combines consecutive small log entries into full segments in the background. A returning
@@ -24,7 +25,7 @@ type logSealer struct {
 func (l *logSealer) notify(entries []logEntry) {
 	for _, appended := range entries {
 		if l.pendingWeight.Add(int64(appended.weight)) >= commit.SegmentOperationCount {
-			signal(l.wakeup)
+			concurrent.Signal(l.wakeup)
 		}
 	}
 }

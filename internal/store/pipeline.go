@@ -1,10 +1,12 @@
 package store
 
 import (
+	"context"
 	"maps"
 	"slices"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 )
@@ -39,6 +41,16 @@ type delta struct {
 	writes layer
 	after  state
 	opened openedConflicts
+}
+
+// workerPool runs the stages of the merge pipeline.
+type workerPool struct {
+	ctx  context.Context
+	size int
+}
+
+func (p workerPool) run(taskCount int, task func(index int) error) error {
+	return concurrent.RunOnWorkers(p.ctx, p.size, taskCount, task)
 }
 
 // minParallelOperationCount is where starting workers costs less than it saves.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
+
+	"meshdb/internal/concurrent"
 )
 
 // firstCopy prepares the join of a snapshot into an empty store while its chunks arrive, so that the copy
@@ -30,7 +32,7 @@ func (s *Store) advanceFirstCopyLocked(staged stagedSnapshot) {
 	}
 	if preparing != nil && preparing.id == staged.ID {
 		preparing.stagedBytes.Store(staged.byteCount)
-		signal(preparing.wakeup)
+		concurrent.Signal(preparing.wakeup)
 	}
 }
 

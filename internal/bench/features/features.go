@@ -22,6 +22,7 @@ import (
 	"meshdb/internal/bench/oracle"
 	"meshdb/internal/bench/reconcile"
 	"meshdb/internal/cluster"
+	"meshdb/internal/concurrent"
 )
 
 const (
@@ -143,13 +144,13 @@ func (s *suite) runUnderEdits(result *Result, request func() error) error {
 	}
 	defer database.Close()
 	load := reconcile.StartEdits(s.ctx, database, s.fixture.Expectation, s.EditRate)
-	err = measure.Sleep(s.ctx, reconcile.WarmUpDuration)
+	err = concurrent.Sleep(s.ctx, reconcile.WarmUpDuration)
 	start := time.Now()
 	if err == nil {
 		err = request()
 	}
 	result.Seconds = time.Since(start).Seconds()
-	err = errors.Join(err, measure.Sleep(s.ctx, tailDuration), load.StopEdits())
+	err = errors.Join(err, concurrent.Sleep(s.ctx, tailDuration), load.StopEdits())
 	result.Edits = load.SummarizeLatency(start, time.Now())
 	for row, values := range load.ListEdits(true) {
 		if values[0] != row.Values[row.Position] {

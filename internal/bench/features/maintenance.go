@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"meshdb/internal/bench/measure"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/store"
 )
 
@@ -47,7 +47,7 @@ func (s *suite) measureVerification() error {
 
 // measureRestart kills the server when its write-ahead log holds recent edits.
 func (s *suite) measureRestart() error {
-	if err := s.runUnderEdits(new(Result), func() error { return measure.Sleep(s.ctx, tailDuration) }); err != nil {
+	if err := s.runUnderEdits(new(Result), func() error { return concurrent.Sleep(s.ctx, tailDuration) }); err != nil {
 		return err
 	}
 	before, err := s.server.GetClient().GetStatus(s.ctx)

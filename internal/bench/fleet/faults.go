@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meshdb/internal/bench/measure"
 	"meshdb/internal/bench/record"
 	"meshdb/internal/bench/workload"
 	"meshdb/internal/cluster"
+	"meshdb/internal/concurrent"
 )
 
 // Fault is a kind of failure that RunLocal injects.
@@ -96,7 +96,7 @@ func (f *localFleet) startFaults(ctx context.Context, group *errgroup.Group, dur
 
 // waitRandomly reports false if the faults have ended.
 func (i *injector) waitRandomly() bool {
-	return measure.Sleep(i.ended, time.Duration(i.random.Int64N(int64(maximumFaultDuration)))) == nil
+	return concurrent.Sleep(i.ended, time.Duration(i.random.Int64N(int64(maximumFaultDuration)))) == nil
 }
 
 // recordFault returns a function that records a fault as lasting from this call until that one.

@@ -13,6 +13,7 @@ import (
 
 	"meshdb/internal/bench/measure"
 	"meshdb/internal/bench/record"
+	"meshdb/internal/concurrent"
 )
 
 // Phase is a kind of load. Figures are reported for each.
@@ -97,7 +98,7 @@ func (d *driver) runPhase(ctx context.Context, duration time.Duration, options L
 	d.recordStatus(ctx)
 	defer d.recordStatus(ctx)
 	if d.phase == PhaseIdle {
-		_ = measure.Sleep(ctx, duration)
+		_ = concurrent.Sleep(ctx, duration)
 		return
 	}
 	readContext, cancelReads := context.WithTimeout(ctx, duration+settleDuration)
@@ -137,7 +138,7 @@ func (d *driver) runPhase(ctx context.Context, duration time.Duration, options L
 }
 
 func repeatAction(ctx context.Context, getDelay func() time.Duration, action func(context.Context)) {
-	for measure.Sleep(ctx, getDelay()) == nil {
+	for concurrent.Sleep(ctx, getDelay()) == nil {
 		action(ctx)
 	}
 }

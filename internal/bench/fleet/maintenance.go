@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"meshdb/internal/bench/client"
-	"meshdb/internal/bench/measure"
 	"meshdb/internal/bench/record"
+	"meshdb/internal/concurrent"
 )
 
 // A patient's ID modulo patientClassCount limits what may happen to it. Reverts and resolutions excuse
@@ -62,7 +62,7 @@ func (a *actor) writeRevisablePatient(ctx context.Context, transaction *sql.Tx, 
 }
 
 func (a *actor) waitBeforeRevision(ctx context.Context) {
-	_ = measure.Sleep(ctx, time.Duration(a.random.Int64N(int64(maximumRevisionDelay))))
+	_ = concurrent.Sleep(ctx, time.Duration(a.random.Int64N(int64(maximumRevisionDelay))))
 }
 
 func (a *actor) writeAndRevert(ctx context.Context, kind record.Kind) {

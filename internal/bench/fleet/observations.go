@@ -11,6 +11,7 @@ import (
 	"meshdb/internal/bench/client"
 	"meshdb/internal/bench/measure"
 	"meshdb/internal/bench/record"
+	"meshdb/internal/concurrent"
 )
 
 const (
@@ -50,7 +51,7 @@ func (d *driver) writeProbe(ctx context.Context) {
 // watchProbes polls the probes until ctx ends. A response equal to the one before it is not recorded.
 func (d *driver) watchProbes(ctx context.Context) {
 	var previous map[string]record.Time
-	for measure.Sleep(ctx, probeReadInterval) == nil {
+	for concurrent.Sleep(ctx, probeReadInterval) == nil {
 		operation := d.newOperation(record.KindProbeRead)
 		operation.Probes = make(map[string]record.Time)
 		err := client.ScanRows(ctx, d.database, "SELECT node, sent_at FROM probes", func(row []string) error {

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"meshdb/internal/bench/measure"
+	"meshdb/internal/concurrent"
 )
 
 const (
@@ -123,7 +123,7 @@ func (l *Link) serveConnection(client net.Conn) {
 		delete(l.connections, client)
 	}()
 	// The TCP handshake takes a round trip.
-	if filter.isRefused(client) || measure.Sleep(ctx, l.conditions.RoundTrip) != nil {
+	if filter.isRefused(client) || concurrent.Sleep(ctx, l.conditions.RoundTrip) != nil {
 		return
 	}
 	server, err := new(net.Dialer).DialContext(ctx, "tcp", l.target)
@@ -156,13 +156,13 @@ func (l *Link) forwardBytes(ctx context.Context, cancel func(), source, destinat
 			start, end := l.reserveBandwidth(direction, length)
 			queue <- chunk{content[:length], end.Add(l.conditions.RoundTrip / 2)}
 			// Reading one chunk ahead of the link keeps it busy although timers fire late.
-			if measure.Sleep(ctx, time.Until(start)) != nil {
+			if concurrent.Sleep(ctx, time.Until(start)) != nil {
 				return
 			}
 		}
 	}()
 	for next := range queue {
-		if measure.Sleep(ctx, time.Until(next.arrival)) == nil {
+		if concurrent.Sleep(ctx, time.Until(next.arrival)) == nil {
 			if _, err := destination.Write(next.content); err != nil {
 				cancel()
 			}

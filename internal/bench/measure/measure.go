@@ -12,16 +12,9 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-)
 
-// Sleep waits for duration, and returns the cause if ctx ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return context.Cause(ctx)
-}
+	"meshdb/internal/concurrent"
+)
 
 // RunOpenLoop calls request rate times a second until ctx ends, then waits for the calls in progress. Each
 // call has its own goroutine, so a slow one delays no other. Latency must be counted from scheduled, which
@@ -32,7 +25,7 @@ func RunOpenLoop(ctx context.Context, rate float64, request func(index int, sche
 	start := time.Now()
 	for index := 0; rate > 0; index++ {
 		scheduled := start.Add(time.Duration(float64(index) / rate * float64(time.Second)))
-		if Sleep(ctx, time.Until(scheduled)) != nil {
+		if concurrent.Sleep(ctx, time.Until(scheduled)) != nil {
 			return
 		}
 		group.Go(func() { request(index, scheduled) })
@@ -96,7 +89,7 @@ func WaitUntilIdle(ctx context.Context, processID int) error {
 			return err
 		}
 		previous = usage.CPUSeconds
-		if err := Sleep(ctx, interval); err != nil {
+		if err := concurrent.Sleep(ctx, interval); err != nil {
 			return err
 		}
 	}

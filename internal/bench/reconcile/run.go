@@ -17,6 +17,7 @@ import (
 	"meshdb/internal/bench/link"
 	"meshdb/internal/bench/measure"
 	"meshdb/internal/cluster"
+	"meshdb/internal/concurrent"
 )
 
 // WarmUpDuration is how long the edits run before the timed part, to open connections.
@@ -132,7 +133,7 @@ func (r *run) measureUnderLoad(ctx context.Context) (*EditLoad, error) {
 	}
 	defer database.Close()
 	edits := StartEdits(ctx, database, r.fixture.Expectation, r.EditRate)
-	err = measure.Sleep(ctx, WarmUpDuration)
+	err = concurrent.Sleep(ctx, WarmUpDuration)
 	var start, end time.Time
 	if err == nil {
 		start, end, err = r.measureSync(ctx)
@@ -141,7 +142,7 @@ func (r *run) measureUnderLoad(ctx context.Context) (*EditLoad, error) {
 		err = r.checkConflictCounts(ctx)
 	}
 	if err == nil {
-		err = measure.Sleep(ctx, r.Tail)
+		err = concurrent.Sleep(ctx, r.Tail)
 	}
 	if err := errors.Join(err, edits.StopEdits()); err != nil {
 		return nil, err
