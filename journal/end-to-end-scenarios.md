@@ -8,7 +8,7 @@ deletions, crashes during each.
 
 ## Method
 
-`test/e2e` states each scenario's exact rows and conflicts, derived by hand from the rules, and uses the full row counts.
+`test/e2e` states each scenario's exact rows and conflicts, derived from the rules, and uses the full row counts.
 Smaller counts would have been faster, and would have missed both performance faults below.
 
 For "killed at every stage" there were two options. Fault points compiled into the binary are exact, but they put test code
@@ -24,9 +24,10 @@ No scenario showed a wrong row, a lost edit or differing digests. Times are sing
 |---|---|---|
 | A cascading `DELETE` of 50,000 parents with a child each. The constraint check sought each parent's children, and each seek stepped over all later pending deletions. | Stopped after 55 s | The whole scenario takes 8 s |
 | A bulk `restore` of 100,000 rows whose foreign key refers to a UNIQUE column. Each lookup opened an unbounded Pebble iterator on an index of nothing but tombstones. | Stopped after 40 s | 11 s |
-| Reading `mesh_conflicts` parsed each detail, formatted it and parsed it again, even for `COUNT(*)`. | 53 µs a conflict | 19 µs, on a mix with fewer kinds |
+| Reading `mesh_conflicts` parsed each detail, formatted it and parsed it again, even for `COUNT(*)`. | 0.85 s for 11,593 | 0.20 s |
 | An offline `INSERT` that omitted a concurrently dropped column opened a `schema` conflict for its NULL. | A conflict a row | None |
 | `--clock-offset` shifted commit times but not `NOW()`. | | Both |
+| `DATEDIFF(CURDATE(), MAX(day))` was refused as ungrouped. A test's own query hit it. | Error 1140 | Allowed |
 
 The first two are one mistake: a seek that finds nothing pays for every deleted key up to the next live one. Benchmarks
 that delete scattered rows never show it. A one-off scan now has an upper bound. The constraint check reuses one cursor for
