@@ -38,9 +38,14 @@ func WriteStream(path string, produce func(io.Writer) error) error {
 
 // SyncParent makes the creation of the file or directory at path durable.
 func SyncParent(path string) error {
-	parent, err := vfs.Default.OpenDir(filepath.Dir(filepath.Clean(path)))
+	return SyncDirectory(vfs.Default, filepath.Dir(filepath.Clean(path)))
+}
+
+// SyncDirectory makes the creations, renames and removals in a directory durable.
+func SyncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -176,7 +176,7 @@ func TestConcurrentUseLosesNoWrite(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	for _, name := range manager.ListNames() {
+	for _, name := range manager.listNames() {
 		manager.merge(name)
 	}
 	require.Len(t, clinic.ListRows("visits"), 2+branchCount*rowCount)
@@ -196,13 +196,13 @@ func TestEveryOperationIsAtomicUnderPowerLoss(t *testing.T) {
 			t.Run(fmt.Sprint(name, index), func(t *testing.T) {
 				node := storetest.OpenNode(t, "clinic", disk)
 				recovered := openTestManager(t, node)
-				require.Len(t, recovered.listFiles(), 2*len(recovered.ListNames()))
+				require.Len(t, recovered.listFiles(), 2*len(recovered.listNames()))
 				check(t, node, recovered, index == len(disks)-1)
 			})
 		}
 	}
 	checkCrashes("create", func() { manager.create("work") }, func(t *testing.T, node *storetest.Node, manager testManager, isDone bool) {
-		if !isDone && len(manager.ListNames()) == 0 {
+		if !isDone && len(manager.listNames()) == 0 {
 			manager.create("work")
 		}
 		require.Equal(t, node.ListRows("patients"), manager.listRows("work", "patients"))
@@ -227,7 +227,7 @@ func TestEveryOperationIsAtomicUnderPowerLoss(t *testing.T) {
 		requireMergedOnce(t, node, manager)
 	})
 	checkCrashes("delete", func() { require.NoError(t, manager.Delete(ctx, "work", false)) }, func(t *testing.T, _ *storetest.Node, manager testManager, isDone bool) {
-		if len(manager.ListNames()) > 0 {
+		if len(manager.listNames()) > 0 {
 			require.False(t, isDone)
 			require.Equal(t, []string{"2|Ben|node|B"}, manager.listRows("work", "patients"))
 		}

@@ -12,9 +12,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meshdb/internal/atomicfile"
 	"meshdb/internal/causal"
 	"meshdb/internal/history"
-	"meshdb/internal/store"
 )
 
 // The branch directory holds, for each branch, a manifest and the store that it names:
@@ -78,7 +78,7 @@ func (d directory) create() error {
 	if err := d.fileSystem.MkdirAll(d.path, 0o700); err != nil {
 		return err
 	}
-	return store.SyncDirectory(d.fileSystem, d.fileSystem.PathDir(d.path))
+	return atomicfile.SyncDirectory(d.fileSystem, d.fileSystem.PathDir(d.path))
 }
 
 // load returns the manifests, and removes the files that a crash left.
@@ -137,14 +137,14 @@ func (d directory) writeManifest(described manifest) error {
 	if err := d.fileSystem.Rename(path+temporarySuffix, path); err != nil {
 		return err
 	}
-	return store.SyncDirectory(d.fileSystem, d.path)
+	return atomicfile.SyncDirectory(d.fileSystem, d.path)
 }
 
 func (d directory) removeManifest(name string) error {
 	if err := d.fileSystem.Remove(d.getManifestPath(name)); err != nil {
 		return err
 	}
-	return store.SyncDirectory(d.fileSystem, d.path)
+	return atomicfile.SyncDirectory(d.fileSystem, d.path)
 }
 
 func (d directory) removeStore(described manifest) error {

@@ -116,14 +116,14 @@ func (m *Manager) Create(ctx context.Context, name string) (Info, error) {
 
 func (m *Manager) createStore(ctx context.Context, name string) (described manifest, err error) {
 	described = newManifest(name, m.node.GetOptions().Now())
-	if described.Base, err = m.node.CheckpointWithHeads(ctx, m.directory.getStorePath(described)); err != nil {
+	if described.Base, err = m.node.Checkpoint(ctx, m.directory.getStorePath(described)); err != nil {
 		return described, errors.Join(fmt.Errorf("copying the node for branch %s: %w", name, err), m.directory.removeStore(described))
 	}
 	return described, nil
 }
 
-// ListNames returns the sorted names of the branches without opening any.
-func (m *Manager) ListNames() []string {
+// listNames returns the sorted names of the branches without opening any.
+func (m *Manager) listNames() []string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	names := []string{}
@@ -141,7 +141,7 @@ func (m *Manager) List() ([]Info, error) {
 	err := m.visitBranches(func(handle *Handle) error {
 		work, err := handle.source.findUnmergedWorkOn(m.node)
 		if err == nil {
-			infos = append(infos, newInfo(handle.source.manifest, work.countCommits()))
+			infos = append(infos, newInfo(handle.source.manifest, int(causal.CountCommits(work.ranges))))
 			work.view.Release()
 		}
 		return err
@@ -165,7 +165,7 @@ func (m *Manager) Backup(ctx context.Context, path string) error {
 }
 
 func (m *Manager) visitBranches(visit func(*Handle) error) error {
-	for _, name := range m.ListNames() {
+	for _, name := range m.listNames() {
 		handle, err := m.Acquire(name)
 		if errors.Is(err, history.ErrNotFound) {
 			continue

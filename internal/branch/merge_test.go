@@ -40,7 +40,7 @@ func TestMergeTwiceWithEditsOnBothSides(t *testing.T) {
 
 	ht.Sync(t, clinic, laptop)
 	ht.Update(laptop, "visits", 10, "note", "offline")
-	ht.CollectGarbage(t, clinic)
+	clinic.CollectAll()
 	manager.useBranch("work", func(branch *storetest.Node) {
 		branch.Write(func(w *storetest.Writer) {
 			w.Update("patients", 1, "phone", "second")
@@ -72,7 +72,7 @@ func TestMergeOverlapsAndItsRevert(t *testing.T) {
 		w.Remove("patients", 4)
 	})
 	ht.Sync(t, clinic, laptop)
-	require.NotZero(t, ht.CollectGarbage(t, clinic).TombstonesCollected)
+	require.NotZero(t, clinic.CollectAll().TombstonesCollected)
 	before := ht.ListAllRows(clinic)
 
 	result := manager.merge("work")

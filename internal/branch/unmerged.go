@@ -45,13 +45,6 @@ type unmergedWork struct {
 	ranges []causal.Range
 }
 
-func (w *unmergedWork) countCommits() (commitCount int) {
-	for _, unmerged := range w.ranges {
-		commitCount += int(unmerged.Last-unmerged.First) + 1
-	}
-	return commitCount
-}
-
 func (s source) findUnmergedWorkOn(node *store.Store) (*unmergedWork, error) {
 	view := node.AcquireView()
 	defer view.Release()

@@ -97,6 +97,11 @@ type Range struct {
 	First, Last uint64
 }
 
+// Contains reports whether dot is one of the range's commits.
+func (r Range) Contains(dot Dot) bool {
+	return r.Epoch == dot.Epoch && r.First <= dot.Sequence && dot.Sequence <= r.Last
+}
+
 // Hash is a link of an epoch's hash chain: a SHA-256 truncated to 128 bits.
 type Hash [16]byte
 

@@ -81,12 +81,12 @@ func HashBody(body []byte) [sha256.Size]byte { return sha256.Sum256(body) }
 func (c *Commit) Seal(previousHash causal.Hash, bodyDigest [sha256.Size]byte) {
 	var storage [256]byte
 	input := append(append(storage[:0], previousHash[:]...), bodyDigest[:]...)
-	digest := sha256.Sum256(AppendHeader(input, &c.Header))
+	digest := sha256.Sum256(appendHeader(input, &c.Header))
 	c.PreviousHash, c.Hash = previousHash, causal.Hash(digest[:len(c.Hash)])
 }
 
-// AppendHeader appends the canonical encoding of header.
-func AppendHeader(buffer []byte, header *Header) []byte {
+// appendHeader appends the canonical encoding of header.
+func appendHeader(buffer []byte, header *Header) []byte {
 	buffer = causal.AppendDot(buffer, header.Dot)
 	if header.Dot.Sequence == 1 {
 		buffer = causal.AppendDot(wire.AppendBytes(buffer, header.Node), header.Continues)

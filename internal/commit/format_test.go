@@ -36,7 +36,7 @@ func TestCanonicalEncodingIsStable(t *testing.T) {
 		Kind: KindRevert, Author: "a", Message: "m", Settings: []Setting{{"k", []byte("v")}}, OperationCount: 1,
 	}
 	require.Equal(t, "00000000000000bb01"+"016e"+"000000000000000000"+"0100000000000000aa03"+"05"+"01"+"01"+"0161"+"016d"+"00"+"01016b0176"+"01",
-		hex.EncodeToString(AppendHeader(nil, &header)))
+		hex.EncodeToString(appendHeader(nil, &header)))
 }
 
 // The decoder's models, the key encoding and the collations' weights are all part of the format. The

@@ -2,7 +2,6 @@ package conflict
 
 import (
 	"slices"
-	"strings"
 
 	"meshdb/internal/changeset"
 	"meshdb/internal/history"
@@ -11,13 +10,8 @@ import (
 	"meshdb/internal/value"
 )
 
-// The referential actions that change children. Under any other, the commit is refused if a child remains.
-const (
-	onDeleteCascade = "CASCADE"
-	onDeleteSetNull = "SET NULL"
-)
-
 // deleteRow calls remove with what the row shows, and then applies the referential actions of its children.
+// Under an action that changes no child, the commit is refused if one remains.
 func (r *resolution) deleteRow(row *draftRow, remove func([]value.Value)) error {
 	values, err := row.getValues()
 	if err != nil {
@@ -36,8 +30,7 @@ func (r *resolution) deleteRow(row *draftRow, remove func([]value.Value)) error 
 }
 
 func (r *resolution) detachChildren(key *schema.ForeignKey, reference string) error {
-	isCascade := strings.EqualFold(key.OnDelete, onDeleteCascade)
-	if reference == "" || !isCascade && !strings.EqualFold(key.OnDelete, onDeleteSetNull) {
+	if reference == "" || !key.ChangesChildrenOnDelete() {
 		return nil
 	}
 	// In a unique conflict, another row holds the value that the children refer to.
@@ -46,7 +39,7 @@ func (r *resolution) detachChildren(key *schema.ForeignKey, reference string) er
 	}
 	children, err := r.listShownRows(key.Child, key.ChildIndex, []byte(reference))
 	for index := 0; index < len(children) && err == nil; index++ {
-		if child := children[index]; isCascade {
+		if child := children[index]; key.CascadesOnDelete() {
 			err = r.deleteRow(child, func(values []value.Value) { child.draft.Write(values, nil) })
 		} else {
 			err = child.setReference(key, nil)

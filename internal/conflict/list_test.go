@@ -102,7 +102,7 @@ func TestConflictsAreEqualBeforeAndAfterCollection(t *testing.T) {
 	require.Contains(t, string(getConflict(t, clinic, "delete", "").Detail), `"column":"phone","value":"late"`)
 	require.Contains(t, string(getConflict(t, clinic, "schema", "").Detail), `"column":"note","value":"unseen"`)
 
-	require.NotZero(t, ht.CollectGarbage(t, clinic).CommitsPruned)
+	require.NotZero(t, clinic.CollectAll().CommitsPruned)
 	require.Equal(t, expected, ht.ListConflicts(t, clinic))
 	require.True(t, getConflict(t, clinic, "delete", "").Commits[0].IsPruned)
 	before, err := conflict.ComputeDigest(ctx, ht.AcquireView(t, laptop))

@@ -130,7 +130,7 @@ func TestRestoreBringsBackAncestorsAndCascadesAfterCollection(t *testing.T) {
 	expected["prescriptions"] = append(expected["prescriptions"], "101|10|codeine|30")
 	require.Equal(t, expected, ht.ListAllRows(laptop))
 
-	require.NotZero(t, ht.CollectGarbage(t, clinic).CommitsPruned)
+	require.NotZero(t, clinic.CollectAll().CommitsPruned)
 	resolve(t, clinic, "foreign_key", "", conflict.ActionRestore)
 	require.Equal(t, expected["visits"], clinic.ListRows("visits"))
 	ht.Sync(t, clinic, laptop)
@@ -159,7 +159,7 @@ func TestRestoreIsRefusedOnlyWhereContentWasCollected(t *testing.T) {
 	server := storetest.NewNode(t, "server")
 	clinic.Write(ht.DeletePatient)
 	ht.Sync(t, clinic, server)
-	require.NotZero(t, ht.CollectGarbage(t, clinic).TombstonesCollected)
+	require.NotZero(t, clinic.CollectAll().TombstonesCollected)
 	ht.Update(laptop, "patients", 1, "phone", "late")
 	ht.Sync(t, server, clinic, laptop)
 

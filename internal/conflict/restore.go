@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"strings"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/changeset"
@@ -93,11 +92,10 @@ func (r *resolution) findParents(key *schema.ForeignKey, reference string) ([]*d
 
 // restoreChildren undoes the referential action that deletions applied to the children of reference.
 func (r *resolution) restoreChildren(key *schema.ForeignKey, reference string, deletions []causal.Dot) error {
-	isCascade := strings.EqualFold(key.OnDelete, onDeleteCascade)
-	if reference == "" || !isCascade && !strings.EqualFold(key.OnDelete, onDeleteSetNull) {
+	if reference == "" || !key.ChangesChildrenOnDelete() {
 		return nil
 	}
-	kind := searchDetachedChildren
+	kind, isCascade := searchDetachedChildren, key.CascadesOnDelete()
 	if isCascade {
 		kind = searchDeletedChildren
 	}

@@ -94,9 +94,7 @@ func findBlocks(view *store.View, dots []causal.Dot) (blocks []*store.LogBlock, 
 }
 
 func containsDot(ranges []causal.Range, dot causal.Dot) bool {
-	return slices.ContainsFunc(ranges, func(held causal.Range) bool {
-		return held.Epoch == dot.Epoch && held.First <= dot.Sequence && dot.Sequence <= held.Last
-	})
+	return slices.ContainsFunc(ranges, func(held causal.Range) bool { return held.Contains(dot) })
 }
 
 // errStopScan ends a scan of the store early.

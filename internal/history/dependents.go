@@ -37,8 +37,8 @@ func listDependentRows(ctx context.Context, view *store.View, plan *changeset.Pl
 	rows := view.NewRowReaders()
 	defer rows.Close()
 	for _, dependent := range dependents[:min(len(dependents), MaxDependentRowCount)] {
-		child, childErr := ReadRowName(rows, dependent.ForeignKey.Child, dependent.ChildKey)
-		parent, parentErr := ReadRowName(rows, dependent.ForeignKey.Parent, dependent.ParentKey)
+		child, childErr := readRowName(rows, dependent.ForeignKey.Child, dependent.ChildKey)
+		parent, parentErr := readRowName(rows, dependent.ForeignKey.Parent, dependent.ParentKey)
 		if err := errors.Join(childErr, parentErr); err != nil {
 			return result, err
 		}

@@ -183,7 +183,7 @@ func TestRowHistory(t *testing.T) {
 
 func TestRowHistoryIncludesArchivedAndPrunedCommits(t *testing.T) {
 	clinic, laptop := ht.NewClinic(t)
-	ht.CollectGarbage(t, clinic)
+	clinic.CollectAll()
 	var edits []causal.Dot
 	for index := range 100 {
 		edits = append(edits, ht.Update(clinic, "patients", 1, "phone", fmt.Sprint(index)))

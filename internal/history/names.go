@@ -108,8 +108,8 @@ func NameRow(table *schema.Table, key []byte, row *merge.Row) (RowName, error) {
 	return RowName{table.DatabaseName, table.Name, EncodeJSON(keyValues)}, nil
 }
 
-// ReadRowName returns the name of the row at key, which has been written.
-func ReadRowName(rows *store.RowReaders, table *schema.Table, key []byte) (RowName, error) {
+// readRowName returns the name of the row at key, which has been written.
+func readRowName(rows *store.RowReaders, table *schema.Table, key []byte) (RowName, error) {
 	row, err := rows.GetRow(table.ID, key)
 	if err != nil {
 		return RowName{}, err

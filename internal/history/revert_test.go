@@ -312,7 +312,7 @@ func TestRevertErrors(t *testing.T) {
 	clinic, laptop := ht.NewClinic(t)
 	pruned := ht.Update(clinic, "patients", 1, "phone", "new")
 	ht.Sync(t, clinic, laptop)
-	ht.CollectGarbage(t, clinic)
+	clinic.CollectAll()
 	account, err := clinic.Begin().Commit(ctx, store.CommitOptions{Kind: commit.KindAccount, Settings: []commit.Setting{{Key: "a", Value: []byte("b")}}})
 	require.NoError(t, err)
 	for id, expected := range map[string]error{

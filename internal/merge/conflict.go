@@ -58,7 +58,7 @@ func (r *Row) AppendConflicts(conflicts []Conflict, table *schema.Table, values 
 	for index := 1; index < len(r.Versions); index++ {
 		if column := r.Versions[index].Column; column == r.Versions[index-1].Column {
 			end := r.findRegisterEnd(index, column)
-			if position := table.GetPosition(column); position >= 0 && HasCompetingValues(table.Columns[position], r.Versions[index-1:end]) {
+			if position := table.GetPosition(column); position >= 0 && hasCompetingValues(table.Columns[position], r.Versions[index-1:end]) {
 				conflicts = append(conflicts, Conflict{ConflictUpdate, uint64(column)})
 			}
 			index = end
@@ -79,8 +79,8 @@ func (r *Row) AppendConflicts(conflicts []Conflict, table *schema.Table, values 
 	return conflicts
 }
 
-// HasCompetingValues reports whether a register of a shown row is an update conflict.
-func HasCompetingValues(column *schema.Column, register []Version) bool {
+// hasCompetingValues reports whether a register of a shown row is an update conflict.
+func hasCompetingValues(column *schema.Column, register []Version) bool {
 	return !column.MergesByMax && slices.ContainsFunc(register, func(version Version) bool {
 		return !HaveSameValue(column, version.Value, register[0].Value)
 	})

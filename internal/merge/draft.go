@@ -87,7 +87,7 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 	case len(versions) == 0:
 	case column.MergesByMax && len(versions) > 1:
 		d.write(column.ID, priority, GetShownValue(column, versions))
-	case column.Group == "" && !HasCompetingValues(column, versions):
+	case column.Group == "" && !hasCompetingValues(column, versions):
 		d.write(column.ID, priority, versions[0].Value)
 	default:
 		// A value is written once, or each restore of a row would double its versions. Equal values stay
@@ -162,7 +162,7 @@ func (d *Draft) BuildOperation(operation *commit.Operation) bool {
 		}
 		stored = stored[1:]
 	}
-	SupersedeAll(operation, stored)
+	supersedeAll(operation, stored)
 	if len(operation.Writes) == 0 && len(operation.Supersedes) > 0 {
 		// An operation needs a write. A pending repetition of the row's state changes nothing that is shown.
 		presence := changePresence(d.row.GetPresence()[0].Value, d.row.IsDeleted())

@@ -27,8 +27,8 @@ func splitPresence(presence value.Value) (isDeleted bool, spelling []byte) {
 	return value.Value(payload).IsNull(), payload[stateLength:]
 }
 
-// EncodePresence returns the presence value for a row whose primary key is in values.
-func EncodePresence(table *schema.Table, values []value.Value, isDeleted bool) value.Value {
+// encodePresence returns the presence value for a row whose primary key is in values.
+func encodePresence(table *schema.Table, values []value.Value, isDeleted bool) value.Value {
 	state := presenceLive
 	if isDeleted {
 		state = presenceDeleted

@@ -18,18 +18,18 @@ func BuildWrite(operation *commit.Operation, table *schema.Table, row *Row, befo
 	switch {
 	case before == nil && after == nil:
 	case after == nil:
-		AddDeletion(operation, table, row, before, commit.Direct)
+		addDeletion(operation, table, row, before, commit.Direct)
 	default:
 		buildUpsert(operation, table, row, before, after)
 	}
-	SortWrites(operation)
+	sortWrites(operation)
 	return len(operation.Writes) > 0
 }
 
 func buildUpsert(operation *commit.Operation, table *schema.Table, row *Row, before, after []value.Value) {
 	// An update writes presence only to respell a key that is equal under its collation.
-	if presence := EncodePresence(table, after, false); before == nil || !bytes.Equal(presence, EncodePresence(table, before, false)) {
-		SupersedeAll(operation, row.GetPresence())
+	if presence := encodePresence(table, after, false); before == nil || !bytes.Equal(presence, encodePresence(table, before, false)) {
+		supersedeAll(operation, row.GetPresence())
 		operation.Writes = append(operation.Writes, commit.Write{Column: commit.PresenceColumn, Priority: commit.Direct, Value: presence})
 	}
 	for position, column := range table.Columns {
@@ -57,9 +57,9 @@ func isChanged(table *schema.Table, position int, before, after []value.Value) b
 	return false
 }
 
-// AddDeletion adds to operation the deletion of a shown row whose projection is values.
-func AddDeletion(operation *commit.Operation, table *schema.Table, row *Row, values []value.Value, priority commit.Priority) {
-	SupersedeAll(operation, row.GetPresence())
+// addDeletion adds to operation the deletion of a shown row whose projection is values.
+func addDeletion(operation *commit.Operation, table *schema.Table, row *Row, values []value.Value, priority commit.Priority) {
+	supersedeAll(operation, row.GetPresence())
 	for _, column := range table.Columns {
 		supersedeShown(operation, table, row, column)
 	}
@@ -70,11 +70,11 @@ func AddDeletion(operation *commit.Operation, table *schema.Table, row *Row, val
 			}
 		}
 	}
-	operation.Writes = append(operation.Writes, commit.Write{Column: commit.PresenceColumn, Priority: priority, Value: EncodePresence(table, values, true)})
+	operation.Writes = append(operation.Writes, commit.Write{Column: commit.PresenceColumn, Priority: priority, Value: encodePresence(table, values, true)})
 }
 
-// SupersedeAll adds references to versions.
-func SupersedeAll(operation *commit.Operation, versions []Version) {
+// supersedeAll adds references to versions.
+func supersedeAll(operation *commit.Operation, versions []Version) {
 	for index := range versions {
 		operation.Supersedes = append(operation.Supersedes, versions[index].GetReference())
 	}
@@ -105,7 +105,7 @@ func losesInGroup(table *schema.Table, row *Row, group string, id commit.Version
 	})
 }
 
-// SortWrites puts the writes of operation in the order that its encoding requires.
-func SortWrites(operation *commit.Operation) {
+// sortWrites puts the writes of operation in the order that its encoding requires.
+func sortWrites(operation *commit.Operation) {
 	slices.SortStableFunc(operation.Writes, func(left, right commit.Write) int { return cmp.Compare(left.Column, right.Column) })
 }

@@ -62,6 +62,3 @@ func (t *Table) ComputeGenerated(values []value.Value) {
 func (c *Check) IsSatisfied(values []value.Value) bool {
 	return c.NotEnforced || c.condition.program.IsSatisfied(values, c.condition.inputs)
 }
-
-// GetInputPositions returns the positions of the values that IsSatisfied reads, possibly with repeats.
-func (c *Check) GetInputPositions() []int { return c.condition.inputs }

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshdb/internal/atomicfile"
 )
 
 // Backup writes a copy of the store to a new directory, which Open accepts. Unlike a checkpoint, the copy
@@ -27,7 +29,7 @@ func (s *Store) Backup(ctx context.Context, directory string) (err error) {
 			err = fmt.Errorf("backing up to %s: %w", directory, markDiskFull(err))
 		}
 	}()
-	if err := s.Checkpoint(ctx, checkpoint); err != nil {
+	if _, err := s.Checkpoint(ctx, checkpoint); err != nil {
 		return err
 	}
 	if err := copyDirectory(ctx, fileSystem, checkpoint, partial); err != nil {
@@ -36,7 +38,7 @@ func (s *Store) Backup(ctx context.Context, directory string) (err error) {
 	if err := fileSystem.Rename(partial, directory); err != nil {
 		return err
 	}
-	return SyncDirectory(fileSystem, fileSystem.PathDir(directory))
+	return atomicfile.SyncDirectory(fileSystem, fileSystem.PathDir(directory))
 }
 
 // copyDirectory durably copies the files in source, which has no subdirectories.
@@ -51,5 +53,5 @@ func copyDirectory(ctx context.Context, fileSystem vfs.FS, source, destination s
 	if err != nil {
 		return err
 	}
-	return SyncDirectory(fileSystem, destination)
+	return atomicfile.SyncDirectory(fileSystem, destination)
 }

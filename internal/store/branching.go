@@ -10,15 +10,9 @@ import (
 	"meshdb/internal/schema"
 )
 
-// Checkpoint writes an independent copy of the store to a new directory, which Open accepts. On one file
-// system the copy shares the immutable files, so it takes milliseconds.
-func (s *Store) Checkpoint(ctx context.Context, directory string) error {
-	_, err := s.CheckpointWithHeads(ctx, directory)
-	return err
-}
-
-// CheckpointWithHeads is Checkpoint, and also returns the heads of the copy.
-func (s *Store) CheckpointWithHeads(ctx context.Context, directory string) ([]causal.Dot, error) {
+// Checkpoint writes an independent copy of the store to a new directory, which Open accepts, and returns the
+// heads of the copy. On one file system the copy shares the immutable files, so it takes milliseconds.
+func (s *Store) Checkpoint(ctx context.Context, directory string) ([]causal.Dot, error) {
 	if err := s.writeLock.acquire(ctx); err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package store
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
@@ -168,7 +167,7 @@ func (s *pinSearch) visitRow(table *schema.Table, key []byte, row *merge.Row) er
 }
 
 func appendCascadeRules(rules []pinRule, key *schema.ForeignKey, value string, deletions []causal.Dot) []pinRule {
-	if strings.EqualFold(key.OnDelete, "CASCADE") {
+	if key.CascadesOnDelete() {
 		for _, deletion := range deletions {
 			rules = append(rules, pinRule{key.Child.ID, key.ID, value, deletion})
 		}

@@ -130,16 +130,13 @@ func (c *localCommit) validateRows(current *View) error {
 	return nil
 }
 
-// constraintKinds lists the kinds of conflict for which a local commit is refused, in order of reporting.
-var constraintKinds = []merge.ConflictKind{merge.ConflictSchema, merge.ConflictUnique, merge.ConflictCheck, merge.ConflictForeignKey}
-
 // isRefused reports whether the transaction may not open a conflict of the given kind.
 func (c *localCommit) isRefused(kind merge.ConflictKind) bool {
-	return slices.Contains(constraintKinds, kind) && !slices.Contains(c.options.AllowedConflicts, kind)
+	return slices.Contains(AllConstraintConflicts, kind) && !slices.Contains(c.options.AllowedConflicts, kind)
 }
 
 func (c *localCommit) validateConstraints(opened *openedConflicts) error {
-	for _, kind := range constraintKinds {
+	for _, kind := range AllConstraintConflicts {
 		if opened[kind].count > 0 && c.isRefused(kind) {
 			return &ConstraintError{opened[kind].first}
 		}

@@ -53,9 +53,7 @@ func newRangeSet(ranges []causal.Range) rangeSet {
 	return set
 }
 
-func (s rangeSet) contains(dot causal.Dot) bool {
-	return s[dot.Epoch].First <= dot.Sequence && dot.Sequence <= s[dot.Epoch].Last
-}
+func (s rangeSet) contains(dot causal.Dot) bool { return s[dot.Epoch].Contains(dot) }
 
 func (s rangeSet) containsAll(ranges []causal.Range) bool {
 	return !slices.ContainsFunc(ranges, func(held causal.Range) bool {

@@ -1,10 +1,11 @@
 package store
 
 import (
-	"errors"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshdb/internal/atomicfile"
 )
 
 // markerOrderFS makes Pebble's switch to a new manifest, which every Open does, safe against power loss.
@@ -37,9 +38,5 @@ func (m markerOrderFS) syncBeforeMarkerChange(name string) error {
 	if !strings.HasPrefix(m.PathBase(name), "marker.manifest.") {
 		return nil
 	}
-	directory, err := m.OpenDir(m.PathDir(name))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return atomicfile.SyncDirectory(m.FS, m.PathDir(name))
 }

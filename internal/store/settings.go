@@ -41,12 +41,6 @@ func writeSetting(batch *pebble.Batch, current state, key string, version settin
 	return batch.Set(settingSpace.getKey([]byte(key)), version.encode(), nil)
 }
 
-// GetSetting returns the value of a replicated setting, which is empty if the setting is absent.
-func (v *View) GetSetting(key string) ([]byte, error) {
-	stored, err := v.state.get(settingSpace, []byte(key))
-	return decodeSetting(stored).value, err
-}
-
 // ListSettings returns the replicated settings whose keys start with prefix.
 func (v *View) ListSettings(prefix string) (map[string][]byte, error) {
 	settings := map[string][]byte{}

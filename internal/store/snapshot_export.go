@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// MaxSnapshotChunkBytes bounds the length of a chunk.
-	MaxSnapshotChunkBytes = snapshot.MaxChunkBytes
 	// maxPendingFrameCount bounds an exporter's memory. The scan cannot feed more encoders.
 	maxPendingFrameCount = 6
 	// maxScannedFrameBytes ends a frame in a long run of unchanged rows, so that the peer sees progress.

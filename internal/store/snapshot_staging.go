@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meshdb/internal/atomicfile"
 	"meshdb/internal/snapshot"
 )
 
@@ -148,16 +149,10 @@ func (s *Store) writeChunk(staged *stagedSnapshot, encoded []byte) (err error) {
 	if err := file.SyncData(); err != nil || staged.ChunkCount > 0 {
 		return err
 	}
-	return errors.Join(SyncDirectory(fileSystem, s.getSnapshotPath("")), SyncDirectory(fileSystem, s.options.Directory))
-}
-
-// SyncDirectory makes the creations, renames and removals in a directory durable.
-func SyncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(
+		atomicfile.SyncDirectory(fileSystem, s.getSnapshotPath("")),
+		atomicfile.SyncDirectory(fileSystem, s.options.Directory),
+	)
 }
 
 // GetSnapshotProgress returns where the transfer of a snapshot resumes, also after a crash.

@@ -167,7 +167,7 @@ func TestTransferResumesAfterPowerLossWhileTheSenderCollects(t *testing.T) {
 }
 
 func TestValuesLargerThanChunksAreSplit(t *testing.T) {
-	clinic, blob := storetest.NewNode(t, "clinic"), make([]byte, 2*store.MaxSnapshotChunkBytes)
+	clinic, blob := storetest.NewNode(t, "clinic"), make([]byte, 2*snapshot.MaxChunkBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(blob)
 	clinic.ChangeSchema("CREATE TABLE scans (id INT PRIMARY KEY, image LONGBLOB)")
 	clinic.Write(func(w *storetest.Writer) {
@@ -177,7 +177,7 @@ func TestValuesLargerThanChunksAreSplit(t *testing.T) {
 	})
 	chunks, laptop := clinic.ExportSnapshot(nil), storetest.NewNode(t, "laptop")
 	for _, chunk := range chunks {
-		require.LessOrEqual(t, len(chunk), store.MaxSnapshotChunkBytes)
+		require.LessOrEqual(t, len(chunk), snapshot.MaxChunkBytes)
 	}
 	require.NoError(t, joinChunks(laptop, chunks))
 	storetest.RequireConverged(clinic, laptop)
@@ -188,7 +188,7 @@ func TestStagingRefusesBadChunksAndBoundsItsSnapshots(t *testing.T) {
 	chunks := clinic.ExportSnapshot(nil)
 	damaged := slices.Clone(chunks[0])
 	damaged[len(damaged)/2] ^= 1
-	for _, chunk := range [][]byte{nil, damaged, chunks[0][:len(chunks[0])-1], chunks[1], make([]byte, store.MaxSnapshotChunkBytes+1)} {
+	for _, chunk := range [][]byte{nil, damaged, chunks[0][:len(chunks[0])-1], chunks[1], make([]byte, snapshot.MaxChunkBytes+1)} {
 		_, err := laptop.StageSnapshotChunk(chunk)
 		require.ErrorIs(t, err, store.ErrInvalidSnapshot)
 	}

@@ -28,8 +28,9 @@ type CommitOptions struct {
 	DryRun bool
 }
 
-// AllConstraintConflicts is the CommitOptions.AllowedConflicts that refuses nothing.
-var AllConstraintConflicts = []merge.ConflictKind{merge.ConflictForeignKey, merge.ConflictUnique, merge.ConflictCheck, merge.ConflictSchema}
+// AllConstraintConflicts lists the kinds of conflict for which a local commit is refused, in order of reporting.
+// As CommitOptions.AllowedConflicts, it refuses nothing.
+var AllConstraintConflicts = []merge.ConflictKind{merge.ConflictSchema, merge.ConflictUnique, merge.ConflictCheck, merge.ConflictForeignKey}
 
 // CommitResult describes a finished transaction.
 type CommitResult struct {

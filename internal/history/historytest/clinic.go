@@ -158,14 +158,6 @@ func Revert(t testing.TB, node *storetest.Node, targets ...causal.Dot) history.R
 	return result
 }
 
-// CollectGarbage removes all history that may be removed.
-func CollectGarbage(t testing.TB, node *storetest.Node) store.CollectionResult {
-	t.Helper()
-	result, err := node.CollectGarbage(context.Background(), 0)
-	require.NoError(t, err)
-	return result
-}
-
 // CrashRecorder copies a node's disk as a power loss before each write to it would leave it.
 type CrashRecorder struct {
 	mutex       sync.Mutex
