@@ -174,7 +174,7 @@ func alignComparison(ctx *sql.Context, comparison expression.Comparer) sql.Expre
 	}
 	_, isEquality := comparison.(*expression.Equals)
 	switch {
-	case types.IsEnum(leftType) && (types.IsTextOnly(rightType) || types.IsEnum(rightType) && !(isEquality && leftType.Equals(rightType))),
+	case types.IsEnum(leftType) && (types.IsTextOnly(rightType) || types.IsEnum(rightType) && (!isEquality || !leftType.Equals(rightType))),
 		types.IsEnum(rightType) && types.IsTextOnly(leftType):
 		return replaceOperands(ctx, comparison, convertEnumToText(ctx, left), convertEnumToText(ctx, right))
 	case losesDigits(leftType, rightType):
