@@ -95,7 +95,7 @@ func (h *randomHistory) runStep() {
 	case draw < 83:
 		// A node can pull only what its source has not pruned.
 		ht.Sync(h.t, h.nodes...)
-		ht.CollectGarbage(h.t, node)
+		node.CollectAll()
 		ht.Sync(h.t, h.nodes...)
 		h.hasCollected = true
 	default:
