@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -12,6 +13,7 @@ import (
 	errorkinds "gopkg.in/src-d/go-errors.v1"
 
 	"meshdb/internal/schema"
+	"meshdb/internal/sqlengine/planner"
 	"meshdb/internal/store"
 	"meshdb/internal/value"
 )
@@ -29,6 +31,7 @@ type errorCode struct {
 var sentinelCodes = map[error]errorCode{
 	store.ErrSerialization:       {1213, "40001"},
 	store.ErrDiskFull:            {1021, "HY000"},
+	planner.ErrValueTooLong:      {1301, "HY000"},
 	store.ErrTransactionTooLarge: {1197, "HY000"},
 	ErrClosed:                    {1053, "08S01"},
 	context.Canceled:             {1317, "70100"},
@@ -95,7 +98,17 @@ func convertError(err error) error {
 	if err == nil {
 		return nil
 	}
-	err = sql.UnwrapError(err)
+	converted := *findErrorCode(sql.UnwrapError(err))
+	if message := converted.Message; len(message) > maxErrorMessageBytes { // it quotes a value, and can name the cause after it
+		converted.Message = strings.ToValidUTF8(message[:maxErrorMessageBytes/2]+"..."+message[len(message)-maxErrorMessageBytes/2:], "")
+	}
+	return &converted
+}
+
+// maxErrorMessageBytes is MySQL's limit.
+const maxErrorMessageBytes = 512
+
+func findErrorCode(err error) *mysql.SQLError {
 	if sql.ErrPrimaryKeyViolation.Is(err) || sql.ErrUniqueKeyViolation.Is(err) {
 		if wrapper, ok := errors.AsType[*errorkinds.Error](err); ok && wrapper.Cause() != nil {
 			err = wrapper.Cause()

@@ -258,7 +258,7 @@ func (r *Result) addBatch(batch *sqltypes.Result, handler RowHandler) error {
 
 // parseStatement parses the only statement of text or, if allowsMore is set, the first.
 func (s *Session) parseStatement(ctx *sql.Context, text string, allowsMore bool) (_ parsedStatement, remainder string, _ error) {
-	tree, parsedText, remainder, err := s.engine.executor.Parser.Parse(ctx, normalizeComments(text), allowsMore)
+	tree, parsedText, remainder, err := s.engine.executor.Parser.Parse(ctx, normalizeText(text), allowsMore)
 	if errors.Is(err, sqlparser.ErrEmpty) || errors.Is(err, io.EOF) {
 		return parsedStatement{}, "", nil
 	} else if err != nil {

@@ -74,7 +74,11 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 		return s.runSet(ctx, statement)
 	case *sqlparser.Show:
 		s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true, NeedsDeclarations: true}
-		return s.startExecution(ctx, statement)
+		result, err := s.startExecution(ctx, statement)
+		if err != nil {
+			return result, err
+		}
+		return s.correctDatabaseCollation(ctx, result)
 	default:
 		return s.runQuery(ctx, statement, tree)
 	}

@@ -33,6 +33,13 @@ func (t *table) LookupForExpressions(ctx *sql.Context, conditions ...sql.Express
 			candidates = append(candidates, lookup)
 		}
 	}
+	for i := 0; len(candidates) == 0 && i < len(conditions); i++ {
+		if _, isDisjunction := conditions[i].(*expression.Or); isDisjunction {
+			if union := t.lookUpDisjunction(ctx, conditions[i]); !union.IsEmpty() {
+				return union, nil, nil, true, nil
+			}
+		}
+	}
 	if len(candidates) == 1 && equalityCount == len(conditions) {
 		return candidates[0], nil, nil, true, nil
 	} else if len(candidates) < 2 {

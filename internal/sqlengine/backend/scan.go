@@ -47,6 +47,10 @@ func (t *table) PartitionRows(ctx *sql.Context, scanned sql.Partition) (_ sql.Ro
 	rows.reader = rows.source.Transaction
 	if lookup := scanned.(*partition).lookup; lookup.IsEmpty() {
 		rows.remaining = []keyRange{{}}
+	} else if union, isUnion := lookup.Index.(*unionIndex); isUnion {
+		if rows.remaining, err = union.findKeys(ctx, *rows, lookup.IsReverse); err != nil {
+			return nil, err
+		}
 	} else {
 		index := lookup.Index.(*Index)
 		rows.index, rows.remaining = index.definition, index.getKeyRanges(ctx, lookup)

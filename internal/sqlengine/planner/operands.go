@@ -19,11 +19,16 @@ import (
 
 // alignOperands gives the operands of each comparison one type, before any index is chosen. Filters, index
 // ranges and joins each convert mixed operands in their own way, and most of those round or overflow.
-func alignOperands(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+func alignOperands(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
 	if plan.IsDDLNode(root) { // its expressions are stored as text
 		return root, transform.SameTree, nil
 	}
-	return aligner{}.alignNodes(ctx, root)
+	aligned, alignedIdentity, err := aligner{}.alignNodes(ctx, root)
+	if err != nil || !scope.IsEmpty() {
+		return aligned, alignedIdentity, err
+	}
+	declared, identity, err := declareExactSums(ctx, aligned)
+	return declared, identity && alignedIdentity, err
 }
 
 // aligner holds the columns of derived tables whose types alignSetColumns has changed.
@@ -34,6 +39,12 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 		switch node := node.(type) {
 		case *plan.SetOp:
 			return alignSetColumns(ctx, node)
+		case *plan.InsertInto: // its source is not among its children
+			source, identity, err := a.alignNodes(ctx, node.Source)
+			if err != nil || identity == transform.SameTree {
+				return node, transform.SameTree, err
+			}
+			return node.WithSource(source), identity, nil
 		case *plan.SubqueryAlias:
 			if operation, ok := node.Child.(*plan.SetOp); ok {
 				id, _ := node.Columns().Next(1)
@@ -42,7 +53,7 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 				}
 			}
 			return node, transform.SameTree, nil
-		case *plan.Filter, *plan.Having, *plan.JoinNode, *plan.Project, *plan.GroupBy, *plan.Window, *plan.Sort, *plan.UpdateSource, *plan.Values:
+		case *plan.Filter, *plan.Having, *plan.JoinNode, *plan.Project, *plan.GroupBy, *plan.Window, *plan.Sort, *plan.UpdateSource, *plan.Values, *plan.Set:
 			return transform.OneNodeExpressions(ctx, node, a.alignExpression)
 		default:
 			return node, transform.SameTree, nil
@@ -57,6 +68,8 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 		if fieldType := a[original.Id()]; fieldType != nil && !fieldType.Equals(original.Type(ctx)) {
 			aligned = retypeField(ctx, original, fieldType)
 		}
+	case *function.Repeat, *function.Space, *function.Pad:
+		aligned = &lengthCheck{original}
 	case *function.Coalesce:
 		aligned = getProtectedLiteral(original)
 	case *plan.Subquery:
@@ -226,7 +239,10 @@ func alignLiteral(ctx *sql.Context, comparison expression.Comparer, literal *exp
 	left := comparison.Left()
 	leftType, literalType := left.Type(ctx), literal.Type(ctx)
 	_, isEquality := comparison.(*expression.Equals)
+	bytes, isBytes := literal.Value().([]byte)
 	switch {
+	case isBytes && types.IsBinaryType(leftType): // index selection panics on two constants that are slices
+		return replaceOperands(ctx, comparison, left, expression.NewLiteral(string(bytes), literalType)), true
 	case literal.Value() == nil, leftType.Equals(literalType):
 		return nil, true
 	case types.IsInteger(leftType), types.IsDecimal(leftType):

@@ -1,0 +1,78 @@
+package backend
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+
+	"meshdb/internal/store"
+)
+
+// unionIndex is the primary key, restricted to the rows that any of its parts finds. It serves an OR across
+// indexes, for which go-mysql-server scans the table.
+type unionIndex struct {
+	*Index
+	parts []sql.IndexLookup
+}
+
+// lookUpDisjunction returns an empty lookup unless each alternative of condition has an equality on an index,
+// and those are not all the same index.
+func (t *table) lookUpDisjunction(ctx *sql.Context, condition sql.Expression) sql.IndexLookup {
+	var union unionIndex
+	for _, alternative := range expression.SplitDisjunction(condition) {
+		constants, _ := t.findConstants(ctx, expression.SplitConjunction(ctx, alternative))
+		var best sql.IndexLookup
+		var bestRowCount float64
+		for _, listed := range t.indexes {
+			index := listed.(*Index)
+			if index.IsPrimary() {
+				union.Index = index
+			}
+			if lookup, matchCount := index.lookUpConstants(constants); matchCount > 0 {
+				if rowCount := index.EstimateRowCount(ctx, matchCount); best.IsEmpty() || rowCount < bestRowCount {
+					best, bestRowCount = lookup, rowCount
+				}
+			}
+		}
+		if best.IsEmpty() {
+			return best
+		}
+		union.parts = append(union.parts, best)
+	}
+	if union.Index == nil || !slices.ContainsFunc(union.parts, func(part sql.IndexLookup) bool { return part.Index != union.parts[0].Index }) {
+		return sql.IndexLookup{}
+	}
+	everyKey := make(sql.MySQLRange, len(union.types))
+	for ordinal, column := range union.types {
+		everyKey[ordinal] = sql.AllRangeColumnExpr(column.Type)
+	}
+	return sql.IndexLookup{Index: &union, Ranges: sql.MySQLRangeCollection{everyKey}}
+}
+
+// findKeys returns the primary keys of the parts' rows, in scan order. template has no ranges yet.
+func (u *unionIndex) findKeys(ctx *sql.Context, template rowIterator, isReverse bool) (keys []keyRange, _ error) {
+	for _, part := range u.parts {
+		rows, index := template, part.Index.(*Index)
+		rows.index, rows.remaining = index.definition, index.getKeyRanges(ctx, part)
+		for {
+			key, values, err := rows.readNext()
+			if errors.Is(err, io.EOF) {
+				break
+			} else if err != nil {
+				return nil, err
+			} else if values != nil {
+				keys = append(keys, keyRange{KeyRange: store.GetPrefixRange(slices.Clone(key)), isPoint: true})
+			}
+		}
+	}
+	if len(keys) > 1 {
+		keys = mergeRanges(keys)
+	}
+	if isReverse {
+		slices.Reverse(keys)
+	}
+	return keys, nil
+}
