@@ -23,6 +23,8 @@ lint:
 	go vet ./...
 	golangci-lint run
 	cd internal/console && npm ci --ignore-scripts --no-audit --no-fund && npm run lint
+	cd test/mysql/testdata/node && npm ci --ignore-scripts --no-audit --no-fund && npm run lint
+	cd test/mysql/testdata/python && flake8
 
 # Writes an archive for each platform, and their checksums, to dist/. Without cgo, they need no C library.
 release: $(addprefix release-,$(PLATFORMS))

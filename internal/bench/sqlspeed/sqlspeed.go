@@ -103,7 +103,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := node.Start(ctx, cluster.ServeOptions{CPUs: options.Cores}); err != nil {
+	if err := node.Start(ctx, cluster.ServeOptions{CPUs: options.Cores, Flags: []string{"--pprof"}}); err != nil {
 		return nil, err
 	}
 	slog.Info("started meshdb", "sql", node.SQLAddress, "http", node.HTTPAddress, "data", node.Directory)

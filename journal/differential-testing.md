@@ -1,0 +1,66 @@
+# Comparing SQL with MariaDB
+
+## Problem
+
+go-mysql-server's own suites passed against the backend, but they hold what its authors thought of. A clinic's report that is
+quietly wrong is worse than one that fails, so the answers had to be checked against a database with no shared code.
+
+## Method
+
+`test/mysql` generates rows, queries and writes from a seed, over five tables with 14 column types. The value sets are tiny
+(about eight values a type), so that joins match, keys collide and collations matter. A quarter of the statements are prepared.
+Failures are not shrunk: the test prints the shortest of each form, which at thousands of statements is nearly minimal already.
+
+The first run, of 6,757 statements, gave 191 differences, and 50 of 4,320 against a full scan over open conflicts. None came
+from the conflicts themselves.
+
+## What was wrong
+
+| Form | Wrong result | Fix |
+|---|---|---|
+| `a LEFT JOIN b JOIN c ON a.x = c.x AND b.y = c.y` | Reordering moved the outer join up and dropped `b.y = c.y`: 47 extra rows beside 3 | A filter above the joins repeats such conditions |
+| `EXISTS` with `OR`, or on collated text | The left row came once for each match | Such conditions are hidden from the rewrite to an inner join |
+| Hash join on several columns | Collations ignored, types not converted | Own key |
+| `<=>` as a join condition | NULLs did not match | Expanded before planning |
+| `DISTINCT`, `COUNT(DISTINCT)`, `UNION`, `INTERSECT`, `EXCEPT` | 'a' and 'A' distinct under `_ci`; 1 and 1.00 distinct; errors on TIME and binary values | Own operators, on exact keys instead of 64-bit hashes |
+| `UNION ... ORDER BY` over mixed numbers | Sorted as text, unsigned, or without fractions | The casts and sort keys are retyped |
+| `SUM(x) OVER (ORDER BY ...)` | Wrong frame for `DESC`, text, dates, NULLs or a second key; 0 or NaN for only NULLs | Own window operator |
+| `ORDER BY` a column of an outer merge join | NULLs last | The sort is kept |
+| `fee = 1.499` on `DECIMAL(6,2)` | Found 1.50: the binder rounds the literal | The parser hides the literal from it |
+| `BIGINT` against unsigned or text; `1.5 IN (SELECT integer)` | Compared as `DOUBLE`, or rounded | Operands get one type before planning |
+| `ENUM < 'text'`, `MIN(enum)` | Compared by position; an unknown member was an error with an index | Compared as text |
+| A lookup key longer than its column | Error 1406 from a `SELECT` | Lookups use the widest type |
+| `SUM` of integers | Rounded above 2^53, and typed `DOUBLE`, which Go cannot scan into an integer from 1,000,000 up | Exact, and typed `DECIMAL` |
+| `REPLACE`, upsert of 'a' to 'A', `DELETE ... JOIN` | Wrong row counts; a joined row was processed once for each match | The backend counts; the input is made distinct |
+
+Real clients found three more. `mariadb-dump` exited with status 2 and no message at the first trigger, because
+`SHOW CREATE TRIGGER` named the server's collation as the database's. MariaDB dumps `YEAR` as `year(4)`, which did not parse.
+And `REPEAT('x', 1e10)` had no bound.
+
+## Options
+
+- **Patch each plan after the analyzer.** The earlier correction of `IN` and `<=>` worked this way. It cannot help where the
+  wrong conversion has already gone into an index range or a join order, so it was replaced by one rule that runs first. The
+  price is that go-mysql-server then gives up its shortcut for one-table queries.
+- **Refuse the forms.** They are too ordinary: a running total, a case-insensitive `DISTINCT`.
+- **Return `SUM` of integers as a decimal value everywhere.** The library's suites expect `float64` in many places, so only
+  the declared type of a result column changes, and the value only where a float would round it.
+
+## Wrong guess: that MariaDB is always right
+
+With its indexes, MariaDB 10.11 found the integer 2 for `= '1.5'` and `= 2.5e0`, found a `DATETIME(3)` for a bound with four
+digits, and returned false instead of NULL for an out-of-range `IN (subquery)`. With materialization on, `-3 NOT IN` a set of
+unsigned integers holding NULL was true. Each disagrees with its own full scan. So its queries run on a copy without indexes
+and with materialization off, and its writes on tables with only the indexes that constraints need.
+
+## Left out of the generator
+
+| Form | Reason |
+|---|---|
+| `BIGINT` against text or `DOUBLE` | MySQL compares as `DOUBLE`, MariaDB as `DECIMAL` |
+| `ORDER BY` an `ENUM` from a set operation | Text in MySQL, position in MariaDB |
+| A `RANGE` offset on an unsigned key | MariaDB fails below zero |
+| Which error a write reports when it breaks several constraints | Undefined; the single-cause codes are in the dump tests |
+| Trailing spaces under a `PAD SPACE` collation | Not a dialect difference: meshdb treats 'a' and 'a ' as different under every collation. The stored keys depend on it. |
+| Digits of `AVG` after the fourth decimal | meshdb returns a `DOUBLE` where MySQL rounds to four places |
+| The row count of a `DELETE` from several tables at once | Not a dialect difference: meshdb counts combinations of rows |

@@ -1,0 +1,17 @@
+from django.db import migrations, models
+
+
+class Migration(migrations.Migration):
+    operations = [
+        migrations.CreateModel("Patient", [
+            ("id", models.AutoField(primary_key=True, auto_created=True, serialize=False, verbose_name="ID")),
+            ("name", models.CharField(max_length=20)),
+            ("obsolete", models.IntegerField(null=True, db_index=True)),
+        ]),
+        migrations.CreateModel("Visit", [
+            ("id", models.AutoField(primary_key=True, auto_created=True, serialize=False, verbose_name="ID")),
+            ("patient", models.ForeignKey("Patient", on_delete=models.CASCADE, related_name="visits")),
+            ("began_at", models.DateTimeField()),
+            ("fee", models.DecimalField(max_digits=8, decimal_places=2, null=True)),
+        ]),
+    ]
