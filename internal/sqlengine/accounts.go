@@ -22,7 +22,7 @@ import (
 const RootAccount = "root"
 
 // accountKeyPrefix starts the key of each account's setting. The value is go-mysql-server's serialization
-// of the account with its privileges and roles, so concurrent changes to different accounts merge.
+// of the account without its privileges and roles; see grantKeyPrefix.
 const accountKeyPrefix = "account/"
 
 // accounts keeps go-mysql-server's grant tables equal to the store's settings plus this node's root.
@@ -57,15 +57,9 @@ func (a *accounts) refresh() error {
 func (a *accounts) loadLocked() error {
 	view := a.store.AcquireView()
 	defer view.Release()
-	settings, err := view.ListSettings(accountKeyPrefix)
+	loaded, err := loadAccounts(view)
 	if err != nil {
 		return err
-	}
-	loaded := mysql_db.CreateEmptyMySQLDb()
-	for key, encoded := range settings {
-		if err := loaded.LoadData(nil, encoded); err != nil {
-			return fmt.Errorf("loading %s: %w", key, err)
-		}
 	}
 	reader := loaded.Reader()
 	defer reader.Close()
@@ -86,6 +80,28 @@ func (a *accounts) loadLocked() error {
 	return nil
 }
 
+func loadAccounts(view *store.View) (*mysql_db.MySQLDb, error) {
+	users, usersErr := view.ListSettings(accountKeyPrefix)
+	grants, grantsErr := view.ListSettings(grantKeyPrefix)
+	if err := cmp.Or(usersErr, grantsErr); err != nil {
+		return nil, err
+	}
+	loaded := mysql_db.CreateEmptyMySQLDb()
+	for key, encoded := range users {
+		if err := loaded.LoadData(nil, encoded); err != nil {
+			return nil, fmt.Errorf("loading %s: %w", key, err)
+		}
+	}
+	editor := loaded.Editor()
+	defer editor.Close()
+	for key := range grants {
+		if err := loadGrant(editor, key); err != nil {
+			return nil, fmt.Errorf("loading %s: %w", key, err)
+		}
+	}
+	return loaded, nil
+}
+
 // serializedGrants receives the output of MySQLDb.Persist.
 type serializedGrants []byte
 
@@ -94,40 +110,40 @@ func (s *serializedGrants) Persist(_ *sql.Context, data []byte) error {
 	return nil
 }
 
-// accountState is a copy of everything that one account's setting holds.
-type accountState struct {
-	user  *mysql_db.User
-	roles map[mysql_db.RoleEdge]bool
+// accountSetting is the content of an account's or a grant's setting. It is zero if the setting is absent.
+type accountSetting struct {
+	user    *mysql_db.User // without privileges
+	isGrant bool
 }
 
-// copyAccounts returns every account in the grant tables by its setting's key.
-func (a *accounts) copyAccounts() map[string]accountState {
+// copyAccounts returns every account and grant in the grant tables by its setting's key.
+func (a *accounts) copyAccounts() map[string]accountSetting {
 	reader := a.grants.Reader()
 	defer reader.Close()
-	copies := map[string]accountState{}
+	copies := map[string]accountSetting{}
 	reader.VisitUsers(func(user *mysql_db.User) {
-		state := accountState{mysql_db.UserCopy(user), map[mysql_db.RoleEdge]bool{}}
-		for _, edge := range reader.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToHost: user.Host, ToUser: user.User}) {
-			state.roles[*edge] = true
+		credentials := *user
+		credentials.PrivilegeSet = mysql_db.NewPrivilegeSet()
+		copies[fmt.Sprintf("%s%q@%q", accountKeyPrefix, user.User, user.Host)] = accountSetting{user: &credentials}
+		for _, held := range listGrants(reader, user) {
+			copies[held.getKey()] = accountSetting{user: &mysql_db.User{User: user.User}, isGrant: true}
 		}
-		copies[fmt.Sprintf("%s%q@%q", accountKeyPrefix, user.User, user.Host)] = state
 	})
 	return copies
 }
 
-// encode returns the setting's value, which is empty for the zero state of a dropped account.
-func (s accountState) encode() ([]byte, error) {
+// encode returns the setting's value.
+func (s accountSetting) encode() ([]byte, error) {
 	if s.user == nil {
 		return nil, nil
+	} else if s.isGrant {
+		return []byte{1}, nil
 	}
 	single, output := mysql_db.CreateEmptyMySQLDb(), new(serializedGrants)
 	single.SetPersister(output)
 	editor := single.Editor()
 	defer editor.Close()
 	editor.PutUser(s.user)
-	for edge := range s.roles {
-		editor.PutRoleEdge(&edge)
-	}
 	err := single.Persist(nil, editor)
 	return *output, err
 }
@@ -136,19 +152,33 @@ func (s accountState) encode() ([]byte, error) {
 func (a *accounts) change(ctx *sql.Context, options store.CommitOptions, edit func() error) (result store.CommitResult, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	// With the tables current, a stored grant that they lack is one of a dropped account.
+	view := a.store.AcquireView()
+	storedGrants, err := view.ListSettings(grantKeyPrefix)
+	view.Release()
+	if err = cmp.Or(err, a.loadLocked()); err != nil {
+		return result, err
+	}
 	a.loadedGeneration.Store(0) // other sessions now wait in refresh
 	defer func() { err = cmp.Or(err, a.loadLocked()) }()
 	before := a.copyAccounts()
 	if err := edit(); err != nil {
 		return result, err
 	}
-	if options.Settings, err = diffAccounts(before, a.copyAccounts()); err != nil {
+	after := a.copyAccounts()
+	if options.Settings, err = diffAccounts(before, after); err != nil {
 		return result, err
+	}
+	// A new account must not inherit what was granted concurrently with the drop of its namesake.
+	for _, key := range slices.Sorted(maps.Keys(storedGrants)) {
+		if before[key].user == nil && after[key].user == nil {
+			options.Settings = append(options.Settings, commit.Setting{Key: key})
+		}
 	}
 	return a.store.Begin().Commit(ctx, options)
 }
 
-func diffAccounts(before, after map[string]accountState) (settings []commit.Setting, _ error) {
+func diffAccounts(before, after map[string]accountSetting) (settings []commit.Setting, _ error) {
 	all := maps.Clone(before)
 	maps.Copy(all, after)
 	for _, key := range slices.Sorted(maps.Keys(all)) {

@@ -36,6 +36,30 @@ func TestAccountsReplicateWithoutRootPassword(t *testing.T) {
 	ada.requireError("SELECT * FROM t", 1045)
 }
 
+// The laptop's statements come later on the clock, and have not seen the server's.
+func TestConcurrentAccountChangesRestoreNoAccess(t *testing.T) {
+	server := newTestNode(t)
+	server.root.execute(accountsTable + `; CREATE USER dropped IDENTIFIED BY 'old', rotated IDENTIFIED BY 'old', demoted IDENTIFIED BY 'old';
+		GRANT SELECT, UPDATE ON main.t TO demoted`)
+	laptop := server.newPeer()
+	server.root.execute("DROP USER dropped; ALTER USER rotated IDENTIFIED BY 'new'; REVOKE UPDATE ON main.t FROM demoted")
+	laptop.root.execute("CREATE TABLE a (n INT); CREATE TABLE b (n INT); CREATE TABLE c (n INT)")
+	laptop.root.execute("GRANT SELECT, INSERT ON main.t TO dropped, rotated, demoted; ALTER USER demoted IDENTIFIED BY 'new'")
+	server.syncWith(laptop)
+
+	for _, node := range []*testNode{server, laptop} {
+		for _, name := range []string{"dropped", "rotated", "demoted"} {
+			_, err := node.Authenticate(name, "old")
+			require.ErrorIs(t, err, ErrAccessDenied, name)
+		}
+		for _, name := range []string{"rotated", "demoted"} {
+			node.root.requireRows("SHOW GRANTS FOR "+name,
+				"GRANT USAGE ON *.* TO `"+name+"`@`%`", "GRANT SELECT, INSERT ON `main`.`t` TO `"+name+"`@`%`")
+		}
+	}
+	server.root.requireRows("CREATE USER dropped; SHOW GRANTS FOR dropped", "GRANT USAGE ON *.* TO `dropped`@`%`")
+}
+
 func TestRootAccountCannotChange(t *testing.T) {
 	node := newTestNode(t)
 	for _, statement := range []string{"ALTER USER root IDENTIFIED BY 'x'", "DROP USER root", "CREATE USER ada, root@localhost", "DELETE FROM mysql.user", "UPDATE mysql.user SET plugin = ''"} {

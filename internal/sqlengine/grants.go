@@ -1,0 +1,105 @@
+package sqlengine
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+)
+
+// grantKeyPrefix, followed by a grant as JSON, is the key of a setting that exists while the grant holds. With
+// a setting for each grant, a concurrent change of the same account undoes no REVOKE, DROP USER or new password.
+const grantKeyPrefix = "grant/"
+
+// grant is one privilege or role of an account. A privilege without a Database is global.
+type grant struct {
+	User string `json:"user"`
+	Host string `json:"host"`
+	// One of Privilege, DynamicPrivilege and RoleUser is set.
+	Privilege        string `json:"privilege,omitempty"`
+	DynamicPrivilege string `json:"dynamic_privilege,omitempty"`
+	RoleUser         string `json:"role_user,omitempty"`
+	RoleHost         string `json:"role_host,omitempty"`
+	// IsGrantable is the grant option of a dynamic privilege, or the admin option of a role.
+	IsGrantable bool   `json:"grantable,omitempty"`
+	Database    string `json:"database,omitempty"`
+	Table       string `json:"table,omitempty"`
+	Column      string `json:"column,omitempty"`
+	Routine     string `json:"routine,omitempty"`
+	IsProcedure bool   `json:"procedure,omitempty"`
+}
+
+func (g grant) getKey() string {
+	encoded, _ := json.Marshal(g) // cannot fail
+	return grantKeyPrefix + string(encoded)
+}
+
+// listGrants returns the privileges and roles of user.
+func listGrants(reader *mysql_db.Reader, user *mysql_db.User) (grants []grant) {
+	add := func(added grant) {
+		added.User, added.Host = user.User, user.Host
+		grants = append(grants, added)
+	}
+	addPrivileges := func(scope grant, privileges []sql.PrivilegeType) {
+		for _, privilege := range privileges {
+			scope.Privilege = privilege.String()
+			add(scope)
+		}
+	}
+	addPrivileges(grant{}, user.PrivilegeSet.ToSlice())
+	for _, isGrantable := range []bool{false, true} {
+		for _, privilege := range user.PrivilegeSet.ToSliceDynamic(isGrantable) {
+			add(grant{DynamicPrivilege: privilege, IsGrantable: isGrantable})
+		}
+	}
+	// Names are compared without case, so each grant needs one spelling.
+	for _, database := range user.PrivilegeSet.GetDatabases() {
+		databaseName := strings.ToLower(database.Name())
+		addPrivileges(grant{Database: databaseName}, database.ToSlice())
+		for _, routine := range database.GetRoutines() {
+			addPrivileges(grant{Database: databaseName, Routine: strings.ToLower(routine.RoutineName()), IsProcedure: routine.RoutineType() == "PROCEDURE"}, routine.ToSlice())
+		}
+		for _, table := range database.GetTables() {
+			tableName := strings.ToLower(table.Name())
+			addPrivileges(grant{Database: databaseName, Table: tableName}, table.ToSlice())
+			for _, column := range table.GetColumns() {
+				addPrivileges(grant{Database: databaseName, Table: tableName, Column: strings.ToLower(column.Name())}, column.ToSlice())
+			}
+		}
+	}
+	for _, edge := range reader.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToHost: user.Host, ToUser: user.User}) {
+		add(grant{RoleUser: edge.FromUser, RoleHost: edge.FromHost, IsGrantable: edge.WithAdminOption})
+	}
+	return grants
+}
+
+// loadGrant adds the grant with the given setting key, unless its account was dropped concurrently.
+func loadGrant(editor *mysql_db.Editor, key string) error {
+	var g grant
+	if err := json.Unmarshal([]byte(strings.TrimPrefix(key, grantKeyPrefix)), &g); err != nil {
+		return err
+	}
+	user, found := editor.GetUser(mysql_db.UserPrimaryKey{Host: g.Host, User: g.User})
+	switch privilege, isKnown := sql.PrivilegeTypeFromString(g.Privilege); {
+	case !found:
+	case g.RoleUser != "":
+		editor.PutRoleEdge(&mysql_db.RoleEdge{FromHost: g.RoleHost, FromUser: g.RoleUser, ToHost: g.Host, ToUser: g.User, WithAdminOption: g.IsGrantable})
+	case g.DynamicPrivilege != "":
+		user.PrivilegeSet.AddGlobalDynamic(g.IsGrantable, g.DynamicPrivilege)
+	case !isKnown:
+		return fmt.Errorf("unknown privilege %q", g.Privilege)
+	case g.Routine != "":
+		user.PrivilegeSet.AddRoutine(g.Database, g.Routine, g.IsProcedure, privilege)
+	case g.Column != "":
+		user.PrivilegeSet.AddColumn(g.Database, g.Table, g.Column, privilege)
+	case g.Table != "":
+		user.PrivilegeSet.AddTable(g.Database, g.Table, privilege)
+	case g.Database != "":
+		user.PrivilegeSet.AddDatabase(g.Database, privilege)
+	default:
+		user.PrivilegeSet.AddGlobalStatic(privilege)
+	}
+	return nil
+}
