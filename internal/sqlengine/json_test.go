@@ -2,6 +2,7 @@ package sqlengine
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,4 +63,36 @@ func TestConflictKeepsLargeJSONIntegers(t *testing.T) {
 	laptop.root.execute("UPDATE t SET document = '" + largeInteger + "'")
 	clinic.syncWith(laptop)
 	require.Contains(t, clinic.root.execute("SELECT detail FROM mesh_conflicts")[0], largeInteger)
+}
+
+func TestStringFunctionsReadJSONAsText(t *testing.T) {
+	const document = `{"a": "b c"}`
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY, document JSON, body TEXT); INSERT INTO t VALUES (1, '" + document + "', '" + document + "')")
+	for _, call := range []string{
+		"LEFT(@, 3)", "RIGHT(@, 3)", "SUBSTRING(@, 2, 3)", "SUBSTR(@, 2)", "MID(@, 2, 3)", "SUBSTRING_INDEX(@, ':', 1)",
+		"INSTR(@, 'b')", "LOCATE('b', @)", "POSITION('b' IN @)", "LPAD(@, 20, '.')", "RPAD(@, 20, '.')", "TRIM(@)", "TRIM(LEADING '{' FROM @)",
+		"LTRIM(@)", "RTRIM(@)", "LENGTH(@)", "CHAR_LENGTH(@)", "UPPER(@)", "LOWER(@)", "REPLACE(@, 'b', 'x')", "REVERSE(@)", "REPEAT(@, 2)",
+		"CONCAT(@, '!')", "CONCAT_WS('-', @, '!')", "@ LIKE '%b c%'", "@ REGEXP 'b c'", "MD5(@)", "SHA2(@, 256)", "HEX(@)", "TO_BASE64(@)",
+		"ASCII(@)", "QUOTE(@)", "INSERT(@, 2, 1, 'x')", "STRCMP(@, 'a')", "CRC32(@)", "GROUP_CONCAT(@)",
+	} {
+		t.Run(call, func(t *testing.T) {
+			query := "SELECT " + call + " FROM t"
+			expected := session.execute(strings.ReplaceAll(query, "@", "body"))
+			actual, err := session.run(strings.ReplaceAll(query, "@", "document"))
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		})
+	}
+}
+
+func TestStringFunctionsReadConflictDetails(t *testing.T) {
+	clinic := newTestNode(t)
+	clinic.root.execute("CREATE TABLE t (id INT PRIMARY KEY, name TEXT); INSERT INTO t VALUES (1, NULL)")
+	laptop := clinic.newPeer()
+	clinic.root.execute("UPDATE t SET name = 'Ada'")
+	laptop.root.execute("UPDATE t SET name = 'Ben'")
+	clinic.syncWith(laptop)
+	clinic.root.requireRows("SELECT CONCAT(LEFT(detail, 2), RIGHT(row_key, 2)) FROM mesh_conflicts WHERE detail LIKE '%Ada%'", `{"1]`)
+	clinic.root.requireRows("SELECT id = id FROM mesh_conflicts ORDER BY SUBSTRING(detail, 2)", "1")
 }

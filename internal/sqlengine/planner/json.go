@@ -3,6 +3,7 @@ package planner
 import (
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
@@ -153,4 +154,23 @@ func (p *jsonParser) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		}
 	}
 	return operand, err
+}
+
+// textFunctions names the string functions that fail on a JSON argument, or take its type for their result.
+var textFunctions = []string{"crc32", "hex", "instr", "left", "ltrim", "reverse", "right", "rtrim", "substring", "trim"}
+
+// convertJSONArguments gives a string function the text of its JSON arguments.
+func convertJSONArguments(ctx *sql.Context, call sql.FunctionExpression) (sql.Expression, transform.TreeIdentity, error) {
+	isJSON := func(argument sql.Expression) bool { return types.IsJSON(argument.Type(ctx)) }
+	if !slices.Contains(textFunctions, strings.ToLower(call.FunctionName())) || !slices.ContainsFunc(call.Children(), isJSON) {
+		return call, transform.SameTree, nil
+	}
+	arguments := slices.Clone(call.Children())
+	for index, argument := range arguments {
+		if isJSON(argument) {
+			arguments[index] = expression.NewConvert(argument, expression.ConvertToChar)
+		}
+	}
+	converted, err := call.WithChildren(ctx, arguments...)
+	return converted, transform.NewTree, err
 }

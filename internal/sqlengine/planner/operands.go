@@ -93,6 +93,8 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 		if losesDigits(original.LeftChild.Type(ctx), original.RightChild.Type(ctx)) { // even as a join's equality
 			aligned = widenSubqueryTest(ctx, original)
 		}
+	case sql.FunctionExpression:
+		return convertJSONArguments(ctx, original)
 	}
 	if aligned == nil {
 		return original, transform.SameTree, nil
