@@ -67,7 +67,7 @@ No promise was broken in four runs of 6 to 40 nodes, with about 250 faults in al
 
 One run ended because a node could not shut down: a `restore` had been running for over half a minute. A restore repeated
 each surviving version of a cell without superseding it, so each cycle of deletion and restore doubled them, and one cell had
-reached 24,245. A value is now repeated once. A column of a group still repeats equal values, and so can still double.
+reached 24,245. A value is now repeated once. Groups got the same fix later; see [code-audit.md](code-audit.md).
 
 ## Figures
 

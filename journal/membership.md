@@ -36,7 +36,8 @@ clocks. Each name has a generation: revoking raises the minimum, and an invitati
 its own setting key, so last-writer-wins cannot lower the minimum.
 
 Revoking the founder must not lock out the 600 nodes that it invited, and must stop a thief from inviting more. A certificate
-from a revoked issuer is therefore valid only if its enrolment is a known commit.
+from a revoked issuer is therefore valid only if the revocation lists it. The first version accepted any known enrolment;
+[code-audit.md](code-audit.md) has the counterexample.
 
 ## Wrong guess: one cluster key for bundles
 

@@ -48,6 +48,7 @@ var procedures = map[string]procedure{
 	"mesh_revert":         {"id [, id ...] [, '--dry-run']", 1, 0, revertColumns, (*procedureCall).revert},
 	"mesh_resolve":        {"id, action [, version] [, '--dry-run']", 2, 3, resolutionColumns, (*procedureCall).resolve},
 	"mesh_resolve_all":    {"action [, version] [, '--table=NAME'] [, '--kind=KIND'] [, '--commit=ID'] [, '--dry-run']", 1, 2, resolutionColumns, (*procedureCall).resolveAll},
+	"mesh_erase_dropped":  {"table [, '--dry-run']", 1, 1, defineCommitColumns(), (*procedureCall).eraseDropped},
 	"mesh_branch":         {"name", 1, 1, branchColumns, (*procedureCall).createBranch},
 	"mesh_branch_refresh": {"name", 1, 1, branchColumns, (*procedureCall).refreshBranch},
 	"mesh_branch_delete":  {"name [, '--force']", 1, 1, branchColumns, (*procedureCall).deleteBranch},
@@ -78,13 +79,13 @@ func (p extendedProvider) ExternalStoredProcedures(ctx *sql.Context, name string
 
 // procedureCall is one call of a procedure, with its parsed arguments.
 type procedureCall struct {
-	ctx        *sql.Context
-	session    *Session
-	branchName string // of the database in which it was called
-	arguments  []string
-	options    history.CommitOptions
-	filter     conflict.Filter
-	isForced   bool
+	ctx                      *sql.Context
+	session                  *Session
+	databaseName, branchName string // of the database in which it was called
+	arguments                []string
+	options                  history.CommitOptions
+	filter                   conflict.Filter
+	isForced                 bool
 }
 
 func (p procedure) call(ctx *sql.Context, name string, arguments []string) (sql.Row, error) {
@@ -93,7 +94,7 @@ func (p procedure) call(ctx *sql.Context, name string, arguments []string) (sql.
 		return nil, mysql.NewSQLError(mysql.ERCantDoThisDuringAnTransaction, "25000", "%s cannot run in a trigger or a transaction that has changes: COMMIT or ROLLBACK first", name)
 	}
 	call := &procedureCall{ctx: ctx, session: session, options: history.CommitOptions{Author: ctx.Client().User, Message: getVariable[string](ctx, messageVariable)}}
-	_, call.branchName = backend.SplitDatabaseName(cmp.Or(session.calledDatabase, ctx.GetCurrentDatabase()))
+	call.databaseName, call.branchName = backend.SplitDatabaseName(cmp.Or(session.calledDatabase, ctx.GetCurrentDatabase()))
 	if !call.parseArguments(p, arguments) {
 		return nil, mysql.NewSQLError(mysql.ERWrongArguments, "", "wrong arguments: expected CALL %s(%s)", name, p.usage)
 	}
@@ -147,6 +148,20 @@ func (c *procedureCall) revert() (sql.Row, error) {
 		return nil, err
 	}
 	return c.finishCommit(result.CommitResult, c.branchName, int64(result.DependentRowCount), string(dependents))
+}
+
+func (c *procedureCall) eraseDropped() (sql.Row, error) {
+	tableName := c.arguments[0]
+	if !strings.Contains(tableName, ".") {
+		tableName = c.databaseName + "." + tableName
+	}
+	result, err := runOnStore(c, func(target *store.Store) (history.CommitResult, error) {
+		return history.EraseDropped(c.ctx, target, tableName, c.options)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.finishCommit(result, c.branchName)
 }
 
 func (c *procedureCall) resolve() (sql.Row, error) {

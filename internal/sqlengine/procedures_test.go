@@ -49,3 +49,11 @@ func TestBranchIsDatabase(t *testing.T) {
 	session.requireError("DELETE FROM t; CALL mesh_branch_delete('trial', '--force'); SELECT * FROM t", 1049)
 	session.requireRows("USE main; SELECT COUNT(*) FROM t", "4")
 }
+
+func TestEraseDroppedDeletesTheRowsOfADroppedTable(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1), (2); DROP TABLE t; CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (3)")
+	session.requireError("CALL mesh_erase_dropped('other.t')", 1105)
+	session.requireRows("CALL mesh_erase_dropped('t'); SELECT row_count FROM mesh_commits WHERE id = mesh_last_commit()", "2")
+	session.requireRows("SELECT id FROM t", "3")
+}

@@ -1,0 +1,75 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+)
+
+// EraseDropped deletes the rows of the dropped tables named tableName, and clears the dropped columns of the
+// live one, as one commit. tableName has the form database.table. A drop keeps that data, because any node can
+// undo it; after this commit it is history, which each node collects. Values in an open schema conflict stay.
+func EraseDropped(ctx context.Context, target *store.Store, tableName string, options CommitOptions) (CommitResult, error) {
+	transaction, err := target.BeginSerial(ctx)
+	if err != nil {
+		return CommitResult{}, err
+	}
+	defer transaction.Rollback()
+	tables := slices.DeleteFunc(store.ListTables(transaction.GetCatalog()), func(table *schema.Table) bool {
+		return !strings.EqualFold(table.DatabaseName+"."+table.Name, tableName)
+	})
+	if len(tables) == 0 {
+		return CommitResult{}, NewError(ErrNotFound, "no table is or was named %q", tableName)
+	}
+	var erased erasure
+	for _, table := range tables {
+		if err := erased.addTable(ctx, transaction, table); err != nil {
+			return CommitResult{}, err
+		}
+	}
+	if err := transaction.AddOperations(erased.body, erased.operationCount); errors.Is(err, store.ErrTransactionTooLarge) {
+		return CommitResult{}, NewError(ErrRefused, "%w; revert the drop, and delete the rows in parts", err)
+	}
+	options.Message = cmp.Or(options.Message, "Erase the dropped data of "+tableName)
+	return options.Commit(ctx, transaction, commit.KindWrite, nil, nil)
+}
+
+// erasure accumulates the operations of EraseDropped.
+type erasure struct {
+	body           []byte
+	operationCount int
+}
+
+func (e *erasure) addTable(ctx context.Context, transaction *store.Transaction, table *schema.Table) error {
+	var draft merge.Draft
+	var operation commit.Operation
+	var clearedColumns []*schema.Column
+	err := transaction.GetView().ScanRows(table.ID, func(key []byte, row *merge.Row) error {
+		if draft.Reset(table, row, commit.KindWrite); table.Drop != nil {
+			draft.EraseRow()
+		} else {
+			for _, column := range table.DroppedColumns {
+				if draft.EraseColumn(column) && !slices.Contains(clearedColumns, column) {
+					clearedColumns = append(clearedColumns, column)
+				}
+			}
+		}
+		if draft.BuildOperation(&operation) {
+			operation.Table, operation.Key = table.ID, key
+			e.body, e.operationCount = commit.AppendOperation(e.body, &operation), e.operationCount+1
+		}
+		return ctx.Err()
+	})
+	// Otherwise each NULL would be a write that the drop had not seen.
+	for _, column := range clearedColumns {
+		err = cmp.Or(err, transaction.ChangeSchema(schema.AcceptDrop(table.ID, column.ID)))
+	}
+	return err
+}
