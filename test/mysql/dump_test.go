@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -30,7 +31,7 @@ var clinicWrites = []string{
 func requireSameOutcomes(reference, tested *session, texts []string, isWrite bool) {
 	for _, text := range texts {
 		compared := statement{text: text, isWrite: isWrite}
-		require.Empty(tested.t, describeDifference(reference.getOutcome(compared), tested.getOutcome(compared)), text)
+		assert.Empty(tested.t, describeDifference(reference.getOutcome(compared), tested.getOutcome(compared)), text)
 	}
 }
 

@@ -21,6 +21,8 @@ var queryForms = []queryForm{
 	{"distinct", (*generator).generateDistinctQuery},
 	{"window", (*generator).generateWindowQuery},
 	{"set", (*generator).generateSetQuery},
+	{"derived", (*generator).generateDerivedQuery},
+	{"scalar", (*generator).generateScalarQuery},
 }
 
 func (g *generator) generateRangeQuery() statement {
@@ -130,4 +132,48 @@ func (g *generator) generateSetQuery() statement {
 	return statement{picksRepresentative: true, isOrdered: suffix != "", text: fmt.Sprintf("SELECT %s FROM %s%s %s%s SELECT %s FROM %s%s%s",
 		left.name, leftReference, g.generateOptionalCondition("WHERE", leftTable.columns), g.pickText("UNION", "INTERSECT", "EXCEPT"), g.pickText("", " ALL"),
 		right.name, rightReference, g.generateOptionalCondition("WHERE", rightTable.columns), suffix)}
+}
+
+// generateDerivedQuery filters or joins the result of a subquery, into which a planner can push conditions.
+func (g *generator) generateDerivedQuery() statement {
+	reference, source := g.pickTable()
+	key, number := pickElement(g, source.columns), pickElement(g, filterFamily(source.columns, numberFamily))
+	filtered := reference + g.generateOptionalCondition("WHERE", source.columns)
+	inner := g.pickText(
+		fmt.Sprintf("SELECT %s AS k, %s AS n FROM %s", key.name, number.name, filtered),
+		fmt.Sprintf("SELECT DISTINCT %s AS k, %s AS n FROM %s", key.name, number.name, filtered),
+		fmt.Sprintf("SELECT %s AS k, %s AS n FROM %s ORDER BY %s LIMIT 5", key.name, number.name, filtered, g.generateTotalOrder(source)),
+		fmt.Sprintf("SELECT %s AS k, %s(%s) AS n FROM %s GROUP BY %[1]s", key.name, g.pickText("COUNT", "SUM", "MAX"), number.name, filtered),
+		fmt.Sprintf("SELECT %s AS k, ROW_NUMBER() OVER (ORDER BY %s) AS n FROM %s", key.name, g.generateTotalOrder(source), filtered),
+	)
+	columns, prefix, derived := []column{{"d.k", key.domain, true}, {"d.n", number.domain, true}}, "", "("+inner+") d"
+	if g.drawOneIn(3) {
+		prefix, derived = "WITH d AS ("+inner+") ", "d"
+	}
+	selected := columns
+	if g.drawOneIn(2) {
+		joinedReference, joined := g.pickTable()
+		derived += fmt.Sprintf(" %s %s ON %s", g.pickText("JOIN", "LEFT JOIN", "RIGHT JOIN"), joinedReference, g.generateJoinCondition(columns, joined.columns))
+		selected, columns = slices.Concat(columns, joined.getKeyColumns()), slices.Concat(columns, joined.columns)
+	}
+	// LIKE can tell apart the values of which DISTINCT or GROUP BY keeps any one.
+	filterColumns := slices.DeleteFunc(slices.Clone(columns), func(filtered column) bool { return filtered.domain == collatedDomain })
+	return statement{picksRepresentative: true, text: fmt.Sprintf("%sSELECT %s FROM %s%s", prefix, listNames(selected), derived, g.generateOptionalCondition("WHERE", filterColumns))}
+}
+
+// generateScalarQuery selects a computed value or a correlated subquery.
+func (g *generator) generateScalarQuery() statement {
+	reference, source := g.pickTable()
+	innerReference, inner := g.pickTable()
+	numbers := slices.DeleteFunc(filterFamily(source.columns, numberFamily), func(operand column) bool { return operand.domain == unsignedDomain })
+	left, right := pickElement(g, numbers).name, pickElement(g, numbers).name
+	value := g.pickText(
+		fmt.Sprintf("%s %s %s", left, g.pickText("+", "-", "*", "DIV", "%"), right),
+		fmt.Sprintf("%s(%s, %s)", g.pickText("COALESCE", "IFNULL", "NULLIF", "GREATEST", "LEAST"), left, right),
+		fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", g.generateCondition(source.columns), left, right),
+		fmt.Sprintf("CASE %s WHEN %s THEN 1 ELSE 0 END", left, right),
+		fmt.Sprintf("(SELECT %s FROM %s WHERE %s)", g.generateAggregate(inner.columns), innerReference, g.generateJoinCondition(source.columns, inner.columns)),
+		fmt.Sprintf("(SELECT %s FROM %s WHERE %s ORDER BY %s LIMIT 1)", pickElement(g, inner.columns).name, innerReference, g.generateJoinCondition(source.columns, inner.columns), g.generateTotalOrder(inner)),
+	)
+	return statement{picksRepresentative: true, text: fmt.Sprintf("SELECT %s, %s FROM %s", listNames(source.getKeyColumns()), value, reference)}
 }

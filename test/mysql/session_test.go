@@ -140,7 +140,7 @@ var (
 
 // normalizeCell rounds a number to the 4 decimal places of MySQL's division, and removes trailing zeros.
 func normalizeCell(cell string) string {
-	if fractionalNumber.MatchString(cell) {
+	if cell == "-0" || fractionalNumber.MatchString(cell) {
 		number, _ := new(big.Rat).SetString(cell)
 		return strings.TrimSuffix(strings.TrimRight(number.FloatString(4), "0"), ".")
 	}

@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"strings"
+
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -18,6 +20,11 @@ func newBuffer(ctx *sql.Context, selected sql.Expression) (sql.AggregationBuffer
 	case *aggregation.CountDistinct:
 		if _, isStar := selected.Children()[0].(*expression.Star); !isStar {
 			return &distinctCount{newExpressionEncoder(ctx, selected.Children()), map[string]bool{}}, nil
+		}
+	case *aggregation.GroupConcat:
+		if strings.HasPrefix(selected.String(), "group_concat(distinct ") { // the flag is not exported
+			buffer, err := selected.NewBuffer(ctx)
+			return &distinctInput{buffer, distinctCount{newExpressionEncoder(ctx, selected.OutputExpressions()), map[string]bool{}}}, err
 		}
 	case *aggregation.Sum:
 		if types.IsInteger(selected.Child.Type(ctx)) {
@@ -62,6 +69,20 @@ func (c *distinctCount) Update(ctx *sql.Context, row sql.Row) error {
 
 func (c *distinctCount) Eval(*sql.Context) (any, error) { return int64(len(c.seen)), nil }
 func (c *distinctCount) Dispose(*sql.Context)           {}
+
+// distinctInput passes on only the first row for each value, which GROUP_CONCAT would compare by bytes.
+type distinctInput struct {
+	sql.AggregationBuffer
+	values distinctCount
+}
+
+func (d *distinctInput) Update(ctx *sql.Context, row sql.Row) error {
+	previousCount := len(d.values.seen)
+	if err := d.values.Update(ctx, row); err != nil || len(d.values.seen) == previousCount {
+		return err
+	}
+	return d.AggregationBuffer.Update(ctx, row)
+}
 
 // integerSum is SUM of integers. Its value is a float64, as the plan declares, unless that would round it.
 type integerSum struct {

@@ -43,6 +43,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			wrapRule(batch, "optimizeJoins", keepAliases)
 			wrapRule(batch, "optimizeJoins", hideOuterConditions)
 			wrapRule(batch, "optimizeJoins", protectJoins)
+			wrapRule(batch, "replaceAgg", func(analyzer.RuleFunc) analyzer.RuleFunc { return readKeyExtremum })
 			wrapRule(batch, "replaceIdxSort", skipUnderOuterMerge)
 		}
 	}

@@ -3,9 +3,7 @@ package planner
 import (
 	"fmt"
 	"slices"
-	"strings"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -70,6 +68,16 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 		}
 	case *function.Repeat, *function.Space, *function.Pad:
 		aligned = &lengthCheck{original}
+	case *function.Greatest:
+		aligned = alignExtremum(ctx, original, 1)
+	case *function.Least:
+		aligned = alignExtremum(ctx, original, -1)
+	case *function.NullIf:
+		if equality := alignComparison(ctx, expression.NewEquals(original.LeftChild, original.RightChild)); equality != nil && types.IsDecimal(original.LeftChild.Type(ctx)) {
+			aligned = expression.NewCase(nil, []expression.CaseBranch{{Cond: equality, Value: expression.NewLiteral(nil, types.Null)}}, original.LeftChild)
+		}
+	case *expression.Case:
+		aligned = alignCase(ctx, original)
 	case *function.Coalesce:
 		aligned = getProtectedLiteral(original)
 	case *plan.Subquery:
@@ -124,6 +132,35 @@ func expandNullSafeEquals(ctx *sql.Context, left, right sql.Expression) sql.Expr
 		return expression.NewIsNull(left)
 	}
 	return expression.NewAnd(equality, expression.NewNot(expression.NewIsNull(left)))
+}
+
+// alignCase turns CASE operand WHEN value into CASE WHEN operand = value, if the operand is a DECIMAL column.
+func alignCase(ctx *sql.Context, original *expression.Case) sql.Expression {
+	if _, isColumn := original.Expr.(*expression.GetField); !isColumn || !types.IsDecimal(original.Expr.Type(ctx)) {
+		return nil
+	}
+	branches := slices.Clone(original.Branches)
+	for i, branch := range branches {
+		branches[i].Cond = getAligned(ctx, expression.NewEquals(original.Expr, branch.Cond))
+	}
+	return expression.NewCase(nil, branches, original.Else)
+}
+
+// expandRowComparison compares two rows column by column, so that each pair is aligned and can use an index.
+func expandRowComparison(ctx *sql.Context, comparison expression.Comparer, left, right expression.Tuple) sql.Expression {
+	first := replaceOperands(ctx, comparison, left[0], right[0]).(expression.Comparer)
+	if len(left) == 1 {
+		return getAligned(ctx, first)
+	}
+	rest := expression.NewAnd(getAligned(ctx, expression.NewEquals(left[0], right[0])), expandRowComparison(ctx, comparison, left[1:], right[1:]))
+	switch comparison.(type) {
+	case *expression.Equals:
+		return rest
+	case *expression.LessThan, *expression.LessThanOrEqual:
+		return expression.NewOr(getAligned(ctx, expression.NewLessThan(left[0], right[0])), rest)
+	default:
+		return expression.NewOr(getAligned(ctx, expression.NewGreaterThan(left[0], right[0])), rest)
+	}
 }
 
 // alignList keeps IN if each element can take the type of the left operand, and otherwise expands it.
@@ -181,6 +218,10 @@ func alignComparison(ctx *sql.Context, comparison expression.Comparer) sql.Expre
 	if isLiteral(left) && !isLiteral(right) {
 		return alignComparison(ctx, swapOperands(comparison))
 	}
+	leftRow, isLeftRow := left.(expression.Tuple)
+	if rightRow, isRightRow := right.(expression.Tuple); isLeftRow && isRightRow && len(leftRow) == len(rightRow) && len(leftRow) > 1 {
+		return expandRowComparison(ctx, comparison, leftRow, rightRow)
+	}
 	leftType, rightType := left.Type(ctx), right.Type(ctx)
 	if literal, ok := right.(*expression.Literal); ok && !isLiteral(left) {
 		if aligned, isHandled := alignLiteral(ctx, comparison, literal); isHandled {
@@ -233,95 +274,4 @@ func swapOperands(comparison expression.Comparer) expression.Comparer {
 	default:
 		return expression.NewEquals(left, right)
 	}
-}
-
-// alignLiteral converts literal, the right operand, to the kind of the left one, which keeps an index usable.
-// aligned is nil if it has that kind already.
-func alignLiteral(ctx *sql.Context, comparison expression.Comparer, literal *expression.Literal) (aligned sql.Expression, isHandled bool) {
-	left := comparison.Left()
-	leftType, literalType := left.Type(ctx), literal.Type(ctx)
-	_, isEquality := comparison.(*expression.Equals)
-	bytes, isBytes := literal.Value().([]byte)
-	switch {
-	case isBytes && types.IsBinaryType(leftType): // index selection panics on two constants that are slices
-		return replaceOperands(ctx, comparison, left, expression.NewLiteral(string(bytes), literalType)), true
-	case literal.Value() == nil, leftType.Equals(literalType):
-		return nil, true
-	case types.IsInteger(leftType), types.IsDecimal(leftType):
-		return alignNumber(ctx, comparison, literal)
-	case types.IsFloat(leftType) && types.IsNumber(literalType):
-		number, _, err := types.Float64.Convert(ctx, literal.Value())
-		return replaceOperands(ctx, comparison, left, expression.NewLiteral(number, types.Float64)), err == nil
-	case types.IsTimespan(leftType) && types.IsText(literalType):
-		duration, err := types.Time.ConvertToTimespan(literal.Value())
-		return replaceOperands(ctx, comparison, left, expression.NewLiteral(duration, leftType)), err == nil
-	case types.IsYear(leftType), types.IsEnum(leftType) && isEquality:
-		if _, _, err := leftType.Convert(ctx, literal.Value()); err != nil { // an index range would fail
-			return &opaqueCondition{replaceOperands(ctx, comparison, convertEnumToText(ctx, left), literal)}, true
-		}
-		return nil, true
-	default:
-		return nil, false
-	}
-}
-
-// alignNumber is alignLiteral for an integer or DECIMAL operand.
-func alignNumber(ctx *sql.Context, comparison expression.Comparer, literal *expression.Literal) (aligned sql.Expression, isHandled bool) {
-	left, literalType := comparison.Left(), literal.Type(ctx)
-	leftType := left.Type(ctx)
-	if types.IsSigned(leftType) && types.IsSigned(literalType) || types.IsUnsigned(leftType) && types.IsUnsigned(literalType) {
-		return nil, true
-	} else if !types.IsNumber(literalType) && !types.IsTextOnly(literalType) {
-		return nil, false
-	}
-	number, _, err := apd.NewFromString(strings.TrimSpace(fmt.Sprint(literal.Value())))
-	if err != nil || number.Form != apd.Finite || number.NumDigits()+int64(max(number.Exponent, -number.Exponent)) > 2*types.DecimalTypeMaxPrecision {
-		return &opaqueCondition{comparison}, true
-	}
-	inDecimal := replaceOperands(ctx, comparison, &conversion{left, types.InternalDecimalType}, expression.NewLiteral(number, types.InternalDecimalType))
-	if _, isColumn := left.(*expression.GetField); !isColumn && types.IsDecimal(leftType) {
-		return inDecimal, true // a computed value can have more digits than its type declares
-	}
-	floor, isExact := roundDown(ctx, number, leftType)
-	_, isEquality := comparison.(*expression.Equals)
-	switch {
-	case floor == nil, isEquality && !isExact:
-		return inDecimal, true
-	case isExact:
-		return replaceOperands(ctx, comparison, left, floor), true
-	}
-	switch comparison.(type) {
-	case *expression.LessThan, *expression.LessThanOrEqual:
-		return expression.NewLessThanOrEqual(left, floor), true
-	default:
-		return expression.NewGreaterThan(left, floor), true
-	}
-}
-
-// roundDown returns the greatest value with the scale and sign of numberType that is at most number, or nil if
-// 64 bits cannot hold it.
-func roundDown(ctx *sql.Context, number *apd.Decimal, numberType sql.Type) (floor *expression.Literal, isExact bool) {
-	var scale int32
-	decimalType, isDecimal := numberType.(sql.DecimalType)
-	if isDecimal {
-		scale = int32(decimalType.Scale())
-	}
-	rounding := apd.BaseContext.WithPrecision(4 * types.DecimalTypeMaxPrecision)
-	rounding.Rounding = apd.RoundFloor
-	rounded, shifted := new(apd.Decimal), new(apd.Decimal).Set(number)
-	shifted.Exponent += scale
-	if _, err := rounding.Floor(rounded, shifted); err != nil {
-		return nil, false
-	}
-	rounded.Exponent -= scale
-	isExact = rounded.Cmp(number) == 0
-	if isDecimal {
-		return expression.NewLiteral(rounded, types.InternalDecimalType), isExact
-	}
-	integerType := numberType.Promote()
-	integer, inRange, err := integerType.Convert(ctx, rounded)
-	if err != nil || inRange != sql.InRange {
-		return nil, false
-	}
-	return expression.NewLiteral(integer, integerType), isExact
 }

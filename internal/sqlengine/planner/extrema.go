@@ -1,0 +1,118 @@
+package planner
+
+import (
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/sqlengine/backend"
+)
+
+// readKeyExtremum makes MIN or MAX of a primary key read one row. It replaces go-mysql-server's rule, which
+// removes the aggregate and so returns no row, instead of NULL, for an empty table.
+func readKeyExtremum(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		grouping, ok := node.(*plan.GroupBy)
+		if !ok || len(grouping.GroupByExprs) > 0 || len(grouping.SelectDeps) != 1 {
+			return node, transform.SameTree, nil
+		}
+		_, isMinimum := grouping.SelectDeps[0].(*aggregation.Min)
+		_, isMaximum := grouping.SelectDeps[0].(*aggregation.Max)
+		table, isTable := grouping.Child.(*plan.ResolvedTable)
+		if !isTable || !isMinimum && !isMaximum {
+			return node, transform.SameTree, nil
+		}
+		primary := findPrimaryKey(ctx, table, grouping.SelectDeps[0].Children()[0])
+		if primary == nil {
+			return node, transform.SameTree, nil
+		}
+		lookup, err := sql.NewMySQLIndexBuilder(ctx, primary).Build(ctx)
+		if err != nil {
+			return nil, transform.SameTree, err
+		}
+		lookup.IsReverse = isMaximum
+		access, err := plan.NewStaticIndexedAccessForTableNode(ctx, table, lookup)
+		if err != nil {
+			return nil, transform.SameTree, err
+		}
+		limited, err := grouping.WithChildren(ctx, plan.NewLimit(expression.NewLiteral(1, types.Int64), access))
+		return limited, transform.NewTree, err
+	})
+}
+
+// findPrimaryKey returns table's primary key if that is in the order in which MIN and MAX compare operand.
+func findPrimaryKey(ctx *sql.Context, table *plan.ResolvedTable, operand sql.Expression) sql.Index {
+	field, isColumn := operand.(*expression.GetField)
+	addressable, hasIndexes := table.UnderlyingTable().(sql.IndexAddressableTable)
+	if !isColumn || !hasIndexes || !table.Columns().Contains(field.Id()) || types.IsEnum(field.Type(ctx)) {
+		return nil
+	}
+	indexes, _ := addressable.GetIndexes(ctx) // a table without them is scanned
+	for _, listed := range indexes {
+		index, isStored := listed.(*backend.Index)
+		if isStored && index.IsPrimary() && index.Order(ctx) == sql.IndexOrderAsc && strings.EqualFold(index.Expressions()[0], table.Name()+"."+field.Name()) {
+			return index
+		}
+	}
+	return nil
+}
+
+// extremum is GREATEST or LEAST. go-mysql-server compares an integer with the truncated earlier arguments,
+// passes it through a float64, and ignores collations.
+type extremum struct {
+	sql.Expression
+	common sql.Type
+	sign   int // of the comparison of the result with each other argument
+}
+
+// alignExtremum returns nil if the arguments of call have no common type.
+func alignExtremum(ctx *sql.Context, call sql.Expression, sign int) sql.Expression {
+	common := call.Children()[0].Type(ctx)
+	for _, argument := range call.Children() {
+		if common = getCommonType(common, argument.Type(ctx)); common == nil {
+			return nil
+		}
+	}
+	return &extremum{call, common, sign}
+}
+
+func (e *extremum) Type(ctx *sql.Context) sql.Type {
+	if backend.IsCollated(e.common) {
+		return e.common
+	}
+	return e.Expression.Type(ctx)
+}
+
+func (e *extremum) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	call, err := e.Expression.WithChildren(ctx, children...)
+	return &extremum{call, e.common, e.sign}, err
+}
+
+func (e *extremum) Eval(ctx *sql.Context, row sql.Row) (result any, _ error) {
+	for _, argument := range e.Children() {
+		value, err := argument.Eval(ctx, row)
+		if err != nil || value == nil {
+			return nil, err
+		}
+		order := e.sign
+		if result != nil {
+			if order, err = e.common.Compare(ctx, value, result); err != nil {
+				return nil, err
+			}
+		}
+		if order == e.sign {
+			result = value
+		}
+	}
+	converted, inRange, err := e.Type(ctx).Convert(ctx, result)
+	if err == nil && inRange != sql.InRange {
+		err = sql.ErrValueOutOfRange.New(result, e.Type(ctx))
+	}
+	return converted, err
+}

@@ -1,0 +1,29 @@
+package mysql_test
+
+import "testing"
+
+// Each query once had a wrong result in a form that the generator writes rarely or never.
+func TestKnownQueriesMatchMariaDB(t *testing.T) {
+	f := newFixture(t)
+	reference, tested := f.connect(f.startMariaDB(), "main"), f.connect(f.clinic, "main")
+	for _, side := range []*session{reference, tested} {
+		side.execute("CREATE TABLE vacant (id INT PRIMARY KEY)",
+			"CREATE TABLE t (id BIGINT PRIMARY KEY, fee DECIMAL(6,2), code VARCHAR(4) COLLATE utf8mb4_general_ci, digest VARBINARY(4), KEY (digest))",
+			"INSERT INTO t VALUES (1, 1.5, 'a', 'A'), (2, -0.5, 'A', NULL), (9007199254740993, 2, 'b', '')",
+			"CREATE VIEW exact AS SELECT id FROM t WHERE fee = 1.499")
+	}
+	requireSameOutcomes(reference, tested, []string{
+		"SELECT COALESCE(MAX(id), 0) + 1 FROM vacant",
+		"SELECT MIN(id) FROM vacant",
+		"SELECT MAX(id) FROM t",
+		"SELECT (SELECT MIN(id) FROM t), (SELECT MAX(id) FROM vacant)",
+		"SELECT GREATEST(fee, 0), LEAST(id, 9007199254740995), GREATEST(code, 'B') = 'b' FROM t",
+		"SELECT id, CASE fee WHEN 1.499 THEN 1 WHEN 2 THEN 2 END, NULLIF(fee, 1.499) FROM t",
+		"SELECT id FROM t WHERE (id, fee) > (1, 1.499)",
+		"SELECT id FROM t WHERE (id, fee) = (1, 1.499) OR (id, code) = (2, 'a')",
+		"SELECT LOWER(GROUP_CONCAT(DISTINCT code ORDER BY code)) FROM t",
+		"SELECT * FROM exact",
+		"SELECT id FROM t WHERE digest = x'41' AND digest = x'42'",
+		"SELECT a.id, b.id, c.id FROM t a LEFT JOIN t b ON a.id = b.id + 1 JOIN t c ON a.id = c.id AND b.fee > c.fee",
+	}, false)
+}
