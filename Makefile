@@ -15,8 +15,9 @@ install:
 demo: build
 	bin/meshdb demo
 
+# The timeout is for each package, on a machine with two cores.
 test:
-	go test $(TESTFLAGS) ./...
+	go test -timeout 30m $(TESTFLAGS) ./...
 
 lint:
 	test -z "$$(gofmt -l . | tee /dev/stderr)"
