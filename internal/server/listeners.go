@@ -2,7 +2,6 @@ package server
 
 import (
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -10,6 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"meshdb/internal/node"
+	"meshdb/internal/sqlengine"
 )
 
 type listeners struct {
@@ -109,15 +109,6 @@ func (g readinessGate) Accept() (net.Conn, error) {
 		if reason == nil {
 			return connection, nil
 		}
-		// The packet fits the socket's buffer, so this does not block.
-		_, _ = connection.Write(encodeRefusal(reason.Error()))
-		connection.Close()
+		sqlengine.RefuseConnection(connection, mysql.ERUnknownError, reason.Error())
 	}
-}
-
-// encodeRefusal returns the error packet that a MySQL server can send instead of its greeting.
-func encodeRefusal(message string) []byte {
-	payload := append(binary.LittleEndian.AppendUint16([]byte{mysql.ErrPacket}, mysql.ERUnknownError), message...)
-	// The header is the length in three bytes, then the sequence number 0.
-	return append(binary.LittleEndian.AppendUint32(nil, uint32(len(payload))), payload...)
 }

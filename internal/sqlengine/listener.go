@@ -68,7 +68,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			l.engine.options.Logger.Warn("accepting a SQL connection failed", "error", err)
 			time.Sleep(acceptRetryDelay)
 		case l.connectionCount.Load() >= MaxConnectionCount:
-			refuseConnection(accepted)
+			RefuseConnection(accepted, mysql.ERConCount, fmt.Sprintf("Too many connections: the limit is %d", MaxConnectionCount))
 		default:
 			l.connectionCount.Add(1)
 			return &limitedConnection{Conn: accepted, listener: l}, nil
@@ -76,10 +76,11 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	}
 }
 
-// refuseConnection sends an error packet instead of the handshake, as MySQL does.
-func refuseConnection(refused net.Conn) {
-	const errorPacketType, tooManyConnections = 0xff, 1040
-	payload := fmt.Appendf(binary.LittleEndian.AppendUint16([]byte{errorPacketType}, tooManyConnections), "Too many connections: the limit is %d", MaxConnectionCount)
+// RefuseConnection sends an error packet instead of the handshake, as MySQL does, and closes the connection. The
+// packet fits the socket's buffer, so this does not block.
+func RefuseConnection(refused net.Conn, errorNumber uint16, message string) {
+	payload := append(binary.LittleEndian.AppendUint16([]byte{mysql.ErrPacket}, errorNumber), message...)
+	// The header is the length in three bytes, then the sequence number 0.
 	_, _ = refused.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(payload))), payload...))
 	_ = refused.Close()
 }
