@@ -136,7 +136,7 @@ func (c *call) writeJSON(status int, response any) {
 	_ = http.NewResponseController(c).SetWriteDeadline(time.Now().Add(transferTimeout))
 	c.Header().Set("Content-Type", "application/json")
 	c.WriteHeader(status)
-	// Only a lost connection fails this, and then nobody is left to tell.
+	// Only a lost connection fails this, and then the error cannot be reported.
 	_ = json.NewEncoder(c).Encode(response)
 }
 

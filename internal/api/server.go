@@ -64,38 +64,38 @@ func (s *Server) addRoutes() {
 		{"GET", "/members", allowAccount, respond(s.listMembers)},
 
 		// The SQL engine enforces privileges on these.
-		{"GET", "/tables", allowAccount, s.whenReady(respond(s.listTables))},
-		{"POST", "/query", allowAccount, s.whenReady(respondToBody(s.runQuery))},
-		{"POST", "/session", allowAccount, s.whenReady(s.runSession)},
-		{"POST", "/import", allowAccount, s.whenReady(respond(s.importCSV))},
-		{"POST", "/export", allowAccount, s.whenReady(s.exportRows)},
+		{"GET", "/tables", allowAccount, s.requireReady(respond(s.listTables))},
+		{"POST", "/query", allowAccount, s.requireReady(respondToBody(s.runQuery))},
+		{"POST", "/session", allowAccount, s.requireReady(s.runSession)},
+		{"POST", "/import", allowAccount, s.requireReady(respond(s.importCSV))},
+		{"POST", "/export", allowAccount, s.requireReady(s.exportRows)},
 
 		{"GET", "/digest", s.allowReader, respond(s.computeDigest)},
-		{"GET", "/commits", s.allowReader, s.whenReady(respond(s.listCommits))},
-		{"GET", "/commits/{id}", s.allowReader, s.whenReady(respond(s.showCommit))},
-		{"GET", "/diff", s.allowReader, s.whenReady(respond(s.diffCommits))},
-		{"GET", "/history", s.allowReader, s.whenReady(respond(s.getRowHistory))},
-		{"GET", "/conflicts", s.allowReader, s.whenReady(respond(s.listConflicts))},
-		{"GET", "/conflicts/{id}", s.allowReader, s.whenReady(respond(s.getConflict))},
-		{"GET", "/branches", allowAccount, s.whenReady(respond(s.listBranches))},
-		{"GET", "/branches/{name}/diff", s.allowReader, s.whenReady(respond(s.diffBranch))},
+		{"GET", "/commits", s.allowReader, s.requireReady(respond(s.listCommits))},
+		{"GET", "/commits/{id}", s.allowReader, s.requireReady(respond(s.showCommit))},
+		{"GET", "/diff", s.allowReader, s.requireReady(respond(s.diffCommits))},
+		{"GET", "/history", s.allowReader, s.requireReady(respond(s.getRowHistory))},
+		{"GET", "/conflicts", s.allowReader, s.requireReady(respond(s.listConflicts))},
+		{"GET", "/conflicts/{id}", s.allowReader, s.requireReady(respond(s.getConflict))},
+		{"GET", "/branches", allowAccount, s.requireReady(respond(s.listBranches))},
+		{"GET", "/branches/{name}/diff", s.allowReader, s.requireReady(respond(s.diffBranch))},
 
-		{"POST", "/revert", allowCaller("mesh_revert"), s.whenReady(respondToBody(s.revertCommits))},
-		{"POST", "/conflicts/resolve", allowCaller("mesh_resolve_all"), s.whenReady(respondToBody(s.resolveConflicts))},
-		{"POST", "/conflicts/{id}/resolve", allowCaller("mesh_resolve"), s.whenReady(respondToBody(s.resolveConflict))},
-		{"POST", "/branches", allowCaller("mesh_branch"), s.whenReady(respondToBody(s.createBranch))},
-		{"POST", "/branches/{name}/refresh", allowCaller("mesh_branch_refresh"), s.whenReady(respond(s.refreshBranch))},
-		{"DELETE", "/branches/{name}", allowCaller("mesh_branch_delete"), s.whenReady(respond(s.deleteBranch))},
-		{"POST", "/branches/{name}/merge", allowCaller("mesh_merge"), s.whenReady(respondToBody(s.mergeBranch))},
+		{"POST", "/revert", allowCaller("mesh_revert"), s.requireReady(respondToBody(s.revertCommits))},
+		{"POST", "/conflicts/resolve", allowCaller("mesh_resolve_all"), s.requireReady(respondToBody(s.resolveConflicts))},
+		{"POST", "/conflicts/{id}/resolve", allowCaller("mesh_resolve"), s.requireReady(respondToBody(s.resolveConflict))},
+		{"POST", "/branches", allowCaller("mesh_branch"), s.requireReady(respondToBody(s.createBranch))},
+		{"POST", "/branches/{name}/refresh", allowCaller("mesh_branch_refresh"), s.requireReady(respond(s.refreshBranch))},
+		{"DELETE", "/branches/{name}", allowCaller("mesh_branch_delete"), s.requireReady(respond(s.deleteBranch))},
+		{"POST", "/branches/{name}/merge", allowCaller("mesh_merge"), s.requireReady(respondToBody(s.mergeBranch))},
 
 		{"POST", "/sync", allowAdministrator, respondToBody(s.syncWithPeer)},
-		{"POST", "/invitations", allowAdministrator, s.whenReady(respondToBody(s.createInvitation))},
-		{"POST", "/members/{name}/revoke", allowAdministrator, s.whenReady(respond(s.revokeMember))},
-		{"POST", "/members/{name}/bundle", allowAdministrator, s.whenReady(s.writeBundle)},
+		{"POST", "/invitations", allowAdministrator, s.requireReady(respondToBody(s.createInvitation))},
+		{"POST", "/members/{name}/revoke", allowAdministrator, s.requireReady(respond(s.revokeMember))},
+		{"POST", "/members/{name}/bundle", allowAdministrator, s.requireReady(s.writeBundle)},
 		{"POST", "/bundles", allowAdministrator, respond(s.applyBundle)},
-		{"POST", "/gc", allowAdministrator, s.whenReady(respondToBody(s.collectGarbage))},
+		{"POST", "/gc", allowAdministrator, s.requireReady(respondToBody(s.collectGarbage))},
 		{"POST", "/verify", allowAdministrator, respond(s.verifyStore)},
-		{"POST", "/backup", allowAdministrator, s.whenReady(respondToBody(s.writeBackup))},
+		{"POST", "/backup", allowAdministrator, s.requireReady(respondToBody(s.writeBackup))},
 	} {
 		s.addRoute(route.method+" "+Prefix+route.path, route.authorize, route.handle)
 	}
@@ -168,7 +168,7 @@ func (s *Server) explainMissingRoute(c *call) error {
 	return classMethodNotAllowed.newError("this endpoint accepts %s, not %.20s", strings.Join(allowed, " or "), c.request.Method)
 }
 
-func (s *Server) whenReady(handle handler) handler {
+func (s *Server) requireReady(handle handler) handler {
 	return func(c *call) error {
 		if err := s.node.WaitUntilReady(c.getContext()); err != nil {
 			return err

@@ -17,7 +17,7 @@ const (
 	maxIdleBranchCount = 4
 	// maxCacheBytes bounds the block cache of each open branch.
 	maxCacheBytes = 16 << 20
-	// defaultHandleTimeout outlasts ordinary statements. A transaction left open must not block a request for good.
+	// defaultHandleTimeout outlasts ordinary statements. A transaction left open must not block a request permanently.
 	defaultHandleTimeout = 5 * time.Second
 )
 

@@ -196,7 +196,7 @@ func (m *Manager) Refresh(ctx context.Context, name string) (Info, error) {
 	if err != nil {
 		return Info{}, err
 	}
-	commitCount, err := m.carryOver(ctx, previous, described)
+	commitCount, err := m.copyUnmergedWork(ctx, previous, described)
 	if err != nil {
 		return Info{}, errors.Join(err, m.directory.removeStore(described))
 	}
@@ -207,8 +207,8 @@ func (m *Manager) Refresh(ctx context.Context, name string) (Info, error) {
 	return newInfo(described, commitCount), errors.Join(refreshed.closeStore(), m.directory.removeStore(previous.manifest))
 }
 
-// carryOver applies the unmerged work of previous to the new store of next, and returns the commits it made.
-func (m *Manager) carryOver(ctx context.Context, previous source, next manifest) (commitCount int, err error) {
+// copyUnmergedWork applies the unmerged work of previous to the new store of next, and returns the commits it made.
+func (m *Manager) copyUnmergedWork(ctx context.Context, previous source, next manifest) (commitCount int, err error) {
 	target, err := m.openStore(next)
 	if err != nil {
 		return 0, err

@@ -1,4 +1,4 @@
-// Package demo plays two scenarios on real node processes, narrates them and checks every result. It uses only
+// Package demo runs two scenarios on real node processes, narrates them and checks every result. It uses only
 // the commands and the API that users have.
 package demo
 
@@ -41,7 +41,7 @@ type runner struct {
 	north, south, fieldLaptop, wardLaptop *cluster.Node
 }
 
-// Run adds four nodes to an empty cluster and plays the scenarios. It leaves the nodes running.
+// Run adds four nodes to an empty cluster and runs the scenarios. It leaves the nodes running.
 func Run(ctx context.Context, nodes *cluster.Cluster, output io.Writer) (Report, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -49,8 +49,8 @@ func Run(ctx context.Context, nodes *cluster.Cluster, output io.Writer) (Report,
 	if r.startNodes(); r.err != nil {
 		return Report{}, r.err
 	}
-	r.playReturningLaptop()
-	r.playMistakenMerge()
+	r.runReturningLaptop()
+	r.runMistakenMerge()
 	r.printHeading(fmt.Sprintf("All %d checks passed", r.report.CheckCount))
 	return r.report, r.err
 }

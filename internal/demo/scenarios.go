@@ -7,7 +7,7 @@ import (
 	"meshdb/internal/history"
 )
 
-func (r *runner) playReturningLaptop() {
+func (r *runner) runReturningLaptop() {
 	r.printHeading("1. A laptop goes offline, and both sides keep working")
 	r.restartNode(r.fieldLaptop)
 	r.printLine("Different columns of one row:")
@@ -42,7 +42,7 @@ func (r *runner) playReturningLaptop() {
 	r.checkQuery("no conflict is open", r.wardLaptop, "SELECT COUNT(*) FROM mesh_conflicts", "0")
 }
 
-func (r *runner) playMistakenMerge() {
+func (r *runner) runMistakenMerge() {
 	r.printHeading("4. Two patients are merged by mistake")
 	mistake := r.commitEdit(r.north, "Merge Patient 22 into Patient 21",
 		"UPDATE visits SET patient_id = 21 WHERE patient_id = 22",

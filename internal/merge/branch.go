@@ -81,9 +81,9 @@ func (c *BranchChange) relate(version *Version) relation {
 	return relationExpected
 }
 
-// hasDisputedPresence reports whether the branch added a presence version that opens a delete conflict. A
+// hasConflictingPresence reports whether the branch added a presence version that opens a delete conflict. A
 // refresh does so when it applies unmerged work on top of the node's edits.
-func (c *BranchChange) hasDisputedPresence() bool {
+func (c *BranchChange) hasConflictingPresence() bool {
 	return slices.ContainsFunc(c.getAdded(commit.PresenceColumn), func(version Version) bool {
 		return version.IsDeletion() != c.After.IsDeleted()
 	})
@@ -113,12 +113,12 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	switch {
 	case isCreated:
 		d.writePresence(presence, false, commit.Derived)
-	case isDeletedSince && (!wasShown && isShown || !isShown && change.hasDisputedPresence()):
+	case isDeletedSince && (!wasShown && isShown || !isShown && change.hasConflictingPresence()):
 		d.writePresence(presence, false, commit.Pending)
 	case wasShown && isShown && d.row.IsShown() && !haveSameSpelling(change.Before, change.After):
 		d.respellKey(presence, func(version *Version) bool { return change.relate(version) == relationExpected })
 	}
-	if isShown && d.row.IsShown() && change.hasDisputedPresence() {
+	if isShown && d.row.IsShown() && change.hasConflictingPresence() {
 		d.writePresence(presence, true, commit.Pending)
 	}
 }

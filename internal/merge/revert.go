@@ -24,7 +24,7 @@ func (d *Draft) Revert(target *Effect) {
 }
 
 func (d *Draft) relateToTarget(version *Version, target *Effect) relation {
-	if version.Dot == target.Dot || d.isPutBack(version, target) {
+	if version.Dot == target.Dot || d.isRewrittenByRevert(version, target) {
 		return relationExpected
 	}
 	// A restore writes a pending value exactly where it found a surviving edit, unless that is pending itself.
@@ -36,9 +36,9 @@ func (d *Draft) relateToTarget(version *Version, target *Effect) relation {
 	return relationEdit
 }
 
-// isPutBack reports whether a revert wrote version with the value that target had written: in a group,
+// isRewrittenByRevert reports whether a revert wrote version with the value that target had written: in a group,
 // with all of its values. A pending version never took effect, so it counts only within one draft.
-func (d *Draft) isPutBack(version *Version, target *Effect) bool {
+func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 	written := target.Written.GetRegister(version.Column)
 	if version.Kind != commit.KindRevert || len(written) == 0 || version.Priority == commit.Pending && !version.isDrafted() {
 		return false
@@ -64,8 +64,8 @@ func (d *Draft) isPutBack(version *Version, target *Effect) bool {
 
 func (d *Draft) revertInsertion(target *Effect) {
 	if d.row.IsShown() && d.deleteUnlessEdited() {
-		d.putBackCells(target, false)
-		d.putBackDisputedPresence(target)
+		d.rewritePriorCells(target, false)
+		d.rewriteConflictingPresence(target)
 	}
 }
 
@@ -90,7 +90,7 @@ func (d *Draft) revertDeletion(target *Effect) {
 	if isRestored {
 		d.supersedeRegister(commit.PresenceColumn)
 		d.writePresence(slices.Concat(target.Superseded.GetPresence(), target.Written.GetPresence())[0].Value, false, commit.Derived)
-		d.putBackDisputedPresence(target)
+		d.rewriteConflictingPresence(target)
 	}
 	for _, column := range d.table.Columns {
 		priority := commit.Pending
@@ -118,14 +118,14 @@ func (d *Draft) revertRepeatedDeletion(target *Effect) {
 		})
 		d.writePresence(target.Written.GetPresence()[0].Value, true, commit.Derived)
 	}
-	d.putBackCells(target, !isRepeated && d.row.IsDeleted())
-	d.putBackDisputedPresence(target)
+	d.rewritePriorCells(target, !isRepeated && d.row.IsDeleted())
+	d.rewriteConflictingPresence(target)
 }
 
 func (d *Draft) revertUpdate(target *Effect) {
 	isDeleted := d.row.IsDeleted()
 	d.supersedeExpected(isColumn)
-	d.putBackCells(target, isDeleted)
+	d.rewritePriorCells(target, isDeleted)
 	for _, column := range d.table.Columns {
 		// An effective write that superseded nothing was the row's first value of a column added later.
 		written := target.Written.GetRegister(column.ID)
@@ -145,11 +145,11 @@ func (d *Draft) revertUpdate(target *Effect) {
 	if len(written) > 0 && written[0].Priority != commit.Pending && !isDeleted {
 		d.respellKey(superseded[0].Value, isExpected)
 	}
-	d.putBackDisputedPresence(target)
+	d.rewriteConflictingPresence(target)
 }
 
-// putBackCells writes the values that target superseded.
-func (d *Draft) putBackCells(target *Effect, isDeletedSince bool) {
+// rewritePriorCells writes the values that target superseded.
+func (d *Draft) rewritePriorCells(target *Effect, isDeletedSince bool) {
 	superseded := &target.Superseded
 	for start := len(superseded.GetPresence()); start < len(superseded.Versions); {
 		id := superseded.Versions[start].Column
@@ -161,9 +161,9 @@ func (d *Draft) putBackCells(target *Effect, isDeletedSince bool) {
 	}
 }
 
-// putBackDisputedPresence reopens the delete conflict that target closed by superseding a pending deletion
+// rewriteConflictingPresence reopens the delete conflict that target closed by superseding a pending deletion
 // of a shown row, or a live version of a deleted one.
-func (d *Draft) putBackDisputedPresence(target *Effect) {
+func (d *Draft) rewriteConflictingPresence(target *Effect) {
 	isDeleted := d.row.IsDeleted()
 	for _, version := range target.Superseded.GetPresence() {
 		if version.IsDeletion() != isDeleted && (version.Priority == commit.Pending || isDeleted && target.Superseded.IsDeleted()) {

@@ -5,7 +5,7 @@ import "time"
 // Sizes.
 const (
 	maxNameBytes = 64
-	// maxChainLength bounds the signatures that a stranger can make a node verify. It is the number of
+	// maxChainLength bounds the signatures that an unauthenticated client can make a node verify. It is the number of
 	// administrators, each invited by the one before, between the founder and a member.
 	maxChainLength = 32
 	// maxGreetingBytes leaves room for the heads of a fleet of thousands in an enrolment's reply.

@@ -69,7 +69,7 @@ func (n *Network) getMembership() (*membership, error) {
 		revocations: map[string][]*revocation{}, addresses: map[string]string{}, records: map[settingText]membershipRecord{},
 	}
 	for key, value := range settings {
-		// Failing here would cut the node off for good, since a commit cannot be taken back.
+		// Failing here would disconnect the node permanently, since a commit is immutable.
 		if err := loaded.addSetting(&founder, key, value, previous); err != nil {
 			n.logger.Error("ignoring an invalid membership setting", "key", key, "error", err)
 		}
@@ -166,8 +166,8 @@ func (m *membership) isEnrolled(checked *certificate) bool {
 	return found && bytes.Equal(recorded.getLeaf().nodeKey, checked.nodeKey)
 }
 
-// checkStanding refuses a verified chain that is revoked, or whose invitation another node has redeemed.
-func (m *membership) checkStanding(checked *chain) error {
+// checkCredentials refuses a verified chain that is revoked, or whose invitation another node has redeemed.
+func (m *membership) checkCredentials(checked *chain) error {
 	leaf := checked.getLeaf()
 	if _, isUsed := m.enrolments[getEnrolmentKey(leaf)]; isUsed && !m.isEnrolled(leaf) {
 		return newInvitationUsedError(leaf)
@@ -179,7 +179,7 @@ func newInvitationUsedError(leaf *certificate) error {
 	return fmt.Errorf("the invitation for %s was already used by another node; invite it again", leaf.name)
 }
 
-// authorize fails unless peer is the chain of a member in good standing. It returns the settings generation
+// authorize fails unless peer is the chain of a member that is not revoked. It returns the settings generation
 // by which it judged.
 func (n *Network) authorize(peer *chain) (uint64, error) {
 	if err := n.identity.chain.verifyPeer(peer, stageEndorsed); err != nil {
@@ -189,7 +189,7 @@ func (n *Network) authorize(peer *chain) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return members.settingsGeneration, members.checkStanding(peer)
+	return members.settingsGeneration, members.checkCredentials(peer)
 }
 
 func (n *Network) getMembershipAsAdministrator() (*membership, error) {
@@ -200,7 +200,7 @@ func (n *Network) getMembershipAsAdministrator() (*membership, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := members.checkStanding(n.identity.chain); err != nil {
+	if err := members.checkCredentials(n.identity.chain); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotAdministrator, err)
 	}
 	return members, nil

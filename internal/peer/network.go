@@ -233,7 +233,7 @@ func (n *Network) enforceMembershipLocked(c *connection) {
 	if n.enforced.settingsGeneration < c.authorizedGeneration {
 		return
 	}
-	if err := n.enforced.checkStanding(c.peer); err != nil {
+	if err := n.enforced.checkCredentials(c.peer); err != nil {
 		n.machine.Abort(c.link, fmt.Errorf("%w: %w", ErrRefused, err))
 	}
 }

@@ -119,7 +119,7 @@ func (n *Network) linkServersLocked(servers []string, linkCount int, visited, ke
 }
 
 // hasOtherLinkLocked reports whether a lasting link to member makes own, which can be nil, redundant. When two
-// servers have dialled each other, the one with the higher name gives way.
+// servers have dialled each other, the one with the higher name closes its own link.
 func (n *Network) hasOtherLinkLocked(member string, own *dialer) bool {
 	for _, c := range n.connections {
 		if c.member != member || c.isOneShot || !c.link.IsCompared() || !c.link.IsResponsive() {
@@ -154,7 +154,7 @@ func (n *Network) runDialer(ctx context.Context, d *dialer, address string) {
 	delay, outageStartedAt, lastError := time.Duration(0), time.Now(), ""
 	for concurrent.Sleep(ctx, delay/2+rand.N(delay/2+1)) == nil {
 		attemptStartedAt := time.Now()
-		member, wasCompared, err := n.holdConnection(ctx, d, address)
+		member, wasCompared, err := n.runConnection(ctx, d, address)
 		if ctx.Err() != nil {
 			return
 		}
@@ -172,8 +172,8 @@ func (n *Network) runDialer(ctx context.Context, d *dialer, address string) {
 	}
 }
 
-// holdConnection dials address and returns when the attempt or the link has ended.
-func (n *Network) holdConnection(ctx context.Context, d *dialer, address string) (member string, wasCompared bool, err error) {
+// runConnection dials address and returns when the attempt or the link has ended.
+func (n *Network) runConnection(ctx context.Context, d *dialer, address string) (member string, wasCompared bool, err error) {
 	grace := time.AfterFunc(dialGracePeriod, func() {
 		n.updateDialer(func() { d.isFailing = d.isFailing || d.connection == nil || !d.connection.link.IsCompared() })
 	})

@@ -114,7 +114,7 @@ func (n *node) pause() {
 }
 
 // heal ends all faults, and requires that a chain of connections gives every node each commit that any holds.
-// Connections that survived the faults stay, so a link that is stuck for good is a failure.
+// Connections that survived the faults stay, so a link that is stuck permanently is a failure.
 func (c *cluster) heal() {
 	c.trace = append(c.trace, "healing")
 	expected := causal.Coverage{}

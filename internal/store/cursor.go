@@ -207,8 +207,8 @@ func (s *lastSeek) record(key []byte, isValid bool) bool {
 	return isValid
 }
 
-// answers reports whether a seek of key would leave reader where it is.
-func (s *lastSeek) answers(reader cursor, key []byte) bool {
+// isValidFor reports whether a seek of key would leave reader where it is.
+func (s *lastSeek) isValidFor(reader cursor, key []byte) bool {
 	return s.isSet && bytes.Compare(s.key, key) <= 0 && (!s.isValid || bytes.Compare(key, reader.getKey()) <= 0)
 }
 
@@ -223,12 +223,12 @@ type overlayCursor struct {
 }
 
 func (c *overlayCursor) seek(key []byte) bool {
-	if c.lastSeek.answers(c, key) {
+	if c.lastSeek.isValidFor(c, key) {
 		return c.lastSeek.isValid
 	}
 	c.isLowerValid = c.lower.seek(key)
 	c.runIndex, c.entryIndex = c.runs.search(key)
-	return c.lastSeek.record(key, c.settle())
+	return c.lastSeek.record(key, c.selectSide())
 }
 
 func (c *overlayCursor) next() bool {
@@ -238,7 +238,7 @@ func (c *overlayCursor) next() bool {
 	} else {
 		c.isLowerValid = c.lower.next()
 	}
-	return c.settle()
+	return c.selectSide()
 }
 
 func (c *overlayCursor) advanceUpper() {
@@ -247,8 +247,8 @@ func (c *overlayCursor) advanceUpper() {
 	}
 }
 
-// settle selects the side with the lower key, and skips overwritten and deleted keys.
-func (c *overlayCursor) settle() bool {
+// selectSide selects the side with the lower key, and skips overwritten and deleted keys.
+func (c *overlayCursor) selectSide() bool {
 	for ; c.runIndex < len(c.runs); c.advanceUpper() {
 		current := c.runs[c.runIndex]
 		upper := current.entries[c.entryIndex]

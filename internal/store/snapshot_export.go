@@ -251,7 +251,7 @@ type rowFrameBlock struct {
 	rowCount int
 }
 
-// rowFramePool keeps the buffers of frames. Growing them anew took a sixth of an export's processor time.
+// rowFramePool keeps the buffers of frames, whose growth would cost a sixth of an export's processor time.
 var rowFramePool = sync.Pool{New: func() any { return new(rowFrame) }}
 
 func (e *SnapshotExporter) readRowFrame(position exportPosition) (frameEncoder, exportPosition, error) {

@@ -108,11 +108,11 @@ type spillCursor struct {
 }
 
 func (c *spillCursor) seek(key []byte) bool {
-	if c.lastSeek.answers(c, key) {
+	if c.lastSeek.isValidFor(c, key) {
 		return c.lastSeek.isValid
 	}
 	c.isLowerValid, c.isUpperValid = c.lower.seek(key), c.upper.seek(key)
-	return c.lastSeek.record(key, c.settle())
+	return c.lastSeek.record(key, c.selectSide())
 }
 
 func (c *spillCursor) next() bool {
@@ -122,11 +122,11 @@ func (c *spillCursor) next() bool {
 	} else {
 		c.isLowerValid = c.lower.next()
 	}
-	return c.settle()
+	return c.selectSide()
 }
 
-// settle selects the side with the lower key, and skips overwritten and deleted keys.
-func (c *spillCursor) settle() bool {
+// selectSide selects the side with the lower key, and skips overwritten and deleted keys.
+func (c *spillCursor) selectSide() bool {
 	for c.isAtUpper = false; c.isUpperValid; c.isUpperValid = c.upper.next() {
 		if c.isLowerValid {
 			if order := bytes.Compare(c.lower.getKey(), c.upper.key); order < 0 {

@@ -187,5 +187,5 @@ func (l lock) acquire(ctx context.Context) error {
 
 func (l lock) release() { <-l.slot }
 
-// drain acquires the lock for good.
+// drain acquires the lock permanently.
 func (l lock) drain() { l.slot <- struct{}{} }

@@ -34,8 +34,8 @@ func TestFullDiskRefusesWritesAndRecovers(t *testing.T) {
 	require.NoError(t, clinic.Init(nodes.ctx))
 	clinic.start().runSQL("CREATE TABLE scans (id INT PRIMARY KEY, image MEDIUMBLOB)")
 	group := clinic.addMembers("laptop")
-	ballastPath := mountPoint + "/ballast"
-	require.NoError(t, os.WriteFile(ballastPath, make([]byte, smallDiskBytes/2), 0o600))
+	fillerPath := mountPoint + "/filler"
+	require.NoError(t, os.WriteFile(fillerPath, make([]byte, smallDiskBytes/2), 0o600))
 
 	pool, acknowledgedCount := clinic.openSQL("main"), 0
 	insertScan := func() error {
@@ -58,7 +58,7 @@ func TestFullDiskRefusesWritesAndRecovers(t *testing.T) {
 	group.syncAll()
 	group.requireRows("SELECT id FROM scans", formatRange("%d", 0, acknowledgedCount)...)
 
-	require.NoError(t, os.Remove(ballastPath))
+	require.NoError(t, os.Remove(fillerPath))
 	require.NoError(t, cluster.WaitUntil(nodes.ctx, insertScan))
 	group.syncAll()
 	group.requireRows("SELECT id FROM scans", formatRange("%d", 0, acknowledgedCount)...)
