@@ -55,7 +55,7 @@ func TestVectorGrowsOnlyWithForks(t *testing.T) {
 	writeName := func(name string) {
 		clinic.Write(func(w *storetest.Writer) { w.Update("patients", 1, "name", name) })
 	}
-	for restart := range 20 {
+	for restart := range 500 {
 		clinic.Restart()
 		writeName(fmt.Sprint(restart))
 	}
