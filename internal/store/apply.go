@@ -43,7 +43,7 @@ func (s *Store) Apply(ctx context.Context, batches []commit.Batch) (result Apply
 	if err := job.applyOperations(job.admission.commits); err != nil {
 		return ApplyResult{}, err
 	}
-	if err := job.appendToLog(logged); err != nil {
+	if err := job.appendToLog(logged, job.result.writes); err != nil {
 		return ApplyResult{}, err
 	}
 	return result, job.install()
@@ -93,16 +93,16 @@ func splitBatch(batch commit.Batch) (parts []commit.Batch) {
 	return parts
 }
 
-// appendToLog adds one log entry per batch. Large bodies join the job's writes, so that they are written
+// appendToLog adds one log entry per batch. Large bodies go to writes, so that they are written
 // before the write lock is taken.
-func (j *mergeJob) appendToLog(batches []commit.Batch) error {
+func (j *mergeJob) appendToLog(batches []commit.Batch, writes layer) error {
 	entries := make([]logEntry, len(batches))
 	err := j.pool.run(len(batches), func(index int) error {
 		entries[index] = newLogEntry(batches[index])
 		return nil
 	})
 	for index := range entries {
-		j.store.moveBodies(&entries[index], j.result.writes)
+		j.store.moveBodies(&entries[index], writes)
 	}
 	j.admission.logEntries = append(j.admission.logEntries, entries...)
 	return err

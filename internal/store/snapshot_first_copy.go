@@ -45,7 +45,7 @@ func (s *Store) startFirstCopy(id SnapshotID) *firstCopy {
 	}
 	ctx, cancel := context.WithCancel(s.lifetime)
 	c := &firstCopy{id: id, cancel: cancel, prepared: make(chan *snapshotJoin), wakeup: make(chan struct{}, 1)}
-	join := &snapshotJoin{job: s.newMergeJob(ctx, base), spilled: newSpill(s)}
+	join := newSnapshotJoin(s.newMergeJob(ctx, base))
 	go func() {
 		defer close(c.prepared)
 		defer cancel()
@@ -73,7 +73,7 @@ func (c *firstCopy) prepare(ctx context.Context, join *snapshotJoin) error {
 }
 
 func (j *snapshotJoin) closeFirstCopy() {
-	j.spilled.files.removeFiles()
+	j.removeFiles()
 	j.job.base.Release()
 }
 

@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/schema"
@@ -71,8 +73,8 @@ func (s *Store) installSnapshot(ctx context.Context, id SnapshotID) (*snapshotJo
 			return nil, err
 		}
 		defer file.Close()
-		join = &snapshotJoin{job: job, spilled: newSpill(s)}
-		defer join.spilled.files.removeFiles()
+		join = newSnapshotJoin(job)
+		defer join.removeFiles()
 		if err := join.prepare(&chunkReader{file: file}); err != nil {
 			return nil, err
 		}
@@ -80,21 +82,30 @@ func (s *Store) installSnapshot(ctx context.Context, id SnapshotID) (*snapshotJo
 	if join.result.CommitCount == 0 {
 		return join, nil
 	}
-	job.spilledPaths = join.spilled.listPaths()
+	job.spilledPaths = append(join.rowSpill.listPaths(), join.logSpill.listPaths()...)
 	return join, job.install()
 }
 
 // snapshotJoin is a merge job whose writes are spilled to disk step by step, and installed at once.
 type snapshotJoin struct {
 	job                 *mergeJob
-	spilled             *spill
+	rowSpill, logSpill  *spill
 	localSet, remoteSet causal.Coverage
 	// hasStaleLog is true if the join prunes commits that the log holds; see addEpoch.
 	hasStaleLog bool
 	result      JoinResult
 }
 
-// prepare computes the job's result. It writes only to the spill.
+func newSnapshotJoin(job *mergeJob) *snapshotJoin {
+	return &snapshotJoin{job: job, rowSpill: newSpill(job.store), logSpill: newSpill(job.store)}
+}
+
+func (j *snapshotJoin) removeFiles() {
+	j.rowSpill.files.removeFiles()
+	j.logSpill.files.removeFiles()
+}
+
+// prepare computes the job's result. It writes only to the spills.
 func (j *snapshotJoin) prepare(reader *chunkReader) error {
 	frame, err := reader.readFrame()
 	if err != nil {
@@ -113,33 +124,57 @@ func (j *snapshotJoin) prepare(reader *chunkReader) error {
 	return j.joinFrames(reader)
 }
 
+// joinFrames joins the rows, and then checks their constraints while it joins the log.
 func (j *snapshotJoin) joinFrames(reader *chunkReader) error {
-	rows, err := newRowJoin(j.job, j.spilled, j.localSet, j.remoteSet)
+	rows, err := newRowJoin(j.job, j.rowSpill, j.localSet, j.remoteSet)
 	if err != nil {
 		return err
 	}
-	log := newLogJoin(j.job, j.spilled)
-	for !reader.staged.IsComplete {
-		encoded, err := reader.readFrame()
-		if err != nil {
-			return err
-		}
-		frame, err := snapshot.DecodeFrame(encoded)
-		if err != nil {
-			return markInvalidSnapshot(fmt.Errorf("the frame that ends at chunk %d: %w", reader.staged.ChunkCount-1, err))
-		}
-		if err := rows.addBlocks(frame.Blocks); err != nil {
-			return err
-		}
-		if err := log.addSegments(frame.Segments); err != nil {
-			return err
+	var frame *snapshot.Frame
+	for err == nil && !reader.staged.IsComplete && (frame == nil || len(frame.Segments) == 0) {
+		if frame, err = reader.decodeFrame(); err == nil {
+			err = rows.addBlocks(frame.Blocks)
 		}
 	}
-	if err := log.finish(); err != nil {
+	if err := errors.Join(err, rows.writing.Wait()); err != nil {
 		return err
 	}
 	j.result.RowCount = rows.rowCount
-	return rows.finish()
+	var group errgroup.Group
+	group.Go(rows.finish)
+	group.Go(func() error { return j.joinLog(reader, frame) })
+	return group.Wait()
+}
+
+// joinLog joins the segments of frame, which can be nil, and of the remaining frames.
+func (j *snapshotJoin) joinLog(reader *chunkReader, frame *snapshot.Frame) (err error) {
+	log := newLogJoin(j.job, j.logSpill)
+	for frame != nil {
+		if err := log.addSegments(frame.Segments); err != nil {
+			return err
+		}
+		if reader.staged.IsComplete {
+			break
+		}
+		if frame, err = reader.decodeFrame(); err != nil {
+			return err
+		} else if len(frame.Blocks) > 0 {
+			return fmt.Errorf("%w: rows follow the log", ErrInvalidSnapshot)
+		}
+	}
+	return log.finish()
+}
+
+func (r *chunkReader) decodeFrame() (*snapshot.Frame, error) {
+	encoded, err := r.readFrame()
+	if err != nil {
+		return nil, err
+	}
+	frame, err := snapshot.DecodeFrame(encoded)
+	if err != nil {
+		return nil, markInvalidSnapshot(fmt.Errorf("the frame that ends at chunk %d: %w", r.staged.ChunkCount-1, err))
+	}
+	return &frame, nil
 }
 
 // admitCommitSet checks the sender's commit set against the local one, and admits their union.

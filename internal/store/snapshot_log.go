@@ -74,11 +74,10 @@ func (l *logJoin) runStep() error {
 		}
 		logged = append(logged, splitBatch(admitted)...)
 	}
-	if err := l.job.appendToLog(logged); err != nil {
+	bodies := layer{}
+	if err := l.job.appendToLog(logged, bodies); err != nil {
 		return err
 	}
-	bodies := layer{bodySpace: l.job.result.writes[bodySpace]}
-	delete(l.job.result.writes, bodySpace)
 	return l.spilled.addLayer(l.job.pool, bodies)
 }
 

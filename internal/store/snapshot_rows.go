@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/merge"
@@ -36,6 +38,7 @@ type rowJoin struct {
 	stepFrameCount, stepBytes int
 	previous                  snapshot.RowBlock // only Table and LastKey are set
 	rowCount                  int64
+	writing                   errgroup.Group // spills one step while the next is folded
 
 	counts    map[commit.TableID]TableCounts
 	conflicts map[commit.TableID][]*conflictChanges
@@ -105,7 +108,11 @@ func (r *rowJoin) runStep() error {
 			r.conflicts[tableID] = append(r.conflicts[tableID], &conflictChanges{part.required, part.obsolete})
 		}
 	}
-	return r.spilled.addLayer(r.job.pool, folded.writes)
+	if err := r.writing.Wait(); err != nil {
+		return err
+	}
+	r.writing.Go(func() error { return r.spilled.addLayer(r.job.pool, folded.writes) })
+	return nil
 }
 
 // getChangeSpace returns the space of the spill that has the changes of an index.
@@ -118,7 +125,7 @@ func getChangeSpace(table *schema.Table, index *schema.Index) space {
 
 // finish checks the constraints, and completes the job's result.
 func (r *rowJoin) finish() error {
-	if err := r.runStep(); err != nil {
+	if err := errors.Join(r.runStep(), r.writing.Wait()); err != nil {
 		return err
 	}
 	if err := r.spilled.mergeOverlaps(r.job.pool); err != nil {

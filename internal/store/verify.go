@@ -7,12 +7,17 @@ import (
 	"crypto/subtle"
 	"fmt"
 	"maps"
+	"sync"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/wire"
 )
+
+// concurrentVerifyCount is how many tables Verify holds the index entries of at once.
+const concurrentVerifyCount = 3
 
 // VerifyReport is the result of View.Verify.
 type VerifyReport struct {
@@ -34,23 +39,37 @@ func (v *View) Verify(ctx context.Context, reportProgress func(doneRowCount, tot
 	report := VerifyReport{Problems: []string{}}
 	pool := workerPool{ctx, v.store.options.WorkerCount}
 	totalRowCount := v.GetTotalCounts().Rows
-	for _, table := range ListTables(v.state.catalog) {
-		if err := v.verifyTable(pool, table, &report); ctx.Err() != nil {
-			return report, ctx.Err()
-		} else if err != nil {
-			report.addProblem("table %s: %v", table.Name, err)
+	tables := ListTables(v.state.catalog)
+	// The first part is the log's. Each part has serial stages, so several run at once.
+	parts := make([]VerifyReport, len(tables)+1)
+	var progressMutex sync.Mutex
+	err := concurrent.RunOnWorkers(ctx, concurrentVerifyCount, len(parts), func(index int) error {
+		part := &parts[index]
+		if index == 0 {
+			if err := v.verifyLog(ctx, part); err != nil {
+				part.addProblem("log: %v", err)
+			}
+		} else if err := v.verifyTable(pool, tables[index-1], part); err != nil {
+			part.addProblem("table %s: %v", tables[index-1].Name, err)
 		}
-		if reportProgress != nil {
+		progressMutex.Lock()
+		defer progressMutex.Unlock()
+		if report.RowCount += part.RowCount; reportProgress != nil {
 			reportProgress(min(report.RowCount, totalRowCount), totalRowCount)
 		}
+		return ctx.Err()
+	})
+	if err != nil {
+		return report, err
+	}
+	for _, part := range parts {
+		report.IndexEntryCount += part.IndexEntryCount
+		report.ConflictCount += part.ConflictCount
+		report.CommitCount += part.CommitCount
+		report.Problems = append(report.Problems, part.Problems...)
 	}
 	if err := v.verifyConflictIDs(&report); err != nil {
 		report.addProblem("conflict IDs: %v", err)
-	}
-	if err := v.verifyLog(ctx, &report); ctx.Err() != nil {
-		return report, ctx.Err()
-	} else if err != nil {
-		report.addProblem("log: %v", err)
 	}
 	return report, nil
 }
