@@ -27,6 +27,7 @@ func TestJoinsOfFewRowsScanNoTable(t *testing.T) {
 		"UPDATE visits v JOIN patients p ON p.id = v.patient_id SET v.state = 1 WHERE p.number = '7'",
 		"DELETE FROM prescriptions WHERE visit_id IN (SELECT id FROM visits WHERE patient_id = 7)",
 		"SELECT * FROM visits WHERE state = 0 AND patient_id = 7",
+		"SELECT * FROM patients WHERE id = 7 OR number = '8'", joins + "WHERE p.id = 7 OR p.number = '8'",
 	} {
 		plan := strings.Join(session.execute("EXPLAIN PLAN "+query), "\n")
 		assert.NotRegexp(t, `─ Table\s*\n|MergeJoin|index: \[visits.state`, plan, query)

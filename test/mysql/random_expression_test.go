@@ -79,7 +79,7 @@ func (g *generator) pickPair(leftColumns, rightColumns []column) (left, right co
 
 func (g *generator) pickBound(compared column) string {
 	switch {
-	case g.drawOneIn(25):
+	case g.drawOneIn(25) && compared.family != "big": // MariaDB runs BETWEEN with a NULL bound in DOUBLE
 		return "NULL"
 	case g.drawOneIn(3):
 		return markParameter(pickElement(g, compared.bounds))

@@ -10,6 +10,8 @@ func TestKnownQueriesMatchMariaDB(t *testing.T) {
 		side.execute("CREATE TABLE vacant (id INT PRIMARY KEY)",
 			"CREATE TABLE t (id BIGINT PRIMARY KEY, fee DECIMAL(6,2), code VARCHAR(4) COLLATE utf8mb4_general_ci, digest VARBINARY(4), KEY (digest))",
 			"INSERT INTO t VALUES (1, 1.5, 'a', 'A'), (2, -0.5, 'A', NULL), (9007199254740993, 2, 'b', '')",
+			"CREATE TABLE u (id INT PRIMARY KEY, name VARCHAR(4), ratio DOUBLE, KEY (name), KEY (ratio))",
+			"INSERT INTO u VALUES (1, 'z', 1.5), (2, 'a', 7), (3, 'm', 0), (4, 'b', 8)",
 			"CREATE VIEW exact AS SELECT id FROM t WHERE fee = 1.499")
 	}
 	requireSameOutcomes(reference, tested, []string{
@@ -23,6 +25,11 @@ func TestKnownQueriesMatchMariaDB(t *testing.T) {
 		"SELECT id FROM t WHERE (id, fee) = (1, 1.499) OR (id, code) = (2, 'a')",
 		"SELECT LOWER(GROUP_CONCAT(DISTINCT code ORDER BY code)) FROM t",
 		"SELECT * FROM exact",
+		"SELECT id FROM t WHERE id NOT IN (SELECT a.ratio FROM u a WHERE EXISTS (SELECT 1 FROM u b WHERE b.ratio IN (SELECT c.id FROM u c WHERE c.id = 2 OR c.name = 'c')))",
+		"SELECT id FROM u a WHERE EXISTS (SELECT 1 FROM u b WHERE b.ratio IN (SELECT c.id FROM u c WHERE c.id = 2 OR c.name = 'c'))",
+		"SELECT id FROM u a WHERE a.id + 6 NOT IN (SELECT d.ratio FROM u d WHERE EXISTS (SELECT 1 FROM u b WHERE b.ratio IN (SELECT c.id FROM u c WHERE c.id = 2 OR c.name = 'c')))",
+		"SELECT a.id, b.id FROM u a JOIN u b ON a.id = b.id WHERE b.id = 2 OR b.name = 'm'",
+		"SELECT DISTINCT b.name FROM u a JOIN u b ON a.id > b.ratio AND b.id < 4 ORDER BY b.name LIMIT 1",
 		"SELECT id FROM t WHERE digest = x'41' AND digest = x'42'",
 		"SELECT a.id, b.id, c.id FROM t a LEFT JOIN t b ON a.id = b.id + 1 JOIN t c ON a.id = c.id AND b.fee > c.fee",
 	}, false)

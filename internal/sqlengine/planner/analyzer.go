@@ -39,12 +39,13 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			batch.Rules = slices.Concat([]analyzer.Rule{{Id: ruleID, Apply: protectNotIn}}, batch.Rules)
 			wrapRule(batch, "unnestInSubqueries", extendToDelete)
 		case "once-after":
-			batch.Rules = slices.Concat([]analyzer.Rule{{Id: ruleID, Apply: widenSubqueryTests}}, batch.Rules)
+			// The first rule moves the conditions of EXISTS subqueries into this query.
+			batch.Rules = slices.Concat(batch.Rules[:1], []analyzer.Rule{{Id: ruleID, Apply: widenSubqueryTests}}, batch.Rules[1:])
 			wrapRule(batch, "optimizeJoins", keepAliases)
 			wrapRule(batch, "optimizeJoins", hideOuterConditions)
 			wrapRule(batch, "optimizeJoins", protectJoins)
 			wrapRule(batch, "replaceAgg", func(analyzer.RuleFunc) analyzer.RuleFunc { return readKeyExtremum })
-			wrapRule(batch, "replaceIdxSort", skipUnderOuterMerge)
+			wrapRule(batch, "replaceIdxSort", protectSorts)
 		}
 	}
 	return created

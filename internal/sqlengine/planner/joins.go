@@ -118,17 +118,23 @@ func hideRepeatingConditions(ctx *sql.Context, conditions []sql.Expression) (isC
 	return isChanged
 }
 
-// skipUnderOuterMerge skips the rule that takes a sort order from an index if the plan has an outer merge
-// join, whose unmatched rows have their NULLs out of order.
-func skipUnderOuterMerge(replaceSort analyzer.RuleFunc) analyzer.RuleFunc {
+// protectSorts skips the rule that takes a sort order from an index where it gets the order wrong: the NULLs of
+// an outer merge join are out of order, and in a self-join it can sort the wrong occurrence of the table.
+func protectSorts(replaceSort analyzer.RuleFunc) analyzer.RuleFunc {
 	return func(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
-		hasOuterMerge := false
+		var tableNames []string
+		isUnsafe := false
 		transform.InspectWithOpaque(ctx, root, func(_ *sql.Context, node sql.Node) bool {
-			join, ok := node.(*plan.JoinNode)
-			hasOuterMerge = hasOuterMerge || ok && join.Op.IsMerge() && join.Op.IsLeftOuter()
-			return !hasOuterMerge
+			switch node := node.(type) {
+			case *plan.JoinNode:
+				isUnsafe = isUnsafe || node.Op.IsMerge() && node.Op.IsLeftOuter()
+			case sql.TableNode:
+				isUnsafe, tableNames = isUnsafe || slices.Contains(tableNames, node.Name()), append(tableNames, node.Name())
+				return false
+			}
+			return true
 		})
-		if hasOuterMerge {
+		if isUnsafe {
 			return root, transform.SameTree, nil
 		}
 		return replaceSort(ctx, a, root, scope, selector, flags)
