@@ -48,14 +48,16 @@ func ShowCommit(ctx context.Context, view *store.View, id string, filter ChangeF
 	}
 	var operation commit.Operation
 	var effect merge.Effect
-	return detail, detail.addPage(ctx, view, chunks, filter.Page, func(table *schema.Table, row *changeset.Row, timeline *merge.Timeline) (RowChange, error) {
+	describeRow := func(table *schema.Table, row *changeset.Row, timeline *merge.Timeline) (RowChange, error) {
 		if err := row.Operations[0].Decode(&operation); err != nil {
 			return RowChange{}, err
 		}
 		// The only error is a collected prior value, which the result leaves out.
 		_ = timeline.LoadEffect(&effect, &operation, merge.GetStamp(&shown.Header))
 		return describeEffect(table, &effect), nil
-	})
+	}
+	err = detail.addPage(ctx, view, chunks, filter.Page, describeRow)
+	return detail, err
 }
 
 // start sets the schema changes of commits that pass filter, and returns their rows that do.
@@ -166,14 +168,17 @@ func (s Span) Diff(ctx context.Context, view *store.View, filter ChangeFilter) (
 	if err != nil {
 		return changes, err
 	}
-	if err := concurrent.RunOnAllCores(ctx, len(chunks), func(index int) error { return s.removeUnchangedRows(view, &chunks[index]) }); err != nil {
+	err = concurrent.RunOnAllCores(ctx, len(chunks), func(index int) error { return s.removeUnchangedRows(view, &chunks[index]) })
+	if err != nil {
 		return changes, err
 	}
 	comparison := rowComparison{span: s}
-	return changes, changes.addPage(ctx, view, chunks, filter.Page, func(table *schema.Table, row *changeset.Row, timeline *merge.Timeline) (RowChange, error) {
+	describeRow := func(table *schema.Table, row *changeset.Row, timeline *merge.Timeline) (RowChange, error) {
 		err := comparison.load(table, row, timeline)
 		return comparison.describe(table), err
-	})
+	}
+	err = changes.addPage(ctx, view, chunks, filter.Page, describeRow)
+	return changes, err
 }
 
 func (s Span) removeUnchangedRows(view *store.View, chunk *changeset.Chunk) error {
