@@ -108,14 +108,14 @@ func (p *Program) validate() (err error) {
 func (p *Program) build(ctx *sql.Context) sql.Expression {
 	var columns sql.Schema
 	for i, inputType := range p.inputTypes {
-		columns = append(columns, &sql.Column{Name: getInputName(i), Type: inputType.GetSQLType(), Nullable: true})
+		columns = append(columns, &sql.Column{Name: getInputName(i), Type: inputType.GetOperandType(), Nullable: true})
 	}
 	result := &sql.Column{
 		Name: "result", Type: types.Boolean, Nullable: true,
 		Generated: sql.NewUnresolvedColumnDefaultValue("(" + p.text + "\n)"),
 	}
 	if p.resultType != nil {
-		result.Type = p.resultType.GetSQLType()
+		result.Type = p.resultType.GetOperandType()
 	}
 	builder := planbuilder.NewBuilderForColumnDefaultResolution(ctx, sql.EngineOverrides{})
 	generated := builder.ResolveSchemaDefaults("", "", append(columns, result))[len(columns)].Generated

@@ -67,6 +67,9 @@ var conformanceSkips = map[string][]string{
 	"a cascade recomputes generated columns, so their inputs can have referential actions": {
 		"stored generated column foreign keys",
 	},
+	"a TIME without a precision has no fraction": {
+		"UNIX_TIMESTAMP function preserves trailing 0s",
+	},
 	"a SET is stored by its labels, so the empty label is the empty set": {
 		"set with empty string",
 	},

@@ -2,9 +2,11 @@ package sqlengine
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -47,12 +49,40 @@ func TestQueriesKeepLargeJSONIntegers(t *testing.T) {
 		"SELECT document->>'$.n' FROM t",
 		"SELECT body->'$.n' FROM t WHERE id = 1",
 		"SELECT JSON_EXTRACT(body, '$.n') FROM t",
+		"SELECT JSON_VALUE(document, '$.n') FROM t",
+		"SELECT JSON_VALUE(body, '$.n') FROM t",
+		"SELECT JSON_VALUE(body, '$.n', 'signed') FROM t",
+		"SELECT n FROM t, JSON_TABLE(body, '$' COLUMNS (n BIGINT PATH '$.n')) j",
+		"SELECT n FROM t, JSON_TABLE(document, '$' COLUMNS (n DECIMAL(30) PATH '$.n')) j",
+		"SELECT n FROM JSON_TABLE('[" + largeInteger + "]', '$[*]' COLUMNS (n TEXT PATH '$')) j",
 		"SELECT (SELECT JSON_EXTRACT(JSON_SET(body, '$.m', 1), '$.n') FROM t)",
 		"SELECT * FROM (SELECT CAST('" + largeInteger + "' AS JSON)) AS derived",
 		"SELECT CAST('" + largeInteger + "' AS JSON)",
 	} {
 		session.requireRows(query, largeInteger)
 	}
+}
+
+func TestJSONValuesCompareExactly(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE t (id INT PRIMARY KEY, document JSON); CREATE TABLE u (id BIGINT PRIMARY KEY); INSERT INTO u VALUES (9007199254740993), (2);
+		INSERT INTO t VALUES (1, '[9007199254740993]'), (2, '[9007199254740992]'), (3, '[2.0]'), (4, '["2"]'), (5, '[-9007199254740993]'), (6, '[4503599627370497]')`)
+	for condition, expected := range map[string][]string{
+		"document->'$[0]' = N": {"1"}, "document->'$[0]' <=> N": {"1"}, "document->'$[0]' < N": {"2", "3", "5", "6"}, "document->'$[0]' IN (N, 2)": {"1", "3"},
+		"document->'$[0]' BETWEEN N AND N": {"1"}, "document->'$[0]' = '2'": {"4"}, "document->'$[0]' = 2.00": {"3"}, "document = CAST('[N]' AS JSON)": {"1"},
+		"document = JSON_ARRAY(-N)": {"5"}, "document->'$[0]' IN (SELECT id FROM u)": {"1", "3"}, "document->>'$[0]' = '4503599627370497'": {"6"},
+		"EXISTS (SELECT 1 FROM u WHERE u.id = document->'$[0]')": {"1", "3"}, "JSON_CONTAINS(document, 'N')": {"1"}, "JSON_CONTAINS(document, '2', '$[0]')": {"3"},
+		"JSON_OVERLAPS(document, JSON_ARRAY(N, 2))": {"1", "3"}, "JSON_CONTAINS(JSON_ARRAY(id), '4')": {"4"}, "document LIKE '[2%'": {"3"},
+	} {
+		query := "SELECT id FROM t WHERE " + regexp.MustCompile(`\bN\b`).ReplaceAllString(condition, largeInteger)
+		assert.Equal(t, expected, session.execute(query), query)
+	}
+	session.requireRows("SELECT id FROM t ORDER BY document", "5", "3", "6", "2", "1", "4")
+	session.requireRows("SELECT id FROM t ORDER BY document->'$[0]' DESC LIMIT 3", "4", "1", "2")
+	for _, hint := range joinHints {
+		session.requireRows("SELECT /*+ "+hint+" */ v.id FROM t v JOIN u p ON p.id = v.document->'$[0]' ORDER BY 1", "1", "3")
+	}
+	session.requireRows(`SELECT JSON_VALUE('{"a": "b"}', '$.a'), JSON_VALUE('{"a": null}', '$.a')`, "b NULL")
 }
 
 func TestConflictKeepsLargeJSONIntegers(t *testing.T) {

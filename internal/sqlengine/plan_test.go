@@ -91,20 +91,23 @@ func TestConditionsCompareAsInMySQL(t *testing.T) {
 	session, _ := newSessionPair(t, accountsTable+`; CREATE TABLE names (id INT PRIMARY KEY, s VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, KEY (s));
 		INSERT INTO names VALUES (1, 'ada'), (2, 'Ada'), (3, 'bob')`)
 	for query, expected := range map[string][]string{
-		"SELECT /*+ LOOKUP_JOIN(v,p) */ p.id FROM (SELECT id + 0.5 AS x FROM t) v JOIN t p ON p.id = v.x": nil,
-		"SELECT (SELECT COUNT(*) FROM t p WHERE p.id = v.x) FROM (SELECT id + 0.5 AS x FROM t) v":         {"0", "0", "0"},
-		"SELECT id FROM t WHERE id + 0 IN (3, 1.5)":                                                       {"3"},
-		"SELECT id FROM names WHERE s IN ('ADA', 'eve')":                                                  {"1", "2"},
-		"SELECT s NOT IN ('ADA', NULL) FROM names":                                                        {"0", "0", "NULL"},
-		"SELECT id FROM names WHERE s = 'ADA'":                                                            {"1", "2"},
-		"SELECT id FROM names WHERE s <=> 'ADA'":                                                          {"1", "2"},
-		"SELECT id FROM names WHERE s LIKE 'AD%'":                                                         {"1", "2"},
-		"SELECT id FROM names WHERE s BETWEEN 'ADA' AND 'ADB'":                                            {"1", "2"},
-		"SELECT (SELECT COUNT(*) FROM names WHERE t.id = 2) FROM t":                                       {"0", "3", "0"},
-		"SELECT (SELECT COUNT(*) FROM names WHERE t.id > 2) FROM t":                                       {"0", "0", "3"},
-		"SELECT (SELECT COUNT(*) FROM t b WHERE a.id = 2 AND b.id > 0) FROM t a":                          {"0", "3", "0"},
-		"SELECT (SELECT COUNT(*) FROM t b JOIN names ON names.id = b.id WHERE a.id = 2) FROM t a":         {"0", "3", "0"},
-		"SELECT id FROM t a WHERE 0 < (SELECT COUNT(*) FROM t b WHERE a.id = 2)":                          {"2"},
+		"SELECT /*+ LOOKUP_JOIN(v,p) */ p.id FROM (SELECT id + 0.5 AS x FROM t) v JOIN t p ON p.id = v.x":       nil,
+		"SELECT (SELECT COUNT(*) FROM t p WHERE p.id = v.x) FROM (SELECT id + 0.5 AS x FROM t) v":               {"0", "0", "0"},
+		"SELECT id FROM t WHERE id + 0 IN (3, 1.5)":                                                             {"3"},
+		"SELECT id FROM names WHERE s IN ('ADA', 'eve')":                                                        {"1", "2"},
+		"SELECT s NOT IN ('ADA', NULL) FROM names":                                                              {"0", "0", "NULL"},
+		"SELECT id FROM names WHERE s = 'ADA'":                                                                  {"1", "2"},
+		"SELECT id FROM names WHERE s <=> 'ADA'":                                                                {"1", "2"},
+		"SELECT id FROM names WHERE s LIKE 'AD%'":                                                               {"1", "2"},
+		`SELECT id FROM names WHERE CONCAT(s, '_x') LIKE 'bob\\_x'`:                                             {"3"},
+		`SELECT id FROM t WHERE EXISTS (SELECT 1 FROM names WHERE id = t.id AND CONCAT(s, '%') LIKE 'bob\\%%')`: {"3"},
+		`SELECT id FROM names WHERE CONCAT(s, '_x') LIKE 'bob\\_%'`:                                             {"3"},
+		"SELECT id FROM names WHERE s BETWEEN 'ADA' AND 'ADB'":                                                  {"1", "2"},
+		"SELECT (SELECT COUNT(*) FROM names WHERE t.id = 2) FROM t":                                             {"0", "3", "0"},
+		"SELECT (SELECT COUNT(*) FROM names WHERE t.id > 2) FROM t":                                             {"0", "0", "3"},
+		"SELECT (SELECT COUNT(*) FROM t b WHERE a.id = 2 AND b.id > 0) FROM t a":                                {"0", "3", "0"},
+		"SELECT (SELECT COUNT(*) FROM t b JOIN names ON names.id = b.id WHERE a.id = 2) FROM t a":               {"0", "3", "0"},
+		"SELECT id FROM t a WHERE 0 < (SELECT COUNT(*) FROM t b WHERE a.id = 2)":                                {"2"},
 	} {
 		assert.Equal(t, expected, session.execute(query), query)
 	}

@@ -93,6 +93,9 @@ func (p procedure) call(ctx *sql.Context, name string, arguments []string) (sql.
 	if session.isInStatement || session.transaction.HasChanges() {
 		return nil, mysql.NewSQLError(mysql.ERCantDoThisDuringAnTransaction, "25000", "%s cannot run in a trigger or a transaction that has changes: COMMIT or ROLLBACK first", name)
 	}
+	if session.isReadOnly(ctx) {
+		return nil, sql.ErrReadOnlyTransaction.New()
+	}
 	call := &procedureCall{ctx: ctx, session: session, options: history.CommitOptions{Author: ctx.Client().User, Message: getVariable[string](ctx, messageVariable)}}
 	call.databaseName, call.branchName = backend.SplitDatabaseName(cmp.Or(session.calledDatabase, ctx.GetCurrentDatabase()))
 	if !call.parseArguments(p, arguments) {

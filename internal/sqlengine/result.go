@@ -5,12 +5,15 @@ import (
 	"io"
 	"math"
 	"strconv"
+	"time"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
+
+	"meshdb/internal/value"
 )
 
 // batchBytes is the size at which rows are sent. The protocol library can report an error only before the
@@ -60,6 +63,9 @@ func (r resultSet) sendFullBatches(ctx *sql.Context, send func(*sqltypes.Result)
 			if _, isDecimal := row[i].(*apd.Decimal); isDecimal && isFirstBatch && batch.Fields[i].Type == sqltypes.Float64 {
 				declareDecimal(batch, i)
 			}
+			if duration, ok := row[i].(types.Timespan); ok && isFirstBatch && types.IsTimespan(column.Type) && duration.AsTimeDuration()%time.Second != 0 {
+				batch.Fields[i].Decimals = maxTimePrecision
+			}
 			if row[i] != nil {
 				if values[i], err = formatValue(ctx, column.Type, row[i]); err != nil {
 					return nil, err
@@ -69,6 +75,9 @@ func (r resultSet) sendFullBatches(ctx *sql.Context, send func(*sqltypes.Result)
 			byteCount += values[i].Len() + valueOverheadBytes
 		}
 		if batch.Rows = append(batch.Rows, values); byteCount >= batchBytes {
+			if isFirstBatch {
+				declareTimeFractions(batch, r.columns)
+			}
 			if err := send(batch); err != nil {
 				return nil, err
 			}
@@ -88,6 +97,18 @@ func declareDecimal(batch *sqltypes.Result, column int) {
 	}
 }
 
+const maxTimePrecision = 6
+
+// declareTimeFractions is for a result with more batches, in which a computed TIME can still have a fraction.
+// A client of the binary protocol drops the digits that a column does not declare.
+func declareTimeFractions(batch *sqltypes.Result, columns sql.Schema) {
+	for i, column := range columns {
+		if types.IsTimespan(column.Type) {
+			batch.Fields[i].Decimals = maxTimePrecision
+		}
+	}
+}
+
 // MySQL writes a DOUBLE without an exponent if its magnitude is in this range.
 const minPlainDouble, maxPlainDouble = 1e-15, 1e15
 
@@ -103,6 +124,9 @@ func formatValue(ctx *sql.Context, columnType sql.Type, sqlValue any) (sqltypes.
 				return sqltypes.MakeTrusted(sqltypes.Float64, strconv.AppendFloat(nil, number, 'f', -1, 64)), nil
 			}
 		}
+	}
+	if types.IsTimespan(columnType) { // computed, so of unknown precision
+		columnType = value.TimeType{}
 	}
 	return columnType.SQL(ctx, nil, sqlValue)
 }
@@ -138,6 +162,8 @@ func describeColumns(ctx *sql.Context, columns sql.Schema) []*query.Field {
 			field.Decimals = uint32(columnType.Scale())
 		case sql.DatetimeType:
 			field.Decimals = uint32(columnType.Precision())
+		case value.TimeType:
+			field.Decimals = uint32(columnType.Precision)
 		}
 		fields[i] = field
 	}

@@ -152,7 +152,7 @@ func countAffectedRows(ctx *sql.Context, counts backend.RowCounts) uint64 {
 
 func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sqlparser.Statement) (resultSet, error) {
 	// Outside a transaction a lock would end with the statement, so it has no effect.
-	if s.isInTransaction(ctx) && !s.explicit.isReadOnly && hasLockingClause(tree) {
+	if s.isInTransaction(ctx) && !s.isReadOnly(ctx) && hasLockingClause(tree) {
 		return s.runWrite(ctx, backend.Statement{IsQuery: true, LocksRows: true}, func() (resultSet, error) { return s.collectResult(ctx, statement) })
 	}
 	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
@@ -191,7 +191,7 @@ func (s *Session) runWrite(ctx *sql.Context, properties backend.Statement, execu
 	if !s.isInTransaction(ctx) {
 		return s.runAndCommit(ctx, properties, execute)
 	}
-	properties.IsReadOnly = s.explicit.isReadOnly
+	properties.IsReadOnly = s.isReadOnly(ctx)
 	savepoint := s.transaction.CreateSavepoint()
 	result, err := s.runAttempt(ctx, properties, execute)
 	if err != nil {
@@ -213,6 +213,8 @@ func (s *Session) runAttempt(ctx *sql.Context, properties backend.Statement, exe
 // runAndCommit runs a statement as one commit, again if it loses a race.
 func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
 	defer func() { s.transaction.Statement = backend.Statement{} }()
+	properties.IsReadOnly = s.isReadOnly(ctx)
+	s.explicit.accessMode = ""
 	restoreSession := s.state.saveStatementEffects()
 	for lossCount := 0; ; {
 		s.transaction.Rollback()

@@ -27,7 +27,7 @@ func (s *Session) lockTables(ctx *sql.Context, statement parsedStatement, tree *
 		return table.Lock == sqlparser.LockWrite || table.Lock == sqlparser.LockLowPriorityWrite
 	})
 	if !s.hasWriteLock {
-		s.explicit = explicitTransaction{isBegun: true, isReadOnly: true, isReadLock: true}
+		s.explicit = explicitTransaction{isBegun: true, accessMode: sqlparser.TxReadOnly, isReadLock: true}
 	}
 	return result, nil
 }

@@ -3,6 +3,7 @@ package sqlengine
 import (
 	"context"
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -17,9 +18,11 @@ import (
 
 // explicitTransaction is the state that BEGIN and SAVEPOINT create.
 type explicitTransaction struct {
-	isBegun, isReadOnly bool
-	isReadLock          bool             // begun by LOCK TABLES
-	savepoints          []namedSavepoint // oldest first
+	isBegun    bool
+	isReadLock bool // begun by LOCK TABLES
+	// accessMode is sqlparser.TxReadOnly, TxReadWrite, or empty for the session's. SET TRANSACTION sets it early.
+	accessMode string
+	savepoints []namedSavepoint // oldest first
 }
 
 type namedSavepoint struct {
@@ -29,6 +32,16 @@ type namedSavepoint struct {
 
 func isAutocommit(ctx *sql.Context) bool {
 	return getVariable[int8](ctx, sql.AutoCommitSessionVar) != 0
+}
+
+const readOnlyVariable = "transaction_read_only"
+
+// isReadOnly reports whether the open transaction, or else the next one, refuses writes.
+func (s *Session) isReadOnly(ctx *sql.Context) bool {
+	if s.explicit.accessMode != "" {
+		return s.explicit.accessMode == sqlparser.TxReadOnly
+	}
+	return getVariable[int8](ctx, readOnlyVariable) != 0
 }
 
 // isInTransaction reports whether the next statement's changes will wait for COMMIT.
@@ -60,10 +73,12 @@ func (s *Session) controlTransaction(ctx *sql.Context, tree sqlparser.Statement,
 	case nil:
 	case *sqlparser.Begin:
 		err = s.begin(ctx, tree, text)
-	case *sqlparser.Commit:
-		err = s.commitImplicitly(ctx)
-	case *sqlparser.Rollback:
-		s.rollback()
+	case *sqlparser.Commit, *sqlparser.Rollback:
+		err = s.endTransaction(ctx, tree, text)
+	case *sqlparser.Set:
+		if !s.setNextTransaction(tree) {
+			return false, nil
+		}
 	case *sqlparser.UnlockTables:
 		err = s.unlockTables(ctx)
 	case *sqlparser.Savepoint:
@@ -83,17 +98,53 @@ func (s *Session) controlTransaction(ctx *sql.Context, tree sqlparser.Statement,
 }
 
 func (s *Session) begin(ctx *sql.Context, begin *sqlparser.Begin, text string) error {
+	accessMode := begin.TransactionCharacteristic
+	if accessMode == "" && !s.explicit.isBegun {
+		accessMode = s.explicit.accessMode
+	}
 	if err := s.commitImplicitly(ctx); err != nil {
 		return err
 	}
 	s.hasWriteLock = false
-	s.explicit = explicitTransaction{isBegun: true, isReadOnly: begin.TransactionCharacteristic == sqlparser.TxReadOnly}
+	s.explicit = explicitTransaction{isBegun: true, accessMode: accessMode}
 	// The parser drops WITH CONSISTENT SNAPSHOT.
 	if strings.Contains(strings.ToLower(text), "consistent") {
 		_, err := s.transaction.GetView(ctx, "")
 		return err
 	}
 	return nil
+}
+
+// chainPattern finds AND CHAIN, which the parser drops.
+var chainPattern = regexp.MustCompile(`(?i)\band\s+chain\b`)
+
+// endTransaction runs COMMIT or ROLLBACK.
+func (s *Session) endTransaction(ctx *sql.Context, tree sqlparser.Statement, text string) error {
+	accessMode := s.explicit.accessMode
+	if _, isRollback := tree.(*sqlparser.Rollback); isRollback {
+		s.rollback()
+	} else if err := s.commitImplicitly(ctx); err != nil {
+		return err
+	}
+	if chainPattern.MatchString(text) {
+		s.explicit = explicitTransaction{isBegun: true, accessMode: accessMode}
+	}
+	return nil
+}
+
+// setNextTransaction runs set and returns true if it is SET TRANSACTION without a scope, which go-mysql-server
+// would apply to the whole session. An isolation level has no effect.
+func (s *Session) setNextTransaction(set *sqlparser.Set) bool {
+	if first := set.Exprs[0]; first.Scope != sqlparser.SetScope_None || !first.Name.EqualString(sqlparser.TransactionStr) {
+		return false
+	}
+	for _, characteristic := range set.Exprs {
+		mode := strings.Trim(sqlparser.String(characteristic.Expr), "'")
+		if (mode == sqlparser.TxReadOnly || mode == sqlparser.TxReadWrite) && !s.explicit.isReadLock {
+			s.explicit.accessMode = mode
+		}
+	}
+	return true
 }
 
 // returnToSavepoint removes the later savepoints, and then rolls back to the named one or releases it.

@@ -22,7 +22,7 @@ const (
 	maxNumberLength = 400
 )
 
-// fractionUnits gives, for each DATETIME precision, the microseconds in one unit of its last digit.
+// fractionUnits gives, for each DATETIME or TIME precision, the microseconds in one unit of its last digit.
 var fractionUnits = [maxPrecision + 1]int64{1e6, 1e5, 1e4, 1e3, 100, 10, 1}
 
 // Coerce converts v, written under any type, to this type. It returns Null and false if that would
@@ -55,7 +55,7 @@ func (t *Type) fits(v Value) bool {
 	case TagDatetime:
 		return t.class == classDatetime && t.isInTimeRange(v.GetInteger()) && v.GetInteger()%fractionUnits[t.scale] == 0
 	case TagDuration:
-		return t.class == classDuration && t.isInRange(v.GetInteger())
+		return t.class == classDuration && t.isInRange(v.GetInteger()) && v.GetInteger()%fractionUnits[t.scale] == 0
 	case TagFloat:
 		number := v.getFloat()
 		return t.class == classFloat && isFinite(number) && (t.baseType == sqltypes.Float64 || widenFloat(float32(number)) == number)

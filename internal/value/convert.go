@@ -130,7 +130,7 @@ func (t *Type) encodeConverted(converted any) (Value, error) {
 		}
 		return appendDatetime(nil, typed.UnixMicro()), nil
 	case types.Timespan:
-		return binary.AppendVarint(Value{TagDuration}, typed.AsMicroseconds()), nil
+		return binary.AppendVarint(Value{TagDuration}, t.roundDuration(typed)), nil
 	case *apd.Decimal:
 		return t.encodeDecimal(typed)
 	case types.GeometryValue:

@@ -124,7 +124,7 @@ func TestCoerce(t *testing.T) {
 		{"text", "1e999999999", "double", misfit},
 		{"text", "2024-02-29", "date", "2024-02-29"},
 		{"text", "2024-02-29 noon", "date", misfit},
-		{"text", "10:30:00.5", "time", "10:30:00.500000"},
+		{"text", "10:30:00.5", "time(1)", "10:30:00.500000"},
 		{"text", "900:00:00", "time", misfit},
 		{"text", "[1,2]", "json", "[1, 2]"},
 		{"text", "A", "enum('a') collate utf8mb4_0900_ai_ci", "a"},

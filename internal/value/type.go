@@ -58,7 +58,7 @@ type Type struct {
 	// minimum and maximum bound an integer, or a temporal value in microseconds.
 	minimum int64
 	maximum uint64
-	// precision is a DECIMAL's digit count; scale is a DECIMAL's or DATETIME's fractional digit count.
+	// precision is a DECIMAL's digit count; scale is a DECIMAL's, DATETIME's or TIME's fractional digit count.
 	precision, scale int
 	// maxLength bounds a string: in characters for CHAR and VARCHAR, otherwise in bytes.
 	maxLength int64
@@ -126,6 +126,9 @@ func MustParseType(text string) *Type {
 }
 
 func parseSQLType(text string) (sqlType sql.Type, err error) {
+	if timeType, isTime := findTimeType(text); isTime {
+		return timeType, nil
+	}
 	// The text can come from a peer, and go-mysql-server panics on some types that its parser accepts.
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -173,6 +176,11 @@ func (t *Type) classify() error {
 		t.scale = t.sqlType.(sql.DatetimeType).Precision()
 	case sqltypes.Time:
 		t.class, t.minimum, t.maximum = classDuration, -maxDuration, maxDuration
+		timeType, isCanonical := t.sqlType.(TimeType)
+		if !isCanonical {
+			return fmt.Errorf("%w %s: expected time, or time(1) to time(6)", ErrUnsupportedType, t.text)
+		}
+		t.scale = timeType.Precision
 	case sqltypes.Char, sqltypes.VarChar, sqltypes.Text:
 		text := t.sqlType.(sql.StringType)
 		t.class, t.maxLength, t.collator = classText, text.MaxCharacterLength(), getCollator(text.Collation())
@@ -247,7 +255,7 @@ func (t *Type) Contains(other *Type) bool {
 		return false
 	}
 	switch t.class {
-	case classInteger, classDatetime:
+	case classInteger, classDatetime, classDuration:
 		return t.baseType != sqltypes.Year && t.minimum <= other.minimum && t.maximum >= other.maximum && t.scale >= other.scale
 	case classFloat:
 		return t.baseType == sqltypes.Float64

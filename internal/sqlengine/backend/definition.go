@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
@@ -19,6 +20,11 @@ func formatExpression(ctx *sql.Context, formatted sql.Expression) (string, error
 		if field, ok := node.(*expression.GetField); ok {
 			unqualified := expression.NewGetField(field.Index(), field.Type(ctx), field.Name(), field.IsNullable(ctx))
 			return unqualified.WithQuotedNames(sql.GetSchemaFormatter(sql.EngineOverrides{}), true), transform.NewTree, nil
+		}
+		if literal, ok := node.(*expression.Literal); ok {
+			if duration, isTime := literal.Value().(types.Timespan); isTime { // it would be written without quotes
+				return expression.NewLiteral(duration.String(), types.LongText), transform.NewTree, nil
+			}
 		}
 		return node, transform.SameTree, nil
 	})

@@ -3,6 +3,7 @@ package backend
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"meshdb/internal/schema"
 )
@@ -31,7 +32,7 @@ func getLookupType(columnType sql.Type) sql.Type {
 		return types.InternalDecimalType
 	case types.IsTime(columnType):
 		return types.DatetimeMaxPrecision
-	case types.IsText(columnType):
+	case types.IsText(columnType), columnType.Type() == sqltypes.Time:
 		return columnType.Promote()
 	default:
 		return columnType

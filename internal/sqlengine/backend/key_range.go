@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"meshdb/internal/store"
 	"meshdb/internal/value"
@@ -117,7 +118,7 @@ func (c keyComponent) appendValue(key []byte, encoded value.Value) []byte {
 // isRounded reports whether encoding sqlValue dropped fractional digits or a time of day.
 func (c keyComponent) isRounded(ctx *sql.Context, encoded value.Value, sqlValue any) bool {
 	sqlType := c.columnType.GetSQLType()
-	if sqlValue == nil || !types.IsDecimal(sqlType) && !types.IsTime(sqlType) {
+	if sqlValue == nil || !types.IsDecimal(sqlType) && !types.IsTime(sqlType) && sqlType.Type() != sqltypes.Time {
 		return false
 	}
 	decoded, _ := c.columnType.Decode(encoded)

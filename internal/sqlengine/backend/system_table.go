@@ -228,7 +228,8 @@ func (idIndex) Order(*sql.Context) sql.IndexOrder { return sql.IndexOrderNone }
 
 func (idIndex) CanSupport(ctx *sql.Context, ranges ...sql.Range) bool {
 	for _, idRange := range ranges {
-		if _, ok := GetEqualityValue(ctx, idRange.(sql.MySQLRange)[0]); !ok {
+		isEmpty, _ := idRange.(sql.MySQLRange).IsEmpty(ctx)
+		if _, isEquality := GetEqualityValue(ctx, idRange.(sql.MySQLRange)[0]); !isEquality && !isEmpty {
 			return false
 		}
 	}

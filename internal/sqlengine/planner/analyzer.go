@@ -35,6 +35,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 		case "once-before":
 			batch.Rules = slices.Concat([]analyzer.Rule{{Id: ruleID, Apply: allowRenameUnderCheck}}, batch.Rules)
 			wrapRule(batch, "validateGroupBy", allowRowIndependent)
+			wrapRule(batch, "simplifyFilters", protectPatterns)
 		case "default-rules":
 			batch.Rules = slices.Concat([]analyzer.Rule{{Id: ruleID, Apply: protectNotIn}}, batch.Rules)
 			wrapRule(batch, "unnestInSubqueries", extendToDelete)

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 )
 
 // alignLiteral converts literal, the right operand, to the kind of the left one, which keeps an index usable.
@@ -27,7 +28,7 @@ func alignLiteral(ctx *sql.Context, comparison expression.Comparer, literal *exp
 	case types.IsFloat(leftType) && types.IsNumber(literalType):
 		number, _, err := types.Float64.Convert(ctx, literal.Value())
 		return replaceOperands(ctx, comparison, left, expression.NewLiteral(number, types.Float64)), err == nil
-	case types.IsTimespan(leftType) && types.IsText(literalType):
+	case leftType.Type() == sqltypes.Time && types.IsText(literalType):
 		duration, err := types.Time.ConvertToTimespan(literal.Value())
 		return replaceOperands(ctx, comparison, left, expression.NewLiteral(duration, leftType)), err == nil
 	case types.IsYear(leftType), types.IsEnum(leftType) && isEquality:

@@ -206,6 +206,10 @@ func (t *widenedSubqueryTest) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 }
 
 func (t *widenedSubqueryTest) getKey(ctx *sql.Context, value any) (string, error) {
+	if types.IsJSON(t.common) {
+		key, err := appendJSONKey(ctx, nil, value)
+		return string(key), err
+	}
 	widened, err := widenValue(ctx, value, t.common)
 	if err != nil {
 		return "", err

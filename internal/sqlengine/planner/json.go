@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/json"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -21,7 +22,7 @@ const allArguments = -1
 // are documents.
 var documentArgumentCounts = map[string]int{
 	"json_array_append": 1, "json_array_insert": 1, "json_extract": 1, "json_insert": 1, "json_pretty": 1,
-	"json_remove": 1, "json_replace": 1, "json_set": 1, "json_contains": 2, "json_overlaps": 2,
+	"json_remove": 1, "json_replace": 1, "json_set": 1, "json_value": 1,
 	"json_merge_patch": allArguments, "json_merge_preserve": allArguments,
 }
 
@@ -36,6 +37,11 @@ func addJSONParsers(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeId
 		node, identity, err := transform.OneNodeExpressions(ctx, node, addOperandParsers)
 		if call, isCall := node.(*plan.Call); isCall && err == nil && call.Procedure != nil {
 			return addArgumentParsers(ctx, call)
+		}
+		if table, isTable := node.(*plan.JSONTable); isTable && err == nil {
+			parsed := *table
+			parsed.DataExpr = &jsonParser{table.DataExpr}
+			return &parsed, transform.NewTree, nil
 		}
 		insert, isInsert := node.(*plan.InsertInto)
 		if err != nil || !isInsert {
@@ -111,6 +117,12 @@ func addOperandParsers(ctx *sql.Context, candidate sql.Expression) (sql.Expressi
 		if types.IsJSON(candidate.Type(ctx)) {
 			return wrapChildren(ctx, candidate, 0, 1)
 		}
+	case *json.JSONContains, *json.JSONOverlaps:
+		operands := candidate.Children()
+		if _, isMasked := operands[0].(*numberMask); !isMasked {
+			masked, err := candidate.WithChildren(ctx, append([]sql.Expression{&numberMask{operands[0]}, &numberMask{operands[1]}}, operands[2:]...)...)
+			return masked, transform.NewTree, err
+		}
 	case sql.FunctionExpression:
 		if count := documentArgumentCounts[candidate.FunctionName()]; count == allArguments {
 			return wrapChildren(ctx, candidate, 0, len(candidate.Children()))
@@ -154,6 +166,37 @@ func (p *jsonParser) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		}
 	}
 	return operand, err
+}
+
+// jsonScalar converts the result of JSON_VALUE. go-mysql-server converts its JSON text, so that a string keeps
+// its quotes and null is not NULL.
+type jsonScalar struct {
+	sql.Expression
+	target sql.Type
+}
+
+func (s *jsonScalar) Type(*sql.Context) sql.Type   { return s.target }
+func (s *jsonScalar) IsNullable(*sql.Context) bool { return true }
+func (s *jsonScalar) Children() []sql.Expression   { return []sql.Expression{s.Expression} }
+
+func (s *jsonScalar) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &jsonScalar{children[0], s.target}, nil
+}
+
+func (s *jsonScalar) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	found, err := s.Expression.Eval(ctx, row)
+	if err != nil || found == nil {
+		return nil, err
+	}
+	scalar, err := found.(sql.JSONWrapper).ToInterface(ctx)
+	if err != nil || scalar == nil {
+		return nil, err
+	}
+	if _, isString := scalar.(string); isString || types.IsNumber(s.target) {
+		found = scalar
+	}
+	converted, _, err := s.target.Convert(ctx, found)
+	return converted, err
 }
 
 // textFunctions names the string functions that fail on a JSON argument, or take its type for their result.

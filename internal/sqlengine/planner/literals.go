@@ -27,7 +27,8 @@ func getProtectedLiteral(call *function.Coalesce) sql.Expression {
 	return nil
 }
 
-// protectingParser applies ProtectLiteral to the comparisons of statements and of the views that they read.
+// protectingParser applies ProtectLiteral to the comparisons of statements and of the views that they read,
+// and resolveTimeTypes to their column definitions.
 type protectingParser struct{ sql.Parser }
 
 func (p protectingParser) Parse(ctx *sql.Context, query string, allowsMore bool) (sqlparser.Statement, string, string, error) {
@@ -47,8 +48,9 @@ func protectComparisons(statement sqlparser.Statement) sqlparser.Statement {
 	}
 	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
 		switch node := node.(type) {
-		case *sqlparser.DDL, *sqlparser.AlterTable: // a CHECK or default is stored as the text of its plan
-			return false, nil
+		case *sqlparser.DDL:
+			resolveTimeTypes(node)
+			return false, nil // a CHECK or default is stored as the text of its plan
 		case *sqlparser.ComparisonExpr:
 			node.Left, node.Right = ProtectLiteral(node.Left), ProtectLiteral(node.Right)
 		}

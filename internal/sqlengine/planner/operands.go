@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/json"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -43,6 +44,8 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 				return node, transform.SameTree, err
 			}
 			return node.WithSource(source), identity, nil
+		case *plan.Sort:
+			return a.alignSortKeys(ctx, node)
 		case *plan.SubqueryAlias:
 			if operation, ok := node.Child.(*plan.SetOp); ok {
 				id, _ := node.Columns().Next(1)
@@ -51,7 +54,7 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 				}
 			}
 			return node, transform.SameTree, nil
-		case *plan.Filter, *plan.Having, *plan.JoinNode, *plan.Project, *plan.GroupBy, *plan.Window, *plan.Sort, *plan.UpdateSource, *plan.Values, *plan.Set:
+		case *plan.Filter, *plan.Having, *plan.JoinNode, *plan.Project, *plan.GroupBy, *plan.Window, *plan.UpdateSource, *plan.Values, *plan.Set:
 			return transform.OneNodeExpressions(ctx, node, a.alignExpression)
 		default:
 			return node, transform.SameTree, nil
@@ -59,7 +62,25 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 	})
 }
 
+func (a aligner) alignSortKeys(ctx *sql.Context, sort *plan.Sort) (sql.Node, transform.TreeIdentity, error) {
+	aligned, identity, err := transform.OneNodeExpressions(ctx, sort, a.alignExpression)
+	if err != nil {
+		return nil, identity, err
+	}
+	keys := aligned.(*plan.Sort).Expressions()
+	for i, key := range keys {
+		if types.IsJSON(key.Type(ctx)) {
+			keys[i], identity = &jsonSortKey{key}, transform.NewTree
+		}
+	}
+	if identity == transform.NewTree {
+		aligned, err = sort.WithExpressions(ctx, keys...)
+	}
+	return aligned, identity, err
+}
+
 func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	original, identity := convertTimeOperands(ctx, original)
 	var aligned sql.Expression
 	switch original := original.(type) {
 	case *expression.GetField:
@@ -98,14 +119,22 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 	case *expression.InTuple:
 		aligned = alignList(ctx, original)
 	case *plan.InSubquery:
-		if losesDigits(original.LeftChild.Type(ctx), original.RightChild.Type(ctx)) { // even as a join's equality
+		leftType, rightType := original.LeftChild.Type(ctx), original.RightChild.Type(ctx)
+		if comparesAsJSON(leftType, rightType) {
+			aligned = &widenedSubqueryTest{BinaryExpressionStub: original.BinaryExpressionStub, common: types.JSON}
+		} else if losesDigits(leftType, rightType) { // even as a join's equality
 			aligned = widenSubqueryTest(ctx, original)
 		}
+	case *json.JsonValue:
+		if !types.IsJSON(original.Typ) {
+			aligned = &jsonScalar{&json.JsonValue{JSON: original.JSON, Path: original.Path, Typ: types.JSON}, original.Typ}
+		}
 	case sql.FunctionExpression:
-		return convertJSONArguments(ctx, original)
+		converted, convertedIdentity, err := convertJSONArguments(ctx, original)
+		return converted, identity && convertedIdentity, err
 	}
 	if aligned == nil {
-		return original, transform.SameTree, nil
+		return original, identity, nil
 	}
 	return aligned, transform.NewTree, nil
 }
@@ -223,6 +252,9 @@ func alignComparison(ctx *sql.Context, comparison expression.Comparer) sql.Expre
 		return expandRowComparison(ctx, comparison, leftRow, rightRow)
 	}
 	leftType, rightType := left.Type(ctx), right.Type(ctx)
+	if comparesAsJSON(leftType, rightType) {
+		return replaceOperands(ctx, comparison, &jsonSortKey{left}, &jsonSortKey{right})
+	}
 	if literal, ok := right.(*expression.Literal); ok && !isLiteral(left) {
 		if aligned, isHandled := alignLiteral(ctx, comparison, literal); isHandled {
 			return aligned

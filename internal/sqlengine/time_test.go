@@ -1,0 +1,35 @@
+package sqlengine
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestTimeColumnsKeepTheirPrecision(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE t (id INT PRIMARY KEY, s TIME DEFAULT '9:00' CHECK (s > '7:00'), ms TIME(3), name TEXT, KEY (s));
+		ALTER TABLE t ADD COLUMN us TIME(6);
+		INSERT INTO t VALUES (1, '08:30:00.5', '08:30:00.9996', '8:30:01', '08:30:00.5'), (2, '10:00', '00:00:00.25', '1:00', '10:00'); INSERT INTO t (id) VALUES (3)`)
+	for query, expected := range map[string]string{
+		"SELECT s, ms, us FROM t":                                                                                       "08:30:01 08:30:01.000 08:30:00.500000|10:00:00 00:00:00.250 10:00:00.000000|09:00:00 NULL NULL",
+		"SELECT MAX(s), MIN(ms) FROM t":                                                                                 "10:00:00 00:00:00.250",
+		"SELECT id FROM t WHERE s = '08:30:00.5'":                                                                       "",
+		"SELECT id FROM t WHERE s > '08:30:00.5' AND s < '9:00:00.1'":                                                   "1|3",
+		"SELECT id FROM t WHERE s BETWEEN '9:00' AND '11:00' ORDER BY s":                                                "3|2",
+		"SELECT id FROM t WHERE s IN ('9:00', '8:30:00.7')":                                                             "3",
+		"SELECT id FROM t WHERE s = ms AND s = name":                                                                    "1",
+		"SELECT id FROM t WHERE us IN (SELECT s FROM t)":                                                                "2",
+		"SELECT id FROM t WHERE (SELECT MAX(s) FROM t) > '9:30' AND id = 1":                                             "1",
+		"SELECT /*+ LOOKUP_JOIN(a,b) */ b.id FROM t a JOIN t b ON b.s = a.us":                                           "2",
+		"SELECT CONCAT(s, ''), CAST(s AS CHAR), TIMEDIFF(s, '8:00:00'), HOUR(s), IFNULL(s, us) FROM t WHERE id = 2":     "10:00:00 10:00:00 02:00:00 10 10:00:00",
+		"SELECT GROUP_CONCAT(s), LEFT(MAX(s), 5), JSON_ARRAY(MAX(ms)), COALESCE(MAX(us), '') FROM t WHERE s LIKE '10%'": `10:00:00 10:00 ["00:00:00.250"] 10:00:00.000000`,
+		"SELECT column_type FROM information_schema.columns WHERE table_name = 't' AND data_type = 'time'":              "time|time(3)|time(6)",
+	} {
+		assert.Equal(t, expected, strings.Join(session.execute(query), "|"), query)
+	}
+	assert.Contains(t, session.execute("SHOW CREATE TABLE t")[0], "`s` time DEFAULT '09:00:00'")
+	session.requireError("ALTER TABLE t MODIFY ms TIME", 1265)
+	session.requireRows("ALTER TABLE t MODIFY s TIME(1); SELECT s FROM t WHERE s = '10:00'", "10:00:00.0")
+}

@@ -1,0 +1,79 @@
+package value
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// TimeType is TIME(Precision), of which go-mysql-server has only TIME(6). Its Convert does not round, so that
+// no comparison does; Type.Encode rounds. An operand needs its Promote, the only TIME that the library's
+// operators recognize.
+type TimeType struct {
+	types.TimespanType_
+	Precision int
+}
+
+// ResolveTimeType makes go-mysql-server take a TimeType for declared, if that is a valid TIME.
+func ResolveTimeType(declared *sqlparser.ColumnType) {
+	if !strings.EqualFold(declared.Type, "time") {
+		return
+	}
+	if declared.Length == nil {
+		declared.ResolvedType = TimeType{}
+	} else if precision, err := strconv.Atoi(string(declared.Length.Val)); err == nil && precision <= maxPrecision {
+		declared.ResolvedType = TimeType{Precision: precision}
+	}
+}
+
+// findTimeType returns the TimeType whose String is text.
+func findTimeType(text string) (_ TimeType, isFound bool) {
+	for precision := range maxPrecision + 1 {
+		if candidate := (TimeType{Precision: precision}); strings.EqualFold(text, candidate.String()) {
+			return candidate, true
+		}
+	}
+	return TimeType{}, false
+}
+
+func (t TimeType) String() string {
+	if t.Precision == 0 {
+		return "time"
+	}
+	return fmt.Sprintf("time(%d)", t.Precision)
+}
+
+// Equals implements sql.Type. Every precision compares alike.
+func (TimeType) Equals(other sql.Type) bool { return other.Type() == sqltypes.Time }
+
+// SQL implements sql.Type. It writes Precision fractional digits, and more only if they are not zero.
+func (t TimeType) SQL(ctx *sql.Context, buffer []byte, sqlValue any) (sqltypes.Value, error) {
+	formatted, err := t.TimespanType_.SQL(ctx, buffer, sqlValue)
+	if err != nil || formatted.IsNull() {
+		return formatted, err
+	}
+	text, isExact := strings.CutSuffix(formatted.ToString(), strings.Repeat("0", maxPrecision-t.Precision))
+	if !isExact {
+		return formatted, nil
+	}
+	return sqltypes.MakeTrusted(sqltypes.Time, []byte(strings.TrimSuffix(text, "."))), nil
+}
+
+// GetOperandType is GetSQLType, but returns go-mysql-server's own type for a TIME.
+func (t *Type) GetOperandType() sql.Type {
+	if t.class == classDuration {
+		return types.Time
+	}
+	return t.sqlType
+}
+
+// roundDuration returns the microseconds of duration, rounded to the precision of t.
+func (t *Type) roundDuration(duration types.Timespan) int64 {
+	return duration.AsTimeDuration().Round(time.Duration(fractionUnits[t.scale]) * time.Microsecond).Microseconds()
+}
