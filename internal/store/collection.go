@@ -115,23 +115,18 @@ func (s *Store) collectExpired(ctx context.Context, expired causal.Coverage) (re
 // compactRange returns the disk space of what was deleted or overwritten between two Pebble keys. What an
 // older view still reads stays until Pebble next compacts it, and so does all of it if the disk is too full.
 func (s *Store) compactRange(ctx context.Context, lower, upper []byte) error {
-	// Compact first waits for a flush, which Pebble retries for as long as the disk is full.
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
 	select {
 	case <-s.disk.flushFailed:
 	default:
 	}
-	go func() {
-		select {
-		case <-s.disk.flushFailed:
-			cancel(fmt.Errorf("%w: a flush failed", ErrDiskFull))
-		case <-ctx.Done():
-		}
-	}()
-	err := s.database.Compact(ctx, lower, upper, true)
-	if errors.Is(err, context.Canceled) {
-		err = context.Cause(ctx)
+	var err error
+	select {
+	case err = <-s.compactions.startManual(s.database, lower, upper):
+	case <-s.disk.flushFailed:
+		// The compaction first waits for a flush, which Pebble retries for as long as the disk is full.
+		err = fmt.Errorf("%w: a flush failed", ErrDiskFull)
+	case <-ctx.Done():
+		err = ctx.Err()
 	}
 	if errors.Is(err, ErrDiskFull) {
 		s.options.Logger.Warn("collected data keeps its disk space until there is room to compact it", "error", err)

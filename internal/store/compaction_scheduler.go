@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -20,8 +21,11 @@ const (
 // compactionScheduler runs one of Pebble's compactions at a time, and postpones them during large merges.
 // It implements pebble.CompactionScheduler and pebble.CompactionGrantHandle.
 type compactionScheduler struct {
-	wakeup, finished, stop chan struct{}
-	running                sync.WaitGroup
+	wakeup, finished chan struct{}
+	// The scheduler's goroutine ends with lifetime, and only then do the manual compactions with manualLifetime.
+	lifetime, manualLifetime context.Context
+	stop, stopManual         context.CancelFunc
+	running, runningManual   sync.WaitGroup
 
 	mutex                  sync.Mutex
 	isMerging              bool
@@ -29,7 +33,20 @@ type compactionScheduler struct {
 }
 
 func newCompactionScheduler() *compactionScheduler {
-	return &compactionScheduler{wakeup: make(chan struct{}, 1), finished: make(chan struct{}, 1), stop: make(chan struct{})}
+	c := &compactionScheduler{wakeup: make(chan struct{}, 1), finished: make(chan struct{}, 1)}
+	c.lifetime, c.stop = context.WithCancel(context.Background())
+	c.manualLifetime, c.stopManual = context.WithCancel(context.Background())
+	return c
+}
+
+// startManual starts the compaction of a range, which continues whether or not the caller waits for it.
+//
+// Pebble keeps its pick of a manual compaction that it has withdrawn, and panics when it schedules that. It
+// withdraws one when its context ends, or when another part of a parallel one fails, so neither may happen.
+func (c *compactionScheduler) startManual(database *pebble.DB, lower, upper []byte) <-chan error {
+	result := make(chan error, 1)
+	c.runningManual.Go(func() { result <- database.Compact(c.manualLifetime, lower, upper, false) })
+	return result
 }
 
 // setMerging marks the start or end of a large merge.
@@ -69,7 +86,7 @@ func (c *compactionScheduler) waitFor(event <-chan struct{}, timeout <-chan time
 	select {
 	case <-event:
 	case <-timeout:
-	case <-c.stop:
+	case <-c.lifetime.Done():
 		return false
 	}
 	return true
@@ -79,9 +96,12 @@ func (c *compactionScheduler) Register(_ int, database pebble.DBForCompaction) {
 	c.running.Go(func() { c.run(database) })
 }
 
+// Unregister can be called again. It precedes closing the database, which no manual compaction may outlast.
 func (c *compactionScheduler) Unregister() {
-	close(c.stop)
+	c.stop()
 	c.running.Wait()
+	c.stopManual()
+	c.runningManual.Wait()
 }
 
 // TrySchedule is called with Pebble's mutex held, so it leaves the decision to the scheduler's goroutine.

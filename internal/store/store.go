@@ -157,6 +157,7 @@ func (s *Store) Close() error {
 	s.writeLock.drain()
 	s.view.Release()
 	s.openViews.Wait()
+	s.compactions.Unregister()
 	return s.database.Close()
 }
 
