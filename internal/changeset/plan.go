@@ -56,6 +56,7 @@ type plannedRow struct {
 	wasShown, isShown bool
 	// writesDeletion is true if the operation deletes the row, or repeats its deletion.
 	writesDeletion bool
+	fingerprint    uint64 // of the stored row
 	// references is parallel to table.ForeignKeys: the value that the row refers to afterwards.
 	// referenced and referencedAfter are parallel to table.ReferencedBy: the value by which children refer
 	// to the row before the change, if it was shown then, and after it. A value is empty if it has a NULL.
@@ -143,6 +144,7 @@ func (p *rowPlanner) planRow(row *plannedRow, keepsShown bool) error {
 	if p.draft.BuildOperation(&p.operation) {
 		highest := p.operation.Writes[0]
 		row.writesDeletion = !row.isShown && highest.Column == commit.PresenceColumn && highest.Priority != commit.Pending
+		row.fingerprint = stored.GetFingerprint()
 		p.operation.Table, p.operation.Key = p.table.ID, row.Key
 		start := len(p.body)
 		p.body = commit.AppendOperation(p.body, &p.operation)
@@ -201,7 +203,7 @@ func (p *Plan) AddTo(transaction *store.Transaction) error {
 				body, operationCount = append(body, row.operation...), operationCount+1
 			}
 			if row.writesDeletion {
-				if err := transaction.Lock(row.table.ID, row.Key); err != nil {
+				if err := transaction.LockFingerprint(row.table.ID, row.Key, row.fingerprint); err != nil {
 					return err
 				}
 			}

@@ -108,26 +108,30 @@ func (c *localCommit) validateRows(current *View) error {
 	if current == c.base {
 		return nil
 	}
-	var row merge.Row
-	for target, expected := range c.expected {
-		err := func() (err error) {
-			rows := current.state.newCursor(target)
-			defer closeCursor(rows, &err)
-			for key, fingerprint := range expected.iterate() {
-				if err := row.Decode(rows.lookup(key)); err != nil {
-					return markCorrupt(err)
-				}
-				if row.GetFingerprint() != binary.BigEndian.Uint64(fingerprint) {
-					return ErrSerialization
-				}
+	var parts []tablePart
+	rowCount := 0
+	for target, runs := range c.expected {
+		for _, expected := range runs {
+			for entries := range slices.Chunk(expected.entries, foldTaskOperationCount) {
+				parts, rowCount = append(parts, tablePart{target, expected, entries}), rowCount+len(entries)
 			}
-			return nil
-		}()
-		if err != nil {
-			return err
 		}
 	}
-	return nil
+	pool := workerPool{context.Background(), min(current.store.getWorkerCount(), 1+rowCount/foldTaskOperationCount)}
+	return pool.run(len(parts), func(index int) (err error) {
+		part, rows := parts[index], current.state.newCursor(parts[index].target)
+		defer closeCursor(rows, &err)
+		var row merge.Row
+		for _, expected := range part.entries {
+			if err := row.Decode(rows.lookup(part.source.getKey(expected))); err != nil {
+				return markCorrupt(err)
+			}
+			if row.GetFingerprint() != binary.BigEndian.Uint64(part.source.getValue(expected)) {
+				return ErrSerialization
+			}
+		}
+		return nil
+	})
 }
 
 // isRefused reports whether the transaction may not open a conflict of the given kind.

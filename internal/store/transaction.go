@@ -189,6 +189,12 @@ func (t *Transaction) Lock(table commit.TableID, key []byte) error {
 	return t.write(space{kindLock, uint64(table)}, key, nil)
 }
 
+// LockFingerprint is Lock for a caller that has read the row from the transaction's view, which saves the
+// commit that read. fingerprint is the row's merge.Row.GetFingerprint.
+func (t *Transaction) LockFingerprint(table commit.TableID, key []byte, fingerprint uint64) error {
+	return t.write(space{kindLock, uint64(table)}, key, encodeNumbers(fingerprint))
+}
+
 func (t *Transaction) write(target space, key, values []byte) error {
 	previous, replaced := t.pending.writes.Set(string(target.getKey(key)), values)
 	if replaced {

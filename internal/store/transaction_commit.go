@@ -133,6 +133,10 @@ func (b *operationBuilder) addRow(fullKey, encodedValues []byte) error {
 		}
 		b.table, b.rows, b.expected = b.catalog.Tables[tableID], b.local.base.NewRowReader(tableID), new(run)
 	}
+	if fullKey[0] == kindLock && encodedValues != nil {
+		b.expected.add(key, encodedValues)
+		return nil
+	}
 	row, err := b.rows.GetRow(key)
 	if err != nil {
 		return err
