@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"maps"
-	"math"
 	"net"
 	"strconv"
 	"sync"
@@ -123,15 +122,13 @@ func (c *call) getRemoteHost() string {
 }
 
 func (s *Server) logIn(c *call, request LoginRequest) (Login, error) {
-	if delay := s.loginLimiter.reserveAttempt(c.getRemoteHost(), time.Now()); delay > 0 {
-		delaySeconds := int(math.Ceil(delay.Seconds()))
-		c.Header().Set("Retry-After", strconv.Itoa(delaySeconds))
-		return Login{}, classTooManyLogins.newError("too many failed logins from %s; try again in %d s", c.getRemoteHost(), delaySeconds)
-	}
-	if err := s.checkCredentials(c, request); err != nil {
+	err := s.checkCredentials(c, request)
+	if refusal := s.node.Engine.RecordLogin(c.getRemoteHost(), err == nil); refusal != nil {
+		c.Header().Set("Retry-After", strconv.Itoa(refusal.DelaySeconds))
+		return Login{}, classTooManyLogins.newError("%v", refusal)
+	} else if err != nil {
 		return Login{}, err
 	}
-	s.loginLimiter.refundAttempt(c.getRemoteHost())
 	response := Login{Account: convertAccount(c.account), Token: rand.Text(), ExpiresAt: time.Now().Add(loginLifetime)}
 	s.logins.addLogin(response.Token, login{credentials: request, expiresAt: response.ExpiresAt})
 	return response, nil

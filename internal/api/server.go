@@ -30,10 +30,9 @@ type Options struct {
 
 // Server is the http.Handler of one node.
 type Server struct {
-	node         *node.Node
-	mux          *http.ServeMux
-	logins       loginTable
-	loginLimiter loginLimiter
+	node   *node.Node
+	mux    *http.ServeMux
+	logins loginTable
 	// activeRequests is read-locked by each request, so that Close can wait for them.
 	activeRequests sync.RWMutex
 	verification   atomic.Pointer[Progress]

@@ -15,7 +15,7 @@ import (
 // ErrAccessDenied reports a wrong account name or password.
 var ErrAccessDenied = errors.New("access denied")
 
-const errorSecureTransportRequired = 3159
+const errorHostIsBlocked, errorSecureTransportRequired = 1129, 3159
 
 // Account describes an authenticated account.
 type Account struct {
@@ -69,32 +69,44 @@ func matchesPassword(user mysql_db.User, password string) bool {
 }
 
 // authenticationServer adds meshdb's rules to go-mysql-server's authentication methods.
-type authenticationServer struct{ accounts *accounts }
+type authenticationServer struct{ engine *Engine }
 
 func (s authenticationServer) DefaultAuthMethodDescription() mysql.AuthMethodDescription {
-	return s.accounts.grants.DefaultAuthMethodDescription()
+	return s.engine.accounts.grants.DefaultAuthMethodDescription()
 }
 
 func (s authenticationServer) AuthMethods() (methods []mysql.AuthMethod) {
-	for _, method := range s.accounts.grants.AuthMethods() {
-		methods = append(methods, authenticationMethod{method, s.accounts})
+	for _, method := range s.engine.accounts.grants.AuthMethods() {
+		methods = append(methods, authenticationMethod{method, s.engine})
 	}
 	return methods
 }
 
 type authenticationMethod struct {
 	mysql.AuthMethod
-	accounts *accounts
+	engine *Engine
 }
 
 func (m authenticationMethod) HandleUser(connection *mysql.Conn, name string) bool {
-	return m.accounts.refresh() == nil && m.AuthMethod.HandleUser(connection, name)
+	return m.engine.accounts.refresh() == nil && m.AuthMethod.HandleUser(connection, name)
 }
 
 func (m authenticationMethod) HandleAuthPluginData(connection *mysql.Conn, name string, challenge, response []byte, address net.Addr) (mysql.Getter, error) {
 	if remote, ok := address.(*net.TCPAddr); ok && !remote.IP.IsLoopback() && !connection.TLSEnabled() {
 		return nil, mysql.NewSQLError(errorSecureTransportRequired, "", "a client that is not on loopback must connect with TLS")
 	}
+	authenticated, err := m.checkPassword(connection, name, challenge, response, address)
+	if name == RootAccount { // its token cannot be guessed, and must work beside a client with a stale password
+		return authenticated, err
+	}
+	host, _, _ := net.SplitHostPort(address.String())
+	if refusal := m.engine.RecordLogin(host, err == nil); refusal != nil {
+		return nil, mysql.NewSQLError(errorHostIsBlocked, "", "%v", refusal)
+	}
+	return authenticated, err
+}
+
+func (m authenticationMethod) checkPassword(connection *mysql.Conn, name string, challenge, response []byte, address net.Addr) (mysql.Getter, error) {
 	denial := mysql.NewSQLError(mysql.ERAccessDeniedError, mysql.SSAccessDeniedError, "Access denied for user '%s'", name)
 	// go-mysql-server indexes a native response without checking its length.
 	if m.Name() == mysql.MysqlNativePassword && len(response) != sha1.Size {
@@ -105,7 +117,7 @@ func (m authenticationMethod) HandleAuthPluginData(connection *mysql.Conn, name 
 		return nil, err
 	}
 	client, ok := authenticated.(sql.MysqlConnectionUser)
-	if user, err := m.accounts.findUser(client.User, client.Host); !ok || err != nil || !canLogIn(user) {
+	if user, err := m.engine.accounts.findUser(client.User, client.Host); !ok || err != nil || !canLogIn(user) {
 		return nil, denial
 	}
 	return authenticated, nil

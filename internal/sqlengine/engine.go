@@ -51,6 +51,8 @@ type Engine struct {
 	executor *sqle.Engine
 	accounts *accounts
 
+	loginLimiter loginLimiter
+
 	mutex         sync.Mutex
 	isClosed      bool
 	listeners     []net.Listener

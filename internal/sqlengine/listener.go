@@ -41,7 +41,7 @@ func (e *Engine) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 	}
 	server, err := mysql.NewListenerWithConfig(mysql.ListenerConfig{
 		Listener: &limitedListener{Listener: listener, engine: e}, Handler: protocolHandler{e},
-		AuthServer: authenticationServer{e.accounts}, ConnReadBufferSize: mysql.DefaultConnBufferSize,
+		AuthServer: authenticationServer{e}, ConnReadBufferSize: mysql.DefaultConnBufferSize,
 	})
 	if err != nil {
 		return err
