@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/cluster"
+	"meshdb/test/harness"
 )
 
 // browserStepTimeout ends a wait for a page state that never comes. No result depends on it.
@@ -35,7 +36,7 @@ type browser struct {
 func (n testNode) openConsole() browser {
 	// chromedp adds --no-sandbox only as root, where Chromium needs it.
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(requireProgram(n.t, "chromium")), chromedp.DisableGPU, chromedp.Flag("disable-quic", true),
+		chromedp.ExecPath(harness.RequireProgram(n.t, "chromium")), chromedp.DisableGPU, chromedp.Flag("disable-quic", true),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("lang", "en-US"))
 	allocator, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, closeTab := chromedp.NewContext(allocator)

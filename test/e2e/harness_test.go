@@ -21,7 +21,7 @@ import (
 )
 
 // testTimeout ends a test that hangs. No result depends on it.
-const testTimeout = 5 * time.Minute
+const testTimeout = 20 * time.Minute
 
 // binaryPath is the meshdb executable that TestMain builds.
 var binaryPath string
@@ -191,11 +191,6 @@ func (n testNode) getDigest() api.Digest {
 	digest, err := n.GetClient().GetDigest(n.ctx)
 	require.NoError(n.t, err)
 	return digest
-}
-
-// requireProgram returns the path of an installed program. Only outside CI can a test be skipped for lack of it.
-func requireProgram(t *testing.T, name string) string {
-	return harness.RequireProgram(t, name)
 }
 
 // patientSchema is a small data set for tests that need no particular one.

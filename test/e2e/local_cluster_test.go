@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/cluster"
+	"meshdb/test/harness"
 )
 
 func TestDemoChecksItselfAndCleansUp(t *testing.T) {
@@ -51,7 +52,7 @@ func runMariaDB(nodes *testCluster, target clusterEndpoint, statement string) (s
 	require.NoError(nodes.t, err)
 	token, err := os.ReadFile(target.TokenPath)
 	require.NoError(nodes.t, err)
-	output, err := exec.CommandContext(nodes.ctx, requireProgram(nodes.t, "mariadb"), "--no-defaults", "--batch", "--skip-column-names",
+	output, err := exec.CommandContext(nodes.ctx, harness.RequireProgram(nodes.t, "mariadb"), "--no-defaults", "--batch", "--skip-column-names",
 		"--host", host, "--port", port, "--user", "root", "--password="+string(token), "--execute", statement, "main").CombinedOutput()
 	if err != nil {
 		return "", errors.New(string(output))
@@ -60,7 +61,7 @@ func runMariaDB(nodes *testCluster, target clusterEndpoint, statement string) (s
 }
 
 func TestMariaDBClientAgainstClusterCommand(t *testing.T) {
-	requireProgram(t, "mariadb")
+	harness.RequireProgram(t, "mariadb")
 	if runtime.GOOS == "windows" {
 		t.Skip("Windows cannot send an interrupt to a child")
 	}

@@ -11,14 +11,10 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
-	"errors"
-	"fmt"
-	"io/fs"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"sync"
 	"testing"
 	"time"
 
@@ -26,37 +22,6 @@ import (
 
 	"meshdb/internal/cluster"
 )
-
-// RunWithBinary builds meshdb, stores its path in binaryPath and runs the tests. It is the body of a TestMain.
-func RunWithBinary(m *testing.M, binaryPath *string) {
-	directory, err := os.MkdirTemp("", "meshdb-test-")
-	if err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(directory)
-	*binaryPath = filepath.Join(directory, "meshdb.exe") // Windows needs the extension, and others ignore it
-	build := exec.Command("go", "build", "-tags", "gms_pure_go", "-o", *binaryPath, "meshdb/cmd/meshdb")
-	if output, err := build.CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("build meshdb: %v\n%s", err, output))
-	}
-	m.Run()
-}
-
-// registerSources lists the binary's source directories, because go test's cache knows only the packages that a
-// test imports and the files that it opens. It records nothing before m.Run, so TestMain cannot do this.
-var registerSources = sync.OnceValue(func() error {
-	const moduleRoot = "../.." // every test package is a directory of test/
-	var errs []error
-	for _, name := range []string{"go.mod", "cmd", "internal"} {
-		errs = append(errs, filepath.WalkDir(filepath.Join(moduleRoot, name), func(_ string, entry fs.DirEntry, err error) error {
-			if err == nil && entry.Name() == "node_modules" {
-				return fs.SkipDir
-			}
-			return err
-		}))
-	}
-	return errors.Join(errs...)
-})
 
 // NewCluster returns an empty cluster and a context that ends after timeout. When the test ends the nodes
 // are killed and, if it failed, their logs are printed.
