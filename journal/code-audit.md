@@ -1,0 +1,99 @@
+# Code audit: libraries, credentials and caveats
+
+A reading of `store`, `merge`, `changeset`, `conflict`, `branch`, `replication`, `peer`, `node`, `server`, `api` and the revert in
+`history`, by somebody who had written none of them, and of the caveats in the manual. Of the libraries, Pebble's checkpoint,
+manual compaction and fatal errors, and go-mysql-server's grant tables and string functions, were read in their source. Nothing
+was run on Windows or macOS. Each fault below has a test that failed before its fix; the erasure is a new feature.
+
+## Faults against Pebble
+
+**A fatal storage error did not end the process.** Pebble requires that `Fatalf` never returns, and ours panicked. But the SQL
+session and `net/http` recover panics. After a failed fsync, a small commit kept the write lock for good, on a node that still
+answered its health check. A merge job released the lock in a deferred call, so the next commit could publish half an
+ingestion. The old test required a panic, which was the wrong property. The panic now starts on a goroutine of its own, and the
+test runs a child process that recovers as the servers do.
+
+**Cancelling `gc` could end the process.** I had read `compactRange` and judged it sound; an unrelated test run then died with
+"did not find manual compaction". Pebble 2.1.7 caches the compaction that waits for the scheduler. When `Compact`'s context
+ends, or one part of a parallel `Compact` fails, it withdraws the request but keeps that cache, and panics when it schedules it.
+Our scheduler makes every compaction wait, for up to 5 s during a merge, so Ctrl-C or a full disk could hit the window. No
+public call clears the cache. A manual compaction is now one part, and continues when its caller leaves. It is cancelled only
+when the store closes, after the scheduler has stopped.
+
+## Faults in credentials
+
+**A revoked administrator could add members for good.** A certificate from a revoked issuer was valid if its enrolment was a
+known commit. But any member enrols, and a laptop can be three weeks behind. Whoever held the key could enrol a new
+administrator through it, and the commit then made that valid everywhere. A revocation now lists the keys that it keeps. The
+cost: an honest node whose enrolment had not reached the revoker must be invited again, with its data intact.
+
+**Any member could revoke any other.** Revocations and enrolments were unsigned settings, so the check for an administrator
+ran only on the writer. One commit could revoke every administrator, after which nobody could invite. A revoked node could
+also overwrite its own revocation, whose key it knew. Revocations now carry an administrator's signature, part of which is
+their key, and an enrolment is the signed chain itself. Each is verified once per process.
+
+**A `GRANT` undid a concurrent `DROP USER`, `REVOKE` or new password.** The manual said that the later change replaces the
+whole account, and also told people to change passwords after losing a laptop. The password and each grant are now separate
+settings. The next account statement removes the grants of a dropped account, so a namesake does not inherit them.
+
+**A node's own bundle confirmed its commits.** Trying a bundle out on its writer made `status` report nothing at risk, and let
+`gc` prune commits that no other node held.
+
+## Faults in merging and serving
+
+| Fault | Cause | Fix |
+|---|---|---|
+| The versions of `mesh:group` columns doubled with each delete and restore: 17 after four rounds. | Equal values must stay distinct within a group, so the fix for other columns skipped them. | A pending write is dropped if it equals a higher one in all of the group's columns. A seeded test bounds the growth. |
+| A restored server that dials nobody answered SQL from its old disk at once. | The start-up guard waited only for its own dials. | A node that has ever had a lasting inbound link waits for one, within the same 2 s. |
+| One commit with a clock at the limit made every later commit invalid, on every node. | The limit was a constant. | It grows by 65,536 with each commit in the set. A valid set thus always has room for one more, and an honest commit is valid wherever its parents are. Saturating instead would have reordered schema changes. |
+| A cancelled resolution ran through its cascades, and a cancelled small commit still committed. | The context was checked once per conflict, and never on the grouped path. | It is checked for each row, and before a commit starts. |
+| `LEFT`, `RIGHT`, `SUBSTRING`, `TRIM`, `INSTR`, `REVERSE`, `HEX` and `CRC32` failed on JSON. | go-mysql-server switches on the Go type, or gives the result the argument's type. | The planner converts the argument to text. `LIKE`, `CONCAT` and 25 other forms were already right. |
+
+### An edit that races with a large revert
+
+Above 4,096 deletions, a local edit was acknowledged and then hidden by a revert that named it as a parent. Locking every
+deleted row makes the revert lose instead, but under load it would lose every attempt. An exclusive transaction stalls all
+writers for about a second. So a retry reserves the rows of the attempt before it: edits of those rows get error 1213, which
+the server retries for an autocommit statement, and other writers do not wait.
+
+Reverting a 100,000-row insert among 3,000,000 rows, `GOMAXPROCS=4`, each figure the mean of three. The two builds ran side by
+side, at a load average of 60 to 95 on 32 cores.
+
+| Locks | Without them, ms | With them, ms |
+|---|---|---|
+| Read again at commit, and validated on one core | 833, 784, 866 | 1,044, 903, 1,033 |
+| Fingerprints taken from the plan, and validated in parallel | 790, 647, 658 | 784, 842, 695 |
+
+### Dropped data
+
+A drop keeps its rows so that any node can undo it. Once the drop was pruned nothing could reach them, and every new laptop
+got a copy. Collection cannot remove them: a node that still retains the drop could revert it, and two nodes would then show
+different tables. Deleting the rows in the drop's own commit would limit `DROP TABLE` to the size of a transaction, and make
+`restore` of a schema conflict depend on tombstones. `mesh_erase_dropped` is instead an ordinary commit that supersedes the
+values, after which the ordinary collection removes them.
+
+## Judged sound
+
+- Readers see only views published after the fsync, and a checkpoint is taken under the write lock. I expected it to miss
+  tables that an ingestion had queued as a memtable; this version of Pebble links them.
+- The unsynced batch after an ingestion is covered by its redo record. Cursors keep an iterator's first error until they close.
+- The signed texts of TLS, certificates, revocations and bundles have distinct prefixes. Certificates and revocations name the
+  cluster's root, and each bundle record is verified before use. TLS resumption is off, so every connection is judged anew.
+- Every API route has an authorizer, and the token is checked before routing, in constant time.
+- The data directory and a backup have mode 0700, which covers Pebble's wider modes inside.
+- Queues, requests, exports and buffers in replication are bounded, and views are released when a link or the network closes.
+
+## Left as it is
+
+- **Downtime does not count toward retention.** The only local evidence of downtime is the wall clock, and with a dead battery
+  or a correction it jumps by years. Any credit therefore expires history early on some machine, and that cannot be undone. A
+  peer's age is no bound on when a commit arrived here. Keeping history longer loses nothing.
+- **A member with modified code is still trusted with the data.** It can write any row or account, delete a membership
+  setting that it has seen, or advertise a wrong address for another member. Excluding that needs signed commits and a rule
+  for who may write each setting.
+- **A stolen administrator can revoke the others** until its own revocation has spread. Voiding its revocations would let two
+  administrators void each other's, and revocation would no longer be monotonic.
+- **An invitation is a bearer secret until it expires.** Redeemed twice through members that are apart, the later enrolment wins.
+- **A new password that is concurrent with `DROP USER` and later on the clock** keeps the account, without its old privileges.
+- **`mesh_revert` and the resolutions name rows** that the caller may lack `SELECT` on. They need a grant of their own for that reason.
+- **JSON comparisons above 2^53** are rounded inside go-mysql-server; see [json-integers.md](json-integers.md).
