@@ -67,12 +67,22 @@ var conformanceSkips = map[string][]string{
 	"a cascade recomputes generated columns, so their inputs can have referential actions": {
 		"stored generated column foreign keys",
 	},
+	"SUM of integers is a DECIMAL, as in MySQL": {
+		"create table columns from aggregate functions",
+		"create table with select preserves default",
+	},
 	"a TIME without a precision has no fraction": {
 		"UNIX_TIMESTAMP function preserves trailing 0s",
 	},
 	"a SET is stored by its labels, so the empty label is the empty set": {
 		"set with empty string",
 	},
+}
+
+// differentErrorNumbers gives meshdb's error number for the statements where it is not go-mysql-server's.
+var differentErrorNumbers = map[string]int{
+	"select x from xy, uv join ab on x = a and u = -1;": 1146,
+	"alter table t modify column i2 int unsigned":       1265,
 }
 
 func skipIfListed(t *testing.T, name string) {

@@ -1,14 +1,17 @@
 package sqlengine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/enginetest"
 	"github.com/dolthub/go-mysql-server/enginetest/queries"
 	"github.com/dolthub/go-mysql-server/enginetest/scriptgen/setup"
@@ -21,7 +24,7 @@ import (
 )
 
 // This file runs go-mysql-server's own test data through Session.runStatement. Its harness is not used,
-// because that commits by itself and expects its own error types; here an expected error must be an error.
+// because that commits by itself and expects its own error types; here errors are compared by number.
 
 type setupData = [][]setup.SetupScript
 
@@ -179,8 +182,7 @@ func (s testSession) checkAssertion(t *testing.T, assertion queries.ScriptTestAs
 		return err
 	})
 	if assertion.ExpectedErr != nil || assertion.ExpectedErrStr != "" {
-		require.Error(t, err, assertion.Query)
-		require.NotContains(t, err.Error(), "internal error", assertion.Query)
+		checkError(t, assertion, err)
 		return
 	}
 	if refusal, ok := errors.AsType[*mysql.SQLError](err); ok && refusal.Num == mysql.ERNotSupportedYet {
@@ -188,7 +190,36 @@ func (s testSession) checkAssertion(t *testing.T, assertion queries.ScriptTestAs
 	}
 	require.NoError(t, err, assertion.Query)
 	if assertion.Expected != nil && !assertion.SkipResultsCheck {
+		convertExactTotals(assertion.Expected, rows)
 		enginetest.CheckResults(sql.NewEmptyContext(), t, nil, removeEmptyOk(assertion.Expected), nil, columns, removeEmptyOk(rows), assertion.Query, nil)
+	}
+}
+
+// checkError requires the MySQL error number of the expected error, if go-mysql-server gives that one.
+func checkError(t *testing.T, assertion queries.ScriptTestAssertion, err error) {
+	actual, ok := errors.AsType[*mysql.SQLError](err)
+	require.True(t, ok, "%s: expected an error, got %v", assertion.Query, err)
+	require.NotContains(t, actual.Message, "internal error", assertion.Query)
+	require.True(t, actual.Num != mysql.ERParseError || assertion.ExpectedErr == nil || assertion.ExpectedErr == sql.ErrSyntaxError, "%s: %v", assertion.Query, err)
+	if assertion.ExpectedErr == nil || actual.Num == mysql.ERNotSupportedYet {
+		return
+	}
+	if expected, _ := errors.AsType[*mysql.SQLError](convertError(assertion.ExpectedErr.New())); expected.Num != mysql.ERUnknownError {
+		require.Equal(t, cmp.Or(differentErrorNumbers[assertion.Query], expected.Num), actual.Num, "%s: %v", assertion.Query, err)
+	}
+}
+
+// convertExactTotals converts a DECIMAL to the float64 that go-mysql-server expects of a SUM.
+func convertExactTotals(expected, actual []sql.Row) {
+	for _, row := range actual {
+		for column, cell := range row {
+			expectsFloat := func(other sql.Row) bool {
+				return column < len(other) && reflect.ValueOf(other[column]).CanFloat()
+			}
+			if total, isDecimal := cell.(*apd.Decimal); isDecimal && slices.ContainsFunc(expected, expectsFloat) {
+				row[column], _ = total.Float64()
+			}
+		}
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -60,9 +59,6 @@ func (r resultSet) sendFullBatches(ctx *sql.Context, send func(*sqltypes.Result)
 		}
 		values := make([]sqltypes.Value, len(r.columns))
 		for i, column := range r.columns {
-			if _, isDecimal := row[i].(*apd.Decimal); isDecimal && isFirstBatch && batch.Fields[i].Type == sqltypes.Float64 {
-				declareDecimal(batch, i)
-			}
 			if duration, ok := row[i].(types.Timespan); ok && isFirstBatch && types.IsTimespan(column.Type) && duration.AsTimeDuration()%time.Second != 0 {
 				batch.Fields[i].Decimals = maxTimePrecision
 			}
@@ -86,17 +82,6 @@ func (r resultSet) sendFullBatches(ctx *sql.Context, send func(*sqltypes.Result)
 	}
 }
 
-// declareDecimal makes a DOUBLE column of an unsent batch a DECIMAL, as an exact SUM or AVG is in MySQL. A
-// client would round it otherwise.
-func declareDecimal(batch *sqltypes.Result, column int) {
-	batch.Fields[column].Type = sqltypes.Decimal
-	for _, values := range batch.Rows {
-		if !values[column].IsNull() {
-			values[column] = sqltypes.MakeTrusted(sqltypes.Decimal, values[column].Raw())
-		}
-	}
-}
-
 const maxTimePrecision = 6
 
 // declareTimeFractions is for a result with more batches, in which a computed TIME can still have a fraction.
@@ -112,18 +97,11 @@ func declareTimeFractions(batch *sqltypes.Result, columns sql.Schema) {
 // MySQL writes a DOUBLE without an exponent if its magnitude is in this range.
 const minPlainDouble, maxPlainDouble = 1e-15, 1e15
 
-// formatValue returns MySQL's text of a value that is not NULL. go-mysql-server gives SUM the type DOUBLE,
-// and would write 3000000 as 3e+06, which clients cannot read as an integer, and round a DECIMAL total.
+// formatValue returns MySQL's text of a value that is not NULL. go-mysql-server would write the DOUBLE 3000000
+// as 3e+06, which clients cannot read as an integer.
 func formatValue(ctx *sql.Context, columnType sql.Type, sqlValue any) (sqltypes.Value, error) {
-	if columnType.Type() == sqltypes.Float64 {
-		switch number := sqlValue.(type) {
-		case *apd.Decimal:
-			return sqltypes.MakeTrusted(sqltypes.Float64, number.Append(nil, 'f')), nil
-		case float64:
-			if magnitude := math.Abs(number); magnitude >= minPlainDouble && magnitude < maxPlainDouble {
-				return sqltypes.MakeTrusted(sqltypes.Float64, strconv.AppendFloat(nil, number, 'f', -1, 64)), nil
-			}
-		}
+	if number, ok := sqlValue.(float64); ok && columnType.Type() == sqltypes.Float64 && math.Abs(number) >= minPlainDouble && math.Abs(number) < maxPlainDouble {
+		return sqltypes.MakeTrusted(sqltypes.Float64, strconv.AppendFloat(nil, number, 'f', -1, 64)), nil
 	}
 	if types.IsTimespan(columnType) { // computed, so of unknown precision
 		columnType = value.TimeType{}

@@ -3,16 +3,10 @@ package operator
 import (
 	"strings"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
-	"github.com/dolthub/go-mysql-server/sql/transform"
-	"github.com/dolthub/go-mysql-server/sql/types"
 )
-
-// maxExactFloatBits is the size of the largest integers that a float64 holds exactly.
-const maxExactFloatBits = 53
 
 // newBuffer returns the state of an aggregate for one group. Any other expression takes the first row's value.
 func newBuffer(ctx *sql.Context, selected sql.Expression) (sql.AggregationBuffer, error) {
@@ -25,11 +19,6 @@ func newBuffer(ctx *sql.Context, selected sql.Expression) (sql.AggregationBuffer
 		if strings.HasPrefix(selected.String(), "group_concat(distinct ") { // the flag is not exported
 			buffer, err := selected.NewBuffer(ctx)
 			return &distinctInput{buffer, distinctCount{newExpressionEncoder(ctx, selected.OutputExpressions()), map[string]bool{}}}, err
-		}
-	case *aggregation.Sum:
-		if types.IsInteger(selected.Child.Type(ctx)) {
-			operand, err := transform.Clone(ctx, selected.Child) // DISTINCT keeps its state in the operand
-			return &integerSum{operand: operand}, err
 		}
 	case *aggregation.Min:
 		if enumType, isEnum := selected.Child.Type(ctx).(sql.EnumType); isEnum {
@@ -83,42 +72,6 @@ func (d *distinctInput) Update(ctx *sql.Context, row sql.Row) error {
 	}
 	return d.AggregationBuffer.Update(ctx, row)
 }
-
-// integerSum is SUM of integers. Its value is a float64, as the plan declares, unless that would round it.
-type integerSum struct {
-	operand  sql.Expression
-	total    apd.BigInt
-	hasValue bool
-}
-
-func (s *integerSum) Update(ctx *sql.Context, row sql.Row) error {
-	value, err := s.operand.Eval(ctx, row)
-	if err != nil || value == nil {
-		return err
-	}
-	var term apd.BigInt
-	if unsigned, isUnsigned := value.(uint64); isUnsigned {
-		term.SetUint64(unsigned)
-	} else if value, _, err = types.Int64.Convert(ctx, value); err == nil {
-		term.SetInt64(value.(int64))
-	}
-	s.total.Add(&s.total, &term)
-	s.hasValue = true
-	return err
-}
-
-func (s *integerSum) Eval(*sql.Context) (any, error) {
-	switch {
-	case !s.hasValue:
-		return nil, nil
-	case s.total.BitLen() <= maxExactFloatBits:
-		return float64(s.total.Int64()), nil
-	default:
-		return apd.NewWithBigInt(&s.total, 0), nil
-	}
-}
-
-func (s *integerSum) Dispose(ctx *sql.Context) { expression.Dispose(ctx, s.operand) }
 
 // enumExtremum is MIN or MAX of an ENUM, which MySQL orders by text here, unlike in ORDER BY.
 type enumExtremum struct {

@@ -87,9 +87,8 @@ func alignSetColumns(ctx *sql.Context, operation *plan.SetOp) (sql.Node, transfo
 		common, current := getCommonType(leftType, rightType), sides[0][column].Type(ctx)
 		isText := types.IsTextOnly(current) && common != nil && (!types.IsTextOnly(common) || backend.IsCollated(common))
 		isOverflow := current.Equals(types.Int64) && common != nil && (leftType.Equals(types.Uint64) || rightType.Equals(types.Uint64))
-		if common != nil && (types.IsDecimal(leftType) || types.IsDecimal(rightType)) {
-			common = types.InternalDecimalType // even beside a DOUBLE, which is also the type of an exact SUM
-		} else if !isText && !isOverflow {
+		isDecimal := common != nil && (types.IsDecimal(leftType) || types.IsDecimal(rightType))
+		if !isText && !isOverflow && !isDecimal {
 			continue
 		}
 		for side, operand := range operands {

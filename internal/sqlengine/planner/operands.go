@@ -18,16 +18,11 @@ import (
 
 // alignOperands gives the operands of each comparison one type, before any index is chosen. Filters, index
 // ranges and joins each convert mixed operands in their own way, and most of those round or overflow.
-func alignOperands(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+func alignOperands(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
 	if plan.IsDDLNode(root) { // its expressions are stored as text
 		return root, transform.SameTree, nil
 	}
-	aligned, alignedIdentity, err := aligner{}.alignNodes(ctx, root)
-	if err != nil || !scope.IsEmpty() {
-		return aligned, alignedIdentity, err
-	}
-	declared, identity, err := declareExactSums(ctx, aligned)
-	return declared, identity && alignedIdentity, err
+	return aligner{}.alignNodes(ctx, root)
 }
 
 // aligner holds the columns of derived tables whose types alignSetColumns has changed.

@@ -1,0 +1,104 @@
+package operator
+
+import (
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// averageExtraScale is the number of fractional digits that AVG adds to those of a DECIMAL.
+const averageExtraScale = 4
+
+// NewSum returns SUM(operand), which is a DECIMAL if operand is an integer or a DECIMAL.
+func NewSum(ctx *sql.Context, operand sql.Expression) sql.Expression {
+	if operandType := operand.Type(ctx); types.IsInteger(operandType) || types.IsDecimal(operandType) {
+		return &exactTotal{aggregation.NewSum(operand), 0}
+	}
+	return aggregation.NewSum(operand)
+}
+
+// NewAverage returns AVG(operand), which is a DECIMAL if operand is.
+func NewAverage(ctx *sql.Context, operand sql.Expression) sql.Expression {
+	if types.IsDecimal(operand.Type(ctx)) {
+		return &exactTotal{aggregation.NewAvg(operand), averageExtraScale}
+	}
+	return aggregation.NewAvg(operand)
+}
+
+type aggregateFunction interface {
+	sql.Aggregation
+	sql.FunctionExpression
+}
+
+// exactTotal gives SUM or AVG the type DECIMAL. go-mysql-server's is DOUBLE, to which each expression that uses
+// the result would round it.
+type exactTotal struct {
+	aggregateFunction
+	extraScale uint8
+}
+
+func (t *exactTotal) IsNullable(*sql.Context) bool { return true }
+
+func (t *exactTotal) Type(ctx *sql.Context) sql.Type {
+	scale := t.extraScale
+	if operandType, ok := t.Children()[0].Type(ctx).(sql.DecimalType); ok {
+		scale += operandType.Scale()
+	}
+	return types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, min(scale, types.DecimalTypeMaxScale))
+}
+
+func (t *exactTotal) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	replaced, err := t.aggregateFunction.WithChildren(ctx, children...)
+	if err != nil {
+		return nil, err
+	}
+	return &exactTotal{replaced.(aggregateFunction), t.extraScale}, nil
+}
+
+func (t *exactTotal) WithId(id sql.ColumnId) sql.IdExpression {
+	return &exactTotal{t.aggregateFunction.WithId(id).(aggregateFunction), t.extraScale}
+}
+
+func (t *exactTotal) WithWindow(ctx *sql.Context, window *sql.WindowDefinition) sql.WindowAdaptableExpression {
+	return &exactTotal{t.aggregateFunction.WithWindow(ctx, window).(aggregateFunction), t.extraScale}
+}
+
+func (t *exactTotal) NewBuffer(ctx *sql.Context) (sql.AggregationBuffer, error) {
+	if _, isSum := t.aggregateFunction.(*aggregation.Sum); !isSum {
+		return t.aggregateFunction.NewBuffer(ctx)
+	}
+	operand, err := transform.Clone(ctx, t.Children()[0]) // DISTINCT keeps its state in the operand
+	return &decimalSum{operand: operand}, err
+}
+
+// decimalSum adds without rounding.
+type decimalSum struct {
+	operand  sql.Expression
+	total    apd.Decimal
+	hasValue bool
+}
+
+func (s *decimalSum) Update(ctx *sql.Context, row sql.Row) error {
+	value, err := s.operand.Eval(ctx, row)
+	if err != nil || value == nil {
+		return err
+	}
+	term, err := types.InternalDecimalType.ConvertToDecimal(value)
+	if err == nil {
+		_, err = apd.BaseContext.Add(&s.total, &s.total, term)
+	}
+	s.hasValue = true
+	return err
+}
+
+func (s *decimalSum) Eval(*sql.Context) (any, error) {
+	if !s.hasValue {
+		return nil, nil
+	}
+	return new(apd.Decimal).Set(&s.total), nil
+}
+
+func (s *decimalSum) Dispose(ctx *sql.Context) { expression.Dispose(ctx, s.operand) }
