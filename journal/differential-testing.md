@@ -7,7 +7,7 @@ quietly wrong is worse than one that fails, so the answers had to be checked aga
 
 ## Method
 
-`test/mysql` generates rows, queries and writes from a seed, over five tables with 14 column types. The value sets are tiny
+`test/mysql` generates rows, queries and writes from a seed, over five tables with 15 column types. The value sets are tiny
 (about eight values a type), so that joins match, keys collide and collations matter. A quarter of the statements are prepared.
 Failures are not shrunk: the test prints the shortest of each form, which at thousands of statements is nearly minimal already.
 
@@ -33,6 +33,20 @@ from the conflicts themselves.
 | `SUM` of integers | Rounded above 2^53, and typed `DOUBLE`, which Go cannot scan into an integer from 1,000,000 up | Exact, and typed `DECIMAL` |
 | `REPLACE`, upsert of 'a' to 'A', `DELETE ... JOIN` | Wrong row counts; a joined row was processed once for each match | The backend counts; the input is made distinct |
 
+A second round ran 214,500 statements (seeds 1000 to 1149) and added derived tables and scalar expressions. Reading the rules
+around each failure found as much as the generator did, which never has an empty table.
+
+| Form | Wrong result | Fix |
+|---|---|---|
+| `SELECT MAX(id)` of an empty table | No row instead of NULL, so `COALESCE(MAX(id), 0) + 1` returned nothing | The aggregate stays, above a scan of one row |
+| `ORDER BY` in a self-join | The index of the other occurrence gave the order | The sort is kept |
+| `DOUBLE IN (SELECT integer)` inside `EXISTS` | Rounded; the first fix ran before `EXISTS` was unnested | It runs after |
+| `GREATEST(-0.5, 0)` | -0.5 | Own comparison |
+| `CASE fee WHEN 1.499`, `NULLIF`, `(id, fee) > (1, 1.499)` | Rounded | Expanded into aligned comparisons |
+| `GROUP_CONCAT(DISTINCT)` | Collation ignored | Its input is made distinct |
+
+After these fixes, seeds 2000 to 2119 ran 200,400 statements without a difference.
+
 Real clients found three more. `mariadb-dump` exited with status 2 and no message at the first trigger, because
 `SHOW CREATE TRIGGER` named the server's collation as the database's. MariaDB dumps `YEAR` as `year(4)`, which did not parse.
 And `REPEAT('x', 1e10)` had no bound.
@@ -57,7 +71,7 @@ and with materialization off, and its writes on tables with only the indexes tha
 
 | Form | Reason |
 |---|---|
-| `BIGINT` against text or `DOUBLE` | MySQL compares as `DOUBLE`, MariaDB as `DECIMAL` |
+| `BIGINT` against text, `DOUBLE` or a NULL bound of `BETWEEN` | The servers differ in which of these they compare as `DOUBLE` |
 | `ORDER BY` an `ENUM` from a set operation | Text in MySQL, position in MariaDB |
 | A `RANGE` offset on an unsigned key | MariaDB fails below zero |
 | Which error a write reports when it breaks several constraints | Undefined; the single-cause codes are in the dump tests |

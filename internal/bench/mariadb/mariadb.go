@@ -68,7 +68,11 @@ func (s *Server) createDirectory(ctx context.Context, directory string, flags []
 	if err != nil {
 		return nil, err
 	}
-	arguments := append([]string{"--no-defaults", "--user=" + account.Username, "--datadir=" + directory}, flags...)
+	if err := os.Mkdir(directory, 0o700); err != nil {
+		return nil, err
+	}
+	// A starting server deletes the temporary tables in its tmpdir, those of other servers included.
+	arguments := append([]string{"--no-defaults", "--user=" + account.Username, "--datadir=" + directory, "--tmpdir=" + directory}, flags...)
 	if output, err := exec.CommandContext(ctx, "mariadb-install-db", append(arguments, "--skip-test-db")...).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("mariadb-install-db: %w: %s", err, output)
 	}
