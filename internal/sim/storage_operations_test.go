@@ -196,7 +196,7 @@ func (f *storageFixture) appendLargeLogEntry() {
 
 // sealLog commits afterwards, because sealing does not sync its writes.
 func (f *storageFixture) sealLog() error {
-	if err := errors.Join(f.server.SealLog(context.Background()), f.insertPatients(100, 1)); err != nil {
+	if err := errors.Join(f.server.SealLog(context.Background(), 0), f.insertPatients(100, 1)); err != nil {
 		return err
 	}
 	isShared, err := f.hasSharedLogEntry()

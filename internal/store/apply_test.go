@@ -149,7 +149,7 @@ func TestSealedLogServesAnyRange(t *testing.T) {
 			laptop.Pull(clinic)
 		}
 	}
-	require.NoError(t, clinic.SealLog(context.Background()))
+	require.NoError(t, clinic.SealLog(context.Background(), 0))
 	require.LessOrEqual(t, len(clinic.ReadMissing(nil)), 3)
 
 	view := clinic.AcquireView()
@@ -163,6 +163,34 @@ func TestSealedLogServesAnyRange(t *testing.T) {
 	_, err = view.GetCommit(causal.Dot{Epoch: dots[0].Epoch, Sequence: 999})
 	require.ErrorIs(t, err, store.ErrCommitNotFound)
 	storetest.Sync(clinic, laptop)
+}
+
+func TestSealLogLeavesNewestCommitsUncombined(t *testing.T) {
+	clinic, _ := newClinicAndLaptop(t)
+	const rowsPerCommit = 400
+	var dots []causal.Dot
+	for first := 10; first < 10+2*commit.SegmentOperationCount; first += rowsPerCommit {
+		dots = append(dots, clinic.Write(func(w *storetest.Writer) {
+			for id := first; id < first+rowsPerCommit; id++ {
+				w.Insert("patients", id, nil, "row")
+			}
+		}))
+	}
+	require.NoError(t, clinic.SealLog(t.Context(), 3*rowsPerCommit))
+
+	view := clinic.AcquireView()
+	defer view.Release()
+	countBlockCommits := func(dot causal.Dot) int {
+		block, err := view.FindLogBlock(dot)
+		require.NoError(t, err)
+		headers, err := block.GetHeaders()
+		require.NoError(t, err)
+		return len(headers)
+	}
+	require.Greater(t, countBlockCommits(dots[0]), 1)
+	for _, dot := range dots[len(dots)-3:] {
+		require.Equal(t, 1, countBlockCommits(dot))
+	}
 }
 
 func TestSettingsConvergeOnLastWriter(t *testing.T) {

@@ -163,7 +163,7 @@ func TestCollectionKeepsUnconfirmedCommitsAndTheirHistory(t *testing.T) {
 	deletePatients(clinic, 0, 1)
 	confirmAll(t, clinic)
 	unconfirmed := deletePatients(clinic, 1, 2)
-	require.NoError(t, clinic.SealLog(context.Background()))
+	require.NoError(t, clinic.SealLog(context.Background(), 0))
 	clinic.Restart()
 
 	require.Equal(t, store.CollectionResult{TombstonesCollected: 3, CommitsPruned: 3}, clinic.CollectAll())

@@ -12,6 +12,11 @@ import (
 	"meshdb/internal/concurrent"
 )
 
+// unsealedTailWeight is how much of the log's end stays in small entries: over half a second at 12,000 edits
+// a second. Connected peers are about to request those commits, and each would make this node decode a whole
+// segment for a few of them.
+const unsealedTailWeight = commit.SegmentOperationCount / 2
+
 // logSealer combines consecutive small log entries into full segments in the background. A returning
 // peer then gets stored bytes, and its server encodes nothing on the critical path.
 type logSealer struct {
@@ -32,7 +37,7 @@ func (l *logSealer) notify(entries []logEntry) {
 
 func (s *Store) runSealer(ctx context.Context) {
 	for {
-		if err := s.SealLog(ctx); err != nil && ctx.Err() == nil {
+		if err := s.SealLog(ctx, unsealedTailWeight); err != nil && ctx.Err() == nil {
 			s.options.Logger.Error("combining log entries failed", "error", err)
 		}
 		select {
@@ -43,9 +48,9 @@ func (s *Store) runSealer(ctx context.Context) {
 	}
 }
 
-// SealLog combines the small log entries that fill a segment or precede a large entry. It changes no
-// commit. The store calls it by itself unless Options.DisableBackgroundWork is set.
-func (s *Store) SealLog(ctx context.Context) error {
+// SealLog combines the small log entries that fill a segment or precede a large entry, except the newest
+// tailWeight operations. It changes no commit. The store calls it unless Options.DisableBackgroundWork is set.
+func (s *Store) SealLog(ctx context.Context, tailWeight int) error {
 	s.sealer.mutex.Lock()
 	defer s.sealer.mutex.Unlock()
 	s.sealer.pendingWeight.Store(0)
@@ -63,6 +68,9 @@ func (s *Store) SealLog(ctx context.Context) error {
 	}
 	if first == nil {
 		first = encodeNumbers(0)
+	}
+	if end, err = findTailStart(snapshot, end, tailWeight); err != nil {
+		return err
 	}
 	var positions []uint64
 	weight, hasCombined := 0, false
@@ -89,6 +97,21 @@ func (s *Store) SealLog(ctx context.Context) error {
 		return err
 	}
 	return s.refreshView(ctx)
+}
+
+// findTailStart returns the position of the first of the small entries before end that reach tailWeight.
+func findTailStart(reader pebble.Reader, end uint64, tailWeight int) (start uint64, err error) {
+	entries := newPebbleCursor(reader, logSpace)
+	defer closeCursor(entries, &err)
+	start, weight := end, 0
+	for valid := entries.seekBelow(encodeNumbers(end)); valid && weight < tailWeight; valid = entries.previous() {
+		stored, err := decodeLogEntry(entries.getValue())
+		if err != nil || !stored.isSmall() {
+			return start, err
+		}
+		start, weight = binary.BigEndian.Uint64(entries.getKey()), weight+stored.weight
+	}
+	return start, nil
 }
 
 // combineEntries replaces the entries at positions with one at the last of them, so that no commit

@@ -47,7 +47,7 @@ func prepareRetentionStores(b *testing.B) string {
 	}
 	laptop.PullSnapshot(server)
 	save := func(node *storetest.Node, name string) {
-		require.NoError(b, node.SealLog(context.Background()))
+		require.NoError(b, node.SealLog(context.Background(), 0))
 		require.NoError(b, node.Backup(context.Background(), name))
 		_, err := vfs.Clone(node.Disk, vfs.Default, name, filepath.Join(directory, name))
 		require.NoError(b, err)

@@ -214,9 +214,9 @@ func TestSealingTheLogDoesNotUseTheReserve(t *testing.T) {
 	clinic.ChangeSchema("CREATE TABLE scans (id INT PRIMARY KEY, image LONGBLOB)")
 	clinic.Write(func(w *storetest.Writer) { w.Insert("scans", 1, make([]byte, 5<<20)) })
 	disk.foreignBytes.Store(smallDiskBytes)
-	require.ErrorIs(t, clinic.SealLog(context.Background()), store.ErrDiskFull)
+	require.ErrorIs(t, clinic.SealLog(context.Background(), 0), store.ErrDiskFull)
 	disk.foreignBytes.Store(0)
-	require.NoError(t, clinic.SealLog(context.Background()))
+	require.NoError(t, clinic.SealLog(context.Background(), 0))
 }
 
 func TestLogWaitsForRoomInsteadOfFailing(t *testing.T) {

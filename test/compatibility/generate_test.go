@@ -118,7 +118,7 @@ func generateDirectories(t *testing.T, fixtures string) {
 	}
 	clinic.execute(samplesScript + "INSERT INTO readings VALUES " + strings.Join(readings, ", "))
 	clinic.execute(strings.Repeat("UPDATE counters SET total = total + 1;", 40))
-	require.NoError(t, clinic.Store.SealLog(t.Context()))
+	require.NoError(t, clinic.Store.SealLog(t.Context(), 0))
 	clinic.execute(finalScript)
 	for _, member := range []*testNode{tablet, laptop, clinic} {
 		require.NoError(t, member.closeOnce())
