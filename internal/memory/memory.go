@@ -63,6 +63,7 @@ func ReleaseWhenIdle(ctx context.Context, dropCaches func()) {
 			// The first collection moves pooled buffers to the pools' victim caches, and the second frees them.
 			runtime.GC()
 			debug.FreeOSMemory()
+			trimCHeap()
 			allocatedAtRelease = allocated
 		}
 		allocatedAtTick = allocated
