@@ -19,11 +19,14 @@ type unionIndex struct {
 }
 
 // lookUpDisjunction returns an empty lookup unless each alternative of condition has an equality on an index,
-// and those are not all the same index.
+// and they are not just equalities on one index, which go-mysql-server serves itself.
 func (t *table) lookUpDisjunction(ctx *sql.Context, condition sql.Expression) sql.IndexLookup {
 	var union unionIndex
+	hasOtherConditions := false
 	for _, alternative := range expression.SplitDisjunction(condition) {
-		constants, _ := t.findConstants(ctx, expression.SplitConjunction(ctx, alternative))
+		conditions := expression.SplitConjunction(ctx, alternative)
+		constants, _ := t.findConstants(ctx, conditions)
+		var bestMatchCount int
 		var best sql.IndexLookup
 		var bestRowCount float64
 		for _, listed := range t.indexes {
@@ -33,16 +36,16 @@ func (t *table) lookUpDisjunction(ctx *sql.Context, condition sql.Expression) sq
 			}
 			if lookup, matchCount := index.lookUpConstants(constants); matchCount > 0 {
 				if rowCount := index.EstimateRowCount(ctx, matchCount); best.IsEmpty() || rowCount < bestRowCount {
-					best, bestRowCount = lookup, rowCount
+					best, bestRowCount, bestMatchCount = lookup, rowCount, matchCount
 				}
 			}
 		}
 		if best.IsEmpty() {
 			return best
 		}
-		union.parts = append(union.parts, best)
+		union.parts, hasOtherConditions = append(union.parts, best), hasOtherConditions || bestMatchCount < len(conditions)
 	}
-	if union.Index == nil || !slices.ContainsFunc(union.parts, func(part sql.IndexLookup) bool { return part.Index != union.parts[0].Index }) {
+	if union.Index == nil || !hasOtherConditions && !slices.ContainsFunc(union.parts, func(part sql.IndexLookup) bool { return part.Index != union.parts[0].Index }) {
 		return sql.IndexLookup{}
 	}
 	everyKey := make(sql.MySQLRange, len(union.types))

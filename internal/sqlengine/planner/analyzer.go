@@ -19,7 +19,8 @@ const ruleID analyzer.RuleId = 10_000
 func init() {
 	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, analyzer.Rule{Id: ruleID, Apply: alignOperands})
 	analyzer.OnceAfterAll = append(analyzer.OnceAfterAll, analyzer.Rule{Id: ruleID, Apply: checkAssignmentRanges}, analyzer.Rule{Id: ruleID, Apply: parseJSONExactly})
-	analyzer.OnceAfterAll = slices.Insert(analyzer.OnceAfterAll, 0, analyzer.Rule{Id: ruleID, Apply: indexTriggerLookups}, analyzer.Rule{Id: ruleID, Apply: deleteRowsOnce})
+	analyzer.OnceAfterAll = slices.Insert(analyzer.OnceAfterAll, 0, analyzer.Rule{Id: ruleID, Apply: indexComputedKeys}, analyzer.Rule{Id: ruleID, Apply: deleteRowsOnce})
+	analyzer.OnceAfterAll = slices.Insert(analyzer.OnceAfterAll, 0, analyzer.Rule{Id: ruleID, Apply: extendToLimitedWrite(getDefaultRule("replaceIdxSort").Apply)})
 }
 
 // NewAnalyzer returns the analyzer for the databases of provider.
@@ -37,8 +38,9 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			wrapRule(batch, "validateGroupBy", allowRowIndependent)
 			wrapRule(batch, "simplifyFilters", protectPatterns)
 		case "default-rules":
-			batch.Rules = slices.Concat([]analyzer.Rule{{Id: ruleID, Apply: protectNotIn}}, batch.Rules)
+			batch.Rules = slices.Concat([]analyzer.Rule{{Id: ruleID, Apply: protectNotIn}, {Id: ruleID, Apply: hideSubqueryKeys}}, batch.Rules)
 			wrapRule(batch, "unnestInSubqueries", extendToDelete)
+			batch.Rules = slices.Insert(batch.Rules, findRule(batch.Rules, "unnestInSubqueries"), analyzer.Rule{Id: ruleID, Apply: unnestInsertSource})
 		case "once-after":
 			// The first rule moves the conditions of EXISTS subqueries into this query.
 			batch.Rules = slices.Concat(batch.Rules[:1], []analyzer.Rule{{Id: ruleID, Apply: widenSubqueryTests}}, batch.Rules[1:])
@@ -54,8 +56,17 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 
 func wrapRule(batch *analyzer.Batch, name string, wrap func(analyzer.RuleFunc) analyzer.RuleFunc) {
 	batch.Rules = slices.Clone(batch.Rules) // every analyzer shares the original
-	rule := &batch.Rules[slices.IndexFunc(batch.Rules, func(rule analyzer.Rule) bool { return rule.Id.String() == name })]
+	rule := &batch.Rules[findRule(batch.Rules, name)]
 	rule.Apply = wrap(rule.Apply)
+}
+
+func findRule(rules []analyzer.Rule, name string) (index int) {
+	return slices.IndexFunc(rules, func(rule analyzer.Rule) bool { return rule.Id.String() == name })
+}
+
+func getDefaultRule(name string) analyzer.Rule {
+	rules := slices.Concat(analyzer.DefaultRules, analyzer.OnceAfterDefault)
+	return rules[findRule(rules, name)]
 }
 
 // noStatistics ignores ANALYZE TABLE, whose figures would go stale while the store's counts are exact.
@@ -70,21 +81,4 @@ func allowRenameUnderCheck(_ *sql.Context, _ *analyzer.Analyzer, root sql.Node, 
 		return rename.WithChecks(nil), transform.NewTree, nil
 	}
 	return root, transform.SameTree, nil
-}
-
-// extendToDelete also applies the rule that turns IN (subquery) into a join to the input of a DELETE,
-// which would otherwise scan its table.
-func extendToDelete(unnest analyzer.RuleFunc) analyzer.RuleFunc {
-	return func(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
-		deletion, ok := root.(*plan.DeleteFrom)
-		if !ok || deletion.HasExplicitTargets() {
-			return unnest(ctx, a, root, scope, selector, flags)
-		}
-		input, identity, err := unnest(ctx, a, deletion.Child, scope, selector, flags)
-		if err != nil || identity == transform.SameTree {
-			return root, identity, err
-		}
-		rewritten, err := deletion.WithChildren(ctx, input)
-		return rewritten, identity, err
-	}
 }

@@ -99,10 +99,12 @@ func (triggerConditionFilter) Next(condition sql.Expression) sql.Expression {
 	return condition
 }
 
-// indexTriggerLookups uses an index for "WHERE id = NEW.patient_id", for which go-mysql-server scans the
-// table once for each triggering row.
-func indexTriggerLookups(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
-	if scope.IsEmpty() {
+// indexComputedKeys uses an index for "WHERE id = NEW.patient_id" and "WHERE id = (SELECT MAX(id) ...)", for which
+// go-mysql-server scans the table.
+func indexComputedKeys(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	// In the query of an INSERT, a key would be evaluated before IGNORE can skip its error.
+	allowsSubqueries := scope.IsEmpty() && flags.SubqueryIsSet() && !isInsertSource(selector)
+	if scope.IsEmpty() && !allowsSubqueries {
 		return root, transform.SameTree, nil
 	}
 	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
@@ -114,7 +116,7 @@ func indexTriggerLookups(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, 
 		if !ok {
 			return node, transform.SameTree, nil
 		}
-		index, keys := chooseTriggerIndex(ctx, table, findTriggerKeys(ctx, filter.Expression, table))
+		index, keys := chooseIndex(ctx, table, findComputedKeys(ctx, filter.Expression, table, allowsSubqueries))
 		if index == nil {
 			return node, transform.SameTree, nil
 		}
@@ -123,18 +125,24 @@ func indexTriggerLookups(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, 
 	})
 }
 
-// findTriggerKeys returns, by lowercase "table.column", the field of NEW or OLD that a column must equal.
-func findTriggerKeys(ctx *sql.Context, condition sql.Expression, table *plan.ResolvedTable) map[string]sql.Expression {
+// findComputedKeys returns, by lowercase "table.column", the field of NEW or OLD or the subquery that a column
+// must equal.
+func findComputedKeys(ctx *sql.Context, condition sql.Expression, table *plan.ResolvedTable, allowsSubqueries bool) map[string]sql.Expression {
 	keys := map[string]sql.Expression{}
 	for _, conjunct := range expression.SplitConjunction(ctx, condition) {
+		if hidden, ok := conjunct.(*opaqueCondition); ok && allowsSubqueries {
+			conjunct = hidden.Expression
+		}
 		equality, ok := conjunct.(*expression.Equals)
 		if !ok {
 			continue
 		}
 		for _, sides := range [][2]sql.Expression{{equality.Left(), equality.Right()}, {equality.Right(), equality.Left()}} {
 			column, isColumn := sides[0].(*expression.GetField)
-			key, isField := sides[1].(*expression.GetField)
-			if isColumn && isField && backend.IsTriggerField(key) && table.Columns().Contains(column.Id()) && convertsExactly(key.Type(ctx), column.Type(ctx)) {
+			key := sides[1]
+			field, isField := key.(*expression.GetField)
+			isComputed := isField && backend.IsTriggerField(field) || allowsSubqueries && isConstantSubquery(key)
+			if isColumn && isComputed && table.Columns().Contains(column.Id()) && convertsExactly(key.Type(ctx), column.Type(ctx)) {
 				keys[strings.ToLower(table.Name()+"."+column.Name())] = key
 			}
 		}
@@ -142,7 +150,38 @@ func findTriggerKeys(ctx *sql.Context, condition sql.Expression, table *plan.Res
 	return keys
 }
 
-func chooseTriggerIndex(ctx *sql.Context, table *plan.ResolvedTable, keysByColumn map[string]sql.Expression) (best *backend.Index, bestKeys []sql.Expression) {
+// isConstantSubquery reports whether operand is a subquery with one value for the whole statement.
+func isConstantSubquery(operand sql.Expression) bool {
+	subquery, ok := operand.(*plan.Subquery)
+	return ok && subquery.Correlated().Empty() && !subquery.Volatile()
+}
+
+// hideSubqueryKeys leaves "column = (subquery)" on one table to indexComputedKeys. As a join, it would scan the
+// table if the subquery has an aggregate.
+func hideSubqueryKeys(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	if !scope.IsEmpty() || !flags.SubqueryIsSet() {
+		return root, transform.SameTree, nil
+	}
+	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		filter, ok := node.(*plan.Filter)
+		if !ok {
+			return node, transform.SameTree, nil
+		}
+		_, isOneTable := filter.Child.(*plan.ResolvedTable)
+		conditions, identity := expression.SplitConjunction(ctx, filter.Expression), transform.SameTree
+		for i, condition := range conditions {
+			if equality, ok := condition.(*expression.Equals); ok && isOneTable && isConstantSubquery(equality.Right()) {
+				conditions[i], identity = &opaqueCondition{condition}, transform.NewTree
+			}
+		}
+		if identity == transform.NewTree {
+			node = plan.NewFilter(ctx, expression.JoinAnd(conditions...), filter.Child)
+		}
+		return node, identity, nil
+	})
+}
+
+func chooseIndex(ctx *sql.Context, table *plan.ResolvedTable, keysByColumn map[string]sql.Expression) (best *backend.Index, bestKeys []sql.Expression) {
 	addressable, ok := table.UnderlyingTable().(sql.IndexAddressableTable)
 	if !ok {
 		return nil, nil

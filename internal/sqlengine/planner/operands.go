@@ -187,14 +187,19 @@ func expandRowComparison(ctx *sql.Context, comparison expression.Comparer, left,
 	}
 }
 
+// maxExpandedRowCount bounds a list of rows that becomes equalities, which an index can serve. Without an index
+// they cost more than the hash table of a longer list.
+const maxExpandedRowCount = 256
+
 // alignList keeps IN if each element can take the type of the left operand, and otherwise expands it.
 func alignList(ctx *sql.Context, test *expression.InTuple) sql.Expression {
 	list, ok := test.Right().(expression.Tuple)
-	if !ok || len(list) == 0 || types.IsTuple(test.Left().Type(ctx)) {
+	_, isRow := test.Left().(expression.Tuple)
+	if !ok || len(list) == 0 || types.IsTuple(test.Left().Type(ctx)) && (!isRow || len(list) > maxExpandedRowCount) {
 		return nil
 	}
 	elements, equalities := slices.Clone(list), make([]sql.Expression, len(list))
-	isChanged, isExpanded := false, backend.IsCollated(test.Left().Type(ctx)) // IN compares text by bytes
+	isChanged, isExpanded := false, isRow || backend.IsCollated(test.Left().Type(ctx)) // IN compares text by bytes
 	for i, element := range list {
 		original := expression.NewEquals(test.Left(), element)
 		equalities[i] = getAligned(ctx, original)

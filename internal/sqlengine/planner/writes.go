@@ -1,0 +1,59 @@
+package planner
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+)
+
+// This file extends to writes the rules by which go-mysql-server spares only a SELECT the scan of its table.
+
+// extendToDelete also applies the rule that turns IN (subquery) into a join to the input of a DELETE.
+func extendToDelete(unnest analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+		deletion, ok := root.(*plan.DeleteFrom)
+		if !ok {
+			return unnest(ctx, a, root, scope, selector, flags)
+		}
+		input, identity, err := unnest(ctx, a, deletion.Child, scope, selector, flags)
+		if err != nil || identity == transform.SameTree {
+			return root, identity, err
+		}
+		rewritten, err := deletion.WithChildren(ctx, input)
+		return rewritten, identity, err
+	}
+}
+
+var unnestRule, joinOrderRule = getDefaultRule("unnestInSubqueries"), getDefaultRule("optimizeJoins")
+
+// isInsertSource recognizes the query of an INSERT, whose selector alone excludes unnestRule but still orders joins.
+func isInsertSource(selector analyzer.RuleSelector) bool {
+	return !selector(unnestRule.Id) && selector(joinOrderRule.Id)
+}
+
+// unnestInsertSource applies unnestRule to the query of an INSERT outside a trigger.
+func unnestInsertSource(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	if !isInsertSource(selector) || !scope.IsEmpty() {
+		return root, transform.SameTree, nil
+	}
+	return unnestRule.Apply(ctx, a, root, scope, selector, flags)
+}
+
+// extendToLimitedWrite returns a rule that takes the order of a one-table UPDATE or DELETE with LIMIT from an
+// index, so that it reads only the rows that it changes.
+func extendToLimitedWrite(replaceSort analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+		update, isUpdate := root.(*plan.Update)
+		deletion, isDelete := root.(*plan.DeleteFrom)
+		if isSimple := isUpdate && !update.IsJoin || isDelete && !deletion.HasExplicitTargets(); !isSimple || flags.SubqueryIsSet() || !scope.IsEmpty() {
+			return root, transform.SameTree, nil
+		}
+		return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+			if _, isLimit := node.(*plan.Limit); isLimit {
+				return replaceSort(ctx, a, node, scope, selector, flags)
+			}
+			return node, transform.SameTree, nil
+		})
+	}
+}
