@@ -57,7 +57,7 @@ that each failed one file operation, or ran past the last.
 - The crash test hung twice in Pebble's in-memory file system, whose `Link` and `ReuseForWrite` take the clone's read
   lock twice. `storetest.WatchWrites` keeps crash images out of them.
 
-A second reviewer checked the first three against the merge rules. The first two are as strict as before for every case
+A second review checked the first three against the merge rules. The first two are as strict as before for every case
 that the rules define. In the third, the edit was made on the row before it was deleted, so undoing the restore gives
 exactly the state without the restore: the deletion wins, and the conflict holds the edit.
 
