@@ -191,7 +191,13 @@ func (m *Machine) shouldAwaitMore(selected []*pendingSegment) bool {
 			return false // a complete response waits for no other
 		}
 	}
-	return !size.isFull() && m.isolatedCount == 0 && !m.isDue(selected[0].arrivedAt+maxBatchDelay)
+	return !size.isFull() && m.isolatedCount == 0 && !m.isDue(selected[0].getApplyDeadline())
+}
+
+// getApplyDeadline returns when the segment stops waiting for the rest of its response.
+func (s *pendingSegment) getApplyDeadline() time.Duration {
+	responseAge := s.arrivedAt - s.request.sentAt
+	return s.arrivedAt + min(max(responseAge/batchDelayDivisor, minBatchDelay), maxBatchDelay)
 }
 
 func (m *Machine) scheduleApply() {

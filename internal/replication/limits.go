@@ -63,8 +63,12 @@ const (
 	// at once, and under load neither messages nor the receivers' fsyncs grow with the commit rate.
 	announcementInterval = 50 * time.Millisecond
 
-	// maxBatchDelay is how long a segment waits for the rest of its response before it is applied.
-	maxBatchDelay = 400 * time.Millisecond
+	// A segment waits for the rest of its response before it is applied, for the response's age over
+	// batchDelayDivisor, within these bounds. A slow link then shows its first commits early, and applies
+	// several segments in each later pass over the tables.
+	minBatchDelay     = 400 * time.Millisecond
+	maxBatchDelay     = 8 * time.Second
+	batchDelayDivisor = 4
 
 	// A silent link is pinged after minPingInterval. While nothing else happens the interval grows by
 	// pingIntervalFactor up to maxPingInterval, which costs about 500 KB a day and keeps NAT entries alive.

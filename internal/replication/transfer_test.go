@@ -134,6 +134,24 @@ func TestBacklogIsAppliedInLargeBoundedBatches(t *testing.T) {
 	require.InDelta(t, 72<<20, maxBatchBytes, 1<<20)
 }
 
+func TestSlowResponseIsAppliedEarlyAndThenInLargerBatches(t *testing.T) {
+	f := newFleet(t, 1, 2)
+	f.write(1, 3000, 10_000)
+	start := f.Now
+	f.link(0, 1, ruralPath)
+	var applyTimes []time.Duration
+	f.nodes[0].OnApply = func([]*commit.Commit) error {
+		applyTimes = append(applyTimes, f.Now-start)
+		return nil
+	}
+	f.requireConvergence(3 * time.Minute)
+	require.Less(t, applyTimes[0], 5*time.Second)
+	require.Less(t, len(applyTimes), 25)
+	for index := 1; index < len(applyTimes); index++ {
+		require.Less(t, applyTimes[index]-applyTimes[index-1], 12*time.Second)
+	}
+}
+
 func TestRefusedCommitEndsOnlyItsLink(t *testing.T) {
 	f := newFleet(t, 1, 4)
 	for index := 1; index < 4; index++ {
