@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dolthub/vitess/go/sqltypes"
+
 	"meshdb/internal/value"
 )
 
@@ -37,7 +39,7 @@ type dateParser struct {
 
 // parseDate returns MySQL's text of a date, with or without a time of day, that has one reading.
 func (p dateParser) parseDate(text string) (string, error) {
-	if _, err := time.Parse(time.DateOnly, text); err == nil || strings.HasPrefix(text, "0000-00-00") {
+	if p.isCanonical(text) || strings.HasPrefix(text, "0000-00-00") {
 		return text, nil
 	}
 	dateText, clock := text, time.Time{}
@@ -53,6 +55,16 @@ func (p dateParser) parseDate(text string) (string, error) {
 		return "", err
 	}
 	return coerceText(p.columnType, date.Format(time.DateOnly)+" "+clock.Format(clockFormat))
+}
+
+// isCanonical reports whether text is already in MySQL's form, and has no part that the column would drop.
+func (p dateParser) isCanonical(text string) bool {
+	layout := time.DateOnly
+	if len(text) == len(time.DateTime) && p.columnType.GetSQLType().Type() != sqltypes.Date {
+		layout = time.DateTime
+	}
+	_, err := time.Parse(layout, text)
+	return err == nil
 }
 
 func (p dateParser) chooseReading(text string) (time.Time, error) {
