@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -64,7 +65,7 @@ func (n *Node) Enrol(ctx context.Context, administrator, source *Node) error {
 
 // RunCommand is Cluster.RunCommand with --data set to the node's directory.
 func (n *Node) RunCommand(ctx context.Context, arguments ...string) (string, error) {
-	return n.cluster.RunCommand(ctx, nil, append(arguments[:len(arguments):len(arguments)], "--data", n.Directory)...)
+	return n.cluster.RunCommand(ctx, nil, append(slices.Clip(arguments), "--data", n.Directory)...)
 }
 
 // GetTokenPath returns the file that holds the API token, which is also the password of the SQL account root.

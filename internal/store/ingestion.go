@@ -133,7 +133,7 @@ func (g *ingestion) commit(batch *pebble.Batch) error {
 	} else if stored, readErr := getValue(g.store.database, redoKey); stored == nil && readErr == nil {
 		return err
 	}
-	if err := completeIngestion(g.store.database, batch); err != nil {
+	if err := completeIngestion(batch); err != nil {
 		// Pebble now holds a state that no commit set produces. Only recovery may continue from it.
 		stopProcess(fmt.Errorf("completing an ingestion: %w", err))
 	}
@@ -142,7 +142,7 @@ func (g *ingestion) commit(batch *pebble.Batch) error {
 
 // completeIngestion needs no fsync: until the batch is durable, so is its copy under redoKey, and the
 // write-ahead log makes no later write durable before it.
-func completeIngestion(database *pebble.DB, batch *pebble.Batch) error {
+func completeIngestion(batch *pebble.Batch) error {
 	if err := batch.Delete(redoKey, nil); err != nil {
 		return err
 	}
@@ -160,7 +160,7 @@ func recoverIngestion(database *pebble.DB) error {
 	if err := batch.SetRepr(redo); err != nil {
 		return markCorrupt(err)
 	}
-	return completeIngestion(database, batch)
+	return completeIngestion(batch)
 }
 
 // removeFiles deletes the tables unless Pebble took them. Open removes any that this leaves.

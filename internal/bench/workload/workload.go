@@ -66,8 +66,8 @@ type Table struct {
 	Columns  []Column `json:"columns"`
 }
 
-// GetKeyLength returns the number of primary key columns.
-func (t *Table) GetKeyLength() int {
+// getKeyLength returns the number of primary key columns.
+func (t *Table) getKeyLength() int {
 	return slices.IndexFunc(t.Columns, func(column Column) bool { return column.Kind != KindPrimaryKey })
 }
 
@@ -77,7 +77,7 @@ func (t *Table) GetPosition(name string) int {
 }
 
 // GetKey returns the primary key of row.
-func (t *Table) GetKey(row []string) string { return JoinKey(row[:t.GetKeyLength()]) }
+func (t *Table) GetKey(row []string) string { return JoinKey(row[:t.getKeyLength()]) }
 
 // JoinKey returns the one-string form of a primary key.
 func JoinKey(values []string) string { return strings.Join(values, keySeparator) }

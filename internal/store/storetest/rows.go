@@ -142,14 +142,14 @@ func (w *Writer) ScanRows(table *schema.Table, index *schema.Index, keys store.K
 	require.NoError(w.node.t, err)
 	var formatted []string
 	for rows.Next() {
-		formatted = append(formatted, FormatValues(rows.GetValues()))
+		formatted = append(formatted, formatValues(rows.GetValues()))
 	}
 	require.NoError(w.node.t, rows.Close())
 	return formatted
 }
 
-// FormatValues formats a row as "1|text|NULL".
-func FormatValues(values []value.Value) string {
+// formatValues formats a row as "1|text|NULL".
+func formatValues(values []value.Value) string {
 	fields := make([]string, len(values))
 	for position, field := range values {
 		if fields[position] = fmt.Sprint(field.ToJSON()); field.IsNull() {
@@ -159,7 +159,7 @@ func FormatValues(values []value.Value) string {
 	return strings.Join(fields, "|")
 }
 
-// ListRows returns a table's rows in key order, formatted by FormatValues.
+// ListRows returns a table's rows in key order, formatted by formatValues.
 func (n *Node) ListRows(tableName string) []string {
 	reader := n.BeginWriter()
 	defer reader.Rollback()
@@ -194,7 +194,7 @@ func (n *Node) DescribeConflicts() (descriptions []string) {
 		for _, position := range conflict.Table.Primary.Positions {
 			keyValues = append(keyValues, values[position])
 		}
-		descriptions = append(descriptions, fmt.Sprintf("%s %s %s", conflict.Kind, conflict.Table.Name, FormatValues(keyValues)))
+		descriptions = append(descriptions, fmt.Sprintf("%s %s %s", conflict.Kind, conflict.Table.Name, formatValues(keyValues)))
 		require.NoError(n.t, rows.Close())
 	}
 	slices.Sort(descriptions)
