@@ -2,6 +2,7 @@ package merge
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
@@ -127,7 +128,8 @@ func (d *stampDictionary) appendVersion(buffer []byte, version *Version) []byte 
 
 func readVersions(reader *wire.Reader, versions []Version, allowsNoValue bool) []Version {
 	var stamps stampDictionary
-	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
+	count := reader.ReadCount()
+	for versions = slices.Grow(versions, count); count > 0 && reader.Err() == nil; count-- {
 		versions = append(versions, Version{})
 		version := &versions[len(versions)-1]
 		version.Column = commit.ColumnID(reader.ReadUvarint())

@@ -96,7 +96,7 @@ func (t *Timeline) findRecord(by causal.Dot) *Supersession {
 // appendCompleted appends the versions of record. An entry without a value is completed from the record
 // that has it, or else left out, which makes isComplete false.
 func (t *Timeline) appendCompleted(versions []Version, record *Supersession) (_ []Version, isComplete bool) {
-	isComplete = true
+	versions, isComplete = slices.Grow(versions, len(record.Versions)), true
 	for index := range record.Versions {
 		version := &record.Versions[index]
 		if version.Value == nil {
@@ -239,6 +239,7 @@ func (t *Timeline) GetTombstone() Tombstone {
 		}
 		versions, isComplete := t.appendCompleted(nil, record)
 		tombstone.IsComplete = tombstone.IsComplete && isComplete
+		removed = slices.Grow(removed, len(versions))
 		for _, version := range versions {
 			if version.Column != commit.PresenceColumn {
 				removed = append(removed, version)
@@ -249,7 +250,7 @@ func (t *Timeline) GetTombstone() Tombstone {
 	}
 	tombstone.overwritten = t.collectReferences(func(by causal.Dot) bool { return !slices.Contains(tombstone.Deletions, by) })
 	sortVersions(removed)
-	last := slices.Clone(t.row.GetPresence())
+	last := slices.Grow(slices.Clone(t.row.GetPresence()), len(removed))
 	for _, version := range removed {
 		// One deletion can have removed an edit, and a concurrent one the value before that edit.
 		if previous := &last[len(last)-1]; previous.Column != version.Column {

@@ -36,6 +36,7 @@ func (t *Transaction) addIndexEntries(table *schema.Table, index *schema.Index) 
 	isBuilt := stored == nil || slices.ContainsFunc(stored.Indexes, func(other *schema.Index) bool { return other.StorageID == index.StorageID })
 	rows := t.newIterator(table, table.Primary, KeyRange{})
 	rows.skipsStored = isBuilt
+	rows.hideLaterWrites()
 	for rows.Next() {
 		t.addIndexEntry(table, index, rows.GetKey(), rows.GetValues())
 	}
@@ -72,6 +73,16 @@ func (t *Transaction) Get(table *schema.Table, key []byte) ([]value.Value, error
 // Scan returns an iterator over the shown rows in the order of index, which can be table.Primary. It sees
 // the transaction's writes up to this call, and no later ones.
 func (t *Transaction) Scan(table *schema.Table, index *schema.Index, keys KeyRange) (*Iterator, error) {
+	rows, err := t.ScanBetweenWrites(table, index, keys)
+	if err == nil {
+		rows.hideLaterWrites()
+	}
+	return rows, err
+}
+
+// ScanBetweenWrites is Scan for an iterator that is closed before the transaction's next write. It takes no
+// snapshot of the write set, after which each write would copy the tree nodes on its path.
+func (t *Transaction) ScanBetweenWrites(table *schema.Table, index *schema.Index, keys KeyRange) (*Iterator, error) {
 	if err := t.prepareScan(table, index); err != nil {
 		return nil, err
 	}
@@ -125,9 +136,15 @@ func (t *Transaction) newIterator(table *schema.Table, index *schema.Index, keys
 	}
 	iterator.stored.keys = keys
 	if t.hasWrites(getRowSpace(table.ID)) || t.hasWrites(getIndexSpace(table, index)) {
-		iterator.writes = t.pending.writes.Copy()
+		iterator.writes = t.pending.writes
 	}
 	return iterator
+}
+
+func (i *Iterator) hideLaterWrites() {
+	if i.writes != nil {
+		i.writes = i.writes.Copy()
+	}
 }
 
 func (t *Transaction) hasWrites(target space) (found bool) {

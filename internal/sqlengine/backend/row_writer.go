@@ -121,7 +121,7 @@ func hasNull(values []value.Value, positions []int) bool {
 // findRows returns copies of the rows whose entries in index start with prefix: at most limit of them,
 // or all if limit is zero.
 func (w rowWriter) findRows(table *schema.Table, index *schema.Index, prefix []byte, limit int) (found [][]value.Value, _ error) {
-	rows, err := w.source.Scan(table, index, store.GetPrefixRange(prefix))
+	rows, err := w.source.ScanBetweenWrites(table, index, store.GetPrefixRange(prefix))
 	if err != nil {
 		return nil, err
 	}
@@ -231,20 +231,21 @@ func (w rowWriter) applyReferentialAction(key *schema.ForeignKey, reference []by
 	if after != nil {
 		w.updatedKeys = append(slices.Clip(w.updatedKeys), key)
 	}
-	for _, child := range children {
-		if err := w.cascade(key, action, child, after); err != nil {
+	for i, child := range children {
+		if i > 0 && len(key.Child.ReferencedBy) > 0 { // the cascade from an earlier child may have changed or deleted this one
+			child, err = w.source.Get(key.Child, key.Child.AppendKey(nil, key.Child.Primary, child))
+		}
+		if err == nil && child != nil {
+			err = w.cascade(key, action, child, after)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (w rowWriter) cascade(key *schema.ForeignKey, action sql.ForeignKeyReferentialAction, listed, parent []value.Value) error {
-	// The cascade from an earlier child may have changed or deleted this one.
-	child, err := w.source.Get(key.Child, key.Child.AppendKey(nil, key.Child.Primary, listed))
-	if child == nil {
-		return err
-	}
+func (w rowWriter) cascade(key *schema.ForeignKey, action sql.ForeignKeyReferentialAction, child, parent []value.Value) error {
 	if action == sql.ForeignKeyReferentialAction_Cascade && parent == nil {
 		return w.deleteRow(key.Child, child)
 	}
