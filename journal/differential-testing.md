@@ -77,4 +77,4 @@ and with materialization off, and its writes on tables with only the indexes tha
 | Which error a write reports when it breaks several constraints | Undefined; the single-cause codes are in the dump tests |
 | Trailing spaces under a `PAD SPACE` collation | Not a dialect difference: meshdb treats 'a' and 'a ' as different under every collation. The stored keys depend on it. |
 | Digits of `AVG` after the fourth decimal | meshdb returns a `DOUBLE` where MySQL rounds to four places |
-| The row count of a `DELETE` from several tables at once | Not a dialect difference: meshdb counts combinations of rows |
+| The row count of a `DELETE` from several tables at once | Not a dialect difference: meshdb counted combinations of rows; since corrected |

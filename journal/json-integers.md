@@ -21,6 +21,13 @@ then failed in four. Column defaults and procedure arguments convert on their ow
 then skipped, because the library compares JSON numbers as `float64` and saw no change from ...992 to ...993. They now use
 the exact comparison that case-insensitive text already needed.
 
-## What remains
+## Comparisons
 
-Comparisons of JSON values, `JSON_VALUE` and `JSON_TABLE` still go through `float64`. Fixing the library is the way to close those.
+We first thought that only a change to the library could make comparisons exact. A test through a real driver then showed a
+worse fault beside the rounding: `JOIN t ON t.id = JSON_EXTRACT(row_key, '$[0]')` returned no rows. One remedy served both.
+Each JSON operand of a comparison, `IN`, join, sort, `MIN` or `MAX` becomes a byte string in MySQL's order of JSON values, in
+which a number is its nearest `float64` followed by the remainder. The price is that such a join is hashed and uses no index;
+`t.id = CAST(... AS SIGNED)` can.
+
+`JSON_CONTAINS` and `JSON_OVERLAPS` compare strings exactly, so their numbers are replaced by those keys. `JSON_VALUE` and
+`JSON_TABLE` needed only the exact parser. `JSON_VALUE` also kept the quotes of a string, and returned `null` as text.

@@ -58,6 +58,27 @@ Wrong guesses:
 - That the conformance suites passed. The join and index suites were being skipped whole, because one table of their setup has
   a VECTOR column. A refusal during setup is now a failure, which added about 800 cases.
 
+## Wrong results that a driver test found
+
+The tests in `driver_test.go` run under each combination of `interpolateParams` and `parseTime`. Most of the faults that they
+found needed no unusual input.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `TIME` read `08:30:00.000000`, and lost its fraction in a prepared statement | The library has only `TIME(6)`, and declares no fractional digits | Own type with a precision. The library tests for its concrete type, so operands get that back. |
+| `CAST(time AS CHAR)` was NULL; `CONCAT` and `LIKE` failed | No conversion from `TIME` to text | Own conversion |
+| `LIKE 'a\_b'` matched nothing, nor did `row_key LIKE '[1]'` | Rewritten to an equality with the backslash, or with JSON | An explicit `ESCAPE` stops the rewrite |
+| `SUM(fee) + 0.01` was a rounded `DOUBLE` | Retyping result columns left every expression above the sum as it was | `SUM` is replaced when it is bound. The conformance runner converts to the `float64` that the library's suites expect. |
+| `SET SESSION TRANSACTION READ ONLY`, `COMMIT AND CHAIN` and `CONVERT TO CHARACTER SET` did nothing or half | The parser drops the last two | Implemented |
+
+Comparing the numbers of expected errors in the library's suites, instead of accepting any error, showed two differences, both harmless.
+
+Not fixed: trailing spaces count under `PAD SPACE` collations. Both the stored keys and the library's comparisons would have to change.
+
+**Failed logins.** The HTTP limiter reserved an attempt before checking the password, so a pool that opens more than ten
+connections at once would have been refused. The shared limiter decides after the check, atomically, which bounds parallel
+guesses as well and costs a correct login one map lookup.
+
 ## Plans
 
 The cost model takes rows per key from the store's exact row counts: children ÷ parents for a foreign key, else 1 in 1,000.
@@ -65,7 +86,18 @@ For `state = 0 AND patient_id = 7` the library took the first index by name. A f
 it does not know that `state` has one value; so when several indexes compete, planning counts up to 256 entries of each.
 `DELETE ... WHERE x IN (subquery)` and a trigger's `WHERE id = NEW.x` scanned their tables, and now use indexes.
 
-Still scanned: an OR across two indexes, and the outer table of `INSERT ... SELECT ... WHERE x IN (subquery)`.
+Timing 30 forms of write on tables of 100,000 rows, where a scan takes 50 to 300 ms and a lookup about 1 ms, found more scans.
+The library has a rule for most of them, but runs it only for a SELECT.
+
+| Form | Fix |
+|---|---|
+| `INSERT ... SELECT ... IN (subquery)`, `DELETE t FROM t WHERE x IN (subquery)` | The rule that makes a join is applied to their input |
+| `UPDATE` or `DELETE ... ORDER BY id LIMIT n` | The rule that takes an order from an index is applied below the `LIMIT` |
+| `id = (SELECT MAX(id) ...)` | Kept from becoming a join, in which an aggregate cannot be a lookup key; the subquery is the key |
+| `(a, b) IN ((1, 2), (3, 4))` | Expanded to equalities, up to 256 rows, for the union of index lookups |
+
+Still scanned: the subquery of `NOT IN` on a nullable column, and `= (subquery)` in the query of an INSERT, where an early
+error would escape `IGNORE`.
 
 A lookup join drops its condition and converts the key, so 1.5 found the integer 2. Such a join has a prohibitive cost, and a
 guard on the key in case a hint forces it.

@@ -72,7 +72,8 @@ func TestConformanceOfWrites(t *testing.T) {
 			skipByKeyword(t, test.WriteQuery)
 			session.execute("BEGIN")
 			defer session.execute("ROLLBACK")
-			session.checkAssertion(t, queries.ScriptTestAssertion{Query: test.WriteQuery, Expected: test.ExpectedWriteResult, Bindings: test.Bindings})
+			session.checkAssertion(t, queries.ScriptTestAssertion{Query: test.WriteQuery, Expected: test.ExpectedWriteResult, Bindings: test.Bindings,
+				SkipResultsCheck: multipleDeletePattern.MatchString(test.WriteQuery)}) // it expects combinations of rows; MySQL counts rows
 			session.checkAssertion(t, queries.ScriptTestAssertion{Query: test.SelectQuery, Expected: test.ExpectedSelect})
 		})
 	}
@@ -118,8 +119,9 @@ func TestConformanceOfTransactions(t *testing.T) {
 }
 
 var (
-	clientPattern     = regexp.MustCompile(`^/\* client (\w+) \*/`)
-	foreignKeyPattern = regexp.MustCompile(`(?s)CREATE TABLE.*  KEY `)
+	clientPattern         = regexp.MustCompile(`^/\* client (\w+) \*/`)
+	multipleDeletePattern = regexp.MustCompile(`(?i)delete (from )?\w+, `)
+	foreignKeyPattern     = regexp.MustCompile(`(?s)CREATE TABLE.*  KEY `)
 )
 
 func runConformanceScript(t *testing.T, data setupData, script queries.ScriptTest) {

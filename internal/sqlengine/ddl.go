@@ -1,6 +1,8 @@
 package sqlengine
 
 import (
+	"regexp"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -34,12 +36,16 @@ func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlpa
 	})
 }
 
+// convertPattern finds the clause CONVERT TO, which the parser does not tell from DEFAULT CHARACTER SET.
+var convertPattern = regexp.MustCompile(`(?i)\bconvert\s+to\s+char`)
+
 // alterTable plans each clause after the earlier ones have applied, so that it can name what they added.
 func (s *Session) alterTable(ctx *sql.Context, text string, alteration *sqlparser.AlterTable) error {
 	if len(alteration.PartitionSpecs) > 0 {
 		return backend.NewUnsupportedError("partitioning", "use an index on the partitioning columns")
 	}
 	ctx.ClearWarnings()
+	s.transaction.Statement.ConvertsColumns = convertPattern.MatchString(text)
 	var renames []*sqlparser.DDL
 	for _, clause := range alteration.Statements {
 		if clause.Action == sqlparser.RenameStr {

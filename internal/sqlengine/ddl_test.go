@@ -78,3 +78,12 @@ func TestStoredObjectsReplicate(t *testing.T) {
 		CREATE PROCEDURE add_row(added INT) INSERT INTO t VALUES (added, added, added)`)
 	node.newPeer().root.requireRows("TRUNCATE t; CALL add_row(4); SELECT * FROM total", "8")
 }
+
+func TestConvertToCharacterSetChangesColumns(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(9) UNIQUE, data BLOB); INSERT INTO t VALUES (1, 'ada', 'x'), (2, 'Ada', 'x')")
+	session.requireRows("ALTER TABLE t COLLATE utf8mb4_0900_ai_ci; SELECT id FROM t WHERE name = 'ADA'")
+	const conversion = "ALTER TABLE t CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_0900_ai_ci"
+	session.requireError(conversion, 1062)
+	session.requireRows("DELETE FROM t WHERE id = 2; "+conversion+"; SELECT id, data = 'X' FROM t WHERE name = 'ADA'", "1 0")
+}

@@ -73,12 +73,15 @@ func TestJSONValuesCompareExactly(t *testing.T) {
 		"document = JSON_ARRAY(-N)": {"5"}, "document->'$[0]' IN (SELECT id FROM u)": {"1", "3"}, "document->>'$[0]' = '4503599627370497'": {"6"},
 		"EXISTS (SELECT 1 FROM u WHERE u.id = document->'$[0]')": {"1", "3"}, "JSON_CONTAINS(document, 'N')": {"1"}, "JSON_CONTAINS(document, '2', '$[0]')": {"3"},
 		"JSON_OVERLAPS(document, JSON_ARRAY(N, 2))": {"1", "3"}, "JSON_CONTAINS(JSON_ARRAY(id), '4')": {"4"}, "document LIKE '[2%'": {"3"},
+		"NULLIF(document->'$[0]', N) IS NULL": {"1"}, "CASE document->'$[0]' WHEN N THEN TRUE END": {"1"},
 	} {
 		query := "SELECT id FROM t WHERE " + regexp.MustCompile(`\bN\b`).ReplaceAllString(condition, largeInteger)
 		assert.Equal(t, expected, session.execute(query), query)
 	}
 	session.requireRows("SELECT id FROM t ORDER BY document", "5", "3", "6", "2", "1", "4")
 	session.requireRows("SELECT id FROM t ORDER BY document->'$[0]' DESC LIMIT 3", "4", "1", "2")
+	session.requireRows("SELECT MIN(document), MAX(document) FROM t WHERE id < 3", "[9007199254740992] [9007199254740993]")
+	session.requireRows("SELECT RANK() OVER (ORDER BY document) FROM t WHERE id < 3 ORDER BY id", "2", "1")
 	for _, hint := range joinHints {
 		session.requireRows("SELECT /*+ "+hint+" */ v.id FROM t v JOIN u p ON p.id = v.document->'$[0]' ORDER BY 1", "1", "3")
 	}

@@ -54,7 +54,9 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 	switch tree := tree.(type) {
 	case *sqlparser.Insert:
 		return s.runWrite(ctx, backend.Statement{InsertedTable: tree.Table.Name.String()}, func() (resultSet, error) { return s.executeInsert(ctx, statement) })
-	case *sqlparser.Update, *sqlparser.Delete:
+	case *sqlparser.Delete:
+		return s.runWrite(ctx, backend.Statement{}, func() (resultSet, error) { return s.executeDelete(ctx, statement, tree) })
+	case *sqlparser.Update:
 		return s.runWrite(ctx, backend.Statement{}, func() (resultSet, error) { return s.collectResult(ctx, statement) })
 	case *sqlparser.DDL, *sqlparser.AlterTable, *sqlparser.DBDDL:
 		if definition, ok := tree.(*sqlparser.DDL); ok && !definition.User.IsEmpty() {
@@ -138,6 +140,17 @@ func (s *Session) executeInsert(ctx *sql.Context, statement parsedStatement) (re
 		rows[0][0] = summary
 	}
 	return resultSet{result.columns, sql.RowsToRowIter(rows...)}, nil
+}
+
+// executeDelete counts the rows of a DELETE from several tables. go-mysql-server counts their combinations.
+func (s *Session) executeDelete(ctx *sql.Context, statement parsedStatement, tree *sqlparser.Delete) (resultSet, error) {
+	result, err := s.collectResult(ctx, statement)
+	if err != nil || len(tree.Targets) < 2 {
+		return result, err
+	}
+	rowCount := s.transaction.Statement.DeletedRowCount
+	ctx.GetLastQueryInfo().RowCount.Store(int64(rowCount))
+	return resultSet{result.columns, sql.RowsToRowIter(sql.Row{types.OkResult{RowsAffected: rowCount}})}, nil
 }
 
 // countAffectedRows follows MySQL. go-mysql-server counts at most one deletion for each row of a REPLACE, and

@@ -30,6 +30,9 @@ func TestTimeColumnsKeepTheirPrecision(t *testing.T) {
 		assert.Equal(t, expected, strings.Join(session.execute(query), "|"), query)
 	}
 	assert.Contains(t, session.execute("SHOW CREATE TABLE t")[0], "`s` time DEFAULT '09:00:00'")
+	session.execute("UPDATE t SET us = IF(id = 1, '100:00', '20:00'), name = id")
+	session.requireRows("SELECT GROUP_CONCAT(name ORDER BY us, id) FROM t", "2,3,1")
+	session.requireRows("SELECT FIRST_VALUE(name) OVER (ORDER BY us DESC) FROM t", "1", "1", "1")
 	session.requireError("ALTER TABLE t MODIFY ms TIME", 1265)
 	session.requireRows("ALTER TABLE t MODIFY s TIME(1); SELECT s FROM t WHERE s = '10:00'", "10:00:00.0")
 }

@@ -138,3 +138,11 @@ func TestRoundingLeavesDecimalUnchanged(t *testing.T) {
 	session.requireError("UPDATE t SET whole = x", 3819)
 	session.requireRows("UPDATE t SET x = FLOOR(x); SELECT x FROM t", "1.0", "2.0")
 }
+
+func TestDeleteFromSeveralTablesCountsRows(t *testing.T) {
+	runWithDriverOptions(t, func(t *testing.T, client driverClient) {
+		client.node.root.execute(accountsTable + "; CREATE TABLE notes (t_id INT); INSERT INTO notes VALUES (1), (1), (1), (2), (9)")
+		require.EqualValues(t, 6, client.execute("DELETE t, notes FROM t JOIN notes ON notes.t_id = t.id"))
+		client.assertRows("6 3 9", "SELECT ROW_COUNT(), t.id, t_id FROM t, notes")
+	})
+}

@@ -64,9 +64,7 @@ func alterTable(ctx *sql.Context, node sql.Node) (bool, error) {
 	case *plan.DropCheck:
 		return runOn(node.Table, func(a alteration) error { return a.dropCheck(node) })
 	case *plan.AlterTableCollation:
-		return runOn(node.Table, func(a alteration) error {
-			return a.apply(schema.AlterTable(a.table.ID, schema.TableOptions{Collation: formatCollation(node.Collation), Comment: a.table.Comment}))
-		})
+		return runOn(node.Table, func(a alteration) error { return a.setCollation(node.Collation) })
 	case *plan.AlterTableComment:
 		return runOn(node.Table, func(a alteration) error {
 			return a.apply(schema.AlterTable(a.table.ID, schema.TableOptions{Collation: a.table.Collation, Comment: node.Comment}))
@@ -226,6 +224,26 @@ func (a alteration) editColumn(name string, edit func(*schema.ColumnDefinition))
 	definition := column.ColumnDefinition
 	edit(&definition)
 	return a.apply(schema.ModifyColumn(a.table.ID, column.ID, definition, schema.ColumnOrder{}))
+}
+
+func (a alteration) setCollation(collation sql.CollationID) error {
+	changes := []schema.Change{schema.AlterTable(a.table.ID, schema.TableOptions{Collation: formatCollation(collation), Comment: a.table.Comment})}
+	for _, column := range a.table.Columns {
+		text, isCollated := column.Type.GetSQLType().(sql.TypeWithCollation)
+		if !getTransaction(a.ctx).Statement.ConvertsColumns || !isCollated || text.Collation() == sql.Collation_binary || text.Collation() == collation {
+			continue
+		}
+		definition := column.ColumnDefinition
+		converted, err := text.WithNewCollation(collation)
+		if err == nil {
+			definition.Type, err = value.NewType(converted)
+		}
+		if err != nil {
+			return err
+		}
+		changes = append(changes, schema.ModifyColumn(a.table.ID, column.ID, definition, schema.ColumnOrder{}))
+	}
+	return a.apply(changes...)
 }
 
 func (a alteration) setDefault(name string, declared *sql.ColumnDefaultValue) error {

@@ -88,7 +88,9 @@ func (e *editor) Delete(ctx *sql.Context, row sql.Row) error {
 	if before == nil {
 		return err
 	}
-	getTransaction(ctx).Statement.recordWrite(e.table.definition, before, nil)
+	statement := &getTransaction(ctx).Statement
+	statement.recordWrite(e.table.definition, before, nil)
+	statement.DeletedRowCount++
 	return writer.deleteRow(e.table.definition, before)
 }
 

@@ -52,6 +52,10 @@ type Statement struct {
 	InsertedTable string
 	InsertIDs     InsertIDs
 	RowCounts     RowCounts
+	// DeletedRowCount counts the rows deleted from any table, apart from cascades.
+	DeletedRowCount uint64
+	// ConvertsColumns is true in ALTER TABLE ... CONVERT TO, whose plan is that of a new default collation.
+	ConvertsColumns bool
 }
 
 // RowCounts counts the writes of an INSERT or REPLACE to the table that it names.

@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 // newBuffer returns the state of an aggregate for one group. Any other expression takes the first row's value.
@@ -23,10 +24,14 @@ func newBuffer(ctx *sql.Context, selected sql.Expression) (sql.AggregationBuffer
 	case *aggregation.Min:
 		if enumType, isEnum := selected.Child.Type(ctx).(sql.EnumType); isEnum {
 			return newEnumExtremum(ctx, enumType, aggregation.NewMin(expression.NewEnumToString(selected.Child)))
+		} else if types.IsJSON(selected.Child.Type(ctx)) {
+			return aggregation.NewMin(orderedJSON{selected.Child}).NewBuffer(ctx)
 		}
 	case *aggregation.Max:
 		if enumType, isEnum := selected.Child.Type(ctx).(sql.EnumType); isEnum {
 			return newEnumExtremum(ctx, enumType, aggregation.NewMax(expression.NewEnumToString(selected.Child)))
+		} else if types.IsJSON(selected.Child.Type(ctx)) {
+			return aggregation.NewMax(orderedJSON{selected.Child}).NewBuffer(ctx)
 		}
 	}
 	if aggregate, isAggregate := selected.(sql.Aggregation); isAggregate {

@@ -206,7 +206,7 @@ func (t *widenedSubqueryTest) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 
 func (t *widenedSubqueryTest) getKey(ctx *sql.Context, value any) (string, error) {
 	if types.IsJSON(t.common) {
-		key, err := appendJSONKey(ctx, nil, value)
+		key, err := operator.AppendJSONKey(ctx, nil, value)
 		return string(key), err
 	}
 	widened, err := widenValue(ctx, value, t.common)

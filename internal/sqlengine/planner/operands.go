@@ -89,7 +89,7 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 	case *function.Least:
 		aligned = alignExtremum(ctx, original, -1)
 	case *function.NullIf:
-		if equality := alignComparison(ctx, expression.NewEquals(original.LeftChild, original.RightChild)); equality != nil && types.IsDecimal(original.LeftChild.Type(ctx)) {
+		if equality := alignComparison(ctx, expression.NewEquals(original.LeftChild, original.RightChild)); equality != nil && (types.IsDecimal(original.LeftChild.Type(ctx)) || types.IsJSON(original.LeftChild.Type(ctx))) {
 			aligned = expression.NewCase(nil, []expression.CaseBranch{{Cond: equality, Value: expression.NewLiteral(nil, types.Null)}}, original.LeftChild)
 		}
 	case *expression.Case:
@@ -124,6 +124,8 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 		if !types.IsJSON(original.Typ) {
 			aligned = &jsonScalar{&json.JsonValue{JSON: original.JSON, Path: original.Path, Typ: types.JSON}, original.Typ}
 		}
+	case sql.WindowAdaptableExpression:
+		aligned = alignWindowOrder(ctx, original)
 	case sql.FunctionExpression:
 		converted, convertedIdentity, err := convertJSONArguments(ctx, original)
 		return converted, identity && convertedIdentity, err
@@ -158,9 +160,10 @@ func expandNullSafeEquals(ctx *sql.Context, left, right sql.Expression) sql.Expr
 	return expression.NewAnd(equality, expression.NewNot(expression.NewIsNull(left)))
 }
 
-// alignCase turns CASE operand WHEN value into CASE WHEN operand = value, if the operand is a DECIMAL column.
+// alignCase turns CASE operand WHEN value into CASE WHEN operand = value, if the operand is JSON or a DECIMAL column.
 func alignCase(ctx *sql.Context, original *expression.Case) sql.Expression {
-	if _, isColumn := original.Expr.(*expression.GetField); !isColumn || !types.IsDecimal(original.Expr.Type(ctx)) {
+	_, isColumn := original.Expr.(*expression.GetField)
+	if isAligned := original.Expr != nil && (types.IsJSON(original.Expr.Type(ctx)) || isColumn && types.IsDecimal(original.Expr.Type(ctx))); !isAligned {
 		return nil
 	}
 	branches := slices.Clone(original.Branches)

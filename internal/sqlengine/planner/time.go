@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -50,7 +51,7 @@ func convertTimeOperands(ctx *sql.Context, parent sql.Expression) (sql.Expressio
 	for i, operand := range operands {
 		if isTime(operand) && isOperator {
 			operands[i] = promoteTime(ctx, operand)
-		} else if isTime(operand) {
+		} else if isTime(operand) && !isSortKey(parent, operand) {
 			operands[i] = &timeText{operand}
 		}
 	}
@@ -62,6 +63,18 @@ func readsText(ctx *sql.Context, parent sql.Expression) bool {
 	_, isLike := parent.(*expression.Like)
 	call, isCall := parent.(sql.FunctionExpression)
 	return isLike || isCall && slices.Contains(textFunctions, strings.ToLower(call.FunctionName())) || types.IsText(parent.Type(ctx)) || types.IsJSON(parent.Type(ctx))
+}
+
+// isSortKey reports whether child only orders or partitions the rows of call.
+func isSortKey(call, child sql.Expression) bool {
+	switch call := call.(type) {
+	case *aggregation.GroupConcat:
+		return !slices.Contains(call.OutputExpressions(), child)
+	case sql.WindowAdaptableExpression:
+		return call.Window() != nil && slices.Contains(call.Window().ToExpressions(), child)
+	default:
+		return false
+	}
 }
 
 // promoteTime gives operand go-mysql-server's own TIME type, for the operators that test for it.
