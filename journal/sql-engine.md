@@ -124,3 +124,19 @@ again, which a cache could remove.
 Bulk load converts text through the library, which tries many forms for a date. Parsing the usual forms first gave, in
 alternating runs, 97,000 → 109,000, 126,000 → 153,000 and 124,000 → 125,000 rows/s. Importing 3,000,000 rows into 80
 tables, one `meshdb import` after another, took 40 s on the same loaded machine.
+
+### Cascades and bulk restore
+
+100,000 parents with two children each, on an in-memory file system, in three alternating runs at a load average of about 90:
+
+| Statement | Before, s | After, s |
+|---|---|---|
+| `UPDATE` of every parent's key | 8.3; 7.2; 6.1 | 3.8; 4.3; 4.8 |
+| `DELETE` of every parent | 4.3; 4.3; 4.0 | 2.3; 3.5; 3.1 |
+| `restore` of 100,000 conflicts | 5.2; 4.4; 5.2 | 3.9; 4.3; 4.5 |
+
+The changes were timed only together; the shares come from the profile. Each scan for children took a copy-on-write snapshot of
+the write set, so the next write copied a path of the tree: 1.4 of the update's 5.4 s, and much of its garbage. That scan ends
+before the next write and needs no snapshot. Each child was also read twice, which is needed only if it has children itself.
+The restore spent 1.7 of 3.9 s growing slices; those for versions are now sized once, a gain close to the noise. What remains of
+a cascade is mostly one Pebble seek for each row.
