@@ -39,11 +39,15 @@ def add_samples(label, node_count, samples):
 
 
 class Handler(http.server.SimpleHTTPRequestHandler):
+    # Under HTTP/1.0, curl waits a second for "100 Continue" before each upload.
+    protocol_version = "HTTP/1.1"
+
     def read_body(self):
         return self.rfile.read(int(self.headers.get("Content-Length", 0)))
 
     def send_text(self, text):
         self.send_response(200)
+        self.send_header("Content-Length", str(len(text.encode())))
         self.end_headers()
         self.wfile.write(text.encode())
 
