@@ -2,6 +2,8 @@ package sqlengine
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -45,6 +47,21 @@ func TestFailedLoadNamesRecordAndChangesNothing(t *testing.T) {
 	}
 	require.ErrorContains(t, session.load("visits", "id,patient_id", "2,1", "3,9"), "line 3: a row of table visits has no parent")
 	session.requireRows("SELECT (SELECT COUNT(*) FROM patients), COUNT(*) FROM visits", "2 1")
+}
+
+func TestLoadOfManyBatchesReportsTheEarliestError(t *testing.T) {
+	session, _ := newSessionPair(t, "CREATE TABLE t (id INT PRIMARY KEY, note TEXT)")
+	lines := make([]string, 5000)
+	for index := range lines {
+		lines[index] = fmt.Sprintf("%d,%0200d", index, index)
+	}
+	for _, index := range []int{1, 2500, 4998} {
+		invalid := slices.Clone(lines)
+		invalid[index], invalid[4999] = "0,duplicate", "text,not an integer"
+		require.ErrorContains(t, session.load("t", "id,note", invalid...), fmt.Sprintf("line %d: duplicate primary key", index+2))
+	}
+	require.NoError(t, session.load("t", "id,note", lines...))
+	session.requireRows("SELECT COUNT(*) FROM t WHERE note = LPAD(id, 200, '0')", "5000")
 }
 
 func TestLoadRunsInsertTriggersInOneCommit(t *testing.T) {

@@ -6,15 +6,12 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/transform"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/merge"
@@ -83,14 +80,8 @@ func LoadRows(ctx *sql.Context, tableName string, columnNames []string, records 
 	}
 	l.versions = l.source.GetView().NewRowReader(definition.ID)
 	defer l.versions.Close()
-	values := make([]value.Value, len(definition.Columns))
-	for record, err := range records {
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return nil, err
-		}
-		if column, err := l.addRecord(ctx, record, values); err != nil {
-			return nil, &RecordError{record.Number, column, err}
-		}
+	if err := l.addRecords(ctx, records); err != nil {
+		return nil, err
 	}
 	l.written = l.source.CreateSavepoint()
 	return l, nil
@@ -149,15 +140,14 @@ func (l *Load) mapColumns(ctx *sql.Context, names []string) error {
 	return nil
 }
 
-// addRecord uses values as scratch space. It returns the column that an error is about, if there is one.
-func (l *Load) addRecord(ctx *sql.Context, record Record, values []value.Value) (columnName string, err error) {
-	definition := l.table.definition
-	if len(record.Fields) != l.fieldCount {
-		return "", fmt.Errorf("expected %d fields, found %d", l.fieldCount, len(record.Fields))
-	}
+// addRecord returns the column that an error is about, if there is one.
+func (l *Load) addRecord(ctx *sql.Context, record encodedRecord) (columnName string, err error) {
+	definition, values := l.table.definition, record.values
 	for position, column := range definition.Columns {
-		if values[position], err = l.convertField(column, record, l.fieldIndexes[position]); err != nil {
-			return column.Name, err
+		if values[position] == nil {
+			if values[position], err = l.generateValue(column); err != nil {
+				return column.Name, err
+			}
 		}
 	}
 	for position, column := range definition.Columns {
@@ -180,19 +170,13 @@ func (l *Load) addRecord(ctx *sql.Context, record Record, values []value.Value) 
 	} else if row.IsShown() {
 		return "", fmt.Errorf("duplicate primary key '%s', which the table already has", formatValues(values, definition.Primary.Positions))
 	}
-	l.recordNumbers[string(key)] = record.Number
+	l.recordNumbers[string(key)] = record.number
 	return "", l.source.Put(definition, values)
 }
 
-func (l *Load) convertField(column *schema.Column, record Record, fieldIndex int) (value.Value, error) {
+// generateValue returns the value of a column whose field is absent or NULL, before defaults apply.
+func (l *Load) generateValue(column *schema.Column) (value.Value, error) {
 	switch {
-	case fieldIndex >= 0 && !record.Fields[fieldIndex].IsNull:
-		encoded, err := encodeValue(column, parseCommonText(column.Type.GetSQLType(), record.Fields[fieldIndex].Text))
-		if err != nil {
-			// go-mysql-server's own message prints long text as a list of bytes.
-			return nil, fmt.Errorf("%.80q does not fit type %s", record.Fields[fieldIndex].Text, column.Type)
-		}
-		return encoded, nil
 	case column.Hidden:
 		return l.keys.generateRowID(), nil
 	case column.AutoIncrement:
@@ -201,24 +185,6 @@ func (l *Load) convertField(column *schema.Column, record Record, fieldIndex int
 	default:
 		return value.Null, nil
 	}
-}
-
-// parseCommonText parses an integer or date in its usual form, and returns any other text as it is.
-// go-mysql-server's conversion, which tries every form, is slower.
-func parseCommonText(sqlType sql.Type, text string) (parsed any) {
-	var err error
-	switch {
-	case types.IsInteger(sqlType):
-		parsed, err = strconv.ParseInt(text, 10, 64)
-	case types.IsTime(sqlType) && len(text) == len(time.DateOnly):
-		parsed, err = time.Parse(time.DateOnly, text)
-	case types.IsTime(sqlType):
-		parsed, err = time.Parse(time.DateTime, text)
-	}
-	if parsed == nil || err != nil {
-		return text
-	}
-	return parsed
 }
 
 func (l *Load) evaluateDefault(ctx *sql.Context, position int, values []value.Value) (_ value.Value, err error) {
