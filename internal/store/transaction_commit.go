@@ -88,7 +88,8 @@ func (t *Transaction) buildCommit(options CommitOptions) (*localCommit, error) {
 		Kind: options.Kind, Author: options.Author, Message: options.Message,
 		Settings: options.Settings, OperationCount: t.pending.operationCount,
 	}
-	local.commit.Body = t.pending.operations
+	// The operations are about as large as the write set, and append would copy a large body five times over.
+	local.commit.Body = slices.Grow(t.pending.operations, t.pending.byteCount-len(t.pending.operations))
 	if len(local.changes) > 0 {
 		local.commit.Schema = schema.EncodeChanges(local.changes)
 		if options.Kind == commit.KindWrite {
