@@ -8,6 +8,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -22,7 +24,7 @@ func Write(path string, content []byte) error {
 
 // WriteStream is Write for content that produce writes. If produce fails, the file at path does not change.
 func WriteStream(path string, produce func(io.Writer) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	file, err := os.CreateTemp(filepath.Dir(path), getTemporaryPrefix(filepath.Base(path))+"*")
 	if err != nil {
 		return fmt.Errorf("create %s: %w", path, errors.Unwrap(err))
 	}
@@ -34,6 +36,15 @@ func WriteStream(path string, produce func(io.Writer) error) error {
 		return err
 	}
 	return SyncParent(path)
+}
+
+func getTemporaryPrefix(targetName string) string { return "." + targetName + "." }
+
+// IsTemporaryName reports whether name is that of a file that a crash can leave beside targetName while it is written.
+func IsTemporaryName(name, targetName string) bool {
+	suffix, hasPrefix := strings.CutPrefix(name, getTemporaryPrefix(targetName))
+	_, err := strconv.ParseUint(suffix, 10, 64)
+	return hasPrefix && err == nil
 }
 
 // SyncParent makes the creation of the file or directory at path durable.

@@ -57,7 +57,7 @@ func readOrCreateToken(directory string) (string, error) {
 }
 
 // lockDirectory takes the lock that makes this process the directory's only user, or fails with ErrLocked.
-// It also restores the directory's mode, which a copy loses.
+// It also restores the directory's mode, which a copy loses, and removes temporary files.
 func lockDirectory(directory string) (*flock.Flock, error) {
 	lock := flock.New(filepath.Join(directory, lockFileName))
 	isLocked, err := lock.TryLock()
@@ -67,7 +67,7 @@ func lockDirectory(directory string) (*flock.Flock, error) {
 	if !isLocked {
 		return nil, fmt.Errorf("%s: %w", directory, ErrLocked)
 	}
-	if err := os.Chmod(directory, 0o700); err != nil {
+	if err := errors.Join(os.Chmod(directory, 0o700), removeTemporaryFiles(directory)); err != nil {
 		return nil, errors.Join(err, lock.Unlock())
 	}
 	return lock, nil
@@ -100,9 +100,25 @@ func checkEmpty(directory string) error {
 		return fmt.Errorf("%s already holds a meshdb node; name another directory", directory)
 	}
 	for _, entry := range entries {
-		if !slices.Contains([]string{lockFileName, "lost+found"}, entry.Name()) {
+		if !slices.Contains([]string{lockFileName, "lost+found"}, entry.Name()) && !isTemporaryFile(entry) {
 			return fmt.Errorf("%s is not empty (it holds %s); name a new or empty directory", directory, entry.Name())
 		}
 	}
 	return nil
+}
+
+// isTemporaryFile reports whether entry is an unfinished write of the identity or the token.
+func isTemporaryFile(entry fs.DirEntry) bool {
+	return atomicfile.IsTemporaryName(entry.Name(), peer.IdentityFileName) || atomicfile.IsTemporaryName(entry.Name(), tokenFileName)
+}
+
+// removeTemporaryFiles deletes the secrets that a crash left half written. The caller has locked the directory.
+func removeTemporaryFiles(directory string) error {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if isTemporaryFile(entry) {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
+		}
+	}
+	return err
 }
