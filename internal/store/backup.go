@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meshdb/internal/atomicfile"
+	"meshdb/internal/causal"
 )
 
 // Backup writes a copy of the store to a new directory, which Open accepts. Unlike a checkpoint, the copy
@@ -39,6 +41,16 @@ func (s *Store) Backup(ctx context.Context, directory string) (err error) {
 		return err
 	}
 	return atomicfile.SyncDirectory(fileSystem, fileSystem.PathDir(directory))
+}
+
+// Checkpoint writes an independent copy of the store to a new directory, which Open accepts, and returns the
+// heads of the copy. On one file system the copy shares the immutable files, so it takes milliseconds.
+func (s *Store) Checkpoint(ctx context.Context, directory string) ([]causal.Dot, error) {
+	if err := s.writeLock.acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer s.writeLock.release()
+	return s.view.GetHeads(), s.database.Checkpoint(directory, pebble.WithFlushedWAL())
 }
 
 // copyDirectory durably copies the files in source, which has no subdirectories.

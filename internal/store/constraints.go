@@ -8,7 +8,6 @@ import (
 
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
-	"meshdb/internal/value"
 )
 
 // parentLookupsPerTask splits the lookups in a heavily referenced table among workers.
@@ -253,56 +252,4 @@ func groupByValue(changes *run, columnCount int) iter.Seq[valueGroup] {
 			start = group.end
 		}
 	}
-}
-
-// measureComponents returns the length of the first count components of a well-formed key.
-func measureComponents(key []byte, count int) (length int, hasNull bool) {
-	for range count {
-		hasNull = hasNull || value.IsNullKey(key[length:])
-		length += value.GetKeyLength(key[length:])
-	}
-	return length, hasNull
-}
-
-// getRowKey returns the primary key at the end of an index entry's key.
-func getRowKey(table *schema.Table, index *schema.Index, entryKey []byte) []byte {
-	if index == table.Primary {
-		return entryKey
-	}
-	length, _ := measureComponents(entryKey, len(index.Positions))
-	return entryKey[length:]
-}
-
-// indexReader finds the shown rows by the leading components of an index.
-type indexReader struct {
-	cursor     cursor
-	table      *schema.Table
-	index      *schema.Index
-	isWholeKey bool
-}
-
-func newIndexReader(source state, table *schema.Table, index *schema.Index, columnCount int) *indexReader {
-	isWholeKey := index == table.Primary && columnCount == len(index.Positions)
-	return &indexReader{source.newCursor(getIndexSpace(table, index)), table, index, isWholeKey}
-}
-
-func (r *indexReader) findRows(prefix []byte) iter.Seq[[]byte] {
-	return func(yield func(rowKey []byte) bool) {
-		for valid := r.cursor.seek(prefix); valid && bytes.HasPrefix(r.cursor.getKey(), prefix); valid = r.cursor.next() {
-			isShown := r.index != r.table.Primary || merge.IsShownEncoding(r.cursor.getValue())
-			if isShown && !yield(getRowKey(r.table, r.index, r.cursor.getKey())) {
-				return
-			}
-		}
-	}
-}
-
-func (r *indexReader) hasRow(prefix []byte) bool {
-	if r.isWholeKey {
-		return merge.IsShownEncoding(r.cursor.lookup(prefix))
-	}
-	for range r.findRows(prefix) {
-		return true
-	}
-	return false
 }

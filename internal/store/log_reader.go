@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -59,6 +60,10 @@ func (s rangeSet) containsAll(ranges []causal.Range) bool {
 	return !slices.ContainsFunc(ranges, func(held causal.Range) bool {
 		return held.First < s[held.Epoch].First || held.Last > s[held.Epoch].Last
 	})
+}
+
+func (s rangeSet) overlaps(held causal.Range) bool {
+	return held.First <= s[held.Epoch].Last && s[held.Epoch].First <= held.Last
 }
 
 // segmentCombiner encodes the commits of small or partly selected entries together, which compresses better.
@@ -144,6 +149,9 @@ func (b *LogBlock) GetHeaders() ([]commit.Header, error) {
 // GetCommits returns the block's commits.
 func (b *LogBlock) GetCommits() ([]commit.Commit, error) { return b.entry.loadCommits(b.view.state) }
 
+// GetWeight returns the cost of GetCommits, in operations.
+func (b *LogBlock) GetWeight() int { return b.entry.weight }
+
 // FindLogBlock returns the block that holds a commit, or ErrCommitNotFound or ErrPruned.
 func (v *View) FindLogBlock(dot causal.Dot) (*LogBlock, error) {
 	positions, err := v.findPositions([]causal.Range{{Epoch: dot.Epoch, First: dot.Sequence, Last: dot.Sequence}})
@@ -177,6 +185,25 @@ func (v *View) GetCommit(dot causal.Dot) (*commit.Commit, error) {
 		return nil, markCorrupt(fmt.Errorf("the log index names the wrong entry for commit %s", dot))
 	}
 	return &commits[index], nil
+}
+
+// ReadCommits returns the commits in ranges, in causal order. ranges has at most one range per epoch.
+func (v *View) ReadCommits(ctx context.Context, ranges []causal.Range) ([]commit.Commit, error) {
+	positions, err := v.findPositions(ranges)
+	if err != nil {
+		return nil, err
+	}
+	selection, parts := newRangeSet(ranges), make([][]commit.Commit, len(positions))
+	err = workerPool{ctx, v.store.options.WorkerCount}.run(len(positions), func(index int) error {
+		block, err := v.getLogBlock(positions[index])
+		if err != nil {
+			return err
+		}
+		held, err := block.GetCommits()
+		parts[index] = slices.DeleteFunc(held, func(candidate commit.Commit) bool { return !selection.contains(candidate.Dot) })
+		return err
+	})
+	return slices.Concat(parts...), err
 }
 
 // ScanLog calls visit for each block of the log, oldest or newest first, until visit returns an error.

@@ -52,6 +52,18 @@ func (v *View) ListSettings(prefix string) (map[string][]byte, error) {
 	})
 }
 
+// ListSettingCommits returns, for each replicated setting whose key starts with prefix, the commit that
+// wrote its value.
+func (v *View) ListSettingCommits(prefix string) (map[string]causal.Dot, error) {
+	dots := map[string]causal.Dot{}
+	return dots, v.state.scanPrefix(settingSpace, []byte(prefix), func(key, stored []byte) error {
+		if version := decodeSetting(stored); len(version.value) > 0 {
+			dots[string(key)] = version.dot
+		}
+		return nil
+	})
+}
+
 // GetSettingsGeneration returns a number that changes, within one process, whenever a setting may have
 // changed. It lets a reader cache what it derives from settings.
 func (v *View) GetSettingsGeneration() uint64 { return v.summary.settingsGeneration }

@@ -362,7 +362,3 @@ func (e *SnapshotExporter) readLogFrame(position exportPosition) (frameEncoder, 
 }
 
 var errFrameIsFull = errors.New("the frame is full")
-
-func (s rangeSet) overlaps(held causal.Range) bool {
-	return held.First <= s[held.Epoch].Last && s[held.Epoch].First <= held.Last
-}

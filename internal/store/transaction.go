@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -123,11 +124,27 @@ func (t *Transaction) GetCatalog() *schema.Catalog { return t.pending.catalog }
 // HasChanges reports whether the transaction has written or locked a row or changed the schema.
 func (t *Transaction) HasChanges() bool { return t.pending.byteCount > 0 || len(t.pending.changes) > 0 }
 
+// HasWritten reports whether the transaction has put or deleted the row at key.
+func (t *Transaction) HasWritten(table *schema.Table, key []byte) bool {
+	_, found := t.pending.writes.Get(string(getRowSpace(table.ID).getKey(key)))
+	return found
+}
+
+// GetLastChange returns the latest change of ChangeSchema, as Catalog.Plan completed it.
+func (t *Transaction) GetLastChange() schema.Change {
+	return t.pending.changes[len(t.pending.changes)-1]
+}
+
 // CreateSavepoint returns the current state, in constant time.
 func (t *Transaction) CreateSavepoint() Savepoint { return t.pending.clone() }
 
 // RollbackTo returns to a savepoint, which stays usable.
 func (t *Transaction) RollbackTo(savepoint Savepoint) { t.pending = savepoint.clone() }
+
+// DiscardChanges undoes every change and lock, and keeps the snapshot.
+func (t *Transaction) DiscardChanges() {
+	t.pending = Savepoint{writes: btree.NewMap[string, []byte](16), catalog: t.view.GetCatalog()}
+}
 
 func (s Savepoint) clone() Savepoint {
 	s.writes, s.changes, s.operations = s.writes.Copy(), slices.Clip(s.changes), slices.Clip(s.operations)
@@ -138,6 +155,24 @@ func (s Savepoint) clone() Savepoint {
 // the transaction's row writes.
 func (t *Transaction) ChangeSchema(change schema.Change) error {
 	return t.changeSchema(change, t.collectDots)
+}
+
+// AddSchemaChanges adds changes that another store planned. They keep their IDs and apply as a peer's
+// would, so one that cannot apply becomes a conflict. It must be the transaction's first change.
+func (t *Transaction) AddSchemaChanges(changes []schema.Change) {
+	t.pending.changes = changes
+	t.pending.catalog = t.pending.catalog.Replay([]schema.Record{{Clock: math.MaxUint64, Changes: changes}})
+}
+
+// RevertSchemaChange is ChangeSchema for the inverse of a change of the commit reverted. If that commit undid
+// a drop, the new drop has seen only what the original had, so the original's conflicts reopen.
+func (t *Transaction) RevertSchemaChange(inverse schema.Change, reverted causal.Dot) error {
+	return t.changeSchema(inverse, func(table *schema.Table) (causal.Coverage, error) {
+		if drop := t.view.GetCatalog().FindUndoneDrop(reverted, table.ID, inverse.Column); drop != nil {
+			return drop.Seen, nil
+		}
+		return t.collectDots(table)
+	})
 }
 
 func (t *Transaction) changeSchema(change schema.Change, getSeen func(*schema.Table) (causal.Coverage, error)) error {

@@ -89,6 +89,21 @@ func (t *Transaction) ScanBetweenWrites(table *schema.Table, index *schema.Index
 	return t.newIterator(table, index, keys), nil
 }
 
+// Reader is the reading half of a Transaction.
+type Reader interface {
+	Get(table *schema.Table, key []byte) ([]value.Value, error)
+	Scan(table *schema.Table, index *schema.Index, keys KeyRange) (*Iterator, error)
+}
+
+// Freeze returns a reader that sees the transaction's writes up to this call, and no later ones, for
+// several scans of index. It is valid until the transaction ends.
+func (t *Transaction) Freeze(table *schema.Table, index *schema.Index) (Reader, error) {
+	if err := t.prepareScan(table, index); err != nil {
+		return nil, err
+	}
+	return &Transaction{view: t.view, pending: t.pending.clone()}, nil
+}
+
 func (t *Transaction) prepareScan(table *schema.Table, index *schema.Index) error {
 	if index != table.Primary && t.HasChanges() && !t.hasIndexEntries(index) {
 		return t.addIndexEntries(table, index)

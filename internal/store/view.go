@@ -9,7 +9,6 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
-	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 )
 
@@ -99,6 +98,12 @@ func (v *View) GetCommitSet() causal.Hash { return v.summary.commitSet }
 // GetHeads returns the sorted commits that no applied commit depends on. The caller must not modify them.
 func (v *View) GetHeads() []causal.Dot { return v.summary.heads }
 
+// GetNodeName returns the name of the node that wrote an applied commit, pruned or not.
+func (v *View) GetNodeName(dot causal.Dot) string {
+	record, _ := v.store.graph.GetRecord(dot.Epoch)
+	return record.Node
+}
+
 // GetTableCounts returns the sizes of one table.
 func (v *View) GetTableCounts(table commit.TableID) TableCounts { return v.state.counts[table] }
 
@@ -117,81 +122,4 @@ func (v *View) GetTotalCounts() TableCounts {
 // ListTables returns every table of catalog, dropped ones included, ordered by ID.
 func ListTables(catalog *schema.Catalog) []*schema.Table {
 	return slices.SortedFunc(maps.Values(catalog.Tables), func(left, right *schema.Table) int { return cmp.Compare(left.ID, right.ID) })
-}
-
-// RowReader reads the versions and history of rows of one table. Reads in ascending key order are the
-// fastest. It is not safe for concurrent use, and must be closed.
-type RowReader struct {
-	view  *View
-	table commit.TableID
-	rows  *pebbleCursor
-	row   merge.Row
-}
-
-// NewRowReader returns a reader of a table's rows, shown or not.
-func (v *View) NewRowReader(table commit.TableID) *RowReader {
-	return &RowReader{view: v, table: table, rows: newPebbleCursor(v.state.snapshot, getRowSpace(table))}
-}
-
-// GetRow returns the row at key, which has no versions if it was never written. The row and its values
-// are valid until the next call.
-func (r *RowReader) GetRow(key []byte) (*merge.Row, error) {
-	stored := r.rows.lookup(key)
-	if r.rows.err != nil {
-		return nil, r.rows.err
-	}
-	return &r.row, markCorrupt(r.row.Decode(stored))
-}
-
-// GetHistory returns the retained supersessions of row, which is at key, in no particular order.
-func (r *RowReader) GetHistory(key []byte, row *merge.Row) ([]merge.Supersession, error) {
-	return loadHistory(r.view.state, r.table, key, row)
-}
-
-func loadHistory(source state, table commit.TableID, key []byte, row *merge.Row) (_ []merge.Supersession, err error) {
-	var encoded []byte
-	if row.History.HasArchive {
-		if encoded, err = appendArchive(nil, source, table, key); err != nil {
-			return nil, err
-		}
-	}
-	records, err := merge.DecodeHistory(nil, row.History.Append(encoded))
-	return records, markCorrupt(err)
-}
-
-// appendArchive appends the archived history records of the row at key.
-func appendArchive(encoded []byte, source state, table commit.TableID, key []byte) ([]byte, error) {
-	err := source.scanPrefix(getArchiveSpace(table), key, func(_, records []byte) error {
-		encoded = append(encoded, records...)
-		return nil
-	})
-	return encoded, err
-}
-
-// Close releases the reader.
-func (r *RowReader) Close() error { return r.rows.close() }
-
-// ScanRows calls visit for every stored row of a table, shown or not, in key order, until visit returns
-// an error. Its arguments are valid during the call.
-func (v *View) ScanRows(table commit.TableID, visit func(key []byte, row *merge.Row) error) error {
-	var row merge.Row
-	return v.state.scanPrefix(getRowSpace(table), nil, func(key, stored []byte) error {
-		if err := row.Decode(stored); err != nil {
-			return markCorrupt(err)
-		}
-		return visit(key, &row)
-	})
-}
-
-// FindRows calls visit with the key of each shown row whose entry in index starts with the key
-// components in prefix, until visit returns an error. The key is valid during the call.
-func (v *View) FindRows(table *schema.Table, index *schema.Index, prefix []byte, visit func(rowKey []byte) error) (err error) {
-	reader := indexReader{cursor: v.state.newPrefixCursor(getIndexSpace(table, index), prefix), table: table, index: index}
-	defer closeCursor(reader.cursor, &err)
-	for rowKey := range reader.findRows(prefix) {
-		if err := visit(rowKey); err != nil {
-			return err
-		}
-	}
-	return nil
 }

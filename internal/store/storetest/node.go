@@ -148,3 +148,9 @@ func RequireConverged(nodes ...*Node) {
 		require.Equal(other.t, expected, other.GetDigest(), "nodes %s and %s", nodes[0].options.Node, other.options.Node)
 	}
 }
+
+// WrapStore returns a Node that reads and writes an open store, such as a branch's. The caller closes the
+// store, and the Node cannot restart.
+func WrapStore(t testing.TB, opened *store.Store) *Node {
+	return &Node{Store: opened, t: t, options: opened.GetOptions()}
+}
