@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 )
 
 // Client calls the API of one node. It is safe for concurrent use.
@@ -126,4 +127,19 @@ func (c *Client) GetDigest(ctx context.Context) (digest Digest, err error) {
 func (c *Client) SyncWith(ctx context.Context, address string) (result SyncResult, err error) {
 	err = c.Call(ctx, http.MethodPost, "/sync", SyncRequest{Peer: address}, &result)
 	return result, err
+}
+
+// ImportCSV streams a CSV file into a table.
+func (c *Client) ImportCSV(ctx context.Context, request ImportRequest, input io.Reader) (result ImportResult, err error) {
+	query := request.getParameters()
+	query.Set("table", request.Table)
+	query.Set("encoding", request.Encoding)
+	query.Set("date_order", request.DateOrder)
+	query.Set("decimal_separator", request.DecimalSeparator)
+	err = c.Upload(ctx, "/import?"+query.Encode(), input, &result)
+	return result, err
+}
+
+func (t Target) getParameters() url.Values {
+	return url.Values{"database": {t.Database}, "branch": {t.Branch}}
 }

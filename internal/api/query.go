@@ -87,10 +87,6 @@ func (t Target) getSQLName() string {
 	return t.getDatabaseName() + "@" + t.Branch
 }
 
-func (p *parameters) getTarget() Target {
-	return Target{Database: p.getText("database"), Branch: p.getText("branch")}
-}
-
 func (s *Server) openSession(c *call, target Target) (*sqlengine.Session, error) {
 	return s.node.Engine.NewSession(c.account.Name, target.getSQLName())
 }

@@ -1,9 +1,6 @@
 package api
 
 import (
-	"context"
-	"io"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -45,17 +42,6 @@ type ExportRequest struct {
 // ExportResult closes the response of POST /export.
 type ExportResult struct {
 	RowCount uint64 `json:"row_count"`
-}
-
-// ImportCSV streams a CSV file into a table.
-func (c *Client) ImportCSV(ctx context.Context, request ImportRequest, input io.Reader) (result ImportResult, err error) {
-	query := request.getParameters()
-	query.Set("table", request.Table)
-	query.Set("encoding", request.Encoding)
-	query.Set("date_order", request.DateOrder)
-	query.Set("decimal_separator", request.DecimalSeparator)
-	err = c.Upload(ctx, "/import?"+query.Encode(), input, &result)
-	return result, err
 }
 
 func (s *Server) importCSV(c *call) (ImportResult, error) {

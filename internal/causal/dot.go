@@ -91,17 +91,6 @@ func ReadDots(reader *wire.Reader) []Dot {
 	return dots
 }
 
-// Range is the commits First through Last, inclusive, of one epoch.
-type Range struct {
-	Epoch       Epoch
-	First, Last uint64
-}
-
-// Contains reports whether dot is one of the range's commits.
-func (r Range) Contains(dot Dot) bool {
-	return r.Epoch == dot.Epoch && r.First <= dot.Sequence && dot.Sequence <= r.Last
-}
-
 // Hash is a link of an epoch's hash chain: a SHA-256 truncated to 128 bits.
 type Hash [16]byte
 

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -115,47 +114,4 @@ func readRowName(rows *store.RowReaders, table *schema.Table, key []byte) (RowNa
 		return RowName{}, err
 	}
 	return NameRow(table, key, row)
-}
-
-// String returns a form such as `patients [7]`, for error messages.
-func (n RowName) String() string { return n.Table + " " + string(n.Key) }
-
-// ConvertValue returns a stored value as a JSON scalar: in the column's type, or as written if it does not fit.
-func ConvertValue(column *schema.Column, stored value.Value) any {
-	if column.MayHoldOtherTypes {
-		coerced, fits := column.Type.Coerce(stored)
-		if !fits {
-			return stored.ToJSON()
-		}
-		stored = coerced
-	}
-	return column.Type.ToJSON(stored)
-}
-
-// EncodeJSON encodes a structure of scalars. Unlike json.Marshal, it leaves <, > and & as they are.
-func EncodeJSON(encoded any) json.RawMessage {
-	var buffer bytes.Buffer
-	encoder := json.NewEncoder(&buffer)
-	encoder.SetEscapeHTML(false)
-	if err := encoder.Encode(encoded); err != nil {
-		panic(fmt.Errorf("encoding %T as JSON: %w", encoded, err))
-	}
-	return bytes.TrimSuffix(buffer.Bytes(), []byte("\n"))
-}
-
-func encodeValue(column *schema.Column, stored value.Value) json.RawMessage {
-	return EncodeJSON(ConvertValue(column, stored))
-}
-
-// Validate refuses a negative Offset or Limit.
-func (p Page) Validate() error {
-	if p.Offset < 0 || p.Limit < 0 {
-		return NewError(ErrInvalidInput, "offset %d and limit %d must not be negative", p.Offset, p.Limit)
-	}
-	return nil
-}
-
-// Contains reports whether the list element at index is on the page.
-func (p Page) Contains(index int) bool {
-	return index >= p.Offset && (p.Limit == 0 || index-p.Offset < p.Limit)
 }

@@ -64,16 +64,6 @@ func Revert(ctx context.Context, target *store.Store, ids []string, options Comm
 	return result, err
 }
 
-// Commit ends transaction with a commit or a dry run. allowed lists the constraint breaks to record.
-func (o CommitOptions) Commit(ctx context.Context, transaction *store.Transaction, kind commit.Kind, settings []commit.Setting, allowed []merge.ConflictKind) (CommitResult, error) {
-	// The store counts only the conflicts of rows.
-	schemaConflictCount := max(0, len(transaction.GetCatalog().Conflicts)-len(transaction.GetView().GetCatalog().Conflicts))
-	result, err := transaction.Commit(ctx, store.CommitOptions{
-		Kind: kind, Author: o.Author, Message: o.Message, Settings: settings, AllowedConflicts: allowed, DryRun: o.DryRun,
-	})
-	return CommitResult{result.Commit, result.RowCount, result.ConflictCount + schemaConflictCount, o.DryRun}, err
-}
-
 // loadTargets returns the distinct commits with the given IDs, newest first.
 func loadTargets(ctx context.Context, source *store.Store, ids []string) ([]commit.Commit, error) {
 	if len(ids) == 0 {

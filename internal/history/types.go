@@ -31,6 +31,19 @@ type Page struct {
 	Limit  int `json:"limit"`
 }
 
+// Validate refuses a negative Offset or Limit.
+func (p Page) Validate() error {
+	if p.Offset < 0 || p.Limit < 0 {
+		return NewError(ErrInvalidInput, "offset %d and limit %d must not be negative", p.Offset, p.Limit)
+	}
+	return nil
+}
+
+// Contains reports whether the list element at index is on the page.
+func (p Page) Contains(index int) bool {
+	return index >= p.Offset && (p.Limit == 0 || index-p.Offset < p.Limit)
+}
+
 // RowName identifies a row for users.
 type RowName struct {
 	Database string `json:"database"`
@@ -38,6 +51,9 @@ type RowName struct {
 	// Key is a JSON array of the primary key's values.
 	Key json.RawMessage `json:"row_key"`
 }
+
+// String returns a form such as `patients [7]`, for error messages.
+func (n RowName) String() string { return n.Table + " " + string(n.Key) }
 
 // The values of RowChange.Action and RowEvent.Action.
 const (
@@ -76,21 +92,4 @@ type Changes struct {
 type ChangeFilter struct {
 	Table string `json:"table"`
 	Page
-}
-
-// CommitOptions holds what a revert, a merge and a resolution have in common.
-type CommitOptions struct {
-	Author string `json:"-"`
-	// Message defaults to a description of the request.
-	Message string `json:"message"`
-	DryRun  bool   `json:"dry_run"`
-}
-
-// CommitResult describes the commit of a revert, a merge or a resolution.
-type CommitResult struct {
-	// Commit is zero, and null in the JSON, after a dry run or if there was nothing to commit.
-	Commit        causal.Dot `json:"commit"`
-	RowCount      int        `json:"row_count"`
-	ConflictCount int        `json:"conflict_count"` // conflicts opened
-	DryRun        bool       `json:"dry_run,omitzero"`
 }

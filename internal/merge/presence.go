@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
@@ -54,6 +55,8 @@ func (v *Version) IsDeletion() bool {
 	return isDeleted
 }
 
+func (v *Version) isEffectiveDeletion() bool { return v.Priority != commit.Pending && v.IsDeletion() }
+
 // GetPresence returns the presence register.
 func (r *Row) GetPresence() []Version {
 	return r.Versions[:r.findRegisterEnd(0, commit.PresenceColumn)]
@@ -72,3 +75,13 @@ func (r *Row) IsDeleted() bool {
 
 // IsShown reports whether the row is in its table.
 func (r *Row) IsShown() bool { return len(r.GetPresence()) > 0 && !r.IsDeleted() }
+
+// ListDeletions returns the commits whose deletions hide the row.
+func (r *Row) ListDeletions() (deletions []causal.Dot) {
+	for _, version := range r.GetPresence() {
+		if version.isEffectiveDeletion() {
+			deletions = append(deletions, version.Dot)
+		}
+	}
+	return deletions
+}

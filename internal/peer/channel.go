@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"sync/atomic"
 	"time"
 )
 
@@ -44,29 +43,6 @@ func newTLSConfig(key ed25519.PrivateKey, own *chain) (*tls.Config, error) {
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}, nil
-}
-
-type byteCounts struct{ sent, received atomic.Int64 }
-
-// countingSocket counts the bytes under TLS, for itself and in the node's totals.
-type countingSocket struct {
-	net.Conn
-	own    byteCounts
-	totals *byteCounts
-}
-
-func (s *countingSocket) Read(buffer []byte) (int, error) {
-	byteCount, err := s.Conn.Read(buffer)
-	s.own.received.Add(int64(byteCount))
-	s.totals.received.Add(int64(byteCount))
-	return byteCount, err
-}
-
-func (s *countingSocket) Write(buffer []byte) (int, error) {
-	byteCount, err := s.Conn.Write(buffer)
-	s.own.sent.Add(int64(byteCount))
-	s.totals.sent.Add(int64(byteCount))
-	return byteCount, err
 }
 
 // channel is a TLS connection to the holder of the leaf key of peer. That chain is not yet verified.

@@ -42,13 +42,6 @@ func isCut(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, replication.ErrTimeout) || errors.As(err, &networkErr)
 }
 
-func (t Traffic) add(other Traffic) Traffic {
-	return Traffic{
-		t.BytesSent + other.BytesSent, t.BytesReceived + other.BytesReceived, t.CommitsSent + other.CommitsSent,
-		t.CommitsReceived + other.CommitsReceived, t.DuplicateCommitsReceived + other.DuplicateCommitsReceived,
-	}
-}
-
 func (n *Network) syncOnce(ctx context.Context, address string, reportProgress func(Link)) (Traffic, error) {
 	c, err := n.dial(ctx, address, true)
 	if err != nil {

@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -185,104 +184,7 @@ func (s *state) countHolders(name tableName, except commit.TableID) int {
 	return count
 }
 
-// claimName returns name if it is free. Otherwise it returns a free name that every node derives alike
-// from the claimant's ID, and an error that wraps sentinel.
-func claimName(name string, claimant any, isTaken func(string) bool, sentinel error) (string, error) {
-	if !isTaken(name) {
-		return name, nil
-	}
-	for attempt := 0; ; attempt++ {
-		if alternative := getConflictName(name, claimant, attempt); !isTaken(alternative) {
-			return alternative, &nameError{sentinel, name, alternative}
-		}
-	}
-}
-
-func getConflictName(name string, claimant any, attempt int) string {
-	return addNameSuffix(name, fmt.Sprintf("_conflict_%04x", uint16(hashID(claimant, attempt))))
-}
-
-// addNameSuffix shortens name if the result would be too long.
-func addNameSuffix(name, suffix string) string {
-	return fmt.Sprintf("%.*s%s", maxNameLength-len(suffix), name, suffix)
-}
-
-// nameError reports that an object took an alternative name, because another had the one it asked for.
-type nameError struct {
-	sentinel          error
-	name, alternative string
-}
-
-func (e *nameError) Error() string { return fmt.Sprintf("%v: %s", e.sentinel, e.name) }
-func (e *nameError) Unwrap() error { return e.sentinel }
-
-// render returns e's text with each reference named by getName. e must be valid.
-func (e Expression) render(getName func(commit.ColumnID) string) Expression {
-	if len(e.Columns) == 0 {
-		return e
-	}
-	names := make([]string, len(e.Columns))
-	for i, id := range e.Columns {
-		names[i] = getName(id)
-	}
-	template, _ := e.parse()
-	return Expression{Text: template.Render(names), Columns: e.Columns}
-}
-
-// getCanonicalText returns text that does not depend on the names of e's columns.
-func (e Expression) getCanonicalText() string {
-	return e.render(func(id commit.ColumnID) string { return fmt.Sprint(id) }).Text
-}
-
-func (e Expression) isEquivalent(other Expression) bool {
-	return e.getCanonicalText() == other.getCanonicalText()
-}
-
-// getColumnName returns a column's current or last name. Only a malformed change names an unknown column.
-func (t *tableState) getColumnName(id commit.ColumnID) string {
-	if column := t.findColumn(id); column != nil {
-		return column.Name
-	}
-	return fmt.Sprintf("column_%d", id)
-}
-
 // The show methods return a definition under the current names.
-
-func (t *tableState) showReferences(references []ColumnReference) []ColumnReference {
-	shown := slices.Clone(references)
-	for i, reference := range shown {
-		if column := t.findColumn(reference.ID); column != nil {
-			shown[i].Name = column.Name
-		}
-	}
-	return shown
-}
-
-func (t *tableState) showColumn(definition ColumnDefinition) ColumnDefinition {
-	for _, e := range definition.getExpressions() {
-		*e = e.render(t.getColumnName)
-	}
-	return definition
-}
-
-func (t *tableState) showIndex(definition IndexDefinition) IndexDefinition {
-	definition.Columns = t.showReferences(definition.Columns)
-	return definition
-}
-
-func (t *tableState) showCheck(definition CheckDefinition) CheckDefinition {
-	definition.Expression = definition.Expression.render(t.getColumnName)
-	return definition
-}
-
-func (s *state) showForeignKey(child *tableState, definition ForeignKeyDefinition) ForeignKeyDefinition {
-	definition.Columns = child.showReferences(definition.Columns)
-	if parent := s.tables[definition.ParentID]; parent != nil {
-		definition.ParentDatabase, definition.ParentTable = s.databases[parent.name.database].name, parent.name.name
-		definition.ParentColumns = parent.showReferences(definition.ParentColumns)
-	}
-	return definition
-}
 
 func (d *ColumnDefinition) getExpressions() [3]*Expression {
 	return [...]*Expression{&d.Default, &d.OnUpdate, &d.Generated}
