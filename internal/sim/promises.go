@@ -27,14 +27,14 @@ const (
 	promiseConflicts   = "promise 5 (every overlap and constraint break is a conflict)"
 )
 
-// checker compares what stores show with the ledger.
+// checker compares what stores show with the commit registry.
 type checker struct {
-	*ledger
+	*commitRegistry
 	// digests holds the first digest that any store had for each commit set, by formatCoverage.
 	digests map[string]string
 }
 
-func newChecker(t testing.TB) *checker { return &checker{newLedger(t), map[string]string{}} }
+func newChecker(t testing.TB) *checker { return &checker{newCommitRegistry(t), map[string]string{}} }
 
 // checkStore fails the test if source breaks a promise, and returns its commit set. durable holds the commits
 // that its disk has shown or acknowledged before.

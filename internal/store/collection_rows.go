@@ -81,8 +81,8 @@ func (c *rowCollector) runStep(ctx context.Context, tableID commit.TableID, firs
 	}
 	var tasks []foldTask
 	for entries := range slices.Chunk(selected.entries, foldTaskOperationCount) {
-		tasks = append(tasks, foldTask{base.catalog.Tables[tableID], func(folder *rowFolder) error {
-			return c.collectRows(folder, base, &run{selected.data, entries})
+		tasks = append(tasks, foldTask{base.catalog.Tables[tableID], func(updater *rowUpdater) error {
+			return c.collectRows(updater, base, &run{selected.data, entries})
 		}})
 	}
 	if err := job.addDelta(applyTasks(job.pool, base, tasks)); err != nil {
@@ -129,16 +129,16 @@ func (c *rowCollector) selectRows(selected *run, base state, tableID commit.Tabl
 	return nil, nil
 }
 
-func (c *rowCollector) collectRows(folder *rowFolder, base state, keys *run) error {
-	tableID := folder.table.ID
+func (c *rowCollector) collectRows(updater *rowUpdater, base state, keys *run) error {
+	tableID := updater.table.ID
 	for key := range (sortedRuns{keys}).iterate() {
-		err := folder.editRow(key, func(row *merge.Row) error {
+		err := updater.editRow(key, func(row *merge.Row) error {
 			history, err := loadHistory(base, tableID, key, row)
 			if err == nil && row.History.HasArchive {
 				c.hasChangedArchive.Store(true)
 				// editRow archives what remains, if that is still long.
 				err = base.scanPrefix(getArchiveSpace(tableID), key, func(archiveKey, _ []byte) error {
-					folder.archiveRun.add(archiveKey, nil)
+					updater.archiveRun.add(archiveKey, nil)
 					return nil
 				})
 			}
@@ -149,6 +149,6 @@ func (c *rowCollector) collectRows(folder *rowFolder, base state, keys *run) err
 			return err
 		}
 	}
-	folder.archiveRun = *combineRuns(&folder.archiveRun)
+	updater.archiveRun = *combineRuns(&updater.archiveRun)
 	return nil
 }

@@ -23,7 +23,7 @@ const maxInlineHistoryBytes = 512
 // order and do not overlap.
 type foldTask struct {
 	table *schema.Table
-	run   func(*rowFolder) error
+	run   func(*rowUpdater) error
 }
 
 // foldOutput is what one task wrote.
@@ -36,8 +36,8 @@ type foldOutput struct {
 	counts       TableCounts
 }
 
-// rowFolder turns changes of rows into writes, index changes and row-local conflict changes.
-type rowFolder struct {
+// rowUpdater turns changes of rows into writes, index changes and row-local conflict changes.
+type rowUpdater struct {
 	table        *schema.Table
 	rows         cursor
 	hasConflicts bool
@@ -55,29 +55,29 @@ type rowFolder struct {
 	encoded, keyBefore, keyAfter    []byte
 }
 
-var rowFolderPool = sync.Pool{New: func() any { return new(rowFolder) }}
+var rowUpdaterPool = sync.Pool{New: func() any { return new(rowUpdater) }}
 
 // runFoldTask runs task against base.
 func runFoldTask(base state, task foldTask) (output foldOutput, err error) {
-	folder := rowFolderPool.Get().(*rowFolder)
+	updater := rowUpdaterPool.Get().(*rowUpdater)
 	table := task.table
-	folder.table, folder.rows = table, base.newCursor(getRowSpace(table.ID))
-	defer closeCursor(folder.rows, &err)
-	folder.hasConflicts = base.counts[table.ID].Conflicts > 0
-	folder.tracksKeys = isIndexInForeignKey(table, table.Primary)
-	for len(folder.indexRuns) <= len(table.Indexes) {
-		folder.indexRuns = append(folder.indexRuns, run{})
+	updater.table, updater.rows = table, base.newCursor(getRowSpace(table.ID))
+	defer closeCursor(updater.rows, &err)
+	updater.hasConflicts = base.counts[table.ID].Conflicts > 0
+	updater.tracksKeys = isIndexInForeignKey(table, table.Primary)
+	for len(updater.indexRuns) <= len(table.Indexes) {
+		updater.indexRuns = append(updater.indexRuns, run{})
 	}
-	if err := task.run(folder); err != nil {
+	if err := task.run(updater); err != nil {
 		return output, fmt.Errorf("table %s: %w", table.Name, err)
 	}
-	output, folder.output = folder.output, foldOutput{}
-	output.rows, output.archive = folder.rowRun.take(), folder.archiveRun.take()
+	output, updater.output = updater.output, foldOutput{}
+	output.rows, output.archive = updater.rowRun.take(), updater.archiveRun.take()
 	for index := range len(table.Indexes) + 1 {
-		output.indexChanges = append(output.indexChanges, folder.indexRuns[index].take())
+		output.indexChanges = append(output.indexChanges, updater.indexRuns[index].take())
 	}
-	folder.rows = nil
-	rowFolderPool.Put(folder)
+	updater.rows = nil
+	rowUpdaterPool.Put(updater)
 	return output, nil
 }
 
@@ -87,7 +87,7 @@ func isIndexInForeignKey(table *schema.Table, index *schema.Index) bool {
 }
 
 // editRow lets edit change the row at key, and records the consequences.
-func (f *rowFolder) editRow(key []byte, edit func(*merge.Row) error) error {
+func (f *rowUpdater) editRow(key []byte, edit func(*merge.Row) error) error {
 	stored := f.rows.lookup(key)
 	if err := f.row.Decode(stored); err != nil {
 		return markCorrupt(err)
@@ -114,7 +114,7 @@ func (f *rowFolder) editRow(key []byte, edit func(*merge.Row) error) error {
 }
 
 // deriveRow records the index entries and conflicts of a stored row as if it were new.
-func (f *rowFolder) deriveRow(key, stored []byte) error {
+func (f *rowUpdater) deriveRow(key, stored []byte) error {
 	if err := f.row.Decode(stored); err != nil {
 		return markCorrupt(err)
 	}
@@ -124,7 +124,7 @@ func (f *rowFolder) deriveRow(key, stored []byte) error {
 }
 
 // archiveHistory moves the row's history to a key named by its content, so that writing it twice is harmless.
-func (f *rowFolder) archiveHistory(key []byte) {
+func (f *rowUpdater) archiveHistory(key []byte) {
 	f.encoded = f.row.History.Append(f.encoded[:0])
 	f.keyAfter = binary.BigEndian.AppendUint64(append(f.keyAfter[:0], key...), xxhash.Sum64(f.encoded))
 	f.archiveRun.add(f.keyAfter, f.encoded)
@@ -132,7 +132,7 @@ func (f *rowFolder) archiveHistory(key []byte) {
 	f.row.History.HasArchive = true
 }
 
-func (f *rowFolder) deriveChanges(key []byte, before []value.Value) error {
+func (f *rowUpdater) deriveChanges(key []byte, before []value.Value) error {
 	after, err := f.after.GetValues(f.table, key, &f.row)
 	if err != nil {
 		return err
@@ -162,7 +162,7 @@ func (f *rowFolder) deriveChanges(key []byte, before []value.Value) error {
 // emptyValue is the value of an index entry. It is not nil, which would be a deletion.
 var emptyValue = []byte{}
 
-func (f *rowFolder) updateIndex(changes *run, index *schema.Index, key []byte, before, after []value.Value) {
+func (f *rowUpdater) updateIndex(changes *run, index *schema.Index, key []byte, before, after []value.Value) {
 	if before != nil && after != nil && !slices.ContainsFunc(index.Positions, func(position int) bool {
 		return !bytes.Equal(before[position], after[position])
 	}) {

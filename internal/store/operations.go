@@ -100,7 +100,7 @@ func planOperations(pool workerPool, catalog *schema.Catalog, commits []*commit.
 				count++
 			}
 			part := locations[:count]
-			tasks = append(tasks, foldTask{catalog.Tables[tableID], func(folder *rowFolder) error { return sorter.fold(folder, part) }})
+			tasks = append(tasks, foldTask{catalog.Tables[tableID], func(updater *rowUpdater) error { return sorter.fold(updater, part) }})
 			locations = locations[count:]
 		}
 	}
@@ -113,22 +113,22 @@ type gatheredOperation struct {
 	encoded []byte
 }
 
-// gather copies sorted operations to the folder's contiguous buffers. They lie at random addresses, and
+// gather copies sorted operations to the updater's contiguous buffers. They lie at random addresses, and
 // in these two short loops the processor overlaps the cache misses that the fold would take one by one.
-func (s operationSorter) gather(folder *rowFolder, locations []operationLocation) []gatheredOperation {
-	gathered, byteCount := slices.Grow(folder.gathered[:0], len(locations))[:len(locations)], 0
+func (s operationSorter) gather(updater *rowUpdater, locations []operationLocation) []gatheredOperation {
+	gathered, byteCount := slices.Grow(updater.gathered[:0], len(locations))[:len(locations)], 0
 	for index, location := range locations {
 		source := s[location.commitIndex]
 		gathered[index] = gatheredOperation{merge.GetStamp(&source.Header), source.Body[location.offset:][:location.length]}
 		byteCount += int(location.length)
 	}
-	buffer := slices.Grow(folder.gatheredBytes[:0], byteCount)
+	buffer := slices.Grow(updater.gatheredBytes[:0], byteCount)
 	for index := range gathered {
 		start := len(buffer)
 		buffer = append(buffer, gathered[index].encoded...)
 		gathered[index].encoded = buffer[start:]
 	}
-	folder.gathered, folder.gatheredBytes = gathered, buffer
+	updater.gathered, updater.gatheredBytes = gathered, buffer
 	return gathered
 }
 
@@ -139,17 +139,17 @@ func getOperationKey(encoded []byte) []byte {
 }
 
 // fold applies sorted operations, with one read and one write per row.
-func (s operationSorter) fold(folder *rowFolder, locations []operationLocation) error {
-	pending := s.gather(folder, locations)
+func (s operationSorter) fold(updater *rowUpdater, locations []operationLocation) error {
+	pending := s.gather(updater, locations)
 	applyToRow := func(row *merge.Row) error {
 		for {
 			reader := wire.NewReader(pending[0].encoded)
-			if err := folder.operation.Read(&reader); err != nil {
+			if err := updater.operation.Read(&reader); err != nil {
 				return fmt.Errorf("%w: commit %s: %w", ErrInvalidCommit, pending[0].stamp.Dot, err)
 			}
-			row.Apply(&folder.operation, pending[0].stamp)
+			row.Apply(&updater.operation, pending[0].stamp)
 			applied := pending[0].stamp.Dot
-			if pending = pending[1:]; len(pending) == 0 || !bytes.Equal(getOperationKey(pending[0].encoded), folder.operation.Key) {
+			if pending = pending[1:]; len(pending) == 0 || !bytes.Equal(getOperationKey(pending[0].encoded), updater.operation.Key) {
 				return nil
 			} else if pending[0].stamp.Dot == applied {
 				return fmt.Errorf("%w: commit %s has two operations on one row", ErrInvalidCommit, applied)
@@ -157,7 +157,7 @@ func (s operationSorter) fold(folder *rowFolder, locations []operationLocation) 
 		}
 	}
 	for len(pending) > 0 {
-		if err := folder.editRow(getOperationKey(pending[0].encoded), applyToRow); err != nil {
+		if err := updater.editRow(getOperationKey(pending[0].encoded), applyToRow); err != nil {
 			return err
 		}
 	}

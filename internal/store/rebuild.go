@@ -34,7 +34,7 @@ func changeCatalog(pool workerPool, base state, catalog *schema.Catalog) (delta,
 func deriveTables(pool workerPool, base state, tables []*schema.Table, isNew func(index space) bool) (*foldedRows, error) {
 	var tasks []foldTask
 	for _, table := range tables {
-		tableTasks, err := planScan(base, table, (*rowFolder).deriveRow)
+		tableTasks, err := planScan(base, table, (*rowUpdater).deriveRow)
 		if err != nil {
 			return nil, err
 		}
@@ -63,7 +63,7 @@ func deriveTables(pool workerPool, base state, tables []*schema.Table, isNew fun
 }
 
 // planScan returns tasks that together call visit for every stored row of table.
-func planScan(base state, table *schema.Table, visit func(folder *rowFolder, key, stored []byte) error) ([]foldTask, error) {
+func planScan(base state, table *schema.Table, visit func(updater *rowUpdater, key, stored []byte) error) ([]foldTask, error) {
 	var tasks []foldTask
 	rowCount := 0
 	err := base.scanPrefix(getRowSpace(table.ID), nil, func(key, _ []byte) error {
@@ -71,11 +71,11 @@ func planScan(base state, table *schema.Table, visit func(folder *rowFolder, key
 			return nil
 		}
 		firstKey := bytes.Clone(key)
-		tasks = append(tasks, foldTask{table, func(folder *rowFolder) (err error) {
+		tasks = append(tasks, foldTask{table, func(updater *rowUpdater) (err error) {
 			rows := base.newCursor(getRowSpace(table.ID))
 			defer closeCursor(rows, &err)
 			for count, valid := 0, rows.seek(firstKey); valid && count < rebuildTaskRowCount; count, valid = count+1, rows.next() {
-				if err := visit(folder, rows.getKey(), rows.getValue()); err != nil {
+				if err := visit(updater, rows.getKey(), rows.getValue()); err != nil {
 					return err
 				}
 			}

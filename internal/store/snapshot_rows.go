@@ -69,7 +69,7 @@ func (r *rowJoin) addBlocks(blocks []snapshot.RowBlock) error {
 			}
 		}
 		r.previous = snapshot.RowBlock{Table: block.Table, LastKey: block.LastKey}
-		r.step = append(r.step, foldTask{table, func(folder *rowFolder) error { return r.joinBlock(folder, &block) }})
+		r.step = append(r.step, foldTask{table, func(updater *rowUpdater) error { return r.joinBlock(updater, &block) }})
 		r.stepBytes, r.rowCount = r.stepBytes+block.GetDecodedBytes(), r.rowCount+int64(block.RowCount)
 	}
 	if r.stepFrameCount++; r.stepFrameCount < rowStepFrameCount && len(blocks) > 0 {
@@ -78,10 +78,10 @@ func (r *rowJoin) addBlocks(blocks []snapshot.RowBlock) error {
 	return r.runStep()
 }
 
-func (r *rowJoin) joinBlock(folder *rowFolder, block *snapshot.RowBlock) error {
-	folder.rowRun.data = slices.Grow(folder.rowRun.data, min(block.GetDecodedBytes()*3/2, snapshot.MaxBlockBytes))
+func (r *rowJoin) joinBlock(updater *rowUpdater, block *snapshot.RowBlock) error {
+	updater.rowRun.data = slices.Grow(updater.rowRun.data, min(block.GetDecodedBytes()*3/2, snapshot.MaxBlockBytes))
 	err := block.Decode(func(key []byte, delta *merge.RowDelta) error {
-		return folder.editRow(key, func(row *merge.Row) error { return row.Join(delta, r.localSet, r.remoteSet) })
+		return updater.editRow(key, func(row *merge.Row) error { return row.Join(delta, r.localSet, r.remoteSet) })
 	})
 	if errors.Is(err, snapshot.ErrInvalidBlock) || errors.Is(err, merge.ErrInvalidDelta) || errors.Is(err, merge.ErrMalformedKey) && !errors.Is(err, ErrCorrupt) {
 		return markInvalidSnapshot(err)

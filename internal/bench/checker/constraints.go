@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// checkConstraints demands that the final state lists exactly the constraints that its rows break.
+// checkConstraints requires that the final state lists exactly the constraints that its rows break.
 func (c *checker) checkConstraints() {
 	type conflictName struct{ kind, key string }
 	breaks := make(map[conflictName]bool)

@@ -8,7 +8,7 @@ import (
 	"meshdb/internal/bench/record"
 )
 
-// checkDurability demands that what a node acknowledged or showed stays on that node, and reaches the
+// checkDurability requires that what a node acknowledged or showed stays on that node, and reaches the
 // final state. Only the loss of its disk releases a node, and only from what came after the backup.
 func (c *checker) checkDurability() {
 	byNode := make(map[string][]*record.Operation)

@@ -94,7 +94,7 @@ func (h *patientHistory) mayBeRemoved(write *record.Operation) bool {
 	})
 }
 
-// checkEdit demands that an edit's value is shown or held by a conflict until somebody replaces it, and is
+// checkEdit requires that an edit's value is shown or held by a conflict until somebody replaces it, and is
 // not shown afterwards.
 func (c *checker) checkEdit(history *patientHistory, edit *record.Operation) {
 	isShown := history.row != nil && history.row.Cells[edit.Column] == edit.ID

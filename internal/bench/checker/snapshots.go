@@ -22,7 +22,7 @@ func (c *checker) checkSnapshots() {
 	}
 }
 
-// checkCounters demands that both tables of counters agree, and that they include whatever each session's
+// checkCounters requires that both tables of counters agree, and that they include whatever each session's
 // last transaction had read.
 func (c *checker) checkCounters(description string, counters, mirrors record.Counters) {
 	c.assertThat(Causality, maps.Equal(counters, mirrors), "%s shows part of a commit: counters %v, mirrors %v", description, counters, mirrors)
@@ -43,7 +43,7 @@ func (c *checker) checkCounters(description string, counters, mirrors record.Cou
 	}
 }
 
-// checkWriters demands that each value in a snapshot's patient comes from a write that the snapshot includes.
+// checkWriters requires that each value in a snapshot's patient comes from a write that the snapshot includes.
 func (c *checker) checkWriters(description string, snapshot *record.Snapshot) {
 	for _, value := range slices.AppendSeq(slices.Clone(snapshot.Patient.Prescriptions), maps.Values(snapshot.Patient.Cells)) {
 		if value == "" {
@@ -58,7 +58,7 @@ func (c *checker) checkWriters(description string, snapshot *record.Snapshot) {
 	}
 }
 
-// checkDeletions demands that a snapshot includes no deletion of the patient that it shows, unless somebody
+// checkDeletions requires that a snapshot includes no deletion of the patient that it shows, unless somebody
 // had asked for the patient back.
 func (c *checker) checkDeletions(description string, snapshot *record.Snapshot) {
 	deletionID := ""

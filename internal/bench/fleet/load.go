@@ -34,7 +34,7 @@ const (
 const (
 	laptopRateShare      = 0.2
 	maintenanceRateShare = 0.1
-	// replicaCount lets a run with two lost disks still demand every edit that waited for replicas.
+	// replicaCount lets a run with two lost disks still require every edit that waited for replicas.
 	replicaCount = 2
 	// quietShare is the part of each digest interval without writes, which lets commit sets become equal.
 	quietShare = 0.15

@@ -17,8 +17,8 @@ import (
 	"meshdb/internal/store"
 )
 
-// ledger holds every commit that any node made, whatever the nodes have pruned or lost since.
-type ledger struct {
+// commitRegistry holds every commit that any node made, whatever the nodes have pruned or lost since.
+type commitRegistry struct {
 	t        testing.TB
 	commits  []*commit.Commit // in causal order
 	coverage causal.Coverage
@@ -31,8 +31,8 @@ type ledger struct {
 	states   map[string]*reference.State // by formatCoverage
 }
 
-func newLedger(t testing.TB) *ledger {
-	return &ledger{
+func newCommitRegistry(t testing.TB) *commitRegistry {
+	return &commitRegistry{
 		t: t, coverage: causal.Coverage{}, ancestors: map[causal.Dot]causal.Coverage{},
 		deletions: map[reference.RowID][]causal.Dot{}, creations: map[reference.RowID][]causal.Dot{},
 		catalogs: map[string]*schema.Catalog{}, states: map[string]*reference.State{},
@@ -62,67 +62,67 @@ func formatCoverage(coverage causal.Coverage) string {
 }
 
 // recordCommits adds the commits that source has made since the last call, and returns them.
-func (l *ledger) recordCommits(source *store.Store) []*commit.Commit {
+func (r *commitRegistry) recordCommits(source *store.Store) []*commit.Commit {
 	view := source.AcquireView()
 	defer view.Release()
-	added, err := view.ReadCommits(context.Background(), getCoverage(source).ListMissing(l.coverage))
-	require.NoError(l.t, err)
+	added, err := view.ReadCommits(context.Background(), getCoverage(source).ListMissing(r.coverage))
+	require.NoError(r.t, err)
 	for index := range added {
-		l.addCommit(&added[index])
+		r.addCommit(&added[index])
 	}
-	return l.commits[len(l.commits)-len(added):]
+	return r.commits[len(r.commits)-len(added):]
 }
 
-func (l *ledger) addCommit(added *commit.Commit) {
+func (r *commitRegistry) addCommit(added *commit.Commit) {
 	ancestors := causal.Coverage{}
 	for _, dependency := range append(slices.Clip(added.Parents), added.GetPredecessor()) {
-		require.True(l.t, l.coverage.Covers(dependency), "commit %s depends on %s, which no node made", added.Dot, dependency)
-		addCoverage(ancestors, l.ancestors[dependency])
+		require.True(r.t, r.coverage.Covers(dependency), "commit %s depends on %s, which no node made", added.Dot, dependency)
+		addCoverage(ancestors, r.ancestors[dependency])
 		ancestors.Add(dependency)
 	}
 	for operation, err := range commit.ReadOperations(added.Body) {
-		require.NoError(l.t, err)
+		require.NoError(r.t, err)
 		id := reference.RowID{Table: operation.Table, Key: string(operation.Key)}
 		for _, write := range operation.Writes {
 			if reference.IsEffectiveDeletion(write) {
-				l.deletions[id] = append(l.deletions[id], added.Dot)
+				r.deletions[id] = append(r.deletions[id], added.Dot)
 			} else if write.Column == commit.PresenceColumn && write.Priority != commit.Pending {
-				l.creations[id] = append(l.creations[id], added.Dot)
+				r.creations[id] = append(r.creations[id], added.Dot)
 			}
 		}
 	}
-	l.commits, l.ancestors[added.Dot] = append(l.commits, added), ancestors
-	l.coverage.Add(added.Dot)
+	r.commits, r.ancestors[added.Dot] = append(r.commits, added), ancestors
+	r.coverage.Add(added.Dot)
 }
 
-func (l *ledger) getCommit(dot causal.Dot) *commit.Commit {
-	index := slices.IndexFunc(l.commits, func(held *commit.Commit) bool { return held.Dot == dot })
-	require.NotEqual(l.t, -1, index, "commit %s is not in the log of the node that acknowledged it", dot)
-	return l.commits[index]
+func (r *commitRegistry) getCommit(dot causal.Dot) *commit.Commit {
+	index := slices.IndexFunc(r.commits, func(held *commit.Commit) bool { return held.Dot == dot })
+	require.NotEqual(r.t, -1, index, "commit %s is not in the log of the node that acknowledged it", dot)
+	return r.commits[index]
 }
 
 // selectCommits returns the commits in coverage, in causal order.
-func (l *ledger) selectCommits(coverage causal.Coverage) []*commit.Commit {
-	return slices.DeleteFunc(slices.Clone(l.commits), func(held *commit.Commit) bool { return !coverage.Covers(held.Dot) })
+func (r *commitRegistry) selectCommits(coverage causal.Coverage) []*commit.Commit {
+	return slices.DeleteFunc(slices.Clone(r.commits), func(held *commit.Commit) bool { return !coverage.Covers(held.Dot) })
 }
 
 // getState returns the reference's state for the commits in coverage.
-func (l *ledger) getState(coverage causal.Coverage) *reference.State {
+func (r *commitRegistry) getState(coverage causal.Coverage) *reference.State {
 	key := formatCoverage(coverage)
-	if l.states[key] == nil {
-		l.states[key] = l.computeState(l.selectCommits(coverage))
+	if r.states[key] == nil {
+		r.states[key] = r.computeState(r.selectCommits(coverage))
 	}
-	return l.states[key]
+	return r.states[key]
 }
 
 // getStatesAround returns the states just before and just after a commit, on the node that made it.
-func (l *ledger) getStatesAround(dot causal.Dot) (before, after *reference.State) {
-	coverage := maps.Clone(l.ancestors[dot])
+func (r *commitRegistry) getStatesAround(dot causal.Dot) (before, after *reference.State) {
+	coverage := maps.Clone(r.ancestors[dot])
 	coverage.Add(dot)
-	return l.getState(l.ancestors[dot]), l.getState(coverage)
+	return r.getState(r.ancestors[dot]), r.getState(coverage)
 }
 
-func (l *ledger) computeState(commits []*commit.Commit) *reference.State {
+func (r *commitRegistry) computeState(commits []*commit.Commit) *reference.State {
 	schemaCommits := causal.Coverage{}
 	for _, held := range commits {
 		if len(held.Schema) > 0 {
@@ -130,12 +130,12 @@ func (l *ledger) computeState(commits []*commit.Commit) *reference.State {
 		}
 	}
 	key := formatCoverage(schemaCommits)
-	if l.catalogs[key] == nil {
+	if r.catalogs[key] == nil {
 		catalog, err := reference.ComputeCatalog(commits)
-		require.NoError(l.t, err)
-		l.catalogs[key] = catalog
+		require.NoError(r.t, err)
+		r.catalogs[key] = catalog
 	}
-	state, err := reference.ComputeState(l.catalogs[key], commits)
-	require.NoError(l.t, err)
+	state, err := reference.ComputeState(r.catalogs[key], commits)
+	require.NoError(r.t, err)
 	return state
 }
