@@ -13,6 +13,7 @@ func newFleetFinishCommand() *cobra.Command {
 		func(command *cobra.Command, endpoints []fleet.Endpoint, recorder *record.Recorder) error {
 			return fleet.RecordFinalStates(command.Context(), endpoints, recorder, includesState)
 		})
-	command.Flags().BoolVar(&includesState, "rows", false, "record the first node's rows and conflicts, not only their hash; one node of the fleet must")
+	command.Flags().BoolVar(&includesState, "rows", false,
+		"record the first node's rows and conflicts, not only their hash; one node of the fleet must")
 	return command
 }

@@ -58,6 +58,7 @@ func applyBundle(i *invocation) error {
 		return err
 	}
 	return i.printResult(report, func() {
-		i.printLine("Applied %s from %s; %d were here already.", terminal.FormatCount(report.CommitCount, "commit"), report.Writer, report.DuplicateCount)
+		i.printLine("Applied %s from %s; %d were here already.",
+			terminal.FormatCount(report.CommitCount, "commit"), report.Writer, report.DuplicateCount)
 	})
 }

@@ -123,7 +123,9 @@ func main() {
 	var scenarios []scenario
 	for _, nodesPerServer := range []int{16, 1} {
 		for _, nodeCount := range []int{40, 160, 640} {
-			scenarios = append(scenarios, scenario{(nodeCount + nodesPerServer - 1) / nodesPerServer, nodeCount, nodeCount, 100, 5 * time.Second, false})
+			scenarios = append(scenarios, scenario{
+				(nodeCount + nodesPerServer - 1) / nodesPerServer, nodeCount, nodeCount, 100, 5 * time.Second, false,
+			})
 		}
 	}
 	scenarios = append(scenarios, scenario{40, 160, 40, 12_000, 2 * time.Second, false}, scenario{40, 640, 40, 1000, 10 * time.Second, true})

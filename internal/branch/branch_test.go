@@ -226,12 +226,13 @@ func TestEveryOperationIsAtomicUnderPowerLoss(t *testing.T) {
 		require.True(t, !isDone || getCommitCount(node) > commitCount)
 		requireMergedOnce(t, node, manager)
 	})
-	checkCrashes("delete", func() { require.NoError(t, manager.Delete(ctx, "work", false)) }, func(t *testing.T, _ *storetest.Node, manager testManager, isDone bool) {
-		if len(manager.listNames()) > 0 {
-			require.False(t, isDone)
-			require.Equal(t, []string{"2|Ben|node|B"}, manager.listRows("work", "patients"))
-		}
-	})
+	checkCrashes("delete", func() { require.NoError(t, manager.Delete(ctx, "work", false)) },
+		func(t *testing.T, _ *storetest.Node, manager testManager, isDone bool) {
+			if len(manager.listNames()) > 0 {
+				require.False(t, isDone)
+				require.Equal(t, []string{"2|Ben|node|B"}, manager.listRows("work", "patients"))
+			}
+		})
 }
 
 func getCommitCount(node *storetest.Node) uint64 {

@@ -65,7 +65,9 @@ func newInfo(described manifest, unmergedCommitCount int) Info {
 
 // OpenManager opens or creates path, on the file system of node, and removes what a crash left in it.
 func OpenManager(node *store.Store, path string) (*Manager, error) {
-	m := &Manager{node: node, directory: directory{node.GetOptions().FileSystem, path}, handleTimeout: defaultHandleTimeout, branches: map[string]*branch{}}
+	m := &Manager{
+		node: node, directory: directory{node.GetOptions().FileSystem, path}, handleTimeout: defaultHandleTimeout, branches: map[string]*branch{},
+	}
 	m.changed.L = &m.mutex
 	if err := m.directory.create(); err != nil {
 		return nil, fmt.Errorf("opening branches: %w", err)
@@ -248,7 +250,8 @@ func (m *Manager) checkMerged(ctx context.Context, reserved *branch) error {
 	defer transaction.Rollback()
 	record, err := reserved.getSource().addUnmergedWork(ctx, transaction)
 	if err == nil && record != nil {
-		return history.NewError(history.ErrRefused, "branch %s has unmerged changes; merge it first, or force the deletion to discard them", reserved.manifest.Name)
+		return history.NewError(history.ErrRefused,
+			"branch %s has unmerged changes; merge it first, or force the deletion to discard them", reserved.manifest.Name)
 	}
 	return err
 }

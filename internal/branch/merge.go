@@ -90,7 +90,9 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 		Kind: commit.KindMerge, Tables: transaction.GetCatalog().Tables,
 		Chunks: slices.DeleteFunc(changeset.GroupByRow(commits), func(chunk changeset.Chunk) bool { return branchTables[chunk.Table].Drop != nil }),
 		NewEditor: func(id commit.TableID) changeset.Editor {
-			return &mergeEditor{rows: work.view.NewRowReader(id), change: merge.BranchChange{State: &work.state, Table: branchTables[id], Before: new(merge.Row)}}
+			return &mergeEditor{
+				rows: work.view.NewRowReader(id), change: merge.BranchChange{State: &work.state, Table: branchTables[id], Before: new(merge.Row)},
+			}
 		},
 	}
 	plan, err := set.BuildPlan(ctx, transaction.GetView())

@@ -52,7 +52,8 @@ func TestMergeTwiceWithEditsOnBothSides(t *testing.T) {
 	require.Equal(t, 1, manager.merge("work").ConflictCount)
 	ht.Sync(t, clinic, laptop)
 	require.Equal(t, []string{"1|Eve|second|A", "2|Ben|second|B"}, laptop.ListRows("patients"))
-	require.Equal(t, []string{"update patients [1]: name=Eve name=Ann", "update visits [10]: note=offline note=branch"}, ht.DescribeConflicts(t, laptop))
+	require.Equal(t, []string{"update patients [1]: name=Eve name=Ann", "update visits [10]: note=offline note=branch"},
+		ht.DescribeConflicts(t, laptop))
 }
 
 func TestMergeOverlapsAndItsRevert(t *testing.T) {
@@ -76,7 +77,8 @@ func TestMergeOverlapsAndItsRevert(t *testing.T) {
 	before := ht.ListAllRows(clinic)
 
 	result := manager.merge("work")
-	require.Equal(t, []string{"delete patients 1", "delete patients 4", "delete visits 10", "delete visits 20", "update patients 3"}, clinic.DescribeConflicts())
+	require.Equal(t, []string{"delete patients 1", "delete patients 4", "delete visits 10", "delete visits 20", "update patients 3"},
+		clinic.DescribeConflicts())
 	require.Equal(t, []string{"1|Ada|111|A", "2|Ben|222|B", "3|Cy|node|NULL", "5|Ed|branch|NULL"}, clinic.ListRows("patients"))
 	require.Equal(t, []string{"101|10|codeine|30"}, clinic.ListRows("prescriptions"))
 	ht.Sync(t, clinic, laptop)
@@ -174,6 +176,7 @@ func TestRefreshKeepsUnmergedChanges(t *testing.T) {
 	manager.merge("work")
 	require.Equal(t, []string{"1|Ann|unmerged|A", "2|Ben|node|B"}, clinic.ListRows("patients"))
 	require.Equal(t, []string{"1"}, clinic.ListRows("scores"))
-	require.Equal(t, []string{"delete visits [20]: patient=2 note=node", "update patients [2]: phone=node phone=overlap"}, ht.DescribeConflicts(t, clinic))
+	require.Equal(t, []string{"delete visits [20]: patient=2 note=node", "update patients [2]: phone=node phone=overlap"},
+		ht.DescribeConflicts(t, clinic))
 	require.Zero(t, manager.refresh("work").UnmergedCommitCount)
 }

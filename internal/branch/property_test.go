@@ -174,7 +174,8 @@ func readRows(t *testing.T, node *storetest.Node) map[string]*storedRow {
 			rows[table.Name+string(key)] = copied
 			for _, column := range table.Columns {
 				copied.columnIDs[column.Name] = column.ID
-				require.False(t, row.IsShown() && column.IsStored && len(row.GetRegister(column.ID)) == 0, "%s.%s has no version", table.Name, column.Name)
+				require.False(t, row.IsShown() && column.IsStored && len(row.GetRegister(column.ID)) == 0, "%s.%s has no version",
+					table.Name, column.Name)
 			}
 			return copied.Decode(row.Append(nil))
 		}))
@@ -197,7 +198,9 @@ func (h *randomHistory) requireEditsKept(node *storetest.Node, before map[string
 				require.Equal(h.t, version, register[0], "an edit of %q was displaced", name)
 			}
 			// Undoing a restore hides the edit that it had brought back, as the deletion had.
-			isRestored := slices.ContainsFunc(row.GetPresence(), func(presence merge.Version) bool { return presence.Kind != commit.KindWrite && mayReplace(presence) })
+			isRestored := slices.ContainsFunc(row.GetPresence(), func(presence merge.Version) bool {
+				return presence.Kind != commit.KindWrite && mayReplace(presence)
+			})
 			require.True(h.t, !row.IsShown() || after[name].IsShown() || isRestored, "the edited row %q was hidden", name)
 		}
 	}
@@ -333,7 +336,8 @@ func (h *randomHistory) resolveConflict(node *storetest.Node) {
 		// If a referral's reference is in conflict, undoing its restore shows the competing one. The parent
 		// then stays, with a pending deletion, as under any revert.
 		isParentKept := open.Kind == "foreign_key" && hasConflict(conflicts, "update", "referrals") && hasConflict(reopened, "delete", "patients")
-		require.True(h.t, isOpen(reopened, open.ID) || isParentKept, "%s of %s %s did not reopen: %s", request.Action, open.Kind, open.RowName, open.Detail)
+		require.True(h.t, isOpen(reopened, open.ID) || isParentKept, "%s of %s %s did not reopen: %s",
+			request.Action, open.Kind, open.RowName, open.Detail)
 	}
 }
 

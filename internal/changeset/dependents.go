@@ -42,16 +42,19 @@ func (p *Plan) CountChildLookups() (lookupCount int) {
 func (p *Plan) FindDependents(ctx context.Context, since causal.Clock) ([]Dependent, error) {
 	found := make([][]Dependent, len(p.chunks))
 	err := concurrent.RunOnAllCores(ctx, len(p.chunks), func(index int) error {
-		return p.visitChildren(&p.chunks[index], (*plannedRow).isChangedParent, func(key *schema.ForeignKey, parent *plannedRow, childKey []byte, children *store.RowReader) (bool, error) {
-			child, err := children.GetRow(childKey)
-			if err != nil {
-				return false, err
-			}
-			if stamp := GetReferenceStamp(key, child); stamp.Clock > since {
-				found[index] = p.appendDependent(found[index], Dependent{ForeignKey: key, ChildKey: bytes.Clone(childKey), Commit: stamp.Dot}, parent)
-			}
-			return true, nil
-		})
+		return p.visitChildren(&p.chunks[index], (*plannedRow).isChangedParent,
+			func(key *schema.ForeignKey, parent *plannedRow, childKey []byte, children *store.RowReader) (bool, error) {
+				child, err := children.GetRow(childKey)
+				if err != nil {
+					return false, err
+				}
+				if stamp := GetReferenceStamp(key, child); stamp.Clock > since {
+					found[index] = p.appendDependent(found[index], Dependent{
+						ForeignKey: key, ChildKey: bytes.Clone(childKey), Commit: stamp.Dot,
+					}, parent)
+				}
+				return true, nil
+			})
 	})
 	return sortDependents(found), err
 }

@@ -112,19 +112,22 @@ func (p *Plan) takeLastHolders(deleted map[referenceTarget][]*plannedRow, target
 func (p *Plan) findTargetsOfUnplannedChildren(ctx context.Context) ([]referenceTarget, error) {
 	found := make([][]referenceTarget, len(p.chunks))
 	err := concurrent.RunOnAllCores(ctx, len(p.chunks), func(index int) error {
-		return p.visitChildren(&p.chunks[index], (*plannedRow).isDeleted, func(key *schema.ForeignKey, parent *plannedRow, childKey []byte, children *store.RowReader) (bool, error) {
-			if p.findRow(key.Child.ID, childKey) != nil {
-				return true, nil
-			}
-			if p.set.MinChildClock != 0 {
-				child, err := children.GetRow(childKey)
-				if err != nil || GetReferenceStamp(key, child).Clock < p.set.MinChildClock {
-					return true, err
+		return p.visitChildren(&p.chunks[index], (*plannedRow).isDeleted,
+			func(key *schema.ForeignKey, parent *plannedRow, childKey []byte, children *store.RowReader) (bool, error) {
+				if p.findRow(key.Child.ID, childKey) != nil {
+					return true, nil
 				}
-			}
-			found[index] = append(found[index], referenceTarget{key.ParentIndex, parent.referenced[slices.Index(parent.table.ReferencedBy, key)]})
-			return false, nil
-		})
+				if p.set.MinChildClock != 0 {
+					child, err := children.GetRow(childKey)
+					if err != nil || GetReferenceStamp(key, child).Clock < p.set.MinChildClock {
+						return true, err
+					}
+				}
+				found[index] = append(found[index], referenceTarget{
+					key.ParentIndex, parent.referenced[slices.Index(parent.table.ReferencedBy, key)],
+				})
+				return false, nil
+			})
 	})
 	return slices.Concat(found...), err
 }

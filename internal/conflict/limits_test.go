@@ -32,7 +32,8 @@ func TestVersionsOfAGroupGrowLinearly(t *testing.T) {
 				if random.IntN(4) == 0 {
 					ht.Revert(t, clinic, deletion)
 				} else {
-					_, err := conflict.ResolveAll(ctx, clinic.Store, conflict.Filter{Kind: "delete"}, conflict.Request{Action: conflict.ActionRestore})
+					_, err := conflict.ResolveAll(ctx, clinic.Store, conflict.Filter{Kind: "delete"},
+						conflict.Request{Action: conflict.ActionRestore})
 					require.NoError(t, err)
 				}
 				conflicts := ht.ListConflicts(t, clinic)

@@ -109,7 +109,8 @@ func parseFilter(catalog *schema.Catalog, filter Filter) (selected selection, er
 		kinds = append(kinds, kind.String())
 	}
 	if selected.kind = filter.Kind; filter.Kind != "" && !slices.Contains(kinds, filter.Kind) {
-		return selected, history.NewError(history.ErrInvalidInput, "unknown conflict kind %q: expected one of %s", filter.Kind, strings.Join(kinds, ", "))
+		return selected, history.NewError(history.ErrInvalidInput, "unknown conflict kind %q: expected one of %s",
+			filter.Kind, strings.Join(kinds, ", "))
 	}
 	if filter.Commit != "" {
 		selected.commit, err = history.ParseCommitID(filter.Commit)
@@ -152,7 +153,9 @@ func (r *reader) scan(ctx context.Context, filter Filter, visit func(*openConfli
 		if !selected.includesTable(table) {
 			continue
 		}
-		if err := r.view.ScanConflicts(table, func(stored store.Conflict) error { return visitSelected(&openConflict{Conflict: stored}) }); err != nil {
+		if err := r.view.ScanConflicts(table, func(stored store.Conflict) error {
+			return visitSelected(&openConflict{Conflict: stored})
+		}); err != nil {
 			return err
 		}
 	}

@@ -87,7 +87,9 @@ func ResolveAll(ctx context.Context, target *store.Store, filter Filter, request
 
 // resolveSelected locks the rows that it writes, because a resolution is direct: it would otherwise
 // displace a local write that the resolver had not seen.
-func resolveSelected(ctx context.Context, target *store.Store, request Request, selectConflicts func(*reader) ([]*openConflict, error)) (result Result, err error) {
+func resolveSelected(
+	ctx context.Context, target *store.Store, request Request, selectConflicts func(*reader) ([]*openConflict, error),
+) (result Result, err error) {
 	if !slices.Contains([]Action{ActionKeep, ActionChoose, ActionRestore, ActionDelete}, request.Action) {
 		return result, history.NewError(history.ErrInvalidInput, "unknown action %q: expected keep, choose, restore or delete", request.Action)
 	}
@@ -112,7 +114,8 @@ func resolveSelected(ctx context.Context, target *store.Store, request Request, 
 
 func (r *resolution) resolveConflicts(selected []*openConflict) error {
 	if expected := r.request.ExpectedCount; expected != 0 && expected != len(selected) {
-		return history.NewError(history.ErrRefused, "the conflicts have changed since they were listed: %d match, expected %d; list them again", len(selected), expected)
+		return history.NewError(history.ErrRefused,
+			"the conflicts have changed since they were listed: %d match, expected %d; list them again", len(selected), expected)
 	}
 	for _, open := range selected {
 		if err := cmp.Or(r.ctx.Err(), r.checkRevision(open), r.checkAction(open)); err != nil {
@@ -185,7 +188,8 @@ func (r *resolution) chooseVersion(open *openConflict, row *draftRow) error {
 			return history.NewError(history.ErrInvalidInput, "choose needs a version: an ID from the conflict's detail.versions")
 		}
 		var isValid bool
-		if id, isValid = parseVersionID(r.request.Version); !isValid || !slices.ContainsFunc(register, func(version merge.Version) bool { return version.GetID() == id }) {
+		if id, isValid = parseVersionID(r.request.Version); !isValid ||
+			!slices.ContainsFunc(register, func(version merge.Version) bool { return version.GetID() == id }) {
 			return history.NewError(history.ErrRefused, "conflict %s has no version %q; see its detail.versions", open.getID(), r.request.Version)
 		}
 	}
@@ -222,7 +226,8 @@ func (r *resolution) commit() (history.CommitResult, error) {
 func (r *resolution) explainBreak(broken *store.Conflict) error {
 	problem := fmt.Sprintf("break a %s constraint of table %s", broken.Kind, broken.Table.Name)
 	if key := getForeignKey(broken); key != nil {
-		problem = fmt.Sprintf("leave a row of table %s without its parent in table %s (foreign key %s)", broken.Table.Name, key.ParentTable, key.Name)
+		problem = fmt.Sprintf("leave a row of table %s without its parent in table %s (foreign key %s)",
+			broken.Table.Name, key.ParentTable, key.Name)
 	}
 	return history.NewError(history.ErrRefused, "%s would %s; change the rows with SQL first", r.request.Action, problem)
 }

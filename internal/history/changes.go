@@ -193,7 +193,9 @@ func (s Span) removeUnchangedRows(view *store.View, chunk *changeset.Chunk) erro
 		if err != nil {
 			return classifyContentError(err, table)
 		}
-		if !slices.EqualFunc(comparison.values[0], comparison.values[1], func(before, after value.Value) bool { return bytes.Equal(before, after) }) {
+		if !slices.EqualFunc(comparison.values[0], comparison.values[1], func(before, after value.Value) bool {
+			return bytes.Equal(before, after)
+		}) {
 			changed = append(changed, row)
 		}
 	}

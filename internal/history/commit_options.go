@@ -27,7 +27,9 @@ type CommitResult struct {
 }
 
 // Commit ends transaction with a commit or a dry run. allowed lists the constraint breaks to record.
-func (o CommitOptions) Commit(ctx context.Context, transaction *store.Transaction, kind commit.Kind, settings []commit.Setting, allowed []merge.ConflictKind) (CommitResult, error) {
+func (o CommitOptions) Commit(
+	ctx context.Context, transaction *store.Transaction, kind commit.Kind, settings []commit.Setting, allowed []merge.ConflictKind,
+) (CommitResult, error) {
 	// The store counts only the conflicts of rows.
 	schemaConflictCount := max(0, len(transaction.GetCatalog().Conflicts)-len(transaction.GetView().GetCatalog().Conflicts))
 	result, err := transaction.Commit(ctx, store.CommitOptions{

@@ -60,7 +60,9 @@ func TestErasedDataIsCollectedOnEveryNode(t *testing.T) {
 			ht.Sync(t, clinic, laptop)
 			for _, node := range []*storetest.Node{clinic, laptop} {
 				node.CollectAll()
-				require.False(t, slices.ContainsFunc([]string{"confidential", "unseen"}, func(text string) bool { return storesText(t, node, text) }))
+				require.False(t, slices.ContainsFunc([]string{"confidential", "unseen"}, func(text string) bool {
+					return storesText(t, node, text)
+				}))
 			}
 			ht.Sync(t, clinic, laptop)
 		})

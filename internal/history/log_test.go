@@ -66,7 +66,9 @@ func TestLogFilters(t *testing.T) {
 	}
 	described, err := history.GetCommit(view, note.String())
 	require.NoError(t, err)
-	require.Equal(t, history.Commit{ID: note, Node: "clinic", Author: "clinic", Time: now, Kind: "write", Parents: []causal.Dot{phone}, RowCount: 1}, described)
+	require.Equal(t, history.Commit{
+		ID: note, Node: "clinic", Author: "clinic", Time: now, Kind: "write", Parents: []causal.Dot{phone}, RowCount: 1,
+	}, described)
 }
 
 func TestLogPagesWithinBlock(t *testing.T) {
@@ -115,7 +117,9 @@ func TestShowCommit(t *testing.T) {
 	view := ht.AcquireView(t, clinic)
 	detail, err := history.ShowCommit(ctx, view, dot.String(), history.ChangeFilter{Table: "visits"})
 	require.NoError(t, err)
-	expected := []string{`update visits [10] note:"cough">null`, `delete visits [20] patient:2> note:"fever">`, `insert visits [30] patient:>2 note:>"new"`}
+	expected := []string{
+		`update visits [10] note:"cough">null`, `delete visits [20] patient:2> note:"fever">`, `insert visits [30] patient:>2 note:>"new"`,
+	}
 	require.Equal(t, expected, formatRows(detail.Changes))
 	require.Equal(t, revert, detail.RevertedBy)
 
@@ -125,7 +129,8 @@ func TestShowCommit(t *testing.T) {
 	require.Equal(t, []history.ColumnChange{{Column: "note", After: []byte(`"cough"`), IsPending: true}}, detail.Rows[0].Columns)
 	require.Len(t, detail.Rows, 1)
 
-	detail, err = history.ShowCommit(ctx, view, listCommitIDs(t, view, history.LogFilter{Kind: "schema"})[0].String(), history.ChangeFilter{Table: "tags"})
+	detail, err = history.ShowCommit(ctx, view, listCommitIDs(t, view, history.LogFilter{Kind: "schema"})[0].String(),
+		history.ChangeFilter{Table: "tags"})
 	require.NoError(t, err)
 	require.Len(t, detail.SchemaChanges, 1)
 	require.Contains(t, detail.SchemaChanges[0], "CREATE TABLE")
@@ -173,7 +178,9 @@ func TestRowHistory(t *testing.T) {
 	for _, event := range result.Events {
 		events = append(events, fmt.Sprintf("%s %s %s", event.Commit.Author, event.Action, formatColumns(event.Columns)))
 	}
-	require.Equal(t, []string{`laptop delete patient:2> note:"clinic">`, `clinic update note:"fever">"clinic"`, `clinic insert patient:>2 note:>"fever"`}, events)
+	require.Equal(t, []string{
+		`laptop delete patient:2> note:"clinic">`, `clinic update note:"fever">"clinic"`, `clinic insert patient:>2 note:>"fever"`,
+	}, events)
 	require.Equal(t, map[string]causal.Dot{"clinic": local, "laptop": deletion}, result.Events[0].VersionVector)
 	require.Equal(t, map[string]causal.Dot{"clinic": local}, result.Events[1].VersionVector)
 

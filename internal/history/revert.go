@@ -115,7 +115,8 @@ func markReverted(view *store.View, targets []commit.Commit) (settings []commit.
 	values := map[string][]byte{}
 	for _, target := range targets {
 		if target.Kind == commit.KindMembership || target.Kind == commit.KindAccount {
-			return nil, NewError(ErrRefused, "commit %s is of kind %s, which cannot be reverted; make the opposite change instead", target.Dot, target.Kind)
+			return nil, NewError(ErrRefused, "commit %s is of kind %s, which cannot be reverted; make the opposite change instead",
+				target.Dot, target.Kind)
 		}
 		key := revertKeyPrefix + target.Dot.String()
 		revert, err := findRevert(view, target.Dot)
@@ -182,7 +183,9 @@ func (e *revertEditor) EditRow(draft *merge.Draft, changed *changeset.Row, store
 		if err := changed.Operations[index].Decode(&e.operation); err != nil {
 			return err
 		}
-		e.operation.Supersedes = slices.DeleteFunc(e.operation.Supersedes, func(reference commit.Reference) bool { return slices.Contains(e.dropped, reference.Column) })
+		e.operation.Supersedes = slices.DeleteFunc(e.operation.Supersedes, func(reference commit.Reference) bool {
+			return slices.Contains(e.dropped, reference.Column)
+		})
 		if stamp := merge.GetStamp(changed.Operations[index].Header); !e.effect.LoadInline(stored, &e.operation, stamp) {
 			if timeline.GetRow() == nil {
 				records, err := rows.GetHistory(changed.Key, stored)

@@ -74,12 +74,16 @@ func checkDrops(view *store.View, before, after *schema.Catalog, target *commit.
 				return nil
 			}
 			if isDropped && slices.ContainsFunc(row.Versions, isLater) {
-				return NewError(ErrRefused, "the revert would drop table %s, which holds rows of other commits; revert those with it, or use DROP TABLE", table.Name)
+				return NewError(ErrRefused,
+					"the revert would drop table %s, which holds rows of other commits; revert those with it, or use DROP TABLE", table.Name)
 			}
 			for _, column := range columns {
 				// An insert writes every column, so a value that old rows show as well is no data.
-				if slices.ContainsFunc(row.GetRegister(column.ID), func(version merge.Version) bool { return isLater(version) && !bytes.Equal(version.Value, column.Fill) }) {
-					return NewError(ErrRefused, "the revert would drop column %s.%s, which holds values of other commits; revert those with it, or use DROP COLUMN", table.Name, column.Name)
+				if slices.ContainsFunc(row.GetRegister(column.ID), func(version merge.Version) bool {
+					return isLater(version) && !bytes.Equal(version.Value, column.Fill)
+				}) {
+					return NewError(ErrRefused,
+						"the revert would drop column %s.%s, which holds values of other commits; revert those with it, or use DROP COLUMN", table.Name, column.Name)
 				}
 			}
 			return nil

@@ -313,7 +313,9 @@ func TestRevertErrors(t *testing.T) {
 	pruned := ht.Update(clinic, "patients", 1, "phone", "new")
 	ht.Sync(t, clinic, laptop)
 	clinic.CollectAll()
-	account, err := clinic.Begin().Commit(ctx, store.CommitOptions{Kind: commit.KindAccount, Settings: []commit.Setting{{Key: "a", Value: []byte("b")}}})
+	account, err := clinic.Begin().Commit(ctx, store.CommitOptions{
+		Kind: commit.KindAccount, Settings: []commit.Setting{{Key: "a", Value: []byte("b")}},
+	})
 	require.NoError(t, err)
 	for id, expected := range map[string]error{
 		"": history.ErrInvalidInput, "nonsense": history.ErrNotFound, "0000000000000001-1": history.ErrNotFound, "0-0": history.ErrNotFound,

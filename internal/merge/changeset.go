@@ -55,7 +55,8 @@ func (d *Draft) replaceCell(column *schema.Column, values []Version, isDeletedSi
 func (d *Draft) isEditedSince() bool {
 	for index, related := range d.relations {
 		version := &d.row.Versions[index]
-		if related == relationEdit && (d.table.GetPosition(version.Column) >= 0 || !isColumn(version.Column) && version.Priority != commit.Pending) {
+		if related == relationEdit &&
+			(d.table.GetPosition(version.Column) >= 0 || !isColumn(version.Column) && version.Priority != commit.Pending) {
 			return true
 		}
 	}

@@ -21,7 +21,8 @@ func (d *Draft) EraseRow() {
 // changes nothing, if the column has no value or a schema conflict holds one.
 func (d *Draft) EraseColumn(column *schema.Column) bool {
 	register := d.row.GetRegister(column.ID)
-	if d.row.hasWriteUnseenBy(column.Drop, register) || !slices.ContainsFunc(register, func(version Version) bool { return !version.Value.IsNull() }) {
+	if d.row.hasWriteUnseenBy(column.Drop, register) ||
+		!slices.ContainsFunc(register, func(version Version) bool { return !version.Value.IsNull() }) {
 		return false
 	}
 	d.beginStep()

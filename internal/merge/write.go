@@ -70,7 +70,9 @@ func addDeletion(operation *commit.Operation, table *schema.Table, row *Row, val
 			}
 		}
 	}
-	operation.Writes = append(operation.Writes, commit.Write{Column: commit.PresenceColumn, Priority: priority, Value: encodePresence(table, values, true)})
+	operation.Writes = append(operation.Writes, commit.Write{
+		Column: commit.PresenceColumn, Priority: priority, Value: encodePresence(table, values, true),
+	})
 }
 
 // supersedeAll adds references to versions.

@@ -52,7 +52,9 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	missing := graph.Expand(header.Vector).ListMissing(base)
 	header.IsSnapshot = len(missing) > 0 && n.store.NeedsStateSync(base)
 
-	report := BundleReport{Writer: n.identity.GetName(), Recipient: recipient, IsSnapshot: header.IsSnapshot, CommitCount: causal.CountCommits(missing)}
+	report := BundleReport{
+		Writer: n.identity.GetName(), Recipient: recipient, IsSnapshot: header.IsSnapshot, CommitCount: causal.CountCommits(missing),
+	}
 	writer, err := newBundleWriter(io.MultiWriter(output, byteCounter{&report.ByteCount}), n.identity, members.listKeys(), header)
 	if err != nil {
 		return BundleReport{}, err

@@ -73,7 +73,9 @@ func dialChannel(ctx context.Context, config *tls.Config, address string, totals
 
 // openChannel runs the TLS handshake, and closes socket if that fails. The socket keeps a deadline for
 // the greetings.
-func openChannel(ctx context.Context, config *tls.Config, socket net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, totals *byteCounts) (*channel, error) {
+func openChannel(
+	ctx context.Context, config *tls.Config, socket net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, totals *byteCounts,
+) (*channel, error) {
 	opened := &channel{socket: &countingSocket{Conn: socket, totals: totals}}
 	opened.stream = wrap(opened.socket, config)
 	opened.reader, opened.writer = bufio.NewReader(opened.stream), bufio.NewWriterSize(opened.stream, framePieceBytes)

@@ -86,7 +86,8 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 	if c.authorizedGeneration, err = n.authorize(c.peer); err != nil {
 		return nil, c.refuse(err)
 	}
-	err = errors.Join(c.bufferGreeting(greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot}), c.socket.SetDeadline(time.Time{}))
+	err = errors.Join(c.bufferGreeting(greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot}),
+		c.socket.SetDeadline(time.Time{}))
 	if err == nil {
 		n.step(func(now time.Duration) { err = n.addConnectionLocked(now, c) })
 	}

@@ -39,7 +39,8 @@ func (n *Network) Invite(options InviteOptions) (string, error) {
 		return "", fmt.Errorf("%w: the lifetime %s is negative", ErrInvalidInvitation, options.Lifetime)
 	}
 	if len(n.identity.chain.certificates) == maxChainLength {
-		return "", fmt.Errorf("this node is %d invitations away from the founder, which is the limit; invite on another administrator", maxChainLength)
+		return "", fmt.Errorf("this node is %d invitations away from the founder, which is the limit; invite on another administrator",
+			maxChainLength)
 	}
 	key := generateKey()
 	granted := n.identity.chain.extend(certificate{

@@ -55,7 +55,8 @@ func verifyRevocation(root *chain, value []byte) (*revocation, error) {
 	if err := root.verifyPeer(revoker, stageEndorsed); err != nil {
 		return nil, err
 	}
-	if leaf := revoker.getLeaf(); !leaf.isAdministrator || !isSignatureValid(leaf.nodeKey, getRevocationText(root, signed.Content), signed.Signature) {
+	if leaf := revoker.getLeaf(); !leaf.isAdministrator ||
+		!isSignatureValid(leaf.nodeKey, getRevocationText(root, signed.Content), signed.Signature) {
 		return nil, fmt.Errorf("the revocation in the name of %s is not signed by an administrator", leaf.name)
 	}
 	verified := new(revocation)

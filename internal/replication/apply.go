@@ -170,7 +170,8 @@ func (m *Machine) selectBatch() (selected []*pendingSegment) {
 				if requestIndex > 0 || len(selected) > 0 {
 					break
 				}
-				m.reject(pending, fmt.Errorf("%w: a segment depends on commit %s, which was not announced before it", ErrProtocol, segment.dependencies[index]))
+				m.reject(pending,
+					fmt.Errorf("%w: a segment depends on commit %s, which was not announced before it", ErrProtocol, segment.dependencies[index]))
 				return m.selectBatch()
 			}
 			selected = append(selected, segment)

@@ -160,7 +160,8 @@ func (l *Link) receiveSegment(item []byte) (err error) {
 	}
 	for _, held := range arrived.ranges {
 		if missing := answered.missing[held.Epoch]; held.First != missing.First || held.Last > missing.Last {
-			return fmt.Errorf("%w: commits %d to %d of epoch %016x were not the next ones requested", ErrProtocol, held.First, held.Last, held.Epoch)
+			return fmt.Errorf("%w: commits %d to %d of epoch %016x were not the next ones requested",
+				ErrProtocol, held.First, held.Last, held.Epoch)
 		}
 	}
 	for _, held := range arrived.ranges {

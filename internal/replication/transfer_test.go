@@ -36,7 +36,8 @@ func TestRuralLinkWithCutsStaysBusyAndRepeatsLittle(t *testing.T) {
 				sentBytes += end.Peer.SentBytes
 			}
 			busyFraction := totalBytes / float64(ruralPath.BytesPerSecond) / f.Now.Seconds()
-			t.Logf("%.1f s, link %.1f%% busy with new data, %.2f%% extra bytes", f.Now.Seconds(), 100*busyFraction, 100*float64(sentBytes-totalBytes)/totalBytes)
+			t.Logf("%.1f s, link %.1f%% busy with new data, %.2f%% extra bytes",
+				f.Now.Seconds(), 100*busyFraction, 100*float64(sentBytes-totalBytes)/totalBytes)
 			require.Greater(t, busyFraction, 0.9)
 			require.Less(t, sentBytes, totalBytes*105/100)
 		})

@@ -222,7 +222,8 @@ func (b *builtTable) buildIndex(declared member[IndexDefinition]) {
 	positions, err := b.findPositions(definition.Columns, "index "+definition.Name)
 	for _, position := range positions {
 		if column := b.Columns[position]; !column.Type.HasOrderedKey() {
-			err = newError(ErrInvalidDefinition, "index %s cannot hold %s column %s: index a generated column instead", definition.Name, column.Type, column.Name)
+			err = newError(ErrInvalidDefinition, "index %s cannot hold %s column %s: index a generated column instead",
+				definition.Name, column.Type, column.Name)
 		}
 	}
 	if err != nil {

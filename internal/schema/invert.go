@@ -111,7 +111,8 @@ func (s *state) invertTableChange(table *tableState, change *Change) (Change, er
 		return DropForeignKey(table.id, change.NewForeignKey.ID), nil
 	case KindDropForeignKey:
 		if foreignKey := findMember(table.foreignKeys, change.Object); foreignKey != nil {
-			return AddForeignKey(table.id, s.showForeignKey(table, foreignKey.definition)), table.checkLive(getColumnIDs(foreignKey.definition.Columns))
+			return AddForeignKey(table.id,
+				s.showForeignKey(table, foreignKey.definition)), table.checkLive(getColumnIDs(foreignKey.definition.Columns))
 		}
 	case KindAddCheck:
 		return DropCheck(table.id, change.NewCheck.ID), nil

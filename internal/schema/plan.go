@@ -143,7 +143,8 @@ func (p *planner) completeDatabaseChange() error {
 		change.TargetName = string(dropped.Kind) + " " + quote(dropped.Name)
 		// The concurrent definitions that lost the name must not take it now.
 		for _, other := range database.objects {
-			if other.id != dropped.ID && !other.isDropped && other.definition.Kind == dropped.Kind && strings.EqualFold(other.definition.Name, dropped.Name) {
+			if other.id != dropped.ID && !other.isDropped && other.definition.Kind == dropped.Kind &&
+				strings.EqualFold(other.definition.Name, dropped.Name) {
 				change.Dependents = append(change.Dependents, other.id)
 			}
 		}
@@ -198,7 +199,9 @@ func (p *planner) completeTableChange(table *tableState) (err error) {
 	case KindCreateIndex:
 		change.NewIndex, err = completeIndex(table, *change.NewIndex, shown.isIndexNameTaken)
 	case KindAddForeignKey:
-		change.NewForeignKey, err = p.completeForeignKey(table, *change.NewForeignKey, func(name string) bool { return shown.GetForeignKey(name) != nil })
+		change.NewForeignKey, err = p.completeForeignKey(table, *change.NewForeignKey, func(name string) bool {
+			return shown.GetForeignKey(name) != nil
+		})
 	case KindAddCheck:
 		change.NewCheck, err = completeCheck(table, *change.NewCheck, func(name string) bool { return shown.GetCheck(name) != nil })
 	case KindRenameIndex, KindDropIndex:

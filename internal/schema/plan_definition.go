@@ -122,7 +122,9 @@ func completeIndex(table *tableState, index IndexDefinition, isTaken func(string
 	return &index, nil
 }
 
-func (p *planner) completeForeignKey(table *tableState, foreignKey ForeignKeyDefinition, isTaken func(string) bool) (_ *ForeignKeyDefinition, err error) {
+func (p *planner) completeForeignKey(
+	table *tableState, foreignKey ForeignKeyDefinition, isTaken func(string) bool,
+) (_ *ForeignKeyDefinition, err error) {
 	if foreignKey.Columns, err = table.bindReferences(foreignKey.Columns); err != nil {
 		return nil, err
 	}

@@ -168,7 +168,8 @@ func newLargeSchema(b *testing.B) *node {
 			amount decimal(10,2) default 0, note text, changed datetime on update current_timestamp, unique (code), index (changed),
 			foreign key (parent) references t%d (id), foreign key (root) references t0 (id), check (amount >= %d))`, i/2, i)}
 		for j := range 12 {
-			statements = append(statements, strings.ReplaceAll("alter table t$ add c# int; create index i# on t$ (c#); drop index i# on t$", "#", fmt.Sprint(j)))
+			statements = append(statements,
+				strings.ReplaceAll("alter table t$ add c# int; create index i# on t$ (c#); drop index i# on t$", "#", fmt.Sprint(j)))
 		}
 		n.run(b, strings.ReplaceAll(strings.Join(append(statements, "alter table t$ rename column note to remark"), ";"), "$", fmt.Sprint(i)))
 	}

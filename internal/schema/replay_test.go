@@ -195,7 +195,8 @@ func TestConcurrentDropsUniteSeen(t *testing.T) {
 }
 
 func TestRestoreClosesConflicts(t *testing.T) {
-	merged := runConcurrently(t, baseDDL, "alter table t drop b; drop database main", "create unique index i on t (a, b); alter table t modify b bigint")
+	merged := runConcurrently(t, baseDDL,
+		"alter table t drop b; drop database main", "create unique index i on t (a, b); alter table t modify b bigint")
 	require.Len(t, merged.catalog.Conflicts, 2)
 	id := merged.catalog.Conflicts[0].Table
 	require.NoError(t, merged.apply(t, schema.RestoreTable(id), schema.RestoreColumn(id, 3)))
@@ -219,7 +220,9 @@ func TestConcurrentStoredObjects(t *testing.T) {
 		n.run(t, "create database main")
 		database := n.catalog.GetDatabase("main").ID
 		require.NoError(t, n.apply(t,
-			schema.CreateObject(database, schema.StoredObject{Kind: schema.ObjectTrigger, Name: "x", Statement: "same", CreatedUnixMicros: int64(i)}),
+			schema.CreateObject(database, schema.StoredObject{
+				Kind: schema.ObjectTrigger, Name: "x", Statement: "same", CreatedUnixMicros: int64(i),
+			}),
 			schema.CreateObject(database, schema.StoredObject{Kind: schema.ObjectView, Name: "x", Statement: []string{"first", "second"}[i]})))
 	}
 	a.receive(b.records)

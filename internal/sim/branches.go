@@ -129,14 +129,17 @@ func (n *node) checkWorkKept(model branchModel, after *reference.State) {
 	for id, values := range work.Rows {
 		for position, column := range work.Catalog.Tables[id.Table].Columns {
 			register := work.Versions[id][column.ID]
-			if len(register) == 0 || model.merged.Covers(register[0].ID.Dot) || base.Rows[id] != nil && slices.Equal(base.Versions[id].GetValue(column), values[position]) {
+			if len(register) == 0 || model.merged.Covers(register[0].ID.Dot) ||
+				base.Rows[id] != nil && slices.Equal(base.Versions[id].GetValue(column), values[position]) {
 				continue
 			}
-			require.True(n.t, after.Versions[id].HoldsValue(column, register[0].Value) || column.MergesByMax, "%s: the branch's value of column %s of %s is lost", promiseDurability, column.Name, work.DescribeRow(id))
+			require.True(n.t, after.Versions[id].HoldsValue(column, register[0].Value) || column.MergesByMax,
+				"%s: the branch's value of column %s of %s is lost", promiseDurability, column.Name, work.DescribeRow(id))
 		}
 	}
 	for id := range base.Rows {
 		isListed := after.Conflicts[reference.Conflict{Kind: reference.KindDelete, Row: id}]
-		require.True(n.t, work.Versions[id].IsShown() || after.Rows[id] == nil || isListed, "%s: the branch's deletion of %s is lost", promiseDurability, base.DescribeRow(id))
+		require.True(n.t, work.Versions[id].IsShown() || after.Rows[id] == nil || isListed, "%s: the branch's deletion of %s is lost",
+			promiseDurability, base.DescribeRow(id))
 	}
 }

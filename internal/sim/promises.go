@@ -63,7 +63,8 @@ func labelFailures(promise string, failures []string) []string {
 
 func findLostCommits(durable, coverage causal.Coverage) (failures []string) {
 	for _, lost := range durable.ListMissing(coverage) {
-		failures = append(failures, fmt.Sprintf("commits %s through %d are missing", causal.Dot{Epoch: lost.Epoch, Sequence: lost.First}, lost.Last))
+		failures = append(failures,
+			fmt.Sprintf("commits %s through %d are missing", causal.Dot{Epoch: lost.Epoch, Sequence: lost.First}, lost.Last))
 	}
 	return failures
 }
@@ -114,7 +115,8 @@ func (c *checker) checkNewCommit(made *commit.Commit, held causal.Coverage) {
 	for operation, err := range commit.ReadOperations(made.Body) {
 		require.NoError(c.t, err)
 		for _, superseded := range operation.Supersedes {
-			require.True(c.t, c.ancestors[made.Dot].Covers(superseded.ID.Dot), "%s: commit %s supersedes %v, which is no ancestor", promiseCausality, made.Dot, superseded)
+			require.True(c.t, c.ancestors[made.Dot].Covers(superseded.ID.Dot), "%s: commit %s supersedes %v, which is no ancestor",
+				promiseCausality, made.Dot, superseded)
 		}
 	}
 }
@@ -133,7 +135,9 @@ func tryReadSnapshot(source *store.Store) (reference.Snapshot, error) {
 	for _, table := range store.ListTables(snapshot.Catalog) {
 		err := transaction.GetView().ScanConflicts(table, func(open store.Conflict) error {
 			id := reference.RowID{Table: table.ID, Key: string(open.RowKey)}
-			snapshot.Conflicts[reference.Conflict{Kind: open.Kind.String(), Row: id, Subject: open.Subject, Value: string(open.ConstraintValue)}] = true
+			snapshot.Conflicts[reference.Conflict{
+				Kind: open.Kind.String(), Row: id, Subject: open.Subject, Value: string(open.ConstraintValue),
+			}] = true
 			return nil
 		})
 		if err != nil {
@@ -164,7 +168,8 @@ func computeDigest(t testing.TB, source *store.Store) string {
 	tables, err := view.DigestTables(context.Background())
 	require.NoError(t, err)
 	var digest strings.Builder
-	fmt.Fprintf(&digest, "%d commits %x, vector %v, heads %v, tables %x", view.GetCommitCount(), view.GetCommitSet(), source.GetGraph().GetVector(), view.GetHeads(), tables)
+	fmt.Fprintf(&digest, "%d commits %x, vector %v, heads %v, tables %x",
+		view.GetCommitCount(), view.GetCommitSet(), source.GetGraph().GetVector(), view.GetHeads(), tables)
 	settings, err := view.ListSettingCommits("")
 	require.NoError(t, err)
 	fmt.Fprintf(&digest, ", settings %v", slices.SortedFunc(maps.Values(settings), causal.Dot.Compare))

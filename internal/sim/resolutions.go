@@ -49,7 +49,8 @@ func (r *replica) resolveRandomConflict() {
 		request.Version = chooseItem(r.random, r.decodeDetail(resolved).Versions...).ID
 	}
 	result, err := conflict.Resolve(context.Background(), r.Store, resolved.ID, request)
-	r.logStep("%s %s of %s conflict of %s%s %s: %v", request.Action, request.Version, resolved.Kind, resolved.Table, resolved.Key, resolved.Detail, err)
+	r.logStep("%s %s of %s conflict of %s%s %s: %v",
+		request.Action, request.Version, resolved.Kind, resolved.Table, resolved.Key, resolved.Detail, err)
 	r.checkState()
 	if r.isRefusal(err) {
 		r.paths["refused resolution"]++
@@ -68,7 +69,9 @@ func (r *replica) resolveConflictsInBulk() {
 		return
 	}
 	sample := chooseItem(r.random, open...)
-	action := chooseItem(r.random, slices.DeleteFunc(slices.Clone(sample.Actions), func(action conflict.Action) bool { return action == conflict.ActionChoose })...)
+	action := chooseItem(r.random, slices.DeleteFunc(slices.Clone(sample.Actions), func(action conflict.Action) bool {
+		return action == conflict.ActionChoose
+	})...)
 	result, err := conflict.ResolveAll(context.Background(), r.Store, conflict.Filter{Kind: sample.Kind}, conflict.Request{Action: action})
 	r.logStep("%s of all %s conflicts: %v", action, sample.Kind, err)
 	r.checkState()
@@ -84,6 +87,7 @@ func (r *replica) requireClosed(resolved []conflict.Conflict) {
 		isResolved := slices.ContainsFunc(resolved, func(other conflict.Conflict) bool {
 			return other.ID == remaining.ID && r.decodeDetail(other).Reason == r.decodeDetail(remaining).Reason
 		})
-		require.False(r.t, isResolved, "the %s conflict of %s %s is open after its resolution: %s", remaining.Kind, remaining.Table, remaining.Key, remaining.Detail)
+		require.False(r.t, isResolved, "the %s conflict of %s %s is open after its resolution: %s",
+			remaining.Kind, remaining.Table, remaining.Key, remaining.Detail)
 	}
 }

@@ -75,10 +75,12 @@ func (r *replica) checkPriorValues(target *commit.Commit, revert causal.Dot) {
 	for id := range original.Rows {
 		for _, column := range reverted.Catalog.Tables[id.Table].Columns {
 			prior := original.Versions[id][column.ID]
-			if len(prior) == 0 || column.MergesByMax || slices.ContainsFunc(changed.Versions[id][column.ID], func(kept reference.Version) bool { return kept.ID == prior[0].ID }) {
+			if len(prior) == 0 || column.MergesByMax ||
+				slices.ContainsFunc(changed.Versions[id][column.ID], func(kept reference.Version) bool { return kept.ID == prior[0].ID }) {
 				continue
 			}
-			require.True(r.t, reverted.Versions[id].HoldsValue(column, prior[0].Value), "revert %s omits the prior value of column %s of %s", revert, column.Name, reverted.DescribeRow(id))
+			require.True(r.t, reverted.Versions[id].HoldsValue(column, prior[0].Value),
+				"revert %s omits the prior value of column %s of %s", revert, column.Name, reverted.DescribeRow(id))
 		}
 	}
 }

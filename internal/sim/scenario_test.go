@@ -253,7 +253,8 @@ func (s *scenario) describeConflict(open conflict.Conflict) string {
 	detail := s.decodeDetail(open)
 	parts := []string{detail.Constraint, detail.Statement, detail.Reason}
 	for _, version := range detail.Versions {
-		parts = append(parts, fmt.Sprintf("%s=%s (%s)", version.Column, version.Value, strings.TrimSuffix(version.Node+", "+version.Priority, ", direct")))
+		parts = append(parts,
+			fmt.Sprintf("%s=%s (%s)", version.Column, version.Value, strings.TrimSuffix(version.Node+", "+version.Priority, ", direct")))
 	}
 	var deletions []string
 	for _, deletion := range detail.Deletions {

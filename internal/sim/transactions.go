@@ -67,7 +67,8 @@ func (r *replica) commitTransaction(begun *transaction) {
 		require.True(r.t, begun.base != r.getCurrentState(), "a transaction lost a race against no commit")
 	case errors.As(err, &broken):
 		r.paths["refused "+broken.Conflict.Kind.String()+" break"]++
-		require.NotEmpty(r.t, listOpenedBreaks(r.getCurrentState(), r.predictState(operations)), "refused for %+v, which the reference does not open", broken.Conflict)
+		require.NotEmpty(r.t, listOpenedBreaks(r.getCurrentState(), r.predictState(operations)),
+			"refused for %+v, which the reference does not open", broken.Conflict)
 	case result.Commit.IsZero():
 		require.NoError(r.t, err)
 		require.Empty(r.t, operations, "%s: a transaction with changes made no commit", promiseDurability)
@@ -106,7 +107,8 @@ func (r *replica) checkOperations(made *commit.Commit, expected []commit.Operati
 func (r *replica) checkIsolation(begun *transaction, dot causal.Dot) {
 	before, after := r.getStatesAround(dot)
 	for id, values := range begun.writes {
-		require.Equal(r.t, begun.base.Versions[id], before.Versions[id], "commit %s overwrote a change of %s after its snapshot", dot, before.DescribeRow(id))
+		require.Equal(r.t, begun.base.Versions[id], before.Versions[id], "commit %s overwrote a change of %s after its snapshot",
+			dot, before.DescribeRow(id))
 		if begun.base.Catalog == after.Catalog {
 			require.Equal(r.t, values, after.Rows[id], "row %s after commit %s", after.DescribeRow(id), dot)
 		}

@@ -89,7 +89,9 @@ func DecodeManifest(frame []byte) (*Manifest, error) {
 		m.Schema = append(m.Schema, SchemaRecord{causal.ReadDot(&reader), readClock(&reader, m.Clock), reader.ReadBytes()})
 	}
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
-		m.Settings = append(m.Settings, Setting{causal.ReadDot(&reader), readClock(&reader, m.Clock), commit.Setting{Key: reader.ReadString(), Value: reader.ReadBytes()}})
+		m.Settings = append(m.Settings, Setting{
+			causal.ReadDot(&reader), readClock(&reader, m.Clock), commit.Setting{Key: reader.ReadString(), Value: reader.ReadBytes()},
+		})
 	}
 	if compressed.Finish() != nil || reader.Finish() != nil {
 		return nil, fmt.Errorf("manifest: %w", wire.ErrMalformed)

@@ -208,7 +208,8 @@ func (b *RowBlock) Decode(visit func(key []byte, delta *merge.RowDelta) error) e
 			err = visit(decoder.operation.Key, &decoder.delta)
 		}
 	}
-	if metadataErr := cmp.Or(decoder.metadata.Finish(), input.Finish()); err == nil && (metadataErr != nil || !isValid || !bytes.Equal(decoder.operation.Key, b.LastKey)) {
+	if metadataErr := cmp.Or(decoder.metadata.Finish(), input.Finish()); err == nil &&
+		(metadataErr != nil || !isValid || !bytes.Equal(decoder.operation.Key, b.LastKey)) {
 		return fmt.Errorf("%w: the metadata does not match the values, or the keys are out of order", ErrInvalidBlock)
 	}
 	return err

@@ -17,7 +17,9 @@ import (
 
 func generateStamp(random *rand.Rand) merge.Stamp {
 	return merge.Stamp{
-		Dot:   causal.Dot{Epoch: causal.Epoch(1+random.Uint64N(3)) * 0x5555555555555555, Sequence: 1 + random.Uint64N(causal.MaxSequence)>>random.IntN(60)},
+		Dot: causal.Dot{
+			Epoch: causal.Epoch(1+random.Uint64N(3)) * 0x5555555555555555, Sequence: 1 + random.Uint64N(causal.MaxSequence)>>random.IntN(60),
+		},
 		Clock: causal.Clock(random.Uint64N(2) * random.Uint64N(1<<62)),
 		Kind:  commit.Kind(random.IntN(int(commit.KindCount))),
 	}

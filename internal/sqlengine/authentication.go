@@ -91,7 +91,9 @@ func (m authenticationMethod) HandleUser(connection *mysql.Conn, name string) bo
 	return m.engine.accounts.refresh() == nil && m.AuthMethod.HandleUser(connection, name)
 }
 
-func (m authenticationMethod) HandleAuthPluginData(connection *mysql.Conn, name string, challenge, response []byte, address net.Addr) (mysql.Getter, error) {
+func (m authenticationMethod) HandleAuthPluginData(
+	connection *mysql.Conn, name string, challenge, response []byte, address net.Addr,
+) (mysql.Getter, error) {
 	if remote, ok := address.(*net.TCPAddr); ok && !remote.IP.IsLoopback() && !connection.TLSEnabled() {
 		return nil, mysql.NewSQLError(errorSecureTransportRequired, "", "a client that is not on loopback must connect with TLS")
 	}
@@ -106,7 +108,9 @@ func (m authenticationMethod) HandleAuthPluginData(connection *mysql.Conn, name 
 	return authenticated, err
 }
 
-func (m authenticationMethod) checkPassword(connection *mysql.Conn, name string, challenge, response []byte, address net.Addr) (mysql.Getter, error) {
+func (m authenticationMethod) checkPassword(
+	connection *mysql.Conn, name string, challenge, response []byte, address net.Addr,
+) (mysql.Getter, error) {
 	denial := mysql.NewSQLError(mysql.ERAccessDeniedError, mysql.SSAccessDeniedError, "Access denied for user '%s'", name)
 	// go-mysql-server indexes a native response without checking its length.
 	if m.Name() == mysql.MysqlNativePassword && len(response) != sha1.Size {

@@ -62,7 +62,10 @@ func newBenchmarkNode(b *testing.B) *testNode {
 
 func loadVisits(b *testing.B, session testSession, firstID int) {
 	loadGenerated(b, session, "visits", benchmarkVisitCount, func(number int) []string {
-		return []string{strconv.Itoa(firstID + number + 1), getUUID(number % benchmarkPatientCount), strconv.Itoa(number % 90), "routine check", "2024-03-01 10:00:00"}
+		return []string{
+			strconv.Itoa(firstID + number + 1), getUUID(number % benchmarkPatientCount),
+			strconv.Itoa(number % 90), "routine check", "2024-03-01 10:00:00",
+		}
 	}, "id", "patient_id", "pulse", "note", "started")
 }
 
@@ -88,7 +91,9 @@ func BenchmarkStatement(b *testing.B) {
 		{"select", "SELECT * FROM patients WHERE id = ?", pickPatient, []int{1, 32}},
 		{"join", "SELECT name, note FROM patients p JOIN visits v ON v.patient_id = p.id WHERE p.id = ?", pickPatient, []int{1}},
 		{"insert", "INSERT INTO visits (patient_id, pulse, note) VALUES (?, 60, 'new')", pickPatient, []int{1, 32}},
-		{"update", "UPDATE visits SET pulse = pulse + 1 WHERE id = ?", func() []any { return []any{1 + rand.IntN(benchmarkVisitCount)} }, []int{1, 32}},
+		{"update", "UPDATE visits SET pulse = pulse + 1 WHERE id = ?", func() []any {
+			return []any{1 + rand.IntN(benchmarkVisitCount)}
+		}, []int{1, 32}},
 		{"scan", "SELECT pulse, COUNT(*) FROM visits WHERE id <= 200000 GROUP BY pulse", func() []any { return nil }, []int{1}},
 		{"update_many", "UPDATE visits SET pulse = pulse + 1 WHERE id <= 100000", func() []any { return nil }, []int{1}},
 	} {

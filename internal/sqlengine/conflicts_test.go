@@ -24,7 +24,10 @@ func newConflictedNode(t *testing.T) *testNode {
 	return node
 }
 
-var joinHints = []string{"", "LOOKUP_JOIN(v,p)", "LOOKUP_JOIN(p,v)", "MERGE_JOIN(v,p)", "HASH_JOIN(v,p)", "INNER_JOIN(v,p)", "ANTI_JOIN(v,p)", "SEMI_JOIN(v,p)", "LEFT_OUTER_LOOKUP_JOIN(v,p)", "JOIN_ORDER(p,v)"}
+var joinHints = []string{
+	"", "LOOKUP_JOIN(v,p)", "LOOKUP_JOIN(p,v)", "MERGE_JOIN(v,p)", "HASH_JOIN(v,p)", "INNER_JOIN(v,p)",
+	"ANTI_JOIN(v,p)", "SEMI_JOIN(v,p)", "LEFT_OUTER_LOOKUP_JOIN(v,p)", "JOIN_ORDER(p,v)",
+}
 
 func TestEveryPlanShowsConflictedRows(t *testing.T) {
 	session := newConflictedNode(t).root

@@ -29,8 +29,10 @@ import (
 type setupData = [][]setup.SetupScript
 
 var writeSetup = setupData{
-	setup.MydbData, setup.MytableData, setup.Mytable_del_idxData, setup.KeylessData, setup.Keyless_idxData, setup.NiltableData, setup.TypestableData,
-	setup.EmptytableData, setup.OthertableData, setup.Othertable_del_idxData, setup.FloattableData, setup.Pk_tablesData, setup.TabletestData, setup.AutoincrementData,
+	setup.MydbData, setup.MytableData, setup.Mytable_del_idxData,
+	setup.KeylessData, setup.Keyless_idxData, setup.NiltableData, setup.TypestableData,
+	setup.EmptytableData, setup.OthertableData, setup.Othertable_del_idxData,
+	setup.FloattableData, setup.Pk_tablesData, setup.TabletestData, setup.AutoincrementData,
 }
 
 func TestConformanceOfQueries(t *testing.T) {
@@ -85,18 +87,26 @@ func TestConformanceOfScripts(t *testing.T) {
 		data    setupData
 		scripts []queries.ScriptTest
 	}{
-		"join":            {nil, slices.Concat(queries.JoinScriptTests, queries.LateralJoinScriptTests, queries.SQLLogicJoinTests, queries.SQLLogicSubqueryTests)},
-		"index":           {nil, slices.Concat(queries.IndexQueries, queries.IndexPrefixQueries)},
-		"insert":          {nil, slices.Concat(queries.InsertScripts, queries.InsertIgnoreScripts, queries.InsertErrorScripts, queries.InsertDuplicateKeyKeyless, queries.IgnoreWithDuplicateUniqueKeyKeylessScripts)},
+		"join": {
+			nil, slices.Concat(queries.JoinScriptTests, queries.LateralJoinScriptTests, queries.SQLLogicJoinTests, queries.SQLLogicSubqueryTests),
+		},
+		"index": {nil, slices.Concat(queries.IndexQueries, queries.IndexPrefixQueries)},
+		"insert": {
+			nil,
+			slices.Concat(queries.InsertScripts, queries.InsertIgnoreScripts, queries.InsertErrorScripts,
+				queries.InsertDuplicateKeyKeyless, queries.IgnoreWithDuplicateUniqueKeyKeylessScripts),
+		},
 		"update":          {nil, slices.Concat(queries.UpdateScriptTests, queries.UpdateIgnoreScripts, queries.UpdateErrorScripts)},
 		"foreign key":     {setupData{setup.Parent_childData}, queries.ForeignKeyTests},
 		"foreign key ddl": {nil, slices.Concat(queries.CreateForeignKeyTests, queries.DropForeignKeyTests)},
 		"check":           {nil, queries.ChecksOnUpdateScriptTests},
 		"alter":           {setupData{setup.Pk_tablesData}, slices.Concat(queries.AlterTableScripts, queries.AddDropPrimaryKeyScripts)},
-		"create":          {nil, slices.Concat(queries.CreateTableScriptTests, queries.GeneratedColumnTests, queries.ColumnDefaultTests, queries.ViewScripts)},
-		"trigger":         {setupData{setup.FooData}, slices.Concat(queries.TriggerTests, queries.RollbackTriggerTests)},
-		"procedure":       {nil, queries.ProcedureLogicTests},
-		"general":         {nil, queries.ScriptTests},
+		"create": {
+			nil, slices.Concat(queries.CreateTableScriptTests, queries.GeneratedColumnTests, queries.ColumnDefaultTests, queries.ViewScripts),
+		},
+		"trigger":   {setupData{setup.FooData}, slices.Concat(queries.TriggerTests, queries.RollbackTriggerTests)},
+		"procedure": {nil, queries.ProcedureLogicTests},
+		"general":   {nil, queries.ScriptTests},
 	} {
 		for _, script := range suite.scripts {
 			if !script.Skip && script.Dialect != "postgres" {
@@ -193,7 +203,8 @@ func (s testSession) checkAssertion(t *testing.T, assertion queries.ScriptTestAs
 	require.NoError(t, err, assertion.Query)
 	if assertion.Expected != nil && !assertion.SkipResultsCheck {
 		convertExactTotals(assertion.Expected, rows)
-		enginetest.CheckResults(sql.NewEmptyContext(), t, nil, removeEmptyOk(assertion.Expected), nil, columns, removeEmptyOk(rows), assertion.Query, nil)
+		enginetest.CheckResults(sql.NewEmptyContext(), t, nil, removeEmptyOk(assertion.Expected), nil, columns, removeEmptyOk(rows),
+			assertion.Query, nil)
 	}
 }
 
@@ -202,7 +213,8 @@ func checkError(t *testing.T, assertion queries.ScriptTestAssertion, err error) 
 	actual, ok := errors.AsType[*mysql.SQLError](err)
 	require.True(t, ok, "%s: expected an error, got %v", assertion.Query, err)
 	require.NotContains(t, actual.Message, "internal error", assertion.Query)
-	require.True(t, actual.Num != mysql.ERParseError || assertion.ExpectedErr == nil || assertion.ExpectedErr == sql.ErrSyntaxError, "%s: %v", assertion.Query, err)
+	require.True(t, actual.Num != mysql.ERParseError || assertion.ExpectedErr == nil || assertion.ExpectedErr == sql.ErrSyntaxError,
+		"%s: %v", assertion.Query, err)
 	if assertion.ExpectedErr == nil || actual.Num == mysql.ERNotSupportedYet {
 		return
 	}

@@ -23,7 +23,8 @@ func TestDriverRoundTripsAndSyncsEveryType(t *testing.T) {
 		{"BOOLEAN", true, "1", ""}, {"TINYINT", -128, "-128", ""}, {"TINYINT UNSIGNED", 255, "255", ""}, {"SMALLINT", -32768, "-32768", ""},
 		{"MEDIUMINT", -8388608, "-8388608", ""}, {"INT UNSIGNED", uint32(math.MaxUint32), "4294967295", ""},
 		{"BIGINT", math.MinInt64, "-9223372036854775808", ""}, {"BIGINT UNSIGNED", uint64(math.MaxUint64), "18446744073709551615", ""},
-		{"FLOAT", 1.5, "1.5", ""}, {"DOUBLE", 0.1, "0.1", ""}, {"DOUBLE", 1e300, "1e+300", ""}, {"DOUBLE", -1e-7, "-1e-07", ""}, {"DOUBLE", 1e20, "1e+20", ""},
+		{"FLOAT", 1.5, "1.5", ""}, {"DOUBLE", 0.1, "0.1", ""}, {"DOUBLE", 1e300, "1e+300", ""},
+		{"DOUBLE", -1e-7, "-1e-07", ""}, {"DOUBLE", 1e20, "1e+20", ""},
 		{"DECIMAL(10,2)", "12.5", "12.50", ""}, {"DECIMAL(10,2)", 19.99, "19.99", ""}, {"DECIMAL(5)", -7, "-7", ""},
 		{"DECIMAL(40,10)", "123456789012345678901234567890.0123456789", "123456789012345678901234567890.0123456789", ""},
 		{"CHAR(5)", "ab", "ab", ""}, {"VARCHAR(20)", "it's \\ \"é\" 😀\x00?", "it's \\ \"é\" 😀\x00?", ""}, {"VARCHAR(5)", "", "", ""},
@@ -33,7 +34,8 @@ func TestDriverRoundTripsAndSyncsEveryType(t *testing.T) {
 		{"BLOB", []byte{0xfe, 0, 0x1a}, "\xfe\x00\x1a", ""}, {"BLOB", []byte{}, "", ""}, {"BIT(8)", 5, "\x05", ""},
 		{"ENUM('a','b')", "b", "b", ""}, {"SET('a','b')", "a,b", "a,b", ""}, {"YEAR", 2024, "2024", ""},
 		{"JSON", `{"b": [1, 2.5, null], "a": "é"}`, `{"a": "é", "b": [1, 2.5, null]}`, ""},
-		{"DATE", "2024-02-29", "2024-02-29", "2024-02-29T00:00:00Z"}, {"DATE", instant.Truncate(24 * time.Hour), "2024-02-29", "2024-02-29T00:00:00Z"},
+		{"DATE", "2024-02-29", "2024-02-29", "2024-02-29T00:00:00Z"},
+		{"DATE", instant.Truncate(24 * time.Hour), "2024-02-29", "2024-02-29T00:00:00Z"},
 		{"DATE", "1000-01-01", "1000-01-01", "1000-01-01T00:00:00Z"},
 		{"DATETIME", instant.Truncate(time.Second), "2024-02-29 13:14:15", "2024-02-29T13:14:15Z"},
 		{"DATETIME", "2024-02-29", "2024-02-29 00:00:00", "2024-02-29T00:00:00Z"},
@@ -42,7 +44,8 @@ func TestDriverRoundTripsAndSyncsEveryType(t *testing.T) {
 		{"TIMESTAMP", instant.Truncate(time.Second), "2024-02-29 13:14:15", "2024-02-29T13:14:15Z"},
 		{"TIMESTAMP(6)", instant, "2024-02-29 13:14:15.123456", "2024-02-29T13:14:15.123456Z"},
 		{"TIME", "08:30:00", "08:30:00", ""}, {"TIME", "-838:59:59", "-838:59:59", ""}, {"TIME", "00:00:00", "00:00:00", ""},
-		{"TIME(3)", "08:30:00.12", "08:30:00.120", ""}, {"TIME(6)", "08:30:00", "08:30:00.000000", ""}, {"TIME(6)", "08:30:00.000120", "08:30:00.000120", ""},
+		{"TIME(3)", "08:30:00.12", "08:30:00.120", ""}, {"TIME(6)", "08:30:00", "08:30:00.000000", ""},
+		{"TIME(6)", "08:30:00.000120", "08:30:00.000120", ""},
 	}
 	runWithDriverOptions(t, func(t *testing.T, client driverClient) {
 		for i, column := range columns {
@@ -100,15 +103,18 @@ func TestDriverCallsProceduresAndQueriesSystemTables(t *testing.T) {
 		client.node.syncWith(laptop)
 
 		client.assertRows("root 1", "SELECT author, row_count FROM mesh_commits WHERE id = ?", commit)
-		client.assertRows("1", "SELECT COUNT(*) FROM mesh_commits WHERE id = mesh_last_commit() AND time > ? AND id LIKE ?", time.Unix(0, 0), commit[:3]+"%")
-		client.assertRows("2", "SELECT COUNT(*) FROM mesh_commits WHERE id IN (?, ?, ?)", commit, "missing", laptop.root.execute("SELECT mesh_last_commit()")[0])
+		client.assertRows("1",
+			"SELECT COUNT(*) FROM mesh_commits WHERE id = mesh_last_commit() AND time > ? AND id LIKE ?", time.Unix(0, 0), commit[:3]+"%")
+		client.assertRows("2", "SELECT COUNT(*) FROM mesh_commits WHERE id IN (?, ?, ?)", commit, "missing",
+			laptop.root.execute("SELECT mesh_last_commit()")[0])
 		for _, condition := range []string{
 			"JSON_CONTAINS(c.parents, JSON_QUOTE(p.id))", "p.id = JSON_UNQUOTE(JSON_EXTRACT(c.parents, '$[0]'))", "p.id = c.parents->>'$[0]'",
 			"p.id = JSON_EXTRACT(c.parents, '$[0]')", `c.parents LIKE CONCAT('%"', p.id, '"%')`,
 		} {
 			client.assertRows("3", "SELECT p.row_count FROM mesh_commits c JOIN mesh_commits p ON "+condition+" WHERE c.id = ?", commit)
 		}
-		client.assertRows("1", "SELECT COUNT(*) FROM mesh_commits c, JSON_TABLE(c.parents, '$[*]' COLUMNS (id TEXT PATH '$')) p WHERE c.id = ?", commit)
+		client.assertRows("1",
+			"SELECT COUNT(*) FROM mesh_commits c, JSON_TABLE(c.parents, '$[*]' COLUMNS (id TEXT PATH '$')) p WHERE c.id = ?", commit)
 		for condition, argument := range map[string]any{
 			"JSON_EXTRACT(row_key, '$[0]') = ?": 1, "row_key->>'$[0]' = ?": "1", "row_key = JSON_ARRAY(?)": 1, "row_key = CAST(? AS JSON)": "[1]",
 			"JSON_CONTAINS(row_key, ?)": "1", "row_key LIKE ?": "[1]", "detail LIKE ?": "%12%", "CAST(detail AS CHAR) LIKE ?": "%11%",
@@ -198,7 +204,8 @@ func TestDriverAltersTableAndIgnoresDuplicates(t *testing.T) {
 		assert.EqualValues(client.t, 1, client.execute("INSERT IGNORE INTO t (id, b) VALUES (?, ?), (?, ?), (?, ?)", 1, "y", 2, "x", 3, "z"))
 		assert.Equal(client.t, 2, strings.Count(client.queryText("SHOW WARNINGS"), "1062"))
 		assert.Zero(client.t, client.execute("INSERT IGNORE INTO t (id, d, b) VALUES (?, ?, ?)", 4, 0, "w"))
-		assert.EqualValues(client.t, 2, client.execute("INSERT INTO t (id, b) VALUES (?, ?) AS new ON DUPLICATE KEY UPDATE b = new.b, e = ?", 3, "v", 5))
+		assert.EqualValues(client.t, 2,
+			client.execute("INSERT INTO t (id, b) VALUES (?, ?) AS new ON DUPLICATE KEY UPDATE b = new.b, e = ?", 3, "v", 5))
 		client.connectToNode(client.node.newPeer()).assertRows("1 7 2 x|3 7 5 v", "SELECT * FROM t")
 	})
 }

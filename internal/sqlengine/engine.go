@@ -84,9 +84,12 @@ func New(options Options) (*Engine, error) {
 	e := &Engine{options: options, provider: backend.NewProvider(options.Store, options.Branches), sessions: map[uint32]*Session{}}
 	analyzer := planner.NewAnalyzer(extendedProvider{e.provider})
 	// sqle.New would reset the process's status variables under the sessions of other engines.
-	e.executor = &sqle.Engine{Analyzer: analyzer, Parser: analyzer.Parser, LS: sql.NewLockSubsystem(), MemoryManager: sql.NewMemoryManager(sql.ProcessMemory)}
+	e.executor = &sqle.Engine{
+		Analyzer: analyzer, Parser: analyzer.Parser, LS: sql.NewLockSubsystem(), MemoryManager: sql.NewMemoryManager(sql.ProcessMemory),
+	}
 	ctx := sql.NewEmptyContext()
-	analyzer.Catalog.RegisterFunction(ctx, append(function.GetLockingFuncs(ctx, e.executor.LS), sql.FunctionN{Name: "version", Fn: function.NewVersion("")})...)
+	analyzer.Catalog.RegisterFunction(ctx,
+		append(function.GetLockingFuncs(ctx, e.executor.LS), sql.FunctionN{Name: "version", Fn: function.NewVersion("")})...)
 	analyzer.Runner, analyzer.ExecBuilder.Runner = nestedRunner{}, nestedRunner{}
 	analyzer.ExecBuilder.PriorityBuilder = nodeInterceptor{}
 	e.accounts = newAccounts(options.Store, analyzer.Catalog.MySQLDb, options.RootPassword)

@@ -20,7 +20,8 @@ import (
 
 const errorDuringCommit = 1180
 
-var errPacketTooLarge = mysql.NewSQLError(mysql.ERNetPacketTooLarge, "08S01", "the statement exceeds max_allowed_packet, which is %d MiB", MaxPacketBytes>>20)
+var errPacketTooLarge = mysql.NewSQLError(mysql.ERNetPacketTooLarge, "08S01", "the statement exceeds max_allowed_packet, which is %d MiB",
+	MaxPacketBytes>>20)
 
 // errorCode is MySQL's number and SQLSTATE of an error.
 type errorCode struct {

@@ -7,7 +7,8 @@ import (
 )
 
 func TestDumpWithGeneratedValuesLoads(t *testing.T) {
-	session, _ := newSessionPair(t, "CREATE TABLE t (id INT PRIMARY KEY, twice INT AS (id * 2), n INT); CREATE TABLE keyless (n INT, twice INT AS (n * 2))")
+	session, _ := newSessionPair(t,
+		"CREATE TABLE t (id INT PRIMARY KEY, twice INT AS (id * 2), n INT); CREATE TABLE keyless (n INT, twice INT AS (n * 2))")
 	_, err := session.run("INSERT INTO t VALUES (1, 9, 1)")
 	require.ErrorContains(t, err, "generated column")
 	session.execute(`SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'; INSERT INTO t VALUES (1, 9, 1), (2, 9, 2);

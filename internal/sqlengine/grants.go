@@ -85,7 +85,9 @@ func loadGrant(editor *mysql_db.Editor, key string) error {
 	switch privilege, isKnown := sql.PrivilegeTypeFromString(g.Privilege); {
 	case !found:
 	case g.RoleUser != "":
-		editor.PutRoleEdge(&mysql_db.RoleEdge{FromHost: g.RoleHost, FromUser: g.RoleUser, ToHost: g.Host, ToUser: g.User, WithAdminOption: g.IsGrantable})
+		editor.PutRoleEdge(&mysql_db.RoleEdge{
+			FromHost: g.RoleHost, FromUser: g.RoleUser, ToHost: g.Host, ToUser: g.User, WithAdminOption: g.IsGrantable,
+		})
 	case g.DynamicPrivilege != "":
 		user.PrivilegeSet.AddGlobalDynamic(g.IsGrantable, g.DynamicPrivilege)
 	case !isKnown:

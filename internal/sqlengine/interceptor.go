@@ -59,7 +59,8 @@ var errLoadData = backend.NewUnsupportedError("LOAD DATA", "use meshdb import")
 func checkVariableScopes(ctx *sql.Context, set *plan.Set) error {
 	for _, assignment := range set.Exprs {
 		variable, ok := assignment.Children()[0].(*expression.SystemVar)
-		if ok && !variable.Scope.IsSessionOnly() && !getSession(ctx).engine.accounts.hasPrivilege(ctx, sql.PrivilegeCheckSubject{}, sql.PrivilegeType_Super) {
+		if ok && !variable.Scope.IsSessionOnly() &&
+			!getSession(ctx).engine.accounts.hasPrivilege(ctx, sql.PrivilegeCheckSubject{}, sql.PrivilegeType_Super) {
 			return sql.ErrPrivilegeCheckFailed.New(ctx.Client().User)
 		}
 	}

@@ -27,7 +27,9 @@ type (
 // Insert triggers run, in the order of the records.
 // Omitted columns get their defaults. Loads of different sessions can run in parallel. An error of
 // records is returned as it is, and that of one record as a *RecordError.
-func (s *Session) LoadRows(ctx context.Context, table string, columns []string, records iter.Seq2[Record, error]) (result store.CommitResult, loadErr error) {
+func (s *Session) LoadRows(
+	ctx context.Context, table string, columns []string, records iter.Seq2[Record, error],
+) (result store.CommitResult, loadErr error) {
 	err := s.runCommand(ctx, "", func(ctx *sql.Context) error {
 		if !s.engine.accounts.hasPrivilege(ctx, sql.PrivilegeCheckSubject{Database: ctx.GetCurrentDatabase(), Table: table}, sql.PrivilegeType_Insert) {
 			return sql.ErrPrivilegeCheckFailed.New(ctx.Client().User)
@@ -65,7 +67,8 @@ func (s *Session) insertRecords(ctx *sql.Context, table string, columns []string
 	for index, column := range columns {
 		names[index], placeholders[index] = expression.QuoteIdentifier(column), "?"
 	}
-	text := fmt.Sprintf("INSERT INTO %s (%s) VALUES (%s)", expression.QuoteIdentifier(table), strings.Join(names, ", "), strings.Join(placeholders, ", "))
+	text := fmt.Sprintf("INSERT INTO %s (%s) VALUES (%s)",
+		expression.QuoteIdentifier(table), strings.Join(names, ", "), strings.Join(placeholders, ", "))
 	insert, _, err := s.parseStatement(ctx, text, false)
 	if err != nil {
 		return 0, err

@@ -37,19 +37,23 @@ func TestJoinsOfFewRowsScanNoTable(t *testing.T) {
 // TestIndexScansMatchTableScans compares random conditions on indexed columns with an unindexed copy.
 func TestIndexScansMatchTableScans(t *testing.T) {
 	const columns = "id INT, n TINYINT, d DECIMAL(4,1), s VARCHAR(3) COLLATE utf8mb4_0900_ai_ci, x TEXT, w DATETIME"
-	session, _ := newSessionPair(t, "CREATE TABLE plain ("+columns+"); CREATE TABLE t ("+columns+", PRIMARY KEY (id), KEY (n, s), KEY (d), KEY (s, n), KEY (x(2)), KEY (w))")
+	session, _ := newSessionPair(t,
+		"CREATE TABLE plain ("+columns+"); CREATE TABLE t ("+columns+", PRIMARY KEY (id), KEY (n, s), KEY (d), KEY (s, n), KEY (x(2)), KEY (w))")
 	random := rand.New(rand.NewPCG(1, 2))
 	pick := func(choices []string) string { return choices[random.IntN(len(choices))] }
 	stored := map[string][]string{
 		"n": {"NULL", "-128", "0", "1", "2", "127"}, "d": {"NULL", "-1.5", "0", "1.5", "1.6"}, "s": {"NULL", "''", "'a'", "'A'", "'ab'", "'é'"},
 		"x": {"NULL", "''", "'a'", "'ab'", "'abc'", "'abd'", "'b'"}, "w": {"NULL", "'2024-01-01'", "'2024-01-01 00:00:01'"},
 	}
-	unstorable := map[string][]string{"n": {"1.5", "300", "-300"}, "d": {"1.55", "1.54", "99999"}, "s": {"'abcd'", "'E'"}, "x": {"'abcd'"}, "w": {"'2024-01-01 00:00:00.6'"}}
+	unstorable := map[string][]string{
+		"n": {"1.5", "300", "-300"}, "d": {"1.55", "1.54", "99999"}, "s": {"'abcd'", "'E'"}, "x": {"'abcd'"}, "w": {"'2024-01-01 00:00:00.6'"},
+	}
 	for id := range 120 {
 		if id == 100 {
 			session.execute("BEGIN") // the rest are read from the write set
 		}
-		row := fmt.Sprintf("VALUES (%d, %s, %s, %s, %s, %s)", id, pick(stored["n"]), pick(stored["d"]), pick(stored["s"]), pick(stored["x"]), pick(stored["w"]))
+		row := fmt.Sprintf("VALUES (%d, %s, %s, %s, %s, %s)",
+			id, pick(stored["n"]), pick(stored["d"]), pick(stored["s"]), pick(stored["x"]), pick(stored["w"]))
 		session.execute("INSERT INTO t " + row + "; INSERT INTO plain " + row)
 	}
 	names := []string{"n", "d", "s", "x", "w"}
@@ -66,7 +70,8 @@ func TestIndexScansMatchTableScans(t *testing.T) {
 		if random.IntN(2) == 0 {
 			condition = generateCondition()
 		}
-		session.requireRows("SELECT id FROM t WHERE "+condition+" ORDER BY id + 0", session.execute("SELECT id FROM plain WHERE "+condition+" ORDER BY id")...)
+		session.requireRows("SELECT id FROM t WHERE "+condition+" ORDER BY id + 0",
+			session.execute("SELECT id FROM plain WHERE "+condition+" ORDER BY id")...)
 		order := pick([]string{"n", "d", "x", "w"})
 		query := fmt.Sprintf("SELECT %s FROM %%s WHERE %s ORDER BY %[1]s %[3]s", order, condition, pick([]string{"ASC", "DESC"}))
 		session.requireRows(fmt.Sprintf(query, "t"), session.execute(fmt.Sprintf(query, "plain"))...)

@@ -35,19 +35,25 @@ type procedure struct {
 }
 
 func defineCommitColumns(extra ...*sql.Column) sql.Schema {
-	return append(sql.Schema{{Name: "commit", Type: types.TinyText, Nullable: true}, {Name: "row_count", Type: types.Int64}, {Name: "conflict_count", Type: types.Int64}}, extra...)
+	return append(sql.Schema{
+		{Name: "commit", Type: types.TinyText, Nullable: true}, {Name: "row_count", Type: types.Int64}, {Name: "conflict_count", Type: types.Int64},
+	}, extra...)
 }
 
 var (
-	branchColumns     = sql.Schema{{Name: "name", Type: types.TinyText}}
-	revertColumns     = defineCommitColumns(&sql.Column{Name: "dependent_row_count", Type: types.Int64}, &sql.Column{Name: "dependent_rows", Type: types.LongText})
+	branchColumns = sql.Schema{{Name: "name", Type: types.TinyText}}
+	revertColumns = defineCommitColumns(&sql.Column{Name: "dependent_row_count", Type: types.Int64},
+		&sql.Column{Name: "dependent_rows", Type: types.LongText})
 	resolutionColumns = defineCommitColumns(&sql.Column{Name: "resolved_count", Type: types.Int64})
 )
 
 var procedures = map[string]procedure{
-	"mesh_revert":         {"id [, id ...] [, '--dry-run']", 1, 0, revertColumns, (*procedureCall).revert},
-	"mesh_resolve":        {"id, action [, version] [, '--dry-run']", 2, 3, resolutionColumns, (*procedureCall).resolve},
-	"mesh_resolve_all":    {"action [, version] [, '--table=NAME'] [, '--kind=KIND'] [, '--commit=ID'] [, '--dry-run']", 1, 2, resolutionColumns, (*procedureCall).resolveAll},
+	"mesh_revert":  {"id [, id ...] [, '--dry-run']", 1, 0, revertColumns, (*procedureCall).revert},
+	"mesh_resolve": {"id, action [, version] [, '--dry-run']", 2, 3, resolutionColumns, (*procedureCall).resolve},
+	"mesh_resolve_all": {
+		"action [, version] [, '--table=NAME'] [, '--kind=KIND'] [, '--commit=ID'] [, '--dry-run']",
+		1, 2, resolutionColumns, (*procedureCall).resolveAll,
+	},
 	"mesh_erase_dropped":  {"table [, '--dry-run']", 1, 1, defineCommitColumns(), (*procedureCall).eraseDropped},
 	"mesh_branch":         {"name", 1, 1, branchColumns, (*procedureCall).createBranch},
 	"mesh_branch_refresh": {"name", 1, 1, branchColumns, (*procedureCall).refreshBranch},
@@ -91,12 +97,15 @@ type procedureCall struct {
 func (p procedure) call(ctx *sql.Context, name string, arguments []string) (sql.Row, error) {
 	session := getSession(ctx)
 	if session.isInStatement || session.transaction.HasChanges() {
-		return nil, mysql.NewSQLError(mysql.ERCantDoThisDuringAnTransaction, "25000", "%s cannot run in a trigger or a transaction that has changes: COMMIT or ROLLBACK first", name)
+		return nil, mysql.NewSQLError(mysql.ERCantDoThisDuringAnTransaction, "25000",
+			"%s cannot run in a trigger or a transaction that has changes: COMMIT or ROLLBACK first", name)
 	}
 	if session.isReadOnly(ctx) {
 		return nil, sql.ErrReadOnlyTransaction.New()
 	}
-	call := &procedureCall{ctx: ctx, session: session, options: history.CommitOptions{Author: ctx.Client().User, Message: getVariable[string](ctx, messageVariable)}}
+	call := &procedureCall{
+		ctx: ctx, session: session, options: history.CommitOptions{Author: ctx.Client().User, Message: getVariable[string](ctx, messageVariable)},
+	}
 	call.databaseName, call.branchName = backend.SplitDatabaseName(cmp.Or(session.calledDatabase, ctx.GetCurrentDatabase()))
 	if !call.parseArguments(p, arguments) {
 		return nil, mysql.NewSQLError(mysql.ERWrongArguments, "", "wrong arguments: expected CALL %s(%s)", name, p.usage)
@@ -126,7 +135,8 @@ func (c *procedureCall) finishCommit(result history.CommitResult, branchName str
 	if !result.Commit.IsZero() {
 		id = result.Commit.String()
 	}
-	return append(sql.Row{id, int64(result.RowCount), int64(result.ConflictCount)}, extra...), c.session.acknowledge(c.ctx, result.Commit, branchName)
+	return append(sql.Row{id, int64(result.RowCount), int64(result.ConflictCount)}, extra...), c.session.acknowledge(c.ctx, result.Commit,
+		branchName)
 }
 
 // runOnStore runs an operation on the store of the database in which the procedure was called.

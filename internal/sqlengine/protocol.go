@@ -144,7 +144,9 @@ func sendToClient(ctx *sql.Context, connection *mysql.Conn, statement parsedStat
 	})
 }
 
-func (protocolHandler) ComPrepare(ctx context.Context, connection *mysql.Conn, text string, prepare *mysql.PrepareData) (fields []*query.Field, _ error) {
+func (protocolHandler) ComPrepare(
+	ctx context.Context, connection *mysql.Conn, text string, prepare *mysql.PrepareData,
+) (fields []*query.Field, _ error) {
 	client := getClient(connection)
 	if len(client.prepared) > 2*len(connection.PrepareData) {
 		// The library closes statements without telling its handler.
@@ -165,7 +167,9 @@ func (protocolHandler) ComPrepare(ctx context.Context, connection *mysql.Conn, t
 	return fields, err
 }
 
-func (protocolHandler) ComStmtExecute(ctx context.Context, connection *mysql.Conn, prepare *mysql.PrepareData, send func(*sqltypes.Result) error) error {
+func (protocolHandler) ComStmtExecute(
+	ctx context.Context, connection *mysql.Conn, prepare *mysql.PrepareData, send func(*sqltypes.Result) error,
+) error {
 	client := getClient(connection)
 	statement := client.prepared[prepare.StatementID]
 	return client.session.runCommand(ctx, statement.text, func(ctx *sql.Context) (err error) {

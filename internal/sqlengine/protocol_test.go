@@ -32,7 +32,8 @@ func TestClientRunsPreparedStatementsAndTransactions(t *testing.T) {
 	require.NoError(t, transaction.Commit())
 
 	var name, notes string
-	require.NoError(t, pool.QueryRow("SELECT name, GROUP_CONCAT(note) FROM patients p JOIN visits v ON v.patient_id = p.id WHERE p.id = ? GROUP BY name", id).Scan(&name, &notes))
+	require.NoError(t,
+		pool.QueryRow("SELECT name, GROUP_CONCAT(note) FROM patients p JOIN visits v ON v.patient_id = p.id WHERE p.id = ? GROUP BY name", id).Scan(&name, &notes))
 	require.Equal(t, "Ada a,b", name+" "+notes)
 	_, err = pool.Exec("DELETE FROM patients")
 	require.NoError(t, err)

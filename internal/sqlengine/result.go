@@ -59,7 +59,8 @@ func (r resultSet) sendFullBatches(ctx *sql.Context, send func(*sqltypes.Result)
 		}
 		values := make([]sqltypes.Value, len(r.columns))
 		for i, column := range r.columns {
-			if duration, ok := row[i].(types.Timespan); ok && isFirstBatch && types.IsTimespan(column.Type) && duration.AsTimeDuration()%time.Second != 0 {
+			if duration, ok := row[i].(types.Timespan); ok && isFirstBatch && types.IsTimespan(column.Type) &&
+				duration.AsTimeDuration()%time.Second != 0 {
 				batch.Fields[i].Decimals = maxTimePrecision
 			}
 			if row[i] != nil {
@@ -100,7 +101,8 @@ const minPlainDouble, maxPlainDouble = 1e-15, 1e15
 // formatValue returns MySQL's text of a value that is not NULL. go-mysql-server would write the DOUBLE 3000000
 // as 3e+06, which clients cannot read as an integer.
 func formatValue(ctx *sql.Context, columnType sql.Type, sqlValue any) (sqltypes.Value, error) {
-	if number, ok := sqlValue.(float64); ok && columnType.Type() == sqltypes.Float64 && math.Abs(number) >= minPlainDouble && math.Abs(number) < maxPlainDouble {
+	if number, ok := sqlValue.(float64); ok && columnType.Type() == sqltypes.Float64 && math.Abs(number) >= minPlainDouble &&
+		math.Abs(number) < maxPlainDouble {
 		return sqltypes.MakeTrusted(sqltypes.Float64, strconv.AppendFloat(nil, number, 'f', -1, 64)), nil
 	}
 	if types.IsTimespan(columnType) { // computed, so of unknown precision
@@ -130,7 +132,8 @@ func describeColumns(ctx *sql.Context, columns sql.Schema) []*query.Field {
 	for i, column := range columns {
 		field := &query.Field{
 			Name: column.Name, OrgName: column.Name, Table: column.Source, OrgTable: column.Source, Database: column.DatabaseSource,
-			Type: column.Type.Type(), ColumnLength: column.Type.MaxTextResponseByteLength(ctx), Charset: uint32(textCharset), Flags: getColumnFlags(column),
+			Type: column.Type.Type(), ColumnLength: column.Type.MaxTextResponseByteLength(ctx),
+			Charset: uint32(textCharset), Flags: getColumnFlags(column),
 		}
 		if types.IsBinaryType(column.Type) {
 			field.Charset = uint32(sql.Collation_binary)

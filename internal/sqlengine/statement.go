@@ -53,7 +53,9 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 	}
 	switch tree := tree.(type) {
 	case *sqlparser.Insert:
-		return s.runWrite(ctx, backend.Statement{InsertedTable: tree.Table.Name.String()}, func() (resultSet, error) { return s.executeInsert(ctx, statement) })
+		return s.runWrite(ctx, backend.Statement{InsertedTable: tree.Table.Name.String()}, func() (resultSet, error) {
+			return s.executeInsert(ctx, statement)
+		})
 	case *sqlparser.Delete:
 		return s.runWrite(ctx, backend.Statement{}, func() (resultSet, error) { return s.executeDelete(ctx, statement, tree) })
 	case *sqlparser.Update:
@@ -93,7 +95,8 @@ func (s *Session) startExecution(ctx *sql.Context, statement parsedStatement) (r
 		ctx.PrepareQuery(statement.text, statement.tree)
 		defer ctx.UnprepareQuery(statement.text)
 	}
-	columns, rows, _, err := s.engine.executor.QueryWithBindings(ctx.WithQuery(statement.text), statement.text, statement.tree, statement.bindings, nil)
+	columns, rows, _, err := s.engine.executor.QueryWithBindings(ctx.WithQuery(statement.text), statement.text, statement.tree,
+		statement.bindings, nil)
 	return resultSet{columns, rows}, err
 }
 
@@ -166,7 +169,9 @@ func countAffectedRows(ctx *sql.Context, counts backend.RowCounts) uint64 {
 func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sqlparser.Statement) (resultSet, error) {
 	// Outside a transaction a lock would end with the statement, so it has no effect.
 	if s.isInTransaction(ctx) && !s.isReadOnly(ctx) && hasLockingClause(tree) {
-		return s.runWrite(ctx, backend.Statement{IsQuery: true, LocksRows: true}, func() (resultSet, error) { return s.collectResult(ctx, statement) })
+		return s.runWrite(ctx, backend.Statement{IsQuery: true, LocksRows: true}, func() (resultSet, error) {
+			return s.collectResult(ctx, statement)
+		})
 	}
 	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
 	result, err := s.startExecution(ctx, statement)
@@ -239,7 +244,8 @@ func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, e
 		s.transaction.Rollback()
 		if lockRequired, ok := errors.AsType[*backend.LockRequiredError](sql.UnwrapError(err)); ok {
 			if properties.LockedBranch != nil {
-				return result, backend.NewUnsupportedError("a statement that changes a branch and the node or another branch", "use one statement for each")
+				return result, backend.NewUnsupportedError("a statement that changes a branch and the node or another branch",
+					"use one statement for each")
 			}
 			properties.LockedBranch = &lockRequired.BranchName
 		} else if !errors.Is(err, store.ErrSerialization) || properties.Lock == backend.LockExclusive {
@@ -297,7 +303,9 @@ func (s *Session) describeResult(ctx *sql.Context, statement parsedStatement) (s
 // nestedRunner runs the statements of stored procedures.
 type nestedRunner struct{}
 
-func (nestedRunner) QueryWithBindings(ctx *sql.Context, text string, tree sqlparser.Statement, bindings map[string]sqlparser.Expr, _ *sql.QueryFlags) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
+func (nestedRunner) QueryWithBindings(
+	ctx *sql.Context, text string, tree sqlparser.Statement, bindings map[string]sqlparser.Expr, _ *sql.QueryFlags,
+) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
 	s, statement := getSession(ctx), parsedStatement{text, tree, bindings}
 	if s.isInStatement {
 		result, err := s.runInTrigger(ctx, statement)

@@ -82,7 +82,9 @@ func (s *Session) controlTransaction(ctx *sql.Context, tree sqlparser.Statement,
 	case *sqlparser.UnlockTables:
 		err = s.unlockTables(ctx)
 	case *sqlparser.Savepoint:
-		s.explicit.savepoints = slices.DeleteFunc(s.explicit.savepoints, func(other namedSavepoint) bool { return strings.EqualFold(other.name, tree.Identifier) })
+		s.explicit.savepoints = slices.DeleteFunc(s.explicit.savepoints, func(other namedSavepoint) bool {
+			return strings.EqualFold(other.name, tree.Identifier)
+		})
 		if s.isInTransaction(ctx) {
 			s.explicit.savepoints = append(s.explicit.savepoints, namedSavepoint{tree.Identifier, s.transaction.CreateSavepoint()})
 		}

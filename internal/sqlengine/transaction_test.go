@@ -44,7 +44,8 @@ func TestLoserOfRaceGetsSerializationError(t *testing.T) {
 		"dropped table":  {"INSERT INTO child VALUES (1, 3)", "DROP TABLE child"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			loser, winner := newSessionPair(t, accountsTable+"; CREATE TABLE child (id INT PRIMARY KEY, t_id INT, FOREIGN KEY (t_id) REFERENCES t (id))")
+			loser, winner := newSessionPair(t,
+				accountsTable+"; CREATE TABLE child (id INT PRIMARY KEY, t_id INT, FOREIGN KEY (t_id) REFERENCES t (id))")
 			loser.execute("BEGIN;" + race.loser)
 			expected := winner.execute(race.winner + "; SELECT * FROM t")
 			require.Equal(t, "40001", loser.requireError("COMMIT", 1213).State)

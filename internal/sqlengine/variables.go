@@ -22,19 +22,23 @@ const (
 
 func registerVariables() {
 	define := func(name string, variableType sql.Type, defaultValue any) *sql.MysqlSystemVariable {
-		return &sql.MysqlSystemVariable{Name: name, Type: variableType, Default: defaultValue, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Session), Dynamic: true}
+		return &sql.MysqlSystemVariable{
+			Name: name, Type: variableType, Default: defaultValue, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Session), Dynamic: true,
+		}
 	}
 	message := define(messageVariable, types.NewSystemStringType(messageVariable), "")
 	message.NotifyChanged = func(_ *sql.Context, _ sql.SystemVariableScope, setting sql.SystemVarValue) error {
 		if text, _ := setting.Val.(string); len(text) > maxMessageBytes {
-			return mysql.NewSQLError(mysql.ERWrongValueForVar, mysql.SSClientError, "%s exceeds the limit of %d bytes", messageVariable, maxMessageBytes)
+			return mysql.NewSQLError(mysql.ERWrongValueForVar, mysql.SSClientError, "%s exceeds the limit of %d bytes",
+				messageVariable, maxMessageBytes)
 		}
 		return nil
 	}
 	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{
 		message,
 		define(minReplicasVariable, types.NewSystemIntType(minReplicasVariable, 0, maxReplicaCount, false), int64(0)),
-		define(replicaTimeoutVariable, types.NewSystemDoubleType(replicaTimeoutVariable, 0, maxReplicaTimeoutSeconds), float64(defaultReplicaTimeoutSeconds)),
+		define(replicaTimeoutVariable, types.NewSystemDoubleType(replicaTimeoutVariable, 0, maxReplicaTimeoutSeconds),
+			float64(defaultReplicaTimeoutSeconds)),
 	})
 	err := sql.SystemVariables.AssignValues(map[string]any{
 		"version_comment": "meshdb", "max_allowed_packet": MaxPacketBytes, "max_connections": MaxConnectionCount,

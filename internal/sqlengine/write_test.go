@@ -40,7 +40,8 @@ func TestErrorsHaveMySQLCodes(t *testing.T) {
 	} {
 		session.requireError(statement, number)
 	}
-	require.Equal(t, "Duplicate entry 'a' for key 'patients.number'", session.requireError("INSERT INTO patients VALUES (3, 'a', 1, NULL)", 1062).Message)
+	require.Equal(t, "Duplicate entry 'a' for key 'patients.number'",
+		session.requireError("INSERT INTO patients VALUES (3, 'a', 1, NULL)", 1062).Message)
 }
 
 func TestUpdateChangesCaseUnderInsensitiveCollation(t *testing.T) {

@@ -83,7 +83,8 @@ func (s *Store) RecordArrivals() error {
 		ages = nil
 		for index, recorded := range c.ages {
 			// The commits of a deleted record count as having arrived with the next one.
-			if next := index + 1; recorded == age || len(ages) > 0 && next < len(c.ages) && c.ages[next]-ages[len(ages)-1] <= (age-c.ages[next])/ageResolution {
+			if next := index + 1; recorded == age ||
+				len(ages) > 0 && next < len(c.ages) && c.ages[next]-ages[len(ages)-1] <= (age-c.ages[next])/ageResolution {
 				err = errors.Join(err, batch.Delete(getArrivalKey(recorded), nil))
 			} else {
 				ages = append(ages, recorded)

@@ -196,7 +196,8 @@ func TestSealLogLeavesNewestCommitsUncombined(t *testing.T) {
 func TestSettingsConvergeOnLastWriter(t *testing.T) {
 	clinic, laptop := newClinicAndLaptop(t)
 	writeSetting := func(node *storetest.Node, value string) {
-		_, err := node.Begin().Commit(context.Background(), store.CommitOptions{Settings: []commit.Setting{{Key: "member/a", Value: []byte(value)}}})
+		_, err := node.Begin().Commit(context.Background(),
+			store.CommitOptions{Settings: []commit.Setting{{Key: "member/a", Value: []byte(value)}}})
 		require.NoError(t, err)
 	}
 	listSettings := func(node *storetest.Node) map[string][]byte {

@@ -29,7 +29,9 @@ type rowCollector struct {
 
 func (c *rowCollector) collectTables(ctx context.Context) error {
 	view := c.store.AcquireView()
-	tables := slices.DeleteFunc(ListTables(view.GetCatalog()), func(table *schema.Table) bool { return view.GetTableCounts(table.ID).Histories == 0 })
+	tables := slices.DeleteFunc(ListTables(view.GetCatalog()), func(table *schema.Table) bool {
+		return view.GetTableCounts(table.ID).Histories == 0
+	})
 	view.Release()
 	for index, table := range tables {
 		for keys := (KeyRange{Upper: []byte{}}); keys.Upper != nil; {

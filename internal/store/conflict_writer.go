@@ -88,7 +88,9 @@ func (o *openedConflicts) getTotal() (total int) {
 
 // writeConflicts compares changes with the conflicts stored in base, and adds the differences to writes
 // and counts.
-func writeConflicts(base state, changes map[commit.TableID][]*conflictChanges, writes layer, counts map[commit.TableID]TableCounts) (opened openedConflicts, err error) {
+func writeConflicts(
+	base state, changes map[commit.TableID][]*conflictChanges, writes layer, counts map[commit.TableID]TableCounts,
+) (opened openedConflicts, err error) {
 	var byID run
 	for _, tableID := range slices.Sorted(maps.Keys(changes)) {
 		var obsolete, required []*run

@@ -191,7 +191,9 @@ func (p *parentLookups) sortGroups() {
 	for keyIndex, key := range p.keys {
 		for group := range groupByValue(p.changes[keyIndex], key.ColumnCount) {
 			if group.hasAddition {
-				p.groups = append(p.groups, childGroup{getSortPrefix(group.value), int32(keyIndex), int32(group.start), int32(group.end), int32(len(group.value))})
+				p.groups = append(p.groups, childGroup{
+					getSortPrefix(group.value), int32(keyIndex), int32(group.start), int32(group.end), int32(len(group.value)),
+				})
 			}
 		}
 	}

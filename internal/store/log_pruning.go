@@ -66,7 +66,9 @@ func (s *Store) trimLog(ctx context.Context) (isTrimmed bool, err error) {
 	var partlyPruned []uint64
 	err = scanLog(source, 0, func(position uint64, stored *logEntry) error {
 		ranges, err := stored.getRanges()
-		if err != nil || !slices.ContainsFunc(ranges, func(held causal.Range) bool { return s.isPruned(causal.Dot{Epoch: held.Epoch, Sequence: held.First}) }) {
+		if err != nil || !slices.ContainsFunc(ranges, func(held causal.Range) bool {
+			return s.isPruned(causal.Dot{Epoch: held.Epoch, Sequence: held.First})
+		}) {
 			return err
 		}
 		isTrimmed = true

@@ -70,7 +70,9 @@ func loadTableCounts(source state) (map[commit.TableID]TableCounts, error) {
 	counts := map[commit.TableID]TableCounts{}
 	return counts, source.scanPrefix(countSpace, nil, func(key, encoded []byte) error {
 		decoder := wire.NewReader(encoded)
-		counts[commit.TableID(binary.BigEndian.Uint64(key))] = TableCounts{int64(decoder.ReadUint64()), int64(decoder.ReadUint64()), int64(decoder.ReadUint64()), int64(decoder.ReadUint64())}
+		counts[commit.TableID(binary.BigEndian.Uint64(key))] = TableCounts{
+			int64(decoder.ReadUint64()), int64(decoder.ReadUint64()), int64(decoder.ReadUint64()), int64(decoder.ReadUint64()),
+		}
 		return markCorrupt(decoder.Finish())
 	})
 }

@@ -80,7 +80,8 @@ func planOperations(pool workerPool, catalog *schema.Catalog, commits []*commit.
 	for _, part := range located {
 		for tableID, locations := range part {
 			if catalog.Tables[tableID] == nil {
-				return nil, fmt.Errorf("%w: commit %s writes to unknown table %016x", ErrInvalidCommit, commits[(*locations)[0].commitIndex].Dot, uint64(tableID))
+				return nil, fmt.Errorf("%w: commit %s writes to unknown table %016x",
+					ErrInvalidCommit, commits[(*locations)[0].commitIndex].Dot, uint64(tableID))
 			}
 			partsByTable[tableID] = append(partsByTable[tableID], *locations)
 		}

@@ -33,7 +33,9 @@ func prepareRetentionStores(b *testing.B) string {
 	if _, err := os.Stat(filepath.Join(directory, "collected")); err == nil {
 		return directory
 	}
-	clinic, err := workload.GenerateClinic(b.TempDir(), workload.ClinicOptions{Seed: 1, Scale: 1, Backlog: 1_000_000, LaptopBacklog: 50_000, LaptopCount: 1})
+	clinic, err := workload.GenerateClinic(b.TempDir(), workload.ClinicOptions{
+		Seed: 1, Scale: 1, Backlog: 1_000_000, LaptopBacklog: 50_000, LaptopCount: 1,
+	})
 	require.NoError(b, err)
 	statements, err := clinic.ReadSchema()
 	require.NoError(b, err)

@@ -73,7 +73,9 @@ func TestCollectionAndStateSyncNeverChangeTheResult(t *testing.T) {
 }
 
 func newRetentionFleet(t *testing.T, seed uint64) *retentionFleet {
-	f := &retentionFleet{t: t, random: rand.New(rand.NewPCG(seed, 1)), transfers: map[*storetest.Node][][]byte{}, writtenDuringJoin: map[causal.Dot]bool{}}
+	f := &retentionFleet{
+		t: t, random: rand.New(rand.NewPCG(seed, 1)), transfers: map[*storetest.Node][][]byte{}, writtenDuringJoin: map[causal.Dot]bool{},
+	}
 	for index := range 4 {
 		f.nodes = append(f.nodes, storetest.NewNode(t, fmt.Sprint("node", index), func(options *store.Options) {
 			options.GetUptime = func() time.Duration { return f.uptime }

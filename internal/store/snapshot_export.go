@@ -132,7 +132,9 @@ func (e *SnapshotExporter) buildManifest() error {
 	}
 	for _, record := range schemaRecords {
 		if !e.base.Covers(record.Dot) {
-			e.manifest.Schema = append(e.manifest.Schema, snapshot.SchemaRecord{Dot: record.Dot, Clock: record.Clock, Changes: schema.EncodeChanges(record.Changes)})
+			e.manifest.Schema = append(e.manifest.Schema, snapshot.SchemaRecord{
+				Dot: record.Dot, Clock: record.Clock, Changes: schema.EncodeChanges(record.Changes),
+			})
 		}
 	}
 	settingsErr := source.scanPrefix(settingSpace, nil, func(key, stored []byte) error {
@@ -303,7 +305,8 @@ func (e *SnapshotExporter) readRows(frame *rowFrame, table commit.TableID, first
 				return nil, false, err
 			}
 		}
-		if rowCount := len(frame.rows.entries); rowCount == snapshot.MaxBlockRowCount || rowCount > 0 && len(frame.rows.data)+len(key)+len(stored) > e.maxFrameBytes {
+		if rowCount := len(frame.rows.entries); rowCount == snapshot.MaxBlockRowCount ||
+			rowCount > 0 && len(frame.rows.data)+len(key)+len(stored) > e.maxFrameBytes {
 			return bytes.Clone(key), true, nil
 		}
 		if len(frame.blocks) == 0 || frame.blocks[len(frame.blocks)-1].table != table {

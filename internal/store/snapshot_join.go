@@ -194,7 +194,8 @@ func (j *snapshotJoin) admitCommitSet(manifest *snapshot.Manifest) error {
 	for _, remote := range manifest.Epochs {
 		local, isKnown := records[remote.Epoch]
 		switch {
-		case isKnown && (remote.Node != local.Node || remote.Continues != local.Continues || remote.Last == local.Last && remote.Hash != local.Hash):
+		case isKnown &&
+			(remote.Node != local.Node || remote.Continues != local.Continues || remote.Last == local.Last && remote.Hash != local.Hash):
 			return newSnapshotMismatch(local.GetTip())
 		case remote.Last > local.Last && remote.Epoch == j.job.store.getLocalEpoch():
 			return fmt.Errorf("%w: commit %s is in this process's epoch, but was not written by it", ErrHashMismatch, remote.GetTip())

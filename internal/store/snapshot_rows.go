@@ -60,7 +60,8 @@ func newRowJoin(job *mergeJob, spilled *spill, localSet, remoteSet causal.Covera
 func (r *rowJoin) addBlocks(blocks []snapshot.RowBlock) error {
 	for _, block := range blocks {
 		table := r.job.result.after.catalog.Tables[block.Table]
-		if table == nil || block.Table < r.previous.Table || block.Table == r.previous.Table && bytes.Compare(block.FirstKey, r.previous.LastKey) <= 0 {
+		if table == nil || block.Table < r.previous.Table ||
+			block.Table == r.previous.Table && bytes.Compare(block.FirstKey, r.previous.LastKey) <= 0 {
 			return fmt.Errorf("%w: table %016x is unknown, or its rows are out of order", ErrInvalidSnapshot, uint64(block.Table))
 		}
 		if r.stepBytes+block.GetDecodedBytes() > rowStepBytes {
@@ -83,7 +84,8 @@ func (r *rowJoin) joinBlock(updater *rowUpdater, block *snapshot.RowBlock) error
 	err := block.Decode(func(key []byte, delta *merge.RowDelta) error {
 		return updater.editRow(key, func(row *merge.Row) error { return row.Join(delta, r.localSet, r.remoteSet) })
 	})
-	if errors.Is(err, snapshot.ErrInvalidBlock) || errors.Is(err, merge.ErrInvalidDelta) || errors.Is(err, merge.ErrMalformedKey) && !errors.Is(err, ErrCorrupt) {
+	if errors.Is(err, snapshot.ErrInvalidBlock) || errors.Is(err, merge.ErrInvalidDelta) ||
+		errors.Is(err, merge.ErrMalformedKey) && !errors.Is(err, ErrCorrupt) {
 		return markInvalidSnapshot(err)
 	}
 	return err

@@ -95,7 +95,8 @@ func (v *View) verifyTable(pool workerPool, table *schema.Table, report *VerifyR
 			return err
 		}
 		if report.IndexEntryCount += int64(storedCount); matchCount != storedCount || storedCount != len(expected.entries) {
-			report.addProblem("table %s: index %s (%d entries) differs from the rows (%d entries)", table.Name, index.Name, storedCount, len(expected.entries))
+			report.addProblem("table %s: index %s (%d entries) differs from the rows (%d entries)",
+				table.Name, index.Name, storedCount, len(expected.entries))
 		}
 	}
 	differences, err := folded.finish(v.state, maps.Clone(v.state.counts))

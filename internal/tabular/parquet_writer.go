@@ -68,7 +68,8 @@ func (w *parquetWriter) WriteRow(row []sqltypes.Value) error {
 			}
 			var err error
 			if converted, err = w.columns[index].convert(text); err != nil {
-				return fmt.Errorf("%w: column %s has a value that its type cannot hold; CAST it to CHAR in a query", ErrNotExportable, w.columns[index].name)
+				return fmt.Errorf("%w: column %s has a value that its type cannot hold; CAST it to CHAR in a query",
+					ErrNotExportable, w.columns[index].name)
 			}
 			definitionLevel = 1
 		}

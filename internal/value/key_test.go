@@ -114,7 +114,8 @@ func TestKeysCompareAsSQLValues(t *testing.T) {
 				for j := range i {
 					expected, err := columnType.GetSQLType().Compare(context.Background(), sqlValues[i], sqlValues[j])
 					if err != nil || expected != bytes.Compare(keys[i], keys[j]) {
-						t.Fatalf("%q and %q compare as %d (%v), but their keys are %x and %x", sqlValues[i], sqlValues[j], expected, err, keys[i], keys[j])
+						t.Fatalf("%q and %q compare as %d (%v), but their keys are %x and %x",
+							sqlValues[i], sqlValues[j], expected, err, keys[i], keys[j])
 					}
 				}
 			}

@@ -63,7 +63,8 @@ func TestReturnFailsOnWrongAnswer(t *testing.T) {
 	require.NoError(t, err)
 
 	// The laptop now holds an edit that the workload does not.
-	_, err = c.RunCommand(c.ctx, nil, "sql", "--data", filepath.Join(directory, fixture.LaptopNames[0]), "UPDATE drugs SET name = 'other' WHERE id = 1")
+	_, err = c.RunCommand(c.ctx, nil, "sql", "--data", filepath.Join(directory, fixture.LaptopNames[0]),
+		"UPDATE drugs SET name = 'other' WHERE id = 1")
 	require.NoError(t, err)
 	requireWrongAnswer("table drugs has the unexpected")
 }
@@ -76,9 +77,11 @@ func TestFleetKeepsPromisesUnderFaults(t *testing.T) {
 	recorder, err := record.Create(directory)
 	require.NoError(t, err)
 	require.NoError(t, fleet.RunLocal(c.ctx, recorder, fleet.LocalOptions{
-		Cluster:            cluster.Options{Binary: binaryPath, Directory: directory},
-		Layout:             fleet.Layout{ServerCount: 3, LaptopCount: 4},
-		Load:               fleet.LoadOptions{Seed: 1, Rate: 40, BurstRate: 100, CohortCount: 2, Probers: []string{"server2"}, DigestInterval: 4 * time.Second},
+		Cluster: cluster.Options{Binary: binaryPath, Directory: directory},
+		Layout:  fleet.Layout{ServerCount: 3, LaptopCount: 4},
+		Load: fleet.LoadOptions{
+			Seed: 1, Rate: 40, BurstRate: 100, CohortCount: 2, Probers: []string{"server2"}, DigestInterval: 4 * time.Second,
+		},
 		Durations:          map[fleet.Phase]time.Duration{fleet.PhaseBurst: time.Second, fleet.PhaseMixed: 20 * time.Second},
 		Faults:             fleet.AllFaults,
 		ConvergenceTimeout: testTimeout,

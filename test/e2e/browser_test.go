@@ -172,7 +172,8 @@ func (b browser) selectOption(name, value string) {
 func (b browser) downloadFile(label, fileName string) string {
 	b.t.Helper()
 	directory := b.t.TempDir()
-	_, err := chromedp.CallBrowser(b.ctx, devtools.SetDownloadBehavior, devtools.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: directory})
+	_, err := chromedp.CallBrowser(b.ctx, devtools.SetDownloadBehavior,
+		devtools.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: directory})
 	require.NoError(b.t, err)
 	b.clickElement("button", label)
 	var content []byte

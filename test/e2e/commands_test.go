@@ -213,7 +213,8 @@ func TestImportAndExportCommands(t *testing.T) {
 		laptop.requireFailure("line 3, column id", "import", "patients", laptop.writeFile("a.csv", "id,label\n6,a\nseven,b\n"+tail))
 		laptop.requireFailure("line 3", "import", "patients", laptop.writeFile("b.csv", "id,label\n6,a\n1,b\n"))
 		laptop.requireFailure("line 2, column label", "import", "patients", laptop.writeFile("c.csv", "id,label\n6,\n"))
-		laptop.requireFailure("does not fit type varchar(40)", "import", "patients", laptop.writeFile("e.csv", "id,label\n6,"+strings.Repeat("a", 41)))
+		laptop.requireFailure("does not fit type varchar(40)", "import", "patients",
+			laptop.writeFile("e.csv", "id,label\n6,"+strings.Repeat("a", 41)))
 		laptop.requireFailure("foreign key", "import", "prescriptions", laptop.writeFile("d.csv", "id,patient_id\n1,1\n2,99\n"))
 		laptop.requireFailure(`no table "absent"`, "import", "absent", path)
 		laptop.requireFailure("no such file", "import", "patients", path+".absent")

@@ -108,8 +108,14 @@ func TestConsoleResolvesEachConflictKind(t *testing.T) {
 		query, expected             string
 	}{
 		{"update", "gave phone different values", "Use this value", 2, 6, "SELECT phone FROM patients WHERE id = 1", "111"},
-		{"delete", "deleted while somebody else edited it", "Restore the row", 2, 5, "SELECT label, phone FROM patients WHERE id = 2", "Patient 2|222"},
-		{"foreign_key", "refers to patients #3, which was deleted", "Restore patients #3", 2, 4, "SELECT label FROM patients WHERE id = 3", "Patient 3"},
+		{
+			"delete", "deleted while somebody else edited it", "Restore the row",
+			2, 5, "SELECT label, phone FROM patients WHERE id = 2", "Patient 2|222",
+		},
+		{
+			"foreign_key", "refers to patients #3, which was deleted", "Restore patients #3",
+			2, 4, "SELECT label FROM patients WHERE id = 3", "Patient 3",
+		},
 		{"schema", "the column was dropped", "Undo the drop", 2, 3, "SELECT note FROM rooms WHERE id = 1", "window"},
 		{"unique", "Another row has the same code", "Delete beds #", 2, 1, "SELECT COUNT(*) FROM beds WHERE code = 'B1'", "1"},
 		{"check", "breaks the rule", "Delete beds #", 1, 0, "SELECT COUNT(*) FROM beds WHERE id = 1", "0"},

@@ -69,7 +69,8 @@ func TestBranchMergesAreAtomicThroughCrashes(t *testing.T) {
 	clinic.runCommand("branch", "create", "study")
 	clinic.runSQL("UPDATE patients SET phone = 'first'", "--branch", "study")
 	clinic.postThroughCrashes("/branches/study/merge", nil, "original", "first")
-	require.Equal(t, map[string]any{"commit": nil, "row_count": 0.0, "conflict_count": 0.0}, clinic.requireResponse(200, "POST", "/branches/study/merge", ""))
+	require.Equal(t, map[string]any{"commit": nil, "row_count": 0.0, "conflict_count": 0.0},
+		clinic.requireResponse(200, "POST", "/branches/study/merge", ""))
 	clinic.runSQL("UPDATE patients SET phone = 'second'", "--branch", "study")
 	merge := clinic.postThroughCrashes("/branches/study/merge", nil, "first", "second")
 	clinic.postThroughCrashes("/revert", map[string]string{"commit": merge}, "second", "first")

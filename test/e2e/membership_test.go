@@ -84,7 +84,8 @@ func TestNodeOfAnotherClusterIsRefused(t *testing.T) {
 	before := clinic.getDigest()
 	foreign.requireFailure("cluster", "sync", "--peer", clinic.SyncAddress)
 	clinic.waitForLogText("different cluster")
-	clinic.addNode("laptop").requireFailure("cluster", "join", "--invite", foreign.runCommand("invite", "--name", "laptop"), "--peer", clinic.SyncAddress)
+	clinic.addNode("laptop").requireFailure("cluster", "join", "--invite", foreign.runCommand("invite", "--name", "laptop"), "--peer",
+		clinic.SyncAddress)
 	require.Equal(t, before, clinic.getDigest())
 }
 

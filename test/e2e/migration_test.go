@@ -32,7 +32,8 @@ func TestLaptopReturnsAfterAMigration(t *testing.T) {
 			group.syncAll()
 			group.requireRows("SELECT * FROM charts", "1|Ann Lee|61|101|8", "2|Bo||102|7", "3|Cy|80|103|7", "4|Di||101|7")
 			group.requireRows("SELECT id FROM charts WHERE number = 101", "1", "4")
-			group.requireRows("SELECT JSON_UNQUOTE(JSON_EXTRACT(detail, '$.versions[0].value')) FROM mesh_conflicts WHERE kind = 'schema'", "heavy", "new fax")
+			group.requireRows("SELECT JSON_UNQUOTE(JSON_EXTRACT(detail, '$.versions[0].value')) FROM mesh_conflicts WHERE kind = 'schema'",
+				"heavy", "new fax")
 			group.requireConflicts("schema charts [2]", "schema charts [3]", "unique charts [1]", "unique charts [4]")
 
 			clinic.runCommand("resolve", clinic.findConflict("CAST(row_key AS CHAR) = '[3]'"), "restore")

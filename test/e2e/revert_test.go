@@ -44,7 +44,8 @@ func TestRevertOfAPatientMergeKeepsAWeekOfEdits(t *testing.T) {
 
 	group.syncAll()
 	group.requireRows("SELECT * FROM patients", "1|Ann Lee|555-0199", "2|Anne Lee|555-0102", "3|Bo Chen|")
-	group.requireRows("SELECT * FROM visits", "10|1|cough", "11|1|check-up", "12|1|home visit", "20|2|rash, healed", "21|2|fever, 39", "30|3|sprain")
+	group.requireRows("SELECT * FROM visits", "10|1|cough", "11|1|check-up", "12|1|home visit", "20|2|rash, healed",
+		"21|2|fever, 39", "30|3|sprain")
 	group.requireConflicts("update patients [1] phone")
 }
 

@@ -113,7 +113,8 @@ func TestConfigFileMetricsAndLogs(t *testing.T) {
 	laptop := nodes.joinNode("laptop", clinic)
 	laptop.requireFailure(`unknown key "peers"`, "serve", "--config", nodes.writeFile("typo.toml", `peers = []`))
 	// The harness passes --sql-listen, which overrides the file.
-	config := nodes.writeFile("meshdb.toml", fmt.Sprintf("peer = [%q]\njson = true\npprof = true\nlog-level = 'debug'\nsql-listen = 'invalid'\n", clinic.SyncAddress))
+	config := nodes.writeFile("meshdb.toml",
+		fmt.Sprintf("peer = [%q]\njson = true\npprof = true\nlog-level = 'debug'\nsql-listen = 'invalid'\n", clinic.SyncAddress))
 	require.NoError(t, laptop.Start(nodes.ctx, cluster.ServeOptions{Flags: []string{"--config", config}}))
 	clinic.runSQL("INSERT INTO patients VALUES (4, 'Confidential', NULL)")
 	nodes.requireConverged(clinic, laptop)

@@ -88,5 +88,7 @@ func CreateCertificate(t *testing.T, hostName string, addresses ...net.IP) Certi
 	require.NoError(t, os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600))
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(certificatePEM)
-	return Certificate{certificatePath, []string{"--tls-cert", certificatePath, "--tls-key", keyPath}, &tls.Config{RootCAs: roots, ServerName: hostName}}
+	return Certificate{
+		certificatePath, []string{"--tls-cert", certificatePath, "--tls-key", keyPath}, &tls.Config{RootCAs: roots, ServerName: hostName},
+	}
 }

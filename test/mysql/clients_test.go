@@ -36,7 +36,8 @@ func (f *fixture) runProgram(server sqlServer, input string, arguments ...string
 // runClient runs one of MariaDB's client programs.
 func (f *fixture) runClient(server sqlServer, program, input string, arguments ...string) string {
 	f.t.Helper()
-	return f.runProgram(server, input, append([]string{program, "--no-defaults", "--host=127.0.0.1", "--user=root", "--default-character-set=utf8mb4"}, arguments...)...)
+	return f.runProgram(server, input,
+		append([]string{program, "--no-defaults", "--host=127.0.0.1", "--user=root", "--default-character-set=utf8mb4"}, arguments...)...)
 }
 
 // newTLSFixture returns a fixture whose node offers TLS.
@@ -77,9 +78,14 @@ func TestGoDriverOverTLS(t *testing.T) {
 		isActive bool
 		remarks  sql.NullString
 	}
-	expected := row{"Zoë'); -- 😀", []byte{0, 0xff, '\''}, "123456789012345678.90", 1<<64 - 1, 0.1, time.Date(2024, 2, 29, 1, 2, 3, 456789000, time.UTC), true, sql.NullString{}}
+	expected := row{
+		"Zoë'); -- 😀", []byte{0, 0xff, '\''}, "123456789012345678.90", 1<<64 - 1, 0.1,
+		time.Date(2024, 2, 29, 1, 2, 3, 456789000, time.UTC), true, sql.NullString{},
+	}
 	const insert = "INSERT INTO t VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?)"
-	arguments := []any{expected.name, expected.photo, expected.fee, expected.total, expected.ratio, expected.seen, expected.isActive, expected.remarks}
+	arguments := []any{
+		expected.name, expected.photo, expected.fee, expected.total, expected.ratio, expected.seen, expected.isActive, expected.remarks,
+	}
 	result, err := pool.Exec(insert, arguments...)
 	require.NoError(t, err)
 	id, err := result.LastInsertId()

@@ -108,7 +108,8 @@ func (p sessionPair) compareWrite(write statement) bool {
 }
 
 func isConstraintError(result outcome) bool {
-	return result.err != nil && slices.Contains([]string{"error 1048", "error 1062", "error 1451", "error 1452", "error 1761", "error 3819"}, result.lines[0])
+	return result.err != nil &&
+		slices.Contains([]string{"error 1048", "error 1062", "error 1451", "error 1452", "error 1761", "error 3819"}, result.lines[0])
 }
 
 // forEachSeed runs a parallel subtest for each seed, with the name of a database of its own.
@@ -162,7 +163,8 @@ func TestRandomQueriesOverConflictsMatchFullScans(t *testing.T) {
 			for _, insert := range g.generateRows() {
 				offline.getOutcome(insert) // fails on a duplicate primary key
 			}
-			offline.execute("INSERT INTO patients VALUES (20, 'a', NULL, -3, NULL), (21, 'A', 'a', 1, NULL)", "INSERT INTO visits (id, patient_id) VALUES (20, 0), (21, NULL)", "COMMIT")
+			offline.execute("INSERT INTO patients VALUES (20, 'a', NULL, -3, NULL), (21, 'A', 'a', 1, NULL)",
+				"INSERT INTO visits (id, patient_id) VALUES (20, 0), (21, NULL)", "COMMIT")
 			pair.tested.addConstraints(true)
 			f.syncLaptop(laptop)
 		}()

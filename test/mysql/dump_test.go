@@ -72,7 +72,9 @@ func TestDumpRoundTrip(t *testing.T) {
 	dump := f.dumpDatabase(f.clinic)
 	original, restored := f.connect(f.clinic, "main"), f.connect(f.clinic, "restored")
 	f.runClient(f.clinic, "mariadb", dump, "restored")
-	requireSameOutcomes(original, restored, []string{"SHOW CREATE TABLE patients", "SHOW CREATE TABLE appointments", "SHOW CREATE TABLE audit"}, false)
+	requireSameOutcomes(original, restored, []string{
+		"SHOW CREATE TABLE patients", "SHOW CREATE TABLE appointments", "SHOW CREATE TABLE audit",
+	}, false)
 	requireSameOutcomes(original, restored, clinicQueries, false)
 	requireSameOutcomes(original, restored, clinicWrites, true)
 	requireSameOutcomes(original, restored, clinicQueries, false)

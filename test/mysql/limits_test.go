@@ -58,7 +58,8 @@ func TestOversizedTransactionIsRefusedAndKeepsEarlierStatements(t *testing.T) {
 	f := newFixture(t)
 	clinic := f.connect(f.clinic, "main")
 	clinic.createDigits()
-	clinic.execute("CREATE TABLE scans (id INT PRIMARY KEY, image LONGBLOB)", "SET @image = CAST(REPEAT('x', 8 << 20) AS BINARY)", "BEGIN", "INSERT INTO scans VALUES (-1, 'small')")
+	clinic.execute("CREATE TABLE scans (id INT PRIMARY KEY, image LONGBLOB)",
+		"SET @image = CAST(REPEAT('x', 8 << 20) AS BINARY)", "BEGIN", "INSERT INTO scans VALUES (-1, 'small')")
 	// The statement would write 8 GB, so it must fail on reaching the limit and not at its end.
 	clinic.requireError("INSERT INTO scans SELECT a.n * 100 + b.n * 10 + c.n, @image FROM digits a, digits b, digits c", 1197, "512 MiB")
 	clinic.execute("COMMIT")

@@ -107,7 +107,8 @@ func (g *generator) generateComparison(columns []column) string {
 	case choice == 3:
 		return fmt.Sprintf("%s %s %s", g.pickBound(compared), g.pickOperator(), compared.name)
 	case choice < 7 && (compared.family == "text" || compared.family == "collated"):
-		return fmt.Sprintf("%s %sLIKE %s", compared.name, g.pickNegation(), markParameter(g.pickText("'a%'", "'A%'", "'ab%'", "'a_'", "'%b'", "'é%'", "'a'", "'%'", "''", "'a_c%'", "'z%'")))
+		return fmt.Sprintf("%s %sLIKE %s", compared.name, g.pickNegation(),
+			markParameter(g.pickText("'a%'", "'A%'", "'ab%'", "'a_'", "'%b'", "'é%'", "'a'", "'%'", "''", "'a_c%'", "'z%'")))
 	default:
 		return fmt.Sprintf("%s %s %s", compared.name, g.pickOperator(), g.pickBound(compared))
 	}

@@ -42,7 +42,8 @@ func (g *generator) generateProjectionQuery() statement {
 func (g *generator) generateOrderedQuery() statement {
 	reference, source := g.pickTable()
 	return statement{isOrdered: true, text: fmt.Sprintf("SELECT %s FROM %s%s ORDER BY %s%s", listNames(source.getKeyColumns()), reference,
-		g.generateOptionalCondition("WHERE", source.columns), g.generateTotalOrder(source), g.pickText("", " LIMIT 1", " LIMIT 5", " LIMIT 3 OFFSET 2"))}
+		g.generateOptionalCondition("WHERE", source.columns), g.generateTotalOrder(source), g.pickText("", " LIMIT 1",
+			" LIMIT 5", " LIMIT 3 OFFSET 2"))}
 }
 
 // generateJoin returns a join of tableCount tables, its columns, and those of them that are primary keys.
@@ -52,7 +53,8 @@ func (g *generator) generateJoin(tableCount int) (source string, columns, keyCol
 		if index == 0 {
 			source = reference
 		} else {
-			source += fmt.Sprintf(" %s %s ON %s", g.pickText("JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN"), reference, g.generateJoinCondition(columns, joined.columns))
+			source += fmt.Sprintf(" %s %s ON %s", g.pickText("JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN"), reference,
+				g.generateJoinCondition(columns, joined.columns))
 			if g.drawOneIn(4) {
 				source += " AND " + g.generateComparison(slices.Concat(columns, joined.columns))
 			}
@@ -79,7 +81,11 @@ func (g *generator) generateGroupedQuery() statement {
 		return statement{picksRepresentative: true, text: fmt.Sprintf("SELECT %s FROM %s", g.generateAggregate(columns), source)}
 	}
 	keys := listNames(g.pickColumns(columns))
-	return statement{picksRepresentative: true, text: fmt.Sprintf("SELECT %s, %s FROM %s GROUP BY %s%s", keys, g.generateAggregate(columns), source, keys, g.pickText("", "", " HAVING COUNT(*) > 1"))}
+	return statement{
+		picksRepresentative: true,
+		text: fmt.Sprintf("SELECT %s, %s FROM %s GROUP BY %s%s",
+			keys, g.generateAggregate(columns), source, keys, g.pickText("", "", " HAVING COUNT(*) > 1")),
+	}
 }
 
 // pickColumns returns one or two different columns.
@@ -109,9 +115,12 @@ func (g *generator) generateWindowQuery() statement {
 		window = fmt.Sprintf("%s OVER (%sORDER BY %s%s RANGE BETWEEN %s AND %s)", aggregate, partition, pickElement(g, signedColumns).name, g.pickText("", " DESC"),
 			g.pickText("UNBOUNDED PRECEDING", "2 PRECEDING", "CURRENT ROW"), g.pickText("CURRENT ROW", "1 FOLLOWING", "UNBOUNDED FOLLOWING"))
 	case 0:
-		window = fmt.Sprintf("%s OVER (%sORDER BY %s%s)", g.pickText("RANK()", "DENSE_RANK()", aggregate), partition, pickElement(g, source.columns).name, g.pickText("", " DESC"))
+		window = fmt.Sprintf("%s OVER (%sORDER BY %s%s)",
+			g.pickText("RANK()", "DENSE_RANK()", aggregate), partition, pickElement(g, source.columns).name, g.pickText("", " DESC"))
 	case 1:
-		window = fmt.Sprintf("%s OVER (%sORDER BY %s)", g.pickText("ROW_NUMBER()", "LAG("+number+")", "LEAD("+number+", 2)", "FIRST_VALUE("+number+")", "NTILE(3)", aggregate), partition, g.generateTotalOrder(source))
+		window = fmt.Sprintf("%s OVER (%sORDER BY %s)",
+			g.pickText("ROW_NUMBER()", "LAG("+number+")", "LEAD("+number+", 2)", "FIRST_VALUE("+number+")", "NTILE(3)",
+				aggregate), partition, g.generateTotalOrder(source))
 	case 2:
 		window = fmt.Sprintf("%s OVER (%sORDER BY %s ROWS BETWEEN %s AND %s)", aggregate, partition, g.generateTotalOrder(source),
 			g.pickText("UNBOUNDED PRECEDING", "2 PRECEDING", "CURRENT ROW"), g.pickText("CURRENT ROW", "1 FOLLOWING", "UNBOUNDED FOLLOWING"))
@@ -130,7 +139,8 @@ func (g *generator) generateSetQuery() statement {
 		suffix = ""
 	}
 	return statement{picksRepresentative: true, isOrdered: suffix != "", text: fmt.Sprintf("SELECT %s FROM %s%s %s%s SELECT %s FROM %s%s%s",
-		left.name, leftReference, g.generateOptionalCondition("WHERE", leftTable.columns), g.pickText("UNION", "INTERSECT", "EXCEPT"), g.pickText("", " ALL"),
+		left.name, leftReference, g.generateOptionalCondition("WHERE", leftTable.columns), g.pickText("UNION", "INTERSECT",
+			"EXCEPT"), g.pickText("", " ALL"),
 		right.name, rightReference, g.generateOptionalCondition("WHERE", rightTable.columns), suffix)}
 }
 
@@ -153,12 +163,17 @@ func (g *generator) generateDerivedQuery() statement {
 	selected := columns
 	if g.drawOneIn(2) {
 		joinedReference, joined := g.pickTable()
-		derived += fmt.Sprintf(" %s %s ON %s", g.pickText("JOIN", "LEFT JOIN", "RIGHT JOIN"), joinedReference, g.generateJoinCondition(columns, joined.columns))
+		derived += fmt.Sprintf(" %s %s ON %s",
+			g.pickText("JOIN", "LEFT JOIN", "RIGHT JOIN"), joinedReference, g.generateJoinCondition(columns, joined.columns))
 		selected, columns = slices.Concat(columns, joined.getKeyColumns()), slices.Concat(columns, joined.columns)
 	}
 	// LIKE can tell apart the values of which DISTINCT or GROUP BY keeps any one.
 	filterColumns := slices.DeleteFunc(slices.Clone(columns), func(filtered column) bool { return filtered.domain == collatedDomain })
-	return statement{picksRepresentative: true, text: fmt.Sprintf("%sSELECT %s FROM %s%s", prefix, listNames(selected), derived, g.generateOptionalCondition("WHERE", filterColumns))}
+	return statement{
+		picksRepresentative: true,
+		text: fmt.Sprintf("%sSELECT %s FROM %s%s",
+			prefix, listNames(selected), derived, g.generateOptionalCondition("WHERE", filterColumns)),
+	}
 }
 
 // generateScalarQuery selects a computed value or a correlated subquery.
@@ -172,8 +187,10 @@ func (g *generator) generateScalarQuery() statement {
 		fmt.Sprintf("%s(%s, %s)", g.pickText("COALESCE", "IFNULL", "NULLIF", "GREATEST", "LEAST"), left, right),
 		fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", g.generateCondition(source.columns), left, right),
 		fmt.Sprintf("CASE %s WHEN %s THEN 1 ELSE 0 END", left, right),
-		fmt.Sprintf("(SELECT %s FROM %s WHERE %s)", g.generateAggregate(inner.columns), innerReference, g.generateJoinCondition(source.columns, inner.columns)),
-		fmt.Sprintf("(SELECT %s FROM %s WHERE %s ORDER BY %s LIMIT 1)", pickElement(g, inner.columns).name, innerReference, g.generateJoinCondition(source.columns, inner.columns), g.generateTotalOrder(inner)),
+		fmt.Sprintf("(SELECT %s FROM %s WHERE %s)",
+			g.generateAggregate(inner.columns), innerReference, g.generateJoinCondition(source.columns, inner.columns)),
+		fmt.Sprintf("(SELECT %s FROM %s WHERE %s ORDER BY %s LIMIT 1)", pickElement(g, inner.columns).name, innerReference,
+			g.generateJoinCondition(source.columns, inner.columns), g.generateTotalOrder(inner)),
 	)
 	return statement{picksRepresentative: true, text: fmt.Sprintf("SELECT %s, %s FROM %s", listNames(source.getKeyColumns()), value, reference)}
 }

@@ -45,7 +45,8 @@ var (
 	collatedDomain = newDomain("VARCHAR(8) COLLATE utf8mb4_general_ci", "collated", textValues, textBounds)
 	binaryDomain   = newDomain("VARBINARY(4)", "binary", "x'',x'00',x'0000',x'61',x'6100',x'41',x'ff',x'ffff'", "'a','ab',x'ffffffffff',x'01'")
 	dateDomain     = newDomain("DATE", "time", "'1969-12-31','2024-02-28','2024-02-29','2024-03-01','9999-12-31'", timeBounds)
-	datetimeDomain = newDomain("DATETIME(3)", "time", "'1969-12-31 23:59:59.999','2024-02-29','2024-02-29 00:00:00.5','2024-02-29 12:00:00','2024-03-01'", timeBounds+",'2024-02-29 00:00:00.5001'")
+	datetimeDomain = newDomain("DATETIME(3)", "time",
+		"'1969-12-31 23:59:59.999','2024-02-29','2024-02-29 00:00:00.5','2024-02-29 12:00:00','2024-03-01'", timeBounds+",'2024-02-29 00:00:00.5001'")
 	durationDomain = newDomain("TIME", "duration", "'-01:00:00','00:00:00','09:30:00','12:00:00','100:00:00'", "'09:30:01','9:30:00','838:59:59'")
 	yearDomain     = newDomain("YEAR", "year", "1901,2000,2024,2155", "1900,2023,2156")
 	enumDomain     = newDomain("ENUM('low','high','urgent')", "enum", "'low','high','urgent'", "'other','m'")
@@ -67,16 +68,33 @@ type table struct {
 
 // tables lists parents before their children.
 var tables = []table{
-	{"patients", 1, []column{{"id", keyDomain, false}, {"code", collatedDomain, true}, {"name", textDomain, false}, {"age", intDomain, true}, {"born", dateDomain, true}},
-		[]string{"ADD UNIQUE (code)", "MODIFY name VARCHAR(8) NOT NULL", "ADD INDEX (name, age)", "ADD INDEX (born)", "ADD CONSTRAINT age_range CHECK (age >= 0)"}},
-	{"visits", 1, []column{{"id", keyDomain, false}, {"patient_id", keyDomain, false}, {"slot", intDomain, true}, {"fee", decimalDomain, true}, {"label", collatedDomain, true}},
+	{"patients", 1, []column{
+		{"id", keyDomain, false}, {"code", collatedDomain, true}, {"name", textDomain, false}, {"age", intDomain, true}, {"born", dateDomain, true},
+	},
+		[]string{
+			"ADD UNIQUE (code)", "MODIFY name VARCHAR(8) NOT NULL", "ADD INDEX (name, age)",
+			"ADD INDEX (born)", "ADD CONSTRAINT age_range CHECK (age >= 0)",
+		}},
+	{"visits", 1, []column{
+		{"id", keyDomain, false}, {"patient_id", keyDomain, false},
+		{"slot", intDomain, true}, {"fee", decimalDomain, true}, {"label", collatedDomain, true},
+	},
 		[]string{"MODIFY patient_id INT NOT NULL", "ADD UNIQUE (patient_id, slot)", "ADD INDEX (fee)", "ADD INDEX (label, fee)",
 			"ADD FOREIGN KEY (patient_id) REFERENCES patients (id) ON DELETE CASCADE ON UPDATE CASCADE"}},
-	{"notes", 2, []column{{"tag", collatedDomain, false}, {"line", intDomain, false}, {"visit_id", keyDomain, true}, {"body", longTextDomain, true}, {"score", intDomain, true}},
+	{"notes", 2, []column{
+		{"tag", collatedDomain, false}, {"line", intDomain, false},
+		{"visit_id", keyDomain, true}, {"body", longTextDomain, true}, {"score", intDomain, true},
+	},
 		[]string{"ADD INDEX (body(2))", "ADD FOREIGN KEY (visit_id) REFERENCES visits (id) ON DELETE SET NULL"}},
-	{"readings", 1, []column{{"id", keyDomain, false}, {"tiny", tinyDomain, true}, {"total", unsignedDomain, true}, {"big", bigDomain, true}, {"huge", hugeDomain, true}, {"ratio", doubleDomain, true}},
+	{"readings", 1, []column{
+		{"id", keyDomain, false}, {"tiny", tinyDomain, true}, {"total", unsignedDomain, true},
+		{"big", bigDomain, true}, {"huge", hugeDomain, true}, {"ratio", doubleDomain, true},
+	},
 		[]string{"ADD INDEX (tiny, total)", "ADD INDEX (total)", "ADD INDEX (big)", "ADD INDEX (huge)", "ADD INDEX (ratio)"}},
-	{"samples", 1, []column{{"id", keyDomain, false}, {"digest", binaryDomain, true}, {"taken", datetimeDomain, true}, {"elapsed", durationDomain, true}, {"season", yearDomain, true}, {"urgency", enumDomain, true}},
+	{"samples", 1, []column{
+		{"id", keyDomain, false}, {"digest", binaryDomain, true}, {"taken", datetimeDomain, true},
+		{"elapsed", durationDomain, true}, {"season", yearDomain, true}, {"urgency", enumDomain, true},
+	},
 		[]string{"ADD INDEX (digest)", "ADD INDEX (taken)", "ADD INDEX (elapsed)", "ADD INDEX (season)", "ADD INDEX (urgency, taken)"}},
 }
 

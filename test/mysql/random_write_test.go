@@ -24,7 +24,9 @@ func (g *generator) generateRows() (inserts []statement) {
 	const rowCount = 30
 	for _, target := range tables {
 		for range rowCount {
-			inserts = append(inserts, g.finishStatement(statement{isWrite: true, text: fmt.Sprintf("INSERT INTO %s VALUES %s", target.name, g.generateRow(target))}))
+			inserts = append(inserts, g.finishStatement(statement{
+				isWrite: true, text: fmt.Sprintf("INSERT INTO %s VALUES %s", target.name, g.generateRow(target)),
+			}))
 		}
 	}
 	return inserts
@@ -57,11 +59,13 @@ func (g *generator) generateWrite() statement {
 		text = fmt.Sprintf("UPDATE %s SET %s WHERE %s ORDER BY %s%s", target.name, g.generateAssignment(assigned), g.generateCondition(target.columns),
 			g.generateTotalOrder(target), g.pickText("", " LIMIT 1"))
 	case 8:
-		text = fmt.Sprintf("DELETE FROM %s WHERE %s%s", target.name, g.generateCondition(target.columns), g.pickText("", " ORDER BY "+g.generateTotalOrder(target)+" LIMIT 2"))
+		text = fmt.Sprintf("DELETE FROM %s WHERE %s%s",
+			target.name, g.generateCondition(target.columns), g.pickText("", " ORDER BY "+g.generateTotalOrder(target)+" LIMIT 2"))
 	case 9:
 		text = g.generateJoinedWrite()
 	default:
-		text = g.pickText("BEGIN", "BEGIN", "COMMIT", "ROLLBACK", "SAVEPOINT a", "SAVEPOINT a", "SAVEPOINT b", "ROLLBACK TO a", "ROLLBACK TO a", "ROLLBACK TO b", "RELEASE SAVEPOINT a")
+		text = g.pickText("BEGIN", "BEGIN", "COMMIT", "ROLLBACK", "SAVEPOINT a", "SAVEPOINT a", "SAVEPOINT b", "ROLLBACK TO a",
+			"ROLLBACK TO a", "ROLLBACK TO b", "RELEASE SAVEPOINT a")
 	}
 	return statement{isWrite: true, text: text}
 }

@@ -164,7 +164,8 @@ func describeDifference(expected, actual outcome) string {
 	if len(missing)+len(extra) == 0 {
 		return fmt.Sprintf("expected the order %.150s, got %.150s", strings.Join(expected.lines, "; "), strings.Join(actual.lines, "; "))
 	}
-	description := fmt.Sprintf("%d of %d lines missing [%.100s], %d extra [%.100s]", len(missing), len(expected.lines), strings.Join(missing, "; "), len(extra), strings.Join(extra, "; "))
+	description := fmt.Sprintf("%d of %d lines missing [%.100s], %d extra [%.100s]",
+		len(missing), len(expected.lines), strings.Join(missing, "; "), len(extra), strings.Join(extra, "; "))
 	if err := errors.Join(expected.err, actual.err); err != nil {
 		description += fmt.Sprintf(" %.300q", err)
 	}

@@ -71,7 +71,8 @@ func (r Report) String() string {
 		if verdict.ViolationCount > 0 {
 			outcome = "BROKEN"
 		}
-		fmt.Fprintf(&text, "promise %d %s: %v (%d violations in %d assertions)\n", verdict.Promise, outcome, verdict.Promise, verdict.ViolationCount, verdict.AssertionCount)
+		fmt.Fprintf(&text, "promise %d %s: %v (%d violations in %d assertions)\n",
+			verdict.Promise, outcome, verdict.Promise, verdict.ViolationCount, verdict.AssertionCount)
 		for _, example := range verdict.Examples {
 			fmt.Fprintf(&text, "    %s\n", example)
 		}
@@ -102,7 +103,8 @@ type checker struct {
 func Check(operations []*record.Operation) (Report, error) {
 	c := &checker{
 		operations: operations, byID: make(map[string]*record.Operation), sessionWrites: make(map[sessionPosition]*record.Operation),
-		byPatient: make(map[int64][]*record.Operation), reverts: make(map[string]*record.Operation), diskLosses: make(map[string][]*record.Operation),
+		byPatient: make(map[int64][]*record.Operation),
+		reverts:   make(map[string]*record.Operation), diskLosses: make(map[string][]*record.Operation),
 	}
 	for promise := Durability; promise <= ConflictVisibility; promise++ {
 		c.report = append(c.report, Verdict{Promise: promise})

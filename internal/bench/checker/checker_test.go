@@ -60,7 +60,9 @@ func newTestHistory() *testHistory {
 		Counters: record.Counters{"n": 1, "s": 1, "w": 1}, Mirrors: record.Counters{"n": 1, "s": 1, "w": 1},
 		Patients:      map[int64]*record.Patient{1: newPatient(1, "northEdit")},
 		Prescriptions: map[string]int64{},
-		Conflicts:     []client.Conflict{{Kind: "update", Table: "patients", Column: "phone", Key: []string{"1"}, DetailValues: []string{"northEdit", "southEdit"}}},
+		Conflicts: []client.Conflict{{
+			Kind: "update", Table: "patients", Column: "phone", Key: []string{"1"}, DetailValues: []string{"northEdit", "southEdit"},
+		}},
 	}}
 	for _, node := range []string{"north", "south"} {
 		h.addOperation(record.Operation{
@@ -102,7 +104,9 @@ func TestCheck(t *testing.T) {
 			h.loseSouthEdit()
 		}, []Promise{Durability}},
 		{"node forgets its edit for a while", func(h *testHistory) { h.addRead("south", record.Counters{}, nil) }, []Promise{Durability}},
-		{"measurement is lost", func(h *testHistory) { h.addOperation(record.Operation{ID: "m", Kind: record.KindMeasure}) }, []Promise{Durability}},
+		{"measurement is lost", func(h *testHistory) {
+			h.addOperation(record.Operation{ID: "m", Kind: record.KindMeasure})
+		}, []Promise{Durability}},
 		{"measurement is lost although a replica survives", func(h *testHistory) {
 			h.addOperation(record.Operation{ID: "m", Node: "south", Kind: record.KindMeasure, ReplicaCount: 1})
 			h.addOperation(record.Operation{ID: "loss", Node: "south", Kind: record.KindDiskLoss})
@@ -128,11 +132,17 @@ func TestCheck(t *testing.T) {
 		{"node has no final state", func(h *testHistory) { h.addRead("absent", record.Counters{}, nil) }, []Promise{Convergence}},
 
 		{"dependency is missing", func(h *testHistory) { h.addRead("east", record.Counters{"w": 1}, nil) }, []Promise{Causality}},
-		{"commit is partly shown", func(h *testHistory) { h.addRead("east", record.Counters{"n": 1}, nil).Snapshot.Mirrors = nil }, []Promise{Causality}},
-		{"value is shown without its counter", func(h *testHistory) { h.addRead("east", record.Counters{}, newPatient(1, "northEdit")) }, []Promise{Causality}},
+		{"commit is partly shown", func(h *testHistory) {
+			h.addRead("east", record.Counters{"n": 1}, nil).Snapshot.Mirrors = nil
+		}, []Promise{Causality}},
+		{"value is shown without its counter", func(h *testHistory) {
+			h.addRead("east", record.Counters{}, newPatient(1, "northEdit"))
+		}, []Promise{Causality}},
 		{"refused transaction is shown", func(h *testHistory) { h.getOperation("southEdit").Outcome = record.Failed }, []Promise{Causality}},
 
-		{"deleted row returns for a while", func(h *testHistory) { h.addRead("east", record.Counters{"n": 1, "w": 1}, newPatient(2, "")) }, []Promise{Deletion}},
+		{"deleted row returns for a while", func(h *testHistory) {
+			h.addRead("east", record.Counters{"n": 1, "w": 1}, newPatient(2, ""))
+		}, []Promise{Deletion}},
 		{"deleted row returns", func(h *testHistory) { h.final.Patients[2] = newPatient(2, "") }, []Promise{Deletion}},
 		{"deleted row returns through an unanswered revert", func(h *testHistory) {
 			h.addOperation(record.Operation{ID: "revert", Kind: record.KindRevert, PatientID: 2, Target: "deletion"}).Outcome = record.Unanswered
@@ -155,7 +165,9 @@ func TestCheck(t *testing.T) {
 			history := newTestHistory()
 			test.modify(history)
 			for _, node := range []string{"north", "south", "east", "west", ""} {
-				history.addOperation(record.Operation{ID: "final" + node, Node: node, Kind: record.KindFinal, Digest: &record.Digest{CommitSet: "all"}, State: history.final})
+				history.addOperation(record.Operation{
+					ID: "final" + node, Node: node, Kind: record.KindFinal, Digest: &record.Digest{CommitSet: "all"}, State: history.final,
+				})
 			}
 			report, err := Check(history.operations)
 			require.NoError(t, err)

@@ -26,7 +26,8 @@ func (c *checker) checkConvergence() {
 		if first := byCommitSet[operation.Digest.CommitSet]; first == nil {
 			byCommitSet[operation.Digest.CommitSet] = operation
 		} else {
-			c.assertThat(Convergence, *first.Digest == *operation.Digest, "%s has the digests %+v and %s has %+v", first.Node, *first.Digest, operation.Node, *operation.Digest)
+			c.assertThat(Convergence, *first.Digest == *operation.Digest, "%s has the digests %+v and %s has %+v",
+				first.Node, *first.Digest, operation.Node, *operation.Digest)
 		}
 		if operation.Kind != record.KindFinal {
 			continue
@@ -36,7 +37,8 @@ func (c *checker) checkConvergence() {
 		} else if firstFinal.Digest.CommitSet != operation.Digest.CommitSet {
 			c.assertThat(Convergence, false, "%s and %s never reached the same commit set", firstFinal.Node, operation.Node)
 		} else {
-			c.assertThat(Convergence, firstFinal.StateHash == operation.StateHash, "%s and %s end with different rows or conflicts in SQL", firstFinal.Node, operation.Node)
+			c.assertThat(Convergence, firstFinal.StateHash == operation.StateHash, "%s and %s end with different rows or conflicts in SQL",
+				firstFinal.Node, operation.Node)
 		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(hasFinal)) {

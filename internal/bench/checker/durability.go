@@ -31,9 +31,11 @@ func (c *checker) checkDurability() {
 	}
 	for _, operation := range c.operations {
 		if operation.Kind == record.KindMeasure && c.mustBeFinal(operation) {
-			c.assertThat(Durability, measurements[operation.ID], "%s acknowledged measurement %s, which the final state lacks", operation.Node, operation.ID)
+			c.assertThat(Durability, measurements[operation.ID], "%s acknowledged measurement %s, which the final state lacks",
+				operation.Node, operation.ID)
 		} else if operation.Kind == record.KindMigrate && c.mustBeFinal(operation) {
-			c.assertThat(Durability, slices.Contains(c.final.Columns, operation.Column), "%s added column %s, which the final state lacks", operation.Node, operation.Column)
+			c.assertThat(Durability, slices.Contains(c.final.Columns, operation.Column), "%s added column %s, which the final state lacks",
+				operation.Node, operation.Column)
 		}
 	}
 }

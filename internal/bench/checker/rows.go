@@ -20,7 +20,8 @@ func (c *checker) checkFinalRows() {
 	for _, id := range slices.Sorted(maps.Keys(c.byPatient)) {
 		history := c.summarizePatient(id)
 		history.conflicts = conflicts[strconv.FormatInt(id, 10)]
-		c.assertThat(Durability, history.row != nil || history.mayBeDeleted || !history.mustHaveExisted, "patient %d is missing although nobody deleted it", id)
+		c.assertThat(Durability, history.row != nil || history.mayBeDeleted || !history.mustHaveExisted,
+			"patient %d is missing although nobody deleted it", id)
 		for _, write := range c.byPatient[id] {
 			if !c.mustBeFinal(write) {
 				continue
@@ -52,7 +53,8 @@ type patientHistory struct {
 
 func (c *checker) summarizePatient(id int64) *patientHistory {
 	history := &patientHistory{
-		row: c.final.Patients[id], mayBeReplaced: make(map[string]bool), mustBeReplaced: make(map[string]bool), mayBeReinstated: make(map[string]bool),
+		row: c.final.Patients[id], mayBeReplaced: make(map[string]bool),
+		mustBeReplaced: make(map[string]bool), mayBeReinstated: make(map[string]bool),
 	}
 	for _, write := range c.byPatient[id] {
 		if !c.mayBeFinal(write) {
@@ -108,7 +110,8 @@ func (c *checker) checkEdit(history *patientHistory, edit *record.Operation) {
 		fitsRow := conflict.Kind == "delete" || conflict.Kind == "update" && conflict.Column == edit.Column && history.row != nil
 		return fitsRow && slices.Contains(conflict.DetailValues, edit.ID)
 	})
-	c.assertThat(ConflictVisibility, isShown || isListed, "edit %s of %s of patient %d is neither shown nor in a conflict", edit.ID, edit.Column, edit.PatientID)
+	c.assertThat(ConflictVisibility, isShown || isListed, "edit %s of %s of patient %d is neither shown nor in a conflict",
+		edit.ID, edit.Column, edit.PatientID)
 }
 
 func (c *checker) checkDeletion(history *patientHistory, deletion *record.Operation) {

@@ -70,7 +70,8 @@ func (c *checker) checkDeletions(description string, snapshot *record.Snapshot) 
 			deletionID = operation.ID
 		}
 	}
-	c.assertThat(Deletion, deletionID == "", "%s shows patient %d although it includes the deletion %s", description, snapshot.Patient.ID, deletionID)
+	c.assertThat(Deletion, deletionID == "", "%s shows patient %d although it includes the deletion %s",
+		description, snapshot.Patient.ID, deletionID)
 }
 
 // mayRestore reports whether operation explicitly asks for a deleted patient or prescription to return.

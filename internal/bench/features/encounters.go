@@ -155,7 +155,8 @@ func (s *suite) measureConflictListing() error {
 	const serverValue, laptopValue = 7001, 7002
 	laptopUpdate, rowCount := column.expectUpdate(client.DatabaseName, 0, s.bulkRowCount, laptopValue)
 	err = runSteps(s.execute(s.server, column.formatAddition()), s.syncLaptop,
-		s.execute(s.server, column.formatUpdate(client.DatabaseName, 0, s.bulkRowCount, serverValue)), s.execute(s.laptop, laptopUpdate), s.syncLaptop)
+		s.execute(s.server, column.formatUpdate(client.DatabaseName, 0, s.bulkRowCount, serverValue)), s.execute(s.laptop,
+			laptopUpdate), s.syncLaptop)
 	if err != nil {
 		return err
 	}
@@ -163,12 +164,13 @@ func (s *suite) measureConflictListing() error {
 	// The details are parsed after the timed part.
 	var details []string
 	readConflicts := func() error {
-		return client.ScanRows(s.ctx, s.server.database, "SELECT column_name, detail, id, kind, table_name, row_key FROM mesh_conflicts", func(row []string) error {
-			if result.Count++; row[0] == column.name {
-				details = append(details, row[1])
-			}
-			return nil
-		})
+		return client.ScanRows(s.ctx, s.server.database, "SELECT column_name, detail, id, kind, table_name, row_key FROM mesh_conflicts",
+			func(row []string) error {
+				if result.Count++; row[0] == column.name {
+					details = append(details, row[1])
+				}
+				return nil
+			})
 	}
 	checkDetails := func() error {
 		for _, text := range details {

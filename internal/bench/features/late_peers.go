@@ -26,7 +26,9 @@ func (s *suite) measureCopyAndCollection() error {
 	}
 	laptopCores := s.ListCores(1)
 	join := func() error {
-		arguments := cluster.PinCommand(laptopCores, []string{s.Binary, "join", "--data", archive.Directory, "--invite", "-", "--peer", s.server.SyncAddress})
+		arguments := cluster.PinCommand(laptopCores, []string{
+			s.Binary, "join", "--data", archive.Directory, "--invite", "-", "--peer", s.server.SyncAddress,
+		})
 		command := exec.CommandContext(s.ctx, arguments[0], arguments[1:]...)
 		command.Stdin = strings.NewReader(invitation)
 		if output, err := command.CombinedOutput(); err != nil {

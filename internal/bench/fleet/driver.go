@@ -53,7 +53,9 @@ type sendFunction func(request func() error) error
 
 // performOperation calls perform and records the outcome. An error is a certain failure unless it came
 // after the call of send and is not a refusal. The end of ctx does not interrupt the operation.
-func (d *driver) performOperation(ctx context.Context, operation *record.Operation, perform func(context.Context, sendFunction) error) record.Outcome {
+func (d *driver) performOperation(
+	ctx context.Context, operation *record.Operation, perform func(context.Context, sendFunction) error,
+) record.Outcome {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 	defer cancel()
 	wasSent := false

@@ -101,7 +101,9 @@ func (i *injector) waitRandomly() bool {
 
 // recordFault returns a function that records a fault as lasting from this call until that one.
 func (i *injector) recordFault(node, description string) func() {
-	operation := &record.Operation{ID: i.recorder.NewID(), Node: node, Phase: string(PhaseMixed), Kind: record.KindFault, Target: description, Start: record.GetTime()}
+	operation := &record.Operation{
+		ID: i.recorder.NewID(), Node: node, Phase: string(PhaseMixed), Kind: record.KindFault, Target: description, Start: record.GetTime(),
+	}
 	return func() { i.recorder.RecordResponse(operation, record.Acknowledged, nil) }
 }
 

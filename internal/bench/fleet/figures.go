@@ -217,7 +217,8 @@ func (f Figures) String() string {
 			}
 			slices.Sort(outcomes)
 			fmt.Fprintf(&text, "  ok/failed/unanswered  %s\n", strings.Join(outcomes, ", "))
-			fmt.Fprintf(&text, "  traffic               %.3f crossings per commit, %.0f bytes per node per commit\n", p.CrossingsPerCommit, p.BytesPerNodePerCommit)
+			fmt.Fprintf(&text, "  traffic               %.3f crossings per commit, %.0f bytes per node per commit\n",
+				p.CrossingsPerCommit, p.BytesPerNodePerCommit)
 			fmt.Fprintf(&text, "  visibility            %v, %d unseen\n", p.Visibility, p.UnseenProbeCount)
 			fmt.Fprintf(&text, "    on servers          %v\n", p.ServerVisibility)
 			fmt.Fprintf(&text, "    on 99%% of nodes     %v, %d never\n", p.FleetVisibility, p.UnspreadProbeCount)

@@ -20,7 +20,10 @@ func TestComputeFigures(t *testing.T) {
 		{Node: "server1", Kind: record.KindProbe, Start: 10_000, End: 11_000},
 		{Node: "server1", Kind: record.KindStatus, Start: 20_000, Status: &record.Status{CommitCount: 15}},
 		// The laptop has restarted, which reset its traffic totals.
-		{Node: "laptop1", Kind: record.KindStatus, Start: 20_000, Status: &record.Status{CommitCount: 15, BytesReceived: 500, DuplicateCommitsReceived: 2}},
+		{
+			Node: "laptop1", Kind: record.KindStatus, Start: 20_000,
+			Status: &record.Status{CommitCount: 15, BytesReceived: 500, DuplicateCommitsReceived: 2},
+		},
 	}
 	for _, operation := range operations {
 		operation.Phase, operation.Outcome = string(PhaseSteady), record.Acknowledged

@@ -60,7 +60,8 @@ type LoadOptions struct {
 
 func (o LoadOptions) validate() error {
 	if !(o.Rate > 0 && o.BurstRate > 0) || o.CohortCount < 1 || o.DigestInterval <= 0 {
-		return fmt.Errorf("rate (%g), burst rate (%g), cohort count (%d) and digest interval (%v) must be positive", o.Rate, o.BurstRate, o.CohortCount, o.DigestInterval)
+		return fmt.Errorf("rate (%g), burst rate (%g), cohort count (%d) and digest interval (%v) must be positive",
+			o.Rate, o.BurstRate, o.CohortCount, o.DigestInterval)
 	}
 	return nil
 }
@@ -178,7 +179,8 @@ func (d *driver) insertMeasurements(ctx context.Context, rate float64) {
 }
 
 func (d *driver) insertMeasurement(ctx context.Context, operation *record.Operation) {
-	d.executeStatement(ctx, operation, "INSERT INTO measurements VALUES (?, ?, ?, NOW())", operation.ID, 1+rand.IntN(patientCount), float64(rand.IntN(5000))/10)
+	d.executeStatement(ctx, operation,
+		"INSERT INTO measurements VALUES (?, ?, ?, NOW())", operation.ID, 1+rand.IntN(patientCount), float64(rand.IntN(5000))/10)
 }
 
 // insertReplicatedMeasurement uses a pool of its own, whose connections wait for replicaCount other nodes.

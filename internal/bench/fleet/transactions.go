@@ -43,7 +43,9 @@ type actor struct {
 }
 
 // runTransaction calls body in a transaction that has read operation's snapshot. body commits it or not.
-func (a *actor) runTransaction(ctx context.Context, database *sql.DB, operation *record.Operation, cohort int, body func(*sql.Conn, *sql.Tx) error) error {
+func (a *actor) runTransaction(
+	ctx context.Context, database *sql.DB, operation *record.Operation, cohort int, body func(*sql.Conn, *sql.Tx) error,
+) error {
 	connection, err := database.Conn(ctx)
 	if err != nil {
 		return err
@@ -112,7 +114,8 @@ func (a *actor) writePatient(ctx context.Context, transaction *sql.Tx, operation
 		// The key does not come from the seed, so that a repeated phase does not insert a deleted patient again.
 		operation.PatientID = patientCount + 1 + rand.Int64N(1<<52)
 		chart := fmt.Sprintf("new %d %d", time.Now().Truncate(chartLifetime).Unix(), a.random.IntN(20))
-		return client.WriteRow(ctx, transaction, "INSERT INTO patients (id, chart, low, high) VALUES (?, ?, 0, ?)", operation.PatientID, chart, upperBound)
+		return client.WriteRow(ctx, transaction,
+			"INSERT INTO patients (id, chart, low, high) VALUES (?, ?, 0, ?)", operation.PatientID, chart, upperBound)
 	}
 	patient := operation.Snapshot.Patient
 	if patient == nil {

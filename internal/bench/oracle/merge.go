@@ -29,7 +29,9 @@ func readHistories(source *workload.Workload) (map[*workload.Table]map[string][]
 			}
 			for _, operation := range transaction {
 				rows := histories[operation.Table]
-				rows[operation.Key] = append(rows[operation.Key], event{stream, index, GetPhase(source, stream, index), operation.Action, operation.Cells})
+				rows[operation.Key] = append(rows[operation.Key], event{
+					stream, index, GetPhase(source, stream, index), operation.Action, operation.Cells,
+				})
 			}
 			index++
 		}

@@ -48,7 +48,9 @@ func TestBuildMergesStreams(t *testing.T) {
 }
 
 func TestClinicWorkloadHasEveryConflictKind(t *testing.T) {
-	source, err := workload.GenerateClinic(t.TempDir(), workload.ClinicOptions{Seed: 1, Scale: 0.01, Backlog: 10_000, LaptopBacklog: 1000, LaptopCount: 2})
+	source, err := workload.GenerateClinic(t.TempDir(), workload.ClinicOptions{
+		Seed: 1, Scale: 0.01, Backlog: 10_000, LaptopBacklog: 1000, LaptopCount: 2,
+	})
 	require.NoError(t, err)
 	expectation, err := Build(source)
 	require.NoError(t, err)

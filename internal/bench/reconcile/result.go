@@ -72,7 +72,8 @@ func (r Result) String() string {
 	}
 	fmt.Fprintf(&text, "  acknowledgement  %v\n    during sync    %v\n", r.Acknowledgement, r.AcknowledgementDuringSync)
 	for _, node := range r.Nodes {
-		fmt.Fprintf(&text, "  %-16s %.2f CPU s (%.2f in the tail), peak memory %.0f MB\n", node.Name, node.CPUSeconds, node.TailCPUSeconds, node.PeakMegabytes)
+		fmt.Fprintf(&text, "  %-16s %.2f CPU s (%.2f in the tail), peak memory %.0f MB\n",
+			node.Name, node.CPUSeconds, node.TailCPUSeconds, node.PeakMegabytes)
 	}
 	fmt.Fprintf(&text, "  correct          %d rows, conflicts %v\n", r.CheckedRows, r.CheckedConflicts)
 	return text.String()

@@ -33,7 +33,8 @@ func runInserts(ctx context.Context, target *server, clientCount int, duration t
 		return 0, err
 	}
 	commitCount, rate, err := runClosedLoop(ctx, clientCount, duration, func(ctx context.Context, callIndex int) error {
-		return client.WriteRow(ctx, target.pool, "INSERT INTO arrivals (clinic_id, remarks) VALUES (?, ?)", 1+callIndex%3, fmt.Sprint("arrival ", callIndex))
+		return client.WriteRow(ctx, target.pool,
+			"INSERT INTO arrivals (clinic_id, remarks) VALUES (?, ?)", 1+callIndex%3, fmt.Sprint("arrival ", callIndex))
 	})
 	if err != nil {
 		return 0, err

@@ -39,7 +39,10 @@ var queries = []query{
 		GROUP BY d.code ORDER BY total DESC, d.code LIMIT 20`},
 	{"analysis: join of 3 tables", "", `SELECT p.clinic_id, COUNT(*), MAX(v.systolic) FROM patients p JOIN encounters e ON e.parent_id = p.id
 		JOIN vitals v ON v.parent_id = e.id GROUP BY p.clinic_id`},
-	{"analysis: one clinic", "", "SELECT r.state, COUNT(*) FROM patients p JOIN prescriptions r ON r.parent_id = p.id WHERE p.clinic_id = 7 GROUP BY r.state"},
+	{
+		"analysis: one clinic", "",
+		"SELECT r.state, COUNT(*) FROM patients p JOIN prescriptions r ON r.parent_id = p.id WHERE p.clinic_id = 7 GROUP BY r.state",
+	},
 	{"analysis: NOT EXISTS", "", "SELECT COUNT(*) FROM patients p WHERE NOT EXISTS (SELECT 1 FROM prescriptions r WHERE r.parent_id = p.id)"},
 	{"analysis: window", "", `SELECT state, COUNT(*) FROM (SELECT state, ROW_NUMBER() OVER (PARTITION BY parent_id ORDER BY began_at DESC, id) AS position
 		FROM encounters) latest WHERE position = 1 GROUP BY state`},
@@ -81,7 +84,9 @@ func newQueryCase(timed query, argumentLists [][]any) benchmarkCase {
 	}
 	runRound := func(ctx context.Context, target *server, duration time.Duration) (float64, error) {
 		_, rate, err := runClosedLoop(ctx, 1, duration, func(ctx context.Context, callIndex int) error {
-			return client.ScanRows(ctx, target.pool, timed.text, func([]string) error { return nil }, argumentLists[callIndex%len(argumentLists)]...)
+			return client.ScanRows(ctx, target.pool, timed.text, func([]string) error {
+				return nil
+			}, argumentLists[callIndex%len(argumentLists)]...)
 		})
 		return rate, err
 	}

@@ -61,7 +61,8 @@ func (r Result) String() string {
 	fmt.Fprintln(writer, "case\tmeshdb /s (range)\tMariaDB /s (range)\ttime ratio")
 	for _, figure := range r {
 		tested, reference := slices.Sorted(slices.Values(figure.MeshDB)), slices.Sorted(slices.Values(figure.MariaDB))
-		fmt.Fprintf(writer, "%s\t%s\t%s\t%.2f\n", figure.Name, formatRates(tested), formatRates(reference), reference[roundCount/2]/tested[roundCount/2])
+		fmt.Fprintf(writer, "%s\t%s\t%s\t%.2f\n",
+			figure.Name, formatRates(tested), formatRates(reference), reference[roundCount/2]/tested[roundCount/2])
 	}
 	writer.Flush()
 	return text.String()
@@ -107,7 +108,8 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		return nil, err
 	}
 	slog.Info("started meshdb", "sql", node.SQLAddress, "http", node.HTTPAddress, "data", node.Directory)
-	reference, err := mariadb.Start(ctx, nodes, options.Cores, "--innodb-buffer-pool-size=2G", "--innodb-log-file-size=512M", "--innodb-flush-log-at-trx-commit=1")
+	reference, err := mariadb.Start(ctx, nodes, options.Cores, "--innodb-buffer-pool-size=2G", "--innodb-log-file-size=512M",
+		"--innodb-flush-log-at-trx-commit=1")
 	if err != nil {
 		return nil, err
 	}
@@ -202,7 +204,9 @@ func runCase(ctx context.Context, timed benchmarkCase, servers [2]*server, durat
 
 // runClosedLoop has each client call request until duration has passed, at least once. It returns the
 // number of calls and their rate.
-func runClosedLoop(ctx context.Context, clientCount int, duration time.Duration, request func(ctx context.Context, callIndex int) error) (callCount int, rate float64, _ error) {
+func runClosedLoop(
+	ctx context.Context, clientCount int, duration time.Duration, request func(ctx context.Context, callIndex int) error,
+) (callCount int, rate float64, _ error) {
 	group, ctx := errgroup.WithContext(ctx)
 	counts, start := make([]int, clientCount), time.Now()
 	for clientIndex := range clientCount {

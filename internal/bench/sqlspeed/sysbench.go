@@ -47,7 +47,8 @@ func listSysbenchCases(scale float64) (cases []benchmarkCase) {
 				return nil, err
 			},
 			runRound: func(ctx context.Context, target *server, duration time.Duration) (float64, error) {
-				output, err := runSysbench(ctx, target, fmt.Sprint("--threads=", sysbenchThreadCount), fmt.Sprint("--time=", math.Ceil(duration.Seconds())), "run")
+				output, err := runSysbench(ctx, target, fmt.Sprint("--threads=", sysbenchThreadCount),
+					fmt.Sprint("--time=", math.Ceil(duration.Seconds())), "run")
 				if err != nil {
 					return 0, err
 				}

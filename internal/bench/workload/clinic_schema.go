@@ -87,7 +87,9 @@ func (t *clinicTable) addKeyColumns() {
 	}
 	if t.parent != nil {
 		t.parentPosition = len(t.Columns)
-		t.Columns = append(t.Columns, Column{Name: "parent_id", Type: t.parent.Columns[0].Type, Kind: kindParent, References: t.parent.Name, Cascades: true})
+		t.Columns = append(t.Columns, Column{
+			Name: "parent_id", Type: t.parent.Columns[0].Type, Kind: kindParent, References: t.parent.Name, Cascades: true,
+		})
 	}
 	if t.keyStyle == keyComposite {
 		t.Columns[0].Kind = KindPrimaryKey

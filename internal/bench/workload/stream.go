@@ -140,7 +140,8 @@ func (o *Operation) FormatStatement() (statement string, arguments []any) {
 		for _, cell := range o.Cells {
 			addTerm(cell, "")
 		}
-		return fmt.Sprintf("INSERT INTO `%s` (%s) VALUES (?%s)", o.Table.Name, strings.Join(terms, ", "), strings.Repeat(", ?", len(terms)-1)), arguments
+		return fmt.Sprintf("INSERT INTO `%s` (%s) VALUES (?%s)",
+			o.Table.Name, strings.Join(terms, ", "), strings.Repeat(", ?", len(terms)-1)), arguments
 	case Update:
 		for _, cell := range o.Cells {
 			addTerm(cell, " = ?")

@@ -40,7 +40,9 @@ type MemoryReplica struct {
 
 // NewMemoryReplica returns a replica that draws its epochs and values from random.
 func NewMemoryReplica(name string, random *rand.Rand) *MemoryReplica {
-	replica := &MemoryReplica{Confirmed: causal.Coverage{}, name: name, random: random, graph: causal.NewGraph(), positions: map[causal.Epoch][]int{}}
+	replica := &MemoryReplica{
+		Confirmed: causal.Coverage{}, name: name, random: random, graph: causal.NewGraph(), positions: map[causal.Epoch][]int{},
+	}
 	first := &commit.Commit{Header: commit.Header{Dot: causal.Dot{Epoch: 1, Sequence: 1}, Node: "founder"}}
 	first.Seal(causal.Hash{}, commit.HashBody(nil))
 	replica.Add(first)

@@ -122,7 +122,9 @@ func (b *operationBuilder) supersedeShown(column *schema.Column) {
 		}
 		for _, member := range b.table.Columns {
 			if member == column || column.Group != "" && member.Group == column.Group {
-				if slices.ContainsFunc(b.row[member.ID], func(other Version) bool { return other.ID == version.ID && b.row.isLosing(member, other) }) {
+				if slices.ContainsFunc(b.row[member.ID], func(other Version) bool {
+					return other.ID == version.ID && b.row.isLosing(member, other)
+				}) {
 					return false
 				}
 			}

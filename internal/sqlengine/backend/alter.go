@@ -156,7 +156,8 @@ func (a alteration) computeFill(definition schema.ColumnDefinition, declared *sq
 		}
 		return definition.Type.Encode(evaluated)
 	default:
-		return nil, a.requireEmpty("adding a column whose default differs between rows", "add it without the default, UPDATE the rows, then ALTER COLUMN ... SET DEFAULT")
+		return nil, a.requireEmpty("adding a column whose default differs between rows",
+			"add it without the default, UPDATE the rows, then ALTER COLUMN ... SET DEFAULT")
 	}
 }
 
@@ -230,7 +231,8 @@ func (a alteration) setCollation(collation sql.CollationID) error {
 	changes := []schema.Change{schema.AlterTable(a.table.ID, schema.TableOptions{Collation: formatCollation(collation), Comment: a.table.Comment})}
 	for _, column := range a.table.Columns {
 		text, isCollated := column.Type.GetSQLType().(sql.TypeWithCollation)
-		if !getTransaction(a.ctx).Statement.ConvertsColumns || !isCollated || text.Collation() == sql.Collation_binary || text.Collation() == collation {
+		if !getTransaction(a.ctx).Statement.ConvertsColumns || !isCollated || text.Collation() == sql.Collation_binary ||
+			text.Collation() == collation {
 			continue
 		}
 		definition := column.ColumnDefinition
@@ -265,7 +267,9 @@ func (a alteration) dropColumn(name string) error {
 func (a alteration) alterIndex(node *plan.AlterIndex) error {
 	switch node.Action {
 	case plan.IndexAction_Create:
-		definition, err := defineIndex(&sql.IndexDef{Name: node.IndexName, Columns: node.Columns, Constraint: node.Constraint, Comment: node.Comment})
+		definition, err := defineIndex(&sql.IndexDef{
+			Name: node.IndexName, Columns: node.Columns, Constraint: node.Constraint, Comment: node.Comment,
+		})
 		if err != nil || node.IfNotExists && a.table.GetIndex(node.IndexName) != nil {
 			return err
 		}

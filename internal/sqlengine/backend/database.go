@@ -113,7 +113,9 @@ func (d *database) dropObject(ctx *sql.Context, kind schema.ObjectKind, name str
 	})
 }
 
-func findObject[T any](ctx *sql.Context, d *database, kind schema.ObjectKind, name string, convert func(*schema.StoredObject) T) (converted T, found bool, err error) {
+func findObject[T any](
+	ctx *sql.Context, d *database, kind schema.ObjectKind, name string, convert func(*schema.StoredObject) T,
+) (converted T, found bool, err error) {
 	definition, err := d.getDefinition(ctx)
 	if err != nil {
 		return converted, false, err
@@ -163,7 +165,10 @@ func (d *database) AllViews(ctx *sql.Context) ([]sql.ViewDefinition, error) {
 
 func (d *database) GetTriggers(ctx *sql.Context) ([]sql.TriggerDefinition, error) {
 	return listObjects(ctx, d, schema.ObjectTrigger, func(object *schema.StoredObject) sql.TriggerDefinition {
-		return sql.TriggerDefinition{Name: object.Name, CreateStatement: object.Statement, CreatedAt: time.UnixMicro(object.CreatedUnixMicros).UTC(), SqlMode: object.SQLMode}
+		return sql.TriggerDefinition{
+			Name: object.Name, CreateStatement: object.Statement,
+			CreatedAt: time.UnixMicro(object.CreatedUnixMicros).UTC(), SqlMode: object.SQLMode,
+		}
 	})
 }
 
@@ -178,7 +183,9 @@ func (d *database) DropTrigger(ctx *sql.Context, name string) error {
 
 func convertProcedure(object *schema.StoredObject) sql.StoredProcedureDetails {
 	created := time.UnixMicro(object.CreatedUnixMicros).UTC()
-	return sql.StoredProcedureDetails{Name: object.Name, CreateStatement: object.Statement, CreatedAt: created, ModifiedAt: created, SqlMode: object.SQLMode}
+	return sql.StoredProcedureDetails{
+		Name: object.Name, CreateStatement: object.Statement, CreatedAt: created, ModifiedAt: created, SqlMode: object.SQLMode,
+	}
 }
 
 func (d *database) GetStoredProcedure(ctx *sql.Context, name string) (sql.StoredProcedureDetails, bool, error) {
@@ -190,7 +197,9 @@ func (d *database) GetStoredProcedures(ctx *sql.Context) ([]sql.StoredProcedureD
 }
 
 func (d *database) SaveStoredProcedure(ctx *sql.Context, procedure sql.StoredProcedureDetails) error {
-	object := schema.StoredObject{Kind: schema.ObjectProcedure, Name: procedure.Name, Statement: procedure.CreateStatement, SQLMode: procedure.SqlMode}
+	object := schema.StoredObject{
+		Kind: schema.ObjectProcedure, Name: procedure.Name, Statement: procedure.CreateStatement, SQLMode: procedure.SqlMode,
+	}
 	return d.createObject(ctx, object, sql.ErrStoredProcedureAlreadyExists.New(procedure.Name))
 }
 

@@ -94,7 +94,8 @@ func (t declaredTable) convertForeignKeys(keys []*schema.ForeignKey) (converted 
 		converted = append(converted, sql.ForeignKeyConstraint{
 			Name: key.Name, IsResolved: true, OnDelete: convertAction(key.OnDelete), OnUpdate: convertAction(key.OnUpdate),
 			Database: joinDatabaseName(key.Child.DatabaseName, t.branchName), Table: key.Child.Name, Columns: schema.GetColumnNames(key.Columns),
-			ParentDatabase: joinDatabaseName(key.ParentDatabase, t.branchName), ParentTable: key.ParentTable, ParentColumns: schema.GetColumnNames(key.ParentColumns),
+			ParentDatabase: joinDatabaseName(key.ParentDatabase, t.branchName),
+			ParentTable:    key.ParentTable, ParentColumns: schema.GetColumnNames(key.ParentColumns),
 		})
 	}
 	return converted

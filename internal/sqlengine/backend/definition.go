@@ -49,7 +49,8 @@ func defineExpression(ctx *sql.Context, declared *sql.ColumnDefaultValue) (schem
 
 func defineColumn(ctx *sql.Context, column *sql.Column, tableCollation sql.CollationID) (definition schema.ColumnDefinition, err error) {
 	definition = schema.ColumnDefinition{
-		Name: column.Name, NotNull: !column.Nullable, AutoIncrement: column.AutoIncrement, Virtual: column.Virtual && column.Generated != nil, Comment: column.Comment,
+		Name: column.Name, NotNull: !column.Nullable, AutoIncrement: column.AutoIncrement,
+		Virtual: column.Virtual && column.Generated != nil, Comment: column.Comment,
 	}
 	sqlType := column.Type
 	if collated, ok := sqlType.(sql.TypeWithCollation); ok && collated.Collation() == sql.Collation_Unspecified {
@@ -78,7 +79,9 @@ func defineOrder(order *sql.ColumnOrder) schema.ColumnOrder {
 }
 
 func defineIndex(index *sql.IndexDef) (schema.IndexDefinition, error) {
-	definition := schema.IndexDefinition{Name: index.Name, Columns: schema.ReferToColumns(index.ColumnNames()...), Unique: index.IsUnique(), Comment: index.Comment}
+	definition := schema.IndexDefinition{
+		Name: index.Name, Columns: schema.ReferToColumns(index.ColumnNames()...), Unique: index.IsUnique(), Comment: index.Comment,
+	}
 	if index.IsFullText() || index.IsSpatial() || index.IsVector() {
 		return definition, NewUnsupportedError("a FULLTEXT, SPATIAL or VECTOR index", "use an ordinary index, or search with LIKE or REGEXP")
 	}

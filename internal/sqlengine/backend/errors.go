@@ -26,7 +26,8 @@ type constraintRaceError struct{ conflict store.Conflict }
 func (e *constraintRaceError) Unwrap() error { return store.ErrSerialization }
 
 func (e *constraintRaceError) Error() string {
-	return fmt.Sprintf("together with another commit, the transaction would break a %s constraint of table %s", e.conflict.Kind, e.conflict.Table.Name)
+	return fmt.Sprintf("together with another commit, the transaction would break a %s constraint of table %s",
+		e.conflict.Kind, e.conflict.Table.Name)
 }
 
 // formatValues formats the values at positions as MySQL does in a constraint error.
@@ -45,14 +46,16 @@ func newDuplicateError(table *schema.Table, index *schema.Index, values []value.
 }
 
 func newMissingParentError(key *schema.ForeignKey, childValues []value.Value) error {
-	return sql.ErrForeignKeyChildViolation.New(key.Name, key.Child.Name, key.ParentTable, "["+formatValues(childValues, key.ChildIndex.Positions[:key.ColumnCount])+"]")
+	return sql.ErrForeignKeyChildViolation.New(key.Name, key.Child.Name, key.ParentTable,
+		"["+formatValues(childValues, key.ChildIndex.Positions[:key.ColumnCount])+"]")
 }
 
 // convertConflict returns MySQL's error for a schema change that an existing row does not satisfy.
 func convertConflict(conflict store.Conflict) error {
 	table := conflict.Table
 	isSubject := func(id schema.ID) bool { return uint64(id) == conflict.Subject }
-	if i := slices.IndexFunc(table.Indexes, func(index *schema.Index) bool { return isSubject(index.ID) }); i >= 0 && conflict.Kind == merge.ConflictUnique {
+	if i := slices.IndexFunc(table.Indexes, func(index *schema.Index) bool { return isSubject(index.ID) }); i >= 0 &&
+		conflict.Kind == merge.ConflictUnique {
 		return mysql.NewSQLError(mysql.ERDupEntry, mysql.SSDupKey, "Duplicate entry for key '%s.%s'", table.Name, table.Indexes[i].Name)
 	}
 	if i := slices.IndexFunc(table.ForeignKeys, func(key *schema.ForeignKey) bool { return isSubject(key.ID) }); i >= 0 {

@@ -22,7 +22,8 @@ func CompareUpdatedColumnsExactly(ctx *sql.Context, update *plan.Update) (_ sql.
 	transform.Inspect(update, func(node sql.Node) bool {
 		if source, ok := node.(*plan.UpdateSource); ok {
 			for _, assignment := range source.UpdateExprs.ExplicitUpdateExprs() {
-				if field, ok := assignment.Children()[0].(*expression.GetField); ok && (IsCollated(field.Type(ctx)) || types.IsJSON(field.Type(ctx))) {
+				if field, ok := assignment.Children()[0].(*expression.GetField); ok &&
+					(IsCollated(field.Type(ctx)) || types.IsJSON(field.Type(ctx))) {
 					columns = append(columns, strings.ToLower(field.Name()))
 				}
 			}
@@ -84,14 +85,16 @@ func (c assignedColumns) rewriteNode(ctx *sql.Context, node sql.Node) (sql.Node,
 		rewritten.TableNode, _ = resolved.(sql.TableNode)
 		return &rewritten, identity, err
 	case *plan.Project: // restores the column order above a join
-		return transform.OneNodeExpressions(ctx, node, func(ctx *sql.Context, projection sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-			if field, ok := projection.(*expression.GetField); ok {
-				if exact := c.getExactType(field.Name(), field.Type(ctx)); exact != nil {
-					return expression.NewGetFieldWithTable(field.Index(), int(field.TableId()), exact, field.Database(), field.Table(), field.Name(), true), transform.NewTree, nil
+		return transform.OneNodeExpressions(ctx, node,
+			func(ctx *sql.Context, projection sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+				if field, ok := projection.(*expression.GetField); ok {
+					if exact := c.getExactType(field.Name(), field.Type(ctx)); exact != nil {
+						return expression.NewGetFieldWithTable(field.Index(), int(field.TableId()), exact, field.Database(), field.Table(),
+							field.Name(), true), transform.NewTree, nil
+					}
 				}
-			}
-			return projection, transform.SameTree, nil
-		})
+				return projection, transform.SameTree, nil
+			})
 	}
 	return node, transform.SameTree, nil
 }

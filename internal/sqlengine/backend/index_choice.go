@@ -22,7 +22,9 @@ func (t *table) SkipIndexCosting() bool { return false }
 
 // LookupForExpressions chooses among the indexes on which conditions have equalities. go-mysql-server
 // has no statistics to tell patient_id = 7 from status = 'open', and takes the first by name.
-func (t *table) LookupForExpressions(ctx *sql.Context, conditions ...sql.Expression) (sql.IndexLookup, *sql.FuncDepSet, sql.Expression, bool, error) {
+func (t *table) LookupForExpressions(
+	ctx *sql.Context, conditions ...sql.Expression,
+) (sql.IndexLookup, *sql.FuncDepSet, sql.Expression, bool, error) {
 	constants, equalityCount := t.findConstants(ctx, conditions)
 	var candidates []sql.IndexLookup
 	for _, listed := range t.indexes {

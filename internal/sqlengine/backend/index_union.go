@@ -45,7 +45,9 @@ func (t *table) lookUpDisjunction(ctx *sql.Context, condition sql.Expression) sq
 		}
 		union.parts, hasOtherConditions = append(union.parts, best), hasOtherConditions || bestMatchCount < len(conditions)
 	}
-	if union.Index == nil || !hasOtherConditions && !slices.ContainsFunc(union.parts, func(part sql.IndexLookup) bool { return part.Index != union.parts[0].Index }) {
+	if union.Index == nil || !hasOtherConditions && !slices.ContainsFunc(union.parts, func(part sql.IndexLookup) bool {
+		return part.Index != union.parts[0].Index
+	}) {
 		return sql.IndexLookup{}
 	}
 	everyKey := make(sql.MySQLRange, len(union.types))

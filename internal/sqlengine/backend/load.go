@@ -100,7 +100,8 @@ func (l *Load) refuseTriggers() error {
 		if err != nil {
 			return err
 		}
-		if trigger := parsed.(*sqlparser.DDL); trigger.TriggerSpec.Event == sqlparser.InsertStr && strings.EqualFold(trigger.Table.Name.String(), definition.Name) {
+		if trigger := parsed.(*sqlparser.DDL); trigger.TriggerSpec.Event == sqlparser.InsertStr &&
+			strings.EqualFold(trigger.Table.Name.String(), definition.Name) {
 			return ErrHasInsertTrigger
 		}
 	}
@@ -127,12 +128,13 @@ func (l *Load) mapColumns(ctx *sql.Context, names []string) error {
 			continue
 		}
 		var err error
-		l.defaults[position], _, err = transform.Expr(ctx, column.Default, func(_ *sql.Context, node sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-			if field, ok := node.(*expression.GetField); ok {
-				return field.WithIndex(l.table.columns.IndexOfColName(field.Name())), transform.NewTree, nil
-			}
-			return node, transform.SameTree, nil
-		})
+		l.defaults[position], _, err = transform.Expr(ctx, column.Default,
+			func(_ *sql.Context, node sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+				if field, ok := node.(*expression.GetField); ok {
+					return field.WithIndex(l.table.columns.IndexOfColName(field.Name())), transform.NewTree, nil
+				}
+				return node, transform.SameTree, nil
+			})
 		if err != nil {
 			return err
 		}

@@ -90,7 +90,9 @@ func (l *Load) insertBatches(ctx *sql.Context, batches <-chan []encodedRecord) (
 
 func (l *Load) encodeRecord(record Record) (encodedRecord, error) {
 	if len(record.Fields) != l.fieldCount {
-		return encodedRecord{}, &RecordError{Number: record.Number, Err: fmt.Errorf("expected %d fields, found %d", l.fieldCount, len(record.Fields))}
+		return encodedRecord{}, &RecordError{
+			Number: record.Number, Err: fmt.Errorf("expected %d fields, found %d", l.fieldCount, len(record.Fields)),
+		}
 	}
 	values := make([]value.Value, len(l.fieldIndexes))
 	for position, fieldIndex := range l.fieldIndexes {

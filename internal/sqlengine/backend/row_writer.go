@@ -223,7 +223,8 @@ func (w rowWriter) applyReferentialAction(key *schema.ForeignKey, reference []by
 	case len(children) == 0 || err != nil:
 		return err
 	case isRestricted:
-		return sql.ErrForeignKeyParentViolation.New(key.Name, key.Child.Name, key.ParentTable, "["+formatValues(before, key.ParentIndex.Positions[:key.ColumnCount])+"]")
+		return sql.ErrForeignKeyParentViolation.New(key.Name, key.Child.Name, key.ParentTable,
+			"["+formatValues(before, key.ParentIndex.Positions[:key.ColumnCount])+"]")
 	case w.depth+1 >= maxCascadeDepth:
 		return sql.ErrForeignKeyDepthLimit.New()
 	}

@@ -86,7 +86,8 @@ func readCommits(ctx *sql.Context, view *store.View, _ string, id *string) iter.
 			parents[i] = parent.String()
 		}
 		return sql.Row{
-			commit.ID.String(), commit.Node, commit.Author, commit.Time.UTC(), commit.Kind, commit.Message, types.JSONDocument{Val: parents}, int64(commit.RowCount),
+			commit.ID.String(), commit.Node, commit.Author, commit.Time.UTC(), commit.Kind,
+			commit.Message, types.JSONDocument{Val: parents}, int64(commit.RowCount),
 		}, nil
 	})
 }

@@ -49,7 +49,9 @@ func (p *partition) findRangeFrame(ctx *sql.Context, clause sql.WindowFrame, cur
 		if err != nil {
 			return frame, err
 		}
-		frame.End = max(frame.Start, sort.Search(len(p.entries), func(position int) bool { return p.compareOrders(ctx, p.entries[position].order, bound) > 0 }))
+		frame.End = max(frame.Start, sort.Search(len(p.entries), func(position int) bool {
+			return p.compareOrders(ctx, p.entries[position].order, bound) > 0
+		}))
 	}
 	return frame, nil
 }

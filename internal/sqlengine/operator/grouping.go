@@ -15,7 +15,9 @@ type grouping struct {
 }
 
 func newGrouping(ctx *sql.Context, node *plan.GroupBy) *grouping {
-	return &grouping{selected: node.SelectDeps, encoder: newExpressionEncoder(ctx, node.GroupByExprs), groupsByKey: map[string][]sql.AggregationBuffer{}}
+	return &grouping{
+		selected: node.SelectDeps, encoder: newExpressionEncoder(ctx, node.GroupByExprs), groupsByKey: map[string][]sql.AggregationBuffer{},
+	}
 }
 
 func (g *grouping) computeRows(ctx *sql.Context, input sql.RowIter) (rows []sql.Row, err error) {

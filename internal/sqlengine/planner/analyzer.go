@@ -18,9 +18,13 @@ const ruleID analyzer.RuleId = 10_000
 // Simple writes bypass an analyzer's own batches, and run only this global one.
 func init() {
 	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, analyzer.Rule{Id: ruleID, Apply: alignOperands})
-	analyzer.OnceAfterAll = append(analyzer.OnceAfterAll, analyzer.Rule{Id: ruleID, Apply: checkAssignmentRanges}, analyzer.Rule{Id: ruleID, Apply: parseJSONExactly})
-	analyzer.OnceAfterAll = slices.Insert(analyzer.OnceAfterAll, 0, analyzer.Rule{Id: ruleID, Apply: indexComputedKeys}, analyzer.Rule{Id: ruleID, Apply: deleteRowsOnce})
-	analyzer.OnceAfterAll = slices.Insert(analyzer.OnceAfterAll, 0, analyzer.Rule{Id: ruleID, Apply: extendToLimitedWrite(getDefaultRule("replaceIdxSort").Apply)})
+	analyzer.OnceAfterAll = append(analyzer.OnceAfterAll, analyzer.Rule{Id: ruleID, Apply: checkAssignmentRanges},
+		analyzer.Rule{Id: ruleID, Apply: parseJSONExactly})
+	analyzer.OnceAfterAll = slices.Insert(analyzer.OnceAfterAll, 0, analyzer.Rule{Id: ruleID, Apply: indexComputedKeys},
+		analyzer.Rule{Id: ruleID, Apply: deleteRowsOnce})
+	analyzer.OnceAfterAll = slices.Insert(analyzer.OnceAfterAll, 0, analyzer.Rule{
+		Id: ruleID, Apply: extendToLimitedWrite(getDefaultRule("replaceIdxSort").Apply),
+	})
 }
 
 // NewAnalyzer returns the analyzer for the databases of provider.
@@ -40,7 +44,8 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 		case "default-rules":
 			batch.Rules = slices.Concat([]analyzer.Rule{{Id: ruleID, Apply: protectNotIn}, {Id: ruleID, Apply: hideSubqueryKeys}}, batch.Rules)
 			wrapRule(batch, "unnestInSubqueries", extendToDelete)
-			batch.Rules = slices.Insert(batch.Rules, findRule(batch.Rules, "unnestInSubqueries"), analyzer.Rule{Id: ruleID, Apply: unnestInsertSource})
+			batch.Rules = slices.Insert(batch.Rules, findRule(batch.Rules, "unnestInSubqueries"),
+				analyzer.Rule{Id: ruleID, Apply: unnestInsertSource})
 		case "once-after":
 			// The first rule moves the conditions of EXISTS subqueries into this query.
 			batch.Rules = slices.Concat(batch.Rules[:1], []analyzer.Rule{{Id: ruleID, Apply: widenSubqueryTests}}, batch.Rules[1:])
@@ -76,7 +81,9 @@ func (noStatistics) AnalyzeTable(*sql.Context, sql.Table, string) error { return
 func (noStatistics) SetStats(*sql.Context, sql.Statistic) error         { return nil }
 
 // allowRenameUnderCheck lifts the refusal to rename a column that a CHECK uses: the catalog follows it by ID.
-func allowRenameUnderCheck(_ *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+func allowRenameUnderCheck(
+	_ *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
 	if rename, ok := root.(*plan.RenameColumn); ok {
 		return rename.WithChecks(nil), transform.NewTree, nil
 	}

@@ -10,7 +10,9 @@ import (
 
 // checkAssignmentRanges makes an assignment of a number that is out of its column's range an error, as it is
 // in INSERT. go-mysql-server stores the nearest limit instead, without a warning.
-func checkAssignmentRanges(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+func checkAssignmentRanges(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
 	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		isStrict := false
 		switch node := node.(type) {

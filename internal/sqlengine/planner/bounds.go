@@ -51,10 +51,12 @@ func alignNumber(ctx *sql.Context, comparison expression.Comparer, literal *expr
 		return nil, false
 	}
 	number, _, err := apd.NewFromString(strings.TrimSpace(fmt.Sprint(literal.Value())))
-	if err != nil || number.Form != apd.Finite || number.NumDigits()+int64(max(number.Exponent, -number.Exponent)) > 2*types.DecimalTypeMaxPrecision {
+	if err != nil || number.Form != apd.Finite ||
+		number.NumDigits()+int64(max(number.Exponent, -number.Exponent)) > 2*types.DecimalTypeMaxPrecision {
 		return &opaqueCondition{comparison}, true
 	}
-	inDecimal := replaceOperands(ctx, comparison, &conversion{left, types.InternalDecimalType}, expression.NewLiteral(number, types.InternalDecimalType))
+	inDecimal := replaceOperands(ctx, comparison, &conversion{left, types.InternalDecimalType},
+		expression.NewLiteral(number, types.InternalDecimalType))
 	if _, isColumn := left.(*expression.GetField); !isColumn && types.IsDecimal(leftType) {
 		return inDecimal, true // a computed value can have more digits than its type declares
 	}

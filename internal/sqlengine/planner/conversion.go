@@ -101,17 +101,19 @@ func alignSetColumns(ctx *sql.Context, operation *plan.SetOp) (sql.Node, transfo
 	}
 	// The sort keys have the types of the left side before its casts.
 	columns := aligned.(*plan.SetOp).Left().Schema(ctx)
-	aligned, _, err = transform.OneNodeExpressions(ctx, aligned, func(ctx *sql.Context, sortKey sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-		if field, ok := sortKey.(*expression.GetField); ok && columns.IndexOfColName(field.Name()) >= 0 {
-			return retypeField(ctx, field, columns[columns.IndexOfColName(field.Name())].Type), transform.NewTree, nil
-		}
-		return sortKey, transform.SameTree, nil
-	})
+	aligned, _, err = transform.OneNodeExpressions(ctx, aligned,
+		func(ctx *sql.Context, sortKey sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+			if field, ok := sortKey.(*expression.GetField); ok && columns.IndexOfColName(field.Name()) >= 0 {
+				return retypeField(ctx, field, columns[columns.IndexOfColName(field.Name())].Type), transform.NewTree, nil
+			}
+			return sortKey, transform.SameTree, nil
+		})
 	return aligned, transform.NewTree, err
 }
 
 func retypeField(ctx *sql.Context, field *expression.GetField, fieldType sql.Type) sql.Expression {
-	retyped := expression.NewGetFieldWithTable(field.Index(), int(field.TableId()), fieldType, field.Database(), field.Table(), field.Name(), field.IsNullable(ctx))
+	retyped := expression.NewGetFieldWithTable(field.Index(), int(field.TableId()), fieldType, field.Database(), field.Table(),
+		field.Name(), field.IsNullable(ctx))
 	return retyped.WithId(field.Id())
 }
 
@@ -133,7 +135,9 @@ func getCastField(projection sql.Expression) sql.Expression {
 
 // widenSubqueryTests replaces each IN (subquery) on different types of number or date that has not become a
 // join. go-mysql-server converts the left operand to the subquery's type, so that 1.5 is in (2).
-func widenSubqueryTests(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+func widenSubqueryTests(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
 	if !flags.SubqueryIsSet() {
 		return root, transform.SameTree, nil
 	}
@@ -175,7 +179,9 @@ func (t *widenedSubqueryTest) String() string {
 }
 
 func (t *widenedSubqueryTest) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &widenedSubqueryTest{BinaryExpressionStub: expression.BinaryExpressionStub{LeftChild: children[0], RightChild: children[1]}, common: t.common}, nil
+	return &widenedSubqueryTest{
+		BinaryExpressionStub: expression.BinaryExpressionStub{LeftChild: children[0], RightChild: children[1]}, common: t.common,
+	}, nil
 }
 
 func (t *widenedSubqueryTest) Eval(ctx *sql.Context, row sql.Row) (any, error) {

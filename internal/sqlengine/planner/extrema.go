@@ -16,7 +16,9 @@ import (
 
 // readKeyExtremum makes MIN or MAX of a primary key read one row. It replaces go-mysql-server's rule, which
 // removes the aggregate and so returns no row, instead of NULL, for an empty table.
-func readKeyExtremum(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+func readKeyExtremum(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
 	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		grouping, ok := node.(*plan.GroupBy)
 		if !ok || len(grouping.GroupByExprs) > 0 || len(grouping.SelectDeps) != 1 {
@@ -56,7 +58,8 @@ func findPrimaryKey(ctx *sql.Context, table *plan.ResolvedTable, operand sql.Exp
 	indexes, _ := addressable.GetIndexes(ctx) // a table without them is scanned
 	for _, listed := range indexes {
 		index, isStored := listed.(*backend.Index)
-		if isStored && index.IsPrimary() && index.Order(ctx) == sql.IndexOrderAsc && strings.EqualFold(index.Expressions()[0], table.Name()+"."+field.Name()) {
+		if isStored && index.IsPrimary() && index.Order(ctx) == sql.IndexOrderAsc &&
+			strings.EqualFold(index.Expressions()[0], table.Name()+"."+field.Name()) {
 			return index
 		}
 	}

@@ -23,7 +23,9 @@ func (e rowIndependent) WithChildren(*sql.Context, ...sql.Expression) (sql.Expre
 // allowRowIndependent corrects the ONLY_FULL_GROUP_BY check, which takes a variable or a function without
 // arguments for an ungrouped column, and so refuses DATEDIFF(CURDATE(), MAX(visited_on)).
 func allowRowIndependent(validate analyzer.RuleFunc) analyzer.RuleFunc {
-	return func(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
 		if _, _, err := validate(ctx, a, root, scope, selector, flags); err == nil {
 			return root, transform.SameTree, nil
 		}

@@ -15,7 +15,9 @@ import (
 
 // keepAliases restores the alias of a table that chose its own index, which the rule drops outside joins.
 func keepAliases(chooseIndexes analyzer.RuleFunc) analyzer.RuleFunc {
-	return func(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
 		aliases := map[sql.TableId]string{}
 		transform.Inspect(root, func(node sql.Node) bool {
 			if alias, ok := node.(*plan.TableAlias); ok {
@@ -62,7 +64,9 @@ func isOuterCondition(condition sql.Expression, isOuter func(*expression.GetFiel
 
 // hideOuterConditions hides a subquery's conditions on columns of the outer query from index selection.
 func hideOuterConditions(chooseIndexes analyzer.RuleFunc) analyzer.RuleFunc {
-	return func(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
 		if scope.IsEmpty() {
 			return chooseIndexes(ctx, a, root, scope, selector, flags)
 		}
@@ -73,12 +77,13 @@ func hideOuterConditions(chooseIndexes analyzer.RuleFunc) analyzer.RuleFunc {
 			}
 			table, ok := filter.Child.(plan.TableIdNode)
 			isOuter := func(field *expression.GetField) bool { return ok && !table.Columns().Contains(field.Id()) }
-			return transform.OneNodeExpressions(ctx, node, func(_ *sql.Context, condition sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-				if isOuterCondition(condition, isOuter) {
-					return &opaqueCondition{condition}, transform.NewTree, nil
-				}
-				return condition, transform.SameTree, nil
-			})
+			return transform.OneNodeExpressions(ctx, node,
+				func(_ *sql.Context, condition sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+					if isOuterCondition(condition, isOuter) {
+						return &opaqueCondition{condition}, transform.NewTree, nil
+					}
+					return condition, transform.SameTree, nil
+				})
 		})
 		if err != nil {
 			return nil, hiddenIdentity, err
@@ -101,7 +106,9 @@ func (triggerConditionFilter) Next(condition sql.Expression) sql.Expression {
 
 // indexComputedKeys uses an index for "WHERE id = NEW.patient_id" and "WHERE id = (SELECT MAX(id) ...)", for which
 // go-mysql-server scans the table.
-func indexComputedKeys(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+func indexComputedKeys(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
 	// In the query of an INSERT, a key would be evaluated before IGNORE can skip its error.
 	allowsSubqueries := scope.IsEmpty() && flags.SubqueryIsSet() && !isInsertSource(selector)
 	if scope.IsEmpty() && !allowsSubqueries {
@@ -158,7 +165,9 @@ func isConstantSubquery(operand sql.Expression) bool {
 
 // hideSubqueryKeys leaves "column = (subquery)" on one table to indexComputedKeys. As a join, it would scan the
 // table if the subquery has an aggregate.
-func hideSubqueryKeys(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+func hideSubqueryKeys(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
 	if !scope.IsEmpty() || !flags.SubqueryIsSet() {
 		return root, transform.SameTree, nil
 	}
@@ -181,7 +190,9 @@ func hideSubqueryKeys(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, sco
 	})
 }
 
-func chooseIndex(ctx *sql.Context, table *plan.ResolvedTable, keysByColumn map[string]sql.Expression) (best *backend.Index, bestKeys []sql.Expression) {
+func chooseIndex(
+	ctx *sql.Context, table *plan.ResolvedTable, keysByColumn map[string]sql.Expression,
+) (best *backend.Index, bestKeys []sql.Expression) {
 	addressable, ok := table.UnderlyingTable().(sql.IndexAddressableTable)
 	if !ok {
 		return nil, nil

@@ -15,7 +15,9 @@ import (
 
 // protectJoins prepares joins for the rule that reorders them, so that each order returns the same rows.
 func protectJoins(reorder analyzer.RuleFunc) analyzer.RuleFunc {
-	return func(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
 		protected, protectedIdentity, err := transform.NodeWithCtx(ctx, root, nil, protectJoin)
 		if err != nil {
 			return nil, protectedIdentity, err
@@ -121,7 +123,9 @@ func hideRepeatingConditions(ctx *sql.Context, conditions []sql.Expression) (isC
 // protectSorts skips the rule that takes a sort order from an index where it gets the order wrong: the NULLs of
 // an outer merge join are out of order, and in a self-join it can sort the wrong occurrence of the table.
 func protectSorts(replaceSort analyzer.RuleFunc) analyzer.RuleFunc {
-	return func(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
 		var tableNames []string
 		isUnsafe := false
 		transform.InspectWithOpaque(ctx, root, func(_ *sql.Context, node sql.Node) bool {
@@ -198,7 +202,9 @@ func (k *hashKey) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 
 // deleteRowsOnce removes the repetitions of a row from the input of DELETE ... JOIN, for each of which it would
 // be counted and fire triggers.
-func deleteRowsOnce(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+func deleteRowsOnce(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
 	deletion, ok := root.(*plan.DeleteFrom)
 	if !ok || !deletion.HasExplicitTargets() {
 		return root, transform.SameTree, nil

@@ -28,7 +28,9 @@ var documentArgumentCounts = map[string]int{
 
 // parseJSONExactly parses JSON text before go-mysql-server does, because it reads every number as a float64
 // and so rounds integers above 2^53.
-func parseJSONExactly(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+func parseJSONExactly(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
 	return addJSONParsers(ctx, root)
 }
 
@@ -120,7 +122,8 @@ func addOperandParsers(ctx *sql.Context, candidate sql.Expression) (sql.Expressi
 	case *json.JSONContains, *json.JSONOverlaps:
 		operands := candidate.Children()
 		if _, isMasked := operands[0].(*numberMask); !isMasked {
-			masked, err := candidate.WithChildren(ctx, append([]sql.Expression{&numberMask{operands[0]}, &numberMask{operands[1]}}, operands[2:]...)...)
+			masked, err := candidate.WithChildren(ctx,
+				append([]sql.Expression{&numberMask{operands[0]}, &numberMask{operands[1]}}, operands[2:]...)...)
 			return masked, transform.NewTree, err
 		}
 	case sql.FunctionExpression:

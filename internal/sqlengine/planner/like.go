@@ -16,7 +16,9 @@ const defaultEscape = `\`
 // protectPatterns keeps the rule that turns LIKE into an equality or a range from the cases that it gets wrong:
 // an operand that is not text, and a pattern with an escape, which it would take for a character.
 func protectPatterns(simplify analyzer.RuleFunc) analyzer.RuleFunc {
-	return func(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
 		protected, protectedIdentity, err := transform.NodeExprsWithOpaque(ctx, root, declareEscape)
 		if err != nil {
 			return nil, protectedIdentity, err

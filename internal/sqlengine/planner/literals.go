@@ -36,7 +36,9 @@ func (p protectingParser) Parse(ctx *sql.Context, query string, allowsMore bool)
 	return protectComparisons(statement), parsedText, remainder, err
 }
 
-func (p protectingParser) ParseWithOptions(ctx context.Context, query string, delimiter rune, allowsMore bool, options sqlparser.ParserOptions) (sqlparser.Statement, string, string, error) {
+func (p protectingParser) ParseWithOptions(
+	ctx context.Context, query string, delimiter rune, allowsMore bool, options sqlparser.ParserOptions,
+) (sqlparser.Statement, string, string, error) {
 	statement, parsedText, remainder, err := p.Parser.ParseWithOptions(ctx, query, delimiter, allowsMore, options)
 	return protectComparisons(statement), parsedText, remainder, err
 }

@@ -12,7 +12,9 @@ import (
 // either side can be NULL. The analyzer turns only the former into an anti join, which ignores NULLs
 // under a lookup or merge plan, and which a hint can force whatever it costs. The latter runs the
 // subquery once, into a hash set.
-func protectNotIn(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+func protectNotIn(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
 	if !flags.SubqueryIsSet() {
 		return root, transform.SameTree, nil
 	}
@@ -42,7 +44,8 @@ func isNullableSubqueryTest(ctx *sql.Context, test sql.Expression, input sql.Nod
 			return false
 		}
 		projection, ok := subquery.Query.(*plan.Project)
-		return !ok || len(projection.Projections) != 1 || canBeNull(ctx, test.LeftChild, input) || canBeNull(ctx, projection.Projections[0], projection.Child)
+		return !ok || len(projection.Projections) != 1 || canBeNull(ctx, test.LeftChild, input) ||
+			canBeNull(ctx, projection.Projections[0], projection.Child)
 	case expression.Comparer:
 		_, isSubquery := test.Right().(*plan.Subquery) // NULL if it has no row
 		return isSubquery

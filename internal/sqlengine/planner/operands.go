@@ -18,7 +18,9 @@ import (
 
 // alignOperands gives the operands of each comparison one type, before any index is chosen. Filters, index
 // ranges and joins each convert mixed operands in their own way, and most of those round or overflow.
-func alignOperands(ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+func alignOperands(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
 	if plan.IsDDLNode(root) { // its expressions are stored as text
 		return root, transform.SameTree, nil
 	}
@@ -89,8 +91,10 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 	case *function.Least:
 		aligned = alignExtremum(ctx, original, -1)
 	case *function.NullIf:
-		if equality := alignComparison(ctx, expression.NewEquals(original.LeftChild, original.RightChild)); equality != nil && (types.IsDecimal(original.LeftChild.Type(ctx)) || types.IsJSON(original.LeftChild.Type(ctx))) {
-			aligned = expression.NewCase(nil, []expression.CaseBranch{{Cond: equality, Value: expression.NewLiteral(nil, types.Null)}}, original.LeftChild)
+		if equality := alignComparison(ctx, expression.NewEquals(original.LeftChild, original.RightChild)); equality != nil &&
+			(types.IsDecimal(original.LeftChild.Type(ctx)) || types.IsJSON(original.LeftChild.Type(ctx))) {
+			aligned = expression.NewCase(nil, []expression.CaseBranch{{Cond: equality, Value: expression.NewLiteral(nil, types.Null)}},
+				original.LeftChild)
 		}
 	case *expression.Case:
 		aligned = alignCase(ctx, original)
@@ -163,7 +167,8 @@ func expandNullSafeEquals(ctx *sql.Context, left, right sql.Expression) sql.Expr
 // alignCase turns CASE operand WHEN value into CASE WHEN operand = value, if the operand is JSON or a DECIMAL column.
 func alignCase(ctx *sql.Context, original *expression.Case) sql.Expression {
 	_, isColumn := original.Expr.(*expression.GetField)
-	if isAligned := original.Expr != nil && (types.IsJSON(original.Expr.Type(ctx)) || isColumn && types.IsDecimal(original.Expr.Type(ctx))); !isAligned {
+	if isAligned := original.Expr != nil &&
+		(types.IsJSON(original.Expr.Type(ctx)) || isColumn && types.IsDecimal(original.Expr.Type(ctx))); !isAligned {
 		return nil
 	}
 	branches := slices.Clone(original.Branches)
@@ -280,7 +285,8 @@ func alignComparison(ctx *sql.Context, comparison expression.Comparer) sql.Expre
 func losesDigits(left, right sql.Type) bool {
 	isWide := func(integer sql.Type) bool { return integer.Equals(types.Int64) || integer.Equals(types.Uint64) }
 	isFractional := func(number sql.Type) bool { return types.IsDecimal(number) || types.IsFloat(number) }
-	return !left.Equals(right) && (isWide(left) && isWide(right) || isFractional(left) && isFractional(right) && (types.IsDecimal(left) || types.IsDecimal(right)))
+	return !left.Equals(right) &&
+		(isWide(left) && isWide(right) || isFractional(left) && isFractional(right) && (types.IsDecimal(left) || types.IsDecimal(right)))
 }
 
 func convertEnumToText(ctx *sql.Context, operand sql.Expression) sql.Expression {

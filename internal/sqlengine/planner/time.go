@@ -62,7 +62,8 @@ func convertTimeOperands(ctx *sql.Context, parent sql.Expression) (sql.Expressio
 func readsText(ctx *sql.Context, parent sql.Expression) bool {
 	_, isLike := parent.(*expression.Like)
 	call, isCall := parent.(sql.FunctionExpression)
-	return isLike || isCall && slices.Contains(textFunctions, strings.ToLower(call.FunctionName())) || types.IsText(parent.Type(ctx)) || types.IsJSON(parent.Type(ctx))
+	return isLike || isCall && slices.Contains(textFunctions, strings.ToLower(call.FunctionName())) || types.IsText(parent.Type(ctx)) ||
+		types.IsJSON(parent.Type(ctx))
 }
 
 // isSortKey reports whether child only orders or partitions the rows of call.

@@ -11,7 +11,9 @@ import (
 
 // extendToDelete also applies the rule that turns IN (subquery) into a join to the input of a DELETE.
 func extendToDelete(unnest analyzer.RuleFunc) analyzer.RuleFunc {
-	return func(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
 		deletion, ok := root.(*plan.DeleteFrom)
 		if !ok {
 			return unnest(ctx, a, root, scope, selector, flags)
@@ -33,7 +35,9 @@ func isInsertSource(selector analyzer.RuleSelector) bool {
 }
 
 // unnestInsertSource applies unnestRule to the query of an INSERT outside a trigger.
-func unnestInsertSource(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+func unnestInsertSource(
+	ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
 	if !isInsertSource(selector) || !scope.IsEmpty() {
 		return root, transform.SameTree, nil
 	}
@@ -43,10 +47,13 @@ func unnestInsertSource(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, s
 // extendToLimitedWrite returns a rule that takes the order of a one-table UPDATE or DELETE with LIMIT from an
 // index, so that it reads only the rows that it changes.
 func extendToLimitedWrite(replaceSort analyzer.RuleFunc) analyzer.RuleFunc {
-	return func(ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
 		update, isUpdate := root.(*plan.Update)
 		deletion, isDelete := root.(*plan.DeleteFrom)
-		if isSimple := isUpdate && !update.IsJoin || isDelete && !deletion.HasExplicitTargets(); !isSimple || flags.SubqueryIsSet() || !scope.IsEmpty() {
+		if isSimple := isUpdate && !update.IsJoin || isDelete && !deletion.HasExplicitTargets(); !isSimple || flags.SubqueryIsSet() ||
+			!scope.IsEmpty() {
 			return root, transform.SameTree, nil
 		}
 		return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
