@@ -84,3 +84,17 @@ clocks 2.3 years off, one disk restored from a backup and one replaced.
 | Fleet | Build | Commits | Reverts, branch merges, resolutions, `gc`, migrations | Assertions of promises 1 to 5 | Violations |
 |---|---|---|---|---|---|
 | 16 nodes, 35,000 rows, 110 s | `5869319` | 11,800 | 288, 100, 365, 107, 14 | 255,376; 203; 361,540; 8,602; 4,127 | 0 |
+| 640 nodes, 7,900,000 rows, 150 s | `12bbcd6` | 20,300 | 434, 233, 610, 162, 13 | 6,398,611; 3,708; 2,020,725; 21,630; 14,779 | 0 |
+
+The large run followed the same schedule, except that all laptops lost power together, and then all servers. Its check covers
+the steady phases and the bursts too, so 4,900,000 acknowledged inserts were found in the final state. All 640 nodes ended
+with equal rows and conflicts in SQL, passed `verify`, and logged no error. Crossings were 1.008 and 1.007 per commit.
+
+**What went badly in the large run was speed.** Half of the commits took over 4.8 s to show on another node, p99 was 67 s,
+and the last laptops converged 29 s after the load had ended; servers alone had a median of 0.5 s. Of 162 calls of `gc`, 156
+had no answer within the recorder's 15 s, and so had 316 of 1,900 digests. The laptops that lagged did so by whole clinics.
+Our reading, from the code and not from a profile: the workload collects with an age of zero, so a server prunes commits that
+its connected laptops are about to request. All 15 then need a state sync, and each of those scans the server's whole
+database, however little has changed. Under a real retention period only a laptop that has been away for longer pays that.
+Keeping what a connected peer lacks would avoid it, but a frozen peer counts as connected for up to 75 s and would hold up
+`gc`, so we left it.
