@@ -98,3 +98,44 @@ its connected laptops are about to request. All 15 then need a state sync, and e
 database, however little has changed. Under a real retention period only a laptop that has been away for longer pays that.
 Keeping what a connected peer lacks would avoid it, but a frozen peer counts as connected for up to 75 s and would hold up
 `gc`, so we left it.
+
+## An idle laptop
+
+`--phase idle --duration 120s`, begun 30 s after the large fault run. No laptop of the 600 used more than **0.07 MB a day** on the
+socket, which excludes TCP/IP headers.
+
+Memory **misses its 80 MB after heavy work**:
+
+| Build | State | Resident |
+|---|---|---|
+| `12bbcd6` | The 600 laptops after the fault run and `verify`, at 7,900,000 rows | 233 to 355 MB, median 280 |
+| `a425940` | One laptop on loopback, 3,000,000 rows, 40 s after merging 1,000,000 updates and `verify` | 122 MB, of which 40 are the executable and 7 the live Go heap |
+| `a425940` | The same laptop, restarted and connected for 25 s | 50 MB |
+
+`12bbcd6` predates `e3bc91b`, which makes glibc return the freed block cache. We did not break down what remains. Pebble's two
+memtables would explain 32 MB of it.
+
+## 2,040 nodes
+
+The same machines with ten laptops each, `--scale 0.01`, on `12bbcd6`. All joined in 28 s. These histories were not checked
+against the promises.
+
+| Load | Crossings | Bytes per node per commit | Visibility p50, p99 | Lag on servers, p99 |
+|---|---|---|---|---|
+| Steady, 140 commits a second | 1.000 | 305 | 388, 563 ms | 486 ms |
+| Burst, 12,000 a second for 20 s | 1.000 | 13 | 756 ms, 7.7 s, and 6% not seen within the phase | 600 ms |
+
+**What gives way first is the laptops' processor**, which is the test's limit and not the protocol's. A laptop took up to
+0.35 cores to follow the burst, and here had 0.2, shared with the recorder: on the machine that we read, the ten nodes alone used 1.5 of its
+2 cores. Servers with 50 laptops each used at most 1.6 of 4 cores, against 1.5 with 15, and their lag did not change. No edit
+failed, and the fleet converged 6.1 s after the phase. Bytes per node did not grow from 640 nodes, so the growth in the
+first table comes with the number of servers.
+
+## What went wrong in the procedure
+
+- Four minutes went on uploading 639 invitations, because curl waited a second for each `100 Continue` that an HTTP/1.0 server never sends.
+- Laptops and servers first joined at the same time. One server then made 16 first copies at once, in about 70 s, while the
+  servers that others were waiting for queued behind them. With the laptops held back, 39 servers joined in two minutes, and
+  then all 600 laptops in under two more.
+- `fleet check` merges phases of one name, so its figures for a directory that holds several runs are meaningless. Check each
+  run's directory for figures, and their parent for the promises.
