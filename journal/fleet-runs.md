@@ -16,7 +16,7 @@ process keeps its page cache. [promise-audit.md](promise-audit.md) says what the
 - Every node holds the 3,000,000 clinic rows, from `meshbench fleet prepare --servers 40 --laptops 600 --scale 1` and
   `meshdb join`. The bursts added rows, so the later steps ran on 7,200,000 to 7,900,000.
 - Builds use cgo. The steady runs, the first two bursts and the frozen server ran on `b348e37`. All nodes were then restarted
-  on `12bbcd6` with their data, for everything else. **Each figure is from one run.**
+  on `12bbcd6` with their data, for everything else unless a table names a build. **Each figure is from one run.**
 - `experiments/fleet/` has the scripts.
 
 ## Traffic and visibility
@@ -42,6 +42,7 @@ The bytes are not flat: 16 times the nodes cost 28% more. The simulation had pre
 | `b348e37` | 20 s | 0 of 240,025 | 581, 721 ms | 821 ms | 6.0, 53 ms | 21, 51, 93 ms |
 | `b348e37` | 300 s | 0 of 3,600,023 | 577, 823 ms | 941 ms | 3.8, 53 ms | 20, 51, 102 ms |
 | `12bbcd6` | 60 s | 0 of 720,023 | 548, 738 ms | 842 ms | 5.3, 41 ms | 7, 21, 93 ms |
+| `a425940`, begun with 280,000 rows | 300 s | 0 of 3,600,030 | 503, 906 ms | 897 ms | 3.3, 23 ms | 7, 15, 109 ms |
 
 The busiest server used 1.5 cores and the busiest laptop 0.35. A commit cost 13 to 14 bytes per node, which flatters the
 format: these rows are small and regular.
@@ -50,9 +51,10 @@ format: these rows are small and regular.
 than 12 ms, while SQL goroutines waited up to 105 ms for a core. The cores were all in `ReadSegments`. Every 1.4 s the
 sealer combined the last 16,384 commits, including the newest, and the next request of each neighbour then decoded that
 whole segment for a few hundred of them. The sealer now leaves half a segment alone. By itself that took the median server's
-p99 from 51 to 21 ms, and 18 of the 40 servers are under 20 ms, where none was.
+p99 from 51 to 21 ms, and 18 of the 40 servers are under 20 ms, where none was. The last row, a later build on
+the small data set, has 27 servers under 20 ms and still misses when all are pooled.
 
-The pooled p99 is now set by a few servers whose median is also high (11 to 25 ms). We suspect their hosts, but did not
+The pooled p99 is now set by a few servers whose median is also high (11 to 25 ms in the third row). We suspect their hosts, but did not
 trace them. What remains in the product is that a local commit can wait for two other fsyncs, of the group before it and of a
 merge, because both hold the write lock through theirs.
 
@@ -83,7 +85,7 @@ clocks 2.3 years off, one disk restored from a backup and one replaced.
 
 | Fleet | Build | Commits | Reverts, branch merges, resolutions, `gc`, migrations | Assertions of promises 1 to 5 | Violations |
 |---|---|---|---|---|---|
-| 16 nodes, 35,000 rows, 110 s | `5869319` | 11,800 | 288, 100, 365, 107, 14 | 255,376; 203; 361,540; 8,602; 4,127 | 0 |
+| 16 nodes, 35,000 rows, 110 s | `5869319`, before its rebase | 11,800 | 288, 100, 365, 107, 14 | 255,376; 203; 361,540; 8,602; 4,127 | 0 |
 | 640 nodes, 7,900,000 rows, 150 s | `12bbcd6` | 20,300 | 434, 233, 610, 162, 13 | 6,398,611; 3,708; 2,020,725; 21,630; 14,779 | 0 |
 
 The large run followed the same schedule, except that all laptops lost power together, and then all servers. Its check covers
@@ -109,6 +111,7 @@ Memory **misses its 80 MB after heavy work**:
 | Build | State | Resident |
 |---|---|---|
 | `12bbcd6` | The 600 laptops after the fault run and `verify`, at 7,900,000 rows | 233 to 355 MB, median 280 |
+| `a425940` | 600 laptops, 30 s after the five-minute burst, at 3,900,000 rows | 99 to 113 MB, median 105 |
 | `a425940` | One laptop on loopback, 3,000,000 rows, 40 s after merging 1,000,000 updates and `verify` | 122 MB, of which 40 are the executable and 7 the live Go heap |
 | `a425940` | The same laptop, restarted and connected for 25 s | 50 MB |
 
