@@ -20,16 +20,34 @@ turn. Every run's rows and conflicts were correct. The 30,000,000-row runs overl
 | 15 laptops | 2 | 13.54, 13.84, 14.47 | 3.4 | 4 | 17–21 | 397–414 | 502–690 |
 
 - A backlog of 10,000,000 was not prepared on that machine: 5,000,000 took 13 minutes to write through SQL.
-- The guess that reads would slow down batch after batch was mostly wrong. Compactions resume after 5 s, and an operation
-  costs 11.4 µs of CPU in the long backlog against 9.5 in the short one, which leaves its compactions to the tail.
+- Up to 5,000,000, reads hardly slow down: an operation costs 11.4 µs of CPU against 9.5. For 10,000,000, see below.
 - Ten times the rows cost little, because a batch reads at most one block per operation. The files were in the page cache.
 - 15 laptops are within the target by the medians, and at 3.997 for the worst run against the best. Each laptop also receives
   whatever the others have uploaded by then, up to 700,000 operations.
 - **Open: the server's edits wait up to 1.3 s while 15 laptops return.** It used 1.5 of its 2 cores and 550 MB. All 32 threads
-  were pinned to nodes, so the load generator had none, and 16 nodes shared one disk. The cause has not been isolated.
+  were pinned to nodes, so the load generator had none, and 16 nodes shared one disk. See below.
 - At 30,000,000 rows, on a RAM disk and beside other work, the import took 376 s and `join` 67 s, against 39 s and 10 s.
 
 The changes below were measured on a busy machine, with the variants running at the same time. Compare only within a table.
+
+## 10,000,000 operations: the target is missed on a busy machine
+
+On a RAM disk with 4 cores a node, alternating: 56.2, 38.8 and 59.6 s against 2.35, 3.16 and 2.60 s for 1,000,000. That is 22
+times by the medians and 12.3 for the best pair; the target is 12. The laptop used 121 to 176 CPU s and peaked at 501 to 505 MB
+(526 under the profiler). Other work took some of its cores, so the quiet figure is unknown. Seeks were 40% of its profile and
+compactions 14%. The table grows to 6,600,000 rows, and each of 30 batches reads most of its blocks. No fix has been tried.
+
+## Many laptops stall the server's edits
+
+With 15 laptops and smaller backlogs, 3 of the server's 8 CPU s went to re-encoding small or partly requested log entries, once
+per laptop and all at once. A semaphore that admitted half as many large re-encodings as there are cores gave:
+
+| Server's cores | p99 ms without | with | Seconds without | with |
+|---|---|---|---|---|
+| 4 | 387, 483, 684 | 122, 99, 172 | 4.48, 4.60, 3.72 | 3.41, 3.63, 3.08 |
+| 2 | 972, 550 | 147, 124 | 4.82, 3.87 | 5.28, 5.14 |
+
+It is not adopted yet: the tests of `store` and `peer` hung with that prototype.
 
 ## A slow link
 
