@@ -26,6 +26,9 @@ lint:
 	cd internal/console && npm ci --ignore-scripts --no-audit --no-fund && npm run lint
 	cd test/mysql/testdata/node && npm ci --ignore-scripts --no-audit --no-fund && npm run lint
 	cd test/mysql/testdata/python && flake8
+	flake8 --max-line-length 140 experiments
+	mypy --strict --cache-dir /dev/null experiments/fleet
+	shellcheck .ci/run experiments/*/*.sh
 
 # Writes an archive for each platform, and their checksums, to dist/. Without cgo, they need no C library.
 release: $(addprefix release-,$(PLATFORMS))

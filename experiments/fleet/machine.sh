@@ -1,3 +1,4 @@
+# shellcheck shell=bash disable=SC2046 # list_endpoints prints several arguments
 # Bash functions for one machine of a fleet run; README.md describes the variables and the steps.
 
 script_directory=$(dirname "${BASH_SOURCE[0]}")
@@ -17,10 +18,12 @@ for_each_node() {
 }
 
 # wait_at_barrier LABEL returns when every machine has called it, and sets barrier_time.
+# shellcheck disable=SC2034 # the caller reads barrier_time
 wait_at_barrier() { barrier_time=$(curl -fsS -X POST "$FLEET_COORDINATOR/barrier/$1/$FLEET_MACHINE_COUNT"); }
 
 get_endpoint() {
-	local index=$(get_index "$1")
+	local index
+	index=$(get_index "$1")
 	echo "$1,127.0.0.1:$((3306 + index)),http://127.0.0.1:$((8470 + index)),$FLEET_DIRECTORY/$1/token,$(<"$FLEET_RESULTS/$1.pid")"
 }
 
@@ -30,8 +33,7 @@ wait_until_ready() { curl -fs -o /dev/null --retry 600 --retry-delay 1 --retry-a
 
 # join_node PEER NAME retries, because PEER may itself still be joining.
 join_node() {
-	local attempt
-	for attempt in {1..300}; do
+	for _ in {1..300}; do
 		curl -fs "$FLEET_COORDINATOR/plan/$2.invitation" |
 			meshdb join --data "$FLEET_DIRECTORY/$2" --invite - --peer "$1" >>"$FLEET_RESULTS/$2.log" 2>&1 && return
 		sleep 1
@@ -40,7 +42,8 @@ join_node() {
 }
 
 start_node() {
-	local index=$(get_index "$1")
+	local index
+	index=$(get_index "$1")
 	meshdb serve --data "$FLEET_DIRECTORY/$1" --sql-listen "127.0.0.1:$((3306 + index))" --http-listen "127.0.0.1:$((8470 + index))" \
 		--sync-listen ":$((7470 + index))" "${FLEET_SERVE_FLAGS[@]}" >>"$FLEET_RESULTS/$1.log" 2>&1 &
 	echo $! >"$FLEET_RESULTS/$1.pid"
@@ -48,7 +51,8 @@ start_node() {
 
 # stop_node SIGNAL NAME
 stop_node() {
-	local process_id=$(<"$FLEET_RESULTS/$2.pid")
+	local process_id
+	process_id=$(<"$FLEET_RESULTS/$2.pid")
 	kill "-$1" "$process_id"
 	while [[ -e /proc/$process_id/exe ]]; do sleep 0.05; done
 }
