@@ -30,12 +30,13 @@ turn. Every run's rows and conflicts were correct. The 30,000,000-row runs overl
 
 The changes below were measured on a busy machine, with the variants running at the same time. Compare only within a table.
 
-## 10,000,000 operations: the target is missed on a busy machine
+## 10,000,000 operations: the target is missed
 
 On a RAM disk with 4 cores a node, alternating: 56.2, 38.8 and 59.6 s against 2.35, 3.16 and 2.60 s for 1,000,000. That is 22
 times by the medians and 12.3 for the best pair; the target is 12. The laptop used 121 to 176 CPU s and peaked at 501 to 505 MB
-(526 under the profiler). Other work took some of its cores, so the quiet figure is unknown. Seeks were 40% of its profile and
-compactions 14%. The table grows to 6,600,000 rows, and each of 30 batches reads most of its blocks. No fix has been tried.
+(526 under the profiler). A fourth run, with the machine nearly quiet, took 59.6 s and 211 CPU s, so load is not the cause. Seeks were 40% of its profile and
+compactions 14%. The table grows to 6,600,000 rows, and each of 30 batches reads most of its blocks. The one compaction thread probably falls behind
+as well, which leaves more levels to seek in. No fix has been tried.
 
 ## Many laptops stall the server's edits
 
@@ -47,7 +48,7 @@ per laptop and all at once. A semaphore that admitted half as many large re-enco
 | 4 | 387, 483, 684 | 122, 99, 172 | 4.48, 4.60, 3.72 | 3.41, 3.63, 3.08 |
 | 2 | 972, 550 | 147, 124 | 4.82, 3.87 | 5.28, 5.14 |
 
-It is not adopted yet: the tests of `store` and `peer` hung with that prototype.
+The store has that semaphore. The full-size run with 15 laptops was not repeated with it.
 
 ## A slow link
 

@@ -22,7 +22,8 @@ func (v *View) ReadSegments(ranges []causal.Range, visit func(*commit.Segment) e
 	selection := newRangeSet(ranges)
 	entries := v.state.newCursor(logSpace)
 	defer closeCursor(entries, &err)
-	combiner := segmentCombiner{emit: visit}
+	combiner := segmentCombiner{emit: visit, slots: v.store.combinerSlots}
+	defer combiner.releaseSlot()
 	for _, position := range positions {
 		stored, err := decodeLogEntry(entries.lookup(encodeNumbers(position)))
 		if err != nil {
@@ -71,6 +72,20 @@ type segmentCombiner struct {
 	emit    func(*commit.Segment) error
 	pending []commit.Commit
 	weight  int
+	// slots bounds the combiners that work on minLimitedWeight or more. Otherwise those of many returning
+	// peers fill the runtime's queues, and a local commit waits behind them at each of its steps.
+	slots   chan struct{}
+	hasSlot bool
+}
+
+// minLimitedWeight is above the weight of the responses that follow live announcements.
+const minLimitedWeight = 512
+
+func (c *segmentCombiner) releaseSlot() {
+	if c.hasSlot {
+		<-c.slots
+		c.hasSlot = false
+	}
 }
 
 func (c *segmentCombiner) addStored(source state, stored *logEntry) error {
@@ -91,6 +106,10 @@ func (c *segmentCombiner) addSelected(source state, stored *logEntry, selection 
 	}
 	commits = slices.DeleteFunc(commits, func(held commit.Commit) bool { return !selection.contains(held.Dot) })
 	c.pending, c.weight = append(c.pending, commits...), c.weight+getWeight(commits)
+	if c.weight >= minLimitedWeight && !c.hasSlot {
+		c.slots <- struct{}{}
+		c.hasSlot = true
+	}
 	if c.weight < commit.SegmentOperationCount {
 		return nil
 	}
@@ -103,6 +122,7 @@ func (c *segmentCombiner) flush() error {
 	}
 	segment := commit.EncodeSegment(c.pending)
 	c.pending, c.weight = nil, 0
+	c.releaseSlot()
 	return c.emit(segment)
 }
 

@@ -339,10 +339,11 @@ func (f *rowFrame) encode(base causal.Coverage) ([]byte, error) {
 func (e *SnapshotExporter) readLogFrame(position exportPosition) (frameEncoder, exportPosition, error) {
 	var frame snapshot.Frame
 	byteCount, next := 0, exportPosition{section: sectionEnd}
-	combiner := segmentCombiner{emit: func(segment *commit.Segment) error {
+	combiner := segmentCombiner{slots: e.view.store.combinerSlots, emit: func(segment *commit.Segment) error {
 		frame.Segments, byteCount = append(frame.Segments, *segment), byteCount+len(segment.Headers)+len(segment.Bodies)
 		return nil
 	}}
+	defer combiner.releaseSlot()
 	err := scanLog(e.view.state, position.logPosition, func(logPosition uint64, stored *logEntry) error {
 		if byteCount > min(logFrameBytes, e.maxFrameBytes) {
 			next = exportPosition{section: sectionLog, logPosition: logPosition}

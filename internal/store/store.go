@@ -38,6 +38,8 @@ type Store struct {
 	disk          *diskGuard
 
 	collectionLock, mergeLock, writeLock lock
+	// combinerSlots is the semaphore of every segmentCombiner.
+	combinerSlots chan struct{}
 	// exclusiveGate is held for writing by an exclusive transaction, and for reading by other small commits.
 	exclusiveGate sync.RWMutex
 	// reservedRows is set while a transaction of BeginRetry runs.
@@ -87,6 +89,7 @@ func Open(options Options) (*Store, error) {
 	s := &Store{
 		options: options, database: database, cache: pebbleOptions.Cache, graph: causal.NewGraph(), compactions: compactions, disk: disk,
 		writerOptions:  pebbleOptions.MakeWriterOptions(0, database.TableFormat()),
+		combinerSlots:  make(chan struct{}, max(1, options.WorkerCount/2)),
 		collectionLock: newLock(ctx), mergeLock: newLock(ctx), writeLock: newLock(ctx), lifetime: ctx, stopBackground: cancel,
 	}
 	s.sealer.wakeup = make(chan struct{}, 1)
