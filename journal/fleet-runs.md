@@ -142,3 +142,8 @@ first table comes with the number of servers.
   then all 600 laptops in under two more.
 - `fleet check` merges phases of one name, so its figures for a directory that holds several runs are meaningless. Check each
   run's directory for figures, and their parent for the promises.
+
+## Repeated after the last fixes
+
+The 16-node fault run again on `9dbfc86`, with the same schedule: 14,176 commits in 112 s, and no violation in 267,646; 188;
+381,860; 8,246 and 4,232 assertions of promises 1 to 5. Crossings were 1.020 per commit.

@@ -71,6 +71,9 @@ var conformanceSkips = map[string][]string{
 		"create table columns from aggregate functions",
 		"create table with select preserves default",
 	},
+	"a CHAR drops trailing spaces, as in MySQL": {
+		"charset validation ASCII range tests",
+	},
 	"a TIME without a precision has no fraction": {
 		"UNIX_TIMESTAMP function preserves trailing 0s",
 	},

@@ -74,3 +74,11 @@ func TestLoadRunsInsertTriggersInOneCommit(t *testing.T) {
 	session.requireRows("SELECT id, note, HEX(code), day FROM t JOIN audit USING (id) ORDER BY id", "1 IT'S FF00 2024-02-29", "2 NULL NULL NULL")
 	session.requireRows("SELECT row_count FROM mesh_commits WHERE id = mesh_last_commit()", "4")
 }
+
+func TestCharDropsTrailingSpacesInLoadsAndStatements(t *testing.T) {
+	session, _ := newSessionPair(t, `CREATE TABLE t (code CHAR(4) PRIMARY KEY, note VARCHAR(4));
+		INSERT INTO t VALUES ('a ', 'a '), ('x', 'x'); UPDATE t SET code = 'b  ' WHERE code = 'x'`)
+	require.NoError(t, session.load("t", "code,note", "c ,c "))
+	require.ErrorContains(t, session.load("t", "code", "a  "), "duplicate primary key")
+	session.requireRows("SELECT code, LENGTH(code), LENGTH(note) FROM t ORDER BY code", "a 1 2", "b 1 1", "c 1 2")
+}
