@@ -68,3 +68,29 @@ allocated cold memory and evicted another block. With a small cache the allocato
 | Batch size against memory | 340,000 operations | above |
 | Segment size against resumability | 16,384 operations | segment-format.md |
 | Re-encoding per peer or serving stored segments | stored: the server reads the backlog in 0.1 s, and encoding it costs 2.3 to 2.7 CPU s | segment-format.md |
+
+## The alternating runs
+
+`13a1a37` against `baseline` and SQLite 3.40.1, in turn on a 32-core virtual machine that ran nothing else. Every meshdb run's rows
+and conflicts were correct. docs/performance.md has the method and the latencies.
+
+| System | Seconds | Laptop CPU s | Laptop peak MB |
+|---|---|---|---|
+| `13a1a37` | 4.17, 3.19, 2.12 | 12.6, 11.0, 7.1 | 480, 481, 463 |
+| The same without cgo | 4.73, 4.15, 2.90 | 14.6, 14.2, 10.0 | 488, 504, 493 |
+| The same on 2 cores | 5.88, 7.37, 5.04 | 10.9, 12.2, 9.2 | 469, 451, 468 |
+| `baseline` | 3.57, 2.91, 3.89 | 12.0, 9.6, 13.0 | 697, 706, 726 |
+| Plain SQLite, download | 9.20, 8.46, 10.88 | | 1,432 |
+| Session extension, download | 18.01, 19.62, 22.59 | | 1,474 |
+| Plain SQLite, upload | 1.81, 1.88, 1.98 | | 476 |
+| Session extension, upload | 2.50, 2.64, 2.59 | | 527 |
+
+**Two expectations were wrong.** SQLite takes 9.2 s here, not the 15 s from which the 3.7 s target was derived, so the ratio of
+medians is 2.9 and misses 4. And `baseline` takes 3.6 s on a quiet machine, not 5.3 s: most of the apparent gain over
+baseline.md was that machine's load. These runs establish only the lower memory.
+
+They do not rule out a gain in time, or a regression in latency (p99 of 10 to 24 ms against 7 to 8). The host reported that the
+virtual CPUs waited 76, 113 and 87 s during the three rounds of `13a1a37`, and 0.2, 0.3 and 3.3 s during the others, and equal
+work cost 7.1 to 12.6 CPU s. Other tenants would explain that, but not why it struck the same side three times. Twenty minutes
+earlier, on another such machine and the generated workload, `a26b913` waited under 1 s a round and took 2.46 to 2.85 s with a p99
+of 7 ms. The comparison needs repeating, with one variant a round and the order reversed.
