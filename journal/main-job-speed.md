@@ -93,4 +93,8 @@ They do not rule out a gain in time, or a regression in latency (p99 of 10 to 24
 virtual CPUs waited 76, 113 and 87 s during the three rounds of `13a1a37`, and 0.2, 0.3 and 3.3 s during the others, and equal
 work cost 7.1 to 12.6 CPU s. Other tenants would explain that, but not why it struck the same side three times. Twenty minutes
 earlier, on another such machine and the generated workload, `a26b913` waited under 1 s a round and took 2.46 to 2.85 s with a p99
-of 7 ms. The comparison needs repeating, with one variant a round and the order reversed.
+of 7 ms.
+
+A repeat at `--scale 0.3` of the generated workload, with one variant a round and the order reversed, waited 0.01 s a round.
+`9abe1cb` took 0.57, 0.67, 0.68 and 0.66 s and `baseline` 0.86, 0.74, 0.75 and 0.91 s, with p99 of 4.7 to 6.2 ms against 5.7 to 7.1.
+That points to the host, but 300,000 operations fit in one batch, so the full-size comparison still needs repeating.
