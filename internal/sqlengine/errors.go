@@ -13,8 +13,8 @@ import (
 	errorkinds "gopkg.in/src-d/go-errors.v1"
 
 	"meshdb/internal/schema"
-	"meshdb/internal/sqlengine/planner"
 	"meshdb/internal/store"
+	"meshdb/internal/typing"
 	"meshdb/internal/value"
 )
 
@@ -32,7 +32,7 @@ type errorCode struct {
 var sentinelCodes = map[error]errorCode{
 	store.ErrSerialization:       {1213, "40001"},
 	store.ErrDiskFull:            {1021, "HY000"},
-	planner.ErrValueTooLong:      {1301, "HY000"},
+	typing.ErrValueTooLong:       {1301, "HY000"},
 	store.ErrTransactionTooLarge: {1197, "HY000"},
 	ErrClosed:                    {1053, "08S01"},
 	context.Canceled:             {1317, "70100"},

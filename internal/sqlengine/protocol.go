@@ -8,13 +8,13 @@ import (
 	"sync"
 	"time"
 
+	"meshdb/internal/typing"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-
-	"meshdb/internal/sqlengine/planner"
 )
 
 // protocolHandler runs the commands of MySQL clients in sessions.
@@ -193,7 +193,7 @@ func convertParameters(parameters map[string]*query.BindVariable) (map[string]sq
 		if bindings[name], err = sqlparser.ExprFromValue(converted); err != nil {
 			return nil, err
 		}
-		bindings[name] = planner.ProtectLiteral(bindings[name])
+		bindings[name] = typing.ProtectLiteral(bindings[name])
 	}
 	return bindings, nil
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"meshdb/internal/typing"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -23,7 +25,7 @@ func CompareUpdatedColumnsExactly(ctx *sql.Context, update *plan.Update) (_ sql.
 		if source, ok := node.(*plan.UpdateSource); ok {
 			for _, assignment := range source.UpdateExprs.ExplicitUpdateExprs() {
 				if field, ok := assignment.Children()[0].(*expression.GetField); ok &&
-					(IsCollated(field.Type(ctx)) || types.IsJSON(field.Type(ctx))) {
+					(typing.IsCollated(field.Type(ctx)) || types.IsJSON(field.Type(ctx))) {
 					columns = append(columns, strings.ToLower(field.Name()))
 				}
 			}
@@ -36,12 +38,6 @@ func CompareUpdatedColumnsExactly(ctx *sql.Context, update *plan.Update) (_ sql.
 	}
 	rewritten, identity, err := transform.Node(ctx, update, columns.rewriteNode)
 	return rewritten, identity == transform.NewTree, err
-}
-
-// IsCollated reports whether values of a type can be equal without having equal bytes.
-func IsCollated(sqlType sql.Type) bool {
-	text, ok := sqlType.(sql.StringType)
-	return ok && text.Collation() != sql.Collation_Default && text.Collation() != text.CharacterSet().BinaryCollation()
 }
 
 // assignedColumns holds lowercase names.
@@ -64,7 +60,7 @@ func (c assignedColumns) getExactType(name string, columnType sql.Type) sql.Type
 		return nil
 	case types.IsJSON(columnType):
 		return exactJSONType{}
-	case !IsCollated(columnType):
+	case !typing.IsCollated(columnType):
 		return nil
 	}
 	text := columnType.(sql.TypeWithCollation)

@@ -1,7 +1,12 @@
 package operator
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"strings"
+
+	"meshdb/internal/typing"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -94,4 +99,23 @@ func (e enumExtremum) Eval(ctx *sql.Context) (value any, err error) {
 		value, _, err = e.enumType.Convert(ctx, value)
 	}
 	return value, err
+}
+
+// orderedJSONType compares by typing.AppendJSONKey.
+type orderedJSONType struct{ types.JsonType }
+
+func (orderedJSONType) Compare(ctx context.Context, left, right any) (int, error) {
+	leftKey, leftErr := typing.AppendJSONKey(ctx, nil, left)
+	rightKey, rightErr := typing.AppendJSONKey(ctx, nil, right)
+	return bytes.Compare(leftKey, rightKey), errors.Join(leftErr, rightErr)
+}
+
+// orderedJSON gives orderedJSONType to the operand of MIN or MAX.
+type orderedJSON struct{ sql.Expression }
+
+func (orderedJSON) Type(*sql.Context) sql.Type { return orderedJSONType{} }
+func (orderedJSON) Children() []sql.Expression { return nil }
+
+func (o orderedJSON) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+	return o, nil
 }

@@ -8,11 +8,11 @@ import (
 	"strconv"
 	"time"
 
+	"meshdb/internal/typing"
+
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
-
-	"meshdb/internal/sqlengine/backend"
 )
 
 // nullLength takes the place of the length that follows each value in a key.
@@ -25,7 +25,7 @@ func AppendKey(ctx *sql.Context, key []byte, valueType sql.Type, value any) (_ [
 	case nil:
 		return binary.LittleEndian.AppendUint32(key, nullLength), nil
 	case string:
-		if backend.IsCollated(valueType) {
+		if typing.IsCollated(valueType) {
 			weights := bytes.NewBuffer(key)
 			err = valueType.(sql.StringType).Collation().WriteWeightString(weights, value)
 			key = weights.Bytes()

@@ -5,6 +5,8 @@ package planner
 import (
 	"slices"
 
+	"meshdb/internal/typing"
+
 	"github.com/dolthub/go-mysql-server/memory"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
@@ -30,7 +32,7 @@ func init() {
 // NewAnalyzer returns the analyzer for the databases of provider.
 func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 	created := analyzer.NewBuilder(provider).AddOverrides(sql.EngineOverrides{
-		Builder:                         sql.BuilderOverrides{Parser: protectingParser{sql.NewMysqlParser()}},
+		Builder:                         sql.BuilderOverrides{Parser: typing.NewParser()},
 		CostedIndexScanExpressionFilter: triggerConditionFilter{},
 	}).Build()
 	created.Coster = coster{}

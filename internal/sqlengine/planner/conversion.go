@@ -11,62 +11,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/sqlengine/operator"
+	"meshdb/internal/typing"
 )
-
-// getCommonType returns the type in which MySQL compares values of two types, or nil if they are not both
-// numbers, both dates or both text.
-func getCommonType(left, right sql.Type) sql.Type {
-	isNumber := func(candidate sql.Type) bool {
-		return types.IsInteger(candidate) || types.IsDecimal(candidate) || types.IsFloat(candidate)
-	}
-	switch {
-	case isNumber(left) && isNumber(right) && (types.IsFloat(left) || types.IsFloat(right)):
-		return types.Float64
-	case isNumber(left) && isNumber(right):
-		return types.InternalDecimalType
-	case types.IsTime(left) && types.IsTime(right):
-		return types.DatetimeMaxPrecision
-	case types.IsTextOnly(left) && types.IsTextOnly(right) && backend.IsCollated(left):
-		return types.CreateLongText(left.(sql.StringType).Collation())
-	case types.IsTextOnly(left) && types.IsTextOnly(right):
-		return types.CreateLongText(right.(sql.StringType).Collation())
-	default:
-		return nil
-	}
-}
-
-// conversion widens a value to a type from getCommonType.
-type conversion struct {
-	sql.Expression
-	target sql.Type
-}
-
-func (c *conversion) Type(*sql.Context) sql.Type { return c.target }
-func (c *conversion) Children() []sql.Expression { return []sql.Expression{c.Expression} }
-
-func (c *conversion) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &conversion{children[0], c.target}, nil
-}
-
-func (c *conversion) Eval(ctx *sql.Context, row sql.Row) (value any, err error) {
-	if value, err = c.Expression.Eval(ctx, row); err != nil {
-		return nil, err
-	}
-	return widenValue(ctx, value, c.target)
-}
-
-func widenValue(ctx *sql.Context, value any, target sql.Type) (any, error) {
-	if decimalType, ok := target.(sql.DecimalType); ok && value != nil {
-		return decimalType.ConvertToDecimal(value) // without the check of the type's precision
-	}
-	if _, isText := value.(string); isText && types.IsTextOnly(target) {
-		return value, nil
-	}
-	widened, _, err := target.Convert(ctx, value)
-	return widened, err
-}
 
 // alignSetColumns corrects the casts that give the sides of a set operation equal types. go-mysql-server casts
 // DOUBLE, dates and collated text to plain text, BIGINT UNSIGNED to a signed integer, and DECIMAL to a type
@@ -84,15 +31,15 @@ func alignSetColumns(ctx *sql.Context, operation *plan.SetOp) (sql.Node, transfo
 			continue
 		}
 		leftType, rightType := operands[0].Type(ctx), operands[1].Type(ctx)
-		common, current := getCommonType(leftType, rightType), sides[0][column].Type(ctx)
-		isText := types.IsTextOnly(current) && common != nil && (!types.IsTextOnly(common) || backend.IsCollated(common))
+		common, current := typing.GetCommonType(leftType, rightType), sides[0][column].Type(ctx)
+		isText := types.IsTextOnly(current) && common != nil && (!types.IsTextOnly(common) || typing.IsCollated(common))
 		isOverflow := current.Equals(types.Int64) && common != nil && (leftType.Equals(types.Uint64) || rightType.Equals(types.Uint64))
 		isDecimal := common != nil && (types.IsDecimal(leftType) || types.IsDecimal(rightType))
 		if !isText && !isOverflow && !isDecimal {
 			continue
 		}
 		for side, operand := range operands {
-			sides[side][column], _ = sides[side][column].WithChildren(ctx, &conversion{operand, common})
+			sides[side][column], _ = sides[side][column].WithChildren(ctx, &typing.Conversion{Expression: operand, Target: common})
 		}
 	}
 	aligned, err := operation.WithChildren(ctx, plan.NewProject(ctx, sides[0], left.Child), plan.NewProject(ctx, sides[1], right.Child))
@@ -104,17 +51,11 @@ func alignSetColumns(ctx *sql.Context, operation *plan.SetOp) (sql.Node, transfo
 	aligned, _, err = transform.OneNodeExpressions(ctx, aligned,
 		func(ctx *sql.Context, sortKey sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 			if field, ok := sortKey.(*expression.GetField); ok && columns.IndexOfColName(field.Name()) >= 0 {
-				return retypeField(ctx, field, columns[columns.IndexOfColName(field.Name())].Type), transform.NewTree, nil
+				return typing.RetypeField(ctx, field, columns[columns.IndexOfColName(field.Name())].Type), transform.NewTree, nil
 			}
 			return sortKey, transform.SameTree, nil
 		})
 	return aligned, transform.NewTree, err
-}
-
-func retypeField(ctx *sql.Context, field *expression.GetField, fieldType sql.Type) sql.Expression {
-	retyped := expression.NewGetFieldWithTable(field.Index(), int(field.TableId()), fieldType, field.Database(), field.Table(),
-		field.Name(), field.IsNullable(ctx))
-	return retyped.WithId(field.Id())
 }
 
 // getCastField returns the column in a projection of the form that the plan builder adds, or nil.
@@ -154,8 +95,8 @@ func widenSubqueryTests(
 // widenSubqueryTest returns nil if test needs no change.
 func widenSubqueryTest(ctx *sql.Context, test *plan.InSubquery) sql.Expression {
 	leftType, rightType := test.LeftChild.Type(ctx), test.RightChild.Type(ctx)
-	common := getCommonType(leftType, rightType)
-	if common == nil || leftType.Equals(rightType) || types.IsTextOnly(common) && !backend.IsCollated(common) {
+	common := typing.GetCommonType(leftType, rightType)
+	if common == nil || leftType.Equals(rightType) || types.IsTextOnly(common) && !typing.IsCollated(common) {
 		return nil
 	}
 	return &widenedSubqueryTest{BinaryExpressionStub: test.BinaryExpressionStub, common: common}
@@ -212,10 +153,10 @@ func (t *widenedSubqueryTest) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 
 func (t *widenedSubqueryTest) getKey(ctx *sql.Context, value any) (string, error) {
 	if types.IsJSON(t.common) {
-		key, err := operator.AppendJSONKey(ctx, nil, value)
+		key, err := typing.AppendJSONKey(ctx, nil, value)
 		return string(key), err
 	}
-	widened, err := widenValue(ctx, value, t.common)
+	widened, err := typing.WidenValue(ctx, value, t.common)
 	if err != nil {
 		return "", err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/typing"
 )
 
 // keepAliases restores the alias of a table that chose its own index, which the rule drops outside joins.
@@ -43,15 +44,6 @@ func keepAliases(chooseIndexes analyzer.RuleFunc) analyzer.RuleFunc {
 	}
 }
 
-// opaqueCondition is a condition from which no index range can be derived.
-type opaqueCondition struct{ sql.Expression }
-
-func (c *opaqueCondition) Children() []sql.Expression { return []sql.Expression{c.Expression} }
-
-func (c *opaqueCondition) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &opaqueCondition{children[0]}, nil
-}
-
 // isOuterCondition reports whether condition compares a column for which isOuter holds with no other
 // column. Index selection matches columns by name alone, so it would take outer.id = 2 for a condition on
 // the id of the scanned table.
@@ -80,7 +72,7 @@ func hideOuterConditions(chooseIndexes analyzer.RuleFunc) analyzer.RuleFunc {
 			return transform.OneNodeExpressions(ctx, node,
 				func(_ *sql.Context, condition sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 					if isOuterCondition(condition, isOuter) {
-						return &opaqueCondition{condition}, transform.NewTree, nil
+						return &typing.OpaqueCondition{Expression: condition}, transform.NewTree, nil
 					}
 					return condition, transform.SameTree, nil
 				})
@@ -99,7 +91,7 @@ type triggerConditionFilter struct{}
 
 func (triggerConditionFilter) Next(condition sql.Expression) sql.Expression {
 	if isOuterCondition(condition, backend.IsTriggerField) {
-		return &opaqueCondition{condition}
+		return &typing.OpaqueCondition{Expression: condition}
 	}
 	return condition
 }
@@ -137,7 +129,7 @@ func indexComputedKeys(
 func findComputedKeys(ctx *sql.Context, condition sql.Expression, table *plan.ResolvedTable, allowsSubqueries bool) map[string]sql.Expression {
 	keys := map[string]sql.Expression{}
 	for _, conjunct := range expression.SplitConjunction(ctx, condition) {
-		if hidden, ok := conjunct.(*opaqueCondition); ok && allowsSubqueries {
+		if hidden, ok := conjunct.(*typing.OpaqueCondition); ok && allowsSubqueries {
 			conjunct = hidden.Expression
 		}
 		equality, ok := conjunct.(*expression.Equals)
@@ -180,7 +172,7 @@ func hideSubqueryKeys(
 		conditions, identity := expression.SplitConjunction(ctx, filter.Expression), transform.SameTree
 		for i, condition := range conditions {
 			if equality, ok := condition.(*expression.Equals); ok && isOneTable && isConstantSubquery(equality.Right()) {
-				conditions[i], identity = &opaqueCondition{condition}, transform.NewTree
+				conditions[i], identity = &typing.OpaqueCondition{Expression: condition}, transform.NewTree
 			}
 		}
 		if identity == transform.NewTree {

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/sqlengine/operator"
+	"meshdb/internal/typing"
 )
 
 // protectJoins prepares joins for the rule that reorders them, so that each order returns the same rows.
@@ -46,7 +47,7 @@ func protectJoin(ctx *sql.Context, position transform.Context) (sql.Node, transf
 	// above it. A filter repeats such conditions, above all the joins that can change places.
 	if parent, isJoined := position.Parent.(*plan.JoinNode); !isJoined || position.ChildNum == 1 && !isInnerJoin(parent) {
 		if conditions, _ := findDroppableConditions(ctx, join); len(conditions) > 0 {
-			result = plan.NewFilter(ctx, &opaqueCondition{expression.JoinAnd(conditions...)}, result)
+			result = plan.NewFilter(ctx, &typing.OpaqueCondition{Expression: expression.JoinAnd(conditions...)}, result)
 		}
 	}
 	return result, transform.TreeIdentity(result == sql.Node(join)), nil
@@ -107,15 +108,15 @@ func hideRepeatingConditions(ctx *sql.Context, conditions []sql.Expression) (isC
 	}
 	for i, condition := range conditions {
 		switch condition := condition.(type) {
-		case *opaqueCondition:
+		case *typing.OpaqueCondition:
 			continue
 		case *expression.Equals:
 			leftType, rightType := condition.Left().Type(ctx), condition.Right().Type(ctx)
-			if isPlain(condition) && (leftType.Equals(rightType) || getCommonType(leftType, rightType) != nil) {
+			if isPlain(condition) && (leftType.Equals(rightType) || typing.GetCommonType(leftType, rightType) != nil) {
 				continue
 			}
 		}
-		conditions[i], isChanged = &opaqueCondition{condition}, true
+		conditions[i], isChanged = &typing.OpaqueCondition{Expression: condition}, true
 	}
 	return isChanged
 }
@@ -160,17 +161,17 @@ func replaceHashKeys(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeI
 	entryKey, probeKey := &hashKey{}, &hashKey{}
 	for i, entry := range entries {
 		entryType, probeType := entry.Type(ctx), probes[i].Type(ctx)
-		common := getCommonType(entryType, probeType)
+		common := typing.GetCommonType(entryType, probeType)
 		probe := probes[i]
 		switch {
 		case types.IsTuple(entryType), common == nil && !entryType.Equals(probeType):
-			if len(entries) == 1 && !isLiteral(entry) && !isLiteral(probe) {
+			if len(entries) == 1 && !typing.IsLiteral(entry) && !typing.IsLiteral(probe) {
 				return node, transform.SameTree, nil // the key of one column is converted
 			}
 			continue // the join still checks its whole condition
 		case common == nil, types.IsInteger(entryType) && types.IsInteger(probeType): // their keys are equal already
 		default:
-			entry, probe = &conversion{entry, common}, &conversion{probe, common}
+			entry, probe = &typing.Conversion{Expression: entry, Target: common}, &typing.Conversion{Expression: probe, Target: common}
 		}
 		entryKey.Tuple, probeKey.Tuple = append(entryKey.Tuple, entry), append(probeKey.Tuple, probe)
 	}

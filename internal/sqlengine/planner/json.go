@@ -3,7 +3,6 @@ package planner
 import (
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
@@ -13,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"meshdb/internal/typing"
 	"meshdb/internal/value"
 )
 
@@ -171,52 +171,50 @@ func (p *jsonParser) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	return operand, err
 }
 
-// jsonScalar converts the result of JSON_VALUE. go-mysql-server converts its JSON text, so that a string keeps
-// its quotes and null is not NULL.
-type jsonScalar struct {
-	sql.Expression
-	target sql.Type
+// numberMask replaces each number of a document by its sort key, for JSON_CONTAINS and JSON_OVERLAPS, which
+// compare strings exactly but fail on any number that is not a float64.
+type numberMask struct{ sql.Expression }
+
+func (m *numberMask) Children() []sql.Expression { return []sql.Expression{m.Expression} }
+
+func (m *numberMask) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &numberMask{children[0]}, nil
 }
 
-func (s *jsonScalar) Type(*sql.Context) sql.Type   { return s.target }
-func (s *jsonScalar) IsNullable(*sql.Context) bool { return true }
-func (s *jsonScalar) Children() []sql.Expression   { return []sql.Expression{s.Expression} }
-
-func (s *jsonScalar) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &jsonScalar{children[0], s.target}, nil
-}
-
-func (s *jsonScalar) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	found, err := s.Expression.Eval(ctx, row)
-	if err != nil || found == nil {
-		return nil, err
-	}
-	scalar, err := found.(sql.JSONWrapper).ToInterface(ctx)
-	if err != nil || scalar == nil {
-		return nil, err
-	}
-	if _, isString := scalar.(string); isString || types.IsNumber(s.target) {
-		found = scalar
-	}
-	converted, _, err := s.target.Convert(ctx, found)
-	return converted, err
-}
-
-// textFunctions names the string functions that fail on a JSON argument, or take its type for their result.
-var textFunctions = []string{"crc32", "hex", "instr", "left", "ltrim", "reverse", "right", "rtrim", "substring", "trim"}
-
-// convertJSONArguments gives a string function the text of its JSON arguments.
-func convertJSONArguments(ctx *sql.Context, call sql.FunctionExpression) (sql.Expression, transform.TreeIdentity, error) {
-	isJSON := func(argument sql.Expression) bool { return types.IsJSON(argument.Type(ctx)) }
-	if !slices.Contains(textFunctions, strings.ToLower(call.FunctionName())) || !slices.ContainsFunc(call.Children(), isJSON) {
-		return call, transform.SameTree, nil
-	}
-	arguments := slices.Clone(call.Children())
-	for index, argument := range arguments {
-		if isJSON(argument) {
-			arguments[index] = expression.NewConvert(argument, expression.ConvertToChar)
+func (m *numberMask) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	operand, err := m.Expression.Eval(ctx, row)
+	if text, isText := value.GetStringBytes(operand); isText {
+		if parsed, parseErr := value.ParseJSON(text); parseErr == nil { // the function has MySQL's error for other text
+			operand = parsed
 		}
 	}
-	converted, err := call.WithChildren(ctx, arguments...)
-	return converted, transform.NewTree, err
+	wrapper, isDocument := operand.(sql.JSONWrapper)
+	if err != nil || !isDocument {
+		return operand, err
+	}
+	document, err := wrapper.ToInterface(ctx)
+	return types.JSONDocument{Val: maskNumbers(ctx, document)}, err
+}
+
+func maskNumbers(ctx *sql.Context, node any) any {
+	switch node := node.(type) {
+	case nil, bool, string:
+		return node
+	case types.JsonArray:
+		masked := make(types.JsonArray, len(node))
+		for i, element := range node {
+			masked[i] = maskNumbers(ctx, element)
+		}
+		return masked
+	case types.JsonObject:
+		masked := make(types.JsonObject, len(node))
+		for name, member := range node {
+			masked[name] = maskNumbers(ctx, member)
+		}
+		return masked
+	default:
+		const invalidUTF8 = 0xff                                       // so that no JSON string equals the key
+		key, _ := typing.AppendJSONKey(ctx, []byte{invalidUTF8}, node) // fails only on a document
+		return string(key)
+	}
 }

@@ -1,19 +1,14 @@
 package planner
 
 import (
-	"fmt"
-	"slices"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
-	"github.com/dolthub/go-mysql-server/sql/expression/function/json"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/typing"
 )
 
 // alignOperands gives the operands of each comparison one type, before any index is chosen. Filters, index
@@ -66,8 +61,8 @@ func (a aligner) alignSortKeys(ctx *sql.Context, sort *plan.Sort) (sql.Node, tra
 	}
 	keys := aligned.(*plan.Sort).Expressions()
 	for i, key := range keys {
-		if types.IsJSON(key.Type(ctx)) {
-			keys[i], identity = &jsonSortKey{key}, transform.NewTree
+		if aligned := typing.AlignSortKey(ctx, key); aligned != nil {
+			keys[i], identity = aligned, transform.NewTree
 		}
 	}
 	if identity == transform.NewTree {
@@ -77,242 +72,30 @@ func (a aligner) alignSortKeys(ctx *sql.Context, sort *plan.Sort) (sql.Node, tra
 }
 
 func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	original, identity := convertTimeOperands(ctx, original)
 	var aligned sql.Expression
 	switch original := original.(type) {
 	case *expression.GetField:
 		if fieldType := a[original.Id()]; fieldType != nil && !fieldType.Equals(original.Type(ctx)) {
-			aligned = retypeField(ctx, original, fieldType)
+			aligned = typing.RetypeField(ctx, original, fieldType)
 		}
-	case *function.Repeat, *function.Space, *function.Pad:
-		aligned = &lengthCheck{original}
-	case *function.Greatest:
-		aligned = alignExtremum(ctx, original, 1)
-	case *function.Least:
-		aligned = alignExtremum(ctx, original, -1)
-	case *function.NullIf:
-		if equality := alignComparison(ctx, expression.NewEquals(original.LeftChild, original.RightChild)); equality != nil &&
-			(types.IsDecimal(original.LeftChild.Type(ctx)) || types.IsJSON(original.LeftChild.Type(ctx))) {
-			aligned = expression.NewCase(nil, []expression.CaseBranch{{Cond: equality, Value: expression.NewLiteral(nil, types.Null)}},
-				original.LeftChild)
-		}
-	case *expression.Case:
-		aligned = alignCase(ctx, original)
-	case *function.Coalesce:
-		aligned = getProtectedLiteral(original)
 	case *plan.Subquery:
 		query, identity, err := a.alignNodes(ctx, original.Query)
 		if err != nil || identity == transform.SameTree {
 			return original, transform.SameTree, err
 		}
 		return original.WithQuery(query), identity, nil
-	case *expression.Equals, *expression.LessThan, *expression.LessThanOrEqual, *expression.GreaterThan, *expression.GreaterThanOrEqual:
-		aligned = alignComparison(ctx, original.(expression.Comparer))
-	case *expression.NullSafeEquals:
-		aligned = expandNullSafeEquals(ctx, original.Left(), original.Right())
-	case *expression.Between:
-		lower, upper := expression.NewGreaterThanOrEqual(original.Val, original.Lower), expression.NewLessThanOrEqual(original.Val, original.Upper)
-		if alignComparison(ctx, lower) != nil || alignComparison(ctx, upper) != nil {
-			aligned = expression.NewAnd(getAligned(ctx, lower), getAligned(ctx, upper))
-		}
-	case *expression.InTuple:
-		aligned = alignList(ctx, original)
 	case *plan.InSubquery:
 		leftType, rightType := original.LeftChild.Type(ctx), original.RightChild.Type(ctx)
-		if comparesAsJSON(leftType, rightType) {
+		if typing.ComparesAsJSON(leftType, rightType) {
 			aligned = &widenedSubqueryTest{BinaryExpressionStub: original.BinaryExpressionStub, common: types.JSON}
-		} else if losesDigits(leftType, rightType) { // even as a join's equality
+		} else if typing.LosesDigits(leftType, rightType) { // even as a join's equality
 			aligned = widenSubqueryTest(ctx, original)
 		}
-	case *json.JsonValue:
-		if !types.IsJSON(original.Typ) {
-			aligned = &jsonScalar{&json.JsonValue{JSON: original.JSON, Path: original.Path, Typ: types.JSON}, original.Typ}
-		}
-	case sql.WindowAdaptableExpression:
-		aligned = alignWindowOrder(ctx, original)
-	case sql.FunctionExpression:
-		converted, convertedIdentity, err := convertJSONArguments(ctx, original)
-		return converted, identity && convertedIdentity, err
+	default:
+		return typing.Align(ctx, original)
 	}
 	if aligned == nil {
-		return original, identity, nil
+		return original, transform.SameTree, nil
 	}
 	return aligned, transform.NewTree, nil
-}
-
-func getAligned(ctx *sql.Context, comparison expression.Comparer) sql.Expression {
-	if aligned := alignComparison(ctx, comparison); aligned != nil {
-		return aligned
-	}
-	return comparison
-}
-
-// expandNullSafeEquals replaces <=>, which ignores collations and as a join condition misses NULLs.
-func expandNullSafeEquals(ctx *sql.Context, left, right sql.Expression) sql.Expression {
-	if types.IsTuple(left.Type(ctx)) {
-		return nil
-	}
-	if isLiteral(left) {
-		left, right = right, left
-	}
-	equality := getAligned(ctx, expression.NewEquals(left, right))
-	if literal, ok := right.(*expression.Literal); !ok {
-		return expression.NewOr(expression.NewIsTrue(equality), expression.NewAnd(expression.NewIsNull(left), expression.NewIsNull(right)))
-	} else if literal.Value() == nil {
-		return expression.NewIsNull(left)
-	}
-	return expression.NewAnd(equality, expression.NewNot(expression.NewIsNull(left)))
-}
-
-// alignCase turns CASE operand WHEN value into CASE WHEN operand = value, if the operand is JSON or a DECIMAL column.
-func alignCase(ctx *sql.Context, original *expression.Case) sql.Expression {
-	_, isColumn := original.Expr.(*expression.GetField)
-	if isAligned := original.Expr != nil &&
-		(types.IsJSON(original.Expr.Type(ctx)) || isColumn && types.IsDecimal(original.Expr.Type(ctx))); !isAligned {
-		return nil
-	}
-	branches := slices.Clone(original.Branches)
-	for i, branch := range branches {
-		branches[i].Cond = getAligned(ctx, expression.NewEquals(original.Expr, branch.Cond))
-	}
-	return expression.NewCase(nil, branches, original.Else)
-}
-
-// expandRowComparison compares two rows column by column, so that each pair is aligned and can use an index.
-func expandRowComparison(ctx *sql.Context, comparison expression.Comparer, left, right expression.Tuple) sql.Expression {
-	first := replaceOperands(ctx, comparison, left[0], right[0]).(expression.Comparer)
-	if len(left) == 1 {
-		return getAligned(ctx, first)
-	}
-	rest := expression.NewAnd(getAligned(ctx, expression.NewEquals(left[0], right[0])), expandRowComparison(ctx, comparison, left[1:], right[1:]))
-	switch comparison.(type) {
-	case *expression.Equals:
-		return rest
-	case *expression.LessThan, *expression.LessThanOrEqual:
-		return expression.NewOr(getAligned(ctx, expression.NewLessThan(left[0], right[0])), rest)
-	default:
-		return expression.NewOr(getAligned(ctx, expression.NewGreaterThan(left[0], right[0])), rest)
-	}
-}
-
-// maxExpandedRowCount bounds a list of rows that becomes equalities, which an index can serve. Without an index
-// they cost more than the hash table of a longer list.
-const maxExpandedRowCount = 256
-
-// alignList keeps IN if each element can take the type of the left operand, and otherwise expands it.
-func alignList(ctx *sql.Context, test *expression.InTuple) sql.Expression {
-	list, ok := test.Right().(expression.Tuple)
-	_, isRow := test.Left().(expression.Tuple)
-	if !ok || len(list) == 0 || types.IsTuple(test.Left().Type(ctx)) && (!isRow || len(list) > maxExpandedRowCount) {
-		return nil
-	}
-	elements, equalities := slices.Clone(list), make([]sql.Expression, len(list))
-	isChanged, isExpanded := false, isRow || backend.IsCollated(test.Left().Type(ctx)) // IN compares text by bytes
-	for i, element := range list {
-		original := expression.NewEquals(test.Left(), element)
-		equalities[i] = getAligned(ctx, original)
-		if equality, ok := equalities[i].(*expression.Equals); ok && isSameOperand(equality.Left(), test.Left()) {
-			elements[i], isChanged = equality.Right(), isChanged || equality != original
-		} else {
-			isExpanded = true
-		}
-	}
-	// IN converts each element to the type in which it compares the first.
-	getCompareType := func(element sql.Expression) sql.Type {
-		return types.GetCompareType(test.Left().Type(ctx).Promote(), element.Type(ctx).Promote())
-	}
-	hasOtherType := func(element sql.Expression) bool { return !getCompareType(element).Equals(getCompareType(elements[0])) }
-	switch {
-	case isExpanded, slices.ContainsFunc(elements, hasOtherType):
-		return joinDisjuncts(equalities)
-	case isChanged:
-		return expression.NewInTuple(test.Left(), elements)
-	default:
-		return nil
-	}
-}
-
-func isSameOperand(aligned, original sql.Expression) bool {
-	return fmt.Sprintf("%T", aligned) == fmt.Sprintf("%T", original) // aligning can only wrap it
-}
-
-// joinDisjuncts returns a balanced tree.
-func joinDisjuncts(conditions []sql.Expression) sql.Expression {
-	if len(conditions) == 1 {
-		return conditions[0]
-	}
-	return expression.NewOr(joinDisjuncts(conditions[:len(conditions)/2]), joinDisjuncts(conditions[len(conditions)/2:]))
-}
-
-func isLiteral(operand sql.Expression) bool {
-	_, ok := operand.(*expression.Literal)
-	return ok
-}
-
-// alignComparison returns nil if comparison needs no change.
-func alignComparison(ctx *sql.Context, comparison expression.Comparer) sql.Expression {
-	left, right := comparison.Left(), comparison.Right()
-	if isLiteral(left) && !isLiteral(right) {
-		return alignComparison(ctx, swapOperands(comparison))
-	}
-	leftRow, isLeftRow := left.(expression.Tuple)
-	if rightRow, isRightRow := right.(expression.Tuple); isLeftRow && isRightRow && len(leftRow) == len(rightRow) && len(leftRow) > 1 {
-		return expandRowComparison(ctx, comparison, leftRow, rightRow)
-	}
-	leftType, rightType := left.Type(ctx), right.Type(ctx)
-	if comparesAsJSON(leftType, rightType) {
-		return replaceOperands(ctx, comparison, &jsonSortKey{left}, &jsonSortKey{right})
-	}
-	if literal, ok := right.(*expression.Literal); ok && !isLiteral(left) {
-		if aligned, isHandled := alignLiteral(ctx, comparison, literal); isHandled {
-			return aligned
-		}
-	}
-	_, isEquality := comparison.(*expression.Equals)
-	switch {
-	case types.IsEnum(leftType) && (types.IsTextOnly(rightType) || types.IsEnum(rightType) && (!isEquality || !leftType.Equals(rightType))),
-		types.IsEnum(rightType) && types.IsTextOnly(leftType):
-		return replaceOperands(ctx, comparison, convertEnumToText(ctx, left), convertEnumToText(ctx, right))
-	case losesDigits(leftType, rightType):
-		common := getCommonType(leftType, rightType)
-		return replaceOperands(ctx, comparison, &conversion{left, common}, &conversion{right, common})
-	default:
-		return nil
-	}
-}
-
-// losesDigits reports whether go-mysql-server compares numbers of two types in one that rounds either.
-func losesDigits(left, right sql.Type) bool {
-	isWide := func(integer sql.Type) bool { return integer.Equals(types.Int64) || integer.Equals(types.Uint64) }
-	isFractional := func(number sql.Type) bool { return types.IsDecimal(number) || types.IsFloat(number) }
-	return !left.Equals(right) &&
-		(isWide(left) && isWide(right) || isFractional(left) && isFractional(right) && (types.IsDecimal(left) || types.IsDecimal(right)))
-}
-
-func convertEnumToText(ctx *sql.Context, operand sql.Expression) sql.Expression {
-	if types.IsEnum(operand.Type(ctx)) {
-		return expression.NewEnumToString(operand)
-	}
-	return operand
-}
-
-func replaceOperands(ctx *sql.Context, comparison sql.Expression, left, right sql.Expression) sql.Expression {
-	replaced, _ := comparison.WithChildren(ctx, left, right) // fails only on a wrong number of children
-	return replaced
-}
-
-func swapOperands(comparison expression.Comparer) expression.Comparer {
-	left, right := comparison.Right(), comparison.Left()
-	switch comparison.(type) {
-	case *expression.LessThan:
-		return expression.NewGreaterThan(left, right)
-	case *expression.LessThanOrEqual:
-		return expression.NewGreaterThanOrEqual(left, right)
-	case *expression.GreaterThan:
-		return expression.NewLessThan(left, right)
-	case *expression.GreaterThanOrEqual:
-		return expression.NewLessThanOrEqual(left, right)
-	default:
-		return expression.NewEquals(left, right)
-	}
 }

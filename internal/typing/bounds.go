@@ -1,4 +1,4 @@
-package planner
+package typing
 
 import (
 	"fmt"
@@ -33,7 +33,7 @@ func alignLiteral(ctx *sql.Context, comparison expression.Comparer, literal *exp
 		return replaceOperands(ctx, comparison, left, expression.NewLiteral(duration, leftType)), err == nil
 	case types.IsYear(leftType), types.IsEnum(leftType) && isEquality:
 		if _, _, err := leftType.Convert(ctx, literal.Value()); err != nil { // an index range would fail
-			return &opaqueCondition{replaceOperands(ctx, comparison, convertEnumToText(ctx, left), literal)}, true
+			return &OpaqueCondition{replaceOperands(ctx, comparison, convertEnumToText(ctx, left), literal)}, true
 		}
 		return nil, true
 	default:
@@ -53,9 +53,9 @@ func alignNumber(ctx *sql.Context, comparison expression.Comparer, literal *expr
 	number, _, err := apd.NewFromString(strings.TrimSpace(fmt.Sprint(literal.Value())))
 	if err != nil || number.Form != apd.Finite ||
 		number.NumDigits()+int64(max(number.Exponent, -number.Exponent)) > 2*types.DecimalTypeMaxPrecision {
-		return &opaqueCondition{comparison}, true
+		return &OpaqueCondition{comparison}, true
 	}
-	inDecimal := replaceOperands(ctx, comparison, &conversion{left, types.InternalDecimalType},
+	inDecimal := replaceOperands(ctx, comparison, &Conversion{left, types.InternalDecimalType},
 		expression.NewLiteral(number, types.InternalDecimalType))
 	if _, isColumn := left.(*expression.GetField); !isColumn && types.IsDecimal(leftType) {
 		return inDecimal, true // a computed value can have more digits than its type declares

@@ -1,4 +1,4 @@
-package planner
+package typing
 
 import (
 	"slices"
@@ -83,9 +83,9 @@ func promoteTime(ctx *sql.Context, operand sql.Expression) sql.Expression {
 	if types.IsTimespan(operand.Type(ctx)) {
 		return operand
 	} else if field, isField := operand.(*expression.GetField); isField {
-		return retypeField(ctx, field, types.Time)
+		return RetypeField(ctx, field, types.Time)
 	}
-	return &conversion{operand, types.Time}
+	return &Conversion{operand, types.Time}
 }
 
 // timeText is the text of a TIME, which go-mysql-server's own conversion fails on or turns into NULL.

@@ -1,4 +1,4 @@
-package planner
+package typing
 
 import (
 	"bytes"
@@ -11,7 +11,7 @@ import (
 
 // ProtectLiteral returns a fractional literal as COALESCE(literal), and any other operand unchanged. The plan
 // builder rounds a literal to the scale of a column that it is compared with, so that fee = 1.499 would find
-// 1.50. alignOperands removes the call.
+// 1.50. Align removes the call.
 func ProtectLiteral(operand sqlparser.Expr) sqlparser.Expr {
 	if literal, ok := operand.(*sqlparser.SQLVal); ok && literal.Type == sqlparser.FloatVal && bytes.ContainsRune(literal.Val, '.') {
 		return &sqlparser.FuncExpr{Name: sqlparser.NewColIdent("coalesce"), Exprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: literal}}}
@@ -21,11 +21,14 @@ func ProtectLiteral(operand sqlparser.Expr) sqlparser.Expr {
 
 // getProtectedLiteral returns the literal in a result of ProtectLiteral, or nil.
 func getProtectedLiteral(call *function.Coalesce) sql.Expression {
-	if arguments := call.Children(); len(arguments) == 1 && isLiteral(arguments[0]) {
+	if arguments := call.Children(); len(arguments) == 1 && IsLiteral(arguments[0]) {
 		return arguments[0]
 	}
 	return nil
 }
+
+// NewParser returns the parser for the text of any expression that Align will see.
+func NewParser() sql.Parser { return protectingParser{sql.NewMysqlParser()} }
 
 // protectingParser applies ProtectLiteral to the comparisons of statements and of the views that they read,
 // and resolveTimeTypes to their column definitions.

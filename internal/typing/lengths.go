@@ -1,4 +1,4 @@
-package planner
+package typing
 
 import (
 	"fmt"

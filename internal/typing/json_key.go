@@ -1,10 +1,8 @@
-package operator
+package typing
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -96,23 +94,4 @@ func appendNumberKey(key []byte, scalar any) []byte {
 		bits = ^bits
 	}
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(key, tagNumber), bits), uint64(remainder)^signBit)
-}
-
-// orderedJSONType compares by AppendJSONKey.
-type orderedJSONType struct{ types.JsonType }
-
-func (orderedJSONType) Compare(ctx context.Context, left, right any) (int, error) {
-	leftKey, leftErr := AppendJSONKey(ctx, nil, left)
-	rightKey, rightErr := AppendJSONKey(ctx, nil, right)
-	return bytes.Compare(leftKey, rightKey), errors.Join(leftErr, rightErr)
-}
-
-// orderedJSON gives orderedJSONType to the operand of MIN or MAX.
-type orderedJSON struct{ sql.Expression }
-
-func (orderedJSON) Type(*sql.Context) sql.Type { return orderedJSONType{} }
-func (orderedJSON) Children() []sql.Expression { return nil }
-
-func (o orderedJSON) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
-	return o, nil
 }

@@ -1,0 +1,89 @@
+// Package typing applies MySQL's rules for comparing and converting values to go-mysql-server's expressions,
+// where that library rounds an operand, ignores a collation or has no such type.
+//
+// Invariant: Align depends on nothing but its expression, so a condition has the same result in a query, a
+// CHECK and a generated column.
+package typing
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/json"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// Align rewrites one node of an expression, whose children are aligned already.
+func Align(ctx *sql.Context, original sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	original, identity := convertTimeOperands(ctx, original)
+	var aligned sql.Expression
+	switch original := original.(type) {
+	case *function.Repeat, *function.Space, *function.Pad:
+		aligned = &lengthCheck{original}
+	case *function.Greatest:
+		aligned = alignExtremum(ctx, original, 1)
+	case *function.Least:
+		aligned = alignExtremum(ctx, original, -1)
+	case *function.NullIf:
+		if equality := alignComparison(ctx, expression.NewEquals(original.LeftChild, original.RightChild)); equality != nil &&
+			(types.IsDecimal(original.LeftChild.Type(ctx)) || types.IsJSON(original.LeftChild.Type(ctx))) {
+			aligned = expression.NewCase(nil, []expression.CaseBranch{{Cond: equality, Value: expression.NewLiteral(nil, types.Null)}},
+				original.LeftChild)
+		}
+	case *expression.Case:
+		aligned = alignCase(ctx, original)
+	case *function.Coalesce:
+		aligned = getProtectedLiteral(original)
+	case *expression.Equals, *expression.LessThan, *expression.LessThanOrEqual, *expression.GreaterThan, *expression.GreaterThanOrEqual:
+		aligned = alignComparison(ctx, original.(expression.Comparer))
+	case *expression.NullSafeEquals:
+		aligned = expandNullSafeEquals(ctx, original.Left(), original.Right())
+	case *expression.Between:
+		lower, upper := expression.NewGreaterThanOrEqual(original.Val, original.Lower), expression.NewLessThanOrEqual(original.Val, original.Upper)
+		if alignComparison(ctx, lower) != nil || alignComparison(ctx, upper) != nil {
+			aligned = expression.NewAnd(getAligned(ctx, lower), getAligned(ctx, upper))
+		}
+	case *expression.InTuple:
+		aligned = alignList(ctx, original)
+	case *json.JsonValue:
+		if !types.IsJSON(original.Typ) {
+			aligned = &jsonScalar{&json.JsonValue{JSON: original.JSON, Path: original.Path, Typ: types.JSON}, original.Typ}
+		}
+	case sql.WindowAdaptableExpression:
+		aligned = alignWindowOrder(ctx, original)
+	case sql.FunctionExpression:
+		converted, convertedIdentity, err := convertJSONArguments(ctx, original)
+		return converted, identity && convertedIdentity, err
+	}
+	if aligned == nil {
+		return original, identity, nil
+	}
+	return aligned, transform.NewTree, nil
+}
+
+// AlignSortKey returns an expression whose type sorts the values of key as MySQL does, or nil if key's own does.
+func AlignSortKey(ctx *sql.Context, key sql.Expression) sql.Expression {
+	if types.IsJSON(key.Type(ctx)) {
+		return &jsonSortKey{key}
+	}
+	return nil
+}
+
+// alignWindowOrder returns nil if the order of the window of call needs no change.
+func alignWindowOrder(ctx *sql.Context, call sql.WindowAdaptableExpression) (aligned sql.Expression) {
+	if call.Window() == nil {
+		return nil
+	}
+	window := *call.Window()
+	window.OrderBy = slices.Clone(window.OrderBy)
+	for i, key := range window.OrderBy {
+		if alignedKey := AlignSortKey(ctx, key.Expr); alignedKey != nil {
+			window.OrderBy[i].Expr = alignedKey
+			aligned = call.WithWindow(ctx, &window)
+		}
+	}
+	return aligned
+}

@@ -1,0 +1,188 @@
+package typing
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+func getAligned(ctx *sql.Context, comparison expression.Comparer) sql.Expression {
+	if aligned := alignComparison(ctx, comparison); aligned != nil {
+		return aligned
+	}
+	return comparison
+}
+
+// expandNullSafeEquals replaces <=>, which ignores collations and as a join condition misses NULLs.
+func expandNullSafeEquals(ctx *sql.Context, left, right sql.Expression) sql.Expression {
+	if types.IsTuple(left.Type(ctx)) {
+		return nil
+	}
+	if IsLiteral(left) {
+		left, right = right, left
+	}
+	equality := getAligned(ctx, expression.NewEquals(left, right))
+	if literal, ok := right.(*expression.Literal); !ok {
+		return expression.NewOr(expression.NewIsTrue(equality), expression.NewAnd(expression.NewIsNull(left), expression.NewIsNull(right)))
+	} else if literal.Value() == nil {
+		return expression.NewIsNull(left)
+	}
+	return expression.NewAnd(equality, expression.NewNot(expression.NewIsNull(left)))
+}
+
+// alignCase turns CASE operand WHEN value into CASE WHEN operand = value, if the operand is JSON or a DECIMAL column.
+func alignCase(ctx *sql.Context, original *expression.Case) sql.Expression {
+	_, isColumn := original.Expr.(*expression.GetField)
+	if isAligned := original.Expr != nil &&
+		(types.IsJSON(original.Expr.Type(ctx)) || isColumn && types.IsDecimal(original.Expr.Type(ctx))); !isAligned {
+		return nil
+	}
+	branches := slices.Clone(original.Branches)
+	for i, branch := range branches {
+		branches[i].Cond = getAligned(ctx, expression.NewEquals(original.Expr, branch.Cond))
+	}
+	return expression.NewCase(nil, branches, original.Else)
+}
+
+// expandRowComparison compares two rows column by column, so that each pair is aligned and can use an index.
+func expandRowComparison(ctx *sql.Context, comparison expression.Comparer, left, right expression.Tuple) sql.Expression {
+	first := replaceOperands(ctx, comparison, left[0], right[0]).(expression.Comparer)
+	if len(left) == 1 {
+		return getAligned(ctx, first)
+	}
+	rest := expression.NewAnd(getAligned(ctx, expression.NewEquals(left[0], right[0])), expandRowComparison(ctx, comparison, left[1:], right[1:]))
+	switch comparison.(type) {
+	case *expression.Equals:
+		return rest
+	case *expression.LessThan, *expression.LessThanOrEqual:
+		return expression.NewOr(getAligned(ctx, expression.NewLessThan(left[0], right[0])), rest)
+	default:
+		return expression.NewOr(getAligned(ctx, expression.NewGreaterThan(left[0], right[0])), rest)
+	}
+}
+
+// maxExpandedRowCount bounds a list of rows that becomes equalities, which an index can serve. Without an index
+// they cost more than the hash table of a longer list.
+const maxExpandedRowCount = 256
+
+// alignList keeps IN if each element can take the type of the left operand, and otherwise expands it.
+func alignList(ctx *sql.Context, test *expression.InTuple) sql.Expression {
+	list, ok := test.Right().(expression.Tuple)
+	_, isRow := test.Left().(expression.Tuple)
+	if !ok || len(list) == 0 || types.IsTuple(test.Left().Type(ctx)) && (!isRow || len(list) > maxExpandedRowCount) {
+		return nil
+	}
+	elements, equalities := slices.Clone(list), make([]sql.Expression, len(list))
+	isChanged, isExpanded := false, isRow || IsCollated(test.Left().Type(ctx)) // IN compares text by bytes
+	for i, element := range list {
+		original := expression.NewEquals(test.Left(), element)
+		equalities[i] = getAligned(ctx, original)
+		if equality, ok := equalities[i].(*expression.Equals); ok && isSameOperand(equality.Left(), test.Left()) {
+			elements[i], isChanged = equality.Right(), isChanged || equality != original
+		} else {
+			isExpanded = true
+		}
+	}
+	// IN converts each element to the type in which it compares the first.
+	getCompareType := func(element sql.Expression) sql.Type {
+		return types.GetCompareType(test.Left().Type(ctx).Promote(), element.Type(ctx).Promote())
+	}
+	hasOtherType := func(element sql.Expression) bool { return !getCompareType(element).Equals(getCompareType(elements[0])) }
+	switch {
+	case isExpanded, slices.ContainsFunc(elements, hasOtherType):
+		return joinDisjuncts(equalities)
+	case isChanged:
+		return expression.NewInTuple(test.Left(), elements)
+	default:
+		return nil
+	}
+}
+
+func isSameOperand(aligned, original sql.Expression) bool {
+	return fmt.Sprintf("%T", aligned) == fmt.Sprintf("%T", original) // aligning can only wrap it
+}
+
+// joinDisjuncts returns a balanced tree.
+func joinDisjuncts(conditions []sql.Expression) sql.Expression {
+	if len(conditions) == 1 {
+		return conditions[0]
+	}
+	return expression.NewOr(joinDisjuncts(conditions[:len(conditions)/2]), joinDisjuncts(conditions[len(conditions)/2:]))
+}
+
+// IsLiteral reports whether operand is a constant that needs no evaluation.
+func IsLiteral(operand sql.Expression) bool {
+	_, ok := operand.(*expression.Literal)
+	return ok
+}
+
+// alignComparison returns nil if comparison needs no change.
+func alignComparison(ctx *sql.Context, comparison expression.Comparer) sql.Expression {
+	left, right := comparison.Left(), comparison.Right()
+	if IsLiteral(left) && !IsLiteral(right) {
+		return alignComparison(ctx, swapOperands(comparison))
+	}
+	leftRow, isLeftRow := left.(expression.Tuple)
+	if rightRow, isRightRow := right.(expression.Tuple); isLeftRow && isRightRow && len(leftRow) == len(rightRow) && len(leftRow) > 1 {
+		return expandRowComparison(ctx, comparison, leftRow, rightRow)
+	}
+	leftType, rightType := left.Type(ctx), right.Type(ctx)
+	if ComparesAsJSON(leftType, rightType) {
+		return replaceOperands(ctx, comparison, &jsonSortKey{left}, &jsonSortKey{right})
+	}
+	if literal, ok := right.(*expression.Literal); ok && !IsLiteral(left) {
+		if aligned, isHandled := alignLiteral(ctx, comparison, literal); isHandled {
+			return aligned
+		}
+	}
+	_, isEquality := comparison.(*expression.Equals)
+	switch {
+	case types.IsEnum(leftType) && (types.IsTextOnly(rightType) || types.IsEnum(rightType) && (!isEquality || !leftType.Equals(rightType))),
+		types.IsEnum(rightType) && types.IsTextOnly(leftType):
+		return replaceOperands(ctx, comparison, convertEnumToText(ctx, left), convertEnumToText(ctx, right))
+	case LosesDigits(leftType, rightType):
+		common := GetCommonType(leftType, rightType)
+		return replaceOperands(ctx, comparison, &Conversion{left, common}, &Conversion{right, common})
+	default:
+		return nil
+	}
+}
+
+// LosesDigits reports whether go-mysql-server compares numbers of two types in one that rounds either.
+func LosesDigits(left, right sql.Type) bool {
+	isWide := func(integer sql.Type) bool { return integer.Equals(types.Int64) || integer.Equals(types.Uint64) }
+	isFractional := func(number sql.Type) bool { return types.IsDecimal(number) || types.IsFloat(number) }
+	return !left.Equals(right) &&
+		(isWide(left) && isWide(right) || isFractional(left) && isFractional(right) && (types.IsDecimal(left) || types.IsDecimal(right)))
+}
+
+func convertEnumToText(ctx *sql.Context, operand sql.Expression) sql.Expression {
+	if types.IsEnum(operand.Type(ctx)) {
+		return expression.NewEnumToString(operand)
+	}
+	return operand
+}
+
+func replaceOperands(ctx *sql.Context, comparison sql.Expression, left, right sql.Expression) sql.Expression {
+	replaced, _ := comparison.WithChildren(ctx, left, right) // fails only on a wrong number of children
+	return replaced
+}
+
+func swapOperands(comparison expression.Comparer) expression.Comparer {
+	left, right := comparison.Right(), comparison.Left()
+	switch comparison.(type) {
+	case *expression.LessThan:
+		return expression.NewGreaterThan(left, right)
+	case *expression.LessThanOrEqual:
+		return expression.NewGreaterThanOrEqual(left, right)
+	case *expression.GreaterThan:
+		return expression.NewLessThan(left, right)
+	case *expression.GreaterThanOrEqual:
+		return expression.NewLessThanOrEqual(left, right)
+	default:
+		return expression.NewEquals(left, right)
+	}
+}

@@ -1,0 +1,83 @@
+package typing
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// GetCommonType returns the type in which MySQL compares values of two types, or nil if they are not both
+// numbers, both dates or both text.
+func GetCommonType(left, right sql.Type) sql.Type {
+	isNumber := func(candidate sql.Type) bool {
+		return types.IsInteger(candidate) || types.IsDecimal(candidate) || types.IsFloat(candidate)
+	}
+	switch {
+	case isNumber(left) && isNumber(right) && (types.IsFloat(left) || types.IsFloat(right)):
+		return types.Float64
+	case isNumber(left) && isNumber(right):
+		return types.InternalDecimalType
+	case types.IsTime(left) && types.IsTime(right):
+		return types.DatetimeMaxPrecision
+	case types.IsTextOnly(left) && types.IsTextOnly(right) && IsCollated(left):
+		return types.CreateLongText(left.(sql.StringType).Collation())
+	case types.IsTextOnly(left) && types.IsTextOnly(right):
+		return types.CreateLongText(right.(sql.StringType).Collation())
+	default:
+		return nil
+	}
+}
+
+// Conversion widens a value to a type from GetCommonType.
+type Conversion struct {
+	sql.Expression
+	Target sql.Type
+}
+
+func (c *Conversion) Type(*sql.Context) sql.Type { return c.Target }
+func (c *Conversion) Children() []sql.Expression { return []sql.Expression{c.Expression} }
+
+func (c *Conversion) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &Conversion{children[0], c.Target}, nil
+}
+
+func (c *Conversion) Eval(ctx *sql.Context, row sql.Row) (value any, err error) {
+	if value, err = c.Expression.Eval(ctx, row); err != nil {
+		return nil, err
+	}
+	return WidenValue(ctx, value, c.Target)
+}
+
+// WidenValue converts value to target, a type from GetCommonType.
+func WidenValue(ctx *sql.Context, value any, target sql.Type) (any, error) {
+	if decimalType, ok := target.(sql.DecimalType); ok && value != nil {
+		return decimalType.ConvertToDecimal(value) // without the check of the type's precision
+	}
+	if _, isText := value.(string); isText && types.IsTextOnly(target) {
+		return value, nil
+	}
+	widened, _, err := target.Convert(ctx, value)
+	return widened, err
+}
+
+// RetypeField returns a copy of field that has fieldType.
+func RetypeField(ctx *sql.Context, field *expression.GetField, fieldType sql.Type) sql.Expression {
+	retyped := expression.NewGetFieldWithTable(field.Index(), int(field.TableId()), fieldType, field.Database(), field.Table(),
+		field.Name(), field.IsNullable(ctx))
+	return retyped.WithId(field.Id())
+}
+
+// OpaqueCondition is a condition from which no index range can be derived.
+type OpaqueCondition struct{ sql.Expression }
+
+func (c *OpaqueCondition) Children() []sql.Expression { return []sql.Expression{c.Expression} }
+
+func (c *OpaqueCondition) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &OpaqueCondition{children[0]}, nil
+}
+
+// IsCollated reports whether values of a type can be equal without having equal bytes.
+func IsCollated(sqlType sql.Type) bool {
+	text, ok := sqlType.(sql.StringType)
+	return ok && text.Collation() != sql.Collation_Default && text.Collation() != text.CharacterSet().BinaryCollation()
+}

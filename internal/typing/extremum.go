@@ -1,0 +1,59 @@
+package typing
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+)
+
+// extremum is GREATEST or LEAST. go-mysql-server compares an integer with the truncated earlier arguments,
+// passes it through a float64, and ignores collations.
+type extremum struct {
+	sql.Expression
+	common sql.Type
+	sign   int // of the comparison of the result with each other argument
+}
+
+// alignExtremum returns nil if the arguments of call have no common type.
+func alignExtremum(ctx *sql.Context, call sql.Expression, sign int) sql.Expression {
+	common := call.Children()[0].Type(ctx)
+	for _, argument := range call.Children() {
+		if common = GetCommonType(common, argument.Type(ctx)); common == nil {
+			return nil
+		}
+	}
+	return &extremum{call, common, sign}
+}
+
+func (e *extremum) Type(ctx *sql.Context) sql.Type {
+	if IsCollated(e.common) {
+		return e.common
+	}
+	return e.Expression.Type(ctx)
+}
+
+func (e *extremum) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	call, err := e.Expression.WithChildren(ctx, children...)
+	return &extremum{call, e.common, e.sign}, err
+}
+
+func (e *extremum) Eval(ctx *sql.Context, row sql.Row) (result any, _ error) {
+	for _, argument := range e.Children() {
+		value, err := argument.Eval(ctx, row)
+		if err != nil || value == nil {
+			return nil, err
+		}
+		order := e.sign
+		if result != nil {
+			if order, err = e.common.Compare(ctx, value, result); err != nil {
+				return nil, err
+			}
+		}
+		if order == e.sign {
+			result = value
+		}
+	}
+	converted, inRange, err := e.Type(ctx).Convert(ctx, result)
+	if err == nil && inRange != sql.InRange {
+		err = sql.ErrValueOutOfRange.New(result, e.Type(ctx))
+	}
+	return converted, err
+}

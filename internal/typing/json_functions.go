@@ -1,0 +1,61 @@
+package typing
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// jsonScalar converts the result of JSON_VALUE. go-mysql-server converts its JSON text, so that a string keeps
+// its quotes and null is not NULL.
+type jsonScalar struct {
+	sql.Expression
+	target sql.Type
+}
+
+func (s *jsonScalar) Type(*sql.Context) sql.Type   { return s.target }
+func (s *jsonScalar) IsNullable(*sql.Context) bool { return true }
+func (s *jsonScalar) Children() []sql.Expression   { return []sql.Expression{s.Expression} }
+
+func (s *jsonScalar) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &jsonScalar{children[0], s.target}, nil
+}
+
+func (s *jsonScalar) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	found, err := s.Expression.Eval(ctx, row)
+	if err != nil || found == nil {
+		return nil, err
+	}
+	scalar, err := found.(sql.JSONWrapper).ToInterface(ctx)
+	if err != nil || scalar == nil {
+		return nil, err
+	}
+	if _, isString := scalar.(string); isString || types.IsNumber(s.target) {
+		found = scalar
+	}
+	converted, _, err := s.target.Convert(ctx, found)
+	return converted, err
+}
+
+// textFunctions names the string functions that fail on a JSON argument, or take its type for their result.
+var textFunctions = []string{"crc32", "hex", "instr", "left", "ltrim", "reverse", "right", "rtrim", "substring", "trim"}
+
+// convertJSONArguments gives a string function the text of its JSON arguments.
+func convertJSONArguments(ctx *sql.Context, call sql.FunctionExpression) (sql.Expression, transform.TreeIdentity, error) {
+	isJSON := func(argument sql.Expression) bool { return types.IsJSON(argument.Type(ctx)) }
+	if !slices.Contains(textFunctions, strings.ToLower(call.FunctionName())) || !slices.ContainsFunc(call.Children(), isJSON) {
+		return call, transform.SameTree, nil
+	}
+	arguments := slices.Clone(call.Children())
+	for index, argument := range arguments {
+		if isJSON(argument) {
+			arguments[index] = expression.NewConvert(argument, expression.ConvertToChar)
+		}
+	}
+	converted, err := call.WithChildren(ctx, arguments...)
+	return converted, transform.NewTree, err
+}
