@@ -34,7 +34,7 @@ func Init(ctx context.Context, options Options, name string) (*Node, error) {
 }
 
 func createDefaultDatabase(ctx context.Context, options Options, name string) (err error) {
-	created, err := openStore(options, name)
+	created, err := openStore(options, name, nil)
 	if err != nil {
 		return err
 	}

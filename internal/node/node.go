@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"meshdb/internal/branch"
+	"meshdb/internal/causal"
 	"meshdb/internal/peer"
 	"meshdb/internal/sqlengine"
 	"meshdb/internal/store"
@@ -88,7 +89,9 @@ func (n *Node) openParts() (err error) {
 	if n.Token, err = readOrCreateToken(directory); err != nil {
 		return err
 	}
-	if n.Store, err = openStore(n.options, n.Identity.GetName()); err != nil {
+	// A peer that is a few commits behind would otherwise need a state sync, which scans the whole database.
+	waitForDelivery := func(ctx context.Context, expired causal.Coverage) { n.Network.WaitForDelivery(ctx, expired) }
+	if n.Store, err = openStore(n.options, n.Identity.GetName(), waitForDelivery); err != nil {
 		return err
 	}
 	n.closers = append(n.closers, n.Store.Close)
@@ -121,13 +124,14 @@ func (n *Node) openParts() (err error) {
 	return nil
 }
 
-func openStore(options Options, name string) (*store.Store, error) {
+func openStore(options Options, name string, beforePrune func(context.Context, causal.Coverage)) (*store.Store, error) {
 	opened, err := store.Open(store.Options{
-		Directory:  filepath.Join(options.Directory, storeDirectoryName),
-		Node:       name,
-		Now:        func() time.Time { return time.Now().Add(options.ClockOffset) },
-		Logger:     options.Logger,
-		CacheBytes: options.CacheBytes,
+		Directory:   filepath.Join(options.Directory, storeDirectoryName),
+		Node:        name,
+		Now:         func() time.Time { return time.Now().Add(options.ClockOffset) },
+		Logger:      options.Logger,
+		CacheBytes:  options.CacheBytes,
+		BeforePrune: beforePrune,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", options.Directory, err)

@@ -42,6 +42,9 @@ const (
 	maxRedialDelay   = 15 * time.Second
 	// startupGuardTimeout is how long a starting node waits to hear from its peers.
 	startupGuardTimeout = 2 * time.Second
+	// deliveryTimeout bounds how long a collection waits for a peer that answers but is far behind. A longer
+	// catch-up costs more than the state sync that replaces it.
+	deliveryTimeout = 10 * time.Second
 	// contactSaveInterval is how stale the stored contact of a connected member can be after a crash.
 	contactSaveInterval = time.Minute
 	// While a commit waits for more replicas than have confirmed it, the neighbours are asked again at

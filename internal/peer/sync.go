@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
+	"slices"
 	"time"
 
 	"meshdb/internal/causal"
@@ -96,4 +98,17 @@ func (n *Network) WaitForReplicas(ctx context.Context, dot causal.Dot, replicaCo
 			return fmt.Errorf("commit %s is durable here and on %d of %d other nodes: %w", dot, len(holders), replicaCount, err)
 		}
 	}
+}
+
+// WaitForDelivery returns once each peer that is connected now holds the commits in coverage or has stopped
+// answering, and at the latest after deliveryTimeout.
+func (n *Network) WaitForDelivery(ctx context.Context, coverage causal.Coverage) {
+	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	defer cancel()
+	var pending []*replication.Link
+	n.step(func(time.Duration) { pending = slices.Collect(maps.Keys(n.connections)) })
+	_ = n.waitUntil(ctx, func() bool {
+		pending = slices.DeleteFunc(pending, func(link *replication.Link) bool { return !link.IsResponsive() || link.HoldsAll(coverage) })
+		return len(pending) == 0
+	})
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/causal"
+	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
 
@@ -162,6 +164,44 @@ func TestPrunedCommitsArriveByStateSync(t *testing.T) {
 	traffic := laptop.syncWith(server)
 	requireConverged(server, laptop)
 	require.Equal(t, []int64{3, 11}, []int64{traffic.CommitsSent, traffic.CommitsReceived})
+}
+
+func TestCollectionWaitsForConnectedPeers(t *testing.T) {
+	t.Parallel()
+	var server *testNode
+	var proxy *testProxy
+	isResuming := true
+	server = createFounder(t, "server", func(options *store.Options) {
+		options.BeforePrune = func(ctx context.Context, expired causal.Coverage) {
+			if isResuming {
+				proxy.pauseAfterBytes.Store(0)
+			}
+			server.network.WaitForDelivery(ctx, expired)
+		}
+	})
+	laptop, other := server.addMember("laptop"), server.addMember("other")
+	proxy = startProxy(t, server.address)
+	laptop.start(Options{Peers: []string{proxy.address}})
+	server.writeNotes(1)
+	waitForConvergence(server, laptop)
+	collectWhileLaptopLags := func() causal.Dot {
+		proxy.pauseAfterBytes.Store(1)
+		written := server.writeNote(8)
+		other.syncWith(server)
+		require.Positive(t, server.CollectAll().CommitsPruned)
+		return written
+	}
+
+	written := collectWhileLaptopLags()
+	record, _ := laptop.GetGraph().GetRecord(written.Epoch)
+	require.Equal(t, written, record.GetTip())
+	require.Zero(t, record.Pruned, "a state sync would have pruned the commit on the laptop too")
+
+	isResuming = false
+	written = collectWhileLaptopLags()
+	require.False(t, laptop.GetGraph().Covers(written), "a silent peer must not hold back the collection")
+	proxy.pauseAfterBytes.Store(0)
+	waitForConvergence(server, laptop)
 }
 
 func TestServersLinkAndLaptopFallsBack(t *testing.T) {

@@ -72,6 +72,16 @@ func (l *Link) holds(dot causal.Dot) bool {
 	return l.held != nil && !l.isClosed && dot.Sequence <= l.getHeld(dot.Epoch)
 }
 
+// HoldsAll reports whether the peer has confirmed every commit in coverage, all of which this node holds.
+func (l *Link) HoldsAll(coverage causal.Coverage) bool {
+	for epoch, last := range coverage {
+		if !l.holds(causal.Dot{Epoch: epoch, Sequence: last}) {
+			return false
+		}
+	}
+	return true
+}
+
 func (l *Link) getHeld(epoch causal.Epoch) uint64 {
 	if last, differs := l.held[epoch]; differs {
 		return last

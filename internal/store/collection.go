@@ -91,6 +91,7 @@ func (s *Store) collectExpired(ctx context.Context, expired causal.Coverage) (re
 	if err := s.discardAbandonedSnapshots(); err != nil || len(expired) == 0 {
 		return result, err
 	}
+	s.options.BeforePrune(ctx, expired)
 
 	// The log goes first: a retained commit must have its history, and on a full disk the log's space
 	// is the cheapest to return.

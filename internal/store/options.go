@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
@@ -12,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshdb/internal/causal"
 )
 
 // Options configures a store. Only Directory and Node are required.
@@ -30,6 +33,9 @@ type Options struct {
 	CacheBytes int64
 	// WorkerCount is the parallelism of a merge. It defaults to the number of usable cores.
 	WorkerCount int
+	// BeforePrune is called by each collection with the commits that it is about to prune. It can wait, so
+	// that connected peers still get them from the log.
+	BeforePrune func(ctx context.Context, expired causal.Coverage)
 
 	// The remaining options let tests and the simulator reach rare paths with little data.
 
@@ -69,6 +75,9 @@ func (o Options) withDefaults() Options {
 	}
 	if start := time.Now(); o.GetUptime == nil {
 		o.GetUptime = func() time.Duration { return time.Since(start) }
+	}
+	if o.BeforePrune == nil {
+		o.BeforePrune = func(context.Context, causal.Coverage) {}
 	}
 	if o.BeforeInstall == nil {
 		o.BeforeInstall = func() {}
