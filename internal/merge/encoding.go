@@ -34,6 +34,9 @@ const (
 	kindBits = 3
 )
 
+// ShownEncoding replaces a shown row for a reader that calls only IsShownEncoding. It must not be modified.
+var ShownEncoding = []byte{flagShown}
+
 // IsShownEncoding reports whether an encoded row, which can be empty, is shown.
 func IsShownEncoding(encoded []byte) bool { return len(encoded) > 0 && encoded[0]&flagShown != 0 }
 

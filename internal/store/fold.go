@@ -28,12 +28,22 @@ type foldTask struct {
 
 // foldOutput is what one task wrote.
 type foldOutput struct {
+	table         *schema.Table
 	rows, archive *run
 	// indexChanges has the entries added to and removed from each of the table's indexes, and last the
 	// keys that appeared in or disappeared from the table.
 	indexChanges []*run
-	conflicts    conflictChanges
+	conflicts    *conflictChanges
 	counts       TableCounts
+}
+
+// measure returns the memory of the output's archive and index changes.
+func (o *foldOutput) measure() int {
+	byteCount := o.archive.measure()
+	for _, changes := range o.indexChanges {
+		byteCount += changes.measure()
+	}
+	return byteCount
 }
 
 // rowUpdater turns changes of rows into writes, index changes and row-local conflict changes.
@@ -57,12 +67,13 @@ type rowUpdater struct {
 
 var rowUpdaterPool = sync.Pool{New: func() any { return new(rowUpdater) }}
 
-// runFoldTask runs task against base.
-func runFoldTask(base state, task foldTask) (output foldOutput, err error) {
+// runFoldTask runs task against base. The changed rows go to rows, or to the output if that is nil.
+func runFoldTask(base state, task foldTask, rows *tableWriter) (output foldOutput, err error) {
 	updater := rowUpdaterPool.Get().(*rowUpdater)
 	table := task.table
 	updater.table, updater.rows = table, base.newCursor(getRowSpace(table.ID))
 	defer closeCursor(updater.rows, &err)
+	updater.output = foldOutput{table: table, conflicts: new(conflictChanges)}
 	updater.hasConflicts = base.counts[table.ID].Conflicts > 0
 	updater.tracksKeys = isIndexInForeignKey(table, table.Primary)
 	for len(updater.indexRuns) <= len(table.Indexes) {
@@ -70,6 +81,12 @@ func runFoldTask(base state, task foldTask) (output foldOutput, err error) {
 	}
 	if err := task.run(updater); err != nil {
 		return output, fmt.Errorf("table %s: %w", table.Name, err)
+	}
+	if rows != nil {
+		if err := rows.addPart(tablePart{getRowSpace(table.ID), &updater.rowRun, updater.rowRun.entries}); err != nil {
+			return output, err
+		}
+		updater.rowRun.reset()
 	}
 	output, updater.output = updater.output, foldOutput{}
 	output.rows, output.archive = updater.rowRun.take(), updater.archiveRun.take()
@@ -141,7 +158,7 @@ func (f *rowUpdater) deriveChanges(key []byte, before []value.Value) error {
 		f.updateIndex(&f.indexRuns[ordinal], index, key, before, after)
 	}
 	if keys := &f.indexRuns[len(f.table.Indexes)]; f.tracksKeys && before == nil && after != nil {
-		keys.add(key, emptyValue)
+		keys.add(key, merge.ShownEncoding)
 	} else if f.tracksKeys && before != nil && after == nil {
 		keys.add(key, nil)
 	}

@@ -1,14 +1,10 @@
 package store
 
 import (
-	"bufio"
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -18,8 +14,6 @@ const (
 	maxTableBytes    = 16 << 20
 	// entryCostBytes weighs the work per entry against the work per byte when splitting a layer.
 	entryCostBytes = 40
-	// tableBytesPerSync spreads a table's write-back, so that it does not delay a local commit's fsync.
-	tableBytesPerSync = 512 << 10
 )
 
 // ingestion is a set of sorted tables that Pebble adds in one atomic step.
@@ -32,13 +26,6 @@ type ingestion struct {
 	paths []string
 }
 
-// tablePart is consecutive entries of one run.
-type tablePart struct {
-	target  space
-	source  *run
-	entries []entry
-}
-
 // writeLayer writes a layer as tables with disjoint key ranges, in parallel.
 func (g *ingestion) writeLayer(pool workerPool, writes layer) error {
 	entryCount, byteCount := writes.measure()
@@ -49,7 +36,10 @@ func (g *ingestion) writeLayer(pool workerPool, writes layer) error {
 	}
 	// A worker that waits for its table's fsync uses no core.
 	pool.size += pool.size / 2
-	return pool.run(len(tables), func(index int) error { return g.writeTable(g.paths[first+index], tables[index]) })
+	return pool.run(len(tables), func(index int) error {
+		_, err := g.store.writeTable(g.paths[first+index], tables[index])
+		return err
+	})
 }
 
 func splitLayer(writes layer, tableBytes int) (tables [][]tablePart) {
@@ -79,52 +69,11 @@ func (g *ingestion) addPath() string {
 	return path
 }
 
-func (g *ingestion) writeTable(path string, parts []tablePart) (err error) {
-	file, err := g.store.disk.Create(path, stagedWriteCategory)
-	if err != nil {
-		return err
-	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: tableBytesPerSync})
-	writer := sstable.NewWriter(&tableFile{file, bufio.NewWriterSize(file, tableBytesPerSync)}, g.store.writerOptions)
-	defer func() { err = errors.Join(err, writer.Close()) }()
-	var fullKey []byte
-	for _, part := range parts {
-		for _, written := range part.entries {
-			fullKey = part.target.appendKey(fullKey[:0], part.source.getKey(written))
-			if written.isDeletion() {
-				err = writer.Delete(fullKey)
-			} else {
-				err = writer.Set(fullKey, part.source.getValue(written))
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// tableFile is an objstorage.Writable. Pebble's own writes each block with a system call of its own.
-type tableFile struct {
-	file   vfs.File
-	buffer *bufio.Writer
-}
-
-func (f *tableFile) Write(data []byte) error {
-	_, err := f.buffer.Write(data)
-	return err
-}
-
-func (f *tableFile) Finish() error {
-	return errors.Join(f.buffer.Flush(), f.file.Sync(), f.file.Close())
-}
-func (f *tableFile) Abort() { _ = f.file.Close() }
-
 // commit makes the tables and then batch durable, both or neither. The caller holds the write lock.
 func (g *ingestion) commit(batch *pebble.Batch) error {
 	redo := new(run)
 	redo.add(nil, batch.Repr())
-	if err := g.writeTable(g.addPath(), []tablePart{{redoSpace, redo, redo.entries}}); err != nil {
+	if _, err := g.store.writeTable(g.addPath(), []tablePart{{redoSpace, redo, redo.entries}}); err != nil {
 		return err
 	}
 	err := g.store.database.Ingest(context.Background(), g.paths)

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -62,6 +63,9 @@ func (r *run) add(key, value []byte) {
 	r.entries = append(r.entries, added)
 	r.data = append(append(r.data, key...), value...)
 }
+
+// measure returns the memory of the run's writes.
+func (r *run) measure() int { return len(r.data) + len(r.entries)*int(unsafe.Sizeof(entry{})) }
 
 // take returns an exactly sized copy of the run and empties the run for reuse.
 func (r *run) take() *run {

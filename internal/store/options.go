@@ -43,7 +43,7 @@ type Options struct {
 	MaxBatchEntryCount int
 	// MaxGroupedRowCount is the number of rows above which a local commit runs as a merge job.
 	MaxGroupedRowCount int
-	// StepBytes scales the steps of a collection and of a state sync, and so their memory. It can only be
+	// StepBytes scales the steps of a collection, a state sync and a large merge, and so their memory. It can only be
 	// below the default.
 	StepBytes int
 	// BeforeInstall is called by each merge job between computing its writes and installing them. The
@@ -84,6 +84,13 @@ func (o Options) withDefaults() Options {
 	}
 	return o
 }
+
+// getFoldStepBytes returns the decoded input of one step of a steppedFold.
+func (o Options) getFoldStepBytes() int { return o.StepBytes / 8 }
+
+// getPendingIndexBytes returns the index changes that a steppedFold keeps in memory: those of about
+// 1,000,000 operations.
+func (o Options) getPendingIndexBytes() int { return 3 * o.StepBytes }
 
 // newPebbleOptions tunes Pebble for merges that read in key order and ingest their result.
 func newPebbleOptions(options Options) *pebble.Options {

@@ -85,11 +85,7 @@ func applyTasks(pool workerPool, base state, tasks []foldTask) (delta, error) {
 		return delta{}, err
 	}
 	counts := maps.Clone(base.counts)
-	for _, changed := range folded.tables {
-		tableCounts := counts[changed.table.ID]
-		tableCounts.add(changed.counts)
-		counts[changed.table.ID] = tableCounts
-	}
+	folded.addCounts(counts)
 	return folded.finish(base, counts)
 }
 
@@ -109,6 +105,8 @@ func (c *tableChanges) getIndex(ordinal int) *schema.Index {
 	return c.table.Indexes[ordinal]
 }
 
+func (c *tableChanges) getKeyChanges() *run { return c.indexChanges[len(c.table.Indexes)] }
+
 // foldedRows is the intermediate result of the pipeline.
 type foldedRows struct {
 	writes    layer
@@ -120,13 +118,17 @@ type foldedRows struct {
 func foldRows(pool workerPool, base state, tasks []foldTask) (*foldedRows, error) {
 	outputs := make([]foldOutput, len(tasks))
 	err := pool.run(len(tasks), func(index int) (err error) {
-		outputs[index], err = runFoldTask(base, tasks[index])
+		outputs[index], err = runFoldTask(base, tasks[index], nil)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
+	return combineOutputs(pool, outputs)
+}
 
+// combineOutputs sorts the index changes in outputs, which are in key order, and takes them over.
+func combineOutputs(pool workerPool, outputs []foldOutput) (*foldedRows, error) {
 	type indexSort struct {
 		changes *tableChanges
 		ordinal int
@@ -134,15 +136,15 @@ func foldRows(pool workerPool, base state, tasks []foldTask) (*foldedRows, error
 	}
 	var sorts []indexSort
 	folded := &foldedRows{writes: layer{}, conflicts: map[commit.TableID][]*conflictChanges{}}
-	for start, end := 0, 0; start < len(tasks); start = end {
-		table := tasks[start].table
+	for start, end := 0, 0; start < len(outputs); start = end {
+		table := outputs[start].table
 		changes := &tableChanges{table: table, indexChanges: make([]*run, len(table.Indexes)+1)}
 		folded.tables = append(folded.tables, changes)
-		for ; end < len(tasks) && tasks[end].table == table; end++ {
+		for ; end < len(outputs) && outputs[end].table == table; end++ {
 			output := &outputs[end]
 			folded.writes.addRun(getRowSpace(table.ID), output.rows)
 			folded.writes.addRun(getArchiveSpace(table.ID), output.archive)
-			folded.addConflicts(table.ID, &output.conflicts)
+			folded.addConflicts(table.ID, output.conflicts)
 			changes.counts.add(output.counts)
 		}
 		for ordinal := range changes.indexChanges {
@@ -151,7 +153,7 @@ func foldRows(pool workerPool, base state, tasks []foldTask) (*foldedRows, error
 	}
 	// The longest sorts start first, so that the workers finish together.
 	slices.SortStableFunc(sorts, func(left, right indexSort) int { return len(right.outputs) - len(left.outputs) })
-	err = pool.run(len(sorts), func(index int) error {
+	err := pool.run(len(sorts), func(index int) error {
 		task := sorts[index]
 		parts := make([]*run, len(task.outputs))
 		for part, output := range task.outputs {
@@ -172,6 +174,14 @@ func foldRows(pool workerPool, base state, tasks []foldTask) (*foldedRows, error
 		}
 	}
 	return folded, nil
+}
+
+func (f *foldedRows) addCounts(counts map[commit.TableID]TableCounts) {
+	for _, changed := range f.tables {
+		tableCounts := counts[changed.table.ID]
+		tableCounts.add(changed.counts)
+		counts[changed.table.ID] = tableCounts
+	}
 }
 
 func (f *foldedRows) addConflicts(table commit.TableID, changes *conflictChanges) {

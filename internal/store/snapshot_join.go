@@ -125,19 +125,16 @@ func (j *snapshotJoin) prepare(reader *chunkReader) error {
 }
 
 // joinFrames joins the rows, and then checks their constraints while it joins the log.
-func (j *snapshotJoin) joinFrames(reader *chunkReader) error {
-	rows, err := newRowJoin(j.job, j.rowSpill, j.localSet, j.remoteSet)
-	if err != nil {
-		return err
-	}
+func (j *snapshotJoin) joinFrames(reader *chunkReader) (err error) {
+	rows := &rowJoin{steppedFold: newSteppedFold(j.job, j.rowSpill), localSet: j.localSet, remoteSet: j.remoteSet}
 	var frame *snapshot.Frame
 	for err == nil && !reader.staged.IsComplete && (frame == nil || len(frame.Segments) == 0) {
 		if frame, err = reader.decodeFrame(); err == nil {
 			err = rows.addBlocks(frame.Blocks)
 		}
 	}
-	if err := errors.Join(err, rows.writing.Wait()); err != nil {
-		return err
+	if err != nil {
+		return errors.Join(err, rows.wait())
 	}
 	j.result.RowCount = rows.rowCount
 	var group errgroup.Group

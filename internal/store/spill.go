@@ -14,23 +14,18 @@ import (
 // state can read as part of the database, and which Pebble finally ingests as they are.
 //
 // The tables of a space can overlap while they are added, the later ones taking precedence. After
-// mergeOverlaps they are ascending and disjoint, and only then may a state refer to the spill.
+// mergeOverlaps they are ascending and disjoint, and only then may a state refer to the spill. A table
+// that holds several spaces must overlap no other.
 type spill struct {
 	mutex  sync.Mutex // guards files while workers add tables
 	files  ingestion
-	tables map[space][]spilledTable
+	tables map[space][]stagedRange
 	// tableBytes is small enough to give several workers a table in every step of a join.
 	tableBytes int
 }
 
-type spilledTable struct {
-	path                  string
-	firstKey, lastKey     []byte
-	entryCount, byteCount int
-}
-
 func newSpill(s *Store) *spill {
-	return &spill{files: ingestion{store: s}, tables: map[space][]spilledTable{}, tableBytes: s.options.StepBytes / 4}
+	return &spill{files: ingestion{store: s}, tables: map[space][]stagedRange{}, tableBytes: s.options.StepBytes / 4}
 }
 
 // addLayer writes a layer to new tables, in parallel.
@@ -39,36 +34,32 @@ func (p *spill) addLayer(pool workerPool, writes layer) error {
 	for _, target := range writes.listSpaces() {
 		planned = append(planned, splitLayer(layer{target: writes[target]}, p.tableBytes)...)
 	}
-	written := make([]spilledTable, len(planned))
+	written := make([][]stagedRange, len(planned))
 	err := pool.run(len(planned), func(index int) (err error) {
-		written[index], err = p.writeTable(planned[index])
+		written[index], err = p.files.store.writeTable(p.addPath(), planned[index])
 		return err
 	})
-	for index, parts := range planned {
-		p.tables[parts[0].target] = append(p.tables[parts[0].target], written[index])
-	}
+	p.addRanges(slices.Concat(written...))
 	return err
 }
 
-func (p *spill) writeTable(parts []tablePart) (spilledTable, error) {
+// addPath returns the path for a new table. It is safe for concurrent use.
+func (p *spill) addPath() string {
 	p.mutex.Lock()
-	path := p.files.addPath()
-	p.mutex.Unlock()
-	first, last := parts[0], parts[len(parts)-1]
-	firstKey, lastKey := first.source.getKey(first.entries[0]), last.source.getKey(last.entries[len(last.entries)-1])
-	written := spilledTable{path: path, firstKey: bytes.Clone(firstKey), lastKey: bytes.Clone(lastKey)}
-	for _, part := range parts {
-		for _, write := range part.entries {
-			written.entryCount, written.byteCount = written.entryCount+1, written.byteCount+int(write.keyLength)+max(0, int(write.valueLength))
-		}
-	}
-	return written, p.files.writeTable(path, parts)
+	defer p.mutex.Unlock()
+	return p.files.addPath()
 }
 
-// loadTable returns the writes in one table of target.
-func (p *spill) loadTable(target space, table spilledTable) (*run, error) {
+func (p *spill) addRanges(ranges []stagedRange) {
+	for _, added := range ranges {
+		p.tables[added.target] = append(p.tables[added.target], added)
+	}
+}
+
+// loadTable returns the writes in one range.
+func (p *spill) loadTable(table stagedRange) (*run, error) {
 	loaded := &run{make([]byte, 0, table.byteCount), make([]entry, 0, table.entryCount)}
-	reader := spillReader{store: p.files.store, target: target, tables: []spilledTable{table}}
+	reader := spillReader{store: p.files.store, target: table.target, tables: []stagedRange{table}}
 	for valid := reader.seek(nil); valid; valid = reader.next() {
 		loaded.add(reader.key, reader.value)
 	}
@@ -88,7 +79,7 @@ func (p *spill) mergeOverlaps(pool workerPool) error {
 	}
 	// The largest merges start first, so that the workers finish together.
 	slices.SortFunc(targets, func(left, right space) int { return cmp.Compare(len(p.tables[right]), len(p.tables[left])) })
-	merged := make([][]spilledTable, len(targets))
+	merged := make([][]stagedRange, len(targets))
 	err := pool.run(len(targets), func(index int) (err error) {
 		merged[index], err = p.mergeTables(targets[index])
 		return err
@@ -102,7 +93,7 @@ func (p *spill) mergeOverlaps(pool workerPool) error {
 	return err
 }
 
-func (p *spill) mergeTables(target space) (merged []spilledTable, err error) {
+func (p *spill) mergeTables(target space) (merged []stagedRange, err error) {
 	var inputs mergeHeap
 	for index := range p.tables[target] {
 		input := mergeInput{&spillReader{store: p.files.store, target: target, tables: p.tables[target][index : index+1]}, index}
@@ -124,11 +115,11 @@ func (p *spill) mergeTables(target space) (merged []spilledTable, err error) {
 			heap.Pop(&inputs)
 		}
 		if len(output.entries) > 0 && (len(inputs) == 0 || len(output.data)+len(output.entries)*entryCostBytes >= p.tableBytes) {
-			written, err := p.writeTable([]tablePart{{target, &output, output.entries}})
+			written, err := p.files.store.writeTable(p.addPath(), []tablePart{{target, &output, output.entries}})
 			if err != nil {
 				return nil, err
 			}
-			merged = append(merged, written)
+			merged = append(merged, written...)
 			output.reset()
 		}
 	}
@@ -173,5 +164,5 @@ func (p *spill) listPaths() (paths []string) {
 		}
 	}
 	slices.Sort(paths)
-	return paths
+	return slices.Compact(paths)
 }

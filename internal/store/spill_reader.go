@@ -15,7 +15,7 @@ import (
 type spillReader struct {
 	store  *Store
 	target space
-	tables []spilledTable
+	tables []stagedRange
 
 	// key and value are those of the current write. The value of a deletion is nil.
 	key, value []byte
@@ -84,7 +84,8 @@ func (r *spillReader) openTable(path string) error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	r.iterator, err = r.table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	lower, upper := r.target.getBounds()
+	r.iterator, err = r.table.NewIter(sstable.NoTransforms, lower, upper, sstable.AssertNoBlobHandles)
 	return err
 }
 
