@@ -16,7 +16,7 @@ import (
 // admission accumulates the commits that one atomic write adds to the commit set, and everything that
 // follows from their headers.
 type admission struct {
-	graph         *causal.Graph
+	graph         recordSource
 	commits       []*commit.Commit
 	records       map[causal.Epoch]causal.EpochRecord // only the changed ones
 	referenced    causal.Coverage                     // commits that an admitted commit depends on
@@ -28,7 +28,12 @@ type admission struct {
 	isCollection  bool       // the write frees disk space, so it may use the reserve
 }
 
-func newAdmission(graph *causal.Graph) *admission {
+// recordSource has the epoch records of the commit set that an admission extends.
+type recordSource interface {
+	GetRecord(epoch causal.Epoch) (causal.EpochRecord, bool)
+}
+
+func newAdmission(graph recordSource) *admission {
 	return &admission{graph: graph, records: map[causal.Epoch]causal.EpochRecord{}, referenced: causal.Coverage{}}
 }
 

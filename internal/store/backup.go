@@ -50,7 +50,8 @@ func (s *Store) Checkpoint(ctx context.Context, directory string) ([]causal.Dot,
 		return nil, err
 	}
 	defer s.writeLock.release()
-	return s.view.GetHeads(), s.database.Checkpoint(directory, pebble.WithFlushedWAL())
+	s.publish(s.written)
+	return s.written.GetHeads(), s.database.Checkpoint(directory, pebble.WithFlushedWAL())
 }
 
 // copyDirectory durably copies the files in source, which has no subdirectories.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -9,25 +10,33 @@ import (
 	"meshdb/internal/commit"
 )
 
-// commitInGroup commits a small transaction together with those that wait beside it, under one fsync.
-// Whichever waiter gets the write lock commits for all.
+// commitInGroup commits a small transaction together with those that queue while it waits for the write lock.
+// The first of the queue commits for all.
 func (s *Store) commitInGroup(local *localCommit) error {
 	local.bodyDigest, local.done = commit.HashBody(local.commit.Body), make(chan struct{})
 	s.queueMutex.Lock()
 	s.queue = append(s.queue, local)
+	isFirst := len(s.queue) == 1
 	s.queueMutex.Unlock()
-	select {
-	case <-local.done:
-	case s.writeLock.slot <- struct{}{}:
-		s.commitGroupLocked(s.takeQueue())
-		s.writeLock.release()
-	case <-s.writeLock.closed:
-		for _, waiting := range s.takeQueue() {
-			waiting.finish(ErrClosed)
-		}
+	if isFirst {
+		s.commitQueue()
 	}
 	<-local.done
 	return local.err
+}
+
+// commitQueue finishes every queued transaction.
+func (s *Store) commitQueue() {
+	err := s.writeLock.acquire(context.Background())
+	queued := s.takeQueue()
+	if err == nil {
+		s.commitGroupLocked(queued)
+		s.unlockAndPublish()
+	}
+	for _, local := range queued {
+		local.err = cmp.Or(err, local.err)
+		close(local.done)
+	}
 }
 
 func (s *Store) takeQueue() []*localCommit {
@@ -38,26 +47,19 @@ func (s *Store) takeQueue() []*localCommit {
 	return group
 }
 
-func (c *localCommit) finish(err error) {
-	c.err = err
-	close(c.done)
-}
-
-// commitGroupLocked finishes every transaction of queued.
+// commitGroupLocked writes each transaction of queued, or sets its err.
 func (s *Store) commitGroupLocked(queued []*localCommit) {
 	s.lastGroupTime.Store(new(time.Now()))
 	var group []*localCommit
 	for _, local := range queued {
-		err := local.validateRows(s.view)
+		err := local.validateRows(s.written)
 		if reserved := s.reservedRows.Load(); reserved != nil && !local.isSerial && haveCommonKey(local.expected, *reserved) {
 			err = ErrSerialization
 		}
 		if err == nil && slices.ContainsFunc(group, func(earlier *localCommit) bool { return haveCommonKey(local.expected, earlier.expected) }) {
 			err = ErrSerialization
 		}
-		if err != nil {
-			local.finish(err)
-		} else {
+		if local.err = err; err == nil {
 			group = append(group, local)
 		}
 	}
@@ -69,20 +71,20 @@ func (s *Store) commitGroupLocked(queued []*localCommit) {
 		if isAmbiguous {
 			_, err = s.writeGroupLocked([]*localCommit{local})
 		}
-		local.finish(err)
+		local.err = err
 	}
 }
 
 // writeGroupLocked runs validated transactions through the pipeline together and commits them. If several
 // together open a conflict, it cannot tell whose that is: it then commits none and returns isAmbiguous.
 func (s *Store) writeGroupLocked(group []*localCommit) (isAmbiguous bool, err error) {
-	current, epoch := s.view, s.getLocalEpoch()
+	current, epoch := s.written, s.getLocalEpoch()
 	if epoch == 0 {
 		if epoch, err = s.generateEpoch(); err != nil {
 			return false, err
 		}
 	}
-	admitted := newAdmission(s.graph)
+	admitted := newAdmission(writtenGraph{s})
 	for _, local := range group {
 		local.commit.Dot = causal.Dot{Epoch: epoch, Sequence: admitted.getRecord(epoch).Last + 1}
 		s.setTime(&local.commit.Header)

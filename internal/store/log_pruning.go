@@ -24,8 +24,8 @@ func (s *Store) pruneCommits(ctx context.Context, expired causal.Coverage) (prun
 	if err := s.writeLock.acquire(ctx); err != nil {
 		return 0, err
 	}
-	defer s.writeLock.release()
-	admitted := newAdmission(s.graph)
+	defer s.unlockAndPublish()
+	admitted := newAdmission(writtenGraph{s})
 	admitted.isCollection = true
 	for epoch, last := range expired {
 		if record := admitted.getRecord(epoch); record.Pruned < last {
@@ -39,7 +39,7 @@ func (s *Store) pruneCommits(ctx context.Context, expired causal.Coverage) (prun
 	}
 	batch := s.database.NewBatch()
 	defer batch.Close()
-	if err := s.commitLocked(batch, nil, admitted, s.view.state, nil); err != nil {
+	if err := s.commitLocked(batch, nil, admitted, s.written.state, nil); err != nil {
 		return 0, err
 	}
 	return prunedCount, nil

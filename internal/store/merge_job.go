@@ -20,7 +20,7 @@ const (
 	maxLockedReplayGroups  = 4
 )
 
-// localGroup is a group of local commits that became visible while a merge job was running.
+// localGroup is a group of local commits that a running merge job's snapshot lacks.
 type localGroup struct {
 	commits []*commit.Commit
 	delta   delta
@@ -57,13 +57,18 @@ func (s *Store) startMergeJob(ctx context.Context) *mergeJob {
 	s.viewMutex.Lock()
 	defer s.viewMutex.Unlock()
 	s.isMerging = true
+	for _, write := range s.unpublished {
+		if write.local != nil {
+			s.concurrentGroups = append(s.concurrentGroups, write.local)
+		}
+	}
 	return s.newMergeJob(ctx, s.view.Retain())
 }
 
 func (s *Store) newMergeJob(ctx context.Context, base *View) *mergeJob {
 	return &mergeJob{
 		store: s, pool: workerPool{ctx, s.getWorkerCount()}, base: base,
-		admission: newAdmission(s.graph), result: delta{writes: layer{}, after: base.state},
+		admission: newAdmission(writtenGraph{s}), result: delta{writes: layer{}, after: base.state},
 	}
 }
 
@@ -134,12 +139,12 @@ func (j *mergeJob) install() error {
 	if err := s.writeLock.acquire(j.pool.ctx); err != nil {
 		return err
 	}
-	defer s.writeLock.release()
+	defer s.unlockAndPublish()
 	if err := j.replay(s.takeConcurrentGroups(), batch); err != nil {
 		return err
 	}
 	if j.finalize != nil {
-		if err := j.finalize(s.view, batch); err != nil {
+		if err := j.finalize(s.written, batch); err != nil {
 			return err
 		}
 	}
@@ -200,36 +205,5 @@ func undoStaleWrites(batch *pebble.Batch, original layer, replayed delta) error 
 			}
 		}
 	}
-	return nil
-}
-
-// commitLocked makes batch and tables durable together with the admission's metadata, and then
-// publishes the state after. The caller holds the write lock.
-func (s *Store) commitLocked(batch *pebble.Batch, tables *ingestion, admitted *admission, after state, local *localGroup) error {
-	next, err := admitted.write(batch, s.view, after)
-	if err != nil {
-		return err
-	}
-	writer := writerCommit
-	if admitted.isCollection {
-		writer = writerMaintenance
-	}
-	if err := s.disk.checkBatch(writer, batch); err != nil {
-		return err
-	}
-	if tables == nil || len(tables.paths) == 0 {
-		err = batch.Commit(pebble.Sync)
-	} else {
-		err = markDiskFull(tables.commit(batch))
-	}
-	if err != nil {
-		return err
-	}
-	if !admitted.lastLocal.IsZero() {
-		s.localEpoch.Store(uint64(admitted.lastLocal.Epoch))
-		s.confirmations.track(admitted.lastLocal)
-	}
-	s.publishLocked(after, next, admitted.records, local)
-	s.sealer.notify(admitted.logEntries)
 	return nil
 }

@@ -4,7 +4,7 @@
 //   - Rows, indexes and conflicts are a function of the applied commit set. One pipeline maintains them
 //     for local and remote commits (pipeline.go).
 //   - Readers see only a View, which is published after its commits are durable. Pebble itself shows a
-//     write before its fsync.
+//     write before its fsync, and only the holder of the write lock reads that (publication.go).
 //   - Small local commits hold the write lock for one group commit (group_commit.go). Everything else is
 //     a merge job, which holds it only to install its result (merge_job.go).
 //
@@ -16,6 +16,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,8 +49,11 @@ type Store struct {
 	queueMutex sync.Mutex
 	queue      []*localCommit
 
+	written *View // the last write, durable or not; guarded by the write lock
+
 	viewMutex        sync.Mutex
-	view             *View // replaced under both the write lock and viewMutex, so either suffices to read it
+	view             *View              // the last durable write
+	unpublished      []unpublishedWrite // the writes after view, through written
 	isMerging        bool
 	concurrentGroups []*localGroup
 	openViews        sync.WaitGroup
@@ -132,7 +136,9 @@ func (s *Store) load() error {
 		return err
 	}
 	s.lastBodyID.Store(lastBodyID)
-	s.publishLocked(state{catalog: schema.NewCatalog().Replay(schemaRecords), counts: counts}, loadedSummary, records, nil)
+	s.graph.Update(maps.Values(records))
+	s.view = s.newView(state{catalog: schema.NewCatalog().Replay(schemaRecords), counts: counts}, loadedSummary)
+	s.written = s.view.Retain()
 	return nil
 }
 
@@ -158,6 +164,8 @@ func (s *Store) Close() error {
 	s.collectionLock.drain()
 	s.mergeLock.drain()
 	s.writeLock.drain()
+	s.publish(s.written)
+	s.written.Release()
 	s.view.Release()
 	s.openViews.Wait()
 	s.compactions.Unregister()

@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -45,42 +44,18 @@ func (v *View) Release() {
 	}
 }
 
-// publishLocked makes the durable contents of Pebble visible. The caller holds the write lock, and after
-// has the matching catalog and counts. The graph changes in the same critical section, so that a view
-// acquired after reading the graph holds all of the graph's commits, and the reverse.
-func (s *Store) publishLocked(after state, newSummary summary, records map[causal.Epoch]causal.EpochRecord, local *localGroup) {
+// newView returns a view of Pebble's contents, with one reference. The caller holds the write lock, and after
+// has the matching catalog and counts.
+func (s *Store) newView(after state, newSummary summary) *View {
+	s.openViews.Add(1)
+	s.observeClock(newSummary.clock)
 	view := &View{
 		store:      s,
 		state:      state{snapshot: s.database.NewSnapshot(), catalog: after.catalog, counts: after.counts},
 		summary:    newSummary,
 		superseded: make(chan struct{}),
 	}
-	s.openViews.Add(1)
-	s.observeClock(newSummary.clock)
-
-	s.viewMutex.Lock()
-	previous := s.view
-	s.view = view.Retain()
-	s.graph.Update(maps.Values(records))
-	if local != nil && s.isMerging {
-		s.concurrentGroups = append(s.concurrentGroups, local)
-	}
-	s.viewMutex.Unlock()
-
-	if previous != nil {
-		close(previous.superseded)
-		previous.Release()
-	}
-}
-
-// refreshView publishes the same commit set again, so that readers see a reorganized log.
-func (s *Store) refreshView(ctx context.Context) error {
-	if err := s.writeLock.acquire(ctx); err != nil {
-		return err
-	}
-	defer s.writeLock.release()
-	s.publishLocked(s.view.state, s.view.summary, nil, nil)
-	return nil
+	return view.Retain()
 }
 
 // GetSuperseded returns a channel that is closed when a newer view exists. It stays valid after Release.
