@@ -138,7 +138,10 @@ func (g *diskGuard) ReuseForWrite(oldName, newName string, category vfs.DiskWrit
 func (g *diskGuard) openFile(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (_ vfs.File, err error) {
 	file := &guardedFile{guard: g, writer: writerIngestion}
 	switch category {
-	case "pebble-wal", "pebble-manifest":
+	case "pebble-wal":
+		openUnpadded := open
+		file.writer, open = writerLog, func() (vfs.File, error) { return g.padLogFile(openUnpadded()) }
+	case "pebble-manifest":
 		file.writer = writerLog
 	case "pebble-memtable-flush":
 		file.writer = writerFlush
