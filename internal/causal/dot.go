@@ -5,6 +5,7 @@ package causal
 import (
 	"cmp"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"strconv"
 	"strings"
@@ -35,7 +36,10 @@ func (d Dot) Compare(other Dot) int {
 }
 
 // String returns the commit ID that users see, such as "9f3c0a17be52d4c8-41".
-func (d Dot) String() string { return fmt.Sprintf("%016x-%d", uint64(d.Epoch), d.Sequence) }
+func (d Dot) String() string {
+	text := hex.AppendEncode(make([]byte, 0, 40), binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(d.Epoch)))
+	return string(strconv.AppendUint(append(text, '-'), d.Sequence, 10))
+}
 
 // ParseDot parses the output of Dot.String.
 func ParseDot(text string) (Dot, error) {
