@@ -32,6 +32,28 @@ type LogFilter struct {
 	Limit  int    `json:"limit"` // zero for no limit
 }
 
+// RaiseSince excludes the commits before bound.
+func (f *LogFilter) RaiseSince(bound time.Time) {
+	if f.Since.IsZero() || bound.After(f.Since) {
+		f.Since = bound
+	}
+}
+
+// LowerUntil excludes the commits from bound on.
+func (f *LogFilter) LowerUntil(bound time.Time) {
+	if f.Until.IsZero() || bound.Before(f.Until) {
+		f.Until = bound
+	}
+}
+
+// ListCommitKinds returns the values of Commit.Kind, indexed by commit.Kind.
+func ListCommitKinds() (kinds []string) {
+	for kind := range commit.KindCount {
+		kinds = append(kinds, kind.String())
+	}
+	return kinds
+}
+
 // ReadLog iterates over the retained commits that pass filter, from the last that this node applied to the
 // first. With a RowKey, the order is that of the row's history. An error ends the iteration.
 func ReadLog(ctx context.Context, view *store.View, filter LogFilter) iter.Seq2[Commit, error] {
@@ -43,6 +65,37 @@ func ReadLog(ctx context.Context, view *store.View, filter LogFilter) iter.Seq2[
 			}
 			return nil
 		}}
+		if err := ignoreStop(search.run()); err != nil {
+			yield(Commit{}, err)
+		}
+	}
+}
+
+// ReadLogExtremes iterates, in no particular order, over commits that pass filter. They include the count
+// latest or earliest of those by time, and any others of an equal time. filter has no RowKey, Before or Limit.
+func ReadLogExtremes(ctx context.Context, view *store.View, filter LogFilter, count int, isLatest bool) iter.Seq2[Commit, error] {
+	return func(yield func(Commit, error) bool) {
+		// Times roughly follow the log, so the first blocks of the scan give a bound that excludes most others.
+		search := logSearch{ctx: ctx, view: view, filter: filter, isOldestFirst: !isLatest}
+		var times []time.Time
+		search.emit = func(found Commit) error {
+			if !search.filter.overlapsTimes(found.Time.UnixMilli(), found.Time.UnixMilli()) {
+				return nil
+			} else if !yield(found, nil) {
+				return errStopScan
+			}
+			if times = append(times, found.Time); len(times)/2 < count {
+				return nil
+			}
+			if slices.SortFunc(times, time.Time.Compare); isLatest {
+				times = slices.Delete(times, 0, len(times)-count)
+				search.filter.RaiseSince(times[0])
+			} else {
+				times = times[:count]
+				search.filter.LowerUntil(times[count-1].Add(time.Nanosecond))
+			}
+			return nil
+		}
 		if err := ignoreStop(search.run()); err != nil {
 			yield(Commit{}, err)
 		}
@@ -68,6 +121,8 @@ type logSearch struct {
 	emit   func(Commit) error
 	table  *schema.Table
 	before causal.Dot
+	// isOldestFirst reverses the order of the commits.
+	isOldestFirst bool
 }
 
 func (s *logSearch) run() error {
@@ -81,10 +136,7 @@ func (s *logSearch) run() error {
 }
 
 func (s *logSearch) parseFilter() (err error) {
-	var kinds []string
-	for kind := range commit.KindCount {
-		kinds = append(kinds, kind.String())
-	}
+	kinds := ListCommitKinds()
 	switch filter := &s.filter; {
 	case filter.Kind != "" && !slices.Contains(kinds, filter.Kind):
 		return NewError(ErrInvalidInput, "unknown commit kind %q: expected one of %s", filter.Kind, strings.Join(kinds, ", "))
@@ -109,10 +161,25 @@ func (s *logSearch) parseFilter() (err error) {
 
 // matches applies the filters that need neither the commit's node nor its body.
 func (f *LogFilter) matches(author, kind, message string, unixMillis int64) bool {
-	return (f.Author == "" || f.Author == author) && (f.Kind == "" || f.Kind == kind) &&
-		(f.Since.IsZero() || !time.UnixMilli(unixMillis).Before(f.Since)) &&
-		(f.Until.IsZero() || time.UnixMilli(unixMillis).Before(f.Until)) &&
+	return (f.Author == "" || f.Author == author) && (f.Kind == "" || f.Kind == kind) && f.overlapsTimes(unixMillis, unixMillis) &&
 		(f.Message == "" || strings.Contains(strings.ToLower(message), f.Message))
+}
+
+// overlapsTimes reports whether Since and Until allow a time from minUnixMillis through maxUnixMillis.
+func (f *LogFilter) overlapsTimes(minUnixMillis, maxUnixMillis int64) bool {
+	return (f.Since.IsZero() || !time.UnixMilli(maxUnixMillis).Before(f.Since)) &&
+		(f.Until.IsZero() || time.UnixMilli(minUnixMillis).Before(f.Until))
+}
+
+// mayMatchBlock returns false if the block's summary shows that none of its commits passes the filter.
+func (s *logSearch) mayMatchBlock(block *store.LogBlock) (bool, error) {
+	summary, err := block.GetSummary()
+	filter := &s.filter
+	return err == nil && filter.overlapsTimes(summary.MinUnixMillis, summary.MaxUnixMillis) &&
+		(filter.Author == "" || summary.MayHaveAuthor(filter.Author)) &&
+		(filter.Kind == "" || summary.MayHaveKind(commit.Kind(slices.Index(ListCommitKinds(), filter.Kind)))) &&
+		(filter.Message == "" || summary.MayHaveMessage()) &&
+		(s.table == nil || summary.MayChangeTable(s.table.ID)), err
 }
 
 func (s *logSearch) matchesNode(epoch causal.Epoch) bool {
@@ -146,10 +213,13 @@ func (s *logSearch) searchLog() error {
 	var batch []*store.LogBlock
 	batchWeight, maxBatchWeight := 0, 1
 	isSkipping := !s.before.IsZero()
-	err := s.view.ScanLog(true, func(block *store.LogBlock) error {
+	err := s.view.ScanLog(!s.isOldestFirst, func(block *store.LogBlock) error {
 		ranges, err := block.GetRanges()
 		isSkipping = isSkipping && !containsDot(ranges, s.before)
 		if err != nil || isSkipping || !slices.ContainsFunc(ranges, func(held causal.Range) bool { return s.matchesNode(held.Epoch) }) {
+			return err
+		}
+		if mayMatch, err := s.mayMatchBlock(block); !mayMatch {
 			return err
 		}
 		batch = append(batch, block)
@@ -174,7 +244,10 @@ func (s *logSearch) searchBlocks(blocks []*store.LogBlock) error {
 		return err
 	})
 	for _, headers := range found {
-		for index := len(headers) - 1; index >= 0 && err == nil; index-- {
+		if !s.isOldestFirst {
+			slices.Reverse(headers)
+		}
+		for index := 0; index < len(headers) && err == nil; index++ {
 			err = s.emit(describeHeader(s.view, &headers[index]))
 		}
 	}
@@ -187,7 +260,7 @@ func (s *logSearch) searchBlock(block *store.LogBlock) ([]commit.Header, error) 
 	if err != nil {
 		return nil, err
 	}
-	var found []commit.Header
+	found := headers[:0]
 	var commits []commit.Commit // parallel to headers; decoded only if a header passes
 	for index := 0; index < len(headers) && headers[index].Dot != s.before; index++ {
 		header := &headers[index]

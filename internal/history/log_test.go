@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/commit"
 	"meshdb/internal/history"
 	ht "meshdb/internal/history/historytest"
 	"meshdb/internal/store"
@@ -228,4 +229,44 @@ func TestParseRowKey(t *testing.T) {
 		_, err := history.ParseRowKey(clinic.GetTable(table), text)
 		require.ErrorIs(t, err, history.ErrInvalidInput, text)
 	}
+}
+
+func TestLogFiltersFindCommitsInSummarizedBlocks(t *testing.T) {
+	now := time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
+	clinic, _ := ht.NewClinic(t, func(options *store.Options) { options.Now = func() time.Time { return now } })
+	// Each of these commits is a log entry of its own, and heavy enough for a summary.
+	writeBlock := func(first int, table string, options store.CommitOptions) causal.Dot {
+		now = now.Add(time.Hour)
+		w := clinic.BeginWriter()
+		for key := first; key < first+600; key++ {
+			w.Insert(table, key)
+		}
+		result, err := w.Commit(ctx, options)
+		require.NoError(t, err)
+		return result.Commit
+	}
+	creation := clinic.ChangeSchema("CREATE TABLE doses (id INT PRIMARY KEY); CREATE TABLE rooms (id INT PRIMARY KEY)")
+	first := writeBlock(0, "doses", store.CommitOptions{Author: "ada"})
+	second := writeBlock(0, "rooms", store.CommitOptions{Author: "bo", Message: "Stock", Kind: commit.KindRevert})
+	third := writeBlock(1000, "doses", store.CommitOptions{Author: "ada"})
+	view := ht.AcquireView(t, clinic)
+	for filter, expected := range map[history.LogFilter][]causal.Dot{
+		{Author: "ada"}:                          {third, first},
+		{Kind: "revert"}:                         {second},
+		{Message: "stock"}:                       {second},
+		{Table: "doses"}:                         {third, first, creation},
+		{Since: now}:                             {third},
+		{Since: now.Add(-time.Hour), Until: now}: {second},
+		{Author: "ada", Before: second.String()}: {first},
+	} {
+		require.Equal(t, expected, listCommitIDs(t, view, filter), "%+v", filter)
+	}
+
+	block, err := view.FindLogBlock(first)
+	require.NoError(t, err)
+	summary, err := block.GetSummary()
+	require.NoError(t, err)
+	require.Equal(t, now.Add(-2*time.Hour).UnixMilli(), summary.MaxUnixMillis)
+	require.False(t, summary.MayHaveAuthor("bo") || summary.MayHaveKind(commit.KindRevert) || summary.MayHaveMessage() ||
+		summary.MayChangeTable(clinic.GetTable("rooms").ID))
 }

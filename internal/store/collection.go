@@ -101,7 +101,7 @@ func (s *Store) collectExpired(ctx context.Context, expired causal.Coverage) (re
 	isTrimmed, err := s.trimLog(ctx)
 	if err == nil && isTrimmed {
 		// Only small spaces lie between those of the log.
-		_, upper := logIndexSpace.getBounds()
+		_, upper := logSummarySpace.getBounds()
 		err = s.compactRange(ctx, bodySpace.getKey(nil), upper)
 	}
 	if err != nil {

@@ -42,6 +42,7 @@ var (
 	settingSpace     = space{kind: 'T'} // name -> clock, dot, value
 	unconfirmedSpace = space{kind: 'U'} // epoch written here -> last sequence number that a peer confirmed
 	logIndexSpace    = space{kind: 'X'} // epoch, last sequence number in a log entry -> position
+	logSummarySpace  = space{kind: 'Y'} // position -> LogSummary of a log entry
 	conflictIDSpace  = space{kind: 'd'} // conflict ID, table ID, conflict key -> like kindConflict
 	// redoSpace sorts last, so that its table never overlaps the others of an ingestion.
 	redoSpace = space{kind: 'z'} // empty key -> the batch that completes an ingestion

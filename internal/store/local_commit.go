@@ -199,6 +199,7 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 		defer close(encoded)
 		if !local.options.DryRun {
 			local.bodyDigest, entry.segment.Bodies = commit.HashBody(bodies.Body), commit.EncodeBodies([]commit.Commit{bodies})
+			entry.summary = encodeLogSummary([]commit.Commit{bodies}, entry.weight)
 		}
 	}(local.commit)
 

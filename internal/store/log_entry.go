@@ -24,6 +24,7 @@ type logEntry struct {
 	segment commit.Segment // Bodies is nil if bodyID is set
 	weight  int
 	bodyID  uint64 // key in bodySpace, or zero
+	summary []byte // to be written; see encodeLogSummary
 }
 
 // getWeight measures commits in operations, for deciding where a segment ends.
@@ -38,7 +39,8 @@ func newLogEntry(batch commit.Batch) logEntry {
 	if batch.Segment == nil {
 		batch.Segment = commit.EncodeSegment(batch.Commits)
 	}
-	return logEntry{segment: *batch.Segment, weight: getWeight(batch.Commits)}
+	weight := getWeight(batch.Commits)
+	return logEntry{segment: *batch.Segment, weight: weight, summary: encodeLogSummary(batch.Commits, weight)}
 }
 
 func (e *logEntry) isSmall() bool { return e.weight < smallEntryWeight }
@@ -87,31 +89,36 @@ func (e *logEntry) getRanges() ([]causal.Range, error) {
 	return ranges, markCorrupt(err)
 }
 
-// write stores the entry at position, with its index keys.
+// write stores the entry at position, with its index keys and summary.
 func (e *logEntry) write(batch *pebble.Batch, position uint64) error {
 	encoded := make([]byte, 0, 16+len(e.segment.Headers)+len(e.segment.Bodies))
 	encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(e.weight)), e.bodyID)
 	encoded = append(wire.AppendBytes(encoded, e.segment.Headers), e.segment.Bodies...)
-	return e.writeKeys(batch, position, encoded, encodeNumbers(position))
+	return e.writeKeys(batch, position, encoded, encodeNumbers(position), e.summary)
 }
 
-// delete removes the entry at position, with its index keys and bodies.
+// delete removes the entry at position, with its index keys, summary and bodies.
 func (e *logEntry) delete(batch *pebble.Batch, position uint64) error {
 	if e.bodyID != 0 {
 		if err := batch.Delete(bodySpace.getKey(encodeNumbers(e.bodyID)), nil); err != nil {
 			return err
 		}
 	}
-	return e.writeKeys(batch, position, nil, nil)
+	return e.writeKeys(batch, position, nil, nil, nil)
 }
 
-func (e *logEntry) writeKeys(batch *pebble.Batch, position uint64, entryValue, indexValue []byte) error {
+func (e *logEntry) writeKeys(batch *pebble.Batch, position uint64, entryValue, indexValue, summaryValue []byte) error {
 	ranges, err := e.getRanges()
 	if err != nil {
 		return err
 	}
 	for _, held := range ranges {
 		if err := writeOrDelete(batch, logIndexSpace.getKey(encodeNumbers(uint64(held.Epoch), held.Last)), indexValue); err != nil {
+			return err
+		}
+	}
+	if e.weight >= minSummarizedWeight {
+		if err := writeOrDelete(batch, logSummarySpace.getKey(encodeNumbers(position)), summaryValue); err != nil {
 			return err
 		}
 	}

@@ -153,8 +153,9 @@ func (v *View) findPositions(ranges []causal.Range) (positions []uint64, err err
 
 // LogBlock is the commits of one log entry, in the order in which this node applied them.
 type LogBlock struct {
-	view  *View
-	entry logEntry
+	view     *View
+	position uint64
+	entry    logEntry
 }
 
 // GetRanges returns the block's commits by epoch. It is much cheaper than GetHeaders.
@@ -187,7 +188,7 @@ func (v *View) getLogBlock(position uint64) (*LogBlock, error) {
 		return nil, err
 	}
 	stored, err := decodeLogEntry(encoded)
-	return &LogBlock{v, stored}, err
+	return &LogBlock{v, position, stored}, err
 }
 
 // GetCommit returns a retained commit, or ErrCommitNotFound or ErrPruned.
@@ -240,7 +241,7 @@ func (v *View) ScanLog(newestFirst bool, visit func(*LogBlock) error) (err error
 		if err != nil {
 			return err
 		}
-		if err := visit(&LogBlock{v, stored}); err != nil {
+		if err := visit(&LogBlock{v, binary.BigEndian.Uint64(entries.getKey()), stored}); err != nil {
 			return err
 		}
 	}
