@@ -26,13 +26,15 @@ type systemTableDefinition struct {
 	readRows func(ctx *sql.Context, view *store.View, branchName string, id *string) iter.Seq2[sql.Row, error]
 }
 
+const commitsTableName = "mesh_commits"
+
 var (
 	nameType = types.MustCreateStringWithDefaults(sqltypes.VarChar, 255)
 	jsonType = value.MustParseType("json")
 )
 
 var systemTables = map[string]systemTableDefinition{
-	"mesh_commits": {
+	commitsTableName: {
 		columns: sql.Schema{
 			{Name: "id", Type: nameType}, {Name: "node", Type: nameType}, {Name: "author", Type: nameType},
 			{Name: "time", Type: types.MustCreateDatetimeType(sqltypes.Datetime, 3)}, {Name: "kind", Type: nameType},
@@ -80,16 +82,18 @@ func readCommits(ctx *sql.Context, view *store.View, _ string, id *string) iter.
 	if id != nil {
 		commits = yieldOne(history.GetCommit(view, *id))
 	}
-	return convertRows(commits, func(commit history.Commit) (sql.Row, error) {
-		parents := make([]any, len(commit.Parents))
-		for i, parent := range commit.Parents {
-			parents[i] = parent.String()
-		}
-		return sql.Row{
-			commit.ID.String(), commit.Node, commit.Author, commit.Time.UTC(), commit.Kind,
-			commit.Message, types.JSONDocument{Val: parents}, int64(commit.RowCount),
-		}, nil
-	})
+	return convertRows(commits, convertCommit)
+}
+
+func convertCommit(commit history.Commit) (sql.Row, error) {
+	parents := make([]any, len(commit.Parents))
+	for i, parent := range commit.Parents {
+		parents[i] = parent.String()
+	}
+	return sql.Row{
+		commit.ID.String(), commit.Node, commit.Author, commit.Time.UTC(), commit.Kind,
+		commit.Message, types.JSONDocument{Val: parents}, int64(commit.RowCount),
+	}, nil
 }
 
 // readConflicts leaves out the tables that the account cannot read, since a detail holds their values.

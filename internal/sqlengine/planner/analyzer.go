@@ -56,6 +56,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			wrapRule(batch, "optimizeJoins", protectJoins)
 			wrapRule(batch, "replaceAgg", func(analyzer.RuleFunc) analyzer.RuleFunc { return readKeyExtremum })
 			wrapRule(batch, "replaceIdxSort", protectSorts)
+			batch.Rules = append(batch.Rules, analyzer.Rule{Id: ruleID, Apply: narrowCommitScans})
 		}
 	}
 	return created
