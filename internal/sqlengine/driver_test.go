@@ -148,7 +148,7 @@ func TestDriverControlsTransactions(t *testing.T) {
 	runWithDriverOptions(t, func(t *testing.T, client driverClient) {
 		ctx, other := context.Background(), client.connectToDatabase("main")
 		client.node.root.execute(accountsTable)
-		for _, level := range []gosql.IsolationLevel{gosql.LevelDefault, gosql.LevelReadUncommitted, gosql.LevelReadCommitted, gosql.LevelRepeatableRead, gosql.LevelSerializable} {
+		for _, level := range []gosql.IsolationLevel{gosql.LevelDefault, gosql.LevelReadUncommitted, gosql.LevelReadCommitted, gosql.LevelRepeatableRead} {
 			for _, isReadOnly := range []bool{true, false} {
 				transaction, err := client.BeginTx(ctx, &gosql.TxOptions{Isolation: level, ReadOnly: isReadOnly})
 				require.NoError(t, err)
@@ -160,9 +160,11 @@ func TestDriverControlsTransactions(t *testing.T) {
 				require.NoError(t, transaction.Commit())
 			}
 		}
+		_, err := client.BeginTx(ctx, &gosql.TxOptions{Isolation: gosql.LevelSerializable})
+		assertDriverError(t, 1235, err)
 		client.execute("SET autocommit = 0")
 		client.execute("UPDATE t SET n = ? WHERE id = 1", 0)
-		other.assertRows("15", "SELECT n FROM t WHERE id = 1")
+		other.assertRows("14", "SELECT n FROM t WHERE id = 1")
 		other.execute("UPDATE t SET n = ? WHERE id = 1", 16)
 		client.assertError(1213, "COMMIT")
 		client.execute("DELETE FROM t")

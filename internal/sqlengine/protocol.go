@@ -1,14 +1,13 @@
 package sqlengine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"strings"
 	"sync"
 	"time"
-
-	"meshdb/internal/typing"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
@@ -24,13 +23,24 @@ type protocolHandler struct{ engine *Engine }
 type clientState struct {
 	socket   *limitedConnection
 	session  *Session // nil if the engine had closed
-	prepared map[uint32]parsedStatement
+	prepared map[uint32]preparedStatement
 }
+
+// preparedStatement is the result of COM_STMT_PREPARE. As in MySQL, it runs in the database that was current then.
+type preparedStatement struct {
+	parsedStatement
+	database string
+}
+
+// MaxPreparedStatementCount bounds the open prepared statements of a connection. It is MySQL's default for a server.
+const MaxPreparedStatementCount = 16_382
+
+const errorTooManyPreparedStatements = 1461
 
 func getClient(connection *mysql.Conn) *clientState { return connection.ClientData.(*clientState) }
 
 func (h protocolHandler) NewConnection(connection *mysql.Conn) {
-	client := &clientState{socket: connection.Conn.(*limitedConnection), prepared: map[uint32]parsedStatement{}}
+	client := &clientState{socket: connection.Conn.(*limitedConnection), prepared: map[uint32]preparedStatement{}}
 	connection.ClientData, connection.StatusFlags = client, mysql.ServerStatusAutocommit
 	disconnect := func() { _ = client.socket.Close() }
 	session, err := h.engine.registerSession(disconnect)
@@ -66,6 +76,7 @@ func (protocolHandler) ComResetConnection(connection *mysql.Conn) error {
 	database := client.session.state.GetCurrentDatabase()
 	client.session.resetState(client.session.state.Client())
 	clear(client.prepared)
+	connection.StatusFlags = mysql.ServerStatusAutocommit
 	return client.session.useDatabase(database)
 }
 
@@ -127,21 +138,30 @@ func sendToClient(ctx *sql.Context, connection *mysql.Conn, statement parsedStat
 	session, isFirst := getClient(connection).session, true
 	stopWatching := watchForDisconnect(connection, session)
 	defer stopWatching()
-	return session.sendResult(ctx, statement, func(batch *sqltypes.Result) error {
+	err := session.sendResult(ctx, statement, func(batch *sqltypes.Result) error {
 		// With a cursor, later batches are produced while another goroutine uses the flags.
 		if isFirst {
 			isFirst = false
 			stopWatching()
-			connection.StatusFlags &^= mysql.ServerStatusAutocommit | mysql.ServerInTransaction
-			if isAutocommit(ctx) {
-				connection.StatusFlags |= mysql.ServerStatusAutocommit
-			}
-			if session.explicit.isBegun || !isAutocommit(ctx) && session.transaction.HasSnapshot() {
-				connection.StatusFlags |= mysql.ServerInTransaction
-			}
+			updateStatusFlags(ctx, connection)
 		}
 		return send(batch)
 	})
+	if isFirst {
+		updateStatusFlags(ctx, connection) // a failed COMMIT ends the transaction, and COM_PING reports the flags
+	}
+	return err
+}
+
+func updateStatusFlags(ctx *sql.Context, connection *mysql.Conn) {
+	session := getClient(connection).session
+	connection.StatusFlags &^= mysql.ServerStatusAutocommit | mysql.ServerInTransaction
+	if isAutocommit(ctx) {
+		connection.StatusFlags |= mysql.ServerStatusAutocommit
+	}
+	if session.explicit.isBegun || !isAutocommit(ctx) && session.transaction.HasSnapshot() {
+		connection.StatusFlags |= mysql.ServerInTransaction
+	}
 }
 
 func (protocolHandler) ComPrepare(
@@ -150,15 +170,19 @@ func (protocolHandler) ComPrepare(
 	client := getClient(connection)
 	if len(client.prepared) > 2*len(connection.PrepareData) {
 		// The library closes statements without telling its handler.
-		maps.DeleteFunc(client.prepared, func(id uint32, _ parsedStatement) bool { return connection.PrepareData[id] == nil })
+		maps.DeleteFunc(client.prepared, func(id uint32, _ preparedStatement) bool { return connection.PrepareData[id] == nil })
 	}
 	err := client.session.runCommand(ctx, text, func(ctx *sql.Context) error {
+		if len(connection.PrepareData) > MaxPreparedStatementCount {
+			return mysql.NewSQLError(errorTooManyPreparedStatements, "42000",
+				"the connection has %d open prepared statements, which is the limit", MaxPreparedStatementCount)
+		}
 		statement, _, err := client.session.parseStatement(ctx, text, false)
-		if err != nil {
+		if err = cmp.Or(err, declareParameters(prepare, statement.text)); err != nil {
 			return err
 		}
 		columns, err := client.session.describeResult(ctx, statement)
-		client.prepared[prepare.StatementID], fields = statement, describeColumns(ctx, columns)
+		client.prepared[prepare.StatementID], fields = preparedStatement{statement, ctx.GetCurrentDatabase()}, describeColumns(ctx, columns)
 		return err
 	})
 	if err != nil {
@@ -173,27 +197,13 @@ func (protocolHandler) ComStmtExecute(
 	client := getClient(connection)
 	statement := client.prepared[prepare.StatementID]
 	return client.session.runCommand(ctx, statement.text, func(ctx *sql.Context) (err error) {
-		if statement.bindings, err = convertParameters(prepare.BindVars); err != nil {
+		if statement.bindings, err = convertParameters(prepare); err != nil {
 			return err
 		}
-		return sendToClient(ctx, connection, statement, send)
+		if current := ctx.GetCurrentDatabase(); current != statement.database && statement.database != "" {
+			ctx.SetCurrentDatabase(statement.database)
+			defer ctx.SetCurrentDatabase(current)
+		}
+		return sendToClient(ctx, connection, statement.parsedStatement, send)
 	})
-}
-
-func convertParameters(parameters map[string]*query.BindVariable) (map[string]sqlparser.Expr, error) {
-	bindings, byteCount := make(map[string]sqlparser.Expr, len(parameters)), 0
-	for name, parameter := range parameters {
-		converted, err := sqltypes.BindVariableToValue(parameter)
-		if err != nil {
-			return nil, err
-		}
-		if byteCount += converted.Len(); byteCount > MaxPacketBytes {
-			return nil, errPacketTooLarge
-		}
-		if bindings[name], err = sqlparser.ExprFromValue(converted); err != nil {
-			return nil, err
-		}
-		bindings[name] = typing.ProtectLiteral(bindings[name])
-	}
-	return bindings, nil
 }

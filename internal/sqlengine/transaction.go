@@ -76,9 +76,10 @@ func (s *Session) controlTransaction(ctx *sql.Context, tree sqlparser.Statement,
 	case *sqlparser.Commit, *sqlparser.Rollback:
 		err = s.endTransaction(ctx, tree, text)
 	case *sqlparser.Set:
-		if !s.setNextTransaction(tree) {
+		if first := tree.Exprs[0]; first.Scope != sqlparser.SetScope_None || !first.Name.EqualString(sqlparser.TransactionStr) {
 			return false, nil
 		}
+		err = s.setNextTransaction(tree)
 	case *sqlparser.UnlockTables:
 		err = s.unlockTables(ctx)
 	case *sqlparser.Savepoint:
@@ -134,19 +135,20 @@ func (s *Session) endTransaction(ctx *sql.Context, tree sqlparser.Statement, tex
 	return nil
 }
 
-// setNextTransaction runs set and returns true if it is SET TRANSACTION without a scope, which go-mysql-server
-// would apply to the whole session. An isolation level has no effect.
-func (s *Session) setNextTransaction(set *sqlparser.Set) bool {
-	if first := set.Exprs[0]; first.Scope != sqlparser.SetScope_None || !first.Name.EqualString(sqlparser.TransactionStr) {
-		return false
-	}
+// setNextTransaction runs SET TRANSACTION without a scope, which go-mysql-server would apply to the whole session.
+// Snapshot isolation satisfies every level but SERIALIZABLE.
+func (s *Session) setNextTransaction(set *sqlparser.Set) error {
+	accessMode := s.explicit.accessMode
 	for _, characteristic := range set.Exprs {
 		mode := strings.Trim(sqlparser.String(characteristic.Expr), "'")
-		if (mode == sqlparser.TxReadOnly || mode == sqlparser.TxReadWrite) && !s.explicit.isReadLock {
-			s.explicit.accessMode = mode
+		if mode == sqlparser.IsolationLevelSerializable {
+			return errSerializable
+		} else if (mode == sqlparser.TxReadOnly || mode == sqlparser.TxReadWrite) && !s.explicit.isReadLock {
+			accessMode = mode
 		}
 	}
-	return true
+	s.explicit.accessMode = accessMode
+	return nil
 }
 
 // returnToSavepoint removes the later savepoints, and then rolls back to the named one or releases it.
