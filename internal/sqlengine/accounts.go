@@ -25,6 +25,10 @@ const RootAccount = "root"
 // of the account without its privileges and roles; see grantKeyPrefix.
 const accountKeyPrefix = "account/"
 
+// droppedKeyPrefix, followed by an account's key, is the key of a setting that exists from DROP USER until CREATE
+// USER. A concurrent new password rewrites the account's setting but not this one, so it does not undo the drop.
+const droppedKeyPrefix = "dropped/"
+
 // accounts keeps go-mysql-server's grant tables equal to the store's settings plus this node's root.
 type accounts struct {
 	store        *store.Store
@@ -83,11 +87,15 @@ func (a *accounts) loadLocked() error {
 func loadAccounts(view *store.View) (*mysql_db.MySQLDb, error) {
 	users, usersErr := view.ListSettings(accountKeyPrefix)
 	grants, grantsErr := view.ListSettings(grantKeyPrefix)
-	if err := cmp.Or(usersErr, grantsErr); err != nil {
+	drops, dropsErr := view.ListSettings(droppedKeyPrefix)
+	if err := cmp.Or(usersErr, grantsErr, dropsErr); err != nil {
 		return nil, err
 	}
 	loaded := mysql_db.CreateEmptyMySQLDb()
 	for key, encoded := range users {
+		if drops[droppedKeyPrefix+key] != nil {
+			continue
+		}
 		if err := loaded.LoadData(nil, encoded); err != nil {
 			return nil, fmt.Errorf("loading %s: %w", key, err)
 		}
@@ -196,6 +204,11 @@ func diffAccounts(before, after map[string]accountSetting) (settings []commit.Se
 			return nil, err
 		}
 		settings = append(settings, commit.Setting{Key: key, Value: encoded})
+		if isAccount := !all[key].isGrant; isAccount && after[key].user == nil {
+			settings = append(settings, commit.Setting{Key: droppedKeyPrefix + key, Value: []byte{1}})
+		} else if isAccount && before[key].user == nil {
+			settings = append(settings, commit.Setting{Key: droppedKeyPrefix + key})
+		}
 	}
 	return settings, nil
 }

@@ -45,6 +45,7 @@ func TestConcurrentAccountChangesRestoreNoAccess(t *testing.T) {
 	server.root.execute("DROP USER dropped; ALTER USER rotated IDENTIFIED BY 'new'; REVOKE UPDATE ON main.t FROM demoted")
 	laptop.root.execute("CREATE TABLE a (n INT); CREATE TABLE b (n INT); CREATE TABLE c (n INT)")
 	laptop.root.execute("GRANT SELECT, INSERT ON main.t TO dropped, rotated, demoted; ALTER USER demoted IDENTIFIED BY 'new'")
+	laptop.root.execute("ALTER USER dropped IDENTIFIED BY 'new'")
 	server.syncWith(laptop)
 
 	for _, node := range []*testNode{server, laptop} {
@@ -52,6 +53,8 @@ func TestConcurrentAccountChangesRestoreNoAccess(t *testing.T) {
 			_, err := node.Authenticate(name, "old")
 			require.ErrorIs(t, err, ErrAccessDenied, name)
 		}
+		_, err := node.Authenticate("dropped", "new")
+		require.ErrorIs(t, err, ErrAccessDenied)
 		for _, name := range []string{"rotated", "demoted"} {
 			node.root.requireRows("SHOW GRANTS FOR "+name,
 				"GRANT USAGE ON *.* TO `"+name+"`@`%`", "GRANT SELECT, INSERT ON `main`.`t` TO `"+name+"`@`%`")
