@@ -178,12 +178,12 @@ func (b *detailBuilder) describeCheck(open *store.Conflict, column *schema.Colum
 func (b *detailBuilder) describeSchema(column *schema.Column) {
 	switch {
 	case b.table.Drop != nil:
-		b.Reason = "the table was dropped by a commit that had not seen this row's values"
+		b.Reason = "the table was dropped by a commit that had not seen this row's last change"
 		b.addRow()
 	case column.Drop != nil:
 		b.Reason, b.Columns = "the column was dropped by a commit that had not seen this value", []string{column.Name}
 		b.addVersions(column, slices.DeleteFunc(slices.Clone(b.row.GetRegister(column.ID)), func(version merge.Version) bool {
-			return !version.IsUnseenBy(column.Drop)
+			return !b.row.IsUnseenByDrop(column, &version)
 		}))
 	default:
 		b.Reason = "the value does not fit the type " + column.Type.String()

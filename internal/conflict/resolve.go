@@ -12,6 +12,7 @@ import (
 	"meshdb/internal/commit"
 	"meshdb/internal/history"
 	"meshdb/internal/merge"
+	"meshdb/internal/schema"
 	"meshdb/internal/store"
 	"meshdb/internal/value"
 )
@@ -165,6 +166,9 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 	switch {
 	case err != nil:
 		return err
+	case action == ActionDelete && open.Table.Drop != nil:
+		row.draft.Delete()
+		return r.acceptDrop(open.Table.Drop, schema.AcceptDrop(open.Table.ID, 0))
 	case action == ActionDelete:
 		return r.deleteRow(row, func([]value.Value) { row.draft.Delete() })
 	case open.Kind == merge.ConflictUpdate:

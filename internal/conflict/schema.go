@@ -23,10 +23,10 @@ func (r *resolution) resolveSchemaConflict(open *openConflict) error {
 	}
 	switch column := open.getColumn(); {
 	case open.Table.Drop != nil:
-		row.draft.AcceptDrop(open.Table.Drop, nil)
+		row.draft.AcceptDrop(nil)
 		return r.acceptDrop(open.Table.Drop, schema.AcceptDrop(open.Table.ID, 0))
 	case column.Drop != nil:
-		row.draft.AcceptDrop(column.Drop, column)
+		row.draft.AcceptDrop(column)
 		return r.acceptDrop(column.Drop, schema.AcceptDrop(open.Table.ID, column.ID))
 	default:
 		return row.replaceUnfitValue(column)

@@ -8,6 +8,7 @@ import (
 	"meshdb/internal/conflict"
 	"meshdb/internal/history"
 	ht "meshdb/internal/history/historytest"
+	"meshdb/internal/store/storetest"
 )
 
 func TestWriteToDroppedTable(t *testing.T) {
@@ -79,4 +80,57 @@ func TestContradictorySchemaChangeIsDismissed(t *testing.T) {
 	resolve(t, clinic, "schema", "", conflict.ActionKeep)
 	ht.Sync(t, clinic, laptop)
 	require.Empty(t, ht.ListConflicts(t, laptop))
+}
+
+func TestClearingADroppedColumnIsAConflictAndOmittingItIsNot(t *testing.T) {
+	clinic, laptop := ht.NewClinic(t)
+	clinic.ChangeSchema("ALTER TABLE patients DROP COLUMN phone")
+	ht.Update(laptop, "patients", 1, "phone", nil)
+	ht.Insert(laptop, "patients", 3, "Cy", nil, "C")
+	ht.Sync(t, clinic, laptop)
+	require.Equal(t, "[1]", string(getConflict(t, clinic, "schema", "patients").Key))
+	result := resolve(t, clinic, "schema", "patients", conflict.ActionKeep)
+	require.Empty(t, ht.ListConflicts(t, clinic))
+	ht.Revert(t, clinic, result.Commit)
+	require.Len(t, ht.ListConflicts(t, clinic), 1)
+}
+
+func TestDeletionFromADroppedTableIsAConflict(t *testing.T) {
+	for _, action := range []conflict.Action{conflict.ActionKeep, conflict.ActionRestore, conflict.ActionDelete} {
+		t.Run(string(action), func(t *testing.T) {
+			clinic, laptop := ht.NewClinic(t)
+			drop := clinic.ChangeSchema("DROP TABLE prescriptions")
+			laptop.Write(func(w *storetest.Writer) { w.Remove("prescriptions", 100) })
+			ht.Sync(t, clinic, laptop)
+			require.Contains(t, string(getConflict(t, clinic, "schema", "prescriptions").Detail), `"deletions"`)
+			laptop.CollectAll()
+			resolve(t, laptop, "schema", "prescriptions", action)
+			ht.Sync(t, clinic, laptop)
+			require.Empty(t, ht.ListConflicts(t, clinic))
+			if action != conflict.ActionRestore {
+				ht.Revert(t, clinic, drop)
+			}
+			require.Empty(t, clinic.ListRows("prescriptions"))
+			require.Empty(t, ht.ListConflicts(t, clinic))
+		})
+	}
+}
+
+func TestReturnedRowKeepsTheValuesOfDroppedColumns(t *testing.T) {
+	clinic, laptop := ht.NewClinic(t)
+	drop := clinic.ChangeSchema("ALTER TABLE visits DROP COLUMN note")
+	ht.Sync(t, clinic, laptop)
+	deletion := clinic.Write(func(w *storetest.Writer) { w.Remove("visits", 20) })
+	for range 3 {
+		deletion = ht.Revert(t, clinic, deletion).Commit
+	}
+	clinic.Write(ht.DeletePatient)
+	ht.Update(laptop, "patients", 1, "phone", "laptop")
+	ht.Sync(t, clinic, laptop)
+	resolve(t, laptop, "delete", "patients", conflict.ActionRestore)
+	ht.Sync(t, clinic, laptop)
+	require.Empty(t, ht.ListConflicts(t, clinic))
+	ht.Revert(t, clinic, drop)
+	require.Equal(t, []string{"10|1|cough", "20|2|fever"}, clinic.ListRows("visits"))
+	require.Empty(t, ht.ListConflicts(t, clinic))
 }

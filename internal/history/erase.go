@@ -51,6 +51,7 @@ func (e *erasure) addTable(ctx context.Context, transaction *store.Transaction, 
 	var draft merge.Draft
 	var operation commit.Operation
 	var clearedColumns []*schema.Column
+	earlierCount := e.operationCount
 	err := transaction.GetView().ScanRows(table.ID, func(key []byte, row *merge.Row) error {
 		if draft.Reset(table, row, commit.KindWrite); table.Drop != nil {
 			draft.EraseRow()
@@ -67,7 +68,10 @@ func (e *erasure) addTable(ctx context.Context, transaction *store.Transaction, 
 		}
 		return ctx.Err()
 	})
-	// Otherwise each NULL would be a write that the drop had not seen.
+	// Otherwise each deletion and NULL would be a write that the drop had not seen.
+	if table.Drop != nil && e.operationCount > earlierCount {
+		err = cmp.Or(err, transaction.ChangeSchema(schema.AcceptDrop(table.ID, 0)))
+	}
 	for _, column := range clearedColumns {
 		err = cmp.Or(err, transaction.ChangeSchema(schema.AcceptDrop(table.ID, column.ID)))
 	}

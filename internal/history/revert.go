@@ -146,6 +146,9 @@ func planRevert(ctx context.Context, transaction *store.Transaction, targets []c
 	if err := revertSchema(transaction, targets); err != nil {
 		return nil, err
 	}
+	if err := acceptOwnDrops(transaction, chunks); err != nil {
+		return nil, err
+	}
 	view := transaction.GetView()
 	set := changeset.ChangeSet{
 		Kind: commit.KindRevert, Chunks: chunks, Tables: transaction.GetCatalog().Tables,

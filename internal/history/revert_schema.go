@@ -47,6 +47,19 @@ func revertSchema(transaction *store.Transaction, targets []commit.Commit) error
 	return nil
 }
 
+// acceptOwnDrops makes each drop of a table in transaction cover the revert's own changes to the rows in chunks.
+func acceptOwnDrops(transaction *store.Transaction, chunks []changeset.Chunk) error {
+	for index, chunk := range chunks {
+		isDropped := transaction.GetView().GetCatalog().Tables[chunk.Table].Drop == nil && transaction.GetCatalog().Tables[chunk.Table].Drop != nil
+		if isDropped && (index == 0 || chunks[index-1].Table != chunk.Table) {
+			if err := transaction.ChangeSchema(schema.AcceptDrop(chunk.Table, 0)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // listDroppedColumns returns the columns that are live in before and dropped in after.
 func listDroppedColumns(before, after *schema.Table) []*schema.Column {
 	return slices.DeleteFunc(slices.Clone(before.Columns), func(column *schema.Column) bool { return after.GetPosition(column.ID) >= 0 })

@@ -72,10 +72,12 @@ func (d *Draft) deleteUnlessEdited() bool {
 		return false
 	}
 	d.supersedeExpected(isColumn)
-	d.supersedeRegister(commit.PresenceColumn)
 	for _, column := range d.table.DroppedColumns {
-		d.supersede(func(version *Version) bool { return version.Column == column.ID && !version.IsUnseenBy(column.Drop) })
+		d.supersede(func(version *Version) bool {
+			return version.Column == column.ID && !d.row.IsUnseenByDrop(column, version)
+		})
 	}
+	d.supersedeRegister(commit.PresenceColumn)
 	d.writePresence(presence, true, commit.Derived)
 	return true
 }

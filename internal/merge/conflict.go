@@ -3,7 +3,6 @@ package merge
 import (
 	"slices"
 
-	"meshdb/internal/commit"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
 )
@@ -39,7 +38,7 @@ type Conflict struct {
 // and unique. values is the row's projection, and nil if the row is not shown.
 func (r *Row) AppendConflicts(conflicts []Conflict, table *schema.Table, values []value.Value) []Conflict {
 	if table.Drop != nil {
-		if r.hasWriteUnseenBy(table.Drop, r.Versions) {
+		if r.hasTableDropConflict(table) {
 			conflicts = append(conflicts, Conflict{Kind: ConflictSchema})
 		}
 		return conflicts
@@ -48,7 +47,7 @@ func (r *Row) AppendConflicts(conflicts []Conflict, table *schema.Table, values 
 		conflicts = append(conflicts, Conflict{Kind: ConflictDelete})
 	}
 	for _, column := range table.DroppedColumns {
-		if r.hasWriteUnseenBy(column.Drop, r.GetRegister(column.ID)) {
+		if r.hasColumnDropConflict(column) {
 			conflicts = append(conflicts, Conflict{ConflictSchema, uint64(column.ID)})
 		}
 	}
@@ -97,17 +96,6 @@ func (r *Row) hasDeleteConflict(table *schema.Table) bool {
 	return isDeleted && slices.ContainsFunc(r.Versions[len(presence):], func(version Version) bool {
 		return table.GetPosition(version.Column) >= 0
 	})
-}
-
-func (r *Row) hasWriteUnseenBy(drop *schema.Drop, versions []Version) bool {
-	return slices.ContainsFunc(versions, func(version Version) bool { return version.IsUnseenBy(drop) })
-}
-
-// IsUnseenBy reports whether v is data that the author of a drop had not seen. A deletion and a NULL
-// hold none: an INSERT writes NULL to every column that it omits.
-func (v *Version) IsUnseenBy(drop *schema.Drop) bool {
-	isEmpty := v.Value.IsNull() || v.Column == commit.PresenceColumn && v.IsDeletion()
-	return !isEmpty && !drop.Seen.Covers(v.Dot)
 }
 
 func fitsType(column *schema.Column, register []Version) bool {

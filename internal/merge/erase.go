@@ -12,7 +12,7 @@ import (
 // schema conflict holds it.
 func (d *Draft) EraseRow() {
 	hasContent := d.row.IsShown() || len(d.row.Versions) > len(d.row.GetPresence())
-	if hasContent && !d.row.hasWriteUnseenBy(d.table.Drop, d.row.Versions) {
+	if hasContent && !d.row.hasTableDropConflict(d.table) {
 		d.Delete()
 	}
 }
@@ -21,7 +21,7 @@ func (d *Draft) EraseRow() {
 // changes nothing, if the column has no value or a schema conflict holds one.
 func (d *Draft) EraseColumn(column *schema.Column) bool {
 	register := d.row.GetRegister(column.ID)
-	if d.row.hasWriteUnseenBy(column.Drop, register) ||
+	if d.row.hasColumnDropConflict(column) ||
 		!slices.ContainsFunc(register, func(version Version) bool { return !version.Value.IsNull() }) {
 		return false
 	}

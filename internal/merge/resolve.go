@@ -72,25 +72,8 @@ func (d *Draft) Restore(tombstone *Tombstone) error {
 		}
 		d.writeValues(column, values, priority)
 	}
+	d.carryDroppedValues(&tombstone.Last)
 	return nil
-}
-
-// AcceptDrop adds a step that rewrites the versions that the author of a drop had not seen. With
-// schema.AcceptDrop in the same commit, that closes their conflict and keeps their values, which show again
-// if the drop is undone. column is nil for the drop of the table.
-func (d *Draft) AcceptDrop(drop *schema.Drop, column *schema.Column) {
-	d.beginStep()
-	var accepted []Version
-	d.supersede(func(version *Version) bool {
-		isAccepted := (column == nil || version.Column == column.ID) && version.IsUnseenBy(drop)
-		if isAccepted {
-			accepted = append(accepted, *version)
-		}
-		return isAccepted
-	})
-	for _, version := range accepted {
-		d.write(version.Column, version.Priority, version.Value)
-	}
 }
 
 // Write adds a step that changes the row as SQL would; see BuildWrite.

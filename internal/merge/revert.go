@@ -99,11 +99,14 @@ func (d *Draft) revertDeletion(target *Effect) {
 		}
 		d.writeValues(column, target.Superseded.GetRegister(column.ID), priority)
 	}
-	// A value of a dropped column returns only if it was in a schema conflict, which writing it reopens.
+	// Writing a value of a dropped column like any other reopens the schema conflict that it was in.
 	for _, column := range d.table.DroppedColumns {
-		if register := target.Superseded.GetRegister(column.ID); d.row.hasWriteUnseenBy(column.Drop, register) {
-			d.writeValues(column, register, d.getRestorePriority(column.ID))
+		if target.Superseded.hasColumnDropConflict(column) {
+			d.writeValues(column, target.Superseded.GetRegister(column.ID), d.getRestorePriority(column.ID))
 		}
+	}
+	if isRestored {
+		d.carryDroppedValues(&target.Superseded)
 	}
 }
 

@@ -65,7 +65,7 @@ func addDeletion(operation *commit.Operation, table *schema.Table, row *Row, val
 	}
 	for _, column := range table.DroppedColumns {
 		for _, version := range row.GetRegister(column.ID) {
-			if !version.IsUnseenBy(column.Drop) {
+			if !row.IsUnseenByDrop(column, &version) {
 				operation.Supersedes = append(operation.Supersedes, version.GetReference())
 			}
 		}

@@ -29,22 +29,27 @@ func (s *State) findConflicts() {
 	}
 }
 
-// isMissedBy reports whether version is data that the author of drop did not have. A deletion or a NULL holds none.
-func (v Version) isMissedBy(drop *schema.Drop) bool {
-	return !drop.Seen.Covers(v.ID.Dot) && !IsDeletion(v.Write) && !v.Value.IsNull()
+// isEdit is false for what a commit that created the row wrote only to fill a column: a NULL, or the pending value
+// that a revert or resolution returns to a dropped column.
+func (r Row) isEdit(version Version) bool {
+	kind := version.Origin.Kind
+	isFiller := version.Value.IsNull() || version.Priority == commit.Pending && (kind == commit.KindRevert || kind == commit.KindResolution)
+	return !isFiller || !slices.ContainsFunc(r[commit.PresenceColumn], func(presence Version) bool {
+		return presence.ID.Dot == version.ID.Dot && presence.Priority != commit.Pending && !IsDeletion(presence.Write)
+	})
 }
 
 func (s *State) findDropConflicts(table *schema.Table, id RowID, row Row) {
 	if table.Drop != nil {
 		for _, register := range row {
-			if slices.ContainsFunc(register, func(version Version) bool { return version.isMissedBy(table.Drop) }) {
+			if slices.ContainsFunc(register, func(version Version) bool { return !table.Drop.Seen.Covers(version.ID.Dot) }) {
 				s.Conflicts[Conflict{Kind: KindSchema, Row: id}] = true
 			}
 		}
 		return
 	}
 	for _, column := range table.DroppedColumns {
-		if slices.ContainsFunc(row[column.ID], func(version Version) bool { return version.isMissedBy(column.Drop) }) {
+		if slices.ContainsFunc(row[column.ID], func(version Version) bool { return !column.Drop.Seen.Covers(version.ID.Dot) && row.isEdit(version) }) {
 			s.Conflicts[Conflict{Kind: KindSchema, Row: id, Subject: uint64(column.ID)}] = true
 		}
 	}

@@ -91,7 +91,7 @@ func (b *operationBuilder) addDelete(values []value.Value) {
 		b.supersedeShown(column)
 	}
 	for _, column := range b.table.DroppedColumns {
-		b.supersede(column.ID, func(version Version) bool { return !version.isMissedBy(column.Drop) })
+		b.supersede(column.ID, func(version Version) bool { return column.Drop.Seen.Covers(version.ID.Dot) || !b.row.isEdit(version) })
 	}
 }
 
