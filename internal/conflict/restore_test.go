@@ -28,3 +28,16 @@ func TestRepeatedRestoresAddEachValueOnce(t *testing.T) {
 	findVersion(t, open, "laptop")
 	require.LessOrEqual(t, len(ht.ListVersions(t, open)), valueCount*(1+restoreCount))
 }
+
+func TestCollectionKeepsTheReferencesThatARestoreNeeds(t *testing.T) {
+	clinic, laptop := ht.NewClinic(t)
+	clinic.Write(ht.DeletePatient)
+	ht.Update(laptop, "patients", 1, "phone", "laptop")
+	ht.Insert(clinic, "referrals", 2, 2)
+	ht.Update(clinic, "referrals", 2, "patient", nil)
+	ht.Sync(t, clinic, laptop)
+	clinic.CollectAll()
+	require.EqualValues(t, 1, ht.AcquireView(t, clinic).GetTableCounts(clinic.GetTable("referrals").ID).Histories)
+	resolve(t, clinic, "delete", "patients", conflict.ActionRestore)
+	require.Equal(t, []string{"1|1", "2|NULL"}, clinic.ListRows("referrals"))
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -8,11 +9,13 @@ import (
 	"meshdb/internal/commit"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
+	"meshdb/internal/value"
 )
 
 // tombstonePins lists the tombstones that resolving an open conflict can restore, which collection keeps:
 // the row of a delete or schema conflict and the missing parent of a foreign_key conflict, their deleted
-// ancestors, and the rows to which the deletion of any of these cascaded.
+// ancestors, and the rows to which the deletion of any of these cascaded. It also lists the shown rows whose
+// reference such a deletion set to NULL, since only their history holds the parent's key.
 type tombstonePins struct {
 	// commitSet and conflicts are those of the view that the pins were computed for.
 	commitSet causal.Hash
@@ -26,7 +29,7 @@ type pinnedRow struct {
 }
 
 // pinRule selects the tombstones of a table: by key if foreignKey is zero, as parents of value if deletion is
-// zero, and otherwise as the children of value that the commit deletion deleted. The value is empty if it
+// zero, and otherwise as the children of value that the commit deletion deleted or detached. The value is empty if it
 // holds a NULL, which refers to no row.
 type pinRule struct {
 	table      commit.TableID
@@ -94,7 +97,7 @@ type pinSearch struct {
 }
 
 func (s *pinSearch) addRule(rule pinRule) {
-	if rule.value != "" && !s.rules[rule] && s.view.GetTableCounts(rule.table).Tombstones > 0 {
+	if rule.value != "" && !s.rules[rule] && s.view.GetTableCounts(rule.table).Histories > 0 {
 		s.rules[rule], s.staleTables[rule.table] = true, true
 	}
 }
@@ -109,7 +112,58 @@ func (s *pinSearch) run() error {
 			}
 		}
 	}
+	detachingKeys := map[schema.ID]bool{}
+	for rule := range s.rules {
+		detachingKeys[rule.foreignKey] = detachingKeys[rule.foreignKey] || !rule.deletion.IsZero()
+	}
+	for _, table := range s.view.GetCatalog().Tables {
+		for _, key := range table.ForeignKeys {
+			if detachingKeys[key.ID] && detachesOnDelete(key) {
+				if err := s.pinDetachedChildren(key); err != nil {
+					return err
+				}
+			}
+		}
+	}
 	return nil
+}
+
+func detachesOnDelete(key *schema.ForeignKey) bool {
+	return key.ChangesChildrenOnDelete() && !key.CascadesOnDelete()
+}
+
+// pinDetachedChildren pins the rows whose reference under key, an ON DELETE SET NULL, a rule's deletion cleared.
+func (s *pinSearch) pinDetachedChildren(key *schema.ForeignKey) error {
+	table, rows := key.Child, s.view.NewRowReader(key.Child.ID)
+	defer rows.Close()
+	firstColumn := table.Columns[key.ChildIndex.Positions[0]]
+	var prior merge.Row
+	return s.view.FindRows(table, key.ChildIndex, firstColumn.Type.AppendKey(nil, value.Null), func(rowKey []byte) error {
+		row, err := rows.GetRow(rowKey)
+		if err != nil || len(row.GetRegister(firstColumn.ID)) == 0 {
+			return err
+		}
+		history, err := rows.GetHistory(rowKey, row)
+		timeline, writer := merge.NewTimeline(row, history), row.GetRegister(firstColumn.ID)[0].Dot
+		if err != nil || errors.Is(timeline.Rewind(&prior, func(dot causal.Dot) bool { return dot == writer }), merge.ErrContentCollected) {
+			return err
+		}
+		values, err := s.projection.GetValues(table, rowKey, &prior)
+		if values != nil && s.rules[pinRule{table.ID, key.ID, encodeReference(key, table, key.ChildIndex, values), writer}] {
+			s.rows[pinnedRow{table.ID, string(rowKey)}] = true
+		}
+		return markCorrupt(err)
+	})
+}
+
+// encodeReference returns the value of a rule for a row on one side of key.
+func encodeReference(key *schema.ForeignKey, table *schema.Table, index *schema.Index, values []value.Value) string {
+	components := table.AppendKey(nil, index, values)
+	length, hasNull := measureComponents(components, key.ColumnCount)
+	if hasNull {
+		return ""
+	}
+	return string(components[:length])
 }
 
 // visitRow pins a deleted row if a rule selects it, and then adds the rules for its parents and children.
@@ -136,23 +190,15 @@ func (s *pinSearch) visitRow(table *schema.Table, key []byte, row *merge.Row) er
 		if err != nil {
 			return markCorrupt(err)
 		}
-		getValue := func(foreignKey *schema.ForeignKey, index *schema.Index) string {
-			components := table.AppendKey(nil, index, values)
-			length, hasNull := measureComponents(components, foreignKey.ColumnCount)
-			if hasNull {
-				return ""
-			}
-			return string(components[:length])
-		}
 		for _, foreignKey := range table.ForeignKeys {
 			if foreignKey.Parent != nil {
-				value := getValue(foreignKey, foreignKey.ChildIndex)
+				value := encodeReference(foreignKey, table, foreignKey.ChildIndex, values)
 				selecting = appendCascadeRules(selecting, foreignKey, value, tombstone.Deletions)
 				following = append(following, pinRule{table: foreignKey.Parent.ID, foreignKey: foreignKey.ID, value: value})
 			}
 		}
 		for _, foreignKey := range table.ReferencedBy {
-			value := getValue(foreignKey, foreignKey.ParentIndex)
+			value := encodeReference(foreignKey, table, foreignKey.ParentIndex, values)
 			selecting = append(selecting, pinRule{table: table.ID, foreignKey: foreignKey.ID, value: value})
 			following = appendCascadeRules(following, foreignKey, value, tombstone.Deletions)
 		}
@@ -167,7 +213,7 @@ func (s *pinSearch) visitRow(table *schema.Table, key []byte, row *merge.Row) er
 }
 
 func appendCascadeRules(rules []pinRule, key *schema.ForeignKey, value string, deletions []causal.Dot) []pinRule {
-	if key.CascadesOnDelete() {
+	if key.ChangesChildrenOnDelete() {
 		for _, deletion := range deletions {
 			rules = append(rules, pinRule{key.Child.ID, key.ID, value, deletion})
 		}

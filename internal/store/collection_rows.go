@@ -72,7 +72,7 @@ func (c *rowCollector) runStep(ctx context.Context, tableID commit.TableID, firs
 	defer job.close()
 	job.admission.isCollection = true
 	base := job.base.state
-	if base.counts[tableID].Tombstones > 0 {
+	if base.counts[tableID].Tombstones > 0 || slices.ContainsFunc(base.catalog.Tables[tableID].ForeignKeys, detachesOnDelete) {
 		if err := c.pins.update(job.base); err != nil {
 			return nil, false, err
 		}
@@ -111,7 +111,7 @@ func (c *rowCollector) selectRows(selected *run, base state, tableID commit.Tabl
 			return bytes.Clone(key), nil
 		}
 		byteCount += len(key) + len(stored)
-		if !merge.HasHistoryEncoding(stored) || merge.IsTombstoneEncoding(stored) && c.pins.contains(tableID, key) {
+		if !merge.HasHistoryEncoding(stored) || c.pins.contains(tableID, key) {
 			continue
 		}
 		if err := row.Decode(stored); err != nil {
