@@ -16,6 +16,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"meshdb/internal/store"
 )
 
 // chainExtensionID is the X.509 extension that carries a chain. It is under the arc for examples, and only
@@ -56,11 +58,12 @@ type channel struct {
 
 // greeting is the first frame in each direction.
 type greeting struct {
-	Refusal    string     `json:"refusal,omitempty"`
-	Failure    string     `json:"failure,omitempty"`
-	Admission  *admission `json:"admission,omitempty"`
-	UnixMillis int64      `json:"time,omitempty"`
-	IsOneShot  bool       `json:"one_shot,omitempty"`
+	Refusal    string              `json:"refusal,omitempty"`
+	Failure    string              `json:"failure,omitempty"`
+	Admission  *admission          `json:"admission,omitempty"`
+	UnixMillis int64               `json:"time,omitempty"`
+	IsOneShot  bool                `json:"one_shot,omitempty"`
+	Uptime     store.UptimeReading `json:"uptime,omitzero"`
 }
 
 func dialChannel(ctx context.Context, config *tls.Config, address string, totals *byteCounts) (*channel, error) {

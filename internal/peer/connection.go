@@ -12,6 +12,7 @@ import (
 
 	"meshdb/internal/concurrent"
 	"meshdb/internal/replication"
+	"meshdb/internal/store"
 )
 
 // connection carries one link of the machine.
@@ -86,7 +87,7 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 	if c.authorizedGeneration, err = n.authorize(c.peer); err != nil {
 		return nil, c.refuse(err)
 	}
-	err = errors.Join(c.bufferGreeting(greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot}),
+	err = errors.Join(c.bufferGreeting(greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot, Uptime: n.store.ReadUptime()}),
 		c.socket.SetDeadline(time.Time{}))
 	if err == nil {
 		n.step(func(now time.Duration) { err = n.addConnectionLocked(now, c) })
@@ -141,6 +142,9 @@ func (n *Network) readMessages(c *connection) error {
 		c.isOneShot = c.isOneShot || received.IsOneShot
 		n.recordClockSkewLocked(c.member, time.UnixMilli(received.UnixMillis).Sub(n.getWallTime()))
 	})
+	if err := n.store.ObserveUptime(received.Uptime); err != nil && !errors.Is(err, store.ErrDiskFull) {
+		return err
+	}
 	if !c.isOutbound && !received.IsOneShot {
 		n.recordInboundLink()
 	}

@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,21 +29,26 @@ const (
 )
 
 // ageClock measures how long ago commits arrived, without the wall clock. A store's age is the time for
-// which it has been open, summed over its restarts. It never runs ahead of real time, so a commit can
-// expire late, but never early.
+// which it has been open, summed over its restarts, plus the downtime that peers have confirmed (downtime.go).
+// It never runs ahead of real time, so a commit can expire late, but never early.
 //
 // An arrival record maps an age to the version vector at that age.
 type ageClock struct {
 	getUptime func() time.Duration
-	offset    time.Duration // from the uptime to the age
+	// processID tells the readings of getUptime from those of every other process.
+	processID uint64
+	// offset is the time.Duration from the uptime to the age. It changes only under mutex.
+	offset atomic.Int64
 
 	mutex sync.Mutex
+	// observations lists the latest reading of each of a few peer processes, oldest first.
+	observations []uptimeObservation
 	// ages lists the keys of the arrival records in ascending order. lastVector is the value of the last.
 	ages       []time.Duration
 	lastVector causal.Vector
 }
 
-func (c *ageClock) getAge() time.Duration { return c.offset + c.getUptime() }
+func (c *ageClock) getAge() time.Duration { return time.Duration(c.offset.Load()) + c.getUptime() }
 
 func (c *ageClock) load(source state, getUptime func() time.Duration) error {
 	stored, err := getValue(source.snapshot, ageKey)
@@ -49,7 +56,11 @@ func (c *ageClock) load(source state, getUptime func() time.Duration) error {
 		return err
 	}
 	decoder := wire.NewReader(stored)
-	c.getUptime, c.offset = getUptime, time.Duration(decoder.ReadUint64())-getUptime()
+	c.getUptime, c.processID = getUptime, rand.Uint64()
+	c.offset.Store(int64(decoder.ReadUint64()) - int64(getUptime()))
+	for len(decoder.Remaining()) > 0 && decoder.Err() == nil {
+		c.observations = append(c.observations, readUptimeObservation(&decoder))
+	}
 	return source.scanPrefix(arrivalSpace, nil, func(key, encoded []byte) (err error) {
 		c.ages = append(c.ages, time.Duration(binary.BigEndian.Uint64(key)))
 		c.lastVector, err = decodeVector(encoded)
@@ -78,7 +89,7 @@ func (s *Store) RecordArrivals() error {
 	age, ages := c.getAge(), c.ages
 	batch := s.database.NewBatch()
 	defer batch.Close()
-	err := batch.Set(ageKey, encodeNumbers(uint64(age)), nil)
+	err := batch.Set(ageKey, encodeAge(age, c.observations), nil)
 	if !slices.Equal(vector, c.lastVector) {
 		ages = nil
 		for index, recorded := range c.ages {

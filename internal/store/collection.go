@@ -15,8 +15,10 @@ const (
 	// maxCollectionInterval bounds how late RunCollector collects. A pass can rewrite every table that changed,
 	// so it is not worth running more often.
 	maxCollectionInterval = 24 * time.Hour
-	deletionPollInterval  = 2 * time.Millisecond
-	maxDeletionPollCount  = 500
+	// agePollInterval bounds how late RunCollector notices downtime that a peer has confirmed.
+	agePollInterval      = 10 * time.Minute
+	deletionPollInterval = 2 * time.Millisecond
+	maxDeletionPollCount = 500
 )
 
 // CollectionResult counts what CollectGarbage removed.
@@ -29,8 +31,7 @@ type CollectionResult struct {
 // the history that they superseded, turns their tombstones into deletion markers, and returns the disk space.
 // It keeps the tombstones that open conflicts need. Tables and conflicts do not change.
 //
-// olderThan counts only the time for which the store was open. Each step is atomic, and a later call
-// completes an interrupted one.
+// olderThan is measured by the age clock. Each step is atomic, and a later call completes an interrupted one.
 func (s *Store) CollectGarbage(ctx context.Context, olderThan time.Duration) (CollectionResult, error) {
 	expired, err := s.findExpiredCommits(olderThan)
 	if err != nil {
@@ -45,7 +46,11 @@ func (s *Store) RunCollector(ctx context.Context, retention time.Duration) {
 	interval := min(max(retention/ageResolution, arrivalInterval), maxCollectionInterval)
 	var collected causal.Coverage
 	// The schedule follows the age clock, so a node that restarts more often than interval still collects.
-	for concurrent.Sleep(ctx, interval-s.age.getAge()%interval) == nil {
+	for period := s.age.getAge() / interval; concurrent.Sleep(ctx, min(interval-s.age.getAge()%interval, agePollInterval)) == nil; {
+		previous := period
+		if period = s.age.getAge() / interval; period == previous {
+			continue
+		}
 		expired, err := s.findExpiredCommits(retention)
 		if err == nil && !maps.Equal(expired, collected) {
 			var result CollectionResult
