@@ -15,19 +15,26 @@ import (
 // crashRowCount is large enough for a commit or a transfer to take the path of large ones.
 const crashRowCount = 20_000
 
+// maxFaultDelay ends a repetition whose request never completes. It allows 22 attempts, the last of which
+// leaves the request about 50 seconds.
+const maxFaultDelay = time.Minute
+
 // repeatWithFault starts request and calls injectFault after a delay, with growing delays, so that the fault
 // meets each stage of the request. After each fault, isComplete checks the state; it ends the repetition.
 // Which stages are met depends on timing, and no expectation does.
-func repeatWithFault(request func() error, injectFault func(), isComplete func(isAcknowledged bool) bool) {
-	for delay := 10 * time.Millisecond; ; delay += delay / 2 {
+func repeatWithFault(t *testing.T, request func() error, injectFault func(), isComplete func(isAcknowledged bool) bool) {
+	t.Helper()
+	var err error
+	for delay := 10 * time.Millisecond; delay <= maxFaultDelay; delay += delay / 2 {
 		result := make(chan error, 1)
 		go func() { result <- request() }()
 		time.Sleep(delay)
 		injectFault()
-		if isComplete(<-result == nil) {
+		if err = <-result; isComplete(err == nil) {
 			return
 		}
 	}
+	t.Fatalf("the request is incomplete after fault delays of up to %s; its last error: %v", maxFaultDelay, err)
 }
 
 // postThroughCrashes repeats a request, which changes the phone of every patient from before to after, until
@@ -35,7 +42,7 @@ func repeatWithFault(request func() error, injectFault func(), isComplete func(i
 func (n testNode) postThroughCrashes(path string, body any, before, after string) string {
 	n.t.Helper()
 	commitCount := n.getStatus().CommitCount
-	repeatWithFault(
+	repeatWithFault(n.t,
 		func() error { return n.GetClient().Call(n.ctx, http.MethodPost, path, body, nil) },
 		func() { require.NoError(n.t, n.Kill()) },
 		func(isAcknowledged bool) bool {
@@ -105,7 +112,7 @@ func TestFirstCopySurvivesAFaultAtEachStage(t *testing.T) {
 		invitation := clinic.runCommand("invite", "--name", "laptop")
 		joinContext, killJoin := context.WithCancel(clinic.ctx)
 		defer func() { killJoin() }()
-		repeatWithFault(
+		repeatWithFault(t,
 			func() error { return laptop.Join(joinContext, invitation, proxy.GetAddress()) },
 			func() { injectFault(clinic, proxy, killJoin) },
 			func(isAcknowledged bool) bool {
@@ -134,7 +141,7 @@ func TestStateSyncSurvivesAFaultAtEachStage(t *testing.T) {
 		laptop.runSQL("UPDATE patients SET label = 'laptop' WHERE id IN (1, 10000)")
 
 		proxy := clinic.listenWithDelay()
-		repeatWithFault(
+		repeatWithFault(t,
 			func() error {
 				_, err := laptop.GetClient().SyncWith(laptop.ctx, proxy.GetAddress())
 				return err
