@@ -72,6 +72,54 @@ different tables. Deleting the rows in the drop's own commit would limit `DROP T
 `restore` of a schema conflict depend on tombstones. `mesh_erase_dropped` is instead an ordinary commit that supersedes the
 values, after which the ordinary collection removes them.
 
+## Second pass
+
+A second reader covered `history`, `branch`, `conflict` and their rules in `merge`, the command loop and parameter decoding of
+vitess's MySQL server, and our configuration of crypto/tls. Each fault in the tables was first reproduced on running nodes, except
+the limit on prepared statements.
+
+### Faults against the MySQL protocol
+
+go-sql-driver sends every date as a string, which is why no earlier test met the first three. The new test writes the packets itself.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A `DATETIME` parameter with 5 ms was stored with 500 ms, and so was a `TIME`. | vitess formats the microseconds, like every field, without leading zeros. | The handler formats the fields again. |
+| A date parameter stored in a text column read `2026-1-2`, and the zero date was a space. | The same. | The same. |
+| `? + 1` with a `DECIMAL` parameter kept 17 digits. | vitess decodes it as a string, and arithmetic on a string is in `DOUBLE`. | The declared type is restored. |
+| `SELECT ':value', ?` had two parameters; a union's `LIMIT ?`, `EXPLAIN` and `WINDOW` lost theirs. | vitess counts the nodes that start with `:v`, in a walk that skips clauses. | Tokens are counted. |
+| A statement prepared on `main` wrote to a branch after `USE`, and the reverse. | Names were resolved at each execution. | It runs in the database of its preparation. |
+| A ping reported a transaction after a failed `COMMIT` or a reset. | The flags were set only on success. | They are set on both paths. |
+| A connection could hold any number of prepared statements. | vitess has no limit. | 16,382. |
+| `SERIALIZABLE` and `NO_BACKSLASH_ESCAPES` were accepted and ignored. | go-mysql-server only stores them. | Both are refused. Locking every row read would still allow phantoms. |
+
+These happen inside vitess before or after our handler, and give no wrong data: a syntax error in a prepared statement, and any error
+under a server-side cursor, has the number 1105; the OK of a reset has no flags; an error after the first batch closes the connection.
+The handshake's character set is ignored on purpose, since command-line clients in the C locale announce latin1 and send UTF-8.
+
+### Faults in history and conflicts
+
+**Undoing a drop and a deletion in reverse order lost values.** After `DROP COLUMN`, `DELETE`, a revert of the deletion and a revert
+of the drop, the row showed NULL. A revert or `restore` left dropped columns out, because a write to one opens a conflict.
+
+| Option | Outcome |
+|---|---|
+| Leave dropped values in a deleted row | They outlive the tombstone, and undoing the drop opens a `delete` conflict for every row deleted since. |
+| Write them, and accept the drop in the same commit | Every such revert becomes a schema commit, and it hides the conflicts that it should reopen. |
+| Write them as `pending`, which opens no conflict beside the same commit's `live` version | Chosen. It needs no new field. |
+
+**Clearing a dropped column, or deleting from a dropped table, opened no conflict.** The reasoning was that neither holds data. But
+the manual recommends copying to a new table or column and dropping the old one, and then the laptop's deletion is lost from the copy
+without a sign. Both are conflicts now. The NULL of an omitted column still is none, by the rule above: its commit also wrote the row's
+`live` version. If a later commit replaces only that version, as `keep` does, the NULL becomes a needless conflict; nothing is lost.
+
+**`gc` removed what `restore` needed for `ON DELETE SET NULL`.** With the conflict still open, the patient came back and the
+referral stayed NULL. The manual had a caveat for it. Collection now keeps the history of exactly those children.
+
+**A concurrent new password undid `DROP USER`.** The drop is now a setting of its own, which only `CREATE USER` clears.
+
+**Downtime did not count toward retention**; see [age-clock.md](age-clock.md).
+
 ## Judged sound
 
 - Readers see only views published after the fsync, and a checkpoint is taken under the write lock. I expected it to miss
@@ -79,21 +127,22 @@ values, after which the ordinary collection removes them.
 - The unsynced batch after an ingestion is covered by its redo record. Cursors keep an iterator's first error until they close.
 - The signed texts of TLS, certificates, revocations and bundles have distinct prefixes. Certificates and revocations name the
   cluster's root, and each bundle record is verified before use. TLS resumption is off, so every connection is judged anew.
+- crypto/tls checks the peer's signature under `InsecureSkipVerify` and `RequireAnyClientCert`, and fails a handshake without a
+  certificate, so the key that `extractChain` compares is proven. SQL and HTTP can resume sessions, but authenticate by password.
+- Three-way conflicts, chains of reverts across nodes, branch merges with schema changes and their reverts, key changes, `TRUNCATE`
+  and stale laptops gave the specified tables, conflicts, statuses and exit codes on running nodes.
+- `systemd-analyze verify` accepts the unit. The manual's steps had left out copying the executable to the unit's path.
 - Every API route has an authorizer, and the token is checked before routing, in constant time.
 - The data directory and a backup have mode 0700, which covers Pebble's wider modes inside.
 - Queues, requests, exports and buffers in replication are bounded, and views are released when a link or the network closes.
 
 ## Left as it is
 
-- **Downtime does not count toward retention.** The only local evidence of downtime is the wall clock, and with a dead battery
-  or a correction it jumps by years. Any credit therefore expires history early on some machine, and that cannot be undone. A
-  peer's age is no bound on when a commit arrived here. Keeping history longer loses nothing.
 - **A member with modified code is still trusted with the data.** It can write any row or account, delete a membership
   setting that it has seen, or advertise a wrong address for another member. Excluding that needs signed commits and a rule
   for who may write each setting.
 - **A stolen administrator can revoke the others** until its own revocation has spread. Voiding its revocations would let two
   administrators void each other's, and revocation would no longer be monotonic.
 - **An invitation is a bearer secret until it expires.** Redeemed twice through members that are apart, the later enrolment wins.
-- **A new password that is concurrent with `DROP USER` and later on the clock** keeps the account, without its old privileges.
 - **`mesh_revert` and the resolutions name rows** that the caller may lack `SELECT` on. They need a grant of their own for that reason.
 - **JSON comparisons above 2^53** are rounded inside go-mysql-server; see [json-integers.md](json-integers.md).

@@ -26,6 +26,8 @@ when a concurrent resolution discards the survivors. Leaving out the copies fail
 Reverting a delete keeps the first rule. There the conflict between E and V must appear whether E arrives before or after
 the revert, and the revert has not promised to bring back E.
 
+A second review tried to return to the first rule and kept this one: both counterexamples stand, and the first loses an edit.
+
 ## Finding what a deletion cascaded to
 
 No index lists deleted rows, and the deletion's commit can be pruned. A restore scans the child table's deleted rows once
