@@ -40,7 +40,11 @@ func (p *Projection) GetHiddenValues(table *schema.Table, key []byte, row *Row) 
 		}
 		start = end
 	}
-	if err := p.decodeKey(table, key, row); err != nil {
+	var presence value.Value
+	if register := row.GetPresence(); len(register) > 0 {
+		presence = register[0].Value
+	}
+	if err := p.decodeKey(table, key, presence); err != nil {
 		return nil, err
 	}
 	table.ComputeGenerated(p.values)
@@ -48,10 +52,10 @@ func (p *Projection) GetHiddenValues(table *schema.Table, key []byte, row *Row) 
 }
 
 // decodeKey sets the primary key's values: from the key itself, or from the highest presence version.
-func (p *Projection) decodeKey(table *schema.Table, key []byte, row *Row) error {
+func (p *Projection) decodeKey(table *schema.Table, key []byte, presence value.Value) error {
 	var spelling []byte
-	if presence := row.GetPresence(); len(presence) > 0 {
-		_, spelling = splitPresence(presence[0].Value)
+	if presence != nil {
+		_, spelling = splitPresence(presence)
 	}
 	p.keyValues = p.keyValues[:0]
 	for _, position := range table.Primary.Positions {
@@ -90,11 +94,16 @@ func GetShownValue(column *schema.Column, register []Version) value.Value {
 	shown := coerce(column, register[0].Value)
 	if column.MergesByMax {
 		for _, version := range register[1:] {
-			candidate := coerce(column, version.Value)
-			if bytes.Compare(column.Type.AppendKey(nil, candidate), column.Type.AppendKey(nil, shown)) > 0 {
-				shown = candidate
-			}
+			shown = getGreaterValue(column, shown, version.Value)
 		}
+	}
+	return shown
+}
+
+// getGreaterValue returns shown, unless stored is greater in the column's current type.
+func getGreaterValue(column *schema.Column, shown, stored value.Value) value.Value {
+	if candidate := coerce(column, stored); bytes.Compare(column.Type.AppendKey(nil, candidate), column.Type.AppendKey(nil, shown)) > 0 {
+		return candidate
 	}
 	return shown
 }

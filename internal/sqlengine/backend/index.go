@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"meshdb/internal/schema"
+	"meshdb/internal/store"
 )
 
 // indexDescription implements the part of sql.OrderedIndex that all indexes share.
@@ -76,7 +77,7 @@ func (i *Index) Comment() string                            { return i.definitio
 func (i *Index) IsUnique() bool                             { return i.isUnique }
 func (i *Index) CanSupport(*sql.Context, ...sql.Range) bool { return true }
 
-// CoversColumns is true only of the primary key: an entry of a secondary index holds no values.
+// CoversColumns is true only of the primary key. The cost model asks Covers.
 func (i *Index) CoversColumns([]string) bool { return i.IsPrimary() }
 
 // Order is none for an index on prefixes, whose entries do not sort as the values do.
@@ -96,6 +97,12 @@ func (i *Index) PrefixLengths() (lengths []uint16) {
 
 // IsPrimary reports whether the index's entries are the rows.
 func (i *Index) IsPrimary() bool { return i.definition == i.table.definition.Primary }
+
+// Covers reports whether the index is secondary and a scan of scanned through it reads no rows.
+func (i *Index) Covers(scanned sql.Table) bool {
+	stored, ok := scanned.(*table)
+	return ok && store.IsCoveringIndex(stored.definition, i.definition, stored.readPositions)
+}
 
 // EstimateRowCount returns the expected number of rows that share the values of the first columnCount
 // columns, which is the table's size if columnCount is zero. It needs no statistics beyond row counts: the

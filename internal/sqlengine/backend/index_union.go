@@ -58,13 +58,14 @@ func (t *table) lookUpDisjunction(ctx *sql.Context, condition sql.Expression) sq
 }
 
 // findKeys returns the primary keys of the parts' rows, in scan order. template has no ranges yet.
-func (u *unionIndex) findKeys(ctx *sql.Context, template rowIterator, isReverse bool) (keys []keyRange, _ error) {
+func (u *unionIndex) findKeys(ctx *sql.Context, template Scan, isReverse bool) (keys []keyRange, _ error) {
 	for _, part := range u.parts {
 		rows, index := template, part.Index.(*Index)
 		rows.index, rows.remaining = index.definition, index.getKeyRanges(ctx, part)
 		for {
 			key, values, err := rows.readNext()
 			if errors.Is(err, io.EOF) {
+				_ = rows.Close(ctx) // never fails
 				break
 			} else if err != nil {
 				return nil, err

@@ -3,11 +3,13 @@ package backend
 import (
 	"bytes"
 	"io"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"meshdb/internal/schema"
-	"meshdb/internal/store"
 	"meshdb/internal/value"
 )
 
@@ -34,105 +36,209 @@ func (t *table) LookupPartitions(_ *sql.Context, lookup sql.IndexLookup) (sql.Pa
 	return &partition{lookup: lookup}, nil
 }
 
-func (t *table) PartitionRows(ctx *sql.Context, scanned sql.Partition) (_ sql.RowIter, err error) {
-	rows := &rowIterator{table: t, index: t.definition.Primary, transaction: getTransaction(ctx)}
-	if rows.transaction.Statement.LocksRows {
-		rows.source, err = rows.transaction.openForWrite(ctx, t.branchName)
+func (t *table) PartitionRows(ctx *sql.Context, scanned sql.Partition) (sql.RowIter, error) {
+	return t.openScan(ctx, scanned.(*partition).lookup)
+}
+
+// OpenScan returns the rows of a node that reads a stored table, or nil for any other node. outerRow holds the keys
+// of an index lookup.
+func OpenScan(ctx *sql.Context, node sql.Node, outerRow sql.Row) (sql.RowIter, error) {
+	switch node := node.(type) {
+	case *plan.TableAlias:
+		return OpenScan(ctx, node.Child, outerRow)
+	case *plan.ResolvedTable:
+		if scanned, isStored := node.UnderlyingTable().(*table); isStored {
+			return scanned.openScan(ctx, sql.IndexLookup{})
+		}
+	case *plan.IndexedTableAccess:
+		if scanned, isStored := node.Table.(*table); isStored {
+			lookup, isInRange, err := node.GetLookup(ctx, outerRow)
+			if err != nil {
+				return nil, err
+			}
+			lookup.IsEmptyRange = lookup.IsEmptyRange || !isInRange
+			return scanned.openScan(ctx, lookup)
+		}
+	case *plan.PrependNode:
+		rows, err := OpenScan(ctx, node.Child, outerRow)
+		if scan, ok := rows.(*Scan); ok {
+			scan.prefix = slices.Concat(node.Row, scan.prefix)
+		}
+		return rows, err
+	}
+	return nil, nil
+}
+
+// openScan returns the rows in lookup, or all rows if it is empty. The scan sees the transaction's writes up to its
+// first row and no later ones, so an UPDATE does not meet a row again in a range into which it has moved the row.
+func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIter, err error) {
+	scan := &Scan{table: t, index: t.definition.Primary, transaction: getTransaction(ctx)}
+	if scan.transaction.Statement.LocksRows {
+		scan.source, err = scan.transaction.openForWrite(ctx, t.branchName)
 	} else {
-		rows.source, err = rows.transaction.open(ctx, t.branchName)
+		scan.source, err = scan.transaction.open(ctx, t.branchName)
 	}
 	if err != nil {
 		return nil, err
 	}
-	rows.reader = rows.source.Transaction
-	if lookup := scanned.(*partition).lookup; lookup.IsEmpty() {
-		rows.remaining = []keyRange{{}}
+	if lookup.IsEmptyRange {
+		return scan, nil
+	} else if lookup.IsEmpty() {
+		scan.remaining = []keyRange{{}}
 	} else if union, isUnion := lookup.Index.(*unionIndex); isUnion {
-		if rows.remaining, err = union.findKeys(ctx, *rows, lookup.IsReverse); err != nil {
+		if scan.remaining, err = union.findKeys(ctx, *scan, lookup.IsReverse); err != nil {
 			return nil, err
 		}
 	} else {
 		index := lookup.Index.(*Index)
-		rows.index, rows.remaining = index.definition, index.getKeyRanges(ctx, lookup)
+		scan.index, scan.remaining = index.definition, index.getKeyRanges(ctx, lookup)
 	}
-	if len(rows.remaining) > 1 && !rows.transaction.Statement.IsQuery {
-		// An UPDATE must not meet a row again in a later range into which it has moved the row.
-		if rows.reader, err = rows.source.Freeze(t.definition, rows.index); err != nil {
-			return nil, err
-		}
-	}
-	return rows, nil
+	return scan, nil
 }
 
-// rowIterator returns the rows in a list of key ranges.
-type rowIterator struct {
+// cancellationCheckInterval is the number of entries that a scan reads between checks of its context.
+const cancellationCheckInterval = 256
+
+// Scan returns the rows of a table in a list of key ranges.
+type Scan struct {
 	table       *table
 	index       *schema.Index
 	transaction *Transaction
 	source      *source
-	reader      store.Reader
+	prefix      sql.Row // the enclosing query's row, with which each row of a subquery starts
+
+	// condition is nil if every row is returned. It needs only the columns in testedColumns.
+	condition                      sql.Expression
+	testedColumns, untestedColumns []int
 
 	remaining []keyRange
 	current   keyRange
-	cursor    *store.Iterator
+	cursor    *cursor
+	isInRange bool
+	stepCount int
+	row       sql.Row // reused until a row passes condition
 }
 
-func (r *rowIterator) Next(*sql.Context) (sql.Row, error) {
+// SetCondition makes the scan skip the rows for which condition is not true, before it converts their other columns.
+// It returns false if the scan cannot take the condition.
+func (s *Scan) SetCondition(ctx *sql.Context, condition sql.Expression) bool {
+	if s.condition != nil {
+		return false
+	}
+	s.condition = condition
+	var tested []int
+	hasSubquery := false
+	sql.Inspect(ctx, condition, func(_ *sql.Context, inspected sql.Expression) bool {
+		switch inspected := inspected.(type) {
+		case *expression.GetField:
+			tested = append(tested, inspected.Index()-len(s.prefix))
+		case *plan.Subquery:
+			hasSubquery = true
+		}
+		return true
+	})
+	for _, column := range s.table.readColumns {
+		if hasSubquery || slices.Contains(tested, column) {
+			s.testedColumns = append(s.testedColumns, column)
+		} else {
+			s.untestedColumns = append(s.untestedColumns, column)
+		}
+	}
+	return true
+}
+
+// Next implements sql.RowIter.
+func (s *Scan) Next(ctx *sql.Context) (sql.Row, error) {
 	for {
-		key, values, err := r.readNext()
+		if s.stepCount++; s.stepCount%cancellationCheckInterval == 1 && ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		key, values, err := s.readNext()
 		if err != nil {
 			return nil, err
 		}
-		if values == nil || !r.matchesWholeValues(values) {
+		if values == nil || !s.matchesWholeValues(values) {
 			continue
 		}
-		if r.transaction.Statement.LocksRows {
-			if err := r.source.Lock(r.table.definition.ID, key); err != nil {
+		if s.transaction.Statement.LocksRows {
+			if err := s.source.Lock(s.table.definition.ID, key); err != nil {
 				return nil, err
 			}
 		}
-		return r.table.decodeRow(values)
+		if row, err := s.convertRow(ctx, values); row != nil || err != nil {
+			return row, err
+		}
 	}
+}
+
+// convertRow returns nil if the row fails the condition.
+func (s *Scan) convertRow(ctx *sql.Context, values []value.Value) (sql.Row, error) {
+	if s.row == nil {
+		s.row = make(sql.Row, len(s.prefix)+len(s.table.positions))
+		copy(s.row, s.prefix)
+	}
+	row, columns := s.row, s.table.readColumns
+	if s.condition != nil {
+		if err := s.table.decodeColumns(row[len(s.prefix):], values, s.testedColumns); err != nil {
+			return nil, err
+		}
+		if result, err := sql.EvaluateCondition(ctx, s.condition, row); err != nil || !sql.IsTrue(result) {
+			return nil, err
+		}
+		columns = s.untestedColumns
+	}
+	s.row = nil
+	if err := s.table.decodeColumns(row[len(s.prefix):], values, columns); err != nil {
+		return nil, err
+	}
+	return row, nil
 }
 
 // readNext returns the next row, or nil values after a step that found none.
-func (r *rowIterator) readNext() (key []byte, values []value.Value, err error) {
-	if r.cursor != nil {
-		if r.cursor.Next() {
-			return r.cursor.GetKey(), r.cursor.GetValues(), nil
+func (s *Scan) readNext() (key []byte, values []value.Value, err error) {
+	if s.isInRange {
+		if s.isInRange = s.cursor.Next(); s.isInRange {
+			return s.cursor.GetKey(), s.cursor.GetValues(), nil
 		}
-		return nil, nil, r.Close(nil)
+		return nil, nil, s.cursor.Err()
 	}
-	if len(r.remaining) == 0 {
+	if len(s.remaining) == 0 || s.cursor != nil && s.cursor.isClosed {
 		return nil, nil, io.EOF
 	}
-	definition := r.table.definition
-	r.current, r.remaining = r.remaining[0], r.remaining[1:]
-	if r.current.isPoint && r.index == definition.Primary {
-		values, err = r.reader.Get(definition, r.current.Lower)
-		return r.current.Lower, values, err
+	s.current, s.remaining = s.remaining[0], s.remaining[1:]
+	isRowKey := s.current.isPoint && s.index == s.table.definition.Primary
+	if s.cursor == nil {
+		if s.cursor, err = s.transaction.acquireCursor(s.source, s.table, s.index); err != nil {
+			return nil, nil, err
+		}
+		if !isRowKey || len(s.remaining) > 0 {
+			s.cursor.HideLaterWrites()
+		}
 	}
-	if r.cursor, err = r.reader.Scan(definition, r.index, r.current.KeyRange); err == nil {
-		r.transaction.cursors[r] = struct{}{}
+	if isRowKey {
+		values, err = s.cursor.Get(s.current.Lower)
+		return s.current.Lower, values, err
 	}
-	return nil, nil, err
+	s.cursor.SetRange(s.current.KeyRange)
+	s.isInRange = true
+	return nil, nil, nil
 }
 
-func (r *rowIterator) matchesWholeValues(values []value.Value) bool {
-	for ordinal, expected := range r.current.wholeValues {
-		position := r.index.Positions[ordinal]
-		if !bytes.Equal(r.table.definition.Columns[position].Type.AppendKey(nil, values[position]), expected) {
+func (s *Scan) matchesWholeValues(values []value.Value) bool {
+	for ordinal, expected := range s.current.wholeValues {
+		position := s.index.Positions[ordinal]
+		if !bytes.Equal(s.table.definition.Columns[position].Type.AppendKey(nil, values[position]), expected) {
 			return false
 		}
 	}
 	return true
 }
 
-func (r *rowIterator) Close(*sql.Context) error {
-	cursor := r.cursor
-	if r.cursor = nil; cursor == nil {
-		return nil
+// Close implements sql.RowIter.
+func (s *Scan) Close(*sql.Context) error {
+	if s.cursor != nil {
+		s.transaction.releaseCursor(s.cursor)
 	}
-	delete(r.transaction.cursors, r)
-	return cursor.Close()
+	s.cursor, s.isInRange, s.remaining = nil, false, nil
+	return nil
 }

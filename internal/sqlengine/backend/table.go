@@ -25,6 +25,9 @@ type table struct {
 	projection []string
 	positions  []int
 	projected  sql.Schema
+	// readColumns lists the indexes into positions of the columns that the plan uses, and readPositions their
+	// positions. A scan returns NULL for the others.
+	readColumns, readPositions []int
 }
 
 var (
@@ -125,6 +128,7 @@ func newTable(definition *schema.Table, branchName string, hasRowID bool, broken
 		t.indexes = append(t.indexes, newIndex(t, index, index.Unique && !isBroken(getUniqueConflict(index))))
 	}
 	t.projected = t.columns.Schema
+	t.selectReadColumns(nil)
 	return t
 }
 
@@ -175,18 +179,47 @@ func (t *table) WithProjections(_ *sql.Context, names []string) (sql.Table, erro
 		}
 		projected.positions[i], projected.projected[i] = position, t.columns.Schema[position]
 	}
+	projected.selectReadColumns(nil)
 	return &projected, nil
 }
 
-// decodeRow converts the projected columns of a stored row.
-func (t *table) decodeRow(values []value.Value) (row sql.Row, err error) {
-	row = make(sql.Row, len(t.positions))
-	for i, position := range t.positions {
-		if row[i], err = t.definition.Columns[position].Type.Decode(values[position]); err != nil {
-			return nil, fmt.Errorf("reading column %s of table %s: %w", t.projected[i].Name, t.Name(), err)
+// selectReadColumns selects the projected columns for whose index isUsed is true, or all if it is nil.
+func (t *table) selectReadColumns(isUsed func(column int) bool) {
+	t.readColumns, t.readPositions = make([]int, 0, len(t.positions)), make([]int, 0, len(t.positions))
+	for column, position := range t.positions {
+		if isUsed == nil || isUsed(column) {
+			t.readColumns, t.readPositions = append(t.readColumns, column), append(t.readPositions, position)
 		}
 	}
-	return row, nil
+}
+
+// WithUsedColumns returns a table with the schema of original that returns NULL for each column for whose index isUsed
+// is false. It returns nil if original is no stored table.
+func WithUsedColumns(original sql.Table, isUsed func(column int) bool) sql.Table {
+	stored, ok := original.(*table)
+	if !ok {
+		return nil
+	}
+	narrowed := *stored
+	narrowed.selectReadColumns(isUsed)
+	return &narrowed
+}
+
+// decodeRow converts a stored row.
+func (t *table) decodeRow(values []value.Value) (sql.Row, error) {
+	row := make(sql.Row, len(t.positions))
+	return row, t.decodeColumns(row, values, t.readColumns)
+}
+
+// decodeColumns converts the values of a stored row to the given columns of row.
+func (t *table) decodeColumns(row sql.Row, values []value.Value, columns []int) (err error) {
+	for _, column := range columns {
+		position := t.positions[column]
+		if row[column], err = t.definition.Columns[position].Type.Decode(values[position]); err != nil {
+			return fmt.Errorf("reading column %s of table %s: %w", t.projected[column].Name, t.Name(), err)
+		}
+	}
+	return nil
 }
 
 // GetIndexes returns a copy, because go-mysql-server sorts the result.

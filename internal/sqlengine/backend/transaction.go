@@ -79,6 +79,8 @@ type Transaction struct {
 	hasUsedTable bool
 	// cursors holds the open cursors. go-mysql-server abandons some, and each pins a snapshot.
 	cursors map[sql.Closer]struct{}
+	// idleCursors lists those that no scan uses, least recently used first.
+	idleCursors []*cursor
 }
 
 // source is a transaction on the store of the node or of one branch.

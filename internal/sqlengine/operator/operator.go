@@ -14,6 +14,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+
+	"meshdb/internal/sqlengine/backend"
 )
 
 // Build returns the rows of node, or nil if go-mysql-server executes such a node correctly. builder executes
@@ -37,8 +39,14 @@ func Build(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, outerRo
 		return newDistinctIterator(ctx, input, node.Schema(ctx), nil), err
 	case *plan.SetOp:
 		return buildSetOperation(ctx, builder, node, outerRow)
+	case *plan.Filter:
+		input, err := builder.Build(ctx, node.Child, outerRow)
+		if scan, isScan := input.(*backend.Scan); err != nil || isScan && scan.SetCondition(ctx, node.Expression) {
+			return input, err
+		}
+		return plan.NewFilterIter(node.Expression, input), nil
 	default:
-		return nil, nil
+		return backend.OpenScan(ctx, node, outerRow)
 	}
 }
 

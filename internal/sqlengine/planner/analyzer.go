@@ -51,6 +51,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 		case "once-after":
 			// The first rule moves the conditions of EXISTS subqueries into this query.
 			batch.Rules = slices.Concat(batch.Rules[:1], []analyzer.Rule{{Id: ruleID, Apply: widenSubqueryTests}}, batch.Rules[1:])
+			batch.Rules = slices.Insert(batch.Rules, findRule(batch.Rules, "optimizeJoins"), analyzer.Rule{Id: ruleID, Apply: skipUnusedColumns})
 			wrapRule(batch, "optimizeJoins", keepAliases)
 			wrapRule(batch, "optimizeJoins", hideOuterConditions)
 			wrapRule(batch, "optimizeJoins", protectJoins)

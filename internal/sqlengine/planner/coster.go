@@ -13,9 +13,10 @@ import (
 
 // Costs are in units of one row read by a scan of its table.
 const (
-	seekCost      = 8 // to position a cursor
-	indexRowCost  = 5 // to read a row through a secondary index
-	hashBuildCost = 4 // to add a row to a hash table
+	seekCost      = 8   // to position a cursor
+	indexRowCost  = 10  // to read a row through a secondary index
+	entryCost     = 0.7 // to read an entry of a covering index
+	hashBuildCost = 4   // to add a row to a hash table
 	hashProbeCost = 2
 	// prohibitiveCost rules out a plan that can return wrong rows.
 	prohibitiveCost = 1e100
@@ -113,15 +114,17 @@ func estimateIndexScan(ctx *sql.Context, scan *memo.IndexScan) (result estimate)
 		}
 		rowCount := index.EstimateRowCount(ctx, equalityCount) * selectivity
 		result.rowCount += rowCount
-		result.readCost += seekCost + rowCount*getRowCost(index)
+		result.readCost += seekCost + rowCount*getRowCost(index, scan)
 	}
 	result.rowCount = max(1, result.rowCount)
 	return result
 }
 
-func getRowCost(index *backend.Index) float64 {
+func getRowCost(index *backend.Index, scan *memo.IndexScan) float64 {
 	if index.IsPrimary() {
 		return 1
+	} else if index.Covers(scan.Table.Table) {
+		return entryCost
 	}
 	return indexRowCost
 }
@@ -164,7 +167,7 @@ func getLookupCost(ctx *sql.Context, lookup *memo.IndexScan) float64 {
 	if !isStored {
 		return seekCost
 	}
-	return seekCost + index.EstimateRowCount(ctx, len(keys))*getRowCost(index)
+	return seekCost + index.EstimateRowCount(ctx, len(keys))*getRowCost(index, lookup)
 }
 
 // getRoundingGuards returns a condition for each key that a lookup would round to an integer. The cost of
@@ -203,5 +206,5 @@ func getOrderedScanCost(ctx *sql.Context, scan *memo.IndexScan) float64 {
 	if !isStored || index.Order(ctx) == sql.IndexOrderNone {
 		return prohibitiveCost
 	}
-	return index.EstimateRowCount(ctx, 0) * (getRowCost(index) + 1)
+	return index.EstimateRowCount(ctx, 0) * (getRowCost(index, scan) + 1)
 }

@@ -1,0 +1,105 @@
+package merge
+
+import (
+	"slices"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+	"meshdb/internal/wire"
+)
+
+// ValueReader gives the same values as Row.Decode and Projection.GetValues, for selected columns only. It builds no
+// versions, because a register's highest is encoded first, and it stops after the last selected column.
+type ValueReader struct {
+	table      *schema.Table
+	positions  []int
+	isSelected []bool // by position
+	lastColumn commit.ColumnID
+	// needsKey and needsGenerated are true if a column of that kind is selected.
+	needsKey, needsGenerated bool
+	projection               Projection
+}
+
+// NewValueReader returns a reader of the columns at positions, or of all columns if positions is nil.
+func NewValueReader(table *schema.Table, positions []int) *ValueReader {
+	r := &ValueReader{table: table, positions: positions, isSelected: make([]bool, len(table.Columns))}
+	r.projection.values = make([]value.Value, len(table.Columns))
+	isGenerated := func(position int) bool { return table.Columns[position].Generated.IsSet() }
+	if positions == nil || slices.ContainsFunc(positions, isGenerated) {
+		r.positions = make([]int, len(table.Columns))
+		for position := range r.positions {
+			r.positions[position] = position
+		}
+	}
+	for _, position := range r.positions {
+		r.isSelected[position] = true
+		r.needsGenerated = r.needsGenerated || isGenerated(position)
+		if column := table.Columns[position]; column.IsStored {
+			r.lastColumn = max(r.lastColumn, column.ID)
+		} else {
+			r.needsKey = true
+		}
+	}
+	return r
+}
+
+// Read returns the values of an encoded row by position, or nil if the row is not shown. The values of columns that
+// are not selected are undefined. The result aliases encoded, and is valid until the next call.
+func (r *ValueReader) Read(key, encoded []byte) ([]value.Value, error) {
+	if !IsShownEncoding(encoded) {
+		return nil, nil
+	}
+	values := r.projection.values
+	if len(r.positions) == 0 {
+		return values, nil
+	}
+	for _, position := range r.positions {
+		values[position] = r.table.Columns[position].Fill
+	}
+	presence, err := r.readRegisters(encoded[1:])
+	if err == nil && r.needsKey {
+		err = r.projection.decodeKey(r.table, key, presence)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if r.needsGenerated {
+		r.table.ComputeGenerated(values)
+	}
+	return values, nil
+}
+
+// readRegisters sets the selected stored columns, and returns the value of the highest presence version.
+func (r *ValueReader) readRegisters(versions []byte) (presence value.Value, _ error) {
+	reader, values := wire.NewReader(versions), r.projection.values
+	previous := commit.PresenceColumn
+	for count := reader.ReadCount(); count > 0; count-- {
+		id := commit.ColumnID(reader.ReadUvarint())
+		if id > r.lastColumn {
+			break
+		}
+		attributes := reader.ReadUint8()
+		if attributes>>attributeStampShift == inlineStampIndex {
+			readStamp(&reader)
+		}
+		if attributes&attributeHasOrdinal != 0 {
+			reader.ReadUvarint()
+		}
+		stored := value.Read(&reader)
+		if stored == nil {
+			break
+		}
+		if presence == nil && id == commit.PresenceColumn {
+			presence = stored
+		} else if position := r.table.GetPosition(id); position >= 0 && r.isSelected[position] {
+			if column := r.table.Columns[position]; id != previous {
+				values[position] = coerce(column, stored)
+			} else if column.MergesByMax {
+				values[position] = getGreaterValue(column, values[position], stored)
+			}
+		}
+		previous = id
+	}
+	return presence, reader.Err()
+}

@@ -1,0 +1,271 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+// Iterator merges the entries of a snapshot and a write set. It can read any number of ranges, for which it keeps
+// its Pebble iterators and their blocks. It must be closed.
+type Iterator struct {
+	view      *View
+	table     *schema.Table
+	index     *schema.Index
+	isReverse bool
+	// decoder is nil if the index covers the selected columns. entryColumns then holds the position of each
+	// component of an entry's key, or -1 if it is not selected.
+	entryColumns []int
+	decoder      *merge.ValueReader
+
+	stored, rows               pebbleCursor
+	skipsStored, isStoredValid bool
+	hasLookedUpRow             bool
+	writes                     *btree.Map[string, []byte] // nil if the transaction has written no row of the table
+	written                    btree.MapIter[string, []byte]
+	writtenKey                 []byte // nil at the end
+	isStarted, isAtWritten     bool
+	key, scratch               []byte
+	values, valuesScratch      []value.Value
+	err                        error
+}
+
+// NewIterator returns an iterator over the snapshot's rows in the order of index, which can be table.Primary. Only the
+// values at positions are defined, or all if positions is nil. It needs ShowWrites, and then SetRange or Get.
+func (t *Transaction) NewIterator(table *schema.Table, index *schema.Index, positions []int) *Iterator {
+	snapshot := t.view.state.snapshot
+	iterator := &Iterator{
+		view: t.view.Retain(), table: table, index: index, isStarted: true,
+		stored: pebbleCursor{reader: snapshot, target: getIndexSpace(table, index)},
+		rows:   pebbleCursor{reader: snapshot, target: getRowSpace(table.ID)},
+	}
+	if positions == nil || !IsCoveringIndex(table, index, positions) {
+		iterator.decoder = merge.NewValueReader(table, positions)
+		return iterator
+	}
+	iterator.entryColumns = slices.Concat(index.Positions, table.Primary.Positions)
+	for ordinal, position := range iterator.entryColumns {
+		if !slices.Contains(positions, position) {
+			iterator.entryColumns[ordinal] = -1
+		}
+	}
+	return iterator
+}
+
+// IsCoveringIndex reports whether index is a secondary index whose entries hold the values at positions, so that a
+// scan of those reads no rows.
+func IsCoveringIndex(table *schema.Table, index *schema.Index, positions []int) bool {
+	if index == table.Primary || len(index.PrefixLengths) > 0 || len(table.Primary.PrefixLengths) > 0 {
+		return false
+	}
+	return !slices.ContainsFunc(positions, func(position int) bool {
+		isInEntry := slices.Contains(index.Positions, position) || slices.Contains(table.Primary.Positions, position)
+		return !isInEntry || table.Columns[position].MayHoldOtherTypes || !table.Columns[position].Type.HasReversibleKey()
+	})
+}
+
+// HideLaterWrites takes a snapshot of the write set. The iterator then shares no state with its transaction.
+func (i *Iterator) HideLaterWrites() {
+	if i.writes != nil {
+		i.writes = i.writes.Copy()
+	}
+}
+
+// SetRange moves the iterator before the first row in keys.
+func (i *Iterator) SetRange(keys KeyRange) {
+	i.isReverse, i.isAtWritten, i.isStoredValid, i.writtenKey = keys.Reverse, false, false, nil
+	if i.isStarted = keys.Upper != nil && bytes.Compare(keys.Lower, keys.Upper) >= 0; i.isStarted {
+		return // the range is empty
+	}
+	stored := &i.stored
+	stored.lower = stored.target.appendKey(stored.lower[:0], keys.Lower)
+	if keys.Upper != nil {
+		stored.upper = stored.target.appendKey(stored.upper[:0], keys.Upper)
+	} else {
+		_, stored.upper = stored.target.getBounds()
+	}
+	if stored.iterator != nil {
+		stored.iterator.SetBounds(stored.lower, stored.upper)
+	}
+}
+
+// Get returns the values of the row at a primary key, or nil if no such row is shown. They are valid until the
+// iterator moves.
+func (i *Iterator) Get(key []byte) ([]value.Value, error) {
+	if written, found := i.findWrittenRow(key); found {
+		return splitValues(nil, written), nil
+	}
+	return i.readStoredRow(key)
+}
+
+// Next moves to the next row, and returns false at the end or on an error, which Err and Close return.
+func (i *Iterator) Next() bool {
+	for i.err == nil && i.advance() {
+		if i.values, i.err = i.loadRow(); i.values != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// Err returns the first error, without which the end of a range is not certain.
+func (i *Iterator) Err() error { return cmp.Or(i.stored.err, i.rows.err, i.err) }
+
+// GetKey returns the row's primary key. It is valid until the next call of Next.
+func (i *Iterator) GetKey() []byte { return i.key }
+
+// GetValues returns the row's values by position. They are valid until the next call of Next.
+func (i *Iterator) GetValues() []value.Value { return i.values }
+
+// Close releases the iterator and returns its first error. It can be called again.
+func (i *Iterator) Close() error {
+	if i.view != nil {
+		i.err = errors.Join(i.stored.close(), i.rows.close(), i.err)
+		i.view.Release()
+		i.view, i.isStarted, i.isStoredValid, i.writtenKey = nil, true, false, nil
+	}
+	return i.err
+}
+
+// advance moves to the next entry of either side.
+func (i *Iterator) advance() bool {
+	switch {
+	case i.view == nil:
+		return false
+	case !i.isStarted:
+		i.start()
+	case i.isAtWritten && i.isReverse:
+		i.setWrittenKey(i.written.Prev())
+	case i.isAtWritten:
+		i.setWrittenKey(i.written.Next())
+	case i.isStoredValid && i.isReverse:
+		i.isStoredValid = i.stored.previous()
+	case i.isStoredValid:
+		i.isStoredValid = i.stored.next()
+	}
+	i.isAtWritten = i.writtenKey != nil && (!i.isStoredValid || bytes.Compare(i.writtenKey, i.stored.getKey()) < 0 != i.isReverse)
+	return i.isAtWritten || i.isStoredValid
+}
+
+func (i *Iterator) start() {
+	i.isStarted = true
+	if !i.skipsStored && i.isReverse {
+		i.isStoredValid = i.stored.seekBelow(nil)
+	} else if !i.skipsStored {
+		i.isStoredValid = i.stored.seek(i.stored.lower[spacePrefixLength:])
+	}
+	if i.writes == nil {
+		return
+	}
+	i.written = i.writes.Iter()
+	lower, upper := i.stored.getBounds()
+	switch {
+	case !i.isReverse:
+		i.setWrittenKey(i.written.Seek(string(lower)))
+	case i.written.Seek(string(upper)):
+		i.setWrittenKey(i.written.Prev())
+	default:
+		i.setWrittenKey(i.written.Last())
+	}
+}
+
+func (i *Iterator) setWrittenKey(valid bool) {
+	i.writtenKey = nil
+	if lower, upper := i.stored.getBounds(); valid && i.written.Key() >= string(lower) && i.written.Key() < string(upper) {
+		i.writtenKey = []byte(i.written.Key()[spacePrefixLength:])
+	}
+}
+
+// loadRow returns the values of the current entry's row, or nil if the entry is stale.
+func (i *Iterator) loadRow() ([]value.Value, error) {
+	entryKey := i.writtenKey
+	if !i.isAtWritten {
+		entryKey = i.stored.getKey()
+	}
+	i.key = getRowKey(i.table, i.index, entryKey)
+	if written, found := i.findWrittenRow(i.key); found {
+		return i.loadWrittenRow(entryKey, written), nil
+	}
+	switch {
+	case i.decoder == nil:
+		return i.decodeEntry(entryKey)
+	case i.index == i.table.Primary:
+		return i.decodeRow(i.key, i.stored.getValue())
+	default:
+		return i.readStoredRow(i.key)
+	}
+}
+
+func (i *Iterator) findWrittenRow(key []byte) (written []byte, found bool) {
+	if i.writes == nil {
+		return nil, false
+	}
+	i.scratch = i.rows.target.appendKey(i.scratch[:0], key)
+	return i.writes.Get(string(i.scratch))
+}
+
+func (i *Iterator) readStoredRow(key []byte) ([]value.Value, error) {
+	rows := &i.rows
+	rows.fullKey = rows.target.appendKey(rows.fullKey[:0], key)
+	if !i.hasLookedUpRow { // a Pebble iterator opens every level, which pays only if it is used again
+		i.hasLookedUpRow = true
+		stored, err := getValue(rows.reader, rows.fullKey)
+		if err != nil {
+			return nil, err
+		}
+		return i.decodeRow(key, stored)
+	}
+	// Unlike SeekGE, this does not step over the Pebble tombstones that follow an absent key.
+	if !rows.open() || !rows.recordError(rows.iterator.SeekPrefixGE(rows.fullKey)) {
+		return nil, rows.err
+	}
+	stored := rows.getValue()
+	if rows.err != nil {
+		return nil, rows.err
+	}
+	return i.decodeRow(key, stored)
+}
+
+func (i *Iterator) decodeRow(key, stored []byte) ([]value.Value, error) {
+	values, err := i.decoder.Read(key, stored)
+	if err != nil {
+		return nil, markCorrupt(err)
+	}
+	return values, nil
+}
+
+// decodeEntry returns the selected values from the key of a covering index's entry.
+func (i *Iterator) decodeEntry(entryKey []byte) ([]value.Value, error) {
+	i.valuesScratch, i.scratch = slices.Grow(i.valuesScratch[:0], len(i.table.Columns))[:len(i.table.Columns)], i.scratch[:0]
+	for _, position := range i.entryColumns {
+		length := value.GetKeyLength(entryKey)
+		isValid := length >= 0
+		if start := len(i.scratch); isValid && position >= 0 {
+			i.scratch, isValid = value.DecodeKey(i.scratch, entryKey[:length])
+			i.valuesScratch[position] = i.scratch[start:]
+		}
+		if !isValid {
+			return nil, markCorrupt(merge.ErrMalformedKey)
+		}
+		entryKey = entryKey[length:]
+	}
+	return i.valuesScratch, nil
+}
+
+func (i *Iterator) loadWrittenRow(entryKey, written []byte) []value.Value {
+	if written == nil || !i.isAtWritten {
+		return nil
+	}
+	i.valuesScratch = splitValues(i.valuesScratch[:0], written)
+	if i.scratch = i.table.AppendKey(i.scratch[:0], i.index, i.valuesScratch); !bytes.HasPrefix(entryKey, i.scratch) {
+		return nil
+	}
+	return i.valuesScratch
+}
