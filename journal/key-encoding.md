@@ -30,7 +30,8 @@ remainder such as `!` is below every tail, so it has no floor.
 **Collated keys are the engine's rune weights.** We expected to need PAD SPACE. The engine's `Compare` ignores that
 attribute for every collation, so the keys do too. Its `WriteWeightString` is little-endian and does not sort.
 `utf8mb4_bin` has a weight table, but a test over all code points shows that it is monotonic, so it shares the byte
-encoding with `utf8mb4_0900_bin`. The other `_bin` collations keep their weights, which were not checked for that.
+encoding with `utf8mb4_0900_bin`. The other `_bin` collations keep their weights, which were not checked for that. That agreed with
+the engine and not with MySQL; [pad-space.md](pad-space.md) replaced it for the `PAD SPACE` collations, `utf8mb4_bin` included.
 
 **`ENUM` and `SET` are stored by label and keyed by ordinal.** Labels survive a reordering of the list; ordinals sort
 as SQL does. The cost is that a primary key's label list cannot change.

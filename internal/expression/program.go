@@ -8,9 +8,11 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	_ "github.com/dolthub/go-mysql-server/sql/variables" // defines the variables of a session
 
+	"meshdb/internal/typing"
 	"meshdb/internal/value"
 )
 
@@ -117,12 +119,17 @@ func (p *Program) build(ctx *sql.Context) sql.Expression {
 	if p.resultType != nil {
 		result.Type = p.resultType.GetOperandType()
 	}
-	builder := planbuilder.NewBuilderForColumnDefaultResolution(ctx, sql.EngineOverrides{})
+	builder := planbuilder.NewBuilderForColumnDefaultResolution(ctx, sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: typing.NewParser()}})
 	generated := builder.ResolveSchemaDefaults("", "", append(columns, result))[len(columns)].Generated
+	root := sql.Expression(generated)
 	if p.resultType == nil {
-		return generated.Expr
+		root = generated.Expr
 	}
-	return generated
+	aligned, _, err := transform.Expr(ctx, root, typing.Align)
+	if err != nil {
+		panic(err)
+	}
+	return aligned
 }
 
 // takeInstance returns an instance for the caller's sole use, to be put back in p.instances.

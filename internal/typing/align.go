@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/json"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -29,10 +30,19 @@ func Align(ctx *sql.Context, original sql.Expression) (sql.Expression, transform
 		aligned = alignExtremum(ctx, original, -1)
 	case *function.NullIf:
 		if equality := alignComparison(ctx, expression.NewEquals(original.LeftChild, original.RightChild)); equality != nil &&
-			(types.IsDecimal(original.LeftChild.Type(ctx)) || types.IsJSON(original.LeftChild.Type(ctx))) {
+			(types.IsDecimal(original.LeftChild.Type(ctx)) || types.IsJSON(original.LeftChild.Type(ctx)) ||
+				needsCollating(ctx, original.Children()...)) {
 			aligned = expression.NewCase(nil, []expression.CaseBranch{{Cond: equality, Value: expression.NewLiteral(nil, types.Null)}},
 				original.LeftChild)
 		}
+	case *function.StrCmp:
+		if needsCollating(ctx, original.Children()...) {
+			aligned = expandStringComparison(ctx, original.LeftChild, original.RightChild)
+		}
+	case *function.Field:
+		aligned = expandField(ctx, original.Children())
+	case *aggregation.GroupConcat:
+		aligned = alignConcatenationOrder(ctx, original)
 	case *expression.Case:
 		aligned = alignCase(ctx, original)
 	case *function.Coalesce:
@@ -69,6 +79,10 @@ func AlignSortKey(ctx *sql.Context, key sql.Expression) sql.Expression {
 	if types.IsJSON(key.Type(ctx)) {
 		return &jsonSortKey{key}
 	}
+	if needsCollating(ctx, key) {
+		collation, _ := deriveCollation(ctx, key)
+		return collateOperand(ctx, key, collation)
+	}
 	return nil
 }
 
@@ -83,6 +97,18 @@ func alignWindowOrder(ctx *sql.Context, call sql.WindowAdaptableExpression) (ali
 		if alignedKey := AlignSortKey(ctx, key.Expr); alignedKey != nil {
 			window.OrderBy[i].Expr = alignedKey
 			aligned = call.WithWindow(ctx, &window)
+		}
+	}
+	return aligned
+}
+
+// alignConcatenationOrder returns nil if the ORDER BY of call needs no change.
+func alignConcatenationOrder(ctx *sql.Context, call *aggregation.GroupConcat) (aligned sql.Expression) {
+	children := slices.Clone(call.Children())
+	for i := range len(children) - len(call.OutputExpressions()) { // the sort keys come first
+		if alignedKey := AlignSortKey(ctx, children[i]); alignedKey != nil {
+			children[i] = alignedKey
+			aligned, _ = call.WithChildren(ctx, children...) // fails only on a wrong number of children
 		}
 	}
 	return aligned

@@ -33,11 +33,12 @@ func expandNullSafeEquals(ctx *sql.Context, left, right sql.Expression) sql.Expr
 	return expression.NewAnd(equality, expression.NewNot(expression.NewIsNull(left)))
 }
 
-// alignCase turns CASE operand WHEN value into CASE WHEN operand = value, if the operand is JSON or a DECIMAL column.
+// alignCase turns CASE operand WHEN value into CASE WHEN operand = value, unless go-mysql-server compares them correctly.
 func alignCase(ctx *sql.Context, original *expression.Case) sql.Expression {
 	_, isColumn := original.Expr.(*expression.GetField)
-	if isAligned := original.Expr != nil &&
-		(types.IsJSON(original.Expr.Type(ctx)) || isColumn && types.IsDecimal(original.Expr.Type(ctx))); !isAligned {
+	isCollated := func(branch expression.CaseBranch) bool { return needsCollating(ctx, original.Expr, branch.Cond) }
+	if isAligned := original.Expr != nil && (types.IsJSON(original.Expr.Type(ctx)) || isColumn && types.IsDecimal(original.Expr.Type(ctx)) ||
+		slices.ContainsFunc(original.Branches, isCollated)); !isAligned {
 		return nil
 	}
 	branches := slices.Clone(original.Branches)
@@ -49,7 +50,7 @@ func alignCase(ctx *sql.Context, original *expression.Case) sql.Expression {
 
 // expandRowComparison compares two rows column by column, so that each pair is aligned and can use an index.
 func expandRowComparison(ctx *sql.Context, comparison expression.Comparer, left, right expression.Tuple) sql.Expression {
-	first := replaceOperands(ctx, comparison, left[0], right[0]).(expression.Comparer)
+	first := replaceOperands(ctx, comparison, left[0], right[0])
 	if len(left) == 1 {
 		return getAligned(ctx, first)
 	}
@@ -76,11 +77,12 @@ func alignList(ctx *sql.Context, test *expression.InTuple) sql.Expression {
 		return nil
 	}
 	elements, equalities := slices.Clone(list), make([]sql.Expression, len(list))
-	isChanged, isExpanded := false, isRow || IsCollated(test.Left().Type(ctx)) // IN compares text by bytes
+	isChanged, isExpanded := false, isRow
 	for i, element := range list {
 		original := expression.NewEquals(test.Left(), element)
 		equalities[i] = getAligned(ctx, original)
-		if equality, ok := equalities[i].(*expression.Equals); ok && isSameOperand(equality.Left(), test.Left()) {
+		if equality, ok := equalities[i].(*expression.Equals); ok && isSameOperand(equality.Left(), test.Left()) &&
+			!IsCollated(equality.Left().Type(ctx)) { // IN compares text by bytes
 			elements[i], isChanged = equality.Right(), isChanged || equality != original
 		} else {
 			isExpanded = true
@@ -133,6 +135,9 @@ func alignComparison(ctx *sql.Context, comparison expression.Comparer) sql.Expre
 	if ComparesAsJSON(leftType, rightType) {
 		return replaceOperands(ctx, comparison, &jsonSortKey{left}, &jsonSortKey{right})
 	}
+	if needsCollating(ctx, left, right) {
+		return CollateComparison(ctx, comparison)
+	}
 	if literal, ok := right.(*expression.Literal); ok && !IsLiteral(left) {
 		if aligned, isHandled := alignLiteral(ctx, comparison, literal); isHandled {
 			return aligned
@@ -142,7 +147,7 @@ func alignComparison(ctx *sql.Context, comparison expression.Comparer) sql.Expre
 	switch {
 	case types.IsEnum(leftType) && (types.IsTextOnly(rightType) || types.IsEnum(rightType) && (!isEquality || !leftType.Equals(rightType))),
 		types.IsEnum(rightType) && types.IsTextOnly(leftType):
-		return replaceOperands(ctx, comparison, convertEnumToText(ctx, left), convertEnumToText(ctx, right))
+		return CollateComparison(ctx, replaceOperands(ctx, comparison, convertEnumToText(ctx, left), convertEnumToText(ctx, right)))
 	case LosesDigits(leftType, rightType):
 		common := GetCommonType(leftType, rightType)
 		return replaceOperands(ctx, comparison, &Conversion{left, common}, &Conversion{right, common})
@@ -166,9 +171,9 @@ func convertEnumToText(ctx *sql.Context, operand sql.Expression) sql.Expression 
 	return operand
 }
 
-func replaceOperands(ctx *sql.Context, comparison sql.Expression, left, right sql.Expression) sql.Expression {
+func replaceOperands(ctx *sql.Context, comparison sql.Expression, left, right sql.Expression) expression.Comparer {
 	replaced, _ := comparison.WithChildren(ctx, left, right) // fails only on a wrong number of children
-	return replaced
+	return replaced.(expression.Comparer)
 }
 
 func swapOperands(comparison expression.Comparer) expression.Comparer {

@@ -4,6 +4,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/value"
 )
 
 // GetCommonType returns the type in which MySQL compares values of two types, or nil if they are not both
@@ -20,9 +22,9 @@ func GetCommonType(left, right sql.Type) sql.Type {
 	case types.IsTime(left) && types.IsTime(right):
 		return types.DatetimeMaxPrecision
 	case types.IsTextOnly(left) && types.IsTextOnly(right) && IsCollated(left):
-		return types.CreateLongText(left.(sql.StringType).Collation())
+		return value.GetComparisonType(getCollation(left))
 	case types.IsTextOnly(left) && types.IsTextOnly(right):
-		return types.CreateLongText(right.(sql.StringType).Collation())
+		return value.GetComparisonType(getCollation(right))
 	default:
 		return nil
 	}
@@ -74,10 +76,4 @@ func (c *OpaqueCondition) Children() []sql.Expression { return []sql.Expression{
 
 func (c *OpaqueCondition) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	return &OpaqueCondition{children[0]}, nil
-}
-
-// IsCollated reports whether values of a type can be equal without having equal bytes.
-func IsCollated(sqlType sql.Type) bool {
-	text, ok := sqlType.(sql.StringType)
-	return ok && text.Collation() != sql.Collation_Default && text.Collation() != text.CharacterSet().BinaryCollation()
 }

@@ -2,6 +2,9 @@ package typing
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/value"
 )
 
 // extremum is GREATEST or LEAST. go-mysql-server compares an integer with the truncated earlier arguments,
@@ -20,12 +23,16 @@ func alignExtremum(ctx *sql.Context, call sql.Expression, sign int) sql.Expressi
 			return nil
 		}
 	}
+	if types.IsTextOnly(common) {
+		collation, _ := deriveCollation(ctx, call.Children()...)
+		common = value.GetComparisonType(collation)
+	}
 	return &extremum{call, common, sign}
 }
 
 func (e *extremum) Type(ctx *sql.Context) sql.Type {
 	if IsCollated(e.common) {
-		return e.common
+		return types.CreateLongText(getCollation(e.common))
 	}
 	return e.Expression.Type(ctx)
 }

@@ -26,7 +26,7 @@ const (
 var fractionUnits = [maxPrecision + 1]int64{1e6, 1e5, 1e4, 1e3, 100, 10, 1}
 
 // Coerce converts v, written under any type, to this type. It returns Null and false if that would
-// lose information. The result is equal on every node. A value that already fits costs no allocation,
+// lose information, which the trailing spaces of a CHAR are not. The result is equal on every node. A value that already fits costs no allocation,
 // unless it is JSON or a geometry.
 func (t *Type) Coerce(v Value) (Value, bool) {
 	if t.fits(v) {
@@ -99,7 +99,7 @@ func (t *Type) fitsText(v Value) bool {
 			return t.maxLength >= uuidTextLength
 		}
 		text := v.GetPayload()
-		return utf8.Valid(text) &&
+		return utf8.Valid(text) && (t.baseType != sqltypes.Char || !bytes.HasSuffix(text, []byte{' '})) &&
 			(int64(len(text)) <= t.maxLength || t.baseType != sqltypes.Text && int64(utf8.RuneCount(text)) <= t.maxLength)
 	}
 	var storage [uuidTextLength]byte

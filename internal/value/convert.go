@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -32,7 +33,7 @@ func (t *Type) Encode(sqlValue any) (Value, error) {
 		return Null, nil
 	}
 	if text, ok := sqlValue.(string); ok && t.class == classText {
-		if v := FromText(text); t.fits(v) {
+		if v := t.encodeText(text); t.fits(v) {
 			return v, nil
 		}
 	}
@@ -121,7 +122,7 @@ func (t *Type) encodeConverted(converted any) (Value, error) {
 	case float64:
 		return appendFloat(nil, typed), nil
 	case string:
-		return FromText(typed), nil
+		return t.encodeText(typed), nil
 	case []byte:
 		return FromBytes(typed), nil
 	case time.Time:
@@ -141,6 +142,14 @@ func (t *Type) encodeConverted(converted any) (Value, error) {
 	default:
 		return nil, t.newFitError()
 	}
+}
+
+// encodeText removes the trailing spaces of a CHAR, as MySQL does when it reads one.
+func (t *Type) encodeText(text string) Value {
+	if t.baseType == sqltypes.Char {
+		text = strings.TrimRight(text, " ")
+	}
+	return FromText(text)
 }
 
 func (t *Type) encodeDecimal(decimal *apd.Decimal) (Value, error) {

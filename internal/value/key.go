@@ -55,7 +55,7 @@ func (t *Type) AppendKey(key []byte, v Value) []byte {
 		setBits, _ := t.getSetBits(text)
 		return appendUnsignedKey(append(key, keyOrdinal), setBits)
 	default:
-		return t.collator.appendKey(key, text)
+		return appendCollatedKey(t.collator, key, text)
 	}
 }
 
@@ -75,7 +75,7 @@ func (t *Type) AppendPrefixKey(key []byte, v Value, prefixLength int) []byte {
 			end += runeLength
 		}
 		if t.collator != nil {
-			return t.collator.appendKey(key, text[:end])
+			return appendCollatedKey(t.collator, key, text[:end])
 		}
 		return appendTextKey(key, text[:end])
 	default:

@@ -76,12 +76,52 @@ var generators = map[string][]generator{
 	"enum('z','a')":    {func(random *rand.Rand) any { return 1 + random.IntN(2) }},
 	"set('z','a','m')": {func(random *rand.Rand) any { return random.IntN(8) }},
 
-	"text collate utf8mb4_bin":               {generateText, generateNearUUID},
+	"text collate utf8mb4_bin":               {generateText, generateNearUUID, generateSpacedText},
 	"varchar(40) collate utf8mb4_0900_ai_ci": {generateText, generateNearUUID},
-	"char(40) collate utf8mb4_general_ci":    {generateText},
-	"varchar(40) collate utf8mb4_unicode_ci": {generateText},
-	"varchar(40) collate latin1_swedish_ci":  {generateText},
-	"varchar(40) collate ascii_bin":          {generateText},
+	"char(40) collate utf8mb4_general_ci":    {generateText, generateSpacedText},
+	"varchar(40) collate utf8mb4_unicode_ci": {generateText, generateSpacedText},
+	"varchar(40) collate latin1_swedish_ci":  {generateText, generateSpacedText},
+	"varchar(40) collate ascii_bin":          {generateText, generateSpacedText},
+}
+
+// generateSpacedText mixes spaces with characters that sort below and above them.
+func generateSpacedText(random *rand.Rand) any {
+	text := make([]byte, random.IntN(6))
+	for i := range text {
+		text[i] = "   \t\x1f!aA"[random.IntN(8)]
+	}
+	return string(text)
+}
+
+func TestPadAttributeDecidesOrderOfTrailingSpaces(t *testing.T) {
+	texts := []string{"a\t", "a \t", "a", "a  ", "a  b", "a b"}
+	for collation, expectedOrders := range map[string][]int{
+		"utf8mb4_bin": {-1, -1, 0, -1, -1}, "latin1_swedish_ci": {-1, -1, 0, -1, -1}, "utf8mb4_0900_bin": {-1, 1, -1, -1, -1},
+	} {
+		columnType := MustParseType("varchar(9) collate " + collation)
+		for i, expected := range expectedOrders {
+			order := bytes.Compare(columnType.AppendKey(nil, FromText(texts[i])), columnType.AppendKey(nil, FromText(texts[i+1])))
+			require.Equal(t, expected, order, "%q and %q under %s", texts[i], texts[i+1], collation)
+		}
+	}
+}
+
+// Nodes of different versions identify a row by these bytes.
+func TestPaddedKeyFormatIsStable(t *testing.T) {
+	key := MustParseType("varchar(9) collate utf8mb4_bin").AppendKey(nil, FromText("a \t b  "))
+	require.Equal(t, []byte{keyCollated, 'a' + 3, ' ' + 1, '\t' + 1, ' ' + 3, 'b' + 3, ' ' + 2, keyTerminator}, key)
+}
+
+func TestCharHoldsNoTrailingSpaces(t *testing.T) {
+	fixed, varying := MustParseType("char(4)"), MustParseType("varchar(4)")
+	encoded, err := fixed.Encode(" a      ")
+	require.NoError(t, err)
+	require.Equal(t, FromText(" a"), encoded)
+	coerced, ok := fixed.Coerce(FromText("a "))
+	require.True(t, ok)
+	require.Equal(t, FromText("a"), coerced)
+	require.False(t, fixed.Contains(varying))
+	require.True(t, varying.Contains(fixed))
 }
 
 func TestKeysCompareAsSQLValues(t *testing.T) {
@@ -110,9 +150,13 @@ func TestKeysCompareAsSQLValues(t *testing.T) {
 				}
 				sqlValues, keys = append(sqlValues, sqlValue), append(keys, key)
 			}
+			comparisonType := columnType.GetSQLType()
+			if columnType.class == classText {
+				comparisonType = GetComparisonType(comparisonType.(sql.StringType).Collation())
+			}
 			for i := range keys {
 				for j := range i {
-					expected, err := columnType.GetSQLType().Compare(context.Background(), sqlValues[i], sqlValues[j])
+					expected, err := comparisonType.Compare(context.Background(), sqlValues[i], sqlValues[j])
 					if err != nil || expected != bytes.Compare(keys[i], keys[j]) {
 						t.Fatalf("%q and %q compare as %d (%v), but their keys are %x and %x",
 							sqlValues[i], sqlValues[j], expected, err, keys[i], keys[j])

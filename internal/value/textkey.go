@@ -2,10 +2,6 @@ package value
 
 import (
 	"encoding/binary"
-	"sync"
-	"unicode/utf8"
-
-	"github.com/dolthub/go-mysql-server/sql"
 )
 
 // Text that starts like a UUID, with eight hexadecimal digits and a dash, has a key of its own shape:
@@ -122,54 +118,4 @@ func decodeTextKey(buffer, component []byte) ([]byte, bool) {
 		return buffer, false
 	}
 	return extended, true
-}
-
-// collator writes keys under a collation. go-mysql-server compares text rune by rune, by one weight
-// each, and pads no collation with spaces; so a key is the weights in an order-preserving encoding.
-type collator struct {
-	getWeight sql.CollationSorter
-	// asciiWeights spares ASCII text the map lookups of getWeight.
-	asciiWeights [utf8.RuneSelf]uint32
-}
-
-// collators maps a sql.CollationID to its only *collator, so that types compare collators by pointer.
-var collators sync.Map
-
-// getCollator returns nil for the collations that order valid UTF-8 as its bytes do.
-func getCollator(collation sql.CollationID) *collator {
-	if collation == sql.Collation_utf8mb4_0900_bin || collation == sql.Collation_utf8mb4_bin {
-		return nil
-	}
-	created := &collator{getWeight: collation.Sorter()}
-	for character := range created.asciiWeights {
-		created.asciiWeights[character] = uint32(created.getWeight(rune(character)))
-	}
-	cached, _ := collators.LoadOrStore(collation, created)
-	return cached.(*collator)
-}
-
-// appendKey encodes each weight as a first byte that gives the length, then groups of seven bits with
-// the top bit set, so that no byte is keyTerminator.
-func (c *collator) appendKey(key, text []byte) []byte {
-	key = append(key, keyCollated)
-	for len(text) > 0 {
-		var weight uint32
-		if text[0] < utf8.RuneSelf {
-			weight, text = c.asciiWeights[text[0]], text[1:]
-		} else {
-			character, length := utf8.DecodeRune(text)
-			weight, text = uint32(c.getWeight(character)), text[length:]
-		}
-		switch {
-		case weight < 0x7f:
-			key = append(key, byte(weight+1))
-		case weight < 0x60<<7:
-			key = append(key, 0x80+byte(weight>>7), byte(weight)|0x80)
-		case weight < 0x1f<<14:
-			key = append(key, 0xe0+byte(weight>>14), byte(weight>>7)|0x80, byte(weight)|0x80)
-		default:
-			key = append(key, 0xff, byte(weight>>28)|0x80, byte(weight>>21)|0x80, byte(weight>>14)|0x80, byte(weight>>7)|0x80, byte(weight)|0x80)
-		}
-	}
-	return append(key, keyTerminator)
 }

@@ -64,6 +64,8 @@ type Type struct {
 	maxLength int64
 	// collator is nil unless the type is text whose order differs from that of its bytes.
 	collator *collator
+	// unbounded is the LONGTEXT or LONGBLOB with the same keys as another string type.
+	unbounded *Type
 	// labels are an ENUM's or SET's; ordinals maps each to its index plus one.
 	labels   []string
 	ordinals map[string]int
@@ -111,6 +113,9 @@ func ParseType(text string) (*Type, error) {
 	t := &Type{sqlType: sqlType, text: formatType(sqlType), baseType: sqlType.Type()}
 	if err := t.classify(); err != nil {
 		return nil, err
+	}
+	if t.IsString() && !sqlType.Equals(sqlType.Promote()) {
+		t.unbounded = MustParseType(formatType(sqlType.Promote()))
 	}
 	parsedTypes.Store(text, t)
 	return t, nil
@@ -213,6 +218,14 @@ func (t *Type) setLabels(labelClass class, labels []string) {
 // GetSQLType returns the go-mysql-server type.
 func (t *Type) GetSQLType() sql.Type { return t.sqlType }
 
+// GetUnboundedType returns a type with the keys of t that, if t is a string type, encodes every string unchanged.
+func (t *Type) GetUnboundedType() *Type {
+	if t.unbounded != nil {
+		return t.unbounded
+	}
+	return t
+}
+
 // String returns the type's canonical SQL text, which ParseType accepts.
 func (t *Type) String() string { return t.text }
 
@@ -265,7 +278,7 @@ func (t *Type) Contains(other *Type) bool {
 		if t.baseType == sqltypes.Text && other.baseType != sqltypes.Text {
 			return t.maxLength >= other.maxLength*maxRuneLength
 		}
-		return t.maxLength >= other.maxLength
+		return t.maxLength >= other.maxLength && (t.baseType != sqltypes.Char || other.baseType == sqltypes.Char)
 	case classBytes:
 		return t.baseType != sqltypes.Binary && t.maxLength >= other.maxLength
 	case classEnum, classSet:

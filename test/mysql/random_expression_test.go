@@ -106,9 +106,12 @@ func (g *generator) generateComparison(columns []column) string {
 		return fmt.Sprintf("%s %sIN (%s, %s)", compared.name, g.pickNegation(), g.pickBound(compared), g.pickBound(compared))
 	case choice == 3:
 		return fmt.Sprintf("%s %s %s", g.pickBound(compared), g.pickOperator(), compared.name)
-	case choice < 7 && (compared.family == "text" || compared.family == "collated"):
-		return fmt.Sprintf("%s %sLIKE %s", compared.name, g.pickNegation(),
-			markParameter(g.pickText("'a%'", "'A%'", "'ab%'", "'a_'", "'%b'", "'é%'", "'a'", "'%'", "''", "'a_c%'", "'z%'")))
+	case choice < 7 && (compared.family == "text" || compared.family == "collated" || compared.family == "padded"):
+		patterns := []string{"'a%'", "'A%'", "'ab%'", "'%b'", "'é%'", "'a'", "'a %'", "'%'", "''", "'a_c%'", "'z%'"}
+		if compared.family == "text" { // under PAD SPACE, MariaDB's index range for this pattern misses "a\t"
+			patterns = append(patterns, "'a_'")
+		}
+		return fmt.Sprintf("%s %sLIKE %s", compared.name, g.pickNegation(), markParameter(pickElement(g, patterns)))
 	default:
 		return fmt.Sprintf("%s %s %s", compared.name, g.pickOperator(), g.pickBound(compared))
 	}

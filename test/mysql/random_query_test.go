@@ -168,7 +168,9 @@ func (g *generator) generateDerivedQuery() statement {
 		selected, columns = slices.Concat(columns, joined.getKeyColumns()), slices.Concat(columns, joined.columns)
 	}
 	// LIKE can tell apart the values of which DISTINCT or GROUP BY keeps any one.
-	filterColumns := slices.DeleteFunc(slices.Clone(columns), func(filtered column) bool { return filtered.domain == collatedDomain })
+	filterColumns := slices.DeleteFunc(slices.Clone(columns), func(filtered column) bool {
+		return filtered.domain == collatedDomain || filtered.domain == paddedDomain
+	})
 	return statement{
 		picksRepresentative: true,
 		text: fmt.Sprintf("%sSELECT %s FROM %s%s",

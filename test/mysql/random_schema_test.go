@@ -25,6 +25,8 @@ const (
 	numberBounds = keyBounds + ",'1.5',2.5e0"
 	textValues   = "'','a','A','ab','Ab','abc','b','B','é','e','a%','a_c','z'"
 	textBounds   = "'aa','abcdefghijk','AB','c','É','zz'"
+	paddedValues = ",' ','a ','A  ','a\t','a \t','a b'"
+	paddedBounds = ",'ab ','a           ','\t'"
 	timeBounds   = "'2024-02-29 12:00:00','2024-02-29 00:00:00.5','2024-03-01','2024-2-29','1000-01-01','9999-12-31 23:59:59',DATE '2024-02-29',TIMESTAMP '2024-02-29 12:00:00'"
 )
 
@@ -42,7 +44,9 @@ var (
 		"-1,18446744073709551616,1.5,9223372036854775807")
 	textDomain     = newDomain("VARCHAR(8)", "text", textValues+",'a ','😀'", textBounds)
 	longTextDomain = newDomain("TEXT", "text", textValues, textBounds)
-	collatedDomain = newDomain("VARCHAR(8) COLLATE utf8mb4_general_ci", "collated", textValues, textBounds)
+	collatedDomain = newDomain("VARCHAR(8) COLLATE utf8mb4_general_ci", "collated", textValues+paddedValues, textBounds+paddedBounds)
+	paddedDomain   = newDomain("VARCHAR(8) COLLATE utf8mb4_bin", "padded", "'','a','A','ab'"+paddedValues, textBounds+paddedBounds)
+	fixedDomain    = newDomain("CHAR(4)", "text", "'','a','a ','ab','b  '", textBounds+paddedBounds)
 	binaryDomain   = newDomain("VARBINARY(4)", "binary", "x'',x'00',x'0000',x'61',x'6100',x'41',x'ff',x'ffff'", "'a','ab',x'ffffffffff',x'01'")
 	dateDomain     = newDomain("DATE", "time", "'1969-12-31','2024-02-28','2024-02-29','2024-03-01','9999-12-31'", timeBounds)
 	datetimeDomain = newDomain("DATETIME(3)", "time",
@@ -96,6 +100,11 @@ var tables = []table{
 		{"elapsed", durationDomain, true}, {"season", yearDomain, true}, {"urgency", enumDomain, true},
 	},
 		[]string{"ADD INDEX (digest)", "ADD INDEX (taken)", "ADD INDEX (elapsed)", "ADD INDEX (season)", "ADD INDEX (urgency, taken)"}},
+	{"codes", 2, []column{
+		{"code", paddedDomain, false}, {"id", intDomain, false},
+		{"synonym", paddedDomain, true}, {"unit", fixedDomain, true}, {"label", collatedDomain, true},
+	},
+		[]string{"ADD INDEX (synonym(2))", "ADD INDEX (unit)", "ADD UNIQUE (label, id)", "ADD CONSTRAINT other_code CHECK (synonym <> code)"}},
 }
 
 func listNames(columns []column) string {

@@ -41,7 +41,7 @@ func (g *generator) generateAssignment(assigned column) string {
 
 // generateWrite returns a statement that changes rows or controls the transaction.
 func (g *generator) generateWrite() statement {
-	target := pickElement(g, tables[:3+2*g.random.IntN(2)])
+	target := pickElement(g, tables[:3+3*g.random.IntN(2)])
 	assigned := pickElement(g, target.columns)
 	var text string
 	switch g.random.IntN(12) {

@@ -123,7 +123,7 @@ func (s *session) runStatement(generated statement) ([]string, error) {
 	}
 	lines, err := s.readRows(generated.text, generated.arguments, func(cell string) string {
 		if generated.picksRepresentative {
-			cell = strings.ReplaceAll(strings.ToLower(cell), "é", "e")
+			cell = strings.ReplaceAll(strings.ToLower(strings.TrimRight(cell, " ")), "é", "e")
 		}
 		return normalizeCell(cell)
 	})

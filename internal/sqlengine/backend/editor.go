@@ -3,10 +3,8 @@ package backend
 import (
 	"fmt"
 	"reflect"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/vitess/go/sqltypes"
 
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
@@ -120,10 +118,6 @@ func (e *editor) readCurrentRow(ctx *sql.Context, row sql.Row) (rowWriter, []val
 func encodeValue(column *schema.Column, sqlValue any) (value.Value, error) {
 	if column.Generated.IsSet() {
 		return value.Null, nil
-	}
-	// MySQL pads a CHAR, and removes all trailing spaces when it reads one.
-	if text, isText := sqlValue.(string); isText && column.Type.GetSQLType().Type() == sqltypes.Char {
-		sqlValue = strings.TrimRight(text, " ")
 	}
 	encoded, err := column.Type.Encode(sqlValue)
 	if err != nil {

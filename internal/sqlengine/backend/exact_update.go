@@ -7,13 +7,13 @@ import (
 	"slices"
 	"strings"
 
-	"meshdb/internal/typing"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/typing"
 )
 
 // CompareUpdatedColumnsExactly gives the assigned columns of a planned UPDATE a binary collation in the
@@ -60,12 +60,11 @@ func (c assignedColumns) getExactType(name string, columnType sql.Type) sql.Type
 		return nil
 	case types.IsJSON(columnType):
 		return exactJSONType{}
-	case !typing.IsCollated(columnType):
+	case typing.IsCollated(columnType):
+		return types.LongText
+	default:
 		return nil
 	}
-	text := columnType.(sql.TypeWithCollation)
-	exact, _ := text.WithNewCollation(text.Collation().CharacterSet().BinaryCollation())
-	return exact
 }
 
 func (c assignedColumns) rewriteNode(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {

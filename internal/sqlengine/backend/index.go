@@ -7,6 +7,7 @@ import (
 
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
+	"meshdb/internal/value"
 )
 
 // indexDescription implements the part of sql.OrderedIndex that all indexes share.
@@ -33,6 +34,8 @@ func getLookupType(columnType sql.Type) sql.Type {
 		return types.InternalDecimalType
 	case types.IsTime(columnType):
 		return types.DatetimeMaxPrecision
+	case types.IsTextOnly(columnType):
+		return value.GetComparisonType(columnType.(sql.StringType).Collation())
 	case types.IsText(columnType), columnType.Type() == sqltypes.Time:
 		return columnType.Promote()
 	default:

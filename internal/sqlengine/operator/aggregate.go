@@ -6,12 +6,12 @@ import (
 	"errors"
 	"strings"
 
-	"meshdb/internal/typing"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/typing"
 )
 
 // newBuffer returns the state of an aggregate for one group. Any other expression takes the first row's value.
@@ -31,12 +31,16 @@ func newBuffer(ctx *sql.Context, selected sql.Expression) (sql.AggregationBuffer
 			return newEnumExtremum(ctx, enumType, aggregation.NewMin(expression.NewEnumToString(selected.Child)))
 		} else if types.IsJSON(selected.Child.Type(ctx)) {
 			return aggregation.NewMin(orderedJSON{selected.Child}).NewBuffer(ctx)
+		} else if collated := typing.AlignSortKey(ctx, selected.Child); collated != nil {
+			return aggregation.NewMin(collated).NewBuffer(ctx)
 		}
 	case *aggregation.Max:
 		if enumType, isEnum := selected.Child.Type(ctx).(sql.EnumType); isEnum {
 			return newEnumExtremum(ctx, enumType, aggregation.NewMax(expression.NewEnumToString(selected.Child)))
 		} else if types.IsJSON(selected.Child.Type(ctx)) {
 			return aggregation.NewMax(orderedJSON{selected.Child}).NewBuffer(ctx)
+		} else if collated := typing.AlignSortKey(ctx, selected.Child); collated != nil {
+			return aggregation.NewMax(collated).NewBuffer(ctx)
 		}
 	}
 	if aggregate, isAggregate := selected.(sql.Aggregation); isAggregate {

@@ -1,18 +1,17 @@
 package operator
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
 	"strconv"
 	"time"
 
-	"meshdb/internal/typing"
-
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/typing"
 )
 
 // nullLength takes the place of the length that follows each value in a key.
@@ -26,9 +25,7 @@ func AppendKey(ctx *sql.Context, key []byte, valueType sql.Type, value any) (_ [
 		return binary.LittleEndian.AppendUint32(key, nullLength), nil
 	case string:
 		if typing.IsCollated(valueType) {
-			weights := bytes.NewBuffer(key)
-			err = valueType.(sql.StringType).Collation().WriteWeightString(weights, value)
-			key = weights.Bytes()
+			key = typing.AppendCollatedKey(key, valueType, value)
 		} else {
 			key = append(key, value...)
 		}
@@ -72,7 +69,7 @@ type keyEncoder struct {
 func newExpressionEncoder(ctx *sql.Context, expressions []sql.Expression) *keyEncoder {
 	encoder := &keyEncoder{expressions: expressions}
 	for _, encoded := range expressions {
-		encoder.types = append(encoder.types, encoded.Type(ctx))
+		encoder.types = append(encoder.types, typing.GetCollatedType(ctx, encoded))
 	}
 	return encoder
 }

@@ -5,13 +5,13 @@ package planner
 import (
 	"slices"
 
-	"meshdb/internal/typing"
-
 	"github.com/dolthub/go-mysql-server/memory"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"meshdb/internal/typing"
 )
 
 // ruleID is outside the range of go-mysql-server's own rules, which it selects by ID.

@@ -38,6 +38,9 @@ func alignSetColumns(ctx *sql.Context, operation *plan.SetOp) (sql.Node, transfo
 		if !isText && !isOverflow && !isDecimal {
 			continue
 		}
+		if typing.IsCollated(common) { // a column's type, not an operand's
+			common = types.CreateLongText(common.(sql.StringType).Collation())
+		}
 		for side, operand := range operands {
 			sides[side][column], _ = sides[side][column].WithChildren(ctx, &typing.Conversion{Expression: operand, Target: common})
 		}
@@ -74,8 +77,8 @@ func getCastField(projection sql.Expression) sql.Expression {
 	return nil
 }
 
-// widenSubqueryTests replaces each IN (subquery) on different types of number or date that has not become a
-// join. go-mysql-server converts the left operand to the subquery's type, so that 1.5 is in (2).
+// widenSubqueryTests replaces each IN (subquery) on collated text or on different types of number or date that
+// has not become a join. go-mysql-server converts the left operand to the subquery's type, so that 1.5 is in (2).
 func widenSubqueryTests(
 	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags,
 ) (sql.Node, transform.TreeIdentity, error) {
@@ -96,7 +99,11 @@ func widenSubqueryTests(
 func widenSubqueryTest(ctx *sql.Context, test *plan.InSubquery) sql.Expression {
 	leftType, rightType := test.LeftChild.Type(ctx), test.RightChild.Type(ctx)
 	common := typing.GetCommonType(leftType, rightType)
-	if common == nil || leftType.Equals(rightType) || types.IsTextOnly(common) && !typing.IsCollated(common) {
+	if types.IsTextOnly(common) {
+		common = typing.CollateComparison(ctx, expression.NewEquals(test.LeftChild, test.RightChild)).Left().Type(ctx)
+	}
+	isCollated := common != nil && (typing.IsCollated(common) || typing.IsCollated(leftType) || typing.IsCollated(rightType))
+	if common == nil || !isCollated && (leftType.Equals(rightType) || types.IsTextOnly(common)) {
 		return nil
 	}
 	return &widenedSubqueryTest{BinaryExpressionStub: test.BinaryExpressionStub, common: common}

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/typing"
@@ -151,6 +152,9 @@ func findComputedKeys(ctx *sql.Context, condition sql.Expression, table *plan.Re
 
 // isConstantSubquery reports whether operand is a subquery with one value for the whole statement.
 func isConstantSubquery(operand sql.Expression) bool {
+	if collated, ok := operand.(*typing.Conversion); ok && types.IsTextOnly(collated.Target) {
+		operand = collated.Expression
+	}
 	subquery, ok := operand.(*plan.Subquery)
 	return ok && subquery.Correlated().Empty() && !subquery.Volatile()
 }

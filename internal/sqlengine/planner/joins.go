@@ -37,6 +37,7 @@ func protectJoin(ctx *sql.Context, position transform.Context) (sql.Node, transf
 	if !ok {
 		return position.Node, transform.SameTree, nil
 	}
+	join = collateSubqueryEqualities(ctx, join)
 	var result sql.Node = join
 	if join.Op.IsSemi() && join.Filter != nil {
 		if conditions := expression.SplitConjunction(ctx, join.Filter); hideRepeatingConditions(ctx, conditions) {
@@ -50,7 +51,23 @@ func protectJoin(ctx *sql.Context, position transform.Context) (sql.Node, transf
 			result = plan.NewFilter(ctx, &typing.OpaqueCondition{Expression: expression.JoinAnd(conditions...)}, result)
 		}
 	}
-	return result, transform.TreeIdentity(result == sql.Node(join)), nil
+	return result, transform.TreeIdentity(result == position.Node), nil
+}
+
+// collateSubqueryEqualities aligns the equalities that the analyzer has made of IN (subquery).
+func collateSubqueryEqualities(ctx *sql.Context, join *plan.JoinNode) *plan.JoinNode {
+	if !join.Op.IsSemi() && !join.Op.IsAnti() {
+		return join
+	}
+	conditions := expression.SplitConjunction(ctx, join.Filter)
+	for i, condition := range conditions {
+		if equality, ok := condition.(*expression.Equals); ok {
+			if conditions[i] = typing.CollateComparison(ctx, equality); conditions[i] != condition {
+				join = join.WithFilter(expression.JoinAnd(conditions...))
+			}
+		}
+	}
+	return join
 }
 
 func isInnerJoin(join *plan.JoinNode) bool { return join.Op.IsInner() || join.Op.IsCross() }

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"strings"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
@@ -9,12 +10,14 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/typing"
 )
 
 const defaultEscape = `\`
 
 // protectPatterns keeps the rule that turns LIKE into an equality or a range from the cases that it gets wrong:
-// an operand that is not text, and a pattern with an escape, which it would take for a character.
+// an operand that is collated or not text, and a pattern with an escape, which it would take for a character.
 func protectPatterns(simplify analyzer.RuleFunc) analyzer.RuleFunc {
 	return func(
 		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
@@ -41,9 +44,51 @@ func declareEscape(ctx *sql.Context, candidate sql.Expression) (sql.Expression, 
 		if !isLiteral || candidate.Escape != nil {
 			break
 		}
-		if pattern, _ := literal.Value().(string); strings.Contains(pattern, defaultEscape) || !types.IsText(candidate.LeftChild.Type(ctx)) {
-			return expression.NewLike(candidate.LeftChild, literal, expression.NewLiteral(defaultEscape, types.LongText)), transform.NewTree, nil
+		pattern, _ := literal.Value().(string)
+		operandType := typing.GetCollatedType(ctx, candidate.LeftChild)
+		escaped := expression.NewLike(candidate.LeftChild, literal, expression.NewLiteral(defaultEscape, types.LongText))
+		if column, isColumn := candidate.LeftChild.(*expression.GetField); isColumn && typing.IsCollated(operandType) {
+			return expression.JoinAnd(append(listPrefixBounds(ctx, column, pattern), escaped)...), transform.NewTree, nil
+		} else if strings.Contains(pattern, defaultEscape) || !types.IsText(operandType) || typing.IsCollated(operandType) {
+			return escaped, transform.NewTree, nil
 		}
 	}
 	return candidate, transform.SameTree, nil
+}
+
+// listPrefixBounds returns conditions, which an index can serve, that every collated text matching pattern
+// satisfies. The literal prefix itself is no lower bound: PAD SPACE sorts "a\t" below "a".
+func listPrefixBounds(ctx *sql.Context, column *expression.GetField, pattern string) (bounds []sql.Expression) {
+	prefix := pattern[:strings.IndexAny(pattern+"%", "%_"+defaultEscape)]
+	last, length := utf8.DecodeLastRuneInString(prefix)
+	if length == 0 {
+		return nil
+	}
+	newBound := func(character rune) sql.Expression {
+		return expression.NewLiteral(prefix[:len(prefix)-length]+string(character), column.Type(ctx))
+	}
+	below, above := findNeighbors(column.Type(ctx).(sql.StringType).Collation().Sorter(), last)
+	if below != last {
+		bounds = append(bounds, typing.CollateComparison(ctx, expression.NewGreaterThan(column, newBound(below))))
+	}
+	if above != last {
+		bounds = append(bounds, typing.CollateComparison(ctx, expression.NewLessThan(column, newBound(above))))
+	}
+	return bounds
+}
+
+// findNeighbors returns the nearby runes whose weights are closest to that of character, or character for a
+// side that has none.
+func findNeighbors(getWeight sql.CollationSorter, character rune) (below, above rune) {
+	const searchRadius = 32 // spans an alphabet
+	below, above = character, character
+	weight := getWeight(character)
+	for candidate := max(0, character-searchRadius); candidate <= character+searchRadius && utf8.ValidRune(candidate); candidate++ {
+		if next := getWeight(candidate); next < weight && (below == character || next > getWeight(below)) {
+			below = candidate
+		} else if next > weight && (above == character || next < getWeight(above)) {
+			above = candidate
+		}
+	}
+	return below, above
 }

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -22,14 +24,21 @@ func alignOperands(
 	return aligner{}.alignNodes(ctx, root)
 }
 
-// aligner holds the columns of derived tables whose types alignSetColumns has changed.
+// aligner holds the computed columns whose types it has changed.
 type aligner map[sql.ColumnId]sql.Type
 
 func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		switch node := node.(type) {
 		case *plan.SetOp:
-			return alignSetColumns(ctx, node)
+			aligned, identity, err := alignSetColumns(ctx, node)
+			if err != nil {
+				return nil, identity, err
+			}
+			aligned, keyIdentity, err := a.alignSortKeys(ctx, aligned)
+			return aligned, identity && keyIdentity, err
+		case *plan.Project:
+			return a.alignProjections(ctx, node)
 		case *plan.InsertInto: // its source is not among its children
 			source, identity, err := a.alignNodes(ctx, node.Source)
 			if err != nil || identity == transform.SameTree {
@@ -39,14 +48,9 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 		case *plan.Sort:
 			return a.alignSortKeys(ctx, node)
 		case *plan.SubqueryAlias:
-			if operation, ok := node.Child.(*plan.SetOp); ok {
-				id, _ := node.Columns().Next(1)
-				for i, column := range operation.Left().Schema(ctx) {
-					a[id+sql.ColumnId(i)] = column.Type
-				}
-			}
+			a.recordColumnTypes(ctx, node)
 			return node, transform.SameTree, nil
-		case *plan.Filter, *plan.Having, *plan.JoinNode, *plan.Project, *plan.GroupBy, *plan.Window, *plan.UpdateSource, *plan.Values, *plan.Set:
+		case *plan.Filter, *plan.Having, *plan.JoinNode, *plan.GroupBy, *plan.Window, *plan.UpdateSource, *plan.Values, *plan.Set:
 			return transform.OneNodeExpressions(ctx, node, a.alignExpression)
 		default:
 			return node, transform.SameTree, nil
@@ -54,19 +58,62 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 	})
 }
 
-func (a aligner) alignSortKeys(ctx *sql.Context, sort *plan.Sort) (sql.Node, transform.TreeIdentity, error) {
+func (a aligner) recordColumnTypes(ctx *sql.Context, derived *plan.SubqueryAlias) {
+	source := derived.Child
+	operation, isSetOperation := source.(*plan.SetOp)
+	if isSetOperation {
+		source = operation.Left()
+	}
+	id, _ := derived.Columns().Next(1)
+	for i, column := range source.Schema(ctx) {
+		if isSetOperation || typing.IsCollated(column.Type) {
+			a[id+sql.ColumnId(i)] = column.Type
+		}
+	}
+}
+
+// alignProjections also gives computed text the collation of its columns, for the nodes above project.
+func (a aligner) alignProjections(ctx *sql.Context, project *plan.Project) (sql.Node, transform.TreeIdentity, error) {
+	aligned, identity, err := transform.OneNodeExpressions(ctx, project, a.alignExpression)
+	if err != nil {
+		return nil, identity, err
+	}
+	projections := slices.Clone(aligned.(*plan.Project).Projections)
+	for i, projection := range projections {
+		if _, isField := projection.(*expression.GetField); isField || !types.IsTextOnly(projection.Type(ctx)) {
+			continue
+		}
+		collated := typing.GetCollatedType(ctx, projection)
+		alias, isAlias := projection.(*expression.Alias)
+		if isAlias && typing.IsCollated(collated) {
+			a[alias.Id()] = collated
+		}
+		if collated.Equals(projection.Type(ctx)) {
+			continue
+		}
+		if projections[i], identity = (&typing.Conversion{Expression: projection, Target: collated}), transform.NewTree; isAlias {
+			projections[i], _ = alias.WithChildren(ctx, &typing.Conversion{Expression: alias.Child, Target: collated})
+		}
+	}
+	if identity == transform.NewTree {
+		aligned, err = project.WithExpressions(ctx, projections...)
+	}
+	return aligned, identity, err
+}
+
+func (a aligner) alignSortKeys(ctx *sql.Context, sort sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	aligned, identity, err := transform.OneNodeExpressions(ctx, sort, a.alignExpression)
 	if err != nil {
 		return nil, identity, err
 	}
-	keys := aligned.(*plan.Sort).Expressions()
+	keys := aligned.(sql.Expressioner).Expressions()
 	for i, key := range keys {
 		if aligned := typing.AlignSortKey(ctx, key); aligned != nil {
 			keys[i], identity = aligned, transform.NewTree
 		}
 	}
 	if identity == transform.NewTree {
-		aligned, err = sort.WithExpressions(ctx, keys...)
+		aligned, err = sort.(sql.Expressioner).WithExpressions(ctx, keys...)
 	}
 	return aligned, identity, err
 }

@@ -1,0 +1,161 @@
+package typing
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/value"
+)
+
+// MySQL's coercibilities. Of two operands, the one with the lower gives the collation.
+const (
+	explicitCoercibility = 0
+	columnCoercibility   = 2
+	literalCoercibility  = 4
+	noCoercibility       = 7 // of an operand that is not text
+)
+
+// IsCollated reports whether values of a type can be equal without having equal bytes.
+func IsCollated(sqlType sql.Type) bool {
+	return types.IsTextOnly(sqlType) && getCollation(sqlType) != sql.Collation_Default
+}
+
+func getCollation(sqlType sql.Type) sql.CollationID {
+	if text, ok := sqlType.(sql.TypeWithCollation); ok && text.Collation() != sql.Collation_Unspecified {
+		return text.Collation()
+	}
+	return sql.Collation_Default
+}
+
+// deriveCollation returns the collation in which operands are compared or combined. The type that
+// go-mysql-server gives to the result of a function mostly lacks the collation of its arguments.
+func deriveCollation(ctx *sql.Context, operands ...sql.Expression) (collation sql.CollationID, coercibility byte) {
+	collation, coercibility = sql.Collation_Default, noCoercibility
+	for _, operand := range operands {
+		if operand == nil {
+			continue
+		}
+		if operandType := operand.Type(ctx); types.IsTextOnly(operandType) || types.IsEnum(operandType) || types.IsSet(operandType) {
+			next, nextCoercibility := deriveOwnCollation(ctx, operand, getCollation(operandType))
+			resolved, lowest := sql.ResolveCoercibility(collation, coercibility, next, nextCoercibility)
+			if resolved != sql.Collation_binary { // which stands for no rule between two character sets
+				collation, coercibility = resolved, lowest
+			}
+		}
+	}
+	return collation, coercibility
+}
+
+func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared sql.CollationID) (sql.CollationID, byte) {
+	arguments := operand.Children()
+	switch operand := operand.(type) {
+	case *expression.CollatedExpression:
+		return declared, explicitCoercibility
+	case *expression.Literal:
+		return declared, literalCoercibility
+	case *expression.Convert:
+		return ctx.GetCollation(), columnCoercibility
+	case *Conversion:
+		_, coercibility := deriveCollation(ctx, arguments...)
+		return declared, min(coercibility, literalCoercibility)
+	case *expression.Case:
+		arguments = []sql.Expression{operand.Else}
+		for _, branch := range operand.Branches {
+			arguments = append(arguments, branch.Value)
+		}
+	case *function.If:
+		arguments = arguments[1:]
+	case *expression.ConvertUsing:
+		return declared, columnCoercibility
+	case sql.FunctionExpression:
+		arguments = slices.DeleteFunc(slices.Clone(arguments), func(argument sql.Expression) bool { return isSortKey(operand, argument) })
+	default:
+		if len(arguments) == 0 { // a column, variable or subquery
+			return declared, columnCoercibility
+		}
+	}
+	if collation, coercibility := deriveCollation(ctx, arguments...); coercibility != noCoercibility {
+		return collation, coercibility
+	}
+	return declared, literalCoercibility
+}
+
+// GetCollatedType returns the type of operand, with the collation of the columns that it is computed from.
+func GetCollatedType(ctx *sql.Context, operand sql.Expression) sql.Type {
+	declared := operand.Type(ctx)
+	if !types.IsTextOnly(declared) {
+		return declared
+	}
+	if collation, coercibility := deriveCollation(ctx, operand); coercibility <= columnCoercibility && collation != getCollation(declared) {
+		return types.CreateLongText(collation)
+	}
+	return declared
+}
+
+// needsCollating reports whether operands are all text, and go-mysql-server could compare them in another
+// collation than MySQL does.
+func needsCollating(ctx *sql.Context, operands ...sql.Expression) bool {
+	if slices.ContainsFunc(operands, func(operand sql.Expression) bool { return !types.IsTextOnly(operand.Type(ctx)) }) {
+		return false
+	}
+	collation, _ := deriveCollation(ctx, operands...)
+	return collation != sql.Collation_Default ||
+		slices.ContainsFunc(operands, func(operand sql.Expression) bool { return !IsLiteral(operand) && IsCollated(operand.Type(ctx)) })
+}
+
+// collateOperand gives operand the comparison type of collation. An index remains usable only in its own.
+func collateOperand(ctx *sql.Context, operand sql.Expression, collation sql.CollationID) sql.Expression {
+	target := value.GetComparisonType(collation)
+	if target.Equals(operand.Type(ctx)) {
+		return operand
+	}
+	switch operand := operand.(type) {
+	case *expression.Literal:
+		return expression.NewLiteral(operand.Value(), target)
+	case *expression.GetField:
+		if getCollation(operand.Type(ctx)) == collation {
+			return RetypeField(ctx, operand, target)
+		}
+	}
+	return &Conversion{operand, target}
+}
+
+// CollateComparison gives the text operands of comparison the collation in which MySQL compares them.
+func CollateComparison(ctx *sql.Context, comparison expression.Comparer) expression.Comparer {
+	left, right := comparison.Left(), comparison.Right()
+	if !needsCollating(ctx, left, right) {
+		return comparison
+	}
+	collation, _ := deriveCollation(ctx, left, right)
+	return replaceOperands(ctx, comparison, collateOperand(ctx, left, collation), collateOperand(ctx, right, collation))
+}
+
+// expandStringComparison returns STRCMP(left, right) in terms of aligned comparisons.
+func expandStringComparison(ctx *sql.Context, left, right sql.Expression) sql.Expression {
+	var branches []expression.CaseBranch
+	for i, comparison := range []expression.Comparer{
+		expression.NewLessThan(left, right), expression.NewEquals(left, right), expression.NewGreaterThan(left, right),
+	} {
+		branches = append(branches, expression.CaseBranch{Cond: getAligned(ctx, comparison), Value: expression.NewLiteral(int64(i-1), types.Int64)})
+	}
+	return expression.NewCase(nil, branches, nil)
+}
+
+// expandField returns FIELD(arguments...) in terms of aligned comparisons. go-mysql-server's ignores case.
+func expandField(ctx *sql.Context, arguments []sql.Expression) sql.Expression {
+	branches := make([]expression.CaseBranch, len(arguments)-1)
+	for i, candidate := range arguments[1:] {
+		branches[i].Cond = getAligned(ctx, expression.NewEquals(arguments[0], candidate))
+		branches[i].Value = expression.NewLiteral(int64(i+1), types.Int64)
+	}
+	return expression.NewCase(nil, branches, expression.NewLiteral(int64(0), types.Int64))
+}
+
+// AppendCollatedKey appends bytes that are equal exactly for the texts that are equal in textType.
+func AppendCollatedKey(key []byte, textType sql.Type, text string) []byte {
+	return value.AppendCollatedKey(key, getCollation(textType), text)
+}
