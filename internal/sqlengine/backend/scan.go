@@ -119,16 +119,12 @@ type Scan struct {
 	row       sql.Row // reused until a row passes condition
 }
 
-// SetCondition makes the scan skip the rows for which condition is not true, before it converts their other columns.
-// It returns false if the scan cannot take the condition.
-func (s *Scan) SetCondition(ctx *sql.Context, condition sql.Expression) bool {
-	if s.condition != nil {
-		return false
-	}
-	s.condition = condition
+// AddCondition makes the scan skip the rows for which condition is not true, before it converts their other columns.
+func (s *Scan) AddCondition(ctx *sql.Context, condition sql.Expression) {
+	s.condition, s.testedColumns, s.untestedColumns = expression.JoinAnd(s.condition, condition), nil, nil
 	var tested []int
 	hasSubquery := false
-	sql.Inspect(ctx, condition, func(_ *sql.Context, inspected sql.Expression) bool {
+	sql.Inspect(ctx, s.condition, func(_ *sql.Context, inspected sql.Expression) bool {
 		switch inspected := inspected.(type) {
 		case *expression.GetField:
 			tested = append(tested, inspected.Index()-len(s.prefix))
@@ -144,7 +140,6 @@ func (s *Scan) SetCondition(ctx *sql.Context, condition sql.Expression) bool {
 			s.untestedColumns = append(s.untestedColumns, column)
 		}
 	}
-	return true
 }
 
 // Next implements sql.RowIter.

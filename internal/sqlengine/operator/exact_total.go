@@ -79,6 +79,8 @@ type decimalSum struct {
 	operand  sql.Expression
 	total    apd.Decimal
 	hasValue bool
+	// integerTotal holds the integers that total does not, since machine addition is much cheaper.
+	integerTotal int64
 }
 
 func (s *decimalSum) Update(ctx *sql.Context, row sql.Row) error {
@@ -86,11 +88,17 @@ func (s *decimalSum) Update(ctx *sql.Context, row sql.Row) error {
 	if err != nil || value == nil {
 		return err
 	}
+	s.hasValue = true
+	if integer, ok := getInteger(value); ok {
+		if sum := s.integerTotal + integer; sum > s.integerTotal == (integer > 0) { // no overflow
+			s.integerTotal = sum
+			return nil
+		}
+	}
 	term, err := types.InternalDecimalType.ConvertToDecimal(value)
 	if err == nil {
 		_, err = apd.BaseContext.Add(&s.total, &s.total, term)
 	}
-	s.hasValue = true
 	return err
 }
 
@@ -98,7 +106,9 @@ func (s *decimalSum) Eval(*sql.Context) (any, error) {
 	if !s.hasValue {
 		return nil, nil
 	}
-	return new(apd.Decimal).Set(&s.total), nil
+	total := apd.New(s.integerTotal, 0)
+	_, err := apd.BaseContext.Add(total, total, &s.total)
+	return total, err
 }
 
 func (s *decimalSum) Dispose(ctx *sql.Context) { expression.Dispose(ctx, s.operand) }

@@ -15,9 +15,11 @@ type grouping struct {
 }
 
 func newGrouping(ctx *sql.Context, node *plan.GroupBy) *grouping {
-	return &grouping{
-		selected: node.SelectDeps, encoder: newExpressionEncoder(ctx, node.GroupByExprs), groupsByKey: map[string][]sql.AggregationBuffer{},
+	g := &grouping{encoder: newExpressionEncoder(ctx, node.GroupByExprs), groupsByKey: map[string][]sql.AggregationBuffer{}}
+	for _, selected := range node.SelectDeps {
+		g.selected = append(g.selected, compileExpression(ctx, selected))
 	}
+	return g
 }
 
 func (g *grouping) computeRows(ctx *sql.Context, input sql.RowIter) (rows []sql.Row, err error) {

@@ -1,9 +1,10 @@
-// Package operator executes the plan nodes for which go-mysql-server's iterators return wrong rows: grouping,
-// DISTINCT, set operations and windows.
+// Package operator executes the plan nodes for which go-mysql-server's iterators return wrong rows (grouping,
+// DISTINCT, set operations and windows) or cost too much per row (filters, joins and sorts).
 //
 // Invariants:
 //   - Two rows are equal exactly if AppendKey gives them equal keys. go-mysql-server compares 64-bit hashes that
 //     mostly ignore collations, and tell 1.0 from 1.00.
+//   - An operator keeps its state in its iterator, never in the plan node.
 //   - Every operator runs on the session's goroutine, because a transaction is not safe for concurrent use.
 package operator
 
@@ -13,12 +14,13 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"meshdb/internal/sqlengine/backend"
 )
 
-// Build returns the rows of node, or nil if go-mysql-server executes such a node correctly. builder executes
+// Build returns the rows of node, or nil to leave it to go-mysql-server. builder executes
 // its children, and outerRow is the row of the enclosing query.
 func Build(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, outerRow sql.Row) (sql.RowIter, error) {
 	switch node := node.(type) {
@@ -40,14 +42,38 @@ func Build(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, outerRo
 	case *plan.SetOp:
 		return buildSetOperation(ctx, builder, node, outerRow)
 	case *plan.Filter:
+		return buildFilter(ctx, builder, node, outerRow)
+	case *plan.JoinNode:
+		return buildJoin(ctx, builder, node, outerRow)
+	case *plan.Sort:
 		input, err := builder.Build(ctx, node.Child, outerRow)
-		if scan, isScan := input.(*backend.Scan); err != nil || isScan && scan.SetCondition(ctx, node.Expression) {
-			return input, err
-		}
-		return plan.NewFilterIter(node.Expression, input), nil
+		return &blockingIterator{input: input, compute: newSorting(ctx, node.SortConditions, maxSortLimit).computeRows}, err
+	case *plan.TopN:
+		return buildTopN(ctx, builder, node, outerRow)
 	default:
 		return backend.OpenScan(ctx, node, outerRow)
 	}
+}
+
+func buildFilter(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.Filter, outerRow sql.Row) (sql.RowIter, error) {
+	input, err := builder.Build(ctx, node.Child, outerRow)
+	if err != nil {
+		return nil, err
+	}
+	condition := compileExpression(ctx, node.Expression)
+	switch input := input.(type) {
+	case *backend.Scan:
+		input.AddCondition(ctx, condition)
+		return input, nil
+	case *joinIterator:
+		input.rejectMatchesFor(ctx, condition)
+	}
+	return plan.NewFilterIter(condition, input), nil
+}
+
+func isColumn(operand sql.Expression) bool {
+	_, ok := operand.(*expression.GetField)
+	return ok
 }
 
 // blockingIterator returns rows that are computed from the whole of its input.

@@ -175,7 +175,7 @@ func replaceHashKeys(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeI
 	if !areEntriesOriginal || !areProbesOriginal || len(entries) == 0 {
 		return node, transform.SameTree, nil
 	}
-	entryKey, probeKey := &hashKey{}, &hashKey{}
+	entryKey, probeKey := &operator.HashKey{}, &operator.HashKey{}
 	for i, entry := range entries {
 		entryType, probeType := entry.Type(ctx), probes[i].Type(ctx)
 		common := typing.GetCommonType(entryType, probeType)
@@ -193,29 +193,6 @@ func replaceHashKeys(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeI
 		entryKey.Tuple, probeKey.Tuple = append(entryKey.Tuple, entry), append(probeKey.Tuple, probe)
 	}
 	return plan.NewHashLookup(ctx, lookup.Child, entryKey, probeKey, lookup.JoinType), transform.NewTree, nil
-}
-
-// hashKey is the concatenated operator.AppendKey of its elements.
-type hashKey struct{ expression.Tuple }
-
-func (k *hashKey) Type(*sql.Context) sql.Type { return types.LongBlob }
-
-func (k *hashKey) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &hashKey{children}, nil
-}
-
-func (k *hashKey) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	key := make([]byte, 0, 48) // holds a UUID
-	for _, element := range k.Tuple {
-		value, err := element.Eval(ctx, row)
-		if err == nil {
-			key, err = operator.AppendKey(ctx, key, element.Type(ctx), value)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return key, nil
 }
 
 // deleteRowsOnce removes the repetitions of a row from the input of DELETE ... JOIN, for each of which it would
