@@ -4,38 +4,52 @@ package concurrent
 import (
 	"context"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
 
-// RunOnWorkers calls task for every index below taskCount, on at most workerCount goroutines. It starts no
-// task after one has failed or ctx has ended, and returns the first error once the running tasks have finished.
-// A single worker or task runs on the caller's goroutine, in order.
+// RunOnWorkers calls task for every index below taskCount, in order of starting, on at most workerCount goroutines.
+// It starts no task after one has failed or ctx has ended, and returns the first error once the running tasks have
+// finished. The caller is one of the workers. The others run only while a core is available (see ReserveCore), so
+// no task may wait for a later one.
 func RunOnWorkers(ctx context.Context, workerCount, taskCount int, task func(index int) error) error {
 	var nextIndex atomic.Int64
-	runWorker := func() error {
-		for index := int(nextIndex.Add(1)) - 1; index < taskCount; index = int(nextIndex.Add(1)) - 1 {
-			err := ctx.Err()
-			if err == nil {
-				err = task(index)
-			}
-			if err != nil {
-				nextIndex.Store(int64(taskCount))
-				return err
-			}
+	var firstErr atomic.Pointer[error]
+	hasTask := func() bool { return nextIndex.Load() < int64(taskCount) }
+	runTask := func() {
+		index := int(nextIndex.Add(1)) - 1
+		if index >= taskCount {
+			return
 		}
-		return nil
+		err := ctx.Err()
+		if err == nil {
+			err = task(index)
+		}
+		if err != nil {
+			nextIndex.Store(int64(taskCount))
+			firstErr.CompareAndSwap(nil, new(err))
+		}
 	}
-	if workerCount == 1 || taskCount <= 1 {
-		return runWorker()
+	var workers sync.WaitGroup
+	workerCount = min(workerCount, taskCount, cores.getLimit())
+	for range workerCount - 1 {
+		workers.Go(func() {
+			for cores.runIfNeeded(hasTask, runTask) {
+			}
+		})
 	}
-	var group errgroup.Group
-	for range min(workerCount, taskCount) {
-		group.Go(runWorker)
+	for hasTask() {
+		runTask()
 	}
-	return group.Wait()
+	if workerCount > 1 {
+		cores.add(0, 0) // ends the workers that wait for a core
+		workers.Wait()
+	}
+	if err := firstErr.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // RunOnAllCores is RunOnWorkers with a worker for each usable core.

@@ -9,6 +9,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/store"
 )
 
@@ -89,6 +90,7 @@ func (m *Machine) decode(segment *pendingSegment) {
 	m.decodingCount++
 	var err error
 	m.startTask(func(context.Context) {
+		defer concurrent.AcquireCore()()
 		if segment.batch.Commits, err = segment.batch.Segment.Decode(); err == nil {
 			segment.dependencies = listDependencies(segment.batch.Commits, segment.ranges)
 		}

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 )
 
 // commitInGroup commits a small transaction together with those that queue while it waits for the write lock.
@@ -49,7 +49,7 @@ func (s *Store) takeQueue() []*localCommit {
 
 // commitGroupLocked writes each transaction of queued, or sets its err.
 func (s *Store) commitGroupLocked(queued []*localCommit) {
-	s.lastGroupTime.Store(new(time.Now()))
+	concurrent.ReserveCore()
 	var group []*localCommit
 	for _, local := range queued {
 		err := local.validateRows(s.written)

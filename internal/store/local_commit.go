@@ -117,7 +117,7 @@ func (c *localCommit) validateRows(current *View) error {
 			}
 		}
 	}
-	pool := workerPool{context.Background(), min(current.store.getWorkerCount(), 1+rowCount/foldTaskOperationCount)}
+	pool := workerPool{context.Background(), min(current.store.options.WorkerCount, 1+rowCount/foldTaskOperationCount)}
 	return pool.run(len(parts), func(index int) (err error) {
 		part, rows := parts[index], current.state.newCursor(parts[index].target)
 		defer closeCursor(rows, &err)

@@ -83,11 +83,7 @@ func (s *Store) trimLog(ctx context.Context) (isTrimmed bool, err error) {
 	}
 	err = workerPool{ctx, s.options.WorkerCount}.run(len(partlyPruned), func(index int) error {
 		return s.editLog(ctx, writerCommit, func(batch *pebble.Batch) error {
-			commits, err := takeCommits(batch, source, partlyPruned[index:index+1])
-			if err != nil {
-				return err
-			}
-			return s.writeLogEntry(batch, commits, partlyPruned[index])
+			return s.rewriteEntries(batch, source, partlyPruned[index:index+1])
 		})
 	})
 	// A rewrite needs room before it frees any, so on a full disk it is left to a later collection.

@@ -19,30 +19,20 @@ func (v *View) ReadSegments(ranges []causal.Range, visit func(*commit.Segment) e
 	if err != nil {
 		return err
 	}
-	selection := newRangeSet(ranges)
 	entries := v.state.newCursor(logSpace)
 	defer closeCursor(entries, &err)
-	combiner := segmentCombiner{emit: visit, slots: v.store.combinerSlots}
-	defer combiner.releaseSlot()
-	for _, position := range positions {
-		stored, err := decodeLogEntry(entries.lookup(encodeNumbers(position)))
-		if err != nil {
-			return err
+	return v.combineSegments(newRangeSet(ranges), visit, func(combiner *segmentCombiner) error {
+		for _, position := range positions {
+			stored, err := decodeLogEntry(entries.lookup(encodeNumbers(position)))
+			if err != nil {
+				return err
+			}
+			if err := combiner.addEntry(&stored, len(positions) == 1); err != nil {
+				return err
+			}
 		}
-		held, err := stored.getRanges()
-		if err != nil {
-			return err
-		}
-		if selection.containsAll(held) && (!stored.isSmall() || len(positions) == 1) {
-			err = combiner.addStored(v.state, &stored)
-		} else {
-			err = combiner.addSelected(v.state, &stored, selection)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return combiner.flush()
+		return nil
+	})
 }
 
 type rangeSet map[causal.Epoch]causal.Range
@@ -65,65 +55,6 @@ func (s rangeSet) containsAll(ranges []causal.Range) bool {
 
 func (s rangeSet) overlaps(held causal.Range) bool {
 	return held.First <= s[held.Epoch].Last && s[held.Epoch].First <= held.Last
-}
-
-// segmentCombiner encodes the commits of small or partly selected entries together, which compresses better.
-type segmentCombiner struct {
-	emit    func(*commit.Segment) error
-	pending []commit.Commit
-	weight  int
-	// slots bounds the combiners that work on minLimitedWeight or more. Otherwise those of many returning
-	// peers fill the runtime's queues, and a local commit waits behind them at each of its steps.
-	slots   chan struct{}
-	hasSlot bool
-}
-
-// minLimitedWeight is above the weight of the responses that follow live announcements.
-const minLimitedWeight = 512
-
-func (c *segmentCombiner) releaseSlot() {
-	if c.hasSlot {
-		<-c.slots
-		c.hasSlot = false
-	}
-}
-
-func (c *segmentCombiner) addStored(source state, stored *logEntry) error {
-	segment, err := stored.loadSegment(source)
-	if err != nil {
-		return err
-	}
-	if err := c.flush(); err != nil {
-		return err
-	}
-	return c.emit(segment)
-}
-
-func (c *segmentCombiner) addSelected(source state, stored *logEntry, selection rangeSet) error {
-	commits, err := stored.loadCommits(source)
-	if err != nil {
-		return err
-	}
-	commits = slices.DeleteFunc(commits, func(held commit.Commit) bool { return !selection.contains(held.Dot) })
-	c.pending, c.weight = append(c.pending, commits...), c.weight+getWeight(commits)
-	if c.weight >= minLimitedWeight && !c.hasSlot {
-		c.slots <- struct{}{}
-		c.hasSlot = true
-	}
-	if c.weight < commit.SegmentOperationCount {
-		return nil
-	}
-	return c.flush()
-}
-
-func (c *segmentCombiner) flush() error {
-	if len(c.pending) == 0 {
-		return nil
-	}
-	segment := commit.EncodeSegment(c.pending)
-	c.pending, c.weight = nil, 0
-	c.releaseSlot()
-	return c.emit(segment)
 }
 
 // findPositions returns the sorted positions of the entries that hold the commits in ranges.

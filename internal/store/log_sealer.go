@@ -120,11 +120,7 @@ func (s *Store) combineEntries(source state, positions []uint64, sealedEnd uint6
 	batch := s.database.NewBatch()
 	defer batch.Close()
 	if len(positions) > 1 {
-		commits, err := takeCommits(batch, source, positions)
-		if err != nil {
-			return err
-		}
-		if err := s.writeLogEntry(batch, commits, positions[len(positions)-1]); err != nil {
+		if err := s.rewriteEntries(batch, source, positions); err != nil {
 			return err
 		}
 	}
@@ -135,6 +131,16 @@ func (s *Store) combineEntries(source state, positions []uint64, sealedEnd uint6
 		return err
 	}
 	return batch.Commit(pebble.NoSync)
+}
+
+// rewriteEntries replaces the entries at the sorted positions with one at the last of them.
+func (s *Store) rewriteEntries(batch *pebble.Batch, source state, positions []uint64) error {
+	defer concurrent.AcquireCore()()
+	commits, err := takeCommits(batch, source, positions)
+	if err != nil {
+		return err
+	}
+	return s.writeLogEntry(batch, commits, positions[len(positions)-1])
 }
 
 // takeCommits deletes the entries at the sorted positions and returns their commits.

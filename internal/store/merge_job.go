@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/schema"
 )
 
@@ -54,6 +55,7 @@ type mergeJob struct {
 
 // startMergeJob starts a job on the latest view. The caller holds the merge lock, and closes the job.
 func (s *Store) startMergeJob(ctx context.Context) *mergeJob {
+	concurrent.AddBusyCores(1)
 	s.viewMutex.Lock()
 	defer s.viewMutex.Unlock()
 	s.isMerging = true
@@ -67,12 +69,13 @@ func (s *Store) startMergeJob(ctx context.Context) *mergeJob {
 
 func (s *Store) newMergeJob(ctx context.Context, base *View) *mergeJob {
 	return &mergeJob{
-		store: s, pool: workerPool{ctx, s.getWorkerCount()}, base: base,
+		store: s, pool: workerPool{ctx, s.options.WorkerCount}, base: base,
 		admission: newAdmission(writtenGraph{s}), result: delta{writes: layer{}, after: base.state},
 	}
 }
 
 func (j *mergeJob) close() {
+	concurrent.AddBusyCores(-1)
 	j.store.viewMutex.Lock()
 	j.store.isMerging, j.store.concurrentGroups = false, nil
 	j.store.viewMutex.Unlock()

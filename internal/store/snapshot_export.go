@@ -339,29 +339,23 @@ func (f *rowFrame) encode(base causal.Coverage) ([]byte, error) {
 func (e *SnapshotExporter) readLogFrame(position exportPosition) (frameEncoder, exportPosition, error) {
 	var frame snapshot.Frame
 	byteCount, next := 0, exportPosition{section: sectionEnd}
-	combiner := segmentCombiner{slots: e.view.store.combinerSlots, emit: func(segment *commit.Segment) error {
+	addSegment := func(segment *commit.Segment) error {
 		frame.Segments, byteCount = append(frame.Segments, *segment), byteCount+len(segment.Headers)+len(segment.Bodies)
 		return nil
-	}}
-	defer combiner.releaseSlot()
-	err := scanLog(e.view.state, position.logPosition, func(logPosition uint64, stored *logEntry) error {
-		if byteCount > min(logFrameBytes, e.maxFrameBytes) {
-			next = exportPosition{section: sectionLog, logPosition: logPosition}
-			return errFrameIsFull
-		}
-		held, err := stored.getRanges()
-		switch {
-		case err != nil || !slices.ContainsFunc(held, e.loggedRanges.overlaps):
-			return err
-		case e.loggedRanges.containsAll(held) && !stored.isSmall():
-			return combiner.addStored(e.view.state, stored)
-		default:
-			return combiner.addSelected(e.view.state, stored, e.loggedRanges)
-		}
-	})
-	if err == nil || errors.Is(err, errFrameIsFull) {
-		err = combiner.flush()
 	}
+	err := e.view.combineSegments(e.loggedRanges, addSegment, func(combiner *segmentCombiner) error {
+		err := scanLog(e.view.state, position.logPosition, func(logPosition uint64, stored *logEntry) error {
+			if byteCount > min(logFrameBytes, e.maxFrameBytes) {
+				next = exportPosition{section: sectionLog, logPosition: logPosition}
+				return errFrameIsFull
+			}
+			return combiner.addEntry(stored, false)
+		})
+		if errors.Is(err, errFrameIsFull) {
+			return nil
+		}
+		return err
+	})
 	return func() ([]byte, error) { return frame.Encode(), nil }, next, err
 }
 

@@ -19,12 +19,12 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/schema"
 )
 
@@ -39,8 +39,6 @@ type Store struct {
 	disk          *diskGuard
 
 	collectionLock, mergeLock, writeLock lock
-	// combinerSlots is the semaphore of every segmentCombiner.
-	combinerSlots chan struct{}
 	// exclusiveGate is held for writing by an exclusive transaction, and for reading by other small commits.
 	exclusiveGate sync.RWMutex
 	// reservedRows is set while a transaction of BeginRetry runs.
@@ -58,16 +56,16 @@ type Store struct {
 	concurrentGroups []*localGroup
 	openViews        sync.WaitGroup
 
-	localEpoch    atomic.Uint64 // zero until this process commits
-	clock         atomic.Uint64
-	lastGroupTime atomic.Pointer[time.Time] // of the last group commit
-	randomMutex   sync.Mutex
-	lastBodyID    atomic.Uint64
-	nextStagingID atomic.Uint64
-	confirmations confirmations
-	sealer        logSealer
-	age           ageClock
-	staging       snapshotStaging
+	localEpoch     atomic.Uint64 // zero until this process commits
+	clock          atomic.Uint64
+	randomMutex    sync.Mutex
+	lastBodyID     atomic.Uint64
+	nextStagingID  atomic.Uint64
+	confirmations  confirmations
+	sealer         logSealer
+	decodedEntries decodedEntries
+	age            ageClock
+	staging        snapshotStaging
 
 	lifetime       context.Context // ends when Close is called
 	stopBackground context.CancelFunc
@@ -79,6 +77,12 @@ func Open(options Options) (*Store, error) {
 	options = options.withDefaults()
 	pebbleOptions, compactions := newPebbleOptions(options), newCompactionScheduler()
 	pebbleOptions.Experimental.CompactionScheduler = compactions
+	pebbleOptions.AddEventListener(pebble.EventListener{
+		CompactionBegin: func(pebble.CompactionInfo) { concurrent.AddBusyCores(1) },
+		CompactionEnd:   func(pebble.CompactionInfo) { concurrent.AddBusyCores(-1) },
+		FlushBegin:      func(pebble.FlushInfo) { concurrent.AddBusyCores(1) },
+		FlushEnd:        func(pebble.FlushInfo) { concurrent.AddBusyCores(-1) },
+	})
 	defer pebbleOptions.Cache.Unref()
 	ctx, cancel := context.WithCancel(context.Background())
 	var database *pebble.DB
@@ -93,7 +97,6 @@ func Open(options Options) (*Store, error) {
 	s := &Store{
 		options: options, database: database, cache: pebbleOptions.Cache, graph: causal.NewGraph(), compactions: compactions, disk: disk,
 		writerOptions:  pebbleOptions.MakeWriterOptions(0, database.TableFormat()),
-		combinerSlots:  make(chan struct{}, max(1, options.WorkerCount/2)),
 		collectionLock: newLock(ctx), mergeLock: newLock(ctx), writeLock: newLock(ctx), lifetime: ctx, stopBackground: cancel,
 	}
 	s.sealer.wakeup = make(chan struct{}, 1)

@@ -1,0 +1,45 @@
+package store_test
+
+import (
+	"context"
+	"crypto/rand"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/store/storetest"
+)
+
+// Three entries exceed the cache of decoded entries, so the reads hit it, miss it and evict from it.
+func TestPartsOfEntriesAreReadRepeatedly(t *testing.T) {
+	const entryCount, commitsPerEntry = 3, 10
+	clinic, laptop := newClinicAndLaptop(t)
+	var written []causal.Dot
+	for range entryCount {
+		for range commitsPerEntry {
+			written = append(written, laptop.Write(func(w *storetest.Writer) {
+				for row := range 50 {
+					w.Insert("patients", 10+row, nil, rand.Text())
+				}
+			}))
+		}
+		clinic.Pull(laptop)
+	}
+	view := clinic.AcquireView()
+	defer view.Release()
+	for _, bounds := range [][2]int{{1, 8}, {3, 5}, {0, 12}, {9, 21}, {15, 29}, {2, 2}, {22, 23}} {
+		ranges := []causal.Range{{Epoch: written[0].Epoch, First: written[bounds[0]].Sequence, Last: written[bounds[1]].Sequence}}
+		var actual []commit.Commit
+		require.NoError(t, view.ReadSegments(ranges, func(segment *commit.Segment) error {
+			commits, err := segment.Decode()
+			actual = append(actual, commits...)
+			return err
+		}))
+		expected, err := view.ReadCommits(context.Background(), ranges)
+		require.NoError(t, err)
+		require.Len(t, actual, bounds[1]-bounds[0]+1)
+		require.Equal(t, expected, actual)
+	}
+}
