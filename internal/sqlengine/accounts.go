@@ -39,6 +39,8 @@ type accounts struct {
 	mutex sync.Mutex
 	// loadedGeneration is one more than the settings generation that the tables reflect, or zero.
 	loadedGeneration atomic.Uint64
+	// loadCount changes after every change of the grant tables, even one that was undone.
+	loadCount atomic.Uint64
 }
 
 func newAccounts(source *store.Store, grants *mysql_db.MySQLDb, rootPassword string) *accounts {
@@ -80,6 +82,7 @@ func (a *accounts) loadLocked() error {
 	reader.VisitUsers(editor.PutUser)
 	reader.VisitRoleEdges(editor.PutRoleEdge)
 	a.grants.AddSuperUser(editor, RootAccount, "%", a.rootPassword)
+	a.loadCount.Add(1)
 	a.loadedGeneration.Store(view.GetSettingsGeneration() + 1)
 	return nil
 }

@@ -182,6 +182,9 @@ func (s testSession) checkAssertion(t *testing.T, assertion queries.ScriptTestAs
 	var columns sql.Schema
 	var rows []sql.Row
 	err := s.runCommand(context.Background(), assertion.Query, func(ctx *sql.Context) error {
+		if assertion.Bindings == nil {
+			s.warmPlanCache(ctx, assertion.Query)
+		}
 		statement, _, err := s.parseStatement(ctx, assertion.Query, false)
 		if err != nil {
 			return err

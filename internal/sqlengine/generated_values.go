@@ -12,8 +12,12 @@ import (
 // columns, as MariaDB does: that server's dumps hold them.
 func (s *Session) startInsert(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
 	result, err := s.startExecution(ctx, statement)
+	if !sql.ErrGeneratedColumnValue.Is(err) || sql.LoadSqlMode(ctx).Strict() {
+		return result, err
+	}
+	statement, parseErr := s.restoreLiterals(ctx, statement)
 	insert, isInsert := statement.tree.(*sqlparser.Insert)
-	if !isInsert || !sql.ErrGeneratedColumnValue.Is(err) || sql.LoadSqlMode(ctx).Strict() {
+	if parseErr != nil || !isInsert {
 		return result, err
 	}
 	source, isValues := insert.Rows.(*sqlparser.AliasedValues)

@@ -11,8 +11,6 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-
-	"meshdb/internal/typing"
 )
 
 // This file corrects how the protocol library counts and decodes the parameters of a prepared statement.
@@ -54,7 +52,6 @@ func convertParameters(prepare *mysql.PrepareData) (map[string]sqlparser.Expr, e
 		if bindings[name], err = sqlparser.ExprFromValue(restoreParameter(converted, query.Type(declaredType))); err != nil {
 			return nil, err
 		}
-		bindings[name] = typing.ProtectLiteral(bindings[name])
 	}
 	return bindings, nil
 }

@@ -34,6 +34,20 @@ func TestJoinsOfFewRowsScanNoTable(t *testing.T) {
 	}
 }
 
+func TestListOfTextKeysScansNoTable(t *testing.T) {
+	session, _ := newSessionPair(t, `CREATE TABLE patients (id CHAR(4) PRIMARY KEY, chart VARCHAR(4) UNIQUE, age INT);
+		CREATE TABLE addresses (patient CHAR(4), line INT, town TEXT, PRIMARY KEY (patient, line));
+		INSERT INTO patients WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 500) SELECT i, i, i FROM n;
+		INSERT INTO addresses SELECT id, 1, 'a' FROM patients`)
+	for _, query := range []string{
+		"SELECT age FROM patients WHERE id IN ('7', '8')", "SELECT age FROM patients WHERE chart IN ('7', '8') AND age <> 0",
+		"SELECT * FROM addresses WHERE patient IN ('7', '8')", "SELECT * FROM addresses WHERE patient IN ('7', '8') AND town <> ''",
+	} {
+		assert.Contains(t, strings.Join(session.execute("EXPLAIN PLAN "+query), "\n"), "IndexedTableAccess", query)
+		assert.Len(t, session.execute(query), 2, query)
+	}
+}
+
 // TestIndexScansMatchTableScans compares random conditions on indexed columns with an unindexed copy.
 func TestIndexScansMatchTableScans(t *testing.T) {
 	const columns = "id INT, n TINYINT, d DECIMAL(4,1), s VARCHAR(3) COLLATE utf8mb4_0900_ai_ci, x TEXT, w DATETIME"

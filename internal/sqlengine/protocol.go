@@ -177,10 +177,11 @@ func (protocolHandler) ComPrepare(
 			return mysql.NewSQLError(errorTooManyPreparedStatements, "42000",
 				"the connection has %d open prepared statements, which is the limit", MaxPreparedStatementCount)
 		}
-		statement, _, err := client.session.parseStatement(ctx, text, false)
+		statement, _, err := client.session.parseText(ctx, text, false)
 		if err = cmp.Or(err, declareParameters(prepare, statement.text)); err != nil {
 			return err
 		}
+		statement.reusable.Template = client.session.state.plans.Prepare(text, statement.tree, int(prepare.ParamsCount))
 		columns, err := client.session.describeResult(ctx, statement)
 		client.prepared[prepare.StatementID], fields = preparedStatement{statement, ctx.GetCurrentDatabase()}, describeColumns(ctx, columns)
 		return err
@@ -200,6 +201,7 @@ func (protocolHandler) ComStmtExecute(
 		if statement.bindings, err = convertParameters(prepare); err != nil {
 			return err
 		}
+		statement.reusable = statement.reusable.Template.Bind(statement.bindings)
 		if current := ctx.GetCurrentDatabase(); current != statement.database && statement.database != "" {
 			ctx.SetCurrentDatabase(statement.database)
 			defer ctx.SetCurrentDatabase(current)

@@ -14,6 +14,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/plancache"
 )
 
 // Session is a connection, in process or of a MySQL client. It runs one command at a time, and must
@@ -48,6 +49,7 @@ type sessionState struct {
 	*sql.BaseSession
 	owner             *Session
 	replacedVariables map[string]userVariable
+	plans             *plancache.Cache
 }
 
 func (s *sessionState) GetBackendTransaction() *backend.Transaction { return s.owner.transaction }
@@ -92,7 +94,7 @@ func (e *Engine) registerSession(disconnect func()) (*Session, error) {
 // resetState gives the session the state of a new connection of client.
 func (s *Session) resetState(client sql.Client) {
 	s.releaseResources()
-	s.state = &sessionState{sql.NewBaseSessionWithClientServer("", client, s.id), s, map[string]userVariable{}}
+	s.state = &sessionState{sql.NewBaseSessionWithClientServer("", client, s.id), s, map[string]userVariable{}, plancache.New(s.engine.executor)}
 	s.lastCommit = causal.Dot{}
 	s.activity.finish(s.state)
 }
@@ -256,8 +258,8 @@ func (r *Result) addBatch(batch *sqltypes.Result, handler RowHandler) error {
 	return nil
 }
 
-// parseStatement parses the only statement of text or, if allowsMore is set, the first.
-func (s *Session) parseStatement(ctx *sql.Context, text string, allowsMore bool) (_ parsedStatement, remainder string, _ error) {
+// parseText parses the only statement of text or, if allowsMore is set, the first.
+func (s *Session) parseText(ctx *sql.Context, text string, allowsMore bool) (_ parsedStatement, remainder string, _ error) {
 	tree, parsedText, remainder, err := s.engine.executor.Parser.Parse(ctx, normalizeText(text), allowsMore)
 	if errors.Is(err, sqlparser.ErrEmpty) || errors.Is(err, io.EOF) {
 		return parsedStatement{}, "", nil

@@ -13,7 +13,9 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/plancache"
 	"meshdb/internal/store"
+	"meshdb/internal/typing"
 )
 
 // maxOptimisticAttempts is the number of races that an autocommit statement can lose before it excludes
@@ -25,6 +27,9 @@ type parsedStatement struct {
 	text     string
 	tree     sqlparser.Statement
 	bindings map[string]sqlparser.Expr
+	// reusable finds a cached plan. If isParameterized, tree is its template, and only text has the literals.
+	reusable        plancache.Statement
+	isParameterized bool
 }
 
 // getExecutedTree returns the statement's tree or, for EXECUTE, that of the prepared statement.
@@ -90,10 +95,18 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 
 // startExecution hands a statement to go-mysql-server.
 func (s *Session) startExecution(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+	if root, flags := s.state.plans.FindPlan(ctx, statement.reusable, s.engine.accounts.loadCount.Load()); root != nil {
+		return s.startCachedPlan(ctx, root, flags)
+	}
+	statement, err := s.restoreLiterals(ctx, statement)
+	if err != nil {
+		return resultSet{}, err
+	}
 	if len(statement.bindings) > 0 {
 		// go-mysql-server binds parameters only to a tree that it finds under the statement's text.
 		ctx.PrepareQuery(statement.text, statement.tree)
 		defer ctx.UnprepareQuery(statement.text)
+		statement.bindings = typing.ProtectBindings(statement.bindings)
 	}
 	columns, rows, _, err := s.engine.executor.QueryWithBindings(ctx.WithQuery(statement.text), statement.text, statement.tree,
 		statement.bindings, nil)
@@ -306,7 +319,7 @@ type nestedRunner struct{}
 func (nestedRunner) QueryWithBindings(
 	ctx *sql.Context, text string, tree sqlparser.Statement, bindings map[string]sqlparser.Expr, _ *sql.QueryFlags,
 ) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
-	s, statement := getSession(ctx), parsedStatement{text, tree, bindings}
+	s, statement := getSession(ctx), parsedStatement{text: text, tree: tree, bindings: bindings}
 	if s.isInStatement {
 		result, err := s.runInTrigger(ctx, statement)
 		return result.columns, result.rows, nil, err

@@ -19,6 +19,15 @@ func ProtectLiteral(operand sqlparser.Expr) sqlparser.Expr {
 	return operand
 }
 
+// ProtectBindings returns the literals of a statement's parameters after ProtectLiteral.
+func ProtectBindings(literals map[string]sqlparser.Expr) map[string]sqlparser.Expr {
+	protected := make(map[string]sqlparser.Expr, len(literals))
+	for name, literal := range literals {
+		protected[name] = ProtectLiteral(literal)
+	}
+	return protected
+}
+
 // getProtectedLiteral returns the literal in a result of ProtectLiteral, or nil.
 func getProtectedLiteral(call *function.Coalesce) sql.Expression {
 	if arguments := call.Children(); len(arguments) == 1 && IsLiteral(arguments[0]) {

@@ -21,6 +21,9 @@ var (
 const (
 	queriesPerForm = 60
 	writesPerSeed  = 200
+	// One statement in repetitionPeriod is run in variantCount variants, in addition.
+	repetitionPeriod = 10
+	variantCount     = 20
 )
 
 // comparison runs statements on two sessions, and reports the shortest that differ when the test ends.
@@ -90,6 +93,14 @@ func (p sessionPair) compareQueries(g *generator, database string) {
 			p.record(form.name, p.seed, query, p.findDifference(query))
 		}
 	}
+	repeating := newGenerator(^p.seed)
+	for _, form := range queryForms {
+		for range queriesPerForm / repetitionPeriod {
+			for _, query := range repeating.generateVariants(form.generate) {
+				p.record(form.name+", repeated", p.seed, query, p.findDifference(query))
+			}
+		}
+	}
 }
 
 // compareWrite runs a write, and reports whether the sessions still have the same rows.
@@ -141,6 +152,13 @@ func TestRandomStatementsMatchMariaDB(t *testing.T) {
 		for range writesPerSeed {
 			if !pair.compareWrite(g.finishStatement(g.generateWrite())) {
 				return
+			}
+		}
+		for range writesPerSeed / repetitionPeriod {
+			for _, write := range g.generateVariants((*generator).generateWrite) {
+				if !pair.compareWrite(write) {
+					return
+				}
 			}
 		}
 	})

@@ -1,6 +1,7 @@
 package mysql_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,11 +14,33 @@ const parameterMark = "\x00"
 
 // generator writes random SQL whose result is defined: every LIMIT and window frame has a total order.
 type generator struct {
-	random     *rand.Rand
-	aliasCount int
+	source *rand.PCG // of random
+	random *rand.Rand
+	// literalRandom, if set, chooses the literals of columns instead of random.
+	literalRandom *rand.Rand
+	aliasCount    int
 }
 
-func newGenerator(seed uint64) *generator { return &generator{random: rand.New(rand.NewPCG(seed, 0))} }
+func newGenerator(seed uint64) *generator {
+	source := rand.NewPCG(seed, 0)
+	return &generator{source: source, random: rand.New(source)}
+}
+
+// generateVariants returns statements that differ only in their literals, so that the later ones reuse a plan.
+func (g *generator) generateVariants(generate func(*generator) statement) (variants []statement) {
+	g.literalRandom = rand.New(rand.NewPCG(g.random.Uint64(), 0))
+	defer func() { g.literalRandom = nil }()
+	start := *g.source
+	for range variantCount {
+		*g.source = start
+		variants = append(variants, g.finishStatement(generate(g)))
+	}
+	return variants
+}
+
+func (g *generator) pickLiteral(literals []string) string {
+	return markParameter(literals[cmp.Or(g.literalRandom, g.random).IntN(len(literals))])
+}
 
 func pickElement[Element any](g *generator, elements []Element) Element {
 	return elements[g.random.IntN(len(elements))]
@@ -82,9 +105,9 @@ func (g *generator) pickBound(compared column) string {
 	case g.drawOneIn(25) && compared.family != "big": // MariaDB runs BETWEEN with a NULL bound in DOUBLE
 		return "NULL"
 	case g.drawOneIn(3):
-		return markParameter(pickElement(g, compared.bounds))
+		return g.pickLiteral(compared.bounds)
 	default:
-		return markParameter(pickElement(g, compared.values))
+		return g.pickLiteral(compared.values)
 	}
 }
 

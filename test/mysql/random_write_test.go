@@ -7,7 +7,7 @@ func (g *generator) generateValue(assigned column) string {
 	if assigned.isNullable && g.drawOneIn(5) {
 		return "NULL"
 	}
-	return markParameter(pickElement(g, assigned.values))
+	return g.pickLiteral(assigned.values)
 }
 
 // generateRow returns a tuple. It has at most one NULL in a NOT NULL column, which is never a key column.

@@ -2,12 +2,8 @@ package backend
 
 import (
 	"errors"
-	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 // maxProbedEntryCount bounds the index entries that planning reads to compare indexes.
@@ -20,84 +16,49 @@ var _ sql.IndexSearchableTable = (*table)(nil)
 // SkipIndexCosting is false: go-mysql-server chooses an index where LookupForExpressions does not.
 func (t *table) SkipIndexCosting() bool { return false }
 
-// LookupForExpressions chooses among the indexes on which conditions have equalities. go-mysql-server
-// has no statistics to tell patient_id = 7 from status = 'open', and takes the first by name.
+// LookupForExpressions chooses among the indexes on which conditions have equalities or lists. go-mysql-server
+// has no statistics to tell patient_id = 7 from status = 'open', and takes the first by name. It scans the table
+// for some lists of text, and derives no range from a Parameter.
 func (t *table) LookupForExpressions(
 	ctx *sql.Context, conditions ...sql.Expression,
 ) (sql.IndexLookup, *sql.FuncDepSet, sql.Expression, bool, error) {
-	constants, equalityCount := t.findConstants(ctx, conditions)
+	lookup, err := t.chooseLookup(ctx, conditions)
+	return lookup, nil, nil, !lookup.IsEmpty(), err
+}
+
+// chooseLookup returns an empty lookup to leave the choice to go-mysql-server.
+func (t *table) chooseLookup(ctx *sql.Context, conditions []sql.Expression) (sql.IndexLookup, error) {
+	bounds := t.findBounds(ctx, conditions)
 	var candidates []sql.IndexLookup
+	var firstRange sql.IndexLookup
 	for _, listed := range t.indexes {
-		lookup, matchCount := listed.(*Index).lookUpConstants(constants)
-		if matchCount == len(listed.Expressions()) && listed.IsUnique() {
-			return lookup, nil, nil, true, nil
-		} else if matchCount > 0 {
+		switch lookup, matchCount := listed.(*Index).lookUpBounds(bounds); {
+		case matchCount == len(listed.Expressions()) && listed.IsUnique():
+			return lookup, nil
+		case matchCount > 0:
 			candidates = append(candidates, lookup)
+		case firstRange.IsEmpty() && bounds.hasParameter:
+			firstRange = lookup
 		}
 	}
-	for i := 0; len(candidates) == 0 && i < len(conditions); i++ {
-		if _, isDisjunction := conditions[i].(*expression.Or); isDisjunction {
-			if union := t.lookUpDisjunction(ctx, conditions[i]); !union.IsEmpty() {
-				return union, nil, nil, true, nil
+	switch {
+	case len(candidates) == 0:
+		for _, condition := range conditions {
+			if union := t.lookUpDisjunction(ctx, condition); !union.IsEmpty() {
+				return union, nil
 			}
 		}
+		return firstRange, nil
+	case len(candidates) == 1 && (bounds.equalityCount == len(conditions) || bounds.hasParameter):
+		return candidates[0], nil
+	case len(candidates) == 1 && candidates[0].Ranges.Len() == 1:
+		return sql.IndexLookup{}, nil
 	}
-	if len(candidates) == 1 && equalityCount == len(conditions) {
-		return candidates[0], nil, nil, true, nil
-	} else if len(candidates) < 2 {
-		return sql.IndexLookup{}, nil, nil, false, nil
+	if recording := getTransaction(ctx).dependencies; recording != nil {
+		recording.UsesRows = true
+		return sql.IndexLookup{}, nil
 	}
-	best, err := t.findSmallestLookup(ctx, candidates)
-	return best, nil, nil, !best.IsEmpty(), err
-}
-
-// findConstants returns, by position, the literal that each column must equal. It takes only literals of
-// the column's own kind, which need no conversion to be compared.
-func (t *table) findConstants(ctx *sql.Context, conditions []sql.Expression) (constants []any, equalityCount int) {
-	constants = make([]any, len(t.columns.Schema))
-	for _, condition := range conditions {
-		equality, ok := condition.(*expression.Equals)
-		if !ok {
-			continue
-		}
-		field, isField := equality.Left().(*expression.GetField)
-		literal, isLiteral := equality.Right().(*expression.Literal)
-		if !isField || !isLiteral || literal.Value() == nil || IsTriggerField(field) {
-			continue
-		}
-		position := t.columns.IndexOfColName(field.Name())
-		if position < 0 {
-			continue
-		}
-		columnType, literalType := t.columns.Schema[position].Type, literal.Type(ctx)
-		if types.IsInteger(columnType) && types.IsInteger(literalType) || types.IsTextOnly(columnType) && types.IsTextOnly(literalType) {
-			constants[position] = literal.Value()
-			equalityCount++
-		}
-	}
-	return constants, equalityCount
-}
-
-// IsTriggerField reports whether field is a column of a trigger's NEW or OLD row.
-func IsTriggerField(field *expression.GetField) bool {
-	return strings.EqualFold(field.Table(), "new") || strings.EqualFold(field.Table(), "old")
-}
-
-// lookUpConstants returns the lookup of the index's leading columns that have constants, and their number.
-func (i *Index) lookUpConstants(constants []any) (_ sql.IndexLookup, matchCount int) {
-	positions := i.definition.Positions
-	if matchCount = slices.IndexFunc(positions, func(position int) bool { return constants[position] == nil }); matchCount == 0 {
-		return sql.IndexLookup{}, 0
-	} else if matchCount < 0 {
-		matchCount = len(positions)
-	}
-	columnRanges := make(sql.MySQLRange, len(positions))
-	for ordinal, position := range positions {
-		if columnRanges[ordinal] = sql.AllRangeColumnExpr(i.types[ordinal].Type); ordinal < matchCount {
-			columnRanges[ordinal] = sql.ClosedRangeColumnExpr(constants[position], constants[position], i.types[ordinal].Type)
-		}
-	}
-	return sql.IndexLookup{Index: i, Ranges: sql.MySQLRangeCollection{columnRanges}}, matchCount
+	return t.findSmallestLookup(ctx, candidates)
 }
 
 // findSmallestLookup counts each candidate's entries, and returns no lookup if all have too many to count.
@@ -110,7 +71,7 @@ func (t *table) findSmallestLookup(ctx *sql.Context, candidates []sql.IndexLooku
 	for _, candidate := range candidates {
 		index, entryCount := candidate.Index.(*Index), 0
 		for _, keys := range index.getKeyRanges(ctx, candidate) {
-			err := view.FindRows(t.definition, index.definition, keys.Lower, func([]byte) error {
+			err := view.FindRows(t.definition, index.definition, keys.equalityPrefix, func([]byte) error {
 				if entryCount++; entryCount >= bestCount {
 					return errProbeLimit
 				}

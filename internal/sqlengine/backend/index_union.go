@@ -21,11 +21,14 @@ type unionIndex struct {
 // lookUpDisjunction returns an empty lookup unless each alternative of condition has an equality on an index,
 // and they are not just equalities on one index, which go-mysql-server serves itself.
 func (t *table) lookUpDisjunction(ctx *sql.Context, condition sql.Expression) sql.IndexLookup {
+	if _, isDisjunction := condition.(*expression.Or); !isDisjunction {
+		return sql.IndexLookup{}
+	}
 	var union unionIndex
 	hasOtherConditions := false
 	for _, alternative := range expression.SplitDisjunction(condition) {
 		conditions := expression.SplitConjunction(ctx, alternative)
-		constants, _ := t.findConstants(ctx, conditions)
+		bounds := t.findBounds(ctx, conditions)
 		var bestMatchCount int
 		var best sql.IndexLookup
 		var bestRowCount float64
@@ -34,7 +37,7 @@ func (t *table) lookUpDisjunction(ctx *sql.Context, condition sql.Expression) sq
 			if index.IsPrimary() {
 				union.Index = index
 			}
-			if lookup, matchCount := index.lookUpConstants(constants); matchCount > 0 {
+			if lookup, matchCount := index.lookUpBounds(bounds); matchCount > 0 {
 				if rowCount := index.EstimateRowCount(ctx, matchCount); best.IsEmpty() || rowCount < bestRowCount {
 					best, bestRowCount, bestMatchCount = lookup, rowCount, matchCount
 				}
@@ -50,11 +53,7 @@ func (t *table) lookUpDisjunction(ctx *sql.Context, condition sql.Expression) sq
 	}) {
 		return sql.IndexLookup{}
 	}
-	everyKey := make(sql.MySQLRange, len(union.types))
-	for ordinal, column := range union.types {
-		everyKey[ordinal] = sql.AllRangeColumnExpr(column.Type)
-	}
-	return sql.IndexLookup{Index: &union, Ranges: sql.MySQLRangeCollection{everyKey}}
+	return sql.IndexLookup{Index: &union, Ranges: sql.MySQLRangeCollection{union.getFullRange()}}
 }
 
 // findKeys returns the primary keys of the parts' rows, in scan order. template has no ranges yet.

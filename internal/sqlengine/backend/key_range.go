@@ -18,6 +18,8 @@ type keyRange struct {
 	store.KeyRange
 	// isPoint is true if Lower holds a value for every column of the index.
 	isPoint bool
+	// equalityPrefix is the start of every key.
+	equalityPrefix []byte
 	// wholeValues holds, for an index on prefixes, the whole key component of each leading equality.
 	wholeValues [][]byte
 }
@@ -71,6 +73,7 @@ func (i *Index) convertRange(ctx *sql.Context, columnRanges sql.MySQLRange) (res
 		if len(i.definition.PrefixLengths) > 0 {
 			component.prefixLength = i.definition.PrefixLengths[ordinal]
 		}
+		columnRange.LowerBound, columnRange.UpperBound = resolveParameter(columnRange.LowerBound), resolveParameter(columnRange.UpperBound)
 		sqlValue, isEquality := GetEqualityValue(ctx, columnRange)
 		if !isEquality {
 			result.Lower = component.appendBound(prefix, columnRange.LowerBound, false)
@@ -82,6 +85,7 @@ func (i *Index) convertRange(ctx *sql.Context, columnRanges sql.MySQLRange) (res
 			return result, false // the column holds no such value
 		}
 		prefix = component.appendValue(prefix, encoded)
+		result.equalityPrefix = prefix
 		if len(i.definition.PrefixLengths) > 0 {
 			result.wholeValues = append(result.wholeValues, component.columnType.AppendKey(nil, encoded))
 		}
@@ -97,7 +101,9 @@ func GetEqualityValue(ctx *sql.Context, columnRange sql.MySQLRangeColumnExpr) (s
 		_, ok = columnRange.UpperBound.(sql.AboveNull)
 		return nil, ok
 	case sql.Below:
-		if upper, isAbove := columnRange.UpperBound.(sql.Above); isAbove {
+		if upper, isAbove := columnRange.UpperBound.(sql.Above); isAbove && (isParameter(lower.Key) || isParameter(upper.Key)) {
+			return lower.Key, lower.Key == upper.Key
+		} else if isAbove {
 			order, err := columnRange.Typ.Compare(ctx, lower.Key, upper.Key)
 			return lower.Key, err == nil && order == 0
 		}

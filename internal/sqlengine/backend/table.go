@@ -52,18 +52,15 @@ type tableKey struct {
 
 // getTable returns the table that the running statement must plan with.
 func (t *Transaction) getTable(ctx *sql.Context, definition *schema.Table, branchName string) (*table, error) {
-	view, err := t.GetView(ctx, branchName)
+	inspected, err := t.inspectTable(ctx, definition, branchName)
 	if err != nil {
 		return nil, err
 	}
-	broken, err := findBrokenConstraints(view, definition)
-	if err != nil {
-		return nil, err
-	}
+	t.dependencies.addTable(inspected)
 	// Only a write needs the hidden key, to tell equal rows apart.
 	key := tableKey{branchName, definition.ID, !t.Statement.IsQuery && hasHiddenKey(definition)}
-	if len(broken) > 0 {
-		return newTable(definition, branchName, key.hasRowID, broken), nil
+	if len(inspected.broken) > 0 {
+		return newTable(definition, branchName, key.hasRowID, inspected.broken), nil
 	}
 	if cached, ok := t.provider.tables.Load(key); ok && cached.(*table).definition == definition {
 		return cached.(*table), nil
@@ -237,7 +234,7 @@ func (t *table) RowCount(ctx *sql.Context) (count uint64, isExact bool, err erro
 	if err != nil {
 		return 0, false, err
 	}
-	isExact = transaction.Statement.IsQuery && !transaction.Statement.LocksRows && !source.HasChanges()
+	isExact = transaction.Statement.IsQuery && !transaction.Statement.LocksRows && !source.HasChanges() && transaction.dependencies == nil
 	return uint64(source.GetView().GetTableCounts(t.definition.ID).Rows), isExact, nil
 }
 

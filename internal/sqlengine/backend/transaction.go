@@ -81,6 +81,8 @@ type Transaction struct {
 	cursors map[sql.Closer]struct{}
 	// idleCursors lists those that no scan uses, least recently used first.
 	idleCursors []*cursor
+	// dependencies is set while a reusable plan is made.
+	dependencies *Dependencies
 }
 
 // source is a transaction on the store of the node or of one branch.
@@ -102,6 +104,7 @@ func (p *Provider) NewTransaction() *Transaction {
 func (t *Transaction) open(ctx context.Context, branchName string) (*source, error) {
 	for _, opened := range t.sources {
 		if opened.branchName == branchName {
+			t.dependencies.addCatalog(opened)
 			return opened, nil
 		}
 	}
@@ -124,6 +127,7 @@ func (t *Transaction) open(ctx context.Context, branchName string) (*source, err
 		return nil, err
 	}
 	t.sources = append(t.sources, opened)
+	t.dependencies.addCatalog(opened)
 	return opened, nil
 }
 

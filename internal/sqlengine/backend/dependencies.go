@@ -1,0 +1,97 @@
+package backend
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+)
+
+// Dependencies is what a plan was told about the snapshots that it was made on. It pins none of them.
+type Dependencies struct {
+	catalogs []catalogDependency
+	tables   []tableDependency
+	// UsesRows is true if the planner read rows to choose an index. That choice suits only its statement.
+	UsesRows bool
+}
+
+type catalogDependency struct {
+	branchName string
+	catalog    *schema.Catalog
+}
+
+type tableDependency struct {
+	branchName string
+	definition *schema.Table
+	broken     []merge.Conflict
+	rowCount   float64
+}
+
+// A plan is made again when a table's size, plus rowCountSlack, has changed by maxRowCountFactor.
+const (
+	maxRowCountFactor = 2
+	rowCountSlack     = 16
+)
+
+// RecordDependencies calls makePlan, during which no table reports an exact row count, and returns what it read.
+func RecordDependencies(ctx *sql.Context, makePlan func()) *Dependencies {
+	t, recorded := getTransaction(ctx), &Dependencies{}
+	t.dependencies = recorded
+	defer func() { t.dependencies = nil }()
+	makePlan()
+	return recorded
+}
+
+func (d *Dependencies) addCatalog(opened *source) {
+	if d == nil {
+		return
+	}
+	if added := (catalogDependency{opened.branchName, opened.GetCatalog()}); !slices.Contains(d.catalogs, added) {
+		d.catalogs = append(d.catalogs, added)
+	}
+}
+
+func (d *Dependencies) addTable(added tableDependency) {
+	if d != nil && !slices.ContainsFunc(d.tables, func(other tableDependency) bool {
+		return other.definition == added.definition && other.branchName == added.branchName
+	}) {
+		d.tables = append(d.tables, added)
+	}
+}
+
+// AreCurrent reports whether the session's transaction would tell the planner the same. It takes and fixes the
+// snapshots that planning would. After an error it returns false, and planning reports that error.
+func (d *Dependencies) AreCurrent(ctx *sql.Context) bool {
+	t := getTransaction(ctx)
+	for _, expected := range d.catalogs {
+		if opened, err := t.open(ctx, expected.branchName); err != nil || opened.GetCatalog() != expected.catalog {
+			return false
+		}
+	}
+	for _, expected := range d.tables {
+		actual, err := t.inspectTable(ctx, expected.definition, expected.branchName)
+		growth := (actual.rowCount + rowCountSlack) / (expected.rowCount + rowCountSlack)
+		if err != nil || !slices.Equal(actual.broken, expected.broken) || max(growth, 1/growth) > maxRowCountFactor {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *Transaction) inspectTable(ctx *sql.Context, definition *schema.Table, branchName string) (tableDependency, error) {
+	view, err := t.GetView(ctx, branchName)
+	if err != nil {
+		return tableDependency{}, err
+	}
+	broken, err := findBrokenConstraints(view, definition)
+	return tableDependency{branchName, definition, broken, float64(view.GetTableCounts(definition.ID).Rows)}, err
+}
+
+// IsStoredTable reports whether candidate is a table of a store, rather than a system table or one of
+// go-mysql-server's. Only those are covered by Dependencies.
+func IsStoredTable(candidate sql.Table) bool {
+	_, ok := sql.GetUnderlyingTable(candidate).(*table)
+	return ok
+}

@@ -1,0 +1,55 @@
+package sqlengine
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sqlengine/plancache"
+)
+
+// parseStatement is parseText, but does not parse a recurring statement again.
+func (s *Session) parseStatement(ctx *sql.Context, text string, allowsMore bool) (_ parsedStatement, remainder string, _ error) {
+	reusable, ok := s.state.plans.Parameterize(text, func(template string) (sqlparser.Statement, error) {
+		parsed, _, err := s.parseText(ctx, template, false)
+		return parsed.tree, err
+	})
+	if !ok {
+		return s.parseText(ctx, text, allowsMore)
+	}
+	return parsedStatement{text: text, tree: reusable.Template.Tree, reusable: reusable, isParameterized: true}, "", nil
+}
+
+// restoreLiterals returns statement as it is without the plan cache.
+func (s *Session) restoreLiterals(ctx *sql.Context, statement parsedStatement) (_ parsedStatement, err error) {
+	if statement.isParameterized {
+		statement, _, err = s.parseText(ctx, statement.text, false)
+	}
+	statement.reusable = plancache.Statement{}
+	return statement, err
+}
+
+// startCachedPlan is startExecution for a plan of the cache.
+func (s *Session) startCachedPlan(ctx *sql.Context, root sql.Node, flags *sql.QueryFlags) (resultSet, error) {
+	ctx.ClearWarnings()
+	sql.IncrementStatusVariable(ctx, "Questions", 1)
+	if plan.NodeRepresentsSelect(ctx, root) {
+		sql.IncrementStatusVariable(ctx, "Com_select", 1)
+	}
+	columns, rows, _, err := s.engine.executor.PrepQueryPlanForExecution(ctx, "", root, flags)
+	return resultSet{columns, rows}, err
+}
+
+// transactionVariables are those that clients set for each transaction. No plan depends on them.
+var transactionVariables = []string{sql.AutoCommitSessionVar, messageVariable, minReplicasVariable, replicaTimeoutVariable}
+
+// SetSessionVariable also forgets the plans, on which variables such as sql_mode and sql_select_limit act.
+func (s *sessionState) SetSessionVariable(ctx *sql.Context, name string, value any) error {
+	if !slices.Contains(transactionVariables, strings.ToLower(name)) {
+		s.plans.Clear()
+	}
+	return s.BaseSession.SetSessionVariable(ctx, name, value)
+}
