@@ -147,3 +147,10 @@ func TestDeleteFromSeveralTablesCountsRows(t *testing.T) {
 		client.assertRows("6 3 9", "SELECT ROW_COUNT(), t.id, t_id FROM t, notes")
 	})
 }
+
+func TestAddingTrailingSpacesToCharChangesNoRow(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE units (id INT PRIMARY KEY, name CHAR(4) COLLATE utf8mb4_general_ci); INSERT INTO units VALUES (1, 'mg')")
+	session.requireRows("UPDATE units SET name = 'mg '; SELECT ROW_COUNT()", "0")
+	session.requireRows("UPDATE units SET name = 'Mg '; SELECT ROW_COUNT(), name FROM units", "1 Mg")
+}

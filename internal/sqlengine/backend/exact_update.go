@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"meshdb/internal/typing"
 )
@@ -24,8 +25,7 @@ func CompareUpdatedColumnsExactly(ctx *sql.Context, update *plan.Update) (_ sql.
 	transform.Inspect(update, func(node sql.Node) bool {
 		if source, ok := node.(*plan.UpdateSource); ok {
 			for _, assignment := range source.UpdateExprs.ExplicitUpdateExprs() {
-				if field, ok := assignment.Children()[0].(*expression.GetField); ok &&
-					(typing.IsCollated(field.Type(ctx)) || types.IsJSON(field.Type(ctx))) {
+				if field, ok := assignment.Children()[0].(*expression.GetField); ok && getExactType(field.Type(ctx)) != nil {
 					columns = append(columns, strings.ToLower(field.Name()))
 				}
 			}
@@ -52,12 +52,32 @@ func (exactJSONType) Compare(_ context.Context, left, right any) (int, error) {
 	return bytes.Compare(leftValue, rightValue), errors.Join(leftErr, rightErr)
 }
 
-// getExactType returns a type that compares a column's values by their bytes, or nil if the column needs no
-// other type.
+// exactCharType ignores trailing spaces, which a CHAR does not store.
+type exactCharType struct{ types.StringType }
+
+func (t exactCharType) Compare(ctx context.Context, left, right any) (int, error) {
+	trim := func(operand any) any {
+		if text, isText := operand.(string); isText {
+			return strings.TrimRight(text, " ")
+		}
+		return operand
+	}
+	return t.StringType.Compare(ctx, trim(left), trim(right))
+}
+
+// getExactType returns nil unless the column is assigned and needs another type.
 func (c assignedColumns) getExactType(name string, columnType sql.Type) sql.Type {
-	switch {
-	case !slices.Contains(c, strings.ToLower(name)):
+	if !slices.Contains(c, strings.ToLower(name)) {
 		return nil
+	}
+	return getExactType(columnType)
+}
+
+// getExactType returns a type that compares a column's values by their stored bytes, or nil if columnType does.
+func getExactType(columnType sql.Type) sql.Type {
+	switch {
+	case columnType.Type() == sqltypes.Char:
+		return exactCharType{types.LongText.(types.StringType)}
 	case types.IsJSON(columnType):
 		return exactJSONType{}
 	case typing.IsCollated(columnType):
