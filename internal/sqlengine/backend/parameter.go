@@ -7,6 +7,9 @@ import (
 	"meshdb/internal/typing"
 )
 
+// MaxParameterListLength bounds an IN list of parameters, which is searched linearly. One of literals is hashed.
+const MaxParameterListLength = 16
+
 // Parameter is a constant of a reusable plan. It has no value while the plan is made, so no decision of the
 // planner can depend on one, and it is never NULL. It can also be the key of a range in an index lookup.
 type Parameter struct {

@@ -12,6 +12,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/sqlengine/backend"
 )
 
 // comparator orders two values that are not NULL. It returns false for values of an unexpected Go type, which the
@@ -112,7 +114,7 @@ func newDirectComparison(ctx *sql.Context, original expression.Comparer, results
 	}
 	right := original.Right()
 	switch operand := right.(type) {
-	case *expression.GetField:
+	case *expression.GetField, *backend.Parameter:
 	case *expression.Literal:
 		right = convertConstant(ctx, operand, left.Type(ctx))
 	default:
@@ -196,7 +198,9 @@ func tryCompile(ctx *sql.Context, original sql.Expression) sql.Expression {
 	case *expression.GreaterThanOrEqual:
 		return newDirectComparison(ctx, original, [3]bool{false, true, true})
 	case *expression.HashInTuple:
-		return compileList(ctx, original)
+		return compileList(ctx, original, maxComparedElementCount)
+	case *expression.InTuple: // of parameters, which the analyzer cannot hash
+		return compileList(ctx, original, backend.MaxParameterListLength)
 	case *expression.And, *expression.Or, *expression.Not, *expression.IsTrue, *expression.Case, *function.If,
 		*exactTotal, *aggregation.Sum, *aggregation.Count:
 		return compileChildren(ctx, original)
@@ -222,9 +226,9 @@ func compileChildren(ctx *sql.Context, parent sql.Expression) sql.Expression {
 	return compiled
 }
 
-func compileList(ctx *sql.Context, test *expression.HashInTuple) (compiled sql.Expression) {
+func compileList(ctx *sql.Context, test expression.Comparer, maxElementCount int) (compiled sql.Expression) {
 	elements, _ := test.Right().(expression.Tuple)
-	if len(elements) > maxComparedElementCount {
+	if len(elements) > maxElementCount {
 		return nil
 	}
 	for _, element := range elements {

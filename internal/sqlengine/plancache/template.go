@@ -6,6 +6,8 @@ import (
 	"strconv"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sqlengine/backend"
 )
 
 // role is what a placeholder is to a statement.
@@ -16,9 +18,6 @@ const (
 	roleCompared             // with a column, in WHERE or ON
 	roleAssigned             // to a column, in VALUES or SET
 )
-
-// maxListLength bounds an IN list of parameters, which is searched linearly. One of literals is hashed.
-const maxListLength = 64
 
 // Template is a parsed statement with the placeholders :v1, :v2 and so on.
 type Template struct {
@@ -85,7 +84,7 @@ func listComparedOperands(condition sqlparser.SQLNode) (operands []sqlparser.Exp
 			operands, _ = condition.Right.(sqlparser.ValTuple)
 		}
 	}
-	if _, isColumn := left.(*sqlparser.ColName); !isColumn || len(operands) > maxListLength {
+	if _, isColumn := left.(*sqlparser.ColName); !isColumn || len(operands) > backend.MaxParameterListLength {
 		return nil
 	}
 	return operands

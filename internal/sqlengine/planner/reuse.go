@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/operator"
 	"meshdb/internal/typing"
 )
 
@@ -106,7 +107,7 @@ func isStatelessOperator(candidate sql.Expression) bool {
 		*expression.Between, *expression.InTuple, *expression.HashInTuple, *plan.InSubquery, *plan.ExistsSubquery,
 		*expression.Arithmetic, *expression.UnaryMinus, *expression.Div, *expression.IntDiv, *expression.Mod, *expression.Convert,
 		*expression.SetField, *expression.AutoIncrement, *expression.Wrapper, *sql.ColumnDefaultValue,
-		*typing.Conversion, *typing.OpaqueCondition, *hashKey, *rangeCheck, *jsonParser:
+		*typing.Conversion, *typing.OpaqueCondition, *operator.HashKey, *rangeCheck, *jsonParser:
 		return true
 	default:
 		return false
