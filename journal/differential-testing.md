@@ -76,5 +76,4 @@ and with materialization off, and its writes on tables with only the indexes tha
 | A `RANGE` offset on an unsigned key | MariaDB fails below zero |
 | Which error a write reports when it breaks several constraints | Undefined; the single-cause codes are in the dump tests |
 | A tab in a `NO PAD` `CHAR`, and `LIKE 'a_'` under `PAD SPACE` | MariaDB sorts the former as if it were padded, and its index range for the latter misses a final tab |
-| Digits of `AVG` after the fourth decimal | meshdb returns a `DOUBLE` where MySQL rounds to four places |
 | The row count of a `DELETE` from several tables at once | Not a dialect difference: meshdb counted combinations of rows; since corrected |

@@ -71,6 +71,18 @@ var conformanceSkips = map[string][]string{
 		"create table columns from aggregate functions",
 		"create table with select preserves default",
 	},
+	"AVG of integers has four fractional digits, as in MySQL": {
+		"select pk, first_value(pk) over (order by pk desc), lag(pk, 1) over (order by pk desc), count(pk) over(partition by v1 order by pk), " +
+			"max(pk) over(partition by v1 order by pk desc), avg(v2) over (partition by v1 order by pk) from one_pk_three_idx order by pk",
+	},
+	"a DOUBLE is rounded half to even, and a DECIMAL without a scale has no fraction, as in MySQL": {
+		"select round(5e29, -30)",
+		"Ensure scale is not rounded when inserting to DECIMAL type through float64",
+	},
+	"LOCATE follows the collation, as in MySQL": {
+		"select id, locate('o', content) from test_strings order by id;",
+		"select id, position('o' in content) from test_strings order by id;",
+	},
 	"a CHAR drops trailing spaces, as in MySQL": {
 		"charset validation ASCII range tests",
 	},
@@ -86,13 +98,23 @@ var conformanceSkips = map[string][]string{
 var differentErrorNumbers = map[string]int{
 	"select x from xy, uv join ab on x = a and u = -1;": 1146,
 	"alter table t modify column i2 int unsigned":       1265,
+	"SELECT -t0.c0 FROM t0;":                            1690,
+}
+
+// findSkipReason returns "" unless name is listed, with any white space.
+func findSkipReason(name string) string {
+	name = strings.Join(strings.Fields(name), " ")
+	for reason, names := range conformanceSkips {
+		if slices.Contains(names, name) {
+			return reason
+		}
+	}
+	return ""
 }
 
 func skipIfListed(t *testing.T, name string) {
-	for reason, names := range conformanceSkips {
-		if slices.Contains(names, name) {
-			t.Skip(reason)
-		}
+	if reason := findSkipReason(name); reason != "" {
+		t.Skip(reason)
 	}
 }
 

@@ -152,7 +152,7 @@ func runConformanceScript(t *testing.T, data setupData, script queries.ScriptTes
 		}
 		// MySQL shows the index that it adds for a foreign key; meshdb hides it.
 		assertion.SkipResultsCheck = assertion.SkipResultsCheck || foreignKeyPattern.MatchString(fmt.Sprint(assertion.Expected))
-		if !assertion.Skip && assertion.Dialect != "postgres" {
+		if !assertion.Skip && assertion.Dialect != "postgres" && findSkipReason(assertion.Query) == "" {
 			sessions[client].checkAssertion(t, assertion)
 		}
 	}

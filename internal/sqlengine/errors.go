@@ -32,6 +32,7 @@ type errorCode struct {
 var sentinelCodes = map[error]errorCode{
 	store.ErrSerialization:       {1213, "40001"},
 	store.ErrDiskFull:            {1021, "HY000"},
+	typing.ErrResultOutOfRange:   {1690, "22003"},
 	typing.ErrValueTooLong:       {1301, "HY000"},
 	store.ErrTransactionTooLarge: {1197, "HY000"},
 	ErrClosed:                    {1053, "08S01"},

@@ -19,10 +19,10 @@ import (
 
 // Align rewrites one node of an expression, whose children are aligned already.
 func Align(ctx *sql.Context, original sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	original, identity := convertTimeOperands(ctx, original)
+	original, identity := convertOperands(ctx, original)
 	var aligned sql.Expression
 	switch original := original.(type) {
-	case *function.Repeat, *function.Space, *function.Pad:
+	case *function.Repeat, *function.Space:
 		aligned = &lengthCheck{original}
 	case *function.Greatest:
 		aligned = alignExtremum(ctx, original, 1)
@@ -45,8 +45,12 @@ func Align(ctx *sql.Context, original sql.Expression) (sql.Expression, transform
 		aligned = alignConcatenationOrder(ctx, original)
 	case *expression.Case:
 		aligned = alignCase(ctx, original)
-	case *function.Coalesce:
-		aligned = getProtectedLiteral(original)
+	case *protectedLiteral:
+		aligned = original.Expression
+	case *expression.Arithmetic, *expression.UnaryMinus:
+		aligned = alignArithmetic(ctx, original)
+	case *expression.SetField:
+		aligned = alignAssignment(ctx, original)
 	case *expression.Equals, *expression.LessThan, *expression.LessThanOrEqual, *expression.GreaterThan, *expression.GreaterThanOrEqual:
 		aligned = alignComparison(ctx, original.(expression.Comparer))
 	case *expression.NullSafeEquals:
@@ -112,4 +116,14 @@ func alignConcatenationOrder(ctx *sql.Context, call *aggregation.GroupConcat) (a
 		}
 	}
 	return aligned
+}
+
+// IsStateless reports whether candidate is one of this package's expressions that depend only on their children.
+func IsStateless(candidate sql.Expression) bool {
+	switch candidate.(type) {
+	case *Conversion, *OpaqueCondition, *TextForm, *numberForm, *wholeNumber, *protectedLiteral, *integerArithmetic, *correctedCall:
+		return true
+	default:
+		return false
+	}
 }

@@ -33,7 +33,7 @@ func alignLiteral(ctx *sql.Context, comparison expression.Comparer, literal *exp
 		return replaceOperands(ctx, comparison, left, expression.NewLiteral(duration, leftType)), err == nil
 	case types.IsYear(leftType), types.IsEnum(leftType) && isEquality:
 		if _, _, err := leftType.Convert(ctx, literal.Value()); err != nil { // an index range would fail
-			return &OpaqueCondition{CollateComparison(ctx, replaceOperands(ctx, comparison, convertEnumToText(ctx, left), literal))}, true
+			return &OpaqueCondition{CollateComparison(ctx, replaceOperands(ctx, comparison, convertLabelsToText(ctx, left), literal))}, true
 		}
 		return nil, true
 	default:

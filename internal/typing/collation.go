@@ -5,7 +5,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/value"
@@ -39,7 +38,7 @@ func deriveCollation(ctx *sql.Context, operands ...sql.Expression) (collation sq
 		if operand == nil {
 			continue
 		}
-		if operandType := operand.Type(ctx); types.IsTextOnly(operandType) || types.IsEnum(operandType) || types.IsSet(operandType) {
+		if operandType := operand.Type(ctx); types.IsTextOnly(operandType) || hasLabels(operandType) {
 			next, nextCoercibility := deriveOwnCollation(ctx, operand, getCollation(operandType))
 			resolved, lowest := sql.ResolveCoercibility(collation, coercibility, next, nextCoercibility)
 			if resolved != sql.Collation_binary { // which stands for no rule between two character sets
@@ -62,17 +61,10 @@ func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared sql.C
 	case *Conversion:
 		_, coercibility := deriveCollation(ctx, arguments...)
 		return declared, min(coercibility, literalCoercibility)
-	case *expression.Case:
-		arguments = []sql.Expression{operand.Else}
-		for _, branch := range operand.Branches {
-			arguments = append(arguments, branch.Value)
-		}
-	case *function.If:
-		arguments = arguments[1:]
 	case *expression.ConvertUsing:
 		return declared, columnCoercibility
-	case sql.FunctionExpression:
-		arguments = slices.DeleteFunc(slices.Clone(arguments), func(argument sql.Expression) bool { return isSortKey(operand, argument) })
+	case *expression.Case, sql.FunctionExpression:
+		arguments = listResults(operand)
 	default:
 		if len(arguments) == 0 { // a column, variable or subquery
 			return declared, columnCoercibility

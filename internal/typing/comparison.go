@@ -145,9 +145,9 @@ func alignComparison(ctx *sql.Context, comparison expression.Comparer) sql.Expre
 	}
 	_, isEquality := comparison.(*expression.Equals)
 	switch {
-	case types.IsEnum(leftType) && (types.IsTextOnly(rightType) || types.IsEnum(rightType) && (!isEquality || !leftType.Equals(rightType))),
-		types.IsEnum(rightType) && types.IsTextOnly(leftType):
-		return CollateComparison(ctx, replaceOperands(ctx, comparison, convertEnumToText(ctx, left), convertEnumToText(ctx, right)))
+	case hasLabels(leftType) && (types.IsTextOnly(rightType) || hasLabels(rightType) && (!isEquality || !leftType.Equals(rightType))),
+		hasLabels(rightType) && types.IsTextOnly(leftType):
+		return CollateComparison(ctx, replaceOperands(ctx, comparison, convertLabelsToText(ctx, left), convertLabelsToText(ctx, right)))
 	case LosesDigits(leftType, rightType):
 		common := GetCommonType(leftType, rightType)
 		return replaceOperands(ctx, comparison, &Conversion{left, common}, &Conversion{right, common})
@@ -159,14 +159,13 @@ func alignComparison(ctx *sql.Context, comparison expression.Comparer) sql.Expre
 // LosesDigits reports whether go-mysql-server compares numbers of two types in one that rounds either.
 func LosesDigits(left, right sql.Type) bool {
 	isWide := func(integer sql.Type) bool { return integer.Equals(types.Int64) || integer.Equals(types.Uint64) }
-	isFractional := func(number sql.Type) bool { return types.IsDecimal(number) || types.IsFloat(number) }
 	return !left.Equals(right) &&
 		(isWide(left) && isWide(right) || isFractional(left) && isFractional(right) && (types.IsDecimal(left) || types.IsDecimal(right)))
 }
 
-func convertEnumToText(ctx *sql.Context, operand sql.Expression) sql.Expression {
-	if types.IsEnum(operand.Type(ctx)) {
-		return expression.NewEnumToString(operand)
+func convertLabelsToText(ctx *sql.Context, operand sql.Expression) sql.Expression {
+	if hasLabels(operand.Type(ctx)) {
+		return &TextForm{operand}
 	}
 	return operand
 }

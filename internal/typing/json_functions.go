@@ -41,9 +41,6 @@ func (s *jsonScalar) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	return converted, err
 }
 
-// textFunctions names the string functions that fail on a JSON argument, or take its type for their result.
-var textFunctions = []string{"crc32", "hex", "instr", "left", "ltrim", "reverse", "right", "rtrim", "substring", "trim"}
-
 // convertJSONArguments gives a string function the text of its JSON arguments.
 func convertJSONArguments(ctx *sql.Context, call sql.FunctionExpression) (sql.Expression, transform.TreeIdentity, error) {
 	isJSON := func(argument sql.Expression) bool { return types.IsJSON(argument.Type(ctx)) }

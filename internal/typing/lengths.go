@@ -15,7 +15,7 @@ const maxBuiltValueLength = 64 << 20
 // ErrValueTooLong reports a call whose result would exceed maxBuiltValueLength.
 var ErrValueTooLong = fmt.Errorf("the result of REPEAT, SPACE, LPAD or RPAD exceeds the limit of %d MiB", maxBuiltValueLength>>20)
 
-// lengthCheck is a call of one of those functions. It evaluates their arguments once more, before the call.
+// lengthCheck is a call of REPEAT or SPACE. It evaluates the arguments once more, before the call.
 type lengthCheck struct{ sql.Expression }
 
 func (c *lengthCheck) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {

@@ -1,6 +1,7 @@
 package value
 
 import (
+	"context"
 	"fmt"
 	"strconv"
 	"strings"
@@ -51,6 +52,16 @@ func (t TimeType) String() string {
 
 // Equals implements sql.Type. Every precision compares alike.
 func (TimeType) Equals(other sql.Type) bool { return other.Type() == sqltypes.Time }
+
+// Convert implements sql.Type. It refuses a value beyond 838:59:59, which go-mysql-server replaces by that limit.
+func (t TimeType) Convert(ctx context.Context, sqlValue any) (any, sql.ConvertInRange, error) {
+	converted, inRange, err := t.TimespanType_.Convert(ctx, sqlValue)
+	if duration, ok := converted.(types.Timespan); ok && err == nil && max(duration, -duration) >= maxDuration &&
+		!strings.Contains(strings.ReplaceAll(fmt.Sprint(sqlValue), ":", ""), "8385959") {
+		return converted, sql.Overflow, sql.ErrValueOutOfRange.New(sqlValue, t)
+	}
+	return converted, inRange, err
+}
 
 // SQL implements sql.Type. It writes Precision fractional digits, and more only if they are not zero.
 func (t TimeType) SQL(ctx *sql.Context, buffer []byte, sqlValue any) (sqltypes.Value, error) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -22,21 +21,18 @@ func newBuffer(ctx *sql.Context, selected sql.Expression) (sql.AggregationBuffer
 			return &distinctCount{newExpressionEncoder(ctx, selected.Children()), map[string]bool{}}, nil
 		}
 	case *aggregation.GroupConcat:
-		if strings.HasPrefix(selected.String(), "group_concat(distinct ") { // the flag is not exported
-			buffer, err := selected.NewBuffer(ctx)
-			return &distinctInput{buffer, distinctCount{newExpressionEncoder(ctx, selected.OutputExpressions()), map[string]bool{}}}, err
-		}
+		return newConcatenation(ctx, selected), nil
 	case *aggregation.Min:
-		if enumType, isEnum := selected.Child.Type(ctx).(sql.EnumType); isEnum {
-			return newEnumExtremum(ctx, enumType, aggregation.NewMin(expression.NewEnumToString(selected.Child)))
+		if labelType := selected.Child.Type(ctx); types.IsEnum(labelType) || types.IsSet(labelType) {
+			return newEnumExtremum(ctx, labelType, aggregation.NewMin(&typing.TextForm{Expression: selected.Child}))
 		} else if types.IsJSON(selected.Child.Type(ctx)) {
 			return aggregation.NewMin(orderedJSON{selected.Child}).NewBuffer(ctx)
 		} else if collated := typing.AlignSortKey(ctx, selected.Child); collated != nil {
 			return aggregation.NewMin(collated).NewBuffer(ctx)
 		}
 	case *aggregation.Max:
-		if enumType, isEnum := selected.Child.Type(ctx).(sql.EnumType); isEnum {
-			return newEnumExtremum(ctx, enumType, aggregation.NewMax(expression.NewEnumToString(selected.Child)))
+		if labelType := selected.Child.Type(ctx); types.IsEnum(labelType) || types.IsSet(labelType) {
+			return newEnumExtremum(ctx, labelType, aggregation.NewMax(&typing.TextForm{Expression: selected.Child}))
 		} else if types.IsJSON(selected.Child.Type(ctx)) {
 			return aggregation.NewMax(orderedJSON{selected.Child}).NewBuffer(ctx)
 		} else if collated := typing.AlignSortKey(ctx, selected.Child); collated != nil {
@@ -73,27 +69,13 @@ func (c *distinctCount) Update(ctx *sql.Context, row sql.Row) error {
 func (c *distinctCount) Eval(*sql.Context) (any, error) { return int64(len(c.seen)), nil }
 func (c *distinctCount) Dispose(*sql.Context)           {}
 
-// distinctInput passes on only the first row for each value, which GROUP_CONCAT would compare by bytes.
-type distinctInput struct {
-	sql.AggregationBuffer
-	values distinctCount
-}
-
-func (d *distinctInput) Update(ctx *sql.Context, row sql.Row) error {
-	previousCount := len(d.values.seen)
-	if err := d.values.Update(ctx, row); err != nil || len(d.values.seen) == previousCount {
-		return err
-	}
-	return d.AggregationBuffer.Update(ctx, row)
-}
-
-// enumExtremum is MIN or MAX of an ENUM, which MySQL orders by text here, unlike in ORDER BY.
+// enumExtremum is MIN or MAX of an ENUM or SET, which MySQL orders by text here, unlike in ORDER BY.
 type enumExtremum struct {
 	sql.AggregationBuffer
-	enumType sql.EnumType
+	enumType sql.Type
 }
 
-func newEnumExtremum(ctx *sql.Context, enumType sql.EnumType, overText sql.Aggregation) (sql.AggregationBuffer, error) {
+func newEnumExtremum(ctx *sql.Context, enumType sql.Type, overText sql.Aggregation) (sql.AggregationBuffer, error) {
 	buffer, err := overText.NewBuffer(ctx)
 	return enumExtremum{buffer, enumType}, err
 }

@@ -9,23 +9,27 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
-// averageExtraScale is the number of fractional digits that AVG adds to those of a DECIMAL.
+// averageExtraScale is the number of fractional digits that AVG adds to those of its operand.
 const averageExtraScale = 4
 
 // NewSum returns SUM(operand), which is a DECIMAL if operand is an integer or a DECIMAL.
 func NewSum(ctx *sql.Context, operand sql.Expression) sql.Expression {
-	if operandType := operand.Type(ctx); types.IsInteger(operandType) || types.IsDecimal(operandType) {
+	if isExact(operand.Type(ctx)) {
 		return &exactTotal{aggregation.NewSum(operand), 0}
 	}
 	return aggregation.NewSum(operand)
 }
 
-// NewAverage returns AVG(operand), which is a DECIMAL if operand is.
+// NewAverage returns AVG(operand), which is a DECIMAL if the sum is.
 func NewAverage(ctx *sql.Context, operand sql.Expression) sql.Expression {
-	if types.IsDecimal(operand.Type(ctx)) {
+	if isExact(operand.Type(ctx)) {
 		return &exactTotal{aggregation.NewAvg(operand), averageExtraScale}
 	}
 	return aggregation.NewAvg(operand)
+}
+
+func isExact(number sql.Type) bool {
+	return types.IsInteger(number) || types.IsDecimal(number) || types.IsYear(number) || types.IsBit(number)
 }
 
 type aggregateFunction interface {
@@ -67,18 +71,33 @@ func (t *exactTotal) WithWindow(ctx *sql.Context, window *sql.WindowDefinition) 
 }
 
 func (t *exactTotal) NewBuffer(ctx *sql.Context) (sql.AggregationBuffer, error) {
-	if _, isSum := t.aggregateFunction.(*aggregation.Sum); !isSum {
-		return t.aggregateFunction.NewBuffer(ctx)
-	}
 	operand, err := transform.Clone(ctx, t.Children()[0]) // DISTINCT keeps its state in the operand
+	if _, isAverage := t.aggregateFunction.(*aggregation.Avg); isAverage {
+		return &decimalAverage{decimalSum{operand: operand}, int32(t.Type(ctx).(sql.DecimalType).Scale())}, err
+	}
 	return &decimalSum{operand: operand}, err
+}
+
+// decimalAverage rounds half away from zero, to scale.
+type decimalAverage struct {
+	decimalSum
+	scale int32
+}
+
+func (a *decimalAverage) Eval(ctx *sql.Context) (any, error) {
+	total, err := a.decimalSum.Eval(ctx)
+	if err != nil || total == nil {
+		return nil, err
+	}
+	const isTruncated = true // so that the result is rounded once
+	return sql.DecimalRound(types.DecimalDiv(total.(*apd.Decimal), apd.New(a.valueCount, 0), a.scale+1, isTruncated), a.scale)
 }
 
 // decimalSum adds without rounding.
 type decimalSum struct {
-	operand  sql.Expression
-	total    apd.Decimal
-	hasValue bool
+	operand    sql.Expression
+	total      apd.Decimal
+	valueCount int64
 	// integerTotal holds the integers that total does not, since machine addition is much cheaper.
 	integerTotal int64
 }
@@ -88,7 +107,7 @@ func (s *decimalSum) Update(ctx *sql.Context, row sql.Row) error {
 	if err != nil || value == nil {
 		return err
 	}
-	s.hasValue = true
+	s.valueCount++
 	if integer, ok := getInteger(value); ok {
 		if sum := s.integerTotal + integer; sum > s.integerTotal == (integer > 0) { // no overflow
 			s.integerTotal = sum
@@ -103,7 +122,7 @@ func (s *decimalSum) Update(ctx *sql.Context, row sql.Row) error {
 }
 
 func (s *decimalSum) Eval(*sql.Context) (any, error) {
-	if !s.hasValue {
+	if s.valueCount == 0 {
 		return nil, nil
 	}
 	total := apd.New(s.integerTotal, 0)

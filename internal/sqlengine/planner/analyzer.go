@@ -21,7 +21,7 @@ const ruleID analyzer.RuleId = 10_000
 func init() {
 	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, analyzer.Rule{Id: ruleID, Apply: alignOperands})
 	analyzer.OnceAfterAll = append(analyzer.OnceAfterAll, analyzer.Rule{Id: ruleID, Apply: checkAssignmentRanges},
-		analyzer.Rule{Id: ruleID, Apply: parseJSONExactly})
+		analyzer.Rule{Id: ruleID, Apply: convertInsertedValues}, analyzer.Rule{Id: ruleID, Apply: parseJSONExactly})
 	analyzer.OnceAfterAll = slices.Insert(analyzer.OnceAfterAll, 0, analyzer.Rule{Id: ruleID, Apply: indexComputedKeys},
 		analyzer.Rule{Id: ruleID, Apply: deleteRowsOnce})
 	analyzer.OnceAfterAll = slices.Insert(analyzer.OnceAfterAll, 0, analyzer.Rule{

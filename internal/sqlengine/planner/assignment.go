@@ -1,11 +1,17 @@
 package planner
 
 import (
+	"slices"
+	"strings"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/typing"
 )
 
 // checkAssignmentRanges makes an assignment of a number that is out of its column's range an error, as it is
@@ -34,18 +40,22 @@ func addRangeCheck(ctx *sql.Context, candidate sql.Expression) (sql.Expression, 
 	if assignment, ok := candidate.(*expression.SetField); ok {
 		column, isColumn := assignment.LeftChild.(*expression.GetField)
 		if _, isChecked := assignment.RightChild.(*rangeCheck); isColumn && !isChecked {
-			if columnType, isNumber := column.Type(ctx).(sql.RoundingNumberType); isNumber {
-				return expression.NewSetField(column, &rangeCheck{assignment.RightChild, columnType}), transform.NewTree, nil
+			if isQuantity(column.Type(ctx)) {
+				return expression.NewSetField(column, &rangeCheck{assignment.RightChild, column.Type(ctx)}), transform.NewTree, nil
 			}
 		}
 	}
 	return candidate, transform.SameTree, nil
 }
 
-// rangeCheck converts a value to a numeric type, and fails if it is out of range.
+func isQuantity(columnType sql.Type) bool {
+	return types.IsInteger(columnType) || types.IsDecimal(columnType) || types.IsFloat(columnType)
+}
+
+// rangeCheck converts a value to a numeric type, and fails if it is out of range or blank.
 type rangeCheck struct {
 	sql.Expression
-	columnType sql.RoundingNumberType
+	columnType sql.Type
 }
 
 func (c *rangeCheck) Children() []sql.Expression { return []sql.Expression{c.Expression} }
@@ -59,7 +69,14 @@ func (c *rangeCheck) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if err != nil || assigned == nil {
 		return nil, err
 	}
-	converted, inRange, err := c.columnType.ConvertRound(ctx, assigned)
+	if text, isText := assigned.(string); isText && strings.TrimSpace(text) == "" && sql.LoadSqlMode(ctx).Strict() {
+		return nil, sql.ErrInvalidValue.New(text, c.columnType)
+	}
+	roundingType, isRounding := c.columnType.(sql.RoundingNumberType)
+	if !isRounding { // a DECIMAL, whose own conversion checks the range
+		return assigned, nil
+	}
+	converted, inRange, err := roundingType.ConvertRound(ctx, assigned)
 	switch {
 	case sql.ErrTruncatedIncorrect.Is(err):
 		err = sql.ErrInvalidValue.New(assigned, c.columnType)
@@ -67,4 +84,84 @@ func (c *rangeCheck) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		err = sql.ErrValueOutOfRange.New(assigned, c.columnType)
 	}
 	return converted, err
+}
+
+// convertInsertedValues applies convertInsertedValue to the source of an INSERT.
+func convertInsertedValues(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
+	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		insert, isInsert := node.(*plan.InsertInto)
+		if !isInsert {
+			return node, transform.SameTree, nil
+		}
+		source, identity, err := rewriteColumnProjection(ctx, insert.Source, func(project *plan.Project) (sql.Node, transform.TreeIdentity, error) {
+			return convertSourceColumns(ctx, insert, project)
+		})
+		if err != nil || identity == transform.SameTree {
+			return node, transform.SameTree, err
+		}
+		return insert.WithSource(source), identity, nil
+	})
+}
+
+// rewriteColumnProjection rewrites the projection that gives the source of an INSERT the columns of its table.
+func rewriteColumnProjection(
+	ctx *sql.Context, source sql.Node, rewrite func(*plan.Project) (sql.Node, transform.TreeIdentity, error),
+) (sql.Node, transform.TreeIdentity, error) {
+	switch source := source.(type) {
+	case *plan.Project:
+		return rewrite(source)
+	case *plan.TriggerExecutor:
+		input, identity, err := rewriteColumnProjection(ctx, source.Left(), rewrite)
+		if err != nil || identity == transform.SameTree {
+			return source, identity, err
+		}
+		rewritten, err := source.WithChildren(ctx, input, source.Right())
+		return rewritten, identity, err
+	default:
+		return source, transform.SameTree, nil
+	}
+}
+
+// convertSourceColumns finds the type of each value below project, whose fields have the types of the table.
+func convertSourceColumns(ctx *sql.Context, insert *plan.InsertInto, project *plan.Project) (sql.Node, transform.TreeIdentity, error) {
+	projections, identity := slices.Clone(project.Projections), transform.SameTree
+	values, isValues := project.Child.(*plan.Values)
+	for position, projection := range projections {
+		field, isField := projection.(*expression.GetField)
+		if !isField {
+			continue
+		}
+		sourcePosition := position
+		if len(insert.ColumnNames) > 0 {
+			sourcePosition = slices.IndexFunc(insert.ColumnNames, func(name string) bool { return strings.EqualFold(name, field.Name()) })
+		}
+		if isValues {
+			for _, tuple := range values.ExpressionTuples { // the plan owns them, and converting twice changes nothing
+				if converted := convertInsertedValue(ctx, insert, tuple[sourcePosition], field.Type(ctx)); converted != nil {
+					tuple[sourcePosition] = converted
+				}
+			}
+			continue
+		}
+		source := typing.RetypeField(ctx, field, project.Child.Schema(ctx)[sourcePosition].Type)
+		if converted := convertInsertedValue(ctx, insert, source, field.Type(ctx)); converted != nil {
+			projections[position], identity = converted, transform.NewTree
+		}
+	}
+	if identity == transform.SameTree {
+		return project, identity, nil
+	}
+	rewritten, err := project.WithExpressions(ctx, projections...)
+	return rewritten, identity, err
+}
+
+// convertInsertedValue returns nil if go-mysql-server converts inserted to columnType as MySQL does.
+func convertInsertedValue(ctx *sql.Context, insert *plan.InsertInto, inserted sql.Expression, columnType sql.Type) sql.Expression {
+	_, isChecked := inserted.(*rangeCheck)
+	if isQuantity(columnType) && !isChecked && !insert.Ignore && types.IsTextOnly(inserted.Type(ctx)) {
+		return &rangeCheck{inserted, columnType}
+	}
+	return typing.ConvertAssigned(ctx, inserted, columnType)
 }

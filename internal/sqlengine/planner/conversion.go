@@ -71,6 +71,9 @@ func getCastField(projection sql.Expression) sql.Expression {
 	if cast, ok := operand.(*expression.Convert); ok {
 		operand = cast.Child
 	}
+	if text, ok := operand.(*typing.TextForm); ok {
+		operand = text.Expression
+	}
 	if field, ok := operand.(*expression.GetField); ok && field.Name() == alias.Name() {
 		return field
 	}

@@ -53,7 +53,9 @@ func addJSONParsers(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeId
 		if err != nil {
 			return nil, identity, err
 		}
-		source, columnIdentity, err := addColumnParsers(ctx, source)
+		source, columnIdentity, err := rewriteColumnProjection(ctx, source, func(project *plan.Project) (sql.Node, transform.TreeIdentity, error) {
+			return addColumnParsers(ctx, project)
+		})
 		return insert.WithSource(source), identity && sourceIdentity && columnIdentity, err
 	})
 }
@@ -69,34 +71,21 @@ func addArgumentParsers(ctx *sql.Context, call *plan.Call) (sql.Node, transform.
 	return rewritten, transform.NewTree, err
 }
 
-// addColumnParsers handles the projection that gives the source of an INSERT the columns of its table.
-func addColumnParsers(ctx *sql.Context, source sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	if project, ok := source.(*plan.Project); ok {
-		var projections []sql.Expression
-		for position, projection := range project.Projections {
-			if _, isField := projection.(*expression.GetField); isField && types.IsJSON(projection.Type(ctx)) {
-				if projections == nil {
-					projections = slices.Clone(project.Projections)
-				}
-				projections[position] = &jsonParser{projection}
+func addColumnParsers(ctx *sql.Context, project *plan.Project) (sql.Node, transform.TreeIdentity, error) {
+	var projections []sql.Expression
+	for position, projection := range project.Projections {
+		if _, isField := projection.(*expression.GetField); isField && types.IsJSON(projection.Type(ctx)) {
+			if projections == nil {
+				projections = slices.Clone(project.Projections)
 			}
+			projections[position] = &jsonParser{projection}
 		}
-		if projections == nil {
-			return source, transform.SameTree, nil
-		}
-		rewritten, err := project.WithExpressions(ctx, projections...)
-		return rewritten, transform.NewTree, err
 	}
-	trigger, ok := source.(*plan.TriggerExecutor)
-	if !ok {
-		return source, transform.SameTree, nil
+	if projections == nil {
+		return project, transform.SameTree, nil
 	}
-	input, identity, err := addColumnParsers(ctx, trigger.Left())
-	if err != nil || identity == transform.SameTree {
-		return source, identity, err
-	}
-	rewritten, err := trigger.WithChildren(ctx, input, trigger.Right())
-	return rewritten, identity, err
+	rewritten, err := project.WithExpressions(ctx, projections...)
+	return rewritten, transform.NewTree, err
 }
 
 func addOperandParsers(ctx *sql.Context, candidate sql.Expression) (sql.Expression, transform.TreeIdentity, error) {

@@ -107,10 +107,10 @@ func isStatelessOperator(candidate sql.Expression) bool {
 		*expression.Between, *expression.InTuple, *expression.HashInTuple, *plan.InSubquery, *plan.ExistsSubquery,
 		*expression.Arithmetic, *expression.UnaryMinus, *expression.Div, *expression.IntDiv, *expression.Mod, *expression.Convert,
 		*expression.SetField, *expression.AutoIncrement, *expression.Wrapper, *sql.ColumnDefaultValue,
-		*typing.Conversion, *typing.OpaqueCondition, *operator.HashKey, *rangeCheck, *jsonParser:
+		*operator.HashKey, *rangeCheck, *jsonParser:
 		return true
 	default:
-		return false
+		return typing.IsStateless(candidate)
 	}
 }
 
@@ -118,7 +118,7 @@ func isStatelessFunction(candidate sql.Expression) bool {
 	switch candidate.(type) {
 	case *aggregation.Count, *aggregation.CountDistinct, *aggregation.Min, *aggregation.Max,
 		*function.Coalesce, *function.IfNull, *function.If, *function.Concat, *function.Lower, *function.Upper, *function.Length,
-		*function.Substring, *function.AbsVal, *function.Round, *function.Year, *function.Month, *function.Day, *function.Date:
+		*function.RightTrim, *function.Substring, *function.AbsVal, *function.Round, *function.Year, *function.Month, *function.Day, *function.Date:
 		return true
 	default:
 		// The operator package wraps these two.

@@ -1,0 +1,152 @@
+package typing
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/bits"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// ErrResultOutOfRange reports a computed integer that its type cannot hold.
+var ErrResultOutOfRange = errors.New("value is out of range")
+
+func newRangeError(ctx *sql.Context, computed sql.Expression) error {
+	return fmt.Errorf("%s %w in '%s'", computed.Type(ctx), ErrResultOutOfRange, computed)
+}
+
+// integerArithmetic is +, - or * of integers, or the negation of one. go-mysql-server wraps around on an overflow,
+// and clamps an unsigned operand beside a signed one.
+type integerArithmetic struct {
+	sql.Expression
+	operator    string
+	left, right sql.Expression
+	isUnsigned  bool
+}
+
+// alignArithmetic returns nil unless the operands of operation are integers.
+func alignArithmetic(ctx *sql.Context, operation sql.Expression) sql.Expression {
+	// go-mysql-server gives a literal or parameter such as 200 an unsigned type; MySQL does only above the signed range.
+	isUnsigned := func(operand sql.Expression) bool {
+		_, isColumn := operand.(*expression.GetField)
+		return operand.Type(ctx) == types.Uint64 || isColumn && types.IsUnsigned(operand.Type(ctx))
+	}
+	aligned := &integerArithmetic{Expression: operation}
+	switch operation := operation.(type) {
+	case *expression.Arithmetic:
+		aligned.operator, aligned.left, aligned.right = operation.Op, operation.LeftChild, operation.RightChild
+		aligned.isUnsigned = isUnsigned(aligned.left) || isUnsigned(aligned.right)
+	case *expression.UnaryMinus:
+		if IsLiteral(operation.Child) && operation.Child.Type(ctx) == types.Int64 { // it can become a DECIMAL
+			return nil
+		}
+		aligned.operator, aligned.left, aligned.right = sqlparser.MinusStr, expression.NewLiteral(int64(0), types.Int64), operation.Child
+	}
+	if !types.IsInteger(aligned.left.Type(ctx)) || !types.IsInteger(aligned.right.Type(ctx)) {
+		return nil
+	}
+	return aligned
+}
+
+func (a *integerArithmetic) Type(*sql.Context) sql.Type {
+	if a.isUnsigned {
+		return types.Uint64
+	}
+	return types.Int64
+}
+
+func (a *integerArithmetic) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	operation, err := a.Expression.WithChildren(ctx, children...)
+	if err != nil {
+		return nil, err
+	}
+	replaced := *a
+	if replaced.Expression, replaced.right = operation, children[len(children)-1]; len(children) == 2 {
+		replaced.left = children[0]
+	}
+	return &replaced, nil
+}
+
+func (a *integerArithmetic) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	left, isLeftNull, err := evaluateInteger(ctx, a.left, row)
+	if err != nil {
+		return nil, err
+	}
+	right, isRightNull, err := evaluateInteger(ctx, a.right, row)
+	if err != nil || isLeftNull || isRightNull {
+		return nil, err
+	}
+	var result signedMagnitude
+	var overflow uint64
+	if a.operator == sqlparser.MultStr {
+		result.isNegative = left.isNegative != right.isNegative
+		overflow, result.magnitude = bits.Mul64(left.magnitude, right.magnitude)
+	} else {
+		right.isNegative = right.isNegative != (a.operator == sqlparser.MinusStr)
+		result, overflow = addIntegers(left, right)
+	}
+	switch isNegative := result.isNegative && result.magnitude > 0; {
+	case overflow > 0:
+	case a.isUnsigned && !isNegative:
+		return result.magnitude, nil
+	case !a.isUnsigned && isNegative && result.magnitude <= -math.MinInt64:
+		return int64(-result.magnitude), nil
+	case !a.isUnsigned && !isNegative && result.magnitude <= math.MaxInt64:
+		return int64(result.magnitude), nil
+	}
+	return nil, newRangeError(ctx, a)
+}
+
+// signedMagnitude holds any BIGINT or BIGINT UNSIGNED.
+type signedMagnitude struct {
+	isNegative bool
+	magnitude  uint64
+}
+
+func addIntegers(left, right signedMagnitude) (sum signedMagnitude, carry uint64) {
+	if left.magnitude < right.magnitude {
+		left, right = right, left
+	}
+	if left.isNegative == right.isNegative {
+		left.magnitude, carry = bits.Add64(left.magnitude, right.magnitude, 0)
+	} else {
+		left.magnitude -= right.magnitude
+	}
+	return left, carry
+}
+
+func evaluateInteger(ctx *sql.Context, operand sql.Expression, row sql.Row) (_ signedMagnitude, isNull bool, _ error) {
+	evaluated, err := operand.Eval(ctx, row)
+	if err != nil || evaluated == nil {
+		return signedMagnitude{}, true, err
+	}
+	var signed int64
+	switch number := evaluated.(type) {
+	case uint64:
+		return signedMagnitude{magnitude: number}, false, nil
+	case int64:
+		signed = number
+	case int32:
+		signed = int64(number)
+	case int8:
+		signed = int64(number)
+	default:
+		if signed, err = convertToInteger(ctx, evaluated); err != nil {
+			return signedMagnitude{}, true, err
+		}
+	}
+	return signedMagnitude{signed < 0, uint64(max(signed, -signed))}, false, nil
+}
+
+// convertToInteger rounds a number, clamps it to 64 bits, and reads text up to its first other character.
+func convertToInteger(ctx *sql.Context, number any) (int64, error) {
+	converted, _, err := types.Int64.Convert(ctx, number)
+	if integer, ok := converted.(int64); ok && (err == nil || sql.ErrTruncatedIncorrect.Is(err)) {
+		return integer, nil
+	}
+	return 0, err
+}

@@ -1,0 +1,131 @@
+package typing
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+func isFractional(number sql.Type) bool { return types.IsDecimal(number) || types.IsFloat(number) }
+
+func getSignedType(*sql.Context, sql.Expression) sql.Type { return types.Int64 }
+
+// getRoundedType gives ROUND or TRUNCATE of a DECIMAL the scale that it asks for, if that is a constant.
+func getRoundedType(ctx *sql.Context, call sql.Expression) sql.Type {
+	arguments := call.Children()
+	if !types.IsDecimal(arguments[0].Type(ctx)) {
+		return types.Float64
+	}
+	var scale int64
+	if len(arguments) > 1 {
+		literal, isLiteral := arguments[1].(*expression.Literal)
+		if !isLiteral {
+			return arguments[0].Type(ctx)
+		}
+		scale, _ = convertToInteger(ctx, literal.Value()) // the evaluation reports the error
+	}
+	return types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, uint8(min(max(scale, 0), types.DecimalTypeMaxScale)))
+}
+
+// getRequestedScale returns the optional second argument of ROUND or TRUNCATE.
+func getRequestedScale(ctx *sql.Context, arguments []any) (scale int64, err error) {
+	if len(arguments) > 1 {
+		scale, err = convertToInteger(ctx, arguments[1])
+	}
+	return scale, err
+}
+
+// roundDecimal returns a new DECIMAL with scale fractional digits, or none if scale is negative.
+func roundDecimal(number any, scale int64, rounding apd.Rounder) (*apd.Decimal, error) {
+	exact, err := types.InternalDecimalType.ConvertToDecimal(number)
+	if err != nil && (exact == nil || !sql.ErrTruncatedIncorrect.Is(err)) {
+		return nil, err
+	}
+	scale = min(max(scale, -types.DecimalTypeMaxPrecision), types.DecimalTypeMaxScale)
+	// Quantize would take a number below the last digit for zero, whatever the rounding.
+	shifted, whole, fraction := new(apd.Decimal).Set(exact), new(apd.Decimal), new(apd.Decimal)
+	shifted.Exponent += int32(scale)
+	shifted.Modf(whole, fraction)
+	if half := fraction.Abs(fraction).Cmp(apd.New(5, -1)); !fraction.IsZero() && rounding.ShouldAddOne(&whole.Coeff, exact.Negative, half) {
+		whole.Coeff.Add(&whole.Coeff, apd.NewBigInt(1))
+	}
+	whole.Exponent, whole.Negative = whole.Exponent-int32(scale), whole.Negative && !whole.IsZero()
+	return sql.DecimalRound(whole, int32(max(scale, 0))) // only appends zeros
+}
+
+func computeRound(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+	scale, err := getRequestedScale(ctx, arguments)
+	if err != nil {
+		return nil, err
+	}
+	if !types.IsFloat(call.arguments[0].Type(ctx)) {
+		return roundDecimal(arguments[0], scale, apd.RoundHalfUp)
+	}
+	converted, _, err := types.Float64.Convert(ctx, arguments[0])
+	number, _ := converted.(float64)
+	switch unit := math.Pow10(int(min(max(scale, -scale), math.MaxInt16))); {
+	case scale >= 0 && (math.IsInf(unit, 0) || math.IsInf(number*unit, 0)):
+		return number, err
+	case scale >= 0:
+		return math.RoundToEven(number*unit)/unit + 0, err // the addition turns -0 into 0
+	case math.IsInf(unit, 0):
+		return 0.0, err
+	default:
+		return float64(math.RoundToEven(number/unit)*unit) + 0, err
+	}
+}
+
+func computeTruncate(ctx *sql.Context, _ *correctedCall, arguments []any) (any, error) {
+	scale, err := getRequestedScale(ctx, arguments)
+	if err != nil {
+		return nil, err
+	}
+	return roundDecimal(arguments[0], scale, apd.RoundDown)
+}
+
+func computeFloor(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+	return roundToInteger(ctx, call, arguments[0], apd.RoundFloor)
+}
+
+func computeCeiling(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+	return roundToInteger(ctx, call, arguments[0], apd.RoundCeiling)
+}
+
+func roundToInteger(ctx *sql.Context, call *correctedCall, number any, rounding apd.Rounder) (any, error) {
+	rounded, err := roundDecimal(number, 0, rounding)
+	if err != nil {
+		return nil, err
+	}
+	integer, err := rounded.Int64()
+	if err != nil {
+		return nil, newRangeError(ctx, call)
+	}
+	return integer, nil
+}
+
+func computeSign(ctx *sql.Context, _ *correctedCall, arguments []any) (any, error) {
+	converted, _, err := types.Float64.Convert(ctx, arguments[0])
+	number, _ := converted.(float64)
+	return int8(cmp.Compare(number, 0)), err
+}
+
+// wholeNumber is the operand of a CAST to a DECIMAL without a fraction.
+type wholeNumber struct{ sql.Expression }
+
+func (w *wholeNumber) Children() []sql.Expression { return []sql.Expression{w.Expression} }
+
+func (w *wholeNumber) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &wholeNumber{children[0]}, nil
+}
+
+func (w *wholeNumber) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	number, err := w.Expression.Eval(ctx, row)
+	if _, isBinary := number.([]byte); err != nil || number == nil || isBinary { // the cast reads that as an integer
+		return number, err
+	}
+	return roundDecimal(number, 0, apd.RoundHalfUp)
+}

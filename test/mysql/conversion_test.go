@@ -1,0 +1,68 @@
+package mysql_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// connectWithSamples returns sessions of MariaDB and meshdb with the same table of assorted types.
+func (f *fixture) connectWithSamples() (reference, tested *session) {
+	reference, tested = f.connect(f.startMariaDB(), "main"), f.connect(f.clinic, "main")
+	for _, side := range []*session{reference, tested} {
+		side.execute(`CREATE TABLE t (id INT PRIMARY KEY, flag INT, fee DECIMAL(8,2), ratio DOUBLE, name VARCHAR(10), day DATE, taken DATETIME(3),
+			elapsed TIME, big BIGINT, huge BIGINT UNSIGNED, tags SET('a','b','c'), urgency ENUM('low','high'))`,
+			`INSERT INTO t VALUES (1, 1, 1.25, 2.5, '', '2024-01-31', '2024-01-31 10:30:00.5', '100:30:00', 9223372036854775807, 18446744073709551615, 'a,c', 'high'),
+			(2, 0, -0.01, -0.5, 'Éa b', '1600-02-29', NULL, '-01:00:01', 9007199254740993, 1, 'b', 'low'),
+			(3, 0, 0.01, 0, 'abA', NULL, NULL, NULL, -5, 0, '', NULL)`)
+	}
+	return reference, tested
+}
+
+// The texts are compared as they are, so that the scale of each result counts.
+func TestComputedValuesMatchMariaDB(t *testing.T) {
+	reference, tested := newFixture(t).connectWithSamples()
+	for _, selected := range []string{
+		"AVG(flag), AVG(fee), AVG(big), AVG(huge), AVG(DISTINCT flag), AVG(-flag), AVG(id > 1), CONCAT(AVG(flag))",
+		"AVG(flag) * 100, ROUND(AVG(flag), 6), (AVG(flag)) / 2, AVG(flag) = 0.3333, ROUND(STD(flag), 4)",
+		"AVG(flag) OVER (ORDER BY id), 3 * AVG(flag) OVER (ORDER BY id)",
+		"ROUND(1 / 3, 6), TRUNCATE(2 / 3, 4), ROUND(12495 / 100000, 2), FLOOR(99999 / 100000)",
+		"ROUND(fee, 1), ROUND(fee, 4), ROUND(fee, -1), ROUND(ratio), TRUNCATE(fee, 1), FLOOR(fee), CEIL(fee), SIGN(fee), CAST(fee AS DECIMAL), fee",
+		"huge + 0, huge DIV 2, big - 1, 200 - 201, 9223372036854775808 - 1, -big",
+		"day + 0, elapsed + 0, CAST(day AS SIGNED), DATEDIFF(day, '2024-03-01'), HOUR(elapsed), SECOND(elapsed), TIME_TO_SEC(elapsed)",
+		"CONCAT_WS('|', day, taken, tags, urgency, elapsed), CAST(day AS CHAR), day LIKE '%31', LENGTH(urgency), SUBSTRING(taken, 12), UPPER(tags)",
+		"COALESCE(urgency, 'none'), IF(flag, day, 'none'), CASE day WHEN '2024-1-31' THEN tags ELSE '' END, tags = 'c,a'",
+		"LPAD(name, 6, 'éx'), RPAD(name, 3, 'x'), INSERT(name, 2, 1, 'é'), LOCATE('A', name), LOCATE('b', name, 3), FIND_IN_SET(name, 'aba,abA')",
+		"GROUP_CONCAT(name), GROUP_CONCAT(id, day ORDER BY id DESC SEPARATOR '+'), GROUP_CONCAT(DISTINCT flag, 'x' ORDER BY flag), MAX(tags)",
+	} {
+		query := "SELECT " + selected + " FROM t ORDER BY id"
+		assert.Equal(t, reference.queryText(query), tested.queryText(query), query)
+	}
+	requireSameOutcomes(reference, tested, []string{
+		"SELECT big + 1 FROM t", "SELECT big * -2 FROM t", "SELECT -big - 2 FROM t", "SELECT huge + 1 FROM t", "SELECT huge - 1 FROM t", "SELECT -huge FROM t",
+	}, false)
+	// MariaDB accepts such a day here, and MySQL does not.
+	assert.Equal(t, "NULL|2024-03-02", tested.queryText("SELECT STR_TO_DATE('31/02/2024', '%d/%m/%Y'), STR_TO_DATE('2 March 2024', '%e %M %Y')"))
+}
+
+func TestStoredValuesMatchMariaDB(t *testing.T) {
+	reference, tested := newFixture(t).connectWithSamples()
+	for _, side := range []*session{reference, tested} {
+		side.execute(`CREATE TABLE u (id INT PRIMARY KEY, note VARCHAR(30), urgency ENUM('high','low'), count BIGINT, elapsed TIME, fee DECIMAL(6,2),
+			refund DECIMAL(6,2) AS (GREATEST(-fee, 0)), label VARCHAR(9) AS (CONCAT_WS('-', urgency, 'x')), CHECK (fee <> 0.005), CHECK (fee + 1 > 0.005))`,
+			"CREATE TRIGGER audit AFTER UPDATE ON t FOR EACH ROW INSERT INTO u (note, id) VALUES (NEW.urgency, NEW.id + 50)",
+			"INSERT INTO u (id, fee) VALUES (1, 0.01), (2, -0.5), (3, 0.5)",
+			"INSERT INTO u (note, urgency, id) SELECT day, urgency, id + 10 FROM t ORDER BY urgency",
+			"INSERT INTO u (id, note) SELECT id + 20, elapsed FROM t",
+			"INSERT INTO u (id, note) VALUES (30, (SELECT tags FROM t WHERE id = 1))",
+			"UPDATE u JOIN t USING (id) SET note = t.tags, u.urgency = t.urgency",
+			"UPDATE t SET flag = 2")
+		for _, refused := range []string{
+			"INSERT INTO u (id, count) VALUES (40, '')", "UPDATE u SET count = ' '", "UPDATE u SET fee = ''",
+			"INSERT INTO u (id, elapsed) VALUES (41, '900:00:00')", "UPDATE t SET big = big + 1",
+		} {
+			assert.Error(t, side.getOutcome(statement{text: refused, isWrite: true}).err, refused)
+		}
+	}
+	assert.Equal(t, reference.queryText("SELECT * FROM u ORDER BY id"), tested.queryText("SELECT * FROM u ORDER BY id"))
+}
