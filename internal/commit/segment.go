@@ -28,9 +28,38 @@ type Segment struct {
 
 // Batch is a sequence of sealed commits in causal order.
 type Batch struct {
+	// Commits is nil if Segment has not been decoded.
 	Commits []Commit
 	// Segment, if not nil, encodes exactly Commits, which saves encoding them again for the log.
 	Segment *Segment
+}
+
+// Decode returns b with its Commits.
+func (b Batch) Decode() (_ Batch, err error) {
+	if b.Commits == nil && b.Segment != nil {
+		b.Commits, err = b.Segment.Decode()
+	}
+	return b, err
+}
+
+// MeasureBatches returns the total size of batches, without decoding any.
+func MeasureBatches(batches []Batch) (total Size, err error) {
+	for _, batch := range batches {
+		for index := range batch.Commits {
+			total.addCommit(&batch.Commits[index])
+		}
+		if batch.Commits == nil && batch.Segment != nil {
+			size, err := batch.Segment.DecodeSize()
+			if err != nil {
+				return Size{}, err
+			}
+			total = Size{
+				total.CommitCount + size.CommitCount, total.OperationCount + size.OperationCount,
+				total.HeaderBytes + size.HeaderBytes, total.BodyBytes + size.BodyBytes, total.DecodedBytes + size.DecodedBytes,
+			}
+		}
+	}
+	return total, nil
 }
 
 // EncodeSegment encodes sealed commits.

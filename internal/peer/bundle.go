@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -134,24 +135,26 @@ func (n *Network) holdsAll(dots []causal.Dot) bool {
 
 func (n *Network) applySegments(ctx context.Context, reader *bundleReader, report *BundleReport) error {
 	var batches []commit.Batch
-	decodedBytes := 0
+	var batchSize replication.BatchSize
 	applyBatches := func() error {
 		result, err := n.store.Apply(ctx, batches)
 		report.CommitCount += int64(result.AppliedCount)
 		report.DuplicateCount += int64(result.DuplicateCount)
-		batches, decodedBytes = nil, 0
+		batches, batchSize = nil, replication.BatchSize{}
+		if errors.Is(err, commit.ErrInvalidSegment) {
+			return fmt.Errorf("%w: %w", ErrInvalidBundle, err)
+		}
 		return err
 	}
 	err := reader.readItems(func(item []byte) error {
 		segment := replication.SplitSegment(item)
-		commits, err := segment.Decode()
+		size, err := segment.DecodeSize()
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalidBundle, err)
 		}
-		batches = append(batches, commit.Batch{Commits: commits, Segment: segment})
-		size, err := segment.DecodeSize()
-		if decodedBytes += size.DecodedBytes; err != nil || decodedBytes < maxBundleBatchBytes {
-			return err
+		batches = append(batches, commit.Batch{Segment: segment})
+		if batchSize.Add(size, len(item)); !batchSize.IsFull() {
+			return nil
 		}
 		return applyBatches()
 	})

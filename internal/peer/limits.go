@@ -19,8 +19,6 @@ const (
 	maxQueuedMessageCount = 4096
 	// framePieceBytes is how much of a frame is allocated before it has arrived.
 	framePieceBytes = 32 << 10
-	// maxBundleBatchBytes is the decoded size at which a bundle's segments are applied.
-	maxBundleBatchBytes = 32 << 20
 
 	// RandomLinkCount is the number of links that a server opens besides the one to its successor on the
 	// ring. With as many inbound, 40 servers are at most 3 hops apart and 640 about 5.

@@ -42,23 +42,28 @@ func (s *pendingSegment) addTo(coverage causal.Coverage) {
 	}
 }
 
-// batchSize measures decoded segments against the limits of one Apply.
-type batchSize struct{ operationCount, byteCount int }
+// BatchSize measures segments against the limits of one Apply.
+type BatchSize struct{ operationCount, itemBytes, decodedBytes int }
 
-func (b *batchSize) add(size commit.Size, sign int) {
+// Add adds a segment of itemBytes that decodes to size.
+func (b *BatchSize) Add(size commit.Size, itemBytes int) { b.addSigned(size, itemBytes, 1) }
+
+func (b *BatchSize) addSigned(size commit.Size, itemBytes, sign int) {
 	b.operationCount += sign * size.OperationCount
-	b.byteCount += sign * size.DecodedBytes
+	b.itemBytes += sign * itemBytes
+	b.decodedBytes += sign * size.DecodedBytes
 }
 
-func (b *batchSize) isFull() bool {
-	return b.operationCount >= maxBatchOperationCount || b.byteCount >= maxBatchBytes
+// IsFull reports whether the segments should be applied before any other is added.
+func (b *BatchSize) IsFull() bool {
+	return b.operationCount >= maxBatchOperationCount || b.itemBytes >= maxBatchItemBytes || b.decodedBytes >= maxBatchDecodedBytes
 }
 
 // applier is the state of the pipeline from received segments to Replica.Apply. Whatever is decoded when an
 // Apply ends forms the next one, so batches grow by themselves when data arrives faster than it applies.
 type applier struct {
 	bufferedBytes int       // of all links, open or closed
-	waiting       batchSize // segments that are decoding or decoded
+	waiting       BatchSize // segments that are decoding or decoded
 	decodingCount int
 	isApplying    bool
 	// isolatedCount is the number of segments to apply one by one, to find which of them made an Apply fail.
@@ -74,8 +79,8 @@ func (m *Machine) scheduleDecoding() {
 			if segment.state != stateBuffered {
 				continue
 			}
-			isExempt := segmentIndex == 0 && (requestIndex == 0 || segment.size.DecodedBytes <= smallSegmentBytes)
-			if m.waiting.isFull() && !isExempt {
+			isExempt := segmentIndex == 0 && (requestIndex == 0 || segment.itemBytes <= smallSegmentBytes)
+			if m.waiting.IsFull() && !isExempt {
 				break
 			}
 			m.decode(segment)
@@ -83,16 +88,18 @@ func (m *Machine) scheduleDecoding() {
 	}
 }
 
+// decode finds the dependencies of segment in its headers. Apply decodes and verifies the rest.
 func (m *Machine) decode(segment *pendingSegment) {
 	segment.state = stateDecoding
 	segment.request.link.addBufferedBytes(-segment.itemBytes)
-	m.waiting.add(segment.size, 1)
+	m.waiting.Add(segment.size, segment.itemBytes)
 	m.decodingCount++
 	var err error
 	m.startTask(func(context.Context) {
 		defer concurrent.AcquireCore()()
-		if segment.batch.Commits, err = segment.batch.Segment.Decode(); err == nil {
-			segment.dependencies = listDependencies(segment.batch.Commits, segment.ranges)
+		var headers []commit.Header
+		if headers, err = commit.DecodeHeaders(segment.batch.Segment.Headers); err == nil {
+			segment.dependencies = listDependencies(headers, segment.ranges)
 		}
 	}, func() {
 		m.decodingCount--
@@ -105,7 +112,7 @@ func (m *Machine) decode(segment *pendingSegment) {
 	})
 }
 
-func listDependencies(commits []commit.Commit, ranges []causal.Range) []causal.Dot {
+func listDependencies(headers []commit.Header, ranges []causal.Range) []causal.Dot {
 	firsts, dependencies := make(causal.Coverage, len(ranges)), causal.Coverage{}
 	for _, held := range ranges {
 		firsts[held.Epoch] = held.First
@@ -115,9 +122,9 @@ func listDependencies(commits []commit.Commit, ranges []causal.Range) []causal.D
 			dependencies.Add(dot)
 		}
 	}
-	for index := range commits {
-		addIfOutside(commits[index].GetPredecessor())
-		for _, parent := range commits[index].Parents {
+	for index := range headers {
+		addIfOutside(headers[index].GetPredecessor())
+		for _, parent := range headers[index].Parents {
 			addIfOutside(parent)
 		}
 	}
@@ -143,7 +150,7 @@ func (m *Machine) dropSegments(pending *request, abandon func(causal.Range)) {
 		case stateBuffered:
 			pending.link.addBufferedBytes(-segment.itemBytes)
 		default:
-			m.waiting.add(segment.size, -1)
+			m.waiting.addSigned(segment.size, segment.itemBytes, -1)
 		}
 		segment.state = stateDropped
 		pending.link.addCounts(Counts{Duplicates: int64(segment.size.CommitCount)})
@@ -157,12 +164,12 @@ func (m *Machine) dropSegments(pending *request, abandon func(causal.Range)) {
 // selectBatch returns decoded segments whose dependencies are held or precede them. One pass finds them
 // all, because a request depends only on older ones.
 func (m *Machine) selectBatch() (selected []*pendingSegment) {
-	var size batchSize
+	var size BatchSize
 	added := causal.Coverage{}
 	isMissing := func(dot causal.Dot) bool { return !m.local.Covers(dot) && !added.Covers(dot) }
 	for requestIndex, pending := range m.requests {
 		for _, segment := range pending.segments {
-			if size.isFull() || m.isolatedCount > 0 && len(selected) > 0 {
+			if size.IsFull() || m.isolatedCount > 0 && len(selected) > 0 {
 				return selected
 			}
 			if segment.state != stateDecoded {
@@ -178,23 +185,23 @@ func (m *Machine) selectBatch() (selected []*pendingSegment) {
 			}
 			selected = append(selected, segment)
 			segment.addTo(added)
-			size.add(segment.size, 1)
+			size.Add(segment.size, segment.itemBytes)
 		}
 	}
 	return selected
 }
 
 // shouldAwaitMore reports whether a large response is still filling the batch. An Apply reads most of the
-// store's blocks whether it has 20,000 operations or 300,000, so one that starts early delays the rest.
+// store's blocks whether it has 20,000 operations or 1,000,000, so one that starts early delays the rest.
 func (m *Machine) shouldAwaitMore(selected []*pendingSegment) bool {
-	var size batchSize
+	var size BatchSize
 	for _, segment := range selected {
-		size.add(segment.size, 1)
+		size.Add(segment.size, segment.itemBytes)
 		if segments := segment.request.segments; len(segment.request.missing) == 0 && segment == segments[len(segments)-1] {
 			return false // a complete response waits for no other
 		}
 	}
-	return !size.isFull() && m.isolatedCount == 0 && !m.isDue(selected[0].getApplyDeadline())
+	return !size.IsFull() && m.isolatedCount == 0 && !m.isDue(selected[0].getApplyDeadline())
 }
 
 // getApplyDeadline returns when the segment stops waiting for the rest of its response.
@@ -215,7 +222,7 @@ func (m *Machine) scheduleApply() {
 	batches, duplicateCounts := make([]commit.Batch, len(selected)), make([]int64, len(selected))
 	for index, segment := range selected {
 		segment.state, batches[index] = stateApplying, segment.batch
-		m.waiting.add(segment.size, -1)
+		m.waiting.addSigned(segment.size, segment.itemBytes, -1)
 		for _, held := range segment.ranges {
 			duplicateCounts[index] += int64(min(max(m.local[held.Epoch], held.First-1), held.Last) - (held.First - 1))
 		}
@@ -244,7 +251,7 @@ func (m *Machine) scheduleApply() {
 func (m *Machine) failApply(selected []*pendingSegment, cause error) {
 	for _, segment := range selected {
 		segment.state = stateDecoded
-		m.waiting.add(segment.size, 1)
+		m.waiting.Add(segment.size, segment.itemBytes)
 	}
 	if slices.ContainsFunc(selected, func(segment *pendingSegment) bool { return segment.request.link != selected[0].request.link }) {
 		m.isolatedCount = len(selected)

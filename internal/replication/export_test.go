@@ -6,7 +6,7 @@ import "fmt"
 func (m *Machine) DescribeResources() (held []string) {
 	for name, count := range map[string]int{
 		"links": len(m.links), "requests": len(m.requests), "requested epochs": len(m.requested),
-		"buffered bytes": m.bufferedBytes, "decoded bytes": m.waiting.byteCount, "decoders": m.decodingCount,
+		"buffered bytes": m.bufferedBytes, "decoded bytes": m.waiting.decodedBytes, "decoders": m.decodingCount,
 		"partial items": len(m.partialItems), "exports": len(m.exports),
 	} {
 		if count != 0 {

@@ -24,8 +24,8 @@ const (
 	// maxRequestCount bounds a link's unanswered requests. At one announcement per announcementInterval,
 	// it fills a round trip of 400 ms.
 	maxRequestCount = 8
-	// maxBufferedBytes bounds a link's received segments that wait for a decoder, and so its window: about
-	// one batch, and enough for 800 Mbit/s over 80 ms.
+	// maxBufferedBytes bounds a link's received segments that wait for a decoder, and so its window:
+	// enough for 800 Mbit/s over 80 ms.
 	maxBufferedBytes = 8 << 20
 	// maxTotalBufferedBytes stops new requests while closed links' segments wait to be applied.
 	maxTotalBufferedBytes = 16 * maxBufferedBytes
@@ -39,14 +39,14 @@ const (
 	maxSharedReadCount = 8
 	maxSharedReadBytes = 256 << 10
 
-	// A batch closes at either limit. Larger batches cost the store less per operation, and a laptop's
-	// 512 MB allow this size.
-	// One batch is applied while the next is decoded.
-	maxBatchOperationCount = 340_000
-	maxBatchBytes          = 72 << 20
-	// smallSegmentBytes is the decoded size up to which a request's first segment is decoded whatever
+	// A batch closes at any of these limits. Larger batches cost the store less per operation. One batch is
+	// applied while the next arrives, both still encoded, and the decoded size is temporary disk space.
+	maxBatchOperationCount = 3_000_000
+	maxBatchItemBytes      = 64 << 20
+	maxBatchDecodedBytes   = 1 << 30
+	// smallSegmentBytes is the size up to which a request's first segment is decoded whatever
 	// else waits, so that segments with missing dependencies cannot starve other links.
-	smallSegmentBytes = 4 << 20
+	smallSegmentBytes = 1 << 20
 
 	// maxPartialItemCount bounds the interrupted items kept for a later connection: a clinic's laptops.
 	maxPartialItemCount = 16

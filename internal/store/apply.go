@@ -1,10 +1,15 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 )
 
 // ApplyResult counts the commits given to Apply.
@@ -15,38 +20,115 @@ type ApplyResult struct {
 
 // Apply merges commits from other nodes. When it returns nil, they are durable and visible; otherwise none
 // is. It skips commits that the store holds. Every other commit must follow its dependencies, in the
-// store or earlier in batches. Memory is proportional to the batches, and local commits do not wait for it.
-func (s *Store) Apply(ctx context.Context, batches []commit.Batch) (result ApplyResult, err error) {
+// store or earlier in batches. Local commits do not wait for it.
+//
+// A large merge reads the stored rows once, and decodes only a few segments at a time, so the more batches
+// one call gets, the less each costs.
+func (s *Store) Apply(ctx context.Context, batches []commit.Batch) (ApplyResult, error) {
+	size, err := commit.MeasureBatches(batches)
+	if err != nil {
+		return ApplyResult{}, err
+	}
 	if err := s.mergeLock.acquire(ctx); err != nil {
-		return result, err
+		return ApplyResult{}, err
 	}
 	defer s.mergeLock.release()
-	job := s.startMergeJob(ctx)
-	defer job.close()
+	merging := &remoteMerge{mergeJob: s.startMergeJob(ctx), spilled: newSpill(s)}
+	defer merging.close()
+	defer merging.spilled.files.removeFiles()
+	if size.BodyBytes > s.options.StepBytes/2 {
+		err = merging.applyInSteps(batches)
+	} else {
+		err = merging.applyInMemory(batches)
+	}
+	if err == nil && merging.appliedCount > 0 {
+		err = merging.install()
+	}
+	if err != nil {
+		return ApplyResult{}, err
+	}
+	return ApplyResult{merging.appliedCount, size.CommitCount - merging.appliedCount}, nil
+}
 
-	var logged []commit.Batch
-	for _, batch := range batches {
-		admitted, err := s.admitBatch(job.admission, batch)
+// remoteMerge is the merge job of an Apply.
+type remoteMerge struct {
+	*mergeJob
+	spilled      *spill
+	appliedCount int
+}
+
+func (m *remoteMerge) applyInMemory(batches []commit.Batch) error {
+	admitted := make([][]*commit.Commit, len(batches))
+	err := m.admitBatches(batches, func(index int, commits []*commit.Commit) error {
+		admitted[index] = commits
+		return nil
+	})
+	if err != nil || m.appliedCount == 0 {
+		return err
+	}
+	if err := m.applyOperations(slices.Concat(admitted...)); err != nil {
+		return err
+	}
+	for index := range m.admission.logEntries {
+		m.store.moveBodies(&m.admission.logEntries[index], m.result.writes)
+	}
+	return nil
+}
+
+func (m *remoteMerge) applyInSteps(batches []commit.Batch) error {
+	m.releaseResources = m.store.claimResources()
+	operations, err := newOperationSpill(m.store, len(batches))
+	if err != nil {
+		return err
+	}
+	defer operations.remove()
+	serialPool := workerPool{m.pool.ctx, 1}
+	err = m.admitBatches(batches, func(index int, commits []*commit.Commit) error {
+		return operations.writeRun(serialPool, index, commits)
+	})
+	if err != nil {
+		return err
+	}
+	var logging errgroup.Group
+	logging.Go(func() error { return m.spilled.addLogBodies(serialPool, m.admission.logEntries) })
+	fold := newSteppedFold(m.mergeJob, m.spilled)
+	if err := cmp.Or(fold.runSteps(operations.planSteps(m.result.after.catalog)), logging.Wait()); err != nil {
+		return cmp.Or(fold.wait(), err)
+	}
+	err = fold.finish()
+	m.spilledPaths = m.spilled.listPaths()
+	return err
+}
+
+// admitBatches admits the new commits of batches, with their log entries and schema changes. It calls
+// visit concurrently, with the index and the new commits of each batch.
+func (m *remoteMerge) admitBatches(batches []commit.Batch, visit func(index int, commits []*commit.Commit) error) error {
+	entries := make([][]logEntry, len(batches))
+	order := concurrent.NewSequence(len(batches))
+	err := m.pool.run(len(batches), func(index int) error {
+		var commits []*commit.Commit
+		batch, err := batches[index].Decode()
+		err = order.Run(m.pool.ctx, index, func() error {
+			if err == nil {
+				batch, err = m.store.admitBatch(m.admission, batch)
+			}
+			commits, m.admission.commits = m.admission.commits, nil
+			m.appliedCount += len(commits)
+			return err
+		})
 		if err != nil {
-			return ApplyResult{}, err
+			return err
 		}
-		result.AppliedCount += len(admitted.Commits)
-		result.DuplicateCount += len(batch.Commits) - len(admitted.Commits)
-		logged = append(logged, splitBatch(admitted)...)
+		for _, part := range splitBatch(batch) {
+			entries[index] = append(entries[index], newLogEntry(part))
+		}
+		return visit(index, commits)
+	})
+	if err != nil {
+		return err
 	}
-	if result.AppliedCount == 0 {
-		return result, nil
-	}
-	if err := job.applySchema(job.admission.schemaRecords); err != nil {
-		return ApplyResult{}, err
-	}
-	if err := job.applyOperations(job.admission.commits); err != nil {
-		return ApplyResult{}, err
-	}
-	if err := job.appendToLog(logged, job.result.writes); err != nil {
-		return ApplyResult{}, err
-	}
-	return result, job.install()
+	m.admission.logEntries = slices.Concat(entries...)
+	return m.applySchema(m.admission.schemaRecords)
 }
 
 // admitBatch admits the commits of batch and returns those that are new.

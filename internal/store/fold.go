@@ -56,7 +56,7 @@ type rowUpdater struct {
 
 	row                             merge.Row
 	operation                       commit.Operation
-	gathered                        []gatheredOperation
+	gathered                        []stampedOperation
 	gatheredBytes                   []byte
 	before, after                   merge.Projection
 	conflictsBefore, conflictsAfter []merge.Conflict

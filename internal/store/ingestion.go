@@ -62,9 +62,13 @@ func splitLayer(writes layer, tableBytes int) (tables [][]tablePart) {
 	return tables
 }
 
+// newStagingPath returns an unused path in the staging directory.
+func (s *Store) newStagingPath(extension string) string {
+	return s.options.FileSystem.PathJoin(s.options.Directory, stagingDirectory, fmt.Sprintf("%d.%s", s.nextStagingID.Add(1), extension))
+}
+
 func (g *ingestion) addPath() string {
-	options := &g.store.options
-	path := options.FileSystem.PathJoin(options.Directory, stagingDirectory, fmt.Sprintf("%d.sst", g.store.nextStagingID.Add(1)))
+	path := g.store.newStagingPath("sst")
 	g.paths = append(g.paths, path)
 	return path
 }

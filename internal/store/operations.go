@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
@@ -28,6 +29,17 @@ type operationLocation struct {
 
 // operationSorter orders the operations of commits by row, and causally within a row.
 type operationSorter []*commit.Commit
+
+// stampedOperation is what a fold needs of one operation.
+type stampedOperation struct {
+	stamp   merge.Stamp
+	encoded []byte
+}
+
+func (s operationSorter) getOperation(location operationLocation) stampedOperation {
+	source := s[location.commitIndex]
+	return stampedOperation{merge.GetStamp(&source.Header), source.Body[location.offset:][:location.length]}
+}
 
 func (s operationSorter) getKey(location operationLocation) []byte {
 	return getOperationKey(s[location.commitIndex].Body[location.offset:])
@@ -65,8 +77,14 @@ func (s operationSorter) locate(first, end int) map[commit.TableID]*[]operationL
 	return locationsByTable
 }
 
-// planOperations returns the tasks that apply commits, which are in causal order.
-func planOperations(pool workerPool, catalog *schema.Catalog, commits []*commit.Commit) ([]foldTask, error) {
+// tableOperations is the operations on one table, in the order of operationSorter.
+type tableOperations struct {
+	table     commit.TableID
+	locations []operationLocation
+}
+
+// sortOperations returns the operations of commits, which are in causal order, by ascending table.
+func sortOperations(pool workerPool, commits []*commit.Commit) ([]tableOperations, error) {
 	sorter := operationSorter(commits)
 	located := make([]map[commit.TableID]*[]operationLocation, (len(commits)+locateTaskCommitCount-1)/locateTaskCommitCount)
 	err := pool.run(len(located), func(index int) error {
@@ -79,48 +97,57 @@ func planOperations(pool workerPool, catalog *schema.Catalog, commits []*commit.
 	partsByTable := map[commit.TableID][][]operationLocation{}
 	for _, part := range located {
 		for tableID, locations := range part {
-			if catalog.Tables[tableID] == nil {
-				return nil, fmt.Errorf("%w: commit %s writes to unknown table %016x",
-					ErrInvalidCommit, commits[(*locations)[0].commitIndex].Dot, uint64(tableID))
-			}
 			partsByTable[tableID] = append(partsByTable[tableID], *locations)
 		}
 	}
 	tableIDs := slices.Sorted(maps.Keys(partsByTable))
-	sorted := make([][]operationLocation, len(tableIDs))
-	err = pool.run(len(tableIDs), func(index int) error {
-		sorted[index] = slices.Concat(partsByTable[tableIDs[index]]...)
-		slices.SortFunc(sorted[index], sorter.compare)
+	sorted := make([]tableOperations, len(tableIDs))
+	return sorted, pool.run(len(tableIDs), func(index int) error {
+		sorted[index] = tableOperations{tableIDs[index], slices.Concat(partsByTable[tableIDs[index]]...)}
+		slices.SortFunc(sorted[index].locations, sorter.compare)
 		return nil
 	})
-	var tasks []foldTask
-	for index, tableID := range tableIDs {
-		for locations := sorted[index]; len(locations) > 0; {
+}
+
+// findTable returns the table that the commit writer writes to.
+func findTable(catalog *schema.Catalog, tableID commit.TableID, writer causal.Dot) (*schema.Table, error) {
+	if table := catalog.Tables[tableID]; table != nil {
+		return table, nil
+	}
+	return nil, fmt.Errorf("%w: commit %s writes to unknown table %016x", ErrInvalidCommit, writer, uint64(tableID))
+}
+
+// planOperations returns the tasks that apply commits, which are in causal order.
+func planOperations(pool workerPool, catalog *schema.Catalog, commits []*commit.Commit) (tasks []foldTask, err error) {
+	tables, err := sortOperations(pool, commits)
+	if err != nil {
+		return nil, err
+	}
+	sorter := operationSorter(commits)
+	for _, sorted := range tables {
+		table, err := findTable(catalog, sorted.table, commits[sorted.locations[0].commitIndex].Dot)
+		if err != nil {
+			return nil, err
+		}
+		for locations := sorted.locations; len(locations) > 0; {
 			count := min(len(locations), foldTaskOperationCount)
 			for count < len(locations) && sorter.isSameRow(locations[count-1], locations[count]) {
 				count++
 			}
 			part := locations[:count]
-			tasks = append(tasks, foldTask{catalog.Tables[tableID], func(updater *rowUpdater) error { return sorter.fold(updater, part) }})
+			tasks = append(tasks, foldTask{table, func(updater *rowUpdater) error { return foldOperations(updater, sorter.gather(updater, part)) }})
 			locations = locations[count:]
 		}
 	}
-	return tasks, err
-}
-
-// gatheredOperation is what a task needs of one operation.
-type gatheredOperation struct {
-	stamp   merge.Stamp
-	encoded []byte
+	return tasks, nil
 }
 
 // gather copies sorted operations to the updater's contiguous buffers. They lie at random addresses, and
 // in these two short loops the processor overlaps the cache misses that the fold would take one by one.
-func (s operationSorter) gather(updater *rowUpdater, locations []operationLocation) []gatheredOperation {
+func (s operationSorter) gather(updater *rowUpdater, locations []operationLocation) []stampedOperation {
 	gathered, byteCount := slices.Grow(updater.gathered[:0], len(locations))[:len(locations)], 0
 	for index, location := range locations {
-		source := s[location.commitIndex]
-		gathered[index] = gatheredOperation{merge.GetStamp(&source.Header), source.Body[location.offset:][:location.length]}
+		gathered[index] = s.getOperation(location)
 		byteCount += int(location.length)
 	}
 	buffer := slices.Grow(updater.gatheredBytes[:0], byteCount)
@@ -139,9 +166,8 @@ func getOperationKey(encoded []byte) []byte {
 	return key
 }
 
-// fold applies sorted operations, with one read and one write per row.
-func (s operationSorter) fold(updater *rowUpdater, locations []operationLocation) error {
-	pending := s.gather(updater, locations)
+// foldOperations applies sorted operations, with one read and one write per row.
+func foldOperations(updater *rowUpdater, pending []stampedOperation) error {
 	applyToRow := func(row *merge.Row) error {
 		for {
 			reader := wire.NewReader(pending[0].encoded)

@@ -17,7 +17,7 @@ import (
 // mergeOverlaps they are ascending and disjoint, and only then may a state refer to the spill. A table
 // that holds several spaces must overlap no other.
 type spill struct {
-	mutex  sync.Mutex // guards files while workers add tables
+	mutex  sync.Mutex // guards files and tables while tables are added
 	files  ingestion
 	tables map[space][]stagedRange
 	// tableBytes is small enough to give several workers a table in every step of a join.
@@ -43,6 +43,21 @@ func (p *spill) addLayer(pool workerPool, writes layer) error {
 	return err
 }
 
+// addLogBodies moves the large bodies of entries to new tables.
+func (p *spill) addLogBodies(pool workerPool, entries []logEntry) error {
+	bodies := layer{}
+	for index := range entries {
+		p.files.store.moveBodies(&entries[index], bodies)
+		if _, byteCount := bodies.measure(); byteCount >= p.tableBytes*3/4 || index == len(entries)-1 {
+			if err := p.addLayer(pool, bodies); err != nil {
+				return err
+			}
+			clear(bodies)
+		}
+	}
+	return nil
+}
+
 // addPath returns the path for a new table. It is safe for concurrent use.
 func (p *spill) addPath() string {
 	p.mutex.Lock()
@@ -51,6 +66,8 @@ func (p *spill) addPath() string {
 }
 
 func (p *spill) addRanges(ranges []stagedRange) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	for _, added := range ranges {
 		p.tables[added.target] = append(p.tables[added.target], added)
 	}

@@ -69,6 +69,16 @@ func (f *steppedFold) startStep(step foldStep) error {
 	return nil
 }
 
+// runSteps starts each of steps.
+func (f *steppedFold) runSteps(steps []foldStep) error {
+	for _, step := range steps {
+		if err := f.startStep(step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (f *steppedFold) recordFailure(err error) error {
 	if err != nil {
 		f.hasFailed.Store(true)

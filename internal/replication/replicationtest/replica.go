@@ -108,6 +108,10 @@ func (r *MemoryReplica) Apply(_ context.Context, batches []commit.Batch) (result
 	coverage := causal.Coverage{}
 	isHeld := func(dot causal.Dot) bool { return coverage.Covers(dot) || r.graph.Covers(dot) }
 	for _, batch := range batches {
+		batch, err := batch.Decode()
+		if err != nil {
+			return store.ApplyResult{}, err
+		}
 		for index := range batch.Commits {
 			offered := &batch.Commits[index]
 			if isHeld(offered.Dot) {
