@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"meshdb/internal/commit/entropy"
@@ -134,9 +135,9 @@ func (c *encodedChunk) hasPossibleSize() bool {
 }
 
 // decodeChunks returns the concatenated bodies, every operation of which is valid.
-func decodeChunks(chunks []encodedChunk, byteCount int) ([]byte, error) {
+func decodeChunks(chunks []encodedChunk, byteCount, workerCount int) ([]byte, error) {
 	arena := make([]byte, byteCount)
-	return arena, concurrent.RunOnAllCores(context.Background(), len(chunks), func(index int) error {
+	return arena, concurrent.RunOnWorkers(context.Background(), workerCount, len(chunks), func(index int) error {
 		chunk, decode := &chunks[index], decodeRows
 		if chunk.form == chunkAsColumns {
 			decode = decodeColumns
@@ -184,5 +185,5 @@ func DecodeBodies(bodies []byte, operationCount, byteCount int) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
-	return decodeChunks(chunks, byteCount)
+	return decodeChunks(chunks, byteCount, runtime.GOMAXPROCS(0))
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
 	"unsafe"
 
 	"meshdb/internal/causal"
@@ -34,10 +35,10 @@ type Batch struct {
 	Segment *Segment
 }
 
-// Decode returns b with its Commits.
-func (b Batch) Decode() (_ Batch, err error) {
+// Decode returns b with its Commits, using up to workerCount goroutines.
+func (b Batch) Decode(workerCount int) (_ Batch, err error) {
 	if b.Commits == nil && b.Segment != nil {
-		b.Commits, err = b.Segment.Decode()
+		b.Commits, err = b.Segment.decodeOnWorkers(workerCount)
 	}
 	return b, err
 }
@@ -135,8 +136,10 @@ func DecodeHeaders(headers []byte) ([]Header, error) {
 
 // Decode returns the sealed commits of s. It fails unless every operation is well formed and the
 // recomputed hash chains match the digest. The result does not alias s.
-func (s *Segment) Decode() ([]Commit, error) {
-	commits, err := s.decodeCommits()
+func (s *Segment) Decode() ([]Commit, error) { return s.decodeOnWorkers(runtime.GOMAXPROCS(0)) }
+
+func (s *Segment) decodeOnWorkers(workerCount int) ([]Commit, error) {
+	commits, err := s.decodeCommits(workerCount)
 	if err != nil {
 		return nil, wrapSegmentError(err)
 	}
@@ -153,7 +156,7 @@ func wrapSegmentError(err error) error {
 	return fmt.Errorf("%w: %w", ErrInvalidSegment, err)
 }
 
-func (s *Segment) decodeCommits() ([]Commit, error) {
+func (s *Segment) decodeCommits(workerCount int) ([]Commit, error) {
 	reader := wire.NewReader(s.Headers)
 	segmentSummary, err := readSummary(&reader)
 	if err != nil {
@@ -168,7 +171,7 @@ func (s *Segment) decodeCommits() ([]Commit, error) {
 	if err != nil {
 		return nil, err
 	}
-	bodies, err := decodeChunks(chunks, segmentSummary.size.BodyBytes)
+	bodies, err := decodeChunks(chunks, segmentSummary.size.BodyBytes, workerCount)
 	if err != nil {
 		return nil, err
 	}

@@ -107,7 +107,7 @@ func (m *remoteMerge) admitBatches(batches []commit.Batch, visit func(index int,
 	order := concurrent.NewSequence(len(batches))
 	err := m.pool.run(len(batches), func(index int) error {
 		var commits []*commit.Commit
-		batch, err := batches[index].Decode()
+		batch, err := batches[index].Decode((m.pool.size + len(batches) - 1) / len(batches))
 		err = order.Run(m.pool.ctx, index, func() error {
 			if err == nil {
 				batch, err = m.store.admitBatch(m.admission, batch)

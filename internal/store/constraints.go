@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"iter"
 	"slices"
 
@@ -160,12 +159,11 @@ func checkRemovedChildren(key *schema.ForeignKey, changes *run) constraintTask {
 type parentLookups struct {
 	keys    []*schema.ForeignKey
 	changes []*run // parallel to keys
-	groups  []childGroup
+	groups  []keyed[childGroup]
 }
 
 // childGroup is the changes of one foreign key that share a value.
 type childGroup struct {
-	valuePrefix          uint64
 	keyIndex, start, end int32
 	valueLength          int32
 }
@@ -191,18 +189,17 @@ func (p *parentLookups) sortGroups() {
 	for keyIndex, key := range p.keys {
 		for group := range groupByValue(p.changes[keyIndex], key.ColumnCount) {
 			if group.hasAddition {
-				p.groups = append(p.groups, childGroup{
-					getSortPrefix(group.value), int32(keyIndex), int32(group.start), int32(group.end), int32(len(group.value)),
+				p.groups = append(p.groups, keyed[childGroup]{
+					getSortPrefix(group.value), childGroup{int32(keyIndex), int32(group.start), int32(group.end), int32(len(group.value))},
 				})
 			}
 		}
 	}
-	// Any order is correct, and the prefix alone brings equal and neighbouring values together.
-	slices.SortFunc(p.groups, func(left, right childGroup) int { return cmp.Compare(left.valuePrefix, right.valuePrefix) })
+	sortByKey(p.groups, p.getValue)
 }
 
 // checkAddedChildren opens the conflicts of new references to missing parents.
-func (p *parentLookups) checkAddedChildren(groups []childGroup) constraintTask {
+func (p *parentLookups) checkAddedChildren(groups []keyed[childGroup]) constraintTask {
 	return func(after state, report func(*schema.Table) *conflictChanges) (err error) {
 		hasParent := func([]byte) bool { return false }
 		if first := p.keys[0]; first.Parent != nil {
@@ -212,7 +209,8 @@ func (p *parentLookups) checkAddedChildren(groups []childGroup) constraintTask {
 		}
 		var current []byte
 		var exists bool
-		for _, group := range groups {
+		for _, sorted := range groups {
+			group := sorted.item
 			if referenced := p.getValue(group); !bytes.Equal(referenced, current) {
 				current, exists = referenced, hasParent(referenced)
 			}

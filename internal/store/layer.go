@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"iter"
 	"maps"
 	"slices"
@@ -30,15 +29,6 @@ type entry struct {
 const deletionLength = -1
 
 func (e entry) isDeletion() bool { return e.valueLength == deletionLength }
-
-func getSortPrefix(key []byte) uint64 {
-	if len(key) >= 8 {
-		return binary.BigEndian.Uint64(key)
-	}
-	var padded [8]byte
-	copy(padded[:], key)
-	return binary.BigEndian.Uint64(padded[:])
-}
 
 func (r *run) getKey(e entry) []byte { return r.data[e.offset : e.offset+e.keyLength] }
 
@@ -78,40 +68,38 @@ func (r *run) take() *run {
 func (r *run) reset() { r.data, r.entries = r.data[:0], r.entries[:0] }
 
 // combineRuns returns the writes of runs in key order. Of several writes to a key, the last one stays.
+// The data is in that order too, so that each later pass reads it sequentially.
 func combineRuns(runs ...*run) *run {
+	type write struct {
+		runIndex, offset, keyLength uint32
+		valueLength                 int32
+	}
 	dataLength, entryCount := 0, 0
 	for _, part := range runs {
 		dataLength, entryCount = dataLength+len(part.data), entryCount+len(part.entries)
 	}
+	writes := make([]keyed[write], 0, entryCount)
+	for runIndex, part := range runs {
+		for _, e := range part.entries {
+			writes = append(writes, keyed[write]{e.prefix, write{uint32(runIndex), e.offset, e.keyLength, e.valueLength}})
+		}
+	}
+	sortByKey(writes, func(w write) []byte { return runs[w.runIndex].data[w.offset:][:w.keyLength] })
 	combined := &run{make([]byte, 0, dataLength), make([]entry, 0, entryCount)}
-	for _, part := range runs {
-		for _, moved := range part.entries {
-			moved.offset += uint32(len(combined.data))
-			combined.entries = append(combined.entries, moved)
-		}
-		combined.data = append(combined.data, part.data...)
+	for _, sorted := range writes {
+		w := sorted.item
+		combined.entries = append(combined.entries, entry{sorted.prefix, uint32(len(combined.data)), w.keyLength, w.valueLength})
+		combined.data = append(combined.data, runs[w.runIndex].data[w.offset:][:w.keyLength+uint32(max(0, w.valueLength))]...)
 	}
-	slices.SortFunc(combined.entries, func(left, right entry) int {
-		if left.prefix != right.prefix {
-			return cmp.Compare(left.prefix, right.prefix)
+	keptCount := 0
+	for index, e := range combined.entries {
+		if next := combined.entries[index+1:]; len(next) == 0 || next[0].prefix != e.prefix || !bytes.Equal(combined.getKey(next[0]), combined.getKey(e)) {
+			combined.entries[keptCount] = e
+			keptCount++
 		}
-		return cmp.Or(bytes.Compare(combined.getKey(left), combined.getKey(right)), cmp.Compare(right.offset, left.offset))
-	})
-	combined.entries = slices.CompactFunc(combined.entries, func(left, right entry) bool {
-		return left.prefix == right.prefix && bytes.Equal(combined.getKey(left), combined.getKey(right))
-	})
+	}
+	combined.entries = combined.entries[:keptCount]
 	return combined
-}
-
-// compact stores the run's data in the order of its entries, so that each later pass reads it sequentially.
-func (r *run) compact() {
-	data := make([]byte, 0, len(r.data))
-	for index := range r.entries {
-		moved := &r.entries[index]
-		source := r.data[moved.offset:][:moved.keyLength+uint32(max(0, moved.valueLength))]
-		moved.offset, data = uint32(len(data)), append(data, source...)
-	}
-	r.data = data
 }
 
 // isAtLeast reports whether e's key is not below key, whose sort prefix is given.

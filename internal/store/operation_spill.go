@@ -96,13 +96,17 @@ func (p *operationSpill) writeRun(pool workerPool, runIndex int, commits []*comm
 	}
 	buffers := stepBuffersPool.Get().(*stepBuffers)
 	defer stepBuffersPool.Put(buffers)
-	records, sampleBytes := buffers.records[:0], p.store.options.getFoldStepBytes()/samplesPerStep
+	byteCount := 0
+	for _, measured := range commits {
+		byteCount += len(measured.Body) + measured.OperationCount*recordStampBytes
+	}
+	records, sampleBytes := slices.Grow(buffers.records[:0], byteCount), p.store.options.getFoldStepBytes()/samplesPerStep
 	var samples []operationSample
 	for _, sorted := range tables {
 		for _, location := range sorted.locations {
-			operation := operationSorter(commits).getOperation(location)
+			operation := operationSorter(commits).getOperation(location.item)
 			if len(samples) == 0 || samples[len(samples)-1].byteCount > sampleBytes {
-				row := rowPosition{sorted.table, location.keyPrefix, bytes.Clone(getOperationKey(operation.encoded))}
+				row := rowPosition{sorted.table, location.prefix, bytes.Clone(getOperationKey(operation.encoded))}
 				samples = append(samples, operationSample{row: row, offset: int64(len(records))})
 			}
 			samples[len(samples)-1].byteCount += recordStampBytes + len(operation.encoded)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,11 +20,7 @@ const foldTaskOperationCount = 4096
 const locateTaskCommitCount = 8192
 
 // operationLocation is an operation within a list of commits.
-type operationLocation struct {
-	keyPrefix      uint64
-	commitIndex    uint32
-	offset, length uint32
-}
+type operationLocation struct{ commitIndex, offset, length uint32 }
 
 // operationSorter orders the operations of commits by row, and causally within a row.
 type operationSorter []*commit.Commit
@@ -45,21 +40,13 @@ func (s operationSorter) getKey(location operationLocation) []byte {
 	return getOperationKey(s[location.commitIndex].Body[location.offset:])
 }
 
-func (s operationSorter) compare(left, right operationLocation) int {
-	if left.keyPrefix != right.keyPrefix {
-		return cmp.Compare(left.keyPrefix, right.keyPrefix)
-	}
-	return cmp.Or(bytes.Compare(s.getKey(left), s.getKey(right)),
-		cmp.Compare(left.commitIndex, right.commitIndex), cmp.Compare(left.offset, right.offset))
-}
-
-func (s operationSorter) isSameRow(left, right operationLocation) bool {
-	return left.keyPrefix == right.keyPrefix && bytes.Equal(s.getKey(left), s.getKey(right))
+func (s operationSorter) isSameRow(left, right keyed[operationLocation]) bool {
+	return left.prefix == right.prefix && bytes.Equal(s.getKey(left.item), s.getKey(right.item))
 }
 
 // locate lists the operations of the commits from first to end, by table.
-func (s operationSorter) locate(first, end int) map[commit.TableID]*[]operationLocation {
-	locationsByTable := map[commit.TableID]*[]operationLocation{}
+func (s operationSorter) locate(first, end int) map[commit.TableID]*[]keyed[operationLocation] {
+	locationsByTable := map[commit.TableID]*[]keyed[operationLocation]{}
 	for commitIndex := first; commitIndex < end; commitIndex++ {
 		body := s[commitIndex].Body
 		for reader := wire.NewReader(body); len(reader.Remaining()) > 0; {
@@ -67,11 +54,11 @@ func (s operationSorter) locate(first, end int) map[commit.TableID]*[]operationL
 			tableID, key, _ := commit.ReadEnvelope(&reader)
 			locations := locationsByTable[tableID]
 			if locations == nil {
-				locations = new([]operationLocation)
+				locations = new([]keyed[operationLocation])
 				locationsByTable[tableID] = locations
 			}
 			length := len(body) - len(reader.Remaining()) - offset
-			*locations = append(*locations, operationLocation{getSortPrefix(key), uint32(commitIndex), uint32(offset), uint32(length)})
+			*locations = append(*locations, keyed[operationLocation]{getSortPrefix(key), operationLocation{uint32(commitIndex), uint32(offset), uint32(length)}})
 		}
 	}
 	return locationsByTable
@@ -80,13 +67,13 @@ func (s operationSorter) locate(first, end int) map[commit.TableID]*[]operationL
 // tableOperations is the operations on one table, in the order of operationSorter.
 type tableOperations struct {
 	table     commit.TableID
-	locations []operationLocation
+	locations []keyed[operationLocation]
 }
 
 // sortOperations returns the operations of commits, which are in causal order, by ascending table.
 func sortOperations(pool workerPool, commits []*commit.Commit) ([]tableOperations, error) {
 	sorter := operationSorter(commits)
-	located := make([]map[commit.TableID]*[]operationLocation, (len(commits)+locateTaskCommitCount-1)/locateTaskCommitCount)
+	located := make([]map[commit.TableID]*[]keyed[operationLocation], (len(commits)+locateTaskCommitCount-1)/locateTaskCommitCount)
 	err := pool.run(len(located), func(index int) error {
 		located[index] = sorter.locate(index*locateTaskCommitCount, min((index+1)*locateTaskCommitCount, len(commits)))
 		return nil
@@ -94,7 +81,7 @@ func sortOperations(pool workerPool, commits []*commit.Commit) ([]tableOperation
 	if err != nil {
 		return nil, err
 	}
-	partsByTable := map[commit.TableID][][]operationLocation{}
+	partsByTable := map[commit.TableID][][]keyed[operationLocation]{}
 	for _, part := range located {
 		for tableID, locations := range part {
 			partsByTable[tableID] = append(partsByTable[tableID], *locations)
@@ -104,7 +91,7 @@ func sortOperations(pool workerPool, commits []*commit.Commit) ([]tableOperation
 	sorted := make([]tableOperations, len(tableIDs))
 	return sorted, pool.run(len(tableIDs), func(index int) error {
 		sorted[index] = tableOperations{tableIDs[index], slices.Concat(partsByTable[tableIDs[index]]...)}
-		slices.SortFunc(sorted[index].locations, sorter.compare)
+		sortByKey(sorted[index].locations, sorter.getKey)
 		return nil
 	})
 }
@@ -125,7 +112,7 @@ func planOperations(pool workerPool, catalog *schema.Catalog, commits []*commit.
 	}
 	sorter := operationSorter(commits)
 	for _, sorted := range tables {
-		table, err := findTable(catalog, sorted.table, commits[sorted.locations[0].commitIndex].Dot)
+		table, err := findTable(catalog, sorted.table, commits[sorted.locations[0].item.commitIndex].Dot)
 		if err != nil {
 			return nil, err
 		}
@@ -144,11 +131,11 @@ func planOperations(pool workerPool, catalog *schema.Catalog, commits []*commit.
 
 // gather copies sorted operations to the updater's contiguous buffers. They lie at random addresses, and
 // in these two short loops the processor overlaps the cache misses that the fold would take one by one.
-func (s operationSorter) gather(updater *rowUpdater, locations []operationLocation) []stampedOperation {
+func (s operationSorter) gather(updater *rowUpdater, locations []keyed[operationLocation]) []stampedOperation {
 	gathered, byteCount := slices.Grow(updater.gathered[:0], len(locations))[:len(locations)], 0
 	for index, location := range locations {
-		gathered[index] = s.getOperation(location)
-		byteCount += int(location.length)
+		gathered[index] = s.getOperation(location.item)
+		byteCount += int(location.item.length)
 	}
 	buffer := slices.Grow(updater.gatheredBytes[:0], byteCount)
 	for index := range gathered {

@@ -90,7 +90,7 @@ func (o Options) getFoldStepBytes() int { return o.StepBytes / 8 }
 
 // getPendingIndexBytes returns the index changes that a steppedFold keeps in memory: those of about
 // 1,000,000 operations.
-func (o Options) getPendingIndexBytes() int { return 3 * o.StepBytes }
+func (o Options) getPendingIndexBytes() int { return o.StepBytes * 7 / 2 }
 
 // newPebbleOptions tunes Pebble for merges that read in key order and ingest their result.
 func newPebbleOptions(options Options) *pebble.Options {

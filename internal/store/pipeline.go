@@ -160,9 +160,6 @@ func combineOutputs(pool workerPool, outputs []foldOutput) (*foldedRows, error) 
 			parts[part], output.indexChanges[task.ordinal] = output.indexChanges[task.ordinal], nil
 		}
 		task.changes.indexChanges[task.ordinal] = combineRuns(parts...)
-		if len(parts) > 1 {
-			task.changes.indexChanges[task.ordinal].compact()
-		}
 		return nil
 	})
 	if err != nil {

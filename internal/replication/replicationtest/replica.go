@@ -108,7 +108,7 @@ func (r *MemoryReplica) Apply(_ context.Context, batches []commit.Batch) (result
 	coverage := causal.Coverage{}
 	isHeld := func(dot causal.Dot) bool { return coverage.Covers(dot) || r.graph.Covers(dot) }
 	for _, batch := range batches {
-		batch, err := batch.Decode()
+		batch, err := batch.Decode(1)
 		if err != nil {
 			return store.ApplyResult{}, err
 		}
