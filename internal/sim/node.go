@@ -38,6 +38,8 @@ func (c *cluster) addNode(name string, disk *vfs.MemFS) *node {
 	for slices.ContainsFunc(c.nodes, func(other *node) bool { return other.label == n.label }) {
 		n.label += "-clone"
 	}
+	// Small steps make merges spill their operations and rows, and the smallest also their index changes.
+	stepBytes := []int{0, 64, 512}[len(c.nodes)%3]
 	n.Node = storetest.OpenNode(c.t, name, disk, func(options *store.Options) {
 		options.Random = c.drawStream()
 		options.Now = func() time.Time { return startTime.Add(c.now + n.clockOffset) }
@@ -45,6 +47,7 @@ func (c *cluster) addNode(name string, disk *vfs.MemFS) *node {
 		options.WorkerCount = chooseItem(c.random, 1, 1, 3)
 		options.MaxBatchEntryCount = chooseItem(c.random, 1, 12, 0, 0)
 		options.MaxGroupedRowCount = chooseItem(c.random, smallCommitRowCount, 0)
+		options.StepBytes = stepBytes
 		options.BeforeInstall = n.runInsideMergeJob
 	})
 	c.t.Cleanup(n.stopProcess)

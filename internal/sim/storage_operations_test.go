@@ -29,6 +29,8 @@ type storageFixture struct {
 // storageOperation is work whose every file system step is a point of failure.
 type storageOperation struct {
 	name string
+	// stepBytes is the server's Options.StepBytes.
+	stepBytes int
 	// prepare, if set, runs before the faults start.
 	prepare func(*storageFixture)
 	run     func(*storageFixture) error
@@ -55,6 +57,12 @@ var storageOperations = []storageOperation{
 		}
 		return f.applyLaptopCommits(4)
 	}},
+	{name: "merge in steps", stepBytes: 2048, run: func(f *storageFixture) error {
+		return f.runWithLocalCommits(func() error { return f.applyLaptopCommits(2) })
+	}},
+	{name: "merge with spilled indexes", stepBytes: 1536, run: func(f *storageFixture) error {
+		return f.runWithLocalCommits(func() error { return f.applyLaptopCommits(4) })
+	}},
 	{name: "log sealing", prepare: (*storageFixture).appendLargeLogEntry, run: (*storageFixture).sealLog},
 	{name: "revert", run: func(f *storageFixture) error {
 		// The third commit inserts the prescriptions.
@@ -77,6 +85,7 @@ func newStorageFixture(t testing.TB, operation storageOperation, wrapDisk func(*
 		options.FileSystem = wrapDisk(disk)
 		options.Logger = slog.New(slog.DiscardHandler)
 		options.MaxBatchEntryCount, options.MaxGroupedRowCount = 16, 4
+		options.StepBytes = operation.stepBytes
 		options.BeforeInstall = func() { f.beforeInstall() }
 	})
 	f.server.ChangeSchema(`

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -132,6 +133,41 @@ func TestLocalCommitsDuringMergeSurviveIt(t *testing.T) {
 				storetest.Sync(clinic, laptop)
 			}
 		})
+	}
+}
+
+func TestMergeInStepsMatchesOneInMemory(t *testing.T) {
+	const rowCount = 3000
+	clinic, laptop := newClinicAndLaptop(t)
+	random := rand.New(rand.NewPCG(1, 0))
+	var batches []commit.Batch
+	for _, author := range []*storetest.Node{clinic, laptop} {
+		for range 12 {
+			before := author.GetCoverage()
+			for range 4 {
+				author.Write(func(w *storetest.Writer) {
+					w.Update("patients", 1, "name", fmt.Sprint("hot row ", random.Uint64()))
+					for range 100 {
+						if id := 10 + random.IntN(rowCount); !w.Update("patients", id, "name", fmt.Sprint(random.Uint64())) {
+							w.Insert("patients", id, 1000+id, "new")
+							w.Insert("prescriptions", id, id, 2, 2)
+						}
+					}
+				})
+			}
+			for _, batch := range author.ReadMissing(before) {
+				batches = append(batches, commit.Batch{Segment: batch.Segment})
+			}
+		}
+	}
+	base := clinic.ReadMissing(nil)
+	storetest.Sync(clinic, laptop)
+	// With these steps a run has several records per sample, and only the smaller spills index changes.
+	for _, stepBytes := range []int{64 << 10, 512 << 10} {
+		stepped := storetest.NewNode(t, "stepped", func(options *store.Options) { options.StepBytes = stepBytes })
+		_, err := stepped.Apply(context.Background(), slices.Concat([]commit.Batch{{Commits: base[0].Commits[:10]}}, batches))
+		require.NoError(t, err)
+		storetest.RequireConverged(clinic, stepped)
 	}
 }
 
