@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/schema"
 )
 
@@ -87,6 +88,7 @@ func (f *steppedFold) recordFailure(err error) error {
 }
 
 func (f *steppedFold) runStep(step foldStep, output *stepOutput) error {
+	defer concurrent.AcquireCore()()
 	rows, err := f.job.store.createTable(f.spilled.addPath())
 	if err != nil {
 		return err
