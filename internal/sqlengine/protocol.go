@@ -3,10 +3,8 @@ package sqlengine
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -23,6 +21,7 @@ type protocolHandler struct{ engine *Engine }
 type clientState struct {
 	socket   *limitedConnection
 	session  *Session // nil if the engine had closed
+	watcher  disconnectWatcher
 	prepared map[uint32]preparedStatement
 }
 
@@ -49,6 +48,7 @@ func (h protocolHandler) NewConnection(connection *mysql.Conn) {
 	}
 	if client.session = session; session != nil {
 		connection.ConnectionID = session.id
+		client.watcher.connection, client.watcher.session = connection, session
 	}
 }
 
@@ -114,35 +114,15 @@ func runText(ctx context.Context, connection *mysql.Conn, text string, allowsMor
 	return remainder, nil
 }
 
-// disconnectWatchDelay spares quick statements the cost of a watch.
-const disconnectWatchDelay = 100 * time.Millisecond
-
-// watchForDisconnect cancels the running statement if its client goes away before stop is called.
-func watchForDisconnect(connection *mysql.Conn, session *Session) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	finished := make(chan struct{})
-	timer := time.AfterFunc(disconnectWatchDelay, func() {
-		defer close(finished)
-		if err := connection.WaitForClientActivity(ctx); err != nil && !errors.Is(err, mysql.ErrClientWroteWhileBusy) {
-			session.activity.cancelCommand(false)
-		}
-	})
-	return sync.OnceFunc(func() {
-		if cancel(); !timer.Stop() {
-			<-finished
-		}
-	})
-}
-
 func sendToClient(ctx *sql.Context, connection *mysql.Conn, statement parsedStatement, send func(*sqltypes.Result) error) error {
-	session, isFirst := getClient(connection).session, true
-	stopWatching := watchForDisconnect(connection, session)
-	defer stopWatching()
-	err := session.sendResult(ctx, statement, func(batch *sqltypes.Result) error {
+	client, isFirst := getClient(connection), true
+	client.watcher.start()
+	defer client.watcher.stop()
+	err := client.session.sendResult(ctx, statement, func(batch *sqltypes.Result) error {
 		// With a cursor, later batches are produced while another goroutine uses the flags.
 		if isFirst {
 			isFirst = false
-			stopWatching()
+			client.watcher.stop()
 			updateStatusFlags(ctx, connection)
 		}
 		return send(batch)
