@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"bytes"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -91,11 +92,31 @@ type limitedConnection struct {
 	listener                  *limitedListener
 	requestBytes              atomic.Int64
 	isAuthenticated, isClosed atomic.Bool
+	// heldWrites is set from holdWrites until the next Read or flushHeldWrites.
+	heldWrites *bytes.Buffer
+}
+
+// holdWrites joins the following writes into one. No other goroutine may use the connection until they are flushed.
+func (c *limitedConnection) holdWrites() {
+	if c.heldWrites == nil {
+		c.heldWrites = &bytes.Buffer{}
+	}
+}
+
+func (c *limitedConnection) flushHeldWrites() (err error) {
+	if held := c.heldWrites; held != nil {
+		c.heldWrites = nil
+		_, err = held.WriteTo(c.Conn)
+	}
+	return err
 }
 
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	if byteCount := c.requestBytes.Load(); byteCount > maxRequestBytes || byteCount > maxHandshakeBytes && !c.isAuthenticated.Load() {
 		return 0, errPacketTooLarge
+	}
+	if err := c.flushHeldWrites(); err != nil {
+		return 0, err
 	}
 	byteCount, err := c.Conn.Read(buffer)
 	c.requestBytes.Add(int64(byteCount))
@@ -104,6 +125,9 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 
 func (c *limitedConnection) Write(buffer []byte) (int, error) {
 	c.requestBytes.Store(0)
+	if c.heldWrites != nil {
+		return c.heldWrites.Write(buffer)
+	}
 	return c.Conn.Write(buffer)
 }
 

@@ -116,6 +116,9 @@ func runText(ctx context.Context, connection *mysql.Conn, text string, allowsMor
 
 func sendToClient(ctx *sql.Context, connection *mysql.Conn, statement parsedStatement, send func(*sqltypes.Result) error) error {
 	client, isFirst := getClient(connection), true
+	if err := client.socket.flushHeldWrites(); err != nil { // a client can send a request before it has read the last answer
+		return err
+	}
 	client.watcher.start()
 	defer client.watcher.stop()
 	err := client.session.sendResult(ctx, statement, func(batch *sqltypes.Result) error {
@@ -148,6 +151,7 @@ func (protocolHandler) ComPrepare(
 	ctx context.Context, connection *mysql.Conn, text string, prepare *mysql.PrepareData,
 ) (fields []*query.Field, _ error) {
 	client := getClient(connection)
+	client.socket.holdWrites() // the library would send a packet for each column and parameter
 	if len(client.prepared) > 2*len(connection.PrepareData) {
 		// The library closes statements without telling its handler.
 		maps.DeleteFunc(client.prepared, func(id uint32, _ preparedStatement) bool { return connection.PrepareData[id] == nil })
