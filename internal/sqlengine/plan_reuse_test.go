@@ -55,6 +55,7 @@ func newReuseNode(t *testing.T) *testNode {
 	node.root.execute(`CREATE TABLE wards (id INT PRIMARY KEY, name VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, INDEX (name));
 		CREATE TABLE beds (id INT PRIMARY KEY, ward INT, code VARCHAR(4), fee DECIMAL(5,2), since DATETIME, weight FLOAT,
 			state ENUM('free', 'used'), UNIQUE (code), INDEX (ward, since), INDEX (fee));
+		CREATE VIEW used_beds AS SELECT b.id, w.name, fee * 2 AS deposit FROM beds b JOIN wards w ON w.id = b.ward WHERE state = 'used';
 		INSERT INTO wards VALUES (1, 'East'), (2, 'west'), (3, NULL);
 		INSERT INTO beds VALUES (1, 1, 'a', 1.5, '2024-01-01', 1.1, 'free'), (2, 1, 'b', 2, '2024-01-01 10:00:00', 2, 'used'),
 			(3, 2, '1', 2.25, '2024-03-01', NULL, 'used'), (4, NULL, NULL, NULL, NULL, 0, NULL), (0, 3, '', 0, '2023-12-31', 1.5, 'free')`)
@@ -87,6 +88,9 @@ func TestCachedPlansMatchFreshPlans(t *testing.T) {
 		"SELECT id FROM wards w WHERE EXISTS (SELECT 1 FROM beds b WHERE b.ward = w.id AND b.fee > $fee) AND id > $int ORDER BY id",
 		"SELECT id FROM wards w WHERE 0 < (SELECT COUNT(*) FROM beds b WHERE b.ward = w.id AND w.id = $int) ORDER BY id",
 		"SELECT id FROM beds WHERE id = $int /* = 'a' */ -- 5",
+		"SELECT * FROM used_beds WHERE id = $int",
+		"SELECT id FROM used_beds WHERE deposit > $fee OR name = $text ORDER BY id",
+		"SELECT MAX(total) FROM (SELECT COUNT(*) AS total FROM beds WHERE id > $int GROUP BY ward) totals WHERE total >= $int",
 		"UPDATE beds SET code = $text, fee = $fee, since = $time, state = $enum WHERE id = $int",
 		"INSERT INTO beds (id, ward, weight) VALUES ($int, $int, $fee) ON DUPLICATE KEY UPDATE code = $text",
 		"REPLACE INTO wards VALUES (1, $text), (5, $fee)",
@@ -150,6 +154,11 @@ func TestCachedPlanFollowsSchemaChanges(t *testing.T) {
 	session.requireCachedRows(query, "1 2")
 	node.root.execute("DROP TABLE wards; CREATE VIEW wards AS SELECT 1 AS id")
 	session.requireRows(query, "1")
+
+	node.root.execute("DROP VIEW wards; CREATE VIEW wards AS SELECT id, code FROM beds")
+	session.requireCachedRows(query, "1 a")
+	node.root.execute("CREATE OR REPLACE VIEW wards AS SELECT id, fee FROM beds")
+	session.requireRows(query, "1 1.50")
 }
 
 func TestCachedPlanReadsSnapshotOfItsTransaction(t *testing.T) {
@@ -258,7 +267,7 @@ func TestPlansWithHiddenInputsAreNotCached(t *testing.T) {
 		"SELECT COUNT(*) FROM beds",
 		"SELECT (SELECT COUNT(*) FROM wards), id FROM beds WHERE id = 1",
 		"SELECT id FROM beds WHERE id = (SELECT MAX(id) FROM wards WHERE id < 3)",
-		"SELECT * FROM (SELECT ward FROM beds LIMIT 1) chosen JOIN wards ON id = ward",
+		"SELECT * FROM wards LEFT JOIN (SELECT ward FROM beds LIMIT 1) chosen ON id > ward",
 		"SELECT id FROM wards WHERE floor = 1 AND name = 'East'", // the rows decide between two indexes
 		"SELECT kind FROM mesh_conflicts WHERE table_name = 'beds'",
 	} {

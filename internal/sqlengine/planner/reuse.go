@@ -49,7 +49,7 @@ func VisitPlan(ctx *sql.Context, root sql.Node, visitNode func(sql.Node), visitE
 
 // IsReusable reports whether root can run again in another transaction, once each plan.HashLookup is disposed. Any
 // type that is not listed here prevents that. List one only if it keeps no state and the analyzer cannot fold it into
-// a value of the session or the clock. A derived table and an uncorrelated subquery keep their rows in the plan.
+// a value of the session or the clock. plan.CachedResults and an uncorrelated subquery keep their rows in the plan.
 func IsReusable(ctx *sql.Context, root sql.Node, stage Stage) bool {
 	isReusable := true
 	VisitPlan(ctx, root, func(node sql.Node) {
@@ -88,9 +88,10 @@ func isStatelessNode(node sql.Node) bool {
 	case *plan.IndexedTableAccess:
 		return backend.IsStoredTable(node.Table)
 	case *plan.GroupBy: // a snapshot can know the COUNT(*) of a whole table
-		_, isWholeTable := node.Child.(plan.TableIdNode)
-		return !isWholeTable || len(node.GroupByExprs) > 0
-	case *plan.TableAlias, *plan.Filter, *plan.Project, *plan.JoinNode, *plan.HashLookup, *plan.Having, *plan.Distinct, *plan.OrderedDistinct,
+		_, isTable := node.Child.(*plan.ResolvedTable)
+		_, isAlias := node.Child.(*plan.TableAlias)
+		return !isTable && !isAlias || len(node.GroupByExprs) > 0
+	case *plan.TableAlias, *plan.SubqueryAlias, *plan.Filter, *plan.Project, *plan.JoinNode, *plan.HashLookup, *plan.Having, *plan.Distinct, *plan.OrderedDistinct,
 		*plan.Sort, *plan.TopN, *plan.Limit, *plan.Offset,
 		*plan.InsertInto, *plan.InsertDestination, *plan.Values, *plan.Update, *plan.UpdateSource, *plan.DeleteFrom:
 		return true
