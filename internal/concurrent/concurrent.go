@@ -14,42 +14,50 @@ import (
 // finished. The caller is one of the workers. The others run only while a core is available (see ReserveCore), so
 // no task may wait for a later one.
 func RunOnWorkers(ctx context.Context, workerCount, taskCount int, task func(index int) error) error {
-	var nextIndex atomic.Int64
-	var firstErr atomic.Pointer[error]
-	hasTask := func() bool { return nextIndex.Load() < int64(taskCount) }
-	runTask := func() {
-		index := int(nextIndex.Add(1)) - 1
-		if index >= taskCount {
-			return
-		}
-		err := ctx.Err()
-		if err == nil {
-			err = task(index)
-		}
-		if err != nil {
-			nextIndex.Store(int64(taskCount))
-			firstErr.CompareAndSwap(nil, new(err))
-		}
-	}
-	var workers sync.WaitGroup
+	queue := &taskQueue{ctx: ctx, task: task, taskCount: int64(taskCount)}
 	workerCount = min(workerCount, taskCount, cores.getLimit())
 	for range workerCount - 1 {
-		workers.Go(func() {
-			for cores.runIfNeeded(hasTask, runTask) {
+		queue.workers.Go(func() {
+			for cores.runIfNeeded(queue.hasTask, queue.runTask) {
 			}
 		})
 	}
-	for hasTask() {
-		runTask()
+	for queue.hasTask() {
+		queue.runTask()
 	}
 	if workerCount > 1 {
 		cores.add(0, 0) // ends the workers that wait for a core
-		workers.Wait()
+		queue.workers.Wait()
 	}
-	if err := firstErr.Load(); err != nil {
-		return *err
+	return queue.firstErr
+}
+
+// taskQueue is the state of one call of RunOnWorkers.
+type taskQueue struct {
+	ctx       context.Context
+	task      func(index int) error
+	taskCount int64
+	nextIndex atomic.Int64
+	workers   sync.WaitGroup
+	failure   sync.Once
+	firstErr  error
+}
+
+func (q *taskQueue) hasTask() bool { return q.nextIndex.Load() < q.taskCount }
+
+func (q *taskQueue) runTask() {
+	index := q.nextIndex.Add(1) - 1
+	if index >= q.taskCount {
+		return
 	}
-	return nil
+	err := q.ctx.Err()
+	if err == nil {
+		err = q.task(int(index))
+	}
+	if err != nil {
+		q.nextIndex.Store(q.taskCount)
+		q.failure.Do(func() { q.firstErr = err })
+	}
 }
 
 // RunOnAllCores is RunOnWorkers with a worker for each usable core.

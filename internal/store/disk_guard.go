@@ -216,15 +216,6 @@ func (f *guardedFile) reserveSpace(byteCount int) error {
 	return nil
 }
 
-// Preallocate implements vfs.File. Pebble ignores its error, and preallocates more than a memtable for
-// each log file, which must not come out of the reserve.
-func (f *guardedFile) Preallocate(offset, length int64) error {
-	if err := f.guard.checkSpace(writerCommit, int(length)); err != nil {
-		return err
-	}
-	return f.File.Preallocate(offset, length)
-}
-
 // markDiskFull wraps the operating system's error for a full disk in ErrDiskFull.
 func markDiskFull(err error) error {
 	if err != nil && !errors.Is(err, ErrDiskFull) && vfs.IsNoSpaceError(err) {

@@ -9,6 +9,8 @@ import (
 // maxPaddingBytes makes about one single-row commit in 400 extend the file.
 const maxPaddingBytes = 256 << 10
 
+var padding [maxPaddingBytes]byte
+
 // paddedLogFile is a file of the write-ahead log that keeps zeros written past its last record.
 //
 // An fsync that extends a file, or fills preallocated blocks, must also write the file system's metadata, and
@@ -39,11 +41,15 @@ func (f *paddedLogFile) Write(data []byte) (int, error) {
 	return writtenCount, err
 }
 
+// Preallocate implements vfs.File, and does nothing. Pebble would reserve more than a memtable for each file, and
+// an ingestion creates two under the write lock.
+func (*paddedLogFile) Preallocate(_, _ int64) error { return nil }
+
 // SyncData implements vfs.File. The padding grows with the file, because an ingestion leaves files of one record.
 func (f *paddedLogFile) SyncData() error {
 	if paddingBytes := min(f.offset, maxPaddingBytes); f.offset > f.size && f.guard.checkSpace(writerCommit, int(paddingBytes)) == nil {
 		// The records are complete without their padding.
-		writtenCount, _ := f.WriteAt(make([]byte, paddingBytes), f.offset)
+		writtenCount, _ := f.WriteAt(padding[:paddingBytes], f.offset)
 		f.size = f.offset + int64(writtenCount)
 	}
 	return f.File.SyncData()
