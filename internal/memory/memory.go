@@ -47,7 +47,8 @@ func TuneCollector() {
 
 // ReleaseWhenIdle calls dropCaches and returns free memory to the operating system each time the process
 // becomes idle, until ctx ends.
-func ReleaseWhenIdle(ctx context.Context, dropCaches func()) {
+func ReleaseWhenIdle(ctx context.Context, dropCaches func(context.Context)) {
+	limitFreeCHeap()
 	ticker := time.NewTicker(idlePeriod)
 	defer ticker.Stop()
 	var allocatedAtTick, allocatedAtRelease uint64
@@ -59,7 +60,7 @@ func ReleaseWhenIdle(ctx context.Context, dropCaches func()) {
 		}
 		allocated := readMetric("/gc/heap/allocs:bytes")
 		if allocated-allocatedAtTick < idleAllocationBytes && allocated-allocatedAtRelease >= idleAllocationBytes {
-			dropCaches()
+			dropCaches(ctx)
 			// The first collection moves pooled buffers to the pools' victim caches, and the second frees them.
 			runtime.GC()
 			debug.FreeOSMemory()

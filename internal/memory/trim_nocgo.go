@@ -2,5 +2,8 @@
 
 package memory
 
-// trimCHeap does nothing: without cgo, Pebble allocates on Go's heap.
+// These do nothing: without cgo, Pebble allocates on Go's heap.
+
+func limitFreeCHeap() {}
+
 func trimCHeap() {}

@@ -68,7 +68,7 @@ func Serve(ctx context.Context, options Options) error {
 	if err == nil {
 		idleContext, stopReleasing := context.WithCancel(ctx)
 		var releasing sync.WaitGroup
-		releasing.Go(func() { memory.ReleaseWhenIdle(idleContext, served.Store.DropCache) })
+		releasing.Go(func() { memory.ReleaseWhenIdle(idleContext, served.Store.ReleaseMemory) })
 		err = acceptUntilDone(ctx, served, httpServer, listeners)
 		stopReleasing()
 		releasing.Wait()

@@ -22,9 +22,3 @@ func (s *Store) claimResources() (release func()) {
 		s.compactions.setMerging(false)
 	}
 }
-
-// DropCache empties the caches of blocks and of decoded log entries.
-func (s *Store) DropCache() {
-	s.cache.Reserve(int(s.cache.MaxSize()))()
-	s.decodedEntries.clear()
-}

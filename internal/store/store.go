@@ -56,16 +56,17 @@ type Store struct {
 	concurrentGroups []*localGroup
 	openViews        sync.WaitGroup
 
-	localEpoch     atomic.Uint64 // zero until this process commits
-	clock          atomic.Uint64
-	randomMutex    sync.Mutex
-	lastBodyID     atomic.Uint64
-	nextStagingID  atomic.Uint64
-	confirmations  confirmations
-	sealer         logSealer
-	decodedEntries decodedEntries
-	age            ageClock
-	staging        snapshotStaging
+	localEpoch       atomic.Uint64 // zero until this process commits
+	clock            atomic.Uint64
+	randomMutex      sync.Mutex
+	lastBodyID       atomic.Uint64
+	nextStagingID    atomic.Uint64
+	confirmations    confirmations
+	sealer           logSealer
+	decodedEntries   decodedEntries
+	releasedLogBytes atomic.Uint64 // what the write-ahead log had received at the last ReleaseMemory that flushed
+	age              ageClock
+	staging          snapshotStaging
 
 	lifetime       context.Context // ends when Close is called
 	stopBackground context.CancelFunc
