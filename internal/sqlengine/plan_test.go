@@ -154,3 +154,10 @@ func TestErrorInGroupByEndsStatement(t *testing.T) {
 	session, _ := newSessionPair(t, accountsTable)
 	session.requireError("SELECT SUM((SELECT n FROM t)) FROM t a, t b, t c, t d, t e, t f, t g GROUP BY a.id", 1242)
 }
+
+func TestNestedNotInKeepsNulls(t *testing.T) {
+	session, _ := newSessionPair(t, `CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 1), (2, NULL), (3, 7)`)
+	session.requireRows("SELECT id FROM t WHERE id NOT IN (SELECT a.id FROM t a WHERE a.n NOT IN (SELECT b.n FROM t b WHERE b.id < 3)) ORDER BY id",
+		"1", "2", "3")
+	session.requireRows("SELECT id FROM t WHERE id IN (SELECT a.id FROM t a WHERE a.n NOT IN (SELECT b.id FROM t b))", "3")
+}
