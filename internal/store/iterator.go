@@ -38,7 +38,8 @@ type Iterator struct {
 }
 
 // NewIterator returns an iterator over the snapshot's rows in the order of index, which can be table.Primary. Only the
-// values at positions are defined, or all if positions is nil. It needs ShowWrites, and then SetRange or Get.
+// values at positions are defined, or all if positions is nil. It has no rows before SetRange, and shows no
+// writes before ShowWrites.
 func (t *Transaction) NewIterator(table *schema.Table, index *schema.Index, positions []int) *Iterator {
 	snapshot := t.view.state.snapshot
 	iterator := &Iterator{
@@ -62,12 +63,10 @@ func (t *Transaction) NewIterator(table *schema.Table, index *schema.Index, posi
 // IsCoveringIndex reports whether index is a secondary index whose entries hold the values at positions, so that a
 // scan of those reads no rows.
 func IsCoveringIndex(table *schema.Table, index *schema.Index, positions []int) bool {
-	if index == table.Primary || len(index.PrefixLengths) > 0 || len(table.Primary.PrefixLengths) > 0 {
-		return false
-	}
-	return !slices.ContainsFunc(positions, func(position int) bool {
+	hasPrefixes := len(index.PrefixLengths) > 0 || len(table.Primary.PrefixLengths) > 0
+	return index != table.Primary && !slices.ContainsFunc(positions, func(position int) bool {
 		isInEntry := slices.Contains(index.Positions, position) || slices.Contains(table.Primary.Positions, position)
-		return !isInEntry || table.Columns[position].MayHoldOtherTypes || !table.Columns[position].Type.HasReversibleKey()
+		return !isInEntry || hasPrefixes || table.Columns[position].MayHoldOtherTypes || !table.Columns[position].Type.HasReversibleKey()
 	})
 }
 

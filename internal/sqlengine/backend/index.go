@@ -1,6 +1,8 @@
 package backend
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -100,6 +102,47 @@ func (i *Index) PrefixLengths() (lengths []uint16) {
 
 // IsPrimary reports whether the index's entries are the rows.
 func (i *Index) IsPrimary() bool { return i.definition == i.table.definition.Primary }
+
+// FindIndex returns an index of a stored table whose first column has the given name, or nil.
+func FindIndex(indexed sql.Table, columnName string) *Index {
+	if stored, ok := indexed.(*table); ok {
+		position := stored.columns.IndexOfColName(columnName)
+		for _, listed := range stored.indexes {
+			if index := listed.(*Index); index.definition.Positions[0] == position {
+				return index
+			}
+		}
+	}
+	return nil
+}
+
+// HasOrder reports whether the entries that share their first equalityCount values are sorted by the named columns.
+// An entry ends with the primary key.
+func (i *Index) HasOrder(ctx *sql.Context, columnNames []string, equalityCount int) bool {
+	definition := i.table.definition
+	if i.Order(ctx) == sql.IndexOrderNone {
+		return false
+	}
+	positions := i.definition.Positions
+	if len(definition.Primary.PrefixLengths) == 0 {
+		positions = slices.Concat(positions, definition.Primary.Positions)
+	}
+	sortedCount := equalityCount
+	for _, name := range columnNames {
+		position := i.table.columns.IndexOfColName(name)
+		for sortedCount < len(positions) && slices.Contains(positions[:sortedCount], positions[sortedCount]) {
+			sortedCount++
+		}
+		if slices.Contains(positions[:sortedCount], position) {
+			continue
+		}
+		if sortedCount == len(positions) || positions[sortedCount] != position || !definition.Columns[position].Type.HasOrderedKey() {
+			return false
+		}
+		sortedCount++
+	}
+	return true
+}
 
 // Covers reports whether the index is secondary and a scan of scanned through it reads no rows.
 func (i *Index) Covers(scanned sql.Table) bool {

@@ -1,15 +1,13 @@
 package backend
 
 import (
-	"errors"
-
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"meshdb/internal/schema"
 )
 
 // maxProbedEntryCount bounds the index entries that planning reads to compare indexes.
 const maxProbedEntryCount = 256
-
-var errProbeLimit = errors.New("the probe reached its limit")
 
 var _ sql.IndexSearchableTable = (*table)(nil)
 
@@ -63,27 +61,56 @@ func (t *table) chooseLookup(ctx *sql.Context, conditions []sql.Expression) (sql
 
 // findSmallestLookup counts each candidate's entries, and returns no lookup if all have too many to count.
 func (t *table) findSmallestLookup(ctx *sql.Context, candidates []sql.IndexLookup) (best sql.IndexLookup, _ error) {
-	view, err := getTransaction(ctx).GetView(ctx, t.branchName)
+	opened, err := getTransaction(ctx).open(ctx, t.branchName)
 	if err != nil {
 		return best, err
 	}
 	bestCount := maxProbedEntryCount
 	for _, candidate := range candidates {
-		index, entryCount := candidate.Index.(*Index), 0
-		for _, keys := range index.getKeyRanges(ctx, candidate) {
-			err := view.FindRows(t.definition, index.definition, keys.equalityPrefix, func([]byte) error {
-				if entryCount++; entryCount >= bestCount {
-					return errProbeLimit
-				}
-				return nil
-			})
-			if err != nil && !errors.Is(err, errProbeLimit) {
-				return best, err
-			}
+		index := candidate.Index.(*Index)
+		entryCount, err := t.countEntries(opened, index.definition, index.getKeyRanges(ctx, candidate), bestCount)
+		if err != nil {
+			return best, err
 		}
 		if entryCount < bestCount {
 			best, bestCount = candidate, entryCount
 		}
 	}
 	return best, nil
+}
+
+// countEntries returns the number of the snapshot's entries in ranges, or limit if there are more.
+func (t *table) countEntries(opened *source, index *schema.Index, ranges []keyRange, limit int) (entryCount int, _ error) {
+	entries := opened.NewIterator(t.definition, index, []int{})
+	for _, keys := range ranges {
+		for entries.SetRange(keys.KeyRange); entryCount < limit && entries.Next(); {
+			entryCount++
+		}
+	}
+	return entryCount, entries.Close()
+}
+
+// WithTableScanFallback returns a stored table whose lookups scan all of it if that is faster. The plan must filter
+// their rows, and must not rely on their order.
+func WithTableScanFallback(stored sql.IndexedTable) sql.IndexedTable {
+	marked := *stored.(*table)
+	marked.allowsTableScan = true
+	return &marked
+}
+
+const (
+	// rowsPerLookup is the number of rows that a table scan reads in the time of one lookup through an index.
+	rowsPerLookup = 8
+	// minWideEntryCount is the number of entries below which a lookup is fast enough in any table.
+	minWideEntryCount = 1024
+)
+
+// avoidWideRanges replaces the scan's ranges of a secondary index by the whole table if they hold too much of it.
+func (s *Scan) avoidWideRanges() error {
+	limit := max(minWideEntryCount, int(s.source.GetView().GetTableCounts(s.table.definition.ID).Rows)/rowsPerLookup)
+	entryCount, err := s.table.countEntries(s.source, s.index, s.remaining, limit)
+	if entryCount == limit {
+		s.index, s.remaining = s.table.definition.Primary, []keyRange{{}}
+	}
+	return err
 }

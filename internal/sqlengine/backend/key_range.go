@@ -18,8 +18,6 @@ type keyRange struct {
 	store.KeyRange
 	// isPoint is true if Lower holds a value for every column of the index.
 	isPoint bool
-	// equalityPrefix is the start of every key.
-	equalityPrefix []byte
 	// wholeValues holds, for an index on prefixes, the whole key component of each leading equality.
 	wholeValues [][]byte
 }
@@ -85,7 +83,6 @@ func (i *Index) convertRange(ctx *sql.Context, columnRanges sql.MySQLRange) (res
 			return result, false // the column holds no such value
 		}
 		prefix = component.appendValue(prefix, encoded)
-		result.equalityPrefix = prefix
 		if len(i.definition.PrefixLengths) > 0 {
 			result.wholeValues = append(result.wholeValues, component.columnType.AppendKey(nil, encoded))
 		}

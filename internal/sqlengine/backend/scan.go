@@ -86,12 +86,16 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 	} else if lookup.IsEmpty() {
 		scan.remaining = []keyRange{{}}
 	} else if union, isUnion := lookup.Index.(*unionIndex); isUnion {
-		if scan.remaining, err = union.findKeys(ctx, *scan, lookup.IsReverse); err != nil {
-			return nil, err
-		}
+		scan.remaining, err = union.findKeys(ctx, *scan, lookup.IsReverse)
 	} else {
 		index := lookup.Index.(*Index)
 		scan.index, scan.remaining = index.definition, index.getKeyRanges(ctx, lookup)
+		if t.allowsTableScan && !scan.transaction.Statement.LocksRows {
+			err = scan.avoidWideRanges()
+		}
+	}
+	if err != nil {
+		return nil, err
 	}
 	return scan, nil
 }

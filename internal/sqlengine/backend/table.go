@@ -28,6 +28,8 @@ type table struct {
 	// readColumns lists the indexes into positions of the columns that the plan uses, and readPositions their
 	// positions. A scan returns NULL for the others.
 	readColumns, readPositions []int
+	// allowsTableScan is true if a lookup can return every row, in any order; see WithTableScanFallback.
+	allowsTableScan bool
 }
 
 var (

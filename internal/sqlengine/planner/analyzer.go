@@ -25,7 +25,7 @@ func init() {
 	analyzer.OnceAfterAll = slices.Insert(analyzer.OnceAfterAll, 0, analyzer.Rule{Id: ruleID, Apply: indexComputedKeys},
 		analyzer.Rule{Id: ruleID, Apply: deleteRowsOnce})
 	analyzer.OnceAfterAll = slices.Insert(analyzer.OnceAfterAll, 0, analyzer.Rule{
-		Id: ruleID, Apply: extendToLimitedWrite(getDefaultRule("replaceIdxSort").Apply),
+		Id: ruleID, Apply: extendToSimpleWrite(removeRemainingSorts(getDefaultRule("replaceIdxSort").Apply)),
 	})
 }
 
@@ -35,7 +35,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 		Builder:                         sql.BuilderOverrides{Parser: typing.NewParser()},
 		CostedIndexScanExpressionFilter: triggerConditionFilter{},
 	}).Build()
-	created.Coster = coster{}
+	created.Coster = new(coster)
 	created.Catalog.StatsProvider = noStatistics{memory.NewStatsProv()}
 	for _, batch := range created.Batches {
 		switch batch.Desc {
@@ -44,7 +44,9 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			wrapRule(batch, "validateGroupBy", allowRowIndependent)
 			wrapRule(batch, "simplifyFilters", protectPatterns)
 		case "default-rules":
-			batch.Rules = slices.Concat([]analyzer.Rule{{Id: ruleID, Apply: protectNotIn}, {Id: ruleID, Apply: hideSubqueryKeys}}, batch.Rules)
+			batch.Rules = slices.Concat([]analyzer.Rule{
+				{Id: ruleID, Apply: probeSubqueries}, {Id: ruleID, Apply: protectNotIn}, {Id: ruleID, Apply: keepSubqueries},
+			}, batch.Rules)
 			wrapRule(batch, "unnestInSubqueries", extendToDelete)
 			batch.Rules = slices.Insert(batch.Rules, findRule(batch.Rules, "unnestInSubqueries"),
 				analyzer.Rule{Id: ruleID, Apply: unnestInsertSource})
@@ -52,11 +54,16 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			// The first rule moves the conditions of EXISTS subqueries into this query.
 			batch.Rules = slices.Concat(batch.Rules[:1], []analyzer.Rule{{Id: ruleID, Apply: widenSubqueryTests}}, batch.Rules[1:])
 			batch.Rules = slices.Insert(batch.Rules, findRule(batch.Rules, "optimizeJoins"), analyzer.Rule{Id: ruleID, Apply: skipUnusedColumns})
+			batch.Rules = slices.Insert(batch.Rules, findRule(batch.Rules, "pushFilters"), analyzer.Rule{Id: ruleID, Apply: reduceOuterJoins})
 			wrapRule(batch, "optimizeJoins", keepAliases)
 			wrapRule(batch, "optimizeJoins", hideOuterConditions)
 			wrapRule(batch, "optimizeJoins", protectJoins)
-			wrapRule(batch, "replaceAgg", func(analyzer.RuleFunc) analyzer.RuleFunc { return readKeyExtremum })
+			wrapRule(batch, "optimizeJoins", planForLimit)
+			batch.Rules = slices.Insert(batch.Rules, findRule(batch.Rules, "replaceAgg"), analyzer.Rule{Id: ruleID, Apply: indexCorrelatedKeys})
+			wrapRule(batch, "replaceAgg", func(analyzer.RuleFunc) analyzer.RuleFunc { return readKeyExtrema })
 			wrapRule(batch, "replaceIdxSort", protectSorts)
+			wrapRule(batch, "replaceIdxSort", removeRemainingSorts)
+			wrapRule(batch, "replaceIdxSort", allowTableScans)
 			batch.Rules = append(batch.Rules, analyzer.Rule{Id: ruleID, Apply: narrowCommitScans})
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/memo"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/sqlengine/backend"
@@ -30,17 +31,32 @@ const (
 
 // coster is a memo.Coster. go-mysql-server's own assumes that an equality on a non-unique index keeps half
 // of a table, so it scans every table to join the visits of one patient.
-type coster struct{}
+type coster struct {
+	// firstTable, unless it is zero, must be read first, and only readFraction of its rows are; see planForLimit.
+	firstTable   sql.TableId
+	readFraction float64
+	// firstTableCost is the cost of reading all rows of firstTable that the query selects.
+	firstTableCost float64
+	// root is the group of the whole join, if recordsRoot is true. The coster that sessions share records nothing.
+	recordsRoot bool
+	root        *memo.ExprGroup
+}
 
 // EstimateCost returns the cost of one operator, to which the memo adds those of its inputs. Reading a
 // table is charged to the join above it, because a lookup join does not scan its right side.
-func (coster) EstimateCost(ctx *sql.Context, operator memo.RelExpr, _ sql.StatsProvider) (float64, error) {
+func (c *coster) EstimateCost(ctx *sql.Context, operator memo.RelExpr, _ sql.StatsProvider) (float64, error) {
+	if c.recordsRoot {
+		c.root = operator.Group() // the memo finishes a group after its inputs
+	}
 	join, ok := operator.(memo.JoinRel)
 	if !ok {
 		return 0, nil
 	}
 	base := join.JoinPrivate()
-	left, right := estimateGroup(ctx, base.Left), estimateGroup(ctx, base.Right)
+	if c.hasFirstTable(base.Right) || c.hasFirstTable(base.Left) && (base.Op.IsMerge() || base.Op.IsRange()) {
+		return prohibitiveCost, nil
+	}
+	left, right := c.estimateGroup(ctx, base.Left), c.estimateGroup(ctx, base.Right)
 	switch join := join.(type) {
 	case *memo.LookupJoin:
 		join.Filter = slices.Concat(join.Filter, getRoundingGuards(ctx, join.Lookup))
@@ -62,62 +78,95 @@ func (coster) EstimateCost(ctx *sql.Context, operator memo.RelExpr, _ sql.StatsP
 	}
 }
 
+func (c *coster) hasFirstTable(group *memo.ExprGroup) bool {
+	return c.firstTable != 0 && group.RelProps.OutputTables().Contains(int(c.firstTable))
+}
+
 // estimate is the output of a group of equivalent operators.
 type estimate struct {
 	rowCount float64
 	readCost float64 // of the table below it, unless a join in the group has been charged for that
 }
 
-func estimateGroup(ctx *sql.Context, group *memo.ExprGroup) estimate {
+func (c *coster) estimateGroup(ctx *sql.Context, group *memo.ExprGroup) estimate {
 	operator := group.Best
 	if operator == nil {
 		operator = group.First
 	}
 	switch operator := operator.(type) {
 	case *memo.IndexScan:
-		return estimateIndexScan(ctx, operator)
+		return c.limitRows(group, estimateIndexScan(ctx, operator))
 	case *memo.Filter:
-		input := estimateGroup(ctx, operator.Child)
+		if lookup, isCorrelated := estimateCorrelatedLookup(ctx, operator); isCorrelated {
+			return lookup
+		}
+		input := c.estimateGroup(ctx, operator.Child)
 		if _, isIndexed := operator.Child.First.(*memo.IndexScan); !isIndexed { // such a filter repeats the scan's conditions
 			input.rowCount = max(1, input.rowCount*filterSelectivity)
 		}
 		return input
 	case *memo.Project:
-		return estimateGroup(ctx, operator.Child)
+		return c.estimateGroup(ctx, operator.Child)
 	case *memo.Distinct:
-		return estimateGroup(ctx, operator.Child)
+		return c.estimateGroup(ctx, operator.Child)
 	case memo.JoinRel:
-		return estimate{rowCount: max(1, estimateJoinRowCount(ctx, operator.JoinPrivate()))}
+		return estimate{rowCount: max(1, c.estimateJoinRowCount(ctx, operator.JoinPrivate()))}
 	default:
 		rowCount := max(1, float64(group.RelProps.GetStats().RowCount()))
-		return estimate{rowCount, rowCount}
+		return c.limitRows(group, estimate{rowCount, rowCount})
 	}
 }
 
-func estimateIndexScan(ctx *sql.Context, scan *memo.IndexScan) (result estimate) {
-	index, isStored := scan.Table.Index().(*backend.Index)
-	if !isStored || !scan.Table.IsStatic() {
+// limitRows returns the part of a table's estimate that the plan reads.
+func (c *coster) limitRows(table *memo.ExprGroup, whole estimate) estimate {
+	if !c.hasFirstTable(table) {
+		return whole
+	}
+	c.firstTableCost = whole.readCost
+	return estimate{max(1, whole.rowCount*c.readFraction), whole.readCost * c.readFraction}
+}
+
+// estimateCorrelatedLookup returns false unless filter equates an indexed column of a table with a column of an
+// enclosing query. A later rule turns that into a lookup.
+func estimateCorrelatedLookup(ctx *sql.Context, filter *memo.Filter) (estimate, bool) {
+	var table plan.TableIdNode
+	switch source := filter.Child.First.(type) {
+	case *memo.TableScan:
+		table = source.Table
+	case *memo.TableAlias:
+		table = source.Table
+	default:
+		return estimate{}, false
+	}
+	index := findKeyedIndex(table, filter.Filters, func(key sql.Expression) bool {
+		field, isField := key.(*expression.GetField)
+		return isField && !table.Columns().Contains(field.Id())
+	})
+	if index == nil {
+		return estimate{}, false
+	}
+	rowCount := index.EstimateRowCount(ctx, 1)
+	return estimate{rowCount, seekCost + rowCount*indexRowCost}, true
+}
+
+func estimateIndexScan(ctx *sql.Context, scan *memo.IndexScan) estimate {
+	index, ranges := getStaticRanges(ctx, scan.Table)
+	if index == nil {
 		return estimate{1, seekCost}
 	}
-	lookup, _, _ := scan.Table.GetLookup(ctx, nil) // a static lookup evaluates nothing
-	ranges, _ := lookup.Ranges.(sql.MySQLRangeCollection)
+	rowCount := estimateRanges(ctx, index, ranges)
+	return estimate{max(1, rowCount), float64(len(ranges))*seekCost + rowCount*getRowCost(index, scan)}
+}
+
+func estimateRanges(ctx *sql.Context, index *backend.Index, ranges sql.MySQLRangeCollection) (rowCount float64) {
 	for _, columnRanges := range ranges {
-		equalityCount, selectivity := 0, 1.0
-		for _, columnRange := range columnRanges {
-			if _, isEquality := backend.GetEqualityValue(ctx, columnRange); !isEquality {
-				if columnRange.Type() != sql.RangeType_All {
-					selectivity = rangeSelectivity
-				}
-				break
-			}
-			equalityCount++
+		equalityCount, selectivity := countEqualities(ctx, columnRanges), 1.0
+		if equalityCount < len(columnRanges) && columnRanges[equalityCount].Type() != sql.RangeType_All {
+			selectivity = rangeSelectivity
 		}
-		rowCount := index.EstimateRowCount(ctx, equalityCount) * selectivity
-		result.rowCount += rowCount
-		result.readCost += seekCost + rowCount*getRowCost(index, scan)
+		rowCount += index.EstimateRowCount(ctx, equalityCount) * selectivity
 	}
-	result.rowCount = max(1, result.rowCount)
-	return result
+	return rowCount
 }
 
 func getRowCost(index *backend.Index, scan *memo.IndexScan) float64 {
@@ -131,8 +180,8 @@ func getRowCost(index *backend.Index, scan *memo.IndexScan) float64 {
 
 // estimateJoinRowCount takes the number of matches per row from an index on the join's columns, if any
 // operator of the group has one.
-func estimateJoinRowCount(ctx *sql.Context, join *memo.JoinBase) float64 {
-	left, right := estimateGroup(ctx, join.Left).rowCount, estimateGroup(ctx, join.Right).rowCount
+func (c *coster) estimateJoinRowCount(ctx *sql.Context, join *memo.JoinBase) float64 {
+	left, right := c.estimateGroup(ctx, join.Left).rowCount, c.estimateGroup(ctx, join.Right).rowCount
 	if join.Op.IsPartial() {
 		return left
 	}

@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"strings"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -10,58 +8,62 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
-
-	"meshdb/internal/sqlengine/backend"
 )
 
-// readKeyExtremum makes MIN or MAX of a primary key read one row. It replaces go-mysql-server's rule, which
+// readKeyExtrema makes each MIN or MAX of an indexed column read one row. It replaces go-mysql-server's rule, which
 // removes the aggregate and so returns no row, instead of NULL, for an empty table.
-func readKeyExtremum(
+func readKeyExtrema(
 	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
 ) (sql.Node, transform.TreeIdentity, error) {
 	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		grouping, ok := node.(*plan.GroupBy)
-		if !ok || len(grouping.GroupByExprs) > 0 || len(grouping.SelectDeps) != 1 {
+		if !ok || len(grouping.GroupByExprs) > 0 || len(grouping.SelectDeps) == 0 {
 			return node, transform.SameTree, nil
 		}
-		_, isMinimum := grouping.SelectDeps[0].(*aggregation.Min)
-		_, isMaximum := grouping.SelectDeps[0].(*aggregation.Max)
-		table, isTable := grouping.Child.(*plan.ResolvedTable)
-		if !isTable || !isMinimum && !isMaximum {
-			return node, transform.SameTree, nil
+		var input sql.Node
+		for _, selected := range grouping.SelectDeps {
+			extremeRow := findExtremeRow(ctx, selected, grouping.Child)
+			if extremeRow == nil {
+				return node, transform.SameTree, nil
+			} else if input == nil {
+				input = extremeRow
+			} else {
+				input = plan.NewConcat(input, extremeRow)
+			}
 		}
-		primary := findPrimaryKey(ctx, table, grouping.SelectDeps[0].Children()[0])
-		if primary == nil {
-			return node, transform.SameTree, nil
-		}
-		lookup, err := sql.NewMySQLIndexBuilder(ctx, primary).Build(ctx)
-		if err != nil {
-			return nil, transform.SameTree, err
-		}
-		lookup.IsReverse = isMaximum
-		access, err := plan.NewStaticIndexedAccessForTableNode(ctx, table, lookup)
-		if err != nil {
-			return nil, transform.SameTree, err
-		}
-		limited, err := grouping.WithChildren(ctx, plan.NewLimit(expression.NewLiteral(1, types.Int64), access))
-		return limited, transform.NewTree, err
+		return replaceFirstChild(ctx, grouping, input), transform.NewTree, nil
 	})
 }
 
-// findPrimaryKey returns table's primary key if that is in the order in which MIN and MAX compare operand.
-func findPrimaryKey(ctx *sql.Context, table *plan.ResolvedTable, operand sql.Expression) sql.Index {
-	field, isColumn := operand.(*expression.GetField)
-	addressable, hasIndexes := table.UnderlyingTable().(sql.IndexAddressableTable)
-	if !isColumn || !hasIndexes || !table.Columns().Contains(field.Id()) || types.IsEnum(field.Type(ctx)) {
+// findExtremeRow returns a node for the one row of input that decides aggregate, or nil if no index finds it.
+func findExtremeRow(ctx *sql.Context, aggregate sql.Expression, input sql.Node) sql.Node {
+	_, isMinimum := aggregate.(*aggregation.Min)
+	_, isMaximum := aggregate.(*aggregation.Max)
+	if !isMinimum && !isMaximum {
 		return nil
 	}
-	indexes, _ := addressable.GetIndexes(ctx) // a table without them is scanned
-	for _, listed := range indexes {
-		index, isStored := listed.(*backend.Index)
-		if isStored && index.IsPrimary() && index.Order(ctx) == sql.IndexOrderAsc &&
-			strings.EqualFold(index.Expressions()[0], table.Name()+"."+field.Name()) {
-			return index
-		}
+	field, isField := aggregate.Children()[0].(*expression.GetField)
+	if !isField || types.IsEnum(field.Type(ctx)) || types.IsSet(field.Type(ctx)) { // their keys are not in the order of their text
+		return nil
 	}
-	return nil
+	table, conditions := input, []sql.Expression{expression.NewNot(expression.NewIsNull(field))}
+	filter, isFiltered := input.(*plan.Filter)
+	if isFiltered {
+		table, conditions = filter.Child, append(conditions, filter.Expression)
+	}
+	if _, isTable := table.(plan.TableIdNode); !isTable || isFiltered && hasSubquery(ctx, filter.Expression) {
+		return nil
+	}
+	order := rowOrder{fields: []*expression.GetField{field}, isDescending: isMaximum, allowsSecondaryScan: !isFiltered}
+	if table = order.apply(ctx, table); table == nil {
+		return nil
+	}
+	return plan.NewLimit(expression.NewLiteral(1, types.Int64), plan.NewFilter(ctx, expression.JoinAnd(conditions...), table))
+}
+
+func hasSubquery(ctx *sql.Context, root sql.Expression) bool {
+	return transform.InspectExpr(ctx, root, func(_ *sql.Context, inspected sql.Expression) bool {
+		_, isSubquery := inspected.(*plan.Subquery)
+		return isSubquery
+	})
 }

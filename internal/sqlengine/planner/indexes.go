@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -107,43 +108,86 @@ func indexComputedKeys(
 	if scope.IsEmpty() && !allowsSubqueries {
 		return root, transform.SameTree, nil
 	}
+	return indexFilters(ctx, root, func(key sql.Expression) bool {
+		field, isField := key.(*expression.GetField)
+		return isField && backend.IsTriggerField(field) || allowsSubqueries && isConstantSubquery(key)
+	}, false)
+}
+
+// indexCorrelatedKeys uses an index for "WHERE patient_id = outer.id" in a subquery. go-mysql-server does so only for one
+// filter, only if an index has every correlated column, and only if no constant has selected another index. Otherwise it
+// reads the table, or a large part of it, for each outer row.
+func indexCorrelatedKeys(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
+	if scope.IsEmpty() || scope.Correlated().Empty() {
+		return root, transform.SameTree, nil
+	}
+	hasMergeJoin := containsNode(root, func(node sql.Node) bool {
+		join, ok := node.(*plan.JoinNode)
+		return ok && (join.Op.IsMerge() || join.Op.IsRange())
+	})
+	return indexFilters(ctx, root, func(key sql.Expression) bool {
+		field, isField := key.(*expression.GetField)
+		return isField && scope.Correlated().Contains(field.Id())
+	}, !hasMergeJoin)
+}
+
+// indexFilters makes each filtered table a lookup of the keys for which isComputed holds. If replacesLookups is true,
+// which needs that nothing relies on their order, it also replaces lookups of constants that find more rows.
+func indexFilters(
+	ctx *sql.Context, root sql.Node, isComputed func(sql.Expression) bool, replacesLookups bool,
+) (sql.Node, transform.TreeIdentity, error) {
 	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		filter, ok := node.(*plan.Filter)
 		if !ok {
 			return node, transform.SameTree, nil
 		}
-		table, ok := filter.Child.(*plan.ResolvedTable)
+		source, currentRowCount := filter.Child, math.Inf(1)
+		alias, isAliased := source.(*plan.TableAlias)
+		if isAliased {
+			source = alias.Child
+		}
+		if access, isLookup := source.(*plan.IndexedTableAccess); isLookup && replacesLookups {
+			if index, ranges := getStaticRanges(ctx, access); index != nil {
+				source, currentRowCount = access.TableNode, estimateRanges(ctx, index, ranges)
+			}
+		}
+		table, ok := source.(*plan.ResolvedTable)
 		if !ok {
 			return node, transform.SameTree, nil
 		}
-		index, keys := chooseIndex(ctx, table, findComputedKeys(ctx, filter.Expression, table, allowsSubqueries))
-		if index == nil {
+		index, keys := chooseIndex(ctx, table, findKeys(ctx, filter, table.Name(), isComputed))
+		if !slices.ContainsFunc(keys, isComputed) || index.EstimateRowCount(ctx, len(keys)) >= currentRowCount {
 			return node, transform.SameTree, nil
 		}
 		access, err := plan.NewIndexedAccessForTableNode(ctx, table, plan.NewLookupBuilder(ctx, index, keys, make([]bool, len(keys))))
-		return plan.NewFilter(ctx, filter.Expression, access), transform.NewTree, err
+		if err != nil {
+			return nil, transform.SameTree, err
+		} else if isAliased {
+			return replaceFirstChild(ctx, filter, replaceFirstChild(ctx, alias, access)), transform.NewTree, nil
+		}
+		return replaceFirstChild(ctx, filter, access), transform.NewTree, nil
 	})
 }
 
-// findComputedKeys returns, by lowercase "table.column", the field of NEW or OLD or the subquery that a column
-// must equal.
-func findComputedKeys(ctx *sql.Context, condition sql.Expression, table *plan.ResolvedTable, allowsSubqueries bool) map[string]sql.Expression {
-	keys := map[string]sql.Expression{}
-	for _, conjunct := range expression.SplitConjunction(ctx, condition) {
-		if hidden, ok := conjunct.(*typing.OpaqueCondition); ok && allowsSubqueries {
-			conjunct = hidden.Expression
-		}
+// findKeys returns, by lowercase "table.column", the constant or computed key that a column of filter's table must equal.
+func findKeys(ctx *sql.Context, filter *plan.Filter, tableName string, isComputed func(sql.Expression) bool) map[string]sql.Expression {
+	keys, columns := map[string]sql.Expression{}, filter.Child.(plan.TableIdNode).Columns()
+	for _, conjunct := range expression.SplitConjunction(ctx, filter.Expression) {
 		equality, ok := conjunct.(*expression.Equals)
+		if hidden, isHidden := conjunct.(*typing.OpaqueCondition); isHidden { // by keepSubqueries, if its key is a subquery
+			equality, ok = hidden.Expression.(*expression.Equals)
+			ok = ok && isConstantSubquery(equality.Right())
+		}
 		if !ok {
 			continue
 		}
 		for _, sides := range [][2]sql.Expression{{equality.Left(), equality.Right()}, {equality.Right(), equality.Left()}} {
 			column, isColumn := sides[0].(*expression.GetField)
-			key := sides[1]
-			field, isField := key.(*expression.GetField)
-			isComputed := isField && backend.IsTriggerField(field) || allowsSubqueries && isConstantSubquery(key)
-			if isColumn && isComputed && table.Columns().Contains(column.Id()) && convertsExactly(key.Type(ctx), column.Type(ctx)) {
-				keys[strings.ToLower(table.Name()+"."+column.Name())] = key
+			if key := sides[1]; isColumn && !isComputed(column) && columns.Contains(column.Id()) && (isComputed(key) || isConstantKey(key)) &&
+				convertsExactly(key.Type(ctx), column.Type(ctx)) {
+				keys[strings.ToLower(tableName+"."+column.Name())] = key
 			}
 		}
 	}
@@ -159,49 +203,16 @@ func isConstantSubquery(operand sql.Expression) bool {
 	return ok && subquery.Correlated().Empty() && !subquery.Volatile()
 }
 
-// hideSubqueryKeys leaves "column = (subquery)" on one table to indexComputedKeys. As a join, it would scan the
-// table if the subquery has an aggregate.
-func hideSubqueryKeys(
-	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags,
-) (sql.Node, transform.TreeIdentity, error) {
-	if !scope.IsEmpty() || !flags.SubqueryIsSet() {
-		return root, transform.SameTree, nil
-	}
-	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-		filter, ok := node.(*plan.Filter)
-		if !ok {
-			return node, transform.SameTree, nil
-		}
-		_, isOneTable := filter.Child.(*plan.ResolvedTable)
-		conditions, identity := expression.SplitConjunction(ctx, filter.Expression), transform.SameTree
-		for i, condition := range conditions {
-			if equality, ok := condition.(*expression.Equals); ok && isOneTable && isConstantSubquery(equality.Right()) {
-				conditions[i], identity = &typing.OpaqueCondition{Expression: condition}, transform.NewTree
-			}
-		}
-		if identity == transform.NewTree {
-			node = plan.NewFilter(ctx, expression.JoinAnd(conditions...), filter.Child)
-		}
-		return node, identity, nil
-	})
-}
-
 func chooseIndex(
 	ctx *sql.Context, table *plan.ResolvedTable, keysByColumn map[string]sql.Expression,
 ) (best *backend.Index, bestKeys []sql.Expression) {
-	addressable, ok := table.UnderlyingTable().(sql.IndexAddressableTable)
-	if !ok {
-		return nil, nil
-	}
-	indexes, _ := addressable.GetIndexes(ctx) // a table without them is scanned
-	for _, listed := range indexes {
+	for _, index := range listIndexes(ctx, table) {
 		var keys []sql.Expression
-		for _, column := range listed.Expressions() {
+		for _, column := range index.Expressions() {
 			keys = append(keys, keysByColumn[strings.ToLower(column)])
 		}
 		keys = keys[:slices.Index(append(keys, nil), nil)]
-		index, isStored := listed.(*backend.Index)
-		if isStored && len(keys) > 0 && (best == nil || index.EstimateRowCount(ctx, len(keys)) < best.EstimateRowCount(ctx, len(bestKeys))) {
+		if len(keys) > 0 && (best == nil || index.EstimateRowCount(ctx, len(keys)) < best.EstimateRowCount(ctx, len(bestKeys))) {
 			best, bestKeys = index, keys
 		}
 	}

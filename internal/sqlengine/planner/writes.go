@@ -44,9 +44,9 @@ func unnestInsertSource(
 	return unnestRule.Apply(ctx, a, root, scope, selector, flags)
 }
 
-// extendToLimitedWrite returns a rule that takes the order of a one-table UPDATE or DELETE with LIMIT from an
-// index, so that it reads only the rows that it changes.
-func extendToLimitedWrite(replaceSort analyzer.RuleFunc) analyzer.RuleFunc {
+// extendToSimpleWrite applies replaceSort to a one-table UPDATE or DELETE. One with LIMIT then takes its order from an
+// index, and reads only the rows that it changes. Any other can scan the table instead of a wide range.
+func extendToSimpleWrite(replaceSort analyzer.RuleFunc) analyzer.RuleFunc {
 	return func(
 		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
 	) (sql.Node, transform.TreeIdentity, error) {
@@ -56,11 +56,19 @@ func extendToLimitedWrite(replaceSort analyzer.RuleFunc) analyzer.RuleFunc {
 			!scope.IsEmpty() {
 			return root, transform.SameTree, nil
 		}
+		if !containsNode(root, isLimit) {
+			return markWideRanges(ctx, root, true)
+		}
 		return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-			if _, isLimit := node.(*plan.Limit); isLimit {
+			if isLimit(node) {
 				return replaceSort(ctx, a, node, scope, selector, flags)
 			}
 			return node, transform.SameTree, nil
 		})
 	}
+}
+
+func isLimit(node sql.Node) bool {
+	_, ok := node.(*plan.Limit)
+	return ok
 }

@@ -1,0 +1,176 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"meshdb/internal/sqlengine/backend"
+)
+
+// rowOrder is an order by columns, all in one direction.
+type rowOrder struct {
+	fields       []*expression.GetField
+	isDescending bool
+	// allowsSecondaryScan is true if so few rows are read that a secondary index can replace a scan of the table.
+	allowsSecondaryScan bool
+}
+
+// getRowOrder returns false if no index can have the order of sort.
+func getRowOrder(sort *plan.Sort) (order rowOrder, ok bool) {
+	for _, condition := range sort.SortConditions {
+		field, isField := condition.Expr.(*expression.GetField)
+		if !isField || condition.Order != sort.SortConditions[0].Order {
+			return order, false
+		}
+		order.fields, order.isDescending = append(order.fields, field), condition.Order == sql.Descending
+	}
+	return order, true
+}
+
+// removeRemainingSorts removes the sorts that replaceSort leaves although an index has their order: those above a
+// lookup or hash join, and those on the primary key or other columns that follow an equality.
+func removeRemainingSorts(replaceSort analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
+		root, replacedIdentity, err := replaceSort(ctx, a, root, scope, selector, flags)
+		if err != nil {
+			return nil, replacedIdentity, err
+		}
+		root, identity, err := transform.Node(ctx, root, removeSort)
+		return root, identity && replacedIdentity, err
+	}
+}
+
+func removeSort(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	if sort, isSort := node.(*plan.Sort); isSort {
+		if order, ok := getRowOrder(sort); ok {
+			if ordered := order.apply(ctx, sort.Child); ordered != nil {
+				return ordered, transform.NewTree, nil
+			}
+		}
+	}
+	return node, transform.SameTree, nil
+}
+
+// apply returns a node that has the rows of node in the order, or nil if that needs a sort.
+func (o rowOrder) apply(ctx *sql.Context, node sql.Node) sql.Node {
+	switch node := node.(type) {
+	case *plan.Project:
+		o.fields = resolveAliases(o.fields, node)
+	case *plan.Filter:
+	case *plan.JoinNode: // these follow the order of their left rows
+		if node.Op.IsMerge() || node.Op.IsRange() || node.Op.IsFullOuter() || node.Op.IsLateral() {
+			return nil
+		}
+	case *plan.TableAlias:
+		return replaceFirstChild(ctx, node, o.applyToTable(ctx, node.Child, node.Columns()))
+	case plan.TableIdNode:
+		return o.applyToTable(ctx, node, node.Columns())
+	default:
+		return nil
+	}
+	return replaceFirstChild(ctx, node, o.apply(ctx, node.Children()[0]))
+}
+
+// resolveAliases replaces each field that projection defines as another name of a column.
+func resolveAliases(fields []*expression.GetField, projection *plan.Project) []*expression.GetField {
+	resolved := slices.Clone(fields)
+	for _, projected := range projection.Projections {
+		if alias, isAlias := projected.(*expression.Alias); isAlias {
+			for i, field := range fields {
+				if column, isColumn := alias.Child.(*expression.GetField); isColumn && alias.Id() == field.Id() {
+					resolved[i] = column
+				}
+			}
+		}
+	}
+	return resolved
+}
+
+// replaceFirstChild returns nil if child is nil.
+func replaceFirstChild(ctx *sql.Context, parent, child sql.Node) sql.Node {
+	if child == nil {
+		return nil
+	}
+	replaced, _ := parent.WithChildren(ctx, slices.Concat([]sql.Node{child}, parent.Children()[1:])...) // fails only on a wrong count
+	return replaced
+}
+
+func (o rowOrder) applyToTable(ctx *sql.Context, node sql.Node, columns sql.ColSet) sql.Node {
+	names := make([]string, len(o.fields))
+	for i, field := range o.fields {
+		if names[i] = field.Name(); !columns.Contains(field.Id()) {
+			return nil
+		}
+	}
+	switch node := node.(type) {
+	case *plan.ResolvedTable:
+		for _, index := range listIndexes(ctx, node) {
+			if (o.allowsSecondaryScan || index.IsPrimary()) && index.HasOrder(ctx, names, 0) {
+				if lookup, err := sql.NewMySQLIndexBuilder(ctx, index).Build(ctx); err == nil {
+					return o.newAccess(ctx, node, lookup)
+				}
+			}
+		}
+	case *plan.IndexedTableAccess:
+		if index, ranges := getStaticRanges(ctx, node); index != nil {
+			equalityCount := 0
+			if len(ranges) == 1 {
+				equalityCount = countEqualities(ctx, ranges[0])
+			}
+			if lookup, _, _ := node.GetLookup(ctx, nil); index.HasOrder(ctx, names, equalityCount) {
+				return o.newAccess(ctx, node.TableNode, lookup)
+			}
+		}
+	}
+	return nil
+}
+
+func (o rowOrder) newAccess(ctx *sql.Context, table sql.TableNode, lookup sql.IndexLookup) sql.Node {
+	lookup.IsReverse = o.isDescending
+	access, err := plan.NewStaticIndexedAccessForTableNode(ctx, table, lookup)
+	if err != nil {
+		return nil
+	}
+	return access
+}
+
+// listIndexes returns the indexes of a stored table, the primary key first.
+func listIndexes(ctx *sql.Context, table sql.TableNode) (stored []*backend.Index) {
+	if addressable, ok := table.UnderlyingTable().(sql.IndexAddressableTable); ok {
+		indexes, _ := addressable.GetIndexes(ctx) // a table without them is scanned
+		for _, listed := range indexes {
+			if index, isStored := listed.(*backend.Index); isStored {
+				stored = append(stored, index)
+			}
+		}
+	}
+	return stored
+}
+
+// getStaticRanges returns a nil index unless access reads constant ranges of a stored index.
+func getStaticRanges(ctx *sql.Context, access *plan.IndexedTableAccess) (*backend.Index, sql.MySQLRangeCollection) {
+	index, isStored := access.Index().(*backend.Index)
+	if !isStored || !access.IsStatic() {
+		return nil, nil
+	}
+	lookup, _, _ := access.GetLookup(ctx, nil) // a static lookup evaluates nothing
+	ranges, _ := lookup.Ranges.(sql.MySQLRangeCollection)
+	return index, ranges
+}
+
+// countEqualities returns the number of leading columns that have one value.
+func countEqualities(ctx *sql.Context, columnRanges sql.MySQLRange) int {
+	for ordinal, columnRange := range columnRanges {
+		if _, isEquality := backend.GetEqualityValue(ctx, columnRange); !isEquality {
+			return ordinal
+		}
+	}
+	return len(columnRanges)
+}

@@ -1,0 +1,121 @@
+package planner
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/typing"
+)
+
+// keepSubqueries hides the conditions on subqueries that are faster, or only correct, if they do not become joins.
+func keepSubqueries(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
+	if !flags.SubqueryIsSet() {
+		return root, transform.SameTree, nil
+	}
+	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		filter, ok := node.(*plan.Filter)
+		if !ok {
+			return node, transform.SameTree, nil
+		}
+		conditions, identity := expression.SplitConjunction(ctx, filter.Expression), transform.SameTree
+		for i, condition := range conditions {
+			if isComputedKey(condition, filter.Child) && scope.IsEmpty() || summarizesRows(getTestedSubquery(condition)) ||
+				isProbeOfFewRows(ctx, condition, filter) {
+				conditions[i], identity = &typing.OpaqueCondition{Expression: condition}, transform.NewTree
+			}
+		}
+		if identity == transform.NewTree {
+			node = plan.NewFilter(ctx, expression.JoinAnd(conditions...), filter.Child)
+		}
+		return node, identity, nil
+	})
+}
+
+// isComputedKey recognizes "column = (subquery)" on one table, which indexComputedKeys serves.
+func isComputedKey(condition sql.Expression, input sql.Node) bool {
+	equality, isEquality := condition.(*expression.Equals)
+	return isEquality && getScannedTable(input) != nil && isConstantSubquery(equality.Right())
+}
+
+// getScannedTable returns nil unless node is a table or its alias.
+func getScannedTable(node sql.Node) *plan.ResolvedTable {
+	if alias, isAlias := node.(*plan.TableAlias); isAlias {
+		node = alias.Child
+	}
+	table, _ := node.(*plan.ResolvedTable)
+	return table
+}
+
+// getTestedSubquery returns the subquery of a condition that go-mysql-server would turn into a join, or nil.
+func getTestedSubquery(condition sql.Expression) (subquery *plan.Subquery) {
+	if negation, isNegation := condition.(*expression.Not); isNegation {
+		condition = negation.Child
+	}
+	switch condition := condition.(type) {
+	case *plan.ExistsSubquery:
+		subquery = condition.Query
+	case *plan.InSubquery:
+		subquery, _ = condition.RightChild.(*plan.Subquery)
+	case expression.Comparer:
+		subquery, _ = condition.Right().(*plan.Subquery)
+	}
+	return subquery
+}
+
+// summarizesRows reports whether subquery, which can be nil, has an aggregate, window or OFFSET. With those, the join
+// planner gives up: it uses no index, and runs the subquery for each row. For EXISTS it drops the aggregate, and so the
+// row that an aggregate has even without input.
+func summarizesRows(subquery *plan.Subquery) bool {
+	return subquery != nil && containsNode(subquery.Query, func(node sql.Node) bool {
+		switch node.(type) {
+		case *plan.GroupBy, *plan.Window, *plan.Offset:
+			return true
+		default:
+			return false
+		}
+	})
+}
+
+func containsNode(root sql.Node, matches func(sql.Node) bool) (found bool) {
+	transform.Inspect(root, func(node sql.Node) bool {
+		found = found || matches(node)
+		return !found
+	})
+	return found
+}
+
+func isJoin(node sql.Node) bool {
+	_, ok := node.(*plan.JoinNode)
+	return ok
+}
+
+// findKeyedIndex returns an index of node, if that is a table, whose first column one of conditions equates with an
+// operand for which isKey holds.
+func findKeyedIndex(node sql.Node, conditions []sql.Expression, isKey func(sql.Expression) bool) *backend.Index {
+	table := getScannedTable(node)
+	if table == nil {
+		return nil
+	}
+	for _, condition := range conditions {
+		switch condition.(type) {
+		case *expression.Equals, *expression.InTuple:
+		default:
+			continue
+		}
+		operands := condition.Children()
+		for side, operand := range operands {
+			if field, ok := operand.(*expression.GetField); ok && node.(plan.TableIdNode).Columns().Contains(field.Id()) && isKey(operands[1-side]) {
+				if index := backend.FindIndex(table.Table, field.Name()); index != nil {
+					return index
+				}
+			}
+		}
+	}
+	return nil
+}
