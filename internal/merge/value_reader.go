@@ -80,11 +80,13 @@ func (r *ValueReader) readRegisters(versions []byte) (presence value.Value, _ er
 			break
 		}
 		attributes := reader.ReadUint8()
-		if attributes>>attributeStampShift == inlineStampIndex {
-			readStamp(&reader)
+		if attributes>>attributeStampShift == inlineStampIndex { // as readStamp
+			reader.ReadUint64()
+			reader.SkipUvarint()
+			reader.SkipUvarint()
 		}
 		if attributes&attributeHasOrdinal != 0 {
-			reader.ReadUvarint()
+			reader.SkipUvarint()
 		}
 		stored := value.Read(&reader)
 		if stored == nil {

@@ -20,6 +20,7 @@ const (
 	maxPrecision = 6
 	// notHex marks the bytes of hexDigits that are not lowercase hexadecimal digits.
 	notHex = 0xff
+	hexAlphabet = "0123456789abcdef"
 )
 
 // uuidByteOffsets gives the offset in a UUID's text of each of its 16 bytes.
@@ -29,7 +30,7 @@ var hexDigits = func() (digits [256]byte) {
 	for i := range digits {
 		digits[i] = notHex
 	}
-	for i, digit := range "0123456789abcdef" {
+	for i, digit := range hexAlphabet {
 		digits[digit] = byte(i)
 	}
 	return digits
@@ -63,7 +64,7 @@ func (v Value) getText(storage *[uuidTextLength]byte) []byte {
 	}
 	storage[8], storage[13], storage[18], storage[23] = '-', '-', '-', '-'
 	for i, offset := range uuidByteOffsets {
-		hex.Encode(storage[offset:], v[1+i:2+i])
+		storage[offset], storage[offset+1] = hexAlphabet[v[1+i]>>4], hexAlphabet[v[1+i]&0xf]
 	}
 	return storage[:]
 }
@@ -87,13 +88,18 @@ func (v Value) getFloat() float64 { return math.Float64frombits(binary.BigEndian
 // that a number far out of range cannot wrap into range.
 func (v Value) getUnixMicros() int64 {
 	number := v.GetInteger()
-	scale := int64(microsPerSecond)
 	switch v[0] {
 	case TagDatetime:
 		return number
 	case TagDate:
-		scale *= secondsPerDay
+		return scaleSaturating(number, microsPerSecond*secondsPerDay)
+	default:
+		return scaleSaturating(number, microsPerSecond)
 	}
+}
+
+// scaleSaturating is inlined, which turns its division into a constant.
+func scaleSaturating(number, scale int64) int64 {
 	limit := math.MaxInt64 / scale
 	return min(max(number, -limit), limit) * scale
 }

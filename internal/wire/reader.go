@@ -79,6 +79,17 @@ func (r *Reader) ReadUvarint() uint64 {
 	return result
 }
 
+// SkipUvarint is ReadUvarint without a result, and without its check for overflow.
+func (r *Reader) SkipUvarint() {
+	for i, encoded := range r.data {
+		if encoded < 0x80 {
+			r.data = r.data[i+1:]
+			return
+		}
+	}
+	r.Fail()
+}
+
 // ReadVarint reads a zigzag-encoded signed varint.
 func (r *Reader) ReadVarint() int64 {
 	encoded := r.ReadUvarint()

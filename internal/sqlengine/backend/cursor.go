@@ -7,6 +7,7 @@ import (
 
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
+	"meshdb/internal/value"
 )
 
 // maxIdleCursorCount bounds the iterators that a statement keeps, since a procedure can plan any number of scans.
@@ -19,7 +20,11 @@ type cursor struct {
 	transaction *Transaction
 	table       *table
 	index       *schema.Index
+	positions   []int // of the values that are defined
 	isClosed    bool
+
+	rangeRowCount int        // read from the current range
+	ahead         *readAhead // owns Iterator unless it is nil
 }
 
 // acquireCursor returns a cursor that shows the transaction's current writes.
@@ -33,7 +38,8 @@ func (t *Transaction) acquireCursor(owner *source, scanned *table, index *schema
 		if len(index.PrefixLengths) > 0 { // for Scan.matchesWholeValues
 			positions = slices.Concat(positions, index.Positions)
 		}
-		acquired = &cursor{Iterator: owner.NewIterator(scanned.definition, index, positions), transaction: t, table: scanned, index: index}
+		acquired = &cursor{transaction: t, table: scanned, index: index, positions: positions}
+		acquired.Iterator = owner.NewIterator(scanned.definition, index, positions)
 		t.cursors[acquired] = struct{}{}
 	}
 	return acquired, owner.ShowWrites(acquired.Iterator)
@@ -43,12 +49,38 @@ func (t *Transaction) releaseCursor(released *cursor) {
 	if released.isClosed {
 		return
 	}
+	released.endRange()
 	if t.idleCursors = append(t.idleCursors, released); len(t.idleCursors) > maxIdleCursorCount {
 		_ = t.idleCursors[0].Close(nil) // its scan has reported any read error
 	}
 }
 
+// readRow returns the next row of the range, or nil values at its end. The cursor must hide later writes.
+func (c *cursor) readRow() (key []byte, values []value.Value, _ error) {
+	if c.rangeRowCount++; c.rangeRowCount == readAheadThreshold && !c.isClosed {
+		c.ahead = startReadAhead(c.Iterator, c.positions, len(c.table.definition.Columns))
+	}
+	if c.ahead != nil {
+		key, values = c.ahead.readRow()
+	} else if c.Next() {
+		key, values = c.GetKey(), c.GetValues()
+	}
+	if values != nil {
+		return key, values, nil
+	}
+	c.endRange()
+	return nil, nil, c.Err()
+}
+
+func (c *cursor) endRange() {
+	if c.ahead != nil {
+		c.ahead.stop()
+	}
+	c.ahead, c.rangeRowCount = nil, 0
+}
+
 func (c *cursor) Close(*sql.Context) error {
+	c.endRange()
 	c.isClosed = true
 	delete(c.transaction.cursors, c)
 	c.transaction.idleCursors = slices.DeleteFunc(c.transaction.idleCursors, func(idle *cursor) bool { return idle == c })

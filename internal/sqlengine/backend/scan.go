@@ -121,6 +121,7 @@ type Scan struct {
 	isInRange bool
 	stepCount int
 	row       sql.Row // reused until a row passes condition
+	allocator RowAllocator
 }
 
 // AddCondition makes the scan skip the rows for which condition is not true, before it converts their other columns.
@@ -173,7 +174,7 @@ func (s *Scan) Next(ctx *sql.Context) (sql.Row, error) {
 // convertRow returns nil if the row fails the condition.
 func (s *Scan) convertRow(ctx *sql.Context, values []value.Value) (sql.Row, error) {
 	if s.row == nil {
-		s.row = make(sql.Row, len(s.prefix)+len(s.table.positions))
+		s.row = s.allocator.Allocate(len(s.prefix) + len(s.table.positions))
 		copy(s.row, s.prefix)
 	}
 	row, columns := s.row, s.table.readColumns
@@ -196,10 +197,9 @@ func (s *Scan) convertRow(ctx *sql.Context, values []value.Value) (sql.Row, erro
 // readNext returns the next row, or nil values after a step that found none.
 func (s *Scan) readNext() (key []byte, values []value.Value, err error) {
 	if s.isInRange {
-		if s.isInRange = s.cursor.Next(); s.isInRange {
-			return s.cursor.GetKey(), s.cursor.GetValues(), nil
-		}
-		return nil, nil, s.cursor.Err()
+		key, values, err = s.cursor.readRow()
+		s.isInRange = values != nil
+		return key, values, err
 	}
 	if len(s.remaining) == 0 || s.cursor != nil && s.cursor.isClosed {
 		return nil, nil, io.EOF

@@ -45,15 +45,22 @@ func (g *grouping) computeRows(ctx *sql.Context, input sql.RowIter) (rows []sql.
 }
 
 func (g *grouping) addRow(ctx *sql.Context, row sql.Row) error {
-	key, err := g.encoder.encodeRow(ctx, row)
-	group, exists := g.groupsByKey[string(key)]
-	if err == nil && !exists {
-		group, err = g.addGroup(ctx, string(key))
-	}
+	group, err := g.findGroup(ctx, row)
 	for i := 0; err == nil && i < len(group); i++ {
 		err = group[i].Update(ctx, row)
 	}
 	return err
+}
+
+func (g *grouping) findGroup(ctx *sql.Context, row sql.Row) ([]sql.AggregationBuffer, error) {
+	if len(g.encoder.expressions) == 0 {
+		return g.groups[0], nil
+	}
+	key, err := g.encoder.encodeRow(ctx, row)
+	if group, exists := g.groupsByKey[string(key)]; exists || err != nil {
+		return group, err
+	}
+	return g.addGroup(ctx, string(key))
 }
 
 func (g *grouping) addGroup(ctx *sql.Context, key string) (group []sql.AggregationBuffer, err error) {

@@ -8,6 +8,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"meshdb/internal/sqlengine/backend"
 )
 
 // buildJoin runs nested-loop, lookup and hash joins, and returns nil for the kinds that go-mysql-server runs.
@@ -76,6 +78,7 @@ type joinIterator struct {
 	left       sql.RowIter
 	candidates sql.RowIter // nil between left rows
 	hasMatch   bool
+	allocator  backend.RowAllocator
 }
 
 // rejectMatchesFor turns a left join into an anti join if condition, which filters its result, requires a NOT NULL
@@ -175,7 +178,7 @@ func (j *joinIterator) copyResult() sql.Row {
 	if j.isPartial {
 		own = j.row[j.leftStart:j.rightStart]
 	}
-	result := make(sql.Row, j.node.ScopeLen+len(own))
+	result := j.allocator.Allocate(j.node.ScopeLen + len(own))
 	copy(result, j.row[:j.node.ScopeLen])
 	copy(result[j.node.ScopeLen:], own)
 	return result
