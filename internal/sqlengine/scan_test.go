@@ -102,6 +102,11 @@ func TestIndexedPlansMatchUnindexedPlans(t *testing.T) {
 	compareDatabases()
 }
 
+func TestNestedNotInRespectsNull(t *testing.T) {
+	session, _ := newSessionPair(t, accountsTable+"; CREATE TABLE picks (n INT); INSERT INTO picks VALUES (10), (NULL)")
+	session.requireRows("SELECT id FROM t a WHERE id IN (SELECT id FROM t b WHERE b.n NOT IN (SELECT n FROM picks))")
+}
+
 func TestExistsOfAggregateIsAlwaysTrue(t *testing.T) {
 	session, _ := newSessionPair(t, accountsTable)
 	session.requireRows("SELECT COUNT(*) FROM t a WHERE EXISTS (SELECT MAX(n) FROM t b WHERE b.id = a.id + 100)", "3")

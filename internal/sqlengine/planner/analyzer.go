@@ -45,7 +45,9 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			wrapRule(batch, "simplifyFilters", protectPatterns)
 		case "default-rules":
 			batch.Rules = slices.Concat([]analyzer.Rule{
-				{Id: ruleID, Apply: probeSubqueries}, {Id: ruleID, Apply: protectNotIn}, {Id: ruleID, Apply: keepSubqueries},
+				{Id: ruleID, Apply: probeSubqueries},
+				{Id: ruleID, Apply: extendToInSubqueries(protectNotIn)},
+				{Id: ruleID, Apply: extendToInSubqueries(keepSubqueries)},
 			}, batch.Rules)
 			wrapRule(batch, "unnestInSubqueries", extendToDelete)
 			batch.Rules = slices.Insert(batch.Rules, findRule(batch.Rules, "unnestInSubqueries"),

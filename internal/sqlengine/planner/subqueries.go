@@ -11,6 +11,33 @@ import (
 	"meshdb/internal/typing"
 )
 
+// extendToInSubqueries also applies rule to the subqueries of IN tests. go-mysql-server turns those into joins, and
+// the tests nested in them as well, before it analyzes any of them.
+func extendToInSubqueries(rule analyzer.RuleFunc) (extended analyzer.RuleFunc) {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
+		if !flags.SubqueryIsSet() {
+			return root, transform.SameTree, nil
+		}
+		root, nestedIdentity, err := transform.NodeExprs(ctx, root,
+			func(ctx *sql.Context, original sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+				test, isTest := original.(*plan.InSubquery)
+				if !isTest || !isConstantSubquery(test.RightChild) {
+					return original, transform.SameTree, nil
+				}
+				subquery := test.RightChild.(*plan.Subquery)
+				query, identity, err := extended(ctx, a, subquery.Query, scope, selector, flags)
+				return plan.NewInSubquery(ctx, test.LeftChild, subquery.WithQuery(query)), identity, err
+			})
+		if err != nil {
+			return nil, nestedIdentity, err
+		}
+		root, identity, err := rule(ctx, a, root, scope, selector, flags)
+		return root, identity && nestedIdentity, err
+	}
+}
+
 // keepSubqueries hides the conditions on subqueries that are faster, or only correct, if they do not become joins.
 func keepSubqueries(
 	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags,
