@@ -38,7 +38,7 @@ Planning the branch's DDL again on the node can give a table another ID, and fai
 carries the changes as they were planned, and replay treats them like a peer's.
 
 One gap remains. A drop on the branch should cover the rows of its earlier merges, but a coverage cannot name one commit
-without its predecessors. A small merge that follows unseen local commits in its epoch is left out, and its rows then
+without its predecessors. A small merge that follows an unseen local write to the same table or column in its epoch is left out, and its rows then
 appear as `schema` conflicts when the drop merges. No data is lost.
 
 ## Speed

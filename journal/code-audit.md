@@ -116,6 +116,20 @@ without a sign. Both are conflicts now. The NULL of an omitted column still is n
 **`gc` removed what `restore` needed for `ON DELETE SET NULL`.** With the conflict still open, the patient came back and the
 referral stayed NULL. The manual had a caveat for it. Collection now keeps the history of exactly those children.
 
+**Reverts and merges on one node were not always exact.** Without concurrency, reverting in reverse order must reproduce each earlier
+state, and a merge the branch's state, with no conflict. A random script of writes and DDL checks that (`TestHistoryReturnsToEachState`).
+Its first version, on running nodes, failed 36 of 480 seeds:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A row with a carried value could not be removed by reverting its insert. | My own fix above: a pending value did not count as put back by a revert. | It counts if it is the highest and its commit created the row. |
+| Repeating an undone drop listed values that reverts had rewritten meanwhile. | It reused the original drop's coverage unchanged. | The coverage gains those reverts, and the revert's own commit. |
+| `DELETE` and then `DROP TABLE` on a branch opened `schema` conflicts on the node. | The drop covered the branch's current versions, not the base versions that it had superseded. | The merge adds the node's versions that the branch had seen. |
+| A revert of a grouped column opened a conflict after the group's members had changed. | Both writes had to hold every member. | Only the members that both hold are compared. |
+
+Afterwards 399 of 400 seeds passed. In the other, a key column of an emptied table was retyped, which replaces the table, and the revert of
+its earlier rename was refused by name. That is the rule against reusing a table's name, so the generator now retypes only the last column.
+
 **A concurrent new password undid `DROP USER`.** The drop is now a setting of its own, which only `CREATE USER` clears.
 
 **Downtime did not count toward retention**; see [age-clock.md](age-clock.md).

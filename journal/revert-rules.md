@@ -50,7 +50,7 @@ whose reference is newer than it keep the parent.
 The inverse of a creation is a drop, and an ordinary drop covers every row that its node has, so it would hide later
 data without a conflict. The revert scans the table first and refuses. That at first also refused the revert of a
 revert of `DROP TABLE`, since the restored rows belong to other commits. Now a drop that repeats an undone one counts
-only writes newer than the restore, and reuses the original's coverage, so its conflicts reopen as well.
+only writes newer than the restore, and reuses the original's coverage, plus the reverts since, so its conflicts reopen as well.
 
 ## Local commits during a revert
 

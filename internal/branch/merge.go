@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"meshdb/internal/causal"
@@ -83,7 +82,9 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 	if err != nil {
 		return nil, err
 	}
-	work.extendDrops(changes)
+	if err := work.extendDrops(changes, transaction.GetView()); err != nil {
+		return nil, err
+	}
 	transaction.AddSchemaChanges(changes)
 	branchTables := work.view.GetCatalog().Tables
 	set := changeset.ChangeSet{
@@ -102,24 +103,18 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 	return s.newMergeSetting(work.view.GetHeads()[0]), plan.AddTo(transaction)
 }
 
-// extendDrops makes the branch's drops cover its earlier merges, whose rows their author had seen under
-// other IDs. A coverage includes a commit's predecessors, so a merge is left out if one of those is unseen.
-func (w *unmergedWork) extendDrops(changes []schema.Change) {
-	seen := maps.Clone(w.state.Held)
-	for _, dot := range slices.SortedFunc(maps.Keys(w.state.MergeCommits), causal.Dot.Compare) {
-		if seen[dot.Epoch]+1 != dot.Sequence {
-			continue
-		}
-		seen.Add(dot)
-		for _, change := range changes {
-			for table := range change.Seen {
-				extended := causal.Coverage{}
-				maps.Copy(extended, change.Seen[table])
-				extended.Add(dot)
-				change.Seen[table] = extended
+// extendDrops makes the branch's drops cover the versions in target that their author had seen: those of its base
+// that the branch has superseded, and those of its earlier merges, which it holds under other IDs.
+func (w *unmergedWork) extendDrops(changes []schema.Change, target *store.View) (err error) {
+	isSeen := func(stamp merge.Stamp) bool { return w.state.Held.Covers(stamp.Dot) || w.state.MergeCommits[stamp.Dot] }
+	for _, change := range changes {
+		for table, seen := range change.Seen {
+			if change.Seen[table], err = target.ExtendDropCoverage(seen, table, change.Column, isSeen); err != nil {
+				return err
 			}
 		}
 	}
+	return nil
 }
 
 // mergeEditor applies the branch's net change to each row.

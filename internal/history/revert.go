@@ -143,10 +143,7 @@ func markReverted(view *store.View, targets []commit.Commit) (settings []commit.
 
 // planRevert adds the inverse schema changes to transaction, and returns the plan for the rows.
 func planRevert(ctx context.Context, transaction *store.Transaction, targets []commit.Commit, chunks []changeset.Chunk) (*changeset.Plan, error) {
-	if err := revertSchema(transaction, targets); err != nil {
-		return nil, err
-	}
-	if err := acceptOwnDrops(transaction, chunks); err != nil {
+	if err := revertSchema(transaction, targets, chunks); err != nil {
 		return nil, err
 	}
 	view := transaction.GetView()

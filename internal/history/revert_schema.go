@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"slices"
 
 	"meshdb/internal/causal"
@@ -17,7 +18,7 @@ import (
 //
 // The inverse of a creation is a drop, which would hide the data that was written since. If there is such
 // data, a schema commit is refused; a commit that also changed rows is reverted without that drop.
-func revertSchema(transaction *store.Transaction, targets []commit.Commit) error {
+func revertSchema(transaction *store.Transaction, targets []commit.Commit, chunks []changeset.Chunk) error {
 	isTarget := map[causal.Dot]bool{}
 	for index := range targets {
 		isTarget[targets[index].Dot] = true
@@ -33,10 +34,13 @@ func revertSchema(transaction *store.Transaction, targets []commit.Commit) error
 		}
 		for _, inverse := range inverses {
 			before, savepoint := transaction.GetCatalog(), transaction.CreateSavepoint()
-			if err := transaction.RevertSchemaChange(inverse, target.Dot); err != nil {
+			if err := transaction.RevertSchemaChange(inverse, &target.Header); err != nil {
 				return NewError(ErrRefused, "commit %s cannot be reverted: %w", target.Dot, err)
 			}
 			err := checkDrops(transaction.GetView(), before, transaction.GetCatalog(), &target.Header, isTarget)
+			if err == nil {
+				err = acceptOwnDrops(transaction, transaction.GetLastChange(), chunks)
+			}
 			if errors.Is(err, ErrRefused) && target.OperationCount > 0 {
 				transaction.RollbackTo(savepoint)
 			} else if err != nil {
@@ -47,12 +51,11 @@ func revertSchema(transaction *store.Transaction, targets []commit.Commit) error
 	return nil
 }
 
-// acceptOwnDrops makes each drop of a table in transaction cover the revert's own changes to the rows in chunks.
-func acceptOwnDrops(transaction *store.Transaction, chunks []changeset.Chunk) error {
-	for index, chunk := range chunks {
-		isDropped := transaction.GetView().GetCatalog().Tables[chunk.Table].Drop == nil && transaction.GetCatalog().Tables[chunk.Table].Drop != nil
-		if isDropped && (index == 0 || chunks[index-1].Table != chunk.Table) {
-			if err := transaction.ChangeSchema(schema.AcceptDrop(chunk.Table, 0)); err != nil {
+// acceptOwnDrops makes what applied drops, if anything, cover the revert's own changes to the rows in chunks.
+func acceptOwnDrops(transaction *store.Transaction, applied schema.Change, chunks []changeset.Chunk) error {
+	for _, table := range slices.Sorted(maps.Keys(applied.Seen)) {
+		if slices.ContainsFunc(chunks, func(chunk changeset.Chunk) bool { return chunk.Table == table }) {
+			if err := transaction.ChangeSchema(schema.AcceptDrop(table, applied.Column)); err != nil {
 				return err
 			}
 		}

@@ -3,6 +3,7 @@ package merge
 import (
 	"slices"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/schema"
 )
@@ -27,8 +28,13 @@ func (r *Row) IsUnseenByDrop(column *schema.Column, version *Version) bool {
 		return false
 	}
 	isCarried := version.Priority == commit.Pending && (version.Kind == commit.KindRevert || version.Kind == commit.KindResolution)
-	return !isCarried && !version.Value.IsNull() || !slices.ContainsFunc(r.GetPresence(), func(presence Version) bool {
-		return presence.Dot == version.Dot && presence.Priority != commit.Pending && !presence.IsDeletion()
+	return !isCarried && !version.Value.IsNull() || !r.isCreatedBy(version.Dot)
+}
+
+// isCreatedBy reports whether a commit wrote an effective live version that the row still has.
+func (r *Row) isCreatedBy(dot causal.Dot) bool {
+	return slices.ContainsFunc(r.GetPresence(), func(presence Version) bool {
+		return presence.Dot == dot && presence.Priority != commit.Pending && !presence.IsDeletion()
 	})
 }
 

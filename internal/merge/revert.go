@@ -37,10 +37,15 @@ func (d *Draft) relateToTarget(version *Version, target *Effect) relation {
 }
 
 // isRewrittenByRevert reports whether a revert wrote version with the value that target had written: in a group,
-// with all of its values. A pending version never took effect, so it counts only within one draft.
+// with all of its values. A pending version never took effect, so it counts only within one draft, or if it is what
+// carryDroppedValues wrote.
 func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 	written := target.Written.GetRegister(version.Column)
-	if version.Kind != commit.KindRevert || len(written) == 0 || version.Priority == commit.Pending && !version.isDrafted() {
+	if version.Kind != commit.KindRevert || len(written) == 0 {
+		return false
+	}
+	if version.Priority == commit.Pending && !version.isDrafted() &&
+		(d.row.GetRegister(version.Column)[0].GetID() != version.GetID() || !d.row.isCreatedBy(version.Dot)) {
 		return false
 	}
 	// Undoing a write that replaced nothing and was not shown writes nothing back. If that removed any
@@ -48,18 +53,19 @@ func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 	if len(target.Superseded.GetRegister(version.Column)) == 0 && (written[0].Priority == commit.Pending || target.Written.IsDeleted()) {
 		return false
 	}
-	hasTargetValue := func(id commit.ColumnID) bool {
+	// A schema change can have moved a column into the group since, so either write can lack it.
+	differsFromTarget := func(id commit.ColumnID) bool {
 		written := target.Written.GetRegister(id)
 		return len(written) > 0 && slices.ContainsFunc(d.row.GetRegister(id), func(member Version) bool {
-			return member.GetID() == version.GetID() && bytes.Equal(member.Value, written[0].Value)
+			return member.GetID() == version.GetID() && !bytes.Equal(member.Value, written[0].Value)
 		})
 	}
 	if position := d.table.GetPosition(version.Column); position >= 0 && d.table.Columns[position].Group != "" {
 		return !slices.ContainsFunc(d.table.Columns, func(column *schema.Column) bool {
-			return column.IsStored && column.Group == d.table.Columns[position].Group && !hasTargetValue(column.ID)
+			return column.Group == d.table.Columns[position].Group && differsFromTarget(column.ID)
 		})
 	}
-	return hasTargetValue(version.Column)
+	return !differsFromTarget(version.Column)
 }
 
 func (d *Draft) revertInsertion(target *Effect) {

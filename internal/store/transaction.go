@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 
@@ -165,14 +166,41 @@ func (t *Transaction) AddSchemaChanges(changes []schema.Change) {
 }
 
 // RevertSchemaChange is ChangeSchema for the inverse of a change of the commit reverted. If that commit undid
-// a drop, the new drop has seen only what the original had, so the original's conflicts reopen.
-func (t *Transaction) RevertSchemaChange(inverse schema.Change, reverted causal.Dot) error {
+// a drop, the new drop has seen only what the original had and what reverts wrote since, so the original's
+// conflicts reopen.
+func (t *Transaction) RevertSchemaChange(inverse schema.Change, reverted *commit.Header) error {
 	return t.changeSchema(inverse, func(table *schema.Table) (causal.Coverage, error) {
-		if drop := t.view.GetCatalog().FindUndoneDrop(reverted, table.ID, inverse.Column); drop != nil {
-			return drop.Seen, nil
+		if drop := t.view.GetCatalog().FindUndoneDrop(reverted.Dot, table.ID, inverse.Column); drop != nil {
+			return t.view.ExtendDropCoverage(drop.Seen, table.ID, inverse.Column, func(stamp merge.Stamp) bool {
+				return stamp.Kind == commit.KindRevert && stamp.Clock >= reverted.Clock
+			})
 		}
 		return t.collectDots(table)
 	})
+}
+
+// ExtendDropCoverage returns seen with the commits whose versions satisfy isSeen, in column or, if that is zero, in
+// all of table. A coverage includes a commit's predecessors, so in each epoch it stops before the first unseen version.
+func (v *View) ExtendDropCoverage(
+	seen causal.Coverage, table commit.TableID, column commit.ColumnID, isSeen func(merge.Stamp) bool,
+) (causal.Coverage, error) {
+	uncovered := map[causal.Dot]bool{}
+	err := v.ScanRows(table, func(_ []byte, row *merge.Row) error {
+		for _, version := range row.Versions {
+			if (column == 0 || version.Column == column) && !seen.Covers(version.Dot) {
+				uncovered[version.Dot] = uncovered[version.Dot] || isSeen(version.Stamp)
+			}
+		}
+		return nil
+	})
+	extended, isStopped := causal.Coverage{}, map[causal.Epoch]bool{}
+	maps.Copy(extended, seen)
+	for _, dot := range slices.SortedFunc(maps.Keys(uncovered), causal.Dot.Compare) {
+		if isStopped[dot.Epoch] = isStopped[dot.Epoch] || !uncovered[dot]; !isStopped[dot.Epoch] {
+			extended.Add(dot)
+		}
+	}
+	return extended, err
 }
 
 func (t *Transaction) changeSchema(change schema.Change, getSeen func(*schema.Table) (causal.Coverage, error)) error {
