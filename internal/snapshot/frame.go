@@ -23,6 +23,9 @@ type Frame struct {
 // Encode returns the frame's encoding.
 func (f *Frame) Encode() []byte {
 	capacity := 2 * binary.MaxVarintLen32
+	for _, block := range f.Blocks {
+		capacity += 8*binary.MaxVarintLen32 + len(block.FirstKey) + len(block.LastKey) + len(block.values) + len(block.metadata)
+	}
 	for _, segment := range f.Segments {
 		capacity += 2*binary.MaxVarintLen32 + len(segment.Headers) + len(segment.Bodies)
 	}

@@ -76,6 +76,9 @@ type RowEncoder struct {
 
 type encodedRow struct{ shapeIndex, stampCount int }
 
+// Reserve makes room for rows whose stored encodings total byteCount.
+func (e *RowEncoder) Reserve(byteCount int) { e.operations = slices.Grow(e.operations, byteCount) }
+
 // Add appends a row, whose key follows the previous one and stays valid until Finish. The row has at
 // least one version with a value.
 func (e *RowEncoder) Add(key []byte, delta *merge.RowDelta) {

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/merge"
@@ -19,15 +21,15 @@ import (
 )
 
 const (
-	// maxPendingFrameCount bounds an exporter's memory. The scan cannot feed more encoders.
-	maxPendingFrameCount = 6
+	// maxFrameEncoderCount is the number of encoders that one scan can feed.
+	maxFrameEncoderCount = 6
 	// maxScannedFrameBytes ends a frame in a long run of unchanged rows, so that the peer sees progress.
 	maxScannedFrameBytes = 64 << 20
 	logFrameBytes        = snapshot.MaxChunkBytes / 2
 )
 
-// frameEncoderSlots bounds the running encoders of all exporters together. Each works in about 30 MB.
-var frameEncoderSlots = make(chan struct{}, min(runtime.GOMAXPROCS(0), maxPendingFrameCount))
+// frameEncoderSlots bounds the frames that all exporters together are reading or encoding. Each takes about 30 MB.
+var frameEncoderSlots = semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxFrameEncoderCount)))
 
 // SnapshotID identifies the chunks of one SnapshotExporter.
 type SnapshotID = snapshot.ID
@@ -190,21 +192,9 @@ func (e *SnapshotExporter) rewind(index uint64) {
 // advanceFrame makes the next frame the current one.
 func (e *SnapshotExporter) advanceFrame(ctx context.Context) error {
 	for e.next.section != sectionEnd && len(e.pending) < e.getPendingFrameLimit() {
-		if err := ctx.Err(); err != nil {
+		if err := e.startFrame(ctx); err != nil {
 			return err
 		}
-		encode, next, err := e.readFrame(e.next)
-		if err != nil {
-			return err
-		}
-		started := pendingFrame{e.next, next.section == sectionEnd, make(chan encodedFrame, 1)}
-		e.pending, e.next = append(e.pending, started), next
-		go func() {
-			frameEncoderSlots <- struct{}{}
-			encoded, err := encode()
-			<-frameEncoderSlots
-			started.result <- encodedFrame{encoded, err}
-		}()
 	}
 	if len(e.pending) == 0 {
 		return fmt.Errorf("it has only %d chunks", e.nextIndex)
@@ -221,12 +211,33 @@ func (e *SnapshotExporter) advanceFrame(ctx context.Context) error {
 	return nil
 }
 
+// startFrame waits for a free encoder, reads the next frame, and starts to encode it.
+func (e *SnapshotExporter) startFrame(ctx context.Context) error {
+	if err := frameEncoderSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	encode, next, err := e.readFrame(e.next)
+	if err != nil {
+		frameEncoderSlots.Release(1)
+		return err
+	}
+	started := pendingFrame{e.next, next.section == sectionEnd, make(chan encodedFrame, 1)}
+	e.pending, e.next = append(e.pending, started), next
+	go func() {
+		encoded, err := encode()
+		frameEncoderSlots.Release(1)
+		started.result <- encodedFrame{encoded, err}
+	}()
+	return nil
+}
+
 func (e *SnapshotExporter) getPendingFrameLimit() int {
 	if e.next.section == sectionLog {
 		// Stored segments need no encoding, and one can hold a commit of any size.
 		return 1
 	}
-	return min(e.view.store.options.WorkerCount, maxPendingFrameCount)
+	// Frames are sent in order, so the encoders must be able to run ahead of a slow one.
+	return 2 * min(e.view.store.options.WorkerCount, maxFrameEncoderCount)
 }
 
 func (e *SnapshotExporter) readFrame(position exportPosition) (frameEncoder, exportPosition, error) {
@@ -259,6 +270,7 @@ var rowFramePool = sync.Pool{New: func() any { return new(rowFrame) }}
 func (e *SnapshotExporter) readRowFrame(position exportPosition) (frameEncoder, exportPosition, error) {
 	frame := rowFramePool.Get().(*rowFrame)
 	frame.rows.reset()
+	frame.rows.data = slices.Grow(frame.rows.data, e.maxFrameBytes)
 	frame.blocks, frame.scannedBytes = nil, 0
 	encode := func() ([]byte, error) {
 		encoded, err := frame.encode(e.base)
@@ -323,6 +335,7 @@ func (f *rowFrame) encode(base causal.Coverage) ([]byte, error) {
 	var row merge.Row
 	var delta merge.RowDelta
 	entries := f.rows.entries
+	f.encoder.Reserve(len(f.rows.data))
 	for _, block := range f.blocks {
 		for _, stored := range entries[:block.rowCount] {
 			if err := errors.Join(row.Decode(f.rows.getValue(stored)), delta.Extract(&row, base)); err != nil {
