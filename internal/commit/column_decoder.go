@@ -241,6 +241,10 @@ func (d *columnDecoder) readTemplate(column *columnModel, tag value.Tag) *templa
 	}
 	var fieldStorage [fieldCount]digitField
 	entry.fields = slices.Clone(findDigitFields(&fieldStorage, entry.data))
+	if len(column.templates) == cap(column.templates) {
+		// append grows a long slice by a quarter, which copies a column of distinct texts five times over.
+		column.templates = slices.Grow(column.templates, len(column.templates))
+	}
 	column.templates = append(column.templates, entry)
 	return &column.templates[len(column.templates)-1]
 }

@@ -27,6 +27,9 @@ type columnEncoder struct {
 	shapeKey, numericTemplate []byte
 }
 
+// expectedBytesPerInteger estimates the integers that code a chunk from its length.
+const expectedBytesPerInteger = 6
+
 // appendColumns appends the column form of chunk. It returns false if an operation is malformed or the
 // chunk exceeds a limit of that form.
 func appendColumns(buffer []byte, chunk *bodyChunk) ([]byte, bool) {
@@ -36,6 +39,7 @@ func appendColumns(buffer []byte, chunk *bodyChunk) ([]byte, bool) {
 		shapeIndexes:  map[string]int{},
 		uuidPositions: make(map[[16]byte]int32, expectedUUIDCount*chunk.operationCount),
 	}
+	e.writer.Reserve(chunk.byteCount / expectedBytesPerInteger)
 	var operation Operation
 	for _, part := range chunk.parts {
 		for reader := wire.NewReader(part); len(reader.Remaining()) > 0; {

@@ -2,6 +2,7 @@ package entropy
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"strings"
 
@@ -92,16 +93,28 @@ type TextReader struct {
 	*Reader
 	model     textModel
 	usesWords bool
-	words     [][]byte
-	arena     []byte // every text read, followed by a space; its capacity is the declared total
+	// arena starts with every text read, each followed by a space. Those take length bytes, and can take byteLimit.
+	arena             []byte
+	length, byteLimit int
+	words             []wordRange
 }
+
+// wordRange is the first occurrence of a word in the arena, with its space.
+type wordRange struct {
+	start, length uint32
+	firstByte     byte // as it is before its text gets a capital
+}
+
+// shortWordBytes is copied for every word that fits in it: a copy of a fixed size needs no call.
+const shortWordBytes = 16
 
 // NewTextReader consumes one list of texts from input. The lengths of the texts, plus one for each, may
 // total byteLimit, which must be below 1<<29. Finish releases the reader.
 func NewTextReader(input *wire.Reader, byteLimit int) *TextReader {
 	r := &TextReader{}
 	if form := input.ReadUint8(); form == textsAsWords {
-		r.usesWords, r.arena = true, make([]byte, 0, min(input.ReadUvarint(), uint64(byteLimit)))
+		r.usesWords, r.byteLimit = true, int(min(input.ReadUvarint(), uint64(byteLimit)))
+		r.arena = make([]byte, r.byteLimit+shortWordBytes)
 	} else if form != textsAsLiterals {
 		input.Fail()
 	}
@@ -115,27 +128,40 @@ func (r *TextReader) ReadText() []byte {
 	if !r.usesWords {
 		return r.ReadBytes(&r.model.lengths)
 	}
-	start := len(r.arena)
+	arena, start, end := r.arena, r.length, r.length
 	isCapital := r.ReadCount(&r.model.capitals, 1) == 1
-	for range r.ReadCount(&r.model.wordCounts, cap(r.arena)-start) {
+	for range r.ReadCount(&r.model.wordCounts, r.byteLimit-start) {
 		code := r.ReadCount(&r.model.wordCodes, len(r.words))
-		if code == 0 {
-			r.words = append(r.words, r.ReadBytes(&r.model.lengths))
-			code = len(r.words)
-		}
-		word := r.words[code-1]
-		if len(r.arena)+len(word) >= cap(r.arena) || len(r.words) > maxWordCount {
+		if code == 0 && !r.readNewWord(end) || code > 0 && end+int(r.words[code-1].length) > r.byteLimit {
 			r.Fail()
 			return nil
 		}
-		r.arena = append(append(r.arena, word...), ' ')
+		word := r.words[cmp.Or(code, len(r.words))-1]
+		if word.length <= shortWordBytes {
+			*(*[shortWordBytes]byte)(arena[end:]) = [shortWordBytes]byte(arena[word.start:])
+		} else {
+			copy(arena[end:], arena[word.start:][:word.length])
+		}
+		arena[end] = word.firstByte
+		end += int(word.length)
 	}
-	if len(r.arena) == start {
+	if end == start {
 		r.Fail()
 		return nil
 	}
-	if isCapital {
-		r.arena[start] ^= letterCaseBit
+	if r.length = end; isCapital {
+		arena[start] ^= letterCaseBit
 	}
-	return r.arena[start : len(r.arena)-1]
+	return arena[start : end-1]
+}
+
+// readNewWord adds the next word to the dictionary, at offset in the arena, or returns false if it does not fit.
+func (r *TextReader) readNewWord(offset int) bool {
+	word := r.ReadBytes(&r.model.lengths)
+	if offset+len(word) >= r.byteLimit || len(r.words) == maxWordCount {
+		return false
+	}
+	r.arena[offset+copy(r.arena[offset:], word)] = ' '
+	r.words = append(r.words, wordRange{uint32(offset), uint32(len(word) + 1), r.arena[offset]})
+	return true
 }

@@ -40,6 +40,11 @@ var writerPool = sync.Pool{New: func() any { return new(Writer) }}
 // NewWriter returns an empty Writer, which Finish releases.
 func NewWriter() *Writer { return writerPool.Get().(*Writer) }
 
+// Reserve makes room for valueCount integers, which saves a new Writer from growing by small steps.
+func (w *Writer) Reserve(valueCount int) {
+	w.values, w.seriesIndexes = slices.Grow(w.values, valueCount), slices.Grow(w.seriesIndexes, valueCount)
+}
+
 // WriteInteger adds number to series.
 func (w *Writer) WriteInteger(series *Series, number int64) {
 	if series.index == 0 {
