@@ -46,9 +46,9 @@ func (c *rowCollector) collectTables(ctx context.Context) error {
 				c.rewrittenFrom, c.scannedBytes = lower, 0
 			}
 			// A compaction rewrites the files at both ends of its range in every level, so a long range is
-			// cheaper. Its output must fit in the disk's reserve.
+			// cheaper.
 			isLast := index == len(tables)-1 && keys.Upper == nil
-			if c.rewrittenFrom != nil && (isLast || uint64(c.scannedBytes) >= c.store.disk.reserveBytes/2) {
+			if c.rewrittenFrom != nil && (isLast || uint64(c.scannedBytes) >= c.store.disk.getCompactionBytes()) {
 				if err := c.store.compactRange(ctx, c.rewrittenFrom, upper); err != nil {
 					return err
 				}

@@ -107,6 +107,13 @@ func (g *diskGuard) checkSpace(writer diskWriter, byteCount int) error {
 	return err
 }
 
+// getCompactionBytes returns the size of a range whose compaction leaves room for other writers: a quarter of
+// the free space, or half of the reserve when the disk is nearly full.
+func (g *diskGuard) getCompactionBytes() uint64 {
+	usage, _ := g.getUsage() // checkSpace reports an error
+	return max(usage.AvailBytes/4, g.reserveBytes/2)
+}
+
 // checkBatch is checkSpace for a batch, which Pebble writes twice: to its log, and then to a table.
 func (g *diskGuard) checkBatch(writer diskWriter, batch *pebble.Batch) error {
 	return g.checkSpace(writer, 2*batch.Len())
