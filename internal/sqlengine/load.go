@@ -52,7 +52,7 @@ func (s *Session) LoadRows(
 		}
 		committed, err := s.commit(ctx)
 		result = store.CommitResult{Commit: committed.Commit, RowCount: committed.RowCount}
-		if recordErr := load.ExplainFailure(ctx, err); recordErr != nil {
+		if recordErr := load.ExplainFailure(err); recordErr != nil {
 			loadErr = recordErr
 			return nil
 		}

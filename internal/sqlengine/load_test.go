@@ -82,3 +82,22 @@ func TestCharDropsTrailingSpacesInLoadsAndStatements(t *testing.T) {
 	require.ErrorContains(t, session.load("t", "code", "a  "), "duplicate primary key")
 	session.requireRows("SELECT code, LENGTH(code), LENGTH(note) FROM t ORDER BY code", "a 1 2", "b 1 1", "c 1 2")
 }
+
+func TestLoadInsertsDeletedKeysAndSkipsExplicitIDs(t *testing.T) {
+	session, _ := newSessionPair(t, `CREATE TABLE t (id BIGINT AUTO_INCREMENT PRIMARY KEY, note TEXT);
+		INSERT INTO t VALUES (1, 'old'), (NULL, 'generated'); DELETE FROM t WHERE id = 1`)
+	next := session.execute("SELECT MAX(id) + 1 FROM t")[0]
+	require.NoError(t, session.load("t", "id,note", next+",explicit", ",skipping", "1,new"))
+	session.requireRows("SELECT note FROM t ORDER BY id", "new", "generated", "explicit", "skipping")
+	session.requireRows("SELECT * FROM mesh_conflicts")
+}
+
+func TestLoadLosesRaceForItsKeys(t *testing.T) {
+	session, other := newSessionPair(t, "CREATE TABLE t (id INT PRIMARY KEY, note TEXT)")
+	_, err := session.LoadRows(t.Context(), "t", []string{"id"}, func(yield func(Record, error) bool) {
+		other.execute("INSERT INTO t VALUES (2, 'concurrent')")
+		_ = yield(Record{Number: 2, Fields: []Field{{Text: "1"}}}, nil) && yield(Record{Number: 3, Fields: []Field{{Text: "2"}}}, nil)
+	})
+	require.ErrorContains(t, err, "errno 1213")
+	session.requireRows("SELECT * FROM t", "2 concurrent")
+}

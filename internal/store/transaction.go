@@ -50,6 +50,8 @@ type Savepoint struct {
 	changes        []schema.Change
 	operations     []byte
 	operationCount int
+	// expected is as in localCommit, for the rows of a BulkInsert.
+	expected layer
 }
 
 // Kinds of space that exist only in a write set.

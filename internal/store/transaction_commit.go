@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
+	"maps"
 	"slices"
 
 	"meshdb/internal/causal"
@@ -84,6 +86,7 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 // buildCommit turns the write set into operations, by comparing it with the transaction's snapshot.
 func (t *Transaction) buildCommit(options CommitOptions) (*localCommit, error) {
 	local := &localCommit{options: options, changes: t.pending.changes, base: t.view, expected: layer{}, isSerial: t.mode != modeConcurrent}
+	maps.Copy(local.expected, t.pending.expected)
 	local.commit.Header = commit.Header{
 		Kind: options.Kind, Author: options.Author, Message: options.Message,
 		Settings: options.Settings, OperationCount: t.pending.operationCount,
@@ -117,6 +120,8 @@ func (t *Transaction) buildCommit(options CommitOptions) (*localCommit, error) {
 type operationBuilder struct {
 	local   *localCommit
 	catalog *schema.Catalog
+	// isInsertOnly makes addRow fail with errRowIsShown for a row that the snapshot shows.
+	isInsertOnly bool
 
 	table      *schema.Table
 	rows       *RowReader
@@ -125,6 +130,8 @@ type operationBuilder struct {
 	operation  commit.Operation
 	after      []value.Value
 }
+
+var errRowIsShown = errors.New("the table already has the row")
 
 func (b *operationBuilder) addRow(fullKey, encodedValues []byte) error {
 	tableID, key := commit.TableID(binary.BigEndian.Uint64(fullKey[1:])), fullKey[spacePrefixLength:]
@@ -141,6 +148,8 @@ func (b *operationBuilder) addRow(fullKey, encodedValues []byte) error {
 	row, err := b.rows.GetRow(key)
 	if err != nil {
 		return err
+	} else if b.isInsertOnly && row.IsShown() {
+		return errRowIsShown
 	}
 	var fingerprint [8]byte
 	binary.BigEndian.PutUint64(fingerprint[:], row.GetFingerprint())

@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -59,9 +60,9 @@ type Load struct {
 	fieldIndexes []int
 	fieldCount   int
 	defaults     []sql.Expression
-	// recordNumbers maps the key of each loaded row to its Record.Number.
-	recordNumbers map[string]int
-	written       store.Savepoint
+	inserted     *store.BulkInsert
+	// explicitIDs holds the AUTO_INCREMENT values of earlier records that keys could generate too.
+	explicitIDs map[int64]bool
 }
 
 // LoadRows writes records to a table of the current database, in the session's transaction.
@@ -71,7 +72,7 @@ func LoadRows(ctx *sql.Context, tableName string, columnNames []string, records 
 		return nil, err
 	}
 	transaction := getTransaction(ctx)
-	l := &Load{table: newTable(definition, branchName, false, nil), keys: &transaction.provider.keys, recordNumbers: map[string]int{}}
+	l := &Load{table: newTable(definition, branchName, false, nil), keys: &transaction.provider.keys, explicitIDs: map[int64]bool{}}
 	if l.source, err = transaction.openForWrite(ctx, branchName); err != nil {
 		return nil, err
 	}
@@ -80,11 +81,30 @@ func LoadRows(ctx *sql.Context, tableName string, columnNames []string, records 
 	}
 	l.versions = l.source.GetView().NewRowReader(definition.ID)
 	defer l.versions.Close()
-	if err := l.addRecords(ctx, records); err != nil {
+	l.inserted = l.source.NewBulkInsert(definition)
+	err = l.addRecords(ctx, records)
+	// A duplicate key is found last, but its record precedes one that addRecords refused.
+	if _, isRefused := errors.AsType[*RecordError](err); err == nil || isRefused && !errors.Is(err, store.ErrTransactionTooLarge) {
+		err = cmp.Or(l.finishInsert(), err)
+	}
+	if err != nil {
 		return nil, err
 	}
-	l.written = l.source.CreateSavepoint()
 	return l, nil
+}
+
+func (l *Load) finishInsert() error {
+	err := l.inserted.Finish()
+	duplicate, isDuplicate := errors.AsType[*store.DuplicateKeyError](err)
+	if !isDuplicate {
+		return err
+	}
+	holder := fmt.Sprintf("line %d has too", duplicate.EarlierNumber)
+	if duplicate.IsInTable {
+		holder = "the table already has"
+	}
+	key := formatValues(duplicate.Values, l.table.definition.Primary.Positions)
+	return &RecordError{Number: duplicate.Number, Err: fmt.Errorf("duplicate primary key '%s', which %s", key, holder)}
 }
 
 // ErrHasInsertTrigger reports, before any record is read, a table that LoadRows cannot load because it runs no triggers.
@@ -150,6 +170,8 @@ func (l *Load) addRecord(ctx *sql.Context, record encodedRecord) (columnName str
 			if values[position], err = l.generateValue(column); err != nil {
 				return column.Name, err
 			}
+		} else if column.AutoIncrement && values[position][0] == value.TagInteger && values[position].GetInteger() >= minAutoIncrementStart {
+			l.explicitIDs[values[position].GetInteger()] = true
 		}
 	}
 	for position, column := range definition.Columns {
@@ -162,18 +184,7 @@ func (l *Load) addRecord(ctx *sql.Context, record encodedRecord) (columnName str
 			return column.Name, errors.New("the column is NOT NULL, and the record has no value for it")
 		}
 	}
-	definition.ComputeGenerated(values)
-	key := definition.AppendKey(nil, definition.Primary, values)
-	if earlier, isRepeated := l.recordNumbers[string(key)]; isRepeated {
-		return "", fmt.Errorf("duplicate primary key '%s', which line %d has too", formatValues(values, definition.Primary.Positions), earlier)
-	}
-	if row, err := l.versions.GetRow(key); err != nil {
-		return "", err
-	} else if row.IsShown() {
-		return "", fmt.Errorf("duplicate primary key '%s', which the table already has", formatValues(values, definition.Primary.Positions))
-	}
-	l.recordNumbers[string(key)] = record.number
-	return "", l.source.Put(definition, values)
+	return "", l.inserted.Add(record.number, values)
 }
 
 // generateValue returns the value of a column whose field is absent or NULL, before defaults apply.
@@ -182,8 +193,12 @@ func (l *Load) generateValue(column *schema.Column) (value.Value, error) {
 	case column.Hidden:
 		return l.keys.generateRowID(), nil
 	case column.AutoIncrement:
-		generated, err := l.keys.generateAutoIncrement(l.source, l.table.definition, l.versions)
-		return value.FromInteger(int64(generated)), err
+		for {
+			generated, err := l.keys.generateAutoIncrement(l.source, l.table.definition, l.versions)
+			if err != nil || !l.explicitIDs[int64(generated)] {
+				return value.FromInteger(int64(generated)), err
+			}
+		}
 	default:
 		return value.Null, nil
 	}
@@ -205,31 +220,31 @@ func (l *Load) evaluateDefault(ctx *sql.Context, position int, values []value.Va
 }
 
 // ExplainFailure returns the record that made the commit of the load fail with err, or nil.
-func (l *Load) ExplainFailure(ctx *sql.Context, err error) error {
+func (l *Load) ExplainFailure(err error) error {
 	raced, ok := errors.AsType[*constraintRaceError](err)
 	if !ok || raced.conflict.Kind == merge.ConflictSchema {
 		return nil
 	}
 	conflict, definition := raced.conflict, l.table.definition
 	position := slices.IndexFunc(definition.Indexes, func(index *schema.Index) bool { return getUniqueConflict(index) == conflict.Conflict })
-	if position < 0 {
-		return &RecordError{Number: l.recordNumbers[string(conflict.RowKey)], Err: convertConflict(conflict)}
-	}
-	// The conflict can name the row that the table already had, so find the last record with its value.
-	source, err := getTransaction(ctx).open(ctx, l.table.branchName)
-	if err != nil {
-		return err
-	}
-	source.RollbackTo(l.written)
-	index := definition.Indexes[position]
-	holders, err := rowWriter{source: source}.findRows(definition, index, conflict.ConstraintValue, 0)
-	if err != nil {
-		return err
-	}
 	failure := &RecordError{Err: convertConflict(conflict)}
-	for _, holder := range holders {
-		failure.Number = max(failure.Number, l.recordNumbers[string(definition.AppendKey(nil, definition.Primary, holder))])
-		failure.Err = fmt.Errorf("duplicate value '%s' for UNIQUE key %s", formatValues(holder, index.Positions), index.Name)
+	var indexKey []byte
+	err = l.inserted.ScanRows(func(number int, key []byte, values []value.Value) {
+		if position < 0 {
+			if bytes.Equal(key, conflict.RowKey) {
+				failure.Number = number
+			}
+			return
+		}
+		// The conflict can name the row that the table already had, so find the last record with its value.
+		index := definition.Indexes[position]
+		if indexKey = definition.AppendKey(indexKey[:0], index, values); number > failure.Number && bytes.Equal(indexKey, conflict.ConstraintValue) {
+			failure.Number = number
+			failure.Err = fmt.Errorf("duplicate value '%s' for UNIQUE key %s", formatValues(values, index.Positions), index.Name)
+		}
+	})
+	if err != nil {
+		return err
 	}
 	return failure
 }

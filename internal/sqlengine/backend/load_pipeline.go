@@ -3,9 +3,9 @@ package backend
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
+	"runtime"
 	"strconv"
 	"time"
 
@@ -16,7 +16,7 @@ import (
 	"meshdb/internal/value"
 )
 
-// loadBatchBytes is the size of the values that pass at once from the encoding of records to their insertion.
+// loadBatchBytes is the size of the fields that one goroutine encodes.
 const loadBatchBytes = 64 << 10
 
 // encodedRecord holds a value for each column, or nil where the record's field is absent or NULL.
@@ -25,42 +25,51 @@ type encodedRecord struct {
 	values []value.Value
 }
 
-// addRecords reads and encodes records while another goroutine, which alone uses the transaction, inserts
-// them. It returns the error of the earliest record.
+// recordBatch is consecutive records. The other fields are set once isEncoded is closed.
+type recordBatch struct {
+	records   []Record
+	isEncoded chan struct{}
+	// encoded ends before the record that caused err.
+	encoded []encodedRecord
+	err     error
+}
+
+// addRecords reads records, encodes each batch of them on a goroutine of its own, and inserts them in order on
+// another, which alone uses the transaction. It returns the error of the earliest record.
 func (l *Load) addRecords(ctx *sql.Context, records iter.Seq2[Record, error]) (err error) {
-	batches := make(chan []encodedRecord, 4)
+	batches := make(chan *recordBatch, runtime.GOMAXPROCS(0))
 	inserter, inserterContext := errgroup.WithContext(ctx)
 	inserter.Go(func() error { return l.insertBatches(ctx, batches) })
 	defer func() {
 		close(batches)
 		err = cmp.Or(inserter.Wait(), err)
 	}()
-	return l.encodeBatches(inserterContext, records, batches)
+	return l.readBatches(inserterContext, records, batches)
 }
 
-// encodeBatches sends every record that precedes the first error.
-func (l *Load) encodeBatches(ctx context.Context, records iter.Seq2[Record, error], batches chan<- []encodedRecord) error {
-	var batch []encodedRecord
+// readBatches sends every record that precedes the first error.
+func (l *Load) readBatches(ctx context.Context, records iter.Seq2[Record, error], batches chan<- *recordBatch) error {
+	var pending []Record
+	var fields []Field
 	byteCount := 0
 	sendBatch := func() error {
+		batch := &recordBatch{records: pending, isEncoded: make(chan struct{})}
 		select {
 		case batches <- batch:
+			go l.encodeBatch(batch)
 		case <-ctx.Done():
 		}
-		batch, byteCount = nil, 0
+		pending, fields, byteCount = make([]Record, 0, len(pending)*5/4), make([]Field, 0, len(fields)*5/4), 0
 		return ctx.Err()
 	}
 	for record, err := range records {
-		var encoded encodedRecord
-		if err = errors.Join(err, ctx.Err()); err == nil {
-			encoded, err = l.encodeRecord(record)
-		}
 		if err != nil {
 			return cmp.Or(err, sendBatch())
 		}
-		batch = append(batch, encoded)
-		for _, columnValue := range encoded.values {
-			byteCount += max(1, len(columnValue))
+		fields = append(fields, record.Fields...)
+		pending = append(pending, Record{record.Number, fields[len(fields)-len(record.Fields):]})
+		for _, field := range record.Fields {
+			byteCount += 1 + len(field.Text)
 		}
 		if byteCount >= loadBatchBytes {
 			if err := sendBatch(); err != nil {
@@ -71,18 +80,38 @@ func (l *Load) encodeBatches(ctx context.Context, records iter.Seq2[Record, erro
 	return sendBatch()
 }
 
-func (l *Load) insertBatches(ctx *sql.Context, batches <-chan []encodedRecord) (err error) {
-	// go-mysql-server evaluates the defaults, and the session recovers only its own goroutine's panics.
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("internal error in the load of table %s: %v", l.table.definition.Name, cause)
+// recoverPanic is deferred by the load's goroutines. They run go-mysql-server's conversions and defaults, and the
+// session recovers only its own goroutine's panics.
+func (l *Load) recoverPanic(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("internal error in the load of table %s: %v", l.table.definition.Name, cause)
+	}
+}
+
+func (l *Load) encodeBatch(batch *recordBatch) {
+	defer close(batch.isEncoded)
+	defer l.recoverPanic(&batch.err)
+	batch.encoded = make([]encodedRecord, 0, len(batch.records))
+	for _, record := range batch.records {
+		var encoded encodedRecord
+		if encoded, batch.err = l.encodeRecord(record); batch.err != nil {
+			return
 		}
-	}()
+		batch.encoded = append(batch.encoded, encoded)
+	}
+}
+
+func (l *Load) insertBatches(ctx *sql.Context, batches <-chan *recordBatch) (err error) {
+	defer l.recoverPanic(&err)
 	for batch := range batches {
-		for _, record := range batch {
+		<-batch.isEncoded
+		for _, record := range batch.encoded {
 			if column, err := l.addRecord(ctx, record); err != nil {
 				return &RecordError{record.number, column, err}
 			}
+		}
+		if batch.err != nil {
+			return batch.err
 		}
 	}
 	return nil
