@@ -32,7 +32,7 @@ a factor of two between the columns are within the noise.
 
 - **Short queries are planned on each execution,** prepared ones too. A plan cache is the fix, and was not built:
   go-mysql-server's plans hold their constants in index ranges, and execution state in hash joins and subqueries, so a reused
-  plan is wrong unless all of that is separated first.
+  plan is wrong unless all of that is separated first. It was built later: see [plan-cache.md](plan-cache.md).
 - **Losing the library's shortcut for one-table queries** was the feared cost of aligning operands before planning. The point
   query's ratio was 2.9 before, and 2.6 to 2.8 in three runs just after, so a replacement was not worth its code.
 - **A scan decodes every column's versions,** whichever columns the query needs. Passing the projection down to the store's

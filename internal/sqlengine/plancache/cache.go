@@ -13,28 +13,21 @@
 package plancache
 
 import (
-	"math/bits"
-
 	sqle "github.com/dolthub/go-mysql-server"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
-const (
-	// maxEntryCount bounds each of a session's maps: about three statements for each of 80 tables.
-	maxEntryCount = 256
-	// maxStatementBytes bounds a statement's text, and its arguments. Longer ones are mostly bulk inserts.
-	maxStatementBytes = 4 << 10
-)
+// maxStatementBytes bounds a statement's text, and its arguments. Longer ones are mostly bulk inserts.
+const maxStatementBytes = 4 << 10
 
 // Cache holds the templates and plans of one session. It is not safe for concurrent use.
 type Cache struct {
 	executor *sqle.Engine
 	// shapes has, by the text between a statement's literals, the role of each literal.
-	shapes    *simplelru.LRU[string, *entry[[]role]]
-	templates *simplelru.LRU[templateKey, *entry[*Template]]
-	plans     *simplelru.LRU[planKey, *entry[*reusablePlan]]
+	shapes    *entries[string, []role]
+	templates *entries[templateKey, *Template]
+	plans     *entries[planKey, *reusablePlan]
 }
 
 type templateKey struct {
@@ -49,38 +42,6 @@ type planKey struct {
 	grantVersion uint64
 }
 
-// entry is a cached value, or the number of times that it was missing.
-type entry[Value any] struct {
-	value     Value
-	isSet     bool
-	missCount uint
-}
-
-// getOrBuild calls build at the 2nd, 4th, 8th... request for a missing value. So a statement that never recurs
-// costs nothing, and one that cannot be cached little.
-func (e *entry[Value]) getOrBuild(build func() (Value, bool)) (_ Value, isSet bool) {
-	if !e.isSet {
-		if e.missCount++; e.missCount > 1 && bits.OnesCount(e.missCount) == 1 {
-			e.value, e.isSet = build()
-		}
-	}
-	return e.value, e.isSet
-}
-
-func getEntry[Key comparable, Value any](entries *simplelru.LRU[Key, *entry[Value]], key Key) *entry[Value] {
-	found, ok := entries.Get(key)
-	if !ok {
-		found = &entry[Value]{}
-		entries.Add(key, found)
-	}
-	return found
-}
-
-func newEntries[Key comparable, Value any]() *simplelru.LRU[Key, *entry[Value]] {
-	entries, _ := simplelru.NewLRU[Key, *entry[Value]](maxEntryCount, nil) // fails only on a size below 1
-	return entries
-}
-
 // New returns an empty cache for plans of executor.
 func New(executor *sqle.Engine) *Cache {
 	return &Cache{executor, newEntries[string, []role](), newEntries[templateKey, *Template](), newEntries[planKey, *reusablePlan]()}
@@ -88,9 +49,9 @@ func New(executor *sqle.Engine) *Cache {
 
 // Clear forgets everything.
 func (c *Cache) Clear() {
-	c.shapes.Purge()
-	c.templates.Purge()
-	c.plans.Purge()
+	c.shapes.byKey.Purge()
+	c.templates.byKey.Purge()
+	c.plans.byKey.Purge()
 }
 
 // Parameterize returns text as a template with its literals as arguments, or false if text has not recurred or has
@@ -100,7 +61,7 @@ func (c *Cache) Parameterize(text string, parse func(string) (sqlparser.Statemen
 	if !ok {
 		return Statement{}, false
 	}
-	roles, ok := getEntry(c.shapes, scanned.formatShape()).getOrBuild(func() ([]role, bool) {
+	roles, ok := c.shapes.getEntry(scanned.formatShape(), len(text)).getOrBuild(func() ([]role, bool) {
 		tree, err := parse(scanned.replaceLiterals(nil))
 		return findRoles(tree, len(scanned.literals)), err == nil
 	})
@@ -108,7 +69,7 @@ func (c *Cache) Parameterize(text string, parse func(string) (sqlparser.Statemen
 		return Statement{}, false
 	}
 	parameterized, arguments := scanned.replaceLiterals(roles), scanned.listArguments(roles)
-	template, ok := getEntry(c.templates, templateKey{parameterized, false}).getOrBuild(func() (*Template, bool) {
+	template, ok := c.templates.getEntry(templateKey{parameterized, false}, len(parameterized)).getOrBuild(func() (*Template, bool) {
 		tree, err := parse(parameterized)
 		template := newTemplate(parameterized, tree, len(arguments))
 		// This parse, and not the scan, shows that each argument is a whole operand.
@@ -122,7 +83,7 @@ func (c *Cache) Prepare(text string, tree sqlparser.Statement, argumentCount int
 	if len(text) > maxStatementBytes || !hasCacheableVerb(text) {
 		return nil
 	}
-	found := getEntry(c.templates, templateKey{text, true})
+	found := c.templates.getEntry(templateKey{text, true}, len(text))
 	if !found.isSet {
 		found.value, found.isSet = newTemplate(text, tree, argumentCount), true
 	}
@@ -135,9 +96,10 @@ func (c *Cache) FindPlan(ctx *sql.Context, statement Statement, grantVersion uin
 	if statement.Template == nil {
 		return nil, nil
 	}
-	cached := getEntry(c.plans, planKey{statement.Template, statement.formatKey(), ctx.GetCurrentDatabase(), grantVersion})
+	key := planKey{statement.Template, statement.formatKey(), ctx.GetCurrentDatabase(), grantVersion}
+	cached := c.plans.getEntry(key, len(key.template.text)+len(key.arguments))
 	if cached.isSet && !cached.value.dependencies.AreCurrent(ctx) {
-		*cached = entry[*reusablePlan]{}
+		cached.discardValue()
 	}
 	found, ok := cached.getOrBuild(func() (*reusablePlan, bool) { return makePlan(ctx, c.executor, statement) })
 	if !ok || !found.setArguments(ctx, statement) {
