@@ -45,3 +45,16 @@ A collision is not silent: two inserts of one key with different values are an `
 
 The hidden key of a table without a primary key is 64 random bits and a counter from a 63-bit random start. It
 increases within a process, so rows read back in the order of insertion.
+
+## References that have no foreign key yet
+
+Django creates `patient_id integer`, runs the rest of the migration, and adds the foreign key last. Until then the column was
+not widened, so a data step failed with "out of range" on a 53-bit key.
+
+| Option | Why not |
+|---|---|
+| Widen a column when a write of a generated key overflows it | Exact, but an `INSERT` would change the schema in the middle of a transaction, and `INSERT IGNORE`, which Django uses for many-to-many rows, clamps instead of failing. |
+| Widen `x_id` if a table `x` has `AUTO_INCREMENT` | Misses `owner_id`. It also depends on the node's other tables, so two nodes could give one statement different types. |
+| **Widen `INT` columns named `*_id` in a `CREATE TABLE` that has an `AUTO_INCREMENT` column** | Chosen: it depends on the statement alone, and a needless `BIGINT` stores the same bytes. |
+
+A child table without its own `AUTO_INCREMENT` column still gets error 1264 until its foreign key exists.

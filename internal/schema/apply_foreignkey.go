@@ -2,6 +2,7 @@ package schema
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
 
@@ -30,6 +31,13 @@ func getBigint(columnType *value.Type) *value.Type {
 func isNarrowInteger(columnType *value.Type) bool {
 	bigint := getBigint(columnType)
 	return bigint != nil && !bigint.Equals(columnType)
+}
+
+// isNamedLikeReference reports whether column is an INT that, by the convention of object-relational mappers,
+// holds another table's keys. They create it before its foreign key, and can insert rows in between.
+func isNamedLikeReference(column *ColumnDefinition) bool {
+	return column.Type != nil && (column.Type.String() == "int" || column.Type.String() == "int unsigned") &&
+		strings.HasSuffix(strings.ToLower(column.Name), "_id")
 }
 
 func (t *tableState) addForeignKey(definition ForeignKeyDefinition, origin causal.Dot) {

@@ -18,9 +18,10 @@ func (p *planner) completeCreateTable() error {
 
 	// The ID covers all that a row operation assumes: what each column ID means, and which keys are valid.
 	var identity []any
+	hasAutoIncrement := slices.ContainsFunc(definition.Columns, func(column ColumnDefinition) bool { return column.AutoIncrement })
 	for i := range definition.Columns {
 		column := &definition.Columns[i]
-		if column.AutoIncrement {
+		if column.AutoIncrement || hasAutoIncrement && isNamedLikeReference(column) {
 			p.widenColumn(definition.Name, column)
 		}
 		identity = append(identity, strings.ToLower(column.Name), column.Generated.IsSet())

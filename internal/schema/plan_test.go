@@ -146,6 +146,14 @@ func TestForeignKeysBindLateAndWiden(t *testing.T) {
 	require.Equal(t, "bigint", n.getTable("b").Columns[0].Type.String())
 }
 
+func TestReferencesBesideAutoIncrementAreWidened(t *testing.T) {
+	n := newNode(1)
+	n.run(t, "create table b (id int primary key, owner_id int)")
+	require.Equal(t, "int", n.getTable("b").Columns[1].Type.String())
+	n.run(t, "create table a (id bigint auto_increment primary key, owner_id int, kind_id smallint, paid int)")
+	require.Equal(t, []string{"a.owner_id"}, n.getLastChanges()[0].Widened)
+}
+
 func TestRecreateTableKeepsForeignKeys(t *testing.T) {
 	n := newClinic(t)
 	original := n.getTable("patient")

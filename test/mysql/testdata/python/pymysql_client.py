@@ -6,6 +6,9 @@ import sys
 import unittest
 
 import pymysql
+from pymysql.constants import COMMAND, ER
+
+COM_RESET_CONNECTION = 0x1f
 
 
 def open_connection() -> pymysql.Connection:
@@ -13,6 +16,12 @@ def open_connection() -> pymysql.Connection:
     return pymysql.connect(
         host="127.0.0.1", port=int(os.environ["MYSQL_TCP_PORT"]), user="root", password=os.environ["MYSQL_PWD"],
         database="main", ssl_ca=sys.argv[1], ssl_verify_cert=True)
+
+
+def run_command(connection: pymysql.Connection, command: int, payload: bytes) -> None:
+    """Runs a command of the protocol for which PyMySQL has no method, and reads its OK packet."""
+    getattr(connection, "_execute_command")(command, payload)
+    getattr(connection, "_read_ok_packet")()
 
 
 class ClientTest(unittest.TestCase):
@@ -42,6 +51,31 @@ class ClientTest(unittest.TestCase):
             writer.commit()
             cursor.execute("SELECT COUNT(*), SUM(fee) FROM patients")
             self.assertEqual((2, decimal.Decimal("12.50")), cursor.fetchone())
+
+    def test_reset_forgets_session_even_without_its_database(self) -> None:
+        with open_connection() as connection:
+            cursor = connection.cursor()
+            for statement in "CREATE DATABASE pool", "USE pool", "CREATE TABLE t (id INT)", "INSERT INTO t VALUES (1)":
+                cursor.execute(statement)
+            cursor.execute("SET @mark = 1, mesh_message = 'note'")
+            run_command(connection, COM_RESET_CONNECTION, b"")
+            cursor.execute("SELECT @mark, @@mesh_message, @@autocommit, DATABASE(), (SELECT COUNT(*) FROM t)")
+            self.assertEqual((None, "", 1, "pool", 0), cursor.fetchone())
+
+            with open_connection() as other:
+                other.cursor().execute("DROP DATABASE pool")
+            run_command(connection, COM_RESET_CONNECTION, b"")
+            cursor.execute("SELECT DATABASE()")
+            self.assertEqual((None,), cursor.fetchone())
+
+    def test_change_of_user_is_refused(self) -> None:
+        with open_connection() as connection:
+            with self.assertRaises(pymysql.OperationalError) as raised:
+                run_command(connection, COMMAND.COM_CHANGE_USER, b"nurse\0\0main\0")
+            self.assertEqual(ER.UNKNOWN_COM_ERROR, raised.exception.args[0])
+            cursor = connection.cursor()
+            cursor.execute("SELECT SUBSTRING_INDEX(CURRENT_USER(), '@', 1)")
+            self.assertEqual(("root",), cursor.fetchone())
 
 
 if __name__ == "__main__":

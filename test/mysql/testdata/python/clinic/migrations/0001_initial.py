@@ -14,4 +14,9 @@ class Migration(migrations.Migration):
             ("began_at", models.DateTimeField()),
             ("fee", models.DecimalField(max_digits=8, decimal_places=2, null=True)),
         ]),
+        # Django adds the foreign key only after the last operation.
+        migrations.RunSQL([
+            "INSERT INTO clinic_patient (name) VALUES ('Zoë 😀')",
+            "INSERT INTO clinic_visit (patient_id, began_at) VALUES (LAST_INSERT_ID(), '2024-02-29 09:00:00')",
+        ], ["DELETE FROM clinic_visit", "DELETE FROM clinic_patient"]),
     ]

@@ -4,10 +4,6 @@ from django.db import migrations, models
 class Migration(migrations.Migration):
     dependencies = [("clinic", "0001_initial")]
     operations = [
-        migrations.RunSQL([
-            "INSERT INTO clinic_patient (name) VALUES ('Zoë 😀')",
-            "INSERT INTO clinic_visit (patient_id, began_at) VALUES (LAST_INSERT_ID(), '2024-02-29 09:00:00')",
-        ], ["DELETE FROM clinic_visit", "DELETE FROM clinic_patient"]),
         migrations.RenameField("Patient", "name", "full_name"),
         migrations.AlterField("Patient", "full_name", models.CharField(max_length=100, unique=True)),
         migrations.RemoveField("Patient", "obsolete"),
