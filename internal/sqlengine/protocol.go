@@ -77,7 +77,9 @@ func (protocolHandler) ComResetConnection(connection *mysql.Conn) error {
 	client.session.resetState(client.session.state.Client())
 	clear(client.prepared)
 	connection.StatusFlags = mysql.ServerStatusAutocommit
-	return client.session.useDatabase(database)
+	// After an error the library would send an OK too, which the client takes for the answer to its next command.
+	_ = client.session.useDatabase(database) // a database that was dropped leaves none selected
+	return nil
 }
 
 func (protocolHandler) WarningCount(connection *mysql.Conn) uint16 {
