@@ -51,6 +51,35 @@ Real clients found three more. `mariadb-dump` exited with status 2 and no messag
 `SHOW CREATE TRIGGER` named the server's collation as the database's. MariaDB dumps `YEAR` as `year(4)`, which did not parse.
 And `REPEAT('x', 1e10)` had no bound.
 
+## Functions and conversions
+
+The generator had compared rows and joins, but hardly any function. One list of about 170 probes, each run on both servers, found
+more wrong values than the first two rounds together. A grammar of typed templates, nested two deep, then found the rest.
+
+| Form | Wrong result | Fix |
+|---|---|---|
+| An `ENUM` or `SET` assigned to text, a variable or another `ENUM`; in `CONCAT_WS`, `COALESCE`, `IF` | **Stored or returned the ordinal**, also from a trigger's `NEW` | The library converts values without their types, so the operand is wrapped where its type is known |
+| A `DATE` as text; as a number | Gained " 00:00:00", so `LIKE '%31'` missed; Unix seconds | The same |
+| `BIGINT` `+`, `-`, `*`, in `ON DUPLICATE KEY UPDATE` too | **Wrapped around and was stored** | Error 1690 |
+| `''` assigned to a number; a `TIME` above 838 hours | **Stored 0; stored the limit** | Refused |
+| `CHECK (fee > 0.005)`, and such a condition in a trigger | **Stored as `fee > 0.01`** | The literal is hidden from the binder by a wrapper that keeps its text |
+| `STR_TO_DATE` of 31 February | 2 March | NULL |
+| `DATETIME(3) + INTERVAL` | Lost the fraction | Evaluated as `DATE_ADD` |
+| `AVG` of integers | A `DOUBLE` | A `DECIMAL` with four more digits |
+| `ROUND(a / b, 2)`, `CEIL(0.01)`, `SIGN(0.01)`, `ABS` of `TINYINT` -128, `STD` of integers | Rounded twice; 0; 0; -128; rounded to an integer | Own functions |
+| `CAST` to `DECIMAL` or `CHAR(n)`; `&` above 2^53 | Not rounded, or 0 out of range; cut inside a character; 0 | Own |
+| `LPAD`, `RPAD`, `INSERT`, `LOCATE`, `FIND_IN_SET`, `FIELD` | Counted bytes; ignored case under every collation | Own |
+| `GROUP_CONCAT` | Skipped empty strings and all arguments but the first | Own |
+| `GREATEST(date, '2024-01-01')`, `%y` of 2005, `WEEK(d, 3)` on 31 December, `HOUR('100:00:00')`, `DATEDIFF` over 292 years | 0; 5; 53; NULL; 106,752 | Own |
+| `(a, b) NOT IN (subquery)` | NULL taken for a value | Own, with the three-valued rule |
+
+Rounding `AVG` to its type was not enough. MySQL rounds it only for display, so `100 * AVG(flag)` is 33.3333 and not 33.3300.
+Carrying hidden digits through the plan would have needed a rounding at every other consumer. Instead the parser writes an
+`AVG` under arithmetic, `ROUND` or `CAST` as `SUM / COUNT`, for which the library already keeps those digits.
+
+Still different: `SUM` of text such as '1abc', two-digit years in a comparison with `YEAR`, `FORMAT` above 2^53, `EXTRACT(WEEK)`,
+`CAST` of a `DOUBLE` half or a `BIGINT UNSIGNED` above 2^63 to `SIGNED`, and the row count of a `REPLACE` that changes nothing.
+
 ## Options
 
 - **Patch each plan after the analyzer.** The earlier correction of `IN` and `<=>` worked this way. It cannot help where the
@@ -76,4 +105,5 @@ and with materialization off, and its writes on tables with only the indexes tha
 | A `RANGE` offset on an unsigned key | MariaDB fails below zero |
 | Which error a write reports when it breaks several constraints | Undefined; the single-cause codes are in the dump tests |
 | A tab in a `NO PAD` `CHAR`, and `LIKE 'a_'` under `PAD SPACE` | MariaDB sorts the former as if it were padded, and its index range for the latter misses a final tab |
+| A nullable key in `GROUP_CONCAT`'s order; a remainder of -0 as a group | MariaDB sorts that NULL as 0, and tells -0 from 0 |
 | The row count of a `DELETE` from several tables at once | Not a dialect difference: meshdb counted combinations of rows; since corrected |

@@ -124,6 +124,8 @@ func (p *Program) build(ctx *sql.Context) sql.Expression {
 	root := sql.Expression(generated)
 	if p.resultType == nil {
 		root = generated.Expr
+	} else if converted := typing.ConvertAssigned(ctx, generated.Expr, result.Type); converted != nil {
+		generated.Expr = converted
 	}
 	aligned, _, err := transform.Expr(ctx, root, typing.Align)
 	if err != nil {

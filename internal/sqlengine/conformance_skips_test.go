@@ -79,6 +79,9 @@ var conformanceSkips = map[string][]string{
 		"select round(5e29, -30)",
 		"Ensure scale is not rounded when inserting to DECIMAL type through float64",
 	},
+	"COALESCE has the scale of its widest argument, as in MySQL": {
+		"select coalesce(1, 0.0);",
+	},
 	"LOCATE follows the collation, as in MySQL": {
 		"select id, locate('o', content) from test_strings order by id;",
 		"select id, position('o' in content) from test_strings order by id;",

@@ -35,6 +35,10 @@ func Align(ctx *sql.Context, original sql.Expression) (sql.Expression, transform
 			aligned = expression.NewCase(nil, []expression.CaseBranch{{Cond: equality, Value: expression.NewLiteral(nil, types.Null)}},
 				original.LeftChild)
 		}
+	case *expression.Like:
+		if collated := GetCollatedType(ctx, original.LeftChild); !collated.Equals(original.LeftChild.Type(ctx)) && IsCollated(collated) {
+			aligned = expression.NewLike(&Conversion{original.LeftChild, collated}, original.RightChild, original.Escape)
+		}
 	case *function.StrCmp:
 		if needsCollating(ctx, original.Children()...) {
 			aligned = expandStringComparison(ctx, original.LeftChild, original.RightChild)
@@ -44,10 +48,28 @@ func Align(ctx *sql.Context, original sql.Expression) (sql.Expression, transform
 	case *aggregation.GroupConcat:
 		aligned = alignConcatenationOrder(ctx, original)
 	case *expression.Case:
-		aligned = alignCase(ctx, original)
+		if aligned = alignCase(ctx, original); aligned != nil {
+			realigned, _, err := Align(ctx, aligned)
+			return realigned, transform.NewTree, err
+		}
+		aligned = alignChoice(ctx, original)
+	case *function.Coalesce, *function.IfNull, *function.If:
+		aligned = alignChoice(ctx, original)
+	case *expression.Mod:
+		aligned = alignRemainder(ctx, original)
 	case *protectedLiteral:
 		aligned = original.Expression
-	case *expression.Arithmetic, *expression.UnaryMinus:
+	case *expression.Arithmetic:
+		if aligned = alignIntervalArithmetic(ctx, original); aligned == nil {
+			aligned = alignArithmetic(ctx, original)
+		}
+	case *function.DateAdd:
+		aligned = alignDateFunction(ctx, original, original.Date, original.Interval)
+	case *function.DateSub:
+		aligned = alignDateFunction(ctx, original, original.Date, original.Interval)
+	case *expression.Convert:
+		aligned = alignCast(ctx, original)
+	case *expression.UnaryMinus, *expression.BitOp:
 		aligned = alignArithmetic(ctx, original)
 	case *expression.SetField:
 		aligned = alignAssignment(ctx, original)
@@ -121,7 +143,7 @@ func alignConcatenationOrder(ctx *sql.Context, call *aggregation.GroupConcat) (a
 // IsStateless reports whether candidate is one of this package's expressions that depend only on their children.
 func IsStateless(candidate sql.Expression) bool {
 	switch candidate.(type) {
-	case *Conversion, *OpaqueCondition, *TextForm, *numberForm, *wholeNumber, *protectedLiteral, *integerArithmetic, *correctedCall:
+	case *Conversion, *OpaqueCondition, *TextForm, *numberForm, *decimalOperand, *protectedLiteral, *integerArithmetic, *exactRemainder, *correctedCall:
 		return true
 	default:
 		return false

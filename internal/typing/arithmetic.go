@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -19,8 +20,8 @@ func newRangeError(ctx *sql.Context, computed sql.Expression) error {
 	return fmt.Errorf("%s %w in '%s'", computed.Type(ctx), ErrResultOutOfRange, computed)
 }
 
-// integerArithmetic is +, - or * of integers, or the negation of one. go-mysql-server wraps around on an overflow,
-// and clamps an unsigned operand beside a signed one.
+// integerArithmetic is +, -, * or a bit operation on integers, or the negation of one. go-mysql-server wraps around
+// on an overflow, clamps an unsigned operand beside a signed one, and rounds those of a bit operation to 53 bits.
 type integerArithmetic struct {
 	sql.Expression
 	operator    string
@@ -40,6 +41,8 @@ func alignArithmetic(ctx *sql.Context, operation sql.Expression) sql.Expression 
 	case *expression.Arithmetic:
 		aligned.operator, aligned.left, aligned.right = operation.Op, operation.LeftChild, operation.RightChild
 		aligned.isUnsigned = isUnsigned(aligned.left) || isUnsigned(aligned.right)
+	case *expression.BitOp:
+		aligned.operator, aligned.left, aligned.right, aligned.isUnsigned = operation.Op, operation.LeftChild, operation.RightChild, true
 	case *expression.UnaryMinus:
 		if IsLiteral(operation.Child) && operation.Child.Type(ctx) == types.Int64 { // it can become a DECIMAL
 			return nil
@@ -82,19 +85,22 @@ func (a *integerArithmetic) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	}
 	var result signedMagnitude
 	var overflow uint64
-	if a.operator == sqlparser.MultStr {
+	switch a.operator {
+	case sqlparser.MultStr:
 		result.isNegative = left.isNegative != right.isNegative
 		overflow, result.magnitude = bits.Mul64(left.magnitude, right.magnitude)
-	} else {
+	case sqlparser.PlusStr, sqlparser.MinusStr:
 		right.isNegative = right.isNegative != (a.operator == sqlparser.MinusStr)
 		result, overflow = addIntegers(left, right)
+	default:
+		return combineBits(a.operator, left.getBits(), right.getBits()), nil
 	}
 	switch isNegative := result.isNegative && result.magnitude > 0; {
 	case overflow > 0:
 	case a.isUnsigned && !isNegative:
 		return result.magnitude, nil
 	case !a.isUnsigned && isNegative && result.magnitude <= -math.MinInt64:
-		return int64(-result.magnitude), nil
+		return int64(result.getBits()), nil
 	case !a.isUnsigned && !isNegative && result.magnitude <= math.MaxInt64:
 		return int64(result.magnitude), nil
 	}
@@ -105,6 +111,29 @@ func (a *integerArithmetic) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 type signedMagnitude struct {
 	isNegative bool
 	magnitude  uint64
+}
+
+// getBits returns the two's complement.
+func (s signedMagnitude) getBits() uint64 {
+	if s.isNegative {
+		return -s.magnitude
+	}
+	return s.magnitude
+}
+
+func combineBits(operator string, left, right uint64) uint64 {
+	switch operator {
+	case sqlparser.BitAndStr:
+		return left & right
+	case sqlparser.BitOrStr:
+		return left | right
+	case sqlparser.BitXorStr:
+		return left ^ right
+	case sqlparser.ShiftLeftStr:
+		return left << right
+	default:
+		return left >> right
+	}
 }
 
 func addIntegers(left, right signedMagnitude) (sum signedMagnitude, carry uint64) {
@@ -149,4 +178,46 @@ func convertToInteger(ctx *sql.Context, number any) (int64, error) {
 		return integer, nil
 	}
 	return 0, err
+}
+
+// exactRemainder is % of exact numbers. go-mysql-server's fails if the quotient has more digits than its operands.
+type exactRemainder struct {
+	sql.Expression
+	resultType sql.Type
+}
+
+// alignRemainder returns nil unless an operand is a DECIMAL, and the other is exact too.
+func alignRemainder(ctx *sql.Context, remainder *expression.Mod) sql.Expression {
+	_, isQuotient := remainder.LeftChild.(*expression.Div) // only the original keeps its extra digits
+	if common := findChoiceType(ctx, remainder.Children()); types.IsDecimal(common) && !isQuotient {
+		return &exactRemainder{remainder, common}
+	}
+	return nil
+}
+
+func (r *exactRemainder) Type(*sql.Context) sql.Type { return r.resultType }
+
+func (r *exactRemainder) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &exactRemainder{expression.NewMod(children[0], children[1]), r.resultType}, nil
+}
+
+func (r *exactRemainder) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	var operands [2]*apd.Decimal
+	for i, child := range r.Children() {
+		evaluated, err := child.Eval(ctx, row)
+		if err != nil || evaluated == nil {
+			return nil, err
+		}
+		if operands[i], err = types.InternalDecimalType.ConvertToDecimal(evaluated); err != nil {
+			return nil, err
+		}
+	}
+	if operands[1].IsZero() {
+		ctx.Warn(expression.ERDivisionByZero, "Division by 0")
+		return nil, nil
+	}
+	remainder := new(apd.Decimal)
+	_, err := apd.BaseContext.WithPrecision(2*types.DecimalTypeMaxPrecision).Rem(remainder, operands[0], operands[1])
+	remainder.Negative = remainder.Negative && !remainder.IsZero()
+	return remainder, err
 }

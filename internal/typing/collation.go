@@ -151,3 +151,11 @@ func expandField(ctx *sql.Context, arguments []sql.Expression) sql.Expression {
 func AppendCollatedKey(key []byte, textType sql.Type, text string) []byte {
 	return value.AppendCollatedKey(key, getCollation(textType), text)
 }
+
+// CollationCoercibility implements sql.CollationCoercible, for LIKE.
+func (c *Conversion) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
+	if !types.IsTextOnly(c.Target) {
+		return c.Target.CollationCoercibility(ctx)
+	}
+	return deriveCollation(ctx, c)
+}

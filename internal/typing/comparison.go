@@ -18,7 +18,16 @@ func getAligned(ctx *sql.Context, comparison expression.Comparer) sql.Expression
 
 // expandNullSafeEquals replaces <=>, which ignores collations and as a join condition misses NULLs.
 func expandNullSafeEquals(ctx *sql.Context, left, right sql.Expression) sql.Expression {
-	if types.IsTuple(left.Type(ctx)) {
+	leftRow, isLeftRow := left.(expression.Tuple)
+	if rightRow, isRightRow := right.(expression.Tuple); isLeftRow && isRightRow && len(leftRow) == len(rightRow) {
+		equalities := make([]sql.Expression, len(leftRow))
+		for i := range equalities {
+			if equalities[i] = expandNullSafeEquals(ctx, leftRow[i], rightRow[i]); equalities[i] == nil {
+				return nil
+			}
+		}
+		return expression.JoinAnd(equalities...)
+	} else if types.IsTuple(left.Type(ctx)) || types.IsTuple(right.Type(ctx)) {
 		return nil
 	}
 	if IsLiteral(left) {

@@ -1,6 +1,9 @@
 package typing
 
 import (
+	"slices"
+	"strings"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
@@ -17,6 +20,7 @@ type extremum struct {
 
 // alignExtremum returns nil if the arguments of call have no common type.
 func alignExtremum(ctx *sql.Context, call sql.Expression, sign int) sql.Expression {
+	call = convertDateArguments(ctx, call)
 	common := call.Children()[0].Type(ctx)
 	for _, argument := range call.Children() {
 		if common = GetCommonType(common, argument.Type(ctx)); common == nil {
@@ -30,9 +34,39 @@ func alignExtremum(ctx *sql.Context, call sql.Expression, sign int) sql.Expressi
 	return &extremum{call, common, sign}
 }
 
+// convertDateArguments makes dates of the text arguments of call, if another argument is a date.
+func convertDateArguments(ctx *sql.Context, call sql.Expression) sql.Expression {
+	if !slices.ContainsFunc(call.Children(), func(argument sql.Expression) bool { return types.IsTime(argument.Type(ctx)) }) {
+		return call
+	}
+	arguments := slices.Clone(call.Children())
+	for i, argument := range arguments {
+		if types.IsTextOnly(argument.Type(ctx)) {
+			arguments[i] = &Conversion{argument, guessDateType(argument)}
+		}
+	}
+	converted, _ := call.WithChildren(ctx, arguments...) // fails only on a wrong number of children
+	return converted
+}
+
+// guessDateType returns the narrowest type that is sure to hold the date in text.
+func guessDateType(text sql.Expression) sql.Type {
+	switch {
+	case !IsLiteral(text) || strings.Contains(text.String(), "."):
+		return types.DatetimeMaxPrecision
+	case strings.Contains(text.String(), ":"):
+		return types.Datetime
+	default:
+		return types.Date
+	}
+}
+
 func (e *extremum) Type(ctx *sql.Context) sql.Type {
 	if IsCollated(e.common) {
 		return types.CreateLongText(getCollation(e.common))
+	}
+	if common := findChoiceType(ctx, e.Children()); common != nil {
+		return common
 	}
 	return e.Expression.Type(ctx)
 }

@@ -27,6 +27,7 @@ var corrections = map[string]*correction{
 	"floor":    {compute: computeFloor, isNeeded: isFractional, keepsDigits: true},
 	"ceil":     {compute: computeCeiling, isNeeded: isFractional, keepsDigits: true},
 	"ceiling":  {compute: computeCeiling, isNeeded: isFractional, keepsDigits: true},
+	"abs":      {compute: computeAbsolute, isNeeded: types.IsSigned, getType: getSignedType},
 	"sign":     {compute: computeSign, isNeeded: isFractional},
 
 	"lpad":        {compute: computeLeftPad},
@@ -38,6 +39,9 @@ var corrections = map[string]*correction{
 
 	"datediff":    {compute: computeDateDifference},
 	"str_to_date": {compute: computeParsedDate},
+	"week":        {compute: computeWeek},
+	"date_format": {compute: computeDateFormat},
+	"time_format": {compute: computeTimeFormat, isNeeded: canBeDuration},
 	"hour":        {compute: computeHour, isNeeded: canBeDuration},
 	"minute":      {compute: computeMinute, isNeeded: canBeDuration},
 	"second":      {compute: computeSecond, isNeeded: canBeDuration},
@@ -77,10 +81,17 @@ type correctedCall struct {
 
 func newCorrectedCall(original sql.Expression, corrected *correction) *correctedCall {
 	call := &correctedCall{original.(sql.FunctionExpression), corrected, original.Children()}
-	if operation, ok := call.arguments[0].(expression.ArithmeticOp); ok && corrected.keepsDigits {
-		operation.SetOpCount(-1) // as go-mysql-server's comparisons do
+	if corrected.keepsDigits {
+		disableRounding(call.arguments[0])
 	}
 	return call
+}
+
+// disableRounding makes a quotient keep more digits than its type has, as go-mysql-server's comparisons do.
+func disableRounding(operand sql.Expression) {
+	if operation, ok := operand.(expression.ArithmeticOp); ok {
+		operation.SetOpCount(-1)
+	}
 }
 
 func (c *correctedCall) Type(ctx *sql.Context) sql.Type {

@@ -107,25 +107,17 @@ func roundToInteger(ctx *sql.Context, call *correctedCall, number any, rounding 
 	return integer, nil
 }
 
+// computeAbsolute is ABS of an integer, which go-mysql-server computes in the argument's own width.
+func computeAbsolute(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+	number, err := convertToInteger(ctx, arguments[0])
+	if number == math.MinInt64 {
+		return nil, newRangeError(ctx, call)
+	}
+	return max(number, -number), err
+}
+
 func computeSign(ctx *sql.Context, _ *correctedCall, arguments []any) (any, error) {
 	converted, _, err := types.Float64.Convert(ctx, arguments[0])
 	number, _ := converted.(float64)
 	return int8(cmp.Compare(number, 0)), err
-}
-
-// wholeNumber is the operand of a CAST to a DECIMAL without a fraction.
-type wholeNumber struct{ sql.Expression }
-
-func (w *wholeNumber) Children() []sql.Expression { return []sql.Expression{w.Expression} }
-
-func (w *wholeNumber) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &wholeNumber{children[0]}, nil
-}
-
-func (w *wholeNumber) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	number, err := w.Expression.Eval(ctx, row)
-	if _, isBinary := number.([]byte); err != nil || number == nil || isBinary { // the cast reads that as an integer
-		return number, err
-	}
-	return roundDecimal(number, 0, apd.RoundHalfUp)
 }

@@ -3,6 +3,7 @@ package typing
 import (
 	"bytes"
 	"context"
+	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -33,16 +34,29 @@ func (p correctingParser) ParseWithOptions(
 }
 
 func correctStatement(statement sqlparser.Statement) sqlparser.Statement {
-	_ = sqlparser.Walk(correctNode, statement) // correctNode never fails
+	definition, isDefinition := statement.(*sqlparser.DDL)
+	isProcedure := isDefinition && definition.ProcedureSpec != nil
+	var visit sqlparser.Visit
+	visit = func(node sqlparser.SQLNode) (bool, error) {
+		// A procedure's interpreter would find no variable in the wrapper of a CAST's operand.
+		if _, isCast := node.(*sqlparser.ConvertExpr); !isCast || !isProcedure {
+			correctNode(node)
+		}
+		return true, sqlparser.Walk(visit, listSkippedChildren(node)...)
+	}
+	_ = sqlparser.Walk(visit, statement) // visit never fails
 	return statement
 }
 
 // correctNode must keep the text of a scalar expression, because a CHECK or default is stored as that of its plan.
-func correctNode(node sqlparser.SQLNode) (bool, error) {
+func correctNode(node sqlparser.SQLNode) {
 	switch node := node.(type) {
 	case *sqlparser.DDL:
 		resolveTimeTypes(node)
-		return true, sqlparser.Walk(correctNode, listStoredExpressions(node.TableSpec)...)
+	case *sqlparser.Select:
+		if node.Into != nil {
+			wrapAssignedValues(node.SelectExprs)
+		}
 	case *sqlparser.ComparisonExpr:
 		node.Left, node.Right = ProtectLiteral(node.Left), ProtectLiteral(node.Right)
 	case *sqlparser.BinaryExpr:
@@ -54,15 +68,63 @@ func correctNode(node sqlparser.SQLNode) (bool, error) {
 			}
 		}
 	case *sqlparser.ConvertExpr:
-		// go-mysql-server takes a scale of zero for no limit.
-		if target := node.Type; strings.EqualFold(target.Type, "decimal") && (target.Scale == nil || string(target.Scale.Val) == "0") {
-			node.Expr = injectWrapper(node.Expr, func(operand sql.Expression) sql.Expression { return &wholeNumber{operand} })
+		if strings.EqualFold(node.Type.Type, "decimal") {
+			precision, scale := readNumber(node.Type.Length, defaultDecimalPrecision), readNumber(node.Type.Scale, 0)
+			node.Expr = injectWrapper(expandAverage(node.Expr), func(operand sql.Expression) sql.Expression {
+				return newDecimalOperand(operand, precision, scale)
+			})
 		}
 	}
-	return true, nil
 }
 
-// listStoredExpressions returns the expressions of a table's definition, which Walk skips.
+const defaultDecimalPrecision = 10
+
+func readNumber(literal *sqlparser.SQLVal, defaultNumber int32) int32 {
+	if literal == nil {
+		return defaultNumber
+	}
+	number, _ := strconv.ParseInt(string(literal.Val), 10, 8) // the builder refuses any that this clamps
+	return int32(number)
+}
+
+// wrapAssignedValues applies COALESCE, which gives the text of an ENUM or SET, to the values of SELECT ... INTO.
+// A variable would otherwise get the ordinal.
+func wrapAssignedValues(selected sqlparser.SelectExprs) {
+	for _, listed := range selected {
+		if aliased, ok := listed.(*sqlparser.AliasedExpr); ok {
+			aliased.Expr = &sqlparser.FuncExpr{Name: sqlparser.NewColIdent("coalesce"), Exprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: aliased.Expr}}}
+		}
+	}
+}
+
+// listSkippedChildren returns the parts of node that Walk does not visit.
+func listSkippedChildren(node sqlparser.SQLNode) (children []sqlparser.SQLNode) {
+	switch node := node.(type) {
+	case *sqlparser.DDL:
+		if node.ProcedureSpec != nil {
+			return []sqlparser.SQLNode{node.ProcedureSpec.Body}
+		} else if node.TriggerSpec != nil {
+			return []sqlparser.SQLNode{node.TriggerSpec.Body}
+		}
+		return listStoredExpressions(node.TableSpec)
+	case *sqlparser.SetOp:
+		return []sqlparser.SQLNode{node.With}
+	case *sqlparser.IfStatement:
+		for _, branch := range node.Conditions {
+			children = append(children, branch.Expr)
+		}
+	case *sqlparser.CaseStatement:
+		for _, branch := range node.Cases {
+			children = append(children, branch.Case)
+		}
+	case *sqlparser.While:
+		return []sqlparser.SQLNode{node.Condition}
+	case *sqlparser.Repeat:
+		return []sqlparser.SQLNode{node.Condition}
+	}
+	return children
+}
+
 func listStoredExpressions(table *sqlparser.TableSpec) (expressions []sqlparser.SQLNode) {
 	if table == nil {
 		return nil

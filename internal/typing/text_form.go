@@ -78,8 +78,9 @@ func listTextOperands(ctx *sql.Context, parent sql.Expression) []sql.Expression 
 		if returnsText() || types.IsJSON(parent.Type(ctx)) && parent.Child.Type(ctx).Type() == sqltypes.Time {
 			return parent.Children()
 		}
-	case *expression.Case, *function.If:
-		if returnsText() {
+	case *function.Greatest, *function.Least: // they compare dates as dates
+	case *expression.Case, *function.If, *function.IfNull, *function.Coalesce:
+		if (returnsText() || hasLabels(parent.Type(ctx))) && findChoiceType(ctx, listResults(parent)) == nil {
 			return listResults(parent)
 		}
 	case sql.FunctionExpression:
@@ -206,6 +207,9 @@ func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.T
 
 // alignAssignment returns nil if assignment needs no change.
 func alignAssignment(ctx *sql.Context, assignment *expression.SetField) sql.Expression {
+	if _, isVariable := assignment.LeftChild.(*expression.UserVar); isVariable && hasLabels(assignment.RightChild.Type(ctx)) {
+		return expression.NewSetField(assignment.LeftChild, &TextForm{assignment.RightChild})
+	}
 	column, isColumn := assignment.LeftChild.(*expression.GetField)
 	if !isColumn {
 		return nil

@@ -3,9 +3,12 @@ package typing
 import (
 	"fmt"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -32,19 +35,51 @@ func canBeDuration(argumentType sql.Type) bool {
 
 var durationPattern = regexp.MustCompile(`^-?\d+:\d\d?(:\d\d?(\.\d*)?)?$`)
 
-// computeFromDuration applies getPart to the whole seconds of a TIME. go-mysql-server reads one as a time of today,
-// so that it loses a sign, and hours from 24 on.
-func computeFromDuration(ctx *sql.Context, call *correctedCall, arguments []any, getPart func(seconds int64) int64) (any, error) {
-	duration, isDuration := arguments[0].(types.Timespan)
-	if text, isText := arguments[0].(string); isText && durationPattern.MatchString(text) {
+// readDuration returns false unless argument is a TIME, or the text of one.
+func readDuration(argument any) (_ time.Duration, isDuration bool) {
+	duration, isDuration := argument.(types.Timespan)
+	if text, isText := argument.(string); isText && durationPattern.MatchString(text) {
 		var err error
 		duration, err = types.Time.ConvertToTimespan(text)
 		isDuration = err == nil
 	}
+	return duration.AsTimeDuration(), isDuration
+}
+
+// computeTimeFormat is TIME_FORMAT, for which go-mysql-server loses a sign, and hours from 24 on.
+func computeTimeFormat(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+	duration, isDuration := readDuration(arguments[0])
+	format, isText := arguments[1].(string)
+	if !isDuration || !isText {
+		return call.evaluateOriginal(ctx, arguments)
+	}
+	hours := int(duration.Abs() / time.Hour)
+	format = strings.NewReplacer("%%", "%%", "%H", fmt.Sprintf("%02d", hours), "%k", fmt.Sprint(hours), "%T", fmt.Sprintf("%02d:%%i:%%s", hours)).Replace(format)
+	if duration < 0 {
+		format = "-" + format
+	}
+	return call.evaluateOriginal(ctx, []any{types.Timespan(duration.Abs().Microseconds()), format})
+}
+
+// computeDateFormat is DATE_FORMAT, for which go-mysql-server writes the year 2005 with %y as 5.
+func computeDateFormat(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+	if format, isText := arguments[1].(string); isText && strings.Contains(format, "%y") {
+		converted, _, _ := types.DatetimeMaxPrecision.Convert(ctx, arguments[0]) // the original reports the error
+		if date, ok := converted.(time.Time); ok {
+			arguments[1] = strings.NewReplacer("%%", "%%", "%y", date.Format("06")).Replace(format)
+		}
+	}
+	return call.evaluateOriginal(ctx, arguments)
+}
+
+// computeFromDuration applies getPart to the whole seconds of a TIME. go-mysql-server reads one as a time of today,
+// so that it loses a sign, and hours from 24 on.
+func computeFromDuration(ctx *sql.Context, call *correctedCall, arguments []any, getPart func(seconds int64) int64) (any, error) {
+	duration, isDuration := readDuration(arguments[0])
 	if !isDuration {
 		return call.evaluateOriginal(ctx, arguments)
 	}
-	part, _, err := call.Type(ctx).Convert(ctx, getPart(int64(duration.AsTimeDuration()/time.Second)))
+	part, _, err := call.Type(ctx).Convert(ctx, getPart(int64(duration/time.Second)))
 	return part, err
 }
 
@@ -80,4 +115,22 @@ func computeParsedDate(ctx *sql.Context, call *correctedCall, arguments []any) (
 		}
 	}
 	return parsed, err
+}
+
+// computeWeek is WEEK. In the modes that count from 1 to 53, go-mysql-server's misses a week that spans two years.
+func computeWeek(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+	const countsFromOne = 2 // a bit of the mode
+	mode, err := convertToInteger(ctx, arguments[len(arguments)-1])
+	if len(arguments) == 1 || err != nil || mode&countsFromOne == 0 {
+		return call.evaluateOriginal(ctx, arguments)
+	}
+	yearWeek, err := function.NewYearWeek(ctx, expression.NewLiteral(arguments[0], call.arguments[0].Type(ctx)), expression.NewLiteral(mode, types.Int64))
+	if err != nil {
+		return nil, err
+	}
+	week, err := yearWeek.Eval(ctx, nil)
+	if number, ok := week.(int32); ok {
+		return number % 100, err
+	}
+	return week, err
 }

@@ -42,6 +42,18 @@ func TestTrailingSpacesMatchMariaDB(t *testing.T) {
 	}
 }
 
+func TestIndexedPatternFindsTextBelowItsPrefix(t *testing.T) {
+	f := newFixture(t)
+	clinic := f.connect(f.clinic, "main")
+	clinic.execute("CREATE TABLE t (code VARCHAR(4) COLLATE utf8mb4_general_ci PRIMARY KEY, id INT)",
+		"INSERT INTO t VALUES ('a\t', 1), ('A \t', 2), ('a ', 3), ('a b', 4), ('b', 5)")
+	for pattern, expected := range map[string]string{"a%": "1; 2; 3; 4", "a %": "2; 3; 4", "a_": "1; 3", "a": ""} {
+		query := "SELECT id FROM t WHERE code LIKE '" + pattern + "' ORDER BY code"
+		require.Equal(t, expected, clinic.queryText(query), query)
+		require.Contains(t, clinic.queryText("EXPLAIN PLAN "+query), "IndexedTableAccess", query)
+	}
+}
+
 func TestRetypeToCharRemovesTrailingSpaces(t *testing.T) {
 	f := newFixture(t)
 	clinic := f.connect(f.clinic, "main")

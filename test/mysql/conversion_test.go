@@ -32,6 +32,10 @@ func TestComputedValuesMatchMariaDB(t *testing.T) {
 		"day + 0, elapsed + 0, CAST(day AS SIGNED), DATEDIFF(day, '2024-03-01'), HOUR(elapsed), SECOND(elapsed), TIME_TO_SEC(elapsed)",
 		"CONCAT_WS('|', day, taken, tags, urgency, elapsed), CAST(day AS CHAR), day LIKE '%31', LENGTH(urgency), SUBSTRING(taken, 12), UPPER(tags)",
 		"COALESCE(urgency, 'none'), IF(flag, day, 'none'), CASE day WHEN '2024-1-31' THEN tags ELSE '' END, tags = 'c,a'",
+		"GREATEST(day, '2000-01-01'), LEAST(day, taken), IFNULL(fee, 0), COALESCE(flag, 2.25), id % 0.5, WEEK('1969-12-31', 3)",
+		"day + INTERVAL 1 MONTH, day - INTERVAL 1 HOUR, taken + INTERVAL 1 DAY, INTERVAL 5 MICROSECOND + taken, '2024-01-31' + INTERVAL 1 DAY",
+		"DATE_ADD(taken, INTERVAL 1 DAY), COALESCE(day, taken), DATE_FORMAT('2005-01-02', '%y %%y'), TIME_FORMAT(elapsed, '%H:%i %T')",
+		"CAST(name AS CHAR(2)), CAST(fee * 1000 AS DECIMAL(3,1)), CAST(day AS DECIMAL), big & 255, huge | 1, big ^ 1, big >> 1, flag << 63",
 		"LPAD(name, 6, 'éx'), RPAD(name, 3, 'x'), INSERT(name, 2, 1, 'é'), LOCATE('A', name), LOCATE('b', name, 3), FIND_IN_SET(name, 'aba,abA')",
 		"GROUP_CONCAT(name), GROUP_CONCAT(id, day ORDER BY id DESC SEPARATOR '+'), GROUP_CONCAT(DISTINCT flag, 'x' ORDER BY flag), MAX(tags)",
 	} {
@@ -49,17 +53,26 @@ func TestStoredValuesMatchMariaDB(t *testing.T) {
 	reference, tested := newFixture(t).connectWithSamples()
 	for _, side := range []*session{reference, tested} {
 		side.execute(`CREATE TABLE u (id INT PRIMARY KEY, note VARCHAR(30), urgency ENUM('high','low'), count BIGINT, elapsed TIME, fee DECIMAL(6,2),
-			refund DECIMAL(6,2) AS (GREATEST(-fee, 0)), label VARCHAR(9) AS (CONCAT_WS('-', urgency, 'x')), CHECK (fee <> 0.005), CHECK (fee + 1 > 0.005))`,
+			refund DECIMAL(6,2) AS (GREATEST(-fee, 0)), label VARCHAR(9) AS (CONCAT_WS('-', urgency, 'x')), level_text VARCHAR(9) AS (urgency),
+			CHECK (fee <> 0.005), CHECK (fee + 1 > 0.005))`,
 			"CREATE TRIGGER audit AFTER UPDATE ON t FOR EACH ROW INSERT INTO u (note, id) VALUES (NEW.urgency, NEW.id + 50)",
 			"INSERT INTO u (id, fee) VALUES (1, 0.01), (2, -0.5), (3, 0.5)",
 			"INSERT INTO u (note, urgency, id) SELECT day, urgency, id + 10 FROM t ORDER BY urgency",
 			"INSERT INTO u (id, note) SELECT id + 20, elapsed FROM t",
 			"INSERT INTO u (id, note) VALUES (30, (SELECT tags FROM t WHERE id = 1))",
 			"UPDATE u JOIN t USING (id) SET note = t.tags, u.urgency = t.urgency",
-			"UPDATE t SET flag = 2")
+			"UPDATE t SET flag = 2",
+			"INSERT INTO u (id, urgency, count) VALUES (11, 'low', 9223372036854775807) ON DUPLICATE KEY UPDATE note = VALUES(urgency), count = VALUES(count)",
+			`CREATE PROCEDURE copy_urgency() BEGIN DECLARE found VARCHAR(9); SELECT urgency INTO found FROM t WHERE fee <> 1.249 AND id = 1;
+				INSERT INTO u (id, note) VALUES (60, found); END`,
+			"CALL copy_urgency()",
+			"SELECT tags INTO @tags FROM t WHERE id = 1", "SET @urgency = (SELECT urgency FROM t WHERE id = 1)",
+			"CREATE TRIGGER mark BEFORE INSERT ON u FOR EACH ROW BEGIN IF CONCAT_WS('', NEW.urgency) = 'low' AND NEW.fee <> 0.499 THEN SET NEW.count = 1; END IF; END",
+			"INSERT INTO u (id, note, urgency, fee) VALUES (61, CONCAT(@tags, @urgency), 'low', 0.5)")
 		for _, refused := range []string{
 			"INSERT INTO u (id, count) VALUES (40, '')", "UPDATE u SET count = ' '", "UPDATE u SET fee = ''",
 			"INSERT INTO u (id, elapsed) VALUES (41, '900:00:00')", "UPDATE t SET big = big + 1",
+			"INSERT INTO u (id) VALUES (11) ON DUPLICATE KEY UPDATE count = count + 1",
 		} {
 			assert.Error(t, side.getOutcome(statement{text: refused, isWrite: true}).err, refused)
 		}

@@ -130,9 +130,9 @@ func (g *generator) generateComparison(columns []column) string {
 	case choice == 3:
 		return fmt.Sprintf("%s %s %s", g.pickBound(compared), g.pickOperator(), compared.name)
 	case choice < 7 && (compared.family == "text" || compared.family == "collated" || compared.family == "padded"):
-		patterns := []string{"'a%'", "'A%'", "'ab%'", "'%b'", "'é%'", "'a'", "'a %'", "'%'", "''", "'a_c%'", "'z%'"}
-		if compared.family == "text" { // under PAD SPACE, MariaDB's index range for this pattern misses "a\t"
-			patterns = append(patterns, "'a_'")
+		patterns := []string{"'a%'", "'A%'", "'ab%'", "'%b'", "'é%'", "'a'", "'%'", "''", "'a_c%'", "'z%'"}
+		if compared.family == "text" { // under PAD SPACE, MariaDB's index range for these patterns misses a final tab
+			patterns = append(patterns, "'a_'", "'a %'")
 		}
 		return fmt.Sprintf("%s %sLIKE %s", compared.name, g.pickNegation(), markParameter(pickElement(g, patterns)))
 	default:

@@ -23,6 +23,9 @@ var queryForms = []queryForm{
 	{"set", (*generator).generateSetQuery},
 	{"derived", (*generator).generateDerivedQuery},
 	{"scalar", (*generator).generateScalarQuery},
+	{"function", (*generator).generateFunctionQuery},
+	{"computed key", (*generator).generateComputedKeyQuery},
+	{"row", (*generator).generateRowQuery},
 }
 
 func (g *generator) generateRangeQuery() statement {

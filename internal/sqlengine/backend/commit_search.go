@@ -14,6 +14,7 @@ import (
 
 	"meshdb/internal/history"
 	"meshdb/internal/store"
+	"meshdb/internal/typing"
 )
 
 // CommitSearch says which rows of mesh_commits a plan needs. The scan can return more, so the plan keeps its
@@ -122,7 +123,7 @@ func getColumnName(operand sql.Expression) string {
 func evaluateConstant(ctx *sql.Context, operand sql.Expression) any {
 	isVariable := transform.InspectExpr(ctx, operand, func(_ *sql.Context, part sql.Expression) bool {
 		switch part.(type) {
-		case *expression.Literal, *expression.Arithmetic, *expression.Interval, *function.Now, *function.DateAdd, *function.DateSub:
+		case *expression.Literal, *expression.Arithmetic, *expression.Interval, *function.Now, *function.DateAdd, *function.DateSub, *typing.Conversion:
 			return false
 		default:
 			return true

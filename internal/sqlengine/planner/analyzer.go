@@ -43,6 +43,8 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			batch.Rules = slices.Concat([]analyzer.Rule{{Id: ruleID, Apply: allowRenameUnderCheck}}, batch.Rules)
 			wrapRule(batch, "validateGroupBy", allowRowIndependent)
 			wrapRule(batch, "simplifyFilters", protectPatterns)
+		case "validation":
+			wrapRule(batch, "validateOperands", allowWidenedRows)
 		case "default-rules":
 			batch.Rules = slices.Concat([]analyzer.Rule{
 				{Id: ruleID, Apply: probeSubqueries},

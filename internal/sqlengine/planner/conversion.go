@@ -1,17 +1,14 @@
 package planner
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"meshdb/internal/sqlengine/operator"
 	"meshdb/internal/typing"
 )
 
@@ -78,98 +75,4 @@ func getCastField(projection sql.Expression) sql.Expression {
 		return field
 	}
 	return nil
-}
-
-// widenSubqueryTests replaces each IN (subquery) on collated text or on different types of number or date that
-// has not become a join. go-mysql-server converts the left operand to the subquery's type, so that 1.5 is in (2).
-func widenSubqueryTests(
-	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags,
-) (sql.Node, transform.TreeIdentity, error) {
-	if !flags.SubqueryIsSet() {
-		return root, transform.SameTree, nil
-	}
-	return transform.NodeExprs(ctx, root, func(ctx *sql.Context, original sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-		if test, ok := original.(*plan.InSubquery); ok {
-			if widened := widenSubqueryTest(ctx, test); widened != nil {
-				return widened, transform.NewTree, nil
-			}
-		}
-		return original, transform.SameTree, nil
-	})
-}
-
-// widenSubqueryTest returns nil if test needs no change.
-func widenSubqueryTest(ctx *sql.Context, test *plan.InSubquery) sql.Expression {
-	leftType, rightType := test.LeftChild.Type(ctx), test.RightChild.Type(ctx)
-	common := typing.GetCommonType(leftType, rightType)
-	if types.IsTextOnly(common) {
-		common = typing.CollateComparison(ctx, expression.NewEquals(test.LeftChild, test.RightChild)).Left().Type(ctx)
-	}
-	isCollated := common != nil && (typing.IsCollated(common) || typing.IsCollated(leftType) || typing.IsCollated(rightType))
-	if common == nil || !isCollated && (leftType.Equals(rightType) || types.IsTextOnly(common)) {
-		return nil
-	}
-	return &widenedSubqueryTest{BinaryExpressionStub: test.BinaryExpressionStub, common: common}
-}
-
-// widenedSubqueryTest is IN (subquery) in a common type.
-type widenedSubqueryTest struct {
-	expression.BinaryExpressionStub
-	common sql.Type
-
-	// keys holds those of values, the subquery's last result, which it returns again unless it is correlated.
-	values  []any
-	keys    map[string]bool
-	hasNull bool
-}
-
-func (t *widenedSubqueryTest) Type(*sql.Context) sql.Type   { return types.Boolean }
-func (t *widenedSubqueryTest) IsNullable(*sql.Context) bool { return true }
-func (t *widenedSubqueryTest) String() string {
-	return fmt.Sprintf("(%s IN %s)", t.LeftChild, t.RightChild)
-}
-
-func (t *widenedSubqueryTest) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &widenedSubqueryTest{
-		BinaryExpressionStub: expression.BinaryExpressionStub{LeftChild: children[0], RightChild: children[1]}, common: t.common,
-	}, nil
-}
-
-func (t *widenedSubqueryTest) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	values, err := t.RightChild.(*plan.Subquery).EvalMultiple(ctx, row)
-	if err != nil || len(values) == 0 {
-		return false, err
-	}
-	if len(t.values) != len(values) || &t.values[0] != &values[0] {
-		t.values, t.keys, t.hasNull = values, map[string]bool{}, slices.Contains(values, nil)
-		for _, value := range values {
-			key, err := t.getKey(ctx, value)
-			if err != nil {
-				return nil, err
-			}
-			t.keys[key] = true
-		}
-	}
-	value, err := t.LeftChild.Eval(ctx, row)
-	if err != nil || value == nil {
-		return nil, err
-	}
-	key, err := t.getKey(ctx, value)
-	if err != nil || !t.keys[key] && t.hasNull {
-		return nil, err
-	}
-	return t.keys[key], nil
-}
-
-func (t *widenedSubqueryTest) getKey(ctx *sql.Context, value any) (string, error) {
-	if types.IsJSON(t.common) {
-		key, err := typing.AppendJSONKey(ctx, nil, value)
-		return string(key), err
-	}
-	widened, err := typing.WidenValue(ctx, value, t.common)
-	if err != nil {
-		return "", err
-	}
-	key, err := operator.AppendKey(ctx, nil, t.common, widened)
-	return string(key), err
 }

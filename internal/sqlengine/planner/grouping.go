@@ -23,13 +23,18 @@ func (e rowIndependent) WithChildren(*sql.Context, ...sql.Expression) (sql.Expre
 // allowRowIndependent corrects the ONLY_FULL_GROUP_BY check, which takes a variable or a function without
 // arguments for an ungrouped column, and so refuses DATEDIFF(CURDATE(), MAX(visited_on)).
 func allowRowIndependent(validate analyzer.RuleFunc) analyzer.RuleFunc {
+	return validateAfterRewrite(validate, markRowIndependent)
+}
+
+// validateAfterRewrite accepts a plan that passes validate as it is, or in a copy with rewritten expressions.
+func validateAfterRewrite(validate analyzer.RuleFunc, rewrite transform.ExprFunc) analyzer.RuleFunc {
 	return func(
 		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
 	) (sql.Node, transform.TreeIdentity, error) {
 		if _, _, err := validate(ctx, a, root, scope, selector, flags); err == nil {
 			return root, transform.SameTree, nil
 		}
-		marked, _, err := transform.NodeExprsWithOpaque(ctx, root, markRowIndependent)
+		marked, _, err := transform.NodeExprsWithOpaque(ctx, root, rewrite)
 		if err == nil {
 			_, _, err = validate(ctx, a, marked, scope, selector, flags)
 		}

@@ -22,7 +22,7 @@ func protectPatterns(simplify analyzer.RuleFunc) analyzer.RuleFunc {
 	return func(
 		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
 	) (sql.Node, transform.TreeIdentity, error) {
-		protected, protectedIdentity, err := transform.NodeExprsWithOpaque(ctx, root, declareEscape)
+		protected, protectedIdentity, err := declareEscapes(ctx, root)
 		if err != nil {
 			return nil, protectedIdentity, err
 		}
@@ -31,11 +31,23 @@ func protectPatterns(simplify analyzer.RuleFunc) analyzer.RuleFunc {
 	}
 }
 
+// declareEscapes changes only the nodes that the rule does: an aggregate is matched by its text.
+func declareEscapes(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		switch node.(type) {
+		case *plan.Filter, *plan.JoinNode:
+			return transform.OneNodeExpressions(ctx, node, declareEscape)
+		default:
+			return node, transform.SameTree, nil
+		}
+	})
+}
+
 // declareEscape adds the ESCAPE clause, with which a LIKE is left as it is.
 func declareEscape(ctx *sql.Context, candidate sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch candidate := candidate.(type) {
 	case *plan.Subquery:
-		query, identity, err := transform.NodeExprsWithOpaque(ctx, candidate.Query, declareEscape)
+		query, identity, err := declareEscapes(ctx, candidate.Query)
 		if err != nil || identity == transform.NewTree {
 			return candidate.WithQuery(query), identity, err
 		}

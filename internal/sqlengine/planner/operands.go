@@ -41,16 +41,22 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 			return a.alignProjections(ctx, node)
 		case *plan.InsertInto: // its source is not among its children
 			source, identity, err := a.alignNodes(ctx, node.Source)
-			if err != nil || identity == transform.SameTree {
-				return node, transform.SameTree, err
+			if err != nil {
+				return nil, identity, err
+			} else if identity == transform.NewTree {
+				node = node.WithSource(source)
 			}
-			return node.WithSource(source), identity, nil
+			aligned, updateIdentity, err := transform.OneNodeExpressions(ctx, node, a.alignExpression)
+			return aligned, identity && updateIdentity, err
 		case *plan.Sort:
 			return a.alignSortKeys(ctx, node)
 		case *plan.SubqueryAlias:
 			a.recordColumnTypes(ctx, node)
 			return node, transform.SameTree, nil
-		case *plan.Filter, *plan.Having, *plan.JoinNode, *plan.GroupBy, *plan.Window, *plan.UpdateSource, *plan.Values, *plan.Set:
+		case *plan.GroupBy:
+			return a.alignGrouping(ctx, node)
+		case *plan.Filter, *plan.Having, *plan.JoinNode, *plan.Window, *plan.UpdateSource, *plan.Values, *plan.Set,
+			*plan.IfConditional, *plan.CaseStatement, *plan.Loop, *plan.While, *plan.Repeat:
 			return transform.OneNodeExpressions(ctx, node, a.alignExpression)
 		default:
 			return node, transform.SameTree, nil
@@ -60,19 +66,35 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 
 func (a aligner) recordColumnTypes(ctx *sql.Context, derived *plan.SubqueryAlias) {
 	source := derived.Child
-	operation, isSetOperation := source.(*plan.SetOp)
-	if isSetOperation {
+	if operation, ok := source.(*plan.SetOp); ok {
 		source = operation.Left()
 	}
 	id, _ := derived.Columns().Next(1)
 	for i, column := range source.Schema(ctx) {
-		if isSetOperation || typing.IsCollated(column.Type) {
-			a[id+sql.ColumnId(i)] = column.Type
-		}
+		a[id+sql.ColumnId(i)] = column.Type
 	}
 }
 
-// alignProjections also gives computed text the collation of its columns, for the nodes above project.
+// alignGrouping keeps the ID of each aggregate, which some lose when their arguments change.
+func (a aligner) alignGrouping(ctx *sql.Context, grouping *plan.GroupBy) (sql.Node, transform.TreeIdentity, error) {
+	aligned, identity, err := transform.OneNodeExpressions(ctx, grouping, a.alignExpression)
+	if err != nil || identity == transform.SameTree {
+		return aligned, identity, err
+	}
+	selected := aligned.(*plan.GroupBy).SelectDeps
+	for i, original := range grouping.SelectDeps {
+		if aggregate, ok := selected[i].(sql.Aggregation); ok {
+			id := original.(sql.Aggregation).Id()
+			if selected[i] = aggregate.WithId(id); !aggregate.Type(ctx).Equals(original.Type(ctx)) {
+				a[id] = aggregate.Type(ctx)
+			}
+		}
+	}
+	return aligned, identity, nil
+}
+
+// alignProjections also gives computed text the collation of its columns, and records the new types for the
+// nodes above project.
 func (a aligner) alignProjections(ctx *sql.Context, project *plan.Project) (sql.Node, transform.TreeIdentity, error) {
 	aligned, identity, err := transform.OneNodeExpressions(ctx, project, a.alignExpression)
 	if err != nil {
@@ -80,15 +102,15 @@ func (a aligner) alignProjections(ctx *sql.Context, project *plan.Project) (sql.
 	}
 	projections := slices.Clone(aligned.(*plan.Project).Projections)
 	for i, projection := range projections {
-		if _, isField := projection.(*expression.GetField); isField || !types.IsTextOnly(projection.Type(ctx)) {
+		if _, isField := projection.(*expression.GetField); isField {
 			continue
 		}
 		collated := typing.GetCollatedType(ctx, projection)
 		alias, isAlias := projection.(*expression.Alias)
-		if isAlias && typing.IsCollated(collated) {
+		if isAlias && !collated.Equals(project.Projections[i].Type(ctx)) {
 			a[alias.Id()] = collated
 		}
-		if collated.Equals(projection.Type(ctx)) {
+		if !types.IsTextOnly(collated) || collated.Equals(projection.Type(ctx)) {
 			continue
 		}
 		if projections[i], identity = (&typing.Conversion{Expression: projection, Target: collated}), transform.NewTree; isAlias {
@@ -132,12 +154,7 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 		}
 		return original.WithQuery(query), identity, nil
 	case *plan.InSubquery:
-		leftType, rightType := original.LeftChild.Type(ctx), original.RightChild.Type(ctx)
-		if typing.ComparesAsJSON(leftType, rightType) {
-			aligned = &widenedSubqueryTest{BinaryExpressionStub: original.BinaryExpressionStub, common: types.JSON}
-		} else if typing.LosesDigits(leftType, rightType) { // even as a join's equality
-			aligned = widenSubqueryTest(ctx, original)
-		}
+		aligned = alignSubqueryTest(ctx, original)
 	default:
 		return typing.Align(ctx, original)
 	}
