@@ -26,15 +26,15 @@ func TestLaptopReturnsAfterAMigration(t *testing.T) {
 			if isCollected {
 				clinic.collectAll()
 			}
-			// Rows 2 and 4 get NULL in the dropped column, which is no data to keep.
+			// Clearing the dropped column of row 2 is an edit. Omitting it from row 4 is not.
 			laptop.runSQL(`UPDATE charts SET name = 'Ann Lee', weight = '61' WHERE id = 1; UPDATE charts SET weight = 'heavy', fax = NULL WHERE id = 2;
 				UPDATE charts SET fax = 'new fax' WHERE id = 3; INSERT INTO charts (id, name, number) VALUES (4, 'Di', 101)`)
 			group.syncAll()
 			group.requireRows("SELECT * FROM charts", "1|Ann Lee|61|101|8", "2|Bo||102|7", "3|Cy|80|103|7", "4|Di||101|7")
 			group.requireRows("SELECT id FROM charts WHERE number = 101", "1", "4")
 			group.requireRows("SELECT JSON_UNQUOTE(JSON_EXTRACT(detail, '$.versions[0].value')) FROM mesh_conflicts WHERE kind = 'schema'",
-				"heavy", "new fax")
-			group.requireConflicts("schema charts [2]", "schema charts [3]", "unique charts [1]", "unique charts [4]")
+				"heavy", "new fax", "null")
+			group.requireConflicts("schema charts [2]", "schema charts [2]", "schema charts [3]", "unique charts [1]", "unique charts [4]")
 
 			clinic.runCommand("resolve", clinic.findConflict("CAST(row_key AS CHAR) = '[3]'"), "restore")
 			laptop.runSQL("UPDATE charts SET weight = 95 WHERE id = 2; UPDATE charts SET number = 104 WHERE id = 4")
