@@ -16,7 +16,7 @@ import (
 )
 
 // newConflictedNode returns a node on which writerCount nodes concurrently wrote the phone of rowCount patients.
-func newConflictedNode(b *testing.B, rowCount, writerCount int) *storetest.Node {
+func newConflictedNode(b testing.TB, rowCount, writerCount int) *storetest.Node {
 	node := ht.NewDiskNode(b, "clinic")
 	node.ChangeSchema(ht.Schema)
 	insertion := node.Write(func(w *storetest.Writer) {

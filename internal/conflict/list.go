@@ -56,18 +56,30 @@ var errStopScan = errors.New("scan stopped")
 // error ends the iteration.
 func Read(ctx context.Context, view *store.View, filter Filter) iter.Seq2[Conflict, error] {
 	return func(yield func(Conflict, error) bool) {
+		all := describer{ctx: ctx, view: view, emit: func(_ *openConflict, described Conflict) error { return yieldOrStop(yield, described) }}
+		yieldError(yield, all.describeSelected(filter, func() bool { return true }))
+	}
+}
+
+// ReadHeadings is Read of all conflicts without their Key and Detail, for which it reads no row.
+func ReadHeadings(ctx context.Context, view *store.View) iter.Seq2[Conflict, error] {
+	return func(yield func(Conflict, error) bool) {
 		reader := newReader(view)
 		defer reader.close()
-		err := reader.scan(ctx, filter, func(open *openConflict) error {
-			described, err := reader.describe(open)
-			if err == nil && !yield(described, nil) {
-				return errStopScan
-			}
-			return err
-		})
-		if err != nil && !errors.Is(err, errStopScan) {
-			yield(Conflict{}, err)
-		}
+		yieldError(yield, reader.scan(ctx, Filter{}, func(open *openConflict) error { return yieldOrStop(yield, open.describeHeading()) }))
+	}
+}
+
+func yieldOrStop(yield func(Conflict, error) bool, described Conflict) error {
+	if !yield(described, nil) {
+		return errStopScan
+	}
+	return nil
+}
+
+func yieldError(yield func(Conflict, error) bool, err error) {
+	if err != nil && !errors.Is(err, errStopScan) {
+		yield(Conflict{}, err)
 	}
 }
 
@@ -82,19 +94,15 @@ func List(ctx context.Context, view *store.View, filter Filter, page history.Pag
 	if err := page.Validate(); err != nil {
 		return Listing{}, err
 	}
-	reader := newReader(view)
-	defer reader.close()
 	listing := Listing{Conflicts: []Conflict{}}
 	var commitLists [][]causal.Dot
-	err := reader.scan(ctx, filter, func(open *openConflict) error {
-		if listing.ConflictCount++; !page.Contains(listing.ConflictCount - 1) {
-			return nil
-		}
-		described, err := reader.describe(open)
-		if err == nil {
-			listing.Conflicts, commitLists = append(listing.Conflicts, described), append(commitLists, open.detail.listCommits())
-		}
-		return err
+	paged := describer{ctx: ctx, view: view, emit: func(open *openConflict, described Conflict) error {
+		listing.Conflicts, commitLists = append(listing.Conflicts, described), append(commitLists, open.detail.listCommits())
+		return nil
+	}}
+	err := paged.describeSelected(filter, func() bool {
+		listing.ConflictCount++
+		return page.Contains(listing.ConflictCount - 1)
 	})
 	if err != nil {
 		return Listing{}, err

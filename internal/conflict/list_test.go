@@ -145,3 +145,22 @@ func TestListFiltersAndPages(t *testing.T) {
 	_, err = conflict.Get(view, "no such conflict")
 	require.ErrorIs(t, err, history.ErrNotFound)
 }
+
+func TestManyConflictsKeepTheirOrderAndHeadings(t *testing.T) {
+	const rowCount = 3000
+	view := ht.AcquireView(t, newConflictedNode(t, rowCount, 2))
+	var headings []conflict.Conflict
+	for described, err := range conflict.Read(ctx, view, conflict.Filter{}) {
+		require.NoError(t, err)
+		require.JSONEq(t, fmt.Sprintf("[%d]", len(headings)), string(described.Key))
+		described.Key, described.Detail = nil, nil
+		headings = append(headings, described)
+	}
+	require.Len(t, headings, rowCount)
+	for heading, err := range conflict.ReadHeadings(ctx, view) {
+		require.NoError(t, err)
+		require.Equal(t, headings[0], heading)
+		headings = headings[1:]
+	}
+	require.Empty(t, headings)
+}

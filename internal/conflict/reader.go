@@ -20,7 +20,7 @@ type openConflict struct {
 	store.Conflict
 	change *schema.Conflict
 
-	// detail and name are set by loadDetail.
+	// detail and name.Key are set by loadDetail.
 	detail *detail
 	name   history.RowName
 }
@@ -35,6 +35,18 @@ func (c *openConflict) getID() string {
 // getColumn returns the column that an update or schema conflict of a row is about, or nil.
 func (c *openConflict) getColumn() *schema.Column {
 	return merge.FindColumn(c.Table, commit.ColumnID(c.Subject))
+}
+
+// describeHeading returns what the conflict's key says of it.
+func (c *openConflict) describeHeading() Conflict {
+	described := Conflict{ID: c.getID(), Kind: c.Kind.String(), Actions: c.listActions()}
+	if c.Table != nil {
+		described.Database, described.Table = c.Table.DatabaseName, c.Table.Name
+	}
+	if c.Kind == merge.ConflictUpdate {
+		described.Column = c.getColumn().Name
+	}
+	return described
 }
 
 // listActions returns the actions that fit the conflict's kind.
@@ -168,9 +180,6 @@ func (r *reader) loadDetail(open *openConflict) error {
 	}
 	if change := open.change; change != nil {
 		open.name.Key = json.RawMessage("[]")
-		if open.Table != nil {
-			open.name.Database, open.name.Table = open.Table.DatabaseName, open.Table.Name
-		}
 		open.detail = &detail{Reason: change.Reason, Statement: change.Statement, Versions: []versionDetail{}}
 		if !change.Commit.IsZero() {
 			open.detail.Change = &origin{Commit: change.Commit, Node: r.view.GetNodeName(change.Commit)}
@@ -198,11 +207,7 @@ func (r *reader) describe(open *openConflict) (Conflict, error) {
 	if err := r.loadDetail(open); err != nil {
 		return Conflict{}, err
 	}
-	described := Conflict{
-		ID: open.getID(), Kind: open.Kind.String(), RowName: open.name, Detail: history.EncodeJSON(open.detail), Actions: open.listActions(),
-	}
-	if open.Kind == merge.ConflictUpdate {
-		described.Column = open.getColumn().Name
-	}
+	described := open.describeHeading()
+	described.Key, described.Detail = open.name.Key, history.EncodeJSON(open.detail)
 	return described, nil
 }

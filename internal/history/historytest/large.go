@@ -24,7 +24,7 @@ const (
 )
 
 // NewDiskNode opens an empty store with the default options, in a temporary directory.
-func NewDiskNode(b *testing.B, name string) *storetest.Node {
+func NewDiskNode(b testing.TB, name string) *storetest.Node {
 	opened, err := store.Open(store.Options{Directory: b.TempDir(), Node: name})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, opened.Close()) })

@@ -26,7 +26,7 @@ type systemTableDefinition struct {
 	readRows func(ctx *sql.Context, view *store.View, branchName string, id *string) iter.Seq2[sql.Row, error]
 }
 
-const commitsTableName = "mesh_commits"
+const commitsTableName, conflictsTableName = "mesh_commits", "mesh_conflicts"
 
 var (
 	nameType = types.MustCreateStringWithDefaults(sqltypes.VarChar, 255)
@@ -43,7 +43,7 @@ var systemTables = map[string]systemTableDefinition{
 		countRows: (*store.View).GetCommitCount,
 		readRows:  readCommits,
 	},
-	"mesh_conflicts": {
+	conflictsTableName: {
 		columns: sql.Schema{
 			{Name: "id", Type: nameType}, {Name: "kind", Type: nameType}, {Name: "table_name", Type: nameType},
 			{Name: "row_key", Type: types.JSON}, {Name: "column_name", Type: nameType, Nullable: true}, {Name: "detail", Type: types.JSON},
@@ -96,12 +96,23 @@ func convertCommit(commit history.Commit) (sql.Row, error) {
 	}, nil
 }
 
-// readConflicts leaves out the tables that the account cannot read, since a detail holds their values.
 func readConflicts(ctx *sql.Context, view *store.View, branchName string, id *string) iter.Seq2[sql.Row, error] {
-	conflicts := conflict.Read(ctx, view, conflict.Filter{})
 	if id != nil {
-		conflicts = yieldOne(conflict.Get(view, *id))
+		return convertConflicts(ctx, branchName, yieldOne(conflict.Get(view, *id)))
 	}
+	return convertConflicts(ctx, branchName, conflict.Read(ctx, view, conflict.Filter{}))
+}
+
+// readConflictHeadings is readConflicts for a query that uses neither row_key nor detail.
+func readConflictHeadings(ctx *sql.Context, view *store.View, branchName string, id *string) iter.Seq2[sql.Row, error] {
+	if id != nil {
+		return readConflicts(ctx, view, branchName, id)
+	}
+	return convertConflicts(ctx, branchName, conflict.ReadHeadings(ctx, view))
+}
+
+// convertConflicts leaves out the tables that the account cannot read, since a detail holds their values.
+func convertConflicts(ctx *sql.Context, branchName string, conflicts iter.Seq2[conflict.Conflict, error]) iter.Seq2[sql.Row, error] {
 	return convertRows(conflicts, func(open conflict.Conflict) (sql.Row, error) {
 		if !ctx.Session.(Session).CanSelect(ctx, joinDatabaseName(open.Database, branchName), open.Table) {
 			return nil, nil
@@ -109,6 +120,9 @@ func readConflicts(ctx *sql.Context, view *store.View, branchName string, id *st
 		var column any
 		if open.Column != "" {
 			column = open.Column
+		}
+		if open.Detail == nil {
+			return sql.Row{open.ID, open.Kind, open.Table, nil, column, nil}, nil
 		}
 		key, err := value.ParseJSON(open.Key)
 		return sql.Row{open.ID, open.Kind, open.Table, key, column, lazyJSON(open.Detail)}, err
@@ -156,6 +170,18 @@ func findSystemTable(owner *database, name string) (sql.Table, bool) {
 		column.Source, column.DatabaseSource = name, owner.Name()
 	}
 	return &systemTable{definition, name, owner}, true
+}
+
+// withUsedColumns is WithUsedColumns.
+func (t *systemTable) withUsedColumns(isUsed func(column int) bool) sql.Table {
+	if t.name != conflictsTableName {
+		return nil
+	}
+	narrowed := *t
+	if narrowed.readRows = readConflictHeadings; isUsed(t.columns.IndexOfColName("row_key")) || isUsed(t.columns.IndexOfColName("detail")) {
+		narrowed.readRows = readConflicts
+	}
+	return &narrowed
 }
 
 func (t *systemTable) Name() string                   { return t.name }

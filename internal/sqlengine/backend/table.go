@@ -193,8 +193,11 @@ func (t *table) selectReadColumns(isUsed func(column int) bool) {
 }
 
 // WithUsedColumns returns a table with the schema of original that returns NULL for each column for whose index isUsed
-// is false. It returns nil if original is no stored table.
+// is false. It returns nil if original cannot skip columns.
 func WithUsedColumns(original sql.Table, isUsed func(column int) bool) sql.Table {
+	if system, isSystem := original.(*systemTable); isSystem {
+		return system.withUsedColumns(isUsed)
+	}
 	stored, ok := original.(*table)
 	if !ok {
 		return nil
