@@ -55,6 +55,16 @@ var indexedQueries = []string{
 	`SELECT (SELECT COUNT(*) FROM doses d JOIN visits v ON d.visit_id = v.id WHERE v.patient_id = p.id AND d.amount > 3)
 		FROM patients p WHERE id < 9`,
 	"SELECT (SELECT COUNT(*) FROM visits v WHERE v.patient_id = p.referrer AND v.note > p.number AND v.id <> p.id) FROM patients p WHERE id < 9",
+	"SELECT x.note FROM patients p JOIN (SELECT note, patient_id AS owner FROM visits WHERE id > 9) x ON x.owner = p.id WHERE p.number = 'p7'",
+	`SELECT p.id, x.n FROM patients p LEFT JOIN (SELECT COUNT(*) AS n, patient_id FROM visits GROUP BY patient_id HAVING n > 1) x
+		ON x.patient_id = p.id WHERE p.id IN (7, 14)`,
+	`SELECT x.amount FROM (SELECT DISTINCT amount, patient_id FROM visits p JOIN doses d ON d.visit_id = p.id) x, patients p
+		WHERE p.id = x.patient_id AND p.id = 21`,
+	"SELECT * FROM (SELECT patient_id, id, RANK() OVER (PARTITION BY patient_id ORDER BY id) AS n FROM visits) x WHERE patient_id = 7 AND n < 3",
+	"SELECT * FROM (SELECT patient_id, id FROM visits UNION ALL SELECT referrer, id FROM patients) x WHERE patient_id IN (7, 21)",
+	"SELECT patient_id, COUNT(*) FROM visits GROUP BY patient_id HAVING patient_id = 7",
+	`SELECT note FROM visits WHERE id IN (SELECT MAX(id) FROM visits WHERE patient_id = 7 GROUP BY ward)
+		AND patient_id IN (SELECT MIN(id) FROM patients WHERE referrer = 7)`,
 }
 
 var scanningQueries = []string{
@@ -62,6 +72,14 @@ var scanningQueries = []string{
 	"SELECT id, note FROM visits WHERE patient_id > 10 AND began < '2024-02-01'",
 	"SELECT id, note FROM visits WHERE patient_id > 10 ORDER BY patient_id, id",
 	"SELECT * FROM (SELECT patient_id, note FROM visits WHERE patient_id > 10) x WHERE note = 'note 3' ORDER BY patient_id",
+	"SELECT x.id FROM patients p JOIN (SELECT id, patient_id FROM visits ORDER BY id LIMIT 500) x ON x.patient_id = p.id WHERE p.id = 7",
+	"SELECT x.n FROM patients p JOIN (SELECT patient_id, COUNT(*) OVER () AS n FROM visits) x ON x.patient_id = p.id WHERE p.id = 7",
+	"SELECT x.ward FROM patients p JOIN (SELECT ward, MAX(patient_id) AS m FROM visits GROUP BY ward) x ON x.m = p.id WHERE p.id = 249",
+	`WITH x AS (SELECT id, patient_id FROM visits) SELECT a.id, b.id FROM patients p JOIN x a ON a.patient_id = p.id
+		JOIN x b ON b.id = a.id + 1 WHERE p.id = 7`,
+	"SELECT * FROM (SELECT patient_id, RANK() OVER (PARTITION BY ward ORDER BY id) AS n FROM visits) x WHERE patient_id = 7",
+	"SELECT * FROM (SELECT patient_id FROM visits EXCEPT ALL SELECT id + 0 FROM patients) x WHERE patient_id = 7",
+	"SELECT COUNT(*) FROM visits WHERE DATE(began) = '2024-01-14' OR YEAR(began) > 2024",
 	"SELECT ward, began, id FROM visits WHERE ward >= 0",
 	"SELECT * FROM visits ORDER BY began DESC, note, id LIMIT 40",
 	"SELECT * FROM visits ORDER BY began, id DESC LIMIT 400",
@@ -118,9 +136,9 @@ func TestFilterMatchesProjectedCondition(t *testing.T) {
 		INSERT INTO t VALUES (1, -1, 0, -1, -1, '', '2024-01-01', '2024-01-01'), (2, 2, 2, 1.5, 1.5, 'é', '2024-01-02', '2024-01-01 00:00:00.5'),
 			(3, 127, 18446744073709551615, 2, 2, 'z', '1999-12-31', '2025-01-01'), (4, NULL, NULL, NULL, NULL, NULL, NULL, NULL)`)
 	for _, operands := range [][]string{
-		{"n", "u", "f", "d", "id", "-1", "2", "1.5", "1.55", "15e-1", "300", "18446744073709551615"},
-		{"s", "''", "'é'", "'a'", "'Z'"},
-		{"e", "w", "'2024-01-01'", "'2024-01-01 00:00:00.5'", "'2024-01-01 12:00:00'"},
+		{"n", "u", "f", "d", "id", "n + f", "COALESCE(d, n)", "(n > 0)", "-1", "2", "1.5", "1.55", "15e-1", "300", "18446744073709551615"},
+		{"s", "LOWER(s)", "IF(id > 1, s, id)", "''", "'é'", "'a'", "'Z'"},
+		{"e", "w", "DATE(w)", "e + INTERVAL 1 DAY", "'2024-01-01'", "'2024-01-01 00:00:00.5'", "'2024-01-01 12:00:00'"},
 	} {
 		for _, left := range operands {
 			for _, right := range operands {

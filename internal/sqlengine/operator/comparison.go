@@ -36,7 +36,7 @@ func findComparator(left, right sql.Type) comparator {
 	case types.IsDateType(left) && types.IsDateType(right):
 		return newComparator(getDate, time.Time.Compare)
 	case types.IsTime(left) && types.IsTime(right):
-		return newComparator(getValue[time.Time], time.Time.Compare)
+		return newComparator(getTime, time.Time.Compare)
 	case types.IsDecimal(left) && types.IsDecimal(right):
 		return newComparator(getValue[*apd.Decimal], (*apd.Decimal).Cmp)
 	default:
@@ -91,13 +91,22 @@ func getDouble(value any) (float64, bool) {
 	return float64(integer), ok
 }
 
+// getTime accepts the text that DATE() returns.
+func getTime(value any) (time.Time, bool) {
+	if text, isText := value.(string); isText {
+		date, err := time.Parse(time.DateOnly, text)
+		return date, err == nil && date.Year() > 0
+	}
+	return getValue[time.Time](value)
+}
+
 // getDate refuses a time of day, which some functions leave in a DATE.
 func getDate(value any) (time.Time, bool) {
-	date, ok := value.(time.Time)
+	date, ok := getTime(value)
 	return date, ok && date.Unix()%(24*60*60) == 0 && date.Nanosecond() == 0
 }
 
-// directComparison compares a column with a column or constant. go-mysql-server's comparison chooses a conversion for
+// directComparison compares any operand with a column or constant. go-mysql-server's comparison chooses a conversion for
 // each row, parses a date for each row, and records a stack trace for each NULL.
 type directComparison struct {
 	expression.Comparer
@@ -108,11 +117,7 @@ type directComparison struct {
 
 // newDirectComparison returns nil if the operands of original need go-mysql-server's conversions.
 func newDirectComparison(ctx *sql.Context, original expression.Comparer, results [3]bool) sql.Expression {
-	left, isField := original.Left().(*expression.GetField)
-	if !isField {
-		return nil
-	}
-	right := original.Right()
+	left, right := original.Left(), original.Right()
 	switch operand := right.(type) {
 	case *expression.GetField, *backend.Parameter:
 	case *expression.Literal:
@@ -146,7 +151,12 @@ func (c *directComparison) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if order, ok := c.compare(left, right); ok {
 		return c.results[order+1], nil
 	}
-	return c.Comparer.Eval(ctx, row)
+	// Evaluating the left operand again would repeat its side effects.
+	evaluated, err := c.Comparer.WithChildren(ctx, expression.NewLiteral(left, c.left.Type(ctx)), c.Right())
+	if err != nil {
+		return nil, err
+	}
+	return evaluated.Eval(ctx, row)
 }
 
 // WithChildren is called by an aggregate that copies its operand for each group.
@@ -228,7 +238,7 @@ func compileChildren(ctx *sql.Context, parent sql.Expression) sql.Expression {
 
 func compileList(ctx *sql.Context, test expression.Comparer, maxElementCount int) (compiled sql.Expression) {
 	elements, _ := test.Right().(expression.Tuple)
-	if len(elements) > maxElementCount {
+	if len(elements) > maxElementCount || !isColumn(test.Left()) {
 		return nil
 	}
 	for _, element := range elements {

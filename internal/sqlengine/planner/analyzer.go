@@ -47,6 +47,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			wrapRule(batch, "validateOperands", allowWidenedRows)
 		case "default-rules":
 			batch.Rules = slices.Concat([]analyzer.Rule{
+				{Id: ruleID, Apply: restrictDerivedTables},
 				{Id: ruleID, Apply: probeSubqueries},
 				{Id: ruleID, Apply: extendToInSubqueries(protectNotIn)},
 				{Id: ruleID, Apply: extendToInSubqueries(keepSubqueries)},

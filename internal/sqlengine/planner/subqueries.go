@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"fmt"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -52,7 +54,9 @@ func keepSubqueries(
 		}
 		conditions, identity := expression.SplitConjunction(ctx, filter.Expression), transform.SameTree
 		for i, condition := range conditions {
-			if isComputedKey(condition, filter.Child) && scope.IsEmpty() || summarizesRows(getTestedSubquery(condition)) ||
+			if wrapped := wrapSummary(ctx, condition, filter, scope); wrapped != nil {
+				conditions[i], identity = wrapped, transform.NewTree
+			} else if isComputedKey(condition, filter.Child) && scope.IsEmpty() || summarizesRows(getTestedSubquery(condition)) ||
 				isProbeOfFewRows(ctx, condition, filter) {
 				conditions[i], identity = &typing.OpaqueCondition{Expression: condition}, transform.NewTree
 			}
@@ -108,6 +112,33 @@ func summarizesRows(subquery *plan.Subquery) bool {
 		}
 	})
 }
+
+// wrapSummary returns "column IN (SELECT * FROM (query))" for "column IN (query)", if query summarizes rows and an index
+// has column. The join planner accepts a derived table, and can look its rows up. It returns nil for another condition.
+func wrapSummary(ctx *sql.Context, condition sql.Expression, filter *plan.Filter, scope *plan.Scope) sql.Expression {
+	test, isTest := condition.(*plan.InSubquery)
+	if !isTest || !scope.IsEmpty() || !isConstantSubquery(test.RightChild) || !summarizesRows(getTestedSubquery(test)) {
+		return nil
+	}
+	subquery := getTestedSubquery(test)
+	operand, isField := test.LeftChild.(*expression.GetField)
+	columns := subquery.Query.Schema(ctx)
+	if !isField || len(columns) != 1 || !haveSameOrder(columns[0].Type, operand.Type(ctx)) || findColumnIndex(ctx, filter.Child, operand) == nil {
+		return nil
+	}
+	tables := listTables(subquery.Query)
+	if len(tables) == 0 || tables[0] == 0 { // no FROM clause
+		return nil
+	}
+	id := firstUnboundID + int(tables[0]) // no two subqueries share a table's ID
+	name := fmt.Sprint("summary_", id)
+	derived := plan.NewSubqueryAlias(name, "", subquery.Query).WithId(sql.TableId(id)).WithColumns(sql.NewColSet(sql.ColumnId(id)))
+	column := expression.NewGetFieldWithTable(id, id, columns[0].Type, "", name, columns[0].Name, true)
+	return plan.NewInSubquery(ctx, operand, subquery.WithQuery(plan.NewProject(ctx, []sql.Expression{column}, derived)))
+}
+
+// firstUnboundID is above the ID of each table and column of a statement of any practical size.
+const firstUnboundID = 1 << 15
 
 func containsNode(root sql.Node, matches func(sql.Node) bool) (found bool) {
 	transform.Inspect(root, func(node sql.Node) bool {

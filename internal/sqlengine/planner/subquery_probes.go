@@ -72,25 +72,33 @@ func newSubqueryProbe(ctx *sql.Context, test *plan.InSubquery, outerInput sql.No
 		return probe, false
 	}
 	probe.column, _ = projection.Projections[0].(*expression.GetField)
-	if probe.input = projection.Child; probe.column == nil || !probe.column.Type(ctx).Equals(probe.operand.Type(ctx)) &&
-		!(hasBinaryText(probe.column.Type(ctx)) && hasBinaryText(probe.operand.Type(ctx))) {
+	if probe.input = projection.Child; probe.column == nil || !haveSameOrder(probe.column.Type(ctx), probe.operand.Type(ctx)) {
 		return probe, false
 	}
 	if filter, isFiltered := probe.input.(*plan.Filter); isFiltered {
 		probe.input, probe.condition = filter.Child, filter.Expression
 	}
-	equality := plan.NewFilter(ctx, expression.NewEquals(probe.column, probe.operand), probe.input)
-	probe.index = findFilterIndex(ctx, equality, func(sql.Expression) bool { return true })
+	probe.index = findColumnIndex(ctx, probe.input, probe.column)
 	// Later rules find a column's table by its name.
 	isAmbiguous := containsNode(probe.input, func(node sql.Node) bool {
 		table, isTable := node.(plan.TableIdNode)
 		return isTable && strings.EqualFold(table.Name(), probe.operand.Table())
 	})
-	return probe, probe.index != nil && !isAmbiguous && (isJoin(probe.input) || getScannedTable(probe.input) != nil)
+	return probe, probe.index != nil && !isAmbiguous
 }
 
-func hasBinaryText(sqlType sql.Type) bool {
-	return types.IsTextOnly(sqlType) && !typing.IsCollated(sqlType)
+// haveSameOrder reports whether values of two types compare without a conversion.
+func haveSameOrder(left, right sql.Type) bool {
+	isBinaryText := func(text sql.Type) bool { return types.IsTextOnly(text) && !typing.IsCollated(text) }
+	return left.Equals(right) || isBinaryText(left) && isBinaryText(right)
+}
+
+// findColumnIndex returns an index that starts with column, if input is its table or a join of it, or nil.
+func findColumnIndex(ctx *sql.Context, input sql.Node, column *expression.GetField) *backend.Index {
+	if !isJoin(input) && getScannedTable(input) == nil {
+		return nil
+	}
+	return findFilterIndex(ctx, plan.NewFilter(ctx, expression.NewEquals(column, column), input), func(sql.Expression) bool { return true })
 }
 
 // build returns an expression with the value of the IN test, which is NULL if a NULL leaves the answer unknown.
