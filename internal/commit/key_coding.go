@@ -29,6 +29,7 @@ var uuidCollationNames = [...]string{"utf8mb4_0900_ai_ci", "utf8mb4_general_ci",
 type uuidCollation struct {
 	keyType                 *value.Type
 	digitLength, dashLength int       // of their weights
+	emptyLength             int       // of the key of the empty text
 	nibbles                 [256]byte // by the last byte of a hexadecimal digit's weight
 }
 
@@ -45,11 +46,12 @@ func newUUIDCollation(name string) uuidCollation {
 	if err != nil {
 		panic(err)
 	}
+	emptyLength := len(keyType.AppendKey(nil, value.FromText("")))
 	encodeWeight := func(character rune) []byte {
 		component := keyType.AppendKey(nil, value.FromText(string(character)))
-		return component[1 : len(component)-1]
+		return component[1:][:len(component)-emptyLength]
 	}
-	collation := uuidCollation{keyType: keyType, digitLength: len(encodeWeight('0')), dashLength: len(encodeWeight('-'))}
+	collation := uuidCollation{keyType: keyType, digitLength: len(encodeWeight('0')), dashLength: len(encodeWeight('-')), emptyLength: emptyLength}
 	for nibble, digit := range "0123456789abcdef" {
 		collation.nibbles[encodeWeight(digit)[collation.digitLength-1]] = byte(nibble)
 	}
@@ -105,9 +107,9 @@ func (s *keySplitter) decodeComponents(key []byte) bool {
 }
 
 // decodeUUID appends the only UUID that component can be the key of. A collated component is a tag, a
-// weight per character and a terminator.
+// weight per character and a fixed suffix.
 func (c *uuidCollation) decodeUUID(buffer, component []byte) ([]byte, bool) {
-	if len(component) != 2+32*c.digitLength+4*c.dashLength {
+	if len(component) != c.emptyLength+32*c.digitLength+4*c.dashLength {
 		return buffer, false
 	}
 	buffer = append(buffer, value.TagUUID)
