@@ -43,24 +43,17 @@ func (b Batch) Decode(workerCount int) (_ Batch, err error) {
 	return b, err
 }
 
-// MeasureBatches returns the total size of batches, without decoding any.
-func MeasureBatches(batches []Batch) (total Size, err error) {
-	for _, batch := range batches {
-		for index := range batch.Commits {
-			total.addCommit(&batch.Commits[index])
-		}
-		if batch.Commits == nil && batch.Segment != nil {
-			size, err := batch.Segment.DecodeSize()
-			if err != nil {
-				return Size{}, err
-			}
-			total = Size{
-				total.CommitCount + size.CommitCount, total.OperationCount + size.OperationCount,
-				total.HeaderBytes + size.HeaderBytes, total.BodyBytes + size.BodyBytes, total.DecodedBytes + size.DecodedBytes,
-			}
-		}
+// GetDecodedBytes returns the memory of b's commits, without decoding them. It is 0 if Decode will fail at once.
+func (b Batch) GetDecodedBytes() int {
+	var size Size
+	if b.Segment != nil {
+		size, _ = b.Segment.DecodeSize()
+		return size.DecodedBytes
 	}
-	return total, nil
+	for index := range b.Commits {
+		size.addCommit(&b.Commits[index])
+	}
+	return size.DecodedBytes
 }
 
 // EncodeSegment encodes sealed commits.

@@ -59,13 +59,23 @@ func (b *BatchSize) IsFull() bool {
 	return b.operationCount >= maxBatchOperationCount || b.itemBytes >= maxBatchItemBytes || b.decodedBytes >= maxBatchDecodedBytes
 }
 
+// isLarge reports whether an Apply of the segments takes those that arrive while it decodes them.
+func (b *BatchSize) isLarge() bool { return b.decodedBytes >= store.LargeApplyBytes }
+
+func measureSegments(segments []*pendingSegment) (size BatchSize) {
+	for _, segment := range segments {
+		size.Add(segment.size, segment.itemBytes)
+	}
+	return size
+}
+
 // applier is the state of the pipeline from received segments to Replica.Apply. Whatever is decoded when an
 // Apply ends forms the next one, so batches grow by themselves when data arrives faster than it applies.
 type applier struct {
 	bufferedBytes int       // of all links, open or closed
 	waiting       BatchSize // segments that are decoding or decoded
 	decodingCount int
-	isApplying    bool
+	applying      *application // nil unless an Apply runs
 	// isolatedCount is the number of segments to apply one by one, to find which of them made an Apply fail.
 	isolatedCount int
 }
@@ -108,6 +118,8 @@ func (m *Machine) decode(segment *pendingSegment) {
 		}
 		if segment.state = stateDecoded; err != nil {
 			m.reject(segment.request, err)
+		} else if m.applying != nil && m.applying.isLarge {
+			m.offerSegments(m.selectBatch(m.applying.segments))
 		}
 	})
 }
@@ -161,18 +173,22 @@ func (m *Machine) dropSegments(pending *request, abandon func(causal.Range)) {
 	})
 }
 
-// selectBatch returns decoded segments whose dependencies are held or precede them. One pass finds them
-// all, because a request depends only on older ones.
-func (m *Machine) selectBatch() (selected []*pendingSegment) {
-	var size BatchSize
-	added := causal.Coverage{}
+// selectBatch appends to selected the decoded segments whose dependencies are held or precede them. One pass
+// finds them all, because a request depends only on older ones.
+func (m *Machine) selectBatch(selected []*pendingSegment) []*pendingSegment {
+	size, added := measureSegments(selected), causal.Coverage{}
+	for _, segment := range selected {
+		segment.addTo(added)
+	}
 	isMissing := func(dot causal.Dot) bool { return !m.local.Covers(dot) && !added.Covers(dot) }
 	for requestIndex, pending := range m.requests {
 		for _, segment := range pending.segments {
 			if size.IsFull() || m.isolatedCount > 0 && len(selected) > 0 {
 				return selected
 			}
-			if segment.state != stateDecoded {
+			if segment.state == stateApplying {
+				continue
+			} else if segment.state != stateDecoded {
 				break
 			}
 			if index := slices.IndexFunc(segment.dependencies, isMissing); index >= 0 {
@@ -181,7 +197,7 @@ func (m *Machine) selectBatch() (selected []*pendingSegment) {
 				}
 				m.reject(pending,
 					fmt.Errorf("%w: a segment depends on commit %s, which was not announced before it", ErrProtocol, segment.dependencies[index]))
-				return m.selectBatch()
+				return m.selectBatch(nil)
 			}
 			selected = append(selected, segment)
 			segment.addTo(added)
@@ -194,14 +210,13 @@ func (m *Machine) selectBatch() (selected []*pendingSegment) {
 // shouldAwaitMore reports whether a large response is still filling the batch. An Apply reads most of the
 // store's blocks whether it has 20,000 operations or 1,000,000, so one that starts early delays the rest.
 func (m *Machine) shouldAwaitMore(selected []*pendingSegment) bool {
-	var size BatchSize
 	for _, segment := range selected {
-		size.Add(segment.size, segment.itemBytes)
 		if segments := segment.request.segments; len(segment.request.missing) == 0 && segment == segments[len(segments)-1] {
 			return false // a complete response waits for no other
 		}
 	}
-	return !size.IsFull() && m.isolatedCount == 0 && !m.isDue(selected[0].getApplyDeadline())
+	size := measureSegments(selected)
+	return !size.isLarge() && m.isolatedCount == 0 && !m.isDue(selected[0].getApplyDeadline())
 }
 
 // getApplyDeadline returns when the segment stops waiting for the rest of its response.
@@ -211,51 +226,12 @@ func (s *pendingSegment) getApplyDeadline() time.Duration {
 }
 
 func (m *Machine) scheduleApply() {
-	if m.isApplying || len(m.requests) == 0 {
+	if m.applying != nil || len(m.requests) == 0 {
 		return
 	}
-	selected := m.selectBatch()
+	selected := m.selectBatch(nil)
 	if len(selected) == 0 || m.shouldAwaitMore(selected) {
 		return
 	}
-	m.isApplying = true
-	batches, duplicateCounts := make([]commit.Batch, len(selected)), make([]int64, len(selected))
-	for index, segment := range selected {
-		segment.state, batches[index] = stateApplying, segment.batch
-		m.waiting.addSigned(segment.size, segment.itemBytes, -1)
-		for _, held := range segment.ranges {
-			duplicateCounts[index] += int64(min(max(m.local[held.Epoch], held.First-1), held.Last) - (held.First - 1))
-		}
-	}
-	var result store.ApplyResult
-	var err error
-	m.startTask(func(ctx context.Context) { result, err = m.replica.Apply(ctx, batches) }, func() {
-		m.isApplying, m.isolatedCount = false, max(0, m.isolatedCount-1)
-		if err != nil {
-			m.failApply(selected, err)
-			return
-		}
-		m.refresh()
-		for index, segment := range selected {
-			segment.request.segments[0] = nil
-			segment.request.segments = segment.request.segments[1:]
-			segment.request.link.addCounts(Counts{Duplicates: duplicateCounts[index]})
-			result.DuplicateCount -= int(duplicateCounts[index])
-		}
-		// The rest entered the store by another way during the Apply.
-		m.totals.Duplicates += int64(result.DuplicateCount)
-		m.removeFinishedRequests()
-	})
-}
-
-func (m *Machine) failApply(selected []*pendingSegment, cause error) {
-	for _, segment := range selected {
-		segment.state = stateDecoded
-		m.waiting.Add(segment.size, segment.itemBytes)
-	}
-	if slices.ContainsFunc(selected, func(segment *pendingSegment) bool { return segment.request.link != selected[0].request.link }) {
-		m.isolatedCount = len(selected)
-		return
-	}
-	m.reject(selected[0].request, fmt.Errorf("applying commits from %s: %w", selected[0].request.link.options.Member, cause))
+	m.startApplying(selected)
 }

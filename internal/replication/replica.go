@@ -13,7 +13,7 @@ import (
 type Replica interface {
 	GetGraph() *causal.Graph
 	ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) error
-	Apply(ctx context.Context, batches []commit.Batch) (store.ApplyResult, error)
+	ApplyArriving(ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch) (store.ApplyResult, error)
 	Confirm(coverage causal.Coverage) error
 
 	NewSnapshotExporter(peer causal.Coverage) (*store.SnapshotExporter, error)

@@ -135,6 +135,37 @@ func TestBacklogIsAppliedInLargeBoundedBatches(t *testing.T) {
 	require.InDelta(t, 64<<20, maxBatchBytes, 1<<20)
 }
 
+func TestLargeApplyTakesSegmentsThatArriveWhileItDecodes(t *testing.T) {
+	f := newFleet(t, 1, 2)
+	f.write(1, 600, 100_000)
+	f.link(0, 1, replicationtest.Path{Delay: time.Millisecond, BytesPerSecond: 200 << 20})
+	var commitCounts []int
+	f.nodes[0].OnDecode = func() { f.Run(time.Second) }
+	f.nodes[0].OnApply = func(added []*commit.Commit) error {
+		commitCounts = append(commitCounts, len(added))
+		return nil
+	}
+	f.requireConvergence(time.Minute)
+	require.Equal(t, []int{600}, commitCounts)
+}
+
+func TestSegmentsThatAnApplyDidNotTakeSurviveACut(t *testing.T) {
+	f := newFleet(t, 1, 2)
+	f.write(1, 600, 100_000)
+	end := f.link(0, 1, replicationtest.Path{Delay: time.Millisecond, BytesPerSecond: 200 << 20})
+	applyCount := 0
+	f.nodes[0].OnApply = func([]*commit.Commit) error {
+		if applyCount++; applyCount == 1 {
+			f.Run(time.Second)
+			end.Cut()
+			f.Run(time.Second)
+		}
+		return nil
+	}
+	f.requireConvergence(time.Minute)
+	require.Equal(t, 2, applyCount)
+}
+
 func TestSlowResponseIsAppliedEarlyAndThenInLargerBatches(t *testing.T) {
 	f := newFleet(t, 1, 2)
 	f.write(1, 3000, 10_000)

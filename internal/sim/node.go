@@ -39,7 +39,7 @@ func (c *cluster) addNode(name string, disk *vfs.MemFS) *node {
 		n.label += "-clone"
 	}
 	// Small steps make merges spill their operations and rows, and the smallest also their index changes.
-	stepBytes := []int{0, 64, 512}[len(c.nodes)%3]
+	stepBytes := []int{0, 64, 1024}[len(c.nodes)%3]
 	n.Node = storetest.OpenNode(c.t, name, disk, func(options *store.Options) {
 		options.Random = c.drawStream()
 		options.Now = func() time.Time { return startTime.Add(c.now + n.clockOffset) }

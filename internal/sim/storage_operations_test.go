@@ -57,7 +57,7 @@ var storageOperations = []storageOperation{
 		}
 		return f.applyLaptopCommits(4)
 	}},
-	{name: "merge in steps", stepBytes: 2048, run: func(f *storageFixture) error {
+	{name: "merge in steps", stepBytes: 1536, run: func(f *storageFixture) error {
 		return f.runWithLocalCommits(func() error { return f.applyLaptopCommits(2) })
 	}},
 	{name: "merge with spilled indexes", stepBytes: 1536, run: func(f *storageFixture) error {

@@ -12,6 +12,9 @@ import (
 	"meshdb/internal/concurrent"
 )
 
+// LargeApplyBytes is the decoded size of batches from which a merge runs in steps, and accepts more batches.
+const LargeApplyBytes = maxStepBytes
+
 // ApplyResult counts the commits given to Apply.
 type ApplyResult struct {
 	AppliedCount   int
@@ -25,9 +28,15 @@ type ApplyResult struct {
 // A large merge reads the stored rows once, and decodes only a few segments at a time, so the more batches
 // one call gets, the less each costs.
 func (s *Store) Apply(ctx context.Context, batches []commit.Batch) (ApplyResult, error) {
-	size, err := commit.MeasureBatches(batches)
-	if err != nil {
-		return ApplyResult{}, err
+	return s.ApplyArriving(ctx, batches, func() []commit.Batch { return nil })
+}
+
+// ApplyArriving is Apply for a transfer that continues. Each time that a large merge has decoded its batches, it
+// adds those that takeMore returns, until there are none. takeMore must not wait.
+func (s *Store) ApplyArriving(ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch) (ApplyResult, error) {
+	decodedBytes := 0
+	for _, batch := range batches {
+		decodedBytes += batch.GetDecodedBytes()
 	}
 	if err := s.mergeLock.acquire(ctx); err != nil {
 		return ApplyResult{}, err
@@ -36,61 +45,72 @@ func (s *Store) Apply(ctx context.Context, batches []commit.Batch) (ApplyResult,
 	merging := &remoteMerge{mergeJob: s.startMergeJob(ctx), spilled: newSpill(s)}
 	defer merging.close()
 	defer merging.spilled.files.removeFiles()
-	if size.BodyBytes > s.options.StepBytes/2 {
-		err = merging.applyInSteps(batches)
+	var err error
+	if decodedBytes >= s.options.StepBytes {
+		err = merging.applyInSteps(batches, takeMore)
 	} else {
 		err = merging.applyInMemory(batches)
 	}
-	if err == nil && merging.appliedCount > 0 {
+	if err == nil && merging.counts.AppliedCount > 0 {
 		err = merging.install()
 	}
 	if err != nil {
 		return ApplyResult{}, err
 	}
-	return ApplyResult{merging.appliedCount, size.CommitCount - merging.appliedCount}, nil
+	return merging.counts, nil
 }
 
 // remoteMerge is the merge job of an Apply.
 type remoteMerge struct {
 	*mergeJob
-	spilled      *spill
-	appliedCount int
+	spilled *spill
+	counts  ApplyResult
 }
 
 func (m *remoteMerge) applyInMemory(batches []commit.Batch) error {
 	admitted := make([][]*commit.Commit, len(batches))
-	err := m.admitBatches(batches, func(index int, commits []*commit.Commit) error {
+	err := m.admitBatches(batches, func(_ workerPool, index int, commits []*commit.Commit) error {
 		admitted[index] = commits
 		return nil
 	})
-	if err != nil || m.appliedCount == 0 {
+	if err != nil || m.counts.AppliedCount == 0 {
 		return err
 	}
-	if err := m.applyOperations(slices.Concat(admitted...)); err != nil {
+	if err := m.applySchema(m.admission.schemaRecords); err != nil {
 		return err
 	}
 	for index := range m.admission.logEntries {
 		m.store.moveBodies(&m.admission.logEntries[index], m.result.writes)
 	}
-	return nil
+	return m.applyOperations(slices.Concat(admitted...))
 }
 
-func (m *remoteMerge) applyInSteps(batches []commit.Batch) error {
+func (m *remoteMerge) applyInSteps(batches []commit.Batch, takeMore func() []commit.Batch) error {
 	m.releaseResources = m.store.claimResources()
-	operations, err := newOperationSpill(m.store, len(batches))
+	operations, err := newOperationSpill(m.store)
 	if err != nil {
 		return err
 	}
 	defer operations.remove()
-	serialPool := workerPool{m.pool.ctx, 1}
-	err = m.admitBatches(batches, func(index int, commits []*commit.Commit) error {
-		return operations.writeRun(serialPool, index, commits)
-	})
-	if err != nil {
+	for len(batches) > 0 {
+		count := countConcurrentBatches(batches, m.store.options.StepBytes/2)
+		runs := operations.addRuns(count)
+		err := m.admitBatches(batches[:count], func(pool workerPool, index int, commits []*commit.Commit) (err error) {
+			runs[index], err = operations.writeRun(pool, commits)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if batches = batches[count:]; len(batches) == 0 {
+			batches = takeMore()
+		}
+	}
+	if err := m.applySchema(m.admission.schemaRecords); err != nil {
 		return err
 	}
 	var logging errgroup.Group
-	logging.Go(func() error { return m.spilled.addLogBodies(serialPool, m.admission.logEntries) })
+	logging.Go(func() error { return m.spilled.addLogBodies(workerPool{m.pool.ctx, 1}, m.admission.logEntries) })
 	fold := newSteppedFold(m.mergeJob, m.spilled)
 	if err := cmp.Or(fold.runSteps(operations.planSteps(m.result.after.catalog)), logging.Wait()); err != nil {
 		return cmp.Or(fold.wait(), err)
@@ -100,20 +120,33 @@ func (m *remoteMerge) applyInSteps(batches []commit.Batch) error {
 	return err
 }
 
-// admitBatches admits the new commits of batches, with their log entries and schema changes. It calls
-// visit concurrently, with the index and the new commits of each batch.
-func (m *remoteMerge) admitBatches(batches []commit.Batch, visit func(index int, commits []*commit.Commit) error) error {
+// countConcurrentBatches returns how many leading batches may be decoded at once. One that is larger than
+// maxDecodedBytes holds a large commit, and is decoded alone.
+func countConcurrentBatches(batches []commit.Batch, maxDecodedBytes int) int {
+	if index := slices.IndexFunc(batches, func(batch commit.Batch) bool { return batch.GetDecodedBytes() > maxDecodedBytes }); index >= 0 {
+		return max(1, index)
+	}
+	return len(batches)
+}
+
+// admitBatches admits the new commits of batches, with their log entries. It calls visit concurrently, with
+// each batch's share of the workers, its index and its new commits.
+func (m *remoteMerge) admitBatches(batches []commit.Batch, visit func(pool workerPool, index int, commits []*commit.Commit) error) error {
 	entries := make([][]logEntry, len(batches))
 	order := concurrent.NewSequence(len(batches))
 	err := m.pool.run(len(batches), func(index int) error {
+		// A segment that stays on one core stays in its cache.
+		pool := workerPool{m.pool.ctx, (m.pool.size + len(batches) - 1) / len(batches)}
 		var commits []*commit.Commit
-		batch, err := batches[index].Decode((m.pool.size + len(batches) - 1) / len(batches))
-		err = order.Run(m.pool.ctx, index, func() error {
+		batch, err := batches[index].Decode(pool.size)
+		err = order.Run(pool.ctx, index, func() error {
+			offeredCount := len(batch.Commits)
 			if err == nil {
 				batch, err = m.store.admitBatch(m.admission, batch)
 			}
 			commits, m.admission.commits = m.admission.commits, nil
-			m.appliedCount += len(commits)
+			m.counts.AppliedCount += len(commits)
+			m.counts.DuplicateCount += offeredCount - len(commits)
 			return err
 		})
 		if err != nil {
@@ -122,13 +155,10 @@ func (m *remoteMerge) admitBatches(batches []commit.Batch, visit func(index int,
 		for _, part := range splitBatch(batch) {
 			entries[index] = append(entries[index], newLogEntry(part))
 		}
-		return visit(index, commits)
+		return visit(pool, index, commits)
 	})
-	if err != nil {
-		return err
-	}
-	m.admission.logEntries = slices.Concat(entries...)
-	return m.applySchema(m.admission.schemaRecords)
+	m.admission.logEntries = append(m.admission.logEntries, slices.Concat(entries...)...)
+	return err
 }
 
 // admitBatch admits the commits of batch and returns those that are new.

@@ -14,8 +14,8 @@ const (
 	// A catch-up is a series of large merges. Compactions wait for compactionQuietPeriod after each, so that
 	// the series gets the cores, and its output is compacted once instead of after every batch.
 	compactionQuietPeriod = 300 * time.Millisecond
-	// maxCompactionDelay bounds that wait, because every uncompacted batch slows the reads of the next.
-	maxCompactionDelay = 5 * time.Second
+	// maxPostponedMergeCount bounds that wait, because every uncompacted merge slows the reads of the next.
+	maxPostponedMergeCount = 8
 )
 
 // compactionScheduler runs one of Pebble's compactions at a time, and postpones them during large merges.
@@ -27,9 +27,10 @@ type compactionScheduler struct {
 	stop, stopManual         context.CancelFunc
 	running, runningManual   sync.WaitGroup
 
-	mutex                  sync.Mutex
-	isMerging              bool
-	seriesStart, seriesEnd time.Time
+	mutex      sync.Mutex
+	isMerging  bool
+	mergeCount int // of the series
+	seriesEnd  time.Time
 }
 
 func newCompactionScheduler() *compactionScheduler {
@@ -55,7 +56,10 @@ func (c *compactionScheduler) setMerging(isMerging bool) {
 	defer c.mutex.Unlock()
 	now := time.Now()
 	if !c.isMerging && now.After(c.seriesEnd) {
-		c.seriesStart = now
+		c.mergeCount = 0
+	}
+	if isMerging {
+		c.mergeCount++
 	}
 	c.isMerging, c.seriesEnd = isMerging, now.Add(compactionQuietPeriod)
 }
@@ -63,7 +67,7 @@ func (c *compactionScheduler) setMerging(isMerging bool) {
 func (c *compactionScheduler) isPostponed() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return (c.isMerging || time.Now().Before(c.seriesEnd)) && time.Since(c.seriesStart) < maxCompactionDelay
+	return (c.isMerging || time.Now().Before(c.seriesEnd)) && c.mergeCount <= maxPostponedMergeCount
 }
 
 func (c *compactionScheduler) run(database pebble.DBForCompaction) {

@@ -56,8 +56,8 @@ type rowUpdater struct {
 
 	row                             merge.Row
 	operation                       commit.Operation
-	gathered                        []stampedOperation
-	gatheredBytes                   []byte
+	located                         []stampedOperation
+	gathered                        []byte
 	before, after                   merge.Projection
 	conflictsBefore, conflictsAfter []merge.Conflict
 	rowRun, archiveRun              run

@@ -76,10 +76,10 @@ type stepBuffers struct {
 
 var stepBuffersPool = sync.Pool{New: func() any { return new(stepBuffers) }}
 
-func newOperationSpill(s *Store, runCount int) (*operationSpill, error) {
+func newOperationSpill(s *Store) (*operationSpill, error) {
 	path := s.newStagingPath("operations")
 	file, err := s.disk.Create(path, stagedWriteCategory)
-	return &operationSpill{store: s, path: path, file: file, runs: make([]operationRun, runCount)}, err
+	return &operationSpill{store: s, path: path, file: file}, err
 }
 
 // remove deletes the file. Open removes one that this leaves.
@@ -88,11 +88,17 @@ func (p *operationSpill) remove() {
 	_ = p.store.options.FileSystem.Remove(p.path)
 }
 
-// writeRun writes the operations of commits as the run at runIndex. It is safe for concurrent use.
-func (p *operationSpill) writeRun(pool workerPool, runIndex int, commits []*commit.Commit) error {
+// addRuns adds count empty runs, which the caller sets before it adds more.
+func (p *operationSpill) addRuns(count int) []operationRun {
+	p.runs = append(p.runs, make([]operationRun, count)...)
+	return p.runs[len(p.runs)-count:]
+}
+
+// writeRun writes the operations of commits to the file. It is safe for concurrent use.
+func (p *operationSpill) writeRun(pool workerPool, commits []*commit.Commit) (operationRun, error) {
 	tables, err := sortOperations(pool, commits)
 	if err != nil {
-		return err
+		return operationRun{}, err
 	}
 	buffers := stepBuffersPool.Get().(*stepBuffers)
 	defer stepBuffersPool.Put(buffers)
@@ -121,9 +127,8 @@ func (p *operationSpill) writeRun(pool workerPool, runIndex int, commits []*comm
 		samples[index].offset += p.byteCount
 	}
 	p.byteCount += int64(len(records))
-	p.runs[runIndex] = operationRun{samples, p.byteCount}
 	_, err = p.file.Write(records)
-	return err
+	return operationRun{samples, p.byteCount}, err
 }
 
 func appendRecordStamp(record []byte, stamp merge.Stamp) []byte {

@@ -122,29 +122,36 @@ func planOperations(pool workerPool, catalog *schema.Catalog, commits []*commit.
 				count++
 			}
 			part := locations[:count]
-			tasks = append(tasks, foldTask{table, func(updater *rowUpdater) error { return foldOperations(updater, sorter.gather(updater, part)) }})
+			tasks = append(tasks, foldTask{table, func(updater *rowUpdater) error { return sorter.fold(updater, part) }})
 			locations = locations[count:]
 		}
 	}
 	return tasks, nil
 }
 
-// gather copies sorted operations to the updater's contiguous buffers. They lie at random addresses, and
-// in these two short loops the processor overlaps the cache misses that the fold would take one by one.
-func (s operationSorter) gather(updater *rowUpdater, locations []keyed[operationLocation]) []stampedOperation {
-	gathered, byteCount := slices.Grow(updater.gathered[:0], len(locations))[:len(locations)], 0
-	for index, location := range locations {
-		gathered[index] = s.getOperation(location.item)
-		byteCount += int(location.item.length)
+// fold applies the operations at sorted locations.
+func (s operationSorter) fold(updater *rowUpdater, locations []keyed[operationLocation]) error {
+	updater.located = updater.located[:0]
+	for _, location := range locations {
+		updater.located = append(updater.located, s.getOperation(location.item))
 	}
-	buffer := slices.Grow(updater.gatheredBytes[:0], byteCount)
-	for index := range gathered {
+	return foldOperations(updater, updater.located)
+}
+
+// gather moves the bytes of operations to a contiguous buffer. They lie at random addresses, and in this
+// short loop the processor overlaps the cache misses that the fold would take one by one.
+func (f *rowUpdater) gather(operations []stampedOperation) {
+	byteCount := 0
+	for index := range operations {
+		byteCount += len(operations[index].encoded)
+	}
+	buffer := slices.Grow(f.gathered[:0], byteCount)
+	for index := range operations {
 		start := len(buffer)
-		buffer = append(buffer, gathered[index].encoded...)
-		gathered[index].encoded = buffer[start:]
+		buffer = append(buffer, operations[index].encoded...)
+		operations[index].encoded = buffer[start:]
 	}
-	updater.gathered, updater.gatheredBytes = gathered, buffer
-	return gathered
+	f.gathered = buffer
 }
 
 func getOperationKey(encoded []byte) []byte {
@@ -155,6 +162,7 @@ func getOperationKey(encoded []byte) []byte {
 
 // foldOperations applies sorted operations, with one read and one write per row.
 func foldOperations(updater *rowUpdater, pending []stampedOperation) error {
+	updater.gather(pending)
 	applyToRow := func(row *merge.Row) error {
 		for {
 			reader := wire.NewReader(pending[0].encoded)

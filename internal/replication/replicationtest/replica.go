@@ -23,6 +23,8 @@ type MemoryReplica struct {
 	replication.Replica
 	// OnApply, if set, is called with the new commits of each Apply. An error refuses them all.
 	OnApply func(added []*commit.Commit) error
+	// OnDecode, if set, is called before each Apply takes the batches that have arrived since its start.
+	OnDecode func()
 	// Confirmed is all that Confirm was called with.
 	Confirmed causal.Coverage
 	// ReadCount counts the calls of ReadSegments.
@@ -102,8 +104,12 @@ func (r *MemoryReplica) Add(added *commit.Commit) {
 	slices.SortFunc(r.heads, causal.Dot.Compare)
 }
 
-// Apply implements replication.Replica.
-func (r *MemoryReplica) Apply(_ context.Context, batches []commit.Batch) (result store.ApplyResult, err error) {
+// ApplyArriving implements replication.Replica.
+func (r *MemoryReplica) ApplyArriving(_ context.Context, batches []commit.Batch, takeMore func() []commit.Batch) (result store.ApplyResult, err error) {
+	if r.OnDecode != nil {
+		r.OnDecode()
+	}
+	batches = append(batches, takeMore()...)
 	var added []*commit.Commit
 	coverage := causal.Coverage{}
 	isHeld := func(dot causal.Dot) bool { return coverage.Covers(dot) || r.graph.Covers(dot) }

@@ -1,0 +1,100 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/store"
+)
+
+// application is a running Apply. The machine offers it each segment that fits the batch, and it takes the
+// first ones and, if it is large, all that were offered before it has decoded the others.
+type application struct {
+	isLarge  bool
+	segments []*pendingSegment
+	// duplicateCounts has, for each segment, the commits that this node held when it was offered.
+	duplicateCounts []int64
+
+	// offered has the batches of segments. It is the only field that the machine and the task share.
+	offered    atomic.Pointer[[]commit.Batch]
+	takenCount int // belongs to the task until it finishes
+}
+
+// takeBatches returns the offered batches that no earlier call returned.
+func (a *application) takeBatches() []commit.Batch {
+	batches := (*a.offered.Load())[a.takenCount:]
+	a.takenCount += len(batches)
+	return batches
+}
+
+func (m *Machine) startApplying(selected []*pendingSegment) {
+	size := measureSegments(selected)
+	started := &application{isLarge: size.isLarge()}
+	m.applying = started
+	m.offerSegments(selected)
+	var result store.ApplyResult
+	var err error
+	m.startTask(func(ctx context.Context) {
+		result, err = m.replica.ApplyArriving(ctx, started.takeBatches(), started.takeBatches)
+	}, func() {
+		m.applying, m.isolatedCount = nil, max(0, m.isolatedCount-1)
+		m.withdrawSegments(started.segments[started.takenCount:])
+		if taken := started.segments[:started.takenCount]; err != nil {
+			m.failApply(taken, err)
+		} else {
+			m.finishApply(taken, started.duplicateCounts, result)
+		}
+	})
+}
+
+// offerSegments sets the segments of the running Apply to selected, which starts with those offered before.
+func (m *Machine) offerSegments(selected []*pendingSegment) {
+	running, batches := m.applying, make([]commit.Batch, len(selected))
+	for _, segment := range selected[len(running.segments):] {
+		segment.state = stateApplying
+		m.waiting.addSigned(segment.size, segment.itemBytes, -1)
+		var duplicateCount int64
+		for _, held := range segment.ranges {
+			duplicateCount += int64(min(max(m.local[held.Epoch], held.First-1), held.Last) - (held.First - 1))
+		}
+		running.duplicateCounts = append(running.duplicateCounts, duplicateCount)
+	}
+	for index, segment := range selected {
+		batches[index] = segment.batch
+	}
+	running.segments = selected
+	running.offered.Store(&batches)
+}
+
+// withdrawSegments makes segments that were not applied wait for another Apply.
+func (m *Machine) withdrawSegments(segments []*pendingSegment) {
+	for _, segment := range segments {
+		segment.state = stateDecoded
+		m.waiting.Add(segment.size, segment.itemBytes)
+	}
+}
+
+func (m *Machine) finishApply(applied []*pendingSegment, duplicateCounts []int64, result store.ApplyResult) {
+	m.refresh()
+	for index, segment := range applied {
+		segment.request.segments[0] = nil
+		segment.request.segments = segment.request.segments[1:]
+		segment.request.link.addCounts(Counts{Duplicates: duplicateCounts[index]})
+		result.DuplicateCount -= int(duplicateCounts[index])
+	}
+	// The rest entered the store by another way during the Apply.
+	m.totals.Duplicates += int64(result.DuplicateCount)
+	m.removeFinishedRequests()
+}
+
+func (m *Machine) failApply(failed []*pendingSegment, cause error) {
+	m.withdrawSegments(failed)
+	if slices.ContainsFunc(failed, func(segment *pendingSegment) bool { return segment.request.link != failed[0].request.link }) {
+		m.isolatedCount = len(failed)
+		return
+	}
+	m.reject(failed[0].request, fmt.Errorf("applying commits from %s: %w", failed[0].request.link.options.Member, cause))
+}
