@@ -208,7 +208,9 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 			return err
 		}
 	}
-	if err := job.applyOperations([]*commit.Commit{&local.commit}); err != nil {
+	spilled := newSpill(s)
+	defer spilled.files.removeFiles()
+	if err := job.applyLocalOperations(&local.commit, spilled); err != nil {
 		return err
 	}
 	local.result.ConflictCount = job.result.opened.getTotal()

@@ -34,14 +34,7 @@ func (r *rowJoin) addBlocks(blocks []snapshot.RowBlock) error {
 		r.previous, r.rowCount = snapshot.RowBlock{Table: block.Table, LastKey: block.LastKey}, r.rowCount+int64(block.RowCount)
 		tasks[index] = foldTask{table, func(updater *rowUpdater) error { return r.joinBlock(updater, &block) }}
 	}
-	return r.startStep(func(run func(foldTask) error) error {
-		for _, task := range tasks {
-			if err := run(task); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	return r.startStep(newFoldStep(tasks))
 }
 
 func (r *rowJoin) joinBlock(updater *rowUpdater, block *snapshot.RowBlock) error {

@@ -20,6 +20,18 @@ const kindKeyChange = 'k'
 // foldStep passes tasks to run, in key order.
 type foldStep func(run func(foldTask) error) error
 
+// newFoldStep returns the step that runs tasks.
+func newFoldStep(tasks []foldTask) foldStep {
+	return func(run func(foldTask) error) error {
+		for _, task := range tasks {
+			if err := run(task); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
 // steppedFold runs a change of any size through the merge pipeline, in one pass over the rows and in bounded
 // memory. Each step covers a range of keys on one worker, and streams its rows to a table of the spill. The
 // index changes stay in memory while they fit, and the conflict changes always. Constraints are checked
