@@ -217,6 +217,32 @@ func TestCachedPlanFollowsPrivileges(t *testing.T) {
 	}
 }
 
+func TestPreparingAgainChecksSchemaAndPrivileges(t *testing.T) {
+	t.Parallel()
+	node := newReuseNode(t)
+	node.root.execute("CREATE USER nurse IDENTIFIED BY 'secret'; GRANT SELECT ON main.* TO nurse; GRANT INSERT ON main.* TO nurse")
+	pool := node.connect(node.listen(), "nurse", "secret", "")
+	pool.SetMaxOpenConns(1)
+	prepare := func() error {
+		prepared, err := pool.Prepare("SELECT name FROM wards WHERE id = ?")
+		if err != nil {
+			return err
+		}
+		return prepared.Close()
+	}
+	for _, test := range []struct{ change, expectedError, undo string }{
+		{"ALTER TABLE wards RENAME COLUMN name TO title", "name", "ALTER TABLE wards RENAME COLUMN title TO name"},
+		{"REVOKE SELECT ON main.* FROM nurse", "denied", "GRANT SELECT ON main.* TO nurse"},
+	} {
+		for range warmUpCount {
+			require.NoError(t, prepare())
+		}
+		node.root.execute(test.change)
+		require.ErrorContains(t, prepare(), test.expectedError)
+		node.root.execute(test.undo)
+	}
+}
+
 func TestCachedPlanFollowsSessionVariables(t *testing.T) {
 	t.Parallel()
 	session := newReuseNode(t).root

@@ -298,7 +298,10 @@ func (s *Session) describeResult(ctx *sql.Context, statement parsedStatement) (s
 		defer s.transaction.Rollback()
 	}
 	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
-	node, _, err := planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil).BindOnly(statement.tree, statement.text, nil)
+	node, err := s.state.plans.FindBoundPlan(ctx, statement.reusable.Template, s.engine.accounts.loadCount.Load(), func() (sql.Node, error) {
+		bound, _, err := planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil).BindOnly(statement.tree, statement.text, nil)
+		return bound, err
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,9 @@ import (
 	sqle "github.com/dolthub/go-mysql-server"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/planner"
 )
 
 // maxStatementBytes bounds a statement's text, and its arguments. Longer ones are mostly bulk inserts.
@@ -37,6 +40,7 @@ type templateKey struct {
 
 type planKey struct {
 	template     *Template
+	stage        planner.Stage
 	arguments    string // see Statement.formatKey
 	databaseName string
 	grantVersion uint64
@@ -96,12 +100,8 @@ func (c *Cache) FindPlan(ctx *sql.Context, statement Statement, grantVersion uin
 	if statement.Template == nil {
 		return nil, nil
 	}
-	key := planKey{statement.Template, statement.formatKey(), ctx.GetCurrentDatabase(), grantVersion}
-	cached := c.plans.getEntry(key, len(key.template.text)+len(key.arguments))
-	if cached.isSet && !cached.value.dependencies.AreCurrent(ctx) {
-		cached.discardValue()
-	}
-	found, ok := cached.getOrBuild(func() (*reusablePlan, bool) { return makePlan(ctx, c.executor, statement) })
+	key := planKey{statement.Template, planner.StageAnalyzed, statement.formatKey(), ctx.GetCurrentDatabase(), grantVersion}
+	found, ok := c.getCurrentEntry(ctx, key).getOrBuild(func() (*reusablePlan, bool) { return makePlan(ctx, c.executor, statement) })
 	if !ok || !found.setArguments(ctx, statement) {
 		return nil, nil
 	}
@@ -109,4 +109,31 @@ func (c *Cache) FindPlan(ctx *sql.Context, statement Statement, grantVersion uin
 		lookup.Dispose(ctx)
 	}
 	return found.root, found.flags
+}
+
+// FindBoundPlan returns what bind would: the plan of template without arguments, which serves only to describe its
+// result. template can be nil.
+func (c *Cache) FindBoundPlan(ctx *sql.Context, template *Template, grantVersion uint64, bind func() (sql.Node, error)) (sql.Node, error) {
+	if template == nil {
+		return bind()
+	}
+	key := planKey{template, planner.StageBound, "", ctx.GetCurrentDatabase(), grantVersion}
+	found, ok := c.getCurrentEntry(ctx, key).getOrBuild(func() (*reusablePlan, bool) {
+		var err error
+		bound := &reusablePlan{}
+		bound.dependencies = backend.RecordDependencies(ctx, func() { bound.root, err = bind() })
+		return bound, err == nil && planner.IsReusable(ctx, bound.root, planner.StageBound)
+	})
+	if !ok {
+		return bind()
+	}
+	return found.root, nil
+}
+
+func (c *Cache) getCurrentEntry(ctx *sql.Context, key planKey) *entry[*reusablePlan] {
+	cached := c.plans.getEntry(key, len(key.template.text)+len(key.arguments))
+	if cached.isSet && !cached.value.dependencies.AreCurrent(ctx) {
+		cached.discardValue()
+	}
+	return cached
 }
