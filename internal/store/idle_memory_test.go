@@ -12,27 +12,17 @@ import (
 func TestReleaseMemoryFlushesOnlyAfterManyWrites(t *testing.T) {
 	node := storetest.NewNode(t, "laptop")
 	node.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT)")
-	listLogFiles := func() (logNames []string) {
-		names, err := node.Disk.List("store")
-		require.NoError(t, err)
-		for _, name := range names {
-			if strings.HasSuffix(name, ".log") {
-				logNames = append(logNames, name)
-			}
-		}
-		return logNames
-	}
 	for id := range 100 {
 		node.Write(func(w *storetest.Writer) { w.Insert("notes", id, strings.Repeat("x", 30000)) })
 	}
-	expected, logNames := node.GetDigest(), listLogFiles()
+	expected, logNames := node.GetDigest(), listLogFiles(t, node)
 	node.ReleaseMemory(t.Context())
-	require.NotSubset(t, logNames, listLogFiles(), "each flush starts a log file")
+	require.NotSubset(t, logNames, listLogFiles(t, node), "each flush starts a log file")
 	node.CutPower()
 	require.Equal(t, expected, node.GetDigest())
 
 	node.Write(func(w *storetest.Writer) { w.Remove("notes", 1) })
-	logNames = listLogFiles()
+	logNames = listLogFiles(t, node)
 	node.ReleaseMemory(t.Context())
-	require.Subset(t, logNames, listLogFiles())
+	require.Subset(t, logNames, listLogFiles(t, node))
 }

@@ -20,6 +20,8 @@ import (
 type syncBlocker struct {
 	isArmed          atomic.Bool
 	blocked, resumed chan struct{}
+	// isBlocking is set during that fsync, and hasLinkedTable if an ingestion began meanwhile.
+	isBlocking, hasLinkedTable atomic.Bool
 }
 
 func newSyncBlocker() *syncBlocker {
@@ -29,8 +31,12 @@ func newSyncBlocker() *syncBlocker {
 func (b *syncBlocker) configure(options *store.Options) {
 	options.FileSystem = errorfs.Wrap(options.FileSystem, errorfs.InjectorFunc(func(step errorfs.Op) error {
 		if step.Kind == errorfs.OpFileSyncData && strings.HasSuffix(step.Path, ".log") && b.isArmed.Swap(false) {
+			b.isBlocking.Store(true)
 			close(b.blocked)
 			<-b.resumed
+			b.isBlocking.Store(false)
+		} else if step.Kind == errorfs.OpLink && b.isBlocking.Load() {
+			b.hasLinkedTable.Store(true)
 		}
 		return nil
 	}))
@@ -91,10 +97,12 @@ func TestMergeReplaysCommitThatWasUnsyncedAtItsStart(t *testing.T) {
 			laptop.Write(func(w *storetest.Writer) { w.Update("patients", 1, "record_number", 201) })
 			var group errgroup.Group
 			blocker.startBlockedCommit(clinic, &group, func(w *storetest.Writer) { w.Update("patients", 1, "name", "local") })
-			beforeInstall = func() { close(blocker.resumed) }
+			// The delay only gives a wrong implementation time to ingest.
+			beforeInstall = func() { time.AfterFunc(50*time.Millisecond, func() { close(blocker.resumed) }) }
 			_, err := clinic.Apply(context.Background(), laptop.ReadMissing(clinic.GetCoverage()))
 			require.NoError(t, err)
 			require.NoError(t, group.Wait())
+			require.False(t, blocker.hasLinkedTable.Load(), "an ingestion must not overtake the commit that it replayed")
 
 			clinic.CutPower()
 			require.Equal(t, []string{"1|201|local", "2|102|two"}, clinic.ListRows("patients"))
