@@ -15,20 +15,14 @@ import (
 // no task may wait for a later one.
 func RunOnWorkers(ctx context.Context, workerCount, taskCount int, task func(index int) error) error {
 	queue := &taskQueue{ctx: ctx, task: task, taskCount: int64(taskCount)}
-	workerCount = min(workerCount, taskCount, cores.getLimit())
-	for range workerCount - 1 {
-		queue.workers.Go(func() {
-			for cores.runIfNeeded(queue.hasTask, queue.runTask) {
-			}
-		})
+	waitForWorkers := func() {}
+	if workerCount = min(workerCount, taskCount, cores.getLimit()); workerCount > 1 {
+		waitForWorkers = queue.startWorkers(workerCount - 1)
 	}
 	for queue.hasTask() {
 		queue.runTask()
 	}
-	if workerCount > 1 {
-		cores.add(0, 0) // ends the workers that wait for a core
-		queue.workers.Wait()
-	}
+	waitForWorkers()
 	return queue.firstErr
 }
 
@@ -38,9 +32,25 @@ type taskQueue struct {
 	task      func(index int) error
 	taskCount int64
 	nextIndex atomic.Int64
-	workers   sync.WaitGroup
 	failure   sync.Once
 	firstErr  error
+}
+
+// startWorkers returns a function to call when no task is left to start.
+func (q *taskQueue) startWorkers(workerCount int) (wait func()) {
+	var workers sync.WaitGroup
+	drained := make(chan struct{})
+	for range workerCount {
+		workers.Go(func() {
+			for q.hasTask() {
+				cores.runOnFreeCore(drained, q.runTask)
+			}
+		})
+	}
+	return func() {
+		close(drained)
+		workers.Wait()
+	}
 }
 
 func (q *taskQueue) hasTask() bool { return q.nextIndex.Load() < q.taskCount }

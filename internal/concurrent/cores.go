@@ -3,6 +3,7 @@ package concurrent
 import (
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,19 +22,19 @@ type coreLimiter struct {
 	getCoreCount  func() int
 	reservedUntil atomic.Pointer[time.Time]
 
-	mutex   sync.Mutex
-	changed sync.Cond
-	// busyCount is the number of goroutines in bulk work, of which acquiredCount called acquire.
-	busyCount, acquiredCount int
+	mutex sync.Mutex
+	// busyCount is the number of goroutines in bulk work, of which requiredCount have a required claim.
+	busyCount, requiredCount int
+	waiting                  []*coreClaim // oldest first
 }
 
-var cores = newCoreLimiter(func() int { return runtime.GOMAXPROCS(0) })
-
-func newCoreLimiter(getCoreCount func() int) *coreLimiter {
-	limiter := &coreLimiter{getCoreCount: getCoreCount}
-	limiter.changed.L = &limiter.mutex
-	return limiter
+// coreClaim is a goroutine's claim to a core. One required claim at a time is granted even above the limit.
+type coreClaim struct {
+	isRequired bool
+	granted    chan struct{}
 }
+
+var cores = &coreLimiter{getCoreCount: func() int { return runtime.GOMAXPROCS(0) }}
 
 // ReserveCore keeps one core free of bulk work for the next second. Each request that must be quick calls it.
 func ReserveCore() { cores.reservedUntil.Store(new(time.Now().Add(reservationPeriod))) }
@@ -42,11 +43,15 @@ func ReserveCore() { cores.reservedUntil.Store(new(time.Now().Add(reservationPer
 func IsCoreReserved() bool { return cores.isReserved() }
 
 // AddBusyCores counts the start (1) or end (-1) of bulk work that must not wait, like a compaction.
-func AddBusyCores(delta int) { cores.add(delta, 0) }
+func AddBusyCores(delta int) { cores.update(func() { cores.busyCount += delta }) }
 
 // AcquireCore waits until a core is available for bulk work that many peers can cause at once. Until it calls
 // release, the caller must neither call AcquireCore again nor wait for a peer.
-func AcquireCore() (release func()) { return cores.acquire() }
+func AcquireCore() (release func()) {
+	claim := cores.addClaim(true)
+	<-claim.granted
+	return func() { cores.removeClaim(claim) }
+}
 
 func (l *coreLimiter) isReserved() bool {
 	until := l.reservedUntil.Load()
@@ -61,37 +66,55 @@ func (l *coreLimiter) getLimit() int {
 	return math.MaxInt
 }
 
-func (l *coreLimiter) add(busyDelta, acquiredDelta int) {
+// update calls change, and then grants the claims that fit, in order.
+func (l *coreLimiter) update(change func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.busyCount, l.acquiredCount = l.busyCount+busyDelta, l.acquiredCount+acquiredDelta
-	l.changed.Broadcast()
-}
-
-func (l *coreLimiter) acquire() (release func()) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for l.acquiredCount > 0 && (l.busyCount >= l.getLimit() || l.acquiredCount >= l.getCoreCount()) {
-		l.changed.Wait()
-	}
-	l.busyCount, l.acquiredCount = l.busyCount+1, l.acquiredCount+1
-	return func() { l.add(-1, -1) }
-}
-
-// runIfNeeded waits until the count is below the limit, and then counts a call of work. It returns false instead
-// once isNeeded does, which it checks after each call of add.
-func (l *coreLimiter) runIfNeeded(isNeeded func() bool, work func()) bool {
-	l.mutex.Lock()
-	for isNeeded() {
-		if l.busyCount < l.getLimit() {
-			l.busyCount++
-			l.mutex.Unlock()
-			defer l.add(-1, 0)
-			work()
-			return true
+	change()
+	limit := l.getLimit()
+	l.waiting = slices.DeleteFunc(l.waiting, func(claim *coreClaim) bool {
+		isGranted := l.busyCount < limit
+		if claim.isRequired {
+			isGranted = l.requiredCount == 0 || isGranted && l.requiredCount < l.getCoreCount()
 		}
-		l.changed.Wait()
+		if isGranted {
+			l.countLocked(claim, 1)
+			close(claim.granted)
+		}
+		return isGranted
+	})
+}
+
+func (l *coreLimiter) countLocked(claim *coreClaim, delta int) {
+	if l.busyCount += delta; claim.isRequired {
+		l.requiredCount += delta
 	}
-	l.mutex.Unlock()
-	return false
+}
+
+func (l *coreLimiter) addClaim(isRequired bool) *coreClaim {
+	claim := &coreClaim{isRequired, make(chan struct{})}
+	l.update(func() { l.waiting = append(l.waiting, claim) })
+	return claim
+}
+
+// removeClaim withdraws a waiting claim, or releases the core of a granted one.
+func (l *coreLimiter) removeClaim(claim *coreClaim) {
+	l.update(func() {
+		if index := slices.Index(l.waiting, claim); index >= 0 {
+			l.waiting = slices.Delete(l.waiting, index, index+1)
+		} else {
+			l.countLocked(claim, -1)
+		}
+	})
+}
+
+// runOnFreeCore calls work once the count is below the limit, unless cancelled is closed first.
+func (l *coreLimiter) runOnFreeCore(cancelled <-chan struct{}, work func()) {
+	claim := l.addClaim(false)
+	defer l.removeClaim(claim)
+	select {
+	case <-claim.granted:
+		work()
+	case <-cancelled:
+	}
 }

@@ -14,7 +14,7 @@ func runWithCores(t *testing.T, coreCount int, test func(*testing.T)) {
 	original := cores
 	defer func() { cores = original }()
 	synctest.Test(t, func(t *testing.T) {
-		cores = newCoreLimiter(func() int { return coreCount })
+		cores = &coreLimiter{getCoreCount: func() int { return coreCount }}
 		test(t)
 	})
 }
