@@ -3,7 +3,7 @@
 ## Problem
 
 In Pebble 2.1, a failed write to the log or the manifest is fatal. A failed flush or compaction is retried at once, without any delay. Each log
-file preallocates 110% of a memtable, and up to 65 are kept for reuse, so a flush frees no space.
+file preallocated 110% of a memtable at the time, and up to 65 are kept for reuse, so a flush frees no space.
 
 ## Options
 

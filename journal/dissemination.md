@@ -73,3 +73,19 @@ Each server links to its first reachable successor on a hash ring, which makes e
 servers in an order that is random for each node, which keeps paths short. Both orders are pure functions of the names, so
 there is no membership protocol, and a new server changes few links. Skipped servers are retried, so the same links return
 when a partition heals. Without that, two healed halves would each have enough links and never meet.
+
+## Where the growth with the fleet comes from
+
+The real fleet's bytes per node per commit grew 28% from 39 to 640 nodes (fleet-runs.md). The simulation at its 135 commits a second,
+with bytes counted by message type, gives the same curve:
+
+| Nodes | Total | Segment headers | Rest of Data | Announcements | Requests | Parents per commit |
+|---|---|---|---|---|---|---|
+| 40 | 255 | 70 | 130 | 40 | 14 | 7.5 |
+| 160 | 285 | 94 | 130 | 46 | 15 | 11.2 |
+| 640 | 313 | 119 | 130 | 49 | 15 | 17.0 |
+
+We had expected the announcements on the servers' extra links, and planned to shorten their epochs with a dictionary for each link. They are
+9 of the 58 bytes. The other 49 are **parents**, at about 5 bytes each: a commit names every head, and the heads are the commits made within
+one propagation delay, which grows with the hops between servers. No change of the messages can flatten that. It needs segments that name
+epochs more briefly than by 8 bytes, and so are not self-contained, which stored segments must be. It was left.
