@@ -67,6 +67,11 @@ func correctNode(node sqlparser.SQLNode) {
 				argument.Expr = expandAverage(argument.Expr)
 			}
 		}
+	case *sqlparser.ConvertUsingExpr:
+		// go-mysql-server leaves a binary operand binary, and takes any other that is no string as empty.
+		if !strings.EqualFold(node.Type, "binary") {
+			node.Expr = &sqlparser.ConvertExpr{Name: "cast", Expr: node.Expr, Type: &sqlparser.ConvertType{Type: "char"}}
+		}
 	case *sqlparser.ConvertExpr:
 		if strings.EqualFold(node.Type.Type, "decimal") {
 			precision, scale := readNumber(node.Type.Length, defaultDecimalPrecision), readNumber(node.Type.Scale, 0)
