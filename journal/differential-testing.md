@@ -77,6 +77,10 @@ Rounding `AVG` to its type was not enough. MySQL rounds it only for display, so 
 Carrying hidden digits through the plan would have needed a rounding at every other consumer. Instead the parser writes an
 `AVG` under arithmetic, `ROUND` or `CAST` as `SUM / COUNT`, for which the library already keeps those digits.
 
+Two fixes broke something that had relied on the fault. The console's search lowercased `CONVERT(x'..' USING utf8mb4)`, which the
+library leaves binary; only `LOCATE` ignoring case had made it work. And correcting that conversion changed nothing in `WHERE`,
+because the analyzer evaluates constants before the rule that aligns operands. Constants are now aligned first.
+
 Still different: `SUM` of text such as '1abc', two-digit years in a comparison with `YEAR`, `FORMAT` above 2^53, `EXTRACT(WEEK)`,
 `CAST` of a `DOUBLE` half or a `BIGINT UNSIGNED` above 2^63 to `SIGNED`, and the row count of a `REPLACE` that changes nothing.
 

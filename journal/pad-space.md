@@ -33,3 +33,5 @@ collation is now derived from the arguments by MySQL's coercibility rules.
   now missed "a\t". The bounds are now the neighbors of the prefix's last character, which also adds the upper bound that was missing.
 - That a lookup could encode its key in the column's type. 'a' with ten spaces does not fit `VARCHAR(8)` and still equals 'a';
   and a `CHAR` trims 'a ', which under the default collation must not find 'a'. Lookups encode as `LONGTEXT`.
+- That only `value` knew the shape of a collated key. The segment codec reads UUIDs back out of one by its length, and silently coded
+  the longer keys as bytes: 43,853 bytes for 1,000 rows against a test's bound of 16,000.

@@ -36,9 +36,7 @@ func Align(ctx *sql.Context, original sql.Expression) (sql.Expression, transform
 				original.LeftChild)
 		}
 	case *expression.Like:
-		if collated := GetCollatedType(ctx, original.LeftChild); !collated.Equals(original.LeftChild.Type(ctx)) && IsCollated(collated) {
-			aligned = expression.NewLike(&Conversion{original.LeftChild, collated}, original.RightChild, original.Escape)
-		}
+		aligned = alignPatternMatch(ctx, original)
 	case *function.StrCmp:
 		if needsCollating(ctx, original.Children()...) {
 			aligned = expandStringComparison(ctx, original.LeftChild, original.RightChild)
@@ -67,6 +65,8 @@ func Align(ctx *sql.Context, original sql.Expression) (sql.Expression, transform
 		aligned = alignDateFunction(ctx, original, original.Date, original.Interval)
 	case *function.DateSub:
 		aligned = alignDateFunction(ctx, original, original.Date, original.Interval)
+	case *expression.ConvertUsing:
+		aligned = alignCharacterSetConversion(ctx, original)
 	case *expression.Convert:
 		aligned = alignCast(ctx, original)
 	case *expression.UnaryMinus, *expression.BitOp:

@@ -20,6 +20,21 @@ func alignCast(ctx *sql.Context, cast *expression.Convert) sql.Expression {
 	return function.NewLeft(ctx, expression.NewConvert(cast.Child, expression.ConvertToChar), expression.NewLiteral(length, types.Int64))
 }
 
+// alignCharacterSetConversion returns nil unless CONVERT ... USING makes text of something else. go-mysql-server
+// keeps the operand's type, so that LOWER ignores the result, and takes a number for the empty string.
+func alignCharacterSetConversion(ctx *sql.Context, conversion *expression.ConvertUsing) sql.Expression {
+	operand, target := conversion.Child, conversion.TargetCharSet
+	if types.IsTextOnly(operand.Type(ctx)) || target == sql.CharacterSet_binary {
+		return nil
+	}
+	if hasTextForm(operand.Type(ctx)) {
+		operand = &TextForm{operand}
+	} else if !types.IsText(operand.Type(ctx)) {
+		operand = expression.NewConvert(operand, expression.ConvertToChar)
+	}
+	return &Conversion{expression.NewConvertUsing(operand, target), types.CreateLongText(target.DefaultCollation())}
+}
+
 // decimalOperand fits the operand of a CAST to DECIMAL(precision, scale). go-mysql-server takes a scale of zero
 // for no limit, and returns zero for a number that is out of range.
 type decimalOperand struct {

@@ -126,6 +126,18 @@ func CollateComparison(ctx *sql.Context, comparison expression.Comparer) express
 	return replaceOperands(ctx, comparison, collateOperand(ctx, left, collation), collateOperand(ctx, right, collation))
 }
 
+// alignPatternMatch returns nil unless match has computed text whose collation go-mysql-server could miss.
+func alignPatternMatch(ctx *sql.Context, match *expression.Like) sql.Expression {
+	switch match.LeftChild.(type) {
+	case *expression.GetField, *expression.Literal, *Conversion:
+		return nil
+	}
+	if collated := GetCollatedType(ctx, match.LeftChild); IsCollated(collated) {
+		return expression.NewLike(&Conversion{match.LeftChild, collated}, match.RightChild, match.Escape)
+	}
+	return nil
+}
+
 // expandStringComparison returns STRCMP(left, right) in terms of aligned comparisons.
 func expandStringComparison(ctx *sql.Context, left, right sql.Expression) sql.Expression {
 	var branches []expression.CaseBranch

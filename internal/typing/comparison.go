@@ -44,9 +44,8 @@ func expandNullSafeEquals(ctx *sql.Context, left, right sql.Expression) sql.Expr
 
 // alignCase turns CASE operand WHEN value into CASE WHEN operand = value, unless go-mysql-server compares them correctly.
 func alignCase(ctx *sql.Context, original *expression.Case) sql.Expression {
-	_, isColumn := original.Expr.(*expression.GetField)
 	isCollated := func(branch expression.CaseBranch) bool { return needsCollating(ctx, original.Expr, branch.Cond) }
-	if isAligned := original.Expr != nil && (types.IsJSON(original.Expr.Type(ctx)) || isColumn && types.IsDecimal(original.Expr.Type(ctx)) ||
+	if isAligned := original.Expr != nil && (types.IsJSON(original.Expr.Type(ctx)) || types.IsDecimal(original.Expr.Type(ctx)) ||
 		slices.ContainsFunc(original.Branches, isCollated)); !isAligned {
 		return nil
 	}

@@ -36,6 +36,7 @@ func TestComputedValuesMatchMariaDB(t *testing.T) {
 		"day + INTERVAL 1 MONTH, day - INTERVAL 1 HOUR, taken + INTERVAL 1 DAY, INTERVAL 5 MICROSECOND + taken, '2024-01-31' + INTERVAL 1 DAY",
 		"DATE_ADD(taken, INTERVAL 1 DAY), COALESCE(day, taken), DATE_FORMAT('2005-01-02', '%y %%y'), TIME_FORMAT(elapsed, '%H:%i %T')",
 		"CAST(name AS CHAR(2)), CAST(fee * 1000 AS DECIMAL(3,1)), CAST(day AS DECIMAL), big & 255, huge | 1, big ^ 1, big >> 1, flag << 63",
+		"LOWER(CONVERT(x'41c389' USING utf8mb4)), CONVERT(fee USING utf8mb4), CONVERT(urgency USING utf8mb4)",
 		"LPAD(name, 6, 'éx'), RPAD(name, 3, 'x'), INSERT(name, 2, 1, 'é'), LOCATE('A', name), LOCATE('b', name, 3), FIND_IN_SET(name, 'aba,abA')",
 		"GROUP_CONCAT(name), GROUP_CONCAT(id, day ORDER BY id DESC SEPARATOR '+'), GROUP_CONCAT(DISTINCT flag, 'x' ORDER BY flag), MAX(tags)",
 	} {

@@ -42,7 +42,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 		case "once-before":
 			batch.Rules = slices.Concat([]analyzer.Rule{{Id: ruleID, Apply: allowRenameUnderCheck}}, batch.Rules)
 			wrapRule(batch, "validateGroupBy", allowRowIndependent)
-			wrapRule(batch, "simplifyFilters", protectPatterns)
+			wrapRule(batch, "simplifyFilters", protectConditions)
 		case "validation":
 			wrapRule(batch, "validateOperands", allowWidenedRows)
 		case "default-rules":

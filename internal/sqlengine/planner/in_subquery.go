@@ -75,6 +75,8 @@ func listCommonTypes(ctx *sql.Context, test *plan.InSubquery) (commonTypes []sql
 		switch {
 		case typing.ComparesAsJSON(leftType, rightType):
 			common, isConverted = types.JSON, true
+		case types.IsNullType(rightType):
+			common = leftType
 		case common == nil:
 			common = rightType.Promote()
 		case types.IsTextOnly(common):

@@ -5,10 +5,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/typing"
@@ -16,56 +13,23 @@ import (
 
 const defaultEscape = `\`
 
-// protectPatterns keeps the rule that turns LIKE into an equality or a range from the cases that it gets wrong:
-// an operand that is collated or not text, and a pattern with an escape, which it would take for a character.
-func protectPatterns(simplify analyzer.RuleFunc) analyzer.RuleFunc {
-	return func(
-		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
-	) (sql.Node, transform.TreeIdentity, error) {
-		protected, protectedIdentity, err := declareEscapes(ctx, root)
-		if err != nil {
-			return nil, protectedIdentity, err
-		}
-		simplified, identity, err := simplify(ctx, a, protected, scope, selector, flags)
-		return simplified, identity && protectedIdentity, err
+// protectPattern keeps a LIKE from becoming an equality or a range where the analyzer gets that wrong: for an operand
+// that is collated or not text, and for a pattern with an escape, which it would take for a character. It adds the
+// ESCAPE clause, with which a LIKE is left as it is, and returns nil if match needs no change.
+func protectPattern(ctx *sql.Context, match *expression.Like) sql.Expression {
+	literal, isLiteral := match.RightChild.(*expression.Literal)
+	if !isLiteral || match.Escape != nil {
+		return nil
 	}
-}
-
-// declareEscapes changes only the nodes that the rule does: an aggregate is matched by its text.
-func declareEscapes(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-		switch node.(type) {
-		case *plan.Filter, *plan.JoinNode:
-			return transform.OneNodeExpressions(ctx, node, declareEscape)
-		default:
-			return node, transform.SameTree, nil
-		}
-	})
-}
-
-// declareEscape adds the ESCAPE clause, with which a LIKE is left as it is.
-func declareEscape(ctx *sql.Context, candidate sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	switch candidate := candidate.(type) {
-	case *plan.Subquery:
-		query, identity, err := declareEscapes(ctx, candidate.Query)
-		if err != nil || identity == transform.NewTree {
-			return candidate.WithQuery(query), identity, err
-		}
-	case *expression.Like:
-		literal, isLiteral := candidate.RightChild.(*expression.Literal)
-		if !isLiteral || candidate.Escape != nil {
-			break
-		}
-		pattern, _ := literal.Value().(string)
-		operandType := typing.GetCollatedType(ctx, candidate.LeftChild)
-		escaped := expression.NewLike(candidate.LeftChild, literal, expression.NewLiteral(defaultEscape, types.LongText))
-		if column, isColumn := candidate.LeftChild.(*expression.GetField); isColumn && typing.IsCollated(operandType) {
-			return expression.JoinAnd(append(listPrefixBounds(ctx, column, pattern), escaped)...), transform.NewTree, nil
-		} else if strings.Contains(pattern, defaultEscape) || !types.IsText(operandType) || typing.IsCollated(operandType) {
-			return escaped, transform.NewTree, nil
-		}
+	pattern, _ := literal.Value().(string)
+	operandType := typing.GetCollatedType(ctx, match.LeftChild)
+	escaped := expression.NewLike(match.LeftChild, literal, expression.NewLiteral(defaultEscape, types.LongText))
+	if column, isColumn := match.LeftChild.(*expression.GetField); isColumn && typing.IsCollated(operandType) {
+		return expression.JoinAnd(append(listPrefixBounds(ctx, column, pattern), escaped)...)
+	} else if strings.Contains(pattern, defaultEscape) || !types.IsText(operandType) || typing.IsCollated(operandType) {
+		return escaped
 	}
-	return candidate, transform.SameTree, nil
+	return nil
 }
 
 // listPrefixBounds returns conditions, which an index can serve, that every collated text matching pattern

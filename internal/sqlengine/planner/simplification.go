@@ -1,0 +1,68 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"meshdb/internal/typing"
+)
+
+// protectConditions prepares conditions for the rule that rewrites LIKE and evaluates constants, which runs before
+// alignOperands.
+func protectConditions(simplify analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
+		protected, protectedIdentity, err := protectFilters(ctx, root)
+		if err != nil {
+			return nil, protectedIdentity, err
+		}
+		simplified, identity, err := simplify(ctx, a, protected, scope, selector, flags)
+		return simplified, identity && protectedIdentity, err
+	}
+}
+
+// protectFilters changes only the nodes that the rule does: an aggregate is still matched by its text.
+func protectFilters(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		switch node.(type) {
+		case *plan.Filter, *plan.JoinNode:
+			return transform.OneNodeExpressions(ctx, node, protectExpression)
+		default:
+			return node, transform.SameTree, nil
+		}
+	})
+}
+
+func protectExpression(ctx *sql.Context, candidate sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	switch candidate := candidate.(type) {
+	case *plan.Subquery:
+		query, identity, err := protectFilters(ctx, candidate.Query)
+		if err != nil || identity == transform.NewTree {
+			return candidate.WithQuery(query), identity, err
+		}
+	case *expression.Like:
+		if protected := protectPattern(ctx, candidate); protected != nil {
+			return protected, transform.NewTree, nil
+		}
+	}
+	if readsInput(candidate) {
+		return candidate, transform.SameTree, nil
+	}
+	return typing.Align(ctx, candidate)
+}
+
+// readsInput reports whether candidate depends on a row or a parameter.
+func readsInput(candidate sql.Expression) bool {
+	switch candidate.(type) {
+	case *expression.GetField, *expression.BindVar, *plan.Subquery:
+		return true
+	default:
+		return slices.ContainsFunc(candidate.Children(), readsInput)
+	}
+}
