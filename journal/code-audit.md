@@ -132,6 +132,10 @@ its earlier rename was refused by name. That is the rule against reusing a table
 
 **A concurrent new password undid `DROP USER`.** The drop is now a setting of its own, which only `CREATE USER` clears.
 
+**A crash during an enrolment could use up the invitation.** The member committed the enrolment, and then marked locally that the
+join may be repeated. Killed in between, it refused every retry. The end-to-end test had retried that without bound, so it could only
+hang; with a bound it failed and named the error. The mark is now written first, and a test cuts the power at each write.
+
 **Downtime did not count toward retention**; see [age-clock.md](age-clock.md).
 
 ## Judged sound

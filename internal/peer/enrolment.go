@@ -11,7 +11,7 @@ import (
 	"meshdb/internal/causal"
 )
 
-// enrolledKeyPrefix, with an enrolment's setting key, holds locally the commit that this node made for it.
+// enrolledKeyPrefix, with an enrolment's setting key, marks locally that this disk has started to commit it.
 const enrolledKeyPrefix = "peer/enrolled/"
 
 // errNotRecorded reports a valid enrolment that this node could not store.
@@ -130,9 +130,9 @@ func (n *Network) recordEnrolment(accepted *chain) error {
 	if err := n.checkExpiry(accepted); err != nil {
 		return err
 	}
-	dot, err := n.commitSetting(n.lifetime, accepted.getIssuer().name, "Enrol "+leaf.name, getEnrolmentKey(leaf), accepted.encode())
-	if err == nil {
-		err = n.store.SetLocal(enrolledKeyPrefix+getEnrolmentKey(leaf), []byte(dot.String()), true)
+	// The mark goes first: after a crash, an enrolment without it could never be repeated.
+	if err = n.store.SetLocal(enrolledKeyPrefix+getEnrolmentKey(leaf), []byte{1}, true); err == nil {
+		_, err = n.commitSetting(n.lifetime, accepted.getIssuer().name, "Enrol "+leaf.name, getEnrolmentKey(leaf), accepted.encode())
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNotRecorded, err)
@@ -143,9 +143,12 @@ func (n *Network) recordEnrolment(accepted *chain) error {
 // isFirstCopyPending reports whether this node enrolled a node with leaf's invitation that has not finished
 // its first copy. Such a join can start over in an empty directory.
 func (n *Network) isFirstCopyPending(leaf *certificate) bool {
-	stored, readErr := n.store.GetLocal(enrolledKeyPrefix + getEnrolmentKey(leaf))
-	dot, parseErr := causal.ParseDot(string(stored))
-	return readErr == nil && parseErr == nil && !n.store.GetGraph().Expand(n.getContact(leaf.name).confirmed).Covers(dot)
+	view, key := n.store.AcquireView(), getEnrolmentKey(leaf)
+	defer view.Release()
+	mark, markErr := n.store.GetLocal(enrolledKeyPrefix + key)
+	commits, commitsErr := view.ListSettingCommits(key)
+	return markErr == nil && commitsErr == nil && len(mark) > 0 && view.GetNodeName(commits[key]) == n.identity.GetName() &&
+		!n.store.GetGraph().Expand(n.getContact(leaf.name).confirmed).Covers(commits[key])
 }
 
 // checkExpiry judges an invitation by its issuer's clock, as far as this node knows it, so that a wrong

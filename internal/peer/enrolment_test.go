@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/history/historytest"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
@@ -19,4 +20,20 @@ func TestEnrolmentThroughFullDiskNamesCause(t *testing.T) {
 	require.NotErrorIs(t, err, ErrRefused)
 	disk.IsFull.Store(false)
 	require.NoError(t, laptop.join(invitation, server.address))
+}
+
+func TestJoinCanBeRepeatedAfterACrashAtEachWriteOfItsEnrolment(t *testing.T) {
+	var recorder historytest.CrashRecorder
+	server := createFounder(t, "server", recorder.Configure)
+	invitation := server.invite(InviteOptions{Name: "laptop"})
+	enrol := func() {
+		_, err := Enrol(t.Context(), t.TempDir(), invitation, server.address)
+		require.NoError(t, err)
+	}
+	for _, disk := range recorder.Record(server.Node, enrol) {
+		server.stop()
+		server.Restore(disk)
+		server.start(Options{})
+		enrol()
+	}
 }
