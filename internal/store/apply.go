@@ -106,6 +106,8 @@ func (m *remoteMerge) applyInSteps(batches []commit.Batch, takeMore func() []com
 			batches = takeMore()
 		}
 	}
+	// A peer can have received a local commit, and overwritten it in one of the later batches.
+	m.advanceBase()
 	if err := m.applySchema(m.admission.schemaRecords); err != nil {
 		return err
 	}

@@ -136,6 +136,40 @@ func TestLocalCommitsDuringMergeSurviveIt(t *testing.T) {
 	}
 }
 
+func TestArrivingCommitsCanDependOnLocalCommitsOfTheMerge(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			clinic, laptop := newClinicAndLaptop(t, func(options *store.Options) { options.StepBytes = 1 << 10 })
+			laptop.Write(func(w *storetest.Writer) {
+				for id := 10; id < 200; id++ {
+					w.Insert("patients", id, nil, "large enough for steps")
+				}
+			})
+			roundCount := 0
+			_, err := clinic.ApplyArriving(t.Context(), laptop.ReadMissing(clinic.GetCoverage()), func() []commit.Batch {
+				for range 10 {
+					writeRandomRows(clinic, random)
+				}
+				if roundCount++; roundCount > 3 {
+					return nil
+				}
+				laptop.Pull(clinic)
+				before := laptop.GetCoverage()
+				laptop.Write(func(w *storetest.Writer) { w.Update("patients", 10, "name", fmt.Sprint("round ", roundCount)) })
+				for range 10 {
+					writeRandomRows(laptop, random)
+				}
+				return laptop.ReadMissing(before)
+			})
+			require.NoError(t, err)
+			require.Equal(t, 4, roundCount)
+			laptop.Pull(clinic)
+			storetest.RequireConverged(clinic, laptop)
+		})
+	}
+}
+
 func TestMergeInStepsMatchesOneInMemory(t *testing.T) {
 	const rowCount = 3000
 	clinic, laptop := newClinicAndLaptop(t)

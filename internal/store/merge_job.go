@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -30,9 +31,10 @@ type localGroup struct {
 // mergeJob applies a change of any size without making local writers wait for it.
 //
 // The job computes its writes from a snapshot. Local commits continue meanwhile, and the job's writes
-// would overwrite theirs. Operations commute, so the job undoes each such commit's keys, applies the
-// commit again on top of its own result, and installs those corrections atomically with its writes.
-// Only the last few commits are replayed under the write lock.
+// would overwrite theirs. Concurrent operations commute, so the job undoes each such commit's keys, applies
+// the commit again on top of its own result, and installs those corrections atomically with its writes.
+// Only the last few commits are replayed under the write lock. The snapshot must therefore hold every local
+// commit on which one of the job's commits depends.
 //
 // One job runs at a time: its caller holds the merge lock.
 type mergeJob struct {
@@ -56,15 +58,20 @@ type mergeJob struct {
 // startMergeJob starts a job on the latest view. The caller holds the merge lock, and closes the job.
 func (s *Store) startMergeJob(ctx context.Context) *mergeJob {
 	concurrent.AddBusyCores(1)
+	return s.newMergeJob(ctx, s.acquireMergeBase())
+}
+
+// acquireMergeBase returns the latest view, and from then on collects the local commits that it lacks.
+func (s *Store) acquireMergeBase() *View {
 	s.viewMutex.Lock()
 	defer s.viewMutex.Unlock()
-	s.isMerging = true
+	s.isMerging, s.concurrentGroups = true, nil
 	for _, write := range s.unpublished {
 		if write.local != nil {
 			s.concurrentGroups = append(s.concurrentGroups, write.local)
 		}
 	}
-	return s.newMergeJob(ctx, s.view.Retain())
+	return s.view.Retain()
 }
 
 func (s *Store) newMergeJob(ctx context.Context, base *View) *mergeJob {
@@ -72,6 +79,13 @@ func (s *Store) newMergeJob(ctx context.Context, base *View) *mergeJob {
 		store: s, pool: workerPool{ctx, s.options.WorkerCount}, base: base,
 		admission: newAdmission(writtenGraph{s}), result: delta{writes: layer{}, after: base.state},
 	}
+}
+
+// advanceBase moves a job that has computed no write yet to the latest view.
+func (j *mergeJob) advanceBase() {
+	j.base.Release()
+	j.base = j.store.acquireMergeBase()
+	j.result.after = j.base.state
 }
 
 func (j *mergeJob) close() {
@@ -176,6 +190,9 @@ func (j *mergeJob) replay(groups []*localGroup, batch *pebble.Batch) error {
 				return err
 			}
 		}
+	}
+	if j.admission.referenced.Covers(commits[0].Dot) {
+		return fmt.Errorf("a merged commit depends on the local commit %s, which the snapshot of the merge lacks", commits[0].Dot)
 	}
 	replayed, err := applyCommits(j.pool, j.result.after, commits)
 	if err != nil {
