@@ -18,21 +18,12 @@ func protectNotIn(
 	if !flags.SubqueryIsSet() {
 		return root, transform.SameTree, nil
 	}
-	return protectNegations(ctx, root)
-}
-
-// protectNegations also rewrites the subqueries of filters, which become joins before any other rule sees them.
-func protectNegations(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		filter, ok := node.(*plan.Filter)
 		if !ok {
 			return node, transform.SameTree, nil
 		}
-		protected, identity, err := transform.Expr(ctx, filter.Expression, protectSubquery)
-		if err != nil {
-			return nil, identity, err
-		}
-		conditions := expression.SplitConjunction(ctx, protected)
+		conditions, identity := expression.SplitConjunction(ctx, filter.Expression), transform.SameTree
 		for i, condition := range conditions {
 			if negation, ok := condition.(*expression.Not); ok && isNullableSubqueryTest(ctx, negation.Child, filter.Child) {
 				conditions[i], identity = expression.NewIsFalse(negation.Child), transform.NewTree
@@ -43,18 +34,6 @@ func protectNegations(ctx *sql.Context, root sql.Node) (sql.Node, transform.Tree
 		}
 		return plan.NewFilter(ctx, expression.JoinAnd(conditions...), filter.Child), identity, nil
 	})
-}
-
-func protectSubquery(ctx *sql.Context, candidate sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	subquery, ok := candidate.(*plan.Subquery)
-	if !ok {
-		return candidate, transform.SameTree, nil
-	}
-	query, identity, err := protectNegations(ctx, subquery.Query)
-	if err != nil || identity == transform.SameTree {
-		return candidate, transform.SameTree, err
-	}
-	return subquery.WithQuery(query), identity, nil
 }
 
 func isNullableSubqueryTest(ctx *sql.Context, test sql.Expression, input sql.Node) bool {
