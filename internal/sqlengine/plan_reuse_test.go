@@ -96,27 +96,34 @@ func TestCachedPlansMatchFreshPlans(t *testing.T) {
 		"REPLACE INTO wards VALUES (1, $text), (5, $fee)",
 		"DELETE FROM beds WHERE ward = $int",
 	} {
-		node, random := newReuseNode(t), rand.New(rand.NewPCG(1, 0))
-		for round := range 80 {
-			text := template
-			for _, name := range slices.Sorted(maps.Keys(literals)) {
-				choices := literals[name]
-				for index := 0; strings.Contains(text, name); index++ {
-					choice := index
-					if round > 0 {
-						choice = random.IntN(3 + (len(choices)-3)*random.IntN(2))
-					}
-					text = strings.Replace(text, name, choices[choice], 1)
+		t.Run(template, func(t *testing.T) {
+			t.Parallel()
+			compareWithFreshPlans(t, template, literals)
+		})
+	}
+}
+
+func compareWithFreshPlans(t *testing.T, template string, literals map[string][]string) {
+	node, random := newReuseNode(t), rand.New(rand.NewPCG(1, 0))
+	for round := range 80 {
+		text := template
+		for _, name := range slices.Sorted(maps.Keys(literals)) {
+			choices := literals[name]
+			for index := 0; strings.Contains(text, name); index++ {
+				choice := index
+				if round > 0 {
+					choice = random.IntN(3 + (len(choices)-3)*random.IntN(2))
 				}
+				text = strings.Replace(text, name, choices[choice], 1)
 			}
-			if round == 0 {
-				node.root.cachePlan(text) // fixes the arguments that cannot be parameters
-				assert.True(t, node.root.cachePlan(text), text)
-			}
-			fresh := node.openSession(RootAccount, "main")
-			assert.Equal(t, fresh.describeOutcome(text), node.root.describeOutcome(text), text)
-			fresh.Close()
 		}
+		if round == 0 {
+			node.root.cachePlan(text) // fixes the arguments that cannot be parameters
+			assert.True(t, node.root.cachePlan(text), text)
+		}
+		fresh := node.openSession(RootAccount, "main")
+		assert.Equal(t, fresh.describeOutcome(text), node.root.describeOutcome(text), text)
+		fresh.Close()
 	}
 }
 
