@@ -65,6 +65,9 @@ var indexedQueries = []string{
 	"SELECT patient_id, COUNT(*) FROM visits GROUP BY patient_id HAVING patient_id = 7",
 	`SELECT note FROM visits WHERE id IN (SELECT MAX(id) FROM visits WHERE patient_id = 7 GROUP BY ward)
 		AND patient_id IN (SELECT MIN(id) FROM patients WHERE referrer = 7)`,
+	"SELECT p.id, COUNT(v.id) FROM patients p LEFT JOIN visits v ON v.patient_id = p.id GROUP BY p.id ORDER BY p.id DESC LIMIT 60",
+	`SELECT p.id, p.number, SUM(v.id) AS total FROM patients p JOIN visits v ON v.patient_id = p.id GROUP BY p.number, p.id
+		HAVING total > 25000 ORDER BY p.id LIMIT 3`,
 }
 
 var scanningQueries = []string{
@@ -80,6 +83,7 @@ var scanningQueries = []string{
 	"SELECT * FROM (SELECT patient_id, RANK() OVER (PARTITION BY ward ORDER BY id) AS n FROM visits) x WHERE patient_id = 7",
 	"SELECT * FROM (SELECT patient_id FROM visits EXCEPT ALL SELECT id + 0 FROM patients) x WHERE patient_id = 7",
 	"SELECT COUNT(*) FROM visits WHERE DATE(began) = '2024-01-14' OR YEAR(began) > 2024",
+	"SELECT patient_id, MAX(note) FROM visits WHERE patient_id > 10 GROUP BY patient_id ORDER BY patient_id",
 	"SELECT ward, began, id FROM visits WHERE ward >= 0",
 	"SELECT * FROM visits ORDER BY began DESC, note, id LIMIT 40",
 	"SELECT * FROM visits ORDER BY began, id DESC LIMIT 400",

@@ -1,50 +1,116 @@
 package operator
 
 import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 )
 
-// grouping runs GROUP BY.
-type grouping struct {
-	selected []sql.Expression
-	encoder  *keyEncoder
-	// groups holds one buffer per selected expression for each group, in order of first appearance.
-	groups      [][]sql.AggregationBuffer
-	groupsByKey map[string][]sql.AggregationBuffer
+// SortedKey marks a grouping expression by which the input is sorted, alone or with the other marked ones.
+type SortedKey struct{ sql.Expression }
+
+// IsSortedKey reports whether key is a *SortedKey.
+func IsSortedKey(key sql.Expression) bool {
+	_, ok := key.(*SortedKey)
+	return ok
 }
 
-func newGrouping(ctx *sql.Context, node *plan.GroupBy) *grouping {
-	g := &grouping{encoder: newExpressionEncoder(ctx, node.GroupByExprs), groupsByKey: map[string][]sql.AggregationBuffer{}}
+// Children implements sql.Expression.
+func (k *SortedKey) Children() []sql.Expression { return []sql.Expression{k.Expression} }
+
+// WithChildren implements sql.Expression.
+func (k *SortedKey) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &SortedKey{children[0]}, nil
+}
+
+// grouping runs GROUP BY. It returns the groups of each run of input rows with equal sorted keys when the run ends, so a
+// LIMIT can stop it early. Without sorted keys the whole input is one run.
+type grouping struct {
+	input                  sql.RowIter
+	selected               []sql.Expression
+	encoder, sortedEncoder *keyEncoder
+	// groups holds one buffer per selected expression for each group of the run, in order of first appearance.
+	groups      [][]sql.AggregationBuffer
+	groupsByKey map[string][]sql.AggregationBuffer
+	runKey      []byte
+
+	finished    []sql.Row
+	isExhausted bool
+}
+
+func newGrouping(ctx *sql.Context, node *plan.GroupBy, input sql.RowIter) *grouping {
+	g := &grouping{input: input, encoder: newExpressionEncoder(ctx, node.GroupByExprs), groupsByKey: map[string][]sql.AggregationBuffer{}}
 	for _, selected := range node.SelectDeps {
 		g.selected = append(g.selected, compileExpression(ctx, selected))
+	}
+	sortedKeys := slices.DeleteFunc(slices.Clone(node.GroupByExprs), func(key sql.Expression) bool { return !IsSortedKey(key) })
+	if len(sortedKeys) > 0 {
+		g.sortedEncoder = newExpressionEncoder(ctx, sortedKeys)
 	}
 	return g
 }
 
-func (g *grouping) computeRows(ctx *sql.Context, input sql.RowIter) (rows []sql.Row, err error) {
-	defer g.disposeBuffers(ctx)
-	if len(g.encoder.expressions) == 0 { // one group, even without rows
-		if _, err := g.addGroup(ctx, ""); err != nil {
+func (g *grouping) Next(ctx *sql.Context) (row sql.Row, err error) {
+	for len(g.finished) == 0 {
+		if g.isExhausted {
+			return nil, io.EOF
+		}
+		if row, err = g.input.Next(ctx); errors.Is(err, io.EOF) {
+			err = g.finishInput(ctx)
+		} else if err == nil {
+			err = g.addRow(ctx, row)
+		}
+		if err != nil {
+			g.isExhausted, g.finished = true, nil // an IGNORE statement must not get the groups of a part of the rows
 			return nil, err
 		}
 	}
-	if err := forEachRow(ctx, input, func(row sql.Row) error { return g.addRow(ctx, row) }); err != nil {
-		return nil, err
+	row, g.finished = g.finished[0], g.finished[1:]
+	return row, nil
+}
+
+func (g *grouping) Close(ctx *sql.Context) error {
+	g.disposeBuffers(ctx)
+	return g.input.Close(ctx)
+}
+
+func (g *grouping) finishInput(ctx *sql.Context) error {
+	if g.isExhausted = true; len(g.encoder.expressions) == 0 { // one group, even without rows
+		if _, err := g.findGroup(ctx, nil); err != nil {
+			return err
+		}
 	}
+	return g.finishRun(ctx)
+}
+
+func (g *grouping) finishRun(ctx *sql.Context) (err error) {
+	defer g.disposeBuffers(ctx)
 	for _, group := range g.groups {
 		row := make(sql.Row, len(group))
 		for i, buffer := range group {
 			if row[i], err = buffer.Eval(ctx); err != nil {
-				return nil, err
+				return err
 			}
 		}
-		rows = append(rows, row)
+		g.finished = append(g.finished, row)
 	}
-	return rows, nil
+	return nil
 }
 
 func (g *grouping) addRow(ctx *sql.Context, row sql.Row) error {
+	if g.sortedEncoder != nil {
+		key, err := g.sortedEncoder.encodeRow(ctx, row)
+		if err == nil && !bytes.Equal(key, g.runKey) {
+			g.runKey, err = append(g.runKey[:0], key...), g.finishRun(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	group, err := g.findGroup(ctx, row)
 	for i := 0; err == nil && i < len(group); i++ {
 		err = group[i].Update(ctx, row)
@@ -53,7 +119,7 @@ func (g *grouping) addRow(ctx *sql.Context, row sql.Row) error {
 }
 
 func (g *grouping) findGroup(ctx *sql.Context, row sql.Row) ([]sql.AggregationBuffer, error) {
-	if len(g.encoder.expressions) == 0 {
+	if len(g.encoder.expressions) == 0 && len(g.groups) > 0 {
 		return g.groups[0], nil
 	}
 	key, err := g.encoder.encodeRow(ctx, row)
@@ -80,4 +146,6 @@ func (g *grouping) disposeBuffers(ctx *sql.Context) {
 			buffer.Dispose(ctx)
 		}
 	}
+	g.groups = g.groups[:0]
+	clear(g.groupsByKey)
 }

@@ -29,7 +29,7 @@ func Build(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, outerRo
 			return nil, nil // returns a row for each input row
 		}
 		input, err := builder.Build(ctx, node.Child, outerRow)
-		return &blockingIterator{input: input, compute: newGrouping(ctx, node).computeRows}, err
+		return newGrouping(ctx, node, input), err
 	case *plan.Window:
 		input, err := builder.Build(ctx, node.Child, outerRow)
 		return &blockingIterator{input: input, compute: windowSelection(node.SelectExprs).computeRows}, err

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/operator"
 )
 
 // rowOrder is an order by columns, all in one direction.
@@ -32,7 +33,7 @@ func getRowOrder(sort *plan.Sort) (order rowOrder, ok bool) {
 	return order, true
 }
 
-// removeRemainingSorts removes the sorts that replaceSort leaves although an index has their order: those above a
+// removeRemainingSorts removes the limited sorts that replaceSort leaves although an index has their order: those above a
 // lookup or hash join, and those on the primary key or other columns that follow an equality.
 func removeRemainingSorts(replaceSort analyzer.RuleFunc) analyzer.RuleFunc {
 	return func(
@@ -42,20 +43,33 @@ func removeRemainingSorts(replaceSort analyzer.RuleFunc) analyzer.RuleFunc {
 		if err != nil {
 			return nil, replacedIdentity, err
 		}
-		root, identity, err := transform.Node(ctx, root, removeSort)
+		root, identity, err := transform.Node(ctx, root, removeLimitedSort)
 		return root, identity && replacedIdentity, err
 	}
 }
 
-func removeSort(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	if sort, isSort := node.(*plan.Sort); isSort {
-		if order, ok := getRowOrder(sort); ok {
-			if ordered := order.apply(ctx, sort.Child); ordered != nil {
-				return ordered, transform.NewTree, nil
-			}
+// removeLimitedSort keeps a sort that has no limit, which leaves a wide lookup free to scan its table.
+func removeLimitedSort(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	if isLimit(node) {
+		if ordered := replaceSortByIndex(ctx, node, false); ordered != nil {
+			return ordered, transform.NewTree, nil
 		}
 	}
 	return node, transform.SameTree, nil
+}
+
+// replaceSortByIndex returns a limited query without its sort, or nil if it has none or needs it.
+func replaceSortByIndex(ctx *sql.Context, node sql.Node, allowsSecondaryScan bool) sql.Node {
+	switch node := node.(type) {
+	case *plan.Sort:
+		if order, ok := getRowOrder(node); ok {
+			order.allowsSecondaryScan = allowsSecondaryScan
+			return order.apply(ctx, node.Child)
+		}
+	case *plan.Limit, *plan.Offset, *plan.Project, *plan.Filter, *plan.Distinct, *plan.Having:
+		return replaceFirstChild(ctx, node, replaceSortByIndex(ctx, node.Children()[0], allowsSecondaryScan))
+	}
+	return nil
 }
 
 // apply returns a node that has the rows of node in the order, or nil if that needs a sort.
@@ -63,7 +77,9 @@ func (o rowOrder) apply(ctx *sql.Context, node sql.Node) sql.Node {
 	switch node := node.(type) {
 	case *plan.Project:
 		o.fields = resolveAliases(o.fields, node)
-	case *plan.Filter:
+	case *plan.Filter, *plan.Having:
+	case *plan.GroupBy:
+		return o.applyToGroups(ctx, node)
 	case *plan.JoinNode: // these follow the order of their left rows
 		if node.Op.IsMerge() || node.Op.IsRange() || node.Op.IsFullOuter() || node.Op.IsLateral() {
 			return nil
@@ -78,13 +94,33 @@ func (o rowOrder) apply(ctx *sql.Context, node sql.Node) sql.Node {
 	return replaceFirstChild(ctx, node, o.apply(ctx, node.Children()[0]))
 }
 
+// applyToGroups needs the order's columns to be grouping columns. Groups are in the order of their first rows.
+func (o rowOrder) applyToGroups(ctx *sql.Context, grouping *plan.GroupBy) sql.Node {
+	marked := *grouping
+	marked.GroupByExprs = slices.Clone(grouping.GroupByExprs)
+	for _, field := range o.fields {
+		position := slices.IndexFunc(grouping.GroupByExprs, func(key sql.Expression) bool { return isColumn(key, field) })
+		if position < 0 {
+			return nil
+		}
+		marked.GroupByExprs[position] = &operator.SortedKey{Expression: grouping.GroupByExprs[position]}
+	}
+	return replaceFirstChild(ctx, &marked, o.apply(ctx, grouping.Child))
+}
+
+// isColumn reports whether operand is the same column as field.
+func isColumn(operand sql.Expression, field *expression.GetField) bool {
+	other, isField := operand.(*expression.GetField)
+	return isField && other.Id() == field.Id()
+}
+
 // resolveAliases replaces each field that projection defines as another name of a column.
 func resolveAliases(fields []*expression.GetField, projection *plan.Project) []*expression.GetField {
 	resolved := slices.Clone(fields)
 	for _, projected := range projection.Projections {
 		if alias, isAlias := projected.(*expression.Alias); isAlias {
 			for i, field := range fields {
-				if column, isColumn := alias.Child.(*expression.GetField); isColumn && alias.Id() == field.Id() {
+				if column, isField := alias.Child.(*expression.GetField); isField && alias.Id() == field.Id() {
 					resolved[i] = column
 				}
 			}

@@ -41,8 +41,11 @@ func planForLimit(orderJoins analyzer.RuleFunc) analyzer.RuleFunc {
 		if err != nil || max(partial.root.Cost, partial.firstTableCost) >= whole.root.Cost {
 			return planned, identity, err
 		}
-		if ordered := replaceSortByIndex(ctx, replanned); ordered != nil {
-			return ordered, transform.NewTree, nil
+		if query.isSorted {
+			replanned = replaceSortByIndex(ctx, replanned, true)
+		}
+		if replanned != nil {
+			return replanned, transform.NewTree, nil
 		}
 		return planned, identity, nil
 	}
@@ -52,6 +55,7 @@ func planForLimit(orderJoins analyzer.RuleFunc) analyzer.RuleFunc {
 type limitedJoin struct {
 	rowCount   float64     // LIMIT plus OFFSET
 	firstTable sql.TableId // that of the first ORDER BY column, or the first of the FROM clause
+	isSorted   bool
 }
 
 func findLimitedJoin(ctx *sql.Context, node sql.Node) (query limitedJoin, found bool) {
@@ -70,9 +74,11 @@ func findLimitedJoin(ctx *sql.Context, node sql.Node) (query limitedJoin, found 
 			ok = ok && found
 		case *plan.Project:
 			order.fields = resolveAliases(order.fields, node)
-		case *plan.Filter, *plan.Distinct:
+		case *plan.Filter, *plan.Distinct, *plan.Having:
+		case *plan.GroupBy: // it can stop early only if its input is sorted
+			ok = len(order.fields) > 0
 		case *plan.JoinNode:
-			if len(order.fields) > 0 {
+			if query.isSorted = len(order.fields) > 0; query.isSorted {
 				query.firstTable = order.fields[0].TableId()
 			} else if tables := listTables(node); len(tables) > 0 {
 				query.firstTable = tables[0]
@@ -91,18 +97,4 @@ func getRowCount(ctx *sql.Context, count sql.Expression) (float64, bool) {
 	}
 	rowCount, err := iters.GetInt64Value(ctx, count)
 	return float64(rowCount), err == nil && rowCount >= 0
-}
-
-// replaceSortByIndex returns a limited join without its sort, if it has one, or nil if the sort is needed.
-func replaceSortByIndex(ctx *sql.Context, node sql.Node) sql.Node {
-	switch node := node.(type) {
-	case *plan.Sort:
-		order, _ := getRowOrder(node)
-		order.allowsSecondaryScan = true
-		return order.apply(ctx, node.Child)
-	case *plan.Limit, *plan.Offset, *plan.Project, *plan.Filter, *plan.Distinct:
-		return replaceFirstChild(ctx, node, replaceSortByIndex(ctx, node.Children()[0]))
-	default:
-		return node
-	}
 }

@@ -90,18 +90,15 @@ func (r restriction) applyToColumn(ctx *sql.Context, node sql.Node, column *expr
 
 // keepsValuesApart reports whether each row of node depends only on the input rows with its own value of column.
 func keepsValuesApart(ctx *sql.Context, node sql.Node, column *expression.GetField) bool {
-	isColumn := func(key sql.Expression) bool {
-		field, isField := key.(*expression.GetField)
-		return isField && field.Id() == column.Id()
-	}
+	isKey := func(key sql.Expression) bool { return isColumn(key, column) }
 	switch node := node.(type) {
 	case *plan.GroupBy:
-		return slices.ContainsFunc(node.GroupByExprs, isColumn)
+		return slices.ContainsFunc(node.GroupByExprs, isKey)
 	case *plan.Window:
 		return !slices.ContainsFunc(node.SelectExprs, func(selected sql.Expression) bool {
 			return transform.InspectExpr(ctx, selected, func(_ *sql.Context, inspected sql.Expression) bool {
 				call, isCall := inspected.(sql.WindowAdaptableExpression)
-				return isCall && (call.Window() == nil || !slices.ContainsFunc(call.Window().PartitionBy, isColumn))
+				return isCall && (call.Window() == nil || !slices.ContainsFunc(call.Window().PartitionBy, isKey))
 			})
 		})
 	default:

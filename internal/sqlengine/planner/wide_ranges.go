@@ -1,12 +1,15 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/operator"
 )
 
 // minWideRowCount is the estimate from which counting a lookup's entries first costs little beside reading its rows.
@@ -32,7 +35,9 @@ func allowTableScans(replaceSort analyzer.RuleFunc) analyzer.RuleFunc {
 // markWideRanges rewrites the lookups below node. isUnordered is true if its parent reads all its rows in any order.
 func markWideRanges(ctx *sql.Context, node sql.Node, isUnordered bool) (sql.Node, transform.TreeIdentity, error) {
 	switch node := node.(type) {
-	case *plan.GroupBy, *plan.Sort:
+	case *plan.GroupBy:
+		isUnordered = !slices.ContainsFunc(node.GroupByExprs, operator.IsSortedKey)
+	case *plan.Sort:
 		isUnordered = true
 	case *plan.Limit:
 		isUnordered = false
