@@ -36,4 +36,4 @@ a factor of two between the columns are within the noise.
 - **Losing the library's shortcut for one-table queries** was the feared cost of aligning operands before planning. The point
   query's ratio was 2.9 before, and 2.6 to 2.8 in three runs just after, so a replacement was not worth its code.
 - **A scan decodes every column's versions,** whichever columns the query needs. Passing the projection down to the store's
-  row decoder is the next step for analytical queries.
+  row decoder was the next step: see [sql-row-cost.md](sql-row-cost.md).

@@ -19,7 +19,7 @@ const (
 	// maxPrecision is the number of fractional digits of a time in microseconds.
 	maxPrecision = 6
 	// notHex marks the bytes of hexDigits that are not lowercase hexadecimal digits.
-	notHex = 0xff
+	notHex      = 0xff
 	hexAlphabet = "0123456789abcdef"
 )
 
