@@ -81,6 +81,8 @@ Two fixes broke something that had relied on the fault. The console's search low
 library leaves binary; only `LOCATE` ignoring case had made it work. And correcting that conversion changed nothing in `WHERE`,
 because the analyzer evaluates constants before the rule that aligns operands. Constants are now aligned first.
 
+After these fixes, seeds 7000 to 7049 ran 162,752 statements. One differed: a `DELETE ... LIKE 'a%'`, where MariaDB missed rows.
+
 Still different: `SUM` of text such as '1abc', two-digit years in a comparison with `YEAR`, `FORMAT` above 2^53, `EXTRACT(WEEK)`,
 `CAST` of a `DOUBLE` half or a `BIGINT UNSIGNED` above 2^63 to `SIGNED`, and the row count of a `REPLACE` that changes nothing.
 
@@ -108,6 +110,6 @@ and with materialization off, and its writes on tables with only the indexes tha
 | `ORDER BY` an `ENUM` from a set operation | Text in MySQL, position in MariaDB |
 | A `RANGE` offset on an unsigned key | MariaDB fails below zero |
 | Which error a write reports when it breaks several constraints | Undefined; the single-cause codes are in the dump tests |
-| A tab in a `NO PAD` `CHAR`, and `LIKE 'a_'` under `PAD SPACE` | MariaDB sorts the former as if it were padded, and its index range for the latter misses a final tab |
+| A tab in a `NO PAD` `CHAR`, and some `LIKE` patterns on an indexed `PAD SPACE` column | MariaDB sorts the former as if it were padded, and its index range for the latter misses a final tab |
 | A nullable key in `GROUP_CONCAT`'s order; a remainder of -0 as a group | MariaDB sorts that NULL as 0, and tells -0 from 0 |
 | The row count of a `DELETE` from several tables at once | Not a dialect difference: meshdb counted combinations of rows; since corrected |

@@ -129,7 +129,8 @@ func (g *generator) generateComparison(columns []column) string {
 		return fmt.Sprintf("%s %sIN (%s, %s)", compared.name, g.pickNegation(), g.pickBound(compared), g.pickBound(compared))
 	case choice == 3:
 		return fmt.Sprintf("%s %s %s", g.pickBound(compared), g.pickOperator(), compared.name)
-	case choice < 7 && (compared.family == "text" || compared.family == "collated" || compared.family == "padded"):
+	case choice < 7 && (compared.family == "text" || compared.family == "collated" || compared.family == "padded" && compared.isNullable):
+		// The padded column that cannot be NULL is a key, in which MariaDB finds no "a\t" for any prefix.
 		patterns := []string{"'a%'", "'A%'", "'ab%'", "'%b'", "'é%'", "'a'", "'%'", "''", "'a_c%'", "'z%'"}
 		if compared.family == "text" { // under PAD SPACE, MariaDB's index range for these patterns misses a final tab
 			patterns = append(patterns, "'a_'", "'a %'")
