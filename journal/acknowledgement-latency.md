@@ -18,7 +18,7 @@ reliable, and so is the test with a simulated disk.
 
 | Cause | How it showed | Now |
 |---|---|---|
-| The Go scheduler | 15 laptops: 4 or more goroutines of bulk work competed for the 4 cores for 48 to 63% of the time | 7 to 12% |
+| The Go scheduler | 15 laptops: 4 or more goroutines of bulk work competed for the 4 cores for 48 to 63% of the time | 6 to 12% |
 | Other writers' fsyncs | Up to three fsyncs for one commit | Two |
 | The file system's metadata | Every fsync extended the log file | One in about 400 |
 | An ingestion | 12 to 31 ms under the write lock | Unchanged |

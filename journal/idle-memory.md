@@ -12,9 +12,9 @@ already emptied the block cache and called `malloc_trim`.
 
 | Resident MB | Before | After |
 |---|---|---|
-| glibc's arenas | 57 | 6 |
+| glibc's arenas | 59 | 6 |
 | Two memtables | 31 | 0 |
-| Go's heap and runtime, and the rest | 27 | 23 |
+| Go's heap and runtime, and the rest | 25 | 23 |
 | **Anonymous** | **115** | **29** |
 | The executable and libraries, which the kernel can drop | 52 | 52 |
 | Total | 167 | 81 |
