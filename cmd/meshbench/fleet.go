@@ -36,6 +36,9 @@ func addLoadFlags(flags *pflag.FlagSet, options *fleet.LoadOptions) {
 	flags.IntVar(&options.CohortCount, "cohorts", 1, "groups of sessions that a transaction reads one of; use one for each 30 nodes")
 	flags.StringSliceVar(&options.Probers, "probers", []string{"server2", "laptop1"}, "nodes whose commits are timed until visible elsewhere")
 	flags.DurationVar(&options.DigestInterval, "digest-interval", 10*time.Second, "time between digests in the mixed phase")
+	flags.DurationVar(&options.CollectionAge, "gc-age", 0, "age from which the mixed phase collects history")
+	flags.StringSliceVar(&options.Importers, "importers", []string{"server1", "server3"}, "nodes that import, rewrite and delete batches of rows")
+	flags.IntVar(&options.ImportRowCount, "import-rows", 1000, "rows of a batch; from 100000, nodes merge it in steps")
 }
 
 // recordHistory calls action with a recorder of a new history file in directory.

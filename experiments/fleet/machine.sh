@@ -57,6 +57,16 @@ stop_node() {
 	while [[ -e /proc/$process_id/exe ]]; do sleep 0.05; done
 }
 
+# pause_during_merge STAGE NAME stops the node's process in its next merge in steps, so that a power cut or a kill
+# can follow at that point. STAGE is sort (operations are being written), fold (rows are) or install (both are complete).
+pause_during_merge() {
+	local staging=$FLEET_DIRECTORY/$2/store/staging
+	until compgen -G "$staging/*.operations"; do sleep 0.002; done
+	[[ $1 == sort ]] || until compgen -G "$staging/*.sst"; do sleep 0.002; done
+	[[ $1 != install ]] || while compgen -G "$staging/*.operations"; do sleep 0.002; done
+	kill -STOP "$(<"$FLEET_RESULTS/$2.pid")"
+} >/dev/null
+
 run_sql() { meshdb sql --data "$FLEET_DIRECTORY/$2" "$1"; }
 
 # run_load LABEL PHASE DURATION FLAG...

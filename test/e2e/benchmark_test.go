@@ -81,6 +81,7 @@ func TestFleetKeepsPromisesUnderFaults(t *testing.T) {
 		Layout:  fleet.Layout{ServerCount: 3, LaptopCount: 4},
 		Load: fleet.LoadOptions{
 			Seed: 1, Rate: 40, BurstRate: 100, CohortCount: 2, Probers: []string{"server2"}, DigestInterval: 4 * time.Second,
+			Importers: []string{"server1", "server3"}, ImportRowCount: 1000,
 		},
 		Durations:          map[fleet.Phase]time.Duration{fleet.PhaseBurst: time.Second, fleet.PhaseMixed: 20 * time.Second},
 		Faults:             fleet.AllFaults,

@@ -96,15 +96,17 @@ type checker struct {
 	byPatient  map[int64][]*record.Operation
 	reverts    map[string]*record.Operation // by target
 	diskLosses map[string][]*record.Operation
-	final      *record.State
+	// batchWrites holds the writes of each whole batch that did not fail, in order.
+	batchWrites map[string][]*record.Operation
+	final       *record.State
 }
 
 // Check tests operations, which are ordered by start time. It fails if they do not include a final state.
 func Check(operations []*record.Operation) (Report, error) {
 	c := &checker{
 		operations: operations, byID: make(map[string]*record.Operation), sessionWrites: make(map[sessionPosition]*record.Operation),
-		byPatient: make(map[int64][]*record.Operation),
-		reverts:   make(map[string]*record.Operation), diskLosses: make(map[string][]*record.Operation),
+		byPatient: make(map[int64][]*record.Operation), batchWrites: make(map[string][]*record.Operation),
+		reverts: make(map[string]*record.Operation), diskLosses: make(map[string][]*record.Operation),
 	}
 	for promise := Durability; promise <= ConflictVisibility; promise++ {
 		c.report = append(c.report, Verdict{Promise: promise})
@@ -120,6 +122,9 @@ func Check(operations []*record.Operation) (Report, error) {
 	c.checkSnapshots()
 	c.checkFinalRows()
 	c.checkConstraints()
+	c.checkBatches()
+	c.checkAnnotations()
+	c.checkRepeatedStatements()
 	return c.report, nil
 }
 
@@ -139,6 +144,8 @@ func (c *checker) indexOperation(operation *record.Operation) {
 		c.reverts[operation.Target] = operation
 	case operation.Kind == record.KindDiskLoss:
 		c.diskLosses[operation.Node] = append(c.diskLosses[operation.Node], operation)
+	case operation.Batch != "" && operation.Kind != record.KindAnnotate:
+		c.batchWrites[operation.Batch] = append(c.batchWrites[operation.Batch], operation)
 	case operation.State != nil:
 		c.final = operation.State
 	}

@@ -38,6 +38,21 @@ func (h *testHistory) addRead(node string, counters record.Counters, patient *re
 	return h.addOperation(record.Operation{ID: "read", Node: node, Kind: record.KindRead, Snapshot: newSnapshot(counters, patient)})
 }
 
+// addBatch makes north import a batch and then make one write of each of kinds. It sets the final content.
+func (h *testHistory) addBatch(kinds ...record.Kind) {
+	contents := map[record.Kind]string{record.KindImport: "first", record.KindRewrite: "second", record.KindRevertRewrite: "first"}
+	for _, kind := range append([]record.Kind{record.KindImport}, kinds...) {
+		h.addOperation(record.Operation{ID: string(kind), Node: "north", Kind: kind, Batch: "b", Content: contents[kind]})
+		h.final.Batches = map[string]string{"b": contents[kind]}
+	}
+}
+
+func (h *testHistory) addBatchReads(node string, contents ...string) {
+	for _, content := range contents {
+		h.addOperation(record.Operation{ID: "batchRead", Node: node, Kind: record.KindBatchRead, Batches: map[string]string{"b": content}})
+	}
+}
+
 // loseSouthEdit removes south's edit from the final state.
 func (h *testHistory) loseSouthEdit() {
 	delete(h.final.Counters, "s")
@@ -160,6 +175,57 @@ func TestCheck(t *testing.T) {
 		{"orphan is not listed", func(h *testHistory) { h.final.Prescriptions["orphan"] = 2 }, []Promise{ConflictVisibility}},
 		{"duplicate is not listed", func(h *testHistory) { h.final.Patients[3] = newPatient(3, "northEdit") }, []Promise{ConflictVisibility}},
 		{"failed CHECK is not listed", func(h *testHistory) { h.final.Patients[1].Low = 1 }, []Promise{ConflictVisibility}},
+
+		{"batch passes through its writes", func(h *testHistory) {
+			h.addBatch(record.KindRewrite, record.KindRevertRewrite, record.KindDeleteBatch)
+			h.addBatchReads("east", "", "first", "second", "first", "")
+		}, nil},
+		{"batch is partly shown", func(h *testHistory) {
+			h.addBatch()
+			h.addBatchReads("east", "half of first")
+		}, []Promise{Causality}},
+		{"failed import is shown", func(h *testHistory) {
+			h.addBatch()
+			h.getOperation("import").Outcome = record.Failed
+		}, []Promise{Causality}},
+		{"batch goes back on a node", func(h *testHistory) {
+			h.addBatch(record.KindRewrite)
+			h.addBatchReads("east", "second", "first")
+		}, []Promise{Durability}},
+		{"batch goes back with the node's disk", func(h *testHistory) {
+			h.addBatch(record.KindRewrite)
+			h.addBatchReads("east", "second")
+			h.addOperation(record.Operation{ID: "loss", Node: "east", Kind: record.KindDiskLoss})
+			h.addBatchReads("east", "first")
+		}, nil},
+		{"importer forgets its batch for a while", func(h *testHistory) {
+			h.addBatch()
+			h.addBatchReads("north", "")
+		}, []Promise{Durability}},
+		{"import is lost", func(h *testHistory) {
+			h.addBatch()
+			h.final.Batches = nil
+		}, []Promise{Durability}},
+		{"deleted batch returns", func(h *testHistory) {
+			h.addBatch(record.KindDeleteBatch)
+			h.final.Batches["b"] = "first"
+		}, []Promise{Deletion}},
+		{"note is deleted with its batch", func(h *testHistory) {
+			h.addOperation(record.Operation{ID: "note", Node: "east", Kind: record.KindAnnotate, Batch: "b"})
+			h.addBatch(record.KindDeleteBatch)
+		}, nil},
+		{"note that a deletion missed is dropped", func(h *testHistory) {
+			h.addBatch(record.KindDeleteBatch)
+			h.addOperation(record.Operation{ID: "note", Node: "east", Kind: record.KindAnnotate, Batch: "b"})
+		}, []Promise{ConflictVisibility}},
+
+		{"prepared statement writes another column", func(h *testHistory) {
+			h.addOperation(record.Operation{ID: "form", Kind: record.KindSubmit})
+			h.final.Answers = map[string]string{"form": ""}
+		}, []Promise{Durability}},
+		{"repeated query uses an old schema", func(h *testHistory) {
+			h.addOperation(record.Operation{ID: "comparison", Kind: record.KindCompare, Results: []string{"new", "old", "new"}})
+		}, []Promise{Convergence}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			history := newTestHistory()

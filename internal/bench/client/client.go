@@ -63,6 +63,11 @@ func ScanRows(ctx context.Context, session Session, query string, visit func(row
 	if err != nil {
 		return fmt.Errorf("%s: %w", query, err)
 	}
+	return VisitRows(rows, visit)
+}
+
+// VisitRows is ScanRows for a query that has been sent. It closes rows.
+func VisitRows(rows *sql.Rows, visit func(row []string) error) error {
 	defer rows.Close()
 	columns, err := rows.Columns()
 	if err != nil {

@@ -22,8 +22,8 @@ const (
 )
 
 // refusalErrorNumbers are the MySQL errors that certainly leave the data unchanged: a lost race, a duplicate
-// key or column, a missing parent and a failed CHECK.
-var refusalErrorNumbers = []uint16{1213, 1062, 1060, 1452, 3819}
+// key, column or index, a missing column, index or parent, and a failed CHECK.
+var refusalErrorNumbers = []uint16{1213, 1062, 1054, 1060, 1061, 1091, 1452, 3819}
 
 // driver sends requests to one node and records them.
 type driver struct {
@@ -92,8 +92,8 @@ func (d *driver) executeStatement(ctx context.Context, operation *record.Operati
 }
 
 // postRequest performs an operation that is one HTTP request.
-func (d *driver) postRequest(ctx context.Context, operation *record.Operation, path string, body any) {
-	d.performOperation(ctx, operation, func(ctx context.Context, send sendFunction) error {
+func (d *driver) postRequest(ctx context.Context, operation *record.Operation, path string, body any) record.Outcome {
+	return d.performOperation(ctx, operation, func(ctx context.Context, send sendFunction) error {
 		return send(func() error { return d.HTTP.Call(ctx, http.MethodPost, path, body, nil) })
 	})
 }
@@ -103,5 +103,5 @@ func isRefusal(err error) bool {
 		return slices.Contains(refusalErrorNumbers, sqlError.Number)
 	}
 	apiError, isAPIError := errors.AsType[*api.Error](err)
-	return isAPIError && apiError.Status < http.StatusInternalServerError
+	return isAPIError && apiError.Status < http.StatusInternalServerError || errors.Is(err, errNoMatchingRow)
 }

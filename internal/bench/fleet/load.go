@@ -25,7 +25,7 @@ const (
 	PhaseSteady Phase = "steady"
 	// PhaseBurst makes every server insert rows in an open loop.
 	PhaseBurst Phase = "burst"
-	// PhaseMixed adds reverts, branch merges, resolutions, collection and migrations to PhaseSteady.
+	// PhaseMixed adds reverts, branch merges, resolutions, collection, migrations, imports and prepared statements to PhaseSteady.
 	PhaseMixed Phase = "mixed"
 	// PhaseIdle sends no SQL.
 	PhaseIdle Phase = "idle"
@@ -34,6 +34,9 @@ const (
 const (
 	laptopRateShare      = 0.2
 	maintenanceRateShare = 0.1
+	// tableRateShare applies to single rows of samples and forms, and bulkRateShare to whole batches and migrations of forms.
+	tableRateShare = 0.3
+	bulkRateShare  = 0.01
 	// replicaCount lets a run with two lost disks still require every edit that waited for replicas.
 	replicaCount = 2
 	// quietShare is the part of each digest interval without writes, which lets commit sets become equal.
@@ -56,12 +59,18 @@ type LoadOptions struct {
 	Probers []string
 	// DigestInterval is the time between digests in PhaseMixed, which are aligned by the wall clock.
 	DigestInterval time.Duration
+	// CollectionAge is the age from which PhaseMixed collects history. At 0, a node that falls behind gets a state
+	// sync, and so never merges a large backlog of commits.
+	CollectionAge time.Duration
+	// Importers are the nodes that import batches of ImportRowCount rows in PhaseMixed.
+	Importers      []string
+	ImportRowCount int
 }
 
 func (o LoadOptions) validate() error {
-	if !(o.Rate > 0 && o.BurstRate > 0) || o.CohortCount < 1 || o.DigestInterval <= 0 {
-		return fmt.Errorf("rate (%g), burst rate (%g), cohort count (%d) and digest interval (%v) must be positive",
-			o.Rate, o.BurstRate, o.CohortCount, o.DigestInterval)
+	if !(o.Rate > 0 && o.BurstRate > 0) || o.CohortCount < 1 || o.ImportRowCount < 1 || o.DigestInterval <= 0 {
+		return fmt.Errorf("rate (%g), burst rate (%g), cohort count (%d), import row count (%d) and digest interval (%v) must be positive",
+			o.Rate, o.BurstRate, o.CohortCount, o.ImportRowCount, o.DigestInterval)
 	}
 	return nil
 }
@@ -110,14 +119,15 @@ func (d *driver) runPhase(ctx context.Context, duration time.Duration, options L
 	defer group.Wait()
 	group.Go(func() { d.watchProbes(readContext) })
 	group.Go(func() { repeatAction(ctx, func() time.Duration { return statusInterval }, d.recordStatus) })
-	startWriter := func(getDelay func() time.Duration, write func(context.Context)) {
-		group.Go(func() {
-			repeatAction(ctx, getDelay, func(ctx context.Context) {
-				if d.phase != PhaseMixed || getTimeUntilDigest(options).Seconds() > quietShare*options.DigestInterval.Seconds() {
-					write(ctx)
-				}
-			})
+	repeatWrite := func(getDelay func() time.Duration, write func(context.Context)) {
+		repeatAction(ctx, getDelay, func(ctx context.Context) {
+			if d.phase != PhaseMixed || getTimeUntilDigest(options).Seconds() > quietShare*options.DigestInterval.Seconds() {
+				write(ctx)
+			}
 		})
+	}
+	startWriter := func(getDelay func() time.Duration, write func(context.Context)) {
+		group.Go(func() { repeatWrite(getDelay, write) })
 	}
 	if slices.Contains(options.Probers, d.Name) {
 		startWriter(func() time.Duration { return probeInterval }, d.writeProbe)
@@ -130,12 +140,27 @@ func (d *driver) runPhase(ctx context.Context, duration time.Duration, options L
 	}
 	sessionActor := d.newActor(options, "session")
 	startWriter(sessionActor.getDelaySource(options.Rate), sessionActor.runSessionTransaction)
-	if d.phase == PhaseMixed {
-		maintenanceActor := d.newActor(options, "maintenance")
-		startWriter(maintenanceActor.getDelaySource(options.Rate*maintenanceRateShare), maintenanceActor.runMaintenance)
-		startWriter(d.newActor(options, "replicas").getDelaySource(options.Rate*maintenanceRateShare), d.insertReplicatedMeasurement)
-		repeatAction(ctx, func() time.Duration { return getTimeUntilDigest(options) }, d.recordDigest)
+	if d.phase != PhaseMixed {
+		return
 	}
+	getDelaySource := func(role string, rateShare float64) func() time.Duration {
+		return d.newActor(options, role).getDelaySource(options.Rate * rateShare)
+	}
+	maintenanceActor := d.newActor(options, "maintenance")
+	startWriter(maintenanceActor.getDelaySource(options.Rate*maintenanceRateShare), maintenanceActor.runMaintenance)
+	startWriter(getDelaySource("replicas", maintenanceRateShare), d.insertReplicatedMeasurement)
+	startWriter(getDelaySource("migrations", bulkRateShare), d.migrateForms)
+	notes := &annotator{driver: d, rowCount: options.ImportRowCount}
+	startWriter(getDelaySource("notes", tableRateShare), notes.annotateRow)
+	group.Go(func() { repeatAction(ctx, func() time.Duration { return batchReadInterval }, notes.recordBatches) })
+	group.Go(func() {
+		d.runStatements(func(write func(context.Context)) { repeatWrite(getDelaySource("forms", tableRateShare), write) })
+	})
+	if slices.Contains(options.Importers, d.Name) {
+		getDelay := getDelaySource("batches", bulkRateShare)
+		startWriter(getDelay, (&importer{actor: d.newActor(options, "imports"), rowCount: options.ImportRowCount, getDelay: getDelay}).runBatch)
+	}
+	repeatAction(ctx, func() time.Duration { return getTimeUntilDigest(options) }, d.recordDigest)
 }
 
 func repeatAction(ctx context.Context, getDelay func() time.Duration, action func(context.Context)) {
@@ -157,7 +182,7 @@ func hashText(text string) uint64 {
 func (d *driver) newActor(options LoadOptions, role string) *actor {
 	return &actor{
 		driver: d, random: rand.New(rand.NewPCG(options.Seed, hashText(d.Name+role+string(d.phase)))),
-		cohort: int(hashText(d.Name) % uint64(options.CohortCount)), cohortCount: options.CohortCount,
+		cohort: int(hashText(d.Name) % uint64(options.CohortCount)), cohortCount: options.CohortCount, collectionAge: options.CollectionAge,
 	}
 }
 

@@ -45,7 +45,7 @@ func (a *actor) runMaintenance(ctx context.Context) {
 	case sample < 17:
 		a.resolveConflict(ctx)
 	case sample < 19:
-		a.postRequest(ctx, a.newOperation(record.KindCollect), "/gc", map[string]string{"older_than": "0s"})
+		a.postRequest(ctx, a.newOperation(record.KindCollect), "/gc", map[string]string{"older_than": a.collectionAge.String()})
 	default:
 		operation := a.newOperation(record.KindMigrate)
 		operation.Column = "added_" + strconv.Itoa(a.random.IntN(addedColumnCount))
@@ -65,6 +65,12 @@ func (a *actor) waitBeforeRevision(ctx context.Context) {
 	_ = concurrent.Sleep(ctx, time.Duration(a.random.Int64N(int64(maximumRevisionDelay))))
 }
 
+// readLastCommit returns the ID of the connection's last commit. After an error it returns "", and the commit is not reverted.
+func readLastCommit(ctx context.Context, connection *sql.Conn) (commitID string) {
+	_ = connection.QueryRowContext(ctx, "SELECT mesh_last_commit()").Scan(&commitID)
+	return commitID
+}
+
 func (a *actor) writeAndRevert(ctx context.Context, kind record.Kind) {
 	write, commitID := a.newOperation(kind), ""
 	a.performOperation(ctx, write, func(ctx context.Context, send sendFunction) error {
@@ -75,8 +81,7 @@ func (a *actor) writeAndRevert(ctx context.Context, kind record.Kind) {
 			if err := send(transaction.Commit); err != nil {
 				return err
 			}
-			// Without the ID the write simply stays.
-			_ = connection.QueryRowContext(ctx, "SELECT mesh_last_commit()").Scan(&commitID)
+			commitID = readLastCommit(ctx, connection)
 			return nil
 		})
 	})

@@ -38,6 +38,10 @@ var (
 			FOREIGN KEY (patient_id) REFERENCES patients (id) ON DELETE CASCADE)`,
 		"CREATE TABLE measurements (id VARCHAR(32) PRIMARY KEY, patient_id BIGINT NOT NULL, reading DOUBLE NOT NULL, taken_at DATETIME NOT NULL)",
 		"CREATE TABLE probes (node VARCHAR(64) PRIMARY KEY, sent_at BIGINT NOT NULL)",
+		`CREATE TABLE samples (id BIGINT PRIMARY KEY, batch VARCHAR(32) NOT NULL, ordinal INT NOT NULL, patient_id BIGINT NOT NULL,
+			revision INT NOT NULL, payload TEXT NOT NULL, note VARCHAR(32), UNIQUE (batch, ordinal), INDEX (note, revision),
+			FOREIGN KEY (patient_id) REFERENCES patients (id))`,
+		"CREATE TABLE forms (id VARCHAR(32) PRIMARY KEY, answer VARCHAR(32) NOT NULL, score INT NOT NULL)",
 	}
 )
 
@@ -114,8 +118,11 @@ func readState(ctx context.Context, database *sql.DB) (state *record.State, hash
 		return nil, "", err
 	}
 	defer func() { _ = transaction.Rollback() }()
-	state = &record.State{Patients: make(map[int64]*record.Patient), Prescriptions: make(map[string]int64)}
+	state = &record.State{Patients: make(map[int64]*record.Patient), Prescriptions: make(map[string]int64), Answers: make(map[string]string)}
 	if state.Counters, state.Mirrors, err = readCounters(ctx, transaction, ""); err != nil {
+		return nil, "", err
+	}
+	if state.Batches, err = readBatches(ctx, transaction); err != nil {
 		return nil, "", err
 	}
 	if state.Conflicts, err = client.ListConflicts(ctx, transaction); err != nil {
@@ -132,8 +139,13 @@ func readState(ctx context.Context, database *sql.DB) (state *record.State, hash
 			state.Prescriptions[row[0]], err = strconv.ParseInt(row[1], 10, 64)
 			return err
 		},
-		"SELECT id FROM measurements ORDER BY id": collectFirstColumn(&state.Measurements),
-		"SHOW COLUMNS FROM patients":              collectFirstColumn(&state.Columns),
+		"SELECT id, answer FROM forms": func(row []string) error {
+			state.Answers[row[0]] = row[1]
+			return nil
+		},
+		"SELECT note FROM samples WHERE note IS NOT NULL ORDER BY note": collectFirstColumn(&state.Notes),
+		"SELECT id FROM measurements ORDER BY id":                       collectFirstColumn(&state.Measurements),
+		"SHOW COLUMNS FROM patients":                                    collectFirstColumn(&state.Columns),
 	} {
 		if err := client.ScanRows(ctx, transaction, query, visit); err != nil {
 			return nil, "", err

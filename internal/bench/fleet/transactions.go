@@ -34,9 +34,10 @@ var errNoPatient = errors.New("no suitable patient")
 // actor issues one node's transactions, one at a time.
 type actor struct {
 	*driver
-	random      *rand.Rand
-	cohort      int
-	cohortCount int
+	random        *rand.Rand
+	cohort        int
+	cohortCount   int
+	collectionAge time.Duration
 	// session is empty if the next transaction must start one. sequence is that of its last commit.
 	session  string
 	sequence int

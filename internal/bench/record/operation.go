@@ -35,6 +35,24 @@ const (
 	KindCollect Kind = "gc"
 )
 
+// The requests on a Batch, which is the rows that one import adds to samples. Only the importing node makes
+// the first four, each of which writes every row of the batch and leaves it with Content.
+const (
+	KindImport        Kind = "import"
+	KindRewrite       Kind = "rewrite"
+	KindRevertRewrite Kind = "revert_rewrite"
+	KindDeleteBatch   Kind = "delete_batch"
+	KindAnnotate      Kind = "annotate" // sets the note of one row that has none
+	KindBatchRead     Kind = "batch_read"
+)
+
+// The requests on forms, whose statements stay prepared while its schema changes.
+const (
+	KindSubmit       Kind = "submit"        // inserts a form whose key and answer are the operation's ID
+	KindCompare      Kind = "compare"       // runs one query in several ways, which gives Results
+	KindMigrateForms Kind = "migrate_forms" // applies the ALTER TABLE clause Target
+)
+
 // The observations.
 const (
 	KindProbeRead Kind = "probe_read"
@@ -95,7 +113,13 @@ type Operation struct {
 	// ReplicaCount is the number of other nodes that had to hold the commit before its acknowledgement.
 	ReplicaCount int `json:"replica_count,omitempty"`
 	// IsOnBranch says that the transaction ran on a branch. Its outcome is that of the branch's merge.
-	IsOnBranch bool `json:"on_branch,omitempty"`
+	IsOnBranch bool   `json:"on_branch,omitempty"`
+	Batch      string `json:"batch,omitempty"`
+	// Content describes all rows of a batch, and is empty if there is none. Batches holds it by batch.
+	Content string            `json:"content,omitempty"`
+	Batches map[string]string `json:"batches,omitempty"`
+	// Results come from one snapshot. The last is that of a statement that cannot have reused a plan.
+	Results []string `json:"results,omitempty"`
 
 	Snapshot *Snapshot       `json:"snapshot,omitempty"`
 	Probes   map[string]Time `json:"probes,omitempty"`
@@ -143,6 +167,10 @@ type State struct {
 	Measurements  []string          `json:"measurements"`
 	Columns       []string          `json:"columns"`
 	Conflicts     []client.Conflict `json:"conflicts"`
+	Batches       map[string]string `json:"batches"`
+	Notes         []string          `json:"notes"`
+	// Answers maps each form to its answer.
+	Answers map[string]string `json:"answers"`
 }
 
 // Status holds a node's totals since its start.
