@@ -129,16 +129,12 @@ func (s *Server) writeResultSet(c *call, request ExportRequest, writer tabular.W
 		return 0, err
 	}
 	defer session.Close()
-	background := &tabular.BackgroundWriter{Writer: writer}
-	// After a failure, the response may be ended only once no row is being written to it.
-	defer func() { _ = background.Wait() }()
-	result, err := session.Execute(c.getContext(), statement,
-		sqlengine.RowHandler{HandleColumns: background.WriteColumns, HandleRow: background.WriteRow})
+	result, err := session.Execute(c.getContext(), statement, sqlengine.RowHandler{HandleColumns: writer.WriteColumns, HandleRow: writer.WriteRow})
 	if err != nil {
 		return 0, err
 	}
 	if !result.HasResultSet {
 		return 0, classInvalidInput.newError("the statement has no result set to export")
 	}
-	return result.RowCount, background.Close()
+	return result.RowCount, writer.Close()
 }

@@ -87,24 +87,3 @@ func TestParquetKeepsOrderTypesAndNulls(t *testing.T) {
 	}
 	require.Equal(t, strings.Repeat("\xff", 15)+"\x06", string(rows[0][5].ByteArray()), "-250 in two's complement")
 }
-
-func TestBackgroundWriterKeepsRowsAndReportsErrors(t *testing.T) {
-	columns := []sqlengine.Column{{Name: "id", Type: sqltypes.Int64}, {Name: "note", Type: sqltypes.VarChar}}
-	notes := []sqltypes.Value{sqltypes.NULL, sqltypes.NewVarChar(""), sqltypes.NewVarChar(strings.Repeat("a,b", 100))}
-	var rows [][]sqltypes.Value
-	for id := range 5000 {
-		rows = append(rows, []sqltypes.Value{sqltypes.NewInt64(int64(id)), notes[id%len(notes)]})
-	}
-	newBackgroundWriter := func(output io.Writer) Writer { return &BackgroundWriter{Writer: NewCSVWriter(output)} }
-	require.Equal(t, writeAll(t, NewCSVWriter, columns, rows...), writeAll(t, newBackgroundWriter, columns, rows...))
-
-	closed, output := io.Pipe()
-	require.NoError(t, closed.Close())
-	failing := newBackgroundWriter(output)
-	var err error
-	for index := 0; index < len(rows) && err == nil; index++ {
-		err = failing.WriteRow(rows[index])
-	}
-	require.ErrorIs(t, err, io.ErrClosedPipe)
-	require.ErrorIs(t, failing.Close(), io.ErrClosedPipe)
-}
