@@ -55,3 +55,31 @@ The return took 6.1, 8.2 and 8.4 s with both sides on the same 4 cores. Local co
 The property test compares every node with a store that applied the same commits and collected nothing. Tables, versions and conflicts never differed. It did
 find one limit: a local commit made *during* a join is replayed on the joined row, where the version that it superseded can be gone
 without a record, because the sender had pruned it. Reverting that commit is then refused. The cell is in an `update` or `delete` conflict anyway.
+
+## A second pass over the first copy
+
+Sampling both processes showed the sender as the limit while rows travel, at under 2 of its 4 busy cores, and then a third of the time on the receiver alone.
+Three alternating runs of each step, on a machine with a load average near 60:
+
+| Step | Sender, processor seconds | Receiver, processor seconds | Wall seconds |
+|---|---|---|---|
+| Before | 21.4, 21.5, 22.7 | 30.9, 30.5, 30.2 | 23.4, 16.7, 15.0 |
+| Twice as many pending frames as encoders; buffers allocated once | 21.3, 21.7, 21.9 | 29.5, 29.8, 30.5 | 15.7, 17.4, 13.8 |
+| Short words copied without a call; the codec's buffers sized | 20.3, 18.4, 21.7 | 28.3, 28.7, 28.9 | 13.2, 13.7, 14.1 |
+
+Not kept: omitting the fsync of each chunk (9.3 and 9.6 s against 9.3 and 10.6 s on a disk), and `GOGC=400` (3% less processor time on the receiver for four times the
+memory). Interleaving the log with the rows was not built: the receiver's processor time bounds the copy, and it has little idle time left to fill.
+
+## Collection forced state syncs on connected peers
+
+With `gc --older-than 0s` running in a fleet, visibility was 67 s at p99. A commit can be pruned once any one node has confirmed it, so a server pruned
+commits that were on their way to its other peers. Each of those then needs a state sync, and each state sync scans all of the sender's rows.
+
+Exempting what a connected peer lacks would let a frozen peer, whose link stays open for 15 s, make a `gc` collect nothing. The collection therefore fixes
+its commits first, waits until every answering peer holds them or 10 s have passed, and then prunes them all. The fleet run was not repeated. A peer that was really away
+still costs a scan, and so does each of its own peers that lacks the commits which it never got as commits.
+
+## Review of the format
+
+Reading `internal/snapshot` and the join found no wrong result. One limit was undocumented: a row travels in one block with all of its retained history, so one
+with over 1 GiB of history is refused by the receiver until the sender collects it.
