@@ -100,6 +100,16 @@ The encoding remains, at about 29,000 operations a laptop (2.7 of the server's 1
 unsealed end of the log. It does not grow with the backlog. Cutting responses at points chosen by commit hashes would let laptops
 share most pieces. It was not built: the pieces must be small to match, and each receiver would then seal them again.
 
+## A local burst
+
+`meshbench fleet run --servers 3 --laptops 2 --burst 8s --burst-rate 1000` on the real disk, in turn. The later
+build has all of the above, and unrelated changes too. The 640-node burst was not repeated.
+
+| Build | p50 ms | p99 ms |
+|---|---|---|
+| `e094591` | 17.7, 16.7, 4.2 | 142, 122, 32 |
+| After | 14.3, 7.5, 1.7 | 138, 35, 8 |
+
 ## An ingestion still stalls writers
 
 One ingestion of 31 ms had 19 ms in seven fsyncs: the redo table, the directory three times, and three of the log, which Pebble rotates twice.
