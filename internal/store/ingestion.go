@@ -26,11 +26,12 @@ type ingestion struct {
 	paths []string
 }
 
-// writeLayer writes a layer as tables with disjoint key ranges, in parallel.
+// writeLayer writes a layer as tables with disjoint key ranges, in parallel. The tables that g already has hold
+// other kinds of space, which can sort between those of the layer.
 func (g *ingestion) writeLayer(pool workerPool, writes layer) error {
 	entryCount, byteCount := writes.measure()
-	tables := splitLayer(writes, min(max((byteCount+entryCount*entryCostBytes)/(2*pool.size), minTableBytes), maxTableBytes))
 	first := len(g.paths)
+	tables := splitLayer(writes, min(max((byteCount+entryCount*entryCostBytes)/(2*pool.size), minTableBytes), maxTableBytes), first > 0)
 	for range tables {
 		g.addPath()
 	}
@@ -42,9 +43,13 @@ func (g *ingestion) writeLayer(pool workerPool, writes layer) error {
 	})
 }
 
-func splitLayer(writes layer, tableBytes int) (tables [][]tablePart) {
+// splitLayer divides writes into tables of about tableBytes. If separatesKinds is set, each holds one kind of space.
+func splitLayer(writes layer, tableBytes int, separatesKinds bool) (tables [][]tablePart) {
 	size := tableBytes
 	for _, target := range writes.listSpaces() {
+		if separatesKinds && len(tables) > 0 && tables[len(tables)-1][0].target.kind != target.kind {
+			size = tableBytes
+		}
 		for _, source := range writes[target] {
 			for entries := source.entries; len(entries) > 0; {
 				if size >= tableBytes {

@@ -32,7 +32,7 @@ func newSpill(s *Store) *spill {
 func (p *spill) addLayer(pool workerPool, writes layer) error {
 	var planned [][]tablePart
 	for _, target := range writes.listSpaces() {
-		planned = append(planned, splitLayer(layer{target: writes[target]}, p.tableBytes)...)
+		planned = append(planned, splitLayer(layer{target: writes[target]}, p.tableBytes, false)...)
 	}
 	written := make([][]stagedRange, len(planned))
 	err := pool.run(len(planned), func(index int) (err error) {
