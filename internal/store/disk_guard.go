@@ -54,6 +54,7 @@ type diskGuard struct {
 	// hasFailed is set when a flush or compaction runs out of space, and delays the next one.
 	hasFailed   atomic.Bool
 	flushFailed chan struct{}
+	activeLog   atomic.Pointer[paddedLogFile]
 }
 
 // newDiskGuard guards the disk of options.Directory, and adapts pebbleOptions to its size.
@@ -134,20 +135,20 @@ func (g *diskGuard) Unwrap() vfs.FS { return g.FS }
 
 // Create implements vfs.FS.
 func (g *diskGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return g.openFile(category, func() (vfs.File, error) { return g.FS.Create(name, category) })
+	return g.openFile(name, category, func() (vfs.File, error) { return g.FS.Create(name, category) })
 }
 
 // ReuseForWrite implements vfs.FS.
 func (g *diskGuard) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return g.openFile(category, func() (vfs.File, error) { return g.FS.ReuseForWrite(oldName, newName, category) })
+	return g.openFile(newName, category, func() (vfs.File, error) { return g.FS.ReuseForWrite(oldName, newName, category) })
 }
 
-func (g *diskGuard) openFile(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (_ vfs.File, err error) {
+func (g *diskGuard) openFile(name string, category vfs.DiskWriteCategory, open func() (vfs.File, error)) (_ vfs.File, err error) {
 	file := &guardedFile{guard: g, writer: writerIngestion}
 	switch category {
 	case "pebble-wal":
 		openUnpadded := open
-		file.writer, open = writerLog, func() (vfs.File, error) { return g.padLogFile(openUnpadded()) }
+		file.writer, open = writerLog, func() (vfs.File, error) { return g.openLogFile(name, openUnpadded) }
 	case "pebble-manifest":
 		file.writer = writerLog
 	case "pebble-memtable-flush":

@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"io"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -18,12 +20,15 @@ var padding [maxPaddingBytes]byte
 // files for this reason, but only after several memtables, and it reads zeros as the end of the log.
 type paddedLogFile struct {
 	vfs.File
-	guard        *diskGuard
-	offset, size int64
+	guard  *diskGuard
+	name   string
+	offset atomic.Int64
+	size   int64
 }
 
-// padLogFile wraps the result of creating or recycling a file.
-func (g *diskGuard) padLogFile(file vfs.File, err error) (vfs.File, error) {
+// openLogFile makes the file that open creates or recycles the active one.
+func (g *diskGuard) openLogFile(name string, open func() (vfs.File, error)) (vfs.File, error) {
+	file, err := open()
 	if err != nil {
 		return nil, err
 	}
@@ -31,13 +36,36 @@ func (g *diskGuard) padLogFile(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &paddedLogFile{File: file, guard: g, size: info.Size()}, nil
+	padded := &paddedLogFile{File: file, guard: g, name: name, size: info.Size()}
+	g.activeLog.Store(padded)
+	return padded, nil
 }
+
+// Open implements vfs.FS. The active log file ends at its last record so far.
+//
+// A checkpoint copies that file while it is written. If it read padding or recycled bytes, and then records that
+// were written after those had been overwritten, Pebble would refuse the copy as corrupt.
+func (g *diskGuard) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := g.FS.Open(name, options...)
+	if active := g.activeLog.Load(); err == nil && active != nil && active.name == name {
+		return filePrefix{file, io.LimitReader(file, active.offset.Load())}, nil
+	}
+	return file, err
+}
+
+// filePrefix is a file whose sequential reads end early.
+type filePrefix struct {
+	vfs.File
+	prefix io.Reader
+}
+
+// Read implements vfs.File.
+func (f filePrefix) Read(buffer []byte) (int, error) { return f.prefix.Read(buffer) }
 
 // Write implements vfs.File.
 func (f *paddedLogFile) Write(data []byte) (int, error) {
 	writtenCount, err := f.File.Write(data)
-	f.offset += int64(writtenCount)
+	f.offset.Add(int64(writtenCount))
 	return writtenCount, err
 }
 
@@ -47,10 +75,11 @@ func (*paddedLogFile) Preallocate(_, _ int64) error { return nil }
 
 // SyncData implements vfs.File. The padding grows with the file, because an ingestion leaves files of one record.
 func (f *paddedLogFile) SyncData() error {
-	if paddingBytes := min(f.offset, maxPaddingBytes); f.offset > f.size && f.guard.checkSpace(writerCommit, int(paddingBytes)) == nil {
+	offset := f.offset.Load()
+	if paddingBytes := min(offset, maxPaddingBytes); offset > f.size && f.guard.checkSpace(writerCommit, int(paddingBytes)) == nil {
 		// The records are complete without their padding.
-		writtenCount, _ := f.WriteAt(padding[:paddingBytes], f.offset)
-		f.size = f.offset + int64(writtenCount)
+		writtenCount, _ := f.WriteAt(padding[:paddingBytes], offset)
+		f.size = offset + int64(writtenCount)
 	}
 	return f.File.SyncData()
 }
