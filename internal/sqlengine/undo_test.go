@@ -143,12 +143,14 @@ func generateStatement(session testSession, random *rand.Rand, newName string) s
 	for range columns {
 		values = append(values, pickValue())
 	}
+	// Retyping the first column, which is the key, replaces the table, and reverts cannot reuse a table's name.
+	retyped := pick(columns[min(1, len(columns)-1):]...)
 	change := pick("ALTER TABLE {table} ADD {name} INT DEFAULT {value}", "ALTER TABLE {table} DROP COLUMN {column}", pick(
-		"ALTER TABLE {table} RENAME COLUMN {column} TO {name}", "ALTER TABLE {table} MODIFY {last} VARCHAR(9)", "DROP TABLE {table}",
+		"ALTER TABLE {table} RENAME COLUMN {column} TO {name}", "ALTER TABLE {table} MODIFY {retyped} VARCHAR(9)", "DROP TABLE {table}",
 		"CREATE TABLE {name} (id INT PRIMARY KEY, q INT)", "RENAME TABLE {table} TO {name}", "CREATE UNIQUE INDEX {name} ON {table} ({column})"))
 	write := pick("INSERT INTO {table} VALUES ({row})", "REPLACE INTO {table} VALUES ({row})", "UPDATE {table} SET {column} = {value}{filter}",
 		"DELETE FROM {table}{filter}")
-	return strings.NewReplacer("{table}", table, "{column}", pick(columns...), "{last}", columns[len(columns)-1], "{name}", newName,
+	return strings.NewReplacer("{table}", table, "{column}", pick(columns...), "{retyped}", retyped, "{name}", newName,
 		"{value}", pickValue(),
 		"{row}", strings.Join(values, ", "), "{filter}", pick("", " WHERE "+columns[0]+" = "+pickValue())).Replace(pick(write, write, write, change))
 }
