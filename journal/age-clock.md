@@ -34,6 +34,10 @@ commits that had arrived by the first reading age, and the later arrival records
 | A record with the same age as the reading came before it. | It can be the first write after the downtime. The seeded test expired a commit 17 hours early. | Such a record moves too. |
 | The collector's timer needs no change. | With the age following real time, a laptop that runs from 9 to 17 can miss the daily boundary for ever (found on paper). | It compares periods every 10 minutes. |
 
+A later review found that one peer's clock was then enough to expire history: with random server uptimes, the test pruned a commit
+of 38 hours under a retention of 20 days. Each reading now also stores the local wall time, and the smaller of the two differences
+counts. The cost is that a gap over which the wall clock went backwards is not counted.
+
 In that test a laptop runs 4 hours in every 24 on average, among three servers that restart at random, with a retention of 20 days. After
 120 days its oldest commit is 19.7 days old, and none expired early. With option 4 it would have pruned almost nothing.
 

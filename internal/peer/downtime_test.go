@@ -28,6 +28,7 @@ func TestServerConfirmsTheDowntimeOfALaptop(t *testing.T) {
 	laptop.stop()
 	laptop.Restart()
 	serverUptime.Add(int64(100 * day))
+	laptop.clockOffset.Add(int64(100 * day))
 	laptop.start(Options{})
 	require.Zero(t, countPruned(101*day))
 	require.NotZero(t, countPruned(90*day))

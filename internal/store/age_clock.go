@@ -28,7 +28,7 @@ const (
 	ageResolution = 16
 )
 
-// ageClock measures how long ago commits arrived, without the wall clock. A store's age is the time for
+// ageClock measures how long ago commits arrived, whatever the wall clock shows. A store's age is the time for
 // which it has been open, summed over its restarts, plus the downtime that peers have confirmed (downtime.go).
 // It never runs ahead of real time, so a commit can expire late, but never early.
 //

@@ -10,8 +10,9 @@ import (
 	"meshdb/internal/wire"
 )
 
-// This file counts a node's downtime toward the age of its commits. The wall clock cannot measure it, since it
-// can jump. Two readings of the monotonic clock of one peer process can: their difference has really passed.
+// This file counts a node's downtime toward the age of its commits. Two independent clocks measure it, and the
+// smaller result counts: this node's wall clock, which can be set, and the monotonic clock of one peer process,
+// which jumps if a virtual machine is cloned or migrated badly. Neither alone can make a commit expire early.
 
 const (
 	// maxObservationCount covers the servers that a laptop alternates between.
@@ -26,22 +27,31 @@ type UptimeReading struct {
 	Uptime    time.Duration `json:"nanoseconds"`
 }
 
-// uptimeObservation is a peer's reading, with this store's age when it arrived.
+// uptimeObservation is a peer's reading, with this store's age and wall clock when it arrived.
 type uptimeObservation struct {
 	UptimeReading
-	age time.Duration
+	age      time.Duration
+	wallTime time.Time
+}
+
+// measureDowntime returns the time since previous that both clocks confirm, and that the store's age lacks.
+func (o uptimeObservation) measureDowntime(previous uptimeObservation) time.Duration {
+	elapsed := max(0, min(o.Uptime-previous.Uptime, o.wallTime.Sub(previous.wallTime)))
+	return max(0, elapsed-(o.age-previous.age)-maxReadingDelay)
 }
 
 func encodeAge(age time.Duration, observations []uptimeObservation) []byte {
 	numbers := []uint64{uint64(age)}
 	for _, observation := range observations {
-		numbers = append(numbers, observation.ProcessID, uint64(observation.Uptime), uint64(observation.age))
+		numbers = append(numbers,
+			observation.ProcessID, uint64(observation.Uptime), uint64(observation.age), uint64(observation.wallTime.UnixMilli()))
 	}
 	return encodeNumbers(numbers...)
 }
 
 func readUptimeObservation(decoder *wire.Reader) uptimeObservation {
-	return uptimeObservation{UptimeReading{decoder.ReadUint64(), time.Duration(decoder.ReadUint64())}, time.Duration(decoder.ReadUint64())}
+	reading := UptimeReading{decoder.ReadUint64(), time.Duration(decoder.ReadUint64())}
+	return uptimeObservation{reading, time.Duration(decoder.ReadUint64()), time.UnixMilli(int64(decoder.ReadUint64()))}
 }
 
 // ReadUptime returns a reading for a peer's ObserveUptime.
@@ -58,20 +68,23 @@ func (s *Store) ObserveUptime(reading UptimeReading) error {
 	defer c.mutex.Unlock()
 	batch := s.database.NewBatch()
 	defer batch.Close()
-	age, ages, observations := c.getAge(), c.ages, slices.Clone(c.observations)
+	// Round drops the monotonic reading, which Sub would prefer, and which stops during sleep.
+	observed := uptimeObservation{reading, c.getAge(), s.options.Now().Round(0)}
+	ages, observations := c.ages, slices.Clone(c.observations)
 	var downtime time.Duration
 	var err error
 	if index := slices.IndexFunc(observations, func(other uptimeObservation) bool { return other.ProcessID == reading.ProcessID }); index >= 0 {
 		previous := observations[index]
 		observations = slices.Delete(observations, index, index+1)
-		if downtime = max(0, reading.Uptime-previous.Uptime-(age-previous.age)-maxReadingDelay); downtime > 0 {
+		if downtime = observed.measureDowntime(previous); downtime > 0 {
 			// The other observations would confirm the same downtime again.
 			observations = nil
 			ages, err = s.postponeArrivals(batch, previous.age, downtime)
 		}
 	}
-	observations = append(observations[max(0, len(observations)+1-maxObservationCount):], uptimeObservation{reading, age + downtime})
-	if err = errors.Join(err, batch.Set(ageKey, encodeAge(age+downtime, observations), nil)); err == nil {
+	observed.age += downtime
+	observations = append(observations[max(0, len(observations)+1-maxObservationCount):], observed)
+	if err = errors.Join(err, batch.Set(ageKey, encodeAge(observed.age, observations), nil)); err == nil {
 		err = batch.Commit(pebble.NoSync)
 	}
 	if err == nil {

@@ -24,7 +24,7 @@ type Options struct {
 	Node       string
 	FileSystem vfs.FS
 	Now        func() time.Time
-	// GetUptime returns the monotonic time since any fixed moment. Retention uses it, and never Now.
+	// GetUptime returns the monotonic time since any fixed moment. Retention uses it, and Now only as a bound.
 	GetUptime func() time.Duration
 	// Random supplies epochs and snapshot IDs.
 	Random io.Reader
