@@ -67,6 +67,9 @@ Three alternating runs of each step, on a machine with a load average near 60:
 | Twice as many pending frames as encoders; buffers allocated once | 21.3, 21.7, 21.9 | 29.5, 29.8, 30.5 | 15.7, 17.4, 13.8 |
 | Short words copied without a call; the codec's buffers sized | 20.3, 18.4, 21.7 | 28.3, 28.7, 28.9 | 13.2, 13.7, 14.1 |
 
+Under the server's 300 edits a second, `meshbench features` then took 11.1, 10.3 and 17.0 s, against 11.0, 11.9 and 20.4 s before all of this and the stepped fold
+(load averages 23 to 52). The target of 10 s is not shown to be met.
+
 Not kept: omitting the fsync of each chunk (9.3 and 9.6 s against 9.3 and 10.6 s on a disk), and `GOGC=400` (3% less processor time on the receiver for four times the
 memory). Interleaving the log with the rows was not built: the receiver's processor time bounds the copy, and it has little idle time left to fill.
 
