@@ -15,7 +15,7 @@ random, so each batch read nearly every row block and left a level in which the 
    4 MB. A worker merges the runs' parts of one step, folds them and writes the rows straight to a table.
 
 We built option 4. State sync already folded in steps with spilled tables, and both now share `steppedFold`. Segments stay encoded
-until the merge takes them, at 35 bytes an operation instead of 211, so a batch can be 64 MiB of them. The sync protocol decodes
+until the merge takes them, at 35 bytes an operation instead of 211, so a batch can be 72 MiB of them. The sync protocol decodes
 only their headers, to order them.
 
 The temporary file is never synced and is deleted within seconds, so it normally stays in the page cache.
@@ -41,6 +41,20 @@ waits for the network, and decoding ahead into files that the protocol owns, whi
 
 Parent lookups now read the keys that appeared or disappeared, on top of the snapshot, instead of the new rows. They need only to know
 whether a row is shown, and the new rows are no longer in memory.
+
+## 10,000,000 operations
+
+The generated workload, on the same kind of machine, in turn with 1,000,000 operations.
+
+| Build | Seconds | 1,000,000 beside it | Ratio | Laptop's CPU s | Peak MB |
+|---|---|---|---|---|---|
+| Before (scaling.md, another machine) | 56.2, 38.8, 59.6 | 2.35, 3.16, 2.60 | 22 | 121–211 | 505 |
+| Batches of 64 MiB, and a whole batch buffered behind each (one profiled run) | 26.7 | 2.47, 2.01 | 12 | 94 | 569 |
+| Batches of 72 MiB, 80 MiB held in all, and heap growth of 20% instead of 25% | 24.2, 24.9, 24.0 | 2.18, 2.16, 2.23, 2.17 | 11.1 | 86–90 | 484–494 |
+
+Buffering a whole batch had become needless: a link that fills one also delivers the next while its first segments are decoded.
+Compactions now wait for up to 8 merges instead of 5 s, which one merge can exceed. The four batches still cost 7 to 11 CPU seconds
+per million operations, because each adds a level.
 
 ## What failed
 

@@ -16,7 +16,7 @@ const (
 	// default of 100% collects a small heap hundreds of times a second under SQL load, and doubles the peak
 	// of a merge, whose pointer-free buffers cost the collector almost nothing.
 	headroomBytes    = 64 << 20
-	minGrowthPercent = 25
+	minGrowthPercent = 20
 	maxGrowthPercent = 400
 
 	// A process is idle if it allocates less than idleAllocationBytes in idlePeriod.

@@ -7,7 +7,7 @@ import (
 )
 
 func TestGrowthIsConstantHeadroomWithinBounds(t *testing.T) {
-	for liveBytes, expectedPercent := range map[uint64]int{0: 400, 32 << 20: 200, 128 << 20: 50, 1 << 30: 25} {
+	for liveBytes, expectedPercent := range map[uint64]int{0: 400, 32 << 20: 200, 128 << 20: 50, 1 << 30: 20} {
 		require.Equal(t, expectedPercent, getGrowthPercent(liveBytes), "live bytes %d", liveBytes)
 	}
 }

@@ -15,6 +15,7 @@ import (
 type application struct {
 	isLarge  bool
 	segments []*pendingSegment
+	size     BatchSize // of segments
 	// duplicateCounts has, for each segment, the commits that this node held when it was offered.
 	duplicateCounts []int64
 
@@ -56,6 +57,7 @@ func (m *Machine) offerSegments(selected []*pendingSegment) {
 	for _, segment := range selected[len(running.segments):] {
 		segment.state = stateApplying
 		m.waiting.addSigned(segment.size, segment.itemBytes, -1)
+		running.size.Add(segment.size, segment.itemBytes)
 		var duplicateCount int64
 		for _, held := range segment.ranges {
 			duplicateCount += int64(min(max(m.local[held.Epoch], held.First-1), held.Last) - (held.First - 1))

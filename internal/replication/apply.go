@@ -80,6 +80,10 @@ type applier struct {
 	isolatedCount int
 }
 
+func (a *applier) isHoldingEnough() bool {
+	return a.waiting.IsFull() || a.applying != nil && a.applying.size.itemBytes+a.waiting.itemBytes >= maxHeldItemBytes
+}
+
 func (m *Machine) scheduleDecoding() {
 	for requestIndex, pending := range m.requests {
 		for segmentIndex, segment := range pending.segments {
@@ -90,7 +94,7 @@ func (m *Machine) scheduleDecoding() {
 				continue
 			}
 			isExempt := segmentIndex == 0 && (requestIndex == 0 || segment.itemBytes <= smallSegmentBytes)
-			if m.waiting.IsFull() && !isExempt {
+			if m.isHoldingEnough() && !isExempt {
 				break
 			}
 			m.decode(segment)

@@ -39,11 +39,14 @@ const (
 	maxSharedReadCount = 8
 	maxSharedReadBytes = 256 << 10
 
-	// A batch closes at any of these limits. Larger batches cost the store less per operation. One batch is
-	// applied while the next arrives, both still encoded, and the decoded size is temporary disk space.
+	// A batch closes at any of these limits. Larger batches cost the store less per operation. Segments stay
+	// encoded in memory, and the decoded size is temporary disk space.
 	maxBatchOperationCount = 3_000_000
-	maxBatchItemBytes      = 64 << 20
+	maxBatchItemBytes      = 72 << 20
 	maxBatchDecodedBytes   = 1 << 30
+	// maxHeldItemBytes bounds the batch that is applied together with the next, which a laptop's 512 MB allow. A
+	// link that fills a batch is fast enough to deliver the next while its first segments are decoded.
+	maxHeldItemBytes = 80 << 20
 	// smallSegmentBytes is the size up to which a request's first segment is decoded whatever
 	// else waits, so that segments with missing dependencies cannot starve other links.
 	smallSegmentBytes = 1 << 20

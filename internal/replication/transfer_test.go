@@ -124,15 +124,16 @@ func TestBacklogIsAppliedInLargeBoundedBatches(t *testing.T) {
 	f.write(1, 2200, 100_000)
 	end := f.link(0, 1, localPath)
 	appliedBytes, maxBatchBytes := 0, 0
+	f.nodes[0].OnDecode = func() { f.Run(time.Second) }
 	f.nodes[0].OnApply = func(added []*commit.Commit) error {
 		// Only the store is slow: the network and the decoders run on.
 		f.Run(5 * time.Second)
-		require.Less(t, end.Peer.SentBytes-appliedBytes, (2*64+14)<<20)
+		require.Less(t, end.Peer.SentBytes-appliedBytes, (80+14)<<20)
 		appliedBytes, maxBatchBytes = appliedBytes+len(added)*100_000, max(maxBatchBytes, len(added)*100_000)
 		return nil
 	}
 	f.requireConvergence(time.Minute)
-	require.InDelta(t, 64<<20, maxBatchBytes, 1<<20)
+	require.InDelta(t, 72<<20, maxBatchBytes, 1<<20)
 }
 
 func TestLargeApplyTakesSegmentsThatArriveWhileItDecodes(t *testing.T) {
