@@ -100,7 +100,11 @@ func convertError(err error) error {
 	if err == nil {
 		return nil
 	}
-	converted := *findErrorCode(sql.UnwrapError(err))
+	return shortenMessage(findErrorCode(sql.UnwrapError(err)))
+}
+
+func shortenMessage(original *mysql.SQLError) *mysql.SQLError {
+	converted := *original
 	if message := converted.Message; len(message) > maxErrorMessageBytes { // it quotes a value, and can name the cause after it
 		converted.Message = strings.ToValidUTF8(message[:maxErrorMessageBytes/2]+"..."+message[len(message)-maxErrorMessageBytes/2:], "")
 	}

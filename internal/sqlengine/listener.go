@@ -3,7 +3,6 @@ package sqlengine
 import (
 	"bytes"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -80,9 +79,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 // RefuseConnection sends an error packet instead of the handshake, as MySQL does, and closes the connection. The
 // packet fits the socket's buffer, so this does not block.
 func RefuseConnection(refused net.Conn, errorNumber uint16, message string) {
-	payload := append(binary.LittleEndian.AppendUint16([]byte{mysql.ErrPacket}, errorNumber), message...)
-	// The header is the length in three bytes, then the sequence number 0.
-	_, _ = refused.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(payload))), payload...))
+	_, _ = refused.Write(encodeErrorPacket(0, errorNumber, message))
 	_ = refused.Close()
 }
 

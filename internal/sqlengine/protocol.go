@@ -3,6 +3,7 @@ package sqlengine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"strings"
 	"time"
@@ -19,10 +20,11 @@ type protocolHandler struct{ engine *Engine }
 
 // clientState is the mysql.Conn.ClientData of a connection.
 type clientState struct {
-	socket   *limitedConnection
-	session  *Session // nil if the engine had closed
-	watcher  disconnectWatcher
-	prepared map[uint32]preparedStatement
+	socket    *limitedConnection
+	corrector errorCorrector
+	session   *Session // nil if the engine had closed
+	watcher   disconnectWatcher
+	prepared  map[uint32]preparedStatement
 }
 
 // preparedStatement is the result of COM_STMT_PREPARE. As in MySQL, it runs in the database that was current then.
@@ -55,6 +57,7 @@ func (h protocolHandler) NewConnection(connection *mysql.Conn) {
 func (protocolHandler) ConnectionAuthenticated(connection *mysql.Conn) error {
 	client, user := getClient(connection), connection.UserData.(sql.MysqlConnectionUser)
 	client.socket.isAuthenticated.Store(true)
+	client.corrector.Conn, connection.Conn = connection.Conn, &client.corrector
 	client.session.resetState(sql.Client{User: user.User, Address: user.Host, Capabilities: connection.Capabilities})
 	return client.socket.SetDeadline(time.Time{})
 }
@@ -86,7 +89,9 @@ func (protocolHandler) WarningCount(connection *mysql.Conn) uint16 {
 	return getClient(connection).session.state.WarningCount()
 }
 
+// ParserOptionsForConnection precedes only the library's parse of a statement, after which it calls ComPrepare or fails.
 func (protocolHandler) ParserOptionsForConnection(connection *mysql.Conn) (sqlparser.ParserOptions, error) {
+	getClient(connection).corrector.getError = convertParseError
 	return sql.LoadSqlMode(getClient(connection).session.newContext(context.Background(), "")).ParserOptions(), nil
 }
 
@@ -153,6 +158,7 @@ func (protocolHandler) ComPrepare(
 	ctx context.Context, connection *mysql.Conn, text string, prepare *mysql.PrepareData,
 ) (fields []*query.Field, _ error) {
 	client := getClient(connection)
+	client.corrector.getError = nil
 	client.socket.holdWrites() // the library would send a packet for each column and parameter
 	if len(client.prepared) > 2*len(connection.PrepareData) {
 		// The library closes statements without telling its handler.
@@ -182,8 +188,8 @@ func (protocolHandler) ComStmtExecute(
 	ctx context.Context, connection *mysql.Conn, prepare *mysql.PrepareData, send func(*sqltypes.Result) error,
 ) error {
 	client := getClient(connection)
-	statement := client.prepared[prepare.StatementID]
-	return client.session.runCommand(ctx, statement.text, func(ctx *sql.Context) (err error) {
+	statement, hasSent := client.prepared[prepare.StatementID], false
+	err := client.session.runCommand(ctx, statement.text, func(ctx *sql.Context) (err error) {
 		if statement.bindings, err = convertParameters(prepare); err != nil {
 			return err
 		}
@@ -192,6 +198,13 @@ func (protocolHandler) ComStmtExecute(
 			ctx.SetCurrentDatabase(statement.database)
 			defer ctx.SetCurrentDatabase(current)
 		}
-		return sendToClient(ctx, connection, statement.parsedStatement, send)
+		return sendToClient(ctx, connection, statement.parsedStatement, func(batch *sqltypes.Result) error {
+			hasSent = true
+			return send(batch)
+		})
 	})
+	if cause, isCoded := errors.AsType[*mysql.SQLError](err); isCoded && !hasSent {
+		client.corrector.getError = func(string) *mysql.SQLError { return cause }
+	}
+	return err
 }
