@@ -53,7 +53,10 @@ func correctNode(node sqlparser.SQLNode) {
 	switch node := node.(type) {
 	case *sqlparser.DDL:
 		resolveTimeTypes(node)
+	case *sqlparser.Insert:
+		resolveInsertedValues(node)
 	case *sqlparser.Select:
+		expandShadowedAliases(node)
 		if node.Into != nil {
 			wrapAssignedValues(node.SelectExprs)
 		}
