@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -45,7 +46,7 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 		return nil, refuseGrantTables(node.Destination)
 	case *plan.DeleteFrom:
 		s.bufferIfRereading(ctx, skipTriggers(node.Child))
-		return nil, refuseGrantTables(node.GetDeleteTargets()...)
+		return nil, cmp.Or(refuseGrantTables(node.GetDeleteTargets()...), checkSafeUpdate(ctx, node))
 	case *plan.Truncate:
 		return nil, refuseGrantTables(node.Child)
 	case *plan.Update:
@@ -82,7 +83,7 @@ func (s *Session) buildUpdate(ctx *sql.Context, update *plan.Update, row sql.Row
 	if join, ok := source.(*plan.UpdateJoin); ok {
 		source, targets = skipTriggers(join.Child), slices.Collect(maps.Values(join.UpdateTargets))
 	}
-	if err := refuseGrantTables(targets...); err != nil {
+	if err := cmp.Or(refuseGrantTables(targets...), checkSafeUpdate(ctx, update)); err != nil {
 		return nil, err
 	}
 	exact, isChanged, err := backend.CompareUpdatedColumnsExactly(ctx, update)

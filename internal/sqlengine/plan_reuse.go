@@ -46,7 +46,7 @@ func (s *Session) startCachedPlan(ctx *sql.Context, root sql.Node, flags *sql.Qu
 // transactionVariables are those that clients set for each transaction. No plan depends on them.
 var transactionVariables = []string{sql.AutoCommitSessionVar, messageVariable, minReplicasVariable, replicaTimeoutVariable}
 
-// SetSessionVariable also forgets the plans, on which variables such as sql_mode and sql_select_limit act.
+// SetSessionVariable also forgets the plans, on which variables such as sql_mode and collation_connection act.
 func (s *sessionState) SetSessionVariable(ctx *sql.Context, name string, value any) error {
 	if !slices.Contains(transactionVariables, strings.ToLower(name)) {
 		s.plans.Clear()

@@ -30,6 +30,7 @@ func (s *Session) sendResult(ctx *sql.Context, statement parsedStatement, send f
 	if err != nil {
 		return err
 	}
+	result.rows = applySelectLimit(ctx, statement.getExecutedTree(ctx), result.rows)
 	last, err := result.sendFullBatches(ctx, send)
 	if closeErr := result.rows.Close(ctx); err == nil {
 		err = closeErr

@@ -69,6 +69,26 @@ func OpenScan(ctx *sql.Context, node sql.Node, outerRow sql.Row) (sql.RowIter, e
 	return nil, nil
 }
 
+// ReadsWholeTable reports whether node is a table, or a lookup that does not bound the first column of its index.
+func ReadsWholeTable(ctx *sql.Context, node sql.Node) bool {
+	switch node := node.(type) {
+	case *plan.TableAlias:
+		return ReadsWholeTable(ctx, node.Child)
+	case *plan.IndexedTableAccess:
+		if _, isUnion := node.Index().(*unionIndex); isUnion || !node.IsStatic() {
+			return false
+		}
+		lookup, _, _ := node.GetLookup(ctx, nil) // a static lookup evaluates nothing
+		ranges, _ := lookup.Ranges.(sql.MySQLRangeCollection)
+		return slices.ContainsFunc(ranges, func(columnRanges sql.MySQLRange) bool {
+			return columnRanges[0].Type() == sql.RangeType_All
+		})
+	default:
+		_, isTable := node.(*plan.ResolvedTable)
+		return isTable
+	}
+}
+
 // openScan returns the rows in lookup, or all rows if it is empty. The scan sees the transaction's writes up to its
 // first row and no later ones, so an UPDATE does not meet a row again in a range into which it has moved the row.
 func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIter, err error) {

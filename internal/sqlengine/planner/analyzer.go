@@ -19,7 +19,8 @@ const ruleID analyzer.RuleId = 10_000
 
 // Simple writes bypass an analyzer's own batches, and run only this global one.
 func init() {
-	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, analyzer.Rule{Id: ruleID, Apply: alignOperands})
+	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, analyzer.Rule{Id: ruleID, Apply: simplifySimpleWrite},
+		analyzer.Rule{Id: ruleID, Apply: alignOperands})
 	analyzer.OnceAfterAll = append(analyzer.OnceAfterAll, analyzer.Rule{Id: ruleID, Apply: checkAssignmentRanges},
 		analyzer.Rule{Id: ruleID, Apply: convertInsertedValues}, analyzer.Rule{Id: ruleID, Apply: parseJSONExactly})
 	analyzer.OnceAfterAll = slices.Insert(analyzer.OnceAfterAll, 0, analyzer.Rule{Id: ruleID, Apply: indexComputedKeys},
@@ -41,6 +42,8 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 		switch batch.Desc {
 		case "once-before":
 			batch.Rules = slices.Concat([]analyzer.Rule{{Id: ruleID, Apply: allowRenameUnderCheck}}, batch.Rules)
+			selectLimitIndex := findRule(batch.Rules, "applyDefaultSelectLimit") // the session applies sql_select_limit
+			batch.Rules = slices.Delete(batch.Rules, selectLimitIndex, selectLimitIndex+1)
 			wrapRule(batch, "validateGroupBy", allowRowIndependent)
 			wrapRule(batch, "simplifyFilters", protectConditions)
 		case "validation":
@@ -86,7 +89,7 @@ func findRule(rules []analyzer.Rule, name string) (index int) {
 }
 
 func getDefaultRule(name string) analyzer.Rule {
-	rules := slices.Concat(analyzer.DefaultRules, analyzer.OnceAfterDefault)
+	rules := slices.Concat(analyzer.OnceBeforeDefault, analyzer.DefaultRules, analyzer.OnceAfterDefault)
 	return rules[findRule(rules, name)]
 }
 

@@ -44,6 +44,21 @@ func unnestInsertSource(
 	return unnestRule.Apply(ctx, a, root, scope, selector, flags)
 }
 
+var simplifyConditions = protectConditions(getDefaultRule("simplifyFilters").Apply)
+
+// simplifySimpleWrite simplifies the condition of an UPDATE or DELETE that bypasses the analyzer's own batches, so that
+// the prefix of a LIKE pattern becomes a range of an index.
+func simplifySimpleWrite(
+	ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
+	update, isUpdate := root.(*plan.Update)
+	deletion, isDelete := root.(*plan.DeleteFrom)
+	if isUpdate && update.HasSingleRel && !update.IsJoin || isDelete && deletion.RefsSingleRel && !deletion.HasExplicitTargets() {
+		return simplifyConditions(ctx, a, root, scope, selector, flags)
+	}
+	return root, transform.SameTree, nil
+}
+
 // extendToSimpleWrite applies replaceSort to a one-table UPDATE or DELETE. One with LIMIT then takes its order from an
 // index, and reads only the rows that it changes. Any other can scan the table instead of a wide range.
 func extendToSimpleWrite(replaceSort analyzer.RuleFunc) analyzer.RuleFunc {
