@@ -1,3 +1,3 @@
-# internal/store/merge_job.go
+# internal/store/publication.go
 # A commit is acknowledged while it is still in the write-ahead log's buffer.
-s/batch.Commit(pebble.Sync)/batch.Commit(pebble.NoSync)/
+s/LogData(nil, pebble.Sync)/LogData(nil, pebble.NoSync)/

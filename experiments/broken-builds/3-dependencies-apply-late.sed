@@ -1,6 +1,6 @@
 # internal/store/apply.go
 # The operations of every seventh commit of a peer wait until three such commits have arrived.
-s/job.applyOperations(job.admission.commits)/job.applyOperations(delayCommits(job.admission.commits))/
+s/m.applyOperations(slices.Concat(admitted...))/m.applyOperations(delayCommits(slices.Concat(admitted...)))/
 $a\
 var delayedCommits []*commit.Commit\
 func delayCommits(commits []*commit.Commit) (ready []*commit.Commit) {\

@@ -144,7 +144,7 @@ func (c *checker) indexOperation(operation *record.Operation) {
 		c.reverts[operation.Target] = operation
 	case operation.Kind == record.KindDiskLoss:
 		c.diskLosses[operation.Node] = append(c.diskLosses[operation.Node], operation)
-	case operation.Batch != "" && operation.Kind != record.KindAnnotate:
+	case operation.IsBatchWrite():
 		c.batchWrites[operation.Batch] = append(c.batchWrites[operation.Batch], operation)
 	case operation.State != nil:
 		c.final = operation.State

@@ -17,8 +17,10 @@ import (
 
 const (
 	// requestTimeout ends the wait for a paused or overloaded node, and leaves the request unanswered.
-	requestTimeout  = 15 * time.Second
-	connectionCount = 24
+	requestTimeout = 15 * time.Second
+	// batchWriteTimeout replaces it for a statement that can write 100,000 rows twice, after a lost race.
+	batchWriteTimeout = time.Minute
+	connectionCount   = 24
 )
 
 // refusalErrorNumbers are the MySQL errors that certainly leave the data unchanged: a lost race, a duplicate
@@ -56,7 +58,11 @@ type sendFunction func(request func() error) error
 func (d *driver) performOperation(
 	ctx context.Context, operation *record.Operation, perform func(context.Context, sendFunction) error,
 ) record.Outcome {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+	timeout := requestTimeout
+	if operation.IsBatchWrite() {
+		timeout = batchWriteTimeout
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	wasSent := false
 	err := perform(ctx, func(request func() error) error {

@@ -132,6 +132,9 @@ type Operation struct {
 	isLogged bool
 }
 
+// IsBatchWrite reports whether the operation writes every row of its Batch.
+func (o *Operation) IsBatchWrite() bool { return o.Batch != "" && o.Kind != KindAnnotate }
+
 // Counters maps a session to the Sequence of its last transaction.
 type Counters map[string]int
 
