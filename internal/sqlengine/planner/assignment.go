@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -15,25 +16,37 @@ import (
 )
 
 // checkAssignmentRanges makes an assignment of a number that is out of its column's range an error, as it is
-// in INSERT. go-mysql-server stores the nearest limit instead, without a warning.
+// in INSERT, or a warning under IGNORE. go-mysql-server stores the nearest limit instead, without a warning.
 func checkAssignmentRanges(
 	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
 ) (sql.Node, transform.TreeIdentity, error) {
 	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-		isStrict := false
+		ignoresErrors := false
 		switch node := node.(type) {
 		case *plan.UpdateSource:
-			isStrict = !node.Ignore
+			ignoresErrors = node.Ignore
 		case *plan.InsertInto:
-			isStrict = !node.Ignore && node.OnDupExprs.HasUpdates()
+			if ignoresErrors = node.Ignore; !node.OnDupExprs.HasUpdates() {
+				return node, transform.SameTree, nil
+			}
 		case *plan.Set:
-			isStrict = true
-		}
-		if !isStrict {
+		default:
 			return node, transform.SameTree, nil
+		}
+		if ignoresErrors {
+			return transform.OneNodeExpressions(ctx, node, assignNearestValue)
 		}
 		return transform.OneNodeExpressions(ctx, node, addRangeCheck)
 	})
+}
+
+func assignNearestValue(ctx *sql.Context, candidate sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	if assignment, ok := candidate.(*expression.SetField); ok {
+		if nearest := useNearestValue(assignment.RightChild, assignment.LeftChild.Type(ctx)); nearest != nil {
+			return expression.NewSetField(assignment.LeftChild, nearest), transform.NewTree, nil
+		}
+	}
+	return candidate, transform.SameTree, nil
 }
 
 func addRangeCheck(ctx *sql.Context, candidate sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
@@ -159,8 +172,15 @@ func convertSourceColumns(ctx *sql.Context, insert *plan.InsertInto, project *pl
 
 // convertInsertedValue returns nil if go-mysql-server converts inserted to columnType as MySQL does.
 func convertInsertedValue(ctx *sql.Context, insert *plan.InsertInto, inserted sql.Expression, columnType sql.Type) sql.Expression {
-	_, isChecked := inserted.(*rangeCheck)
-	if isQuantity(columnType) && !isChecked && !insert.Ignore && types.IsTextOnly(inserted.Type(ctx)) {
+	switch inserted.(type) {
+	case *rangeCheck, *nearestValue, *expression.Wrapper: // the last is DEFAULT, which the library finds by this type
+		return nil
+	}
+	if insert.Ignore {
+		converted := typing.ConvertAssigned(ctx, inserted, columnType)
+		return cmp.Or(useNearestValue(cmp.Or(converted, inserted), columnType), converted)
+	}
+	if isQuantity(columnType) && types.IsTextOnly(inserted.Type(ctx)) {
 		return &rangeCheck{inserted, columnType}
 	}
 	return typing.ConvertAssigned(ctx, inserted, columnType)

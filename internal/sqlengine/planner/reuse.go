@@ -108,7 +108,7 @@ func isStatelessOperator(candidate sql.Expression) bool {
 		*expression.Between, *expression.InTuple, *expression.HashInTuple, *plan.InSubquery, *plan.ExistsSubquery,
 		*expression.Arithmetic, *expression.UnaryMinus, *expression.Div, *expression.IntDiv, *expression.Mod, *expression.Convert,
 		*expression.SetField, *expression.AutoIncrement, *expression.Wrapper, *sql.ColumnDefaultValue,
-		*operator.HashKey, *operator.SortedKey, *rangeCheck, *jsonParser:
+		*operator.HashKey, *operator.SortedKey, *rangeCheck, *nearestValue, *jsonParser:
 		return true
 	default:
 		return typing.IsStateless(candidate)

@@ -1,0 +1,77 @@
+package planner
+
+import (
+	"strings"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+)
+
+const warningOutOfRange, warningTruncated = 1264, 1265
+
+// nearestValue gives an IGNORE statement the value of columnType that is nearest to one that does not fit. go-mysql-server
+// would wrap a negative integer around, store 0 for a DECIMAL, cut inside a character, and panic for a number as text.
+type nearestValue struct {
+	sql.Expression
+	columnType sql.Type
+}
+
+// useNearestValue returns nil if assigned needs no change.
+func useNearestValue(assigned sql.Expression, columnType sql.Type) sql.Expression {
+	if _, isWrapped := assigned.(*nearestValue); isWrapped || !isQuantity(columnType) && !types.IsText(columnType) {
+		return nil
+	}
+	return &nearestValue{assigned, columnType}
+}
+
+func (n *nearestValue) Children() []sql.Expression { return []sql.Expression{n.Expression} }
+
+func (n *nearestValue) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &nearestValue{children[0], n.columnType}, nil
+}
+
+func (n *nearestValue) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	assigned, err := n.Expression.Eval(ctx, row)
+	if err != nil || assigned == nil {
+		return nil, err
+	}
+	converted, inRange, err := n.columnType.Convert(ctx, assigned)
+	switch {
+	case types.ErrLengthBeyondLimit.Is(err):
+		ctx.Warn(warningTruncated, "a value was truncated to fit the type %s", n.columnType)
+		return truncateText(ctx, assigned, n.columnType.(sql.StringType))
+	case types.ErrConvertToDecimalLimit.Is(err):
+		converted, err = getDecimalLimit(ctx, assigned, n.columnType.(sql.DecimalType))
+	case err != nil || inRange == sql.InRange:
+		return assigned, nil // go-mysql-server converts it, and warns of any other error
+	case inRange == sql.Underflow && types.IsUnsigned(n.columnType):
+		converted = n.columnType.Zero()
+	}
+	ctx.Warn(warningOutOfRange, "a value is out of range for the type %s", n.columnType)
+	return converted, err
+}
+
+func truncateText(ctx *sql.Context, assigned any, columnType sql.StringType) (string, error) {
+	text, _, err := types.ConvertToCollatedString(ctx, assigned, types.LongBlob)
+	if columnType.Type() == sqltypes.Char || columnType.Type() == sqltypes.VarChar {
+		characters := []rune(text)
+		return string(characters[:min(int64(len(characters)), columnType.MaxCharacterLength())]), err
+	}
+	if text = text[:min(int64(len(text)), columnType.MaxByteLength())]; types.IsTextOnly(columnType) {
+		text = strings.ToValidUTF8(text, "")
+	}
+	return text, err
+}
+
+// getDecimalLimit returns the largest or smallest value of columnType, whichever has the sign of assigned.
+func getDecimalLimit(ctx *sql.Context, assigned any, columnType sql.DecimalType) (*apd.Decimal, error) {
+	limit, _, err := apd.NewFromString(strings.Repeat("9", int(columnType.Precision())))
+	if err != nil {
+		return nil, err
+	}
+	order, err := types.Float64.Compare(ctx, assigned, 0)
+	limit.Exponent, limit.Negative = -int32(columnType.Scale()), order < 0
+	return limit, err
+}
