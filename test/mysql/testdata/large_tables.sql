@@ -1,0 +1,144 @@
+-- Keys passed into derived tables and views
+SELECT p.id, t.n, t.total FROM people p JOIN totals t ON t.person = p.id WHERE p.number = $person
+SELECT p.id, t.n FROM people p LEFT JOIN totals t ON t.person = p.id WHERE p.id IN ($person, $person, $person)
+SELECT p.id, t.n FROM totals t RIGHT JOIN people p ON t.person = p.id WHERE p.number = $person AND t.n IS NULL
+SELECT p.id, t.n FROM totals t LEFT JOIN people p ON t.person = p.id AND p.number = $person WHERE t.n > 12
+SELECT p.id, r.id, r.ordinal FROM people p JOIN ranked r ON r.person = p.id WHERE p.name = $name AND r.ordinal < 3
+SELECT * FROM ranked WHERE id = $person
+SELECT * FROM ranked WHERE person = $person
+SELECT * FROM (SELECT id, person, SUM(score) OVER w AS s FROM events WINDOW w AS (PARTITION BY kind)) d WHERE person = $person
+SELECT * FROM (SELECT id, person, SUM(score) OVER (w ORDER BY id) AS s FROM events WINDOW w AS (PARTITION BY person)) d WHERE person = $person
+SELECT * FROM (SELECT person, RANK() OVER (ORDER BY n) AS r FROM totals) d WHERE person = $person
+SELECT * FROM (SELECT id, person, 1 + COUNT(*) OVER () AS n FROM events) d WHERE person = $person
+SELECT * FROM (SELECT person, id FROM events ORDER BY id LIMIT 900) d WHERE person = $person
+SELECT * FROM (SELECT person AS k, id FROM events UNION ALL SELECT id, number FROM people) d WHERE k = $person
+SELECT * FROM (SELECT person AS k FROM events EXCEPT SELECT number FROM people WHERE age > 5) d WHERE k IN ($person, $person, $person)
+SELECT * FROM (SELECT person AS k FROM events UNION SELECT id FROM people ORDER BY 1 LIMIT 300) d WHERE k = $person
+SELECT * FROM (SELECT name, COUNT(*) AS n FROM events GROUP BY name) d WHERE name = $name
+SELECT * FROM (SELECT DISTINCT name FROM events) d WHERE name = $name COLLATE utf8mb4_general_ci
+SELECT p.id, d.n FROM people p JOIN (SELECT p.ward, p.id, COUNT(*) AS n FROM people p JOIN events e ON e.person = p.id GROUP BY p.id, p.ward) d ON d.id = p.id WHERE p.number = $person
+SELECT p.id, d.n FROM people p JOIN (SELECT p.person, COUNT(*) AS n FROM events p GROUP BY p.person) d ON d.person = p.id WHERE p.id = $person
+SELECT people.id, d.n FROM people JOIN (SELECT number, COUNT(*) AS n FROM people GROUP BY number) d ON d.number = people.id WHERE people.number = $person
+SELECT p.id, d.n FROM people p JOIN (SELECT e.person, COUNT(*) AS n FROM wards w LEFT JOIN events e ON e.kind = w.id GROUP BY e.person) d ON d.person = p.id WHERE p.number = $person
+SELECT p.id, a.n, b.n FROM people p JOIN totals a ON a.person = p.id LEFT JOIN totals b ON b.person = p.number WHERE p.id = $person
+WITH t AS (SELECT person, MAX(score) AS m FROM events GROUP BY person) SELECT a.m, b.m FROM t a, t b WHERE a.person = $person AND b.person = $person
+WITH t AS (SELECT person, MAX(score) AS m FROM events GROUP BY person) SELECT m, (SELECT COUNT(*) FROM t) FROM t WHERE person = $person
+SELECT p.id, (SELECT n FROM totals WHERE person = p.id) FROM people p WHERE p.id IN ($person, $person)
+SELECT person, COUNT(*) FROM events GROUP BY person HAVING person = $person
+SELECT person + 1 AS k, COUNT(*) FROM events GROUP BY k HAVING k = $person
+SELECT MAX(id) AS m, COUNT(*) FROM events GROUP BY person HAVING m = 3990
+SELECT person, MAX(score) AS score FROM events GROUP BY person HAVING score IN ($score, $score, 879, 878)
+UPDATE people p JOIN totals t ON t.person = p.id SET p.age = t.n + 20 WHERE p.number = $person; SELECT id, age FROM people WHERE age > 19
+INSERT INTO copies (a, b) SELECT p.id, t.n FROM people p JOIN totals t ON t.person = p.id WHERE p.number = $person; SELECT a, b FROM copies
+
+-- Subqueries
+SELECT id FROM people WHERE name = $name AND id NOT IN (SELECT person FROM events WHERE kind = $small)
+SELECT id FROM people WHERE number = $person AND id NOT IN (SELECT person FROM events WHERE kind = $small AND person IS NOT NULL)
+SELECT id FROM events WHERE person = $person AND (kind = 1 OR score IN (SELECT score FROM events e WHERE kind = $small))
+SELECT id FROM events WHERE person = $person AND (score IN (SELECT id FROM events e WHERE kind = $small)) IS NULL
+SELECT id FROM events WHERE person = $person AND NOT (score IN (SELECT e.id FROM events e JOIN wards w ON w.id = e.kind WHERE w.kind > $small))
+SELECT p.id FROM people p WHERE p.id = $person AND p.id IN (SELECT e.person FROM wards w LEFT JOIN events e ON e.kind = w.id + 5)
+SELECT p.id FROM people p WHERE p.id = $person AND p.id NOT IN (SELECT e.id FROM wards w LEFT JOIN events e ON e.id = w.id - 1)
+SELECT p.id, e.id FROM people p LEFT JOIN events e ON e.person = p.id AND e.kind = 3 WHERE p.id = $person AND e.id NOT IN (SELECT x.id FROM events x WHERE x.kind = 4)
+SELECT id FROM people WHERE id = $person AND (age = 99 OR name IN (SELECT name FROM events WHERE kind = $small))
+SELECT id FROM people WHERE id = $person AND (age = 99 OR id IN (SELECT person FROM events WHERE score IN (SELECT id FROM people WHERE age < 4)))
+SELECT id FROM people p WHERE name = $name AND EXISTS (SELECT 1 FROM events e JOIN wards w ON w.id = e.kind WHERE e.person = p.id AND w.kind = $small)
+SELECT id FROM people p WHERE name = $name AND NOT EXISTS (SELECT 1 FROM events e LEFT JOIN wards w ON w.id = e.kind WHERE e.person = p.id AND w.id IS NULL)
+SELECT id FROM people WHERE id IN (SELECT person FROM events GROUP BY person HAVING COUNT(*) > $small + 5)
+SELECT id FROM people WHERE age = $small AND ward < 4 AND id IN (SELECT MAX(score) FROM events GROUP BY person) AND number IN (SELECT MIN(score) FROM events GROUP BY person)
+SELECT id FROM people WHERE id IN (SELECT MAX(person) FROM events WHERE score = $score)
+SELECT id FROM people WHERE name IN (SELECT name FROM events GROUP BY name HAVING COUNT(*) > 42)
+WITH t AS (SELECT person, score FROM events) SELECT id FROM people WHERE age = $small AND ward < 4 AND id IN (SELECT MAX(score) FROM t GROUP BY person) AND number IN (SELECT MIN(person) FROM t GROUP BY score)
+SELECT id FROM events WHERE id = (SELECT MAX(id) FROM events WHERE person = $person)
+SELECT id, (SELECT MAX(day) FROM events WHERE person = p.id), (SELECT MIN(id) FROM events e WHERE e.person = p.id AND kind = $small) FROM people p WHERE name = $name
+SELECT id, (SELECT id FROM events e WHERE e.person = p.id ORDER BY day DESC, id DESC LIMIT 1) FROM people p WHERE name = $name
+SELECT id, (SELECT id FROM events e WHERE e.person = p.id AND e.score > $score ORDER BY score, id LIMIT 1) FROM people p WHERE name = $name
+SELECT id, (SELECT MIN(score) FROM events e WHERE e.person = p.id AND e.score > $score) FROM people p WHERE name = $name
+SELECT id, (SELECT MAX(id) - MIN(id) FROM events e WHERE e.kind = w.id) FROM wards w
+SELECT id, (SELECT MAX(id) - MIN(score) FROM events e) + w.id FROM wards w
+SELECT id, (SELECT COUNT(*) FROM events e WHERE e.person = p.id AND EXISTS (SELECT 1 FROM people q WHERE q.id = e.score AND q.ward = p.ward)) FROM people p WHERE name = $name
+SELECT id, (SELECT COUNT(*) FROM people q LEFT JOIN events e ON e.person = q.id AND e.kind = p.age WHERE q.ward = p.ward AND e.id IS NULL) FROM people p WHERE name = $name
+SELECT id, (SELECT COUNT(*) FROM events e JOIN wards w ON w.kind = e.kind AND w.id <> p.ward WHERE e.person = p.id) FROM people p WHERE name = $name
+DELETE FROM events WHERE person = $person AND score NOT IN (SELECT id FROM people WHERE age < 6); SELECT COUNT(*), SUM(id) FROM events
+UPDATE events SET kind = 50 WHERE person = $person AND (kind = 1 OR score IN (SELECT score FROM events e WHERE kind = 50 OR kind = 2)); SELECT id FROM events WHERE kind = 50
+
+-- Extrema
+SELECT MIN(score), MAX(score), MAX(day), MIN(name), MAX(doubled) FROM events
+SELECT MIN(day), MAX(day) FROM events WHERE person = $person
+SELECT MIN(day), MAX(id) FROM events WHERE person IN ($person, $person)
+SELECT MIN(score), MAX(score) FROM events WHERE score > $score AND kind = $small
+SELECT MIN(id), MAX(id) FROM events WHERE score = $score OR person = $person
+SELECT MIN(id), MAX(id) FROM events WHERE name = $name
+SELECT MAX(id) FROM events WHERE score IS NULL
+SELECT MAX(id) FROM events WHERE score BETWEEN $score AND $score
+SELECT MAX(id) FROM events HAVING MIN(score) < $small
+SELECT MIN(a), MAX(a) FROM keyless WHERE a > $small
+
+-- Limits
+SELECT id FROM events WHERE person = $person ORDER BY day DESC, id DESC LIMIT 3 -- ordered
+SELECT id FROM events WHERE person IN ($person, $person) ORDER BY day, id LIMIT 3 -- ordered
+SELECT id FROM events WHERE person IN ($person, $person) ORDER BY person DESC, day DESC, id DESC LIMIT 9 -- ordered
+SELECT id FROM events WHERE name = $name ORDER BY id DESC LIMIT 3 OFFSET 2 -- ordered
+SELECT id FROM events WHERE score > $score ORDER BY score, id LIMIT 5 -- ordered
+SELECT score FROM events WHERE score > $small AND kind < 11 ORDER BY score DESC -- ordered
+SELECT score, kind > 99 FROM (SELECT * FROM events WHERE score > $small ORDER BY score LIMIT 3000) d ORDER BY score -- ordered
+SELECT -id AS id FROM events ORDER BY id LIMIT 3 -- ordered
+SELECT score AS id, id AS score FROM events WHERE score IS NOT NULL ORDER BY id, score LIMIT 3 -- ordered
+SELECT id FROM events ORDER BY fee DESC, id LIMIT 40 OFFSET 7 -- ordered
+SELECT id FROM events ORDER BY name, id DESC LIMIT 250 -- ordered
+SELECT SQL_CALC_FOUND_ROWS id FROM events WHERE score > $score ORDER BY score, id LIMIT 3; SELECT FOUND_ROWS()
+SELECT SQL_CALC_FOUND_ROWS e.id FROM events e JOIN people p ON p.id = e.person WHERE age > $small ORDER BY e.id LIMIT 3; SELECT FOUND_ROWS()
+SELECT e.id, p.id FROM events e JOIN people p ON p.id = e.person WHERE p.age < $small ORDER BY e.day DESC, e.id DESC LIMIT 7 -- ordered
+SELECT e.id, p.id FROM people p LEFT JOIN events e ON p.id = e.person AND e.kind = $small ORDER BY e.id, p.id LIMIT 7 -- ordered
+SELECT e.id FROM people p LEFT JOIN events e ON p.id = e.person AND e.kind = $small ORDER BY e.id LIMIT 7 -- ordered
+SELECT e.score FROM events e RIGHT JOIN people p ON p.id = e.person ORDER BY e.score DESC LIMIT 7 -- ordered
+SELECT b.id FROM events a JOIN events b ON b.score = a.id WHERE a.kind = $small ORDER BY b.id DESC LIMIT 7 -- ordered
+SELECT a.id FROM events a JOIN events b ON b.score = a.id WHERE b.kind = $small ORDER BY a.id DESC LIMIT 7 -- ordered
+SELECT DISTINCT p.name FROM people p JOIN events e ON e.person = p.id WHERE e.kind = $small ORDER BY p.name LIMIT 9 -- ordered
+SELECT p.id, COUNT(e.id) FROM people p LEFT JOIN events e ON e.person = p.id GROUP BY p.id HAVING COUNT(e.id) > $small ORDER BY p.id DESC LIMIT 5 -- ordered
+SELECT p.name, COUNT(*) FROM people p JOIN events e ON e.person = p.id GROUP BY p.name ORDER BY p.name LIMIT 5 -- ordered
+SELECT name, COUNT(*), SUM(fee) FROM events WHERE name > $name GROUP BY name ORDER BY name LIMIT 5 -- ordered
+SELECT person, day, COUNT(*) FROM events WHERE person > $person GROUP BY day, person ORDER BY person, day LIMIT 15 -- ordered
+SELECT score, COUNT(*), SUM(fee) FROM events WHERE score > $small GROUP BY score ORDER BY score DESC LIMIT 5 -- ordered
+SELECT id, COUNT(*) OVER () FROM events WHERE score > $score ORDER BY id LIMIT 3 -- ordered
+SELECT id FROM people p WHERE EXISTS (SELECT 1 FROM events e WHERE e.person = p.id AND e.kind = $small) ORDER BY id DESC LIMIT 4 -- ordered
+SELECT id FROM people WHERE id IN (SELECT score FROM events WHERE kind = $small) ORDER BY id DESC LIMIT 4 -- ordered
+SELECT p.id FROM people p JOIN wards w ORDER BY p.id DESC LIMIT 14 -- ordered
+SELECT p.id FROM people p JOIN events e ON e.score BETWEEN p.id AND p.number ORDER BY p.id DESC LIMIT 14 -- ordered
+SELECT p.id FROM people p JOIN totals t ON t.n = p.age ORDER BY p.id DESC LIMIT 14 -- ordered
+SELECT id FROM events WHERE score = $score OR person = $person ORDER BY id DESC LIMIT 4 -- ordered
+
+-- Outer joins and unused columns
+SELECT p.id FROM people p LEFT JOIN events e ON e.person = p.id AND e.kind = $small WHERE e.day IS NULL
+SELECT p.id, e.id FROM people p LEFT JOIN events e ON e.person = p.id WHERE e.score IS NULL AND p.age = $small
+SELECT p.id, w.id FROM people p LEFT JOIN wards w ON w.id = p.ward LEFT JOIN events e ON e.id = w.kind WHERE e.id IS NULL AND p.age = $small
+SELECT p.id FROM people p LEFT JOIN wards w ON w.id = p.ward WHERE NOT (w.kind = 3 AND p.age = 4) AND p.id < 90
+SELECT p.id FROM people p LEFT JOIN wards w ON w.id = p.ward WHERE (w.kind = 3) IS NOT TRUE AND p.id < 90
+SELECT p.id FROM people p LEFT JOIN wards w ON w.id = p.ward WHERE p.age NOT BETWEEN w.kind AND 5 AND p.id < 90
+SELECT p.id FROM people p LEFT JOIN wards w ON w.id = p.ward WHERE p.age IN (w.kind, 5) AND p.id < 190
+SELECT p.id FROM people p LEFT JOIN wards w ON w.id = p.ward WHERE w.kind NOT IN (SELECT id FROM events WHERE id > 9000) AND p.id < 90
+SELECT person, GROUP_CONCAT(id ORDER BY day, id) FROM events WHERE person < 9 GROUP BY person
+SELECT person, GROUP_CONCAT(DISTINCT kind ORDER BY kind DESC) FROM events WHERE person < 9 GROUP BY person
+SELECT id, SUM(score) OVER w FROM events WHERE person = $person WINDOW w AS (PARTITION BY kind % 2 ORDER BY day, id)
+SELECT COUNT(*) FROM people NATURAL JOIN wards
+SELECT COUNT(*) FROM events JOIN wards USING (kind) WHERE fee > $fee
+SELECT COUNT(*) FROM (SELECT DISTINCT * FROM keyless) d
+SELECT COUNT(*) FROM (SELECT * FROM keyless UNION SELECT * FROM keyless) d
+SELECT COUNT(*), SUM(fee / score), SUM(doubled) FROM events WHERE score <> $score
+
+-- Writes, and scans over a transaction's own writes
+UPDATE events SET score = score + 500 WHERE score > $small; SELECT SUM(score), SUM(doubled), MAX(doubled), MIN(score) FROM events; SELECT COUNT(*) FROM events WHERE doubled > 1500
+UPDATE events SET id = id + 1 WHERE id > $small ORDER BY id DESC; SELECT SUM(id * kind) FROM events WHERE day > $day; SELECT MAX(id) FROM events
+UPDATE events SET id = id + 5000 WHERE score > $small ORDER BY score, id LIMIT 1500; SELECT SUM(id) FROM events WHERE score > 3
+UPDATE events SET id = IF(id = 3500, 3501, id), kind = 77; SELECT SUM(kind) FROM events
+UPDATE events SET kind = (SELECT MAX(age) FROM people WHERE id = person) + 30 WHERE score > $score; SELECT SUM(kind) FROM events
+DELETE FROM events WHERE score > $small ORDER BY score DESC, id DESC LIMIT 1300; SELECT MAX(score), MIN(id) FROM events; SELECT COUNT(*) FROM events
+DELETE e FROM events e LEFT JOIN people p ON p.id = e.person AND p.age > $small WHERE p.id IS NULL; SELECT SUM(id) FROM events
+DELETE FROM keyless WHERE a > $small AND b = 1; UPDATE keyless SET a = a + 1 WHERE a > 1; SELECT a, b, COUNT(*) FROM keyless WHERE a > 0 GROUP BY a, b
+DELETE FROM keyless WHERE c IN (SELECT kind FROM wards WHERE id < $small); SELECT COUNT(*) FROM keyless
+INSERT INTO events (id, day, kind, score) SELECT id + 5000, day, kind, score FROM events WHERE score > $small; SELECT COUNT(*), MAX(id) FROM events WHERE score > $score
+INSERT INTO copies (a, b) SELECT score, kind > 99 FROM events WHERE score > $small ORDER BY score; SELECT a FROM copies ORDER BY id -- ordered
+INSERT INTO people (id, age) SELECT id, kind FROM events e WHERE id < 900 ON DUPLICATE KEY UPDATE age = VALUES(age) + 20; SELECT SUM(age) FROM people
+SAVEPOINT s; DELETE FROM events WHERE kind < $small; SELECT SUM(id) FROM events WHERE day > $day; ROLLBACK TO s; SELECT SUM(id) FROM events WHERE day > $day
+INSERT INTO people (age, id, name) SELECT score, person, name FROM events WHERE score > 0 AND person > $person ORDER BY id ON DUPLICATE KEY UPDATE age = VALUES(age) + 1, name = COALESCE(VALUES(name), 'x'); SELECT id, age, name FROM people
+DELETE FROM events WHERE name LIKE 'a1%' AND 1 + 1 = 2; UPDATE events SET kind = 40 WHERE name LIKE 'B2%' OR 0; SELECT COUNT(*), SUM(kind) FROM events
