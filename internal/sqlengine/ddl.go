@@ -111,5 +111,5 @@ func (s *Session) createTableFromQuery(ctx *sql.Context, statement parsedStateme
 		insert.Columns = append(insert.Columns, sqlparser.NewColIdent(column.Name))
 	}
 	statement.tree = insert
-	return s.collectResult(ctx, statement)
+	return s.checkDivisions(ctx, insert, func() (resultSet, error) { return s.collectResult(ctx, statement) })
 }

@@ -50,6 +50,7 @@ type sessionState struct {
 	owner             *Session
 	replacedVariables map[string]userVariable
 	plans             *plancache.Cache
+	zeroDivisionCount uint64
 }
 
 func (s *sessionState) GetBackendTransaction() *backend.Transaction { return s.owner.transaction }
@@ -94,7 +95,10 @@ func (e *Engine) registerSession(disconnect func()) (*Session, error) {
 // resetState gives the session the state of a new connection of client.
 func (s *Session) resetState(client sql.Client) {
 	s.releaseResources()
-	s.state = &sessionState{sql.NewBaseSessionWithClientServer("", client, s.id), s, map[string]userVariable{}, plancache.New(s.engine.executor)}
+	s.state = &sessionState{
+		BaseSession: sql.NewBaseSessionWithClientServer("", client, s.id), owner: s, replacedVariables: map[string]userVariable{},
+		plans: plancache.New(s.engine.executor),
+	}
 	s.lastCommit = causal.Dot{}
 	s.activity.finish(s.state)
 }

@@ -56,15 +56,18 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 	if isHandled, err := s.controlTransaction(ctx, tree, statement.text); isHandled {
 		return newOkResult(), err
 	}
+	runChange := func(properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
+		return s.runWrite(ctx, properties, func() (resultSet, error) { return s.checkDivisions(ctx, tree, execute) })
+	}
 	switch tree := tree.(type) {
 	case *sqlparser.Insert:
-		return s.runWrite(ctx, backend.Statement{InsertedTable: tree.Table.Name.String()}, func() (resultSet, error) {
+		return runChange(backend.Statement{InsertedTable: tree.Table.Name.String()}, func() (resultSet, error) {
 			return s.executeInsert(ctx, statement)
 		})
 	case *sqlparser.Delete:
-		return s.runWrite(ctx, backend.Statement{}, func() (resultSet, error) { return s.executeDelete(ctx, statement, tree) })
+		return runChange(backend.Statement{}, func() (resultSet, error) { return s.executeDelete(ctx, statement, tree) })
 	case *sqlparser.Update:
-		return s.runWrite(ctx, backend.Statement{}, func() (resultSet, error) { return s.collectResult(ctx, statement) })
+		return runChange(backend.Statement{}, func() (resultSet, error) { return s.collectResult(ctx, statement) })
 	case *sqlparser.DDL, *sqlparser.AlterTable, *sqlparser.DBDDL:
 		if definition, ok := tree.(*sqlparser.DDL); ok && !definition.User.IsEmpty() {
 			return s.runAccountStatement(ctx, statement, tree)
