@@ -39,6 +39,7 @@ var sentinelCodes = map[error]errorCode{
 	context.Canceled:             {1317, "70100"},
 	context.DeadlineExceeded:     {3024, "HY000"},
 	value.ErrDoesNotFit:          {1264, "22003"},
+	value.ErrUnknownCharacter:    {1366, "HY000"},
 	value.ErrUnsupportedType:     {1235, "42000"},
 	schema.ErrDatabaseExists:     {1007, "HY000"},
 	schema.ErrUnknownDatabase:    {1049, "42000"},

@@ -8,6 +8,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/value"
 )
 
 // NewParser returns the parser for the text of any expression that Align will see. It corrects what the plan
@@ -52,7 +54,7 @@ func correctStatement(statement sqlparser.Statement) sqlparser.Statement {
 func correctNode(node sqlparser.SQLNode) {
 	switch node := node.(type) {
 	case *sqlparser.DDL:
-		resolveTimeTypes(node)
+		resolveColumnTypes(node)
 	case *sqlparser.Insert:
 		resolveInsertedValues(node)
 	case *sqlparser.Select:
@@ -81,6 +83,16 @@ func correctNode(node sqlparser.SQLNode) {
 			node.Expr = injectWrapper(expandAverage(node.Expr), func(operand sql.Expression) sql.Expression {
 				return newDecimalOperand(operand, precision, scale)
 			})
+		}
+	}
+}
+
+// resolveColumnTypes keeps the attributes that go-mysql-server drops from the columns that definition declares.
+func resolveColumnTypes(definition *sqlparser.DDL) {
+	if definition.TableSpec != nil {
+		for _, column := range definition.TableSpec.Columns {
+			value.ResolveTimeType(&column.Type)
+			value.ResolveNumberType(&column.Type)
 		}
 	}
 }

@@ -58,15 +58,17 @@ func (t *Type) fits(v Value) bool {
 		return t.class == classDuration && t.isInRange(v.GetInteger()) && v.GetInteger()%fractionUnits[t.scale] == 0
 	case TagFloat:
 		number := v.getFloat()
-		return t.class == classFloat && isFinite(number) && (t.baseType == sqltypes.Float64 || widenFloat(float32(number)) == number)
+		return t.class == classFloat && isFinite(number) && (t.baseType == sqltypes.Float64 || widenFloat(float32(number)) == number) &&
+			t.limits.allowsFloat(number)
 	case TagUUID, TagText:
 		return t.fitsText(v)
 	case TagBytes:
 		length := int64(len(v.GetPayload()))
 		return t.class == classBytes && (length == t.maxLength || length < t.maxLength && t.baseType != sqltypes.Binary)
 	case TagDecimal:
-		_, whole, fraction, ok := splitDecimal(v.GetPayload())
-		return t.class == classDecimal && ok && len(fraction) == t.scale && len(whole) <= t.precision-t.scale
+		isNegative, whole, fraction, ok := splitDecimal(v.GetPayload())
+		return t.class == classDecimal && ok && len(fraction) == t.scale && len(whole) <= t.precision-t.scale &&
+			(!isNegative || !t.limits.isUnsigned)
 	case TagJSON:
 		if t.class != classJSON {
 			return false
@@ -99,7 +101,7 @@ func (t *Type) fitsText(v Value) bool {
 			return t.maxLength >= uuidTextLength
 		}
 		text := v.GetPayload()
-		return utf8.Valid(text) && (t.baseType != sqltypes.Char || !bytes.HasSuffix(text, []byte{' '})) &&
+		return utf8.Valid(text) && t.hasCharacters(text) && (t.baseType != sqltypes.Char || !bytes.HasSuffix(text, []byte{' '})) &&
 			(int64(len(text)) <= t.maxLength || t.baseType != sqltypes.Text && int64(utf8.RuneCount(text)) <= t.maxLength)
 	}
 	var storage [uuidTextLength]byte

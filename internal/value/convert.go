@@ -70,6 +70,8 @@ func (t *Type) convert(sqlValue any) (any, error) {
 				return ParseJSON(data)
 			case t.class == classText && !utf8.Valid(data):
 				return nil, fmt.Errorf("%w: the text is not valid UTF-8", t.newFitError())
+			case t.class == classText && !t.hasCharacters(data):
+				return nil, fmt.Errorf("%w: character set %s lacks a character of the text; use utf8mb4", ErrUnknownCharacter, t.characterSet)
 			case t.class == classGeometry && !isGeometry(data):
 				return nil, sql.ErrInvalidGISData.New(t.text)
 			}
@@ -118,9 +120,9 @@ func (t *Type) encodeConverted(converted any) (Value, error) {
 	case uint64:
 		return appendUnsigned(nil, typed), nil
 	case float32:
-		return appendFloat(nil, widenFloat(typed)), nil
+		return appendFloat(nil, widenFloat(float32(t.limits.roundFloat(widenFloat(typed))))), nil
 	case float64:
-		return appendFloat(nil, typed), nil
+		return appendFloat(nil, t.limits.roundFloat(typed)), nil
 	case string:
 		return t.encodeText(typed), nil
 	case []byte:

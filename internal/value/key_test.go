@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,6 +30,13 @@ func generateText(random *rand.Rand) any {
 		text[i] = alphabet[random.IntN(len(alphabet))]
 	}
 	return string(text)
+}
+
+// limitCharacters returns generateText without the characters above maximum.
+func limitCharacters(maximum rune) generator {
+	return func(random *rand.Rand) any {
+		return string(slices.DeleteFunc([]rune(generateText(random).(string)), func(character rune) bool { return character > maximum }))
+	}
 }
 
 // generateNearUUID returns UUIDs that share long prefixes, often with one byte replaced, cut or added.
@@ -80,8 +88,8 @@ var generators = map[string][]generator{
 	"varchar(40) collate utf8mb4_0900_ai_ci": {generateText, generateNearUUID},
 	"char(40) collate utf8mb4_general_ci":    {generateText, generateSpacedText},
 	"varchar(40) collate utf8mb4_unicode_ci": {generateText, generateSpacedText},
-	"varchar(40) collate latin1_swedish_ci":  {generateText, generateSpacedText},
-	"varchar(40) collate ascii_bin":          {generateText, generateSpacedText},
+	"varchar(40) collate latin1_swedish_ci":  {limitCharacters(unicode.MaxLatin1), generateSpacedText},
+	"varchar(40) collate ascii_bin":          {limitCharacters(unicode.MaxASCII), generateSpacedText},
 }
 
 // generateSpacedText mixes spaces with characters that sort below and above them.

@@ -60,11 +60,13 @@ type Type struct {
 	maximum uint64
 	// precision is a DECIMAL's digit count; scale is a DECIMAL's, DATETIME's or TIME's fractional digit count.
 	precision, scale int
+	limits           numberLimits
 	// maxLength bounds a string: in characters for CHAR and VARCHAR, otherwise in bytes.
-	maxLength int64
+	maxLength    int64
+	characterSet sql.CharacterSetID
 	// collator is nil unless the type is text whose order differs from that of its bytes.
 	collator *collator
-	// unbounded is the LONGTEXT or LONGBLOB with the same keys as another string type.
+	// unbounded has the same keys without limits: a LONGTEXT or LONGBLOB, or a number without numberLimits.
 	unbounded *Type
 	// labels are an ENUM's or SET's; ordinals maps each to its index plus one.
 	labels   []string
@@ -110,12 +112,17 @@ func ParseType(text string) (*Type, error) {
 			return nil, fmt.Errorf("%w %q: %w", ErrUnsupportedType, text, err)
 		}
 	}
-	t := &Type{sqlType: sqlType, text: formatType(sqlType), baseType: sqlType.Type()}
+	t := &Type{sqlType: sqlType, baseType: sqlType.Type(), limits: parseNumberLimits(sqlType, text)}
+	if t.text = formatType(t.GetDeclaredType()); !t.limits.areValid() {
+		return nil, fmt.Errorf("%w %q: expected (M,D) with D <= M <= %d and D <= %d", ErrUnsupportedType, text, maxFloatDigitCount, maxFloatScale)
+	}
 	if err := t.classify(); err != nil {
 		return nil, err
 	}
 	if t.IsString() && !sqlType.Equals(sqlType.Promote()) {
 		t.unbounded = MustParseType(formatType(sqlType.Promote()))
+	} else if t.limits != (numberLimits{}) {
+		t.unbounded = MustParseType(formatType(sqlType))
 	}
 	parsedTypes.Store(text, t)
 	return t, nil
@@ -189,6 +196,7 @@ func (t *Type) classify() error {
 	case sqltypes.Char, sqltypes.VarChar, sqltypes.Text:
 		text := t.sqlType.(sql.StringType)
 		t.class, t.maxLength, t.collator = classText, text.MaxCharacterLength(), getCollator(text.Collation())
+		t.characterSet = text.CharacterSet()
 		if t.baseType == sqltypes.Text {
 			t.maxLength = text.MaxByteLength()
 		}
@@ -218,7 +226,7 @@ func (t *Type) setLabels(labelClass class, labels []string) {
 // GetSQLType returns the go-mysql-server type.
 func (t *Type) GetSQLType() sql.Type { return t.sqlType }
 
-// GetUnboundedType returns a type with the keys of t that, if t is a string type, encodes every string unchanged.
+// GetUnboundedType returns a type with the keys of t but without its length or numberLimits.
 func (t *Type) GetUnboundedType() *Type {
 	if t.unbounded != nil {
 		return t.unbounded
@@ -264,18 +272,20 @@ func (t *Type) Contains(other *Type) bool {
 	if t.Equals(other) {
 		return true
 	}
-	if !t.HasSameKeys(other) {
+	if !t.HasSameKeys(other) || !t.limits.contain(other.limits) {
 		return false
 	}
 	switch t.class {
 	case classInteger, classDatetime, classDuration:
 		return t.baseType != sqltypes.Year && t.minimum <= other.minimum && t.maximum >= other.maximum && t.scale >= other.scale
 	case classFloat:
-		return t.baseType == sqltypes.Float64
+		return t.baseType == sqltypes.Float64 || other.baseType == sqltypes.Float32
 	case classDecimal:
 		return t.scale == other.scale && t.precision >= other.precision
 	case classText:
-		if t.baseType == sqltypes.Text && other.baseType != sqltypes.Text {
+		if t.characterSet != other.characterSet && t.characterSet != sql.CharacterSet_utf8mb4 {
+			return false
+		} else if t.baseType == sqltypes.Text && other.baseType != sqltypes.Text {
 			return t.maxLength >= other.maxLength*maxRuneLength
 		}
 		return t.maxLength >= other.maxLength && (t.baseType != sqltypes.Char || other.baseType == sqltypes.Char)

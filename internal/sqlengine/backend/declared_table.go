@@ -32,7 +32,7 @@ var (
 func newDeclaredTable(definition *schema.Table, branchName string) declaredTable {
 	declared := newTable(definition, branchName, false, nil)
 	for position, column := range declared.columns.Schema {
-		column.Virtual = definition.Columns[position].Virtual
+		column.Type, column.Virtual = definition.Columns[position].Type.GetDeclaredType(), definition.Columns[position].Virtual
 		if label, ok := getDefaultLabel(definition.Columns[position]); ok {
 			column.Default = &sql.ColumnDefaultValue{Expr: expression.NewLiteral(label, types.LongText), Literal: true, OutType: types.LongText}
 		}
