@@ -10,6 +10,7 @@ import (
 	"meshdb/internal/api"
 	"meshdb/internal/history"
 	"meshdb/internal/node"
+	"meshdb/internal/terminal"
 )
 
 // durationFlag is a pflag.Value that accepts days.
@@ -60,7 +61,7 @@ func (f timeFlag) Set(text string) error {
 // parseTime parses a local date or time, an RFC 3339 time, or an age.
 func parseTime(text string, now time.Time) (time.Time, error) {
 	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02 15:04", time.DateOnly} {
-		if instant, err := time.ParseInLocation(layout, text, time.Local); err == nil {
+		if instant, err := time.ParseInLocation(layout, text, terminal.HostZone); err == nil {
 			return instant, nil
 		}
 	}

@@ -50,6 +50,7 @@ func registerVariables() {
 	refuseValue("sql_mode", "NO_BACKSLASH_ESCAPES", backend.NewUnsupportedError("NO_BACKSLASH_ESCAPES", "double each backslash, or use parameters"))
 	err := sql.SystemVariables.AssignValues(map[string]any{
 		"version_comment": "meshdb", "max_allowed_packet": MaxPacketBytes, "max_connections": MaxConnectionCount,
+		"system_time_zone": "UTC",
 	})
 	if err != nil {
 		panic(err)

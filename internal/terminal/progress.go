@@ -61,10 +61,13 @@ func FormatCount[Count int | int64 | uint64](count Count, noun string) string {
 	return fmt.Sprintf("%d %ss", count, noun)
 }
 
+// HostZone is the time zone of the user's machine. The program sets time.Local to UTC.
+var HostZone = time.Local
+
 // FormatTime returns a local time to the second, or "-" for the zero time.
 func FormatTime(instant time.Time) string {
 	if instant.IsZero() {
 		return "-"
 	}
-	return instant.Local().Format(time.DateTime)
+	return instant.In(HostZone).Format(time.DateTime)
 }

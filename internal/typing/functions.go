@@ -64,6 +64,10 @@ func init() {
 				}
 				return newCorrectedCall(original, corrected), nil
 			}}
+		} else if name == "curdate" || name == "current_date" {
+			function.BuiltIns[i] = sql.NewFunction0(name, func(ctx *sql.Context) sql.Expression {
+				return currentDate{builtIn.(sql.Function0).Fn(ctx).(function.CurrDate)}
+			})
 		} else if slices.Contains(statisticNames, name) {
 			function.BuiltIns[i] = sql.Function1{Name: name, Fn: func(ctx *sql.Context, argument sql.Expression) sql.Expression {
 				return builtIn.(sql.Function1).Fn(ctx, &Conversion{argument, types.Float64})

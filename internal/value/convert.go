@@ -131,7 +131,7 @@ func (t *Type) encodeConverted(converted any) (Value, error) {
 		if t.class == classDate {
 			return binary.AppendVarint(Value{TagDate}, typed.Unix()/secondsPerDay), nil
 		}
-		return appendDatetime(nil, typed.UnixMicro()), nil
+		return appendDatetime(nil, shiftTime(typed.UnixMicro(), -t.zoneOffset)), nil
 	case types.Timespan:
 		return binary.AppendVarint(Value{TagDuration}, t.roundDuration(typed)), nil
 	case *apd.Decimal:
@@ -221,7 +221,7 @@ func (t *Type) Decode(v Value) (any, error) {
 		decimal, _, err := apd.NewFromString(string(v.GetPayload()))
 		return decimal, err
 	case classDate, classDatetime:
-		return time.UnixMicro(v.getUnixMicros()).UTC(), nil
+		return time.UnixMicro(shiftTime(v.getUnixMicros(), t.zoneOffset)).UTC(), nil
 	case classDuration:
 		return types.Timespan(v.GetInteger()), nil
 	case classEnum:

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
@@ -61,6 +62,8 @@ type Type struct {
 	// precision is a DECIMAL's digit count; scale is a DECIMAL's, DATETIME's or TIME's fractional digit count.
 	precision, scale int
 	limits           numberLimits
+	// zoneOffset is zero except in a result of WithZoneOffset.
+	zoneOffset time.Duration
 	// maxLength bounds a string: in characters for CHAR and VARCHAR, otherwise in bytes.
 	maxLength    int64
 	characterSet sql.CharacterSetID

@@ -154,7 +154,8 @@ func (a alteration) computeFill(definition schema.ColumnDefinition, declared *sq
 		if err != nil {
 			return nil, err
 		}
-		return definition.Type.Encode(evaluated)
+		zoneOffset, _ := getZoneOffset(a.ctx) // defineColumn has refused a TIMESTAMP in a zone that has none
+		return definition.Type.WithZoneOffset(zoneOffset).Encode(evaluated)
 	default:
 		return nil, a.requireEmpty("adding a column whose default differs between rows",
 			"add it without the default, UPDATE the rows, then ALTER COLUMN ... SET DEFAULT")
@@ -199,6 +200,9 @@ func (a alteration) modifyColumn(node *plan.ModifyColumn) error {
 	}
 	definition, err := defineColumn(a.ctx, node.NewColumn(), parseCollation(a.table.Collation))
 	if err != nil {
+		return err
+	}
+	if err := checkTimestampConversion(a.ctx, column.Type, definition.Type); err != nil {
 		return err
 	}
 	err = a.apply(schema.ModifyColumn(a.table.ID, column.ID, definition, defineOrder(node.Order(a.ctx))))
@@ -249,7 +253,14 @@ func (a alteration) setCollation(collation sql.CollationID) error {
 }
 
 func (a alteration) setDefault(name string, declared *sql.ColumnDefaultValue) error {
+	column, err := a.findColumn(name)
+	if err != nil {
+		return err
+	}
 	defined, err := defineExpression(a.ctx, declared)
+	if err == nil {
+		defined, err = convertDefaultToUTC(a.ctx, column.Type, defined)
+	}
 	if err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ func (d *database) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table
 	}
 	transaction := getTransaction(ctx)
 	if d.showsDeclarations || transaction.Statement.NeedsDeclarations {
-		return newDeclaredTable(tableDefinition, d.branchName), true, nil
+		return newDeclaredTable(ctx, tableDefinition, d.branchName), true, nil
 	}
 	found, err := transaction.getTable(ctx, tableDefinition, d.branchName)
 	return found, err == nil, err

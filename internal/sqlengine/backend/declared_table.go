@@ -29,8 +29,9 @@ var (
 	_ sql.TruncateableTable   = declaredTable{}
 )
 
-func newDeclaredTable(definition *schema.Table, branchName string) declaredTable {
-	declared := newTable(definition, branchName, false, nil)
+func newDeclaredTable(ctx *sql.Context, definition *schema.Table, branchName string) declaredTable {
+	zoneOffset, _ := getTableZoneOffset(ctx, definition) // a zone whose offset varies shows the defaults in UTC
+	declared := newTable(definition, branchName, false, zoneOffset, nil)
 	for position, column := range declared.columns.Schema {
 		column.Type, column.Virtual = definition.Columns[position].Type.GetDeclaredType(), definition.Columns[position].Virtual
 		if label, ok := getDefaultLabel(definition.Columns[position]); ok {

@@ -64,6 +64,9 @@ func defineColumn(ctx *sql.Context, column *sql.Column, tableCollation sql.Colla
 	if definition.Default, err = defineExpression(ctx, column.Default); err != nil {
 		return definition, err
 	}
+	if definition.Default, err = convertDefaultToUTC(ctx, definition.Type, definition.Default); err != nil {
+		return definition, err
+	}
 	if definition.OnUpdate, err = defineExpression(ctx, column.OnUpdate); err != nil {
 		return definition, err
 	}

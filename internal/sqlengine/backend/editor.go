@@ -6,7 +6,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"meshdb/internal/schema"
 	"meshdb/internal/value"
 )
 
@@ -50,7 +49,7 @@ func (e *editor) Insert(ctx *sql.Context, row sql.Row) error {
 	for position, column := range definition.Columns {
 		if column.Hidden {
 			values[position] = getTransaction(ctx).provider.keys.generateRowID()
-		} else if values[position], err = encodeValue(column, row[position]); err != nil {
+		} else if values[position], err = e.table.encodeValue(position, row[position]); err != nil {
 			return err
 		}
 	}
@@ -68,7 +67,7 @@ func (e *editor) Update(ctx *sql.Context, oldRow, newRow sql.Row) error {
 	for position, column := range e.table.definition.Columns {
 		if column.Hidden || reflect.DeepEqual(oldRow[position], newRow[position]) {
 			after[position] = before[position]
-		} else if after[position], err = encodeValue(column, newRow[position]); err != nil {
+		} else if after[position], err = e.table.encodeValue(position, newRow[position]); err != nil {
 			return err
 		}
 	}
@@ -103,7 +102,7 @@ func (e *editor) readCurrentRow(ctx *sql.Context, row sql.Row) (rowWriter, []val
 	definition := e.table.definition
 	var key []byte
 	for _, position := range definition.Primary.Positions {
-		columnType := definition.Columns[position].Type
+		columnType := e.table.columnTypes[position]
 		encoded, err := columnType.Encode(row[position])
 		if err != nil {
 			return writer, nil, err
@@ -115,11 +114,12 @@ func (e *editor) readCurrentRow(ctx *sql.Context, row sql.Row) (rowWriter, []val
 }
 
 // encodeValue leaves a generated column NULL for ComputeGenerated.
-func encodeValue(column *schema.Column, sqlValue any) (value.Value, error) {
+func (t *table) encodeValue(position int, sqlValue any) (value.Value, error) {
+	column := t.definition.Columns[position]
 	if column.Generated.IsSet() {
 		return value.Null, nil
 	}
-	encoded, err := column.Type.Encode(sqlValue)
+	encoded, err := t.columnTypes[position].Encode(sqlValue)
 	if err != nil {
 		return nil, fmt.Errorf("column %s: %w", column.Name, err)
 	}

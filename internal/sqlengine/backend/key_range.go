@@ -67,7 +67,7 @@ func mergeRanges(ranges []keyRange) []keyRange {
 func (i *Index) convertRange(ctx *sql.Context, columnRanges sql.MySQLRange) (result keyRange, ok bool) {
 	var prefix []byte
 	for ordinal, columnRange := range columnRanges {
-		component := keyComponent{columnType: i.table.definition.Columns[i.definition.Positions[ordinal]].Type.GetUnboundedType()}
+		component := keyComponent{columnType: i.table.columnTypes[i.definition.Positions[ordinal]].GetUnboundedType()}
 		if len(i.definition.PrefixLengths) > 0 {
 			component.prefixLength = i.definition.PrefixLengths[ordinal]
 		}

@@ -71,8 +71,12 @@ func LoadRows(ctx *sql.Context, tableName string, columnNames []string, records 
 	if err != nil {
 		return nil, err
 	}
+	zoneOffset, err := getTableZoneOffset(ctx, definition)
+	if err != nil {
+		return nil, err
+	}
 	transaction := getTransaction(ctx)
-	l := &Load{table: newTable(definition, branchName, false, nil), keys: &transaction.provider.keys, explicitIDs: map[int64]bool{}}
+	l := &Load{table: newTable(definition, branchName, false, zoneOffset, nil), keys: &transaction.provider.keys, explicitIDs: map[int64]bool{}}
 	if l.source, err = transaction.openForWrite(ctx, branchName); err != nil {
 		return nil, err
 	}
@@ -216,7 +220,7 @@ func (l *Load) evaluateDefault(ctx *sql.Context, position int, values []value.Va
 	if err != nil {
 		return nil, err
 	}
-	return column.Type.Encode(evaluated)
+	return l.table.columnTypes[position].Encode(evaluated)
 }
 
 // ExplainFailure returns the record that made the commit of the load fail with err, or nil.

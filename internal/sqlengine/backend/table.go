@@ -3,6 +3,7 @@ package backend
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -20,6 +21,8 @@ type table struct {
 	branchName string
 	columns    sql.PrimaryKeySchema // parallel to definition.Columns, perhaps without the hidden key
 	indexes    []sql.Index
+	// columnTypes is parallel to definition.Columns, and converts values in the session's time zone.
+	columnTypes []*value.Type
 
 	// A scan returns the columns at positions. projection is nil if those are all.
 	projection []string
@@ -50,6 +53,7 @@ type tableKey struct {
 	branchName string
 	id         commit.TableID
 	hasRowID   bool
+	zoneOffset time.Duration
 }
 
 // getTable returns the table that the running statement must plan with.
@@ -59,15 +63,19 @@ func (t *Transaction) getTable(ctx *sql.Context, definition *schema.Table, branc
 		return nil, err
 	}
 	t.dependencies.addTable(inspected)
+	zoneOffset, err := getTableZoneOffset(ctx, definition)
+	if err != nil {
+		return nil, err
+	}
 	// Only a write needs the hidden key, to tell equal rows apart.
-	key := tableKey{branchName, definition.ID, !t.Statement.IsQuery && hasHiddenKey(definition)}
+	key := tableKey{branchName, definition.ID, !t.Statement.IsQuery && hasHiddenKey(definition), zoneOffset}
 	if len(inspected.broken) > 0 {
-		return newTable(definition, branchName, key.hasRowID, inspected.broken), nil
+		return newTable(definition, branchName, key.hasRowID, zoneOffset, inspected.broken), nil
 	}
 	if cached, ok := t.provider.tables.Load(key); ok && cached.(*table).definition == definition {
 		return cached.(*table), nil
 	}
-	created := newTable(definition, branchName, key.hasRowID, nil)
+	created := newTable(definition, branchName, key.hasRowID, zoneOffset, nil)
 	t.provider.tables.Store(key, created)
 	return created, nil
 }
@@ -105,14 +113,15 @@ func findBrokenConstraints(view *store.View, definition *schema.Table) ([]merge.
 	return view.FindOpenConflicts(definition, candidates)
 }
 
-func newTable(definition *schema.Table, branchName string, hasRowID bool, broken []merge.Conflict) *table {
+func newTable(definition *schema.Table, branchName string, hasRowID bool, zoneOffset time.Duration, broken []merge.Conflict) *table {
 	t := &table{definition: definition, branchName: branchName}
 	isBroken := func(conflict merge.Conflict) bool { return slices.Contains(broken, conflict) }
 	for position, column := range definition.Columns {
+		t.columnTypes = append(t.columnTypes, column.Type.WithZoneOffset(zoneOffset))
 		if column.Hidden && !hasRowID {
 			continue
 		}
-		converted := t.convertColumn(column)
+		converted := t.convertColumn(column, t.columnTypes[position])
 		converted.Nullable = converted.Nullable || slices.ContainsFunc(getNullConflicts(column), isBroken)
 		t.columns.Schema, t.positions = append(t.columns.Schema, converted), append(t.positions, position)
 	}
@@ -131,11 +140,12 @@ func newTable(definition *schema.Table, branchName string, hasRowID bool, broken
 	return t
 }
 
-func (t *table) convertColumn(column *schema.Column) *sql.Column {
+func (t *table) convertColumn(column *schema.Column, zonedType *value.Type) *sql.Column {
 	converted := &sql.Column{
-		Name: column.Name, Type: column.Type.GetSQLType(), Source: t.Name(), DatabaseSource: t.getDatabaseName(),
+		Name: column.Name, Type: zonedType.GetSQLType(), Source: t.Name(), DatabaseSource: t.getDatabaseName(),
 		Nullable: !column.NotNull, AutoIncrement: column.AutoIncrement, Comment: column.Comment,
-		Default: convertExpression(column.Default), OnUpdate: convertExpression(column.OnUpdate), Generated: convertExpression(column.Generated),
+		Default:  convertExpression(convertTimeLiteral(column.Default, column.Type, zonedType)),
+		OnUpdate: convertExpression(column.OnUpdate), Generated: convertExpression(column.Generated),
 	}
 	if column.AutoIncrement {
 		converted.Extra = "auto_increment"
@@ -217,7 +227,7 @@ func (t *table) decodeRow(values []value.Value) (sql.Row, error) {
 func (t *table) decodeColumns(row sql.Row, values []value.Value, columns []int) (err error) {
 	for _, column := range columns {
 		position := t.positions[column]
-		if row[column], err = t.definition.Columns[position].Type.Decode(values[position]); err != nil {
+		if row[column], err = t.columnTypes[position].Decode(values[position]); err != nil {
 			return fmt.Errorf("reading column %s of table %s: %w", t.projected[column].Name, t.Name(), err)
 		}
 	}
