@@ -140,9 +140,16 @@ func TestSettingsWithoutEffectAreRefused(t *testing.T) {
 	node := newTestNode(t)
 	for _, statement := range []string{
 		"SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "SET SESSION TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+		"SET GLOBAL TRANSACTION ISOLATION LEVEL SERIALIZABLE", "set transaction read write, isolation level Serializable",
+		"SET SESSION TRANSACTION READ ONLY, ISOLATION LEVEL SERIALIZABLE", "/*!40101 SET LOCAL tx_isolation = SERIALIZABLE */",
+		"SET @@transaction_isolation = 3", "SET @@GLOBAL.tx_isolation = 'SERIALIZABLE'",
+		"SET @level = 'SERIALIZABLE'; SET @@SESSION.transaction_isolation = @level",
+		"PREPARE s FROM 'SET TRANSACTION ISOLATION LEVEL SERIALIZABLE'; EXECUTE s",
+		"CREATE PROCEDURE p() SET SESSION TRANSACTION ISOLATION LEVEL SERIALIZABLE; CALL p()",
 		"SET transaction_isolation = 'serializable'", "SET sql_mode = 'ANSI_QUOTES,no_backslash_escapes'",
 	} {
 		node.root.requireError(statement, 1235)
 	}
+	node.root.requireRows("SELECT @@transaction_isolation, @@tx_isolation, @@GLOBAL.transaction_isolation", "REPEATABLE-READ REPEATABLE-READ REPEATABLE-READ")
 	node.root.execute("SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED; SET sql_mode = 'ANSI_QUOTES'")
 }

@@ -76,10 +76,12 @@ func (s *Session) controlTransaction(ctx *sql.Context, tree sqlparser.Statement,
 	case *sqlparser.Commit, *sqlparser.Rollback:
 		err = s.endTransaction(ctx, tree, text)
 	case *sqlparser.Set:
-		if first := tree.Exprs[0]; first.Scope != sqlparser.SetScope_None || !first.Name.EqualString(sqlparser.TransactionStr) {
+		if slices.ContainsFunc(tree.Exprs, requestsSerializable) { // before any other characteristic applies
+			return true, errSerializable
+		} else if first := tree.Exprs[0]; first.Scope != sqlparser.SetScope_None || !first.Name.EqualString(sqlparser.TransactionStr) {
 			return false, nil
 		}
-		err = s.setNextTransaction(tree)
+		s.setNextTransaction(tree)
 	case *sqlparser.UnlockTables:
 		err = s.unlockTables(ctx)
 	case *sqlparser.Savepoint:
@@ -135,20 +137,22 @@ func (s *Session) endTransaction(ctx *sql.Context, tree sqlparser.Statement, tex
 	return nil
 }
 
+func formatCharacteristic(characteristic *sqlparser.SetVarExpr) string {
+	return strings.Trim(sqlparser.String(characteristic.Expr), "'")
+}
+
+// requestsSerializable finds the only isolation level that snapshot isolation does not satisfy.
+func requestsSerializable(assignment *sqlparser.SetVarExpr) bool {
+	return assignment.Name.EqualString(sqlparser.TransactionStr) && formatCharacteristic(assignment) == sqlparser.IsolationLevelSerializable
+}
+
 // setNextTransaction runs SET TRANSACTION without a scope, which go-mysql-server would apply to the whole session.
-// Snapshot isolation satisfies every level but SERIALIZABLE.
-func (s *Session) setNextTransaction(set *sqlparser.Set) error {
-	accessMode := s.explicit.accessMode
+func (s *Session) setNextTransaction(set *sqlparser.Set) {
 	for _, characteristic := range set.Exprs {
-		mode := strings.Trim(sqlparser.String(characteristic.Expr), "'")
-		if mode == sqlparser.IsolationLevelSerializable {
-			return errSerializable
-		} else if (mode == sqlparser.TxReadOnly || mode == sqlparser.TxReadWrite) && !s.explicit.isReadLock {
-			accessMode = mode
+		if mode := formatCharacteristic(characteristic); (mode == sqlparser.TxReadOnly || mode == sqlparser.TxReadWrite) && !s.explicit.isReadLock {
+			s.explicit.accessMode = mode
 		}
 	}
-	s.explicit.accessMode = accessMode
-	return nil
 }
 
 // returnToSavepoint removes the later savepoints, and then rolls back to the named one or releases it.
