@@ -83,8 +83,18 @@ because the analyzer evaluates constants before the rule that aligns operands. C
 
 After these fixes, seeds 7000 to 7049 ran 162,752 statements. One differed: a `DELETE ... LIKE 'a%'`, where MariaDB missed rows.
 
-Still different: `SUM` of text such as '1abc', two-digit years in a comparison with `YEAR`, `FORMAT` above 2^53, `EXTRACT(WEEK)`,
-`CAST` of a `DOUBLE` half or a `BIGINT UNSIGNED` above 2^63 to `SIGNED`, and the row count of a `REPLACE` that changes nothing.
+Rarer forms, fixed later:
+
+| Form | Wrong result | Fix |
+|---|---|---|
+| `SUM` or `AVG` of text such as '1abc' | Counted as 0 | The operand is cast |
+| `y = 24` on a `YEAR` | Missed 2024 | The literal gets its century |
+| `FORMAT` above 2^53, or of a `DOUBLE` half; `EXTRACT(WEEK)` | 0 or wrong digits; one week late | Own; `WEEK` |
+| `CAST` of a `DOUBLE` half, or of a `BIGINT UNSIGNED` above 2^63, to `SIGNED` | Rounded away from zero; clamped | Own operand |
+| `(n DIV 200) - 1` | Error 1690: the library types 200, and so the quotient, as unsigned. The `BETWEEN` in the failing statement was innocent. | Own `DIV` |
+
+Still different is the row count of a `REPLACE` that changes nothing. It is two, the sum of deleted and inserted rows; MariaDB
+reports one or two, depending on the table's keys and triggers.
 
 ## Options
 
@@ -112,4 +122,5 @@ and with materialization off, and its writes on tables with only the indexes tha
 | Which error a write reports when it breaks several constraints | Undefined; the single-cause codes are in the dump tests |
 | A tab in a `NO PAD` `CHAR`, and some `LIKE` patterns on an indexed `PAD SPACE` column | MariaDB sorts the former as if it were padded, and its index range for the latter misses a final tab |
 | A nullable key in `GROUP_CONCAT`'s order; a remainder of -0 as a group | MariaDB sorts that NULL as 0, and tells -0 from 0 |
+| A NULL third argument of `REPLACE()` | Under a binary collation MariaDB returns the text if it finds no match, and under others NULL |
 | The row count of a `DELETE` from several tables at once | Not a dialect difference: meshdb counted combinations of rows; since corrected |

@@ -55,6 +55,10 @@ func Align(ctx *sql.Context, original sql.Expression) (sql.Expression, transform
 		aligned = alignChoice(ctx, original)
 	case *expression.Mod:
 		aligned = alignRemainder(ctx, original)
+	case *expression.IntDiv:
+		aligned = alignIntegerDivision(ctx, original)
+	case *function.Extract:
+		aligned = alignWeekExtraction(ctx, original)
 	case *protectedLiteral:
 		aligned = original.Expression
 	case *expression.Arithmetic:
@@ -143,7 +147,8 @@ func alignConcatenationOrder(ctx *sql.Context, call *aggregation.GroupConcat) (a
 // IsStateless reports whether candidate is one of this package's expressions that depend only on their children.
 func IsStateless(candidate sql.Expression) bool {
 	switch candidate.(type) {
-	case *Conversion, *OpaqueCondition, *TextForm, *numberForm, *decimalOperand, *protectedLiteral, *integerArithmetic, *exactRemainder, *correctedCall:
+	case *Conversion, *OpaqueCondition, *TextForm, *numberForm, *decimalOperand, *integerOperand, *protectedLiteral,
+		*integerArithmetic, *exactRemainder, *correctedCall:
 		return true
 	default:
 		return false

@@ -20,7 +20,7 @@ func newRangeError(ctx *sql.Context, computed sql.Expression) error {
 	return fmt.Errorf("%s %w in '%s'", computed.Type(ctx), ErrResultOutOfRange, computed)
 }
 
-// integerArithmetic is +, -, * or a bit operation on integers, or the negation of one. go-mysql-server wraps around
+// integerArithmetic is +, -, *, DIV or a bit operation on integers, or the negation of one. go-mysql-server wraps around
 // on an overflow, clamps an unsigned operand beside a signed one, and rounds those of a bit operation to 53 bits.
 type integerArithmetic struct {
 	sql.Expression
@@ -29,18 +29,33 @@ type integerArithmetic struct {
 	isUnsigned  bool
 }
 
+// isUnsigned follows MySQL. go-mysql-server gives a literal or parameter such as 200 an unsigned type; MySQL does only
+// above the signed range.
+func isUnsigned(ctx *sql.Context, operand sql.Expression) bool {
+	_, isColumn := operand.(*expression.GetField)
+	return operand.Type(ctx) == types.Uint64 || isColumn && types.IsUnsigned(operand.Type(ctx))
+}
+
+// alignIntegerDivision returns nil if DIV needs no change.
+func alignIntegerDivision(ctx *sql.Context, division *expression.IntDiv) sql.Expression {
+	if aligned := alignArithmetic(ctx, division); aligned != nil {
+		return aligned
+	} else if types.IsUnsigned(division.Type(ctx)) && !isUnsigned(ctx, division.LeftChild) && !isUnsigned(ctx, division.RightChild) {
+		return &Conversion{division, types.Int64}
+	}
+	return nil
+}
+
 // alignArithmetic returns nil unless the operands of operation are integers.
 func alignArithmetic(ctx *sql.Context, operation sql.Expression) sql.Expression {
-	// go-mysql-server gives a literal or parameter such as 200 an unsigned type; MySQL does only above the signed range.
-	isUnsigned := func(operand sql.Expression) bool {
-		_, isColumn := operand.(*expression.GetField)
-		return operand.Type(ctx) == types.Uint64 || isColumn && types.IsUnsigned(operand.Type(ctx))
-	}
 	aligned := &integerArithmetic{Expression: operation}
 	switch operation := operation.(type) {
 	case *expression.Arithmetic:
 		aligned.operator, aligned.left, aligned.right = operation.Op, operation.LeftChild, operation.RightChild
-		aligned.isUnsigned = isUnsigned(aligned.left) || isUnsigned(aligned.right)
+		aligned.isUnsigned = isUnsigned(ctx, aligned.left) || isUnsigned(ctx, aligned.right)
+	case *expression.IntDiv:
+		aligned.operator, aligned.left, aligned.right = sqlparser.IntDivStr, operation.LeftChild, operation.RightChild
+		aligned.isUnsigned = isUnsigned(ctx, aligned.left) || isUnsigned(ctx, aligned.right)
 	case *expression.BitOp:
 		aligned.operator, aligned.left, aligned.right, aligned.isUnsigned = operation.Op, operation.LeftChild, operation.RightChild, true
 	case *expression.UnaryMinus:
@@ -89,6 +104,11 @@ func (a *integerArithmetic) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	case sqlparser.MultStr:
 		result.isNegative = left.isNegative != right.isNegative
 		overflow, result.magnitude = bits.Mul64(left.magnitude, right.magnitude)
+	case sqlparser.IntDivStr:
+		if right.magnitude == 0 {
+			return reportDivisionByZero(ctx)
+		}
+		result = signedMagnitude{left.isNegative != right.isNegative, left.magnitude / right.magnitude}
 	case sqlparser.PlusStr, sqlparser.MinusStr:
 		right.isNegative = right.isNegative != (a.operator == sqlparser.MinusStr)
 		result, overflow = addIntegers(left, right)
@@ -105,6 +125,12 @@ func (a *integerArithmetic) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return int64(result.magnitude), nil
 	}
 	return nil, newRangeError(ctx, a)
+}
+
+// reportDivisionByZero returns NULL with the warning that a strict write turns into an error.
+func reportDivisionByZero(ctx *sql.Context) (any, error) {
+	ctx.Warn(expression.ERDivisionByZero, "Division by 0")
+	return nil, nil
 }
 
 // signedMagnitude holds any BIGINT or BIGINT UNSIGNED.
@@ -213,8 +239,7 @@ func (r *exactRemainder) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		}
 	}
 	if operands[1].IsZero() {
-		ctx.Warn(expression.ERDivisionByZero, "Division by 0")
-		return nil, nil
+		return reportDivisionByZero(ctx)
 	}
 	remainder := new(apd.Decimal)
 	_, err := apd.BaseContext.WithPrecision(2*types.DecimalTypeMaxPrecision).Rem(remainder, operands[0], operands[1])

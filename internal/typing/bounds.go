@@ -2,6 +2,7 @@ package typing
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/cockroachdb/apd/v3"
@@ -10,6 +11,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 )
+
+var shortYearPattern = regexp.MustCompile(`^\d\d?$`)
 
 // alignLiteral converts literal, the right operand, to the kind of the left one, which keeps an index usable.
 // aligned is nil if it has that kind already.
@@ -31,6 +34,9 @@ func alignLiteral(ctx *sql.Context, comparison expression.Comparer, literal *exp
 	case leftType.Type() == sqltypes.Time && types.IsText(literalType):
 		duration, err := types.Time.ConvertToTimespan(literal.Value())
 		return replaceOperands(ctx, comparison, left, expression.NewLiteral(duration, leftType)), err == nil
+	case types.IsYear(leftType) && shortYearPattern.MatchString(fmt.Sprint(literal.Value())):
+		year, _, err := leftType.Convert(ctx, literal.Value())
+		return replaceOperands(ctx, comparison, left, expression.NewLiteral(year, leftType)), err == nil
 	case types.IsYear(leftType), types.IsEnum(leftType) && isEquality:
 		if _, _, err := leftType.Convert(ctx, literal.Value()); err != nil { // an index range would fail
 			return &OpaqueCondition{CollateComparison(ctx, replaceOperands(ctx, comparison, convertLabelsToText(ctx, left), literal))}, true

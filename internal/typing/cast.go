@@ -1,6 +1,7 @@
 package typing
 
 import (
+	"math"
 	"reflect"
 
 	"github.com/cockroachdb/apd/v3"
@@ -11,13 +12,43 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 )
 
-// alignCast returns nil unless cast is to CHAR(n), which go-mysql-server cuts after n bytes.
+// alignCast returns nil unless cast needs an integerOperand or is to CHAR(n), which go-mysql-server cuts after n bytes.
 func alignCast(ctx *sql.Context, cast *expression.Convert) sql.Expression {
+	target, source := cast.Type(ctx), cast.Child.Type(ctx)
+	if _, isAligned := cast.Child.(*integerOperand); !isAligned &&
+		(types.IsInteger(target) && types.IsFloat(source) || target == types.Int64 && source == types.Uint64) {
+		aligned, _ := cast.WithChildren(ctx, &integerOperand{cast.Child}) // fails only on a wrong number of children
+		return aligned
+	}
 	length := reflect.ValueOf(cast).Elem().FieldByName("typeLength").Int() // it is not exported
-	if length == 0 || !types.IsTextOnly(cast.Type(ctx)) {
+	if length == 0 || !types.IsTextOnly(target) {
 		return nil
 	}
 	return function.NewLeft(ctx, expression.NewConvert(cast.Child, expression.ConvertToChar), expression.NewLiteral(length, types.Int64))
+}
+
+// integerOperand prepares the operand of a CAST to an integer. MySQL rounds the half of a DOUBLE to even, and reads
+// the bits of a BIGINT UNSIGNED as signed; go-mysql-server rounds away from zero, and clamps.
+type integerOperand struct{ sql.Expression }
+
+func (o *integerOperand) Children() []sql.Expression { return []sql.Expression{o.Expression} }
+
+func (o *integerOperand) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &integerOperand{children[0]}, nil
+}
+
+func (o *integerOperand) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	evaluated, err := o.Expression.Eval(ctx, row)
+	switch number := evaluated.(type) {
+	case float32:
+		return math.RoundToEven(float64(number)), err
+	case float64:
+		return math.RoundToEven(number), err
+	case uint64:
+		return int64(number), err
+	default:
+		return evaluated, err
+	}
 }
 
 // alignCharacterSetConversion returns nil unless CONVERT ... USING makes text of something else. go-mysql-server

@@ -19,6 +19,8 @@ type correction struct {
 	getType func(ctx *sql.Context, original sql.Expression) sql.Type
 	// keepsDigits is true if a quotient reaches the first argument unrounded.
 	keepsDigits bool
+	// hasLocale is true if the third argument is a locale, where NULL stands for the default.
+	hasLocale bool
 }
 
 var corrections = map[string]*correction{
@@ -29,6 +31,7 @@ var corrections = map[string]*correction{
 	"ceiling":  {compute: computeCeiling, isNeeded: isFractional, keepsDigits: true},
 	"abs":      {compute: computeAbsolute, isNeeded: types.IsSigned, getType: getSignedType},
 	"sign":     {compute: computeSign, isNeeded: isFractional},
+	"format":   {compute: computeFormat, keepsDigits: true, hasLocale: true},
 
 	"lpad":        {compute: computeLeftPad},
 	"rpad":        {compute: computeRightPad},
@@ -116,7 +119,7 @@ func (c *correctedCall) WithChildren(ctx *sql.Context, children ...sql.Expressio
 func (c *correctedCall) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
 	values := make([]any, len(c.arguments))
 	for i, argument := range c.arguments {
-		if values[i], err = argument.Eval(ctx, row); err != nil || values[i] == nil {
+		if values[i], err = argument.Eval(ctx, row); err != nil || values[i] == nil && (!c.hasLocale || i != localePosition) {
 			return nil, err
 		}
 	}

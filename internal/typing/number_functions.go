@@ -2,7 +2,9 @@ package typing
 
 import (
 	"cmp"
+	"fmt"
 	"math"
+	"strings"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -85,6 +87,40 @@ func computeTruncate(ctx *sql.Context, _ *correctedCall, arguments []any) (any, 
 		return nil, err
 	}
 	return roundDecimal(arguments[0], scale, apd.RoundDown)
+}
+
+// localePosition is the index of the locale among the arguments of FORMAT.
+const localePosition = 2
+
+// computeFormat is FORMAT, which go-mysql-server computes in a DOUBLE. Its function still applies a locale.
+func computeFormat(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+	const groupLength, exactDoubleDigitCount = 3, 15
+	scale, err := getRequestedScale(ctx, arguments)
+	if err != nil {
+		return nil, err
+	}
+	number, scale := arguments[0], max(scale, 0)
+	if types.IsFloat(call.arguments[0].Type(ctx)) {
+		if number, err = computeRound(ctx, call, []any{number, scale}); err != nil {
+			return nil, err
+		}
+	}
+	rounded, err := roundDecimal(number, scale, apd.RoundHalfUp)
+	if err != nil {
+		return nil, err
+	}
+	if len(arguments) > localePosition && arguments[localePosition] != nil && arguments[localePosition] != "en_US" {
+		if reduced, _ := new(apd.Decimal).Reduce(rounded); reduced.NumDigits()+int64(max(reduced.Exponent, 0)) > exactDoubleDigitCount {
+			return nil, fmt.Errorf("%w: with a locale, FORMAT takes %d digits; omit the locale", newRangeError(ctx, call), exactDoubleDigitCount)
+		}
+		return call.evaluateOriginal(ctx, []any{rounded, scale, arguments[localePosition]})
+	}
+	text := rounded.Text('f')
+	whole, _, _ := strings.Cut(text, ".")
+	for end := len(whole) - groupLength; end > 0 && text[end-1] != '-'; end -= groupLength {
+		text = text[:end] + "," + text[end:]
+	}
+	return text, nil
 }
 
 func computeFloor(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {

@@ -24,6 +24,15 @@ func promoteTime(ctx *sql.Context, operand sql.Expression) sql.Expression {
 	return &Conversion{operand, types.Time}
 }
 
+// alignWeekExtraction returns nil unless the unit is WEEK, for which go-mysql-server starts weeks on another day.
+func alignWeekExtraction(ctx *sql.Context, extraction *function.Extract) sql.Expression {
+	if !strings.EqualFold(strings.Trim(extraction.LeftChild.String(), "'"), "WEEK") {
+		return nil
+	}
+	week, _ := function.NewWeek(ctx, extraction.RightChild) // fails only without an argument
+	return week
+}
+
 // alignIntervalArithmetic returns nil unless operation adds or subtracts an INTERVAL. go-mysql-server's operators,
 // unlike its functions, make every operand a DATETIME without a fraction.
 func alignIntervalArithmetic(ctx *sql.Context, operation *expression.Arithmetic) sql.Expression {

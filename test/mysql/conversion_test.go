@@ -38,6 +38,12 @@ func TestComputedValuesMatchMariaDB(t *testing.T) {
 		"CAST(name AS CHAR(2)), CAST(fee * 1000 AS DECIMAL(3,1)), CAST(day AS DECIMAL), big & 255, huge | 1, big ^ 1, big >> 1, flag << 63",
 		"LOWER(CONVERT(x'41c389' USING utf8mb4)), CONVERT(fee USING utf8mb4), CONVERT(urgency USING utf8mb4)",
 		"LPAD(name, 6, 'éx'), RPAD(name, 3, 'x'), INSERT(name, 2, 1, 'é'), LOCATE('A', name), LOCATE('b', name, 3), FIND_IN_SET(name, 'aba,abA')",
+		"(flag DIV 200) - (id BETWEEN 0 AND 2), 200 DIV -3, (200 DIV fee) - 70000, fee DIV 200 - 1, big DIV 200, huge DIV 1, id DIV flag, (7 DIV id) / 3",
+		"SUM(CONCAT(id, 'abc')), AVG(CONCAT(id, '.5x')), SUM(DISTINCT CONCAT(flag + 1, name)), SUM(name)", "SUM(CONCAT(id, 'abc')) OVER (ORDER BY id)",
+		"FORMAT(big, 0), FORMAT(huge, 2), FORMAT(-123456 * fee, 1), FORMAT(ratio + 1000, 0), FORMAT(12345678901234567890.125, 2), FORMAT(1234.5, -1)",
+		"FORMAT('1234.567x', 2), FORMAT(1234.5, 2, 'de_DE'), FORMAT(1234.5, 2, NULL), FORMAT(1 / 3, 6)",
+		"EXTRACT(WEEK FROM day), EXTRACT(WEEK FROM '2024-01-01'), EXTRACT(WEEK FROM '2024-12-31'), EXTRACT(DAY FROM day)",
+		"CAST(ratio AS SIGNED), CAST(2.5e0 AS UNSIGNED), CAST(huge AS SIGNED), CAST(2.5 AS SIGNED), CAST(1e30 AS SIGNED), CAST(big AS UNSIGNED)",
 		"GROUP_CONCAT(name), GROUP_CONCAT(id, day ORDER BY id DESC SEPARATOR '+'), GROUP_CONCAT(DISTINCT flag, 'x' ORDER BY flag), MAX(tags)",
 	} {
 		query := "SELECT " + selected + " FROM t ORDER BY id"
@@ -45,6 +51,7 @@ func TestComputedValuesMatchMariaDB(t *testing.T) {
 	}
 	requireSameOutcomes(reference, tested, []string{
 		"SELECT big + 1 FROM t", "SELECT big * -2 FROM t", "SELECT -big - 2 FROM t", "SELECT huge + 1 FROM t", "SELECT huge - 1 FROM t", "SELECT -huge FROM t",
+		"SELECT huge DIV -1 FROM t", "SELECT huge DIV 2 - 1 FROM t",
 	}, false)
 	// MariaDB accepts such a day here, and MySQL does not.
 	assert.Equal(t, "NULL|2024-03-02", tested.queryText("SELECT STR_TO_DATE('31/02/2024', '%d/%m/%Y'), STR_TO_DATE('2 March 2024', '%e %M %Y')"))

@@ -34,7 +34,7 @@ var templatesByKind = map[valueKind][]string{
 	kindText: {
 		"CONCAT({text}, {text})", "CONCAT_WS('-', {text}, {text})", "UPPER({text})", "LOWER({text})", "TRIM({text})", "RTRIM({text})",
 		"REVERSE({text})", "LEFT({text}, 2)", "RIGHT({text}, 1)", "SUBSTRING({text}, 2)", "SUBSTRING({text}, -2, 1)", "REPEAT({text}, 2)",
-		"LPAD({text}, 4, 'é')", "RPAD({text}, 2, 'x')", "REPLACE({text}, 'a', {text})", "INSERT({text}, 1, 1, {text})",
+		"LPAD({text}, 4, 'é')", "RPAD({text}, 2, 'x')", "REPLACE({text}, 'a', IFNULL({text}, 'x'))", "INSERT({text}, 1, 1, {text})",
 		"SUBSTRING_INDEX({text}, 'b', 1)", "COALESCE({text}, {text})", "IFNULL({text}, {text})", "NULLIF({text}, {text})",
 		"IF({number}, {text}, {text})", "CASE WHEN {number} > 1 THEN {text} ELSE {text} END", "CONCAT({text}, DATE({date}))",
 	},

@@ -12,6 +12,7 @@ func TestKnownQueriesMatchMariaDB(t *testing.T) {
 			"INSERT INTO t VALUES (1, 1.5, 'a', 'A'), (2, -0.5, 'A', NULL), (9007199254740993, 2, 'b', '')",
 			"CREATE TABLE u (id INT PRIMARY KEY, name VARCHAR(4), ratio DOUBLE, KEY (name), KEY (ratio))",
 			"INSERT INTO u VALUES (1, 'z', 1.5), (2, 'a', 7), (3, 'm', 0), (4, 'b', 8)",
+			"CREATE TABLE years (y YEAR PRIMARY KEY)", "INSERT INTO years VALUES (2024), (1975), (0), (2000)",
 			"CREATE VIEW exact AS SELECT id FROM t WHERE fee = 1.499")
 	}
 	requireSameOutcomes(reference, tested, []string{
@@ -32,6 +33,8 @@ func TestKnownQueriesMatchMariaDB(t *testing.T) {
 		"SELECT id % 2 AS parity, SUM(ratio) AS ratio FROM u GROUP BY parity HAVING ratio > 8",
 		"SELECT id % 2 AS parity, ROUND(AVG(id), 1) AS id, GROUP_CONCAT(name ORDER BY name) AS name FROM u GROUP BY parity HAVING id * 2 > 5 AND name LIKE '%b'",
 		"SELECT -MAX(id) AS id FROM u GROUP BY u.id HAVING id = 2",
+		"SELECT y + 0, y = 24, y = '24', y > 69, y < 75, y IN (24, 75), y BETWEEN 70 AND 10, y = 0, y = '0', y = '00', y = 100 FROM years",
+		"SELECT y + 0 FROM years WHERE y = 24 OR y BETWEEN 70 AND 80",
 		"SELECT id FROM t WHERE id NOT IN (SELECT a.ratio FROM u a WHERE EXISTS (SELECT 1 FROM u b WHERE b.ratio IN (SELECT c.id FROM u c WHERE c.id = 2 OR c.name = 'c')))",
 		"SELECT id FROM u a WHERE EXISTS (SELECT 1 FROM u b WHERE b.ratio IN (SELECT c.id FROM u c WHERE c.id = 2 OR c.name = 'c'))",
 		"SELECT id FROM u a WHERE a.id + 6 NOT IN (SELECT d.ratio FROM u d WHERE EXISTS (SELECT 1 FROM u b WHERE b.ratio IN (SELECT c.id FROM u c WHERE c.id = 2 OR c.name = 'c')))",

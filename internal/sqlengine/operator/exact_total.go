@@ -17,7 +17,7 @@ func NewSum(ctx *sql.Context, operand sql.Expression) sql.Expression {
 	if isExact(operand.Type(ctx)) {
 		return &exactTotal{aggregation.NewSum(operand), 0}
 	}
-	return aggregation.NewSum(operand)
+	return aggregation.NewSum(castText(ctx, operand))
 }
 
 // NewAverage returns AVG(operand), which is a DECIMAL if the sum is.
@@ -25,7 +25,17 @@ func NewAverage(ctx *sql.Context, operand sql.Expression) sql.Expression {
 	if isExact(operand.Type(ctx)) {
 		return &exactTotal{aggregation.NewAvg(operand), averageExtraScale}
 	}
-	return aggregation.NewAvg(operand)
+	return aggregation.NewAvg(castText(ctx, operand))
+}
+
+// castText makes text count as the number that it starts with. go-mysql-server's totals take '1abc' for zero.
+func castText(ctx *sql.Context, operand sql.Expression) sql.Expression {
+	if !types.IsTextOnly(operand.Type(ctx)) {
+		return operand
+	} else if distinct, isDistinct := operand.(*expression.DistinctExpression); isDistinct {
+		return expression.NewDistinctExpression(castText(ctx, distinct.Child))
+	}
+	return expression.NewConvert(operand, expression.ConvertToDouble)
 }
 
 func isExact(number sql.Type) bool {
