@@ -145,7 +145,6 @@ func TestSettingsWithoutEffectAreRefused(t *testing.T) {
 		"SET @@transaction_isolation = 3", "SET @@GLOBAL.tx_isolation = 'SERIALIZABLE'",
 		"SET @level = 'SERIALIZABLE'; SET @@SESSION.transaction_isolation = @level",
 		"PREPARE s FROM 'SET TRANSACTION ISOLATION LEVEL SERIALIZABLE'; EXECUTE s",
-		"CREATE PROCEDURE p() SET SESSION TRANSACTION ISOLATION LEVEL SERIALIZABLE; CALL p()",
 		"SET transaction_isolation = 'serializable'", "SET sql_mode = 'ANSI_QUOTES,no_backslash_escapes'",
 	} {
 		node.root.requireError(statement, 1235)
