@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,8 +22,9 @@ type ApplyResult struct {
 	DuplicateCount int
 }
 
-// Apply merges commits from other nodes. When it returns nil, they are durable and visible; otherwise none
-// is. It skips commits that the store holds. Every other commit must follow its dependencies, in the
+// Apply merges commits from other nodes. When it returns nil, they are durable and visible; otherwise only the
+// leading ones that the result counts are, which is none unless a row has more than maxRowOperationBytes of
+// operations. It skips commits that the store holds. Every other commit must follow its dependencies, in the
 // store or earlier in batches. Local commits do not wait for it.
 //
 // A large merge reads the stored rows once, and decodes only a few segments at a time, so the more batches
@@ -33,19 +35,28 @@ func (s *Store) Apply(ctx context.Context, batches []commit.Batch) (ApplyResult,
 
 // ApplyArriving is Apply for a transfer that continues. Each time that a large merge has decoded its batches, it
 // adds those that takeMore returns, until there are none. takeMore must not wait.
-func (s *Store) ApplyArriving(ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch) (ApplyResult, error) {
-	decodedBytes := 0
-	for _, batch := range batches {
-		decodedBytes += batch.GetDecodedBytes()
-	}
+func (s *Store) ApplyArriving(ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch) (total ApplyResult, err error) {
 	if err := s.mergeLock.acquire(ctx); err != nil {
 		return ApplyResult{}, err
 	}
 	defer s.mergeLock.release()
+	for err == nil && len(batches) > 0 {
+		batches, err = s.runRemoteMerge(ctx, batches, takeMore, &total)
+	}
+	return total, err
+}
+
+// runRemoteMerge merges leading batches atomically, adds their counts to total, and returns the others.
+func (s *Store) runRemoteMerge(
+	ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch, total *ApplyResult,
+) (remaining []commit.Batch, err error) {
+	decodedBytes := 0
+	for _, batch := range batches {
+		decodedBytes += batch.GetDecodedBytes()
+	}
 	merging := &remoteMerge{mergeJob: s.startMergeJob(ctx), spilled: newSpill(s)}
 	defer merging.close()
 	defer merging.spilled.files.removeFiles()
-	var err error
 	if decodedBytes >= s.options.StepBytes {
 		err = merging.applyInSteps(batches, takeMore)
 	} else {
@@ -55,9 +66,11 @@ func (s *Store) ApplyArriving(ctx context.Context, batches []commit.Batch, takeM
 		err = merging.install()
 	}
 	if err != nil {
-		return ApplyResult{}, err
+		return nil, err
 	}
-	return merging.counts, nil
+	total.AppliedCount += merging.counts.AppliedCount
+	total.DuplicateCount += merging.counts.DuplicateCount
+	return merging.remaining, nil
 }
 
 // remoteMerge is the merge job of an Apply.
@@ -65,6 +78,9 @@ type remoteMerge struct {
 	*mergeJob
 	spilled *spill
 	counts  ApplyResult
+	// Once isFull is set, the batches that are not yet admitted go to remaining.
+	isFull    atomic.Bool
+	remaining []commit.Batch
 }
 
 func (m *remoteMerge) applyInMemory(batches []commit.Batch) error {
@@ -96,13 +112,17 @@ func (m *remoteMerge) applyInSteps(batches []commit.Batch, takeMore func() []com
 		count := countConcurrentBatches(batches, m.store.options.StepBytes/2)
 		runs := operations.addRuns(count)
 		err := m.admitBatches(batches[:count], func(pool workerPool, index int, commits []*commit.Commit) (err error) {
-			runs[index], err = operations.writeRun(pool, commits)
+			if runs[index], err = operations.writeRun(pool, commits); operations.hasHotRow.Load() {
+				m.isFull.Store(true)
+			}
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		if batches = batches[count:]; len(batches) == 0 {
+		if batches = batches[count:]; m.isFull.Load() {
+			m.remaining, batches = append(m.remaining, batches...), nil
+		} else if len(batches) == 0 {
 			batches = takeMore()
 		}
 	}
@@ -140,8 +160,16 @@ func (m *remoteMerge) admitBatches(batches []commit.Batch, visit func(pool worke
 		// A segment that stays on one core stays in its cache.
 		pool := workerPool{m.pool.ctx, (m.pool.size + len(batches) - 1) / len(batches)}
 		var commits []*commit.Commit
-		batch, err := batches[index].Decode(pool.size)
+		var batch commit.Batch
+		var err error
+		if !m.isFull.Load() {
+			batch, err = batches[index].Decode(pool.size)
+		}
 		err = order.Run(pool.ctx, index, func() error {
+			if m.isFull.Load() {
+				m.remaining, batch = append(m.remaining, batches[index]), commit.Batch{}
+				return nil
+			}
 			offeredCount := len(batch.Commits)
 			if err == nil {
 				batch, err = m.store.admitBatch(m.admission, batch)

@@ -20,10 +20,10 @@ type tombstonePins struct {
 	// commitSet and conflicts are those of the view that the pins were computed for.
 	commitSet causal.Hash
 	conflicts map[pinRule]bool
-	rows      map[pinnedRow]bool
+	rows      map[rowID]bool
 }
 
-type pinnedRow struct {
+type rowID struct {
 	table commit.TableID
 	key   string
 }
@@ -39,7 +39,7 @@ type pinRule struct {
 }
 
 func (p *tombstonePins) contains(table commit.TableID, key []byte) bool {
-	return p.rows[pinnedRow{table, string(key)}]
+	return p.rows[rowID{table, string(key)}]
 }
 
 // update makes the pins those of view. It reads the tombstones again only if the conflicts changed.
@@ -52,7 +52,7 @@ func (p *tombstonePins) update(view *View) error {
 		return err
 	}
 	if p.rows == nil || !maps.Equal(conflicts, p.conflicts) {
-		search := pinSearch{view: view, rules: map[pinRule]bool{}, staleTables: map[commit.TableID]bool{}, rows: map[pinnedRow]bool{}}
+		search := pinSearch{view: view, rules: map[pinRule]bool{}, staleTables: map[commit.TableID]bool{}, rows: map[rowID]bool{}}
 		for rule := range conflicts {
 			search.addRule(rule)
 		}
@@ -92,7 +92,7 @@ type pinSearch struct {
 	view        *View
 	rules       map[pinRule]bool
 	staleTables map[commit.TableID]bool
-	rows        map[pinnedRow]bool
+	rows        map[rowID]bool
 	projection  merge.Projection
 }
 
@@ -150,7 +150,7 @@ func (s *pinSearch) pinDetachedChildren(key *schema.ForeignKey) error {
 		}
 		values, err := s.projection.GetValues(table, rowKey, &prior)
 		if values != nil && s.rules[pinRule{table.ID, key.ID, encodeReference(key, table, key.ChildIndex, values), writer}] {
-			s.rows[pinnedRow{table.ID, string(rowKey)}] = true
+			s.rows[rowID{table.ID, string(rowKey)}] = true
 		}
 		return markCorrupt(err)
 	})
@@ -168,7 +168,7 @@ func encodeReference(key *schema.ForeignKey, table *schema.Table, index *schema.
 
 // visitRow pins a deleted row if a rule selects it, and then adds the rules for its parents and children.
 func (s *pinSearch) visitRow(table *schema.Table, key []byte, row *merge.Row) error {
-	if row.History.GetSize() == 0 || s.rows[pinnedRow{table.ID, string(key)}] {
+	if row.History.GetSize() == 0 || s.rows[rowID{table.ID, string(key)}] {
 		return nil
 	}
 	history, err := loadHistory(s.view.state, table.ID, key, row)
@@ -204,7 +204,7 @@ func (s *pinSearch) visitRow(table *schema.Table, key []byte, row *merge.Row) er
 		}
 	}
 	if slices.ContainsFunc(selecting, func(rule pinRule) bool { return s.rules[rule] }) {
-		s.rows[pinnedRow{table.ID, string(key)}] = true
+		s.rows[rowID{table.ID, string(key)}] = true
 		for _, rule := range following {
 			s.addRule(rule)
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,6 +23,10 @@ import (
 // two sample intervals of every run.
 const samplesPerStep = 256
 
+// maxRowOperationBytes is the size of one row's operations at which a merge takes no more. They cannot be divided
+// among steps, and folding them takes about ten times their size in memory.
+const maxRowOperationBytes = 16 << 20
+
 // operationSpill is an external sort of operations by row. Each segment's operations are one sorted run of a
 // temporary file, so a merge of any number of segments reads the stored rows once, and holds in memory only the
 // steps that are running. The file is never synced, and normally never leaves the page cache.
@@ -33,6 +38,9 @@ type operationSpill struct {
 	mutex     sync.Mutex // guards appending
 	file      vfs.File
 	byteCount int64
+	// rowBytes sums the records of each row over the runs in which they are longer than a sample interval.
+	rowBytes  map[rowID]int
+	hasHotRow atomic.Bool // set once one of those sums reaches maxRowOperationBytes
 }
 
 // operationRun is a sequence of records in the order of their rows, and causally within a row.
@@ -79,7 +87,7 @@ var stepBuffersPool = sync.Pool{New: func() any { return new(stepBuffers) }}
 func newOperationSpill(s *Store) (*operationSpill, error) {
 	path := s.newStagingPath("operations")
 	file, err := s.disk.Create(path, stagedWriteCategory)
-	return &operationSpill{store: s, path: path, file: file}, err
+	return &operationSpill{store: s, path: path, file: file, rowBytes: map[rowID]int{}}, err
 }
 
 // remove deletes the file. Open removes one that this leaves.
@@ -108,15 +116,23 @@ func (p *operationSpill) writeRun(pool workerPool, commits []*commit.Commit) (op
 	}
 	records, sampleBytes := slices.Grow(buffers.records[:0], byteCount), p.store.options.getFoldStepBytes()/samplesPerStep
 	var samples []operationSample
+	sorter := operationSorter(commits)
 	for _, sorted := range tables {
-		for _, location := range sorted.locations {
-			operation := operationSorter(commits).getOperation(location.item)
+		rowStart := len(records)
+		for index, location := range sorted.locations {
+			operation := sorter.getOperation(location.item)
 			if len(samples) == 0 || samples[len(samples)-1].byteCount > sampleBytes {
 				row := rowPosition{sorted.table, location.prefix, bytes.Clone(getOperationKey(operation.encoded))}
 				samples = append(samples, operationSample{row: row, offset: int64(len(records))})
 			}
 			samples[len(samples)-1].byteCount += recordStampBytes + len(operation.encoded)
 			records = append(appendRecordStamp(records, operation.stamp), operation.encoded...)
+			if next := sorted.locations[index+1:]; len(next) == 0 || !sorter.isSameRow(location, next[0]) {
+				if len(records)-rowStart > sampleBytes {
+					p.addRowBytes(sorted.table, getOperationKey(operation.encoded), len(records)-rowStart)
+				}
+				rowStart = len(records)
+			}
 		}
 	}
 	buffers.records = records
@@ -129,6 +145,15 @@ func (p *operationSpill) writeRun(pool workerPool, commits []*commit.Commit) (op
 	p.byteCount += int64(len(records))
 	_, err = p.file.Write(records)
 	return operationRun{samples, p.byteCount}, err
+}
+
+func (p *operationSpill) addRowBytes(table commit.TableID, key []byte, byteCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	row := rowID{table, string(key)}
+	if p.rowBytes[row] += byteCount; p.rowBytes[row] >= maxRowOperationBytes {
+		p.hasHotRow.Store(true)
+	}
 }
 
 func appendRecordStamp(record []byte, stamp merge.Stamp) []byte {

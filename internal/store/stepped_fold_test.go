@@ -12,29 +12,32 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/commit"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
 
 // The commit's log body and conflicts stay in memory, and its spilled history sorts between them.
 func TestLargeCommitArchivesHistoryAndOpensConflicts(t *testing.T) {
-	const rowCount = 40_000
-	node := storetest.NewNode(t, "clinic", func(options *store.Options) { options.StepBytes, options.WorkerCount = 64<<10, 1 })
-	node.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT, priority INT, INDEX (priority), CHECK (priority < 100))")
+	t.Parallel()
+	const rowCount = 33_000 // the third step is the first to start after a spill of index changes
+	node := storetest.NewNode(t, "clinic", useMergeJobs, func(options *store.Options) { options.StepBytes, options.WorkerCount = 64<<10, 1 })
+	node.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT, priority INT, INDEX (priority), CHECK (priority < 1000))")
+	node.Write(func(w *storetest.Writer) { w.Insert("notes", -1, strings.Repeat("archived ", 100), 0) })
 	random := rand.New(rand.NewPCG(1, 0))
-	for round := range 2 {
-		writer := node.BeginWriter()
-		for id := range rowCount {
-			writer.Insert("notes", id, strings.Repeat(fmt.Sprint(round), 600), round*(100+random.IntN(1000)))
-		}
-		_, err := writer.Commit(t.Context(), store.CommitOptions{AllowedConflicts: store.AllConstraintConflicts})
-		require.NoError(t, err)
+	writer := node.BeginWriter()
+	writer.Insert("notes", -1, "short", 1000)
+	for id := range rowCount {
+		writer.Insert("notes", id, nil, random.IntN(1000))
 	}
-	require.Len(t, node.GetDigest().Conflicts, rowCount)
+	_, err := writer.Commit(t.Context(), store.CommitOptions{AllowedConflicts: store.AllConstraintConflicts})
+	require.NoError(t, err)
+	require.Len(t, node.GetDigest().Conflicts, 1)
 }
 
 // Under Windows semantics an open file cannot be removed, so a leaked handle leaves its file behind too.
 func TestMergeInStepsLeavesNoFileWhenCancelledAtAnyWrite(t *testing.T) {
+	t.Parallel()
 	laptop := newClinic(t, "laptop")
 	base := laptop.GetCoverage()
 	baseBatches := laptop.ReadMissing(nil)
@@ -79,4 +82,29 @@ func TestMergeInStepsLeavesNoFileWhenCancelledAtAnyWrite(t *testing.T) {
 		require.Equal(t, before, clinic.GetDigest())
 	}
 	storetest.RequireConverged(laptop, clinic)
+}
+
+// A step holds all operations on a row, several times over, so one merge must not take a whole backlog of them.
+func TestBacklogOfOneRowIsMergedInParts(t *testing.T) {
+	t.Parallel()
+	const editCount, bodyBytes = 18, 1 << 20
+	mergeCount := 0
+	clinic := storetest.OpenNode(t, "clinic", vfs.NewMem())
+	laptop := storetest.OpenNode(t, "laptop", vfs.NewMem(), func(options *store.Options) {
+		options.StepBytes, options.WorkerCount, options.BeforeInstall = 4*bodyBytes, 1, func() { mergeCount++ }
+	})
+	clinic.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body LONGTEXT)")
+	laptop.Pull(clinic)
+	var batches []commit.Batch
+	for edit := range editCount {
+		before := clinic.GetCoverage()
+		clinic.Write(func(w *storetest.Writer) { w.Insert("notes", 1, fmt.Sprint(edit, strings.Repeat("x", bodyBytes))) })
+		batches = append(batches, clinic.ReadMissing(before)...)
+	}
+	mergeCount = 0
+	result, err := laptop.Apply(t.Context(), batches)
+	require.NoError(t, err)
+	require.Equal(t, store.ApplyResult{AppliedCount: editCount}, result)
+	require.Equal(t, 2, mergeCount)
+	storetest.RequireConverged(clinic, laptop)
 }
