@@ -32,7 +32,7 @@ alternated. Times are in seconds.
 | One worker decodes, hashes and sorts a whole segment | profile only | | 2.6 to 2.1 for that stage | |
 | Start decoding at 32 MiB, and take segments that arrive meanwhile | 2.47, 2.23, 2.40, 2.55 | 2.40, 2.18, 2.46, 2.30 | same | same |
 
-The same comparison on the generated workload gave 4.61, 2.46 and 2.14 s against 1.85, 1.66 and 1.96 s.
+The same comparison on the generated workload gave 4.61, 2.46 and 2.14 s without, and 1.85, 1.66 and 1.96 s with.
 
 The last row is within the noise, but its wall time per CPU second fell in every pair, from 0.30 to 0.29, and the merge starts
 0.13 s after link-up instead of 0.30 s. The merge asks for more segments without waiting, so it never holds the merge lock for a
@@ -65,11 +65,12 @@ per million operations, because each adds a level.
 - **A first limit of 96 MiB for index changes in memory.** This workload has about that much, so some runs spilled them and took
   0.1 s longer. It is 112 MiB.
 
-## Two things that explain earlier figures
+## Noise, and builds without cgo
 
-**The first run after a few idle minutes is 30 to 80% slower**, whichever build it is: 4.33, 3.01, 3.41 and 4.03 s, each followed
-by runs of 2.2 to 2.8 s. It also has the worst latency. The probable cause is that the host takes back a virtual machine's free
-memory, so that every fresh page, of the heap or the page cache, costs a fault in the host. We could not observe the host.
+**The first run after a few idle minutes was often 30 to 150% slower**, whichever build it was: 4.33, 3.01, 3.41, 4.03 and 4.21 s, each
+followed by runs of 1.5 to 2.8 s. It also had the worst latency. We guessed that the host takes back a virtual machine's free
+memory, and a test was inconclusive. Touching 8 GiB did take 34 s the first time and 14 s the second, or 16 and 7 µs a page. But runs right after
+that were still slow (3.10 and 2.78 s), and those on a second machine that had only been idle for 150 s were not (2.12 and 2.32 s).
 
 **Builds without cgo are no longer clearly slower**: 2.45, 1.95, 2.76, 2.34, 2.59 s, alternating with the runs of the first bullet
 above. They allocate each block that they read on Go's heap, and now read a third as many.
