@@ -138,6 +138,48 @@ hang; with a bound it failed and named the error. The mark is now written first,
 
 **Downtime did not count toward retention**; see [age-clock.md](age-clock.md).
 
+## Third pass: the write paths after the speed work
+
+The subject was the fsync outside the write lock, log padding, merges in steps, the core limiter and confirmed downtime, read
+against Pebble 2.1.7. Each fault has a test that failed before its fix.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A backup or branch could be impossible to open: "zeroed chunk". | A checkpoint copies the active log to its end, while node-local values and the sealer write to it. The copy read padding, and then records whose sync offset lay past it. Recycled logs had the same race before there was padding. | The active log reads as ending at its last record. The checkpoint also stops copying a recycled file's stale bytes. |
+| A large local commit that archived history and opened conflicts failed every time: "overlapping ranges". | Its log body (`B`) and conflicts (`c`) shared a table, which enclosed the spilled archive (`a`). The simulator's commits are too small for a separate body. | Beside a spill, each table holds one kind of space. |
+| A backlog of 400 MB on one row took 3,458 MiB of heap. | A row's operations are one step, which copies them about ten times, and a batch can now decode to 1 GiB. | A job takes no more batches once a row has 16 MiB: 650 MiB, one run each. Streaming the row was rejected on paper, because its history would still be held whole. |
+| One peer with a wrong uptime expired history early. | It was the only witness of downtime. | The local wall clock must agree; see [age-clock.md](age-clock.md). |
+
+Wrong guesses:
+
+- An idle flush leaves a recycled log without records. I expected a crash and then a restart to replay it as a log that is not the
+  last, which must end cleanly. Pebble's `Open` always flushes a memtable first, which retires it.
+- Padding after a closed log is never read, because the trailer precedes it. A torn write is not taken for corruption, because no
+  later record has a sync offset past it.
+- The backup test first passed without the fix: a new store's first log predates the format with sync offsets.
+- A core limiter that deadlocks: no holder of a core waits for another core or a peer, and one required claim is always granted.
+
+A merge in steps left no file and no change when cancelled at each write under Windows file semantics. On real processes it was
+refused on a full tmpfs, in its temporary file and in its tables, and then completed through kills at growing delays.
+
+**Not fixed:** a merge is sized by its operations, not by the rows that they rewrite. 2,000 updates of an integer in rows of 256 KiB
+took 2,206 MiB of heap. That needs the fold to choose steps by its output.
+
+### Changed test expectations
+
+| Test | Change | Verdict |
+|---|---|---|
+| `repeatWithFault` | Fails after a fault delay of a minute | Stricter: it could only hang before. |
+| Drop conflicts in the reference and the migration test | A missed NULL or deletion is a conflict | Stricter. The exempt values are those that only fill a new row. |
+| Replication's batch bound | 72 MiB, then 64, then 72 | As strict, and the bytes in flight fell from 158 to 94 MiB. |
+| The undo generator | Retyped only the last column | Too weak. It retypes any but the key again, and 300 seeds pass. |
+| `LIKE` against MariaDB | Left out two patterns and the padded key | Too weak. They are compared again, through an expression that avoids MariaDB's faulty index range. |
+| Key order of text | Compared with the product's own padded type | Too weak. The library's type is the reference again where padding cannot matter. |
+| Representatives of groups | Trailing spaces are ignored | Needed under PAD SPACE; the number of groups is still compared. |
+| `REPLACE` variants, `REPLACE()` with NULL, conformance skips | New exclusions | Each names a difference of the reference. The original `REPLACE` statements still run. |
+| `SERIALIZABLE`, the Django migration | Expects the refusal; inserts before the foreign key exists | As strict, and stricter. |
+| Confirmed downtime | Expiry on time now needs a correct wall clock | Deliberately weaker there. It still requires no early expiry under random wall clocks, and now under random uptimes. |
+
 ## Judged sound
 
 - Readers see only views published after the fsync, and a checkpoint is taken under the write lock. I expected it to miss

@@ -158,12 +158,14 @@ func TestKeysCompareAsSQLValues(t *testing.T) {
 				}
 				sqlValues, keys = append(sqlValues, sqlValue), append(keys, key)
 			}
-			comparisonType := columnType.GetSQLType()
-			if columnType.class == classText {
-				comparisonType = GetComparisonType(comparisonType.(sql.StringType).Collation())
-			}
 			for i := range keys {
 				for j := range i {
+					// go-mysql-server's own type is the independent reference, wherever PAD SPACE cannot matter.
+					comparisonType := columnType.GetSQLType()
+					if columnType.class == classText &&
+						strings.ContainsFunc(sqlValues[i].(string)+sqlValues[j].(string), func(character rune) bool { return character <= ' ' }) {
+						comparisonType = GetComparisonType(comparisonType.(sql.StringType).Collation())
+					}
 					expected, err := comparisonType.Compare(context.Background(), sqlValues[i], sqlValues[j])
 					if err != nil || expected != bytes.Compare(keys[i], keys[j]) {
 						t.Fatalf("%q and %q compare as %d (%v), but their keys are %x and %x",

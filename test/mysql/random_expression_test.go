@@ -129,13 +129,15 @@ func (g *generator) generateComparison(columns []column) string {
 		return fmt.Sprintf("%s %sIN (%s, %s)", compared.name, g.pickNegation(), g.pickBound(compared), g.pickBound(compared))
 	case choice == 3:
 		return fmt.Sprintf("%s %s %s", g.pickBound(compared), g.pickOperator(), compared.name)
-	case choice < 7 && (compared.family == "text" || compared.family == "collated" || compared.family == "padded" && compared.isNullable):
-		// The padded column that cannot be NULL is a key, in which MariaDB finds no "a\t" for any prefix.
-		patterns := []string{"'a%'", "'A%'", "'ab%'", "'%b'", "'é%'", "'a'", "'%'", "''", "'a_c%'", "'z%'"}
-		if compared.family == "text" { // under PAD SPACE, MariaDB's index range for these patterns misses a final tab
-			patterns = append(patterns, "'a_'", "'a %'")
+	case choice < 7 && (compared.family == "text" || compared.family == "collated" || compared.family == "padded"):
+		pattern := g.pickText("'a%'", "'A%'", "'ab%'", "'a_'", "'a %'", "'%b'", "'é%'", "'a'", "'%'", "''", "'a_c%'", "'z%'")
+		// Under PAD SPACE, MariaDB's index range misses a final tab: for two of the patterns, and for any in the padded key.
+		// An expression makes it compare each row.
+		operand, isPaddedKey := compared.name, compared.family == "padded" && !compared.isNullable
+		if isPaddedKey || compared.family != "text" && (pattern == "'a_'" || pattern == "'a %'") {
+			operand = "CONCAT(" + operand + ")"
 		}
-		return fmt.Sprintf("%s %sLIKE %s", compared.name, g.pickNegation(), markParameter(pickElement(g, patterns)))
+		return fmt.Sprintf("%s %sLIKE %s", operand, g.pickNegation(), markParameter(pattern))
 	default:
 		return fmt.Sprintf("%s %s %s", compared.name, g.pickOperator(), g.pickBound(compared))
 	}
