@@ -119,3 +119,23 @@ func runClients(b *testing.B, pool *gosql.DB, clientCount int, statement string,
 	clients.Wait()
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "statements/s")
 }
+
+// BenchmarkSelectivePlan measures queries that need few rows of a large table, and others of their form that need all.
+func BenchmarkSelectivePlan(b *testing.B) {
+	session := newBenchmarkNode(b).root
+	session.execute("CREATE INDEX by_pulse ON visits (pulse)")
+	for _, test := range []struct{ name, query string }{
+		{"distinct_few", "SELECT DISTINCT pulse FROM visits"},
+		{"distinct_sorted", "SELECT DISTINCT pulse FROM visits ORDER BY pulse DESC"},
+		{"distinct_many", "SELECT COUNT(*) FROM (SELECT DISTINCT patient_id FROM visits) d"},
+		{"or_narrow", "SELECT MAX(note) FROM visits WHERE id < 10 OR patient_id = '" + getUUID(7) + "'"},
+		{"or_wide", "SELECT MAX(note) FROM visits WHERE pulse > 10 OR patient_id = '" + getUUID(7) + "'"},
+		{"or_wide_limit", "SELECT note FROM visits WHERE pulse > 10 OR patient_id = '" + getUUID(7) + "' LIMIT 10"},
+	} {
+		b.Run(test.name, func(b *testing.B) {
+			for b.Loop() {
+				session.execute(test.query)
+			}
+		})
+	}
+}

@@ -3,6 +3,7 @@ package backend
 import (
 	"errors"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -16,10 +17,12 @@ import (
 type unionIndex struct {
 	*Index
 	parts []sql.IndexLookup
+	// rangeParts are the parts without an equality, which can hold much of the table.
+	rangeParts []sql.IndexLookup
 }
 
-// lookUpDisjunction returns an empty lookup unless each alternative of condition has an equality on an index,
-// and they are not just equalities on one index, which go-mysql-server serves itself.
+// lookUpDisjunction returns an empty lookup unless each alternative of condition has an equality or a range on an
+// index, and they are not just such conditions on one index, which go-mysql-server serves itself.
 func (t *table) lookUpDisjunction(ctx *sql.Context, condition sql.Expression) sql.IndexLookup {
 	if _, isDisjunction := condition.(*expression.Or); !isDisjunction {
 		return sql.IndexLookup{}
@@ -41,23 +44,34 @@ func (t *table) lookUpDisjunction(ctx *sql.Context, condition sql.Expression) sq
 				if rowCount := index.EstimateRowCount(ctx, matchCount); best.IsEmpty() || rowCount < bestRowCount {
 					best, bestRowCount, bestMatchCount = lookup, rowCount, matchCount
 				}
+			} else if best.IsEmpty() {
+				best, bestRowCount = lookup, math.Inf(1)
 			}
 		}
 		if best.IsEmpty() {
 			return best
+		} else if bestMatchCount == 0 {
+			union.rangeParts = append(union.rangeParts, best)
 		}
 		union.parts, hasOtherConditions = append(union.parts, best), hasOtherConditions || bestMatchCount < len(conditions)
 	}
-	if union.Index == nil || !hasOtherConditions && !slices.ContainsFunc(union.parts, func(part sql.IndexLookup) bool {
-		return part.Index != union.parts[0].Index
-	}) {
+	hasSeveralIndexes := slices.ContainsFunc(union.parts, func(part sql.IndexLookup) bool { return part.Index != union.parts[0].Index })
+	if union.Index == nil || !hasSeveralIndexes && (!hasOtherConditions || len(union.rangeParts) > 0) {
 		return sql.IndexLookup{}
 	}
 	return sql.IndexLookup{Index: &union, Ranges: sql.MySQLRangeCollection{union.getFullRange()}}
 }
 
-// findKeys returns the primary keys of the parts' rows, in scan order. template has no ranges yet.
+// findKeys returns the primary keys of the parts' rows, in scan order, or the range of all keys if a part has a wide
+// range. template has no ranges yet.
 func (u *unionIndex) findKeys(ctx *sql.Context, template Scan, isReverse bool) (keys []keyRange, _ error) {
+	for _, part := range u.rangeParts {
+		index := part.Index.(*Index)
+		entryCount, err := template.table.countEntries(template.source, index.definition, index.getKeyRanges(ctx, part), minWideEntryCount)
+		if err != nil || entryCount == minWideEntryCount {
+			return []keyRange{{KeyRange: store.KeyRange{Reverse: isReverse}}}, err
+		}
+	}
 	for _, part := range u.parts {
 		rows, index := template, part.Index.(*Index)
 		rows.index, rows.remaining = index.definition, index.getKeyRanges(ctx, part)

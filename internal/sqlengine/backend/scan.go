@@ -117,6 +117,7 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 	if err != nil {
 		return nil, err
 	}
+	scan.startSkipScan(lookup.IsEmpty())
 	return scan, nil
 }
 
@@ -139,6 +140,7 @@ type Scan struct {
 	current   keyRange
 	cursor    *cursor
 	isInRange bool
+	skip      skipScan
 	stepCount int
 	row       sql.Row // reused until a row passes condition
 	allocator RowAllocator
@@ -218,7 +220,9 @@ func (s *Scan) convertRow(ctx *sql.Context, values []value.Value) (sql.Row, erro
 func (s *Scan) readNext() (key []byte, values []value.Value, err error) {
 	if s.isInRange {
 		key, values, err = s.cursor.readRow()
-		s.isInRange = values != nil
+		if s.isInRange = values != nil; s.isInRange && s.skip.remainingCount > 0 {
+			s.skipDuplicates(values)
+		}
 		return key, values, err
 	}
 	if len(s.remaining) == 0 || s.cursor != nil && s.cursor.isClosed {

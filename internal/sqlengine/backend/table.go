@@ -33,6 +33,8 @@ type table struct {
 	readColumns, readPositions []int
 	// allowsTableScan is true if a lookup can return every row, in any order; see WithTableScanFallback.
 	allowsTableScan bool
+	// distinctPrefix has no index unless a scan can leave out duplicates; see WithDistinctColumns.
+	distinctPrefix indexPrefix
 }
 
 var (
