@@ -81,12 +81,33 @@ Each step was measured against the build before it. Changes within one step were
 - `NOT IN` nested in an `IN` subquery escaped the rule that keeps nullable tests out of anti joins. Forty more seeds of the
   differential test showed it, after the new hash join stopped imitating the library's partial handling of NULL.
 
+## Three forms that read far too much
+
+`DISTINCT` of an indexed column with few values took 49 times MariaDB's time, and `id < 10 OR room_id IN (...)` 9 times. The planner has
+no statistics on values, so each new plan decides while it runs, and returns to the table scan.
+
+- **`DISTINCT`** seeks past each value of the index. After one seek for every 512 rows it scans the table from its start; the operator
+  above removes the repeated values. Walking on through the index was rejected: one that does not cover the query costs a lookup a row.
+- **A range under `OR`** joins the union of indexes if it has under 1,024 entries. The usual limit, an eighth of the table, would
+  make a wide `OR` with a `LIMIT` count that many entries before its first row. Even so that form pays 0.1 ms.
+- **`mesh_conflicts`** takes an equality on `table_name`, and no longer describes the conflicts of other tables.
+
+`BenchmarkSelectivePlan` and `BenchmarkConflictsOfOneTable`, 200,000 rows, milliseconds, three alternating runs on a busy machine:
+
+| Query | Before | After |
+|---|---|---|
+| `DISTINCT`, 90 values | 79, 67, 70 | 0.43, 0.43, 0.39 |
+| The same, sorted | 63, 64, 59 | 0.34, 0.31, 0.35 |
+| `DISTINCT`, 20,000 values | 128, 143, 99 | 112, 130, 147 |
+| `OR` with a narrow range | 104, 115, 101 | 0.14, 0.12, 0.12 |
+| `OR` with a wide range | 125, 176, 135 | 130, 151, 126 |
+| The same with `LIMIT 10` | 0.046, 0.049, 0.043 | 0.16, 0.17, 0.15 |
+| One conflict's `detail`, beside 20,000 in another table | 123, 205, 135 | 0.20, 0.21, 0.19 |
+
 ## What remains
 
 | Form | Time ratio | Cause |
 |---|---|---|
-| `DISTINCT` of an indexed column with few values | 49 | MariaDB skips from value to value; we scan the table |
-| `id < 10 OR room_id IN (...)` | 9 | A union of indexes takes no ranges |
 | Grouping by a foreign key, `COUNT(DISTINCT)`, a count per parent | 2.4 to 3.4 | MariaDB groups in index order; we hash |
 | `UPDATE ... JOIN` of one clinic | 3 | The library's row splitting, and a second read of each row |
 | Large `OFFSET`; a correlated subquery for each of 20,000 rows | 3.1; 2.2 | Skipped rows are converted; a subquery's iterators are built for each row |

@@ -47,6 +47,8 @@ type Filter struct {
 	Kind  string `json:"kind"`
 	// Commit selects the conflicts that hold a version written by the commit with this ID.
 	Commit string `json:"commit"`
+	// ExactTableName selects by Conflict.Table. Unlike Table, it covers every database and can match nothing.
+	ExactTableName string `json:"-"`
 }
 
 // errStopScan ends a scan early.
@@ -61,12 +63,12 @@ func Read(ctx context.Context, view *store.View, filter Filter) iter.Seq2[Confli
 	}
 }
 
-// ReadHeadings is Read of all conflicts without their Key and Detail, for which it reads no row.
-func ReadHeadings(ctx context.Context, view *store.View) iter.Seq2[Conflict, error] {
+// ReadHeadings is Read without each conflict's Key and Detail, for which it reads no row.
+func ReadHeadings(ctx context.Context, view *store.View, filter Filter) iter.Seq2[Conflict, error] {
 	return func(yield func(Conflict, error) bool) {
 		reader := newReader(view)
 		defer reader.close()
-		yieldError(yield, reader.scan(ctx, Filter{}, func(open *openConflict) error { return yieldOrStop(yield, open.describeHeading()) }))
+		yieldError(yield, reader.scan(ctx, filter, func(open *openConflict) error { return yieldOrStop(yield, open.describeHeading()) }))
 	}
 }
 

@@ -157,7 +157,7 @@ func TestManyConflictsKeepTheirOrderAndHeadings(t *testing.T) {
 		headings = append(headings, described)
 	}
 	require.Len(t, headings, rowCount)
-	for heading, err := range conflict.ReadHeadings(ctx, view) {
+	for heading, err := range conflict.ReadHeadings(ctx, view, conflict.Filter{}) {
 		require.NoError(t, err)
 		require.Equal(t, headings[0], heading)
 		headings = headings[1:]

@@ -110,9 +110,10 @@ func (r *reader) find(id string) (*openConflict, error) {
 
 // selection is a parsed Filter.
 type selection struct {
-	table  *schema.Table
-	kind   string
-	commit causal.Dot
+	table          *schema.Table
+	exactTableName string
+	kind           string
+	commit         causal.Dot
 }
 
 func parseFilter(catalog *schema.Catalog, filter Filter) (selected selection, err error) {
@@ -124,7 +125,7 @@ func parseFilter(catalog *schema.Catalog, filter Filter) (selected selection, er
 		return selected, history.NewError(history.ErrInvalidInput, "unknown conflict kind %q: expected one of %s",
 			filter.Kind, strings.Join(kinds, ", "))
 	}
-	if filter.Commit != "" {
+	if selected.exactTableName = filter.ExactTableName; filter.Commit != "" {
 		selected.commit, err = history.ParseCommitID(filter.Commit)
 	}
 	if filter.Table != "" && err == nil {
@@ -135,6 +136,9 @@ func parseFilter(catalog *schema.Catalog, filter Filter) (selected selection, er
 
 // includesTable compares names, so that the conflicts of a dropped table are found under its successor's.
 func (s *selection) includesTable(table *schema.Table) bool {
+	if s.exactTableName != "" && (table == nil || table.Name != s.exactTableName) {
+		return false
+	}
 	return s.table == nil || table != nil && table.DatabaseName == s.table.DatabaseName && table.Name == s.table.Name
 }
 

@@ -139,3 +139,13 @@ func BenchmarkSelectivePlan(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkConflictsOfOneTable selects the details of one conflict beside 20,000 of another table.
+func BenchmarkConflictsOfOneTable(b *testing.B) {
+	session := newBenchmarkNode(b).root
+	session.execute(`SET foreign_key_checks = 0; CREATE TABLE notes (patient_id CHAR(36) PRIMARY KEY, FOREIGN KEY (patient_id) REFERENCES patients (id));
+		INSERT INTO notes VALUES ('absent'); UPDATE visits SET patient_id = id WHERE id <= 20000`)
+	for b.Loop() {
+		require.Len(b, session.execute("SELECT detail FROM mesh_conflicts WHERE table_name = 'notes'"), 1)
+	}
+}

@@ -96,3 +96,14 @@ func TestDisabledForeignKeyChecksRecordOrphans(t *testing.T) {
 	session.execute("INSERT INTO child VALUES (3, 1); INSERT INTO parent VALUES (); INSERT INTO child VALUES (4, LAST_INSERT_ID())")
 	session.requireError("INSERT INTO child VALUES (5, 2)", 1452)
 }
+
+func TestConflictsAreSelectedByTableName(t *testing.T) {
+	session := newConflictedNode(t).root
+	for condition, expectedCount := range map[string]string{
+		"table_name = 'visits'": "1", "'patients' = table_name AND kind = 'check'": "2", "table_name = 'absent'": "0", "table_name = 'VISITS'": "0",
+		"table_name = 'VISITS' COLLATE utf8mb4_0900_ai_ci": "1", "table_name = 'visits' OR kind = 'unique'": "3", "table_name <> 'visits'": "4",
+	} {
+		session.requireRows("SELECT COUNT(id) FROM mesh_conflicts WHERE "+condition, expectedCount)
+		session.requireRows("SELECT COUNT(detail) FROM mesh_conflicts c WHERE "+condition, expectedCount)
+	}
+}

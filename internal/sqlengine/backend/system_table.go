@@ -49,7 +49,7 @@ var systemTables = map[string]systemTableDefinition{
 			{Name: "row_key", Type: types.JSON}, {Name: "column_name", Type: nameType, Nullable: true}, {Name: "detail", Type: types.JSON},
 		},
 		countRows: func(view *store.View) uint64 { return uint64(view.GetTotalCounts().Conflicts) },
-		readRows:  readConflicts,
+		readRows:  conflictSearch{}.readRows,
 	},
 }
 
@@ -96,19 +96,34 @@ func convertCommit(commit history.Commit) (sql.Row, error) {
 	}, nil
 }
 
-func readConflicts(ctx *sql.Context, view *store.View, branchName string, id *string) iter.Seq2[sql.Row, error] {
-	if id != nil {
-		return convertConflicts(ctx, branchName, yieldOne(conflict.Get(view, *id)))
-	}
-	return convertConflicts(ctx, branchName, conflict.Read(ctx, view, conflict.Filter{}))
+// conflictSearch says which rows and columns of mesh_conflicts a plan needs.
+type conflictSearch struct {
+	filter conflict.Filter
+	// skipsDetails is true if the plan uses neither row_key nor detail.
+	skipsDetails bool
 }
 
-// readConflictHeadings is readConflicts for a query that uses neither row_key nor detail.
-func readConflictHeadings(ctx *sql.Context, view *store.View, branchName string, id *string) iter.Seq2[sql.Row, error] {
-	if id != nil {
-		return readConflicts(ctx, view, branchName, id)
+func (s conflictSearch) readRows(ctx *sql.Context, view *store.View, branchName string, id *string) iter.Seq2[sql.Row, error] {
+	switch {
+	case id != nil:
+		return convertConflicts(ctx, branchName, yieldOne(conflict.Get(view, *id)))
+	case s.skipsDetails:
+		return convertConflicts(ctx, branchName, conflict.ReadHeadings(ctx, view, s.filter))
+	default:
+		return convertConflicts(ctx, branchName, conflict.Read(ctx, view, s.filter))
 	}
-	return convertConflicts(ctx, branchName, conflict.ReadHeadings(ctx, view))
+}
+
+// withConflictConditions returns a copy of mesh_conflicts that reads only the table that conditions name, if any.
+func (t *systemTable) withConflictConditions(conditions []sql.Expression) *systemTable {
+	narrowed := *t
+	for _, condition := range conditions {
+		if column, text := getTextEquality(condition); column == "table_name" {
+			narrowed.conflicts.filter.ExactTableName = text
+		}
+	}
+	narrowed.readRows = narrowed.conflicts.readRows
+	return &narrowed
 }
 
 // convertConflicts leaves out the tables that the account cannot read, since a detail holds their values.
@@ -150,8 +165,9 @@ func (j lazyJSON) ToInterface(context.Context) (any, error) {
 // systemTable is a system table of one database. It shows the snapshot of that database's store.
 type systemTable struct {
 	systemTableDefinition
-	name     string
-	database *database
+	name      string
+	database  *database
+	conflicts conflictSearch
 }
 
 var (
@@ -169,7 +185,7 @@ func findSystemTable(owner *database, name string) (sql.Table, bool) {
 	for _, column := range definition.columns {
 		column.Source, column.DatabaseSource = name, owner.Name()
 	}
-	return &systemTable{definition, name, owner}, true
+	return &systemTable{systemTableDefinition: definition, name: name, database: owner}, true
 }
 
 // withUsedColumns is WithUsedColumns.
@@ -178,9 +194,8 @@ func (t *systemTable) withUsedColumns(isUsed func(column int) bool) sql.Table {
 		return nil
 	}
 	narrowed := *t
-	if narrowed.readRows = readConflictHeadings; isUsed(t.columns.IndexOfColName("row_key")) || isUsed(t.columns.IndexOfColName("detail")) {
-		narrowed.readRows = readConflicts
-	}
+	narrowed.conflicts.skipsDetails = !isUsed(t.columns.IndexOfColName("row_key")) && !isUsed(t.columns.IndexOfColName("detail"))
+	narrowed.readRows = narrowed.conflicts.readRows
 	return &narrowed
 }
 

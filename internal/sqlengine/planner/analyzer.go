@@ -72,7 +72,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			wrapRule(batch, "replaceIdxSort", protectSorts)
 			wrapRule(batch, "replaceIdxSort", removeRemainingSorts)
 			wrapRule(batch, "replaceIdxSort", allowTableScans)
-			batch.Rules = append(batch.Rules, analyzer.Rule{Id: ruleID, Apply: narrowCommitScans}, analyzer.Rule{Id: ruleID, Apply: skipDuplicateRows})
+			batch.Rules = append(batch.Rules, analyzer.Rule{Id: ruleID, Apply: narrowSystemScans}, analyzer.Rule{Id: ruleID, Apply: skipDuplicateRows})
 		}
 	}
 	return created

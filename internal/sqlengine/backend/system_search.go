@@ -17,9 +17,9 @@ import (
 	"meshdb/internal/typing"
 )
 
-// CommitSearch says which rows of mesh_commits a plan needs. The scan can return more, so the plan keeps its
+// SystemSearch says which rows of a system table a plan needs. The scan can return more, so the plan keeps its
 // own filter and sort.
-type CommitSearch struct {
+type SystemSearch struct {
 	// Conditions is a conjunction over the table's columns.
 	Conditions []sql.Expression
 	// Limit, if not nil, is the number of rows that are needed of those that pass Conditions, sorted by Order.
@@ -27,11 +27,13 @@ type CommitSearch struct {
 	Order sql.SortCondition
 }
 
-// WithCommitSearch returns a copy of mesh_commits that skips what search does not need, or nil for another table.
-func WithCommitSearch(scanned sql.Table, search CommitSearch) sql.Table {
+// WithSystemSearch returns a copy of a system table that skips what search does not need, or nil for another table.
+func WithSystemSearch(scanned sql.Table, search SystemSearch) sql.Table {
 	system, isSystem := scanned.(*systemTable)
-	if !isSystem || system.name != commitsTableName {
+	if !isSystem {
 		return nil
+	} else if system.name == conflictsTableName {
+		return system.withConflictConditions(search.Conditions)
 	}
 	narrowed := *system
 	narrowed.readRows = func(ctx *sql.Context, view *store.View, branchName string, id *string) iter.Seq2[sql.Row, error] {
@@ -43,7 +45,7 @@ func WithCommitSearch(scanned sql.Table, search CommitSearch) sql.Table {
 	return &narrowed
 }
 
-func (s *CommitSearch) readLog(ctx *sql.Context, view *store.View) iter.Seq2[history.Commit, error] {
+func (s *SystemSearch) readLog(ctx *sql.Context, view *store.View) iter.Seq2[history.Commit, error] {
 	var filter history.LogFilter
 	isExact := true
 	for _, condition := range s.Conditions {
@@ -63,16 +65,10 @@ func addCondition(ctx *sql.Context, filter *history.LogFilter, condition sql.Exp
 	if !isComparison {
 		return false
 	}
-	column, operand := getColumnName(comparison.Left()), evaluateConstant(ctx, comparison.Right())
-	if column == "time" {
-		return addTimeBound(ctx, filter, comparison, operand)
+	if getColumnName(comparison.Left()) == "time" {
+		return addTimeBound(ctx, filter, comparison, evaluateConstant(ctx, comparison.Right()))
 	}
-	_, isEquality := condition.(*expression.Equals)
-	_, isLiteral := comparison.Right().(*expression.Literal) // any other operand can have a collation of its own
-	text, _ := operand.(string)
-	switch {
-	case !isEquality || !isLiteral || text == "":
-		return false
+	switch column, text := getTextEquality(condition); {
 	case column == "author":
 		filter.Author = text
 	case column == "node":
@@ -83,6 +79,19 @@ func addCondition(ctx *sql.Context, filter *history.LogFilter, condition sql.Exp
 		return false
 	}
 	return true
+}
+
+// getTextEquality returns an empty column name unless condition equates a column with a literal of non-empty text. Any
+// other operand can have a collation of its own.
+func getTextEquality(condition sql.Expression) (columnName, text string) {
+	if equality, isEquality := condition.(*expression.Equals); isEquality {
+		if literal, isLiteral := equality.Right().(*expression.Literal); isLiteral {
+			if text, _ = literal.Value().(string); text != "" {
+				return getColumnName(equality.Left()), text
+			}
+		}
+	}
+	return "", ""
 }
 
 func addTimeBound(ctx *sql.Context, filter *history.LogFilter, comparison expression.Comparer, operand any) bool {

@@ -12,17 +12,17 @@ import (
 	"meshdb/internal/sqlengine/backend"
 )
 
-// narrowCommitScans tells each scan of mesh_commits about the filter and the limited sort above it.
-func narrowCommitScans(
+// narrowSystemScans tells each scan of a system table about the filter and the limited sort above it.
+func narrowSystemScans(
 	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
 ) (sql.Node, transform.TreeIdentity, error) {
 	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		switch node := node.(type) {
 		case *plan.Filter:
-			return passSearch(ctx, node, backend.CommitSearch{})
+			return passSearch(ctx, node, backend.SystemSearch{})
 		case *plan.TopN:
 			if !node.CalcFoundRows {
-				child, identity, err := passSearch(ctx, node.Child, backend.CommitSearch{Limit: node.Limit, Order: node.SortConditions[0]})
+				child, identity, err := passSearch(ctx, node.Child, backend.SystemSearch{Limit: node.Limit, Order: node.SortConditions[0]})
 				if err != nil || identity == transform.SameTree {
 					return node, transform.SameTree, err
 				}
@@ -35,10 +35,10 @@ func narrowCommitScans(
 }
 
 // passSearch follows filters and an alias from node down to a table, and adds their conditions to search.
-func passSearch(ctx *sql.Context, node sql.Node, search backend.CommitSearch) (sql.Node, transform.TreeIdentity, error) {
+func passSearch(ctx *sql.Context, node sql.Node, search backend.SystemSearch) (sql.Node, transform.TreeIdentity, error) {
 	switch node := node.(type) {
 	case *plan.ResolvedTable:
-		narrowed := backend.WithCommitSearch(node.UnderlyingTable(), search)
+		narrowed := backend.WithSystemSearch(node.UnderlyingTable(), search)
 		if narrowed == nil || hasOuterField(ctx, node, append(slices.Clip(search.Conditions), search.Order.Expr)) {
 			return node, transform.SameTree, nil
 		}
