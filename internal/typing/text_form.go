@@ -78,6 +78,10 @@ func listTextOperands(ctx *sql.Context, parent sql.Expression) []sql.Expression 
 		if returnsText() || types.IsJSON(parent.Type(ctx)) && parent.Child.Type(ctx).Type() == sqltypes.Time {
 			return parent.Children()
 		}
+	case *function.NullIf: // an ENUM is compared with a number by its ordinal
+		if hasLabels(parent.Type(ctx)) && !types.IsNumber(parent.RightChild.Type(ctx)) || returnsText() {
+			return parent.Children()
+		}
 	case *function.Greatest, *function.Least: // they compare dates as dates
 	case *expression.Case, *function.If, *function.IfNull, *function.Coalesce:
 		if (returnsText() || hasLabels(parent.Type(ctx))) && findChoiceType(ctx, listResults(parent)) == nil {

@@ -13,6 +13,7 @@ func TestKnownQueriesMatchMariaDB(t *testing.T) {
 			"CREATE TABLE u (id INT PRIMARY KEY, name VARCHAR(4), ratio DOUBLE, KEY (name), KEY (ratio))",
 			"INSERT INTO u VALUES (1, 'z', 1.5), (2, 'a', 7), (3, 'm', 0), (4, 'b', 8)",
 			"CREATE TABLE years (y YEAR PRIMARY KEY)", "INSERT INTO years VALUES (2024), (1975), (0), (2000)",
+			"CREATE TABLE ranks (id INT PRIMARY KEY, urgency ENUM('low', 'high'))", "INSERT INTO ranks VALUES (1, 'low'), (2, 'high')",
 			"CREATE VIEW exact AS SELECT id FROM t WHERE fee = 1.499")
 	}
 	requireSameOutcomes(reference, tested, []string{
@@ -30,6 +31,8 @@ func TestKnownQueriesMatchMariaDB(t *testing.T) {
 		"SELECT id FROM t WHERE id = 9223372036854775807 + 1",
 		"SELECT id FROM u WHERE name = LOWER(CONVERT(x'41' USING utf8mb4)) AND CONCAT(DATE('2024-02-29')) = '2024-02-29'",
 		"SELECT * FROM exact",
+		"SELECT (id - 900) DIV 200, -3 - id DIV 200, 40000 DIV -id, (id - 900) DIV 200 < 0, (id - 900) % 200 - 1 FROM u",
+		"SELECT id, RANK() OVER (ORDER BY NULLIF(urgency, '')), NULLIF(urgency, 'high'), NULLIF(urgency, 'high') < 'm' FROM ranks",
 		"SELECT id % 2 AS parity, SUM(ratio) AS ratio FROM u GROUP BY parity HAVING ratio > 8",
 		"SELECT id % 2 AS parity, ROUND(AVG(id), 1) AS id, GROUP_CONCAT(name ORDER BY name) AS name FROM u GROUP BY parity HAVING id * 2 > 5 AND name LIKE '%b'",
 		"SELECT -MAX(id) AS id FROM u GROUP BY u.id HAVING id = 2",
