@@ -42,8 +42,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 		switch batch.Desc {
 		case "once-before":
 			batch.Rules = slices.Concat([]analyzer.Rule{{Id: ruleID, Apply: allowRenameUnderCheck}}, batch.Rules)
-			selectLimitIndex := findRule(batch.Rules, "applyDefaultSelectLimit") // the session applies sql_select_limit
-			batch.Rules = slices.Delete(batch.Rules, selectLimitIndex, selectLimitIndex+1)
+			removeRule(batch, "applyDefaultSelectLimit") // the session applies sql_select_limit
 			wrapRule(batch, "validateGroupBy", allowRowIndependent)
 			wrapRule(batch, "simplifyFilters", protectConditions)
 		case "validation":
@@ -55,6 +54,8 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 				{Id: ruleID, Apply: extendToInSubqueries(protectNotIn)},
 				{Id: ruleID, Apply: extendToInSubqueries(keepSubqueries)},
 			}, batch.Rules)
+			// It moves a condition out of NOT EXISTS without seeing that an outer join can make it NULL.
+			removeRule(batch, "hoistOutOfScopeFilters")
 			wrapRule(batch, "unnestInSubqueries", extendToDelete)
 			batch.Rules = slices.Insert(batch.Rules, findRule(batch.Rules, "unnestInSubqueries"),
 				analyzer.Rule{Id: ruleID, Apply: unnestInsertSource})
@@ -82,6 +83,11 @@ func wrapRule(batch *analyzer.Batch, name string, wrap func(analyzer.RuleFunc) a
 	batch.Rules = slices.Clone(batch.Rules) // every analyzer shares the original
 	rule := &batch.Rules[findRule(batch.Rules, name)]
 	rule.Apply = wrap(rule.Apply)
+}
+
+func removeRule(batch *analyzer.Batch, name string) {
+	index := findRule(batch.Rules, name)
+	batch.Rules = slices.Concat(batch.Rules[:index], batch.Rules[index+1:])
 }
 
 func findRule(rules []analyzer.Rule, name string) (index int) {

@@ -57,8 +57,15 @@ func keepSubqueries(
 			if wrapped := wrapSummary(ctx, condition, filter, scope); wrapped != nil {
 				conditions[i], identity = wrapped, transform.NewTree
 			} else if isComputedKey(condition, filter.Child) && scope.IsEmpty() || summarizesRows(getTestedSubquery(condition)) ||
-				isProbeOfFewRows(ctx, condition, filter) {
+				isProbeOfFewRows(ctx, condition, filter) || hasEmptyPart(ctx, getTestedSubquery(condition)) {
 				conditions[i], identity = &typing.OpaqueCondition{Expression: condition}, transform.NewTree
+			} else if comparesWithScalarSubquery(condition) {
+				// A join accepts any row of a subquery that has several, which must be an error. For an equality it
+				// is kept as well, because it can use an index.
+				conditions[i], identity = &typing.OpaqueCondition{Expression: condition}, transform.NewTree
+				if _, isEquality := condition.(*expression.Equals); isEquality {
+					conditions[i] = expression.NewAnd(condition, conditions[i])
+				}
 			}
 		}
 		if identity == transform.NewTree {
@@ -111,6 +118,29 @@ func summarizesRows(subquery *plan.Subquery) bool {
 			return false
 		}
 	})
+}
+
+// hasEmptyPart reports whether subquery, which can be nil, has a table or a LIMIT that can allow no rows. As a join, EXISTS
+// drops the limit, and is false even if the table is the right side of a left join.
+func hasEmptyPart(ctx *sql.Context, subquery *plan.Subquery) bool {
+	return subquery != nil && containsNode(subquery.Query, func(node sql.Node) bool {
+		if limit, isLimit := node.(*plan.Limit); isLimit {
+			rowCount, _ := getRowCount(ctx, limit.Limit)
+			return rowCount == 0
+		}
+		_, isEmpty := node.(*plan.EmptyTable)
+		return isEmpty
+	})
+}
+
+// comparesWithScalarSubquery recognizes "operand < (subquery)" for any operator, if the subquery is constant.
+func comparesWithScalarSubquery(condition sql.Expression) bool {
+	if negation, isNegation := condition.(*expression.Not); isNegation {
+		condition = negation.Child
+	}
+	_, isList := condition.(*plan.InSubquery)
+	comparison, isComparison := condition.(expression.Comparer)
+	return isComparison && !isList && isConstantSubquery(comparison.Right())
 }
 
 // wrapSummary returns "column IN (SELECT * FROM (query))" for "column IN (query)", if query summarizes rows and an index

@@ -142,3 +142,151 @@ INSERT INTO people (id, age) SELECT id, kind FROM events e WHERE id < 900 ON DUP
 SAVEPOINT s; DELETE FROM events WHERE kind < $small; SELECT SUM(id) FROM events WHERE day > $day; ROLLBACK TO s; SELECT SUM(id) FROM events WHERE day > $day
 INSERT INTO people (age, id, name) SELECT score, person, name FROM events WHERE score > 0 AND person > $person ORDER BY id ON DUPLICATE KEY UPDATE age = VALUES(age) + 1, name = COALESCE(VALUES(name), 'x'); SELECT id, age, name FROM people
 DELETE FROM events WHERE name LIKE 'a1%' AND 1 + 1 = 2; UPDATE events SET kind = 40 WHERE name LIKE 'B2%' OR 0; SELECT COUNT(*), SUM(kind) FROM events
+
+-- Subqueries that go-mysql-server would turn into joins
+SELECT COUNT(*) FROM people a LEFT JOIN wards w ON w.id = a.ward WHERE NOT EXISTS (SELECT 1 FROM events e WHERE e.id = a.id AND w.kind = $small)
+SELECT COUNT(*) FROM people a LEFT JOIN wards w ON w.id = a.ward WHERE a.id NOT IN (SELECT e.id FROM events e WHERE e.id < 90 AND w.kind = $small)
+SELECT COUNT(*) FROM people a LEFT JOIN wards w ON w.id = a.ward WHERE NOT EXISTS (SELECT 1 FROM wards x WHERE w.kind > $small)
+SELECT COUNT(*) FROM people a WHERE EXISTS (SELECT 1 FROM wards x WHERE a.ward > $small)
+SELECT COUNT(*) FROM people a WHERE EXISTS (SELECT 1 FROM wards x WHERE a.id = $small AND x.id = 2)
+SELECT COUNT(*) FROM people a WHERE EXISTS (SELECT 1 FROM people x WHERE a.id = $small AND x.id = a.number)
+SELECT COUNT(*) FROM people a WHERE NOT EXISTS (SELECT 1 FROM people x WHERE a.id < $person AND x.id = a.number)
+SELECT COUNT(*) FROM people a WHERE a.age IN (SELECT id FROM wards x WHERE a.id < $person)
+SELECT COUNT(*) FROM people a WHERE EXISTS (SELECT 1 FROM wards w WHERE w.id = a.ward AND NOT EXISTS (SELECT 1 FROM wards x WHERE a.name > $name AND x.id = w.kind))
+SELECT COUNT(*) FROM people a WHERE EXISTS (SELECT 1 FROM wards w WHERE w.id = a.ward AND EXISTS (SELECT COUNT(*) FROM wards x WHERE a.age > $small))
+SELECT COUNT(*) FROM people a WHERE EXISTS (SELECT 1 FROM wards w WHERE w.id = a.ward AND EXISTS (SELECT COUNT(*) FROM wards x WHERE x.id = w.kind + $small))
+SELECT COUNT(*) FROM people a WHERE EXISTS (SELECT 1 FROM wards w WHERE w.id = a.ward AND 0 IN (SELECT COUNT(*) FROM wards x WHERE a.age > $small))
+SELECT COUNT(*) FROM people a WHERE NOT EXISTS (SELECT 1 FROM wards w WHERE NOT EXISTS (SELECT 1 FROM events e WHERE e.person = a.id AND e.kind = w.id) AND w.id < 3)
+SELECT id FROM people p WHERE age = $small AND EXISTS (SELECT 1 FROM events e WHERE e.person = p.id LIMIT 0)
+SELECT id FROM people p WHERE age = $small AND NOT EXISTS (SELECT 1 FROM events e WHERE e.person = p.id ORDER BY id LIMIT 0)
+SELECT id FROM people p WHERE age = $small AND EXISTS (SELECT 1 FROM wards w LEFT JOIN (SELECT id FROM events WHERE 1 = 0) e ON e.id = w.id WHERE w.id = p.ward)
+SELECT id FROM people p WHERE age = $small AND EXISTS (SELECT 1 FROM wards w LEFT JOIN events e ON 1 = 0 WHERE w.id = p.ward)
+SELECT id FROM people p WHERE age = $small AND EXISTS (SELECT 1 FROM wards w LEFT JOIN events e ON e.id = p.id AND e.kind = w.id WHERE w.id = 3 AND e.id IS NULL)
+SELECT id FROM people p WHERE age = $small AND EXISTS (SELECT 1 FROM wards w JOIN events e ON e.person = p.id AND e.kind = w.id AND w.kind > 6)
+SELECT id FROM people p WHERE age = $small AND NOT EXISTS (SELECT 1 FROM wards w JOIN events e ON e.person = p.id AND e.kind = w.id AND w.kind > 6)
+SELECT id FROM people p WHERE age = $small AND NOT EXISTS (SELECT 1 FROM wards w JOIN events e ON e.person = p.id AND e.kind = w.id WHERE w.kind > p.ward)
+SELECT id FROM people p WHERE age = $small AND EXISTS (SELECT kind AS k FROM wards w WHERE w.id > p.ward HAVING k > 8)
+SELECT id FROM people p WHERE age = $small AND EXISTS (SELECT kind FROM wards w HAVING kind = p.ward)
+SELECT id FROM people p WHERE age = $small AND EXISTS (SELECT DISTINCT kind FROM wards w WHERE w.id = p.ward ORDER BY kind)
+SELECT id FROM people p WHERE age = $small AND EXISTS (SELECT 1 WHERE p.ward > 5)
+SELECT id FROM people p WHERE age = $small AND NOT EXISTS (SELECT 1 FROM dual WHERE p.ward > 5)
+SELECT id FROM people p WHERE age = $small AND ward IN (SELECT p.id % 12 FROM wards)
+SELECT id FROM people p WHERE age = $small AND ward IN (SELECT kind + 1 FROM wards WHERE id > 4 ORDER BY id)
+SELECT id FROM people p WHERE age = $small AND ward IN (SELECT kind AS k FROM wards HAVING k > 4)
+SELECT id FROM people p WHERE age = $small AND ward = (SELECT kind FROM wards ORDER BY id DESC LIMIT 1)
+SELECT id FROM people p WHERE age = $small AND ward > (SELECT kind FROM wards WHERE id < 3)
+SELECT id FROM people p WHERE age = $small AND NOT ward > (SELECT kind FROM wards WHERE id = 99)
+SELECT id FROM people p WHERE age = $small AND ward <> (SELECT kind FROM wards WHERE id = 99)
+SELECT id FROM people p WHERE age = $small AND ward <> (SELECT kind FROM wards WHERE id = 2)
+SELECT p.id FROM people p JOIN wards w ON w.id = p.ward WHERE p.id = (SELECT id FROM events WHERE id < $small)
+DELETE FROM people WHERE ward > (SELECT kind FROM wards WHERE id < 3); SELECT COUNT(*) FROM people
+DELETE FROM people WHERE NOT ward = (SELECT kind FROM wards WHERE id = 99); SELECT COUNT(*) FROM people
+DELETE FROM people WHERE NOT EXISTS (SELECT 1 FROM wards WHERE people.ward > $small); SELECT COUNT(*) FROM people
+SELECT p.id, e.id FROM people p JOIN events e ON e.person = p.id WHERE p.id = (SELECT id FROM people WHERE number = $person)
+SELECT p.id FROM people p WHERE EXISTS (SELECT 1 FROM events e WHERE e.person = p.id AND e.score = (SELECT score FROM events WHERE id = $person))
+SELECT p.id FROM people p WHERE p.id IN (SELECT person FROM events WHERE score = (SELECT score FROM events WHERE id = $person))
+SELECT p.id FROM people p WHERE p.id IN (SELECT person FROM events WHERE id > (SELECT id + 3990 FROM wards WHERE id < $small))
+SELECT p.id, (SELECT COUNT(*) FROM events WHERE person = p.id AND kind = (SELECT id FROM wards WHERE id = 3)) FROM people p WHERE age = $small
+SELECT id FROM people WHERE (id, age) = (SELECT id, age FROM people WHERE id = $person)
+UPDATE people p JOIN wards w ON w.id = p.ward SET age = 50 WHERE p.id = (SELECT id FROM events WHERE id < $small); SELECT SUM(age) FROM people
+UPDATE people SET age = 50 WHERE id = (SELECT id FROM events WHERE id < $small); SELECT SUM(age) FROM people
+DELETE FROM people WHERE id = (SELECT id FROM events WHERE id < $small); SELECT SUM(age) FROM people
+INSERT INTO copies (a) SELECT id FROM people WHERE id = (SELECT id FROM events WHERE id < $small); SELECT a FROM copies
+
+-- Combinations of the above
+SELECT id, (SELECT SUM(score) FROM events e WHERE e.person = p.id HAVING SUM(score) > p.id) FROM people p WHERE name = $name
+SELECT id, (SELECT COUNT(*) FROM (SELECT person FROM events WHERE kind = 3) d WHERE d.person = p.id) FROM people p WHERE name = $name
+SELECT id FROM people p WHERE age = $small AND EXISTS (SELECT 1 FROM totals t WHERE t.person = p.id AND t.n > 8)
+SELECT id FROM people p WHERE age = $small AND NOT EXISTS (SELECT 1 FROM events e WHERE e.person = p.id AND e.kind = 2 LIMIT 1)
+SELECT id FROM people p WHERE age = $small AND p.age IN (SELECT kind FROM events e WHERE e.person = p.id)
+SELECT id FROM people p WHERE age = $small AND p.ward NOT IN (SELECT kind FROM events e WHERE e.person = p.id)
+SELECT id FROM people p WHERE age = $small AND p.id > (SELECT AVG(score) FROM events e WHERE e.person = p.id)
+SELECT id FROM people p WHERE number = (SELECT score FROM events WHERE id = $person)
+SELECT id FROM people p WHERE number = (SELECT score FROM events WHERE person = $person)
+SELECT id FROM people p WHERE number = (SELECT score FROM events WHERE id = -$person)
+SELECT id FROM events WHERE person = $person AND day = (SELECT MAX(day) FROM events WHERE person = $person)
+SELECT id FROM events e WHERE person < 30 AND day = (SELECT MAX(day) FROM events WHERE person = e.person)
+SELECT id FROM events WHERE person < 30 AND day = (SELECT MIN(day) FROM events x WHERE x.person = events.person AND x.kind < $small)
+SELECT id FROM events WHERE (person, day) IN (SELECT person, MAX(day) FROM events WHERE person < 20 GROUP BY person) AND person < 20
+SELECT e.id FROM events e JOIN (SELECT person, MAX(day) AS day FROM events GROUP BY person) d USING (person, day) WHERE person = $person
+SELECT e.id FROM events e JOIN (SELECT person, MAX(day) AS day FROM events GROUP BY person) d USING (person, day) WHERE d.person = $person AND d.day > $day
+SELECT * FROM (SELECT person, MAX(score) AS score FROM events GROUP BY person) d WHERE score = $score
+SELECT * FROM (SELECT score AS person, person AS score FROM events) d WHERE person = $score
+SELECT * FROM (SELECT score AS person, COUNT(*) n FROM events GROUP BY score) d WHERE person = $score
+SELECT * FROM (SELECT person, COUNT(*) n FROM events GROUP BY 1 HAVING n > 5) d WHERE person IN ($person, $person, NULL)
+SELECT * FROM (SELECT person, kind, COUNT(*) n FROM events GROUP BY 1, 2) d JOIN people p ON p.id = d.person WHERE p.number = $person OR d.n > 3
+SELECT d.*, p.id FROM (SELECT person, COUNT(*) n FROM events GROUP BY 1) d JOIN people p ON p.id = d.person OR p.id = d.n WHERE p.number = $small
+SELECT d.*, w.id FROM people p JOIN wards w ON w.id = p.ward LEFT JOIN (SELECT person, COUNT(*) n FROM events GROUP BY 1) d ON d.person = w.id AND w.id = 3 WHERE p.number = $person
+SELECT p.id, q.id, d.n FROM people p LEFT JOIN people q ON q.id = p.number JOIN totals d ON d.person = q.id WHERE p.id = $person
+SELECT p.id, d.n FROM (SELECT * FROM people WHERE age > 3) p JOIN totals d ON d.person = p.id WHERE p.id = $person
+SELECT COUNT(*) FROM (SELECT * FROM totals) a JOIN (SELECT * FROM ranked) b ON a.person = b.person WHERE a.person = $person
+WITH RECURSIVE c (id, depth) AS (SELECT id, 0 FROM people WHERE id = $person UNION ALL SELECT p.number, depth + 1 FROM c JOIN people p ON p.id = c.id WHERE depth < 9) SELECT * FROM c
+WITH RECURSIVE c (id) AS (SELECT id FROM people WHERE id < 3 UNION SELECT p.number FROM c JOIN people p ON p.id = c.id) SELECT * FROM c WHERE id = $person
+WITH RECURSIVE c (id) AS (SELECT id FROM wards UNION SELECT e.kind + 5 FROM c JOIN events e ON e.kind = c.id) SELECT * FROM c
+SELECT DISTINCT kind FROM events WHERE score > $score ORDER BY kind DESC LIMIT 3 -- ordered
+SELECT DISTINCT person FROM events WHERE person > $person ORDER BY person LIMIT 5 OFFSET 3 -- ordered
+SELECT person FROM events WHERE person IN ($person, $person, $person) GROUP BY person ORDER BY person DESC -- ordered
+SELECT person, day FROM events WHERE person IN ($person, $person, $person) ORDER BY person DESC, day DESC -- ordered
+SELECT day FROM events WHERE person IN ($person, $person, $person) AND day > $day ORDER BY day -- ordered
+SELECT day FROM events WHERE person BETWEEN $small AND $small ORDER BY day LIMIT 4 -- ordered
+SELECT day FROM events WHERE person >= $small AND person <= 7 ORDER BY day DESC LIMIT 4 -- ordered
+SELECT day FROM events WHERE person IS NULL ORDER BY day DESC LIMIT 4 -- ordered
+SELECT day FROM events WHERE person IS NULL OR person = $person ORDER BY day DESC LIMIT 4 -- ordered
+SELECT score FROM events ORDER BY score LIMIT 4 OFFSET 190 -- ordered
+SELECT score FROM events WHERE score NOT IN ($score, $score) ORDER BY score DESC LIMIT 4 -- ordered
+SELECT a.score, b.score FROM events a JOIN events b ON a.score = b.score WHERE a.score IN ($score, $score) AND b.score >= $score
+SELECT p.id, e.id FROM people p JOIN events e ON e.person = p.id WHERE p.id IN ($person, $person) AND e.person IN ($person, $person, 5) OR p.id = 5
+SELECT p.id, e.id FROM people p JOIN events e ON e.person = p.id WHERE p.id > $person AND e.person < $person AND kind = 1
+SELECT p.id, e.id FROM people p LEFT JOIN events e ON e.person = p.id AND e.person > $person AND kind = 1 WHERE p.id < $person
+SELECT p.id, e.id FROM people p JOIN events e ON e.person = p.id AND e.day = $day WHERE p.id < $person
+SELECT p.id, e.id FROM people p JOIN events e ON e.name = p.name WHERE p.id = $person AND e.kind IN ($small, $small)
+SELECT w.id, p.id FROM wards w JOIN people p ON p.ward = w.id AND p.age = $small WHERE w.id > $small
+SELECT w.id, p.id FROM wards w LEFT JOIN people p ON p.ward = w.id AND p.age IN ($small, $small) AND p.id < 40
+SELECT COUNT(*) FROM people a, people b, wards w WHERE a.ward = w.id AND b.ward = w.id AND a.age = $small AND b.age = $small
+SELECT COUNT(*) FROM people a JOIN people b ON a.ward = b.ward AND a.age = b.age AND a.id < b.id WHERE a.ward = $small
+SELECT COUNT(*) FROM people a LEFT JOIN (wards w JOIN people b ON b.id = w.kind) ON w.id = a.ward WHERE b.id IS NULL
+SELECT COUNT(*) FROM people a LEFT JOIN (SELECT id, 1 AS one FROM wards) w ON w.id = a.ward WHERE one IS NULL
+SELECT COUNT(*) FROM people a LEFT JOIN (SELECT w.id, b.age FROM wards w LEFT JOIN people b ON b.id = w.kind - 5) w ON w.id = a.ward WHERE w.age IS NULL
+SELECT COUNT(*) FROM people a LEFT JOIN wards w ON w.id = a.ward LEFT JOIN people b ON b.id = w.kind - 5 WHERE w.kind IS NULL OR b.age = $small
+SELECT COUNT(*) FROM people a LEFT JOIN wards w ON w.id = a.ward WHERE a.id NOT IN (SELECT w.id FROM wards w WHERE w.kind = $small) AND COALESCE(w.kind, 3) = 3
+SELECT COUNT(*) FROM people a LEFT JOIN wards w ON w.id = a.ward WHERE EXISTS (SELECT 1 FROM events e WHERE e.id = a.id AND (w.kind = 3 OR w.kind IS NULL))
+SELECT COUNT(*) FROM people a LEFT JOIN wards w ON w.id = a.ward WHERE NOT EXISTS (SELECT 1 FROM wards x WHERE x.id = w.id)
+SELECT a.id, (SELECT COUNT(*) FROM wards w LEFT JOIN people b ON b.id = w.kind - 5 WHERE a.ward IS NULL OR b.age IS NULL) FROM people a WHERE a.id < 40
+SELECT a.id, (SELECT COUNT(*) FROM wards w LEFT JOIN people b ON b.ward = w.id WHERE a.ward IS NULL) FROM people a WHERE a.id < 70
+SELECT a.id, (SELECT COUNT(*) FROM wards w LEFT JOIN people b ON b.ward = w.id AND b.age = a.age WHERE b.name IS NULL) FROM people a WHERE a.id < 30
+SELECT a.id, (SELECT MAX(id) FROM events WHERE a.age > 5), (SELECT MIN(score) FROM events WHERE score > a.id) FROM people a WHERE a.id < 30
+SELECT a.id, (SELECT CONCAT(MIN(day), MAX(day)) FROM events WHERE person = a.id) FROM people a WHERE a.id < 30
+SELECT a.id, (SELECT id FROM events WHERE kind = a.age ORDER BY fee DESC, id LIMIT 1) FROM people a WHERE a.id < 10
+SELECT (SELECT MIN(score) FROM events), (SELECT COUNT(*) FROM people), MAX(id) FROM wards
+SELECT MAX(id) FROM events UNION ALL SELECT MIN(score) FROM events WHERE score > $score
+SELECT MAX(id), MAX(id) + 1, MIN(id) FROM events e WHERE id < $person
+SELECT MAX(id) FROM events WHERE id < $person LIMIT 1 OFFSET 1
+SELECT MAX(e.id) FROM events e WHERE day < $day FOR UPDATE
+SELECT COUNT(*) FROM events; DELETE FROM events WHERE id = $person; SELECT COUNT(*), (SELECT COUNT(*) FROM events) FROM people; SELECT COUNT(id) FROM events; SELECT COUNT(score) FROM events
+SELECT COUNT(*) FROM events HAVING COUNT(*) > $person
+SELECT kind, SUM(fee) AS fee, AVG(score) score FROM events GROUP BY kind HAVING fee > 8000 AND score > $score ORDER BY fee -- ordered
+SELECT YEAR(day) AS day, COUNT(*) FROM events GROUP BY YEAR(day) HAVING day = 2024
+SELECT MONTH(day) AS m, COUNT(*) FROM events GROUP BY m HAVING m > $small ORDER BY m -- ordered
+SELECT kind + 1 AS kind, score FROM events WHERE id < 30 HAVING kind = $small
+SELECT id AS score, score AS id FROM events WHERE id < 30 HAVING score = $small
+SELECT kind AS score, MAX(score) FROM events GROUP BY kind HAVING score = $small
+SELECT p.age, COUNT(*) AS id FROM people p JOIN events e ON e.person = p.id GROUP BY p.age HAVING id > 300
+UPDATE events e JOIN people p ON p.id = e.person SET e.person = e.person + 1, e.kind = p.age WHERE p.age = $small; SELECT SUM(person), SUM(kind) FROM events
+UPDATE events SET person = person + 1 WHERE person IN ($person, $person) OR score = $score; SELECT SUM(person) FROM events
+UPDATE events SET score = (SELECT m FROM (SELECT MAX(score) m FROM events) d) + 1 WHERE person = $person; SELECT SUM(score) FROM events
+UPDATE people SET age = (SELECT COUNT(*) FROM events WHERE person = people.id) WHERE ward = $small; SELECT SUM(age) FROM people
+UPDATE people SET number = number + 1 WHERE number > $small ORDER BY number DESC; SELECT SUM(number) FROM people
+UPDATE people SET number = number + 1 WHERE number > $small AND id NOT IN (SELECT kind - 99 FROM wards) ORDER BY number DESC; SELECT SUM(number) FROM people
+UPDATE events SET kind = 99 WHERE score > $small AND kind IN (SELECT kind FROM wards) ORDER BY score DESC, id LIMIT 7; SELECT id FROM events WHERE kind = 99
+UPDATE events SET kind = 99 WHERE person = $person ORDER BY day DESC, id DESC LIMIT 2; SELECT id FROM events WHERE kind = 99
+UPDATE events SET kind = 99 WHERE name = $name ORDER BY id DESC LIMIT 2; SELECT id FROM events WHERE kind = 99
+DELETE FROM events WHERE person IN (SELECT id FROM people WHERE age = $small) ORDER BY id DESC LIMIT 20; SELECT SUM(id) FROM events
+DELETE FROM people WHERE NOT EXISTS (SELECT 1 FROM events WHERE person = people.id AND kind = $small); SELECT SUM(id) FROM people
+DELETE FROM people WHERE id IN (SELECT person FROM events GROUP BY person HAVING COUNT(*) > 10) AND ward = $small; SELECT SUM(id) FROM people
+DELETE FROM keyless WHERE a IN (SELECT MAX(age) FROM people WHERE id < 30 GROUP BY ward) AND b = 1; SELECT COUNT(*) FROM keyless
+UPDATE keyless SET c = c + 1 WHERE a IN (SELECT kind FROM wards) AND b = 1; SELECT SUM(c) FROM keyless
+UPDATE people p JOIN (SELECT person, COUNT(*) n FROM events GROUP BY person) d ON d.person = p.id SET p.ward = d.n, p.number = NULL WHERE p.ward = $small; SELECT SUM(ward), COUNT(number) FROM people
+REPLACE INTO people SELECT id + 1, number, ward, name, age FROM people WHERE id < $small; SELECT SUM(id), SUM(number) FROM people
+INSERT INTO keyless SELECT a, b, c FROM keyless WHERE a > $small; SELECT COUNT(*) FROM keyless
+INSERT IGNORE INTO people SELECT score, id, kind, name, 1 FROM events WHERE score > 0 ORDER BY id; SELECT COUNT(*), SUM(number) FROM people
+INSERT INTO copies (a, b) SELECT MAX(id), MIN(score) FROM events WHERE person = $person; SELECT a, b FROM copies
