@@ -67,7 +67,8 @@ func (f *fixture) syncLaptop(laptop *cluster.Node) {
 func (f *fixture) startMariaDB() *mariadb.Server {
 	harness.RequireProgram(f.t, mariadb.ServerProgram)
 	server, err := mariadb.Start(f.ctx, f.nodes, nil, "--innodb-log-file-size=8M", "--innodb-flush-log-at-trx-commit=0", "--debug-no-sync",
-		"--optimizer-switch=materialization=off") // with it, -1 NOT IN (a set of unsigned integers that holds NULL) is true
+		// With the first, -1 NOT IN (a set of unsigned integers that holds NULL) is true. The second takes 'a ' for 'a' in LIKE.
+		"--optimizer-switch=materialization=off,subquery_cache=off")
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { require.NoError(f.t, server.Close()) })
 	return server
