@@ -148,6 +148,7 @@ against Pebble 2.1.7. Each fault has a test that failed before its fix.
 | A backup or branch could be impossible to open: "zeroed chunk". | A checkpoint copies the active log to its end, while node-local values and the sealer write to it. The copy read padding, and then records whose sync offset lay past it. Recycled logs had the same race before there was padding. | The active log reads as ending at its last record. The checkpoint also stops copying a recycled file's stale bytes. |
 | A large local commit that archived history and opened conflicts failed every time: "overlapping ranges". | Its log body (`B`) and conflicts (`c`) shared a table, which enclosed the spilled archive (`a`). The simulator's commits are too small for a separate body. | Beside a spill, each table holds one kind of space. |
 | A backlog of 400 MB on one row took 3,458 MiB of heap. | A row's operations are one step, which copies them about ten times, and a batch can now decode to 1 GiB. | A job takes no more batches once a row has 16 MiB: 650 MiB, one run each. Streaming the row was rejected on paper, because its history would still be held whole. |
+| 2,000 updates of an integer in rows of 256 KiB took 2,206 MiB of heap. | A merge was sized by its operations, not by the rows that they rewrite. This is older than the steps. | A merge in memory starts over in steps at 96 MiB of rows, and a step writes its rows every 256 KiB: 438 MiB, one run each. An estimate from the table's mean row size would miss skewed tables. |
 | One peer with a wrong uptime expired history early. | It was the only witness of downtime. | The local wall clock must agree; see [age-clock.md](age-clock.md). |
 
 Wrong guesses:
@@ -162,8 +163,8 @@ Wrong guesses:
 A merge in steps left no file and no change when cancelled at each write under Windows file semantics. On real processes it was
 refused on a full tmpfs, in its temporary file and in its tables, and then completed through kills at growing delays.
 
-**Not fixed:** a merge is sized by its operations, not by the rows that they rewrite. 2,000 updates of an integer in rows of 256 KiB
-took 2,206 MiB of heap. That needs the fold to choose steps by its output.
+**Not fixed:** a step holds the history that it archives until it ends, so small operations that overwrite many wide values still
+take memory in proportion to those values.
 
 ### Changed test expectations
 

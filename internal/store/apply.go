@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -41,27 +42,34 @@ func (s *Store) ApplyArriving(ctx context.Context, batches []commit.Batch, takeM
 	}
 	defer s.mergeLock.release()
 	for err == nil && len(batches) > 0 {
-		batches, err = s.runRemoteMerge(ctx, batches, takeMore, &total)
+		batches, err = s.mergeLeadingBatches(ctx, batches, takeMore, &total)
 	}
 	return total, err
 }
 
-// runRemoteMerge merges leading batches atomically, adds their counts to total, and returns the others.
-func (s *Store) runRemoteMerge(
+// mergeLeadingBatches merges in memory if both the batches and the rows that they change fit, and otherwise in steps.
+func (s *Store) mergeLeadingBatches(
 	ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch, total *ApplyResult,
 ) (remaining []commit.Batch, err error) {
 	decodedBytes := 0
 	for _, batch := range batches {
 		decodedBytes += batch.GetDecodedBytes()
 	}
+	if decodedBytes < s.options.StepBytes {
+		remaining, err = s.runRemoteMerge(ctx, total, func(m *remoteMerge) error { return m.applyInMemory(batches) })
+		if !errors.Is(err, errRowsExceedMemory) {
+			return remaining, err
+		}
+	}
+	return s.runRemoteMerge(ctx, total, func(m *remoteMerge) error { return m.applyInSteps(batches, takeMore) })
+}
+
+// runRemoteMerge installs what apply computes, adds its counts to total, and returns the batches that it left.
+func (s *Store) runRemoteMerge(ctx context.Context, total *ApplyResult, apply func(*remoteMerge) error) ([]commit.Batch, error) {
 	merging := &remoteMerge{mergeJob: s.startMergeJob(ctx), spilled: newSpill(s)}
 	defer merging.close()
 	defer merging.spilled.files.removeFiles()
-	if decodedBytes >= s.options.StepBytes {
-		err = merging.applyInSteps(batches, takeMore)
-	} else {
-		err = merging.applyInMemory(batches)
-	}
+	err := apply(merging)
 	if err == nil && merging.counts.AppliedCount > 0 {
 		err = merging.install()
 	}
@@ -102,7 +110,7 @@ func (m *remoteMerge) applyInMemory(batches []commit.Batch) error {
 }
 
 func (m *remoteMerge) applyInSteps(batches []commit.Batch, takeMore func() []commit.Batch) error {
-	m.releaseResources = m.store.claimResources()
+	m.claimResources()
 	operations, err := newOperationSpill(m.store)
 	if err != nil {
 		return err

@@ -19,6 +19,9 @@ import (
 // costs no more to read and rewrite than any other.
 const maxInlineHistoryBytes = 512
 
+// rowReportBytes is the growth of a task's rows after which it calls rowUpdater.onRowGrowth.
+const rowReportBytes = 256 << 10
+
 // foldTask changes rows of one table, in ascending key order. The tasks of a table are listed in key
 // order and do not overlap.
 type foldTask struct {
@@ -53,6 +56,10 @@ type rowUpdater struct {
 	hasConflicts bool
 	tracksKeys   bool
 	output       foldOutput
+	// onRowGrowth, if set, bounds the memory of rowRun: it empties the run, or fails. reportedBytes is the
+	// run's size after the last call.
+	onRowGrowth   func() error
+	reportedBytes int
 
 	row                             merge.Row
 	operation                       commit.Operation
@@ -79,15 +86,18 @@ func runFoldTask(base state, task foldTask, rows *tableWriter) (output foldOutpu
 	for len(updater.indexRuns) <= len(table.Indexes) {
 		updater.indexRuns = append(updater.indexRuns, run{})
 	}
+	if rows != nil {
+		updater.onRowGrowth = func() error { return updater.moveRowsTo(rows) }
+	}
 	if err := task.run(updater); err != nil {
 		return output, fmt.Errorf("table %s: %w", table.Name, err)
 	}
 	if rows != nil {
-		if err := rows.addPart(tablePart{getRowSpace(table.ID), &updater.rowRun, updater.rowRun.entries}); err != nil {
+		if err := updater.moveRowsTo(rows); err != nil {
 			return output, err
 		}
-		updater.rowRun.reset()
 	}
+	updater.onRowGrowth, updater.reportedBytes = nil, 0
 	output, updater.output = updater.output, foldOutput{}
 	output.rows, output.archive = updater.rowRun.take(), updater.archiveRun.take()
 	for index := range len(table.Indexes) + 1 {
@@ -96,6 +106,11 @@ func runFoldTask(base state, task foldTask, rows *tableWriter) (output foldOutpu
 	updater.rows = nil
 	rowUpdaterPool.Put(updater)
 	return output, nil
+}
+
+func (f *rowUpdater) moveRowsTo(rows *tableWriter) error {
+	defer f.rowRun.reset()
+	return rows.addPart(tablePart{getRowSpace(f.table.ID), &f.rowRun, f.rowRun.entries})
 }
 
 func isIndexInForeignKey(table *schema.Table, index *schema.Index) bool {
@@ -125,6 +140,12 @@ func (f *rowUpdater) editRow(key []byte, edit func(*merge.Row) error) error {
 	}
 	f.encoded = f.row.Append(f.encoded[:0])
 	f.rowRun.add(key, f.encoded)
+	if f.onRowGrowth != nil && len(f.rowRun.data) >= f.reportedBytes+rowReportBytes {
+		if err := f.onRowGrowth(); err != nil {
+			return err
+		}
+		f.reportedBytes = len(f.rowRun.data)
+	}
 	f.output.counts.addRow(stored, -1)
 	f.output.counts.addRow(f.encoded, 1)
 	return f.deriveChanges(key, before)

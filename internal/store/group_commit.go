@@ -92,7 +92,7 @@ func (s *Store) writeGroupLocked(group []*localCommit) (isAmbiguous bool, err er
 			return false, err
 		}
 	}
-	applied, err := applyCommits(workerPool{context.Background(), s.options.WorkerCount}, current.state, admitted.commits)
+	applied, err := applyCommits(workerPool{context.Background(), s.options.WorkerCount}, current.state, admitted.commits, 0)
 	if len(group) > 1 && (err != nil || applied.opened.getTotal() > 0) {
 		return true, nil
 	} else if err != nil {

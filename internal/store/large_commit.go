@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"meshdb/internal/commit"
@@ -14,9 +15,11 @@ const largeCommitStepTaskCount = 4
 // take much memory, they go to spilled.
 func (j *mergeJob) applyLocalOperations(local *commit.Commit, spilled *spill) error {
 	if len(local.Body) <= j.store.options.StepBytes {
-		return j.applyOperations([]*commit.Commit{local})
+		if err := j.applyOperations([]*commit.Commit{local}); !errors.Is(err, errRowsExceedMemory) {
+			return err
+		}
 	}
-	j.releaseResources = j.store.claimResources()
+	j.claimResources()
 	tasks, err := planOperations(j.pool, j.result.after.catalog, []*commit.Commit{local})
 	if err != nil {
 		return err

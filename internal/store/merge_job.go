@@ -120,12 +120,19 @@ func (j *mergeJob) applySchema(records []schema.Record) error {
 	return j.addDelta(changeCatalog(j.pool, j.result.after, j.result.after.catalog.Replay(records)))
 }
 
-// applyOperations adds the effect of the row operations of commits.
+// applyOperations adds the effect of the row operations of commits, or fails with errRowsExceedMemory.
 func (j *mergeJob) applyOperations(commits []*commit.Commit) error {
 	if countOperations(commits) >= minLargeOperationCount {
+		j.claimResources()
+	}
+	return j.addDelta(applyCommits(j.pool, j.result.after, commits, j.store.options.getMaxFoldedRowBytes()))
+}
+
+// claimResources marks the job as large until it is closed.
+func (j *mergeJob) claimResources() {
+	if j.releaseResources == nil {
 		j.releaseResources = j.store.claimResources()
 	}
-	return j.addDelta(applyCommits(j.pool, j.result.after, commits))
 }
 
 // install makes the job's result durable and visible, atomically.
@@ -194,7 +201,7 @@ func (j *mergeJob) replay(groups []*localGroup, batch *pebble.Batch) error {
 	if j.admission.referenced.Covers(commits[0].Dot) {
 		return fmt.Errorf("a merged commit depends on the local commit %s, which the snapshot of the merge lacks", commits[0].Dot)
 	}
-	replayed, err := applyCommits(j.pool, j.result.after, commits)
+	replayed, err := applyCommits(j.pool, j.result.after, commits, 0)
 	if err != nil {
 		return err
 	}

@@ -88,6 +88,9 @@ func (o Options) withDefaults() Options {
 // getFoldStepBytes returns the decoded input of one step of a steppedFold.
 func (o Options) getFoldStepBytes() int { return o.StepBytes / 8 }
 
+// getMaxFoldedRowBytes returns the size of changed rows above which a merge in memory starts over in steps.
+func (o Options) getMaxFoldedRowBytes() int { return o.StepBytes * 3 }
+
 // getPendingIndexBytes returns the index changes that a steppedFold keeps in memory: those of about
 // 1,000,000 operations.
 func (o Options) getPendingIndexBytes() int { return o.StepBytes * 7 / 2 }

@@ -2,8 +2,10 @@ package store
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"meshdb/internal/commit"
 	"meshdb/internal/concurrent"
@@ -63,8 +65,12 @@ func countOperations(commits []*commit.Commit) (operationCount int) {
 	return operationCount
 }
 
-// applyCommits returns the effect of the row operations of commits, which are in causal order.
-func applyCommits(pool workerPool, base state, commits []*commit.Commit) (delta, error) {
+// errRowsExceedMemory reports a change that must be folded in steps, although its operations are small.
+var errRowsExceedMemory = errors.New("the changed rows exceed the memory of a merge")
+
+// applyCommits returns the effect of the row operations of commits, which are in causal order. If maxRowBytes
+// is positive, it fails with errRowsExceedMemory once the changed rows take about that much.
+func applyCommits(pool workerPool, base state, commits []*commit.Commit, maxRowBytes int) (delta, error) {
 	if countOperations(commits) < minParallelOperationCount {
 		pool.size = 1
 	}
@@ -72,7 +78,25 @@ func applyCommits(pool workerPool, base state, commits []*commit.Commit) (delta,
 	if err != nil {
 		return delta{}, err
 	}
+	if maxRowBytes > 0 {
+		limitRowBytes(tasks, maxRowBytes)
+	}
 	return applyTasks(pool, base, tasks)
+}
+
+func limitRowBytes(tasks []foldTask, maxRowBytes int) {
+	var rowBytes atomic.Int64
+	for index, task := range tasks {
+		tasks[index].run = func(updater *rowUpdater) error {
+			updater.onRowGrowth = func() error {
+				if rowBytes.Add(int64(len(updater.rowRun.data)-updater.reportedBytes)) > int64(maxRowBytes) {
+					return errRowsExceedMemory
+				}
+				return nil
+			}
+			return task.run(updater)
+		}
+	}
 }
 
 // applyTasks returns the effect of tasks.

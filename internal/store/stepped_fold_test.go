@@ -108,3 +108,31 @@ func TestBacklogOfOneRowIsMergedInParts(t *testing.T) {
 	require.Equal(t, 2, mergeCount)
 	storetest.RequireConverged(clinic, laptop)
 }
+
+// The operations are small, but the rows that they rewrite are not.
+func TestSmallUpdatesOfWideRowsAreFoldedInSteps(t *testing.T) {
+	t.Parallel()
+	const rowCount = 40
+	var hasSpilled atomic.Bool
+	configure := func(options *store.Options) {
+		disk := options.FileSystem
+		options.StepBytes, options.MaxGroupedRowCount = 64<<10, 1
+		options.BeforeInstall = func() {
+			stagedNames, err := disk.List("store/staging")
+			hasSpilled.Store(err == nil && len(stagedNames) > 0)
+		}
+	}
+	clinic, laptop := storetest.NewNode(t, "clinic", configure), storetest.NewNode(t, "laptop", configure)
+	clinic.ChangeSchema("CREATE TABLE scans (id INT PRIMARY KEY, state INT, image LONGTEXT, INDEX (state))")
+	for state := range 2 {
+		clinic.Write(func(w *storetest.Writer) {
+			for id := range rowCount {
+				w.Insert("scans", id, state, strings.Repeat("x", 32<<10))
+			}
+		})
+		require.True(t, hasSpilled.Load(), "the local commit of state %d", state)
+		laptop.Pull(clinic)
+		require.True(t, hasSpilled.Load(), "the merge of state %d", state)
+	}
+	storetest.RequireConverged(clinic, laptop)
+}
