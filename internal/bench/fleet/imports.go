@@ -24,6 +24,7 @@ const (
 	payloadLength = 400
 	// samplePatientID is a permanent patient of classPlain, which nothing deletes.
 	samplePatientID   = 3
+	contentPrefix     = "revision %v: %v rows"
 	batchReadInterval = 2 * time.Second
 )
 
@@ -36,7 +37,7 @@ func getPayload(batch string, revision int) string {
 
 // formatContent describes the rows of a batch that have one revision. It is the value of Operation.Content.
 func formatContent(revision, rowCount, ordinalSum, checksum any) string {
-	return fmt.Sprintf("revision %v: %v rows, ordinal sum %v, payload checksum %v;", revision, rowCount, ordinalSum, checksum)
+	return fmt.Sprintf(contentPrefix+", ordinal sum %v, payload checksum %v;", revision, rowCount, ordinalSum, checksum)
 }
 
 // readBatches returns the content of each batch that has a row.
@@ -136,7 +137,6 @@ func (d *driver) writeRows(
 // annotator reads the batches, and edits single rows of them while their importers rewrite and delete them.
 type annotator struct {
 	*driver
-	rowCount int
 	// lastRead is nil until a read succeeds.
 	lastRead atomic.Pointer[record.Operation]
 }
@@ -159,6 +159,11 @@ func (a *annotator) annotateRow(ctx context.Context) {
 	}
 	operation := a.newOperation(record.KindAnnotate)
 	operation.Batch = slices.Collect(maps.Keys(read.Batches))[rand.IntN(len(read.Batches))]
+	var revision, rowCount int
+	if _, err := fmt.Sscanf(read.Batches[operation.Batch], contentPrefix, &revision, &rowCount); err != nil {
+		a.recorder.RecordResponse(operation, record.Failed, err)
+		return
+	}
 	a.writeRows(ctx, operation, "UPDATE samples SET note = ? WHERE batch = ? AND ordinal = ? AND note IS NULL",
-		operation.ID, operation.Batch, rand.IntN(a.rowCount))
+		operation.ID, operation.Batch, rand.IntN(rowCount))
 }

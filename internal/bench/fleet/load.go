@@ -150,7 +150,7 @@ func (d *driver) runPhase(ctx context.Context, duration time.Duration, options L
 	startWriter(maintenanceActor.getDelaySource(options.Rate*maintenanceRateShare), maintenanceActor.runMaintenance)
 	startWriter(getDelaySource("replicas", maintenanceRateShare), d.insertReplicatedMeasurement)
 	startWriter(getDelaySource("migrations", bulkRateShare), d.migrateForms)
-	notes := &annotator{driver: d, rowCount: options.ImportRowCount}
+	notes := &annotator{driver: d}
 	startWriter(getDelaySource("notes", tableRateShare), notes.annotateRow)
 	group.Go(func() { repeatAction(ctx, func() time.Duration { return batchReadInterval }, notes.recordBatches) })
 	group.Go(func() {
