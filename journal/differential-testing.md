@@ -91,6 +91,7 @@ Rarer forms, fixed later:
 | `y = 24` on a `YEAR` | Missed 2024 | The literal gets its century |
 | `FORMAT` above 2^53, or of a `DOUBLE` half; `EXTRACT(WEEK)` | 0 or wrong digits; one week late | Own; `WEEK` |
 | `CAST` of a `DOUBLE` half, or of a `BIGINT UNSIGNED` above 2^63, to `SIGNED` | Rounded away from zero; clamped | Own operand |
+| `SUM(a / b)` or `AVG(a / b)` without `GROUP BY` | Each quotient was rounded: three thirds were 0.9999. MariaDB does that too, but only in groups and windows. | Only the total is rounded |
 | `(n DIV 200) - 1` | Error 1690: the library types 200, and so the quotient, as unsigned. The `BETWEEN` in the failing statement was innocent. | Own `DIV` |
 
 Still different is the row count of a `REPLACE` that changes nothing. It is two, the sum of deleted and inserted rows; MariaDB

@@ -147,7 +147,7 @@ func alignConcatenationOrder(ctx *sql.Context, call *aggregation.GroupConcat) (a
 // IsStateless reports whether candidate is one of this package's expressions that depend only on their children.
 func IsStateless(candidate sql.Expression) bool {
 	switch candidate.(type) {
-	case *Conversion, *OpaqueCondition, *TextForm, *numberForm, *decimalOperand, *integerOperand, *protectedLiteral,
+	case *Conversion, *OpaqueCondition, *TextForm, *numberForm, *decimalOperand, *integerOperand, *UnroundedQuotient, *protectedLiteral,
 		*integerArithmetic, *exactRemainder, *correctedCall:
 		return true
 	default:

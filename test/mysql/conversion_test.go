@@ -26,6 +26,7 @@ func TestComputedValuesMatchMariaDB(t *testing.T) {
 		"AVG(flag), AVG(fee), AVG(big), AVG(huge), AVG(DISTINCT flag), AVG(-flag), AVG(id > 1), CONCAT(AVG(flag))",
 		"AVG(flag) * 100, ROUND(AVG(flag), 6), (AVG(flag)) / 2, AVG(flag) = 0.3333, ROUND(STD(flag), 4)",
 		"AVG(flag) OVER (ORDER BY id), 3 * AVG(flag) OVER (ORDER BY id)",
+		"SUM((id - id + 1) / 3), AVG((id - id + 1) / 3), SUM(fee / 7), SUM(2 * ((id - id + 1) / 3)), SUM(id / flag), SUM(fee / 7 / 3), SUM(ratio / 2)",
 		"ROUND(1 / 3, 6), TRUNCATE(2 / 3, 4), ROUND(12495 / 100000, 2), FLOOR(99999 / 100000)",
 		"ROUND(fee, 1), ROUND(fee, 4), ROUND(fee, -1), ROUND(ratio), TRUNCATE(fee, 1), FLOOR(fee), CEIL(fee), SIGN(fee), CAST(fee AS DECIMAL), fee",
 		"huge + 0, huge DIV 2, big - 1, 200 - 201, 9223372036854775808 - 1, -big",

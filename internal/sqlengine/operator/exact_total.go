@@ -7,6 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/typing"
 )
 
 // averageExtraScale is the number of fractional digits that AVG adds to those of its operand.
@@ -82,10 +84,27 @@ func (t *exactTotal) WithWindow(ctx *sql.Context, window *sql.WindowDefinition) 
 
 func (t *exactTotal) NewBuffer(ctx *sql.Context) (sql.AggregationBuffer, error) {
 	operand, err := transform.Clone(ctx, t.Children()[0]) // DISTINCT keeps its state in the operand
+	scale := int32(t.Type(ctx).(sql.DecimalType).Scale())
 	if _, isAverage := t.aggregateFunction.(*aggregation.Avg); isAverage {
-		return &decimalAverage{decimalSum{operand: operand}, int32(t.Type(ctx).(sql.DecimalType).Scale())}, err
+		return &decimalAverage{decimalSum{operand: operand}, scale}, err
+	} else if _, isUnrounded := operand.(*typing.UnroundedQuotient); isUnrounded {
+		return &roundedSum{decimalSum{operand: operand}, scale}, err
 	}
 	return &decimalSum{operand: operand}, err
+}
+
+// roundedSum rounds its total to scale.
+type roundedSum struct {
+	decimalSum
+	scale int32
+}
+
+func (s *roundedSum) Eval(ctx *sql.Context) (any, error) {
+	total, err := s.decimalSum.Eval(ctx)
+	if err != nil || total == nil {
+		return nil, err
+	}
+	return sql.DecimalRound(total.(*apd.Decimal), s.scale)
 }
 
 // decimalAverage rounds half away from zero, to scale.

@@ -78,11 +78,17 @@ func (a aligner) recordColumnTypes(ctx *sql.Context, derived *plan.SubqueryAlias
 // alignGrouping keeps the ID of each aggregate, which some lose when their arguments change.
 func (a aligner) alignGrouping(ctx *sql.Context, grouping *plan.GroupBy) (sql.Node, transform.TreeIdentity, error) {
 	aligned, identity, err := transform.OneNodeExpressions(ctx, grouping, a.alignExpression)
-	if err != nil || identity == transform.SameTree {
-		return aligned, identity, err
+	if err != nil {
+		return nil, identity, err
 	}
-	selected := aligned.(*plan.GroupBy).SelectDeps
+	copied := *aligned.(*plan.GroupBy)
+	selected := slices.Clone(copied.SelectDeps)
 	for i, original := range grouping.SelectDeps {
+		if len(grouping.GroupByExprs) == 0 {
+			if total := typing.AlignUngroupedTotal(ctx, selected[i]); total != nil {
+				selected[i], identity = total, transform.NewTree
+			}
+		}
 		if aggregate, ok := selected[i].(sql.Aggregation); ok {
 			id := original.(sql.Aggregation).Id()
 			if selected[i] = aggregate.WithId(id); !aggregate.Type(ctx).Equals(original.Type(ctx)) {
@@ -90,7 +96,11 @@ func (a aligner) alignGrouping(ctx *sql.Context, grouping *plan.GroupBy) (sql.No
 			}
 		}
 	}
-	return aligned, identity, nil
+	if identity == transform.SameTree {
+		return grouping, identity, nil
+	}
+	copied.SelectDeps = selected
+	return &copied, identity, nil
 }
 
 // alignProjections also gives computed text the collation of its columns, and records the new types for the
