@@ -3,7 +3,6 @@ package sqlengine
 import (
 	"fmt"
 	"math"
-	"strconv"
 	"strings"
 	"time"
 
@@ -11,6 +10,8 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sqlengine/plancache"
 )
 
 // This file corrects how the protocol library counts and decodes the parameters of a prepared statement.
@@ -41,7 +42,7 @@ func declareParameters(prepare *mysql.PrepareData, text string) error {
 func convertParameters(prepare *mysql.PrepareData) (map[string]sqlparser.Expr, error) {
 	bindings, byteCount := make(map[string]sqlparser.Expr, len(prepare.ParamsType)), 0
 	for index, declaredType := range prepare.ParamsType {
-		name := "v" + strconv.Itoa(index+1)
+		name := plancache.GetArgumentName(index)
 		converted, err := sqltypes.BindVariableToValue(prepare.BindVars[name])
 		if err != nil {
 			return nil, err

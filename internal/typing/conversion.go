@@ -8,16 +8,16 @@ import (
 	"meshdb/internal/value"
 )
 
+// IsNumeric reports whether sqlType is an integer, DECIMAL, FLOAT or DOUBLE. Unlike types.IsNumber, it excludes BIT and YEAR.
+func IsNumeric(sqlType sql.Type) bool { return types.IsInteger(sqlType) || isFractional(sqlType) }
+
 // GetCommonType returns the type in which MySQL compares values of two types, or nil if they are not both
 // numbers, both dates or both text.
 func GetCommonType(left, right sql.Type) sql.Type {
-	isNumber := func(candidate sql.Type) bool {
-		return types.IsInteger(candidate) || types.IsDecimal(candidate) || types.IsFloat(candidate)
-	}
 	switch {
-	case isNumber(left) && isNumber(right) && (types.IsFloat(left) || types.IsFloat(right)):
+	case IsNumeric(left) && IsNumeric(right) && (types.IsFloat(left) || types.IsFloat(right)):
 		return types.Float64
-	case isNumber(left) && isNumber(right):
+	case IsNumeric(left) && IsNumeric(right):
 		return types.InternalDecimalType
 	case types.IsTime(left) && types.IsTime(right):
 		return types.DatetimeMaxPrecision
@@ -30,7 +30,7 @@ func GetCommonType(left, right sql.Type) sql.Type {
 	}
 }
 
-// Conversion widens a value to a type from GetCommonType.
+// Conversion converts a value to Target by WidenValue.
 type Conversion struct {
 	sql.Expression
 	Target sql.Type
@@ -50,10 +50,10 @@ func (c *Conversion) Eval(ctx *sql.Context, row sql.Row) (value any, err error) 
 	return WidenValue(ctx, value, c.Target)
 }
 
-// WidenValue converts value to target, a type from GetCommonType.
+// WidenValue converts value to target, without a check of a DECIMAL's precision or a text's length.
 func WidenValue(ctx *sql.Context, value any, target sql.Type) (any, error) {
 	if decimalType, ok := target.(sql.DecimalType); ok && value != nil {
-		return decimalType.ConvertToDecimal(value) // without the check of the type's precision
+		return decimalType.ConvertToDecimal(value)
 	}
 	if _, isText := value.(string); isText && types.IsTextOnly(target) {
 		return value, nil

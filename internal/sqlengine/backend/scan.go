@@ -69,6 +69,13 @@ func OpenScan(ctx *sql.Context, node sql.Node, outerRow sql.Row) (sql.RowIter, e
 	return nil, nil
 }
 
+// GetStaticRanges returns the ranges of a lookup of constants, for which access.IsStatic holds.
+func GetStaticRanges(ctx *sql.Context, access *plan.IndexedTableAccess) sql.MySQLRangeCollection {
+	lookup, _, _ := access.GetLookup(ctx, nil) // a static lookup evaluates nothing
+	ranges, _ := lookup.Ranges.(sql.MySQLRangeCollection)
+	return ranges
+}
+
 // ReadsWholeTable reports whether node is a table, or a lookup that does not bound the first column of its index.
 func ReadsWholeTable(ctx *sql.Context, node sql.Node) bool {
 	switch node := node.(type) {
@@ -78,9 +85,7 @@ func ReadsWholeTable(ctx *sql.Context, node sql.Node) bool {
 		if _, isUnion := node.Index().(*unionIndex); isUnion || !node.IsStatic() {
 			return false
 		}
-		lookup, _, _ := node.GetLookup(ctx, nil) // a static lookup evaluates nothing
-		ranges, _ := lookup.Ranges.(sql.MySQLRangeCollection)
-		return slices.ContainsFunc(ranges, func(columnRanges sql.MySQLRange) bool {
+		return slices.ContainsFunc(GetStaticRanges(ctx, node), func(columnRanges sql.MySQLRange) bool {
 			return columnRanges[0].Type() == sql.RangeType_All
 		})
 	default:

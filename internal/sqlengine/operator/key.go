@@ -14,7 +14,7 @@ import (
 	"meshdb/internal/typing"
 )
 
-// nullLength takes the place of the length that follows each value in a key.
+// nullLength replaces the length that follows each value in a key.
 const nullLength = math.MaxUint32
 
 // AppendKey appends a form of value that is equal exactly for the values that are equal in valueType.

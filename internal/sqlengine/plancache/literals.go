@@ -101,7 +101,7 @@ func (s scannedText) replaceLiterals(roles []role) string {
 			return s.text[s.literals[index].start:s.literals[index].end]
 		}
 		placeholderCount++
-		return ":" + getArgumentName(placeholderCount-1) + " "
+		return ":" + GetArgumentName(placeholderCount-1) + " "
 	})
 }
 

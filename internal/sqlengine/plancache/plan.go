@@ -30,7 +30,7 @@ type reusablePlan struct {
 func makePlan(ctx *sql.Context, executor *sqle.Engine, statement Statement) (_ *reusablePlan, ok bool) {
 	literals := make(map[string]sqlparser.Expr, len(statement.arguments))
 	for index, bound := range statement.arguments {
-		literals[getArgumentName(index)] = bound.toLiteral()
+		literals[GetArgumentName(index)] = bound.toLiteral()
 	}
 	literals = typing.ProtectBindings(literals)
 	ctx.ClearWarnings()
@@ -48,7 +48,7 @@ func (p *reusablePlan) analyze(ctx *sql.Context, executor *sqle.Engine, statemen
 	binder.SetBindings(literals)
 	p.parameters = make([]*backend.Parameter, len(statement.arguments))
 	for index, bound := range statement.arguments {
-		if name := getArgumentName(index); statement.getRole(index) != roleFixed {
+		if name := GetArgumentName(index); statement.getRole(index) != roleFixed {
 			p.parameters[index] = backend.NewParameter(name, getAssignedType(ctx, bound))
 			binder.BindCtx().Bindings[name] = p.parameters[index]
 		}
@@ -153,8 +153,7 @@ func countBounds(ctx *sql.Context, access *plan.IndexedTableAccess) (count int) 
 	if !access.IsStatic() {
 		return 2 * len(access.Expressions())
 	}
-	lookup, _, _ := access.GetLookup(ctx, nil) // a static lookup evaluates nothing
-	if ranges, _ := lookup.Ranges.(sql.MySQLRangeCollection); len(ranges) > 0 {
+	if ranges := backend.GetStaticRanges(ctx, access); len(ranges) > 0 {
 		for _, columnRange := range ranges[0] {
 			for _, cut := range []sql.MySQLRangeCut{columnRange.LowerBound, columnRange.UpperBound} {
 				if sql.MySQLRangeCutIsBinding(cut) {

@@ -32,7 +32,8 @@ func newTemplate(text string, tree sqlparser.Statement, argumentCount int) *Temp
 
 func (t *Template) hasFixedArgument() bool { return slices.Contains(t.roles, roleFixed) }
 
-func getArgumentName(index int) string { return "v" + strconv.Itoa(index+1) }
+// GetArgumentName returns the name that the parser gives the placeholder at index.
+func GetArgumentName(index int) string { return "v" + strconv.Itoa(index+1) }
 
 // findRoles returns the role of each placeholder. The binder gives a constant other meanings elsewhere: the name of
 // a result column, the position of a sort key, a limit, or the precision of a type.
@@ -64,7 +65,7 @@ func findRoles(tree sqlparser.Statement, argumentCount int) []role {
 	}, tree)
 	roles := make([]role, argumentCount)
 	for index := range roles {
-		roles[index] = rolesByName[getArgumentName(index)]
+		roles[index] = rolesByName[GetArgumentName(index)]
 	}
 	return roles
 }
@@ -119,7 +120,7 @@ func (t *Template) Bind(literals map[string]sqlparser.Expr) Statement {
 	}
 	arguments, byteCount := make([]argument, len(t.roles)), 0
 	for index := range arguments {
-		switch literal := literals[getArgumentName(index)].(type) {
+		switch literal := literals[GetArgumentName(index)].(type) {
 		case *sqlparser.NullVal:
 			arguments[index].kind = nullKind
 		case *sqlparser.SQLVal:

@@ -1,5 +1,10 @@
-// Package planner configures go-mysql-server's analyzer: a cost model for the backend's tables, and rules
-// that keep every plan of a query returning the same rows.
+// Package planner configures go-mysql-server's analyzer: a cost model for the backend's tables (coster.go), rules that
+// correct the library's wrong plans, and rules that let more statements use an index. NewAnalyzer gives their order.
+//
+// Invariants:
+//   - Every plan of a query returns the same rows, whatever its costs and hints.
+//   - The operands of a comparison have one type before any index is chosen (operands.go).
+//   - A cached plan holds only the nodes and expressions that IsReusable lists (reuse.go).
 package planner
 
 import (
@@ -17,17 +22,13 @@ import (
 // ruleID is outside the range of go-mysql-server's own rules, which it selects by ID.
 const ruleID analyzer.RuleId = 10_000
 
-// Simple writes bypass an analyzer's own batches, and run only this global one.
+// Simple writes bypass an analyzer's own batches, and run only these global ones.
 func init() {
-	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, analyzer.Rule{Id: ruleID, Apply: simplifySimpleWrite},
-		analyzer.Rule{Id: ruleID, Apply: alignOperands})
-	analyzer.OnceAfterAll = append(analyzer.OnceAfterAll, analyzer.Rule{Id: ruleID, Apply: checkAssignmentRanges},
-		analyzer.Rule{Id: ruleID, Apply: convertInsertedValues}, analyzer.Rule{Id: ruleID, Apply: parseJSONExactly})
-	analyzer.OnceAfterAll = slices.Insert(analyzer.OnceAfterAll, 0, analyzer.Rule{Id: ruleID, Apply: indexComputedKeys},
-		analyzer.Rule{Id: ruleID, Apply: deleteRowsOnce})
-	analyzer.OnceAfterAll = slices.Insert(analyzer.OnceAfterAll, 0, analyzer.Rule{
-		Id: ruleID, Apply: extendToSimpleWrite(removeRemainingSorts(getDefaultRule("replaceIdxSort").Apply)),
-	})
+	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, newRules(simplifySimpleWrite, alignOperands)...)
+	analyzer.OnceAfterAll = slices.Concat(
+		newRules(extendToSimpleWrite(removeRemainingSorts(getDefaultRule("replaceIdxSort").Apply)), indexComputedKeys, deleteRowsOnce),
+		analyzer.OnceAfterAll,
+		newRules(checkAssignmentRanges, convertInsertedValues, parseJSONExactly))
 }
 
 // NewAnalyzer returns the analyzer for the databases of provider.
@@ -41,42 +42,49 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 	for _, batch := range created.Batches {
 		switch batch.Desc {
 		case "once-before":
-			batch.Rules = slices.Concat([]analyzer.Rule{{Id: ruleID, Apply: allowRenameUnderCheck}}, batch.Rules)
+			batch.Rules = slices.Concat(newRules(allowRenameUnderCheck), batch.Rules)
 			removeRule(batch, "applyDefaultSelectLimit") // the session applies sql_select_limit
 			wrapRule(batch, "validateGroupBy", allowRowIndependent)
 			wrapRule(batch, "simplifyFilters", protectConditions)
 		case "validation":
 			wrapRule(batch, "validateOperands", allowWidenedRows)
 		case "default-rules":
-			batch.Rules = slices.Concat([]analyzer.Rule{
-				{Id: ruleID, Apply: restrictDerivedTables},
-				{Id: ruleID, Apply: probeSubqueries},
-				{Id: ruleID, Apply: extendToInSubqueries(protectNotIn)},
-				{Id: ruleID, Apply: extendToInSubqueries(keepSubqueries)},
-			}, batch.Rules)
+			batch.Rules = slices.Concat(newRules(
+				restrictDerivedTables, probeSubqueries, extendToInSubqueries(protectNotIn), extendToInSubqueries(keepSubqueries),
+			), batch.Rules)
 			// It moves a condition out of NOT EXISTS without seeing that an outer join can make it NULL.
 			removeRule(batch, "hoistOutOfScopeFilters")
 			wrapRule(batch, "unnestInSubqueries", extendToDelete)
-			batch.Rules = slices.Insert(batch.Rules, findRule(batch.Rules, "unnestInSubqueries"),
-				analyzer.Rule{Id: ruleID, Apply: unnestInsertSource})
+			insertRuleBefore(batch, "unnestInSubqueries", unnestInsertSource)
 		case "once-after":
 			// The first rule moves the conditions of EXISTS subqueries into this query.
-			batch.Rules = slices.Concat(batch.Rules[:1], []analyzer.Rule{{Id: ruleID, Apply: widenSubqueryTests}}, batch.Rules[1:])
-			batch.Rules = slices.Insert(batch.Rules, findRule(batch.Rules, "optimizeJoins"), analyzer.Rule{Id: ruleID, Apply: skipUnusedColumns})
-			batch.Rules = slices.Insert(batch.Rules, findRule(batch.Rules, "pushFilters"), analyzer.Rule{Id: ruleID, Apply: reduceOuterJoins})
+			batch.Rules = slices.Concat(batch.Rules[:1], newRules(widenSubqueryTests), batch.Rules[1:])
+			insertRuleBefore(batch, "optimizeJoins", skipUnusedColumns)
+			insertRuleBefore(batch, "pushFilters", reduceOuterJoins)
 			wrapRule(batch, "optimizeJoins", keepAliases)
 			wrapRule(batch, "optimizeJoins", hideOuterConditions)
 			wrapRule(batch, "optimizeJoins", protectJoins)
 			wrapRule(batch, "optimizeJoins", planForLimit)
-			batch.Rules = slices.Insert(batch.Rules, findRule(batch.Rules, "replaceAgg"), analyzer.Rule{Id: ruleID, Apply: indexCorrelatedKeys})
+			insertRuleBefore(batch, "replaceAgg", indexCorrelatedKeys)
 			wrapRule(batch, "replaceAgg", func(analyzer.RuleFunc) analyzer.RuleFunc { return readKeyExtrema })
 			wrapRule(batch, "replaceIdxSort", protectSorts)
 			wrapRule(batch, "replaceIdxSort", removeRemainingSorts)
 			wrapRule(batch, "replaceIdxSort", allowTableScans)
-			batch.Rules = append(batch.Rules, analyzer.Rule{Id: ruleID, Apply: narrowSystemScans}, analyzer.Rule{Id: ruleID, Apply: skipDuplicateRows})
+			batch.Rules = append(batch.Rules, newRules(narrowSystemScans, skipDuplicateRows)...)
 		}
 	}
 	return created
+}
+
+func newRules(functions ...analyzer.RuleFunc) (rules []analyzer.Rule) {
+	for _, apply := range functions {
+		rules = append(rules, analyzer.Rule{Id: ruleID, Apply: apply})
+	}
+	return rules
+}
+
+func insertRuleBefore(batch *analyzer.Batch, name string, apply analyzer.RuleFunc) {
+	batch.Rules = slices.Insert(batch.Rules, findRule(batch.Rules, name), newRules(apply)...)
 }
 
 func wrapRule(batch *analyzer.Batch, name string, wrap func(analyzer.RuleFunc) analyzer.RuleFunc) {

@@ -53,16 +53,12 @@ func addRangeCheck(ctx *sql.Context, candidate sql.Expression) (sql.Expression, 
 	if assignment, ok := candidate.(*expression.SetField); ok {
 		column, isColumn := assignment.LeftChild.(*expression.GetField)
 		if _, isChecked := assignment.RightChild.(*rangeCheck); isColumn && !isChecked {
-			if isQuantity(column.Type(ctx)) {
+			if typing.IsNumeric(column.Type(ctx)) {
 				return expression.NewSetField(column, &rangeCheck{assignment.RightChild, column.Type(ctx)}), transform.NewTree, nil
 			}
 		}
 	}
 	return candidate, transform.SameTree, nil
-}
-
-func isQuantity(columnType sql.Type) bool {
-	return types.IsInteger(columnType) || types.IsDecimal(columnType) || types.IsFloat(columnType)
 }
 
 // rangeCheck converts a value to a numeric type, and fails if it is out of range or blank.
@@ -180,7 +176,7 @@ func convertInsertedValue(ctx *sql.Context, insert *plan.InsertInto, inserted sq
 		converted := typing.ConvertAssigned(ctx, inserted, columnType)
 		return cmp.Or(useNearestValue(cmp.Or(converted, inserted), columnType), converted)
 	}
-	if isQuantity(columnType) && types.IsTextOnly(inserted.Type(ctx)) {
+	if typing.IsNumeric(columnType) && types.IsTextOnly(inserted.Type(ctx)) {
 		return &rangeCheck{inserted, columnType}
 	}
 	return typing.ConvertAssigned(ctx, inserted, columnType)

@@ -231,25 +231,6 @@ func getRoundingGuards(ctx *sql.Context, lookup *memo.IndexScan) (guards []sql.E
 	return guards
 }
 
-// convertsExactly reports whether a lookup finds just the rows that equal a key. It converts the key
-// to the column's type and applies no filter, so 1.5 would find the integer 2.
-func convertsExactly(keyType, columnType sql.Type) bool {
-	switch {
-	case types.IsInteger(keyType):
-		return types.IsInteger(columnType) || types.IsDecimal(columnType)
-	case types.IsTextOnly(keyType):
-		return types.IsTextOnly(columnType)
-	case types.IsBinaryType(keyType):
-		return types.IsBinaryType(columnType)
-	case types.IsDecimal(keyType):
-		return types.IsDecimal(columnType)
-	case types.IsTime(keyType):
-		return types.IsTime(columnType)
-	default:
-		return keyType.Equals(columnType)
-	}
-}
-
 func getOrderedScanCost(ctx *sql.Context, scan *memo.IndexScan) float64 {
 	index, isStored := scan.Index.SqlIdx().(*backend.Index)
 	if !isStored || index.Order(ctx) == sql.IndexOrderNone {

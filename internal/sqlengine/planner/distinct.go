@@ -3,7 +3,6 @@ package planner
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
@@ -34,11 +33,8 @@ func markDistinctScan(ctx *sql.Context, node sql.Node) sql.Node {
 		case *plan.Project:
 			names = nil
 			for _, projected := range node.Projections {
-				if alias, isAlias := projected.(*expression.Alias); isAlias {
-					projected = alias.Child
-				}
-				field, isField := projected.(*expression.GetField)
-				if !isField {
+				field := getProjectedColumn(projected)
+				if field == nil {
 					return nil
 				}
 				names = append(names, field.Name())

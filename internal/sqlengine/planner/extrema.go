@@ -60,10 +60,3 @@ func findExtremeRow(ctx *sql.Context, aggregate sql.Expression, input sql.Node) 
 	}
 	return plan.NewLimit(expression.NewLiteral(1, types.Int64), plan.NewFilter(ctx, expression.JoinAnd(conditions...), table))
 }
-
-func hasSubquery(ctx *sql.Context, root sql.Expression) bool {
-	return transform.InspectExpr(ctx, root, func(_ *sql.Context, inspected sql.Expression) bool {
-		_, isSubquery := inspected.(*plan.Subquery)
-		return isSubquery
-	})
-}

@@ -9,7 +9,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
-	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/sqlengine/operator"
 )
 
@@ -108,12 +107,6 @@ func (o rowOrder) applyToGroups(ctx *sql.Context, grouping *plan.GroupBy) sql.No
 	return replaceFirstChild(ctx, &marked, o.apply(ctx, grouping.Child))
 }
 
-// isColumn reports whether operand is the same column as field.
-func isColumn(operand sql.Expression, field *expression.GetField) bool {
-	other, isField := operand.(*expression.GetField)
-	return isField && other.Id() == field.Id()
-}
-
 // resolveAliases replaces each field that projection defines as another name of a column.
 func resolveAliases(fields []*expression.GetField, projection *plan.Project) []*expression.GetField {
 	resolved := slices.Clone(fields)
@@ -127,15 +120,6 @@ func resolveAliases(fields []*expression.GetField, projection *plan.Project) []*
 		}
 	}
 	return resolved
-}
-
-// replaceFirstChild returns nil if child is nil.
-func replaceFirstChild(ctx *sql.Context, parent, child sql.Node) sql.Node {
-	if child == nil {
-		return nil
-	}
-	replaced, _ := parent.WithChildren(ctx, slices.Concat([]sql.Node{child}, parent.Children()[1:])...) // fails only on a wrong count
-	return replaced
 }
 
 func (o rowOrder) applyToTable(ctx *sql.Context, node sql.Node, columns sql.ColSet) sql.Node {
@@ -177,36 +161,27 @@ func (o rowOrder) newAccess(ctx *sql.Context, table sql.TableNode, lookup sql.In
 	return access
 }
 
-// listIndexes returns the indexes of a stored table, the primary key first.
-func listIndexes(ctx *sql.Context, table sql.TableNode) (stored []*backend.Index) {
-	if addressable, ok := table.UnderlyingTable().(sql.IndexAddressableTable); ok {
-		indexes, _ := addressable.GetIndexes(ctx) // a table without them is scanned
-		for _, listed := range indexes {
-			if index, isStored := listed.(*backend.Index); isStored {
-				stored = append(stored, index)
+// protectSorts skips the rule that takes a sort order from an index where it gets the order wrong: the NULLs of
+// an outer merge join are out of order, and in a self-join it can sort the wrong occurrence of the table.
+func protectSorts(replaceSort analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
+		var tableNames []string
+		isUnsafe := false
+		transform.InspectWithOpaque(ctx, root, func(_ *sql.Context, node sql.Node) bool {
+			switch node := node.(type) {
+			case *plan.JoinNode:
+				isUnsafe = isUnsafe || node.Op.IsMerge() && node.Op.IsLeftOuter()
+			case sql.TableNode:
+				isUnsafe, tableNames = isUnsafe || slices.Contains(tableNames, node.Name()), append(tableNames, node.Name())
+				return false
 			}
+			return true
+		})
+		if isUnsafe {
+			return root, transform.SameTree, nil
 		}
+		return replaceSort(ctx, a, root, scope, selector, flags)
 	}
-	return stored
-}
-
-// getStaticRanges returns a nil index unless access reads constant ranges of a stored index.
-func getStaticRanges(ctx *sql.Context, access *plan.IndexedTableAccess) (*backend.Index, sql.MySQLRangeCollection) {
-	index, isStored := access.Index().(*backend.Index)
-	if !isStored || !access.IsStatic() {
-		return nil, nil
-	}
-	lookup, _, _ := access.GetLookup(ctx, nil) // a static lookup evaluates nothing
-	ranges, _ := lookup.Ranges.(sql.MySQLRangeCollection)
-	return index, ranges
-}
-
-// countEqualities returns the number of leading columns that have one value.
-func countEqualities(ctx *sql.Context, columnRanges sql.MySQLRange) int {
-	for ordinal, columnRange := range columnRanges {
-		if _, isEquality := backend.GetEqualityValue(ctx, columnRange); !isEquality {
-			return ordinal
-		}
-	}
-	return len(columnRanges)
 }

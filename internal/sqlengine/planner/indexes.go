@@ -10,7 +10,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/typing"
@@ -64,14 +63,10 @@ func hideOuterConditions(chooseIndexes analyzer.RuleFunc) analyzer.RuleFunc {
 		if scope.IsEmpty() {
 			return chooseIndexes(ctx, a, root, scope, selector, flags)
 		}
-		hidden, hiddenIdentity, err := transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-			filter, ok := node.(*plan.Filter)
-			if !ok {
-				return node, transform.SameTree, nil
-			}
+		hidden, hiddenIdentity, err := rewriteFilters(ctx, root, func(filter *plan.Filter) (sql.Node, transform.TreeIdentity, error) {
 			table, ok := filter.Child.(plan.TableIdNode)
 			isOuter := func(field *expression.GetField) bool { return ok && !table.Columns().Contains(field.Id()) }
-			return transform.OneNodeExpressions(ctx, node,
+			return transform.OneNodeExpressions(ctx, filter,
 				func(_ *sql.Context, condition sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 					if isOuterCondition(condition, isOuter) {
 						return &typing.OpaqueCondition{Expression: condition}, transform.NewTree, nil
@@ -138,11 +133,7 @@ func indexCorrelatedKeys(
 func indexFilters(
 	ctx *sql.Context, root sql.Node, isComputed func(sql.Expression) bool, replacesLookups bool,
 ) (sql.Node, transform.TreeIdentity, error) {
-	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-		filter, ok := node.(*plan.Filter)
-		if !ok {
-			return node, transform.SameTree, nil
-		}
+	return rewriteFilters(ctx, root, func(filter *plan.Filter) (sql.Node, transform.TreeIdentity, error) {
 		source, currentRowCount := filter.Child, math.Inf(1)
 		alias, isAliased := source.(*plan.TableAlias)
 		if isAliased {
@@ -155,11 +146,11 @@ func indexFilters(
 		}
 		table, ok := source.(*plan.ResolvedTable)
 		if !ok {
-			return node, transform.SameTree, nil
+			return filter, transform.SameTree, nil
 		}
 		index, keys := chooseIndex(ctx, table, findKeys(ctx, filter, table.Name(), isComputed))
 		if !slices.ContainsFunc(keys, isComputed) || index.EstimateRowCount(ctx, len(keys)) >= currentRowCount {
-			return node, transform.SameTree, nil
+			return filter, transform.SameTree, nil
 		}
 		access, err := plan.NewIndexedAccessForTableNode(ctx, table, plan.NewLookupBuilder(ctx, index, keys, make([]bool, len(keys))))
 		if err != nil {
@@ -192,15 +183,6 @@ func findKeys(ctx *sql.Context, filter *plan.Filter, tableName string, isCompute
 		}
 	}
 	return keys
-}
-
-// isConstantSubquery reports whether operand is a subquery with one value for the whole statement.
-func isConstantSubquery(operand sql.Expression) bool {
-	if collated, ok := operand.(*typing.Conversion); ok && types.IsTextOnly(collated.Target) {
-		operand = collated.Expression
-	}
-	subquery, ok := operand.(*plan.Subquery)
-	return ok && subquery.Correlated().Empty() && !subquery.Volatile()
 }
 
 func chooseIndex(

@@ -45,7 +45,7 @@ func protectJoin(ctx *sql.Context, position transform.Context) (sql.Node, transf
 		}
 	}
 	// Reordering drops a condition of an inner join if it moves the outer join that the condition refers to
-	// above it. A filter repeats such conditions, above all the joins that can change places.
+	// above it. A filter repeats such conditions, above all the joins that can be reordered.
 	if parent, isJoined := position.Parent.(*plan.JoinNode); !isJoined || position.ChildNum == 1 && !isInnerJoin(parent) {
 		if conditions, _ := findDroppableConditions(ctx, join); len(conditions) > 0 {
 			result = plan.NewFilter(ctx, &typing.OpaqueCondition{Expression: expression.JoinAnd(conditions...)}, result)
@@ -70,8 +70,6 @@ func collateSubqueryEqualities(ctx *sql.Context, join *plan.JoinNode) *plan.Join
 	return join
 }
 
-func isInnerJoin(join *plan.JoinNode) bool { return join.Op.IsInner() || join.Op.IsCross() }
-
 // findDroppableConditions returns the conditions of inner joins that refer to optionalTables, those that
 // an outer join below node can leave NULL.
 func findDroppableConditions(ctx *sql.Context, node sql.Node) (conditions []sql.Expression, optionalTables []sql.TableId) {
@@ -94,16 +92,6 @@ func findDroppableConditions(ctx *sql.Context, node sql.Node) (conditions []sql.
 		}
 	}
 	return conditions, optionalTables
-}
-
-func listTables(root sql.Node) (tables []sql.TableId) {
-	transform.Inspect(root, func(node sql.Node) bool {
-		if table, ok := node.(plan.TableIdNode); ok {
-			tables = append(tables, table.Id())
-		}
-		return true
-	})
-	return tables
 }
 
 func refersToAny(ctx *sql.Context, condition sql.Expression, tables []sql.TableId) bool {
@@ -138,31 +126,6 @@ func hideRepeatingConditions(ctx *sql.Context, conditions []sql.Expression) (isC
 	return isChanged
 }
 
-// protectSorts skips the rule that takes a sort order from an index where it gets the order wrong: the NULLs of
-// an outer merge join are out of order, and in a self-join it can sort the wrong occurrence of the table.
-func protectSorts(replaceSort analyzer.RuleFunc) analyzer.RuleFunc {
-	return func(
-		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
-	) (sql.Node, transform.TreeIdentity, error) {
-		var tableNames []string
-		isUnsafe := false
-		transform.InspectWithOpaque(ctx, root, func(_ *sql.Context, node sql.Node) bool {
-			switch node := node.(type) {
-			case *plan.JoinNode:
-				isUnsafe = isUnsafe || node.Op.IsMerge() && node.Op.IsLeftOuter()
-			case sql.TableNode:
-				isUnsafe, tableNames = isUnsafe || slices.Contains(tableNames, node.Name()), append(tableNames, node.Name())
-				return false
-			}
-			return true
-		})
-		if isUnsafe {
-			return root, transform.SameTree, nil
-		}
-		return replaceSort(ctx, a, root, scope, selector, flags)
-	}
-}
-
 // replaceHashKeys gives a hash join keys that are equal whenever its condition holds. go-mysql-server's key of
 // several columns ignores their collations and converts nothing.
 func replaceHashKeys(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
@@ -193,25 +156,4 @@ func replaceHashKeys(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeI
 		entryKey.Tuple, probeKey.Tuple = append(entryKey.Tuple, entry), append(probeKey.Tuple, probe)
 	}
 	return plan.NewHashLookup(ctx, lookup.Child, entryKey, probeKey, lookup.JoinType), transform.NewTree, nil
-}
-
-// deleteRowsOnce removes the repetitions of a row from the input of DELETE ... JOIN, for each of which it would
-// be counted and fire triggers.
-func deleteRowsOnce(
-	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
-) (sql.Node, transform.TreeIdentity, error) {
-	deletion, ok := root.(*plan.DeleteFrom)
-	if !ok || !deletion.HasExplicitTargets() {
-		return root, transform.SameTree, nil
-	}
-	var fields []sql.Expression
-	for _, target := range deletion.GetDeleteTargets() {
-		table, ok := target.(plan.TableIdNode)
-		if !ok || table.Columns().Len() != len(table.Schema(ctx)) {
-			return root, transform.SameTree, nil
-		}
-		fields = append(fields, expression.SchemaToGetFields(table.Schema(ctx), table.Columns())...)
-	}
-	rewritten, err := deletion.WithChildren(ctx, plan.NewDistinct(deletion.Child, fields...))
-	return rewritten, transform.NewTree, err
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
+
+	"meshdb/internal/typing"
 )
 
 const warningOutOfRange, warningTruncated = 1264, 1265
@@ -20,7 +22,7 @@ type nearestValue struct {
 
 // useNearestValue returns nil if assigned needs no change.
 func useNearestValue(assigned sql.Expression, columnType sql.Type) sql.Expression {
-	if _, isWrapped := assigned.(*nearestValue); isWrapped || !isQuantity(columnType) && !types.IsText(columnType) {
+	if _, isWrapped := assigned.(*nearestValue); isWrapped || !typing.IsNumeric(columnType) && !types.IsText(columnType) {
 		return nil
 	}
 	return &nearestValue{assigned, columnType}

@@ -18,21 +18,11 @@ func protectNotIn(
 	if !flags.SubqueryIsSet() {
 		return root, transform.SameTree, nil
 	}
-	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-		filter, ok := node.(*plan.Filter)
-		if !ok {
-			return node, transform.SameTree, nil
+	return rewriteConjuncts(ctx, root, func(filter *plan.Filter, condition sql.Expression) sql.Expression {
+		if negation, ok := condition.(*expression.Not); ok && isNullableSubqueryTest(ctx, negation.Child, filter.Child) {
+			return expression.NewIsFalse(negation.Child)
 		}
-		conditions, identity := expression.SplitConjunction(ctx, filter.Expression), transform.SameTree
-		for i, condition := range conditions {
-			if negation, ok := condition.(*expression.Not); ok && isNullableSubqueryTest(ctx, negation.Child, filter.Child) {
-				conditions[i], identity = expression.NewIsFalse(negation.Child), transform.NewTree
-			}
-		}
-		if identity == transform.SameTree {
-			return node, identity, nil
-		}
-		return plan.NewFilter(ctx, expression.JoinAnd(conditions...), filter.Child), identity, nil
+		return nil
 	})
 }
 

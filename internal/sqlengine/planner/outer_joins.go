@@ -15,11 +15,7 @@ import (
 func reduceOuterJoins(
 	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
 ) (sql.Node, transform.TreeIdentity, error) {
-	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-		filter, isFilter := node.(*plan.Filter)
-		if !isFilter {
-			return node, transform.SameTree, nil
-		}
+	return rewriteFilters(ctx, root, func(filter *plan.Filter) (sql.Node, transform.TreeIdentity, error) {
 		return rewriteChildren(ctx, filter, func(child sql.Node) (sql.Node, transform.TreeIdentity, error) {
 			return reduceJoin(ctx, child, []sql.Expression{filter.Expression})
 		})

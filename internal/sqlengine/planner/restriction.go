@@ -58,11 +58,7 @@ func (r restriction) applyToQuery(ctx *sql.Context, query sql.Node, ordinal int)
 			return restricted
 		}
 	case *plan.Project:
-		selected := query.Projections[ordinal]
-		if alias, isAlias := selected.(*expression.Alias); isAlias {
-			selected = alias.Child
-		}
-		if column, isField := selected.(*expression.GetField); isField {
+		if column := getProjectedColumn(query.Projections[ordinal]); column != nil {
 			return r.applyToColumn(ctx, query, column)
 		}
 	}

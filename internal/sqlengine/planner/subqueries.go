@@ -9,7 +9,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
-	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/typing"
 )
 
@@ -47,31 +46,23 @@ func keepSubqueries(
 	if !flags.SubqueryIsSet() {
 		return root, transform.SameTree, nil
 	}
-	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-		filter, ok := node.(*plan.Filter)
-		if !ok {
-			return node, transform.SameTree, nil
+	return rewriteConjuncts(ctx, root, func(filter *plan.Filter, condition sql.Expression) sql.Expression {
+		if wrapped := wrapSummary(ctx, condition, filter, scope); wrapped != nil {
+			return wrapped
 		}
-		conditions, identity := expression.SplitConjunction(ctx, filter.Expression), transform.SameTree
-		for i, condition := range conditions {
-			if wrapped := wrapSummary(ctx, condition, filter, scope); wrapped != nil {
-				conditions[i], identity = wrapped, transform.NewTree
-			} else if isComputedKey(condition, filter.Child) && scope.IsEmpty() || summarizesRows(getTestedSubquery(condition)) ||
-				isProbeOfFewRows(ctx, condition, filter) || hasEmptyPart(ctx, getTestedSubquery(condition)) {
-				conditions[i], identity = &typing.OpaqueCondition{Expression: condition}, transform.NewTree
-			} else if comparesWithScalarSubquery(condition) {
-				// A join accepts any row of a subquery that has several, which must be an error. For an equality it
-				// is kept as well, because it can use an index.
-				conditions[i], identity = &typing.OpaqueCondition{Expression: condition}, transform.NewTree
-				if _, isEquality := condition.(*expression.Equals); isEquality {
-					conditions[i] = expression.NewAnd(condition, conditions[i])
-				}
-			}
+		if isComputedKey(condition, filter.Child) && scope.IsEmpty() || summarizesRows(getTestedSubquery(condition)) ||
+			isProbeOfFewRows(ctx, condition, filter) || hasEmptyPart(ctx, getTestedSubquery(condition)) {
+			return &typing.OpaqueCondition{Expression: condition}
 		}
-		if identity == transform.NewTree {
-			node = plan.NewFilter(ctx, expression.JoinAnd(conditions...), filter.Child)
+		if !comparesWithScalarSubquery(condition) {
+			return nil
 		}
-		return node, identity, nil
+		// A join accepts any row of a subquery that has several, which must be an error. For an equality it
+		// is kept as well, because it can use an index.
+		if _, isEquality := condition.(*expression.Equals); isEquality {
+			return expression.NewAnd(condition, &typing.OpaqueCondition{Expression: condition})
+		}
+		return &typing.OpaqueCondition{Expression: condition}
 	})
 }
 
@@ -79,15 +70,6 @@ func keepSubqueries(
 func isComputedKey(condition sql.Expression, input sql.Node) bool {
 	equality, isEquality := condition.(*expression.Equals)
 	return isEquality && getScannedTable(input) != nil && isConstantSubquery(equality.Right())
-}
-
-// getScannedTable returns nil unless node is a table or its alias.
-func getScannedTable(node sql.Node) *plan.ResolvedTable {
-	if alias, isAlias := node.(*plan.TableAlias); isAlias {
-		node = alias.Child
-	}
-	table, _ := node.(*plan.ResolvedTable)
-	return table
 }
 
 // getTestedSubquery returns the subquery of a condition that go-mysql-server would turn into a join, or nil.
@@ -169,41 +151,3 @@ func wrapSummary(ctx *sql.Context, condition sql.Expression, filter *plan.Filter
 
 // firstUnboundID is above the ID of each table and column of a statement of any practical size.
 const firstUnboundID = 1 << 15
-
-func containsNode(root sql.Node, matches func(sql.Node) bool) (found bool) {
-	transform.Inspect(root, func(node sql.Node) bool {
-		found = found || matches(node)
-		return !found
-	})
-	return found
-}
-
-func isJoin(node sql.Node) bool {
-	_, ok := node.(*plan.JoinNode)
-	return ok
-}
-
-// findKeyedIndex returns an index of node, if that is a table, whose first column one of conditions equates with an
-// operand for which isKey holds.
-func findKeyedIndex(node sql.Node, conditions []sql.Expression, isKey func(sql.Expression) bool) *backend.Index {
-	table := getScannedTable(node)
-	if table == nil {
-		return nil
-	}
-	for _, condition := range conditions {
-		switch condition.(type) {
-		case *expression.Equals, *expression.InTuple:
-		default:
-			continue
-		}
-		operands := condition.Children()
-		for side, operand := range operands {
-			if field, ok := operand.(*expression.GetField); ok && node.(plan.TableIdNode).Columns().Contains(field.Id()) && isKey(operands[1-side]) {
-				if index := backend.FindIndex(table.Table, field.Name()); index != nil {
-					return index
-				}
-			}
-		}
-	}
-	return nil
-}

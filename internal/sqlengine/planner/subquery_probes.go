@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/sqlengine/backend"
-	"meshdb/internal/typing"
 )
 
 // probeCost is the cost of running a correlated subquery once.
@@ -28,14 +26,13 @@ func probeSubqueries(
 	if !flags.SubqueryIsSet() {
 		return root, transform.SameTree, nil
 	}
-	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-		filter, ok := node.(*plan.Filter)
-		if !ok || !hasSubquery(ctx, filter.Expression) {
-			return node, transform.SameTree, nil
+	return rewriteFilters(ctx, root, func(filter *plan.Filter) (sql.Node, transform.TreeIdentity, error) {
+		if !hasSubquery(ctx, filter.Expression) {
+			return filter, transform.SameTree, nil
 		}
 		outerIndex := findFilterIndex(ctx, filter, isConstantKey)
 		if outerIndex == nil {
-			return node, transform.SameTree, nil
+			return filter, transform.SameTree, nil
 		}
 		conditions := expression.SplitConjunction(ctx, filter.Expression)
 		return transform.OneNodeExpressions(ctx, filter, func(ctx *sql.Context, original sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
@@ -87,20 +84,6 @@ func newSubqueryProbe(ctx *sql.Context, test *plan.InSubquery, outerInput sql.No
 	return probe, probe.index != nil && !isAmbiguous
 }
 
-// haveSameOrder reports whether values of two types compare without a conversion.
-func haveSameOrder(left, right sql.Type) bool {
-	isBinaryText := func(text sql.Type) bool { return types.IsTextOnly(text) && !typing.IsCollated(text) }
-	return left.Equals(right) || isBinaryText(left) && isBinaryText(right)
-}
-
-// findColumnIndex returns an index that starts with column, if input is its table or a join of it, or nil.
-func findColumnIndex(ctx *sql.Context, input sql.Node, column *expression.GetField) *backend.Index {
-	if !isJoin(input) && getScannedTable(input) == nil {
-		return nil
-	}
-	return findFilterIndex(ctx, plan.NewFilter(ctx, expression.NewEquals(column, column), input), func(sql.Expression) bool { return true })
-}
-
 // build returns an expression with the value of the IN test, which is NULL if a NULL leaves the answer unknown.
 func (p subqueryProbe) build(ctx *sql.Context, isOperandNullable bool) sql.Expression {
 	newExists := func(condition sql.Expression, correlated sql.ColSet) sql.Expression {
@@ -140,26 +123,4 @@ func isProbeOfFewRows(ctx *sql.Context, condition sql.Expression, filter *plan.F
 		inner, isFilter := node.(*plan.Filter)
 		return isFilter && findFilterIndex(ctx, inner, isOuterField) != nil
 	})
-}
-
-// isConstantKey reports whether key is a constant or a list of them.
-func isConstantKey(key sql.Expression) bool {
-	switch key := key.(type) {
-	case *expression.Literal, *backend.Parameter:
-		return true
-	case expression.Tuple:
-		return !slices.ContainsFunc(key, func(element sql.Expression) bool { return !isConstantKey(element) })
-	default:
-		return false
-	}
-}
-
-// findFilterIndex is findKeyedIndex for any table below filter.
-func findFilterIndex(ctx *sql.Context, filter *plan.Filter, isKey func(sql.Expression) bool) (index *backend.Index) {
-	conditions := expression.SplitConjunction(ctx, filter.Expression)
-	containsNode(filter.Child, func(node sql.Node) bool {
-		index = cmp.Or(index, findKeyedIndex(node, conditions, isKey))
-		return index != nil
-	})
-	return index
 }

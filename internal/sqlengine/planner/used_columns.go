@@ -108,22 +108,3 @@ func (u *columnUsage) narrowTable(
 	rewritten, err := table.WithTable(ctx, narrowed)
 	return rewritten, transform.NewTree, err
 }
-
-// rewriteChildren replaces each child of node by its rewrite.
-func rewriteChildren(
-	ctx *sql.Context, node sql.Node, rewrite func(sql.Node) (sql.Node, transform.TreeIdentity, error),
-) (_ sql.Node, identity transform.TreeIdentity, err error) {
-	children := append([]sql.Node{}, node.Children()...)
-	identity = transform.SameTree
-	for i, child := range children {
-		var childIdentity transform.TreeIdentity
-		if children[i], childIdentity, err = rewrite(child); err != nil {
-			return nil, identity, err
-		}
-		identity = identity && childIdentity
-	}
-	if identity == transform.NewTree {
-		node, err = node.WithChildren(ctx, children...)
-	}
-	return node, identity, err
-}

@@ -3,11 +3,13 @@ package planner
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 )
 
-// This file extends to writes the rules by which go-mysql-server spares only a SELECT the scan of its table.
+// This file holds the rules for writes. Most extend to them a rule by which go-mysql-server spares only a SELECT the scan
+// of its table.
 
 // extendToDelete also applies the rule that turns IN (subquery) into a join to the input of a DELETE.
 func extendToDelete(unnest analyzer.RuleFunc) analyzer.RuleFunc {
@@ -83,7 +85,23 @@ func extendToSimpleWrite(replaceSort analyzer.RuleFunc) analyzer.RuleFunc {
 	}
 }
 
-func isLimit(node sql.Node) bool {
-	_, ok := node.(*plan.Limit)
-	return ok
+// deleteRowsOnce removes the repetitions of a row from the input of DELETE ... JOIN, for each of which it would
+// be counted and fire triggers.
+func deleteRowsOnce(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
+	deletion, ok := root.(*plan.DeleteFrom)
+	if !ok || !deletion.HasExplicitTargets() {
+		return root, transform.SameTree, nil
+	}
+	var fields []sql.Expression
+	for _, target := range deletion.GetDeleteTargets() {
+		table, ok := target.(plan.TableIdNode)
+		if !ok || table.Columns().Len() != len(table.Schema(ctx)) {
+			return root, transform.SameTree, nil
+		}
+		fields = append(fields, expression.SchemaToGetFields(table.Schema(ctx), table.Columns())...)
+	}
+	rewritten, err := deletion.WithChildren(ctx, plan.NewDistinct(deletion.Child, fields...))
+	return rewritten, transform.NewTree, err
 }

@@ -1,0 +1,143 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/typing"
+)
+
+// This file holds the inspections and rewrites of a plan tree that several rules share.
+
+func containsNode(root sql.Node, matches func(sql.Node) bool) (found bool) {
+	transform.Inspect(root, func(node sql.Node) bool {
+		found = found || matches(node)
+		return !found
+	})
+	return found
+}
+
+func isJoin(node sql.Node) bool {
+	_, ok := node.(*plan.JoinNode)
+	return ok
+}
+
+func isInnerJoin(join *plan.JoinNode) bool { return join.Op.IsInner() || join.Op.IsCross() }
+
+func isLimit(node sql.Node) bool {
+	_, ok := node.(*plan.Limit)
+	return ok
+}
+
+func listTables(root sql.Node) (tables []sql.TableId) {
+	transform.Inspect(root, func(node sql.Node) bool {
+		if table, ok := node.(plan.TableIdNode); ok {
+			tables = append(tables, table.Id())
+		}
+		return true
+	})
+	return tables
+}
+
+// getScannedTable returns nil unless node is a table or its alias.
+func getScannedTable(node sql.Node) *plan.ResolvedTable {
+	if alias, isAlias := node.(*plan.TableAlias); isAlias {
+		node = alias.Child
+	}
+	table, _ := node.(*plan.ResolvedTable)
+	return table
+}
+
+// isColumn reports whether operand is the same column as field.
+func isColumn(operand sql.Expression, field *expression.GetField) bool {
+	other, isField := operand.(*expression.GetField)
+	return isField && other.Id() == field.Id()
+}
+
+// getProjectedColumn returns nil unless projection is a column or an alias of one.
+func getProjectedColumn(projection sql.Expression) *expression.GetField {
+	if alias, isAlias := projection.(*expression.Alias); isAlias {
+		projection = alias.Child
+	}
+	column, _ := projection.(*expression.GetField)
+	return column
+}
+
+func hasSubquery(ctx *sql.Context, root sql.Expression) bool {
+	return transform.InspectExpr(ctx, root, func(_ *sql.Context, inspected sql.Expression) bool {
+		_, isSubquery := inspected.(*plan.Subquery)
+		return isSubquery
+	})
+}
+
+// isConstantSubquery reports whether operand is a subquery with one value for the whole statement.
+func isConstantSubquery(operand sql.Expression) bool {
+	if collated, ok := operand.(*typing.Conversion); ok && types.IsTextOnly(collated.Target) {
+		operand = collated.Expression
+	}
+	subquery, ok := operand.(*plan.Subquery)
+	return ok && subquery.Correlated().Empty() && !subquery.Volatile()
+}
+
+// replaceFirstChild returns nil if child is nil.
+func replaceFirstChild(ctx *sql.Context, parent, child sql.Node) sql.Node {
+	if child == nil {
+		return nil
+	}
+	replaced, _ := parent.WithChildren(ctx, slices.Concat([]sql.Node{child}, parent.Children()[1:])...) // fails only on a wrong count
+	return replaced
+}
+
+// rewriteChildren replaces each child of node by its rewrite.
+func rewriteChildren(
+	ctx *sql.Context, node sql.Node, rewrite func(sql.Node) (sql.Node, transform.TreeIdentity, error),
+) (_ sql.Node, identity transform.TreeIdentity, err error) {
+	children := append([]sql.Node{}, node.Children()...)
+	identity = transform.SameTree
+	for i, child := range children {
+		var childIdentity transform.TreeIdentity
+		if children[i], childIdentity, err = rewrite(child); err != nil {
+			return nil, identity, err
+		}
+		identity = identity && childIdentity
+	}
+	if identity == transform.NewTree {
+		node, err = node.WithChildren(ctx, children...)
+	}
+	return node, identity, err
+}
+
+// rewriteFilters replaces each filter of root, from the leaves up, by its rewrite.
+func rewriteFilters(
+	ctx *sql.Context, root sql.Node, rewrite func(*plan.Filter) (sql.Node, transform.TreeIdentity, error),
+) (sql.Node, transform.TreeIdentity, error) {
+	return transform.Node(ctx, root, func(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		if filter, isFilter := node.(*plan.Filter); isFilter {
+			return rewrite(filter)
+		}
+		return node, transform.SameTree, nil
+	})
+}
+
+// rewriteConjuncts replaces each conjunct of each filter of root by its rewrite, unless that is nil.
+func rewriteConjuncts(
+	ctx *sql.Context, root sql.Node, rewrite func(*plan.Filter, sql.Expression) sql.Expression,
+) (sql.Node, transform.TreeIdentity, error) {
+	return rewriteFilters(ctx, root, func(filter *plan.Filter) (sql.Node, transform.TreeIdentity, error) {
+		conjuncts, identity := expression.SplitConjunction(ctx, filter.Expression), transform.SameTree
+		for i, conjunct := range conjuncts {
+			if rewritten := rewrite(filter, conjunct); rewritten != nil {
+				conjuncts[i], identity = rewritten, transform.NewTree
+			}
+		}
+		if identity == transform.SameTree {
+			return filter, identity, nil
+		}
+		return plan.NewFilter(ctx, expression.JoinAnd(conjuncts...), filter.Child), identity, nil
+	})
+}
