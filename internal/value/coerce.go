@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	maxRuneLength = utf8.UTFMax
-	minYear       = 1901
+	minYear = 1901
 	// maxNumberLength bounds text that is converted to a number. The longest float64 has 326 characters.
 	maxNumberLength = 400
 )
@@ -26,8 +25,8 @@ const (
 var fractionUnits = [maxPrecision + 1]int64{1e6, 1e5, 1e4, 1e3, 100, 10, 1}
 
 // Coerce converts v, written under any type, to this type. It returns Null and false if that would
-// lose information, which the trailing spaces of a CHAR are not. The result is equal on every node. A value that already fits costs no allocation,
-// unless it is JSON or a geometry.
+// lose information, which the trailing spaces of a CHAR are not. The result is equal on every node. A value that
+// already fits costs no allocation, unless it is JSON or a geometry.
 func (t *Type) Coerce(v Value) (Value, bool) {
 	if t.fits(v) {
 		return v, true

@@ -1,10 +1,8 @@
 package value
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -193,118 +191,6 @@ func widenFloat(number float32) float64 {
 		return float64(number) // rounding twice changed it
 	}
 	return wide
-}
-
-// Decode returns the go-mysql-server value of v, which must fit this type. The result does not alias v.
-func (t *Type) Decode(v Value) (any, error) {
-	if v.IsNull() {
-		return nil, nil
-	}
-	var storage [uuidTextLength]byte
-	switch {
-	case t.class == classText && v.isText():
-		return string(v.getText(&storage)), nil
-	case t.class == classJSON && v[0] == TagJSON:
-		return ParseJSON(v.GetPayload())
-	case !t.fits(v):
-		return nil, t.newFitError()
-	}
-	switch t.class {
-	case classInteger:
-		return t.decodeInteger(v), nil
-	case classFloat:
-		if t.baseType == sqltypes.Float32 {
-			return float32(v.getFloat()), nil
-		}
-		return v.getFloat(), nil
-	case classDecimal:
-		decimal, _, err := apd.NewFromString(string(v.GetPayload()))
-		return decimal, err
-	case classDate, classDatetime:
-		return time.UnixMicro(shiftTime(v.getUnixMicros(), t.zoneOffset)).UTC(), nil
-	case classDuration:
-		return types.Timespan(v.GetInteger()), nil
-	case classEnum:
-		return uint16(t.ordinals[string(v.getText(&storage))]), nil
-	case classSet:
-		bits, _ := t.getSetBits(v.getText(&storage))
-		return bits, nil
-	case classGeometry:
-		return t.convert(v.GetPayload())
-	default:
-		return bytes.Clone(v.GetPayload()), nil
-	}
-}
-
-func (t *Type) decodeInteger(v Value) any {
-	if v[0] == TagUnsigned {
-		return v.getUnsigned()
-	}
-	switch number := v.GetInteger(); t.baseType {
-	case sqltypes.Int8:
-		return int8(number)
-	case sqltypes.Int16, sqltypes.Year:
-		return int16(number)
-	case sqltypes.Int24, sqltypes.Int32:
-		return int32(number)
-	case sqltypes.Int64:
-		return number
-	case sqltypes.Uint8:
-		return uint8(number)
-	case sqltypes.Uint16:
-		return uint16(number)
-	case sqltypes.Uint24, sqltypes.Uint32:
-		return uint32(number)
-	default:
-		return uint64(number)
-	}
-}
-
-// ParseJSON is go-mysql-server's JSON conversion, except that it keeps integers that float64 would round.
-func ParseJSON(text []byte) (any, error) {
-	if !json.Valid(text) {
-		return nil, sql.ErrInvalidJson.New("the text is not one JSON value")
-	}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.UseNumber()
-	var document any
-	err := decoder.Decode(&document)
-	if err == nil {
-		document, err = convertJSONNumbers(document)
-	}
-	if err != nil {
-		return nil, sql.ErrInvalidJson.New(err.Error())
-	}
-	return types.JSONDocument{Val: document}, nil
-}
-
-func convertJSONNumbers(node any) (_ any, err error) {
-	switch typed := node.(type) {
-	case json.Number:
-		number, err := typed.Float64()
-		if math.Abs(number) >= 1<<53 {
-			if signed, err := typed.Int64(); err == nil {
-				return signed, nil
-			}
-			if unsigned, err := strconv.ParseUint(typed.String(), 10, 64); err == nil {
-				return unsigned, nil
-			}
-		}
-		return number, err
-	case []any:
-		for i, element := range typed {
-			if typed[i], err = convertJSONNumbers(element); err != nil {
-				return nil, err
-			}
-		}
-	case map[string]any:
-		for key, member := range typed {
-			if typed[key], err = convertJSONNumbers(member); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return node, nil
 }
 
 // GetZero returns the implicit default of a NOT NULL column of this type, or Null if it has none.

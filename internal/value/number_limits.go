@@ -60,8 +60,12 @@ func (l numberLimits) roundFloat(number float64) float64 {
 	}
 	whole, unit := math.Floor(number), math.Pow10(l.scale)
 	rounded := whole + math.RoundToEven(float64((number-whole)*unit))/unit
-	// The sum can miss the float64 that is nearest to the decimal number.
-	nearest, _ := strconv.ParseFloat(strconv.FormatFloat(rounded, 'f', l.scale, 64), 64)
+	return l.findNearestDecimal(rounded) // the sum can miss it
+}
+
+// findNearestDecimal returns the float64 that is nearest to the text of number with l.scale fractional digits.
+func (l numberLimits) findNearestDecimal(number float64) float64 {
+	nearest, _ := strconv.ParseFloat(strconv.FormatFloat(number, 'f', l.scale, 64), 64)
 	return nearest
 }
 
@@ -71,12 +75,11 @@ func (l numberLimits) allowsFloat(number float64) bool {
 	} else if !l.hasDigits {
 		return true
 	}
-	nearest, _ := strconv.ParseFloat(strconv.FormatFloat(number, 'f', l.scale, 64), 64)
-	return nearest == number && math.Abs(number) < math.Pow10(l.digitCount-l.scale)
+	return l.findNearestDecimal(number) == number && math.Abs(number) < math.Pow10(l.digitCount-l.scale)
 }
 
-// contain reports whether l allows every number that other does.
-func (l numberLimits) contain(other numberLimits) bool {
+// containsLimits reports whether l allows every number that other does.
+func (l numberLimits) containsLimits(other numberLimits) bool {
 	return (!l.isUnsigned || other.isUnsigned) &&
 		(!l.hasDigits || other.hasDigits && l.scale >= other.scale && l.digitCount-l.scale >= other.digitCount-other.scale)
 }

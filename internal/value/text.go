@@ -1,23 +1,11 @@
 package value
 
 import (
-	"encoding/binary"
-	"encoding/hex"
-	"math"
-	"strconv"
-	"time"
-
-	"github.com/dolthub/go-mysql-server/sql/types"
-
 	"meshdb/internal/wire"
 )
 
 const (
-	uuidTextLength  = 36
-	microsPerSecond = 1_000_000
-	secondsPerDay   = 86_400
-	// maxPrecision is the number of fractional digits of a time in microseconds.
-	maxPrecision = 6
+	uuidTextLength = 36
 	// notHex marks the bytes of hexDigits that are not lowercase hexadecimal digits.
 	notHex      = 0xff
 	hexAlphabet = "0123456789abcdef"
@@ -70,101 +58,3 @@ func (v Value) getText(storage *[uuidTextLength]byte) []byte {
 }
 
 func (v Value) isText() bool { return v[0] == TagText || v[0] == TagUUID }
-
-// GetInteger returns the number in a value whose payload is a zigzag varint, such as TagInteger.
-func (v Value) GetInteger() int64 {
-	number, _ := binary.Varint(v[1:])
-	return number
-}
-
-func (v Value) getUnsigned() uint64 {
-	number, _ := binary.Uvarint(v[1:])
-	return number
-}
-
-func (v Value) getFloat() float64 { return math.Float64frombits(binary.BigEndian.Uint64(v[1:])) }
-
-// getUnixMicros returns the instant of a TagDate, TagSeconds or TagDatetime value. It saturates, so
-// that a number far out of range cannot wrap into range.
-func (v Value) getUnixMicros() int64 {
-	number := v.GetInteger()
-	switch v[0] {
-	case TagDatetime:
-		return number
-	case TagDate:
-		return scaleSaturating(number, microsPerSecond*secondsPerDay)
-	default:
-		return scaleSaturating(number, microsPerSecond)
-	}
-}
-
-// scaleSaturating is inlined, which turns its division into a constant.
-func scaleSaturating(number, scale int64) int64 {
-	limit := math.MaxInt64 / scale
-	return min(max(number, -limit), limit) * scale
-}
-
-// String returns v as MySQL's text, without quotes. Binary strings and geometries are hexadecimal.
-func (v Value) String() string {
-	switch v[0] {
-	case TagNull:
-		return "NULL"
-	case TagInteger:
-		return strconv.FormatInt(v.GetInteger(), 10)
-	case TagUnsigned:
-		return strconv.FormatUint(v.getUnsigned(), 10)
-	case TagFloat:
-		return strconv.FormatFloat(v.getFloat(), 'f', -1, 64)
-	case TagDate:
-		return formatDatetime(v.getUnixMicros(), 0)[:len(time.DateOnly)]
-	case TagSeconds:
-		return formatDatetime(v.getUnixMicros(), 0)
-	case TagDatetime:
-		return formatDatetime(v.getUnixMicros(), maxPrecision)
-	case TagDuration:
-		return types.Time.MicrosecondsToTimespan(min(max(v.GetInteger(), -maxDuration), maxDuration)).String()
-	case TagBytes, TagGeometry:
-		return "0x" + hex.EncodeToString(v.GetPayload())
-	default:
-		return string(v.getText(new([uuidTextLength]byte)))
-	}
-}
-
-func formatDatetime(unixMicros int64, precision int) string {
-	length := len(time.DateTime)
-	if precision > 0 {
-		length += 1 + precision
-	}
-	if unixMicros == zeroUnixMicros {
-		return "0000-00-00 00:00:00.000000"[:length]
-	}
-	return time.UnixMicro(unixMicros).UTC().Format("2006-01-02 15:04:05.000000"[:length])
-}
-
-// ToJSON returns v as a JSON scalar for encoding/json: nil, a number or a string. DECIMAL, dates and
-// times are MySQL's text.
-func (v Value) ToJSON() any {
-	switch v[0] {
-	case TagNull:
-		return nil
-	case TagInteger:
-		return v.GetInteger()
-	case TagUnsigned:
-		return v.getUnsigned()
-	case TagFloat:
-		if number := v.getFloat(); isFinite(number) {
-			return number
-		}
-	}
-	return v.String()
-}
-
-// ToJSON is Value.ToJSON with this type's formatting, such as the fractional digits of a DATETIME.
-func (t *Type) ToJSON(v Value) any {
-	if t.class == classDatetime && t.fits(v) {
-		return formatDatetime(v.getUnixMicros(), t.scale)
-	}
-	return v.ToJSON()
-}
-
-func isFinite(number float64) bool { return math.Abs(number) <= math.MaxFloat64 }

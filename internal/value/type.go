@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
@@ -275,7 +276,7 @@ func (t *Type) Contains(other *Type) bool {
 	if t.Equals(other) {
 		return true
 	}
-	if !t.HasSameKeys(other) || !t.limits.contain(other.limits) {
+	if !t.HasSameKeys(other) || !t.limits.containsLimits(other.limits) {
 		return false
 	}
 	switch t.class {
@@ -289,7 +290,7 @@ func (t *Type) Contains(other *Type) bool {
 		if t.characterSet != other.characterSet && t.characterSet != sql.CharacterSet_utf8mb4 {
 			return false
 		} else if t.baseType == sqltypes.Text && other.baseType != sqltypes.Text {
-			return t.maxLength >= other.maxLength*maxRuneLength
+			return t.maxLength >= other.maxLength*utf8.UTFMax
 		}
 		return t.maxLength >= other.maxLength && (t.baseType != sqltypes.Char || other.baseType == sqltypes.Char)
 	case classBytes:
