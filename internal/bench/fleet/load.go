@@ -115,22 +115,12 @@ func (d *driver) runPhase(ctx context.Context, duration time.Duration, options L
 	defer cancelReads()
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
-	var group sync.WaitGroup
-	defer group.Wait()
-	group.Go(func() { d.watchProbes(readContext) })
-	group.Go(func() { repeatAction(ctx, func() time.Duration { return statusInterval }, d.recordStatus) })
-	repeatWrite := func(getDelay func() time.Duration, write func(context.Context)) {
-		repeatAction(ctx, getDelay, func(ctx context.Context) {
-			if d.phase != PhaseMixed || getTimeUntilDigest(options).Seconds() > quietShare*options.DigestInterval.Seconds() {
-				write(ctx)
-			}
-		})
-	}
-	startWriter := func(getDelay func() time.Duration, write func(context.Context)) {
-		group.Go(func() { repeatWrite(getDelay, write) })
-	}
+	run := &phaseRun{driver: d, ctx: ctx, options: options}
+	defer run.group.Wait()
+	run.group.Go(func() { d.watchProbes(readContext) })
+	run.startReader(statusInterval, d.recordStatus)
 	if slices.Contains(options.Probers, d.Name) {
-		startWriter(func() time.Duration { return probeInterval }, d.writeProbe)
+		run.startWriter(func() time.Duration { return probeInterval }, d.writeProbe)
 	}
 	if d.phase == PhaseBurst {
 		if isServer(d.Name) {
@@ -139,28 +129,57 @@ func (d *driver) runPhase(ctx context.Context, duration time.Duration, options L
 		return
 	}
 	sessionActor := d.newActor(options, "session")
-	startWriter(sessionActor.getDelaySource(options.Rate), sessionActor.runSessionTransaction)
-	if d.phase != PhaseMixed {
-		return
+	run.startWriter(sessionActor.getDelaySource(options.Rate), sessionActor.runSessionTransaction)
+	if d.phase == PhaseMixed {
+		run.startMixedLoad()
+		repeatAction(ctx, func() time.Duration { return getTimeUntilDigest(options) }, d.recordDigest)
 	}
-	getDelaySource := func(role string, rateShare float64) func() time.Duration {
-		return d.newActor(options, role).getDelaySource(options.Rate * rateShare)
-	}
-	maintenanceActor := d.newActor(options, "maintenance")
-	startWriter(maintenanceActor.getDelaySource(options.Rate*maintenanceRateShare), maintenanceActor.runMaintenance)
-	startWriter(getDelaySource("replicas", maintenanceRateShare), d.insertReplicatedMeasurement)
-	startWriter(getDelaySource("migrations", bulkRateShare), d.migrateForms)
-	notes := &annotator{driver: d}
-	startWriter(getDelaySource("notes", tableRateShare), notes.annotateRow)
-	group.Go(func() { repeatAction(ctx, func() time.Duration { return batchReadInterval }, notes.recordBatches) })
-	group.Go(func() {
-		d.runStatements(func(write func(context.Context)) { repeatWrite(getDelaySource("forms", tableRateShare), write) })
+}
+
+// phaseRun holds the goroutines of one phase on one node. They end with ctx.
+type phaseRun struct {
+	*driver
+	ctx     context.Context
+	options LoadOptions
+	group   sync.WaitGroup
+}
+
+func (r *phaseRun) startReader(interval time.Duration, read func(context.Context)) {
+	r.group.Go(func() { repeatAction(r.ctx, func() time.Duration { return interval }, read) })
+}
+
+func (r *phaseRun) startWriter(getDelay func() time.Duration, write func(context.Context)) {
+	r.group.Go(func() { r.repeatWrite(getDelay, write) })
+}
+
+// repeatWrite skips the writes of PhaseMixed that are due just before a digest.
+func (r *phaseRun) repeatWrite(getDelay func() time.Duration, write func(context.Context)) {
+	repeatAction(r.ctx, getDelay, func(ctx context.Context) {
+		if r.phase != PhaseMixed || getTimeUntilDigest(r.options).Seconds() > quietShare*r.options.DigestInterval.Seconds() {
+			write(ctx)
+		}
 	})
-	if slices.Contains(options.Importers, d.Name) {
-		getDelay := getDelaySource("batches", bulkRateShare)
-		startWriter(getDelay, (&importer{actor: d.newActor(options, "imports"), rowCount: options.ImportRowCount, getDelay: getDelay}).runBatch)
+}
+
+// startMixedLoad starts what PhaseMixed adds to PhaseSteady.
+func (r *phaseRun) startMixedLoad() {
+	getDelaySource := func(role string, rateShare float64) func() time.Duration {
+		return r.newActor(r.options, role).getDelaySource(r.options.Rate * rateShare)
 	}
-	repeatAction(ctx, func() time.Duration { return getTimeUntilDigest(options) }, d.recordDigest)
+	maintenanceActor := r.newActor(r.options, "maintenance")
+	r.startWriter(maintenanceActor.getDelaySource(r.options.Rate*maintenanceRateShare), maintenanceActor.runMaintenance)
+	r.startWriter(getDelaySource("replicas", maintenanceRateShare), r.insertReplicatedMeasurement)
+	r.startWriter(getDelaySource("migrations", bulkRateShare), r.migrateForms)
+	notes := &annotator{driver: r.driver}
+	r.startWriter(getDelaySource("notes", tableRateShare), notes.annotateRow)
+	r.startReader(batchReadInterval, notes.recordBatches)
+	r.group.Go(func() {
+		r.runStatements(func(write func(context.Context)) { r.repeatWrite(getDelaySource("forms", tableRateShare), write) })
+	})
+	if slices.Contains(r.options.Importers, r.Name) {
+		getDelay := getDelaySource("batches", bulkRateShare)
+		r.startWriter(getDelay, (&importer{actor: r.newActor(r.options, "imports"), rowCount: r.options.ImportRowCount, getDelay: getDelay}).runBatch)
+	}
 }
 
 func repeatAction(ctx context.Context, getDelay func() time.Duration, action func(context.Context)) {
