@@ -8,8 +8,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
-	"github.com/dolthub/vitess/go/sqltypes"
-	"github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/causal"
@@ -181,85 +179,6 @@ func (s *Session) useDatabase(name string) error {
 		}
 		return err
 	})
-}
-
-// Column describes a column of a result set.
-type Column struct {
-	Name string
-	Type query.Type
-	// MaxLength bounds the bytes of a value's text, and Scale is the number of its fractional digits.
-	MaxLength, Scale int
-}
-
-// RowHandler receives a result set as it is produced. Either function can be nil.
-type RowHandler struct {
-	// HandleColumns is called once, before the rows, and only if the statement has a result set.
-	HandleColumns func(columns []Column) error
-	// HandleRow receives MySQL's text of each value (IsNull, Raw, ToString), valid during the call.
-	HandleRow func(row []sqltypes.Value) error
-}
-
-// Result summarizes a statement.
-type Result struct {
-	HasResultSet bool
-	RowCount     uint64 // rows returned or affected
-	LastInsertID uint64
-	Warnings     []string
-}
-
-// Execute runs one statement. A SQL error is a *mysql.SQLError of github.com/dolthub/vitess/go/mysql;
-// an error of handler is returned as it is.
-func (s *Session) Execute(ctx context.Context, statement string, handler RowHandler) (result Result, _ error) {
-	var handlerErr error
-	err := s.runCommand(ctx, statement, func(ctx *sql.Context) error {
-		parsed, _, err := s.parseStatement(ctx, statement, false)
-		if err != nil {
-			return err
-		}
-		earlierWarnings := ctx.Warnings() // some statements, such as SET, keep them
-		err = s.sendResult(ctx, parsed, func(batch *sqltypes.Result) error {
-			handlerErr = result.addBatch(batch, handler)
-			return handlerErr
-		})
-		warnings := ctx.Warnings()
-		for _, warning := range warnings[:min(len(warnings), int(ctx.WarningCount()))] {
-			if len(earlierWarnings) > 0 && warning == earlierWarnings[0] {
-				break
-			} else if warning.Level != "Note" {
-				result.Warnings = append(result.Warnings, warning.Message)
-			}
-		}
-		return err
-	})
-	if handlerErr != nil {
-		return result, handlerErr
-	}
-	return result, err
-}
-
-func (r *Result) addBatch(batch *sqltypes.Result, handler RowHandler) error {
-	if len(batch.Fields) == 0 {
-		r.RowCount, r.LastInsertID = batch.RowsAffected, batch.InsertID
-		return nil
-	}
-	if !r.HasResultSet && handler.HandleColumns != nil {
-		columns := make([]Column, len(batch.Fields))
-		for i, field := range batch.Fields {
-			columns[i] = Column{field.Name, field.Type, int(field.ColumnLength), int(field.Decimals)}
-		}
-		if err := handler.HandleColumns(columns); err != nil {
-			return err
-		}
-	}
-	r.HasResultSet, r.RowCount = true, r.RowCount+uint64(len(batch.Rows))
-	for _, row := range batch.Rows {
-		if handler.HandleRow == nil {
-			break
-		} else if err := handler.HandleRow(row); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // parseText parses the only statement of text or, if allowsMore is set, the first.

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/sqlengine/backend"
@@ -130,58 +128,6 @@ func (r resultSet) materialize(ctx *sql.Context) (resultSet, error) {
 	return resultSet{r.columns, sql.RowsToRowIter(rows...)}, err
 }
 
-// executeInsert sets the insert ID as MySQL does. go-mysql-server misses the values that REPLACE and
-// INSERT ... SELECT generate, takes those of triggers, and repeats an earlier statement's.
-func (s *Session) executeInsert(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
-	lastInsertID := &ctx.GetLastQueryInfo().LastInsertId
-	previousID := lastInsertID.Load()
-	result, err := s.startInsert(ctx, statement)
-	if err != nil {
-		return result, err
-	}
-	rows, err := sql.RowIterToRows(ctx, result.rows)
-	if err != nil {
-		return result, err
-	}
-	ids := s.transaction.Statement.InsertIDs
-	reportedID := ids.LastWritten
-	if ids.FirstGenerated != 0 {
-		reportedID = ids.FirstGenerated
-		lastInsertID.Store(int64(reportedID))
-	} else if ids.IsGeneratedByTrigger {
-		lastInsertID.Store(previousID)
-	} else if assigned := lastInsertID.Load(); assigned != previousID { // by LAST_INSERT_ID(expression)
-		reportedID = uint64(assigned)
-	}
-	if len(rows) == 1 && types.IsOkResult(rows[0]) {
-		summary := rows[0][0].(types.OkResult)
-		summary.InsertID, summary.RowsAffected = reportedID, countAffectedRows(ctx, s.transaction.Statement.RowCounts)
-		rows[0][0] = summary
-	}
-	return resultSet{result.columns, sql.RowsToRowIter(rows...)}, nil
-}
-
-// executeDelete counts the rows of a DELETE from several tables. go-mysql-server counts their combinations.
-func (s *Session) executeDelete(ctx *sql.Context, statement parsedStatement, tree *sqlparser.Delete) (resultSet, error) {
-	result, err := s.collectResult(ctx, statement)
-	if err != nil || len(tree.Targets) < 2 {
-		return result, err
-	}
-	rowCount := s.transaction.Statement.DeletedRowCount
-	ctx.GetLastQueryInfo().RowCount.Store(int64(rowCount))
-	return resultSet{result.columns, sql.RowsToRowIter(sql.Row{types.OkResult{RowsAffected: rowCount}})}, nil
-}
-
-// countAffectedRows follows MySQL. go-mysql-server counts at most one deletion for each row of a REPLACE, and
-// no update that the column's collation ignores.
-func countAffectedRows(ctx *sql.Context, counts backend.RowCounts) uint64 {
-	total := counts.Inserted + counts.Deleted + 2*counts.Changed
-	if ctx.Client().Capabilities&mysql.CapabilityClientFoundRows != 0 {
-		total += counts.Unchanged
-	}
-	return total
-}
-
 func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sqlparser.Statement) (resultSet, error) {
 	// Outside a transaction a lock would end with the statement, so it has no effect.
 	if s.isInTransaction(ctx) && !s.isReadOnly(ctx) && hasLockingClause(tree) {
@@ -273,13 +219,6 @@ func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, e
 	}
 }
 
-// runCall runs a procedure, whose statements come back through nestedRunner.
-func (s *Session) runCall(ctx *sql.Context, statement parsedStatement, call *sqlparser.Call) (resultSet, error) {
-	s.calledDatabase = call.ProcName.Qualifier.String()
-	s.transaction.Statement = backend.Statement{}
-	return s.collectResult(ctx, statement)
-}
-
 func (s *Session) runSet(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
 	wasAutocommit := isAutocommit(ctx)
 	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
@@ -317,39 +256,4 @@ func (s *Session) describeResult(ctx *sql.Context, statement parsedStatement) (s
 		return nil, nil
 	}
 	return node.Schema(ctx), nil
-}
-
-// nestedRunner runs the statements of stored procedures.
-type nestedRunner struct{}
-
-func (nestedRunner) QueryWithBindings(
-	ctx *sql.Context, text string, tree sqlparser.Statement, bindings map[string]sqlparser.Expr, _ *sql.QueryFlags,
-) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
-	s, statement := getSession(ctx), parsedStatement{text: text, tree: tree, bindings: bindings}
-	if s.isInStatement {
-		result, err := s.runInTrigger(ctx, statement)
-		return result.columns, result.rows, nil, err
-	}
-	defer s.releaseUnusedSnapshots()
-	result, err := s.runStatement(ctx, statement)
-	if err == nil {
-		result, err = result.materialize(ctx) // a cursor outlives its statement's snapshot
-	}
-	return result.columns, result.rows, nil, err
-}
-
-// runInTrigger runs a statement of a procedure that a trigger called, as part of the triggering statement.
-func (s *Session) runInTrigger(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
-	switch statement.tree.(type) {
-	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Set, *sqlparser.Call:
-		savepoint := s.transaction.CreateSavepoint()
-		result, err := s.collectResult(ctx, statement)
-		if err != nil {
-			s.transaction.RollbackTo(savepoint)
-		}
-		return result, err
-	default:
-		keyword, _, _ := strings.Cut(sqlparser.String(statement.tree), " ")
-		return resultSet{}, backend.NewUnsupportedError(strings.ToUpper(keyword)+" inside a trigger", "run it as a statement of its own")
-	}
 }

@@ -105,6 +105,6 @@ func (r *readAhead) readField() []byte {
 func (r *readAhead) stop() {
 	close(r.stopped)
 	for range r.filled {
-		continue // each was read ahead in vain
+		continue // discards the unread batches
 	}
 }

@@ -1,0 +1,64 @@
+package sqlengine
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sqlengine/backend"
+)
+
+// This file corrects the row count and the insert ID that a write reports.
+
+// executeInsert sets the insert ID as MySQL does. go-mysql-server misses the values that REPLACE and
+// INSERT ... SELECT generate, takes those of triggers, and repeats an earlier statement's.
+func (s *Session) executeInsert(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+	lastInsertID := &ctx.GetLastQueryInfo().LastInsertId
+	previousID := lastInsertID.Load()
+	result, err := s.startInsert(ctx, statement)
+	if err != nil {
+		return result, err
+	}
+	rows, err := sql.RowIterToRows(ctx, result.rows)
+	if err != nil {
+		return result, err
+	}
+	ids := s.transaction.Statement.InsertIDs
+	reportedID := ids.LastWritten
+	if ids.FirstGenerated != 0 {
+		reportedID = ids.FirstGenerated
+		lastInsertID.Store(int64(reportedID))
+	} else if ids.IsGeneratedByTrigger {
+		lastInsertID.Store(previousID)
+	} else if assigned := lastInsertID.Load(); assigned != previousID { // by LAST_INSERT_ID(expression)
+		reportedID = uint64(assigned)
+	}
+	if len(rows) == 1 && types.IsOkResult(rows[0]) {
+		summary := rows[0][0].(types.OkResult)
+		summary.InsertID, summary.RowsAffected = reportedID, countAffectedRows(ctx, s.transaction.Statement.RowCounts)
+		rows[0][0] = summary
+	}
+	return resultSet{result.columns, sql.RowsToRowIter(rows...)}, nil
+}
+
+// executeDelete counts the rows of a DELETE from several tables. go-mysql-server counts their combinations.
+func (s *Session) executeDelete(ctx *sql.Context, statement parsedStatement, tree *sqlparser.Delete) (resultSet, error) {
+	result, err := s.collectResult(ctx, statement)
+	if err != nil || len(tree.Targets) < 2 {
+		return result, err
+	}
+	rowCount := s.transaction.Statement.DeletedRowCount
+	ctx.GetLastQueryInfo().RowCount.Store(int64(rowCount))
+	return resultSet{result.columns, sql.RowsToRowIter(sql.Row{types.OkResult{RowsAffected: rowCount}})}, nil
+}
+
+// countAffectedRows follows MySQL. go-mysql-server counts at most one deletion for each row of a REPLACE, and
+// no update that the column's collation ignores.
+func countAffectedRows(ctx *sql.Context, counts backend.RowCounts) uint64 {
+	total := counts.Inserted + counts.Deleted + 2*counts.Changed
+	if ctx.Client().Capabilities&mysql.CapabilityClientFoundRows != 0 {
+		total += counts.Unchanged
+	}
+	return total
+}

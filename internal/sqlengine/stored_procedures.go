@@ -1,0 +1,52 @@
+package sqlengine
+
+import (
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sqlengine/backend"
+)
+
+// runCall runs a procedure, whose statements come back through nestedRunner.
+func (s *Session) runCall(ctx *sql.Context, statement parsedStatement, call *sqlparser.Call) (resultSet, error) {
+	s.calledDatabase = call.ProcName.Qualifier.String()
+	s.transaction.Statement = backend.Statement{}
+	return s.collectResult(ctx, statement)
+}
+
+// nestedRunner runs the statements of stored procedures.
+type nestedRunner struct{}
+
+func (nestedRunner) QueryWithBindings(
+	ctx *sql.Context, text string, tree sqlparser.Statement, bindings map[string]sqlparser.Expr, _ *sql.QueryFlags,
+) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
+	s, statement := getSession(ctx), parsedStatement{text: text, tree: tree, bindings: bindings}
+	if s.isInStatement {
+		result, err := s.runInTrigger(ctx, statement)
+		return result.columns, result.rows, nil, err
+	}
+	defer s.releaseUnusedSnapshots()
+	result, err := s.runStatement(ctx, statement)
+	if err == nil {
+		result, err = result.materialize(ctx) // a cursor outlives its statement's snapshot
+	}
+	return result.columns, result.rows, nil, err
+}
+
+// runInTrigger runs a statement of a procedure that a trigger called, as part of the triggering statement.
+func (s *Session) runInTrigger(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+	switch statement.tree.(type) {
+	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Set, *sqlparser.Call:
+		savepoint := s.transaction.CreateSavepoint()
+		result, err := s.collectResult(ctx, statement)
+		if err != nil {
+			s.transaction.RollbackTo(savepoint)
+		}
+		return result, err
+	default:
+		keyword, _, _ := strings.Cut(sqlparser.String(statement.tree), " ")
+		return resultSet{}, backend.NewUnsupportedError(strings.ToUpper(keyword)+" inside a trigger", "run it as a statement of its own")
+	}
+}
