@@ -31,6 +31,7 @@ func TestKnownQueriesMatchMariaDB(t *testing.T) {
 		"SELECT id FROM t WHERE id = 9223372036854775807 + 1",
 		"SELECT id FROM u WHERE name = LOWER(CONVERT(x'41' USING utf8mb4)) AND CONCAT(DATE('2024-02-29')) = '2024-02-29'",
 		"SELECT * FROM exact",
+		"SELECT COUNT(*), SUM(k = 'B'), SUM(k = '1') FROM (SELECT id AS k FROM u UNION SELECT code FROM t) d",
 		"SELECT (id - 900) DIV 200, -3 - id DIV 200, 40000 DIV -id, (id - 900) DIV 200 < 0, (id - 900) % 200 - 1 FROM u",
 		"SELECT id, RANK() OVER (ORDER BY NULLIF(urgency, '')), NULLIF(urgency, 'high'), NULLIF(urgency, 'high') < 'm' FROM ranks",
 		"SELECT id % 2 AS parity, SUM(ratio) AS ratio FROM u GROUP BY parity HAVING ratio > 8",

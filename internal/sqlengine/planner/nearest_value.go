@@ -46,10 +46,12 @@ func (n *nearestValue) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return truncateText(ctx, assigned, n.columnType.(sql.StringType))
 	case types.ErrConvertToDecimalLimit.Is(err):
 		converted, err = getDecimalLimit(ctx, assigned, n.columnType.(sql.DecimalType))
-	case err != nil || inRange == sql.InRange:
+	case err == nil && inRange != sql.InRange:
+		if inRange == sql.Underflow && types.IsUnsigned(n.columnType) {
+			converted = n.columnType.Zero()
+		}
+	default:
 		return assigned, nil // go-mysql-server converts it, and warns of any other error
-	case inRange == sql.Underflow && types.IsUnsigned(n.columnType):
-		converted = n.columnType.Zero()
 	}
 	ctx.Warn(warningOutOfRange, "a value is out of range for the type %s", n.columnType)
 	return converted, err

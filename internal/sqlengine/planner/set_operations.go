@@ -29,6 +29,10 @@ func alignSetColumns(ctx *sql.Context, operation *plan.SetOp) (sql.Node, transfo
 		}
 		leftType, rightType := operands[0].Type(ctx), operands[1].Type(ctx)
 		common, current := typing.GetCommonType(leftType, rightType), sides[0][column].Type(ctx)
+		if collatedIndex := slices.IndexFunc([]sql.Type{leftType, rightType}, typing.IsCollated); collatedIndex >= 0 &&
+			types.IsNumber(operands[1-collatedIndex].Type(ctx)) {
+			common = operands[collatedIndex].Type(ctx)
+		}
 		isText := types.IsTextOnly(current) && common != nil && (!types.IsTextOnly(common) || typing.IsCollated(common))
 		isOverflow := current.Equals(types.Int64) && common != nil && (leftType.Equals(types.Uint64) || rightType.Equals(types.Uint64))
 		isDecimal := common != nil && (types.IsDecimal(leftType) || types.IsDecimal(rightType))
