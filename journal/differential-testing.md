@@ -97,6 +97,47 @@ Rarer forms, fixed later:
 Still different is the row count of a `REPLACE` that changes nothing. It is two, the sum of deleted and inserted rows; MariaDB
 reports one or two, depending on the table's keys and triggers.
 
+## Review of the plan cache and the new operators
+
+The review read the cache, the scans and the planner's rules, and then tested what the generator cannot reach. Its tables have
+16 rows, and several new rules apply only from 40 to 1,024 rows. `TestLargeTablesMatchMariaDB`
+runs about 280 written scripts on 4,000 rows, each with eight sets of literals.
+
+The guess was that the faults would be in the new code. None was:
+
+| Suspect | Test | Differences |
+|---|---|---|
+| A literal of another type under a cached shape | 28 column types, 11 statements and 61 literals, cached against fresh (run once, not kept) | 0 |
+| Duplicates, NULLs, retyped and dropped columns that arrive by sync | 8 concurrent changes, 12 queries against a copy without indexes | 0 |
+| A synced revocation or trigger; a change of `time_zone` | One test each | 0 |
+| Read-ahead over own writes, with errors and cancellation | Under the race detector | 0 |
+
+The faults were in the library's older rules, in forms that a person writes and the generator does not:
+
+| Form | Wrong result | Fix |
+|---|---|---|
+| `x > (subquery of several rows)` | Matched any row, so **a `DELETE` removed 477 of 600 rows** where MySQL reports 1242 | The comparison is hidden from the rewrite to a join. An equality is kept twice, once hidden, so that it still finds an index. |
+| `sql_select_limit` | **Truncated `INSERT ... SELECT` and `CREATE TABLE ... SELECT`**. `mariadb --safe-updates` sets it to 1,000. | The session limits the rows that it sends |
+| `sql_safe_updates` | **Ignored** | The executed plan is checked, so triggers, procedures and cached plans are covered |
+| `INSERT IGNORE`, `UPDATE IGNORE` | **Stored 4294967295 for -1, and 0 for a large `DECIMAL`**; a long number as text panicked | The nearest value, with a warning |
+| `SUM(fee) AS fee ... HAVING fee > 9` | Tested the fee of one row | The parser expands the alias |
+| `NOT EXISTS` with a condition on the nullable side of an outer join | Lost the unmatched rows | The rule that hoists such conditions is removed |
+| `EXISTS` with `LIMIT 0`, or with `LEFT JOIN ... ON 1 = 0` | True; false | Hidden from the rewrite |
+| `INSERT ... SELECT ... ON DUPLICATE KEY UPDATE n = VALUES(n)` | Error 1105 | The parser resolves it |
+| A `UNION` of a number and collated text | Lost the collation | The cast takes it |
+| `ORDER BY NULLIF(enum, '')` | Sorted by ordinal | Text |
+| A syntax error at prepare; any error under a cursor | 1105 | The library offers no hook, so the packet is replaced above TLS |
+
+Checking the plan for `sql_safe_updates` showed that a one-table `DELETE ... WHERE code LIKE 'a%'` used no index, because simple
+writes skip the rule that makes the range. They now run it. The first fix for `IGNORE` wrapped `DEFAULT` too, which the library
+finds by its type, and stored NULL for a default that reads another column.
+
+Seeds 31000 to 31059 and 52000 to 52089 ran 489,308 statements on the first test, and six differed. Two were `DIV 200`, which took
+200 for unsigned, and one was `NULLIF`. Three were MariaDB's: its subquery cache, which is now off, gave `'a'` the result of
+`'a ' LIKE 'a'`; its index found a row for `= 1.5`; and its `REPLACE` ignores a NULL replacement if nothing matches.
+
+Still wrong: `HAVING` without grouping filters after a window function instead of before it.
+
 ## Options
 
 - **Patch each plan after the analyzer.** The earlier correction of `IN` and `<=>` worked this way. It cannot help where the

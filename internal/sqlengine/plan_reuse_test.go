@@ -308,3 +308,18 @@ func TestPlansWithHiddenInputsAreNotCached(t *testing.T) {
 		session.execute(text)
 	}
 }
+
+func TestCachedPlanFollowsTimeZone(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t)
+	session := node.openSession(RootAccount, "main")
+	session.execute(`CREATE TABLE doses (id INT PRIMARY KEY, given TIMESTAMP, INDEX (given)); INSERT INTO doses VALUES (1, '2024-01-01 10:00:00')`)
+	const query, update = "SELECT MAX(given) FROM doses WHERE given > '2024-01-01 09:00:00'", "UPDATE doses SET given = '2024-01-01 12:00:00' WHERE id = 1"
+	session.cachePlan(query)
+	session.requireRows("SET time_zone = '+01:00'; "+query, "2024-01-01 11:00:00")
+	session.cachePlan(query)
+	require.True(t, session.cachePlan(update))
+	session.requireRows("SET @@time_zone = '-02:00'; "+query, "NULL")
+	session.execute(update)
+	node.root.requireRows(query, "2024-01-01 14:00:00")
+}

@@ -1,11 +1,13 @@
 package sqlengine
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/stretchr/testify/require"
 )
 
@@ -165,4 +167,26 @@ func TestSumOfIntegersDoesNotOverflow(t *testing.T) {
 	session, _ := newSessionPair(t, `CREATE TABLE t (id INT PRIMARY KEY, n BIGINT);
 		INSERT INTO t VALUES (1, 9223372036854775807), (2, 9223372036854775807), (3, 0), (4, -9223372036854775808), (5, -9223372036854775808)`)
 	session.requireRows("SELECT SUM(n) FROM t GROUP BY n < 0", "18446744073709551614", "-18446744073709551616")
+}
+
+// Each statement fails or stops while a second goroutine reads ahead over the transaction's own writes.
+func TestReadAheadEndsWithItsStatement(t *testing.T) {
+	t.Parallel()
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE t (id INT PRIMARY KEY, n TINYINT, k INT, INDEX (k));
+		INSERT INTO t WITH RECURSIVE numbers (i) AS (SELECT 0 UNION SELECT i + 1 FROM numbers WHERE i < 69)
+		SELECT 70 * a.i + b.i, 0, 70 * a.i + b.i FROM numbers a, numbers b;
+		BEGIN; UPDATE t SET n = 1, k = k + 1 WHERE id % 2 = 1`)
+	session.requireError("UPDATE t SET n = IF(id = 2000, 200, 5)", 1264)
+	session.requireError("UPDATE t SET id = IF(k < 2000, id + 9000, 4899) WHERE k >= 0 ORDER BY k LIMIT 3000", 1062)
+	session.requireRows("SELECT id FROM t WHERE k > 0 AND n = 1 ORDER BY k LIMIT 1 OFFSET 900", "1801")
+
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	_, err := session.Execute(ctx, "SELECT REPEAT('x', 100), n FROM t", RowHandler{HandleRow: func([]sqltypes.Value) error {
+		cancel()
+		return nil
+	}})
+	require.ErrorContains(t, err, "1317")
+	session.requireRows("COMMIT; SELECT COUNT(*), SUM(n), SUM(k - id) FROM t WHERE k >= 0", "4900 2450 2450")
 }
