@@ -1,4 +1,5 @@
-// Package concurrent holds the goroutine and channel patterns that several packages share.
+// Package concurrent holds the goroutine and channel patterns that several packages share, and the process-wide
+// count of busy cores by which bulk work leaves one free for clients (cores.go).
 package concurrent
 
 import (

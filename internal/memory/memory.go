@@ -1,5 +1,6 @@
 // Package memory adapts the garbage collector to a process whose live heap is a few megabytes when it
-// serves SQL and a few hundred when it merges.
+// serves SQL and a few hundred when it merges. It also returns memory to the operating system when the
+// process is idle.
 package memory
 
 import (

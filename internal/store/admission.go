@@ -188,3 +188,31 @@ func writeDerivedMetadata(batch *pebble.Batch, before, after state) error {
 	}
 	return nil
 }
+
+// admitBatch admits the commits of batch and returns those that are new.
+func (s *Store) admitBatch(admitted *admission, batch commit.Batch) (commit.Batch, error) {
+	first := len(admitted.commits)
+	localEpoch := s.getLocalEpoch()
+	for index := range batch.Commits {
+		offered := &batch.Commits[index]
+		isNew, err := admitted.admit(offered)
+		if err != nil {
+			return commit.Batch{}, err
+		}
+		if isNew && offered.Dot.Epoch == localEpoch {
+			return commit.Batch{}, fmt.Errorf("%w: commit %s is in this process's epoch, but was not written by it", ErrHashMismatch, offered.Dot)
+		}
+	}
+	if added := admitted.commits[first:]; len(added) < len(batch.Commits) {
+		batch = commit.Batch{Commits: copyCommits(added)}
+	}
+	return batch, nil
+}
+
+func copyCommits(commits []*commit.Commit) []commit.Commit {
+	copies := make([]commit.Commit, len(commits))
+	for index, original := range commits {
+		copies[index] = *original
+	}
+	return copies
+}

@@ -150,3 +150,19 @@ func loadLastBodyID(reader pebble.Reader) (id uint64, err error) {
 	}
 	return id, nil
 }
+
+// splitBatch splits a batch that has no segment into parts of one segment each.
+func splitBatch(batch commit.Batch) (parts []commit.Batch) {
+	if batch.Segment != nil && len(batch.Commits) > 0 {
+		return []commit.Batch{batch}
+	}
+	start, weight := 0, 0
+	for index := range batch.Commits {
+		weight += getWeight(batch.Commits[index : index+1])
+		if weight >= commit.SegmentOperationCount || index == len(batch.Commits)-1 {
+			parts = append(parts, commit.Batch{Commits: batch.Commits[start : index+1]})
+			start, weight = index+1, 0
+		}
+	}
+	return parts
+}

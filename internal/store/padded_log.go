@@ -11,7 +11,7 @@ import (
 // maxPaddingBytes makes about one single-row commit in 400 extend the file.
 const maxPaddingBytes = 256 << 10
 
-var padding [maxPaddingBytes]byte
+var zeroPadding [maxPaddingBytes]byte
 
 // paddedLogFile is a file of the write-ahead log that keeps zeros written past its last record.
 //
@@ -78,7 +78,7 @@ func (f *paddedLogFile) SyncData() error {
 	offset := f.offset.Load()
 	if paddingBytes := min(offset, maxPaddingBytes); offset > f.size && f.guard.checkSpace(writerCommit, int(paddingBytes)) == nil {
 		// The records are complete without their padding.
-		writtenCount, _ := f.WriteAt(padding[:paddingBytes], offset)
+		writtenCount, _ := f.WriteAt(zeroPadding[:paddingBytes], offset)
 		f.size = offset + int64(writtenCount)
 	}
 	return f.File.SyncData()

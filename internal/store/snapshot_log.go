@@ -74,10 +74,23 @@ func (l *logJoin) runStep() error {
 		}
 		logged = append(logged, splitBatch(admitted)...)
 	}
-	bodies := layer{}
-	if err := l.job.appendToLog(logged, bodies); err != nil {
+	return l.appendToLog(logged)
+}
+
+// appendToLog adds one log entry for each batch, and spills the large bodies.
+func (l *logJoin) appendToLog(batches []commit.Batch) error {
+	entries, bodies := make([]logEntry, len(batches)), layer{}
+	err := l.job.pool.run(len(batches), func(index int) error {
+		entries[index] = newLogEntry(batches[index])
+		return nil
+	})
+	if err != nil {
 		return err
 	}
+	for index := range entries {
+		l.job.store.moveBodies(&entries[index], bodies)
+	}
+	l.job.admission.logEntries = append(l.job.admission.logEntries, entries...)
 	return l.spilled.addLayer(l.job.pool, bodies)
 }
 

@@ -7,6 +7,7 @@
 //     write before its fsync, and only the holder of the write lock reads that (publication.go).
 //   - Small local commits hold the write lock for one group commit (group_commit.go). Everything else is
 //     a merge job, which holds it only to install its result (merge_job.go).
+//   - A large merge job folds in steps, through files, and holds only those steps' rows (stepped_fold.go).
 //
 // The lock order is collection lock, merge lock, sealer mutex, exclusive gate, write lock, view mutex.
 package store
