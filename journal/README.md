@@ -1,0 +1,68 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, what failed, and the choice. Figures date from
+their entry; [Performance](../docs/performance.md) has the current ones.
+
+## Replication
+
+- [Baseline](baseline.md)
+- [Replication model: commits of explicit supersessions, identified by dots](replication-model.md)
+- [Prior values: captured on apply, inside the row](prior-values.md)
+- [What `restore` writes](restore-rule.md)
+- [Reverting any commit with one set of rules](revert-rules.md)
+- [What a branch remembers](branch-bookkeeping.md)
+- [Schema IDs and replay](schema-replay.md)
+- [Collecting tombstones without ever reviving a row](tombstone-collection.md)
+- [Measuring the age of a commit without trusting a clock](age-clock.md)
+- [Joining a snapshot atomically in bounded memory](state-sync.md)
+- [Dissemination: announce and pull, against push forwarding](dissemination.md)
+- [Scheduling requests without deadlock, and the size of the window](sync-scheduling.md)
+- [Membership: certificates that no clock judges](membership.md)
+
+## Storage
+
+- [Storage engine: Pebble, not SQLite](storage-engine.md)
+- [Key encoding](key-encoding.md)
+- [Segment format: bytes per operation](segment-format.md)
+- [Installing a large merge without stopping local writers](merge-installation.md)
+- [Surviving a full disk](disk-full.md)
+- [Searching a log of 10,000,000 commits](log-search.md)
+- [An idle laptop's memory](idle-memory.md)
+
+## Speed
+
+- [The workload and oracle of `meshbench return`](benchmark-workload.md)
+- [The main job's speed](main-job-speed.md)
+- [Merging a backlog in one pass](one-pass-merge.md)
+- [What a commit waits for while its node syncs](acknowledgement-latency.md)
+- [Import, conflict lists, export and collection](bulk-speed.md)
+- [Scaling beyond the main job](scaling.md)
+- [SQL speed beside MariaDB](sql-speed.md)
+- [Reusing plans](plan-cache.md)
+- [SQL: the cost per row, and plans that read too much](sql-row-cost.md)
+
+## SQL
+
+- [What go-mysql-server does, and what meshdb does itself](sql-engine.md)
+- [AUTO_INCREMENT without coordination](auto-increment.md)
+- [LOCK TABLES](table-locks.md)
+- [Trailing spaces under PAD SPACE](pad-space.md)
+- [Values that MySQL's strict mode refuses or converts](strict-values.md)
+- [Large integers in JSON](json-integers.md)
+
+## Interfaces
+
+- [One implementation for online and offline commands](command-architecture.md)
+- [Reading and writing CSV](csv-import.md)
+- [The web console](web-console.md)
+
+## Verification
+
+- [The reference and the simulator](simulator.md)
+- [Comparing SQL with MariaDB](differential-testing.md)
+- [Scenarios on real processes](end-to-end-scenarios.md)
+- [Compatibility fixtures](compatibility-fixtures.md)
+- [Checking the promises from outside](fleet-checker.md)
+- [The fleet on separate machines](fleet-runs.md)
+- [What the product promises, and what tests each promise](promise-audit.md)
+- [Code audit: libraries, credentials and caveats](code-audit.md)
