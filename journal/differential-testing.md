@@ -135,6 +135,7 @@ finds by its type, and stored NULL for a default that reads another column.
 Seeds 31000 to 31059 and 52000 to 52089 ran 489,308 statements on the first test, and six differed. Two were `DIV 200`, which took
 200 for unsigned, and one was `NULLIF`. Three were MariaDB's: its subquery cache, which is now off, gave `'a'` the result of
 `'a ' LIKE 'a'`; its index found a row for `= 1.5`; and its `REPLACE` ignores a NULL replacement if nothing matches.
+After the fixes, seeds 83000 to 83099 ran 326,880 statements. One differed, in the row count of a `REPLACE`: one against two.
 
 Still wrong: `HAVING` without grouping filters after a window function instead of before it.
 
