@@ -40,8 +40,8 @@ func (d *ColumnDefinition) isEquivalent(other *ColumnDefinition) bool {
 		d.Default.isEquivalent(other.Default) && d.OnUpdate.isEquivalent(other.OnUpdate) && d.Generated.isEquivalent(other.Generated)
 }
 
-// merge applies to d the attributes in which desired differs from expected.
-func (d *ColumnDefinition) merge(expected, desired *ColumnDefinition) error {
+// mergeAttributes applies to d the attributes in which desired differs from expected.
+func (d *ColumnDefinition) mergeAttributes(expected, desired *ColumnDefinition) error {
 	var merge attributeMerge
 	mergeAttribute(&merge, "name", &d.Name, expected.Name, desired.Name)
 	mergeAttributeFunc(&merge, "type", &d.Type, expected.Type, desired.Type, (*value.Type).Equals)
@@ -139,7 +139,7 @@ func (t *tableState) modifyColumn(column *columnState, change *Change) error {
 	if desired.Name != expected.Name && merged.Name == getConflictName(expected.Name, column.id, 0) {
 		expected.Name = merged.Name // the author had not seen the column lose its name
 	}
-	err := merged.merge(&expected, desired)
+	err := merged.mergeAttributes(&expected, desired)
 	if holder := t.findLiveColumn(merged.Name); holder != nil && holder != column && column.drop == nil {
 		err, merged.Name = newError(ErrColumnExists, "%s", merged.Name), column.Name
 	}

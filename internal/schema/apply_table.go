@@ -92,7 +92,7 @@ func (e *editor) changeTable(table *tableState, change *Change) error {
 	case KindRenameTable:
 		return e.renameTable(table, change)
 	case KindAlterTable:
-		table.options.merge(&merge, change.Expected.Options, change.Options)
+		table.options.mergeAttributes(&merge, change.Expected.Options, change.Options)
 	case KindDropTable:
 		table.addDrop(change.Seen[table.id], change.Dependents)
 		e.closeConflicts(ErrTableExists, table.id, 0)
@@ -148,7 +148,7 @@ func (e *editor) renameTable(table *tableState, change *Change) error {
 	return e.claimTableName(table, name)
 }
 
-func (o *TableOptions) merge(merge *attributeMerge, expected, desired TableOptions) {
+func (o *TableOptions) mergeAttributes(merge *attributeMerge, expected, desired TableOptions) {
 	mergeAttribute(merge, "collation", &o.Collation, expected.Collation, desired.Collation)
 	mergeAttribute(merge, "comment", &o.Comment, expected.Comment, desired.Comment)
 }

@@ -35,7 +35,7 @@ func buildTable(source *tableState) *builtTable {
 		b.conflicts = nil
 		if source.isUnknownToAuthors {
 			change := CreateTable(b.DatabaseID, b.GetDefinition())
-			b.report(ID(b.ID), "database", source.origin, change, newError(ErrConcurrentChange, "the database was dropped"))
+			b.addConflict(ID(b.ID), "database", source.origin, change, newError(ErrConcurrentChange, "the database was dropped"))
 		}
 		return b
 	}
@@ -57,7 +57,7 @@ func (t *tableState) newMemberConflict(id ID, topic string, origin causal.Dot, c
 	return newConflict(hashID("member", t.id, id, topic), origin, t.id, change.Describe(), cause)
 }
 
-func (b *builtTable) report(id ID, topic string, origin causal.Dot, change Change, cause error) {
+func (b *builtTable) addConflict(id ID, topic string, origin causal.Dot, change Change, cause error) {
 	b.conflicts = append(b.conflicts, b.source.newMemberConflict(id, topic, origin, &change, cause))
 }
 
@@ -100,7 +100,7 @@ func (b *builtTable) buildColumns() {
 	for position, column := range b.Columns {
 		for topic, e := range map[string]*Expression{"default": &column.Default, "ON UPDATE": &column.OnUpdate} {
 			if _, err := b.findInputs(*e, "the "+topic+" of "+column.Name); err != nil {
-				b.reportColumn(column, topic, err)
+				b.addColumnConflict(column, topic, err)
 				*e = Expression{}
 			}
 		}
@@ -108,9 +108,9 @@ func (b *builtTable) buildColumns() {
 	}
 }
 
-func (b *builtTable) reportColumn(column *Column, topic string, cause error) {
+func (b *builtTable) addColumnConflict(column *Column, topic string, cause error) {
 	source := b.source.findColumn(column.ID)
-	b.report(ID(column.ID), topic, source.origin, AddColumn(b.ID, b.source.showColumn(source.ColumnDefinition), ColumnOrder{}, nil), cause)
+	b.addConflict(ID(column.ID), topic, source.origin, AddColumn(b.ID, b.source.showColumn(source.ColumnDefinition), ColumnOrder{}, nil), cause)
 }
 
 // buildGenerated compiles a column's expression after those of its inputs. A column whose expression
@@ -121,7 +121,7 @@ func (b *builtTable) buildGenerated(position int, inProgress []bool) {
 		return
 	}
 	inProgress[position] = true
-	generator, err := b.compile(column.Generated, column.Type, "generated column "+column.Name)
+	generator, err := b.compileExpression(column.Generated, column.Type, "generated column "+column.Name)
 	for i := 0; err == nil && i < len(generator.inputs); i++ {
 		if inProgress[generator.inputs[i]] {
 			err = newError(ErrInvalidExpression, "generated column %s depends on itself", column.Name)
@@ -131,7 +131,7 @@ func (b *builtTable) buildGenerated(position int, inProgress []bool) {
 	}
 	inProgress[position] = false
 	if err != nil {
-		b.reportColumn(column, "expression", err)
+		b.addColumnConflict(column, "expression", err)
 		column.Generated = Expression{Text: "(NULL)"}
 	} else {
 		column.generator = generator
@@ -148,7 +148,7 @@ func (b *builtTable) findInputs(e Expression, user string) ([]int, error) {
 	return b.findPositions(references, user)
 }
 
-func (b *builtTable) compile(e Expression, resultType *value.Type, user string) (bound boundProgram, err error) {
+func (b *builtTable) compileExpression(e Expression, resultType *value.Type, user string) (bound boundProgram, err error) {
 	if bound.inputs, err = b.findInputs(e, user); err != nil {
 		return bound, err
 	}
@@ -198,7 +198,7 @@ func (b *builtTable) isKnownToDrop(id commit.ColumnID, dependent ID) bool {
 func (b *builtTable) buildIndex(declared member[IndexDefinition]) {
 	written := b.source.showIndex(declared.definition)
 	report := func(topic string, cause error) {
-		b.report(declared.id, topic, declared.origin, CreateIndex(b.ID, written), cause)
+		b.addConflict(declared.id, topic, declared.origin, CreateIndex(b.ID, written), cause)
 	}
 	// As in MySQL, a dropped column leaves the index, and a column that is no longer a string loses its prefix.
 	definition := written
@@ -241,16 +241,16 @@ func (b *builtTable) buildCheck(declared member[CheckDefinition]) {
 	if slices.ContainsFunc(definition.Expression.Columns, func(id commit.ColumnID) bool { return b.isKnownToDrop(id, declared.id) }) {
 		return
 	}
-	condition, err := b.compile(definition.Expression, nil, "check "+definition.Name)
+	condition, err := b.compileExpression(definition.Expression, nil, "check "+definition.Name)
 	if err != nil {
-		b.report(declared.id, "invalid", declared.origin, AddCheck(b.ID, definition), err)
+		b.addConflict(declared.id, "invalid", declared.origin, AddCheck(b.ID, definition), err)
 		return
 	}
 	condition.fingerprint = b.getFingerprint(declared.id, condition.inputs)
 	check := &Check{CheckDefinition: definition, condition: condition}
 	isTaken := func(name string) bool { return b.GetCheck(name) != nil }
 	if check.Name, err = claimName(definition.Name, declared.id, isTaken, ErrConstraintExists); err != nil {
-		b.report(declared.id, "name "+definition.Name, declared.origin, AddCheck(b.ID, definition), err)
+		b.addConflict(declared.id, "name "+definition.Name, declared.origin, AddCheck(b.ID, definition), err)
 	}
 	b.Checks = append(b.Checks, check)
 }

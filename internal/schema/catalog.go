@@ -3,7 +3,7 @@
 //
 // A catalog is a pure function of its set of records, and is valid for every set: names are distinct,
 // every index and constraint refers to live columns of fitting types, and every table and column that
-// any record created is in it, live or dropped. What had to give way for that is listed as a Conflict.
+// any record created is in it, live or dropped. A change that this overrides is listed as a Conflict.
 //
 // Plan binds a local change to IDs, Replay applies changes to an internal state that forgets nothing,
 // and buildCatalog derives the valid schema from that state.

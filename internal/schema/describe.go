@@ -10,7 +10,7 @@ import (
 // String returns the ID as users see it.
 func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
-func quote(name string) string { return expression.QuoteIdentifier(name) }
+func quoteName(name string) string { return expression.QuoteIdentifier(name) }
 
 var stringEscaper = strings.NewReplacer(`\`, `\\`, `'`, `''`)
 
@@ -33,10 +33,10 @@ func formatFlag(isSet bool, text string) string {
 
 // Describe returns a planned change as SQL, or as similar text where SQL has no such statement.
 func (c *Change) Describe() string {
-	table, target := quote(c.TableName), quote(c.TargetName)
+	table, target := quoteName(c.TableName), quoteName(c.TargetName)
 	switch c.Kind {
 	case KindCreateDatabase:
-		return "CREATE DATABASE " + quote(c.Name) + c.Options.describe()
+		return "CREATE DATABASE " + quoteName(c.Name) + c.Options.describe()
 	case KindAlterDatabase:
 		return "ALTER DATABASE " + target + c.Options.describe()
 	case KindDropDatabase:
@@ -46,7 +46,7 @@ func (c *Change) Describe() string {
 	case KindCreateTable:
 		return c.NewTable.describe()
 	case KindRenameTable:
-		return "RENAME TABLE " + table + " TO " + formatFlag(c.Database != c.Expected.Database, target+".") + quote(c.Name)
+		return "RENAME TABLE " + table + " TO " + formatFlag(c.Database != c.Expected.Database, target+".") + quoteName(c.Name)
 	case KindAlterTable:
 		return "ALTER TABLE " + table + c.Options.describe()
 	case KindDropTable:
@@ -67,7 +67,7 @@ func (c *Change) Describe() string {
 }
 
 func (c *Change) describeAlteration(target string) string {
-	order := formatFlag(c.Order.First, " FIRST") + formatFlag(c.Order.After.Name != "", " AFTER "+quote(c.Order.After.Name))
+	order := formatFlag(c.Order.First, " FIRST") + formatFlag(c.Order.After.Name != "", " AFTER "+quoteName(c.Order.After.Name))
 	switch c.Kind {
 	case KindAddColumn:
 		return "ADD COLUMN " + c.NewColumn.describe() + order
@@ -76,7 +76,7 @@ func (c *Change) describeAlteration(target string) string {
 	case KindCreateIndex:
 		return "ADD " + c.NewIndex.describe()
 	case KindRenameIndex:
-		return "RENAME INDEX " + target + " TO " + quote(c.Name)
+		return "RENAME INDEX " + target + " TO " + quoteName(c.Name)
 	case KindAddForeignKey:
 		return "ADD " + c.NewForeignKey.describe()
 	case KindAddCheck:
@@ -98,7 +98,7 @@ func (o TableOptions) describe() string {
 func describeColumnList(references []ColumnReference, prefixLengths []int) string {
 	parts := make([]string, len(references))
 	for i, reference := range references {
-		parts[i] = quote(reference.Name)
+		parts[i] = quoteName(reference.Name)
 		if len(prefixLengths) > 0 && prefixLengths[i] > 0 {
 			parts[i] += fmt.Sprintf("(%d)", prefixLengths[i])
 		}
@@ -123,26 +123,26 @@ func (d *TableDefinition) describe() string {
 	for _, check := range d.Checks {
 		parts = append(parts, check.describe())
 	}
-	return "CREATE TABLE " + quote(d.Name) + " (" + strings.Join(parts, ", ") + ")" + d.TableOptions.describe()
+	return "CREATE TABLE " + quoteName(d.Name) + " (" + strings.Join(parts, ", ") + ")" + d.TableOptions.describe()
 }
 
 func (d *ColumnDefinition) describe() string {
-	return quote(d.Name) + " " + d.Type.String() +
+	return quoteName(d.Name) + " " + d.Type.String() +
 		formatFlag(d.Generated.IsSet(), " AS ("+d.Generated.Text+")"+formatFlag(!d.Virtual, " STORED")) +
 		formatFlag(d.NotNull, " NOT NULL") + formatClause(" DEFAULT ", d.Default.Text) + formatClause(" ON UPDATE ", d.OnUpdate.Text) +
 		formatFlag(d.AutoIncrement, " AUTO_INCREMENT") + describeComment(d.Comment)
 }
 
 func (d *IndexDefinition) describe() string {
-	return formatFlag(d.Unique, "UNIQUE ") + "INDEX " + quote(d.Name) + " " + describeColumnList(d.Columns, d.PrefixLengths) + describeComment(d.Comment)
+	return formatFlag(d.Unique, "UNIQUE ") + "INDEX " + quoteName(d.Name) + " " + describeColumnList(d.Columns, d.PrefixLengths) + describeComment(d.Comment)
 }
 
 func (d *ForeignKeyDefinition) describe() string {
-	return "CONSTRAINT " + quote(d.Name) + " FOREIGN KEY " + describeColumnList(d.Columns, nil) +
-		" REFERENCES " + quote(d.ParentDatabase) + "." + quote(d.ParentTable) + " " + describeColumnList(d.ParentColumns, nil) +
+	return "CONSTRAINT " + quoteName(d.Name) + " FOREIGN KEY " + describeColumnList(d.Columns, nil) +
+		" REFERENCES " + quoteName(d.ParentDatabase) + "." + quoteName(d.ParentTable) + " " + describeColumnList(d.ParentColumns, nil) +
 		formatClause(" ON DELETE ", d.OnDelete) + formatClause(" ON UPDATE ", d.OnUpdate)
 }
 
 func (d *CheckDefinition) describe() string {
-	return "CONSTRAINT " + quote(d.Name) + " CHECK (" + d.Expression.Text + ")" + formatFlag(d.NotEnforced, " NOT ENFORCED")
+	return "CONSTRAINT " + quoteName(d.Name) + " CHECK (" + d.Expression.Text + ")" + formatFlag(d.NotEnforced, " NOT ENFORCED")
 }

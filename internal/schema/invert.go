@@ -80,7 +80,7 @@ func (s *state) invertTableChange(table *tableState, change *Change) (Change, er
 		return RenameTable(table.id, name.database, name.name), merge.getError()
 	case KindAlterTable:
 		options := table.options
-		options.merge(&merge, change.Options, change.Expected.Options)
+		options.mergeAttributes(&merge, change.Options, change.Expected.Options)
 		return AlterTable(table.id, options), merge.getError()
 	case KindAddColumn, KindRestoreColumn:
 		return DropColumn(table.id, change.Column), nil
@@ -89,7 +89,7 @@ func (s *state) invertTableChange(table *tableState, change *Change) (Change, er
 	case KindModifyColumn:
 		if column := table.findColumn(change.Column); column != nil {
 			definition, order := column.ColumnDefinition, change.Expected.Order
-			err := definition.merge(change.NewColumn, change.Expected.Column)
+			err := definition.mergeAttributes(change.NewColumn, change.Expected.Column)
 			if order.After.ID != 0 {
 				order.After.Name = table.getColumnName(order.After.ID)
 			}

@@ -140,7 +140,7 @@ func (p *planner) completeDatabaseChange() error {
 		if err != nil {
 			return err
 		}
-		change.TargetName = string(dropped.Kind) + " " + quote(dropped.Name)
+		change.TargetName = string(dropped.Kind) + " " + quoteName(dropped.Name)
 		// The concurrent definitions that lost the name must not take it now.
 		for _, other := range database.objects {
 			if other.id != dropped.ID && !other.isDropped && other.definition.Kind == dropped.Kind &&
