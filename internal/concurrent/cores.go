@@ -43,7 +43,7 @@ func ReserveCore() { cores.reservedUntil.Store(new(time.Now().Add(reservationPer
 func IsCoreReserved() bool { return cores.isReserved() }
 
 // AddBusyCores counts the start (1) or end (-1) of bulk work that must not wait, like a compaction.
-func AddBusyCores(delta int) { cores.update(func() { cores.busyCount += delta }) }
+func AddBusyCores(delta int) { cores.updateCounts(func() { cores.busyCount += delta }) }
 
 // AcquireCore waits until a core is available for bulk work that many peers can cause at once. Until it calls
 // release, the caller must neither call AcquireCore again nor wait for a peer.
@@ -66,8 +66,8 @@ func (l *coreLimiter) getLimit() int {
 	return math.MaxInt
 }
 
-// update calls change, and then grants the claims that fit, in order.
-func (l *coreLimiter) update(change func()) {
+// updateCounts calls change, and then grants the claims that fit, in order.
+func (l *coreLimiter) updateCounts(change func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	change()
@@ -93,13 +93,13 @@ func (l *coreLimiter) countLocked(claim *coreClaim, delta int) {
 
 func (l *coreLimiter) addClaim(isRequired bool) *coreClaim {
 	claim := &coreClaim{isRequired, make(chan struct{})}
-	l.update(func() { l.waiting = append(l.waiting, claim) })
+	l.updateCounts(func() { l.waiting = append(l.waiting, claim) })
 	return claim
 }
 
 // removeClaim withdraws a waiting claim, or releases the core of a granted one.
 func (l *coreLimiter) removeClaim(claim *coreClaim) {
-	l.update(func() {
+	l.updateCounts(func() {
 		if index := slices.Index(l.waiting, claim); index >= 0 {
 			l.waiting = slices.Delete(l.waiting, index, index+1)
 		} else {

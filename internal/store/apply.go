@@ -119,7 +119,7 @@ func (m *remoteMerge) applyInSteps(batches []commit.Batch, takeMore func() []com
 		count := countConcurrentBatches(batches, m.store.options.StepBytes/2)
 		runs := operations.addRuns(count)
 		err := m.admitBatches(batches[:count], func(pool workerPool, index int, commits []*commit.Commit) (err error) {
-			if runs[index], err = operations.writeRun(pool, commits); operations.hasHotRow.Load() {
+			if runs[index], err = operations.writeRun(pool, commits); operations.hasOversizedRow.Load() {
 				m.isFull.Store(true)
 			}
 			return err

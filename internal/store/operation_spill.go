@@ -35,8 +35,8 @@ type operationSpill struct {
 	file      vfs.File
 	byteCount int64
 	// rowBytes sums the records of each row over the runs in which they are longer than a sample interval.
-	rowBytes  map[rowID]int
-	hasHotRow atomic.Bool // set once one of those sums reaches maxRowOperationBytes
+	rowBytes        map[rowID]int
+	hasOversizedRow atomic.Bool // set once one of those sums reaches maxRowOperationBytes
 }
 
 // operationRun is a sequence of records in the order of their rows, and causally within a row.
@@ -148,7 +148,7 @@ func (p *operationSpill) addRowBytes(table commit.TableID, key []byte, byteCount
 	defer p.mutex.Unlock()
 	row := rowID{table, string(key)}
 	if p.rowBytes[row] += byteCount; p.rowBytes[row] >= maxRowOperationBytes {
-		p.hasHotRow.Store(true)
+		p.hasOversizedRow.Store(true)
 	}
 }
 

@@ -53,14 +53,14 @@ func (r *readAhead) fillBatches(rows *store.Iterator) {
 		case <-r.stopped:
 			return
 		case batch := <-r.empty:
-			hasMore = batch.fill(rows, r.positions)
+			hasMore = batch.readRows(rows, r.positions)
 			r.filled <- batch
 		}
 	}
 }
 
-// fill returns false at the end of the range.
-func (b *rowBatch) fill(rows *store.Iterator, positions []int) bool {
+// readRows returns false at the end of the range.
+func (b *rowBatch) readRows(rows *store.Iterator, positions []int) bool {
 	data, ends, hasMore := b.data[:0], b.ends[:0], true
 	for rowCount := 0; rowCount < maxBatchRowCount && len(data) < maxBatchBytes; rowCount++ {
 		if hasMore = rows.Next(); !hasMore {

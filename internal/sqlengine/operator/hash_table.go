@@ -49,7 +49,7 @@ const noEntry = -1
 // findRows returns the rows whose key equals that of probe. They are valid until the next call.
 func (t *hashTable) findRows(ctx *sql.Context, builder sql.NodeExecBuilder, probe sql.Row) (sql.RowIter, error) {
 	if t.chains == nil {
-		if err := t.load(ctx, builder, probe); err != nil {
+		if err := t.loadRows(ctx, builder, probe); err != nil {
 			return nil, err
 		}
 	}
@@ -64,7 +64,7 @@ func (t *hashTable) findRows(ctx *sql.Context, builder sql.NodeExecBuilder, prob
 	return t, nil
 }
 
-func (t *hashTable) load(ctx *sql.Context, builder sql.NodeExecBuilder, probe sql.Row) error {
+func (t *hashTable) loadRows(ctx *sql.Context, builder sql.NodeExecBuilder, probe sql.Row) error {
 	if entryKey, ok := t.node.RightEntryKey.(*HashKey); ok {
 		t.entryEncoder = newExpressionEncoder(ctx, entryKey.Tuple)
 		t.probeEncoder = newExpressionEncoder(ctx, t.node.LeftProbeKey.(*HashKey).Tuple)

@@ -35,7 +35,7 @@ func makePlan(ctx *sql.Context, executor *sqle.Engine, statement Statement) (_ *
 	literals = typing.ProtectBindings(literals)
 	ctx.ClearWarnings()
 	made := &reusablePlan{}
-	made.dependencies = backend.RecordDependencies(ctx, func() { ok = made.analyze(ctx, executor, statement, literals) })
+	made.dependencies = backend.RecordDependencies(ctx, func() { ok = made.analyzeStatement(ctx, executor, statement, literals) })
 	if !ok || made.dependencies.UsesRows || ctx.WarningCount() > 0 { // a warning of the planner would not recur
 		return nil, false
 	}
@@ -43,7 +43,7 @@ func makePlan(ctx *sql.Context, executor *sqle.Engine, statement Statement) (_ *
 	return made, err == nil && slices.EqualFunc(listSteps(ctx, made.root), listSteps(ctx, specific), step.isAsFast)
 }
 
-func (p *reusablePlan) analyze(ctx *sql.Context, executor *sqle.Engine, statement Statement, literals map[string]sqlparser.Expr) (ok bool) {
+func (p *reusablePlan) analyzeStatement(ctx *sql.Context, executor *sqle.Engine, statement Statement, literals map[string]sqlparser.Expr) (ok bool) {
 	binder := planbuilder.New(ctx, executor.Analyzer.Catalog, nil)
 	binder.SetBindings(literals)
 	p.parameters = make([]*backend.Parameter, len(statement.arguments))

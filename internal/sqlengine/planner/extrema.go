@@ -55,7 +55,7 @@ func findExtremeRow(ctx *sql.Context, aggregate sql.Expression, input sql.Node) 
 		return nil
 	}
 	order := rowOrder{fields: []*expression.GetField{field}, isDescending: isMaximum, allowsSecondaryScan: !isFiltered}
-	if table = order.apply(ctx, table); table == nil {
+	if table = order.applyToNode(ctx, table); table == nil {
 		return nil
 	}
 	return plan.NewLimit(expression.NewLiteral(1, types.Int64), plan.NewFilter(ctx, expression.JoinAnd(conditions...), table))

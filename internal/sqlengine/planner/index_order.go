@@ -63,7 +63,7 @@ func replaceSortByIndex(ctx *sql.Context, node sql.Node, allowsSecondaryScan boo
 	case *plan.Sort:
 		if order, ok := getRowOrder(node); ok {
 			order.allowsSecondaryScan = allowsSecondaryScan
-			return order.apply(ctx, node.Child)
+			return order.applyToNode(ctx, node.Child)
 		}
 	case *plan.Limit, *plan.Offset, *plan.Project, *plan.Filter, *plan.Distinct, *plan.Having:
 		return replaceFirstChild(ctx, node, replaceSortByIndex(ctx, node.Children()[0], allowsSecondaryScan))
@@ -71,8 +71,8 @@ func replaceSortByIndex(ctx *sql.Context, node sql.Node, allowsSecondaryScan boo
 	return nil
 }
 
-// apply returns a node that has the rows of node in the order, or nil if that needs a sort.
-func (o rowOrder) apply(ctx *sql.Context, node sql.Node) sql.Node {
+// applyToNode returns a node that has the rows of node in the order, or nil if that needs a sort.
+func (o rowOrder) applyToNode(ctx *sql.Context, node sql.Node) sql.Node {
 	switch node := node.(type) {
 	case *plan.Project:
 		o.fields = resolveAliases(o.fields, node)
@@ -90,7 +90,7 @@ func (o rowOrder) apply(ctx *sql.Context, node sql.Node) sql.Node {
 	default:
 		return nil
 	}
-	return replaceFirstChild(ctx, node, o.apply(ctx, node.Children()[0]))
+	return replaceFirstChild(ctx, node, o.applyToNode(ctx, node.Children()[0]))
 }
 
 // applyToGroups needs the order's columns to be grouping columns. Groups are in the order of their first rows.
@@ -104,7 +104,7 @@ func (o rowOrder) applyToGroups(ctx *sql.Context, grouping *plan.GroupBy) sql.No
 		}
 		marked.GroupByExprs[position] = &operator.SortedKey{Expression: grouping.GroupByExprs[position]}
 	}
-	return replaceFirstChild(ctx, &marked, o.apply(ctx, grouping.Child))
+	return replaceFirstChild(ctx, &marked, o.applyToNode(ctx, grouping.Child))
 }
 
 // resolveAliases replaces each field that projection defines as another name of a column.

@@ -91,11 +91,7 @@ func addColumnParsers(ctx *sql.Context, project *plan.Project) (sql.Node, transf
 func addOperandParsers(ctx *sql.Context, candidate sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch candidate := candidate.(type) {
 	case *plan.Subquery:
-		query, identity, err := addJSONParsers(ctx, candidate.Query)
-		if err != nil || identity == transform.SameTree {
-			return candidate, identity, err
-		}
-		return candidate.WithQuery(query), identity, nil
+		return rewriteSubquery(ctx, candidate, addJSONParsers)
 	case *expression.SetField:
 		if types.IsJSON(candidate.LeftChild.Type(ctx)) {
 			return wrapChildren(ctx, candidate, 1, 2)

@@ -158,11 +158,7 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 			aligned = typing.RetypeField(ctx, original, fieldType)
 		}
 	case *plan.Subquery:
-		query, identity, err := a.alignNodes(ctx, original.Query)
-		if err != nil || identity == transform.SameTree {
-			return original, transform.SameTree, err
-		}
-		return original.WithQuery(query), identity, nil
+		return rewriteSubquery(ctx, original, a.alignNodes)
 	case *plan.InSubquery:
 		aligned = alignSubqueryTest(ctx, original)
 	default:

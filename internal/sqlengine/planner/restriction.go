@@ -70,7 +70,7 @@ func (r restriction) applyToColumn(ctx *sql.Context, node sql.Node, column *expr
 	input, condition := node, r.newCondition(ctx, column)
 	switch node := node.(type) {
 	case *plan.GroupBy, *plan.Window, *plan.Project, *plan.Having, *plan.Sort:
-		if !keepsValuesApart(ctx, node, column) {
+		if !isPartitionedBy(ctx, node, column) {
 			return nil
 		}
 		return replaceFirstChild(ctx, node, r.applyToColumn(ctx, node.Children()[0], column))
@@ -84,8 +84,8 @@ func (r restriction) applyToColumn(ctx *sql.Context, node sql.Node, column *expr
 	return plan.NewFilter(ctx, condition, input)
 }
 
-// keepsValuesApart reports whether each row of node depends only on the input rows with its own value of column.
-func keepsValuesApart(ctx *sql.Context, node sql.Node, column *expression.GetField) bool {
+// isPartitionedBy reports whether each row of node depends only on the input rows with its own value of column.
+func isPartitionedBy(ctx *sql.Context, node sql.Node, column *expression.GetField) bool {
 	isKey := func(key sql.Expression) bool { return isColumn(key, column) }
 	switch node := node.(type) {
 	case *plan.GroupBy:

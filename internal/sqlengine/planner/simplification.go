@@ -42,10 +42,7 @@ func protectFilters(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeId
 func protectExpression(ctx *sql.Context, candidate sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch candidate := candidate.(type) {
 	case *plan.Subquery:
-		query, identity, err := protectFilters(ctx, candidate.Query)
-		if err != nil || identity == transform.NewTree {
-			return candidate.WithQuery(query), identity, err
-		}
+		return rewriteSubquery(ctx, candidate, protectFilters)
 	case *expression.Like:
 		if protected := protectPattern(ctx, candidate); protected != nil {
 			return protected, transform.NewTree, nil

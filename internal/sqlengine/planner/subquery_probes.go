@@ -40,7 +40,7 @@ func probeSubqueries(
 				probe, canProbe := newSubqueryProbe(ctx, test, filter.Child)
 				becomesLookup := canProbe && !containsNode(probe.input, isJoin) && slices.Contains(conditions, original)
 				if canProbe && !becomesLookup && outerIndex.EstimateRowCount(ctx, 1)*probeCost < probe.index.EstimateRowCount(ctx, 0) {
-					return probe.build(ctx, canBeNull(ctx, probe.operand, filter.Child)), transform.NewTree, nil
+					return probe.buildTest(ctx, canBeNull(ctx, probe.operand, filter.Child)), transform.NewTree, nil
 				}
 			}
 			return original, transform.SameTree, nil
@@ -84,8 +84,8 @@ func newSubqueryProbe(ctx *sql.Context, test *plan.InSubquery, outerInput sql.No
 	return probe, probe.index != nil && !isAmbiguous
 }
 
-// build returns an expression with the value of the IN test, which is NULL if a NULL leaves the answer unknown.
-func (p subqueryProbe) build(ctx *sql.Context, isOperandNullable bool) sql.Expression {
+// buildTest returns an expression with the value of the IN test, which is NULL if a NULL leaves the answer unknown.
+func (p subqueryProbe) buildTest(ctx *sql.Context, isOperandNullable bool) sql.Expression {
 	newExists := func(condition sql.Expression, correlated sql.ColSet) sql.Expression {
 		rows := p.input
 		if condition = expression.JoinAnd(condition, p.condition); condition != nil {

@@ -141,3 +141,12 @@ func rewriteConjuncts(
 		return plan.NewFilter(ctx, expression.JoinAnd(conjuncts...), filter.Child), identity, nil
 	})
 }
+
+// rewriteSubquery replaces the query of subquery by its rewrite.
+func rewriteSubquery(ctx *sql.Context, subquery *plan.Subquery, rewrite transform.NodeFunc) (sql.Expression, transform.TreeIdentity, error) {
+	query, identity, err := rewrite(ctx, subquery.Query)
+	if err != nil || identity == transform.SameTree {
+		return subquery, transform.SameTree, err
+	}
+	return subquery.WithQuery(query), identity, nil
+}

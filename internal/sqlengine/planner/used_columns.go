@@ -18,7 +18,7 @@ func skipUnusedColumns(
 	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
 ) (sql.Node, transform.TreeIdentity, error) {
 	var usage columnUsage
-	if usage.collect(ctx, root); usage.hasStar {
+	if usage.collectNode(ctx, root); usage.hasStar {
 		return root, transform.SameTree, nil
 	}
 	return usage.narrowTables(ctx, root, true)
@@ -30,14 +30,14 @@ type columnUsage struct {
 	hasStar bool
 }
 
-func (u *columnUsage) collect(ctx *sql.Context, node sql.Node) {
+func (u *columnUsage) collectNode(ctx *sql.Context, node sql.Node) {
 	if holder, ok := node.(sql.Expressioner); ok {
 		for _, root := range holder.Expressions() {
 			u.collectExpression(ctx, root)
 		}
 	}
 	for _, child := range node.Children() {
-		u.collect(ctx, child)
+		u.collectNode(ctx, child)
 	}
 }
 
@@ -49,7 +49,7 @@ func (u *columnUsage) collectExpression(ctx *sql.Context, operand sql.Expression
 	case *expression.Star:
 		u.hasStar = true
 	case *plan.Subquery:
-		u.collect(ctx, operand.Query)
+		u.collectNode(ctx, operand.Query)
 	default:
 		for _, child := range operand.Children() {
 			u.collectExpression(ctx, child)
