@@ -149,6 +149,7 @@ against Pebble 2.1.7. Each fault has a test that failed before its fix.
 | A large local commit that archived history and opened conflicts failed every time: "overlapping ranges". | Its log body (`B`) and conflicts (`c`) shared a table, which enclosed the spilled archive (`a`). The simulator's commits are too small for a separate body. | Beside a spill, each table holds one kind of space. |
 | A backlog of 400 MB on one row took 3,458 MiB of heap. | A row's operations are one step, which copies them about ten times, and a batch can now decode to 1 GiB. | A job takes no more batches once a row has 16 MiB: 650 MiB, one run each. Streaming the row was rejected on paper, because its history would still be held whole. |
 | 2,000 updates of an integer in rows of 256 KiB took 2,206 MiB of heap. | A merge was sized by its operations, not by the rows that they rewrite. This is older than the steps. | A merge in memory starts over in steps at 96 MiB of rows, and a step writes its rows every 256 KiB: 438 MiB, one run each. An estimate from the table's mean row size would miss skewed tables. |
+| A node cloned during a state sync never finished it: one of 33,000 simulated histories. | The clone resumed the sender's export, which took the original's link for dead and left it open and unanswered. This is older than the speed work. | That link starts a new export. Closing it instead would let the two nodes take the export from each other. |
 | One peer with a wrong uptime expired history early. | It was the only witness of downtime. | The local wall clock must agree; see [age-clock.md](age-clock.md). |
 
 Wrong guesses:

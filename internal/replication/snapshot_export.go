@@ -39,11 +39,15 @@ func (l *Link) receiveSnapshotRequest(received *SnapshotRequest) error {
 }
 
 func (s *snapshotSource) prepare(link *Link) bool {
+	// If a newer link resumed the export, this one is dead, or its peer was cloned with the staged chunks. It starts
+	// a new export, because resuming the old one would take it from the other link.
+	if s.export != nil && s.export.link != link {
+		s.export, s.nextIndex, s.request.Staged = nil, 0, nil
+	}
 	if s.export == nil && !s.resumeExport(link) && !s.openExport(link) {
 		return false
 	}
-	// A newer link that resumed the export means that this one is dead, and about to time out.
-	if s.export.isBusy || s.export.link != link {
+	if s.export.isBusy {
 		return false
 	}
 	s.export.isBusy = true
