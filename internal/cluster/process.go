@@ -21,8 +21,6 @@ type ServeOptions struct {
 	CPUs []int
 	// Flags are added to the serve command.
 	Flags []string
-	// Environment holds KEY=VALUE entries that are added to this process's environment.
-	Environment []string
 }
 
 // process is one run of the serve command.
@@ -94,7 +92,6 @@ func (n *Node) buildServeCommand(options ServeOptions) *exec.Cmd {
 	}
 	arguments = PinCommand(options.CPUs, append(arguments, options.Flags...))
 	command := exec.Command(arguments[0], arguments[1:]...)
-	command.Env = append(os.Environ(), options.Environment...)
 	command.SysProcAttr = getProcessGroupAttributes()
 	return command
 }
