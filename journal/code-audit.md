@@ -182,6 +182,25 @@ take memory in proportion to those values.
 | `SERIALIZABLE`, the Django migration | Expects the refusal; inserts before the foreign key exists | As strict, and stricter. |
 | Confirmed downtime | Expiry on time now needs a correct wall clock | Deliberately weaker there. It still requires no early expiry under random wall clocks, and now under random uptimes. |
 
+## Fourth pass: structure
+
+The 17,000 lines of the speed work were read for duplication and layout. `deadcode` found no unreachable function, and a search of
+the option structs one field that nobody set. Nearly all textual duplicates were import blocks and the methods that
+`sql.Expression` requires. The real ones were in the planner: six rules walked the filters, three rewrote a subquery, and three
+packages read a lookup's ranges, each in its own words. My rewrite of one rule dropped a fix that had just been added to it, and
+`TestLargeTablesMatchMariaDB` failed; the tests of `sqlengine` alone had passed.
+
+Three similar pairs stay apart:
+
+| Pair | Why |
+|---|---|
+| Decoding segments in `apply.go` and in `snapshot_log.go` | They share admission, splitting and log entries. The first overlaps decoding with sorting, and can stop at any batch; the second checks other chains, and applies nothing. One loop would need three callbacks. |
+| Comparisons in `typing` and in `operator` | `typing` decides the type in which operands compare. `operator` converts nothing that can round, and leaves any other pair to the library. |
+| Sorting by key prefix in `bulk_insert.go` and `key_sort.go` | The radix sort needs a second array of the same size, and an import sorts in place. |
+
+The rewritten CSV import was run on 70 variants of one file, as spreadsheets and people save it. Every refusal named its line and
+cause. Three variants changed a value, as the manual says: text keeps its spaces and its Unicode form, and `""` is not NULL.
+
 ## Judged sound
 
 - Readers see only views published after the fsync, and a checkpoint is taken under the write lock. I expected it to miss
