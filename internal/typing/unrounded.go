@@ -37,7 +37,7 @@ func AlignUngroupedTotal(ctx *sql.Context, aggregate sql.Expression) sql.Express
 		return nil
 	}
 	unrounded := &UnroundedQuotient{operand, operand.Type(ctx)}
-	disableRounding(operand) // it changes the type
+	disableRounding(operand)                        // it changes the type
 	aligned, _ := call.WithChildren(ctx, unrounded) // fails only on a wrong number of children
 	return aligned
 }

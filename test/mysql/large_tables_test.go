@@ -37,7 +37,9 @@ var literalGenerators = map[string]func(*rand.Rand) string{
 	"$small":  func(random *rand.Rand) string { return fmt.Sprint(random.IntN(12)) },
 	"$score":  func(random *rand.Rand) string { return fmt.Sprint(random.IntN(900) - 20) },
 	"$fee":    func(random *rand.Rand) string { return fmt.Sprintf("%d.%d", random.IntN(50), random.IntN(100)) },
-	"$day":    func(random *rand.Rand) string { return fmt.Sprintf("'2024-%02d-%02d'", 1+random.IntN(12), 1+random.IntN(28)) },
+	"$day": func(random *rand.Rand) string {
+		return fmt.Sprintf("'2024-%02d-%02d'", 1+random.IntN(12), 1+random.IntN(28))
+	},
 	"$name": func(random *rand.Rand) string {
 		return fmt.Sprintf("'%c%d%s'", "aAbB"[random.IntN(4)], random.IntN(60), " "[random.IntN(2):])
 	},
