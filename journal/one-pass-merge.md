@@ -39,6 +39,8 @@ The last row is within the noise, but its wall time per CPU second fell in every
 slow link, and the simulator, which runs tasks to completion, needs no change. Two designs that were dropped on paper: a merge that
 waits for the network, and decoding ahead into files that the protocol owns, which needs a second form of admission.
 
+That change at first kept the snapshot from before the later segments, which let nodes diverge; see [promise-audit.md](promise-audit.md#the-fault-that-it-found).
+
 Parent lookups now read the keys that appeared or disappeared, on top of the snapshot, instead of the new rows. They need only to know
 whether a row is shown, and the new rows are no longer in memory.
 

@@ -40,3 +40,76 @@ what the design and the manual promise, and asks of each promise whether a recor
 | sql | A transaction reads one snapshot; a lost race is error 1213 and changes nothing. | Fleet: a failed transaction that shows anywhere is a violation. |
 | sql | `AUTO_INCREMENT` keys never collide. Grants cover system tables and procedures. | `internal/sqlengine` and `test/e2e`. |
 | commands, api, import-export, console | A failed import changes nothing; exported text is no formula; nothing works without credentials; logs hold no row values. | The tests of those packages. |
+
+## Second audit, after the speed work
+
+Since the first audit (its results are in [fleet-runs.md](fleet-runs.md)), the log is synced outside the write lock, large merges run in
+steps and accept segments while they arrive, plans are reused, and state sync, imports, reverts and retention changed. The five promises
+are the same. The load reached few of the new paths:
+
+| Path or new promise | Why the load missed it | Now |
+|---|---|---|
+| A merge in steps, with local writers and power cuts | No backlog came near 32 MiB, and under `gc 0s` a lagging node gets a state sync instead. | A second round keeps history, and makes backlogs of 170,000 small commits and of 100,000-row commits. Nodes are frozen in the sort, the fold or the installation, and then lose power. |
+| An import is one commit, and a failed one changes nothing; large updates, reverts and deletions | No commit wrote more than a few rows. | Every read must show a batch exactly as one of its commits left it, and never go back. Other nodes edit its rows meanwhile. |
+| Results are the same with and without a reused plan | No statement was prepared, and the only migration appended a column that no query read. | Statements stay prepared while every node adds, drops and retypes columns and an index. A prepared, a repeated and a new query must agree in one snapshot. |
+| Concurrent drops and retypes give equal `schema` conflicts | As above. | Those migrations are under the digests and the final comparison. Nothing asserts that each such conflict opens. |
+| Collection waits for connected peers | | The visibility figures below. |
+| Downtime that a peer confirms counts toward retention; a restore brings back dropped values | | Not in the fleet. `internal/store` and `internal/history` tests. |
+
+### The fault that it found
+
+The first run of the new load, 45 s with 6 nodes on one machine, broke promise 2. At equal commit sets, one server listed a version in a
+`delete` conflict that the deletion had superseded. `verify` passed, because that node's row was consistent with itself.
+
+The history showed that the server had written the version itself, while it was catching up on large imports, and that a peer deleted the
+row 30 ms later. A merge computes from a snapshot, and replays on its result the local commits made since. That is right only if they are
+concurrent with everything in the merge, which held while the merge's commits were fixed before its snapshot. Since `ea30505` it accepted
+further segments, and one of those can depend on a local commit that the snapshot lacks. The deletion then found nothing to supersede, and
+the replay added the version. An update in place of the deletion leaves a false `update` conflict on that node alone.
+
+The simulator could not see it: it runs a task to completion, so no segment arrives during a merge.
+
+| Option | Verdict |
+|---|---|
+| Refuse later segments that depend on such a commit | On a busy server nearly all of them do, so the overlap would be lost. |
+| Add the local commits to the sorted runs | A second way to replay. |
+| Take the snapshot after the last segment | Chosen. Decoding and sorting never read it, and fewer commits are left to replay. |
+
+Every merge job now also fails instead of replaying a commit on which it depends. The other jobs (state sync, collection, a large local
+commit) fix their input before their snapshot. `TestArrivingCommitsCanDependOnLocalCommitsOfTheMerge` failed without the fix.
+
+Two of the [broken builds](fleet-checker.md) no longer applied to the source. They are repaired, a build that keeps plans across schema
+changes is added, and the checker catches all seven. No broken build covers the merge in steps; the fault above is the evidence there.
+
+### Results
+
+Each is one run, after the fix. The schedules are in `experiments/fleet/README.md`, and the links are as in the first audit.
+
+| Fleet | Build | Rounds | Assertions of promises 1 to 5 | Violations |
+|---|---|---|---|---|
+| 16 nodes on 8 machines of 4 cores | `7edb4b1` | Faults, 21,775 commits; backlogs, 183,526 | 1,006,685; 14,057; 1,087,422; 21,211; 10,901 | 0 |
+| 160 nodes on 60 machines, 3,000,000 rows | `7e446d2` | Faults, 31,982 commits in 150 s | 897,274; 14,378; 1,275,946; 16,558; 9,900 | 0 |
+| 16 nodes on 8 machines, repeated | `26b2681` | Faults, 21,746 commits; backlogs, 201,257 | 1,079,187; 14,560; 1,177,596; 23,174; 12,622 | 0 |
+| 6 nodes on one machine, with steps from 32 KiB instead of 32 MiB | | Faults without power cuts, 16,948 commits | 58,719; 7,981; 111,549; 8,116; 6,859 | 0 |
+
+In each 16-node run, 11 nodes lost power inside a merge in steps: 3 in the sort, 4 in the fold and 4 at the installation. No node logged an error.
+
+| Visibility under the faults, with `gc 0s` | p50 | p99 | Maximum | `gc` unanswered: 15 s passed, or the node was stopped |
+|---|---|---|---|---|
+| First audit: 640 nodes, 7,900,000 rows | 4.8 s | 67 s | | 156 of 162 |
+| 160 nodes, 3,000,000 rows | 0.49 s | 21.9 s | 50.1 s | 46 of 162 |
+| 16 nodes, 35,000 rows, twice | 0.38, 0.38 s | 21.9, 21.9 s | 23.7, 24.3 s | 0 of 115, 2 of 97 |
+
+The p99 is now the length of the 22 s partition. The first two rows have the same 15 laptops a server, but the second has a quarter of the
+nodes and less data, so they do not show how much of the gain is the wait for connected peers. In the second, the slowest 1% of nodes
+still took 46 s at p99; we did not trace them.
+
+### What went badly
+
+- **A 100,000-row `UPDATE` whose rows other nodes keep editing took 8 to 23 s**, because it loses three races before it excludes other
+  writers. They then waited 2 to 3 s. The manual says so, and no promise is at stake.
+- Beside those updates in the first run, and 6,600 inserts a second, 14% of the inserts timed out, and visibility in that round was 12 s at the median. Half
+  the machines were cut off or frozen for most of its first minute, so this is no figure for a healthy fleet.
+- Laptops peaked at up to 655 MB in the second round, above their 512 MB, with commits of 40 MB and the checker's scans.
+- In the first row's second round, 88% of the single-row edits of batches matched no row, because the load drew rows of a large batch for the small
+  ones too. That is corrected in the later runs.
