@@ -16,3 +16,19 @@ func TestDumpWithGeneratedValuesLoads(t *testing.T) {
 	session.requireRows("SELECT * FROM t", "1 2 1", "2 4 2", "3 6 NULL")
 	session.requireRows("SELECT * FROM keyless", "4 8")
 }
+
+func TestDateInTextDefaultHasNoTimeOfDay(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE t (id INT PRIMARY KEY, d DATE, copied TEXT DEFAULT (d), suffixed TEXT DEFAULT (CONCAT(d, 'x')),
+		stored_text VARCHAR(10) AS (d) STORED, virtual_text VARCHAR(11) AS (CONCAT(d, 'x')) VIRTUAL)`)
+	for _, write := range []string{
+		"INSERT INTO t (id, d) VALUES (1, '2024-01-02')",
+		"INSERT INTO t (id, d) VALUES (1, DATE '2024-01-02')",
+		"INSERT INTO t VALUES (1, DATE '2024-01-02', DEFAULT, DEFAULT, DEFAULT, DEFAULT)",
+		"INSERT IGNORE INTO t (id, d) SELECT 1, DATE '2024-01-02'",
+		"INSERT INTO t (id) VALUES (1); UPDATE t SET d = '2024-01-02', copied = DEFAULT, suffixed = DEFAULT",
+		"INSERT INTO t (id) VALUES (1), (1) ON DUPLICATE KEY UPDATE d = '2024-01-02', copied = DEFAULT, suffixed = DEFAULT",
+	} {
+		session.requireRows("DELETE FROM t; "+write+"; SELECT * FROM t", "1 2024-01-02 2024-01-02 2024-01-02x 2024-01-02 2024-01-02x")
+	}
+}

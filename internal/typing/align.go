@@ -59,6 +59,8 @@ func Align(ctx *sql.Context, original sql.Expression) (sql.Expression, transform
 		aligned = alignIntegerDivision(ctx, original)
 	case *function.Extract:
 		aligned = alignWeekExtraction(ctx, original)
+	case *sql.ColumnDefaultValue:
+		aligned = alignDefault(ctx, original)
 	case *protectedLiteral:
 		aligned = original.Expression
 	case *expression.Arithmetic:

@@ -209,6 +209,18 @@ func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.T
 	return nil
 }
 
+// alignDefault returns nil if the expression of a default or generated column needs no conversion to the column's type.
+func alignDefault(ctx *sql.Context, declared *sql.ColumnDefaultValue) sql.Expression {
+	if declared.IsLiteral() || declared.OutType == nil {
+		return nil
+	}
+	aligned := *declared
+	if aligned.Expr = ConvertAssigned(ctx, declared.Expr, declared.OutType); aligned.Expr == nil {
+		return nil
+	}
+	return &aligned
+}
+
 // alignAssignment returns nil if assignment needs no change.
 func alignAssignment(ctx *sql.Context, assignment *expression.SetField) sql.Expression {
 	if _, isVariable := assignment.LeftChild.(*expression.UserVar); isVariable && hasLabels(assignment.RightChild.Type(ctx)) {

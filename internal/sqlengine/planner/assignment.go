@@ -138,6 +138,13 @@ func convertSourceColumns(ctx *sql.Context, insert *plan.InsertInto, project *pl
 	projections, identity := slices.Clone(project.Projections), transform.SameTree
 	values, isValues := project.Child.(*plan.Values)
 	for position, projection := range projections {
+		if declared, isDefault := projection.(*sql.ColumnDefaultValue); isDefault && !declared.IsLiteral() { // added after alignOperands
+			aligned, defaultIdentity, err := transform.Expr(ctx, declared, typing.Align)
+			if err != nil {
+				return nil, identity, err
+			}
+			projections[position], identity = aligned, identity && defaultIdentity
+		}
 		field, isField := projection.(*expression.GetField)
 		if !isField {
 			continue
