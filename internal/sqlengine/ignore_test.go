@@ -6,6 +6,9 @@ func TestIgnoreStoresNearestValue(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ columnType, assigned, expected string }{
 		{"VARCHAR(3)", "'ééééé'", "ééé"},
+		{"VARCHAR(3) CHARACTER SET latin1", "'aébcd'", "aé"},
+		{"VARCHAR(3) CHARACTER SET ascii", "'abcé'", "abc"},
+		{"DECIMAL(4,1) UNSIGNED", "99999", "999.9"},
 		{"CHAR(3)", "123456", "123"},
 		{"VARCHAR(4)", "DATE '2024-01-01'", "2024"},
 		{"VARBINARY(3)", "12.345", "12."},
@@ -29,6 +32,26 @@ func TestIgnoreStoresNearestValue(t *testing.T) {
 			}
 		}
 		session.requireRows("SELECT v FROM t", test.expected, test.expected, test.expected, test.expected)
+	}
+}
+
+func TestIgnoreRefusesValueOutsideSignDigitsOrCharacterSet(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		columnType, assigned string
+		expectedNumber       int
+	}{
+		{"DECIMAL(4,1) UNSIGNED", "-1", 1264},
+		{"FLOAT(5,2)", "999.996", 1264},
+		{"VARCHAR(3) CHARACTER SET ascii", "'aé'", 1366},
+		{"VARCHAR(3) CHARACTER SET ascii", "'aébcd'", 1366},
+	} {
+		session := newTestNode(t).root
+		session.execute("CREATE TABLE t (id INT PRIMARY KEY, v " + test.columnType + "); INSERT INTO t (id) VALUES (1)")
+		session.requireError("UPDATE IGNORE t SET v = "+test.assigned, test.expectedNumber)
+		session.requireError("INSERT IGNORE INTO t (id) VALUES (1) ON DUPLICATE KEY UPDATE v = "+test.assigned, test.expectedNumber)
+		session.requireError("INSERT IGNORE INTO t VALUES (2, NULL), (3, "+test.assigned+")", test.expectedNumber)
+		session.requireRows("SELECT * FROM t WHERE v IS NOT NULL")
 	}
 }
 

@@ -59,7 +59,8 @@ func (n *nearestValue) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 
 func truncateText(ctx *sql.Context, assigned any, columnType sql.StringType) (string, error) {
 	text, _, err := types.ConvertToCollatedString(ctx, assigned, types.LongBlob)
-	if columnType.Type() == sqltypes.Char || columnType.Type() == sqltypes.VarChar {
+	// go-mysql-server measures the text of a single-byte character set in UTF-8 bytes.
+	if (columnType.Type() == sqltypes.Char || columnType.Type() == sqltypes.VarChar) && columnType.CharacterSet().MaxLength() > 1 {
 		characters := []rune(text)
 		return string(characters[:min(int64(len(characters)), columnType.MaxCharacterLength())]), err
 	}
