@@ -6,7 +6,22 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"meshdb/internal/sqlengine/backend"
 )
+
+// errHavingWithWindow prevents a wrong result: go-mysql-server applies HAVING after the window functions, and MySQL before.
+var errHavingWithWindow = backend.NewUnsupportedError("HAVING in a query with a window function",
+	"use WHERE, on a derived table if the condition reads the result of the window function")
+
+// isWindowOutput reports whether node computes window functions, or the aliases of a select list that has some.
+func isWindowOutput(node sql.Node) bool {
+	if project, isProject := node.(*plan.Project); isProject {
+		node = project.Child
+	}
+	_, isWindow := node.(*plan.Window)
+	return isWindow
+}
 
 // rowIndependent shows an expression that reads no column to the ONLY_FULL_GROUP_BY check as a function of a
 // literal. It keeps its text, by which the check matches expressions.

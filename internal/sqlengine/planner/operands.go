@@ -55,7 +55,12 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 			return node, transform.SameTree, nil
 		case *plan.GroupBy:
 			return a.alignGrouping(ctx, node)
-		case *plan.Filter, *plan.Having, *plan.JoinNode, *plan.Window, *plan.UpdateSource, *plan.Values, *plan.Set,
+		case *plan.Having:
+			if isWindowOutput(node.Child) {
+				return nil, transform.SameTree, errHavingWithWindow
+			}
+			return transform.OneNodeExpressions(ctx, node, a.alignExpression)
+		case *plan.Filter, *plan.JoinNode, *plan.Window, *plan.UpdateSource, *plan.Values, *plan.Set,
 			*plan.IfConditional, *plan.CaseStatement, *plan.Loop, *plan.While, *plan.Repeat:
 			return transform.OneNodeExpressions(ctx, node, a.alignExpression)
 		default:
