@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -79,31 +80,49 @@ func generateLargeRows(random *rand.Rand) (inserts []string) {
 
 // Each line of the file is a script that runs in a transaction, often enough to get cached plans, and is rolled back.
 func TestLargeTablesMatchMariaDB(t *testing.T) {
-	const executionCount = 8
-	scripts, err := os.ReadFile("testdata/large_tables.sql")
+	const executionCount, scriptsPerSession = 8, 24
+	file, err := os.ReadFile("testdata/large_tables.sql")
 	require.NoError(t, err)
 	f := newFixture(t)
 	server, results, random := f.startMariaDB(), newComparison(t), rand.New(rand.NewPCG(*firstSeed, 0))
-	pair := sessionPair{results, *firstSeed, f.connect(server, "main"), f.connect(f.clinic, "main")}
-	executeOnBoth := func(statements ...string) {
-		pair.reference.execute(statements...)
-		pair.tested.execute(statements...)
-	}
-	executeOnBoth(largeSchema...)
-	executeOnBoth(generateLargeRows(random)...)
-	for script := range strings.Lines(string(scripts)) {
-		if script = strings.TrimSpace(script); script == "" || strings.HasPrefix(script, "--") {
-			continue
-		}
-		for range executionCount {
-			executeOnBoth("BEGIN")
-			for text := range strings.SplitSeq(fillTemplate(script, random), "; ") {
-				text, isOrdered := strings.CutSuffix(text, " -- ordered")
-				compared := statement{text: text, isOrdered: isOrdered, picksRepresentative: true, isWrite: !strings.HasPrefix(text, "SELECT") &&
-					!strings.HasPrefix(text, "WITH")}
-				pair.record(script, pair.seed, compared, pair.findDifference(compared))
+	setup := slices.Concat(largeSchema, generateLargeRows(random))
+	var executions []scriptExecution
+	for script := range strings.Lines(string(file)) {
+		if script = strings.TrimSpace(script); script != "" && !strings.HasPrefix(script, "--") {
+			for range executionCount {
+				executions = append(executions, scriptExecution{script, fillTemplate(script, random)})
 			}
-			executeOnBoth("ROLLBACK")
 		}
 	}
+	for index, part := range slices.Collect(slices.Chunk(executions, scriptsPerSession*executionCount)) {
+		database := fmt.Sprint("part", index)
+		t.Run(database, func(t *testing.T) {
+			t.Parallel()
+			f := &fixture{t, f.ctx, f.nodes, f.clinic}
+			pair := sessionPair{results, *firstSeed, f.connect(server, database), f.connect(f.clinic, database)}
+			pair.executeOnBoth(setup...)
+			for _, execution := range part {
+				pair.compareScript(execution)
+			}
+		})
+	}
+}
+
+// scriptExecution is a script's template, and its text with literals.
+type scriptExecution struct{ template, text string }
+
+func (p sessionPair) executeOnBoth(statements ...string) {
+	p.reference.execute(statements...)
+	p.tested.execute(statements...)
+}
+
+func (p sessionPair) compareScript(execution scriptExecution) {
+	p.executeOnBoth("BEGIN")
+	for text := range strings.SplitSeq(execution.text, "; ") {
+		text, isOrdered := strings.CutSuffix(text, " -- ordered")
+		isWrite := !strings.HasPrefix(text, "SELECT") && !strings.HasPrefix(text, "WITH")
+		compared := statement{text: text, isOrdered: isOrdered, picksRepresentative: true, isWrite: isWrite}
+		p.record(execution.template, p.seed, compared, p.findDifference(compared))
+	}
+	p.executeOnBoth("ROLLBACK")
 }
