@@ -113,3 +113,34 @@ still took 46 s at p99; we did not trace them.
 - Laptops peaked at up to 655 MB in the second round, above their 512 MB, with commits of 40 MB and the checker's scans.
 - In the first row's second round, 88% of the single-row edits of batches matched no row, because the load drew rows of a large batch for the small
   ones too. That is corrected in the later runs.
+
+## Repeat on the final code
+
+One run on `a7b79b4`, by a checker who wrote neither the product nor the load: 16 nodes on 8 machines of 4 cores, with both rounds and
+unchanged schedules. The faults round had 22,333 commits, and the backlog round 202,218.
+
+| Promise | Assertions | Violations |
+|---|---|---|
+| 1. Acknowledged edits are never lost | 1,055,369 | 0 |
+| 2. Equal commit sets show equal tables and conflicts | 14,251 | 0 |
+| 3. Commits show whole and after their dependencies | 1,119,775 | 0 |
+| 4. Deleted rows stay deleted | 23,850 | 0 |
+| 5. Overlaps and constraint breaks are listed | 12,687 | 0 |
+
+All 16 nodes ended with the same commit set, tables and conflicts, and none logged an error. On the same commit, 5,000 simulator histories
+with new seeds, 572,330,000 to 572,334,999, all passed.
+
+A run without violations proves little if its faults did not happen, so the logs and histories were read for each:
+
+| Fault | Evidence |
+|---|---|
+| Power loss | Each node's log has one start for each scheduled restart, 39 in all with the two for clock skew, and no other after its first. |
+| Power loss in a merge in steps | 11 nodes were frozen with staged files: 3 in the sort, 4 in the fold and 4 at the installation. |
+| Partitions | Links across them ended with ping and dial timeouts. Visibility in the faults round was 0.37 s at p50 and 21.5 s at p99, for a 22 s partition. |
+| Restored disk | The server went from 5,028 commits to 1,858, refused SQL for 2 s, and had 5,607 when it answered again. |
+| Erased disk | The server enrolled again, logged that it had lost commits, and received 12,475 before it served. |
+| Clock skew, the 10 s pause, the one-way partition | Their steps reported success, and both skewed laptops restarted on schedule. Their effects were not confirmed separately; no retained commit has a skewed date. |
+
+The backlog round is still slow. Of 197,999 burst inserts, 5.9% timed out. Visibility was 17.8 s at p50 and 60.6 s at p99, and 410 pairs of
+probe and node were still outstanding when the load ended; all nodes converged within 5.4 s after it. Laptops peaked at 597 MB, above
+their 512 MB, and servers at 963 MB.
