@@ -98,3 +98,12 @@ of 7 ms.
 A repeat at `--scale 0.3` of the generated workload, with one variant a round and the order reversed, waited 0.01 s a round.
 `9abe1cb` took 0.57, 0.67, 0.68 and 0.66 s and `baseline` 0.86, 0.74, 0.75 and 0.91 s, with p99 of 4.7 to 6.2 ms against 5.7 to 7.1.
 That points to the host, but 300,000 operations fit in one batch, so the full-size comparison still needs repeating.
+
+## After the merge in one pass
+
+one-pass-merge.md removed the repeated passes, and with them the first and third items under "Left alone". The comparison was then repeated on
+`94a5a5e`, with under 1 s of waits for the host in any round. meshdb's median was 1.87 s against SQLite's 9.18 s, and in a second series
+1.78 s against 3.04 s for `baseline`. The laptop uses about 6 CPU seconds, against the 5.3 of the roofline's estimate. It keeps 3.3 of its 4 cores
+busy: 0.13 s pass before the first segments arrive, and the index sorts and constraint checks end unevenly.
+
+One of the 13 runs on 4 cores with cgo had a p99 of 37 ms, from a stall of 81 ms in the 5 s after the sync. Its cause was not found.

@@ -67,6 +67,13 @@ per million operations, because each adds a level.
 - **A first limit of 96 MiB for index changes in memory.** This workload has about that much, so some runs spilled them and took
   0.1 s longer. It is 112 MiB.
 
+## A fault that taking later segments caused
+
+The merge took its snapshot first. A local commit made after it could reach the peer, be overwritten there, and that overwrite could arrive in
+a segment that the same merge still took. The merge then replayed the local commit on top, as if the two were concurrent, and this node alone showed the
+overwritten version again. The simulator runs a task to completion, so it could not find this; the fleet's checker did on its first run with large
+backlogs (promise-audit.md). The snapshot is now taken after the last segment, and every merge refuses to replay a commit on which it depends.
+
 ## Noise, and builds without cgo
 
 **The first run after a few idle minutes was often 30 to 150% slower**, whichever build it was: 4.33, 3.01, 3.41, 4.03 and 4.21 s, each

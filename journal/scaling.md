@@ -1,5 +1,7 @@
 # Scaling beyond the main job
 
+The figures here precede one-pass-merge.md, which fixed the 10,000,000 operations, and acknowledgement-latency.md.
+
 ## Problem
 
 The main job had been tuned at one size (main-job-speed.md). Three things could break at others: the levels that each batch
