@@ -13,7 +13,6 @@ import (
 // application is a running Apply. The machine offers it each segment that fits the batch, and it takes the
 // first ones and, if it is large, all that were offered before it has decoded the others.
 type application struct {
-	isLarge  bool
 	segments []*pendingSegment
 	size     BatchSize // of segments
 	// duplicateCounts has, for each segment, the commits that this node held when it was offered.
@@ -32,8 +31,7 @@ func (a *application) takeBatches() []commit.Batch {
 }
 
 func (m *Machine) startApplying(selected []*pendingSegment) {
-	size := measureSegments(selected)
-	started := &application{isLarge: size.isLarge()}
+	started := new(application)
 	m.applying = started
 	m.offerSegments(selected)
 	var result store.ApplyResult

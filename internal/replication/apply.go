@@ -122,7 +122,7 @@ func (m *Machine) decode(segment *pendingSegment) {
 		}
 		if segment.state = stateDecoded; err != nil {
 			m.reject(segment.request, err)
-		} else if m.applying != nil && m.applying.isLarge {
+		} else if m.applying != nil && m.applying.size.isLarge() {
 			m.offerSegments(m.selectBatch(m.applying.segments))
 		}
 	})

@@ -79,7 +79,7 @@ func (l *logJoin) runStep() error {
 
 // appendToLog adds one log entry for each batch, and spills the large bodies.
 func (l *logJoin) appendToLog(batches []commit.Batch) error {
-	entries, bodies := make([]logEntry, len(batches)), layer{}
+	entries := make([]logEntry, len(batches))
 	err := l.job.pool.run(len(batches), func(index int) error {
 		entries[index] = newLogEntry(batches[index])
 		return nil
@@ -87,11 +87,11 @@ func (l *logJoin) appendToLog(batches []commit.Batch) error {
 	if err != nil {
 		return err
 	}
-	for index := range entries {
-		l.job.store.moveBodies(&entries[index], bodies)
+	if err := l.spilled.addLogBodies(l.job.pool, entries); err != nil {
+		return err
 	}
 	l.job.admission.logEntries = append(l.job.admission.logEntries, entries...)
-	return l.spilled.addLayer(l.job.pool, bodies)
+	return nil
 }
 
 // admitBatch returns the commits of batch that the log lacks.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/merge"
@@ -38,7 +37,6 @@ func (r *rowJoin) addBlocks(blocks []snapshot.RowBlock) error {
 }
 
 func (r *rowJoin) joinBlock(updater *rowUpdater, block *snapshot.RowBlock) error {
-	updater.rowRun.data = slices.Grow(updater.rowRun.data, min(block.GetDecodedBytes()*3/2, snapshot.MaxBlockBytes))
 	err := block.Decode(func(key []byte, delta *merge.RowDelta) error {
 		return updater.editRow(key, func(row *merge.Row) error { return row.Join(delta, r.localSet, r.remoteSet) })
 	})

@@ -26,13 +26,18 @@ func mountSmallDisk(t *testing.T) string {
 	return mountPoint
 }
 
-func TestFullDiskRefusesWritesAndRecovers(t *testing.T) {
-	nodes := newCluster(t)
-	clinic := nodes.addNode("clinic")
-	mountPoint := mountSmallDisk(t)
+func initClinicOnSmallDisk(t *testing.T, nodes *testCluster) (clinic testNode, mountPoint string) {
+	clinic = nodes.addNode("clinic")
+	mountPoint = mountSmallDisk(t)
 	clinic.Directory = mountPoint + "/clinic"
 	t.Cleanup(func() { require.NoError(t, clinic.Kill()) })
 	require.NoError(t, clinic.Init(nodes.ctx))
+	return clinic, mountPoint
+}
+
+func TestFullDiskRefusesWritesAndRecovers(t *testing.T) {
+	nodes := newCluster(t)
+	clinic, mountPoint := initClinicOnSmallDisk(t, nodes)
 	clinic.start().runSQL("CREATE TABLE scans (id INT PRIMARY KEY, image MEDIUMBLOB)")
 	group := clinic.addMembers("laptop")
 	fillerPath := mountPoint + "/filler"
@@ -70,11 +75,7 @@ func TestFullDiskRefusesWritesAndRecovers(t *testing.T) {
 func TestLargeMergeSurvivesAFullDiskAndCrashes(t *testing.T) {
 	const commitCount, rowsPerCommit = 6, 3000
 	nodes := newCluster(t)
-	clinic := nodes.addNode("clinic")
-	mountPoint := mountSmallDisk(t)
-	clinic.Directory = mountPoint + "/clinic"
-	t.Cleanup(func() { require.NoError(t, clinic.Kill()) })
-	require.NoError(t, clinic.Init(nodes.ctx))
+	clinic, mountPoint := initClinicOnSmallDisk(t, nodes)
 	clinic.start().runSQL("CREATE TABLE notes (id INT PRIMARY KEY, number INT UNIQUE, body TEXT); INSERT INTO notes (id) VALUES (-1)")
 	group := clinic.addMembers("laptop")
 	laptop := group[1]
