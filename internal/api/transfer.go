@@ -37,6 +37,8 @@ type ExportRequest struct {
 	Table  string `json:"table,omitempty"`
 	SQL    string `json:"sql,omitempty"`
 	Format string `json:"format,omitempty"` // CSV by default
+	// IsForSpreadsheet guards the CSV values of which a spreadsheet would drop digits.
+	IsForSpreadsheet bool `json:"spreadsheet,omitzero"`
 }
 
 // ExportResult closes the response of POST /export.
@@ -105,7 +107,11 @@ func (s *Server) exportRows(c *call) error {
 	switch request.Format {
 	case "", FormatCSV:
 		c.beginDownload("text/csv; charset=utf-8")
-		writer = tabular.NewCSVWriter(c)
+		if request.IsForSpreadsheet {
+			writer = tabular.NewSpreadsheetWriter(c)
+		} else {
+			writer = tabular.NewCSVWriter(c)
+		}
 	case FormatParquet:
 		c.beginDownload("application/vnd.apache.parquet")
 		writer = tabular.NewParquetWriter(c)

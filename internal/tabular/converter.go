@@ -26,7 +26,7 @@ func newConverter(columnType *value.Type, options ReadOptions, delimiter byte) c
 	case baseType == sqltypes.Time:
 		return newScalarConverter(func(text string) (string, error) { return parseTime(columnType, text) })
 	case baseType == sqltypes.TypeJSON:
-		return newScalarConverter(func(text string) (string, error) { return unescapeFormula(text), nil })
+		return newScalarConverter(func(text string) (string, error) { return text, nil })
 	case isBinary(baseType):
 		return convertBinary
 	case baseType == sqltypes.Enum || baseType == sqltypes.Set:
@@ -45,7 +45,7 @@ func newScalarConverter(parse func(text string) (string, error)) converter {
 		if text = strings.TrimSpace(text); text == "" {
 			return sqlengine.Field{IsNull: true}, nil
 		}
-		converted.Text, err = parse(text)
+		converted.Text, err = parse(unescapeFormula(text))
 		return converted, err
 	}
 }

@@ -18,7 +18,8 @@ const (
 	byteOrderMark     = "\ufeff"
 	hexadecimalPrefix = "0x"
 	// nullRowMarker, unquoted in the first field, tells a row of only NULLs from a blank line.
-	nullRowMarker = "'"
+	nullRowMarker  = "'"
+	csvBufferBytes = 64 << 10
 )
 
 // Writer writes one result set to a file format.
@@ -30,13 +31,20 @@ type Writer interface {
 }
 
 type csvWriter struct {
-	output *bufio.Writer
-	line   []byte
+	output       *bufio.Writer
+	line         []byte
+	guardsDigits bool
 }
 
 // NewCSVWriter returns a writer of RFC 4180 CSV in UTF-8.
 func NewCSVWriter(output io.Writer) Writer {
-	return &csvWriter{output: bufio.NewWriterSize(output, 64<<10)}
+	return &csvWriter{output: bufio.NewWriterSize(output, csvBufferBytes)}
+}
+
+// NewSpreadsheetWriter is NewCSVWriter, except that it puts an apostrophe before a value of which a spreadsheet
+// would drop digits.
+func NewSpreadsheetWriter(output io.Writer) Writer {
+	return &csvWriter{output: bufio.NewWriterSize(output, csvBufferBytes), guardsDigits: true}
 }
 
 func (w *csvWriter) WriteColumns(columns []sqlengine.Column) error {
@@ -61,6 +69,8 @@ func (w *csvWriter) WriteRow(row []sqltypes.Value) error {
 		}
 		switch {
 		case cell.IsNull():
+		case w.guardsDigits && !sqltypes.IsFloat(cell.Type()) && losesDigits(FormatCell(cell)):
+			w.line = appendText(w.line, "'"+FormatCell(cell))
 		case IsNumber(cell.Type()) || cell.Type() == sqltypes.Time:
 			w.line = append(w.line, FormatCell(cell)...)
 		default:
