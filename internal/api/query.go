@@ -8,6 +8,7 @@ import (
 
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/node"
 	"meshdb/internal/sqlengine"
 	"meshdb/internal/tabular"
@@ -29,6 +30,10 @@ type QueryRequest struct {
 	SQL string `json:"sql"`
 	// Limit bounds the rows returned for each statement, and defaults to 1,000.
 	Limit int `json:"limit,omitzero"`
+	// IsReadOnly refuses the request, before any statement runs, unless all of them only read.
+	IsReadOnly bool `json:"read_only,omitzero"`
+	// IsBranchOnly fails a statement that would change anything but Branch.
+	IsBranchOnly bool `json:"branch_only,omitzero"`
 }
 
 // Column describes a column of a result set.
@@ -75,6 +80,8 @@ type StatementResult struct {
 // QueryResult is the response of POST /query.
 type QueryResult struct {
 	Results []StatementResult `json:"results"`
+	// ExportSQL is the request's statement, if it has only one and POST /export accepts that.
+	ExportSQL string `json:"export_sql,omitempty"`
 }
 
 func (t Target) getDatabaseName() string { return cmp.Or(t.Database, node.DefaultDatabase) }
@@ -96,30 +103,94 @@ func (s *Server) runQuery(c *call, request QueryRequest) (QueryResult, error) {
 	if request.Limit < 0 {
 		return response, classInvalidInput.newError("limit %d is negative", request.Limit)
 	}
+	if request.IsBranchOnly && request.Branch == "" {
+		return response, classInvalidInput.newError(`"branch_only" needs "branch"`)
+	}
 	session, err := s.openSession(c, request.Target)
 	if err != nil {
 		return response, err
 	}
 	defer session.Close()
-	collector := rowCollector{rowLimit: cmp.Or(request.Limit, defaultLimit)}
-	for statement, err := range sqlengine.SplitScript(strings.NewReader(request.SQL)) {
-		if err != nil {
-			return response, classifyError(err, classInvalidInput)
-		}
+	if request.IsBranchOnly {
+		session.ConfineToBranch(request.Branch)
+	}
+	statements, err := request.splitStatements(c.getContext(), session)
+	if err != nil {
+		return response, err
+	}
+	collector, progress := rowCollector{rowLimit: cmp.Or(request.Limit, defaultLimit)}, scriptProgress{}
+	for index, statement := range statements {
 		result, err := collector.runStatement(c.getContext(), session, statement.Text)
+		progress.recordStatement(session, index+1, err)
 		if err != nil {
 			failure := classifyError(err, classInternal)
-			if len(response.Results) > 0 {
-				failure.Message += fmt.Sprintf(" (line %d; the %d statements before it ran)", statement.Line, len(response.Results))
+			if index > 0 {
+				failure.Message += fmt.Sprintf(" (statement %d, line %d). %s", index+1, statement.Line, progress.describeOutcome())
 			}
 			return response, failure
 		}
 		response.Results = append(response.Results, result)
 	}
 	if session.HasUncommittedChanges() {
-		return response, classSQL.newError("the last transaction has no COMMIT or ROLLBACK, so its changes were rolled back")
+		return response, classSQL.newError("the last transaction has no COMMIT or ROLLBACK. %s", progress.describeOutcome())
+	}
+	if len(statements) == 1 && response.Results[0].Columns != nil {
+		if _, err := (ExportRequest{SQL: statements[0].Text}).GetStatement(); err == nil {
+			response.ExportSQL = statements[0].Text
+		}
 	}
 	return response, nil
+}
+
+// splitStatements returns the statements of r.SQL, and enforces r.IsReadOnly.
+func (r QueryRequest) splitStatements(ctx context.Context, session *sqlengine.Session) (statements []sqlengine.Statement, _ error) {
+	for statement, err := range sqlengine.SplitScript(strings.NewReader(r.SQL)) {
+		if err != nil {
+			return nil, classifyError(err, classInvalidInput)
+		}
+		if statements = append(statements, statement); !r.IsReadOnly {
+			continue
+		}
+		if isRead, err := session.IsReadStatement(ctx, statement.Text); err != nil {
+			return nil, err
+		} else if !isRead {
+			return nil, classRefused.newError(`the statement on line %d may change data, and the request is "read_only"`, statement.Line)
+		}
+	}
+	return statements, nil
+}
+
+// scriptProgress tracks what a script has committed. Statements are numbered from 1, and 0 stands for none.
+type scriptProgress struct {
+	lastCommit causal.Dot
+	// committedNumber is the statement that made lastCommit.
+	committedNumber int
+	// uncommittedNumber is the first statement that wrote in the open transaction.
+	uncommittedNumber int
+}
+
+// recordStatement follows each statement, whose error is statementErr.
+func (p *scriptProgress) recordStatement(session *sqlengine.Session, number int, statementErr error) {
+	// Even a statement that fails can commit: DDL first ends the open transaction.
+	if commit := session.GetLastCommit(); commit != p.lastCommit {
+		*p = scriptProgress{lastCommit: commit, committedNumber: number}
+	}
+	if session.HasUncommittedChanges() {
+		p.uncommittedNumber = cmp.Or(p.uncommittedNumber, number)
+	} else if statementErr == nil {
+		p.uncommittedNumber = 0
+	}
+}
+
+// describeOutcome says what remains of the script if it ends now.
+func (p *scriptProgress) describeOutcome() (outcome string) {
+	if p.uncommittedNumber > 0 {
+		outcome = fmt.Sprintf("The transaction was rolled back, which undid every change from statement %d on. ", p.uncommittedNumber)
+	}
+	if p.committedNumber == 0 {
+		return outcome + "Nothing was committed."
+	}
+	return outcome + fmt.Sprintf("What was committed up to statement %d stays in effect.", p.committedNumber)
 }
 
 // rowCollector gathers the result sets of one request, within its limits.

@@ -50,6 +50,8 @@ func validateName(name string) error {
 type manifest struct {
 	Version int    `json:"version"`
 	Name    string `json:"name"`
+	// Creator is the name of the account that created the branch, if one did.
+	Creator string `json:"creator,omitempty"`
 	// ID is random. It names the store, and the settings that record the branch's merges.
 	ID       string       `json:"id"`
 	BaseTime time.Time    `json:"base_time"`

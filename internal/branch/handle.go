@@ -141,6 +141,7 @@ func (m *Manager) setManifest(reserved *branch, described manifest, exists bool)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	reserved.manifest, reserved.exists = described, exists
+	m.generation.Add(1)
 }
 
 func (m *Manager) endReservation(reserved *branch) {

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meshdb/internal/causal"
@@ -29,6 +30,7 @@ type Manager struct {
 	directory directory
 	// handleTimeout bounds the wait of Refresh and Delete for a branch's handles.
 	handleTimeout time.Duration
+	generation    atomic.Uint64
 
 	mutex sync.Mutex
 	// changed is signalled when a branch stops being reserved or loses a handle.
@@ -99,12 +101,17 @@ func (m *Manager) Close() (err error) {
 
 // Create creates a branch of the node's current state. Names are compared without case.
 func (m *Manager) Create(ctx context.Context, name string) (Info, error) {
+	return m.CreateAs(ctx, name, "")
+}
+
+// CreateAs is Create on behalf of the account named creator; see ListCreatedBy.
+func (m *Manager) CreateAs(ctx context.Context, name, creator string) (Info, error) {
 	created, err := m.reserveName(name)
 	if err != nil {
 		return Info{}, err
 	}
 	defer m.endReservation(created)
-	described, err := m.createStore(ctx, name)
+	described, err := m.createStore(ctx, name, creator)
 	if err != nil {
 		return Info{}, err
 	}
@@ -116,8 +123,9 @@ func (m *Manager) Create(ctx context.Context, name string) (Info, error) {
 	return newInfo(described, 0), nil
 }
 
-func (m *Manager) createStore(ctx context.Context, name string) (described manifest, err error) {
+func (m *Manager) createStore(ctx context.Context, name, creator string) (described manifest, err error) {
 	described = newManifest(name, m.node.GetOptions().Now())
+	described.Creator = creator
 	if described.Base, err = m.node.Checkpoint(ctx, m.directory.getStorePath(described)); err != nil {
 		return described, errors.Join(fmt.Errorf("copying the node for branch %s: %w", name, err), m.directory.removeStore(described))
 	}
@@ -136,6 +144,21 @@ func (m *Manager) listNames() []string {
 	}
 	return names
 }
+
+// ListCreatedBy returns the names of the branches that an account created.
+func (m *Manager) ListCreatedBy(account string) (names []string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for name, listed := range m.branches {
+		if listed.exists && listed.manifest.Creator == account {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// GetGeneration returns a number that changes whenever a branch is created, refreshed or deleted.
+func (m *Manager) GetGeneration() uint64 { return m.generation.Load() }
 
 // List describes the branches, sorted by name.
 func (m *Manager) List() ([]Info, error) {
@@ -194,7 +217,7 @@ func (m *Manager) Refresh(ctx context.Context, name string) (Info, error) {
 		return Info{}, err
 	}
 	previous := refreshed.getSource()
-	described, err := m.createStore(ctx, previous.manifest.Name)
+	described, err := m.createStore(ctx, previous.manifest.Name, previous.manifest.Creator)
 	if err != nil {
 		return Info{}, err
 	}

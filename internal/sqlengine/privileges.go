@@ -1,6 +1,11 @@
 package sqlengine
 
-import "github.com/dolthub/go-mysql-server/sql"
+import (
+	"maps"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+)
 
 // Privileges answers what an account may do, for interfaces that reach the store without SQL.
 type Privileges struct {
@@ -12,7 +17,7 @@ type Privileges struct {
 func (e *Engine) GetPrivileges(account string) (Privileges, error) {
 	user, err := e.accounts.findUser(account, "localhost")
 	ctx := sql.NewEmptyContext()
-	ctx.SetClient(sql.Client{User: user.User, Address: user.Host})
+	ctx.Session = e.newAccountSession(sql.Client{User: user.User, Address: user.Host}, 0)
 	return Privileges{e.accounts, ctx}, err
 }
 
@@ -31,4 +36,9 @@ func (p Privileges) HasPrivilege(privilege sql.PrivilegeType, database, table st
 func (p Privileges) CanCall(database, procedure string) bool {
 	subject := sql.PrivilegeCheckSubject{Database: database, Routine: procedure, IsProcedure: true}
 	return p.accounts.grants.RoutineAdminCheck(p.ctx, sql.NewPrivilegedOperation(subject, sql.PrivilegeType_Execute))
+}
+
+// ListProcedures returns the sorted names of the built-in procedures that the account can call in database.
+func (p Privileges) ListProcedures(database string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(procedures)), func(name string) bool { return !p.CanCall(database, name) })
 }

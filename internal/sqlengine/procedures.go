@@ -110,9 +110,20 @@ func (p procedure) call(ctx *sql.Context, name string, arguments []string) (sql.
 	if !call.parseArguments(p, arguments) {
 		return nil, mysql.NewSQLError(mysql.ERWrongArguments, "", "wrong arguments: expected CALL %s(%s)", name, p.usage)
 	}
+	if err := session.transaction.CheckWritable(call.getChangedBranch(name)); err != nil && !call.options.DryRun {
+		return nil, err
+	}
 	// The call ends the transaction, as DDL does. Its snapshot would hide the result and keep a branch in use.
 	session.rollback()
 	return p.run(call)
+}
+
+// getChangedBranch returns an empty string if the call changes the node, to which the set of branches belongs.
+func (c *procedureCall) getChangedBranch(procedureName string) string {
+	if procedureName == "mesh_merge" || strings.HasPrefix(procedureName, "mesh_branch") {
+		return ""
+	}
+	return c.branchName
 }
 
 func (c *procedureCall) parseArguments(called procedure, arguments []string) bool {
@@ -205,7 +216,7 @@ func (c *procedureCall) runResolution(arguments []string, resolve func(*store.St
 func (c *procedureCall) getBranches() *branch.Manager { return c.session.engine.options.Branches }
 
 func (c *procedureCall) createBranch() (sql.Row, error) {
-	created, err := c.getBranches().Create(c.ctx, c.arguments[0])
+	created, err := c.getBranches().CreateAs(c.ctx, c.arguments[0], c.options.Author)
 	return sql.Row{created.Name}, err
 }
 

@@ -44,7 +44,7 @@ type Session struct {
 
 // sessionState is the sql.Session of a Session.
 type sessionState struct {
-	*sql.BaseSession
+	*accountSession
 	owner             *Session
 	replacedVariables map[string]userVariable
 	plans             *plancache.Cache
@@ -94,7 +94,7 @@ func (e *Engine) registerSession(disconnect func()) (*Session, error) {
 func (s *Session) resetState(client sql.Client) {
 	s.releaseResources()
 	s.state = &sessionState{
-		BaseSession: sql.NewBaseSessionWithClientServer("", client, s.id), owner: s, replacedVariables: map[string]userVariable{},
+		accountSession: s.engine.newAccountSession(client, s.id), owner: s, replacedVariables: map[string]userVariable{},
 		plans: plancache.New(s.engine.executor),
 	}
 	s.lastCommit = causal.Dot{}
@@ -121,6 +121,13 @@ func (s *Session) Close() {
 	delete(s.engine.sessions, s.id)
 	s.engine.mutex.Unlock()
 	s.engine.openSessions.Done()
+}
+
+// GetLastCommit returns the session's latest commit, or zero if it has made none.
+func (s *Session) GetLastCommit() causal.Dot {
+	s.commandMutex.Lock()
+	defer s.commandMutex.Unlock()
+	return s.lastCommit
 }
 
 // terminate ends the session from another goroutine, without waiting for it.
@@ -165,6 +172,7 @@ func (s *Session) runCommand(ctx context.Context, text string, run func(*sql.Con
 	if err := s.engine.accounts.refresh(); err != nil {
 		return convertError(err)
 	}
+	s.state.discardStalePrivileges()
 	return convertError(run(s.newContext(ctx, text)))
 }
 

@@ -54,6 +54,12 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 	if isHandled, err := s.controlTransaction(ctx, tree, statement.text); isHandled {
 		return newOkResult(), err
 	}
+	changeAccounts := func() (resultSet, error) {
+		if err := s.transaction.CheckWritable(""); err != nil {
+			return resultSet{}, err
+		}
+		return s.runAccountStatement(ctx, statement, tree)
+	}
 	runChange := func(properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
 		return s.runWrite(ctx, properties, func() (resultSet, error) { return s.checkDivisions(ctx, tree, execute) })
 	}
@@ -68,12 +74,12 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 		return runChange(backend.Statement{}, func() (resultSet, error) { return s.collectResult(ctx, statement) })
 	case *sqlparser.DDL, *sqlparser.AlterTable, *sqlparser.DBDDL:
 		if definition, ok := tree.(*sqlparser.DDL); ok && !definition.User.IsEmpty() {
-			return s.runAccountStatement(ctx, statement, tree)
+			return changeAccounts()
 		}
 		return s.runDDL(ctx, statement, tree)
 	case *sqlparser.CreateUser, *sqlparser.RenameUser, *sqlparser.DropUser, *sqlparser.CreateRole, *sqlparser.DropRole,
 		*sqlparser.GrantPrivilege, *sqlparser.GrantRole, *sqlparser.RevokePrivilege, *sqlparser.RevokeRole:
-		return s.runAccountStatement(ctx, statement, tree)
+		return changeAccounts()
 	case *sqlparser.LockTables:
 		return s.lockTables(ctx, statement, tree)
 	case *sqlparser.Load:

@@ -3,8 +3,10 @@ package backend
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/merge"
@@ -72,6 +74,8 @@ func (*LockRequiredError) Error() string {
 // first use, and can be used again after it ends. It is not safe for concurrent use.
 type Transaction struct {
 	Statement Statement
+	// WritableBranch, unless it is empty, is the only branch that the session may change.
+	WritableBranch string
 
 	provider *Provider
 	sources  []*source
@@ -131,10 +135,26 @@ func (t *Transaction) open(ctx context.Context, branchName string) (*source, err
 	return opened, nil
 }
 
+// CheckWritable refuses a change of a branch, or of the node if branchName is empty, that WritableBranch excludes.
+func (t *Transaction) CheckWritable(branchName string) error {
+	if t.WritableBranch == "" || strings.EqualFold(t.WritableBranch, branchName) {
+		return nil
+	}
+	target := "main"
+	if branchName != "" {
+		target = "branch " + branchName
+	}
+	return mysql.NewSQLError(mysql.EROptionPreventsStatement, "",
+		"the statement would change %s, but this session may change only branch %s; run it on %[1]s instead", target, t.WritableBranch)
+}
+
 // openForWrite is open for a caller that is about to write or lock.
 func (t *Transaction) openForWrite(ctx *sql.Context, branchName string) (*source, error) {
 	if t.Statement.IsReadOnly {
 		return nil, sql.ErrReadOnlyTransaction.New()
+	}
+	if err := t.CheckWritable(branchName); err != nil {
+		return nil, err
 	}
 	if written := t.findWritten(); written != nil && written.branchName != branchName {
 		return nil, NewUnsupportedError("a transaction that writes to a branch and to the node or another branch", "commit between the writes")

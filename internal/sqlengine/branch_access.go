@@ -1,0 +1,63 @@
+package sqlengine
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+
+	"meshdb/internal/branch"
+	"meshdb/internal/sqlengine/backend"
+)
+
+// ConfineToBranch makes the session refuse every statement that changes anything but the named branch: the
+// node's tables, another branch, or accounts.
+func (s *Session) ConfineToBranch(branchName string) {
+	s.commandMutex.Lock()
+	defer s.commandMutex.Unlock()
+	s.transaction.WritableBranch = branchName
+}
+
+// accountSession is a session whose account has, on each branch that it created, its privileges on the node.
+// They are derived and not granted, so they follow a REVOKE, and do not reach another node's branch of that name.
+type accountSession struct {
+	*sql.BaseSession
+	branches *branch.Manager
+	// branchGeneration is the generation of branches that the cached privileges reflect.
+	branchGeneration uint64
+}
+
+func (e *Engine) newAccountSession(client sql.Client, id uint32) *accountSession {
+	return &accountSession{BaseSession: sql.NewBaseSessionWithClientServer("", client, id), branches: e.options.Branches}
+}
+
+// discardStalePrivileges empties the cache of privileges if a branch was created or deleted.
+func (s *accountSession) discardStalePrivileges() {
+	if generation := s.branches.GetGeneration(); generation != s.branchGeneration {
+		s.branchGeneration = generation
+		s.BaseSession.SetPrivilegeSet(nil, 0)
+	}
+}
+
+// SetPrivilegeSet extends privileges in place. It is the session's own copy, which go-mysql-server caches
+// here before it uses it.
+func (s *accountSession) SetPrivilegeSet(privileges sql.PrivilegeSet, counter uint64) {
+	if extended, ok := privileges.(mysql_db.PrivilegeSet); ok {
+		for _, branchName := range s.branches.ListCreatedBy(s.Client().User) {
+			for _, database := range extended.GetDatabases() {
+				if name, ownBranchName := backend.SplitDatabaseName(database.Name()); ownBranchName == "" {
+					copyPrivileges(extended, database, name+"@"+branchName)
+				}
+			}
+		}
+	}
+	s.BaseSession.SetPrivilegeSet(privileges, counter)
+}
+
+func copyPrivileges(target mysql_db.PrivilegeSet, source sql.PrivilegeSetDatabase, databaseName string) {
+	target.AddDatabase(databaseName, source.ToSlice()...)
+	for _, table := range source.GetTables() {
+		target.AddTable(databaseName, table.Name(), table.ToSlice()...)
+	}
+	for _, routine := range source.GetRoutines() {
+		target.AddRoutine(databaseName, routine.RoutineName(), routine.RoutineType() == "PROCEDURE", routine.ToSlice()...)
+	}
+}

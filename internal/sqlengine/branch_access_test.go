@@ -1,0 +1,48 @@
+package sqlengine
+
+import (
+	"testing"
+
+	"github.com/dolthub/vitess/go/mysql"
+)
+
+func TestConfinedSessionChangesOnlyItsBranch(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(`CREATE TABLE patients (id INT PRIMARY KEY); CREATE PROCEDURE empty_main() DELETE FROM main.patients; CREATE USER ada`)
+	insertion := node.root.execute("INSERT INTO patients VALUES (1); SELECT mesh_last_commit()")[0]
+	commitCount := node.root.execute("CALL mesh_branch('trial'); CALL mesh_branch('other'); SELECT COUNT(*) FROM mesh_commits")
+	confined := node.openSession(RootAccount, "main@trial")
+	confined.ConfineToBranch("Trial")
+	confined.requireRows("INSERT INTO patients SELECT id + 1 FROM main.patients; CALL mesh_revert('"+insertion+"'); SELECT * FROM patients", "2")
+	confined.execute("CALL mesh_merge('trial', '--dry-run')")
+	for _, script := range []string{
+		"UPDATE main.patients SET id = 5", "DELETE FROM `main@other`.patients", "TRUNCATE main.patients", "DROP TABLE main.patients",
+		"ALTER TABLE main.patients ADD age INT", "CREATE VIEW main.everyone AS SELECT 1", "CREATE DATABASE study", "DROP DATABASE main",
+		"CREATE USER eve", "ALTER USER ada IDENTIFIED BY 'one'", "GRANT SELECT ON main.* TO ada", "CALL empty_main()",
+		"CALL mesh_merge('trial')", "CALL mesh_branch_delete('other')", "CALL main.mesh_revert('" + insertion + "')",
+		"PREPARE deletion FROM 'DELETE FROM main.patients'; EXECUTE deletion", "USE main; DELETE FROM patients",
+	} {
+		confined.requireError(script, mysql.EROptionPreventsStatement)
+	}
+	node.root.requireRows("SELECT COUNT(*) FROM mesh_commits", commitCount...)
+}
+
+func TestCreatorHasItsNodePrivilegesOnItsBranch(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(`CREATE TABLE patients (id INT PRIMARY KEY); CREATE TABLE visits (id INT PRIMARY KEY); CREATE USER ada, bob;
+		GRANT SELECT, INSERT ON main.visits TO ada, bob; GRANT EXECUTE ON PROCEDURE main.mesh_branch TO ada`)
+	ada := node.openSession("ada", "main")
+	const readVisits = "SELECT * FROM `main@study`.visits WHERE id = 1"
+	ada.requireRows("CALL mesh_branch('Study'); INSERT INTO `main@study`.visits VALUES (1); "+readVisits, "1")
+	ada.requireError("SELECT * FROM `main@study`.patients", 1142)
+	ada.requireError("DELETE FROM `main@study`.visits", 1142)
+	node.openSession("bob", "main").requireError(readVisits, mysql.ERDBAccessDenied)
+
+	node.root.execute("CALL mesh_branch_refresh('study'); REVOKE INSERT ON main.visits FROM ada")
+	ada.requireError("INSERT INTO `main@study`.visits VALUES (2)", 1142)
+	for range 5 { // until the plan is cached
+		ada.requireRows(readVisits, "1")
+	}
+	node.root.execute("CALL mesh_branch_delete('study', '--force'); CALL mesh_branch('study')")
+	ada.requireError(readVisits, mysql.ERDBAccessDenied)
+}
