@@ -139,8 +139,6 @@ func (s *Server) logOut(c *call) (struct{}, error) {
 	return struct{}{}, nil
 }
 
-func (s *Server) getAccount(c *call) (Account, error) { return convertAccount(c.account), nil }
-
 func convertAccount(account sqlengine.Account) Account {
 	return Account{Name: account.Name, IsAdministrator: account.IsAdministrator}
 }

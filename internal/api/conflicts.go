@@ -15,7 +15,10 @@ type BulkResolveRequest struct {
 
 func (s *Server) listConflicts(c *call) (conflict.Listing, error) {
 	query := c.readParameters()
-	filter := conflict.Filter{Table: query.getText("table"), Kind: query.getText("kind"), Commit: query.getText("commit")}
+	filter := conflict.Filter{
+		Table: query.getText("table"), Kind: query.getText("kind"), Commit: query.getText("commit"),
+		RowKey: query.getText("row_key"), DuplicatesOf: query.getText("duplicates_of"),
+	}
 	page := query.getPage()
 	return readView(s, query, func(view *store.View) (conflict.Listing, error) {
 		return conflict.List(c.getContext(), view, filter, page)
@@ -34,6 +37,10 @@ func (s *Server) resolveConflict(c *call, request conflict.Request) (conflict.Re
 }
 
 func (s *Server) resolveConflicts(c *call, request BulkResolveRequest) (conflict.Result, error) {
+	// Listed conflicts could be resolved one at a time, so either privilege covers them.
+	if err := allowCaller("mesh_resolve_all")(c); err != nil && (len(request.IDs) == 0 || allowCaller("mesh_resolve")(c) != nil) {
+		return conflict.Result{}, err
+	}
 	if hasFilter := request.Filter != (conflict.Filter{}) || request.All; hasFilter == (len(request.IDs) > 0) {
 		return conflict.Result{}, classInvalidInput.newError(`the request needs "table", "kind", "commit" or "all", or only "ids"`)
 	}

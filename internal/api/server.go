@@ -72,6 +72,7 @@ func (s *Server) addRoutes() {
 		{"GET", "/digest", s.allowReader, respond(s.computeDigest)},
 		{"GET", "/commits", s.allowReader, s.requireReady(respond(s.listCommits))},
 		{"GET", "/commits/{id}", s.allowReader, s.requireReady(respond(s.showCommit))},
+		{"GET", "/commit-summaries", s.allowReader, s.requireReady(respond(s.summarizeCommits))},
 		{"GET", "/diff", s.allowReader, s.requireReady(respond(s.diffCommits))},
 		{"GET", "/history", s.allowReader, s.requireReady(respond(s.getRowHistory))},
 		{"GET", "/conflicts", s.allowReader, s.requireReady(respond(s.listConflicts))},
@@ -80,7 +81,7 @@ func (s *Server) addRoutes() {
 		{"GET", "/branches/{name}/diff", s.allowReader, s.requireReady(respond(s.diffBranch))},
 
 		{"POST", "/revert", allowCaller("mesh_revert"), s.requireReady(respondToBody(s.revertCommits))},
-		{"POST", "/conflicts/resolve", allowCaller("mesh_resolve_all"), s.requireReady(respondToBody(s.resolveConflicts))},
+		{"POST", "/conflicts/resolve", allowAccount, s.requireReady(respondToBody(s.resolveConflicts))}, // the privilege depends on the body
 		{"POST", "/conflicts/{id}/resolve", allowCaller("mesh_resolve"), s.requireReady(respondToBody(s.resolveConflict))},
 		{"POST", "/branches", allowCaller("mesh_branch"), s.requireReady(respondToBody(s.createBranch))},
 		{"POST", "/branches/{name}/refresh", allowCaller("mesh_branch_refresh"), s.requireReady(respond(s.refreshBranch))},

@@ -3,6 +3,7 @@ package api
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"meshdb/internal/changeset"
 	"meshdb/internal/history"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
@@ -19,6 +20,7 @@ type Table struct {
 	Name          string        `json:"name"`
 	Columns       []TableColumn `json:"columns"`
 	PrimaryKey    []string      `json:"primary_key"` // empty if the table declares none
+	References    []Reference   `json:"references"`
 	RowCount      int64         `json:"row_count"`
 	ConflictCount int64         `json:"conflict_count"`
 }
@@ -28,6 +30,13 @@ type TableColumn struct {
 	Name    string `json:"name"`
 	Type    string `json:"type"`
 	NotNull bool   `json:"not_null"`
+}
+
+// Reference describes a foreign key whose columns hold the primary key of a table.
+type Reference struct {
+	Columns  []string `json:"columns"`
+	Database string   `json:"database"`
+	Table    string   `json:"table_name"`
 }
 
 // listTables lists the tables that the account can read.
@@ -49,7 +58,7 @@ func (s *Server) listTables(c *call) (TableList, error) {
 
 func describeTable(table *schema.Table, counts store.TableCounts) Table {
 	described := Table{
-		Database: table.DatabaseName, Name: table.Name, PrimaryKey: []string{},
+		Database: table.DatabaseName, Name: table.Name, PrimaryKey: []string{}, References: []Reference{},
 		RowCount: counts.Rows, ConflictCount: counts.Conflicts,
 	}
 	for _, column := range table.Columns {
@@ -60,6 +69,12 @@ func describeTable(table *schema.Table, counts store.TableCounts) Table {
 	for _, position := range table.Primary.Positions {
 		if column := table.Columns[position]; !column.Hidden {
 			described.PrimaryKey = append(described.PrimaryKey, column.Name)
+		}
+	}
+	for _, key := range table.ForeignKeys {
+		if changeset.RefersToPrimaryKey(key) {
+			columns := schema.GetColumnNames(key.ChildIndex.Columns[:key.ColumnCount])
+			described.References = append(described.References, Reference{columns, key.Parent.DatabaseName, key.Parent.Name})
 		}
 	}
 	return described

@@ -47,6 +47,10 @@ type Filter struct {
 	Kind  string `json:"kind"`
 	// Commit selects the conflicts that hold a version written by the commit with this ID.
 	Commit string `json:"commit"`
+	// RowKey selects the conflicts of one row of Table; see history.ParseRowKey.
+	RowKey string `json:"-"`
+	// DuplicatesOf is the ID of a unique conflict. It selects those of the other rows that share its value.
+	DuplicatesOf string `json:"-"`
 	// ExactTableName selects by Conflict.Table. Unlike Table, it covers every database and can match nothing.
 	ExactTableName string `json:"-"`
 }

@@ -1,6 +1,7 @@
 package conflict
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"slices"
@@ -114,9 +115,11 @@ type selection struct {
 	exactTableName string
 	kind           string
 	commit         causal.Dot
+	rowKey         []byte
+	duplicate      *openConflict
 }
 
-func parseFilter(catalog *schema.Catalog, filter Filter) (selected selection, err error) {
+func (r *reader) parseFilter(filter Filter) (selected selection, err error) {
 	var kinds []string
 	for kind := range merge.ConflictKindCount {
 		kinds = append(kinds, kind.String())
@@ -129,9 +132,29 @@ func parseFilter(catalog *schema.Catalog, filter Filter) (selected selection, er
 		selected.commit, err = history.ParseCommitID(filter.Commit)
 	}
 	if filter.Table != "" && err == nil {
-		selected.table, err = history.FindTable(catalog, filter.Table)
+		selected.table, err = history.FindTable(r.view.GetCatalog(), filter.Table)
+	}
+	if filter.RowKey != "" && err == nil {
+		if selected.table == nil {
+			return selected, history.NewError(history.ErrInvalidInput, "a row key needs a table")
+		}
+		selected.rowKey, err = history.ParseRowKey(selected.table, filter.RowKey)
+	}
+	if filter.DuplicatesOf != "" && err == nil {
+		if selected.duplicate, err = r.find(filter.DuplicatesOf); err == nil {
+			selected.table = selected.duplicate.Table
+		}
 	}
 	return selected, err
+}
+
+// includesKey applies the filters that need only the conflict's key.
+func (s *selection) includesKey(open *openConflict) bool {
+	if other := s.duplicate; other != nil && (open.Kind != merge.ConflictUnique || open.Conflict.Conflict != other.Conflict.Conflict ||
+		open.ID == other.ID || !bytes.Equal(open.ConstraintValue, other.ConstraintValue)) {
+		return false
+	}
+	return s.includesTable(open.Table) && (s.kind == "" || s.kind == open.Kind.String()) && (s.rowKey == nil || bytes.Equal(s.rowKey, open.RowKey))
 }
 
 // includesTable compares names, so that the conflicts of a dropped table are found under its successor's.
@@ -145,12 +168,12 @@ func (s *selection) includesTable(table *schema.Table) bool {
 // scan calls visit for each conflict that passes filter: those between schema changes, and then those of
 // rows, by table ID.
 func (r *reader) scan(ctx context.Context, filter Filter, visit func(*openConflict) error) error {
-	selected, err := parseFilter(r.view.GetCatalog(), filter)
+	selected, err := r.parseFilter(filter)
 	if err != nil {
 		return err
 	}
 	visitSelected := func(open *openConflict) error {
-		if err := ctx.Err(); err != nil || !selected.includesTable(open.Table) || selected.kind != "" && selected.kind != open.Kind.String() {
+		if err := ctx.Err(); err != nil || !selected.includesKey(open) {
 			return err
 		}
 		if !selected.commit.IsZero() {
