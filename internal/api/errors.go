@@ -8,6 +8,7 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 
+	"meshdb/internal/disk"
 	"meshdb/internal/history"
 	"meshdb/internal/node"
 	"meshdb/internal/peer"
@@ -62,7 +63,7 @@ var sentinelClasses = []struct {
 	class     errorClass
 	sentinels []error
 }{
-	{classDiskFull, []error{store.ErrDiskFull}},
+	{classDiskFull, []error{disk.ErrFull}},
 	{classTooLarge, []error{store.ErrTransactionTooLarge}},
 	{classInvalidInput, []error{history.ErrInvalidInput, peer.ErrInvalidName, peer.ErrInvalidBundle, tabular.ErrNotExportable}},
 	{classUnauthorized, []error{sqlengine.ErrAccessDenied}},

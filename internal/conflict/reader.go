@@ -9,6 +9,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/derive"
 	"meshdb/internal/history"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
@@ -188,7 +189,7 @@ func (r *reader) scan(ctx context.Context, filter Filter, visit func(*openConfli
 			return err
 		}
 	}
-	for _, table := range store.ListTables(r.view.GetCatalog()) {
+	for _, table := range derive.ListTables(r.view.GetCatalog()) {
 		if !selected.includesTable(table) {
 			continue
 		}

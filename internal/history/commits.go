@@ -10,6 +10,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/concurrent"
 	"meshdb/internal/store"
 )
@@ -24,9 +25,9 @@ func describeHeader(view *store.View, header *commit.Header) Commit {
 // classifyLogError gives an unknown commit the class ErrNotFound, and a pruned one the class prunedClass.
 func classifyLogError(err, prunedClass error) error {
 	switch {
-	case errors.Is(err, store.ErrCommitNotFound):
+	case errors.Is(err, commitlog.ErrCommitNotFound):
 		return NewError(ErrNotFound, "%w", err)
-	case errors.Is(err, store.ErrPruned):
+	case errors.Is(err, commitlog.ErrPruned):
 		return NewError(prunedClass, "%w", err)
 	}
 	return err
@@ -40,7 +41,7 @@ func GetCommit(view *store.View, id string) (Commit, error) {
 	}
 	described, err := DescribeCommits(context.Background(), view, []causal.Dot{dot})
 	if err == nil && described[dot].IsPruned {
-		err = NewError(ErrNotFound, "%w: %s", store.ErrPruned, dot)
+		err = NewError(ErrNotFound, "%w: %s", commitlog.ErrPruned, dot)
 	}
 	return described[dot], err
 }
@@ -70,7 +71,7 @@ func DescribeCommits(ctx context.Context, view *store.View, dots []causal.Dot) (
 }
 
 // findBlocks returns the distinct blocks that hold the retained commits among dots, which are sorted.
-func findBlocks(view *store.View, dots []causal.Dot) (blocks []*store.LogBlock, err error) {
+func findBlocks(view *store.View, dots []causal.Dot) (blocks []*commitlog.Block, err error) {
 	isFound := map[causal.Range]bool{} // by a block's first range
 	var current []causal.Range
 	for _, dot := range dots {
@@ -78,7 +79,7 @@ func findBlocks(view *store.View, dots []causal.Dot) (blocks []*store.LogBlock, 
 			continue
 		}
 		block, err := view.FindLogBlock(dot)
-		if errors.Is(err, store.ErrPruned) {
+		if errors.Is(err, commitlog.ErrPruned) {
 			continue
 		} else if err != nil {
 			return nil, err
@@ -132,7 +133,7 @@ func findLogSuffix(view *store.View, dot causal.Dot, maxWeight int) (logSuffix, 
 	if _, err := view.FindLogBlock(dot); err != nil {
 		return suffix, classifyLogError(err, ErrNotFound)
 	}
-	return suffix, ignoreStop(view.ScanLog(true, func(block *store.LogBlock) error {
+	return suffix, ignoreStop(view.ScanLog(true, func(block *commitlog.Block) error {
 		ranges, err := block.GetRanges()
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/derive"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
@@ -22,7 +23,7 @@ func EraseDropped(ctx context.Context, target *store.Store, tableName string, op
 		return CommitResult{}, err
 	}
 	defer transaction.Rollback()
-	tables := slices.DeleteFunc(store.ListTables(transaction.GetCatalog()), func(table *schema.Table) bool {
+	tables := slices.DeleteFunc(derive.ListTables(transaction.GetCatalog()), func(table *schema.Table) bool {
 		return !strings.EqualFold(table.DatabaseName+"."+table.Name, tableName)
 	})
 	if len(tables) == 0 {

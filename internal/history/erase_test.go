@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/conflict"
+	"meshdb/internal/derive"
 	"meshdb/internal/history"
 	ht "meshdb/internal/history/historytest"
 	"meshdb/internal/merge"
-	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
 
@@ -19,7 +19,7 @@ import (
 func storesText(t *testing.T, node *storetest.Node, text string) (isStored bool) {
 	view := node.AcquireView()
 	defer view.Release()
-	for _, table := range store.ListTables(view.GetCatalog()) {
+	for _, table := range derive.ListTables(view.GetCatalog()) {
 		require.NoError(t, view.ScanRows(table.ID, func(_ []byte, row *merge.Row) error {
 			isStored = isStored || bytes.Contains(row.Append(nil), []byte(text))
 			return nil

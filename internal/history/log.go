@@ -11,6 +11,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/concurrent"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
@@ -172,7 +173,7 @@ func (f *LogFilter) overlapsTimes(minUnixMillis, maxUnixMillis int64) bool {
 }
 
 // mayMatchBlock returns false if the block's summary shows that none of its commits passes the filter.
-func (s *logSearch) mayMatchBlock(block *store.LogBlock) (bool, error) {
+func (s *logSearch) mayMatchBlock(block *commitlog.Block) (bool, error) {
 	summary, err := block.GetSummary()
 	filter := &s.filter
 	return err == nil && filter.overlapsTimes(summary.MinUnixMillis, summary.MaxUnixMillis) &&
@@ -210,10 +211,10 @@ func (s *logSearch) searchRow() error {
 // searchLog decodes blocks in parallel batches. The batches start at one block and double, so that a search
 // with a small limit decodes little.
 func (s *logSearch) searchLog() error {
-	var batch []*store.LogBlock
+	var batch []*commitlog.Block
 	batchWeight, maxBatchWeight := 0, 1
 	isSkipping := !s.before.IsZero()
-	err := s.view.ScanLog(!s.isOldestFirst, func(block *store.LogBlock) error {
+	err := s.view.ScanLog(!s.isOldestFirst, func(block *commitlog.Block) error {
 		ranges, err := block.GetRanges()
 		isSkipping = isSkipping && !containsDot(ranges, s.before)
 		if err != nil || isSkipping || !slices.ContainsFunc(ranges, func(held causal.Range) bool { return s.matchesNode(held.Epoch) }) {
@@ -237,7 +238,7 @@ func (s *logSearch) searchLog() error {
 	return s.searchBlocks(batch)
 }
 
-func (s *logSearch) searchBlocks(blocks []*store.LogBlock) error {
+func (s *logSearch) searchBlocks(blocks []*commitlog.Block) error {
 	found := make([][]commit.Header, len(blocks))
 	err := concurrent.RunOnAllCores(s.ctx, len(blocks), func(index int) (err error) {
 		found[index], err = s.searchBlock(blocks[index])
@@ -255,7 +256,7 @@ func (s *logSearch) searchBlocks(blocks []*store.LogBlock) error {
 }
 
 // searchBlock returns the headers that pass the filter, oldest first.
-func (s *logSearch) searchBlock(block *store.LogBlock) ([]commit.Header, error) {
+func (s *logSearch) searchBlock(block *commitlog.Block) ([]commit.Header, error) {
 	headers, err := block.GetHeaders()
 	if err != nil {
 		return nil, err

@@ -10,6 +10,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/commitlog"
+	"meshdb/internal/derive"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
@@ -28,14 +30,14 @@ func ParseCommitID(text string) (causal.Dot, error) {
 	case err != nil:
 		return dot, NewError(ErrNotFound, "unknown commit: %w", err)
 	case dot.Epoch == 0 || dot.Sequence == 0:
-		return dot, NewError(ErrNotFound, "%w: %s", store.ErrCommitNotFound, text)
+		return dot, NewError(ErrNotFound, "%w: %s", commitlog.ErrCommitNotFound, text)
 	}
 	return dot, nil
 }
 
 // FindTable returns the table with the given name. A live table has precedence over a dropped one.
 func FindTable(catalog *schema.Catalog, name string) (*schema.Table, error) {
-	tables := slices.DeleteFunc(store.ListTables(catalog), func(table *schema.Table) bool {
+	tables := slices.DeleteFunc(derive.ListTables(catalog), func(table *schema.Table) bool {
 		return !strings.EqualFold(table.Name, name) && !strings.EqualFold(table.DatabaseName+"."+table.Name, name)
 	})
 	for _, isPreferred := range []func(*schema.Table) bool{

@@ -11,6 +11,7 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/changeset"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/concurrent"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
@@ -94,7 +95,7 @@ func loadTargets(ctx context.Context, source *store.Store, ids []string) ([]comm
 	})
 	targets := slices.Concat(parts...)
 	if err == nil && len(targets) < len(isTarget) {
-		err = NewError(ErrRefused, "%w: gc has just pruned one of the commits", store.ErrPruned)
+		err = NewError(ErrRefused, "%w: gc has just pruned one of the commits", commitlog.ErrPruned)
 	}
 	slices.SortFunc(targets, func(left, right commit.Commit) int {
 		return cmp.Or(cmp.Compare(right.Clock, left.Clock), right.Dot.Compare(left.Dot))

@@ -9,6 +9,7 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/changeset"
 	"meshdb/internal/commit"
+	"meshdb/internal/derive"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
@@ -71,7 +72,7 @@ func listDroppedColumns(before, after *schema.Table) []*schema.Column {
 // checkDrops returns ErrRefused if after drops a table or column that shows data written since target
 // created or restored it. What the other targets and reverts wrote does not count.
 func checkDrops(view *store.View, before, after *schema.Catalog, target *commit.Header, isTarget map[causal.Dot]bool) error {
-	for _, table := range store.ListTables(before) {
+	for _, table := range derive.ListTables(before) {
 		isDropped, columns := after.Tables[table.ID].Drop != nil, listDroppedColumns(table, after.Tables[table.ID])
 		if table.Drop != nil || !isDropped && len(columns) == 0 {
 			continue

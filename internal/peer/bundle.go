@@ -12,7 +12,7 @@ import (
 	"meshdb/internal/commit"
 	"meshdb/internal/concurrent"
 	"meshdb/internal/replication"
-	"meshdb/internal/store"
+	"meshdb/internal/statesync"
 )
 
 // BundleReport describes a bundle that was written or applied.
@@ -63,7 +63,7 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	if header.IsSnapshot {
 		err = n.writeSnapshot(ctx, writer, base)
 	} else {
-		err = replication.StoreReplica{Store: n.store}.ReadSegments(missing, func(segment *commit.Segment) error {
+		err = n.store.ReadSegments(missing, func(segment *commit.Segment) error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
@@ -165,7 +165,7 @@ func (n *Network) applySegments(ctx context.Context, reader *bundleReader, repor
 }
 
 func (n *Network) applySnapshot(ctx context.Context, reader *bundleReader, report *BundleReport) error {
-	var progress store.SnapshotProgress
+	var progress statesync.Progress
 	err := reader.readItems(func(chunk []byte) (err error) {
 		if err := ctx.Err(); err != nil {
 			return err

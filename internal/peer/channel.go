@@ -17,7 +17,7 @@ import (
 	"net"
 	"time"
 
-	"meshdb/internal/store"
+	"meshdb/internal/age"
 )
 
 // chainExtensionID is the X.509 extension that carries a chain. It is under the arc for examples, and only
@@ -58,12 +58,12 @@ type channel struct {
 
 // greeting is the first frame in each direction.
 type greeting struct {
-	Refusal    string              `json:"refusal,omitempty"`
-	Failure    string              `json:"failure,omitempty"`
-	Admission  *admission          `json:"admission,omitempty"`
-	UnixMillis int64               `json:"time,omitempty"`
-	IsOneShot  bool                `json:"one_shot,omitempty"`
-	Uptime     store.UptimeReading `json:"uptime,omitzero"`
+	Refusal    string            `json:"refusal,omitempty"`
+	Failure    string            `json:"failure,omitempty"`
+	Admission  *admission        `json:"admission,omitempty"`
+	UnixMillis int64             `json:"time,omitempty"`
+	IsOneShot  bool              `json:"one_shot,omitempty"`
+	Uptime     age.UptimeReading `json:"uptime,omitzero"`
 }
 
 func dialChannel(ctx context.Context, config *tls.Config, address string, totals *byteCounts) (*channel, error) {

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"meshdb/internal/concurrent"
+	"meshdb/internal/disk"
 	"meshdb/internal/replication"
-	"meshdb/internal/store"
 )
 
 // connection carries one link of the machine.
@@ -142,7 +142,7 @@ func (n *Network) readMessages(c *connection) error {
 		c.isOneShot = c.isOneShot || received.IsOneShot
 		n.recordClockSkewLocked(c.member, time.UnixMilli(received.UnixMillis).Sub(n.getWallTime()))
 	})
-	if err := n.store.ObserveUptime(received.Uptime); err != nil && !errors.Is(err, store.ErrDiskFull) {
+	if err := n.store.ObserveUptime(received.Uptime); err != nil && !errors.Is(err, disk.ErrFull) {
 		return err
 	}
 	if !c.isOutbound && !received.IsOneShot {

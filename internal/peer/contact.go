@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/kv"
 	"meshdb/internal/store"
 	"meshdb/internal/wire"
 )
@@ -44,7 +45,7 @@ func loadContacts(source *store.Store) (map[string]contact, error) {
 			heardAt: time.UnixMilli(reader.ReadVarint()), clockSkew: time.Duration(reader.ReadVarint()), confirmed: causal.ReadDots(&reader),
 		}
 		if err := reader.Finish(); err != nil {
-			return nil, fmt.Errorf("%w: %s: %w", store.ErrCorrupt, key, err)
+			return nil, fmt.Errorf("%w: %s: %w", kv.ErrCorrupt, key, err)
 		}
 	}
 	return contacts, nil

@@ -5,20 +5,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/disk"
 	"meshdb/internal/history/historytest"
-	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
 
 func TestEnrolmentThroughFullDiskNamesCause(t *testing.T) {
-	var disk storetest.FillableDisk
-	server, laptop := createFounder(t, "server", disk.Configure), newTestNode(t, "laptop")
+	var fileSystem storetest.FillableDisk
+	server, laptop := createFounder(t, "server", fileSystem.Configure), newTestNode(t, "laptop")
 	invitation := server.invite(InviteOptions{Name: "laptop"})
-	disk.IsFull.Store(true)
+	fileSystem.IsFull.Store(true)
 	err := laptop.join(invitation, server.address)
-	require.ErrorContains(t, err, store.ErrDiskFull.Error())
+	require.ErrorContains(t, err, disk.ErrFull.Error())
 	require.NotErrorIs(t, err, ErrRefused)
-	disk.IsFull.Store(false)
+	fileSystem.IsFull.Store(false)
 	require.NoError(t, laptop.join(invitation, server.address))
 }
 

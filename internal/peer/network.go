@@ -23,7 +23,11 @@ import (
 	"time"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/derive"
+	"meshdb/internal/disk"
+	"meshdb/internal/kv"
 	"meshdb/internal/replication"
+	"meshdb/internal/statesync"
 	"meshdb/internal/store"
 )
 
@@ -42,7 +46,7 @@ type Options struct {
 
 // Network syncs one store with other members. It is safe for concurrent use.
 type Network struct {
-	store             *store.Store
+	store             *statesync.Replica
 	identity          *Identity
 	listener          net.Listener
 	advertisedAddress string
@@ -82,18 +86,22 @@ func Start(options Options) (*Network, error) {
 			return nil, fmt.Errorf("expected HOST:PORT: %w", err)
 		}
 	}
+	replica, err := statesync.OpenReplica(options.Store)
+	if err != nil {
+		return nil, err
+	}
 	storeOptions := options.Store.GetOptions()
 	n := &Network{
-		store: options.Store, identity: options.Identity, listener: options.Listener, advertisedAddress: options.AdvertisedAddress,
+		store: replica, identity: options.Identity, listener: options.Listener, advertisedAddress: options.AdvertisedAddress,
 		logger: storeOptions.Logger, getWallTime: storeOptions.Now, startedAt: time.Now(),
 		ready: make(chan struct{}), contactsChanged: make(chan struct{}, 1),
-		machine:     replication.NewMachine(replication.StoreReplica{Store: options.Store}, storeOptions.WorkerCount),
+		machine:     replication.NewMachine(replica, storeOptions.WorkerCount),
 		connections: map[*replication.Link]*connection{},
 		topology:    topology{peerAddresses: options.Peers, dialers: map[string]*dialer{}},
 	}
 	var tlsErr, contactsErr, membershipErr error
 	n.tlsConfig, tlsErr = newTLSConfig(n.identity.key, n.identity.chain)
-	n.contacts, contactsErr = loadContacts(n.store)
+	n.contacts, contactsErr = loadContacts(options.Store)
 	members, membershipErr := n.getMembership()
 	dialled, dialledErr := n.store.GetLocal(dialledKey)
 	if err := errors.Join(tlsErr, contactsErr, membershipErr, dialledErr); err != nil {
@@ -241,12 +249,12 @@ func (n *Network) enforceMembershipLocked(c *connection) {
 // logDisconnection logs at the level that the cause deserves: links come and go, but bad data needs a person.
 func (n *Network) logDisconnection(member, address string, cause error) {
 	level := slog.LevelInfo
-	for _, serious := range []error{ErrRefused, replication.ErrVersionMismatch, replication.ErrProtocol, store.ErrDiskFull} {
+	for _, serious := range []error{ErrRefused, replication.ErrVersionMismatch, replication.ErrProtocol, disk.ErrFull} {
 		if errors.Is(cause, serious) {
 			level = slog.LevelWarn
 		}
 	}
-	for _, corruption := range []error{store.ErrHashMismatch, store.ErrInvalidCommit, store.ErrInvalidSnapshot, store.ErrCorrupt, commit.ErrInvalidSegment} {
+	for _, corruption := range []error{store.ErrHashMismatch, derive.ErrInvalidCommit, statesync.ErrInvalidSnapshot, kv.ErrCorrupt, commit.ErrInvalidSegment} {
 		if errors.Is(cause, corruption) {
 			level = slog.LevelError
 		}

@@ -117,7 +117,7 @@ func TestRandomFaultsConvergeOnStores(t *testing.T) {
 			for index := range 4 {
 				name := fmt.Sprintf("node-%d", index)
 				stores = append(stores, storetest.NewNode(t, name))
-				faults.nodes = append(faults.nodes, faults.AddNode(name, replication.StoreReplica{Store: stores[index].Store}))
+				faults.nodes = append(faults.nodes, faults.AddNode(name, stores[index].Replica))
 			}
 			// Closing a store waits for the views that a failed run still holds.
 			defer faults.requireCleanShutdown(t)

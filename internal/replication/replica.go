@@ -5,10 +5,11 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/statesync"
 	"meshdb/internal/store"
 )
 
-// Replica is what a machine needs of a store; the methods of store.Store and store.View document them.
+// Replica is what a machine needs of a store; the methods of statesync.Replica document them.
 // The machine itself calls only GetGraph. The other methods are called by Task.Run, possibly concurrently.
 type Replica interface {
 	GetGraph() *causal.Graph
@@ -16,21 +17,11 @@ type Replica interface {
 	ApplyArriving(ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch) (store.ApplyResult, error)
 	Confirm(coverage causal.Coverage) error
 
-	NewSnapshotExporter(peer causal.Coverage) (*store.SnapshotExporter, error)
-	ListStagedSnapshots() []store.SnapshotProgress
-	StageSnapshotChunk(chunk []byte) (store.SnapshotProgress, error)
-	JoinSnapshot(ctx context.Context, id store.SnapshotID) (store.JoinResult, error)
-	DiscardSnapshot(id store.SnapshotID) error
-}
-
-// StoreReplica is the Replica of a store.
-type StoreReplica struct{ *store.Store }
-
-// ReadSegments reads from the latest view, which holds every commit in the graph.
-func (r StoreReplica) ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) error {
-	view := r.AcquireView()
-	defer view.Release()
-	return view.ReadSegments(ranges, visit)
+	NewSnapshotExporter(peer causal.Coverage) (*statesync.Exporter, error)
+	ListStagedSnapshots() []statesync.Progress
+	StageSnapshotChunk(chunk []byte) (statesync.Progress, error)
+	JoinSnapshot(ctx context.Context, id statesync.SnapshotID) (statesync.JoinResult, error)
+	DiscardSnapshot(id statesync.SnapshotID) error
 }
 
 // Task is store work that a machine hands to its driver. Tasks can run concurrently and finish in any order.

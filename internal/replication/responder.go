@@ -9,7 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/causal"
-	"meshdb/internal/store"
+	"meshdb/internal/commitlog"
 )
 
 // responder is the part of a link's state that answers the peer's requests.
@@ -144,7 +144,7 @@ func (l *Link) readNextItem(current *response) {
 		switch {
 		case current.isDropped:
 			current.source.release(l.machine)
-		case errors.Is(err, store.ErrPruned):
+		case errors.Is(err, commitlog.ErrPruned):
 			l.send(&Pruned{ID: current.id})
 			l.dropResponse(0)
 		case err != nil:

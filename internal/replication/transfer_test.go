@@ -12,9 +12,9 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/derive"
 	"meshdb/internal/replication"
 	"meshdb/internal/replication/replicationtest"
-	"meshdb/internal/store"
 )
 
 func TestRuralLinkWithCutsStaysBusyAndRepeatsLittle(t *testing.T) {
@@ -197,13 +197,13 @@ func TestRefusedCommitEndsOnlyItsLink(t *testing.T) {
 			return nil
 		}
 		hasSharedBatch = hasSharedBatch || len(added) > 1
-		return store.ErrInvalidCommit
+		return derive.ErrInvalidCommit
 	}
 	ends := []*replicationtest.End{f.link(0, 1, localPath), f.link(0, 2, sitePath), f.link(0, 3, sitePath)}
 	f.requireConvergence(time.Minute, 0, 1, 3)
 	require.True(t, f.RunUntil(time.Minute, ends[1].IsClosed))
 	require.True(t, hasSharedBatch)
-	require.ErrorIs(t, ends[1].Link.GetError(), store.ErrInvalidCommit)
+	require.ErrorIs(t, ends[1].Link.GetError(), derive.ErrInvalidCommit)
 	require.False(t, ends[0].IsClosed() || ends[2].IsClosed())
 }
 

@@ -10,6 +10,7 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/history"
 	"meshdb/internal/sim/reference"
+	"meshdb/internal/statesync"
 	"meshdb/internal/store/storetest"
 )
 
@@ -75,7 +76,7 @@ func (n *node) runOnBranch(run func(*replica)) {
 	handle, err := n.getBranches().Acquire(branchName)
 	require.NoError(n.t, err)
 	defer handle.Release()
-	opened := &replica{&storetest.Node{Store: handle.GetStore()}, n.cluster, n.label + "@" + branchName, n.branch.durable}
+	opened := &replica{&storetest.Node{Replica: &statesync.Replica{Store: handle.GetStore()}}, n.cluster, n.label + "@" + branchName, n.branch.durable}
 	opened.checkState()
 	run(opened)
 	n.branch.durable = opened.durable

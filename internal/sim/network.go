@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/replication"
-	"meshdb/internal/store"
+	"meshdb/internal/statesync"
 )
 
 var errConnectionReset = errors.New("the connection was reset")
@@ -39,12 +39,12 @@ type connection [2]endpoint
 
 // observedReplica counts the snapshots that a machine joins.
 type observedReplica struct {
-	replication.StoreReplica
+	*statesync.Replica
 	node *node
 }
 
-func (o observedReplica) JoinSnapshot(ctx context.Context, id store.SnapshotID) (store.JoinResult, error) {
-	result, err := o.StoreReplica.JoinSnapshot(ctx, id)
+func (o observedReplica) JoinSnapshot(ctx context.Context, id statesync.SnapshotID) (statesync.JoinResult, error) {
+	result, err := o.Replica.JoinSnapshot(ctx, id)
 	o.node.logStep("state sync: %+v, %v", result, err)
 	if result.CommitCount > 0 && len(o.node.durable) > 0 {
 		o.node.paths["state sync over a link into a node with data"]++
@@ -61,7 +61,7 @@ func (n *node) connect(peer *node, isOneShot bool) {
 	for index := range opened {
 		end := &opened[index]
 		if end.node.machine == nil {
-			end.node.machine = replication.NewMachine(observedReplica{replication.StoreReplica{Store: end.node.Store}, end.node}, 2)
+			end.node.machine = replication.NewMachine(observedReplica{end.node.Replica, end.node}, 2)
 		}
 		options := replication.LinkOptions{Member: opened[1-index].node.GetOptions().Node, IsOneShot: isOneShot && index == 0}
 		end.link = end.node.machine.Connect(n.now, options)

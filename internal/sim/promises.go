@@ -13,6 +13,7 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/conflict"
+	"meshdb/internal/derive"
 	"meshdb/internal/sim/reference"
 	"meshdb/internal/store"
 	"meshdb/internal/value"
@@ -132,7 +133,7 @@ func tryReadSnapshot(source *store.Store) (reference.Snapshot, error) {
 	transaction := source.Begin()
 	defer transaction.Rollback()
 	snapshot := reference.NewSnapshot(transaction.GetCatalog())
-	for _, table := range store.ListTables(snapshot.Catalog) {
+	for _, table := range derive.ListTables(snapshot.Catalog) {
 		err := transaction.GetView().ScanConflicts(table, func(open store.Conflict) error {
 			id := reference.RowID{Table: table.ID, Key: string(open.RowKey)}
 			snapshot.Conflicts[reference.Conflict{

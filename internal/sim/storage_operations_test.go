@@ -13,7 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/history"
+	"meshdb/internal/statesync"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
@@ -187,7 +189,7 @@ func (f *storageFixture) commitInGroups() error {
 func (f *storageFixture) hasSharedLogEntry() (isShared bool, err error) {
 	view := f.server.AcquireView()
 	defer view.Release()
-	err = view.ScanLog(false, func(block *store.LogBlock) error {
+	err = view.ScanLog(false, func(block *commitlog.Block) error {
 		headers, err := block.GetHeaders()
 		isShared = isShared || len(headers) > 1
 		return err
@@ -221,7 +223,7 @@ func (f *storageFixture) pruneLaptop() {
 }
 
 func (f *storageFixture) joinLaptopSnapshot() (err error) {
-	var progress store.SnapshotProgress
+	var progress statesync.Progress
 	for _, chunk := range f.laptop.ExportSnapshot(f.server.GetCoverage()) {
 		if progress, err = f.server.StageSnapshotChunk(chunk); err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/kv"
 	"meshdb/internal/sim/reference"
 	"meshdb/internal/sim/workload"
 	"meshdb/internal/store"
@@ -123,7 +124,7 @@ func (r *replica) changeSchema() {
 	ddl := workload.ChooseMigration(r.random)
 	dot, err := r.TryChangeSchema(ddl)
 	r.logStep("%s: %v", ddl, err)
-	require.NotErrorIs(r.t, err, store.ErrCorrupt)
+	require.NotErrorIs(r.t, err, kv.ErrCorrupt)
 	r.checkState()
 	if !dot.IsZero() {
 		r.paths["schema change"]++

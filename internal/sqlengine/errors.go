@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	errorkinds "gopkg.in/src-d/go-errors.v1"
 
+	"meshdb/internal/disk"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
 	"meshdb/internal/typing"
@@ -31,7 +32,7 @@ type errorCode struct {
 
 var sentinelCodes = map[error]errorCode{
 	store.ErrSerialization:       {1213, "40001"},
-	store.ErrDiskFull:            {1021, "HY000"},
+	disk.ErrFull:                 {1021, "HY000"},
 	typing.ErrResultOutOfRange:   {1690, "22003"},
 	typing.ErrValueTooLong:       {1301, "HY000"},
 	store.ErrTransactionTooLarge: {1197, "HY000"},

@@ -10,20 +10,23 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
+	"meshdb/internal/derive"
+	"meshdb/internal/kv"
 	"meshdb/internal/schema"
 )
 
-// admission accumulates the commits that one atomic write adds to the commit set, and everything that
+// Admission accumulates the commits that one atomic write adds to the commit set, and everything that
 // follows from their headers.
-type admission struct {
+type Admission struct {
 	graph         recordSource
-	commits       []*commit.Commit
-	records       map[causal.Epoch]causal.EpochRecord // only the changed ones
-	referenced    causal.Coverage                     // commits that an admitted commit depends on
-	clock         causal.Clock
-	schemaRecords []schema.Record
-	settings      map[string]settingVersion
-	logEntries    []logEntry
+	Commits       []*commit.Commit
+	Records       map[causal.Epoch]causal.EpochRecord // only the changed ones
+	Referenced    causal.Coverage                     // commits that an admitted commit depends on
+	Clock         causal.Clock
+	SchemaRecords []schema.Record
+	Settings      map[string]SettingVersion
+	LogEntries    []commitlog.Entry
 	lastLocal     causal.Dot // zero unless the commits were written here
 	isCollection  bool       // the write frees disk space, so it may use the reserve
 }
@@ -33,12 +36,12 @@ type recordSource interface {
 	GetRecord(epoch causal.Epoch) (causal.EpochRecord, bool)
 }
 
-func newAdmission(graph recordSource) *admission {
-	return &admission{graph: graph, records: map[causal.Epoch]causal.EpochRecord{}, referenced: causal.Coverage{}}
+func NewAdmission(graph recordSource) *Admission {
+	return &Admission{graph: graph, Records: map[causal.Epoch]causal.EpochRecord{}, Referenced: causal.Coverage{}}
 }
 
-func (a *admission) getRecord(epoch causal.Epoch) causal.EpochRecord {
-	record, found := a.records[epoch]
+func (a *Admission) GetRecord(epoch causal.Epoch) causal.EpochRecord {
+	record, found := a.Records[epoch]
 	if !found {
 		record, _ = a.graph.GetRecord(epoch)
 	}
@@ -46,9 +49,9 @@ func (a *admission) getRecord(epoch causal.Epoch) causal.EpochRecord {
 }
 
 // admit adds a sealed commit, or returns false if the set already holds it.
-func (a *admission) admit(added *commit.Commit) (bool, error) {
+func (a *Admission) admit(added *commit.Commit) (bool, error) {
 	dot := added.Dot
-	record := a.getRecord(dot.Epoch)
+	record := a.GetRecord(dot.Epoch)
 	if dot.Sequence == record.Last && added.Hash != record.Hash || dot.Sequence == record.Last+1 && added.PreviousHash != record.Hash {
 		return false, fmt.Errorf("%w: this node holds a different history under commit ID %s", ErrHashMismatch, record.GetTip())
 	}
@@ -70,63 +73,63 @@ func (a *admission) admit(added *commit.Commit) (bool, error) {
 	if len(added.Schema) > 0 {
 		changes, err := schema.DecodeChanges(added.Schema)
 		if err != nil {
-			return false, fmt.Errorf("%w: commit %s: %w", ErrInvalidCommit, dot, err)
+			return false, fmt.Errorf("%w: commit %s: %w", derive.ErrInvalidCommit, dot, err)
 		}
-		a.schemaRecords = append(a.schemaRecords, schema.Record{Clock: added.Clock, Dot: dot, Changes: changes})
+		a.SchemaRecords = append(a.SchemaRecords, schema.Record{Clock: added.Clock, Dot: dot, Changes: changes})
 	}
 	for _, setting := range added.Settings {
-		a.addSetting(setting.Key, settingVersion{added.Clock, dot, setting.Value})
+		a.AddSetting(setting.Key, SettingVersion{added.Clock, dot, setting.Value})
 	}
 	if dot.Sequence == 1 {
 		record = causal.EpochRecord{Epoch: dot.Epoch, Node: added.Node, Continues: added.Continues}
 	}
 	record.Last, record.Hash = dot.Sequence, added.Hash
-	a.records[dot.Epoch] = record
-	a.clock = max(a.clock, added.Clock)
-	a.commits = append(a.commits, added)
+	a.Records[dot.Epoch] = record
+	a.Clock = max(a.Clock, added.Clock)
+	a.Commits = append(a.Commits, added)
 	return true, nil
 }
 
-func (a *admission) addDependency(dependent, dependency causal.Dot) error {
-	if dependency.Sequence > a.getRecord(dependency.Epoch).Last {
+func (a *Admission) addDependency(dependent, dependency causal.Dot) error {
+	if dependency.Sequence > a.GetRecord(dependency.Epoch).Last {
 		return &MissingDependencyError{dependent, dependency}
 	}
-	a.referenced.Add(dependency)
+	a.Referenced.Add(dependency)
 	return nil
 }
 
-func (a *admission) addSetting(key string, version settingVersion) {
-	if a.settings == nil {
-		a.settings = map[string]settingVersion{}
+func (a *Admission) AddSetting(key string, version SettingVersion) {
+	if a.Settings == nil {
+		a.Settings = map[string]SettingVersion{}
 	}
-	if !version.isOlderThan(a.settings[key]) {
-		a.settings[key] = version
+	if !version.isOlderThan(a.Settings[key]) {
+		a.Settings[key] = version
 	}
 }
 
 // getHeads returns the heads after the admission. Only the last commit of an epoch can be one.
-func (a *admission) getHeads(previous []causal.Dot) []causal.Dot {
+func (a *Admission) getHeads(previous []causal.Dot) []causal.Dot {
 	heads := slices.Clone(previous)
-	for epoch, record := range a.records {
+	for epoch, record := range a.Records {
 		if stored, _ := a.graph.GetRecord(epoch); stored.Last < record.Last {
 			heads = append(heads, record.GetTip())
 		}
 	}
-	heads = slices.DeleteFunc(heads, a.referenced.Covers)
+	heads = slices.DeleteFunc(heads, a.Referenced.Covers)
 	slices.SortFunc(heads, causal.Dot.Compare)
 	return heads
 }
 
 // write adds to batch the metadata that takes the store from the current view to the state after, and
 // returns the new summary. The caller holds the write lock.
-func (a *admission) write(batch *pebble.Batch, current *View, after state) (summary, error) {
+func (a *Admission) write(batch *pebble.Batch, current *View, after derive.State) (summary, error) {
 	next := current.summary
-	next.clock, next.heads = max(next.clock, a.clock), a.getHeads(next.heads)
+	next.clock, next.heads = max(next.clock, a.Clock), a.getHeads(next.heads)
 	if !a.lastLocal.IsZero() {
 		next.lastLocal = a.lastLocal
 	}
-	for _, epoch := range slices.Sorted(maps.Keys(a.records)) {
-		record := a.records[epoch]
+	for _, epoch := range slices.Sorted(maps.Keys(a.Records)) {
+		record := a.Records[epoch]
 		stored, isKnown := a.graph.GetRecord(epoch)
 		next.commitCount += record.Last - stored.Last
 		subtle.XORBytes(next.commitSet[:], next.commitSet[:], stored.Hash[:])
@@ -140,21 +143,21 @@ func (a *admission) write(batch *pebble.Batch, current *View, after state) (summ
 			}
 		}
 	}
-	if limit := causal.GetClockLimit(next.commitCount); a.clock > limit {
-		return next, fmt.Errorf("%w: its clock %d is above the limit of %d", ErrInvalidCommit, a.clock, limit)
+	if limit := causal.GetClockLimit(next.commitCount); a.Clock > limit {
+		return next, fmt.Errorf("%w: its clock %d is above the limit of %d", derive.ErrInvalidCommit, a.Clock, limit)
 	}
-	for _, added := range a.logEntries {
-		if err := added.write(batch, next.nextPosition); err != nil {
+	for _, added := range a.LogEntries {
+		if err := added.Write(batch, next.nextPosition); err != nil {
 			return next, err
 		}
 		next.nextPosition++
 	}
-	for _, record := range a.schemaRecords {
+	for _, record := range a.SchemaRecords {
 		if err := writeSchemaRecord(batch, record); err != nil {
 			return next, err
 		}
 	}
-	for key, version := range a.settings {
+	for key, version := range a.Settings {
 		next.settingsGeneration++
 		if err := writeSetting(batch, current.state, key, version); err != nil {
 			return next, err
@@ -163,25 +166,25 @@ func (a *admission) write(batch *pebble.Batch, current *View, after state) (summ
 	if err := writeDerivedMetadata(batch, current.state, after); err != nil {
 		return next, err
 	}
-	return next, batch.Set(summaryKey, next.encode(), nil)
+	return next, batch.Set(kv.SummaryKey, next.encode(), nil)
 }
 
 // writeDerivedMetadata writes the counts that changed, and deletes the entries of removed indexes.
-func writeDerivedMetadata(batch *pebble.Batch, before, after state) error {
-	for tableID, counts := range after.counts {
-		if counts != before.counts[tableID] {
+func writeDerivedMetadata(batch *pebble.Batch, before, after derive.State) error {
+	for tableID, counts := range after.Counts {
+		if counts != before.Counts[tableID] {
 			if err := writeTableCounts(batch, tableID, counts); err != nil {
 				return err
 			}
 		}
 	}
-	if before.catalog == after.catalog {
+	if before.Catalog == after.Catalog {
 		return nil
 	}
-	remaining := getIndexSpaces(after.catalog)
-	for index := range getIndexSpaces(before.catalog) {
+	remaining := derive.GetIndexSpaces(after.Catalog)
+	for index := range derive.GetIndexSpaces(before.Catalog) {
 		if !remaining[index] {
-			if err := index.deleteAll(batch); err != nil {
+			if err := index.DeleteAll(batch); err != nil {
 				return err
 			}
 		}
@@ -189,10 +192,10 @@ func writeDerivedMetadata(batch *pebble.Batch, before, after state) error {
 	return nil
 }
 
-// admitBatch admits the commits of batch and returns those that are new.
-func (s *Store) admitBatch(admitted *admission, batch commit.Batch) (commit.Batch, error) {
-	first := len(admitted.commits)
-	localEpoch := s.getLocalEpoch()
+// AdmitBatch admits the commits of batch and returns those that are new.
+func (s *Store) AdmitBatch(admitted *Admission, batch commit.Batch) (commit.Batch, error) {
+	first := len(admitted.Commits)
+	localEpoch := s.GetLocalEpoch()
 	for index := range batch.Commits {
 		offered := &batch.Commits[index]
 		isNew, err := admitted.admit(offered)
@@ -203,7 +206,7 @@ func (s *Store) admitBatch(admitted *admission, batch commit.Batch) (commit.Batc
 			return commit.Batch{}, fmt.Errorf("%w: commit %s is in this process's epoch, but was not written by it", ErrHashMismatch, offered.Dot)
 		}
 	}
-	if added := admitted.commits[first:]; len(added) < len(batch.Commits) {
+	if added := admitted.Commits[first:]; len(added) < len(batch.Commits) {
 		batch = commit.Batch{Commits: copyCommits(added)}
 	}
 	return batch, nil

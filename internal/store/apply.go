@@ -10,7 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/concurrent"
+	"meshdb/internal/derive"
+	"meshdb/internal/kv"
 )
 
 // LargeApplyBytes is the decoded size of batches from which a merge runs in steps, and accepts more batches.
@@ -56,7 +59,7 @@ func (s *Store) mergeLeadingBatches(
 	}
 	if decodedBytes < s.options.StepBytes {
 		remaining, err = s.runRemoteMerge(ctx, total, func(m *remoteMerge) error { return m.applyInMemory(batches) })
-		if !errors.Is(err, errRowsExceedMemory) {
+		if !errors.Is(err, derive.ErrRowsExceedMemory) {
 			return remaining, err
 		}
 	}
@@ -65,12 +68,13 @@ func (s *Store) mergeLeadingBatches(
 
 // runRemoteMerge installs what apply computes, adds its counts to total, and returns the batches that it left.
 func (s *Store) runRemoteMerge(ctx context.Context, total *ApplyResult, apply func(*remoteMerge) error) ([]commit.Batch, error) {
-	merging := &remoteMerge{mergeJob: s.startMergeJob(ctx), spilled: newSpill(s)}
-	defer merging.close()
-	defer merging.spilled.files.removeFiles()
+	job := s.StartMergeJob(ctx)
+	merging := &remoteMerge{MergeJob: job, spilled: job.NewSpill()}
+	defer merging.Close()
+	defer merging.spilled.RemoveFiles()
 	err := apply(merging)
 	if err == nil && merging.counts.AppliedCount > 0 {
-		err = merging.install()
+		err = merging.Install()
 	}
 	if err != nil {
 		return nil, err
@@ -82,8 +86,8 @@ func (s *Store) runRemoteMerge(ctx context.Context, total *ApplyResult, apply fu
 
 // remoteMerge is the merge job of an Apply.
 type remoteMerge struct {
-	*mergeJob
-	spilled *spill
+	*MergeJob
+	spilled *kv.Spill
 	counts  ApplyResult
 	// Once isFull is set, the batches that are not yet admitted go to remaining.
 	isFull    atomic.Bool
@@ -92,34 +96,34 @@ type remoteMerge struct {
 
 func (m *remoteMerge) applyInMemory(batches []commit.Batch) error {
 	admitted := make([][]*commit.Commit, len(batches))
-	err := m.admitBatches(batches, func(_ workerPool, index int, commits []*commit.Commit) error {
+	err := m.admitBatches(batches, func(_ concurrent.Pool, index int, commits []*commit.Commit) error {
 		admitted[index] = commits
 		return nil
 	})
 	if err != nil || m.counts.AppliedCount == 0 {
 		return err
 	}
-	if err := m.applySchema(m.admission.schemaRecords); err != nil {
+	if err := m.ApplySchema(m.Admission.SchemaRecords); err != nil {
 		return err
 	}
-	for index := range m.admission.logEntries {
-		m.store.moveBodies(&m.admission.logEntries[index], m.result.writes)
+	for index := range m.Admission.LogEntries {
+		m.Store.log.MoveBodies(&m.Admission.LogEntries[index], m.Result.Writes)
 	}
 	return m.applyOperations(slices.Concat(admitted...))
 }
 
 func (m *remoteMerge) applyInSteps(batches []commit.Batch, takeMore func() []commit.Batch) error {
 	m.claimResources()
-	operations, err := newOperationSpill(m.store)
+	operations, err := derive.NewOperationSpill(m.Store.database, derive.StepSize(m.Store.options.StepBytes))
 	if err != nil {
 		return err
 	}
-	defer operations.remove()
+	defer operations.Remove()
 	for len(batches) > 0 {
-		count := countConcurrentBatches(batches, m.store.options.StepBytes/2)
-		runs := operations.addRuns(count)
-		err := m.admitBatches(batches[:count], func(pool workerPool, index int, commits []*commit.Commit) (err error) {
-			if runs[index], err = operations.writeRun(pool, commits); operations.hasOversizedRow.Load() {
+		count := countConcurrentBatches(batches, m.Store.options.StepBytes/2)
+		runs := operations.AddRuns(count)
+		err := m.admitBatches(batches[:count], func(pool concurrent.Pool, index int, commits []*commit.Commit) (err error) {
+			if runs[index], err = operations.WriteRun(pool, commits); operations.HasOversizedRow.Load() {
 				m.isFull.Store(true)
 			}
 			return err
@@ -135,17 +139,19 @@ func (m *remoteMerge) applyInSteps(batches []commit.Batch, takeMore func() []com
 	}
 	// A peer can have received a local commit, and overwritten it in one of the later batches.
 	m.advanceBase()
-	if err := m.applySchema(m.admission.schemaRecords); err != nil {
+	if err := m.ApplySchema(m.Admission.SchemaRecords); err != nil {
 		return err
 	}
 	var logging errgroup.Group
-	logging.Go(func() error { return m.spilled.addLogBodies(workerPool{m.pool.ctx, 1}, m.admission.logEntries) })
-	fold := newSteppedFold(m.mergeJob, m.spilled)
-	if err := cmp.Or(fold.runSteps(operations.planSteps(m.result.after.catalog)), logging.Wait()); err != nil {
-		return cmp.Or(fold.wait(), err)
+	logging.Go(func() error {
+		return m.Store.log.SpillBodies(concurrent.Pool{Context: m.Pool.Context, Size: 1}, m.spilled, m.Admission.LogEntries)
+	})
+	fold := m.NewSteppedFold(m.spilled)
+	if err := cmp.Or(fold.RunSteps(operations.PlanSteps(m.Result.After.Catalog)), logging.Wait()); err != nil {
+		return cmp.Or(fold.Wait(), err)
 	}
-	err = fold.finish()
-	m.spilledPaths = m.spilled.listPaths()
+	err = fold.Finish()
+	m.SpilledPaths = m.spilled.ListPaths()
 	return err
 }
 
@@ -160,28 +166,28 @@ func countConcurrentBatches(batches []commit.Batch, maxDecodedBytes int) int {
 
 // admitBatches admits the new commits of batches, with their log entries. It calls visit concurrently, with
 // each batch's share of the workers, its index and its new commits.
-func (m *remoteMerge) admitBatches(batches []commit.Batch, visit func(pool workerPool, index int, commits []*commit.Commit) error) error {
-	entries := make([][]logEntry, len(batches))
+func (m *remoteMerge) admitBatches(batches []commit.Batch, visit func(pool concurrent.Pool, index int, commits []*commit.Commit) error) error {
+	entries := make([][]commitlog.Entry, len(batches))
 	order := concurrent.NewSequence(len(batches))
-	err := m.pool.run(len(batches), func(index int) error {
+	err := m.Pool.Run(len(batches), func(index int) error {
 		// A segment that stays on one core stays in its cache.
-		pool := workerPool{m.pool.ctx, (m.pool.size + len(batches) - 1) / len(batches)}
+		pool := concurrent.Pool{Context: m.Pool.Context, Size: (m.Pool.Size + len(batches) - 1) / len(batches)}
 		var commits []*commit.Commit
 		var batch commit.Batch
 		var err error
 		if !m.isFull.Load() {
-			batch, err = batches[index].Decode(pool.size)
+			batch, err = batches[index].Decode(pool.Size)
 		}
-		err = order.Run(pool.ctx, index, func() error {
+		err = order.Run(pool.Context, index, func() error {
 			if m.isFull.Load() {
 				m.remaining, batch = append(m.remaining, batches[index]), commit.Batch{}
 				return nil
 			}
 			offeredCount := len(batch.Commits)
 			if err == nil {
-				batch, err = m.store.admitBatch(m.admission, batch)
+				batch, err = m.Store.AdmitBatch(m.Admission, batch)
 			}
-			commits, m.admission.commits = m.admission.commits, nil
+			commits, m.Admission.Commits = m.Admission.Commits, nil
 			m.counts.AppliedCount += len(commits)
 			m.counts.DuplicateCount += offeredCount - len(commits)
 			return err
@@ -189,11 +195,11 @@ func (m *remoteMerge) admitBatches(batches []commit.Batch, visit func(pool worke
 		if err != nil {
 			return err
 		}
-		for _, part := range splitBatch(batch) {
-			entries[index] = append(entries[index], newLogEntry(part))
+		for _, part := range commitlog.SplitBatch(batch) {
+			entries[index] = append(entries[index], commitlog.NewEntry(part))
 		}
 		return visit(pool, index, commits)
 	})
-	m.admission.logEntries = append(m.admission.logEntries, slices.Concat(entries...)...)
+	m.Admission.LogEntries = append(m.Admission.LogEntries, slices.Concat(entries...)...)
 	return err
 }

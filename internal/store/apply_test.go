@@ -11,6 +11,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
@@ -225,13 +226,13 @@ func TestSealedLogServesAnyRange(t *testing.T) {
 	view := clinic.AcquireView()
 	defer view.Release()
 	blockCount := 0
-	require.NoError(t, view.ScanLog(true, func(*store.LogBlock) error { blockCount++; return nil }))
+	require.NoError(t, view.ScanLog(true, func(*commitlog.Block) error { blockCount++; return nil }))
 	require.LessOrEqual(t, blockCount, 3)
 	found, err := view.GetCommit(dots[20])
 	require.NoError(t, err)
 	require.Equal(t, rowsPerCommit, found.OperationCount)
 	_, err = view.GetCommit(causal.Dot{Epoch: dots[0].Epoch, Sequence: 999})
-	require.ErrorIs(t, err, store.ErrCommitNotFound)
+	require.ErrorIs(t, err, commitlog.ErrCommitNotFound)
 	storetest.Sync(clinic, laptop)
 }
 

@@ -11,6 +11,8 @@ import (
 
 	"meshdb/internal/atomicfile"
 	"meshdb/internal/causal"
+	"meshdb/internal/concurrent"
+	"meshdb/internal/disk"
 )
 
 // Backup writes a copy of the store to a new directory, which Open accepts. Unlike a checkpoint, the copy
@@ -23,12 +25,11 @@ func (s *Store) Backup(ctx context.Context, directory string) (err error) {
 		return errors.Join(fmt.Errorf("backup directory %s must not exist", directory), err)
 	}
 	// The checkpoint links the store's files, so compactions cannot delete them during the copy.
-	id := s.nextStagingID.Add(1)
-	checkpoint := fileSystem.PathJoin(s.options.Directory, stagingDirectory, fmt.Sprintf("%d.checkpoint", id))
+	checkpoint := s.database.NewStagingPath("checkpoint")
 	partial := fmt.Sprintf("%s.partial-%d", directory, s.options.Now().UnixNano())
 	defer func() {
 		if err = errors.Join(err, fileSystem.RemoveAll(checkpoint), fileSystem.RemoveAll(partial)); err != nil {
-			err = fmt.Errorf("backing up to %s: %w", directory, markDiskFull(err))
+			err = fmt.Errorf("backing up to %s: %w", directory, disk.MarkFull(err))
 		}
 	}()
 	if _, err := s.Checkpoint(ctx, checkpoint); err != nil {
@@ -60,7 +61,7 @@ func copyDirectory(ctx context.Context, fileSystem vfs.FS, source, destination s
 	if err := errors.Join(err, fileSystem.MkdirAll(destination, 0o700)); err != nil {
 		return err
 	}
-	err = workerPool{ctx, 1}.run(len(names), func(index int) error {
+	err = concurrent.Pool{Context: ctx, Size: 1}.Run(len(names), func(index int) error {
 		return vfs.Copy(fileSystem, fileSystem.PathJoin(source, names[index]), fileSystem.PathJoin(destination, names[index]))
 	})
 	if err != nil {

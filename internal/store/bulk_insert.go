@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
@@ -75,7 +76,7 @@ func (b *BulkInsert) Add(number int, values []value.Value) error {
 		capacity := min(max(b.transaction.pending.byteCount, minInsertBlockBytes), maxInsertBlockBytes)
 		last, b.blocks = last+1, append(b.blocks, make([]byte, 0, max(capacity, length)))
 	}
-	b.rows = append(b.rows, insertedRow{getSortPrefix(b.key), uint32(last), uint32(len(b.blocks[last]))})
+	b.rows = append(b.rows, insertedRow{kv.GetSortPrefix(b.key), uint32(last), uint32(len(b.blocks[last]))})
 	b.blocks[last] = binary.AppendUvarint(wire.AppendBytes(wire.AppendBytes(b.blocks[last], b.key), b.values), uint64(number))
 	return nil
 }
@@ -98,7 +99,7 @@ func (b *BulkInsert) compareRows(left, right insertedRow) int {
 func (b *BulkInsert) Finish() error {
 	slices.SortFunc(b.rows, b.compareRows)
 	pending := &b.transaction.pending
-	local := &localCommit{base: b.transaction.view, expected: layer{}}
+	local := &localCommit{base: b.transaction.view, expected: kv.Layer{}}
 	local.commit.Body = make([]byte, 0, pending.byteCount+len(b.rows)*(operationOverheadBytes+len(b.table.Columns)))
 	builder := operationBuilder{local: local, catalog: pending.catalog, isInsertOnly: true}
 	if err := errors.Join(b.buildOperations(&builder), builder.finishTable()); err != nil {
@@ -120,7 +121,7 @@ func (b *BulkInsert) buildOperations(builder *operationBuilder) error {
 		if index > 0 && bytes.Equal(key, previousKey) {
 			duplicate.EarlierNumber = b.numbers[len(b.numbers)-1]
 		} else {
-			previousKey, fullKey, b.numbers = key, getRowSpace(b.table.ID).appendKey(fullKey[:0], key), append(b.numbers, number)
+			previousKey, fullKey, b.numbers = key, kv.GetRowSpace(b.table.ID).AppendKey(fullKey[:0], key), append(b.numbers, number)
 			err := builder.addRow(fullKey, values)
 			if duplicate.IsInTable = errors.Is(err, errRowIsShown); err == nil {
 				continue

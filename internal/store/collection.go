@@ -7,8 +7,10 @@ import (
 	"maps"
 	"time"
 
+	"meshdb/internal/age"
 	"meshdb/internal/causal"
 	"meshdb/internal/concurrent"
+	"meshdb/internal/kv"
 )
 
 const (
@@ -16,9 +18,7 @@ const (
 	// so it is not worth running more often.
 	maxCollectionInterval = 24 * time.Hour
 	// agePollInterval bounds how late RunCollector notices downtime that a peer has confirmed.
-	agePollInterval      = 10 * time.Minute
-	deletionPollInterval = 2 * time.Millisecond
-	maxDeletionPollCount = 500
+	agePollInterval = 10 * time.Minute
 )
 
 // CollectionResult counts what CollectGarbage removed.
@@ -43,12 +43,12 @@ func (s *Store) CollectGarbage(ctx context.Context, olderThan time.Duration) (Co
 // RunCollector collects what is older than retention periodically, and logs its errors, until ctx ends. It
 // must return before the store is closed. While no commit expires, it reads no table.
 func (s *Store) RunCollector(ctx context.Context, retention time.Duration) {
-	interval := min(max(retention/ageResolution, arrivalInterval), maxCollectionInterval)
+	interval := min(max(retention/age.AgeResolution, age.ArrivalInterval), maxCollectionInterval)
 	var collected causal.Coverage
 	// The schedule follows the age clock, so a node that restarts more often than interval still collects.
-	for period := s.age.getAge() / interval; concurrent.Sleep(ctx, min(interval-s.age.getAge()%interval, agePollInterval)) == nil; {
+	for period := s.age.GetAge() / interval; concurrent.Sleep(ctx, min(interval-s.age.GetAge()%interval, agePollInterval)) == nil; {
 		previous := period
-		if period = s.age.getAge() / interval; period == previous {
+		if period = s.age.GetAge() / interval; period == previous {
 			continue
 		}
 		expired, err := s.findExpiredCommits(retention)
@@ -59,7 +59,7 @@ func (s *Store) RunCollector(ctx context.Context, retention time.Duration) {
 				s.options.Logger.Debug("collected garbage", "tombstones", result.TombstonesCollected, "commits", result.CommitsPruned)
 			}
 		}
-		if err := errors.Join(err, s.discardAbandonedSnapshots()); err != nil && ctx.Err() == nil {
+		if err := errors.Join(err, s.runCleanup()); err != nil && ctx.Err() == nil {
 			s.options.Logger.Error("garbage collection failed", "error", err)
 		}
 	}
@@ -73,7 +73,7 @@ func (s *Store) findExpiredCommits(olderThan time.Duration) (causal.Coverage, er
 	if err := s.RecordArrivals(); err != nil {
 		return nil, err
 	}
-	expired, err := s.findArrivedCommits(olderThan)
+	expired, err := s.age.FindArrivedCommits(olderThan)
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +93,7 @@ func (s *Store) collectExpired(ctx context.Context, expired causal.Coverage) (re
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.lifetime, cancel)()
-	if err := s.discardAbandonedSnapshots(); err != nil || len(expired) == 0 {
+	if err := s.runCleanup(); err != nil || len(expired) == 0 {
 		return result, err
 	}
 	s.options.BeforePrune(ctx, expired)
@@ -103,11 +103,11 @@ func (s *Store) collectExpired(ctx context.Context, expired causal.Coverage) (re
 	if result.CommitsPruned, err = s.pruneCommits(ctx, expired); err != nil {
 		return result, err
 	}
-	isTrimmed, err := s.trimLog(ctx)
+	isTrimmed, err := s.TrimLog(ctx)
 	if err == nil && isTrimmed {
 		// Only small spaces lie between those of the log.
-		_, upper := logSummarySpace.getBounds()
-		err = s.compactRange(ctx, bodySpace.getKey(nil), upper)
+		_, upper := kv.LogSummarySpace.GetBounds()
+		err = s.database.CompactRange(ctx, kv.BodySpace.GetKey(nil), upper)
 	}
 	if err != nil {
 		return result, err
@@ -118,31 +118,12 @@ func (s *Store) collectExpired(ctx context.Context, expired causal.Coverage) (re
 	return result, err
 }
 
-// compactRange returns the disk space of what was deleted or overwritten between two Pebble keys. What an
-// older view still reads stays until Pebble next compacts it, and so does all of it if the disk is too full.
-func (s *Store) compactRange(ctx context.Context, lower, upper []byte) error {
-	select {
-	case <-s.disk.flushFailed:
-	default:
+// SetCleanup makes every collection call cleanup, with which a package that keeps files beside the store's expires them.
+func (s *Store) SetCleanup(cleanup func() error) { s.cleanup.Store(&cleanup) }
+
+func (s *Store) runCleanup() error {
+	if cleanup := s.cleanup.Load(); cleanup != nil {
+		return (*cleanup)()
 	}
-	var err error
-	select {
-	case err = <-s.compactions.startManual(s.database, lower, upper):
-	case <-s.disk.flushFailed:
-		// The compaction first waits for a flush, which Pebble retries for as long as the disk is full.
-		err = fmt.Errorf("%w: a flush failed", ErrDiskFull)
-	case <-ctx.Done():
-		err = ctx.Err()
-	}
-	if errors.Is(err, ErrDiskFull) {
-		s.options.Logger.Warn("collected data keeps its disk space until there is room to compact it", "error", err)
-		return nil
-	}
-	// Pebble deletes the replaced files in the background, and the next range may need their space.
-	for range maxDeletionPollCount {
-		if err != nil || s.database.Metrics().Table.ObsoleteCount == 0 || concurrent.Sleep(ctx, deletionPollInterval) != nil {
-			break
-		}
-	}
-	return err
+	return nil
 }

@@ -7,6 +7,8 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/derive"
+	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
@@ -20,12 +22,7 @@ type tombstonePins struct {
 	// commitSet and conflicts are those of the view that the pins were computed for.
 	commitSet causal.Hash
 	conflicts map[pinRule]bool
-	rows      map[rowID]bool
-}
-
-type rowID struct {
-	table commit.TableID
-	key   string
+	rows      map[derive.RowID]bool
 }
 
 // pinRule selects the tombstones of a table: by key if foreignKey is zero, as parents of value if deletion is
@@ -39,7 +36,7 @@ type pinRule struct {
 }
 
 func (p *tombstonePins) contains(table commit.TableID, key []byte) bool {
-	return p.rows[rowID{table, string(key)}]
+	return p.rows[derive.RowID{Table: table, Key: string(key)}]
 }
 
 // update makes the pins those of view. It reads the tombstones again only if the conflicts changed.
@@ -52,7 +49,7 @@ func (p *tombstonePins) update(view *View) error {
 		return err
 	}
 	if p.rows == nil || !maps.Equal(conflicts, p.conflicts) {
-		search := pinSearch{view: view, rules: map[pinRule]bool{}, staleTables: map[commit.TableID]bool{}, rows: map[rowID]bool{}}
+		search := pinSearch{view: view, rules: map[pinRule]bool{}, staleTables: map[commit.TableID]bool{}, rows: map[derive.RowID]bool{}}
 		for rule := range conflicts {
 			search.addRule(rule)
 		}
@@ -73,7 +70,7 @@ func listConflictRules(view *View) (map[pinRule]bool, error) {
 				rules[pinRule{table: table.ID, value: string(conflict.RowKey)}] = true
 			}
 			for _, key := range table.ForeignKeys {
-				if conflict.Conflict == getForeignKeyConflict(key) && key.Parent != nil {
+				if conflict.Conflict == derive.GetForeignKeyConflict(key) && key.Parent != nil {
 					rules[pinRule{table: key.Parent.ID, foreignKey: key.ID, value: string(conflict.ConstraintValue)}] = true
 				}
 			}
@@ -92,7 +89,7 @@ type pinSearch struct {
 	view        *View
 	rules       map[pinRule]bool
 	staleTables map[commit.TableID]bool
-	rows        map[rowID]bool
+	rows        map[derive.RowID]bool
 	projection  merge.Projection
 }
 
@@ -150,16 +147,16 @@ func (s *pinSearch) pinDetachedChildren(key *schema.ForeignKey) error {
 		}
 		values, err := s.projection.GetValues(table, rowKey, &prior)
 		if values != nil && s.rules[pinRule{table.ID, key.ID, encodeReference(key, table, key.ChildIndex, values), writer}] {
-			s.rows[rowID{table.ID, string(rowKey)}] = true
+			s.rows[derive.RowID{Table: table.ID, Key: string(rowKey)}] = true
 		}
-		return markCorrupt(err)
+		return kv.MarkCorrupt(err)
 	})
 }
 
 // encodeReference returns the value of a rule for a row on one side of key.
 func encodeReference(key *schema.ForeignKey, table *schema.Table, index *schema.Index, values []value.Value) string {
 	components := table.AppendKey(nil, index, values)
-	length, hasNull := measureComponents(components, key.ColumnCount)
+	length, hasNull := derive.MeasureComponents(components, key.ColumnCount)
 	if hasNull {
 		return ""
 	}
@@ -168,10 +165,10 @@ func encodeReference(key *schema.ForeignKey, table *schema.Table, index *schema.
 
 // visitRow pins a deleted row if a rule selects it, and then adds the rules for its parents and children.
 func (s *pinSearch) visitRow(table *schema.Table, key []byte, row *merge.Row) error {
-	if row.History.GetSize() == 0 || s.rows[rowID{table.ID, string(key)}] {
+	if row.History.GetSize() == 0 || s.rows[derive.RowID{Table: table.ID, Key: string(key)}] {
 		return nil
 	}
-	history, err := loadHistory(s.view.state, table.ID, key, row)
+	history, err := derive.LoadHistory(s.view.state, table.ID, key, row)
 	if err != nil {
 		return err
 	}
@@ -188,7 +185,7 @@ func (s *pinSearch) visitRow(table *schema.Table, key []byte, row *merge.Row) er
 	for _, content := range []*merge.Row{&tombstone.Last, &edited} {
 		values, err := s.projection.GetHiddenValues(table, key, content)
 		if err != nil {
-			return markCorrupt(err)
+			return kv.MarkCorrupt(err)
 		}
 		for _, foreignKey := range table.ForeignKeys {
 			if foreignKey.Parent != nil {
@@ -204,7 +201,7 @@ func (s *pinSearch) visitRow(table *schema.Table, key []byte, row *merge.Row) er
 		}
 	}
 	if slices.ContainsFunc(selecting, func(rule pinRule) bool { return s.rules[rule] }) {
-		s.rows[rowID{table.ID, string(key)}] = true
+		s.rows[derive.RowID{Table: table.ID, Key: string(key)}] = true
 		for _, rule := range following {
 			s.addRule(rule)
 		}

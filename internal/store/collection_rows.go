@@ -8,6 +8,8 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/derive"
+	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 )
@@ -29,7 +31,7 @@ type rowCollector struct {
 
 func (c *rowCollector) collectTables(ctx context.Context) error {
 	view := c.store.AcquireView()
-	tables := slices.DeleteFunc(ListTables(view.GetCatalog()), func(table *schema.Table) bool {
+	tables := slices.DeleteFunc(derive.ListTables(view.GetCatalog()), func(table *schema.Table) bool {
 		return view.GetTableCounts(table.ID).Histories == 0
 	})
 	view.Release()
@@ -41,15 +43,15 @@ func (c *rowCollector) collectTables(ctx context.Context) error {
 			if keys.Upper, isChanged, err = c.runStep(ctx, table.ID, keys.Lower); err != nil {
 				return err
 			}
-			lower, upper := (&pebbleCursor{target: getRowSpace(table.ID), keys: keys}).getBounds()
+			lower, upper := (&kv.PebbleCursor{Target: kv.GetRowSpace(table.ID), Keys: keys}).GetBounds()
 			if c.rewrittenFrom == nil && isChanged {
 				c.rewrittenFrom, c.scannedBytes = lower, 0
 			}
 			// A compaction rewrites the files at both ends of its range in every level, so a long range is
 			// cheaper.
 			isLast := index == len(tables)-1 && keys.Upper == nil
-			if c.rewrittenFrom != nil && (isLast || uint64(c.scannedBytes) >= c.store.disk.getCompactionBytes()) {
-				if err := c.store.compactRange(ctx, c.rewrittenFrom, upper); err != nil {
+			if c.rewrittenFrom != nil && (isLast || uint64(c.scannedBytes) >= c.store.database.Disk.GetCompactionBytes()) {
+				if err := c.store.database.CompactRange(ctx, c.rewrittenFrom, upper); err != nil {
 					return err
 				}
 				c.rewrittenFrom = nil
@@ -57,7 +59,7 @@ func (c *rowCollector) collectTables(ctx context.Context) error {
 		}
 	}
 	if c.hasChangedArchive.Load() {
-		return c.store.compactRange(ctx, []byte{kindArchive}, []byte{kindArchive + 1})
+		return c.store.database.CompactRange(ctx, []byte{kv.KindArchive}, []byte{kv.KindArchive + 1})
 	}
 	return nil
 }
@@ -68,30 +70,30 @@ func (c *rowCollector) runStep(ctx context.Context, tableID commit.TableID, firs
 		return nil, false, err
 	}
 	defer c.store.mergeLock.release()
-	job := c.store.startMergeJob(ctx)
-	defer job.close()
-	job.admission.isCollection = true
-	base := job.base.state
-	if base.counts[tableID].Tombstones > 0 || slices.ContainsFunc(base.catalog.Tables[tableID].ForeignKeys, detachesOnDelete) {
-		if err := c.pins.update(job.base); err != nil {
+	job := c.store.StartMergeJob(ctx)
+	defer job.Close()
+	job.Admission.isCollection = true
+	base := job.Base.state
+	if base.Counts[tableID].Tombstones > 0 || slices.ContainsFunc(base.Catalog.Tables[tableID].ForeignKeys, detachesOnDelete) {
+		if err := c.pins.update(job.Base); err != nil {
 			return nil, false, err
 		}
 	}
-	var selected run
-	if nextKey, err = c.selectRows(&selected, base, tableID, firstKey); err != nil || len(selected.entries) == 0 {
+	var selected kv.Run
+	if nextKey, err = c.selectRows(&selected, base, tableID, firstKey); err != nil || len(selected.Entries) == 0 {
 		return nextKey, false, err
 	}
-	var tasks []foldTask
-	for entries := range slices.Chunk(selected.entries, foldTaskOperationCount) {
-		tasks = append(tasks, foldTask{base.catalog.Tables[tableID], func(updater *rowUpdater) error {
-			return c.collectRows(updater, base, &run{selected.data, entries})
+	var tasks []derive.FoldTask
+	for entries := range slices.Chunk(selected.Entries, derive.FoldTaskOperationCount) {
+		tasks = append(tasks, derive.FoldTask{Table: base.Catalog.Tables[tableID], Run: func(updater *derive.RowUpdater) error {
+			return c.collectRows(updater, base, &kv.Run{Data: selected.Data, Entries: entries})
 		}})
 	}
-	if err := job.addDelta(applyTasks(job.pool, base, tasks)); err != nil {
+	if err := job.Result.Add(derive.ApplyTasks(job.Pool, base, tasks)); err != nil {
 		return nil, false, err
 	}
-	collectedCount := base.counts[tableID].Tombstones - job.result.after.counts[tableID].Tombstones
-	if err := job.install(); err != nil {
+	collectedCount := base.Counts[tableID].Tombstones - job.Result.After.Counts[tableID].Tombstones
+	if err := job.Install(); err != nil {
 		return nil, false, err
 	}
 	c.tombstoneCount += collectedCount
@@ -99,14 +101,14 @@ func (c *rowCollector) runStep(ctx context.Context, tableID commit.TableID, firs
 }
 
 // selectRows adds to selected the keys of one step's rows that have history to collect.
-func (c *rowCollector) selectRows(selected *run, base state, tableID commit.TableID, firstKey []byte) (nextKey []byte, err error) {
-	rows := base.newCursor(getRowSpace(tableID))
-	defer closeCursor(rows, &err)
+func (c *rowCollector) selectRows(selected *kv.Run, base derive.State, tableID commit.TableID, firstKey []byte) (nextKey []byte, err error) {
+	rows := base.NewCursor(kv.GetRowSpace(tableID))
+	defer kv.CloseCursor(rows, &err)
 	var row merge.Row
 	byteCount := 0
 	defer func() { c.scannedBytes += byteCount }()
-	for valid := rows.seek(firstKey); valid; valid = rows.next() {
-		key, stored := rows.getKey(), rows.getValue()
+	for valid := rows.Seek(firstKey); valid; valid = rows.Next() {
+		key, stored := rows.GetKey(), rows.GetValue()
 		if byteCount >= c.store.options.StepBytes {
 			return bytes.Clone(key), nil
 		}
@@ -115,32 +117,32 @@ func (c *rowCollector) selectRows(selected *run, base state, tableID commit.Tabl
 			continue
 		}
 		if err := row.Decode(stored); err != nil {
-			return nil, markCorrupt(err)
+			return nil, kv.MarkCorrupt(err)
 		}
-		history, err := loadHistory(base, tableID, key, &row)
+		history, err := derive.LoadHistory(base, tableID, key, &row)
 		if err != nil {
 			return nil, err
 		}
 		if row.CanCollect(history, c.expired) {
-			selected.add(key, emptyValue)
+			selected.Add(key, kv.EmptyValue)
 		}
 		if row.History.HasArchive {
-			byteCount += len(history) * entryCostBytes
+			byteCount += len(history) * kv.EntryCostBytes
 		}
 	}
 	return nil, nil
 }
 
-func (c *rowCollector) collectRows(updater *rowUpdater, base state, keys *run) error {
-	tableID := updater.table.ID
-	for key := range (sortedRuns{keys}).iterate() {
-		err := updater.editRow(key, func(row *merge.Row) error {
-			history, err := loadHistory(base, tableID, key, row)
+func (c *rowCollector) collectRows(updater *derive.RowUpdater, base derive.State, keys *kv.Run) error {
+	tableID := updater.Table.ID
+	for key := range (kv.SortedRuns{keys}).Iterate() {
+		err := updater.EditRow(key, func(row *merge.Row) error {
+			history, err := derive.LoadHistory(base, tableID, key, row)
 			if err == nil && row.History.HasArchive {
 				c.hasChangedArchive.Store(true)
-				// editRow archives what remains, if that is still long.
-				err = base.scanPrefix(getArchiveSpace(tableID), key, func(archiveKey, _ []byte) error {
-					updater.archiveRun.add(archiveKey, nil)
+				// EditRow archives what remains, if that is still long.
+				err = base.ScanPrefix(kv.GetArchiveSpace(tableID), key, func(archiveKey, _ []byte) error {
+					updater.ArchiveRun.Add(archiveKey, nil)
 					return nil
 				})
 			}
@@ -151,6 +153,6 @@ func (c *rowCollector) collectRows(updater *rowUpdater, base state, keys *run) e
 			return err
 		}
 	}
-	updater.archiveRun = *combineRuns(&updater.archiveRun)
+	updater.ArchiveRun = *kv.CombineRuns(&updater.ArchiveRun)
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/merge"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
@@ -107,7 +108,7 @@ func TestCollectionLeavesSmallMarkersAndChangesNothingShown(t *testing.T) {
 	require.Equal(t, digest, clinic.GetDigest())
 	require.Equal(t, versions, describeVersions(t, clinic))
 	require.Equal(t, store.TableCounts{Rows: 18}, clinic.GetTotalCounts())
-	require.ErrorIs(t, getCommitError(clinic, deletion), store.ErrPruned)
+	require.ErrorIs(t, getCommitError(clinic, deletion), commitlog.ErrPruned)
 	inspectRow(t, clinic, "patients", 0, func(row *merge.Row, history []merge.Supersession) {
 		require.Empty(t, history)
 		row.Versions[0].Dot.Sequence = 30_000_000

@@ -8,6 +8,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/derive"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
@@ -40,7 +41,7 @@ func TestPeerCannotExhaustTheClock(t *testing.T) {
 		_, err := node.Apply(t.Context(), []commit.Batch{{Commits: []commit.Commit{offered}}})
 		return err
 	}
-	require.ErrorIs(t, applyClock(1, causal.MaxClock), store.ErrInvalidCommit)
+	require.ErrorIs(t, applyClock(1, causal.MaxClock), derive.ErrInvalidCommit)
 
 	view := node.AcquireView()
 	highest := causal.GetClockLimit(view.GetCommitCount() + 1)

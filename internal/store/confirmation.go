@@ -7,6 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/derive"
+	"meshdb/internal/kv"
 )
 
 // confirmations tracks which commits written on this disk are durable on another node. A commit that
@@ -18,12 +20,12 @@ type confirmations struct {
 }
 
 func writeConfirmation(batch *pebble.Batch, epoch causal.Epoch, confirmedSequence uint64) error {
-	return batch.Set(unconfirmedSpace.getKey(encodeNumbers(uint64(epoch))), encodeNumbers(confirmedSequence), nil)
+	return batch.Set(kv.UnconfirmedSpace.GetKey(kv.EncodeNumbers(uint64(epoch))), kv.EncodeNumbers(confirmedSequence), nil)
 }
 
-func (c *confirmations) load(source state, records map[causal.Epoch]causal.EpochRecord) error {
+func (c *confirmations) load(source derive.State, records map[causal.Epoch]causal.EpochRecord) error {
 	c.unconfirmed = map[causal.Epoch]causal.Range{}
-	return source.scanPrefix(unconfirmedSpace, nil, func(key, confirmed []byte) error {
+	return source.ScanPrefix(kv.UnconfirmedSpace, nil, func(key, confirmed []byte) error {
 		epoch := causal.Epoch(binary.BigEndian.Uint64(key))
 		c.unconfirmed[epoch] = causal.Range{Epoch: epoch, First: binary.BigEndian.Uint64(confirmed) + 1, Last: records[epoch].Last}
 		return nil
@@ -47,9 +49,9 @@ func (s *Store) Confirm(coverage causal.Coverage) error {
 		confirmed := min(coverage[epoch], pending.Last)
 		var err error
 		switch {
-		case max(confirmed, pending.First-1) == pending.Last && epoch != s.getLocalEpoch():
+		case max(confirmed, pending.First-1) == pending.Last && epoch != s.GetLocalEpoch():
 			delete(s.confirmations.unconfirmed, epoch)
-			err = batch.Delete(unconfirmedSpace.getKey(encodeNumbers(uint64(epoch))), nil)
+			err = batch.Delete(kv.UnconfirmedSpace.GetKey(kv.EncodeNumbers(uint64(epoch))), nil)
 		case confirmed >= pending.First:
 			pending.First = confirmed + 1
 			s.confirmations.unconfirmed[epoch] = pending

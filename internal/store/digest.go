@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/sha256"
 
+	"meshdb/internal/concurrent"
+	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/wire"
@@ -12,11 +14,11 @@ import (
 // DigestTables returns a digest of the names, columns and shown rows of all live tables.
 func (v *View) DigestTables(ctx context.Context) ([sha256.Size]byte, error) {
 	var tables []*schema.Table
-	for _, database := range v.state.catalog.Databases {
+	for _, database := range v.state.Catalog.Databases {
 		tables = append(tables, database.Tables...)
 	}
 	digests := make([]byte, len(tables)*sha256.Size)
-	err := workerPool{ctx, v.store.options.WorkerCount}.run(len(tables), func(index int) error {
+	err := concurrent.Pool{Context: ctx, Size: v.Store.options.WorkerCount}.Run(len(tables), func(index int) error {
 		digest, err := v.digestTable(tables[index])
 		copy(digests[index*sha256.Size:], digest)
 		return err
@@ -39,7 +41,7 @@ func (v *View) digestTable(table *schema.Table) ([]byte, error) {
 			buffer = append(buffer, shown...)
 		}
 		hash.Write(buffer)
-		return markCorrupt(err)
+		return kv.MarkCorrupt(err)
 	})
 	return hash.Sum(nil), err
 }

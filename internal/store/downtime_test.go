@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/store"
+	"meshdb/internal/age"
 	"meshdb/internal/store/storetest"
 )
 
@@ -38,7 +38,7 @@ func runLaptopDays(t *testing.T, readWallClock, readServerUptime func(now time.D
 			if random.IntN(50) == 0 {
 				*server = random.Uint64()
 			}
-			require.NoError(t, laptop.ObserveUptime(store.UptimeReading{ProcessID: *server, Uptime: readServerUptime(now)}))
+			require.NoError(t, laptop.ObserveUptime(age.UptimeReading{ProcessID: *server, Uptime: readServerUptime(now)}))
 		}
 		confirmAll(t, laptop)
 		result, err := laptop.CollectGarbage(context.Background(), downtimeRetention)

@@ -7,7 +7,9 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/concurrent"
+	"meshdb/internal/derive"
 )
 
 // commitInGroup commits a small transaction together with those that queue while it waits for the write lock.
@@ -78,40 +80,40 @@ func (s *Store) commitGroupLocked(queued []*localCommit) {
 // writeGroupLocked runs validated transactions through the pipeline together and commits them. If several
 // together open a conflict, it cannot tell whose that is: it then commits none and returns isAmbiguous.
 func (s *Store) writeGroupLocked(group []*localCommit) (isAmbiguous bool, err error) {
-	current, epoch := s.written, s.getLocalEpoch()
+	current, epoch := s.written, s.GetLocalEpoch()
 	if epoch == 0 {
 		if epoch, err = s.generateEpoch(); err != nil {
 			return false, err
 		}
 	}
-	admitted := newAdmission(writtenGraph{s})
+	admitted := NewAdmission(writtenGraph{s})
 	for _, local := range group {
-		local.commit.Dot = causal.Dot{Epoch: epoch, Sequence: admitted.getRecord(epoch).Last + 1}
+		local.commit.Dot = causal.Dot{Epoch: epoch, Sequence: admitted.GetRecord(epoch).Last + 1}
 		s.setTime(&local.commit.Header)
 		if err := s.admitLocalLocked(admitted, local, current); err != nil {
 			return false, err
 		}
 	}
-	applied, err := applyCommits(workerPool{context.Background(), s.options.WorkerCount}, current.state, admitted.commits, 0)
-	if len(group) > 1 && (err != nil || applied.opened.getTotal() > 0) {
+	applied, err := derive.ApplyCommits(concurrent.Pool{Context: context.Background(), Size: s.options.WorkerCount}, current.state, admitted.Commits, 0)
+	if len(group) > 1 && (err != nil || applied.Opened.GetTotal() > 0) {
 		return true, nil
 	} else if err != nil {
 		return false, err
 	}
-	if err := group[0].validateConstraints(&applied.opened); err != nil {
+	if err := group[0].validateConstraints(&applied.Opened); err != nil {
 		return false, err
 	}
-	admitted.logEntries = []logEntry{newLogEntry(commit.Batch{Commits: copyCommits(admitted.commits)})}
+	admitted.LogEntries = []commitlog.Entry{commitlog.NewEntry(commit.Batch{Commits: copyCommits(admitted.Commits)})}
 	batch := s.database.NewBatch()
 	defer batch.Close()
-	if err := applied.writes.writeTo(batch); err != nil {
+	if err := applied.Writes.WriteTo(batch); err != nil {
 		return false, err
 	}
-	if err := s.commitLocked(batch, nil, admitted, applied.after, &localGroup{admitted.commits, applied}); err != nil {
+	if err := s.commitLocked(batch, nil, admitted, applied.After, &localGroup{admitted.Commits, applied}); err != nil {
 		return false, err
 	}
 	for _, local := range group {
-		local.result.Commit, local.result.ConflictCount = local.commit.Dot, applied.opened.getTotal()
+		local.result.Commit, local.result.ConflictCount = local.commit.Dot, applied.Opened.GetTotal()
 	}
 	return false, nil
 }

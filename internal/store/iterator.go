@@ -8,6 +8,8 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"meshdb/internal/derive"
+	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
@@ -25,7 +27,7 @@ type Iterator struct {
 	entryColumns []int
 	decoder      *merge.ValueReader
 
-	stored, rows               pebbleCursor
+	stored, rows               kv.PebbleCursor
 	skipsStored, isStoredValid bool
 	hasLookedUpRow             bool
 	writes                     *btree.Map[string, []byte] // nil if the transaction has written no row of the table
@@ -41,11 +43,11 @@ type Iterator struct {
 // values at positions are defined, or all if positions is nil. It has no rows before SetRange, and shows no
 // writes before ShowWrites.
 func (t *Transaction) NewIterator(table *schema.Table, index *schema.Index, positions []int) *Iterator {
-	snapshot := t.view.state.snapshot
+	snapshot := t.view.state.Snapshot
 	iterator := &Iterator{
 		view: t.view.Retain(), table: table, index: index, isStarted: true,
-		stored: pebbleCursor{reader: snapshot, target: getIndexSpace(table, index)},
-		rows:   pebbleCursor{reader: snapshot, target: getRowSpace(table.ID)},
+		stored: kv.PebbleCursor{Reader: snapshot, Target: kv.GetIndexSpace(table, index)},
+		rows:   kv.PebbleCursor{Reader: snapshot, Target: kv.GetRowSpace(table.ID)},
 	}
 	if positions == nil || !IsCoveringIndex(table, index, positions) {
 		iterator.decoder = merge.NewValueReader(table, positions)
@@ -84,14 +86,14 @@ func (i *Iterator) SetRange(keys KeyRange) {
 		return // the range is empty
 	}
 	stored := &i.stored
-	stored.lower = stored.target.appendKey(stored.lower[:0], keys.Lower)
+	stored.Lower = stored.Target.AppendKey(stored.Lower[:0], keys.Lower)
 	if keys.Upper != nil {
-		stored.upper = stored.target.appendKey(stored.upper[:0], keys.Upper)
+		stored.Upper = stored.Target.AppendKey(stored.Upper[:0], keys.Upper)
 	} else {
-		_, stored.upper = stored.target.getBounds()
+		_, stored.Upper = stored.Target.GetBounds()
 	}
-	if stored.iterator != nil {
-		stored.iterator.SetBounds(stored.lower, stored.upper)
+	if stored.Iterator != nil {
+		stored.Iterator.SetBounds(stored.Lower, stored.Upper)
 	}
 }
 
@@ -115,7 +117,7 @@ func (i *Iterator) Next() bool {
 }
 
 // Err returns the first error, without which the end of a range is not certain.
-func (i *Iterator) Err() error { return cmp.Or(i.stored.err, i.rows.err, i.err) }
+func (i *Iterator) Err() error { return cmp.Or(i.stored.Err, i.rows.Err, i.err) }
 
 // GetKey returns the row's primary key. It is valid until the next call of Next.
 func (i *Iterator) GetKey() []byte { return i.key }
@@ -126,7 +128,7 @@ func (i *Iterator) GetValues() []value.Value { return i.values }
 // Close releases the iterator and returns its first error. It can be called again.
 func (i *Iterator) Close() error {
 	if i.view != nil {
-		i.err = errors.Join(i.stored.close(), i.rows.close(), i.err)
+		i.err = errors.Join(i.stored.Close(), i.rows.Close(), i.err)
 		i.view.Release()
 		i.view, i.isStarted, i.isStoredValid, i.writtenKey = nil, true, false, nil
 	}
@@ -145,26 +147,26 @@ func (i *Iterator) advance() bool {
 	case i.isAtWritten:
 		i.setWrittenKey(i.written.Next())
 	case i.isStoredValid && i.isReverse:
-		i.isStoredValid = i.stored.previous()
+		i.isStoredValid = i.stored.Previous()
 	case i.isStoredValid:
-		i.isStoredValid = i.stored.next()
+		i.isStoredValid = i.stored.Next()
 	}
-	i.isAtWritten = i.writtenKey != nil && (!i.isStoredValid || bytes.Compare(i.writtenKey, i.stored.getKey()) < 0 != i.isReverse)
+	i.isAtWritten = i.writtenKey != nil && (!i.isStoredValid || bytes.Compare(i.writtenKey, i.stored.GetKey()) < 0 != i.isReverse)
 	return i.isAtWritten || i.isStoredValid
 }
 
 func (i *Iterator) start() {
 	i.isStarted = true
 	if !i.skipsStored && i.isReverse {
-		i.isStoredValid = i.stored.seekBelow(nil)
+		i.isStoredValid = i.stored.SeekBelow(nil)
 	} else if !i.skipsStored {
-		i.isStoredValid = i.stored.seek(i.stored.lower[spacePrefixLength:])
+		i.isStoredValid = i.stored.Seek(i.stored.Lower[kv.SpacePrefixLength:])
 	}
 	if i.writes == nil {
 		return
 	}
 	i.written = i.writes.Iter()
-	lower, upper := i.stored.getBounds()
+	lower, upper := i.stored.GetBounds()
 	switch {
 	case !i.isReverse:
 		i.setWrittenKey(i.written.Seek(string(lower)))
@@ -177,8 +179,8 @@ func (i *Iterator) start() {
 
 func (i *Iterator) setWrittenKey(valid bool) {
 	i.writtenKey = nil
-	if lower, upper := i.stored.getBounds(); valid && i.written.Key() >= string(lower) && i.written.Key() < string(upper) {
-		i.writtenKey = []byte(i.written.Key()[spacePrefixLength:])
+	if lower, upper := i.stored.GetBounds(); valid && i.written.Key() >= string(lower) && i.written.Key() < string(upper) {
+		i.writtenKey = []byte(i.written.Key()[kv.SpacePrefixLength:])
 	}
 }
 
@@ -186,9 +188,9 @@ func (i *Iterator) setWrittenKey(valid bool) {
 func (i *Iterator) loadRow() ([]value.Value, error) {
 	entryKey := i.writtenKey
 	if !i.isAtWritten {
-		entryKey = i.stored.getKey()
+		entryKey = i.stored.GetKey()
 	}
-	i.key = getRowKey(i.table, i.index, entryKey)
+	i.key = derive.GetRowKey(i.table, i.index, entryKey)
 	if written, found := i.findWrittenRow(i.key); found {
 		return i.loadWrittenRow(entryKey, written), nil
 	}
@@ -196,7 +198,7 @@ func (i *Iterator) loadRow() ([]value.Value, error) {
 	case i.decoder == nil:
 		return i.decodeEntry(entryKey)
 	case i.index == i.table.Primary:
-		return i.decodeRow(i.key, i.stored.getValue())
+		return i.decodeRow(i.key, i.stored.GetValue())
 	default:
 		return i.readStoredRow(i.key)
 	}
@@ -206,28 +208,28 @@ func (i *Iterator) findWrittenRow(key []byte) (written []byte, found bool) {
 	if i.writes == nil {
 		return nil, false
 	}
-	i.scratch = i.rows.target.appendKey(i.scratch[:0], key)
+	i.scratch = i.rows.Target.AppendKey(i.scratch[:0], key)
 	return i.writes.Get(string(i.scratch))
 }
 
 func (i *Iterator) readStoredRow(key []byte) ([]value.Value, error) {
 	rows := &i.rows
-	rows.fullKey = rows.target.appendKey(rows.fullKey[:0], key)
+	rows.FullKey = rows.Target.AppendKey(rows.FullKey[:0], key)
 	if !i.hasLookedUpRow { // a Pebble iterator opens every level, which pays only if it is used again
 		i.hasLookedUpRow = true
-		stored, err := getValue(rows.reader, rows.fullKey)
+		stored, err := kv.GetValue(rows.Reader, rows.FullKey)
 		if err != nil {
 			return nil, err
 		}
 		return i.decodeRow(key, stored)
 	}
 	// Unlike SeekGE, this does not step over the Pebble tombstones that follow an absent key.
-	if !rows.open() || !rows.recordError(rows.iterator.SeekPrefixGE(rows.fullKey)) {
-		return nil, rows.err
+	if !rows.Open() || !rows.RecordError(rows.Iterator.SeekPrefixGE(rows.FullKey)) {
+		return nil, rows.Err
 	}
-	stored := rows.getValue()
-	if rows.err != nil {
-		return nil, rows.err
+	stored := rows.GetValue()
+	if rows.Err != nil {
+		return nil, rows.Err
 	}
 	return i.decodeRow(key, stored)
 }
@@ -235,7 +237,7 @@ func (i *Iterator) readStoredRow(key []byte) ([]value.Value, error) {
 func (i *Iterator) decodeRow(key, stored []byte) ([]value.Value, error) {
 	values, err := i.decoder.Read(key, stored)
 	if err != nil {
-		return nil, markCorrupt(err)
+		return nil, kv.MarkCorrupt(err)
 	}
 	return values, nil
 }
@@ -251,7 +253,7 @@ func (i *Iterator) decodeEntry(entryKey []byte) ([]value.Value, error) {
 			i.valuesScratch[position] = i.scratch[start:]
 		}
 		if !isValid {
-			return nil, markCorrupt(merge.ErrMalformedKey)
+			return nil, kv.MarkCorrupt(merge.ErrMalformedKey)
 		}
 		entryKey = entryKey[length:]
 	}

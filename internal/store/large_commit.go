@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/derive"
+	"meshdb/internal/kv"
 )
 
 // largeCommitStepTaskCount gives each step, and so each table, as many rows as a frame of a state sync.
@@ -13,24 +15,24 @@ const largeCommitStepTaskCount = 4
 
 // applyLocalOperations adds the effect of a local commit's row operations. If their rows and index entries would
 // take much memory, they go to spilled.
-func (j *mergeJob) applyLocalOperations(local *commit.Commit, spilled *spill) error {
-	if len(local.Body) <= j.store.options.StepBytes {
-		if err := j.applyOperations([]*commit.Commit{local}); !errors.Is(err, errRowsExceedMemory) {
+func (j *MergeJob) applyLocalOperations(local *commit.Commit, spilled *kv.Spill) error {
+	if len(local.Body) <= j.Store.options.StepBytes {
+		if err := j.applyOperations([]*commit.Commit{local}); !errors.Is(err, derive.ErrRowsExceedMemory) {
 			return err
 		}
 	}
 	j.claimResources()
-	tasks, err := planOperations(j.pool, j.result.after.catalog, []*commit.Commit{local})
+	tasks, err := derive.PlanOperations(j.Pool, j.Result.After.Catalog, []*commit.Commit{local})
 	if err != nil {
 		return err
 	}
-	fold := newSteppedFold(j, spilled)
+	fold := j.NewSteppedFold(spilled)
 	for stepTasks := range slices.Chunk(tasks, largeCommitStepTaskCount) {
-		if err := fold.startStep(newFoldStep(stepTasks)); err != nil {
-			return cmp.Or(fold.wait(), err)
+		if err := fold.StartStep(derive.NewFoldStep(stepTasks)); err != nil {
+			return cmp.Or(fold.Wait(), err)
 		}
 	}
-	err = fold.finish()
-	j.spilledPaths = spilled.listPaths()
+	err = fold.Finish()
+	j.SpilledPaths = spilled.ListPaths()
 	return err
 }

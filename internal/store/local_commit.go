@@ -13,6 +13,10 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
+	"meshdb/internal/concurrent"
+	"meshdb/internal/derive"
+	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 )
@@ -25,7 +29,7 @@ type localCommit struct {
 	changes    []schema.Change
 	base       *View
 	// expected holds, for each row written or locked, its fingerprint in base.
-	expected layer
+	expected kv.Layer
 	// isSerial is true if the transaction holds the merge lock, and so owns any reservation.
 	isSerial bool
 
@@ -34,13 +38,19 @@ type localCommit struct {
 	done   chan struct{}
 }
 
-func (s *Store) getLocalEpoch() causal.Epoch { return causal.Epoch(s.localEpoch.Load()) }
+func (s *Store) GetLocalEpoch() causal.Epoch { return causal.Epoch(s.localEpoch.Load()) }
 
-func (s *Store) generateEpoch() (causal.Epoch, error) {
+// ReadRandom fills buffer from Options.Random.
+func (s *Store) ReadRandom(buffer []byte) error {
 	s.randomMutex.Lock()
 	defer s.randomMutex.Unlock()
+	_, err := io.ReadFull(s.options.Random, buffer)
+	return err
+}
+
+func (s *Store) generateEpoch() (causal.Epoch, error) {
 	var random [8]byte
-	if _, err := io.ReadFull(s.options.Random, random[:]); err != nil {
+	if err := s.ReadRandom(random[:]); err != nil {
 		return 0, fmt.Errorf("generating an epoch: %w", err)
 	}
 	return causal.Epoch(max(1, binary.BigEndian.Uint64(random[:]))), nil
@@ -68,7 +78,7 @@ func (s *Store) observeClock(observed causal.Clock) {
 // disk, unless the disk was restored and has since received its node's later commits: continuing one of
 // those avoids a fork.
 func (s *Store) findContinuedCommit(lastLocal causal.Dot) causal.Dot {
-	if lastLocal.Epoch == s.getLocalEpoch() && !lastLocal.IsZero() {
+	if lastLocal.Epoch == s.GetLocalEpoch() && !lastLocal.IsZero() {
 		return lastLocal
 	}
 	vector := s.graph.GetVector()
@@ -84,7 +94,7 @@ func (s *Store) findContinuedCommit(lastLocal causal.Dot) causal.Dot {
 }
 
 // admitLocalLocked completes and admits a commit whose dot and time are set.
-func (s *Store) admitLocalLocked(admitted *admission, local *localCommit, current *View) error {
+func (s *Store) admitLocalLocked(admitted *Admission, local *localCommit, current *View) error {
 	header := &local.commit.Header
 	header.Parents = current.summary.heads
 	if !admitted.lastLocal.IsZero() {
@@ -97,7 +107,7 @@ func (s *Store) admitLocalLocked(admitted *admission, local *localCommit, curren
 	if err := local.commit.Validate(); err != nil {
 		return err
 	}
-	local.commit.Seal(admitted.getRecord(header.Dot.Epoch).Hash, local.bodyDigest)
+	local.commit.Seal(admitted.GetRecord(header.Dot.Epoch).Hash, local.bodyDigest)
 	admitted.lastLocal = header.Dot
 	_, err := admitted.admit(&local.commit)
 	return err
@@ -108,25 +118,25 @@ func (c *localCommit) validateRows(current *View) error {
 	if current == c.base {
 		return nil
 	}
-	var parts []tablePart
+	var parts []kv.TablePart
 	rowCount := 0
 	for target, runs := range c.expected {
 		for _, expected := range runs {
-			for entries := range slices.Chunk(expected.entries, foldTaskOperationCount) {
-				parts, rowCount = append(parts, tablePart{target, expected, entries}), rowCount+len(entries)
+			for entries := range slices.Chunk(expected.Entries, derive.FoldTaskOperationCount) {
+				parts, rowCount = append(parts, kv.TablePart{Target: target, Source: expected, Entries: entries}), rowCount+len(entries)
 			}
 		}
 	}
-	pool := workerPool{context.Background(), min(current.store.options.WorkerCount, 1+rowCount/foldTaskOperationCount)}
-	return pool.run(len(parts), func(index int) (err error) {
-		part, rows := parts[index], current.state.newCursor(parts[index].target)
-		defer closeCursor(rows, &err)
+	pool := concurrent.Pool{Context: context.Background(), Size: min(current.Store.options.WorkerCount, 1+rowCount/derive.FoldTaskOperationCount)}
+	return pool.Run(len(parts), func(index int) (err error) {
+		part, rows := parts[index], current.state.NewCursor(parts[index].Target)
+		defer kv.CloseCursor(rows, &err)
 		var row merge.Row
-		for _, expected := range part.entries {
-			if err := row.Decode(rows.lookup(part.source.getKey(expected))); err != nil {
-				return markCorrupt(err)
+		for _, expected := range part.Entries {
+			if err := row.Decode(rows.Lookup(part.Source.GetKey(expected))); err != nil {
+				return kv.MarkCorrupt(err)
 			}
-			if row.GetFingerprint() != binary.BigEndian.Uint64(part.source.getValue(expected)) {
+			if row.GetFingerprint() != binary.BigEndian.Uint64(part.Source.GetValue(expected)) {
 				return ErrSerialization
 			}
 		}
@@ -139,10 +149,10 @@ func (c *localCommit) isRefused(kind merge.ConflictKind) bool {
 	return slices.Contains(AllConstraintConflicts, kind) && !slices.Contains(c.options.AllowedConflicts, kind)
 }
 
-func (c *localCommit) validateConstraints(opened *openedConflicts) error {
+func (c *localCommit) validateConstraints(opened *derive.OpenedConflicts) error {
 	for _, kind := range AllConstraintConflicts {
-		if opened[kind].count > 0 && c.isRefused(kind) {
-			return &ConstraintError{opened[kind].first}
+		if opened[kind].Count > 0 && c.isRefused(kind) {
+			return &ConstraintError{opened[kind].First}
 		}
 	}
 	return nil
@@ -150,15 +160,15 @@ func (c *localCommit) validateConstraints(opened *openedConflicts) error {
 
 // validateReplayedConflicts fails if the job, which opens no refused conflict in its snapshot, opens one in
 // current. Only a conflict that the commits in between touched can be such a one.
-func (c *localCommit) validateReplayedConflicts(job *mergeJob, current *View) error {
+func (c *localCommit) validateReplayedConflicts(job *MergeJob, current *View) error {
 	for _, writes := range job.concurrentWrites {
 		for target, runs := range writes {
-			if target.kind != kindConflict {
+			if target.Kind != kv.KindConflict {
 				continue
 			}
-			for key := range runs.iterate() {
-				before, beforeErr := current.state.get(target, key)
-				after, afterErr := job.result.after.get(target, key)
+			for key := range runs.Iterate() {
+				before, beforeErr := current.state.Get(target, key)
+				after, afterErr := job.Result.After.Get(target, key)
 				if err := errors.Join(beforeErr, afterErr); err != nil {
 					return err
 				}
@@ -176,12 +186,12 @@ func (c *localCommit) validateReplayedConflicts(job *mergeJob, current *View) er
 // The commit's dot is written into its rows while small commits keep taking sequence numbers, so it opens
 // a new epoch. That epoch continues whichever local commit is last when the job installs.
 func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error {
-	job := s.startMergeJob(ctx)
-	defer job.close()
-	if len(local.changes) > 0 && job.base.GetCatalog() != local.base.GetCatalog() {
+	job := s.StartMergeJob(ctx)
+	defer job.Close()
+	if len(local.changes) > 0 && job.Base.GetCatalog() != local.base.GetCatalog() {
 		return ErrSerialization
 	}
-	if err := local.validateRows(job.base); err != nil {
+	if err := local.validateRows(job.Base); err != nil {
 		return err
 	}
 	epoch, err := s.generateEpoch()
@@ -192,36 +202,36 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 	header.Dot = causal.Dot{Epoch: epoch, Sequence: 1}
 	s.setTime(header)
 
-	entry := logEntry{weight: getWeight([]commit.Commit{local.commit})}
+	entry := commitlog.Entry{Weight: commitlog.GetWeight([]commit.Commit{local.commit})}
 	encoded := make(chan struct{})
 	defer func() { <-encoded }()
 	go func(bodies commit.Commit) {
 		defer close(encoded)
 		if !local.options.DryRun {
-			local.bodyDigest, entry.segment.Bodies = commit.HashBody(bodies.Body), commit.EncodeBodies([]commit.Commit{bodies})
-			entry.summary = encodeLogSummary([]commit.Commit{bodies}, entry.weight)
+			local.bodyDigest, entry.Segment.Bodies = commit.HashBody(bodies.Body), commit.EncodeBodies([]commit.Commit{bodies})
+			entry.Summary = commitlog.EncodeSummary([]commit.Commit{bodies}, entry.Weight)
 		}
 	}(local.commit)
 
 	if len(local.changes) > 0 {
-		if err := job.applySchema([]schema.Record{{Clock: header.Clock, Dot: header.Dot, Changes: local.changes}}); err != nil {
+		if err := job.ApplySchema([]schema.Record{{Clock: header.Clock, Dot: header.Dot, Changes: local.changes}}); err != nil {
 			return err
 		}
 	}
-	spilled := newSpill(s)
-	defer spilled.files.removeFiles()
+	spilled := job.NewSpill()
+	defer spilled.RemoveFiles()
 	if err := job.applyLocalOperations(&local.commit, spilled); err != nil {
 		return err
 	}
-	local.result.ConflictCount = job.result.opened.getTotal()
-	if err := local.validateConstraints(&job.result.opened); err != nil || local.options.DryRun {
+	local.result.ConflictCount = job.Result.Opened.GetTotal()
+	if err := local.validateConstraints(&job.Result.Opened); err != nil || local.options.DryRun {
 		return err
 	}
 
 	<-encoded
-	s.moveBodies(&entry, job.result.writes)
+	s.log.MoveBodies(&entry, job.Result.Writes)
 	job.validateReplay = func(group *localGroup) error {
-		if haveCommonKey(group.delta.writes, local.expected) {
+		if haveCommonKey(group.delta.Writes, local.expected) {
 			return ErrSerialization
 		}
 		return nil
@@ -230,14 +240,14 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 		if err := local.validateReplayedConflicts(job, current); err != nil {
 			return err
 		}
-		if err := s.admitLocalLocked(job.admission, local, current); err != nil {
+		if err := s.admitLocalLocked(job.Admission, local, current); err != nil {
 			return err
 		}
-		entry.segment.Headers = commit.EncodeHeaders([]commit.Commit{local.commit})
-		job.admission.logEntries = []logEntry{entry}
+		entry.Segment.Headers = commit.EncodeHeaders([]commit.Commit{local.commit})
+		job.Admission.LogEntries = []commitlog.Entry{entry}
 		return nil
 	}
-	if err := job.install(); err != nil {
+	if err := job.Install(); err != nil {
 		return err
 	}
 	local.result.Commit = header.Dot
@@ -245,11 +255,11 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 }
 
 // haveCommonKey reports whether two layers write a common key. It iterates over the first.
-func haveCommonKey(small, large layer) bool {
+func haveCommonKey(small, large kv.Layer) bool {
 	for target, runs := range small {
 		if other := large[target]; other != nil {
-			for key := range runs.iterate() {
-				if _, found := other.lookup(key); found {
+			for key := range runs.Iterate() {
+				if _, found := other.Lookup(key); found {
 					return true
 				}
 			}

@@ -8,10 +8,14 @@ import (
 
 	"meshdb/internal/commit"
 	"meshdb/internal/concurrent"
+	"meshdb/internal/derive"
+	"meshdb/internal/kv"
 	"meshdb/internal/schema"
 )
 
 const (
+	// minLargeOperationCount is the size of a merge that reads most blocks of the tables it touches.
+	minLargeOperationCount = 32768
 	// A layer above either limit is ingested as sorted tables. Below them, a batch holds the write lock
 	// for less time than an ingestion's fsyncs do.
 	maxBatchEntryCount = 8192
@@ -25,10 +29,10 @@ const (
 // localGroup is a group of local commits that a running merge job's snapshot lacks.
 type localGroup struct {
 	commits []*commit.Commit
-	delta   delta
+	delta   derive.Delta
 }
 
-// mergeJob applies a change of any size without making local writers wait for it.
+// MergeJob applies a change of any size without making local writers wait for it.
 //
 // The job computes its writes from a snapshot. Local commits continue meanwhile, and the job's writes
 // would overwrite theirs. Concurrent operations commute, so the job undoes each such commit's keys, applies
@@ -37,28 +41,28 @@ type localGroup struct {
 // commit on which one of the job's commits depends.
 //
 // One job runs at a time: its caller holds the merge lock.
-type mergeJob struct {
-	store            *Store
-	pool             workerPool
-	base             *View
-	admission        *admission
-	result           delta
+type MergeJob struct {
+	Store            *Store
+	Pool             concurrent.Pool
+	Base             *View
+	Admission        *Admission
+	Result           derive.Delta
 	releaseResources func() // nil unless the job is large
-	// spilledPaths lists tables in the staging directory that are installed with the result; see spill.
-	spilledPaths []string
+	// SpilledPaths lists tables in the staging directory that are installed with the result; see spill.
+	SpilledPaths []string
 
 	// validateReplay, if set, can refuse the job because of local commits made meanwhile.
 	validateReplay func(group *localGroup) error
 	// concurrentWrites holds the writes of those commits, both as they were made and as they were replayed.
-	concurrentWrites []layer
+	concurrentWrites []kv.Layer
 	// finalize, if set, runs under the write lock just before the installation, and can add to its batch.
 	finalize func(current *View, batch *pebble.Batch) error
 }
 
-// startMergeJob starts a job on the latest view. The caller holds the merge lock, and closes the job.
-func (s *Store) startMergeJob(ctx context.Context) *mergeJob {
+// StartMergeJob starts a job on the latest view. The caller holds the merge lock, and closes the job.
+func (s *Store) StartMergeJob(ctx context.Context) *MergeJob {
 	concurrent.AddBusyCores(1)
-	return s.newMergeJob(ctx, s.acquireMergeBase())
+	return s.NewMergeJob(ctx, s.acquireMergeBase())
 }
 
 // acquireMergeBase returns the latest view, and from then on collects the local commits that it lacks.
@@ -74,79 +78,67 @@ func (s *Store) acquireMergeBase() *View {
 	return s.view.Retain()
 }
 
-func (s *Store) newMergeJob(ctx context.Context, base *View) *mergeJob {
-	return &mergeJob{
-		store: s, pool: workerPool{ctx, s.options.WorkerCount}, base: base,
-		admission: newAdmission(writtenGraph{s}), result: delta{writes: layer{}, after: base.state},
+func (s *Store) NewMergeJob(ctx context.Context, base *View) *MergeJob {
+	return &MergeJob{
+		Store: s, Pool: concurrent.Pool{Context: ctx, Size: s.options.WorkerCount}, Base: base,
+		Admission: NewAdmission(writtenGraph{s}), Result: derive.Delta{Writes: kv.Layer{}, After: base.state},
 	}
 }
 
 // advanceBase moves a job that has computed no write yet to the latest view.
-func (j *mergeJob) advanceBase() {
-	j.base.Release()
-	j.base = j.store.acquireMergeBase()
-	j.result.after = j.base.state
+func (j *MergeJob) advanceBase() {
+	j.Base.Release()
+	j.Base = j.Store.acquireMergeBase()
+	j.Result.After = j.Base.state
 }
 
-func (j *mergeJob) close() {
+func (j *MergeJob) Close() {
 	concurrent.AddBusyCores(-1)
-	j.store.viewMutex.Lock()
-	j.store.isMerging, j.store.concurrentGroups = false, nil
-	j.store.viewMutex.Unlock()
-	j.base.Release()
+	j.Store.viewMutex.Lock()
+	j.Store.isMerging, j.Store.concurrentGroups = false, nil
+	j.Store.viewMutex.Unlock()
+	j.Base.Release()
 	if j.releaseResources != nil {
 		j.releaseResources()
 	}
 }
 
-// addDelta adds a change that was computed against j.result.after.
-func (j *mergeJob) addDelta(added delta, err error) error {
-	if err != nil {
-		return err
-	}
-	j.result.writes = j.result.writes.overlay(added.writes)
-	j.result.opened.addAll(added.opened)
-	j.result.after = added.after
-	j.result.after.layers = []layer{j.result.writes}
-	return nil
-}
-
-// applySchema adds the effect of schema commits. It precedes the row operations of the same job, which
+// ApplySchema adds the effect of schema commits. It precedes the row operations of the same job, which
 // is valid because the state is a function of the commit set, not of its order.
-func (j *mergeJob) applySchema(records []schema.Record) error {
+func (j *MergeJob) ApplySchema(records []schema.Record) error {
 	if len(records) == 0 {
 		return nil
 	}
-	return j.addDelta(changeCatalog(j.pool, j.result.after, j.result.after.catalog.Replay(records)))
+	return j.Result.Add(derive.ChangeCatalog(j.Pool, j.Result.After, j.Result.After.Catalog.Replay(records)))
 }
 
-// applyOperations adds the effect of the row operations of commits, or fails with errRowsExceedMemory.
-func (j *mergeJob) applyOperations(commits []*commit.Commit) error {
-	if countOperations(commits) >= minLargeOperationCount {
+// applyOperations adds the effect of the row operations of commits, or fails with derive.ErrRowsExceedMemory.
+func (j *MergeJob) applyOperations(commits []*commit.Commit) error {
+	if derive.CountOperations(commits) >= minLargeOperationCount {
 		j.claimResources()
 	}
-	return j.addDelta(applyCommits(j.pool, j.result.after, commits, j.store.options.getMaxFoldedRowBytes()))
+	return j.Result.Add(derive.ApplyCommits(j.Pool, j.Result.After, commits, derive.StepSize(j.Store.options.StepBytes).GetMaxFoldedRowBytes()))
 }
 
 // claimResources marks the job as large until it is closed.
-func (j *mergeJob) claimResources() {
+func (j *MergeJob) claimResources() {
 	if j.releaseResources == nil {
-		j.releaseResources = j.store.claimResources()
+		j.releaseResources = j.Store.database.ClaimResources()
 	}
 }
 
-// install makes the job's result durable and visible, atomically.
-func (j *mergeJob) install() error {
-	s := j.store
+// Install makes the job's result durable and visible, atomically.
+func (j *MergeJob) Install() error {
+	s := j.Store
 	batch := s.database.NewBatch()
 	defer batch.Close()
-	tables := &ingestion{store: s, paths: j.spilledPaths}
-	defer tables.removeFiles()
-	if entryCount, byteCount := j.result.writes.measure(); entryCount > s.options.MaxBatchEntryCount || byteCount > maxBatchByteCount {
-		if err := tables.writeLayer(j.pool, j.result.writes); err != nil {
+	tables := &kv.Ingestion{Database: s.database, Paths: j.SpilledPaths}
+	defer tables.RemoveFiles()
+	if entryCount, byteCount := j.Result.Writes.Measure(); entryCount > s.options.MaxBatchEntryCount || byteCount > maxBatchByteCount {
+		if err := tables.WriteLayer(j.Pool, j.Result.Writes); err != nil {
 			return err
 		}
-	} else if err := j.result.writes.writeTo(batch); err != nil {
+	} else if err := j.Result.Writes.WriteTo(batch); err != nil {
 		return err
 	}
 	s.options.BeforeInstall()
@@ -160,7 +152,7 @@ func (j *mergeJob) install() error {
 			break
 		}
 	}
-	if err := s.writeLock.acquire(j.pool.ctx); err != nil {
+	if err := s.writeLock.acquire(j.Pool.Context); err != nil {
 		return err
 	}
 	defer s.unlockAndPublish()
@@ -172,7 +164,7 @@ func (j *mergeJob) install() error {
 			return err
 		}
 	}
-	return s.commitLocked(batch, tables, j.admission, j.result.after, nil)
+	return s.commitLocked(batch, tables, j.Admission, j.Result.After, nil)
 }
 
 func (s *Store) takeConcurrentGroups() []*localGroup {
@@ -184,53 +176,68 @@ func (s *Store) takeConcurrentGroups() []*localGroup {
 }
 
 // replay adds to batch the corrections for local commits that Pebble holds and the job's snapshot does not.
-func (j *mergeJob) replay(groups []*localGroup, batch *pebble.Batch) error {
+func (j *MergeJob) replay(groups []*localGroup, batch *pebble.Batch) error {
 	if len(groups) == 0 {
 		return nil
 	}
 	var commits []*commit.Commit
 	for _, group := range groups {
 		commits = append(commits, group.commits...)
-		j.concurrentWrites = append(j.concurrentWrites, group.delta.writes)
+		j.concurrentWrites = append(j.concurrentWrites, group.delta.Writes)
 		if j.validateReplay != nil {
 			if err := j.validateReplay(group); err != nil {
 				return err
 			}
 		}
 	}
-	if j.admission.referenced.Covers(commits[0].Dot) {
+	if j.Admission.Referenced.Covers(commits[0].Dot) {
 		return fmt.Errorf("a merged commit depends on the local commit %s, which the snapshot of the merge lacks", commits[0].Dot)
 	}
-	replayed, err := applyCommits(j.pool, j.result.after, commits, 0)
+	replayed, err := derive.ApplyCommits(j.Pool, j.Result.After, commits, 0)
 	if err != nil {
 		return err
 	}
-	j.concurrentWrites = append(j.concurrentWrites, replayed.writes)
-	j.result.after = replayed.after
+	j.concurrentWrites = append(j.concurrentWrites, replayed.Writes)
+	j.Result.After = replayed.After
 	for _, group := range groups {
-		if err := undoStaleWrites(batch, group.delta.writes, replayed); err != nil {
+		if err := undoStaleWrites(batch, group.delta.Writes, replayed); err != nil {
 			return err
 		}
 	}
-	return replayed.writes.writeTo(batch)
+	return replayed.Writes.WriteTo(batch)
 }
 
 // undoStaleWrites restores the keys that local commits wrote at first and do not write when replayed,
 // such as the index entry of a row that the job deletes.
-func undoStaleWrites(batch *pebble.Batch, original layer, replayed delta) error {
+func undoStaleWrites(batch *pebble.Batch, original kv.Layer, replayed derive.Delta) error {
 	for target, runs := range original {
-		for key := range runs.iterate() {
-			if _, isRewritten := replayed.writes[target].lookup(key); isRewritten {
+		for key := range runs.Iterate() {
+			if _, isRewritten := replayed.Writes[target].Lookup(key); isRewritten {
 				continue
 			}
-			value, err := replayed.after.get(target, key)
+			value, err := replayed.After.Get(target, key)
 			if err != nil {
 				return err
 			}
-			if err := writeOrDelete(batch, target.getKey(key), value); err != nil {
+			if err := kv.WriteOrDelete(batch, target.GetKey(key), value); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// LockMerges acquires the merge lock, which the caller of StartMergeJob must hold.
+func (s *Store) LockMerges(ctx context.Context) (unlock func(), err error) {
+	return s.mergeLock.release, s.mergeLock.acquire(ctx)
+}
+
+// NewSpill returns an empty spill, whose files the caller removes.
+func (j *MergeJob) NewSpill() *kv.Spill {
+	return kv.NewSpill(j.Store.database, j.Store.options.StepBytes/4)
+}
+
+// NewSteppedFold returns a fold on top of the job's result.
+func (j *MergeJob) NewSteppedFold(spilled *kv.Spill) *derive.SteppedFold {
+	return derive.NewSteppedFold(j.Pool, derive.StepSize(j.Store.options.StepBytes), &j.Result, spilled)
 }

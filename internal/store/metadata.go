@@ -8,6 +8,8 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/derive"
+	"meshdb/internal/kv"
 	"meshdb/internal/schema"
 	"meshdb/internal/wire"
 )
@@ -25,12 +27,12 @@ type summary struct {
 }
 
 func (s *summary) encode() []byte {
-	encoded := append(encodeNumbers(s.commitCount, uint64(s.clock), s.nextPosition), s.commitSet[:]...)
+	encoded := append(kv.EncodeNumbers(s.commitCount, uint64(s.clock), s.nextPosition), s.commitSet[:]...)
 	return causal.AppendDots(causal.AppendDot(encoded, s.lastLocal), s.heads)
 }
 
 func loadSummary(reader pebble.Reader) (result summary, err error) {
-	encoded, err := getValue(reader, summaryKey)
+	encoded, err := kv.GetValue(reader, kv.SummaryKey)
 	if encoded == nil {
 		return result, err
 	}
@@ -38,18 +40,18 @@ func loadSummary(reader pebble.Reader) (result summary, err error) {
 	result.commitCount, result.clock, result.nextPosition = decoder.ReadUint64(), causal.Clock(decoder.ReadUint64()), decoder.ReadUint64()
 	copy(result.commitSet[:], decoder.ReadFixed(len(result.commitSet)))
 	result.lastLocal, result.heads = causal.ReadDot(&decoder), causal.ReadDots(&decoder)
-	return result, markCorrupt(decoder.Finish())
+	return result, kv.MarkCorrupt(decoder.Finish())
 }
 
 func writeEpochRecord(batch *pebble.Batch, record causal.EpochRecord) error {
 	encoded := causal.AppendDot(wire.AppendBytes(make([]byte, 0, 80), record.Node), record.Continues)
 	encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, record.Last), record.Pruned)
-	return batch.Set(epochSpace.getKey(encodeNumbers(uint64(record.Epoch))), append(encoded, record.Hash[:]...), nil)
+	return batch.Set(kv.EpochSpace.GetKey(kv.EncodeNumbers(uint64(record.Epoch))), append(encoded, record.Hash[:]...), nil)
 }
 
-func loadEpochRecords(source state) (map[causal.Epoch]causal.EpochRecord, error) {
+func LoadEpochRecords(source derive.State) (map[causal.Epoch]causal.EpochRecord, error) {
 	records := map[causal.Epoch]causal.EpochRecord{}
-	return records, source.scanPrefix(epochSpace, nil, func(key, encoded []byte) error {
+	return records, source.ScanPrefix(kv.EpochSpace, nil, func(key, encoded []byte) error {
 		decoder := wire.NewReader(encoded)
 		record := causal.EpochRecord{
 			Epoch: causal.Epoch(binary.BigEndian.Uint64(key)), Node: decoder.ReadString(), Continues: causal.ReadDot(&decoder),
@@ -57,38 +59,38 @@ func loadEpochRecords(source state) (map[causal.Epoch]causal.EpochRecord, error)
 		}
 		copy(record.Hash[:], decoder.ReadFixed(len(record.Hash)))
 		records[record.Epoch] = record
-		return markCorrupt(decoder.Finish())
+		return kv.MarkCorrupt(decoder.Finish())
 	})
 }
 
 func writeTableCounts(batch *pebble.Batch, table commit.TableID, counts TableCounts) error {
-	encoded := encodeNumbers(uint64(counts.Rows), uint64(counts.Tombstones), uint64(counts.Conflicts), uint64(counts.Histories))
-	return batch.Set(countSpace.getKey(encodeNumbers(uint64(table))), encoded, nil)
+	encoded := kv.EncodeNumbers(uint64(counts.Rows), uint64(counts.Tombstones), uint64(counts.Conflicts), uint64(counts.Histories))
+	return batch.Set(kv.CountSpace.GetKey(kv.EncodeNumbers(uint64(table))), encoded, nil)
 }
 
-func loadTableCounts(source state) (map[commit.TableID]TableCounts, error) {
+func loadTableCounts(source derive.State) (map[commit.TableID]TableCounts, error) {
 	counts := map[commit.TableID]TableCounts{}
-	return counts, source.scanPrefix(countSpace, nil, func(key, encoded []byte) error {
+	return counts, source.ScanPrefix(kv.CountSpace, nil, func(key, encoded []byte) error {
 		decoder := wire.NewReader(encoded)
 		counts[commit.TableID(binary.BigEndian.Uint64(key))] = TableCounts{
-			int64(decoder.ReadUint64()), int64(decoder.ReadUint64()), int64(decoder.ReadUint64()), int64(decoder.ReadUint64()),
+			Rows: int64(decoder.ReadUint64()), Tombstones: int64(decoder.ReadUint64()), Conflicts: int64(decoder.ReadUint64()), Histories: int64(decoder.ReadUint64()),
 		}
-		return markCorrupt(decoder.Finish())
+		return kv.MarkCorrupt(decoder.Finish())
 	})
 }
 
 func writeSchemaRecord(batch *pebble.Batch, record schema.Record) error {
-	encoded := append(encodeNumbers(uint64(record.Clock)), schema.EncodeChanges(record.Changes)...)
-	return batch.Set(schemaSpace.getKey(causal.AppendDot(nil, record.Dot)), encoded, nil)
+	encoded := append(kv.EncodeNumbers(uint64(record.Clock)), schema.EncodeChanges(record.Changes)...)
+	return batch.Set(kv.SchemaSpace.GetKey(causal.AppendDot(nil, record.Dot)), encoded, nil)
 }
 
-func loadSchemaRecords(source state) (records []schema.Record, err error) {
-	err = source.scanPrefix(schemaSpace, nil, func(key, encoded []byte) error {
+func LoadSchemaRecords(source derive.State) (records []schema.Record, err error) {
+	err = source.ScanPrefix(kv.SchemaSpace, nil, func(key, encoded []byte) error {
 		keyDecoder, decoder := wire.NewReader(key), wire.NewReader(bytes.Clone(encoded))
 		record := schema.Record{Dot: causal.ReadDot(&keyDecoder), Clock: causal.Clock(decoder.ReadUint64())}
 		record.Changes, err = schema.DecodeChanges(decoder.Remaining())
 		records = append(records, record)
-		return markCorrupt(err)
+		return kv.MarkCorrupt(err)
 	})
 	return records, err
 }

@@ -9,6 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/derive"
+	"meshdb/internal/disk"
+	"meshdb/internal/kv"
 )
 
 // A write has two steps, so that no writer waits for the write lock during another's fsync. Under the lock
@@ -19,7 +22,7 @@ import (
 // unpublishedWrite is a write that Pebble holds and readers do not see.
 type unpublishedWrite struct {
 	view     *View
-	admitted *admission
+	admitted *Admission
 	local    *localGroup // nil unless the write is a group commit
 }
 
@@ -31,7 +34,7 @@ func (g writtenGraph) GetRecord(epoch causal.Epoch) (causal.EpochRecord, bool) {
 	g.store.viewMutex.Lock()
 	defer g.store.viewMutex.Unlock()
 	for _, write := range slices.Backward(g.store.unpublished) {
-		if record, found := write.admitted.records[epoch]; found {
+		if record, found := write.admitted.Records[epoch]; found {
 			return record, true
 		}
 	}
@@ -40,24 +43,24 @@ func (g writtenGraph) GetRecord(epoch causal.Epoch) (causal.EpochRecord, bool) {
 
 // commitLocked writes batch and tables atomically with the admission's metadata; after is the resulting state.
 // The caller holds the write lock, and releases it with unlockAndPublish.
-func (s *Store) commitLocked(batch *pebble.Batch, tables *ingestion, admitted *admission, after state, local *localGroup) error {
+func (s *Store) commitLocked(batch *pebble.Batch, tables *kv.Ingestion, admitted *Admission, after derive.State, local *localGroup) error {
 	next, err := admitted.write(batch, s.written, after)
 	if err != nil {
 		return err
 	}
-	writer := writerCommit
+	writer := disk.WriterCommit
 	if admitted.isCollection {
-		writer = writerMaintenance
+		writer = disk.WriterMaintenance
 	}
-	if err := s.disk.checkBatch(writer, batch); err != nil {
+	if err := s.database.Disk.CheckBatch(writer, batch); err != nil {
 		return err
 	}
-	if tables == nil || len(tables.paths) == 0 {
+	if tables == nil || len(tables.Paths) == 0 {
 		err = batch.Commit(pebble.NoSync)
 	} else {
 		// An ingestion can bypass the write-ahead log, and must not be durable before the writes that it builds on.
 		s.publish(s.written)
-		err = markDiskFull(tables.commit(batch))
+		err = disk.MarkFull(tables.Commit(batch))
 	}
 	if err != nil {
 		return err
@@ -100,7 +103,7 @@ func (s *Store) publish(target *View) {
 		return
 	}
 	if err := s.database.LogData(nil, pebble.Sync); err != nil {
-		stopProcess(fmt.Errorf("syncing the write-ahead log: %w", err))
+		disk.StopProcess(fmt.Errorf("syncing the write-ahead log: %w", err))
 	}
 	for _, superseded := range s.advanceView(target) {
 		close(superseded.superseded)
@@ -120,8 +123,8 @@ func (s *Store) advanceView(target *View) (superseded []*View) {
 	writeCount := s.countWritesThroughLocked(target)
 	for _, write := range s.unpublished[:writeCount] {
 		superseded, s.view = append(superseded, s.view), write.view
-		s.graph.Update(maps.Values(write.admitted.records))
-		s.sealer.notify(write.admitted.logEntries)
+		s.graph.Update(maps.Values(write.admitted.Records))
+		s.log.NotifyAppend(write.admitted.LogEntries)
 	}
 	s.unpublished = slices.Delete(s.unpublished, 0, writeCount)
 	return superseded
@@ -133,6 +136,6 @@ func (s *Store) refreshView(ctx context.Context) error {
 		return err
 	}
 	defer s.unlockAndPublish()
-	s.setWrittenLocked(unpublishedWrite{view: s.newView(s.written.state, s.written.summary), admitted: new(admission)})
+	s.setWrittenLocked(unpublishedWrite{view: s.newView(s.written.state, s.written.summary), admitted: new(Admission)})
 	return nil
 }

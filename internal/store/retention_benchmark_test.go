@@ -17,6 +17,7 @@ import (
 
 	"meshdb/internal/bench/workload"
 	"meshdb/internal/commit"
+	"meshdb/internal/statesync"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 	"meshdb/internal/value"
@@ -99,14 +100,14 @@ func writeStream(b *testing.B, node *storetest.Node, clinic *workload.Workload, 
 }
 
 // openCopy opens a copy of a prepared store, or an empty store if there is none of that name.
-func openCopy(b *testing.B, prepared, name string) *store.Store {
+func openCopy(b *testing.B, prepared, name string) *statesync.Replica {
 	directory := filepath.Join(b.TempDir(), name)
 	_, err := vfs.Clone(vfs.Default, vfs.Default, filepath.Join(prepared, name), directory, vfs.CloneSync)
 	require.NoError(b, err)
 	opened, err := store.Open(store.Options{Directory: directory, Node: name})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, opened.Close()) })
-	return opened
+	return storetest.WrapStore(b, opened).Replica
 }
 
 // BenchmarkStateSync runs both sides in one process, so they share its cores.
@@ -135,7 +136,7 @@ func BenchmarkStateSync(b *testing.B) {
 	}
 }
 
-func transferSnapshot(b *testing.B, sender, receiver *store.Store) (id store.SnapshotID, byteCount int) {
+func transferSnapshot(b *testing.B, sender, receiver *statesync.Replica) (id statesync.SnapshotID, byteCount int) {
 	exporter, err := sender.NewSnapshotExporter(receiver.GetGraph().Expand(receiver.GetGraph().GetVector()))
 	require.NoError(b, err)
 	defer exporter.Close()
@@ -172,7 +173,7 @@ func BenchmarkCollectGarbage(b *testing.B) {
 }
 
 // startLatencyProbe commits up to 300 times a second until stop, which reports the commits' latencies.
-func startLatencyProbe(b *testing.B, probed *store.Store) (stop func()) {
+func startLatencyProbe(b *testing.B, probed *statesync.Replica) (stop func()) {
 	var latencies []float64
 	var writer errgroup.Group
 	var isStopped atomic.Bool
@@ -193,7 +194,7 @@ func startLatencyProbe(b *testing.B, probed *store.Store) (stop func()) {
 	}
 }
 
-func measureMegabytes(b *testing.B, measured *store.Store) (megabytes float64) {
+func measureMegabytes(b *testing.B, measured *statesync.Replica) (megabytes float64) {
 	require.NoError(b, filepath.WalkDir(measured.GetOptions().Directory, func(_ string, entry fs.DirEntry, err error) error {
 		// Pebble can delete a file between the listing and this call.
 		if info, infoErr := entry.Info(); infoErr == nil {

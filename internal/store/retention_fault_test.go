@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/disk"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
@@ -167,8 +168,8 @@ func (f *smallDiskFile) Write(data []byte) (int, error) {
 
 func TestFullDiskRefusesWritesUntilCollectionMakesRoom(t *testing.T) {
 	t.Parallel()
-	var disk smallDisk
-	clinic, peer := storetest.NewNode(t, "clinic", disk.configure), storetest.NewNode(t, "peer")
+	var fileSystem smallDisk
+	clinic, peer := storetest.NewNode(t, "clinic", fileSystem.configure), storetest.NewNode(t, "peer")
 	clinic.ChangeSchema("CREATE TABLE scans (id INT PRIMARY KEY, image LONGBLOB)")
 	random, image := rand.NewChaCha8([32]byte{}), make([]byte, 50_000)
 	insertScan := func(node *storetest.Node, id int) error {
@@ -181,21 +182,21 @@ func TestFullDiskRefusesWritesUntilCollectionMakesRoom(t *testing.T) {
 	for ; err == nil; err = insertScan(clinic, acknowledgedCount) {
 		acknowledgedCount++
 	}
-	require.ErrorIs(t, err, store.ErrDiskFull)
+	require.ErrorIs(t, err, disk.ErrFull)
 	require.Greater(t, acknowledgedCount, 50)
 
 	// Pebble may yet delete files, so another program takes the rest.
-	disk.foreignBytes.Store(smallDiskBytes)
+	fileSystem.foreignBytes.Store(smallDiskBytes)
 	peer.Pull(clinic)
 	require.NoError(t, insertScan(peer, -1))
 	_, err = clinic.Apply(context.Background(), peer.ReadMissing(clinic.GetCoverage()))
-	require.ErrorIs(t, err, store.ErrDiskFull)
+	require.ErrorIs(t, err, disk.ErrFull)
 	_, err = clinic.StageSnapshotChunk(peer.ExportSnapshot(nil)[0])
-	require.ErrorIs(t, err, store.ErrDiskFull)
+	require.ErrorIs(t, err, disk.ErrFull)
 	require.EqualValues(t, acknowledgedCount, clinic.GetTotalCounts().Rows)
 	require.Equal(t, clinic.GetDigest(), storetest.OpenNode(t, "crashed", clinic.CopyDisk()).GetDigest())
 
-	disk.foreignBytes.Store(0)
+	fileSystem.foreignBytes.Store(0)
 	clinic.CollectAll()
 	clinic.Pull(peer)
 	for id := range acknowledgedCount / 8 {
@@ -205,17 +206,17 @@ func TestFullDiskRefusesWritesUntilCollectionMakesRoom(t *testing.T) {
 }
 
 func TestSealingTheLogDoesNotUseTheReserve(t *testing.T) {
-	var disk smallDisk
-	clinic := newWard(t, "clinic", 1, disk.configure)
+	var fileSystem smallDisk
+	clinic := newWard(t, "clinic", 1, fileSystem.configure)
 	for index := range 3 {
 		clinic.Write(func(w *storetest.Writer) { w.Update("patients", 0, "number", 1+index) })
 	}
 	// A large entry makes the small ones before it due for sealing.
 	clinic.ChangeSchema("CREATE TABLE scans (id INT PRIMARY KEY, image LONGBLOB)")
 	clinic.Write(func(w *storetest.Writer) { w.Insert("scans", 1, make([]byte, 5<<20)) })
-	disk.foreignBytes.Store(smallDiskBytes)
-	require.ErrorIs(t, clinic.SealLog(context.Background(), 0), store.ErrDiskFull)
-	disk.foreignBytes.Store(0)
+	fileSystem.foreignBytes.Store(smallDiskBytes)
+	require.ErrorIs(t, clinic.SealLog(context.Background(), 0), disk.ErrFull)
+	fileSystem.foreignBytes.Store(0)
 	require.NoError(t, clinic.SealLog(context.Background(), 0))
 }
 
@@ -235,14 +236,14 @@ func TestLogWaitsForRoomInsteadOfFailing(t *testing.T) {
 }
 
 func TestJoinThatRunsOutOfSpaceCanBeRetried(t *testing.T) {
-	var disk smallDisk
-	clinic, laptop := newWard(t, "clinic", 100), storetest.NewNode(t, "laptop", disk.configure)
+	var fileSystem smallDisk
+	clinic, laptop := newWard(t, "clinic", 100), storetest.NewNode(t, "laptop", fileSystem.configure)
 	id := laptop.StageSnapshot(clinic.ExportSnapshot(nil))
-	disk.foreignBytes.Store(smallDiskBytes - 1<<20)
+	fileSystem.foreignBytes.Store(smallDiskBytes - 1<<20)
 	_, err := laptop.JoinSnapshot(context.Background(), id)
-	require.ErrorIs(t, err, store.ErrDiskFull)
+	require.ErrorIs(t, err, disk.ErrFull)
 	require.Empty(t, laptop.GetCoverage())
-	disk.foreignBytes.Store(0)
+	fileSystem.foreignBytes.Store(0)
 	_, err = laptop.JoinSnapshot(context.Background(), id)
 	require.NoError(t, err)
 	storetest.RequireConverged(clinic, laptop)

@@ -15,6 +15,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/derive"
 	"meshdb/internal/merge"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
@@ -210,7 +211,7 @@ func describeVersions(t *testing.T, node *storetest.Node) []string {
 	settings, err := view.ListSettings("")
 	require.NoError(t, err)
 	lines := []string{fmt.Sprint(settings)}
-	for _, table := range store.ListTables(view.GetCatalog()) {
+	for _, table := range derive.ListTables(view.GetCatalog()) {
 		require.NoError(t, view.ScanRows(table.ID, func(key []byte, row *merge.Row) error {
 			for index := range row.GetPresence() {
 				row.Versions[index].Clock = 0

@@ -2,6 +2,8 @@ package store
 
 import (
 	"meshdb/internal/commit"
+	"meshdb/internal/derive"
+	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 )
 
@@ -10,52 +12,32 @@ import (
 type RowReader struct {
 	view  *View
 	table commit.TableID
-	rows  *pebbleCursor
+	rows  *kv.PebbleCursor
 	row   merge.Row
 }
 
 // NewRowReader returns a reader of a table's rows, shown or not.
 func (v *View) NewRowReader(table commit.TableID) *RowReader {
-	return &RowReader{view: v, table: table, rows: newPebbleCursor(v.state.snapshot, getRowSpace(table))}
+	return &RowReader{view: v, table: table, rows: kv.NewPebbleCursor(v.state.Snapshot, kv.GetRowSpace(table))}
 }
 
 // GetRow returns the row at key, which has no versions if it was never written. The row and its values
 // are valid until the next call.
 func (r *RowReader) GetRow(key []byte) (*merge.Row, error) {
-	stored := r.rows.lookup(key)
-	if r.rows.err != nil {
-		return nil, r.rows.err
+	stored := r.rows.Lookup(key)
+	if r.rows.Err != nil {
+		return nil, r.rows.Err
 	}
-	return &r.row, markCorrupt(r.row.Decode(stored))
+	return &r.row, kv.MarkCorrupt(r.row.Decode(stored))
 }
 
 // GetHistory returns the retained supersessions of row, which is at key, in no particular order.
 func (r *RowReader) GetHistory(key []byte, row *merge.Row) ([]merge.Supersession, error) {
-	return loadHistory(r.view.state, r.table, key, row)
-}
-
-func loadHistory(source state, table commit.TableID, key []byte, row *merge.Row) (_ []merge.Supersession, err error) {
-	var encoded []byte
-	if row.History.HasArchive {
-		if encoded, err = appendArchive(nil, source, table, key); err != nil {
-			return nil, err
-		}
-	}
-	records, err := merge.DecodeHistory(nil, row.History.Append(encoded))
-	return records, markCorrupt(err)
-}
-
-// appendArchive appends the archived history records of the row at key.
-func appendArchive(encoded []byte, source state, table commit.TableID, key []byte) ([]byte, error) {
-	err := source.scanPrefix(getArchiveSpace(table), key, func(_, records []byte) error {
-		encoded = append(encoded, records...)
-		return nil
-	})
-	return encoded, err
+	return derive.LoadHistory(r.view.state, r.table, key, row)
 }
 
 // Close releases the reader.
-func (r *RowReader) Close() error { return r.rows.close() }
+func (r *RowReader) Close() error { return r.rows.Close() }
 
 // RowReaders reads rows of any table, with one RowReader for each. It is not safe for concurrent use, and
 // must be closed.
@@ -93,9 +75,9 @@ func (r *RowReaders) Close() {
 // an error. Its arguments are valid during the call.
 func (v *View) ScanRows(table commit.TableID, visit func(key []byte, row *merge.Row) error) error {
 	var row merge.Row
-	return v.state.scanPrefix(getRowSpace(table), nil, func(key, stored []byte) error {
+	return v.state.ScanPrefix(kv.GetRowSpace(table), nil, func(key, stored []byte) error {
 		if err := row.Decode(stored); err != nil {
-			return markCorrupt(err)
+			return kv.MarkCorrupt(err)
 		}
 		return visit(key, &row)
 	})
@@ -104,12 +86,12 @@ func (v *View) ScanRows(table commit.TableID, visit func(key []byte, row *merge.
 // ScanDeletedRows is ScanRows for the rows that are not shown. It does not decode the others.
 func (v *View) ScanDeletedRows(table commit.TableID, visit func(key []byte, row *merge.Row) error) error {
 	var row merge.Row
-	return v.state.scanPrefix(getRowSpace(table), nil, func(key, stored []byte) error {
+	return v.state.ScanPrefix(kv.GetRowSpace(table), nil, func(key, stored []byte) error {
 		if merge.IsShownEncoding(stored) {
 			return nil
 		}
 		if err := row.Decode(stored); err != nil {
-			return markCorrupt(err)
+			return kv.MarkCorrupt(err)
 		}
 		return visit(key, &row)
 	})

@@ -7,45 +7,48 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/derive"
+	"meshdb/internal/disk"
+	"meshdb/internal/kv"
 	"meshdb/internal/wire"
 )
 
-// settingVersion is the winning write of a replicated setting. A deletion stays stored, with an empty
+// SettingVersion is the winning write of a replicated setting. A deletion stays stored, with an empty
 // value, so that an older write cannot replace it.
-type settingVersion struct {
-	clock causal.Clock
-	dot   causal.Dot
-	value []byte
+type SettingVersion struct {
+	Clock causal.Clock
+	Dot   causal.Dot
+	Value []byte
 }
 
-func (v settingVersion) isOlderThan(other settingVersion) bool {
-	return cmp.Or(cmp.Compare(v.clock, other.clock), v.dot.Compare(other.dot)) < 0
+func (v SettingVersion) isOlderThan(other SettingVersion) bool {
+	return cmp.Or(cmp.Compare(v.Clock, other.Clock), v.Dot.Compare(other.Dot)) < 0
 }
 
-func (v settingVersion) encode() []byte {
-	return append(causal.AppendDot(encodeNumbers(uint64(v.clock)), v.dot), v.value...)
+func (v SettingVersion) encode() []byte {
+	return append(causal.AppendDot(kv.EncodeNumbers(uint64(v.Clock)), v.Dot), v.Value...)
 }
 
-// decodeSetting decodes a stored setting. Empty input is the zero version.
-func decodeSetting(encoded []byte) settingVersion {
+// DecodeSetting decodes a stored setting. Empty input is the zero version.
+func DecodeSetting(encoded []byte) SettingVersion {
 	decoder := wire.NewReader(encoded)
-	return settingVersion{causal.Clock(decoder.ReadUint64()), causal.ReadDot(&decoder), decoder.Remaining()}
+	return SettingVersion{causal.Clock(decoder.ReadUint64()), causal.ReadDot(&decoder), decoder.Remaining()}
 }
 
 // writeSetting writes version unless current holds a newer one.
-func writeSetting(batch *pebble.Batch, current state, key string, version settingVersion) error {
-	stored, err := current.get(settingSpace, []byte(key))
-	if err != nil || !decodeSetting(stored).isOlderThan(version) {
+func writeSetting(batch *pebble.Batch, current derive.State, key string, version SettingVersion) error {
+	stored, err := current.Get(kv.SettingSpace, []byte(key))
+	if err != nil || !DecodeSetting(stored).isOlderThan(version) {
 		return err
 	}
-	return batch.Set(settingSpace.getKey([]byte(key)), version.encode(), nil)
+	return batch.Set(kv.SettingSpace.GetKey([]byte(key)), version.encode(), nil)
 }
 
 // ListSettings returns the replicated settings whose keys start with prefix.
 func (v *View) ListSettings(prefix string) (map[string][]byte, error) {
 	settings := map[string][]byte{}
-	return settings, v.state.scanPrefix(settingSpace, []byte(prefix), func(key, stored []byte) error {
-		if value := decodeSetting(stored).value; len(value) > 0 {
+	return settings, v.state.ScanPrefix(kv.SettingSpace, []byte(prefix), func(key, stored []byte) error {
+		if value := DecodeSetting(stored).Value; len(value) > 0 {
 			settings[string(key)] = bytes.Clone(value)
 		}
 		return nil
@@ -56,9 +59,9 @@ func (v *View) ListSettings(prefix string) (map[string][]byte, error) {
 // wrote its value.
 func (v *View) ListSettingCommits(prefix string) (map[string]causal.Dot, error) {
 	dots := map[string]causal.Dot{}
-	return dots, v.state.scanPrefix(settingSpace, []byte(prefix), func(key, stored []byte) error {
-		if version := decodeSetting(stored); len(version.value) > 0 {
-			dots[string(key)] = version.dot
+	return dots, v.state.ScanPrefix(kv.SettingSpace, []byte(prefix), func(key, stored []byte) error {
+		if version := DecodeSetting(stored); len(version.Value) > 0 {
+			dots[string(key)] = version.Dot
 		}
 		return nil
 	})
@@ -71,12 +74,12 @@ func (v *View) GetSettingsGeneration() uint64 { return v.summary.settingsGenerat
 // SetLocal stores a value that belongs to this disk and does not replicate. A nil value deletes the key.
 // Unless isDurable is set, a power loss can undo the write.
 func (s *Store) SetLocal(key string, value []byte, isDurable bool) error {
-	if err := s.disk.checkSpace(writerMaintenance, len(value)); err != nil {
+	if err := s.database.Disk.CheckSpace(disk.WriterMaintenance, len(value)); err != nil {
 		return err
 	}
 	batch := s.database.NewBatch()
 	defer batch.Close()
-	if err := writeOrDelete(batch, localSpace.getKey([]byte(key)), value); err != nil {
+	if err := kv.WriteOrDelete(batch, kv.LocalSpace.GetKey([]byte(key)), value); err != nil {
 		return err
 	}
 	return batch.Commit(&pebble.WriteOptions{Sync: isDurable})
@@ -84,13 +87,13 @@ func (s *Store) SetLocal(key string, value []byte, isDurable bool) error {
 
 // GetLocal returns a value stored by SetLocal, or nil.
 func (s *Store) GetLocal(key string) ([]byte, error) {
-	return getValue(s.database, localSpace.getKey([]byte(key)))
+	return kv.GetValue(s.database, kv.LocalSpace.GetKey([]byte(key)))
 }
 
 // ListLocal returns the values stored by SetLocal whose keys start with prefix.
 func (s *Store) ListLocal(prefix string) (map[string][]byte, error) {
 	values := map[string][]byte{}
-	return values, state{snapshot: s.database}.scanPrefix(localSpace, []byte(prefix), func(key, value []byte) error {
+	return values, kv.State{Snapshot: s.database}.ScanPrefix(kv.LocalSpace, []byte(prefix), func(key, value []byte) error {
 		values[string(key)] = bytes.Clone(value)
 		return nil
 	})

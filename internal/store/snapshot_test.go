@@ -12,6 +12,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/snapshot"
+	"meshdb/internal/statesync"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
@@ -26,7 +27,7 @@ func TestFirstCopyHasRowsHistoryAndLog(t *testing.T) {
 	require.True(t, clinic.NeedsStateSync(laptop.GetCoverage()))
 	require.False(t, laptop.NeedsStateSync(nil), "an empty node has nothing to send")
 
-	require.Equal(t, store.JoinResult{CommitCount: 3, RowCount: 900}, laptop.PullSnapshot(clinic))
+	require.Equal(t, statesync.JoinResult{CommitCount: 3, RowCount: 900}, laptop.PullSnapshot(clinic))
 	storetest.RequireConverged(clinic, laptop)
 	require.False(t, clinic.NeedsStateSync(laptop.GetCoverage()))
 	require.Empty(t, laptop.ListStagedSnapshots())
@@ -149,7 +150,7 @@ func TestTransferResumesAfterPowerLossWhileTheSenderCollects(t *testing.T) {
 	for progress := laptop.GetSnapshotProgress(exporter.GetID()); !progress.IsComplete; progress = laptop.GetSnapshotProgress(exporter.GetID()) {
 		require.EqualValues(t, len(sent), progress.ChunkCount)
 		_, err := laptop.JoinSnapshot(context.Background(), exporter.GetID())
-		require.ErrorIs(t, err, store.ErrInvalidSnapshot)
+		require.ErrorIs(t, err, statesync.ErrInvalidSnapshot)
 		chunk, _, err := exporter.ReadChunk(context.Background(), progress.ChunkCount)
 		require.NoError(t, err)
 		sent = append(sent, chunk)
@@ -190,7 +191,7 @@ func TestStagingRefusesBadChunksAndBoundsItsSnapshots(t *testing.T) {
 	damaged[len(damaged)/2] ^= 1
 	for _, chunk := range [][]byte{nil, damaged, chunks[0][:len(chunks[0])-1], chunks[1], make([]byte, snapshot.MaxChunkBytes+1)} {
 		_, err := laptop.StageSnapshotChunk(chunk)
-		require.ErrorIs(t, err, store.ErrInvalidSnapshot)
+		require.ErrorIs(t, err, statesync.ErrInvalidSnapshot)
 	}
 	require.Empty(t, laptop.ListStagedSnapshots())
 
@@ -280,7 +281,7 @@ func TestJoinRefusesInconsistentSnapshots(t *testing.T) {
 	} {
 		laptop := storetest.NewNode(t, "laptop")
 		empty := laptop.GetDigest()
-		require.ErrorIs(t, joinChunks(laptop, editChunks(t, chunks, edit)), store.ErrInvalidSnapshot, name)
+		require.ErrorIs(t, joinChunks(laptop, editChunks(t, chunks, edit)), statesync.ErrInvalidSnapshot, name)
 		require.Equal(t, empty, laptop.GetDigest(), name)
 	}
 }
@@ -310,7 +311,7 @@ func FuzzJoinSnapshot(f *testing.F) {
 			return payloads
 		}))
 		if err != nil {
-			require.True(t, errors.Is(err, store.ErrInvalidSnapshot) || errors.Is(err, store.ErrHashMismatch), err)
+			require.True(t, errors.Is(err, statesync.ErrInvalidSnapshot) || errors.Is(err, store.ErrHashMismatch), err)
 			require.Empty(t, laptop.GetCoverage())
 		}
 		laptop.GetDigest()

@@ -11,6 +11,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
@@ -29,7 +30,7 @@ type Transaction struct {
 	mode    lockMode
 	pending Savepoint
 	// contendedRows is set by Commit, to the rows that it validates.
-	contendedRows layer
+	contendedRows kv.Layer
 }
 
 type lockMode int
@@ -51,7 +52,7 @@ type Savepoint struct {
 	operations     []byte
 	operationCount int
 	// expected is as in localCommit, for the rows of a BulkInsert.
-	expected layer
+	expected kv.Layer
 }
 
 // Kinds of space that exist only in a write set.
@@ -85,7 +86,7 @@ func (s *Store) BeginExclusive(ctx context.Context) (*Transaction, error) {
 	return s.beginLocked(ctx, modeExclusive, nil)
 }
 
-func (s *Store) beginLocked(ctx context.Context, mode lockMode, reservedRows layer) (*Transaction, error) {
+func (s *Store) beginLocked(ctx context.Context, mode lockMode, reservedRows kv.Layer) (*Transaction, error) {
 	if err := s.mergeLock.acquire(ctx); err != nil {
 		return nil, err
 	}
@@ -129,7 +130,7 @@ func (t *Transaction) HasChanges() bool { return t.pending.byteCount > 0 || len(
 
 // HasWritten reports whether the transaction has put or deleted the row at key.
 func (t *Transaction) HasWritten(table *schema.Table, key []byte) bool {
-	_, found := t.pending.writes.Get(string(getRowSpace(table.ID).getKey(key)))
+	_, found := t.pending.writes.Get(string(kv.GetRowSpace(table.ID).GetKey(key)))
 	return found
 }
 
@@ -241,27 +242,27 @@ func (t *Transaction) Put(table *schema.Table, values []value.Value) error {
 			t.addIndexEntry(table, index, key, values)
 		}
 	}
-	return t.write(getRowSpace(table.ID), key, slices.Concat(values...))
+	return t.write(kv.GetRowSpace(table.ID), key, slices.Concat(values...))
 }
 
 // Delete deletes the row at key, if there is one.
 func (t *Transaction) Delete(table *schema.Table, key []byte) error {
-	return t.write(getRowSpace(table.ID), key, nil)
+	return t.write(kv.GetRowSpace(table.ID), key, nil)
 }
 
 // Lock makes the commit fail with ErrSerialization if another commit changes the row at key first.
 func (t *Transaction) Lock(table commit.TableID, key []byte) error {
-	return t.write(space{kindLock, uint64(table)}, key, nil)
+	return t.write(kv.Space{Kind: kindLock, ID: uint64(table)}, key, nil)
 }
 
 // LockFingerprint is Lock for a caller that has read the row from the transaction's view, which saves the
 // commit that read. fingerprint is the row's merge.Row.GetFingerprint.
 func (t *Transaction) LockFingerprint(table commit.TableID, key []byte, fingerprint uint64) error {
-	return t.write(space{kindLock, uint64(table)}, key, encodeNumbers(fingerprint))
+	return t.write(kv.Space{Kind: kindLock, ID: uint64(table)}, key, kv.EncodeNumbers(fingerprint))
 }
 
-func (t *Transaction) write(target space, key, values []byte) error {
-	previous, replaced := t.pending.writes.Set(string(target.getKey(key)), values)
+func (t *Transaction) write(target kv.Space, key, values []byte) error {
+	previous, replaced := t.pending.writes.Set(string(target.GetKey(key)), values)
 	if replaced {
 		return t.addBytes(len(values) - len(previous))
 	}

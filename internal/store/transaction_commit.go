@@ -10,6 +10,8 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
+	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
@@ -62,7 +64,7 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 		current := s.AcquireView()
 		defer current.Release()
 		err = local.validateRows(current)
-	case getWeight([]commit.Commit{local.commit}) > s.options.MaxGroupedRowCount || len(local.changes) > 0 || options.DryRun:
+	case commitlog.GetWeight([]commit.Commit{local.commit}) > s.options.MaxGroupedRowCount || len(local.changes) > 0 || options.DryRun:
 		if t.mode == modeConcurrent {
 			if err := s.mergeLock.acquire(ctx); err != nil {
 				return CommitResult{}, err
@@ -85,7 +87,7 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 
 // buildCommit turns the write set into operations, by comparing it with the transaction's snapshot.
 func (t *Transaction) buildCommit(options CommitOptions) (*localCommit, error) {
-	local := &localCommit{options: options, changes: t.pending.changes, base: t.view, expected: layer{}, isSerial: t.mode != modeConcurrent}
+	local := &localCommit{options: options, changes: t.pending.changes, base: t.view, expected: kv.Layer{}, isSerial: t.mode != modeConcurrent}
 	maps.Copy(local.expected, t.pending.expected)
 	local.commit.Header = commit.Header{
 		Kind: options.Kind, Author: options.Author, Message: options.Message,
@@ -101,7 +103,7 @@ func (t *Transaction) buildCommit(options CommitOptions) (*localCommit, error) {
 	}
 	builder := operationBuilder{local: local, catalog: t.pending.catalog}
 	var err error
-	for _, kind := range []byte{kindLock, kindRow} {
+	for _, kind := range []byte{kindLock, kv.KindRow} {
 		t.pending.writes.Ascend(string(kind), func(fullKey string, values []byte) bool {
 			if fullKey[0] != kind || err != nil {
 				return false
@@ -125,7 +127,7 @@ type operationBuilder struct {
 
 	table      *schema.Table
 	rows       *RowReader
-	expected   *run
+	expected   *kv.Run
 	projection merge.Projection
 	operation  commit.Operation
 	after      []value.Value
@@ -134,15 +136,15 @@ type operationBuilder struct {
 var errRowIsShown = errors.New("the table already has the row")
 
 func (b *operationBuilder) addRow(fullKey, encodedValues []byte) error {
-	tableID, key := commit.TableID(binary.BigEndian.Uint64(fullKey[1:])), fullKey[spacePrefixLength:]
+	tableID, key := commit.TableID(binary.BigEndian.Uint64(fullKey[1:])), fullKey[kv.SpacePrefixLength:]
 	if b.table == nil || b.table.ID != tableID {
 		if err := b.finishTable(); err != nil {
 			return err
 		}
-		b.table, b.rows, b.expected = b.catalog.Tables[tableID], b.local.base.NewRowReader(tableID), new(run)
+		b.table, b.rows, b.expected = b.catalog.Tables[tableID], b.local.base.NewRowReader(tableID), new(kv.Run)
 	}
 	if fullKey[0] == kindLock && encodedValues != nil {
-		b.expected.add(key, encodedValues)
+		b.expected.Add(key, encodedValues)
 		return nil
 	}
 	row, err := b.rows.GetRow(key)
@@ -153,13 +155,13 @@ func (b *operationBuilder) addRow(fullKey, encodedValues []byte) error {
 	}
 	var fingerprint [8]byte
 	binary.BigEndian.PutUint64(fingerprint[:], row.GetFingerprint())
-	b.expected.add(key, fingerprint[:])
+	b.expected.Add(key, fingerprint[:])
 	if fullKey[0] == kindLock {
 		return nil
 	}
 	before, err := b.projection.GetValues(b.table, key, row)
 	if err != nil {
-		return markCorrupt(err)
+		return kv.MarkCorrupt(err)
 	}
 	var after []value.Value
 	if encodedValues != nil {
@@ -178,11 +180,11 @@ func (b *operationBuilder) finishTable() error {
 	if b.table == nil {
 		return nil
 	}
-	target := getRowSpace(b.table.ID)
+	target := kv.GetRowSpace(b.table.ID)
 	if locked := b.local.expected[target]; locked != nil {
-		b.expected = combineRuns(append(slices.Clip(locked), b.expected)...)
+		b.expected = kv.CombineRuns(append(slices.Clip(locked), b.expected)...)
 	}
-	b.local.expected[target], b.table = sortedRuns{b.expected}, nil
+	b.local.expected[target], b.table = kv.SortedRuns{b.expected}, nil
 	return b.rows.Close()
 }
 

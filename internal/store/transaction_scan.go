@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
@@ -13,7 +14,7 @@ import (
 // load pays for none. Entries are never removed: a scan skips those that no longer match their row.
 
 func getIndexFlagKey(index *schema.Index) string {
-	return string(space{kindIndexFlag, index.StorageID}.getKey(nil))
+	return string(kv.Space{Kind: kindIndexFlag, ID: index.StorageID}.GetKey(nil))
 }
 
 func (t *Transaction) hasIndexEntries(index *schema.Index) bool {
@@ -22,7 +23,7 @@ func (t *Transaction) hasIndexEntries(index *schema.Index) bool {
 }
 
 func (t *Transaction) addIndexEntry(table *schema.Table, index *schema.Index, key []byte, values []value.Value) {
-	fullKey := append(table.AppendKey(getIndexSpace(table, index).getKey(nil), index, values), key...)
+	fullKey := append(table.AppendKey(kv.GetIndexSpace(table, index).GetKey(nil), index, values), key...)
 	t.pending.writes.Set(string(fullKey), nil)
 }
 
@@ -43,13 +44,6 @@ func (t *Transaction) addIndexEntries(table *schema.Table, index *schema.Index) 
 	return rows.Close()
 }
 
-// KeyRange selects entries of an index by their key components.
-type KeyRange struct {
-	Lower   []byte // inclusive; nil for no bound
-	Upper   []byte // exclusive; nil for no bound
-	Reverse bool
-}
-
 // GetPrefixRange returns the range of the entries that start with whole key components.
 func GetPrefixRange(prefix []byte) KeyRange {
 	return KeyRange{Lower: prefix, Upper: append(slices.Clip(prefix), 0xff)}
@@ -57,16 +51,16 @@ func GetPrefixRange(prefix []byte) KeyRange {
 
 // Get returns the values of the row at key, or nil if no such row is shown.
 func (t *Transaction) Get(table *schema.Table, key []byte) ([]value.Value, error) {
-	fullKey := getRowSpace(table.ID).getKey(key)
+	fullKey := kv.GetRowSpace(table.ID).GetKey(key)
 	if written, found := t.pending.writes.Get(string(fullKey)); found {
 		return splitValues(nil, written), nil
 	}
-	stored, err := getValue(t.view.state.snapshot, fullKey)
+	stored, err := kv.GetValue(t.view.state.Snapshot, fullKey)
 	if !merge.IsShownEncoding(stored) {
 		return nil, err
 	}
 	values, err := merge.NewValueReader(table, nil).Read(key, stored)
-	return values, markCorrupt(err)
+	return values, kv.MarkCorrupt(err)
 }
 
 // Scan returns an iterator over the shown rows in the order of index, which can be table.Primary. It sees
@@ -99,17 +93,17 @@ func (t *Transaction) ShowWrites(rows *Iterator) error {
 			return err
 		}
 	}
-	if rows.writes = nil; t.hasWrites(getRowSpace(table.ID)) || t.hasWrites(getIndexSpace(table, index)) {
+	if rows.writes = nil; t.hasWrites(kv.GetRowSpace(table.ID)) || t.hasWrites(kv.GetIndexSpace(table, index)) {
 		rows.writes = t.pending.writes
 	}
 	return nil
 }
 
-func (t *Transaction) hasWrites(target space) (found bool) {
+func (t *Transaction) hasWrites(target kv.Space) (found bool) {
 	if t.pending.writes.Len() > 0 {
-		prefix := string(target.getKey(nil))
+		prefix := string(target.GetKey(nil))
 		t.pending.writes.Ascend(prefix, func(fullKey string, _ []byte) bool {
-			found = fullKey[:spacePrefixLength] == prefix
+			found = fullKey[:kv.SpacePrefixLength] == prefix
 			return false
 		})
 	}

@@ -9,7 +9,10 @@ import (
 	"sync"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/concurrent"
+	"meshdb/internal/derive"
+	"meshdb/internal/kv"
 	"meshdb/internal/schema"
 	"meshdb/internal/wire"
 )
@@ -35,9 +38,9 @@ func (r *VerifyReport) addProblem(format string, arguments ...any) {
 // compares them with what is stored. It calls reportProgress, if not nil, after each table.
 func (v *View) Verify(ctx context.Context, reportProgress func(doneRowCount, totalRowCount int64)) (VerifyReport, error) {
 	report := VerifyReport{Problems: []string{}}
-	pool := workerPool{ctx, v.store.options.WorkerCount}
+	pool := concurrent.Pool{Context: ctx, Size: v.Store.options.WorkerCount}
 	totalRowCount := v.GetTotalCounts().Rows
-	tables := ListTables(v.state.catalog)
+	tables := derive.ListTables(v.state.Catalog)
 	// The first part is the log's. Each part has serial stages, so several run at once.
 	parts := make([]VerifyReport, len(tables)+1)
 	var progressMutex sync.Mutex
@@ -72,20 +75,20 @@ func (v *View) Verify(ctx context.Context, reportProgress func(doneRowCount, tot
 	return report, nil
 }
 
-func (v *View) verifyTable(pool workerPool, table *schema.Table, report *VerifyReport) error {
-	folded, err := deriveTables(pool, v.state, []*schema.Table{table}, func(space) bool { return false })
+func (v *View) verifyTable(pool concurrent.Pool, table *schema.Table, report *VerifyReport) error {
+	folded, err := derive.DeriveTables(pool, v.state, []*schema.Table{table}, func(kv.Space) bool { return false })
 	if err != nil {
 		return err
 	}
 	var counts TableCounts
 	for ordinal, index := range table.Indexes {
-		expected := new(run)
-		if len(folded.tables) > 0 {
-			expected = folded.tables[0].indexChanges[ordinal]
+		expected := new(kv.Run)
+		if len(folded.Tables) > 0 {
+			expected = folded.Tables[0].IndexChanges[ordinal]
 		}
 		matchCount, storedCount := 0, 0
-		err := v.state.scanPrefix(getIndexSpace(table, index), nil, func(key, _ []byte) error {
-			if storedCount < len(expected.entries) && bytes.Equal(key, expected.getKey(expected.entries[storedCount])) {
+		err := v.state.ScanPrefix(kv.GetIndexSpace(table, index), nil, func(key, _ []byte) error {
+			if storedCount < len(expected.Entries) && bytes.Equal(key, expected.GetKey(expected.Entries[storedCount])) {
 				matchCount++
 			}
 			storedCount++
@@ -94,23 +97,23 @@ func (v *View) verifyTable(pool workerPool, table *schema.Table, report *VerifyR
 		if err != nil {
 			return err
 		}
-		if report.IndexEntryCount += int64(storedCount); matchCount != storedCount || storedCount != len(expected.entries) {
+		if report.IndexEntryCount += int64(storedCount); matchCount != storedCount || storedCount != len(expected.Entries) {
 			report.addProblem("table %s: index %s (%d entries) differs from the rows (%d entries)",
-				table.Name, index.Name, storedCount, len(expected.entries))
+				table.Name, index.Name, storedCount, len(expected.Entries))
 		}
 	}
-	differences, err := folded.finish(v.state, maps.Clone(v.state.counts))
+	differences, err := folded.Finish(v.state, maps.Clone(v.state.Counts))
 	if err != nil {
 		return err
 	}
-	if differenceCount, _ := differences.writes.measure(); differenceCount > 0 {
+	if differenceCount, _ := differences.Writes.Measure(); differenceCount > 0 {
 		report.addProblem("table %s: the stored conflicts differ from those of the rows", table.Name)
 	}
-	if len(folded.tables) > 0 {
-		counts = folded.tables[0].counts
+	if len(folded.Tables) > 0 {
+		counts = folded.Tables[0].Counts
 	}
-	err = v.state.scanPrefix(getConflictSpace(table.ID), nil, func(_, _ []byte) error { counts.Conflicts++; return nil })
-	if stored := v.state.counts[table.ID]; err == nil && counts != stored {
+	err = v.state.ScanPrefix(kv.GetConflictSpace(table.ID), nil, func(_, _ []byte) error { counts.Conflicts++; return nil })
+	if stored := v.state.Counts[table.ID]; err == nil && counts != stored {
 		report.addProblem("table %s: the stored counts %+v differ from the actual %+v", table.Name, stored, counts)
 	}
 	report.RowCount, report.ConflictCount = report.RowCount+counts.Rows, report.ConflictCount+counts.Conflicts
@@ -119,10 +122,10 @@ func (v *View) verifyTable(pool workerPool, table *schema.Table, report *VerifyR
 
 func (v *View) verifyConflictIDs(report *VerifyReport) error {
 	var idCount int64
-	err := v.state.scanPrefix(conflictIDSpace, nil, func(key, _ []byte) error {
+	err := v.state.ScanPrefix(kv.ConflictIDSpace, nil, func(key, _ []byte) error {
 		idCount++
 		decoder := wire.NewReader(key[len(ConflictID{}):])
-		stored, err := v.state.get(space{kindConflict, decoder.ReadUint64()}, decoder.Remaining())
+		stored, err := v.state.Get(kv.Space{Kind: kv.KindConflict, ID: decoder.ReadUint64()}, decoder.Remaining())
 		if stored == nil && err == nil {
 			err = fmt.Errorf("ID %x names a closed conflict", key[:len(ConflictID{})])
 		}
@@ -136,13 +139,13 @@ func (v *View) verifyConflictIDs(report *VerifyReport) error {
 
 // verifyLog checks that the retained commits form unbroken hash chains up to each epoch's recorded tip.
 func (v *View) verifyLog(ctx context.Context, report *VerifyReport) error {
-	records, err := loadEpochRecords(v.state)
+	records, err := LoadEpochRecords(v.state)
 	if err != nil {
 		return err
 	}
 	verified := map[causal.Epoch]causal.EpochRecord{}
-	err = scanLog(v.state, 0, func(_ uint64, stored *logEntry) error {
-		commits, err := stored.loadCommits(v.state)
+	err = commitlog.ScanEntries(v.state.State, 0, func(_ uint64, stored *commitlog.Entry) error {
+		commits, err := stored.LoadCommits(v.state.State)
 		for index := range commits {
 			held := &commits[index]
 			if held.Dot.Sequence <= records[held.Dot.Epoch].Pruned {

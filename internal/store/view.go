@@ -1,21 +1,22 @@
 package store
 
 import (
-	"cmp"
-	"maps"
-	"slices"
 	"sync/atomic"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
+	"meshdb/internal/derive"
+	"meshdb/internal/kv"
 	"meshdb/internal/schema"
 )
 
 // View is a snapshot of the durable state after a causally closed set of whole commits. It is safe for
 // concurrent use, and must be released.
 type View struct {
-	store          *Store
-	state          state
+	commitlog.Reader
+	Store          *Store
+	state          derive.State
 	summary        summary
 	referenceCount atomic.Int64
 	superseded     chan struct{}
@@ -37,24 +38,25 @@ func (v *View) Retain() *View {
 // Release drops a reference to the view.
 func (v *View) Release() {
 	if v.referenceCount.Add(-1) == 0 {
-		if err := v.state.snapshot.Close(); err != nil {
-			v.store.options.Logger.Error("closing a snapshot failed", "error", err)
+		if err := v.state.Snapshot.Close(); err != nil {
+			v.Store.options.Logger.Error("closing a snapshot failed", "error", err)
 		}
-		v.store.openViews.Done()
+		v.Store.openViews.Done()
 	}
 }
 
 // newView returns a view of Pebble's contents, with one reference. The caller holds the write lock, and after
 // has the matching catalog and counts.
-func (s *Store) newView(after state, newSummary summary) *View {
+func (s *Store) newView(after derive.State, newSummary summary) *View {
 	s.openViews.Add(1)
 	s.observeClock(newSummary.clock)
 	view := &View{
-		store:      s,
-		state:      state{snapshot: s.database.NewSnapshot(), catalog: after.catalog, counts: after.counts},
+		Store:      s,
+		state:      derive.State{State: kv.State{Snapshot: s.database.NewSnapshot()}, Catalog: after.Catalog, Counts: after.Counts},
 		summary:    newSummary,
 		superseded: make(chan struct{}),
 	}
+	view.Reader = s.log.NewReader(view.state.State)
 	return view.Retain()
 }
 
@@ -62,7 +64,7 @@ func (s *Store) newView(after state, newSummary summary) *View {
 func (v *View) GetSuperseded() <-chan struct{} { return v.superseded }
 
 // GetCatalog returns the schema.
-func (v *View) GetCatalog() *schema.Catalog { return v.state.catalog }
+func (v *View) GetCatalog() *schema.Catalog { return v.state.Catalog }
 
 // GetCommitCount returns the number of applied commits, pruned or not.
 func (v *View) GetCommitCount() uint64 { return v.summary.commitCount }
@@ -75,26 +77,27 @@ func (v *View) GetHeads() []causal.Dot { return v.summary.heads }
 
 // GetNodeName returns the name of the node that wrote an applied commit, pruned or not.
 func (v *View) GetNodeName(dot causal.Dot) string {
-	record, _ := v.store.graph.GetRecord(dot.Epoch)
+	record, _ := v.Store.graph.GetRecord(dot.Epoch)
 	return record.Node
 }
 
 // GetTableCounts returns the sizes of one table.
-func (v *View) GetTableCounts(table commit.TableID) TableCounts { return v.state.counts[table] }
+func (v *View) GetTableCounts(table commit.TableID) TableCounts { return v.state.Counts[table] }
 
 // GetTotalCounts returns the sizes of all tables together. Conflicts includes those of the catalog.
 func (v *View) GetTotalCounts() TableCounts {
-	total := TableCounts{Conflicts: int64(len(v.state.catalog.Conflicts))}
-	for tableID, counts := range v.state.counts {
-		if v.state.catalog.Tables[tableID].Drop != nil {
+	total := TableCounts{Conflicts: int64(len(v.state.Catalog.Conflicts))}
+	for tableID, counts := range v.state.Counts {
+		if v.state.Catalog.Tables[tableID].Drop != nil {
 			counts.Rows = 0
 		}
-		total.add(counts)
+		total.Add(counts)
 	}
 	return total
 }
 
-// ListTables returns every table of catalog, dropped ones included, ordered by ID.
-func ListTables(catalog *schema.Catalog) []*schema.Table {
-	return slices.SortedFunc(maps.Values(catalog.Tables), func(left, right *schema.Table) int { return cmp.Compare(left.ID, right.ID) })
-}
+// GetState returns the view's keys, catalog and counts. It is valid while the view is held.
+func (v *View) GetState() derive.State { return v.state }
+
+// GetClock returns the highest clock of the applied commits.
+func (v *View) GetClock() causal.Clock { return v.summary.clock }

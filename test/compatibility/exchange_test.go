@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/replication"
+	"meshdb/internal/store/storetest"
 )
 
 // recordedMessage is a line of a .messages file.
@@ -60,7 +61,7 @@ type endpoint struct {
 }
 
 func openEndpoint(local *testNode, peerName string) *endpoint {
-	machine := replication.NewMachine(replication.StoreReplica{Store: local.Store}, 1)
+	machine := replication.NewMachine(storetest.WrapStore(local.t, local.Store).Replica, 1)
 	isOutbound := peerName == "clinic"
 	link := machine.Connect(0, replication.LinkOptions{Member: peerName, IsOutbound: isOutbound, IsOneShot: isOutbound})
 	opened := &endpoint{t: local.t, member: local.Identity.GetName(), machine: machine, link: link}

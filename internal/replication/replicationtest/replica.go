@@ -9,6 +9,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/replication"
 	"meshdb/internal/store"
 	"meshdb/internal/value"
@@ -151,7 +152,7 @@ func (r *MemoryReplica) ReadSegments(ranges []causal.Range, visit func(*commit.S
 	var positions []int
 	for _, selected := range ranges {
 		if selected.Last > uint64(len(r.positions[selected.Epoch])) {
-			return fmt.Errorf("%w: %v", store.ErrCommitNotFound, selected)
+			return fmt.Errorf("%w: %v", commitlog.ErrCommitNotFound, selected)
 		}
 		positions = append(positions, r.positions[selected.Epoch][selected.First-1:selected.Last]...)
 	}

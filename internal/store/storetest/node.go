@@ -13,12 +13,13 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/statesync"
 	"meshdb/internal/store"
 )
 
 // Node is a store that a test can restart. It is closed when the test ends.
 type Node struct {
-	*store.Store
+	*statesync.Replica
 	// Disk is the node's file system.
 	Disk    *vfs.MemFS
 	t       testing.TB
@@ -54,7 +55,9 @@ func (n *Node) open(disk *vfs.MemFS) {
 	}
 	opened, err := store.Open(n.options)
 	require.NoError(n.t, err)
-	n.Store, n.Disk = opened, disk
+	n.Replica, err = statesync.OpenReplica(opened)
+	require.NoError(n.t, err)
+	n.Disk = disk
 }
 
 // Restart closes the store and opens it again.
@@ -152,5 +155,7 @@ func RequireConverged(nodes ...*Node) {
 // WrapStore returns a Node that reads and writes an open store, such as a branch's. The caller closes the
 // store, and the Node cannot restart.
 func WrapStore(t testing.TB, opened *store.Store) *Node {
-	return &Node{Store: opened, t: t, options: opened.GetOptions()}
+	replica, err := statesync.OpenReplica(opened)
+	require.NoError(t, err)
+	return &Node{Replica: replica, t: t, options: opened.GetOptions()}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/statesync"
 	"meshdb/internal/store"
 )
 
@@ -40,7 +41,7 @@ func (n *Node) ExportSnapshot(coverage causal.Coverage) (chunks [][]byte) {
 }
 
 // StageSnapshot stages chunks, and returns their snapshot's ID.
-func (n *Node) StageSnapshot(chunks [][]byte) (id store.SnapshotID) {
+func (n *Node) StageSnapshot(chunks [][]byte) (id statesync.SnapshotID) {
 	n.t.Helper()
 	for _, chunk := range chunks {
 		progress, err := n.StageSnapshotChunk(chunk)
@@ -51,7 +52,7 @@ func (n *Node) StageSnapshot(chunks [][]byte) (id store.SnapshotID) {
 }
 
 // PullSnapshot is Pull by state sync.
-func (n *Node) PullSnapshot(source *Node) store.JoinResult {
+func (n *Node) PullSnapshot(source *Node) statesync.JoinResult {
 	n.t.Helper()
 	result, err := n.JoinSnapshot(context.Background(), n.StageSnapshot(source.ExportSnapshot(n.GetCoverage())))
 	require.NoError(n.t, err)

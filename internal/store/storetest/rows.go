@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/derive"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/schema/schematest"
@@ -171,7 +172,7 @@ func (n *Node) ListRows(tableName string) []string {
 func (n *Node) ListConflicts() (conflicts []store.Conflict) {
 	view := n.AcquireView()
 	defer view.Release()
-	for _, table := range store.ListTables(view.GetCatalog()) {
+	for _, table := range derive.ListTables(view.GetCatalog()) {
 		require.NoError(n.t, view.ScanConflicts(table, func(conflict store.Conflict) error {
 			conflicts = append(conflicts, conflict)
 			return nil

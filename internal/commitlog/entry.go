@@ -1,0 +1,185 @@
+package commitlog
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
+	"meshdb/internal/kv"
+	"meshdb/internal/wire"
+)
+
+const (
+	// An entry is small below smallEntryWeight. The sealer combines small entries.
+	smallEntryWeight = commit.SegmentOperationCount / 2
+	// Bodies above maxInlineBodyBytes have a key of their own, so that reading headers does not load them.
+	maxInlineBodyBytes = 4 << 10
+)
+
+// Entry is one segment of the log. Entries are stored by position, in an order in which their commits
+// can be applied.
+type Entry struct {
+	Segment commit.Segment // Bodies is nil if bodyID is set
+	Weight  int
+	bodyID  uint64 // key in kv.BodySpace, or zero
+	Summary []byte // to be written; see EncodeSummary
+}
+
+// GetWeight measures commits in operations, for deciding where a segment ends.
+func GetWeight(commits []commit.Commit) (weight int) {
+	for index := range commits {
+		weight += commits[index].GetWeight()
+	}
+	return weight
+}
+
+func NewEntry(batch commit.Batch) Entry {
+	if batch.Segment == nil {
+		batch.Segment = commit.EncodeSegment(batch.Commits)
+	}
+	weight := GetWeight(batch.Commits)
+	return Entry{Segment: *batch.Segment, Weight: weight, Summary: EncodeSummary(batch.Commits, weight)}
+}
+
+func (e *Entry) isSmall() bool { return e.Weight < smallEntryWeight }
+
+// MoveBodies moves an entry's bodies to writes if they are large.
+func (l *Log) MoveBodies(moved *Entry, writes kv.Layer) {
+	if len(moved.Segment.Bodies) <= maxInlineBodyBytes {
+		return
+	}
+	moved.bodyID = l.lastBodyID.Add(1)
+	bodies := new(kv.Run)
+	bodies.Add(kv.EncodeNumbers(moved.bodyID), moved.Segment.Bodies)
+	writes.AddRun(kv.BodySpace, bodies)
+	moved.Segment.Bodies = nil
+}
+
+// decodeLogEntry returns an entry that aliases encoded.
+func decodeLogEntry(encoded []byte) (Entry, error) {
+	decoder := wire.NewReader(encoded)
+	decoded := Entry{Weight: int(decoder.ReadUvarint()), bodyID: decoder.ReadUvarint()}
+	decoded.Segment = commit.Segment{Headers: decoder.ReadBytes(), Bodies: decoder.Remaining()}
+	return decoded, kv.MarkCorrupt(decoder.Err())
+}
+
+// loadSegment returns a copy of the entry's whole segment.
+func (e *Entry) loadSegment(source kv.State) (segment *commit.Segment, err error) {
+	segment = &commit.Segment{Headers: bytes.Clone(e.Segment.Headers), Bodies: bytes.Clone(e.Segment.Bodies)}
+	if e.bodyID != 0 {
+		segment.Bodies, err = source.Get(kv.BodySpace, kv.EncodeNumbers(e.bodyID))
+	}
+	return segment, err
+}
+
+// LoadCommits returns the entry's commits, verified against their hashes.
+func (e *Entry) LoadCommits(source kv.State) ([]commit.Commit, error) {
+	segment, err := e.loadSegment(source)
+	if err != nil {
+		return nil, err
+	}
+	commits, err := segment.Decode()
+	return commits, kv.MarkCorrupt(err)
+}
+
+func (e *Entry) getRanges() ([]causal.Range, error) {
+	ranges, err := commit.DecodeRanges(e.Segment.Headers)
+	return ranges, kv.MarkCorrupt(err)
+}
+
+// Write stores the entry at position, with its index keys and summary.
+func (e *Entry) Write(batch *pebble.Batch, position uint64) error {
+	encoded := make([]byte, 0, 16+len(e.Segment.Headers)+len(e.Segment.Bodies))
+	encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(e.Weight)), e.bodyID)
+	encoded = append(wire.AppendBytes(encoded, e.Segment.Headers), e.Segment.Bodies...)
+	return e.writeKeys(batch, position, encoded, kv.EncodeNumbers(position), e.Summary)
+}
+
+// delete removes the entry at position, with its index keys, summary and bodies.
+func (e *Entry) delete(batch *pebble.Batch, position uint64) error {
+	if e.bodyID != 0 {
+		if err := batch.Delete(kv.BodySpace.GetKey(kv.EncodeNumbers(e.bodyID)), nil); err != nil {
+			return err
+		}
+	}
+	return e.writeKeys(batch, position, nil, nil, nil)
+}
+
+func (e *Entry) writeKeys(batch *pebble.Batch, position uint64, entryValue, indexValue, summaryValue []byte) error {
+	ranges, err := e.getRanges()
+	if err != nil {
+		return err
+	}
+	for _, held := range ranges {
+		if err := kv.WriteOrDelete(batch, kv.LogIndexSpace.GetKey(kv.EncodeNumbers(uint64(held.Epoch), held.Last)), indexValue); err != nil {
+			return err
+		}
+	}
+	if e.Weight >= minSummarizedWeight {
+		if err := kv.WriteOrDelete(batch, kv.LogSummarySpace.GetKey(kv.EncodeNumbers(position)), summaryValue); err != nil {
+			return err
+		}
+	}
+	return kv.WriteOrDelete(batch, kv.LogSpace.GetKey(kv.EncodeNumbers(position)), entryValue)
+}
+
+// ScanEntries calls visit for each entry from position first on, until visit returns an error. The entry
+// aliases the cursor.
+func ScanEntries(source kv.State, first uint64, visit func(position uint64, stored *Entry) error) (err error) {
+	entries := source.NewCursor(kv.LogSpace)
+	defer kv.CloseCursor(entries, &err)
+	for valid := entries.Seek(kv.EncodeNumbers(first)); valid; valid = entries.Next() {
+		stored, err := decodeLogEntry(entries.GetValue())
+		if err != nil {
+			return err
+		}
+		if err := visit(binary.BigEndian.Uint64(entries.GetKey()), &stored); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func loadLastBodyID(reader pebble.Reader) (id uint64, err error) {
+	bodies := kv.NewPebbleCursor(reader, kv.BodySpace)
+	defer kv.CloseCursor(bodies, &err)
+	if bodies.SeekBelow(nil) {
+		id = binary.BigEndian.Uint64(bodies.GetKey())
+	}
+	return id, nil
+}
+
+// SplitBatch splits a batch that has no segment into parts of one segment each.
+func SplitBatch(batch commit.Batch) (parts []commit.Batch) {
+	if batch.Segment != nil && len(batch.Commits) > 0 {
+		return []commit.Batch{batch}
+	}
+	start, weight := 0, 0
+	for index := range batch.Commits {
+		weight += GetWeight(batch.Commits[index : index+1])
+		if weight >= commit.SegmentOperationCount || index == len(batch.Commits)-1 {
+			parts = append(parts, commit.Batch{Commits: batch.Commits[start : index+1]})
+			start, weight = index+1, 0
+		}
+	}
+	return parts
+}
+
+// SpillBodies moves the large bodies of entries to new tables.
+func (l *Log) SpillBodies(pool concurrent.Pool, spilled *kv.Spill, entries []Entry) error {
+	bodies := kv.Layer{}
+	for index := range entries {
+		l.MoveBodies(&entries[index], bodies)
+		if _, byteCount := bodies.Measure(); byteCount >= spilled.TableBytes*3/4 || index == len(entries)-1 {
+			if err := spilled.AddLayer(pool, bodies); err != nil {
+				return err
+			}
+			clear(bodies)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package derive
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/kv"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+)
+
+// A conflict's key is its kind and subject, the constraint's value (foreign_key and unique only), and the
+// row's key. The conflicts of one value are thus adjacent, and are found without reading any row.
+const conflictHeadLength = 9
+
+func EncodeConflictKey(conflict merge.Conflict, constraintValue, rowKey []byte) []byte {
+	key := append(make([]byte, 0, conflictHeadLength+len(constraintValue)+len(rowKey)), byte(conflict.Kind))
+	return append(append(binary.BigEndian.AppendUint64(key, conflict.Subject), constraintValue...), rowKey...)
+}
+
+// conflictChanges lists conflict keys of one table. A required conflict is open after the change. An
+// obsolete one is closed unless it is also required. Either can already be in that state.
+type conflictChanges struct {
+	required, obsolete kv.Run
+}
+
+func (c *conflictChanges) require(conflict merge.Conflict, constraintValue, rowKey []byte) {
+	c.required.Add(EncodeConflictKey(conflict, constraintValue, rowKey), binary.AppendUvarint(nil, uint64(len(constraintValue))))
+}
+
+// conflictReader reads the stored conflicts of one constraint.
+type conflictReader struct {
+	cursor   kv.Cursor
+	table    *schema.Table
+	conflict merge.Conflict
+	isEmpty  bool
+}
+
+func newConflictReader(source State, table *schema.Table, conflict merge.Conflict) *conflictReader {
+	reader := &conflictReader{source.NewCursor(kv.GetConflictSpace(table.ID)), table, conflict, true}
+	if source.Counts[table.ID].Conflicts > 0 {
+		head := EncodeConflictKey(conflict, nil, nil)
+		reader.isEmpty = !reader.cursor.Seek(head) || !bytes.HasPrefix(reader.cursor.GetKey(), head)
+	}
+	return reader
+}
+
+// reportObsolete reports every stored conflict over constraintValue.
+func (r *conflictReader) reportObsolete(report func(*schema.Table) *conflictChanges, constraintValue []byte) {
+	if r.isEmpty {
+		return
+	}
+	prefix := EncodeConflictKey(r.conflict, constraintValue, nil)
+	for valid := r.cursor.Seek(prefix); valid && bytes.HasPrefix(r.cursor.GetKey(), prefix); valid = r.cursor.Next() {
+		report(r.table).obsolete.Add(r.cursor.GetKey(), nil)
+	}
+}
+
+// OpenedConflicts summarizes, by kind, the conflicts that a change opens.
+type OpenedConflicts [merge.ConflictKindCount]struct {
+	Count int
+	First Conflict
+}
+
+func (o *OpenedConflicts) add(conflict Conflict, count int) {
+	if o[conflict.Kind].Count == 0 {
+		o[conflict.Kind].First = conflict
+	}
+	o[conflict.Kind].Count += count
+}
+
+func (o *OpenedConflicts) addAll(other OpenedConflicts) {
+	for _, opened := range other {
+		if opened.Count > 0 {
+			o.add(opened.First, opened.Count)
+		}
+	}
+}
+
+func (o *OpenedConflicts) GetTotal() (total int) {
+	for _, opened := range o {
+		total += opened.Count
+	}
+	return total
+}
+
+// writeConflicts compares changes with the conflicts stored in base, and adds the differences to writes
+// and counts.
+func writeConflicts(
+	base State, changes map[commit.TableID][]*conflictChanges, writes kv.Layer, counts map[commit.TableID]TableCounts,
+) (opened OpenedConflicts, err error) {
+	var byID kv.Run
+	for _, tableID := range slices.Sorted(maps.Keys(changes)) {
+		var obsolete, required []*kv.Run
+		for _, part := range changes[tableID] {
+			obsolete, required = append(obsolete, &part.obsolete), append(required, &part.required)
+		}
+		differences, tableCounts := new(kv.Run), counts[tableID]
+		stored := base.NewCursor(kv.GetConflictSpace(tableID))
+		for key, value := range (kv.SortedRuns{kv.CombineRuns(append(obsolete, required...)...)}).Iterate() {
+			storedValue := stored.Lookup(key)
+			if (storedValue == nil) == (value == nil) {
+				continue
+			}
+			var conflict Conflict
+			if value != nil {
+				conflict = DecodeConflict(base.Catalog.Tables[tableID], key, value)
+				opened.add(conflict, 1)
+				tableCounts.Conflicts++
+			} else {
+				conflict = DecodeConflict(base.Catalog.Tables[tableID], key, storedValue)
+				tableCounts.Conflicts--
+			}
+			differences.Add(key, value)
+			byID.Add(slices.Concat(conflict.ID[:], kv.EncodeNumbers(uint64(tableID)), key), value)
+		}
+		if err := stored.Close(); err != nil {
+			return opened, err
+		}
+		writes.AddRun(kv.GetConflictSpace(tableID), differences)
+		counts[tableID] = tableCounts
+	}
+	if len(byID.Entries) > 0 {
+		writes.AddRun(kv.ConflictIDSpace, kv.CombineRuns(&byID))
+	}
+	return opened, nil
+}

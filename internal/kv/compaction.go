@@ -1,0 +1,45 @@
+package kv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"meshdb/internal/concurrent"
+	"meshdb/internal/disk"
+)
+
+const (
+	deletionPollInterval = 2 * time.Millisecond
+	maxDeletionPollCount = 500
+)
+
+// CompactRange returns the disk space of what was deleted or overwritten between two Pebble keys. What an
+// older view still reads stays until Pebble next compacts it, and so does all of it if the disk is too full.
+func (d *DB) CompactRange(ctx context.Context, lower, upper []byte) error {
+	select {
+	case <-d.Disk.FlushFailed:
+	default:
+	}
+	var err error
+	select {
+	case err = <-d.compactions.StartManual(d.DB, lower, upper):
+	case <-d.Disk.FlushFailed:
+		// The compaction first waits for a flush, which Pebble retries for as long as the disk is full.
+		err = fmt.Errorf("%w: a flush failed", disk.ErrFull)
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if errors.Is(err, disk.ErrFull) {
+		d.Options.Logger.Warn("collected data keeps its disk space until there is room to compact it", "error", err)
+		return nil
+	}
+	// Pebble deletes the replaced files in the background, and the next range may need their space.
+	for range maxDeletionPollCount {
+		if err != nil || d.Metrics().Table.ObsoleteCount == 0 || concurrent.Sleep(ctx, deletionPollInterval) != nil {
+			break
+		}
+	}
+	return err
+}

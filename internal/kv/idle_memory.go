@@ -1,0 +1,58 @@
+package kv
+
+import (
+	"context"
+	"errors"
+
+	"meshdb/internal/disk"
+)
+
+// minReleasedMemTableBytes keeps a node that commits now and then from flushing after each commit.
+const minReleasedMemTableBytes = 2 << 20
+
+// ReleaseMemory empties the block cache and memtables, for a process that has become idle.
+func (d *DB) ReleaseMemory(ctx context.Context) {
+	d.cache.Reserve(int(d.cache.MaxSize()))()
+	writtenBytes := d.Metrics().WAL.BytesIn
+	if writtenBytes-d.releasedLogBytes.Load() < minReleasedMemTableBytes || d.Disk.CheckSpace(disk.WriterCommit, 0) != nil {
+		return
+	}
+	d.releasedLogBytes.Store(writtenBytes)
+	if err := d.replaceMemTables(ctx); err != nil && ctx.Err() == nil {
+		d.Options.Logger.Warn("flushing the memtables of an idle store failed", "error", err)
+	}
+}
+
+// replaceMemTables frees the current memtable and the one that Pebble keeps for reuse. Their replacements take no
+// physical memory until they are written.
+//
+// A flush only swaps the two. Pebble allocates a new one while an iterator holds the flushed one, and then keeps the
+// last that is released. So the second and third flush each allocate one, and those two remain.
+func (d *DB) replaceMemTables(ctx context.Context) error {
+	const flushCount = 3
+	var closers []func() error
+	var err error
+	for len(closers) < flushCount && err == nil {
+		holder, openErr := d.NewIter(nil)
+		if err = openErr; err == nil {
+			closers, err = append(closers, holder.Close), d.flushMemTable(ctx)
+		}
+	}
+	for _, closeHolder := range closers {
+		err = errors.Join(err, closeHolder())
+	}
+	return err
+}
+
+func (d *DB) flushMemTable(ctx context.Context) error {
+	flushed, err := d.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,20 @@
+package kv
+
+import "meshdb/internal/concurrent"
+
+// mergeCachePercent is how much of the block cache a large merge takes out of use.
+const mergeCachePercent = 80
+
+// ClaimResources prepares the store for a large merge, until release is called.
+func (d *DB) ClaimResources() (release func()) {
+	d.compactions.SetMerging(true)
+	restoreCache := func() {}
+	if !concurrent.IsCoreReserved() {
+		// The merge reads each block once. Without a cache to fill, those reads reuse warm memory.
+		restoreCache = d.cache.Reserve(int(d.cache.MaxSize()) * mergeCachePercent / 100)
+	}
+	return func() {
+		restoreCache()
+		d.compactions.SetMerging(false)
+	}
+}

@@ -1,0 +1,178 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"container/heap"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"meshdb/internal/concurrent"
+)
+
+// Spill is a layer too large for memory. It is kept as sorted tables in the staging directory, which a
+// state can read as part of the database, and which Pebble finally ingests as they are.
+//
+// The tables of a space can overlap while they are added, the later ones taking precedence. After
+// MergeOverlaps they are ascending and disjoint, and only then may a state refer to the spill. A table
+// that holds several spaces must overlap no other.
+type Spill struct {
+	mutex  sync.Mutex // guards files and tables while tables are added
+	files  Ingestion
+	Tables map[Space][]StagedRange
+	// TableBytes is small enough to give several workers a table in every step of a join.
+	TableBytes int
+}
+
+func NewSpill(database *DB, tableBytes int) *Spill {
+	return &Spill{files: Ingestion{Database: database}, Tables: map[Space][]StagedRange{}, TableBytes: tableBytes}
+}
+
+// AddLayer writes a layer to new tables, in parallel.
+func (p *Spill) AddLayer(pool concurrent.Pool, writes Layer) error {
+	var planned [][]TablePart
+	for _, target := range writes.listSpaces() {
+		planned = append(planned, splitLayer(Layer{target: writes[target]}, p.TableBytes, false)...)
+	}
+	written := make([][]StagedRange, len(planned))
+	err := pool.Run(len(planned), func(index int) (err error) {
+		written[index], err = p.files.Database.writeTable(p.addPath(), planned[index])
+		return err
+	})
+	p.AddRanges(slices.Concat(written...))
+	return err
+}
+
+// addPath returns the path for a new table. It is safe for concurrent use.
+func (p *Spill) addPath() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.files.addPath()
+}
+
+func (p *Spill) AddRanges(ranges []StagedRange) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, added := range ranges {
+		p.Tables[added.target] = append(p.Tables[added.target], added)
+	}
+}
+
+// LoadTable returns the writes in one range.
+func (p *Spill) LoadTable(table StagedRange) (*Run, error) {
+	loaded := &Run{make([]byte, 0, table.ByteCount), make([]Entry, 0, table.EntryCount)}
+	reader := spillReader{database: p.files.Database, target: table.target, tables: []StagedRange{table}}
+	for valid := reader.Seek(nil); valid; valid = reader.Next() {
+		loaded.Add(reader.key, reader.value)
+	}
+	return loaded, reader.Close()
+}
+
+// MergeOverlaps completes the external sort of each space whose tables overlap.
+func (p *Spill) MergeOverlaps(pool concurrent.Pool) error {
+	var targets []Space
+	for target, tables := range p.Tables {
+		for index := 1; index < len(tables); index++ {
+			if bytes.Compare(tables[index-1].lastKey, tables[index].firstKey) >= 0 {
+				targets = append(targets, target)
+				break
+			}
+		}
+	}
+	// The largest merges start first, so that the workers finish together.
+	slices.SortFunc(targets, func(left, right Space) int { return cmp.Compare(len(p.Tables[right]), len(p.Tables[left])) })
+	merged := make([][]StagedRange, len(targets))
+	err := pool.Run(len(targets), func(index int) (err error) {
+		merged[index], err = p.mergeTables(targets[index])
+		return err
+	})
+	for index, target := range targets {
+		for _, input := range p.Tables[target] {
+			err = errors.Join(err, p.files.Database.Options.FileSystem.Remove(input.path))
+		}
+		p.Tables[target] = merged[index]
+	}
+	return err
+}
+
+func (p *Spill) mergeTables(target Space) (merged []StagedRange, err error) {
+	var inputs mergeHeap
+	for index := range p.Tables[target] {
+		input := mergeInput{&spillReader{database: p.files.Database, target: target, tables: p.Tables[target][index : index+1]}, index}
+		defer func() { err = errors.Join(err, input.Close()) }()
+		if input.Seek(nil) {
+			inputs = append(inputs, input)
+		}
+	}
+	output := Run{make([]byte, 0, p.TableBytes), make([]Entry, 0, p.TableBytes/EntryCostBytes)}
+	var previousKey []byte
+	for heap.Init(&inputs); len(inputs) > 0; {
+		if first := inputs[0]; previousKey == nil || !bytes.Equal(first.key, previousKey) {
+			output.Add(first.key, first.value)
+			previousKey = append(previousKey[:0], first.key...)
+		}
+		if inputs[0].Next() {
+			heap.Fix(&inputs, 0)
+		} else {
+			heap.Pop(&inputs)
+		}
+		if len(output.Entries) > 0 && (len(inputs) == 0 || len(output.Data)+len(output.Entries)*EntryCostBytes >= p.TableBytes) {
+			written, err := p.files.Database.writeTable(p.addPath(), []TablePart{{target, &output, output.Entries}})
+			if err != nil {
+				return nil, err
+			}
+			merged = append(merged, written...)
+			output.Reset()
+		}
+	}
+	return merged, nil
+}
+
+type mergeInput struct {
+	*spillReader
+	precedence int
+}
+
+// mergeHeap orders inputs by their current key, and then the latest first.
+type mergeHeap []mergeInput
+
+func (h mergeHeap) Len() int             { return len(h) }
+func (h mergeHeap) Swap(left, right int) { h[left], h[right] = h[right], h[left] }
+func (h *mergeHeap) Push(input any)      { *h = append(*h, input.(mergeInput)) }
+
+func (h mergeHeap) Less(left, right int) bool {
+	return cmp.Or(bytes.Compare(h[left].key, h[right].key), h[right].precedence-h[left].precedence) < 0
+}
+
+func (h *mergeHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// newReader returns a reader of the writes to target, or nil if there are none. p can be nil.
+func (p *Spill) newReader(target Space) *spillReader {
+	if p == nil || len(p.Tables[target]) == 0 {
+		return nil
+	}
+	return &spillReader{database: p.files.Database, target: target, tables: p.Tables[target]}
+}
+
+// ListPaths returns the tables to ingest.
+func (p *Spill) ListPaths() (paths []string) {
+	for tables := range maps.Values(p.Tables) {
+		for _, table := range tables {
+			paths = append(paths, table.path)
+		}
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths)
+}
+
+// RemoveFiles deletes the tables unless Pebble took them.
+func (p *Spill) RemoveFiles() { p.files.RemoveFiles() }
+
+// CreateTable starts a table, whose ranges the caller passes to AddRanges. It is safe for concurrent use.
+func (p *Spill) CreateTable() (*TableWriter, error) { return p.files.Database.createTable(p.addPath()) }

@@ -1,0 +1,168 @@
+package kv
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// spillReader reads the writes, deletions included, in ascending and disjoint tables of one space. It keeps
+// one table open. A read error looks like the end of the writes until close returns it.
+type spillReader struct {
+	database *DB
+	target   Space
+	tables   []StagedRange
+
+	// key and value are those of the current write. The value of a deletion is nil.
+	key, value []byte
+
+	tableIndex int
+	table      *sstable.Reader
+	iterator   sstable.Iterator
+	fullKey    []byte
+	err        error
+}
+
+// Seek moves to the first write whose key is not below key.
+func (r *spillReader) Seek(key []byte) bool {
+	tableIndex := sort.Search(len(r.tables), func(index int) bool { return bytes.Compare(r.tables[index].lastKey, key) >= 0 })
+	return r.seekInTable(tableIndex, key)
+}
+
+func (r *spillReader) seekInTable(tableIndex int, key []byte) bool {
+	if tableIndex == len(r.tables) || r.err != nil {
+		return false
+	}
+	if r.iterator == nil || tableIndex != r.tableIndex {
+		if r.Close() == nil {
+			r.tableIndex, r.err = tableIndex, r.openTable(r.tables[tableIndex].path)
+		}
+		if r.err != nil {
+			return false
+		}
+	}
+	r.fullKey = r.target.AppendKey(r.fullKey[:0], key)
+	if write := r.iterator.SeekGE(r.fullKey, 0); write != nil {
+		return r.setWrite(write.K, write.InPlaceValue())
+	}
+	r.err = r.iterator.Error()
+	return false
+}
+
+func (r *spillReader) Next() bool {
+	if write := r.iterator.Next(); write != nil {
+		return r.setWrite(write.K, write.InPlaceValue())
+	}
+	r.err = r.iterator.Error()
+	return r.seekInTable(r.tableIndex+1, nil)
+}
+
+func (r *spillReader) setWrite(key pebble.InternalKey, value []byte) bool {
+	r.key, r.value = key.UserKey[SpacePrefixLength:], value
+	if key.Kind() == pebble.InternalKeyKindDelete {
+		r.value = nil
+	} else if value == nil {
+		r.value = EmptyValue
+	}
+	return true
+}
+
+func (r *spillReader) openTable(path string) error {
+	file, err := r.database.Options.FileSystem.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil {
+		options := sstable.ReaderOptions{KeySchemas: sstable.MakeKeySchemas(r.database.writerOptions.KeySchema)}
+		r.table, err = sstable.NewReader(context.Background(), readable, options)
+	}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	lower, upper := r.target.GetBounds()
+	r.iterator, err = r.table.NewIter(sstable.NoTransforms, lower, upper, sstable.AssertNoBlobHandles)
+	return err
+}
+
+func (r *spillReader) Close() error {
+	if r.iterator != nil {
+		r.err = errors.Join(r.err, r.iterator.Close())
+	}
+	if r.table != nil {
+		r.err = errors.Join(r.err, r.table.Close())
+	}
+	r.table, r.iterator, r.key, r.value = nil, nil, nil, nil
+	return r.err
+}
+
+// spillCursor reads a lower cursor with spilled writes applied on top.
+type spillCursor struct {
+	lower                                 Cursor
+	upper                                 *spillReader
+	isLowerValid, isUpperValid, isAtUpper bool
+	lastSeek                              lastSeek
+}
+
+func (c *spillCursor) Seek(key []byte) bool {
+	if c.lastSeek.isValidFor(c, key) {
+		return c.lastSeek.isValid
+	}
+	c.isLowerValid, c.isUpperValid = c.lower.Seek(key), c.upper.Seek(key)
+	return c.lastSeek.record(key, c.selectSide())
+}
+
+func (c *spillCursor) Next() bool {
+	c.lastSeek.isSet = false
+	if c.isAtUpper {
+		c.isUpperValid = c.upper.Next()
+	} else {
+		c.isLowerValid = c.lower.Next()
+	}
+	return c.selectSide()
+}
+
+// selectSide selects the side with the lower key, and skips overwritten and deleted keys.
+func (c *spillCursor) selectSide() bool {
+	for c.isAtUpper = false; c.isUpperValid; c.isUpperValid = c.upper.Next() {
+		if c.isLowerValid {
+			if order := bytes.Compare(c.lower.GetKey(), c.upper.key); order < 0 {
+				break
+			} else if order == 0 {
+				c.isLowerValid = c.lower.Next()
+			}
+		}
+		if c.isAtUpper = c.upper.value != nil; c.isAtUpper {
+			return true
+		}
+	}
+	return c.isLowerValid
+}
+
+func (c *spillCursor) GetKey() []byte {
+	if c.isAtUpper {
+		return c.upper.key
+	}
+	return c.lower.GetKey()
+}
+
+func (c *spillCursor) GetValue() []byte {
+	if c.isAtUpper {
+		return c.upper.value
+	}
+	return c.lower.GetValue()
+}
+
+func (c *spillCursor) Lookup(key []byte) []byte {
+	c.lastSeek.isSet = false
+	if c.upper.Seek(key) && bytes.Equal(c.upper.key, key) {
+		return c.upper.value
+	}
+	return c.lower.Lookup(key)
+}
+
+func (c *spillCursor) Close() error { return errors.Join(c.upper.Close(), c.lower.Close()) }

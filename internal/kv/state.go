@@ -1,0 +1,84 @@
+package kv
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// State is a consistent database: a Pebble snapshot with layers of pending writes on top. It is immutable.
+type State struct {
+	Snapshot pebble.Reader
+	Spilled  *Spill  // below the layers; nil except in a fold in steps
+	Layers   []Layer // lowest first
+}
+
+// WithLayer returns the state after the writes of added.
+func (s State) WithLayer(added Layer) State {
+	s.Layers = append(slices.Clip(s.Layers), added)
+	return s
+}
+
+// Get returns a copy of one value, or nil if the key is absent.
+func (s State) Get(target Space, key []byte) ([]byte, error) {
+	for _, pending := range slices.Backward(s.Layers) {
+		if value, found := pending[target].Lookup(key); found {
+			return value, nil
+		}
+	}
+	if writes := s.Spilled.newReader(target); writes != nil {
+		found := writes.Seek(key) && bytes.Equal(writes.key, key)
+		if value, err := bytes.Clone(writes.value), writes.Close(); found || err != nil {
+			return value, err
+		}
+	}
+	return GetValue(s.Snapshot, target.GetKey(key))
+}
+
+// GetValue returns a copy of a value, or nil if FullKey is absent.
+func GetValue(reader pebble.Reader, fullKey []byte) ([]byte, error) {
+	value, closer, err := reader.Get(fullKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return append([]byte{}, value...), closer.Close()
+}
+
+func (s State) NewCursor(target Space) Cursor { return s.NewPrefixCursor(target, nil) }
+
+// NewPrefixCursor returns a cursor whose keys are valid only while they start with prefix. A seek that
+// finds none stops there, and does not step over all of Pebble's later tombstones.
+func (s State) NewPrefixCursor(target Space, prefix []byte) Cursor {
+	stored := NewPebbleCursor(s.Snapshot, target)
+	for length := len(prefix); length > 0 && stored.Keys.Upper == nil; length-- {
+		if last := prefix[length-1]; last < 0xff {
+			stored.Keys.Upper = append(slices.Clone(prefix[:length-1]), last+1)
+		}
+	}
+	var result Cursor = stored
+	if writes := s.Spilled.newReader(target); writes != nil {
+		result = &spillCursor{lower: result, upper: writes}
+	}
+	for _, pending := range s.Layers {
+		if runs := pending[target]; runs != nil {
+			result = &overlayCursor{lower: result, runs: runs}
+		}
+	}
+	return result
+}
+
+// ScanPrefix calls visit for each key that starts with prefix, until visit returns an error.
+func (s State) ScanPrefix(target Space, prefix []byte, visit func(key, value []byte) error) (err error) {
+	reader := s.NewPrefixCursor(target, prefix)
+	defer CloseCursor(reader, &err)
+	for valid := reader.Seek(prefix); valid && bytes.HasPrefix(reader.GetKey(), prefix); valid = reader.Next() {
+		if err := visit(reader.GetKey(), reader.GetValue()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

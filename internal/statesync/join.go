@@ -1,0 +1,298 @@
+package statesync
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/kv"
+	"meshdb/internal/schema"
+	"meshdb/internal/snapshot"
+	"meshdb/internal/store"
+)
+
+// JoinResult describes a joined snapshot.
+type JoinResult struct {
+	CommitCount uint64 // commits added to the commit set, retained or not
+	RowCount    int64  // rows and deletion markers received
+}
+
+// JoinSnapshot joins a completely staged snapshot into the store. When it returns nil, the result is
+// durable and visible; otherwise, and after a crash, either all of it or nothing is. An empty store thus
+// has a commit count of zero until its first copy is complete. Memory is bounded, and small local commits
+// do not wait for it.
+//
+// It discards the chunks unless a retry can succeed. It fails with ErrInvalidSnapshot, also wrapping a
+// *MissingDependencyError if the store lacks a commit that the snapshot was exported for, or with
+// ErrHashMismatch.
+func (r *Replica) JoinSnapshot(ctx context.Context, id SnapshotID) (JoinResult, error) {
+	unlock, err := r.LockMerges(ctx)
+	if err != nil {
+		return JoinResult{}, err
+	}
+	defer unlock()
+	if progress := r.GetSnapshotProgress(id); !progress.IsComplete {
+		return JoinResult{}, fmt.Errorf("%w: snapshot %s is incomplete after %d chunks", ErrInvalidSnapshot, id, progress.ChunkCount)
+	}
+	join, err := r.installSnapshot(ctx, id)
+	if errors.Is(err, ErrInvalidSnapshot) || errors.Is(err, store.ErrHashMismatch) {
+		err = errors.Join(err, r.DiscardSnapshot(id))
+	}
+	if err != nil {
+		return JoinResult{}, fmt.Errorf("joining snapshot %s: %w", id, err)
+	}
+	// The join stands whatever happens to these, and the next sync or collection repeats them.
+	err = errors.Join(r.DiscardSnapshot(id), r.Confirm(join.remoteSet))
+	if join.hasStaleLog {
+		_, trimErr := r.TrimLog(ctx)
+		err = errors.Join(err, trimErr)
+	}
+	if err != nil {
+		r.GetOptions().Logger.Warn("cleaning up after a state sync failed", "error", err)
+	}
+	return join.result, nil
+}
+
+// installSnapshot runs the merge job of a join. The caller holds the merge lock.
+func (r *Replica) installSnapshot(ctx context.Context, id SnapshotID) (*snapshotJoin, error) {
+	join := r.takeFirstCopy(ctx, id)
+	job := r.StartMergeJob(ctx)
+	defer job.Close()
+	if join != nil {
+		defer join.closeFirstCopy()
+	}
+	if join != nil && job.Base == join.job.Base {
+		job.Admission, job.Result = join.job.Admission, join.job.Result
+	} else {
+		file, err := r.GetOptions().FileSystem.Open(r.getSnapshotPath(id.String()))
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		join = newSnapshotJoin(job)
+		defer join.removeFiles()
+		if err := join.prepare(&chunkReader{file: file}); err != nil {
+			return nil, err
+		}
+	}
+	if join.result.CommitCount == 0 {
+		return join, nil
+	}
+	job.SpilledPaths = append(join.rowSpill.ListPaths(), join.logSpill.ListPaths()...)
+	return join, job.Install()
+}
+
+// snapshotJoin is a merge job whose writes are spilled to disk step by step, and installed at once.
+type snapshotJoin struct {
+	job                 *store.MergeJob
+	rowSpill, logSpill  *kv.Spill
+	localSet, remoteSet causal.Coverage
+	// hasStaleLog is true if the join prunes commits that the log holds; see addEpoch.
+	hasStaleLog bool
+	result      JoinResult
+}
+
+func newSnapshotJoin(job *store.MergeJob) *snapshotJoin {
+	return &snapshotJoin{job: job, rowSpill: job.NewSpill(), logSpill: job.NewSpill()}
+}
+
+func (j *snapshotJoin) removeFiles() {
+	j.rowSpill.RemoveFiles()
+	j.logSpill.RemoveFiles()
+}
+
+// prepare computes the job's result. It writes only to the spills.
+func (j *snapshotJoin) prepare(reader *chunkReader) error {
+	frame, err := reader.readFrame()
+	if err != nil {
+		return err
+	}
+	manifest, err := snapshot.DecodeManifest(frame)
+	if err != nil {
+		return markInvalidSnapshot(err)
+	}
+	if err := j.admitCommitSet(manifest); err != nil || j.result.CommitCount == 0 {
+		return err
+	}
+	if err := j.admitSchemaAndSettings(manifest); err != nil {
+		return err
+	}
+	return j.joinFrames(reader)
+}
+
+// joinFrames joins the rows, and then checks their constraints while it joins the log.
+func (j *snapshotJoin) joinFrames(reader *chunkReader) (err error) {
+	rows := &rowJoin{
+		SteppedFold: j.job.NewSteppedFold(j.rowSpill), catalog: j.job.Result.After.Catalog, localSet: j.localSet, remoteSet: j.remoteSet,
+	}
+	var frame *snapshot.Frame
+	for err == nil && !reader.staged.IsComplete && (frame == nil || len(frame.Segments) == 0) {
+		if frame, err = reader.decodeFrame(); err == nil {
+			err = rows.addBlocks(frame.Blocks)
+		}
+	}
+	if err != nil {
+		return errors.Join(err, rows.Wait())
+	}
+	j.result.RowCount = rows.rowCount
+	var group errgroup.Group
+	group.Go(rows.Finish)
+	group.Go(func() error { return j.joinLog(reader, frame) })
+	return group.Wait()
+}
+
+// joinLog joins the segments of frame, which can be nil, and of the remaining frames.
+func (j *snapshotJoin) joinLog(reader *chunkReader, frame *snapshot.Frame) (err error) {
+	log := newLogJoin(j.job, j.logSpill)
+	for frame != nil {
+		if err := log.addSegments(frame.Segments); err != nil {
+			return err
+		}
+		if reader.staged.IsComplete {
+			break
+		}
+		if frame, err = reader.decodeFrame(); err != nil {
+			return err
+		} else if len(frame.Blocks) > 0 {
+			return fmt.Errorf("%w: rows follow the log", ErrInvalidSnapshot)
+		}
+	}
+	return log.finish()
+}
+
+func (r *chunkReader) decodeFrame() (*snapshot.Frame, error) {
+	encoded, err := r.readFrame()
+	if err != nil {
+		return nil, err
+	}
+	frame, err := snapshot.DecodeFrame(encoded)
+	if err != nil {
+		return nil, markInvalidSnapshot(fmt.Errorf("the frame that ends at chunk %d: %w", r.staged.ChunkCount-1, err))
+	}
+	return &frame, nil
+}
+
+// admitCommitSet checks the sender's commit set against the local one, and admits their union.
+func (j *snapshotJoin) admitCommitSet(manifest *snapshot.Manifest) error {
+	records, err := store.LoadEpochRecords(j.job.Base.GetState())
+	if err != nil {
+		return err
+	}
+	j.localSet = make(causal.Coverage, len(records))
+	for epoch, record := range records {
+		j.localSet[epoch] = record.Last
+	}
+	if err := j.expandRemoteSet(manifest, records); err != nil {
+		return err
+	}
+	var behind []snapshot.Epoch
+	for _, remote := range manifest.Epochs {
+		local, isKnown := records[remote.Epoch]
+		switch {
+		case isKnown &&
+			(remote.Node != local.Node || remote.Continues != local.Continues || remote.Last == local.Last && remote.Hash != local.Hash):
+			return newSnapshotMismatch(local.GetTip())
+		case remote.Last > local.Last && remote.Epoch == j.job.Store.GetLocalEpoch():
+			return fmt.Errorf("%w: commit %s is in this process's epoch, but was not written by it", store.ErrHashMismatch, remote.GetTip())
+		case remote.Last > local.Last:
+			j.addEpoch(remote.EpochRecord, local)
+		case local.Pruned < remote.Last && remote.Last < local.Last:
+			behind = append(behind, remote)
+		}
+	}
+	// A commit of the sender that is not one of its heads is a dependency of one.
+	admitted := j.job.Admission
+	admitted.Clock, admitted.Referenced = manifest.Clock, maps.Clone(j.remoteSet)
+	for _, head := range manifest.Heads {
+		if head.Sequence == 0 || admitted.Referenced[head.Epoch] != head.Sequence {
+			return fmt.Errorf("%w: head %s is not the last commit of its epoch", ErrInvalidSnapshot, head)
+		}
+		admitted.Referenced[head.Epoch]--
+	}
+	return j.compareTips(behind)
+}
+
+// expandRemoteSet sets j.remoteSet. The local commit set must hold every part of it that the snapshot omits.
+func (j *snapshotJoin) expandRemoteSet(manifest *snapshot.Manifest, records map[causal.Epoch]causal.EpochRecord) error {
+	known, tips := maps.Clone(records), make(causal.Vector, len(manifest.Epochs))
+	for index, remote := range manifest.Epochs {
+		known[remote.Epoch], tips[index] = remote.EpochRecord, remote.GetTip()
+	}
+	graph := causal.NewGraph()
+	graph.Update(maps.Values(known))
+	j.remoteSet = graph.Expand(tips)
+	omitted := maps.Clone(j.remoteSet)
+	for _, remote := range manifest.Epochs {
+		if omitted[remote.Epoch] = remote.Base; j.remoteSet[remote.Epoch] != remote.Last {
+			return fmt.Errorf("%w: an epoch continues a commit after %s", ErrInvalidSnapshot, remote.GetTip())
+		}
+	}
+	for _, epoch := range slices.Sorted(maps.Keys(omitted)) {
+		if required := (causal.Dot{Epoch: epoch, Sequence: omitted[epoch]}); !j.localSet.Covers(required) {
+			return markInvalidSnapshot(&store.MissingDependencyError{Commit: tips[0], Dependency: required})
+		}
+	}
+	return nil
+}
+
+// addEpoch admits an epoch in which the sender is ahead. The log holds a suffix of each epoch, so if the
+// sender has pruned a commit that this node lacks, the earlier commits are pruned here too.
+func (j *snapshotJoin) addEpoch(remote, local causal.EpochRecord) {
+	if remote.Pruned <= local.Last {
+		remote.Pruned = local.Pruned
+	} else if local.Pruned < local.Last {
+		j.hasStaleLog = true
+	}
+	j.job.Admission.Records[remote.Epoch] = remote
+	j.result.CommitCount += remote.Last - local.Last
+}
+
+// compareTips compares the sender's last commit of each epoch in behind with the one in the local log.
+func (j *snapshotJoin) compareTips(behind []snapshot.Epoch) error {
+	ranges, hashes := make([]causal.Range, len(behind)), map[causal.Dot]causal.Hash{}
+	for index, remote := range behind {
+		ranges[index], hashes[remote.GetTip()] = causal.Range{Epoch: remote.Epoch, First: remote.Last, Last: remote.Last}, remote.Hash
+	}
+	return j.job.Base.ReadSegments(ranges, func(segment *commit.Segment) error {
+		commits, err := segment.Decode()
+		for index := range commits {
+			if held := &commits[index]; held.Hash != hashes[held.Dot] {
+				return newSnapshotMismatch(held.Dot)
+			}
+		}
+		return kv.MarkCorrupt(err)
+	})
+}
+
+func newSnapshotMismatch(dot causal.Dot) error {
+	return fmt.Errorf("%w: the snapshot holds a different history under commit ID %s", store.ErrHashMismatch, dot)
+}
+
+func (j *snapshotJoin) admitSchemaAndSettings(manifest *snapshot.Manifest) error {
+	admitted := j.job.Admission
+	for _, record := range manifest.Schema {
+		changes, err := schema.DecodeChanges(bytes.Clone(record.Changes))
+		if err != nil || !j.remoteSet.Covers(record.Dot) {
+			return markInvalidSnapshot(errors.Join(fmt.Errorf("the schema record of commit %s is malformed or outside the commit set", record.Dot), err))
+		}
+		if !j.localSet.Covers(record.Dot) {
+			admitted.SchemaRecords = append(admitted.SchemaRecords, schema.Record{Clock: record.Clock, Dot: record.Dot, Changes: changes})
+		}
+	}
+	for _, setting := range manifest.Settings {
+		if !j.remoteSet.Covers(setting.Dot) {
+			return fmt.Errorf("%w: a setting of commit %s is outside the commit set", ErrInvalidSnapshot, setting.Dot)
+		}
+		if !j.localSet.Covers(setting.Dot) {
+			admitted.AddSetting(setting.Key, store.SettingVersion{Clock: setting.Clock, Dot: setting.Dot, Value: setting.Value})
+		}
+	}
+	return j.job.ApplySchema(admitted.SchemaRecords)
+}

@@ -1,0 +1,46 @@
+// Package statesync transfers rows instead of commits: it exports what a peer lacks of a view, stages the received
+// chunks durably, and joins them into a store as one merge job.
+package statesync
+
+import (
+	"errors"
+	"fmt"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/store"
+)
+
+// ErrInvalidSnapshot reports a snapshot chunk that is damaged or out of order, or a snapshot that no
+// correct node exports for this one. Nothing was joined.
+var ErrInvalidSnapshot = errors.New("invalid snapshot")
+
+func markInvalidSnapshot(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
+}
+
+// Replica is a store that exports and joins snapshots. It is safe for concurrent use, and ends with the store.
+type Replica struct {
+	*store.Store
+	staging snapshotStaging
+}
+
+// OpenReplica finds the snapshots that are staged in the directory of source. A store has at most one Replica.
+func OpenReplica(source *store.Store) (*Replica, error) {
+	r := &Replica{Store: source}
+	if err := r.loadStagedSnapshots(); err != nil {
+		return nil, fmt.Errorf("reading the staged snapshots of %s: %w", source.GetOptions().Directory, err)
+	}
+	source.SetCleanup(r.discardAbandonedSnapshots)
+	return r, nil
+}
+
+// ReadSegments reads from the latest view, which holds every commit in the graph.
+func (r *Replica) ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) error {
+	view := r.AcquireView()
+	defer view.Release()
+	return view.ReadSegments(ranges, visit)
+}

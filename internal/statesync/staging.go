@@ -1,0 +1,251 @@
+package statesync
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshdb/internal/atomicfile"
+	"meshdb/internal/disk"
+	"meshdb/internal/snapshot"
+)
+
+const (
+	// snapshotDirectory, inside the store's directory, has one file per staged snapshot, named by its ID.
+	// The file is the chunks in order, each after its length. Whatever follows the last valid chunk is a torn
+	// write, which the next chunk overwrites.
+	snapshotDirectory = "snapshots"
+	chunkLengthBytes  = 4
+	// maxStagedSnapshotCount bounds the disk space of abandoned transfers. The least recently used one goes first.
+	maxStagedSnapshotCount = 8
+	// stagedSnapshotLifetime is the time without a chunk after which CollectGarbage discards a transfer.
+	stagedSnapshotLifetime = 24 * time.Hour
+)
+
+// Progress describes a staged snapshot.
+type Progress struct {
+	ID SnapshotID
+	// ChunkCount is the number of durable chunks, and so the index at which the transfer resumes.
+	ChunkCount uint64
+	IsComplete bool
+}
+
+type stagedSnapshot struct {
+	Progress
+	byteCount int64
+	lastUse   time.Duration // on the age clock
+}
+
+// add accounts for the next chunk, whose encoding has encodedLength bytes.
+func (t *stagedSnapshot) add(chunk *snapshot.Chunk, encodedLength int) {
+	t.ChunkCount, t.IsComplete, t.byteCount = t.ChunkCount+1, chunk.IsLast, t.byteCount+chunkLengthBytes+int64(encodedLength)
+}
+
+// snapshotStaging lists the files in snapshotDirectory.
+type snapshotStaging struct {
+	mutex     sync.Mutex
+	snapshots []stagedSnapshot // most recently used first
+	firstCopy *firstCopy
+}
+
+func (g *snapshotStaging) getLocked(id SnapshotID) stagedSnapshot {
+	for _, staged := range g.snapshots {
+		if staged.ID == id {
+			return staged
+		}
+	}
+	return stagedSnapshot{Progress: Progress{ID: id}}
+}
+
+func (g *snapshotStaging) removeLocked(id SnapshotID) {
+	g.snapshots = slices.DeleteFunc(g.snapshots, func(staged stagedSnapshot) bool { return staged.ID == id })
+}
+
+func (r *Replica) getSnapshotPath(name string) string {
+	return r.GetOptions().FileSystem.PathJoin(r.GetOptions().Directory, snapshotDirectory, name)
+}
+
+// loadStagedSnapshots finds the valid chunks of each staged snapshot.
+func (r *Replica) loadStagedSnapshots() error {
+	fileSystem := r.GetOptions().FileSystem
+	if err := fileSystem.MkdirAll(r.getSnapshotPath(""), 0o700); err != nil {
+		return err
+	}
+	names, err := fileSystem.List(r.getSnapshotPath(""))
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		file, err := fileSystem.Open(r.getSnapshotPath(name))
+		if err != nil {
+			return err
+		}
+		reader := chunkReader{file: file}
+		for _, err = reader.readChunk(); err == nil && !reader.staged.IsComplete; {
+			_, err = reader.readChunk()
+		}
+		if err := file.Close(); err != nil {
+			return err
+		}
+		if reader.staged.lastUse = r.GetAge(); reader.staged.ChunkCount > 0 && reader.staged.ID.String() == name {
+			r.staging.snapshots = append(r.staging.snapshots, reader.staged)
+		} else if err := fileSystem.Remove(r.getSnapshotPath(name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// StageSnapshotChunk verifies a chunk and stores it durably. The chunks of a snapshot arrive in order; one
+// that is already staged is ignored. Staging changes nothing that a view shows.
+func (r *Replica) StageSnapshotChunk(encoded []byte) (Progress, error) {
+	chunk, err := snapshot.DecodeChunk(encoded)
+	if err != nil {
+		return Progress{}, markInvalidSnapshot(err)
+	}
+	r.staging.mutex.Lock()
+	defer r.staging.mutex.Unlock()
+	staged := r.staging.getLocked(chunk.ID)
+	if chunk.Index < staged.ChunkCount {
+		return staged.Progress, nil
+	} else if chunk.Index > staged.ChunkCount || staged.IsComplete {
+		return staged.Progress, fmt.Errorf("%w: chunk %d does not follow the %d staged chunks of snapshot %s",
+			ErrInvalidSnapshot, chunk.Index, staged.ChunkCount, chunk.ID)
+	}
+	if err := r.writeChunk(&staged, encoded); err != nil {
+		return staged.Progress, fmt.Errorf("staging chunk %d of snapshot %s: %w", chunk.Index, chunk.ID, disk.MarkFull(err))
+	}
+	staged.add(&chunk, len(encoded))
+	staged.lastUse = r.GetAge()
+	r.staging.removeLocked(chunk.ID)
+	r.staging.snapshots = slices.Insert(r.staging.snapshots, 0, staged)
+	r.advanceFirstCopyLocked(staged)
+	if len(r.staging.snapshots) > maxStagedSnapshotCount {
+		err = r.discardSnapshotLocked(r.staging.snapshots[maxStagedSnapshotCount].ID)
+	}
+	return staged.Progress, err
+}
+
+func (r *Replica) writeChunk(staged *stagedSnapshot, encoded []byte) (err error) {
+	if err := r.GetDatabase().Disk.CheckSpace(disk.WriterCommit, len(encoded)); err != nil {
+		return err
+	}
+	fileSystem := r.GetOptions().FileSystem
+	file, err := fileSystem.OpenReadWrite(r.getSnapshotPath(staged.ID.String()), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	record := append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)
+	if _, err := file.WriteAt(record, staged.byteCount); err != nil {
+		return err
+	}
+	if err := file.SyncData(); err != nil || staged.ChunkCount > 0 {
+		return err
+	}
+	return errors.Join(
+		atomicfile.SyncDirectory(fileSystem, r.getSnapshotPath("")),
+		atomicfile.SyncDirectory(fileSystem, r.GetOptions().Directory),
+	)
+}
+
+// GetSnapshotProgress returns where the transfer of a snapshot resumes, also after a crash.
+func (r *Replica) GetSnapshotProgress(id SnapshotID) Progress {
+	r.staging.mutex.Lock()
+	defer r.staging.mutex.Unlock()
+	return r.staging.getLocked(id).Progress
+}
+
+// ListStagedSnapshots returns the snapshots that have chunks staged. Those that this process used most
+// recently come first.
+func (r *Replica) ListStagedSnapshots() (snapshots []Progress) {
+	r.staging.mutex.Lock()
+	defer r.staging.mutex.Unlock()
+	for _, staged := range r.staging.snapshots {
+		snapshots = append(snapshots, staged.Progress)
+	}
+	return snapshots
+}
+
+// DiscardSnapshot deletes the staged chunks of a snapshot, if there are any.
+func (r *Replica) DiscardSnapshot(id SnapshotID) error {
+	r.staging.mutex.Lock()
+	defer r.staging.mutex.Unlock()
+	return r.discardSnapshotLocked(id)
+}
+
+func (r *Replica) discardSnapshotLocked(id SnapshotID) error {
+	if preparing := r.staging.firstCopy; preparing != nil && preparing.id == id {
+		r.stopFirstCopyLocked()
+	}
+	r.staging.removeLocked(id)
+	return r.GetOptions().FileSystem.RemoveAll(r.getSnapshotPath(id.String()))
+}
+
+func (r *Replica) discardAbandonedSnapshots() (err error) {
+	r.staging.mutex.Lock()
+	defer r.staging.mutex.Unlock()
+	for _, staged := range slices.Clone(r.staging.snapshots) {
+		if r.GetAge()-staged.lastUse > stagedSnapshotLifetime {
+			err = errors.Join(err, r.discardSnapshotLocked(staged.ID))
+		}
+	}
+	return err
+}
+
+// chunkReader reads a staged snapshot from its start, and verifies each chunk again.
+type chunkReader struct {
+	file   io.Reader
+	staged stagedSnapshot // the chunks read so far
+}
+
+func (r *chunkReader) readChunk() (snapshot.Chunk, error) {
+	var length [chunkLengthBytes]byte
+	if err := r.readFully(length[:]); err != nil {
+		return snapshot.Chunk{}, err
+	}
+	encoded := make([]byte, min(binary.BigEndian.Uint32(length[:]), snapshot.MaxChunkBytes))
+	if err := r.readFully(encoded); err != nil {
+		return snapshot.Chunk{}, err
+	}
+	chunk, err := snapshot.DecodeChunk(encoded)
+	if err == nil && (chunk.Index != r.staged.ChunkCount || chunk.Index > 0 && chunk.ID != r.staged.ID) {
+		err = fmt.Errorf("chunk %d is stored at index %d", chunk.Index, r.staged.ChunkCount)
+	}
+	if err != nil {
+		return snapshot.Chunk{}, markInvalidSnapshot(err)
+	}
+	r.staged.ID = chunk.ID
+	r.staged.add(&chunk, len(encoded))
+	return chunk, nil
+}
+
+func (r *chunkReader) readFully(buffer []byte) error {
+	_, err := io.ReadFull(r.file, buffer)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: the staged file ends after %d chunks", ErrInvalidSnapshot, r.staged.ChunkCount)
+	}
+	return err
+}
+
+// readFrame returns the next frame.
+func (r *chunkReader) readFrame() ([]byte, error) {
+	var payloads [][]byte
+	for byteCount := 0; byteCount <= snapshot.MaxFrameBytes; {
+		chunk, err := r.readChunk()
+		if err != nil || chunk.EndsFrame && payloads == nil {
+			return chunk.Payload, err
+		}
+		if payloads, byteCount = append(payloads, chunk.Payload), byteCount+len(chunk.Payload)+chunkLengthBytes; chunk.EndsFrame {
+			return slices.Concat(payloads...), nil
+		}
+	}
+	return nil, fmt.Errorf("%w: a frame is above the limit of %d bytes", ErrInvalidSnapshot, snapshot.MaxFrameBytes)
+}

@@ -1,0 +1,47 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"meshdb/internal/age"
+	"meshdb/internal/concurrent"
+	"meshdb/internal/disk"
+)
+
+// idleAgeInterval bounds the running time that a crash takes off an idle node's age.
+const idleAgeInterval = time.Hour
+
+// RecordArrivals stores the store's age, and that its commits have arrived by now. The store calls it by itself
+// unless Options.DisableBackgroundWork is set.
+func (s *Store) RecordArrivals() error { return s.age.RecordArrivals() }
+
+// GetAge returns the reading of the clock that retention uses.
+func (s *Store) GetAge() time.Duration { return s.age.GetAge() }
+
+// ReadUptime returns a reading for a peer's ObserveUptime.
+func (s *Store) ReadUptime() age.UptimeReading { return s.age.ReadUptime() }
+
+// ObserveUptime records a peer's recent reading, which can confirm this node's downtime.
+func (s *Store) ObserveUptime(reading age.UptimeReading) error {
+	return s.age.ObserveUptime(reading, s.options.Now())
+}
+
+// runAgeClock records arrivals soon after each change and when ctx ends. Otherwise it wakes once an hour.
+func (s *Store) runAgeClock(ctx context.Context) {
+	for isClosing := false; !isClosing; {
+		view := s.AcquireView()
+		superseded := view.GetSuperseded()
+		view.Release()
+		isClosing = concurrent.Sleep(ctx, age.ArrivalInterval) != nil
+		if err := s.RecordArrivals(); err != nil && !errors.Is(err, disk.ErrFull) {
+			s.options.Logger.Error("recording the age of commits failed", "error", err)
+		}
+		select {
+		case <-superseded:
+		case <-time.After(idleAgeInterval):
+		case <-ctx.Done():
+		}
+	}
+}
