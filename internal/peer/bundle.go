@@ -12,7 +12,7 @@ import (
 	"meshdb/internal/commit"
 	"meshdb/internal/concurrent"
 	"meshdb/internal/replication"
-	"meshdb/internal/statesync"
+	"meshdb/internal/snapshot"
 )
 
 // BundleReport describes a bundle that was written or applied.
@@ -165,7 +165,7 @@ func (n *Network) applySegments(ctx context.Context, reader *bundleReader, repor
 }
 
 func (n *Network) applySnapshot(ctx context.Context, reader *bundleReader, report *BundleReport) error {
-	var progress statesync.Progress
+	var progress snapshot.Progress
 	err := reader.readItems(func(chunk []byte) (err error) {
 		if err := ctx.Err(); err != nil {
 			return err

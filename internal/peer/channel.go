@@ -81,7 +81,7 @@ func openChannel(
 ) (*channel, error) {
 	opened := &channel{socket: &countingSocket{Conn: socket, totals: totals}}
 	opened.stream = wrap(opened.socket, config)
-	opened.reader, opened.writer = bufio.NewReader(opened.stream), bufio.NewWriterSize(opened.stream, framePieceBytes)
+	opened.reader, opened.writer = bufio.NewReader(opened.stream), bufio.NewWriterSize(opened.stream, frameChunkBytes)
 	err := socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	// Go's default TCP keepalives would use most of an idle link's budget. The protocol has its own.
 	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP && err == nil {

@@ -27,9 +27,9 @@ type connection struct {
 	closed chan struct{}
 
 	// These fields are guarded by Network.mutex.
-	link        *replication.Link
-	isOneShot   bool
-	lastHeardAt time.Duration // since Network.startedAt
+	link           *replication.Link
+	isOneShot      bool
+	lastReceivedAt time.Duration // since Network.startedAt
 
 	queueMutex sync.Mutex
 	queue      []replication.Message
@@ -148,9 +148,9 @@ func (n *Network) readMessages(c *connection) error {
 	if !c.isOutbound && !received.IsOneShot {
 		n.recordInboundLink()
 	}
-	reportPiece := func() { n.step(func(now time.Duration) { n.machine.ObserveTraffic(now, c.link) }) }
+	reportChunk := func() { n.step(func(now time.Duration) { n.machine.ObserveTraffic(now, c.link) }) }
 	for {
-		encoded, err := readFrame(c.reader, replication.MaxMessageBytes, reportPiece)
+		encoded, err := readFrame(c.reader, replication.MaxMessageBytes, reportChunk)
 		if err != nil {
 			return err
 		}
@@ -159,7 +159,7 @@ func (n *Network) readMessages(c *connection) error {
 			return err
 		}
 		n.step(func(now time.Duration) {
-			c.lastHeardAt = now
+			c.lastReceivedAt = now
 			n.machine.Receive(now, c.link, message)
 		})
 	}

@@ -19,7 +19,7 @@ const contactKeyPrefix = "peer/contact/"
 
 // contact is what this node last learned from a member directly.
 type contact struct {
-	heardAt time.Time
+	contactedAt time.Time
 	// clockSkew is the member's wall time minus this node's.
 	clockSkew time.Duration
 	// confirmed is a vector of commits that the member holds.
@@ -30,7 +30,7 @@ type contact struct {
 }
 
 func (c contact) encode() []byte {
-	return causal.AppendDots(binary.AppendVarint(binary.AppendVarint(nil, c.heardAt.UnixMilli()), int64(c.clockSkew)), c.confirmed)
+	return causal.AppendDots(binary.AppendVarint(binary.AppendVarint(nil, c.contactedAt.UnixMilli()), int64(c.clockSkew)), c.confirmed)
 }
 
 func loadContacts(source *store.Store) (map[string]contact, error) {
@@ -42,7 +42,7 @@ func loadContacts(source *store.Store) (map[string]contact, error) {
 	for key, encoded := range stored {
 		reader := wire.NewReader(encoded)
 		contacts[strings.TrimPrefix(key, contactKeyPrefix)] = contact{
-			heardAt: time.UnixMilli(reader.ReadVarint()), clockSkew: time.Duration(reader.ReadVarint()), confirmed: causal.ReadDots(&reader),
+			contactedAt: time.UnixMilli(reader.ReadVarint()), clockSkew: time.Duration(reader.ReadVarint()), confirmed: causal.ReadDots(&reader),
 		}
 		if err := reader.Finish(); err != nil {
 			return nil, fmt.Errorf("%w: %s: %w", kv.ErrCorrupt, key, err)
@@ -68,21 +68,21 @@ func (n *Network) getContactLocked(member string) contact {
 
 // recordContactLocked copies a connection's state, unless another has heard from the member since.
 func (n *Network) recordContactLocked(c *connection) {
-	if confirmed := c.link.GetConfirmed(); confirmed != nil && c.lastHeardAt >= n.contacts[c.member].confirmedAt {
-		n.recordConfirmedLocked(c.member, c.lastHeardAt, confirmed)
+	if confirmed := c.link.GetConfirmed(); confirmed != nil && c.lastReceivedAt >= n.contacts[c.member].confirmedAt {
+		n.recordConfirmedLocked(c.member, c.lastReceivedAt, confirmed)
 	}
 }
 
 func (n *Network) recordConfirmedLocked(member string, confirmedAt time.Duration, confirmed causal.Vector) {
 	recorded := n.contacts[member]
-	recorded.heardAt = n.getWallTime().Add(confirmedAt - time.Since(n.startedAt))
+	recorded.contactedAt = n.getWallTime().Add(confirmedAt - time.Since(n.startedAt))
 	recorded.confirmed, recorded.confirmedAt, recorded.isUnsaved = confirmed, confirmedAt, true
 	n.contacts[member] = recorded
 }
 
 func (n *Network) recordClockSkewLocked(member string, skew time.Duration) {
 	recorded := n.contacts[member]
-	recorded.heardAt, recorded.clockSkew, recorded.isUnsaved = n.getWallTime(), skew, true
+	recorded.contactedAt, recorded.clockSkew, recorded.isUnsaved = n.getWallTime(), skew, true
 	n.contacts[member] = recorded
 }
 
@@ -162,7 +162,7 @@ func (n *Network) ListMembers() ([]Member, error) {
 		member := Member{
 			Name: name, IsAdministrator: members.newest[name].getLeaf().isAdministrator, IsRevoked: members.isRevoked(name),
 			IsSelf: name == n.identity.GetName(), IsConnected: isConnected[name], Address: members.addresses[name],
-			LastContact: contacts[name].heardAt,
+			LastContact: contacts[name].contactedAt,
 		}
 		if !member.IsSelf {
 			member.CommitsBehind = commitCount

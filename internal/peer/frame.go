@@ -19,8 +19,8 @@ func writeFrame(writer *bufio.Writer, payload []byte) error {
 }
 
 // readFrame returns the next payload, or io.EOF between frames. It allocates only as bytes arrive, and calls
-// reportPiece, if not nil, after each piece of a long frame.
-func readFrame(reader *bufio.Reader, maxLength uint64, reportPiece func()) ([]byte, error) {
+// reportChunk, if not nil, after each chunk of a long frame.
+func readFrame(reader *bufio.Reader, maxLength uint64, reportChunk func()) ([]byte, error) {
 	length, err := binary.ReadUvarint(reader)
 	if err != nil {
 		return nil, err
@@ -30,11 +30,11 @@ func readFrame(reader *bufio.Reader, maxLength uint64, reportPiece func()) ([]by
 	}
 	var payload []byte
 	for start := 0; start < int(length); start = len(payload) {
-		if start > 0 && reportPiece != nil {
-			reportPiece()
+		if start > 0 && reportChunk != nil {
+			reportChunk()
 		}
-		pieceBytes := min(int(length)-start, framePieceBytes)
-		payload = slices.Grow(payload, pieceBytes)[:start+pieceBytes]
+		chunkBytes := min(int(length)-start, frameChunkBytes)
+		payload = slices.Grow(payload, chunkBytes)[:start+chunkBytes]
 		if _, err := io.ReadFull(reader, payload[start:]); err != nil {
 			if errors.Is(err, io.EOF) {
 				err = io.ErrUnexpectedEOF

@@ -17,8 +17,8 @@ const (
 	// maxQueuedMessageCount is eight times the messages in the largest window. Only a peer that grants
 	// credit or sends pings without reading can reach it.
 	maxQueuedMessageCount = 4096
-	// framePieceBytes is how much of a frame is allocated before it has arrived.
-	framePieceBytes = 32 << 10
+	// frameChunkBytes is how much of a frame is allocated before it has arrived.
+	frameChunkBytes = 32 << 10
 
 	// RandomLinkCount is the number of links that a server opens besides the one to its successor on the
 	// ring. With as many inbound, 40 servers are at most 3 hops apart and 640 about 5.

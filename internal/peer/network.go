@@ -27,6 +27,7 @@ import (
 	"meshdb/internal/disk"
 	"meshdb/internal/kv"
 	"meshdb/internal/replication"
+	"meshdb/internal/snapshot"
 	"meshdb/internal/statesync"
 	"meshdb/internal/store"
 )
@@ -254,7 +255,7 @@ func (n *Network) logDisconnection(member, address string, cause error) {
 			level = slog.LevelWarn
 		}
 	}
-	for _, corruption := range []error{store.ErrHashMismatch, derive.ErrInvalidCommit, statesync.ErrInvalidSnapshot, kv.ErrCorrupt, commit.ErrInvalidSegment} {
+	for _, corruption := range []error{commit.ErrHashMismatch, derive.ErrInvalidCommit, snapshot.ErrInvalid, kv.ErrCorrupt, commit.ErrInvalidSegment} {
 		if errors.Is(cause, corruption) {
 			level = slog.LevelError
 		}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"meshdb/internal/causal"
-	"meshdb/internal/store"
+	"meshdb/internal/commit"
 )
 
 // announcer paces announcements for the whole node. Neighbours thus hear the same sets, and tend to
@@ -35,8 +35,8 @@ func (m *Machine) refresh() {
 	}
 }
 
-// refreshOutOfTurn is refresh for a caller that runs after announce in Advance.
-func (m *Machine) refreshOutOfTurn() {
+// refreshAndScheduleAnnouncement is refresh for a caller that runs after announce in Advance.
+func (m *Machine) refreshAndScheduleAnnouncement() {
 	m.refresh()
 	m.isDue(m.now + announcementInterval)
 }
@@ -111,7 +111,7 @@ func (m *Machine) checkFingerprints(link *Link, tips []Tip) error {
 		record, _ := m.graph.GetRecord(tip.Epoch)
 		if record.Last == tip.Sequence && tip.Fingerprint != getFingerprint(record) {
 			return fmt.Errorf("%w: %s and its peer hold different histories under commit ID %s; run verify on both",
-				store.ErrHashMismatch, link.options.Member, tip.Dot)
+				commit.ErrHashMismatch, link.options.Member, tip.Dot)
 		}
 	}
 	return nil

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"meshdb/internal/commit"
-	"meshdb/internal/store"
 )
 
 // application is a running Apply. The machine offers it each segment that fits the batch, and it takes the
@@ -34,7 +33,7 @@ func (m *Machine) startApplying(selected []*pendingSegment) {
 	started := new(application)
 	m.applying = started
 	m.offerSegments(selected)
-	var result store.ApplyResult
+	var result commit.ApplyResult
 	var err error
 	m.startTask(func(ctx context.Context) {
 		result, err = m.replica.ApplyArriving(ctx, started.takeBatches(), started.takeBatches)
@@ -77,7 +76,7 @@ func (m *Machine) withdrawSegments(segments []*pendingSegment) {
 	}
 }
 
-func (m *Machine) finishApply(applied []*pendingSegment, duplicateCounts []int64, result store.ApplyResult) {
+func (m *Machine) finishApply(applied []*pendingSegment, duplicateCounts []int64, result commit.ApplyResult) {
 	m.refresh()
 	for index, segment := range applied {
 		segment.request.segments[0] = nil

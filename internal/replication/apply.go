@@ -10,7 +10,6 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/concurrent"
-	"meshdb/internal/store"
 )
 
 type segmentState int
@@ -60,7 +59,7 @@ func (b *BatchSize) IsFull() bool {
 }
 
 // isLarge reports whether an Apply of the segments takes those that arrive while it decodes them.
-func (b *BatchSize) isLarge() bool { return b.decodedBytes >= store.LargeApplyBytes }
+func (b *BatchSize) isLarge() bool { return b.decodedBytes >= commit.LargeApplyBytes }
 
 func measureSegments(segments []*pendingSegment) (size BatchSize) {
 	for _, segment := range segments {

@@ -9,7 +9,6 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/replication"
-	"meshdb/internal/store"
 )
 
 func TestOneShotSyncConfirmsBothSides(t *testing.T) {
@@ -100,7 +99,7 @@ func TestDifferentCommitsUnderOneIDAreReported(t *testing.T) {
 	different.Seal(different.PreviousHash, commit.HashBody(different.Body))
 	f.nodes[1].Add(&different)
 	end := f.sync(0, 1)
-	require.ErrorIs(t, end.Link.GetError(), store.ErrHashMismatch)
+	require.ErrorIs(t, end.Link.GetError(), commit.ErrHashMismatch)
 	require.ErrorContains(t, end.Link.GetError(), different.Dot.String())
 }
 

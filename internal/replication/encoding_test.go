@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/causal"
-	"meshdb/internal/statesync"
+	"meshdb/internal/snapshot"
 )
 
 var (
@@ -21,7 +21,7 @@ var (
 		&Comparison{true},
 		&Announcement{[]Tip{exampleTip}},
 		&LogRequest{1, []causal.Range{{Epoch: 1, First: 1, Last: 1}}, ResumePoint{4, 5}},
-		&SnapshotRequest{2, []statesync.Progress{{ID: statesync.SnapshotID{1}, ChunkCount: 3}}, ResumePoint{}},
+		&SnapshotRequest{2, []snapshot.Progress{{ID: snapshot.ID{1}, ChunkCount: 3}}, ResumePoint{}},
 		&Cancel{1},
 		&Data{1, 2, 10, 4, []byte("data")},
 		&Pruned{1},

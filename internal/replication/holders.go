@@ -35,7 +35,7 @@ func (l *Link) ListHolders(dot causal.Dot) (members []string) {
 func (l *Link) exchangeHolders() {
 	m := l.machine
 	if !l.queuedQuery.IsZero() && !l.isHolderQueryOutstanding && l.IsCompared() {
-		m.refreshOutOfTurn()
+		m.refreshAndScheduleAnnouncement()
 		l.flushAnnouncement()
 		l.send(&HolderQuery{Dot: l.queuedQuery})
 		l.queuedQuery, l.isHolderQueryOutstanding = causal.Dot{}, true

@@ -12,13 +12,13 @@ var ErrTimeout = errors.New("the peer does not answer")
 // liveness detects a dead or paused peer: within seconds while the link is or was recently in use, and at
 // almost no cost while it is idle.
 type liveness struct {
-	lastHeardAt, lastSentAt time.Duration
-	pingInterval            time.Duration
-	pingSentAt              time.Duration
-	isPingOutstanding       bool
-	isUnresponsive          bool
-	// isHeartbeatOwed means that bulk data arrived after this side last sent anything.
-	isHeartbeatOwed bool
+	lastReceivedAt, lastSentAt time.Duration
+	pingInterval               time.Duration
+	pingSentAt                 time.Duration
+	isPingOutstanding          bool
+	isUnresponsive             bool
+	// isHeartbeatPending means that bulk data arrived after this side last sent anything.
+	isHeartbeatPending bool
 }
 
 // ObserveTraffic tells the machine that a part of a long message has arrived.
@@ -40,9 +40,9 @@ func (l *Link) observeMessage(message Message) {
 	if l.isUnresponsive {
 		l.machine.output.HasLinkChanged = true
 	}
-	l.lastHeardAt, l.isPingOutstanding, l.isUnresponsive = l.machine.now, false, false
+	l.lastReceivedAt, l.isPingOutstanding, l.isUnresponsive = l.machine.now, false, false
 	if _, isData := message.(*Data); isData {
-		l.isHeartbeatOwed = true
+		l.isHeartbeatPending = true
 	}
 	if !isKeepalive(message) {
 		l.pingInterval = minPingInterval
@@ -50,7 +50,7 @@ func (l *Link) observeMessage(message Message) {
 }
 
 func (l *Link) observeSent(message Message) {
-	l.lastSentAt, l.isHeartbeatOwed = l.machine.now, false
+	l.lastSentAt, l.isHeartbeatPending = l.machine.now, false
 	if !isKeepalive(message) {
 		l.pingInterval = minPingInterval
 	}
@@ -58,10 +58,10 @@ func (l *Link) observeSent(message Message) {
 
 func (l *Link) sendKeepalive() {
 	m := l.machine
-	if l.isHeartbeatOwed && m.isDue(l.lastSentAt+heartbeatInterval) {
+	if l.isHeartbeatPending && m.isDue(l.lastSentAt+heartbeatInterval) {
 		l.send(&Pong{})
 	}
-	if !l.isPingOutstanding && m.isDue(l.lastHeardAt+l.pingInterval) {
+	if !l.isPingOutstanding && m.isDue(l.lastReceivedAt+l.pingInterval) {
 		l.send(&Ping{})
 		l.pingSentAt, l.isPingOutstanding = m.now, true
 		if l.IsCompared() && !l.options.IsOneShot && !l.isAwaitingData() {

@@ -91,7 +91,7 @@ func (m *Machine) GetTotals() Counts { return m.totals }
 func (m *Machine) Connect(now time.Duration, options LinkOptions) *Link {
 	m.now = now
 	link := &Link{machine: m, options: options, openedAt: now, unannounced: map[causal.Epoch]Tip{}}
-	link.lastHeardAt, link.pingInterval = now, minPingInterval
+	link.lastReceivedAt, link.pingInterval = now, minPingInterval
 	link.grantedLimit, link.sendLimit = minWindowBytes, minWindowBytes
 	m.links = append(m.links, link)
 	link.sendHello()

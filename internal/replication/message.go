@@ -2,7 +2,7 @@ package replication
 
 import (
 	"meshdb/internal/causal"
-	"meshdb/internal/statesync"
+	"meshdb/internal/snapshot"
 )
 
 // ProtocolVersion is the version of the messages in this file. Both sides of a link must have the same.
@@ -70,7 +70,7 @@ type LogRequest struct {
 type SnapshotRequest struct {
 	ID uint64
 	// Staged lists interrupted transfers, of which the receiver continues one if it still can.
-	Staged []statesync.Progress
+	Staged []snapshot.Progress
 	Resume ResumePoint
 }
 
@@ -146,7 +146,7 @@ func (m *LogRequest) code(c *coder) {
 
 func (m *SnapshotRequest) code(c *coder) {
 	c.codeNumber(&m.ID)
-	codeList(c, &m.Staged, func(staged *statesync.Progress) {
+	codeList(c, &m.Staged, func(staged *snapshot.Progress) {
 		c.codeArray(staged.ID[:])
 		c.codeNumber(&staged.ChunkCount)
 	})

@@ -5,8 +5,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
-	"meshdb/internal/statesync"
-	"meshdb/internal/store"
+	"meshdb/internal/snapshot"
 )
 
 // Replica is what a machine needs of a store; the methods of statesync.Replica document them.
@@ -14,14 +13,14 @@ import (
 type Replica interface {
 	GetGraph() *causal.Graph
 	ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) error
-	ApplyArriving(ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch) (store.ApplyResult, error)
+	ApplyArriving(ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch) (commit.ApplyResult, error)
 	Confirm(coverage causal.Coverage) error
 
-	NewSnapshotExporter(peer causal.Coverage) (*statesync.Exporter, error)
-	ListStagedSnapshots() []statesync.Progress
-	StageSnapshotChunk(chunk []byte) (statesync.Progress, error)
-	JoinSnapshot(ctx context.Context, id statesync.SnapshotID) (statesync.JoinResult, error)
-	DiscardSnapshot(id statesync.SnapshotID) error
+	NewSnapshotExporter(peer causal.Coverage) (snapshot.Exporter, error)
+	ListStagedSnapshots() []snapshot.Progress
+	StageSnapshotChunk(chunk []byte) (snapshot.Progress, error)
+	JoinSnapshot(ctx context.Context, id snapshot.ID) (snapshot.JoinResult, error)
+	DiscardSnapshot(id snapshot.ID) error
 }
 
 // Task is store work that a machine hands to its driver. Tasks can run concurrently and finish in any order.

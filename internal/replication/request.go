@@ -78,7 +78,7 @@ func (m *Machine) requestOffered(link *Link) {
 	if slices.ContainsFunc(ranges, func(offered causal.Range) bool {
 		return m.graph.Covers(causal.Dot{Epoch: offered.Epoch, Sequence: offered.First})
 	}) {
-		m.refreshOutOfTurn()
+		m.refreshAndScheduleAnnouncement()
 		ranges = link.listOffered()
 	}
 	if len(ranges) > 0 && m.now < link.penaltyEndsAt {

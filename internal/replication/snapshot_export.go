@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"meshdb/internal/causal"
-	"meshdb/internal/statesync"
+	"meshdb/internal/snapshot"
 )
 
 // export is an open snapshot. It outlives its link, so that a cut transfer can resume.
 type export struct {
 	// exporter is created by the first read, and used by one task at a time. id is set after that read.
-	exporter    *statesync.Exporter
-	id          statesync.SnapshotID
+	exporter    snapshot.Exporter
+	id          snapshot.ID
 	peer        causal.Coverage
 	commitCount int64
 	isBusy      bool
@@ -56,7 +56,7 @@ func (s *snapshotSource) prepare(link *Link) bool {
 
 func (s *snapshotSource) resumeExport(link *Link) bool {
 	for _, open := range link.machine.exports {
-		index := slices.IndexFunc(s.request.Staged, func(staged statesync.Progress) bool { return staged.ID == open.id })
+		index := slices.IndexFunc(s.request.Staged, func(staged snapshot.Progress) bool { return staged.ID == open.id })
 		if index >= 0 && !open.isReleased && open.link.options.Member == link.options.Member {
 			open.link, open.requestID, open.expiresAt = link, s.request.ID, 0
 			s.export, s.nextIndex = open, s.request.Staged[index].ChunkCount

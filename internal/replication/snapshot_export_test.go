@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/causal"
-	"meshdb/internal/statesync"
+	"meshdb/internal/snapshot"
 )
 
 // A clone made during a state sync has the member name and the staged chunks of the original, which still waits.
@@ -19,7 +19,7 @@ func TestStateSyncStartsOverWhenACloneResumesItsExport(t *testing.T) {
 	original.nextIndex = 3
 	original.finishReading()
 
-	staged := []statesync.Progress{{ID: original.export.id, ChunkCount: 2}}
+	staged := []snapshot.Progress{{ID: original.export.id, ChunkCount: 2}}
 	clone := &snapshotSource{request: &SnapshotRequest{ID: 1, Staged: staged}}
 	require.True(t, clone.prepare(cloneLink))
 	require.Same(t, original.export, clone.export)

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"meshdb/internal/statesync"
-	"meshdb/internal/store"
+	"meshdb/internal/commit"
+	"meshdb/internal/snapshot"
 )
 
 // snapshotImport is the one snapshot that a node receives at a time. It is outside the order of requests:
@@ -39,10 +39,10 @@ func (m *Machine) startImport(link *Link) {
 	m.cancelTransfers(link)
 	started := &snapshotImport{link: link, isBusy: true}
 	m.snapshotImport, link.needsSnapshot = started, true
-	var staged []statesync.Progress
+	var staged []snapshot.Progress
 	m.startTask(func(context.Context) { staged = m.replica.ListStagedSnapshots() }, func() {
 		started.isBusy = false
-		if index := slices.IndexFunc(staged, func(progress statesync.Progress) bool { return progress.IsComplete }); index >= 0 {
+		if index := slices.IndexFunc(staged, func(progress snapshot.Progress) bool { return progress.IsComplete }); index >= 0 {
 			m.joinSnapshot(staged[index].ID)
 		} else if !started.isStopped {
 			m.lastRequestID++
@@ -66,7 +66,7 @@ func (m *Machine) scheduleStaging() {
 	chunk := current.chunks[0]
 	current.chunks, current.isBusy = slices.Delete(current.chunks, 0, 1), true
 	current.link.addBufferedBytes(-len(chunk))
-	var progress statesync.Progress
+	var progress snapshot.Progress
 	var err error
 	m.startTask(func(context.Context) { progress, err = m.replica.StageSnapshotChunk(chunk) }, func() {
 		current.isBusy = false
@@ -78,14 +78,14 @@ func (m *Machine) scheduleStaging() {
 	})
 }
 
-func (m *Machine) joinSnapshot(id statesync.SnapshotID) {
+func (m *Machine) joinSnapshot(id snapshot.ID) {
 	current := m.snapshotImport
 	current.stopReceiving()
 	current.isBusy = true
-	var result statesync.JoinResult
+	var result snapshot.JoinResult
 	var err error
 	m.startTask(func(ctx context.Context) {
-		if result, err = m.replica.JoinSnapshot(ctx, id); errors.Is(err, statesync.ErrInvalidSnapshot) || errors.Is(err, store.ErrHashMismatch) {
+		if result, err = m.replica.JoinSnapshot(ctx, id); errors.Is(err, snapshot.ErrInvalid) || errors.Is(err, commit.ErrHashMismatch) {
 			err = errors.Join(err, m.replica.DiscardSnapshot(id))
 		}
 	}, func() {

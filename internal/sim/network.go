@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/replication"
+	"meshdb/internal/snapshot"
 	"meshdb/internal/statesync"
 )
 
@@ -43,7 +44,7 @@ type observedReplica struct {
 	node *node
 }
 
-func (o observedReplica) JoinSnapshot(ctx context.Context, id statesync.SnapshotID) (statesync.JoinResult, error) {
+func (o observedReplica) JoinSnapshot(ctx context.Context, id snapshot.ID) (snapshot.JoinResult, error) {
 	result, err := o.Replica.JoinSnapshot(ctx, id)
 	o.node.logStep("state sync: %+v, %v", result, err)
 	if result.CommitCount > 0 && len(o.node.durable) > 0 {

@@ -15,7 +15,7 @@ import (
 	"meshdb/internal/commit"
 	"meshdb/internal/commitlog"
 	"meshdb/internal/history"
-	"meshdb/internal/statesync"
+	"meshdb/internal/snapshot"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
@@ -223,7 +223,7 @@ func (f *storageFixture) pruneLaptop() {
 }
 
 func (f *storageFixture) joinLaptopSnapshot() (err error) {
-	var progress statesync.Progress
+	var progress snapshot.Progress
 	for _, chunk := range f.laptop.ExportSnapshot(f.server.GetCoverage()) {
 		if progress, err = f.server.StageSnapshotChunk(chunk); err != nil {
 			return err

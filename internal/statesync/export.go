@@ -34,9 +34,6 @@ const (
 // frameEncoderSlots bounds the frames that all exporters together are reading or encoding. Each takes about 30 MB.
 var frameEncoderSlots = semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxFrameEncoderCount)))
 
-// SnapshotID identifies the chunks of one Exporter.
-type SnapshotID = snapshot.ID
-
 // NeedsStateSync reports whether a peer that holds the commits in peer needs a snapshot: it is empty, or
 // it lacks a commit that this node has pruned.
 func (r *Replica) NeedsStateSync(peer causal.Coverage) bool {
@@ -48,7 +45,7 @@ func (r *Replica) NeedsStateSync(peer causal.Coverage) bool {
 // Exporter yields what a peer lacks of one view, as opaque chunks numbered from zero. It holds the
 // view until it is closed, and is not safe for concurrent use.
 type Exporter struct {
-	id             SnapshotID
+	id             snapshot.ID
 	view           *store.View
 	tables         []*schema.Table
 	base, coverage causal.Coverage
@@ -103,7 +100,7 @@ type frameEncoder func() ([]byte, error)
 
 // NewSnapshotExporter returns an exporter of the latest view, for any store that holds at least the
 // commits in peer. A nil peer exports everything.
-func (r *Replica) NewSnapshotExporter(peer causal.Coverage) (*Exporter, error) {
+func (r *Replica) NewSnapshotExporter(peer causal.Coverage) (snapshot.Exporter, error) {
 	view := r.AcquireView()
 	e := &Exporter{view: view, tables: derive.ListTables(view.GetCatalog()), base: maps.Clone(peer)}
 	e.maxFrameBytes = min(r.GetOptions().StepBytes/8, snapshot.MaxBlockBytes)
@@ -150,7 +147,7 @@ func (e *Exporter) buildManifest() error {
 }
 
 // GetID returns the ID in every chunk.
-func (e *Exporter) GetID() SnapshotID { return e.id }
+func (e *Exporter) GetID() snapshot.ID { return e.id }
 
 // GetCoverage returns the commits that the receiver holds after the join, at least. The caller must not
 // modify it.

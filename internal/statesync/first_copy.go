@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"meshdb/internal/concurrent"
+	"meshdb/internal/snapshot"
 	"meshdb/internal/store"
 )
 
@@ -14,7 +15,7 @@ import (
 // takes as long as the slower of the two instead of their sum. It is only an optimization: it holds no
 // lock, and JoinSnapshot starts over if it fails or if the store changes meanwhile.
 type firstCopy struct {
-	id     SnapshotID
+	id     snapshot.ID
 	cancel context.CancelFunc
 	// prepared passes on the join, with the duty to call closeFirstCopy. It is closed when the goroutine ends.
 	prepared chan *snapshotJoin
@@ -38,7 +39,7 @@ func (r *Replica) advanceFirstCopyLocked(staged stagedSnapshot) {
 }
 
 // startFirstCopy returns nil unless the store is empty.
-func (r *Replica) startFirstCopy(id SnapshotID) *firstCopy {
+func (r *Replica) startFirstCopy(id snapshot.ID) *firstCopy {
 	base := r.AcquireView()
 	if base.GetCommitCount() > 0 || r.GetOptions().DisableBackgroundWork {
 		base.Release()
@@ -89,7 +90,7 @@ func (r *Replica) stopFirstCopyLocked() {
 }
 
 // takeFirstCopy waits for the prepared join of a completely staged snapshot. It returns nil if there is none.
-func (r *Replica) takeFirstCopy(ctx context.Context, id SnapshotID) *snapshotJoin {
+func (r *Replica) takeFirstCopy(ctx context.Context, id snapshot.ID) *snapshotJoin {
 	r.staging.mutex.Lock()
 	preparing := r.staging.firstCopy
 	if preparing != nil && preparing.id != id {

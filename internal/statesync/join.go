@@ -18,12 +18,6 @@ import (
 	"meshdb/internal/store"
 )
 
-// JoinResult describes a joined snapshot.
-type JoinResult struct {
-	CommitCount uint64 // commits added to the commit set, retained or not
-	RowCount    int64  // rows and deletion markers received
-}
-
 // JoinSnapshot joins a completely staged snapshot into the store. When it returns nil, the result is
 // durable and visible; otherwise, and after a crash, either all of it or nothing is. An empty store thus
 // has a commit count of zero until its first copy is complete. Memory is bounded, and small local commits
@@ -32,21 +26,21 @@ type JoinResult struct {
 // It discards the chunks unless a retry can succeed. It fails with ErrInvalidSnapshot, also wrapping a
 // *MissingDependencyError if the store lacks a commit that the snapshot was exported for, or with
 // ErrHashMismatch.
-func (r *Replica) JoinSnapshot(ctx context.Context, id SnapshotID) (JoinResult, error) {
+func (r *Replica) JoinSnapshot(ctx context.Context, id snapshot.ID) (snapshot.JoinResult, error) {
 	unlock, err := r.LockMerges(ctx)
 	if err != nil {
-		return JoinResult{}, err
+		return snapshot.JoinResult{}, err
 	}
 	defer unlock()
 	if progress := r.GetSnapshotProgress(id); !progress.IsComplete {
-		return JoinResult{}, fmt.Errorf("%w: snapshot %s is incomplete after %d chunks", ErrInvalidSnapshot, id, progress.ChunkCount)
+		return snapshot.JoinResult{}, fmt.Errorf("%w: snapshot %s is incomplete after %d chunks", snapshot.ErrInvalid, id, progress.ChunkCount)
 	}
 	join, err := r.installSnapshot(ctx, id)
-	if errors.Is(err, ErrInvalidSnapshot) || errors.Is(err, store.ErrHashMismatch) {
+	if errors.Is(err, snapshot.ErrInvalid) || errors.Is(err, commit.ErrHashMismatch) {
 		err = errors.Join(err, r.DiscardSnapshot(id))
 	}
 	if err != nil {
-		return JoinResult{}, fmt.Errorf("joining snapshot %s: %w", id, err)
+		return snapshot.JoinResult{}, fmt.Errorf("joining snapshot %s: %w", id, err)
 	}
 	// The join stands whatever happens to these, and the next sync or collection repeats them.
 	err = errors.Join(r.DiscardSnapshot(id), r.Confirm(join.remoteSet))
@@ -61,7 +55,7 @@ func (r *Replica) JoinSnapshot(ctx context.Context, id SnapshotID) (JoinResult, 
 }
 
 // installSnapshot runs the merge job of a join. The caller holds the merge lock.
-func (r *Replica) installSnapshot(ctx context.Context, id SnapshotID) (*snapshotJoin, error) {
+func (r *Replica) installSnapshot(ctx context.Context, id snapshot.ID) (*snapshotJoin, error) {
 	join := r.takeFirstCopy(ctx, id)
 	job := r.StartMergeJob(ctx)
 	defer job.Close()
@@ -96,7 +90,7 @@ type snapshotJoin struct {
 	localSet, remoteSet causal.Coverage
 	// hasStaleLog is true if the join prunes commits that the log holds; see addEpoch.
 	hasStaleLog bool
-	result      JoinResult
+	result      snapshot.JoinResult
 }
 
 func newSnapshotJoin(job *store.MergeJob) *snapshotJoin {
@@ -161,7 +155,7 @@ func (j *snapshotJoin) joinLog(reader *chunkReader, frame *snapshot.Frame) (err 
 		if frame, err = reader.decodeFrame(); err != nil {
 			return err
 		} else if len(frame.Blocks) > 0 {
-			return fmt.Errorf("%w: rows follow the log", ErrInvalidSnapshot)
+			return fmt.Errorf("%w: rows follow the log", snapshot.ErrInvalid)
 		}
 	}
 	return log.finish()
@@ -200,7 +194,7 @@ func (j *snapshotJoin) admitCommitSet(manifest *snapshot.Manifest) error {
 			(remote.Node != local.Node || remote.Continues != local.Continues || remote.Last == local.Last && remote.Hash != local.Hash):
 			return newSnapshotMismatch(local.GetTip())
 		case remote.Last > local.Last && remote.Epoch == j.job.Store.GetLocalEpoch():
-			return fmt.Errorf("%w: commit %s is in this process's epoch, but was not written by it", store.ErrHashMismatch, remote.GetTip())
+			return fmt.Errorf("%w: commit %s is in this process's epoch, but was not written by it", commit.ErrHashMismatch, remote.GetTip())
 		case remote.Last > local.Last:
 			j.addEpoch(remote.EpochRecord, local)
 		case local.Pruned < remote.Last && remote.Last < local.Last:
@@ -212,7 +206,7 @@ func (j *snapshotJoin) admitCommitSet(manifest *snapshot.Manifest) error {
 	admitted.Clock, admitted.Referenced = manifest.Clock, maps.Clone(j.remoteSet)
 	for _, head := range manifest.Heads {
 		if head.Sequence == 0 || admitted.Referenced[head.Epoch] != head.Sequence {
-			return fmt.Errorf("%w: head %s is not the last commit of its epoch", ErrInvalidSnapshot, head)
+			return fmt.Errorf("%w: head %s is not the last commit of its epoch", snapshot.ErrInvalid, head)
 		}
 		admitted.Referenced[head.Epoch]--
 	}
@@ -231,7 +225,7 @@ func (j *snapshotJoin) expandRemoteSet(manifest *snapshot.Manifest, records map[
 	omitted := maps.Clone(j.remoteSet)
 	for _, remote := range manifest.Epochs {
 		if omitted[remote.Epoch] = remote.Base; j.remoteSet[remote.Epoch] != remote.Last {
-			return fmt.Errorf("%w: an epoch continues a commit after %s", ErrInvalidSnapshot, remote.GetTip())
+			return fmt.Errorf("%w: an epoch continues a commit after %s", snapshot.ErrInvalid, remote.GetTip())
 		}
 	}
 	for _, epoch := range slices.Sorted(maps.Keys(omitted)) {
@@ -272,7 +266,7 @@ func (j *snapshotJoin) compareTips(behind []snapshot.Epoch) error {
 }
 
 func newSnapshotMismatch(dot causal.Dot) error {
-	return fmt.Errorf("%w: the snapshot holds a different history under commit ID %s", store.ErrHashMismatch, dot)
+	return fmt.Errorf("%w: the snapshot holds a different history under commit ID %s", commit.ErrHashMismatch, dot)
 }
 
 func (j *snapshotJoin) admitSchemaAndSettings(manifest *snapshot.Manifest) error {
@@ -288,7 +282,7 @@ func (j *snapshotJoin) admitSchemaAndSettings(manifest *snapshot.Manifest) error
 	}
 	for _, setting := range manifest.Settings {
 		if !j.remoteSet.Covers(setting.Dot) {
-			return fmt.Errorf("%w: a setting of commit %s is outside the commit set", ErrInvalidSnapshot, setting.Dot)
+			return fmt.Errorf("%w: a setting of commit %s is outside the commit set", snapshot.ErrInvalid, setting.Dot)
 		}
 		if !j.localSet.Covers(setting.Dot) {
 			admitted.AddSetting(setting.Key, store.SettingVersion{Clock: setting.Clock, Dot: setting.Dot, Value: setting.Value})

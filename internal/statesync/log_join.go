@@ -9,6 +9,7 @@ import (
 	"meshdb/internal/commit"
 	"meshdb/internal/commitlog"
 	"meshdb/internal/kv"
+	"meshdb/internal/snapshot"
 	"meshdb/internal/store"
 )
 
@@ -109,7 +110,7 @@ func (l *logJoin) admitBatch(batch commit.Batch) (commit.Batch, error) {
 	}
 	admitted, err := l.job.Store.AdmitBatch(l.chains, batch)
 	l.chains.Commits, l.chains.SchemaRecords, l.chains.Settings = nil, nil, nil
-	if !errors.Is(err, store.ErrHashMismatch) {
+	if !errors.Is(err, commit.ErrHashMismatch) {
 		err = markInvalidSnapshot(err)
 	}
 	return admitted, err
@@ -123,7 +124,7 @@ func (l *logJoin) finish() error {
 	for _, records := range [...]map[causal.Epoch]causal.EpochRecord{expected, l.chains.Records} {
 		for epoch := range records {
 			if l.chains.Records[epoch] != expected[epoch] {
-				return fmt.Errorf("%w: the commits of epoch %016x do not match its record", ErrInvalidSnapshot, uint64(epoch))
+				return fmt.Errorf("%w: the commits of epoch %016x do not match its record", snapshot.ErrInvalid, uint64(epoch))
 			}
 		}
 	}

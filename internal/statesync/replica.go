@@ -3,23 +3,19 @@
 package statesync
 
 import (
-	"errors"
 	"fmt"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/snapshot"
 	"meshdb/internal/store"
 )
-
-// ErrInvalidSnapshot reports a snapshot chunk that is damaged or out of order, or a snapshot that no
-// correct node exports for this one. Nothing was joined.
-var ErrInvalidSnapshot = errors.New("invalid snapshot")
 
 func markInvalidSnapshot(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
+	return fmt.Errorf("%w: %w", snapshot.ErrInvalid, err)
 }
 
 // Replica is a store that exports and joins snapshots. It is safe for concurrent use, and ends with the store.

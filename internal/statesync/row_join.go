@@ -32,7 +32,7 @@ func (r *rowJoin) addBlocks(blocks []snapshot.RowBlock) error {
 		table := r.catalog.Tables[block.Table]
 		if table == nil || block.Table < r.previous.Table ||
 			block.Table == r.previous.Table && bytes.Compare(block.FirstKey, r.previous.LastKey) <= 0 {
-			return fmt.Errorf("%w: table %016x is unknown, or its rows are out of order", ErrInvalidSnapshot, uint64(block.Table))
+			return fmt.Errorf("%w: table %016x is unknown, or its rows are out of order", snapshot.ErrInvalid, uint64(block.Table))
 		}
 		r.previous, r.rowCount = snapshot.RowBlock{Table: block.Table, LastKey: block.LastKey}, r.rowCount+int64(block.RowCount)
 		tasks[index] = derive.FoldTask{Table: table, Run: func(updater *derive.RowUpdater) error { return r.joinBlock(updater, &block) }}

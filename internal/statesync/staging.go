@@ -28,16 +28,8 @@ const (
 	stagedSnapshotLifetime = 24 * time.Hour
 )
 
-// Progress describes a staged snapshot.
-type Progress struct {
-	ID SnapshotID
-	// ChunkCount is the number of durable chunks, and so the index at which the transfer resumes.
-	ChunkCount uint64
-	IsComplete bool
-}
-
 type stagedSnapshot struct {
-	Progress
+	snapshot.Progress
 	byteCount int64
 	lastUse   time.Duration // on the age clock
 }
@@ -54,16 +46,16 @@ type snapshotStaging struct {
 	firstCopy *firstCopy
 }
 
-func (g *snapshotStaging) getLocked(id SnapshotID) stagedSnapshot {
+func (g *snapshotStaging) getLocked(id snapshot.ID) stagedSnapshot {
 	for _, staged := range g.snapshots {
 		if staged.ID == id {
 			return staged
 		}
 	}
-	return stagedSnapshot{Progress: Progress{ID: id}}
+	return stagedSnapshot{Progress: snapshot.Progress{ID: id}}
 }
 
-func (g *snapshotStaging) removeLocked(id SnapshotID) {
+func (g *snapshotStaging) removeLocked(id snapshot.ID) {
 	g.snapshots = slices.DeleteFunc(g.snapshots, func(staged stagedSnapshot) bool { return staged.ID == id })
 }
 
@@ -105,10 +97,10 @@ func (r *Replica) loadStagedSnapshots() error {
 
 // StageSnapshotChunk verifies a chunk and stores it durably. The chunks of a snapshot arrive in order; one
 // that is already staged is ignored. Staging changes nothing that a view shows.
-func (r *Replica) StageSnapshotChunk(encoded []byte) (Progress, error) {
+func (r *Replica) StageSnapshotChunk(encoded []byte) (snapshot.Progress, error) {
 	chunk, err := snapshot.DecodeChunk(encoded)
 	if err != nil {
-		return Progress{}, markInvalidSnapshot(err)
+		return snapshot.Progress{}, markInvalidSnapshot(err)
 	}
 	r.staging.mutex.Lock()
 	defer r.staging.mutex.Unlock()
@@ -117,7 +109,7 @@ func (r *Replica) StageSnapshotChunk(encoded []byte) (Progress, error) {
 		return staged.Progress, nil
 	} else if chunk.Index > staged.ChunkCount || staged.IsComplete {
 		return staged.Progress, fmt.Errorf("%w: chunk %d does not follow the %d staged chunks of snapshot %s",
-			ErrInvalidSnapshot, chunk.Index, staged.ChunkCount, chunk.ID)
+			snapshot.ErrInvalid, chunk.Index, staged.ChunkCount, chunk.ID)
 	}
 	if err := r.writeChunk(&staged, encoded); err != nil {
 		return staged.Progress, fmt.Errorf("staging chunk %d of snapshot %s: %w", chunk.Index, chunk.ID, disk.MarkFull(err))
@@ -157,7 +149,7 @@ func (r *Replica) writeChunk(staged *stagedSnapshot, encoded []byte) (err error)
 }
 
 // GetSnapshotProgress returns where the transfer of a snapshot resumes, also after a crash.
-func (r *Replica) GetSnapshotProgress(id SnapshotID) Progress {
+func (r *Replica) GetSnapshotProgress(id snapshot.ID) snapshot.Progress {
 	r.staging.mutex.Lock()
 	defer r.staging.mutex.Unlock()
 	return r.staging.getLocked(id).Progress
@@ -165,7 +157,7 @@ func (r *Replica) GetSnapshotProgress(id SnapshotID) Progress {
 
 // ListStagedSnapshots returns the snapshots that have chunks staged. Those that this process used most
 // recently come first.
-func (r *Replica) ListStagedSnapshots() (snapshots []Progress) {
+func (r *Replica) ListStagedSnapshots() (snapshots []snapshot.Progress) {
 	r.staging.mutex.Lock()
 	defer r.staging.mutex.Unlock()
 	for _, staged := range r.staging.snapshots {
@@ -175,13 +167,13 @@ func (r *Replica) ListStagedSnapshots() (snapshots []Progress) {
 }
 
 // DiscardSnapshot deletes the staged chunks of a snapshot, if there are any.
-func (r *Replica) DiscardSnapshot(id SnapshotID) error {
+func (r *Replica) DiscardSnapshot(id snapshot.ID) error {
 	r.staging.mutex.Lock()
 	defer r.staging.mutex.Unlock()
 	return r.discardSnapshotLocked(id)
 }
 
-func (r *Replica) discardSnapshotLocked(id SnapshotID) error {
+func (r *Replica) discardSnapshotLocked(id snapshot.ID) error {
 	if preparing := r.staging.firstCopy; preparing != nil && preparing.id == id {
 		r.stopFirstCopyLocked()
 	}
@@ -230,7 +222,7 @@ func (r *chunkReader) readChunk() (snapshot.Chunk, error) {
 func (r *chunkReader) readFully(buffer []byte) error {
 	_, err := io.ReadFull(r.file, buffer)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return fmt.Errorf("%w: the staged file ends after %d chunks", ErrInvalidSnapshot, r.staged.ChunkCount)
+		return fmt.Errorf("%w: the staged file ends after %d chunks", snapshot.ErrInvalid, r.staged.ChunkCount)
 	}
 	return err
 }
@@ -247,5 +239,5 @@ func (r *chunkReader) readFrame() ([]byte, error) {
 			return slices.Concat(payloads...), nil
 		}
 	}
-	return nil, fmt.Errorf("%w: a frame is above the limit of %d bytes", ErrInvalidSnapshot, snapshot.MaxFrameBytes)
+	return nil, fmt.Errorf("%w: a frame is above the limit of %d bytes", snapshot.ErrInvalid, snapshot.MaxFrameBytes)
 }

@@ -16,15 +16,6 @@ import (
 	"meshdb/internal/kv"
 )
 
-// LargeApplyBytes is the decoded size of batches from which a merge runs in steps, and accepts more batches.
-const LargeApplyBytes = maxStepBytes
-
-// ApplyResult counts the commits given to Apply.
-type ApplyResult struct {
-	AppliedCount   int
-	DuplicateCount int
-}
-
 // Apply merges commits from other nodes. When it returns nil, they are durable and visible; otherwise only the
 // leading ones that the result counts are, which is none unless a row has more than maxRowOperationBytes of
 // operations. It skips commits that the store holds. Every other commit must follow its dependencies, in the
@@ -32,15 +23,15 @@ type ApplyResult struct {
 //
 // A large merge reads the stored rows once, and decodes only a few segments at a time, so the more batches
 // one call gets, the less each costs.
-func (s *Store) Apply(ctx context.Context, batches []commit.Batch) (ApplyResult, error) {
+func (s *Store) Apply(ctx context.Context, batches []commit.Batch) (commit.ApplyResult, error) {
 	return s.ApplyArriving(ctx, batches, func() []commit.Batch { return nil })
 }
 
 // ApplyArriving is Apply for a transfer that continues. Each time that a large merge has decoded its batches, it
 // adds those that takeMore returns, until there are none. takeMore must not wait.
-func (s *Store) ApplyArriving(ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch) (total ApplyResult, err error) {
+func (s *Store) ApplyArriving(ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch) (total commit.ApplyResult, err error) {
 	if err := s.mergeLock.acquire(ctx); err != nil {
-		return ApplyResult{}, err
+		return commit.ApplyResult{}, err
 	}
 	defer s.mergeLock.release()
 	for err == nil && len(batches) > 0 {
@@ -51,7 +42,7 @@ func (s *Store) ApplyArriving(ctx context.Context, batches []commit.Batch, takeM
 
 // mergeLeadingBatches merges in memory if both the batches and the rows that they change fit, and otherwise in steps.
 func (s *Store) mergeLeadingBatches(
-	ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch, total *ApplyResult,
+	ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch, total *commit.ApplyResult,
 ) (remaining []commit.Batch, err error) {
 	decodedBytes := 0
 	for _, batch := range batches {
@@ -67,7 +58,7 @@ func (s *Store) mergeLeadingBatches(
 }
 
 // runRemoteMerge installs what apply computes, adds its counts to total, and returns the batches that it left.
-func (s *Store) runRemoteMerge(ctx context.Context, total *ApplyResult, apply func(*remoteMerge) error) ([]commit.Batch, error) {
+func (s *Store) runRemoteMerge(ctx context.Context, total *commit.ApplyResult, apply func(*remoteMerge) error) ([]commit.Batch, error) {
 	job := s.StartMergeJob(ctx)
 	merging := &remoteMerge{MergeJob: job, spilled: job.NewSpill()}
 	defer merging.Close()
@@ -88,7 +79,7 @@ func (s *Store) runRemoteMerge(ctx context.Context, total *ApplyResult, apply fu
 type remoteMerge struct {
 	*MergeJob
 	spilled *kv.Spill
-	counts  ApplyResult
+	counts  commit.ApplyResult
 	// Once isFull is set, the batches that are not yet admitted go to remaining.
 	isFull    atomic.Bool
 	remaining []commit.Batch

@@ -35,7 +35,7 @@ func TestApplySkipsDuplicatesAndRefusesGaps(t *testing.T) {
 
 	result, err := laptop.Apply(context.Background(), clinic.ReadMissing(nil))
 	require.NoError(t, err)
-	require.Equal(t, store.ApplyResult{AppliedCount: 2, DuplicateCount: 2}, result)
+	require.Equal(t, commit.ApplyResult{AppliedCount: 2, DuplicateCount: 2}, result)
 	storetest.RequireConverged(clinic, laptop)
 }
 
@@ -49,7 +49,7 @@ func TestApplyRefusesDifferentCommitUnderOneID(t *testing.T) {
 	forged.Message = "different"
 	forged.Seal(forged.PreviousHash, commit.HashBody(forged.Body))
 	_, err := laptop.Apply(context.Background(), []commit.Batch{{Commits: []commit.Commit{forged}}})
-	require.ErrorIs(t, err, store.ErrHashMismatch)
+	require.ErrorIs(t, err, commit.ErrHashMismatch)
 }
 
 func TestVectorGrowsOnlyWithForks(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/commit"
 )
 
 var (
@@ -12,20 +13,9 @@ var (
 	ErrSerialization = errors.New("a row or table that the transaction uses was changed by another commit")
 	// ErrTransactionTooLarge reports a transaction above MaxTransactionBytes.
 	ErrTransactionTooLarge = fmt.Errorf("transaction exceeds the limit of %d MiB of changes", MaxTransactionBytes>>20)
-	// ErrHashMismatch reports two different commits under one ID. Nothing was applied.
-	ErrHashMismatch = errors.New("hash chain mismatch")
 	// ErrClosed reports a write to a closed store.
 	ErrClosed = errors.New("store is closed")
 )
-
-// MissingDependencyError reports a commit offered before one that it depends on. Nothing was applied.
-type MissingDependencyError struct {
-	Commit, Dependency causal.Dot
-}
-
-func (e *MissingDependencyError) Error() string {
-	return fmt.Sprintf("commit %s depends on commit %s, which is not applied", e.Commit, e.Dependency)
-}
 
 // ConstraintError reports a local transaction that would open a foreign_key, unique, check or schema
 // conflict. Conflict is one of them. Nothing was committed.
@@ -35,4 +25,16 @@ type ConstraintError struct {
 
 func (e *ConstraintError) Error() string {
 	return fmt.Sprintf("transaction would break a %s constraint of table %s", e.Conflict.Kind, e.Conflict.Table.Name)
+}
+
+// ErrHashMismatch is the name of commit.ErrHashMismatch in admission.
+var ErrHashMismatch = commit.ErrHashMismatch
+
+// MissingDependencyError reports a commit offered before one that it depends on. Nothing was applied.
+type MissingDependencyError struct {
+	Commit, Dependency causal.Dot
+}
+
+func (e *MissingDependencyError) Error() string {
+	return fmt.Sprintf("commit %s depends on commit %s, which is not applied", e.Commit, e.Dependency)
 }

@@ -17,6 +17,7 @@ import (
 
 	"meshdb/internal/bench/workload"
 	"meshdb/internal/commit"
+	"meshdb/internal/snapshot"
 	"meshdb/internal/statesync"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
@@ -136,7 +137,7 @@ func BenchmarkStateSync(b *testing.B) {
 	}
 }
 
-func transferSnapshot(b *testing.B, sender, receiver *statesync.Replica) (id statesync.SnapshotID, byteCount int) {
+func transferSnapshot(b *testing.B, sender, receiver *statesync.Replica) (id snapshot.ID, byteCount int) {
 	exporter, err := sender.NewSnapshotExporter(receiver.GetGraph().Expand(receiver.GetGraph().GetVector()))
 	require.NoError(b, err)
 	defer exporter.Close()

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/commit"
 	"meshdb/internal/snapshot"
-	"meshdb/internal/statesync"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
@@ -27,7 +27,7 @@ func TestFirstCopyHasRowsHistoryAndLog(t *testing.T) {
 	require.True(t, clinic.NeedsStateSync(laptop.GetCoverage()))
 	require.False(t, laptop.NeedsStateSync(nil), "an empty node has nothing to send")
 
-	require.Equal(t, statesync.JoinResult{CommitCount: 3, RowCount: 900}, laptop.PullSnapshot(clinic))
+	require.Equal(t, snapshot.JoinResult{CommitCount: 3, RowCount: 900}, laptop.PullSnapshot(clinic))
 	storetest.RequireConverged(clinic, laptop)
 	require.False(t, clinic.NeedsStateSync(laptop.GetCoverage()))
 	require.Empty(t, laptop.ListStagedSnapshots())
@@ -150,7 +150,7 @@ func TestTransferResumesAfterPowerLossWhileTheSenderCollects(t *testing.T) {
 	for progress := laptop.GetSnapshotProgress(exporter.GetID()); !progress.IsComplete; progress = laptop.GetSnapshotProgress(exporter.GetID()) {
 		require.EqualValues(t, len(sent), progress.ChunkCount)
 		_, err := laptop.JoinSnapshot(context.Background(), exporter.GetID())
-		require.ErrorIs(t, err, statesync.ErrInvalidSnapshot)
+		require.ErrorIs(t, err, snapshot.ErrInvalid)
 		chunk, _, err := exporter.ReadChunk(context.Background(), progress.ChunkCount)
 		require.NoError(t, err)
 		sent = append(sent, chunk)
@@ -191,7 +191,7 @@ func TestStagingRefusesBadChunksAndBoundsItsSnapshots(t *testing.T) {
 	damaged[len(damaged)/2] ^= 1
 	for _, chunk := range [][]byte{nil, damaged, chunks[0][:len(chunks[0])-1], chunks[1], make([]byte, snapshot.MaxChunkBytes+1)} {
 		_, err := laptop.StageSnapshotChunk(chunk)
-		require.ErrorIs(t, err, statesync.ErrInvalidSnapshot)
+		require.ErrorIs(t, err, snapshot.ErrInvalid)
 	}
 	require.Empty(t, laptop.ListStagedSnapshots())
 
@@ -232,7 +232,7 @@ func TestJoinDetectsDifferentHistoryUnderOneID(t *testing.T) {
 		}
 		laptop := newReplica(t, "laptop", twins[0])
 		before := laptop.GetDigest()
-		require.ErrorIs(t, joinChunks(laptop, twins[1].ExportSnapshot(laptop.GetCoverage())), store.ErrHashMismatch)
+		require.ErrorIs(t, joinChunks(laptop, twins[1].ExportSnapshot(laptop.GetCoverage())), commit.ErrHashMismatch)
 		require.Equal(t, before, laptop.GetDigest())
 		require.Empty(t, laptop.ListStagedSnapshots())
 	}
@@ -281,7 +281,7 @@ func TestJoinRefusesInconsistentSnapshots(t *testing.T) {
 	} {
 		laptop := storetest.NewNode(t, "laptop")
 		empty := laptop.GetDigest()
-		require.ErrorIs(t, joinChunks(laptop, editChunks(t, chunks, edit)), statesync.ErrInvalidSnapshot, name)
+		require.ErrorIs(t, joinChunks(laptop, editChunks(t, chunks, edit)), snapshot.ErrInvalid, name)
 		require.Equal(t, empty, laptop.GetDigest(), name)
 	}
 }
@@ -311,7 +311,7 @@ func FuzzJoinSnapshot(f *testing.F) {
 			return payloads
 		}))
 		if err != nil {
-			require.True(t, errors.Is(err, statesync.ErrInvalidSnapshot) || errors.Is(err, store.ErrHashMismatch), err)
+			require.True(t, errors.Is(err, snapshot.ErrInvalid) || errors.Is(err, commit.ErrHashMismatch), err)
 			require.Empty(t, laptop.GetCoverage())
 		}
 		laptop.GetDigest()

@@ -104,7 +104,7 @@ func TestBacklogOfOneRowIsMergedInParts(t *testing.T) {
 	mergeCount = 0
 	result, err := laptop.Apply(t.Context(), batches)
 	require.NoError(t, err)
-	require.Equal(t, store.ApplyResult{AppliedCount: editCount}, result)
+	require.Equal(t, commit.ApplyResult{AppliedCount: editCount}, result)
 	require.Equal(t, 2, mergeCount)
 	storetest.RequireConverged(clinic, laptop)
 }

@@ -11,7 +11,6 @@ import (
 	"meshdb/internal/commit"
 	"meshdb/internal/commitlog"
 	"meshdb/internal/replication"
-	"meshdb/internal/store"
 	"meshdb/internal/value"
 )
 
@@ -106,7 +105,7 @@ func (r *MemoryReplica) Add(added *commit.Commit) {
 }
 
 // ApplyArriving implements replication.Replica.
-func (r *MemoryReplica) ApplyArriving(_ context.Context, batches []commit.Batch, takeMore func() []commit.Batch) (result store.ApplyResult, err error) {
+func (r *MemoryReplica) ApplyArriving(_ context.Context, batches []commit.Batch, takeMore func() []commit.Batch) (result commit.ApplyResult, err error) {
 	if r.OnDecode != nil {
 		r.OnDecode()
 	}
@@ -117,7 +116,7 @@ func (r *MemoryReplica) ApplyArriving(_ context.Context, batches []commit.Batch,
 	for _, batch := range batches {
 		batch, err := batch.Decode(1)
 		if err != nil {
-			return store.ApplyResult{}, err
+			return commit.ApplyResult{}, err
 		}
 		for index := range batch.Commits {
 			offered := &batch.Commits[index]
@@ -127,7 +126,7 @@ func (r *MemoryReplica) ApplyArriving(_ context.Context, batches []commit.Batch,
 			}
 			for _, dependency := range append([]causal.Dot{offered.GetPredecessor()}, offered.Parents...) {
 				if !isHeld(dependency) {
-					return store.ApplyResult{}, &store.MissingDependencyError{Commit: offered.Dot, Dependency: dependency}
+					return commit.ApplyResult{}, fmt.Errorf("commit %s precedes its dependency %s", offered.Dot, dependency)
 				}
 			}
 			coverage.Add(offered.Dot)
@@ -136,7 +135,7 @@ func (r *MemoryReplica) ApplyArriving(_ context.Context, batches []commit.Batch,
 	}
 	if r.OnApply != nil {
 		if err := r.OnApply(added); err != nil {
-			return store.ApplyResult{}, err
+			return commit.ApplyResult{}, err
 		}
 	}
 	for _, offered := range added {

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/causal"
-	"meshdb/internal/statesync"
+	"meshdb/internal/snapshot"
 	"meshdb/internal/store"
 )
 
@@ -41,7 +41,7 @@ func (n *Node) ExportSnapshot(coverage causal.Coverage) (chunks [][]byte) {
 }
 
 // StageSnapshot stages chunks, and returns their snapshot's ID.
-func (n *Node) StageSnapshot(chunks [][]byte) (id statesync.SnapshotID) {
+func (n *Node) StageSnapshot(chunks [][]byte) (id snapshot.ID) {
 	n.t.Helper()
 	for _, chunk := range chunks {
 		progress, err := n.StageSnapshotChunk(chunk)
@@ -52,7 +52,7 @@ func (n *Node) StageSnapshot(chunks [][]byte) (id statesync.SnapshotID) {
 }
 
 // PullSnapshot is Pull by state sync.
-func (n *Node) PullSnapshot(source *Node) statesync.JoinResult {
+func (n *Node) PullSnapshot(source *Node) snapshot.JoinResult {
 	n.t.Helper()
 	result, err := n.JoinSnapshot(context.Background(), n.StageSnapshot(source.ExportSnapshot(n.GetCoverage())))
 	require.NoError(n.t, err)
