@@ -194,7 +194,7 @@ func (h *randomHistory) requireEditsKept(node *storetest.Node, before map[string
 			}
 			register := after[name].GetRegister(version.Column)
 			require.Contains(h.t, register, version, "an edit of %q was superseded", name)
-			if row.GetRegister(version.Column)[0].GetID() == version.GetID() {
+			if row.GetRegister(version.Column)[0].GetID() == version.GetID() && version.Generation == after[name].GetGeneration() {
 				require.Equal(h.t, version, register[0], "an edit of %q was displaced", name)
 			}
 			// Undoing a restore hides the edit that it had brought back, as the deletion had.
@@ -241,7 +241,7 @@ func (h *randomHistory) requirePriorValuesHeld(node *storetest.Node, view *store
 		require.NoError(h.t, err)
 		row := rows[change.Table+string(key)]
 		for _, cell := range change.Columns {
-			require.True(h.t, cell.Before == nil || slices.ContainsFunc(row.GetRegister(row.columnIDs[cell.Column]), func(version merge.Version) bool {
+			require.True(h.t, cell.Before == nil || change.Action == history.ActionInsert || slices.ContainsFunc(row.GetRegister(row.columnIDs[cell.Column]), func(version merge.Version) bool {
 				return string(history.EncodeJSON(version.Value.ToJSON())) == string(cell.Before)
 			}), "the prior value of %s in %s was lost", cell.Column, change.RowName)
 		}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit/entropy"
 	"meshdb/internal/value"
 	"meshdb/internal/wire"
@@ -82,6 +83,18 @@ func (d *columnDecoder) readOperation() *Operation {
 			operation.Writes[index].Value = d.readValue(column, roleWrite)
 		}
 	}
+	for _, annotated := range operationShape.annotatedWrites {
+		write := &operation.Writes[annotated.index]
+		if annotated.code&codeHasGeneration != 0 {
+			write.Generation = uint32(d.reader.ReadInteger(&d.generations))
+		}
+		if annotated.code&codeHasOrigin != 0 {
+			write.Origin = readDot(d.reader, &d.origins)
+		}
+		if !write.matchesCode(annotated.code) {
+			return nil
+		}
+	}
 	return operation
 }
 
@@ -114,7 +127,7 @@ func (d *columnDecoder) readShapeReferences(countLimit int) (references []Refere
 	return references, repeatsID
 }
 
-// readShapeWrites returns nil if a column ID overflows.
+// readShapeWrites returns nil if a column ID overflows or a priority is invalid.
 func (d *columnDecoder) readShapeWrites(countLimit int) []Write {
 	writes := make([]Write, d.reader.ReadCount(&d.writeCounts, countLimit))
 	var column ColumnID
@@ -124,7 +137,14 @@ func (d *columnDecoder) readShapeWrites(countLimit int) []Write {
 			return nil
 		}
 		column += ColumnID(step)
-		writes[index] = Write{Column: column, Priority: Priority(d.reader.ReadCount(&d.writePriorities, int(Direct)))}
+		code := writeCode(d.reader.ReadCount(&d.writePriorities, int(maxWriteCode)))
+		if code.getPriority() > Direct {
+			return nil
+		}
+		// The generation and the origin are placeholders, which are nonzero if each operation has its own.
+		writes[index] = Write{Column: column, Priority: code.getPriority(), Annotation: Annotation{
+			IsComputed: code&codeIsComputed != 0, Generation: uint32(code & codeHasGeneration), Origin: causal.Dot{Epoch: causal.Epoch(code & codeHasOrigin)},
+		}}
 		if column == PresenceColumn {
 			if code := d.reader.ReadCount(&d.writtenPresences, len(plainPresences)); code > 0 {
 				writes[index].Value = plainPresences[code-1]

@@ -73,6 +73,15 @@ func (e *columnEncoder) writeOperation(operation *Operation) bool {
 			e.writeValue(column, operation.Writes[index].Value, roleWrite)
 		}
 	}
+	for _, annotated := range operationShape.annotatedWrites {
+		write := &operation.Writes[annotated.index]
+		if annotated.code&codeHasGeneration != 0 {
+			e.writer.WriteInteger(&e.generations, int64(write.Generation))
+		}
+		if annotated.code&codeHasOrigin != 0 {
+			writeDot(e.writer, &e.origins, write.Origin)
+		}
+	}
 	return true
 }
 
@@ -100,8 +109,8 @@ func appendShapeKey(buffer []byte, operation *Operation, layout keyLayout) []byt
 	}
 	for index := range operation.Writes {
 		write := &operation.Writes[index]
-		buffer = binary.AppendUvarint(buffer, uint64(write.Column)<<flagBits|uint64(write.Priority))
-		buffer = append(buffer, byte(getPresenceCode(write)))
+		buffer = binary.AppendUvarint(buffer, uint64(write.Column))
+		buffer = append(buffer, byte(write.getCode(write.Priority)), byte(getPresenceCode(write)))
 	}
 	return buffer
 }
@@ -131,7 +140,7 @@ func (e *columnEncoder) writeShapeDefinition(operation *Operation) {
 	for index := range operation.Writes {
 		write := &operation.Writes[index]
 		e.writer.WriteInteger(&e.writeSteps, int64(write.Column-previous))
-		e.writer.WriteCount(&e.writePriorities, int(write.Priority))
+		e.writer.WriteCount(&e.writePriorities, int(write.getCode(write.Priority)))
 		if write.Column == PresenceColumn {
 			e.writer.WriteCount(&e.writtenPresences, getPresenceCode(write))
 		}

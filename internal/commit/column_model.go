@@ -29,6 +29,9 @@ type chunkModel struct {
 	referenceCodes, ordinals entropy.Series
 	dots                     entropy.PairSeries
 
+	generations entropy.Series
+	origins     entropy.PairSeries
+
 	largeIntegers entropy.PairSeries
 
 	// uuidPrefixes is indexed by role, because only keys tend to be sorted or ordered by time.
@@ -58,6 +61,13 @@ type shape struct {
 	keyRole    role
 	// writeColumns is nil for a write whose value is part of the shape; see getPresenceCode.
 	writeColumns []*columnModel
+	// annotatedWrites lists the writes that have a generation or an origin, which are not part of the shape.
+	annotatedWrites []annotatedWrite
+}
+
+type annotatedWrite struct {
+	index int
+	code  writeCode
 }
 
 // plainPresences are the usual values of the presence column: live and deleted. They say whether an
@@ -191,7 +201,11 @@ func (m *chunkModel) addShape(operation *Operation, layout keyLayout) (*shape, b
 	result.keyColumns = m.getKeyColumns(result.table, layout.componentCount, result.keyRole)
 	result.writeColumns = make([]*columnModel, len(operation.Writes))
 	for index := range operation.Writes {
-		if write := &operation.Writes[index]; getPresenceCode(write) == 0 && m.columnCount <= maxColumnCount {
+		write := &operation.Writes[index]
+		if code := write.getCode(write.Priority); code&(codeHasGeneration|codeHasOrigin) != 0 {
+			result.annotatedWrites = append(result.annotatedWrites, annotatedWrite{index, code})
+		}
+		if getPresenceCode(write) == 0 && m.columnCount <= maxColumnCount {
 			result.writeColumns[index] = m.getColumn(result.table, int64(write.Column))
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"meshdb/internal/wire"
 )
 
-var updatesGolden = flag.Bool("update", false, "rewrite testdata/version1.segment")
+var updatesGolden = flag.Bool("update", false, "rewrite testdata/version2.segment")
 
 // The hash of a commit is its identity on every node, so the canonical encoding can never change.
 func TestCanonicalEncodingIsStable(t *testing.T) {
@@ -22,7 +22,7 @@ func TestCanonicalEncodingIsStable(t *testing.T) {
 		Table:      0x11,
 		Key:        []byte{0x0a},
 		Supersedes: []Reference{{2, version}, {3, version}, {3, VersionID{version.Dot, 1}}},
-		Writes:     []Write{{2, Direct, value.FromInteger(1)}, {3, Pending, value.Null}},
+		Writes:     []Write{{Column: 2, Priority: Direct, Value: value.FromInteger(1)}, {Column: 3, Priority: Pending, Value: value.Null}},
 	}
 	body := AppendOperation(nil, &operation)
 	require.Equal(t, "0000000000000011"+"010a"+"0000001c"+"03"+"0800000000000000aa03"+"0d"+"0e00000000000000aa0301"+"0a0102"+"0c00",
@@ -42,7 +42,7 @@ func TestCanonicalEncodingIsStable(t *testing.T) {
 // The decoder's models, the key encoding and the collations' weights are all part of the format. The
 // stored segment verifies its own hashes, so it fails to decode if any of them changes.
 func TestStoredSegmentStillDecodes(t *testing.T) {
-	const path = "testdata/version1.segment"
+	const path = "testdata/version2.segment"
 	if *updatesGolden {
 		g := newGenerator(1, 3)
 		commits := append(g.generateClinicCommits(400), g.generateEdgeCaseCommits(30)...)
@@ -53,11 +53,13 @@ func TestStoredSegmentStillDecodes(t *testing.T) {
 		}
 		require.NoError(t, os.WriteFile(path, append(wire.AppendBytes(nil, EncodeHeaders(commits)), EncodeBodies(commits)...), 0o644))
 	}
-	stored, err := os.ReadFile(path)
-	require.NoError(t, err)
-	reader := wire.NewReader(stored)
-	segment := Segment{Headers: reader.ReadBytes(), Bodies: reader.Remaining()}
-	require.Equal(t, []byte{chunkAsColumns}, listChunkForms(t, &segment))
-	_, err = segment.Decode()
-	require.NoError(t, err)
+	for _, path := range []string{"testdata/version1.segment", path} {
+		stored, err := os.ReadFile(path)
+		require.NoError(t, err)
+		reader := wire.NewReader(stored)
+		segment := Segment{Headers: reader.ReadBytes(), Bodies: reader.Remaining()}
+		require.Equal(t, []byte{chunkAsColumns}, listChunkForms(t, &segment))
+		_, err = segment.Decode()
+		require.NoError(t, err)
+	}
 }

@@ -123,11 +123,11 @@ func (g *generator) generateClinicOperation() *Operation {
 		version.Dot = causal.Dot{Epoch: tip.Epoch, Sequence: 1 + g.Uint64N(tip.Sequence+1)}
 	}
 	addWrite := func(column int) {
-		operation.Writes = append(operation.Writes, Write{ColumnID(2 + column), Direct, g.generateClinicValue(table + column)})
+		operation.Writes = append(operation.Writes, Write{Column: ColumnID(2 + column), Priority: Direct, Value: g.generateClinicValue(table + column)})
 	}
 	switch sample := g.IntN(20); {
 	case sample < 9:
-		operation.Writes = []Write{{PresenceColumn, Direct, value.FromInteger(0)}}
+		operation.Writes = []Write{{Column: PresenceColumn, Priority: Direct, Value: value.FromInteger(0)}}
 		for column := range columnCount {
 			addWrite(column)
 		}
@@ -136,7 +136,7 @@ func (g *generator) generateClinicOperation() *Operation {
 		operation.Supersedes = []Reference{{ColumnID(2 + column), version}}
 		addWrite(column)
 	default:
-		operation.Writes = []Write{{PresenceColumn, Direct, value.Null}}
+		operation.Writes = []Write{{Column: PresenceColumn, Priority: Direct, Value: value.Null}}
 		operation.Supersedes = []Reference{{PresenceColumn, version}}
 		for column := range columnCount {
 			operation.Supersedes = append(operation.Supersedes, Reference{ColumnID(2 + column), version})
@@ -237,7 +237,11 @@ func (g *generator) generateEdgeCaseOperation() *Operation {
 		operation.Supersedes = append(operation.Supersedes, Reference{generateColumn(), id})
 	}
 	for range 1 + g.IntN(4) {
-		operation.Writes = append(operation.Writes, Write{generateColumn(), Priority(g.IntN(3)), g.generateEdgeCaseValue()})
+		annotation := pickOne(g, Annotation{}, Annotation{
+			Origin:     pickOne(g, causal.Dot{}, causal.Dot{Epoch: 7, Sequence: 1}, causal.Dot{Epoch: math.MaxUint64, Sequence: causal.MaxSequence}),
+			Generation: pickOne[uint32](g, 0, 1, math.MaxUint32), IsComputed: g.IntN(2) == 0,
+		})
+		operation.Writes = append(operation.Writes, Write{generateColumn(), Priority(g.IntN(3)), g.generateEdgeCaseValue(), annotation})
 	}
 	slices.SortFunc(operation.Writes, func(a, b Write) int { return int(a.Column) - int(b.Column) })
 	return operation

@@ -33,7 +33,7 @@ const (
 func (p Priority) String() string { return [...]string{"pending", "derived", "direct"}[p] }
 
 // VersionID names a version within one register. Ordinal distinguishes several writes of one operation
-// to one column, which only the revert of a resolution makes.
+// to one column, which reverts and resolutions make.
 type VersionID struct {
 	Dot     causal.Dot
 	Ordinal uint32
@@ -50,6 +50,7 @@ type Write struct {
 	Column   ColumnID
 	Priority Priority
 	Value    value.Value
+	Annotation
 }
 
 // Operation is one commit's change to one row. It has at least one write, and Writes is sorted by column.
@@ -72,7 +73,7 @@ const (
 //	table (8 bytes), key length, key, payload length (4 bytes), payload
 //	payload   = reference count, reference..., write...
 //	reference = varint(column<<2 | flags), [dot], [ordinal]
-//	write     = varint(column<<2 | priority), value
+//	write     = varint(column<<2 | priority), value | varint(column<<2 | PriorityEscape), annotation, value
 func AppendOperation(body []byte, operation *Operation) []byte {
 	body = binary.BigEndian.AppendUint64(body, uint64(operation.Table))
 	body = append(wire.AppendBytes(body, operation.Key), 0, 0, 0, 0)
@@ -92,8 +93,13 @@ func AppendOperation(body []byte, operation *Operation) []byte {
 		}
 		previous = reference.ID
 	}
-	for _, write := range operation.Writes {
-		body = binary.AppendUvarint(body, uint64(write.Column)<<flagBits|uint64(write.Priority))
+	for index := range operation.Writes {
+		write := &operation.Writes[index]
+		if word := uint64(write.Column) << flagBits; write.IsAnnotated() {
+			body = AppendAnnotation(binary.AppendUvarint(body, word|PriorityEscape), write.Priority, &write.Annotation)
+		} else {
+			body = binary.AppendUvarint(body, word|uint64(write.Priority))
+		}
 		body = append(body, write.Value...)
 	}
 	binary.BigEndian.PutUint32(body[payloadOffset-4:], uint32(len(body)-payloadOffset))
@@ -128,11 +134,15 @@ func (o *Operation) Read(bodyReader *wire.Reader) error {
 	}
 	for previous := PresenceColumn; len(reader.Remaining()) > 0; {
 		column, priority := readColumn(&reader)
-		if column < previous || Priority(priority) > Direct {
+		if column < previous {
 			reader.Fail()
 		}
-		o.Writes = append(o.Writes, Write{column, Priority(priority), value.Read(&reader)})
-		previous = column
+		o.Writes = append(o.Writes, Write{})
+		write := &o.Writes[len(o.Writes)-1]
+		if write.Column, write.Priority = column, Priority(priority); priority == PriorityEscape {
+			write.Priority, write.Annotation = ReadAnnotation(&reader)
+		}
+		write.Value, previous = value.Read(&reader), column
 	}
 	if len(o.Writes) == 0 {
 		reader.Fail()

@@ -287,7 +287,7 @@ func TestCollatedUUIDKeysCostNoMoreThanTheirUUIDs(t *testing.T) {
 		c := g.generateCommit(rowCount, func() *Operation {
 			uuid := g.generateUUID()
 			spelling := value.FromBytes(append(value.FromInteger(0), uuid...))
-			return &Operation{Key: keyType.AppendKey(nil, uuid), Writes: []Write{{PresenceColumn, Direct, spelling}}}
+			return &Operation{Key: keyType.AppendKey(nil, uuid), Writes: []Write{{Column: PresenceColumn, Priority: Direct, Value: spelling}}}
 		}, nil)
 		require.Less(t, len(requireRoundTrip(t, []Commit{c}).Bodies), 16*rowCount, name)
 

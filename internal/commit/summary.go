@@ -10,8 +10,9 @@ import (
 	"meshdb/internal/wire"
 )
 
-// formatVersion is the first byte of Segment.Headers and of Segment.Bodies.
-const formatVersion = 1
+// formatVersion is the first byte of Segment.Headers and of Segment.Bodies. A segment of version 1 is one of
+// version 2 without annotations, so one decoder reads both.
+const formatVersion = 2
 
 // summary is the uncompressed start of Segment.Headers:
 //
@@ -73,8 +74,8 @@ func (s *summary) encode() []byte {
 }
 
 func checkVersion(reader *wire.Reader) error {
-	if version := reader.ReadUint8(); reader.Err() == nil && version != formatVersion {
-		return fmt.Errorf("unknown format version %d: this build reads version %d", version, formatVersion)
+	if version := reader.ReadUint8(); reader.Err() == nil && (version == 0 || version > formatVersion) {
+		return fmt.Errorf("unknown format version %d: this build reads up to version %d", version, formatVersion)
 	}
 	return reader.Err()
 }

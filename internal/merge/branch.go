@@ -99,6 +99,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		change = &BranchChange{State: new(BranchState), Table: change.Table, Before: new(Row), After: change.After}
 	}
 	d.beginChange(change.relate)
+	d.adoptGeneration(change.After.GetGeneration())
 	wasShown, isShown := change.Before.IsShown(), change.After.IsShown()
 	presence := change.After.GetPresence()[0].Value
 	if wasShown && !isShown && d.row.IsShown() {
@@ -107,6 +108,9 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		return
 	}
 	isCreated := !wasShown && isShown && !d.row.IsShown() && !d.isDeletedSince()
+	if isCreated && len(d.row.Versions) > 0 && change.After.GetGeneration() != change.Before.GetGeneration() {
+		d.beginGeneration(change.After.GetGeneration())
+	}
 	isDeletedSince := d.row.IsDeleted() && !isCreated
 	d.supersedeExpected(func(id commit.ColumnID) bool { return change.changesCell(id) || isCreated && !isColumn(id) })
 	d.writeBranchCells(change, isDeletedSince)

@@ -54,17 +54,9 @@ func (r *Row) AppendConflicts(conflicts []Conflict, table *schema.Table, values 
 	if values == nil {
 		return conflicts
 	}
-	for index := 1; index < len(r.Versions); index++ {
-		if column := r.Versions[index].Column; column == r.Versions[index-1].Column {
-			end := r.findRegisterEnd(index, column)
-			if position := table.GetPosition(column); position >= 0 && hasCompetingValues(table.Columns[position], r.Versions[index-1:end]) {
-				conflicts = append(conflicts, Conflict{ConflictUpdate, uint64(column)})
-			}
-			index = end
-		}
-	}
+	conflicts = r.appendUpdateConflicts(conflicts, table)
 	for position, column := range table.Columns {
-		if column.MayHoldOtherTypes && !fitsType(column, r.GetRegister(column.ID)) {
+		if column.MayHoldOtherTypes && !r.fitsType(table, column) {
 			conflicts = append(conflicts, Conflict{ConflictSchema, uint64(column.ID)})
 		} else if column.NotNull && values[position].IsNull() {
 			conflicts = append(conflicts, Conflict{ConflictCheck, uint64(column.ID)})
@@ -78,11 +70,28 @@ func (r *Row) AppendConflicts(conflicts []Conflict, table *schema.Table, values 
 	return conflicts
 }
 
-// hasCompetingValues reports whether a register of a shown row is an update conflict.
+func (r *Row) appendUpdateConflicts(conflicts []Conflict, table *schema.Table) []Conflict {
+	generation := r.GetGeneration()
+	for start, end := 0, 0; start < len(r.Versions); start = end {
+		column, isOfPreviousRow := r.Versions[start].Column, r.Versions[start].Generation < generation
+		if end = r.findRegisterEnd(start+1, column); end == start+1 && !isOfPreviousRow {
+			continue
+		}
+		if position := table.GetPosition(column); position >= 0 && (isOfPreviousRow || hasCompetingValues(table.Columns[position], r.Versions[start:end])) {
+			conflicts = append(conflicts, Conflict{ConflictUpdate, uint64(column)})
+		}
+	}
+	return conflicts
+}
+
+// hasCompetingValues reports whether the versions of a register conflict with each other.
 func hasCompetingValues(column *schema.Column, register []Version) bool {
-	return !column.MergesByMax && slices.ContainsFunc(register, func(version Version) bool {
-		return !HaveSameValue(column, version.Value, register[0].Value)
-	})
+	for index := 1; index < len(register); index++ {
+		if register[index].competesWith(column, &register[0]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *Row) hasDeleteConflict(table *schema.Table) bool {
@@ -93,15 +102,19 @@ func (r *Row) hasDeleteConflict(table *schema.Table) bool {
 			return true
 		}
 	}
-	return isDeleted && slices.ContainsFunc(r.Versions[len(presence):], func(version Version) bool {
+	return r.HasCompetingMoves() || isDeleted && slices.ContainsFunc(r.Versions[len(presence):], func(version Version) bool {
 		return table.GetPosition(version.Column) >= 0
 	})
 }
 
-func fitsType(column *schema.Column, register []Version) bool {
-	if len(register) == 0 {
+func (r *Row) fitsType(table *schema.Table, column *schema.Column) bool {
+	shown := r.FindShown(table, column)
+	if shown == nil {
 		return true
 	}
-	_, fits := column.Type.Coerce(register[0].Value)
+	if column.MergesByMax {
+		shown = &r.GetRegister(column.ID)[0] // a value that does not fit is never the greatest
+	}
+	_, fits := column.Type.Coerce(shown.Value)
 	return fits
 }

@@ -23,6 +23,8 @@ type Draft struct {
 	stamp      Stamp
 	keepsShown bool
 	relations  []relation
+	// generation is that of the row. The step gives it to the versions of adoptedGeneration that it rewrites.
+	generation, adoptedGeneration uint32
 }
 
 // Reset starts a draft of stored, for a commit of the given kind. stored must stay valid and unchanged.
@@ -30,6 +32,7 @@ func (d *Draft) Reset(table *schema.Table, stored *Row, kind commit.Kind) {
 	d.table, d.stored, d.keepsShown = table, stored, false
 	d.row.Versions = append(d.row.Versions[:0], stored.Versions...)
 	d.stamp = Stamp{Clock: draftClock, Kind: kind}
+	d.generation = stored.GetGeneration()
 }
 
 // KeepShown makes a revert or branch change that would delete the row write a pending deletion instead.
@@ -41,6 +44,17 @@ func (d *Draft) GetRow() *Row { return &d.row }
 func (d *Draft) beginStep() {
 	d.stamp.Dot.Sequence++
 	d.stamp.Clock++
+	d.adoptedGeneration = d.generation
+}
+
+// adoptGeneration makes the versions of the given generation that the step rewrites belong to the current row.
+func (d *Draft) adoptGeneration(generation uint32) { d.adoptedGeneration = generation }
+
+// beginGeneration passes the key to another row, whose versions have the given generation until the step rewrites
+// them. The step must write the presence and every column.
+func (d *Draft) beginGeneration(generation uint32) {
+	d.generation++
+	d.adoptGeneration(generation)
 }
 
 func (v *Version) isDrafted() bool { return v.Dot.Epoch == 0 }
@@ -61,46 +75,79 @@ func (d *Draft) supersedeRegister(column commit.ColumnID) {
 }
 
 func (d *Draft) write(column commit.ColumnID, priority commit.Priority, written value.Value) {
-	d.row.AddVersion(Version{Stamp: d.stamp, Column: column, Priority: priority, Value: written})
+	d.rewrite(Version{Column: column, Value: written}, priority)
 }
 
-// writePresence writes the state isDeleted with the key spelling of model, a presence value.
-func (d *Draft) writePresence(model value.Value, isDeleted bool, priority commit.Priority) {
-	d.write(commit.PresenceColumn, priority, changePresence(model, isDeleted))
-}
-
-func changePresence(presence value.Value, isDeleted bool) value.Value {
-	state := presenceLive
-	if isDeleted {
-		state = presenceDeleted
+// rewrite writes the value of version again, under its original author. A version without a stamp is a new value
+// of the current row.
+func (d *Draft) rewrite(version Version, priority commit.Priority) {
+	if version.Stamp == (Stamp{}) || version.Generation == d.adoptedGeneration || version.Generation > d.generation {
+		version.Generation = d.generation
 	}
-	if _, spelling := splitPresence(presence); spelling != nil {
-		return value.FromBytes(slices.Concat(state, spelling))
+	// The commits of a branch are private, so its merge is the author of their values.
+	if !version.isDrafted() && (d.stamp.Kind != commit.KindMerge || d.stored.findVersion(version.GetReference()) >= 0) {
+		version.Origin = version.GetOrigin()
 	}
-	return state
-}
-
-// writeValues writes the values of versions, which are in rank order and do not alias the draft. The first
-// has the given priority. The others are pending, so they compete with it as they did.
-func (d *Draft) writeValues(column *schema.Column, versions []Version, priority commit.Priority) {
-	switch {
-	case len(versions) == 0:
-	case column.MergesByMax && len(versions) > 1:
-		d.write(column.ID, priority, GetShownValue(column, versions))
-	case column.Group == "" && !hasCompetingValues(column, versions):
-		d.write(column.ID, priority, versions[0].Value)
-	default:
-		// A value is written once, or each restore of a row would double its versions. Equal values stay
-		// distinct in a group, whose columns name one write by one ordinal.
-		isWritten, ordinal := make(map[string]bool), uint32(0)
-		for index := range versions {
-			if written := versions[index].Value; column.Group != "" || !isWritten[string(written)] {
-				d.row.AddVersion(Version{d.stamp, column.ID, ordinal, priority, written})
-				isWritten[string(written)], priority = true, commit.Pending
-				ordinal++
-			}
+	version.Stamp, version.Priority, version.Ordinal = d.stamp, priority, 0
+	register := d.row.GetRegister(version.Column)
+	for index := range register {
+		if register[index].Dot == d.stamp.Dot {
+			version.Ordinal = max(version.Ordinal, register[index].Ordinal+1)
 		}
 	}
+	d.row.AddVersion(version)
+}
+
+// demoteRegister makes every version of column pending, so that a derived write outranks them.
+func (d *Draft) demoteRegister(column commit.ColumnID) {
+	var demoted []Version
+	d.supersede(func(version *Version) bool {
+		isDemoted := version.Column == column && version.Priority != commit.Pending && version.Generation == d.generation
+		if isDemoted {
+			demoted = append(demoted, *version)
+		}
+		return isDemoted
+	})
+	for _, version := range demoted {
+		d.rewrite(version, commit.Pending)
+	}
+}
+
+// writePresence writes the state isDeleted with the key spelling and the move of model, a presence value.
+func (d *Draft) writePresence(model value.Value, isDeleted bool, priority commit.Priority) {
+	d.write(commit.PresenceColumn, priority, changePresence(model, isDeleted, d.generation))
+}
+
+// writeValues rewrites versions, which are in rank order and do not alias the draft. The first
+// has the given priority. The others are pending, so they compete with it as they did.
+func (d *Draft) writeValues(column *schema.Column, versions []Version, priority commit.Priority) {
+	if len(versions) > 1 && column.Group == "" && !hasCompetingValues(column, versions) {
+		versions = []Version{*findGreatest(column, versions)}
+	}
+	// A value is written once, or each restore of a row would double its versions. Equal values stay
+	// distinct in a group, whose columns name one write by one ordinal.
+	isWritten := map[string]bool{}
+	for _, version := range versions {
+		if len(versions) > 1 && column.Group == "" {
+			content := string(version.appendContent(nil))
+			if isWritten[content] {
+				continue
+			}
+			isWritten[content] = true
+		}
+		version.Column = column.ID
+		d.rewrite(version, priority)
+		priority = commit.Pending
+	}
+}
+
+// appendContent appends bytes that are equal for two versions of a register if either can stand for both.
+func (v *Version) appendContent(buffer []byte) []byte {
+	var origin causal.Dot
+	if v.IsComputed {
+		origin = v.GetOrigin()
+	}
+	return append(causal.AppendDot(binary.AppendUvarint(buffer, uint64(v.Generation)), origin), v.Value...)
 }
 
 // getRestorePriority returns the priority at which a restored value leaves a surviving edit shown.
@@ -131,7 +178,7 @@ func (d *Draft) dropRepeatedGroupWrites() {
 	for index := range d.row.Versions {
 		version := &d.row.Versions[index]
 		if write := getWrite(version); write.group != "" {
-			contents[write] = append(binary.AppendUvarint(contents[write], uint64(version.Column)), version.Value...)
+			contents[write] = version.appendContent(binary.AppendUvarint(contents[write], uint64(version.Column)))
 		}
 	}
 	highestWrites := map[string]groupWrite{} // by content
@@ -154,7 +201,7 @@ func (d *Draft) BuildOperation(operation *commit.Operation) bool {
 	for index := range d.row.Versions {
 		version := &d.row.Versions[index]
 		if version.isDrafted() {
-			operation.Writes = append(operation.Writes, commit.Write{Column: version.Column, Priority: version.Priority, Value: version.Value})
+			operation.Writes = append(operation.Writes, commit.Write{Column: version.Column, Priority: version.Priority, Value: version.Value, Annotation: version.Annotation})
 			continue
 		}
 		for ; stored[0].GetReference() != version.GetReference(); stored = stored[1:] {
@@ -165,8 +212,10 @@ func (d *Draft) BuildOperation(operation *commit.Operation) bool {
 	supersedeAll(operation, stored)
 	if len(operation.Writes) == 0 && len(operation.Supersedes) > 0 {
 		// An operation needs a write. A pending repetition of the row's state changes nothing that is shown.
-		presence := changePresence(d.row.GetPresence()[0].Value, d.row.IsDeleted())
-		operation.Writes = append(operation.Writes, commit.Write{Column: commit.PresenceColumn, Priority: commit.Pending, Value: presence})
+		presence := changePresence(d.row.GetPresence()[0].Value, d.row.IsDeleted(), d.generation)
+		operation.Writes = append(operation.Writes, commit.Write{
+			Column: commit.PresenceColumn, Priority: commit.Pending, Value: presence, Annotation: commit.Annotation{Generation: d.generation},
+		})
 	}
 	return len(operation.Writes) > 0
 }

@@ -63,6 +63,6 @@ func (d *Draft) AcceptDrop(column *schema.Column) {
 		return isAccepted
 	})
 	for _, version := range accepted {
-		d.write(version.Column, version.Priority, version.Value)
+		d.rewrite(version, version.Priority)
 	}
 }

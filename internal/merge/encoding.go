@@ -13,7 +13,7 @@ import (
 // An encoded row is:
 //
 //	row     = flags (1 byte), version count, version..., history record...
-//	version = column, attributes (1 byte), [stamp], [ordinal], [value]
+//	version = column, attributes (1 byte), [stamp], [ordinal], [annotation], [value]
 //	stamp   = epoch (8 bytes), sequence<<3 | commit kind, clock
 //	record  = stamp, version count, version...
 //
@@ -112,6 +112,10 @@ func (d *stampDictionary) appendVersion(buffer []byte, version *Version) []byte 
 		}
 	}
 	attributes := byte(stampIndex)<<attributeStampShift | byte(version.Priority)
+	isAnnotated := version.IsAnnotated()
+	if isAnnotated {
+		attributes |= commit.PriorityEscape
+	}
 	if version.Ordinal != 0 {
 		attributes |= attributeHasOrdinal
 	}
@@ -125,6 +129,9 @@ func (d *stampDictionary) appendVersion(buffer []byte, version *Version) []byte 
 	}
 	if version.Ordinal != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(version.Ordinal))
+	}
+	if isAnnotated {
+		buffer = commit.AppendAnnotation(buffer, version.Priority, &version.Annotation)
 	}
 	return append(buffer, version.Value...)
 }
@@ -150,11 +157,11 @@ func readVersions(reader *wire.Reader, versions []Version, allowsNoValue bool) [
 		if attributes&attributeHasOrdinal != 0 {
 			version.Ordinal = uint32(reader.ReadUvarint())
 		}
+		if version.Priority == commit.PriorityEscape {
+			version.Priority, version.Annotation = commit.ReadAnnotation(reader)
+		}
 		if attributes&attributeHasNoValue == 0 || !allowsNoValue {
 			version.Value = value.Read(reader)
-		}
-		if version.Priority > commit.Direct {
-			reader.Fail()
 		}
 	}
 	return versions

@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"slices"
+
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/schema"
@@ -9,7 +11,7 @@ import (
 
 // A presence value is one of the two below. If the primary key cannot be recovered from its encoding,
 // as under a case-insensitive collation, it is instead a binary string: one of the two, followed by the
-// key's values as the author spelled them.
+// key's values as the author spelled them. A moveRecord, if the key has one, precedes both in that string.
 var (
 	presenceLive    = value.FromInteger(0)
 	presenceDeleted = value.Null
@@ -20,7 +22,7 @@ func splitPresence(presence value.Value) (isDeleted bool, spelling []byte) {
 	if presence[0] != value.TagBytes {
 		return presence.IsNull(), nil
 	}
-	payload := presence.GetPayload()
+	payload := presence.GetPayload()[len(getMoveRecord(presence)):]
 	stateLength := value.GetLength(payload)
 	if stateLength < 0 {
 		return false, nil
@@ -28,25 +30,37 @@ func splitPresence(presence value.Value) (isDeleted bool, spelling []byte) {
 	return value.Value(payload).IsNull(), payload[stateLength:]
 }
 
-// encodePresence returns the presence value for a row whose primary key is in values.
-func encodePresence(table *schema.Table, values []value.Value, isDeleted bool) value.Value {
+// joinPresence returns the presence value with the given parts, of which move and spelling can be empty.
+func joinPresence(move moveRecord, isDeleted bool, spelling []byte) value.Value {
 	state := presenceLive
 	if isDeleted {
 		state = presenceDeleted
 	}
-	var payload []byte
-	for _, position := range table.Primary.Positions {
-		if !table.Columns[position].Type.HasReversibleKey() {
-			if payload == nil {
-				payload = append(payload, state...)
-			}
-			payload = append(payload, values[position]...)
-		}
-	}
-	if payload == nil {
+	if len(move)+len(spelling) == 0 {
 		return state
 	}
-	return value.FromBytes(payload)
+	return value.FromBytes(slices.Concat([]byte(move), state, spelling))
+}
+
+// changePresence returns presence with the state isDeleted, for the row of the given generation. A live row has
+// not moved, so it loses a record of its own move.
+func changePresence(presence value.Value, isDeleted bool, generation uint32) value.Value {
+	move := getMoveRecord(presence)
+	if !isDeleted && move.getDestination(generation) != nil {
+		move = nil
+	}
+	_, spelling := splitPresence(presence)
+	return joinPresence(move, isDeleted, spelling)
+}
+
+// encodeSpelling returns the values of the primary key in values that its encoding does not preserve.
+func encodeSpelling(table *schema.Table, values []value.Value) (spelling []byte) {
+	for _, position := range table.Primary.Positions {
+		if !table.Columns[position].Type.HasReversibleKey() {
+			spelling = append(spelling, values[position]...)
+		}
+	}
+	return spelling
 }
 
 // IsDeletion reports whether v, a presence version, is `deleted` at any priority.
@@ -60,6 +74,14 @@ func (v *Version) isEffectiveDeletion() bool { return v.Priority != commit.Pendi
 // GetPresence returns the presence register.
 func (r *Row) GetPresence() []Version {
 	return r.Versions[:r.findRegisterEnd(0, commit.PresenceColumn)]
+}
+
+// GetGeneration returns the generation of the latest row that has held the key.
+func (r *Row) GetGeneration() uint32 {
+	if len(r.Versions) == 0 {
+		return 0
+	}
+	return r.Versions[0].Generation
 }
 
 // IsDeleted reports whether the row has an effective deletion, which hides it from every concurrent write.

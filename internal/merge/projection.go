@@ -36,7 +36,9 @@ func (p *Projection) GetHiddenValues(table *schema.Table, key []byte, row *Row) 
 	for start := 0; start < len(row.Versions); {
 		end := row.findRegisterEnd(start+1, row.Versions[start].Column)
 		if position := table.GetPosition(row.Versions[start].Column); position >= 0 {
-			p.values[position] = GetShownValue(table.Columns[position], row.Versions[start:end])
+			if shown := row.findShownIn(table, table.Columns[position], row.Versions[start:end]); shown != nil {
+				p.values[position] = coerce(table.Columns[position], shown.Value)
+			}
 		}
 		start = end
 	}
@@ -85,27 +87,16 @@ func (p *Projection) decodeKey(table *schema.Table, key []byte, presence value.V
 	return nil
 }
 
-// GetShownValue returns what a column shows for its register: the highest version, or the greatest
+// GetShownValue returns what a column shows for a register in isolation: the highest version, or the greatest
 // value if it merges by maximum. A value that does not fit the column's type shows as NULL.
 func GetShownValue(column *schema.Column, register []Version) value.Value {
-	if len(register) == 0 {
+	switch {
+	case len(register) == 0:
 		return column.Fill
+	case column.MergesByMax:
+		return coerce(column, findGreatest(column, selectGeneration(register, register[0].Generation)).Value)
 	}
-	shown := coerce(column, register[0].Value)
-	if column.MergesByMax {
-		for _, version := range register[1:] {
-			shown = getGreaterValue(column, shown, version.Value)
-		}
-	}
-	return shown
-}
-
-// getGreaterValue returns shown, unless stored is greater in the column's current type.
-func getGreaterValue(column *schema.Column, shown, stored value.Value) value.Value {
-	if candidate := coerce(column, stored); bytes.Compare(column.Type.AppendKey(nil, candidate), column.Type.AppendKey(nil, shown)) > 0 {
-		return candidate
-	}
-	return shown
+	return coerce(column, register[0].Value)
 }
 
 func coerce(column *schema.Column, stored value.Value) value.Value {

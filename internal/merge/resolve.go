@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"slices"
 
 	"meshdb/internal/commit"
@@ -82,4 +83,19 @@ func (d *Draft) Write(before, after []value.Value) {
 	var operation commit.Operation
 	BuildWrite(&operation, d.table, &d.row, before, after)
 	d.row.Apply(&operation, d.stamp)
+}
+
+// Affirm adds a step that changes nothing that the row shows, and conflicts with a concurrent deletion of it.
+// It does nothing if the row is not shown.
+func (d *Draft) Affirm() {
+	if !d.row.IsShown() || slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool { return version.isDrafted() && !version.IsDeletion() }) {
+		return
+	}
+	d.beginStep()
+	presence := d.row.GetPresence()[0].Value
+	d.supersede(func(version *Version) bool {
+		return version.Column == commit.PresenceColumn && version.Priority == commit.Pending && version.Kind == commit.KindResolution &&
+			bytes.Equal(version.Value, presence)
+	})
+	d.writePresence(presence, false, commit.Pending)
 }

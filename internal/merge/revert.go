@@ -11,6 +11,7 @@ import (
 // Revert adds a step that undoes target. Several targets are reverted newest first.
 func (d *Draft) Revert(target *Effect) {
 	d.beginChange(func(version *Version) relation { return d.relateToTarget(version, target) })
+	d.adoptGeneration(target.Superseded.GetGeneration())
 	switch {
 	case target.IsInsertion():
 		d.revertInsertion(target)
@@ -94,6 +95,9 @@ func (d *Draft) revertDeletion(target *Effect) {
 	isRestored := d.isDeletedOnlyBy(target)
 	d.supersedeExpected(isColumn)
 	if isRestored {
+		if generation := target.Superseded.GetGeneration(); generation != d.generation {
+			d.beginGeneration(generation)
+		}
 		d.supersedeRegister(commit.PresenceColumn)
 		d.writePresence(slices.Concat(target.Superseded.GetPresence(), target.Written.GetPresence())[0].Value, false, commit.Derived)
 		d.rewriteConflictingPresence(target)

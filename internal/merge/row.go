@@ -32,7 +32,11 @@ type Version struct {
 	Ordinal  uint32
 	Priority commit.Priority
 	Value    value.Value
+	commit.Annotation
 }
+
+// GetOrigin returns the commit that first wrote the version's value.
+func (v *Version) GetOrigin() causal.Dot { return cmp.Or(v.Origin, v.Dot) }
 
 // GetID returns the version's ID within its register.
 func (v *Version) GetID() commit.VersionID { return commit.VersionID{Dot: v.Dot, Ordinal: v.Ordinal} }
@@ -47,6 +51,13 @@ func (v *Version) GetReference() commit.Reference {
 func compareVersions(left, right *Version) int {
 	if left.Column != right.Column {
 		return cmp.Compare(left.Column, right.Column)
+	}
+	return compareRanks(left, right)
+}
+
+func compareRanks(left, right *Version) int {
+	if left.Generation != right.Generation {
+		return cmp.Compare(right.Generation, left.Generation)
 	}
 	clockOrder := 0
 	if left.Column != commit.PresenceColumn {
@@ -108,7 +119,7 @@ func (r *Row) Apply(operation *commit.Operation, stamp Stamp) {
 		if ordinal++; index == 0 || operation.Writes[index-1].Column != write.Column {
 			ordinal = 0
 		}
-		r.AddVersion(Version{stamp, write.Column, ordinal, write.Priority, write.Value})
+		r.AddVersion(Version{stamp, write.Column, ordinal, write.Priority, write.Value, write.Annotation})
 	}
 }
 

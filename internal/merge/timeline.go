@@ -27,6 +27,11 @@ func (e *Effect) IsInsertion() bool {
 	return len(written) > 0 && written[0].Priority != commit.Pending && !e.Written.IsDeleted() && !e.Superseded.IsShown()
 }
 
+// IsReplacement reports whether the commit passed the key of a shown row to another row.
+func (e *Effect) IsReplacement() bool {
+	return e.Superseded.IsShown() && e.Written.IsShown() && e.Written.GetGeneration() > e.Superseded.GetGeneration()
+}
+
 func (e *Effect) start(operation *commit.Operation, stamp Stamp) {
 	e.Stamp = stamp
 	e.Superseded.Reset()

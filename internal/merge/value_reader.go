@@ -10,7 +10,8 @@ import (
 )
 
 // ValueReader gives the same values as Row.Decode and Projection.GetValues, for selected columns only. It builds no
-// versions, because a register's highest is encoded first, and it stops after the last selected column.
+// versions, because a register's highest is encoded first, and it stops after the last selected column. Only a row
+// in which another version can be the shown one is decoded.
 type ValueReader struct {
 	table      *schema.Table
 	positions  []int
@@ -19,6 +20,7 @@ type ValueReader struct {
 	// needsKey and needsGenerated are true if a column of that kind is selected.
 	needsKey, needsGenerated bool
 	projection               Projection
+	row                      Row
 }
 
 // NewValueReader returns a reader of the columns at positions, or of all columns if positions is nil.
@@ -57,7 +59,13 @@ func (r *ValueReader) Read(key, encoded []byte) ([]value.Value, error) {
 	for _, position := range r.positions {
 		values[position] = r.table.Columns[position].Fill
 	}
-	presence, err := r.readRegisters(encoded[1:])
+	presence, needsRow, err := r.readRegisters(encoded[1:])
+	if needsRow {
+		if err := r.row.Decode(encoded); err != nil {
+			return nil, err
+		}
+		return r.projection.GetValues(r.table, key, &r.row)
+	}
 	if err == nil && r.needsKey {
 		err = r.projection.decodeKey(r.table, key, presence)
 	}
@@ -71,9 +79,9 @@ func (r *ValueReader) Read(key, encoded []byte) ([]value.Value, error) {
 }
 
 // readRegisters sets the selected stored columns, and returns the value of the highest presence version.
-func (r *ValueReader) readRegisters(versions []byte) (presence value.Value, _ error) {
+func (r *ValueReader) readRegisters(versions []byte) (presence value.Value, needsRow bool, _ error) {
 	reader, values := wire.NewReader(versions), r.projection.values
-	previous := commit.PresenceColumn
+	previous, generation := commit.PresenceColumn, uint32(0)
 	for count := reader.ReadCount(); count > 0; count-- {
 		id := commit.ColumnID(reader.ReadUvarint())
 		if id > r.lastColumn {
@@ -88,20 +96,26 @@ func (r *ValueReader) readRegisters(versions []byte) (presence value.Value, _ er
 		if attributes&attributeHasOrdinal != 0 {
 			reader.SkipUvarint()
 		}
+		var annotation commit.Annotation
+		if attributes&attributePriorityMask == commit.PriorityEscape {
+			_, annotation = commit.ReadAnnotation(&reader)
+		}
 		stored := value.Read(&reader)
 		if stored == nil {
 			break
 		}
 		if presence == nil && id == commit.PresenceColumn {
-			presence = stored
+			presence, generation = stored, annotation.Generation
 		} else if position := r.table.GetPosition(id); position >= 0 && r.isSelected[position] {
-			if column := r.table.Columns[position]; id != previous {
+			switch column := r.table.Columns[position]; {
+			case annotation.Generation < generation:
+			case id != previous:
 				values[position] = coerce(column, stored)
-			} else if column.MergesByMax {
-				values[position] = getGreaterValue(column, values[position], stored)
+			case column.MergesByMax || column.Group != "":
+				return nil, true, nil
 			}
 		}
 		previous = id
 	}
-	return presence, reader.Err()
+	return presence, false, reader.Err()
 }

@@ -10,36 +10,99 @@ import (
 	"meshdb/internal/value"
 )
 
+// Intent is what a transaction's statements did to a key that the values before and after it do not show.
+type Intent struct {
+	// IsRemoved is true if the row that held the key was deleted or given another key, so that any row which holds
+	// the key afterwards is a new one.
+	IsRemoved bool
+	// MovedTo is the key of the removed row after the transaction, or nil.
+	MovedTo []byte
+	// ComputedPositions lists the columns whose new value can depend on their previous one.
+	ComputedPositions []int
+}
+
 // BuildWrite sets the references and writes of operation to the net effect of a SQL transaction on row.
 // before is the row's projection and after is what the transaction left; nil means no row. It returns
 // false if nothing changed.
 func BuildWrite(operation *commit.Operation, table *schema.Table, row *Row, before, after []value.Value) bool {
+	return Intent{}.BuildWrite(operation, table, row, before, after)
+}
+
+// BuildWrite is the function BuildWrite for a transaction with this intent.
+func (i Intent) BuildWrite(operation *commit.Operation, table *schema.Table, row *Row, before, after []value.Value) bool {
 	operation.Supersedes, operation.Writes = operation.Supersedes[:0], operation.Writes[:0]
-	switch {
-	case before == nil && after == nil:
-	case after == nil:
-		addDeletion(operation, table, row, before, commit.Direct)
-	default:
-		buildUpsert(operation, table, row, before, after)
+	builder := writeBuilder{Intent: i, operation: operation, table: table, row: row, generation: row.GetGeneration()}
+	if len(row.Versions) > 0 {
+		builder.move = getMoveRecord(row.Versions[0].Value)
+	}
+	if before != nil && after != nil && !i.IsRemoved {
+		builder.addUpdate(before, after)
+	} else if before != nil || after != nil {
+		builder.addReplacement(before, after)
 	}
 	sortWrites(operation)
 	return len(operation.Writes) > 0
 }
 
-func buildUpsert(operation *commit.Operation, table *schema.Table, row *Row, before, after []value.Value) {
+type writeBuilder struct {
+	Intent
+	operation  *commit.Operation
+	table      *schema.Table
+	row        *Row
+	generation uint32
+	move       moveRecord
+}
+
+func (b *writeBuilder) addWrite(column commit.ColumnID, written value.Value, isComputed bool) {
+	b.operation.Writes = append(b.operation.Writes, commit.Write{
+		Column: column, Priority: commit.Direct, Value: written, Annotation: commit.Annotation{Generation: b.generation, IsComputed: isComputed},
+	})
+}
+
+func (b *writeBuilder) addUpdate(before, after []value.Value) {
 	// An update writes presence only to respell a key that is equal under its collation.
-	if presence := encodePresence(table, after, false); before == nil || !bytes.Equal(presence, encodePresence(table, before, false)) {
-		supersedeAll(operation, row.GetPresence())
-		operation.Writes = append(operation.Writes, commit.Write{Column: commit.PresenceColumn, Priority: commit.Direct, Value: presence})
+	if spelling := encodeSpelling(b.table, after); !bytes.Equal(spelling, encodeSpelling(b.table, before)) {
+		for _, version := range b.row.GetPresence() {
+			if !version.IsDeletion() && bytes.Equal(getMoveRecord(version.Value), b.move) {
+				b.operation.Supersedes = append(b.operation.Supersedes, version.GetReference())
+			}
+		}
+		b.addWrite(commit.PresenceColumn, joinPresence(b.move, false, spelling), false)
 	}
-	for position, column := range table.Columns {
-		if !column.IsStored || before != nil && !isChanged(table, position, before, after) {
-			continue
+	for position, column := range b.table.Columns {
+		if column.IsStored && isChanged(b.table, position, before, after) {
+			isComputed := slices.Contains(b.ComputedPositions, position) && !column.MergesByMax && !bytes.Equal(before[position], after[position])
+			b.supersedeShown(column)
+			b.supersedeAdopted(column, after)
+			b.addWrite(column.ID, after[position], isComputed)
 		}
-		if before != nil || column.MergesByMax {
-			supersedeShown(operation, table, row, column)
+	}
+}
+
+// addReplacement deletes the row before and inserts the row after, either of which can be nil.
+func (b *writeBuilder) addReplacement(before, after []value.Value) {
+	supersedeAll(b.operation, b.row.GetPresence())
+	if before != nil {
+		b.supersedeRow()
+		if b.MovedTo != nil {
+			b.move = newMoveRecord(b.generation, b.MovedTo)
 		}
-		operation.Writes = append(operation.Writes, commit.Write{Column: column.ID, Priority: commit.Direct, Value: after[position]})
+	}
+	if after == nil {
+		b.addWrite(commit.PresenceColumn, joinPresence(b.move, true, encodeSpelling(b.table, before)), false)
+		return
+	}
+	if len(b.row.Versions) > 0 {
+		b.generation++
+	}
+	b.addWrite(commit.PresenceColumn, joinPresence(b.move, false, encodeSpelling(b.table, after)), false)
+	for position, column := range b.table.Columns {
+		if column.IsStored {
+			if before == nil {
+				b.supersedeAdopted(column, after)
+			}
+			b.addWrite(column.ID, after[position], false)
+		}
 	}
 }
 
@@ -57,22 +120,18 @@ func isChanged(table *schema.Table, position int, before, after []value.Value) b
 	return false
 }
 
-// addDeletion adds to operation the deletion of a shown row whose projection is values.
-func addDeletion(operation *commit.Operation, table *schema.Table, row *Row, values []value.Value, priority commit.Priority) {
-	supersedeAll(operation, row.GetPresence())
-	for _, column := range table.Columns {
-		supersedeShown(operation, table, row, column)
+// supersedeRow adds references to the column versions that the deletion of a shown row removes.
+func (b *writeBuilder) supersedeRow() {
+	for _, column := range b.table.Columns {
+		b.supersedeShown(column)
 	}
-	for _, column := range table.DroppedColumns {
-		for _, version := range row.GetRegister(column.ID) {
-			if !row.IsUnseenByDrop(column, &version) {
-				operation.Supersedes = append(operation.Supersedes, version.GetReference())
+	for _, column := range b.table.DroppedColumns {
+		for _, version := range b.row.GetRegister(column.ID) {
+			if !b.row.IsUnseenByDrop(column, &version) {
+				b.operation.Supersedes = append(b.operation.Supersedes, version.GetReference())
 			}
 		}
 	}
-	operation.Writes = append(operation.Writes, commit.Write{
-		Column: commit.PresenceColumn, Priority: priority, Value: encodePresence(table, values, true),
-	})
 }
 
 // supersedeAll adds references to versions.
@@ -83,27 +142,60 @@ func supersedeAll(operation *commit.Operation, versions []Version) {
 }
 
 // supersedeShown adds references to the versions of column whose value the author sees. A losing
-// version stays, so that only a resolution closes its conflict. A column that merges by maximum has no
-// conflicts, and a version left in it could outrank the new value.
-func supersedeShown(operation *commit.Operation, table *schema.Table, row *Row, column *schema.Column) {
-	register := row.GetRegister(column.ID)
-	for index := range register {
-		version := &register[index]
-		if index == 0 || column.MergesByMax ||
-			HaveSameValue(column, version.Value, register[0].Value) && !losesInGroup(table, row, column.Group, version.GetID()) {
-			operation.Supersedes = append(operation.Supersedes, version.GetReference())
+// version stays, so that only a resolution closes its conflict.
+func (b *writeBuilder) supersedeShown(column *schema.Column) {
+	register := b.row.GetRegister(column.ID)
+	shown := b.row.findShownIn(b.table, column, register)
+	for index := range selectGeneration(register, b.generation) {
+		if version := &register[index]; version == shown || !version.competesWith(column, shown) && !b.losesInGroup(column.Group, version.GetID()) {
+			b.operation.Supersedes = append(b.operation.Supersedes, version.GetReference())
 		}
 	}
 }
 
+// supersedeAdopted adds references to the losing versions of column that the author writes as constants in after, and
+// that would still compete with an equal value: computed ones, and those of a previous row.
+func (b *writeBuilder) supersedeAdopted(column *schema.Column, after []value.Value) {
+	register := b.row.GetRegister(column.ID)
+	for index := range register {
+		if version := &register[index]; (version.IsComputed || version.Generation < b.generation) &&
+			!slices.Contains(b.operation.Supersedes, version.GetReference()) && b.repeatsWrite(column, version.GetID(), after) {
+			b.operation.Supersedes = append(b.operation.Supersedes, version.GetReference())
+		}
+	}
+}
+
+// repeatsWrite reports whether after has, as constants, the values of the write id in column and its group.
+func (b *writeBuilder) repeatsWrite(column *schema.Column, id commit.VersionID, after []value.Value) bool {
+	for position, member := range b.table.Columns {
+		if !isInGroupOf(member, column) {
+			continue
+		}
+		register := b.row.GetRegister(member.ID)
+		if index := findWrite(register, id); index >= 0 &&
+			(slices.Contains(b.ComputedPositions, position) || !HaveSameValue(member, register[index].Value, after[position])) {
+			return false
+		}
+	}
+	return true
+}
+
+// isInGroupOf reports whether member is column, or a stored column of its group.
+func isInGroupOf(member, column *schema.Column) bool {
+	return member == column || column.Group != "" && member.Group == column.Group && member.IsStored
+}
+
 // losesInGroup reports whether the write id holds a losing value in any column of group. Such a write
 // stays whole, so that a resolution can choose it for all of the group's columns.
-func losesInGroup(table *schema.Table, row *Row, group string, id commit.VersionID) bool {
-	return group != "" && slices.ContainsFunc(table.Columns, func(column *schema.Column) bool {
-		register := row.GetRegister(column.ID)
-		return column.Group == group && slices.ContainsFunc(register, func(version Version) bool {
-			return version.GetID() == id && !HaveSameValue(column, version.Value, register[0].Value)
-		})
+func (b *writeBuilder) losesInGroup(group string, id commit.VersionID) bool {
+	return group != "" && slices.ContainsFunc(b.table.Columns, func(column *schema.Column) bool {
+		register := b.row.GetRegister(column.ID)
+		index := findWrite(register, id)
+		if column.Group != group || index < 0 {
+			return false
+		}
+		shown := b.row.findShownIn(b.table, column, register)
+		return shown == nil || register[index].competesWith(column, shown)
 	})
 }
 

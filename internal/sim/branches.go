@@ -131,7 +131,7 @@ func (n *node) checkWorkKept(model branchModel, after *reference.State) {
 		for position, column := range work.Catalog.Tables[id.Table].Columns {
 			register := work.Versions[id][column.ID]
 			if len(register) == 0 || model.merged.Covers(register[0].ID.Dot) ||
-				base.Rows[id] != nil && slices.Equal(base.Versions[id].GetValue(column), values[position]) {
+				base.Rows[id] != nil && slices.Equal(base.Versions[id].GetValue(work.Catalog.Tables[id.Table], column), values[position]) {
 				continue
 			}
 			require.True(n.t, after.Versions[id].HoldsValue(column, register[0].Value) || column.MergesByMax,

@@ -59,7 +59,7 @@ func (r *replica) revertRandomCommits() {
 // restore deletes the row again over such a version, which a delete conflict then holds.
 func (r *replica) isRestoredBeside(target *commit.Commit, id reference.RowID, version reference.Version) bool {
 	_, after := r.getStatesAround(target.Dot)
-	return version.Origin.Clock < target.Clock && slices.ContainsFunc(after.Versions[id][version.Column], func(written reference.Version) bool {
+	return version.Writer.Clock < target.Clock && slices.ContainsFunc(after.Versions[id][version.Column], func(written reference.Version) bool {
 		return written.ID.Dot == target.Dot && written.Priority == commit.Pending
 	})
 }

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	// MaxChunkBytes bounds an encoded chunk: four seconds of a 2 Mbit/s link.
 	MaxChunkBytes   = 1 << 20
 	maxPayloadBytes = MaxChunkBytes - 32
@@ -80,8 +80,8 @@ func DecodeChunk(encoded []byte) (chunk Chunk, err error) {
 	}
 	content := encoded[:len(encoded)-crc32.Size]
 	reader := wire.NewReader(content)
-	if version := reader.ReadUint8(); version != formatVersion {
-		return Chunk{}, fmt.Errorf("the chunk has format version %d, and this build reads version %d", version, formatVersion)
+	if version := reader.ReadUint8(); version == 0 || version > formatVersion {
+		return Chunk{}, fmt.Errorf("the chunk has format version %d, and this build reads up to version %d", version, formatVersion)
 	}
 	if crc32.Checksum(content, checksumTable) != binary.BigEndian.Uint32(encoded[len(content):]) {
 		return Chunk{}, errors.New("the chunk does not match its checksum")

@@ -70,7 +70,7 @@ func (e *shapeEncoder) addVersions(versions []merge.Version) {
 		attributes := uint64(version.Ordinal)<<attributeOrdinalShift | uint64(version.Priority)
 		if version.Value != nil {
 			attributes |= attributeHasValue
-			e.values = append(e.values, commit.Write{Column: version.Column, Value: version.Value})
+			e.values = append(e.values, commit.Write{Column: version.Column, Value: version.Value, Annotation: version.Annotation})
 		}
 		e.encoded = binary.AppendUvarint(e.encoded, attributes)
 	}
@@ -129,7 +129,7 @@ func (s *shape) assemble(delta *merge.RowDelta, buffer []merge.Version, stamps [
 		buffer[index] = merge.Version{Stamp: stamps[version.slot], Column: version.column, Ordinal: version.ordinal, Priority: version.priority}
 	}
 	for index, versionIndex := range s.valuedVersions {
-		buffer[versionIndex].Value = values[index].Value
+		buffer[versionIndex].Value, buffer[versionIndex].Annotation = values[index].Value, values[index].Annotation
 	}
 	delta.Versions, delta.History = buffer[:s.liveCount:s.liveCount], delta.History[:0]
 	for _, record := range s.records {

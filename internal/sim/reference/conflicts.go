@@ -32,7 +32,7 @@ func (s *State) findConflicts() {
 // isEdit is false for what a commit that created the row wrote only to fill a column: a NULL, or the pending value
 // that a revert or resolution returns to a dropped column.
 func (r Row) isEdit(version Version) bool {
-	kind := version.Origin.Kind
+	kind := version.Writer.Kind
 	isFiller := version.Value.IsNull() || version.Priority == commit.Pending && (kind == commit.KindRevert || kind == commit.KindResolution)
 	return !isFiller || !slices.ContainsFunc(r[commit.PresenceColumn], func(presence Version) bool {
 		return presence.ID.Dot == version.ID.Dot && presence.Priority != commit.Pending && !IsDeletion(presence.Write)
@@ -57,6 +57,9 @@ func (s *State) findDropConflicts(table *schema.Table, id RowID, row Row) {
 
 func (r Row) hasDeleteConflict(table *schema.Table) bool {
 	presence := r[commit.PresenceColumn]
+	if slices.ContainsFunc(presence, func(version Version) bool { return !slices.Equal(getMove(version.Value), getMove(presence[0].Value)) }) {
+		return true
+	}
 	if r.IsShown() {
 		return slices.ContainsFunc(presence, func(version Version) bool { return IsDeletion(version.Write) })
 	}
@@ -68,12 +71,15 @@ func (s *State) findColumnConflicts(table *schema.Table, id RowID, values []valu
 	row := s.Versions[id]
 	for position, column := range table.Columns {
 		register := row[column.ID]
-		if slices.ContainsFunc(register, func(version Version) bool { return row.isLosing(column, version) }) {
+		if slices.ContainsFunc(register, func(version Version) bool { return row.isLosing(table, column, version) }) {
 			s.Conflicts[Conflict{Kind: KindUpdate, Row: id, Subject: uint64(column.ID)}] = true
 		}
 		fits := true
-		if len(register) > 0 {
-			_, fits = column.Type.Coerce(register[0].Value)
+		if shown := row.FindShown(table, column); shown != nil {
+			if column.MergesByMax {
+				shown = &register[0]
+			}
+			_, fits = column.Type.Coerce(shown.Value)
 		}
 		if !fits {
 			s.Conflicts[Conflict{Kind: KindSchema, Row: id, Subject: uint64(column.ID)}] = true

@@ -16,7 +16,10 @@ type WriteSet map[RowID][]value.Value
 // BuildOperations returns the operations of a SQL transaction that ran on s, ordered by row.
 func (s *State) BuildOperations(writes WriteSet) (operations []commit.Operation) {
 	for _, id := range slices.SortedFunc(maps.Keys(writes), CompareRowIDs) {
-		builder := operationBuilder{commit.Operation{Table: id.Table, Key: []byte(id.Key)}, s.Catalog.Tables[id.Table], s.Versions[id]}
+		builder := operationBuilder{Operation: commit.Operation{Table: id.Table, Key: []byte(id.Key)}, table: s.Catalog.Tables[id.Table], row: s.Versions[id]}
+		if presence := builder.row[commit.PresenceColumn]; len(presence) > 0 {
+			builder.generation, builder.move = presence[0].Generation, getMove(presence[0].Value)
+		}
 		switch before, after := s.Rows[id], writes[id]; {
 		case before == nil && after != nil:
 			builder.addInsert(after)
@@ -48,16 +51,20 @@ func SortOperation(operation *commit.Operation) {
 
 type operationBuilder struct {
 	commit.Operation
-	table *schema.Table
-	row   Row
+	table      *schema.Table
+	row        Row
+	generation uint32
+	move       value.Value
 }
 
 func (b *operationBuilder) addInsert(values []value.Value) {
+	if b.row != nil {
+		b.generation++
+	}
 	b.replacePresence(b.encodePresence(value.FromInteger(0), values))
 	for position, column := range b.table.Columns {
-		if column.MergesByMax {
-			// An edit that outlived the key's deletion could otherwise exceed the inserted value.
-			b.supersedeShown(column)
+		if !b.row.IsShown() {
+			b.supersede(column.ID, func(version Version) bool { return b.isRepeatedBy(column, version, values) })
 		}
 		if column.IsStored {
 			b.write(column.ID, values[position])
@@ -74,21 +81,26 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 	}
 	for position, column := range b.table.Columns {
 		if column.IsStored && (changedGroups[column.Group] || !slices.Equal(before[position], after[position])) {
-			b.supersedeShown(column)
+			b.supersede(column.ID, func(version Version) bool {
+				return b.isShown(column, version) || (version.IsComputed || version.Generation < b.generation) && b.isRepeatedBy(column, version, after)
+			})
 			b.write(column.ID, after[position])
 		}
 	}
 	// A key that is equal under its collation but spelled differently.
 	live := value.FromInteger(0)
 	if presence := b.encodePresence(live, after); !slices.Equal(presence, b.encodePresence(live, before)) {
-		b.replacePresence(presence)
+		b.supersede(commit.PresenceColumn, func(version Version) bool {
+			return !IsDeletion(version.Write) && slices.Equal(getMove(version.Value), b.move)
+		})
+		b.write(commit.PresenceColumn, presence)
 	}
 }
 
 func (b *operationBuilder) addDelete(values []value.Value) {
 	b.replacePresence(b.encodePresence(value.Null, values))
 	for _, column := range b.table.Columns {
-		b.supersedeShown(column)
+		b.supersede(column.ID, func(version Version) bool { return b.isShown(column, version) })
 	}
 	for _, column := range b.table.DroppedColumns {
 		b.supersede(column.ID, func(version Version) bool { return column.Drop.Seen.Covers(version.ID.Dot) || !b.row.isEdit(version) })
@@ -102,10 +114,10 @@ func (b *operationBuilder) encodePresence(state value.Value, values []value.Valu
 			spelling = append(spelling, values[position]...)
 		}
 	}
-	if spelling == nil {
+	if spelling == nil && b.move == nil {
 		return state
 	}
-	return value.FromBytes(slices.Concat([]byte(state), spelling))
+	return value.FromBytes(slices.Concat([]byte(b.move), state, spelling))
 }
 
 func (b *operationBuilder) replacePresence(presence value.Value) {
@@ -113,23 +125,23 @@ func (b *operationBuilder) replacePresence(presence value.Value) {
 	b.write(commit.PresenceColumn, presence)
 }
 
-// supersedeShown supersedes the versions whose value the author was shown. The value of a grouped column
-// is that of its whole group.
-func (b *operationBuilder) supersedeShown(column *schema.Column) {
-	b.supersede(column.ID, func(version Version) bool {
-		if version.ID == b.row[column.ID][0].ID {
-			return true
-		}
-		for _, member := range b.table.Columns {
-			if member == column || column.Group != "" && member.Group == column.Group {
-				if slices.ContainsFunc(b.row[member.ID], func(other Version) bool {
-					return other.ID == version.ID && b.row.isLosing(member, other)
-				}) {
-					return false
-				}
-			}
-		}
+// isShown reports whether the author was shown the value of version. The value of a grouped column is that of
+// its whole group.
+func (b *operationBuilder) isShown(column *schema.Column, version Version) bool {
+	if shown := b.row.FindShown(b.table, column); shown != nil && shown.ID == version.ID {
 		return true
+	}
+	return !slices.ContainsFunc(listGroup(b.table, column), func(member *schema.Column) bool {
+		index := findVersion(b.row[member.ID], version.ID)
+		return index >= 0 && b.row.isLosing(b.table, member, b.row[member.ID][index])
+	})
+}
+
+// isRepeatedBy reports whether values has the value of version, in all of its group.
+func (b *operationBuilder) isRepeatedBy(column *schema.Column, version Version, values []value.Value) bool {
+	return !slices.ContainsFunc(listGroup(b.table, column), func(member *schema.Column) bool {
+		index := findVersion(b.row[member.ID], version.ID)
+		return index >= 0 && !haveSameValue(member, b.row[member.ID][index].Value, values[b.table.GetPosition(member.ID)])
 	})
 }
 
@@ -142,5 +154,5 @@ func (b *operationBuilder) supersede(column commit.ColumnID, isSuperseded func(V
 }
 
 func (b *operationBuilder) write(column commit.ColumnID, written value.Value) {
-	b.Writes = append(b.Writes, commit.Write{Column: column, Priority: commit.Direct, Value: written})
+	b.Writes = append(b.Writes, commit.Write{Column: column, Priority: commit.Direct, Value: written, Annotation: commit.Annotation{Generation: b.generation}})
 }

@@ -27,7 +27,7 @@ type RowID struct {
 type Version struct {
 	commit.Write
 	ID     commit.VersionID
-	Origin *commit.Header
+	Writer *commit.Header
 }
 
 // Row holds the registers of one key, each with its highest version first.
@@ -101,16 +101,16 @@ func collectVersions(commits []*commit.Commit) (map[RowID]Row, error) {
 func (r Row) addWrites(origin *commit.Header, writes []commit.Write) {
 	for _, write := range writes {
 		id, register := commit.VersionID{Dot: origin.Dot}, r[write.Column]
-		if len(register) > 0 && register[len(register)-1].Origin == origin {
+		if len(register) > 0 && register[len(register)-1].Writer == origin {
 			id.Ordinal = register[len(register)-1].ID.Ordinal + 1
 		}
 		r[write.Column] = append(register, Version{write, id, origin})
 	}
 }
 
-// compareRanks orders versions by priority, clock and dot. Of one operation's writes the first is highest.
+// compareRanks orders versions by generation, priority, clock and dot. Of one operation's writes the first is highest.
 func compareRanks(left, right Version) int {
-	return cmp.Or(cmp.Compare(left.Priority, right.Priority), cmp.Compare(left.getClock(), right.getClock()),
+	return cmp.Or(cmp.Compare(left.Generation, right.Generation), cmp.Compare(left.Priority, right.Priority), cmp.Compare(left.getClock(), right.getClock()),
 		left.ID.Dot.Compare(right.ID.Dot), cmp.Compare(right.ID.Ordinal, left.ID.Ordinal))
 }
 
@@ -119,7 +119,7 @@ func (v Version) getClock() causal.Clock {
 	if v.Column == commit.PresenceColumn {
 		return 0
 	}
-	return v.Origin.Clock
+	return v.Writer.Clock
 }
 
 // decodePresence returns the values in a presence value: NULL for `deleted` or zero for `live`, and then
@@ -128,10 +128,18 @@ func decodePresence(presence value.Value) (values []value.Value) {
 	if presence[0] != value.TagBytes {
 		return []value.Value{presence}
 	}
-	for reader := wire.NewReader(presence.GetPayload()); len(reader.Remaining()) > 0; {
+	for reader := wire.NewReader(presence.GetPayload()[len(getMove(presence)):]); len(reader.Remaining()) > 0; {
 		values = append(values, value.Read(&reader))
 	}
 	return values
+}
+
+// getMove returns the binary string that starts a presence value if a row has left its key, or nil.
+func getMove(presence value.Value) value.Value {
+	if presence[0] != value.TagBytes || presence.GetPayload()[0] != value.TagBytes {
+		return nil
+	}
+	return value.Read(new(wire.NewReader(presence.GetPayload())))
 }
 
 // IsDeletion reports whether write is `deleted`, at any priority.
@@ -153,7 +161,7 @@ func (r Row) IsShown() bool {
 func (r Row) computeValues(table *schema.Table, key []byte) []value.Value {
 	values := make([]value.Value, len(table.Columns))
 	for position, column := range table.Columns {
-		values[position] = r.GetValue(column)
+		values[position] = r.GetValue(table, column)
 	}
 	spelling := decodePresence(r[commit.PresenceColumn][0].Value)[1:]
 	for _, position := range table.Primary.Positions {
@@ -168,22 +176,59 @@ func (r Row) computeValues(table *schema.Table, key []byte) []value.Value {
 	return values
 }
 
+// listCurrent returns the versions of column that belong to the latest row with the key.
+func (r Row) listCurrent(column *schema.Column) []Version {
+	return slices.DeleteFunc(slices.Clone(r[column.ID]), func(version Version) bool {
+		return version.Generation < r[commit.PresenceColumn][0].Generation
+	})
+}
+
+func findVersion(register []Version, id commit.VersionID) int {
+	return slices.IndexFunc(register, func(version Version) bool { return version.ID == id })
+}
+
+func listGroup(table *schema.Table, column *schema.Column) []*schema.Column {
+	return slices.DeleteFunc(slices.Clone(table.Columns), func(member *schema.Column) bool {
+		return member.ID != column.ID && (column.Group == "" || member.Group != column.Group)
+	})
+}
+
+// FindShown returns the version that a column shows, or nil.
+func (r Row) FindShown(table *schema.Table, column *schema.Column) *Version {
+	candidates := r.listCurrent(column)
+	if len(candidates) == 0 {
+		return nil
+	}
+	if column.MergesByMax {
+		encode := func(version Version) []byte {
+			converted, _ := column.Type.Coerce(version.Value)
+			return column.Type.AppendKey(nil, converted)
+		}
+		return new(slices.MaxFunc(candidates, func(left, right Version) int { return slices.Compare(encode(left), encode(right)) }))
+	}
+	// A write that is highest in one column of a group and outranked in another is shown in both.
+	var split []Version
+	for _, member := range listGroup(table, column) {
+		for _, other := range listGroup(table, column) {
+			if register := r.listCurrent(member); len(register) > 0 && findVersion(r.listCurrent(other), register[0].ID) > 0 {
+				split = append(split, register[0])
+			}
+		}
+	}
+	if len(split) > 0 {
+		return &candidates[max(0, findVersion(candidates, slices.MaxFunc(split, compareRanks).ID))]
+	}
+	return &candidates[0]
+}
+
 // GetValue returns what a column shows. A value that does not fit the column's type shows as NULL.
-func (r Row) GetValue(column *schema.Column) value.Value {
-	var candidates []value.Value
-	for _, version := range r[column.ID] {
-		converted, _ := column.Type.Coerce(version.Value)
-		candidates = append(candidates, converted)
-	}
-	switch {
-	case len(candidates) == 0:
+func (r Row) GetValue(table *schema.Table, column *schema.Column) value.Value {
+	shown := r.FindShown(table, column)
+	if shown == nil {
 		return column.Fill
-	case column.MergesByMax:
-		return slices.MaxFunc(candidates, func(left, right value.Value) int {
-			return slices.Compare(column.Type.AppendKey(nil, left), column.Type.AppendKey(nil, right))
-		})
 	}
-	return candidates[0]
+	converted, _ := column.Type.Coerce(shown.Value)
+	return converted
 }
 
 func convertIfFitting(column *schema.Column, written value.Value) value.Value {
@@ -193,14 +238,27 @@ func convertIfFitting(column *schema.Column, written value.Value) value.Value {
 	return written
 }
 
-// isLosing reports whether version holds another value than the highest version of its column.
-func (r Row) isLosing(column *schema.Column, version Version) bool {
-	return !column.MergesByMax && !slices.Equal(convertIfFitting(column, version.Value), convertIfFitting(column, r[column.ID][0].Value))
+// isLosing reports whether version is not represented by what its column shows.
+func (r Row) isLosing(table *schema.Table, column *schema.Column, version Version) bool {
+	shown := r.FindShown(table, column)
+	switch {
+	case shown == nil || version.Generation != shown.Generation:
+		return true
+	case column.MergesByMax:
+		return false
+	case (version.IsComputed || shown.IsComputed) && cmp.Or(version.Origin, version.ID.Dot) != cmp.Or(shown.Origin, shown.ID.Dot):
+		return true
+	}
+	return !haveSameValue(column, version.Value, shown.Value)
+}
+
+func haveSameValue(column *schema.Column, left, right value.Value) bool {
+	return slices.Equal(convertIfFitting(column, left), convertIfFitting(column, right))
 }
 
 // HoldsValue reports whether any version of a column, shown or not, has the given value.
 func (r Row) HoldsValue(column *schema.Column, held value.Value) bool {
 	return slices.ContainsFunc(r[column.ID], func(version Version) bool {
-		return slices.Equal(convertIfFitting(column, version.Value), convertIfFitting(column, held))
+		return haveSameValue(column, version.Value, held)
 	})
 }

@@ -1,0 +1,90 @@
+package commit
+
+import (
+	"encoding/binary"
+	"math"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/wire"
+)
+
+// Annotation is what a write says of its value besides the priority. Most writes have the zero Annotation, which
+// takes no space in any encoding.
+type Annotation struct {
+	// Origin is the commit that first wrote the value, if a revert or a resolution wrote it again.
+	Origin causal.Dot
+	// Generation identifies the row that the value belongs to, as the count of earlier rows with its key.
+	Generation uint32
+	// IsComputed is true if the value was computed from the cell's previous value.
+	IsComputed bool
+}
+
+// PriorityEscape replaces the two-bit priority of a write that has an annotation. AppendAnnotation's bytes follow.
+const PriorityEscape = 3
+
+// writeCode is a write's priority in two bits, and which fields of its annotation are set.
+type writeCode uint8
+
+const (
+	codeIsComputed writeCode = 1 << (flagBits + iota)
+	codeHasGeneration
+	codeHasOrigin
+	maxWriteCode = codeHasOrigin<<1 - 1
+)
+
+func (c writeCode) getPriority() Priority { return Priority(c & (1<<flagBits - 1)) }
+
+// IsAnnotated reports whether any field is set.
+func (a *Annotation) IsAnnotated() bool {
+	return a.IsComputed || a.Generation != 0 || a.Origin.Epoch != 0
+}
+
+func (a *Annotation) getCode(priority Priority) writeCode {
+	code := writeCode(priority)
+	if a.IsComputed {
+		code |= codeIsComputed
+	}
+	if a.Generation != 0 {
+		code |= codeHasGeneration
+	}
+	if a.Origin.Epoch != 0 {
+		code |= codeHasOrigin
+	}
+	return code
+}
+
+// AppendAnnotation appends priority and annotation, which is not zero: a writeCode, [generation], [origin].
+func AppendAnnotation(buffer []byte, priority Priority, annotation *Annotation) []byte {
+	buffer = append(buffer, byte(annotation.getCode(priority)))
+	if annotation.Generation != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(annotation.Generation))
+	}
+	if annotation.Origin.Epoch != 0 {
+		buffer = causal.AppendDot(buffer, annotation.Origin)
+	}
+	return buffer
+}
+
+// ReadAnnotation is the inverse of AppendAnnotation.
+func ReadAnnotation(reader *wire.Reader) (Priority, Annotation) {
+	code := writeCode(reader.ReadUint8())
+	annotation := Annotation{IsComputed: code&codeIsComputed != 0}
+	if code&codeHasGeneration != 0 {
+		generation := reader.ReadUvarint()
+		if annotation.Generation = uint32(generation); generation > math.MaxUint32 {
+			reader.Fail()
+		}
+	}
+	if code&codeHasOrigin != 0 {
+		annotation.Origin = causal.ReadDot(reader)
+	}
+	if !annotation.IsAnnotated() || !annotation.matchesCode(code) {
+		reader.Fail()
+	}
+	return code.getPriority(), annotation
+}
+
+// matchesCode reports whether a decoded annotation is valid, and has exactly the fields that code announced.
+func (a *Annotation) matchesCode(code writeCode) bool {
+	return code.getPriority() <= Direct && a.getCode(code.getPriority()) == code && (code&codeHasOrigin == 0 || isValidDot(a.Origin))
+}

@@ -1,0 +1,82 @@
+package merge
+
+import (
+	"bytes"
+	"slices"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+)
+
+// FindShown returns the version whose value column shows, or nil if it shows its Fill.
+func (r *Row) FindShown(table *schema.Table, column *schema.Column) *Version {
+	return r.findShownIn(table, column, r.GetRegister(column.ID))
+}
+
+func (r *Row) findShownIn(table *schema.Table, column *schema.Column, register []Version) *Version {
+	register = selectGeneration(register, r.GetGeneration())
+	switch {
+	case len(register) == 0:
+		return nil
+	case len(register) == 1:
+	case column.MergesByMax:
+		return findGreatest(column, register)
+	case column.Group != "":
+		if split := r.findSplitWrite(table, column.Group); split != nil {
+			return &register[max(0, findWrite(register, split.GetID()))]
+		}
+	}
+	return &register[0]
+}
+
+// selectGeneration returns register without the edits of rows that held the key before the given generation.
+func selectGeneration(register []Version, generation uint32) []Version {
+	for len(register) > 0 && register[len(register)-1].Generation < generation {
+		register = register[:len(register)-1]
+	}
+	return register
+}
+
+func findWrite(register []Version, id commit.VersionID) int {
+	return slices.IndexFunc(register, func(version Version) bool { return version.GetID() == id })
+}
+
+// findGreatest returns the highest of the versions that have the greatest value in the column's current type.
+func findGreatest(column *schema.Column, register []Version) (greatest *Version) {
+	var greatestKey []byte
+	for index := range register {
+		if key := column.Type.AppendKey(nil, coerce(column, register[index].Value)); index == 0 || bytes.Compare(key, greatestKey) > 0 {
+			greatest, greatestKey = &register[index], key
+		}
+	}
+	return greatest
+}
+
+// findSplitWrite returns a version of the highest write that ranks first in one column of group and not in another,
+// or nil. A node that has not received the group's comment writes single columns, which can outrank part of a write.
+// The group then shows that write whole, because nobody wrote the combination of the highest versions.
+func (r *Row) findSplitWrite(table *schema.Table, group string) (split *Version) {
+	var registers [][]Version
+	for _, column := range table.Columns {
+		if column.Group == group {
+			if register := selectGeneration(r.GetRegister(column.ID), r.GetGeneration()); len(register) > 0 {
+				registers = append(registers, register)
+			}
+		}
+	}
+	for _, register := range registers {
+		highest := &register[0]
+		if (split == nil || compareRanks(highest, split) < 0) &&
+			slices.ContainsFunc(registers, func(other []Version) bool { return findWrite(other, highest.GetID()) > 0 }) {
+			split = highest
+		}
+	}
+	return split
+}
+
+// competesWith reports whether two versions of column are a conflict. Equal values are one if they belong to
+// different rows, or if one was computed from the cell's previous value: two decrements must not count once.
+func (v *Version) competesWith(column *schema.Column, other *Version) bool {
+	return v.Generation != other.Generation || !column.MergesByMax &&
+		(!HaveSameValue(column, v.Value, other.Value) || (v.IsComputed || other.IsComputed) && v.GetOrigin() != other.GetOrigin())
+}
