@@ -66,15 +66,9 @@ func (c *Clock) Load(database *kv.DB, graph *causal.Graph, getUptime func() time
 	}
 	return kv.State{Snapshot: database}.ScanPrefix(kv.ArrivalSpace, nil, func(key, encoded []byte) (err error) {
 		c.ages = append(c.ages, time.Duration(binary.BigEndian.Uint64(key)))
-		c.lastVector, err = decodeVector(encoded)
+		c.lastVector, _, err = decodeArrival(encoded)
 		return err
 	})
-}
-
-func decodeVector(encoded []byte) (causal.Vector, error) {
-	decoder := wire.NewReader(encoded)
-	vector := causal.ReadDots(&decoder)
-	return vector, kv.MarkCorrupt(decoder.Finish())
 }
 
 func getArrivalKey(age time.Duration) []byte {
@@ -83,7 +77,7 @@ func getArrivalKey(age time.Duration) []byte {
 
 // RecordArrivals stores the store's age, and that its commits have arrived by now. Losing that write only
 // delays their expiry.
-func (c *Clock) RecordArrivals() error {
+func (c *Clock) RecordArrivals(now time.Time) error {
 	if err := c.database.Disk.CheckSpace(disk.WriterMaintenance, 0); err != nil {
 		return err
 	}
@@ -105,7 +99,7 @@ func (c *Clock) RecordArrivals() error {
 				ages = append(ages, recorded)
 			}
 		}
-		ages, err = append(ages, age), errors.Join(err, batch.Set(getArrivalKey(age), causal.AppendDots(nil, vector), nil))
+		ages, err = append(ages, age), errors.Join(err, batch.Set(getArrivalKey(age), appendArrivalTime(causal.AppendDots(nil, vector), now), nil))
 	}
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
@@ -129,6 +123,6 @@ func (c *Clock) FindArrivedCommits(olderThan time.Duration) (causal.Coverage, er
 	if err != nil {
 		return nil, err
 	}
-	vector, err := decodeVector(encoded)
+	vector, _, err := decodeArrival(encoded)
 	return c.graph.Expand(vector), err
 }

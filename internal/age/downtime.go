@@ -61,7 +61,7 @@ func (c *Clock) ReadUptime() UptimeReading { return UptimeReading{c.processID, c
 // ObserveUptime records a peer's recent reading. If that process has run for longer since its previous reading than
 // this store has, the commits that had arrived by the previous reading age by the difference.
 func (c *Clock) ObserveUptime(reading UptimeReading, now time.Time) error {
-	if err := c.RecordArrivals(); err != nil {
+	if err := c.RecordArrivals(now); err != nil {
 		return err
 	}
 	c.mutex.Lock()

@@ -28,6 +28,8 @@ type LogFilter struct {
 	Message string    `json:"message"` // a substring, compared without case
 	Table   string    `json:"table"`
 	RowKey  string    `json:"row_key"` // needs Table
+	// IncludesArrivals also lets a commit pass Since if it may have arrived since, whatever its own time.
+	IncludesArrivals bool `json:"arrived"`
 	// Before is a commit ID. The list starts after that commit, which pages through the log.
 	Before string `json:"before"`
 	Limit  int    `json:"limit"` // zero for no limit
@@ -122,6 +124,8 @@ type logSearch struct {
 	emit   func(Commit) error
 	table  *schema.Table
 	before causal.Dot
+	// earlyArrivals is the commits that arrived before filter.Since, under filter.IncludesArrivals.
+	earlyArrivals causal.Coverage
 	// isOldestFirst reverses the order of the commits.
 	isOldestFirst bool
 }
@@ -154,6 +158,11 @@ func (s *logSearch) parseFilter() (err error) {
 		}
 		s.before = before.ID
 	}
+	if s.filter.IncludesArrivals {
+		if s.earlyArrivals, err = s.view.Store.FindCommitsArrivedBefore(s.filter.Since); err != nil {
+			return err
+		}
+	}
 	if s.filter.Table != "" {
 		s.table, err = FindTable(s.view.GetCatalog(), s.filter.Table)
 	}
@@ -172,9 +181,20 @@ func (f *LogFilter) overlapsTimes(minUnixMillis, maxUnixMillis int64) bool {
 		(f.Until.IsZero() || time.UnixMilli(minUnixMillis).Before(f.Until))
 }
 
+// getComparedTime returns the time by which the filter judges a commit whose own is unixMillis.
+func (s *logSearch) getComparedTime(dot causal.Dot, unixMillis int64) int64 {
+	if s.filter.IncludesArrivals && !s.earlyArrivals.Covers(dot) {
+		return max(unixMillis, s.filter.Since.UnixMilli()+1)
+	}
+	return unixMillis
+}
+
 // mayMatchBlock returns false if the block's summary shows that none of its commits passes the filter.
-func (s *logSearch) mayMatchBlock(block *commitlog.Block) (bool, error) {
+func (s *logSearch) mayMatchBlock(block *commitlog.Block, ranges []causal.Range) (bool, error) {
 	summary, err := block.GetSummary()
+	for _, held := range ranges {
+		summary.MaxUnixMillis = s.getComparedTime(causal.Dot{Epoch: held.Epoch, Sequence: held.Last}, summary.MaxUnixMillis)
+	}
 	filter := &s.filter
 	return err == nil && filter.overlapsTimes(summary.MinUnixMillis, summary.MaxUnixMillis) &&
 		(filter.Author == "" || summary.MayHaveAuthor(filter.Author)) &&
@@ -199,7 +219,8 @@ func (s *logSearch) searchRow() error {
 	events = events[slices.IndexFunc(events, func(event RowEvent) bool { return event.Commit.ID == s.before })+1:]
 	for _, event := range events {
 		found := event.Commit
-		if !found.IsPruned && s.matchesNode(found.ID.Epoch) && s.filter.matches(found.Author, found.Kind, found.Message, found.Time.UnixMilli()) {
+		if !found.IsPruned && s.matchesNode(found.ID.Epoch) &&
+			s.filter.matches(found.Author, found.Kind, found.Message, s.getComparedTime(found.ID, found.Time.UnixMilli())) {
 			if err := s.emit(found); err != nil {
 				return err
 			}
@@ -220,7 +241,7 @@ func (s *logSearch) searchLog() error {
 		if err != nil || isSkipping || !slices.ContainsFunc(ranges, func(held causal.Range) bool { return s.matchesNode(held.Epoch) }) {
 			return err
 		}
-		if mayMatch, err := s.mayMatchBlock(block); !mayMatch {
+		if mayMatch, err := s.mayMatchBlock(block, ranges); !mayMatch {
 			return err
 		}
 		batch = append(batch, block)
@@ -265,7 +286,8 @@ func (s *logSearch) searchBlock(block *commitlog.Block) ([]commit.Header, error)
 	var commits []commit.Commit // parallel to headers; decoded only if a header passes
 	for index := 0; index < len(headers) && headers[index].Dot != s.before; index++ {
 		header := &headers[index]
-		if !s.filter.matches(header.Author, header.Kind.String(), header.Message, header.UnixMillis) || !s.matchesNode(header.Dot.Epoch) {
+		if !s.filter.matches(header.Author, header.Kind.String(), header.Message, s.getComparedTime(header.Dot, header.UnixMillis)) ||
+			!s.matchesNode(header.Dot.Epoch) {
 			continue
 		}
 		if s.table != nil && commits == nil {

@@ -9,8 +9,8 @@ import (
 	"meshdb/internal/schema"
 )
 
-// FormatVersion numbers the layout of keys and values. Open refuses any other version.
-const FormatVersion = 1
+// FormatVersion numbers the layout of keys and values. store.Open migrates an older one.
+const FormatVersion = 2
 
 // Space is a contiguous range of keys: a kind byte, an 8-byte ID, and then a suffix. Outside this file,
 // "key" means the suffix.
@@ -31,7 +31,7 @@ const (
 
 // The spaces that exist once.
 var (
-	ArrivalSpace     = Space{Kind: 'A'} // age -> version vector; see age.Clock
+	ArrivalSpace     = Space{Kind: 'A'} // age -> version vector, wall time; see age.Clock
 	BodySpace        = Space{Kind: 'B'} // blob ID -> Segment.Bodies of a large log entry
 	EpochSpace       = Space{Kind: 'E'} // epoch -> causal.EpochRecord
 	LogSpace         = Space{Kind: 'L'} // position -> commitlog.Entry
@@ -49,11 +49,12 @@ var (
 )
 
 var (
-	AgeKey     = metadataSpace.GetKey([]byte("age"))
-	FormatKey  = metadataSpace.GetKey([]byte("format"))
-	SummaryKey = metadataSpace.GetKey([]byte("summary"))
-	SealedKey  = metadataSpace.GetKey([]byte("sealed"))
-	redoKey    = redoSpace.GetKey(nil)
+	AgeKey       = metadataSpace.GetKey([]byte("age"))
+	FormatKey    = metadataSpace.GetKey([]byte("format"))
+	SemanticsKey = metadataSpace.GetKey([]byte("semantics"))
+	SummaryKey   = metadataSpace.GetKey([]byte("summary"))
+	SealedKey    = metadataSpace.GetKey([]byte("sealed"))
+	redoKey      = redoSpace.GetKey(nil)
 )
 
 func GetRowSpace(table commit.TableID) Space      { return Space{KindRow, uint64(table)} }

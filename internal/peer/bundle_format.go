@@ -14,16 +14,19 @@ import (
 	"golang.org/x/crypto/ssh"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/commit"
 	"meshdb/internal/replication"
 )
 
-const bundleVersion = 1
+// bundleVersion 2 added the semantics version.
+const bundleVersion = 2
 
 // A bundle is an age file, encrypted to the keys of the members that are not revoked. Its content is a sequence
 // of records: the header, the items, and an empty record. Each record is a frame followed by the writer's signature of the
 // hash chain through it, so a record is authentic before it is used.
 type bundleHeader struct {
 	Version    int    `json:"version"`
+	Semantics  uint64 `json:"semantics"`
 	Chain      []byte `json:"chain"`
 	Recipient  string `json:"recipient"`
 	IsSnapshot bool   `json:"snapshot"`
@@ -65,7 +68,7 @@ func newBundleWriter(output io.Writer, identity *Identity, readerKeys []ed25519.
 	if err != nil {
 		return nil, err
 	}
-	header.Version, header.Chain = bundleVersion, identity.chain.encode()
+	header.Version, header.Semantics, header.Chain = bundleVersion, commit.SemanticsVersion, identity.chain.encode()
 	encoded, err := json.Marshal(header)
 	if err != nil {
 		return nil, err
@@ -115,9 +118,12 @@ func newBundleReader(input io.Reader, identity *Identity) (*bundleReader, error)
 
 func (r *bundleReader) decodeHeader(encoded []byte) (err error) {
 	err = json.Unmarshal(encoded, &r.header)
-	if r.header.Version != bundleVersion {
-		return fmt.Errorf("it has format version %d, and this build reads version %d", r.header.Version, bundleVersion)
-	} else if err != nil {
+	switch {
+	case r.header.Version < 1 || r.header.Version > bundleVersion:
+		return fmt.Errorf("it has format version %d, and this build reads up to version %d; upgrade meshdb", r.header.Version, bundleVersion)
+	case r.header.Semantics > commit.SemanticsVersion: // an older bundle applies, because a bundle holds no derived data
+		return fmt.Errorf("it has semantics version %d, and this build has version %d; upgrade meshdb", r.header.Semantics, commit.SemanticsVersion)
+	case err != nil:
 		return err
 	}
 	if r.writer, err = decodeChain(r.header.Chain); err != nil {

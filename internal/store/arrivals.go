@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshdb/internal/age"
+	"meshdb/internal/causal"
 	"meshdb/internal/concurrent"
 	"meshdb/internal/disk"
 )
@@ -15,7 +16,12 @@ const idleAgeInterval = time.Hour
 
 // RecordArrivals stores the store's age, and that its commits have arrived by now. The store calls it by itself
 // unless Options.DisableBackgroundWork is set.
-func (s *Store) RecordArrivals() error { return s.age.RecordArrivals() }
+func (s *Store) RecordArrivals() error { return s.age.RecordArrivals(s.options.Now()) }
+
+// FindCommitsArrivedBefore returns commits that had certainly arrived before bound, on this node's wall clock.
+func (s *Store) FindCommitsArrivedBefore(bound time.Time) (causal.Coverage, error) {
+	return s.age.FindCommitsArrivedBefore(bound)
+}
 
 // GetAge returns the reading of the clock that retention uses.
 func (s *Store) GetAge() time.Duration { return s.age.GetAge() }

@@ -13,14 +13,11 @@ package store
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
 	"sync"
 	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"meshdb/internal/age"
 	"meshdb/internal/causal"
@@ -35,6 +32,7 @@ type Store struct {
 	options  Options
 	database *kv.DB
 	graph    *causal.Graph
+	format   formatRecord
 
 	collectionLock, mergeLock, writeLock lock
 	// exclusiveGate is held for writing by an exclusive transaction, and for reading by other small commits.
@@ -82,9 +80,18 @@ func Open(options Options) (*Store, error) {
 		options: options, database: database, graph: causal.NewGraph(),
 		collectionLock: newLock(ctx), mergeLock: newLock(ctx), writeLock: newLock(ctx), lifetime: ctx, stopBackground: cancel,
 	}
-	if err := s.load(); err != nil {
+	needsRebuild, err := s.recoverAndMigrate()
+	if err == nil {
+		err = s.load()
+	}
+	if err != nil {
 		cancel()
 		return nil, errors.Join(fmt.Errorf("opening store %s: %w", options.Directory, err), database.Close())
+	}
+	if needsRebuild {
+		if err := s.rebuildDerivedData(); err != nil {
+			return nil, errors.Join(fmt.Errorf("opening store %s: %w", options.Directory, err), s.Close())
+		}
 	}
 	if !options.DisableBackgroundWork {
 		s.background.Go(func() { s.runSealer(ctx) })
@@ -94,12 +101,6 @@ func Open(options Options) (*Store, error) {
 }
 
 func (s *Store) load() error {
-	if err := s.checkFormat(); err != nil {
-		return err
-	}
-	if err := s.database.RecoverStaging(); err != nil {
-		return err
-	}
 	source := derive.State{State: kv.State{Snapshot: s.database}}
 	loadedSummary, summaryErr := loadSummary(s.database)
 	records, recordsErr := LoadEpochRecords(source)
@@ -116,20 +117,6 @@ func (s *Store) load() error {
 	s.graph.Update(maps.Values(records))
 	s.view = s.newView(derive.State{Catalog: schema.NewCatalog().Replay(schemaRecords), Counts: counts}, loadedSummary)
 	s.written = s.view.Retain()
-	return nil
-}
-
-func (s *Store) checkFormat() error {
-	stored, err := kv.GetValue(s.database, kv.FormatKey)
-	if err != nil {
-		return err
-	}
-	if stored == nil {
-		return s.database.Set(kv.FormatKey, binary.AppendUvarint(nil, kv.FormatVersion), pebble.Sync)
-	}
-	if version, _ := binary.Uvarint(stored); version != kv.FormatVersion {
-		return fmt.Errorf("the data has format version %d, and this build reads version %d; upgrade meshdb", version, kv.FormatVersion)
-	}
 	return nil
 }
 

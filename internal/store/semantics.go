@@ -1,0 +1,67 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/derive"
+	"meshdb/internal/kv"
+	"meshdb/internal/schema"
+)
+
+// Indexes, conflicts and counts are valid only while kv.SemanticsKey holds this build's version. Otherwise Open deletes
+// them, and derives them again from the rows. It reads neither the log nor the rows' history, so collection does not
+// affect the result. The key is written last, so a crash repeats the rebuild.
+
+const progressInterval = time.Second
+
+func writeSemanticsVersion(batch *pebble.Batch) error {
+	return batch.Set(kv.SemanticsKey, binary.AppendUvarint(nil, commit.SemanticsVersion), nil)
+}
+
+func deleteDerivedData(batch *pebble.Batch) (err error) {
+	for _, kind := range []byte{kv.KindIndex, kv.KindConflict, kv.ConflictIDSpace.Kind, kv.CountSpace.Kind} {
+		err = errors.Join(err, batch.DeleteRange(kv.Space{Kind: kind}.GetKey(nil), kv.Space{Kind: kind + 1}.GetKey(nil), nil))
+	}
+	return err
+}
+
+// rebuildDerivedData follows deleteDerivedData, before Open returns.
+func (s *Store) rebuildDerivedData() error {
+	tables := derive.ListTables(s.view.GetCatalog())
+	var loggedAt time.Time
+	for index, table := range tables {
+		if time.Since(loggedAt) >= progressInterval {
+			loggedAt = time.Now()
+			s.logProgress("rebuilding indexes and conflicts", "table", index+1, "table_count", len(tables))
+		}
+		if err := s.rebuildTable(table); err != nil {
+			return fmt.Errorf("rebuilding the indexes and conflicts of table %s: %w", table.Name, err)
+		}
+	}
+	s.logProgress("rebuilt indexes and conflicts", "table_count", len(tables), "open_conflicts", s.view.GetTotalCounts().Conflicts)
+	return s.commitDurably(writeSemanticsVersion)
+}
+
+// rebuildTable works in any order of tables: the entries of a parent's index close the conflicts of earlier children.
+func (s *Store) rebuildTable(table *schema.Table) error {
+	job := s.StartMergeJob(s.lifetime)
+	defer job.Close()
+	base := job.Result.After
+	folded, err := derive.DeriveTables(job.Pool, base, []*schema.Table{table}, func(kv.Space) bool { return true })
+	if err != nil || len(folded.Tables) == 0 {
+		return err
+	}
+	counts := maps.Clone(base.Counts)
+	counts[table.ID] = folded.Tables[0].Counts
+	if err := job.Result.Add(folded.Finish(base, counts)); err != nil {
+		return err
+	}
+	return job.Install()
+}
