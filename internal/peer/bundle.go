@@ -46,6 +46,7 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	if members.isRevoked(recipient) {
 		return BundleReport{}, fmt.Errorf("%w: %s is revoked", ErrRefused, recipient)
 	}
+	n.publishInheritedAccounts()
 	graph := n.store.GetGraph()
 	header := bundleHeader{Recipient: recipient, Vector: graph.GetVector()}
 	header.Base = slices.DeleteFunc(slices.Clone(n.getContact(recipient).confirmed), func(dot causal.Dot) bool { return !graph.Covers(dot) })
@@ -115,6 +116,10 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 		report.DuplicateCount = causal.CountCommits(graph.Expand(header.Vector).ListMissing(graph.Expand(header.Base)))
 	default:
 		err = n.applySnapshot(ctx, reader, &report)
+	}
+	if err == nil && header.Version == 1 && reader.writer.getLeaf().isAdministrator {
+		// The bundle's signature vouches for the unsigned accounts in it.
+		err = n.inheritAccounts(header.Vector)
 	}
 	if report.Writer == n.identity.GetName() {
 		// This node's own bundle says nothing of what another node holds.

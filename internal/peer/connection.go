@@ -87,6 +87,7 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 	if c.authorizedGeneration, err = n.authorize(c.peer); err != nil {
 		return nil, c.refuse(err)
 	}
+	n.publishInheritedAccounts()
 	err = errors.Join(c.bufferGreeting(greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot, Uptime: n.store.ReadUptime()}),
 		c.socket.SetDeadline(time.Time{}))
 	if err == nil {

@@ -5,7 +5,7 @@ import "errors"
 var (
 	// ErrNotEnrolled reports a directory without an identity.
 	ErrNotEnrolled = errors.New("the directory belongs to no cluster member")
-	// ErrNotAdministrator reports an invitation or revocation on a node that is no administrator.
+	// ErrNotAdministrator reports an invitation, revocation or account change on a node that is no administrator.
 	ErrNotAdministrator = errors.New("this node is not an administrator")
 	// ErrUnknownMember reports a name that this node has no record of.
 	ErrUnknownMember = errors.New("unknown member")

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -20,7 +21,7 @@ import (
 const (
 	settingPrefix    = "member/"
 	enrolmentPrefix  = settingPrefix + "enrolment/"  // NAME/INVITATION: the accepted chain
-	revocationPrefix = settingPrefix + "revocation/" // NAME/SIGNATURE: a signedRevocation
+	revocationPrefix = settingPrefix + "revocation/" // NAME/SIGNATURE: a revocation of format 1; see signRecord
 	addressPrefix    = settingPrefix + "address/"    // NAME: the advertised address
 )
 
@@ -29,9 +30,10 @@ type membership struct {
 	settingsGeneration uint64
 	enrolments         map[string]*chain // by setting key, which the founder has none of
 	// newest holds, by name, the enrolment that ranks highest; see compareEnrolments.
-	newest      map[string]*chain
-	revocations map[string][]*revocation // by name
-	addresses   map[string]string
+	newest         map[string]*chain
+	revocations    map[string][]*revocation // by name
+	addresses      map[string]string
+	accountChanges map[string]*accountChange // by ID
 	// records lets the next membership verify only the settings that changed.
 	records map[settingText]membershipRecord
 }
@@ -40,8 +42,9 @@ type settingText struct{ key, value string }
 
 // membershipRecord is a verified setting. It is zero if the setting is invalid.
 type membershipRecord struct {
-	enrolment  *chain
-	revocation *revocation
+	enrolment     *chain
+	revocation    *revocation
+	accountChange *accountChange
 }
 
 func getEnrolmentKey(enrolled *certificate) string {
@@ -58,19 +61,25 @@ func (n *Network) getMembership() (*membership, error) {
 	} else if previous.settingsGeneration == view.GetSettingsGeneration() {
 		return previous, nil
 	}
-	settings, err := view.ListSettings(settingPrefix)
-	if err != nil {
-		return nil, fmt.Errorf("reading the membership: %w", err)
+	settings := map[string][]byte{}
+	for _, prefix := range []string{settingPrefix, commit.GetImmutablePrefix(categoryRevocation), commit.GetImmutablePrefix(categoryAccount)} {
+		listed, err := view.ListSettings(prefix)
+		if err != nil {
+			return nil, fmt.Errorf("reading the membership: %w", err)
+		}
+		maps.Copy(settings, listed)
 	}
 	founder := *n.identity.chain
 	founder.certificates = nil
 	loaded := &membership{
 		settingsGeneration: view.GetSettingsGeneration(), enrolments: map[string]*chain{"": &founder}, newest: map[string]*chain{},
 		revocations: map[string][]*revocation{}, addresses: map[string]string{}, records: map[settingText]membershipRecord{},
+		accountChanges: map[string]*accountChange{},
 	}
+	verifier := newRecordVerifier(&founder)
 	for key, value := range settings {
 		// Failing here would disconnect the node permanently, since a commit is immutable.
-		if err := loaded.addSetting(&founder, key, value, previous); err != nil {
+		if err := loaded.addSetting(verifier, key, value, previous); err != nil {
 			n.logger.Error("ignoring an invalid membership setting", "key", key, "error", err)
 		}
 	}
@@ -83,7 +92,7 @@ func (n *Network) getMembership() (*membership, error) {
 	return loaded, nil
 }
 
-func (m *membership) addSetting(root *chain, key string, value []byte, previous *membership) (err error) {
+func (m *membership) addSetting(verifier recordVerifier, key string, value []byte, previous *membership) (err error) {
 	if name, isAddress := strings.CutPrefix(key, addressPrefix); isAddress {
 		m.addresses[name] = string(value)
 		return nil
@@ -92,16 +101,20 @@ func (m *membership) addSetting(root *chain, key string, value []byte, previous 
 	record, isVerified := previous.records[text]
 	switch {
 	case isVerified:
-	case strings.HasPrefix(key, revocationPrefix):
-		record.revocation, err = verifyRevocation(root, value)
+	case strings.HasPrefix(key, revocationPrefix), strings.HasPrefix(key, commit.GetImmutablePrefix(categoryRevocation)):
+		record.revocation, err = verifyRevocation(verifier, value)
+	case strings.HasPrefix(key, commit.GetImmutablePrefix(categoryAccount)):
+		record.accountChange, err = verifyAccountChange(verifier, value)
 	default:
-		record.enrolment, err = verifyEnrolment(root, key, value)
+		record.enrolment, err = verifyEnrolment(verifier.root, key, value)
 	}
 	m.records[text] = record
 	if added := record.revocation; added != nil {
 		m.revocations[added.Name] = append(m.revocations[added.Name], added)
 	} else if record.enrolment != nil {
 		m.enrolments[key] = record.enrolment
+	} else if record.accountChange != nil {
+		m.accountChanges[record.accountChange.id] = record.accountChange
 	}
 	return err
 }
@@ -194,7 +207,7 @@ func (n *Network) authorize(peer *chain) (uint64, error) {
 
 func (n *Network) getMembershipAsAdministrator() (*membership, error) {
 	if !n.identity.IsAdministrator() {
-		return nil, fmt.Errorf("%w: %s can neither invite nor revoke", ErrNotAdministrator, n.identity.GetName())
+		return nil, fmt.Errorf("%w: %s cannot invite, revoke or change accounts; `meshdb members` lists the administrators", ErrNotAdministrator, n.identity.GetName())
 	}
 	members, err := n.getMembership()
 	if err != nil {

@@ -292,9 +292,9 @@ func TestMembershipSettingsNeedAnAdministratorsSignature(t *testing.T) {
 	identity := laptop.network.identity
 	unsigned := *server.network.identity.chain.getLeaf()
 	unsigned.nodeKey, unsigned.endorsementSignature = getPublicKey(generateKey()), nil
-	revocationKey, revocationValue := (&revocation{Name: "server", MinGeneration: 1}).sign(identity)
+	forged := signRecord(identity, categoryRevocation, revocation{Name: "server", MinGeneration: 1})
 	for key, value := range map[string][]byte{
-		revocationKey:                 revocationValue,
+		forged.Key:                    forged.Value,
 		revocationPrefix + "server/1": {1},
 		getEnrolmentKey(&unsigned):    founder.network.identity.chain.extend(unsigned).encode(),
 	} {

@@ -66,6 +66,7 @@ type Network struct {
 	wasDialled      atomic.Bool // see dialledKey
 	// enrolmentMutex keeps two nodes from redeeming one invitation at once.
 	enrolmentMutex sync.Mutex
+	inheritance    inheritance
 
 	mutex       sync.Mutex
 	isClosed    bool
@@ -105,7 +106,7 @@ func Start(options Options) (*Network, error) {
 	n.contacts, contactsErr = loadContacts(options.Store)
 	members, membershipErr := n.getMembership()
 	dialled, dialledErr := n.store.GetLocal(dialledKey)
-	if err := errors.Join(tlsErr, contactsErr, membershipErr, dialledErr); err != nil {
+	if err := errors.Join(n.inheritAccountsOnce(), tlsErr, contactsErr, membershipErr, dialledErr); err != nil {
 		return nil, err
 	}
 	n.wasDialled.Store(dialled != nil)

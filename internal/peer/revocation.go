@@ -3,9 +3,6 @@ package peer
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
-	"encoding/hex"
-	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -19,48 +16,17 @@ type revocation struct {
 	// KeptKeys is the sorted node keys that Name had admitted as far as the revoker knew. They stay valid. Any
 	// other can have been admitted by whoever took Name's key, through a member that the revocation had not reached.
 	KeptKeys [][]byte `json:"kept_keys,omitempty"`
+	// KeptAccountChanges is the sorted IDs of the account changes that Name had signed as far as the revoker knew.
+	KeptAccountChanges []string `json:"kept_account_changes,omitempty"`
 }
 
-// signedRevocation is the value of a revocation's setting.
-type signedRevocation struct {
-	Content   json.RawMessage `json:"content"`
-	Chain     []byte          `json:"chain"` // of the revoker
-	Signature []byte          `json:"signature"`
-}
-
-func getRevocationText(root *chain, content []byte) []byte {
-	return append(root.appendRoot([]byte("meshdb revocation\x00")), content...)
-}
-
-// sign returns the revocation's setting. The revoked member cannot predict the key, so no write that it makes
-// concurrently replaces the value.
-func (r *revocation) sign(revoker *Identity) (key string, value []byte) {
-	content, _ := json.Marshal(r) // cannot fail
-	signature := ed25519.Sign(revoker.key, getRevocationText(revoker.chain, content))
-	value, _ = json.Marshal(signedRevocation{content, revoker.chain.encode(), signature})
-	return revocationPrefix + r.Name + "/" + hex.EncodeToString(signature[:16]), value
-}
-
-// verifyRevocation decodes a setting's value, which an administrator must have signed. A revocation outlasts
-// that of its signer.
-func verifyRevocation(root *chain, value []byte) (*revocation, error) {
-	var signed signedRevocation
-	if err := json.Unmarshal(value, &signed); err != nil {
-		return nil, err
-	}
-	revoker, err := decodeChain(signed.Chain)
-	if err != nil {
-		return nil, err
-	}
-	if err := root.verifyPeer(revoker, stageEndorsed); err != nil {
-		return nil, err
-	}
-	if leaf := revoker.getLeaf(); !leaf.isAdministrator ||
-		!isSignatureValid(leaf.nodeKey, getRevocationText(root, signed.Content), signed.Signature) {
-		return nil, fmt.Errorf("the revocation in the name of %s is not signed by an administrator", leaf.name)
-	}
+// verifyRevocation decodes a signed record. A revocation outlasts that of its signer.
+func verifyRevocation(verifier recordVerifier, value []byte) (*revocation, error) {
 	verified := new(revocation)
-	return verified, json.Unmarshal(signed.Content, verified)
+	if _, _, err := verifier.verifyRecord(categoryRevocation, value, verified); err != nil {
+		return nil, err
+	}
+	return verified, nil
 }
 
 // getMinGeneration returns the lowest generation of name that is not revoked.
@@ -88,6 +54,10 @@ func (m *membership) checkRevocations(checked *chain) error {
 	if leaf := checked.getLeaf(); leaf.generation < m.getMinGeneration(leaf.name) {
 		return fmt.Errorf("the credentials of %s were revoked; an administrator can invite it again", leaf.name)
 	}
+	return m.checkIssuers(checked)
+}
+
+func (m *membership) checkIssuers(checked *chain) error {
 	for index := range checked.certificates {
 		issuer, issued := checked.getCertificate(index-1), checked.getCertificate(index)
 		for _, revoked := range m.revocations[issuer.name] {
@@ -116,7 +86,9 @@ func (n *Network) Revoke(ctx context.Context, name, author string) (causal.Dot, 
 	if _, isMember := members.newest[name]; !isMember && invited == nil {
 		return causal.Dot{}, fmt.Errorf("%w %q", ErrUnknownMember, name)
 	}
-	revoked := revocation{Name: name, MinGeneration: members.getGeneration(name) + 1, KeptKeys: members.listIssuedKeys(name)}
-	key, value := revoked.sign(n.identity)
-	return n.commitSetting(ctx, author, "Revoke "+name, key, value)
+	setting := signRecord(n.identity, categoryRevocation, revocation{
+		Name: name, MinGeneration: members.getGeneration(name) + 1,
+		KeptKeys: members.listIssuedKeys(name), KeptAccountChanges: members.listSignedChangeIDs(name),
+	})
+	return n.commitSetting(ctx, author, "Revoke "+name, setting.Key, setting.Value)
 }

@@ -102,7 +102,7 @@ func (a *Admission) AddSetting(key string, version SettingVersion) {
 	if a.Settings == nil {
 		a.Settings = map[string]SettingVersion{}
 	}
-	if !version.isOlderThan(a.Settings[key]) {
+	if (commit.Setting{Key: key, Value: version.Value}).IsEffective() && !version.isOlderThan(a.Settings[key]) {
 		a.Settings[key] = version
 	}
 }

@@ -44,14 +44,21 @@ func writeSetting(batch *pebble.Batch, current derive.State, key string, version
 	return batch.Set(kv.SettingSpace.GetKey([]byte(key)), version.encode(), nil)
 }
 
+// ScanSettings visits the replicated settings whose keys start with prefix, deleted ones included.
+func (v *View) ScanSettings(prefix string, visit func(key string, version SettingVersion)) error {
+	return v.state.ScanPrefix(kv.SettingSpace, []byte(prefix), func(key, stored []byte) error {
+		visit(string(key), DecodeSetting(bytes.Clone(stored)))
+		return nil
+	})
+}
+
 // ListSettings returns the replicated settings whose keys start with prefix.
 func (v *View) ListSettings(prefix string) (map[string][]byte, error) {
 	settings := map[string][]byte{}
-	return settings, v.state.ScanPrefix(kv.SettingSpace, []byte(prefix), func(key, stored []byte) error {
-		if value := DecodeSetting(stored).Value; len(value) > 0 {
-			settings[string(key)] = bytes.Clone(value)
+	return settings, v.ScanSettings(prefix, func(key string, version SettingVersion) {
+		if len(version.Value) > 0 {
+			settings[key] = version.Value
 		}
-		return nil
 	})
 }
 
@@ -59,12 +66,18 @@ func (v *View) ListSettings(prefix string) (map[string][]byte, error) {
 // wrote its value.
 func (v *View) ListSettingCommits(prefix string) (map[string]causal.Dot, error) {
 	dots := map[string]causal.Dot{}
-	return dots, v.state.ScanPrefix(kv.SettingSpace, []byte(prefix), func(key, stored []byte) error {
-		if version := DecodeSetting(stored); len(version.Value) > 0 {
-			dots[string(key)] = version.Dot
+	return dots, v.ScanSettings(prefix, func(key string, version SettingVersion) {
+		if len(version.Value) > 0 {
+			dots[key] = version.Dot
 		}
-		return nil
 	})
+}
+
+// GetSettingsGeneration returns that of the latest view.
+func (s *Store) GetSettingsGeneration() uint64 {
+	view := s.AcquireView()
+	defer view.Release()
+	return view.GetSettingsGeneration()
 }
 
 // GetSettingsGeneration returns a number that changes, within one process, whenever a setting may have

@@ -1,0 +1,28 @@
+package commit
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"strings"
+)
+
+// immutableKeyPrefix starts the key of a setting that no commit can replace or delete.
+const immutableKeyPrefix = "immutable/"
+
+// GetImmutablePrefix returns the common key prefix of the immutable settings of one category.
+func GetImmutablePrefix(category string) string { return immutableKeyPrefix + category + "/" }
+
+// NewImmutableSetting returns a setting whose key ends with the digest of value.
+func NewImmutableSetting(category string, value []byte) Setting {
+	return Setting{GetImmutablePrefix(category) + getValueDigest(value), value}
+}
+
+// IsEffective is false for a write of any other value to the key of an immutable setting. A store ignores it.
+func (s Setting) IsEffective() bool {
+	return !strings.HasPrefix(s.Key, immutableKeyPrefix) || strings.HasSuffix(s.Key, getValueDigest(s.Value))
+}
+
+func getValueDigest(value []byte) string {
+	digest := sha256.Sum256(value)
+	return hex.EncodeToString(digest[:])
+}

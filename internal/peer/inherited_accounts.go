@@ -1,0 +1,99 @@
+package peer
+
+import (
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/store"
+)
+
+// Format 1 stored accounts in unsigned settings, which any member can still write. So a node reads them once, when it
+// is upgraded, and an administrator signs its copy. Another member uses its own copy until a signed record arrives.
+
+// inheritedAccountsKey is the local key of that copy, a JSON list of accountWrite.
+const inheritedAccountsKey = "peer/inherited-accounts"
+
+// inheritance serializes and counts the writes of that copy.
+type inheritance struct {
+	mutex      sync.Mutex
+	writeCount atomic.Uint64
+}
+
+var unsignedAccountPrefixes = []string{"account/", "dropped/", "grant/"}
+
+func (n *Network) loadInheritedAccounts() (writes []accountWrite, _ error) {
+	encoded, err := n.store.GetLocal(inheritedAccountsKey)
+	if encoded == nil {
+		return nil, err
+	}
+	return writes, json.Unmarshal(encoded, &writes)
+}
+
+// inheritAccountsOnce makes the copy on the first start after the migration from format 1.
+func (n *Network) inheritAccountsOnce() error {
+	if encoded, err := n.store.GetLocal(inheritedAccountsKey); encoded != nil || err != nil || n.store.GetInitialFormatVersion() > 1 {
+		return err
+	}
+	return n.inheritAccounts(n.store.GetGraph().GetVector())
+}
+
+// inheritAccounts adds to the copy the unsigned settings that the commits in trusted wrote.
+func (n *Network) inheritAccounts(trusted causal.Vector) error {
+	n.inheritance.mutex.Lock()
+	defer n.inheritance.mutex.Unlock()
+	view, coverage := n.store.AcquireView(), n.store.GetGraph().Expand(trusted)
+	defer view.Release()
+	writes, err := n.loadInheritedAccounts()
+	for _, prefix := range unsignedAccountPrefixes {
+		err = errors.Join(err, view.ScanSettings(prefix, func(key string, version store.SettingVersion) {
+			if coverage.Covers(version.Dot) {
+				writes = append(writes, accountWrite{Key: key, Value: version.Value, Clock: version.Clock, Dot: version.Dot})
+			}
+		}))
+	}
+	if err != nil {
+		return err
+	}
+	return n.saveInheritedAccounts(slices.Collect(maps.Values(foldAccountChanges([]*accountChange{{Writes: writes}}))))
+}
+
+func (n *Network) saveInheritedAccounts(writes []accountWrite) error {
+	encoded, _ := json.Marshal(writes) // cannot fail
+	defer n.inheritance.writeCount.Add(1)
+	return n.store.SetLocal(inheritedAccountsKey, encoded, true)
+}
+
+// publishInheritedAccounts precedes each transfer of commits to another node. Until the first one, an upgrade leaves
+// the commit set as it was. After a failure, which must not prevent a sync, the next transfer tries again.
+func (n *Network) publishInheritedAccounts() {
+	if err := n.signInheritedAccounts(); err != nil && !errors.Is(err, ErrNotAdministrator) {
+		n.logger.Error("signing the accounts of format 1 failed", "error", err)
+	}
+}
+
+// signInheritedAccounts commits the part of the copy that no administrator has signed yet.
+func (n *Network) signInheritedAccounts() error {
+	n.inheritance.mutex.Lock()
+	defer n.inheritance.mutex.Unlock()
+	members, err := n.getMembershipAsAdministrator()
+	if err != nil {
+		return err
+	}
+	writes, err := n.loadInheritedAccounts()
+	if len(writes) == 0 {
+		return err
+	}
+	signed := foldAccountChanges(members.listAccountChanges())
+	if writes = slices.DeleteFunc(writes, func(write accountWrite) bool { return signed.compareWithLast(write) <= 0 }); len(writes) > 0 {
+		options := store.CommitOptions{Author: n.identity.GetName(), Message: "Sign the existing accounts"}
+		if _, err := n.commitAccountRecord(n.lifetime, options, accountChange{Writes: writes}); err != nil {
+			return err
+		}
+	}
+	return n.saveInheritedAccounts(nil)
+}

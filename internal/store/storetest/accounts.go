@@ -1,0 +1,25 @@
+package storetest
+
+import (
+	"context"
+
+	"meshdb/internal/store"
+)
+
+// UnsignedAccounts is a sqlengine.AccountRegistry for tests without member identities. Any node can change accounts.
+type UnsignedAccounts struct{ Store *store.Store }
+
+// GetAccountGeneration returns the store's settings generation.
+func (a UnsignedAccounts) GetAccountGeneration() uint64 { return a.Store.GetSettingsGeneration() }
+
+// ListAccountSettings returns all settings.
+func (a UnsignedAccounts) ListAccountSettings() (map[string][]byte, error) {
+	view := a.Store.AcquireView()
+	defer view.Release()
+	return view.ListSettings("")
+}
+
+// CommitAccountChange commits options.Settings as they are.
+func (a UnsignedAccounts) CommitAccountChange(ctx context.Context, options store.CommitOptions) (store.CommitResult, error) {
+	return a.Store.Begin().Commit(ctx, options)
+}
