@@ -7,12 +7,13 @@ type Content = Node | string | false | null | undefined | Content[];
 /** A cell's value. An integer outside the safe range is a string; see parseJSON in assets/api.js. */
 type Scalar = string | number | null;
 
-interface Account { account: string; administrator: boolean }
+interface Account { account: string; administrator: boolean; reader: boolean; procedures: string[] }
 
 interface NodeStatus {
   node: string;
   ready: boolean;
   commit_count: number;
+  commit_set: string;
   unconfirmed_commit_count: number;
   row_count: number;
   open_conflicts: number;
@@ -58,6 +59,7 @@ interface DependentRow extends RowName { parent: RowName; commit: string }
 
 interface TableName { database: string; table_name: string }
 interface RowName extends TableName { row_key: Scalar[] }
+interface OperationCounts extends TableName { inserted_count: number; updated_count: number; deleted_count: number }
 interface ColumnChange { column: string; before?: Scalar; after?: Scalar; pending?: boolean }
 interface RowEffect { action: 'insert' | 'update' | 'delete'; columns: ColumnChange[]; pending?: boolean }
 interface Changes { schema_changes: string[]; row_count: number; rows: (RowName & RowEffect)[] }
@@ -101,13 +103,18 @@ interface Conflict extends RowName {
   };
 }
 
+interface ConflictListing { conflicts: Conflict[]; conflict_count: number }
+
 interface Branch { name: string; base_time: string; unmerged_commit_count: number }
+
+interface TableColumn { name: string; type: string }
 
 interface Table {
   database: string;
   name: string;
-  columns: { name: string; type: string }[];
+  columns: TableColumn[];
   primary_key: string[];
+  references: (TableName & { columns: string[] })[];
   row_count: number;
   conflict_count: number;
 }

@@ -102,7 +102,7 @@ func (b browser) requireText(selector string, expected ...string) {
 	pollPage[bool](b, `(selector, expected) => {
 		const texts = [...document.querySelectorAll(selector)].map((element) => element.innerText.replace(/\s+/g, ' '));
 		if (!document.querySelector('[aria-busy=true]') && texts.some((text) => (expected ?? []).every((part) => text.includes(part)))) return true;
-		throw new Error('no ' + selector + ' contains ' + JSON.stringify(expected) + ' in the page: ' + document.body.innerText);
+		throw new Error('no ' + selector + ' contains ' + JSON.stringify(expected) + ' in the page: ' + document.body.innerText.replace(/\s+/g, ' '));
 	}`, selector, expected)
 }
 
@@ -122,7 +122,7 @@ func (b browser) clickElement(selector, label string) {
 	b.t.Helper()
 	point := pollPage[[2]float64](b, `(selector, label) => {
 		const target = [...document.querySelectorAll(selector)].find((element) => !element.disabled && element.innerText.startsWith(label));
-		if (!target) throw new Error('no enabled ' + selector + ' has the label ' + label + ' in the page: ' + document.body.innerText);
+		if (!target) throw new Error('no enabled ' + selector + ' has the label ' + label + ' in the page: ' + document.body.innerText.replace(/\s+/g, ' '));
 		target.scrollIntoView({block: 'center'});
 		const {x, y, width, height} = target.getClientRects()[0], point = [x + width / 2, y + height / 2];
 		if (!target.contains(document.elementFromPoint(...point))) throw new Error(selector + ' ' + label + ' is covered');
@@ -136,6 +136,14 @@ func (b browser) openSection(title string) {
 	b.t.Helper()
 	b.clickElement(".sidebar nav a", title)
 	b.requireText("h1", title)
+}
+
+// openTable shows the first page of a table of main.
+func (b browser) openTable(name string) {
+	b.t.Helper()
+	b.openSection("Tables")
+	b.clickElement("td a", name)
+	b.requireText("h1", name)
 }
 
 // confirmDialog waits for a preview that contains every expected text, and for the confirmed action to succeed.

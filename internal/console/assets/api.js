@@ -5,6 +5,11 @@ import { encodeParameters } from './navigation.js';
 // sessionStorage ends with the tab, which suits shared computers. Unlike a cookie, it is separate for each port.
 const tokenKey = 'meshdb-token';
 
+const loginController = new AbortController();
+
+/** Aborts when the login ends. */
+export const loginSignal = loginController.signal;
+
 export class APIError extends Error {
   /** @param {number} status 0 if there was no response. @param {string} message */
   constructor(status, message) {
@@ -13,7 +18,7 @@ export class APIError extends Error {
   }
 }
 
-/** @typedef {{query?: import('./navigation.js').Parameters, body?: object, signal?: AbortSignal}} RequestOptions */
+/** @typedef {{query?: import('./navigation.js').Parameters, body?: object, signal?: AbortSignal, keepalive?: boolean}} RequestOptions */
 
 /**
  * Is JSON.parse, except that an integer outside the safe range becomes a string of its digits.
@@ -26,9 +31,9 @@ export function parseJSON(text) {
 }
 
 /** @param {string} method @param {string} path @param {RequestOptions} options */
-async function sendRequest(method, path, { query = {}, body, signal }) {
+async function sendRequest(method, path, { query = {}, body, signal, keepalive }) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}`, 'Content-Type': 'application/json' };
-  const response = await fetch(`api/v1${path}${encodeParameters(query)}`, { method, headers, body: JSON.stringify(body), signal })
+  const response = await fetch(`api/v1${path}${encodeParameters(query)}`, { method, headers, body: JSON.stringify(body), signal, keepalive })
     .catch(() => {
       signal?.throwIfAborted();
       const outcome = method === 'GET' ? '' : ' The request may have run: check History before repeating it.';
@@ -50,11 +55,11 @@ export async function callAPI(method, path, options = {}) {
 
 /** @param {object} request The body of POST /export. */
 export async function exportCSV(request) {
-  return (await sendRequest('POST', '/export', { body: request })).blob();
+  return (await sendRequest('POST', '/export', { body: { ...request, spreadsheet: true }, signal: loginSignal })).blob();
 }
 
 /**
- * @param {string} branch Empty for main. @param {AbortSignal} signal
+ * @param {string} branch Empty for main. @param {AbortSignal} [signal]
  * @returns {Promise<Table[]>}
  */
 export async function listTables(branch, signal) {
@@ -62,7 +67,7 @@ export async function listTables(branch, signal) {
 }
 
 /**
- * @param {AbortSignal} signal
+ * @param {AbortSignal} [signal]
  * @returns {Promise<Branch[]>}
  */
 export async function listBranches(signal) {
@@ -91,14 +96,13 @@ export async function logIn(account, password) {
   sessionStorage.setItem(tokenKey, (await callAPI('POST', '/login', { body: { account, password } })).token);
 }
 
-/** Reloads the page, which discards all data in the DOM and in memory. */
 function endLogin() {
-  sessionStorage.removeItem(tokenKey);
-  location.reload();
+  loginController.abort();
+  sessionStorage.clear();
 }
 
-export async function logOut() {
-  // The fragment can hold a row key or a search text.
-  history.replaceState(null, '', location.pathname);
-  await callAPI('POST', '/logout').finally(endLogin);
+/** It does not wait for the node, which may not respond. A token that the node still accepts is then known to nobody. */
+export function logOut() {
+  callAPI('POST', '/logout', { keepalive: true }).catch(() => null);
+  endLogin();
 }

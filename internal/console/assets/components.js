@@ -2,7 +2,7 @@
 
 import { APIError, exportCSV } from './api.js';
 import { createElement, setContent } from './dom.js';
-import { modifyURL } from './navigation.js';
+import { modifyURL, navigateTo } from './navigation.js';
 
 const toastDurationMillis = 8000;
 
@@ -104,7 +104,10 @@ export function renderForm(className, handleSubmit, ...content) {
  * @param {Content[]} content
  */
 export function renderFilterForm(...content) {
-  const form = renderForm('filters', (values) => location.assign(modifyURL({ ...values, offset: 0, before: '' })), content);
+  const form = renderForm('filters', (values) => {
+    const trimmedValues = Object.fromEntries(Object.entries(values).map(([name, value]) => [name, value.trim()]));
+    navigateTo(modifyURL({ ...trimmedValues, offset: 0, before: '' }));
+  }, content);
   form.addEventListener('change', (event) => event.target instanceof HTMLSelectElement && form.requestSubmit());
   return form;
 }
@@ -166,8 +169,8 @@ export function renderTable(headings, rows, columnClasses = []) {
 }
 
 /** @param {string} fileName @param {object} request The body of POST /export. */
-export function renderDownloadButton(fileName, request) {
-  const button = renderButton('Download CSV', async () => {
+export function renderDownloadButton(fileName, request, label = 'Download CSV') {
+  const button = renderButton(label, async () => {
     button.disabled = true;
     try {
       const href = URL.createObjectURL(await exportCSV(request));

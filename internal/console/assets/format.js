@@ -52,10 +52,3 @@ export function formatTableName(database, table) {
 export function formatRowName(row) {
   return `${formatTableName(row.database, row.table_name)} #${row.row_key.join(', ')}`;
 }
-
-/** @param {Commit} commit */
-export function formatCommitTitle(commit) {
-  if (commit.pruned) return 'Commit past the retention period';
-  const label = commitKindLabels[commit.kind];
-  return commit.message || (commit.kind === 'write' ? `${label} of ${formatCount(commit.row_count, 'row')}` : label);
-}

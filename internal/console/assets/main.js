@@ -1,9 +1,11 @@
 // The entry point: shows the login or the application, and routes to views.
 
-import { callAPI, isLoggedIn } from './api.js';
+import { account, loadAccount } from './account.js';
+import { isLoggedIn, loginSignal } from './api.js';
 import { renderButton, renderEmptyState, renderError, renderHeader, renderLoadingState, toastRegion } from './components.js';
 import { createElement, setContent } from './dom.js';
-import { parseLocation, reloadView } from './navigation.js';
+import { staleNotice } from './freshness.js';
+import { buildURL, parseLocation, reloadView } from './navigation.js';
 import { applyStoredTheme, markSection, renderSidebar } from './sidebar.js';
 import { pollStatus, refreshStatus } from './status.js';
 import { renderBranchView } from './views/branch.js';
@@ -50,16 +52,20 @@ async function showView() {
   viewController.abort();
   viewController = new AbortController();
   const { signal } = viewController;
-  const { view, parameters } = parseLocation();
+  if (!parseLocation().view) history.replaceState(null, '', buildURL(account.reader ? 'conflicts' : 'tables'));
+  const { view, parameters, isExpired } = parseLocation();
   const route = routes.get(view);
   // A filter control keeps the focus across the reload that it causes.
   const focusedName = document.activeElement?.closest('.filters') && document.activeElement.getAttribute('name');
   markSection(route?.section);
   mainElement.ariaBusy = 'true';
   mainElement.append(createElement('div', 'loading-overlay', renderLoadingState()));
-  const content = route
+  // A view compares later statuses with this one, which must not be newer than its data.
+  await refreshStatus();
+  if (signal.aborted) return;
+  const content = route && !isExpired
     ? await route.renderView({ parameters, signal }).catch(renderFailedView)
-    : renderEmptyState('This page does not exist', 'Choose a page in the navigation bar.');
+    : renderEmptyState(route ? 'This address belongs to another login' : 'This page does not exist', 'Choose a page in the navigation bar.');
   if (signal.aborted) return;
   setContent(mainElement, content);
   mainElement.ariaBusy = 'false';
@@ -70,20 +76,41 @@ async function showView() {
 
 /** @param {HashChangeEvent} event */
 async function handleNavigation(event) {
-  refreshStatus();
   await showView();
   // The event of reloadView has no URLs, and keeps the scroll position.
   if (event.newURL) scrollTo(0, 0);
 }
 
+/** A browser ignores a link to the current fragment. @param {MouseEvent} event */
+function reloadCurrentLink({ target }) {
+  if (target instanceof Element && target.closest('a')?.getAttribute('href') === location.hash) reloadView();
+}
+
+/** Removes all data from the page without a request. The next login reloads it, which discards the modules' state. */
+function stopApplication() {
+  viewController.abort();
+  history.replaceState(null, '', location.pathname);
+  document.title = 'meshdb';
+  setContent(document.body, renderLoginView(async () => location.reload()));
+}
+
 async function startApplication() {
+  loginSignal.addEventListener('abort', stopApplication);
   try {
-    setContent(document.body, createElement('div', 'application', renderSidebar(await callAPI('GET', '/account')), mainElement), toastRegion);
+    await loadAccount();
   } catch (error) {
-    setContent(document.body, createElement('main', 'login', renderError(error), renderButton('Try again', startApplication)));
+    if (isLoggedIn()) setContent(document.body, createElement('main', 'login', renderError(error), renderButton('Try again', startApplication)));
     return;
   }
-  addEventListener('hashchange', handleNavigation);
+  setContent(document.body, createElement('div', 'application', renderSidebar(), mainElement), staleNotice, toastRegion);
+  addEventListener('hashchange', handleNavigation, { signal: loginSignal });
+  addEventListener('click', reloadCurrentLink, { signal: loginSignal });
+  // Back can restore this page from the browser's cache after another page of the tab has logged out.
+  addEventListener('pageshow', ({ persisted }) => {
+    if (!persisted) return;
+    setContent(document.body);
+    location.reload();
+  });
   pollStatus();
   showView();
 }

@@ -1,8 +1,9 @@
 // Renders values, rows, commits and changes.
 
+import { getCommitTitle, loadCommitTitle } from './commit-title.js';
 import { renderBadge, renderLink, renderTable } from './components.js';
-import { createElement } from './dom.js';
-import { formatAge, formatCommitTitle, formatRowName, formatTableName, formatTime } from './format.js';
+import { createElement, setContent } from './dom.js';
+import { formatAge, formatRowName, formatTableName, formatTime } from './format.js';
 import { buildURL } from './navigation.js';
 
 /** Longer values are collapsed. */
@@ -30,15 +31,9 @@ export function renderProperties(entries) {
     entries.map(([name, content]) => [createElement('dt', '', name), createElement('dd', '', content)]));
 }
 
-/**
- * Returns a row's values in the column order of its table. JSON objects have no order.
- * @param {RowHistory} row @param {Table[]} tables
- * @returns {[string, Scalar][]}
- */
-export function listRowValues(row, tables) {
-  const { values } = row;
-  const table = tables.find(({ database, name }) => database === row.database && name === row.table_name);
-  return values && table ? table.columns.map(({ name }) => [name, values[name]]) : [];
+/** @param {[string, Scalar][]} entries */
+export function renderValues(entries) {
+  return renderProperties(entries.map(([column, value]) => [column, renderValue(value)]));
 }
 
 /** @param {RowName} row */
@@ -46,15 +41,24 @@ export function getRowParameters(row) {
   return { table: formatTableName(row.database, row.table_name), row_key: JSON.stringify(row.row_key) };
 }
 
-/** @param {RowName} row @param {string} [branch] */
+/** @param {RowName & {title?: string}} row @param {string} [branch] */
 export function renderRowLink(row, branch) {
-  return renderLink(buildURL('row', { ...getRowParameters(row), branch }), formatRowName(row));
+  return renderLink(buildURL('row', { ...getRowParameters(row), branch }), createElement('bdi', '', row.title ?? formatRowName(row)));
+}
+
+/** Returns a link that gains the row's label once that has loaded. @param {RowName} row @param {import('./row-loader.js').RowLoader} loadRow */
+export function renderLabelledRowLink(row, loadRow) {
+  const container = createElement('span', '', renderRowLink(row));
+  loadRow(row).then((described) => setContent(container, renderRowLink(described)));
+  return container;
 }
 
 /** @param {Commit} commit @param {string} [branch] */
 export function renderCommitLink(commit, branch) {
-  const title = formatCommitTitle(commit);
-  return commit.pruned ? title : renderLink(buildURL('commit', { id: commit.id, branch }), title);
+  if (commit.pruned) return getCommitTitle(commit);
+  const link = renderLink(buildURL('commit', { id: commit.id, branch }), getCommitTitle(commit));
+  loadCommitTitle(commit, branch).then((title) => (link.textContent = title));
+  return link;
 }
 
 /** @param {string} time In RFC 3339 format. */

@@ -1,5 +1,6 @@
 // The navigation bar, with the node's status and the account.
 
+import { account } from './account.js';
 import { logOut } from './api.js';
 import { renderButton, renderLink } from './components.js';
 import { createElement, createSVGElement, setContent } from './dom.js';
@@ -10,8 +11,8 @@ import { subscribeToStatus } from './status.js';
 const themeKey = 'meshdb-theme';
 
 const sections = [
-  { name: 'conflicts', label: 'Conflicts', iconPath: 'M3 13l3-8h12l3 8v6H3zM3 13h5l1.5 3h5l1.5-3h5' },
-  { name: 'history', label: 'History', iconPath: 'M12 3a9 9 0 1 0 0 18 9 9 0 0 0 0-18zM12 7v5l3.5 2' },
+  { name: 'conflicts', label: 'Conflicts', needsReader: true, iconPath: 'M3 13l3-8h12l3 8v6H3zM3 13h5l1.5 3h5l1.5-3h5' },
+  { name: 'history', label: 'History', needsReader: true, iconPath: 'M12 3a9 9 0 1 0 0 18 9 9 0 0 0 0-18zM12 7v5l3.5 2' },
   { name: 'branches', label: 'Branches', iconPath: 'M7 3v18M7 16c0-5 10-2 10-8M17 3a2.5 2.5 0 1 0 0 5 2.5 2.5 0 0 0 0-5z' },
   { name: 'tables', label: 'Tables', iconPath: 'M3 5h18v14H3zM3 10h18M9 10v9' },
   { name: 'query', label: 'Query', iconPath: 'M5 7l5 5-5 5M12 17h7' },
@@ -37,6 +38,11 @@ export function markSection(name) {
   }
 }
 
+/** @param {string} name @param {string} url */
+export function setSectionURL(name, url) {
+  document.querySelector(`[data-section=${name}]`)?.setAttribute('href', url);
+}
+
 export function renderLogo() {
   return createElement('img', { src: 'console/assets/icon.svg', alt: '', width: 32, height: 32 });
 }
@@ -52,8 +58,7 @@ function summarizeStatus(status) {
   return ['success', 'Synced to another node'];
 }
 
-/** @param {Account} account */
-export function renderSidebar(account) {
+export function renderSidebar() {
   const nodeName = createElement('span', 'muted');
   const conflictCount = createElement('span', 'count');
   const statusLink = renderLink(buildURL('sync'), null);
@@ -67,7 +72,7 @@ export function renderSidebar(account) {
   });
   return createElement('aside', 'sidebar',
     createElement('div', 'brand', renderLogo(), createElement('div', '', createElement('strong', '', 'meshdb'), nodeName)),
-    createElement('nav', { 'aria-label': 'Sections' }, sections.map(({ name, label, iconPath }) =>
+    createElement('nav', { 'aria-label': 'Sections' }, sections.filter(({ needsReader }) => account.reader || !needsReader).map(({ name, label, iconPath }) =>
       createElement('a', { href: buildURL(name), 'data-section': name },
         createSVGElement('svg', { viewBox: '0 0 24 24', 'aria-hidden': 'true' }, createSVGElement('path', { d: iconPath })),
         label, name === 'conflicts' && conflictCount))),

@@ -1,6 +1,7 @@
 // One branch: its unmerged changes, and the dialogs that merge, refresh and delete it.
 
-import { callAPI } from '../api.js';
+import { canCall } from '../account.js';
+import { callAPI, listBranches, recoverFromStatus } from '../api.js';
 import {
   parseOffset, renderButton, renderEmptyState, renderHeader, renderLink, renderNotice, renderOffsetPagination, showToast,
 } from '../components.js';
@@ -15,6 +16,14 @@ const pageSize = 50;
 /** @param {string} name */
 function getBranchPath(name) {
   return `/branches/${encodeURIComponent(name)}`;
+}
+
+/**
+ * @param {string} name @param {{offset?: number, limit: number}} page @param {AbortSignal} [signal]
+ * @returns {Promise<Changes | null>} null if the account may not read every table of the branch.
+ */
+function loadChanges(name, page, signal) {
+  return callAPI('GET', `${getBranchPath(name)}/diff`, { query: page, signal }).catch(recoverFromStatus(403, null));
 }
 
 /**
@@ -60,18 +69,27 @@ function confirmRefresh(name) {
 
 /** @param {string} name */
 function confirmDeletion(name) {
+  const loadBranch = async () => (await listBranches()).find((branch) => branch.name.toLowerCase() === name.toLowerCase());
+  /** @type {Branch | undefined} */
+  let previewedBranch;
   let unmergedSummary = '';
   confirmAction({
     title: `Delete branch ${name}?`,
     confirmLabel: 'Delete the branch',
     isDestructive: true,
     async loadPreview() {
-      unmergedSummary = summarizeChanges(await callAPI('GET', `${getBranchPath(name)}/diff`, { query: { limit: 1 } }));
+      previewedBranch = await loadBranch();
+      const changes = await loadChanges(name, { limit: 1 });
+      if (changes) unmergedSummary = summarizeChanges(changes);
+      else if (previewedBranch?.unmerged_commit_count) unmergedSummary = formatCount(previewedBranch.unmerged_commit_count, 'commit');
       return unmergedSummary
         ? renderNotice('danger', createElement('strong', '', `${unmergedSummary} will be lost. `), 'The branch was not merged, and this cannot be undone.')
         : createElement('p', '', 'The branch has no unmerged changes. Main does not change.');
     },
     async runAction() {
+      if (JSON.stringify(await loadBranch()) !== JSON.stringify(previewedBranch)) {
+        throw new Error('The branch has changed since this preview, so it was not deleted. Cancel, and review it again.');
+      }
       await callAPI('DELETE', getBranchPath(name), { query: { force: unmergedSummary !== '' } });
       showToast(`Branch ${name} was deleted.`);
       navigateTo(buildURL('branches'));
@@ -83,17 +101,20 @@ function confirmDeletion(name) {
 export async function renderBranchView({ parameters, signal }) {
   const { name } = parameters;
   const offset = parseOffset(parameters);
-  /** @type {Changes} */
-  const changes = await callAPI('GET', `${getBranchPath(name)}/diff`, { query: { offset, limit: pageSize }, signal });
-  const summary = summarizeChanges(changes);
+  const changes = await loadChanges(name, { offset, limit: pageSize }, signal);
+  const summary = changes && summarizeChanges(changes);
+  /** @param {string} view @param {string} label */
+  const renderViewLink = (view, label) => renderLink(buildURL(view, { branch: name }), label, 'button small');
   return [
     renderHeader(`Branch ${name}`, summary ? `${summary}, saved only on this node until merged.` : 'A private copy of the data on this node.',
-      renderButton('Delete…', () => confirmDeletion(name), 'caution'),
-      renderButton('Refresh…', () => confirmRefresh(name)),
-      summary && renderButton('Merge into main…', () => confirmMerge(name), 'primary')),
-    createElement('div', 'actions', [['tables', 'Browse its tables'], ['query', 'Query or edit it'], ['history', 'View its history']]
-      .map(([view, label]) => renderLink(buildURL(view, { branch: name }), label, 'button small'))),
-    summary ? renderChanges(changes, name) : renderEmptyState('Nothing to merge', 'Edits on this branch will be listed here.'),
-    changes.row_count > 0 && renderOffsetPagination(offset, pageSize, changes.row_count),
+      canCall('mesh_branch_delete') && renderButton('Delete…', () => confirmDeletion(name), 'caution'),
+      canCall('mesh_branch_refresh') && renderButton('Refresh…', () => confirmRefresh(name)),
+      canCall('mesh_merge') && summary !== '' && renderButton('Merge into main…', () => confirmMerge(name), 'primary')),
+    createElement('div', 'actions',
+      renderViewLink('tables', 'Browse its tables'), renderViewLink('query', 'Query or edit it'), changes && renderViewLink('history', 'View its history')),
+    !changes ? renderNotice('info', 'Its changes are listed only for an account that can read all of its tables.') : [
+      summary ? renderChanges(changes, name) : renderEmptyState('Nothing to merge', 'Edits on this branch will be listed here.'),
+      changes.row_count > 0 && renderOffsetPagination(offset, pageSize, changes.row_count),
+    ],
   ];
 }

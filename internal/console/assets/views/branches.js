@@ -1,5 +1,6 @@
 // The list of branches, and the dialog that creates one.
 
+import { canCall } from '../account.js';
 import { callAPI, listBranches } from '../api.js';
 import { renderBadge, renderButton, renderEmptyState, renderField, renderHeader, renderLink, renderTable, showToast } from '../components.js';
 import { confirmAction } from '../dialog.js';
@@ -28,7 +29,7 @@ export async function renderBranchesView({ signal }) {
   const branches = await listBranches(signal);
   return [
     renderHeader('Branches', 'A branch is a private copy of the data on this node, for trying changes before anybody else sees them.',
-      renderButton('New branch…', confirmCreation, 'primary')),
+      canCall('mesh_branch') && renderButton('New branch…', confirmCreation, 'primary')),
     branches.length === 0
       ? renderEmptyState('No branches', 'Create one to prepare a large correction or an analysis without changing main.')
       : renderTable(['Branch', 'Copied from main', 'State'], branches.map(({ name, base_time: baseTime, unmerged_commit_count: commitCount }) => [

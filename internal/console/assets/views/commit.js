@@ -1,12 +1,14 @@
 // One commit with its changes, and the dialog that reverts it.
 
+import { canCall } from '../account.js';
 import { callAPI } from '../api.js';
+import { getCommitTitle, loadCommitTitle } from '../commit-title.js';
 import {
   parseOffset, renderButton, renderEmptyState, renderHeader, renderInBatches, renderLink, renderNotice, renderOffsetPagination,
 } from '../components.js';
 import { confirmAction, renderCommitPreview, renderMessageField, reportCommit } from '../dialog.js';
 import { createElement } from '../dom.js';
-import { commitKindLabels, formatCommitTitle, formatCount } from '../format.js';
+import { commitKindLabels, formatCount } from '../format.js';
 import { buildURL } from '../navigation.js';
 import { renderAttribution, renderChanges, renderProperties, renderRowLink } from '../records.js';
 
@@ -37,7 +39,7 @@ function confirmRevert(commit) {
   confirmAction({
     title: 'Revert this commit?',
     confirmLabel: 'Revert',
-    fields: renderMessageField(`Revert “${formatCommitTitle(commit)}”`),
+    fields: renderMessageField(`Revert “${getCommitTitle(commit)}”`),
     async loadPreview() {
       const preview = await callAPI('POST', '/revert', { body: { commit: commit.id, dry_run: true } });
       return [
@@ -73,9 +75,9 @@ export async function renderCommitView({ parameters, signal }) {
   const { commit, reverted_by: revertID } = detail;
   const hasChanges = detail.row_count > 0 || detail.schema_changes.length > 0;
   return [
-    renderHeader(formatCommitTitle(commit), [renderAttribution(commit), branch && ` · branch ${branch}`], hasChanges && !branch && [
+    renderHeader(await loadCommitTitle(commit, branch), [renderAttribution(commit), branch && ` · branch ${branch}`], hasChanges && !branch && [
       renderLink(buildURL('conflicts', { commit: id }), 'Its conflicts', 'button'),
-      !revertID && renderButton('Revert…', () => confirmRevert(commit), 'primary'),
+      !revertID && canCall('mesh_revert') && renderButton('Revert…', () => confirmRevert(commit), 'primary'),
     ]),
     revertID && [
       renderNotice('info', 'This commit has been reverted. ', renderLink(buildURL('commit', { id: revertID, branch }), 'View the revert')),

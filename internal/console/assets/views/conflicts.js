@@ -1,5 +1,6 @@
 // The conflict inbox: filters, one page of conflicts, and actions on a selection.
 
+import { canCall } from '../account.js';
 import { callAPI, listTables } from '../api.js';
 import {
   getLastOffset, parseOffset, renderButton, renderEmptyState, renderField, renderFilterForm, renderHeader, renderLink, renderNotice,
@@ -7,8 +8,10 @@ import {
 } from '../components.js';
 import { createElement, setContent } from '../dom.js';
 import { formatCount, formatTableName } from '../format.js';
+import { loadAndWatch } from '../freshness.js';
 import { buildURL, modifyURL } from '../navigation.js';
-import { conflictKindLabels, renderConflictCard } from './conflict-card.js';
+import { canResolve, loadConflictCards } from './conflict-card.js';
+import { conflictKindLabels } from './conflict-kinds.js';
 import { bulkResolutions, confirmFilteredResolution, confirmResolution } from './resolution.js';
 
 /** @import { ViewContext } from '../navigation.js' */
@@ -61,7 +64,7 @@ function createSelection(conflicts, totalCount, filter) {
       (action !== 'choose' || filter.commit) && selected.every((conflict) => conflict.actions.includes(action)));
     setContent(summary, `${formatCount(includesAllPages ? totalCount : selected.length, 'conflict')} selected`);
     setContent(actions,
-      pageCheckbox.checked && !includesAllPages && totalCount > conflicts.length
+      pageCheckbox.checked && !includesAllPages && totalCount > conflicts.length && canCall('mesh_resolve_all')
         && renderButton(`Select all ${totalCount.toLocaleString()}`, () => updateToolbar(true), 'small quiet'),
       fitting.map((resolution) => renderButton(resolution.label, () => confirmSelected({ ...resolution, version: filter.commit }),
         resolution.action === 'delete' ? 'small caution' : 'small')),
@@ -79,9 +82,9 @@ function createSelection(conflicts, totalCount, filter) {
 export async function renderConflictsView({ parameters, signal }) {
   const filter = { kind: parameters.kind, table: parameters.table, commit: parameters.commit };
   const offset = parseOffset(parameters);
-  /** @type {[{conflicts: Conflict[], conflict_count: number}, Table[]]} */
+  /** @type {[ConflictListing, Table[]]} */
   const [{ conflicts, conflict_count: totalCount }, tables] = await Promise.all([
-    callAPI('GET', '/conflicts', { query: { ...filter, offset, limit: pageSize }, signal }),
+    loadAndWatch(() => callAPI('GET', '/conflicts', { query: { ...filter, offset, limit: pageSize }, signal }), signal),
     listTables('', signal),
   ]);
   // Resolving the last page's conflicts removes that page.
@@ -100,8 +103,8 @@ export async function renderConflictsView({ parameters, signal }) {
   const { checkboxes, toolbar } = createSelection(conflicts, totalCount, filter);
   return [
     introduction,
-    toolbar,
-    conflicts.map((conflict, index) => renderConflictCard(conflict, checkboxes[index], tables, signal)),
+    canResolve() ? toolbar : renderNotice('info', 'To resolve conflicts, your account needs ', createElement('code', '', 'EXECUTE ON PROCEDURE main.mesh_resolve'), '.'),
+    await loadConflictCards(conflicts, tables, signal, canResolve() ? checkboxes : []),
     renderOffsetPagination(offset, pageSize, totalCount),
   ];
 }

@@ -7,6 +7,7 @@ import {
 } from '../components.js';
 import { createElement } from '../dom.js';
 import { commitKindLabels, formatCount, formatTableName } from '../format.js';
+import { markStaleAfterCommit } from '../freshness.js';
 import { buildURL, modifyURL } from '../navigation.js';
 import { renderAttribution, renderCommitLink } from '../records.js';
 import { renderGraph } from './commit-graph.js';
@@ -61,6 +62,7 @@ async function loadPage(parameters, isSearch, signal) {
 
 /** @param {import('../navigation.js').ViewContext} context */
 export async function renderHistoryView({ parameters, signal }) {
+  markStaleAfterCommit({ parameters, signal });
   const isSearch = searchParameters.some((name) => parameters[name]);
   // An invalid search keeps its form, so that it can be corrected.
   const [tables, page] = await Promise.all([listTables(parameters.branch, signal), loadPage(parameters, isSearch, signal).catch(renderError)]);

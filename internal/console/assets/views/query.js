@@ -8,20 +8,18 @@ import {
 import { confirmAction } from '../dialog.js';
 import { createElement } from '../dom.js';
 import { formatCount } from '../format.js';
+import { buildURL } from '../navigation.js';
 import { renderResultSet } from '../records.js';
+import { setSectionURL } from '../sidebar.js';
 
 const maxRowCount = 500;
 
-/** The editor's text outlives the view. It can hold row values, so it is neither in the URL nor in storage. */
-let draftSQL = '';
-
 /**
- * Reports whether `sql` is one statement that only reads. It decides whether to ask first, and can be false for a read.
- * @param {string} sql
+ * The editor's text outlives the view. Each branch has its own, under an empty name for main, so that no navigation
+ * moves SQL to main. It can hold row values, so it is neither in the URL nor in storage.
+ * @type {Map<string, string>}
  */
-function isSingleRead(sql) {
-  return /^\s*(select|show|describe|desc|explain)\b[^;]*[;\s]*$/i.test(sql);
-}
+const drafts = new Map();
 
 /** @param {StatementResult} result @param {Content} action */
 function renderResult(result, action) {
@@ -37,47 +35,55 @@ function renderResult(result, action) {
 }
 
 /** @param {import('../navigation.js').ViewContext} context */
-export async function renderQueryView({ parameters: { branch }, signal }) {
+export async function renderQueryView({ parameters: { branch = '' }, signal }) {
+  setSectionURL('query', buildURL('query', { branch }));
   const branches = await listBranches(signal).catch(recoverFromStatus(403, []));
   const output = createElement('div', 'stack');
   const runButton = renderSubmitButton('Run');
-  const stopButton = renderButton('Stop', () => queryController.abort(new Error('Stopped. Statements that had finished stay in effect.')));
+  const stopButton = renderButton('Stop', () => queryController.abort(new Error('Stopped. An open transaction is rolled back. What was committed stays in effect.')));
   let queryController = new AbortController();
   stopButton.hidden = true;
 
-  /** @param {string} sql */
-  async function runScript(sql) {
+  /** @param {string} sql @param {{read_only?: boolean, branch_only?: boolean}} restriction */
+  async function loadResults(sql, restriction) {
+    const request = callAPI('POST', '/query', { body: { branch, sql, limit: maxRowCount, ...restriction }, signal: queryController.signal });
+    /** @type {{results: StatementResult[], export_sql?: string} | null} */
+    const response = await (restriction.read_only ? request.catch(recoverFromStatus(409, null)) : request);
+    if (!response) return void confirmWrite(sql);
+    const downloadButton = response.export_sql && renderDownloadButton('query.csv', { branch, sql: response.export_sql });
+    return response.results.map((result) => renderResult(result, downloadButton));
+  }
+
+  /** @param {string} sql @param {Parameters<typeof loadResults>[1]} restriction */
+  async function runScript(sql, restriction) {
     queryController = new AbortController();
     [runButton.disabled, stopButton.hidden] = [true, false];
-    await loadInto(output, async () => {
-      /** @type {{results: StatementResult[]}} */
-      const { results } = await callAPI('POST', '/query', { body: { branch, sql, limit: maxRowCount }, signal: queryController.signal });
-      return results.map((result) => renderResult(result, isSingleRead(sql) && renderDownloadButton('query.csv', { branch, sql })));
-    }, 'Running…');
+    await loadInto(output, () => loadResults(sql, restriction), 'Running…');
     [runButton.disabled, stopButton.hidden] = [false, true];
   }
 
-  /** @param {Record<string, string>} values */
-  function handleSubmit({ sql }) {
-    if (branch || isSingleRead(sql)) return runScript(sql);
-    return confirmAction({
+  /** @param {string} sql */
+  function confirmWrite(sql) {
+    if (signal.aborted) return;
+    confirmAction({
       title: 'Run this on main?',
       confirmLabel: 'Run on main',
       loadPreview: async () => createElement('p', '', 'This SQL may change data, and changes on main reach every node. To try it first, run it on a branch.'),
-      runAction: async () => void runScript(sql),
+      runAction: async () => void runScript(sql, {}),
     });
   }
 
   const editor = createElement('textarea', {
     name: 'sql', rows: 7, required: true, spellcheck: 'false', placeholder: 'SELECT * FROM patients LIMIT 10',
-    oninput: (event) => (draftSQL = event.target.value),
+    oninput: (event) => drafts.set(branch, event.target.value),
     onkeydown: (/** @type {KeyboardEvent} */ event) => event.key === 'Enter' && (event.ctrlKey || event.metaKey) && runButton.click(),
-  }, draftSQL);
+  }, drafts.get(branch));
   return [
     renderHeader('Query', 'Run SQL in MySQL’s dialect, with your account’s privileges.', renderFilterForm(renderBranchField(branches, branch))),
-    renderForm('stack compact', handleSubmit,
+    renderForm('stack compact', ({ sql }) => runScript(sql, branch ? { branch_only: true } : { read_only: true }),
       renderField(`SQL on ${branch ? `branch ${branch}` : 'main'}`, editor),
-      createElement('div', 'actions', runButton, stopButton, createElement('span', 'muted hint', 'Ctrl+Enter runs it. A transaction must end in the same run.'))),
+      createElement('div', 'actions', runButton, stopButton, createElement('span', 'muted hint',
+        'Ctrl+Enter runs it. A transaction must end in the same run.', branch && ' It can change only this branch.'))),
     output,
   ];
 }

@@ -1,5 +1,6 @@
 // Whether this node's data is saved elsewhere, and the state of each peer. It updates with each status poll.
 
+import { account } from '../account.js';
 import { callAPI, listBranches, recoverFromStatus } from '../api.js';
 import {
   loadInto, renderBadge, renderButton, renderEmptyState, renderError, renderField, renderHeader, renderLink, renderNotice, renderTable,
@@ -119,8 +120,8 @@ async function loadSections(status, signal) {
 
 /** @param {import('../navigation.js').ViewContext} context */
 export async function renderSyncView({ signal }) {
-  /** @type {[Account, NodeStatus]} */
-  const [account, initialStatus] = await Promise.all([callAPI('GET', '/account', { signal }), callAPI('GET', '/status', { signal })]);
+  /** @type {NodeStatus} */
+  const initialStatus = await callAPI('GET', '/status', { signal });
   const { members, sections } = await loadSections(initialStatus, signal);
   const outcome = createElement('div');
   const containers = sections.map((section) => createElement('div', 'stack', section));

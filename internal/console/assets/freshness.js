@@ -1,0 +1,54 @@
+// Keeps a view from presenting old data as current.
+
+import { renderButton } from './components.js';
+import { createElement, setContent } from './dom.js';
+import { reloadView } from './navigation.js';
+import { latestStatus, subscribeToStatus } from './status.js';
+
+export const staleNotice = createElement('div', { class: 'stale-notice warning', role: 'status' });
+
+/** @param {string} text @param {AbortSignal} signal */
+function showStaleNotice(text, signal) {
+  if (signal.aborted || staleNotice.hasChildNodes()) return;
+  setContent(staleNotice, text, renderButton('Show the latest', reloadView, 'small'));
+  signal.addEventListener('abort', () => setContent(staleNotice));
+}
+
+/** Reports whether reloading the view would discard a dialog, a selection or the keyboard focus. */
+function isViewInUse() {
+  return document.querySelector('dialog, main input:checked, main :focus-visible:not(h1)') !== null || getSelection()?.type === 'Range';
+}
+
+/**
+ * Shows a notice once the node has other commits. It suits a view that is costly to load, or changes with most commits.
+ * @param {import('./navigation.js').ViewContext} context
+ */
+export function markStaleAfterCommit({ parameters, signal }) {
+  const commitSet = latestStatus?.commit_set;
+  // The node's commits do not change a branch.
+  if (parameters.branch) return;
+  subscribeToStatus((status) => {
+    if (status && status.commit_set !== commitSet) showStaleNotice('This node has newer commits than this page.', signal);
+  }, signal);
+}
+
+/**
+ * Returns the result of `loadData`, which is called again after new commits. A different result reloads the view.
+ * @template Data
+ * @param {() => Promise<Data>} loadData @param {AbortSignal} signal
+ */
+export async function loadAndWatch(loadData, signal) {
+  let commitSet = latestStatus?.commit_set;
+  const data = await loadData();
+  let isStale = false;
+  subscribeToStatus(async (status) => {
+    if (status && status.commit_set !== commitSet && !isStale) {
+      isStale = JSON.stringify(await loadData()) !== JSON.stringify(data);
+      commitSet = status.commit_set;
+    }
+    if (!isStale || signal.aborted) return;
+    if (isViewInUse()) showStaleNotice('This page is out of date.', signal);
+    else reloadView();
+  }, signal);
+  return data;
+}

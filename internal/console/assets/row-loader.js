@@ -1,0 +1,64 @@
+// Loads the values that identify a row to a person, which its key does not.
+
+import { callAPI } from './api.js';
+import { formatRowName } from './format.js';
+import { getRowParameters } from './records.js';
+
+/**
+ * @typedef {object} RowDescription
+ * @property {[string, Scalar][]} values In column order. A deleted row has its last values.
+ * @property {string} label Such as a patient's name. It can be empty.
+ * @property {string} title The table, the key and the label.
+ */
+/** @typedef {RowName & RowDescription} DescribedRow */
+/** @typedef {(row: RowName) => Promise<DescribedRow>} RowLoader */
+
+const maxLabelLength = 60;
+const maxLabelColumnCount = 3;
+
+/** @param {Table[]} tables @param {TableName} tableName */
+export function findTable(tables, tableName) {
+  return tables.find(({ database, name }) => database === tableName.database && name === tableName.table_name);
+}
+
+/**
+ * The label is taken from the text columns that are called a name, or else from the first text column.
+ * @param {RowHistory} row @param {Table[]} tables
+ * @returns {DescribedRow}
+ */
+export function describeRow(row, tables) {
+  const { columns = [], primary_key: keyColumns = [] } = findTable(tables, row) ?? {};
+  const deletedCells = row.versions.find(({ action }) => action === 'delete')?.columns ?? [];
+  const cells = new Map(row.values ? Object.entries(row.values) : deletedCells.map(({ column, before }) => [column, before ?? null]));
+  const textColumns = columns.filter(({ name, type }) => /^\w*(char|text)\b/i.test(type) && cells.get(name) && !keyColumns.includes(name));
+  const nameColumns = textColumns.filter(({ name }) => /name|label|title/i.test(name));
+  const text = (nameColumns.length > 0 ? nameColumns.slice(0, maxLabelColumnCount) : textColumns.slice(0, 1)).map(({ name }) => cells.get(name)).join(' ');
+  const label = text.length > maxLabelLength ? `${text.slice(0, maxLabelLength)}…` : text;
+  return {
+    database: row.database, table_name: row.table_name, row_key: row.row_key, label,
+    title: label ? `${formatRowName(row)} (${label})` : formatRowName(row),
+    values: columns.map(({ name }) => [name, cells.get(name) ?? null]),
+  };
+}
+
+/** @param {RowName} row */
+export function describeKey(row) {
+  return describeRow({ ...row, values: null, versions: [] }, []);
+}
+
+/**
+ * Returns a function that reads each row once. A row that cannot be read has only its key.
+ * @param {Table[]} tables @param {AbortSignal} [signal]
+ * @returns {RowLoader}
+ */
+export function createRowLoader(tables, signal) {
+  /** @type {Map<string, Promise<DescribedRow>>} */
+  const rows = new Map();
+  return (row) => {
+    const query = getRowParameters(row);
+    const described = rows.get(JSON.stringify(query)) ?? callAPI('GET', '/history', { query, signal })
+      .then((loaded) => describeRow(loaded, tables), () => describeKey(row));
+    rows.set(JSON.stringify(query), described);
+    return described;
+  };
+}

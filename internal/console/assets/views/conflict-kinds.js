@@ -1,0 +1,174 @@
+// Describes a conflict of each kind: what happened, the competing sides, and the resolutions that fit.
+
+import { createElement } from '../dom.js';
+import { formatCount } from '../format.js';
+import { renderRowLink, renderValue, renderValues } from '../records.js';
+
+/** @import { DescribedRow } from '../row-loader.js' */
+/** @import { Resolution } from './resolution.js' */
+
+/** @typedef {Conflict & {row: DescribedRow}} RowConflict */
+/**
+ * @typedef {object} RelatedRows
+ * @property {DescribedRow} [parent] The missing parent of a foreign_key conflict.
+ * @property {RowConflict[]} duplicates The first of the other rows of a unique conflict.
+ * @property {number} duplicateCount
+ */
+/** @typedef {RowConflict & RelatedRows} LoadedConflict */
+/**
+ * @typedef {object} Side
+ * @property {Content} label
+ * @property {Origin} [origin]
+ * @property {Content} content
+ * @property {boolean} [isShown] Whether the tables show this side.
+ * @property {Resolution} [resolution]
+ * @property {RowConflict} [violation] The conflict of this side's row, which a corrected value closes.
+ */
+/** @typedef {{explanation: Content, sides: Side[], resolutions: Resolution[]}} Description */
+
+/** @type {Record<string, string>} */
+export const conflictKindLabels = {
+  update: 'Different values',
+  delete: 'Deleted and edited',
+  foreign_key: 'Missing parent row',
+  unique: 'Duplicate value',
+  check: 'Broken rule',
+  schema: 'Schema change',
+};
+
+/** @param {RowConflict} conflict @returns {Resolution} */
+function describeRowDeletion(conflict) {
+  const name = conflict.row.title;
+  return { action: 'delete', label: `Delete ${name}`, effect: `${name} will be deleted, with any rows that are set to be deleted along with it.` };
+}
+
+/**
+ * Returns a side for each commit that wrote the conflict's versions.
+ * @param {Conflict} conflict @param {boolean} [isShown]
+ * @returns {Side[]}
+ */
+function listWrites({ detail }, isShown) {
+  return [...new Map(detail.versions.map((version) => [version.commit, version])).values()].map((origin) => ({
+    label: 'Values written', origin, isShown,
+    content: renderValues(detail.versions.filter(({ commit }) => commit === origin.commit).map(({ column, value }) => [column, value])),
+  }));
+}
+
+/** @param {Conflict} conflict @param {string} text @returns {Side[]} */
+function listDeletions({ detail, kind }, text) {
+  return (detail.deletions ?? []).map((origin) => ({
+    label: 'Deletion', origin, isShown: kind === 'delete' && !origin.pending, content: createElement('span', 'deletion', text),
+  }));
+}
+
+/** @param {LoadedConflict} conflict @returns {Description} */
+function describeUpdate(conflict) {
+  const { versions } = conflict.detail;
+  const sides = versions.map((version) => {
+    // `shown` compares one column. The tables show the whole group of the first version.
+    const isShown = version.shown && JSON.stringify(version.group_values) === JSON.stringify(versions[0].group_values);
+    const entries = Object.entries(version.group_values ?? { [version.column]: version.value });
+    /** @type {Resolution} */
+    const resolution = {
+      action: 'choose', version: version.id, label: isShown ? 'Keep this value' : 'Use this value',
+      effect: [`${conflict.row.title} will hold:`, renderValues(entries)],
+    };
+    const content = version.group_values ? renderValues(entries) : createElement('div', 'large-value', renderValue(version.value));
+    return { label: version.group_values ? 'Values that belong together' : version.column, origin: version, isShown, content, resolution };
+  });
+  return { explanation: `Separate edits gave ${conflict.column_name} different values. Choose the right one.`, sides, resolutions: [] };
+}
+
+/** @param {LoadedConflict} conflict @returns {Description} */
+function describeDelete(conflict) {
+  const name = conflict.row.title;
+  if (conflict.detail.deletions?.every(({ pending }) => pending)) {
+    return {
+      explanation: 'A revert or a branch merge would have deleted this row, but it was edited or referred to since, so it is still shown.',
+      sides: [...listWrites(conflict, true), ...listDeletions(conflict, 'Row to be deleted')],
+      resolutions: [{ action: 'keep', label: 'Keep the row', effect: `${name} will stay as it is.` }, describeRowDeletion(conflict)],
+    };
+  }
+  return {
+    explanation: 'This row was deleted while somebody else edited it. It is hidden for now, and the edit is kept here.',
+    sides: [...listDeletions(conflict, 'Row deleted'), ...listWrites(conflict)],
+    resolutions: [
+      { action: 'restore', label: 'Restore the row', effect: `${name} will return with the edit, and with the rows that were deleted along with it.` },
+      { action: 'keep', label: 'Leave it deleted', effect: `${name} will stay deleted, and the edit will be discarded.` },
+    ],
+  };
+}
+
+/** @param {LoadedConflict} conflict @returns {Description} */
+function describeForeignKey(conflict) {
+  const { parent: parentRow, detail: { deletions } } = conflict;
+  const parent = parentRow?.title;
+  return {
+    explanation: ['This row refers to ', deletions && parentRow ? [renderRowLink(parentRow), ', which was deleted.'] : `${parent}, which does not exist.`,
+      ' The row itself is still shown.'],
+    sides: [...listWrites(conflict), ...listDeletions(conflict, `${parent} deleted`)],
+    resolutions: [
+      { action: 'restore', label: `Restore ${parent}`, effect: `${parent} will return, with the rows that were deleted along with it.` },
+      describeRowDeletion(conflict),
+    ],
+  };
+}
+
+/** @param {LoadedConflict} conflict @returns {Description} */
+function describeUnique(conflict) {
+  const { duplicates, duplicateCount, detail: { columns = [] } } = conflict;
+  return {
+    explanation: [
+      `${duplicateCount > 1 ? `${formatCount(duplicateCount, 'other row')} have` : 'Another row has'} the same ${columns.join(', ')}, which must be unique. `,
+      duplicateCount > duplicates.length && `${duplicates.length} of them are shown here. `,
+      'Correct a wrong value, or delete a row that was entered twice.',
+    ],
+    sides: [conflict, ...duplicates].map((violation) => ({
+      label: renderRowLink(violation.row), origin: violation.detail.versions[0], content: renderValues(violation.row.values),
+      resolution: describeRowDeletion(violation), violation,
+    })),
+    resolutions: [],
+  };
+}
+
+/** @param {LoadedConflict} conflict @returns {Description} */
+function describeCheck(conflict) {
+  const { columns = [], expression } = conflict.detail;
+  return {
+    explanation: `This row breaks the rule ${expression ?? `that ${columns.join(', ')} needs a value`}. Correct the value, or delete the row.`,
+    sides: listWrites(conflict),
+    resolutions: [describeRowDeletion(conflict)],
+  };
+}
+
+/** @param {LoadedConflict} conflict @returns {Description} */
+function describeSchema(conflict) {
+  const { change, reason, statement } = conflict.detail;
+  const isBetweenSchemaChanges = conflict.row_key.length === 0;
+  return {
+    explanation: `${isBetweenSchemaChanges ? 'A schema change could not be applied' : 'A schema change overlapped with this row'}: ${reason}.`,
+    sides: change ? [{ label: 'Schema change', origin: change, content: createElement('code', '', statement) }] : listWrites(conflict),
+    resolutions: [
+      { action: 'restore', label: 'Undo the drop', effect: 'The dropped table or column will return with its data.' },
+      isBetweenSchemaChanges
+        ? { action: 'keep', label: 'Dismiss', effect: 'The schema will stay as it is, without this change.' }
+        : { action: 'keep', label: 'Accept the change', effect: 'The schema will stay as it is, and the values listed in this conflict will be discarded.' },
+      ...(conflict.actions.includes('restore') ? [] : [describeRowDeletion(conflict)]),
+    ],
+  };
+}
+
+/** @type {Record<string, (conflict: LoadedConflict) => Description>} */
+const describersByKind = {
+  update: describeUpdate,
+  delete: describeDelete,
+  foreign_key: describeForeignKey,
+  unique: describeUnique,
+  check: describeCheck,
+  schema: describeSchema,
+};
+
+/** @param {LoadedConflict} conflict */
+export function describeConflict(conflict) {
+  return describersByKind[conflict.kind](conflict);
+}

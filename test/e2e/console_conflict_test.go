@@ -1,0 +1,184 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+	"github.com/stretchr/testify/require"
+)
+
+func TestConsoleResolvesEachConflictKind(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, patientSchema+`;
+		CREATE TABLE beds (id INT PRIMARY KEY, code VARCHAR(9) UNIQUE, low INT, high INT, CHECK (low < high));
+		CREATE TABLE rooms (id INT PRIMARY KEY, note TEXT);
+		INSERT INTO beds VALUES (1, 'A1', 1, 9); INSERT INTO rooms VALUES (1, NULL)`)
+	clinic.runSQL(`UPDATE patients SET phone = '111' WHERE id = 1; DELETE FROM patients WHERE id IN (2, 3);
+		INSERT INTO beds (id, code) VALUES (2, 'B1'); UPDATE beds SET low = 6 WHERE id = 1; ALTER TABLE rooms DROP COLUMN note`)
+	laptop.runSQL(`UPDATE patients SET phone = '222' WHERE id IN (1, 2); INSERT INTO prescriptions VALUES (7, 3, 'amoxicillin');
+		INSERT INTO beds (id, code) VALUES (3, 'B1'); UPDATE beds SET high = 4 WHERE id = 1; UPDATE rooms SET note = 'window'`)
+	laptop.syncWith(clinic)
+	b := clinic.openConsoleAsRoot()
+	b.requireCount(".conflict", 7)
+	b.requireCount(".row-context:not(:empty)", 5) // the sides of the two unique conflicts hold whole rows
+	b.requireText("[data-kind=delete] .row-context", "Patient 2")
+	b.runActions(chromedp.EmulateViewport(viewportWidth, 3*viewportHeight))
+	b.saveScreenshot("kinds")
+	b.runActions(chromedp.EmulateViewport(viewportWidth, viewportHeight))
+
+	for _, step := range []struct {
+		kind, explanation, action   string
+		actionCount, remainingCount int
+		query, expected             string
+	}{
+		{"update", "gave phone different values", "Use this value", 2, 6, "SELECT phone FROM patients WHERE id = 1", "111"},
+		{
+			"delete", "deleted while somebody else edited it", "Restore the row",
+			2, 5, "SELECT label, phone FROM patients WHERE id = 2", "Patient 2|222",
+		},
+		{
+			"foreign_key", "refers to patients #3 (Patient 3), which was deleted", "Restore patients #3",
+			2, 4, "SELECT label FROM patients WHERE id = 3", "Patient 3",
+		},
+		{"schema", "the column was dropped", "Undo the drop", 2, 3, "SELECT note FROM rooms WHERE id = 1", "window"},
+		{"unique", "Another row has the same code", "Delete", 8, 1, "SELECT COUNT(*) FROM beds WHERE code = 'B1'", "1"},
+		{"check", "breaks the rule", "Delete beds #", 2, 0, "SELECT COUNT(*) FROM beds WHERE id = 1", "0"},
+	} {
+		card := fmt.Sprintf("[data-kind=%s]", step.kind)
+		b.requireText(card, step.explanation)
+		b.requireCount(card+" button", step.actionCount)
+		b.clickElement(card+" button", step.action)
+		b.confirmDialog(step.action, "This resolves 1 conflict")
+		b.requireCount(".conflict", step.remainingCount)
+		require.Equal(t, step.expected, clinic.runSQL(step.query), step.kind)
+	}
+	b.requireText("main", "No open conflicts")
+}
+
+func TestConsoleChoosesAColumnGroupAsAWhole(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, `CREATE TABLE orders (id INT PRIMARY KEY,
+		drug VARCHAR(20) COMMENT 'mesh:group=order', dose INT COMMENT 'mesh:group=order'); INSERT INTO orders VALUES (1, 'metformin', 500)`)
+	clinic.runSQL("UPDATE orders SET drug = 'gliclazide'")
+	laptop.runSQL("UPDATE orders SET dose = 850")
+	laptop.syncWith(clinic)
+	b := clinic.openConsoleAsRoot()
+	b.requireText(".side.shown", "dose 850 drug metformin")
+	b.clickElement("button", "Use this value")
+	b.confirmDialog("dose 500 drug gliclazide")
+	b.requireText("main", "No open conflicts")
+	require.Equal(t, "gliclazide|500", clinic.runSQL("SELECT drug, dose FROM orders"))
+}
+
+func TestConsoleRefusesToResolveAChangedConflict(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, patientSchema)
+	clinic.runSQL("UPDATE patients SET phone = '111' WHERE id = 1")
+	laptop.runSQL("UPDATE patients SET phone = '222' WHERE id = 1")
+	laptop.syncWith(clinic)
+	b := clinic.openConsoleAsRoot()
+	b.clickElement("button", "Use this value")
+	b.requireText("dialog", "This resolves 1 conflict")
+	b.saveScreenshot("resolve")
+	clinic.runSQL("UPDATE patients SET phone = '333' WHERE id = 1")
+	b.clickElement("dialog button", "Resolve")
+	b.requireText("dialog [role=alert]", "has changed since it was listed")
+	b.runActions(chromedp.KeyEvent(kb.Escape))
+	b.requireCount("dialog", 0)
+	require.Equal(t, "333", clinic.runSQL("SELECT phone FROM patients WHERE id = 1"))
+}
+
+func TestConsolePagesAndResolvesInBulk(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, `CREATE TABLE stock (id INT PRIMARY KEY, amount INT);
+		INSERT INTO stock WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 61) SELECT n, 0 FROM numbers`)
+	clinic.runSQL("SET mesh_message = 'Count the stock'; UPDATE stock SET amount = 1")
+	laptop.runSQL("UPDATE stock SET amount = 2")
+	laptop.syncWith(clinic)
+	b := clinic.openConsoleAsRoot()
+	b.requireText(".pagination", "1–20 of 61")
+	b.clickElement(".pagination a", "Last")
+	b.requireText(".pagination", "61–61 of 61")
+	b.clickElement(".conflict input", "")
+	b.clickElement("button", "Keep what is shown")
+	b.confirmDialog("This resolves 1 conflict")
+	b.requireText(".pagination", "41–60 of 60")
+
+	b.clickElement(".selection-toolbar label", "Select this page")
+	b.saveScreenshot("selection")
+	b.clickElement("button", "Keep what is shown")
+	b.confirmDialog("This resolves 20 conflicts")
+	b.requireText(".pagination", "21–40 of 40")
+
+	b.openSection("History")
+	b.clickElement(".commit-row a", "Count the stock")
+	b.clickElement("a", "Its conflicts")
+	b.clickElement(".selection-toolbar label", "Select this page")
+	b.clickElement("button", "Select all 40")
+	b.clickElement("button", "Use this commit’s values")
+	b.confirmDialog("This resolves 40 conflicts")
+	b.requireText("main", "No conflict matches")
+	require.Equal(t, "1|40; 2|21", clinic.runSQL("SELECT amount, COUNT(*) FROM stock GROUP BY amount ORDER BY amount"))
+	require.Equal(t, "3", clinic.runSQL("SELECT COUNT(*) FROM mesh_commits WHERE kind = 'resolution'"))
+
+	b.openTable("stock")
+	b.clickElement(".pagination a", "Next")
+	b.requireText(".pagination", "51–61 of 61")
+	b.requireCount("tbody tr", 11)
+	require.Len(t, strings.Fields(b.downloadFile("Download CSV", "stock.csv")), 1+61)
+}
+
+func TestConsoleShowsConflictsAsTheyArrive(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, patientSchema+"; INSERT INTO prescriptions VALUES (1, 2, NULL), (2, 3, NULL)")
+	addConflict := func(id int) {
+		clinic.runSQL(fmt.Sprint("UPDATE prescriptions SET drug = 'metformin' WHERE id = ", id))
+		laptop.runSQL(fmt.Sprint("UPDATE prescriptions SET drug = 'insulin' WHERE id = ", id))
+		laptop.syncWith(clinic)
+	}
+	b := clinic.openConsoleAsRoot()
+	b.requireText("main", "No open conflicts")
+	addConflict(1)
+	b.requireText(".conflict", "prescriptions #1 (insulin)", "patients #2 (Patient 2)", "Edit of 1 row in prescriptions")
+
+	b.clickElement(".conflict input", "")
+	addConflict(2)
+	b.requireText(".stale-notice", "This page is out of date.")
+	b.requireCount(".conflict input:checked", 1)
+	b.saveScreenshot("stale")
+	b.clickElement("button", "Show the latest")
+	b.requireCount(".conflict", 2)
+	b.requireCount(".stale-notice:empty", 1)
+
+	b.clickElement(".conflict h2 a", "prescriptions #2")
+	b.requireText("main", "This row has 1 open conflict.", "patients #3 (Patient 3)")
+	b.requireCount(".conflict", 1)
+	b.saveScreenshot("row-conflict")
+	b.clickElement("button", "Use this value")
+	b.confirmDialog()
+	b.requireText("h1", "prescriptions #2 (metformin)")
+	b.requireCount(".conflict", 0)
+}
+
+func TestConsoleCorrectsADuplicateBesideItsOtherRow(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, `CREATE TABLE patients (id BIGINT PRIMARY KEY,
+		code VARCHAR(20) COLLATE utf8mb4_general_ci UNIQUE, given_name TEXT, family_name TEXT)`)
+	clinic.runSQL("INSERT INTO patients VALUES (9007199254740992, 'a1', 'Kari', 'Solberg'), (3, 'b1', 'Per', 'Lund')")
+	laptop.runSQL("INSERT INTO patients VALUES (9007199254740993, 'A1', 'Ola', 'Hagen'), (4, 'b1', 'Liv', 'Dahl')")
+	laptop.syncWith(clinic)
+	b := clinic.openConsoleAsRoot()
+	b.requireCount(".side", 8)
+	b.requireText(".conflict", "#9007199254740992 (Kari Solberg)", "code a1", "#9007199254740993 (Ola Hagen)", "code A1")
+	b.saveScreenshot("duplicate")
+	b.clickElement(".side:nth-child(2) button", "Correct")
+	b.typeText("value0", "B1\n")
+	b.requireText("dialog [role=alert]", "Duplicate entry")
+	b.saveScreenshot("correction")
+	b.typeText("value0", `a'2\`)
+	b.confirmDialog("Correct patients #9007199254740993 (Ola Hagen)")
+	b.requireCount(".conflict", 2)
+
+	b.clickElement("button", "Correct")
+	clinic.runSQL("UPDATE patients SET code = 'c1' WHERE id = 3")
+	b.typeText("value0", "d1\n")
+	b.requireText("dialog [role=alert]", "the row has changed since it was listed")
+	require.Equal(t, `c1; b1; a1; a'2\`, clinic.runSQL("SELECT code FROM patients ORDER BY id"))
+}

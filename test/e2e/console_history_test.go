@@ -1,0 +1,111 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestConsoleSearchesHistoryAndReverts(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic").start()
+	clinic.runSQL(patientSchema + `; INSERT INTO prescriptions VALUES (1, 2, 'metformin');
+		SET mesh_message = 'Merge two patients'; BEGIN; UPDATE prescriptions SET patient_id = 1;
+		UPDATE patients SET label = 'Patient 1 and 2' WHERE id = 1; DELETE FROM patients WHERE id = 2; COMMIT;
+		SET mesh_message = ''; INSERT INTO prescriptions VALUES (2, 1, 'salbutamol');` +
+		strings.Repeat("UPDATE patients SET phone = COALESCE(phone, 0) + 1 WHERE id = 3;", 60))
+	b := clinic.openConsoleAsRoot()
+	b.openSection("History")
+	b.requireCount(".commit-row", 50)
+	b.clickElement(".pagination a", "Older")
+	b.requireCount(".commit-row", int(clinic.getStatus().CommitCount)-50)
+
+	for _, search := range []struct {
+		query         string
+		expectedCount int
+	}{
+		{"author=nobody", 0}, {"node=clinic&table=patients&row_key=2", 2}, {"until=2000-01-01T00:00", 0}, {"since=2000-01-01T00:00&message=MERGE", 1},
+	} {
+		pollPage[string](b, "(query) => location.hash = '#/history?' + query", search.query)
+		b.requireCount(".commit-row", search.expectedCount)
+	}
+	b.clickElement("a", "Clear")
+	b.requireCount(".commit-row", 50)
+	b.typeText("row_key", "2\n")
+	b.requireText("[role=alert]", "A row key needs a table")
+	b.selectOption("table", "patients")
+	b.requireCount(".commit-row", 2)
+
+	b.clickElement(".commit-row a", "Merge two patients")
+	b.requireText("table", "prescriptions #1 Changed patient_id 2 → 1", "patients #2 Deleted")
+	b.clickElement("button", "Revert")
+	b.requireText("dialog", "3 rows will change")
+	b.saveScreenshot("revert")
+	require.Equal(t, "2", clinic.runSQL("SELECT COUNT(*) FROM patients"), "the preview must not commit")
+	b.confirmDialog("1 newer row to review", "prescriptions #2 refers to patients #1")
+	b.requireText("main", "This commit has been reverted.", "prescriptions #2 refers to patients #1")
+	require.Equal(t, "1|2; 2|1", clinic.runSQL("SELECT id, patient_id FROM prescriptions ORDER BY id"))
+}
+
+func TestConsoleEditsAndMergesABranch(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic").start()
+	clinic.runSQL(patientSchema)
+	b := clinic.openConsoleAsRoot()
+	b.openSection("Branches")
+	b.clickElement("button", "New branch")
+	b.typeText("name", "not a name")
+	b.clickElement("dialog button", "Create")
+	b.requireText("dialog [role=alert]", "not a name")
+	b.typeText("name", "cleanup")
+	b.confirmDialog()
+
+	b.clickElement("a", "Query or edit it")
+	b.runQuery("UPDATE patients SET phone = '555-0000'; SELECT * FROM patients")
+	b.requireText("main", "SQL on branch cleanup", "Done: 3 rows affected.", "Patient 3 555-0000")
+	b.saveScreenshot("query")
+	b.selectOption("branch", "")
+	b.requireText("main", "SQL on main")
+	b.runQuery("UPDATE patients SET phone = '555-1111' WHERE id = 1")
+	b.confirmDialog("Run this on main?")
+	b.requireText("main", "Done: 1 row affected.")
+	b.runQuery("SELECT missing FROM patients")
+	b.requireText("[role=alert]", "missing")
+	b.openSection("Sync")
+	b.requireText("main", "Unmerged branches are saved only on this node")
+
+	b.clickElement("li a", "cleanup")
+	b.requireText("main", "3 changed rows", "phone 555-0101 → 555-0000")
+	b.saveScreenshot("branch")
+	b.clickElement("button", "Delete")
+	b.requireText("dialog", "3 changed rows will be lost.")
+	b.clickElement("dialog button", "Cancel")
+	b.clickElement("button", "Merge into main")
+	b.confirmDialog("3 rows will change", "1 conflict will open.")
+	b.requireText("main", "Nothing to merge")
+	require.Equal(t, "555-1111; 555-0000; 555-0000", clinic.runSQL("SELECT phone FROM patients ORDER BY id"))
+
+	b.clickElement("button", "Refresh")
+	b.confirmDialog("Refresh cleanup from main?")
+	b.clickElement("a", "Browse its tables")
+	b.clickElement("td a", "patients")
+	b.requireText("main", "3 rows on branch cleanup", "555-1111")
+	b.saveScreenshot("table")
+	b.openSection("Branches")
+	b.clickElement("td a", "cleanup")
+	b.clickElement("button", "Delete")
+	b.confirmDialog("The branch has no unmerged changes.")
+	b.requireText("main", "No branches")
+}
+
+func TestConsoleNamesACommitsTables(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic").start()
+	clinic.runSQL(patientSchema + "; DELETE FROM patients WHERE id = 3")
+	b := clinic.openConsoleAsRoot()
+	b.openSection("History")
+	b.requireText("main", "Deletion of 1 row from patients", "Addition of 3 rows to patients")
+	clinic.runSQL("BEGIN; UPDATE patients SET phone = '1'; INSERT INTO prescriptions VALUES (1, 1, 'insulin'); COMMIT")
+	b.requireText(".stale-notice", "newer commits")
+	b.openSection("History")
+	b.clickElement(".commit-row a", "Edit of 2 rows")
+	b.requireText("h1", "Edit of 2 rows in patients; addition of 1 row to prescriptions")
+}
