@@ -12,6 +12,7 @@ import (
 
 	"meshdb/internal/bench/checker"
 	"meshdb/internal/bench/fleet"
+	"meshdb/internal/bench/fleetreturn"
 	"meshdb/internal/bench/link"
 	"meshdb/internal/bench/oracle"
 	"meshdb/internal/bench/reconcile"
@@ -96,4 +97,23 @@ func TestFleetKeepsPromisesUnderFaults(t *testing.T) {
 	for _, verdict := range report {
 		assert.Positive(t, verdict.AssertionCount, "the run did not exercise promise %d", verdict.Promise)
 	}
+}
+
+func TestFleetReturnBenchmarkChecksItsAnswer(t *testing.T) {
+	c := newCluster(t)
+	options := fleetreturn.LocalOptions{
+		Cluster: cluster.Options{Binary: binaryPath, Directory: t.TempDir()},
+		Links:   fleetreturn.LinkRates{10, 2}, RoundTrip: 20 * time.Millisecond, EditingServerCount: 3, EditRate: 10,
+	}
+	_, err := fleetreturn.CreateFixture(c.ctx, options, workload.FleetOptions{
+		ClinicOptions: workload.ClinicOptions{Seed: 1, Scale: 0.01, Backlog: 300, LaptopBacklog: 300, LaptopCount: 2},
+		ClinicCount:   3, HomeClinicCount: 1,
+	}, 1000)
+	require.NoError(t, err)
+	plan, err := fleetreturn.ReadPlan(options.Cluster.Directory)
+	require.NoError(t, err)
+	report, err := plan.RunLocal(c.ctx, options)
+	require.NoError(t, err)
+	require.Equal(t, 600, report.OperationCount)
+	require.InDelta(t, float64(report.BacklogBytes)*8/2e6, report.BoundSeconds, 1e-9, "the slowest downlink sets the bound")
 }

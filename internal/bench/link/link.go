@@ -5,9 +5,11 @@
 package link
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meshdb/internal/concurrent"
@@ -28,16 +30,17 @@ type Conditions struct {
 
 // Link forwards the connections made to its address to one target.
 type Link struct {
-	conditions Conditions
-	target     string
-	listener   net.Listener
-	group      sync.WaitGroup
+	findRoute func(clientPort int) Route
+	target    string
+	listener  net.Listener
+	group     sync.WaitGroup
 
 	mutex sync.Mutex
 	// connections holds the function that closes each open connection.
 	connections map[net.Conn]context.CancelFunc
 	filter      Filter
-	up, down    direction
+
+	upBytes, downBytes atomic.Int64
 }
 
 // Filter reports whether the link refuses the client that dialled from clientPort.
@@ -49,18 +52,19 @@ func (f Filter) isRefused(client net.Conn) bool {
 	return f != nil && f(client.RemoteAddr().(*net.TCPAddr).Port)
 }
 
-type direction struct {
-	busyUntil time.Time
-	byteCount int64
-}
-
 // Listen starts a link to the address target. The caller closes it.
 func Listen(target string, conditions Conditions) (*Link, error) {
+	route := Route{[]*Line{NewLine(conditions.BitsPerSecond)}, []*Line{NewLine(conditions.BitsPerSecond)}, conditions.RoundTrip}
+	return ListenWithRoutes(target, func(int) Route { return route })
+}
+
+// ListenWithRoutes is Listen for clients whose routes differ, or share lines with other links.
+func ListenWithRoutes(target string, findRoute func(clientPort int) Route) (*Link, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
-	link := &Link{conditions: conditions, target: target, listener: listener, connections: make(map[net.Conn]context.CancelFunc)}
+	link := &Link{findRoute: findRoute, target: target, listener: listener, connections: make(map[net.Conn]context.CancelFunc)}
 	link.group.Go(func() {
 		for {
 			connection, err := listener.Accept()
@@ -78,9 +82,7 @@ func (l *Link) GetAddress() string { return l.listener.Addr().String() }
 
 // CountBytes returns the bytes that the link has carried towards the target and back from it.
 func (l *Link) CountBytes() (up, down int64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.up.byteCount, l.down.byteCount
+	return l.upBytes.Load(), l.downBytes.Load()
 }
 
 // Cut closes every connection, and accepts new ones.
@@ -122,8 +124,9 @@ func (l *Link) serveConnection(client net.Conn) {
 		defer l.mutex.Unlock()
 		delete(l.connections, client)
 	}()
+	route := l.findRoute(client.RemoteAddr().(*net.TCPAddr).Port)
 	// The TCP handshake takes a round trip.
-	if filter.isRefused(client) || concurrent.Sleep(ctx, l.conditions.RoundTrip) != nil {
+	if filter.isRefused(client) || concurrent.Sleep(ctx, route.RoundTrip) != nil {
 		return
 	}
 	server, err := new(net.Dialer).DialContext(ctx, "tcp", l.target)
@@ -132,8 +135,8 @@ func (l *Link) serveConnection(client net.Conn) {
 	}
 	context.AfterFunc(ctx, func() { client.Close(); server.Close() })
 	var group sync.WaitGroup
-	group.Go(func() { l.forwardBytes(ctx, cancel, client, server, &l.up) })
-	l.forwardBytes(ctx, cancel, server, client, &l.down)
+	group.Go(func() { forwardBytes(ctx, cancel, client, server, route.Up, route.RoundTrip/2, &l.upBytes) })
+	forwardBytes(ctx, cancel, server, client, route.Down, route.RoundTrip/2, &l.downBytes)
 	group.Wait()
 }
 
@@ -143,22 +146,21 @@ type chunk struct {
 }
 
 // forwardBytes copies source to destination, and calls cancel if destination fails.
-func (l *Link) forwardBytes(ctx context.Context, cancel func(), source, destination net.Conn, direction *direction) {
+func forwardBytes(ctx context.Context, cancel func(), source, destination net.Conn, lines []*Line, delay time.Duration, byteCount *atomic.Int64) {
 	queue := make(chan chunk, queueLength)
 	go func() {
 		defer close(queue)
-		for {
-			content := make([]byte, chunkBytes)
+		for content := make([]byte, chunkBytes); ; {
 			length, err := source.Read(content)
 			if err != nil {
 				return
 			}
-			start, end := l.reserveBandwidth(direction, length)
-			queue <- chunk{content[:length], end.Add(l.conditions.RoundTrip / 2)}
-			// Reading one chunk ahead of the link keeps it busy although timers fire late.
-			if concurrent.Sleep(ctx, time.Until(start)) != nil {
+			byteCount.Add(int64(length))
+			end, err := transmitChunk(ctx, lines, length)
+			if err != nil {
 				return
 			}
+			queue <- chunk{bytes.Clone(content[:length]), end.Add(delay)}
 		}
 	}()
 	for next := range queue {
@@ -169,19 +171,4 @@ func (l *Link) forwardBytes(ctx context.Context, cancel func(), source, destinat
 		}
 	}
 	_ = destination.(*net.TCPConn).CloseWrite()
-}
-
-// reserveBandwidth returns the interval in which the link transmits byteCount more bytes.
-func (l *Link) reserveBandwidth(direction *direction, byteCount int) (start, end time.Time) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if start = time.Now(); direction.busyUntil.After(start) {
-		start = direction.busyUntil
-	}
-	direction.busyUntil = start
-	if l.conditions.BitsPerSecond > 0 {
-		direction.busyUntil = start.Add(time.Duration(float64(8*byteCount) / l.conditions.BitsPerSecond * float64(time.Second)))
-	}
-	direction.byteCount += int64(byteCount)
-	return start, direction.busyUntil
 }

@@ -40,6 +40,11 @@ type Latency struct {
 	Maximum float64 `json:"max_ms"`
 }
 
+// GetPercentile returns a nearest-rank percentile of sorted, which is not empty.
+func GetPercentile[T any](sorted []T, percent float64) T {
+	return sorted[int(math.Ceil(percent*float64(len(sorted))/100))-1]
+}
+
 // SummarizeLatency returns nearest-rank percentiles of samples.
 func SummarizeLatency(samples []time.Duration) Latency {
 	if len(samples) == 0 {
@@ -47,7 +52,7 @@ func SummarizeLatency(samples []time.Duration) Latency {
 	}
 	sorted := slices.Sorted(slices.Values(samples))
 	getPercentile := func(percent float64) float64 {
-		return float64(sorted[int(math.Ceil(percent*float64(len(sorted))/100))-1]) / float64(time.Millisecond)
+		return float64(GetPercentile(sorted, percent)) / float64(time.Millisecond)
 	}
 	return Latency{len(sorted), getPercentile(50), getPercentile(99), getPercentile(100)}
 }
@@ -61,6 +66,9 @@ type Usage struct {
 	CPUSeconds    float64 `json:"cpu_seconds"`
 	Megabytes     float64 `json:"memory_mb"`
 	PeakMegabytes float64 `json:"peak_memory_mb"`
+	// The transfers between the page cache and the disk, without the writes that a deletion cancelled.
+	ReadMegabytes    float64 `json:"read_mb"`
+	WrittenMegabytes float64 `json:"written_mb"`
 }
 
 // ReadUsage returns the resource use of a running process. It is zero on systems other than Linux.
@@ -77,7 +85,14 @@ func ReadUsage(processID int) (Usage, error) {
 		return Usage{}, err
 	}
 	status, err := process.NewStatus()
-	return Usage{statistics.CPUTime(), float64(status.VmRSS) / 1e6, float64(status.VmHWM) / 1e6}, err
+	if err != nil {
+		return Usage{}, err
+	}
+	transfers, err := process.IO()
+	return Usage{
+		statistics.CPUTime(), float64(status.VmRSS) / 1e6, float64(status.VmHWM) / 1e6,
+		float64(transfers.ReadBytes) / 1e6, float64(int64(transfers.WriteBytes)-transfers.CancelledWriteBytes) / 1e6,
+	}, err
 }
 
 // WaitUntilIdle waits until a process uses under a tenth of a core, as it does once its compactions end.

@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"maps"
 	"slices"
 
 	"meshdb/internal/bench/workload"
@@ -21,7 +22,7 @@ func readHistories(source *workload.Workload) (map[*workload.Table]map[string][]
 	for _, table := range source.Tables {
 		histories[table] = make(map[string][]event)
 	}
-	for _, stream := range append(source.GetLaptopStreams(), workload.ServerStream) {
+	for _, stream := range slices.Backward(slices.Sorted(maps.Keys(source.Streams))) {
 		index := 0
 		for transaction, err := range source.ReadStream(stream) {
 			if err != nil {

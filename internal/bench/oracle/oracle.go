@@ -64,6 +64,8 @@ func (e *Expectation) CountConflicts() map[string]int {
 // of the server's stream, the laptops' streams, and the second half of the server's.
 func GetPhase(source *workload.Workload, stream string, transactionIndex int) int {
 	switch {
+	case source.Phases != nil:
+		return source.Phases[stream]
 	case stream != workload.ServerStream:
 		return 1
 	case transactionIndex < source.Streams[stream].Transactions/2:

@@ -6,19 +6,13 @@ import (
 	"errors"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"meshdb/internal/bench/client"
 	"meshdb/internal/bench/oracle"
 	"meshdb/internal/bench/workload"
 	"meshdb/internal/cluster"
 )
 
-const (
-	backlogConnectionCount = 64
-	// backlogWindow is the number of transactions that run or wait for a dependency at once.
-	backlogWindow = 1024
-)
+const backlogConnectionCount = 64
 
 // backlogWriter writes a workload's streams through SQL.
 type backlogWriter struct {
@@ -77,111 +71,23 @@ func (w *backlogWriter) writeStream(ctx context.Context, node *cluster.Node, str
 		defer database.Close()
 		authors[index] = database
 	}
-	schedule := newScheduler(ctx)
+	schedule := workload.NewScheduler(ctx)
 	index, phase := 0, oracle.GetPhase(w.source, stream, 0)
 	for transaction, err := range w.source.ReadStream(stream) {
-		if err != nil || schedule.ctx.Err() != nil {
-			return errors.Join(err, schedule.group.Wait(), context.Cause(ctx))
+		if err != nil || schedule.HasFailed() {
+			return errors.Join(err, schedule.Wait(), context.Cause(ctx))
 		}
 		if next := oracle.GetPhase(w.source, stream, index); next != phase {
-			if err := schedule.group.Wait(); err != nil {
+			if err := schedule.Wait(); err != nil {
 				return err
 			}
 			if err := betweenPhases(); err != nil {
 				return err
 			}
-			schedule, phase = newScheduler(ctx), next
+			schedule, phase = workload.NewScheduler(ctx), next
 		}
-		schedule.startTransaction(authors[index%len(authors)], transaction)
+		schedule.StartTransaction(authors[index%len(authors)], transaction)
 		index++
 	}
-	return schedule.group.Wait()
-}
-
-type rowName struct{ table, key string }
-
-// scheduler starts each transaction once the earlier ones that it depends on have committed.
-type scheduler struct {
-	ctx   context.Context
-	group *errgroup.Group
-	// lastWriters holds, for each row, a channel that closes when its last writer has committed.
-	lastWriters map[rowName]chan struct{}
-}
-
-func newScheduler(ctx context.Context) *scheduler {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(backlogWindow)
-	return &scheduler{ctx, group, make(map[rowName]chan struct{})}
-}
-
-func (s *scheduler) startTransaction(database *sql.DB, transaction workload.Transaction) {
-	committed := make(chan struct{})
-	dependencies := s.recordAccesses(transaction, committed)
-	s.group.Go(func() error {
-		for _, dependency := range dependencies {
-			select {
-			case <-dependency:
-			case <-s.ctx.Done():
-				return context.Cause(s.ctx)
-			}
-		}
-		err := commitTransaction(s.ctx, database, transaction)
-		for client.IsRetryable(err) {
-			err = commitTransaction(s.ctx, database, transaction)
-		}
-		if err == nil {
-			close(committed)
-		}
-		return err
-	})
-}
-
-// recordAccesses returns the last writers of the rows that transaction writes or refers to. A reference
-// that cascades counts as a write, because a later deletion of the parent must find the child as the
-// stream left it.
-func (s *scheduler) recordAccesses(transaction workload.Transaction, committed chan struct{}) (dependencies []chan struct{}) {
-	accessRow := func(row rowName, isWrite bool) {
-		if writer := s.lastWriters[row]; writer != nil && writer != committed {
-			dependencies = append(dependencies, writer)
-		}
-		if isWrite {
-			s.lastWriters[row] = committed
-		}
-	}
-	for _, operation := range transaction {
-		accessRow(rowName{operation.Table.Name, operation.Key}, true)
-		for _, cell := range operation.Cells {
-			if column := &operation.Table.Columns[cell.Position]; column.References != "" {
-				accessRow(rowName{column.References, cell.Value}, column.Cascades)
-			}
-		}
-	}
-	return dependencies
-}
-
-func commitTransaction(ctx context.Context, database *sql.DB, transaction workload.Transaction) error {
-	if len(transaction) == 1 {
-		return writeOperations(ctx, database, transaction)
-	}
-	session, err := database.BeginTx(ctx, nil)
-	if err != nil {
-		return err
-	}
-	if err := writeOperations(ctx, session, transaction); err != nil {
-		return errors.Join(err, session.Rollback())
-	}
-	return session.Commit()
-}
-
-func writeOperations(ctx context.Context, session client.Session, transaction workload.Transaction) error {
-	for _, operation := range transaction {
-		if operation.Action == workload.Cascade {
-			continue
-		}
-		statement, arguments := operation.FormatStatement()
-		if err := client.WriteRow(ctx, session, statement, arguments...); err != nil {
-			return err
-		}
-	}
-	return nil
+	return schedule.Wait()
 }

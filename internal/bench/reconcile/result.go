@@ -16,6 +16,9 @@ type NodeResult struct {
 	CPUSeconds     float64 `json:"cpu_seconds"`
 	TailCPUSeconds float64 `json:"tail_cpu_seconds"`
 	PeakMegabytes  float64 `json:"peak_memory_mb"`
+	// ReadMegabytes covers the sync, and WrittenMegabytes the tail too.
+	ReadMegabytes    float64 `json:"read_mb"`
+	WrittenMegabytes float64 `json:"written_mb"`
 }
 
 // Result holds the figures of a run whose answer was right.
@@ -72,8 +75,8 @@ func (r Result) String() string {
 	}
 	fmt.Fprintf(&text, "  acknowledgement  %v\n    during sync    %v\n", r.Acknowledgement, r.AcknowledgementDuringSync)
 	for _, node := range r.Nodes {
-		fmt.Fprintf(&text, "  %-16s %.2f CPU s (%.2f in the tail), peak memory %.0f MB\n",
-			node.Name, node.CPUSeconds, node.TailCPUSeconds, node.PeakMegabytes)
+		fmt.Fprintf(&text, "  %-16s %.2f CPU s (%.2f in the tail), peak memory %.0f MB, read %.0f MB, wrote %.0f MB\n",
+			node.Name, node.CPUSeconds, node.TailCPUSeconds, node.PeakMegabytes, node.ReadMegabytes, node.WrittenMegabytes)
 	}
 	fmt.Fprintf(&text, "  correct          %d rows, conflicts %v\n", r.CheckedRows, r.CheckedConflicts)
 	return text.String()

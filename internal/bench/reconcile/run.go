@@ -153,6 +153,7 @@ func (r *run) measureUnderLoad(ctx context.Context) (*EditLoad, error) {
 	for index, usage := range usages {
 		node := &r.result.Nodes[index]
 		node.PeakMegabytes = usage.PeakMegabytes
+		node.WrittenMegabytes += usage.WrittenMegabytes - r.usagesAfterSync[index].WrittenMegabytes
 		node.TailCPUSeconds = usage.CPUSeconds - r.usagesAfterSync[index].CPUSeconds
 	}
 	return edits, err
@@ -173,7 +174,7 @@ func (r *run) readUsages() ([]measure.Usage, error) {
 func (r *run) measureSync(ctx context.Context) (start, end time.Time, err error) {
 	if r.ProfilePrefix != "" {
 		for _, node := range r.nodes {
-			stopProfile, startErr := startProfile(node, r.ProfilePrefix+node.Name+".pprof")
+			stopProfile, startErr := measure.StartProfile(node, r.ProfilePrefix+node.Name+".pprof")
 			if startErr != nil {
 				return start, end, startErr
 			}
@@ -199,7 +200,10 @@ func (r *run) measureSync(ctx context.Context) (start, end time.Time, err error)
 	end = time.Now()
 	r.usagesAfterSync, err = r.readUsages()
 	for index, usage := range r.usagesAfterSync {
-		r.result.Nodes = append(r.result.Nodes, NodeResult{Name: r.nodes[index].Name, CPUSeconds: usage.CPUSeconds - before[index].CPUSeconds})
+		r.result.Nodes = append(r.result.Nodes, NodeResult{
+			Name: r.nodes[index].Name, CPUSeconds: usage.CPUSeconds - before[index].CPUSeconds,
+			ReadMegabytes: usage.ReadMegabytes - before[index].ReadMegabytes, WrittenMegabytes: usage.WrittenMegabytes - before[index].WrittenMegabytes,
+		})
 	}
 	r.result.addTransfers(transfers[1:], end.Sub(start), r.Link)
 	return start, end, err

@@ -44,7 +44,7 @@ func (o ClinicOptions) validate() error {
 type rowIndex int32
 
 // streamID identifies the writer of a row. 0 is the base.
-type streamID uint8
+type streamID uint16
 
 // row is what the generator remembers of a row: its position in its patient's tree, and who may write it.
 type row struct {
@@ -69,6 +69,10 @@ type generator struct {
 	// patientRows lists the rows of each patient. A base patient's index is its popularity rank.
 	patientRows [][]rowIndex
 	lastNumbers []int32
+	// A stream writes the patients whose index is clinicIndex modulo clinicCount.
+	clinicIndex, clinicCount int
+	// streamKeyInterval separates the UUIDs of streams that give one index to different rows.
+	streamKeyInterval uint64
 }
 
 // GenerateClinic writes the clinic workload into directory: 80 tables whose rows form a tree under each
@@ -80,15 +84,7 @@ func GenerateClinic(directory string, options ClinicOptions) (*Workload, error) 
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
-	random := rand.New(rand.NewPCG(options.Seed, 0))
-	g := &generator{
-		valueSource: valueSource{random, buildVocabulary(random)},
-		options:     options,
-		workload:    &Workload{Directory: directory, Dialect: mysqlDialect, Streams: make(map[string]StreamSize)},
-		rows:        make([]row, 1),
-	}
-	g.tables, g.tablesByName = parseClinicTables(options.Scale)
-	g.lastNumbers = make([]int32, len(g.tables))
+	g := newGenerator(directory, options)
 	if err := g.writeBase(); err != nil {
 		return nil, err
 	}
@@ -102,10 +98,19 @@ func GenerateClinic(directory string, options ClinicOptions) (*Workload, error) 
 	return g.workload, os.WriteFile(filepath.Join(directory, manifestFileName), manifest, 0o644)
 }
 
-func (g *generator) writeBase() error {
-	var schema strings.Builder
+// newGenerator returns a generator that knows the base rows, and has written no file.
+func newGenerator(directory string, options ClinicOptions) *generator {
+	random := rand.New(rand.NewPCG(options.Seed, 0))
+	g := &generator{
+		valueSource: valueSource{random, buildVocabulary(random)},
+		options:     options,
+		workload:    &Workload{Directory: directory, Dialect: mysqlDialect, Streams: make(map[string]StreamSize)},
+		rows:        make([]row, 1),
+		clinicCount: 1,
+	}
+	g.tables, g.tablesByName = parseClinicTables(options.Scale)
+	g.lastNumbers = make([]int32, len(g.tables))
 	for _, table := range g.tables {
-		schema.WriteString(table.formatCreateStatement())
 		g.workload.Tables = append(g.workload.Tables, table.Table)
 		table.firstRow = rowIndex(len(g.rows))
 		for range table.RowCount {
@@ -119,6 +124,14 @@ func (g *generator) writeBase() error {
 			}
 			g.addRow(table, parent, 0)
 		}
+	}
+	return g
+}
+
+func (g *generator) writeBase() error {
+	var schema strings.Builder
+	for _, table := range g.tables {
+		schema.WriteString(table.formatCreateStatement())
 	}
 	var group errgroup.Group
 	for _, table := range g.tables {
@@ -169,7 +182,7 @@ func (g *generator) getKey(index rowIndex) string {
 	number := strconv.Itoa(int(g.rows[index].number))
 	switch g.getTable(index).keyStyle {
 	case keyUUID:
-		bits := rand.NewPCG(g.options.Seed, uint64(index)*0x9e3779b97f4a7c15)
+		bits := rand.NewPCG(g.options.Seed, (uint64(g.rows[index].creator)*g.streamKeyInterval+uint64(index))*0x9e3779b97f4a7c15)
 		high, low := bits.Uint64(), bits.Uint64()
 		return fmt.Sprintf("%08x-%04x-4%03x-%04x-%012x", high>>32, high>>16&0xffff, high&0xfff, 0x8000|low>>50, low&(1<<48-1))
 	case keyComposite:

@@ -89,7 +89,7 @@ func (s *StreamSize) addTransaction(transaction encodedTransaction) {
 
 // createTransaction returns size operations on the rows of one patient.
 func (g *generator) createTransaction(stream streamID, size int) (transaction encodedTransaction) {
-	patient := DrawSkewed(g.random, g.tablesByName[patientTableName].RowCount, patientSkewExponent)
+	patient := g.clinicIndex + g.clinicCount*DrawSkewed(g.random, g.tablesByName[patientTableName].RowCount/g.clinicCount, patientSkewExponent)
 	for len(transaction) < size {
 		rows := g.patientRows[patient]
 		target := rows[g.random.IntN(len(rows))]

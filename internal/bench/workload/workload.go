@@ -103,6 +103,8 @@ type Workload struct {
 	Dialect string                `json:"dialect"`
 	Streams map[string]StreamSize `json:"streams"`
 	Tables  []*Table              `json:"tables"`
+	// Phases, if set, orders whole streams by the clocks of their commits.
+	Phases map[string]int `json:"phases,omitempty"`
 }
 
 // Open reads the manifest of a workload directory.

@@ -1,4 +1,4 @@
-package reconcile
+package measure
 
 import (
 	"bufio"
@@ -12,11 +12,11 @@ import (
 	"meshdb/internal/cluster"
 )
 
-// startProfile starts a CPU profile of node. The returned function ends it and writes it to path.
+// StartProfile starts a CPU profile of node. The returned function ends it and writes it to path.
 //
 // The endpoint takes a duration, which is not known in advance. It also ends the profile when the client
 // closes the connection, and closing only the sending half leaves the response readable.
-func startProfile(node *cluster.Node, path string) (stop func() error, err error) {
+func StartProfile(node *cluster.Node, path string) (stop func() error, err error) {
 	request, err := http.NewRequest(http.MethodGet, node.GetURL()+"/debug/pprof/profile?seconds=3600", nil)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meshdb/internal/bench/fleetreturn"
+	"meshdb/internal/bench/workload"
+	"meshdb/internal/cluster"
+	"meshdb/internal/concurrent"
+)
+
+// This file has the steps of "fleet return" for a fleet on many machines.
+
+func newReturnPrepareCommand(global *globalOptions) *cobra.Command {
+	var size workload.FleetOptions
+	command := &cobra.Command{
+		Use: "prepare DIRECTORY", Short: "Create the first server, and the plan.json that every machine needs", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			_, err := fleetreturn.Prepare(command.Context(), cluster.Options{Binary: global.binary, Directory: arguments[0]}, size)
+			return err
+		},
+	}
+	addFleetSizeFlags(command.Flags(), &size)
+	return command
+}
+
+// newMemberCommand returns a command that calls action with the participant of its --member flag.
+func newMemberCommand(global *globalOptions, name, summary string, action func(*cobra.Command, *fleetreturn.Participant) error) *cobra.Command {
+	command := &cobra.Command{Use: name + " DIRECTORY --member INDEX --servers HOST:PORT,...", Short: summary, Args: cobra.ExactArgs(1)}
+	flags := command.Flags()
+	memberIndex := flags.Int("member", 0, "this machine's member, from 0: the servers, then the laptops by clinic")
+	serverAddresses := flags.StringSlice("servers", nil, "the sync address of each clinic's server")
+	listenAddress := flags.String("sync-listen", "", "the address at which the node listens for peers (default: a loopback port)")
+	lingerDuration := flags.Duration("linger", 30*time.Second, "how long the node goes on serving its peers afterwards")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		plan, err := fleetreturn.ReadPlan(arguments[0])
+		if err != nil {
+			return err
+		}
+		members := plan.ListMembers()
+		if *memberIndex < 0 || *memberIndex >= len(members) || len(*serverAddresses) != plan.ClinicCount {
+			return fmt.Errorf("expected --member from 0 to %d and %d addresses in --servers, got %d and %d",
+				len(members)-1, plan.ClinicCount, *memberIndex, len(*serverAddresses))
+		}
+		nodes, err := cluster.New(cluster.Options{Binary: global.binary, Directory: arguments[0]})
+		if err != nil {
+			return err
+		}
+		defer nodes.Close()
+		node, err := nodes.AddNode(members[*memberIndex].Name)
+		if err != nil {
+			return err
+		}
+		node.SyncAddress = cmp.Or(*listenAddress, node.SyncAddress)
+		participant := &fleetreturn.Participant{
+			Member: members[*memberIndex], Plan: plan, Node: node, ServerAddresses: *serverAddresses,
+			ServeOptions: cluster.ServeOptions{Flags: []string{"--pprof"}},
+		}
+		if err := action(command, participant); err != nil {
+			return err
+		}
+		return cmp.Or(concurrent.Sleep(command.Context(), *lingerDuration), participant.StopNode(command.Context()))
+	}
+	return command
+}
+
+func newReturnBacklogCommand(global *globalOptions) *cobra.Command {
+	var backlogRate *float64
+	command := newMemberCommand(global, "backlog", "Join the fleet and write one member's backlog",
+		func(command *cobra.Command, participant *fleetreturn.Participant) error {
+			result, err := participant.WriteBacklog(command.Context(), *backlogRate)
+			if err != nil {
+				return err
+			}
+			return global.printResult(command, result)
+		})
+	backlogRate = addBacklogRateFlag(command.Flags())
+	return command
+}
+
+func newReturnMeasureCommand(global *globalOptions) *cobra.Command {
+	var linkUpSeconds int64
+	options := fleetreturn.ReturnOptions{GetLinkUpTime: func() time.Time { return time.Unix(linkUpSeconds, 0) }}
+	command := newMemberCommand(global, "measure", "Run one member's part of the return, and print its result as JSON",
+		func(command *cobra.Command, participant *fleetreturn.Participant) error {
+			result, err := participant.MeasureReturn(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			return json.NewEncoder(command.OutOrStdout()).Encode(result)
+		})
+	command.Flags().Int64Var(&linkUpSeconds, "link-up", 0, "when the laptops' links come up, in Unix seconds")
+	command.Flags().Float64Var(&options.EditRate, "edit-rate", 300, "edits a second, if the member is a server")
+	return command
+}
+
+func newReturnCheckCommand(global *globalOptions) *cobra.Command {
+	return newMemberCommand(global, "check", "Compare every row and conflict of one member with the expected ones",
+		func(command *cobra.Command, participant *fleetreturn.Participant) error {
+			if err := participant.Node.Start(command.Context(), participant.ServeOptions); err != nil {
+				return err
+			}
+			return participant.Plan.CheckRows(command.Context(), participant.Node)
+		})
+}
+
+func newReturnReportCommand(global *globalOptions) *cobra.Command {
+	var rates fleetreturn.LinkRates
+	command := &cobra.Command{
+		Use: "report DIRECTORY", Short: "Check and summarize the members' results on standard input", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			plan, err := fleetreturn.ReadPlan(arguments[0])
+			var results []fleetreturn.MemberResult
+			for decoder := json.NewDecoder(command.InOrStdin()); err == nil && decoder.More(); {
+				results = append(results, fleetreturn.MemberResult{})
+				err = decoder.Decode(&results[len(results)-1])
+			}
+			if err != nil {
+				return err
+			}
+			report, err := plan.BuildReport(results, rates)
+			if err != nil {
+				return err
+			}
+			return global.printResult(command, report)
+		},
+	}
+	addLinkRatesFlag(command.Flags(), &rates)
+	return command
+}

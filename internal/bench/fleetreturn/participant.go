@@ -1,0 +1,152 @@
+package fleetreturn
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"time"
+
+	"meshdb/internal/bench/client"
+	"meshdb/internal/bench/measure"
+	"meshdb/internal/bench/workload"
+	"meshdb/internal/cluster"
+	"meshdb/internal/concurrent"
+	"meshdb/internal/peer"
+)
+
+const (
+	connectionCount = 32
+	pollInterval    = 100 * time.Millisecond
+)
+
+// The stages that members mark.
+const (
+	stageJoined  = "joined"
+	stageWritten = "written"
+	// A server marks stageComplete when it shows every member's stageWritten, and stageStopped after its last edit.
+	stageComplete = "complete"
+	stageStopped  = "stopped"
+)
+
+// Participant runs the steps of one member. Each step starts the node and leaves it running.
+type Participant struct {
+	workload.Member
+	Plan *Plan
+	Node *cluster.Node
+	// ServerAddresses holds the address at which other members reach the server of each clinic.
+	ServerAddresses []string
+	// ServeOptions can pin the node and add flags.
+	ServeOptions cluster.ServeOptions
+
+	// localServerAddress, if not empty, is the address of the server inside its clinic.
+	localServerAddress string
+	database           *sql.DB
+}
+
+// getUpstreamAddress returns the address of a laptop's server, or for a server that of an earlier one. The servers
+// form a tree, so that none serves many first copies.
+func (p *Participant) getUpstreamAddress() string {
+	if p.IsServer() {
+		return p.ServerAddresses[p.ClinicIndex/4]
+	}
+	return cmp.Or(p.localServerAddress, p.ServerAddresses[p.ClinicIndex])
+}
+
+func (p *Participant) isFirstServer() bool { return p.IsServer() && p.ClinicIndex == 0 }
+
+// restartNode starts the node with flags, after stopping it if it runs.
+func (p *Participant) restartNode(ctx context.Context, flags ...string) (err error) {
+	options := p.ServeOptions
+	options.Flags = append(flags, options.Flags...)
+	if err := p.StopNode(ctx); err != nil {
+		return err
+	}
+	if err := p.Node.Start(ctx, options); err != nil {
+		return err
+	}
+	p.database, err = client.Open(p.Node.GetSQLConfig(client.DatabaseName), connectionCount)
+	return err
+}
+
+// connectServer restarts a server as a member of the mesh of servers.
+func (p *Participant) connectServer(ctx context.Context) error {
+	flags := []string{"--advertise", p.ServerAddresses[p.ClinicIndex]}
+	if !p.isFirstServer() {
+		flags = append(flags, "--peer", p.getUpstreamAddress())
+	}
+	return p.restartNode(ctx, flags...)
+}
+
+// StopNode stops the node if it runs.
+func (p *Participant) StopNode(ctx context.Context) error {
+	if p.database != nil {
+		p.database.Close()
+	}
+	return p.Node.Stop(ctx)
+}
+
+func (p *Participant) markStage(ctx context.Context, stage string) error {
+	return client.WriteRow(ctx, p.database, "INSERT INTO return_marks VALUES (?, ?)", stage, p.Name)
+}
+
+// waitForMarks waits until the node shows expectedCount marks of stage, and returns when it first showed each.
+func (p *Participant) waitForMarks(ctx context.Context, stage string, expectedCount int) (map[string]time.Time, error) {
+	times := map[string]time.Time{}
+	for {
+		err := client.ScanRows(ctx, p.database, "SELECT member FROM return_marks WHERE stage = ?", func(row []string) error {
+			if times[row[0]].IsZero() {
+				times[row[0]] = time.Now()
+			}
+			return nil
+		}, stage)
+		if err != nil || len(times) >= expectedCount {
+			return times, err
+		}
+		if err := concurrent.Sleep(ctx, pollInterval); err != nil {
+			return times, fmt.Errorf("%d of %d members have marked the stage %q: %w", len(times), expectedCount, stage, err)
+		}
+	}
+}
+
+// passServerStage marks stage on a server, and waits until the node shows the marks of all servers.
+func (p *Participant) passServerStage(ctx context.Context, stage string) error {
+	if p.IsServer() {
+		if err := p.markStage(ctx, stage); err != nil {
+			return err
+		}
+	}
+	_, err := p.waitForMarks(ctx, stage, p.Plan.ClinicCount)
+	return err
+}
+
+// Cost is what a node used in an interval.
+type Cost struct {
+	CPUSeconds       float64 `json:"cpu_seconds"`
+	WrittenMegabytes float64 `json:"written_mb"`
+	PeakMegabytes    float64 `json:"peak_memory_mb"`
+	peer.Traffic
+}
+
+// measureCost returns what the node's process has used beyond earlier.
+func (p *Participant) measureCost(ctx context.Context, earlier Cost) (Cost, error) {
+	usage, usageErr := measure.ReadUsage(p.Node.GetProcessID())
+	status, statusErr := p.Node.GetClient().GetStatus(ctx)
+	return Cost{
+		usage.CPUSeconds - earlier.CPUSeconds, usage.WrittenMegabytes - earlier.WrittenMegabytes, usage.PeakMegabytes,
+		peer.Traffic{
+			BytesSent: status.BytesSent - earlier.BytesSent, BytesReceived: status.BytesReceived - earlier.BytesReceived,
+			CommitsSent: status.CommitsSent - earlier.CommitsSent, CommitsReceived: status.CommitsReceived - earlier.CommitsReceived,
+			DuplicateCommitsReceived: status.DuplicateCommitsReceived - earlier.DuplicateCommitsReceived,
+		},
+	}, errors.Join(usageErr, statusErr)
+}
+
+// measureCostWhenIdle is measureCost after the compactions that follow.
+func (p *Participant) measureCostWhenIdle(ctx context.Context, earlier Cost) (Cost, error) {
+	if err := cmp.Or(concurrent.Sleep(ctx, time.Second), measure.WaitUntilIdle(ctx, p.Node.GetProcessID())); err != nil {
+		return Cost{}, err
+	}
+	return p.measureCost(ctx, earlier)
+}
