@@ -15,12 +15,12 @@ import (
 // converter turns a field's text, which is valid UTF-8, into MySQL's text for one column.
 type converter func(text string) (sqlengine.Field, error)
 
-func newConverter(columnType *value.Type, options ReadOptions, delimiter byte) converter {
+func newConverter(columnType *value.Type, options ReadOptions, format numberFormat) converter {
 	switch baseType := columnType.GetSQLType().Type(); {
 	case baseType == sqltypes.Bit:
-		return newScalarConverter(newNumberParser(columnType, options, delimiter).parseBits)
+		return newScalarConverter(newNumberParser(columnType, options, format).parseBits)
 	case IsNumber(baseType):
-		return newScalarConverter(newNumberParser(columnType, options, delimiter).parseNumber)
+		return newScalarConverter(newNumberParser(columnType, options, format).parseNumber)
 	case baseType == sqltypes.Date || baseType == sqltypes.Datetime || baseType == sqltypes.Timestamp:
 		return newScalarConverter(dateParser{columnType, options.DateOrder}.parseDate)
 	case baseType == sqltypes.Time:

@@ -60,11 +60,12 @@ func NewCSVReader(input io.Reader, table *schema.Table, options ReadOptions) (*C
 		}
 	}
 	reader.converters = make([]converter, len(reader.header.columns))
+	format := newNumberFormat(reader.header.delimiter)
 	for index, column := range reader.header.columns {
 		// An export includes generated columns, which the table computes again.
 		if column != nil && !column.Generated.IsSet() {
 			reader.columns = append(reader.columns, column.Name)
-			reader.converters[index] = newConverter(column.Type, options, reader.header.delimiter)
+			reader.converters[index] = newConverter(column.Type, options, format)
 		}
 	}
 	return reader, nil

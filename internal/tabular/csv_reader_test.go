@@ -177,6 +177,22 @@ func TestEarlierValuesSettleOnlyAFraction(t *testing.T) {
 	require.ErrorContains(t, err, "line 3, column weight")
 }
 
+func TestContradictedSeparatorIsRefusedInEveryOrder(t *testing.T) {
+	table := newTable(t, "id INT PRIMARY KEY, amount DOUBLE, fee DOUBLE")
+	for _, rows := range [][]string{
+		{`1.200,0`, `"1.234,5",0`}, {`1.200,0`, `1.234.567,0`}, {`1.200,0`, `0,"3,5"`}, {`"3,5",0`, `"1,200",0`, `2.5,0`},
+	} {
+		for range rows {
+			rows = append(rows[1:], rows[0])
+			_, err := readAll(table, "amount,fee\n"+strings.Join(rows, "\n"), ReadOptions{})
+			require.ErrorContains(t, err, `200" is ambiguous`, "rows %q", rows)
+		}
+	}
+	lines, err := readAll(table, "id,amount\n1,1.200\n2,\"1.234,5\"", ReadOptions{DecimalSeparator: ","})
+	require.NoError(t, err)
+	require.Equal(t, []string{"id|amount", "1|1200", "2|1234.5"}, lines)
+}
+
 func FuzzReader(f *testing.F) {
 	f.Add([]byte("id;day;amount\n1;\"01.02.2026\";1.234,5\r\n"))
 	table := newTable(f, "id INT PRIMARY KEY, day DATETIME, amount DECIMAL(9,2)")

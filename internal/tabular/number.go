@@ -19,17 +19,39 @@ var (
 	nonDigitPattern    = regexp.MustCompile(`\D`)
 )
 
+// numberFormat is what the number columns of one file share.
+type numberFormat struct {
+	delimiter byte
+	// examples holds, by decimal separator, a value that has a reading only with that separator. inferred holds
+	// one that has two readings and was read with it. An example of one separator contradicts an inference of the other.
+	examples, inferred map[string]string
+}
+
+func newNumberFormat(delimiter byte) numberFormat {
+	return numberFormat{delimiter, map[string]string{}, map[string]string{}}
+}
+
+func (f numberFormat) checkInferences() error {
+	for _, separators := range [][2]string{{".", ","}, {",", "."}} {
+		if inferred, example := f.inferred[separators[0]], f.examples[separators[1]]; inferred != "" && example != "" {
+			return fmt.Errorf(`%q is ambiguous in a file that also has %.80q; give --decimal-separator "." or ","`, inferred, example)
+		}
+	}
+	return nil
+}
+
 type numberParser struct {
 	columnType       *value.Type
+	format           numberFormat
 	decimalSeparator string // empty if unknown
 	// fractionMark is "." or "," once it is known to precede the column's fractions.
 	fractionMark string
 }
 
-func newNumberParser(columnType *value.Type, options ReadOptions, delimiter byte) *numberParser {
-	parser := &numberParser{columnType: columnType, decimalSeparator: options.DecimalSeparator}
+func newNumberParser(columnType *value.Type, options ReadOptions, format numberFormat) *numberParser {
+	parser := &numberParser{columnType: columnType, format: format, decimalSeparator: options.DecimalSeparator}
 	// A locale with decimal commas does not separate fields by commas.
-	if delimiter == ',' {
+	if format.delimiter == ',' {
 		parser.fractionMark = "."
 	}
 	return parser
@@ -88,21 +110,23 @@ func (p *numberParser) chooseReading(text string, isInteger bool) (string, error
 	case withPoint == withComma:
 		return withPoint, nil
 	case withPoint == "":
-		return p.noteFractionMark(withComma, ","), nil
+		return withComma, p.recordExample(text, ",")
 	case withComma == "":
-		return p.noteFractionMark(withPoint, "."), nil
+		return withPoint, p.recordExample(text, ".")
 	case !isInteger && p.fractionMark != "" && strings.Contains(text, p.fractionMark):
-		return map[string]string{".": withPoint, ",": withComma}[p.fractionMark], nil
+		p.format.inferred[p.fractionMark] = text
+		return map[string]string{".": withPoint, ",": withComma}[p.fractionMark], p.format.checkInferences()
 	}
 	return "", fmt.Errorf(`%q is ambiguous: it can mean %s or %s; give --decimal-separator "." or ","`, text, withPoint, withComma)
 }
 
-// noteFractionMark returns number, which had only one reading.
-func (p *numberParser) noteFractionMark(number, mark string) string {
-	if strings.Contains(number, ".") {
-		p.fractionMark = mark
+// recordExample records that text has a reading only with decimalSeparator.
+func (p *numberParser) recordExample(text, decimalSeparator string) error {
+	if strings.Contains(text, decimalSeparator) {
+		p.fractionMark = decimalSeparator
 	}
-	return number
+	p.format.examples[decimalSeparator] = text
+	return p.format.checkInferences()
 }
 
 // matchNumber returns text without grouping and with a decimal point, or "" if it does not match.
