@@ -77,7 +77,7 @@ func (v Value) ToJSON() any {
 
 // ToJSON is Value.ToJSON with this type's formatting, such as the fractional digits of a DATETIME.
 func (t *Type) ToJSON(v Value) any {
-	if t.class == classDatetime && t.fits(v) {
+	if t.class == classDatetime && !v.IsNull() && t.fits(v) {
 		return formatDatetime(v.getUnixMicros(), t.scale)
 	}
 	return v.ToJSON()
