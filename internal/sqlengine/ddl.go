@@ -21,7 +21,12 @@ func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlpa
 	}
 	// The body of a trigger or procedure is analyzed as it will run, like the query of a new table.
 	plansQuery := definition != nil && (definition.OptSelect != nil || definition.TriggerSpec != nil || definition.ProcedureSpec != nil)
-	return s.runAndCommit(ctx, backend.Statement{NeedsDeclarations: !plansQuery, Lock: backend.LockSerial}, func() (resultSet, error) {
+	properties := backend.Statement{NeedsDeclarations: !plansQuery, Lock: backend.LockSerial}
+	if definition != nil && definition.OptSelect != nil {
+		// Sync must not wait for the query. Without the lock, the commit loses a race only to another schema change.
+		properties.Lock = backend.LockNone
+	}
+	return s.runAndCommit(ctx, properties, func() (resultSet, error) {
 		if definition != nil && definition.Action == sqlparser.RenameStr {
 			return newOkResult(), s.renameTables(ctx, definition)
 		}
