@@ -65,7 +65,10 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 	}
 	switch tree := tree.(type) {
 	case *sqlparser.Insert:
-		return runChange(backend.Statement{InsertedTable: tree.Table.Name.String()}, func() (resultSet, error) {
+		// REPLACE, IGNORE and ON DUPLICATE KEY UPDATE act on the duplicates that they find.
+		allowsDuplicates := tree.Action == sqlparser.InsertStr && tree.Ignore == "" && len(tree.OnDup) == 0 &&
+			getVariable[int8](ctx, "unique_checks") == 0
+		return runChange(backend.Statement{InsertedTable: tree.Table.Name.String(), AllowsDuplicates: allowsDuplicates}, func() (resultSet, error) {
 			return s.executeInsert(ctx, statement)
 		})
 	case *sqlparser.Delete:

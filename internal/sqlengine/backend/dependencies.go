@@ -86,6 +86,11 @@ func (t *Transaction) inspectTable(ctx *sql.Context, definition *schema.Table, b
 		return tableDependency{}, err
 	}
 	broken, err := findBrokenConstraints(view, definition)
+	if written := t.findWritten(); written != nil && written.allowsDuplicates { // they open their conflicts at commit
+		for _, index := range definition.Indexes {
+			broken = append(broken, getUniqueConflict(index))
+		}
+	}
 	return tableDependency{branchName, definition, broken, float64(view.GetTableCounts(definition.ID).Rows)}, err
 }
 

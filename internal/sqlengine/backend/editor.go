@@ -36,7 +36,7 @@ func (e *editor) Close(*sql.Context) error             { return nil }
 
 func (e *editor) newWriter(ctx *sql.Context) (rowWriter, error) {
 	source, err := getTransaction(ctx).openForWrite(ctx, e.table.branchName)
-	return rowWriter{source: source, target: e.table, checksForeignKeys: checksForeignKeys(ctx)}, err
+	return rowWriter{source: source, target: e.table, checksForeignKeys: checksForeignKeys(ctx), allowsDuplicates: getTransaction(ctx).Statement.AllowsDuplicates}, err
 }
 
 func (e *editor) Insert(ctx *sql.Context, row sql.Row) error {

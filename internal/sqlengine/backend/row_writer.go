@@ -21,6 +21,7 @@ type rowWriter struct {
 	source            *source
 	target            *table // the table that the statement names
 	checksForeignKeys bool
+	allowsDuplicates  bool
 	depth             int
 	// updatedKeys lists the foreign keys whose cascades led to this writer.
 	updatedKeys []*schema.ForeignKey
@@ -89,7 +90,7 @@ func (w rowWriter) checkUniqueness(table *schema.Table, before, previous, after 
 		}
 	}
 	for _, index := range table.Indexes {
-		if !index.Unique || hasNull(after, index.Positions) || previous != nil && hasSameKey(table, index, previous, after) {
+		if !index.Unique || w.allowsDuplicates || hasNull(after, index.Positions) || previous != nil && hasSameKey(table, index, previous, after) {
 			continue
 		}
 		// One of two holders can be the row itself, under its old primary key.

@@ -41,6 +41,8 @@ type Statement struct {
 	// NeedsDeclarations is true if the statement shows or changes the schema and plans no query, so
 	// that tables must appear as they were declared.
 	NeedsDeclarations bool
+	// AllowsDuplicates is true if a duplicate in a UNIQUE index becomes a conflict instead of an error.
+	AllowsDuplicates bool
 	// LocksRows is true for SELECT ... FOR UPDATE.
 	LocksRows bool
 	// IsReadOnly is true in a READ ONLY transaction.
@@ -95,8 +97,9 @@ type source struct {
 	branchName string
 	release    func()
 	isLocked   bool
-	// allowsOrphans is true after a write under foreign_key_checks=0.
-	allowsOrphans bool
+	// allowsOrphans is true after a write under foreign_key_checks=0, and allowsDuplicates after one under
+	// Statement.AllowsDuplicates.
+	allowsOrphans, allowsDuplicates bool
 }
 
 // NewTransaction returns a transaction that holds nothing yet.
@@ -168,6 +171,7 @@ func (t *Transaction) openForWrite(ctx *sql.Context, branchName string) (*source
 	}
 	t.hasUsedTable = true
 	opened.allowsOrphans = opened.allowsOrphans || !checksForeignKeys(ctx)
+	opened.allowsDuplicates = opened.allowsDuplicates || t.Statement.AllowsDuplicates
 	return opened, nil
 }
 
@@ -262,6 +266,9 @@ func (t *Transaction) Commit(ctx context.Context, author, message string) (Commi
 	options := store.CommitOptions{Author: author, Message: message}
 	if written.allowsOrphans {
 		options.AllowedConflicts = []merge.ConflictKind{merge.ConflictForeignKey}
+	}
+	if written.allowsDuplicates {
+		options.AllowedConflicts = append(options.AllowedConflicts, merge.ConflictUnique)
 	}
 	result, err := written.Commit(ctx, options)
 	if broken, ok := errors.AsType[*store.ConstraintError](err); ok {
