@@ -119,7 +119,8 @@ func (p *Program) build(ctx *sql.Context) sql.Expression {
 	if p.resultType != nil {
 		result.Type = p.resultType.GetOperandType()
 	}
-	builder := planbuilder.NewBuilderForColumnDefaultResolution(ctx, sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: typing.NewParser()}})
+	overrides := sql.BuilderOverrides{Parser: typing.NewParser(sql.NewMysqlParser())}
+	builder := planbuilder.NewBuilderForColumnDefaultResolution(ctx, sql.EngineOverrides{Builder: overrides})
 	generated := builder.ResolveSchemaDefaults("", "", append(columns, result))[len(columns)].Generated
 	root := sql.Expression(generated)
 	if p.resultType == nil {

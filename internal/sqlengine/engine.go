@@ -26,12 +26,16 @@ import (
 	"meshdb/internal/branch"
 	"meshdb/internal/causal"
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/operator"
 	"meshdb/internal/sqlengine/planner"
 	"meshdb/internal/store"
 )
 
 // ErrClosed reports the use of a closed engine or session.
 var ErrClosed = errors.New("the SQL engine is closed")
+
+// The memory for the retained rows of one statement and of all. With a large merge, a node then fits in 4 GB.
+const maxStatementMemoryBytes, maxTotalMemoryBytes = 1024 << 20, 1536 << 20
 
 // Options configures an Engine. Store, RootPassword and Branches are required.
 type Options struct {
@@ -52,6 +56,7 @@ type Engine struct {
 	accounts *accounts
 
 	loginLimiter loginLimiter
+	memory       operator.MemoryPool
 
 	mutex         sync.Mutex
 	isClosed      bool
@@ -82,6 +87,7 @@ func New(options Options) (*Engine, error) {
 	}
 	configureLibraries()
 	e := &Engine{options: options, provider: backend.NewProvider(options.Store, options.Branches), sessions: map[uint32]*Session{}}
+	e.memory.MaxStatementBytes, e.memory.MaxTotalBytes = maxStatementMemoryBytes, maxTotalMemoryBytes
 	analyzer := planner.NewAnalyzer(extendedProvider{e.provider})
 	// sqle.New would reset the process's status variables under the sessions of other engines.
 	e.executor = &sqle.Engine{

@@ -33,7 +33,7 @@ func (c *errorCorrector) Write(buffer []byte) (int, error) {
 	}
 	corrected, sequence := c.getError(string(c.packet[packetHeaderBytes+errorPrefixBytes:])), c.packet[packetHeaderBytes-1]
 	c.getError, c.packet = nil, nil
-	_, err := c.Conn.Write(encodeErrorPacket(sequence, uint16(corrected.Num), "#"+corrected.State+corrected.Message))
+	_, err := c.Conn.Write(encodeSQLError(sequence, corrected))
 	return len(buffer), err
 }
 
@@ -45,6 +45,10 @@ func getPayloadLength(packet []byte) int {
 func encodeErrorPacket(sequence byte, errorNumber uint16, text string) []byte {
 	payload := append(binary.LittleEndian.AppendUint16([]byte{mysql.ErrPacket}, errorNumber), text...)
 	return append(binary.LittleEndian.AppendUint32(nil, uint32(len(payload))|uint32(sequence)<<24), payload...)
+}
+
+func encodeSQLError(sequence byte, cause *mysql.SQLError) []byte {
+	return encodeErrorPacket(sequence, uint16(cause.Num), "#"+cause.State+cause.Message)
 }
 
 func convertParseError(libraryMessage string) *mysql.SQLError {

@@ -20,11 +20,14 @@ type nodeInterceptor struct{}
 
 // Build returns a nil iterator and no error to leave node to go-mysql-server.
 func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
+	if err := ctx.Err(); err != nil { // a join or recursion over rows in memory reaches no scan, which would check
+		return nil, err
+	}
 	s := getSession(ctx)
 	if node == s.bufferedInput {
 		s.bufferedInput = nil
 		rows, err := s.engine.executor.Analyzer.ExecBuilder.Build(ctx, node, row)
-		return &bufferedRows{RowIter: rows}, err
+		return &bufferedRows{RowIter: operator.RetainRows(rows)}, err
 	}
 	if rows, err := operator.Build(ctx, s.engine.executor.Analyzer.ExecBuilder, node, row); rows != nil || err != nil {
 		return rows, err

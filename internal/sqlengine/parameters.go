@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/encodings"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
@@ -39,7 +41,7 @@ func declareParameters(prepare *mysql.PrepareData, text string) error {
 }
 
 // convertParameters returns the literal of each parameter of an execution, by name.
-func convertParameters(prepare *mysql.PrepareData) (map[string]sqlparser.Expr, error) {
+func convertParameters(ctx *sql.Context, prepare *mysql.PrepareData) (map[string]sqlparser.Expr, error) {
 	bindings, byteCount := make(map[string]sqlparser.Expr, len(prepare.ParamsType)), 0
 	for index, declaredType := range prepare.ParamsType {
 		name := plancache.GetArgumentName(index)
@@ -49,6 +51,11 @@ func convertParameters(prepare *mysql.PrepareData) (map[string]sqlparser.Expr, e
 		}
 		if byteCount += converted.Len(); byteCount > MaxPacketBytes {
 			return nil, errPacketTooLarge
+		}
+		if declared := query.Type(declaredType); declared == sqltypes.VarChar || declared == sqltypes.Char {
+			if err := checkClientText(ctx, encodings.BytesToString(converted.Raw())); err != nil {
+				return nil, err
+			}
 		}
 		if bindings[name], err = sqlparser.ExprFromValue(restoreParameter(converted, query.Type(declaredType))); err != nil {
 			return nil, err

@@ -48,6 +48,9 @@ var transactionVariables = []string{sql.AutoCommitSessionVar, messageVariable, m
 
 // SetSessionVariable also forgets the plans, on which variables such as sql_mode and collation_connection act.
 func (s *sessionState) SetSessionVariable(ctx *sql.Context, name string, value any) error {
+	if err := checkCharacterSetVariable(strings.ToLower(name), value); err != nil {
+		return err
+	}
 	if !slices.Contains(transactionVariables, strings.ToLower(name)) {
 		s.plans.Clear()
 	}

@@ -38,6 +38,13 @@ const MaxPreparedStatementCount = 16_382
 
 const errorTooManyPreparedStatements = 1461
 
+// maxPreparedTextBytes bounds COM_STMT_PREPARE. The library recurses over the statement before the handler can check its
+// depth, and each byte can add a level.
+const maxPreparedTextBytes = 2 << 20
+
+var errPreparedTextTooLong = mysql.NewSQLError(mysql.ERNetPacketTooLarge, "08S01",
+	"the text of the prepared statement exceeds the limit of %d MiB; send long values as parameters", maxPreparedTextBytes>>20)
+
 func getClient(connection *mysql.Conn) *clientState { return connection.ClientData.(*clientState) }
 
 func (h protocolHandler) NewConnection(connection *mysql.Conn) {
@@ -59,7 +66,7 @@ func (protocolHandler) ConnectionAuthenticated(connection *mysql.Conn) error {
 	client.socket.isAuthenticated.Store(true)
 	client.corrector.Conn, connection.Conn = connection.Conn, &client.corrector
 	client.session.resetState(sql.Client{User: user.User, Address: user.Host, Capabilities: connection.Capabilities})
-	return client.socket.SetDeadline(time.Time{})
+	return cmp.Or(client.session.applyHandshakeCharacterSet(connection), client.socket.SetDeadline(time.Time{}))
 }
 
 func (protocolHandler) ConnectionAborted(*mysql.Conn, string) error { return nil }
@@ -82,7 +89,7 @@ func (protocolHandler) ComResetConnection(connection *mysql.Conn) error {
 	connection.StatusFlags = mysql.ServerStatusAutocommit
 	// After an error the library would send an OK too, which the client takes for the answer to its next command.
 	_ = client.session.useDatabase(database) // a database that was dropped leaves none selected
-	return nil
+	return client.session.applyHandshakeCharacterSet(connection)
 }
 
 func (protocolHandler) WarningCount(connection *mysql.Conn) uint16 {
@@ -91,6 +98,11 @@ func (protocolHandler) WarningCount(connection *mysql.Conn) uint16 {
 
 // ParserOptionsForConnection precedes only the library's parse of a statement, after which it calls ComPrepare or fails.
 func (protocolHandler) ParserOptionsForConnection(connection *mysql.Conn) (sqlparser.ParserOptions, error) {
+	if requestBytes := getClient(connection).socket.requestBytes.Load(); requestBytes > maxPreparedTextBytes {
+		// The library closes the connection after this error, and sends nothing itself.
+		_, err := connection.Conn.Write(encodeSQLError(byte(1+requestBytes/mysql.MaxPacketSize), errPreparedTextTooLong))
+		return sqlparser.ParserOptions{}, errors.Join(errPreparedTextTooLong, err)
+	}
 	getClient(connection).corrector.getError = convertParseError
 	return sql.LoadSqlMode(getClient(connection).session.newContext(context.Background(), "")).ParserOptions(), nil
 }
@@ -190,7 +202,7 @@ func (protocolHandler) ComStmtExecute(
 	client := getClient(connection)
 	statement, hasSent := client.prepared[prepare.StatementID], false
 	err := client.session.runCommand(ctx, statement.text, func(ctx *sql.Context) (err error) {
-		if statement.bindings, err = convertParameters(prepare); err != nil {
+		if statement.bindings, err = convertParameters(ctx, prepare); err != nil {
 			return err
 		}
 		statement.reusable = statement.reusable.Template.Bind(statement.bindings)

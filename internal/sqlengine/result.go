@@ -26,6 +26,9 @@ const valueOverheadBytes = 32
 // rows affected. send can keep a batch.
 func (s *Session) sendResult(ctx *sql.Context, statement parsedStatement, send func(*sqltypes.Result) error) error {
 	ctx.ClearWarningCount() // SET keeps the last warnings for SHOW WARNINGS, but must not report them as its own
+	if err := checkClientText(ctx, statement.text); err != nil {
+		return err
+	}
 	result, err := s.runStatement(ctx, statement)
 	if err != nil {
 		return err
@@ -135,6 +138,9 @@ func describeColumns(ctx *sql.Context, columns sql.Schema) []*query.Field {
 			Name: column.Name, OrgName: column.Name, Table: column.Source, OrgTable: column.Source, Database: column.DatabaseSource,
 			Type: column.Type.Type(), ColumnLength: column.Type.MaxTextResponseByteLength(ctx),
 			Charset: uint32(textCharset), Flags: getColumnFlags(column),
+		}
+		if !isReadAsUTF8(textCharset) {
+			field.Name = string(textCharset.Encoder().EncodeReplaceUnknown([]byte(field.Name)))
 		}
 		if types.IsBinaryType(column.Type) {
 			field.Charset = uint32(sql.Collation_binary)

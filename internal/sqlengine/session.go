@@ -12,6 +12,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/operator"
 	"meshdb/internal/sqlengine/plancache"
 )
 
@@ -38,6 +39,9 @@ type Session struct {
 	calledDatabase string
 	// bufferedInput is the plan node that nodeInterceptor must read to its end when it is built.
 	bufferedInput sql.Node
+	// callDepth counts the running statements of stored procedures.
+	callDepth int
+	memory    operator.MemoryBudget
 
 	activity activity
 }
@@ -52,6 +56,8 @@ type sessionState struct {
 }
 
 func (s *sessionState) GetBackendTransaction() *backend.Transaction { return s.owner.transaction }
+
+func (s *sessionState) GetMemoryBudget() *operator.MemoryBudget { return &s.owner.memory }
 
 func (s *sessionState) CanSelect(ctx *sql.Context, databaseName, tableName string) bool {
 	return s.owner.engine.accounts.hasPrivilege(ctx, sql.PrivilegeCheckSubject{Database: databaseName, Table: tableName}, sql.PrivilegeType_Select)
@@ -85,6 +91,7 @@ func (e *Engine) registerSession(disconnect func()) (*Session, error) {
 	}
 	e.lastSessionID++
 	session := &Session{engine: e, id: e.lastSessionID, disconnect: disconnect, transaction: e.provider.NewTransaction()}
+	session.memory.Pool = &e.memory
 	e.sessions[session.id] = session
 	e.openSessions.Add(1)
 	return session, nil
@@ -164,6 +171,7 @@ func (s *Session) runCommand(ctx context.Context, text string, run func(*sql.Con
 			err = s.recoverFromPanic(cause)
 		}
 		s.releaseUnusedSnapshots()
+		s.memory.Reset()
 		s.activity.finish(s.state)
 	}()
 	if len(text) > MaxPacketBytes {
@@ -194,6 +202,8 @@ func (s *Session) parseText(ctx *sql.Context, text string, allowsMore bool) (_ p
 	tree, parsedText, remainder, err := s.engine.executor.Parser.Parse(ctx, normalizeText(text), allowsMore)
 	if errors.Is(err, sqlparser.ErrEmpty) || errors.Is(err, io.EOF) {
 		return parsedStatement{}, "", nil
+	} else if _, isRefusal := errors.AsType[*mysql.SQLError](err); isRefusal {
+		return parsedStatement{}, "", err
 	} else if err != nil {
 		return parsedStatement{}, "", sql.ErrSyntaxError.New(err.Error())
 	}

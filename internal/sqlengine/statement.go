@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/operator"
 	"meshdb/internal/sqlengine/plancache"
 	"meshdb/internal/store"
 	"meshdb/internal/typing"
@@ -133,7 +134,7 @@ func (s *Session) collectResult(ctx *sql.Context, statement parsedStatement) (re
 }
 
 func (r resultSet) materialize(ctx *sql.Context) (resultSet, error) {
-	rows, err := sql.RowIterToRows(ctx, r.rows)
+	rows, err := sql.RowIterToRows(ctx, operator.RetainRows(r.rows))
 	return resultSet{r.columns, sql.RowsToRowIter(rows...)}, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/sqlengine/backend"
@@ -16,6 +17,11 @@ func (s *Session) runCall(ctx *sql.Context, statement parsedStatement, call *sql
 	return s.collectResult(ctx, statement)
 }
 
+// maxCallDepth is the greatest max_sp_recursion_depth of MySQL.
+const maxCallDepth = 255
+
+const errorRecursionLimit = 1456
+
 // nestedRunner runs the statements of stored procedures.
 type nestedRunner struct{}
 
@@ -23,6 +29,11 @@ func (nestedRunner) QueryWithBindings(
 	ctx *sql.Context, text string, tree sqlparser.Statement, bindings map[string]sqlparser.Expr, _ *sql.QueryFlags,
 ) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
 	s, statement := getSession(ctx), parsedStatement{text: text, tree: tree, bindings: bindings}
+	if s.callDepth >= maxCallDepth {
+		return nil, nil, nil, mysql.NewSQLError(errorRecursionLimit, "", "the call exceeds the limit of %d nested procedures", maxCallDepth)
+	}
+	s.callDepth++
+	defer func() { s.callDepth-- }()
 	if s.isInStatement {
 		result, err := s.runInTrigger(ctx, statement)
 		return result.columns, result.rows, nil, err

@@ -14,7 +14,7 @@ import (
 
 // NewParser returns the parser for the text of any expression that Align will see. It corrects what the plan
 // builder would get wrong before that.
-func NewParser() sql.Parser { return correctingParser{sql.NewMysqlParser()} }
+func NewParser(base sql.Parser) sql.Parser { return correctingParser{base} }
 
 type correctingParser struct{ sql.Parser }
 

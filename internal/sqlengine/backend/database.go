@@ -156,7 +156,11 @@ func (d *database) DropView(ctx *sql.Context, name string) error {
 }
 
 func (d *database) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDefinition, bool, error) {
-	return findObject(ctx, d, schema.ObjectView, name, convertView)
+	view, found, err := findObject(ctx, d, schema.ObjectView, name, convertView)
+	if found {
+		err = checkViewNesting(ctx, name)
+	}
+	return view, found, err
 }
 
 func (d *database) AllViews(ctx *sql.Context) ([]sql.ViewDefinition, error) {

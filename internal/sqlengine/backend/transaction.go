@@ -60,6 +60,9 @@ type Statement struct {
 	DeletedRowCount uint64
 	// ConvertsColumns is true in ALTER TABLE ... CONVERT TO, whose plan is that of a new default collation.
 	ConvertsColumns bool
+
+	// viewExpansionCount counts the views inside the outermost view that is being expanded.
+	viewExpansionCount int
 }
 
 // RowCounts counts the writes of an INSERT or REPLACE to the table that it names.

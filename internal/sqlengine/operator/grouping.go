@@ -37,6 +37,7 @@ type grouping struct {
 	groups      [][]sql.AggregationBuffer
 	groupsByKey map[string][]sql.AggregationBuffer
 	runKey      []byte
+	memory      reservation // of groups
 
 	finished    []sql.Row
 	isExhausted bool
@@ -118,6 +119,9 @@ func (g *grouping) addRow(ctx *sql.Context, row sql.Row) error {
 	return err
 }
 
+// bufferBytes estimates the fixed memory of an aggregate's buffer and its result.
+const bufferBytes = 112
+
 func (g *grouping) findGroup(ctx *sql.Context, row sql.Row) ([]sql.AggregationBuffer, error) {
 	if len(g.encoder.expressions) == 0 && len(g.groups) > 0 {
 		return g.groups[0], nil
@@ -125,6 +129,9 @@ func (g *grouping) findGroup(ctx *sql.Context, row sql.Row) ([]sql.AggregationBu
 	key, err := g.encoder.encodeRow(ctx, row)
 	if group, exists := g.groupsByKey[string(key)]; exists || err != nil {
 		return group, err
+	}
+	if err := g.memory.addBytes(ctx, len(key)+estimateRowBytes(row)+len(g.selected)*bufferBytes); err != nil {
+		return nil, err
 	}
 	return g.addGroup(ctx, string(key))
 }
@@ -148,4 +155,5 @@ func (g *grouping) disposeBuffers(ctx *sql.Context) {
 	}
 	g.groups = g.groups[:0]
 	clear(g.groupsByKey)
+	g.memory.releaseBytes(ctx)
 }

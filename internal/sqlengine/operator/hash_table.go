@@ -1,7 +1,7 @@
 package operator
 
 import (
-	"errors"
+	"cmp"
 	"io"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -36,6 +36,7 @@ type hashTable struct {
 	entries []hashEntry
 	next    int // index of the next row to return, or noEntry
 
+	memory        reservation
 	returnedCount int
 }
 
@@ -82,9 +83,9 @@ func (t *hashTable) loadRows(ctx *sql.Context, builder sql.NodeExecBuilder, prob
 			t.entries[chain[1]].next, chain[1] = index, index
 		}
 		t.entries = append(t.entries, hashEntry{row, noEntry})
-		return err
+		return cmp.Or(err, t.memory.addBytes(ctx, len(key)+estimateRowBytes(row)))
 	})
-	return errors.Join(err, input.Close(ctx))
+	return cmp.Or(err, input.Close(ctx))
 }
 
 func (t *hashTable) encodeKey(ctx *sql.Context, encoder *keyEncoder, key sql.Expression, row sql.Row) ([]byte, error) {

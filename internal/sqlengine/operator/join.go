@@ -193,5 +193,8 @@ func (j *joinIterator) closeCandidates(ctx *sql.Context) error {
 }
 
 func (j *joinIterator) Close(ctx *sql.Context) error {
+	if j.table != nil {
+		j.table.memory.releaseBytes(ctx)
+	}
 	return errors.Join(j.closeCandidates(ctx), j.left.Close(ctx))
 }

@@ -32,7 +32,7 @@ func Build(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, outerRo
 		return newGrouping(ctx, node, input), err
 	case *plan.Window:
 		input, err := builder.Build(ctx, node.Child, outerRow)
-		return &blockingIterator{input: input, compute: windowSelection(node.SelectExprs).computeRows}, err
+		return &blockingIterator{input: RetainRows(input), compute: windowSelection(node.SelectExprs).computeRows}, err
 	case *plan.Distinct:
 		input, err := builder.Build(ctx, node.Child, outerRow)
 		return newDistinctIterator(ctx, input, node.Schema(ctx), node.DistinctOn()), err
@@ -47,9 +47,24 @@ func Build(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, outerRo
 		return buildJoin(ctx, builder, node, outerRow)
 	case *plan.Sort:
 		input, err := builder.Build(ctx, node.Child, outerRow)
-		return &blockingIterator{input: input, compute: newSorting(ctx, node.SortConditions, maxSortLimit).computeRows}, err
+		return newSorting(ctx, node.SortConditions, maxSortLimit).newIterator(input), err
 	case *plan.TopN:
 		return buildTopN(ctx, builder, node, outerRow)
+	case *plan.HashLookup:
+		if node.Lookup != nil {
+			return nil, nil
+		}
+		return buildRetainingNode(ctx, builder, node, outerRow)
+	case *plan.RecursiveCte:
+		return buildRetainingNode(ctx, builder, node, outerRow)
+	case *plan.CachedResults:
+		if node.IsFinalized() {
+			return nil, nil
+		}
+		return buildRetainingNode(ctx, builder, node, outerRow)
+	case retainedInput:
+		input, err := builder.Build(ctx, node.Node, outerRow)
+		return RetainRows(input), err
 	default:
 		return backend.OpenScan(ctx, node, outerRow)
 	}
@@ -81,6 +96,7 @@ type blockingIterator struct {
 	input   sql.RowIter
 	compute func(*sql.Context, sql.RowIter) ([]sql.Row, error) // nil once it has run
 	rows    []sql.Row
+	memory  reservation
 }
 
 func (b *blockingIterator) Next(ctx *sql.Context) (row sql.Row, err error) {
@@ -97,7 +113,10 @@ func (b *blockingIterator) Next(ctx *sql.Context) (row sql.Row, err error) {
 	return row, nil
 }
 
-func (b *blockingIterator) Close(ctx *sql.Context) error { return b.input.Close(ctx) }
+func (b *blockingIterator) Close(ctx *sql.Context) error {
+	b.memory.releaseBytes(ctx)
+	return b.input.Close(ctx)
+}
 
 // forEachRow calls visit for the remaining rows of input, which it leaves open.
 func forEachRow(ctx *sql.Context, input sql.RowIter, visit func(sql.Row) error) error {

@@ -10,6 +10,12 @@ import (
 type filteredIterator struct {
 	sql.RowIter
 	isKept func(*sql.Context, sql.Row) (bool, error)
+	memory *reservation // of the keys that isKept retains
+}
+
+func (f *filteredIterator) Close(ctx *sql.Context) error {
+	f.memory.releaseBytes(ctx)
+	return f.RowIter.Close(ctx)
 }
 
 func (f *filteredIterator) Next(ctx *sql.Context) (sql.Row, error) {
@@ -26,7 +32,7 @@ func (f *filteredIterator) Next(ctx *sql.Context) (sql.Row, error) {
 
 // newDistinctIterator returns the first row for each value of expressions or, without any, of columns.
 func newDistinctIterator(ctx *sql.Context, input sql.RowIter, columns sql.Schema, expressions []sql.Expression) sql.RowIter {
-	encoder, seen := newRowEncoder(columns), map[string]bool{}
+	encoder, seen, memory := newRowEncoder(columns), map[string]bool{}, new(reservation)
 	if len(expressions) > 0 {
 		encoder = newExpressionEncoder(ctx, expressions)
 	}
@@ -36,8 +42,8 @@ func newDistinctIterator(ctx *sql.Context, input sql.RowIter, columns sql.Schema
 			return false, err
 		}
 		seen[string(key)] = true
-		return true, nil
-	}}
+		return true, memory.addBytes(ctx, entryOverheadBytes+len(key))
+	}, memory}
 }
 
 func buildSetOperation(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.SetOp, outerRow sql.Row) (sql.RowIter, error) {
@@ -58,9 +64,9 @@ func buildSetOperation(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan
 		return nil, err
 	}
 	if len(node.SortConditions) > 0 {
-		rows = iters.NewSortIter(node.SortConditions, rows)
+		rows = iters.NewSortIter(node.SortConditions, RetainRows(rows))
 	}
-	rows = &filteredIterator{rows, func(*sql.Context, sql.Row) (bool, error) { offset--; return offset < 0, nil }}
+	rows = &filteredIterator{rows, func(*sql.Context, sql.Row) (bool, error) { offset--; return offset < 0, nil }, new(reservation)}
 	if node.Limit != nil {
 		rows = &iters.LimitIter{Limit: limit, ChildIter: rows}
 	}
@@ -83,11 +89,11 @@ func combineSides(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.SetO
 	if node.SetOpType == plan.UnionType {
 		return rows, nil
 	}
-	encoder := newRowEncoder(columns)
+	encoder, memory := newRowEncoder(columns), new(reservation)
 	var unmatchedCounts map[string]int // of the right side's rows
 	return &filteredIterator{rows, func(ctx *sql.Context, row sql.Row) (_ bool, err error) {
 		if unmatchedCounts == nil {
-			if unmatchedCounts, err = countKeys(ctx, encoder, buildRight); err != nil {
+			if unmatchedCounts, err = countKeys(ctx, encoder, memory, buildRight); err != nil {
 				return false, err
 			}
 		}
@@ -97,10 +103,10 @@ func combineSides(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.SetO
 			unmatchedCounts[string(key)]--
 		}
 		return isMatched == (node.SetOpType == plan.IntersectType), err
-	}}, nil
+	}, memory}, nil
 }
 
-func countKeys(ctx *sql.Context, encoder *keyEncoder, build func(*sql.Context) (sql.RowIter, error)) (map[string]int, error) {
+func countKeys(ctx *sql.Context, encoder *keyEncoder, memory *reservation, build func(*sql.Context) (sql.RowIter, error)) (map[string]int, error) {
 	rows, err := build(ctx)
 	if err != nil {
 		return nil, err
@@ -109,7 +115,9 @@ func countKeys(ctx *sql.Context, encoder *keyEncoder, build func(*sql.Context) (
 	counts := map[string]int{}
 	return counts, forEachRow(ctx, rows, func(row sql.Row) error {
 		key, err := encoder.encodeRow(ctx, row)
-		counts[string(key)]++
+		if counts[string(key)]++; err == nil && counts[string(key)] == 1 {
+			err = memory.addBytes(ctx, entryOverheadBytes+len(key))
+		}
 		return err
 	})
 }

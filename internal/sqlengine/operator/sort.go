@@ -20,6 +20,7 @@ type sorting struct {
 	limit       int
 
 	entries []sortEntry
+	memory  *reservation // of entries
 	// threshold holds the keys of the last of the first limit rows so far, or is nil. No later row that does not sort
 	// before it is in the result.
 	threshold       sql.Row
@@ -42,8 +43,12 @@ func newSorting(ctx *sql.Context, conditions sql.SortConditions, limit int) *sor
 }
 
 func buildTopN(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.TopN, outerRow sql.Row) (sql.RowIter, error) {
-	if node.CalcFoundRows {
+	if _, isRetained := node.Child.(retainedInput); isRetained {
 		return nil, nil
+	} else if node.CalcFoundRows {
+		delegated := *node
+		delegated.Child = retainedInput{node.Child}
+		return builder.Build(ctx, &delegated, outerRow)
 	}
 	limit, err := iters.GetInt64Value(ctx, node.Limit)
 	if err != nil {
@@ -58,7 +63,13 @@ func buildTopN(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.TopN, o
 	if scan, isScan := input.(*backend.Scan); isScan && isColumn(node.SortConditions[0].Expr) {
 		scan.AddCondition(ctx, &thresholdTest{node.SortConditions[0].Expr, sorted})
 	}
-	return &blockingIterator{input: input, compute: sorted.computeRows}, err
+	return sorted.newIterator(input), err
+}
+
+func (s *sorting) newIterator(input sql.RowIter) sql.RowIter {
+	created := &blockingIterator{input: input, compute: s.computeRows}
+	s.memory = &created.memory
+	return created
 }
 
 // maxSortLimit exceeds the number of rows that fit in memory.
@@ -81,10 +92,13 @@ func (s *sorting) computeRows(ctx *sql.Context, input sql.RowIter) ([]sql.Row, e
 		}
 		if sequence++; s.threshold == nil || s.compareKeys(ctx, keys, s.threshold) < 0 {
 			s.entries, keys = append(s.entries, sortEntry{keys, row, sequence}), nil
+			s.chargeEntries(ctx, s.entries[len(s.entries)-1:])
 		}
 		if len(s.entries) >= 2*s.limit+minSortBatchCount {
 			s.sortEntries(ctx)
 			s.threshold = s.entries[s.limit-1].keys
+			s.memory.releaseBytes(ctx)
+			s.chargeEntries(ctx, s.entries)
 		}
 		return s.err
 	})
@@ -97,6 +111,20 @@ func (s *sorting) computeRows(ctx *sql.Context, input sql.RowIter) ([]sql.Row, e
 		rows[i] = entry.row
 	}
 	return rows, s.err
+}
+
+func (s *sorting) chargeEntries(ctx *sql.Context, entries []sortEntry) {
+	byteCount := 0
+	for _, entry := range entries {
+		byteCount += estimateRowBytes(entry.row)
+		for i, key := range entry.keys {
+			if isColumn(s.conditions[i].Expr) { // it shares its content with the row
+				key = nil
+			}
+			byteCount += estimateValueBytes(key)
+		}
+	}
+	s.err = cmp.Or(s.err, s.memory.addBytes(ctx, byteCount))
 }
 
 func (s *sorting) sortEntries(ctx *sql.Context) {

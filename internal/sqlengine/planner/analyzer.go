@@ -16,6 +16,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
+	"meshdb/internal/sqlengine/syntax"
 	"meshdb/internal/typing"
 )
 
@@ -34,7 +35,7 @@ func init() {
 // NewAnalyzer returns the analyzer for the databases of provider.
 func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 	created := analyzer.NewBuilder(provider).AddOverrides(sql.EngineOverrides{
-		Builder:                         sql.BuilderOverrides{Parser: typing.NewParser()},
+		Builder:                         sql.BuilderOverrides{Parser: typing.NewParser(syntax.NewParser())},
 		CostedIndexScanExpressionFilter: triggerConditionFilter{},
 	}).Build()
 	created.Coster = new(coster)
@@ -61,6 +62,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			batch.Rules = slices.Concat(batch.Rules[:1], newRules(widenSubqueryTests), batch.Rules[1:])
 			insertRuleBefore(batch, "optimizeJoins", skipUnusedColumns)
 			insertRuleBefore(batch, "pushFilters", reduceOuterJoins)
+			wrapRule(batch, "optimizeJoins", orderLargeJoins)
 			wrapRule(batch, "optimizeJoins", keepAliases)
 			wrapRule(batch, "optimizeJoins", hideOuterConditions)
 			wrapRule(batch, "optimizeJoins", protectJoins)
@@ -73,6 +75,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			batch.Rules = append(batch.Rules, newRules(narrowSystemScans, skipDuplicateRows)...)
 		}
 	}
+	addLimits(created)
 	return created
 }
 
