@@ -55,6 +55,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [One implementation for online and offline commands](command-architecture.md)
 - [Reading and writing CSV](csv-import.md)
 - [The web console](web-console.md)
+- [Who may use a branch, and what SQL on it may change](branch-access.md)
 
 ## Verification
 
