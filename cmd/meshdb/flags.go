@@ -79,5 +79,6 @@ func addTargetFlags(command *cobra.Command, target *api.Target) {
 
 func addCommitFlags(command *cobra.Command, options *history.CommitOptions) {
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "report the effect and commit nothing")
+	command.Flags().StringVar(&options.PreviewToken, "preview-token", "", "refuse unless the effect is that of the dry run which printed `TOKEN`")
 	command.Flags().StringVarP(&options.Message, "message", "m", "", "the commit's message")
 }

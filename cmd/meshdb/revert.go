@@ -16,7 +16,7 @@ func newRevertCommand() *cobra.Command {
 		Use:   "revert --data DIR COMMIT...",
 		Short: "Undo commits with a new, inverse commit",
 		Long: `Undo one or more commits, made on any node, as one new commit. Later edits stay visible, and each one that
-overlaps the revert becomes a conflict. Newer rows that refer to a changed row are listed for review.`,
+overlaps the revert becomes a conflict. Newer rows that refer to an affected row are listed; see "meshdb review".`,
 		Example: `  meshdb revert --data north 9f3c0a17be52d4c8-41 --dry-run
   meshdb revert --data north 9f3c0a17be52d4c8-41 -m "Two different patients"`,
 		Args: acceptArguments(1, math.MaxInt),
@@ -27,7 +27,7 @@ overlaps the revert becomes a conflict. Newer rows that refer to a changed row a
 		request.Commits = i.arguments
 		return callAPI(i, "Reverting", http.MethodPost, "/revert", request, func(result history.RevertResult) {
 			printCommitResult(i, result.CommitResult)
-			printDependentRows(i, result)
+			printReviewList(i, result.ReviewList)
 		})
 	})
 }
@@ -37,6 +37,9 @@ func printCommitResult(i *invocation, result history.CommitResult) {
 	switch {
 	case result.DryRun:
 		i.printLine("Dry run: this would change %s and open %s.", rows, conflicts)
+		if result.Preview != nil {
+			printPreview(i, result.Preview)
+		}
 	case result.Commit.IsZero():
 		i.printLine("There was nothing to commit.")
 	default:
@@ -44,18 +47,28 @@ func printCommitResult(i *invocation, result history.CommitResult) {
 	}
 }
 
-func printDependentRows(i *invocation, result history.RevertResult) {
+func printPreview(i *invocation, preview *history.Preview) {
+	for _, change := range preview.SchemaChanges {
+		i.printLine("%s", change)
+	}
+	if len(preview.Tables) > 0 {
+		table := terminal.NewTable(i.output, "TABLE", "INSERTED", "UPDATED", "DELETED", "RESTORED")
+		for _, rows := range preview.Tables {
+			table.AddRow(rows.Database+"."+rows.Table, rows.InsertedCount, rows.UpdatedCount, rows.DeletedCount, rows.RestoredCount)
+		}
+		table.Flush()
+	}
+	i.printLine("It would close %s. Preview token: %s", terminal.FormatCount(preview.ClosedConflictCount, "conflict"), preview.Token)
+}
+
+func printReviewList(i *invocation, list history.ReviewList) {
 	const maxListedCount = 100
-	if result.DependentRowCount == 0 {
+	if list.DependentRowCount == 0 {
 		return
 	}
-	i.printLine("Review the newer rows that refer to a changed row (%d):", result.DependentRowCount)
-	table := terminal.NewTable(i.output, "ROW", "REFERS TO", "WRITTEN IN")
-	for _, row := range result.DependentRows[:min(len(result.DependentRows), maxListedCount)] {
-		table.AddRow(formatRowName(row.RowName), formatRowName(row.Parent), row.Commit)
-	}
-	table.Flush()
-	if result.DependentRowCount > maxListedCount {
-		i.printLine("Listed the first %d; --json lists up to %d.", maxListedCount, history.MaxDependentRowCount)
+	i.printLine("Review the newer rows that refer to an affected row (%d):", list.DependentRowCount)
+	printDependentRows(i, list.DependentRows[:min(len(list.DependentRows), maxListedCount)])
+	if list.DependentRowCount > maxListedCount {
+		i.printLine(`Listed the first %d; after the revert, "meshdb review" lists all.`, maxListedCount)
 	}
 }

@@ -73,6 +73,14 @@ func (s *Server) showCommit(c *call) (history.CommitDetail, error) {
 	})
 }
 
+func (s *Server) getReview(c *call) (history.Review, error) {
+	query := c.readParameters()
+	page := query.getPage()
+	return readView(s, query, func(view *store.View) (history.Review, error) {
+		return history.GetReview(c.getContext(), view, c.request.PathValue("id"), page)
+	})
+}
+
 func (s *Server) diffCommits(c *call) (history.Changes, error) {
 	query := c.readParameters()
 	filter := query.getChangeFilter()

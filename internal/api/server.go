@@ -73,6 +73,7 @@ func (s *Server) addRoutes() {
 		{"GET", "/commits", s.allowReader, s.requireReady(respond(s.listCommits))},
 		{"GET", "/commits/{id}", s.allowReader, s.requireReady(respond(s.showCommit))},
 		{"GET", "/commit-summaries", s.allowReader, s.requireReady(respond(s.summarizeCommits))},
+		{"GET", "/commits/{id}/review", s.allowReader, s.requireReady(respond(s.getReview))},
 		{"GET", "/diff", s.allowReader, s.requireReady(respond(s.diffCommits))},
 		{"GET", "/history", s.allowReader, s.requireReady(respond(s.getRowHistory))},
 		{"GET", "/conflicts", s.allowReader, s.requireReady(respond(s.listConflicts))},

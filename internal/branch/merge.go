@@ -31,7 +31,7 @@ func (m *Manager) Diff(ctx context.Context, name string, filter history.ChangeFi
 	if err != nil {
 		return history.Changes{}, err
 	}
-	span := history.Span{Commits: commits, IsAfterStart: work.state.IsUnmerged, IsAfterEnd: func(causal.Dot) bool { return false }}
+	span := history.Span{Commits: commits, IsAfterStart: work.state.IsUnmerged, IsAfterEnd: func(causal.Dot) bool { return false }, Branch: &work.state}
 	return span.Diff(ctx, work.view, filter)
 }
 
@@ -52,11 +52,10 @@ func (s source) mergeInto(ctx context.Context, target *store.Store, options hist
 	if slices.ContainsFunc(s.manifest.Base, func(head causal.Dot) bool { return !target.GetGraph().Covers(head) }) {
 		return result, history.NewError(history.ErrRefused, "the node lacks commits that branch %s is based on; sync first", s.manifest.Name)
 	}
-	result.DryRun = options.DryRun
 	err = changeset.RetryCommit(ctx, target, func(transaction *store.Transaction) error {
 		record, err := s.addUnmergedWork(ctx, transaction)
-		if record != nil && err == nil {
-			result, err = options.Commit(ctx, transaction, commit.KindMerge, []commit.Setting{*record}, store.AllConstraintConflicts)
+		if err == nil {
+			result, err = options.Commit(ctx, transaction, commit.KindMerge, record, store.AllConstraintConflicts)
 		}
 		return err
 	})
@@ -68,7 +67,7 @@ func (s source) mergeInto(ctx context.Context, target *store.Store, options hist
 
 // addUnmergedWork adds the branch's net changes to transaction. It returns the setting that records their
 // merge, or nil if there are none.
-func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transaction) (*commit.Setting, error) {
+func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transaction) ([]commit.Setting, error) {
 	work, err := s.findUnmergedWork(transaction.GetView())
 	if err != nil {
 		return nil, err
@@ -78,18 +77,15 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 	if err != nil {
 		return nil, err
 	}
-	changes, err := changeset.ListSchemaChanges(commits)
+	changes, err := work.listSchemaChanges(commits, transaction.GetView())
 	if err != nil {
-		return nil, err
-	}
-	if err := work.extendDrops(changes, transaction.GetView()); err != nil {
 		return nil, err
 	}
 	transaction.AddSchemaChanges(changes)
 	branchTables := work.view.GetCatalog().Tables
 	set := changeset.ChangeSet{
 		Kind: commit.KindMerge, Tables: transaction.GetCatalog().Tables,
-		Chunks: slices.DeleteFunc(changeset.GroupByRow(commits), func(chunk changeset.Chunk) bool { return branchTables[chunk.Table].Drop != nil }),
+		Chunks: changeset.GroupByRow(commits),
 		NewEditor: func(id commit.TableID) changeset.Editor {
 			return &mergeEditor{
 				rows: work.view.NewRowReader(id), change: merge.BranchChange{State: &work.state, Table: branchTables[id], Before: new(merge.Row)},
@@ -100,7 +96,25 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 	if err != nil || len(changes) == 0 && !plan.HasOperations() {
 		return nil, err
 	}
-	return s.newMergeSetting(work.view.GetHeads()[0]), plan.AddTo(transaction)
+	_, err = plan.AddTo(transaction)
+	return []commit.Setting{s.newMergeSetting(work.view.GetHeads()[0])}, err
+}
+
+// listSchemaChanges returns the schema changes of commits as they apply to target.
+func (w *unmergedWork) listSchemaChanges(commits []commit.Commit, target *store.View) (changes []schema.Change, _ error) {
+	for index := range commits {
+		added, err := changeset.ListSchemaChanges(commits[index : index+1])
+		// The refresh that made a merge commit has extended its drops, whose author had not seen the new base.
+		if err == nil && commits[index].Kind != commit.KindMerge {
+			err = w.extendDrops(added, target)
+		}
+		if err != nil {
+			return nil, err
+		}
+		changes = append(changes, added...)
+	}
+	// The merge omits the writes that a drop covers on the branch, and an acceptance would cover those that it delivers.
+	return slices.DeleteFunc(changes, func(change schema.Change) bool { return change.Kind.AffectsOnlyDroppedData() }), nil
 }
 
 // extendDrops makes the branch's drops cover the versions in target that their author had seen: those of its base

@@ -33,7 +33,7 @@ func TestMergeTwiceWithEditsOnBothSides(t *testing.T) {
 	require.Equal(t, []history.ColumnChange{{Column: "phone", Before: []byte(`"111"`), After: []byte(`"first"`)}}, changes.Rows[0].Columns)
 	preview, err := manager.Merge(ctx, "work", history.CommitOptions{DryRun: true})
 	require.NoError(t, err)
-	require.Equal(t, history.CommitResult{RowCount: 1, DryRun: true}, preview)
+	require.Equal(t, history.CommitResult{RowCount: 1, DryRun: true, Preview: preview.Preview}, preview)
 	require.Equal(t, 1, manager.merge("work").RowCount)
 	require.Equal(t, []string{"1|Eve|first|A", "2|Ben|222|B"}, clinic.ListRows("patients"))
 	require.Zero(t, manager.merge("work"))
@@ -179,4 +179,38 @@ func TestRefreshKeepsUnmergedChanges(t *testing.T) {
 	require.Equal(t, []string{"delete visits [20]: patient=2 note=node", "update patients [2]: phone=node phone=overlap"},
 		ht.DescribeConflicts(t, clinic))
 	require.Zero(t, manager.refresh("work").UnmergedCommitCount)
+}
+
+func TestMergeKeepsLosingValueHidden(t *testing.T) {
+	clinic, laptop := ht.NewClinic(t)
+	ht.OpenUpdateConflicts(t, clinic, laptop)
+	conflicts := clinic.DescribeConflicts()
+	manager := openTestManager(t, clinic)
+	manager.create("work")
+	for dose := range 3 {
+		var expected map[string][]string
+		manager.useBranch("work", func(branch *storetest.Node) {
+			ht.Update(branch, "prescriptions", 100, "dose", dose)
+			ht.Update(branch, "visits", 20, "note", dose)
+			expected = ht.ListAllRows(branch)
+		})
+		if dose == 2 {
+			manager.refresh("work")
+		}
+		manager.merge("work")
+		require.Equal(t, expected, ht.ListAllRows(clinic))
+		require.Equal(t, conflicts, clinic.DescribeConflicts())
+	}
+}
+
+func TestMergeRefusesEditsAfterItsPreview(t *testing.T) {
+	_, _, manager := newBranch(t)
+	manager.setPhone("work", 1, "previewed")
+	dryRun, err := manager.Merge(ctx, "work", history.CommitOptions{DryRun: true})
+	require.NoError(t, err)
+	for index, phone := range []string{"later", "previewed", "previewed"} {
+		manager.setPhone("work", 1, phone)
+		_, err = manager.Merge(ctx, "work", history.CommitOptions{PreviewToken: dryRun.Preview.Token})
+		require.ErrorIs(t, err, []error{history.ErrRefused, nil, history.ErrRefused}[index])
+	}
 }

@@ -183,7 +183,7 @@ func readRows(t *testing.T, node *storetest.Node) map[string]*storedRow {
 	return rows
 }
 
-// requireEditsKept requires that each direct version in before is still there, and still shown if it was,
+// requireEditsKept requires that each direct value in before is still there, and still shown if it was,
 // unless mayReplace is true for it. A row with such a version must stay shown.
 func (h *randomHistory) requireEditsKept(node *storetest.Node, before map[string]*storedRow, mayReplace func(merge.Version) bool) {
 	after := readRows(h.t, node)
@@ -193,8 +193,9 @@ func (h *randomHistory) requireEditsKept(node *storetest.Node, before map[string
 				continue
 			}
 			register := after[name].GetRegister(version.Column)
-			require.Contains(h.t, register, version, "an edit of %q was superseded", name)
-			if row.GetRegister(version.Column)[0].GetID() == version.GetID() && version.Generation == after[name].GetGeneration() {
+			require.True(h.t, slices.ContainsFunc(register, func(kept merge.Version) bool { return slices.Equal(kept.Value, version.Value) }),
+				"an edit of %q was lost", name)
+			if row.IsShown() && row.GetRegister(version.Column)[0].GetID() == version.GetID() && version.Generation == row.GetGeneration() {
 				require.Equal(h.t, version, register[0], "an edit of %q was displaced", name)
 			}
 			// Undoing a restore hides the edit that it had brought back, as the deletion had.
@@ -241,7 +242,7 @@ func (h *randomHistory) requirePriorValuesHeld(node *storetest.Node, view *store
 		require.NoError(h.t, err)
 		row := rows[change.Table+string(key)]
 		for _, cell := range change.Columns {
-			require.True(h.t, cell.Before == nil || change.Action == history.ActionInsert || slices.ContainsFunc(row.GetRegister(row.columnIDs[cell.Column]), func(version merge.Version) bool {
+			require.True(h.t, cell.Before == nil || slices.ContainsFunc(row.GetRegister(row.columnIDs[cell.Column]), func(version merge.Version) bool {
 				return string(history.EncodeJSON(version.Value.ToJSON())) == string(cell.Before)
 			}), "the prior value of %s in %s was lost", cell.Column, change.RowName)
 		}

@@ -29,8 +29,8 @@ type mergeRecord struct {
 
 func (s source) getSettingPrefix() string { return "branch/" + s.manifest.ID + "/" }
 
-func (s source) newMergeSetting(position causal.Dot) *commit.Setting {
-	return &commit.Setting{
+func (s source) newMergeSetting(position causal.Dot) commit.Setting {
+	return commit.Setting{
 		Key:   s.getSettingPrefix() + position.String(),
 		Value: history.EncodeJSON(mergeRecord{s.manifest.Name, s.manifest.Base, position}),
 	}
@@ -69,14 +69,16 @@ func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
 	work.view = s.store.AcquireView()
 	graph := s.store.GetGraph()
 	work.state.Held = graph.Expand(graph.GetVector())
+	work.state.Base = maps.Clone(work.state.Held)
+	maps.DeleteFunc(work.state.Base, func(epoch causal.Epoch, _ uint64) bool {
+		record, _ := graph.GetRecord(epoch)
+		return record.Node == s.store.GetOptions().Node
+	})
 	work.state.Merged = maps.Clone(work.state.Held)
 	merged := graph.Expand(positions)
 	// The branch's own commits are a path that ends in its only head.
-	for dots := slices.Clone(work.view.GetHeads()); len(dots) == 1 && !merged.Covers(dots[0]); {
+	for dots := slices.Clone(work.view.GetHeads()); len(dots) == 1 && !merged.Covers(dots[0]) && !work.state.Base.Covers(dots[0]); {
 		record, _ := graph.GetRecord(dots[0].Epoch)
-		if record.Node != s.store.GetOptions().Node {
-			break
-		}
 		work.ranges = append(work.ranges, causal.Range{Epoch: record.Epoch, First: merged[record.Epoch] + 1, Last: dots[0].Sequence})
 		work.state.Merged[record.Epoch], dots[0] = merged[record.Epoch], record.Continues
 	}

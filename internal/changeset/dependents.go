@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
-	"sync"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
@@ -15,121 +15,148 @@ import (
 	"meshdb/internal/store"
 )
 
-// Dependent is a row that refers to a row that the plan changes.
+// Dependent is a shown row that refers to a row which a revert changes or moves references away from.
 type Dependent struct {
-	ForeignKey          *schema.ForeignKey
-	ChildKey, ParentKey []byte
-	// Commit wrote the reference.
-	Commit causal.Dot
+	ForeignKey *schema.ForeignKey
+	ChildKey   []byte
+	// Reference is the child's EncodeReference. ParentKey is nil unless the revert changes the parent.
+	Reference string
+	ParentKey []byte
+	// Author is the commit that first wrote the reference, and Writer the one that last did.
+	Author, Writer causal.Dot
 }
 
-func (r *plannedRow) isChangedParent() bool { return len(r.operation) > 0 && r.referenced != nil }
+// DependentSearch finds the dependents of one revert.
+type DependentSearch struct {
+	view   *store.View
+	chunks []Chunk
+	since  causal.Clock
+}
 
-// CountChildLookups returns the number of index lookups that FindDependents makes.
-func (p *Plan) CountChildLookups() (lookupCount int) {
-	for _, chunk := range p.chunks {
-		for index := range chunk.rows {
-			if chunk.rows[index].isChangedParent() {
-				lookupCount += len(chunk.table.ReferencedBy)
-			}
-		}
+// NewDependentSearch returns a search for the references with a clock above since. If revert has no Dot, it is
+// planned on view and not applied.
+func NewDependentSearch(view *store.View, revert commit.Commit, since causal.Clock) DependentSearch {
+	return DependentSearch{view, GroupByRow([]commit.Commit{revert}), since}
+}
+
+// EstimateLookupCount estimates the index lookups of FindByIndex. It is zero only if there can be no dependent.
+func (s DependentSearch) EstimateLookupCount() (lookupCount int) {
+	for _, chunk := range s.chunks {
+		table := s.view.GetCatalog().Tables[chunk.Table]
+		lookupCount += len(chunk.Rows) * (len(table.ReferencedBy) + len(table.ForeignKeys))
 	}
 	return lookupCount
 }
 
-// FindDependents returns the dependents whose reference has a clock above since. It reads every child of
-// every changed row.
-func (p *Plan) FindDependents(ctx context.Context, since causal.Clock) ([]Dependent, error) {
-	found := make([][]Dependent, len(p.chunks))
-	err := concurrent.RunOnAllCores(ctx, len(p.chunks), func(index int) error {
-		return p.visitChildren(&p.chunks[index], (*plannedRow).isChangedParent,
-			func(key *schema.ForeignKey, parent *plannedRow, childKey []byte, children *store.RowReader) (bool, error) {
-				child, err := children.GetRow(childKey)
-				if err != nil {
-					return false, err
-				}
-				if stamp := GetReferenceStamp(key, child); stamp.Clock > since {
-					found[index] = p.appendDependent(found[index], Dependent{
-						ForeignKey: key, ChildKey: bytes.Clone(childKey), Commit: stamp.Dot,
-					}, parent)
-				}
-				return true, nil
-			})
+// FindByIndex reads every child of every affected parent.
+func (s DependentSearch) FindByIndex(ctx context.Context) ([]Dependent, error) {
+	affected, err := findAffectedParents(ctx, s.view, s.chunks)
+	if err != nil {
+		return nil, err
+	}
+	type lookup struct {
+		key        *schema.ForeignKey
+		references []string
+	}
+	var lookups []lookup
+	for _, table := range s.view.GetCatalog().Tables {
+		var references []string
+		for index, key := range table.ReferencedBy {
+			if index == 0 || !haveSameTarget(key, table.ReferencedBy[index-1]) {
+				references = affected.listReferences(key)
+			}
+			for part := range slices.Chunk(references, chunkRowCount) {
+				lookups = append(lookups, lookup{key, part})
+			}
+		}
+	}
+	found := make([][]Dependent, len(lookups))
+	err = concurrent.RunOnAllCores(ctx, len(lookups), func(index int) (err error) {
+		found[index], err = s.readChildren(lookups[index].key, lookups[index].references)
+		return err
 	})
-	return sortDependents(found), err
+	return affected.selectDependents(slices.Concat(found...)), err
 }
 
-// FindDependentsIn is FindDependents among the rows that commits wrote. It reads only those rows.
-func (p *Plan) FindDependentsIn(ctx context.Context, commits []commit.Commit, since causal.Clock) ([]Dependent, error) {
-	chunks := GroupByRow(commits)
-	var mutex sync.Mutex
-	candidates := map[referenceTarget][]Dependent{}
-	err := concurrent.RunOnAllCores(ctx, len(chunks), func(index int) error {
-		return p.visitReferences(chunks[index], func(key *schema.ForeignKey, reference string, childKey []byte, child *merge.Row) {
-			if stamp := GetReferenceStamp(key, child); stamp.Clock > since {
-				mutex.Lock()
-				defer mutex.Unlock()
-				target := referenceTarget{key.ParentIndex, reference}
-				candidates[target] = append(candidates[target], Dependent{ForeignKey: key, ChildKey: childKey, Commit: stamp.Dot})
+func (s DependentSearch) readChildren(key *schema.ForeignKey, references []string) (candidates []Dependent, err error) {
+	index, children := s.view.NewIndexReader(key.Child, key.ChildIndex), s.view.NewRowReader(key.Child.ID)
+	defer func() { err = errors.Join(err, index.Close(), children.Close()) }()
+	for _, reference := range references {
+		for childKey := range index.FindRows([]byte(reference)) {
+			child, err := children.GetRow(childKey)
+			if err != nil {
+				return nil, err
 			}
-		})
+			candidates = s.appendIfNewer(candidates, key, reference, childKey, child)
+		}
+	}
+	return candidates, nil
+}
+
+// FindInCommits reads only the rows that commits wrote.
+func (s DependentSearch) FindInCommits(ctx context.Context, commits []commit.Commit) ([]Dependent, error) {
+	chunks := GroupByRow(commits)
+	found := make([][]Dependent, len(chunks))
+	err := concurrent.RunOnAllCores(ctx, len(chunks), func(index int) (err error) {
+		found[index], err = s.readReferences(chunks[index])
+		return err
 	})
+	candidates := slices.Concat(found...)
 	if err != nil || len(candidates) == 0 {
 		return nil, err
 	}
-	var found []Dependent
-	p.visitTargets((*plannedRow).isChangedParent, func(target referenceTarget, parent *plannedRow) {
-		for _, candidate := range candidates[target] {
-			found = p.appendDependent(found, candidate, parent)
-		}
-	})
-	return sortDependents([][]Dependent{found}), nil
+	affected, err := findAffectedParents(ctx, s.view, s.chunks)
+	return affected.selectDependents(candidates), err
 }
 
-// visitReferences calls visit for each reference that a row of chunk shows.
-func (p *Plan) visitReferences(chunk Chunk, visit func(key *schema.ForeignKey, reference string, childKey []byte, child *merge.Row)) error {
-	table := p.set.Tables[chunk.Table]
+func (s DependentSearch) readReferences(chunk Chunk) (candidates []Dependent, _ error) {
+	table := s.view.GetCatalog().Tables[chunk.Table]
 	if len(table.ForeignKeys) == 0 {
-		return nil
+		return nil, nil
 	}
-	children := p.view.NewRowReader(table.ID)
+	children := s.view.NewRowReader(table.ID)
 	defer children.Close()
 	var projection merge.Projection
 	for _, row := range chunk.Rows {
 		child, err := children.GetRow(row.Key)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		values, err := projection.GetValues(table, row.Key, child)
 		if err != nil {
-			return err
+			return nil, err
 		} else if values == nil {
 			continue
 		}
 		for _, key := range table.ForeignKeys {
-			visit(key, EncodeReference(key, values), row.Key, child)
+			candidates = s.appendIfNewer(candidates, key, EncodeReference(key, values), row.Key, child)
 		}
 	}
-	return nil
+	return candidates, nil
 }
 
-// appendDependent appends candidate as a child of parent, unless the plan itself removes that reference.
-func (p *Plan) appendDependent(found []Dependent, candidate Dependent, parent *plannedRow) []Dependent {
-	key := candidate.ForeignKey
-	if planned := p.findRow(key.Child.ID, candidate.ChildKey); planned != nil &&
-		(!planned.isShown || !slices.Contains(parent.referenced, planned.references[slices.Index(key.Child.ForeignKeys, key)])) {
-		return found
+func (s DependentSearch) appendIfNewer(candidates []Dependent, key *schema.ForeignKey, reference string, childKey []byte, child *merge.Row) []Dependent {
+	version := getReferenceVersion(key, child)
+	if version.Clock <= s.since {
+		return candidates
 	}
-	candidate.ParentKey = parent.Key
-	return append(found, candidate)
+	return append(candidates, Dependent{
+		ForeignKey: key, ChildKey: bytes.Clone(childKey), Reference: reference, Author: version.GetOrigin(), Writer: version.Dot,
+	})
 }
 
-func sortDependents(parts [][]Dependent) []Dependent {
-	compare := func(left, right Dependent) int {
+// selectDependents returns the candidates that refer to an affected parent after the revert, sorted.
+func (a *affectedParents) selectDependents(candidates []Dependent) (dependents []Dependent) {
+	for _, candidate := range candidates {
+		parentKey, isAffected := a.rowKeys[getParentColumns(candidate.ForeignKey)][candidate.Reference]
+		if isAffected && !a.plannedRemovals[childReference{candidate.ForeignKey, string(candidate.ChildKey)}] {
+			candidate.ParentKey = parentKey
+			dependents = append(dependents, candidate)
+		}
+	}
+	slices.SortFunc(dependents, func(left, right Dependent) int {
 		return cmp.Or(cmp.Compare(left.ForeignKey.Child.Name, right.ForeignKey.Child.Name), cmp.Compare(left.ForeignKey.ID, right.ForeignKey.ID),
 			bytes.Compare(left.ChildKey, right.ChildKey))
-	}
-	dependents := slices.Concat(parts...)
-	slices.SortStableFunc(dependents, compare)
-	return slices.CompactFunc(dependents, func(left, right Dependent) bool { return compare(left, right) == 0 })
+	})
+	return dependents
 }

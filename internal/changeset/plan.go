@@ -188,13 +188,12 @@ func (p *rowPlanner) encodeReferenced(values []value.Value) (referenced []string
 	return referenced
 }
 
-// AddTo adds the operations to transaction, whose view the plan was built on.
+// AddTo adds the operations to transaction, whose view the plan was built on, and returns them encoded.
 //
 // A small local commit can be applied between that view and the plan's commit. Its writes are direct, so
 // they outrank the plan's, and each overlap is a conflict. Only a deletion would hide such a write, so the
 // deleted rows are locked.
-func (p *Plan) AddTo(transaction *store.Transaction) error {
-	var body []byte
+func (p *Plan) AddTo(transaction *store.Transaction) (body []byte, _ error) {
 	operationCount := 0
 	for _, chunk := range p.chunks {
 		for index := range chunk.rows {
@@ -204,12 +203,12 @@ func (p *Plan) AddTo(transaction *store.Transaction) error {
 			}
 			if row.writesDeletion {
 				if err := transaction.LockFingerprint(row.table.ID, row.Key, row.fingerprint); err != nil {
-					return err
+					return nil, err
 				}
 			}
 		}
 	}
-	return transaction.AddOperations(body, operationCount)
+	return body, transaction.AddOperations(body, operationCount)
 }
 
 // serialAttemptCount is the number of attempts that let other rows' writers continue.

@@ -1,6 +1,8 @@
 package changeset
 
 import (
+	"cmp"
+
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
@@ -39,14 +41,15 @@ func RefersToPrimaryKey(key *schema.ForeignKey) bool {
 }
 
 // GetReferenceStamp returns the stamp of the latest commit that wrote the reference that child shows.
-func GetReferenceStamp(key *schema.ForeignKey, child *merge.Row) (latest merge.Stamp) {
+func GetReferenceStamp(key *schema.ForeignKey, child *merge.Row) merge.Stamp {
+	return getReferenceVersion(key, child).Stamp
+}
+
+func getReferenceVersion(key *schema.ForeignKey, child *merge.Row) (latest *merge.Version) {
 	for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
-		register := child.GetRegister(key.Child.Columns[position].ID)
-		if len(register) == 0 {
-			register = child.GetPresence()
-		}
-		if register[0].Clock >= latest.Clock {
-			latest = register[0].Stamp
+		version := cmp.Or(child.FindShown(key.Child, key.Child.Columns[position]), &child.GetPresence()[0])
+		if latest == nil || version.Clock >= latest.Clock {
+			latest = version
 		}
 	}
 	return latest

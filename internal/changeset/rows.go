@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
@@ -73,6 +74,25 @@ func GroupByRow(commits []commit.Commit) (chunks []Chunk) {
 		}
 	}
 	return chunks
+}
+
+// VisitWrites calls visit with the versions that each operation in chunks adds. They are valid during the call.
+func VisitWrites(chunks []Chunk, visit func(table commit.TableID, key []byte, dot causal.Dot, written *merge.Row)) error {
+	var operation commit.Operation
+	var written merge.Row
+	for _, chunk := range chunks {
+		for _, row := range chunk.Rows {
+			for _, encoded := range row.Operations {
+				if err := encoded.Decode(&operation); err != nil {
+					return err
+				}
+				written.Reset()
+				written.Apply(&commit.Operation{Writes: operation.Writes}, merge.GetStamp(encoded.Header))
+				visit(chunk.Table, row.Key, encoded.Header.Dot, &written)
+			}
+		}
+	}
+	return nil
 }
 
 // ReadTimeline returns the row at key with its history. It is valid until the next read.

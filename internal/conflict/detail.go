@@ -160,15 +160,24 @@ func (b *detailBuilder) describeForeignKey(open *store.Conflict) error {
 
 func (b *detailBuilder) describeCheck(open *store.Conflict, column *schema.Column) {
 	check := findByID(b.table.Checks, open, func(check *schema.Check) schema.ID { return check.ID })
-	if check == nil {
+	switch {
+	case check != nil:
+		b.addExpression(check.Name, check.Expression)
+	case column.FailsToGenerate(b.values):
+		b.Reason = "the generated value cannot be computed, or does not fit the type " + column.Type.String()
+		b.addExpression(column.Name, column.Generated)
+	default:
 		b.Constraint = "NOT NULL"
 		b.addColumns([]int{b.table.GetPosition(column.ID)})
-		return
 	}
-	b.Constraint, b.Expression = check.Name, check.Expression.Text
+}
+
+// addExpression adds a check or a generated column, with its inputs.
+func (b *detailBuilder) addExpression(name string, expression schema.Expression) {
+	b.Constraint, b.Expression = name, expression.Text
 	var positions []int
 	for position, column := range b.table.Columns {
-		if slices.Contains(check.Expression.Columns, column.ID) {
+		if slices.Contains(expression.Columns, column.ID) {
 			positions = append(positions, position)
 		}
 	}
@@ -178,17 +187,25 @@ func (b *detailBuilder) describeCheck(open *store.Conflict, column *schema.Colum
 func (b *detailBuilder) describeSchema(column *schema.Column) {
 	switch {
 	case b.table.Drop != nil:
-		b.Reason = "the table was dropped by a commit that had not seen this row's last change"
+		b.Reason = "the table was dropped " + describeDropCause(b.table.Drop, b.row.Versions, "this row's last change")
 		b.addRow()
 	case column.Drop != nil:
-		b.Reason, b.Columns = "the column was dropped by a commit that had not seen this value", []string{column.Name}
+		b.Reason = "the column was dropped " + describeDropCause(column.Drop, b.row.GetRegister(column.ID), "this value")
+		b.Columns = []string{column.Name}
 		b.addVersions(column, slices.DeleteFunc(slices.Clone(b.row.GetRegister(column.ID)), func(version merge.Version) bool {
-			return !b.row.IsUnseenByDrop(column, &version)
+			return !b.row.IsInDropConflict(column, &version)
 		}))
 	default:
 		b.Reason = "the value does not fit the type " + column.Type.String()
 		b.addColumns([]int{b.table.GetPosition(column.ID)})
 	}
+}
+
+func describeDropCause(drop *schema.Drop, versions []merge.Version, subject string) string {
+	if slices.ContainsFunc(versions, func(version merge.Version) bool { return !drop.Seen.Covers(version.Dot) }) {
+		return "by a commit that had not seen " + subject
+	}
+	return "while " + subject + " was in a conflict"
 }
 
 func (b *detailBuilder) addRow() {

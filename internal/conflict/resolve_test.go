@@ -270,6 +270,8 @@ func TestResolveAllIsOneCommit(t *testing.T) {
 	choose.DryRun = true
 	result, err := conflict.ResolveAll(ctx, clinic.Store, updates, choose)
 	require.NoError(t, err)
+	require.Equal(t, 2*rowCount, result.Preview.ClosedConflictCount)
+	result.Preview = nil
 	require.Equal(t, conflict.Result{CommitResult: history.CommitResult{RowCount: rowCount, DryRun: true}, ResolvedCount: 2 * rowCount}, result)
 	require.Equal(t, before, clinic.GetDigest())
 

@@ -11,23 +11,24 @@ import (
 
 // resolveSchemaConflict applies keep or restore to a conflict of kind schema.
 func (r *resolution) resolveSchemaConflict(open *openConflict) error {
-	switch {
-	case open.change != nil:
+	if open.change != nil {
 		return r.changeSchema(schema.DismissConflict(open.change.ID))
-	case r.request.Action == ActionRestore:
-		return r.undoDrop(open)
 	}
 	row, err := r.loadRow(open.Table, open.RowKey)
 	if err != nil {
 		return err
 	}
 	switch column := open.getColumn(); {
+	case r.request.Action == ActionRestore:
+		row.draft.Affirm()
+		return r.undoDrop(open)
 	case open.Table.Drop != nil:
 		row.draft.AcceptDrop(nil)
-		return r.acceptDrop(open.Table.Drop, schema.AcceptDrop(open.Table.ID, 0))
+		return r.acceptDrop(open.Table.Drop, schema.ConfirmDrop(open.Table.ID, 0))
 	case column.Drop != nil:
 		row.draft.AcceptDrop(column)
-		return r.acceptDrop(column.Drop, schema.AcceptDrop(open.Table.ID, column.ID))
+		row.draft.Affirm()
+		return r.acceptDrop(column.Drop, schema.ConfirmDrop(open.Table.ID, column.ID))
 	default:
 		return row.replaceUnfitValue(column)
 	}

@@ -62,11 +62,17 @@ func (r *conflictReader) reportObsolete(report func(*schema.Table) *conflictChan
 // OpenedConflicts summarizes, by kind, the conflicts that a change opens.
 type OpenedConflicts [merge.ConflictKindCount]struct {
 	Count int
+	// First is of a dropped table or column only if all are.
 	First Conflict
 }
 
+// IsOfDroppedObject reports whether c holds data of a dropped table or column.
+func (c Conflict) IsOfDroppedObject() bool {
+	return c.Kind == merge.ConflictSchema && c.Table.GetPosition(commit.ColumnID(c.Subject)) < 0
+}
+
 func (o *OpenedConflicts) add(conflict Conflict, count int) {
-	if o[conflict.Kind].Count == 0 {
+	if o[conflict.Kind].Count == 0 || o[conflict.Kind].First.IsOfDroppedObject() && !conflict.IsOfDroppedObject() {
 		o[conflict.Kind].First = conflict
 	}
 	o[conflict.Kind].Count += count

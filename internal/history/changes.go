@@ -152,7 +152,7 @@ func DiffCommits(ctx context.Context, view *store.View, from, to string, filter 
 	if err != nil {
 		return Changes{}, classifyLogError(err, ErrRefused)
 	}
-	return Span{commits, afterFrom.contains, afterTo.contains}.Diff(ctx, view, filter)
+	return Span{Commits: commits, IsAfterStart: afterFrom.contains, IsAfterEnd: afterTo.contains}.Diff(ctx, view, filter)
 }
 
 // Span is consecutive commits of a log.
@@ -160,6 +160,8 @@ type Span struct {
 	Commits []commit.Commit
 	// IsAfterStart is true for Commits and all later commits, and IsAfterEnd only for the later ones.
 	IsAfterStart, IsAfterEnd func(causal.Dot) bool
+	// Branch, if set, adds the unmerged changes that the branch's tables do not show, because a conflict holds them.
+	Branch *merge.BranchState
 }
 
 // Diff returns the net change of what the tables showed before and after the span.
@@ -195,7 +197,7 @@ func (s Span) removeUnchangedRows(view *store.View, chunk *changeset.Chunk) erro
 		}
 		if !slices.EqualFunc(comparison.values[0], comparison.values[1], func(before, after value.Value) bool {
 			return bytes.Equal(before, after)
-		}) {
+		}) || s.Branch != nil && !comparison.getBranchChange(table).IsEmpty() {
 			changed = append(changed, row)
 		}
 	}
@@ -239,13 +241,13 @@ func (c *rowComparison) load(table *schema.Table, row *changeset.Row, timeline *
 func (c *rowComparison) describe(table *schema.Table) RowChange {
 	before, after := c.values[0], c.values[1]
 	change := RowChange{Action: ActionUpdate, Columns: []ColumnChange{}}
-	if before == nil {
+	if before == nil && after != nil {
 		change.Action = ActionInsert
-	} else if after == nil {
+	} else if before != nil && after == nil {
 		change.Action = ActionDelete
 	}
 	for position, column := range table.Columns {
-		if before != nil && after != nil && bytes.Equal(before[position], after[position]) {
+		if before == nil && after == nil || before != nil && after != nil && bytes.Equal(before[position], after[position]) {
 			continue
 		}
 		cell := ColumnChange{Column: column.Name}
@@ -257,5 +259,35 @@ func (c *rowComparison) describe(table *schema.Table) RowChange {
 		}
 		change.Columns = append(change.Columns, cell)
 	}
+	if c.span.Branch != nil {
+		addConflictingChanges(&change, c.getBranchChange(table))
+	}
 	return change
+}
+
+func (c *rowComparison) getBranchChange(table *schema.Table) *merge.BranchChange {
+	return &merge.BranchChange{State: c.span.Branch, Table: table, Before: &c.rows[0], After: &c.rows[1]}
+}
+
+// addConflictingChanges adds to described what a branch wrote into a conflict or discarded from one.
+func addConflictingChanges(described *RowChange, change *merge.BranchChange) {
+	if change.HasConflictingPresence() && described.Action == ActionUpdate {
+		if described.Action, described.IsPending = ActionInsert, true; change.After.IsShown() {
+			described.Action = ActionDelete
+		}
+	}
+	for _, column := range change.ListChangedColumns() {
+		isListed := slices.ContainsFunc(described.Columns, func(cell ColumnChange) bool { return cell.Column == column.Name })
+		before, shown := change.Before.FindShown(change.Table, column), change.After.FindShown(change.Table, column)
+		for _, added := range change.ListAdded(column.ID) {
+			cell := ColumnChange{Column: column.Name, After: encodeValue(column, added.Value)}
+			if before != nil {
+				cell.Before = encodeValue(column, before.Value)
+			}
+			cell.IsPending = !change.After.IsShown() || column.Drop != nil || shown == nil || shown.GetID() != added.GetID()
+			if cell.IsPending || !isListed {
+				described.Columns = append(described.Columns, cell)
+			}
+		}
+	}
 }

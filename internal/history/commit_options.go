@@ -15,6 +15,8 @@ type CommitOptions struct {
 	// Message defaults to a description of the request.
 	Message string `json:"message"`
 	DryRun  bool   `json:"dry_run"`
+	// PreviewToken, if set, refuses the request unless it is the token that a dry run would give now.
+	PreviewToken string `json:"preview_token,omitempty"`
 }
 
 // CommitResult describes the commit of a revert, a merge or a resolution.
@@ -24,7 +26,11 @@ type CommitResult struct {
 	RowCount      int        `json:"row_count"`
 	ConflictCount int        `json:"conflict_count"` // conflicts opened
 	DryRun        bool       `json:"dry_run,omitzero"`
+	// Preview is set by a dry run that has something to commit.
+	Preview *Preview `json:"preview,omitempty"`
 }
+
+var errStalePreview = NewError(ErrRefused, "the rows or conflicts have changed since the preview; repeat the dry run and check its result")
 
 // Commit ends transaction with a commit or a dry run. allowed lists the constraint breaks to record.
 func (o CommitOptions) Commit(
@@ -32,8 +38,23 @@ func (o CommitOptions) Commit(
 ) (CommitResult, error) {
 	// The store counts only the conflicts of rows.
 	schemaConflictCount := max(0, len(transaction.GetCatalog().Conflicts)-len(transaction.GetView().GetCatalog().Conflicts))
-	result, err := transaction.Commit(ctx, store.CommitOptions{
-		Kind: kind, Author: o.Author, Message: o.Message, Settings: settings, AllowedConflicts: allowed, DryRun: o.DryRun,
-	})
-	return CommitResult{result.Commit, result.RowCount, result.ConflictCount + schemaConflictCount, o.DryRun}, err
+	options := store.CommitOptions{Kind: kind, Author: o.Author, Message: o.Message, Settings: settings, AllowedConflicts: allowed, DryRun: o.DryRun}
+	var preview *Preview
+	if o.DryRun || o.PreviewToken != "" {
+		options.Inspect = func(effect store.CommitEffect) (err error) {
+			if preview, err = buildPreview(effect); err == nil && o.PreviewToken != "" && o.PreviewToken != preview.Token {
+				return errStalePreview
+			}
+			return err
+		}
+	}
+	committed, err := transaction.Commit(ctx, options)
+	if err == nil && o.PreviewToken != "" && preview == nil {
+		err = errStalePreview // nothing is left to commit
+	}
+	result := CommitResult{Commit: committed.Commit, RowCount: committed.RowCount, ConflictCount: committed.ConflictCount + schemaConflictCount}
+	if o.DryRun {
+		result.DryRun, result.Preview = true, preview
+	}
+	return result, err
 }

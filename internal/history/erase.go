@@ -71,10 +71,10 @@ func (e *erasure) addTable(ctx context.Context, transaction *store.Transaction, 
 	})
 	// Otherwise each deletion and NULL would be a write that the drop had not seen.
 	if table.Drop != nil && e.operationCount > earlierCount {
-		err = cmp.Or(err, transaction.ChangeSchema(schema.AcceptDrop(table.ID, 0)))
+		err = cmp.Or(err, transaction.ChangeSchema(schema.EraseDropped(table.ID, 0)))
 	}
 	for _, column := range clearedColumns {
-		err = cmp.Or(err, transaction.ChangeSchema(schema.AcceptDrop(table.ID, column.ID)))
+		err = cmp.Or(err, transaction.ChangeSchema(schema.EraseDropped(table.ID, column.ID)))
 	}
 	return err
 }

@@ -70,17 +70,12 @@ func TestErasedDataIsCollectedOnEveryNode(t *testing.T) {
 }
 
 func TestErasureCanBeRevertedWithItsDrop(t *testing.T) {
-	for _, drop := range []string{"DROP TABLE notes", "ALTER TABLE notes DROP COLUMN body"} {
-		t.Run(drop, func(t *testing.T) {
-			clinic, _ := ht.NewClinic(t)
-			clinic.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT)")
-			ht.Insert(clinic, "notes", 1, "kept")
-			dropped := clinic.ChangeSchema(drop)
-			erased, err := history.EraseDropped(t.Context(), clinic.Store, "main.notes", history.CommitOptions{})
-			require.NoError(t, err)
-			ht.Revert(t, clinic, erased.Commit, dropped)
-			require.Equal(t, []string{"1|kept"}, clinic.ListRows("notes"))
-			require.Empty(t, ht.DescribeConflicts(t, clinic))
-		})
-	}
+	runWithDrops(t, func(t *testing.T, clinic, _ *storetest.Node, drop string) {
+		dropped := clinic.ChangeSchema(drop)
+		erased, err := history.EraseDropped(t.Context(), clinic.Store, "main.notes", history.CommitOptions{})
+		require.NoError(t, err)
+		ht.Revert(t, clinic, erased.Commit, dropped)
+		require.Equal(t, []string{"1|kept"}, clinic.ListRows("notes"))
+		require.Empty(t, ht.DescribeConflicts(t, clinic))
+	})
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -19,18 +20,16 @@ import (
 )
 
 // revertKeyPrefix starts the replicated setting that exists while a commit is reverted. The commit's ID
-// follows it.
+// follows it. Its value is a varint that does not exceed the commit's clock, for a review list that outlives the commit.
 const revertKeyPrefix = "revert/"
 
+// revertedValue is the setting's value if the commit's clock is unknown.
 var revertedValue = []byte{1}
 
-// RevertResult describes a revert or its dry run.
+// RevertResult describes a revert or its dry run, with at most MaxDependentRowCount rows of its review list.
 type RevertResult struct {
 	CommitResult
-	// DependentRows lists at most MaxDependentRowCount of the DependentRowCount rows that were written
-	// since the reverted commits and refer to rows that the revert changes.
-	DependentRows     []DependentRow `json:"dependent_rows"`
-	DependentRowCount int            `json:"dependent_row_count"`
+	ReviewList
 }
 
 // Revert undoes the commits with the given IDs, as one new commit.
@@ -50,10 +49,11 @@ func Revert(ctx context.Context, target *store.Store, ids []string, options Comm
 		if err != nil {
 			return err
 		}
-		if result, err = listDependentRows(ctx, transaction.GetView(), plan, targets); err != nil {
+		planned := commit.Commit{Header: commit.Header{Settings: settings}}
+		if planned.Body, err = plan.AddTo(transaction); err != nil {
 			return err
 		}
-		if err := plan.AddTo(transaction); err != nil {
+		if result.ReviewList, err = buildReviewList(ctx, transaction.GetView(), &planned, Page{Limit: MaxDependentRowCount}); err != nil {
 			return err
 		}
 		result.CommitResult, err = options.Commit(ctx, transaction, commit.KindRevert, settings, store.AllConstraintConflicts)
@@ -127,7 +127,7 @@ func markReverted(view *store.View, targets []commit.Commit) (settings []commit.
 		if marked, isChanged := values[key]; len(marked) > 0 || !isChanged && !revert.IsZero() {
 			return nil, NewError(ErrRefused, "commit %s is already reverted, by commit %s; revert that one to undo it", target.Dot, revert)
 		}
-		values[key] = revertedValue
+		values[key] = binary.AppendUvarint(nil, uint64(target.Clock))
 		for _, setting := range target.Settings {
 			if strings.HasPrefix(setting.Key, revertKeyPrefix) {
 				if values[setting.Key] = nil; len(setting.Value) == 0 {
@@ -148,10 +148,14 @@ func planRevert(ctx context.Context, transaction *store.Transaction, targets []c
 		return nil, err
 	}
 	view := transaction.GetView()
+	moves, err := indexMoves(chunks)
+	if err != nil {
+		return nil, err
+	}
 	set := changeset.ChangeSet{
 		Kind: commit.KindRevert, Chunks: chunks, Tables: transaction.GetCatalog().Tables,
 		NewEditor: func(id commit.TableID) changeset.Editor {
-			return newRevertEditor(view.GetCatalog().Tables[id], transaction.GetCatalog().Tables[id])
+			return newRevertEditor(view.GetCatalog().Tables[id], transaction.GetCatalog().Tables[id], moves)
 		},
 	}
 	// Undoing a restore reopens the foreign_key conflicts of the children that it had served.
@@ -161,17 +165,37 @@ func planRevert(ctx context.Context, transaction *store.Transaction, targets []c
 	return set.BuildPlan(ctx, view)
 }
 
+// moveTarget is the key that a commit gave a row by a primary key update.
+type moveTarget struct {
+	commit causal.Dot
+	table  commit.TableID
+	key    string
+}
+
+// indexMoves returns the previous key of each row that an operation in chunks moved.
+func indexMoves(chunks []changeset.Chunk) (map[moveTarget][]byte, error) {
+	moves := map[moveTarget][]byte{}
+	return moves, changeset.VisitWrites(chunks, func(table commit.TableID, key []byte, dot causal.Dot, written *merge.Row) {
+		if presence := written.GetPresence(); len(presence) > 0 && presence[0].Priority != commit.Pending {
+			if destination := presence[0].GetOwnMove(); destination != nil {
+				moves[moveTarget{dot, table, string(destination)}] = key
+			}
+		}
+	})
+}
+
 // revertEditor inverts the operations on a row, which are newest first.
 type revertEditor struct {
 	table *schema.Table
 	// dropped lists the columns that the revert itself drops. A write to one would only open a conflict.
 	dropped   []commit.ColumnID
+	moves     map[moveTarget][]byte
 	operation commit.Operation
 	effect    merge.Effect
 }
 
-func newRevertEditor(before, after *schema.Table) *revertEditor {
-	editor := &revertEditor{table: after}
+func newRevertEditor(before, after *schema.Table, moves map[moveTarget][]byte) *revertEditor {
+	editor := &revertEditor{table: after, moves: moves}
 	for _, column := range listDroppedColumns(before, after) {
 		editor.dropped = append(editor.dropped, column.ID)
 	}
@@ -199,6 +223,7 @@ func (e *revertEditor) EditRow(draft *merge.Draft, changed *changeset.Row, store
 				return classifyContentError(err, e.table)
 			}
 		}
+		e.effect.MovedFrom = e.moves[moveTarget{e.effect.Dot, e.table.ID, string(changed.Key)}]
 		draft.Revert(&e.effect)
 	}
 	return nil

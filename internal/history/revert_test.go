@@ -41,7 +41,7 @@ func TestRevertMistakenPatientMerge(t *testing.T) {
 			preview, err := history.Revert(ctx, clinic.Store, []string{mistake.String()}, history.CommitOptions{DryRun: true})
 			require.NoError(t, err)
 			require.Equal(t, before, clinic.GetDigest())
-			require.Equal(t, history.CommitResult{RowCount: 3, DryRun: true}, preview.CommitResult)
+			require.Equal(t, history.CommitResult{RowCount: 3, DryRun: true, Preview: preview.Preview}, preview.CommitResult)
 			require.Equal(t, []history.DependentRow{{
 				RowName:    history.RowName{Database: "main", Table: "visits", Key: []byte("[30]")},
 				Parent:     history.RowName{Database: "main", Table: "patients", Key: []byte("[1]")},

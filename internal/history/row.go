@@ -99,12 +99,18 @@ func describeEffect(table *schema.Table, effect *merge.Effect) RowChange {
 	change := RowChange{Action: ActionUpdate, Columns: []ColumnChange{}}
 	if presence := effect.Written.GetPresence(); effect.IsInsertion() {
 		change.Action = ActionInsert
+	} else if effect.IsReplacement() {
+		change.Action = ActionReplace
 	} else if len(presence) > 0 && presence[0].IsDeletion() {
 		change.Action, change.IsPending = ActionDelete, presence[0].Priority == commit.Pending
 	}
 	for _, column := range slices.Concat(table.Columns, table.DroppedColumns) {
 		cell := ColumnChange{Column: column.Name}
-		if before := effect.Superseded.GetRegister(column.ID); len(before) > 1 && column.MergesByMax {
+		before := effect.Superseded.GetRegister(column.ID)
+		if change.Action == ActionInsert {
+			before = nil
+		}
+		if len(before) > 1 && column.MergesByMax {
 			cell.Before = encodeValue(column, merge.GetShownValue(column, before))
 		} else if len(before) > 0 {
 			cell.Before = encodeValue(column, before[0].Value)

@@ -57,9 +57,10 @@ func (n RowName) String() string { return n.Table + " " + string(n.Key) }
 
 // The values of RowChange.Action and RowEvent.Action.
 const (
-	ActionInsert = "insert"
-	ActionUpdate = "update"
-	ActionDelete = "delete"
+	ActionInsert  = "insert"
+	ActionUpdate  = "update"
+	ActionDelete  = "delete"
+	ActionReplace = "replace" // the key passed to another row
 )
 
 // RowChange is a change of one row.

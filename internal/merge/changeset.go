@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"slices"
 
 	"meshdb/internal/commit"
@@ -23,7 +24,7 @@ const (
 // beginChange starts a step, and classifies the row's versions before the step modifies any.
 func (d *Draft) beginChange(classify func(*Version) relation) {
 	d.beginStep()
-	d.relations = d.relations[:0]
+	d.relations, d.previous.Versions = d.relations[:0], append(d.previous.Versions[:0], d.row.Versions...)
 	for index := range d.row.Versions {
 		d.relations = append(d.relations, classify(&d.row.Versions[index]))
 	}
@@ -41,12 +42,52 @@ func (d *Draft) supersedeExpected(isSelected func(commit.ColumnID) bool) {
 
 func isColumn(id commit.ColumnID) bool { return id != commit.PresenceColumn }
 
-// replaceCell writes values to a column whose expected versions are superseded. They are derived if nothing
-// else is in the register. On a deleted row an empty register means that the deletion was the later edit.
+// replaceCell writes values to a column whose expected versions are superseded. The column then shows the first of
+// them, or else the edit that it showed before. On a deleted row an empty register means that the deletion was the
+// later edit.
 func (d *Draft) replaceCell(column *schema.Column, values []Version, isDeletedSince bool) {
-	priority := commit.Derived
-	if isDeletedSince || len(d.row.GetRegister(column.ID)) > 0 {
-		priority = commit.Pending
+	if isDeletedSince {
+		d.writeValues(column, values, commit.Pending)
+		return
+	}
+	d.writeAboveLosers(column, values, func(version *Version) bool {
+		return !d.row.IsDeleted() && (!d.previous.IsShown() || d.hadLost(column, version))
+	})
+}
+
+// hadLost reports whether version was hidden before the step.
+func (d *Draft) hadLost(column *schema.Column, version *Version) bool {
+	switch shown := d.previous.FindShown(d.table, column); {
+	case shown == nil:
+		return true
+	case column.MergesByMax:
+		return !HaveSameValue(column, version.Value, shown.Value)
+	default:
+		return version.GetID() != shown.GetID() && (version.competesWith(column, shown) || d.previous.losesInGroup(d.table, column.Group, version.GetID()))
+	}
+}
+
+// writeAboveLosers writes values, which are derived if isLoser is true for every version left in the column. A loser
+// that would now rank first is written again as a pending version, so it stays hidden and in its conflict.
+func (d *Draft) writeAboveLosers(column *schema.Column, values []Version, isLoser func(*Version) bool) {
+	if len(values) == 0 {
+		return
+	}
+	register, loserCount := selectGeneration(d.row.GetRegister(column.ID), d.generation), 0
+	for loserCount < len(register) && isLoser(&register[loserCount]) {
+		loserCount++
+	}
+	priority := commit.Pending
+	if loserCount == len(register) {
+		priority = commit.Derived
+	}
+	for loserCount > 0 && register[loserCount-1].Priority <= priority {
+		loserCount--
+	}
+	if loserCount > 0 {
+		values = slices.Concat(values, register[:loserCount])
+		start := d.row.findRegister(column.ID)
+		d.row.Versions = slices.Delete(d.row.Versions, start, start+loserCount)
 	}
 	d.writeValues(column, values, priority)
 }
@@ -64,9 +105,8 @@ func (d *Draft) isEditedSince() bool {
 }
 
 // deleteUnlessEdited deletes the row, which is shown, or else gives it a pending deletion and returns false.
-// It must be the step's first modification.
-func (d *Draft) deleteUnlessEdited() bool {
-	presence := d.row.GetPresence()[0].Value
+// presence is as in writePresence. It must be the step's first modification.
+func (d *Draft) deleteUnlessEdited(presence value.Value) bool {
 	if d.keepsShown || d.isEditedSince() {
 		d.writePresence(presence, true, commit.Pending)
 		return false
@@ -74,12 +114,25 @@ func (d *Draft) deleteUnlessEdited() bool {
 	d.supersedeExpected(isColumn)
 	for _, column := range d.table.DroppedColumns {
 		d.supersede(func(version *Version) bool {
-			return version.Column == column.ID && !d.row.IsUnseenByDrop(column, version)
+			return version.Column == column.ID && !d.row.IsInDropConflict(column, version)
 		})
 	}
 	d.supersedeRegister(commit.PresenceColumn)
 	d.writePresence(presence, true, commit.Derived)
 	return true
+}
+
+// contradictsPresence reports whether presence has the opposite state of the row, or another primary key update.
+func (r *Row) contradictsPresence(presence Version) bool {
+	return presence.IsDeletion() != r.IsDeleted() || !bytes.Equal(getMoveRecord(presence.Value), getMoveRecord(r.Versions[0].Value))
+}
+
+// proposePresence writes presence as a pending version if that opens a delete conflict.
+func (d *Draft) proposePresence(presence Version) {
+	isWritten := func(version Version) bool { return version.isDrafted() && bytes.Equal(version.Value, presence.Value) }
+	if d.row.contradictsPresence(presence) && !slices.ContainsFunc(d.row.GetPresence(), isWritten) {
+		d.rewrite(presence, commit.Pending)
+	}
 }
 
 // respellKey replaces the live presence versions of a shown row, unless one of them is not replaceable.

@@ -29,8 +29,8 @@ func (k ConflictKind) String() string {
 // Conflict identifies one conflict of a row.
 type Conflict struct {
 	Kind ConflictKind
-	// Subject is a column ID (update; check, for NOT NULL; schema), a constraint's or index's ID
-	// (foreign_key, unique, check), or zero (delete; schema, for a dropped table).
+	// Subject is a column ID (update; check, for NOT NULL or a generated value; schema), a constraint's or
+	// index's ID (foreign_key, unique, check), or zero (delete; schema, for a dropped table).
 	Subject uint64
 }
 
@@ -58,7 +58,7 @@ func (r *Row) AppendConflicts(conflicts []Conflict, table *schema.Table, values 
 	for position, column := range table.Columns {
 		if column.MayHoldOtherTypes && !r.fitsType(table, column) {
 			conflicts = append(conflicts, Conflict{ConflictSchema, uint64(column.ID)})
-		} else if column.NotNull && values[position].IsNull() {
+		} else if values[position].IsNull() && (column.NotNull || column.FailsToGenerate(values)) {
 			conflicts = append(conflicts, Conflict{ConflictCheck, uint64(column.ID)})
 		}
 	}
@@ -77,11 +77,16 @@ func (r *Row) appendUpdateConflicts(conflicts []Conflict, table *schema.Table) [
 		if end = r.findRegisterEnd(start+1, column); end == start+1 && !isOfPreviousRow {
 			continue
 		}
-		if position := table.GetPosition(column); position >= 0 && (isOfPreviousRow || hasCompetingValues(table.Columns[position], r.Versions[start:end])) {
+		if position := table.GetPosition(column); position >= 0 && r.isUpdateConflict(table.Columns[position], r.Versions[start:end]) {
 			conflicts = append(conflicts, Conflict{ConflictUpdate, uint64(column)})
 		}
 	}
 	return conflicts
+}
+
+// isUpdateConflict reports whether register, of a shown row, has a value that competes with the shown one.
+func (r *Row) isUpdateConflict(column *schema.Column, register []Version) bool {
+	return len(register) > 0 && register[0].Generation < r.GetGeneration() || hasCompetingValues(column, register)
 }
 
 // hasCompetingValues reports whether the versions of a register conflict with each other.

@@ -22,7 +22,9 @@ type Draft struct {
 	// stamp is that of the current step. Its epoch is zero, which no commit has.
 	stamp      Stamp
 	keepsShown bool
-	relations  []relation
+	// previous is the row before the current revert or branch step, and relations is parallel to its versions.
+	previous  Row
+	relations []relation
 	// generation is that of the row. The step gives it to the versions of adoptedGeneration that it rewrites.
 	generation, adoptedGeneration uint32
 }
@@ -98,18 +100,12 @@ func (d *Draft) rewrite(version Version, priority commit.Priority) {
 	d.row.AddVersion(version)
 }
 
-// demoteRegister makes every version of column pending, so that a derived write outranks them.
-func (d *Draft) demoteRegister(column commit.ColumnID) {
-	var demoted []Version
-	d.supersede(func(version *Version) bool {
-		isDemoted := version.Column == column && version.Priority != commit.Pending && version.Generation == d.generation
-		if isDemoted {
-			demoted = append(demoted, *version)
-		}
-		return isDemoted
-	})
-	for _, version := range demoted {
-		d.rewrite(version, commit.Pending)
+// rewriteSelected supersedes the versions for which isSelected is true, and writes them again at the same ranks.
+func (d *Draft) rewriteSelected(isSelected func(*Version) bool) {
+	selected := slices.DeleteFunc(slices.Clone(d.row.Versions), func(version Version) bool { return !isSelected(&version) })
+	d.supersede(isSelected)
+	for _, version := range selected {
+		d.rewrite(version, version.Priority)
 	}
 }
 

@@ -11,31 +11,75 @@ import (
 // This file holds the rules for the versions of dropped tables and columns. They stay stored, because any
 // node can undo the drop.
 
-// hasTableDropConflict reports whether the row has a write, or a deletion, that the drop of table does not cover.
+// hasTableDropConflict reports whether the row has a write or a deletion that the drop of table does not cover, or
+// a conflict that held a value before the drop and that nobody has resolved since.
 func (r *Row) hasTableDropConflict(table *schema.Table) bool {
-	return slices.ContainsFunc(r.Versions, func(version Version) bool { return !table.Drop.Seen.Covers(version.Dot) })
+	if slices.ContainsFunc(r.Versions, func(version Version) bool { return !table.Drop.Seen.Covers(version.Dot) }) {
+		return true
+	}
+	if !hasAcceptedVersion(table.Drop, r.GetPresence()) {
+		return r.hasDeleteConflict(table) || slices.ContainsFunc(table.DroppedColumns, r.hasColumnDropConflict) ||
+			slices.ContainsFunc(table.Columns, func(column *schema.Column) bool { return r.hidesValue(column, r.GetRegister(column.ID)) })
+	}
+	// One resolution can have kept the row while a concurrent one deleted it.
+	deletions := r.ListDeletions()
+	return len(deletions) > 0 && slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
+		return table.Drop.Accepted.Covers(version.Dot) && !slices.Contains(deletions, version.Dot)
+	})
+}
+
+func hasAcceptedVersion(drop *schema.Drop, versions []Version) bool {
+	return slices.ContainsFunc(versions, func(version Version) bool { return drop.Accepted.Covers(version.Dot) })
+}
+
+// hidesValue reports whether register has a value that only a conflict would list if column were live.
+func (r *Row) hidesValue(column *schema.Column, register []Version) bool {
+	if len(register) == 0 {
+		return false
+	}
+	isUnfit := !register[0].Value.IsNull() && coerce(column, register[0].Value).IsNull()
+	return isUnfit || r.IsDeleted() || r.isUpdateConflict(column, register)
 }
 
 func (r *Row) hasColumnDropConflict(column *schema.Column) bool {
-	return slices.ContainsFunc(r.GetRegister(column.ID), func(version Version) bool { return r.IsUnseenByDrop(column, &version) })
+	return r.wasDroppedInConflict(column) ||
+		slices.ContainsFunc(r.GetRegister(column.ID), func(version Version) bool { return r.isUnseenByDrop(column, &version) })
 }
 
-// IsUnseenByDrop reports whether version, of the dropped column, is an edit that the drop does not cover. A
+// IsInDropConflict reports whether a schema conflict holds version, of the dropped column.
+func (r *Row) IsInDropConflict(column *schema.Column, version *Version) bool {
+	return r.isUnseenByDrop(column, version) || r.wasDroppedInConflict(column)
+}
+
+// wasDroppedInConflict reports whether the versions that the drop of column covers are in an unresolved conflict.
+func (r *Row) wasDroppedInConflict(column *schema.Column) bool {
+	seen := r.GetRegister(column.ID)
+	if isUnseen := func(version Version) bool { return !column.Drop.Seen.Covers(version.Dot) }; slices.ContainsFunc(seen, isUnseen) {
+		seen = slices.DeleteFunc(slices.Clone(seen), isUnseen)
+	}
+	return r.hidesValue(column, seen) && !hasAcceptedVersion(column.Drop, seen)
+}
+
+// isUnseenByDrop reports whether version, of the dropped column, is an edit that the drop does not cover. A
 // commit that creates a row writes every column, and two of those writes are no edit: the NULL of a column that
 // an INSERT omits, and the value that carryDroppedValues returns to a restored row.
-func (r *Row) IsUnseenByDrop(column *schema.Column, version *Version) bool {
+func (r *Row) isUnseenByDrop(column *schema.Column, version *Version) bool {
 	if column.Drop.Seen.Covers(version.Dot) {
 		return false
 	}
 	isCarried := version.Priority == commit.Pending && (version.Kind == commit.KindRevert || version.Kind == commit.KindResolution)
-	return !isCarried && !version.Value.IsNull() || !r.isCreatedBy(version.Dot)
+	creation := r.findCreation(version.Dot)
+	return creation == nil || !isCarried && (!version.Value.IsNull() || version.Kind == commit.KindRevert && version.Origin != creation.Origin)
 }
 
-// isCreatedBy reports whether a commit wrote an effective live version that the row still has.
-func (r *Row) isCreatedBy(dot causal.Dot) bool {
-	return slices.ContainsFunc(r.GetPresence(), func(presence Version) bool {
-		return presence.Dot == dot && presence.Priority != commit.Pending && !presence.IsDeletion()
-	})
+// findCreation returns the effective live version that a commit wrote, or nil if the row does not have one.
+func (r *Row) findCreation(dot causal.Dot) *Version {
+	for index, presence := range r.GetPresence() {
+		if presence.Dot == dot && presence.Priority != commit.Pending && !presence.IsDeletion() {
+			return &r.Versions[index]
+		}
+	}
+	return nil
 }
 
 // carryDroppedValues gives a row that the step restores the values that it had in its dropped columns, so that it
@@ -48,21 +92,15 @@ func (d *Draft) carryDroppedValues(deleted *Row) {
 	}
 }
 
-// AcceptDrop adds a step that rewrites the versions that the author of a drop had not seen. With
-// schema.AcceptDrop in the same commit, that closes their conflict and keeps their values, which show again
-// if the drop is undone. column is nil for the drop of the table.
+// AcceptDrop adds a step that rewrites the versions of a dropped column, or of the whole row if column is nil. With
+// schema.AcceptDrop in the same commit, that closes their conflict and keeps their values and ranks, which show again
+// if the drop is undone.
 func (d *Draft) AcceptDrop(column *schema.Column) {
 	d.beginStep()
-	var accepted []Version
-	d.supersede(func(version *Version) bool {
-		isAccepted := column == nil && !d.table.Drop.Seen.Covers(version.Dot) ||
-			column != nil && version.Column == column.ID && d.stored.IsUnseenByDrop(column, version)
-		if isAccepted {
-			accepted = append(accepted, *version)
+	d.rewriteSelected(func(version *Version) bool {
+		if column != nil {
+			return version.Column == column.ID
 		}
-		return isAccepted
+		return !isColumn(version.Column) || d.table.GetPosition(version.Column) >= 0 || !d.table.Drop.Seen.Covers(version.Dot)
 	})
-	for _, version := range accepted {
-		d.rewrite(version, version.Priority)
-	}
 }

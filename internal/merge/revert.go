@@ -6,13 +6,21 @@ import (
 
 	"meshdb/internal/commit"
 	"meshdb/internal/schema"
+	"meshdb/internal/value"
 )
 
 // Revert adds a step that undoes target. Several targets are reverted newest first.
 func (d *Draft) Revert(target *Effect) {
 	d.beginChange(func(version *Version) relation { return d.relateToTarget(version, target) })
-	d.adoptGeneration(target.Superseded.GetGeneration())
+	// A later revert can have brought the target's row back under another generation.
+	for index, related := range d.relations {
+		if version := &d.row.Versions[index]; related == relationExpected && version.Generation == d.generation && version.Dot != target.Dot {
+			d.adoptGeneration(target.Written.GetRegister(version.Column)[0].Generation)
+		}
+	}
 	switch {
+	case target.IsReplacement():
+		d.revertReplacement(target)
 	case target.IsInsertion():
 		d.revertInsertion(target)
 	case target.Written.IsDeleted() && target.Superseded.IsDeleted():
@@ -42,11 +50,12 @@ func (d *Draft) relateToTarget(version *Version, target *Effect) relation {
 // carryDroppedValues wrote.
 func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 	written := target.Written.GetRegister(version.Column)
-	if version.Kind != commit.KindRevert || len(written) == 0 {
+	if version.Kind != commit.KindRevert || len(written) == 0 ||
+		version.Generation != written[0].Generation && version.GetOrigin() != written[0].GetOrigin() {
 		return false
 	}
 	if version.Priority == commit.Pending && !version.isDrafted() &&
-		(d.row.GetRegister(version.Column)[0].GetID() != version.GetID() || !d.row.isCreatedBy(version.Dot)) {
+		(d.row.GetRegister(version.Column)[0].GetID() != version.GetID() || d.row.findCreation(version.Dot) == nil) {
 		return false
 	}
 	// Undoing a write that replaced nothing and was not shown writes nothing back. If that removed any
@@ -70,69 +79,25 @@ func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 }
 
 func (d *Draft) revertInsertion(target *Effect) {
-	if d.row.IsShown() && d.deleteUnlessEdited() {
+	presence := d.addReverseMove(d.row.Versions[0].Value, true, target)
+	switch {
+	case !d.row.IsShown() && target.MovedFrom != nil:
+		// The row returns under its previous key, so a conflict holds the deletion of its new one.
+		d.proposePresence(Version{Value: presence})
+	case d.row.IsShown() && d.deleteUnlessEdited(presence):
 		d.rewritePriorCells(target, false)
 		d.rewriteConflictingPresence(target)
 	}
 }
 
-// isDeletedOnlyBy reports whether target's deletion is still there, or only resolutions and reverts, which
-// can have taken its place, keep the row deleted.
-func (d *Draft) isDeletedOnlyBy(target *Effect) bool {
-	presence := d.row.GetPresence()
-	return slices.ContainsFunc(presence, func(version Version) bool { return version.Dot == target.Dot }) ||
-		d.row.IsDeleted() && !slices.ContainsFunc(presence, func(version Version) bool {
-			return version.isEffectiveDeletion() && !version.mayRepeatDeletion()
-		})
-}
-
-func (v *Version) mayRepeatDeletion() bool {
-	return v.Kind == commit.KindResolution || v.Kind == commit.KindRevert
-}
-
-// revertDeletion writes every column's prior value, so that none is lost whatever arrives later.
-func (d *Draft) revertDeletion(target *Effect) {
-	isRestored := d.isDeletedOnlyBy(target)
-	d.supersedeExpected(isColumn)
-	if isRestored {
-		if generation := target.Superseded.GetGeneration(); generation != d.generation {
-			d.beginGeneration(generation)
-		}
-		d.supersedeRegister(commit.PresenceColumn)
-		d.writePresence(slices.Concat(target.Superseded.GetPresence(), target.Written.GetPresence())[0].Value, false, commit.Derived)
-		d.rewriteConflictingPresence(target)
+// addReverseMove returns presence with the state isDeleted. If target gave the key to a row by a primary key update,
+// it records the opposite update.
+func (d *Draft) addReverseMove(presence value.Value, isDeleted bool, target *Effect) value.Value {
+	if target.MovedFrom == nil {
+		return changePresence(presence, isDeleted, d.generation)
 	}
-	for _, column := range d.table.Columns {
-		priority := commit.Pending
-		if isRestored {
-			priority = d.getRestorePriority(column.ID)
-		}
-		d.writeValues(column, target.Superseded.GetRegister(column.ID), priority)
-	}
-	// Writing a value of a dropped column like any other reopens the schema conflict that it was in.
-	for _, column := range d.table.DroppedColumns {
-		if target.Superseded.hasColumnDropConflict(column) {
-			d.writeValues(column, target.Superseded.GetRegister(column.ID), d.getRestorePriority(column.ID))
-		}
-	}
-	if isRestored {
-		d.carryDroppedValues(&target.Superseded)
-	}
-}
-
-// revertRepeatedDeletion undoes the deletion of a row that was deleted already, as a resolution makes. The
-// row stays deleted, and the edits that target discarded return.
-func (d *Draft) revertRepeatedDeletion(target *Effect) {
-	isRepeated := d.isDeletedOnlyBy(target)
-	d.supersedeExpected(isColumn)
-	if isRepeated {
-		d.supersede(func(version *Version) bool {
-			return version.Dot == target.Dot || !isColumn(version.Column) && version.isEffectiveDeletion() && version.mayRepeatDeletion()
-		})
-		d.writePresence(target.Written.GetPresence()[0].Value, true, commit.Derived)
-	}
-	d.rewritePriorCells(target, !isRepeated && d.row.IsDeleted())
-	d.rewriteConflictingPresence(target)
+	_, spelling := splitPresence(presence)
+	return joinPresence(newMoveRecord(d.generation, target.MovedFrom), isDeleted, spelling)
 }
 
 func (d *Draft) revertUpdate(target *Effect) {
@@ -149,14 +114,20 @@ func (d *Draft) revertUpdate(target *Effect) {
 
 	isExpected := func(version *Version) bool { return version.Dot == target.Dot || version.Kind == commit.KindRevert }
 	written, superseded := target.Written.GetPresence(), target.Superseded.GetPresence()
-	if slices.ContainsFunc(written, func(version Version) bool { return version.IsDeletion() != isDeleted }) {
+	if slices.ContainsFunc(written, d.previous.contradictsPresence) {
 		d.supersede(func(version *Version) bool {
-			return !isColumn(version.Column) && version.Priority == commit.Pending && version.IsDeletion() != isDeleted &&
+			return !isColumn(version.Column) && version.Priority == commit.Pending && d.previous.contradictsPresence(*version) &&
 				(version.Dot == target.Dot || version.isDrafted())
 		})
 	}
 	if len(written) > 0 && written[0].Priority != commit.Pending && !isDeleted {
 		d.respellKey(superseded[0].Value, isExpected)
+	}
+	// The target undid one of several deletions. If the row has returned since, that is the later edit.
+	if target.Superseded.IsDeleted() && isDeleted {
+		d.writePresence(superseded[0].Value, true, commit.Derived)
+	} else if target.Superseded.IsDeleted() {
+		d.writePresence(superseded[0].Value, true, commit.Pending)
 	}
 	d.rewriteConflictingPresence(target)
 }
@@ -175,13 +146,20 @@ func (d *Draft) rewritePriorCells(target *Effect, isDeletedSince bool) {
 }
 
 // rewriteConflictingPresence reopens the delete conflict that target closed by superseding a pending deletion
-// of a shown row, or a live version of a deleted one.
+// of a shown row, a live version of a deleted one, or competing primary key updates.
 func (d *Draft) rewriteConflictingPresence(target *Effect) {
-	isDeleted := d.row.IsDeleted()
 	for _, version := range target.Superseded.GetPresence() {
-		if version.IsDeletion() != isDeleted && (version.Priority == commit.Pending || isDeleted && target.Superseded.IsDeleted()) {
-			d.write(commit.PresenceColumn, commit.Pending, version.Value)
-			return
+		if version.IsDeletion() != target.Superseded.IsDeleted() || target.Superseded.HasCompetingMoves() ||
+			version.Priority == commit.Pending && target.Superseded.Versions[0].Priority == commit.Pending {
+			d.proposePresence(version)
 		}
 	}
+}
+
+// GetOwnMove returns the new key of the row that v, a presence version, deleted or replaced, or nil if that row did not move.
+func (v *Version) GetOwnMove() []byte {
+	if v.IsDeletion() {
+		return v.GetMove()
+	}
+	return getMoveRecord(v.Value).getDestination(v.Generation - 1)
 }

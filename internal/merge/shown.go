@@ -41,10 +41,14 @@ func findWrite(register []Version, id commit.VersionID) int {
 	return slices.IndexFunc(register, func(version Version) bool { return version.GetID() == id })
 }
 
-// findGreatest returns the highest of the versions that have the greatest value in the column's current type.
+// findGreatest returns the highest of the versions that have the greatest value in the column's current type. It skips
+// a value that a revert put back beside a version of higher priority, which it would hide without a conflict.
 func findGreatest(column *schema.Column, register []Version) (greatest *Version) {
 	var greatestKey []byte
 	for index := range register {
+		if register[index].Kind == commit.KindRevert && register[index].Priority < register[0].Priority {
+			continue
+		}
 		if key := column.Type.AppendKey(nil, coerce(column, register[index].Value)); index == 0 || bytes.Compare(key, greatestKey) > 0 {
 			greatest, greatestKey = &register[index], key
 		}

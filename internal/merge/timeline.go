@@ -19,6 +19,8 @@ type Effect struct {
 	Stamp
 	// Superseded and Written hold the versions that the commit removed and added. Their History is unused.
 	Superseded, Written Row
+	// MovedFrom is set by the caller of Draft.Revert: the previous key of the row that the commit gave this key, or nil.
+	MovedFrom []byte
 }
 
 // IsInsertion reports whether the commit made the row appear to its author.
@@ -37,6 +39,16 @@ func (e *Effect) start(operation *commit.Operation, stamp Stamp) {
 	e.Superseded.Reset()
 	e.Written.Reset()
 	e.Written.Apply(&commit.Operation{Writes: operation.Writes}, stamp)
+}
+
+// LoadPlanned sets e to the effect of an operation that is not applied to row yet.
+func (e *Effect) LoadPlanned(row *Row, operation *commit.Operation) {
+	e.start(operation, Stamp{})
+	for _, reference := range operation.Supersedes {
+		if index := row.findVersion(reference); index >= 0 {
+			e.Superseded.AddVersion(row.Versions[index])
+		}
+	}
 }
 
 // LoadInline is Timeline.LoadEffect for the usual case, in which the operation's whole record is inside the

@@ -127,7 +127,7 @@ func (b *writeBuilder) supersedeRow() {
 	}
 	for _, column := range b.table.DroppedColumns {
 		for _, version := range b.row.GetRegister(column.ID) {
-			if !b.row.IsUnseenByDrop(column, &version) {
+			if !b.row.IsInDropConflict(column, &version) {
 				b.operation.Supersedes = append(b.operation.Supersedes, version.GetReference())
 			}
 		}
@@ -147,7 +147,7 @@ func (b *writeBuilder) supersedeShown(column *schema.Column) {
 	register := b.row.GetRegister(column.ID)
 	shown := b.row.findShownIn(b.table, column, register)
 	for index := range selectGeneration(register, b.generation) {
-		if version := &register[index]; version == shown || !version.competesWith(column, shown) && !b.losesInGroup(column.Group, version.GetID()) {
+		if version := &register[index]; version == shown || !version.competesWith(column, shown) && !b.row.losesInGroup(b.table, column.Group, version.GetID()) {
 			b.operation.Supersedes = append(b.operation.Supersedes, version.GetReference())
 		}
 	}
@@ -187,14 +187,14 @@ func isInGroupOf(member, column *schema.Column) bool {
 
 // losesInGroup reports whether the write id holds a losing value in any column of group. Such a write
 // stays whole, so that a resolution can choose it for all of the group's columns.
-func (b *writeBuilder) losesInGroup(group string, id commit.VersionID) bool {
-	return group != "" && slices.ContainsFunc(b.table.Columns, func(column *schema.Column) bool {
-		register := b.row.GetRegister(column.ID)
+func (r *Row) losesInGroup(table *schema.Table, group string, id commit.VersionID) bool {
+	return group != "" && slices.ContainsFunc(table.Columns, func(column *schema.Column) bool {
+		register := r.GetRegister(column.ID)
 		index := findWrite(register, id)
 		if column.Group != group || index < 0 {
 			return false
 		}
-		shown := b.row.findShownIn(b.table, column, register)
+		shown := r.findShownIn(table, column, register)
 		return shown == nil || register[index].competesWith(column, shown)
 	})
 }

@@ -40,9 +40,11 @@ func (d *ColumnDefinition) isEquivalent(other *ColumnDefinition) bool {
 		d.Default.isEquivalent(other.Default) && d.OnUpdate.isEquivalent(other.OnUpdate) && d.Generated.isEquivalent(other.Generated)
 }
 
-// mergeAttributes applies to d the attributes in which desired differs from expected.
+// mergeAttributes applies to d the attributes in which desired differs from expected. It applies none if the
+// type of one definition would not hold the automatic values of the other.
 func (d *ColumnDefinition) mergeAttributes(expected, desired *ColumnDefinition) error {
 	var merge attributeMerge
+	previous := *d
 	mergeAttribute(&merge, "name", &d.Name, expected.Name, desired.Name)
 	mergeAttributeFunc(&merge, "type", &d.Type, expected.Type, desired.Type, (*value.Type).Equals)
 	mergeAttribute(&merge, "nullability", &d.NotNull, expected.NotNull, desired.NotNull)
@@ -52,7 +54,43 @@ func (d *ColumnDefinition) mergeAttributes(expected, desired *ColumnDefinition) 
 	mergeAttributeFunc(&merge, "expression", &d.Generated, expected.Generated, desired.Generated, Expression.isEquivalent)
 	mergeAttribute(&merge, "storage", &d.Virtual, expected.Virtual, desired.Virtual)
 	mergeAttribute(&merge, "comment", &d.Comment, expected.Comment, desired.Comment)
+	for _, attribute := range automaticAttributes {
+		if !attribute.fitsType(d, &previous) && !attribute.fitsType(d, desired) {
+			err := newError(ErrConcurrentChange, "the %s of column %s would not fit the type %s", attribute.label, previous.Name, d.Type)
+			*d = previous
+			return err
+		}
+	}
 	return merge.getError()
+}
+
+// automaticAttributes lists the attributes that produce values. fitsType reports whether the attribute of merged
+// is valid for the type of merged, given that source is a valid definition.
+var automaticAttributes = []struct {
+	label    string
+	fitsType func(merged, source *ColumnDefinition) bool
+}{
+	{"default", func(merged, source *ColumnDefinition) bool {
+		return merged.Default.fitsType(merged.Type, source.Default, source.Type)
+	}},
+	{"ON UPDATE value", func(merged, source *ColumnDefinition) bool {
+		return merged.OnUpdate.fitsType(merged.Type, source.OnUpdate, source.Type)
+	}},
+	{"AUTO_INCREMENT value", func(merged, source *ColumnDefinition) bool {
+		return !merged.AutoIncrement || source.AutoIncrement && merged.Type.Contains(source.Type)
+	}},
+}
+
+// fitsType reports whether e is known to fit columnType, given that valid fits validType.
+func (e Expression) fitsType(columnType *value.Type, valid Expression, validType *value.Type) bool {
+	if !e.IsSet() || e.isEquivalent(valid) && columnType.Contains(validType) {
+		return true
+	}
+	if len(e.Columns) > 0 {
+		return false
+	}
+	_, err := evaluateConstant(e, columnType)
+	return err == nil
 }
 
 func (t *tableState) addColumn(change *Change, origin causal.Dot) error {

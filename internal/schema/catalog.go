@@ -68,9 +68,11 @@ type Table struct {
 	generatedPositions []int // in order of evaluation
 }
 
-// Drop records what the authors of a drop had seen. Other writes to the dropped object are conflicts.
+// Drop records what every author of a drop had seen. Other writes to the dropped object are conflicts.
 type Drop struct {
 	Seen causal.Coverage
+	// Accepted is the part of Seen that AcceptDrop and EraseDropped added.
+	Accepted causal.Coverage
 }
 
 // Column describes a column.

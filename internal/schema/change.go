@@ -9,32 +9,35 @@ import (
 // Kind says what a Change does. The strings are part of the disk and wire formats.
 type Kind string
 
-// The kinds of change, one for each constructor.
+// The kinds of change. Each has a constructor, except KindUndoConfirmation, which only Catalog.Invert makes.
 const (
-	KindCreateDatabase  Kind = "create_database"
-	KindAlterDatabase   Kind = "alter_database"
-	KindDropDatabase    Kind = "drop_database"
-	KindRestoreDatabase Kind = "restore_database"
-	KindCreateTable     Kind = "create_table"
-	KindRenameTable     Kind = "rename_table"
-	KindAlterTable      Kind = "alter_table"
-	KindDropTable       Kind = "drop_table"
-	KindRestoreTable    Kind = "restore_table"
-	KindAddColumn       Kind = "add_column"
-	KindModifyColumn    Kind = "modify_column"
-	KindDropColumn      Kind = "drop_column"
-	KindRestoreColumn   Kind = "restore_column"
-	KindCreateIndex     Kind = "create_index"
-	KindRenameIndex     Kind = "rename_index"
-	KindDropIndex       Kind = "drop_index"
-	KindAddForeignKey   Kind = "add_foreign_key"
-	KindDropForeignKey  Kind = "drop_foreign_key"
-	KindAddCheck        Kind = "add_check"
-	KindDropCheck       Kind = "drop_check"
-	KindCreateObject    Kind = "create_object"
-	KindDropObject      Kind = "drop_object"
-	KindDismissConflict Kind = "dismiss_conflict"
-	KindAcceptDrop      Kind = "accept_drop"
+	KindCreateDatabase   Kind = "create_database"
+	KindAlterDatabase    Kind = "alter_database"
+	KindDropDatabase     Kind = "drop_database"
+	KindRestoreDatabase  Kind = "restore_database"
+	KindCreateTable      Kind = "create_table"
+	KindRenameTable      Kind = "rename_table"
+	KindAlterTable       Kind = "alter_table"
+	KindDropTable        Kind = "drop_table"
+	KindRestoreTable     Kind = "restore_table"
+	KindAddColumn        Kind = "add_column"
+	KindModifyColumn     Kind = "modify_column"
+	KindDropColumn       Kind = "drop_column"
+	KindRestoreColumn    Kind = "restore_column"
+	KindCreateIndex      Kind = "create_index"
+	KindRenameIndex      Kind = "rename_index"
+	KindDropIndex        Kind = "drop_index"
+	KindAddForeignKey    Kind = "add_foreign_key"
+	KindDropForeignKey   Kind = "drop_foreign_key"
+	KindAddCheck         Kind = "add_check"
+	KindDropCheck        Kind = "drop_check"
+	KindCreateObject     Kind = "create_object"
+	KindDropObject       Kind = "drop_object"
+	KindDismissConflict  Kind = "dismiss_conflict"
+	KindAcceptDrop       Kind = "accept_drop"
+	KindConfirmDrop      Kind = "confirm_drop"
+	KindEraseDropped     Kind = "erase_dropped"
+	KindUndoConfirmation Kind = "undo_confirmation"
 )
 
 // Change is one step of a DDL statement. It names existing objects by ID. Build one with a constructor
@@ -70,7 +73,8 @@ type Change struct {
 	Expected Expected `json:",omitzero"`
 	// Seen holds, for each table that a drop affects, the writes that its author had seen.
 	Seen map[commit.TableID]causal.Coverage `json:",omitempty"`
-	// Dependents lists the indexes and constraints on a dropped object that the author knew of.
+	// Dependents lists the indexes and constraints on a dropped object that the author knew of. In a restore,
+	// it lists the confirmations of the drop.
 	Dependents []ID `json:",omitempty"`
 	// Widened lists, as "table.column", the columns that the change made BIGINT because they hold
 	// AUTO_INCREMENT values. The SQL layer warns of each.
@@ -79,6 +83,7 @@ type Change struct {
 
 // Expected holds the attributes that the author of a Change saw before it.
 type Expected struct {
+	Kind     Kind              `json:",omitzero"` // of the confirmation that is undone
 	Database ID                `json:",omitzero"`
 	Name     string            `json:",omitzero"`
 	Options  TableOptions      `json:",omitzero"`
@@ -203,7 +208,17 @@ func DropObject(database, object ID) Change {
 func DismissConflict(conflict ID) Change { return Change{Kind: KindDismissConflict, Object: conflict} }
 
 // AcceptDrop makes the drop of a table, or of its column unless that is zero, cover the change's own commit.
-// A resolution uses it to rewrite values that the drop had missed, which closes their conflicts.
+// What that commit writes to the dropped object is then in no conflict.
 func AcceptDrop(table commit.TableID, column commit.ColumnID) Change {
 	return Change{Kind: KindAcceptDrop, Table: table, Column: column}
+}
+
+// ConfirmDrop is AcceptDrop for a person's decision that the drop stands. It conflicts with a concurrent restore.
+func ConfirmDrop(table commit.TableID, column commit.ColumnID) Change {
+	return Change{Kind: KindConfirmDrop, Table: table, Column: column}
+}
+
+// EraseDropped is ConfirmDrop for a commit that erases the dropped data.
+func EraseDropped(table commit.TableID, column commit.ColumnID) Change {
+	return Change{Kind: KindEraseDropped, Table: table, Column: column}
 }

@@ -28,7 +28,11 @@ func newNode(epoch causal.Epoch) *node {
 }
 
 func (n *node) getSeen(*schema.Table) (causal.Coverage, error) {
-	return causal.Coverage{n.dot.Epoch: n.dot.Sequence + 1}, nil
+	seen := causal.Coverage{}
+	for _, record := range n.records {
+		seen.Add(record.Dot)
+	}
+	return seen, nil
 }
 
 // commit makes a record of planned changes, through their encoding.

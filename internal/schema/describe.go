@@ -57,8 +57,12 @@ func (c *Change) Describe() string {
 		return c.NewObject.Statement
 	case KindDropObject:
 		return "DROP " + c.TargetName
-	case KindAcceptDrop:
+	case KindAcceptDrop, KindConfirmDrop:
 		return "ACCEPT DROPPED VALUES OF " + table
+	case KindEraseDropped:
+		return "ERASE DROPPED VALUES OF " + table
+	case KindUndoConfirmation:
+		return "UNDO " + (&Change{Kind: c.Expected.Kind, TableName: c.TableName}).Describe()
 	case KindDismissConflict:
 		return "DISMISS SCHEMA CONFLICT " + c.Object.String()
 	default:

@@ -84,8 +84,11 @@ func (p *planner) completeChange() error {
 	if table == nil {
 		return newError(ErrUnknownTable, "ID %x", change.Table)
 	}
-	if change.TableName = table.name.name; change.Kind == KindAcceptDrop {
+	if change.TableName = table.name.name; change.Kind.AffectsOnlyDroppedData() {
 		return nil
+	}
+	if change.Kind.isRestore() {
+		change.Dependents = table.listConfirmations(change.Column)
 	}
 	if err := checkDropped(change.Kind == KindRestoreTable, table.drop != nil, ErrUnknownTable, change.TableName); err != nil {
 		return err

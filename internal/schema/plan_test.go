@@ -178,12 +178,12 @@ var rebuildCases = map[string]bool{
 	"alter table visit rename index by_room to by_location":    false,
 	"alter table visit add x int first":                        false,
 	"alter table visit add x int not null default 1":           false,
-	"alter table visit add x int as (fee + 1)":                 false,
 	"alter table visit modify room int comment 'floor' first":  false,
 	"alter table visit add check (fee > 0) not enforced":       false,
 	"alter table patient drop name":                            false,
 	"create database other; rename table visit to other.visit": false,
 
+	"alter table visit add x int as (fee + 1)":                     true,
 	"alter table visit add x json not null":                        true,
 	"alter table visit modify paid int not null":                   true,
 	"alter table visit modify paid smallint":                       true,

@@ -91,25 +91,39 @@ func (k Kind) isDrop() bool {
 	}, k)
 }
 
+// AffectsOnlyDroppedData reports whether a change of this kind only qualifies its commit's writes to a dropped object.
+func (k Kind) AffectsOnlyDroppedData() bool {
+	return k == KindAcceptDrop || k == KindConfirmDrop || k == KindEraseDropped || k == KindUndoConfirmation
+}
+
 func (e *editor) apply(change *Change, dot causal.Dot) {
 	// A repeated drop or acceptance adds what its author had seen, so it applies, and so must the restore after it.
-	if e.applied[change.ID] && !change.Kind.isDrop() && !change.Kind.isRestore() && change.Kind != KindAcceptDrop {
+	if e.applied[change.ID] && !change.Kind.isDrop() && !change.Kind.isRestore() && !change.Kind.AffectsOnlyDroppedData() {
 		return
 	}
 	e.applied[change.ID], e.dot = true, dot
 	if err := e.dispatch(change); err != nil {
-		id := hashID("change", change.ID)
-		if !hasConflict(e.conflicts, id) {
-			conflict := newConflict(id, dot, change.Table, change.Describe(), err)
-			conflict.column = change.Column
-			e.conflicts = append(e.conflicts, conflict)
-		}
+		e.addConflict(e.newChangeConflict(change, err))
 	}
 	switch change.Kind {
 	case KindCreateTable, KindRenameTable, KindRestoreTable, KindAddForeignKey, KindModifyColumn:
 		e.bindForeignKeys()
 		e.widenForeignKeys()
 	}
+}
+
+func (e *editor) addConflict(conflict Conflict) {
+	if !hasConflict(e.conflicts, conflict.ID) {
+		e.conflicts = append(e.conflicts, conflict)
+	}
+}
+
+func getChangeConflictID(change ID) ID { return hashID("change", change) }
+
+func (e *editor) newChangeConflict(change *Change, cause error) Conflict {
+	conflict := newConflict(getChangeConflictID(change.ID), e.dot, change.Table, change.Describe(), cause)
+	conflict.column = change.Column
+	return conflict
 }
 
 func newConflict(id ID, origin causal.Dot, table commit.TableID, statement string, cause error) Conflict {
@@ -137,9 +151,17 @@ func (e *editor) dispatch(change *Change) error {
 		return newError(ErrUnknownTable, "%s", change.TableName)
 	}
 	table := e.editTable(change.Table)
-	if change.Kind == KindAcceptDrop {
+	switch change.Kind {
+	case KindAcceptDrop:
 		table.acceptDrop(change.Column, e.dot)
 		return nil
+	case KindConfirmDrop, KindEraseDropped:
+		return e.confirmDrop(table, change)
+	case KindUndoConfirmation:
+		e.undoConfirmation(table, change.Object)
+		return nil
+	case KindRestoreTable, KindRestoreColumn:
+		e.reportUnseenConfirmations(table, change)
 	}
 	err := e.changeTable(table, change)
 	if err == nil && table.drop != nil && !change.Kind.isDrop() {

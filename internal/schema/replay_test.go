@@ -72,6 +72,27 @@ func TestConcurrentChanges(t *testing.T) {
 			expected: "t (id int NOT NULL, a bigint, b int, PRIMARY KEY (id))",
 		},
 		{
+			name: "a narrower type meets a default", reason: "the default of column a would not fit the type tinyint",
+			first: "alter table t modify a int default 1000", second: "alter table t modify a tinyint",
+			expected: "t (id int NOT NULL, a int DEFAULT 1000, b int, PRIMARY KEY (id))",
+		},
+		{
+			name: "a default meets a narrower type", reason: "the default of column a would not fit the type tinyint",
+			first: "alter table t modify a tinyint", second: "alter table t modify a int default 1000",
+			expected: "t (id int NOT NULL, a tinyint, b int, PRIMARY KEY (id))",
+		},
+		{
+			name: "a default that fits a narrower type", isSymmetric: true,
+			first: "alter table t modify a tinyint", second: "alter table t modify a int default 100",
+			expected: "t (id int NOT NULL, a tinyint DEFAULT 100, b int, PRIMARY KEY (id))",
+		},
+		{
+			name: "ON UPDATE meets another type", reason: "the ON UPDATE value of column c would not fit",
+			first:    "alter table t add c datetime; alter table t modify c int",
+			second:   "alter table t add c datetime; alter table t modify c datetime on update current_timestamp",
+			expected: "t (id int NOT NULL, a int, b int, c int, PRIMARY KEY (id))",
+		},
+		{
 			name: "two renames of a table", reason: "another name",
 			first: "rename table t to u", second: "rename table t to v",
 			expected: "u (id int NOT NULL, a int, b int, PRIMARY KEY (id))",
@@ -184,13 +205,13 @@ func TestLosingTypeMarksColumn(t *testing.T) {
 	require.False(t, table.GetColumn("b").MayHoldOtherTypes)
 }
 
-func TestConcurrentDropsUniteSeen(t *testing.T) {
+func TestConcurrentDropsIntersectSeen(t *testing.T) {
 	merged := runConcurrently(t, baseDDL, "alter table t drop a; drop table t", "alter table t drop a; drop database main")
 	require.Len(t, merged.catalog.Tables, 1)
 	require.Empty(t, merged.catalog.Conflicts)
 	for _, table := range merged.catalog.Tables {
-		require.Equal(t, causal.Coverage{1: 3, 2: 2}, table.Drop.Seen)
-		require.Equal(t, causal.Coverage{1: 2, 2: 1}, table.DroppedColumns[0].Drop.Seen)
+		require.Equal(t, causal.Coverage{1: 1}, table.Drop.Seen)
+		require.Equal(t, causal.Coverage{1: 1}, table.DroppedColumns[0].Drop.Seen)
 	}
 }
 

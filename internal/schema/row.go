@@ -57,6 +57,15 @@ func (t *Table) ComputeGenerated(values []value.Value) {
 	}
 }
 
+// FailsToGenerate reports whether the column, which is NULL in values, is generated and its expression fails.
+func (c *Column) FailsToGenerate(values []value.Value) bool {
+	if c.generator.program == nil {
+		return false
+	}
+	_, err := c.generator.program.Compute(values, c.generator.inputs)
+	return err != nil
+}
+
 // IsSatisfied reports whether a row's values pass the check. An evaluation error is a failure; an
 // unenforced check always passes. It is safe for concurrent use.
 func (c *Check) IsSatisfied(values []value.Value) bool {

@@ -41,6 +41,7 @@ type tableState struct {
 	indexes        []member[IndexDefinition]
 	foreignKeys    []member[ForeignKeyDefinition]
 	checks         []member[CheckDefinition]
+	confirmations  []Conflict // see confirmDrop
 	dropState
 }
 
@@ -74,28 +75,36 @@ type dropState struct {
 	isUnknownToAuthors bool
 }
 
+// addDrop records a drop. Concurrent drops cover only what each of their authors had seen: a stale node that repeats
+// a copy migration has copied rows that were changed or deleted elsewhere.
 func (d *dropState) addDrop(seen causal.Coverage, dependents []ID) {
-	union := causal.Coverage{}
-	if d.drop != nil {
-		maps.Copy(union, d.drop.Seen)
+	drop := &Drop{Seen: causal.Coverage{}, Accepted: causal.Coverage{}}
+	if d.drop == nil || d.isUnknownToAuthors {
+		maps.Copy(drop.Seen, seen)
+	} else {
+		drop.Seen, drop.Accepted = maps.Clone(d.drop.Accepted), d.drop.Accepted
+		for epoch, sequence := range seen {
+			drop.Seen.Add(causal.Dot{Epoch: epoch, Sequence: min(sequence, d.drop.Seen[epoch])})
+		}
 	}
-	for epoch, sequence := range seen {
-		union.Add(causal.Dot{Epoch: epoch, Sequence: sequence})
+	*d = dropState{drop: drop, knownDependents: slices.Concat(d.knownDependents, dependents)}
+}
+
+// getDropState returns the state of a column, or of the table if columnID is zero.
+func (t *tableState) getDropState(columnID commit.ColumnID) *dropState {
+	if column := t.findColumn(columnID); column != nil {
+		return &column.dropState
 	}
-	*d = dropState{drop: &Drop{Seen: union}, knownDependents: slices.Concat(d.knownDependents, dependents)}
+	return &t.dropState
 }
 
 // acceptDrop adds dot to what the drop of the table, or of one of its columns, has seen. The coverage gains
 // no other commit, because a schema commit is the first of its epoch.
 func (t *tableState) acceptDrop(columnID commit.ColumnID, dot causal.Dot) {
-	target := &t.dropState
-	if column := t.findColumn(columnID); column != nil {
-		target = &column.dropState
-	}
-	if target.drop != nil {
-		seen := maps.Clone(target.drop.Seen)
-		seen.Add(dot)
-		target.drop = &Drop{Seen: seen}
+	if target := t.getDropState(columnID); target.drop != nil {
+		target.drop = &Drop{Seen: maps.Clone(target.drop.Seen), Accepted: maps.Clone(target.drop.Accepted)}
+		target.drop.Seen.Add(dot)
+		target.drop.Accepted.Add(dot)
 	}
 }
 

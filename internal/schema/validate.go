@@ -67,13 +67,15 @@ func (c *Change) validate() error {
 		return c.NewCheck.validate()
 	case c.Kind == KindCreateObject && c.NewObject != nil:
 		return validateName(c.NewObject.Name)
+	case c.Kind == KindUndoConfirmation && (c.Expected.Kind == KindConfirmDrop || c.Expected.Kind == KindEraseDropped):
+		return nil
 	}
 	switch c.Kind {
 	case KindCreateDatabase, KindRenameTable, KindRenameIndex:
 		return validateName(c.Name)
 	case KindAlterDatabase, KindDropDatabase, KindRestoreDatabase, KindAlterTable, KindDropTable, KindRestoreTable,
 		KindDropColumn, KindRestoreColumn, KindDropIndex, KindDropForeignKey, KindDropCheck, KindDropObject,
-		KindDismissConflict, KindAcceptDrop:
+		KindDismissConflict, KindAcceptDrop, KindConfirmDrop, KindEraseDropped:
 		return nil
 	default:
 		return newError(ErrInvalidDefinition, "unknown or incomplete change of kind %q", c.Kind)

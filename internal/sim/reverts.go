@@ -10,6 +10,7 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/history"
+	"meshdb/internal/schema"
 	"meshdb/internal/sim/reference"
 )
 
@@ -91,17 +92,27 @@ func (r *replica) checkEditsKept(dot causal.Dot, isEdit func(reference.RowID, re
 	for id, row := range before.Versions {
 		for column, register := range row {
 			for rank, version := range register {
-				isLiveColumn := after.Catalog.Tables[id.Table].GetPosition(column) >= 0
+				table := after.Catalog.Tables[id.Table]
+				position := table.GetPosition(column)
+				isLiveColumn := position >= 0
 				if version.Priority != commit.Direct || !isEdit(id, version) || !isLiveColumn && !reference.IsDeletion(version.Write) {
 					continue
 				}
 				newRank := slices.IndexFunc(after.Versions[id][column], func(kept reference.Version) bool { return kept.ID == version.ID })
-				isKept := 0 <= newRank && newRank <= rank && (after.Versions[id].IsShown() || !row.IsShown())
+				isRewritten := isLiveColumn && isHiddenAndHeld(table, table.Columns[position], version, row, after.Versions[id])
+				isKept := (isRewritten || 0 <= newRank && newRank <= rank) && (after.Versions[id].IsShown() || !row.IsShown())
 				require.True(r.t, isKept, "%s: commit %s displaces the edit of column %d of %s by commit %s",
 					promiseConflicts, dot, column, before.DescribeRow(id), version.ID.Dot)
 			}
 		}
 	}
+}
+
+// isHiddenAndHeld reports whether version was hidden in before, and after still has its value. A column that merges
+// by maximum keeps no hidden value.
+func isHiddenAndHeld(table *schema.Table, column *schema.Column, version reference.Version, before, after reference.Row) bool {
+	shown := before.FindShown(table, column)
+	return (!before.IsShown() || shown == nil || shown.ID != version.ID) && (column.MergesByMax || after.HoldsValue(column, version.Value))
 }
 
 // checkExactRevert requires that reverting a commit at once gives back the tables before it, unless

@@ -128,7 +128,13 @@ func (r *replica) changeSchema() {
 	r.checkState()
 	if !dot.IsZero() {
 		r.paths["schema change"]++
-		require.Empty(r.t, listOpenedBreaks(r.getStatesAround(dot)), "commit %s breaks a constraint", dot)
+		before, after := r.getStatesAround(dot)
+		for _, opened := range listOpenedBreaks(before, after) {
+			// A drop takes over the conflicts that were open in what it drops.
+			isDropped := opened.Kind == reference.KindSchema && after.Catalog.Tables[opened.Row.Table].GetPosition(commit.ColumnID(opened.Subject)) < 0
+			wasInConflict := slices.ContainsFunc(slices.Collect(maps.Keys(before.Conflicts)), func(open reference.Conflict) bool { return open.Row == opened.Row })
+			require.True(r.t, isDropped && wasInConflict, "commit %s breaks a constraint of %s", dot, after.DescribeRow(opened.Row))
+		}
 	}
 }
 

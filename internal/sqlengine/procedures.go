@@ -31,7 +31,7 @@ type procedure struct {
 	usage              string // its arguments, which name the options that it accepts
 	minCount, maxCount int    // of arguments other than options; a maxCount of zero is no limit
 	columns            sql.Schema
-	run                func(*procedureCall) (sql.Row, error)
+	run                func(*procedureCall) ([]sql.Row, error)
 }
 
 func defineCommitColumns(extra ...*sql.Column) sql.Schema {
@@ -44,11 +44,17 @@ var (
 	branchColumns = sql.Schema{{Name: "name", Type: types.TinyText}}
 	revertColumns = defineCommitColumns(&sql.Column{Name: "dependent_row_count", Type: types.Int64},
 		&sql.Column{Name: "dependent_rows", Type: types.LongText})
+	reviewColumns = sql.Schema{
+		{Name: "database_name", Type: types.TinyText}, {Name: "table_name", Type: types.TinyText}, {Name: "row_key", Type: types.LongText},
+		{Name: "foreign_key", Type: types.TinyText}, {Name: "parent_table", Type: types.TinyText}, {Name: "parent_key", Type: types.LongText},
+		{Name: "commit", Type: types.TinyText},
+	}
 	resolutionColumns = defineCommitColumns(&sql.Column{Name: "resolved_count", Type: types.Int64})
 )
 
 var procedures = map[string]procedure{
 	"mesh_revert":  {"id [, id ...] [, '--dry-run']", 1, 0, revertColumns, (*procedureCall).revert},
+	"mesh_review":  {"id", 1, 1, reviewColumns, (*procedureCall).listReviewRows},
 	"mesh_resolve": {"id, action [, version] [, '--dry-run']", 2, 3, resolutionColumns, (*procedureCall).resolve},
 	"mesh_resolve_all": {
 		"action [, version] [, '--table=NAME'] [, '--kind=KIND'] [, '--commit=ID'] [, '--dry-run']",
@@ -70,8 +76,8 @@ func (extendedProvider) ExternalStoredProcedure(_ *sql.Context, name string, _ i
 		return nil, nil
 	}
 	return &sql.ExternalStoredProcedureDetails{Name: name, Schema: called.columns, AdminOnly: true, Function: func(ctx *sql.Context, arguments ...string) (sql.RowIter, error) {
-		row, err := called.call(ctx, name, arguments)
-		return sql.RowsToRowIter(row), err
+		rows, err := called.call(ctx, name, arguments)
+		return sql.RowsToRowIter(rows...), err
 	}}, nil
 }
 
@@ -94,7 +100,7 @@ type procedureCall struct {
 	isForced                 bool
 }
 
-func (p procedure) call(ctx *sql.Context, name string, arguments []string) (sql.Row, error) {
+func (p procedure) call(ctx *sql.Context, name string, arguments []string) ([]sql.Row, error) {
 	session := getSession(ctx)
 	if session.isInStatement || session.transaction.HasChanges() {
 		return nil, mysql.NewSQLError(mysql.ERCantDoThisDuringAnTransaction, "25000",
@@ -141,13 +147,13 @@ func (c *procedureCall) parseArguments(called procedure, arguments []string) boo
 }
 
 // finishCommit acknowledges a procedure's commit and returns its row.
-func (c *procedureCall) finishCommit(result history.CommitResult, branchName string, extra ...any) (sql.Row, error) {
+func (c *procedureCall) finishCommit(result history.CommitResult, branchName string, extra ...any) ([]sql.Row, error) {
 	var id any
 	if !result.Commit.IsZero() {
 		id = result.Commit.String()
 	}
-	return append(sql.Row{id, int64(result.RowCount), int64(result.ConflictCount)}, extra...), c.session.acknowledge(c.ctx, result.Commit,
-		branchName)
+	row := append(sql.Row{id, int64(result.RowCount), int64(result.ConflictCount)}, extra...)
+	return []sql.Row{row}, c.session.acknowledge(c.ctx, result.Commit, branchName)
 }
 
 // runOnStore runs an operation on the store of the database in which the procedure was called.
@@ -160,7 +166,7 @@ func runOnStore[T any](c *procedureCall, operation func(*store.Store) (T, error)
 	return operation(target)
 }
 
-func (c *procedureCall) revert() (sql.Row, error) {
+func (c *procedureCall) revert() ([]sql.Row, error) {
 	result, err := runOnStore(c, func(target *store.Store) (history.RevertResult, error) {
 		return history.Revert(c.ctx, target, c.arguments, c.options)
 	})
@@ -174,7 +180,19 @@ func (c *procedureCall) revert() (sql.Row, error) {
 	return c.finishCommit(result.CommitResult, c.branchName, int64(result.DependentRowCount), string(dependents))
 }
 
-func (c *procedureCall) eraseDropped() (sql.Row, error) {
+func (c *procedureCall) listReviewRows() (rows []sql.Row, _ error) {
+	review, err := runOnStore(c, func(source *store.Store) (history.Review, error) {
+		view := source.AcquireView()
+		defer view.Release()
+		return history.GetReview(c.ctx, view, c.arguments[0], history.Page{})
+	})
+	for _, row := range review.DependentRows {
+		rows = append(rows, sql.Row{row.Database, row.Table, string(row.Key), row.ForeignKey, row.Parent.Table, string(row.Parent.Key), row.Commit.String()})
+	}
+	return rows, err
+}
+
+func (c *procedureCall) eraseDropped() ([]sql.Row, error) {
 	tableName := c.arguments[0]
 	if !strings.Contains(tableName, ".") {
 		tableName = c.databaseName + "." + tableName
@@ -188,20 +206,20 @@ func (c *procedureCall) eraseDropped() (sql.Row, error) {
 	return c.finishCommit(result, c.branchName)
 }
 
-func (c *procedureCall) resolve() (sql.Row, error) {
+func (c *procedureCall) resolve() ([]sql.Row, error) {
 	return c.runResolution(c.arguments[1:], func(target *store.Store, request conflict.Request) (conflict.Result, error) {
 		return conflict.Resolve(c.ctx, target, c.arguments[0], request)
 	})
 }
 
-func (c *procedureCall) resolveAll() (sql.Row, error) {
+func (c *procedureCall) resolveAll() ([]sql.Row, error) {
 	return c.runResolution(c.arguments, func(target *store.Store, request conflict.Request) (conflict.Result, error) {
 		return conflict.ResolveAll(c.ctx, target, c.filter, request)
 	})
 }
 
 // runResolution takes the arguments action and, optionally, version.
-func (c *procedureCall) runResolution(arguments []string, resolve func(*store.Store, conflict.Request) (conflict.Result, error)) (sql.Row, error) {
+func (c *procedureCall) runResolution(arguments []string, resolve func(*store.Store, conflict.Request) (conflict.Result, error)) ([]sql.Row, error) {
 	request := conflict.Request{Action: conflict.Action(strings.ToLower(arguments[0])), CommitOptions: c.options}
 	if len(arguments) > 1 {
 		request.Version = arguments[1]
@@ -215,21 +233,21 @@ func (c *procedureCall) runResolution(arguments []string, resolve func(*store.St
 
 func (c *procedureCall) getBranches() *branch.Manager { return c.session.engine.options.Branches }
 
-func (c *procedureCall) createBranch() (sql.Row, error) {
+func (c *procedureCall) createBranch() ([]sql.Row, error) {
 	created, err := c.getBranches().CreateAs(c.ctx, c.arguments[0], c.options.Author)
-	return sql.Row{created.Name}, err
+	return []sql.Row{{created.Name}}, err
 }
 
-func (c *procedureCall) refreshBranch() (sql.Row, error) {
+func (c *procedureCall) refreshBranch() ([]sql.Row, error) {
 	refreshed, err := c.getBranches().Refresh(c.ctx, c.arguments[0])
-	return sql.Row{refreshed.Name}, err
+	return []sql.Row{{refreshed.Name}}, err
 }
 
-func (c *procedureCall) deleteBranch() (sql.Row, error) {
-	return sql.Row{c.arguments[0]}, c.getBranches().Delete(c.ctx, c.arguments[0], c.isForced)
+func (c *procedureCall) deleteBranch() ([]sql.Row, error) {
+	return []sql.Row{{c.arguments[0]}}, c.getBranches().Delete(c.ctx, c.arguments[0], c.isForced)
 }
 
-func (c *procedureCall) mergeBranch() (sql.Row, error) {
+func (c *procedureCall) mergeBranch() ([]sql.Row, error) {
 	result, err := c.getBranches().Merge(c.ctx, c.arguments[0], c.options)
 	if err != nil {
 		return nil, err

@@ -65,7 +65,8 @@ func (s *Store) RunCollector(ctx context.Context, retention time.Duration) {
 	}
 }
 
-// findExpiredCommits returns the commits that arrived at least olderThan ago, except unconfirmed ones.
+// findExpiredCommits returns the commits that arrived at least olderThan ago, except unconfirmed ones and
+// erasures that are in a conflict.
 func (s *Store) findExpiredCommits(olderThan time.Duration) (causal.Coverage, error) {
 	if olderThan < 0 {
 		return nil, fmt.Errorf("the age %s of the history to collect must not be negative", olderThan)
@@ -80,6 +81,13 @@ func (s *Store) findExpiredCommits(olderThan time.Duration) (causal.Coverage, er
 	for _, unconfirmed := range s.ListUnconfirmed() {
 		if expired[unconfirmed.Epoch] = min(expired[unconfirmed.Epoch], unconfirmed.First-1); expired[unconfirmed.Epoch] == 0 {
 			delete(expired, unconfirmed.Epoch)
+		}
+	}
+	view := s.AcquireView()
+	defer view.Release()
+	for _, open := range view.GetCatalog().Conflicts {
+		if open.NeedsHistory() {
+			delete(expired, open.Commit.Epoch) // a schema commit is the first of its epoch
 		}
 	}
 	return expired, nil

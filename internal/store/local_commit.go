@@ -151,7 +151,8 @@ func (c *localCommit) isRefused(kind merge.ConflictKind) bool {
 
 func (c *localCommit) validateConstraints(opened *derive.OpenedConflicts) error {
 	for _, kind := range AllConstraintConflicts {
-		if opened[kind].Count > 0 && c.isRefused(kind) {
+		// A drop always applies, and takes over the open conflicts of what it drops.
+		if opened[kind].Count > 0 && c.isRefused(kind) && (len(c.changes) == 0 || !opened[kind].First.IsOfDroppedObject()) {
 			return &ConstraintError{opened[kind].First}
 		}
 	}
@@ -224,7 +225,10 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 		return err
 	}
 	local.result.ConflictCount = job.Result.Opened.GetTotal()
-	if err := local.validateConstraints(&job.Result.Opened); err != nil || local.options.DryRun {
+	if err = local.validateConstraints(&job.Result.Opened); err == nil && local.options.Inspect != nil {
+		err = local.options.Inspect(CommitEffect{job.Base, &local.commit, job.Result.After.Catalog, job.Result.After})
+	}
+	if err != nil || local.options.DryRun {
 		return err
 	}
 

@@ -30,6 +30,8 @@ type CommitOptions struct {
 	AllowedConflicts []merge.ConflictKind
 	// DryRun computes the result and commits nothing.
 	DryRun bool
+	// Inspect, if set, receives the commit's effect. Its error refuses the commit.
+	Inspect func(CommitEffect) error
 }
 
 // AllConstraintConflicts lists the kinds of conflict for which a local commit is refused, in order of reporting.
@@ -64,7 +66,8 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 		current := s.AcquireView()
 		defer current.Release()
 		err = local.validateRows(current)
-	case commitlog.GetWeight([]commit.Commit{local.commit}) > s.options.MaxGroupedRowCount || len(local.changes) > 0 || options.DryRun:
+	case commitlog.GetWeight([]commit.Commit{local.commit}) > s.options.MaxGroupedRowCount || len(local.changes) > 0 ||
+		options.DryRun || options.Inspect != nil:
 		if t.mode == modeConcurrent {
 			if err := s.mergeLock.acquire(ctx); err != nil {
 				return CommitResult{}, err

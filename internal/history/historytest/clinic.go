@@ -76,6 +76,23 @@ func Insert(node *storetest.Node, table string, sqlValues ...any) causal.Dot {
 	return node.Write(func(w *storetest.Writer) { w.Insert(table, sqlValues...) })
 }
 
+// Replace commits the deletion of a row and the insertion of another under its key, which is the first value.
+func Replace(node *storetest.Node, table string, sqlValues ...any) causal.Dot {
+	return node.Write(func(w *storetest.Writer) {
+		w.Remove(table, sqlValues[0])
+		w.Insert(table, sqlValues...)
+	})
+}
+
+// OpenUpdateConflicts opens conflicts in the note of visit 20 and in the dosage of prescription 100.
+func OpenUpdateConflicts(t testing.TB, clinic, laptop *storetest.Node) {
+	Update(clinic, "visits", 20, "note", "clinic")
+	Update(laptop, "visits", 20, "note", "laptop")
+	Update(clinic, "prescriptions", 100, "dose", 5)
+	Update(laptop, "prescriptions", 100, "dose", 50)
+	Sync(t, clinic, laptop)
+}
+
 // ListAllRows returns the rows of each table of Schema.
 func ListAllRows(node *storetest.Node) map[string][]string {
 	rows := map[string][]string{}

@@ -1,8 +1,10 @@
 package reference
 
 import (
+	"maps"
 	"slices"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
@@ -33,23 +35,60 @@ func (s *State) findConflicts() {
 // that a revert or resolution returns to a dropped column.
 func (r Row) isEdit(version Version) bool {
 	kind := version.Writer.Kind
-	isFiller := version.Value.IsNull() || version.Priority == commit.Pending && (kind == commit.KindRevert || kind == commit.KindResolution)
-	return !isFiller || !slices.ContainsFunc(r[commit.PresenceColumn], func(presence Version) bool {
-		return presence.ID.Dot == version.ID.Dot && presence.Priority != commit.Pending && !IsDeletion(presence.Write)
+	isCarried := version.Priority == commit.Pending && (kind == commit.KindRevert || kind == commit.KindResolution)
+	return !slices.ContainsFunc(r[commit.PresenceColumn], func(presence Version) bool {
+		isOmitted := version.Value.IsNull() && (kind != commit.KindRevert || version.Origin == presence.Origin)
+		return (isCarried || isOmitted) && presence.ID.Dot == version.ID.Dot && presence.Priority != commit.Pending && !IsDeletion(presence.Write)
 	})
 }
 
-func (s *State) findDropConflicts(table *schema.Table, id RowID, row Row) {
-	if table.Drop != nil {
-		for _, register := range row {
-			if slices.ContainsFunc(register, func(version Version) bool { return !table.Drop.Seen.Covers(version.ID.Dot) }) {
-				s.Conflicts[Conflict{Kind: KindSchema, Row: id}] = true
+// hidesValue reports whether the register of column has a value that the row does not show.
+func (r Row) hidesValue(column *schema.Column) bool {
+	return slices.ContainsFunc(r[column.ID], func(version Version) bool {
+		_, fits := column.Type.Coerce(r[column.ID][0].Value)
+		return !r.IsShown() || !fits || r.isLosing(new(schema.Table), column, version)
+	})
+}
+
+// isInDropConflict reports whether the drop of column had not seen version, or had seen a conflict that is still undecided.
+func (r Row) isInDropConflict(column *schema.Column, version Version) bool {
+	seen, isAccepted := Row{commit.PresenceColumn: r[commit.PresenceColumn]}, false
+	for _, held := range r[column.ID] {
+		if column.Drop.Seen.Covers(held.ID.Dot) {
+			seen[column.ID], isAccepted = append(seen[column.ID], held), isAccepted || column.Drop.Accepted.Covers(held.ID.Dot)
+		}
+	}
+	return !column.Drop.Seen.Covers(version.ID.Dot) && r.isEdit(version) || !isAccepted && seen.hidesValue(column)
+}
+
+func (r Row) hasColumnDropConflict(column *schema.Column) bool {
+	return slices.ContainsFunc(r[column.ID], func(version Version) bool { return r.isInDropConflict(column, version) })
+}
+
+func (r Row) hasTableDropConflict(table *schema.Table) bool {
+	deletesRow := map[causal.Dot]bool{} // by accepted commit
+	for _, register := range r {
+		for _, version := range register {
+			if dot := version.ID.Dot; !table.Drop.Seen.Covers(dot) {
+				return true
+			} else if table.Drop.Accepted.Covers(dot) && version.Column == commit.PresenceColumn {
+				deletesRow[dot] = deletesRow[dot] || IsEffectiveDeletion(version.Write)
 			}
 		}
-		return
+	}
+	if len(deletesRow) == 0 {
+		return r.hasDeleteConflict(table) || slices.ContainsFunc(table.Columns, r.hidesValue) ||
+			slices.ContainsFunc(table.DroppedColumns, r.hasColumnDropConflict)
+	}
+	return !r.IsShown() && slices.Contains(slices.Collect(maps.Values(deletesRow)), false)
+}
+
+func (s *State) findDropConflicts(table *schema.Table, id RowID, row Row) {
+	if table.Drop != nil && row.hasTableDropConflict(table) {
+		s.Conflicts[Conflict{Kind: KindSchema, Row: id}] = true
 	}
 	for _, column := range table.DroppedColumns {
-		if slices.ContainsFunc(row[column.ID], func(version Version) bool { return !column.Drop.Seen.Covers(version.ID.Dot) && row.isEdit(version) }) {
+		if table.Drop == nil && row.hasColumnDropConflict(column) {
 			s.Conflicts[Conflict{Kind: KindSchema, Row: id, Subject: uint64(column.ID)}] = true
 		}
 	}
@@ -83,7 +122,7 @@ func (s *State) findColumnConflicts(table *schema.Table, id RowID, values []valu
 		}
 		if !fits {
 			s.Conflicts[Conflict{Kind: KindSchema, Row: id, Subject: uint64(column.ID)}] = true
-		} else if column.NotNull && values[position].IsNull() {
+		} else if values[position].IsNull() && (column.NotNull || column.FailsToGenerate(values)) {
 			s.Conflicts[Conflict{Kind: KindCheck, Row: id, Subject: uint64(column.ID)}] = true
 		}
 	}

@@ -103,7 +103,7 @@ func (b *operationBuilder) addDelete(values []value.Value) {
 		b.supersede(column.ID, func(version Version) bool { return b.isShown(column, version) })
 	}
 	for _, column := range b.table.DroppedColumns {
-		b.supersede(column.ID, func(version Version) bool { return column.Drop.Seen.Covers(version.ID.Dot) || !b.row.isEdit(version) })
+		b.supersede(column.ID, func(version Version) bool { return !b.row.isInDropConflict(column, version) })
 	}
 }
 

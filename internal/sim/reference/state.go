@@ -199,7 +199,10 @@ func (r Row) FindShown(table *schema.Table, column *schema.Column) *Version {
 	if len(candidates) == 0 {
 		return nil
 	}
-	if column.MergesByMax {
+	if priority := candidates[0].Priority; column.MergesByMax {
+		candidates = slices.DeleteFunc(candidates, func(version Version) bool {
+			return version.Writer.Kind == commit.KindRevert && version.Priority < priority
+		})
 		encode := func(version Version) []byte {
 			converted, _ := column.Type.Coerce(version.Value)
 			return column.Type.AppendKey(nil, converted)

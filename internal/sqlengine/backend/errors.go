@@ -69,6 +69,10 @@ func convertConflict(conflict store.Conflict) error {
 	switch {
 	case i < 0:
 		return store.ErrSerialization // a write to a table or column that was dropped meanwhile
+	case conflict.Kind == merge.ConflictCheck && !table.Columns[i].NotNull:
+		return mysql.NewSQLError(mysql.ERWarnDataOutOfRange, mysql.SSDataOutOfRange,
+			"Out of range value for column '%s': its expression fails or does not fit %s in a row of table %s",
+			table.Columns[i].Name, table.Columns[i].Type, table.Name)
 	case conflict.Kind == merge.ConflictCheck:
 		return sql.ErrInsertIntoNonNullableProvidedNull.New(table.Columns[i].Name)
 	default:

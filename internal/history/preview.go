@@ -1,0 +1,234 @@
+package history
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"hash"
+	"slices"
+
+	"meshdb/internal/changeset"
+	"meshdb/internal/commit"
+	"meshdb/internal/derive"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+	"meshdb/internal/wire"
+)
+
+// maxPreviewListLength bounds each list of rows or conflicts in a Preview. The counts and the token cover all.
+const maxPreviewListLength = 100
+
+// Preview is what a revert, a merge or a resolution would do.
+type Preview struct {
+	// Token changes with the rest of the preview, and with the values that would be written.
+	Token               string           `json:"token"`
+	Tables              []*TablePreview  `json:"tables"`
+	SchemaChanges       []string         `json:"schema_changes"`
+	ClosedConflictCount int              `json:"closed_conflict_count"`
+	ClosedConflicts     []ClosedConflict `json:"closed_conflicts"`
+}
+
+// TablePreview is the part of a Preview for one table. Dropping the table deletes its rows, and undoing the drop
+// restores them.
+type TablePreview struct {
+	Database      string `json:"database"`
+	Table         string `json:"table_name"`
+	InsertedCount int    `json:"inserted_count"`
+	// UpdatedCount includes the rows whose change is only a conflict.
+	UpdatedCount  int               `json:"updated_count"`
+	DeletedCount  int               `json:"deleted_count"`
+	RestoredCount int               `json:"restored_count"`
+	DeletedRows   []json.RawMessage `json:"deleted_rows"`
+	RestoredRows  []json.RawMessage `json:"restored_rows"`
+}
+
+// ClosedConflict names a conflict that is open before a commit and not after it.
+type ClosedConflict struct {
+	ID   string `json:"id"`
+	Kind string `json:"kind"`
+	RowName
+	Column string `json:"column_name,omitempty"`
+}
+
+type previewBuilder struct {
+	Preview
+	effect store.CommitEffect
+	digest hash.Hash
+	buffer []byte
+}
+
+func buildPreview(effect store.CommitEffect) (*Preview, error) {
+	b := previewBuilder{
+		Preview: Preview{Tables: []*TablePreview{}, SchemaChanges: []string{}, ClosedConflicts: []ClosedConflict{}},
+		effect:  effect, digest: sha256.New(),
+	}
+	commits := []commit.Commit{*effect.Commit}
+	changes, err := changeset.ListSchemaChanges(commits)
+	if err != nil {
+		return nil, err
+	}
+	for _, change := range changes {
+		b.SchemaChanges = append(b.SchemaChanges, change.Describe())
+	}
+	chunks := changeset.GroupByRow(commits)
+	for _, table := range derive.ListTables(effect.Catalog) {
+		if err := b.addTable(table, chunks); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(b.Tables, func(left, right *TablePreview) int {
+		return cmp.Or(cmp.Compare(left.Database, right.Database), cmp.Compare(left.Table, right.Table))
+	})
+	if err := b.addClosedConflicts(); err != nil {
+		return nil, err
+	}
+	b.digest.Write(EncodeJSON(b.Preview))
+	b.Token = hex.EncodeToString(b.digest.Sum(nil)[:16])
+	preview := b.Preview
+	return &preview, nil
+}
+
+func (b *previewBuilder) addTable(table *schema.Table, chunks []changeset.Chunk) error {
+	previous := b.effect.Before.GetCatalog().Tables[table.ID]
+	rows := tablePreviewBuilder{
+		previewBuilder: b, table: table, wasLive: previous != nil && previous.Drop == nil, writtenKeys: map[string]bool{},
+		counts: TablePreview{Database: table.DatabaseName, Table: table.Name, DeletedRows: []json.RawMessage{}, RestoredRows: []json.RawMessage{}},
+	}
+	for _, chunk := range chunks {
+		if chunk.Table == table.ID {
+			if err := rows.addWrittenRows(chunk.Rows); err != nil {
+				return err
+			}
+		}
+	}
+	if rows.isDroppedOrRestored() {
+		if err := b.effect.Before.ScanRows(table.ID, rows.addUnwrittenRow); err != nil {
+			return err
+		}
+	}
+	if counts := rows.counts; counts.InsertedCount+counts.UpdatedCount+counts.DeletedCount+counts.RestoredCount > 0 {
+		b.Tables = append(b.Tables, &counts)
+	}
+	return nil
+}
+
+type tablePreviewBuilder struct {
+	*previewBuilder
+	table   *schema.Table
+	wasLive bool
+	// writtenKeys is filled only if the table is dropped or restored.
+	writtenKeys map[string]bool
+	counts      TablePreview
+}
+
+func (b *tablePreviewBuilder) isDroppedOrRestored() bool { return b.wasLive != (b.table.Drop == nil) }
+
+func (b *tablePreviewBuilder) addWrittenRows(written []changeset.Row) error {
+	rows := b.effect.Before.NewRowReader(b.table.ID)
+	defer rows.Close()
+	var operation commit.Operation
+	var after merge.Row
+	for _, row := range written {
+		before, err := rows.GetRow(row.Key)
+		if err = cmp.Or(err, row.Operations[0].Decode(&operation)); err != nil {
+			return err
+		}
+		after.Reset()
+		after.Versions = append(after.Versions, before.Versions...)
+		after.Apply(&operation, merge.GetStamp(&b.effect.Commit.Header))
+		if err := b.addRow(row.Key, before, &after, operation.Writes); err != nil {
+			return err
+		}
+		if b.isDroppedOrRestored() {
+			b.writtenKeys[string(row.Key)] = true
+		}
+	}
+	return nil
+}
+
+func (b *tablePreviewBuilder) addUnwrittenRow(key []byte, row *merge.Row) error {
+	if b.writtenKeys[string(key)] || !row.IsShown() {
+		return nil
+	}
+	return b.addRow(key, row, row, nil)
+}
+
+func (b *tablePreviewBuilder) addRow(key []byte, before, after *merge.Row, writes []commit.Write) (err error) {
+	wasShown, isShown := b.wasLive && before.IsShown(), b.table.Drop == nil && after.IsShown()
+	isAnotherRow := len(before.Versions) == 0 || after.GetGeneration() != before.GetGeneration()
+	isRemoved, isAdded := wasShown && (!isShown || isAnotherRow), isShown && (!wasShown || isAnotherRow)
+	if isRemoved {
+		b.counts.DeletedCount++
+		err = b.listRow(&b.counts.DeletedRows, key, before)
+	}
+	switch {
+	case isAdded && isAnotherRow && b.effect.Commit.Kind == commit.KindMerge:
+		b.counts.InsertedCount++
+	case isAdded:
+		b.counts.RestoredCount++
+		err = cmp.Or(err, b.listRow(&b.counts.RestoredRows, key, after))
+	case !isRemoved && !isAffirmation(before, after, writes):
+		b.counts.UpdatedCount++
+	}
+	// Priorities are left out, so that an edit which only adds a conflict does not invalidate the preview of a bulk change.
+	b.buffer = wire.AppendBytes(b.buffer[:0], key)
+	for _, count := range []int{b.counts.DeletedCount, b.counts.RestoredCount, len(writes)} {
+		b.buffer = binary.AppendUvarint(b.buffer, uint64(count))
+	}
+	for _, write := range writes {
+		b.buffer = append(binary.AppendUvarint(b.buffer, uint64(write.Column)), write.Value...)
+	}
+	b.digest.Write(b.buffer)
+	return err
+}
+
+// isAffirmation reports whether writes only repeat that a shown row is live; see merge.Draft.Affirm.
+func isAffirmation(before, after *merge.Row, writes []commit.Write) bool {
+	isDeletion := func(version merge.Version) bool { return version.IsDeletion() }
+	return len(writes) == 1 && writes[0].Column == commit.PresenceColumn && writes[0].Priority == commit.Pending &&
+		!slices.ContainsFunc(slices.Concat(before.GetPresence(), after.GetPresence()), isDeletion)
+}
+
+func (b *tablePreviewBuilder) listRow(keys *[]json.RawMessage, key []byte, row *merge.Row) error {
+	if len(*keys) == maxPreviewListLength {
+		return nil
+	}
+	name, err := NameRow(b.table, key, row)
+	*keys = append(*keys, name.Key)
+	return err
+}
+
+func (b *previewBuilder) addClosedConflicts() error {
+	catalog := b.effect.Before.GetCatalog()
+	for _, open := range catalog.Conflicts {
+		if !slices.ContainsFunc(b.effect.Catalog.Conflicts, func(other schema.Conflict) bool { return other.ID == open.ID }) {
+			table := cmp.Or(catalog.Tables[open.Table], new(schema.Table))
+			b.addClosedConflict(ClosedConflict{
+				ID: open.ID.String(), Kind: merge.ConflictSchema.String(), RowName: RowName{table.DatabaseName, table.Name, json.RawMessage("[]")},
+			})
+		}
+	}
+	rows := b.effect.Before.NewRowReaders()
+	defer rows.Close()
+	return b.effect.ScanClosedConflicts(func(open store.Conflict) (err error) {
+		closed := ClosedConflict{ID: open.ID.String(), Kind: open.Kind.String()}
+		if open.Kind == merge.ConflictUpdate {
+			closed.Column = merge.FindColumn(open.Table, commit.ColumnID(open.Subject)).Name
+		}
+		if len(b.ClosedConflicts) < maxPreviewListLength {
+			closed.RowName, err = readRowName(rows, open.Table, open.RowKey)
+		}
+		b.addClosedConflict(closed)
+		return err
+	})
+}
+
+func (b *previewBuilder) addClosedConflict(closed ClosedConflict) {
+	b.digest.Write([]byte(closed.ID))
+	if b.ClosedConflictCount++; b.ClosedConflictCount <= maxPreviewListLength {
+		b.ClosedConflicts = append(b.ClosedConflicts, closed)
+	}
+}

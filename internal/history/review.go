@@ -1,0 +1,189 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/changeset"
+	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
+	"meshdb/internal/store"
+)
+
+// MaxDependentRowCount bounds the review list in a RevertResult.
+const MaxDependentRowCount = 10_000
+
+// operationsPerChildLookup is the cost of finding and reading one parent's children under one foreign key,
+// in operations read from the log.
+const operationsPerChildLookup = 4
+
+// ReviewList is one page of the rows whose author had seen a reverted commit but not its revert, and that refer to
+// a row which the revert changes or moves references away from.
+type ReviewList struct {
+	DependentRows     []DependentRow `json:"dependent_rows"`
+	DependentRowCount int            `json:"dependent_row_count"` // on all pages
+}
+
+// DependentRow is a row whose reference needs a person's review.
+type DependentRow struct {
+	RowName
+	ForeignKey string `json:"foreign_key"`
+	// Parent.Key is nil if no row holds the referenced value.
+	Parent RowName    `json:"parent"`
+	Commit causal.Dot `json:"commit"` // wrote the reference
+}
+
+// Review is the review list of an applied revert.
+type Review struct {
+	Commit causal.Dot `json:"commit"`
+	ReviewList
+}
+
+// GetReview returns the current review list of a revert. id names the revert, or a commit that it reverted.
+func GetReview(ctx context.Context, view *store.View, id string, page Page) (Review, error) {
+	dot, err := ParseCommitID(id)
+	if err = errors.Join(err, page.Validate()); err != nil {
+		return Review{}, err
+	}
+	revertedBy, err := findRevert(view, dot)
+	if err != nil {
+		return Review{}, err
+	}
+	revert, err := view.GetCommit(dot)
+	if !revertedBy.IsZero() && (err != nil || revert.Kind != commit.KindRevert) {
+		revert, err = view.GetCommit(revertedBy)
+	}
+	if err != nil {
+		return Review{}, classifyLogError(err, ErrRefused)
+	} else if revert.Kind != commit.KindRevert {
+		return Review{}, NewError(ErrNotFound, "commit %s has no review list: it is neither a revert nor reverted", dot)
+	}
+	list, err := buildReviewList(ctx, view, revert, page)
+	return Review{revert.Dot, list}, err
+}
+
+// buildReviewList derives the list of revert from the current rows. A revert that is only planned has no Dot.
+func buildReviewList(ctx context.Context, view *store.View, revert *commit.Commit, page Page) (ReviewList, error) {
+	scope, err := loadReviewScope(ctx, view, revert)
+	if err != nil {
+		return ReviewList{}, err
+	}
+	dependents, err := scope.findDependents(ctx)
+	if err == nil && len(dependents) > 0 {
+		dependents, err = scope.selectByAuthor(ctx, dependents)
+	}
+	if err != nil {
+		return ReviewList{}, err
+	}
+	list := ReviewList{DependentRows: []DependentRow{}, DependentRowCount: len(dependents)}
+	rows := view.NewRowReaders()
+	defer rows.Close()
+	for index, dependent := range dependents {
+		if !page.Contains(index) {
+			continue
+		}
+		child, childErr := readRowName(rows, dependent.ForeignKey.Child, dependent.ChildKey)
+		parent, parentErr := readParentName(view, rows, dependent)
+		if err := errors.Join(childErr, parentErr); err != nil {
+			return list, err
+		}
+		list.DependentRows = append(list.DependentRows, DependentRow{child, dependent.ForeignKey.Name, parent, dependent.Author})
+	}
+	return list, nil
+}
+
+func readParentName(view *store.View, rows *store.RowReaders, dependent changeset.Dependent) (RowName, error) {
+	table, key := dependent.ForeignKey.Parent, dependent.ParentKey
+	if key == nil {
+		err := view.FindRows(table, dependent.ForeignKey.ParentIndex, []byte(dependent.Reference), func(found []byte) error {
+			key = bytes.Clone(found)
+			return errStopScan
+		})
+		if key == nil {
+			return RowName{Database: table.DatabaseName, Table: table.Name}, err
+		}
+	}
+	return readRowName(rows, table, key)
+}
+
+// reviewScope is a revert with the commits that it reverted.
+type reviewScope struct {
+	view   *store.View
+	revert *commit.Commit
+	// targets is nil if gc has pruned one. Any commit with a clock above oldestClock may then have seen it.
+	targets     []causal.Dot
+	oldestClock causal.Clock
+}
+
+func loadReviewScope(ctx context.Context, view *store.View, revert *commit.Commit) (reviewScope, error) {
+	clocks := map[causal.Dot]causal.Clock{}
+	for _, setting := range revert.Settings {
+		if id, isRevertKey := strings.CutPrefix(setting.Key, revertKeyPrefix); isRevertKey && len(setting.Value) > 0 {
+			target, err := causal.ParseDot(id)
+			if err != nil {
+				return reviewScope{}, err
+			}
+			clock, _ := binary.Uvarint(setting.Value)
+			clocks[target] = causal.Clock(clock)
+		}
+	}
+	scope := reviewScope{view, revert, slices.Collect(maps.Keys(clocks)), math.MaxUint64}
+	described, err := DescribeCommits(ctx, view, scope.targets)
+	for target, clock := range clocks {
+		if scope.oldestClock = min(scope.oldestClock, clock); described[target].IsPruned {
+			scope.targets = nil
+		}
+	}
+	return scope, err
+}
+
+// findDependents searches the cheaper side: the children of the affected rows, which for a bulk update can
+// be most of the database, or the commits since the first target, which for an old one can be most of the log.
+func (s reviewScope) findDependents(ctx context.Context) ([]changeset.Dependent, error) {
+	search := changeset.NewDependentSearch(s.view, *s.revert, s.oldestClock)
+	maxWeight := min(operationsPerChildLookup*search.EstimateLookupCount(), maxDiffWeight)
+	if maxWeight == 0 {
+		return nil, nil
+	}
+	suffix, err := findLongestLogSuffix(s.view, s.targets, maxWeight)
+	if err != nil {
+		return nil, err
+	}
+	if s.targets == nil || suffix.weight > maxWeight {
+		return search.FindByIndex(ctx)
+	}
+	commits, err := s.view.ReadCommits(ctx, slices.Collect(maps.Values(suffix.ranges)))
+	if err != nil {
+		return nil, err
+	}
+	return search.FindInCommits(ctx, commits)
+}
+
+// selectByAuthor keeps the dependents whose author had seen a target but not the revert. One whose author is
+// pruned stays, if its clock allows that.
+func (s reviewScope) selectByAuthor(ctx context.Context, dependents []changeset.Dependent) ([]changeset.Dependent, error) {
+	sawTarget, err := findDescendants(ctx, s.view, s.targets)
+	var sawRevert descendantSet
+	if err == nil && !s.revert.Dot.IsZero() {
+		sawRevert, err = findDescendants(ctx, s.view, []causal.Dot{s.revert.Dot})
+	}
+	return slices.DeleteFunc(dependents, func(dependent changeset.Dependent) bool {
+		switch author := dependent.Author; {
+		case sawRevert.contains(author) || slices.Contains(s.targets, author):
+			return true
+		case sawTarget.contains(author):
+			return false
+		case author != dependent.Writer:
+			return true
+		}
+		_, err := s.view.FindLogBlock(dependent.Author)
+		return s.targets != nil && !errors.Is(err, commitlog.ErrPruned)
+	}), err
+}

@@ -1,0 +1,77 @@
+package history_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/history"
+	ht "meshdb/internal/history/historytest"
+	"meshdb/internal/store/storetest"
+)
+
+func describeReviewList(list history.ReviewList) (rows []string) {
+	for _, row := range list.DependentRows {
+		rows = append(rows, row.RowName.String()+" of "+row.Parent.String())
+	}
+	return rows
+}
+
+func getReview(t *testing.T, node *storetest.Node, id causal.Dot, page history.Page) history.Review {
+	review, err := history.GetReview(ctx, ht.AcquireView(t, node), id.String(), page)
+	require.NoError(t, err)
+	return review
+}
+
+func TestReviewListFollowsWhatAuthorsHadSeen(t *testing.T) {
+	// With many later commits the rows are found through the index, and otherwise through the log.
+	for _, laterCommitCount := range []int{0, 100} {
+		t.Run(fmt.Sprint(laterCommitCount), func(t *testing.T) {
+			clinic, laptop := ht.NewClinic(t)
+			mistake := clinic.Write(func(w *storetest.Writer) {
+				w.Update("visits", 20, "patient", 1)
+				w.Remove("patients", 2)
+			})
+			ht.Insert(laptop, "visits", 29, 1, "concurrent with the mistake")
+			ht.Sync(t, clinic, laptop)
+			ht.Insert(clinic, "visits", 30, 1, "before the revert")
+			ht.Insert(laptop, "visits", 31, 1, "offline")
+			for index := range laterCommitCount {
+				ht.Update(clinic, "visits", 10, "note", fmt.Sprint(index))
+			}
+			revert := ht.Revert(t, clinic, mistake)
+			require.Equal(t, []string{"visits [30] of patients [1]"}, describeReviewList(revert.ReviewList))
+
+			ht.Insert(laptop, "prescriptions", 200, 20, "codeine", 30)
+			ht.Insert(clinic, "visits", 32, 1, "after the revert")
+			ht.Sync(t, clinic, laptop)
+			ht.Insert(laptop, "visits", 33, 2, "after the sync")
+			expected := []string{"prescriptions [200] of visits [20]", "visits [30] of patients [1]", "visits [31] of patients [1]"}
+			require.Equal(t, expected, describeReviewList(getReview(t, laptop, revert.Commit, history.Page{}).ReviewList))
+			page := getReview(t, clinic, mistake, history.Page{Offset: 1, Limit: 1})
+			require.Equal(t, expected[1:2], describeReviewList(page.ReviewList))
+			require.Equal(t, []any{revert.Commit, 3}, []any{page.Commit, page.DependentRowCount})
+
+			ht.Update(clinic, "visits", 31, "patient", 2)
+			require.Equal(t, expected[:2], describeReviewList(getReview(t, clinic, mistake, history.Page{}).ReviewList))
+		})
+	}
+}
+
+func TestReviewListCoversReferencesInKeysAndToUniqueColumns(t *testing.T) {
+	clinic, _ := ht.NewClinic(t)
+	unreverted := ht.Insert(clinic, "invoices", 1, "B", 10, 0)
+	mistake := clinic.Write(func(w *storetest.Writer) {
+		w.Remove("tags", []any{1, "Asthma"})
+		w.Insert("tags", 2, "Asthma")
+		w.Update("invoices", 1, "record", "A")
+	})
+	ht.Insert(clinic, "visits", 30, 2, "newer")
+	ht.Insert(clinic, "invoices", 2, "A", 10, 0)
+	require.Equal(t, []string{"invoices [2] of patients [1]", "visits [30] of patients [2]"},
+		describeReviewList(ht.Revert(t, clinic, mistake).ReviewList))
+	_, err := history.GetReview(ctx, ht.AcquireView(t, clinic), unreverted.String(), history.Page{})
+	require.ErrorIs(t, err, history.ErrNotFound)
+}

@@ -1,0 +1,165 @@
+package merge
+
+import (
+	"bytes"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+// BranchState says how the commits of a branch relate to those of its node.
+type BranchState struct {
+	// Held is every commit of the branch, and Base is those that it has from its node.
+	Held, Base causal.Coverage
+	// Merged is Held without the branch's commits since its last merge.
+	Merged causal.Coverage
+	// MergeCommits holds the node's commits that merged the branch.
+	MergeCommits map[causal.Dot]bool
+}
+
+// IsUnmerged reports whether dot, a commit of the branch, is newer than its last merge.
+func (s *BranchState) IsUnmerged(dot causal.Dot) bool { return !s.Merged.Covers(dot) }
+
+// BranchChange is a branch's net change to one row since its last merge.
+type BranchChange struct {
+	State *BranchState
+	// Table is the branch's definition, and Before and After are the branch's rows.
+	Table         *schema.Table
+	Before, After *Row
+}
+
+// ListAdded returns the unmerged versions of a register, highest first. None has a private commit as its origin.
+func (c *BranchChange) ListAdded(column commit.ColumnID) []Version {
+	register := c.After.GetRegister(column)
+	isMerged := func(version Version) bool { return !c.State.IsUnmerged(version.Dot) }
+	switch {
+	case len(register) == 1 && isMerged(register[0]):
+		return nil
+	case len(register) == 1 && register[0].Origin.IsZero():
+		return register
+	}
+	added := slices.DeleteFunc(slices.Clone(register), isMerged)
+	for index := range added {
+		if !c.State.Base.Covers(added[index].Origin) {
+			added[index].Origin = causal.Dot{}
+		}
+	}
+	return added
+}
+
+// ListChangedColumns returns the live and dropped columns that the change writes.
+func (c *BranchChange) ListChangedColumns() []*schema.Column {
+	return slices.DeleteFunc(slices.Concat(c.Table.Columns, c.Table.DroppedColumns), func(column *schema.Column) bool {
+		return !c.isCellChanged(column)
+	})
+}
+
+// IsEmpty reports whether the change has no value, deletion or conflict to deliver.
+func (c *BranchChange) IsEmpty() bool {
+	return c.isDiscarded() || c.Before.IsShown() == c.After.IsShown() && !c.isReplacement() && !c.isRespelling() &&
+		!c.HasConflictingPresence() && len(c.ListChangedColumns()) == 0
+}
+
+// isDiscarded reports whether the branch dropped the table after the change. If the drop came with a refresh instead,
+// the change is still delivered, and a schema conflict holds it.
+func (c *BranchChange) isDiscarded() bool {
+	return c.Table.Drop != nil && !slices.ContainsFunc(c.After.Versions, func(version Version) bool {
+		return c.State.IsUnmerged(version.Dot) && !c.Table.Drop.Seen.Covers(version.Dot)
+	})
+}
+
+// isAnotherRow reports whether the branch passed the key to a new row, and did not revert that.
+func (c *BranchChange) isAnotherRow() bool {
+	return len(c.Before.Versions) == 0 || c.After.GetGeneration() != c.Before.GetGeneration() &&
+		c.After.Versions[0].GetOrigin() != c.Before.Versions[0].GetOrigin()
+}
+
+func (c *BranchChange) isReplacement() bool {
+	return c.isAnotherRow() && c.Before.IsShown() && c.After.IsShown()
+}
+
+func (c *BranchChange) isRespelling() bool {
+	if !c.Before.IsShown() || !c.After.IsShown() {
+		return false
+	}
+	_, before := splitPresence(c.Before.Versions[0].Value)
+	_, after := splitPresence(c.After.Versions[0].Value)
+	return !bytes.Equal(before, after)
+}
+
+// getOnlyValue returns what column shows in row, or nil if the cell is in a conflict.
+func getOnlyValue(row *Row, column *schema.Column) value.Value {
+	register := row.GetRegister(column.ID)
+	if row.isUpdateConflict(column, register) {
+		return nil
+	}
+	if len(register) == 0 || column.MergesByMax {
+		return GetShownValue(column, register)
+	}
+	return register[0].Value
+}
+
+func (c *BranchChange) hasSameValues(column *schema.Column) bool {
+	if before, after := getOnlyValue(c.Before, column), getOnlyValue(c.After, column); before != nil && after != nil && c.After.IsShown() {
+		return HaveSameValue(column, before, after)
+	}
+	return slices.EqualFunc(c.Before.GetRegister(column.ID), c.After.GetRegister(column.ID), func(left, right Version) bool {
+		return HaveSameValue(column, left.Value, right.Value)
+	})
+}
+
+// isCellChanged reports whether the change writes column: one of its values, or of its group's, differs. As with a
+// table, the branch's own drop of the column discards its writes.
+func (c *BranchChange) isCellChanged(column *schema.Column) bool {
+	if !slices.ContainsFunc(c.After.GetRegister(column.ID), func(version Version) bool {
+		return c.State.IsUnmerged(version.Dot) && (column.Drop == nil || c.After.isUnseenByDrop(column, &version) ||
+			version.Value.IsNull() && !column.Drop.Seen.Covers(version.Dot))
+	}) {
+		return false
+	}
+	return c.Before.IsShown() != c.After.IsShown() || c.isAnotherRow() || !c.hasSameValues(column) ||
+		column.Group != "" && slices.ContainsFunc(c.Table.Columns, func(member *schema.Column) bool {
+			return member.Group == column.Group && !c.hasSameValues(member)
+		})
+}
+
+func (c *BranchChange) changesCell(id commit.ColumnID) bool {
+	column := FindColumn(c.Table, id)
+	return column != nil && c.isCellChanged(column)
+}
+
+// relate classifies a version on the node. A cell expects the base versions that the branch superseded, and the
+// branch's own values from earlier merges. Such a merge can also have rewritten another author's losing version.
+func (c *BranchChange) relate(version *Version) relation {
+	dot := version.Dot
+	if c.State.MergeCommits[dot] {
+		if dot = version.Origin; dot.IsZero() {
+			return relationExpected
+		}
+	}
+	switch {
+	case !c.State.Held.Covers(dot):
+		return relationEdit
+	case slices.ContainsFunc(c.After.GetRegister(version.Column), func(held Version) bool {
+		return !c.State.IsUnmerged(held.Dot) && held.GetOrigin() == version.GetOrigin() && bytes.Equal(held.Value, version.Value)
+	}):
+		return relationKnown
+	}
+	return relationExpected
+}
+
+// HasConflictingPresence reports whether the branch added a presence version that opens a delete conflict. A
+// refresh does so when it applies unmerged work on top of the node's edits.
+func (c *BranchChange) HasConflictingPresence() bool { return c.findConflictingPresence() != nil }
+
+func (c *BranchChange) findConflictingPresence() *Version {
+	for _, version := range c.ListAdded(commit.PresenceColumn) {
+		if version.IsDeletion() != c.After.IsDeleted() || c.After.HasCompetingMoves() {
+			return &version
+		}
+	}
+	return nil
+}

@@ -1,0 +1,141 @@
+package merge
+
+import (
+	"slices"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+)
+
+// This file holds the reverts that bring a removed row back.
+
+// revertReplacement returns the key to its previous row. If the new row was changed since, it stays whole.
+func (d *Draft) revertReplacement(target *Effect) {
+	if !d.row.IsShown() || d.isEditedSince() {
+		d.proposeRow(target)
+		return
+	}
+	presence := target.Superseded.Versions[0]
+	presence.Value = d.addReverseMove(presence.Value, false, target)
+	d.deleteUnlessEdited(presence.Value)
+	d.restoreRow(target, presence)
+}
+
+// isDeletedOnlyBy reports whether target's deletion is still there, or only resolutions and reverts, which
+// can have taken its place, keep the row deleted.
+func (d *Draft) isDeletedOnlyBy(target *Effect) bool {
+	presence := d.row.GetPresence()
+	return slices.ContainsFunc(presence, func(version Version) bool { return version.Dot == target.Dot }) ||
+		d.row.IsDeleted() && !slices.ContainsFunc(presence, func(version Version) bool {
+			return version.isEffectiveDeletion() && !version.mayRepeatDeletion()
+		})
+}
+
+func (v *Version) mayRepeatDeletion() bool {
+	return v.Kind == commit.KindResolution || v.Kind == commit.KindRevert
+}
+
+// supersedeDeletion supersedes target's deletion or, if that is gone, those of the resolutions and reverts that can
+// have replaced it. Two nodes that revert one commit make the same deletion. It returns false if there is none.
+func (d *Draft) supersedeDeletion(target *Effect) bool {
+	versionCount := len(d.row.Versions)
+	isReplaced := !slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool { return version.Dot == target.Dot })
+	d.supersede(func(version *Version) bool {
+		return !isColumn(version.Column) && version.isEffectiveDeletion() && (version.Dot == target.Dot ||
+			isReplaced && version.mayRepeatDeletion() || target.Kind == commit.KindRevert && version.Kind == commit.KindRevert)
+	})
+	return len(d.row.Versions) < versionCount
+}
+
+// hadLostTo reports whether version, which survived the deletion that removed prior, competed with prior and lost. A
+// revert or merge that replaced prior can rank below it too, but is a surviving edit.
+func (d *Draft) hadLostTo(column *schema.Column, version, prior *Version) bool {
+	// resumeGeneration can have given the version a new stamp.
+	if index := slices.IndexFunc(d.previous.Versions, func(held Version) bool {
+		return held.Column == version.Column && held.GetOrigin() == version.GetOrigin()
+	}); index >= 0 {
+		version = &d.previous.Versions[index]
+	}
+	if version.Priority == commit.Pending {
+		return true
+	} else if column.MergesByMax || compareVersions(version, prior) < 0 {
+		return false
+	}
+	// A record that is archived or unreadable leaves the version in its conflict.
+	records, _ := DecodeHistory(nil, d.stored.History.Append(nil))
+	return !slices.ContainsFunc(records, func(record Supersession) bool {
+		return record.By.Dot == version.Dot &&
+			slices.ContainsFunc(record.Versions, func(replaced Version) bool { return replaced.GetReference() == prior.GetReference() })
+	})
+}
+
+// revertDeletion writes every column's prior value, so that none is lost whatever arrives later. Another
+// commit's deletion of the row stays, in a delete conflict.
+func (d *Draft) revertDeletion(target *Effect) {
+	d.supersedeExpected(isColumn)
+	isUndone, presence := d.supersedeDeletion(target), slices.Concat(target.Superseded.GetPresence(), target.Written.GetPresence())[0]
+	presence.Value = changePresence(presence.Value, false, presence.Generation)
+	if isUndone && !d.row.IsDeleted() && (!d.row.IsShown() || d.row.GetGeneration() <= presence.Generation) {
+		d.restoreRow(target, presence)
+		return
+	}
+	if isUndone && d.row.IsDeleted() {
+		d.writePresence(presence.Value, false, commit.Pending)
+	}
+	d.proposeRow(target)
+}
+
+// proposeRow holds the values of the row that target removed in conflicts, where the key's current row differs.
+func (d *Draft) proposeRow(target *Effect) {
+	d.adoptGeneration(target.Superseded.GetGeneration())
+	for _, column := range d.table.Columns {
+		d.writeValues(column, target.Superseded.GetRegister(column.ID), commit.Pending)
+	}
+	d.reopenDropConflicts(target)
+}
+
+// restoreRow shows the row that target removed, whose live version was presence.
+func (d *Draft) restoreRow(target *Effect, presence Version) {
+	d.supersedeRegister(commit.PresenceColumn)
+	if presence.Generation != d.generation {
+		d.resumeGeneration(presence.Generation)
+	}
+	d.rewrite(presence, commit.Derived)
+	d.rewriteConflictingPresence(target)
+	for _, column := range d.table.Columns {
+		prior := target.Superseded.GetRegister(column.ID)
+		d.writeAboveLosers(column, prior, func(version *Version) bool { return d.hadLostTo(column, version, &prior[0]) })
+	}
+	d.reopenDropConflicts(target)
+	d.carryDroppedValues(&target.Superseded)
+}
+
+// resumeGeneration passes the key back to the row of the given generation, with the edits that survived its removal.
+func (d *Draft) resumeGeneration(generation uint32) {
+	d.beginGeneration(generation)
+	d.rewriteSelected(func(version *Version) bool { return version.Generation == generation })
+}
+
+// reopenDropConflicts writes the values of dropped columns that were in a schema conflict before target removed them.
+func (d *Draft) reopenDropConflicts(target *Effect) {
+	for _, column := range d.table.DroppedColumns {
+		if target.Superseded.hasColumnDropConflict(column) {
+			d.writeValues(column, target.Superseded.GetRegister(column.ID), d.getRestorePriority(column.ID))
+		}
+	}
+}
+
+// revertRepeatedDeletion undoes the deletion of a row that was deleted already, as a resolution makes. The
+// row stays deleted, and the edits that target discarded return.
+func (d *Draft) revertRepeatedDeletion(target *Effect) {
+	isRepeated := d.isDeletedOnlyBy(target)
+	d.supersedeExpected(isColumn)
+	if isRepeated {
+		d.supersede(func(version *Version) bool {
+			return version.Dot == target.Dot || !isColumn(version.Column) && version.isEffectiveDeletion() && version.mayRepeatDeletion()
+		})
+		d.writePresence(target.Written.GetPresence()[0].Value, true, commit.Derived)
+	}
+	d.rewritePriorCells(target, !isRepeated && d.row.IsDeleted())
+	d.rewriteConflictingPresence(target)
+}
