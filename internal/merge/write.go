@@ -59,6 +59,10 @@ func (b *writeBuilder) addWrite(column commit.ColumnID, written value.Value, isC
 	})
 }
 
+func (b *writeBuilder) isComputed(position int) bool {
+	return slices.Contains(b.ComputedPositions, position) && !b.table.Columns[position].MergesByMax
+}
+
 func (b *writeBuilder) addUpdate(before, after []value.Value) {
 	// An update writes presence only to respell a key that is equal under its collation.
 	if spelling := encodeSpelling(b.table, after); !bytes.Equal(spelling, encodeSpelling(b.table, before)) {
@@ -71,7 +75,7 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 	}
 	for position, column := range b.table.Columns {
 		if column.IsStored && isChanged(b.table, position, before, after) {
-			isComputed := slices.Contains(b.ComputedPositions, position) && !column.MergesByMax && !bytes.Equal(before[position], after[position])
+			isComputed := b.isComputed(position) && !bytes.Equal(before[position], after[position])
 			b.supersedeShown(column)
 			b.supersedeAdopted(column, after)
 			b.addWrite(column.ID, after[position], isComputed)
@@ -101,7 +105,7 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 			if before == nil {
 				b.supersedeAdopted(column, after)
 			}
-			b.addWrite(column.ID, after[position], false)
+			b.addWrite(column.ID, after[position], b.isComputed(position))
 		}
 	}
 }

@@ -32,6 +32,7 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 	if rows, err := operator.Build(ctx, s.engine.executor.Analyzer.ExecBuilder, node, row); rows != nil || err != nil {
 		return rows, err
 	}
+	backend.TraceValues(ctx, node)
 	switch node := node.(type) {
 	case *plan.Into:
 		if node.Outfile != "" || node.Dumpfile != "" {

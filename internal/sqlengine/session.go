@@ -39,9 +39,7 @@ type Session struct {
 	calledDatabase string
 	// bufferedInput is the plan node that nodeInterceptor must read to its end when it is built.
 	bufferedInput sql.Node
-	// callDepth counts the running statements of stored procedures.
-	callDepth int
-	memory    operator.MemoryBudget
+	memory        operator.MemoryBudget
 
 	activity activity
 }

@@ -29,11 +29,11 @@ func (nestedRunner) QueryWithBindings(
 	ctx *sql.Context, text string, tree sqlparser.Statement, bindings map[string]sqlparser.Expr, _ *sql.QueryFlags,
 ) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
 	s, statement := getSession(ctx), parsedStatement{text: text, tree: tree, bindings: bindings}
-	if s.callDepth >= maxCallDepth {
+	if s.transaction.ProcedureDepth >= maxCallDepth {
 		return nil, nil, nil, mysql.NewSQLError(errorRecursionLimit, "", "the call exceeds the limit of %d nested procedures", maxCallDepth)
 	}
-	s.callDepth++
-	defer func() { s.callDepth-- }()
+	s.transaction.ProcedureDepth++
+	defer func() { s.transaction.ProcedureDepth-- }()
 	if s.isInStatement {
 		result, err := s.runInTrigger(ctx, statement)
 		return result.columns, result.rows, nil, err

@@ -46,6 +46,7 @@ type Savepoint struct {
 	// writes maps the full key of a row to its concatenated values, or to nil if it is deleted. It also
 	// holds locks and index entries; see transaction_scan.go.
 	writes         *btree.Map[string, []byte]
+	intents        intentMap
 	byteCount      int
 	catalog        *schema.Catalog
 	changes        []schema.Change
@@ -152,6 +153,7 @@ func (t *Transaction) DiscardChanges() {
 
 func (s Savepoint) clone() Savepoint {
 	s.writes, s.changes, s.operations = s.writes.Copy(), slices.Clip(s.changes), slices.Clip(s.operations)
+	s.intents = s.intents.clone()
 	return s
 }
 
@@ -231,8 +233,8 @@ func (t *Transaction) collectDots(table *schema.Table) (causal.Coverage, error) 
 	})
 }
 
-// Put inserts or replaces the row whose primary key is in values, which is parallel to table.Columns.
-// Constraints are checked at commit.
+// Put inserts or updates the row whose primary key is in values, which is parallel to table.Columns. After a Delete
+// of that key, it inserts another row. Constraints are checked at commit.
 func (t *Transaction) Put(table *schema.Table, values []value.Value) error {
 	values = slices.Clone(values)
 	table.ComputeGenerated(values)
@@ -247,6 +249,7 @@ func (t *Transaction) Put(table *schema.Table, values []value.Value) error {
 
 // Delete deletes the row at key, if there is one.
 func (t *Transaction) Delete(table *schema.Table, key []byte) error {
+	t.pending.intents.forgetRow(table.ID, key)
 	return t.write(kv.GetRowSpace(table.ID), key, nil)
 }
 
@@ -264,6 +267,9 @@ func (t *Transaction) LockFingerprint(table commit.TableID, key []byte, fingerpr
 func (t *Transaction) write(target kv.Space, key, values []byte) error {
 	previous, replaced := t.pending.writes.Set(string(target.GetKey(key)), values)
 	if replaced {
+		if target.Kind == kv.KindRow && previous == nil && values != nil {
+			t.pending.intents.update(commit.TableID(target.ID), key, func(intent *keyIntent) { intent.IsRemoved = true })
+		}
 		return t.addBytes(len(values) - len(previous))
 	}
 	return t.addBytes(len(key) + len(values))

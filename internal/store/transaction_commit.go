@@ -104,7 +104,7 @@ func (t *Transaction) buildCommit(options CommitOptions) (*localCommit, error) {
 			local.commit.Kind = commit.KindSchema
 		}
 	}
-	builder := operationBuilder{local: local, catalog: t.pending.catalog}
+	builder := operationBuilder{local: local, catalog: t.pending.catalog, intents: t.pending.intents}
 	var err error
 	for _, kind := range []byte{kindLock, kv.KindRow} {
 		t.pending.writes.Ascend(string(kind), func(fullKey string, values []byte) bool {
@@ -125,6 +125,7 @@ func (t *Transaction) buildCommit(options CommitOptions) (*localCommit, error) {
 type operationBuilder struct {
 	local   *localCommit
 	catalog *schema.Catalog
+	intents intentMap
 	// isInsertOnly makes addRow fail with errRowIsShown for a row that the snapshot shows.
 	isInsertOnly bool
 
@@ -171,7 +172,7 @@ func (b *operationBuilder) addRow(fullKey, encodedValues []byte) error {
 		b.after = splitValues(b.after[:0], encodedValues)
 		after = b.after
 	}
-	if merge.BuildWrite(&b.operation, b.table, row, before, after) {
+	if b.intents.get(tableID, key).BuildWrite(&b.operation, b.table, row, before, after) {
 		b.operation.Table, b.operation.Key = tableID, key
 		b.local.commit.Body = commit.AppendOperation(b.local.commit.Body, &b.operation)
 		b.local.commit.OperationCount++

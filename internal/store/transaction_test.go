@@ -120,7 +120,6 @@ func TestTransactionWithoutNetEffectMakesNoCommit(t *testing.T) {
 	dot := node.Write(func(w *storetest.Writer) {
 		w.Insert("patients", 9, 109, "nine")
 		w.Remove("patients", 9)
-		w.Remove("patients", 2)
 		w.Insert("patients", 2, 102, "two")
 	})
 	require.Zero(t, dot)

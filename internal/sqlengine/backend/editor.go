@@ -78,6 +78,7 @@ func (e *editor) writeRow(ctx *sql.Context, writer rowWriter, before, after []va
 	err := writer.writeRow(e.table.definition, before, after)
 	if err == nil {
 		getTransaction(ctx).Statement.recordWrite(e.table.definition, before, after)
+		getTransaction(ctx).markComputed(writer.source, e.table.definition, after)
 	}
 	return err
 }

@@ -45,11 +45,10 @@ func (w rowWriter) writeRow(table *schema.Table, before, after []value.Value) er
 		return err
 	}
 	if before != nil && previous == nil {
-		if err := w.source.Delete(table, table.AppendKey(nil, table.Primary, before)); err != nil {
+		if err := w.source.Move(table, table.AppendKey(nil, table.Primary, before), after); err != nil {
 			return err
 		}
-	}
-	if err := w.source.Put(table, after); err != nil || before == nil {
+	} else if err := w.source.Put(table, after); err != nil || before == nil {
 		return err
 	}
 	return w.applyReferentialActions(table, before, after)

@@ -25,6 +25,7 @@ func (t *table) openScan(ctx *sql.Context, lookup sql.IndexLookup) (_ sql.RowIte
 	if err != nil {
 		return nil, err
 	}
+	scan.recordRead()
 	if lookup.IsEmptyRange {
 		return scan, nil
 	} else if lookup.IsEmpty() {

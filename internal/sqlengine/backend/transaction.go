@@ -63,6 +63,9 @@ type Statement struct {
 
 	// viewExpansionCount counts the views inside the outermost view that is being expanded.
 	viewExpansionCount int
+	// TraceValues sets computedColumns, which the statement computes from their previous values, and assignsVariables.
+	computedColumns  columnSet
+	assignsVariables bool
 }
 
 // RowCounts counts the writes of an INSERT or REPLACE to the table that it names.
@@ -79,6 +82,8 @@ func (*LockRequiredError) Error() string {
 // first use, and can be used again after it ends. It is not safe for concurrent use.
 type Transaction struct {
 	Statement Statement
+	// ProcedureDepth counts the running statements of stored procedures.
+	ProcedureDepth int
 	// WritableBranch, unless it is empty, is the only branch that the session may change.
 	WritableBranch string
 
@@ -92,6 +97,8 @@ type Transaction struct {
 	idleCursors []*cursor
 	// dependencies is set while a reusable plan is made.
 	dependencies *Dependencies
+	// variableColumns holds the columns that the session has read into variables.
+	variableColumns columnSet
 }
 
 // source is a transaction on the store of the node or of one branch.
@@ -103,6 +110,8 @@ type source struct {
 	// allowsOrphans is true after a write under foreign_key_checks=0, and allowsDuplicates after one under
 	// Statement.AllowsDuplicates.
 	allowsOrphans, allowsDuplicates bool
+	// lockedColumns holds the columns that the transaction has read since its first SELECT ... FOR UPDATE.
+	lockedColumns columnSet
 }
 
 // NewTransaction returns a transaction that holds nothing yet.

@@ -1,0 +1,273 @@
+package backend
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+// This file finds the writes that are computed from their cell's previous value; see store.Transaction.MarkComputed.
+// A wrong guess that a write is computed only opens a conflict between equal values.
+
+// columnSet holds column IDs by table. Its zero value is empty.
+type columnSet map[commit.TableID][]commit.ColumnID
+
+func (s columnSet) contains(table *schema.Table, column *schema.Column) bool {
+	return slices.Contains(s[table.ID], column.ID)
+}
+
+func (s *columnSet) add(table *schema.Table, column *schema.Column) {
+	if *s == nil {
+		*s = columnSet{}
+	}
+	if !s.contains(table, column) {
+		(*s)[table.ID] = append((*s)[table.ID], column.ID)
+	}
+}
+
+func (s *columnSet) addReadColumns(scanned *table) {
+	for _, position := range scanned.readPositions {
+		s.add(scanned.definition, scanned.definition.Columns[position])
+	}
+}
+
+// recordRead notes the columns of a scan whose values can return in a later statement as constants or variables.
+func (s *Scan) recordRead() {
+	statement := &s.transaction.Statement
+	if statement.LocksRows || statement.IsQuery && s.source.lockedColumns != nil {
+		s.source.lockedColumns.addReadColumns(s.table)
+	}
+	if statement.assignsVariables || statement.IsQuery && s.transaction.ProcedureDepth > 0 {
+		s.transaction.variableColumns.addReadColumns(s.table)
+	}
+}
+
+// markComputed marks the computed cells of a row that the running statement has put.
+func (t *Transaction) markComputed(target *source, table *schema.Table, values []value.Value) {
+	if t.Statement.computedColumns == nil && target.lockedColumns == nil {
+		return
+	}
+	key := table.AppendKey(nil, table.Primary, values)
+	isLocked := target.lockedColumns != nil && target.HasLocked(table.ID, key)
+	var positions []int
+	for position, column := range table.Columns {
+		if t.Statement.computedColumns.contains(table, column) || isLocked && target.lockedColumns.contains(table, column) {
+			positions = append(positions, position)
+		}
+	}
+	if positions != nil {
+		target.MarkComputed(table.ID, key, positions)
+	}
+}
+
+// TraceValues records which columns node, which is about to execute, computes from their previous values.
+func TraceValues(ctx *sql.Context, node sql.Node) {
+	tracer := assignmentTracer{ctx: ctx, root: node, isInProcedure: getTransaction(ctx).ProcedureDepth > 0}
+	switch node := node.(type) {
+	case *plan.Into, *plan.Set:
+		getTransaction(ctx).Statement.assignsVariables = true
+	case *plan.Update:
+		tracer.traceUpdate(node.Child)
+	case *plan.InsertInto:
+		tracer.traceInsert(node)
+	}
+}
+
+type assignmentTracer struct {
+	ctx  *sql.Context
+	root sql.Node
+	// isInProcedure is true in a stored procedure, whose variables have become constants in the plan.
+	isInProcedure bool
+}
+
+func (t assignmentTracer) addColumn(table *schema.Table, column *schema.Column) {
+	getTransaction(t.ctx).Statement.computedColumns.add(table, column)
+}
+
+// traceUpdate traces node, a descendant of a plan.Update, and returns the statement's own assignments.
+func (t assignmentTracer) traceUpdate(node sql.Node) (assignments []sql.Expression) {
+	switch node := node.(type) {
+	case *plan.UpdateSource:
+		assignments = node.UpdateExprs.ExplicitUpdateExprs()
+		t.root = node.Child
+		t.traceAssignments(assignments)
+	case *plan.TriggerExecutor:
+		assignments = t.traceUpdate(node.Left())
+		t.traceTrigger(node, assignments)
+	default:
+		if children := node.Children(); len(children) == 1 {
+			return t.traceUpdate(children[0])
+		}
+	}
+	return assignments
+}
+
+// traceInsert also marks the row that an upsert inserts: two nodes that each count a first visit have counted two.
+func (t assignmentTracer) traceInsert(insert *plan.InsertInto) {
+	if !insert.IsReplace && !insert.OnDupExprs.HasUpdates() {
+		return
+	}
+	t.root = insert.Destination
+	if !insert.IsReplace {
+		t.traceAssignments(insert.OnDupExprs.ExplicitUpdateExprs())
+	}
+	read := t.listReadColumns(insert.Source)
+	for _, target := range t.listTables(insert.Destination) {
+		for _, column := range target.definition.Columns {
+			if read.contains(target.definition, column) {
+				t.addColumn(target.definition, column)
+			}
+		}
+	}
+}
+
+func (t assignmentTracer) traceAssignments(assignments []sql.Expression) {
+	for index, assignment := range assignments {
+		field, isField := assignment.Children()[0].(*expression.GetField)
+		if !isField || !t.isInProcedure && !t.hasInput(assignment.Children()[1]) {
+			continue
+		}
+		for _, target := range t.listTables(t.findSource(field.Table())) {
+			if column := target.definition.GetColumn(field.Name()); column != nil &&
+				t.dependsOn(assignment.Children()[1], assignments[:index], target.definition, column) {
+				t.addColumn(target.definition, column)
+			}
+		}
+	}
+}
+
+// hasInput reports whether operand reads a column or a variable.
+func (t assignmentTracer) hasInput(operand sql.Expression) bool {
+	return t.containsExpression(operand, func(inspected sql.Expression) bool {
+		switch inspected.(type) {
+		case *expression.GetField, *plan.Subquery, *expression.UserVar, *expression.ProcedureParam:
+			return true
+		}
+		return false
+	})
+}
+
+// dependsOn reports whether operand can depend on a stored value of column, directly or by one of the earlier assignments.
+func (t assignmentTracer) dependsOn(operand sql.Expression, earlier []sql.Expression, table *schema.Table, column *schema.Column) bool {
+	isInVariable := getTransaction(t.ctx).variableColumns.contains(table, column)
+	return isInVariable && t.isInProcedure || t.containsExpression(operand, func(inspected sql.Expression) bool {
+		switch inspected := inspected.(type) {
+		case *expression.UserVar, *expression.ProcedureParam:
+			return isInVariable
+		case *plan.Subquery:
+			return t.listReadColumns(inspected.Query).contains(table, column) || t.containsField(inspected.Query, column.Name)
+		case *expression.GetField:
+			for index, assignment := range earlier {
+				if isFieldNamed(assignment.Children()[0], inspected.Table(), inspected.Name()) && t.dependsOn(assignment.Children()[1], earlier[:index], table, column) {
+					return true
+				}
+			}
+			source := t.findSource(inspected.Table())
+			_, isDerived := source.(*plan.SubqueryAlias)
+			return (isDerived || strings.EqualFold(inspected.Name(), column.Name)) && t.listReadColumns(source).contains(table, column)
+		}
+		return false
+	})
+}
+
+// containsField reports whether query refers to a column with the given name of a table outside it.
+func (t assignmentTracer) containsField(query sql.Node, name string) (found bool) {
+	transform.InspectExpressions(t.ctx, query, func(_ *sql.Context, inspected sql.Expression) bool {
+		if field, ok := inspected.(*expression.GetField); ok && strings.EqualFold(field.Name(), name) {
+			found = found || t.findSource(field.Table()) != nil
+		}
+		return true
+	})
+	return found
+}
+
+// traceTrigger finds the columns that a BEFORE UPDATE trigger sets from their old value, which NEW also has in a
+// column that the statement does not assign.
+func (t assignmentTracer) traceTrigger(trigger *plan.TriggerExecutor, assignments []sql.Expression) {
+	transform.InspectExpressions(t.ctx, trigger.Right(), func(_ *sql.Context, inspected sql.Expression) bool {
+		set, isSet := inspected.(*expression.SetField)
+		if !isSet {
+			return true
+		}
+		field, isField := set.LeftChild.(*expression.GetField)
+		if !isField || !strings.EqualFold(field.Table(), "new") {
+			return false
+		}
+		isAssigned := slices.ContainsFunc(assignments, func(assignment sql.Expression) bool {
+			assigned, ok := assignment.Children()[0].(*expression.GetField)
+			return ok && strings.EqualFold(assigned.Name(), field.Name())
+		})
+		if t.containsExpression(set.RightChild, func(operand sql.Expression) bool {
+			return isFieldNamed(operand, "old", field.Name()) || !isAssigned && isFieldNamed(operand, "new", field.Name())
+		}) {
+			for _, target := range t.listTables(trigger.Left()) {
+				if column := target.definition.GetColumn(field.Name()); column != nil {
+					t.addColumn(target.definition, column)
+				}
+			}
+		}
+		return false
+	})
+}
+
+func isFieldNamed(operand sql.Expression, tableName, columnName string) bool {
+	field, ok := operand.(*expression.GetField)
+	return ok && strings.EqualFold(field.Table(), tableName) && strings.EqualFold(field.Name(), columnName)
+}
+
+func (t assignmentTracer) containsExpression(operand sql.Expression, isMatch func(sql.Expression) bool) bool {
+	return transform.InspectExpr(t.ctx, operand, func(_ *sql.Context, inspected sql.Expression) bool { return isMatch(inspected) })
+}
+
+// findSource returns the table, alias or derived table that the statement calls name, or nil.
+func (t assignmentTracer) findSource(name string) (source sql.Node) {
+	transform.Inspect(t.root, func(node sql.Node) bool {
+		named, isNamed := node.(sql.Nameable)
+		if isNamed && source == nil && strings.EqualFold(named.Name(), name) {
+			source = node
+		}
+		return !isNamed
+	})
+	return source
+}
+
+// listTables returns the stored tables that root, which can be nil, and its subqueries read.
+func (t assignmentTracer) listTables(root sql.Node) (tables []*table) {
+	if root == nil {
+		return nil
+	}
+	if scanned, ok := root.(sql.TableNode); ok {
+		if stored, ok := scanned.UnderlyingTable().(*table); ok {
+			tables = append(tables, stored)
+		}
+	}
+	if holder, ok := root.(sql.Expressioner); ok {
+		for _, operand := range holder.Expressions() {
+			t.containsExpression(operand, func(inspected sql.Expression) bool {
+				if subquery, ok := inspected.(*plan.Subquery); ok {
+					tables = append(tables, t.listTables(subquery.Query)...)
+				}
+				return false
+			})
+		}
+	}
+	for _, child := range root.Children() {
+		tables = append(tables, t.listTables(child)...)
+	}
+	return tables
+}
+
+func (t assignmentTracer) listReadColumns(root sql.Node) (read columnSet) {
+	for _, scanned := range t.listTables(root) {
+		read.addReadColumns(scanned)
+	}
+	return read
+}

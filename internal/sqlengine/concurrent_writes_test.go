@@ -1,0 +1,112 @@
+package sqlengine
+
+import (
+	"testing"
+)
+
+const listConflicts = "SELECT kind, row_key, column_name FROM mesh_conflicts ORDER BY CAST(row_key AS CHAR), kind, column_name"
+
+// mergeScripts runs setup on one node, and then left and right on two copies of it, which it syncs.
+func mergeScripts(t *testing.T, setup, left, right string) (node, peer *testNode) {
+	node = newTestNode(t)
+	node.root.execute(setup)
+	peer = node.newPeer()
+	node.root.execute(left)
+	peer.root.execute(right)
+	node.syncWith(peer)
+	return node, peer
+}
+
+func TestEqualWritesConflictOnlyIfComputedFromTheCell(t *testing.T) {
+	const setup = `CREATE TABLE t (id INT PRIMARY KEY, n INT, m INT, highest INT COMMENT 'mesh:merge=max'); INSERT INTO t VALUES (1, 10, 10, 1);
+		CREATE TABLE u (id INT PRIMARY KEY, n INT); INSERT INTO u VALUES (1, 3);
+		CREATE TABLE orders (id INT PRIMARY KEY, n INT);
+		CREATE TRIGGER take_stock AFTER INSERT ON orders FOR EACH ROW UPDATE t SET n = n - NEW.n, m = NEW.n;
+		CREATE TABLE notes (id INT PRIMARY KEY, body TEXT, n INT); INSERT INTO notes VALUES (1, 'a', 0);
+DELIMITER //
+		CREATE TRIGGER count_edits BEFORE UPDATE ON notes FOR EACH ROW BEGIN SET NEW.body = UPPER(NEW.body); IF TRUE THEN SET NEW.n = OLD.n + 1; END IF; END//
+		CREATE PROCEDURE take_one() BEGIN DECLARE stock INT; SELECT n INTO stock FROM t; SET @left = stock - 1; UPDATE t SET n = @left, m = 1; END//`
+	conflicted := []string{"update [1] n"}
+	for script, expected := range map[string][]string{
+		"UPDATE t SET n = n - 1, m = 9 WHERE id = 1":                                        conflicted,
+		"UPDATE t AS a SET a.n = LAST_INSERT_ID(N + 1)":                                     conflicted,
+		"UPDATE t SET m = n, n = m - 1":                                                     conflicted,
+		"UPDATE t JOIN u USING (id) SET t.n = t.n - u.n":                                    conflicted,
+		"UPDATE t a JOIN t b ON a.id = b.id SET a.n = b.n - 1":                              conflicted,
+		"UPDATE t JOIN (SELECT MAX(n) AS top FROM t) d SET n = d.top + 1":                   conflicted,
+		"UPDATE t SET n = (SELECT t.n - u.n FROM u)":                                        conflicted,
+		"UPDATE t SET n = (SELECT top + 1 FROM (SELECT MAX(n) AS top FROM t) d)":            conflicted,
+		"INSERT INTO t (id, n) VALUES (1, 1) ON DUPLICATE KEY UPDATE n = n + VALUES(n)":     conflicted,
+		"INSERT INTO t (id, n) VALUES (2, 1) ON DUPLICATE KEY UPDATE n = n + 1":             {"update [2] n"},
+		"REPLACE INTO u SELECT id, n - 1 FROM u":                                            conflicted,
+		"BEGIN; SELECT n FROM t WHERE id = 1 FOR UPDATE; UPDATE t SET n = 9, m = 9; COMMIT": conflicted,
+		"BEGIN; SELECT id FROM t FOR UPDATE; SELECT n FROM t; UPDATE t SET n = 9; COMMIT":   conflicted,
+		"BEGIN; UPDATE t SET n = n - 1; UPDATE t SET id = 2; COMMIT":                        {"update [2] n"},
+		"SELECT n INTO @n FROM t; UPDATE t SET n = @n - 1":                                  conflicted,
+		"SET @n = (SELECT n FROM t); UPDATE t SET n = @n - 1":                               conflicted,
+		"CALL take_one()":                  conflicted,
+		"INSERT INTO orders VALUES (1, 2)": conflicted,
+		"UPDATE notes SET body = 'b'":      conflicted,
+		"UPDATE t SET n = n - 1; UPDATE t SET n = n - 2; UPDATE t SET n = n - 3; UPDATE t SET n = n - 4": conflicted,
+
+		"UPDATE t SET n = 9 WHERE n = 10":                                                                           nil,
+		"UPDATE t SET n = m - 1, highest = highest + 1":                                                             nil,
+		"UPDATE t JOIN u USING (id) SET t.n = u.n":                                                                  nil,
+		"UPDATE t SET n = (SELECT n FROM u)":                                                                        nil,
+		"SET @n = 9; UPDATE t SET n = @n":                                                                           nil,
+		"REPLACE INTO u VALUES (1, 9)":                                                                              nil,
+		"INSERT INTO t (id, n) VALUES (1, 1) ON DUPLICATE KEY UPDATE n = VALUES(n)":                                 nil,
+		"INSERT INTO u VALUES (1, 1) AS given ON DUPLICATE KEY UPDATE n = given.n":                                  nil,
+		"BEGIN; SELECT n FROM t; UPDATE t SET n = 9; COMMIT":                                                        nil,
+		"BEGIN; UPDATE t SET m = 1; SAVEPOINT s; UPDATE t SET n = n - 1; ROLLBACK TO s; UPDATE t SET n = 9; COMMIT": nil,
+	} {
+		t.Run(script, func(t *testing.T) {
+			node, _ := mergeScripts(t, setup, script, script)
+			node.root.requireRows(listConflicts, expected...)
+		})
+	}
+}
+
+const patientsSetup = "CREATE TABLE p (id INT PRIMARY KEY, name TEXT, allergy TEXT); INSERT INTO p VALUES (1, 'Ada', NULL), (2, 'Bob', NULL)"
+
+func TestKeyPassesToANewRow(t *testing.T) {
+	const editAda, deleteAda = "UPDATE p SET allergy = 'nuts' WHERE name = 'Ada'", "DELETE FROM p WHERE id = 1"
+	const moveAda, insertCy = "UPDATE p SET id = 6 WHERE id = 1", "; INSERT INTO p VALUES (1, 'Cy', NULL)"
+	for _, test := range []struct {
+		left, right, rows string
+		conflicts         []string
+	}{
+		{"BEGIN; " + deleteAda + insertCy + "; COMMIT", editAda, "1 Cy,2 Bob", []string{"update [1] allergy"}},
+		{deleteAda + insertCy, editAda, "1 Cy,2 Bob", []string{"update [1] allergy"}},
+		{"REPLACE INTO p VALUES (1, 'Cy', 'nuts')", editAda, "1 Cy nuts,2 Bob", []string{"update [1] allergy"}},
+		{"UPDATE p SET id = id - 1 ORDER BY id", editAda, "0 Ada,1 Bob", []string{"update [1] allergy"}},
+		{"BEGIN; " + moveAda + "; UPDATE p SET id = 1, name = 'Eda' WHERE id = 6; COMMIT", editAda, "1 Eda nuts,2 Bob", nil},
+		{moveAda, editAda, "2 Bob,6 Ada", []string{"delete [1] NULL"}},
+		{moveAda, deleteAda, "2 Bob,6 Ada", []string{"delete [1] NULL"}},
+		{moveAda, "UPDATE p SET id = 7 WHERE id = 1", "2 Bob,6 Ada,7 Ada", []string{"delete [1] NULL"}},
+		{moveAda + insertCy, deleteAda + insertCy, "1 Cy,2 Bob,6 Ada", []string{"delete [1] NULL"}},
+		{moveAda, "BEGIN; UPDATE p SET id = 5 WHERE id = 1; UPDATE p SET id = 6 WHERE id = 5; COMMIT", "2 Bob,6 Ada", nil},
+		{"BEGIN; " + moveAda + "; DELETE FROM p WHERE id = 6; COMMIT", deleteAda, "2 Bob", nil},
+	} {
+		t.Run(test.left+" and "+test.right, func(t *testing.T) {
+			node, _ := mergeScripts(t, patientsSetup, test.left, test.right)
+			node.root.requireRows("SELECT GROUP_CONCAT(CONCAT_WS(' ', id, name, allergy) ORDER BY id) FROM p", test.rows)
+			node.root.requireRows(listConflicts, test.conflicts...)
+		})
+	}
+}
+
+func TestEditOfPreviousRowIsHiddenInAnAddedColumn(t *testing.T) {
+	node, _ := mergeScripts(t, patientsSetup, "REPLACE INTO p VALUES (1, 'Cy', NULL)", "ALTER TABLE p ADD weight INT; UPDATE p SET weight = 60")
+	node.root.requireRows("SELECT name, weight FROM p ORDER BY id", "Cy NULL", "Bob 60")
+	node.root.requireRows(listConflicts, "update [1] weight")
+}
+
+func TestGroupShowsOneWriteAgainstAnEditOfOneColumn(t *testing.T) {
+	node, _ := mergeScripts(t, "CREATE TABLE r (id INT PRIMARY KEY, drug TEXT, dose INT, KEY (dose)); INSERT INTO r VALUES (1, 'paracetamol', 500)",
+		"ALTER TABLE r MODIFY drug TEXT COMMENT 'mesh:group=d', MODIFY dose INT COMMENT 'mesh:group=d'; UPDATE r SET drug = 'morphine', dose = 5",
+		"UPDATE r SET dose = 998; UPDATE r SET dose = 999; UPDATE r SET dose = 1000")
+	node.root.requireRows("SELECT drug, dose FROM r WHERE dose = 5", "morphine 5")
+	node.root.requireRows("SELECT dose FROM r", "5")
+	node.root.requireRows(listConflicts, "update [1] dose")
+}
