@@ -52,10 +52,20 @@ interface Commit {
   pruned?: boolean;
 }
 
-interface CommitResult { commit: string | null; row_count: number; conflict_count: number }
+interface CommitResult { commit: string | null; conflict_count: number; preview?: Preview }
 interface ResolutionResult extends CommitResult { resolved_count: number }
-interface RevertResult extends CommitResult { dependent_rows: DependentRow[] | null; dependent_row_count: number }
+interface ReviewList { dependent_rows: DependentRow[] | null; dependent_row_count: number }
 interface DependentRow extends RowName { parent: RowName; commit: string }
+
+interface Preview {
+  token: string;
+  tables: TablePreview[];
+  schema_changes: string[];
+  closed_conflict_count: number;
+  closed_conflicts: (RowName & { kind: string; column_name?: string })[];
+}
+
+interface TablePreview extends OperationCounts { restored_count: number; deleted_rows: Scalar[][]; restored_rows: Scalar[][] }
 
 interface TableName { database: string; table_name: string }
 interface RowName extends TableName { row_key: Scalar[] }
@@ -71,13 +81,14 @@ interface RowHistory extends RowName {
 }
 
 type ResolutionAction = 'keep' | 'choose' | 'restore' | 'delete';
-interface Origin { commit: string; node: string; pending?: boolean }
+interface Origin { commit: string; node: string; pending?: boolean; moved_to?: Scalar[]; previous_row?: boolean }
 
 interface Version extends Origin {
   id: string;
   column: string;
   value: Scalar;
   shown: boolean;
+  computed?: boolean;
   group_values?: Record<string, Scalar>;
 }
 

@@ -22,12 +22,13 @@ func TestConsoleResolvesEachConflictKind(t *testing.T) {
 	laptop.syncWith(clinic)
 	b := clinic.openConsoleAsRoot()
 	b.requireCount(".conflict", 7)
-	b.requireCount(".row-context:not(:empty)", 5) // the sides of the two unique conflicts hold whole rows
+	b.requireText("[data-kind=check] .row-context", "code A1 low 6 high 4")
 	b.requireText("[data-kind=delete] .row-context", "Patient 2")
 	b.runActions(chromedp.EmulateViewport(viewportWidth, 3*viewportHeight))
 	b.saveScreenshot("kinds")
 	b.runActions(chromedp.EmulateViewport(viewportWidth, viewportHeight))
 
+	openCount := 7
 	for _, step := range []struct {
 		kind, explanation, action   string
 		actionCount, remainingCount int
@@ -50,7 +51,8 @@ func TestConsoleResolvesEachConflictKind(t *testing.T) {
 		b.requireText(card, step.explanation)
 		b.requireCount(card+" button", step.actionCount)
 		b.clickElement(card+" button", step.action)
-		b.confirmDialog(step.action, "This resolves 1 conflict")
+		b.confirmDialog(step.action, fmt.Sprintf("Closes %d conflict", openCount-step.remainingCount))
+		openCount = step.remainingCount
 		b.requireCount(".conflict", step.remainingCount)
 		require.Equal(t, step.expected, clinic.runSQL(step.query), step.kind)
 	}
@@ -78,7 +80,7 @@ func TestConsoleRefusesToResolveAChangedConflict(t *testing.T) {
 	laptop.syncWith(clinic)
 	b := clinic.openConsoleAsRoot()
 	b.clickElement("button", "Use this value")
-	b.requireText("dialog", "This resolves 1 conflict")
+	b.requireText("dialog", "Closes 1 conflict")
 	b.saveScreenshot("resolve")
 	clinic.runSQL("UPDATE patients SET phone = '333' WHERE id = 1")
 	b.clickElement("dialog button", "Resolve")
@@ -100,13 +102,13 @@ func TestConsolePagesAndResolvesInBulk(t *testing.T) {
 	b.requireText(".pagination", "61–61 of 61")
 	b.clickElement(".conflict input", "")
 	b.clickElement("button", "Keep what is shown")
-	b.confirmDialog("This resolves 1 conflict")
+	b.confirmDialog("Closes 1 conflict")
 	b.requireText(".pagination", "41–60 of 60")
 
 	b.clickElement(".selection-toolbar label", "Select this page")
 	b.saveScreenshot("selection")
 	b.clickElement("button", "Keep what is shown")
-	b.confirmDialog("This resolves 20 conflicts")
+	b.confirmDialog("Closes 20 conflicts")
 	b.requireText(".pagination", "21–40 of 40")
 
 	b.openSection("History")
@@ -115,7 +117,7 @@ func TestConsolePagesAndResolvesInBulk(t *testing.T) {
 	b.clickElement(".selection-toolbar label", "Select this page")
 	b.clickElement("button", "Select all 40")
 	b.clickElement("button", "Use this commit’s values")
-	b.confirmDialog("This resolves 40 conflicts")
+	b.confirmDialog("Closes 40 conflicts")
 	b.requireText("main", "No conflict matches")
 	require.Equal(t, "1|40; 2|21", clinic.runSQL("SELECT amount, COUNT(*) FROM stock GROUP BY amount ORDER BY amount"))
 	require.Equal(t, "3", clinic.runSQL("SELECT COUNT(*) FROM mesh_commits WHERE kind = 'resolution'"))
@@ -181,4 +183,30 @@ func TestConsoleCorrectsADuplicateBesideItsOtherRow(t *testing.T) {
 	b.typeText("value0", "d1\n")
 	b.requireText("dialog [role=alert]", "the row has changed since it was listed")
 	require.Equal(t, `c1; b1; a1; a'2\`, clinic.runSQL("SELECT code FROM patients ORDER BY id"))
+}
+
+func TestConsolePreviewsEveryRowAndConflictOfADeletion(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, patientSchema+`;
+		CREATE TABLE visits (id INT PRIMARY KEY, patient_id INT, note TEXT, FOREIGN KEY (patient_id) REFERENCES patients (id) ON DELETE CASCADE);
+		INSERT INTO visits VALUES (1, 1, NULL)`)
+	clinic.runSQL("UPDATE patients SET phone = '111' WHERE id = 1; UPDATE visits SET note = 'fever'")
+	laptop.runSQL("UPDATE patients SET phone = '222' WHERE id = 1; UPDATE visits SET note = 'cough'")
+	laptop.syncWith(clinic)
+	b := clinic.openConsoleAsRoot()
+	b.selectOption("table", "patients")
+	b.requireCount(".conflict", 1)
+	b.clickElement(".conflict input", "")
+	b.clickElement("button", "Delete the rows")
+	b.requireText("dialog", "Deletes 1 row of patients patients #1 (Patient 1)", "Deletes 1 row of visits visits #1 (cough)",
+		"Closes 2 conflicts", "visits #1 (cough): different values of note")
+	b.saveScreenshot("deletion")
+
+	clinic.runSQL("INSERT INTO visits VALUES (2, 1, 'rash')")
+	b.clickElement("dialog .destructive", "Delete 2 rows and resolve")
+	b.requireCount("dialog [role=alert]", 1)
+	b.saveScreenshot("stale-preview")
+	require.Equal(t, "2", clinic.runSQL("SELECT COUNT(*) FROM visits"))
+	b.clickElement("dialog button", "Preview again")
+	b.confirmDialog("visits #2 (rash)", "Delete 3 rows and resolve")
+	require.Equal(t, "0", clinic.runSQL("SELECT COUNT(*) FROM visits"))
 }

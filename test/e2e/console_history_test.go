@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 )
 
@@ -39,11 +40,11 @@ func TestConsoleSearchesHistoryAndReverts(t *testing.T) {
 	b.clickElement(".commit-row a", "Merge two patients")
 	b.requireText("table", "prescriptions #1 Changed patient_id 2 → 1", "patients #2 Deleted")
 	b.clickElement("button", "Revert")
-	b.requireText("dialog", "3 rows will change")
+	b.requireText("dialog", "Restores 1 row of patients patients #2 (Patient 2)", "Updates 1 row of patients", "Updates 1 row of prescriptions")
 	b.saveScreenshot("revert")
 	require.Equal(t, "2", clinic.runSQL("SELECT COUNT(*) FROM patients"), "the preview must not commit")
-	b.confirmDialog("1 newer row to review", "prescriptions #2 refers to patients #1")
-	b.requireText("main", "This commit has been reverted.", "prescriptions #2 refers to patients #1")
+	b.confirmDialog("1 newer row to review", "prescriptions #2 (salbutamol) refers to patients #1")
+	b.requireText("main", "This commit has been reverted.", "prescriptions #2 (salbutamol) refers to patients #1")
 	require.Equal(t, "1|2; 2|1", clinic.runSQL("SELECT id, patient_id FROM prescriptions ORDER BY id"))
 }
 
@@ -80,7 +81,7 @@ func TestConsoleEditsAndMergesABranch(t *testing.T) {
 	b.requireText("dialog", "3 changed rows will be lost.")
 	b.clickElement("dialog button", "Cancel")
 	b.clickElement("button", "Merge into main")
-	b.confirmDialog("3 rows will change", "1 conflict will open.")
+	b.confirmDialog("Updates 3 rows of patients", "Opens 1 conflict.")
 	b.requireText("main", "Nothing to merge")
 	require.Equal(t, "555-1111; 555-0000; 555-0000", clinic.runSQL("SELECT phone FROM patients ORDER BY id"))
 
@@ -108,4 +109,52 @@ func TestConsoleNamesACommitsTables(t *testing.T) {
 	b.openSection("History")
 	b.clickElement(".commit-row a", "Edit of 2 rows")
 	b.requireText("h1", "Edit of 2 rows in patients; addition of 1 row to prescriptions")
+}
+
+func TestConsoleKeepsARevertsConflictsAndReviewList(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, patientSchema+`; INSERT INTO prescriptions VALUES (1, 2, 'metformin');
+		SET mesh_message = 'Merge two patients'; BEGIN; UPDATE prescriptions SET patient_id = 1, drug = 'insulin';
+		DELETE FROM patients WHERE id = 2; COMMIT; SET mesh_message = ''; UPDATE prescriptions SET drug = 'gliclazide'`)
+	laptop.runSQL("INSERT INTO prescriptions VALUES (2, 1, 'salbutamol')")
+	b := clinic.openConsoleAsRoot()
+	b.openSection("History")
+	b.clickElement(".commit-row a", "Merge two patients")
+	b.clickElement("button", "Revert")
+	b.confirmDialog("Opens 1 conflict.")
+	b.requireText("main", "This commit has been reverted.")
+	laptop.syncWith(clinic)
+	const expectedEntry = "prescriptions #2 (salbutamol) refers to patients #1 (Patient 1)"
+	b.requireText(".review", expectedEntry)
+	b.runActions(chromedp.Reload())
+	b.requireText(".review", expectedEntry)
+	b.saveScreenshot("review")
+	b.clickElement("a", "Its revert’s conflicts (1)")
+	b.requireText(".conflict", "gliclazide", "metformin")
+	b.clickElement(".conflict a", "Revert “Merge two patients”")
+	b.requireText("main", "Its conflicts (1)", expectedEntry)
+}
+
+func TestConsoleMergesOnlyWhatItPreviewed(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic").start()
+	clinic.runSQL(patientSchema + "; INSERT INTO prescriptions VALUES (1, 1, 'insulin'), (2, 1, NULL); CALL mesh_branch('trial')")
+	clinic.runSQL("DROP TABLE prescriptions", "--branch", "trial")
+	b := clinic.openConsoleAsRoot()
+	b.openSection("Branches")
+	b.clickElement("td a", "trial")
+	b.clickElement("button", "Delete")
+	b.requireText("dialog", "1 schema change will be lost.")
+	clinic.runSQL("UPDATE patients SET phone = '1' WHERE id = 1", "--branch", "trial")
+	b.clickElement("dialog button", "Delete the branch")
+	b.requireText("dialog [role=alert]", "so it was not deleted")
+	b.clickElement("dialog button", "Cancel")
+
+	b.clickElement("button", "Merge into main")
+	b.requireText("dialog", "DROP TABLE", "Deletes 2 rows of prescriptions", "prescriptions #1 (insulin)")
+	b.saveScreenshot("merge")
+	clinic.runSQL("DELETE FROM patients WHERE id = 3", "--branch", "trial")
+	b.clickElement("dialog .destructive", "Delete 2 rows and merge")
+	b.clickElement("dialog button", "Preview again")
+	require.Equal(t, "6", clinic.runSQL("SELECT COUNT(*) FROM patients, prescriptions"))
+	b.confirmDialog("patients #3 (Patient 3)", "Delete 3 rows and merge")
+	require.Equal(t, "patients", clinic.runSQL("SHOW TABLES"))
 }

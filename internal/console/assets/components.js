@@ -121,8 +121,8 @@ export function renderPagination(summary, links) {
 }
 
 /** @param {Record<string, string>} parameters */
-export function parseOffset(parameters) {
-  return /^\d{1,9}$/.test(parameters.offset) ? Number(parameters.offset) : 0;
+export function parseOffset(parameters, name = 'offset') {
+  return /^\d{1,9}$/.test(parameters[name]) ? Number(parameters[name]) : 0;
 }
 
 /** @param {number} pageSize @param {number} totalCount */
@@ -130,14 +130,14 @@ export function getLastOffset(pageSize, totalCount) {
   return Math.max(0, Math.ceil(totalCount / pageSize) - 1) * pageSize;
 }
 
-/** @param {number} offset @param {number} pageSize @param {number} totalCount */
-export function renderOffsetPagination(offset, pageSize, totalCount) {
+/** @param {number} offset @param {number} pageSize @param {number} totalCount @param {string} name The offset's parameter. */
+export function renderOffsetPagination(offset, pageSize, totalCount, name = 'offset') {
   const end = Math.min(offset + pageSize, totalCount);
   return renderPagination(`${Math.min(offset + 1, end).toLocaleString()}–${end.toLocaleString()} of ${totalCount.toLocaleString()}`, [
-    ['First', offset > 0 && modifyURL({ offset: 0 })],
-    ['Previous', offset > 0 && modifyURL({ offset: Math.max(0, offset - pageSize) })],
-    ['Next', end < totalCount && modifyURL({ offset: end })],
-    ['Last', end < totalCount && modifyURL({ offset: getLastOffset(pageSize, totalCount) })],
+    ['First', offset > 0 && modifyURL({ [name]: 0 })],
+    ['Previous', offset > 0 && modifyURL({ [name]: Math.max(0, offset - pageSize) })],
+    ['Next', end < totalCount && modifyURL({ [name]: end })],
+    ['Last', end < totalCount && modifyURL({ [name]: getLastOffset(pageSize, totalCount) })],
   ]);
 }
 

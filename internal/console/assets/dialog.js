@@ -1,26 +1,45 @@
 // The confirmation that precedes every write.
 
-import { renderButton, renderError, renderField, renderForm, renderLink, renderLoadingState, renderNotice, renderSubmitButton, showToast } from './components.js';
+import { APIError } from './api.js';
+import { renderButton, renderError, renderField, renderForm, renderLoadingState, renderSubmitButton, showToast } from './components.js';
 import { createElement, setContent } from './dom.js';
-import { formatCount } from './format.js';
-import { buildURL, navigateTo } from './navigation.js';
 
 /**
  * @typedef {object} Confirmation
  * @property {string} title
  * @property {string} confirmLabel
  * @property {boolean} [isDestructive]
- * @property {() => Promise<Content>} loadPreview Describes the effect. A rejection leaves the confirm button disabled.
+ * @property {(markDestructive: (confirmLabel: string) => void) => Promise<Content>} loadPreview Describes the effect. A
+ * rejection leaves the confirm button disabled.
+ * @property {boolean} [hasPrecondition] Whether the node's refusal of `runAction` calls for a new preview.
  * @property {Content} [fields] Named controls, whose values `runAction` receives.
  * @property {(values: Record<string, string>) => Promise<unknown>} runAction A rejection keeps the dialog open.
  */
 
 /** @param {Confirmation} confirmation */
-export async function confirmAction({ title, confirmLabel, isDestructive, loadPreview, fields, runAction }) {
-  const preview = createElement('div', 'stack', renderLoadingState('Computing the effect…'));
-  const outcome = createElement('div');
-  const confirmButton = renderSubmitButton(confirmLabel, isDestructive ? 'destructive' : 'primary');
+export function confirmAction({ title, confirmLabel, isDestructive, loadPreview, hasPrecondition, fields, runAction }) {
+  const preview = createElement('div', 'stack');
+  const outcome = createElement('div', 'stack compact');
+  const confirmButton = renderSubmitButton(confirmLabel);
   const cancelButton = renderButton('Cancel', () => dialog.close());
+
+  /** @param {string} label @param {string} variant */
+  function setConfirmButton(label, variant) {
+    Object.assign(confirmButton, { textContent: label, className: `button ${variant}` });
+  }
+
+  async function showPreview() {
+    setConfirmButton(confirmLabel, isDestructive ? 'destructive' : 'primary');
+    confirmButton.disabled = true;
+    setContent(outcome);
+    setContent(preview, renderLoadingState('Computing the effect…'));
+    try {
+      setContent(preview, await loadPreview((label) => setConfirmButton(label, 'destructive')));
+      confirmButton.disabled = false;
+    } catch (error) {
+      setContent(preview, renderError(error));
+    }
+  }
 
   /** @param {Record<string, string>} values */
   async function handleSubmit(values) {
@@ -30,8 +49,10 @@ export async function confirmAction({ title, confirmLabel, isDestructive, loadPr
       await runAction(values);
       dialog.close();
     } catch (error) {
-      setContent(outcome, renderError(error));
-      confirmButton.disabled = cancelButton.disabled = false;
+      const isPreviewStale = Boolean(hasPrecondition) && error instanceof APIError && error.status === 409;
+      setContent(outcome, renderError(error), isPreviewStale && renderButton('Preview again', showPreview));
+      [confirmButton.disabled, cancelButton.disabled] = [isPreviewStale, false];
+      cancelButton.scrollIntoView({ block: 'nearest' });
       // A browser lets a repeated Escape close the dialog, and the failure must still be seen.
       if (!dialog.open) showToast(renderError(error));
     }
@@ -43,42 +64,12 @@ export async function confirmAction({ title, confirmLabel, isDestructive, loadPr
   dialog.addEventListener('cancel', (event) => cancelButton.disabled && event.preventDefault());
   dialog.addEventListener('close', () => dialog.remove());
   addEventListener('hashchange', () => dialog.close(), { once: true });
-  confirmButton.disabled = true;
   document.body.append(dialog);
   dialog.showModal();
-  try {
-    setContent(preview, await loadPreview());
-    confirmButton.disabled = false;
-  } catch (error) {
-    setContent(preview, renderError(error));
-  }
+  showPreview();
 }
 
 /** @param {string} defaultMessage */
 export function renderMessageField(defaultMessage) {
   return renderField('Message for the history', createElement('input', { name: 'message', value: defaultMessage, maxlength: 1000 }));
-}
-
-/**
- * Describes the dry run of a revert or a merge.
- * @param {CommitResult} result
- */
-export function renderCommitPreview(result) {
-  return [
-    createElement('p', '', createElement('strong', '', formatCount(result.row_count, 'row')), ' will change, on every node once it has synced.'),
-    result.conflict_count > 0
-      ? renderNotice('warning', createElement('strong', '', `${formatCount(result.conflict_count, 'conflict')} will open. `),
-        'Later edits stay visible, and each overlap or broken rule is listed under Conflicts.')
-      : renderNotice('success', 'No conflict will open with the edits that this node has received so far.'),
-  ];
-}
-
-/**
- * Reports a commit, and loads `url`.
- * @param {string} summary @param {CommitResult} result @param {string} url
- */
-export function reportCommit(summary, result, url = location.hash) {
-  showToast([summary, result.conflict_count > 0 && ` ${formatCount(result.conflict_count, 'conflict')} opened.`,
-    result.commit && [' ', renderLink(buildURL('commit', { id: result.commit }), 'View the commit')]]);
-  navigateTo(url);
 }

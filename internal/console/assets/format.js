@@ -14,6 +14,16 @@ export const commitKindLabels = {
   account: 'Account change',
 };
 
+/** @type {Record<string, string>} */
+export const conflictKindLabels = {
+  update: 'Different values',
+  delete: 'Deleted and edited',
+  foreign_key: 'Missing parent row',
+  unique: 'Duplicate value',
+  check: 'Broken rule',
+  schema: 'Schema change',
+};
+
 /** @param {number} count @param {string} noun The singular of a regular noun. */
 export function formatCount(count, noun) {
   return `${count.toLocaleString()} ${noun}${count === 1 ? '' : 's'}`;

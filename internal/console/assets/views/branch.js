@@ -2,12 +2,14 @@
 
 import { canCall } from '../account.js';
 import { callAPI, listBranches, recoverFromStatus } from '../api.js';
+import { confirmCommit } from '../commit-dialog.js';
 import {
   parseOffset, renderButton, renderEmptyState, renderHeader, renderLink, renderNotice, renderOffsetPagination, showToast,
 } from '../components.js';
-import { confirmAction, renderCommitPreview, renderMessageField, reportCommit } from '../dialog.js';
+import { confirmAction } from '../dialog.js';
 import { createElement } from '../dom.js';
 import { formatCount } from '../format.js';
+import { loadAndWatch } from '../freshness.js';
 import { buildURL, navigateTo } from '../navigation.js';
 import { renderChanges } from '../records.js';
 
@@ -16,6 +18,11 @@ const pageSize = 50;
 /** @param {string} name */
 function getBranchPath(name) {
   return `/branches/${encodeURIComponent(name)}`;
+}
+
+/** @param {string} name @param {AbortSignal} [signal] */
+async function loadBranch(name, signal) {
+  return (await listBranches(signal)).find((branch) => branch.name.toLowerCase() === name.toLowerCase());
 }
 
 /**
@@ -37,18 +44,13 @@ function summarizeChanges({ row_count: rowCount, schema_changes: { length: schem
 
 /** @param {string} name */
 function confirmMerge(name) {
-  const path = `${getBranchPath(name)}/merge`;
-  confirmAction({
+  confirmCommit({
     title: `Merge ${name} into main?`,
-    confirmLabel: 'Merge',
-    fields: renderMessageField(`Merge branch ${name}`),
-    loadPreview: async () => [
-      createElement('p', 'muted', 'The branch’s changes become one commit on main, which can be reverted from History.'),
-      renderCommitPreview(await callAPI('POST', path, { body: { dry_run: true } })),
-    ],
-    async runAction({ message }) {
-      reportCommit(`Branch ${name} was merged.`, await callAPI('POST', path, { body: { message } }), buildURL('branch', { name }));
-    },
+    verb: 'Merge',
+    defaultMessage: `Merge branch ${name}`,
+    path: `${getBranchPath(name)}/merge`,
+    formatOutcome: () => `Branch ${name} was merged.`,
+    nextURL: buildURL('branch', { name }),
   });
 }
 
@@ -69,7 +71,6 @@ function confirmRefresh(name) {
 
 /** @param {string} name */
 function confirmDeletion(name) {
-  const loadBranch = async () => (await listBranches()).find((branch) => branch.name.toLowerCase() === name.toLowerCase());
   /** @type {Branch | undefined} */
   let previewedBranch;
   let unmergedSummary = '';
@@ -78,7 +79,7 @@ function confirmDeletion(name) {
     confirmLabel: 'Delete the branch',
     isDestructive: true,
     async loadPreview() {
-      previewedBranch = await loadBranch();
+      previewedBranch = await loadBranch(name);
       const changes = await loadChanges(name, { limit: 1 });
       if (changes) unmergedSummary = summarizeChanges(changes);
       else if (previewedBranch?.unmerged_commit_count) unmergedSummary = formatCount(previewedBranch.unmerged_commit_count, 'commit');
@@ -87,7 +88,7 @@ function confirmDeletion(name) {
         : createElement('p', '', 'The branch has no unmerged changes. Main does not change.');
     },
     async runAction() {
-      if (JSON.stringify(await loadBranch()) !== JSON.stringify(previewedBranch)) {
+      if (JSON.stringify(await loadBranch(name)) !== JSON.stringify(previewedBranch)) {
         throw new Error('The branch has changed since this preview, so it was not deleted. Cancel, and review it again.');
       }
       await callAPI('DELETE', getBranchPath(name), { query: { force: unmergedSummary !== '' } });
@@ -101,6 +102,7 @@ function confirmDeletion(name) {
 export async function renderBranchView({ parameters, signal }) {
   const { name } = parameters;
   const offset = parseOffset(parameters);
+  await loadAndWatch(() => loadBranch(name, signal), signal, true);
   const changes = await loadChanges(name, { offset, limit: pageSize }, signal);
   const summary = changes && summarizeChanges(changes);
   /** @param {string} view @param {string} label */

@@ -6,6 +6,7 @@ import { renderBadge, renderButton, renderEmptyState, renderField, renderHeader,
 import { confirmAction } from '../dialog.js';
 import { createElement } from '../dom.js';
 import { formatCount } from '../format.js';
+import { loadAndWatch } from '../freshness.js';
 import { buildURL, navigateTo } from '../navigation.js';
 import { renderTime } from '../records.js';
 
@@ -26,7 +27,7 @@ function confirmCreation() {
 
 /** @param {import('../navigation.js').ViewContext} context */
 export async function renderBranchesView({ signal }) {
-  const branches = await listBranches(signal);
+  const branches = await loadAndWatch(() => listBranches(signal), signal, true);
   return [
     renderHeader('Branches', 'A branch is a private copy of the data on this node, for trying changes before anybody else sees them.',
       canCall('mesh_branch') && renderButton('New branch…', confirmCreation, 'primary')),

@@ -1,58 +1,66 @@
 // One commit with its changes, and the dialog that reverts it.
 
 import { canCall } from '../account.js';
-import { callAPI } from '../api.js';
+import { callAPI, listTables } from '../api.js';
+import { confirmCommit } from '../commit-dialog.js';
 import { getCommitTitle, loadCommitTitle } from '../commit-title.js';
 import {
-  parseOffset, renderButton, renderEmptyState, renderHeader, renderInBatches, renderLink, renderNotice, renderOffsetPagination,
+  parseOffset, renderButton, renderEmptyState, renderError, renderHeader, renderInBatches, renderLink, renderNotice, renderOffsetPagination,
 } from '../components.js';
-import { confirmAction, renderCommitPreview, renderMessageField, reportCommit } from '../dialog.js';
 import { createElement } from '../dom.js';
 import { commitKindLabels, formatCount } from '../format.js';
+import { loadAndWatch } from '../freshness.js';
 import { buildURL } from '../navigation.js';
-import { renderAttribution, renderChanges, renderProperties, renderRowLink } from '../records.js';
+import { renderAttribution, renderChanges, renderLabelledRowLink, renderProperties } from '../records.js';
+import { createRowLoader } from '../row-loader.js';
 
 const pageSize = 50;
 const listBatchSize = 10;
+const reviewPageSize = 20;
+
+/** @param {ReviewList} list @param {Content} rows */
+function renderReviewNotice({ dependent_row_count: rowCount }, rows) {
+  return rowCount > 0 && renderNotice('warning effect review',
+    createElement('p', '', createElement('strong', '', `${formatCount(rowCount, 'newer row')} to review. `),
+      'These were written later and refer to rows that the revert changes. They stay as they are, so check that each still refers to the right row.'),
+    rows);
+}
+
+/** @param {DependentRow} row @param {import('../row-loader.js').RowLoader} loadRow */
+function renderDependentRow(row, loadRow) {
+  return createElement('p', '', renderLabelledRowLink(row, loadRow), ' refers to ',
+    row.parent.row_key ? renderLabelledRowLink(row.parent, loadRow) : `a missing row of ${row.parent.table_name}`);
+}
 
 /**
- * The dependent rows of this tab's reverts, by the reverted commit's ID. The node reports them only in the
- * revert's response, and they are reviewed one at a time afterwards.
- * @type {Map<string, RevertResult>}
+ * Returns one page of a revert's review list, which grows when a node brings more such rows.
+ * @param {string} revertID @param {import('../navigation.js').ViewContext} context
  */
-const revertResults = new Map();
-
-/** @param {RevertResult | undefined} result */
-function renderDependentRows(result) {
-  if (!result?.dependent_rows?.length) return null;
-  const { dependent_rows: rows, dependent_row_count: rowCount } = result;
-  return renderNotice('warning stack compact',
-    createElement('p', '', createElement('strong', '', `${formatCount(rowCount, 'newer row')} to review. `),
-      'These were written later and refer to rows that the revert changes. They stay as they are, so check that each still refers to the right row.',
-      rowCount > rows.length && ` The first ${rows.length.toLocaleString()} are listed.`),
-    createElement('div', '', renderInBatches(rows, listBatchSize, (row) =>
-      createElement('p', '', renderRowLink(row), ' refers to ', renderRowLink(row.parent)))));
+async function loadReviewList(revertID, { parameters, signal }) {
+  const query = { offset: parseOffset(parameters, 'review_offset'), limit: reviewPageSize };
+  /** @type {[ReviewList, Table[]]} */
+  const [list, tables] = await Promise.all([
+    loadAndWatch(() => callAPI('GET', `/commits/${revertID}/review`, { query, signal }), signal), listTables('', signal),
+  ]);
+  const loadRow = createRowLoader(tables, signal);
+  return renderReviewNotice(list, [
+    list.dependent_rows?.map((row) => renderDependentRow(row, loadRow)),
+    (query.offset > 0 || list.dependent_row_count > reviewPageSize) && renderOffsetPagination(query.offset, reviewPageSize, list.dependent_row_count, 'review_offset'),
+  ]);
 }
 
 /** @param {Commit} commit */
 function confirmRevert(commit) {
-  confirmAction({
+  confirmCommit({
     title: 'Revert this commit?',
-    confirmLabel: 'Revert',
-    fields: renderMessageField(`Revert “${getCommitTitle(commit)}”`),
-    async loadPreview() {
-      const preview = await callAPI('POST', '/revert', { body: { commit: commit.id, dry_run: true } });
-      return [
-        createElement('p', 'muted', 'A revert is a new commit that undoes this one and keeps later edits. It can be reverted too.'),
-        renderCommitPreview(preview),
-        renderDependentRows(preview),
-      ];
-    },
-    async runAction({ message }) {
-      const result = await callAPI('POST', '/revert', { body: { commit: commit.id, message } });
-      revertResults.set(commit.id, result);
-      reportCommit('The commit was reverted.', result);
-    },
+    verb: 'Revert',
+    defaultMessage: `Revert “${getCommitTitle(commit)}”`,
+    path: '/revert',
+    body: { commit: commit.id },
+    introduction: createElement('p', '', 'A revert undoes this commit and keeps later edits.'),
+    renderWarning: (/** @type {ReviewList} */ list, loadRow) =>
+      renderReviewNotice(list, renderInBatches(list.dependent_rows ?? [], listBatchSize, (row) => renderDependentRow(row, loadRow))),
+    formatOutcome: () => 'The commit was reverted.',
   });
 }
 
@@ -66,6 +74,13 @@ function renderCommitProperties(commit, branch) {
   ]));
 }
 
+/** Returns no link if the commit is in no open conflict. @param {string} id @param {string} label @param {AbortSignal} signal */
+async function loadConflictsLink(id, label, signal) {
+  /** @type {ConflictListing} */
+  const { conflict_count: conflictCount } = await loadAndWatch(() => callAPI('GET', '/conflicts', { query: { commit: id, limit: 1 }, signal }), signal);
+  return conflictCount > 0 && renderLink(buildURL('conflicts', { commit: id }), `${label} (${conflictCount.toLocaleString()})`, 'button');
+}
+
 /** @param {import('../navigation.js').ViewContext} context */
 export async function renderCommitView({ parameters, signal }) {
   const { id, branch } = parameters;
@@ -76,13 +91,12 @@ export async function renderCommitView({ parameters, signal }) {
   const hasChanges = detail.row_count > 0 || detail.schema_changes.length > 0;
   return [
     renderHeader(await loadCommitTitle(commit, branch), [renderAttribution(commit), branch && ` · branch ${branch}`], hasChanges && !branch && [
-      renderLink(buildURL('conflicts', { commit: id }), 'Its conflicts', 'button'),
+      await loadConflictsLink(id, 'Its conflicts', signal),
+      revertID && await loadConflictsLink(revertID, 'Its revert’s conflicts', signal),
       !revertID && canCall('mesh_revert') && renderButton('Revert…', () => confirmRevert(commit), 'primary'),
     ]),
-    revertID && [
-      renderNotice('info', 'This commit has been reverted. ', renderLink(buildURL('commit', { id: revertID, branch }), 'View the revert')),
-      renderDependentRows(revertResults.get(commit.id)),
-    ],
+    revertID && renderNotice('info', 'This commit has been reverted. ', renderLink(buildURL('commit', { id: revertID, branch }), 'View the revert')),
+    !branch && (revertID || commit.kind === 'revert') && await loadReviewList(revertID ?? commit.id, { parameters, signal }).catch(renderError),
     renderCommitProperties(commit, branch),
     hasChanges ? renderChanges(detail, branch) : renderEmptyState('No rows changed', 'This commit changed no table.'),
     detail.row_count > 0 && renderOffsetPagination(offset, pageSize, detail.row_count),

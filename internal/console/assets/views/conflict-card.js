@@ -2,11 +2,12 @@
 
 import { canCall } from '../account.js';
 import { callAPI, recoverFromStatus } from '../api.js';
-import { renderBadge, renderButton, renderInBatches } from '../components.js';
+import { renderBadge, renderButton, renderInBatches, renderNotice } from '../components.js';
 import { createElement } from '../dom.js';
+import { conflictKindLabels } from '../format.js';
 import { renderAttribution, renderCommitLink, renderRowLink, renderValue } from '../records.js';
 import { createRowLoader, describeKey, findTable } from '../row-loader.js';
-import { conflictKindLabels, describeConflict } from './conflict-kinds.js';
+import { describeConflict } from './conflict-kinds.js';
 import { confirmCorrection } from './correction.js';
 import { confirmResolution } from './resolution.js';
 
@@ -39,6 +40,7 @@ function renderSide(conflict, { label, origin, content, isShown, resolution, vio
   return createElement('section', isShown ? 'side shown' : 'side',
     createElement('header', '', createElement('h3', '', label), isShown && renderBadge('In effect now', 'success')),
     content,
+    origin?.previous_row && renderNotice('warning', 'This was written to an earlier row that had the same key, and may not belong to this one.'),
     createElement('footer', '',
       createElement('p', '', commit && renderCommitLink(commit), origin && renderAttribution(commit ?? origin)),
       resolution && createElement('div', 'actions', violation
@@ -77,10 +79,11 @@ async function loadRelatedRows(conflict, loadRow, signal) {
   return { ...conflict, row, parent, duplicates, duplicateCount: others.conflict_count };
 }
 
-/** @param {LoadedConflict} conflict @param {DescribedRow[]} parents */
-function renderRowContext(conflict, parents) {
+/** @param {LoadedConflict} conflict @param {DescribedRow[]} parents @param {string[]} keyColumns */
+function renderRowContext(conflict, parents, keyColumns = []) {
+  const omittedColumns = [conflict.column_name, ...keyColumns];
   // The sides of a unique conflict show whole rows.
-  const entries = conflict.kind === 'unique' ? [] : conflict.row.values.filter(([column, value]) => column !== conflict.column_name && value !== null);
+  const entries = conflict.kind === 'unique' ? [] : conflict.row.values.filter(([column, value]) => !omittedColumns.includes(column) && value !== null);
   return createElement('div', 'row-context',
     parents.filter(({ label }) => label).map((parent) => createElement('div', '', renderRowLink(parent))),
     entries.slice(0, maxContextColumnCount).map(([column, value]) =>
@@ -101,7 +104,7 @@ export function loadConflictCards(conflicts, tables, signal, checkboxes = []) {
       createElement('header', '', checkboxes[index],
         createElement('h2', '', conflict.row_key.length > 0 ? renderRowLink(conflict.row) : conflict.table_name || 'Database'),
         renderBadge(conflictKindLabels[conflict.kind], 'warning')),
-      renderRowContext(conflict, await loadParents(conflict.row, table, loadRow)),
+      renderRowContext(conflict, await loadParents(conflict.row, table, loadRow), table?.primary_key),
       createElement('p', '', explanation),
       createElement('div', 'sides', renderInBatches(sides, sideBatchSize, (side) => renderSide(conflict, side, table))),
       createElement('div', 'actions', conflict.kind === 'check' && renderCorrectionButton(conflict, table),

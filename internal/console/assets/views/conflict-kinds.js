@@ -26,16 +26,6 @@ import { renderRowLink, renderValue, renderValues } from '../records.js';
  */
 /** @typedef {{explanation: Content, sides: Side[], resolutions: Resolution[]}} Description */
 
-/** @type {Record<string, string>} */
-export const conflictKindLabels = {
-  update: 'Different values',
-  delete: 'Deleted and edited',
-  foreign_key: 'Missing parent row',
-  unique: 'Duplicate value',
-  check: 'Broken rule',
-  schema: 'Schema change',
-};
-
 /** @param {RowConflict} conflict @returns {Resolution} */
 function describeRowDeletion(conflict) {
   const name = conflict.row.title;
@@ -57,7 +47,8 @@ function listWrites({ detail }, isShown) {
 /** @param {Conflict} conflict @param {string} text @returns {Side[]} */
 function listDeletions({ detail, kind }, text) {
   return (detail.deletions ?? []).map((origin) => ({
-    label: 'Deletion', origin, isShown: kind === 'delete' && !origin.pending, content: createElement('span', 'deletion', text),
+    label: 'Deletion', origin, isShown: kind === 'delete' && !origin.pending,
+    content: createElement('span', 'deletion', origin.moved_to ? `Key changed to #${origin.moved_to.join(', ')}` : text),
   }));
 }
 
@@ -76,7 +67,10 @@ function describeUpdate(conflict) {
     const content = version.group_values ? renderValues(entries) : createElement('div', 'large-value', renderValue(version.value));
     return { label: version.group_values ? 'Values that belong together' : version.column, origin: version, isShown, content, resolution };
   });
-  return { explanation: `Separate edits gave ${conflict.column_name} different values. Choose the right one.`, sides, resolutions: [] };
+  const explanation = versions.some(({ computed }) => computed)
+    ? `Separate edits changed ${conflict.column_name}, and at least one calculated it from the earlier value. No value here includes all of the edits, so check the one that you choose.`
+    : `Separate edits gave ${conflict.column_name} different values. Choose the right one.`;
+  return { explanation, sides, resolutions: [] };
 }
 
 /** @param {LoadedConflict} conflict @returns {Description} */

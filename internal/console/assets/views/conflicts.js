@@ -7,11 +7,10 @@ import {
   renderOffsetPagination, renderSelect,
 } from '../components.js';
 import { createElement, setContent } from '../dom.js';
-import { formatCount, formatTableName } from '../format.js';
+import { conflictKindLabels, formatCount, formatTableName } from '../format.js';
 import { loadAndWatch } from '../freshness.js';
 import { buildURL, modifyURL } from '../navigation.js';
 import { canResolve, loadConflictCards } from './conflict-card.js';
-import { conflictKindLabels } from './conflict-kinds.js';
 import { bulkResolutions, confirmFilteredResolution, confirmResolution } from './resolution.js';
 
 /** @import { ViewContext } from '../navigation.js' */

@@ -1,8 +1,7 @@
 // The dialogs that resolve one conflict or many.
 
-import { callAPI } from '../api.js';
+import { confirmCommit } from '../commit-dialog.js';
 import { createElement } from '../dom.js';
-import { confirmAction, renderMessageField, reportCommit } from '../dialog.js';
 import { formatCount, formatRowName } from '../format.js';
 
 /** @typedef {{action: ResolutionAction, version?: string, label: string, effect: Content}} Resolution */
@@ -18,33 +17,17 @@ export const bulkResolutions = [
 
 /**
  * @param {Resolution} resolution @param {string} defaultMessage
- * @param {object} target The request's fields that select conflicts, and refuse it if the page is out of date.
+ * @param {object} target The request's fields that select conflicts.
  */
 function openDialog({ action, version, label, effect }, defaultMessage, target) {
-  /** @param {{dry_run?: boolean, message?: string}} options @returns {Promise<ResolutionResult>} */
-  function sendResolution(options) {
-    return callAPI('POST', '/conflicts/resolve', { body: { ...target, action, version, ...options } });
-  }
-
-  confirmAction({
+  confirmCommit({
     title: `${label}?`,
-    confirmLabel: 'Resolve',
-    isDestructive: action === 'delete',
-    fields: renderMessageField(defaultMessage),
-    async loadPreview() {
-      const preview = await sendResolution({ dry_run: true });
-      return [
-        createElement('div', 'stack compact', effect),
-        createElement('p', 'muted',
-          `This resolves ${formatCount(preview.resolved_count, 'conflict')} and writes ${formatCount(preview.row_count, 'row')}, on every node once it has synced. `,
-          preview.conflict_count > 0 && `It opens ${formatCount(preview.conflict_count, 'other conflict')}. `,
-          'It can be reverted from History.'),
-      ];
-    },
-    async runAction({ message }) {
-      const result = await sendResolution({ message });
-      reportCommit(`${formatCount(result.resolved_count, 'conflict')} resolved.`, result);
-    },
+    verb: 'Resolve',
+    defaultMessage,
+    path: '/conflicts/resolve',
+    body: { ...target, action, version },
+    introduction: createElement('div', 'stack compact', effect),
+    formatOutcome: (/** @type {ResolutionResult} */ result) => `${formatCount(result.resolved_count, 'conflict')} resolved.`,
   });
 }
 
@@ -58,5 +41,5 @@ export function confirmResolution(conflicts, resolution) {
 
 /** @param {ConflictFilter} filter @param {number} conflictCount The number that the page showed. @param {Resolution} resolution */
 export function confirmFilteredResolution(filter, conflictCount, resolution) {
-  openDialog(resolution, `Resolve ${formatCount(conflictCount, 'conflict')}`, { ...filter, all: true, expected_count: conflictCount });
+  openDialog(resolution, `Resolve ${formatCount(conflictCount, 'conflict')}`, { ...filter, all: true });
 }

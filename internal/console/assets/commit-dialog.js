@@ -1,0 +1,96 @@
+// The confirmation of a resolution, a revert or a merge. The node commits only the effect that it previewed.
+
+import { callAPI, listTables } from './api.js';
+import { renderInBatches, renderLink, renderNotice, showToast } from './components.js';
+import { confirmAction, renderMessageField } from './dialog.js';
+import { createElement } from './dom.js';
+import { conflictKindLabels, formatCount, formatTableName } from './format.js';
+import { buildURL, navigateTo } from './navigation.js';
+import { renderLabelledRowLink } from './records.js';
+import { createRowLoader } from './row-loader.js';
+
+/** @import { RowLoader } from './row-loader.js' */
+
+const listBatchSize = 5;
+
+/**
+ * @template Item
+ * @param {string} variant @param {Content} heading
+ * @param {Item[]} items The first of `totalCount`. @param {number} totalCount @param {(item: Item) => Content} renderItem
+ */
+function renderEffectList(variant, heading, items, totalCount, renderItem) {
+  return totalCount > 0 && renderNotice(`effect ${variant}`,
+    createElement('p', '', createElement('strong', '', heading), totalCount > items.length && ` (the first ${items.length.toLocaleString()} can be listed)`),
+    renderInBatches(items, listBatchSize, (item) => createElement('p', '', renderItem(item))));
+}
+
+/** @param {Preview} preview @param {RowLoader} loadRow */
+function renderPreview({ tables, schema_changes: schemaChanges, closed_conflicts: closedConflicts, closed_conflict_count: closedCount }, loadRow) {
+  /** @param {TablePreview} table @param {string} verb @param {number} rowCount */
+  const formatEffect = (table, verb, rowCount) => `${verb} ${formatCount(rowCount, 'row')} of ${formatTableName(table.database, table.table_name)}`;
+  /** @param {TablePreview} table @param {string} variant @param {string} verb @param {Scalar[][]} keys @param {number} rowCount */
+  const renderRows = (table, variant, verb, keys, rowCount) =>
+    renderEffectList(variant, formatEffect(table, verb, rowCount), keys, rowCount, (key) => renderLabelledRowLink({ ...table, row_key: key }, loadRow));
+  return [
+    renderEffectList('warning', 'Changes the schema', schemaChanges, schemaChanges.length, (change) => createElement('code', '', change)),
+    tables.map((table) => renderRows(table, 'danger', 'Deletes', table.deleted_rows, table.deleted_count)),
+    tables.map((table) => renderRows(table, 'success', 'Restores', table.restored_rows, table.restored_count)),
+    tables.map((table) => [
+      table.inserted_count > 0 && createElement('p', '', formatEffect(table, 'Adds', table.inserted_count)),
+      table.updated_count > 0 && createElement('p', '', formatEffect(table, 'Updates', table.updated_count)),
+    ]),
+    renderEffectList('info', `Closes ${formatCount(closedCount, 'conflict')}`, closedConflicts, closedCount, (conflict) => [
+      conflict.row_key.length > 0 ? renderLabelledRowLink(conflict, loadRow) : conflict.table_name || 'Database',
+      `: ${conflictKindLabels[conflict.kind].toLowerCase()}`, conflict.column_name && ` of ${conflict.column_name}`,
+    ]),
+  ];
+}
+
+/**
+ * @typedef {object} CommitConfirmation
+ * @property {string} title
+ * @property {string} verb The label of the confirm button, to which the count of deleted rows is added.
+ * @property {string} defaultMessage
+ * @property {string} path
+ * @property {object} [body]
+ * @property {Content} [introduction]
+ * @property {(dryRun: any, loadRow: RowLoader) => Content} [renderWarning]
+ * @property {(result: any) => string} formatOutcome
+ * @property {string} [nextURL] By default, the current view is loaded again.
+ */
+
+/** @param {CommitConfirmation} confirmation */
+export function confirmCommit({ title, verb, defaultMessage, path, body, introduction, renderWarning, formatOutcome, nextURL }) {
+  let previewToken = '';
+  confirmAction({
+    title,
+    confirmLabel: verb,
+    hasPrecondition: true,
+    fields: renderMessageField(defaultMessage),
+    async loadPreview(markDestructive) {
+      /** @type {[CommitResult, Table[]]} */
+      const [dryRun, tables] = await Promise.all([callAPI('POST', path, { body: { ...body, dry_run: true } }), listTables('')]);
+      const { preview, conflict_count: openedCount } = dryRun;
+      if (!preview) throw new Error('This would change nothing.');
+      previewToken = preview.token;
+      const deletedCount = preview.tables.reduce((sum, table) => sum + table.deleted_count, 0);
+      if (deletedCount > 0) markDestructive(`Delete ${formatCount(deletedCount, 'row')} and ${verb.toLowerCase()}`);
+      const loadRow = createRowLoader(tables);
+      return [
+        introduction,
+        createElement('div', 'stack compact', renderPreview(preview, loadRow),
+          openedCount > 0 && renderNotice('warning', createElement('strong', '', `Opens ${formatCount(openedCount, 'conflict')}. `),
+            'Later edits stay visible, and each overlap or broken rule is listed under Conflicts.'),
+          renderWarning?.(dryRun, loadRow)),
+        createElement('p', 'muted', 'This is one commit, which reaches every node and can be reverted from History.'),
+      ];
+    },
+    async runAction({ message }) {
+      /** @type {CommitResult} */
+      const result = await callAPI('POST', path, { body: { ...body, message, preview_token: previewToken } });
+      showToast([formatOutcome(result), result.conflict_count > 0 && ` ${formatCount(result.conflict_count, 'conflict')} opened.`,
+        result.commit && [' ', renderLink(buildURL('commit', { id: result.commit }), 'View the commit')]]);
+      navigateTo(nextURL ?? location.hash);
+    },
+  });
+}
