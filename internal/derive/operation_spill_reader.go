@@ -2,7 +2,6 @@ package derive
 
 import (
 	"cmp"
-	"container/heap"
 	"slices"
 	"sort"
 
@@ -62,21 +61,17 @@ func (p *OperationSpill) runStep(catalog *schema.Catalog, rows rowRange, run fun
 	if err != nil {
 		return err
 	}
-	for len(readers) > 0 {
-		first := readers[0].row
-		table, err := findTable(catalog, first.table, readers[0].operation.stamp.Dot)
+	for !readers.IsEmpty() {
+		first := readers.GetFirst().row
+		table, err := findTable(catalog, first.table, readers.GetFirst().operation.stamp.Dot)
 		if err != nil {
 			return err
 		}
 		operations := buffers.operations[:0]
-		for last := first; len(readers) > 0 && readers[0].row.table == first.table &&
-			(len(operations) < FoldTaskOperationCount || readers[0].row.compare(&last) == 0); {
-			operations, last = append(operations, readers[0].operation), readers[0].row
-			if readers[0].advance(rows) {
-				heap.Fix(&readers, 0)
-			} else {
-				heap.Pop(&readers)
-			}
+		for last := first; !readers.IsEmpty() && readers.GetFirst().row.table == first.table &&
+			(len(operations) < FoldTaskOperationCount || readers.GetFirst().row.compare(&last) == 0); {
+			operations, last = append(operations, readers.GetFirst().operation), readers.GetFirst().row
+			readers.UpdateFirst(readers.GetFirst().advance(rows))
 		}
 		buffers.operations = operations
 		if err := run(FoldTask{table, func(updater *RowUpdater) error { return foldOperations(updater, operations) }}); err != nil {
@@ -87,7 +82,8 @@ func (p *OperationSpill) runStep(catalog *schema.Catalog, rows rowRange, run fun
 }
 
 // loadRecords returns a reader at the first operation on rows of each run that has one.
-func (p *OperationSpill) loadRecords(buffers *stepBuffers, rows rowRange) (readers recordHeap, err error) {
+func (p *OperationSpill) loadRecords(buffers *stepBuffers, rows rowRange) (*kv.MergeHeap[*recordReader], error) {
+	var readers []*recordReader
 	byteCount := 0
 	for index := range p.runs {
 		start, end := p.runs[index].findRecords(rows)
@@ -108,8 +104,7 @@ func (p *OperationSpill) loadRecords(buffers *stepBuffers, rows rowRange) (reade
 			readers = append(readers, reader)
 		}
 	}
-	heap.Init(&readers)
-	return readers, nil
+	return kv.NewMergeHeap(readers, (*recordReader).isBefore), nil
 }
 
 // recordReader is at one operation of a run.
@@ -134,19 +129,7 @@ func (r *recordReader) advance(rows rowRange) bool {
 	return false
 }
 
-// recordHeap orders readers by their row, and then causally.
-type recordHeap []*recordReader
-
-func (h recordHeap) Len() int             { return len(h) }
-func (h recordHeap) Swap(left, right int) { h[left], h[right] = h[right], h[left] }
-func (h *recordHeap) Push(reader any)     { *h = append(*h, reader.(*recordReader)) }
-
-func (h recordHeap) Less(left, right int) bool {
-	return cmp.Or(h[left].row.compare(&h[right].row), h[left].runIndex-h[right].runIndex) < 0
-}
-
-func (h *recordHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
+// isBefore orders readers by their row, and then causally.
+func (r *recordReader) isBefore(other *recordReader) bool {
+	return cmp.Or(r.row.compare(&other.row), r.runIndex-other.runIndex) < 0
 }

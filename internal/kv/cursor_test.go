@@ -35,7 +35,7 @@ func TestAscendingSeeksStepOverEachDeletionOnce(t *testing.T) {
 		}
 	}
 	stored := &countingCursor{Cursor: NewPebbleCursor(database, target)}
-	overlay := &overlayCursor{lower: stored, runs: SortedRuns{deletions}}
+	overlay := &overlayCursor{lower: stored, upper: &runReader{runs: SortedRuns{deletions}}}
 	defer overlay.Close()
 	requireSeek := func(index, expectedIndex int) {
 		require.True(t, overlay.Seek(formatKey(index)))

@@ -3,7 +3,6 @@ package kv
 import (
 	"bytes"
 	"cmp"
-	"container/heap"
 	"errors"
 	"maps"
 	"slices"
@@ -98,7 +97,7 @@ func (p *Spill) MergeOverlaps(pool concurrent.Pool) error {
 }
 
 func (p *Spill) mergeTables(target Space) (merged []StagedRange, err error) {
-	var inputs mergeHeap
+	var inputs []mergeInput
 	for index := range p.Tables[target] {
 		input := mergeInput{&spillReader{database: p.files.Database, target: target, tables: p.Tables[target][index : index+1]}, index}
 		defer func() { err = errors.Join(err, input.Close()) }()
@@ -108,17 +107,14 @@ func (p *Spill) mergeTables(target Space) (merged []StagedRange, err error) {
 	}
 	output := Run{make([]byte, 0, p.TableBytes), make([]Entry, 0, p.TableBytes/EntryCostBytes)}
 	var previousKey []byte
-	for heap.Init(&inputs); len(inputs) > 0; {
-		if first := inputs[0]; previousKey == nil || !bytes.Equal(first.key, previousKey) {
+	for ordered := NewMergeHeap(inputs, mergeInput.isBefore); !ordered.IsEmpty(); {
+		first := ordered.GetFirst()
+		if previousKey == nil || !bytes.Equal(first.key, previousKey) {
 			output.Add(first.key, first.value)
 			previousKey = append(previousKey[:0], first.key...)
 		}
-		if inputs[0].Next() {
-			heap.Fix(&inputs, 0)
-		} else {
-			heap.Pop(&inputs)
-		}
-		if len(output.Entries) > 0 && (len(inputs) == 0 || len(output.Data)+len(output.Entries)*EntryCostBytes >= p.TableBytes) {
+		ordered.UpdateFirst(first.Next())
+		if len(output.Entries) > 0 && (ordered.IsEmpty() || len(output.Data)+len(output.Entries)*EntryCostBytes >= p.TableBytes) {
 			written, err := p.files.Database.writeTable(p.addPath(), []TablePart{{target, &output, output.Entries}})
 			if err != nil {
 				return nil, err
@@ -135,21 +131,9 @@ type mergeInput struct {
 	precedence int
 }
 
-// mergeHeap orders inputs by their current key, and then the latest first.
-type mergeHeap []mergeInput
-
-func (h mergeHeap) Len() int             { return len(h) }
-func (h mergeHeap) Swap(left, right int) { h[left], h[right] = h[right], h[left] }
-func (h *mergeHeap) Push(input any)      { *h = append(*h, input.(mergeInput)) }
-
-func (h mergeHeap) Less(left, right int) bool {
-	return cmp.Or(bytes.Compare(h[left].key, h[right].key), h[right].precedence-h[left].precedence) < 0
-}
-
-func (h *mergeHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
+// isBefore orders inputs by their current key, and then the latest first.
+func (i mergeInput) isBefore(other mergeInput) bool {
+	return cmp.Or(bytes.Compare(i.key, other.key), other.precedence-i.precedence) < 0
 }
 
 // newReader returns a reader of the writes to target, or nil if there are none. p can be nil.

@@ -37,7 +37,7 @@ func (s State) Get(target Space, key []byte) ([]byte, error) {
 	return GetValue(s.Snapshot, target.GetKey(key))
 }
 
-// GetValue returns a copy of a value, or nil if FullKey is absent.
+// GetValue returns a copy of a value, or nil if fullKey is absent.
 func GetValue(reader pebble.Reader, fullKey []byte) ([]byte, error) {
 	value, closer, err := reader.Get(fullKey)
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -61,11 +61,11 @@ func (s State) NewPrefixCursor(target Space, prefix []byte) Cursor {
 	}
 	var result Cursor = stored
 	if writes := s.Spilled.newReader(target); writes != nil {
-		result = &spillCursor{lower: result, upper: writes}
+		result = &overlayCursor{lower: result, upper: writes}
 	}
 	for _, pending := range s.Layers {
 		if runs := pending[target]; runs != nil {
-			result = &overlayCursor{lower: result, runs: runs}
+			result = &overlayCursor{lower: result, upper: &runReader{runs: runs}}
 		}
 	}
 	return result
