@@ -71,6 +71,10 @@ func countOperations(catalog *schema.Catalog, counted *commit.Commit) ([]Operati
 			tables[index].DeletedCount++
 		default:
 			tables[index].InsertedCount++
+			// A key that passes to another row deletes the one whose columns the operation supersedes.
+			if first.Generation > 0 && slices.ContainsFunc(operation.Supersedes, func(old commit.Reference) bool { return old.Column != commit.PresenceColumn }) {
+				tables[index].DeletedCount++
+			}
 		}
 	}
 	slices.SortFunc(tables, func(left, right OperationCounts) int {

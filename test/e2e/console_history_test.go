@@ -109,6 +109,11 @@ func TestConsoleNamesACommitsTables(t *testing.T) {
 	b.openSection("History")
 	b.clickElement(".commit-row a", "Edit of 2 rows")
 	b.requireText("h1", "Edit of 2 rows in patients; addition of 1 row to prescriptions")
+
+	clinic.runSQL("REPLACE INTO patients VALUES (2, 'Patient 4', NULL), (3, 'Patient 5', NULL)")
+	b.openSection("History")
+	b.clickElement(".commit-row a", "Deletion of 1 row from patients; addition of 2 rows to patients")
+	b.requireText("table", "patients #2 Replaced", "Patient 2 → Patient 4", "patients #3 Added")
 }
 
 func TestConsoleKeepsARevertsConflictsAndReviewList(t *testing.T) {

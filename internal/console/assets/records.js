@@ -9,7 +9,7 @@ import { buildURL } from './navigation.js';
 /** Longer values are collapsed. */
 const maxInlineLength = 240;
 
-const actionBadges = { insert: ['Added', 'success'], update: ['Changed', 'info'], delete: ['Deleted', 'danger'] };
+const actionBadges = { insert: ['Added', 'success'], update: ['Changed', 'info'], delete: ['Deleted', 'danger'], replace: ['Replaced', 'warning'] };
 
 /**
  * The bdi element keeps a value's direction marks from reordering the text around it.
@@ -74,12 +74,13 @@ export function renderAttribution({ author, node, time }) {
 
 /** @param {RowEffect} effect */
 export function renderActionBadge({ action, pending }) {
-  const [label, variant] = pending ? ['Deletion became a conflict', 'warning'] : actionBadges[action];
+  const [label, variant] = pending ? [action === 'delete' ? 'Deletion became a conflict' : 'Became a conflict', 'warning'] : actionBadges[action];
   return renderBadge(label, variant);
 }
 
 /** @param {RowEffect} effect */
-export function renderColumnChanges({ action, columns }) {
+export function renderColumnChanges({ action: rowAction, columns }) {
+  const action = rowAction === 'replace' ? 'update' : rowAction;
   return createElement('div', `column-changes ${action}`, renderProperties(columns.map(({ column, before, after, pending }) => [column, [
     action !== 'insert' && createElement('del', '', renderValue(before)),
     action === 'update' && createElement('span', 'muted', ' → '),
