@@ -37,7 +37,7 @@ func newStatusCommand() *cobra.Command {
 			return err
 		}
 		report.Peers = slices.DeleteFunc(members.Members, func(member peer.Member) bool {
-			return member.IsSelf || member.LastContact.IsZero() && !member.IsConnected
+			return member.LastDirectContact.IsZero()
 		})
 		if *hasDigest {
 			if err := i.client.Call(i.ctx, http.MethodGet, "/digest", nil, &report.Digest); err != nil {
@@ -53,6 +53,7 @@ func printStatus(i *invocation, report statusReport) {
 	table.AddRow("Node", report.Node)
 	table.AddRow("Cluster", report.Cluster)
 	table.AddRow("State", describeState(report.Status))
+	addSyncRows(table, report.Sync)
 	table.AddRow("Rows", report.RowCount)
 	table.AddRow("Commits", report.CommitCount)
 	if report.UnconfirmedCommitCount == 0 {
@@ -80,7 +81,7 @@ func describeState(status api.Status) string {
 		state = fmt.Sprintf("serving; sent %s, received %s", terminal.FormatBytes(status.BytesSent), terminal.FormatBytes(status.BytesReceived))
 	}
 	if !status.IsReady {
-		state += "; answers no SQL until it has caught up with a peer"
+		state += "; answers no SQL, because " + status.NotReadyReason
 	}
 	return state
 }
@@ -91,7 +92,7 @@ func printPeers(i *invocation, report statusReport) {
 	for _, member := range report.Peers {
 		index := slices.IndexFunc(report.Links, func(link peer.Link) bool { return link.Member == member.Name })
 		if index < 0 {
-			table.AddRow(member.Name, terminal.FormatTime(member.LastContact), member.CommitsBehind, "unknown")
+			table.AddRow(member.Name, terminal.FormatTime(member.LastDirectContact), member.CommitsBehind, "unknown")
 		} else {
 			table.AddRow(member.Name, "connected", report.Links[index].CommitsToSend, report.Links[index].CommitsToReceive)
 		}

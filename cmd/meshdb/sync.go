@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meshdb/internal/peer"
 	"meshdb/internal/terminal"
 )
 
@@ -43,11 +44,8 @@ func syncWithPeer(i *invocation, address string) error {
 
 func describeSync(i *invocation, address string) string {
 	status, _ := i.client.GetStatus(i.ctx)
-	for _, link := range status.Links {
-		if link.Address == address {
-			return fmt.Sprintf("Syncing with %s: %d commits to send, %d to receive, %s transferred", link.Member,
-				link.CommitsToSend, link.CommitsToReceive, terminal.FormatBytes(link.BytesSent+link.BytesReceived))
-		}
+	if status.Sync.State == peer.StateSyncing {
+		return fmt.Sprintf("Sending: %s. Receiving: %s", describeProgress(status.Sync.Sending), describeProgress(status.Sync.Receiving))
 	}
 	return "Syncing with " + address
 }

@@ -85,3 +85,13 @@ func (s *Server) writeBundle(c *call) error {
 func (s *Server) applyBundle(c *call) (peer.BundleReport, error) {
 	return s.node.Network.ApplyBundle(c.getContext(), c)
 }
+
+// AcceptedLoss is the response of POST /accept-loss. Loss is nil if the node knew of none.
+type AcceptedLoss struct {
+	Loss *peer.Loss `json:"lost_commits"`
+}
+
+func (s *Server) acceptLoss(*call) (AcceptedLoss, error) {
+	loss, err := s.node.Network.AcceptLoss()
+	return AcceptedLoss{Loss: loss}, err
+}

@@ -12,7 +12,7 @@ import (
 
 func newMetricsHandler(served *node.Node) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(statusCollector{served}, collectors.NewGoCollector(),
+	registry.MustRegister(statusCollector{served}, syncCollector{served.Network}, collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }

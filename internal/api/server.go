@@ -90,6 +90,7 @@ func (s *Server) addRoutes() {
 		{"POST", "/branches/{name}/merge", allowCaller("mesh_merge"), s.requireReady(respondToBody(s.mergeBranch))},
 
 		{"POST", "/sync", allowAdministrator, respondToBody(s.syncWithPeer)},
+		{"POST", "/accept-loss", allowAdministrator, respond(s.acceptLoss)},
 		{"POST", "/invitations", allowAdministrator, s.requireReady(respondToBody(s.createInvitation))},
 		{"POST", "/members/{name}/revoke", allowAdministrator, s.requireReady(respond(s.revokeMember))},
 		{"POST", "/members/{name}/bundle", allowAdministrator, s.requireReady(s.writeBundle)},

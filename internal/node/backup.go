@@ -34,6 +34,9 @@ func (n *Node) copyTo(ctx context.Context, destination string) error {
 	if err := n.Store.Backup(ctx, filepath.Join(destination, storeDirectoryName)); err != nil {
 		return err
 	}
+	if err := markAsBackup(destination); err != nil {
+		return err
+	}
 	for _, name := range []string{tokenFileName, peer.IdentityFileName} {
 		content, err := os.ReadFile(filepath.Join(n.options.Directory, name))
 		if err != nil {

@@ -99,12 +99,16 @@ func (n *Node) openParts() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.Branches.Close)
+	if err := n.checkRestore(); err != nil {
+		return err
+	}
 	n.Network, err = peer.Start(peer.Options{
 		Store:             n.Store,
 		Identity:          n.Identity,
 		Listener:          n.options.SyncListener,
 		Peers:             n.options.Peers,
 		AdvertisedAddress: n.options.AdvertisedAddress,
+		Version:           GetVersion(),
 	})
 	if err != nil {
 		return err
@@ -160,23 +164,19 @@ func (n *Node) CheckReady() error {
 	if n.isEmpty() {
 		return fmt.Errorf("%w: its first copy is incomplete; run `meshdb join` again, or `meshdb serve` with a --peer", ErrNotReady)
 	}
-	select {
-	case <-n.Network.GetReady():
-		return nil
-	default:
-		return fmt.Errorf("%w: it is catching up with its peers; retry shortly", ErrNotReady)
+	if err := n.Network.CheckReady(); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotReady, err)
 	}
+	return nil
 }
 
 // WaitUntilReady is CheckReady, except that it waits for the check that a starting node makes with its peers.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
 	const startupTimeout = 3 * time.Second
 	if n.CheckReady() != nil && !n.isEmpty() {
-		select {
-		case <-n.Network.GetReady():
-		case <-time.After(startupTimeout):
-		case <-ctx.Done():
-		}
+		ctx, cancel := context.WithTimeout(ctx, startupTimeout)
+		defer cancel()
+		n.Network.WaitUntilReady(ctx)
 	}
 	return n.CheckReady()
 }

@@ -14,19 +14,22 @@ import (
 
 // Status describes a node. Traffic counts from the start of its process.
 type Status struct {
-	Node            string `json:"node"`
-	Cluster         string `json:"cluster"`
-	Version         string `json:"version"`
-	IsAdministrator bool   `json:"administrator"`
-	IsServing       bool   `json:"serving"`
-	IsReady         bool   `json:"ready"`
-	CommitCount     uint64 `json:"commit_count"`
-	CommitSet       string `json:"commit_set"`
+	Node            string     `json:"node"`
+	Cluster         string     `json:"cluster"`
+	Version         string     `json:"version"`
+	IsAdministrator bool       `json:"administrator"`
+	IsServing       bool       `json:"serving"`
+	IsReady         bool       `json:"ready"`
+	NotReadyReason  string     `json:"not_ready_reason,omitempty"`
+	LostCommits     *peer.Loss `json:"lost_commits,omitempty"`
+	CommitCount     uint64     `json:"commit_count"`
+	CommitSet       string     `json:"commit_set"`
 	// UnconfirmedCommitCount counts the commits written here that no other node is known to hold.
-	UnconfirmedCommitCount uint64 `json:"unconfirmed_commit_count"`
-	RowCount               int64  `json:"row_count"`
-	OpenConflicts          int64  `json:"open_conflicts"`
-	Tombstones             int64  `json:"tombstones"`
+	UnconfirmedCommitCount uint64          `json:"unconfirmed_commit_count"`
+	RowCount               int64           `json:"row_count"`
+	OpenConflicts          int64           `json:"open_conflicts"`
+	Tombstones             int64           `json:"tombstones"`
+	Sync                   peer.SyncStatus `json:"sync"`
 	peer.Traffic
 	Links []peer.Link `json:"links"`
 }
@@ -42,7 +45,9 @@ func (n *Node) GetStatus() Status {
 		Version:         GetVersion(),
 		IsAdministrator: n.Identity.IsAdministrator(),
 		IsServing:       n.options.SyncListener != nil,
-		IsReady:         n.CheckReady() == nil,
+		IsReady:         true,
+		LostCommits:     n.Network.GetLoss(),
+		Sync:            n.Network.GetSyncStatus(),
 		CommitCount:     view.GetCommitCount(),
 		CommitSet:       formatCommitSet(view),
 		RowCount:        counts.Rows,
@@ -50,6 +55,9 @@ func (n *Node) GetStatus() Status {
 		Tombstones:      counts.Tombstones,
 		Traffic:         n.Network.GetTotals(),
 		Links:           append([]peer.Link{}, n.Network.ListLinks()...),
+	}
+	if err := n.CheckReady(); err != nil {
+		status.IsReady, status.NotReadyReason = false, err.Error()
 	}
 	for _, unconfirmed := range n.Store.ListUnconfirmed() {
 		status.UnconfirmedCommitCount += unconfirmed.Last - unconfirmed.First + 1

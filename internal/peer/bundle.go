@@ -126,8 +126,14 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 		return report, err
 	}
 	// The writer's vector is authentic whatever became of the items, and lets the next bundle fit.
-	n.step(func(now time.Duration) { n.recordConfirmedLocked(report.Writer, now, header.Vector) })
-	concurrent.Signal(n.contactsChanged)
+	n.step(func(now time.Duration) {
+		n.recordConfirmedLocked(report.Writer, now, header.Vector)
+		if errors.Is(err, ErrBundleOutOfOrder) && header.Recipient == n.identity.GetName() {
+			n.addLossLocked(report.Writer+lostToPeerReason, slices.DeleteFunc(header.Base, graph.Covers))
+		}
+		n.reduceLossLocked(err == nil)
+	})
+	concurrent.Signal(n.stateChanged)
 	if err != nil {
 		return report, err
 	}

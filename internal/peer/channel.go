@@ -27,18 +27,30 @@ var chainExtensionID = asn1.ObjectIdentifier{2, 999, 1, 1}
 // errSelfConnection reports an address that leads back to this process.
 var errSelfConnection = errors.New("the address is this node's own")
 
+// errRefusedByPeer is the ErrRefused of this node's credentials, and is followed by the peer's name.
+var errRefusedByPeer = fmt.Errorf("%w by", ErrRefused)
+
 // newTLSConfig returns the configuration for both directions. TLS proves that the peer holds the key of
 // its self-signed certificate. The chain in that certificate is verified after the handshake and before any
 // data, so that a refusal can carry its reason.
 func newTLSConfig(key ed25519.PrivateKey, own *chain) (*tls.Config, error) {
-	template := &x509.Certificate{ExtraExtensions: []pkix.Extension{{Id: chainExtensionID, Value: own.encode()}}}
+	return newTLSConfigWithVersions(key, own, localVersions)
+}
+
+func newTLSConfigWithVersions(key ed25519.PrivateKey, own *chain, presented versions) (*tls.Config, error) {
+	extensions := []pkix.Extension{{Id: chainExtensionID, Value: own.encode()}, presented.encode()}
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: own.getLeaf().name}, ExtraExtensions: extensions}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	var leaf *x509.Certificate
+	if err == nil {
+		leaf, err = x509.ParseCertificate(encoded)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("creating a TLS certificate: %w", err)
 	}
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
-		Certificates:       []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: key}},
+		Certificates:       []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: key, Leaf: leaf}},
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true,
 		// Every connection presents its chain, so that it is judged by the current revocations.
@@ -64,10 +76,15 @@ type greeting struct {
 	UnixMillis int64             `json:"time,omitempty"`
 	IsOneShot  bool              `json:"one_shot,omitempty"`
 	Uptime     age.UptimeReading `json:"uptime,omitzero"`
+	Version    string            `json:"version,omitempty"`
+}
+
+func dialSocket(ctx context.Context, address string) (net.Conn, error) {
+	return (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", address)
 }
 
 func dialChannel(ctx context.Context, config *tls.Config, address string, totals *byteCounts) (*channel, error) {
-	socket, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", address)
+	socket, err := dialSocket(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +114,7 @@ func openChannel(
 		socket.Close()
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
-	return opened, nil
+	return opened, opened.checkVersions(config.Certificates[0].Leaf)
 }
 
 func extractChain(presented *x509.Certificate, config *tls.Config) (*chain, error) {
@@ -136,7 +153,7 @@ func (c *channel) readGreeting() (received greeting, err error) {
 		return greeting{}, fmt.Errorf("reading the greeting of %s: %w", c.peer.getLeaf().name, err)
 	}
 	if received.Refusal != "" {
-		return greeting{}, fmt.Errorf("%w by %s: %.1024q", ErrRefused, c.peer.getLeaf().name, received.Refusal)
+		return greeting{}, fmt.Errorf("%w %s: %.1024q", errRefusedByPeer, c.peer.getLeaf().name, received.Refusal)
 	}
 	if received.Failure != "" {
 		return greeting{}, fmt.Errorf("%s failed; try again later or through another member: %.1024q", c.peer.getLeaf().name, received.Failure)

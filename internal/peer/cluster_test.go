@@ -173,14 +173,7 @@ func (n *testNode) waitForLog(text string) {
 	waitUntil(n.t, n.name+" logs "+text, func() bool { return strings.Contains(n.log.String(), text) })
 }
 
-func (n *testNode) isReady() bool {
-	select {
-	case <-n.network.GetReady():
-		return true
-	default:
-		return false
-	}
-}
+func (n *testNode) isReady() bool { return n.network.CheckReady() == nil }
 
 func (n *testNode) listLinkedMembers() (members []string) {
 	for _, link := range n.network.ListLinks() {
@@ -223,8 +216,10 @@ type testProxy struct {
 	// pauseAfterBytes, if not zero, holds a connection's bytes after that many, until it is zero again.
 	pauseAfterBytes atomic.Int64
 	// corruptAtByte, if not zero, inverts that byte of each connection.
-	corruptAtByte  atomic.Int64
-	forwardedBytes atomic.Int64
+	corruptAtByte atomic.Int64
+	// cutConnectionCount is the number of next connections that are closed at once.
+	cutConnectionCount atomic.Int64
+	forwardedBytes     atomic.Int64
 }
 
 func startProxy(t testing.TB, target string) *testProxy {
@@ -246,6 +241,9 @@ func startProxy(t testing.TB, target string) *testProxy {
 
 func (p *testProxy) forward(ctx context.Context, client net.Conn, target string) {
 	defer client.Close()
+	if p.cutConnectionCount.Add(-1) >= 0 {
+		return
+	}
 	server, err := net.Dial("tcp", target)
 	if err != nil {
 		return

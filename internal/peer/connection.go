@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ type connection struct {
 	member     string
 	address    string
 	isOutbound bool
+	// isAwaitedAtStartup is set on an inbound connection that guardStartup waits for.
+	isAwaitedAtStartup bool
 	// authorizedGeneration is the settings generation by which the peer was authorized.
 	authorizedGeneration uint64
 	// closed is closed when the link has ended.
@@ -30,6 +33,11 @@ type connection struct {
 	link           *replication.Link
 	isOneShot      bool
 	lastReceivedAt time.Duration // since Network.startedAt
+	// isLossRecorded is set once the link's ListLost is in the Loss.
+	isLossRecorded bool
+	id             uint64
+	// sentReportNumber is the number of the last contact report that was considered for this connection.
+	sentReportNumber uint64
 
 	queueMutex sync.Mutex
 	queue      []replication.Message
@@ -61,6 +69,11 @@ func (n *Network) acceptConnections() {
 }
 
 func (n *Network) accept(socket net.Conn) error {
+	isAwaitedAtStartup := n.isWithinStartup()
+	if isAwaitedAtStartup {
+		n.step(func(time.Duration) { n.startupHandshakeCount++ })
+		defer n.step(func(time.Duration) { n.startupHandshakeCount-- })
+	}
 	opened, err := openChannel(n.lifetime, n.tlsConfig, socket, tls.Server, &n.byteTotals)
 	if err != nil {
 		return err
@@ -68,12 +81,18 @@ func (n *Network) accept(socket net.Conn) error {
 	if opened.peer.getStage() == stageAccepted {
 		return n.enrol(opened)
 	}
-	_, err = n.startConnection(&connection{channel: opened, address: socket.RemoteAddr().String()})
+	_, err = n.startConnection(&connection{channel: opened, address: socket.RemoteAddr().String(), isAwaitedAtStartup: isAwaitedAtStartup})
 	return err
 }
 
-func (n *Network) dial(ctx context.Context, address string, isOneShot bool) (*connection, error) {
-	opened, err := dialChannel(ctx, n.tlsConfig, address, &n.byteTotals)
+// dial opens a connection. It calls reportConnected between the TCP and TLS handshakes.
+func (n *Network) dial(ctx context.Context, address string, isOneShot bool, reportConnected func()) (*connection, error) {
+	socket, err := dialSocket(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	reportConnected()
+	opened, err := openChannel(ctx, n.tlsConfig, socket, tls.Client, &n.byteTotals)
 	if err != nil {
 		return nil, err
 	}
@@ -88,8 +107,8 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 		return nil, c.refuse(err)
 	}
 	n.publishInheritedAccounts()
-	err = errors.Join(c.bufferGreeting(greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot, Uptime: n.store.ReadUptime()}),
-		c.socket.SetDeadline(time.Time{}))
+	sent := greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot, Uptime: n.store.ReadUptime(), Version: n.version}
+	err = errors.Join(c.bufferGreeting(sent), c.socket.SetDeadline(time.Time{}))
 	if err == nil {
 		n.step(func(now time.Duration) { err = n.addConnectionLocked(now, c) })
 	}
@@ -107,10 +126,12 @@ func (n *Network) addConnectionLocked(now time.Duration, c *connection) error {
 	if len(n.connections) >= maxConnectionCount {
 		return fmt.Errorf("this node has %d sync connections, which is the limit", maxConnectionCount)
 	}
+	known := n.getContactLocked(c.member)
 	c.link = n.machine.Connect(now, replication.LinkOptions{
-		Member: c.member, IsOutbound: c.isOutbound, IsOneShot: c.isOneShot, Confirmed: n.getContactLocked(c.member).confirmed,
+		Member: c.member, IsOutbound: c.isOutbound, IsOneShot: c.isOneShot, Confirmed: slices.Concat(known.confirmed, known.lost),
 	})
-	n.connections[c.link] = c
+	n.lastConnectionID++
+	c.id, n.connections[c.link] = n.lastConnectionID, c
 	// A revocation can have been enforced since the authorization.
 	n.enforceMembershipLocked(c)
 	n.workers.Go(func() {
@@ -141,7 +162,7 @@ func (n *Network) readMessages(c *connection) error {
 	}
 	n.step(func(time.Duration) {
 		c.isOneShot = c.isOneShot || received.IsOneShot
-		n.recordClockSkewLocked(c.member, time.UnixMilli(received.UnixMillis).Sub(n.getWallTime()))
+		n.recordGreetingLocked(c.member, received)
 	})
 	if err := n.store.ObserveUptime(received.Uptime); err != nil && !errors.Is(err, disk.ErrFull) {
 		return err
@@ -159,9 +180,14 @@ func (n *Network) readMessages(c *connection) error {
 		if err != nil {
 			return err
 		}
+		// The start or end of a Loss is durable before the sync goes on. saveStateInBackground reports a failure.
+		_ = n.saveLoss()
 		n.step(func(now time.Duration) {
 			c.lastReceivedAt = now
 			n.machine.Receive(now, c.link, message)
+			if reports, isReports := message.(*replication.ContactReports); isReports && c.link.IsCompared() {
+				n.receiveReportsLocked(c, reports.Reports)
+			}
 		})
 	}
 }
@@ -207,7 +233,7 @@ func (c *connection) writeMessages() error {
 // removeConnectionLocked is called when the machine has ended c's link.
 func (n *Network) removeConnectionLocked(c *connection) {
 	n.recordContactLocked(c)
-	concurrent.Signal(n.contactsChanged)
+	concurrent.Signal(n.stateChanged)
 	delete(n.connections, c.link)
 	_ = c.socket.SetDeadline(time.Now().Add(lingerTimeout)) // fails only on a closed socket
 	close(c.closed)

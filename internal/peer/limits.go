@@ -20,6 +20,16 @@ const (
 	// frameChunkBytes is how much of a frame is allocated before it has arrived.
 	frameChunkBytes = 32 << 10
 
+	// maxStartupCutCount is the number of cut connections after which a starting node stops waiting for a peer.
+	maxStartupCutCount = 4
+	// maxReportCount lets each of 2,000 members have met 30 others. maxReportBatchCount, at about 70 bytes a report,
+	// bounds what a link carries in one sampleInterval.
+	maxReportCount      = 1 << 16
+	maxReportBatchCount = 64
+	// maxSmallClusterSize is the member count up to which laptops get contact reports too. At a few reports a day for
+	// each member, more would not fit an idle laptop's 1 MB a day.
+	maxSmallClusterSize = 64
+
 	// RandomLinkCount is the number of links that a server opens besides the one to its successor on the
 	// ring. With as many inbound, 40 servers are at most 3 hops apart and 640 about 5.
 	RandomLinkCount = 3
@@ -38,13 +48,17 @@ const (
 	minRedialDelay   = 50 * time.Millisecond
 	shortRedialDelay = time.Second
 	maxRedialDelay   = 15 * time.Second
-	// startupGuardTimeout is how long a starting node waits to hear from its peers.
-	startupGuardTimeout = 2 * time.Second
+	// startupConnectTimeout is how long a starting node waits for a TCP connection with a peer.
+	startupConnectTimeout = 2 * time.Second
 	// deliveryTimeout bounds how long a collection waits for a peer that answers but is far behind. A longer
 	// catch-up costs more than the state sync that replaces it.
 	deliveryTimeout = 10 * time.Second
-	// contactSaveInterval is how stale the stored contact of a connected member can be after a crash.
-	contactSaveInterval = time.Minute
+	// stateSaveInterval is how stale the stored contact of a connected member can be after a crash.
+	stateSaveInterval = time.Minute
+	// sampleInterval paces the measurement of rates and the exchange of contact reports.
+	sampleInterval = time.Second
+	// lagReportInterval is the least time between two reports that differ only in a member's lag.
+	lagReportInterval = 20 * time.Second
 	// While a commit waits for more replicas than have confirmed it, the neighbours are asked again at
 	// intervals that double between these bounds.
 	minHolderQueryInterval = 20 * time.Millisecond

@@ -246,7 +246,7 @@ func TestMemberListSurvivesARestart(t *testing.T) {
 
 	laptop := founder.getMember("laptop")
 	require.WithinDuration(t, time.Now(), laptop.LastContact, testTimeout)
-	require.Equal(t, Member{Name: "laptop", LastContact: laptop.LastContact, CommitsBehind: 5}, laptop)
+	require.Equal(t, Member{Name: "laptop", LastContact: laptop.LastContact, LastContactWith: "founder", LastDirectContact: laptop.LastContact, CommitsBehind: 5}, laptop)
 	require.Equal(t, Member{Name: "founder", IsAdministrator: true, IsSelf: true, Address: founder.address}, founder.getMember("founder"))
 }
 

@@ -22,7 +22,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/derive"
 	"meshdb/internal/disk"
 	"meshdb/internal/kv"
@@ -43,6 +45,8 @@ type Options struct {
 	Peers []string
 	// AdvertisedAddress, if set, is published for other members to dial.
 	AdvertisedAddress string
+	// Version is the release of this program, which other members list.
+	Version string
 }
 
 // Network syncs one store with other members. It is safe for concurrent use.
@@ -51,19 +55,28 @@ type Network struct {
 	identity          *Identity
 	listener          net.Listener
 	advertisedAddress string
+	version           string
 	tlsConfig         *tls.Config
 	logger            *slog.Logger
 	getWallTime       func() time.Time
 	startedAt         time.Time
 
-	lifetime        context.Context
-	stop            context.CancelFunc
-	workers         sync.WaitGroup
-	ready           chan struct{}
-	contactsChanged chan struct{}
-	byteTotals      byteCounts
-	membership      atomic.Pointer[membership]
-	wasDialled      atomic.Bool // see dialledKey
+	lifetime     context.Context
+	stop         context.CancelFunc
+	workers      sync.WaitGroup
+	stateChanged chan struct{}
+	byteTotals   byteCounts
+	membership   atomic.Pointer[membership]
+	wasDialled   atomic.Bool // see dialledKey
+	hasStarted   atomic.Bool // see guardStartup
+	// loss changes under mutex. It is nil unless the node has lost commits.
+	loss atomic.Pointer[Loss]
+
+	// saveMutex orders the writes of local state, and guards the record of what they wrote.
+	saveMutex         sync.Mutex
+	savedLoss         atomic.Pointer[Loss]
+	savedSyncStatus   SyncStatus
+	savedReportNumber uint64
 	// enrolmentMutex keeps two nodes from redeeming one invitation at once.
 	enrolmentMutex sync.Mutex
 	inheritance    inheritance
@@ -79,6 +92,13 @@ type Network struct {
 	// enforced is the membership by which the connections and dialers were last checked.
 	enforced *membership
 	topology
+	syncTracker
+	reports          reportTable
+	lastConnectionID uint64
+	// acceptedCommits are the lost commits for which AcceptLoss also holds when a peer names them again.
+	acceptedCommits []causal.Dot
+	// startupHandshakeCount counts the inbound handshakes that guardStartup waits for.
+	startupHandshakeCount int
 }
 
 // Start returns a running network without waiting for any peer.
@@ -96,17 +116,17 @@ func Start(options Options) (*Network, error) {
 	n := &Network{
 		store: replica, identity: options.Identity, listener: options.Listener, advertisedAddress: options.AdvertisedAddress,
 		logger: storeOptions.Logger, getWallTime: storeOptions.Now, startedAt: time.Now(),
-		ready: make(chan struct{}), contactsChanged: make(chan struct{}, 1),
+		version: options.Version, stateChanged: make(chan struct{}, 1),
 		machine:     replication.NewMachine(replica, storeOptions.WorkerCount),
 		connections: map[*replication.Link]*connection{},
 		topology:    topology{peerAddresses: options.Peers, dialers: map[string]*dialer{}},
 	}
-	var tlsErr, contactsErr, membershipErr error
+	var tlsErr, stateErr, membershipErr error
 	n.tlsConfig, tlsErr = newTLSConfig(n.identity.key, n.identity.chain)
-	n.contacts, contactsErr = loadContacts(options.Store)
+	stateErr = n.loadState()
 	members, membershipErr := n.getMembership()
 	dialled, dialledErr := n.store.GetLocal(dialledKey)
-	if err := errors.Join(n.inheritAccountsOnce(), tlsErr, contactsErr, membershipErr, dialledErr); err != nil {
+	if err := errors.Join(n.inheritAccountsOnce(), tlsErr, stateErr, membershipErr, dialledErr); err != nil {
 		return nil, err
 	}
 	n.wasDialled.Store(dialled != nil)
@@ -114,7 +134,8 @@ func Start(options Options) (*Network, error) {
 	n.timer = time.AfterFunc(time.Hour, func() { n.step(func(time.Duration) { n.deadline = 0 }) })
 	n.step(func(time.Duration) { n.setMembershipLocked(members) })
 	n.workers.Go(func() { n.watchCommits(members) })
-	n.workers.Go(n.saveContactsPeriodically)
+	n.workers.Go(n.saveStateInBackground)
+	n.workers.Go(n.sampleState)
 	n.workers.Go(func() { n.guardStartup(dialled != nil && n.listener != nil) })
 	if n.listener != nil {
 		n.workers.Go(n.acceptConnections)
@@ -138,7 +159,7 @@ func (n *Network) Close() (err error) {
 	}
 	n.workers.Wait()
 	n.timer.Stop()
-	return errors.Join(err, n.saveContacts())
+	return errors.Join(err, n.saveState(), n.saveReports())
 }
 
 // step passes inputs to the machine, and carries out its output.
@@ -150,6 +171,15 @@ func (n *Network) step(giveInputs func(now time.Duration)) {
 	output := n.machine.Advance(now)
 	for _, envelope := range output.Messages {
 		n.connections[envelope.Link].enqueue(envelope.Message)
+	}
+	if output.HasLinkChanged || n.loss.Load() != nil {
+		n.updateLossLocked()
+		if n.loss.Load() != n.savedLoss.Load() && output.HasLinkChanged {
+			concurrent.Signal(n.stateChanged)
+		}
+	}
+	if output.HasLinkChanged {
+		n.updateSyncStatusLocked()
 	}
 	for _, link := range output.Closed {
 		n.removeConnectionLocked(n.connections[link])
@@ -248,8 +278,8 @@ func (n *Network) enforceMembershipLocked(c *connection) {
 	}
 }
 
-// logDisconnection logs at the level that the cause deserves: links come and go, but bad data needs a person.
-func (n *Network) logDisconnection(member, address string, cause error) {
+// getLogLevel rates the cause of a link's end: links come and go, but bad data needs a person.
+func getLogLevel(cause error) slog.Level {
 	level := slog.LevelInfo
 	for _, serious := range []error{ErrRefused, replication.ErrVersionMismatch, replication.ErrProtocol, disk.ErrFull} {
 		if errors.Is(cause, serious) {
@@ -261,5 +291,9 @@ func (n *Network) logDisconnection(member, address string, cause error) {
 			level = slog.LevelError
 		}
 	}
-	n.logger.Log(n.lifetime, level, "sync link is down", "member", member, "address", address, "error", cause)
+	return level
+}
+
+func (n *Network) logDisconnection(member, address string, cause error) {
+	n.logger.Log(n.lifetime, getLogLevel(cause), "sync link is down", "member", member, "address", address, "error", cause)
 }

@@ -1,13 +1,33 @@
 package peer
 
-import "context"
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"meshdb/internal/replication"
+)
 
 // dialledKey is a local key that is set once a member has kept a lasting link to this node.
 const dialledKey = "peer/dialled"
 
-// GetReady returns a channel that is closed once the node may answer SQL: its first copy is complete, and
-// no peer in reach holds commits that this node has lost.
-func (n *Network) GetReady() <-chan struct{} { return n.ready }
+// CheckReady returns nil if the node may answer SQL, and otherwise the reason.
+func (n *Network) CheckReady() error {
+	if loss := n.loss.Load(); loss != nil {
+		return fmt.Errorf("it has lost commits (%s); sync it with a member that holds them, or run `meshdb accept-loss` to serve without them", loss.Reason)
+	}
+	if !n.hasStarted.Load() {
+		return errors.New("it is catching up with its peers; retry shortly")
+	}
+	return nil
+}
+
+// WaitUntilReady returns when CheckReady returns nil, no link can make it so, or ctx ends.
+func (n *Network) WaitUntilReady(ctx context.Context) {
+	_ = n.waitUntil(ctx, func() bool { return n.hasStarted.Load() && (n.loss.Load() == nil || len(n.connections) == 0) })
+}
 
 // recordInboundLink lets the next start know that peers dial this node.
 func (n *Network) recordInboundLink() {
@@ -19,49 +39,66 @@ func (n *Network) recordInboundLink() {
 	}
 }
 
-// guardStartup closes n.ready. If expectsInboundLink is set and no dialled peer answers, it waits for a peer to dial.
+// guardStartup sets n.hasStarted once every peer in reach has said whether this node has lost commits. A peer is in
+// reach if a TCP connection with it opens within startupConnectTimeout. If expectsInboundLink is set and no dialled
+// peer answers, it waits that long for a peer to dial.
 func (n *Network) guardStartup(expectsInboundLink bool) {
-	ctx, cancel := context.WithTimeout(n.lifetime, startupGuardTimeout)
+	ctx, cancel := context.WithTimeout(n.lifetime, startupConnectTimeout)
 	defer cancel()
-	// A peer that has not answered by the timeout is out of reach.
-	_ = n.waitUntil(ctx, func() bool { return n.haveAllPeersAnsweredLocked() && (len(n.connections) > 0 || !expectsInboundLink) })
-
-	isLogged := false
-	err := n.waitUntil(n.lifetime, func() bool {
-		for _, c := range n.connections {
-			if c.link.IsRecovering() {
-				if !isLogged {
-					n.logger.Warn("this node has lost commits, and answers no SQL until it has them back", "member", c.member)
-				}
-				isLogged = true
+	_ = n.waitUntil(ctx, func() bool {
+		for _, d := range n.dialers {
+			if !d.isStartupResolved {
 				return false
 			}
 		}
-		return n.hasFirstCopy()
+		return !n.isAwaitingAnswerLocked() && (len(n.connections) > 0 || !expectsInboundLink)
 	})
-	if err != nil {
+	if n.waitUntil(n.lifetime, func() bool { return !n.isAwaitingAnswerLocked() && n.hasFirstCopy() }) != nil {
 		return
 	}
-	if n.listener != nil {
+	markStarted := func(time.Duration) { n.hasStarted.Store(true) }
+	if n.loss.Load() != nil {
+		n.step(markStarted)
+	}
+	if n.listener != nil && n.waitUntil(n.lifetime, func() bool { return n.loss.Load() == nil }) == nil {
 		if err := n.publishAddress(); err != nil {
 			n.logger.Error("publishing the advertised address failed", "error", err)
 		}
 	}
-	close(n.ready)
+	n.step(markStarted)
 }
 
-func (n *Network) haveAllPeersAnsweredLocked() bool {
+// isWithinStartup reports whether a connection that opens now delays the start until its peer has answered.
+func (n *Network) isWithinStartup() bool { return time.Since(n.startedAt) < startupConnectTimeout }
+
+func (n *Network) isAwaitingAnswerLocked() bool {
 	for _, d := range n.dialers {
-		if d.connection == nil && !d.hasAttemptEnded {
-			return false
+		if d.isAwaitedAtStartup && !d.isStartupResolved {
+			return true
 		}
 	}
 	for _, c := range n.connections {
-		if !c.link.IsCompared() {
-			return false
+		if c.isAwaitedAtStartup && !c.link.IsCompared() {
+			return true
 		}
 	}
-	return true
+	return n.startupHandshakeCount > 0
+}
+
+// startupAttempts is the part of a dialer that guardStartup waits for.
+type startupAttempts struct {
+	isAwaitedAtStartup bool
+	// isStartupResolved is set once the peer has answered, or is known to be out of reach.
+	isStartupResolved bool
+	cutCount          int
+}
+
+// recordFailure takes the end of an attempt. A peer that accepts connections is out of reach only when several were
+// cut, as they are by a proxy whose target is down.
+func (a *startupAttempts) recordFailure(wasConnected bool, cause error) {
+	a.cutCount++
+	isTimeout := errors.Is(cause, os.ErrDeadlineExceeded) || errors.Is(cause, replication.ErrTimeout)
+	a.isStartupResolved = a.isStartupResolved || !wasConnected || !isCut(cause) || isTimeout || a.cutCount >= maxStartupCutCount
 }
 
 func (n *Network) hasFirstCopy() bool { return n.holdsAll(n.identity.firstCopy) }

@@ -45,8 +45,9 @@ func isCut(err error) bool {
 }
 
 func (n *Network) syncOnce(ctx context.Context, address string, reportProgress func(Link)) (Traffic, error) {
-	c, err := n.dial(ctx, address, true)
+	c, err := n.dial(ctx, address, true, func() {})
 	if err != nil {
+		n.recordProblem("", err)
 		return Traffic{}, err
 	}
 	defer context.AfterFunc(ctx, func() { n.disconnect(c, context.Cause(ctx)) })()
@@ -64,7 +65,11 @@ func (n *Network) syncOnce(ctx context.Context, address string, reportProgress f
 			reportProgress(progress)
 		case <-c.closed:
 			result, err := describe()
-			return result.Traffic, err
+			if err != nil {
+				n.recordProblem(c.member, err)
+				return result.Traffic, err
+			}
+			return result.Traffic, n.saveLoss()
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -256,45 +255,6 @@ func TestLaptopLeavesSilentServer(t *testing.T) {
 	waitForConvergence(clinic, other, laptop)
 }
 
-func TestRestoredNodeIsNotReadyUntilItHasItsCommits(t *testing.T) {
-	t.Parallel()
-	for _, writerName := range []string{"server", "laptop"} {
-		t.Run("commits of "+writerName, func(t *testing.T) {
-			t.Parallel()
-			server := createFounder(t, "server")
-			laptop := server.addMember("laptop")
-			backup := laptop.CopyDisk()
-			lost := map[string]*testNode{"server": server, "laptop": laptop}[writerName].writeNote(200_000)
-			laptop.syncWith(server)
-			laptop.stop()
-			laptop.Restore(backup)
-
-			proxy := startProxy(t, server.address)
-			proxy.pauseAfterBytes.Store(50_000)
-			laptop.start(Options{Peers: []string{proxy.address}})
-			laptop.waitForLog("has lost commits")
-			require.False(t, laptop.isReady())
-			proxy.pauseAfterBytes.Store(0)
-			waitUntil(t, "ready", laptop.isReady)
-			require.True(t, laptop.GetGraph().Covers(lost))
-		})
-	}
-}
-
-func TestNodeThatIsOnlyBehindOrOfflineIsReady(t *testing.T) {
-	t.Parallel()
-	server := createFounder(t, "server")
-	laptop := server.addMember("laptop")
-	server.writeNote(200_000)
-	proxy := startProxy(t, server.address)
-	for _, pauseAfterBytes := range []int64{50_000, 1} {
-		proxy.pauseAfterBytes.Store(pauseAfterBytes)
-		laptop.start(Options{Peers: []string{proxy.address}})
-		waitUntil(t, "ready", laptop.isReady)
-		require.NotContains(t, laptop.log.String(), "has lost commits")
-	}
-}
-
 func TestClonedDisksConverge(t *testing.T) {
 	t.Parallel()
 	server := createFounder(t, "server")
@@ -337,29 +297,4 @@ func TestWaitForReplicas(t *testing.T) {
 	relayed := first.writeNote(8)
 	require.NoError(t, first.network.WaitForReplicas(first.getContext(), relayed, 2))
 	require.True(t, second.GetGraph().Covers(relayed))
-}
-
-func TestRestoredNodeThatDialsNobodyWaitsForItsPeers(t *testing.T) {
-	t.Parallel()
-	server := createFounder(t, "server")
-	laptop := server.addMember("laptop")
-	laptop.start(Options{Peers: []string{server.address}})
-	laptop.writeNote(8)
-	waitForConvergence(server, laptop)
-	server.stop()
-	backup := server.CopyDisk()
-	lost := server.writeNote(8)
-	laptop.CatchUp(server.Node)
-	laptop.stop()
-
-	server.Restore(backup)
-	startedAt := time.Now()
-	server.start(Options{})
-	laptop.start(Options{Peers: []string{server.address}})
-	<-server.network.GetReady()
-	require.True(t, server.GetGraph().Covers(lost) || time.Since(startedAt) >= startupGuardTimeout)
-
-	laptop.stop()
-	server.start(Options{})
-	waitUntil(t, "ready with no peer in reach", server.isReady)
 }

@@ -31,13 +31,13 @@ type dialer struct {
 	stop       context.CancelFunc
 	connection *connection // nil between connections
 	// isFailing is set from a failed or slow attempt until a link works. A substitute is dialled meanwhile.
-	isFailing       bool
-	hasAttemptEnded bool
+	isFailing bool
+	startupAttempts
 }
 
 func (d *dialer) isWorking() bool {
 	if d.connection != nil && d.connection.link.IsCompared() && !d.connection.isEnded() {
-		d.isFailing = !d.connection.link.IsResponsive()
+		d.isFailing, d.isStartupResolved = !d.connection.link.IsResponsive(), true
 	}
 	return !d.isFailing
 }
@@ -163,8 +163,9 @@ func (n *Network) runDialer(ctx context.Context, d *dialer, address string) {
 			delay, outageStartedAt, lastError = 0, time.Now(), ""
 		} else {
 			delay = min(max(2*delay, minRedialDelay), max(shortRedialDelay, time.Since(outageStartedAt)/10), maxRedialDelay)
-			n.updateDialer(func() { d.isFailing, d.hasAttemptEnded = true, true })
+			n.updateDialer(func() { d.isFailing = true })
 		}
+		n.recordProblem(member, err)
 		if err.Error() != lastError {
 			lastError = err.Error()
 			n.logDisconnection(member, address, err)
@@ -178,7 +179,11 @@ func (n *Network) runConnection(ctx context.Context, d *dialer, address string) 
 		n.updateDialer(func() { d.isFailing = d.isFailing || d.connection == nil || !d.connection.link.IsCompared() })
 	})
 	defer grace.Stop()
-	c, err := n.dial(ctx, address, false)
+	wasConnected := false
+	defer func() { n.updateDialer(func() { d.recordFailure(wasConnected, err) }) }()
+	c, err := n.dial(ctx, address, false, func() {
+		n.updateDialer(func() { wasConnected, d.isAwaitedAtStartup = true, d.isAwaitedAtStartup || n.isWithinStartup() })
+	})
 	if err != nil {
 		return "", false, err
 	}

@@ -143,9 +143,13 @@ func listDependencies(headers []commit.Header, ranges []causal.Range) []causal.D
 			addIfOutside(parent)
 		}
 	}
-	dots := make([]causal.Dot, 0, len(dependencies))
-	for _, epoch := range slices.Sorted(maps.Keys(dependencies)) {
-		dots = append(dots, causal.Dot{Epoch: epoch, Sequence: dependencies[epoch]})
+	return listDots(dependencies)
+}
+
+// listDots returns the last commit of each epoch in coverage, ordered by epoch.
+func listDots(coverage causal.Coverage) (dots []causal.Dot) {
+	for _, epoch := range slices.Sorted(maps.Keys(coverage)) {
+		dots = append(dots, causal.Dot{Epoch: epoch, Sequence: coverage[epoch]})
 	}
 	return dots
 }

@@ -25,9 +25,10 @@ type comparison struct {
 	// offeredBaseline is the vector whose digest this side's Hello carried.
 	offeredBaseline []Tip
 	receivedTips    []Tip
-	// awaitedHere and awaitedThere are the parts of the received and the sent summary that may not have arrived yet.
-	awaitedHere, awaitedThere []Tip
-	hasLostCommits            bool
+	// lost is the part of the peer's Comparison.Lost that this node lacked when it arrived.
+	lost []causal.Dot
+	// lostByPeer is this side's Comparison.Lost, until the peer has acted on that message.
+	lostByPeer []causal.Dot
 }
 
 // baseline is the last pair of summaries exchanged with a member, against which the next pair is encoded.
@@ -92,7 +93,7 @@ func (l *Link) receiveHello(hello *Hello) error {
 		tips = append(tips, getTip(record))
 	}
 	// The graph can change at any time. The second refresh makes m.local cover tips, and announces the rest.
-	l.hasHello, l.awaitedThere = true, tips
+	l.hasHello, l.awaitedThere = true, getVector(tips)
 	m.refresh()
 	summary, previous := &Summary{Tips: tips}, m.getBaseline(l.options.Member)
 	if hello.Baseline != 0 && hello.Baseline == digestTips(previous.sent) {
@@ -129,7 +130,7 @@ func (l *Link) receiveSummary(summary *Summary) error {
 		return err
 	}
 	l.hasSummary, l.roundTrip, l.receivedTips = true, m.now-l.openedAt, sortTips(tips)
-	l.awaitedHere, m.getBaseline(l.options.Member).received = l.receivedTips, l.receivedTips
+	l.awaitedHere, m.getBaseline(l.options.Member).received = getVector(l.receivedTips), l.receivedTips
 
 	var unknown []causal.Epoch
 	for _, tip := range l.receivedTips {
@@ -186,21 +187,29 @@ func (l *Link) compare(ancestry []causal.Dot) error {
 			l.held[epoch] = last
 		}
 	}
-	hasLostCommits := slices.ContainsFunc(l.options.Confirmed, func(dot causal.Dot) bool { return m.local.Covers(dot) && !peer.Covers(dot) })
+	lost := causal.Coverage{}
+	for _, dot := range l.options.Confirmed {
+		if m.local.Covers(dot) && !peer.Covers(dot) {
+			lost.Add(dot)
+		}
+	}
 	for epoch, last := range m.local {
 		if peer[epoch] < last {
 			l.held[epoch] = peer[epoch]
-			record, _ := m.graph.GetRecord(epoch)
-			hasLostCommits = hasLostCommits || record.Node == l.options.Member
+			if record, _ := m.graph.GetRecord(epoch); record.Node == l.options.Member {
+				lost.Add(causal.Dot{Epoch: epoch, Sequence: last})
+			}
 		}
 	}
 	l.mayOffer, m.output.HasLinkChanged = true, true
 	m.queueConfirmation(l, peer)
-	l.send(&Comparison{HasLostCommits: hasLostCommits})
+	l.lostByPeer = listDots(lost)
+	l.send(&Comparison{Lost: l.lostByPeer})
 	return nil
 }
 
 func (l *Link) receiveComparison(received *Comparison) {
-	l.isComparedByPeer, l.hasLostCommits = true, received.HasLostCommits
+	// A commit that this node wrote after its Summary can have reached the peer by another link.
+	l.isComparedByPeer, l.lost = true, slices.DeleteFunc(slices.Clone(received.Lost), l.machine.graph.Covers)
 	l.machine.output.HasLinkChanged = true
 }

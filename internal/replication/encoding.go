@@ -22,6 +22,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[LogRequest](), reflect.TypeFor[SnapshotRequest](), reflect.TypeFor[Cancel](),
 	reflect.TypeFor[Data](), reflect.TypeFor[Pruned](), reflect.TypeFor[Credit](), reflect.TypeFor[Ping](),
 	reflect.TypeFor[Pong](), reflect.TypeFor[Finish](), reflect.TypeFor[HolderQuery](), reflect.TypeFor[Holders](),
+	reflect.TypeFor[ContactReports](),
 }
 
 func getMessageType(message Message) reflect.Type { return reflect.TypeOf(message).Elem() }

@@ -18,17 +18,18 @@ var (
 		&Summary{true, []Tip{exampleTip}, []causal.Epoch{3}},
 		&AncestryQuery{[]causal.Epoch{3, 4}},
 		&Ancestry{[]causal.Dot{exampleTip.Dot}},
-		&Comparison{true},
+		&Comparison{[]causal.Dot{exampleTip.Dot}},
 		&Announcement{[]Tip{exampleTip}},
 		&LogRequest{1, []causal.Range{{Epoch: 1, First: 1, Last: 1}}, ResumePoint{4, 5}},
 		&SnapshotRequest{2, []snapshot.Progress{{ID: snapshot.ID{1}, ChunkCount: 3}}, ResumePoint{}},
 		&Cancel{1},
-		&Data{1, 2, 10, 4, []byte("data")},
+		&Data{1, 2, 10, 4, 9, []byte("data")},
 		&Pruned{1},
 		&Credit{1 << 40},
 		&Ping{}, &Pong{}, &Finish{},
 		&HolderQuery{exampleTip.Dot},
 		&Holders{7, []Holder{{"clinic", 3}}},
+		&ContactReports{[]ContactReport{{"clinic", "laptop", 1, 2, true, 3, 4, "v2"}}},
 	}
 )
 

@@ -66,6 +66,13 @@ const (
 	// at once, and under load neither messages nor the receivers' fsyncs grow with the commit rate.
 	announcementInterval = 50 * time.Millisecond
 
+	// A link takes a checkpoint at most every checkpointInterval. One that stays incomplete for maxCompleteLag is a
+	// backlog, and no longer the commits that are in flight under continuous writes.
+	checkpointInterval = 500 * time.Millisecond
+	maxCompleteLag     = 2 * time.Second
+	// A response of which only a few segments are sent after measurementDelay is read once more, to report its size.
+	measurementDelay = 500 * time.Millisecond
+
 	// A segment waits for the rest of its response before it is applied, for the response's age over
 	// batchDelayDivisor, within these bounds. A slow link then shows its first commits early, and applies
 	// several segments in each later pass over the tables.
@@ -74,9 +81,9 @@ const (
 	batchDelayDivisor = 4
 
 	// A silent link is pinged after minPingInterval. While nothing else happens the interval grows by
-	// pingIntervalFactor up to maxPingInterval, which costs about 500 KB a day and keeps NAT entries alive.
+	// pingIntervalFactor up to maxPingInterval, which costs about 600 KB a day and keeps NAT entries alive.
 	minPingInterval    = 2 * time.Second
-	maxPingInterval    = time.Minute
+	maxPingInterval    = 50 * time.Second
 	pingIntervalFactor = 4
 	// A link whose ping is unanswered for unresponsiveTimeout gets no request and is replaced. It is closed
 	// only after deadTimeout, because it may be the only one.

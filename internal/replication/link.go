@@ -3,7 +3,6 @@ package replication
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"meshdb/internal/causal"
@@ -21,8 +20,8 @@ type LinkOptions struct {
 	// IsOneShot, on the dialling side, ends the link without an error once each side holds durably all that
 	// the other held at the start.
 	IsOneShot bool
-	// Confirmed is the last Link.GetConfirmed of earlier links to the member.
-	Confirmed causal.Vector
+	// Confirmed is the last Link.GetConfirmed and Link.ListLostByPeer of earlier links to the member.
+	Confirmed []causal.Dot
 }
 
 // Link is the protocol state of one connection. Its methods need the same exclusion as its machine's.
@@ -33,8 +32,9 @@ type Link struct {
 	counts   Counts
 	isClosed bool
 	err      error
-	// finalConfirmed is GetConfirmed at the end of the link, after which held is no longer maintained.
+	// These are GetConfirmed and GetProgress at the end of the link, after which held is no longer maintained.
 	finalConfirmed causal.Vector
+	finalProgress  Progress
 
 	comparison
 	// held is the peer's commit set as a difference: for an epoch that is absent, the peer holds what
@@ -44,6 +44,7 @@ type Link struct {
 	// confirmationNumber names the last task that carries what the peer has confirmed.
 	confirmationNumber uint64
 
+	checkpoint
 	liveness
 	requester
 	receiver
@@ -64,8 +65,11 @@ func (l *Link) IsCompared() bool { return l.held != nil && l.isComparedByPeer }
 // IsResponsive reports whether the link is open and has answered recently.
 func (l *Link) IsResponsive() bool { return !l.isClosed && !l.isUnresponsive }
 
-// IsRecovering reports whether the peer holds commits that this node has lost and not yet got back.
-func (l *Link) IsRecovering() bool { return !l.isClosed && l.hasLostCommits && len(l.awaitedHere) > 0 }
+// ListLost returns commits that this node once had according to the peer, and lacked at the comparison.
+func (l *Link) ListLost() []causal.Dot { return l.lost }
+
+// ListLostByPeer returns the commits that the peer has lost, unless it is known to have learned of that.
+func (l *Link) ListLostByPeer() []causal.Dot { return l.lostByPeer }
 
 // holds reports whether the peer has confirmed dot, which this node holds.
 func (l *Link) holds(dot causal.Dot) bool {
@@ -87,15 +91,6 @@ func (l *Link) getHeld(epoch causal.Epoch) uint64 {
 		return last
 	}
 	return l.machine.local[epoch]
-}
-
-// CountDifference returns the numbers of commits that only this node and only the peer hold.
-func (l *Link) CountDifference() (onlyHere, onlyThere int64) {
-	for epoch, last := range l.held {
-		difference := int64(l.machine.local[epoch]) - int64(last)
-		onlyHere, onlyThere = onlyHere+max(0, difference), onlyThere+max(0, -difference)
-	}
-	return onlyHere, onlyThere
 }
 
 // GetConfirmed returns a vector of the commits that both sides hold, or nil before the comparison.
@@ -150,18 +145,15 @@ func (l *Link) isExpected(message Message) bool {
 	}
 }
 
-// finish tracks the exchange of what each side held at the start, and ends a one-shot sync after it.
+// finish ends a one-shot sync after its first checkpoint.
 func (l *Link) finish() {
 	m := l.machine
 	if !l.IsCompared() || l.isClosed {
 		return
 	}
-	wasRecovering := l.IsRecovering()
-	l.awaitedHere = dropSatisfied(l.awaitedHere, m.local.Covers)
-	l.awaitedThere = dropSatisfied(l.awaitedThere, l.holds)
-	m.output.HasLinkChanged = m.output.HasLinkChanged || wasRecovering != l.IsRecovering()
-
-	if l.options.IsOneShot && !l.isFinishSent && len(l.awaitedHere)+len(l.awaitedThere) == 0 && m.isConfirmed(l) {
+	l.advanceCheckpoint()
+	isJoining := m.snapshotImport != nil && m.snapshotImport.link == l && m.snapshotImport.isStopped // its commits are not yet counted
+	if l.options.IsOneShot && !l.isFinishSent && l.hasCompleted && m.isConfirmed(l) && !isJoining {
 		l.flushAnnouncement()
 		l.send(&Finish{})
 		l.isFinishSent = true
@@ -170,16 +162,6 @@ func (l *Link) finish() {
 		l.send(&Close{})
 		m.Disconnect(l, nil)
 	}
-}
-
-// dropSatisfied removes satisfied tips from the end of tips, so that repeated calls take linear time in total.
-func dropSatisfied(tips []Tip, isSatisfied func(causal.Dot) bool) []Tip {
-	for index, tip := range slices.Backward(tips) {
-		if !isSatisfied(tip.Dot) {
-			return tips[:index+1]
-		}
-	}
-	return nil
 }
 
 func (l *Link) getCloseError(message *Close) error {

@@ -29,7 +29,7 @@ func (m *Machine) ObserveTraffic(now time.Duration, link *Link) {
 
 func isKeepalive(message Message) bool {
 	switch message.(type) {
-	case *Ping, *Pong:
+	case *Ping, *Pong, Notice:
 		return true
 	default:
 		return false

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
@@ -27,10 +29,21 @@ type logSource struct {
 	// whole is the whole response, if another source has read it or it is fit for sharing.
 	whole *item
 
-	remainingCount int64
-	next           func() (*commit.Segment, error, bool)
-	stop           func()
+	requestedAt time.Duration
+	// finished is reading as of the last finishReading. totalBytes is zero until the response is measured.
+	finished   readPosition
+	isMeasured bool
+	totalBytes int64
+	isReleased atomic.Bool
+
+	// These fields belong to the task that reads.
+	reading readPosition
+	next    func() (*commit.Segment, error, bool)
+	stop    func()
 }
+
+// readPosition is how far a response has been read.
+type readPosition struct{ byteCount, commitCount, remainingCommitCount int64 }
 
 var errStopped = errors.New("the response was dropped")
 
@@ -50,6 +63,7 @@ func (s *logSource) prepare(link *Link) bool {
 }
 
 func (s *logSource) finishReading() {
+	s.finished = s.reading
 	if !s.shared.isDone {
 		s.shared.isDone, s.shared.whole = true, s.whole
 	}
@@ -77,7 +91,7 @@ func (s *logSource) readItem(context.Context) (item, bool, error) {
 	isFirst := s.next == nil
 	if isFirst {
 		s.next, s.stop = iter.Pull2(s.iterateSegments)
-		s.remainingCount = causal.CountCommits(s.ranges)
+		s.reading.remainingCommitCount = causal.CountCommits(s.ranges)
 	}
 	segment, err, _ := s.next()
 	if err != nil {
@@ -88,7 +102,9 @@ func (s *logSource) readItem(context.Context) (item, bool, error) {
 		return item{}, false, err
 	}
 	next := newItem(EncodeSegment(segment), int64(size.CommitCount))
-	if s.remainingCount -= next.commitCount; s.remainingCount > 0 {
+	s.reading.byteCount += int64(len(next.bytes))
+	s.reading.commitCount += next.commitCount
+	if s.reading.remainingCommitCount -= next.commitCount; s.reading.remainingCommitCount > 0 {
 		return next, false, nil
 	}
 	s.stop()
@@ -99,7 +115,39 @@ func (s *logSource) readItem(context.Context) (item, bool, error) {
 }
 
 func (s *logSource) release(m *Machine) {
+	s.isReleased.Store(true)
 	if s.stop != nil {
 		m.startTask(func(context.Context) { s.stop() }, func() {})
 	}
+}
+
+func (s *logSource) estimateUnreadBytes() (int64, bool) {
+	switch {
+	case s.finished.remainingCommitCount == 0:
+		return 0, true
+	case s.totalBytes > 0:
+		return max(0, s.totalBytes-s.finished.byteCount), true
+	default:
+		return s.finished.byteCount * s.finished.remainingCommitCount / s.finished.commitCount, true
+	}
+}
+
+// measureIfSlow finds the size of a response that somebody will wait for. Commits differ in size too much to extrapolate.
+func (s *logSource) measureIfSlow(m *Machine) {
+	if s.isMeasured || s.finished.byteCount < readAheadBytes || s.finished.byteCount >= 4*readAheadBytes || m.now < s.requestedAt+measurementDelay {
+		return
+	}
+	s.isMeasured = true
+	var totalBytes int64
+	m.startTask(func(context.Context) {
+		err := s.replica.ReadSegments(s.ranges, func(segment *commit.Segment) error {
+			if totalBytes += int64(len(segment.Headers) + len(segment.Bodies)); s.isReleased.Load() {
+				return errStopped
+			}
+			return nil
+		})
+		if err != nil {
+			totalBytes = 0 // the response itself reports the error
+		}
+	}, func() { s.totalBytes = totalBytes })
 }

@@ -70,7 +70,8 @@ type Output struct {
 	Closed []*Link
 	// Deadline is the time by which Advance must be called again, or zero if there is none.
 	Deadline time.Duration
-	// HasLinkChanged is set when a link's IsCompared, IsResponsive or IsRecovering may have changed.
+	// HasLinkChanged is set when a link's IsCompared, IsResponsive, ListLost or HasCaughtUp may have changed, and when
+	// it completes its first checkpoint.
 	HasLinkChanged bool
 }
 
@@ -91,7 +92,7 @@ func (m *Machine) GetTotals() Counts { return m.totals }
 func (m *Machine) Connect(now time.Duration, options LinkOptions) *Link {
 	m.now = now
 	link := &Link{machine: m, options: options, openedAt: now, unannounced: map[causal.Epoch]Tip{}}
-	link.lastReceivedAt, link.pingInterval = now, minPingInterval
+	link.lastReceivedAt, link.checkpointAt, link.pingInterval = now, now, minPingInterval
 	link.grantedLimit, link.sendLimit = minWindowBytes, minWindowBytes
 	m.links = append(m.links, link)
 	link.sendHello()
@@ -104,7 +105,7 @@ func (m *Machine) Disconnect(link *Link, cause error) {
 	if link.isClosed {
 		return
 	}
-	link.finalConfirmed = link.GetConfirmed()
+	link.finalConfirmed, link.finalProgress = link.GetConfirmed(), link.GetProgress()
 	link.isClosed, link.err = true, cause
 	m.links = slices.DeleteFunc(slices.Clone(m.links), func(other *Link) bool { return other == link })
 	m.output.Closed, m.output.HasLinkChanged = append(m.output.Closed, link), true

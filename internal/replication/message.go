@@ -6,7 +6,7 @@ import (
 )
 
 // ProtocolVersion is the version of the messages in this file. Both sides of a link must have the same.
-const ProtocolVersion = 1
+const ProtocolVersion = 2
 
 // Message is one of the pointer types in this file. A message is immutable once it is sent.
 type Message interface {
@@ -45,8 +45,8 @@ type Ancestry struct{ Dots []causal.Dot }
 
 // Comparison says that the sender knows the receiver's commit set, and accepts announcements.
 type Comparison struct {
-	// HasLostCommits means that the sender holds commits that the receiver once had and now lacks.
-	HasLostCommits bool
+	// Lost has the last commit of each epoch that the receiver wrote or confirmed, and that its Summary lacks.
+	Lost []causal.Dot
 }
 
 // Announcement lists every epoch that advanced since the Summary or the previous Announcement. It both
@@ -82,6 +82,8 @@ type Data struct {
 	ID             uint64
 	Digest         uint64 // of the whole item
 	Length, Offset uint64
+	// FollowingBytes is the sender's estimate of the response's items after this one.
+	FollowingBytes uint64
 	Bytes          []byte
 }
 
@@ -135,7 +137,7 @@ func (m *Summary) code(c *coder) {
 
 func (m *AncestryQuery) code(c *coder) { codeList(c, &m.Epochs, c.codeEpoch) }
 func (m *Ancestry) code(c *coder)      { codeList(c, &m.Dots, c.codeDot) }
-func (m *Comparison) code(c *coder)    { c.codeFlag(&m.HasLostCommits) }
+func (m *Comparison) code(c *coder)    { codeList(c, &m.Lost, c.codeDot) }
 func (m *Announcement) code(c *coder)  { codeList(c, &m.Tips, c.codeTip) }
 
 func (m *LogRequest) code(c *coder) {
@@ -158,6 +160,7 @@ func (m *Data) code(c *coder) {
 	c.codeDigest(&m.Digest)
 	c.codeNumber(&m.Length)
 	c.codeNumber(&m.Offset)
+	c.codeNumber(&m.FollowingBytes)
 	c.codeBytes(&m.Bytes)
 }
 

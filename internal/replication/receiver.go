@@ -13,6 +13,7 @@ import (
 // receiver is the part of a link's state that assembles items and grants credit.
 type receiver struct {
 	receivedBytes, grantedLimit uint64
+	receivedBacklogBytes        int64 // since the last complete checkpoint
 	// recentBytes is the bytes received over about the last getWindowHorizon, as of recentAt.
 	recentBytes uint64
 	recentAt    time.Duration
@@ -65,6 +66,9 @@ func (l *Link) receiveData(data *Data) error {
 		return nil // sent before the peer received Cancel
 	}
 	item, err := l.assembleItem(data)
+	if l.receivedBacklogBytes += int64(len(data.Bytes)); isSegment && err == nil {
+		l.unanswered[0].remainingBytes = int64(data.FollowingBytes+data.Length-data.Offset) - int64(len(data.Bytes))
+	}
 	if item == nil {
 		return err
 	}

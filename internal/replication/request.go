@@ -17,6 +17,8 @@ type request struct {
 	// segments holds the segments that have arrived and are not applied, in order.
 	segments []*pendingSegment
 	sentAt   time.Duration
+	// remainingBytes is the sender's last estimate of the bytes that have not arrived.
+	remainingBytes int64
 }
 
 // requester is the part of a link's state that decides what to request from it.

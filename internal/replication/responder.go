@@ -16,6 +16,7 @@ import (
 type responder struct {
 	responses            []*response // oldest first; only the first is read and sent
 	sentBytes, sendLimit uint64
+	sentBacklogBytes     int64 // since the last complete checkpoint
 }
 
 // item is a segment or snapshot chunk to send.
@@ -37,6 +38,8 @@ type itemSource interface {
 	readItem(ctx context.Context) (next item, isLast bool, err error)
 	// finishReading is called when that task has finished.
 	finishReading()
+	// estimateUnreadBytes returns the size of the items whose reading has not finished.
+	estimateUnreadBytes() (byteCount int64, isKnown bool)
 	// release is called once, while no task reads.
 	release(m *Machine)
 }
@@ -55,6 +58,7 @@ func (l *Link) addResponse(id uint64, resume ResumePoint, source itemSource) err
 	if len(l.responses) > maxRequestCount {
 		return fmt.Errorf("%w: more than %d unanswered requests", ErrProtocol, maxRequestCount+1)
 	}
+	l.lostByPeer = nil
 	l.responses = append(l.responses, &response{id: id, resume: resume, source: source})
 	return nil
 }
@@ -69,7 +73,7 @@ func (l *Link) receiveLogRequest(received *LogRequest) error {
 	if len(received.Ranges) == 0 {
 		return fmt.Errorf("%w: a request names no commit", ErrProtocol)
 	}
-	return l.addResponse(received.ID, received.Resume, &logSource{replica: l.machine.replica, ranges: received.Ranges})
+	return l.addResponse(received.ID, received.Resume, &logSource{replica: l.machine.replica, ranges: received.Ranges, requestedAt: l.machine.now})
 }
 
 func (l *Link) receiveCancel(cancel *Cancel) {
@@ -104,6 +108,9 @@ func (l *Link) respond() {
 		for len(current.items) > 0 && l.sentBytes < l.sendLimit {
 			l.sendData(current)
 		}
+		if source, isLog := current.source.(*logSource); isLog && !current.isExhausted {
+			source.measureIfSlow(l.machine)
+		}
 		if !current.isExhausted && !current.isReading && current.queuedBytes < readAheadBytes && current.source.prepare(l) {
 			l.readNextItem(current)
 		}
@@ -120,11 +127,14 @@ func (l *Link) sendData(current *response) {
 		current.offset, current.resume = int(current.resume.Offset), ResumePoint{}
 	}
 	length := int(min(uint64(len(sent.bytes)-current.offset), dataBytes, l.sendLimit-l.sentBytes))
+	unreadBytes, _ := current.source.estimateUnreadBytes()
 	l.send(&Data{
 		ID: current.id, Digest: sent.digest, Length: uint64(len(sent.bytes)), Offset: uint64(current.offset),
-		Bytes: sent.bytes[current.offset : current.offset+length],
+		FollowingBytes: uint64(unreadBytes) + uint64(current.queuedBytes-len(sent.bytes)),
+		Bytes:          sent.bytes[current.offset : current.offset+length],
 	})
 	l.sentBytes += uint64(length)
+	l.sentBacklogBytes += int64(length)
 	if current.offset += length; current.offset == len(sent.bytes) {
 		current.items, current.offset = slices.Delete(current.items, 0, 1), 0
 		current.queuedBytes -= len(sent.bytes)

@@ -126,3 +126,5 @@ func (m *Machine) closeExports() {
 		return true
 	})
 }
+
+func (*snapshotSource) estimateUnreadBytes() (int64, bool) { return 0, false }

@@ -12,6 +12,7 @@ import (
 	"meshdb/internal/conflict"
 	"meshdb/internal/history"
 	"meshdb/internal/merge"
+	"meshdb/internal/replication"
 )
 
 // runOnEachVersion runs test with each directory of fixtures.
@@ -81,10 +82,16 @@ func TestDataDirectoriesAcceptWritesAndSync(t *testing.T) {
 	})
 }
 
-func TestRecordedExchangesAreAccepted(t *testing.T) {
+func TestRecordedExchangesOfThisProtocolAreAcceptedAndOthersRefused(t *testing.T) {
 	runOnEachVersion(t, func(t *testing.T, fixtures string) {
 		for member, requestType := range map[string]string{"laptop": "LogRequest", "tablet": "SnapshotRequest"} {
 			messages := readMessages(t, filepath.Join(fixtures, member+".messages"))
+			if messages[0].decode(t).(*replication.Hello).Version < replication.ProtocolVersion {
+				end := openEndpoint(openCopy(t, fixtures, "clinic"), member)
+				end.replay(messages[:1])
+				require.ErrorIs(t, end.link.GetError(), replication.ErrVersionMismatch)
+				continue
+			}
 			require.True(t, slices.ContainsFunc(messages, func(recorded recordedMessage) bool {
 				return recorded.sender == member && getTypeName(recorded.decode(t)) == requestType
 			}))

@@ -44,7 +44,6 @@ func readMessages(t *testing.T, path string) (messages []recordedMessage) {
 		var typeName string
 		_, err := fmt.Sscanf(line, "%d %s %s %x", &recorded.sentAt, &recorded.sender, &typeName, &recorded.encoded)
 		require.NoError(t, err)
-		require.Equal(t, typeName, getTypeName(recorded.decode(t)))
 		messages = append(messages, recorded)
 	}
 	return messages

@@ -79,7 +79,7 @@ func TestNewerMessagesAreRefused(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			messages := readMessages(t, filepath.Join(firstFixtures, test.member+".messages"))
+			messages := recordExchange(openCopy(t, firstFixtures, test.member), openCopy(t, firstFixtures, "clinic"))
 			for index, recorded := range messages {
 				message := recorded.decode(t)
 				test.setVersion(message)

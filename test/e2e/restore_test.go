@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/cluster"
 	"meshdb/internal/history"
 )
 
@@ -42,7 +43,11 @@ func TestRestoredServerWritesBeforeItMeetsAPeer(t *testing.T) {
 			}
 
 			clinic.replaceDirectory(backup)
-			require.NotEqual(t, lostCommit, clinic.start().addNote("after the restore"))
+			require.NoError(t, clinic.Launch(cluster.ServeOptions{}))
+			clinic.waitForLogText("has lost commits")
+			clinic.requireFailure("it started from a backup", "sql", "SELECT 1")
+			clinic.runCommand("accept-loss")
+			require.NotEqual(t, lostCommit, clinic.addNote("after the restore"))
 			clinic.runSQL("UPDATE patients SET phone = 'after' WHERE id IN (1, 3)")
 			group[2].syncWith(clinic)
 			group.syncAll()

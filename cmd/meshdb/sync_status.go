@@ -1,0 +1,41 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"meshdb/internal/peer"
+	"meshdb/internal/terminal"
+)
+
+// addSyncRows adds the rows of the status table that say whether the node is in sync.
+func addSyncRows(table *terminal.Table, status peer.SyncStatus) {
+	table.AddRow("Sync", map[string]string{
+		peer.StateComplete:    "complete",
+		peer.StateSyncing:     "in progress",
+		peer.StateInterrupted: "INTERRUPTED before it was complete; it continues at the next connection",
+		peer.StateOffline:     "not connected",
+	}[status.State])
+	if status.Problem != nil {
+		table.AddRow("Cannot sync", status.Problem.Message)
+	}
+	if status.State == peer.StateSyncing || status.State == peer.StateInterrupted {
+		table.AddRow("Sending", describeProgress(status.Sending))
+		table.AddRow("Receiving", describeProgress(status.Receiving))
+	}
+	table.AddRow("Complete as of", terminal.FormatTime(status.CompleteAsOf))
+}
+
+func describeProgress(progress peer.TransferProgress) string {
+	if progress.RemainingCommits == 0 {
+		return "done"
+	}
+	text := terminal.FormatCount(progress.RemainingCommits, "commit") + " left, " + terminal.FormatBytes(progress.DoneBytes)
+	if progress.TotalBytes > 0 {
+		text += " of " + terminal.FormatBytes(progress.TotalBytes)
+	}
+	if progress.SecondsLeft > 0 {
+		text += fmt.Sprintf(", about %s more", time.Duration(progress.SecondsLeft)*time.Second)
+	}
+	return text
+}

@@ -1,0 +1,92 @@
+package peer
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// Member describes a member as this node knows it.
+type Member struct {
+	Name            string `json:"name"`
+	IsAdministrator bool   `json:"administrator"`
+	IsRevoked       bool   `json:"revoked"`
+	IsSelf          bool   `json:"self"`
+	IsConnected     bool   `json:"connected"`         // to this node
+	Address         string `json:"address,omitempty"` // advertised
+	// LastContact is the member's last known connection or bundle with any member, which is LastContactWith.
+	LastContact       time.Time `json:"last_contact,omitzero"`
+	LastContactWith   string    `json:"last_contact_with,omitempty"`
+	LastDirectContact time.Time `json:"last_direct_contact,omitzero"` // with this node
+	// CommitsBehind counts this node's commits that the member lacked at that contact. It is an estimate unless the
+	// contact was with this node.
+	CommitsBehind int64  `json:"commits_behind"`
+	Version       string `json:"version,omitempty"`
+}
+
+// ListMembers returns the members, ordered by name.
+func (n *Network) ListMembers() ([]Member, error) {
+	members, err := n.getMembership()
+	if err != nil {
+		return nil, err
+	}
+	n.mutex.Lock()
+	for _, c := range n.connections {
+		n.recordContactLocked(c)
+	}
+	links, contacts, reports := n.findWorkingLinksLocked(), maps.Clone(n.contacts), n.reports.listAfter(0)
+	n.mutex.Unlock()
+
+	self, graph := n.identity.GetName(), n.store.GetGraph()
+	local := graph.Expand(graph.GetVector())
+	commitCount := countCommits(local)
+	listed, byName := make([]Member, len(members.newest)), map[string]*Member{}
+	for index, name := range slices.Sorted(maps.Keys(members.newest)) {
+		member := &listed[index]
+		*member = Member{
+			Name: name, IsAdministrator: members.newest[name].getLeaf().isAdministrator, IsRevoked: members.isRevoked(name),
+			IsSelf: name == self, IsConnected: links[name] != nil, Address: members.addresses[name], Version: n.version,
+		}
+		if member.IsSelf {
+			continue
+		}
+		byName[name] = member
+		member.LastContact, member.Version, member.CommitsBehind = contacts[name].contactedAt, contacts[name].version, commitCount
+		if !member.LastContact.IsZero() {
+			member.LastContactWith, member.LastDirectContact = self, member.LastContact
+		}
+		for epoch, last := range graph.Expand(contacts[name].confirmed) {
+			member.CommitsBehind -= int64(min(last, local[epoch]))
+		}
+	}
+	applyReports(byName, reports, commitCount)
+	return listed, nil
+}
+
+// applyReports replaces the members' contacts by later ones in reports. A link that is reported as open lasted at least
+// until the last contact with its observer, which would have reported its end.
+func applyReports(members map[string]*Member, reports []*contactReport, commitCount int64) {
+	for hasChanged := true; hasChanged; {
+		hasChanged = false
+		for _, report := range reports {
+			observer, member, contactedAt := members[report.Observer], members[report.Member], report.ContactedAt
+			if observer == nil || member == nil || member.IsConnected {
+				continue
+			}
+			commitsBehind := max(0, commitCount-int64(report.CommitCount))
+			if report.IsConnected {
+				commitsBehind = int64(report.CommitsBehind)
+				if observer.LastContact.After(contactedAt) {
+					contactedAt = observer.LastContact
+				}
+			}
+			if contactedAt.After(member.LastContact) {
+				member.LastContact, member.LastContactWith, member.Version = contactedAt, report.Observer, report.Version
+				member.CommitsBehind, hasChanged = commitsBehind, true
+				if report.IsConnected && !observer.IsConnected {
+					member.CommitsBehind += observer.CommitsBehind
+				}
+			}
+		}
+	}
+}

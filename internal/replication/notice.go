@@ -1,0 +1,42 @@
+package replication
+
+// Notice is a message between two drivers. The machine only carries it.
+type Notice interface {
+	Message
+	markNotice()
+}
+
+// SendNotice sends a notice on a compared link.
+func (l *Link) SendNotice(notice Notice) { l.send(notice) }
+
+// ContactReports lists reports that the receiver may not have.
+type ContactReports struct{ Reports []ContactReport }
+
+// ContactReport is what Observer knows of Member from their own connections and bundles.
+type ContactReport struct {
+	Observer, Member string
+	// Sequence orders the reports of one Observer on one Member.
+	Sequence uint64
+	// AgeSeconds is the time from the contact to the sending of this message, so that no wall clocks are compared.
+	AgeSeconds uint64
+	// IsConnected means that the contact continues until a later report ends it.
+	IsConnected bool
+	// Member held CommitCount commits at the contact, and lacked CommitsBehind of Observer's.
+	CommitCount, CommitsBehind uint64
+	Version                    string
+}
+
+func (*ContactReports) markNotice() {}
+
+func (m *ContactReports) code(c *coder) {
+	codeList(c, &m.Reports, func(report *ContactReport) {
+		c.codeText(&report.Observer, maxTextBytes)
+		c.codeText(&report.Member, maxTextBytes)
+		c.codeNumber(&report.Sequence)
+		c.codeNumber(&report.AgeSeconds)
+		c.codeFlag(&report.IsConnected)
+		c.codeNumber(&report.CommitCount)
+		c.codeNumber(&report.CommitsBehind)
+		c.codeText(&report.Version, maxTextBytes)
+	})
+}
