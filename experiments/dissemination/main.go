@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"meshdb/experiments/dissemination/topology"
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
-	"meshdb/internal/peer"
 	"meshdb/internal/replication/replicationtest"
 )
 
@@ -70,20 +70,8 @@ func newRun(seed uint64, chosen scenario) *run {
 
 // connect links the servers as internal/peer does, and each laptop to its clinic.
 func (r *run) connect(spreader strategy) {
-	indexes, isLinked := map[string]int{}, map[[2]int]bool{}
-	var names []string
-	for index := range r.serverCount {
-		names, indexes[getName(index)] = append(names, getName(index)), index
-	}
-	for from, name := range names {
-		ringOrder, randomOrder := peer.RankServers(name, slices.Delete(slices.Clone(names), from, from+1))
-		randomOrder = slices.DeleteFunc(randomOrder, func(other string) bool { return other == ringOrder[0] })
-		for _, other := range append(randomOrder[:min(len(randomOrder), peer.RandomLinkCount)], ringOrder[0]) {
-			if to := indexes[other]; !isLinked[[2]int{to, from}] {
-				isLinked[[2]int{from, to}] = true
-				spreader.connect(from, to, siteDelay)
-			}
-		}
+	for _, link := range topology.ListServerLinks(r.serverCount) {
+		spreader.connect(link[0], link[1], siteDelay)
 	}
 	for laptop := r.serverCount; laptop < r.nodeCount; laptop++ {
 		spreader.connect(laptop, laptop%r.serverCount, localDelay)

@@ -78,6 +78,8 @@ type Node struct {
 	Machine *replication.Machine
 	// MaxTaskDelay bounds the random time before a task runs, and again before its result arrives.
 	MaxTaskDelay time.Duration
+	// TaskDuration can be set by a running task, whose result then arrives that much later.
+	TaskDuration time.Duration
 
 	network  *Network
 	ends     map[*replication.Link]*End
@@ -127,9 +129,10 @@ func (n *Node) Step(giveInput func()) {
 		delete(n.ends, link)
 	}
 	for _, task := range output.Tasks {
-		n.scheduleTaskStep(func() {
+		n.scheduleTaskStep(0, func() {
+			n.TaskDuration = 0
 			task.Run(context.Background())
-			n.scheduleTaskStep(func() { n.Machine.Complete(task) })
+			n.scheduleTaskStep(n.TaskDuration, func() { n.Machine.Complete(task) })
 		})
 	}
 	if deadline := output.Deadline; deadline != 0 && (n.deadline <= network.Now || deadline < n.deadline) {
@@ -142,8 +145,8 @@ func (n *Node) Step(giveInput func()) {
 	}
 }
 
-func (n *Node) scheduleTaskStep(run func()) {
-	n.network.Schedule(time.Duration(n.network.Random.Int64N(int64(n.MaxTaskDelay)+1)), func() { n.Step(run) })
+func (n *Node) scheduleTaskStep(minDelay time.Duration, run func()) {
+	n.network.Schedule(minDelay+time.Duration(n.network.Random.Int64N(int64(n.MaxTaskDelay)+1)), func() { n.Step(run) })
 }
 
 // Path describes each direction of a connection. Its send buffer is unbounded.
@@ -152,18 +155,43 @@ type Path struct {
 	BytesPerSecond int           // zero for no limit
 }
 
+// Queue is a first-in, first-out link of unbounded capacity, which several connections can share.
+type Queue struct {
+	BytesPerSecond int // zero for no limit
+	// ByteCount counts what has entered the queue.
+	ByteCount int64
+	busyUntil time.Duration
+}
+
+// add returns when byteCount bytes that enter at now have left. A nil queue delays nothing.
+func (q *Queue) add(now time.Duration, byteCount int) time.Duration {
+	if q == nil {
+		return now
+	}
+	q.ByteCount, q.busyUntil = q.ByteCount+int64(byteCount), max(q.busyUntil, now)
+	if q.BytesPerSecond > 0 {
+		q.busyUntil += time.Duration(byteCount) * time.Second / time.Duration(q.BytesPerSecond)
+	}
+	return q.busyUntil
+}
+
+// GetDelay returns how long a byte that enters at now waits.
+func (q *Queue) GetDelay(now time.Duration) time.Duration { return max(0, q.busyUntil-now) }
+
 // End is one side of a connection.
 type End struct {
 	Link *replication.Link
 	Peer *End
 	Path Path
+	// Uplink and Downlink, if set, are shared queues that this side's messages pass before and after the path.
+	Uplink, Downlink *Queue
 	// SentBytes counts what was written, whether or not it arrived, and SentMessageCount the messages.
 	SentBytes, SentMessageCount int
 	// Rewrite, if set, replaces each message that this side sends.
 	Rewrite func(replication.Message) replication.Message
 
 	node      *Node
-	busyUntil time.Duration
+	pathQueue Queue
 	isCut     bool
 }
 
@@ -223,13 +251,18 @@ func (e *End) send(message replication.Message, isNewRecord bool) {
 func (e *End) transmit(byteCount int, deliver func()) {
 	network := e.node.network
 	e.SentBytes += byteCount
-	e.busyUntil = max(e.busyUntil, network.Now)
-	if e.Path.BytesPerSecond > 0 {
-		e.busyUntil += time.Duration(byteCount) * time.Second / time.Duration(e.Path.BytesPerSecond)
-	}
-	network.Schedule(e.busyUntil+e.Path.Delay-network.Now, func() {
+	arrive := func() {
 		if !e.isCut {
 			e.Peer.node.Step(deliver)
+		}
+	}
+	e.pathQueue.BytesPerSecond = e.Path.BytesPerSecond
+	sentAt := e.pathQueue.add(e.Uplink.add(network.Now, byteCount), byteCount)
+	network.Schedule(sentAt+e.Path.Delay-network.Now, func() {
+		if e.Downlink == nil {
+			arrive()
+		} else {
+			network.Schedule(e.Downlink.add(network.Now, byteCount)-network.Now, arrive)
 		}
 	})
 }
