@@ -214,3 +214,18 @@ func TestMergeRefusesEditsAfterItsPreview(t *testing.T) {
 		require.ErrorIs(t, err, []error{history.ErrRefused, nil, history.ErrRefused}[index])
 	}
 }
+
+func TestMergeKeepsEditOffReplacedRow(t *testing.T) {
+	clinic, laptop, manager := newBranch(t)
+	ht.Update(laptop, "visits", 20, "note", "offline")
+	manager.useBranch("work", func(branch *storetest.Node) {
+		ht.Replace(branch, "visits", 20, 1, "draft")
+		ht.Replace(branch, "visits", 20, 1, "fever")
+	})
+	manager.merge("work")
+	manager.useBranch("work", func(branch *storetest.Node) { ht.Update(branch, "visits", 20, "note", "second") })
+	manager.merge("work")
+	ht.Sync(t, clinic, laptop)
+	require.Contains(t, laptop.ListRows("visits"), "20|1|second")
+	require.Equal(t, []string{"update visits [20]: note=second note=offline"}, ht.DescribeConflicts(t, laptop))
+}

@@ -10,6 +10,7 @@ import (
 	ht "meshdb/internal/history/historytest"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
+	"meshdb/internal/value"
 )
 
 // TestRefreshDoesNotChangeWhatMergeDelivers runs each pair of changes, one on the branch and one on the node.
@@ -18,10 +19,22 @@ func TestRefreshDoesNotChangeWhatMergeDelivers(t *testing.T) {
 		"insert":       func(node *storetest.Node, text string) { ht.Insert(node, "notes", 2, text, nil) },
 		"update":       func(node *storetest.Node, text string) { ht.Update(node, "notes", 1, "body", text) },
 		"equal update": func(node *storetest.Node, _ string) { ht.Update(node, "notes", 1, "body", "equal") },
-		"replace":      func(node *storetest.Node, text string) { ht.Replace(node, "notes", 1, text, 2) },
-		"delete":       func(node *storetest.Node, _ string) { node.Write(func(w *storetest.Writer) { w.Remove("notes", 1) }) },
-		"drop column":  func(node *storetest.Node, _ string) { node.ChangeSchema("ALTER TABLE notes DROP COLUMN body") },
-		"drop table":   func(node *storetest.Node, _ string) { node.ChangeSchema("DROP TABLE notes") },
+		"decrement": func(node *storetest.Node, _ string) {
+			node.Write(func(w *storetest.Writer) {
+				w.Update("notes", 1, "size", 0)
+				w.MarkComputed(w.GetTable("notes").ID, w.EncodeKey("notes", 1), []int{2})
+			})
+		},
+		"replace": func(node *storetest.Node, text string) { ht.Replace(node, "notes", 1, text, 2) },
+		"key update": func(node *storetest.Node, text string) {
+			node.Write(func(w *storetest.Writer) {
+				moved := []value.Value{value.FromInteger(int64(len(text))), value.Null, value.Null}
+				require.NoError(t, w.Move(w.GetTable("notes"), w.EncodeKey("notes", 1), moved))
+			})
+		},
+		"delete":      func(node *storetest.Node, _ string) { node.Write(func(w *storetest.Writer) { w.Remove("notes", 1) }) },
+		"drop column": func(node *storetest.Node, _ string) { node.ChangeSchema("ALTER TABLE notes DROP COLUMN body") },
+		"drop table":  func(node *storetest.Node, _ string) { node.ChangeSchema("DROP TABLE notes") },
 	}
 	for branchName, changeBranch := range changes {
 		for nodeName, changeNode := range changes {
@@ -44,6 +57,9 @@ func TestRefreshDoesNotChangeWhatMergeDelivers(t *testing.T) {
 				require.Equal(t, diff.RowCount+len(diff.SchemaChanges) == 0, manager.merge("work").Commit.IsZero())
 				require.Equal(t, ht.DescribeConflicts(t, unrefreshed), ht.DescribeConflicts(t, node))
 				require.Equal(t, unrefreshed.GetDigest().Tables, node.GetDigest().Tables)
+				if branchName == "decrement" && nodeName == branchName {
+					require.Equal(t, []string{"update notes [1]: size=0 size=0"}, ht.DescribeConflicts(t, node))
+				}
 				require.NoError(t, manager.Delete(ctx, "work", false))
 			})
 		}

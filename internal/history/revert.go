@@ -124,7 +124,9 @@ func markReverted(view *store.View, targets []commit.Commit) (settings []commit.
 		if err != nil {
 			return nil, err
 		}
-		if marked, isChanged := values[key]; len(marked) > 0 || !isChanged && !revert.IsZero() {
+		if marked, isChanged := values[key]; len(marked) > 0 {
+			return nil, NewError(ErrRefused, "commit %s is already reverted by undoing another of the listed commits; leave it out", target.Dot)
+		} else if !isChanged && !revert.IsZero() {
 			return nil, NewError(ErrRefused, "commit %s is already reverted, by commit %s; revert that one to undo it", target.Dot, revert)
 		}
 		values[key] = binary.AppendUvarint(nil, uint64(target.Clock))

@@ -8,6 +8,7 @@ import (
 	"meshdb/internal/causal"
 	ht "meshdb/internal/history/historytest"
 	"meshdb/internal/store/storetest"
+	"meshdb/internal/value"
 )
 
 func removeRow(node *storetest.Node, table string, key int) causal.Dot {
@@ -76,4 +77,66 @@ func TestRevertKeepsConcurrentDeletion(t *testing.T) {
 	ht.Sync(t, clinic, laptop)
 	require.Equal(t, visits, laptop.ListRows("visits"))
 	require.Empty(t, laptop.DescribeConflicts())
+}
+
+func TestRevertReturnsKeyToPreviousRow(t *testing.T) {
+	clinic, laptop := ht.NewClinic(t)
+	visits := clinic.ListRows("visits")
+	insertion, edit := ht.Insert(clinic, "visits", 30, 2, "first"), ht.Update(clinic, "visits", 30, "note", "edited")
+	replacement := ht.Replace(clinic, "visits", 30, 1, "second")
+	ht.Sync(t, clinic, laptop)
+	ht.Update(laptop, "visits", 30, "note", "of the second")
+	ht.Revert(t, clinic, replacement)
+	laptop.Pull(clinic)
+	require.Contains(t, laptop.ListRows("visits"), "30|2|edited")
+	require.Equal(t, []string{"update visits [30]: note=edited note=of the second"}, ht.DescribeConflicts(t, laptop))
+
+	ht.Revert(t, clinic, edit)
+	require.Contains(t, clinic.ListRows("visits"), "30|2|first")
+	deletion := removeRow(clinic, "visits", 30)
+	ht.Revert(t, clinic, ht.Insert(clinic, "visits", 30, 1, "third"))
+	ht.Revert(t, clinic, deletion)
+	require.Contains(t, clinic.ListRows("visits"), "30|2|first")
+	ht.Revert(t, clinic, insertion)
+	require.Equal(t, visits, clinic.ListRows("visits"))
+	require.Empty(t, clinic.DescribeConflicts())
+}
+
+func TestRevertKeepsEditedReplacementWhole(t *testing.T) {
+	clinic, _ := ht.NewClinic(t)
+	replacement := ht.Replace(clinic, "visits", 20, 1, "second")
+	ht.Update(clinic, "visits", 20, "note", "edited")
+	ht.Revert(t, clinic, replacement)
+	require.Contains(t, clinic.ListRows("visits"), "20|1|edited")
+	require.Equal(t, []string{"update visits [20]: note=edited note=fever", "update visits [20]: patient=1 patient=2"}, ht.DescribeConflicts(t, clinic))
+}
+
+func TestRevertOfReplacementShowsEditOfPreviousRow(t *testing.T) {
+	clinic, laptop := ht.NewClinic(t)
+	replacement := ht.Replace(clinic, "visits", 20, 1, "second")
+	ht.Update(laptop, "visits", 20, "note", "offline")
+	ht.Sync(t, clinic, laptop)
+	ht.Revert(t, clinic, replacement)
+	require.Contains(t, clinic.ListRows("visits"), "20|2|offline")
+	require.Equal(t, []string{"update visits [20]: note=offline note=fever"}, ht.DescribeConflicts(t, clinic))
+}
+
+func TestRevertOfKeyUpdateConflictsWithDeletionOfNewKey(t *testing.T) {
+	for _, isSyncedFirst := range []bool{false, true} {
+		clinic, laptop := ht.NewClinic(t)
+		move := clinic.Write(func(w *storetest.Writer) {
+			moved := []value.Value{value.FromInteger(2), value.FromInteger(1)}
+			require.NoError(t, w.Move(w.GetTable("referrals"), w.EncodeKey("referrals", 1), moved))
+		})
+		ht.Revert(t, clinic, ht.Revert(t, clinic, move).Commit)
+		ht.Sync(t, clinic, laptop)
+		require.Empty(t, clinic.DescribeConflicts())
+		if removeRow(laptop, "referrals", 2); isSyncedFirst {
+			ht.Sync(t, clinic, laptop)
+		}
+		ht.Revert(t, clinic, move)
+		ht.Sync(t, clinic, laptop)
+		require.Equal(t, []string{"1|1"}, clinic.ListRows("referrals"))
+		require.Equal(t, []string{"delete referrals 2"}, clinic.DescribeConflicts())
+	}
 }

@@ -146,17 +146,20 @@ func loadReviewScope(ctx context.Context, view *store.View, revert *commit.Commi
 
 // findDependents searches the cheaper side: the children of the affected rows, which for a bulk update can
 // be most of the database, or the commits since the first target, which for an old one can be most of the log.
+// A later reading always searches the children, since a state sync can bring rows without their commits.
 func (s reviewScope) findDependents(ctx context.Context) ([]changeset.Dependent, error) {
 	search := changeset.NewDependentSearch(s.view, *s.revert, s.oldestClock)
 	maxWeight := min(operationsPerChildLookup*search.EstimateLookupCount(), maxDiffWeight)
 	if maxWeight == 0 {
 		return nil, nil
+	} else if s.targets == nil || !s.revert.Dot.IsZero() {
+		return search.FindByIndex(ctx)
 	}
 	suffix, err := findLongestLogSuffix(s.view, s.targets, maxWeight)
 	if err != nil {
 		return nil, err
 	}
-	if s.targets == nil || suffix.weight > maxWeight {
+	if suffix.weight > maxWeight {
 		return search.FindByIndex(ctx)
 	}
 	commits, err := s.view.ReadCommits(ctx, slices.Collect(maps.Values(suffix.ranges)))

@@ -21,7 +21,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	switch wasShown, isShown := change.Before.IsShown(), change.After.IsShown(); {
 	case wasShown && !isShown:
 		d.mergeDeletion(change)
-	case change.isReplacement() && (!d.row.IsShown() || d.isEditedSince()), !wasShown && isShown && d.isDeletedSince():
+	case change.isReplacement() && (!d.row.IsShown() || d.isEditedSince(d.generation)), !wasShown && isShown && d.isDeletedSince():
 		d.mergeOutrankedRow(change)
 	case change.isReplacement(), !wasShown && isShown && !d.row.IsShown():
 		d.mergeNewRow(change)

@@ -92,11 +92,12 @@ func (d *Draft) writeAboveLosers(column *schema.Column, values []Version, isLose
 	d.writeValues(column, values, priority)
 }
 
-// isEditedSince reports whether the step's classification found an edit of a live column or a re-creation.
-func (d *Draft) isEditedSince() bool {
+// isEditedSince reports whether the step's classification found an edit of a live column or a re-creation, in
+// a row of minGeneration or later.
+func (d *Draft) isEditedSince(minGeneration uint32) bool {
 	for index, related := range d.relations {
 		version := &d.row.Versions[index]
-		if related == relationEdit &&
+		if related == relationEdit && version.Generation >= minGeneration &&
 			(d.table.GetPosition(version.Column) >= 0 || !isColumn(version.Column) && version.Priority != commit.Pending) {
 			return true
 		}
@@ -107,10 +108,16 @@ func (d *Draft) isEditedSince() bool {
 // deleteUnlessEdited deletes the row, which is shown, or else gives it a pending deletion and returns false.
 // presence is as in writePresence. It must be the step's first modification.
 func (d *Draft) deleteUnlessEdited(presence value.Value) bool {
-	if d.keepsShown || d.isEditedSince() {
+	if d.keepsShown || d.isEditedSince(0) {
 		d.writePresence(presence, true, commit.Pending)
 		return false
 	}
+	d.deleteExpected(presence)
+	return true
+}
+
+// deleteExpected deletes the row with the versions that the change expects.
+func (d *Draft) deleteExpected(presence value.Value) {
 	d.supersedeExpected(isColumn)
 	for _, column := range d.table.DroppedColumns {
 		d.supersede(func(version *Version) bool {
@@ -119,7 +126,6 @@ func (d *Draft) deleteUnlessEdited(presence value.Value) bool {
 	}
 	d.supersedeRegister(commit.PresenceColumn)
 	d.writePresence(presence, true, commit.Derived)
-	return true
 }
 
 // contradictsPresence reports whether presence has the opposite state of the row, or another primary key update.

@@ -50,7 +50,7 @@ func (d *Draft) relateToTarget(version *Version, target *Effect) relation {
 // carryDroppedValues wrote.
 func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 	written := target.Written.GetRegister(version.Column)
-	if version.Kind != commit.KindRevert || len(written) == 0 ||
+	if version.Kind != commit.KindRevert || version.Priority == commit.Direct || len(written) == 0 ||
 		version.Generation != written[0].Generation && version.GetOrigin() != written[0].GetOrigin() {
 		return false
 	}

@@ -11,13 +11,13 @@ import (
 
 // revertReplacement returns the key to its previous row. If the new row was changed since, it stays whole.
 func (d *Draft) revertReplacement(target *Effect) {
-	if !d.row.IsShown() || d.isEditedSince() {
+	if !d.row.IsShown() || d.isEditedSince(d.generation) {
 		d.proposeRow(target)
 		return
 	}
 	presence := target.Superseded.Versions[0]
 	presence.Value = d.addReverseMove(presence.Value, false, target)
-	d.deleteUnlessEdited(presence.Value)
+	d.deleteExpected(presence.Value)
 	d.restoreRow(target, presence)
 }
 
@@ -79,8 +79,8 @@ func (d *Draft) revertDeletion(target *Effect) {
 		d.restoreRow(target, presence)
 		return
 	}
-	if isUndone && d.row.IsDeleted() {
-		d.writePresence(presence.Value, false, commit.Pending)
+	if isUndone {
+		d.writePresence(d.row.Versions[0].Value, false, commit.Pending)
 	}
 	d.proposeRow(target)
 }

@@ -86,7 +86,9 @@ func (r *commitRegistry) addCommit(added *commit.Commit) {
 		for _, write := range operation.Writes {
 			if reference.IsEffectiveDeletion(write) {
 				r.deletions[id] = append(r.deletions[id], added.Dot)
-			} else if write.Column == commit.PresenceColumn && write.Priority != commit.Pending {
+			} else if write.Column == commit.PresenceColumn &&
+				(write.Priority != commit.Pending || added.Kind == commit.KindRevert && !reference.IsDeletion(write)) {
+				// The revert of one of several deletions is pending until the others are undone too.
 				r.creations[id] = append(r.creations[id], added.Dot)
 			}
 		}

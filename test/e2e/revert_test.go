@@ -36,7 +36,8 @@ func TestRevertOfAPatientMergeKeepsAWeekOfEdits(t *testing.T) {
 	district.syncWith(clinic)
 
 	preview := runJSON[history.RevertResult](district, "revert", mistake, "--dry-run")
-	result := district.revertCommit(mistake)
+	district.requireFailure("changed since the preview", "revert", mistake, "--preview-token", "stale")
+	result := runJSON[history.RevertResult](district, "revert", mistake, "--preview-token", preview.Preview.Token)
 	require.Equal(t, []int{4, 0}, []int{result.RowCount, result.ConflictCount})
 	require.Equal(t, 1, preview.DependentRowCount)
 	require.Len(t, result.DependentRows, 1)
@@ -47,6 +48,8 @@ func TestRevertOfAPatientMergeKeepsAWeekOfEdits(t *testing.T) {
 	group.requireRows("SELECT * FROM visits", "10|1|cough", "11|1|check-up", "12|1|home visit", "20|2|rash, healed",
 		"21|2|fever, 39", "30|3|sprain")
 	group.requireConflicts("update patients [1] phone")
+	require.Regexp(t, `(?s)2 rows to review.*visits \[11\].*visits \[12\]`, district.runCommand("review", mistake))
+	require.Regexp(t, `\[11\].*\[12\]`, clinic.runSQL(fmt.Sprintf("CALL mesh_review('%s')", result.Commit)))
 }
 
 func TestRevertOfALargeUpdateKeepsLaterEdits(t *testing.T) {
