@@ -20,15 +20,22 @@ interface NodeStatus {
   bytes_sent: number;
   bytes_received: number;
   links: Link[];
+  not_ready_reason?: string;
+  lost_commits?: { reason: string };
+  sync: SyncStatus;
 }
 
-interface Link {
-  member: string;
-  commits_sent: number;
-  commits_received: number;
-  commits_to_send: number;
-  commits_to_receive: number;
+interface SyncStatus {
+  state: 'complete' | 'syncing' | 'interrupted' | 'offline';
+  complete_as_of?: string;
+  sending: TransferProgress;
+  receiving: TransferProgress;
+  problem?: SyncProblem;
 }
+
+interface TransferProgress { remaining_commits: number; done_bytes: number; total_bytes: number; seconds_left?: number }
+interface SyncProblem { code: 'revoked' | 'upgrade_this_node' | 'upgrade_peer' | 'failed'; member: string; message: string }
+interface Link { member: string; commits_to_receive: number }
 
 interface Member {
   name: string;
@@ -36,7 +43,10 @@ interface Member {
   revoked: boolean;
   self: boolean;
   address?: string;
+  connected: boolean;
   last_contact?: string;
+  last_contact_with?: string;
+  version?: string;
   commits_behind: number;
 }
 

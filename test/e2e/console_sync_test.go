@@ -1,9 +1,16 @@
 package e2e
 
 import (
+	"crypto/rand"
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/bench/link"
+	"meshdb/internal/cluster"
 )
 
 func TestConsoleReportsUnsyncedCommits(t *testing.T) {
@@ -11,20 +18,85 @@ func TestConsoleReportsUnsyncedCommits(t *testing.T) {
 	laptop.syncWith(clinic)
 	b := laptop.openConsoleAsRoot()
 	b.openSection("Sync")
-	b.requireText("main", "Everything here is also saved elsewhere", "clinic Not connected just now")
+	b.requireText("main", "is also saved on another node", "clinic Not connected here just now")
 	laptop.runSQL("SET mesh_message = 'Home visit'; UPDATE patients SET phone = '222' WHERE id = 1")
-	b.requireText("main", "1 commit saved only on this node", "Home visit", "Has not confirmed 1 commit")
+	b.requireText("main", "1 commit saved only on this node", "Home visit", "1 commit behind")
 	b.requireText(".sidebar", "1 commit saved only here")
 	b.saveScreenshot("sync")
 
 	b.clickElement("button", "Sync now")
 	b.typeText("peer", clinic.SyncAddress)
 	b.confirmDialog()
-	b.requireText("main", "Synced: 1 commit sent", "Everything here is also saved elsewhere")
+	b.requireText("main", "Synced: 1 commit sent", "is also saved on another node")
 	require.Equal(t, "222", clinic.runSQL("SELECT phone FROM patients WHERE id = 1"))
 
 	laptop.stop()
 	b.requireText("main", "The node does not respond, so its sync state is unknown.")
 	b.clickElement(".sidebar nav a", "Tables")
 	b.requireText("main", "This page could not be loaded", "Check that meshdb is running.")
+}
+
+func TestConsoleFollowsAReturnToItsEnd(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, "CREATE TABLE scans (id INT PRIMARY KEY, image LONGBLOB)")
+	laptop.stop()
+	laptop.runSQL("INSERT INTO scans VALUES (0, NULL)")
+	var script strings.Builder
+	image := make([]byte, 200_000)
+	for id := range 20 {
+		rand.Read(image)
+		fmt.Fprintf(&script, "INSERT INTO scans VALUES (%d, X'%x');\n", id+1, image)
+	}
+	clinic.runSQL(script.String())
+	// The download would take over two minutes.
+	slowLink, err := link.Listen(clinic.SyncAddress, link.Conditions{BitsPerSecond: 250_000})
+	require.NoError(t, err)
+	require.NoError(t, laptop.Start(laptop.ctx, cluster.ServeOptions{Peers: []string{slowLink.GetAddress()}}))
+	b := laptop.openConsoleAsRoot()
+	b.openSection("Sync")
+	for _, selector := range []string{".sidebar", ".sync-state"} {
+		b.requireText(selector, "Syncing: stay connected", "Sending: done", "Receiving: about", " of about ")
+	}
+	b.requireCount(".indicator.success, .notice.success", 0)
+	b.saveScreenshot("syncing")
+
+	require.NoError(t, slowLink.Close())
+	b.requireText(".sync-state", "The last sync was interrupted", "Sending: done", "Receiving: not finished")
+	laptop.stop()
+	b = laptop.start().openConsoleAsRoot()
+	b.requireText(".alerts", "The last sync was interrupted", "its tables are incomplete")
+	b.requireText(".sidebar", "The last sync was interrupted")
+	b.saveScreenshot("interrupted")
+	laptop.syncWith(clinic)
+	b.requireText(".sidebar", "Offline. Complete as of")
+	b.requireCount(".alerts .notice", 0)
+}
+
+func TestConsoleSaysWhyARevokedNodeCannotSync(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, patientSchema)
+	laptop.stop()
+	clinic.requireResponse(200, "POST", "/members/laptop/revoke", "")
+	b := laptop.start(clinic).openConsoleAsRoot()
+	b.requireText(".sidebar", "Cannot sync: this node was revoked")
+	b.requireText(".alerts", "An administrator must invite it again.")
+	b.openSection("Sync")
+	b.saveScreenshot("revoked")
+}
+
+func TestConsoleShowsAnotherClinicsLaptop(t *testing.T) {
+	nodes := newCluster(t)
+	startServer := func(server testNode, peers ...string) testNode {
+		require.NoError(t, server.Start(nodes.ctx, cluster.ServeOptions{Peers: peers, Advertise: true}))
+		return server
+	}
+	north := startServer(nodes.initNode("north"))
+	south, laptop := nodes.joinNode("south", north), nodes.joinNode("laptop", north)
+	laptop.syncWith(north)
+	b := startServer(south, north.SyncAddress).openConsoleAsRoot()
+	b.openSection("Sync")
+	b.requireText("tr", "laptop Not connected here just now, with north", north.getStatus().Version)
+	b.requireText(".sync-state.success", "Sync complete as of")
+	b.saveScreenshot("fleet")
+
+	pollPage[bool](b, "(now) => Boolean(Date.now = () => now)", time.Now().Add(14*24*time.Hour).UnixMilli())
+	b.requireText("tr", "laptop Silent 14 days ago, with north")
 }

@@ -50,7 +50,7 @@ func TestConsoleShowsTheDemo(t *testing.T) {
 	b.requireText("main", "This commit has been reverted.", "patients #22 Deleted")
 	b.saveScreenshot("commit-dark")
 	b.openSection("Sync")
-	b.requireText("main", "Everything here is also saved elsewhere", "laptop-field Connected")
+	b.requireText("main", "Sync complete as of", "is also saved on another node", "laptop-field Connected")
 	b.saveScreenshot("sync-dark")
 }
 

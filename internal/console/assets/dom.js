@@ -17,6 +17,16 @@ export function setContent(element, ...content) {
 }
 
 /**
+ * Is setContent, except that it keeps equal content, and with it the focus and the selection.
+ * @param {Element} element @param {Content[]} content
+ */
+export function updateContent(element, ...content) {
+  const replacement = /** @type {Element} */ (element.cloneNode());
+  setContent(replacement, content);
+  if (!replacement.isEqualNode(element)) setContent(element, [...replacement.childNodes]);
+}
+
+/**
  * @template {Element} Type
  * @param {Type} element @param {Attributes | string} attributes @param {Content} content
  */

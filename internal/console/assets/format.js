@@ -36,6 +36,12 @@ export function formatBytes(byteCount) {
   return `${(byteCount / 1000 ** exponent).toFixed(exponent ? 1 : 0)} ${units[exponent]}`;
 }
 
+/** @param {number} seconds */
+export function formatDuration(seconds) {
+  if (seconds < 90) return `${seconds} s`;
+  return seconds < 90 * 60 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
 /** @param {string} time In RFC 3339 format. */
 export function formatTime(time) {
   return timeFormat.format(new Date(time));

@@ -1,6 +1,7 @@
 // The entry point: shows the login or the application, and routes to views.
 
 import { account, loadAccount } from './account.js';
+import { renderAlerts } from './alerts.js';
 import { isLoggedIn, loginSignal } from './api.js';
 import { renderButton, renderEmptyState, renderError, renderHeader, renderLoadingState, toastRegion } from './components.js';
 import { createElement, setContent } from './dom.js';
@@ -102,7 +103,8 @@ async function startApplication() {
     if (isLoggedIn()) setContent(document.body, createElement('main', 'login', renderError(error), renderButton('Try again', startApplication)));
     return;
   }
-  setContent(document.body, createElement('div', 'application', renderSidebar(), mainElement), staleNotice, toastRegion);
+  const page = createElement('div', 'page stack', renderAlerts(), mainElement);
+  setContent(document.body, createElement('div', 'application', renderSidebar(), page), staleNotice, toastRegion);
   addEventListener('hashchange', handleNavigation, { signal: loginSignal });
   addEventListener('click', reloadCurrentLink, { signal: loginSignal });
   // Back can restore this page from the browser's cache after another page of the tab has logged out.

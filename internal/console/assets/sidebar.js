@@ -3,10 +3,11 @@
 import { account } from './account.js';
 import { logOut } from './api.js';
 import { renderButton, renderLink } from './components.js';
-import { createElement, createSVGElement, setContent } from './dom.js';
+import { createElement, createSVGElement, setContent, updateContent } from './dom.js';
 import { formatCount } from './format.js';
 import { buildURL } from './navigation.js';
 import { subscribeToStatus } from './status.js';
+import { renderTransfers, summarizeSync, syncProblems } from './sync-state.js';
 
 const themeKey = 'meshdb-theme';
 
@@ -53,19 +54,27 @@ export function renderLogo() {
  */
 function summarizeStatus(status) {
   if (!status) return ['danger', 'The node does not respond'];
-  if (!status.ready) return ['warning', 'Catching up with a peer'];
-  if (status.unconfirmed_commit_count > 0) return ['warning', `${formatCount(status.unconfirmed_commit_count, 'commit')} saved only here`];
-  return ['success', 'Synced to another node'];
+  if (status.sync.problem) return ['danger', `Cannot sync: ${syncProblems[status.sync.problem.code].reason}`];
+  return status.ready ? summarizeSync(status.sync) : ['warning', 'This node is not ready'];
+}
+
+/** @param {NodeStatus | null} status */
+function renderStatus(status) {
+  /** @param {string} variant @param {string} label */
+  const renderIndicator = (variant, label) => renderLink(buildURL('sync'), label, `indicator ${variant}`);
+  return [
+    renderIndicator(...summarizeStatus(status)),
+    status?.sync.state === 'syncing' && renderTransfers(status.sync),
+    status && status.unconfirmed_commit_count > 0 && renderIndicator('warning', `${formatCount(status.unconfirmed_commit_count, 'commit')} saved only here`),
+  ];
 }
 
 export function renderSidebar() {
   const nodeName = createElement('span', 'muted');
   const conflictCount = createElement('span', 'count');
-  const statusLink = renderLink(buildURL('sync'), null);
+  const indicators = createElement('div', 'stack compact');
   subscribeToStatus((status) => {
-    const [variant, label] = summarizeStatus(status);
-    statusLink.className = `indicator ${variant}`;
-    setContent(statusLink, label);
+    updateContent(indicators, renderStatus(status));
     if (!status) return;
     setContent(nodeName, status.node);
     setContent(conflictCount, status.open_conflicts > 0 && status.open_conflicts.toLocaleString());
@@ -76,7 +85,7 @@ export function renderSidebar() {
       createElement('a', { href: buildURL(name), 'data-section': name },
         createSVGElement('svg', { viewBox: '0 0 24 24', 'aria-hidden': 'true' }, createSVGElement('path', { d: iconPath })),
         label, name === 'conflicts' && conflictCount))),
-    createElement('footer', '', statusLink,
+    createElement('footer', '', indicators,
       createElement('p', 'muted', 'Logged in as ', createElement('bdi', '', account.account)),
       createElement('div', 'actions', renderButton('Log out', logOut, 'small'), renderButton('Light / dark', toggleTheme, 'small'))));
 }

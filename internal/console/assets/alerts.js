@@ -1,0 +1,40 @@
+// The states of the node that every page must show, because they make its data incomplete or unsafe.
+
+import { renderLink, renderNotice } from './components.js';
+import { createElement, updateContent } from './dom.js';
+import { formatCount } from './format.js';
+import { buildURL } from './navigation.js';
+import { subscribeToStatus } from './status.js';
+import { syncProblems } from './sync-state.js';
+
+/** @param {string} variant @param {string} title @param {Content} advice @param {Content} [detail] */
+function renderAlert(variant, title, advice, detail) {
+  return renderNotice(variant, createElement('strong', '', `${title}. `), advice, createElement('div', 'muted hint', detail));
+}
+
+/** @param {NodeStatus} status */
+function renderReadinessAlert({ ready: isReady, lost_commits: loss, not_ready_reason: reason }) {
+  if (!loss) return !isReady && renderAlert('warning', 'This node is not ready', 'It shows no tables yet.', reason);
+  return renderAlert('danger', 'This node has lost commits that it once had',
+    ['It shows no tables until a peer has returned them, or an administrator runs ', createElement('code', '', 'meshdb accept-loss'), '.'], loss.reason);
+}
+
+/** @param {SyncStatus} sync */
+function renderSyncAlerts({ state, problem, sending, receiving }) {
+  return [
+    problem && renderAlert('danger', `Cannot sync: ${syncProblems[problem.code].reason}`, syncProblems[problem.code].remedy,
+      [problem.member && `${problem.member}: `, problem.message]),
+    state === 'interrupted' && renderAlert('danger interruption', 'The last sync was interrupted', [
+      receiving.remaining_commits > 0 && `This node lacks ${formatCount(receiving.remaining_commits, 'commit')}, so its tables are incomplete. `,
+      sending.remaining_commits > 0 && `The peer lacks ${formatCount(sending.remaining_commits, 'commit')}. `,
+      'Connect again to finish. ', renderLink(buildURL('sync'), 'View the progress'),
+    ]),
+  ];
+}
+
+export function renderAlerts() {
+  const container = createElement('div', { class: 'alerts stack compact', 'aria-live': 'polite' });
+  subscribeToStatus((status) => status && updateContent(container,
+    renderReadinessAlert(status), renderSyncAlerts(status.sync)));
+  return container;
+}

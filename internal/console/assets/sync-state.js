@@ -1,0 +1,49 @@
+// Describes how far this node's sync has come, for the navigation bar, the alerts and the sync view.
+
+import { createElement } from './dom.js';
+import { formatBytes, formatCount, formatDuration, formatTime } from './format.js';
+
+/** @type {Record<SyncProblem['code'], {reason: string, remedy: string}>} */
+export const syncProblems = {
+  revoked: { reason: 'this node was revoked', remedy: 'An administrator must invite it again. Its edits are kept.' },
+  upgrade_this_node: { reason: 'this node needs an upgrade', remedy: 'Install the newer meshdb here. Its edits are kept, and sync afterwards.' },
+  upgrade_peer: { reason: 'the peer needs an upgrade', remedy: 'Install this version of meshdb on the peer.' },
+  failed: { reason: 'the last attempt failed', remedy: 'If it keeps failing, tell an administrator.' },
+};
+
+/**
+ * Only a connected node with nothing to send or receive is a success.
+ * @param {SyncStatus} sync
+ * @returns {[variant: string, label: string]}
+ */
+export function summarizeSync({ state, complete_as_of: completeTime }) {
+  if (state === 'interrupted') return ['danger', 'The last sync was interrupted'];
+  if (state === 'syncing') return ['warning', 'Syncing: stay connected'];
+  if (!completeTime) return ['warning', 'No sync has completed yet'];
+  return state === 'complete'
+    ? ['success', `Sync complete as of ${formatTime(completeTime)}`]
+    : ['info', `Offline. Complete as of ${formatTime(completeTime)}`];
+}
+
+/** @param {TransferProgress} progress @param {string} lastStep What follows the last byte. */
+function formatTimeLeft({ done_bytes: doneBytes, total_bytes: totalBytes, seconds_left: secondsLeft }, lastStep) {
+  if (totalBytes > 0 && doneBytes === totalBytes) return lastStep;
+  return secondsLeft ? `about ${formatDuration(secondsLeft)} left` : 'estimating the time';
+}
+
+/** Returns the progress of both directions, or nothing unless a sync is unfinished. @param {SyncStatus} sync */
+export function renderTransfers({ state, sending, receiving }) {
+  /** @param {string} direction @param {TransferProgress} progress @param {string} lastStep */
+  function renderTransfer(direction, progress, lastStep) {
+    const { remaining_commits: commitCount, done_bytes: doneBytes, total_bytes: totalBytes } = progress;
+    const phase = state === 'syncing' ? formatTimeLeft(progress, lastStep) : 'not finished';
+    return createElement('div', 'transfer',
+      createElement('p', '', createElement('b', '', `${direction}: `), commitCount > 0 ? phase : 'done'),
+      commitCount > 0 && [
+        createElement('progress', { 'aria-label': direction, value: totalBytes > 0 && doneBytes, max: totalBytes > 0 && totalBytes }),
+        createElement('p', 'muted', formatBytes(doneBytes), totalBytes > 0 && ` of about ${formatBytes(totalBytes)}`, `, ${formatCount(commitCount, 'commit')} left`),
+      ]);
+  }
+  return (state === 'syncing' || state === 'interrupted')
+    && createElement('div', 'transfers', renderTransfer('Sending', sending, 'the peer is saving'), renderTransfer('Receiving', receiving, 'merging'));
+}

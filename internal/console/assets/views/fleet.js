@@ -1,0 +1,51 @@
+// Every other member, with its last contact with any node.
+
+import { renderBadge, renderEmptyState, renderNotice, renderTable } from '../components.js';
+import { createElement } from '../dom.js';
+import { formatAge, formatCount, formatTime } from '../format.js';
+
+const weekMillis = 7 * 86400 * 1000;
+
+/** @param {Member} member */
+function isSilent({ revoked, last_contact: lastContact = '' }) {
+  return !revoked && Date.now() - Date.parse(lastContact) > weekMillis;
+}
+
+/** The oldest contact comes first. Members without a known contact follow, and then the revoked ones. @param {Member} member */
+function getSortKey({ revoked, last_contact: lastContact }) {
+  if (revoked || !lastContact) return Number.MAX_SAFE_INTEGER - Number(!revoked);
+  // Whole hours keep the members that are in contact from changing their order with each poll.
+  return Math.trunc((Date.parse(lastContact) - Date.now()) / 3600000);
+}
+
+/** @param {Member} member */
+function renderState(member) {
+  if (member.revoked) return renderBadge('Revoked', 'danger');
+  if (member.connected) return renderBadge('Connected', 'success');
+  return isSilent(member) ? renderBadge('Silent', 'warning') : renderBadge('Not connected here');
+}
+
+/** @param {Member} member @param {Link | undefined} link */
+function renderMember(member, link) {
+  const { name, last_contact: lastContact, last_contact_with: contactName, commits_behind: commitsBehind, version } = member;
+  if (!lastContact) return [name, renderState(member), createElement('span', 'muted', 'not known on this node'), null, version];
+  return [
+    name, renderState(member),
+    [createElement('time', { title: formatTime(lastContact) }, formatAge(lastContact)), contactName && `, with ${contactName}`],
+    [commitsBehind > 0 ? `${formatCount(commitsBehind, 'commit')} behind` : 'None',
+      link && link.commits_to_receive > 0 && `; has ${link.commits_to_receive.toLocaleString()} to send here`],
+    version,
+  ];
+}
+
+/** @param {Member[]} members @param {Link[]} links */
+export function renderFleet(members, links) {
+  const others = members.filter(({ self }) => !self).sort((left, right) => getSortKey(left) - getSortKey(right));
+  if (others.length === 0) return renderEmptyState('No other nodes', ['An administrator adds one with ', createElement('code', '', 'meshdb invite'), '.']);
+  const silentCount = others.filter(isSilent).length;
+  return [
+    silentCount > 0 && renderNotice('warning', `No contact for over a week is known for ${formatCount(silentCount, 'member')}.`),
+    renderTable(['Member', 'State', 'Last contact', 'Lag', 'Version'],
+      others.map((member) => renderMember(member, links.find((link) => link.member === member.name)))),
+  ];
+}
