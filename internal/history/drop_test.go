@@ -60,6 +60,15 @@ func TestStaleRepetitionOfDropOpensConflict(t *testing.T) {
 	})
 }
 
+func TestDroppedTableFollowsConcurrentColumnChange(t *testing.T) {
+	clinic, laptop := ht.NewClinic(t)
+	ht.Update(clinic, "prescriptions", 100, "dose", 5)
+	clinic.ChangeSchema("DROP TABLE prescriptions")
+	laptop.ChangeSchema("ALTER TABLE prescriptions DROP COLUMN dose")
+	ht.Sync(t, clinic, laptop)
+	require.Equal(t, []string{"schema prescriptions 100"}, clinic.DescribeConflicts())
+}
+
 func TestOppositeResolutionsOfDropReopenConflict(t *testing.T) {
 	for _, actions := range [][2]conflict.Action{{"keep", "restore"}, {"restore", "keep"}, {"keep", "delete"}, {"delete", "restore"}} {
 		runWithDrops(t, func(t *testing.T, clinic, laptop *storetest.Node, drop string) {

@@ -14,15 +14,15 @@ func NeedsRebuild(before, after *Table) bool {
 	if before == nil || before == after {
 		return false
 	}
-	if !isSameDrop(before.Drop, after.Drop) {
-		return true
-	}
-	return after.Drop == nil && (!maps.Equal(before.getConstraintSet(), after.getConstraintSet()) ||
+	// The conflicts that a dropped table took over depend on its columns too.
+	return !isSameDrop(before.Drop, after.Drop) || !maps.Equal(before.getConstraintSet(), after.getConstraintSet()) ||
 		!hasSameDroppedColumns(before, after) ||
-		slices.ContainsFunc(after.Columns, func(column *Column) bool { return needsColumnRebuild(before, column) }))
+		slices.ContainsFunc(after.Columns, func(column *Column) bool { return needsColumnRebuild(before, column) })
 }
 
-func isSameDrop(a, b *Drop) bool { return a == b || a != nil && b != nil && maps.Equal(a.Seen, b.Seen) }
+func isSameDrop(a, b *Drop) bool {
+	return a == b || a != nil && b != nil && maps.Equal(a.Seen, b.Seen) && maps.Equal(a.Accepted, b.Accepted)
+}
 
 func hasSameDroppedColumns(before, after *Table) bool {
 	return slices.EqualFunc(before.DroppedColumns, after.DroppedColumns, func(a, b *Column) bool {
