@@ -3,6 +3,7 @@
 package atomicfile
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -38,6 +39,26 @@ func WriteStream(path string, produce func(io.Writer) error) error {
 	return SyncParent(path)
 }
 
+// ReplacementSuffix ends the name of the file that a crash during Replace can leave.
+const ReplacementSuffix = ".tmp"
+
+// Replace is Write on fileSystem, for a file that has one writer and is in a private directory.
+func Replace(fileSystem vfs.FS, path string, content []byte) error {
+	file, err := fileSystem.Create(path+ReplacementSuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// vfs.File.Write may modify its argument.
+	_, err = file.Write(bytes.Clone(content))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(path+ReplacementSuffix, path); err != nil {
+		return err
+	}
+	return SyncDirectory(fileSystem, fileSystem.PathDir(path))
+}
+
 func getTemporaryPrefix(targetName string) string { return "." + targetName + "." }
 
 // IsTemporaryName reports whether name is that of a file that a crash can leave beside targetName while it is written.
@@ -49,7 +70,7 @@ func IsTemporaryName(name, targetName string) bool {
 
 // SyncParent makes the creation of the file or directory at path durable.
 func SyncParent(path string) error {
-	return SyncDirectory(vfs.Default, filepath.Dir(filepath.Clean(path)))
+	return SyncDirectory(OperatingSystem, filepath.Dir(filepath.Clean(path)))
 }
 
 // SyncDirectory makes the creations, renames and removals in a directory durable.
