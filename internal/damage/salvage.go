@@ -1,0 +1,74 @@
+package damage
+
+import (
+	"context"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+
+	"meshdb/internal/causal"
+)
+
+// ScanEntries calls visit for every intact entry of the tables and the write-ahead log, preserved files
+// included, in no particular order. It needs no manifest, and modifies nothing.
+func (d Directory) ScanEntries(ctx context.Context, visit func(Entry)) error {
+	for _, directory := range []Directory{d, d.getPreserved()} {
+		names, err := directory.listFiles()
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			if err := directory.scanFile(name, visit); err != nil {
+				return err
+			}
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (d Directory) scanFile(name string, visit func(Entry)) error {
+	if !isDataFile(name) {
+		return nil
+	}
+	content, err := d.readFile(name)
+	if strings.HasSuffix(name, tableSuffix) {
+		tableFile(content).scanEntries(visit)
+	} else if id, isNamed := parseFileID(name); isNamed {
+		for _, batch := range (recordFile{id, content}).listRecords() {
+			ScanBatch(batch, visit)
+		}
+	}
+	return err
+}
+
+func (t tableFile) scanEntries(visit func(Entry)) {
+	blocks, _, err := t.listBlocks()
+	if err != nil {
+		blocks = t.findLeadingBlocks()
+	}
+	for _, region := range blocks {
+		for _, entry := range t.decodeBlock(region) {
+			visit(entry)
+		}
+	}
+}
+
+// ScanBatch calls visit for each entry of an encoded Pebble batch.
+func ScanBatch(batch []byte, visit func(Entry)) {
+	for reader := batchrepr.Read(batch); ; {
+		kind, key, value, isValid, _ := reader.Next()
+		if !isValid {
+			return
+		}
+		visit(Entry{key, value, kind})
+	}
+}
+
+// ReadLastCommit returns the last commit that the directory's node has written, unless the watermark is lost.
+func (d Directory) ReadLastCommit() (_ causal.Dot, isKnown bool, _ error) {
+	stored, err := d.readWatermark()
+	return stored.lastCommit, len(stored.syncedBytes) > 0, err
+}

@@ -1,0 +1,126 @@
+package damage
+
+import (
+	"bytes"
+	"context"
+	"hash/crc32"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/colblk"
+	"github.com/cockroachdb/pebble/v2/sstable/valblk"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// keySchema is Pebble's default.
+var keySchema = colblk.DefaultKeySchema(pebble.DefaultComparer, 16)
+
+// tableFile is the content of a sorted table. A block is its data, a compression byte and a checksum of both.
+type tableFile []byte
+
+func getBlockRegion(handle block.Handle) checkedRegion {
+	end := int(handle.Offset+handle.Length) + 1
+	return checkedRegion{int(handle.Offset), end, end}
+}
+
+// listBlocks returns the blocks that the table's footer and index name, unless those are damaged.
+func (t tableFile) listBlocks() (dataBlocks, otherBlocks []checkedRegion, err error) {
+	readable, err := sstable.NewSimpleReadable(vfs.NewMemFile(t))
+	if err != nil {
+		return nil, nil, err
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
+	if err != nil {
+		return nil, nil, err
+	}
+	defer reader.Close()
+	layout, err := reader.Layout()
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, data := range layout.Data {
+		dataBlocks = append(dataBlocks, getBlockRegion(data.Handle))
+	}
+	others := slices.Concat(layout.ValueBlock, []block.Handle{layout.RangeDel, layout.ValueIndex, layout.Properties})
+	for _, filter := range layout.Filter {
+		others = append(others, filter.Handle)
+	}
+	for _, handle := range others {
+		if handle.Length > 0 {
+			otherBlocks = append(otherBlocks, getBlockRegion(handle))
+		}
+	}
+	return dataBlocks, otherBlocks, nil
+}
+
+// findLeadingBlocks returns the blocks before the first damaged one, without the index: a block ends where the
+// checksum of its bytes follows them.
+func (t tableFile) findLeadingBlocks() (blocks []checkedRegion) {
+	start, checksum := 0, uint32(0)
+	for end := 1; end+checksumBytes <= len(t); end++ {
+		if checksum = crc32.Update(checksum, castagnoliTable, t[end-1:end]); checksum == decodeChecksum(t[end:]) {
+			blocks = append(blocks, checkedRegion{start, end, end})
+			end += checksumBytes
+			start, checksum = end, 0
+		}
+	}
+	return blocks
+}
+
+// Entry is a key and value that a file holds. Other entries can have replaced it.
+type Entry struct {
+	Key, Value []byte
+	Kind       pebble.InternalKeyKind
+}
+
+// HasValue reports whether the entry sets its key.
+func (e Entry) HasValue() bool {
+	return e.Kind == pebble.InternalKeyKindSet || e.Kind == pebble.InternalKeyKindSetWithDelete
+}
+
+// decodeBlock returns the entries of a data block, or none if region is damaged or another kind of block. An
+// older value of a repeated key is stored elsewhere, and its entry has InternalKeyKindInvalid.
+func (t tableFile) decodeBlock(region checkedRegion) (entries []Entry) {
+	if !region.isValid(t) {
+		return nil
+	}
+	// Pebble's decoder panics on a block that has other columns.
+	defer func() {
+		if recover() != nil {
+			entries = nil
+		}
+	}()
+	data, err := decompressBlock(block.CompressionIndicator(t[region.end-1]), t[region.start:region.end-1])
+	if err != nil {
+		return nil
+	}
+	decoder, iterator := new(colblk.DataBlockDecoder), new(colblk.DataBlockIter)
+	decoder.Init(&keySchema, data)
+	iterator.InitOnce(&keySchema, pebble.DefaultComparer, new(valblk.Reader))
+	if iterator.Init(decoder, block.IterTransforms{}) != nil {
+		return nil
+	}
+	for pair := iterator.First(); pair != nil; pair = iterator.Next() {
+		entry := Entry{Key: bytes.Clone(pair.K.UserKey), Kind: pebble.InternalKeyKindInvalid}
+		if value := pair.V.LazyValue(); value.Fetcher == nil {
+			entry.Kind, entry.Value = pair.Kind(), value.ValueOrHandle
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+// decompressBlock always returns a new buffer, because Pebble's decoder needs an aligned one.
+func decompressBlock(compression block.CompressionIndicator, stored []byte) ([]byte, error) {
+	if compression == block.NoCompressionIndicator {
+		return bytes.Clone(stored), nil
+	}
+	length, err := block.DecompressedLen(compression, stored)
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, length)
+	return data, block.DecompressInto(compression, stored, data)
+}

@@ -1,0 +1,158 @@
+package damage
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshdb/internal/causal"
+)
+
+// Tracker maintains the watermark and the manifest's mirror of an open database. It is safe for concurrent use.
+//
+// It writes them after each fsync of the log or the manifest, but does not sync them: the page cache keeps them
+// exact if the process crashes, and Sync bounds their lag after a power loss. A failed write only adds to the lag,
+// and must not fail a commit that is durable, so the tracker ignores it.
+type Tracker struct {
+	directory Directory
+
+	// syncMutex keeps the files open during Sync, which must not hold mutex.
+	syncMutex sync.Mutex
+
+	mutex         sync.Mutex
+	watermark     watermark
+	sector        [sectorBytes]byte
+	watermarkFile vfs.File
+	mirrorFile    vfs.File
+	mirrorID      fileID
+	isDirty       bool
+}
+
+// NewTracker returns a tracker, which replaces the stored watermark at the first RecordSync.
+func NewTracker(directory Directory) (*Tracker, error) {
+	stored, err := directory.readWatermark()
+	clear(stored.syncedBytes)
+	return &Tracker{directory: directory, watermark: stored}, err
+}
+
+// SetLastCommit records the last commit that this node has written to the log.
+func (t *Tracker) SetLastCommit(dot causal.Dot) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.watermark.lastCommit = dot
+}
+
+// parsePath returns the ID of a log file or manifest of the tracked database.
+func (t *Tracker) parsePath(path string) (fileID, bool) {
+	name := t.directory.FileSystem.PathBase(path)
+	id, isTracked := parseFileID(name)
+	return id, isTracked && path == t.directory.GetPath(name)
+}
+
+// RecordSync records that the file at path is durable through data, which was written at offset.
+func (t *Tracker) RecordSync(path string, offset int64, data []byte) {
+	id, isTracked := t.parsePath(path)
+	if !isTracked {
+		return
+	}
+	if id.isManifest() {
+		t.writeMirror(id, offset, data)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.watermark.syncedBytes[id], t.isDirty = int(offset)+len(data), true
+	if t.watermarkFile == nil {
+		t.watermarkFile = t.createFile(watermarkFileName)
+	}
+	if t.watermarkFile != nil {
+		_, _ = t.watermarkFile.WriteAt(t.watermark.encode(&t.sector), 0)
+	}
+}
+
+// writeMirror is never called concurrently: Pebble writes one manifest at a time.
+func (t *Tracker) writeMirror(id fileID, offset int64, data []byte) {
+	if id != t.mirrorID {
+		t.syncMutex.Lock()
+		_ = applyToFiles(vfs.File.Close, t.mirrorFile)
+		t.mirrorID, t.mirrorFile = id, t.createFile(mirrorPrefix+id.getName())
+		t.syncMutex.Unlock()
+	}
+	if t.mirrorFile != nil {
+		_, _ = t.mirrorFile.WriteAt(data, offset)
+	}
+}
+
+func (t *Tracker) createFile(name string) vfs.File {
+	file, err := t.directory.FileSystem.Create(t.directory.GetPath(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil
+	}
+	return file
+}
+
+// RecordRemoval records that Pebble no longer needs the file at path.
+func (t *Tracker) RecordRemoval(path string) {
+	id, isTracked := t.parsePath(path)
+	if !isTracked {
+		return
+	}
+	if id.isManifest() {
+		_ = t.directory.FileSystem.Remove(t.directory.GetPath(mirrorPrefix + id.getName()))
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.watermark.syncedBytes, id)
+}
+
+// Sync makes the watermark and the mirror durable, if they have changed. RecordSync of a log file does not wait for it.
+func (t *Tracker) Sync() error {
+	t.syncMutex.Lock()
+	defer t.syncMutex.Unlock()
+	t.mutex.Lock()
+	wasDirty, watermarkFile := t.isDirty, t.watermarkFile
+	t.isDirty = false
+	t.mutex.Unlock()
+	if !wasDirty {
+		return nil
+	}
+	return applyToFiles(vfs.File.SyncData, t.mirrorFile, watermarkFile)
+}
+
+// Close syncs and closes the files, after the database is closed.
+func (t *Tracker) Close() {
+	_ = t.Sync()
+	_ = applyToFiles(vfs.File.Close, t.mirrorFile, t.watermarkFile)
+}
+
+func applyToFiles(operation func(vfs.File) error, files ...vfs.File) (err error) {
+	for _, file := range files {
+		if file != nil {
+			err = errors.Join(err, operation(file))
+		}
+	}
+	return err
+}
+
+// WriteCheckpoint calls write, which makes a Pebble checkpoint at path, and gives the checkpoint a watermark and a
+// mirror. It fails with ErrDamaged if the checkpoint lacks a record that was durable before the call.
+func (t *Tracker) WriteCheckpoint(path string, write func() error) error {
+	t.mutex.Lock()
+	encoded := t.watermark.encode(new([sectorBytes]byte))
+	t.mutex.Unlock()
+	if err := write(); err != nil {
+		return err
+	}
+	checkpoint := Directory{t.directory.FileSystem, path}
+	if err := checkpoint.writeFile(watermarkFileName, encoded); err != nil {
+		return err
+	}
+	plan, err := planRecovery(checkpoint)
+	if err != nil {
+		return err
+	}
+	if plan.loss != nil {
+		return *plan.loss
+	}
+	return checkpoint.writeFile(mirrorPrefix+plan.manifest.id.getName(), plan.manifest.data)
+}
