@@ -26,6 +26,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [Segment format: bytes per operation](segment-format.md)
 - [Installing a large merge without stopping local writers](merge-installation.md)
 - [Surviving a full disk](disk-full.md)
+- [Telling damage from a torn write, and repairing it](damage-and-repair.md)
 - [Searching a log of 10,000,000 commits](log-search.md)
 - [An idle laptop's memory](idle-memory.md)
 

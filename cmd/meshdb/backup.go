@@ -14,6 +14,7 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup --data DIR DESTINATION",
 		Short: "Copy a node, running or not, to a new directory",
 		Long: `Write a consistent copy of the node, with its branches, keys and token, to a new or empty directory.
+It first verifies all checksums, and fails if a file is damaged.
 Writers do not wait for it. To restore, serve the copy; the node gets newer commits back from its peers.`,
 		Example: `  meshdb backup --data north /backups/north-monday
   meshdb serve --data /backups/north-monday --peer south.example:7470`,

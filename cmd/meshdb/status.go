@@ -52,6 +52,17 @@ func printStatus(i *invocation, report statusReport) {
 	table := terminal.NewTable(i.output)
 	table.AddRow("Node", report.Node)
 	table.AddRow("Cluster", report.Cluster)
+	for _, finding := range report.Damage {
+		table.AddRow("Damage", finding.File+": "+finding.Problem+"; run `meshdb repair`")
+	}
+	if report.IsDiskStalled {
+		table.AddRow("Disk", "stalled; writes are waiting")
+	}
+	if report.IsStoreUnreadable {
+		table.AddRow("State", "the store cannot be opened")
+		table.Flush()
+		return
+	}
 	table.AddRow("State", describeState(report.Status))
 	addSyncRows(table, report.Sync)
 	table.AddRow("Rows", report.RowCount)

@@ -12,9 +12,10 @@ import (
 
 func newVerifyCommand() *cobra.Command {
 	return newClientCommand(&cobra.Command{
-		Use:     "verify --data DIR",
-		Short:   "Check indexes, conflicts and hash chains",
-		Long:    "Recompute the indexes and conflicts from the rows, and the hash chains from the log. Exit non-zero if any differs.",
+		Use:   "verify --data DIR",
+		Short: "Check files, indexes, conflicts and hash chains",
+		Long: `Verify the checksums of the node's and its branches' files. Recompute the indexes and conflicts from the rows,
+and the hash chains from the log. Exit non-zero if anything is damaged or differs.`,
 		Example: "  meshdb verify --data north",
 	}, func(i *invocation) error {
 		var report store.VerifyReport
@@ -32,7 +33,7 @@ func newVerifyCommand() *cobra.Command {
 				report.IndexEntryCount, report.ConflictCount, report.CommitCount, terminal.FormatCount(len(report.Problems), "problem"))
 		})
 		if len(report.Problems) > 0 {
-			return fmt.Errorf("%s is damaged; sync its commits to a peer, then restore a backup or join again in a new directory", i.directory)
+			return fmt.Errorf("%s is damaged (%s); stop the node and run `meshdb repair`", i.directory, report.Problems[0])
 		}
 		return err
 	})

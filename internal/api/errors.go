@@ -8,6 +8,7 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 
+	"meshdb/internal/damage"
 	"meshdb/internal/disk"
 	"meshdb/internal/history"
 	"meshdb/internal/node"
@@ -52,6 +53,7 @@ var (
 	classInternal         = errorClass{http.StatusInternalServerError, "internal"}
 	classSyncFailed       = errorClass{http.StatusBadGateway, "sync_failed"}
 	classUnavailable      = errorClass{http.StatusServiceUnavailable, "unavailable"}
+	classDamaged          = errorClass{http.StatusServiceUnavailable, "damaged"}
 	classDiskFull         = errorClass{http.StatusInsufficientStorage, "disk_full"}
 )
 
@@ -63,6 +65,7 @@ var sentinelClasses = []struct {
 	class     errorClass
 	sentinels []error
 }{
+	{classDamaged, []error{damage.ErrDamaged}},
 	{classDiskFull, []error{disk.ErrFull}},
 	{classTooLarge, []error{store.ErrTransactionTooLarge}},
 	{classInvalidInput, []error{history.ErrInvalidInput, peer.ErrInvalidName, peer.ErrInvalidBundle, tabular.ErrNotExportable}},

@@ -34,8 +34,18 @@ type Backup struct {
 	Directory string `json:"directory"`
 }
 
+// requireStore guards a request that does not need a ready node, but does need its data.
+func (s *Server) requireStore(handle handler) handler {
+	return func(c *call) error {
+		if err := s.node.CheckStoreOpen(); err != nil {
+			return err
+		}
+		return handle(c)
+	}
+}
+
 func (s *Server) checkHealth(*call) (map[string]string, error) {
-	return map[string]string{"status": "ready"}, s.node.CheckReady()
+	return map[string]string{"status": "ready"}, s.node.CheckHealth()
 }
 
 func (s *Server) getStatus(*call) (Status, error) {
@@ -59,13 +69,20 @@ func (s *Server) collectGarbage(c *call, request CollectionRequest) (store.Colle
 }
 
 func (s *Server) verifyStore(c *call) (store.VerifyReport, error) {
+	problems := []string{}
+	if err := s.node.CheckFiles(c.getContext()); err != nil {
+		problems = append(problems, "checking the files: "+err.Error())
+	}
+	for _, finding := range s.node.GetDiskStatus().Damage {
+		problems = append(problems, finding.File+": "+finding.Problem)
+	}
 	view := s.node.Store.AcquireView()
 	defer view.Release()
 	defer s.verification.Store(nil)
 	report, err := view.Verify(c.getContext(), func(doneRowCount, totalRowCount int64) {
 		s.verification.Store(&Progress{DoneRowCount: doneRowCount, TotalRowCount: totalRowCount})
 	})
-	report.Problems = append([]string{}, report.Problems...)
+	report.Problems = append(problems, report.Problems...)
 	return report, err
 }
 

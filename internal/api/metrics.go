@@ -25,10 +25,8 @@ func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	status := c.node.GetStatus()
-	var readiness, commitsToSend, commitsToReceive int64
-	if status.IsReady {
-		readiness = 1
-	}
+	var commitsToSend, commitsToReceive int64
+	flagValues := map[bool]int64{true: 1}
 	for _, link := range status.Links {
 		commitsToSend, commitsToReceive = max(commitsToSend, link.CommitsToSend), max(commitsToReceive, link.CommitsToReceive)
 	}
@@ -39,7 +37,10 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		value     int64
 		help      string
 	}{
-		{"ready", gauge, readiness, "1 if the node answers SQL."},
+		{"ready", gauge, flagValues[status.IsReady], "1 if the node answers SQL."},
+		{"damaged_files", gauge, int64(len(status.Damage)), "Damaged files that need meshdb repair."},
+		{"automatic_repairs_total", counter, status.AutomaticRepairCount, "Damaged files that were repaired without loss."},
+		{"disk_stalled", gauge, flagValues[status.IsDiskStalled], "1 if a disk operation has been running for over 5 seconds."},
 		{"commits", gauge, int64(status.CommitCount), "Applied commits, pruned or not."},
 		{"unconfirmed_commits", gauge, int64(status.UnconfirmedCommitCount), "Local commits that no other node is known to hold."},
 		{"rows", gauge, status.RowCount, "Shown rows."},

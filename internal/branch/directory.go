@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
+	"io/fs"
 	"regexp"
 	"strings"
 	"time"
@@ -14,21 +16,22 @@ import (
 
 	"meshdb/internal/atomicfile"
 	"meshdb/internal/causal"
+	"meshdb/internal/damage"
 	"meshdb/internal/history"
 )
 
 // The branch directory holds, for each branch, a manifest and the store that it names:
 //
 //	branch-NAME.json  NAME is in lower case, and the prefix avoids the names that Windows reserves
-//	store-ID/
+//	store-ID/         it has a copy of the manifest, which is written after the manifest and removed before it
 //
 // Writing, replacing or removing the manifest is what creates, refreshes or deletes a branch. A store that
-// no manifest names is left over from a crash.
+// no manifest names is left over from a crash, unless its copy shows that the manifest was lost.
 const (
-	manifestPrefix  = "branch-"
-	manifestSuffix  = ".json"
-	temporarySuffix = ".tmp"
-	storePrefix     = "store-"
+	manifestPrefix   = "branch-"
+	manifestSuffix   = ".json"
+	manifestCopyName = "branch.json"
+	storePrefix      = "store-"
 
 	manifestVersion = 1
 )
@@ -56,6 +59,18 @@ type manifest struct {
 	ID       string       `json:"id"`
 	BaseTime time.Time    `json:"base_time"`
 	Base     []causal.Dot `json:"base"`
+	// Checksum is the CRC-32 of the encoding without it. Format 1 has none.
+	Checksum uint32 `json:"checksum,omitzero"`
+}
+
+func (m manifest) computeChecksum() uint32 {
+	m.Checksum = 0
+	return crc32.ChecksumIEEE(history.EncodeJSON(m))
+}
+
+func (m manifest) encode() []byte {
+	m.Checksum = m.computeChecksum()
+	return history.EncodeJSON(m)
 }
 
 func newManifest(name string, now time.Time) manifest {
@@ -76,6 +91,10 @@ func (d directory) getStorePath(described manifest) string {
 	return d.fileSystem.PathJoin(d.path, storePrefix+described.ID)
 }
 
+func (d directory) getStoreDirectory(described manifest) damage.Directory {
+	return damage.Directory{FileSystem: d.fileSystem, Path: d.getStorePath(described)}
+}
+
 func (d directory) create() error {
 	if err := d.fileSystem.MkdirAll(d.path, 0o700); err != nil {
 		return err
@@ -83,8 +102,11 @@ func (d directory) create() error {
 	return atomicfile.SyncDirectory(d.fileSystem, d.fileSystem.PathDir(d.path))
 }
 
-// load returns the manifests, and removes the files that a crash left.
+// load returns the manifests. It restores damaged ones from their copies, and removes the files that a crash left.
 func (d directory) load() (manifests []manifest, err error) {
+	if err := d.restoreManifests(); err != nil {
+		return nil, err
+	}
 	names, err := d.fileSystem.List(d.path)
 	if err != nil {
 		return nil, err
@@ -93,6 +115,9 @@ func (d directory) load() (manifests []manifest, err error) {
 	for _, name := range names {
 		if strings.HasPrefix(name, manifestPrefix) && strings.HasSuffix(name, manifestSuffix) {
 			described, err := d.readManifest(d.fileSystem.PathJoin(d.path, name))
+			if err == nil {
+				err = d.restoreCopy(described)
+			}
 			if err != nil {
 				return nil, err
 			}
@@ -100,11 +125,40 @@ func (d directory) load() (manifests []manifest, err error) {
 		}
 	}
 	for _, name := range names {
-		if strings.HasPrefix(name, storePrefix) && !isUsed[name] || strings.HasSuffix(name, manifestSuffix+temporarySuffix) {
+		if strings.HasPrefix(name, storePrefix) && !isUsed[name] || strings.HasSuffix(name, manifestSuffix+atomicfile.ReplacementSuffix) {
 			err = errors.Join(err, d.fileSystem.RemoveAll(d.fileSystem.PathJoin(d.path, name)))
 		}
 	}
 	return manifests, err
+}
+
+func (d directory) restoreManifests() error {
+	names, err := d.fileSystem.List(d.path)
+	for _, name := range names {
+		if described, copyErr := d.readManifest(d.fileSystem.PathJoin(d.path, name, manifestCopyName)); copyErr == nil {
+			err = errors.Join(err, d.writeUnlessIntact(d.getManifestPath(described.Name), described))
+		}
+	}
+	return err
+}
+
+// restoreCopy tolerates a missing store, which opening the branch reports.
+func (d directory) restoreCopy(described manifest) error {
+	err := d.getStoreDirectory(described).FinishReplacement()
+	if err == nil {
+		err = d.writeUnlessIntact(d.getStoreDirectory(described).GetPath(manifestCopyName), described)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (d directory) writeUnlessIntact(path string, described manifest) error {
+	if _, err := d.readManifest(path); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, damage.ErrDamaged) {
+		return err
+	}
+	return atomicfile.Replace(d.fileSystem, path, described.encode())
 }
 
 func (d directory) readManifest(path string) (described manifest, err error) {
@@ -114,8 +168,8 @@ func (d directory) readManifest(path string) (described manifest, err error) {
 	}
 	defer file.Close()
 	encoded, err := io.ReadAll(file)
-	if err == nil {
-		err = json.Unmarshal(encoded, &described)
+	if err == nil && (json.Unmarshal(encoded, &described) != nil || described.Checksum != 0 && described.Checksum != described.computeChecksum()) {
+		err = damage.ErrDamaged
 	}
 	if err == nil && described.Version != manifestVersion {
 		err = fmt.Errorf("it has format version %d, and this build reads version %d", described.Version, manifestVersion)
@@ -128,27 +182,26 @@ func (d directory) readManifest(path string) (described manifest, err error) {
 
 // writeManifest atomically and durably creates or replaces a manifest, whose store is durable.
 func (d directory) writeManifest(described manifest) error {
-	path := d.getManifestPath(described.Name)
-	file, err := d.fileSystem.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
-	if err != nil {
+	if err := atomicfile.Replace(d.fileSystem, d.getManifestPath(described.Name), described.encode()); err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(file).Encode(described), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := d.fileSystem.Rename(path+temporarySuffix, path); err != nil {
-		return err
-	}
-	return atomicfile.SyncDirectory(d.fileSystem, d.path)
+	return d.restoreCopy(described)
 }
 
-func (d directory) removeManifest(name string) error {
-	if err := d.fileSystem.Remove(d.getManifestPath(name)); err != nil {
-		return err
+func (d directory) removeManifest(described manifest) error {
+	for _, path := range []string{d.getStoreDirectory(described).GetPath(manifestCopyName), d.getManifestPath(described.Name)} {
+		err := d.fileSystem.Remove(path)
+		if err == nil {
+			err = atomicfile.SyncDirectory(d.fileSystem, d.fileSystem.PathDir(path))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
-	return atomicfile.SyncDirectory(d.fileSystem, d.path)
+	return nil
 }
 
 func (d directory) removeStore(described manifest) error {
-	return d.fileSystem.RemoveAll(d.getStorePath(described))
+	// A store that reappeared after a power loss could restore the manifest of a deleted branch.
+	return errors.Join(d.fileSystem.RemoveAll(d.getStorePath(described)), atomicfile.SyncDirectory(d.fileSystem, d.path))
 }

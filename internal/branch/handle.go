@@ -2,12 +2,15 @@ package branch
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"meshdb/internal/damage"
 	"meshdb/internal/history"
 	"meshdb/internal/store"
 )
@@ -159,17 +162,33 @@ func (m *Manager) ensureOpen(reserved *branch) (err error) {
 	return err
 }
 
-// openStore opens a branch's store under the node name "NODE@BRANCH". No member's name has that form, so it
+// getStoreOptions gives a branch's store the node name "NODE@BRANCH". No member's name has that form, so it
 // tells the branch's own commits from those of its base.
-func (m *Manager) openStore(described manifest) (*store.Store, error) {
+func (m *Manager) getStoreOptions(described manifest) store.Options {
 	options := m.node.GetOptions()
 	options.Directory, options.Node = m.directory.getStorePath(described), options.Node+"@"+described.Name
 	options.CacheBytes, options.BeforeInstall = min(options.CacheBytes, maxCacheBytes), nil
+	return options
+}
+
+// openStore refuses a store that has lost commits, which no peer can give back to a branch.
+func (m *Manager) openStore(described manifest) (opened *store.Store, err error) {
+	options := m.getStoreOptions(described)
 	// Open would create an empty store in place of a missing one.
-	if _, err := options.FileSystem.Stat(options.Directory); err != nil {
-		return nil, fmt.Errorf("opening branch %s: %w", described.Name, err)
+	if _, err = options.FileSystem.Stat(options.Directory); errors.Is(err, fs.ErrNotExist) {
+		err = damage.Finding{File: ".", Problem: "the directory is missing", Effect: damage.EffectUnreadable}
+	} else if opened, err = store.Open(options); err == nil {
+		m.findingsByID.Store(described.ID, opened.GetDamage().ListFindings)
+		finding, isRolledBack := opened.GetDamage().Find(damage.EffectRolledBack)
+		if !isRolledBack {
+			return opened, nil
+		}
+		err = errors.Join(finding, opened.Close())
 	}
-	return store.Open(options)
+	if finding, isDamaged := errors.AsType[damage.Finding](err); isDamaged {
+		m.findingsByID.Store(described.ID, func() []damage.Finding { return []damage.Finding{finding} })
+	}
+	return nil, fmt.Errorf("opening branch %s: %w", described.Name, err)
 }
 
 func (b *branch) getSource() source { return source{b.manifest, b.store} }

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/damage"
 	"meshdb/internal/history"
 	"meshdb/internal/store"
 )
@@ -30,7 +31,9 @@ type Manager struct {
 	directory directory
 	// handleTimeout bounds the wait of Refresh and Delete for a branch's handles.
 	handleTimeout time.Duration
-	generation    atomic.Uint64
+	// findingsByID maps the ID of each store to its listFindings.
+	findingsByID sync.Map
+	generation   atomic.Uint64
 
 	mutex sync.Mutex
 	// changed is signalled when a branch stops being reserved or loses a handle.
@@ -80,6 +83,11 @@ func OpenManager(node *store.Store, path string) (*Manager, error) {
 	}
 	for _, described := range manifests {
 		m.branches[strings.ToLower(described.Name)] = &branch{manifest: described, exists: true}
+		findings, err := m.directory.getStoreDirectory(described).ReadFindings()
+		if err != nil {
+			return nil, fmt.Errorf("opening branches: %w", err)
+		}
+		m.findingsByID.Store(described.ID, func() []damage.Finding { return findings })
 	}
 	return m, nil
 }
@@ -134,13 +142,9 @@ func (m *Manager) createStore(ctx context.Context, name, creator string) (descri
 
 // listNames returns the sorted names of the branches without opening any.
 func (m *Manager) listNames() []string {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	names := []string{}
-	for _, key := range slices.Sorted(maps.Keys(m.branches)) {
-		if listed := m.branches[key]; listed.exists {
-			names = append(names, listed.manifest.Name)
-		}
+	for _, described := range m.listManifests() {
+		names = append(names, described.Name)
 	}
 	return names
 }
@@ -258,7 +262,7 @@ func (m *Manager) Delete(ctx context.Context, name string, discardsUnmerged bool
 			return err
 		}
 	}
-	if err := m.directory.removeManifest(name); err != nil {
+	if err := m.directory.removeManifest(deleted.manifest); err != nil {
 		return fmt.Errorf("deleting branch %s: %w", name, err)
 	}
 	m.setManifest(deleted, deleted.manifest, false)

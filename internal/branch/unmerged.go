@@ -51,19 +51,29 @@ func (s source) findUnmergedWorkOn(node *store.Store) (*unmergedWork, error) {
 	return s.findUnmergedWork(view)
 }
 
+// listMerges maps the last branch commit of each merge in target to the commit of that merge.
+func (s source) listMerges(target *store.View) (map[causal.Dot]causal.Dot, error) {
+	settings, err := target.ListSettingCommits(s.getSettingPrefix())
+	merges := map[causal.Dot]causal.Dot{}
+	for key, mergeCommit := range settings {
+		position, err := causal.ParseDot(strings.TrimPrefix(key, s.getSettingPrefix()))
+		if err != nil {
+			return nil, err
+		}
+		merges[position] = mergeCommit
+	}
+	return merges, err
+}
+
 // findUnmergedWork returns the branch's commits that no merge in target holds.
 func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
-	merges, err := target.ListSettingCommits(s.getSettingPrefix())
+	merges, err := s.listMerges(target)
 	if err != nil {
 		return nil, err
 	}
 	work := &unmergedWork{state: merge.BranchState{MergeCommits: map[causal.Dot]bool{}}}
 	var positions causal.Vector
-	for key, mergeCommit := range merges {
-		position, err := causal.ParseDot(strings.TrimPrefix(key, s.getSettingPrefix()))
-		if err != nil {
-			return nil, err
-		}
+	for position, mergeCommit := range merges {
 		positions, work.state.MergeCommits[mergeCommit] = append(positions, position), true
 	}
 	work.view = s.store.AcquireView()

@@ -25,3 +25,9 @@ func AppendArchive(encoded []byte, source State, table commit.TableID, key []byt
 	})
 	return encoded, err
 }
+
+// GetArchivedRowKey returns the key of the row that a key of kv.KindArchive belongs to.
+func GetArchivedRowKey(key []byte) []byte {
+	const contentHashBytes = 8
+	return key[:len(key)-contentHashBytes]
+}

@@ -1,11 +1,13 @@
 // Package disk is the file system under Pebble: it keeps a reserve of free space, pads the write-ahead log, orders
-// changes of the manifest, and decides when compactions run.
+// changes of the manifest, detects stalls, and decides when compactions run.
 package disk
 
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"log/slog"
 	"math"
 	"sync/atomic"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meshdb/internal/concurrent"
+	"meshdb/internal/damage"
 )
 
 const (
@@ -42,13 +45,26 @@ const (
 	writerLog Writer = 0
 )
 
+// Options configures a Guard. Every field is required.
+type Options struct {
+	Directory damage.Directory
+	Logger    *slog.Logger
+	// ReportMediaError is called with the path of a table that has an unreadable sector.
+	ReportMediaError func(path string)
+	// Closed ends the waits for disk space.
+	Closed <-chan struct{}
+}
+
 // Guard is the file system under Pebble. As the disk fills, it stops the writers in the order in which
 // their failure is harmless. If another process takes the rest, the log waits for room instead of failing.
 type Guard struct {
 	vfs.FS
-	directory    string
+	Tracker      *damage.Tracker
+	options      Options
 	reserveBytes uint64
-	closed       <-chan struct{}
+
+	stallDetector   io.Closer
+	lastStallReport atomic.Pointer[time.Time]
 
 	// unflushedBytes estimates what the memtables will write as tables. Pebble keeps their log files for
 	// reuse, so a flush frees nothing.
@@ -59,11 +75,16 @@ type Guard struct {
 	activeLog   atomic.Pointer[paddedLogFile]
 }
 
-// NewGuard guards the disk of directory, and adapts pebbleOptions to its size.
-func NewGuard(fileSystem vfs.FS, directory string, pebbleOptions *pebble.Options, closed <-chan struct{}) (*Guard, error) {
-	g := &Guard{FS: markerOrderFS{fileSystem}, directory: directory, closed: closed, FlushFailed: make(chan struct{}, 1)}
+// NewGuard guards the disk of options.Directory, and adapts pebbleOptions to its size. The guard must be closed.
+func NewGuard(options Options, pebbleOptions *pebble.Options) (*Guard, error) {
+	g := &Guard{options: options, FlushFailed: make(chan struct{}, 1)}
+	// Pebble adds this wrapper only to its default file system.
+	g.FS, g.stallDetector = vfs.WithDiskHealthChecks(markerOrderFS{options.Directory.FileSystem}, stallThreshold, nil, g.recordStall)
 	usage, err := g.getUsage()
 	if err != nil {
+		return nil, err
+	}
+	if g.Tracker, err = damage.NewTracker(options.Directory); err != nil {
 		return nil, err
 	}
 	g.reserveBytes = min(usage.TotalBytes/8, maxReserveBytes)
@@ -83,10 +104,16 @@ func NewGuard(fileSystem vfs.FS, directory string, pebbleOptions *pebble.Options
 	return g, g.CheckSpace(writerFlush, int(pebbleOptions.MemTableSize))
 }
 
+// Close releases the guard, after Pebble is closed.
+func (g *Guard) Close() error {
+	g.Tracker.Close()
+	return g.stallDetector.Close()
+}
+
 // getUsage returns the usage of the disk that holds, or will hold, the store's directory. A file system
 // that has no size, like one in memory, never fills.
 func (g *Guard) getUsage() (vfs.DiskUsage, error) {
-	for directory := g.directory; ; directory = g.PathDir(directory) {
+	for directory := g.options.Directory.Path; ; directory = g.PathDir(directory) {
 		usage, err := g.GetDiskUsage(directory)
 		if errors.Is(err, vfs.ErrUnsupported) || err == nil && usage.TotalBytes == 0 {
 			return vfs.DiskUsage{AvailBytes: math.MaxUint64, TotalBytes: math.MaxUint64}, nil
@@ -96,7 +123,7 @@ func (g *Guard) getUsage() (vfs.DiskUsage, error) {
 	}
 }
 
-// CheckSpace returns ErrFull unless writer may write ByteCount more bytes.
+// CheckSpace returns ErrFull unless writer may write byteCount more bytes.
 func (g *Guard) CheckSpace(writer Writer, byteCount int) error {
 	usage, err := g.getUsage()
 	required := g.reserveBytes/16*uint64(writer) + uint64(byteCount)
@@ -105,7 +132,7 @@ func (g *Guard) CheckSpace(writer Writer, byteCount int) error {
 	}
 	if err == nil && usage.AvailBytes < required {
 		return fmt.Errorf("%w: %s has %d KiB available, and this write needs %d KiB including the reserve",
-			ErrFull, g.directory, usage.AvailBytes>>10, required>>10)
+			ErrFull, g.options.Directory.Path, usage.AvailBytes>>10, required>>10)
 	}
 	return err
 }
@@ -127,7 +154,7 @@ func (g *Guard) waitToRetry() bool {
 	select {
 	case <-time.After(diskRetryDelay):
 		return true
-	case <-g.closed:
+	case <-g.options.Closed:
 		return false
 	}
 }
@@ -142,7 +169,14 @@ func (g *Guard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 
 // ReuseForWrite implements vfs.FS.
 func (g *Guard) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	g.Tracker.RecordRemoval(oldName)
 	return g.openFile(newName, category, func() (vfs.File, error) { return g.FS.ReuseForWrite(oldName, newName, category) })
+}
+
+// Remove implements vfs.FS.
+func (g *Guard) Remove(name string) error {
+	g.Tracker.RecordRemoval(name)
+	return g.FS.Remove(name)
 }
 
 func (g *Guard) openFile(name string, category vfs.DiskWriteCategory, open func() (vfs.File, error)) (_ vfs.File, err error) {
@@ -168,6 +202,9 @@ func (g *Guard) openFile(name string, category vfs.DiskWriteCategory, open func(
 	}
 	if err != nil {
 		return nil, MarkFull(err)
+	}
+	if file.writer == writerLog {
+		return &syncedLogFile{guardedFile: file, name: name}, nil
 	}
 	return file, nil
 }
@@ -212,6 +249,24 @@ func (f *guardedFile) Write(data []byte) (writtenCount int, err error) {
 			return writtenCount, MarkFull(err)
 		}
 	}
+}
+
+// Sync implements vfs.File.
+func (f *guardedFile) Sync() error { return f.handleSyncError(f.File.Sync()) }
+
+// SyncData implements vfs.File.
+func (f *guardedFile) SyncData() error { return f.handleSyncError(f.File.SyncData()) }
+
+// SyncTo implements vfs.File.
+func (f *guardedFile) SyncTo(length int64) (isFullSync bool, err error) {
+	isFullSync, err = f.File.SyncTo(length)
+	return isFullSync, f.handleSyncError(err)
+}
+
+// handleSyncError never retries: the writer of a table discards it, and starts over.
+func (f *guardedFile) handleSyncError(err error) error {
+	f.handleError(err)
+	return MarkFull(err)
 }
 
 func (f *guardedFile) reserveSpace(byteCount int) error {

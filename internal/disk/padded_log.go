@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"io"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,6 +50,9 @@ func (g *Guard) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := g.FS.Open(name, options...)
 	if active := g.activeLog.Load(); err == nil && active != nil && active.name == name {
 		return filePrefix{file, io.LimitReader(file, active.offset.Load())}, nil
+	}
+	if err == nil && strings.HasSuffix(name, ".sst") {
+		return tableFile{file, g, name}, nil
 	}
 	return file, err
 }

@@ -5,25 +5,37 @@
 package kv
 
 import (
+	"context"
+	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"meshdb/internal/concurrent"
+	"meshdb/internal/damage"
 	"meshdb/internal/disk"
 )
 
 // DB is a Pebble database on a guarded disk, with a staging directory for the tables that it will ingest.
 type DB struct {
 	*pebble.DB
-	Options          Options
-	Disk             *disk.Guard
+	Options Options
+	Disk    *disk.Guard
+	Damage  *damage.Registry
+	// ReadFailed is signalled when a read finds a table damaged.
+	ReadFailed chan struct{}
+
 	cache            *pebble.Cache
 	writerOptions    sstable.WriterOptions
 	compactions      *disk.CompactionScheduler
 	nextStagingID    atomic.Uint64
 	releasedLogBytes atomic.Uint64 // what the write-ahead log had received at the last ReleaseMemory that flushed
+
+	snapshotCount atomic.Uint64
+	// firstCompleteSnapshots has, for each group, the number of the first snapshot that lacks none of its keys.
+	firstCompleteSnapshots [groupCount]atomic.Uint64
 }
 
 // Open opens or creates a database. Writes that wait for disk space give up when closed is closed.
@@ -37,22 +49,46 @@ func Open(options Options, closed <-chan struct{}) (*DB, error) {
 		FlushEnd:        func(pebble.FlushInfo) { concurrent.AddBusyCores(-1) },
 	})
 	defer pebbleOptions.Cache.Unref()
-	guard, err := disk.NewGuard(options.FileSystem, options.Directory, pebbleOptions, closed)
+	if err := options.getDirectory().FinishReplacement(); err != nil {
+		return nil, err
+	}
+	registry, err := damage.OpenRegistry(options.getDirectory(), options.Logger)
 	if err != nil {
 		return nil, err
 	}
-	database, err := pebble.Open(options.Directory, pebbleOptions)
+	if err := damage.Recover(registry, pebbleOptions); err != nil {
+		return nil, err
+	}
+	d := &DB{Options: options, Damage: registry, ReadFailed: make(chan struct{}, 1), cache: pebbleOptions.Cache, compactions: compactions}
+	// By default Pebble ends the process and prints row keys. The read fails either way, and a node that stays up
+	// can still repair itself and send its commits.
+	pebbleOptions.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { d.reportReadFailure(info.Path) }
+	pebbleOptions.EventListener.BackgroundError = d.handleBackgroundError
+	d.Disk, err = disk.NewGuard(disk.Options{
+		Directory: options.getDirectory(), Logger: options.Logger, ReportMediaError: d.reportReadFailure, Closed: closed,
+	}, pebbleOptions)
 	if err != nil {
 		return nil, err
 	}
-	return &DB{
-		DB: database, Options: options, Disk: guard, cache: pebbleOptions.Cache, compactions: compactions,
-		writerOptions: pebbleOptions.MakeWriterOptions(0, database.TableFormat()),
-	}, nil
+	if d.DB, err = pebble.Open(options.Directory, pebbleOptions); err != nil {
+		return nil, errors.Join(explainOpenError(err), d.Disk.Close())
+	}
+	d.writerOptions = pebbleOptions.MakeWriterOptions(0, d.TableFormat())
+	if err := d.checkOpenedFiles(); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
 }
 
-// Close ends the compactions and closes the database.
+// Close ends the compactions and closes the database. It first does the flush that the next Open would, so that
+// a stopped node needs no write-ahead log.
 func (d *DB) Close() error {
+	const flushTimeout = 5 * time.Second
 	d.compactions.Unregister()
-	return d.DB.Close()
+	if d.Metrics().WAL.BytesIn > 0 && d.Disk.CheckSpace(disk.WriterCommit, 0) == nil {
+		ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
+		defer cancel()
+		_ = d.flushMemTable(ctx) // the log still holds what is not flushed
+	}
+	return errors.Join(d.DB.Close(), d.Disk.Close())
 }

@@ -35,11 +35,8 @@ func newPebbleOptions(options Options) *pebble.Options {
 		MemTableStopWritesThreshold: 64,
 		// Each batch of a long catch-up adds a sublevel. Local writers must not stall behind them.
 		L0StopWritesThreshold: 1000,
-		// By default Pebble ends the process and prints row keys. The read fails either way, and a node that
-		// stays up can still verify itself and send its other commits.
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			options.Logger.Error("a storage file is corrupt; sync, then restore a backup or join again", "path", info.Path)
-		}},
+		// A missing table can be one that is rebuilt; see checkOpenedFiles.
+		DisableConsistencyCheck: true,
 	}
 	// Ordered seeks look like hot reads, and index updates like dense tombstones. Compacting for either
 	// rewrites hundreds of megabytes after every large merge.

@@ -14,6 +14,9 @@ import (
 // Backup writes a copy of the node, with its branches, identity and token, to a new or empty directory. An
 // interrupted copy lacks the identity, so it cannot be mistaken for a node.
 func (n *Node) Backup(ctx context.Context, destination string) error {
+	if damaged := n.GetDiskStatus().Damage; len(damaged) > 0 {
+		return damaged[0]
+	}
 	removeIfEmpty, err := createEmptyDirectory(destination)
 	if err != nil {
 		return history.NewError(history.ErrInvalidInput, "%v", err)

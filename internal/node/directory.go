@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/gofrs/flock"
 
@@ -41,8 +42,8 @@ func ReadToken(directory string) (string, error) {
 	path := filepath.Join(directory, tokenFileName)
 	content, err := os.ReadFile(path)
 	token := strings.TrimSpace(string(content))
-	if err == nil && token == "" {
-		err = fmt.Errorf("%s is empty; delete it, and the node generates a new token when it starts", path)
+	if err == nil && (token == "" || strings.ContainsFunc(token, unicode.IsControl)) {
+		err = fmt.Errorf("%s is empty or damaged; delete it, and the node generates a new token when it starts", path)
 	}
 	return token, err
 }

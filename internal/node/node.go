@@ -20,6 +20,7 @@ import (
 
 	"meshdb/internal/branch"
 	"meshdb/internal/causal"
+	"meshdb/internal/damage"
 	"meshdb/internal/peer"
 	"meshdb/internal/sqlengine"
 	"meshdb/internal/store"
@@ -54,6 +55,8 @@ type Node struct {
 
 	options Options
 	closers []func() error // in order of opening
+	// unreadable is set if Store is an empty substitute; see openSubstituteStore.
+	unreadable *damage.Finding
 }
 
 // Open opens an existing node. It fails with ErrLocked if another process has it open.
@@ -91,7 +94,11 @@ func (n *Node) openParts() (err error) {
 	}
 	// A peer that is a few commits behind would otherwise need a state sync, which scans the whole database.
 	waitForDelivery := func(ctx context.Context, expired causal.Coverage) { n.Network.WaitForDelivery(ctx, expired) }
-	if n.Store, err = openStore(n.options, n.Identity.GetName(), waitForDelivery); err != nil {
+	n.Store, err = openStore(n.options, n.Identity.GetName(), waitForDelivery)
+	if finding, isDamaged := errors.AsType[damage.Finding](err); isDamaged {
+		err = n.openSubstituteStore(finding)
+	}
+	if err != nil {
 		return err
 	}
 	n.closers = append(n.closers, n.Store.Close)
@@ -99,7 +106,7 @@ func (n *Node) openParts() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.Branches.Close)
-	if err := n.checkRestore(); err != nil {
+	if err := n.recordLostCommits(); err != nil {
 		return err
 	}
 	n.Network, err = peer.Start(peer.Options{
@@ -128,15 +135,20 @@ func (n *Node) openParts() (err error) {
 	return nil
 }
 
+func getStoreOptions(options Options, name string) store.Options {
+	return store.Options{
+		Directory:  filepath.Join(options.Directory, storeDirectoryName),
+		Node:       name,
+		Now:        func() time.Time { return time.Now().Add(options.ClockOffset) },
+		Logger:     options.Logger,
+		CacheBytes: options.CacheBytes,
+	}
+}
+
 func openStore(options Options, name string, beforePrune func(context.Context, causal.Coverage)) (*store.Store, error) {
-	opened, err := store.Open(store.Options{
-		Directory:   filepath.Join(options.Directory, storeDirectoryName),
-		Node:        name,
-		Now:         func() time.Time { return time.Now().Add(options.ClockOffset) },
-		Logger:      options.Logger,
-		CacheBytes:  options.CacheBytes,
-		BeforePrune: beforePrune,
-	})
+	storeOptions := getStoreOptions(options, name)
+	storeOptions.BeforePrune = beforePrune
+	opened, err := store.Open(storeOptions)
 	if err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", options.Directory, err)
 	}
@@ -160,6 +172,9 @@ var ErrNotReady = errors.New("the node is not ready")
 
 // CheckReady returns nil if the node may answer SQL, and otherwise ErrNotReady with the reason.
 func (n *Node) CheckReady() error {
+	if err := n.checkOwnCommits(); err != nil {
+		return err
+	}
 	// Init commits a database, so even the first node is empty only if its store was lost.
 	if n.isEmpty() {
 		return fmt.Errorf("%w: its first copy is incomplete; run `meshdb join` again, or `meshdb serve` with a --peer", ErrNotReady)

@@ -30,6 +30,7 @@ type Status struct {
 	OpenConflicts          int64           `json:"open_conflicts"`
 	Tombstones             int64           `json:"tombstones"`
 	Sync                   peer.SyncStatus `json:"sync"`
+	DiskStatus
 	peer.Traffic
 	Links []peer.Link `json:"links"`
 }
@@ -53,6 +54,7 @@ func (n *Node) GetStatus() Status {
 		RowCount:        counts.Rows,
 		OpenConflicts:   counts.Conflicts,
 		Tombstones:      counts.Tombstones,
+		DiskStatus:      n.GetDiskStatus(),
 		Traffic:         n.Network.GetTotals(),
 		Links:           append([]peer.Link{}, n.Network.ListLinks()...),
 	}

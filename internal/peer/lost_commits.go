@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,8 +30,17 @@ func RecordLostCommits(target *store.Store, reason string) error {
 	if err := loadLocal(target, lossKey, &loss); err != nil {
 		return err
 	}
-	loss.Reason, loss.NeedsSync = reason, true
+	loss.Reason, loss.NeedsSync = cmp.Or(loss.Reason, reason), true
 	return saveLocal(target, lossKey, loss)
+}
+
+// WithdrawLostCommits undoes RecordLostCommits with reason, unless the Loss has another cause too.
+func WithdrawLostCommits(target *store.Store, reason string) error {
+	var loss Loss
+	if err := loadLocal(target, lossKey, &loss); err != nil || loss.Reason != reason || len(loss.Commits) > 0 {
+		return err
+	}
+	return target.SetLocal(lossKey, nil, true)
 }
 
 // AcceptLoss is the operator's override. It ends the Loss, and returns it, or nil if there was none.

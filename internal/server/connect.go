@@ -53,10 +53,10 @@ func Connect(ctx context.Context, options node.Options) (*Connection, error) {
 }
 
 // OpenExclusively calls open, again while another command has the directory open. It fails if a node serves it.
-func OpenExclusively(ctx context.Context, options node.Options, open func(node.Options) (*node.Node, error)) (*node.Node, error) {
-	return retryWhileLocked(ctx, options, func() (*node.Node, error) {
+func OpenExclusively[Result any](ctx context.Context, options node.Options, open func(node.Options) (Result, error)) (Result, error) {
+	return retryWhileLocked(ctx, options, func() (result Result, _ error) {
 		if err := checkNotServed(options.Directory); err != nil {
-			return nil, err
+			return result, err
 		}
 		return open(options)
 	})

@@ -17,12 +17,18 @@ import (
 
 // Backup writes a copy of the store to a new directory, which Open accepts. Unlike a checkpoint, the copy
 // shares no file with the store, and writers do not wait while it is written. The directory appears only
-// when the copy is complete and durable.
+// when the copy is complete and durable. A damaged store fails with damage.ErrDamaged.
 func (s *Store) Backup(ctx context.Context, directory string) (err error) {
 	fileSystem := s.options.FileSystem
 	directory = fileSystem.PathJoin(directory)
 	if _, err := fileSystem.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(fmt.Errorf("backup directory %s must not exist", directory), err)
+	}
+	if err := s.CheckFiles(ctx); err != nil {
+		return err
+	}
+	if findings := s.GetDamage().ListFindings(); len(findings) > 0 {
+		return findings[0]
 	}
 	// The checkpoint links the store's files, so compactions cannot delete them during the copy.
 	checkpoint := s.database.NewStagingPath("checkpoint")
@@ -46,13 +52,17 @@ func (s *Store) Backup(ctx context.Context, directory string) (err error) {
 
 // Checkpoint writes an independent copy of the store to a new directory, which Open accepts, and returns the
 // heads of the copy. On one file system the copy shares the immutable files, so it takes milliseconds.
-func (s *Store) Checkpoint(ctx context.Context, directory string) ([]causal.Dot, error) {
-	if err := s.writeLock.acquire(ctx); err != nil {
-		return nil, err
-	}
-	defer s.writeLock.release()
-	s.publish(s.written)
-	return s.written.GetHeads(), s.database.Checkpoint(directory, pebble.WithFlushedWAL())
+func (s *Store) Checkpoint(ctx context.Context, directory string) (heads []causal.Dot, err error) {
+	err = s.database.Disk.Tracker.WriteCheckpoint(directory, func() error {
+		if err := s.writeLock.acquire(ctx); err != nil {
+			return err
+		}
+		defer s.writeLock.release()
+		s.publish(s.written)
+		heads = s.written.GetHeads()
+		return s.database.Checkpoint(directory, pebble.WithFlushedWAL())
+	})
+	return heads, err
 }
 
 // copyDirectory durably copies the files in source, which has no subdirectories.

@@ -39,6 +39,17 @@ func (c *confirmations) track(dot causal.Dot) {
 	c.unconfirmed[dot.Epoch] = causal.Range{Epoch: dot.Epoch, First: max(1, c.unconfirmed[dot.Epoch].First), Last: dot.Sequence}
 }
 
+// AddUnconfirmed records that applied commits were written on this disk, and that no other node has confirmed them.
+func (s *Store) AddUnconfirmed(commits causal.Range) error {
+	s.confirmations.mutex.Lock()
+	defer s.confirmations.mutex.Unlock()
+	if pending, isTracked := s.confirmations.unconfirmed[commits.Epoch]; isTracked {
+		commits.First = min(commits.First, pending.First)
+	}
+	s.confirmations.unconfirmed[commits.Epoch] = commits
+	return s.commitDurably(func(batch *pebble.Batch) error { return writeConfirmation(batch, commits.Epoch, commits.First-1) })
+}
+
 // Confirm records that another node holds the commits in coverage durably.
 func (s *Store) Confirm(coverage causal.Coverage) error {
 	s.confirmations.mutex.Lock()

@@ -61,6 +61,11 @@ func (s *Store) pruneCommits(ctx context.Context, expired causal.Coverage) (prun
 		return 0, err
 	}
 	defer s.unlockAndPublish()
+	return s.pruneCommitsLocked(expired)
+}
+
+// pruneCommitsLocked is pruneCommits for the holder of the merge lock and the write lock.
+func (s *Store) pruneCommitsLocked(expired causal.Coverage) (prunedCount int64, err error) {
 	admitted := NewAdmission(writtenGraph{s})
 	admitted.isCollection = true
 	for epoch, last := range expired {

@@ -52,15 +52,21 @@ func writeEpochRecord(batch *pebble.Batch, record causal.EpochRecord) error {
 func LoadEpochRecords(source derive.State) (map[causal.Epoch]causal.EpochRecord, error) {
 	records := map[causal.Epoch]causal.EpochRecord{}
 	return records, source.ScanPrefix(kv.EpochSpace, nil, func(key, encoded []byte) error {
-		decoder := wire.NewReader(encoded)
-		record := causal.EpochRecord{
-			Epoch: causal.Epoch(binary.BigEndian.Uint64(key)), Node: decoder.ReadString(), Continues: causal.ReadDot(&decoder),
-			Last: decoder.ReadUvarint(), Pruned: decoder.ReadUvarint(),
-		}
-		copy(record.Hash[:], decoder.ReadFixed(len(record.Hash)))
+		record, err := DecodeEpochRecord(key, encoded)
 		records[record.Epoch] = record
-		return kv.MarkCorrupt(decoder.Finish())
+		return err
 	})
+}
+
+// DecodeEpochRecord decodes an entry of kv.EpochSpace.
+func DecodeEpochRecord(key, encoded []byte) (causal.EpochRecord, error) {
+	decoder := wire.NewReader(encoded)
+	record := causal.EpochRecord{
+		Epoch: causal.Epoch(binary.BigEndian.Uint64(key)), Node: decoder.ReadString(), Continues: causal.ReadDot(&decoder),
+		Last: decoder.ReadUvarint(), Pruned: decoder.ReadUvarint(),
+	}
+	copy(record.Hash[:], decoder.ReadFixed(len(record.Hash)))
+	return record, kv.MarkCorrupt(decoder.Finish())
 }
 
 func writeTableCounts(batch *pebble.Batch, table commit.TableID, counts TableCounts) error {
@@ -86,11 +92,17 @@ func writeSchemaRecord(batch *pebble.Batch, record schema.Record) error {
 
 func LoadSchemaRecords(source derive.State) (records []schema.Record, err error) {
 	err = source.ScanPrefix(kv.SchemaSpace, nil, func(key, encoded []byte) error {
-		keyDecoder, decoder := wire.NewReader(key), wire.NewReader(bytes.Clone(encoded))
-		record := schema.Record{Dot: causal.ReadDot(&keyDecoder), Clock: causal.Clock(decoder.ReadUint64())}
-		record.Changes, err = schema.DecodeChanges(decoder.Remaining())
+		record, err := DecodeSchemaRecord(key, encoded)
 		records = append(records, record)
-		return kv.MarkCorrupt(err)
+		return err
 	})
 	return records, err
+}
+
+// DecodeSchemaRecord decodes an entry of kv.SchemaSpace.
+func DecodeSchemaRecord(key, encoded []byte) (record schema.Record, err error) {
+	keyDecoder, decoder := wire.NewReader(key), wire.NewReader(bytes.Clone(encoded))
+	record = schema.Record{Dot: causal.ReadDot(&keyDecoder), Clock: causal.Clock(decoder.ReadUint64())}
+	record.Changes, err = schema.DecodeChanges(decoder.Remaining())
+	return record, kv.MarkCorrupt(err)
 }

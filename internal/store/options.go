@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meshdb/internal/atomicfile"
 	"meshdb/internal/causal"
 )
 
@@ -58,7 +59,7 @@ const (
 )
 
 func (o Options) withDefaults() Options {
-	o.FileSystem = cmp.Or(o.FileSystem, vfs.Default)
+	o.FileSystem = cmp.Or(o.FileSystem, atomicfile.OperatingSystem)
 	o.Random = cmp.Or(o.Random, rand.Reader)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)

@@ -68,6 +68,7 @@ func (s *Store) commitLocked(batch *pebble.Batch, tables *kv.Ingestion, admitted
 	if !admitted.lastLocal.IsZero() {
 		s.localEpoch.Store(uint64(admitted.lastLocal.Epoch))
 		s.confirmations.track(admitted.lastLocal)
+		s.database.Disk.Tracker.SetLastCommit(admitted.lastLocal)
 	}
 	s.setWrittenLocked(unpublishedWrite{s.newView(after, next), admitted, local})
 	return nil
@@ -136,6 +137,10 @@ func (s *Store) refreshView(ctx context.Context) error {
 		return err
 	}
 	defer s.unlockAndPublish()
-	s.setWrittenLocked(unpublishedWrite{view: s.newView(s.written.state, s.written.summary), admitted: new(Admission)})
+	s.refreshViewLocked()
 	return nil
+}
+
+func (s *Store) refreshViewLocked() {
+	s.setWrittenLocked(unpublishedWrite{view: s.newView(s.written.state, s.written.summary), admitted: new(Admission)})
 }

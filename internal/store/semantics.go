@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/derive"
 	"meshdb/internal/kv"
 	"meshdb/internal/schema"
@@ -25,8 +26,12 @@ func writeSemanticsVersion(batch *pebble.Batch) error {
 	return batch.Set(kv.SemanticsKey, binary.AppendUvarint(nil, commit.SemanticsVersion), nil)
 }
 
-func deleteDerivedData(batch *pebble.Batch) (err error) {
-	for _, kind := range []byte{kv.KindIndex, kv.KindConflict, kv.ConflictIDSpace.Kind, kv.CountSpace.Kind} {
+func deleteDerivedData(batch *pebble.Batch) error {
+	return errors.Join(deleteIndexesAndConflicts(batch), kv.CountSpace.DeleteAll(batch))
+}
+
+func deleteIndexesAndConflicts(batch *pebble.Batch) (err error) {
+	for _, kind := range []byte{kv.KindIndex, kv.KindConflict, kv.ConflictIDSpace.Kind} {
 		err = errors.Join(err, batch.DeleteRange(kv.Space{Kind: kind}.GetKey(nil), kv.Space{Kind: kind + 1}.GetKey(nil), nil))
 	}
 	return err
@@ -49,19 +54,22 @@ func (s *Store) rebuildDerivedData() error {
 	return s.commitDurably(writeSemanticsVersion)
 }
 
-// rebuildTable works in any order of tables: the entries of a parent's index close the conflicts of earlier children.
 func (s *Store) rebuildTable(table *schema.Table) error {
 	job := s.StartMergeJob(s.lifetime)
 	defer job.Close()
-	base := job.Result.After
-	folded, err := derive.DeriveTables(job.Pool, base, []*schema.Table{table}, func(kv.Space) bool { return true })
-	if err != nil || len(folded.Tables) == 0 {
-		return err
-	}
-	counts := maps.Clone(base.Counts)
-	counts[table.ID] = folded.Tables[0].Counts
-	if err := job.Result.Add(folded.Finish(base, counts)); err != nil {
+	if err := job.Result.Add(deriveTable(job.Pool, job.Result.After, table)); err != nil {
 		return err
 	}
 	return job.Install()
+}
+
+// deriveTable works in any order of tables: the entries of a parent's index close the conflicts of earlier children.
+func deriveTable(pool concurrent.Pool, base derive.State, table *schema.Table) (derive.Delta, error) {
+	folded, err := derive.DeriveTables(pool, base, []*schema.Table{table}, func(kv.Space) bool { return true })
+	if err != nil || len(folded.Tables) == 0 {
+		return derive.Delta{After: base}, err
+	}
+	counts := maps.Clone(base.Counts)
+	counts[table.ID] = folded.Tables[0].Counts
+	return folded.Finish(base, counts)
 }

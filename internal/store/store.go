@@ -80,10 +80,7 @@ func Open(options Options) (*Store, error) {
 		options: options, database: database, graph: causal.NewGraph(),
 		collectionLock: newLock(ctx), mergeLock: newLock(ctx), writeLock: newLock(ctx), lifetime: ctx, stopBackground: cancel,
 	}
-	needsRebuild, err := s.recoverAndMigrate()
-	if err == nil {
-		err = s.load()
-	}
+	needsRebuild, err := s.loadAndRepair()
 	if err != nil {
 		cancel()
 		return nil, errors.Join(fmt.Errorf("opening store %s: %w", options.Directory, err), database.Close())
@@ -95,12 +92,17 @@ func Open(options Options) (*Store, error) {
 	}
 	if !options.DisableBackgroundWork {
 		s.background.Go(func() { s.runSealer(ctx) })
+		s.background.Go(func() { s.runRepairs(ctx) })
+		s.background.Go(func() { s.runWatermarkSync(ctx) })
 		s.background.Go(func() { s.runAgeClock(ctx) })
 	}
 	return s, nil
 }
 
 func (s *Store) load() error {
+	if err := s.database.LoadPendingRebuilds(); err != nil {
+		return err
+	}
 	source := derive.State{State: kv.State{Snapshot: s.database}}
 	loadedSummary, summaryErr := loadSummary(s.database)
 	records, recordsErr := LoadEpochRecords(source)
@@ -114,6 +116,7 @@ func (s *Store) load() error {
 		return err
 	}
 	s.log = log
+	s.database.Disk.Tracker.SetLastCommit(loadedSummary.lastLocal)
 	s.graph.Update(maps.Values(records))
 	s.view = s.newView(derive.State{Catalog: schema.NewCatalog().Replay(schemaRecords), Counts: counts}, loadedSummary)
 	s.written = s.view.Retain()

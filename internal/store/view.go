@@ -52,7 +52,7 @@ func (s *Store) newView(after derive.State, newSummary summary) *View {
 	s.observeClock(newSummary.clock)
 	view := &View{
 		Store:      s,
-		state:      derive.State{State: kv.State{Snapshot: s.database.NewSnapshot()}, Catalog: after.Catalog, Counts: after.Counts},
+		state:      derive.State{State: kv.State{Snapshot: s.database.NewCheckedSnapshot()}, Catalog: after.Catalog, Counts: after.Counts},
 		summary:    newSummary,
 		superseded: make(chan struct{}),
 	}

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"meshdb/internal/node"
+	"meshdb/internal/repair"
+	"meshdb/internal/server"
+	"meshdb/internal/terminal"
+)
+
+func newRepairCommand() *cobra.Command {
+	var options node.RepairOptions
+	command := &cobra.Command{
+		Use:   "repair --data DIR [--peer HOST:PORT]",
+		Short: "Salvage a node whose files are damaged",
+		Long: `Check a stopped node and its branches, and replace each damaged store. The new one has every readable commit
+and unsent row, and takes the rest from a peer. The damaged files are kept in DIR/damaged, and the output names
+every commit that is lost.`,
+		Example: `  meshdb repair --data laptop
+  meshdb repair --data laptop --peer north.example:7470`,
+	}
+	command.Flags().StringVar(&options.PeerAddress, "peer", "", "the sync address `HOST:PORT` of a member to sync with")
+	command.Flags().BoolVar(&options.IsOffline, "offline", false, "continue even if unsent edits depend on commits that only other nodes hold")
+	command.MarkFlagsMutuallyExclusive("peer", "offline")
+	return newDataCommand(command, func(i *invocation) error {
+		stopProgress := terminal.ShowProgress(func() string { return "Repairing" })
+		report, err := server.OpenExclusively(i.ctx, i.getNodeOptions(), func(nodeOptions node.Options) (node.RepairReport, error) {
+			nodeOptions.Logger = slog.New(slog.DiscardHandler) // it would repeat the report
+			return node.Repair(i.ctx, nodeOptions, options)
+		})
+		stopProgress()
+		// The node's store can have been replaced before a branch failed.
+		if err == nil || report.KeptDirectory != "" {
+			err = errors.Join(err, i.printResult(report, func() { printNodeRepair(i, report) }))
+		}
+		if err != nil || options.PeerAddress == "" {
+			return err
+		}
+		if i.client, err = server.Connect(i.ctx, i.getNodeOptions()); err != nil {
+			return err
+		}
+		_, err = i.client.SyncWith(i.ctx, options.PeerAddress)
+		return errors.Join(err, i.client.Close())
+	})
+}
+
+func printNodeRepair(i *invocation, report node.RepairReport) {
+	if len(report.Problems) > 0 {
+		printStoreRepair(i, "the node", report.Report)
+	} else if len(report.Branches) == 0 {
+		i.printLine("Found no damage.")
+	}
+	for _, name := range slices.Sorted(maps.Keys(report.Branches)) {
+		printStoreRepair(i, "branch "+name, report.Branches[name])
+	}
+}
+
+func printStoreRepair(i *invocation, subject string, report repair.Report) {
+	i.printLine("Repaired %s. The damaged files are in %s.", subject, report.KeptDirectory)
+	for _, problem := range report.Problems {
+		i.printLine("Damage: %s.", problem)
+	}
+	if len(report.Rewritten)+report.RestoredCommitCount > 0 {
+		i.printLine("Salvaged %s unchanged, and %d under new IDs.", terminal.FormatCount(report.RestoredCommitCount, "commit"), len(report.Rewritten))
+	}
+	isComplete := len(report.Lost) == 0
+	for _, rewritten := range report.Rewritten {
+		if !rewritten.IsComplete {
+			isComplete = false
+			i.printLine("Possibly incomplete: commit %s is now %s, with the %s that could be read.",
+				rewritten.Original, rewritten.Commit, terminal.FormatCount(rewritten.RowCount, "row"))
+		}
+	}
+	printRanges := func(label string, ranges []repair.CommitRange) {
+		for _, commits := range ranges {
+			i.printLine("%s: %s, %s to %s.", label, terminal.FormatCount(commits.Last.Sequence-commits.First.Sequence+1, "commit"), commits.First, commits.Last)
+		}
+	}
+	printRanges("Lost, unless a peer received them", report.Lost)
+	printRanges("Missing until a sync brings them back", report.HeldElsewhere)
+	if report.MayOmitLostCommits {
+		i.printLine("The records of which commits existed are damaged too, so other unsent commits may be lost.")
+	} else if isComplete {
+		i.printLine("No edit is lost.")
+	}
+}

@@ -1,0 +1,83 @@
+package disk
+
+import (
+	"log/slog"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/damage"
+	"meshdb/internal/damage/damagetest"
+)
+
+// faultyFS calls beforeSync before each fsync of a log file, which fails with its error.
+type faultyFS struct {
+	vfs.FS
+	beforeSync func(vfs.File) error
+}
+
+type faultyFile struct {
+	vfs.File
+	beforeSync func(vfs.File) error
+}
+
+func (f faultyFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	if category == "pebble-wal" {
+		file = faultyFile{file, f.beforeSync}
+	}
+	return file, err
+}
+
+func (f faultyFile) SyncData() error { return f.beforeSync(f.File) }
+
+func createLogFile(t *testing.T, beforeSync func(vfs.File) error) (*Guard, vfs.File) {
+	directory := damage.Directory{FileSystem: faultyFS{vfs.NewMem(), beforeSync}}
+	guard, err := NewGuard(Options{Directory: directory, Logger: slog.New(slog.DiscardHandler)}, pebble.DefaultOptions())
+	require.NoError(t, err)
+	file, err := guard.Create("000002.log", "pebble-wal")
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		require.NoError(t, file.Close())
+		require.NoError(t, guard.Close())
+	})
+	_, err = file.Write([]byte("record"))
+	require.NoError(t, err)
+	return guard, file
+}
+
+func TestLogIsWrittenAgainAfterItsSyncRunsOutOfSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		syncCount := 0
+		guard, file := createLogFile(t, func(file vfs.File) error {
+			if syncCount++; syncCount > 2 {
+				return nil
+			}
+			// The kernel discards the pages that it could not write.
+			_, _ = file.WriteAt(make([]byte, len("record")), 0)
+			return syscall.ENOSPC
+		})
+		require.NoError(t, file.SyncData())
+		require.Equal(t, 3, syncCount)
+		require.Equal(t, "record", string(damagetest.ReadFile(t, guard, "000002.log")))
+	})
+}
+
+func TestStallIsReportedWhileItLasts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard, file := createLogFile(t, func(vfs.File) error {
+			time.Sleep(2 * stallThreshold)
+			return nil
+		})
+		require.False(t, guard.IsStalled())
+		require.NoError(t, file.SyncData())
+		require.True(t, guard.IsStalled())
+		time.Sleep(stallReportLifetime)
+		require.False(t, guard.IsStalled())
+	})
+}

@@ -1,0 +1,46 @@
+package disk
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshdb/internal/damage"
+)
+
+const (
+	// stallThreshold is Pebble's default.
+	stallThreshold = 5 * time.Second
+	// stallReportLifetime outlasts the 2 seconds between Pebble's reports of one operation.
+	stallReportLifetime = 3 * time.Second
+)
+
+func (g *Guard) recordStall(info vfs.DiskSlowInfo) {
+	wasStalled := g.IsStalled()
+	g.lastStallReport.Store(new(time.Now()))
+	if !wasStalled {
+		g.options.Logger.Error("the disk has stalled", "operation", info.OpType.String(), "path", info.Path, "duration", info.Duration)
+	}
+}
+
+// IsStalled reports whether a write or an fsync has been running for more than stallThreshold.
+func (g *Guard) IsStalled() bool {
+	reported := g.lastStallReport.Load()
+	return reported != nil && time.Since(*reported) < stallReportLifetime
+}
+
+// tableFile reports the unreadable sectors of a sorted table, which Pebble does not count as corruption.
+type tableFile struct {
+	vfs.File
+	guard *Guard
+	name  string
+}
+
+// ReadAt implements vfs.File.
+func (f tableFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	if err != nil && damage.IsMediaError(err) {
+		f.guard.options.ReportMediaError(f.name)
+	}
+	return count, err
+}

@@ -1,0 +1,170 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"meshdb/internal/concurrent"
+	"meshdb/internal/damage"
+)
+
+// maxCorrectedBlockBytes keeps the probability that heavier damage passes for one flipped bit at about 1 in 8,000.
+// It does not apply to the log, whose commits have hashes.
+const maxCorrectedBlockBytes = 64 << 10
+
+func (o Options) getDirectory() damage.Directory {
+	return damage.Directory{FileSystem: o.FileSystem, Path: o.Directory}
+}
+
+// explainOpenError converts an error of pebble.Open that damage has caused, such as a missing table of an
+// ingestion that is still in the write-ahead log.
+func explainOpenError(err error) error {
+	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+		return damage.Finding{File: ".", Problem: err.Error(), Effect: damage.EffectUnreadable}
+	}
+	return err
+}
+
+// checkOpenedFiles looks for the damage that needs Pebble's view of the manifest.
+func (d *DB) checkOpenedFiles() error {
+	if finding, isRolledBack := d.Damage.Find(damage.EffectRolledBack); isRolledBack {
+		// An ingestion bypasses the write-ahead log, so it can outlive the writes that it builds on.
+		if redo, _ := GetValue(d, redoKey); redo != nil {
+			finding.Effect = damage.EffectUnreadable
+			return finding
+		}
+	}
+	tables, err := d.listTables()
+	for _, table := range tables {
+		if hasExpectedSize, err := d.Options.getDirectory().HasExpectedSize(table); err != nil {
+			return err
+		} else if !hasExpectedSize {
+			d.reportReadFailure(damage.GetTableName(table))
+		}
+	}
+	return err
+}
+
+// listTables replaces DB.SSTables, which fails if a file is missing.
+func (d *DB) listTables() (tables []pebble.SSTableInfo, _ error) {
+	version := d.DebugCurrentVersion()
+	// An iterator keeps the current version valid.
+	holder, err := d.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer holder.Close()
+	if d.DebugCurrentVersion() != version {
+		return d.listTables()
+	}
+	for level := range version.Levels {
+		for table := range version.Levels[level].All() {
+			tables = append(tables, pebble.SSTableInfo{TableInfo: table.TableInfo(), Virtual: table.Virtual, BackingSSTNum: table.TableBacking.DiskFileNum})
+		}
+	}
+	return tables, nil
+}
+
+func (d *DB) reportReadFailure(path string) {
+	finding := damage.Finding{File: d.Options.FileSystem.PathBase(path), Problem: "a read has failed", Effect: damage.EffectReadsFail}
+	if slices.ContainsFunc(d.Damage.ListFindings(), func(known damage.Finding) bool {
+		return known.File == finding.File && known.Effect == finding.Effect
+	}) {
+		return
+	}
+	if err := d.Damage.Record(finding); err != nil {
+		d.Options.Logger.Error("recording damage failed", "error", err)
+	}
+	concurrent.Signal(d.ReadFailed)
+}
+
+// handleBackgroundError slows down Pebble, which retries reading the properties of a damaged table without a delay.
+func (d *DB) handleBackgroundError(err error) {
+	const retryDelay = 20 * time.Millisecond
+	if _, isKnown := d.Damage.Find(damage.EffectReadsFail); isKnown || errors.Is(err, fs.ErrNotExist) {
+		time.Sleep(retryDelay)
+	} else {
+		d.Options.Logger.Error("storage error", "error", err.Error())
+	}
+}
+
+// CheckTables verifies the checksums of all tables, records their damage, and corrects flipped bits. It returns
+// the faults that RemoveFaults can cure.
+func (d *DB) CheckTables(ctx context.Context) (removable []damage.TableFault, err error) {
+	faults, err := d.findFaults(ctx)
+	if err != nil {
+		return nil, err
+	}
+	findings, hasUnreadableRows := map[string]damage.Finding{}, false
+	for _, fault := range faults {
+		finding := damage.Finding{File: fault.File, Problem: fault.Problem, Effect: damage.EffectReadsFail}
+		switch group := getRangeGroup(fault.Keys); {
+		case !IsDerived(fault.Keys) && fault.Correction != nil && (group == GroupLog || fault.Correction.BlockBytes <= maxCorrectedBlockBytes):
+			finding.Problem, finding.Effect = fmt.Sprintf("a flipped bit at offset %d was corrected", fault.Correction.Offset), damage.EffectUnverified
+			if err := d.Options.getDirectory().CorrectTable(fault); err != nil {
+				return nil, err
+			}
+		case group != groupPrimary:
+			removable = append(removable, fault)
+		default:
+			hasUnreadableRows = true
+		}
+		if findings[fault.File].Effect != damage.EffectReadsFail {
+			findings[fault.File] = finding
+		}
+	}
+	for _, finding := range findings {
+		err = cmp.Or(err, d.Damage.Record(finding))
+	}
+	return slices.DeleteFunc(removable, func(fault damage.TableFault) bool {
+		return hasUnreadableRows && IsDerived(fault.Keys)
+	}), err
+}
+
+func (d *DB) findFaults(ctx context.Context) ([]damage.TableFault, error) {
+	const concurrentTableCount = 4
+	tables, err := d.listTables()
+	if err != nil {
+		return nil, err
+	}
+	faults := make([][]damage.TableFault, len(tables))
+	err = concurrent.RunOnWorkers(ctx, concurrentTableCount, len(tables), func(index int) (err error) {
+		faults[index], err = d.Options.getDirectory().CheckTable(tables[index])
+		return err
+	})
+	// A compaction can have deleted a table meanwhile.
+	remaining, listErr := d.listTables()
+	return slices.DeleteFunc(slices.Concat(faults...), func(fault damage.TableFault) bool {
+		return !slices.ContainsFunc(remaining, func(table pebble.SSTableInfo) bool { return damage.GetTableName(table) == fault.File })
+	}), cmp.Or(err, listErr)
+}
+
+// ScanDamaged calls visit for every intact entry in the files of a closed database, current or not, in no
+// particular order. The value of a deletion is nil. The arguments are valid during the call.
+func ScanDamaged(ctx context.Context, directory damage.Directory, visit func(target Space, key, value []byte)) error {
+	var visitEntry func(damage.Entry)
+	visitEntry = func(entry damage.Entry) {
+		if len(entry.Key) < SpacePrefixLength {
+			return
+		}
+		target, key := Space{entry.Key[0], binary.BigEndian.Uint64(entry.Key[1:])}, entry.Key[SpacePrefixLength:]
+		switch {
+		case entry.Kind == pebble.InternalKeyKindDelete:
+			visit(target, key, nil)
+		case entry.HasValue() && bytes.Equal(entry.Key, redoKey):
+			damage.ScanBatch(entry.Value, visitEntry)
+		case entry.HasValue() && len(entry.Value) > 0:
+			visit(target, key, entry.Value)
+		}
+	}
+	return directory.ScanEntries(ctx, visitEntry)
+}

@@ -1,0 +1,109 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshdb/internal/damage"
+	"meshdb/internal/peer"
+	"meshdb/internal/store"
+)
+
+// DiskStatus describes the damage that a node knows of.
+type DiskStatus struct {
+	// Damage names files relative to the data directory.
+	Damage []damage.Finding `json:"damage"`
+	// IsStoreUnreadable means that the node's other figures are those of an empty store.
+	IsStoreUnreadable    bool  `json:"store_unreadable"`
+	IsDiskStalled        bool  `json:"disk_stalled"`
+	AutomaticRepairCount int64 `json:"automatic_repair_count"`
+}
+
+// GetDiskStatus returns the state of the node's files, without reading any.
+func (n *Node) GetDiskStatus() DiskStatus {
+	status := DiskStatus{
+		Damage: []damage.Finding{}, IsStoreUnreadable: n.unreadable != nil,
+		IsDiskStalled: n.Store.GetDatabase().Disk.IsStalled(), AutomaticRepairCount: n.Store.GetDamage().GetRepairCount(),
+	}
+	addFindings := func(directory string, findings ...damage.Finding) {
+		for _, finding := range findings {
+			finding.File = path.Join(directory, finding.File)
+			status.Damage = append(status.Damage, finding)
+		}
+	}
+	if n.unreadable != nil {
+		addFindings(storeDirectoryName, *n.unreadable)
+	}
+	addFindings(storeDirectoryName, n.Store.GetDamage().ListFindings()...)
+	addFindings(branchesDirectoryName, n.Branches.ListDamage()...)
+	return status
+}
+
+// CheckHealth is CheckReady, except that it also fails while the node needs its operator.
+func (n *Node) CheckHealth() error {
+	switch status := n.GetDiskStatus(); {
+	case len(status.Damage) > 0:
+		return status.Damage[0]
+	case status.IsDiskStalled:
+		return fmt.Errorf("%w: its disk has stalled", ErrNotReady)
+	}
+	return n.CheckReady()
+}
+
+// CheckFiles verifies the checksums of the node and its branches. GetDiskStatus has the result.
+func (n *Node) CheckFiles(ctx context.Context) error {
+	return errors.Join(n.Store.CheckFiles(ctx), n.Branches.CheckFiles(ctx))
+}
+
+// CheckStoreOpen fails if the store is unreadable, so that the node only reports that.
+func (n *Node) CheckStoreOpen() error {
+	if n.unreadable != nil {
+		return *n.unreadable
+	}
+	return nil
+}
+
+// checkOwnCommits fails while damage keeps commits of this node out of its store.
+func (n *Node) checkOwnCommits() error {
+	if finding, isRolledBack := n.Store.GetDamage().Find(damage.EffectRolledBack); isRolledBack && !n.Store.GetGraph().Covers(finding.LastCommit) {
+		return finding
+	}
+	return n.CheckStoreOpen()
+}
+
+// openSubstituteStore gives a node whose store is unreadable an empty one in memory, and no peers, so that it can
+// report the damage without changing a file.
+func (n *Node) openSubstituteStore(finding damage.Finding) (err error) {
+	n.options.Logger.Error("the store cannot be opened", "error", finding)
+	if n.options.SyncListener != nil {
+		_ = n.options.SyncListener.Close()
+		n.options.SyncListener = closedListener{n.options.SyncListener}
+	}
+	n.unreadable, n.options.Peers = &finding, nil
+	n.Store, err = store.Open(store.Options{Directory: storeDirectoryName, Node: n.Identity.GetName(), FileSystem: vfs.NewMem(), Logger: n.options.Logger})
+	return err
+}
+
+const damagedLogReason = "its write-ahead log is damaged, and needs `meshdb repair`"
+
+// recordLostCommits precedes peer.Start.
+func (n *Node) recordLostCommits() error {
+	if n.unreadable != nil {
+		return nil
+	}
+	err := n.checkRestore()
+	if _, isRolledBack := n.Store.GetDamage().Find(damage.EffectRolledBack); isRolledBack && err == nil {
+		return peer.RecordLostCommits(n.Store, damagedLogReason)
+	}
+	return err
+}
+
+// closedListener is a closed listener that its owner may close again.
+type closedListener struct{ net.Listener }
+
+func (closedListener) Close() error { return nil }

@@ -1,0 +1,118 @@
+package repair
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
+	"meshdb/internal/kv"
+)
+
+// logEntry is an entry of the damaged log. It can be one that was since combined with others or deleted.
+type logEntry struct {
+	position uint64
+	headers  []byte
+	// bodies lists the candidates, because a body ID can be reused. The commits' hashes tell which is right.
+	bodies [][]byte
+}
+
+func (e *logEntry) decodeCommits() []commit.Commit {
+	for _, bodies := range e.bodies {
+		if commits, err := (&commit.Segment{Headers: e.headers, Bodies: bodies}).Decode(); err == nil {
+			return commits
+		}
+	}
+	return nil
+}
+
+func (r *storeRepair) getCoverage() causal.Coverage {
+	return r.target.GetGraph().Expand(r.target.GetGraph().GetVector())
+}
+
+// loadLogEntries returns the entries that have a commit outside held, by position.
+func (r *storeRepair) loadLogEntries(held causal.Coverage) (entries []*logEntry, err error) {
+	entriesByBodyID := map[uint64][]*logEntry{}
+	entriesErr := kv.ScanDamaged(r.ctx, r.damaged, func(target kv.Space, key, value []byte) {
+		if target != kv.LogSpace || value == nil {
+			return
+		}
+		// An entry that does not decode has no ranges.
+		segment, bodyID, _ := commitlog.DecodeSegment(value)
+		ranges, _ := commit.DecodeRanges(segment.Headers)
+		if slices.ContainsFunc(ranges, func(stored causal.Range) bool { return stored.Last > held[stored.Epoch] }) {
+			entry := &logEntry{binary.BigEndian.Uint64(key), bytes.Clone(segment.Headers), [][]byte{bytes.Clone(segment.Bodies)}}
+			entries, entriesByBodyID[bodyID] = append(entries, entry), append(entriesByBodyID[bodyID], entry)
+		}
+	})
+	bodiesErr := kv.ScanDamaged(r.ctx, r.damaged, func(target kv.Space, key, value []byte) {
+		if target == kv.BodySpace {
+			for _, entry := range entriesByBodyID[binary.BigEndian.Uint64(key)] {
+				entry.bodies = append(entry.bodies, bytes.Clone(value))
+			}
+		}
+	})
+	slices.SortFunc(entries, func(left, right *logEntry) int { return cmp.Compare(left.position, right.position) })
+	return entries, errors.Join(entriesErr, bodiesErr)
+}
+
+// restoreCommits applies the readable commits whose dependencies the target has, and salvages the others.
+func (r *storeRepair) restoreCommits() error {
+	before := r.getCoverage()
+	entries, err := r.loadLogEntries(before)
+	if err != nil {
+		return err
+	}
+	var batches []commit.Batch
+	held, batchBytes := maps.Clone(before), 0
+	for index, entry := range entries {
+		if batch := (commit.Batch{Commits: r.takeApplicableCommits(entry, held)}); len(batch.Commits) > 0 {
+			batches, batchBytes = append(batches, batch), batchBytes+batch.GetDecodedBytes()
+		}
+		if batchBytes >= r.target.GetOptions().StepBytes || index == len(entries)-1 {
+			result, err := r.target.Apply(r.ctx, batches)
+			if err != nil {
+				return err
+			}
+			r.report.RestoredCommitCount += result.AppliedCount
+			batches, batchBytes = nil, 0
+		}
+	}
+	maps.DeleteFunc(r.salvaged, func(dot causal.Dot, _ *salvagedCommit) bool { return held.Covers(dot) })
+	for _, restored := range held.ListMissing(before) {
+		if confirmed := r.getLastHeldElsewhere(restored.Epoch); confirmed < restored.Last {
+			restored.First = max(restored.First, confirmed+1)
+			err = errors.Join(err, r.target.AddUnconfirmed(restored))
+		}
+	}
+	return err
+}
+
+// takeApplicableCommits returns the commits of entry that can follow held, and adds them to it.
+func (r *storeRepair) takeApplicableCommits(entry *logEntry, held causal.Coverage) (applicable []commit.Commit) {
+	commits := entry.decodeCommits()
+	if commits == nil {
+		headers, _ := commit.DecodeHeaders(entry.headers)
+		for index := range headers {
+			r.salvageCommit(&commit.Commit{Header: headers[index]})
+		}
+	}
+	for index := range commits {
+		switch next := &commits[index]; {
+		case held.Covers(next.Dot):
+		// A branch's commits must follow its base, so on a new base they are all rewritten.
+		case r.Branch == nil && held.Covers(next.GetPredecessor()) &&
+			!slices.ContainsFunc(next.Parents, func(parent causal.Dot) bool { return !held.Covers(parent) }):
+			applicable = append(applicable, *next)
+			held.Add(next.Dot)
+		default:
+			r.salvageCommit(next)
+		}
+	}
+	return applicable
+}

@@ -1,0 +1,76 @@
+package repair_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/damage"
+	"meshdb/internal/damage/damagetest"
+	"meshdb/internal/repair"
+	"meshdb/internal/store"
+	"meshdb/internal/store/storetest"
+)
+
+func TestHealthyStoreIsNotReplaced(t *testing.T) {
+	disk := newFixture(t).getStoppedDisk()
+	paths := damagetest.ListFiles(t, disk, "")
+	report, err := repairDisk(t, disk, nil)
+	require.NoError(t, err)
+	require.Empty(t, report.Problems)
+	require.Equal(t, paths, damagetest.ListFiles(t, disk, ""))
+}
+
+func TestCommitsKeepTheirIDsWithoutAnyManifest(t *testing.T) {
+	f := newFixture(t)
+	disk := f.getStoppedDisk()
+	for _, path := range damagetest.ListFiles(t, disk, "store") {
+		if strings.Contains(path, "MANIFEST") {
+			require.NoError(t, disk.Remove(path))
+		}
+	}
+	paths := damagetest.ListFiles(t, disk, "")
+	_, err := store.Open(getStoreOptions(disk))
+	require.ErrorIs(t, err, damage.ErrDamaged)
+	_, err = repairDisk(t, disk, nil)
+	require.ErrorIs(t, err, repair.ErrNeedsPeer)
+	require.Equal(t, paths, damagetest.ListFiles(t, disk, ""))
+
+	report, err := repairDisk(t, disk, f.server)
+	require.NoError(t, err)
+	require.Empty(t, report.Rewritten)
+	repaired := storetest.OpenNode(t, "repaired", disk)
+	storetest.RequireConverged(f.laptop, repaired)
+	require.ElementsMatch(t, f.laptop.ListUnconfirmed(), repaired.ListUnconfirmed())
+	require.EqualValues(t, causal.CountCommits(f.laptop.ListUnconfirmed()), report.RestoredCommitCount)
+}
+
+func TestRewrittenCommitsKeepSchemaChangesAndConflictWithConcurrentEdits(t *testing.T) {
+	f := newFixture(t)
+	f.laptop.ChangeSchema("CREATE TABLE visits (id INT PRIMARY KEY, reason INT)")
+	f.laptop.Write(func(writer *storetest.Writer) { writer.Insert("visits", 1, 2) })
+	f.laptop.ChangeSchema("ALTER TABLE visits DROP COLUMN reason")
+	f.server.Write(func(writer *storetest.Writer) { writer.Update("notes", 14, "body", "concurrent") })
+	disk := damagetest.CloneDisk(f.laptop.Disk)
+	damagetest.DamageText(t, disk, "store", damagetest.ZeroSector, "logged-update-11-")
+
+	report, err := repairDisk(t, disk, f.server)
+	require.NoError(t, err)
+	require.Len(t, report.Lost, 1)
+	require.True(t, isReportedMissing(report, f.writers["11"][0]))
+	repaired := storetest.OpenNode(t, "repaired", disk)
+	storetest.Sync(f.server, repaired)
+	require.Equal(t, []string{"1"}, f.server.ListRows("visits"))
+	require.Contains(t, f.server.ListRows("notes"), "114|"+formatBody("logged-update", 114))
+	require.Len(t, f.server.DescribeConflicts(), 1)
+}
+
+// Without the watermark, as in format 1, later records show that the damaged one had been synced.
+func TestLogDamageIsFoundWithoutTheWatermark(t *testing.T) {
+	disk := damagetest.CloneDisk(newFixture(t).laptop.Disk)
+	require.NoError(t, disk.Remove("store/watermark"))
+	damagetest.DamageText(t, disk, "store", damagetest.ZeroSector, "logged-update-11-")
+	require.False(t, openAndCheckRows(t, disk, nil))
+}

@@ -1,0 +1,193 @@
+package repair
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/derive"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+)
+
+// rewriteCommits commits the salvaged commits again, and accounts for every commit that the target still lacks.
+func (r *storeRepair) rewriteCommits() error {
+	r.addBranchMerges()
+	held, hasDoubtfulEpoch := r.getCoverage(), false
+	var unsent []causal.Range
+	for _, epoch := range slices.Sorted(maps.Keys(r.epochs)) {
+		evidence := r.epochs[epoch]
+		elsewhere := min(r.getLastHeldElsewhere(epoch), evidence.lastSequence)
+		if r.Branch == nil {
+			r.report.HeldElsewhere = appendRange(r.report.HeldElsewhere, epoch, held[epoch]+1, elsewhere)
+		}
+		if first := max(held[epoch], elsewhere) + 1; first <= evidence.lastSequence {
+			unsent = append(unsent, causal.Range{Epoch: epoch, First: first, Last: evidence.lastSequence})
+			hasDoubtfulEpoch = hasDoubtfulEpoch || r.hasNewBase && !evidence.isWrittenHere
+			// Only its record names the epoch that this one continues.
+			r.report.MayOmitLostCommits = r.report.MayOmitLostCommits || r.hasNewBase && evidence.record.Node == ""
+		}
+	}
+	if r.Sync == nil && !r.IsOffline && len(r.salvaged) > 0 && (len(r.report.HeldElsewhere) > 0 || hasDoubtfulEpoch) {
+		return ErrNeedsPeer
+	}
+	for _, salvaged := range r.sortSalvaged() {
+		if err := r.rewriteCommit(salvaged); err != nil {
+			return fmt.Errorf("rewriting commit %s: %w", salvaged.header.Dot, err)
+		}
+	}
+	for _, missing := range unsent {
+		r.reportLostCommits(missing)
+	}
+	return nil
+}
+
+// addBranchMerges replaces each merged commit of a branch with the first merge that holds it.
+func (r *storeRepair) addBranchMerges() {
+	if r.Branch == nil {
+		return
+	}
+	graph := causal.NewGraph()
+	for _, evidence := range r.epochs {
+		graph.Update(slices.Values([]causal.EpochRecord{evidence.record}))
+	}
+	listMerged := func(position causal.Dot) []causal.Range {
+		return graph.Expand(causal.Vector{position}).ListMissing(r.getCoverage())
+	}
+	for _, position := range slices.SortedFunc(maps.Keys(r.Branch.Merges), func(left, right causal.Dot) int {
+		return cmp.Compare(causal.CountCommits(listMerged(right)), causal.CountCommits(listMerged(left)))
+	}) {
+		for _, merged := range listMerged(position) {
+			for dot := (causal.Dot{Epoch: merged.Epoch, Sequence: merged.First}); dot.Sequence <= merged.Last; dot.Sequence++ {
+				r.replacements[dot] = r.Branch.Merges[position]
+				delete(r.salvaged, dot)
+			}
+		}
+	}
+}
+
+// sortSalvaged returns the salvaged commits in causal order.
+func (r *storeRepair) sortSalvaged() []*salvagedCommit {
+	sorted := slices.SortedFunc(maps.Values(r.salvaged), func(left, right *salvagedCommit) int { return left.header.Dot.Compare(right.header.Dot) })
+	// A commit that is known only from a deletion marker has no clock. It goes just before its successor.
+	nextClocks := map[causal.Epoch]causal.Clock{}
+	for _, salvaged := range slices.Backward(sorted) {
+		header := &salvaged.header
+		header.Clock = cmp.Or(header.Clock, nextClocks[header.Dot.Epoch], causal.MaxClock)
+		nextClocks[header.Dot.Epoch] = header.Clock
+	}
+	slices.SortStableFunc(sorted, func(left, right *salvagedCommit) int { return cmp.Compare(left.header.Clock, right.header.Clock) })
+	return sorted
+}
+
+func (r *storeRepair) reportLostCommits(missing causal.Range) {
+	for dot := (causal.Dot{Epoch: missing.Epoch, Sequence: missing.First}); dot.Sequence <= missing.Last+1; dot.Sequence++ {
+		if dot.Sequence > missing.Last || !r.replacements[dot].IsZero() {
+			r.report.Lost = appendRange(r.report.Lost, dot.Epoch, missing.First, dot.Sequence-1)
+			missing.First = dot.Sequence + 1
+		}
+	}
+}
+
+func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit) error {
+	header := &salvaged.header
+	transaction := r.target.Begin()
+	defer transaction.Rollback()
+	if len(header.Schema) > 0 {
+		changes, err := schema.DecodeChanges(header.Schema)
+		if err != nil {
+			return err
+		}
+		r.translateDrops(changes)
+		transaction.AddSchemaChanges(changes)
+	}
+	if err := r.addOperations(transaction, salvaged); err != nil {
+		return err
+	}
+	result, err := transaction.Commit(r.ctx, store.CommitOptions{
+		Kind: header.Kind, Author: cmp.Or(header.Author, "repair"), Settings: header.Settings, AllowedConflicts: store.AllConstraintConflicts,
+		Message: strings.TrimSpace(fmt.Sprintf("%s (salvaged from commit %s)", header.Message, header.Dot)),
+	})
+	if err == nil && !result.Commit.IsZero() {
+		r.replacements[header.Dot] = result.Commit
+		isComplete := salvaged.hasHeader && result.RowCount == header.OperationCount
+		r.report.Rewritten = append(r.report.Rewritten, RewrittenCommit{header.Dot, result.Commit, result.RowCount, isComplete})
+	}
+	return err
+}
+
+// addOperations omits an operation whose table or row was created by a commit that the target lacks.
+func (r *storeRepair) addOperations(transaction *store.Transaction, salvaged *salvagedCommit) error {
+	readers := transaction.GetView().NewRowReaders()
+	defer readers.Close()
+	for _, row := range slices.SortedFunc(maps.Keys(salvaged.operations), func(left, right derive.RowID) int {
+		return cmp.Or(cmp.Compare(left.Table, right.Table), cmp.Compare(left.Key, right.Key))
+	}) {
+		operation := r.translateOperation(row, salvaged.operations[row])
+		stored, err := readers.GetRow(row.Table, operation.Key)
+		if err != nil {
+			return err
+		}
+		if transaction.GetCatalog().Tables[row.Table] == nil || len(operation.Writes) == 0 ||
+			len(stored.Versions) == 0 && operation.Writes[0].Column != commit.PresenceColumn {
+			continue
+		}
+		if err := transaction.AddOperations(commit.AppendOperation(nil, operation), 1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// translateDot returns the target's commit for a commit of the damaged store, or the zero Dot if it has none. A
+// commit must not name a version that it does not depend on.
+func (r *storeRepair) translateDot(dot causal.Dot) causal.Dot {
+	if r.target.GetGraph().Covers(dot) {
+		return dot
+	}
+	return r.replacements[dot]
+}
+
+func compareReferences(left, right commit.Reference) int {
+	return cmp.Or(cmp.Compare(left.Column, right.Column), left.ID.Dot.Compare(right.ID.Dot), cmp.Compare(left.ID.Ordinal, right.ID.Ordinal))
+}
+
+func (r *storeRepair) translateOperation(row derive.RowID, salvaged *salvagedOperation) *commit.Operation {
+	operation := &commit.Operation{Table: row.Table, Key: []byte(row.Key)}
+	for reference := range salvaged.supersedes {
+		if reference.ID.Dot = r.translateDot(reference.ID.Dot); !reference.ID.Dot.IsZero() {
+			operation.Supersedes = append(operation.Supersedes, reference)
+		}
+	}
+	slices.SortFunc(operation.Supersedes, compareReferences)
+	operation.Supersedes = slices.Compact(operation.Supersedes)
+	for _, reference := range slices.SortedFunc(maps.Keys(salvaged.writes), compareReferences) {
+		write := salvaged.writes[reference]
+		write.Origin = r.translateDot(write.Origin)
+		operation.Writes = append(operation.Writes, write)
+	}
+	return operation
+}
+
+// translateDrops makes each drop cover the rewritten commits that its author had seen.
+func (r *storeRepair) translateDrops(changes []schema.Change) {
+	held := r.getCoverage()
+	for _, change := range changes {
+		for table, seen := range change.Seen {
+			translated := causal.Coverage{}
+			for epoch, sequence := range seen {
+				translated.Add(causal.Dot{Epoch: epoch, Sequence: min(sequence, held[epoch])})
+			}
+			for _, rewritten := range r.report.Rewritten {
+				if seen.Covers(rewritten.Original) {
+					translated.Add(rewritten.Commit)
+				}
+			}
+			change.Seen[table] = translated
+		}
+	}
+}

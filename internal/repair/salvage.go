@@ -1,0 +1,137 @@
+package repair
+
+import (
+	"bytes"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/derive"
+	"meshdb/internal/kv"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+)
+
+// salvagedCommit is what the log and the rows still say of an unsent commit that cannot be applied.
+type salvagedCommit struct {
+	header commit.Header
+	// hasHeader is false if header has only what the rows and the schema records give.
+	hasHeader  bool
+	operations map[derive.RowID]*salvagedOperation
+}
+
+type salvagedOperation struct {
+	supersedes map[commit.Reference]bool
+	writes     map[commit.Reference]commit.Write
+}
+
+// getSalvaged returns nil if the commit of stamp needs no salvage.
+func (r *storeRepair) getSalvaged(stamp merge.Stamp) *salvagedCommit {
+	if r.target.GetGraph().Covers(stamp.Dot) {
+		return nil
+	}
+	if r.addCommit(stamp.Dot); stamp.Dot.Sequence <= r.getLastHeldElsewhere(stamp.Dot.Epoch) {
+		return nil
+	}
+	salvaged := r.salvaged[stamp.Dot]
+	if salvaged == nil {
+		salvaged = &salvagedCommit{header: commit.Header{Dot: stamp.Dot, Kind: stamp.Kind}, operations: map[derive.RowID]*salvagedOperation{}}
+		r.salvaged[stamp.Dot] = salvaged
+	}
+	salvaged.header.Clock = max(salvaged.header.Clock, stamp.Clock)
+	return salvaged
+}
+
+func (r *storeRepair) getOperation(stamp merge.Stamp, row derive.RowID) *salvagedOperation {
+	salvaged := r.getSalvaged(stamp)
+	if salvaged == nil {
+		return nil
+	}
+	if salvaged.operations[row] == nil {
+		salvaged.operations[row] = &salvagedOperation{map[commit.Reference]bool{}, map[commit.Reference]commit.Write{}}
+	}
+	return salvaged.operations[row]
+}
+
+// salvageCommit adds a commit from the log. Its body is empty if that is unreadable.
+func (r *storeRepair) salvageCommit(read *commit.Commit) {
+	stamp := merge.GetStamp(&read.Header)
+	salvaged := r.getSalvaged(stamp)
+	if salvaged == nil {
+		return
+	}
+	salvaged.header, salvaged.hasHeader = read.Header, true
+	for _, dependency := range append([]causal.Dot{read.GetPredecessor()}, read.Parents...) {
+		r.addCommit(dependency)
+	}
+	for operation, err := range commit.ReadOperations(read.Body) {
+		if err != nil {
+			return
+		}
+		row, written := derive.RowID{Table: operation.Table, Key: string(operation.Key)}, merge.Row{}
+		written.Apply(&commit.Operation{Writes: operation.Writes}, stamp)
+		r.addVersions(row, written.Versions)
+		for _, reference := range operation.Supersedes {
+			salvaged.operations[row].supersedes[reference] = true
+		}
+	}
+}
+
+// salvageRows recovers operations from every stored state of a row. Each version names the commit that wrote it,
+// and each history record what a commit superseded, so the order of those states does not matter.
+func (r *storeRepair) salvageRows() error {
+	var decoded merge.Row
+	return kv.ScanDamaged(r.ctx, r.damaged, func(target kv.Space, key, value []byte) {
+		row := derive.RowID{Table: commit.TableID(target.ID), Key: string(key)}
+		switch {
+		case value == nil:
+		case target.Kind == kv.KindRow && decoded.Decode(value) == nil:
+			r.addVersions(row, decoded.Versions)
+			r.addHistory(row, decoded.History.Append(nil))
+		case target.Kind == kv.KindArchive:
+			row.Key = string(derive.GetArchivedRowKey(key))
+			r.addHistory(row, value)
+		case target == kv.SchemaSpace:
+			r.addSchemaRecord(key, value)
+		}
+	})
+}
+
+func (r *storeRepair) addVersions(row derive.RowID, versions []merge.Version) {
+	for index := range versions {
+		version := &versions[index]
+		if version.Value == nil {
+			continue
+		}
+		if operation := r.getOperation(version.Stamp, row); operation != nil {
+			operation.writes[version.GetReference()] = commit.Write{
+				Column: version.Column, Priority: version.Priority, Value: bytes.Clone(version.Value), Annotation: version.Annotation,
+			}
+		}
+	}
+}
+
+func (r *storeRepair) addHistory(row derive.RowID, encoded []byte) {
+	records, err := merge.DecodeHistory(nil, encoded)
+	if err != nil {
+		return
+	}
+	for _, record := range records {
+		r.addVersions(row, record.Versions)
+		if operation := r.getOperation(record.By, row); operation != nil {
+			for index := range record.Versions {
+				operation.supersedes[record.Versions[index].GetReference()] = true
+			}
+		}
+	}
+}
+
+func (r *storeRepair) addSchemaRecord(key, value []byte) {
+	record, err := store.DecodeSchemaRecord(key, value)
+	if err != nil {
+		return
+	}
+	if salvaged := r.getSalvaged(merge.Stamp{Dot: record.Dot, Clock: record.Clock, Kind: commit.KindSchema}); salvaged != nil {
+		salvaged.header.Schema = schema.EncodeChanges(record.Changes)
+	}
+}

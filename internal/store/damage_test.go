@@ -1,0 +1,79 @@
+package store_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/damage"
+	"meshdb/internal/damage/damagetest"
+	"meshdb/internal/kv"
+	"meshdb/internal/store/storetest"
+)
+
+const noteCount = 600
+
+func formatNote(id int) string {
+	return fmt.Sprintf("%04d-%x-%[2]x", id, sha256.Sum256(fmt.Append(nil, id)))
+}
+
+// openDamagedLaptop returns a node with unsent commits, in whose only table a sector is zeroed. That table holds
+// the log, the index and the rows, in this order.
+func openDamagedLaptop(t *testing.T, server *storetest.Node, findOffset func(table []byte) int) *storetest.Node {
+	server.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body VARBINARY(200), UNIQUE KEY by_body (body))")
+	laptop := storetest.NewNode(t, "laptop")
+	laptop.Pull(server)
+	for id := range noteCount {
+		laptop.Write(func(writer *storetest.Writer) { writer.Insert("notes", id, formatNote(id)) })
+	}
+	server.Write(func(writer *storetest.Writer) { writer.Insert("notes", noteCount, formatNote(0)) })
+	laptop.Pull(server)
+	disk := laptop.Disk
+	laptop.Restore(vfs.NewCrashableMem())
+	for _, path := range damagetest.ListFiles(t, disk, "store") {
+		if strings.HasSuffix(path, ".sst") {
+			damagetest.DamageAt(t, disk, path, damagetest.ZeroSector, findOffset(damagetest.ReadFile(t, disk, path)))
+		}
+	}
+	laptop.Restore(disk)
+	return laptop
+}
+
+func TestDamagedIndexIsRebuiltWhileViewsAreOpen(t *testing.T) {
+	server := storetest.NewNode(t, "server")
+	laptop := openDamagedLaptop(t, server, func(table []byte) int {
+		suffix := []byte(formatNote(noteCount / 2)[4:])
+		return bytes.LastIndex(table[:bytes.LastIndex(table, suffix)], suffix)
+	})
+	older, table := laptop.AcquireView(), laptop.GetTable("notes")
+	defer older.Release()
+	scanOlderIndex := func() error {
+		return older.GetState().ScanPrefix(kv.GetIndexSpace(table, table.Indexes[0]), nil, func(_, _ []byte) error { return nil })
+	}
+	require.Error(t, scanOlderIndex())
+	require.Len(t, laptop.GetDamage().ListFindings(), 1)
+
+	require.NoError(t, laptop.CheckFiles(t.Context()))
+	require.Empty(t, laptop.GetDamage().ListFindings())
+	require.ErrorIs(t, scanOlderIndex(), damage.ErrDamaged)
+	storetest.Sync(server, laptop)
+	require.Len(t, laptop.ListConflicts(), 2)
+}
+
+func TestRowsOfUnreadableCommitsTravelByStateSync(t *testing.T) {
+	server := storetest.NewNode(t, "server")
+	laptop := openDamagedLaptop(t, server, func([]byte) int { return 40000 })
+	require.NoError(t, laptop.CheckFiles(t.Context()))
+	laptop.CutPower()
+	finding, isReported := laptop.GetDamage().Find(damage.EffectUnverified)
+	require.True(t, isReported)
+	require.Contains(t, finding.Problem, "pruned early")
+	server.CatchUp(laptop)
+	storetest.RequireConverged(server, laptop)
+	require.Len(t, server.ListRows("notes"), noteCount+1)
+}

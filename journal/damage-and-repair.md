@@ -1,0 +1,71 @@
+# Telling damage from a torn write, and repairing it
+
+## The problem
+
+One flipped bit in the write-ahead log dropped 45 of 50 commits after a clean stop, and `verify` found nothing. One in the
+manifest made the next start delete the table with 50,000 unsent rows. Pebble reads both files up to the first invalid record,
+and takes the rest for a torn write. Its own read-ahead for later records starts at the next 32 KiB block, and does not cover
+the manifest. Nothing inside a file can show that the file was truncated or deleted.
+
+## Detection
+
+| Option | Result |
+|---|---|
+| Sync a counter beside each commit | Exact, but a second fsync on every commit. Not built. |
+| A marker written at a clean stop | Says nothing after a crash. Flushing at the stop is better: the log then holds nothing to lose. |
+| Look for intact later records that were written after an fsync | Kept, since format 1 has nothing else. Blind to truncation and to the last record. |
+| **An unsynced one-sector watermark, written after each fsync** | Chosen. It is exact after a process crash, and a background fsync bounds its lag after a power loss to a second. It can only lag, so the power-loss tests passed unchanged. |
+
+`BenchmarkRecordSync` measures the watermark at 2.6 µs for each fsync. `BenchmarkDurableCommit` with one client, alternately
+before and after, gave 516, 423 and 979 µs against 531, 876 and 869 µs. The machine had a load of 60 on 32 cores, so that
+comparison shows only noise.
+
+A lost manifest cannot be derived from the tables, because the sequence number of an ingested table is only in the manifest.
+So it has a mirror, which is written like the watermark.
+
+A CRC locates one flipped bit in a single pass. In the log that is tried only where the data is known to have been synced, or
+when there is no watermark. Random damage to a 16 KiB block passes for one bit with a probability of 2^17/2^32. So derived
+blocks are rebuilt instead, zeroed sectors and large blocks of rows are excluded, and a corrected table stays reported.
+
+## Repair in place
+
+A range deletion does not get rid of a damaged block, because the compaction that would drop it has to read it. `DB.Excise`
+does, if its range includes the intact key on each side. But it also removes the keys from open snapshots, which would make an
+old transaction miss index entries. Views therefore use a snapshot that fails reads of a group of keys that was rebuilt since.
+
+Found in Pebble on the way:
+
+- `DB.SSTables` fails if a table file is missing, and the collection of table statistics retries a damaged table without a delay.
+- An ingestion bypasses the write-ahead log. A log that is cut before an ingestion leaves a state that no commit set
+  produces. The redo key reveals that, and the store then counts as unreadable.
+- An unreadable sector (EIO) is not reported as corruption.
+
+## Salvage
+
+Rebuilding Pebble's tree from damaged files needs the order of the tables. Salvage does not: a commit is verified by its hash, and
+each version in a row names its commit, and each history record what that commit superseded. So every state of a row in any
+file contributes, in any order. A truncated table has no index, but a block ends where the running CRC equals the next four bytes.
+
+A commit after a gap cannot keep its ID, because the hash chain needs the missing one. Writing the rows' values again would
+overwrite concurrent edits silently. The rewritten commit keeps the original references instead, translated to the new IDs.
+
+The seeded test found one silent loss in the first version. With a whole table deleted, an earlier epoch was known only as the
+predecessor of a later one, and the report listed nothing as lost. Dependencies now count as evidence, and the report says
+when it can be incomplete.
+
+On a killed laptop with 350,000 rows and 2,001 unsent commits, on 4 loaded cores:
+
+| Damage | Result | Time |
+|---|---|---|
+| A bit in the log | Corrected at the start | 0.6 s with `verify` |
+| 4 KiB of an index | Rebuilt | 1.3 s with `verify` |
+| 4 KiB of the log | 7 commits lost, 1,582 rewritten | 4.0 s |
+| Any one of the three tables truncated or deleted | No row lost; one of the six cases needed a peer | 2.1 to 5.6 s |
+
+## Three findings from the source
+
+- ENOSPC at the fsync of the log ended the process. Repeating the fsync is not enough, because the kernel can have dropped the dirty
+  pages. The file keeps its unsynced bytes, and writes them again.
+- Pebble adds its stall detection only when no file system is given. The guard now adds it.
+- Pebble's directory sync is empty on Windows. `atomicfile.OperatingSystem` calls `FlushFileBuffers` on the directory. That code
+  compiles, and has not been run.
