@@ -123,6 +123,7 @@ func (n *Node) openParts() (err error) {
 	n.closers = append(n.closers, n.Network.Close)
 	n.Engine, err = sqlengine.New(sqlengine.Options{
 		Store:           n.Store,
+		Accounts:        n.Network,
 		RootPassword:    n.Token,
 		Branches:        n.Branches,
 		WaitForReplicas: n.Network.WaitForReplicas,

@@ -18,6 +18,7 @@ import (
 	"meshdb/internal/conflict"
 	"meshdb/internal/history"
 	"meshdb/internal/sqlengine"
+	"meshdb/internal/store/storetest"
 )
 
 // TestScenarios runs the scripts in testdata; docs/testing.md lists their commands. After each command, every
@@ -160,7 +161,7 @@ func syncNodes(nodes []*node) {
 
 // runSQL runs a script in one session, and prints its rows, warnings and errors.
 func (s *scenario) runSQL(n *node, script string) {
-	engine, err := sqlengine.New(sqlengine.Options{Store: n.Store, RootPassword: "unused", Branches: n.getBranches()})
+	engine, err := sqlengine.New(sqlengine.Options{Store: n.Store, Accounts: storetest.UnsignedAccounts{Store: n.Store}, RootPassword: "unused", Branches: n.getBranches()})
 	require.NoError(s.t, err)
 	defer engine.Close()
 	database := "main"

@@ -2,10 +2,12 @@ package sqlengine
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -29,30 +31,39 @@ const accountKeyPrefix = "account/"
 // USER. A concurrent new password rewrites the account's setting but not this one, so it does not undo the drop.
 const droppedKeyPrefix = "dropped/"
 
-// accounts keeps go-mysql-server's grant tables equal to the store's settings plus this node's root.
+// AccountRegistry replicates the settings that hold accounts and grants, and decides which nodes can change them.
+type AccountRegistry interface {
+	// GetAccountGeneration returns a number that increases whenever ListAccountSettings may have changed.
+	GetAccountGeneration() uint64
+	ListAccountSettings() (map[string][]byte, error)
+	// CommitAccountChange commits options.Settings.
+	CommitAccountChange(ctx context.Context, options store.CommitOptions) (store.CommitResult, error)
+}
+
+// accounts keeps go-mysql-server's grant tables equal to the registry's settings plus this node's root.
 type accounts struct {
-	store        *store.Store
+	registry     AccountRegistry
 	grants       *mysql_db.MySQLDb
 	rootPassword string
+	passwords    passwordVerifier
 
 	// mutex is held while the grant tables are loaded or changed.
-	mutex sync.Mutex
-	// loadedGeneration is one more than the settings generation that the tables reflect, or zero.
+	mutex          sync.Mutex
+	loadedSettings map[string][]byte
+	// loadedGeneration is one more than the registry's generation that the tables reflect, or zero.
 	loadedGeneration atomic.Uint64
 	// loadCount changes after every change of the grant tables, even one that was undone.
 	loadCount atomic.Uint64
 }
 
-func newAccounts(source *store.Store, grants *mysql_db.MySQLDb, rootPassword string) *accounts {
+func newAccounts(registry AccountRegistry, grants *mysql_db.MySQLDb, rootPassword string) *accounts {
 	grants.SetPersister(&mysql_db.NoopPersister{})
-	return &accounts{store: source, grants: grants, rootPassword: rootPassword}
+	return &accounts{registry: registry, grants: grants, rootPassword: rootPassword}
 }
 
 // refresh reloads the grant tables if a commit may have changed an account.
 func (a *accounts) refresh() error {
-	view := a.store.AcquireView()
-	isCurrent := a.loadedGeneration.Load() == view.GetSettingsGeneration()+1
-	if view.Release(); isCurrent {
+	if a.loadedGeneration.Load() == a.registry.GetAccountGeneration()+1 {
 		return nil
 	}
 	a.mutex.Lock()
@@ -61,9 +72,12 @@ func (a *accounts) refresh() error {
 }
 
 func (a *accounts) loadLocked() error {
-	view := a.store.AcquireView()
-	defer view.Release()
-	loaded, err := loadAccounts(view)
+	generation := a.registry.GetAccountGeneration()
+	settings, err := a.registry.ListAccountSettings()
+	if err != nil {
+		return err
+	}
+	loaded, err := loadAccounts(settings)
 	if err != nil {
 		return err
 	}
@@ -83,20 +97,15 @@ func (a *accounts) loadLocked() error {
 	reader.VisitRoleEdges(editor.PutRoleEdge)
 	a.grants.AddSuperUser(editor, RootAccount, "%", a.rootPassword)
 	a.loadCount.Add(1)
-	a.loadedGeneration.Store(view.GetSettingsGeneration() + 1)
+	a.loadedSettings = settings
+	a.loadedGeneration.Store(generation + 1)
 	return nil
 }
 
-func loadAccounts(view *store.View) (*mysql_db.MySQLDb, error) {
-	users, usersErr := view.ListSettings(accountKeyPrefix)
-	grants, grantsErr := view.ListSettings(grantKeyPrefix)
-	drops, dropsErr := view.ListSettings(droppedKeyPrefix)
-	if err := cmp.Or(usersErr, grantsErr, dropsErr); err != nil {
-		return nil, err
-	}
+func loadAccounts(settings map[string][]byte) (*mysql_db.MySQLDb, error) {
 	loaded := mysql_db.CreateEmptyMySQLDb()
-	for key, encoded := range users {
-		if drops[droppedKeyPrefix+key] != nil {
+	for key, encoded := range settings {
+		if !strings.HasPrefix(key, accountKeyPrefix) || settings[droppedKeyPrefix+key] != nil {
 			continue
 		}
 		if err := loaded.LoadData(nil, encoded); err != nil {
@@ -105,7 +114,10 @@ func loadAccounts(view *store.View) (*mysql_db.MySQLDb, error) {
 	}
 	editor := loaded.Editor()
 	defer editor.Close()
-	for key := range grants {
+	for key := range settings {
+		if !strings.HasPrefix(key, grantKeyPrefix) {
+			continue
+		}
 		if err := loadGrant(editor, key); err != nil {
 			return nil, fmt.Errorf("loading %s: %w", key, err)
 		}
@@ -163,11 +175,7 @@ func (s accountSetting) encode() ([]byte, error) {
 func (a *accounts) change(ctx *sql.Context, options store.CommitOptions, edit func() error) (result store.CommitResult, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	// With the tables current, a stored grant that they lack is one of a dropped account.
-	view := a.store.AcquireView()
-	storedGrants, err := view.ListSettings(grantKeyPrefix)
-	view.Release()
-	if err = cmp.Or(err, a.loadLocked()); err != nil {
+	if err := a.loadLocked(); err != nil {
 		return result, err
 	}
 	a.loadedGeneration.Store(0) // other sessions now wait in refresh
@@ -177,16 +185,16 @@ func (a *accounts) change(ctx *sql.Context, options store.CommitOptions, edit fu
 		return result, err
 	}
 	after := a.copyAccounts()
-	if options.Settings, err = diffAccounts(before, after); err != nil {
+	if options.Settings, err = diffAccounts(before, after); len(options.Settings) == 0 {
 		return result, err
 	}
 	// A new account must not inherit what was granted concurrently with the drop of its namesake.
-	for _, key := range slices.Sorted(maps.Keys(storedGrants)) {
-		if before[key].user == nil && after[key].user == nil {
+	for _, key := range slices.Sorted(maps.Keys(a.loadedSettings)) {
+		if strings.HasPrefix(key, grantKeyPrefix) && before[key].user == nil && after[key].user == nil {
 			options.Settings = append(options.Settings, commit.Setting{Key: key})
 		}
 	}
-	return a.store.Begin().Commit(ctx, options)
+	return a.registry.CommitAccountChange(ctx, options)
 }
 
 func diffAccounts(before, after map[string]accountSetting) (settings []commit.Setting, _ error) {
@@ -220,10 +228,21 @@ func (a *accounts) hasPrivilege(ctx *sql.Context, subject sql.PrivilegeCheckSubj
 	return a.grants.UserHasPrivileges(ctx, sql.NewPrivilegedOperation(subject, privilege))
 }
 
+// errAccountStatementInProgram exists because any member can write a trigger or procedure, which an administrator
+// node would then run and sign.
+var errAccountStatementInProgram = backend.NewUnsupportedError(
+	"an account statement inside a trigger or procedure", "run it as a statement of its own")
+
 // runAccountStatement runs a statement that changes accounts or grants, as one commit.
 func (s *Session) runAccountStatement(ctx *sql.Context, statement parsedStatement, tree sqlparser.Statement) (resultSet, error) {
 	if creation, ok := tree.(*sqlparser.CreateUser); ok && creation.Locked {
 		return resultSet{}, backend.NewUnsupportedError("ACCOUNT LOCK", "create the account without a password, with which it cannot log in")
+	}
+	if s.transaction.ProcedureDepth > 0 {
+		return resultSet{}, errAccountStatementInProgram
+	}
+	if err := hashNewPasswords(tree); err != nil {
+		return resultSet{}, err
 	}
 	if err := s.commitImplicitly(ctx); err != nil {
 		return resultSet{}, err

@@ -105,3 +105,23 @@ func TestUnprivilegedAccountIsConfined(t *testing.T) {
 	node.root.execute("GRANT EXECUTE ON PROCEDURE main.mesh_branch TO ada; GRANT SELECT ON `main@other`.visits TO ada")
 	ada.requireRows("CALL mesh_branch('other'); SELECT COUNT(*) FROM `main@other`.visits", "4")
 }
+
+func TestStoredProgramsCannotChangeAccounts(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE t (n INT); CREATE USER ada; CREATE PROCEDURE promote() GRANT ALL ON *.* TO ada")
+	for _, script := range []string{
+		"CALL promote()",
+		"DELIMITER //\nCREATE TRIGGER direct AFTER INSERT ON t FOR EACH ROW BEGIN GRANT ALL ON *.* TO ada; END// INSERT INTO t VALUES (1)",
+		"DROP TRIGGER IF EXISTS direct; CREATE TRIGGER indirect AFTER INSERT ON t FOR EACH ROW CALL promote(); INSERT INTO t VALUES (1)",
+		"DELIMITER //\nCREATE PROCEDURE run_text() BEGIN PREPARE s FROM 'GRANT ALL ON *.* TO ada'; EXECUTE s; END// CALL run_text()",
+	} {
+		node.root.requireError(script, 1235)
+		node.root.requireRows("SHOW GRANTS FOR ada", "GRANT USAGE ON *.* TO `ada`@`%`")
+	}
+}
+
+func TestAccountCannotChangeAnotherPassword(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE USER ada, bob; GRANT ALL ON main.* TO ada; GRANT SELECT ON *.* TO ada")
+	node.openSession("ada", "main").requireError("ALTER USER bob IDENTIFIED BY 'taken'", 1142)
+}

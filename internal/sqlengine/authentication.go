@@ -2,9 +2,7 @@ package sqlengine
 
 import (
 	"crypto/sha1"
-	"crypto/subtle"
 	"errors"
-	"fmt"
 	"net"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -30,7 +28,7 @@ func (e *Engine) Authenticate(account, password string) (Account, error) {
 	if err != nil {
 		return Account{}, err
 	}
-	if !canLogIn(user) || user.SslType != "" && user.SslType != "ANY" || !matchesPassword(user, password) {
+	if !canLogIn(user) || user.SslType != "" && user.SslType != "ANY" || !e.accounts.passwords.matchesPassword(user, password) {
 		return Account{}, ErrAccessDenied
 	}
 	privileges, err := e.GetPrivileges(account)
@@ -53,21 +51,6 @@ func (a *accounts) findUser(name, host string) (mysql_db.User, error) {
 // canLogIn is false for a role and for an account without a password.
 func canLogIn(user mysql_db.User) bool { return !user.Locked && user.AuthString != "" }
 
-func matchesPassword(user mysql_db.User, password string) bool {
-	digest := sha1.Sum([]byte(password))
-	hashed := fmt.Appendf(nil, "*%X", sha1.Sum(digest[:]))
-	if user.Plugin == string(mysql.CachingSha2Password) {
-		_, iterations, salt, _, err := mysql.DeserializeCachingSha2PasswordAuthString([]byte(user.AuthString))
-		if err != nil {
-			return false
-		}
-		if hashed, err = mysql.SerializeCachingSha2PasswordAuthString(password, salt, iterations); err != nil {
-			return false
-		}
-	}
-	return subtle.ConstantTimeCompare(hashed, []byte(user.AuthString)) == 1
-}
-
 // authenticationServer adds meshdb's rules to go-mysql-server's authentication methods.
 type authenticationServer struct{ engine *Engine }
 
@@ -77,6 +60,9 @@ func (s authenticationServer) DefaultAuthMethodDescription() mysql.AuthMethodDes
 
 func (s authenticationServer) AuthMethods() (methods []mysql.AuthMethod) {
 	for _, method := range s.engine.accounts.grants.AuthMethods() {
+		if method.Name() == mysql.CachingSha2Password {
+			method = cachingSHA2Method{method, s.engine.accounts}
+		}
 		methods = append(methods, authenticationMethod{method, s.engine})
 	}
 	return methods
@@ -88,7 +74,20 @@ type authenticationMethod struct {
 }
 
 func (m authenticationMethod) HandleUser(connection *mysql.Conn, name string) bool {
-	return m.engine.accounts.refresh() == nil && m.AuthMethod.HandleUser(connection, name)
+	user, err := m.engine.accounts.findUser(name, getHost(connection.RemoteAddr()))
+	if err != nil {
+		return m.Name() == mysql.CachingSha2Password
+	}
+	return string(m.Name()) == user.Plugin
+}
+
+func getHost(address net.Addr) string {
+	host, _, _ := net.SplitHostPort(address.String())
+	return host
+}
+
+func newAccessDeniedError(name string) error {
+	return mysql.NewSQLError(mysql.ERAccessDeniedError, mysql.SSAccessDeniedError, "Access denied for user '%s'", name)
 }
 
 func (m authenticationMethod) HandleAuthPluginData(
@@ -101,8 +100,7 @@ func (m authenticationMethod) HandleAuthPluginData(
 	if name == RootAccount { // its token cannot be guessed, and must work beside a client with a stale password
 		return authenticated, err
 	}
-	host, _, _ := net.SplitHostPort(address.String())
-	if refusal := m.engine.RecordLogin(host, err == nil); refusal != nil {
+	if refusal := m.engine.RecordLogin(getHost(address), err == nil); refusal != nil {
 		return nil, mysql.NewSQLError(errorHostIsBlocked, "", "%v", refusal)
 	}
 	return authenticated, err
@@ -111,7 +109,7 @@ func (m authenticationMethod) HandleAuthPluginData(
 func (m authenticationMethod) checkPassword(
 	connection *mysql.Conn, name string, challenge, response []byte, address net.Addr,
 ) (mysql.Getter, error) {
-	denial := mysql.NewSQLError(mysql.ERAccessDeniedError, mysql.SSAccessDeniedError, "Access denied for user '%s'", name)
+	denial := newAccessDeniedError(name)
 	// go-mysql-server indexes a native response without checking its length.
 	if m.Name() == mysql.MysqlNativePassword && len(response) != sha1.Size {
 		return nil, denial

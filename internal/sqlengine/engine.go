@@ -37,9 +37,10 @@ var ErrClosed = errors.New("the SQL engine is closed")
 // The memory for the retained rows of one statement and of all. With a large merge, a node then fits in 4 GB.
 const maxStatementMemoryBytes, maxTotalMemoryBytes = 1024 << 20, 1536 << 20
 
-// Options configures an Engine. Store, RootPassword and Branches are required.
+// Options configures an Engine. Store, Accounts, RootPassword and Branches are required.
 type Options struct {
 	Store        *store.Store
+	Accounts     AccountRegistry
 	RootPassword string
 	Branches     *branch.Manager
 	// WaitForReplicas is called after each commit of a session whose mesh_min_replicas is above zero. It
@@ -98,7 +99,7 @@ func New(options Options) (*Engine, error) {
 		append(function.GetLockingFuncs(ctx, e.executor.LS), sql.FunctionN{Name: "version", Fn: function.NewVersion("")})...)
 	analyzer.Runner, analyzer.ExecBuilder.Runner = nestedRunner{}, nestedRunner{}
 	analyzer.ExecBuilder.PriorityBuilder = nodeInterceptor{}
-	e.accounts = newAccounts(options.Store, analyzer.Catalog.MySQLDb, options.RootPassword)
+	e.accounts = newAccounts(options.Accounts, analyzer.Catalog.MySQLDb, options.RootPassword)
 	return e, e.accounts.refresh()
 }
 

@@ -13,6 +13,7 @@ import (
 	errorkinds "gopkg.in/src-d/go-errors.v1"
 
 	"meshdb/internal/disk"
+	"meshdb/internal/peer"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
 	"meshdb/internal/typing"
@@ -36,6 +37,7 @@ var sentinelCodes = map[error]errorCode{
 	typing.ErrResultOutOfRange:   {1690, "22003"},
 	typing.ErrValueTooLong:       {1301, "HY000"},
 	store.ErrTransactionTooLarge: {1197, "HY000"},
+	peer.ErrNotAdministrator:     {1227, "42000"},
 	ErrClosed:                    {1053, "08S01"},
 	context.Canceled:             {1317, "70100"},
 	context.DeadlineExceeded:     {3024, "HY000"},

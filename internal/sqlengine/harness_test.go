@@ -38,7 +38,7 @@ func newTestNode(t testing.TB) *testNode {
 func startEngine(t testing.TB, node *storetest.Node) *testNode {
 	branches, err := branch.OpenManager(node.Store, "branches")
 	require.NoError(t, err)
-	engine, err := New(Options{Store: node.Store, Branches: branches, RootPassword: testPassword})
+	engine, err := New(Options{Store: node.Store, Accounts: storetest.UnsignedAccounts{Store: node.Store}, Branches: branches, RootPassword: testPassword})
 	require.NoError(t, err)
 	// Closing a store waits for every view, so each test also checks that none leaks.
 	t.Cleanup(func() {

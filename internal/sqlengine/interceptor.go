@@ -40,6 +40,11 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 		}
 	case *plan.LoadData:
 		return nil, errLoadData
+	case *plan.CreateUser, *plan.AlterUser, *plan.RenameUser, *plan.DropUser, *plan.CreateRole, *plan.DropRole,
+		*plan.Grant, *plan.GrantRole, *plan.Revoke, *plan.RevokeRole:
+		if s.isInStatement || s.transaction.ProcedureDepth > 0 {
+			return nil, errAccountStatementInProgram
+		}
 	case *plan.Set:
 		return nil, checkVariableScopes(ctx, node)
 	case *plan.InsertInto:

@@ -2,7 +2,12 @@ package sqlengine
 
 import (
 	"bytes"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"net"
@@ -28,8 +33,8 @@ const (
 	acceptRetryDelay = 100 * time.Millisecond
 )
 
-// Serve accepts MySQL connections until the engine closes, which closes listener. tlsConfig can be nil;
-// clients that are not on loopback must use TLS.
+// Serve accepts MySQL connections until the engine closes, which closes listener. A nil tlsConfig selects
+// a self-signed certificate. Clients that are not on loopback must use TLS.
 func (e *Engine) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 	e.mutex.Lock()
 	isClosed := e.isClosed
@@ -43,12 +48,27 @@ func (e *Engine) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 		Listener: &limitedListener{Listener: listener, engine: e}, Handler: protocolHandler{e},
 		AuthServer: authenticationServer{e}, ConnReadBufferSize: mysql.DefaultConnBufferSize,
 	})
+	if err == nil && tlsConfig == nil {
+		tlsConfig, err = newSelfSignedConfig()
+	}
 	if err != nil {
 		return err
 	}
 	server.TLSConfig = tlsConfig
 	server.Accept()
 	return nil
+}
+
+// newSelfSignedConfig does what MySQL does without a certificate. By default its clients use TLS if it is offered,
+// and send a password for caching_sha2_password in no other way.
+func newSelfSignedConfig() (*tls.Config, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: "meshdb"}, NotBefore: time.Unix(0, 0), NotAfter: time.Now().AddDate(10, 0, 0)}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	return &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: key}}}, err
 }
 
 // limitedListener enforces the limits that the protocol library lacks.
