@@ -2,6 +2,7 @@ package main
 
 import (
 	"net/url"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -13,7 +14,8 @@ func newLogCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "log --data DIR",
 		Short: "List commits, newest first",
-		Long:  "List the retained commits in the reverse of the order in which this node applied them.",
+		Long: `List the retained commits in the reverse of the order in which this node applied them. A commit's time comes from
+the clock of the node that made it. With --arrived, or --node of another node, --since also lists what arrived since.`,
 		Example: `  meshdb log --data north --since 7d --node laptop-7
   meshdb log --data north --table patients --row 17`,
 	}
@@ -28,8 +30,10 @@ func newLogCommand() *cobra.Command {
 	addParameterFlag(command, query, "message", "only commits whose message contains `TEXT`")
 	addParameterFlag(command, query, "before", "continue a listing after this `COMMIT`")
 	addParameterFlag(command, query, "branch", "list the log of the branch `NAME`")
+	includesArrivals := command.Flags().Bool("arrived", false, "with --since, also list older commits that arrived since")
 	addLimitFlag(command, query, "50")
 	return newClientCommand(command, func(i *invocation) error {
+		query.Set("arrived", strconv.FormatBool(*includesArrivals))
 		return readAPI(i, "/commits", query, func(list api.CommitList) {
 			table := terminal.NewTable(i.output, "COMMIT", "TIME", "NODE", "AUTHOR", "KIND", "ROWS", "MESSAGE")
 			defer table.Flush()

@@ -59,6 +59,8 @@ func (s *Server) listCommits(c *call) (CommitList, error) {
 		Before:  query.getText("before"),
 		Limit:   query.getLimit(),
 	}
+	// Another node's clock can be wrong, so its commits are also searched by arrival.
+	filter.IncludesArrivals = query.getBoolean("arrived") || filter.Node != "" && filter.Node != s.node.Identity.GetName()
 	return readView(s, query, func(view *store.View) (CommitList, error) {
 		commits, err := history.ListCommits(c.getContext(), view, filter)
 		return CommitList{Commits: append([]history.Commit{}, commits...)}, err
