@@ -102,14 +102,17 @@ func TestNewerBundleIsRefused(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(readFile(t, firstFixtures, "laptop", peer.IdentityFileName)), &identity))
 	key, err := agessh.NewEd25519Identity(ed25519.NewKeyFromSeed(identity.Seed))
 	require.NoError(t, err)
-	var bundle bytes.Buffer
-	encryptor, err := age.Encrypt(&bundle, key.Recipient())
-	require.NoError(t, err)
-	_, err = encryptor.Write(wire.AppendBytes(nil, `{"version": 99}`))
-	require.NoError(t, err)
-	require.NoError(t, encryptor.Close())
+	laptop := openCopy(t, firstFixtures, "laptop")
+	for _, header := range []string{`{"version": 99}`, `{"version": 2, "semantics": 99}`} {
+		var bundle bytes.Buffer
+		encryptor, err := age.Encrypt(&bundle, key.Recipient())
+		require.NoError(t, err)
+		_, err = encryptor.Write(wire.AppendBytes(nil, header))
+		require.NoError(t, err)
+		require.NoError(t, encryptor.Close())
 
-	_, err = openCopy(t, firstFixtures, "laptop").Network.ApplyBundle(t.Context(), &bundle)
-	require.ErrorIs(t, err, peer.ErrInvalidBundle)
-	require.Regexp(t, newerVersionPattern, err.Error())
+		_, err = laptop.Network.ApplyBundle(t.Context(), &bundle)
+		require.ErrorIs(t, err, peer.ErrInvalidBundle)
+		require.Regexp(t, newerVersionPattern, err.Error())
+	}
 }
