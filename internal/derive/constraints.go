@@ -76,7 +76,8 @@ func (f *FoldedRows) runConstraintTasks(pool concurrent.Pool, after State, tasks
 	return err
 }
 
-// checkUnique recounts the rows that hold each changed value of a UNIQUE index.
+// checkUnique recounts the rows that hold each changed value of a UNIQUE index. If the value already has conflicts,
+// every row that the change leaves alone has one, so it counts only to two.
 func checkUnique(table *schema.Table, index *schema.Index, changes *kv.Run) constraintTask {
 	return func(after State, report func(*schema.Table) *conflictChanges) (err error) {
 		conflict := merge.Conflict{Kind: merge.ConflictUnique, Subject: uint64(index.ID)}
@@ -88,20 +89,42 @@ func checkUnique(table *schema.Table, index *schema.Index, changes *kv.Run) cons
 			if !group.hasAddition && stored.isEmpty {
 				continue
 			}
-			stored.reportObsolete(report, group.value)
-			rowCount := 0
+			rowCount, hasConflicts := 0, stored.hasConflicts(group.value)
 			for rowKey := range rows.FindRows(group.value) {
 				if rowCount++; rowCount == 1 {
 					firstKey = append(firstKey[:0], rowKey...)
 					continue
+				} else if hasConflicts {
+					break
 				} else if rowCount == 2 {
 					report(table).require(conflict, group.value, firstKey)
 				}
 				report(table).require(conflict, group.value, rowKey)
 			}
+			if !hasConflicts {
+				continue
+			} else if rowCount < 2 {
+				stored.reportObsolete(report, group.value)
+				continue
+			}
+			for _, change := range changes.Entries[group.start:group.end] {
+				if rowKey := GetRowKey(table, index, changes.GetKey(change)); change.IsDeletion() {
+					report(table).obsolete.Add(EncodeConflictKey(conflict, group.value, rowKey), nil)
+				} else {
+					report(table).require(conflict, group.value, rowKey)
+				}
+			}
 		}
 		return nil
 	}
+}
+
+func (r *conflictReader) hasConflicts(constraintValue []byte) bool {
+	if r.isEmpty {
+		return false
+	}
+	prefix := EncodeConflictKey(r.conflict, constraintValue, nil)
+	return r.cursor.Seek(prefix) && bytes.HasPrefix(r.cursor.GetKey(), prefix)
 }
 
 func GetForeignKeyConflict(key *schema.ForeignKey) merge.Conflict {
