@@ -21,8 +21,12 @@ type unionIndex struct {
 	rangeParts []sql.IndexLookup
 }
 
+// MaxIndexedTermCount bounds the terms of an AND, OR or NOT IN from which go-mysql-server derives index ranges, in
+// time quadratic in their number.
+const MaxIndexedTermCount = 256
+
 // lookUpDisjunction returns an empty lookup unless each alternative of condition has an equality or a range on an
-// index, and they are not just such conditions on one index, which go-mysql-server serves itself.
+// index, and they are not just a few such conditions on one index, which go-mysql-server serves itself.
 func (t *table) lookUpDisjunction(ctx *sql.Context, condition sql.Expression) sql.IndexLookup {
 	if _, isDisjunction := condition.(*expression.Or); !isDisjunction {
 		return sql.IndexLookup{}
@@ -56,7 +60,7 @@ func (t *table) lookUpDisjunction(ctx *sql.Context, condition sql.Expression) sq
 		union.parts, hasOtherConditions = append(union.parts, best), hasOtherConditions || bestMatchCount < len(conditions)
 	}
 	hasSeveralIndexes := slices.ContainsFunc(union.parts, func(part sql.IndexLookup) bool { return part.Index != union.parts[0].Index })
-	if union.Index == nil || !hasSeveralIndexes && (!hasOtherConditions || len(union.rangeParts) > 0) {
+	if union.Index == nil || !hasSeveralIndexes && (!hasOtherConditions || len(union.rangeParts) > 0) && len(union.parts) <= MaxIndexedTermCount {
 		return sql.IndexLookup{}
 	}
 	return sql.IndexLookup{Index: &union, Ranges: sql.MySQLRangeCollection{union.getFullRange()}}

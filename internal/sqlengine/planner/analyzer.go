@@ -36,7 +36,7 @@ func init() {
 func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 	created := analyzer.NewBuilder(provider).AddOverrides(sql.EngineOverrides{
 		Builder:                         sql.BuilderOverrides{Parser: typing.NewParser(syntax.NewParser())},
-		CostedIndexScanExpressionFilter: triggerConditionFilter{},
+		CostedIndexScanExpressionFilter: longConditionFilter{triggerConditionFilter{}},
 	}).Build()
 	created.Coster = new(coster)
 	created.Catalog.StatsProvider = noStatistics{memory.NewStatsProv()}
@@ -62,6 +62,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			batch.Rules = slices.Concat(batch.Rules[:1], newRules(widenSubqueryTests), batch.Rules[1:])
 			insertRuleBefore(batch, "optimizeJoins", skipUnusedColumns)
 			insertRuleBefore(batch, "pushFilters", reduceOuterJoins)
+			insertRuleBefore(batch, "pushFilters", shortenConjunctions)
 			wrapRule(batch, "optimizeJoins", orderLargeJoins)
 			wrapRule(batch, "optimizeJoins", keepAliases)
 			wrapRule(batch, "optimizeJoins", hideOuterConditions)

@@ -1,0 +1,122 @@
+package planner
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/typing"
+)
+
+// longConditionFilter extends a filter of index selection with shortenCondition.
+type longConditionFilter struct{ sql.ExpressionTreeFilter }
+
+func (f longConditionFilter) Next(condition sql.Expression) sql.Expression {
+	return f.ExpressionTreeFilter.Next(shortenCondition(condition))
+}
+
+// shortenCondition returns an equivalent of condition that shows index selection few terms.
+func shortenCondition(condition sql.Expression) sql.Expression {
+	switch condition := condition.(type) {
+	case *expression.Not:
+		if list, isList := condition.Child.(*expression.InTuple); isList && len(list.Right().Children()) > backend.MaxIndexedTermCount {
+			return &typing.OpaqueCondition{Expression: condition}
+		}
+	case *expression.And:
+		if shown, hidden := splitConjuncts(appendTerms[*expression.And](nil, condition)); len(hidden) > 0 {
+			return expression.JoinAnd(append(shown, &typing.OpaqueCondition{Expression: expression.JoinAnd(hidden...)})...)
+		}
+	case *expression.Or:
+		if alternatives := appendTerms[*expression.Or](nil, condition); len(alternatives) > backend.MaxIndexedTermCount {
+			implied, _ := splitConjuncts(findImpliedLists(alternatives))
+			return expression.JoinAnd(append(implied, &typing.OpaqueCondition{Expression: condition})...)
+		}
+	}
+	return condition
+}
+
+// maxListProduct bounds the combinations of the elements of several IN lists, each of which becomes a range.
+const maxListProduct = 4096
+
+// splitConjuncts always shows the longest IN list, which is likely to be the one on a key.
+func splitConjuncts(conjuncts []sql.Expression) (shown, hidden []sql.Expression) {
+	longest, listProduct := -1, 1
+	for index, conjunct := range conjuncts {
+		if listLength := getListLength(conjunct); listLength > listProduct {
+			longest, listProduct = index, listLength
+		}
+	}
+	for index, conjunct := range conjuncts {
+		_, isOpaque := conjunct.(*typing.OpaqueCondition)
+		switch listLength := getListLength(conjunct); {
+		case isOpaque || index == longest:
+			shown = append(shown, conjunct)
+		case len(shown) >= backend.MaxIndexedTermCount || listLength > 1 && listProduct*listLength > maxListProduct:
+			hidden = append(hidden, conjunct)
+		default:
+			shown, listProduct = append(shown, conjunct), listProduct*listLength
+		}
+	}
+	return shown, hidden
+}
+
+// getListLength returns 1 unless condition is an IN list.
+func getListLength(condition sql.Expression) int {
+	if list, isList := condition.(*expression.InTuple); isList {
+		return max(1, len(list.Right().Children()))
+	}
+	return 1
+}
+
+// shortenConjunctions precedes the rule that moves conjuncts to their tables, which is quadratic too.
+func shortenConjunctions(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
+	return rewriteFilters(ctx, root, func(filter *plan.Filter) (sql.Node, transform.TreeIdentity, error) {
+		if len(appendTerms[*expression.And](nil, filter.Expression)) > backend.MaxIndexedTermCount {
+			return plan.NewFilter(ctx, shortenCondition(filter.Expression), filter.Child), transform.NewTree, nil
+		}
+		return filter, transform.SameTree, nil
+	})
+}
+
+func appendTerms[Operator expression.BinaryExpression](terms []sql.Expression, root sql.Expression) []sql.Expression {
+	if operator, ok := root.(Operator); ok {
+		return appendTerms[Operator](appendTerms[Operator](terms, operator.Left()), operator.Right())
+	}
+	return append(terms, root)
+}
+
+// findImpliedLists returns "column IN (...)" for each column that every alternative equates with a literal.
+func findImpliedLists(alternatives []sql.Expression) (lists []sql.Expression) {
+	for _, conjunct := range appendTerms[*expression.And](nil, alternatives[0]) {
+		column, _ := splitEquality(conjunct)
+		var literals expression.Tuple
+		for index := 0; column != nil && index == len(literals) && index < len(alternatives); index++ {
+			for _, candidate := range appendTerms[*expression.And](nil, alternatives[index]) {
+				if other, literal := splitEquality(candidate); other != nil && other.Id() == column.Id() {
+					literals = append(literals, literal)
+					break
+				}
+			}
+		}
+		if len(literals) == len(alternatives) {
+			lists = append(lists, expression.NewInTuple(column, literals))
+		}
+	}
+	return lists
+}
+
+// splitEquality returns nils unless condition is "column = literal".
+func splitEquality(condition sql.Expression) (*expression.GetField, *expression.Literal) {
+	if equality, ok := condition.(*expression.Equals); ok {
+		column, isField := equality.Left().(*expression.GetField)
+		if literal, isLiteral := equality.Right().(*expression.Literal); isField && isLiteral {
+			return column, literal
+		}
+	}
+	return nil, nil
+}
