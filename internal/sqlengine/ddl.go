@@ -1,10 +1,12 @@
 package sqlengine
 
 import (
+	"errors"
 	"regexp"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/sqlengine/backend"
@@ -33,12 +35,27 @@ func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlpa
 		if definition != nil && definition.OptSelect != nil {
 			return s.createTableFromQuery(ctx, statement, definition)
 		}
+		if definition != nil && definition.ViewSpec != nil {
+			return s.createView(ctx, statement)
+		}
 		alteration, _ := tree.(*sqlparser.AlterTable)
 		if alteration == nil {
 			return s.collectResult(ctx, statement)
 		}
 		return newOkResult(), s.alterTable(ctx, statement.text, alteration)
 	})
+}
+
+// createView refuses a view that refers to itself, which shows only once it has replaced its old definition.
+func (s *Session) createView(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+	result, err := s.collectResult(ctx, statement)
+	if err == nil {
+		_, _, bindErr := planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil).BindOnly(statement.getExecutedTree(ctx), statement.text, nil)
+		if cause, ok := errors.AsType[*mysql.SQLError](bindErr); ok && cause.Num == backend.ErrorRecursiveView {
+			err = cause
+		}
+	}
+	return result, err
 }
 
 // convertPattern finds the clause CONVERT TO, which the parser does not tell from DEFAULT CHARACTER SET.

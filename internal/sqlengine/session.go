@@ -31,8 +31,8 @@ type Session struct {
 	transaction  *backend.Transaction
 	explicit     explicitTransaction
 	lastCommit   causal.Dot
-	// hasWriteLock is true from LOCK TABLES ... WRITE until UNLOCK TABLES or BEGIN.
-	hasWriteLock bool
+	// unlockWrittenTables is set from LOCK TABLES ... WRITE until UNLOCK TABLES or BEGIN.
+	unlockWrittenTables func()
 	// isInStatement is true while a statement that is not a CALL runs, so that those of its triggers join it.
 	isInStatement bool
 	// calledDatabase is the database that the running CALL names.
@@ -108,6 +108,7 @@ func (s *Session) resetState(client sql.Client) {
 
 func (s *Session) releaseResources() {
 	s.rollback()
+	s.releaseTableLocks()
 	if s.state != nil {
 		_, _ = s.engine.executor.LS.ReleaseAll(s.newContext(context.Background(), "")) // GET_LOCK's; it cannot fail for their holder
 	}

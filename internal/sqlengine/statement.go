@@ -13,13 +13,8 @@ import (
 	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/sqlengine/operator"
 	"meshdb/internal/sqlengine/plancache"
-	"meshdb/internal/store"
 	"meshdb/internal/typing"
 )
-
-// maxOptimisticAttempts is the number of races that an autocommit statement can lose before it excludes
-// all other writers, after which it cannot lose.
-const maxOptimisticAttempts = 3
 
 // parsedStatement is a statement with the values of its parameters. tree is nil for empty text.
 type parsedStatement struct {
@@ -85,7 +80,7 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 		*sqlparser.GrantPrivilege, *sqlparser.GrantRole, *sqlparser.RevokePrivilege, *sqlparser.RevokeRole:
 		return changeAccounts()
 	case *sqlparser.LockTables:
-		return s.lockTables(ctx, statement, tree)
+		return newOkResult(), s.lockTables(ctx, statement, tree)
 	case *sqlparser.Load:
 		return resultSet{}, errLoadData
 	case *sqlparser.Call:
@@ -125,7 +120,8 @@ func (s *Session) startExecution(ctx *sql.Context, statement parsedStatement) (r
 }
 
 // collectResult runs a statement to its end.
-func (s *Session) collectResult(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+func (s *Session) collectResult(ctx *sql.Context, statement parsedStatement) (_ resultSet, err error) {
+	defer recoverFromCancelledCall(ctx, &err)
 	result, err := s.startExecution(ctx, statement)
 	if err != nil {
 		return result, err
@@ -146,8 +142,7 @@ func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sql
 		})
 	}
 	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
-	result, err := s.startExecution(ctx, statement)
-	s.warnOfWriteLock(ctx)
+	result, err := s.startAfterTableLocks(ctx, statement)
 	return resultSet{result.columns, cancellableRows{result.rows}}, err
 }
 
@@ -198,35 +193,6 @@ func (s *Session) runAttempt(ctx *sql.Context, properties backend.Statement, exe
 		err = ctx.Err() // see cancellableRows
 	}
 	return result, err
-}
-
-// runAndCommit runs a statement as one commit, again if it loses a race.
-func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
-	defer func() { s.transaction.Statement = backend.Statement{} }()
-	properties.IsReadOnly = s.isReadOnly(ctx)
-	s.explicit.accessMode = ""
-	restoreSession := s.state.saveStatementEffects()
-	for lossCount := 0; ; {
-		s.transaction.Rollback()
-		result, err := s.runAttempt(ctx, properties, execute)
-		var committed backend.CommitResult
-		if err == nil {
-			committed, err = s.commit(ctx)
-		}
-		s.transaction.Rollback()
-		if lockRequired, ok := errors.AsType[*backend.LockRequiredError](sql.UnwrapError(err)); ok {
-			if properties.LockedBranch != nil {
-				return result, backend.NewUnsupportedError("a statement that changes a branch and the node or another branch",
-					"use one statement for each")
-			}
-			properties.LockedBranch = &lockRequired.BranchName
-		} else if !errors.Is(err, store.ErrSerialization) || properties.Lock == backend.LockExclusive {
-			return result, err
-		} else if lossCount++; lossCount >= maxOptimisticAttempts {
-			properties.Lock, properties.LockedBranch = backend.LockExclusive, &committed.BranchName
-		}
-		restoreSession()
-	}
 }
 
 func (s *Session) runSet(ctx *sql.Context, statement parsedStatement) (resultSet, error) {

@@ -22,6 +22,18 @@ const maxCallDepth = 255
 
 const errorRecursionLimit = 1456
 
+// cancelledCall is the panic that ends a cancelled procedure, whose handlers could swallow any error.
+type cancelledCall struct{}
+
+// recoverFromCancelledCall is deferred by a function that can run a procedure.
+func recoverFromCancelledCall(ctx *sql.Context, err *error) {
+	if cause := recover(); cause == (cancelledCall{}) {
+		*err = ctx.Err()
+	} else if cause != nil {
+		panic(cause)
+	}
+}
+
 // nestedRunner runs the statements of stored procedures.
 type nestedRunner struct{}
 
@@ -29,7 +41,9 @@ func (nestedRunner) QueryWithBindings(
 	ctx *sql.Context, text string, tree sqlparser.Statement, bindings map[string]sqlparser.Expr, _ *sql.QueryFlags,
 ) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
 	s, statement := getSession(ctx), parsedStatement{text: text, tree: tree, bindings: bindings}
-	if s.transaction.ProcedureDepth >= maxCallDepth {
+	if ctx.Err() != nil {
+		panic(cancelledCall{})
+	} else if s.transaction.ProcedureDepth >= maxCallDepth {
 		return nil, nil, nil, mysql.NewSQLError(errorRecursionLimit, "", "the call exceeds the limit of %d nested procedures", maxCallDepth)
 	}
 	s.transaction.ProcedureDepth++

@@ -1,50 +1,76 @@
 package sqlengine
 
 import (
-	"slices"
+	"errors"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/sqlengine/backend"
 )
 
-// lockTables runs LOCK TABLES. No lock could exclude the writers on other nodes, so it takes none. READ locks
-// start a read-only transaction instead, whose snapshot gives mysqldump the consistency that it locks for.
-// Under a WRITE lock, statements commit as usual.
-func (s *Session) lockTables(ctx *sql.Context, statement parsedStatement, tree *sqlparser.LockTables) (resultSet, error) {
-	if err := s.commitImplicitly(ctx); err != nil {
-		return resultSet{}, err
-	}
+// lockTables runs LOCK TABLES, which excludes the other sessions of this node. With only READ locks it starts a read-only
+// transaction instead, whose snapshot gives mysqldump the consistency that it locks for, and stops no writer.
+func (s *Session) lockTables(ctx *sql.Context, statement parsedStatement, tree *sqlparser.LockTables) (err error) {
+	err = s.commitImplicitly(ctx)
+	s.releaseTableLocks()
 	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
-	result, err := s.collectResult(ctx, statement) // checks the names and privileges, and takes the snapshot
-	if err != nil {
-		return result, err
+	var names, writtenNames []backend.TableIdentity
+	hasWriteLock := false
+	for index := 0; err == nil && index < len(tree.Tables); index++ {
+		found := backend.ListStoredTables(ctx, func() { // also checks the name and the privileges
+			single := &sqlparser.LockTables{Tables: tree.Tables[index : index+1]}
+			_, _, err = planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil).BindOnly(single, statement.text, nil)
+		})
+		if mode := tree.Tables[index].Lock; mode == sqlparser.LockWrite || mode == sqlparser.LockLowPriorityWrite {
+			writtenNames, hasWriteLock = append(writtenNames, found...), true
+		}
+		names = append(names, found...)
 	}
-	ctx.ClearWarnings() // that the tables are not lockable
-	s.hasWriteLock = slices.ContainsFunc(tree.Tables, func(table *sqlparser.TableAndLockType) bool {
-		return table.Lock == sqlparser.LockWrite || table.Lock == sqlparser.LockLowPriorityWrite
-	})
-	if !s.hasWriteLock {
+	s.transaction.Rollback()
+	ctx.ClearWarnings()
+	if err != nil {
+		return err
+	} else if hasWriteLock {
+		s.unlockWrittenTables, err = s.transaction.LockTables(ctx, names, writtenNames)
+	} else if err = s.transaction.WaitForTables(ctx, names); err == nil {
 		s.explicit = explicitTransaction{isBegun: true, accessMode: sqlparser.TxReadOnly, isReadLock: true}
 	}
-	return result, nil
+	return err
 }
 
 // unlockTables runs UNLOCK TABLES which, as in MySQL, ends the open transaction only after LOCK TABLES.
 func (s *Session) unlockTables(ctx *sql.Context) error {
-	if !s.hasWriteLock && !s.explicit.isReadLock {
+	if s.unlockWrittenTables == nil && !s.explicit.isReadLock {
 		return nil
 	}
-	s.hasWriteLock = false
+	defer s.releaseTableLocks()
 	return s.commitImplicitly(ctx)
 }
 
-// warnOfWriteLock is for a query. Loading a dump only writes, but a client that reads under the lock
-// expects the rows to stay as they are.
-func (s *Session) warnOfWriteLock(ctx *sql.Context) {
-	if s.hasWriteLock {
-		ctx.Warn(mysql.ERNotSupportedYet, "LOCK TABLES ... WRITE excludes no other writer: use a transaction with SELECT ... FOR UPDATE")
+func (s *Session) releaseTableLocks() {
+	if unlock := s.unlockWrittenTables; unlock != nil {
+		s.unlockWrittenTables = nil
+		unlock()
+	}
+}
+
+// startAfterTableLocks is startExecution for a query. If it takes the transaction's snapshot, it waits for the WRITE locks
+// on its tables.
+func (s *Session) startAfterTableLocks(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+	s.transaction.Statement.CanRestart = !s.transaction.HasSnapshot()
+	defer func() { s.transaction.Statement.CanRestart = false }()
+	var names []backend.TableIdentity
+	for {
+		result, err := s.startExecution(ctx, statement)
+		locked, isLocked := errors.AsType[*backend.TableLockedError](err)
+		if !isLocked {
+			return result, err
+		}
+		names = append(names, locked.Name)
+		if err := s.transaction.WaitForTables(ctx, names); err != nil {
+			return resultSet{}, err
+		}
 	}
 }

@@ -1,8 +1,13 @@
 package sqlengine
 
 import (
+	"fmt"
+	"sync"
 	"testing"
 
+	"meshdb/internal/sqlengine/backend"
+
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/stretchr/testify/require"
 )
 
@@ -16,13 +21,94 @@ func TestReadLockReadsOneSnapshot(t *testing.T) {
 	reader.requireRows("UNLOCK TABLES; SELECT * FROM t", "1")
 }
 
-func TestWriteLockWarnsOnlyOfQueries(t *testing.T) {
-	holder, other := newSessionPair(t, "CREATE TABLE t (id INT PRIMARY KEY)")
-	holder.requireRows("LOCK TABLES t WRITE; SHOW WARNINGS")
-	holder.requireRows("INSERT INTO t VALUES (1); SHOW WARNINGS")
-	other.requireRows("SELECT * FROM t", "1")
-	require.Contains(t, holder.execute("SELECT * FROM t; SHOW WARNINGS")[0], "excludes no other writer")
-	holder.requireRows("UNLOCK TABLES; SELECT * FROM t; SHOW WARNINGS")
+func TestClientsUnderWriteLockAllocateDistinctNumbers(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE invoices (number INT)")
+	var clients sync.WaitGroup
+	for autocommit := range 4 {
+		session := node.openSession(RootAccount, "main")
+		session.execute(fmt.Sprintf("SET autocommit = %d", autocommit%2))
+		clients.Go(func() {
+			for range 10 {
+				number := session.execute("LOCK TABLES invoices WRITE; SELECT COALESCE(MAX(number), 0) + 1 FROM invoices")[0]
+				session.execute("INSERT INTO invoices VALUES (" + number + "); UNLOCK TABLES")
+			}
+		})
+	}
+	clients.Wait()
+	node.root.requireRows("SELECT COUNT(DISTINCT number), MAX(number) FROM invoices", "40 40")
+}
+
+func TestWriteLockExcludesOtherSessions(t *testing.T) {
+	node := newTestNode(t)
+	holder := node.openSession(RootAccount, "main")
+	holder.execute("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE source LIKE t; CREATE TABLE unrelated LIKE t; CREATE VIEW v AS SELECT * FROM t")
+	holder.execute("LOCK TABLES t WRITE, source READ; INSERT INTO t VALUES (1)")
+	var clients sync.WaitGroup
+	for _, statement := range []string{
+		"INSERT INTO t VALUES (2)", "BEGIN; DELETE FROM t; COMMIT", "TRUNCATE t", "SELECT * FROM v", "LOCK TABLES t READ", "LOCK TABLES t WRITE",
+		"INSERT INTO source VALUES (1)",
+	} {
+		session := node.openSession(RootAccount, "main")
+		clients.Go(func() { session.requireError("SET lock_wait_timeout = 1;"+statement, 1205) })
+	}
+	node.root.requireRows("INSERT INTO unrelated VALUES (1); SELECT * FROM source")
+	clients.Wait()
+	clients.Go(func() { node.root.requireRows("SELECT * FROM t", "1", "3") })
+	holder.execute("INSERT INTO t VALUES (3)")
+	holder.Close()
+	clients.Wait()
+}
+
+func TestContendedStatementLocksOnlyItsTable(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(accountsTable + "; CREATE TABLE unrelated (id INT PRIMARY KEY); SET lock_wait_timeout = 1")
+	loser, attemptCount := node.openSession(RootAccount, "main"), 0
+	require.NoError(t, loser.runCommand(t.Context(), "", func(ctx *sql.Context) error {
+		update, _, err := loser.parseText(ctx, "UPDATE t SET n = n + 100", false)
+		require.NoError(t, err)
+		_, err = loser.runAndCommit(ctx, backend.Statement{}, func() (resultSet, error) {
+			result, err := loser.collectResult(ctx, update)
+			if attemptCount++; attemptCount <= tableLockLossCount {
+				node.root.execute("UPDATE t SET n = n + 1 WHERE id = 1")
+			} else {
+				node.root.requireError("UPDATE t SET n = 0 WHERE id = 1", 1205)
+				node.root.requireRows("INSERT INTO unrelated VALUES (1); SELECT n FROM t WHERE id = 1", "13")
+				peer := node.newPeer()
+				peer.root.execute("INSERT INTO unrelated VALUES (2)")
+				node.syncWith(peer)
+			}
+			return result, err
+		})
+		return err
+	}))
+	node.root.requireRows("SELECT n, (SELECT COUNT(*) FROM unrelated) FROM t WHERE id = 1", "113 2")
+}
+
+func TestQueryOfNewTableDoesNotBlockSync(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(accountsTable + "; SELECT GET_LOCK('resume', 0)")
+	peer, creator := node.newPeer(), node.openSession(RootAccount, "main")
+	var creation sync.WaitGroup
+	creation.Go(func() {
+		creator.execute("CREATE TABLE report AS SELECT id, GET_LOCK('started', id) + GET_LOCK('resume', 600 + id) AS result FROM t")
+	})
+	node.root.waitForLock("started")
+	peer.root.execute("INSERT INTO t VALUES (4, 0, 4)")
+	node.syncWith(peer)
+	node.root.execute("SELECT RELEASE_LOCK('resume')")
+	creation.Wait()
+	node.root.requireRows("SELECT COUNT(*), (SELECT COUNT(*) FROM t) FROM report", "3 4")
+}
+
+func TestLockOptionsAreRefused(t *testing.T) {
+	session, _ := newSessionPair(t, accountsTable)
+	for _, statement := range []string{
+		"SELECT * FROM t FOR UPDATE NOWAIT", "BEGIN; SELECT * FROM t FOR UPDATE OF t SKIP LOCKED",
+		"DELETE FROM t WHERE id = (SELECT id FROM (SELECT id FROM t LIMIT 1 FOR UPDATE SKIP LOCKED) oldest)",
+	} {
+		require.Contains(t, session.requireError(statement, 1235).Message, "SKIP LOCKED or NOWAIT")
+	}
 }
 
 func TestUnlockCommitsOnlyAfterLock(t *testing.T) {

@@ -110,7 +110,7 @@ func (s *Session) begin(ctx *sql.Context, begin *sqlparser.Begin, text string) e
 	if err := s.commitImplicitly(ctx); err != nil {
 		return err
 	}
-	s.hasWriteLock = false
+	s.releaseTableLocks()
 	s.explicit = explicitTransaction{isBegun: true, accessMode: accessMode}
 	// The parser drops WITH CONSISTENT SNAPSHOT.
 	if strings.Contains(strings.ToLower(text), "consistent") {
@@ -181,8 +181,12 @@ func (s *Session) commitImplicitly(ctx *sql.Context) error {
 	return err
 }
 
+func (s *Session) commitLocally(ctx *sql.Context) (backend.CommitResult, error) {
+	return s.transaction.Commit(ctx, ctx.Client().User, getVariable[string](ctx, messageVariable))
+}
+
 func (s *Session) commit(ctx *sql.Context) (backend.CommitResult, error) {
-	result, err := s.transaction.Commit(ctx, ctx.Client().User, getVariable[string](ctx, messageVariable))
+	result, err := s.commitLocally(ctx)
 	if err != nil {
 		return result, err
 	}

@@ -18,3 +18,14 @@ func TestUncommittedDuplicatesAreVisible(t *testing.T) {
 	session.requireRows("SELECT id FROM t WHERE u = 1", "1", "4")
 	session.requireRows("SELECT b.id FROM t a JOIN t b ON b.u = a.id WHERE a.id = 1", "1", "4")
 }
+
+func TestUniqueConflictsFollowEachCorrection(t *testing.T) {
+	session, _ := newSessionPair(t, accountsTable+"; SET unique_checks = 0")
+	for _, step := range [][2]string{
+		{"INSERT INTO t VALUES (4, 0, 1)", "[1],[4]"}, {"INSERT INTO t VALUES (0, 0, 1), (5, 0, 1)", "[0],[1],[4],[5]"},
+		{"UPDATE t SET u = 7 WHERE id = 4", "[0],[1],[5]"},
+		{"BEGIN; DELETE FROM t WHERE id < 2; INSERT INTO t VALUES (6, 0, 1); COMMIT", "[5],[6]"}, {"DELETE FROM t WHERE id = 5", "NULL"},
+	} {
+		session.requireRows(step[0]+"; SELECT GROUP_CONCAT(k ORDER BY k) FROM (SELECT CONCAT(row_key) k FROM mesh_conflicts) c", step[1])
+	}
+}

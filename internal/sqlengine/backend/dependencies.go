@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -82,7 +83,7 @@ func (d *Dependencies) AreCurrent(ctx *sql.Context) bool {
 
 func (t *Transaction) inspectTable(ctx *sql.Context, definition *schema.Table, branchName string) (tableDependency, error) {
 	view, err := t.GetView(ctx, branchName)
-	if err != nil {
+	if err = cmp.Or(err, t.checkReadable(TableIdentity{branchName, definition.ID})); err != nil {
 		return tableDependency{}, err
 	}
 	broken, err := findBrokenConstraints(view, definition)

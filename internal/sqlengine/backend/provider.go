@@ -12,6 +12,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -30,6 +31,10 @@ type Provider struct {
 	branches *branch.Manager
 	keys     keyGenerator
 	tables   sync.Map // tableKey to *table
+
+	tableLocks sync.Map // TableIdentity to *tableLock
+	// unlockCount counts the releases of WRITE locks.
+	unlockCount atomic.Uint64
 }
 
 var _ sql.CollatedDatabaseProvider = (*Provider)(nil)

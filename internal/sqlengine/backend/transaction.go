@@ -45,6 +45,8 @@ type Statement struct {
 	AllowsDuplicates bool
 	// LocksRows is true for SELECT ... FOR UPDATE.
 	LocksRows bool
+	// CanRestart is true while the caller handles a *TableLockedError.
+	CanRestart bool
 	// IsReadOnly is true in a READ ONLY transaction.
 	IsReadOnly bool
 	// Lock is taken on the store of LockedBranch if that is set. Otherwise the first write fails with a
@@ -99,6 +101,11 @@ type Transaction struct {
 	dependencies *Dependencies
 	// variableColumns holds the columns that the session has read into variables.
 	variableColumns columnSet
+
+	// lockedTables lists the tables that the session has locked exclusively, and readableTables those that nobody had
+	// locked when the snapshots were taken. unlockCount is Provider.unlockCount before the first snapshot.
+	lockedTables, readableTables []TableIdentity
+	unlockCount                  uint64
 }
 
 // source is a transaction on the store of the node or of one branch.
@@ -130,6 +137,9 @@ func (t *Transaction) open(ctx context.Context, branchName string) (*source, err
 	target, release, err := t.provider.AcquireStore(branchName)
 	if err != nil {
 		return nil, err
+	}
+	if len(t.sources) == 0 {
+		t.unlockCount, t.readableTables = t.provider.unlockCount.Load(), nil
 	}
 	locked := t.Statement.LockedBranch
 	opened := &source{branchName: branchName, release: release, isLocked: locked != nil && *locked == branchName}
@@ -265,11 +275,13 @@ type CommitResult struct {
 	Commit     causal.Dot // zero if the transaction had no net effect
 	RowCount   int
 	BranchName string // of the store written, even if the commit failed
+	// ContendedTables lists the tables whose other writers can make the commit lose a race.
+	ContendedTables []TableIdentity
 }
 
 // Commit ends the transaction, and returns once its changes are durable. It fails with
 // store.ErrSerialization if it lost a race.
-func (t *Transaction) Commit(ctx context.Context, author, message string) (CommitResult, error) {
+func (t *Transaction) Commit(ctx *sql.Context, author, message string) (CommitResult, error) {
 	defer t.Rollback()
 	written := t.findWritten()
 	if written == nil {
@@ -282,13 +294,22 @@ func (t *Transaction) Commit(ctx context.Context, author, message string) (Commi
 	if written.allowsDuplicates {
 		options.AllowedConflicts = append(options.AllowedConflicts, merge.ConflictUnique)
 	}
+	var tables []TableIdentity
+	for _, id := range written.ListWrittenTables() {
+		tables = append(tables, TableIdentity{written.branchName, id})
+	}
+	shared, err := t.acquireLocks(ctx, tables, sharedWeight)
+	if err != nil {
+		return CommitResult{BranchName: written.branchName, ContendedTables: tables}, err
+	}
+	defer t.releaseLocks(shared, sharedWeight)
 	result, err := written.Commit(ctx, options)
 	if broken, ok := errors.AsType[*store.ConstraintError](err); ok {
 		err = convertConflict(broken.Conflict)
 		// The editor has checked each row against the snapshot, so another commit caused the break.
-		if t.Statement.Lock == LockNone {
-			err = &constraintRaceError{broken.Conflict}
+		if t.Statement.Lock == LockNone || t.Statement.Lock == LockSerial && !t.Statement.NeedsDeclarations {
+			err, tables = &constraintRaceError{broken.Conflict}, appendRelatedTables(tables, written.GetCatalog())
 		}
 	}
-	return CommitResult{result.Commit, result.RowCount, written.branchName}, err
+	return CommitResult{result.Commit, result.RowCount, written.branchName, tables}, err
 }

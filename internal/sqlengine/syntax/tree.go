@@ -81,6 +81,8 @@ func (c *treeChecker) checkNode(pointer reflect.Value, depth int) (err error) {
 		if strings.HasSuffix(node.Type, " skip locked") || strings.HasSuffix(node.Type, " nowait") {
 			return errLockOption
 		}
+	case *sqlparser.Loop:
+		addCancellationPoint(node)
 	case *sqlparser.RangeCond:
 		depth += betweenDepth
 	case *sqlparser.Select:
@@ -123,4 +125,13 @@ func (c *treeChecker) countExpansions(table *sqlparser.AliasedTableExpr) error {
 			"the statement exceeds the limit of %d direct and indirect references to common table expressions", maxExpansionCount)
 	}
 	return nil
+}
+
+// addCancellationPoint makes each iteration of loop run a query, because only a query can end a cancelled procedure.
+func addCancellationPoint(loop *sqlparser.Loop) {
+	switch loop.Statements[0].(type) {
+	case *sqlparser.Iterate, *sqlparser.BeginEndBlock, *sqlparser.FetchCursor:
+		always := sqlparser.IfStatementCondition{Expr: sqlparser.BoolVal(true), Statements: loop.Statements}
+		loop.Statements = sqlparser.Statements{&sqlparser.IfStatement{Conditions: []sqlparser.IfStatementCondition{always}}}
+	}
 }

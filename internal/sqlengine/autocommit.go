@@ -1,0 +1,63 @@
+package sqlengine
+
+import (
+	"errors"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/store"
+)
+
+// The numbers of lost races after which an autocommit statement excludes the other writers of its tables; also sync; and
+// every writer, so that it cannot lose.
+const tableLockLossCount, serialLossCount, exclusiveLossCount = 3, 4, 7
+
+// runAndCommit runs a statement as one commit, again if it loses a race.
+func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
+	defer func() { s.transaction.Statement = backend.Statement{} }()
+	properties.IsReadOnly = s.isReadOnly(ctx)
+	s.explicit.accessMode = ""
+	restoreSession := s.state.saveStatementEffects()
+	var contendedTables []backend.TableIdentity
+	for lossCount := 0; ; restoreSession() {
+		result, committed, err := s.commitAttempt(ctx, properties, contendedTables, execute)
+		if err == nil {
+			return result, s.acknowledge(ctx, committed.Commit, committed.BranchName)
+		} else if lockRequired, ok := errors.AsType[*backend.LockRequiredError](sql.UnwrapError(err)); ok {
+			if properties.LockedBranch != nil {
+				return result, backend.NewUnsupportedError("a statement that changes a branch and the node or another branch",
+					"use one statement for each")
+			}
+			properties.LockedBranch = &lockRequired.BranchName
+			continue
+		} else if !errors.Is(err, store.ErrSerialization) || properties.Lock == backend.LockExclusive {
+			return result, err
+		}
+		if lossCount++; lossCount >= tableLockLossCount {
+			contendedTables = append(contendedTables, committed.ContendedTables...)
+		}
+		switch lossCount {
+		case serialLossCount:
+			properties.Lock, properties.LockedBranch = backend.LockSerial, &committed.BranchName
+		case exclusiveLossCount:
+			properties.Lock = backend.LockExclusive
+		}
+	}
+}
+
+func (s *Session) commitAttempt(
+	ctx *sql.Context, properties backend.Statement, lockedTables []backend.TableIdentity, execute func() (resultSet, error),
+) (result resultSet, committed backend.CommitResult, err error) {
+	s.transaction.Rollback()
+	unlock, err := s.transaction.LockTables(ctx, lockedTables, nil)
+	if err != nil {
+		return result, committed, err
+	}
+	defer unlock()
+	defer s.transaction.Rollback()
+	if result, err = s.runAttempt(ctx, properties, execute); err == nil {
+		committed, err = s.commitLocally(ctx)
+	}
+	return result, committed, err
+}

@@ -1,0 +1,163 @@
+package backend
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+	"golang.org/x/sync/semaphore"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+)
+
+// This file holds the table locks of a node's sessions. A commit shares the lock of each table that it writes. LOCK
+// TABLES, and a statement that keeps losing races, take it exclusively. Sync takes none.
+
+// TableIdentity identifies a table of the node or of a branch.
+type TableIdentity struct {
+	branchName string
+	id         commit.TableID
+}
+
+func (n TableIdentity) compare(other TableIdentity) int {
+	return cmp.Or(cmp.Compare(n.branchName, other.branchName), cmp.Compare(n.id, other.id))
+}
+
+const sharedWeight, exclusiveWeight = 1, math.MaxInt32
+
+// deadlockTimeout bounds the wait of a session that holds a table lock for another, whose holder can be waiting for it.
+const deadlockTimeout = time.Second
+
+type tableLock struct {
+	weights *semaphore.Weighted
+	// readableFrom is the least Provider.unlockCount at which a snapshot has no partial work of a WRITE lock's holder.
+	readableFrom atomic.Uint64
+}
+
+func (p *Provider) getTableLock(name TableIdentity) *tableLock {
+	found, exists := p.tableLocks.Load(name)
+	if !exists {
+		found, _ = p.tableLocks.LoadOrStore(name, &tableLock{weights: semaphore.NewWeighted(exclusiveWeight)})
+	}
+	return found.(*tableLock)
+}
+
+// ListStoredTables returns the tables that resolve, which binds a statement, uses directly or through views.
+func ListStoredTables(ctx *sql.Context, resolve func()) (names []TableIdentity) {
+	for _, used := range RecordDependencies(ctx, resolve).tables {
+		names = append(names, TableIdentity{used.branchName, used.definition.ID})
+	}
+	return names
+}
+
+// acquireLocks takes weight of the lock of each table of names, except those that the session holds, and returns them.
+func (t *Transaction) acquireLocks(ctx *sql.Context, names []TableIdentity, weight int64) (acquired []TableIdentity, _ error) {
+	slices.SortFunc(names, TableIdentity.compare)
+	for _, name := range names {
+		if slices.Contains(t.lockedTables, name) || slices.Contains(acquired, name) {
+			continue
+		}
+		if weights := t.provider.getTableLock(name).weights; !weights.TryAcquire(weight) {
+			if err := t.waitForLock(ctx, weights, weight); err != nil {
+				t.releaseLocks(acquired, weight)
+				return nil, err
+			}
+		}
+		acquired = append(acquired, name)
+	}
+	return acquired, nil
+}
+
+func (t *Transaction) waitForLock(ctx *sql.Context, weights *semaphore.Weighted, weight int64) error {
+	if slices.ContainsFunc(t.sources, func(opened *source) bool { return opened.isLocked }) {
+		return store.ErrSerialization // sync would wait too
+	}
+	timeout, timeoutErr := deadlockTimeout, store.ErrSerialization
+	if len(t.lockedTables) == 0 {
+		seconds, _ := ctx.GetSessionVariable(ctx, "lock_wait_timeout")
+		timeout = time.Duration(seconds.(int64)) * time.Second
+		timeoutErr = mysql.NewSQLError(mysql.ERLockWaitTimeout, "", "another session held a table lock for lock_wait_timeout = %d seconds", seconds)
+	}
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if weights.Acquire(waitContext, weight) != nil {
+		return cmp.Or(ctx.Err(), timeoutErr)
+	}
+	return nil
+}
+
+func (t *Transaction) releaseLocks(names []TableIdentity, weight int64) {
+	for _, name := range names {
+		t.provider.getTableLock(name).weights.Release(weight)
+	}
+}
+
+// LockTables makes other sessions' commits to the tables of names wait until unlock, which does not depend on the end of
+// the transaction. New snapshots of the tables in hiddenNames, which names must include, wait too.
+func (t *Transaction) LockTables(ctx *sql.Context, names, hiddenNames []TableIdentity) (unlock func(), _ error) {
+	acquired, err := t.acquireLocks(ctx, names, exclusiveWeight)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range hiddenNames {
+		t.provider.getTableLock(name).readableFrom.Store(math.MaxUint64)
+	}
+	t.lockedTables = append(t.lockedTables, acquired...)
+	return func() {
+		t.lockedTables = slices.DeleteFunc(t.lockedTables, func(name TableIdentity) bool { return slices.Contains(acquired, name) })
+		for _, name := range hiddenNames {
+			t.provider.getTableLock(name).readableFrom.Store(t.provider.unlockCount.Add(1))
+		}
+		t.releaseLocks(acquired, exclusiveWeight)
+	}, nil
+}
+
+// TableLockedError asks the caller to call WaitForTables and run the statement again.
+type TableLockedError struct{ Name TableIdentity }
+
+func (*TableLockedError) Error() string {
+	return "another session holds a WRITE lock on a table of the statement"
+}
+
+// checkReadable fails if the snapshot can hold partial work under a WRITE lock on a table, and the statement
+// can still take another.
+func (t *Transaction) checkReadable(name TableIdentity) error {
+	if t.Statement.CanRestart && t.unlockCount < t.provider.getTableLock(name).readableFrom.Load() && len(t.lockedTables) == 0 &&
+		!slices.Contains(t.readableTables, name) {
+		return &TableLockedError{name}
+	}
+	return nil
+}
+
+// WaitForTables replaces the transaction's snapshots, which must be unused, by ones taken while nobody has locked any
+// table of names.
+func (t *Transaction) WaitForTables(ctx *sql.Context, names []TableIdentity) error {
+	t.Rollback()
+	acquired, err := t.acquireLocks(ctx, names, sharedWeight)
+	defer t.releaseLocks(acquired, sharedWeight)
+	for index := 0; err == nil && index < len(names); index++ {
+		_, err = t.GetView(ctx, names[index].branchName)
+	}
+	t.readableTables = names
+	return err
+}
+
+// appendRelatedTables appends the tables that a foreign key connects to any of names.
+func appendRelatedTables(names []TableIdentity, catalog *schema.Catalog) []TableIdentity {
+	for _, name := range names {
+		table := catalog.Tables[name.id]
+		for _, key := range slices.Concat(table.ForeignKeys, table.ReferencedBy) {
+			if key.Parent != nil {
+				names = append(names, TableIdentity{name.branchName, key.Child.ID}, TableIdentity{name.branchName, key.Parent.ID})
+			}
+		}
+	}
+	return names
+}

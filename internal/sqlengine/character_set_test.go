@@ -1,0 +1,25 @@
+package sqlengine
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLatin1ConnectionReadsLatin1AndSendsASCII(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE t (name TEXT); INSERT INTO t VALUES ('café')")
+	address := node.listen()
+	for _, parameters := range []string{"collation=latin1_swedish_ci", "charset=latin1"} { // the handshake, and SET NAMES
+		pool := node.connect(address, RootAccount, testPassword, parameters)
+		var name string
+		require.NoError(t, pool.QueryRow("SELECT name FROM t").Scan(&name))
+		require.Equal(t, "caf\xe9", name)
+		_, err := pool.Exec("INSERT INTO t VALUES ('\xc3\xa9')")
+		require.ErrorContains(t, err, "character set latin1")
+		_, err = pool.Exec("DELETE FROM t WHERE name <> ?", name)
+		require.ErrorContains(t, err, "character set latin1")
+	}
+	node.root.requireError("SET NAMES klingon", 1115)
+	node.root.requireRows("SET NAMES utf8; SET character_set_results = NULL; SELECT * FROM t WHERE name = 'café'", "café")
+}

@@ -1,0 +1,133 @@
+package sqlengine
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// joinTerms joins termCount copies of pattern, in which # is the term's number from 1 and $ the one before.
+func joinTerms(termCount int, pattern, separator string) string {
+	terms := make([]string, termCount)
+	for index := range terms {
+		terms[index] = strings.NewReplacer("#", strconv.Itoa(index+1), "$", strconv.Itoa(index)).Replace(pattern)
+	}
+	return strings.Join(terms, separator)
+}
+
+func TestOversizedStatementsAreRefused(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(accountsTable)
+	for statement, number := range map[string]int{
+		"SELECT 1 FROM t ORDER BY " + joinTerms(1001, "n", "+"):                                                       1436,
+		"SELECT " + strings.Repeat("~", 10_000_000) + "1":                                                             1436,
+		"SELECT 1 FROM " + joinTerms(62, "t t#", ","):                                                                 1116,
+		"SELECT 1 FROM t t0 " + joinTerms(61, "JOIN t t# ON t#.id = t$.id", " "):                                      1116,
+		"WITH c0 AS (SELECT 1 a), " + joinTerms(40, "c# AS (SELECT x.a FROM c$ x, c$ y)", ",") + " SELECT * FROM c40": 1116,
+	} {
+		require.Contains(t, node.root.requireError(statement, number).Message, "limit of")
+	}
+	node.root.requireRows("SELECT "+joinTerms(900, "1", "+"), "900")
+	_, err := node.connect(node.listen(), RootAccount, testPassword, "").Exec("SELECT "+strings.Repeat("~", maxPreparedTextBytes)+"?", 1)
+	require.ErrorContains(t, err, "Error 1153")
+}
+
+func TestViewCycleOfMergeIsAnError(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE t (id INT PRIMARY KEY); CREATE VIEW a AS SELECT id FROM t; CREATE VIEW b AS SELECT id FROM t")
+	peer := node.newPeer()
+	node.root.execute("CREATE OR REPLACE VIEW a AS SELECT id FROM b")
+	peer.root.execute("CREATE OR REPLACE VIEW b AS SELECT (SELECT MAX(id) FROM a) id")
+	node.syncWith(peer)
+	node.root.requireError("SELECT * FROM a", 1462)
+	node.root.requireRows("SHOW TABLES", "a", "b", "t")
+	node.root.requireRows("SELECT column_name FROM information_schema.columns WHERE table_name = 't'", "id")
+	node.root.requireRows("CREATE OR REPLACE VIEW b AS WITH a AS (SELECT 7 id) SELECT id FROM a; SELECT * FROM a", "7")
+	node.root.requireError("CREATE OR REPLACE VIEW b AS SELECT id FROM a", 1462)
+	node.root.requireRows("SELECT * FROM a", "7")
+	peer.root.execute("DROP VIEW a, b")
+}
+
+func TestNestedViewsHaveLimits(t *testing.T) {
+	session, _ := newSessionPair(t, "CREATE VIEW v0 AS SELECT 1 a; CREATE VIEW w0 AS SELECT 1 a")
+	session.requireRows(joinTerms(32, "CREATE VIEW v# AS SELECT a FROM v$;", "")+"SELECT * FROM v31", "1")
+	session.requireError("SELECT * FROM v32", 1462)
+	session.requireError(joinTerms(30, "CREATE VIEW w# AS SELECT x.a FROM w$ x, w$ y", ";"), 1116)
+}
+
+func TestLongConditionsAndUnions(t *testing.T) {
+	session, _ := newSessionPair(t, "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, KEY (a, b)); INSERT INTO t VALUES (0, NULL, NULL),"+
+		joinTerms(400, "(#, #, # % 2 * #)", ","))
+	for condition, expected := range map[string]string{
+		"a NOT IN (" + joinTerms(300, "#", ",") + ")":                       "100",
+		joinTerms(1200, "a <> # + 7", " AND "):                              "7",
+		joinTerms(1200, "(a = # AND b = #)", " OR "):                        "200",
+		"(a, b) IN (" + joinTerms(300, "(#, #)", ",") + ")":                 "150",
+		fmt.Sprintf("a IN (%s) AND b IN (%[1]s)", joinTerms(300, "#", ",")): "150",
+	} {
+		session.requireRows("SELECT COUNT(*) FROM t WHERE "+condition, expected)
+		session.requireRows("SELECT COUNT(*) FROM (SELECT id other FROM t) u JOIN t ON id = other WHERE "+condition, expected)
+		session.requireRows("BEGIN; DELETE FROM t WHERE "+condition+"; SELECT 401 - COUNT(*) FROM t", expected)
+		session.execute("ROLLBACK")
+	}
+	session.requireRows(joinTerms(1100, "SELECT # a", " UNION ALL "), strings.Fields(joinTerms(1100, "#", " "))...)
+	session.requireRows(joinTerms(70, "SELECT # % 2", " UNION ")+" UNION ALL SELECT 1", "1", "0", "1")
+	session.requireRows("WITH c AS (SELECT 1 a) "+joinTerms(70, "SELECT a + # b FROM c", " UNION ALL ")+" ORDER BY b DESC LIMIT 2", "71", "70")
+}
+
+func TestLargeJoinStartsWithItsSelectiveTable(t *testing.T) {
+	session, _ := newSessionPair(t, "CREATE TABLE t (id INT PRIMARY KEY, successor INT UNIQUE, n INT); INSERT INTO t VALUES "+joinTerms(500, "($, #, 0)", ","))
+	for _, joinCount := range []int{8, 14, 20} {
+		joins := "t t0 " + joinTerms(joinCount, "JOIN t t# ON t#.id = t$.successor", " ")
+		query := fmt.Sprintf("SELECT t0.id, t%d.id FROM %s WHERE t5.id = 105", joinCount, joins)
+		session.requireRows(query, fmt.Sprintf("100 %d", 100+joinCount))
+		planText := strings.Join(session.execute("EXPLAIN PLAN "+query), "\n")
+		require.Equal(t, joinCount, strings.Count(planText, "LookupJoin"), planText)
+		require.Contains(t, planText, "[105, 105]")
+		session.requireRows(fmt.Sprintf("SELECT COUNT(*), COUNT(t%d.id) FROM %s", joinCount, strings.ReplaceAll(joins, "JOIN", "LEFT JOIN")),
+			fmt.Sprintf("500 %d", 500-joinCount))
+		session.requireRows("SELECT (SELECT t7.id FROM "+joins+" WHERE t2.id = t.id) FROM t WHERE id IN (1, 2)", "NULL", "7")
+		session.execute("UPDATE " + joins + " SET t0.n = t0.n + t8.id WHERE t5.id = 105")
+	}
+	session.requireRows("SELECT id, n FROM t WHERE n > 0", "100 324")
+}
+
+func TestStatementsHaveMemoryBudget(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES " + joinTerms(100, "(#)", ",") +
+		"; CREATE VIEW wide AS SELECT x.id, CONCAT(x.id, REPEAT('a', 2000), y.id) k FROM t x, t y")
+	node.memory.MaxStatementBytes = 2 << 20
+	for _, query := range []string{
+		"SELECT k FROM wide ORDER BY k", "SELECT SQL_CALC_FOUND_ROWS k FROM wide ORDER BY k LIMIT 9000", "SELECT DISTINCT k FROM wide",
+		"SELECT COUNT(*) FROM wide GROUP BY k", "SELECT RANK() OVER (ORDER BY k) FROM wide", "SELECT 'a' EXCEPT SELECT k FROM wide",
+		"SELECT COUNT(*) FROM wide x JOIN wide y USING (k)", "SELECT 'a' IN (SELECT k FROM wide)",
+		"WITH RECURSIVE r (a) AS (SELECT 1 UNION ALL SELECT a FROM r, t) SELECT COUNT(*) FROM r",
+	} {
+		node.root.requireError(query, 1038)
+	}
+	node.memory.MaxStatementBytes, node.memory.MaxTotalBytes = maxStatementMemoryBytes, 2<<20
+	require.Contains(t, node.root.requireError("SELECT k FROM wide ORDER BY k", 1038).Message, "together")
+	node.root.requireRows("SELECT id FROM wide ORDER BY k LIMIT 1", "100")
+	node.root.requireRows("SELECT COUNT((SELECT DISTINCT REPEAT('a', 100000 + x.id) FROM t WHERE id = x.id)) FROM t x", "100")
+	node.root.requireRows("SELECT COUNT(*) FROM (SELECT DISTINCT k FROM wide WHERE id <= 8) u", "800") // failed statements hold nothing
+}
+
+func TestKillEndsProcedureLoop(t *testing.T) {
+	for _, body := range []string{
+		"BEGIN SET @a = GET_LOCK('started', 0); again: LOOP ITERATE again; END LOOP; END",
+		"BEGIN DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END; SET @a = GET_LOCK('started', 0); WHILE 1 DO SET @a = 1; END WHILE; END",
+	} {
+		session, killer := newSessionPair(t, "SELECT 1")
+		_, err := session.Execute(t.Context(), "CREATE PROCEDURE spin() "+body, RowHandler{})
+		require.NoError(t, err)
+		var call sync.WaitGroup
+		call.Go(func() { session.requireError("CALL spin()", 1317) })
+		killer.waitForLock("started")
+		killer.execute(fmt.Sprintf("KILL QUERY %d", session.id))
+		call.Wait()
+	}
+}
