@@ -85,6 +85,7 @@ func TestLargeJoinStartsWithItsSelectiveTable(t *testing.T) {
 		joins := "t t0 " + joinTerms(joinCount, "JOIN t t# ON t#.id = t$.successor", " ")
 		query := fmt.Sprintf("SELECT t0.id, t%d.id FROM %s WHERE t5.id = 105", joinCount, joins)
 		session.requireRows(query, fmt.Sprintf("100 %d", 100+joinCount))
+		session.requireRows(strings.Replace(query, "t t3", "(SELECT * FROM t) t3", 1), fmt.Sprintf("100 %d", 100+joinCount))
 		planText := strings.Join(session.execute("EXPLAIN PLAN "+query), "\n")
 		require.Equal(t, joinCount, strings.Count(planText, "LookupJoin"), planText)
 		require.Contains(t, planText, "[105, 105]")

@@ -24,8 +24,8 @@ type joinGraph struct {
 
 // joinInput is a table, or a join that is not an inner one.
 type joinInput struct {
-	node    sql.Node
-	columns sql.ColSet
+	node   sql.Node
+	tables []sql.TableId
 	// firstTable is the table that the input reads first, and scan estimates the input without a join condition.
 	firstTable sql.Node
 	scan       estimate
@@ -89,7 +89,7 @@ func (g *joinGraph) addNode(ctx *sql.Context, node sql.Node) {
 func newJoinInput(ctx *sql.Context, node sql.Node) joinInput {
 	input := joinInput{node: node, firstTable: node}
 	for _, table := range listJoinedTables(node) {
-		input.columns.UnionWith(table.Columns())
+		input.tables = append(input.tables, table.Id())
 	}
 	var filters []sql.Expression
 	for {
@@ -138,14 +138,18 @@ func (g *joinGraph) connectInputs(ctx *sql.Context) {
 	}
 }
 
-// findInputs returns the inputs whose columns root reads.
+// findInputs returns the inputs whose columns root reads, or all if it has a subquery or a column of no input.
 func (g *joinGraph) findInputs(ctx *sql.Context, root sql.Expression) (found inputSet) {
 	sql.Inspect(ctx, root, func(_ *sql.Context, inspected sql.Expression) bool {
-		field, isField := inspected.(*expression.GetField)
-		_, isSubquery := inspected.(*plan.Subquery)
-		for index, input := range g.inputs {
-			if isSubquery || isField && input.columns.Contains(field.Id()) {
+		all := inputSet(1)<<len(g.inputs) - 1
+		switch inspected := inspected.(type) {
+		case *plan.Subquery:
+			found = all
+		case *expression.GetField:
+			if index := slices.IndexFunc(g.inputs, func(input joinInput) bool { return slices.Contains(input.tables, inspected.TableId()) }); index >= 0 {
 				found |= 1 << index
+			} else {
+				found = all
 			}
 		}
 		return true
