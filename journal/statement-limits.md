@@ -1,0 +1,66 @@
+# No statement ends the process or blocks sync
+
+One statement could overflow the stack, fill the memory, plan for minutes despite `KILL`, or hold a lock that sync or every
+writer needs. The figures are single runs on running nodes, on a 32-core machine with a load average of about 60, so they
+show orders of magnitude only.
+
+## Depth
+
+A Go stack overflow cannot be recovered, so depth is checked before the first recursion (`sqlengine/syntax`).
+
+- A check of the tree alone failed: `1+1+...` with 3,900,000 terms still ended the process. A token scan now precedes the
+  parse of any text above 250,000 bytes, and refuses that statement in 0.05 s.
+- The protocol library parses and walks `COM_STMT_PREPARE` before it calls us, and its only earlier hook does not get the
+  text. So the request's size is limited. At the limit, 2 MiB of `~`, the process peaks at 1,034 MB and survives.
+- A limit of 1,000 levels would refuse generated `OR` and `UNION ALL` lists. Chains above 64 operands are regrouped into
+  balanced trees instead.
+- Size is not depth. Forty common table expressions that each join the one before twice, and forty nested `BETWEEN`s, are short
+  texts with plans of 2^40 nodes. Each has its own count.
+- A merge can make a view cycle, so the check runs at each expansion. A static search of the definitions was rejected: it
+  must repeat the binder's scoping of names, and a disagreement is a crash. The binder has no hook at the end of a view, so
+  the depth is the number of its `resolveView` frames on the stack.
+
+## Memory
+
+| Option | Verdict |
+|---|---|
+| Watch the heap and cancel a statement | Go cannot attribute memory to a goroutine, so a merge would cancel innocent queries. Not built. |
+| Spill to disk | It needs an external form of eight operators, and writes patient rows to temporary files. Not built. |
+| Estimate each retained row, and fail | Chosen: a statement fails or not regardless of the collector. |
+
+At the limit of 1 GiB the peak RSS was 1,326 MB for a sort, 1,249 for a window, 978 for a recursion, 914 for `IN (subquery)`,
+741 for a hash join and 656 for a grouping. The library's caches (subquery results, its own hash tables) are charged while
+they fill and released when their input closes, so each is bounded but their sum is not.
+
+## Planning
+
+The library tries every join order up to 15 tables, at four times the cost for each table, and keeps the written order from
+16. Its threshold is not configurable. Above 8 tables we order greedily, pad the join to 16 with empty tables, let it choose
+the methods, and remove the padding. Twelve tables went from 27 s to under 0.01 s, and 61 take 0.05 s. Running the conformance
+and differential suites with the threshold at 1 found one fault: a flattened derived table does not list its column IDs.
+
+Its index ranges are quadratic in the terms of `NOT IN`, `AND` and `OR`. Above 256 terms they are hidden from it. The first
+attempt replaced a long `OR` by an `IN` list for each column, whose product took 900 MB before it was stopped. Now the backend's
+index union serves the `OR`, and the product of lists is bounded. `NOT IN` with 5,000 values takes 0.02 s, and 5,000
+alternatives 0.22 s. `KILL` is checked between rules. A chain that alternates `UNION` and `UNION ALL` cannot be regrouped, and
+800 of them still take over 3 s, but it can be cancelled.
+
+A procedure's handler can swallow the error of a cancellation, so a cancelled call ends by a panic that its statement recovers.
+
+## Locks
+
+`LOCK TABLES` and the contended bulk `UPDATE` share one mechanism: a weighted semaphore for each table, which a commit shares
+and a lock takes whole. It is in the SQL backend, so sync never meets it. An autocommit statement that has lost three races
+locks its tables, after a fourth it also takes the merge lock, and only after seven does it stop all writers. Before, it
+stopped all writers after three.
+
+Reserving only the statement's rows, as a revert does, was rejected: their other writers would fail and retry until they took
+the merge lock themselves, instead of waiting in a queue.
+
+`SKIP LOCKED` and `NOWAIT` would need row locks, which optimistic transactions do not have, so they are refused.
+`CREATE TABLE ... AS SELECT` needs no lock during its query, because its commit already fails if the catalog has changed.
+
+## Character sets
+
+Converting a `latin1` statement to UTF-8 would change the bytes of its binary strings, and the parser does not say which
+strings those are. So such a connection gets converted results, and may send only ASCII.
