@@ -18,6 +18,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [Dissemination: announce and pull, against push forwarding](dissemination.md)
 - [Scheduling requests without deadlock, and the size of the window](sync-scheduling.md)
 - [Membership: certificates that no clock judges](membership.md)
+- [Accounts that a stolen laptop cannot change](signed-accounts.md)
 
 ## Storage
 
@@ -64,6 +65,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [Comparing SQL with MariaDB](differential-testing.md)
 - [Scenarios on real processes](end-to-end-scenarios.md)
 - [Compatibility fixtures](compatibility-fixtures.md)
+- [The semantics version and the migration](semantics-version.md)
 - [Checking the promises from outside](fleet-checker.md)
 - [The fleet on separate machines](fleet-runs.md)
 - [What the product promises, and what tests each promise](promise-audit.md)
