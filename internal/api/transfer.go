@@ -6,6 +6,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/sqlengine"
+	"meshdb/internal/sqlengine/syntax"
 	"meshdb/internal/tabular"
 )
 
@@ -88,7 +89,7 @@ func (r ExportRequest) GetStatement() (string, error) {
 	if r.Table != "" {
 		return "SELECT * FROM " + sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(r.Table), nil
 	}
-	parsed, err := sqlparser.Parse(r.SQL)
+	parsed, err := syntax.Parse.ParseSimple(r.SQL)
 	if err != nil {
 		return "", classSQL.newError("%v", err)
 	}

@@ -32,13 +32,14 @@ var pureFunctions = strings.Fields(`
 	json_overlaps json_pretty json_quote json_remove json_replace json_set json_type json_unquote
 	json_valid json_value
 	point linestring polygon st_srid st_x st_y st_latitude st_longitude
-	hour microsecond minute second time time_format time_to_sec timediff`)
+	hour microsecond minute second time time_format time_to_sec timediff
+	addtime subtime maketime sec_to_time period_add period_diff`)
 
 // dateFunctions are pure, except that they complete a TIME with today's date.
 var dateFunctions = strings.Fields(`
 	adddate date date_add date_format date_sub datediff day dayname dayofmonth dayofweek dayofyear
 	from_days last_day month monthname quarter subdate timestamp to_days week weekday
-	weekofyear year yearweek`)
+	makedate to_seconds weekofyear year yearweek`)
 
 // checkFunctions refuses the impure parts of text, and reports whether it computes with dates.
 func checkFunctions(text string) (usesDates bool, err error) {

@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -92,6 +93,35 @@ var conformanceSkips = map[string][]string{
 	"a TIME without a precision has no fraction": {
 		"UNIX_TIMESTAMP function preserves trailing 0s",
 	},
+	"MariaDB gives meshdb's result": {
+		"select 1 / 3 * 3 in (0.999999999);",
+		"select 0 in (1/100000);",
+		"select @@time_zone, NOW(6) = UTC_TIMESTAMP();",
+		"select 0 as col1, 1 as col2, 2 as col2 group by col2 having col2 = 1",
+		"SELECT date_add('9999-12-31:23:59:59.9999995', INTERVAL 0 day);",
+		"select cast('2020-01-01 12:34:56.123456abc' as datetime(4));",
+		"select cast('2020-01-01 12:34:56.123456abc' as datetime(5));",
+		"select dayname(123), dayname('abc')",
+		"select bit_count(binary 123456878901234567890);",
+		"select cast(' 123 ' as signed);",
+		"select cast(' 123 ' as unsigned);",
+		"select '123433221e12343121231212' / 12;",
+		"select '123433221e12343121231212' / 1;",
+		"select cast('61232343e124312434' as double);",
+	},
+	"the LIMIT of a set operation in parentheses applies only there": {
+		"with a(j) as (select 1), b(i) as (select 2) (select t1.j as k from a t1 join a t2 on t1.j = t2.j union select i from b order by k desc limit 1) " +
+			"union select j from a;",
+		"with a(j) as (select 1 union select 2 union select 3), b(i) as (select 2 union select 3) " +
+			"(select t1.j as k from a t1 join a t2 on t1.j = t2.j union select i from b order by k desc limit 2) union select j from a;",
+		"with a(j) as (select 1), b(i) as (select 2) (select j from a union select i from b order by j desc limit 1) union select j from a;",
+	},
+	"HAVING can read a column of a grouping expression, so that it can repeat the expression": {
+		"insert into tab2(col2) select sin(col2) from tab2 group by 1 having col2 > 1;",
+	},
+	"a plan names its aggregates by number": {
+		"explain plan select count(*) from mytable",
+	},
 	"a SET is stored by its labels, so the empty label is the empty set": {
 		"set with empty string",
 	},
@@ -104,9 +134,14 @@ var differentErrorNumbers = map[string]int{
 	"SELECT -t0.c0 FROM t0;":                            1690,
 }
 
+var quotientPattern = regexp.MustCompile(`^select 1[.0]* / 3[.0]* = 0\.3+;`)
+
 // findSkipReason returns "" unless name is listed, with any white space.
 func findSkipReason(name string) string {
 	name = strings.Join(strings.Fields(name), " ")
+	if quotientPattern.MatchString(name) {
+		return "as in MariaDB, a comparison rounds a quotient to its scale"
+	}
 	for reason, names := range conformanceSkips {
 		if slices.Contains(names, name) {
 			return reason

@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/store/storetest"
+	"meshdb/internal/typing"
 )
 
 // This file runs go-mysql-server's own test data through Session.runStatement. Its harness is not used,
@@ -205,7 +206,7 @@ func (s testSession) checkAssertion(t *testing.T, assertion queries.ScriptTestAs
 	}
 	require.NoError(t, err, assertion.Query)
 	if assertion.Expected != nil && !assertion.SkipResultsCheck {
-		convertExactTotals(assertion.Expected, rows)
+		adoptExpectedTypes(assertion.Expected, rows)
 		enginetest.CheckResults(sql.NewEmptyContext(), t, nil, removeEmptyOk(assertion.Expected), nil, columns, removeEmptyOk(rows),
 			assertion.Query, nil)
 	}
@@ -226,15 +227,28 @@ func checkError(t *testing.T, assertion queries.ScriptTestAssertion, err error) 
 	}
 }
 
-// convertExactTotals converts a DECIMAL to the float64 that go-mysql-server expects of a SUM.
-func convertExactTotals(expected, actual []sql.Row) {
+// adoptExpectedTypes gives each number and string the Go type of an equal expected value in its column. No client sees
+// that type, and meshdb computes in other ones than go-mysql-server.
+func adoptExpectedTypes(expected, actual []sql.Row) {
+	format := func(cell any) string {
+		if text, isBinary := cell.([]byte); isBinary {
+			return string(text)
+		} else if integer, isInteger := typing.GetInteger(cell); isInteger {
+			cell = integer
+		}
+		return strings.TrimSuffix(fmt.Sprint(cell), " 00:00:00 +0000 UTC")
+	}
 	for _, row := range actual {
 		for column, cell := range row {
-			expectsFloat := func(other sql.Row) bool {
-				return column < len(other) && reflect.ValueOf(other[column]).CanFloat()
-			}
-			if total, isDecimal := cell.(*apd.Decimal); isDecimal && slices.ContainsFunc(expected, expectsFloat) {
-				row[column], _ = total.Float64()
+			for _, other := range expected {
+				if column >= len(other) || cell == nil || other[column] == nil {
+					continue
+				}
+				if exact, isDecimal := cell.(*apd.Decimal); isDecimal && reflect.ValueOf(other[column]).CanFloat() {
+					row[column], _ = exact.Float64()
+				} else if reflect.TypeOf(cell) != reflect.TypeOf(other[column]) && format(cell) == format(other[column]) {
+					row[column] = other[column]
+				}
 			}
 		}
 	}

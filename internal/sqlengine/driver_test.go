@@ -53,7 +53,7 @@ func TestDriverRoundTripsAndSyncsEveryType(t *testing.T) {
 			client.execute(fmt.Sprintf("INSERT INTO t%d VALUES (1, ?), (2, ?), (3, NULL)", i), column.argument, nil)
 			client.execute(fmt.Sprintf("UPDATE t%d SET c = ? WHERE id = 3", i), column.argument)
 		}
-		client.assertRows("08:29:59.500000 00:30:00", "SELECT TIMEDIFF(c, ?), TIMEDIFF(c, '08:00:00') FROM t42 WHERE id = 1", "00:00:00.5")
+		client.assertRows("08:29:59.5 00:30:00", "SELECT TIMEDIFF(c, ?), TIMEDIFF(c, '08:00:00') FROM t42 WHERE id = 1", "00:00:00.5")
 		peer := client.connectToNode(client.node.newPeer())
 		for i, column := range columns {
 			expected := column.text

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"runtime/debug"
 	"strings"
 
@@ -35,6 +36,8 @@ var sentinelCodes = map[error]errorCode{
 	store.ErrSerialization:       {1213, "40001"},
 	disk.ErrFull:                 {1021, "HY000"},
 	typing.ErrResultOutOfRange:   {1690, "22003"},
+	typing.ErrInvalidDate:        {1525, "HY000"},
+	typing.ErrInvalidPattern:     {1139, "42000"},
 	typing.ErrValueTooLong:       {1301, "HY000"},
 	store.ErrTransactionTooLarge: {1197, "HY000"},
 	peer.ErrNotAdministrator:     {1227, "42000"},
@@ -65,6 +68,8 @@ var sentinelCodes = map[error]errorCode{
 // an exception class by them.
 var kindCodes = map[*errorkinds.Kind]errorCode{
 	sql.ErrSyntaxError:                            {1064, "42000"},
+	sql.ErrUnsupportedFeature:                     {1235, "42000"},
+	sql.ErrUnsupportedSyntax:                      {1235, "42000"},
 	sql.ErrNoDatabaseSelected:                     {1046, "3D000"},
 	sql.ErrDatabaseNotFound:                       {1049, "42000"},
 	sql.ErrTableNotFound:                          {1146, "42S02"},
@@ -107,8 +112,12 @@ func convertError(err error) error {
 	return shortenMessage(findErrorCode(sql.UnwrapError(err)))
 }
 
+// trackerPattern matches the ends of go-mysql-server's messages that refer to the issue tracker of its authors.
+var trackerPattern = regexp.MustCompile(`(?i)[\s,;]*(Please file an issue here:|you can request support at|please create an issue at) https://github\.com/dolthub/.*`)
+
 func shortenMessage(original *mysql.SQLError) *mysql.SQLError {
 	converted := *original
+	converted.Message = trackerPattern.ReplaceAllString(converted.Message, "")
 	if message := converted.Message; len(message) > maxErrorMessageBytes { // it quotes a value, and can name the cause after it
 		converted.Message = strings.ToValidUTF8(message[:maxErrorMessageBytes/2]+"..."+message[len(message)-maxErrorMessageBytes/2:], "")
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/sqlengine/backend"
-	"meshdb/internal/sqlengine/operator"
 )
 
 // Function returns the functions that meshdb adds or replaces.
@@ -15,10 +14,6 @@ func (extendedProvider) Function(_ *sql.Context, _, name string) (sql.Function, 
 	switch name = strings.ToLower(name); name {
 	case lastCommitFunctionName:
 		return sql.NewFunction0(name, func(*sql.Context) sql.Expression { return lastCommitFunction{} }), true
-	case "sum":
-		return sql.Function1{Name: name, Fn: operator.NewSum}, true
-	case "avg":
-		return sql.Function1{Name: name, Fn: operator.NewAverage}, true
 	case "load_file":
 		return sql.FunctionN{Name: name, Fn: func(*sql.Context, ...sql.Expression) (sql.Expression, error) {
 			return nil, backend.NewUnsupportedError("LOAD_FILE", "send the content as a parameter")

@@ -2,8 +2,6 @@ package sqlengine
 
 import (
 	"testing"
-
-	"github.com/stretchr/testify/assert"
 )
 
 func TestAggregatesMixWithVariablesAndFunctionsWithoutArguments(t *testing.T) {
@@ -32,20 +30,11 @@ func TestSumIsExactInEveryExpression(t *testing.T) {
 	})
 }
 
-func TestHavingWithWindowFunctionIsRefused(t *testing.T) {
+func TestHavingPrecedesWindowFunctions(t *testing.T) {
 	session := newTestNode(t).root
-	session.execute("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE copied (id INT, n INT); INSERT INTO t VALUES (1), (2), (3)")
-	for _, query := range []string{
-		"SELECT id, COUNT(*) OVER () FROM t HAVING id > 1",
-		"SELECT id, ROW_NUMBER() OVER (ORDER BY id) AS n FROM t HAVING n > 1",
-		"SELECT * FROM (SELECT id, COUNT(*) OVER () AS n FROM t HAVING id > 1) AS counted",
-		"SELECT 1 FROM t WHERE EXISTS (SELECT id, SUM(id) OVER () FROM t HAVING id > 2)",
-		"INSERT INTO copied SELECT id, COUNT(*) OVER () FROM t HAVING id > 1",
-		"CREATE TABLE counted AS SELECT id, COUNT(*) OVER () AS n FROM t HAVING id > 1",
-	} {
-		assert.Contains(t, session.requireError(query, 1235).Message, "use WHERE", query)
-	}
-	session.requireRows("SELECT id, COUNT(*) OVER () FROM t WHERE id > 1", "2 2", "3 2")
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)")
+	session.requireRows("SELECT id, COUNT(*) OVER () FROM t HAVING id > 1", "2 2", "3 2")
+	session.requireError("SELECT id, ROW_NUMBER() OVER (ORDER BY id) AS n FROM t HAVING n > 1", 1111)
 	session.requireRows("SELECT id, n FROM (SELECT id, COUNT(*) OVER () AS n FROM t) AS counted HAVING id > 2", "3 3")
 	session.requireRows("SELECT id, COUNT(*) OVER () FROM (SELECT id FROM t HAVING id > 2) AS filtered", "3 1")
 }

@@ -38,6 +38,8 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 		if node.Outfile != "" || node.Dumpfile != "" {
 			return nil, backend.NewUnsupportedError("SELECT ... INTO a file", "use meshdb export")
 		}
+	case *plan.ShowColumns:
+		return buildShowColumns(ctx, node)
 	case *plan.LoadData:
 		return nil, errLoadData
 	case *plan.CreateUser, *plan.AlterUser, *plan.RenameUser, *plan.DropUser, *plan.CreateRole, *plan.DropRole,

@@ -3,8 +3,6 @@ package sqlengine
 import (
 	"errors"
 	"io"
-	"math"
-	"strconv"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -12,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 
+	"meshdb/internal/typing"
 	"meshdb/internal/value"
 )
 
@@ -99,15 +98,11 @@ func declareTimeFractions(batch *sqltypes.Result, columns sql.Schema) {
 	}
 }
 
-// MySQL writes a DOUBLE without an exponent if its magnitude is in this range.
-const minPlainDouble, maxPlainDouble = 1e-15, 1e15
-
 // formatValue returns MySQL's text of a value that is not NULL. go-mysql-server would write the DOUBLE 3000000
 // as 3e+06, which clients cannot read as an integer.
 func formatValue(ctx *sql.Context, columnType sql.Type, sqlValue any) (sqltypes.Value, error) {
-	if number, ok := sqlValue.(float64); ok && columnType.Type() == sqltypes.Float64 && math.Abs(number) >= minPlainDouble &&
-		math.Abs(number) < maxPlainDouble {
-		return sqltypes.MakeTrusted(sqltypes.Float64, strconv.AppendFloat(nil, number, 'f', -1, 64)), nil
+	if number, ok := sqlValue.(float64); ok && columnType.Type() == sqltypes.Float64 {
+		return sqltypes.MakeTrusted(sqltypes.Float64, []byte(typing.FormatDouble(number))), nil
 	}
 	if types.IsTimespan(columnType) { // computed, so of unknown precision
 		columnType = value.TimeType{}

@@ -2,7 +2,10 @@ package sqlengine
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/information_schema"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/rowexec"
+	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 // correctDatabaseCollation puts the current database's collation into the result of SHOW CREATE TRIGGER or
@@ -19,4 +22,25 @@ func (s *Session) correctDatabaseCollation(ctx *sql.Context, result resultSet) (
 		}
 	}
 	return resultSet{result.columns, sql.RowsToRowIter(rows...)}, err
+}
+
+// buildShowColumns corrects the result of SHOW COLUMNS, in which go-mysql-server quotes each default and gives every
+// column the default collation.
+func buildShowColumns(ctx *sql.Context, show *plan.ShowColumns) (sql.RowIter, error) {
+	original, err := new(rowexec.BaseBuilder).Build(ctx, show, nil)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := sql.RowIterToRows(ctx, original)
+	header, columns := show.Schema(ctx), show.TargetSchema()
+	for _, row := range rows {
+		column := columns[columns.IndexOfColName(row[0].(string))]
+		if column.Default.IsLiteral() {
+			row[header.IndexOfColName("Default")] = information_schema.GetColumnDefault(ctx, column.Default)
+		}
+		if text, isText := column.Type.(sql.TypeWithCollation); isText && show.Full && !types.IsBinaryType(column.Type) {
+			row[header.IndexOfColName("Collation")] = text.Collation().Name()
+		}
+	}
+	return sql.RowsToRowIter(rows...), err
 }

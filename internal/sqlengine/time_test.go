@@ -23,7 +23,7 @@ func TestTimeColumnsKeepTheirPrecision(t *testing.T) {
 		"SELECT id FROM t WHERE us IN (SELECT s FROM t)":                                                                "2",
 		"SELECT id FROM t WHERE (SELECT MAX(s) FROM t) > '9:30' AND id = 1":                                             "1",
 		"SELECT /*+ LOOKUP_JOIN(a,b) */ b.id FROM t a JOIN t b ON b.s = a.us":                                           "2",
-		"SELECT CONCAT(s, ''), CAST(s AS CHAR), TIMEDIFF(s, '8:00:00'), HOUR(s), IFNULL(s, us) FROM t WHERE id = 2":     "10:00:00 10:00:00 02:00:00 10 10:00:00",
+		"SELECT CONCAT(s, ''), CAST(s AS CHAR), TIMEDIFF(s, '8:00:00'), HOUR(s), IFNULL(s, us) FROM t WHERE id = 2":     "10:00:00 10:00:00 02:00:00 10 10:00:00.000000",
 		"SELECT GROUP_CONCAT(s), LEFT(MAX(s), 5), JSON_ARRAY(MAX(ms)), COALESCE(MAX(us), '') FROM t WHERE s LIKE '10%'": `10:00:00 10:00 ["00:00:00.250"] 10:00:00.000000`,
 		"SELECT column_type FROM information_schema.columns WHERE table_name = 't' AND data_type = 'time'":              "time|time(3)|time(6)",
 	} {

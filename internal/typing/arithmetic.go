@@ -1,129 +1,166 @@
 package typing
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
-	"math/bits"
+	"strings"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// ErrResultOutOfRange reports a computed integer that its type cannot hold.
+// ErrResultOutOfRange reports a computed number that its type cannot hold.
 var ErrResultOutOfRange = errors.New("value is out of range")
 
 func newRangeError(ctx *sql.Context, computed sql.Expression) error {
 	return fmt.Errorf("%s %w in '%s'", computed.Type(ctx), ErrResultOutOfRange, computed)
 }
 
-// integerArithmetic is +, -, *, DIV or a bit operation on integers, or the negation of one. go-mysql-server wraps around
-// on an overflow, clamps an unsigned operand beside a signed one, and rounds those of a bit operation to 53 bits.
-type integerArithmetic struct {
+// QuotientExtraScale is the number of fractional digits that a division adds to its dividend's.
+const QuotientExtraScale = 4
+
+// arithmetic replaces the evaluation of a numeric or bit operator. go-mysql-server wraps around on an overflow, rounds
+// some operands, and reads a date as seconds.
+type arithmetic struct {
 	sql.Expression
 	operator    string
-	left, right sql.Expression
-	isUnsigned  bool
+	left, right sql.Expression // as numbers
+	// operandClass is the class in which the result is computed.
+	operandClass class
+	resultType   sql.Type
+	// keepsDigits is true if a quotient is not rounded to the scale of resultType.
+	keepsDigits bool
+}
+
+// KeepDigits returns operand in the form in which arithmetic and ROUND see it: a quotient has more digits than its type.
+func KeepDigits(operand sql.Expression) sql.Expression {
+	switch operand := operand.(type) {
+	case *arithmetic:
+		unrounded := *operand
+		unrounded.keepsDigits = true
+		return &unrounded
+	case *choice:
+		return operand.keepDigits()
+	default:
+		return operand
+	}
 }
 
 // isUnsigned follows MySQL. go-mysql-server gives a literal or parameter such as 200 an unsigned type; MySQL does only
 // above the signed range.
 func isUnsigned(ctx *sql.Context, operand sql.Expression) bool {
-	_, isColumn := operand.(*expression.GetField)
-	return operand.Type(ctx) == types.Uint64 || isColumn && types.IsUnsigned(operand.Type(ctx))
+	return operand.Type(ctx) == types.Uint64 || !IsLiteral(operand) && types.IsUnsigned(operand.Type(ctx))
 }
 
-// alignIntegerDivision returns nil if DIV needs no change.
-func alignIntegerDivision(ctx *sql.Context, division *expression.IntDiv) sql.Expression {
-	if aligned := alignArithmetic(ctx, division); aligned != nil {
-		return aligned
-	} else if types.IsUnsigned(division.Type(ctx)) && !isUnsigned(ctx, division.LeftChild) && !isUnsigned(ctx, division.RightChild) {
-		return &Conversion{division, types.Int64}
+// newArithmetic takes a negation, or an expression.ArithmeticOp or BitOp without an INTERVAL.
+func newArithmetic(ctx *sql.Context, original sql.Expression) sql.Expression {
+	operands := original.Children()
+	a := &arithmetic{Expression: original, operator: sqlparser.MinusStr, left: expression.NewLiteral(int64(0), types.Int64)}
+	if a.right = CoerceToNumber(ctx, operands[len(operands)-1]); len(operands) == 2 {
+		a.left = CoerceToNumber(ctx, operands[0])
 	}
-	return nil
-}
-
-// alignArithmetic returns nil unless the operands of operation are integers.
-func alignArithmetic(ctx *sql.Context, operation sql.Expression) sql.Expression {
-	aligned := &integerArithmetic{Expression: operation}
-	switch operation := operation.(type) {
-	case *expression.Arithmetic:
-		aligned.operator, aligned.left, aligned.right = operation.Op, operation.LeftChild, operation.RightChild
-		aligned.isUnsigned = isUnsigned(ctx, aligned.left) || isUnsigned(ctx, aligned.right)
-	case *expression.IntDiv:
-		aligned.operator, aligned.left, aligned.right = sqlparser.IntDivStr, operation.LeftChild, operation.RightChild
-		aligned.isUnsigned = isUnsigned(ctx, aligned.left) || isUnsigned(ctx, aligned.right)
+	switch original := original.(type) {
 	case *expression.BitOp:
-		aligned.operator, aligned.left, aligned.right, aligned.isUnsigned = operation.Op, operation.LeftChild, operation.RightChild, true
-	case *expression.UnaryMinus:
-		if IsLiteral(operation.Child) && operation.Child.Type(ctx) == types.Int64 { // it can become a DECIMAL
-			return nil
+		a.operator, a.operandClass, a.resultType = original.Op, classInteger, types.Uint64
+		a.left, a.right = Coerce(ctx, operands[0], types.Uint64), Coerce(ctx, operands[1], types.Uint64)
+		return a
+	case expression.ArithmeticOp:
+		a.operator = strings.ToLower(original.Operator())
+	}
+	leftType, rightType := a.left.Type(ctx), a.right.Type(ctx)
+	if getClass(leftType) == classOther || getClass(rightType) == classOther {
+		return original
+	}
+	a.operandClass = max(getClass(leftType), getClass(rightType))
+	if literal, ok := a.right.(*expression.Literal); ok && len(operands) == 1 && (rightType == types.Uint64 || literal.Value() == int64(math.MinInt64)) {
+		a.operandClass = classDecimal
+	}
+	switch {
+	case a.operandClass == classInteger && a.operator != sqlparser.DivStr, a.operator == sqlparser.IntDivStr:
+		if a.resultType = types.Int64; isUnsigned(ctx, a.left) || isUnsigned(ctx, a.right) && len(operands) == 2 && a.operator != sqlparser.ModStr {
+			a.resultType = types.Uint64
 		}
-		aligned.operator, aligned.left, aligned.right = sqlparser.MinusStr, expression.NewLiteral(int64(0), types.Int64), operation.Child
-	}
-	if !types.IsInteger(aligned.left.Type(ctx)) || !types.IsInteger(aligned.right.Type(ctx)) {
-		return nil
-	}
-	return aligned
-}
-
-func (a *integerArithmetic) Type(*sql.Context) sql.Type {
-	if a.isUnsigned {
-		return types.Uint64
-	}
-	return types.Int64
-}
-
-func (a *integerArithmetic) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	operation, err := a.Expression.WithChildren(ctx, children...)
-	if err != nil {
-		return nil, err
-	}
-	replaced := *a
-	if replaced.Expression, replaced.right = operation, children[len(children)-1]; len(children) == 2 {
-		replaced.left = children[0]
-	}
-	return &replaced, nil
-}
-
-func (a *integerArithmetic) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	left, isLeftNull, err := evaluateInteger(ctx, a.left, row)
-	if err != nil {
-		return nil, err
-	}
-	right, isRightNull, err := evaluateInteger(ctx, a.right, row)
-	if err != nil || isLeftNull || isRightNull {
-		return nil, err
-	}
-	var result signedMagnitude
-	var overflow uint64
-	switch a.operator {
-	case sqlparser.MultStr:
-		result.isNegative = left.isNegative != right.isNegative
-		overflow, result.magnitude = bits.Mul64(left.magnitude, right.magnitude)
-	case sqlparser.IntDivStr:
-		if right.magnitude == 0 {
-			return reportDivisionByZero(ctx)
-		}
-		result = signedMagnitude{left.isNegative != right.isNegative, left.magnitude / right.magnitude}
-	case sqlparser.PlusStr, sqlparser.MinusStr:
-		right.isNegative = right.isNegative != (a.operator == sqlparser.MinusStr)
-		result, overflow = addIntegers(left, right)
+		a.operandClass = min(a.operandClass, classDecimal)
+	case a.operandClass == classDouble:
+		a.resultType, a.left, a.right = types.Float64, Coerce(ctx, a.left, types.Float64), Coerce(ctx, a.right, types.Float64)
+	case a.operator == sqlparser.DivStr:
+		a.operandClass, a.resultType = classDecimal, newDecimalType(getScale(leftType)+QuotientExtraScale)
+	case a.operator == sqlparser.MultStr:
+		a.resultType = newDecimalType(getScale(leftType) + getScale(rightType))
 	default:
-		return combineBits(a.operator, left.getBits(), right.getBits()), nil
+		a.resultType = newDecimalType(max(getScale(leftType), getScale(rightType)))
 	}
-	switch isNegative := result.isNegative && result.magnitude > 0; {
-	case overflow > 0:
-	case a.isUnsigned && !isNegative:
-		return result.magnitude, nil
-	case !a.isUnsigned && isNegative && result.magnitude <= -math.MinInt64:
-		return int64(result.getBits()), nil
-	case !a.isUnsigned && !isNegative && result.magnitude <= math.MaxInt64:
-		return int64(result.magnitude), nil
+	a.left, a.right = KeepDigits(a.left), KeepDigits(a.right)
+	return a
+}
+
+func (a *arithmetic) Type(*sql.Context) sql.Type { return a.resultType }
+
+func (a *arithmetic) IsNullable(ctx *sql.Context) bool {
+	return a.isDivision() || a.Expression.IsNullable(ctx)
+}
+
+func (a *arithmetic) isDivision() bool {
+	return a.operator == sqlparser.DivStr || a.operator == sqlparser.IntDivStr || a.operator == sqlparser.ModStr
+}
+
+func (a *arithmetic) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return rebuildWrapper(ctx, a.Expression, children, newArithmetic)
+}
+
+// rebuildWrapper is WithChildren for an expression that wrap has made of original.
+func rebuildWrapper(
+	ctx *sql.Context, original sql.Expression, children []sql.Expression, wrap func(*sql.Context, sql.Expression) sql.Expression,
+) (sql.Expression, error) {
+	original, err := original.WithChildren(ctx, children...)
+	if err != nil {
+		return nil, err
 	}
-	return nil, newRangeError(ctx, a)
+	return wrap(ctx, original), nil
+}
+
+func (a *arithmetic) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	left, err := a.left.Eval(ctx, row)
+	if err != nil {
+		return nil, err
+	}
+	right, err := a.right.Eval(ctx, row)
+	switch {
+	case err != nil || left == nil || right == nil:
+		return nil, err
+	case a.operandClass == classInteger:
+		return computeAs(ctx, splitInteger, a.computeInteger, left, right)
+	case a.operandClass == classDecimal:
+		return computeAs(ctx, convertToDecimal, a.computeDecimal, left, right)
+	default:
+		return computeAs(ctx, convertToDouble, a.computeDouble, left, right)
+	}
+}
+
+func computeAs[Number any](
+	ctx *sql.Context, convert func(any) (Number, error), compute func(_ *sql.Context, left, right Number) (any, error), left, right any,
+) (any, error) {
+	leftNumber, leftErr := convert(left)
+	rightNumber, rightErr := convert(right)
+	if leftErr != nil || rightErr != nil {
+		return nil, cmp.Or(leftErr, rightErr)
+	}
+	return compute(ctx, leftNumber, rightNumber)
+}
+
+func convertToDouble(number any) (float64, error) {
+	if double, ok := number.(float64); ok {
+		return double, nil
+	}
+	converted, _, err := types.Float64.Convert(context.Background(), number)
+	double, _ := converted.(float64)
+	return double, err
 }
 
 // reportDivisionByZero returns NULL with the warning that a strict write turns into an error.
@@ -132,75 +169,68 @@ func reportDivisionByZero(ctx *sql.Context) (any, error) {
 	return nil, nil
 }
 
-// signedMagnitude holds any BIGINT or BIGINT UNSIGNED.
-type signedMagnitude struct {
-	isNegative bool
-	magnitude  uint64
-}
-
-// getBits returns the two's complement.
-func (s signedMagnitude) getBits() uint64 {
-	if s.isNegative {
-		return -s.magnitude
+func (a *arithmetic) computeDouble(ctx *sql.Context, left, right float64) (any, error) {
+	if right == 0 && a.isDivision() {
+		return reportDivisionByZero(ctx)
 	}
-	return s.magnitude
-}
-
-func combineBits(operator string, left, right uint64) uint64 {
-	switch operator {
-	case sqlparser.BitAndStr:
-		return left & right
-	case sqlparser.BitOrStr:
-		return left | right
-	case sqlparser.BitXorStr:
-		return left ^ right
-	case sqlparser.ShiftLeftStr:
-		return left << right
+	switch a.operator {
+	case sqlparser.PlusStr:
+		left += right
+	case sqlparser.MinusStr:
+		left -= right
+	case sqlparser.MultStr:
+		left *= right
+	case sqlparser.DivStr:
+		left /= right
 	default:
-		return left >> right
+		left = math.Mod(left, right)
 	}
+	if math.IsInf(left, 0) {
+		return nil, newRangeError(ctx, a)
+	}
+	return left, nil
 }
 
-func addIntegers(left, right signedMagnitude) (sum signedMagnitude, carry uint64) {
-	if left.magnitude < right.magnitude {
-		left, right = right, left
+func (a *arithmetic) computeDecimal(ctx *sql.Context, left, right *apd.Decimal) (_ any, err error) {
+	if right.IsZero() && a.isDivision() {
+		return reportDivisionByZero(ctx)
 	}
-	if left.isNegative == right.isNegative {
-		left.magnitude, carry = bits.Add64(left.magnitude, right.magnitude, 0)
-	} else {
-		left.magnitude -= right.magnitude
-	}
-	return left, carry
-}
-
-func evaluateInteger(ctx *sql.Context, operand sql.Expression, row sql.Row) (_ signedMagnitude, isNull bool, _ error) {
-	evaluated, err := operand.Eval(ctx, row)
-	if err != nil || evaluated == nil {
-		return signedMagnitude{}, true, err
-	}
-	var signed int64
-	switch number := evaluated.(type) {
-	case uint64:
-		return signedMagnitude{magnitude: number}, false, nil
-	case int64:
-		signed = number
-	case int32:
-		signed = int64(number)
-	case int8:
-		signed = int64(number)
+	result := new(apd.Decimal)
+	switch a.operator {
+	case sqlparser.PlusStr:
+		_, err = apd.BaseContext.Add(result, left, right)
+	case sqlparser.MinusStr:
+		_, err = apd.BaseContext.Sub(result, left, right)
+	case sqlparser.MultStr:
+		_, err = apd.BaseContext.Mul(result, left, right)
+	case sqlparser.DivStr:
+		// MySQL computes in words of nine digits.
+		roundUp := func(scale int32) int32 { return (max(scale, 0) + 8) / 9 * 9 }
+		result = DivideDecimals(left, right,
+			max(roundUp(-left.Exponent)+roundUp(-right.Exponent), roundUp(QuotientExtraScale-min(left.Exponent, 0)-min(right.Exponent, 0))))
+	case sqlparser.IntDivStr:
+		if result = DivideDecimals(left, right, 0); !result.Coeff.IsUint64() {
+			return nil, newRangeError(ctx, a)
+		}
+		return a.fitInteger(ctx, signedMagnitude{result.Negative, result.Coeff.Uint64()})
 	default:
-		if signed, err = convertToInteger(ctx, evaluated); err != nil {
-			return signedMagnitude{}, true, err
+		if _, err = apd.BaseContext.Mul(result, DivideDecimals(left, right, 0), right); err == nil {
+			_, err = apd.BaseContext.Sub(result, left, result)
 		}
 	}
-	return signedMagnitude{signed < 0, uint64(max(signed, -signed))}, false, nil
+	if result.NumDigits()+int64(result.Exponent) > types.DecimalTypeMaxPrecision {
+		return nil, newRangeError(ctx, a)
+	} else if a.keepsDigits {
+		return result, err
+	}
+	return RoundDecimal(result, getScale(a.resultType), apd.RoundHalfUp), err
 }
 
-// convertToInteger rounds a number, clamps it to 64 bits, and reads text up to its first other character.
-func convertToInteger(ctx *sql.Context, number any) (int64, error) {
-	converted, _, err := types.Int64.Convert(ctx, number)
-	if integer, ok := converted.(int64); ok && (err == nil || sql.ErrTruncatedIncorrect.Is(err)) {
-		return integer, nil
-	}
-	return 0, err
+// DivideDecimals truncates the quotient after scale fractional digits.
+func DivideDecimals(dividend, divisor *apd.Decimal, scale int32) *apd.Decimal {
+	quotient, shift := &apd.Decimal{Exponent: -scale}, int(dividend.Exponent-divisor.Exponent+scale)
+	quotient.Coeff.Mul(&dividend.Coeff, getPowerOfTen(max(shift, 0)))
+	quotient.Coeff.Quo(&quotient.Coeff, new(apd.BigInt).Mul(&divisor.Coeff, getPowerOfTen(max(-shift, 0))))
+	quotient.Negative = dividend.Negative != divisor.Negative && !quotient.IsZero()
+	return quotient
 }

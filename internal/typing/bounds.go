@@ -3,13 +3,12 @@ package typing
 import (
 	"fmt"
 	"regexp"
-	"strings"
+	"time"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/sqltypes"
 )
 
 var shortYearPattern = regexp.MustCompile(`^\d\d?$`)
@@ -26,59 +25,56 @@ func alignLiteral(ctx *sql.Context, comparison expression.Comparer, literal *exp
 		return replaceOperands(ctx, comparison, left, expression.NewLiteral(string(bytes), literalType)), true
 	case literal.Value() == nil, leftType.Equals(literalType):
 		return nil, true
-	case types.IsInteger(leftType), types.IsDecimal(leftType):
-		return alignNumber(ctx, comparison, literal)
-	case types.IsFloat(leftType) && types.IsNumber(literalType):
-		number, _, err := types.Float64.Convert(ctx, literal.Value())
-		return replaceOperands(ctx, comparison, left, expression.NewLiteral(number, types.Float64)), err == nil
-	case leftType.Type() == sqltypes.Time && types.IsText(literalType):
-		duration, err := types.Time.ConvertToTimespan(literal.Value())
-		return replaceOperands(ctx, comparison, left, expression.NewLiteral(duration, leftType)), err == nil
-	case types.IsYear(leftType) && shortYearPattern.MatchString(fmt.Sprint(literal.Value())):
-		year, _, err := leftType.Convert(ctx, literal.Value())
-		return replaceOperands(ctx, comparison, left, expression.NewLiteral(year, leftType)), err == nil
-	case types.IsYear(leftType), types.IsEnum(leftType) && isEquality:
-		if _, _, err := leftType.Convert(ctx, literal.Value()); err != nil { // an index range would fail
-			return &OpaqueCondition{CollateComparison(ctx, replaceOperands(ctx, comparison, convertLabelsToText(ctx, left), literal))}, true
-		}
+	case types.IsYear(leftType) && (types.IsInteger(literalType) || types.IsTextOnly(literalType)), hasLabels(leftType) && isEquality:
+		// A value that the type holds as it is written can be looked up.
+		converted, _, err := leftType.Convert(ctx, literal.Value())
+		text, _ := formatText(ctx, converted, leftType)
+		written := fmt.Sprint(literal.Value())
+		return replaceOperands(ctx, comparison, left, expression.NewLiteral(converted, leftType)),
+			err == nil && (text == written && (types.IsYear(leftType) || types.IsTextOnly(literalType)) || types.IsYear(leftType) && shortYearPattern.MatchString(written))
+	case types.IsSigned(leftType) && types.IsSigned(literalType), types.IsUnsigned(leftType) && types.IsUnsigned(literalType),
+		getClass(leftType).isTemporal() && getClass(leftType) == getClass(literalType):
 		return nil, true
-	default:
+	case !IsNumeric(leftType) && !getClass(leftType).isTemporal():
 		return nil, false
 	}
+	_, coerced := CoerceCompared(ctx, left, literal)
+	converted, err := coerced.Eval(ctx, nil)
+	if date, isDate := converted.(time.Time); err != nil || isDate && (getClass(leftType) != classDate || date.Nanosecond()%1000 != 0) ||
+		getClass(literalType) == classTime {
+		return nil, false
+	} else if getClass(leftType).isExact() {
+		return alignNumber(ctx, comparison, converted), true
+	}
+	return replaceOperands(ctx, comparison, left, expression.NewLiteral(converted, coerced.Type(ctx))), true
 }
 
 // alignNumber is alignLiteral for an integer or DECIMAL operand.
-func alignNumber(ctx *sql.Context, comparison expression.Comparer, literal *expression.Literal) (aligned sql.Expression, isHandled bool) {
-	left, literalType := comparison.Left(), literal.Type(ctx)
-	leftType := left.Type(ctx)
-	if types.IsSigned(leftType) && types.IsSigned(literalType) || types.IsUnsigned(leftType) && types.IsUnsigned(literalType) {
-		return nil, true
-	} else if !types.IsNumber(literalType) && !types.IsTextOnly(literalType) {
-		return nil, false
-	}
-	number, _, err := apd.NewFromString(strings.TrimSpace(fmt.Sprint(literal.Value())))
+func alignNumber(ctx *sql.Context, comparison expression.Comparer, constant any) sql.Expression {
+	left, leftType := comparison.Left(), comparison.Left().Type(ctx)
+	number, err := convertToDecimal(constant)
 	if err != nil || number.Form != apd.Finite ||
 		number.NumDigits()+int64(max(number.Exponent, -number.Exponent)) > 2*types.DecimalTypeMaxPrecision {
-		return &OpaqueCondition{comparison}, true
+		return replaceOperands(ctx, comparison, &Conversion{left, types.Float64}, &Conversion{comparison.Right(), types.Float64})
 	}
 	inDecimal := replaceOperands(ctx, comparison, &Conversion{left, types.InternalDecimalType},
 		expression.NewLiteral(number, types.InternalDecimalType))
 	if _, isColumn := left.(*expression.GetField); !isColumn && types.IsDecimal(leftType) {
-		return inDecimal, true // a computed value can have more digits than its type declares
+		return inDecimal // a computed value can have more digits than its type declares
 	}
 	floor, isExact := roundDown(ctx, number, leftType)
 	_, isEquality := comparison.(*expression.Equals)
 	switch {
 	case floor == nil, isEquality && !isExact:
-		return inDecimal, true
+		return inDecimal
 	case isExact:
-		return replaceOperands(ctx, comparison, left, floor), true
+		return replaceOperands(ctx, comparison, left, floor)
 	}
 	switch comparison.(type) {
 	case *expression.LessThan, *expression.LessThanOrEqual:
-		return expression.NewLessThanOrEqual(left, floor), true
+		return expression.NewLessThanOrEqual(left, floor)
 	default:
-		return expression.NewGreaterThan(left, floor), true
+		return expression.NewGreaterThan(left, floor)
 	}
 }
 

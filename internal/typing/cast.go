@@ -1,54 +1,116 @@
 package typing
 
 import (
+	"cmp"
 	"math"
-	"reflect"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// alignCast returns nil unless cast needs an integerOperand or is to CHAR(n), which go-mysql-server cuts after n bytes.
-func alignCast(ctx *sql.Context, cast *expression.Convert) sql.Expression {
-	target, source := cast.Type(ctx), cast.Child.Type(ctx)
-	if _, isAligned := cast.Child.(*integerOperand); !isAligned &&
-		(types.IsInteger(target) && types.IsFloat(source) || target == types.Int64 && source == types.Uint64) {
-		aligned, _ := cast.WithChildren(ctx, &integerOperand{cast.Child}) // fails only on a wrong number of children
-		return aligned
+const defaultDecimalPrecision = 10
+
+// injectCast replaces the syntax of a CAST. The plan builder would drop one whose operand seems to have the type already.
+func injectCast(syntax *sqlparser.ConvertExpr) sqlparser.Expr {
+	name, length, scale := strings.ToLower(syntax.Type.Type), -1, 0
+	if syntax.Type.Length != nil {
+		length = parseField(string(syntax.Type.Length.Val))
 	}
-	length := reflect.ValueOf(cast).Elem().FieldByName("typeLength").Int() // it is not exported
-	if length == 0 || !types.IsTextOnly(target) {
-		return nil
+	if syntax.Type.Scale != nil {
+		scale = parseField(string(syntax.Type.Scale.Val))
 	}
-	return function.NewLeft(ctx, expression.NewConvert(cast.Child, expression.ConvertToChar), expression.NewLiteral(length, types.Int64))
+	return InjectCall("cast as "+sqlparser.String(syntax.Type), func(ctx *sql.Context, operands ...sql.Expression) (sql.Expression, error) {
+		original := expression.NewConvertWithLengthAndScale(operands[0], name, max(length, 0), scale)
+		var target sql.Type
+		var err error
+		switch name {
+		case expression.ConvertToJSON, expression.ConvertToYear:
+			if getClass(operands[0].Type(ctx)) == classTime {
+				return original.WithChildren(ctx, CoerceToText(ctx, operands[0]))
+			}
+			return original, nil
+		case expression.ConvertToDecimal:
+			target, err = types.CreateColumnDecimalType(uint8(min(cmp.Or(max(length, 0), defaultDecimalPrecision), math.MaxUint8)), uint8(min(scale, math.MaxUint8)))
+		case expression.ConvertToTime:
+			target = newTimeType(max(length, 0))
+		case expression.ConvertToDatetime:
+			target, err = types.CreateDatetimeType(sqltypes.Datetime, max(length, 0))
+		default:
+			if target = original.Type(ctx); length > maxBuiltValueLength {
+				err = ErrValueTooLong
+			}
+		}
+		return &cast{original, target, length}, err
+	}, syntax.Expr)
 }
 
-// integerOperand prepares the operand of a CAST to an integer. MySQL rounds the half of a DOUBLE to even, and reads
-// the bits of a BIGINT UNSIGNED as signed; go-mysql-server rounds away from zero, and clamps.
-type integerOperand struct{ sql.Expression }
-
-func (o *integerOperand) Children() []sql.Expression { return []sql.Expression{o.Expression} }
-
-func (o *integerOperand) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &integerOperand{children[0]}, nil
+// cast replaces the evaluation of CAST and CONVERT.
+type cast struct {
+	*expression.Convert
+	target sql.Type
+	length int // -1 if there is none
 }
 
-func (o *integerOperand) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	evaluated, err := o.Expression.Eval(ctx, row)
-	switch number := evaluated.(type) {
-	case float32:
-		return math.RoundToEven(float64(number)), err
-	case float64:
-		return math.RoundToEven(number), err
+func (c *cast) Type(*sql.Context) sql.Type { return c.target }
+
+func (c *cast) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return rebuildWrapper(ctx, c.Convert, children, func(_ *sql.Context, original sql.Expression) sql.Expression {
+		return &cast{original.(*expression.Convert), c.target, c.length}
+	})
+}
+
+func (c *cast) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	operand, target, source := c.Child, c.target, c.Child.Type(ctx)
+	switch sourceClass := getClass(source); {
+	case sourceClass == classOther, sourceClass == classText && getClass(target) == classBinary: // the latter applies the character set
+		return c.Convert.Eval(ctx, row)
+	case target == types.Int64 && (hasUnsignedRange(source) || sourceClass.isString()): // the bits are kept
+		target = types.Uint64
+	case getClass(target).isNumber():
+		operand = KeepDigits(operand)
+	}
+	if getClass(target).isNumber() {
+		operand = readHexadecimal(operand)
+	}
+	converted, err := (&Conversion{operand, target}).Eval(ctx, row)
+	switch converted := converted.(type) {
 	case uint64:
-		return int64(number), err
-	default:
-		return evaluated, err
+		if c.target == types.Int64 {
+			return int64(converted), err
+		}
+	case float64:
+		if c.target == types.Float32 {
+			return float32(converted), err
+		}
+	case string:
+		if !utf8.ValidString(converted) {
+			ctx.Warn(mysql.ERInvalidCharacterString, "Invalid utf8mb4 character string")
+			return nil, err
+		} else if c.length >= 0 && c.length < utf8.RuneCountInString(converted) {
+			return string([]rune(converted)[:c.length]), err
+		}
+	case []byte:
+		if c.length >= 0 {
+			return append(converted, make([]byte, max(c.length-len(converted), 0))...)[:c.length], err
+		}
+	case *apd.Decimal:
+		converted = RoundDecimal(converted, getScale(c.target), apd.RoundHalfUp)
+		if precision := int(c.target.(sql.DecimalType).Precision()); converted.NumDigits() > int64(precision) {
+			ctx.Warn(mysql.ERWarnDataOutOfRange, "Out of range value for %s", c.target)
+			limit := &apd.Decimal{Negative: converted.Negative, Exponent: converted.Exponent}
+			limit.Coeff.Sub(getPowerOfTen(precision), apd.NewBigInt(1))
+			return limit, err
+		}
+		return converted, err
 	}
+	return converted, err
 }
 
 // alignCharacterSetConversion returns nil unless CONVERT ... USING makes text of something else. go-mysql-server
@@ -58,53 +120,5 @@ func alignCharacterSetConversion(ctx *sql.Context, conversion *expression.Conver
 	if types.IsTextOnly(operand.Type(ctx)) || target == sql.CharacterSet_binary {
 		return nil
 	}
-	if hasTextForm(operand.Type(ctx)) {
-		operand = &TextForm{operand}
-	} else if !types.IsText(operand.Type(ctx)) {
-		operand = expression.NewConvert(operand, expression.ConvertToChar)
-	}
-	return &Conversion{expression.NewConvertUsing(operand, target), types.CreateLongText(target.DefaultCollation())}
-}
-
-// decimalOperand fits the operand of a CAST to DECIMAL(precision, scale). go-mysql-server takes a scale of zero
-// for no limit, and returns zero for a number that is out of range.
-type decimalOperand struct {
-	sql.Expression
-	precision, scale int32
-}
-
-func newDecimalOperand(operand sql.Expression, precision, scale int32) sql.Expression {
-	disableRounding(operand)
-	return &decimalOperand{operand, precision, scale}
-}
-
-func (d *decimalOperand) Children() []sql.Expression { return []sql.Expression{d.Expression} }
-
-func (d *decimalOperand) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return newDecimalOperand(children[0], d.precision, d.scale), nil
-}
-
-func (d *decimalOperand) Type(ctx *sql.Context) sql.Type {
-	if hasTextForm(d.Expression.Type(ctx)) {
-		return types.InternalDecimalType
-	}
-	return d.Expression.Type(ctx)
-}
-
-func (d *decimalOperand) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	operand := d.Expression
-	if operandType := operand.Type(ctx); hasTextForm(operandType) && !hasLabels(operandType) {
-		operand = &numberForm{operand}
-	}
-	number, err := operand.Eval(ctx, row)
-	if _, isBinary := number.([]byte); err != nil || number == nil || isBinary { // the cast reads that as an integer
-		return number, err
-	}
-	rounded, err := roundDecimal(number, int64(d.scale), apd.RoundHalfUp)
-	if err != nil || rounded.NumDigits() <= int64(d.precision) {
-		return rounded, err
-	}
-	ctx.Warn(mysql.ERWarnDataOutOfRange, "Out of range value for DECIMAL(%d,%d)", d.precision, d.scale)
-	rounded.Coeff.Sub(new(apd.BigInt).Exp(apd.NewBigInt(10), apd.NewBigInt(int64(d.precision)), nil), apd.NewBigInt(1))
-	return rounded, nil
+	return &Conversion{expression.NewConvertUsing(CoerceToText(ctx, operand), target), types.CreateLongText(target.DefaultCollation())}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/value"
@@ -56,15 +57,18 @@ func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared sql.C
 		return declared, explicitCoercibility
 	case *expression.Literal:
 		return declared, literalCoercibility
-	case *expression.Convert:
+	case *expression.Convert, *cast:
 		return ctx.GetCollation(), columnCoercibility
 	case *Conversion:
 		_, coercibility := deriveCollation(ctx, arguments...)
 		return declared, min(coercibility, literalCoercibility)
 	case *expression.ConvertUsing:
 		return declared, columnCoercibility
-	case *expression.Case, sql.FunctionExpression:
-		arguments = listResults(operand)
+	case *choice:
+		arguments = operand.originalResults
+	case *aggregation.GroupConcat:
+		arguments = operand.OutputExpressions()
+	case sql.FunctionExpression:
 	default:
 		if len(arguments) == 0 { // a column, variable or subquery
 			return declared, columnCoercibility
@@ -126,16 +130,18 @@ func CollateComparison(ctx *sql.Context, comparison expression.Comparer) express
 	return replaceOperands(ctx, comparison, collateOperand(ctx, left, collation), collateOperand(ctx, right, collation))
 }
 
-// alignPatternMatch returns nil unless match has computed text whose collation go-mysql-server could miss.
+// alignPatternMatch returns nil if the operands of match are strings whose collation go-mysql-server sees.
 func alignPatternMatch(ctx *sql.Context, match *expression.Like) sql.Expression {
-	switch match.LeftChild.(type) {
-	case *expression.GetField, *expression.Literal, *Conversion:
-		return nil
-	}
-	if collated := GetCollatedType(ctx, match.LeftChild); IsCollated(collated) {
-		return expression.NewLike(&Conversion{match.LeftChild, collated}, match.RightChild, match.Escape)
-	}
-	return nil
+	return convertChildren(ctx, match, func(_ int, operand sql.Expression) sql.Expression {
+		switch operand = CoerceToText(ctx, operand); operand.(type) {
+		case *expression.GetField, *expression.Literal, *Conversion:
+		default:
+			if collated := GetCollatedType(ctx, operand); types.IsTextOnly(collated) {
+				return &Conversion{operand, collated}
+			}
+		}
+		return operand
+	})
 }
 
 // expandStringComparison returns STRCMP(left, right) in terms of aligned comparisons.
@@ -146,17 +152,24 @@ func expandStringComparison(ctx *sql.Context, left, right sql.Expression) sql.Ex
 	} {
 		branches = append(branches, expression.CaseBranch{Cond: getAligned(ctx, comparison), Value: expression.NewLiteral(int64(i-1), types.Int64)})
 	}
-	return expression.NewCase(nil, branches, nil)
+	return newChoice(ctx, expression.NewCase(nil, branches, nil))
 }
 
 // expandField returns FIELD(arguments...) in terms of aligned comparisons. go-mysql-server's ignores case.
 func expandField(ctx *sql.Context, arguments []sql.Expression) sql.Expression {
+	hasNumber := slices.ContainsFunc(arguments, func(argument sql.Expression) bool { return getClass(argument.Type(ctx)).isNumber() })
+	arguments = slices.Clone(arguments)
+	for i, argument := range arguments {
+		if arguments[i] = CoerceToText(ctx, argument); hasNumber {
+			arguments[i] = CoerceToNumber(ctx, argument)
+		}
+	}
 	branches := make([]expression.CaseBranch, len(arguments)-1)
 	for i, candidate := range arguments[1:] {
 		branches[i].Cond = getAligned(ctx, expression.NewEquals(arguments[0], candidate))
 		branches[i].Value = expression.NewLiteral(int64(i+1), types.Int64)
 	}
-	return expression.NewCase(nil, branches, expression.NewLiteral(int64(0), types.Int64))
+	return newChoice(ctx, expression.NewCase(nil, branches, expression.NewLiteral(int64(0), types.Int64)))
 }
 
 // AppendCollatedKey appends bytes that are equal exactly for the texts that are equal in textType.

@@ -1,7 +1,6 @@
 package typing
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -42,18 +41,14 @@ func expandNullSafeEquals(ctx *sql.Context, left, right sql.Expression) sql.Expr
 	return expression.NewAnd(equality, expression.NewNot(expression.NewIsNull(left)))
 }
 
-// alignCase turns CASE operand WHEN value into CASE WHEN operand = value, unless go-mysql-server compares them correctly.
-func alignCase(ctx *sql.Context, original *expression.Case) sql.Expression {
-	isCollated := func(branch expression.CaseBranch) bool { return needsCollating(ctx, original.Expr, branch.Cond) }
-	if isAligned := original.Expr != nil && (types.IsJSON(original.Expr.Type(ctx)) || types.IsDecimal(original.Expr.Type(ctx)) ||
-		slices.ContainsFunc(original.Branches, isCollated)); !isAligned {
-		return nil
+// alignRange expands BETWEEN. A string is compared with both bounds in one type.
+func alignRange(ctx *sql.Context, test *expression.Between) sql.Expression {
+	operand, lowerClass, upperClass := exposeDigits(test.Val), getClass(test.Lower.Type(ctx)), getClass(test.Upper.Type(ctx))
+	if common := getComparisonType(lowerClass, upperClass); getClass(operand.Type(ctx)).isString() && !getClass(common).isString() {
+		operand = coerceComparedOperand(ctx, operand, common)
 	}
-	branches := slices.Clone(original.Branches)
-	for i, branch := range branches {
-		branches[i].Cond = getAligned(ctx, expression.NewEquals(original.Expr, branch.Cond))
-	}
-	return expression.NewCase(nil, branches, original.Else)
+	return expression.NewAnd(getAligned(ctx, expression.NewGreaterThanOrEqual(operand, exposeDigits(test.Lower))),
+		getAligned(ctx, expression.NewLessThanOrEqual(operand, exposeDigits(test.Upper))))
 }
 
 // expandRowComparison compares two rows column by column, so that each pair is aligned and can use an index.
@@ -88,9 +83,12 @@ func alignList(ctx *sql.Context, test *expression.InTuple) sql.Expression {
 	isChanged, isExpanded := false, isRow
 	for i, element := range list {
 		original := expression.NewEquals(test.Left(), element)
+		if len(list) > 1 {
+			original = expression.NewEquals(exposeDigits(test.Left()), exposeDigits(element))
+		}
 		equalities[i] = getAligned(ctx, original)
-		if equality, ok := equalities[i].(*expression.Equals); ok && isSameOperand(equality.Left(), test.Left()) &&
-			!IsCollated(equality.Left().Type(ctx)) { // IN compares text by bytes
+		if equality, ok := equalities[i].(*expression.Equals); ok && IsIdentical(equality.Left(), test.Left()) &&
+			!IsCollated(equality.Left().Type(ctx)) && len(element.Children()) == len(equality.Right().Children()) { // IN compares text by bytes
 			elements[i], isChanged = equality.Right(), isChanged || equality != original
 		} else {
 			isExpanded = true
@@ -109,10 +107,6 @@ func alignList(ctx *sql.Context, test *expression.InTuple) sql.Expression {
 	default:
 		return nil
 	}
-}
-
-func isSameOperand(aligned, original sql.Expression) bool {
-	return fmt.Sprintf("%T", aligned) == fmt.Sprintf("%T", original) // aligning can only wrap it
 }
 
 // joinDisjuncts returns a balanced tree.
@@ -152,30 +146,52 @@ func alignComparison(ctx *sql.Context, comparison expression.Comparer) sql.Expre
 		}
 	}
 	_, isEquality := comparison.(*expression.Equals)
-	switch {
-	case hasLabels(leftType) && (types.IsTextOnly(rightType) || hasLabels(rightType) && (!isEquality || !leftType.Equals(rightType))),
-		hasLabels(rightType) && types.IsTextOnly(leftType):
-		return CollateComparison(ctx, replaceOperands(ctx, comparison, convertLabelsToText(ctx, left), convertLabelsToText(ctx, right)))
-	case LosesDigits(leftType, rightType):
-		common := GetCommonType(leftType, rightType)
-		return replaceOperands(ctx, comparison, &Conversion{left, common}, &Conversion{right, common})
-	default:
+	if ComparesExactly(leftType, rightType) && (isEquality || !hasLabels(leftType)) {
 		return nil
 	}
+	left, right = CoerceCompared(ctx, left, right)
+	return replaceOperands(ctx, comparison, left, right)
 }
 
-// LosesDigits reports whether go-mysql-server compares numbers of two types in one that rounds either.
-func LosesDigits(left, right sql.Type) bool {
-	isWide := func(integer sql.Type) bool { return integer.Equals(types.Int64) || integer.Equals(types.Uint64) }
-	return !left.Equals(right) &&
-		(isWide(left) && isWide(right) || isFractional(left) && isFractional(right) && (types.IsDecimal(left) || types.IsDecimal(right)))
-}
-
-func convertLabelsToText(ctx *sql.Context, operand sql.Expression) sql.Expression {
-	if hasLabels(operand.Type(ctx)) {
-		return &TextForm{operand}
+// ComparesExactly reports whether go-mysql-server's equality of two types is right, apart from collations.
+func ComparesExactly(left, right sql.Type) bool {
+	leftClass, rightClass := getClass(left), getClass(right)
+	switch {
+	case leftClass <= classNull || rightClass <= classNull:
+		return true
+	case IsNumeric(left) && IsNumeric(right):
+		isWide := func(integer sql.Type) bool { return integer == types.Int64 || integer == types.Uint64 }
+		return left.Equals(right) || (!isWide(left) || !isWide(right)) && (!isFractional(left) || !isFractional(right))
+	case leftClass == classLabels, leftClass == classInteger:
+		return left.Equals(right)
+	default:
+		return leftClass == rightClass && leftClass != classJSON
 	}
-	return operand
+}
+
+// CoerceCompared gives two operands the type in which MySQL compares them.
+func CoerceCompared(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression) {
+	leftType, rightType := left.Type(ctx), right.Type(ctx)
+	common := getComparisonType(getClass(leftType), getClass(rightType))
+	switch {
+	case ComparesAsJSON(leftType, rightType):
+		return &jsonSortKey{left}, &jsonSortKey{right}
+	case getClass(leftType) == classOther || getClass(rightType) == classOther:
+		return left, right
+	case getClass(leftType) == classInteger && getClass(rightType) == classInteger:
+		common = mergeTypePair(leftType, rightType)
+	case getClass(common) == classText:
+		collation, _ := deriveCollation(ctx, left, right)
+		return collateOperand(ctx, CoerceToText(ctx, left), collation), collateOperand(ctx, CoerceToText(ctx, right), collation)
+	}
+	return coerceComparedOperand(ctx, left, common), coerceComparedOperand(ctx, right, common)
+}
+
+func coerceComparedOperand(ctx *sql.Context, operand sql.Expression, common sql.Type) sql.Expression {
+	if getClass(common).isTemporal() && !getClass(operand.Type(ctx)).isTemporal() {
+		return &comparedTime{Conversion{operand, common}}
+	}
+	return Coerce(ctx, operand, common)
 }
 
 func replaceOperands(ctx *sql.Context, comparison sql.Expression, left, right sql.Expression) expression.Comparer {

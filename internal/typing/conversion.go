@@ -1,6 +1,11 @@
 package typing
 
 import (
+	"math"
+	"math/big"
+	"strconv"
+	"strings"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -8,29 +13,8 @@ import (
 	"meshdb/internal/value"
 )
 
-// IsNumeric reports whether sqlType is an integer, DECIMAL, FLOAT or DOUBLE. Unlike types.IsNumber, it excludes BIT and YEAR.
-func IsNumeric(sqlType sql.Type) bool { return types.IsInteger(sqlType) || isFractional(sqlType) }
-
-// GetCommonType returns the type in which MySQL compares values of two types, or nil if they are not both
-// numbers, both dates or both text.
-func GetCommonType(left, right sql.Type) sql.Type {
-	switch {
-	case IsNumeric(left) && IsNumeric(right) && (types.IsFloat(left) || types.IsFloat(right)):
-		return types.Float64
-	case IsNumeric(left) && IsNumeric(right):
-		return types.InternalDecimalType
-	case types.IsTime(left) && types.IsTime(right):
-		return types.DatetimeMaxPrecision
-	case types.IsTextOnly(left) && types.IsTextOnly(right) && IsCollated(left):
-		return value.GetComparisonType(getCollation(left))
-	case types.IsTextOnly(left) && types.IsTextOnly(right):
-		return value.GetComparisonType(getCollation(right))
-	default:
-		return nil
-	}
-}
-
-// Conversion converts a value to Target by WidenValue.
+// Conversion converts a value to Target as MySQL does for an operand: text that is no number is 0, and a value that is
+// no date is NULL, each with a warning. It checks neither a DECIMAL's precision nor a text's length.
 type Conversion struct {
 	sql.Expression
 	Target sql.Type
@@ -39,27 +23,137 @@ type Conversion struct {
 func (c *Conversion) Type(*sql.Context) sql.Type { return c.Target }
 func (c *Conversion) Children() []sql.Expression { return []sql.Expression{c.Expression} }
 
+func (c *Conversion) IsNullable(ctx *sql.Context) bool {
+	return c.Expression.IsNullable(ctx) || getClass(c.Target).isTemporal()
+}
+
 func (c *Conversion) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	return &Conversion{children[0], c.Target}, nil
 }
 
-func (c *Conversion) Eval(ctx *sql.Context, row sql.Row) (value any, err error) {
-	if value, err = c.Expression.Eval(ctx, row); err != nil {
+func (c *Conversion) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	operand := c.Expression
+	if getClass(c.Target) == classDouble {
+		operand = KeepDigits(operand)
+	}
+	evaluated, err := operand.Eval(ctx, row)
+	if err != nil || evaluated == nil {
 		return nil, err
 	}
-	return WidenValue(ctx, value, c.Target)
+	return convertValue(ctx, evaluated, c.Expression.Type(ctx), c.Target)
 }
 
-// WidenValue converts value to target, without a check of a DECIMAL's precision or a text's length.
-func WidenValue(ctx *sql.Context, value any, target sql.Type) (any, error) {
-	if decimalType, ok := target.(sql.DecimalType); ok && value != nil {
-		return decimalType.ConvertToDecimal(value)
+// Coerce returns operand with the type target.
+func Coerce(ctx *sql.Context, operand sql.Expression, target sql.Type) sql.Expression {
+	if source := operand.Type(ctx); getClass(source) == classOther || source.Equals(target) && getScale(source) == getScale(target) {
+		return operand
 	}
-	if _, isText := value.(string); isText && types.IsTextOnly(target) {
-		return value, nil
+	if getClass(target).isNumber() {
+		operand = readHexadecimal(operand)
 	}
-	widened, _, err := target.Convert(ctx, value)
-	return widened, err
+	return &Conversion{operand, target}
+}
+
+// readHexadecimal returns the number that a literal such as 0x41 stands for, and any other operand unchanged.
+func readHexadecimal(operand sql.Expression) sql.Expression {
+	if literal, isLiteral := operand.(*expression.Literal); isLiteral && types.LongBlob.Equals(literal.Typ) {
+		if digits, ok := literal.Value().([]byte); ok {
+			return expression.NewLiteral(new(big.Int).SetBytes(digits).Uint64(), types.Uint64)
+		}
+	}
+	return operand
+}
+
+// CoerceToText returns operand as text, unless it is a binary string.
+func CoerceToText(ctx *sql.Context, operand sql.Expression) sql.Expression {
+	switch source := operand.Type(ctx); getClass(source) {
+	case classText, classBinary, classNull:
+		return operand
+	default:
+		return Coerce(ctx, operand, types.CreateLongText(getCollation(source)))
+	}
+}
+
+// CoerceToNumber returns operand as the integer, DECIMAL or DOUBLE that it is in arithmetic.
+func CoerceToNumber(ctx *sql.Context, operand sql.Expression) sql.Expression {
+	operand = readHexadecimal(operand)
+	switch source := operand.Type(ctx); {
+	case IsNumeric(source):
+		return operand
+	case types.IsYear(source), types.IsBit(source):
+		return Coerce(ctx, operand, types.Uint64)
+	case getClass(source).isTemporal() && getScale(source) > 0:
+		return Coerce(ctx, operand, newDecimalType(getScale(source)))
+	case getClass(source).isTemporal(), getClass(source) == classInteger:
+		return Coerce(ctx, operand, types.Int64)
+	default:
+		return Coerce(ctx, operand, types.Float64)
+	}
+}
+
+// convertValue takes a value of type source, which is not NULL.
+func convertValue(ctx *sql.Context, original any, source, target sql.Type) (converted any, err error) {
+	if original, err = sql.UnwrapAny(ctx, original); err != nil {
+		return nil, err
+	}
+	if getClass(source) <= classNull { // a variable can be set after the statement is planned
+		source = types.ApproximateTypeFromValue(original)
+	}
+	switch getClass(target) {
+	case classText:
+		return formatText(ctx, original, source)
+	case classBinary:
+		text, err := formatText(ctx, original, source)
+		return []byte(text), err
+	case classInteger, classDecimal, classDouble:
+		return convertToNumber(ctx, original, source, target)
+	case classDate, classTime:
+		return convertToTemporal(ctx, original, source, target)
+	default:
+		converted, _, err = target.Convert(ctx, original)
+		return converted, err
+	}
+}
+
+// formatText returns MySQL's text of a value of type source.
+func formatText(ctx *sql.Context, original any, source sql.Type) (string, error) {
+	switch original := original.(type) {
+	case string:
+		return original, nil
+	case []byte:
+		return string(original), nil
+	case sql.JSONWrapper:
+		return types.JsonToMySqlString(ctx, original)
+	case bool:
+		source = types.Int8
+	case float32:
+		const floatDigitCount = 6
+		rounded, _ := strconv.ParseFloat(strconv.FormatFloat(float64(original), 'g', floatDigitCount, 32), 64)
+		return FormatDouble(rounded), nil
+	case float64:
+		return FormatDouble(original), nil
+	case types.Timespan:
+		if types.IsTimespan(source) { // its precision is unknown
+			source = value.TimeType{}
+		}
+	}
+	if hasLabels(source) {
+		text, _, err := types.ConvertToCollatedString(ctx, original, source)
+		return text, err
+	}
+	text, err := source.SQL(ctx, nil, original)
+	return text.ToString(), err
+}
+
+// FormatDouble returns MySQL's text of a DOUBLE.
+func FormatDouble(number float64) string {
+	const minPlain, maxPlain = 1e-15, 1e15
+	if number == 0 {
+		return "0"
+	} else if math.Abs(number) >= minPlain && (math.Abs(number) < maxPlain || number != math.Trunc(number)) {
+		return strconv.FormatFloat(number, 'f', -1, 64)
+	}
+	return strings.Replace(strconv.FormatFloat(number, 'e', -1, 64), "+", "", 1)
 }
 
 // RetypeField returns a copy of field that has fieldType.

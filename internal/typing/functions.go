@@ -1,7 +1,9 @@
 package typing
 
 import (
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -9,117 +11,189 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
-// correction replaces the evaluation of a built-in function that go-mysql-server gets wrong.
-type correction struct {
-	// compute takes the values of the call's children. If one is NULL, so is the result.
-	compute func(ctx *sql.Context, call *correctedCall, arguments []any) (any, error)
-	// isNeeded tests the type of the first argument. If it is nil, every call is corrected.
-	isNeeded func(sql.Type) bool
-	// getType is nil if the original has the right type.
-	getType func(ctx *sql.Context, original sql.Expression) sql.Type
-	// keepsDigits is true if a quotient reaches the first argument unrounded.
-	keepsDigits bool
-	// hasLocale is true if the third argument is a locale, where NULL stands for the default.
-	hasLocale bool
+// definition says how a function converts its arguments, and replaces its evaluation if go-mysql-server's is wrong.
+type definition struct {
+	// parameters has a letter for each argument, and the last letter stands for any further ones: s for a string,
+	// i for a BIGINT, u for a BIGINT UNSIGNED, f for a DOUBLE, n for any number, d for a DATETIME, t for a TIME, r for
+	// the type of the result, and - for no conversion.
+	parameters string
+	// compute takes the converted arguments. If one is NULL, so is the result. It is nil if the library's is right.
+	compute computeFunc
+	// getType takes the unconverted arguments. It is nil if the library's type is right.
+	getType typeFunc
+	// isAdded is true if the library lacks the function, or drops an argument. Of its parameters, the last
+	// optionalCount can be omitted.
+	isAdded       bool
+	optionalCount int
+	// nullableIndex, unless it is 0, is the index from which compute accepts NULL arguments.
+	nullableIndex int
 }
 
-var corrections = map[string]*correction{
-	"round":    {compute: computeRound, isNeeded: isFractional, getType: getRoundedType, keepsDigits: true},
-	"truncate": {compute: computeTruncate, isNeeded: types.IsDecimal, getType: getRoundedType, keepsDigits: true},
-	"floor":    {compute: computeFloor, isNeeded: isFractional, keepsDigits: true},
-	"ceil":     {compute: computeCeiling, isNeeded: isFractional, keepsDigits: true},
-	"ceiling":  {compute: computeCeiling, isNeeded: isFractional, keepsDigits: true},
-	"abs":      {compute: computeAbsolute, isNeeded: types.IsSigned, getType: getSignedType},
-	"sign":     {compute: computeSign, isNeeded: isFractional},
-	"format":   {compute: computeFormat, keepsDigits: true, hasLocale: true},
+type (
+	computeFunc func(ctx *sql.Context, call *correctedCall, arguments []any) (any, error)
+	typeFunc    func(ctx *sql.Context, arguments []sql.Expression) sql.Type
+)
 
-	"lpad":        {compute: computeLeftPad},
-	"rpad":        {compute: computeRightPad},
-	"insert":      {compute: computeInsert},
-	"locate":      {compute: computeLocate},
-	"instr":       {compute: computeInstr},
-	"find_in_set": {compute: computeFindInSet},
-
-	"datediff":    {compute: computeDateDifference},
-	"str_to_date": {compute: computeParsedDate},
-	"week":        {compute: computeWeek},
-	"date_format": {compute: computeDateFormat},
-	"time_format": {compute: computeTimeFormat, isNeeded: canBeDuration},
-	"hour":        {compute: computeHour, isNeeded: canBeDuration},
-	"minute":      {compute: computeMinute, isNeeded: canBeDuration},
-	"second":      {compute: computeSecond, isNeeded: canBeDuration},
-	"time_to_sec": {compute: computeSeconds, isNeeded: canBeDuration, getType: getSignedType},
+func acceptNullFrom(index int, defined *definition) *definition {
+	defined.nullableIndex = index
+	return defined
 }
 
-// statisticNames lists the aggregates whose result go-mysql-server would round to the type of their argument.
-var statisticNames = []string{"std", "stddev", "stddev_pop", "stddev_samp", "variance", "var_pop", "var_samp"}
+func returnType(result sql.Type) typeFunc {
+	return func(*sql.Context, []sql.Expression) sql.Type { return result }
+}
 
-// Every function registry of the process is built from this list, so the corrections also reach defaults, and
+// namesByParameters lists the functions that need only the conversion of their arguments.
+var namesByParameters = map[string]string{
+	"s": `ascii bit_length char_length character_length crc32 from_base64 length lower ltrim md5 ord quote
+		rtrim sha1 soundex to_base64 trim unhex upper`,
+	"si": "sha2",
+	"is": "elt",
+	"us": "make_set",
+	"f":  "acos asin atan atan2 cos cot degrees exp ln log log10 log2 power radians sin sqrt tan",
+}
+
+var definitions = map[string]*definition{}
+
+// Every function registry of the process is built from function.BuiltIns, so the definitions also reach defaults, and
 // give their types to the columns that the plan builder derives.
 func init() {
-	for i, builtIn := range function.BuiltIns {
-		name := builtIn.FunctionName()
-		if corrected := corrections[name]; corrected != nil {
-			function.BuiltIns[i] = sql.FunctionN{Name: name, Fn: func(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
-				original, err := builtIn.NewInstance(ctx, arguments)
-				if err != nil || corrected.isNeeded != nil && !corrected.isNeeded(arguments[0].Type(ctx)) {
-					return original, err
+	for _, group := range []map[string]*definition{numberFunctions, stringFunctions, patternFunctions, dateFunctions, timeFunctions} {
+		maps.Copy(definitions, group)
+	}
+	for parameters, names := range namesByParameters {
+		for _, name := range strings.Fields(names) {
+			definitions[name] = &definition{parameters: parameters}
+		}
+	}
+	added := append(listClockFunctions(), injectedFunction)
+	for name, defined := range definitions {
+		if defined.isAdded {
+			added = append(added, sql.FunctionN{Name: name, Fn: func(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
+				if omittedCount := len(defined.parameters) - len(arguments); omittedCount < 0 || omittedCount > defined.optionalCount {
+					return nil, sql.ErrInvalidArgumentNumber.New(name, len(defined.parameters), len(arguments))
 				}
-				return newCorrectedCall(original, corrected), nil
-			}}
-		} else if name == "curdate" || name == "current_date" {
-			function.BuiltIns[i] = sql.NewFunction0(name, func(ctx *sql.Context) sql.Expression {
-				return currentDate{builtIn.(sql.Function0).Fn(ctx).(function.CurrDate)}
-			})
-		} else if slices.Contains(statisticNames, name) {
-			function.BuiltIns[i] = sql.Function1{Name: name, Fn: func(ctx *sql.Context, argument sql.Expression) sql.Expression {
-				return builtIn.(sql.Function1).Fn(ctx, &Conversion{argument, types.Float64})
+				return &namedCall{name: name, arguments: arguments}, nil
+			}})
+		}
+	}
+	function.BuiltIns = append(slices.DeleteFunc(function.BuiltIns, func(builtIn sql.Function) bool {
+		return slices.ContainsFunc(added, func(other sql.Function) bool { return other.FunctionName() == builtIn.FunctionName() })
+	}), added...)
+	for i, builtIn := range function.BuiltIns {
+		if defined := definitions[builtIn.FunctionName()]; defined != nil && defined.compute != nil {
+			function.BuiltIns[i] = sql.FunctionN{Name: builtIn.FunctionName(), Fn: func(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
+				original, err := builtIn.NewInstance(ctx, arguments)
+				if err != nil {
+					return nil, err
+				}
+				return defined.newCall(ctx, original), nil
 			}}
 		}
 	}
 }
 
+// alignCall returns nil if call needs no change.
+func alignCall(ctx *sql.Context, call sql.FunctionExpression) sql.Expression {
+	name := strings.ToLower(call.FunctionName())
+	switch defined := definitions[name]; {
+	case strings.HasPrefix(name, "json"):
+		return convertChildren(ctx, call, func(_ int, argument sql.Expression) sql.Expression {
+			if argumentClass := getClass(argument.Type(ctx)); argumentClass.isTemporal() || argumentClass == classLabels {
+				return CoerceToText(ctx, argument)
+			}
+			return argument
+		})
+	case defined == nil:
+		return nil
+	case defined.compute != nil:
+		return defined.newCall(ctx, call)
+	default:
+		return convertChildren(ctx, call, func(index int, argument sql.Expression) sql.Expression {
+			return defined.convertArgument(ctx, index, argument, nil)
+		})
+	}
+}
+
+// convertChildren returns nil if convert changes the type of no child.
+func convertChildren(ctx *sql.Context, parent sql.Expression, convert func(index int, child sql.Expression) sql.Expression) sql.Expression {
+	var children []sql.Expression
+	for i, child := range parent.Children() {
+		if child == nil || !child.Resolved() || getClass(child.Type(ctx)) == classOther {
+			continue
+		}
+		if converted := convert(i, child); !IsIdentical(converted, child) {
+			if children == nil {
+				children = slices.Clone(parent.Children())
+			}
+			children[i] = converted
+		}
+	}
+	if children == nil {
+		return nil
+	}
+	converted, _ := parent.WithChildren(ctx, children...) // fails only on a wrong number of children
+	return converted
+}
+
+var parameterTypes = map[byte]sql.Type{'i': types.Int64, 'u': types.Uint64, 'f': types.Float64, 'd': types.DatetimeMaxPrecision, 't': types.Time}
+
+func (d *definition) convertArgument(ctx *sql.Context, index int, argument sql.Expression, resultType sql.Type) sql.Expression {
+	letter := d.parameters[min(index, len(d.parameters)-1)]
+	target := parameterTypes[letter]
+	switch letter {
+	case '-':
+		return argument
+	case 'r':
+		return Coerce(ctx, argument, resultType)
+	case 'n':
+		return KeepDigits(CoerceToNumber(ctx, argument))
+	case 's':
+		if target = types.LongText; d.compute == nil {
+			return CoerceToText(ctx, argument)
+		}
+	}
+	converted := Coerce(ctx, argument, target)
+	if _, isConverted := converted.(*Conversion); !isConverted && d.compute != nil { // it relies on the value's Go type
+		return &Conversion{argument, target}
+	}
+	return converted
+}
+
 // correctedCall has the name, text and children of the original call.
 type correctedCall struct {
 	sql.FunctionExpression
-	*correction
-	arguments []sql.Expression
+	*definition
+	arguments  []sql.Expression // converted
+	resultType sql.Type
+	collation  sql.CollationID // of the string arguments
 }
 
-func newCorrectedCall(original sql.Expression, corrected *correction) *correctedCall {
-	call := &correctedCall{original.(sql.FunctionExpression), corrected, original.Children()}
-	if corrected.keepsDigits {
-		disableRounding(call.arguments[0])
+func (d *definition) newCall(ctx *sql.Context, original sql.Expression) sql.Expression {
+	call := &correctedCall{FunctionExpression: original.(sql.FunctionExpression), definition: d}
+	call.collation = getTextCollation(ctx, d.parameters, original.Children())
+	if d.getType != nil {
+		call.resultType = d.getType(ctx, original.Children())
+	} else {
+		call.resultType = original.Type(ctx)
+	}
+	for i, argument := range original.Children() {
+		call.arguments = append(call.arguments, d.convertArgument(ctx, i, argument, call.resultType))
 	}
 	return call
 }
 
-// disableRounding makes a quotient keep more digits than its type has, as go-mysql-server's comparisons do.
-func disableRounding(operand sql.Expression) {
-	if operation, ok := operand.(expression.ArithmeticOp); ok {
-		operation.SetOpCount(-1)
-	}
-}
-
-func (c *correctedCall) Type(ctx *sql.Context) sql.Type {
-	if c.getType != nil {
-		return c.getType(ctx, c.FunctionExpression)
-	}
-	return c.FunctionExpression.Type(ctx)
-}
+func (c *correctedCall) Type(*sql.Context) sql.Type   { return c.resultType }
+func (c *correctedCall) IsNullable(*sql.Context) bool { return true }
 
 func (c *correctedCall) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	original, err := c.FunctionExpression.WithChildren(ctx, children...)
-	if err != nil {
-		return nil, err
-	}
-	return newCorrectedCall(original, c.correction), nil
+	return rebuildWrapper(ctx, c.FunctionExpression, children, c.newCall)
 }
 
 func (c *correctedCall) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
 	values := make([]any, len(c.arguments))
 	for i, argument := range c.arguments {
-		if values[i], err = argument.Eval(ctx, row); err != nil || values[i] == nil && (!c.hasLocale || i != localePosition) {
+		if values[i], err = argument.Eval(ctx, row); err != nil || values[i] == nil && (c.nullableIndex == 0 || i < c.nullableIndex) {
 			return nil, err
 		}
 	}
@@ -137,4 +211,21 @@ func (c *correctedCall) evaluateOriginal(ctx *sql.Context, values []any) (any, e
 		return nil, err
 	}
 	return original.Eval(ctx, nil)
+}
+
+// namedCall is the name and arguments of a function that go-mysql-server lacks. Its wrapper has its type and value.
+type namedCall struct {
+	sql.Expression
+	name      string
+	arguments []sql.Expression
+}
+
+func (c *namedCall) FunctionName() string       { return c.name }
+func (c *namedCall) Description() string        { return c.name }
+func (c *namedCall) String() string             { return c.name + expression.Tuple(c.arguments).String() }
+func (c *namedCall) Resolved() bool             { return expression.ExpressionsResolved(c.arguments...) }
+func (c *namedCall) Children() []sql.Expression { return c.arguments }
+
+func (c *namedCall) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &namedCall{name: c.name, arguments: children}, nil
 }

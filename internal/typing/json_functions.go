@@ -1,12 +1,7 @@
 package typing
 
 import (
-	"slices"
-	"strings"
-
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
@@ -39,20 +34,4 @@ func (s *jsonScalar) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	}
 	converted, _, err := s.target.Convert(ctx, found)
 	return converted, err
-}
-
-// convertJSONArguments gives a string function the text of its JSON arguments.
-func convertJSONArguments(ctx *sql.Context, call sql.FunctionExpression) (sql.Expression, transform.TreeIdentity, error) {
-	isJSON := func(argument sql.Expression) bool { return types.IsJSON(argument.Type(ctx)) }
-	if !slices.Contains(textFunctions, strings.ToLower(call.FunctionName())) || !slices.ContainsFunc(call.Children(), isJSON) {
-		return call, transform.SameTree, nil
-	}
-	arguments := slices.Clone(call.Children())
-	for index, argument := range arguments {
-		if isJSON(argument) {
-			arguments[index] = expression.NewConvert(argument, expression.ConvertToChar)
-		}
-	}
-	converted, err := call.WithChildren(ctx, arguments...)
-	return converted, transform.NewTree, err
 }

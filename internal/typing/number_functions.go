@@ -4,89 +4,102 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/bits"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
-func isFractional(number sql.Type) bool { return types.IsDecimal(number) || types.IsFloat(number) }
+var numberFunctions = map[string]*definition{
+	"round":    newRounding(apd.RoundHalfUp, math.RoundToEven),
+	"truncate": newRounding(apd.RoundDown, math.Trunc),
+	"floor":    newRounding(apd.RoundFloor, math.Floor),
+	"ceil":     newRounding(apd.RoundCeiling, math.Ceil),
+	"ceiling":  newRounding(apd.RoundCeiling, math.Ceil),
+	"abs":      {parameters: "n", compute: computeAbsolute, getType: getNumberType},
+	"sign":     {parameters: "f", compute: computeSign},
+	"format":   {parameters: "nis", compute: computeFormat, nullableIndex: localePosition},
+	"bit_count": {parameters: "u", compute: func(_ *sql.Context, _ *correctedCall, arguments []any) (any, error) {
+		return int32(bits.OnesCount64(arguments[0].(uint64))), nil
+	}},
+	"hex":      {parameters: "-", compute: computeHexadecimal},
+	"greatest": newExtremum(1),
+	"least":    newExtremum(-1),
+}
 
-func getSignedType(*sql.Context, sql.Expression) sql.Type { return types.Int64 }
-
-// getRoundedType gives ROUND or TRUNCATE of a DECIMAL the scale that it asks for, if that is a constant.
-func getRoundedType(ctx *sql.Context, call sql.Expression) sql.Type {
-	arguments := call.Children()
-	if !types.IsDecimal(arguments[0].Type(ctx)) {
+// getNumberType returns the widest type of the class that the first argument has as a number.
+func getNumberType(ctx *sql.Context, arguments []sql.Expression) sql.Type {
+	switch number := CoerceToNumber(ctx, arguments[0]); {
+	case types.IsDecimal(number.Type(ctx)):
+		return newDecimalType(getScale(number.Type(ctx)))
+	case isUnsigned(ctx, number):
+		return types.Uint64
+	case types.IsInteger(number.Type(ctx)):
+		return types.Int64
+	default:
 		return types.Float64
 	}
-	var scale int64
-	if len(arguments) > 1 {
-		literal, isLiteral := arguments[1].(*expression.Literal)
-		if !isLiteral {
-			return arguments[0].Type(ctx)
+}
+
+// newRounding returns a function whose optional second argument is the scale. A DECIMAL gets that, if it is a constant.
+func newRounding(rounding apd.Rounder, roundToInteger func(float64) float64) *definition {
+	getType := func(ctx *sql.Context, arguments []sql.Expression) sql.Type {
+		numberType := getNumberType(ctx, arguments)
+		if !types.IsDecimal(numberType) {
+			return numberType
+		} else if len(arguments) == 1 {
+			const maxIntegerDigitCount = 18
+			if declared, ok := arguments[0].Type(ctx).(sql.DecimalType); ok && rounding != apd.RoundHalfUp && declared.Precision() <= maxIntegerDigitCount {
+				return types.Int64
+			}
+			return newDecimalType(0)
+		} else if scale, err := strconv.Atoi(arguments[1].String()); err == nil {
+			return newDecimalType(scale)
 		}
-		scale, _ = convertToInteger(ctx, literal.Value()) // the evaluation reports the error
+		return numberType
 	}
-	return types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, uint8(min(max(scale, 0), types.DecimalTypeMaxScale)))
+	return &definition{parameters: "ni", getType: getType, compute: func(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+		scale := 0
+		if len(arguments) > 1 {
+			scale = getCount(arguments[1])
+		}
+		if call.resultType == types.Float64 {
+			number, err := convertToDouble(arguments[0])
+			return roundDouble(number, scale, roundToInteger), err
+		}
+		exact, err := convertToDecimal(arguments[0])
+		if err != nil {
+			return nil, err
+		}
+		return call.fitExactResult(ctx, RoundDecimal(exact, min(scale, getScale(call.resultType)), rounding))
+	}}
 }
 
-// getRequestedScale returns the optional second argument of ROUND or TRUNCATE.
-func getRequestedScale(ctx *sql.Context, arguments []any) (scale int64, err error) {
-	if len(arguments) > 1 {
-		scale, err = convertToInteger(ctx, arguments[1])
+// getCount returns a BIGINT argument, clamped so that sums of a few cannot overflow.
+func getCount(argument any) int { return int(min(max(argument.(int64), math.MinInt32), math.MaxInt32)) }
+
+func (c *correctedCall) fitExactResult(ctx *sql.Context, exact *apd.Decimal) (any, error) {
+	result, err := convertToNumber(ctx, exact, types.InternalDecimalType, c.resultType)
+	if fitted, _ := convertToDecimal(result); types.IsInteger(c.resultType) && fitted.Cmp(exact) != 0 {
+		return nil, newRangeError(ctx, c)
 	}
-	return scale, err
+	return result, err
 }
 
-// roundDecimal returns a new DECIMAL with scale fractional digits, or none if scale is negative.
-func roundDecimal(number any, scale int64, rounding apd.Rounder) (*apd.Decimal, error) {
-	exact, err := types.InternalDecimalType.ConvertToDecimal(number)
-	if err != nil && (exact == nil || !sql.ErrTruncatedIncorrect.Is(err)) {
-		return nil, err
-	}
-	scale = min(max(scale, -types.DecimalTypeMaxPrecision), types.DecimalTypeMaxScale)
-	// Quantize would take a number below the last digit for zero, whatever the rounding.
-	shifted, whole, fraction := new(apd.Decimal).Set(exact), new(apd.Decimal), new(apd.Decimal)
-	shifted.Exponent += int32(scale)
-	shifted.Modf(whole, fraction)
-	if half := fraction.Abs(fraction).Cmp(apd.New(5, -1)); !fraction.IsZero() && rounding.ShouldAddOne(&whole.Coeff, exact.Negative, half) {
-		whole.Coeff.Add(&whole.Coeff, apd.NewBigInt(1))
-	}
-	whole.Exponent, whole.Negative = whole.Exponent-int32(scale), whole.Negative && !whole.IsZero()
-	return sql.DecimalRound(whole, int32(max(scale, 0))) // only appends zeros
-}
-
-func computeRound(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	scale, err := getRequestedScale(ctx, arguments)
-	if err != nil {
-		return nil, err
-	}
-	if !types.IsFloat(call.arguments[0].Type(ctx)) {
-		return roundDecimal(arguments[0], scale, apd.RoundHalfUp)
-	}
-	converted, _, err := types.Float64.Convert(ctx, arguments[0])
-	number, _ := converted.(float64)
-	switch unit := math.Pow10(int(min(max(scale, -scale), math.MaxInt16))); {
+func roundDouble(number float64, scale int, roundToInteger func(float64) float64) float64 {
+	switch unit := math.Pow10(max(scale, -scale)); {
 	case scale >= 0 && (math.IsInf(unit, 0) || math.IsInf(number*unit, 0)):
-		return number, err
+		return number
 	case scale >= 0:
-		return math.RoundToEven(number*unit)/unit + 0, err // the addition turns -0 into 0
+		return roundToInteger(number*unit)/unit + 0 // the addition turns -0 into 0
 	case math.IsInf(unit, 0):
-		return 0.0, err
+		return 0
 	default:
-		return float64(math.RoundToEven(number/unit)*unit) + 0, err
+		return float64(roundToInteger(number/unit)*unit) + 0
 	}
-}
-
-func computeTruncate(ctx *sql.Context, _ *correctedCall, arguments []any) (any, error) {
-	scale, err := getRequestedScale(ctx, arguments)
-	if err != nil {
-		return nil, err
-	}
-	return roundDecimal(arguments[0], scale, apd.RoundDown)
 }
 
 // localePosition is the index of the locale among the arguments of FORMAT.
@@ -95,20 +108,16 @@ const localePosition = 2
 // computeFormat is FORMAT, which go-mysql-server computes in a DOUBLE. Its function still applies a locale.
 func computeFormat(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
 	const groupLength, exactDoubleDigitCount = 3, 15
-	scale, err := getRequestedScale(ctx, arguments)
-	if err != nil {
-		return nil, err
-	}
-	number, scale := arguments[0], max(scale, 0)
+	number, scale := arguments[0], max(getCount(arguments[1]), 0)
 	if types.IsFloat(call.arguments[0].Type(ctx)) {
-		if number, err = computeRound(ctx, call, []any{number, scale}); err != nil {
-			return nil, err
-		}
+		double, _ := convertToDouble(number) // cannot fail for a FLOAT
+		number = roundDouble(double, scale, math.RoundToEven)
 	}
-	rounded, err := roundDecimal(number, scale, apd.RoundHalfUp)
+	rounded, err := convertToDecimal(number)
 	if err != nil {
 		return nil, err
 	}
+	rounded = RoundDecimal(rounded, scale, apd.RoundHalfUp)
 	if len(arguments) > localePosition && arguments[localePosition] != nil && arguments[localePosition] != "en_US" {
 		if reduced, _ := new(apd.Decimal).Reduce(rounded); reduced.NumDigits()+int64(max(reduced.Exponent, 0)) > exactDoubleDigitCount {
 			return nil, fmt.Errorf("%w: with a locale, FORMAT takes %d digits; omit the locale", newRangeError(ctx, call), exactDoubleDigitCount)
@@ -123,37 +132,27 @@ func computeFormat(ctx *sql.Context, call *correctedCall, arguments []any) (any,
 	return text, nil
 }
 
-func computeFloor(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	return roundToInteger(ctx, call, arguments[0], apd.RoundFloor)
-}
-
-func computeCeiling(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	return roundToInteger(ctx, call, arguments[0], apd.RoundCeiling)
-}
-
-func roundToInteger(ctx *sql.Context, call *correctedCall, number any, rounding apd.Rounder) (any, error) {
-	rounded, err := roundDecimal(number, 0, rounding)
+func computeAbsolute(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+	if call.resultType == types.Float64 {
+		number, err := convertToDouble(arguments[0])
+		return math.Abs(number), err
+	}
+	exact, err := convertToDecimal(arguments[0])
 	if err != nil {
 		return nil, err
 	}
-	integer, err := rounded.Int64()
-	if err != nil {
-		return nil, newRangeError(ctx, call)
-	}
-	return integer, nil
+	return call.fitExactResult(ctx, new(apd.Decimal).Abs(exact))
 }
 
-// computeAbsolute is ABS of an integer, which go-mysql-server computes in the argument's own width.
-func computeAbsolute(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	number, err := convertToInteger(ctx, arguments[0])
-	if number == math.MinInt64 {
-		return nil, newRangeError(ctx, call)
-	}
-	return max(number, -number), err
+func computeSign(_ *sql.Context, _ *correctedCall, arguments []any) (any, error) {
+	return int8(cmp.Compare(arguments[0].(float64), 0)), nil
 }
 
-func computeSign(ctx *sql.Context, _ *correctedCall, arguments []any) (any, error) {
-	converted, _, err := types.Float64.Convert(ctx, arguments[0])
-	number, _ := converted.(float64)
-	return int8(cmp.Compare(number, 0)), err
+func computeHexadecimal(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+	source, target := call.arguments[0].Type(ctx), sql.Type(types.LongText)
+	if getClass(source).isNumber() {
+		target = types.Uint64
+	}
+	converted, err := convertValue(ctx, arguments[0], source, target)
+	return fmt.Sprintf("%X", converted), err
 }

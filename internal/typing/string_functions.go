@@ -1,43 +1,91 @@
 package typing
 
 import (
-	"errors"
+	"fmt"
+	"math"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
-// characterReader splits the string arguments of a call into characters, which are bytes if any argument is a
-// binary string. go-mysql-server counts bytes in several functions, and ignores case in others.
-type characterReader struct {
-	ctx      *sql.Context
-	call     *correctedCall
-	isBinary bool
-	err      error
+// stringFunctions holds those in which go-mysql-server counts bytes, ignores the collation or mistakes a bound.
+var stringFunctions = map[string]*definition{
+	"left":            newTextFunction("si", func(c textCall) (any, error) { return c.sliceText(0, c.getCount(1)), nil }),
+	"right":           newTextFunction("si", computeRight),
+	"substring":       newTextFunction("si", computeSubstring),
+	"substring_index": newTextFunction("ssi", computeSubstringIndex),
+	"lpad":            newTextFunction("sis", func(c textCall) (any, error) { return c.padText(true) }),
+	"rpad":            newTextFunction("sis", func(c textCall) (any, error) { return c.padText(false) }),
+	"insert":          newTextFunction("siis", computeInsert),
+	"reverse":         newTextFunction("s", computeReverse),
+	"repeat":          newTextFunction("si", func(c textCall) (any, error) { return repeatText(c.getText(0), c.getCount(1)) }),
+	"space":           newTextFunction("i", func(c textCall) (any, error) { return repeatText(" ", c.getCount(0)) }),
+	"concat":          newTextFunction("s", func(c textCall) (any, error) { return joinTexts(c.arguments, "") }),
+	"concat_ws":       acceptNullFrom(1, newTextFunction("s", func(c textCall) (any, error) { return joinTexts(c.arguments[1:], c.getText(0)) })),
+	"replace":         newTextFunction("s", computeReplacement),
+	"locate":          newPositionFunction("ssi", func(c textCall) (any, error) { return c.locateText(0, 1), nil }),
+	"instr":           newPositionFunction("s", func(c textCall) (any, error) { return c.locateText(1, 0), nil }),
+	"find_in_set":     newPositionFunction("s", computeFindInSet),
 }
 
-func newCharacterReader(ctx *sql.Context, call *correctedCall) *characterReader {
-	return &characterReader{ctx: ctx, call: call, isBinary: slices.ContainsFunc(call.arguments, func(argument sql.Expression) bool {
-		return types.IsText(argument.Type(ctx)) && !types.IsTextOnly(argument.Type(ctx))
-	})}
+// maxBuiltValueLength bounds a value that a function builds, so that a short statement cannot exhaust the node's
+// memory. It is the size of the largest statement.
+const maxBuiltValueLength = 64 << 20
+
+// ErrValueTooLong reports a call whose result would exceed maxBuiltValueLength.
+var ErrValueTooLong = fmt.Errorf("the result of a string function exceeds the limit of %d MiB", maxBuiltValueLength>>20)
+
+// textCall is a call with the values of its arguments. Its characters are bytes if its collation is binary.
+type textCall struct {
+	arguments []any
+	collation sql.CollationID
 }
 
-func (r *characterReader) readText(argument any) string {
-	text, err := types.ConvertToString(r.ctx, argument, types.LongBlob, nil)
-	r.err = errors.Join(r.err, err)
-	return text
+// getTextCollation returns the collation of the arguments that parameters declares as strings.
+func getTextCollation(ctx *sql.Context, parameters string, arguments []sql.Expression) sql.CollationID {
+	var texts []sql.Expression
+	for i, argument := range arguments {
+		if parameters[min(i, len(parameters)-1)] != 's' {
+			continue
+		} else if getClass(argument.Type(ctx)) == classBinary {
+			return sql.Collation_binary
+		}
+		texts = append(texts, argument)
+	}
+	collation, _ := deriveCollation(ctx, texts...)
+	return collation
 }
 
-func (r *characterReader) readInteger(argument any) int {
-	number, err := convertToInteger(r.ctx, argument)
-	r.err = errors.Join(r.err, err)
-	return int(number)
+func newTextFunction(parameters string, compute func(textCall) (any, error)) *definition {
+	return &definition{
+		parameters: parameters,
+		getType: func(ctx *sql.Context, arguments []sql.Expression) sql.Type {
+			return types.CreateLongText(getTextCollation(ctx, parameters, arguments))
+		},
+		compute: func(_ *sql.Context, call *correctedCall, arguments []any) (any, error) {
+			result, err := compute(textCall{arguments, call.collation})
+			if text, isText := result.(string); isText && call.collation == sql.Collation_binary {
+				return []byte(text), err
+			}
+			return result, err
+		},
+	}
 }
 
-func (r *characterReader) splitText(text string) []rune {
-	if !r.isBinary {
+func newPositionFunction(parameters string, compute func(textCall) (any, error)) *definition {
+	defined := newTextFunction(parameters, compute)
+	defined.getType = returnType(types.Int64)
+	return defined
+}
+
+func (c textCall) getText(index int) string { return c.arguments[index].(string) }
+func (c textCall) getCount(index int) int   { return getCount(c.arguments[index]) }
+
+func (c textCall) splitText(text string) []rune {
+	if c.collation != sql.Collation_binary {
 		return []rune(text)
 	}
 	characters := make([]rune, len(text))
@@ -47,12 +95,8 @@ func (r *characterReader) splitText(text string) []rune {
 	return characters
 }
 
-func (r *characterReader) readCharacters(argument any) []rune {
-	return r.splitText(r.readText(argument))
-}
-
-func (r *characterReader) joinCharacters(characters []rune) string {
-	if !r.isBinary {
+func (c textCall) joinCharacters(characters []rune) string {
+	if c.collation != sql.Collation_binary {
 		return string(characters)
 	}
 	data := make([]byte, len(characters))
@@ -62,82 +106,159 @@ func (r *characterReader) joinCharacters(characters []rune) string {
 	return string(data)
 }
 
+func (c textCall) countCharacters(text string) int {
+	if c.collation == sql.Collation_binary {
+		return len(text)
+	}
+	return utf8.RuneCountInString(text)
+}
+
+// findOffset returns the number of bytes in the first characterCount characters of text.
+func (c textCall) findOffset(text string, characterCount int) int {
+	if c.collation == sql.Collation_binary {
+		return min(max(characterCount, 0), len(text))
+	}
+	for offset := range text {
+		if characterCount--; characterCount < 0 {
+			return offset
+		}
+	}
+	return len(text)
+}
+
+// sliceText returns up to count characters of the first argument, from the index start.
+func (c textCall) sliceText(start, count int) string {
+	text := c.getText(0)[c.findOffset(c.getText(0), start):]
+	return text[:c.findOffset(text, count)]
+}
+
 // getWeights returns the weight of each character of text under the collation of the call.
-func (r *characterReader) getWeights(text string) []rune {
-	weights := r.splitText(text)
-	if collation, _ := deriveCollation(r.ctx, r.call.arguments...); !r.isBinary && collation != sql.Collation_Default {
+func (c textCall) getWeights(text string) []rune {
+	weights := c.splitText(text)
+	if c.collation != sql.Collation_binary && c.collation != sql.Collation_Default {
 		for i, character := range weights {
-			weights[i] = collation.Sorter()(character)
+			weights[i] = c.collation.Sorter()(character)
 		}
 	}
 	return weights
 }
 
-func computeLeftPad(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	return padText(newCharacterReader(ctx, call), arguments, true)
+func computeRight(c textCall) (any, error) {
+	return c.sliceText(c.countCharacters(c.getText(0))-c.getCount(1), math.MaxInt), nil
 }
 
-func computeRightPad(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	return padText(newCharacterReader(ctx, call), arguments, false)
+func computeSubstring(c textCall) (any, error) {
+	start, count := c.getCount(1)-1, math.MaxInt
+	if start < -1 {
+		start += c.countCharacters(c.getText(0)) + 1
+	}
+	if start < 0 {
+		return "", nil
+	} else if len(c.arguments) > 2 {
+		count = c.getCount(2)
+	}
+	return c.sliceText(start, count), nil
 }
 
-func padText(reader *characterReader, arguments []any, isLeft bool) (any, error) {
-	text, length, padding := reader.readCharacters(arguments[0]), reader.readInteger(arguments[1]), reader.readCharacters(arguments[2])
+func computeSubstringIndex(c textCall) (any, error) {
+	text, delimiter, count := c.getText(0), c.getText(1), c.getCount(2)
+	if delimiter == "" {
+		return "", nil
+	}
+	parts := strings.Split(text, delimiter)
+	if count < 0 {
+		return strings.Join(parts[max(len(parts)+count, 0):], delimiter), nil
+	}
+	return strings.Join(parts[:min(count, len(parts))], delimiter), nil
+}
+
+func computeReverse(c textCall) (any, error) {
+	characters := c.splitText(c.getText(0))
+	slices.Reverse(characters)
+	return c.joinCharacters(characters), nil
+}
+
+func repeatText(text string, count int) (string, error) {
+	if count*len(text) > maxBuiltValueLength {
+		return "", ErrValueTooLong
+	}
+	return strings.Repeat(text, max(count, 0)), nil
+}
+
+func (c textCall) padText(isLeft bool) (any, error) {
+	text, length, padding := c.getText(0), c.getCount(1), c.getText(2)
+	missingCount, paddingLength := length-c.countCharacters(text), c.countCharacters(padding)
 	switch {
 	case length < 0:
-		return nil, reader.err
-	case length <= len(text):
-		return reader.joinCharacters(text[:length]), reader.err
+		return nil, nil
+	case missingCount <= 0:
+		return c.sliceText(0, length), nil
 	case length > maxBuiltValueLength:
 		return nil, ErrValueTooLong
-	case len(padding) == 0:
-		return "", reader.err
+	case padding == "":
+		return "", nil
 	}
-	missingCount := length - len(text)
-	filler := strings.Repeat(reader.joinCharacters(padding), missingCount/len(padding)) + reader.joinCharacters(padding[:missingCount%len(padding)])
-	if isLeft {
-		return filler + reader.joinCharacters(text), reader.err
+	filler, err := repeatText(padding, missingCount/paddingLength)
+	if filler += padding[:c.findOffset(padding, missingCount%paddingLength)]; isLeft {
+		return filler + text, err
 	}
-	return reader.joinCharacters(text) + filler, reader.err
+	return text + filler, err
 }
 
-func computeInsert(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	reader := newCharacterReader(ctx, call)
-	text, position, length := reader.readCharacters(arguments[0]), reader.readInteger(arguments[1]), reader.readInteger(arguments[2])
-	if position >= 1 && position <= len(text) {
-		if remainingCount := len(text) - position + 1; length < 0 || length > remainingCount {
-			length = remainingCount
-		}
-		text = slices.Replace(text, position-1, position-1+length, reader.readCharacters(arguments[3])...)
+func computeInsert(c textCall) (any, error) {
+	start, count, length := c.getCount(1)-1, c.getCount(2), c.countCharacters(c.getText(0))
+	if start < 0 || start >= length {
+		return c.getText(0), nil
+	} else if count < 0 {
+		count = length
 	}
-	return reader.joinCharacters(text), reader.err
+	return c.sliceText(0, start) + c.getText(3) + c.sliceText(start+count, length), nil
 }
 
-func computeLocate(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	reader, start := newCharacterReader(ctx, call), 1
-	if len(arguments) > 2 {
-		start = reader.readInteger(arguments[2])
+// locateText takes the indexes of two arguments. A third argument is the position at which the search starts.
+func (c textCall) locateText(patternIndex, textIndex int) int64 {
+	start := 1
+	if len(c.arguments) > 2 {
+		start = c.getCount(2)
 	}
-	pattern, text := reader.getWeights(reader.readText(arguments[0])), reader.getWeights(reader.readText(arguments[1]))
+	pattern, text := c.getWeights(c.getText(patternIndex)), c.getWeights(c.getText(textIndex))
 	for position := start; position >= 1 && position <= len(text)-len(pattern)+1; position++ {
 		if slices.Equal(text[position-1:][:len(pattern)], pattern) {
-			return int32(position), reader.err
+			return int64(position)
 		}
 	}
-	return int32(0), reader.err
+	return 0
 }
 
-func computeInstr(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	position, err := computeLocate(ctx, call, []any{arguments[1], arguments[0]})
-	return int64(position.(int32)), err
-}
-
-func computeFindInSet(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	reader := newCharacterReader(ctx, call)
-	weights, list := reader.getWeights(reader.readText(arguments[0])), reader.readText(arguments[1])
+func computeFindInSet(c textCall) (any, error) {
+	weights, list := c.getWeights(c.getText(0)), c.getText(1)
 	if list == "" {
-		return 0, reader.err
+		return int64(0), nil
 	}
-	isEqual := func(element string) bool { return slices.Equal(reader.getWeights(element), weights) }
-	return 1 + slices.IndexFunc(strings.Split(list, ","), isEqual), reader.err
+	isEqual := func(element string) bool { return slices.Equal(c.getWeights(element), weights) }
+	return int64(1 + slices.IndexFunc(strings.Split(list, ","), isEqual)), nil
+}
+
+// joinTexts skips NULLs.
+func joinTexts(arguments []any, separator string) (string, error) {
+	texts, length := make([]string, 0, len(arguments)), -len(separator)
+	for _, argument := range arguments {
+		if text, ok := argument.(string); ok {
+			texts, length = append(texts, text), length+len(separator)+len(text)
+		}
+	}
+	if length > maxBuiltValueLength {
+		return "", ErrValueTooLong
+	}
+	return strings.Join(texts, separator), nil
+}
+
+func computeReplacement(c textCall) (any, error) {
+	text, pattern, replacement := c.getText(0), c.getText(1), c.getText(2)
+	if pattern == "" {
+		return text, nil
+	} else if len(text)+strings.Count(text, pattern)*(len(replacement)-len(pattern)) > maxBuiltValueLength {
+		return nil, ErrValueTooLong
+	}
+	return strings.ReplaceAll(text, pattern, replacement), nil
 }

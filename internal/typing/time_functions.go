@@ -1,136 +1,213 @@
 package typing
 
 import (
-	"fmt"
-	"regexp"
+	"cmp"
+	"reflect"
+	"strconv"
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/mysql"
-	"github.com/dolthub/vitess/go/sqltypes"
 )
 
-// computeDateDifference counts days without a time.Duration, which ends at 292 years.
-func computeDateDifference(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	const secondsPerDay = 24 * 60 * 60
-	var days [2]int64
-	for i, argument := range arguments {
-		converted, _, err := types.Date.Convert(ctx, argument)
-		if date, ok := converted.(time.Time); err == nil && ok && !date.Equal(types.ZeroTime) {
-			days[i] = date.Unix() / secondsPerDay
-		} else {
-			return call.evaluateOriginal(ctx, arguments)
-		}
+var timeFunctions = map[string]*definition{
+	"hour":        newDurationField(time.Hour, maxDuration+time.Hour),
+	"minute":      newDurationField(time.Minute, time.Hour),
+	"second":      newDurationField(time.Second, time.Minute),
+	"microsecond": newDurationField(time.Microsecond, time.Second),
+	"time":        {parameters: "r", compute: returnArgument, getType: getTimeType},
+	"time_format": {parameters: "ts", compute: computeTimeFormat},
+	"time_to_sec": {parameters: "t", compute: computeSeconds, getType: getSecondsType},
+	"sec_to_time": {parameters: "n", isAdded: true, compute: computeDuration, getType: getSecondsTimeType},
+	"maketime":    {parameters: "iin", isAdded: true, compute: computeJoinedTime, getType: getSecondsTimeType},
+	"timediff":    {parameters: "-", compute: computeTimeDifference, getType: getTimeType},
+	"addtime":     {parameters: "--", isAdded: true, compute: newTimeAddition(1), getType: getTimeSumType},
+	"subtime":     {parameters: "--", isAdded: true, compute: newTimeAddition(-1), getType: getTimeSumType},
+	"timestamp":   {parameters: "d-", isAdded: true, optionalCount: 1, compute: newTimeAddition(1), getType: getDatetimeType},
+	"extract":     {parameters: "s-", compute: computeExtraction},
+}
+
+func getDuration(argument any) time.Duration { return argument.(types.Timespan).AsTimeDuration() }
+
+func newDurationField(unit, period time.Duration) *definition {
+	return &definition{parameters: "t", getType: returnType(types.Int32), compute: func(_ *sql.Context, _ *correctedCall, arguments []any) (any, error) {
+		return int32(getDuration(arguments[0]).Abs() % period / unit), nil
+	}}
+}
+
+func findMaxPrecision(ctx *sql.Context, arguments []sql.Expression) (precision int) {
+	for _, argument := range arguments {
+		precision = max(precision, getTimePrecision(ctx, argument))
 	}
-	return days[0] - days[1], nil
+	return precision
 }
 
-func canBeDuration(argumentType sql.Type) bool {
-	return argumentType.Type() == sqltypes.Time || types.IsTextOnly(argumentType)
+func getTimeType(ctx *sql.Context, arguments []sql.Expression) sql.Type {
+	return newTimeType(findMaxPrecision(ctx, arguments))
 }
 
-var durationPattern = regexp.MustCompile(`^-?\d+:\d\d?(:\d\d?(\.\d*)?)?$`)
+func getDatetimeType(ctx *sql.Context, arguments []sql.Expression) sql.Type {
+	return newDatetimeType(findMaxPrecision(ctx, arguments))
+}
 
-// readDuration returns false unless argument is a TIME, or the text of one.
-func readDuration(argument any) (_ time.Duration, isDuration bool) {
-	duration, isDuration := argument.(types.Timespan)
-	if text, isText := argument.(string); isText && durationPattern.MatchString(text) {
-		var err error
-		duration, err = types.Time.ConvertToTimespan(text)
-		isDuration = err == nil
+func getSecondsTimeType(ctx *sql.Context, arguments []sql.Expression) sql.Type {
+	return newTimeType(getTimePrecision(ctx, CoerceToNumber(ctx, arguments[len(arguments)-1])))
+}
+
+func getSecondsType(ctx *sql.Context, arguments []sql.Expression) sql.Type {
+	if precision := findMaxPrecision(ctx, arguments); precision > 0 {
+		return newDecimalType(precision)
 	}
-	return duration.AsTimeDuration(), isDuration
+	return types.Int64
 }
 
-// computeTimeFormat is TIME_FORMAT, for which go-mysql-server loses a sign, and hours from 24 on.
-func computeTimeFormat(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	duration, isDuration := readDuration(arguments[0])
-	format, isText := arguments[1].(string)
-	if !isDuration || !isText {
-		return call.evaluateOriginal(ctx, arguments)
+func getTimeSumType(ctx *sql.Context, arguments []sql.Expression) sql.Type {
+	return getShiftedType(arguments[0].Type(ctx), findMaxPrecision(ctx, arguments))
+}
+
+// getShiftedType returns the type of a value of type source after the addition of a time. For a string or number it
+// is text, because only the value tells whether it is a date.
+func getShiftedType(source sql.Type, precision int) sql.Type {
+	switch getClass(source) {
+	case classDate:
+		return newDatetimeType(precision)
+	case classTime:
+		return newTimeType(precision)
+	default:
+		return types.LongText
 	}
-	hours := int(duration.Abs() / time.Hour)
-	format = strings.NewReplacer("%%", "%%", "%H", fmt.Sprintf("%02d", hours), "%k", fmt.Sprint(hours), "%T", fmt.Sprintf("%02d:%%i:%%s", hours)).Replace(format)
-	if duration < 0 {
-		format = "-" + format
+}
+
+// fitShifted converts a date, a TIME or NULL to a type that getShiftedType has returned.
+func fitShifted(ctx *sql.Context, shifted any, target sql.Type) (any, error) {
+	if shifted == nil {
+		return nil, nil
 	}
-	return call.evaluateOriginal(ctx, []any{types.Timespan(duration.Abs().Microseconds()), format})
-}
-
-// computeDateFormat is DATE_FORMAT, for which go-mysql-server writes the year 2005 with %y as 5.
-func computeDateFormat(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	if format, isText := arguments[1].(string); isText && strings.Contains(format, "%y") {
-		converted, _, _ := types.DatetimeMaxPrecision.Convert(ctx, arguments[0]) // the original reports the error
-		if date, ok := converted.(time.Time); ok {
-			arguments[1] = strings.NewReplacer("%%", "%%", "%y", date.Format("06")).Replace(format)
-		}
+	source := sql.Type(types.Time)
+	if date, isDate := shifted.(time.Time); isDate {
+		source = newDatetimeType(min(date.Nanosecond(), maxTimePrecision))
 	}
-	return call.evaluateOriginal(ctx, arguments)
-}
-
-// computeFromDuration applies getPart to the whole seconds of a TIME. go-mysql-server reads one as a time of today,
-// so that it loses a sign, and hours from 24 on.
-func computeFromDuration(ctx *sql.Context, call *correctedCall, arguments []any, getPart func(seconds int64) int64) (any, error) {
-	duration, isDuration := readDuration(arguments[0])
-	if !isDuration {
-		return call.evaluateOriginal(ctx, arguments)
-	}
-	part, _, err := call.Type(ctx).Convert(ctx, getPart(int64(duration/time.Second)))
-	return part, err
-}
-
-func computeHour(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	return computeFromDuration(ctx, call, arguments, func(seconds int64) int64 { return max(seconds, -seconds) / 3600 })
-}
-
-func computeMinute(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	return computeFromDuration(ctx, call, arguments, func(seconds int64) int64 { return max(seconds, -seconds) / 60 % 60 })
-}
-
-func computeSecond(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	return computeFromDuration(ctx, call, arguments, func(seconds int64) int64 { return max(seconds, -seconds) % 60 })
+	return convertValue(ctx, shifted, source, target)
 }
 
 func computeSeconds(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	return computeFromDuration(ctx, call, arguments, func(seconds int64) int64 { return seconds })
+	return call.fitExactResult(ctx, apd.New(getDuration(arguments[0]).Microseconds(), -maxTimePrecision))
 }
 
-var dayOfMonthPattern = regexp.MustCompile(`%[deD]`)
+// maxMicroseconds exceeds the distance between any two dates. Sums of a few cannot overflow.
+const maxMicroseconds = 1 << 59
 
-// computeParsedDate is STR_TO_DATE, for which go-mysql-server carries 31 February over into March.
-func computeParsedDate(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	const maxCarriedDayCount = 3
-	parsed, err := call.evaluateOriginal(ctx, arguments)
-	text, format := fmt.Sprint(arguments[0]), fmt.Sprint(arguments[1])
-	if date, ok := parsed.(time.Time); ok && date.Day() <= maxCarriedDayCount && dayOfMonthPattern.MatchString(format) {
-		// The last of two days counts, so this gives the month as written.
-		first, _ := call.evaluateOriginal(ctx, []any{text + "|1", format + "|%e"})
-		if first, ok := first.(time.Time); ok && first.Month() != date.Month() {
-			ctx.Warn(mysql.ERTruncatedWrongValue, "Incorrect datetime value: '%s' for function str_to_date", text)
-			return nil, nil
-		}
-	}
-	return parsed, err
-}
-
-// computeWeek is WEEK. In the modes that count from 1 to 53, go-mysql-server's misses a week that spans two years.
-func computeWeek(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	const countsFromOne = 2 // a bit of the mode
-	mode, err := convertToInteger(ctx, arguments[len(arguments)-1])
-	if len(arguments) == 1 || err != nil || mode&countsFromOne == 0 {
-		return call.evaluateOriginal(ctx, arguments)
-	}
-	yearWeek, err := function.NewYearWeek(ctx, expression.NewLiteral(arguments[0], call.arguments[0].Type(ctx)), expression.NewLiteral(mode, types.Int64))
+// convertSeconds returns a number of seconds in microseconds, up to maxMicroseconds.
+func convertSeconds(seconds any) (int64, error) {
+	exact, err := convertToDecimal(seconds)
 	if err != nil {
+		return 0, err
+	}
+	microseconds := clampInteger(RoundDecimal(exact, maxTimePrecision, apd.RoundDown), false).(int64) // it ignores the exponent
+	return min(max(microseconds, -maxMicroseconds), maxMicroseconds), nil
+}
+
+// toDuration clamps microseconds to a little more than the range of TIME.
+func toDuration(microseconds int64) time.Duration {
+	limit := 4 * maxDuration.Microseconds()
+	return time.Duration(min(max(microseconds, -limit), limit)) * time.Microsecond
+}
+
+// computeDuration is SEC_TO_TIME.
+func computeDuration(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+	microseconds, err := convertSeconds(arguments[0])
+	return fitDuration(ctx, toDuration(microseconds), call.resultType), err
+}
+
+// computeJoinedTime is MAKETIME.
+func computeJoinedTime(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+	hours, minutes := getCount(arguments[0]), getCount(arguments[1])
+	microseconds, err := convertSeconds(arguments[2])
+	duration, ok := joinDuration(max(hours, -hours), minutes, 0, "")
+	if !ok || minutes < 0 || microseconds < 0 || microseconds >= time.Minute.Microseconds() {
 		return nil, err
 	}
-	week, err := yearWeek.Eval(ctx, nil)
-	if number, ok := week.(int32); ok {
-		return number % 100, err
+	if duration += toDuration(microseconds); hours < 0 {
+		duration = -duration
 	}
-	return week, err
+	return fitDuration(ctx, duration, call.resultType), err
+}
+
+// readDateOrTime returns the argument at index as a date if it has one, and otherwise as a TIME or NULL.
+func (c *correctedCall) readDateOrTime(ctx *sql.Context, arguments []any, index int) (any, error) {
+	source, target := c.arguments[index].Type(ctx), sql.Type(types.Time)
+	if getClass(source) == classDate {
+		target = types.DatetimeMaxPrecision
+	} else if text, err := formatText(ctx, arguments[index], source); err == nil && hasDateAndTime(text) {
+		target = types.DatetimeMaxPrecision
+	}
+	return convertValue(ctx, arguments[index], source, target)
+}
+
+// computeTimeDifference is TIMEDIFF, which is NULL for a date and a TIME.
+func computeTimeDifference(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+	left, leftErr := call.readDateOrTime(ctx, arguments, 0)
+	right, rightErr := call.readDateOrTime(ctx, arguments, 1)
+	if left == nil || reflect.TypeOf(left) != reflect.TypeOf(right) || isZeroDate(left) || isZeroDate(right) {
+		return nil, cmp.Or(leftErr, rightErr)
+	} else if date, isDate := left.(time.Time); isDate {
+		return fitDuration(ctx, toDuration(date.UnixMicro()-right.(time.Time).UnixMicro()), call.resultType), nil
+	}
+	return fitDuration(ctx, getDuration(left)-getDuration(right), call.resultType), nil
+}
+
+// newTimeAddition returns ADDTIME for the sign 1, and SUBTIME for -1.
+func newTimeAddition(sign time.Duration) computeFunc {
+	return func(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+		origin, err := call.readDateOrTime(ctx, arguments, 0)
+		if origin == nil || len(arguments) == 1 {
+			return origin, err
+		}
+		added, err := call.readDateOrTime(ctx, arguments, 1)
+		if _, isDuration := added.(types.Timespan); !isDuration || isZeroDate(origin) {
+			return nil, err
+		} else if date, isDate := origin.(time.Time); isDate {
+			return fitShifted(ctx, checkDateRange(ctx, date.Add(sign*getDuration(added))), call.resultType)
+		}
+		return fitShifted(ctx, fitDuration(ctx, getDuration(origin)+sign*getDuration(added), types.Time), call.resultType)
+	}
+}
+
+// extractionFormats has the format of DATE_FORMAT that gives the digits of each unit of EXTRACT.
+var extractionFormats = map[string]string{
+	"YEAR": "%Y", "MONTH": "%m", "QUARTER": "%m", "WEEK": "%U", "DAY": "%d", "HOUR": "%H", "MINUTE": "%i", "SECOND": "%s", "MICROSECOND": "%f",
+}
+
+func computeExtraction(ctx *sql.Context, call *correctedCall, arguments []any) (_ any, err error) {
+	units, format := splitUnit(arguments[0].(string)), ""
+	for _, unit := range units {
+		format += extractionFormats[unit]
+	}
+	var operand any
+	if strings.ContainsAny(format, "Hisf") {
+		operand, err = call.readDateOrTime(ctx, arguments, 1)
+	} else {
+		operand, err = convertValue(ctx, arguments[1], call.arguments[1].Type(ctx), types.Date)
+	}
+	var fields dateFields
+	switch operand := operand.(type) {
+	case nil:
+		return nil, err
+	case time.Time:
+		fields = splitDate(operand)
+	case types.Timespan:
+		if operand < 0 {
+			format = "-" + format
+		}
+		fields.day, fields.timeOfDay = int(getDuration(operand).Abs()/day), getDuration(operand).Abs()%day
+	}
+	digits, ok := fields.applyFormat(format).(string)
+	if !ok {
+		return nil, nil
+	} else if units[0] == "QUARTER" {
+		return int64(fields.month+2) / 3, nil
+	}
+	return strconv.ParseInt(digits, 10, 64)
 }

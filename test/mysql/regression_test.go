@@ -1,6 +1,12 @@
 package mysql_test
 
-import "testing"
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 // Each query once had a wrong result in a form that the generator writes rarely or never.
 func TestKnownQueriesMatchMariaDB(t *testing.T) {
@@ -47,4 +53,12 @@ func TestKnownQueriesMatchMariaDB(t *testing.T) {
 		"SELECT id FROM t WHERE digest = x'41' AND digest = x'42'",
 		"SELECT a.id, b.id, c.id FROM t a LEFT JOIN t b ON a.id = b.id + 1 JOIN t c ON a.id = c.id AND b.fee > c.fee",
 	}, false)
+}
+
+func TestReportsMatchMariaDB(t *testing.T) {
+	f := newFixture(t)
+	script, err := os.ReadFile("testdata/reports.sql")
+	require.NoError(t, err)
+	statements := strings.Split(strings.TrimSuffix(string(script), ";\n"), ";\n")
+	requireSameOutcomes(f.connect(f.startMariaDB(), "main"), f.connect(f.clinic, "main"), statements, false)
 }

@@ -120,7 +120,7 @@ func (l *Load) refuseTriggers() error {
 		if object.Kind != schema.ObjectTrigger {
 			continue
 		}
-		parsed, err := sqlparser.ParseWithOptions(sql.NewEmptyContext(), object.Statement, sql.NewSqlModeFromString(object.SQLMode).ParserOptions())
+		parsed, _, _, err := sql.DefaultMySQLParser.ParseWithOptions(sql.NewEmptyContext(), object.Statement, ';', false, sql.NewSqlModeFromString(object.SQLMode).ParserOptions())
 		if err != nil {
 			return err
 		}

@@ -132,10 +132,10 @@ func getColumnName(operand sql.Expression) string {
 func evaluateConstant(ctx *sql.Context, operand sql.Expression) any {
 	isVariable := transform.InspectExpr(ctx, operand, func(_ *sql.Context, part sql.Expression) bool {
 		switch part.(type) {
-		case *expression.Literal, *expression.Arithmetic, *expression.Interval, *function.Now, *function.DateAdd, *function.DateSub, *typing.Conversion:
+		case *expression.Literal, *function.Now:
 			return false
 		default:
-			return true
+			return !typing.IsStateless(part)
 		}
 	})
 	if isVariable {

@@ -4,27 +4,49 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/typing"
 )
+
+// NewAggregate returns the aggregate with a lowercase name, other than GROUP_CONCAT.
+func NewAggregate(ctx *sql.Context, name string, isDistinct bool, arguments []sql.Expression) (sql.Expression, error) {
+	switch {
+	case name == "count" && isDistinct:
+		return aggregation.NewCountDistinct(arguments...), nil
+	case len(arguments) != 1: // the library reports it
+	case name == "sum":
+		return newTotal(ctx, aggregation.NewSum(arguments[0]), isDistinct), nil
+	case name == "avg":
+		return newTotal(ctx, aggregation.NewAvg(arguments[0]), isDistinct), nil
+	case isDistinct && name != "min" && name != "max":
+		return nil, backend.NewUnsupportedError("DISTINCT in "+strings.ToUpper(name), "use SELECT DISTINCT in a derived table")
+	case strings.HasPrefix(name, "std") || strings.HasPrefix(name, "var"):
+		arguments = []sql.Expression{&typing.Conversion{Expression: arguments[0], Target: types.Float64}}
+	case strings.HasPrefix(name, "bit_"):
+		arguments = []sql.Expression{&typing.Conversion{Expression: arguments[0], Target: types.Uint64}}
+	}
+	index := slices.IndexFunc(function.BuiltIns, func(builtIn sql.Function) bool { return builtIn.FunctionName() == name })
+	return function.BuiltIns[index].NewInstance(ctx, arguments)
+}
 
 // newBuffer returns the state of an aggregate for one group. Any other expression takes the first row's value.
 func newBuffer(ctx *sql.Context, selected sql.Expression) (sql.AggregationBuffer, error) {
 	switch selected := selected.(type) {
 	case *aggregation.CountDistinct:
-		if _, isStar := selected.Children()[0].(*expression.Star); !isStar {
-			return &distinctCount{newExpressionEncoder(ctx, selected.Children()), map[string]bool{}}, nil
-		}
+		return &distinctCount{newExpressionEncoder(ctx, selected.Children()), map[string]bool{}}, nil
 	case *aggregation.GroupConcat:
 		return newConcatenation(ctx, selected), nil
 	case *aggregation.Min:
 		if labelType := selected.Child.Type(ctx); types.IsEnum(labelType) || types.IsSet(labelType) {
-			return newEnumExtremum(ctx, labelType, aggregation.NewMin(&typing.TextForm{Expression: selected.Child}))
+			return newEnumExtremum(ctx, labelType, aggregation.NewMin(typing.CoerceToText(ctx, selected.Child)))
 		} else if types.IsJSON(selected.Child.Type(ctx)) {
 			return aggregation.NewMin(orderedJSON{selected.Child}).NewBuffer(ctx)
 		} else if collated := typing.AlignSortKey(ctx, selected.Child); collated != nil {
@@ -32,7 +54,7 @@ func newBuffer(ctx *sql.Context, selected sql.Expression) (sql.AggregationBuffer
 		}
 	case *aggregation.Max:
 		if labelType := selected.Child.Type(ctx); types.IsEnum(labelType) || types.IsSet(labelType) {
-			return newEnumExtremum(ctx, labelType, aggregation.NewMax(&typing.TextForm{Expression: selected.Child}))
+			return newEnumExtremum(ctx, labelType, aggregation.NewMax(typing.CoerceToText(ctx, selected.Child)))
 		} else if types.IsJSON(selected.Child.Type(ctx)) {
 			return aggregation.NewMax(orderedJSON{selected.Child}).NewBuffer(ctx)
 		} else if collated := typing.AlignSortKey(ctx, selected.Child); collated != nil {
@@ -42,15 +64,25 @@ func newBuffer(ctx *sql.Context, selected sql.Expression) (sql.AggregationBuffer
 	if aggregate, isAggregate := selected.(sql.Aggregation); isAggregate {
 		return aggregate.NewBuffer(ctx)
 	}
-	return aggregation.NewFirst(selected).NewBuffer(ctx)
+	return &firstValue{selected: selected}, nil
 }
 
-// isSummary reports whether selected is an aggregate other than ANY_VALUE.
-func isSummary(selected sql.Expression) bool {
-	_, isAggregate := selected.(sql.Aggregation)
-	_, isAnyValue := selected.(*aggregation.AnyValue)
-	return isAggregate && !isAnyValue
+// firstValue is the value of an expression in the first row of a group.
+type firstValue struct {
+	selected sql.Expression // nil once it is evaluated
+	value    any
 }
+
+func (f *firstValue) Update(ctx *sql.Context, row sql.Row) (err error) {
+	if f.selected != nil {
+		f.value, err = f.selected.Eval(ctx, row)
+		f.selected = nil
+	}
+	return err
+}
+
+func (f *firstValue) Eval(*sql.Context) (any, error) { return f.value, nil }
+func (f *firstValue) Dispose(*sql.Context)           {}
 
 // distinctCount is COUNT(DISTINCT).
 type distinctCount struct {

@@ -9,11 +9,11 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/typing"
 )
 
 // comparator orders two values that are not NULL. It returns false for values of an unexpected Go type, which the
@@ -28,7 +28,7 @@ func findComparator(left, right sql.Type) comparator {
 	isDouble := func(number sql.Type) bool { return number.Equals(types.Float64) }
 	switch {
 	case types.IsInteger(left) && types.IsInteger(right):
-		return newComparator(getInteger, cmp.Compare)
+		return newComparator(typing.GetInteger, cmp.Compare)
 	case isDouble(left) && (isDouble(right) || types.IsInteger(right)):
 		return newComparator(getDouble, cmp.Compare)
 	case isBytewise(left) && isBytewise(right):
@@ -60,34 +60,11 @@ func getValue[T any](value any) (T, bool) {
 	return typed, ok
 }
 
-func getInteger(value any) (int64, bool) {
-	switch value := value.(type) {
-	case int64:
-		return value, true
-	case int32:
-		return int64(value), true
-	case int16:
-		return int64(value), true
-	case int8:
-		return int64(value), true
-	case uint64:
-		return int64(value), int64(value) >= 0
-	case uint32:
-		return int64(value), true
-	case uint16:
-		return int64(value), true
-	case uint8:
-		return int64(value), true
-	default:
-		return 0, false
-	}
-}
-
 func getDouble(value any) (float64, bool) {
 	if number, ok := value.(float64); ok {
 		return number, true
 	}
-	integer, ok := getInteger(value)
+	integer, ok := typing.GetInteger(value)
 	return float64(integer), ok
 }
 
@@ -110,7 +87,7 @@ func getDate(value any) (time.Time, bool) {
 // each row, parses a date for each row, and records a stack trace for each NULL.
 type directComparison struct {
 	expression.Comparer
-	left, right sql.Expression // right is converted already if it is a constant
+	left, right sql.Expression
 	compare     comparator
 	results     [3]bool // for the orders -1, 0 and 1
 }
@@ -118,10 +95,8 @@ type directComparison struct {
 // newDirectComparison returns nil if the operands of original need go-mysql-server's conversions.
 func newDirectComparison(ctx *sql.Context, original expression.Comparer, results [3]bool) sql.Expression {
 	left, right := original.Left(), original.Right()
-	switch operand := right.(type) {
-	case *expression.GetField, *backend.Parameter:
-	case *expression.Literal:
-		right = convertConstant(ctx, operand, left.Type(ctx))
+	switch right.(type) {
+	case *expression.GetField, *backend.Parameter, *expression.Literal, *OuterValue:
 	default:
 		return nil
 	}
@@ -129,18 +104,6 @@ func newDirectComparison(ctx *sql.Context, original expression.Comparer, results
 		return &directComparison{original, left, right, compare, results}
 	}
 	return nil
-}
-
-// convertConstant returns constant as a date or DECIMAL if columnType is one and the conversion is exact.
-func convertConstant(ctx *sql.Context, constant *expression.Literal, columnType sql.Type) *expression.Literal {
-	if text, isText := constant.Value().(string); isText && types.IsTime(columnType) {
-		if converted, _, err := types.DatetimeMaxPrecision.Convert(ctx, text); err == nil {
-			return expression.NewLiteral(converted, types.DatetimeMaxPrecision)
-		}
-	} else if integer, isInteger := getInteger(constant.Value()); isInteger && types.IsDecimal(columnType) {
-		return expression.NewLiteral(apd.New(integer, 0), types.InternalDecimalType)
-	}
-	return constant
 }
 
 func (c *directComparison) Eval(ctx *sql.Context, row sql.Row) (any, error) {
@@ -211,10 +174,12 @@ func tryCompile(ctx *sql.Context, original sql.Expression) sql.Expression {
 		return compileList(ctx, original, maxComparedElementCount)
 	case *expression.InTuple: // of parameters, which the analyzer cannot hash
 		return compileList(ctx, original, backend.MaxParameterListLength)
-	case *expression.And, *expression.Or, *expression.Not, *expression.IsTrue, *expression.Case, *function.If,
-		*exactTotal, *aggregation.Sum, *aggregation.Count:
+	case *expression.And, *expression.Or, *expression.Not, *expression.IsTrue, *total, *aggregation.Count:
 		return compileChildren(ctx, original)
 	default:
+		if typing.IsChoice(original) {
+			return compileChildren(ctx, original)
+		}
 		return nil
 	}
 }

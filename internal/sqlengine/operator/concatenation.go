@@ -1,14 +1,18 @@
 package operator
 
 import (
+	"cmp"
 	"reflect"
 	"sort"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/sorters"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/typing"
 )
 
 // warningConcatenationCut is MySQL's ER_CUT_VALUE_GROUP_CONCAT.
@@ -17,26 +21,31 @@ const warningConcatenationCut = 1260
 // concatenation is GROUP_CONCAT. go-mysql-server's skips empty strings, ignores all arguments but the first,
 // compares DISTINCT values by bytes, and cuts the result without a warning.
 type concatenation struct {
-	arguments []sql.Expression
-	order     sql.SortConditions
-	separator string
-	maxLength int
+	arguments, keys []sql.Expression
+	order           sql.SortConditions
+	separator       string
+	maxLength       int
 	// distinctValues is nil without DISTINCT.
 	distinctValues *distinctCount
-	// rows holds the text of each row, after the row itself if there is an order.
+	// rows holds the text of each row, after the values of keys.
 	rows []sql.Row
 }
 
 func newConcatenation(ctx *sql.Context, call *aggregation.GroupConcat) *concatenation {
 	options := reflect.ValueOf(call).Elem() // they are not exported
 	created := &concatenation{
-		arguments: call.OutputExpressions(), separator: options.FieldByName("separator").String(), maxLength: int(options.FieldByName("maxLen").Int()),
+		separator: options.FieldByName("separator").String(), maxLength: int(options.FieldByName("maxLen").Int()),
+	}
+	for _, argument := range call.OutputExpressions() {
+		created.arguments = append(created.arguments, typing.CoerceToText(ctx, argument))
 	}
 	if options.FieldByName("distinct").String() != "" {
 		created.distinctValues = &distinctCount{newExpressionEncoder(ctx, created.arguments), map[string]bool{}}
 	}
 	conditions := options.FieldByName("sortConditions")
 	for i, key := range call.Children()[:conditions.Len()] {
+		created.keys = append(created.keys, cmp.Or(typing.AlignSortKey(ctx, key), key))
+		key = expression.NewGetField(i, created.keys[i].Type(ctx), "", true)
 		created.order = append(created.order, sql.SortCondition{Expr: key, Order: sql.SortOrder(conditions.Index(i).FieldByName("Order").Uint())})
 	}
 	return created
@@ -61,10 +70,15 @@ func (c *concatenation) Update(ctx *sql.Context, row sql.Row) error {
 			return err
 		}
 	}
-	if c.order == nil {
-		row = nil
+	entry := make(sql.Row, 0, len(c.keys)+1)
+	for _, key := range c.keys {
+		value, err := key.Eval(ctx, row)
+		if err != nil {
+			return err
+		}
+		entry = append(entry, value)
 	}
-	c.rows = append(c.rows, append(row.Copy(), text))
+	c.rows = append(c.rows, append(entry, text))
 	return nil
 }
 

@@ -1,78 +1,111 @@
 package operator
 
 import (
+	"cmp"
 	"sort"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/typing"
 )
+
+// Frame is the ROWS or RANGE clause of a window.
+type Frame struct {
+	IsRows bool
+	Bounds [2]FrameBound // the start and the end
+}
+
+// FrameBound is one end of a Frame. Offset is a constant, or nil if Type needs none.
+type FrameBound struct {
+	Type   sqlparser.BoundType
+	Offset sql.Expression
+}
+
+var defaultFrame = &Frame{Bounds: [2]FrameBound{{Type: sqlparser.UnboundedPreceding}, {Type: sqlparser.CurrentRow}}}
 
 // listFrames returns the frame of each row.
 func (p *partition) listFrames(ctx *sql.Context) ([]sql.WindowInterval, error) {
-	clause := p.definition.Frame
-	if clause == nil {
-		clause = plan.NewRangeUnboundedPrecedingToCurrentRowFrame()
-	}
-	// This validates the clause, and its framer is correct for ROWS.
-	framer, err := clause.NewFramer(p.definition)
-	if err == nil {
-		framer, err = framer.NewFramer(sql.WindowInterval{End: len(p.entries)})
-	}
-	frames, isRows := make([]sql.WindowInterval, len(p.entries)), strings.HasPrefix(clause.String(), "ROWS")
-	for position := 0; err == nil && position < len(frames); position++ {
-		if isRows {
-			frames[position], err = framer.Next(ctx, nil)
-		} else {
-			frames[position], err = p.findRangeFrame(ctx, clause, p.entries[position])
+	clause, frames := cmp.Or(p.call.Frame, defaultFrame), make([]sql.WindowInterval, len(p.entries))
+	for side, bound := range clause.Bounds {
+		locate, err := p.newBoundLocator(ctx, clause.IsRows, bound)
+		for position := 0; err == nil && position < len(frames); position++ {
+			var rows sql.WindowInterval
+			if rows, err = locate(position); side == 0 {
+				frames[position].Start = min(max(rows.Start, 0), len(frames))
+			} else {
+				frames[position].End = min(max(rows.End, frames[position].Start), len(frames))
+			}
 		}
-	}
-	if err != nil {
-		return nil, err
+		if err != nil {
+			return nil, err
+		}
 	}
 	return frames, p.compareErr
 }
 
-func (p *partition) findRangeFrame(ctx *sql.Context, clause sql.WindowFrame, current windowEntry) (sql.WindowInterval, error) {
-	frame := sql.WindowInterval{End: len(p.entries)}
-	if !clause.UnboundedPreceding() {
-		bound, err := p.shiftOrder(ctx, current, clause.StartNPreceding(), clause.StartNFollowing())
-		if err != nil {
-			return frame, err
-		}
-		frame.Start = sort.Search(len(p.entries), func(position int) bool { return p.compareOrders(ctx, p.entries[position].order, bound) >= 0 })
+// boundLocator returns the rows that are exactly at a bound of the frame of the row at position.
+type boundLocator func(position int) (sql.WindowInterval, error)
+
+func (p *partition) newBoundLocator(ctx *sql.Context, isRows bool, bound FrameBound) (_ boundLocator, err error) {
+	switch {
+	case bound.Type == sqlparser.UnboundedPreceding || bound.Type == sqlparser.UnboundedFollowing:
+		return func(int) (sql.WindowInterval, error) { return sql.WindowInterval{End: len(p.entries)}, nil }, nil
+	case !isRows && bound.Offset == nil:
+		return func(position int) (sql.WindowInterval, error) { return p.entries[position].peers, nil }, nil
+	case !isRows:
+		return p.newRangeLocator(ctx, bound)
 	}
-	if !clause.UnboundedFollowing() {
-		bound, err := p.shiftOrder(ctx, current, clause.EndNPreceding(), clause.EndNFollowing())
-		if err != nil {
-			return frame, err
+	distance := 0
+	if bound.Offset != nil {
+		if distance, err = evaluateCount(ctx, "ROWS", bound.Offset, nil, 0); bound.Type == sqlparser.ExprPreceding {
+			distance = -distance
 		}
-		frame.End = max(frame.Start, sort.Search(len(p.entries), func(position int) bool {
-			return p.compareOrders(ctx, p.entries[position].order, bound) > 0
-		}))
 	}
-	return frame, nil
+	return func(position int) (sql.WindowInterval, error) {
+		return sql.WindowInterval{Start: position + distance, End: position + distance + 1}, nil
+	}, err
 }
 
-// shiftOrder returns the ORDER BY values of current, moved by the offset preceding or following if there is one.
-func (p *partition) shiftOrder(ctx *sql.Context, current windowEntry, preceding, following sql.Expression) (sql.Row, error) {
-	if preceding == nil && following == nil {
-		return current.order, nil
+func (p *partition) newRangeLocator(ctx *sql.Context, bound FrameBound) (boundLocator, error) {
+	if len(p.call.OrderBy) != 1 {
+		return nil, aggregation.ErrRangeInvalidOrderBy.New(len(p.call.OrderBy))
 	}
-	key, offset := p.definition.OrderBy[0], following
-	if offset == nil {
-		offset = preceding
+	key := p.call.OrderBy[0]
+	if _, isInterval := bound.Offset.(*expression.Interval); isInterval && !types.IsTime(key.Expr.Type(ctx)) ||
+		!isInterval && !types.IsNumber(key.Expr.Type(ctx)) {
+		return nil, sql.ErrInvalidArgumentDetails.New("RANGE", "a numeric offset needs a numeric ORDER BY key, and an INTERVAL needs a date")
 	}
 	origin := key.Expr
-	if types.IsUnsigned(origin.Type(ctx)) { // would wrap around below zero
-		origin = expression.NewConvertWithLengthAndScale(origin, expression.ConvertToDecimal, types.DecimalTypeMaxPrecision, 0)
+	if types.IsInteger(origin.Type(ctx)) { // a bound can be outside the range of its type
+		origin = &typing.Conversion{Expression: origin, Target: types.InternalDecimalType}
 	}
-	shifted := expression.NewPlus(origin, offset)
-	if (preceding != nil) == (key.Order != sql.Descending) {
-		shifted = expression.NewMinus(origin, offset)
+	operation := expression.NewPlus(origin, bound.Offset)
+	if (bound.Type == sqlparser.ExprPreceding) == (key.Order != sql.Descending) {
+		operation = expression.NewMinus(origin, bound.Offset)
 	}
-	value, err := shifted.Eval(ctx, current.row)
-	return sql.Row{value}, err
+	shifted, _, err := typing.Align(ctx, operation)
+	return func(position int) (sql.WindowInterval, error) {
+		value, err := shifted.Eval(ctx, p.entries[position].row)
+		search := func(minOrder int) int {
+			return sort.Search(len(p.entries), func(other int) bool { return p.compareOrders(ctx, p.entries[other].order, sql.Row{value}) >= minOrder })
+		}
+		return sql.WindowInterval{Start: search(0), End: search(1)}, err
+	}, err
+}
+
+// evaluateCount returns the value of an integer argument of the function or clause called name.
+func evaluateCount(ctx *sql.Context, name string, argument sql.Expression, row sql.Row, minCount int32) (int, error) {
+	evaluated, err := argument.Eval(ctx, row)
+	if err != nil {
+		return 0, err
+	}
+	converted, _, _ := types.Int32.Convert(ctx, evaluated) // clamps the value
+	if count, ok := converted.(int32); ok && count >= minCount {
+		return int(count), nil
+	}
+	return 0, sql.ErrInvalidArgument.New(name)
 }

@@ -46,7 +46,11 @@ type grouping struct {
 func newGrouping(ctx *sql.Context, node *plan.GroupBy, input sql.RowIter) *grouping {
 	g := &grouping{input: input, encoder: newExpressionEncoder(ctx, node.GroupByExprs), groupsByKey: map[string][]sql.AggregationBuffer{}}
 	for _, selected := range node.SelectDeps {
-		g.selected = append(g.selected, compileExpression(ctx, selected))
+		selected = compileExpression(ctx, RemoveAlias(selected))
+		if sum, isTotal := selected.(*total); isTotal && len(node.GroupByExprs) == 0 {
+			selected = sum.keepDigits()
+		}
+		g.selected = append(g.selected, selected)
 	}
 	sortedKeys := slices.DeleteFunc(slices.Clone(node.GroupByExprs), func(key sql.Expression) bool { return !IsSortedKey(key) })
 	if len(sortedKeys) > 0 {

@@ -11,7 +11,6 @@ package operator
 import (
 	"errors"
 	"io"
-	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -25,10 +24,10 @@ import (
 func Build(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, outerRow sql.Row) (sql.RowIter, error) {
 	switch node := node.(type) {
 	case *plan.GroupBy:
-		if len(node.GroupByExprs) == 0 && !slices.ContainsFunc(node.SelectDeps, isSummary) {
-			return nil, nil // returns a row for each input row
-		}
 		input, err := builder.Build(ctx, node.Child, outerRow)
+		if HasRollup(node) {
+			return &blockingIterator{input: input, compute: rollup{node}.computeRows}, err
+		}
 		return newGrouping(ctx, node, input), err
 	case *plan.Window:
 		input, err := builder.Build(ctx, node.Child, outerRow)
@@ -39,6 +38,8 @@ func Build(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, outerRo
 	case *plan.OrderedDistinct:
 		input, err := builder.Build(ctx, node.Child, outerRow)
 		return newDistinctIterator(ctx, input, node.Schema(ctx), nil), err
+	case *IsolatedQuery:
+		return buildIsolatedQuery(ctx, builder, node, outerRow)
 	case *plan.SetOp:
 		return buildSetOperation(ctx, builder, node, outerRow)
 	case *plan.Filter:
@@ -131,4 +132,12 @@ func forEachRow(ctx *sql.Context, input sql.RowIter, visit func(sql.Row) error) 
 			return err
 		}
 	}
+}
+
+// RemoveAlias returns the expression that selected computes.
+func RemoveAlias(selected sql.Expression) sql.Expression {
+	if alias, ok := selected.(*expression.Alias); ok {
+		return alias.Child
+	}
+	return selected
 }

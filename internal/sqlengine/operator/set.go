@@ -121,3 +121,29 @@ func countKeys(ctx *sql.Context, encoder *keyEncoder, memory *reservation, build
 		return err
 	})
 }
+
+// ResultColumn is a column of the result of a set operation or of its operand. It is found by its distance from the
+// end of the row, because its name need not be unique, and in a subquery the row starts with the enclosing query's.
+type ResultColumn struct {
+	column             *sql.Column
+	Index, columnCount int
+}
+
+// NewResultColumn returns a reference to columns[index].
+func NewResultColumn(columns sql.Schema, index int) sql.Expression {
+	return &ResultColumn{columns[index], index, len(columns)}
+}
+
+func (c *ResultColumn) String() string               { return c.column.Name }
+func (c *ResultColumn) Resolved() bool               { return true }
+func (c *ResultColumn) Type(*sql.Context) sql.Type   { return c.column.Type }
+func (c *ResultColumn) IsNullable(*sql.Context) bool { return c.column.Nullable }
+func (c *ResultColumn) Children() []sql.Expression   { return nil }
+
+func (c *ResultColumn) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+	return c, nil
+}
+
+func (c *ResultColumn) Eval(_ *sql.Context, row sql.Row) (any, error) {
+	return row[len(row)-c.columnCount+c.Index], nil
+}

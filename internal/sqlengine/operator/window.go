@@ -1,18 +1,47 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation/window"
-	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/typing"
 )
 
-// windowSelection is the expressions of a Window node. In go-mysql-server a RANGE frame, which is the default,
-// is wrong unless it has one ascending numeric key, and SUM over only NULLs is 0.
+// WindowCall is an aggregate or a WindowFunction with its OVER clause. Only a Window node can evaluate it.
+type WindowCall struct {
+	Function    sql.Expression
+	PartitionBy []sql.Expression
+	OrderBy     sql.SortConditions
+	Frame       *Frame // nil for the default
+}
+
+var errWindowOutsideNode = errors.New("a window function was evaluated without its window")
+
+func (w *WindowCall) Resolved() bool                        { return expression.ExpressionsResolved(w.Children()...) }
+func (w *WindowCall) Type(ctx *sql.Context) sql.Type        { return typing.GetCollatedType(ctx, w.Function) }
+func (*WindowCall) IsNullable(*sql.Context) bool            { return true }
+func (*WindowCall) Eval(*sql.Context, sql.Row) (any, error) { return nil, errWindowOutsideNode }
+
+func (w *WindowCall) String() string {
+	return fmt.Sprintf("%s OVER (PARTITION BY %v ORDER BY %v)", w.Function, w.PartitionBy, w.OrderBy)
+}
+
+func (w *WindowCall) Children() []sql.Expression {
+	return slices.Concat([]sql.Expression{w.Function}, w.PartitionBy, w.OrderBy.ToExpressions())
+}
+
+func (w *WindowCall) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	firstKey := 1 + len(w.PartitionBy)
+	return &WindowCall{children[0], children[1:firstKey], w.OrderBy.FromExpressions(ctx, children[firstKey:]...), w.Frame}, nil
+}
+
+// windowSelection is the expressions of a Window node.
 type windowSelection []sql.Expression
 
 func (w windowSelection) computeRows(ctx *sql.Context, input sql.RowIter) ([]sql.Row, error) {
@@ -28,10 +57,7 @@ func (w windowSelection) computeRows(ctx *sql.Context, input sql.RowIter) ([]sql
 }
 
 func computeColumn(ctx *sql.Context, selected sql.Expression, rows []sql.Row, setValue func(rowIndex int, value any)) error {
-	if alias, ok := selected.(*expression.Alias); ok {
-		selected = alias.Child
-	}
-	function, isWindowed := selected.(sql.WindowAdaptableExpression)
+	call, isWindowed := RemoveAlias(selected).(*WindowCall)
 	if !isWindowed {
 		for rowIndex, row := range rows {
 			value, err := selected.Eval(ctx, row)
@@ -42,16 +68,16 @@ func computeColumn(ctx *sql.Context, selected sql.Expression, rows []sql.Row, se
 		}
 		return nil
 	}
-	definition := function.Window()
-	if definition == nil {
-		definition = new(sql.WindowDefinition)
-	}
-	partitions, err := sortPartitions(ctx, definition, rows)
+	partitions, err := sortPartitions(ctx, call, rows)
 	if err != nil {
 		return err
 	}
 	for _, sorted := range partitions {
-		values, err := sorted.computeValues(ctx, function)
+		compute := sorted.aggregateFrames
+		if _, isAggregate := call.Function.(sql.Aggregation); !isAggregate {
+			compute = sorted.runFunction
+		}
+		values, err := compute(ctx)
 		if err != nil {
 			return err
 		}
@@ -66,45 +92,65 @@ func computeColumn(ctx *sql.Context, selected sql.Expression, rows []sql.Row, se
 type windowEntry struct {
 	rowIndex   int
 	row, order sql.Row
+	// peers is the range of the partition's rows with an equal order, and peerGroup the number of such ranges before it.
+	peers     sql.WindowInterval
+	peerGroup int
 }
 
 // partition is the rows that share the values of a window's PARTITION BY, in the window's order.
 type partition struct {
-	definition *sql.WindowDefinition
+	call       *WindowCall
 	orderTypes []sql.Type
 	entries    []windowEntry
 	compareErr error
 }
 
-func sortPartitions(ctx *sql.Context, definition *sql.WindowDefinition, rows []sql.Row) (partitions []*partition, _ error) {
-	encoder, partitionsByKey := newExpressionEncoder(ctx, definition.PartitionBy), map[string]*partition{}
-	orderTypes := newExpressionEncoder(ctx, definition.OrderBy.ToExpressions()).types
-	if definition.Frame != nil && len(orderTypes) == 1 && (types.IsInteger(orderTypes[0]) || types.IsDecimal(orderTypes[0])) {
-		orderTypes[0] = types.InternalDecimalType // a bound of a RANGE frame need not fit the column
+func sortPartitions(ctx *sql.Context, call *WindowCall, rows []sql.Row) (partitions []*partition, _ error) {
+	encoder, partitionsByKey := newExpressionEncoder(ctx, call.PartitionBy), map[string]*partition{}
+	keys, orderTypes := call.OrderBy.ToExpressions(), make([]sql.Type, len(call.OrderBy))
+	for i, key := range keys {
+		if aligned := typing.AlignSortKey(ctx, key); aligned != nil {
+			keys[i] = aligned
+		}
+		if orderTypes[i] = keys[i].Type(ctx); call.Frame != nil && !call.Frame.IsRows { // a bound need not fit the key's type
+			orderTypes[i] = cmp.Or(typing.GetCommonType(orderTypes[i], orderTypes[i]), orderTypes[i])
+		}
 	}
 	for rowIndex, row := range rows {
 		key, err := encoder.encodeRow(ctx, row)
-		order := make(sql.Row, len(orderTypes))
+		order := make(sql.Row, len(keys))
 		for i := 0; err == nil && i < len(order); i++ {
-			order[i], err = definition.OrderBy[i].Expr.Eval(ctx, row)
+			order[i], err = keys[i].Eval(ctx, row)
 		}
 		if err != nil {
 			return nil, err
 		}
 		target := partitionsByKey[string(key)]
 		if target == nil {
-			target = &partition{definition: definition, orderTypes: orderTypes}
+			target = &partition{call: call, orderTypes: orderTypes}
 			partitions, partitionsByKey[string(key)] = append(partitions, target), target
 		}
-		target.entries = append(target.entries, windowEntry{rowIndex, row, order})
+		target.entries = append(target.entries, windowEntry{rowIndex: rowIndex, row: row, order: order})
 	}
 	for _, sorted := range partitions {
 		slices.SortStableFunc(sorted.entries, func(left, right windowEntry) int { return sorted.compareOrders(ctx, left.order, right.order) })
+		sorted.findPeers(ctx)
 		if err := errors.Join(sorted.compareErr, ctx.Err()); err != nil {
 			return nil, err
 		}
 	}
 	return partitions, nil
+}
+
+func (p *partition) findPeers(ctx *sql.Context) {
+	for start, end, group := 0, 1, 0; start < len(p.entries); end++ {
+		if end == len(p.entries) || p.compareOrders(ctx, p.entries[start].order, p.entries[end].order) != 0 {
+			for position := start; position < end; position++ {
+				p.entries[position].peers, p.entries[position].peerGroup = sql.WindowInterval{Start: start, End: end}, group
+			}
+			start, group = end, group+1
+		}
+	}
 }
 
 // compareOrders compares values of the window's ORDER BY, with NULL as the smallest.
@@ -122,67 +168,24 @@ func (p *partition) compareOrders(ctx *sql.Context, left, right sql.Row) (order 
 				p.compareErr = err
 			}
 		}
-		if p.definition.OrderBy[i].Order == sql.Descending {
+		if p.call.OrderBy[i].Order == sql.Descending {
 			order = -order
 		}
 	}
 	return order
 }
 
-func (p *partition) computeValues(ctx *sql.Context, function sql.WindowAdaptableExpression) ([]any, error) {
-	switch function.(type) {
-	case sql.Aggregation:
-		frames, err := p.listFrames(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return p.aggregateFrames(ctx, function, frames)
-	case *window.FirstValue, *window.LastValue:
-		frames, err := p.listFrames(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return p.runFunction(ctx, function, frames)
-	default: // a ranking or offset function, which ignores the frame clause
-		return p.runFunction(ctx, function, nil)
-	}
-}
-
-// runFunction runs go-mysql-server's implementation on frames or, if that is nil, on the function's own.
-func (p *partition) runFunction(ctx *sql.Context, function sql.WindowAdaptableExpression, frames []sql.WindowInterval) ([]any, error) {
-	rows, whole := make(sql.WindowBuffer, len(p.entries)), sql.WindowInterval{End: len(p.entries)}
-	for position, entry := range p.entries {
-		rows[position] = entry.row
-	}
-	implementation, err := function.NewWindowFunction(ctx)
+// aggregateFrames extends one buffer for as long as the frames keep their start.
+func (p *partition) aggregateFrames(ctx *sql.Context) (values []any, _ error) {
+	frames, err := p.listFrames(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer implementation.Dispose(ctx)
-	framer, err := implementation.DefaultFramer().NewFramer(whole)
-	if err == nil {
-		err = implementation.StartPartition(ctx, whole, rows)
-	}
-	values := make([]any, len(rows))
-	for position := 0; err == nil && position < len(rows); position++ {
-		var frame sql.WindowInterval
-		if frames != nil {
-			frame = frames[position]
-		} else if frame, err = framer.Next(ctx, rows); err != nil {
-			break
-		}
-		values[position], err = implementation.Compute(ctx, frame, rows)
-	}
-	return values, err
-}
-
-// aggregateFrames extends one buffer for as long as the frames keep their start.
-func (p *partition) aggregateFrames(ctx *sql.Context, aggregate sql.Expression, frames []sql.WindowInterval) (values []any, err error) {
 	var buffer sql.AggregationBuffer
 	var covered sql.WindowInterval
 	for position, frame := range frames {
 		if position == 0 || frame.Start != covered.Start {
-			if buffer, err = newBuffer(ctx, aggregate); err != nil {
+			if buffer, err = newBuffer(ctx, p.call.Function); err != nil {
 				return nil, err
 			}
 			covered = sql.WindowInterval{Start: frame.Start, End: frame.Start}

@@ -54,6 +54,9 @@ func (p *reusablePlan) analyzeStatement(ctx *sql.Context, executor *sqle.Engine,
 		}
 	}
 	bound, flags, err := binder.BindOnly(statement.Template.Tree, statement.Template.text, nil)
+	if err == nil {
+		bound, err = planner.CompleteBinding(ctx, bound)
+	}
 	// The analyzer folds calls such as NOW() into literals, so they must be found before it runs.
 	if err != nil || len(binder.BindCtx().UnusedBindings()) > 0 || !p.assignColumnTypes(ctx, bound, statement) ||
 		!planner.IsReusable(ctx, bound, planner.StageBound) {

@@ -16,8 +16,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
-	"meshdb/internal/sqlengine/syntax"
-	"meshdb/internal/typing"
+	"meshdb/internal/sqlengine/binder"
 )
 
 // ruleID is outside the range of go-mysql-server's own rules, which it selects by ID.
@@ -25,7 +24,10 @@ const ruleID analyzer.RuleId = 10_000
 
 // Simple writes bypass an analyzer's own batches, and run only these global ones.
 func init() {
-	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, newRules(simplifySimpleWrite, alignOperands)...)
+	sql.DefaultMySQLParser = binder.Parse // for stored statements that are parsed without an analyzer
+	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, newRules(binder.BuildBlocks, simplifySimpleWrite, alignOperands)...)
+	assignIndexes := &analyzer.OnceAfterAll[findRule(analyzer.OnceAfterAll, "assignExecIndexes")].Apply
+	*assignIndexes = isolateSubqueries(*assignIndexes)
 	analyzer.OnceAfterAll = slices.Concat(
 		newRules(extendToSimpleWrite(removeRemainingSorts(getDefaultRule("replaceIdxSort").Apply)), indexComputedKeys, deleteRowsOnce),
 		analyzer.OnceAfterAll,
@@ -35,7 +37,7 @@ func init() {
 // NewAnalyzer returns the analyzer for the databases of provider.
 func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 	created := analyzer.NewBuilder(provider).AddOverrides(sql.EngineOverrides{
-		Builder:                         sql.BuilderOverrides{Parser: typing.NewParser(syntax.NewParser())},
+		Builder:                         sql.BuilderOverrides{Parser: binder.Parse},
 		CostedIndexScanExpressionFilter: longConditionFilter{triggerConditionFilter{}},
 	}).Build()
 	created.Coster = new(coster)
@@ -43,9 +45,10 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 	for _, batch := range created.Batches {
 		switch batch.Desc {
 		case "once-before":
-			batch.Rules = slices.Concat(newRules(allowRenameUnderCheck), batch.Rules)
+			batch.Rules = slices.Concat(newRules(binder.BuildBlocks, allowRenameUnderCheck), batch.Rules)
 			removeRule(batch, "applyDefaultSelectLimit") // the session applies sql_select_limit
-			wrapRule(batch, "validateGroupBy", allowRowIndependent)
+			removeRule(batch, "validateGroupBy")
+			wrapRule(batch, "replaceCountStar", protectCounts)
 			wrapRule(batch, "simplifyFilters", protectConditions)
 		case "validation":
 			wrapRule(batch, "validateOperands", allowWidenedRows)
@@ -68,7 +71,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			wrapRule(batch, "optimizeJoins", hideOuterConditions)
 			wrapRule(batch, "optimizeJoins", protectJoins)
 			wrapRule(batch, "optimizeJoins", planForLimit)
-			insertRuleBefore(batch, "replaceAgg", indexCorrelatedKeys)
+			wrapRule(batch, "applyIndexesFromOuterScope", func(analyzer.RuleFunc) analyzer.RuleFunc { return indexCorrelatedKeys })
 			wrapRule(batch, "replaceAgg", func(analyzer.RuleFunc) analyzer.RuleFunc { return readKeyExtrema })
 			wrapRule(batch, "replaceIdxSort", protectSorts)
 			wrapRule(batch, "replaceIdxSort", removeRemainingSorts)

@@ -145,6 +145,9 @@ func convertSourceColumns(ctx *sql.Context, insert *plan.InsertInto, project *pl
 			}
 			projections[position], identity = aligned, identity && defaultIdentity
 		}
+		if implicit := getImplicitDefault(ctx, projection, insert.Destination.Schema(ctx)[position]); implicit != nil {
+			projections[position], identity = implicit, transform.NewTree
+		}
 		field, isField := projection.(*expression.GetField)
 		if !isField {
 			continue
@@ -187,4 +190,17 @@ func convertInsertedValue(ctx *sql.Context, insert *plan.InsertInto, inserted sq
 		return &rangeCheck{inserted, columnType}
 	}
 	return typing.ConvertAssigned(ctx, inserted, columnType)
+}
+
+// getImplicitDefault returns the zero of column if a statement outside strict mode omits it, and it has no default and
+// cannot be NULL. Otherwise it returns nil.
+func getImplicitDefault(ctx *sql.Context, projection sql.Expression, column *sql.Column) sql.Expression {
+	if declared, isOmitted := projection.(*sql.ColumnDefaultValue); !isOmitted || declared != nil || column.Nullable || sql.LoadSqlMode(ctx).Strict() {
+		return nil
+	}
+	ctx.Warn(warningNoDefault, "Field '%s' doesn't have a default value", column.Name)
+	if types.IsEnum(column.Type) { // the library takes its first label
+		return nil
+	}
+	return expression.NewLiteral(column.Type.Zero(), column.Type)
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/sqlengine/operator"
 )
 
 // readKeyExtrema makes each MIN or MAX of an indexed column read one row. It replaces go-mysql-server's rule, which
@@ -22,7 +24,7 @@ func readKeyExtrema(
 		}
 		var input sql.Node
 		for _, selected := range grouping.SelectDeps {
-			extremeRow := findExtremeRow(ctx, selected, grouping.Child)
+			extremeRow := findExtremeRow(ctx, operator.RemoveAlias(selected), grouping.Child)
 			if extremeRow == nil {
 				return node, transform.SameTree, nil
 			} else if input == nil {
@@ -59,4 +61,24 @@ func findExtremeRow(ctx *sql.Context, aggregate sql.Expression, input sql.Node) 
 		return nil
 	}
 	return plan.NewLimit(expression.NewLiteral(1, types.Int64), plan.NewFilter(ctx, expression.JoinAnd(conditions...), table))
+}
+
+// protectCounts skips the rule that answers COUNT from a table's size, if it would take COUNT(NULL) or the count of an
+// outer column for COUNT(*).
+func protectCounts(replaceCount analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
+		isUnsafe := false
+		transform.InspectExpressions(ctx, root, func(ctx *sql.Context, inspected sql.Expression) bool {
+			if count, ok := inspected.(*aggregation.Count); ok && (count.Child.IsNullable(ctx) || !scope.IsEmpty()) {
+				isUnsafe = true
+			}
+			return !isUnsafe
+		})
+		if isUnsafe {
+			return root, transform.SameTree, nil
+		}
+		return replaceCount(ctx, a, root, scope, selector, flags)
+	}
 }

@@ -12,13 +12,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/sqlengine/operator"
 	"meshdb/internal/typing"
 )
 
-// widenSubqueryTests replaces each IN (subquery) that has not become a join, unless it compares single values of
-// one type by their bytes. go-mysql-server converts the left operand to the subquery's type, so that 1.5 is in (2),
-// and takes a NULL in a row for a value.
+// widenSubqueryTests replaces each IN (subquery) that has not become a join. go-mysql-server converts the left operand
+// to the subquery's type, so that 1.5 is in (2), and takes a NULL in a row for a value.
 func widenSubqueryTests(
 	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags,
 ) (sql.Node, transform.TreeIdentity, error) {
@@ -26,10 +26,8 @@ func widenSubqueryTests(
 		return root, transform.SameTree, nil
 	}
 	return transform.NodeExprs(ctx, root, func(ctx *sql.Context, original sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-		if test, ok := original.(*plan.InSubquery); ok {
-			if commonTypes, isConverted := listCommonTypes(ctx, test); isConverted || len(commonTypes) > 1 {
-				return newWidenedSubqueryTest(test, commonTypes), transform.NewTree, nil
-			}
+		if test, ok := original.(*plan.InSubquery); ok && listComparedTypes(ctx, test) != nil {
+			return &widenedSubqueryTest{BinaryExpressionStub: test.BinaryExpressionStub}, transform.NewTree, nil
 		}
 		return original, transform.SameTree, nil
 	})
@@ -37,10 +35,11 @@ func widenSubqueryTests(
 
 // alignSubqueryTest returns nil unless test would be wrong even as a join's equality.
 func alignSubqueryTest(ctx *sql.Context, test *plan.InSubquery) sql.Expression {
-	leftType, rightType := test.LeftChild.Type(ctx), test.RightChild.Type(ctx)
-	commonTypes, isConverted := listCommonTypes(ctx, test)
-	if isConverted && (len(commonTypes) > 1 || typing.ComparesAsJSON(leftType, rightType) || typing.LosesDigits(leftType, rightType)) {
-		return newWidenedSubqueryTest(test, commonTypes)
+	pairs := listComparedTypes(ctx, test)
+	for _, pair := range pairs {
+		if !typing.ComparesExactly(pair[0], pair[1]) || len(pairs) > 1 && (!pair[0].Equals(pair[1]) || typing.IsCollated(pair[0])) {
+			return &widenedSubqueryTest{BinaryExpressionStub: test.BinaryExpressionStub}
+		}
 	}
 	return nil
 }
@@ -55,46 +54,26 @@ func allowWidenedRows(validate analyzer.RuleFunc) analyzer.RuleFunc {
 	})
 }
 
-// listCommonTypes returns the type in which each column of test is compared, and whether go-mysql-server compares
-// any in another way. It returns nil if the column counts differ, which the analyzer reports.
-func listCommonTypes(ctx *sql.Context, test *plan.InSubquery) (commonTypes []sql.Type, isConverted bool) {
-	operands, isRow := test.LeftChild.(expression.Tuple)
-	rightTypes, isRightRow := test.RightChild.Type(ctx).(types.TupleType)
-	if !isRow {
-		operands = expression.Tuple{test.LeftChild}
+// listComparedTypes returns the left and right type of each column of test. It returns nil if the column counts
+// differ, which the analyzer reports.
+func listComparedTypes(ctx *sql.Context, test sql.Expression) (pairs [][2]sql.Type) {
+	left, right := test.Children()[0].Type(ctx), test.Children()[1].Type(ctx)
+	if types.NumColumns(left) != types.NumColumns(right) {
+		return nil
+	} else if !types.IsTuple(left) {
+		return [][2]sql.Type{{left, right}}
 	}
-	if !isRightRow {
-		rightTypes = types.TupleType{test.RightChild.Type(ctx)}
+	for i, leftColumn := range left.(types.TupleType) {
+		pairs = append(pairs, [2]sql.Type{leftColumn, right.(types.TupleType)[i]})
 	}
-	if len(operands) != len(rightTypes) {
-		return nil, false
-	}
-	for i, operand := range operands {
-		leftType, rightType := operand.Type(ctx), rightTypes[i]
-		common := typing.GetCommonType(leftType, rightType)
-		switch {
-		case typing.ComparesAsJSON(leftType, rightType):
-			common, isConverted = types.JSON, true
-		case types.IsNullType(rightType):
-			common = leftType
-		case common == nil:
-			common = rightType.Promote()
-		case types.IsTextOnly(common):
-			column := expression.NewGetField(0, rightType, "", true)
-			common = typing.CollateComparison(ctx, expression.NewEquals(operand, column)).Left().Type(ctx).Promote()
-			isConverted = isConverted || slices.ContainsFunc([]sql.Type{common, leftType, rightType}, typing.IsCollated)
-		default:
-			isConverted = isConverted || !leftType.Equals(rightType)
-		}
-		commonTypes = append(commonTypes, common)
-	}
-	return commonTypes, isConverted
+	return pairs
 }
 
-// widenedSubqueryTest is IN (subquery) in commonTypes.
+// widenedSubqueryTest is IN (subquery), in the types in which MySQL compares its columns.
 type widenedSubqueryTest struct {
 	expression.BinaryExpressionStub
-	commonTypes []sql.Type
+	// operands are the converted left columns, and elements convert those of a row of the subquery.
+	operands, elements []sql.Expression
 
 	// values is the subquery's last result, which it returns again unless it is correlated. The other fields
 	// hold the keys of its rows without a NULL, of those with one, and of all.
@@ -112,8 +91,18 @@ func (k rowKeys) canEqual(other rowKeys) bool {
 	return slices.EqualFunc(k, other, func(left, right string) bool { return left == right || left == "" || right == "" })
 }
 
-func newWidenedSubqueryTest(test *plan.InSubquery, commonTypes []sql.Type) sql.Expression {
-	return &widenedSubqueryTest{BinaryExpressionStub: test.BinaryExpressionStub, commonTypes: commonTypes}
+func (t *widenedSubqueryTest) coerceColumns(ctx *sql.Context) error {
+	pairs, operands := listComparedTypes(ctx, t), expression.Tuple{t.LeftChild}
+	if len(pairs) > 1 {
+		if operands, _ = t.LeftChild.(expression.Tuple); operands == nil {
+			return backend.NewUnsupportedError("a subquery of several columns before IN", "use EXISTS")
+		}
+	}
+	for i, pair := range pairs {
+		operand, element := typing.CoerceCompared(ctx, operands[i], expression.NewGetField(i, pair[1], "", true))
+		t.operands, t.elements = append(t.operands, operand), append(t.elements, element)
+	}
+	return nil
 }
 
 func (t *widenedSubqueryTest) Type(*sql.Context) sql.Type   { return types.Boolean }
@@ -122,8 +111,8 @@ func (t *widenedSubqueryTest) String() string {
 	return fmt.Sprintf("(%s IN %s)", t.LeftChild, t.RightChild)
 }
 
-func (t *widenedSubqueryTest) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return newWidenedSubqueryTest(plan.NewInSubquery(ctx, children[0], children[1]), t.commonTypes), nil
+func (t *widenedSubqueryTest) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &widenedSubqueryTest{BinaryExpressionStub: expression.BinaryExpressionStub{LeftChild: children[0], RightChild: children[1]}}, nil
 }
 
 func (t *widenedSubqueryTest) Eval(ctx *sql.Context, row sql.Row) (any, error) {
@@ -136,11 +125,7 @@ func (t *widenedSubqueryTest) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 			return nil, err
 		}
 	}
-	value, err := t.LeftChild.Eval(ctx, row)
-	if err != nil {
-		return nil, err
-	}
-	keys, err := t.encodeKeys(ctx, value)
+	keys, err := encodeKeys(ctx, t.operands, row)
 	if err != nil {
 		return nil, err
 	}
@@ -157,9 +142,18 @@ func (t *widenedSubqueryTest) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 }
 
 func (t *widenedSubqueryTest) indexValues(ctx *sql.Context, values []any) error {
+	if t.operands == nil {
+		if err := t.coerceColumns(ctx); err != nil {
+			return err
+		}
+	}
 	t.values, t.completeRows, t.partialRows, t.all = nil, map[string]bool{}, nil, nil
 	for _, value := range values {
-		keys, err := t.encodeKeys(ctx, value)
+		row := sql.Row{value}
+		if len(t.elements) > 1 {
+			row = value.([]any)
+		}
+		keys, err := encodeKeys(ctx, t.elements, row)
 		if err != nil {
 			return err
 		}
@@ -173,22 +167,13 @@ func (t *widenedSubqueryTest) indexValues(ctx *sql.Context, values []any) error 
 	return nil
 }
 
-// encodeKeys takes a single value, or a row of them.
-func (t *widenedSubqueryTest) encodeKeys(ctx *sql.Context, operand any) (rowKeys, error) {
-	keys, values := make(rowKeys, len(t.commonTypes)), []any{operand}
-	if len(keys) > 1 {
-		values = operand.([]any)
-	}
-	for i, value := range values {
-		if value == nil {
-			continue
-		}
+func encodeKeys(ctx *sql.Context, columns []sql.Expression, row sql.Row) (rowKeys, error) {
+	keys := make(rowKeys, len(columns))
+	for i, column := range columns {
 		var key []byte
-		var err error
-		if types.IsJSON(t.commonTypes[i]) {
-			key, err = typing.AppendJSONKey(ctx, nil, value)
-		} else if value, err = typing.WidenValue(ctx, value, t.commonTypes[i]); err == nil {
-			key, err = operator.AppendKey(ctx, nil, t.commonTypes[i], value)
+		value, err := column.Eval(ctx, row)
+		if err == nil && value != nil {
+			key, err = operator.AppendKey(ctx, nil, column.Type(ctx), value)
 		}
 		if err != nil {
 			return nil, err
@@ -196,4 +181,20 @@ func (t *widenedSubqueryTest) encodeKeys(ctx *sql.Context, operand any) (rowKeys
 		keys[i] = string(key)
 	}
 	return keys, nil
+}
+
+// validateAfterRewrite accepts a plan that passes validate as it is, or in a copy with rewritten expressions.
+func validateAfterRewrite(validate analyzer.RuleFunc, rewrite transform.ExprFunc) analyzer.RuleFunc {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
+		if _, _, err := validate(ctx, a, root, scope, selector, flags); err == nil {
+			return root, transform.SameTree, nil
+		}
+		marked, _, err := transform.NodeExprsWithOpaque(ctx, root, rewrite)
+		if err == nil {
+			_, _, err = validate(ctx, a, marked, scope, selector, flags)
+		}
+		return root, transform.SameTree, err
+	}
 }

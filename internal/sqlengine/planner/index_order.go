@@ -99,7 +99,7 @@ func (o rowOrder) applyToGroups(ctx *sql.Context, grouping *plan.GroupBy) sql.No
 	marked.GroupByExprs = slices.Clone(grouping.GroupByExprs)
 	for _, field := range o.fields {
 		position := slices.IndexFunc(grouping.GroupByExprs, func(key sql.Expression) bool { return isColumn(key, field) })
-		if position < 0 {
+		if position < 0 || operator.HasRollup(grouping) {
 			return nil
 		}
 		marked.GroupByExprs[position] = &operator.SortedKey{Expression: grouping.GroupByExprs[position]}

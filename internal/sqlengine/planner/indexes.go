@@ -109,9 +109,8 @@ func indexComputedKeys(
 	}, false)
 }
 
-// indexCorrelatedKeys uses an index for "WHERE patient_id = outer.id" in a subquery. go-mysql-server does so only for one
-// filter, only if an index has every correlated column, and only if no constant has selected another index. Otherwise it
-// reads the table, or a large part of it, for each outer row.
+// indexCorrelatedKeys uses an index for "WHERE patient_id = outer.id" in a subquery. go-mysql-server's rule misses
+// many such conditions, and applies others to a table below a LIMIT or a window.
 func indexCorrelatedKeys(
 	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
 ) (sql.Node, transform.TreeIdentity, error) {
@@ -123,8 +122,12 @@ func indexCorrelatedKeys(
 		return ok && (join.Op.IsMerge() || join.Op.IsRange())
 	})
 	return indexFilters(ctx, root, func(key sql.Expression) bool {
-		field, isField := key.(*expression.GetField)
-		return isField && scope.Correlated().Contains(field.Id())
+		return readsInput(key) && !transform.InspectExpr(ctx, key, func(_ *sql.Context, part sql.Expression) bool {
+			if field, isField := part.(*expression.GetField); isField {
+				return !scope.Correlated().Contains(field.Id())
+			}
+			return !isStatelessOperator(part) && !isStatelessFunction(part)
+		})
 	}, !hasMergeJoin)
 }
 

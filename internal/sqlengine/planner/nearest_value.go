@@ -11,7 +11,7 @@ import (
 	"meshdb/internal/typing"
 )
 
-const warningOutOfRange, warningTruncated = 1264, 1265
+const warningOutOfRange, warningTruncated, warningNoDefault = 1264, 1265, 1364
 
 // nearestValue gives an IGNORE statement the value of columnType that is nearest to one that does not fit. go-mysql-server
 // would wrap a negative integer around, store 0 for a DECIMAL, cut inside a character, and panic for a number as text.

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
@@ -10,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"meshdb/internal/sqlengine/operator"
 	"meshdb/internal/typing"
 )
 
@@ -24,7 +26,7 @@ func alignOperands(
 	return aligner{}.alignNodes(ctx, root)
 }
 
-// aligner holds the computed columns whose types it has changed.
+// aligner holds the types of the computed columns that it has aligned.
 type aligner map[sql.ColumnId]sql.Type
 
 func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
@@ -35,9 +37,9 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 			if err != nil {
 				return nil, identity, err
 			}
-			aligned, keyIdentity, err := a.alignSortKeys(ctx, aligned)
+			aligned, keyIdentity, err := a.alignRoots(ctx, aligned, typing.AlignSortKey)
 			return aligned, identity && keyIdentity, err
-		case *plan.Project:
+		case *plan.Project, *plan.GroupBy, *plan.Window:
 			return a.alignProjections(ctx, node)
 		case *plan.InsertInto: // its source is not among its children
 			source, identity, err := a.alignNodes(ctx, node.Source)
@@ -49,18 +51,12 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 			aligned, updateIdentity, err := transform.OneNodeExpressions(ctx, node, a.alignExpression)
 			return aligned, identity && updateIdentity, err
 		case *plan.Sort:
-			return a.alignSortKeys(ctx, node)
+			return a.alignRoots(ctx, node, typing.AlignSortKey)
 		case *plan.SubqueryAlias:
-			a.recordColumnTypes(ctx, node)
-			return node, transform.SameTree, nil
-		case *plan.GroupBy:
-			return a.alignGrouping(ctx, node)
-		case *plan.Having:
-			if isWindowOutput(node.Child) {
-				return nil, transform.SameTree, errHavingWithWindow
-			}
-			return transform.OneNodeExpressions(ctx, node, a.alignExpression)
-		case *plan.Filter, *plan.JoinNode, *plan.Window, *plan.UpdateSource, *plan.Values, *plan.Set,
+			return a.alignDerivedTable(ctx, node), transform.NewTree, nil
+		case *plan.Filter, *plan.Having, *plan.JoinNode:
+			return a.alignRoots(ctx, node, typing.AlignCondition)
+		case *plan.UpdateSource, *plan.Values, *plan.Set,
 			*plan.IfConditional, *plan.CaseStatement, *plan.Loop, *plan.While, *plan.Repeat:
 			return transform.OneNodeExpressions(ctx, node, a.alignExpression)
 		default:
@@ -69,88 +65,87 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 	})
 }
 
-func (a aligner) recordColumnTypes(ctx *sql.Context, derived *plan.SubqueryAlias) {
-	source := derived.Child
-	if operation, ok := source.(*plan.SetOp); ok {
-		source = operation.Left()
+// alignDerivedTable records the types of the columns of derived. It also renews the references by which the analyzer moves
+// conditions into its query, or removes them where it could resolve one to the wrong column.
+func (a aligner) alignDerivedTable(ctx *sql.Context, derived *plan.SubqueryAlias) sql.Node {
+	firstID, _ := derived.Columns().Next(1)
+	columns, outputs, mapping := derived.Child.Schema(ctx), listOutputs(ctx, derived.Child), map[sql.ColumnId]sql.Expression{}
+	for i, column := range columns {
+		id := firstID + sql.ColumnId(i)
+		if a[id] = column.Type; len(outputs) != len(columns) || columns.IndexOfColName(column.Name) != i || strings.Contains(column.Name, ".") {
+			continue
+		} else if alias, isAlias := outputs[i].(*expression.Alias); isAlias && alias.Id() != 0 {
+			mapping[id] = expression.NewGetField(int(alias.Id()), column.Type, column.Name, true)
+		} else if field, isField := outputs[i].(*expression.GetField); isField {
+			mapping[id] = field
+		}
 	}
-	id, _ := derived.Columns().Next(1)
-	for i, column := range source.Schema(ctx) {
-		a[id+sql.ColumnId(i)] = column.Type
+	if len(mapping) < len(columns) {
+		if inner, isNested := derived.Child.(*plan.SubqueryAlias); isNested { // the analyzer would merge the two into an empty mapping
+			derived = derived.WithChild(plan.NewProject(ctx, expression.SchemaToGetFields(columns, inner.Columns()), inner))
+		}
+		mapping = nil
 	}
+	return derived.WithScopeMapping(mapping)
 }
 
-// alignGrouping keeps the ID of each aggregate, which some lose when their arguments change.
-func (a aligner) alignGrouping(ctx *sql.Context, grouping *plan.GroupBy) (sql.Node, transform.TreeIdentity, error) {
-	aligned, identity, err := transform.OneNodeExpressions(ctx, grouping, a.alignExpression)
-	if err != nil {
-		return nil, identity, err
-	}
-	copied := *aligned.(*plan.GroupBy)
-	selected := slices.Clone(copied.SelectDeps)
-	for i, original := range grouping.SelectDeps {
-		if len(grouping.GroupByExprs) == 0 {
-			if total := typing.AlignUngroupedTotal(ctx, selected[i]); total != nil {
-				selected[i], identity = total, transform.NewTree
-			}
-		}
-		if aggregate, ok := selected[i].(sql.Aggregation); ok {
-			id := original.(sql.Aggregation).Id()
-			if selected[i] = aggregate.WithId(id); !aggregate.Type(ctx).Equals(original.Type(ctx)) {
-				a[id] = aggregate.Type(ctx)
-			}
+// listOutputs returns the expressions of the columns of query, or nil if a condition on them cannot reach its tables.
+func listOutputs(ctx *sql.Context, query sql.Node) []sql.Expression {
+	switch query := query.(type) {
+	case *plan.Project:
+		return query.Projections
+	case *plan.Filter, *plan.Sort, *plan.Distinct:
+		return listOutputs(ctx, query.Children()[0])
+	case *plan.SubqueryAlias:
+		if query.ScopeMapping != nil {
+			return expression.SchemaToGetFields(query.Schema(ctx), query.Columns())
 		}
 	}
-	if identity == transform.SameTree {
-		return grouping, identity, nil
-	}
-	copied.SelectDeps = selected
-	return &copied, identity, nil
+	return nil
 }
 
 // alignProjections also gives computed text the collation of its columns, and records the new types for the
-// nodes above project.
-func (a aligner) alignProjections(ctx *sql.Context, project *plan.Project) (sql.Node, transform.TreeIdentity, error) {
-	aligned, identity, err := transform.OneNodeExpressions(ctx, project, a.alignExpression)
-	if err != nil {
-		return nil, identity, err
+// nodes above projector.
+func (a aligner) alignProjections(ctx *sql.Context, projector sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	projections, identity := slices.Clone(projector.(sql.Expressioner).Expressions()), transform.SameTree
+	for i, original := range projections {
+		aligned, ownIdentity, err := transform.Expr(ctx, operator.RemoveAlias(original), a.alignExpression)
+		if err != nil {
+			return nil, identity, err
+		}
+		collated := typing.GetCollatedType(ctx, aligned)
+		if _, isProject := projector.(*plan.Project); isProject && types.IsTextOnly(collated) && !collated.Equals(aligned.Type(ctx)) {
+			aligned, ownIdentity = &typing.Conversion{Expression: aligned, Target: collated}, transform.NewTree
+		}
+		if alias, isAlias := original.(*expression.Alias); isAlias {
+			copied := *alias // WithChildren would drop the ID
+			copied.Child, aligned, a[alias.Id()] = aligned, &copied, collated
+		}
+		projections[i], identity = aligned, identity && ownIdentity
 	}
-	projections := slices.Clone(aligned.(*plan.Project).Projections)
-	for i, projection := range projections {
-		if _, isField := projection.(*expression.GetField); isField {
-			continue
-		}
-		collated := typing.GetCollatedType(ctx, projection)
-		alias, isAlias := projection.(*expression.Alias)
-		if isAlias && !collated.Equals(project.Projections[i].Type(ctx)) {
-			a[alias.Id()] = collated
-		}
-		if !types.IsTextOnly(collated) || collated.Equals(projection.Type(ctx)) {
-			continue
-		}
-		if projections[i], identity = (&typing.Conversion{Expression: projection, Target: collated}), transform.NewTree; isAlias {
-			projections[i], _ = alias.WithChildren(ctx, &typing.Conversion{Expression: alias.Child, Target: collated})
-		}
+	if delete(a, 0); identity == transform.SameTree {
+		return projector, identity, nil
 	}
-	if identity == transform.NewTree {
-		aligned, err = project.WithExpressions(ctx, projections...)
-	}
+	aligned, err := projector.(sql.Expressioner).WithExpressions(ctx, projections...)
 	return aligned, identity, err
 }
 
-func (a aligner) alignSortKeys(ctx *sql.Context, sort sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	aligned, identity, err := transform.OneNodeExpressions(ctx, sort, a.alignExpression)
+// alignRoots aligns each expression of node, and then applies alignRoot, which can return nil for no change.
+func (a aligner) alignRoots(
+	ctx *sql.Context, node sql.Node, alignRoot func(*sql.Context, sql.Expression) sql.Expression,
+) (sql.Node, transform.TreeIdentity, error) {
+	aligned, identity, err := transform.OneNodeExpressions(ctx, node, a.alignExpression)
 	if err != nil {
 		return nil, identity, err
 	}
-	keys := aligned.(sql.Expressioner).Expressions()
-	for i, key := range keys {
-		if aligned := typing.AlignSortKey(ctx, key); aligned != nil {
-			keys[i], identity = aligned, transform.NewTree
+	roots := slices.Clone(aligned.(sql.Expressioner).Expressions())
+	for i, root := range roots {
+		if aligned := alignRoot(ctx, root); aligned != nil && !typing.IsIdentical(aligned, root) {
+			roots[i], identity = aligned, transform.NewTree
 		}
 	}
 	if identity == transform.NewTree {
-		aligned, err = sort.(sql.Expressioner).WithExpressions(ctx, keys...)
+		aligned, err = node.(sql.Expressioner).WithExpressions(ctx, roots...)
 	}
 	return aligned, identity, err
 }

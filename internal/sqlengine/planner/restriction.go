@@ -7,6 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"meshdb/internal/sqlengine/operator"
 )
 
 // restriction is a set of keys that a column of a query's result must be in. It can be added to the filter of the table
@@ -89,13 +91,11 @@ func isPartitionedBy(ctx *sql.Context, node sql.Node, column *expression.GetFiel
 	isKey := func(key sql.Expression) bool { return isColumn(key, column) }
 	switch node := node.(type) {
 	case *plan.GroupBy:
-		return slices.ContainsFunc(node.GroupByExprs, isKey)
+		return slices.ContainsFunc(node.GroupByExprs, isKey) && !operator.HasRollup(node)
 	case *plan.Window:
 		return !slices.ContainsFunc(node.SelectExprs, func(selected sql.Expression) bool {
-			return transform.InspectExpr(ctx, selected, func(_ *sql.Context, inspected sql.Expression) bool {
-				call, isCall := inspected.(sql.WindowAdaptableExpression)
-				return isCall && (call.Window() == nil || !slices.ContainsFunc(call.Window().PartitionBy, isKey))
-			})
+			call, isCall := operator.RemoveAlias(selected).(*operator.WindowCall)
+			return isCall && !slices.ContainsFunc(call.PartitionBy, isKey)
 		})
 	default:
 		return true

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/binder"
 	"meshdb/internal/sqlengine/operator"
 	"meshdb/internal/typing"
 )
@@ -92,7 +93,7 @@ func isStatelessNode(node sql.Node) bool {
 		_, isAlias := node.Child.(*plan.TableAlias)
 		return !isTable && !isAlias || len(node.GroupByExprs) > 0
 	case *plan.TableAlias, *plan.SubqueryAlias, *plan.Filter, *plan.Project, *plan.JoinNode, *plan.HashLookup, *plan.Having, *plan.Distinct, *plan.OrderedDistinct,
-		*plan.Sort, *plan.TopN, *plan.Limit, *plan.Offset,
+		*operator.IsolatedQuery, *plan.Sort, *plan.TopN, *plan.Limit, *plan.Offset,
 		*plan.InsertInto, *plan.InsertDestination, *plan.Values, *plan.Update, *plan.UpdateSource, *plan.DeleteFrom:
 		return true
 	default:
@@ -108,7 +109,7 @@ func isStatelessOperator(candidate sql.Expression) bool {
 		*expression.Between, *expression.InTuple, *expression.HashInTuple, *plan.InSubquery, *plan.ExistsSubquery,
 		*expression.Arithmetic, *expression.UnaryMinus, *expression.Div, *expression.IntDiv, *expression.Mod, *expression.Convert,
 		*expression.SetField, *expression.AutoIncrement, *expression.Wrapper, *sql.ColumnDefaultValue,
-		*operator.HashKey, *operator.SortedKey, *rangeCheck, *nearestValue, *jsonParser:
+		*operator.OuterValue, *operator.HashKey, *operator.SortedKey, *widenedSubqueryTest, *rangeCheck, *nearestValue, *jsonParser:
 		return true
 	default:
 		return typing.IsStateless(candidate)
@@ -129,4 +130,10 @@ func isStatelessFunction(candidate sql.Expression) bool {
 		})
 		return isAggregate && (call.FunctionName() == "Sum" || call.FunctionName() == "Avg")
 	}
+}
+
+// CompleteBinding brings the result of go-mysql-server's plan builder to StageBound.
+func CompleteBinding(ctx *sql.Context, root sql.Node) (sql.Node, error) {
+	bound, _, err := binder.BuildBlocks(ctx, nil, root, nil, nil, nil)
+	return bound, err
 }

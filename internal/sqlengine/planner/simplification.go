@@ -27,7 +27,7 @@ func protectConditions(simplify analyzer.RuleFunc) analyzer.RuleFunc {
 	}
 }
 
-// protectFilters changes only the nodes that the rule does: an aggregate is still matched by its text.
+// protectFilters changes only the nodes that the rule does.
 func protectFilters(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		switch node.(type) {
@@ -48,7 +48,7 @@ func protectExpression(ctx *sql.Context, candidate sql.Expression) (sql.Expressi
 			return protected, transform.NewTree, nil
 		}
 	}
-	if readsInput(candidate) {
+	if _, isRange := candidate.(*expression.Between); !isRange && readsInput(candidate) {
 		return candidate, transform.SameTree, nil
 	}
 	return typing.Align(ctx, candidate)

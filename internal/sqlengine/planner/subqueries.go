@@ -51,7 +51,8 @@ func keepSubqueries(
 			return wrapped
 		}
 		if isComputedKey(condition, filter.Child) && scope.IsEmpty() || summarizesRows(getTestedSubquery(condition)) ||
-			isProbeOfFewRows(ctx, condition, filter) || hasEmptyPart(ctx, getTestedSubquery(condition)) {
+			isProbeOfFewRows(ctx, condition, filter) || hasEmptyPart(ctx, getTestedSubquery(condition)) ||
+			isCorrelatedInside(ctx, getTestedSubquery(condition)) {
 			return &typing.OpaqueCondition{Expression: condition}
 		}
 		if !comparesWithScalarSubquery(condition) {
@@ -151,3 +152,19 @@ func wrapSummary(ctx *sql.Context, condition sql.Expression, filter *plan.Filter
 
 // firstUnboundID is above the ID of each table and column of a statement of any practical size.
 const firstUnboundID = 1 << 15
+
+// isCorrelatedInside reports whether subquery, which can be nil, can refer to an outer row in another place than its own
+// WHERE. A join would take only that as its condition. The analyzer moves parts of WHERE into derived tables.
+func isCorrelatedInside(ctx *sql.Context, subquery *plan.Subquery) bool {
+	return subquery != nil && !subquery.Correlated().Empty() && containsNode(subquery.Query, func(node sql.Node) bool {
+		join, isJoin := node.(*plan.JoinNode)
+		if !isJoin || join.Filter == nil {
+			return sql.IsOpaque(node)
+		}
+		return transform.InspectExpr(ctx, join.Filter, func(ctx *sql.Context, inspected sql.Expression) bool {
+			field, isField := inspected.(*expression.GetField)
+			_, isSubquery := inspected.(*plan.Subquery)
+			return isSubquery || isField && subquery.Correlated().Contains(field.Id())
+		})
+	})
+}

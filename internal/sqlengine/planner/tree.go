@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"meshdb/internal/sqlengine/operator"
 	"meshdb/internal/typing"
 )
 
@@ -61,10 +62,7 @@ func isColumn(operand sql.Expression, field *expression.GetField) bool {
 
 // getProjectedColumn returns nil unless projection is a column or an alias of one.
 func getProjectedColumn(projection sql.Expression) *expression.GetField {
-	if alias, isAlias := projection.(*expression.Alias); isAlias {
-		projection = alias.Child
-	}
-	column, _ := projection.(*expression.GetField)
+	column, _ := operator.RemoveAlias(projection).(*expression.GetField)
 	return column
 }
 

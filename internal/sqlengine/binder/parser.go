@@ -1,0 +1,77 @@
+// Package binder builds the part of a query's plan between WHERE and LIMIT: grouping, HAVING, windows, ORDER BY and
+// DISTINCT. go-mysql-server's plan builder matches aggregates and windows by their lowercase text, even across query
+// levels, and so confuses different ones.
+//
+// It works in two steps. Parse hides those clauses in expressions that the library binds like any others (clauses.go,
+// calls.go). BuildBlocks, the analyzer's first rule, turns the bound expressions into plan nodes (block.go).
+//
+// Invariants:
+//   - The library's plan builder sees no aggregate, window, GROUP BY or HAVING.
+//   - Each computed column below a select list has a name and an ID that are unique in its statement.
+package binder
+
+import (
+	"context"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sqlengine/operator"
+	"meshdb/internal/sqlengine/syntax"
+	"meshdb/internal/typing"
+)
+
+// Parse parses every statement, view, trigger and procedure of the engine.
+var Parse typing.ParseFunc = func(
+	ctx context.Context, query string, delimiter rune, allowsMore bool, options sqlparser.ParserOptions,
+) (sqlparser.Statement, string, string, error) {
+	statement, parsedText, remainder, err := typing.NewParser(syntax.Parse).ParseWithOptions(ctx, query, delimiter, allowsMore, options)
+	if err != nil {
+		return nil, parsedText, remainder, err
+	}
+	return typing.RewriteSyntax(statement, rewriteNode), parsedText, remainder, nil
+}
+
+// rewriteNode must accept its own result, because a node can have two parents.
+func rewriteNode(node any) any {
+	switch node := node.(type) {
+	case *sqlparser.Select:
+		if needsBlock(node) {
+			hideClauses(node)
+		}
+	case *sqlparser.SetOp:
+		prepareSetOperation(node)
+	case *sqlparser.With:
+		shareNestedDefinitions(node)
+	case *sqlparser.FuncExpr:
+		return hideCall(node)
+	case *sqlparser.GroupConcatExpr:
+		return hideConcatenation(node)
+	case *sqlparser.ComparisonExpr:
+		return rewriteQuantifier(node)
+	case *sqlparser.ParenTableExpr: // the library's builder takes only one table in parentheses
+		for len(node.Exprs) > 1 {
+			join := &sqlparser.JoinTableExpr{LeftExpr: node.Exprs[0], Join: sqlparser.JoinStr, RightExpr: node.Exprs[1]}
+			node.Exprs = append(sqlparser.TableExprs{join}, node.Exprs[2:]...)
+		}
+	}
+	return node
+}
+
+// rewriteQuantifier replaces a comparison with ANY or ALL, and returns any other unchanged.
+func rewriteQuantifier(comparison *sqlparser.ComparisonExpr) sqlparser.Expr {
+	marker, operand := syntax.CutMarker(comparison.Right)
+	if _, isSubquery := operand.(*sqlparser.Subquery); !isSubquery || marker != syntax.AnyMarker && marker != syntax.AllMarker {
+		return comparison
+	}
+	switch isAll := marker == syntax.AllMarker; {
+	case comparison.Operator == sqlparser.EqualStr && !isAll:
+		return &sqlparser.ComparisonExpr{Left: comparison.Left, Operator: sqlparser.InStr, Right: operand}
+	case comparison.Operator == sqlparser.NotEqualStr && isAll:
+		return &sqlparser.ComparisonExpr{Left: comparison.Left, Operator: sqlparser.NotInStr, Right: operand}
+	default:
+		return typing.InjectCall(comparison.Operator+marker, func(ctx *sql.Context, operands ...sql.Expression) (sql.Expression, error) {
+			return operator.NewQuantifiedComparison(operands[0], comparison.Operator, isAll, operands[1]), nil
+		}, comparison.Left, operand)
+	}
+}

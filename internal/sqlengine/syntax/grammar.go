@@ -1,0 +1,134 @@
+package syntax
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+	"github.com/dolthub/vitess/go/vt/vterrors"
+
+	"meshdb/internal/typing"
+)
+
+// This file reads the syntax that vitess's grammar lacks, by substituting text of the same length that it accepts. The
+// offsets in the tree then hold for the original text, which is what a view or trigger stores.
+
+// A marker is a sequence of unary operators that has no other use.
+const (
+	AnyMarker    = "+!+"
+	AllMarker    = "+!-"
+	RollupMarker = "-!+"
+)
+
+// unitMarker replaces the underscore in a unit such as HOUR_MINUTE, which vitess accepts only if it is no keyword.
+const unitMarker = "0"
+
+// The patterns match text whose quotations and comments are masked.
+var (
+	quotedPattern     = regexp.MustCompile(`(?s)'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"|` + "`[^`]*`" + `|/\*(?:[^!].*?)?\*/|(?:--\s|#)[^\n]*`)
+	quantifierPattern = regexp.MustCompile(`(?i)(?:^|[^<=>!])(?:[<>!]?=|<>|[<>])\s*(any|some|all)[\s(]*\(\s*(?:select|with)\b`)
+	rollupPattern     = regexp.MustCompile(`(?i)\b(with\s+rollup)\b`)
+	definerPattern    = regexp.MustCompile(`(?i)\b(definer\s*=\s*current_user\b(?:\s*\(\s*\))?)[\s*/!\d]*(?:sql|view|trigger|procedure|event)\b`)
+	unitPattern       = regexp.MustCompile(`(?i)\b(year_month|day_hour|(?:day|hour)_minute|(?:day|hour|minute|second)_(?:micro)?second)\b`)
+	extractionPattern = regexp.MustCompile(`(?i)\bextract\s*\(\s*\w+`)
+	markerPattern     = regexp.MustCompile(`[-+]![-+]|\pL0\pL`)
+)
+
+// Parse is MySQL's parser with the limits, of which it reports an exceeded one as a *mysql.SQLError. It extends the
+// library's by ANY, SOME, ALL, WITH ROLLUP, DEFINER=CURRENT_USER and INTERVAL units of
+// several fields.
+var Parse typing.ParseFunc = func(
+	ctx context.Context, query string, delimiter rune, allowsMore bool, options sqlparser.ParserOptions,
+) (sqlparser.Statement, string, string, error) {
+	statement, parsedText, remainder, err := parseWithinLimits(ctx, query, delimiter, allowsMore, options)
+	if _, isSyntaxError := vterrors.AsSyntaxError(err); !isSyntaxError {
+		return statement, parsedText, remainder, err
+	}
+	query = sql.RemoveSpaceAndDelimiter(query, delimiter)
+	if statement, parsedText, remainder, err = parseWithinLimits(ctx, substituteSyntax(query), delimiter, allowsMore, options); err != nil {
+		firstErr := err
+		query = quoteNames(query)
+		if statement, parsedText, remainder, err = parseWithinLimits(ctx, substituteSyntax(query), delimiter, allowsMore, options); err != nil {
+			return nil, query, "", firstErr
+		}
+	}
+	typing.RewriteSyntax(statement, func(node any) any {
+		if selected, ok := node.(*sqlparser.AliasedExpr); ok && markerPattern.MatchString(selected.InputExpression) {
+			selected.InputExpression = strings.TrimSpace(query[selected.StartParsePos:selected.EndParsePos])
+		} else if interval, ok := node.(*sqlparser.IntervalExpr); ok {
+			interval.Unit = strings.Replace(interval.Unit, unitMarker, "_", 1)
+		}
+		return node
+	})
+	return statement, query[:len(parsedText)], query[len(query)-len(remainder):], nil
+}
+
+// substituteSyntax returns text of the length of query that has the same meaning to Parse, and that vitess accepts.
+func substituteSyntax(query string) string {
+	masked, substituted := maskQuotations(query), []byte(query)
+	substitute := func(pattern *regexp.Regexp, getReplacement func(original string) string) {
+		for _, match := range pattern.FindAllStringSubmatchIndex(masked, -1) {
+			start, end := match[2], match[3]
+			copy(substituted[start:], fmt.Sprintf("%*s", end-start, getReplacement(query[start:end])))
+		}
+	}
+	substitute(quantifierPattern, func(quantifier string) string {
+		if strings.EqualFold(quantifier, "all") {
+			return AllMarker
+		}
+		return AnyMarker
+	})
+	substitute(rollupPattern, func(string) string { return "," + RollupMarker + "NULL" })
+	substitute(definerPattern, func(string) string { return "" }) // it is the default
+	masked = extractionPattern.ReplaceAllStringFunc(masked, func(call string) string { return strings.Repeat(" ", len(call)) })
+	substitute(unitPattern, func(unit string) string { return strings.Replace(unit, "_", unitMarker, 1) })
+	return string(substituted)
+}
+
+// CutMarker splits marked into its leading unary operators and their operand.
+func CutMarker(marked sqlparser.Expr) (marker string, operand sqlparser.Expr) {
+	for {
+		operation, isUnary := marked.(*sqlparser.UnaryExpr)
+		if !isUnary {
+			return marker, marked
+		}
+		marker, marked = marker+operation.Operator, operation.Expr
+	}
+}
+
+// maskQuotations replaces each byte of a comment by a space, and of a quotation by a quote.
+func maskQuotations(query string) string {
+	return quotedPattern.ReplaceAllStringFunc(query, func(quoted string) string {
+		if strings.ContainsAny(quoted[:1], "/-#") {
+			return strings.Repeat(" ", len(quoted))
+		}
+		return strings.Repeat("'", len(quoted))
+	})
+}
+
+// The first group of each of these patterns is a name that vitess reserves and MySQL does not.
+var namePatterns = []*regexp.Regexp{
+	regexp.MustCompile(`(?i)^\s*(?:(?:(?:show\s+)?create|drop|alter)\s+(?:database|schema)(?:\s+if(?:\s+not)?\s+exists)?|use)\s+(\w+)`),
+	regexp.MustCompile(`(?i)\b(copy|encrypted|exclusive|inplace|next|off|plan|shared|transactional|yes)\b`),
+	regexp.MustCompile(`(?i)\b(format|now|std|stddev|substr|substring|variance|vector)\b(\s*\()?`),
+}
+
+// quoteNames returns query with backticks around the names that vitess can have taken for keywords. It is for a query
+// that has failed to parse, because some of those words are keywords elsewhere.
+func quoteNames(query string) string {
+	for _, pattern := range namePatterns {
+		var quoted strings.Builder
+		end := 0
+		for _, match := range pattern.FindAllStringSubmatchIndex(maskQuotations(query), -1) {
+			if isCall := match[1] > match[3]; !isCall {
+				quoted.WriteString(query[end:match[2]] + "`" + query[match[2]:match[3]] + "`")
+				end = match[3]
+			}
+		}
+		query = quoted.String() + query[end:]
+	}
+	return query
+}

@@ -1,0 +1,64 @@
+package typing
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// clockCall is the current date or time. go-mysql-server lacks some such functions, and others ignore the session's
+// time_zone or declare another precision than they have.
+type clockCall struct {
+	*namedCall
+	resultType sql.Type
+}
+
+func listClockFunctions() (functions []sql.Function) {
+	getDateType := func(int) sql.Type { return types.Date }
+	for name, getType := range map[string]func(precision int) sql.Type{
+		"curdate": getDateType, "current_date": getDateType, "utc_date": getDateType,
+		"curtime": newTimeType, "current_time": newTimeType, "utc_time": newTimeType, "utc_timestamp": newDatetimeType,
+	} {
+		functions = append(functions, sql.FunctionN{Name: name, Fn: func(_ *sql.Context, arguments ...sql.Expression) (_ sql.Expression, err error) {
+			precision := 0
+			if len(arguments) > 0 {
+				precision, err = strconv.Atoi(arguments[0].String())
+			}
+			if err != nil || len(arguments) > 1 || precision < 0 || precision != getScale(getType(precision)) {
+				return nil, sql.ErrInvalidArgument.New(name)
+			}
+			return &clockCall{&namedCall{name: name, arguments: arguments}, getType(precision)}, nil
+		}})
+	}
+	return functions
+}
+
+func (c *clockCall) Type(*sql.Context) sql.Type   { return c.resultType }
+func (c *clockCall) IsNullable(*sql.Context) bool { return false }
+func (c *clockCall) IsNonDeterministic() bool     { return true }
+
+func (c *clockCall) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+	return c, nil
+}
+
+func (c *clockCall) Eval(ctx *sql.Context, _ sql.Row) (_ any, err error) {
+	now := ctx.QueryTime().UTC()
+	if !strings.HasPrefix(c.name, "utc") {
+		if now, err = getSessionTime(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return convertToTemporal(ctx, now, types.DatetimeMaxPrecision, c.resultType)
+}
+
+func getSessionTime(ctx *sql.Context) (time.Time, error) {
+	call, _ := function.NewNow(ctx, expression.NewLiteral(int64(maxTimePrecision), types.Int64)) // fails only on more arguments
+	evaluated, err := call.Eval(ctx, nil)
+	now, _ := evaluated.(time.Time)
+	return now, err
+}

@@ -1,0 +1,38 @@
+package typing
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// resolveInsertedValues replaces each VALUES(column) of an INSERT ... SELECT. The builder knows it only after VALUES.
+func resolveInsertedValues(insert *sqlparser.Insert) {
+	if _, isQuery := insert.Rows.(sqlparser.SelectStatement); !isQuery {
+		return
+	}
+	for _, assignment := range insert.OnDup {
+		_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+			if call, isCall := node.(*sqlparser.ValuesFuncExpr); isCall {
+				column := &sqlparser.ColName{Qualifier: insert.Table, Name: call.Name.Name}
+				assignment.Expr = sqlparser.ReplaceExpr(assignment.Expr, call,
+					injectWrapper(column, func(built sql.Expression) sql.Expression { return &insertedValue{built} }))
+			}
+			_, isSubquery := node.(*sqlparser.Subquery)
+			return !isSubquery, nil
+		}, assignment.Expr)
+	}
+}
+
+// insertedValue is VALUES(column). ON DUPLICATE KEY UPDATE sees the existing row followed by the inserted one.
+type insertedValue struct{ sql.Expression }
+
+func (v *insertedValue) String() string             { return "VALUES(" + v.Expression.String() + ")" }
+func (v *insertedValue) Children() []sql.Expression { return []sql.Expression{v.Expression} }
+
+func (v *insertedValue) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &insertedValue{children[0]}, nil
+}
+
+func (v *insertedValue) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	return v.Expression.Eval(ctx, row[len(row)/2:])
+}

@@ -1,0 +1,52 @@
+-- Each statement must have the same outcome on meshdb and MariaDB.
+CREATE TABLE wards (id INT PRIMARY KEY, code CHAR(1), beds INT);
+INSERT INTO wards VALUES (1, 'a', 10), (2, 'b', 20), (3, 'b', 40);
+CREATE TABLE stays (id INT PRIMARY KEY, ward_id INT, fee INT, began DATE, KEY (began));
+INSERT INTO stays VALUES (1, 1, 5, '2000-03-01'), (2, 1, 6, 20210103), (3, 2, 7, '2024/02/29');
+
+-- Aggregates and windows that are nearly equal, or equal at different levels.
+SELECT SUM(code = 'a'), SUM(code = 'A'), MAX(DATE_FORMAT('2026-03-01', '%m')), MAX(DATE_FORMAT('2026-03-01', '%M')) FROM wards;
+SELECT id, SUM(code = 'b') OVER (), SUM(code = 'B') OVER (), NTILE(2) OVER (ORDER BY id), NTILE(3) OVER (ORDER BY id) FROM wards;
+SELECT SUM(beds), COUNT(1), (SELECT SUM(beds) FROM wards WHERE code = 'a'), (SELECT COUNT(1) FROM stays WHERE fee = 5) FROM wards;
+SELECT code FROM wards GROUP BY code HAVING AVG(beds) > (SELECT AVG(beds) FROM wards);
+SELECT COUNT(NULL) FROM wards;
+SELECT (SELECT MAX(w.beds) FROM stays LIMIT 1) FROM wards w GROUP BY code;
+
+-- Subqueries beside them.
+SELECT id, ROW_NUMBER() OVER (ORDER BY id) r, (SELECT COUNT(*) FROM wards x WHERE x.code = wards.code) k FROM wards;
+SELECT GROUP_CONCAT((SELECT code FROM wards WHERE wards.id = ward_id) ORDER BY id) FROM stays GROUP BY fee > 5;
+SELECT ward_id FROM stays GROUP BY ward_id HAVING SUM((SELECT COUNT(*) FROM wards WHERE id = stays.ward_id)) > 1;
+SELECT id, (SELECT w.beds + COUNT(*) FROM stays WHERE ward_id = w.id) FROM wards w;
+SELECT id FROM wards o WHERE NOT EXISTS (SELECT 1 FROM (SELECT id FROM wards ORDER BY beds LIMIT 1) w WHERE w.id = o.id);
+SELECT id FROM wards o WHERE NOT EXISTS (SELECT 1 FROM (SELECT id, ROW_NUMBER() OVER (ORDER BY beds) r FROM wards) w WHERE w.id = o.id AND w.r = 1);
+
+-- Ordinary reports.
+SELECT w.id, SUM(s.fee), COUNT(s.id) FROM wards w JOIN stays s ON s.ward_id = w.id GROUP BY w.id HAVING COUNT(s.id) > 1;
+SELECT code, COUNT(*) / (SELECT COUNT(*) FROM wards), 100 * SUM(beds) / SUM(SUM(beds)) OVER () FROM wards GROUP BY code;
+SELECT id, beds = ANY (SELECT 10), beds > ALL (SELECT 10), beds < SOME (SELECT NULLIF(fee, 5) * 2 FROM stays), beds = ALL (SELECT 1 FROM stays WHERE id = 9) FROM wards;
+SELECT IFNULL(code, 'all'), id, SUM(beds) FROM wards GROUP BY code, id WITH ROLLUP;
+SELECT id, NTH_VALUE(beds, 2) OVER w, CUME_DIST() OVER w FROM wards WINDOW w AS (ORDER BY id);
+SELECT 'z', id FROM wards UNION ALL SELECT 'a', id FROM wards ORDER BY 1, 2 LIMIT 1;
+SELECT 'a', 'A' UNION SELECT 1, 2;
+WITH RECURSIVE r(x) AS (WITH s(x) AS (SELECT id FROM wards) SELECT x FROM s UNION ALL SELECT x + 1 FROM r WHERE x < 2) SELECT x FROM r;
+CREATE DEFINER=CURRENT_USER SQL SECURITY INVOKER VIEW largest AS SELECT id, 'x > ALL (SELECT' AS note FROM wards WHERE beds >= ALL (SELECT beds FROM wards);
+SELECT * FROM largest;
+
+-- Functions and conversions.
+SELECT id, began BETWEEN 20210101 AND 20241231, began <= '2024-02-31', began + 0, began + INTERVAL '1:30' HOUR_MINUTE, began + INTERVAL 10.25 SECOND FROM stays;
+SELECT REGEXP_INSTR('Åse-Marie', 'M'), 'Åse' REGEXP '^[[:alpha:]]', 'Åse' REGEXP '^\\w+$', REGEXP_REPLACE('Åse Berg', '(\\w+) (\\w+)', '\\2, \\1');
+SELECT ~beds, CONCAT('[', REPEAT('x', -4), ']'), DATE_FORMAT(FROM_DAYS(88), '%Y') FROM wards;
+SELECT ADDTIME('2024-02-28 23:00:00', '1 1:30:00'), SUBTIME('10:00', '0:00:01.5'), SEC_TO_TIME(-90061.5), MAKEDATE(24, 60), MAKETIME(100, 2, 3);
+SELECT PERIOD_DIFF(202402, 9912), PERIOD_ADD(202411, 3), TO_SECONDS('2024-02-29 00:00:01'), UTC_DATE = DATE(UTC_TIMESTAMP()), UTC_TIME() = TIME(UTC_TIMESTAMP());
+CREATE DATABASE second;
+CREATE TABLE second.plan (id INT PRIMARY KEY, shared VARCHAR(20) DEFAULT 'open', began DATE, beds INT NOT NULL);
+SHOW COLUMNS FROM second.plan LIKE 'shared';
+SET sql_mode = '';
+INSERT INTO second.plan (id, began) VALUES (1, '0000-00-00'), (2, '');
+SELECT *, began = '', TIMESTAMPDIFF(YEAR, began, '2026-01-01'), DATE_FORMAT(began, '%Y-%m-%d'), YEAR(began), DAYNAME(began) FROM second.plan;
+
+-- Writes.
+UPDATE wards o SET beds = 0 WHERE NOT EXISTS (SELECT 1 FROM (SELECT id FROM wards ORDER BY id LIMIT 1) w WHERE w.id = o.id);
+DELETE FROM stays WHERE began < 20210101;
+DELETE FROM stays WHERE EXISTS (SELECT 1 FROM (SELECT id FROM wards ORDER BY id LIMIT 2) w WHERE w.id = stays.id);
+SELECT * FROM wards, stays;
