@@ -48,6 +48,31 @@ before parsing. The API accepts a key's value as a string, and DECIMAL is a stri
   collection keeps.
 - The sync dialog stayed open until the sync ended, and covered the progress that it should have shown.
 
+## What a trial as staff found
+
+| Fault | Cause | Options, and the choice |
+|---|---|---|
+| "No open conflicts" beside a badge of 4 | Only the status was polled. | Reloading on each new `commit_set` would clear a selection every 2 s on a server that takes 300 edits/s. A view now repeats its one listing request, and reloads only if the result differs and nothing is selected. History and tables change with most commits, and a search scans the table, so they only show a notice. |
+| A repeated search fetched nothing | An unchanged fragment fires no event. | Forms and links to the current address reload the view. |
+| Log out left rows on screen | It waited for the node, and then reloaded a page that the node serves. | It now clears the page first, and sends the request with `keepalive`. The reload follows the next login. |
+| Back showed a searched name | `replaceState` reaches one history entry, and the browser keeps the rest. | `history.state` also outlives a logout. Such parameters are now random references into `sessionStorage`. |
+| No download after `WITH` or a comment | A regular expression classified SQL. | Adding `WITH` to it would have run `WITH ... DELETE` on main unasked. The node's parser decides. |
+| "The statements before it ran" | The message counted statements, not commits. | A flag for an open transaction is not enough: failing DDL first commits it. The message follows the session's last commit. |
+| "Edit of 1 row" for a deletion | A commit's header names no table. | Counting in `GET /commits` or `/history` would decode an import for each card that mentions it. Titles load in one later request, and are cached. |
+| Rounded keys in spreadsheets | They keep 15 digits. | Quotes do not stop the conversion, and `="..."` is a formula, which exports promise not to contain. The apostrophe of the formula guard survives an import. |
+
+Search compared one lowered substring with each column. It now requires each word somewhere in the row, under
+`utf8mb4_0900_ai_ci`. Collations here give each rune one weight, so that alone missed stored text with combining accents;
+both sides are stripped of them. A search without a match in 100,000 rows of five columns, on a busy shared machine:
+
+| Condition | Seconds, with 0.1 to 0.2 for starting the command |
+|---|---|
+| Before: `LOWER` of each column | 1.26, 1.17, 1.08 |
+| The joined row under the collation | 1.15, 1.08, 1.00 |
+| The same without combining marks (chosen) | 1.32, 1.31, 1.46 |
+
+Writing the words as `_utf8mb4 X'...'` failed: the engine kept such a literal binary, and ignored its collation.
+
 ## The commit graph
 
 A fixed lane for each node was the first idea, and fails on paper: with 640 nodes it has no bounded width, and an edge
