@@ -79,6 +79,7 @@ func TestConsoleSaysWhyARevokedNodeCannotSync(t *testing.T) {
 	b.requireText(".sidebar", "Cannot sync: this node was revoked")
 	b.requireText(".alerts", "An administrator must invite it again.")
 	b.openSection("Sync")
+	b.requireText(".sync-state", "Cannot sync: this node was revoked")
 	b.saveScreenshot("revoked")
 }
 

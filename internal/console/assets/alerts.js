@@ -22,7 +22,7 @@ function renderReadinessAlert({ ready: isReady, lost_commits: loss, not_ready_re
 /** @param {SyncStatus} sync */
 function renderSyncAlerts({ state, problem, sending, receiving }) {
   return [
-    problem && renderAlert('danger', `Cannot sync: ${syncProblems[problem.code].reason}`, syncProblems[problem.code].remedy,
+    problem && renderAlert('danger', syncProblems[problem.code].title, syncProblems[problem.code].remedy,
       [problem.member && `${problem.member}: `, problem.message]),
     state === 'interrupted' && renderAlert('danger interruption', 'The last sync was interrupted', [
       receiving.remaining_commits > 0 && `This node lacks ${formatCount(receiving.remaining_commits, 'commit')}, so its tables are incomplete. `,

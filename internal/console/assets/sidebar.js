@@ -7,7 +7,7 @@ import { createElement, createSVGElement, setContent, updateContent } from './do
 import { formatCount } from './format.js';
 import { buildURL } from './navigation.js';
 import { subscribeToStatus } from './status.js';
-import { renderTransfers, summarizeSync, syncProblems } from './sync-state.js';
+import { renderTransfers, summarizeSync } from './sync-state.js';
 
 const themeKey = 'meshdb-theme';
 
@@ -54,7 +54,6 @@ export function renderLogo() {
  */
 function summarizeStatus(status) {
   if (!status) return ['danger', 'The node does not respond'];
-  if (status.sync.problem) return ['danger', `Cannot sync: ${syncProblems[status.sync.problem.code].reason}`];
   return status.ready ? summarizeSync(status.sync) : ['warning', 'This node is not ready'];
 }
 

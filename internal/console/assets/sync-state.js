@@ -3,12 +3,12 @@
 import { createElement } from './dom.js';
 import { formatBytes, formatCount, formatDuration, formatTime } from './format.js';
 
-/** @type {Record<SyncProblem['code'], {reason: string, remedy: string}>} */
+/** @type {Record<SyncProblem['code'], {title: string, remedy: string}>} */
 export const syncProblems = {
-  revoked: { reason: 'this node was revoked', remedy: 'An administrator must invite it again. Its edits are kept.' },
-  upgrade_this_node: { reason: 'this node needs an upgrade', remedy: 'Install the newer meshdb here. Its edits are kept, and sync afterwards.' },
-  upgrade_peer: { reason: 'the peer needs an upgrade', remedy: 'Install this version of meshdb on the peer.' },
-  failed: { reason: 'the last attempt failed', remedy: 'If it keeps failing, tell an administrator.' },
+  revoked: { title: 'Cannot sync: this node was revoked', remedy: 'An administrator must invite it again. Its edits are kept.' },
+  upgrade_this_node: { title: 'Cannot sync: this node needs an upgrade', remedy: 'Install the newer meshdb here. Its edits are kept, and sync afterwards.' },
+  upgrade_peer: { title: 'Cannot sync: the peer needs an upgrade', remedy: 'Install this version of meshdb on the peer.' },
+  failed: { title: 'Cannot sync: the last attempt failed', remedy: 'If it keeps failing, tell an administrator.' },
 };
 
 /**
@@ -16,7 +16,8 @@ export const syncProblems = {
  * @param {SyncStatus} sync
  * @returns {[variant: string, label: string]}
  */
-export function summarizeSync({ state, complete_as_of: completeTime }) {
+export function summarizeSync({ state, problem, complete_as_of: completeTime }) {
+  if (problem) return ['danger', syncProblems[problem.code].title];
   if (state === 'interrupted') return ['danger', 'The last sync was interrupted'];
   if (state === 'syncing') return ['warning', 'Syncing: stay connected'];
   if (!completeTime) return ['warning', 'No sync has completed yet'];

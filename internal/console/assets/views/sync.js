@@ -45,11 +45,8 @@ function renderSummary(variant, title, ...content) {
 /** @param {SyncStatus} sync */
 function renderSyncState(sync) {
   const [variant, title] = summarizeSync(sync);
-  const transfers = renderTransfers(sync);
-  const completeTime = sync.complete_as_of;
-  return renderSummary(`sync-state ${variant}`, title, transfers, completeTime && createElement('p', '', transfers
-    ? ['Both directions were last complete on ', renderTime(completeTime), '.']
-    : 'At that time, this node and its peers had sent each other everything.'));
+  return renderSummary(`sync-state ${variant}`, title, renderTransfers(sync),
+    sync.complete_as_of && createElement('p', '', 'This node and its peers had last sent each other everything on ', renderTime(sync.complete_as_of), '.'));
 }
 
 /**
