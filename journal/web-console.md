@@ -95,6 +95,16 @@ table of 100,000 rows and 112,026 commits, on a busy shared 32-core machine. The
 | Table, search in all columns | 695, 641, 593 |
 | Resolving all 100,000 conflicts: preview, then commit (one run) | 1,232, then 1,148 |
 
+A page of conflicts now waits for its rows, their parents and their duplicates, so that buttons can name them. With 100,020
+conflicts, in two sessions of three runs at different loads of the machine:
+
+| View | Milliseconds |
+|---|---|
+| Conflicts, first page | 288, 241, 210; 139, 166, 155 |
+| 20 duplicates, each of which scans its table's conflicts | 715, 741, 682; 391, 385, 387 |
+| A row with its conflicts | 142, 121, 115; 98, 87, 92 |
+| Preview of deleting 185,000 rows; of a merge that drops 85,000 (one run) | 3,310; 322 |
+
 The history pages by cursor and shows no total, so a page holds 50 commits whatever the log's size. It was not measured
 at 10,000,000 commits. Tables page by `OFFSET`, which is linear in the offset but can jump to the last page and needs no
 SQL literal for each key type.
