@@ -23,6 +23,8 @@ interface NodeStatus {
   not_ready_reason?: string;
   lost_commits?: { reason: string };
   sync: SyncStatus;
+  damage: { file: string; problem: string }[];
+  disk_stalled: boolean;
 }
 
 interface SyncStatus {

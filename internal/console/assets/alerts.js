@@ -19,6 +19,13 @@ function renderReadinessAlert({ ready: isReady, lost_commits: loss, not_ready_re
     ['It shows no tables until a peer has returned them, or an administrator runs ', createElement('code', '', 'meshdb accept-loss'), '.'], loss.reason);
 }
 
+/** @param {NodeStatus['damage']} damage */
+function renderDamageAlert(damage) {
+  return renderAlert('danger', 'This node’s files are damaged',
+    ['Data may be missing. Stop the node and run ', createElement('code', '', 'meshdb repair'), '. Do not delete its directory.'],
+    damage.map(({ file, problem }) => createElement('p', '', `${file}: ${problem}`)));
+}
+
 /** @param {SyncStatus} sync */
 function renderSyncAlerts({ state, problem, sending, receiving }) {
   return [
@@ -35,6 +42,8 @@ function renderSyncAlerts({ state, problem, sending, receiving }) {
 export function renderAlerts() {
   const container = createElement('div', { class: 'alerts stack compact', 'aria-live': 'polite' });
   subscribeToStatus((status) => status && updateContent(container,
-    renderReadinessAlert(status), renderSyncAlerts(status.sync)));
+    status.damage.length > 0 ? renderDamageAlert(status.damage) : renderReadinessAlert(status),
+    status.disk_stalled && renderAlert('warning', 'This node’s disk does not respond', 'Edits wait until it does.'),
+    renderSyncAlerts(status.sync)));
   return container;
 }

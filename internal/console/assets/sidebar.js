@@ -54,6 +54,7 @@ export function renderLogo() {
  */
 function summarizeStatus(status) {
   if (!status) return ['danger', 'The node does not respond'];
+  if (status.damage.length > 0) return ['danger', 'This node’s files are damaged'];
   return status.ready ? summarizeSync(status.sync) : ['warning', 'This node is not ready'];
 }
 
