@@ -12,6 +12,9 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [Reverting any commit with one set of rules](revert-rules.md)
 - [What a branch remembers](branch-bookkeeping.md)
 - [Schema IDs and replay](schema-replay.md)
+- [Reverts and merges beside hidden versions](reverts-and-hidden-versions.md)
+- [What a drop may hide](drops-and-erasure.md)
+- [Review lists and previews](review-lists-and-previews.md)
 - [Collecting tombstones without ever reviving a row](tombstone-collection.md)
 - [Measuring the age of a commit without trusting a clock](age-clock.md)
 - [Joining a snapshot atomically in bounded memory](state-sync.md)

@@ -14,7 +14,7 @@ import (
 
 func describeReviewList(list history.ReviewList) (rows []string) {
 	for _, row := range list.DependentRows {
-		rows = append(rows, row.RowName.String()+" of "+row.Parent.String())
+		rows = append(rows, row.String()+" of "+row.Parent.String())
 	}
 	return rows
 }
