@@ -127,6 +127,7 @@ func (n *Node) openParts() (err error) {
 		RootPassword:    n.Token,
 		Branches:        n.Branches,
 		WaitForReplicas: n.Network.WaitForReplicas,
+		CheckReady:      n.CheckReady,
 		Logger:          n.options.Logger,
 	})
 	if err != nil {

@@ -46,7 +46,9 @@ type Options struct {
 	// WaitForReplicas is called after each commit of a session whose mesh_min_replicas is above zero. It
 	// returns nil once replicaCount other nodes hold the commit durably, or the error of ctx.
 	WaitForReplicas func(ctx context.Context, commit causal.Dot, replicaCount int) error
-	Logger          *slog.Logger
+	// CheckReady, if set, is called before each command, which fails with its error.
+	CheckReady func() error
+	Logger     *slog.Logger
 }
 
 // Engine runs SQL on a store and its branches. It is safe for concurrent use.

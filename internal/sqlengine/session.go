@@ -176,6 +176,11 @@ func (s *Session) runCommand(ctx context.Context, text string, run func(*sql.Con
 	if len(text) > MaxPacketBytes {
 		return errPacketTooLarge
 	}
+	if checkReady := s.engine.options.CheckReady; checkReady != nil {
+		if err := checkReady(); err != nil {
+			return convertError(err)
+		}
+	}
 	if err := s.engine.accounts.refresh(); err != nil {
 		return convertError(err)
 	}

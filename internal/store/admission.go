@@ -53,7 +53,7 @@ func (a *Admission) admit(added *commit.Commit) (bool, error) {
 	dot := added.Dot
 	record := a.GetRecord(dot.Epoch)
 	if dot.Sequence == record.Last && added.Hash != record.Hash || dot.Sequence == record.Last+1 && added.PreviousHash != record.Hash {
-		return false, fmt.Errorf("%w: this node holds a different history under commit ID %s", ErrHashMismatch, record.GetTip())
+		return false, fmt.Errorf("%w: this node holds a different history under commit ID %s", commit.ErrHashMismatch, record.GetTip())
 	}
 	if dot.Sequence <= record.Last {
 		return false, nil
@@ -203,7 +203,7 @@ func (s *Store) AdmitBatch(admitted *Admission, batch commit.Batch) (commit.Batc
 			return commit.Batch{}, err
 		}
 		if isNew && offered.Dot.Epoch == localEpoch {
-			return commit.Batch{}, fmt.Errorf("%w: commit %s is in this process's epoch, but was not written by it", ErrHashMismatch, offered.Dot)
+			return commit.Batch{}, fmt.Errorf("%w: commit %s is in this process's epoch, but was not written by it", commit.ErrHashMismatch, offered.Dot)
 		}
 	}
 	if added := admitted.Commits[first:]; len(added) < len(batch.Commits) {

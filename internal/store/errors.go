@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"meshdb/internal/causal"
-	"meshdb/internal/commit"
 )
 
 var (
@@ -26,9 +25,6 @@ type ConstraintError struct {
 func (e *ConstraintError) Error() string {
 	return fmt.Sprintf("transaction would break a %s constraint of table %s", e.Conflict.Kind, e.Conflict.Table.Name)
 }
-
-// ErrHashMismatch is the name of commit.ErrHashMismatch in admission.
-var ErrHashMismatch = commit.ErrHashMismatch
 
 // MissingDependencyError reports a commit offered before one that it depends on. Nothing was applied.
 type MissingDependencyError struct {

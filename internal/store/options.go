@@ -13,6 +13,7 @@ import (
 
 	"meshdb/internal/atomicfile"
 	"meshdb/internal/causal"
+	"meshdb/internal/commit"
 )
 
 // Options configures a store. Only Directory and Node are required.
@@ -52,7 +53,7 @@ type Options struct {
 }
 
 const (
-	maxStepBytes      = 32 << 20
+	maxStepBytes      = commit.LargeApplyBytes
 	defaultCacheBytes = 48 << 20
 	// maxGroupedRowCount keeps a transaction's time under the write lock to a few milliseconds.
 	maxGroupedRowCount = 512

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,6 +71,29 @@ func TestRestoredServerCatchesUpBeforeItAnswers(t *testing.T) {
 	clinic.start(district)
 	group.requireRows("SELECT DISTINCT phone FROM patients", "after the backup")
 	group.requireConflicts()
+}
+
+func TestOpenConnectionFailsOnceTheNodeLearnsOfLostCommits(t *testing.T) {
+	group := startDisconnectedNodes(t, noteSchema, "clinic", "laptop")
+	clinic, laptop := group[0], group[1]
+	laptop.stop()
+	oldDisk := laptop.copyNode("old-disk", laptop)
+	laptop.addNote("lost")
+	laptop.start().syncWith(clinic)
+	laptop.replaceDirectory(oldDisk.Directory)
+	connection, err := laptop.start().openSQL("main").Conn(laptop.ctx)
+	require.NoError(t, err)
+	defer connection.Close()
+
+	bundle := filepath.Join(t.TempDir(), "laptop.bundle")
+	clinic.runCommand("bundle", "write", "laptop", bundle)
+	laptop.requireFailure("out of order", "bundle", "apply", bundle)
+	var body string
+	readNote := func() error { return connection.QueryRowContext(laptop.ctx, "SELECT body FROM notes").Scan(&body) }
+	require.ErrorContains(t, readNote(), "has lost commits")
+	laptop.syncWith(clinic)
+	require.NoError(t, readNote())
+	require.Equal(t, "lost", body)
 }
 
 func TestBothCopiesOfAClonedLaptopWrite(t *testing.T) {
