@@ -106,6 +106,9 @@ func TestStatementsHaveMemoryBudget(t *testing.T) {
 		"SELECT k FROM wide ORDER BY k", "SELECT SQL_CALC_FOUND_ROWS k FROM wide ORDER BY k LIMIT 9000", "SELECT DISTINCT k FROM wide",
 		"SELECT COUNT(*) FROM wide GROUP BY k", "SELECT RANK() OVER (ORDER BY k) FROM wide", "SELECT 'a' EXCEPT SELECT k FROM wide",
 		"SELECT COUNT(*) FROM wide x JOIN wide y USING (k)", "SELECT 'a' IN (SELECT k FROM wide)",
+		"SELECT COUNT(DISTINCT k) FROM wide", "SELECT GROUP_CONCAT(k) FROM wide", "SELECT JSON_ARRAYAGG(k) FROM wide",
+		"SELECT JSON_OBJECTAGG(k, 1) FROM wide", "SELECT JSON_ARRAYAGG(REPEAT('a', 2000)) OVER (ORDER BY id) FROM t",
+		"SELECT (SELECT 'a' IN (SELECT k FROM wide) FROM t WHERE id = x.id) FROM t x",
 		"WITH RECURSIVE r (a) AS (SELECT 1 UNION ALL SELECT a FROM r, t) SELECT COUNT(*) FROM r",
 	} {
 		node.root.requireError(query, 1038)

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -41,9 +42,11 @@ func NewAggregate(ctx *sql.Context, name string, isDistinct bool, arguments []sq
 func newBuffer(ctx *sql.Context, selected sql.Expression) (sql.AggregationBuffer, error) {
 	switch selected := selected.(type) {
 	case *aggregation.CountDistinct:
-		return &distinctCount{newExpressionEncoder(ctx, selected.Children()), map[string]bool{}}, nil
+		return newDistinctCount(ctx, selected.Children()), nil
 	case *aggregation.GroupConcat:
 		return newConcatenation(ctx, selected), nil
+	case *aggregation.JsonArray, *aggregation.JSONObjectAgg:
+		return newRetainingBuffer(ctx, selected)
 	case *aggregation.Min:
 		if labelType := selected.Child.Type(ctx); types.IsEnum(labelType) || types.IsSet(labelType) {
 			return newEnumExtremum(ctx, labelType, aggregation.NewMin(typing.CoerceToText(ctx, selected.Child)))
@@ -88,18 +91,24 @@ func (f *firstValue) Dispose(*sql.Context)           {}
 type distinctCount struct {
 	encoder *keyEncoder
 	seen    map[string]bool
+	memory  reservation
+}
+
+func newDistinctCount(ctx *sql.Context, arguments []sql.Expression) *distinctCount {
+	return &distinctCount{encoder: newExpressionEncoder(ctx, arguments), seen: map[string]bool{}}
 }
 
 func (c *distinctCount) Update(ctx *sql.Context, row sql.Row) error {
 	key, err := c.encoder.encodeRow(ctx, row)
 	if !c.encoder.hasNull && !c.seen[string(key)] {
 		c.seen[string(key)] = true
+		err = cmp.Or(err, c.memory.addBytes(ctx, entryOverheadBytes+len(key)))
 	}
 	return err
 }
 
 func (c *distinctCount) Eval(*sql.Context) (any, error) { return int64(len(c.seen)), nil }
-func (c *distinctCount) Dispose(*sql.Context)           {}
+func (c *distinctCount) Dispose(ctx *sql.Context)       { c.memory.releaseBytes(ctx) }
 
 // enumExtremum is MIN or MAX of an ENUM or SET, which MySQL orders by text here, unlike in ORDER BY.
 type enumExtremum struct {

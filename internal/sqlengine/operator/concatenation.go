@@ -28,7 +28,8 @@ type concatenation struct {
 	// distinctValues is nil without DISTINCT.
 	distinctValues *distinctCount
 	// rows holds the text of each row, after the values of keys.
-	rows []sql.Row
+	rows   []sql.Row
+	memory reservation
 }
 
 func newConcatenation(ctx *sql.Context, call *aggregation.GroupConcat) *concatenation {
@@ -40,7 +41,7 @@ func newConcatenation(ctx *sql.Context, call *aggregation.GroupConcat) *concaten
 		created.arguments = append(created.arguments, typing.CoerceToText(ctx, argument))
 	}
 	if options.FieldByName("distinct").String() != "" {
-		created.distinctValues = &distinctCount{newExpressionEncoder(ctx, created.arguments), map[string]bool{}}
+		created.distinctValues = newDistinctCount(ctx, created.arguments)
 	}
 	conditions := options.FieldByName("sortConditions")
 	for i, key := range call.Children()[:conditions.Len()] {
@@ -79,7 +80,7 @@ func (c *concatenation) Update(ctx *sql.Context, row sql.Row) error {
 		entry = append(entry, value)
 	}
 	c.rows = append(c.rows, append(entry, text))
-	return nil
+	return c.memory.addBytes(ctx, estimateRowBytes(c.rows[len(c.rows)-1]))
 }
 
 func (c *concatenation) Eval(ctx *sql.Context) (any, error) {
@@ -109,4 +110,9 @@ func (c *concatenation) cutResult(ctx *sql.Context, result string) string {
 	return strings.ToValidUTF8(result[:c.maxLength], "")
 }
 
-func (c *concatenation) Dispose(*sql.Context) {}
+func (c *concatenation) Dispose(ctx *sql.Context) {
+	c.memory.releaseBytes(ctx)
+	if c.distinctValues != nil {
+		c.distinctValues.Dispose(ctx)
+	}
+}

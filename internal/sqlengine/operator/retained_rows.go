@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"cmp"
+
 	"github.com/dolthub/go-mysql-server/sql"
 )
 
@@ -47,4 +49,34 @@ type SubqueryBuilder struct{ sql.NodeExecBuilder }
 func (b SubqueryBuilder) Build(ctx *sql.Context, node sql.Node, outerRow sql.Row) (sql.RowIter, error) {
 	rows, err := b.NodeExecBuilder.Build(ctx, node, outerRow)
 	return RetainRows(rows), err
+}
+
+// retainingBuffer is the buffer of an aggregate of go-mysql-server that retains every value of its arguments.
+type retainingBuffer struct {
+	sql.AggregationBuffer
+	memory reservation
+}
+
+func newRetainingBuffer(ctx *sql.Context, aggregate sql.Expression) (_ sql.AggregationBuffer, err error) {
+	created := new(retainingBuffer)
+	var arguments []sql.Expression
+	for _, argument := range aggregate.Children() {
+		arguments = append(arguments, retainedArgument{argument, &created.memory})
+	}
+	if aggregate, err = aggregate.WithChildren(ctx, arguments...); err == nil {
+		created.AggregationBuffer, err = aggregate.(sql.Aggregation).NewBuffer(ctx)
+	}
+	return created, err
+}
+
+func (b *retainingBuffer) Dispose(ctx *sql.Context) { b.memory.releaseBytes(ctx) }
+
+type retainedArgument struct {
+	sql.Expression
+	memory *reservation
+}
+
+func (a retainedArgument) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	value, err := a.Expression.Eval(ctx, row)
+	return value, cmp.Or(err, a.memory.addBytes(ctx, estimateValueBytes(value)))
 }

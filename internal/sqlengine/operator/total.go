@@ -67,7 +67,7 @@ func (t *total) NewBuffer(ctx *sql.Context) (sql.AggregationBuffer, error) {
 	buffer := &totalBuffer{total: t}
 	if t.isDistinct {
 		value := expression.NewGetField(0, t.operand.Type(ctx), "", false)
-		buffer.distinctValues = &distinctCount{newExpressionEncoder(ctx, []sql.Expression{value}), map[string]bool{}}
+		buffer.distinctValues = newDistinctCount(ctx, []sql.Expression{value})
 	}
 	return buffer, nil
 }
@@ -127,4 +127,8 @@ func (b *totalBuffer) Eval(*sql.Context) (any, error) {
 	return typing.RoundDecimal(sum, int(resultType.Scale()), apd.RoundHalfUp), err
 }
 
-func (b *totalBuffer) Dispose(*sql.Context) {}
+func (b *totalBuffer) Dispose(ctx *sql.Context) {
+	if b.distinctValues != nil {
+		b.distinctValues.Dispose(ctx)
+	}
+}

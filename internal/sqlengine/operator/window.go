@@ -183,6 +183,8 @@ func (p *partition) aggregateFrames(ctx *sql.Context) (values []any, _ error) {
 	}
 	var buffer sql.AggregationBuffer
 	var covered sql.WindowInterval
+	var memory reservation // of values, each of which can hold its whole frame
+	defer memory.releaseBytes(ctx)
 	for position, frame := range frames {
 		if position == 0 || frame.Start != covered.Start {
 			if buffer, err = newBuffer(ctx, p.call.Function); err != nil {
@@ -196,8 +198,11 @@ func (p *partition) aggregateFrames(ctx *sql.Context) (values []any, _ error) {
 			}
 		}
 		value, err := buffer.Eval(ctx)
-		if err := errors.Join(err, ctx.Err()); err != nil {
+		if err := cmp.Or(err, ctx.Err(), memory.addBytes(ctx, estimateValueBytes(value))); err != nil {
 			return nil, err
+		}
+		if position+1 == len(frames) || frames[position+1].Start != covered.Start {
+			buffer.Dispose(ctx)
 		}
 		if sum, isDecimal := value.(*apd.Decimal); isDecimal {
 			value = new(apd.Decimal).Set(sum) // the buffer goes on adding to its own
