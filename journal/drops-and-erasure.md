@@ -12,3 +12,4 @@ acceptance.
 
 The first version had a fault that the simulator found in 2 of 1,200 histories. A dropped table's conflicts now depend on its
 columns, but `NeedsRebuild` skipped dropped tables, so a concurrent column change left the list dependent on arrival order.
+The next 800 histories found the same for the type of a dropped column, twice.

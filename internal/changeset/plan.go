@@ -54,9 +54,9 @@ type plannedRow struct {
 	// operation is encoded, and empty if the change set leaves the row as it is.
 	operation         []byte
 	wasShown, isShown bool
-	// writesDeletion is true if the operation deletes the row, or repeats its deletion.
-	writesDeletion bool
-	fingerprint    uint64 // of the stored row
+	// removesRow is true if the operation deletes the row, repeats its deletion, or passes its key to another row.
+	removesRow  bool
+	fingerprint uint64 // of the stored row
 	// references is parallel to table.ForeignKeys: the value that the row refers to afterwards.
 	// referenced and referencedAfter are parallel to table.ReferencedBy: the value by which children refer
 	// to the row before the change, if it was shown then, and after it. A value is empty if it has a NULL.
@@ -140,10 +140,11 @@ func (p *rowPlanner) planRow(row *plannedRow, keepsShown bool) error {
 	if err := p.editor.EditRow(&p.draft, row.Row, stored, p.rows); err != nil {
 		return err
 	}
-	row.wasShown, row.isShown, row.operation, row.writesDeletion = stored.IsShown(), p.draft.GetRow().IsShown(), nil, false
+	row.wasShown, row.isShown, row.operation, row.removesRow = stored.IsShown(), p.draft.GetRow().IsShown(), nil, false
 	if p.draft.BuildOperation(&p.operation) {
 		highest := p.operation.Writes[0]
-		row.writesDeletion = !row.isShown && highest.Column == commit.PresenceColumn && highest.Priority != commit.Pending
+		row.removesRow = !row.isShown && highest.Column == commit.PresenceColumn && highest.Priority != commit.Pending ||
+			p.draft.GetRow().GetGeneration() != stored.GetGeneration()
 		row.fingerprint = stored.GetFingerprint()
 		p.operation.Table, p.operation.Key = p.table.ID, row.Key
 		start := len(p.body)
@@ -191,8 +192,8 @@ func (p *rowPlanner) encodeReferenced(values []value.Value) (referenced []string
 // AddTo adds the operations to transaction, whose view the plan was built on, and returns them encoded.
 //
 // A small local commit can be applied between that view and the plan's commit. Its writes are direct, so
-// they outrank the plan's, and each overlap is a conflict. Only a deletion would hide such a write, so the
-// deleted rows are locked.
+// they outrank the plan's, and each overlap is a conflict. Only a deletion or replacement would hide such a
+// write, so those rows are locked.
 func (p *Plan) AddTo(transaction *store.Transaction) (body []byte, _ error) {
 	operationCount := 0
 	for _, chunk := range p.chunks {
@@ -201,7 +202,7 @@ func (p *Plan) AddTo(transaction *store.Transaction) (body []byte, _ error) {
 			if len(row.operation) > 0 {
 				body, operationCount = append(body, row.operation...), operationCount+1
 			}
-			if row.writesDeletion {
+			if row.removesRow {
 				if err := transaction.LockFingerprint(row.table.ID, row.Key, row.fingerprint); err != nil {
 					return nil, err
 				}

@@ -69,6 +69,16 @@ func TestDroppedTableFollowsConcurrentColumnChange(t *testing.T) {
 	require.Equal(t, []string{"schema prescriptions 100"}, clinic.DescribeConflicts())
 }
 
+func TestDroppedColumnFollowsConcurrentRetype(t *testing.T) {
+	clinic, laptop := ht.NewClinic(t)
+	ht.Insert(clinic, "prescriptions", 101, 10, "aspirin", 500)
+	clinic.ChangeSchema("ALTER TABLE prescriptions DROP COLUMN dose")
+	laptop.Write(func(w *storetest.Writer) { w.Remove("prescriptions", 100) })
+	laptop.ChangeSchema("ALTER TABLE prescriptions MODIFY dose TINYINT")
+	ht.Sync(t, clinic, laptop)
+	require.Contains(t, clinic.DescribeConflicts(), "schema prescriptions 101")
+}
+
 func TestOppositeResolutionsOfDropReopenConflict(t *testing.T) {
 	for _, actions := range [][2]conflict.Action{{"keep", "restore"}, {"restore", "keep"}, {"keep", "delete"}, {"delete", "restore"}} {
 		runWithDrops(t, func(t *testing.T, clinic, laptop *storetest.Node, drop string) {

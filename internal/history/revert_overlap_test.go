@@ -1,12 +1,14 @@
 package history_test
 
 import (
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/causal"
 	ht "meshdb/internal/history/historytest"
+	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 	"meshdb/internal/value"
 )
@@ -139,4 +141,22 @@ func TestRevertOfKeyUpdateConflictsWithDeletionOfNewKey(t *testing.T) {
 		require.Equal(t, []string{"1|1"}, clinic.ListRows("referrals"))
 		require.Equal(t, []string{"delete referrals 2"}, clinic.DescribeConflicts())
 	}
+}
+
+func TestRevertKeepsEditThatRacesWithReplacement(t *testing.T) {
+	var race sync.Once
+	var clinic *storetest.Node
+	isReverting := false
+	clinic, _ = ht.NewClinic(t, func(options *store.Options) {
+		options.MaxGroupedRowCount = 1
+		options.BeforeInstall = func() {
+			if isReverting {
+				race.Do(func() { ht.Update(clinic, "visits", 20, "note", "racing") })
+			}
+		}
+	})
+	targets := []causal.Dot{ht.Replace(clinic, "visits", 20, 1, "second"), ht.Update(clinic, "patients", 1, "phone", "wrong")}
+	isReverting = true
+	ht.Revert(t, clinic, targets...)
+	require.Contains(t, clinic.ListRows("visits"), "20|1|racing")
 }

@@ -172,6 +172,12 @@ func (t *Table) getFingerprint(subject any, positions []int) ID {
 	for _, position := range positions {
 		column := t.Columns[position]
 		parts = append(parts, column.ID, column.Type, []byte(column.Fill), column.MergesByMax, column.generator.fingerprint)
+		// A group shows one write whole, so the value depends on the other members.
+		for _, member := range t.Columns {
+			if column.Group != "" && member.Group == column.Group {
+				parts = append(parts, member.ID)
+			}
+		}
 	}
 	return hashID(parts...)
 }

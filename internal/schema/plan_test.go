@@ -278,3 +278,11 @@ func TestDescribe(t *testing.T) {
 		require.Equal(t, statement, n.getLastChanges()[0].Describe())
 	}
 }
+
+func TestIndexStorageDependsOnGroupMembers(t *testing.T) {
+	n := newNode(1)
+	n.run(t, "create table t (id int primary key, a int comment 'mesh:group=g', b int, key (a))")
+	before := n.getTable("t").Indexes[0].StorageID
+	n.run(t, "alter table t modify b int comment 'mesh:group=g'")
+	require.NotEqual(t, before, n.getTable("t").Indexes[0].StorageID)
+}

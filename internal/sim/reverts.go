@@ -100,7 +100,9 @@ func (r *replica) checkEditsKept(dot causal.Dot, isEdit func(reference.RowID, re
 				}
 				newRank := slices.IndexFunc(after.Versions[id][column], func(kept reference.Version) bool { return kept.ID == version.ID })
 				isRewritten := isLiveColumn && isHiddenAndHeld(table, table.Columns[position], version, row, after.Versions[id])
-				isKept := (isRewritten || 0 <= newRank && newRank <= rank) && (after.Versions[id].IsShown() || !row.IsShown())
+				// A deletion takes effect at any rank.
+				keepsRank := newRank >= 0 && (newRank <= rank || column == commit.PresenceColumn)
+				isKept := (isRewritten || keepsRank) && (after.Versions[id].IsShown() || !row.IsShown())
 				require.True(r.t, isKept, "%s: commit %s displaces the edit of column %d of %s by commit %s",
 					promiseConflicts, dot, column, before.DescribeRow(id), version.ID.Dot)
 			}
