@@ -38,6 +38,8 @@ Found in Pebble on the way:
 - `DB.SSTables` fails if a table file is missing, and the collection of table statistics retries a damaged table without a delay.
 - An ingestion bypasses the write-ahead log. A log that is cut before an ingestion leaves a state that no commit set
   produces. The redo key reveals that, and the store then counts as unreadable.
+- Pebble spends about 100 ms searching a bad block for a flipped bit, only for its error message. So a read can fail after the
+  repair has finished. A sync whose read of the log fails therefore waits for the repair, and continues as a state sync.
 - An unreadable sector (EIO) is not reported as corruption.
 
 ## Salvage

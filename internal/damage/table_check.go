@@ -24,6 +24,8 @@ type TableFault struct {
 type Correction struct {
 	Offset, BlockBytes int
 	Value              byte
+	// Entries is the content of the corrected block, if it is a data block.
+	Entries []Entry
 }
 
 // GetTableName returns the name of the file that holds table.
@@ -96,7 +98,9 @@ func (t tableFile) findCorrection(region checkedRegion) *Correction {
 	if !found {
 		return nil
 	}
-	return &Correction{Offset: bitIndex / 8, BlockBytes: region.end - region.start, Value: t[bitIndex/8] ^ 1<<(bitIndex%8)}
+	flipBit(t, bitIndex)
+	defer flipBit(t, bitIndex)
+	return &Correction{Offset: bitIndex / 8, BlockBytes: region.end - region.start, Value: t[bitIndex/8], Entries: t.decodeBlock(region)}
 }
 
 // CorrectTable applies the Correction of fault in place, so that open readers and hard links see it.

@@ -17,12 +17,29 @@ import (
 	"meshdb/internal/damage"
 )
 
-// maxCorrectedBlockBytes keeps the probability that heavier damage passes for one flipped bit at about 1 in 8,000.
-// It does not apply to the log, whose commits have hashes.
-const maxCorrectedBlockBytes = 64 << 10
+// maxUnhashedBytes keeps the probability that heavier damage passes for one flipped bit below 1 in 8,000.
+const maxUnhashedBytes = 64 << 10
+
+// countUnhashedBytes measures a corrected block without the log, whose commits are verified by their hashes.
+func countUnhashedBytes(correction *damage.Correction) (byteCount int) {
+	if len(correction.Entries) == 0 {
+		return correction.BlockBytes
+	}
+	for _, entry := range correction.Entries {
+		if getGroup(entry.Key[0]) != GroupLog {
+			byteCount += len(entry.Key) + len(entry.Value)
+		}
+	}
+	return byteCount
+}
 
 func (o Options) getDirectory() damage.Directory {
 	return damage.Directory{FileSystem: o.FileSystem, Path: o.Directory}
+}
+
+// IsDamage reports whether a read has failed because of a damaged table.
+func IsDamage(err error) bool {
+	return err != nil && (pebble.IsCorruptionError(err) || damage.IsMediaError(err) || errors.Is(err, damage.ErrDamaged))
 }
 
 // explainOpenError converts an error of pebble.Open that damage has caused, such as a missing table of an
@@ -81,10 +98,14 @@ func (d *DB) reportReadFailure(path string) {
 	}) {
 		return
 	}
+	defer concurrent.Signal(d.ReadFailed)
+	// A read that began before a repair can fail after it. The next CheckTables decides.
+	if _, isChecked := d.faultyFiles.Load(finding.File); isChecked {
+		return
+	}
 	if err := d.Damage.Record(finding); err != nil {
 		d.Options.Logger.Error("recording damage failed", "error", err)
 	}
-	concurrent.Signal(d.ReadFailed)
 }
 
 // handleBackgroundError slows down Pebble, which retries reading the properties of a damaged table without a delay.
@@ -100,20 +121,26 @@ func (d *DB) handleBackgroundError(err error) {
 // CheckTables verifies the checksums of all tables, records their damage, and corrects flipped bits. It returns
 // the faults that RemoveFaults can cure.
 func (d *DB) CheckTables(ctx context.Context) (removable []damage.TableFault, err error) {
+	findings, hasUnreadableRows := map[string]damage.Finding{}, false
+	for _, known := range d.Damage.ListFindings() {
+		if known.Effect == damage.EffectReadsFail {
+			findings[known.File] = damage.Finding{File: known.File, Problem: "a read had failed, and the file is intact now", Effect: damage.EffectUnverified}
+		}
+	}
 	faults, err := d.findFaults(ctx)
 	if err != nil {
 		return nil, err
 	}
-	findings, hasUnreadableRows := map[string]damage.Finding{}, false
 	for _, fault := range faults {
+		d.faultyFiles.Store(fault.File, true)
 		finding := damage.Finding{File: fault.File, Problem: fault.Problem, Effect: damage.EffectReadsFail}
-		switch group := getRangeGroup(fault.Keys); {
-		case !IsDerived(fault.Keys) && fault.Correction != nil && (group == GroupLog || fault.Correction.BlockBytes <= maxCorrectedBlockBytes):
+		switch {
+		case !IsDerived(fault.Keys) && fault.Correction != nil && countUnhashedBytes(fault.Correction) <= maxUnhashedBytes:
 			finding.Problem, finding.Effect = fmt.Sprintf("a flipped bit at offset %d was corrected", fault.Correction.Offset), damage.EffectUnverified
 			if err := d.Options.getDirectory().CorrectTable(fault); err != nil {
 				return nil, err
 			}
-		case group != groupPrimary:
+		case getRangeGroup(fault.Keys) != groupPrimary:
 			removable = append(removable, fault)
 		default:
 			hasUnreadableRows = true

@@ -7,6 +7,7 @@ package kv
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,8 @@ type DB struct {
 	nextStagingID    atomic.Uint64
 	releasedLogBytes atomic.Uint64 // what the write-ahead log had received at the last ReleaseMemory that flushed
 
+	// faultyFiles has the name of each table in which CheckTables has found a fault.
+	faultyFiles   sync.Map
 	snapshotCount atomic.Uint64
 	// firstCompleteSnapshots has, for each group, the number of the first snapshot that lacks none of its keys.
 	firstCompleteSnapshots [groupCount]atomic.Uint64

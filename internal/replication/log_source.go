@@ -125,6 +125,8 @@ func (s *logSource) estimateUnreadBytes() (int64, bool) {
 	switch {
 	case s.finished.remainingCommitCount == 0:
 		return 0, true
+	case s.finished.commitCount == 0: // the first read has failed
+		return 0, false
 	case s.totalBytes > 0:
 		return max(0, s.totalBytes-s.finished.byteCount), true
 	default:

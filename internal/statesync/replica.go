@@ -7,6 +7,8 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
+	"meshdb/internal/kv"
 	"meshdb/internal/snapshot"
 	"meshdb/internal/store"
 )
@@ -38,5 +40,10 @@ func OpenReplica(source *store.Store) (*Replica, error) {
 func (r *Replica) ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) error {
 	view := r.AcquireView()
 	defer view.Release()
-	return view.ReadSegments(ranges, visit)
+	err := view.ReadSegments(ranges, visit)
+	if kv.IsDamage(err) && r.CheckFiles(r.GetLifetime()) == nil {
+		// The peer then asks for a state sync, which sends the rows and whatever the repaired log holds.
+		return fmt.Errorf("%w: %w", commitlog.ErrPruned, err)
+	}
+	return err
 }

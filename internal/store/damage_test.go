@@ -33,15 +33,19 @@ func openDamagedLaptop(t *testing.T, server *storetest.Node, findOffset func(tab
 	}
 	server.Write(func(writer *storetest.Writer) { writer.Insert("notes", noteCount, formatNote(0)) })
 	laptop.Pull(server)
+	restartWithDamage(t, laptop, damagetest.ZeroSector, findOffset)
+	return laptop
+}
+
+func restartWithDamage(t *testing.T, laptop *storetest.Node, kind damagetest.Kind, findOffset func(table []byte) int) {
 	disk := laptop.Disk
 	laptop.Restore(vfs.NewCrashableMem())
 	for _, path := range damagetest.ListFiles(t, disk, "store") {
 		if strings.HasSuffix(path, ".sst") {
-			damagetest.DamageAt(t, disk, path, damagetest.ZeroSector, findOffset(damagetest.ReadFile(t, disk, path)))
+			damagetest.DamageAt(t, disk, path, kind, findOffset(damagetest.ReadFile(t, disk, path)))
 		}
 	}
 	laptop.Restore(disk)
-	return laptop
 }
 
 func TestDamagedIndexIsRebuiltWhileViewsAreOpen(t *testing.T) {
@@ -76,4 +80,21 @@ func TestRowsOfUnreadableCommitsTravelByStateSync(t *testing.T) {
 	server.CatchUp(laptop)
 	storetest.RequireConverged(server, laptop)
 	require.Len(t, server.ListRows("notes"), noteCount+1)
+}
+
+// The block of a large body also holds the small entry of another space that precedes it.
+func TestFlippedBitInALargeLogBodyIsCorrected(t *testing.T) {
+	laptop := storetest.NewNode(t, "laptop")
+	laptop.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body VARBINARY(200))")
+	require.NoError(t, laptop.RecordArrivals())
+	laptop.Write(func(writer *storetest.Writer) {
+		for id := range 3000 {
+			writer.Insert("notes", id, formatNote(id))
+		}
+	})
+	expected := laptop.GetDigest()
+	restartWithDamage(t, laptop, damagetest.FlipBit, func([]byte) int { return 40000 })
+	require.NoError(t, laptop.CheckFiles(t.Context()))
+	require.Equal(t, expected, laptop.GetDigest())
+	require.Contains(t, laptop.GetDamage().ListFindings()[0].Problem, "corrected")
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/cluster"
+	"meshdb/internal/damage"
 	"meshdb/internal/damage/damagetest"
 	"meshdb/internal/node"
 )
@@ -101,4 +103,21 @@ func TestDamageBesideTheStoreIsNeverSilent(t *testing.T) {
 	require.NoError(t, os.Rename(filepath.Join(enrolled.Directory, "identity"), filepath.Join(laptop.Directory, "identity")))
 	laptop.syncWith(clinic)
 	require.Equal(t, "50", clinic.runSQL("SELECT COUNT(*) FROM notes"))
+}
+
+func TestSyncThatFindsTheCommitLogDamagedSendsAllRows(t *testing.T) {
+	for _, kind := range []damagetest.Kind{damagetest.FlipBit, damagetest.ZeroSector} {
+		t.Run(string(kind), func(t *testing.T) {
+			clinic, laptop := startLaptopWithUnsentNotes(t)
+			laptop.runSQL(strings.Join(formatRange("INSERT INTO notes (body) VALUES (SHA1('%d'))", 0, 750), ";"))
+			laptop.stop()
+			paths, err := filepath.Glob(filepath.Join(laptop.Directory, "store", "*.sst"))
+			require.NoError(t, err)
+			// The second block of the newest table holds only log entries.
+			damagetest.DamageAt(t, vfs.Default, slices.Max(paths), kind, 25000)
+			laptop.syncWith(clinic)
+			require.Equal(t, "800", clinic.runSQL("SELECT COUNT(*) FROM notes"))
+			require.Equal(t, damage.EffectUnverified, laptop.getStatus().Damage[0].Effect)
+		})
+	}
 }
