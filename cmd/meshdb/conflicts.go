@@ -55,14 +55,17 @@ type conflictDetail struct {
 	Reason, Statement, Constraint string
 	ParentTable                   string `json:"parent_table"`
 	Versions                      []struct {
-		ID, Column string
-		Value      json.RawMessage
-		Commit     causal.Dot
-		Shown      bool
+		ID, Column      string
+		Value           json.RawMessage
+		Commit          causal.Dot
+		RewrittenBy     causal.Dot `json:"rewritten_by"`
+		Shown, Computed bool
+		PreviousRow     bool `json:"previous_row"`
 	}
 	Deletions []struct {
 		Commit  causal.Dot
 		Pending bool
+		MovedTo json.RawMessage `json:"moved_to"`
 	}
 }
 
@@ -95,13 +98,25 @@ func printVersions(i *invocation, open conflict.Conflict, detail conflictDetail)
 		if version.Shown {
 			state = "shown"
 		}
+		if version.PreviousRow {
+			state += ", edit of the key's previous row"
+		} else if version.Computed {
+			state += ", computed"
+		}
 		table.AddRow("  "+version.Column+" = "+string(version.Value), state, version.ID, writers[version.Commit])
+		if !version.RewrittenBy.IsZero() {
+			table.AddRow("", "written again by", version.RewrittenBy, writers[version.RewrittenBy])
+		}
 	}
 	for _, deletion := range detail.Deletions {
 		state := "applied"
 		if deletion.Pending {
 			state = "pending"
 		}
-		table.AddRow("  deletion from "+cmp.Or(detail.ParentTable, open.Table), state, deletion.Commit, writers[deletion.Commit])
+		change := "  deletion from " + cmp.Or(detail.ParentTable, open.Table)
+		if deletion.MovedTo != nil {
+			change = "  key update to " + string(deletion.MovedTo)
+		}
+		table.AddRow(change, state, deletion.Commit, writers[deletion.Commit])
 	}
 }

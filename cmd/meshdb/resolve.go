@@ -16,6 +16,7 @@ func newResolveCommand() *cobra.Command {
 		Use:   "resolve --data DIR [ID] ACTION [VERSION]",
 		Short: "Resolve one conflict, or many as one commit",
 		Long: `Resolve the conflict ID. With --table, --kind, --commit or --all, omit the ID to resolve every matching conflict.
+A conflict that has changed since this account last listed it is refused.
 
 Actions:
   keep      what the tables show stands

@@ -21,13 +21,21 @@ func (s *Server) listConflicts(c *call) (conflict.Listing, error) {
 	}
 	page := query.getPage()
 	return readView(s, query, func(view *store.View) (conflict.Listing, error) {
-		return conflict.List(c.getContext(), view, filter, page)
+		listing, err := conflict.List(c.getContext(), view, filter, page)
+		if err != nil {
+			return listing, err
+		}
+		return listing, listing.RecordShown(view, c.account.Name)
 	})
 }
 
 func (s *Server) getConflict(c *call) (conflict.Conflict, error) {
 	return readView(s, c.readParameters(), func(view *store.View) (conflict.Conflict, error) {
-		return conflict.Get(view, c.request.PathValue("id"))
+		open, err := conflict.Get(view, c.request.PathValue("id"))
+		if err != nil {
+			return open, err
+		}
+		return open, conflict.RecordShown(view, c.account.Name, []string{open.ID})
 	})
 }
 

@@ -3,7 +3,7 @@ package api
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"meshdb/internal/changeset"
+	"meshdb/internal/cascade"
 	"meshdb/internal/history"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
@@ -72,7 +72,7 @@ func describeTable(table *schema.Table, counts store.TableCounts) Table {
 		}
 	}
 	for _, key := range table.ForeignKeys {
-		if changeset.RefersToPrimaryKey(key) {
+		if cascade.RefersToPrimaryKey(key) {
 			columns := schema.GetColumnNames(key.ChildIndex.Columns[:key.ColumnCount])
 			described.References = append(described.References, Reference{columns, key.Parent.DatabaseName, key.Parent.Name})
 		}

@@ -202,7 +202,8 @@ func (h *randomHistory) requireEditsKept(node *storetest.Node, before map[string
 			isRestored := slices.ContainsFunc(row.GetPresence(), func(presence merge.Version) bool {
 				return presence.Kind != commit.KindWrite && mayReplace(presence)
 			})
-			require.True(h.t, !row.IsShown() || after[name].IsShown() || isRestored, "the edited row %q was hidden", name)
+			isOfPreviousRow := version.Generation < row.GetGeneration()
+			require.True(h.t, !row.IsShown() || after[name].IsShown() || isRestored || isOfPreviousRow, "the edited row %q was hidden", name)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"meshdb/internal/cascade"
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/concurrent"
@@ -77,7 +78,7 @@ func (a *affectedParents) addRow(table *schema.Table, row *Row, transition rowTr
 	for _, values := range [][]value.Value{transition.before, transition.after} {
 		for index, key := range table.ReferencedBy {
 			if values != nil && (index == 0 || !haveSameTarget(key, table.ReferencedBy[index-1])) {
-				a.addParent(key, EncodeReferenced(key, values), row.Key)
+				a.addParent(key, cascade.EncodeReferenced(key, values), row.Key)
 			}
 		}
 	}
@@ -85,8 +86,8 @@ func (a *affectedParents) addRow(table *schema.Table, row *Row, transition rowTr
 		return
 	}
 	for _, key := range table.ForeignKeys {
-		reference := EncodeReference(key, transition.before)
-		if transition.after != nil && reference == EncodeReference(key, transition.after) {
+		reference := cascade.EncodeReference(key, transition.before)
+		if transition.after != nil && reference == cascade.EncodeReference(key, transition.after) {
 			continue
 		}
 		if transition.after != nil || restoresRows {

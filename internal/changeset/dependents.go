@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 
+	"meshdb/internal/cascade"
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/concurrent"
@@ -129,14 +130,14 @@ func (s DependentSearch) readReferences(chunk Chunk) (candidates []Dependent, _ 
 			continue
 		}
 		for _, key := range table.ForeignKeys {
-			candidates = s.appendIfNewer(candidates, key, EncodeReference(key, values), row.Key, child)
+			candidates = s.appendIfNewer(candidates, key, cascade.EncodeReference(key, values), row.Key, child)
 		}
 	}
 	return candidates, nil
 }
 
 func (s DependentSearch) appendIfNewer(candidates []Dependent, key *schema.ForeignKey, reference string, childKey []byte, child *merge.Row) []Dependent {
-	version := getReferenceVersion(key, child)
+	version := cascade.GetReferenceVersion(key, child)
 	if version.Clock <= s.since {
 		return candidates
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"meshdb/internal/cascade"
 	"meshdb/internal/commit"
 	"meshdb/internal/concurrent"
 	"meshdb/internal/schema"
@@ -80,7 +81,7 @@ func (p *Plan) indexDeletedParents() map[referenceTarget][]*plannedRow {
 	p.visitTargets((*plannedRow).isDeleted, func(target referenceTarget, row *plannedRow) { deleted[target] = append(deleted[target], row) })
 	for _, chunk := range p.chunks {
 		for keyIndex, key := range chunk.table.ReferencedBy {
-			for index := 0; index < len(chunk.rows) && len(deleted) > 0 && !RefersToPrimaryKey(key); index++ {
+			for index := 0; index < len(chunk.rows) && len(deleted) > 0 && !cascade.RefersToPrimaryKey(key); index++ {
 				if row := &chunk.rows[index]; row.isShown {
 					delete(deleted, referenceTarget{key.ParentIndex, row.referencedAfter[keyIndex]})
 				}
@@ -119,7 +120,7 @@ func (p *Plan) findTargetsOfUnplannedChildren(ctx context.Context) ([]referenceT
 				}
 				if p.set.MinChildClock != 0 {
 					child, err := children.GetRow(childKey)
-					if err != nil || GetReferenceStamp(key, child).Clock < p.set.MinChildClock {
+					if err != nil || cascade.GetReferenceVersion(key, child).Clock < p.set.MinChildClock {
 						return true, err
 					}
 				}

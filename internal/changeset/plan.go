@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 
+	"meshdb/internal/cascade"
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/concurrent"
@@ -162,7 +163,7 @@ func (p *rowPlanner) recordReferences(row *plannedRow, stored *merge.Row) error 
 	if after != nil {
 		row.references = make([]string, len(p.table.ForeignKeys))
 		for index, key := range p.table.ForeignKeys {
-			row.references[index] = EncodeReference(key, after)
+			row.references[index] = cascade.EncodeReference(key, after)
 		}
 		row.referencedAfter = p.encodeReferenced(after)
 	}
@@ -183,7 +184,7 @@ func (p *rowPlanner) encodeReferenced(values []value.Value) (referenced []string
 		if index > 0 && haveSameTarget(key, keys[index-1]) {
 			referenced = append(referenced, referenced[index-1])
 		} else {
-			referenced = append(referenced, EncodeReferenced(key, values))
+			referenced = append(referenced, cascade.EncodeReferenced(key, values))
 		}
 	}
 	return referenced

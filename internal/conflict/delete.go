@@ -3,85 +3,143 @@ package conflict
 import (
 	"slices"
 
-	"meshdb/internal/changeset"
+	"meshdb/internal/cascade"
+	"meshdb/internal/commit"
 	"meshdb/internal/history"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
 )
 
-// deleteRow calls remove with what the row shows, and then applies the referential actions of its children.
-// Under an action that changes no child, the commit is refused if one remains.
-func (r *resolution) deleteRow(row *draftRow, remove func([]value.Value)) error {
+// deleteRow deletes the row of a conflict, and applies the referential actions of its children.
+func (r *resolution) deleteRow(open *openConflict, row *draftRow) error {
 	values, err := row.getValues()
 	if err != nil {
 		return err
 	}
-	remove(values)
-	if values == nil {
+	if !row.stored.IsShown() {
+		return r.confirmDeletion(row)
+	}
+	if row.draft.Delete(r.listUnseenColumns(open, row)...); values == nil {
+		return nil // the resolution of another conflict has deleted the row
+	}
+	return cascade.Apply(draftRows{r}, row.table, values, nil, cascade.Path{})
+}
+
+// listUnseenColumns returns the columns of row whose own conflicts the author of the resolution of open has not listed.
+// Deleting the row must not discard their hidden versions.
+func (r *resolution) listUnseenColumns(open *openConflict, row *draftRow) (columns []commit.ColumnID) {
+	if record := r.listings.find(open.getID()); record == nil || !record.isShown {
 		return nil
 	}
-	for _, key := range row.table.ReferencedBy {
-		if err := r.detachChildren(key, changeset.EncodeReferenced(key, values)); err != nil {
-			return err
+	values, _ := new(merge.Projection).GetValues(row.table, row.key, &row.stored) // getValues has decoded the key
+	for _, other := range row.stored.AppendConflicts(nil, row.table, values) {
+		if id := row.getConflictID(other); other.Kind == merge.ConflictUpdate && !r.selectedIDs[id] && r.listings.find(id) == nil {
+			columns = append(columns, commit.ColumnID(other.Subject))
 		}
 	}
-	return nil
+	return columns
 }
 
-func (r *resolution) detachChildren(key *schema.ForeignKey, reference string) error {
-	if reference == "" || !key.ChangesChildrenOnDelete() {
+// confirmDeletion resolves the delete conflict of a hidden row by discarding its edits. If a primary key update
+// competes with the deletion, the action delete also deletes the row under its new key, and the others keep it there.
+func (r *resolution) confirmDeletion(row *draftRow) error {
+	if r.request.Action == ActionDelete {
+		row.draft.Delete()
+	} else {
+		row.draft.KeepDeletion()
+	}
+	if !row.stored.HasCompetingMoves() {
 		return nil
 	}
-	// In a unique conflict, another row holds the value that the children refer to.
-	if parents, err := r.listShownRows(key.Parent, key.ParentIndex, []byte(reference)); err != nil || len(parents) > 0 {
-		return err
-	}
-	children, err := r.listShownRows(key.Child, key.ChildIndex, []byte(reference))
-	for index := 0; index < len(children) && err == nil; index++ {
-		if child := children[index]; key.CascadesOnDelete() {
-			err = r.deleteRow(child, func(values []value.Value) { child.draft.Write(values, nil) })
-		} else {
-			err = child.setReference(key, nil)
-		}
-	}
-	return err
-}
-
-// setReference gives the row's columns in key the values that they have in source, or NULL if source is nil.
-func (d *draftRow) setReference(key *schema.ForeignKey, source []value.Value) error {
-	before, err := d.getValues()
-	if before == nil {
-		return err
-	}
-	after := slices.Clone(before)
-	for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
-		if after[position] = value.Null; source != nil {
-			after[position] = source[position]
-		}
-	}
-	d.draft.Write(before, after)
-	return nil
-}
-
-// checkUniqueHolders refuses a bulk deletion of every row that shares a unique value: resolving them one by
-// one would have left the last.
-func (r *resolution) checkUniqueHolders(selected []*openConflict) error {
-	for start, end := 0, 0; start < len(selected); start = end {
-		first := selected[start]
-		for end++; end < len(selected) && selected[end].Conflict.Conflict == first.Conflict.Conflict &&
-			selected[end].Table == first.Table && slices.Equal(selected[end].ConstraintValue, first.ConstraintValue); {
-			end++
-		}
-		if first.Kind != merge.ConflictUnique || end-start == 1 {
+	for _, move := range row.stored.GetPresence() {
+		if move.GetOwnMove() == nil {
 			continue
 		}
-		index := getUniqueIndex(&first.Conflict)
-		if holders, err := r.listShownRows(first.Table, index, first.ConstraintValue); err != nil {
+		moved, err := r.loadRow(row.table, move.GetOwnMove())
+		if err != nil {
 			return err
-		} else if len(holders) == 0 {
-			return history.NewError(history.ErrRefused, "this would delete all %d rows that share a value of %s.%s, as in conflict %s; select by commit, or resolve them singly",
-				end-start, first.Table.Name, index.Name, first.getID())
+		}
+		if r.request.Action != ActionDelete {
+			r.keptRows = append(r.keptRows, moved)
+		} else if err := r.deleteMovedRow(moved, &move); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *resolution) deleteMovedRow(moved *draftRow, move *merge.Version) error {
+	presence := moved.stored.GetPresence()
+	isSameRow := slices.ContainsFunc(presence, func(version merge.Version) bool {
+		return version.GetOrigin() == move.GetOrigin() && version.Generation == moved.stored.GetGeneration()
+	})
+	if moved.stored.IsShown() && !isSameRow || slices.ContainsFunc(presence, func(version merge.Version) bool { return version.GetMove() != nil }) {
+		return moved.refuse("was moved, replaced or restored after it got this key; delete the row with SQL, and resolve with keep")
+	}
+	values, err := moved.getValues()
+	if values == nil {
+		return err
+	}
+	return draftRows{r}.ChangeChild(moved.table, values, nil, cascade.Path{})
+}
+
+// draftRows is the cascade.Rows of a resolution.
+type draftRows struct{ *resolution }
+
+func (r draftRows) FindRows(table *schema.Table, index *schema.Index, prefix []byte, _ int) (found [][]value.Value, err error) {
+	err = r.view.FindRows(table, index, prefix, func(key []byte) error {
+		values, err := r.GetRow(table, key)
+		if values != nil {
+			found = append(found, values)
+		}
+		return err
+	})
+	return found, err
+}
+
+func (r draftRows) GetRow(table *schema.Table, key []byte) ([]value.Value, error) {
+	row, err := r.loadRow(table, key)
+	if err != nil {
+		return nil, err
+	}
+	return row.getValues()
+}
+
+func (r draftRows) ChangeChild(table *schema.Table, before, after []value.Value, path cascade.Path) error {
+	row, err := r.loadRow(table, table.AppendKey(nil, table.Primary, before))
+	if err != nil {
+		return err
+	}
+	row.draft.Write(before, after)
+	return cascade.Apply(r, table, before, after, path)
+}
+
+// RefuseChange leaves the refusal to the commit, because the resolution of a later conflict can delete the child.
+func (draftRows) RefuseChange(*schema.ForeignKey, []value.Value) error { return nil }
+
+// keepUniqueHolders keeps the remaining rows of each resolved unique conflict. It refuses a bulk deletion of every row
+// that shares a value: resolving them one by one would have left the last.
+func (r *resolution) keepUniqueHolders(selected []*openConflict) error {
+	type sharedValue struct {
+		index *schema.Index
+		value string
+	}
+	isEmpty := map[sharedValue]bool{}
+	for _, open := range selected {
+		if open.Kind != merge.ConflictUnique {
+			continue
+		}
+		shared := sharedValue{getUniqueIndex(&open.Conflict), string(open.ConstraintValue)}
+		if wasEmpty, isVisited := isEmpty[shared]; wasEmpty {
+			return history.NewError(history.ErrRefused, "this would delete all rows that share a value of %s.%s, as in conflict %s; select by commit, or resolve them singly",
+				open.Table.Name, shared.index.Name, open.getID())
+		} else if !isVisited {
+			holders, err := r.listShownRows(open.Table, shared.index, open.ConstraintValue)
+			if err != nil {
+				return err
+			}
+			isEmpty[shared], r.keptRows = len(holders) == 0, append(r.keptRows, holders...)
 		}
 	}
 	return nil

@@ -52,11 +52,11 @@ func (d *describer) flush() error {
 }
 
 // describeSelected emits the conflicts that pass filter and for which isSelected, called once for each, is true.
-func (d *describer) describeSelected(filter Filter, isSelected func() bool) error {
+func (d *describer) describeSelected(filter Filter, isSelected func(*openConflict) bool) error {
 	reader := newReader(d.view)
 	defer reader.close()
 	err := reader.scan(d.ctx, filter, func(open *openConflict) error {
-		if !isSelected() {
+		if !isSelected(open) {
 			return nil
 		}
 		return d.add(open)

@@ -2,13 +2,12 @@ package conflict
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 
+	"meshdb/internal/cascade"
 	"meshdb/internal/causal"
-	"meshdb/internal/changeset"
 	"meshdb/internal/commit"
 	"meshdb/internal/history"
 	"meshdb/internal/merge"
@@ -42,6 +41,10 @@ type origin struct {
 	Commit    causal.Dot `json:"commit"`
 	Node      string     `json:"node"`
 	IsPending bool       `json:"pending,omitzero"`
+	// RewrittenBy is the commit that wrote the version of Commit again, if one did.
+	RewrittenBy causal.Dot `json:"rewritten_by,omitzero"`
+	// MovedTo is the new key of the row that the commit deleted or replaced, after a primary key update.
+	MovedTo json.RawMessage `json:"moved_to,omitempty"`
 }
 
 type versionDetail struct {
@@ -52,6 +55,11 @@ type versionDetail struct {
 	Node     string     `json:"node"`
 	Priority string     `json:"priority"`
 	IsShown  bool       `json:"shown"`
+	// RewrittenBy is as in origin.
+	RewrittenBy causal.Dot `json:"rewritten_by,omitzero"`
+	IsComputed  bool       `json:"computed,omitzero"`
+	// IsOfPreviousRow is true for an edit of a row whose key has passed to another.
+	IsOfPreviousRow bool `json:"previous_row,omitzero"`
 	// GroupValues holds what the same write put in each column of the group.
 	GroupValues map[string]any `json:"group_values,omitempty"`
 }
@@ -60,15 +68,17 @@ type versionDetail struct {
 func (d *detail) listCommits() (dots []causal.Dot) {
 	isListed := map[causal.Dot]bool{}
 	add := func(dot causal.Dot) {
-		if !isListed[dot] {
+		if !isListed[dot] && !dot.IsZero() {
 			isListed[dot], dots = true, append(dots, dot)
 		}
 	}
 	for index := range d.Versions {
 		add(d.Versions[index].Commit)
+		add(d.Versions[index].RewrittenBy)
 	}
 	for _, presence := range slices.Concat(d.Insertions, d.Deletions) {
 		add(presence.Commit)
+		add(presence.RewrittenBy)
 	}
 	if d.Change != nil {
 		add(d.Change.Commit)
@@ -84,13 +94,6 @@ func formatVersionID(id commit.VersionID) string {
 	return fmt.Sprintf("%s.%d", id.Dot, id.Ordinal)
 }
 
-func parseVersionID(text string) (commit.VersionID, bool) {
-	dotText, ordinalText, _ := strings.Cut(text, ".")
-	dot, dotErr := causal.ParseDot(dotText)
-	ordinal, ordinalErr := strconv.ParseUint(cmp.Or(ordinalText, "0"), 10, 32)
-	return commit.VersionID{Dot: dot, Ordinal: uint32(ordinal)}, dotErr == nil && ordinalErr == nil
-}
-
 // detailBuilder describes one conflict of one row.
 type detailBuilder struct {
 	detail
@@ -100,6 +103,7 @@ type detailBuilder struct {
 	row   *merge.Row
 	// values is nil unless the row is shown.
 	values []value.Value
+	err    error
 }
 
 func (b *detailBuilder) describeConflict(open *store.Conflict) error {
@@ -123,7 +127,7 @@ func (b *detailBuilder) describeConflict(open *store.Conflict) error {
 	default:
 		b.describeSchema(column)
 	}
-	return nil
+	return b.err
 }
 
 // findByID returns the constraint or index that is the subject of a conflict, or nil.
@@ -148,14 +152,14 @@ func (b *detailBuilder) describeForeignKey(open *store.Conflict) error {
 	key := getForeignKey(open)
 	b.Constraint, b.ParentTable = key.Name, key.ParentTable
 	b.addColumns(key.ChildIndex.Positions[:key.ColumnCount])
-	if !changeset.RefersToPrimaryKey(key) {
+	if !cascade.RefersToPrimaryKey(key) {
 		return nil
 	}
 	parent, err := b.rows.GetRow(key.Parent.ID, open.ConstraintValue)
 	if err == nil {
-		b.Deletions = b.listPresence(parent, true)
+		b.Deletions = b.listPresence(key.Parent, parent, true)
 	}
-	return err
+	return cmp.Or(err, b.err)
 }
 
 func (b *detailBuilder) describeCheck(open *store.Conflict, column *schema.Column) {
@@ -212,7 +216,7 @@ func (b *detailBuilder) addRow() {
 	for _, column := range b.table.Columns {
 		b.addVersions(column, b.row.GetRegister(column.ID))
 	}
-	b.Insertions, b.Deletions = b.listPresence(b.row, false), b.listPresence(b.row, true)
+	b.Insertions, b.Deletions = b.listPresence(b.table, b.row, false), b.listPresence(b.table, b.row, true)
 }
 
 // addColumns adds the values that the row shows at positions, and the versions behind them.
@@ -220,10 +224,10 @@ func (b *detailBuilder) addColumns(positions []int) {
 	for _, position := range positions {
 		column := b.table.Columns[position]
 		b.Columns, b.Values = append(b.Columns, column.Name), append(b.Values, history.ConvertValue(column, b.values[position]))
-		if register := b.row.GetRegister(column.ID); len(register) > 0 {
-			b.addVersions(column, register[:1])
+		if shown := b.row.FindShown(b.table, column); shown != nil {
+			b.addVersions(column, []merge.Version{*shown})
 		} else {
-			b.Insertions = b.listPresence(b.row, false)
+			b.Insertions = b.listPresence(b.table, b.row, false)
 		}
 	}
 }
@@ -234,8 +238,10 @@ func (b *detailBuilder) addVersions(column *schema.Column, register []merge.Vers
 		version := &register[index]
 		b.Versions = append(b.Versions, versionDetail{
 			ID: formatVersionID(version.GetID()), Column: column.Name, Value: history.ConvertValue(column, version.Value),
-			Commit: version.Dot, Node: b.view.GetNodeName(version.Dot), Priority: version.Priority.String(),
-			IsShown: b.values != nil && position >= 0 && merge.HaveSameValue(column, version.Value, b.values[position]),
+			Commit: version.GetOrigin(), Node: b.view.GetNodeName(version.GetOrigin()), Priority: version.Priority.String(),
+			IsShown: b.values != nil && position >= 0 && merge.HaveSameValue(column, version.Value, b.values[position]) &&
+				!b.row.IsLosing(b.table, column, version),
+			RewrittenBy: getRewriter(version), IsComputed: version.IsComputed, IsOfPreviousRow: version.Generation < b.row.GetGeneration(),
 		})
 	}
 }
@@ -259,11 +265,38 @@ func (b *detailBuilder) addGroupValues(column *schema.Column) {
 	}
 }
 
-func (b *detailBuilder) listPresence(row *merge.Row, isDeletion bool) (origins []origin) {
+func getRewriter(version *merge.Version) causal.Dot {
+	if version.Origin.IsZero() {
+		return causal.Dot{}
+	}
+	return version.Dot
+}
+
+// listPresence leaves out the affirmations of a shown row, which are not in conflict.
+func (b *detailBuilder) listPresence(table *schema.Table, row *merge.Row, isDeletion bool) (origins []origin) {
 	for _, version := range row.GetPresence() {
-		if version.IsDeletion() == isDeletion {
-			origins = append(origins, origin{version.Dot, b.view.GetNodeName(version.Dot), version.Priority == commit.Pending})
+		if version.IsDeletion() == isDeletion && (!version.IsAffirmation() || row.IsDeleted() || table.Drop != nil) {
+			origins = append(origins, origin{
+				Commit: version.GetOrigin(), Node: b.view.GetNodeName(version.GetOrigin()), IsPending: version.Priority == commit.Pending,
+				RewrittenBy: getRewriter(&version), MovedTo: b.nameKey(table, version.GetOwnMove()),
+			})
 		}
 	}
 	return origins
+}
+
+// nameKey returns the JSON of a row's key, or nil if key is nil or was never written.
+func (b *detailBuilder) nameKey(table *schema.Table, key []byte) json.RawMessage {
+	if key == nil {
+		return nil
+	}
+	rows := b.view.NewRowReader(table.ID)
+	defer rows.Close()
+	var name history.RowName
+	row, err := rows.GetRow(key)
+	if err == nil && len(row.Versions) > 0 {
+		name, err = history.NameRow(table, key, row)
+	}
+	b.err = cmp.Or(b.err, err)
+	return name.Key
 }

@@ -63,7 +63,7 @@ var errStopScan = errors.New("scan stopped")
 func Read(ctx context.Context, view *store.View, filter Filter) iter.Seq2[Conflict, error] {
 	return func(yield func(Conflict, error) bool) {
 		all := describer{ctx: ctx, view: view, emit: func(_ *openConflict, described Conflict) error { return yieldOrStop(yield, described) }}
-		yieldError(yield, all.describeSelected(filter, func() bool { return true }))
+		yieldError(yield, all.describeSelected(filter, func(*openConflict) bool { return true }))
 	}
 }
 
@@ -93,6 +93,24 @@ func yieldError(yield func(Conflict, error) bool, err error) {
 type Listing struct {
 	Conflicts     []Conflict `json:"conflicts"`
 	ConflictCount int        `json:"conflict_count"` // on all pages
+
+	// shownIDs holds the IDs of Conflicts, and countedIDs those on the other pages.
+	shownIDs, countedIDs []string
+}
+
+// RecordShown is the function RecordShown for a listing of view.
+func (l *Listing) RecordShown(view *store.View, account string) error {
+	return recordListing(view, account, l.shownIDs, l.countedIDs)
+}
+
+func listOpenIDs(view *store.View) (ids []string, _ error) {
+	for open, err := range ReadHeadings(context.Background(), view, Filter{}) {
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, open.ID)
+	}
+	return ids, nil
 }
 
 // List returns one page of Read, with each conflict's Commits.
@@ -106,9 +124,14 @@ func List(ctx context.Context, view *store.View, filter Filter, page history.Pag
 		listing.Conflicts, commitLists = append(listing.Conflicts, described), append(commitLists, open.detail.listCommits())
 		return nil
 	}}
-	err := paged.describeSelected(filter, func() bool {
-		listing.ConflictCount++
-		return page.Contains(listing.ConflictCount - 1)
+	err := paged.describeSelected(filter, func(open *openConflict) bool {
+		isShown := page.Contains(listing.ConflictCount)
+		if listing.ConflictCount++; isShown {
+			listing.shownIDs = append(listing.shownIDs, open.getID())
+		} else {
+			listing.countedIDs = append(listing.countedIDs, open.getID())
+		}
+		return isShown
 	})
 	if err != nil {
 		return Listing{}, err

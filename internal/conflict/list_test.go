@@ -37,13 +37,13 @@ func TestUpdateDetailHoldsEveryValueAndWriter(t *testing.T) {
 	open := getConflict(t, clinic, "update", "prescriptions")
 	require.Equal(t, history.RowName{Database: "main", Table: "prescriptions", Key: []byte("[100]")}, open.RowName)
 	require.Equal(t, "drug", open.Column)
-	revert := open.Commits[1].ID
+	insertion, revert := open.Commits[1].ID, open.Commits[2].ID
 	require.JSONEq(t, fmt.Sprintf(`{"group": "dosage", "versions": [
 		{"id": "%[1]s", "column": "drug", "value": "codeine", "commit": "%[1]s", "node": "laptop", "priority": "direct", "shown": true,
 			"group_values": {"drug": "codeine", "dose": 500}},
-		{"id": "%[2]s", "column": "drug", "value": "aspirin", "commit": "%[2]s", "node": "clinic", "priority": "derived", "shown": false,
-			"group_values": {"drug": "aspirin", "dose": 500}}]}`, second, revert), string(open.Detail))
-	require.Equal(t, []string{"laptop", "write", "revert"}, []string{open.Commits[0].Author, open.Commits[0].Kind, open.Commits[1].Kind})
+		{"id": "%[2]s", "column": "drug", "value": "aspirin", "commit": "%[3]s", "rewritten_by": "%[2]s", "node": "clinic", "priority": "derived", "shown": false,
+			"group_values": {"drug": "aspirin", "dose": 500}}]}`, second, revert, insertion), string(open.Detail))
+	require.Equal(t, []string{"laptop", "write", "write", "revert"}, []string{open.Commits[0].Author, open.Commits[0].Kind, open.Commits[1].Kind, open.Commits[2].Kind})
 
 	found, err := conflict.Get(ht.AcquireView(t, laptop), open.ID)
 	require.NoError(t, err)
@@ -132,7 +132,8 @@ func TestListFiltersAndPages(t *testing.T) {
 	require.NoError(t, err)
 	page, err := conflict.List(ctx, view, conflict.Filter{}, history.Page{Offset: 2, Limit: 3})
 	require.NoError(t, err)
-	require.Equal(t, conflict.Listing{Conflicts: all.Conflicts[2:5], ConflictCount: 7}, page)
+	require.Equal(t, all.Conflicts[2:5], page.Conflicts)
+	require.Equal(t, 7, page.ConflictCount)
 
 	for filter, expected := range map[conflict.Filter]error{
 		{Table: "absent"}: history.ErrNotFound, {Kind: "other"}: history.ErrInvalidInput, {Commit: "x"}: history.ErrNotFound,

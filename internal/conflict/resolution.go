@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"context"
 
-	"meshdb/internal/changeset"
+	"meshdb/internal/cascade"
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/derive"
 	"meshdb/internal/history"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
@@ -28,8 +30,15 @@ type resolution struct {
 
 	drafts     map[rowID]*draftRow
 	loadedRows []*draftRow
-	// searches caches the scans for rows that no index finds.
-	searches map[search]map[string][][]byte
+	// selectedIDs holds the IDs of the conflicts to resolve, and current is the one in progress.
+	selectedIDs map[string]bool
+	current     *openConflict
+	restoration *cascade.Restoration
+	// keptRows lists the rows in whose favour a conflict was resolved; see merge.Draft.Affirm.
+	keptRows []*draftRow
+	// affirmedRowCount counts those that the commit does not otherwise change.
+	affirmedRowCount int
+	unseenCheck
 }
 
 type rowID struct {
@@ -42,13 +51,17 @@ type draftRow struct {
 	key    []byte
 	stored merge.Row
 	draft  merge.Draft
+	// cause is the conflict whose resolution first read the row.
+	cause *openConflict
 }
 
 func newResolution(ctx context.Context, transaction *store.Transaction, request Request) *resolution {
 	r := &resolution{
 		reader: newReader(transaction.GetView()), ctx: ctx, transaction: transaction, request: request,
-		drafts: map[rowID]*draftRow{}, searches: map[search]map[string][][]byte{},
+		drafts: map[rowID]*draftRow{}, selectedIDs: map[string]bool{},
+		unseenCheck: unseenCheck{coverages: map[*listingRecord]causal.Coverage{}, unseen: map[causal.Dot]string{}},
 	}
+	r.restoration = cascade.NewRestoration(cancellableSource{r.rows, ctx}, restorer{r})
 	if request.Action == ActionRestore {
 		// SQL cannot repair a hidden row, so a break that lies in the row itself must not block its return.
 		r.allowedConflicts = []merge.ConflictKind{merge.ConflictCheck, merge.ConflictSchema}
@@ -66,7 +79,7 @@ func (r *resolution) loadRow(table *schema.Table, key []byte) (*draftRow, error)
 	if err = cmp.Or(err, r.ctx.Err()); err != nil {
 		return nil, err
 	}
-	row := &draftRow{table: table, key: bytes.Clone(key)}
+	row := &draftRow{table: table, key: bytes.Clone(key), cause: r.current}
 	// The reader reuses its buffer, so the draft needs a copy.
 	if err := row.stored.Decode(stored.Append(nil)); err != nil {
 		return nil, err
@@ -102,7 +115,17 @@ func (r *resolution) listShownRows(table *schema.Table, index *schema.Index, pre
 	return rows, err
 }
 
-func (r *resolution) readTimeline(table *schema.Table, key []byte) (merge.Timeline, error) {
-	timeline, err := changeset.ReadTimeline(r.rows.GetReader(table.ID), key)
-	return timeline, cmp.Or(err, r.ctx.Err())
+func (d *draftRow) getConflictID(open merge.Conflict) string {
+	return derive.DecodeConflict(d.table, derive.EncodeConflictKey(open, nil, d.key), nil).ID.String()
+}
+
+// cancellableSource ends the scans of a restoration with ctx. They read the history of every row.
+type cancellableSource struct {
+	*store.RowReaders
+	ctx context.Context
+}
+
+func (s cancellableSource) GetHistory(table commit.TableID, key []byte, row *merge.Row) ([]merge.Supersession, error) {
+	records, err := s.RowReaders.GetHistory(table, key, row)
+	return records, cmp.Or(err, s.ctx.Err())
 }

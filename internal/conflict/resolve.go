@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -14,7 +15,6 @@ import (
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
-	"meshdb/internal/value"
 )
 
 // Action is a way to resolve a conflict.
@@ -34,11 +34,13 @@ type Request struct {
 	// Version is an ID from detail.versions[].id. In bulk it is a commit ID, and defaults to Filter.Commit.
 	Version string `json:"version"`
 	// Revisions holds, by ID, the Conflict.Revision that the caller decided on. The request is refused if
-	// one of these conflicts has changed since, because it would supersede a version that nobody saw.
+	// one of these conflicts has changed since. For the others, the author's last listing stands in; see RecordShown.
 	Revisions map[string]string `json:"revisions,omitempty"`
 	// ExpectedCount, unless zero, refuses the request if it selects another number of conflicts.
 	ExpectedCount int `json:"expected_count,omitempty"`
 	history.CommitOptions
+
+	isBulk bool // true if a filter selects the conflicts
 }
 
 // Result describes a resolution or its dry run.
@@ -76,7 +78,7 @@ func ResolveListed(ctx context.Context, target *store.Store, ids []string, reque
 // of them, none is resolved. If there are none, the result has no Commit.
 func ResolveAll(ctx context.Context, target *store.Store, filter Filter, request Request) (Result, error) {
 	request.Message = cmp.Or(request.Message, fmt.Sprintf("Resolve conflicts: %s", request.Action))
-	request.Version = cmp.Or(request.Version, filter.Commit)
+	request.Version, request.isBulk = cmp.Or(request.Version, filter.Commit), true
 	return resolveSelected(ctx, target, request, func(conflicts *reader) (selected []*openConflict, err error) {
 		err = conflicts.scan(ctx, filter, func(open *openConflict) error {
 			selected = append(selected, &openConflict{Conflict: open.Conflict, change: open.change})
@@ -113,20 +115,42 @@ func resolveSelected(
 	return result, nil
 }
 
-func (r *resolution) resolveConflicts(selected []*openConflict) error {
+func (r *resolution) resolveConflicts(selected []*openConflict) (err error) {
 	if expected := r.request.ExpectedCount; expected != 0 && expected != len(selected) {
 		return history.NewError(history.ErrRefused,
 			"the conflicts have changed since they were listed: %d match, expected %d; list them again", len(selected), expected)
 	}
+	if r.listings, err = loadListings(r.view, r.request.Author); err != nil {
+		return err
+	}
+	if r.request.isBulk && !r.request.DryRun {
+		r.chooseBulkListing(selected)
+	}
 	for _, open := range selected {
-		if err := cmp.Or(r.ctx.Err(), r.checkRevision(open), r.checkAction(open)); err != nil {
+		r.selectedIDs[open.getID()] = true
+	}
+	for _, r.current = range selected {
+		if err := cmp.Or(r.ctx.Err(), r.checkRevision(r.current), r.checkAction(r.current)); err != nil {
 			return err
 		}
-		if err := r.resolveConflict(open); err != nil {
+		if err := r.resolveConflict(r.current); err != nil {
 			return err
 		}
 	}
-	return r.checkUniqueHolders(selected)
+	if err := cmp.Or(r.restoration.Run(), r.keepUniqueHolders(selected), r.checkSeen(selected)); err != nil {
+		return err
+	}
+	for _, row := range r.keptRows {
+		// Only the first affirmation of a row finds it unchanged.
+		if !row.draft.BuildOperation(new(commit.Operation)) && row.stored.IsShown() {
+			r.affirmedRowCount++
+		}
+		row.draft.Affirm()
+	}
+	if r.request.DryRun {
+		return recordListing(r.view, r.request.Author, nil, slices.Collect(maps.Keys(r.selectedIDs)))
+	}
+	return nil
 }
 
 func (r *resolution) checkRevision(open *openConflict) error {
@@ -160,7 +184,8 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 		return r.resolveSchemaConflict(open)
 	}
 	if open.Kind == merge.ConflictForeignKey && action == ActionRestore {
-		return r.restoreParent(getForeignKey(&open.Conflict), string(open.ConstraintValue))
+		r.restoration.AddParent(getForeignKey(&open.Conflict), string(open.ConstraintValue))
+		return nil
 	}
 	row, err := r.loadRow(open.Table, open.RowKey)
 	switch {
@@ -170,35 +195,25 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 		row.draft.Delete()
 		return r.acceptDrop(open.Table.Drop, schema.AcceptDrop(open.Table.ID, 0))
 	case action == ActionDelete:
-		return r.deleteRow(row, func([]value.Value) { row.draft.Delete() })
+		return r.deleteRow(open, row)
 	case open.Kind == merge.ConflictUpdate:
 		return r.chooseVersion(open, row)
 	case row.stored.IsShown():
 		row.draft.KeepRow()
-	case action == ActionKeep:
-		row.draft.Delete()
+	case action == ActionKeep || isOnlyMoved(&row.stored):
+		return r.confirmDeletion(row)
 	default:
-		return r.restoreRow(row)
+		r.restoration.AddRow(row.table, row.key)
 	}
 	return nil
 }
 
-func (r *resolution) chooseVersion(open *openConflict, row *draftRow) error {
-	column := open.getColumn()
-	register := row.stored.GetRegister(column.ID)
-	id := register[0].GetID()
-	if r.request.Action == ActionChoose {
-		if r.request.Version == "" {
-			return history.NewError(history.ErrInvalidInput, "choose needs a version: an ID from the conflict's detail.versions")
-		}
-		var isValid bool
-		if id, isValid = parseVersionID(r.request.Version); !isValid ||
-			!slices.ContainsFunc(register, func(version merge.Version) bool { return version.GetID() == id }) {
-			return history.NewError(history.ErrRefused, "conflict %s has no version %q; see its detail.versions", open.getID(), r.request.Version)
-		}
-	}
-	row.draft.Choose(column, id)
-	return nil
+// isOnlyMoved reports whether a deleted row's conflict is between primary key updates and deletions alone. The row
+// is then shown under a new key, and there is nothing to restore.
+func isOnlyMoved(row *merge.Row) bool {
+	return !slices.ContainsFunc(row.Versions, func(version merge.Version) bool {
+		return version.Column != commit.PresenceColumn || !version.IsDeletion()
+	})
 }
 
 // commit adds the drafts to the transaction and commits it.
@@ -224,6 +239,7 @@ func (r *resolution) commit() (history.CommitResult, error) {
 	if broken := (*store.ConstraintError)(nil); errors.As(err, &broken) {
 		return result, r.explainBreak(&broken.Conflict)
 	}
+	result.RowCount -= r.affirmedRowCount
 	return result, err
 }
 

@@ -93,7 +93,7 @@ interface RowHistory extends RowName {
 }
 
 type ResolutionAction = 'keep' | 'choose' | 'restore' | 'delete';
-interface Origin { commit: string; node: string; pending?: boolean; moved_to?: Scalar[]; previous_row?: boolean }
+interface Origin { commit: string; node: string; pending?: boolean; moved_to?: Scalar[]; previous_row?: boolean; rewritten_by?: string }
 
 interface Version extends Origin {
   id: string;

@@ -39,7 +39,7 @@ func Revert(ctx context.Context, target *store.Store, ids []string, options Comm
 		return result, err
 	}
 	options.Message = cmp.Or(options.Message, "Revert "+strings.Join(ids, ", "))
-	chunks := changeset.GroupByRow(targets)
+	chunks := removeAffirmedRows(changeset.GroupByRow(targets))
 	err = changeset.RetryCommit(ctx, target, func(transaction *store.Transaction) error {
 		settings, err := markReverted(transaction.GetView(), targets)
 		if err != nil {
@@ -63,6 +63,24 @@ func Revert(ctx context.Context, target *store.Store, ids []string, options Comm
 		err = NewError(ErrRefused, "%w; revert fewer commits at once", err)
 	}
 	return result, err
+}
+
+// removeAffirmedRows returns chunks without the rows that resolutions only affirmed. There is nothing to undo in
+// such a row, so it must not keep a parent that the revert deletes.
+func removeAffirmedRows(chunks []changeset.Chunk) []changeset.Chunk {
+	var operation commit.Operation
+	isChange := func(encoded changeset.EncodedOperation) bool {
+		if encoded.Header.Kind != commit.KindResolution || encoded.Decode(&operation) != nil || len(operation.Writes) > 1 {
+			return true
+		}
+		write := operation.Writes[0]
+		version := merge.Version{Stamp: merge.GetStamp(encoded.Header), Column: write.Column, Priority: write.Priority, Value: write.Value}
+		return !version.IsAffirmation()
+	}
+	for index := range chunks {
+		chunks[index].Rows = slices.DeleteFunc(chunks[index].Rows, func(row changeset.Row) bool { return !slices.ContainsFunc(row.Operations, isChange) })
+	}
+	return slices.DeleteFunc(chunks, func(chunk changeset.Chunk) bool { return len(chunk.Rows) == 0 })
 }
 
 // loadTargets returns the distinct commits with the given IDs, newest first.

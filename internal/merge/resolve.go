@@ -2,79 +2,121 @@ package merge
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
 )
 
-// Choose adds a step that resolves the update conflict of column, and of the other columns of its group,
-// for the write with the given ID. A column that has no version of that write keeps what it shows.
-func (d *Draft) Choose(column *schema.Column, id commit.VersionID) {
-	d.beginStep()
+// Keep adds a step that resolves the update conflict of column, and of the other columns of its group, for what they show.
+func (d *Draft) Keep(column *schema.Column) {
+	d.resolveGroup(column, func(member *schema.Column) *Version { return d.stored.FindShown(d.table, member) })
+}
+
+// Choose is Keep for the write with the given ID, which column holds. timeline is that of the stored row. If the write
+// was made before its node knew the group, the other columns get the values that its author saw. Choose returns
+// ErrContentCollected, and changes nothing, if those are gone.
+func (d *Draft) Choose(column *schema.Column, id commit.VersionID, timeline *Timeline) error {
+	chosen := map[*schema.Column]*Version{}
 	for _, member := range d.table.Columns {
-		if member != column && (column.Group == "" || member.Group != column.Group || !member.IsStored) {
+		register := d.stored.GetRegister(member.ID)
+		if !isInGroupOf(member, column) || len(register) == 0 {
 			continue
 		}
-		register := d.row.GetRegister(member.ID)
-		chosen := member.Fill
-		if len(register) > 0 {
-			chosen = register[max(0, slices.IndexFunc(register, func(version Version) bool { return version.GetID() == id }))].Value
+		if index := findWrite(register, id); index >= 0 {
+			chosen[member] = &register[index]
+			continue
 		}
-		d.supersedeRegister(member.ID)
-		d.write(member.ID, commit.Direct, chosen)
+		var seen Row
+		register = d.stored.GetRegister(column.ID)
+		if err := timeline.rewindCompetitors(&seen, &register[findWrite(register, id)]); err != nil {
+			return err
+		}
+		if chosen[member] = seen.FindShown(d.table, member); chosen[member] == nil {
+			return ErrContentCollected
+		}
+	}
+	d.resolveGroup(column, func(member *schema.Column) *Version { return chosen[member] })
+	return nil
+}
+
+// rewindCompetitors sets past to the row without the commits that wrote the cell of version concurrently with it.
+func (t *Timeline) rewindCompetitors(past *Row, version *Version) error {
+	isCompetitor := map[causal.Dot]bool{}
+	for _, other := range t.listVersions() {
+		isCompetitor[other.Dot] = isCompetitor[other.Dot] || other.Column == version.Column
+	}
+	for seen := []causal.Dot{version.GetOrigin()}; len(seen) > 0; seen = seen[1:] {
+		if record := t.findRecord(seen[0]); record != nil && isCompetitor[seen[0]] {
+			for _, superseded := range record.Versions {
+				seen = append(seen, superseded.Dot)
+			}
+		}
+		delete(isCompetitor, seen[0])
+	}
+	return t.Rewind(past, func(dot causal.Dot) bool { return isCompetitor[dot] })
+}
+
+// resolveGroup leaves in column and in the other columns of its group the result of getOutcome, or their Fill if that is nil.
+func (d *Draft) resolveGroup(column *schema.Column, getOutcome func(member *schema.Column) *Version) {
+	d.beginStep()
+	for _, member := range d.table.Columns {
+		if isInGroupOf(member, column) {
+			outcome := *cmp.Or(getOutcome(member), &Version{Column: member.ID, Value: member.Fill})
+			outcome.Generation = d.generation
+			d.supersedeRegister(member.ID)
+			d.rewrite(outcome, commit.Direct)
+		}
 	}
 }
 
-// Delete adds a step that deletes the row, shown or not, with all of its competing versions.
-func (d *Draft) Delete() {
+// Delete adds a step that deletes the row, shown or not, with its competing versions. The hidden versions of
+// keptColumns stay, in a delete conflict.
+func (d *Draft) Delete(keptColumns ...commit.ColumnID) {
 	d.beginStep()
-	presence := d.row.GetPresence()[0].Value
-	d.row.Versions = d.row.Versions[:0]
+	presence := d.row.Versions[0].Value
+	if d.row.IsDeleted() {
+		presence = d.choosePresence()
+	}
+	var shown commit.Operation
+	builder := writeBuilder{operation: &shown, table: d.table, row: d.stored, generation: d.generation}
+	for _, id := range keptColumns {
+		builder.supersedeShown(FindColumn(d.table, id))
+	}
+	d.supersede(func(version *Version) bool {
+		return !slices.Contains(keptColumns, version.Column) || slices.Contains(shown.Supersedes, version.GetReference())
+	})
 	d.writePresence(presence, true, commit.Direct)
 }
 
-// KeepRow adds a step that discards the pending deletions of the row, which is shown.
-func (d *Draft) KeepRow() {
-	d.beginStep()
-	d.makeLive()
+// KeepDeletion is Delete for a row that is deleted already. A single deletion keeps its author, so restoring the row
+// whose deletion cascaded to this one still restores both.
+func (d *Draft) KeepDeletion() {
+	d.Delete()
+	deletions := slices.DeleteFunc(slices.Clone(d.stored.GetPresence()), func(version Version) bool { return !version.isEffectiveDeletion() })
+	if !slices.ContainsFunc(deletions, func(version Version) bool { return version.GetOrigin() != deletions[0].GetOrigin() }) {
+		d.row.Versions[0].Origin = deletions[0].GetOrigin()
+	}
 }
 
-func (d *Draft) makeLive() {
-	presence := d.row.GetPresence()[0].Value
+// KeepRow adds a step that discards the pending deletions and competing primary key updates of the row, which is shown.
+func (d *Draft) KeepRow() {
+	d.beginStep()
+	presence := d.row.Versions[0].Value
 	d.supersedeRegister(commit.PresenceColumn)
 	d.writePresence(presence, false, commit.Direct)
 }
 
-// Restore adds a step that shows a deleted row again, with the edits that survived its deletion. It returns
-// ErrContentCollected, and changes nothing, if a column has neither such an edit nor a retained value.
-//
-// Every column is written, so that the outcome is whole even if a concurrent resolution discards the edits.
-// For that reason each surviving edit is repeated as a pending version. The deleted value competes with
-// an edit only if the edit did not replace it.
-func (d *Draft) Restore(tombstone *Tombstone) error {
-	if !tombstone.IsComplete && slices.ContainsFunc(d.table.Columns, func(column *schema.Column) bool {
-		return column.IsStored && len(d.row.GetRegister(column.ID))+len(tombstone.Last.GetRegister(column.ID)) == 0
-	}) {
-		return ErrContentCollected
-	}
-	d.beginStep()
-	d.makeLive()
-	for _, column := range d.table.Columns {
-		values, last := slices.Clone(d.row.GetRegister(column.ID)), tombstone.Last.GetRegister(column.ID)
-		priority := commit.Pending
-		if len(last) > 0 && (len(values) == 0 || !tombstone.overwritten[last[0].GetReference()]) {
-			if priority = d.getRestorePriority(column.ID); priority == commit.Pending {
-				values = append(values, last[0])
-			} else {
-				values = slices.Insert(values, 0, last[0])
-			}
-		}
-		d.writeValues(column, values, priority)
-	}
-	d.carryDroppedValues(&tombstone.Last)
-	return nil
+// choosePresence returns the presence value that stands for all of the row's: one with its latest primary key update.
+func (d *Draft) choosePresence() value.Value {
+	return slices.MaxFunc(d.row.GetPresence(), func(left, right Version) int {
+		leftGeneration, leftKey := getMoveRecord(left.Value).decode()
+		rightGeneration, rightKey := getMoveRecord(right.Value).decode()
+		return cmp.Or(cmp.Compare(leftGeneration, rightGeneration), bytes.Compare(leftKey, rightKey))
+	}).Value
 }
 
 // Write adds a step that changes the row as SQL would; see BuildWrite.
@@ -94,8 +136,12 @@ func (d *Draft) Affirm() {
 	d.beginStep()
 	presence := d.row.GetPresence()[0].Value
 	d.supersede(func(version *Version) bool {
-		return version.Column == commit.PresenceColumn && version.Priority == commit.Pending && version.Kind == commit.KindResolution &&
-			bytes.Equal(version.Value, presence)
+		return version.IsAffirmation() && bytes.Equal(version.Value, presence)
 	})
 	d.writePresence(presence, false, commit.Pending)
+}
+
+// IsAffirmation reports whether a resolution wrote v by Draft.Affirm.
+func (v *Version) IsAffirmation() bool {
+	return v.Column == commit.PresenceColumn && v.Priority == commit.Pending && v.Kind == commit.KindResolution && !v.IsDeletion()
 }

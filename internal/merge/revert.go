@@ -36,6 +36,9 @@ func (d *Draft) relateToTarget(version *Version, target *Effect) relation {
 	if version.Dot == target.Dot || d.isRewrittenByRevert(version, target) {
 		return relationExpected
 	}
+	if isColumn(version.Column) && version.Generation < target.Written.GetGeneration() {
+		return relationKnown // an edit of the key's previous row
+	}
 	// A restore writes a pending value exactly where it found a surviving edit, unless that is pending itself.
 	written := target.Written.GetRegister(version.Column)
 	if isColumn(version.Column) && len(written) > 0 && version.Clock < target.Clock &&

@@ -134,7 +134,12 @@ func (d *Draft) revertRepeatedDeletion(target *Effect) {
 		d.supersede(func(version *Version) bool {
 			return version.Dot == target.Dot || !isColumn(version.Column) && version.isEffectiveDeletion() && version.mayRepeatDeletion()
 		})
-		d.writePresence(target.Written.GetPresence()[0].Value, true, commit.Derived)
+		for _, deletion := range target.Superseded.GetPresence() {
+			if deletion.isEffectiveDeletion() {
+				deletion.Generation = d.generation
+				d.rewrite(deletion, commit.Derived)
+			}
+		}
 	}
 	d.rewritePriorCells(target, !isRepeated && d.row.IsDeleted())
 	d.rewriteConflictingPresence(target)

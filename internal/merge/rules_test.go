@@ -140,12 +140,12 @@ func TestConcurrentRevertsAgreeAndCanBeReverted(t *testing.T) {
 func TestResolutionAndItsRevert(t *testing.T) {
 	chooseClinic := func(name string) func(*replica, *Draft) {
 		return func(r *replica, draft *Draft) {
-			draft.Choose(r.table.GetColumn(name), commit.VersionID{Dot: causal.Dot{Epoch: 1, Sequence: 2}})
+			require.NoError(r.t, draft.Choose(r.table.GetColumn(name), commit.VersionID{Dot: causal.Dot{Epoch: 1, Sequence: 2}}, r.getTimeline()))
 		}
 	}
 	deleteRow := func(_ *replica, draft *Draft) { draft.Delete() }
 	restoreRow := func(r *replica, draft *Draft) {
-		require.NoError(r.t, draft.Restore(new(r.getTimeline().GetTombstone())))
+		require.NoError(r.t, draft.Restore(new(r.getTimeline().GetTombstone(r.table))))
 	}
 	for _, test := range []struct {
 		name, clinic, laptop string
@@ -181,7 +181,7 @@ func TestDeletionMarkerCannotBeRestored(t *testing.T) {
 
 	var draft Draft
 	draft.Reset(clinic.table, &clinic.row, commit.KindResolution)
-	require.ErrorIs(t, draft.Restore(new(clinic.getTimeline().GetTombstone())), ErrContentCollected)
+	require.ErrorIs(t, draft.Restore(new(clinic.getTimeline().GetTombstone(clinic.table))), ErrContentCollected)
 	require.ErrorIs(t, clinic.getTimeline().LoadEffect(new(Effect), &deletion.operation, deletion.Stamp), ErrContentCollected)
 }
 

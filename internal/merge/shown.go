@@ -78,6 +78,12 @@ func (r *Row) findSplitWrite(table *schema.Table, group string) (split *Version)
 	return split
 }
 
+// IsLosing reports whether version competes with what its column shows.
+func (r *Row) IsLosing(table *schema.Table, column *schema.Column, version *Version) bool {
+	shown := r.FindShown(table, column)
+	return shown == nil || version.competesWith(column, shown)
+}
+
 // competesWith reports whether two versions of column are a conflict. Equal values are one if they belong to
 // different rows, or if one was computed from the cell's previous value: two decrements must not count once.
 func (v *Version) competesWith(column *schema.Column, other *Version) bool {

@@ -5,52 +5,74 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/schema"
 )
 
 // Tombstone is the content of a deleted row.
 type Tombstone struct {
-	// Deletions lists the commits that keep the row deleted, and the deletions that those superseded.
+	// Deletions lists the commits that keep the row deleted, and the deletions that those superseded or repeated.
 	Deletions []causal.Dot
-	// Last holds the row's presence, and for each column the last version that the deletions removed.
+	// Last holds, for each column, the version that the row showed before the deletions.
 	Last Row
 	// IsComplete is false if garbage collection may have removed a version of Last.
 	IsComplete bool
+	// generation is that of the latest row with the key that no resolution has discarded.
+	generation uint32
 	// overwritten holds the versions that a commit other than the deletions superseded.
 	overwritten map[commit.Reference]bool
 }
 
 // GetTombstone returns the content of the row, which is deleted.
-func (t *Timeline) GetTombstone() Tombstone {
-	tombstone := Tombstone{Deletions: t.row.ListDeletions(), IsComplete: true}
-	var removed []Version
-	for next := 0; next < len(tombstone.Deletions); next++ {
-		record := t.findRecord(tombstone.Deletions[next])
-		if record == nil {
-			tombstone.IsComplete = false
+func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
+	tombstone := Tombstone{IsComplete: true, generation: t.row.GetGeneration()}
+	removed := t.collectRemoved(&tombstone)
+	tombstone.overwritten = t.collectReferences(func(by causal.Dot) bool { return !slices.Contains(tombstone.Deletions, by) })
+
+	live := slices.DeleteFunc(slices.Concat(t.row.GetPresence(), removed.GetPresence()), func(version Version) bool { return version.IsDeletion() })
+	if sortVersions(live); len(live) > 0 {
+		tombstone.generation = live[0].Generation
+	}
+	candidates := Row{Versions: []Version{{Annotation: commit.Annotation{Generation: tombstone.generation}}}}
+	for _, version := range removed.Versions[len(removed.GetPresence()):] {
+		// One deletion can have removed an edit, and a concurrent one the value before that edit.
+		isNewer := func(other Version) bool {
+			return other.Generation == tombstone.generation && !tombstone.overwritten[other.GetReference()]
+		}
+		if isNewer(version) || version.Generation == tombstone.generation && !slices.ContainsFunc(removed.GetRegister(version.Column), isNewer) {
+			candidates.Versions = append(candidates.Versions, version)
+		}
+	}
+	for _, column := range slices.Concat(table.Columns, table.DroppedColumns) {
+		if shown := candidates.FindShown(table, column); shown != nil {
+			tombstone.Last.AddVersion(*shown)
+		}
+	}
+	return tombstone
+}
+
+// collectRemoved returns the versions that the row's deletions removed, and lists those in tombstone.
+// What a repeated deletion removed was hidden already, and was discarded on purpose.
+func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed Row) {
+	var writers []causal.Dot
+	for pending := slices.Clone(t.row.GetPresence()); len(pending) > 0; pending = pending[1:] {
+		deletion := pending[0]
+		if !deletion.isEffectiveDeletion() || slices.Contains(writers, deletion.Dot) {
 			continue
 		}
-		versions, isComplete := t.appendCompleted(nil, record)
-		tombstone.IsComplete = tombstone.IsComplete && isComplete
-		removed = slices.Grow(removed, len(versions))
-		for _, version := range versions {
-			if version.Column != commit.PresenceColumn {
-				removed = append(removed, version)
-			} else if version.isEffectiveDeletion() && !slices.Contains(tombstone.Deletions, version.Dot) {
-				tombstone.Deletions = append(tombstone.Deletions, version.Dot)
-			}
+		writers = append(writers, deletion.Dot)
+		tombstone.Deletions = append(tombstone.Deletions, deletion.Dot, deletion.GetOrigin())
+		var superseded Row
+		isComplete := false
+		if record := t.findRecord(deletion.Dot); record != nil {
+			superseded.Versions, isComplete = t.appendCompleted(nil, record)
+			sortVersions(superseded.Versions)
+		}
+		if tombstone.IsComplete = tombstone.IsComplete && isComplete; superseded.IsDeleted() {
+			pending = append(pending, superseded.GetPresence()...)
+		} else {
+			removed.Versions = append(removed.Versions, superseded.Versions...)
 		}
 	}
-	tombstone.overwritten = t.collectReferences(func(by causal.Dot) bool { return !slices.Contains(tombstone.Deletions, by) })
-	sortVersions(removed)
-	last := slices.Grow(slices.Clone(t.row.GetPresence()), len(removed))
-	for _, version := range removed {
-		// One deletion can have removed an edit, and a concurrent one the value before that edit.
-		if previous := &last[len(last)-1]; previous.Column != version.Column {
-			last = append(last, version)
-		} else if tombstone.overwritten[previous.GetReference()] && !tombstone.overwritten[version.GetReference()] {
-			*previous = version
-		}
-	}
-	tombstone.Last.Versions = last
-	return tombstone
+	sortVersions(removed.Versions)
+	return removed
 }

@@ -94,18 +94,33 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 	}
 	if after == nil {
 		b.addWrite(commit.PresenceColumn, joinPresence(b.move, true, encodeSpelling(b.table, before)), false)
+		b.repeatCompetingMoves(true)
 		return
 	}
 	if len(b.row.Versions) > 0 {
 		b.generation++
 	}
 	b.addWrite(commit.PresenceColumn, joinPresence(b.move, false, encodeSpelling(b.table, after)), false)
+	b.repeatCompetingMoves(false)
 	for position, column := range b.table.Columns {
 		if column.IsStored {
 			if before == nil {
 				b.supersedeAdopted(column, after)
 			}
 			b.addWrite(column.ID, after[position], b.isComputed(position))
+		}
+	}
+}
+
+// repeatCompetingMoves keeps open the conflict over where an earlier row went, which SQL does not show.
+func (b *writeBuilder) repeatCompetingMoves(isDeleted bool) {
+	for _, version := range b.row.GetPresence() {
+		if move := getMoveRecord(version.Value); !bytes.Equal(move, getMoveRecord(b.row.Versions[0].Value)) {
+			_, spelling := splitPresence(version.Value)
+			b.operation.Writes = append(b.operation.Writes, commit.Write{
+				Priority: commit.Pending, Value: joinPresence(move, isDeleted, spelling),
+				Annotation: commit.Annotation{Origin: version.GetOrigin(), Generation: b.generation},
+			})
 		}
 	}
 }
@@ -195,11 +210,7 @@ func (r *Row) losesInGroup(table *schema.Table, group string, id commit.VersionI
 	return group != "" && slices.ContainsFunc(table.Columns, func(column *schema.Column) bool {
 		register := r.GetRegister(column.ID)
 		index := findWrite(register, id)
-		if column.Group != group || index < 0 {
-			return false
-		}
-		shown := r.findShownIn(table, column, register)
-		return shown == nil || register[index].competesWith(column, shown)
+		return column.Group == group && index >= 0 && r.IsLosing(table, column, &register[index])
 	})
 }
 

@@ -102,7 +102,8 @@ func (r *replica) checkEditsKept(dot causal.Dot, isEdit func(reference.RowID, re
 				isRewritten := isLiveColumn && isHiddenAndHeld(table, table.Columns[position], version, row, after.Versions[id])
 				// A deletion takes effect at any rank.
 				keepsRank := newRank >= 0 && (newRank <= rank || column == commit.PresenceColumn)
-				isKept := (isRewritten || keepsRank) && (after.Versions[id].IsShown() || !row.IsShown())
+				isKept := (isRewritten || keepsRank) && (after.Versions[id].IsShown() || !row.IsShown() ||
+					version.Generation < row[commit.PresenceColumn][0].Generation)
 				require.True(r.t, isKept, "%s: commit %s displaces the edit of column %d of %s by commit %s",
 					promiseConflicts, dot, column, before.DescribeRow(id), version.ID.Dot)
 			}

@@ -76,10 +76,10 @@ func describeTombstone(t *testing.T, node *storetest.Node, tableName string, pri
 	inspectRow(t, node, tableName, primaryKey, func(row *merge.Row, history []merge.Supersession) {
 		require.True(t, row.IsDeleted())
 		timeline := merge.NewTimeline(row, history)
-		tombstone := timeline.GetTombstone()
+		tombstone := timeline.GetTombstone(node.GetTable(tableName))
 		if description = "collected"; tombstone.IsComplete {
 			var fields []string
-			for _, version := range tombstone.Last.Versions[len(row.GetPresence()):] {
+			for _, version := range tombstone.Last.Versions {
 				fields = append(fields, fmt.Sprint(version.Value.ToJSON()))
 			}
 			description = strings.Join(fields, "|")

@@ -42,7 +42,7 @@ func (r *RowReader) Close() error { return r.rows.Close() }
 // RowReaders reads rows of any table, with one RowReader for each. It is not safe for concurrent use, and
 // must be closed.
 type RowReaders struct {
-	view    *View
+	*View
 	readers map[commit.TableID]*RowReader
 }
 
@@ -54,7 +54,7 @@ func (v *View) NewRowReaders() *RowReaders {
 // GetReader returns the reader of table.
 func (r *RowReaders) GetReader(table commit.TableID) *RowReader {
 	if r.readers[table] == nil {
-		r.readers[table] = r.view.NewRowReader(table)
+		r.readers[table] = r.NewRowReader(table)
 	}
 	return r.readers[table]
 }
@@ -62,6 +62,11 @@ func (r *RowReaders) GetReader(table commit.TableID) *RowReader {
 // GetRow is RowReader.GetRow. The row is valid until the next read of the same table.
 func (r *RowReaders) GetRow(table commit.TableID, key []byte) (*merge.Row, error) {
 	return r.GetReader(table).GetRow(key)
+}
+
+// GetHistory is RowReader.GetHistory.
+func (r *RowReaders) GetHistory(table commit.TableID, key []byte, row *merge.Row) ([]merge.Supersession, error) {
+	return derive.LoadHistory(r.state, table, key, row)
 }
 
 // Close releases the readers. GetRow has returned any read error.

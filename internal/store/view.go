@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"meshdb/internal/causal"
@@ -101,3 +102,24 @@ func (v *View) GetState() derive.State { return v.state }
 
 // GetClock returns the highest clock of the applied commits.
 func (v *View) GetClock() causal.Clock { return v.summary.clock }
+
+// GetVector returns a version vector of the view's commits. The store's graph can have later ones.
+func (v *View) GetVector() (vector causal.Vector, _ error) {
+	for _, tip := range v.Store.graph.GetVector() {
+		for !tip.IsZero() {
+			key := kv.EncodeNumbers(uint64(tip.Epoch))
+			encoded, err := v.state.Get(kv.EpochSpace, key)
+			if encoded == nil && err == nil {
+				later, _ := v.Store.graph.GetRecord(tip.Epoch)
+				tip = later.Continues
+				continue
+			}
+			record, decodeErr := DecodeEpochRecord(key, encoded)
+			if err = cmp.Or(err, decodeErr); err != nil {
+				return nil, err
+			}
+			vector, tip = append(vector, record.GetTip()), causal.Dot{}
+		}
+	}
+	return vector, nil
+}

@@ -47,10 +47,10 @@ func TestOppositeResolutionsOfAMissingParentLoseNothing(t *testing.T) {
 	group[0].runCommand("resolve", id, "restore")
 	deletion := group[1].requireResponse(200, "POST", "/conflicts/"+id+"/resolve", `{"action": "delete"}`)["commit"].(string)
 	group.syncAll()
-	// The two wrote different rows, so both stand, and the deletion can be undone.
+	// The restore affirmed the prescription, so its deletion is a conflict, which undoing the deletion closes.
 	group.requireRows("SELECT id FROM patients", "1", "2", "3")
 	group.requireRows("SELECT * FROM prescriptions")
-	group.requireConflicts()
+	group.requireConflicts("delete prescriptions [7]")
 	group[0].revertCommit(deletion)
 	group.syncAll()
 	group.requireRows("SELECT * FROM prescriptions", "7|2|insulin")

@@ -46,16 +46,25 @@ func OpenScan(ctx *sql.Context, node sql.Node, outerRow sql.Row) (sql.RowIter, e
 	case *plan.ResolvedTable:
 		if scanned, isStored := node.UnderlyingTable().(*table); isStored {
 			return scanned.openScan(ctx, sql.IndexLookup{})
+		} else if system, isSystem := node.UnderlyingTable().(*systemTable); isSystem {
+			return system.openConflictScan(ctx, sql.IndexLookup{})
 		}
 	case *plan.IndexedTableAccess:
-		if scanned, isStored := node.Table.(*table); isStored {
-			lookup, isInRange, err := node.GetLookup(ctx, outerRow)
-			if err != nil {
-				return nil, err
-			}
-			lookup.IsEmptyRange = lookup.IsEmptyRange || !isInRange
-			return scanned.openScan(ctx, lookup)
+		var open func(*sql.Context, sql.IndexLookup) (sql.RowIter, error)
+		switch scanned := node.Table.(type) {
+		case *table:
+			open = scanned.openScan
+		case *systemTable:
+			open = scanned.openConflictScan
+		default:
+			return nil, nil
 		}
+		lookup, isInRange, err := node.GetLookup(ctx, outerRow)
+		if err != nil {
+			return nil, err
+		}
+		lookup.IsEmptyRange = lookup.IsEmptyRange || !isInRange
+		return open(ctx, lookup)
 	case *plan.PrependNode:
 		rows, err := OpenScan(ctx, node.Child, outerRow)
 		if scan, ok := rows.(*Scan); ok {

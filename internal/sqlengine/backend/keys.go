@@ -89,7 +89,7 @@ func isAutoIncrementTaken(source *source, table *schema.Table, versions *store.R
 	}
 	for _, index := range slices.Concat([]*schema.Index{table.Primary}, table.Indexes) {
 		if index.Positions[0] == position {
-			holders, err := rowWriter{source: source}.findRows(table, index, key, 1)
+			holders, err := rowWriter{source: source}.FindRows(table, index, key, 1)
 			return len(holders) > 0, err
 		}
 	}

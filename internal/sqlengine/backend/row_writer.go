@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"meshdb/internal/cascade"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
 	"meshdb/internal/value"
@@ -15,16 +16,14 @@ import (
 // maxCascadeDepth is MySQL's limit on nested referential actions.
 const maxCascadeDepth = 15
 
-// rowWriter writes rows and their cascades. It refuses only the constraint breaks that a write adds, so
+// rowWriter writes rows and, as a cascade.Rows, their cascades. It refuses only the constraint breaks that a write adds, so
 // that a row in an open conflict can still be edited.
 type rowWriter struct {
 	source            *source
 	target            *table // the table that the statement names
 	checksForeignKeys bool
 	allowsDuplicates  bool
-	depth             int
-	// updatedKeys lists the foreign keys whose cascades led to this writer.
-	updatedKeys []*schema.ForeignKey
+	path              cascade.Path
 }
 
 // writeRow replaces the row before, which is nil for an insert, by after.
@@ -93,7 +92,7 @@ func (w rowWriter) checkUniqueness(table *schema.Table, before, previous, after 
 			continue
 		}
 		// One of two holders can be the row itself, under its old primary key.
-		holders, err := w.findRows(table, index, table.AppendKey(nil, index, after), 2)
+		holders, err := w.FindRows(table, index, table.AppendKey(nil, index, after), 2)
 		if err != nil {
 			return err
 		}
@@ -108,7 +107,7 @@ func (w rowWriter) checkUniqueness(table *schema.Table, before, previous, after 
 
 func (w rowWriter) reportDuplicate(table *schema.Table, index *schema.Index, values, existing []value.Value) (err error) {
 	var existingRow sql.Row
-	if w.depth == 0 && existing != nil {
+	if w.path.Depth == 0 && existing != nil {
 		existingRow, err = w.target.decodeRow(existing)
 	}
 	return cmp.Or(err, newDuplicateError(table, index, values, existingRow))
@@ -118,9 +117,9 @@ func hasNull(values []value.Value, positions []int) bool {
 	return slices.ContainsFunc(positions, func(position int) bool { return values[position].IsNull() })
 }
 
-// findRows returns copies of the rows whose entries in index start with prefix: at most limit of them,
+// FindRows returns copies of the rows whose entries in index start with prefix: at most limit of them,
 // or all if limit is zero.
-func (w rowWriter) findRows(table *schema.Table, index *schema.Index, prefix []byte, limit int) (found [][]value.Value, _ error) {
+func (w rowWriter) FindRows(table *schema.Table, index *schema.Index, prefix []byte, limit int) (found [][]value.Value, _ error) {
 	rows, err := w.source.ScanBetweenWrites(table, index, store.GetPrefixRange(prefix))
 	if err != nil {
 		return nil, err
@@ -135,28 +134,15 @@ func (w rowWriter) findRows(table *schema.Table, index *schema.Index, prefix []b
 	return found, rows.Close()
 }
 
-// getReference returns the key components that a row has in the columns of a foreign key, on the side
-// of table and index. It returns nil if there is no row or a column is NULL.
-func getReference(key *schema.ForeignKey, table *schema.Table, index *schema.Index, values []value.Value) (reference []byte) {
-	positions := index.Positions[:key.ColumnCount]
-	if values == nil || hasNull(values, positions) {
-		return nil
-	}
-	for _, position := range positions {
-		reference = table.Columns[position].Type.AppendKey(reference, values[position])
-	}
-	return reference
-}
-
 func (w rowWriter) hasParent(key *schema.ForeignKey, reference []byte) (bool, error) {
 	if key.Parent == nil {
 		return false, nil
 	}
-	if key.ParentIndex == key.Parent.Primary && key.ColumnCount == len(key.ParentIndex.Positions) {
+	if cascade.RefersToPrimaryKey(key) {
 		parent, err := w.source.Get(key.Parent, reference)
 		return parent != nil, err
 	}
-	parents, err := w.findRows(key.Parent, key.ParentIndex, reference, 1)
+	parents, err := w.FindRows(key.Parent, key.ParentIndex, reference, 1)
 	return len(parents) > 0, err
 }
 
@@ -165,12 +151,12 @@ func (w rowWriter) checkParents(table *schema.Table, previous, after []value.Val
 		return nil
 	}
 	for _, key := range table.ForeignKeys {
-		reference := getReference(key, table, key.ChildIndex, after)
-		if reference == nil || bytes.Equal(reference, getReference(key, table, key.ChildIndex, previous)) ||
-			key.Parent == table && bytes.Equal(reference, getReference(key, table, key.ParentIndex, after)) {
+		reference := cascade.EncodeReference(key, after)
+		if reference == "" || reference == cascade.EncodeReference(key, previous) ||
+			key.Parent == table && reference == cascade.EncodeReferenced(key, after) {
 			continue
 		}
-		if exists, err := w.hasParent(key, reference); err != nil {
+		if exists, err := w.hasParent(key, []byte(reference)); err != nil {
 			return err
 		} else if !exists {
 			return newMissingParentError(key, after)
@@ -185,80 +171,24 @@ func (w rowWriter) applyReferentialActions(table *schema.Table, before, after []
 	if !w.checksForeignKeys {
 		return nil
 	}
-	for _, key := range table.ReferencedBy {
-		if after != nil && hasSameKey(table, key.ParentIndex, before, after) {
-			continue
-		}
-		reference := getReference(key, table, key.ParentIndex, before)
-		if reference == nil || bytes.Equal(reference, getReference(key, table, key.ParentIndex, after)) {
-			continue
-		}
-		if err := w.applyReferentialAction(key, reference, before, after); err != nil {
-			return err
-		}
-	}
-	return nil
+	return cascade.Apply(w, table, before, after, w.path)
 }
 
-func (w rowWriter) applyReferentialAction(key *schema.ForeignKey, reference []byte, before, after []value.Value) error {
-	// Under an open unique conflict another row can hold the same value. The children are then still
-	// its own, and removing a duplicate must not cascade to them.
-	if key.ParentIndex != key.Parent.Primary && key.ParentIndex.Unique && key.ColumnCount == len(key.ParentIndex.Positions) {
-		if exists, err := w.hasParent(key, reference); err != nil || exists {
-			return err
-		}
-	}
-	action := sql.ForeignKeyReferentialAction(key.OnUpdate)
-	if after == nil {
-		action = sql.ForeignKeyReferentialAction(key.OnDelete)
-	}
-	isRestricted := action != sql.ForeignKeyReferentialAction_Cascade && action != sql.ForeignKeyReferentialAction_SetNull ||
-		after != nil && (key.Child == key.Parent || slices.Contains(w.updatedKeys, key)) // MySQL's rule against cycles
-	limit := 0
-	if isRestricted {
-		limit = 1
-	}
-	children, err := w.findRows(key.Child, key.ChildIndex, reference, limit)
-	switch {
-	case len(children) == 0 || err != nil:
-		return err
-	case isRestricted:
-		return sql.ErrForeignKeyParentViolation.New(key.Name, key.Child.Name, key.ParentTable,
-			"["+formatValues(before, key.ParentIndex.Positions[:key.ColumnCount])+"]")
-	case w.depth+1 >= maxCascadeDepth:
+func (w rowWriter) GetRow(table *schema.Table, key []byte) ([]value.Value, error) {
+	return w.source.Get(table, key)
+}
+
+func (w rowWriter) ChangeChild(table *schema.Table, before, after []value.Value, path cascade.Path) error {
+	switch w.path = path; {
+	case path.Depth >= maxCascadeDepth:
 		return sql.ErrForeignKeyDepthLimit.New()
+	case after == nil:
+		return w.deleteRow(table, before)
 	}
-	w.depth++
-	if after != nil {
-		w.updatedKeys = append(slices.Clip(w.updatedKeys), key)
-	}
-	for i, child := range children {
-		if i > 0 && len(key.Child.ReferencedBy) > 0 { // the cascade from an earlier child may have changed or deleted this one
-			child, err = w.source.Get(key.Child, key.Child.AppendKey(nil, key.Child.Primary, child))
-		}
-		if err == nil && child != nil {
-			err = w.cascade(key, action, child, after)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return w.writeRow(table, before, after)
 }
 
-func (w rowWriter) cascade(key *schema.ForeignKey, action sql.ForeignKeyReferentialAction, child, parent []value.Value) error {
-	if action == sql.ForeignKeyReferentialAction_Cascade && parent == nil {
-		return w.deleteRow(key.Child, child)
-	}
-	updated := slices.Clone(child)
-	for ordinal, position := range key.ChildIndex.Positions[:key.ColumnCount] {
-		updated[position] = value.Null
-		if action == sql.ForeignKeyReferentialAction_Cascade {
-			var fits bool
-			if updated[position], fits = key.Child.Columns[position].Type.Coerce(parent[key.ParentIndex.Positions[ordinal]]); !fits {
-				return newMissingParentError(key, child)
-			}
-		}
-	}
-	return w.writeRow(key.Child, child, updated)
+func (rowWriter) RefuseChange(key *schema.ForeignKey, parent []value.Value) error {
+	return sql.ErrForeignKeyParentViolation.New(key.Name, key.Child.Name, key.ParentTable,
+		"["+formatValues(parent, key.ParentIndex.Positions[:key.ColumnCount])+"]")
 }

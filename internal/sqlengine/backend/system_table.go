@@ -99,8 +99,8 @@ func convertCommit(commit history.Commit) (sql.Row, error) {
 // conflictSearch says which rows and columns of mesh_conflicts a plan needs.
 type conflictSearch struct {
 	filter conflict.Filter
-	// skipsDetails is true if the plan uses neither row_key nor detail.
-	skipsDetails bool
+	// skipsDetails is true if the plan uses neither row_key nor detail, and skipsIDs if it does not use id.
+	skipsDetails, skipsIDs bool
 }
 
 func (s conflictSearch) readRows(ctx *sql.Context, view *store.View, branchName string, id *string) iter.Seq2[sql.Row, error] {
@@ -194,6 +194,7 @@ func (t *systemTable) withUsedColumns(isUsed func(column int) bool) sql.Table {
 		return nil
 	}
 	narrowed := *t
+	narrowed.conflicts.skipsIDs = !isUsed(t.columns.IndexOfColName("id"))
 	narrowed.conflicts.skipsDetails = !isUsed(t.columns.IndexOfColName("row_key")) && !isUsed(t.columns.IndexOfColName("detail"))
 	narrowed.readRows = narrowed.conflicts.readRows
 	return &narrowed

@@ -81,6 +81,9 @@ func buildFilter(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.Filte
 	case *backend.Scan:
 		input.AddCondition(ctx, condition)
 		return input, nil
+	case *backend.ConflictScan:
+		input.AddCondition(condition)
+		return input, nil
 	case *joinIterator:
 		input.rejectMatchesFor(ctx, condition)
 	}

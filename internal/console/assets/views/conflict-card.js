@@ -36,13 +36,15 @@ function renderCorrectionButton(conflict, table) {
 
 /** @param {Conflict} conflict @param {Side} side @param {Table | undefined} table */
 function renderSide(conflict, { label, origin, content, isShown, resolution, violation }, table) {
-  const commit = (violation ?? conflict).commits?.find(({ id }) => id === origin?.commit);
+  const [commit, rewriter] = [origin?.commit, origin?.rewritten_by]
+    .map((expected) => (violation ?? conflict).commits?.find(({ id }) => id === expected));
   return createElement('section', isShown ? 'side shown' : 'side',
     createElement('header', '', createElement('h3', '', label), isShown && renderBadge('In effect now', 'success')),
     content,
     origin?.previous_row && renderNotice('warning', 'This was written to an earlier row that had the same key, and may not belong to this one.'),
     createElement('footer', '',
       createElement('p', '', commit && renderCommitLink(commit), origin && renderAttribution(commit ?? origin)),
+      rewriter && createElement('p', '', 'Written again by ', renderCommitLink(rewriter), renderAttribution(rewriter)),
       resolution && createElement('div', 'actions', violation
         ? [renderCorrectionButton(violation, table), renderResolutionButton(violation, resolution, 'Delete…')]
         : renderResolutionButton(conflict, resolution))));

@@ -1,0 +1,50 @@
+// Package cascade follows foreign keys from row to row. Apply runs the referential actions of a change, for SQL and
+// for resolutions. Restoration finds the rows that undoing a deletion involves, for resolutions and for the garbage
+// collection that must keep them. Callers supply the rows.
+package cascade
+
+import (
+	"cmp"
+
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+// EncodeReference returns the key components by which a child row refers to its parent. It is empty if
+// child is nil or one of them is NULL, which refers to nothing.
+func EncodeReference(key *schema.ForeignKey, child []value.Value) string {
+	return encodeComponents(key.Child, key.ChildIndex.Positions[:key.ColumnCount], child)
+}
+
+// EncodeReferenced is EncodeReference for the row that children refer to.
+func EncodeReferenced(key *schema.ForeignKey, parent []value.Value) string {
+	return encodeComponents(key.Parent, key.ParentIndex.Positions[:key.ColumnCount], parent)
+}
+
+func encodeComponents(table *schema.Table, positions []int, values []value.Value) string {
+	components := make([]byte, 0, 64)
+	for _, position := range positions {
+		if values == nil || values[position].IsNull() {
+			return ""
+		}
+		components = table.Columns[position].Type.AppendKey(components, values[position])
+	}
+	return string(components)
+}
+
+// RefersToPrimaryKey reports whether a reference is the parent's row key.
+func RefersToPrimaryKey(key *schema.ForeignKey) bool {
+	return key.Parent != nil && key.ParentIndex == key.Parent.Primary && key.ColumnCount == len(key.ParentIndex.Positions)
+}
+
+// GetReferenceVersion returns the latest of the versions that hold the reference that child shows.
+func GetReferenceVersion(key *schema.ForeignKey, child *merge.Row) (latest *merge.Version) {
+	for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
+		version := cmp.Or(child.FindShown(key.Child, key.Child.Columns[position]), &child.GetPresence()[0])
+		if latest == nil || version.Clock >= latest.Clock {
+			latest = version
+		}
+	}
+	return latest
+}

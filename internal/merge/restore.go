@@ -1,0 +1,72 @@
+package merge
+
+import (
+	"slices"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+)
+
+// Restore adds a step that shows a deleted row again, with the edits that survived its deletion. It returns
+// ErrContentCollected, and changes nothing, if a column has neither such an edit nor a retained value.
+//
+// Every column is written, so that the outcome is whole even if a concurrent resolution discards the edits.
+// For that reason each surviving edit is repeated as a pending version. The deleted value competes with
+// an edit only if the edit did not replace it.
+func (d *Draft) Restore(tombstone *Tombstone) error {
+	return d.restoreColumns(tombstone, func(column *schema.Column, edits, last []Version) {
+		priority := commit.Pending
+		if len(last) > 0 && (len(edits) == 0 || !tombstone.overwritten[last[0].GetReference()]) {
+			if len(edits) > 0 && edits[0].Priority != commit.Pending {
+				edits = append(edits, last[0])
+			} else {
+				edits, priority = slices.Insert(edits, 0, last[0]), commit.Derived
+			}
+		}
+		d.writeValues(column, edits, priority)
+	})
+}
+
+// RestoreWithoutEdits is Restore for a row whose own delete conflict nobody has decided. The row shows what it showed
+// before its deletion, and each surviving edit stays hidden, in an update conflict.
+func (d *Draft) RestoreWithoutEdits(tombstone *Tombstone) error {
+	// A row that was inserted concurrently with the deletion of another has no other values than its own.
+	isInserted := len(tombstone.Last.Versions) == 0 && slices.ContainsFunc(d.row.GetPresence(), func(presence Version) bool {
+		return !presence.IsDeletion() && presence.Generation == tombstone.generation
+	})
+	if !isInserted && !tombstone.IsComplete && slices.ContainsFunc(d.table.Columns, func(column *schema.Column) bool {
+		return column.IsStored && len(tombstone.Last.GetRegister(column.ID)) == 0
+	}) {
+		return ErrContentCollected
+	}
+	return d.restoreColumns(tombstone, func(column *schema.Column, edits, last []Version) {
+		if len(last) == 0 && len(edits) > 0 && !isInserted {
+			last = []Version{{Value: column.Fill}}
+		}
+		d.supersede(func(version *Version) bool { return version.Column == column.ID && version.Generation == d.generation })
+		d.writeValues(column, slices.Concat(last, edits), commit.Derived)
+	})
+}
+
+// restoreColumns makes the row live, and calls writeColumn with the versions of each column that survived the deletion
+// and the one, if any, that the deletion removed.
+func (d *Draft) restoreColumns(tombstone *Tombstone, writeColumn func(column *schema.Column, edits, last []Version)) error {
+	if !tombstone.IsComplete && slices.ContainsFunc(d.table.Columns, func(column *schema.Column) bool {
+		return column.IsStored && len(selectGeneration(d.row.GetRegister(column.ID), tombstone.generation))+len(tombstone.Last.GetRegister(column.ID)) == 0
+	}) {
+		return ErrContentCollected
+	}
+	d.beginStep()
+	presence := d.choosePresence()
+	d.supersedeRegister(commit.PresenceColumn)
+	if tombstone.generation != d.generation {
+		presence = changePresence(presence, false, tombstone.generation)
+		d.resumeGeneration(tombstone.generation)
+	}
+	d.writePresence(presence, false, commit.Direct)
+	for _, column := range d.table.Columns {
+		writeColumn(column, slices.Clone(selectGeneration(d.row.GetRegister(column.ID), d.generation)), tombstone.Last.GetRegister(column.ID))
+	}
+	d.carryDroppedValues(&tombstone.Last)
+	return nil
+}

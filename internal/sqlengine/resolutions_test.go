@@ -1,0 +1,144 @@
+package sqlengine
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (s testSession) findConflict(condition string) string {
+	s.t.Helper()
+	ids := s.execute("SELECT id FROM mesh_conflicts WHERE " + condition)
+	require.Len(s.t, ids, 1, condition)
+	return ids[0]
+}
+
+func (s testSession) resolveConflict(condition, action string) {
+	s.t.Helper()
+	s.execute(fmt.Sprintf("CALL mesh_resolve('%s', '%s')", s.findConflict(condition), action))
+}
+
+func (s testSession) requireStaleListing(script string) {
+	s.t.Helper()
+	_, err := s.run(script)
+	require.ErrorContains(s.t, err, "has changed since it was listed")
+}
+
+const clinicSetup = `CREATE TABLE p (id INT PRIMARY KEY, number INT UNIQUE, phone INT, weight INT); INSERT INTO p VALUES (1, 1, 111, 60);
+	CREATE TABLE rx (id INT PRIMARY KEY, patient INT, dose INT, FOREIGN KEY (patient) REFERENCES p (id) ON DELETE CASCADE ON UPDATE CASCADE);
+	INSERT INTO rx VALUES (1, 1, 5)`
+
+func TestOppositeResolutionsReopenAConflict(t *testing.T) {
+	t.Run("unique", func(t *testing.T) {
+		node, peer := mergeScripts(t, clinicSetup, "INSERT INTO p (id, number) VALUES (2, 7); INSERT INTO rx VALUES (2, 2, 1)", "INSERT INTO p (id, number) VALUES (3, 7)")
+		node.root.resolveConflict("row_key->>'$[0]' = 2", "delete")
+		peer.root.resolveConflict("row_key->>'$[0]' = 3", "delete")
+		node.syncWith(peer)
+		node.root.requireRows(listConflicts, "delete [2] NULL", "delete [3] NULL")
+		peer.root.resolveConflict("row_key->>'$[0]' = 2", "restore")
+		peer.root.requireRows("SELECT number FROM p JOIN rx ON patient = p.id WHERE rx.id = 2", "7")
+	})
+	for actions, expected := range map[[2]string][]string{
+		{"delete", "restore"}: {"delete [2] NULL"}, {"restore", "restore"}: nil, {"delete", "delete"}: nil,
+	} {
+		t.Run(fmt.Sprint("foreign key ", actions), func(t *testing.T) {
+			node, peer := mergeScripts(t, clinicSetup, "DELETE FROM p", "INSERT INTO rx VALUES (2, 1, 1)")
+			node.root.resolveConflict("TRUE", actions[0])
+			peer.root.resolveConflict("TRUE", actions[1])
+			node.syncWith(peer)
+			node.root.requireRows(listConflicts, expected...)
+		})
+	}
+	t.Run("key update", func(t *testing.T) {
+		node, peer := mergeScripts(t, patientsSetup, "DELETE FROM p WHERE id = 1", "UPDATE p SET id = 6 WHERE id = 1")
+		node.root.requireRows(`SELECT detail LIKE '%"moved_to"%[6]%' FROM mesh_conflicts`, "1")
+		node.root.resolveConflict("TRUE", "delete")
+		node.root.requireRows("SELECT id FROM p", "2")
+		peer.root.resolveConflict("TRUE", "restore")
+		peer.root.requireRows("SELECT id FROM p ORDER BY id", "2", "6")
+		node.syncWith(peer)
+		node.root.requireRows(listConflicts, "delete [6] NULL")
+	})
+}
+
+func TestRestoreShowsOnlyDecidedEdits(t *testing.T) {
+	const edits = "UPDATE p SET phone = 222; UPDATE rx SET dose = 50; INSERT INTO rx VALUES (2, 1, 1)"
+	const shown = "SELECT phone, dose FROM p, rx WHERE rx.id = 1"
+	for name, test := range map[string]struct {
+		resolutions [][2]string
+		shown       string
+		conflicts   []string
+	}{
+		"undecided": {[][2]string{{"kind = 'foreign_key'", "restore"}}, "111 5", []string{"update [1] dose", "update [1] phone"}},
+		"restored":  {[][2]string{{"table_name = 'p'", "restore"}}, "222 5", []string{"update [1] dose"}},
+		"discarded": {[][2]string{{"table_name = 'p'", "keep"}, {"kind = 'delete'", "keep"}, {"TRUE", "restore"}}, "111 5", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node, _ := mergeScripts(t, clinicSetup, "DELETE FROM p", edits)
+			for _, resolution := range test.resolutions {
+				node.root.resolveConflict(resolution[0], resolution[1])
+			}
+			node.root.requireRows(shown, test.shown)
+			node.root.requireRows(listConflicts, test.conflicts...)
+		})
+	}
+}
+
+func TestRevertedResolutionKeepsAuthors(t *testing.T) {
+	const authors = "SELECT detail->'$.versions[*].commit', detail->'$.versions[*].node', detail->'$.deletions[*].commit' FROM mesh_conflicts WHERE table_name = 'p'"
+	for _, left := range []string{"DELETE FROM p", "UPDATE p SET phone = phone + 1", "UPDATE p SET phone = 333"} {
+		node, peer := mergeScripts(t, clinicSetup, left, "UPDATE p SET phone = phone + 1")
+		original := node.root.execute(authors)
+		node.root.resolveConflict("TRUE", "keep")
+		node.root.execute("CALL mesh_revert(mesh_last_commit())")
+		node.root.requireRows(authors, original...)
+		if left != "DELETE FROM p" {
+			node.root.execute("CALL mesh_resolve_all('choose', '--commit=" + peer.root.execute("SELECT mesh_last_commit()")[0] + "')")
+			node.root.requireRows("SELECT phone, (SELECT COUNT(*) FROM mesh_conflicts) FROM p", "112 0")
+		}
+	}
+}
+
+func TestChoosingPartOfAGroupRestoresWhatItsAuthorSaw(t *testing.T) {
+	node, peer := mergeScripts(t, "CREATE TABLE r (id INT PRIMARY KEY, drug TEXT, dose INT); INSERT INTO r VALUES (1, 'paracetamol', 500)",
+		"ALTER TABLE r MODIFY drug TEXT COMMENT 'mesh:group=d', MODIFY dose INT COMMENT 'mesh:group=d'; UPDATE r SET drug = 'codeine'; UPDATE r SET drug = 'morphine'",
+		"UPDATE r SET dose = 999; UPDATE r SET dose = 1000")
+	node.root.execute("CALL mesh_resolve_all('choose', '" + peer.root.execute("SELECT mesh_last_commit()")[0] + "')")
+	node.root.requireRows("SELECT drug, dose FROM r", "paracetamol 1000")
+}
+
+func TestResolutionRefusesWhatArrivedAfterTheListing(t *testing.T) {
+	t.Run("version", func(t *testing.T) {
+		node, peer := mergeScripts(t, clinicSetup, "UPDATE p SET phone = 1, weight = 1", "UPDATE p SET phone = 2, weight = 2")
+		keep := "CALL mesh_resolve('" + node.root.findConflict("column_name = 'phone'") + "', 'keep')"
+		peer.root.execute("UPDATE p SET phone = 3")
+		node.syncWith(peer)
+		node.root.execute("SELECT COUNT(*) FROM mesh_conflicts; SELECT * FROM mesh_conflicts WHERE column_name = 'weight'")
+		node.root.requireStaleListing(keep)
+		node.openSession("root", "main").requireStaleListing("CALL mesh_resolve_all('keep')")
+		node.root.execute("SELECT detail FROM mesh_conflicts; UPDATE p SET phone = 4;" + keep)
+		node.root.requireRows(listConflicts, "update [1] weight")
+	})
+	t.Run("conflict", func(t *testing.T) {
+		node, peer := mergeScripts(t, clinicSetup, "UPDATE p SET phone = 1", "UPDATE p SET phone = 2")
+		node.root.execute("SELECT * FROM mesh_conflicts; UPDATE p SET weight = 1")
+		peer.root.execute("CALL mesh_resolve_all('keep'); UPDATE p SET weight = 2")
+		node.syncWith(peer)
+		node.root.requireStaleListing("CALL mesh_resolve_all('keep')")
+		node.root.execute("CALL mesh_resolve_all('keep', '--dry-run'); CALL mesh_resolve_all('keep')")
+	})
+	t.Run("child", func(t *testing.T) {
+		node, peer := mergeScripts(t, clinicSetup, "UPDATE p SET phone = 1", "UPDATE p SET phone = 2")
+		id := node.root.findConflict("TRUE")
+		peer.root.execute("INSERT INTO rx VALUES (2, 1, 1)")
+		node.syncWith(peer)
+		node.root.requireStaleListing("CALL mesh_resolve('" + id + "', 'delete')")
+	})
+}
+
+func TestDeleteKeepsTheVersionsOfAnUnlistedConflict(t *testing.T) {
+	node, _ := mergeScripts(t, clinicSetup, "UPDATE p SET phone = 1, weight = 1", "UPDATE p SET phone = 2, weight = 2")
+	node.root.resolveConflict("column_name = 'phone'", "delete")
+	node.root.requireRows("SELECT kind, JSON_LENGTH(detail, '$.versions'), detail->>'$.versions[0].column' FROM mesh_conflicts", "delete 1 weight")
+}
