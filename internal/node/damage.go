@@ -93,7 +93,7 @@ const damagedLogReason = "its write-ahead log is damaged, and needs `meshdb repa
 
 // recordLostCommits precedes peer.Start.
 func (n *Node) recordLostCommits() error {
-	if n.unreadable != nil {
+	if n.GetDiskStatus().IsStoreUnreadable {
 		return nil
 	}
 	err := n.checkRestore()
