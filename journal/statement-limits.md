@@ -29,7 +29,8 @@ A Go stack overflow cannot be recovered, so depth is checked before the first re
 | Estimate each retained row, and fail | Chosen: a statement fails or not regardless of the collector. |
 
 At the limit of 1 GiB the peak RSS was 1,326 MB for a sort, 1,249 for a window, 978 for a recursion, 914 for `IN (subquery)`,
-741 for a hash join and 656 for a grouping. The library's caches (subquery results, its own hash tables) are charged while
+741 for a hash join and 656 for a grouping. `JSON_ARRAYAGG` first passed 3,000 MB: the library clones an aggregate's
+argument, which removed the wrapper that charged it. The library's caches (subquery results, its own hash tables) are charged while
 they fill and released when their input closes, so each is bounded but their sum is not.
 
 ## Planning

@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"context"
 	"fmt"
 	"strconv"
 	"strings"
@@ -106,7 +107,8 @@ func TestStatementsHaveMemoryBudget(t *testing.T) {
 		"SELECT k FROM wide ORDER BY k", "SELECT SQL_CALC_FOUND_ROWS k FROM wide ORDER BY k LIMIT 9000", "SELECT DISTINCT k FROM wide",
 		"SELECT COUNT(*) FROM wide GROUP BY k", "SELECT RANK() OVER (ORDER BY k) FROM wide", "SELECT 'a' EXCEPT SELECT k FROM wide",
 		"SELECT COUNT(*) FROM wide x JOIN wide y USING (k)", "SELECT 'a' IN (SELECT k FROM wide)",
-		"SELECT COUNT(DISTINCT k) FROM wide", "SELECT GROUP_CONCAT(k) FROM wide", "SELECT JSON_ARRAYAGG(k) FROM wide",
+		"SELECT COUNT(DISTINCT k) FROM wide", "SELECT GROUP_CONCAT(k) FROM wide",
+		"SELECT JSON_LENGTH(JSON_ARRAYAGG(REPEAT(x.id, 1000))) FROM t x, t y",
 		"SELECT JSON_OBJECTAGG(k, 1) FROM wide", "SELECT JSON_ARRAYAGG(REPEAT('a', 2000)) OVER (ORDER BY id) FROM t",
 		"SELECT (SELECT 'a' IN (SELECT k FROM wide) FROM t WHERE id = x.id) FROM t x",
 		"WITH RECURSIVE r (a) AS (SELECT 1 UNION ALL SELECT a FROM r, t) SELECT COUNT(*) FROM r",
@@ -134,4 +136,18 @@ func TestKillEndsProcedureLoop(t *testing.T) {
 		killer.execute(fmt.Sprintf("KILL QUERY %d", session.id))
 		call.Wait()
 	}
+}
+
+func TestDisconnectAfterFirstRowsCancelsQuery(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(accountsTable)
+	ctx, cancel := context.WithCancel(t.Context())
+	rows, err := node.connect(node.listen(), RootAccount, testPassword, "").QueryContext(ctx,
+		"SELECT REPEAT('a', 300000), IF(id = 3, GET_LOCK('started', 0) + SLEEP(600), 0) FROM t")
+	require.NoError(t, err)
+	defer rows.Close()
+	require.NoError(t, rows.Err())
+	node.root.waitForLock("started")
+	cancel()
+	node.root.requireRows("SELECT GET_LOCK('started', 60)", "1")
 }

@@ -144,7 +144,6 @@ func sendToClient(ctx *sql.Context, connection *mysql.Conn, statement parsedStat
 		// With a cursor, later batches are produced while another goroutine uses the flags.
 		if isFirst {
 			isFirst = false
-			client.watcher.stop()
 			updateStatusFlags(ctx, connection)
 		}
 		return send(batch)
@@ -212,6 +211,7 @@ func (protocolHandler) ComStmtExecute(
 		}
 		return sendToClient(ctx, connection, statement.parsedStatement, func(batch *sqltypes.Result) error {
 			hasSent = true
+			client.watcher.stop() // under a cursor, the library reads the connection again after the first batch
 			return send(batch)
 		})
 	})

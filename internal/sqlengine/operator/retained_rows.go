@@ -76,6 +76,13 @@ type retainedArgument struct {
 	memory *reservation
 }
 
+// NewBuffer clones its arguments, which the methods of the embedded expression would unwrap.
+func (retainedArgument) Children() []sql.Expression { return nil }
+
+func (a retainedArgument) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+	return a, nil
+}
+
 func (a retainedArgument) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	value, err := a.Expression.Eval(ctx, row)
 	return value, cmp.Or(err, a.memory.addBytes(ctx, estimateValueBytes(value)))
