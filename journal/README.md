@@ -50,6 +50,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 ## SQL
 
 - [What go-mysql-server does, and what meshdb does itself](sql-engine.md)
+- [No statement ends the process or blocks sync](statement-limits.md)
 - [AUTO_INCREMENT without coordination](auto-increment.md)
 - [LOCK TABLES](table-locks.md)
 - [Trailing spaces under PAD SPACE](pad-space.md)

@@ -55,6 +55,10 @@ and a lock takes whole. It is in the SQL backend, so sync never meets it. An aut
 locks its tables, after a fourth it also takes the merge lock, and only after seven does it stop all writers. Before, it
 stopped all writers after three.
 
+With 100,000 rows, in alternating runs at a load average near 30, the slowest edit of an unrelated table took 1,007, 1,029
+and 1,526 ms before, and 17, 50 and 124 ms after. With 1,000,000 rows it took 104 ms (p99 29 ms), in one run. That `UPDATE` runs
+four times, 73 s against 16 s without contention.
+
 Reserving only the statement's rows, as a revert does, was rejected: their other writers would fail and retry until they took
 the merge lock themselves, instead of waiting in a queue.
 
