@@ -210,3 +210,29 @@ func TestConsolePreviewsEveryRowAndConflictOfADeletion(t *testing.T) {
 	b.confirmDialog("visits #2 (rash)", "Delete 3 rows and resolve")
 	require.Equal(t, "0", clinic.runSQL("SELECT COUNT(*) FROM visits"))
 }
+
+func TestConsoleExplainsConflictsOfKeysAndDecisions(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, `CREATE TABLE drugs (id INT PRIMARY KEY, name VARCHAR(20) UNIQUE, stock INT);
+		INSERT INTO drugs VALUES (1, 'insulin', 10), (2, 'metformin', 10), (3, 'warfarin', 10)`)
+	clinic.runSQL(`UPDATE drugs SET stock = stock - 1 WHERE id = 1; REPLACE INTO drugs VALUES (2, 'digoxin', 5), (5, 'aspirin', 1);
+		UPDATE drugs SET id = 4 WHERE id = 3`)
+	laptop.runSQL("UPDATE drugs SET stock = stock - 1 WHERE id < 3; DELETE FROM drugs WHERE id = 3; INSERT INTO drugs VALUES (6, 'aspirin', 1)")
+	laptop.syncWith(clinic)
+	for id, resolver := range map[int]testNode{5: clinic, 6: laptop} {
+		conflictID := resolver.runSQL(fmt.Sprintf("SELECT id FROM mesh_conflicts WHERE CAST(row_key AS CHAR) = '[%d]'", id))
+		resolver.runSQL(fmt.Sprintf("CALL mesh_resolve('%s', 'delete')", conflictID))
+	}
+	laptop.syncWith(clinic)
+	b := clinic.openConsoleAsRoot()
+	b.requireText(".conflict", "drugs #1 (insulin)", "calculated it from the earlier value")
+	b.requireText(".conflict", "drugs #2 (digoxin)", "an earlier row that had the same key")
+	b.requireText(".conflict", "drugs #3 (warfarin)", "Key changed to In effect now drugs #4")
+	b.requireText(".conflict", "drugs #5 (aspirin)", "somebody else decided to keep it", "Row kept")
+	b.runActions(chromedp.EmulateViewport(viewportWidth, 3*viewportHeight))
+	b.saveScreenshot("keys")
+	b.clickElement("button", "Delete it under the new key")
+	b.confirmDialog("Deletes 1 row of drugs drugs #4 (warfarin)")
+	b.clickElement("button", "Restore the row")
+	b.confirmDialog("Restores 1 row of drugs drugs #5 (aspirin)")
+	require.Equal(t, "1; 2; 5", clinic.runSQL("SELECT id FROM drugs ORDER BY id"))
+}

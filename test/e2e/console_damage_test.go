@@ -22,5 +22,6 @@ func TestConsoleReportsDamage(t *testing.T) {
 	b.requireText(".sidebar", "This node’s files are damaged")
 	b.openSection("Sync")
 	b.requireText(".alerts", "This node’s files are damaged.", "meshdb repair", "store/")
+	b.requireText("main", "The sync state is unknown until this node is repaired")
 	b.saveScreenshot("damage")
 }

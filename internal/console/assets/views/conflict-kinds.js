@@ -68,19 +68,54 @@ function describeUpdate(conflict) {
     return { label: version.group_values ? 'Values that belong together' : version.column, origin: version, isShown, content, resolution };
   });
   const explanation = versions.some(({ computed }) => computed)
-    ? `Separate edits changed ${conflict.column_name}, and at least one calculated it from the earlier value. No value here includes all of the edits, so check the one that you choose.`
+    ? `Separate edits changed ${conflict.column_name}, and at least one calculated it from the earlier value. No value here includes all of the edits. If none is right, correct it in your application first.`
     : `Separate edits gave ${conflict.column_name} different values. Choose the right one.`;
   return { explanation, sides, resolutions: [] };
+}
+
+/**
+ * @param {LoadedConflict} conflict @param {Origin[]} removals The commits that deleted the row or changed its key.
+ * @returns {Description}
+ */
+function describeCompetingKeyChanges(conflict, removals) {
+  return {
+    explanation: 'This row’s key was changed while somebody else deleted the row or gave it another key. It is shown under each new key.',
+    sides: [
+      ...removals.map((origin) => ({
+        label: origin.moved_to ? 'Key changed to' : 'Deletion', origin, isShown: Boolean(origin.moved_to),
+        content: origin.moved_to ? renderRowLink({ ...conflict, row_key: origin.moved_to }) : createElement('span', 'deletion', 'Row deleted'),
+      })),
+      ...listWrites(conflict),
+    ],
+    resolutions: [
+      { action: 'keep', label: 'Keep it under the new key', effect: 'The tables will stay as they are.' },
+      { action: 'delete', label: 'Delete it under the new key', effect: 'The row will be deleted under each new key.' },
+    ],
+  };
 }
 
 /** @param {LoadedConflict} conflict @returns {Description} */
 function describeDelete(conflict) {
   const name = conflict.row.title;
-  if (conflict.detail.deletions?.every(({ pending }) => pending)) {
+  const { deletions = [], insertions = [], versions } = conflict.detail;
+  // A commit that gave the old key to another row records the key change in that row's insertion.
+  const removals = [...deletions.filter(({ pending }) => !pending), ...insertions.filter((origin) => origin.moved_to)];
+  if (new Set(removals.map((origin) => JSON.stringify(origin.moved_to))).size > 1 || deletions.length === 0) return describeCompetingKeyChanges(conflict, removals);
+  if (deletions.every(({ pending }) => pending)) {
     return {
       explanation: 'A revert or a branch merge would have deleted this row, but it was edited or referred to since, so it is still shown.',
       sides: [...listWrites(conflict, true), ...listDeletions(conflict, 'Row to be deleted')],
       resolutions: [{ action: 'keep', label: 'Keep the row', effect: `${name} will stay as it is.` }, describeRowDeletion(conflict)],
+    };
+  }
+  if (versions.length === 0) {
+    return {
+      explanation: 'This row was deleted while somebody else decided to keep it. It is hidden for now.',
+      sides: [...listDeletions(conflict, 'Row deleted'), ...insertions.map((origin) => ({ label: 'Decision', origin, content: 'Row kept' }))],
+      resolutions: [
+        { action: 'restore', label: 'Restore the row', effect: `${name} will return, with the rows that were deleted along with it.` },
+        { action: 'keep', label: 'Leave it deleted', effect: `${name} will stay deleted.` },
+      ],
     };
   }
   return {

@@ -91,7 +91,11 @@ async function loadSections(status, signal) {
     status.ready && limit > 0 ? callAPI('GET', '/commits', { query: { node: status.node, limit }, signal }).catch(recoverFromStatus(403, noCommits)) : noCommits,
     status.ready ? listBranches(signal) : [],
   ]);
-  return { members, sections: [renderSyncState(status.sync), renderDurability(status, commits, branches), renderFleet(members, status.links), renderTotals(status)] };
+  /** @type {Content[]} */
+  const sections = [renderSyncState(status.sync), renderDurability(status, commits, branches), renderFleet(members, status.links), renderTotals(status)];
+  // A damaged node counts only what it can still read.
+  if (status.damage.length > 0) sections.fill(null)[0] = renderSummary('warning', 'The sync state is unknown until this node is repaired');
+  return { members, sections };
 }
 
 /** @param {import('../navigation.js').ViewContext} context */
