@@ -65,7 +65,6 @@ interface Commit {
 }
 
 interface CommitResult { commit: string | null; conflict_count: number; preview?: Preview }
-interface ResolutionResult extends CommitResult { resolved_count: number }
 interface ReviewList { dependent_rows: DependentRow[] | null; dependent_row_count: number }
 interface DependentRow extends RowName { parent: RowName; commit: string }
 

@@ -208,6 +208,7 @@ func TestConsolePreviewsEveryRowAndConflictOfADeletion(t *testing.T) {
 	require.Equal(t, "2", clinic.runSQL("SELECT COUNT(*) FROM visits"))
 	b.clickElement("dialog button", "Preview again")
 	b.confirmDialog("visits #2 (rash)", "Delete 3 rows and resolve")
+	b.requireText(".toast", "2 conflicts closed.")
 	require.Equal(t, "0", clinic.runSQL("SELECT COUNT(*) FROM visits"))
 }
 

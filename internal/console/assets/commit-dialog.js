@@ -55,13 +55,14 @@ function renderPreview({ tables, schema_changes: schemaChanges, closed_conflicts
  * @property {object} [body]
  * @property {Content} [introduction]
  * @property {(dryRun: any, loadRow: RowLoader) => Content} [renderWarning]
- * @property {(result: any) => string} formatOutcome
+ * @property {(preview: Preview) => string} formatOutcome
  * @property {string} [nextURL] By default, the current view is loaded again.
  */
 
 /** @param {CommitConfirmation} confirmation */
 export function confirmCommit({ title, verb, defaultMessage, path, body, introduction, renderWarning, formatOutcome, nextURL }) {
-  let previewToken = '';
+  /** @type {Preview} */
+  let shownPreview;
   confirmAction({
     title,
     confirmLabel: verb,
@@ -72,7 +73,7 @@ export function confirmCommit({ title, verb, defaultMessage, path, body, introdu
       const [dryRun, tables] = await Promise.all([callAPI('POST', path, { body: { ...body, dry_run: true } }), listTables('')]);
       const { preview, conflict_count: openedCount } = dryRun;
       if (!preview) throw new Error('This would change nothing.');
-      previewToken = preview.token;
+      shownPreview = preview;
       const deletedCount = preview.tables.reduce((sum, table) => sum + table.deleted_count, 0);
       if (deletedCount > 0) markDestructive(`Delete ${formatCount(deletedCount, 'row')} and ${verb.toLowerCase()}`);
       const loadRow = createRowLoader(tables);
@@ -87,8 +88,8 @@ export function confirmCommit({ title, verb, defaultMessage, path, body, introdu
     },
     async runAction({ message }) {
       /** @type {CommitResult} */
-      const result = await callAPI('POST', path, { body: { ...body, message, preview_token: previewToken } });
-      showToast([formatOutcome(result), result.conflict_count > 0 && ` ${formatCount(result.conflict_count, 'conflict')} opened.`,
+      const result = await callAPI('POST', path, { body: { ...body, message, preview_token: shownPreview.token } });
+      showToast([formatOutcome(shownPreview), result.conflict_count > 0 && ` ${formatCount(result.conflict_count, 'conflict')} opened.`,
         result.commit && [' ', renderLink(buildURL('commit', { id: result.commit }), 'View the commit')]]);
       navigateTo(nextURL ?? location.hash);
     },

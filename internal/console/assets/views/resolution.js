@@ -17,7 +17,7 @@ export const bulkResolutions = [
 
 /**
  * @param {Resolution} resolution @param {string} defaultMessage
- * @param {object} target The request's fields that select conflicts.
+ * @param {object} target The request's fields that select conflicts, and refuse it if the page is out of date.
  */
 function openDialog({ action, version, label, effect }, defaultMessage, target) {
   confirmCommit({
@@ -27,7 +27,7 @@ function openDialog({ action, version, label, effect }, defaultMessage, target) 
     path: '/conflicts/resolve',
     body: { ...target, action, version },
     introduction: createElement('div', 'stack compact', effect),
-    formatOutcome: (/** @type {ResolutionResult} */ result) => `${formatCount(result.resolved_count, 'conflict')} resolved.`,
+    formatOutcome: (preview) => `${formatCount(preview.closed_conflict_count, 'conflict')} closed.`,
   });
 }
 
@@ -41,5 +41,5 @@ export function confirmResolution(conflicts, resolution) {
 
 /** @param {ConflictFilter} filter @param {number} conflictCount The number that the page showed. @param {Resolution} resolution */
 export function confirmFilteredResolution(filter, conflictCount, resolution) {
-  openDialog(resolution, `Resolve ${formatCount(conflictCount, 'conflict')}`, { ...filter, all: true });
+  openDialog(resolution, `Resolve ${formatCount(conflictCount, 'conflict')}`, { ...filter, all: true, expected_count: conflictCount });
 }
