@@ -8,6 +8,7 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 
+	"meshdb/internal/commitlog"
 	"meshdb/internal/damage"
 	"meshdb/internal/disk"
 	"meshdb/internal/history"
@@ -72,7 +73,7 @@ var sentinelClasses = []struct {
 	{classUnauthorized, []error{sqlengine.ErrAccessDenied}},
 	{classForbidden, []error{peer.ErrNotAdministrator}},
 	{classNotFound, []error{history.ErrNotFound, peer.ErrUnknownMember}},
-	{classRefused, []error{history.ErrRefused, peer.ErrBundleOutOfOrder, store.ErrSerialization}},
+	{classRefused, []error{history.ErrRefused, commitlog.ErrHistoryPending, peer.ErrBundleOutOfOrder, store.ErrSerialization}},
 	{classUnavailable, []error{node.ErrNotReady, store.ErrClosed, peer.ErrClosed, sqlengine.ErrClosed, context.Canceled}},
 }
 

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/damage"
 	"meshdb/internal/history"
 	"meshdb/internal/store"
@@ -134,7 +135,12 @@ func (m *Manager) CreateAs(ctx context.Context, name, creator string) (Info, err
 func (m *Manager) createStore(ctx context.Context, name, creator string) (described manifest, err error) {
 	described = newManifest(name, m.node.GetOptions().Now())
 	described.Creator = creator
-	if described.Base, err = m.node.Checkpoint(ctx, m.directory.getStorePath(described)); err != nil {
+	// A branch has no peer that could fill a gap of its log.
+	hadGaps := len(m.node.GetGaps()) > 0
+	if described.Base, err = m.node.Checkpoint(ctx, m.directory.getStorePath(described)); hadGaps || len(m.node.GetGaps()) > 0 {
+		err = commitlog.ErrHistoryPending
+	}
+	if err != nil {
 		return described, errors.Join(fmt.Errorf("copying the node for branch %s: %w", name, err), m.directory.removeStore(described))
 	}
 	return described, nil

@@ -16,6 +16,20 @@ func (r Range) Contains(dot Dot) bool {
 	return r.Epoch == dot.Epoch && r.First <= dot.Sequence && dot.Sequence <= r.Last
 }
 
+// Overlaps reports whether the two ranges have a commit in common.
+func (r Range) Overlaps(other Range) bool {
+	return r.Epoch == other.Epoch && max(r.First, other.First) <= min(r.Last, other.Last)
+}
+
+// Truncate removes the commits in ranges from c, and the later ones of their epochs.
+func (c Coverage) Truncate(ranges []Range) {
+	for _, removed := range ranges {
+		if c[removed.Epoch] = min(c[removed.Epoch], removed.First-1); c[removed.Epoch] == 0 {
+			delete(c, removed.Epoch)
+		}
+	}
+}
+
 // ListMissing returns the commits of c that other lacks, ordered by epoch.
 func (c Coverage) ListMissing(other Coverage) (ranges []Range) {
 	for epoch, last := range c {

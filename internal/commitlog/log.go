@@ -38,10 +38,14 @@ func Open(database *kv.DB, graph *causal.Graph, workerCount int) (*Log, error) {
 type Reader struct {
 	log    *Log
 	source kv.State
+	gaps   Gaps
 }
 
 // NewReader returns a reader of source, which is no newer than the log's graph.
-func (l *Log) NewReader(source kv.State) Reader { return Reader{l, source} }
+func (l *Log) NewReader(source kv.State, gaps Gaps) Reader { return Reader{l, source, gaps} }
+
+// GetGaps returns the commits that the log has yet to receive.
+func (r *Reader) GetGaps() Gaps { return r.gaps }
 
 // GetSealRequests returns a channel that is signalled when appended entries could fill a segment.
 func (l *Log) GetSealRequests() <-chan struct{} { return l.sealer.wakeup }

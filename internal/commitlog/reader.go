@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"meshdb/internal/causal"
@@ -15,7 +16,7 @@ import (
 
 // ReadSegments calls visit with segments that hold exactly the commits in ranges, in causal order, until
 // visit returns an error. ranges has at most one range per epoch. Stored segments are passed on without
-// decoding where possible. It fails before the first call if a commit is unknown or pruned.
+// decoding where possible. It fails before the first call if a commit is unknown, pruned or in a gap.
 func (r *Reader) ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) (err error) {
 	positions, err := r.findPositions(ranges)
 	if err != nil {
@@ -55,9 +56,7 @@ func (s RangeSet) containsAll(ranges []causal.Range) bool {
 	})
 }
 
-func (s RangeSet) overlaps(held causal.Range) bool {
-	return held.First <= s[held.Epoch].Last && s[held.Epoch].First <= held.Last
-}
+func (s RangeSet) overlaps(held causal.Range) bool { return s[held.Epoch].Overlaps(held) }
 
 // findPositions returns the sorted positions of the entries that hold the commits in ranges.
 func (r *Reader) findPositions(ranges []causal.Range) (positions []uint64, err error) {
@@ -68,6 +67,9 @@ func (r *Reader) findPositions(ranges []causal.Range) (positions []uint64, err e
 		// The graph is at least as new as the view, so this errs only toward "pruned".
 		if record, _ := r.log.graph.GetRecord(first.Epoch); first.Sequence > 0 && first.Sequence <= record.Pruned {
 			return nil, fmt.Errorf("%w: %s", ErrPruned, first)
+		}
+		if r.gaps.Overlaps(selected) {
+			return nil, fmt.Errorf("commit %s: %w", first, ErrHistoryPending)
 		}
 		epochKey, last := kv.EncodeNumbers(uint64(selected.Epoch)), uint64(0)
 		for valid := index.Seek(kv.EncodeNumbers(uint64(first.Epoch), first.Sequence)); valid && bytes.HasPrefix(index.GetKey(), epochKey); valid = index.Next() {
@@ -161,22 +163,30 @@ func (r *Reader) ReadCommits(ctx context.Context, ranges []causal.Range) ([]comm
 }
 
 // ScanLog calls visit for each block of the log, oldest or newest first, until visit returns an error.
-// A block stays valid while the view is held.
+// It fails with ErrHistoryPending when it reaches a gap. A block stays valid while the view is held.
 func (r *Reader) ScanLog(newestFirst bool, visit func(*Block) error) (err error) {
 	entries := kv.NewPebbleCursor(r.source.Snapshot, kv.LogSpace)
 	defer kv.CloseCursor(entries, &err)
-	start, advance := entries.Seek, entries.Next
+	start, advance, previous := entries.Seek, entries.Next, uint64(0)
 	if newestFirst {
-		start, advance = entries.SeekBelow, entries.Previous
+		start, advance, previous = entries.SeekBelow, entries.Previous, math.MaxUint64
 	}
 	for valid := start(nil); valid; valid = advance() {
+		position := binary.BigEndian.Uint64(entries.GetKey())
+		if r.gaps.hasGapBetween(previous, position) {
+			return ErrHistoryPending
+		}
+		previous = position
 		stored, err := decodeLogEntry(bytes.Clone(entries.GetValue()))
 		if err != nil {
 			return err
 		}
-		if err := visit(&Block{r, binary.BigEndian.Uint64(entries.GetKey()), stored}); err != nil {
+		if err := visit(&Block{r, position, stored}); err != nil {
 			return err
 		}
+	}
+	if len(r.gaps) > 0 {
+		return ErrHistoryPending
 	}
 	return nil
 }

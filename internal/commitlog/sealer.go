@@ -1,6 +1,7 @@
 package commitlog
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"sync"
@@ -33,8 +34,8 @@ func (l *Log) NotifyAppend(entries []Entry) {
 }
 
 // Seal combines the small entries below position end that fill a segment or precede a large entry, except the
-// newest tailWeight operations.
-func (l *Log) Seal(ctx context.Context, end uint64, tailWeight int) (hasCombined bool, err error) {
+// newest tailWeight operations. gaps is of the same view as end.
+func (l *Log) Seal(ctx context.Context, end uint64, gaps Gaps, tailWeight int) (hasCombined bool, err error) {
 	l.sealer.mutex.Lock()
 	defer l.sealer.mutex.Unlock()
 	l.sealer.pendingWeight.Store(0)
@@ -54,9 +55,20 @@ func (l *Log) Seal(ctx context.Context, end uint64, tailWeight int) (hasCombined
 	}
 	var positions []uint64
 	weight := 0
+	combinePending := func(sealedEnd uint64) error {
+		hasCombined = hasCombined || len(positions) > 1
+		err := l.combineEntries(source, positions, sealedEnd)
+		positions, weight = positions[:0], 0
+		return cmp.Or(err, ctx.Err())
+	}
 	err = ScanEntries(source, binary.BigEndian.Uint64(first), func(position uint64, stored *Entry) error {
 		if position >= end {
 			return nil
+		}
+		if len(positions) > 0 && gaps.hasGapBetween(positions[0], position) {
+			if err := combinePending(position); err != nil {
+				return err
+			}
 		}
 		if stored.isSmall() {
 			positions, weight = append(positions, position), weight+stored.Weight
@@ -64,13 +76,7 @@ func (l *Log) Seal(ctx context.Context, end uint64, tailWeight int) (hasCombined
 				return nil
 			}
 		}
-		hasCombined = hasCombined || len(positions) > 1
-		err := l.combineEntries(source, positions, position+1)
-		positions, weight = positions[:0], 0
-		if err != nil {
-			return err
-		}
-		return ctx.Err()
+		return combinePending(position + 1)
 	})
 	l.sealer.pendingWeight.Add(int64(weight))
 	return hasCombined, err

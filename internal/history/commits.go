@@ -39,6 +39,9 @@ func GetCommit(view *store.View, id string) (Commit, error) {
 	if err != nil {
 		return Commit{}, err
 	}
+	if view.GetGaps().Contains(dot) {
+		return Commit{}, NewError(ErrRefused, "commit %s: %w", dot, commitlog.ErrHistoryPending)
+	}
 	described, err := DescribeCommits(context.Background(), view, []causal.Dot{dot})
 	if err == nil && described[dot].IsPruned {
 		err = NewError(ErrNotFound, "%w: %s", commitlog.ErrPruned, dot)
@@ -79,7 +82,7 @@ func findBlocks(view *store.View, dots []causal.Dot) (blocks []*commitlog.Block,
 			continue
 		}
 		block, err := view.FindLogBlock(dot)
-		if errors.Is(err, commitlog.ErrPruned) {
+		if errors.Is(err, commitlog.ErrPruned) || errors.Is(err, commitlog.ErrHistoryPending) {
 			continue
 		} else if err != nil {
 			return nil, err

@@ -23,10 +23,11 @@ const SpacePrefixLength = 9
 
 // The kinds of space that have an ID.
 const (
-	KindArchive  = 'a' // per table: row key, content hash -> history records moved out of the row
-	KindConflict = 'c' // per table: kind, subject, constraint value, row key -> length of the constraint value
-	KindIndex    = 'i' // per index: column components, row key -> nothing
-	KindRow      = 'r' // per table: row key -> merge.Row
+	KindArchive    = 'a' // per table: row key, content hash -> history records moved out of the row
+	KindConflict   = 'c' // per table: kind, subject, constraint value, row key -> length of the constraint value
+	KindIndex      = 'i' // per index: column components, row key -> nothing
+	KindRow        = 'r' // per table: row key -> merge.Row
+	KindSuperseded = 's' // per table: row key -> merge.Row of the versions whose history records are in a commitlog.Gap
 )
 
 // The spaces that exist once.
@@ -51,15 +52,17 @@ var (
 var (
 	AgeKey       = metadataSpace.GetKey([]byte("age"))
 	FormatKey    = metadataSpace.GetKey([]byte("format"))
+	GapsKey      = metadataSpace.GetKey([]byte("gaps"))
 	SemanticsKey = metadataSpace.GetKey([]byte("semantics"))
 	SummaryKey   = metadataSpace.GetKey([]byte("summary"))
 	SealedKey    = metadataSpace.GetKey([]byte("sealed"))
 	redoKey      = redoSpace.GetKey(nil)
 )
 
-func GetRowSpace(table commit.TableID) Space      { return Space{KindRow, uint64(table)} }
-func GetArchiveSpace(table commit.TableID) Space  { return Space{KindArchive, uint64(table)} }
-func GetConflictSpace(table commit.TableID) Space { return Space{KindConflict, uint64(table)} }
+func GetRowSpace(table commit.TableID) Space        { return Space{KindRow, uint64(table)} }
+func GetArchiveSpace(table commit.TableID) Space    { return Space{KindArchive, uint64(table)} }
+func GetSupersededSpace(table commit.TableID) Space { return Space{KindSuperseded, uint64(table)} }
+func GetConflictSpace(table commit.TableID) Space   { return Space{KindConflict, uint64(table)} }
 
 // GetIndexSpace returns the space of an index's entries. The primary key's entries are the rows.
 func GetIndexSpace(table *schema.Table, index *schema.Index) Space {

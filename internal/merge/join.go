@@ -56,8 +56,13 @@ func omitCovered(versions []Version, base causal.Coverage) {
 // A side that has applied a version's commit and does not hold the version has superseded it. A version
 // therefore stays if both sides hold it, or if the other side's commit set does not cover it.
 func (r *Row) Join(delta *RowDelta, localSet, remoteSet causal.Coverage) error {
+	return r.joinDelta(delta, localSet, remoteSet, new(Row), func(causal.Dot) bool { return false })
+}
+
+// joinDelta is Join. It adds the local versions that it removes to superseded, which is empty. isDeferred selects the
+// commits whose records delta omits.
+func (r *Row) joinDelta(delta *RowDelta, localSet, remoteSet causal.Coverage, superseded *Row, isDeferred func(causal.Dot) bool) error {
 	remote := Row{Versions: delta.Versions}
-	var superseded Row
 	r.Versions = slices.DeleteFunc(r.Versions, func(version Version) bool {
 		isSuperseded := remoteSet.Covers(version.Dot) && remote.findVersion(version.GetReference()) < 0
 		if isSuperseded {
@@ -95,22 +100,22 @@ func (r *Row) Join(delta *RowDelta, localSet, remoteSet causal.Coverage) error {
 		r.History.Add(record)
 	}
 	if len(superseded.Versions) > 0 && r.IsDeleted() {
-		r.keepLastValues(superseded.Versions, delta.History, localSet)
+		r.keepLastValues(superseded.Versions, delta.History, func(dot causal.Dot) bool { return localSet.Covers(dot) || isDeferred(dot) })
 	}
 	return nil
 }
 
 // keepLastValues records the local values of a row whose deletion arrived without them, as a deletion
 // marker does. The row then is a tombstone on this node, and can be restored here.
-func (r *Row) keepLastValues(superseded []Version, records []Supersession, localSet causal.Coverage) {
-	superseded = slices.DeleteFunc(superseded, func(local Version) bool {
+func (r *Row) keepLastValues(superseded []Version, records []Supersession, hasOwnRecord func(causal.Dot) bool) {
+	superseded = slices.DeleteFunc(slices.Clone(superseded), func(local Version) bool {
 		return slices.ContainsFunc(records, func(record Supersession) bool {
 			return slices.ContainsFunc(record.Versions, func(remote Version) bool { return remote.Column == local.Column && remote.Value != nil })
 		})
 	})
 	presence := r.GetPresence()
 	deletion := slices.IndexFunc(presence, func(version Version) bool {
-		return version.isEffectiveDeletion() && !localSet.Covers(version.Dot) &&
+		return version.isEffectiveDeletion() && !hasOwnRecord(version.Dot) &&
 			!slices.ContainsFunc(records, func(record Supersession) bool { return record.By.Dot == version.Dot })
 	})
 	if deletion >= 0 && len(superseded) > 0 {

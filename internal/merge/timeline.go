@@ -195,7 +195,6 @@ func (t *Timeline) listVersions() []Version {
 func (t *Timeline) Rewind(past *Row, isUndone func(causal.Dot) bool) error {
 	past.Reset()
 	past.Versions = append(past.Versions, t.row.Versions...)
-	hasConcurrentRecords := false
 	for index := range t.records {
 		record, isComplete := &t.records[index], true
 		if isUndone(record.By.Dot) {
@@ -204,11 +203,10 @@ func (t *Timeline) Rewind(past *Row, isUndone func(causal.Dot) bool) error {
 		if !isComplete {
 			return ErrContentCollected
 		}
-		hasConcurrentRecords = hasConcurrentRecords || slices.ContainsFunc(record.Versions, lacksValue)
 	}
 	// A version that an undone commit superseded stays superseded if a remaining commit did so too.
 	var stillSuperseded map[commit.Reference]bool
-	if hasConcurrentRecords {
+	if len(t.records) > 1 {
 		stillSuperseded = t.collectReferences(func(by causal.Dot) bool { return !isUndone(by) })
 	}
 	past.Versions = slices.DeleteFunc(past.Versions, func(version Version) bool {

@@ -49,6 +49,7 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	n.publishInheritedAccounts()
 	graph := n.store.GetGraph()
 	header := bundleHeader{Recipient: recipient, Vector: graph.GetVector()}
+	header.PendingHistory = n.store.GetGaps().ListRanges()
 	header.Base = slices.DeleteFunc(slices.Clone(n.getContact(recipient).confirmed), func(dot causal.Dot) bool { return !graph.Covers(dot) })
 	base := graph.Expand(header.Base)
 	missing := graph.Expand(header.Vector).ListMissing(base)
@@ -78,7 +79,7 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 }
 
 func (n *Network) writeSnapshot(ctx context.Context, writer *bundleWriter, base causal.Coverage) error {
-	exporter, err := n.store.NewSnapshotExporter(base)
+	exporter, err := n.store.NewSnapshotExporter(snapshot.Request{Base: base})
 	if err != nil {
 		return err
 	}
@@ -137,7 +138,9 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 	if err != nil {
 		return report, err
 	}
-	return report, n.store.Confirm(graph.Expand(header.Vector))
+	confirmed := graph.Expand(header.Vector)
+	confirmed.Truncate(header.PendingHistory)
+	return report, n.store.Confirm(confirmed)
 }
 
 func (n *Network) holdsAll(dots []causal.Dot) bool {

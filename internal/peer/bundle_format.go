@@ -33,6 +33,8 @@ type bundleHeader struct {
 	// Base is what a node must hold to apply the bundle, and Vector what the writer held.
 	Base   causal.Vector `json:"base"`
 	Vector causal.Vector `json:"vector"`
+	// PendingHistory is the part of Vector of which the writer held only the rows.
+	PendingHistory []causal.Range `json:"pending_history,omitempty"`
 }
 
 // recordChain is the hash of the records so far.

@@ -16,7 +16,7 @@ type Replica interface {
 	ApplyArriving(ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch) (commit.ApplyResult, error)
 	Confirm(coverage causal.Coverage) error
 
-	NewSnapshotExporter(peer causal.Coverage) (snapshot.Exporter, error)
+	NewSnapshotExporter(request snapshot.Request) (snapshot.Exporter, error)
 	ListStagedSnapshots() []snapshot.Progress
 	StageSnapshotChunk(chunk []byte) (snapshot.Progress, error)
 	JoinSnapshot(ctx context.Context, id snapshot.ID) (snapshot.JoinResult, error)

@@ -26,7 +26,18 @@ type Manifest struct {
 	// Schema and Settings list only what commits outside the base wrote.
 	Schema   []SchemaRecord
 	Settings []Setting
+	Deferral Deferral
 }
+
+// Deferral says what a snapshot omits of the commits that its sender retains. The receiver requests them after the join.
+type Deferral uint8
+
+// Each deferral includes the previous one.
+const (
+	DeferNothing Deferral = iota
+	DeferLog
+	DeferRowHistory
+)
 
 // Epoch is the sender's record of an epoch. The snapshot holds its commits above both Base and Pruned.
 type Epoch struct {
@@ -70,7 +81,7 @@ func (m *Manifest) Encode() []byte {
 		encoded = binary.AppendUvarint(causal.AppendDot(encoded, setting.Dot), uint64(setting.Clock))
 		encoded = wire.AppendBytes(wire.AppendBytes(encoded, setting.Key), setting.Value)
 	}
-	return entropy.AppendBlock(nil, encoded)
+	return entropy.AppendBlock(nil, append(encoded, byte(m.Deferral)))
 }
 
 // DecodeManifest is the inverse of Manifest.Encode. The result may alias frame.
@@ -92,6 +103,9 @@ func DecodeManifest(frame []byte) (*Manifest, error) {
 		m.Settings = append(m.Settings, Setting{
 			causal.ReadDot(&reader), readClock(&reader, m.Clock), commit.Setting{Key: reader.ReadString(), Value: reader.ReadBytes()},
 		})
+	}
+	if len(reader.Remaining()) > 0 { // version 1 ends here
+		m.Deferral = Deferral(reader.ReadNumber(int(DeferRowHistory)))
 	}
 	if compressed.Finish() != nil || reader.Finish() != nil {
 		return nil, fmt.Errorf("manifest: %w", wire.ErrMalformed)

@@ -25,6 +25,14 @@ type JoinResult struct {
 	RowCount    int64  // rows and deletion markers received
 }
 
+// Request describes the snapshot that a receiver needs.
+type Request struct {
+	// Base is commits that the receiver holds. A nil Base requests everything.
+	Base causal.Coverage
+	// CanBackfill means that the receiver can request commits after the join, as it can over a link.
+	CanBackfill bool
+}
+
 // Exporter yields the chunks of one snapshot; statesync.Exporter documents its methods.
 type Exporter interface {
 	GetID() ID

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"runtime"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -17,7 +16,6 @@ import (
 	"meshdb/internal/commitlog"
 	"meshdb/internal/derive"
 	"meshdb/internal/kv"
-	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/snapshot"
 	"meshdb/internal/store"
@@ -35,10 +33,12 @@ const (
 var frameEncoderSlots = semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxFrameEncoderCount)))
 
 // NeedsStateSync reports whether a peer that holds the commits in peer needs a snapshot: it is empty, or
-// it lacks a commit that this node has pruned.
+// it lacks a commit that this node has pruned or has yet to receive.
 func (r *Replica) NeedsStateSync(peer causal.Coverage) bool {
+	gaps := r.GetGaps()
 	return slices.ContainsFunc(r.GetGraph().ListRecords(), func(record causal.EpochRecord) bool {
-		return len(peer) == 0 || peer[record.Epoch] < record.Pruned
+		return len(peer) == 0 || peer[record.Epoch] < record.Pruned ||
+			gaps.Overlaps(causal.Range{Epoch: record.Epoch, First: peer[record.Epoch] + 1, Last: record.Last})
 	})
 }
 
@@ -52,6 +52,8 @@ type Exporter struct {
 	manifest       *snapshot.Manifest
 	loggedRanges   commitlog.RangeSet
 	maxFrameBytes  int // of stored rows
+	// readsHistory is false if the receiver can rebuild all history from its own rows and the deferred commits.
+	readsHistory bool
 
 	// starts has an element for each frame up to the current one, whose chunks are in chunks.
 	starts    []frameStart
@@ -99,15 +101,18 @@ type encodedFrame struct {
 type frameEncoder func() ([]byte, error)
 
 // NewSnapshotExporter returns an exporter of the latest view, for any store that holds at least the
-// commits in peer. A nil peer exports everything.
-func (r *Replica) NewSnapshotExporter(peer causal.Coverage) (snapshot.Exporter, error) {
+// commits in request.Base.
+func (r *Replica) NewSnapshotExporter(request snapshot.Request) (snapshot.Exporter, error) {
 	view := r.AcquireView()
-	e := &Exporter{view: view, tables: derive.ListTables(view.GetCatalog()), base: maps.Clone(peer)}
+	e := &Exporter{view: view, tables: derive.ListTables(view.GetCatalog()), base: maps.Clone(request.Base)}
 	e.maxFrameBytes = min(r.GetOptions().StepBytes/8, snapshot.MaxBlockBytes)
 	if err := errors.Join(r.ReadRandom(e.id[:]), e.buildManifest()); err != nil {
 		view.Release()
 		return nil, fmt.Errorf("starting a snapshot: %w", err)
 	}
+	e.manifest.Deferral = chooseDeferral(view, slices.Collect(maps.Values(e.loggedRanges)), request.CanBackfill)
+	e.readsHistory = e.manifest.Deferral != snapshot.DeferRowHistory ||
+		slices.ContainsFunc(e.manifest.Epochs, func(epoch snapshot.Epoch) bool { return epoch.Base < epoch.Pruned })
 	return e, nil
 }
 
@@ -246,103 +251,6 @@ func (e *Exporter) readFrame(position exportPosition) (frameEncoder, exportPosit
 	default:
 		return e.readLogFrame(position)
 	}
-}
-
-// rowFrame is the stored rows of one frame, each with its whole history inline.
-type rowFrame struct {
-	rows         kv.Run
-	blocks       []rowFrameBlock
-	scannedBytes int
-	encoder      snapshot.RowEncoder
-}
-
-type rowFrameBlock struct {
-	table    commit.TableID
-	rowCount int
-}
-
-// rowFramePool keeps the buffers of frames, whose growth would cost a sixth of an export's processor time.
-var rowFramePool = sync.Pool{New: func() any { return new(rowFrame) }}
-
-func (e *Exporter) readRowFrame(position exportPosition) (frameEncoder, exportPosition, error) {
-	frame := rowFramePool.Get().(*rowFrame)
-	frame.rows.Reset()
-	frame.rows.Data = slices.Grow(frame.rows.Data, e.maxFrameBytes)
-	frame.blocks, frame.scannedBytes = nil, 0
-	encode := func() ([]byte, error) {
-		encoded, err := frame.encode(e.base)
-		if err == nil {
-			rowFramePool.Put(frame)
-		}
-		return encoded, err
-	}
-	for ; position.tableIndex < len(e.tables); position.tableIndex++ {
-		var isFull bool
-		var err error
-		if position.key, isFull, err = e.readRows(frame, e.tables[position.tableIndex].ID, position.key); isFull || err != nil {
-			return encode, position, err
-		}
-	}
-	if len(e.loggedRanges) == 0 {
-		return encode, exportPosition{section: sectionEnd}, nil
-	}
-	return encode, exportPosition{section: sectionLog}, nil
-}
-
-// readRows adds to frame the changed rows of a table from firstKey on, until the frame is full.
-func (e *Exporter) readRows(frame *rowFrame, table commit.TableID, firstKey []byte) (nextKey []byte, isFull bool, err error) {
-	rows := e.view.GetState().NewCursor(kv.GetRowSpace(table))
-	defer kv.CloseCursor(rows, &err)
-	var row merge.Row
-	for valid := rows.Seek(firstKey); valid; valid = rows.Next() {
-		key, stored := rows.GetKey(), rows.GetValue()
-		if frame.scannedBytes >= maxScannedFrameBytes {
-			return bytes.Clone(key), true, nil
-		}
-		frame.scannedBytes += len(key) + len(stored)
-		// This scan is the serial part of an export, so a first copy skips the decoding.
-		if len(e.base) > 0 {
-			if err := row.Decode(stored); err != nil {
-				return nil, false, kv.MarkCorrupt(err)
-			} else if !row.HasVersionOutside(e.base) {
-				continue
-			}
-		}
-		if merge.HasArchiveEncoding(stored) {
-			// The history ends a row's encoding, so the archived records can follow it.
-			if stored, err = derive.AppendArchive(slices.Clip(stored), e.view.GetState(), table, key); err != nil {
-				return nil, false, err
-			}
-		}
-		if rowCount := len(frame.rows.Entries); rowCount == snapshot.MaxBlockRowCount ||
-			rowCount > 0 && len(frame.rows.Data)+len(key)+len(stored) > e.maxFrameBytes {
-			return bytes.Clone(key), true, nil
-		}
-		if len(frame.blocks) == 0 || frame.blocks[len(frame.blocks)-1].table != table {
-			frame.blocks = append(frame.blocks, rowFrameBlock{table: table})
-		}
-		frame.rows.Add(key, stored)
-		frame.blocks[len(frame.blocks)-1].rowCount++
-	}
-	return nil, false, nil
-}
-
-func (f *rowFrame) encode(base causal.Coverage) ([]byte, error) {
-	var frame snapshot.Frame
-	var row merge.Row
-	var delta merge.RowDelta
-	entries := f.rows.Entries
-	f.encoder.Reserve(len(f.rows.Data))
-	for _, block := range f.blocks {
-		for _, stored := range entries[:block.rowCount] {
-			if err := errors.Join(row.Decode(f.rows.GetValue(stored)), delta.Extract(&row, base)); err != nil {
-				return nil, kv.MarkCorrupt(err)
-			}
-			f.encoder.Add(f.rows.GetKey(stored), &delta)
-		}
-		frame.Blocks, entries = append(frame.Blocks, f.encoder.Finish(block.table)), entries[block.rowCount:]
-	}
-	return frame.Encode(), nil
 }
 
 // readLogFrame reads the view's log itself: ReadSegments would refuse the commits that were pruned since.

@@ -12,6 +12,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/kv"
 	"meshdb/internal/schema"
 	"meshdb/internal/snapshot"
@@ -43,7 +44,7 @@ func (r *Replica) JoinSnapshot(ctx context.Context, id snapshot.ID) (snapshot.Jo
 		return snapshot.JoinResult{}, fmt.Errorf("joining snapshot %s: %w", id, err)
 	}
 	// The join stands whatever happens to these, and the next sync or collection repeats them.
-	err = errors.Join(r.DiscardSnapshot(id), r.Confirm(join.remoteSet))
+	err = r.DiscardSnapshot(id)
 	if join.hasStaleLog {
 		_, trimErr := r.TrimLog(ctx)
 		err = errors.Join(err, trimErr)
@@ -85,7 +86,8 @@ func (r *Replica) installSnapshot(ctx context.Context, id snapshot.ID) (*snapsho
 
 // snapshotJoin is a merge job whose writes are spilled to disk step by step, and installed at once.
 type snapshotJoin struct {
-	job                 *store.MergeJob
+	job *store.MergeJob
+	// logSpill also has the superseded rows.
 	rowSpill, logSpill  *kv.Spill
 	localSet, remoteSet causal.Coverage
 	// hasStaleLog is true if the join prunes commits that the log holds; see addEpoch.
@@ -125,6 +127,7 @@ func (j *snapshotJoin) prepare(reader *chunkReader) error {
 func (j *snapshotJoin) joinFrames(reader *chunkReader) (err error) {
 	rows := &rowJoin{
 		SteppedFold: j.job.NewSteppedFold(j.rowSpill), catalog: j.job.Result.After.Catalog, localSet: j.localSet, remoteSet: j.remoteSet,
+		job: j.job, superseded: j.logSpill,
 	}
 	var frame *snapshot.Frame
 	for err == nil && !reader.staged.IsComplete && (frame == nil || len(frame.Segments) == 0) {
@@ -144,6 +147,12 @@ func (j *snapshotJoin) joinFrames(reader *chunkReader) (err error) {
 
 // joinLog joins the segments of frame, which can be nil, and of the remaining frames.
 func (j *snapshotJoin) joinLog(reader *chunkReader, frame *snapshot.Frame) (err error) {
+	if j.job.Admission.AddedGap != nil {
+		if frame != nil && len(frame.Segments) > 0 {
+			return fmt.Errorf("%w: it defers its commits, and holds some", snapshot.ErrInvalid)
+		}
+		return nil
+	}
 	log := newLogJoin(j.job, j.logSpill)
 	for frame != nil {
 		if err := log.addSegments(frame.Segments); err != nil {
@@ -186,6 +195,9 @@ func (j *snapshotJoin) admitCommitSet(manifest *snapshot.Manifest) error {
 	if err := j.expandRemoteSet(manifest, records); err != nil {
 		return err
 	}
+	if manifest.Deferral != snapshot.DeferNothing {
+		j.job.Admission.AddedGap = &commitlog.Gap{LacksRowHistory: manifest.Deferral == snapshot.DeferRowHistory}
+	}
 	var behind []snapshot.Epoch
 	for _, remote := range manifest.Epochs {
 		local, isKnown := records[remote.Epoch]
@@ -197,7 +209,7 @@ func (j *snapshotJoin) admitCommitSet(manifest *snapshot.Manifest) error {
 			return fmt.Errorf("%w: commit %s is in this process's epoch, but was not written by it", commit.ErrHashMismatch, remote.GetTip())
 		case remote.Last > local.Last:
 			j.addEpoch(remote.EpochRecord, local)
-		case local.Pruned < remote.Last && remote.Last < local.Last:
+		case local.Pruned < remote.Last && remote.Last < local.Last && !j.job.Base.GetGaps().Contains(remote.GetTip()):
 			behind = append(behind, remote)
 		}
 	}
@@ -239,10 +251,16 @@ func (j *snapshotJoin) expandRemoteSet(manifest *snapshot.Manifest, records map[
 // addEpoch admits an epoch in which the sender is ahead. The log holds a suffix of each epoch, so if the
 // sender has pruned a commit that this node lacks, the earlier commits are pruned here too.
 func (j *snapshotJoin) addEpoch(remote, local causal.EpochRecord) {
+	pending := commitlog.GapRange{
+		Range: causal.Range{Epoch: remote.Epoch, First: max(local.Last, remote.Pruned) + 1, Last: remote.Last}, LastHash: remote.Hash,
+	}
 	if remote.Pruned <= local.Last {
-		remote.Pruned = local.Pruned
+		remote.Pruned, pending.PreviousHash = local.Pruned, local.Hash
 	} else if local.Pruned < local.Last {
 		j.hasStaleLog = true
+	}
+	if gap := j.job.Admission.AddedGap; gap != nil && pending.First <= pending.Last {
+		gap.Ranges = append(gap.Ranges, pending)
 	}
 	j.job.Admission.Records[remote.Epoch] = remote
 	j.result.CommitCount += remote.Last - local.Last

@@ -78,23 +78,23 @@ func (l *logJoin) runStep() error {
 		}
 		logged = append(logged, commitlog.SplitBatch(admitted)...)
 	}
-	return l.appendToLog(logged)
+	return appendToLog(l.job, l.spilled, logged)
 }
 
 // appendToLog adds one log entry for each batch, and spills the large bodies.
-func (l *logJoin) appendToLog(batches []commit.Batch) error {
+func appendToLog(job *store.MergeJob, spilled *kv.Spill, batches []commit.Batch) error {
 	entries := make([]commitlog.Entry, len(batches))
-	err := l.job.Pool.Run(len(batches), func(index int) error {
+	err := job.Pool.Run(len(batches), func(index int) error {
 		entries[index] = commitlog.NewEntry(batches[index])
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	if err := l.job.Store.GetLog().SpillBodies(l.job.Pool, l.spilled, entries); err != nil {
+	if err := job.Store.GetLog().SpillBodies(job.Pool, spilled, entries); err != nil {
 		return err
 	}
-	l.job.Admission.LogEntries = append(l.job.Admission.LogEntries, entries...)
+	job.Admission.LogEntries = append(job.Admission.LogEntries, entries...)
 	return nil
 }
 

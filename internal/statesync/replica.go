@@ -1,8 +1,9 @@
 // Package statesync transfers rows instead of commits: it exports what a peer lacks of a view, stages the received
-// chunks durably, and joins them into a store as one merge job.
+// chunks durably, and joins them into a store as one merge job. A long log follows the join (backfill.go).
 package statesync
 
 import (
+	"errors"
 	"fmt"
 
 	"meshdb/internal/causal"
@@ -41,8 +42,8 @@ func (r *Replica) ReadSegments(ranges []causal.Range, visit func(*commit.Segment
 	view := r.AcquireView()
 	defer view.Release()
 	err := view.ReadSegments(ranges, visit)
-	if kv.IsDamage(err) && r.CheckFiles(r.GetLifetime()) == nil {
-		// The peer then asks for a state sync, which sends the rows and whatever the repaired log holds.
+	if errors.Is(err, commitlog.ErrHistoryPending) || kv.IsDamage(err) && r.CheckFiles(r.GetLifetime()) == nil {
+		// The peer then asks for a state sync, which sends the rows and whatever the log holds.
 		return fmt.Errorf("%w: %w", commitlog.ErrPruned, err)
 	}
 	return err

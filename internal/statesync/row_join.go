@@ -6,16 +6,20 @@ import (
 	"fmt"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/derive"
 	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/snapshot"
+	"meshdb/internal/store"
 )
 
 // rowJoin runs a snapshot's rows through a derive.SteppedFold, one step per frame.
 type rowJoin struct {
 	*derive.SteppedFold
+	job                 *store.MergeJob
+	superseded          *kv.Spill // receives the entries of kv.KindSuperseded
 	catalog             *schema.Catalog
 	localSet, remoteSet causal.Coverage
 	previous            snapshot.RowBlock // only Table and LastKey are set
@@ -41,9 +45,20 @@ func (r *rowJoin) addBlocks(blocks []snapshot.RowBlock) error {
 }
 
 func (r *rowJoin) joinBlock(updater *derive.RowUpdater, block *snapshot.RowBlock) error {
+	gap, editor := r.job.Admission.AddedGap, newSupersededEditor(r.job.Base, updater)
 	err := block.Decode(func(key []byte, delta *merge.RowDelta) error {
-		return updater.EditRow(key, func(row *merge.Row) error { return row.Join(delta, r.localSet, r.remoteSet) })
+		if gap == nil || !gap.LacksRowHistory || len(gap.Ranges) == 0 {
+			return updater.EditRow(key, func(row *merge.Row) error { return row.Join(delta, r.localSet, r.remoteSet) })
+		}
+		return editor.editRow(key, func(row, superseded *merge.Row) error {
+			return row.JoinDeferred(delta, r.localSet, r.remoteSet, superseded, gap.Contains)
+		})
 	})
+	if kv.CloseCursor(editor.stored, &err); err == nil {
+		writes := kv.Layer{}
+		writes.AddRun(kv.GetSupersededSpace(block.Table), &editor.changes)
+		err = r.superseded.AddLayer(concurrent.Pool{Context: r.job.Pool.Context, Size: 1}, writes)
+	}
 	if errors.Is(err, snapshot.ErrInvalidBlock) || errors.Is(err, merge.ErrInvalidDelta) ||
 		errors.Is(err, merge.ErrMalformedKey) && !errors.Is(err, kv.ErrCorrupt) {
 		return markInvalidSnapshot(err)

@@ -27,8 +27,12 @@ type Admission struct {
 	SchemaRecords []schema.Record
 	Settings      map[string]SettingVersion
 	LogEntries    []commitlog.Entry
-	lastLocal     causal.Dot // zero unless the commits were written here
-	isCollection  bool       // the write frees disk space, so it may use the reserve
+	// AddedGap, if not nil, has admitted commits that the log receives later. The write reserves its positions.
+	AddedGap *commitlog.Gap
+	// RemainingGap, if not nil, is what remains of the first gap, into which LogEntries go.
+	RemainingGap *commitlog.Gap
+	lastLocal    causal.Dot // zero unless the commits were written here
+	isCollection bool       // the write frees disk space, so it may use the reserve
 }
 
 // recordSource has the epoch records of the commit set that an admission extends.
@@ -146,11 +150,8 @@ func (a *Admission) write(batch *pebble.Batch, current *View, after derive.State
 	if limit := causal.GetClockLimit(next.commitCount); a.Clock > limit {
 		return next, fmt.Errorf("%w: its clock %d is above the limit of %d", derive.ErrInvalidCommit, a.Clock, limit)
 	}
-	for _, added := range a.LogEntries {
-		if err := added.Write(batch, next.nextPosition); err != nil {
-			return next, err
-		}
-		next.nextPosition++
+	if err := a.writeLog(batch, &next); err != nil {
+		return next, err
 	}
 	for _, record := range a.SchemaRecords {
 		if err := writeSchemaRecord(batch, record); err != nil {

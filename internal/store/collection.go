@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"meshdb/internal/age"
@@ -19,6 +20,8 @@ const (
 	maxCollectionInterval = 24 * time.Hour
 	// agePollInterval bounds how late RunCollector notices downtime that a peer has confirmed.
 	agePollInterval = 10 * time.Minute
+	// maxGapAge is how long collection waits for history that no peer delivers.
+	maxGapAge = 90 * 24 * time.Hour
 )
 
 // CollectionResult counts what CollectGarbage removed.
@@ -65,8 +68,8 @@ func (s *Store) RunCollector(ctx context.Context, retention time.Duration) {
 	}
 }
 
-// findExpiredCommits returns the commits that arrived at least olderThan ago, except unconfirmed ones and
-// erasures that are in a conflict.
+// findExpiredCommits returns the commits that arrived at least olderThan ago, except unconfirmed ones, those
+// in a gap of the log, and erasures that are in a conflict.
 func (s *Store) findExpiredCommits(olderThan time.Duration) (causal.Coverage, error) {
 	if olderThan < 0 {
 		return nil, fmt.Errorf("the age %s of the history to collect must not be negative", olderThan)
@@ -78,13 +81,14 @@ func (s *Store) findExpiredCommits(olderThan time.Duration) (causal.Coverage, er
 	if err != nil {
 		return nil, err
 	}
-	for _, unconfirmed := range s.ListUnconfirmed() {
-		if expired[unconfirmed.Epoch] = min(expired[unconfirmed.Epoch], unconfirmed.First-1); expired[unconfirmed.Epoch] == 0 {
-			delete(expired, unconfirmed.Epoch)
-		}
+	abandoned, err := s.age.FindArrivedCommits(maxGapAge)
+	if err != nil {
+		return nil, err
 	}
 	view := s.AcquireView()
 	defer view.Release()
+	expired.Truncate(s.ListUnconfirmed())
+	expired.Truncate(slices.DeleteFunc(view.GetGaps().ListRanges(), func(pending causal.Range) bool { return pending.Last <= abandoned[pending.Epoch] }))
 	for _, open := range view.GetCatalog().Conflicts {
 		if open.NeedsHistory() {
 			delete(expired, open.Commit.Epoch) // a schema commit is the first of its epoch

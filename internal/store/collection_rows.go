@@ -72,6 +72,10 @@ func (c *rowCollector) runStep(ctx context.Context, tableID commit.TableID, firs
 	defer c.store.mergeLock.release()
 	job := c.store.StartMergeJob(ctx)
 	defer job.Close()
+	if len(job.Base.GetGaps().SelectLackingRowHistory()) > 0 {
+		// A missing record can need a value in an expired one, and the pins depend on missing records.
+		return nil, false, nil
+	}
 	job.Admission.isCollection = true
 	base := job.Base.state
 	if base.Counts[tableID].Tombstones > 0 || slices.ContainsFunc(base.Catalog.Tables[tableID].ForeignKeys, detachesOnDelete) {

@@ -30,9 +30,9 @@ func (s *Store) runSealer(ctx context.Context) {
 func (s *Store) SealLog(ctx context.Context, tailWeight int) error {
 	// A view bounds the work to durable entries. Pebble itself has the sealer's earlier results.
 	view := s.AcquireView()
-	end := view.summary.nextPosition
+	end, gaps := view.summary.nextPosition, view.GetGaps()
 	view.Release()
-	hasCombined, err := s.log.Seal(ctx, end, tailWeight)
+	hasCombined, err := s.log.Seal(ctx, end, gaps, tailWeight)
 	if err != nil || !hasCombined {
 		return err
 	}

@@ -2,12 +2,14 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/derive"
 	"meshdb/internal/kv"
 	"meshdb/internal/schema"
@@ -22,6 +24,8 @@ type summary struct {
 	heads        []causal.Dot
 	lastLocal    causal.Dot // the last commit written on this disk
 	nextPosition uint64     // of the next log entry
+	// gaps is stored under a key of its own.
+	gaps commitlog.Gaps
 	// settingsGeneration is not stored.
 	settingsGeneration uint64
 }
@@ -40,7 +44,8 @@ func loadSummary(reader pebble.Reader) (result summary, err error) {
 	result.commitCount, result.clock, result.nextPosition = decoder.ReadUint64(), causal.Clock(decoder.ReadUint64()), decoder.ReadUint64()
 	copy(result.commitSet[:], decoder.ReadFixed(len(result.commitSet)))
 	result.lastLocal, result.heads = causal.ReadDot(&decoder), causal.ReadDots(&decoder)
-	return result, kv.MarkCorrupt(decoder.Finish())
+	result.gaps, err = commitlog.LoadGaps(reader)
+	return result, cmp.Or(err, kv.MarkCorrupt(decoder.Finish()))
 }
 
 func writeEpochRecord(batch *pebble.Batch, record causal.EpochRecord) error {

@@ -45,6 +45,8 @@ type Options struct {
 	// StepBytes scales the steps of a collection, a state sync and a large merge, and so their memory. It can only be
 	// below the default.
 	StepBytes int
+	// MinDeferredWeight is the number of operations from which a state sync over a link sends the log after the join.
+	MinDeferredWeight int
 	// BeforeInstall is called by each merge job between computing its writes and installing them. The
 	// function can make small local commits.
 	BeforeInstall func()
@@ -57,6 +59,8 @@ const (
 	defaultCacheBytes = 48 << 20
 	// maxGroupedRowCount keeps a transaction's time under the write lock to a few milliseconds.
 	maxGroupedRowCount = 512
+	// minDeferredWeight is about 1.7 MB of log: 7 s at 2 Mbit/s.
+	minDeferredWeight = 65536
 )
 
 func (o Options) withDefaults() Options {
@@ -67,6 +71,7 @@ func (o Options) withDefaults() Options {
 	o.WorkerCount = cmp.Or(o.WorkerCount, runtime.GOMAXPROCS(0))
 	o.MaxBatchEntryCount = cmp.Or(o.MaxBatchEntryCount, maxBatchEntryCount)
 	o.MaxGroupedRowCount = cmp.Or(o.MaxGroupedRowCount, maxGroupedRowCount)
+	o.MinDeferredWeight = cmp.Or(o.MinDeferredWeight, minDeferredWeight)
 	o.StepBytes = min(cmp.Or(o.StepBytes, maxStepBytes), maxStepBytes)
 	if o.Now == nil {
 		o.Now = time.Now

@@ -45,13 +45,16 @@ type retentionFleet struct {
 	writtenDuringJoin map[causal.Dot]bool
 }
 
-// TestCollectionAndStateSyncNeverChangeTheResult runs MESHDB_SEED_COUNT histories, 12 by default.
-func TestCollectionAndStateSyncNeverChangeTheResult(t *testing.T) {
-	seedCount, err := strconv.Atoi(os.Getenv("MESHDB_SEED_COUNT"))
-	if err != nil {
-		seedCount = 12
+// getSeedCount returns MESHDB_SEED_COUNT, 12 by default.
+func getSeedCount() int {
+	if seedCount, err := strconv.Atoi(os.Getenv("MESHDB_SEED_COUNT")); err == nil {
+		return seedCount
 	}
-	for seed := range seedCount {
+	return 12
+}
+
+func TestCollectionAndStateSyncNeverChangeTheResult(t *testing.T) {
+	for seed := range getSeedCount() {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			fleet := newRetentionFleet(t, uint64(seed))
@@ -83,6 +86,7 @@ func newRetentionFleet(t *testing.T, seed uint64) *retentionFleet {
 			options.Now = func() time.Time { return time.Unix(1_800_000_000, 0).Add(f.uptime) }
 			options.MaxBatchEntryCount = 1 + 100*(index%2)
 			options.StepBytes = 64 * (index / 2)
+			deferEveryLog(options)
 			options.BeforeInstall = func() {
 				if write := f.writeDuringInstall; write != nil {
 					f.writeDuringInstall = nil

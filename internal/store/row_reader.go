@@ -2,6 +2,7 @@ package store
 
 import (
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/derive"
 	"meshdb/internal/kv"
 	"meshdb/internal/merge"
@@ -31,9 +32,18 @@ func (r *RowReader) GetRow(key []byte) (*merge.Row, error) {
 	return &r.row, kv.MarkCorrupt(r.row.Decode(stored))
 }
 
-// GetHistory returns the retained supersessions of row, which is at key, in no particular order.
+// GetHistory returns the retained supersessions of row, which is at key, in no particular order. It fails with
+// commitlog.ErrHistoryPending if some have not arrived.
 func (r *RowReader) GetHistory(key []byte, row *merge.Row) ([]merge.Supersession, error) {
-	return derive.LoadHistory(r.view.state, r.table, key, row)
+	return r.view.loadHistory(r.table, key, row)
+}
+
+func (v *View) loadHistory(table commit.TableID, key []byte, row *merge.Row) ([]merge.Supersession, error) {
+	records, err := derive.LoadHistory(v.state, table, key, row)
+	if gaps := v.GetGaps().SelectLackingRowHistory(); err == nil && len(gaps) > 0 && row.HasVersionOf(records, gaps.Contains) {
+		return nil, commitlog.ErrHistoryPending
+	}
+	return records, err
 }
 
 // Close releases the reader.
@@ -66,7 +76,7 @@ func (r *RowReaders) GetRow(table commit.TableID, key []byte) (*merge.Row, error
 
 // GetHistory is RowReader.GetHistory.
 func (r *RowReaders) GetHistory(table commit.TableID, key []byte, row *merge.Row) ([]merge.Supersession, error) {
-	return derive.LoadHistory(r.state, table, key, row)
+	return r.loadHistory(table, key, row)
 }
 
 // Close releases the readers. GetRow has returned any read error.

@@ -138,7 +138,7 @@ func TestRestoredAndClonedDisksGetTheirCommitsBackFromPrunedPeer(t *testing.T) {
 func TestTransferResumesAfterPowerLossWhileTheSenderCollects(t *testing.T) {
 	clinic := newWard(t, "clinic", 40, useSmallSteps)
 	expected := clinic.GetDigest()
-	exporter, err := clinic.NewSnapshotExporter(nil)
+	exporter, err := clinic.NewSnapshotExporter(snapshot.Request{})
 	require.NoError(t, err)
 	defer exporter.Close()
 	deletePatients(clinic, 0, 40)

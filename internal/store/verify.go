@@ -144,7 +144,19 @@ func (v *View) verifyLog(ctx context.Context, report *VerifyReport) error {
 		return err
 	}
 	verified := map[causal.Epoch]causal.EpochRecord{}
-	err = commitlog.ScanEntries(v.state.State, 0, func(_ uint64, stored *commitlog.Entry) error {
+	gaps := v.GetGaps()
+	skipGaps := func(position uint64) {
+		for ; len(gaps) > 0 && gaps[0].NextPosition < position; gaps = gaps[1:] {
+			for _, pending := range gaps[0].Ranges {
+				if pending.First != max(verified[pending.Epoch].Last, records[pending.Epoch].Pruned)+1 {
+					report.addProblem("the pending history of epoch %016x does not continue the log", uint64(pending.Epoch))
+				}
+				verified[pending.Epoch] = causal.EpochRecord{Last: pending.Last, Hash: pending.LastHash}
+			}
+		}
+	}
+	err = commitlog.ScanEntries(v.state.State, 0, func(position uint64, stored *commitlog.Entry) error {
+		skipGaps(position)
 		commits, err := stored.LoadCommits(v.state.State)
 		for index := range commits {
 			held := &commits[index]
@@ -167,6 +179,7 @@ func (v *View) verifyLog(ctx context.Context, report *VerifyReport) error {
 	if err != nil {
 		return err
 	}
+	skipGaps(v.summary.nextPosition)
 	var actual summary
 	for epoch, record := range records {
 		if last := verified[epoch]; record.Pruned < record.Last && (last.Last != record.Last || last.Hash != record.Hash) {

@@ -57,7 +57,7 @@ func (s *Store) newView(after derive.State, newSummary summary) *View {
 		summary:    newSummary,
 		superseded: make(chan struct{}),
 	}
-	view.Reader = s.log.NewReader(view.state.State)
+	view.Reader = s.log.NewReader(view.state.State, newSummary.gaps)
 	return view.Retain()
 }
 

@@ -26,9 +26,15 @@ func (n *Node) GetTotalCounts() store.TableCounts {
 }
 
 // ExportSnapshot returns the chunks of a snapshot for a peer that holds coverage.
-func (n *Node) ExportSnapshot(coverage causal.Coverage) (chunks [][]byte) {
+func (n *Node) ExportSnapshot(coverage causal.Coverage) [][]byte {
 	n.t.Helper()
-	exporter, err := n.NewSnapshotExporter(coverage)
+	return n.ExportRequested(snapshot.Request{Base: coverage})
+}
+
+// ExportRequested returns the chunks of the snapshot that answers request.
+func (n *Node) ExportRequested(request snapshot.Request) (chunks [][]byte) {
+	n.t.Helper()
+	exporter, err := n.NewSnapshotExporter(request)
 	require.NoError(n.t, err)
 	defer exporter.Close()
 	for isLast := false; !isLast; {
@@ -56,6 +62,7 @@ func (n *Node) PullSnapshot(source *Node) snapshot.JoinResult {
 	n.t.Helper()
 	result, err := n.JoinSnapshot(context.Background(), n.StageSnapshot(source.ExportSnapshot(n.GetCoverage())))
 	require.NoError(n.t, err)
+	require.NoError(n.t, n.Confirm(source.GetCoverage()))
 	require.NoError(n.t, source.Confirm(n.GetCoverage()))
 	return result
 }

@@ -1,0 +1,63 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commitlog"
+	"meshdb/internal/kv"
+)
+
+// GetGaps returns the gaps of the latest view's log. They include those of every commit that the graph had before the call.
+func (s *Store) GetGaps() commitlog.Gaps {
+	s.viewMutex.Lock()
+	defer s.viewMutex.Unlock()
+	return s.view.GetGaps()
+}
+
+// AbandonHistory prunes the commits in coverage, because a gap contains the last of each epoch and no peer retains them.
+func (s *Store) AbandonHistory(ctx context.Context, coverage causal.Coverage) error {
+	prunedCount, err := s.pruneCommits(ctx, coverage)
+	if err != nil {
+		return err
+	}
+	s.options.Logger.Info("pruned commits whose history the peers no longer retain", "commits", prunedCount)
+	_, err = s.TrimLog(ctx)
+	return err
+}
+
+// writeLog adds the log entries and the changed gaps to batch, and updates next.
+func (a *Admission) writeLog(batch *pebble.Batch, next *summary) error {
+	previous, position := next.gaps, &next.nextPosition
+	if a.RemainingGap != nil {
+		remaining := *a.RemainingGap
+		next.gaps, position = append(commitlog.Gaps{&remaining}, previous[1:]...), &remaining.NextPosition
+	}
+	for _, added := range a.LogEntries {
+		if err := added.Write(batch, *position); err != nil {
+			return err
+		}
+		*position++
+	}
+	if a.AddedGap != nil {
+		added := *a.AddedGap
+		added.NextPosition = next.nextPosition
+		added.EndPosition = added.NextPosition + uint64(causal.CountCommits(added.ListRanges()))
+		next.gaps, next.nextPosition = append(slices.Clip(next.gaps), &added), added.EndPosition
+	}
+	if len(next.gaps) == 0 || !a.lastLocal.IsZero() {
+		return nil
+	}
+	if next.gaps = next.gaps.RemovePruned(func(epoch causal.Epoch) uint64 { return a.GetRecord(epoch).Pruned }); slices.Equal(next.gaps, previous) {
+		return nil
+	}
+	if len(previous.SelectLackingRowHistory()) > 0 && len(next.gaps.SelectLackingRowHistory()) == 0 {
+		if err := batch.DeleteRange([]byte{kv.KindSuperseded}, []byte{kv.KindSuperseded + 1}, nil); err != nil {
+			return err
+		}
+	}
+	return next.gaps.Write(batch)
+}
