@@ -77,6 +77,7 @@ type greeting struct {
 	IsOneShot  bool              `json:"one_shot,omitempty"`
 	Uptime     age.UptimeReading `json:"uptime,omitzero"`
 	Version    string            `json:"version,omitempty"`
+	Site       siteMember        `json:"site,omitzero"`
 }
 
 func dialSocket(ctx context.Context, address string) (net.Conn, error) {

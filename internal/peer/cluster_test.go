@@ -34,9 +34,17 @@ type testNode struct {
 	name        string
 	directory   string
 	address     string
+	isReachable bool // its listener appears not to be on loopback
 	network     *Network
 	clockOffset atomic.Int64
 	log         logBuffer
+}
+
+// wildcardListener is a loopback listener that reports the unspecified address.
+type wildcardListener struct{ net.Listener }
+
+func (l wildcardListener) Addr() net.Addr {
+	return &net.TCPAddr{IP: net.IPv4zero, Port: l.Listener.Addr().(*net.TCPAddr).Port}
 }
 
 type logBuffer struct {
@@ -89,6 +97,9 @@ func (n *testNode) start(options Options) {
 	listener, err := net.Listen("tcp", n.address)
 	require.NoError(n.t, err)
 	n.address, options.Store, options.Listener = listener.Addr().String(), n.Store, listener
+	if n.isReachable {
+		options.Listener = wildcardListener{listener}
+	}
 	if options.AdvertisedAddress == "self" {
 		options.AdvertisedAddress = n.address
 	}
@@ -217,6 +228,8 @@ type testProxy struct {
 	pauseAfterBytes atomic.Int64
 	// corruptAtByte, if not zero, inverts that byte of each connection.
 	corruptAtByte atomic.Int64
+	// silentConnectionCount is the number of next connections that lose all their bytes.
+	silentConnectionCount atomic.Int64
 	// cutConnectionCount is the number of next connections that are closed at once.
 	cutConnectionCount atomic.Int64
 	forwardedBytes     atomic.Int64
@@ -241,6 +254,10 @@ func startProxy(t testing.TB, target string) *testProxy {
 
 func (p *testProxy) forward(ctx context.Context, client net.Conn, target string) {
 	defer client.Close()
+	if p.silentConnectionCount.Add(-1) >= 0 {
+		_, _ = io.Copy(io.Discard, client)
+		return
+	}
 	if p.cutConnectionCount.Add(-1) >= 0 {
 		return
 	}

@@ -34,8 +34,10 @@ type connection struct {
 	isOneShot      bool
 	lastReceivedAt time.Duration // since Network.startedAt
 	// isLossRecorded is set once the link's ListLost is in the Loss.
-	isLossRecorded bool
-	id             uint64
+	isLossRecorded  bool
+	id              uint64
+	site            siteMember
+	referredAddress string
 	// sentReportNumber is the number of the last contact report that was considered for this connection.
 	sentReportNumber uint64
 
@@ -85,18 +87,12 @@ func (n *Network) accept(socket net.Conn) error {
 	return err
 }
 
-// dial opens a connection. It calls reportConnected between the TCP and TLS handshakes.
-func (n *Network) dial(ctx context.Context, address string, isOneShot bool, reportConnected func()) (*connection, error) {
-	socket, err := dialSocket(ctx, address)
+func (n *Network) dialOneShot(ctx context.Context, address string) (*connection, error) {
+	opened, err := dialChannel(ctx, n.tlsConfig, address, &n.byteTotals)
 	if err != nil {
 		return nil, err
 	}
-	reportConnected()
-	opened, err := openChannel(ctx, n.tlsConfig, socket, tls.Client, &n.byteTotals)
-	if err != nil {
-		return nil, err
-	}
-	return n.startConnection(&connection{channel: opened, address: address, isOutbound: true, isOneShot: isOneShot})
+	return n.startConnection(&connection{channel: opened, address: address, isOutbound: true, isOneShot: true})
 }
 
 // startConnection authorizes the peer and starts the protocol, without waiting for the peer's greeting.
@@ -108,6 +104,7 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 	}
 	n.publishInheritedAccounts()
 	sent := greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot, Uptime: n.store.ReadUptime(), Version: n.version}
+	sent.Site = n.describeSite(c)
 	err = errors.Join(c.bufferGreeting(sent), c.socket.SetDeadline(time.Time{}))
 	if err == nil {
 		n.step(func(now time.Duration) { err = n.addConnectionLocked(now, c) })
@@ -161,7 +158,7 @@ func (n *Network) readMessages(c *connection) error {
 		return err
 	}
 	n.step(func(time.Duration) {
-		c.isOneShot = c.isOneShot || received.IsOneShot
+		c.isOneShot, c.site = c.isOneShot || received.IsOneShot, received.Site
 		n.recordGreetingLocked(c.member, received)
 	})
 	if err := n.store.ObserveUptime(received.Uptime); err != nil && !errors.Is(err, disk.ErrFull) {
@@ -184,11 +181,23 @@ func (n *Network) readMessages(c *connection) error {
 		_ = n.saveLoss()
 		n.step(func(now time.Duration) {
 			c.lastReceivedAt = now
+			wasCompared := c.link.IsCompared()
 			n.machine.Receive(now, c.link, message)
-			if reports, isReports := message.(*replication.ContactReports); isReports && c.link.IsCompared() {
-				n.receiveReportsLocked(c, reports.Reports)
+			if notice, isNotice := message.(replication.Notice); isNotice && c.link.IsCompared() {
+				n.receiveNoticeLocked(c, notice)
+			} else if !wasCompared && c.link.IsCompared() && c.site.Site != "" {
+				n.sendReferralsLocked()
 			}
 		})
+	}
+}
+
+func (n *Network) receiveNoticeLocked(c *connection, notice replication.Notice) {
+	switch notice := notice.(type) {
+	case *replication.ContactReports:
+		n.receiveReportsLocked(c, notice.Reports)
+	case *replication.Referral:
+		n.receiveReferralLocked(c, notice)
 	}
 }
 
@@ -219,7 +228,12 @@ func (c *connection) writeMessages() error {
 		c.queueMutex.Unlock()
 		for _, message := range messages {
 			encoded = replication.AppendMessage(encoded[:0], message)
-			if err := writeFrame(c.writer, encoded); err != nil {
+			err := writeFrame(c.writer, encoded)
+			// The peer can read nothing of a TLS record until all of it has crossed the link.
+			if err == nil && c.writer.Buffered() >= minFlushedBytes {
+				err = c.writer.Flush()
+			}
+			if err != nil {
 				return err
 			}
 		}

@@ -20,6 +20,8 @@ const (
 	// frameChunkBytes is how much of a frame is allocated before it has arrived.
 	frameChunkBytes = 32 << 10
 
+	// minFlushedBytes is the size from which a TLS record ends with its last message.
+	minFlushedBytes = 2 << 10
 	// maxStartupCutCount is the number of cut connections after which a starting node stops waiting for a peer.
 	maxStartupCutCount = 4
 	// maxReportCount lets each of 2,000 members have met 30 others. maxReportBatchCount, at about 70 bytes a report,
@@ -50,6 +52,8 @@ const (
 	maxRedialDelay   = 15 * time.Second
 	// startupConnectTimeout is how long a starting node waits for a TCP connection with a peer.
 	startupConnectTimeout = 2 * time.Second
+	// referralLifetime is how long a laptop syncs through another before it asks a server again.
+	referralLifetime = 5 * time.Minute
 	// deliveryTimeout bounds how long a collection waits for a peer that answers but is far behind. A longer
 	// catch-up costs more than the state sync that replaces it.
 	deliveryTimeout = 10 * time.Second

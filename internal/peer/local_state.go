@@ -81,8 +81,16 @@ func (n *Network) saveStateInBackground() {
 
 // sampleState updates what depends on elapsed time rather than on a message.
 func (n *Network) sampleState() {
-	for concurrent.Sleep(n.lifetime, sampleInterval) == nil {
-		n.step(func(time.Duration) {}) // advances the machine's time
+	for sampledAt := time.Now(); concurrent.Sleep(n.lifetime, sampleInterval) == nil; sampledAt = time.Now() {
+		n.step(func(time.Duration) {
+			// Round drops the monotonic reading, which stops while the computer sleeps.
+			if time.Since(sampledAt.Round(0)) > 3*sampleInterval {
+				n.machine.ProbeLinks()
+			}
+			if n.referral.address != "" {
+				n.updateDialersLocked()
+			}
+		})
 		n.step(func(now time.Duration) {
 			n.updateSyncStatusLocked()
 			n.sendingRate.addSample(now, n.syncStatus.Sending.DoneBytes)

@@ -119,7 +119,7 @@ func Start(options Options) (*Network, error) {
 		version: options.Version, stateChanged: make(chan struct{}, 1),
 		machine:     replication.NewMachine(replica, storeOptions.WorkerCount),
 		connections: map[*replication.Link]*connection{},
-		topology:    topology{peerAddresses: options.Peers, dialers: map[string]*dialer{}},
+		topology:    topology{peerAddresses: options.Peers, site: getSite(options), dialers: map[string]*dialer{}},
 	}
 	var tlsErr, stateErr, membershipErr error
 	n.tlsConfig, tlsErr = newTLSConfig(n.identity.key, n.identity.chain)

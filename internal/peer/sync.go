@@ -45,7 +45,7 @@ func isCut(err error) bool {
 }
 
 func (n *Network) syncOnce(ctx context.Context, address string, reportProgress func(Link)) (Traffic, error) {
-	c, err := n.dial(ctx, address, true, func() {})
+	c, err := n.dialOneShot(ctx, address)
 	if err != nil {
 		n.recordProblem("", err)
 		return Traffic{}, err

@@ -133,7 +133,7 @@ func TestMalformedMessagesCloseTheConnection(t *testing.T) {
 		"is truncated":                  {100, 1, 2, 3},
 		"unknown message type":          {1, 200},
 		"Summary message: malformed":    {2, 2, 7},
-		"unexpected Announcement":       {2, 6, 0},
+		"unexpected Announcement":       {3, 6, 0, 0},
 		"speaks version 9 and its peer": {4, 0, 9, 1, 2},
 	} {
 		opened, err := dialChannel(t.Context(), laptop.network.tlsConfig, server.address, new(byteCounts))

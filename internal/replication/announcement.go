@@ -1,9 +1,12 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"meshdb/internal/causal"
@@ -17,6 +20,15 @@ type announcer struct {
 	graphCursor        uint64
 	hasUnannounced     bool
 	nextAnnouncementAt time.Duration
+	// addedCommitCount counts the commits since distantAnnouncementAt, when distant links were last included.
+	addedCommitCount                                 uint64
+	distantAnnouncementAt, nextDistantAnnouncementAt time.Duration
+}
+
+// tipDictionary numbers the epochs of a link's announcements, and has the last commit announced of each.
+type tipDictionary struct {
+	sentIndexes            map[causal.Epoch]int
+	sentDots, receivedDots []causal.Dot
 }
 
 func getFingerprint(record causal.EpochRecord) uint64 { return binary.BigEndian.Uint64(record.Hash[:]) }
@@ -50,7 +62,10 @@ func (m *Machine) addLocal(tip Tip) {
 			link.setHeld(tip.Epoch, link.getHeld(tip.Epoch), tip.Sequence)
 		}
 	}
+	m.addedCommitCount += tip.Sequence - m.local[tip.Epoch]
 	m.local[tip.Epoch], m.hasUnannounced = tip.Sequence, true
+	m.mayApply = m.mayApply || m.requested[tip.Epoch] != 0
+	m.mayAcceptOffer = true
 	if m.requested[tip.Epoch] <= tip.Sequence {
 		delete(m.requested, tip.Epoch)
 	}
@@ -74,26 +89,75 @@ func (m *Machine) announce() {
 		}
 		m.hasUnannounced, m.nextAnnouncementAt = false, m.now+announcementInterval
 	}
+	includesDistant := m.isDistantAnnouncementDue()
 	for _, link := range m.links {
-		link.flushAnnouncement()
+		if includesDistant || link.roundTrip < minDistantRoundTrip || !link.hasCompleted {
+			link.flushAnnouncement()
+		}
 	}
+}
+
+// isDistantAnnouncementDue paces the announcements on distant links, whose bytes are scarce. Under load, longer
+// intervals give segments that are large enough to compress.
+func (m *Machine) isDistantAnnouncementDue() bool {
+	if m.addedCommitCount == 0 {
+		return true
+	}
+	if !m.isDue(m.nextDistantAnnouncementAt) {
+		return false
+	}
+	if float64(m.addedCommitCount) >= minLoadedCommitRate*max(m.now-m.distantAnnouncementAt, announcementInterval).Seconds() {
+		m.nextDistantAnnouncementAt = m.now + loadedAnnouncementInterval
+	}
+	m.addedCommitCount, m.distantAnnouncementAt = 0, m.now
+	return true
 }
 
 func (l *Link) flushAnnouncement() {
 	// An unresponsive peer gets one announcement when it answers, instead of a queue of them.
 	if len(l.unannounced) > 0 && l.IsCompared() && l.IsResponsive() {
-		l.send(&Announcement{Tips: sortTips(l.unannounced)})
+		l.flushAvailability() // or the peer would conclude that it needs the log
+		l.send(l.abbreviateTips(sortTips(l.unannounced)))
 		l.unannounced = map[causal.Epoch]Tip{}
 	}
 }
 
+func (d *tipDictionary) abbreviateTips(tips []Tip) *Announcement {
+	announcement := new(Announcement)
+	for _, tip := range tips {
+		if index, isKnown := d.sentIndexes[tip.Epoch]; isKnown {
+			advance := Advance{uint64(index), tip.Sequence - d.sentDots[index].Sequence, [1]byte{byte(tip.Fingerprint)}}
+			announcement.Advances, d.sentDots[index] = append(announcement.Advances, advance), tip.Dot
+		} else if announcement.Tips = append(announcement.Tips, tip); len(d.sentDots) < maxDictionaryEpochCount {
+			d.sentIndexes[tip.Epoch], d.sentDots = len(d.sentDots), append(d.sentDots, tip.Dot)
+		}
+	}
+	return announcement
+}
+
+// expandTips returns the tips of an announcement. Those of its advances have one byte of fingerprint.
+func (l *Link) expandTips(announcement *Announcement) ([]Tip, error) {
+	tips := slices.Clone(announcement.Tips)
+	l.receivedDots = append(l.receivedDots, getVector(tips[:min(len(tips), maxDictionaryEpochCount-len(l.receivedDots))])...)
+	for _, advance := range announcement.Advances {
+		if advance.Index >= uint64(len(l.receivedDots)) || l.receivedDots[advance.Index].Sequence+advance.CommitCount > causal.MaxSequence {
+			return nil, fmt.Errorf("%w: an advance of %d commits at index %d continues no announced epoch", ErrProtocol, advance.CommitCount, advance.Index)
+		}
+		dot := &l.receivedDots[advance.Index]
+		dot.Sequence += advance.CommitCount
+		tips = append(tips, Tip{*dot, uint64(advance.Fingerprint[0])})
+	}
+	return tips, nil
+}
+
 func (l *Link) receiveAnnouncement(announcement *Announcement) error {
 	m := l.machine
-	if err := m.checkFingerprints(l, announcement.Tips); err != nil {
+	tips, err := l.expandTips(announcement)
+	if err := cmp.Or(err, m.checkFingerprints(l, announcement.Tips, math.MaxUint64), m.checkFingerprints(l, tips, math.MaxUint8)); err != nil {
 		return err
 	}
 	confirmed := causal.Coverage{}
-	for _, tip := range announcement.Tips {
+	for _, tip := range tips {
 		l.setHeld(tip.Epoch, max(l.getHeld(tip.Epoch), tip.Sequence), m.local[tip.Epoch])
 		if m.graph.Covers(causal.Dot{Epoch: tip.Epoch, Sequence: 1}) {
 			confirmed.Add(tip.Dot)
@@ -104,12 +168,12 @@ func (l *Link) receiveAnnouncement(announcement *Announcement) error {
 	return checkEpochCount(len(l.held))
 }
 
-// checkFingerprints compares the chain hashes of equal tips. Where one side is ahead, applying its next
+// checkFingerprints compares the bits in mask of the chain hashes of equal tips. Where one side is ahead, applying its next
 // commit compares them.
-func (m *Machine) checkFingerprints(link *Link, tips []Tip) error {
+func (m *Machine) checkFingerprints(link *Link, tips []Tip, mask uint64) error {
 	for _, tip := range tips {
 		record, _ := m.graph.GetRecord(tip.Epoch)
-		if record.Last == tip.Sequence && tip.Fingerprint != getFingerprint(record) {
+		if record.Last == tip.Sequence && (tip.Fingerprint^getFingerprint(record))&mask != 0 {
 			return fmt.Errorf("%w: %s and its peer hold different histories under commit ID %s; run verify on both",
 				commit.ErrHashMismatch, link.options.Member, tip.Dot)
 		}

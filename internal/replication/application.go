@@ -30,7 +30,7 @@ func (a *application) takeBatches() []commit.Batch {
 }
 
 func (m *Machine) startApplying(selected []*pendingSegment) {
-	started := new(application)
+	started, startedAt := new(application), m.now
 	m.applying = started
 	m.offerSegments(selected)
 	var result commit.ApplyResult
@@ -39,6 +39,10 @@ func (m *Machine) startApplying(selected []*pendingSegment) {
 		result, err = m.replica.ApplyArriving(ctx, started.takeBatches(), started.takeBatches)
 	}, func() {
 		m.applying, m.isolatedCount = nil, max(0, m.isolatedCount-1)
+		m.mayDecode, m.mayApply = true, true
+		if started.size.itemBytes >= minBulkApplyBytes {
+			m.lastBulkApplyAt, m.lastBulkApplyDuration = m.now, m.now-startedAt
+		}
 		m.withdrawSegments(started.segments[started.takenCount:])
 		if taken := started.segments[:started.takenCount]; err != nil {
 			m.failApply(taken, err)
@@ -53,8 +57,8 @@ func (m *Machine) offerSegments(selected []*pendingSegment) {
 	running, batches := m.applying, make([]commit.Batch, len(selected))
 	for _, segment := range selected[len(running.segments):] {
 		segment.state = stateApplying
-		m.waiting.addSigned(segment.size, segment.itemBytes, -1)
-		running.size.Add(segment.size, segment.itemBytes)
+		m.waiting.addSigned(segment.size, len(segment.item), -1)
+		running.size.Add(segment.size, len(segment.item))
 		var duplicateCount int64
 		for _, held := range segment.ranges {
 			duplicateCount += int64(min(max(m.local[held.Epoch], held.First-1), held.Last) - (held.First - 1))
@@ -72,13 +76,14 @@ func (m *Machine) offerSegments(selected []*pendingSegment) {
 func (m *Machine) withdrawSegments(segments []*pendingSegment) {
 	for _, segment := range segments {
 		segment.state = stateDecoded
-		m.waiting.Add(segment.size, segment.itemBytes)
+		m.waiting.Add(segment.size, len(segment.item))
 	}
 }
 
 func (m *Machine) finishApply(applied []*pendingSegment, duplicateCounts []int64, result commit.ApplyResult) {
 	m.refresh()
 	for index, segment := range applied {
+		m.cacheRelayed(segment.relayed)
 		segment.request.segments[0] = nil
 		segment.request.segments = segment.request.segments[1:]
 		segment.request.link.addCounts(Counts{Duplicates: duplicateCounts[index]})

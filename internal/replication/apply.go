@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -27,7 +26,9 @@ type pendingSegment struct {
 	request   *request
 	state     segmentState
 	batch     commit.Batch
-	itemBytes int
+	item      []byte
+	digest    uint64
+	relayed   *relayedSegment // nil unless neighbours can fetch its blocks
 	arrivedAt time.Duration
 	ranges    []causal.Range
 	size      commit.Size
@@ -63,7 +64,7 @@ func (b *BatchSize) isLarge() bool { return b.decodedBytes >= commit.LargeApplyB
 
 func measureSegments(segments []*pendingSegment) (size BatchSize) {
 	for _, segment := range segments {
-		size.Add(segment.size, segment.itemBytes)
+		size.Add(segment.size, len(segment.item))
 	}
 	return size
 }
@@ -75,6 +76,11 @@ type applier struct {
 	waiting       BatchSize // segments that are decoding or decoded
 	decodingCount int
 	applying      *application // nil unless an Apply runs
+	// mayDecode and mayApply are set by whatever can give scheduleDecoding and scheduleApply work.
+	mayDecode, mayApply bool
+	applyDeadline       time.Duration // of the deferred segments, or zero
+	// lastBulkApplyAt is when the last Apply of minBulkApplyBytes ended.
+	lastBulkApplyAt, lastBulkApplyDuration time.Duration
 	// isolatedCount is the number of segments to apply one by one, to find which of them made an Apply fail.
 	isolatedCount int
 }
@@ -84,6 +90,10 @@ func (a *applier) isHoldingEnough() bool {
 }
 
 func (m *Machine) scheduleDecoding() {
+	if !m.mayDecode {
+		return
+	}
+	m.mayDecode = false
 	for requestIndex, pending := range m.requests {
 		for segmentIndex, segment := range pending.segments {
 			if m.decodingCount >= m.decoderCount {
@@ -92,7 +102,7 @@ func (m *Machine) scheduleDecoding() {
 			if segment.state != stateBuffered {
 				continue
 			}
-			isExempt := segmentIndex == 0 && (requestIndex == 0 || segment.itemBytes <= smallSegmentBytes)
+			isExempt := segmentIndex == 0 && (requestIndex == 0 || len(segment.item) <= smallSegmentBytes)
 			if m.isHoldingEnough() && !isExempt {
 				break
 			}
@@ -104,8 +114,8 @@ func (m *Machine) scheduleDecoding() {
 // decode finds the dependencies of segment in its headers. Apply decodes and verifies the rest.
 func (m *Machine) decode(segment *pendingSegment) {
 	segment.state = stateDecoding
-	segment.request.link.addBufferedBytes(-segment.itemBytes)
-	m.waiting.Add(segment.size, segment.itemBytes)
+	segment.request.link.addBufferedBytes(-len(segment.item))
+	m.waiting.Add(segment.size, len(segment.item))
 	m.decodingCount++
 	var err error
 	m.startTask(func(context.Context) {
@@ -116,13 +126,17 @@ func (m *Machine) decode(segment *pendingSegment) {
 		}
 	}, func() {
 		m.decodingCount--
+		m.mayDecode, m.mayApply = true, true
 		if segment.state == stateDropped {
 			return
 		}
 		if segment.state = stateDecoded; err != nil {
 			m.reject(segment.request, err)
-		} else if m.applying != nil && m.applying.size.isLarge() {
-			m.offerSegments(m.selectBatch(m.applying.segments))
+			return
+		}
+		m.relayLogSegment(segment)
+		if m.applying != nil && m.applying.size.isLarge() {
+			m.offerSegments(m.selectBatch(m.applying.segments, true))
 		}
 	})
 }
@@ -156,8 +170,11 @@ func listDots(coverage causal.Coverage) (dots []causal.Dot) {
 
 // reject ends the link that delivered an unusable segment, and drops what is left of it.
 func (m *Machine) reject(rejected *request, cause error) {
-	m.cancelRequests(func(pending *request) bool { return pending.link == rejected.link && pending.id >= rejected.id }, true)
-	m.Abort(rejected.link, cause)
+	m.abandonRequests(func(pending *request) bool { return pending.link == rejected.link && pending.order >= rejected.order }, true)
+	// The sender of a relayed segment has not verified it. Its commits will be requested from a log.
+	if rejected.relayed == nil {
+		m.Abort(rejected.link, cause)
+	}
 }
 
 // dropSegments drops a request's segments that are not being applied, and passes their ranges to abandon.
@@ -167,78 +184,16 @@ func (m *Machine) dropSegments(pending *request, abandon func(causal.Range)) {
 		case stateApplying:
 			return false
 		case stateBuffered:
-			pending.link.addBufferedBytes(-segment.itemBytes)
+			pending.link.addBufferedBytes(-len(segment.item))
 		default:
-			m.waiting.addSigned(segment.size, segment.itemBytes, -1)
+			m.waiting.addSigned(segment.size, len(segment.item), -1)
 		}
 		segment.state = stateDropped
+		m.withdrawRelayed(segment.relayed)
 		pending.link.addCounts(Counts{Duplicates: int64(segment.size.CommitCount)})
 		for _, held := range segment.ranges {
 			abandon(held)
 		}
 		return true
 	})
-}
-
-// selectBatch appends to selected the decoded segments whose dependencies are held or precede them. One pass
-// finds them all, because a request depends only on older ones.
-func (m *Machine) selectBatch(selected []*pendingSegment) []*pendingSegment {
-	size, added := measureSegments(selected), causal.Coverage{}
-	for _, segment := range selected {
-		segment.addTo(added)
-	}
-	isMissing := func(dot causal.Dot) bool { return !m.local.Covers(dot) && !added.Covers(dot) }
-	for requestIndex, pending := range m.requests {
-		for _, segment := range pending.segments {
-			if size.IsFull() || m.isolatedCount > 0 && len(selected) > 0 {
-				return selected
-			}
-			if segment.state == stateApplying {
-				continue
-			} else if segment.state != stateDecoded {
-				break
-			}
-			if index := slices.IndexFunc(segment.dependencies, isMissing); index >= 0 {
-				if requestIndex > 0 || len(selected) > 0 {
-					break
-				}
-				m.reject(pending,
-					fmt.Errorf("%w: a segment depends on commit %s, which was not announced before it", ErrProtocol, segment.dependencies[index]))
-				return m.selectBatch(nil)
-			}
-			selected = append(selected, segment)
-			segment.addTo(added)
-			size.Add(segment.size, segment.itemBytes)
-		}
-	}
-	return selected
-}
-
-// shouldAwaitMore reports whether a large response is still filling the batch. An Apply reads most of the
-// store's blocks whether it has 20,000 operations or 1,000,000, so one that starts early delays the rest.
-func (m *Machine) shouldAwaitMore(selected []*pendingSegment) bool {
-	for _, segment := range selected {
-		if segments := segment.request.segments; len(segment.request.missing) == 0 && segment == segments[len(segments)-1] {
-			return false // a complete response waits for no other
-		}
-	}
-	size := measureSegments(selected)
-	return !size.isLarge() && m.isolatedCount == 0 && !m.isDue(selected[0].getApplyDeadline())
-}
-
-// getApplyDeadline returns when the segment stops waiting for the rest of its response.
-func (s *pendingSegment) getApplyDeadline() time.Duration {
-	responseAge := s.arrivedAt - s.request.sentAt
-	return s.arrivedAt + min(max(responseAge/batchDelayDivisor, minBatchDelay), maxBatchDelay)
-}
-
-func (m *Machine) scheduleApply() {
-	if m.applying != nil || len(m.requests) == 0 {
-		return
-	}
-	selected := m.selectBatch(nil)
-	if len(selected) == 0 || m.shouldAwaitMore(selected) {
-		return
-	}
-	m.startApplying(selected)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -177,7 +178,7 @@ func (m *Machine) getContinued(epoch causal.Epoch) causal.Dot {
 // compare computes the peer's commit set from its summary and the ancestry of the epochs unknown here.
 func (l *Link) compare(ancestry []causal.Dot) error {
 	m := l.machine
-	if err := m.checkFingerprints(l, l.receivedTips); err != nil {
+	if err := m.checkFingerprints(l, l.receivedTips, math.MaxUint64); err != nil {
 		return err
 	}
 	peer := m.graph.Expand(append(getVector(l.receivedTips), ancestry...))
@@ -204,12 +205,14 @@ func (l *Link) compare(ancestry []causal.Dot) error {
 	l.mayOffer, m.output.HasLinkChanged = true, true
 	m.queueConfirmation(l, peer)
 	l.lostByPeer = listDots(lost)
-	l.send(&Comparison{Lost: l.lostByPeer})
+	l.offerAllSegments() // before the peer can request their commits from the log
+	l.send(&Comparison{Lost: l.lostByPeer, SentAtMillis: m.getTimestamp()})
 	return nil
 }
 
 func (l *Link) receiveComparison(received *Comparison) {
 	// A commit that this node wrote after its Summary can have reached the peer by another link.
 	l.isComparedByPeer, l.lost = true, slices.DeleteFunc(slices.Clone(received.Lost), l.machine.graph.Covers)
+	l.baseDelay, l.baseDelayAt = l.machine.getDelay(received.SentAtMillis), l.machine.now
 	l.machine.output.HasLinkChanged = true
 }

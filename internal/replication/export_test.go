@@ -7,7 +7,8 @@ func (m *Machine) DescribeResources() (held []string) {
 	for name, count := range map[string]int{
 		"links": len(m.links), "requests": len(m.requests), "requested epochs": len(m.requested),
 		"buffered bytes": m.bufferedBytes, "decoded bytes": m.waiting.decodedBytes, "decoders": m.decodingCount,
-		"partial items": len(m.partialItems), "exports": len(m.exports),
+		"partial items": len(m.partialItems), "exports": len(m.exports), "relayed segments": len(m.relayed),
+		"cached bytes": m.cachedBytes, "fetching bytes": m.fetchingBytes, "allocated bytes": m.allocatedBytes,
 	} {
 		if count != 0 {
 			held = append(held, fmt.Sprintf("%d %s", count, name))

@@ -16,21 +16,32 @@ const (
 	// maxEpochCount bounds the epochs in which a peer can differ from this node: three times as many as
 	// 640 nodes open in 500 restarts each.
 	maxEpochCount = 1 << 20
+	// maxDictionaryEpochCount bounds the epochs that a link's announcements can name by index.
+	maxDictionaryEpochCount = 1 << 14
 	// maxTextBytes bounds a name, or the reason in a Close, which ends up in the log.
 	maxTextBytes = 1024
 	// dataBytes is the payload of a Data message: one TLS record. Other messages pass between two of them.
 	dataBytes = 16<<10 - 64
+	// minDataBytes is that payload in a small window. It takes 250 ms at 64 kbit/s.
+	minDataBytes = 2 << 10
 
 	// maxRequestCount bounds a link's unanswered requests. At one announcement per announcementInterval,
 	// it fills a round trip of 400 ms.
 	maxRequestCount = 8
+	// maxResponseCount adds a request that has moved to the link, and a snapshot.
+	maxResponseCount = maxRequestCount + 2
+	// maxBulkRequestCount spreads the segments that are no longer relayed over the neighbours' logs.
+	maxBulkRequestCount = 3
 	// maxBufferedBytes bounds a link's received segments that wait for a decoder, and so its window:
 	// enough for 800 Mbit/s over 80 ms.
 	maxBufferedBytes = 8 << 20
 	// maxTotalBufferedBytes stops new requests while closed links' segments wait to be applied.
 	maxTotalBufferedBytes = 16 * maxBufferedBytes
-	// minWindowBytes is the credit with which a link starts. It fills 2 Mbit/s over 200 ms.
-	minWindowBytes = 64 << 10
+	// initialWindowBytes fills 256 kbit/s over 500 ms. minWindowBytes fills 64 kbit/s when credits queue too.
+	initialWindowBytes = 16 << 10
+	minWindowBytes     = 12 << 10
+	// A response of up to maxSmallResponseBytes passes larger ones. A larger segment is relayed.
+	maxSmallResponseBytes = 32 << 10
 	// readAheadBytes is how much of a response is read from the store before it is sent.
 	readAheadBytes = 1 << 20
 
@@ -47,6 +58,8 @@ const (
 	// maxHeldItemBytes bounds the batch that is applied together with the next, which a laptop's 512 MB allow. A
 	// link that fills a batch is fast enough to deliver the next while its first segments are decoded.
 	maxHeldItemBytes = 80 << 20
+	// minBulkApplyBytes is the size from which an Apply reads blocks all over the store.
+	minBulkApplyBytes = 128 << 10
 	// smallSegmentBytes is the size up to which a request's first segment is decoded whatever
 	// else waits, so that segments with missing dependencies cannot starve other links.
 	smallSegmentBytes = 1 << 20
@@ -60,11 +73,45 @@ const (
 	maxBaselineCount = 128
 )
 
+// Relayed segments.
+const (
+	// A segment has blocks of up to dataBytes, or maxBlockCount larger ones. One above maxRelayedBytes, or with more than
+	// maxOfferEntryCount ranges and dependencies, travels from log to log.
+	maxBlockCount      = 64
+	maxRelayedBytes    = 8 << 20
+	maxOfferEntryCount = 1024
+	// maxRelayedCount is twice the segments of 2,000 laptops with 50,000 operations each.
+	maxRelayedCount         = 16384
+	maxUnacceptedOfferCount = 1024
+	// maxAllocatedBytes bounds the incomplete segments, and maxCachedBytes the applied ones: 50 s at 10 Mbit/s.
+	maxAllocatedBytes    = 48 << 20
+	maxCachedBytes       = 64 << 20
+	maxBlockRequestCount = maxBufferedBytes / dataBytes
+	// selectionSegmentCount is the number of segments among which a block is chosen. From 4 to 16 it made no difference.
+	selectionSegmentCount = 8
+	// maxStallCheckCount bounds the incomplete segments that are examined in each reassignmentInterval.
+	maxStallCheckCount = 256
+
+	availabilityInterval = 50 * time.Millisecond
+	reassignmentInterval = 250 * time.Millisecond
+	cacheTrimInterval    = time.Second
+	// A block is requested from a second neighbour after blockTimeout and two round trips.
+	blockTimeout = 2 * time.Second
+	// A segment of which no neighbour has a missing block for stallTimeout is requested from a log that has it.
+	stallTimeout = time.Second
+	// While more segments are on their way, a merge of bulk data waits for bulkIdleFactor times the last one's duration.
+	bulkIdleFactor = 3
+)
+
 // Timeouts.
 const (
 	// announcementInterval is the least time between announcements. A commit after a quiet spell is announced
 	// at once, and under load neither messages nor the receivers' fsyncs grow with the commit rate.
 	announcementInterval = 50 * time.Millisecond
+	// From minLoadedCommitRate commits a second, it is loadedAnnouncementInterval on links of minDistantRoundTrip or more.
+	loadedAnnouncementInterval = 250 * time.Millisecond
+	minLoadedCommitRate        = 250
+	minDistantRoundTrip        = 20 * time.Millisecond
 
 	// A link takes a checkpoint at most every checkpointInterval. One that stays incomplete for maxCompleteLag is a
 	// backlog, and no longer the commits that are in flight under continuous writes.
@@ -82,20 +129,25 @@ const (
 
 	// A silent link is pinged after minPingInterval. While nothing else happens the interval grows by
 	// pingIntervalFactor up to maxPingInterval, which costs about 600 KB a day and keeps NAT entries alive.
-	minPingInterval    = 2 * time.Second
+	minPingInterval    = time.Second
 	maxPingInterval    = 50 * time.Second
 	pingIntervalFactor = 4
-	// A link whose ping is unanswered for unresponsiveTimeout gets no request and is replaced. It is closed
+	// A link whose ping is unanswered for unresponsiveTimeout and two round trips gets no request and is replaced. It is closed
 	// only after deadTimeout, because it may be the only one.
-	unresponsiveTimeout = 3 * time.Second
+	unresponsiveTimeout = 1250 * time.Millisecond
 	deadTimeout         = 15 * time.Second
 	// heartbeatInterval is the longest that a receiver stays silent. The sender's pings wait behind its data.
-	heartbeatInterval = time.Second
+	heartbeatInterval = 500 * time.Millisecond
+
+	// A link's data may queue for minQueueDelayTarget and half a round trip.
+	minQueueDelayTarget = 50 * time.Millisecond
+	// clockDriftDivisor allows two nodes' monotonic clocks to differ by 200 parts per million.
+	clockDriftDivisor = 5000
 
 	// ratePeriod is the time over which the rate of a link with unanswered requests is measured.
-	ratePeriod = 2 * time.Second
+	ratePeriod = time.Second
 	// fastRate, in bytes per ratePeriod, is where a link delivers about as fast as the store applies.
-	fastRate = 8 << 20
+	fastRate = 4 << 20
 	// For penaltyDuration after requests were moved off a link, it gets a request only for commits that
 	// no other link has announced within penaltyDelay.
 	penaltyDuration = 30 * time.Second

@@ -44,11 +44,14 @@ type Link struct {
 	// confirmationNumber names the last task that carries what the peer has confirmed.
 	confirmationNumber uint64
 
+	tipDictionary
 	checkpoint
 	liveness
 	requester
 	receiver
+	window
 	responder
+	blockExchange
 	holderSurvey
 	isFinishSent, isFinishRequested bool
 }
@@ -140,6 +143,8 @@ func (l *Link) isExpected(message Message) bool {
 		return l.hasSummary && l.held == nil
 	case *Comparison:
 		return l.hasSummary && !l.isComparedByPeer
+	case *Offer:
+		return l.hasSummary
 	default:
 		return l.IsCompared()
 	}

@@ -84,10 +84,17 @@ func (l *Link) detectFailure() {
 	if !l.isPingOutstanding {
 		return
 	}
-	if !l.isUnresponsive && m.isDue(l.pingSentAt+unresponsiveTimeout) {
+	if !l.isUnresponsive && m.isDue(l.pingSentAt+unresponsiveTimeout+2*l.roundTrip) {
 		l.isUnresponsive, m.output.HasLinkChanged = true, true
 	}
 	if m.isDue(l.pingSentAt + deadTimeout) {
 		m.Abort(l, fmt.Errorf("%w: no reply to a ping for %s", ErrTimeout, deadTimeout))
+	}
+}
+
+// ProbeLinks makes idle links ping soon. The driver calls it when the computer has slept.
+func (m *Machine) ProbeLinks() {
+	for _, link := range m.links {
+		link.pingInterval = minPingInterval
 	}
 }

@@ -4,20 +4,25 @@
 //
 // Two nodes first compare version vectors (comparison.go). From then on each announces what becomes durable
 // (announcement.go), and requests what a neighbour has announced and no other was asked for (request.go).
+// Large segments spread as a swarm instead, before they are merged (relay.go).
 //
 // Invariants:
-//   - Every announced set is causally closed, and a request covers all of a neighbour's set that is neither
-//     held nor requested. A request thus depends only on older requests, the oldest can always be applied,
-//     and bounded buffers cannot deadlock (apply.go). Cancelling a request cancels those that may depend on it.
+//   - What is held or requested is causally closed: a request covers all of a neighbour's announced set that was
+//     neither, or an offered segment whose dependencies were. A request thus depends only on older requests, the
+//     oldest can always be applied, and bounded buffers cannot deadlock (apply.go). A request that moves to another
+//     link keeps its position (reassignment.go), and abandoning one abandons those that may depend on it.
 //   - Only durable commits are announced, so an announcement is also a confirmation.
-//   - A sender has at most the receiver's credit in flight (receiver.go, responder.go), so a slow peer grows
-//     no queue, and a cut loses a fraction of a second of data.
+//   - A sender has at most the receiver's window in flight (window.go), so a slow peer grows no queue, and a cut
+//     loses a fraction of a second of data.
 package replication
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/causal"
 )
@@ -40,11 +45,14 @@ type Machine struct {
 
 	// requests holds the log requests that are not wholly applied, oldest first. requested is the last
 	// commit in them of each epoch.
-	requests      []*request
-	requested     causal.Coverage
-	lastRequestID uint64
-	partialItems  []*partialItem // oldest first
+	requests                 []*request
+	requested                causal.Coverage
+	lastRequestID, lastOrder uint64
+	partialItems             []*partialItem // oldest first
 	applier
+	reassigner
+	relay
+	random *rand.Rand
 
 	sharedReads    []*sharedRead // oldest first
 	exports        []*export
@@ -78,8 +86,8 @@ type Output struct {
 // NewMachine returns a machine without links. decoderCount bounds its concurrent decoding tasks.
 func NewMachine(replica Replica, decoderCount int) *Machine {
 	m := &Machine{
-		replica: replica, graph: replica.GetGraph(), decoderCount: decoderCount,
-		local: causal.Coverage{}, requested: causal.Coverage{},
+		replica: replica, graph: replica.GetGraph(), decoderCount: decoderCount, random: rand.New(rand.NewPCG(0, 0)),
+		local: causal.Coverage{}, requested: causal.Coverage{}, relay: relay{relayed: map[uint64]*relayedSegment{}},
 	}
 	m.refresh()
 	return m
@@ -93,7 +101,10 @@ func (m *Machine) Connect(now time.Duration, options LinkOptions) *Link {
 	m.now = now
 	link := &Link{machine: m, options: options, openedAt: now, unannounced: map[causal.Epoch]Tip{}}
 	link.lastReceivedAt, link.checkpointAt, link.pingInterval = now, now, minPingInterval
-	link.grantedLimit, link.sendLimit = minWindowBytes, minWindowBytes
+	link.grantedLimit, link.sendLimit, link.windowBytes, link.peerWindowBytes = initialWindowBytes, initialWindowBytes, initialWindowBytes, initialWindowBytes
+	// Nodes must choose different blocks, and equal inputs give equal outputs, so the inputs are the seed.
+	m.random = rand.New(rand.NewPCG(m.random.Uint64()+uint64(now), xxhash.Sum64String(options.Member)))
+	link.sentIndexes = map[causal.Epoch]int{}
 	m.links = append(m.links, link)
 	link.sendHello()
 	return link
@@ -109,7 +120,8 @@ func (m *Machine) Disconnect(link *Link, cause error) {
 	link.isClosed, link.err = true, cause
 	m.links = slices.DeleteFunc(slices.Clone(m.links), func(other *Link) bool { return other == link })
 	m.output.Closed, m.output.HasLinkChanged = append(m.output.Closed, link), true
-	m.cancelTransfers(link)
+	m.stopTransfers(link)
+	link.releaseOverdueBlocks()
 	link.dropResponses()
 }
 
@@ -175,7 +187,15 @@ func (m *Machine) dispatch(link *Link, message Message) error {
 	case *Pruned:
 		link.receivePruned(message)
 	case *Credit:
-		link.sendLimit = max(link.sendLimit, message.Limit)
+		link.receiveCredit(message)
+	case *Offer:
+		link.receiveOffer(message)
+	case *Availability:
+		link.receiveAvailability(message)
+	case *BlockRequest:
+		link.receiveBlockRequest(message)
+	case *Block:
+		return link.receiveBlock(message)
 	case *HolderQuery:
 		link.receivedQuery = message.Dot
 	case *Holders:
@@ -197,15 +217,24 @@ func (m *Machine) Advance(now time.Duration) Output {
 		link.detectFailure()
 		link.finish()
 	}
+	for _, link := range m.links {
+		m.moveSlowRequests(link)
+		link.releaseOverdueBlocks()
+	}
+	m.reassignRequests()
 	m.scheduleApply()
 	m.scheduleDecoding()
 	m.announce()
-	for _, link := range m.links {
-		m.moveSlowRequests(link)
-	}
 	m.scheduleStaging()
+	m.trimCache()
 	for _, link := range m.links {
+		m.acceptOffers()
 		m.requestOffered(link)
+	}
+	m.acceptOffers()
+	for _, link := range m.links {
+		link.requestBlocks()
+		link.sendAvailability()
 		link.exchangeHolders()
 		link.grantCredit()
 		link.respond()

@@ -46,12 +46,24 @@ type Ancestry struct{ Dots []causal.Dot }
 // Comparison says that the sender knows the receiver's commit set, and accepts announcements.
 type Comparison struct {
 	// Lost has the last commit of each epoch that the receiver wrote or confirmed, and that its Summary lacks.
-	Lost []causal.Dot
+	Lost         []causal.Dot
+	SentAtMillis uint64
 }
 
 // Announcement lists every epoch that advanced since the Summary or the previous Announcement. It both
 // offers those commits and confirms that they are durable.
-type Announcement struct{ Tips []Tip }
+type Announcement struct {
+	Tips     []Tip
+	Advances []Advance
+}
+
+// Advance is the short form of a Tip whose epoch was in the Tips of an earlier Announcement on the link.
+type Advance struct {
+	// Index counts those earlier Tips, and CommitCount the commits since the epoch was last announced.
+	Index, CommitCount uint64
+	// Fingerprint is the last byte of the Tip's.
+	Fingerprint [1]byte
+}
 
 // ResumePoint names the bytes of an item that an earlier connection delivered.
 type ResumePoint struct {
@@ -59,9 +71,11 @@ type ResumePoint struct {
 	Offset uint64
 }
 
-// LogRequest asks for announced commits, as segments in causal order. Requests are answered in order.
+// LogRequest asks for announced commits, as segments in causal order.
 type LogRequest struct {
-	ID     uint64
+	ID uint64
+	// Order is the request's position in the sender's merge order. Small responses are sent first, then the lowest Order.
+	Order  uint64
 	Ranges []causal.Range
 	Resume ResumePoint
 }
@@ -84,14 +98,20 @@ type Data struct {
 	Length, Offset uint64
 	// FollowingBytes is the sender's estimate of the response's items after this one.
 	FollowingBytes uint64
-	Bytes          []byte
+	// SentAtMillis is on the sender's monotonic clock.
+	SentAtMillis uint64
+	Bytes        []byte
 }
 
 // Pruned answers a LogRequest for commits that the sender no longer retains.
 type Pruned struct{ ID uint64 }
 
 // Credit allows Data until the total length of Data.Bytes on the link reaches Limit.
-type Credit struct{ Limit uint64 }
+type Credit struct {
+	Limit, WindowBytes uint64
+	// EchoedMillis is the SentAtMillis of the last Data.
+	EchoedMillis uint64
+}
 
 // HolderQuery asks the receiver to confirm a commit as soon as it holds it, and then to send Holders.
 type HolderQuery struct{ Dot causal.Dot }
@@ -137,11 +157,24 @@ func (m *Summary) code(c *coder) {
 
 func (m *AncestryQuery) code(c *coder) { codeList(c, &m.Epochs, c.codeEpoch) }
 func (m *Ancestry) code(c *coder)      { codeList(c, &m.Dots, c.codeDot) }
-func (m *Comparison) code(c *coder)    { codeList(c, &m.Lost, c.codeDot) }
-func (m *Announcement) code(c *coder)  { codeList(c, &m.Tips, c.codeTip) }
+
+func (m *Comparison) code(c *coder) {
+	codeList(c, &m.Lost, c.codeDot)
+	c.codeNumber(&m.SentAtMillis)
+}
+
+func (m *Announcement) code(c *coder) {
+	codeList(c, &m.Tips, c.codeTip)
+	codeList(c, &m.Advances, func(advance *Advance) {
+		c.codeNumber(&advance.Index)
+		c.codeSequence(&advance.CommitCount)
+		c.codeArray(advance.Fingerprint[:])
+	})
+}
 
 func (m *LogRequest) code(c *coder) {
 	c.codeNumber(&m.ID)
+	c.codeNumber(&m.Order)
 	codeList(c, &m.Ranges, c.codeRange)
 	c.codeResumePoint(&m.Resume)
 }
@@ -161,7 +194,14 @@ func (m *Data) code(c *coder) {
 	c.codeNumber(&m.Length)
 	c.codeNumber(&m.Offset)
 	c.codeNumber(&m.FollowingBytes)
+	c.codeNumber(&m.SentAtMillis)
 	c.codeBytes(&m.Bytes)
+}
+
+func (m *Credit) code(c *coder) {
+	c.codeNumber(&m.Limit)
+	c.codeNumber(&m.WindowBytes)
+	c.codeNumber(&m.EchoedMillis)
 }
 
 func (m *HolderQuery) code(c *coder) { c.codeDot(&m.Dot) }
@@ -176,7 +216,6 @@ func (m *Holders) code(c *coder) {
 
 func (m *Cancel) code(c *coder) { c.codeNumber(&m.ID) }
 func (m *Pruned) code(c *coder) { c.codeNumber(&m.ID) }
-func (m *Credit) code(c *coder) { c.codeNumber(&m.Limit) }
 func (*Ping) code(*coder)       {}
 func (*Pong) code(*coder)       {}
 func (*Finish) code(*coder)     {}

@@ -40,3 +40,9 @@ func (m *ContactReports) code(c *coder) {
 		c.codeText(&report.Version, maxTextBytes)
 	})
 }
+
+// Referral tells a laptop whose own server is down the address of another laptop of that server, to sync through.
+type Referral struct{ Address string }
+
+func (*Referral) markNotice()     {}
+func (m *Referral) code(c *coder) { c.codeText(&m.Address, maxTextBytes) }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -114,7 +115,26 @@ func (l *Link) GetProgress() Progress {
 		for _, pending := range l.unanswered {
 			progress.Receiving.RemainingBytes += pending.remainingBytes
 		}
+		progress.Receiving.RemainingBytes += l.countRelayedBytes()
 		progress.Receiving.IsSizeUnknown = l.machine.snapshotImport.isReceivingFrom(l)
 	}
 	return progress
+}
+
+// countRelayedBytes returns the link's share of the missing blocks of the segments that its peer has announced.
+func (l *Link) countRelayedBytes() (byteCount int64) {
+	for _, peer := range l.fetchable {
+		segment, holderCount := peer.segment, 0
+		if !segment.isFetching() || l.lacksAll(segment.Ranges) {
+			continue
+		}
+		for _, other := range segment.peers {
+			if !other.link.isClosed && !other.link.lacksAll(segment.Ranges) {
+				holderCount++
+			}
+		}
+		blockCount := segment.getBlockCount()
+		byteCount += int64(int(segment.Length) * (blockCount - bits.OnesCount64(segment.heldBlocks)) / blockCount / max(1, holderCount))
+	}
+	return byteCount
 }

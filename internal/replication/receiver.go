@@ -10,17 +10,19 @@ import (
 	"meshdb/internal/commit"
 )
 
-// receiver is the part of a link's state that assembles items and grants credit.
+// receiver is the part of a link's state that assembles items.
 type receiver struct {
 	receivedBytes, grantedLimit uint64
+	lastDataMillis              uint64
 	receivedBacklogBytes        int64 // since the last complete checkpoint
-	// recentBytes is the bytes received over about the last getWindowHorizon, as of recentAt.
-	recentBytes uint64
-	recentAt    time.Duration
 	// bufferedBytes counts whole items that wait to be decoded or staged.
 	bufferedBytes int
-	item          *partialItem
-	// resumable is the item that this link's requests offered to resume.
+}
+
+// assembly is the item of one response that is arriving.
+type assembly struct {
+	item *partialItem
+	// resumable is the item that the request offered to resume.
 	resumable *partialItem
 }
 
@@ -33,51 +35,31 @@ type partialItem struct {
 	expiresAt time.Duration
 }
 
-// getWindowHorizon returns the time's worth of data that may be in flight. It lets the window almost double
-// every round trip, and bounds both what a cut loses and how long other messages wait behind data.
-func (l *Link) getWindowHorizon() time.Duration { return 2*l.roundTrip + 200*time.Millisecond }
-
-func (l *Link) grantCredit() {
-	window := min(max(l.recentBytes, minWindowBytes), maxBufferedBytes)
-	limit := l.receivedBytes + min(window, uint64(max(0, maxBufferedBytes-l.bufferedBytes)))
-	if limit >= l.grantedLimit+window/4 {
-		l.grantedLimit = limit
-		l.send(&Credit{Limit: limit})
-	}
-}
-
-func (l *Link) countReceivedBytes(byteCount uint64) error {
-	if l.receivedBytes += byteCount; l.receivedBytes > l.grantedLimit {
+func (l *Link) receiveData(data *Data) error {
+	if l.receivedBytes += uint64(len(data.Bytes)); l.receivedBytes > l.grantedLimit {
 		return fmt.Errorf("%w: %d bytes of data exceed the credit of %d", ErrProtocol, l.receivedBytes, l.grantedLimit)
 	}
-	horizon := l.getWindowHorizon()
-	remaining := float64(max(0, horizon-(l.machine.now-l.recentAt))) / float64(horizon)
-	l.recentBytes, l.recentAt = uint64(float64(l.recentBytes)*remaining)+byteCount, l.machine.now
-	return nil
-}
-
-func (l *Link) receiveData(data *Data) error {
-	m := l.machine
-	if err := l.countReceivedBytes(uint64(len(data.Bytes))); err != nil {
-		return err
+	l.receivedBacklogBytes += int64(len(data.Bytes))
+	l.lastDataMillis = data.SentAtMillis
+	l.adjustWindow(data.SentAtMillis, len(data.Bytes), data.Length > maxSmallResponseBytes)
+	if answered := l.findUnanswered(data.ID); answered != nil {
+		item, err := l.assembleItem(&answered.assembly, data)
+		answered.remainingBytes = int64(data.FollowingBytes+data.Length-data.Offset) - int64(len(data.Bytes))
+		if item == nil {
+			return err
+		}
+		return l.receiveSegment(answered, item, data.Digest)
 	}
-	isSegment := len(l.unanswered) > 0 && l.unanswered[0].id == data.ID
-	if !isSegment && (!m.snapshotImport.isReceivingFrom(l) || m.snapshotImport.requestID != data.ID) {
+	current := l.machine.snapshotImport
+	if !current.isReceivingFrom(l) || current.requestID != data.ID {
 		return nil // sent before the peer received Cancel
 	}
-	item, err := l.assembleItem(data)
-	if l.receivedBacklogBytes += int64(len(data.Bytes)); isSegment && err == nil {
-		l.unanswered[0].remainingBytes = int64(data.FollowingBytes+data.Length-data.Offset) - int64(len(data.Bytes))
+	chunk, err := l.assembleItem(&current.assembly, data)
+	if chunk != nil {
+		current.chunks = append(current.chunks, chunk)
+		l.addBufferedBytes(len(chunk))
 	}
-	if item == nil {
-		return err
-	}
-	if isSegment {
-		return l.receiveSegment(item)
-	}
-	m.snapshotImport.chunks = append(m.snapshotImport.chunks, item)
-	l.addBufferedBytes(len(item))
-	return nil
+	return err
 }
 
 func (l *Link) addBufferedBytes(byteCount int) {
@@ -86,27 +68,27 @@ func (l *Link) addBufferedBytes(byteCount int) {
 }
 
 // assembleItem adds data to the current item, and returns the item once it is whole.
-func (l *Link) assembleItem(data *Data) ([]byte, error) {
+func (l *Link) assembleItem(a *assembly, data *Data) ([]byte, error) {
 	if data.Length > MaxItemBytes {
 		return nil, fmt.Errorf("%w: an item of %d bytes is above the limit of %d", ErrProtocol, data.Length, MaxItemBytes)
 	}
-	if l.item == nil && data.Offset > 0 && l.resumable != nil && uint64(len(l.resumable.bytes)) >= data.Offset {
-		l.item = &partialItem{digest: l.resumable.digest, length: l.resumable.length, bytes: slices.Clip(l.resumable.bytes[:data.Offset])}
-	} else if l.item == nil {
-		l.item = &partialItem{digest: data.Digest, length: data.Length, bytes: make([]byte, 0, min(data.Length, readAheadBytes))}
+	if a.item == nil && data.Offset > 0 && a.resumable != nil && uint64(len(a.resumable.bytes)) >= data.Offset {
+		a.item = &partialItem{digest: a.resumable.digest, length: a.resumable.length, bytes: slices.Clip(a.resumable.bytes[:data.Offset])}
+	} else if a.item == nil {
+		a.item = &partialItem{digest: data.Digest, length: data.Length, bytes: make([]byte, 0, min(data.Length, readAheadBytes))}
 	}
-	item := l.item
+	item := a.item
 	if data.Digest != item.digest || data.Length != item.length || data.Offset != uint64(len(item.bytes)) ||
 		len(data.Bytes) == 0 || data.Offset+uint64(len(data.Bytes)) > item.length {
-		l.item = nil
+		a.item = nil
 		return nil, fmt.Errorf("%w: %d bytes at offset %d do not continue an item with %d of %d bytes",
 			ErrProtocol, len(data.Bytes), data.Offset, len(item.bytes), item.length)
 	}
 	if item.bytes = append(item.bytes, data.Bytes...); uint64(len(item.bytes)) < item.length {
 		return nil, nil
 	}
-	l.item = nil
-	l.forgetPartialItem(item.digest)
+	a.item = nil
+	l.machine.partialItems = slices.DeleteFunc(l.machine.partialItems, func(kept *partialItem) bool { return kept.digest == item.digest })
 	if xxhash.Sum64(item.bytes) != item.digest {
 		return nil, fmt.Errorf("%w: an item of %d bytes does not match its digest", ErrProtocol, item.length)
 	}
@@ -114,73 +96,63 @@ func (l *Link) assembleItem(data *Data) ([]byte, error) {
 }
 
 // keepPartialItem saves the current item for a later request to the same member.
-func (l *Link) keepPartialItem() {
-	m, item := l.machine, l.item
-	if item == nil {
+func (l *Link) keepPartialItem(a *assembly) {
+	m, item := l.machine, a.item
+	if item == nil || item.length <= maxSmallResponseBytes {
 		return
 	}
-	l.item, item.member, item.expiresAt = nil, l.options.Member, m.now+resumeTimeout
+	a.item, item.member, item.expiresAt = nil, l.options.Member, m.now+resumeTimeout
 	m.partialItems = slices.DeleteFunc(m.partialItems, func(kept *partialItem) bool { return kept.member == item.member })
 	m.partialItems = append(m.partialItems, item)
 	m.partialItems = slices.Delete(m.partialItems, 0, max(0, len(m.partialItems)-maxPartialItemCount))
 }
 
-func (l *Link) forgetPartialItem(digest uint64) {
-	m := l.machine
-	m.partialItems = slices.DeleteFunc(m.partialItems, func(kept *partialItem) bool { return kept.digest == digest })
-	if l.resumable != nil && l.resumable.digest == digest {
-		l.resumable = nil
-	}
-}
-
-// getResumePoint returns the resume point for a request that is about to be sent. Only a request with
-// none before it has one, so that at most one is in use.
-func (l *Link) getResumePoint() ResumePoint {
-	if len(l.unanswered) > 1 {
-		return ResumePoint{}
-	}
-	l.resumable = nil
+// getResumePoint returns the resume point for a request that is about to be sent.
+func (l *Link) getResumePoint(a *assembly) ResumePoint {
 	for _, kept := range l.machine.partialItems {
 		if kept.member == l.options.Member {
-			l.resumable = kept
+			a.resumable = kept
 			return ResumePoint{Digest: kept.digest, Offset: uint64(len(kept.bytes))}
 		}
 	}
 	return ResumePoint{}
 }
 
-// receiveSegment adds a segment to the oldest unanswered request, whose next commits it must hold.
-func (l *Link) receiveSegment(item []byte) (err error) {
-	answered := l.unanswered[0]
-	arrived := &pendingSegment{request: answered, batch: commit.Batch{Segment: SplitSegment(item)}, itemBytes: len(item), arrivedAt: l.machine.now}
-	if arrived.ranges, err = commit.DecodeRanges(arrived.batch.Segment.Headers); err != nil {
+func (l *Link) receiveSegment(answered *request, item []byte, digest uint64) error {
+	if _, err := answered.addSegment(item, digest); err != nil {
 		return err
+	}
+	l.addBufferedBytes(len(item))
+	if l.machine.mayDecode = true; len(answered.missing) == 0 {
+		answered.unassign()
+		l.isSlow = l.isSlow && l.machine.now > answered.sentAt+ratePeriod
+		l.unmerged = append(l.unmerged, answered)
+	}
+	return nil
+}
+
+// addSegment adds the segment in item, which must hold the request's next commits.
+func (r *request) addSegment(item []byte, digest uint64) (_ *pendingSegment, err error) {
+	arrived := &pendingSegment{request: r, batch: commit.Batch{Segment: SplitSegment(item)}, item: item, digest: digest, arrivedAt: r.link.machine.now}
+	if arrived.ranges, err = commit.DecodeRanges(arrived.batch.Segment.Headers); err != nil {
+		return nil, err
 	}
 	if arrived.size, err = arrived.batch.Segment.DecodeSize(); err != nil {
-		return err
+		return nil, err
 	}
 	if len(arrived.ranges) == 0 {
-		return fmt.Errorf("%w: a segment holds no commit", ErrProtocol)
+		return nil, fmt.Errorf("%w: a segment holds no commit", ErrProtocol)
 	}
 	for _, held := range arrived.ranges {
-		if missing := answered.missing[held.Epoch]; held.First != missing.First || held.Last > missing.Last {
-			return fmt.Errorf("%w: commits %d to %d of epoch %016x were not the next ones requested",
+		if missing := r.missing[held.Epoch]; held.First != missing.First || held.Last > missing.Last {
+			return nil, fmt.Errorf("%w: commits %d to %d of epoch %016x were not the next ones requested",
 				ErrProtocol, held.First, held.Last, held.Epoch)
 		}
 	}
 	for _, held := range arrived.ranges {
-		missing := answered.missing[held.Epoch]
-		missing.First = held.Last + 1
-		if answered.missing[held.Epoch] = missing; missing.First > missing.Last {
-			delete(answered.missing, held.Epoch)
-		}
+		r.removeMissing(held.Epoch, held.Last)
 	}
-	answered.segments = append(answered.segments, arrived)
-	l.addBufferedBytes(len(item))
-	l.addCounts(Counts{Received: int64(arrived.size.CommitCount)})
-	if len(answered.missing) == 0 {
-		l.unanswered, l.resumable = l.unanswered[1:], nil
-		l.isSlow = l.isSlow && l.machine.now > answered.sentAt+ratePeriod
-	}
-	return nil
+	r.segments = append(r.segments, arrived)
+	r.link.addCounts(Counts{Received: int64(arrived.size.CommitCount)})
+	return arrived, nil
 }

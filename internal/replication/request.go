@@ -8,10 +8,19 @@ import (
 	"meshdb/internal/causal"
 )
 
-// request is a LogRequest from its sending until its last segment is applied.
+// request is a claim on commits, until the last of them is applied. Its missing commits are either assigned to a link by a
+// LogRequest, fetched as a relayed segment, or waiting to be reassigned.
 type request struct {
-	id   uint64
-	link *Link
+	// order does not decrease along Machine.requests.
+	order uint64
+	// id is that of the LogRequest, or zero unless the request is assigned to link.
+	id uint64
+	// link is the last link that the request was assigned to, or that offered relayed.
+	link    *Link
+	relayed *relayedSegment
+	// isBulk is set if the commits were claimed as a relayed segment.
+	isBulk, hasLargeSegment bool
+	assembly
 	// missing holds the commits that have not arrived, by epoch.
 	missing map[causal.Epoch]causal.Range
 	// segments holds the segments that have arrived and are not applied, in order.
@@ -25,29 +34,19 @@ type request struct {
 type requester struct {
 	// unanswered holds the requests with missing commits, oldest first.
 	unanswered []*request
+	// unmerged holds the answered requests, oldest first, from the first that is not wholly applied.
+	unmerged      []*request
+	lastRequestAt time.Duration
 	// mayOffer is set when the peer may hold commits that are neither held nor requested.
 	mayOffer bool
 	// needsSnapshot is set when the peer has pruned a commit that this node lacks.
 	needsSnapshot bool
 
-	// The link's rate is measured over periods in which it has unanswered requests and enough credit.
-	periodStartedAt time.Duration
-	periodStartByte uint64
-	// slowRate is the rate, in bytes per ratePeriod, at which requests were last moved off the link.
-	// isSlow is cleared when it answers a request within one period.
-	isSlow        bool
-	slowRate      uint64
-	penaltyEndsAt time.Duration
-	// delayEndsAt, if not zero, is when a penalized link's offer is accepted.
-	delayEndsAt time.Duration
+	rateMonitor
 }
 
 func (l *Link) isAwaitingData() bool {
-	return len(l.unanswered) > 0 || l.machine.snapshotImport.isReceivingFrom(l)
-}
-
-func (l *Link) startRatePeriod() {
-	l.periodStartedAt, l.periodStartByte = l.machine.now, l.receivedBytes
+	return len(l.unanswered)+len(l.blockRequests) > 0 || l.machine.snapshotImport.isReceivingFrom(l)
 }
 
 // listOffered returns the peer's commits that are neither held nor requested.
@@ -66,13 +65,16 @@ func (m *Machine) canRequest(link *Link) bool {
 	if m.snapshotImport != nil && (len(m.local) == 0 || link.needsSnapshot) {
 		return false
 	}
-	return link.IsCompared() && link.IsResponsive() && !link.isFinishSent && !link.isFinishRequested &&
-		len(link.unanswered) < maxRequestCount && m.bufferedBytes < maxTotalBufferedBytes
+	return link.isUsable() && len(link.unanswered) < maxRequestCount
+}
+
+func (l *Link) isUsable() bool {
+	return l.IsCompared() && l.IsResponsive() && !l.isFinishSent && !l.isFinishRequested
 }
 
 // requestOffered requests all that link offers, if it offers anything.
 func (m *Machine) requestOffered(link *Link) {
-	if !link.mayOffer || !m.canRequest(link) {
+	if !link.mayOffer || !m.canRequest(link) || m.bufferedBytes >= maxTotalBufferedBytes || !link.isRequestDue() {
 		return
 	}
 	ranges := link.listOffered()
@@ -98,89 +100,94 @@ func (m *Machine) requestOffered(link *Link) {
 	case link.needsSnapshot || len(m.local) == 0:
 		m.startImport(link)
 	default:
-		m.sendLogRequest(link, ranges)
+		link.lastRequestAt = m.now
+		m.addRequest(link, ranges).assign(link)
 	}
 }
 
-func (m *Machine) sendLogRequest(link *Link, ranges []causal.Range) {
-	m.lastRequestID++
-	sent := &request{id: m.lastRequestID, link: link, missing: make(map[causal.Epoch]causal.Range, len(ranges)), sentAt: m.now}
-	for _, requested := range ranges {
-		sent.missing[requested.Epoch], m.requested[requested.Epoch] = requested, requested.Last
+// isRequestDue spaces the requests on a link whose earlier responses wait for their ancestors. Its later commits would wait
+// too, and take fewer bytes in one response.
+func (l *Link) isRequestDue() bool {
+	for len(l.unmerged) > 0 && len(l.unmerged[0].segments) == 0 {
+		l.unmerged = l.unmerged[1:]
 	}
+	return len(l.unmerged) == 0 || l.machine.isDue(l.lastRequestAt+min((l.lastRequestAt-l.unmerged[0].sentAt)/2, maxBatchDelay))
+}
+
+// addRequest claims ranges, which follow what is held or requested, and depend on nothing else.
+func (m *Machine) addRequest(link *Link, ranges []causal.Range) *request {
+	m.lastOrder++
+	added := &request{order: m.lastOrder, link: link, missing: make(map[causal.Epoch]causal.Range, len(ranges)), sentAt: m.now}
+	for _, requested := range ranges {
+		added.missing[requested.Epoch], m.requested[requested.Epoch] = requested, requested.Last
+	}
+	m.requests, m.mayAcceptOffer = append(m.requests, added), true
+	return added
+}
+
+// assign asks link for the missing commits.
+func (r *request) assign(link *Link) {
+	m := link.machine
 	if len(link.unanswered) == 0 {
 		link.startRatePeriod()
-		m.isDue(m.now + ratePeriod)
 	}
-	m.requests, link.unanswered = append(m.requests, sent), append(link.unanswered, sent)
-	link.send(&LogRequest{ID: sent.id, Ranges: ranges, Resume: link.getResumePoint()})
+	m.lastRequestID++
+	r.id, r.link, r.sentAt, link.unanswered = m.lastRequestID, link, m.now, append(link.unanswered, r)
+	ranges := slices.Collect(maps.Values(r.missing))
+	causal.SortRanges(ranges)
+	link.send(&LogRequest{ID: r.id, Order: r.order, Ranges: ranges, Resume: link.getResumePoint(&r.assembly)})
+}
+
+// unassign ends the LogRequest, if there is one. The missing commits stay claimed.
+func (r *request) unassign() {
+	if r.id == 0 {
+		return
+	}
+	if len(r.missing) > 0 {
+		r.link.keepPartialItem(&r.assembly)
+		r.link.send(&Cancel{ID: r.id})
+	}
+	if len(r.missing) > 0 || r.isBulk {
+		r.link.machine.scheduleReassignment()
+	}
+	r.id, r.assembly = 0, assembly{}
+	r.link.unanswered = slices.DeleteFunc(r.link.unanswered, func(other *request) bool { return other == r })
+}
+
+// removeMissing removes the commits of epoch through last.
+func (r *request) removeMissing(epoch causal.Epoch, last uint64) {
+	if missing := r.missing[epoch]; last >= missing.Last {
+		delete(r.missing, epoch)
+	} else {
+		missing.First = max(missing.First, last+1)
+		r.missing[epoch] = missing
+	}
+}
+
+func (l *Link) findUnanswered(id uint64) *request {
+	if index := slices.IndexFunc(l.unanswered, func(pending *request) bool { return pending.id == id }); index >= 0 {
+		return l.unanswered[index]
+	}
+	return nil
 }
 
 func (l *Link) receivePruned(pruned *Pruned) {
-	if len(l.unanswered) > 0 && l.unanswered[0].id == pruned.ID {
+	if l.findUnanswered(pruned.ID) != nil {
 		l.needsSnapshot = true
-		l.machine.cancelTransfers(l)
+		l.machine.abandonUnanswered(l)
 	}
 }
 
-// moveSlowRequests cancels the requests of a stalled or slow link if another link may do better.
-func (m *Machine) moveSlowRequests(link *Link) {
-	if len(link.unanswered) == 0 {
-		if link.isUnresponsive && link.isAwaitingData() && len(m.links) > 1 {
-			m.cancelTransfers(link)
-		}
-		return
-	}
-	if link.bufferedBytes > maxBufferedBytes/2 {
-		link.startRatePeriod()
-	}
-	if !m.isDue(link.periodStartedAt + ratePeriod) {
-		return
-	}
-	rate, isOverdue := link.receivedBytes-link.periodStartByte, m.now >= link.unanswered[0].sentAt+ratePeriod
-	link.startRatePeriod()
-	m.isDue(m.now + ratePeriod)
-	if !isOverdue || rate >= fastRate {
-		return
-	}
-	for _, other := range m.links {
-		mayBeFaster := !other.isSlow || other.slowRate > 2*rate || link.isUnresponsive
-		if other != link && mayBeFaster && m.canRequest(other) && other.holdsMissing(link) {
-			link.isSlow, link.slowRate, link.penaltyEndsAt = true, rate, m.now+penaltyDuration
-			m.cancelTransfers(link)
-			other.penaltyEndsAt = 0
-			m.requestOffered(other)
-			return
-		}
-	}
-}
-
-// holdsMissing reports whether l's peer holds a commit that was requested from slow and has not arrived.
-func (l *Link) holdsMissing(slow *Link) bool {
-	return slices.ContainsFunc(slow.unanswered, func(pending *request) bool {
-		for epoch, missing := range pending.missing {
-			if l.held[epoch] >= missing.First {
-				return true
-			}
-		}
-		return false
-	})
-}
-
-// cancelTransfers gives up what has not arrived from link.
-func (m *Machine) cancelTransfers(link *Link) {
-	if m.snapshotImport.isReceivingFrom(link) {
-		m.snapshotImport.stopReceiving()
-	}
+func (m *Machine) abandonUnanswered(link *Link) {
 	if len(link.unanswered) > 0 {
-		m.cancelRequests(func(pending *request) bool { return pending.link == link }, false)
+		m.abandonRequests(func(pending *request) bool { return pending.link == link && pending.id != 0 }, false)
 	}
 }
 
-// cancelRequests cuts the selected requests down to their arrived segments, or with shouldDropSegments to
-// those being applied. A later request from a peer that holds an abandoned commit may depend on it, so it is
-// dropped too. That restores the invariant that a request depends only on older ones.
-func (m *Machine) cancelRequests(isSelected func(*request) bool, shouldDropSegments bool) {
+// abandonRequests cuts the selected requests down to their arrived segments, or with shouldDropSegments to
+// those being applied. A later request that may depend on an abandoned commit is dropped too. That restores the
+// invariant that a request depends only on older ones.
+func (m *Machine) abandonRequests(isSelected func(*request) bool, shouldDropSegments bool) {
 	firstAbandoned := map[causal.Epoch]uint64{}
 	abandon := func(abandoned causal.Range) {
 		first := max(abandoned.First, m.local[abandoned.Epoch]+1)
@@ -190,13 +197,14 @@ func (m *Machine) cancelRequests(isSelected func(*request) bool, shouldDropSegme
 	}
 	m.requested = causal.Coverage{}
 	for _, pending := range m.requests {
-		isDependent := pending.link.holdsAny(firstAbandoned)
+		isDependent := pending.mayDependOn(firstAbandoned)
 		if isDependent || isSelected(pending) {
 			for _, missing := range pending.missing {
 				abandon(missing)
 			}
-			pending.stopReceiving()
-			if isDependent || shouldDropSegments {
+			pending.unassign()
+			m.withdrawRelayed(pending.relayed)
+			if pending.missing = nil; isDependent || shouldDropSegments {
 				m.dropSegments(pending, abandon)
 			}
 		}
@@ -209,26 +217,19 @@ func (m *Machine) cancelRequests(isSelected func(*request) bool, shouldDropSegme
 	}
 }
 
-// holdsAny reports whether the peer holds one of the given commits, none of which this node holds.
-func (l *Link) holdsAny(sequences map[causal.Epoch]uint64) bool {
-	for epoch, sequence := range sequences {
-		if l.held[epoch] >= sequence {
+// mayDependOn reports whether the request may depend on a commit from the given ones on, none of which this node holds.
+func (r *request) mayDependOn(firsts map[causal.Epoch]uint64) bool {
+	if r.relayed != nil {
+		return slices.ContainsFunc(r.relayed.Dependencies, func(dot causal.Dot) bool {
+			return firsts[dot.Epoch] != 0 && dot.Sequence >= firsts[dot.Epoch]
+		})
+	}
+	for epoch, first := range firsts {
+		if r.link.held[epoch] >= first {
 			return true
 		}
 	}
 	return false
-}
-
-func (r *request) stopReceiving() {
-	if len(r.missing) == 0 {
-		return
-	}
-	if r.link.unanswered[0] == r {
-		r.link.keepPartialItem()
-	}
-	r.missing = nil
-	r.link.unanswered = slices.DeleteFunc(r.link.unanswered, func(other *request) bool { return other == r })
-	r.link.send(&Cancel{ID: r.id})
 }
 
 func (r *request) addTo(coverage causal.Coverage) {
@@ -240,6 +241,9 @@ func (r *request) addTo(coverage causal.Coverage) {
 	}
 }
 
+func (r *request) isFinished() bool { return len(r.missing)+len(r.segments) == 0 }
+
 func (m *Machine) removeFinishedRequests() {
-	m.requests = slices.DeleteFunc(m.requests, func(pending *request) bool { return len(pending.missing)+len(pending.segments) == 0 })
+	m.requests = slices.DeleteFunc(m.requests, (*request).isFinished)
+	m.mayDecode, m.mayApply = true, true
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,9 +15,10 @@ import (
 
 // responder is the part of a link's state that answers the peer's requests.
 type responder struct {
-	responses            []*response // oldest first; only the first is read and sent
+	responses            []*response // by order
 	sentBytes, sendLimit uint64
-	sentBacklogBytes     int64 // since the last complete checkpoint
+	pacer
+	sentBacklogBytes int64 // since the last complete checkpoint
 }
 
 // item is a segment or snapshot chunk to send.
@@ -45,21 +47,24 @@ type itemSource interface {
 }
 
 type response struct {
-	id     uint64
-	resume ResumePoint
-	source itemSource
+	id, order uint64
+	resume    ResumePoint
+	source    itemSource
 	// items holds what is read and not sent, and offset the sent part of the first.
 	items                             []item
 	offset, queuedBytes               int
 	isReading, isExhausted, isDropped bool
 }
 
-func (l *Link) addResponse(id uint64, resume ResumePoint, source itemSource) error {
-	if len(l.responses) > maxRequestCount {
-		return fmt.Errorf("%w: more than %d unanswered requests", ErrProtocol, maxRequestCount+1)
+func (r *response) isSmall() bool { return r.isExhausted && r.queuedBytes <= maxSmallResponseBytes }
+
+func (l *Link) addResponse(id, order uint64, resume ResumePoint, source itemSource) error {
+	if len(l.responses) >= maxResponseCount {
+		return fmt.Errorf("%w: more than %d unanswered requests", ErrProtocol, maxResponseCount)
 	}
 	l.lostByPeer = nil
-	l.responses = append(l.responses, &response{id: id, resume: resume, source: source})
+	l.responses = append(l.responses, &response{id: id, order: order, resume: resume, source: source})
+	slices.SortStableFunc(l.responses, func(left, right *response) int { return cmp.Compare(left.order, right.order) })
 	return nil
 }
 
@@ -73,7 +78,7 @@ func (l *Link) receiveLogRequest(received *LogRequest) error {
 	if len(received.Ranges) == 0 {
 		return fmt.Errorf("%w: a request names no commit", ErrProtocol)
 	}
-	return l.addResponse(received.ID, received.Resume, &logSource{replica: l.machine.replica, ranges: received.Ranges, requestedAt: l.machine.now})
+	return l.addResponse(received.ID, received.Order, received.Resume, &logSource{replica: l.machine.replica, ranges: received.Ranges, requestedAt: l.machine.now})
 }
 
 func (l *Link) receiveCancel(cancel *Cancel) {
@@ -101,24 +106,43 @@ func (l *Link) dropResponse(index int) {
 	}
 }
 
-// respond sends as much data as the credit allows, and keeps readAheadBytes more ready.
+// respond sends as much data as the credit allows: small responses, and then the first of the others. It keeps
+// readAheadBytes of that one ready, and one item of each other.
 func (l *Link) respond() {
-	for len(l.responses) > 0 {
-		current := l.responses[0]
-		for len(current.items) > 0 && l.sentBytes < l.sendLimit {
-			l.sendData(current)
+	for index := 0; index < len(l.responses); index++ {
+		if l.responses[index].isSmall() && l.sendResponse(index) {
+			index--
 		}
-		if source, isLog := current.source.(*logSource); isLog && !current.isExhausted {
+	}
+	for len(l.responses) > 0 {
+		if !l.sendResponse(0) {
+			break
+		}
+	}
+	for index, queued := range l.responses {
+		if queued.isExhausted {
+			continue
+		}
+		if source, isLog := queued.source.(*logSource); isLog {
 			source.measureIfSlow(l.machine)
 		}
-		if !current.isExhausted && !current.isReading && current.queuedBytes < readAheadBytes && current.source.prepare(l) {
-			l.readNextItem(current)
+		if !queued.isReading && (len(queued.items) == 0 || index == 0 && queued.queuedBytes < readAheadBytes) && queued.source.prepare(l) {
+			l.readNextItem(queued)
 		}
-		if !current.isExhausted || len(current.items) > 0 {
-			return
-		}
-		l.dropResponse(0)
 	}
+}
+
+// sendResponse sends what the credit allows of a response, and reports whether that has ended it.
+func (l *Link) sendResponse(index int) bool {
+	current := l.responses[index]
+	for len(current.items) > 0 && l.sentBytes < l.sendLimit && (current.isSmall() || l.machine.isDue(l.nextDataAt)) {
+		l.sendData(current)
+	}
+	if !current.isExhausted || len(current.items) > 0 {
+		return false
+	}
+	l.dropResponse(index)
+	return true
 }
 
 func (l *Link) sendData(current *response) {
@@ -126,14 +150,18 @@ func (l *Link) sendData(current *response) {
 	if current.offset == 0 && current.resume.Digest == sent.digest && current.resume.Offset < uint64(len(sent.bytes)) {
 		current.offset, current.resume = int(current.resume.Offset), ResumePoint{}
 	}
-	length := int(min(uint64(len(sent.bytes)-current.offset), dataBytes, l.sendLimit-l.sentBytes))
+	// Several messages fit a window, so that credit returns evenly and a slow link is never silent for long.
+	maxLength := min(max(l.peerWindowBytes/16, minDataBytes), dataBytes)
+	length := int(min(uint64(len(sent.bytes)-current.offset), maxLength, l.sendLimit-l.sentBytes))
 	unreadBytes, _ := current.source.estimateUnreadBytes()
 	l.send(&Data{
 		ID: current.id, Digest: sent.digest, Length: uint64(len(sent.bytes)), Offset: uint64(current.offset),
+		SentAtMillis:   l.machine.getTimestamp(),
 		FollowingBytes: uint64(unreadBytes) + uint64(current.queuedBytes-len(sent.bytes)),
 		Bytes:          sent.bytes[current.offset : current.offset+length],
 	})
 	l.sentBytes += uint64(length)
+	l.paceData(length)
 	l.sentBacklogBytes += int64(length)
 	if current.offset += length; current.offset == len(sent.bytes) {
 		current.items, current.offset = slices.Delete(current.items, 0, 1), 0
@@ -156,7 +184,7 @@ func (l *Link) readNextItem(current *response) {
 			current.source.release(l.machine)
 		case errors.Is(err, commitlog.ErrPruned):
 			l.send(&Pruned{ID: current.id})
-			l.dropResponse(0)
+			l.dropResponse(slices.Index(l.responses, current))
 		case err != nil:
 			l.machine.Abort(l, fmt.Errorf("reading data for %s: %w", l.options.Member, err))
 		default:

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -35,7 +36,7 @@ type snapshotSource struct {
 }
 
 func (l *Link) receiveSnapshotRequest(received *SnapshotRequest) error {
-	return l.addResponse(received.ID, received.Resume, &snapshotSource{replica: l.machine.replica, request: received})
+	return l.addResponse(received.ID, math.MaxUint64, received.Resume, &snapshotSource{replica: l.machine.replica, request: received})
 }
 
 func (s *snapshotSource) prepare(link *Link) bool {

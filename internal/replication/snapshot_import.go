@@ -15,6 +15,7 @@ import (
 type snapshotImport struct {
 	link      *Link
 	requestID uint64 // zero until the request is sent
+	assembly
 	chunks    [][]byte
 	isBusy    bool // a task is running
 	isStopped bool // no further chunk is accepted
@@ -29,14 +30,14 @@ func (i *snapshotImport) stopReceiving() {
 		return
 	}
 	if i.isStopped = true; i.requestID != 0 {
-		i.link.keepPartialItem()
+		i.link.keepPartialItem(&i.assembly)
 		i.link.send(&Cancel{ID: i.requestID})
 	}
 }
 
 // startImport requests a snapshot, unless a crash left one that only needs to be joined.
 func (m *Machine) startImport(link *Link) {
-	m.cancelTransfers(link)
+	m.abandonUnanswered(link)
 	started := &snapshotImport{link: link, isBusy: true}
 	m.snapshotImport, link.needsSnapshot = started, true
 	var staged []snapshot.Progress
@@ -47,7 +48,7 @@ func (m *Machine) startImport(link *Link) {
 		} else if !started.isStopped {
 			m.lastRequestID++
 			started.requestID = m.lastRequestID
-			link.send(&SnapshotRequest{ID: started.requestID, Staged: staged, Resume: link.getResumePoint()})
+			link.send(&SnapshotRequest{ID: started.requestID, Staged: staged, Resume: link.getResumePoint(&started.assembly)})
 		}
 	})
 }

@@ -28,15 +28,18 @@ type fleet struct {
 	uplinks, downlinks []*replicationtest.Queue // by server
 	ends               []*replicationtest.End
 
-	// lastEdits has the last commit of each returning laptop, and shownCounts how many of those each node shows.
-	lastEdits   map[causal.Dot]bool
+	// lastEdits has the clinic of each returning laptop's last commit, and shownCounts how many of those each node shows.
+	lastEdits map[causal.Dot]int
+	// shownAt has, for a clinic and a node, when the node last added one of that clinic's.
+	shownAt     map[[2]int]time.Duration
 	shownCounts []int
 	completedAt map[int]time.Duration
 }
 
 func newFleet(chosen scenario) *fleet {
 	f := &fleet{
-		Network: replicationtest.NewNetwork(chosen.seed), scenario: chosen, lastEdits: map[causal.Dot]bool{}, completedAt: map[int]time.Duration{},
+		Network: replicationtest.NewNetwork(chosen.seed), scenario: chosen, lastEdits: map[causal.Dot]int{},
+		shownAt: map[[2]int]time.Duration{}, completedAt: map[int]time.Duration{},
 	}
 	table := &segmentTable{entries: map[uint64]*logEntry{}}
 	f.shownCounts = make([]int, f.clinicCount+f.laptopCount*max(f.homeCount, f.staffedCount))
@@ -63,7 +66,8 @@ func newFleet(chosen scenario) *fleet {
 }
 
 func (f *fleet) countShown(index int, dot causal.Dot) {
-	if f.lastEdits[dot] {
+	if clinic, isLast := f.lastEdits[dot]; isLast {
+		f.shownAt[[2]int{clinic, index}] = f.Now
 		if f.shownCounts[index]++; f.shownCounts[index] == f.homeCount*f.laptopCount {
 			f.completedAt[index] = f.Now
 		}
@@ -126,7 +130,7 @@ func (f *fleet) writeOfflineEdits(index int) {
 	for remaining := f.editCount / laptopCommitOperationCount; remaining > 0; remaining -= segmentCommitCount {
 		last = f.nodes[index].write(min(remaining, segmentCommitCount), laptopCommitOperationCount)
 	}
-	f.lastEdits[last] = true
+	f.lastEdits[last] = f.getClinic(index)
 	f.countShown(index, last)
 }
 

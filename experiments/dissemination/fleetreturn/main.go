@@ -89,6 +89,20 @@ func (f *fleet) measureReturn() {
 		100*float64(counts.Duplicates)/float64(counts.Received-counts.Duplicates),
 		queueDelays[len(queueDelays)/2].Milliseconds(), queueDelays[len(queueDelays)*99/100].Milliseconds(),
 		mergeCost.Seconds()/float64(f.clinicCount), encodedCount/f.clinicCount)
+	if len(f.linkMbits) > 1 || f.failureDelay > 0 {
+		f.printClinicTimes(startedAt)
+	}
+}
+
+func (f *fleet) printClinicTimes(startedAt time.Duration) {
+	for clinic := range f.homeCount {
+		var seconds []float64
+		for index := range f.nodes {
+			seconds = append(seconds, (f.shownAt[[2]int{clinic, index}] - startedAt).Seconds())
+		}
+		slices.Sort(seconds)
+		fmt.Printf("  edits of clinic %d: median node %.1f s, last %.1f s\n", clinic, seconds[len(seconds)/2], seconds[len(seconds)-1])
+	}
 }
 
 func (f *fleet) countUplinkBytes() (byteCount int64) {

@@ -1,0 +1,45 @@
+package peer
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLaptopsOfADeadServerShareOneLink(t *testing.T) {
+	t.Parallel()
+	clinic := createFounder(t, "clinic")
+	district := clinic.addMember("district")
+	district.start(Options{AdvertisedAddress: "self"})
+	waitUntil(t, "ready", district.isReady)
+	district.syncWith(clinic)
+	laptops := []*testNode{clinic.addMember("laptop-1"), clinic.addMember("laptop-2"), clinic.addMember("laptop-3")}
+	proxy := startProxy(t, clinic.address)
+	proxy.cutConnectionCount.Store(math.MaxInt64)
+	for _, laptop := range slices.Backward(laptops) {
+		laptop.isReachable = true
+		laptop.start(Options{Peers: []string{proxy.address}})
+	}
+	for ; len(laptops) > 1; laptops = laptops[1:] {
+		waitUntil(t, "one link to the district", func() bool { return slices.Equal(district.listLinkedMembers(), []string{"clinic", laptops[0].name}) })
+		district.writeNote(100_000)
+		laptops[1].writeNotes(1)
+		waitForConvergence(append([]*testNode{district}, laptops...)...)
+		laptops[0].stop()
+	}
+	proxy.cutConnectionCount.Store(0)
+	waitUntil(t, "the return to the clinic", func() bool { return slices.Equal(laptops[0].listLinkedMembers(), []string{"clinic"}) })
+}
+
+func TestAttemptThatLostItsPacketsIsNotAwaited(t *testing.T) {
+	t.Parallel()
+	server := createFounder(t, "server")
+	laptop, proxy := server.addMember("laptop"), startProxy(t, server.address)
+	proxy.silentConnectionCount.Store(2)
+	laptop.writeNotes(1)
+	laptop.start(Options{Peers: []string{proxy.address}})
+	waitForConvergence(server, laptop)
+	require.NotContains(t, laptop.log.String(), "sync link is down")
+}

@@ -1,0 +1,123 @@
+package replication_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/replication"
+	"meshdb/internal/replication/replicationtest"
+)
+
+// connectMesh links the nodes from first on to each other, through an uplink for each.
+func (f *fleet) connectMesh(first, bytesPerSecond int) (uplinks []*replicationtest.Queue) {
+	for from := range f.nodes {
+		uplinks = append(uplinks, &replicationtest.Queue{BytesPerSecond: bytesPerSecond})
+		for to := first; to < from; to++ {
+			end := f.link(from, to, sitePath)
+			end.Uplink, end.Peer.Uplink = uplinks[from], uplinks[to]
+		}
+	}
+	f.Run(time.Second)
+	return uplinks
+}
+
+func TestSourceUploadsABacklogAboutOnce(t *testing.T) {
+	const totalBytes, bytesPerSecond = 4_000_000, 250_000
+	f := newFleet(t, 1, 7)
+	uplinks := f.connectMesh(1, bytesPerSecond)
+	f.write(0, 200, totalBytes/200)
+	applyCount := 0
+	f.nodes[6].OnApply = func([]*commit.Commit) error { applyCount++; return nil }
+	f.link(0, 1, localPath)
+	f.requireConvergence(totalBytes / bytesPerSecond * time.Second * 5 / 4)
+	require.Less(t, uplinks[1].ByteCount, int64(totalBytes*5/4))
+	require.Less(t, f.countDuplicates(), int64(5*200/50))
+	require.LessOrEqual(t, applyCount, 5)
+	for _, server := range f.nodes[1:] {
+		require.Zero(t, server.ReadCount)
+	}
+}
+
+func TestRelayedCommitsAreNotConfirmedBeforeTheyAreDurable(t *testing.T) {
+	f := newFleet(t, 1, 3)
+	f.link(1, 2, sitePath)
+	f.Run(time.Second)
+	written := f.nodes[0].Write(100_000).Dot
+	f.nodes[1].OnApply = func([]*commit.Commit) error {
+		f.Run(5 * time.Second)
+		require.True(t, f.nodes[2].GetGraph().Covers(written))
+		require.False(t, f.nodes[0].Confirmed.Covers(written))
+		return nil
+	}
+	f.link(0, 1, localPath)
+	f.requireConvergence(time.Minute)
+}
+
+func TestSwarmSurvivesTheDeathOfItsSourceAtAnyTime(t *testing.T) {
+	for delay := time.Duration(0); delay < 5*time.Second; delay += 5*time.Millisecond + delay/2 {
+		f := newFleet(t, 1, 6)
+		f.connectMesh(1, 250_000)
+		f.write(0, 100, 12_000)
+		f.link(0, 1, localPath)
+		f.Run(delay)
+		f.nodes[1].SetPaused(true)
+		f.link(0, 2, localPath)
+		f.requireConvergence(14*time.Second, 0, 2, 3, 4, 5)
+		// Node 2 gets whole segments from the laptop. The others keep their blocks.
+		require.Less(t, f.countDuplicates(), int64(100), "delay %s", delay)
+	}
+}
+
+func TestCorruptBlockIsReplacedFromTheLog(t *testing.T) {
+	f := newFleet(t, 1, 3)
+	f.link(1, 2, sitePath).Rewrite = func(message replication.Message) replication.Message {
+		if block, isBlock := message.(*replication.Block); isBlock {
+			return &replication.Block{BlockID: block.BlockID, Bytes: make([]byte, len(block.Bytes))}
+		}
+		return message
+	}
+	f.Run(time.Second)
+	f.write(0, 10, 100_000)
+	f.link(0, 1, localPath)
+	f.requireConvergence(time.Minute)
+	require.Positive(t, f.nodes[1].ReadCount)
+}
+
+func TestFreshCommitPassesBulkData(t *testing.T) {
+	f := newFleet(t, 1, 2)
+	f.write(1, 300, 10_000)
+	f.link(0, 1, ruralPath)
+	f.Run(3 * time.Second)
+	fresh := replicationtest.NewMemoryReplica("other", f.Random).Write(100)
+	f.nodes[1].Add(fresh)
+	f.nodes[1].NotifyCommit()
+	require.True(t, f.RunUntil(time.Second, func() bool { return f.nodes[0].GetGraph().Covers(fresh.Dot) }))
+	require.False(t, f.haveConverged())
+}
+
+func TestBothDirectionsOfASlowLinkStayBusyAfterSlowStart(t *testing.T) {
+	for _, rates := range [][2]int{{32_000, 32_000}, {8_000, 32_000}, {8_000, 250_000}} {
+		f := newFleet(t, 1, 2)
+		f.write(0, 100, rates[0])
+		f.write(1, 100, rates[1])
+		end := f.link(0, 1, replicationtest.Path{Delay: 300 * time.Millisecond, BytesPerSecond: rates[0]})
+		end.Peer.Path.BytesPerSecond = rates[1]
+		f.Run(15 * time.Second)
+		for _, sender := range []*replicationtest.End{end, end.Peer} {
+			sentBytes, doneBytes := sender.SentBytes, sender.Peer.Link.GetProgress().Receiving.DoneBytes
+			f.Schedule(time.Minute, func() {
+				capacity := float64(60 * sender.Path.BytesPerSecond)
+				busyFraction := float64(sender.SentBytes-sentBytes) / capacity
+				payloadFraction := float64(sender.Peer.Link.GetProgress().Receiving.DoneBytes-doneBytes) / capacity
+				t.Logf("%d of %v bytes a second: %.1f%% busy, %.1f%% with commits", sender.Path.BytesPerSecond, rates, 100*busyFraction, 100*payloadFraction)
+				require.Greater(t, busyFraction, 0.9)
+				// The slow direction also carries the credits of the fast one.
+				require.Greater(t, payloadFraction, 0.85)
+			})
+		}
+		f.Run(time.Minute)
+	}
+}
