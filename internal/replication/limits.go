@@ -30,8 +30,6 @@ const (
 	maxRequestCount = 8
 	// maxResponseCount adds a request that has moved to the link, and a snapshot.
 	maxResponseCount = maxRequestCount + 2
-	// maxBulkRequestCount spreads the segments that are no longer relayed over the neighbours' logs.
-	maxBulkRequestCount = 3
 	// maxBufferedBytes bounds a link's received segments that wait for a decoder, and so its window:
 	// enough for 800 Mbit/s over 80 ms.
 	maxBufferedBytes = 8 << 20
@@ -91,6 +89,8 @@ const (
 	selectionSegmentCount = 8
 	// maxStallCheckCount bounds the incomplete segments that are examined in each reassignmentInterval.
 	maxStallCheckCount = 256
+	// stalledGroupCount is the segments of one clinic's laptops.
+	stalledGroupCount = 64
 
 	availabilityInterval = 50 * time.Millisecond
 	reassignmentInterval = 250 * time.Millisecond

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -94,19 +95,10 @@ func (m *Machine) reassignRequests() {
 	if !m.mayHaveUnassigned && m.fetchingBytes == 0 || !m.isDue(m.nextReassignmentAt) {
 		return
 	}
-	abandoned, checkedRelayedCount := map[*request]bool{}, 0
 	m.mayHaveUnassigned = false
-	for index := 0; index < len(m.requests); index++ {
-		pending := m.requests[index]
-		if pending.id != 0 || len(pending.missing) == 0 {
-			continue
-		}
-		if pending.relayed != nil {
-			if checkedRelayedCount++; checkedRelayedCount > maxStallCheckCount || !m.isStalled(pending.relayed) {
-				continue
-			}
-		}
-		if !m.reassignRequest(index) {
+	abandoned := map[*request]bool{}
+	for _, pending := range m.listUnassigned() {
+		if !m.reassignRequest(pending) {
 			abandoned[pending] = true
 		}
 	}
@@ -117,10 +109,31 @@ func (m *Machine) reassignRequests() {
 	m.isDue(m.nextReassignmentAt)
 }
 
-// reassignRequest assigns what the best link holds of the request at index, as a new request before the rest. It returns
+// listUnassigned returns the requests whose missing commits are not on their way. The stalled relayed segments are shuffled in
+// groups, so that the servers which a dead server's laptops fall back to read different ones first.
+func (m *Machine) listUnassigned() (unassigned []*request) {
+	var stalled []*request
+	relayedCount := 0
+	for _, pending := range m.requests {
+		switch {
+		case pending.id != 0 || len(pending.missing) == 0:
+		case pending.relayed == nil:
+			unassigned = append(unassigned, pending)
+		case relayedCount < maxStallCheckCount:
+			if relayedCount++; m.isStalled(pending.relayed) {
+				stalled = append(stalled, pending)
+			}
+		}
+	}
+	for group := range slices.Chunk(stalled, stalledGroupCount) {
+		m.random.Shuffle(len(group), reflect.Swapper(group))
+	}
+	return append(unassigned, stalled...)
+}
+
+// reassignRequest assigns what the best link holds of pending, as a new request before the rest. It returns
 // false if the request should be abandoned.
-func (m *Machine) reassignRequest(index int) bool {
-	pending := m.requests[index]
+func (m *Machine) reassignRequest(pending *request) bool {
 	for epoch, missing := range pending.missing {
 		if m.local[epoch] >= missing.First {
 			return false // a bundle or a snapshot has brought some of it
@@ -140,7 +153,7 @@ func (m *Machine) reassignRequest(index int) bool {
 		}
 	}
 	part.assign(best)
-	rest := *pending
+	rest, index := *pending, slices.Index(m.requests, pending)
 	pending.missing, rest.segments = nil, nil
 	m.requests = slices.Replace(m.requests, index, index+1, slices.DeleteFunc([]*request{pending, part, &rest}, (*request).isFinished)...)
 	m.mayHaveUnassigned = true
@@ -160,11 +173,24 @@ func (m *Machine) selectLink(pending *request) (best *Link, hasHolder bool) {
 			continue
 		}
 		hasHolder = true
-		// The oldest request takes a reserved slot, since all the others can be waiting for it.
-		isFree := pending == m.requests[0] || len(link.unanswered) < maxRequestCount && (!pending.isBulk || len(link.unanswered) < maxBulkRequestCount)
-		if isFree && link.isUsable() && (best == nil || getCost(link) < getCost(best)) {
+		if link.hasFreeSlot(pending) && link.isUsable() && (best == nil || getCost(link) < getCost(best)) {
 			best = link
 		}
 	}
 	return best, hasHolder
+}
+
+func (l *Link) hasFreeSlot(pending *request) bool {
+	m := l.machine
+	if len(l.unanswered) >= maxRequestCount || m.isHoldingEnough() {
+		return pending == m.requests[0] // it has a reserved slot, since all the others can be waiting for it
+	}
+	bulkCount := 0
+	for _, other := range l.unanswered {
+		if other.isBulk {
+			bulkCount++
+		}
+	}
+	// Few at a time spread the segments over the neighbours' logs.
+	return !pending.isBulk || bulkCount <= l.windowBytes/minBulkApplyBytes
 }
