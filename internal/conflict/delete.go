@@ -18,36 +18,45 @@ func (r *resolution) deleteRow(open *openConflict, row *draftRow) error {
 		return err
 	}
 	if !row.stored.IsShown() {
-		return r.confirmDeletion(row)
+		return r.confirmDeletion(open, row)
 	}
-	if row.draft.Delete(r.listUnseenColumns(open, row)...); values == nil {
+	if row.draft.Delete(r.listUndecidedColumns(open, row)...); values == nil {
 		return nil // the resolution of another conflict has deleted the row
 	}
 	return cascade.Apply(draftRows{r}, row.table, values, nil, cascade.Path{})
 }
 
-// listUnseenColumns returns the columns of row whose own conflicts the author of the resolution of open has not listed.
-// Deleting the row must not discard their hidden versions.
-func (r *resolution) listUnseenColumns(open *openConflict, row *draftRow) (columns []commit.ColumnID) {
-	if record := r.listings.find(open.getID()); record == nil || !record.isShown {
+// listUndecidedColumns returns the columns of row whose hidden versions are in another conflict than open, and must
+// outlive the row's deletion. Only the action delete decides such a conflict, and only if its author has listed it.
+func (r *resolution) listUndecidedColumns(open *openConflict, row *draftRow) (columns []commit.ColumnID) {
+	record := r.listings.find(open.getID())
+	if r.request.Action == ActionDelete && (record == nil || !record.isShown) {
 		return nil
 	}
 	values, _ := new(merge.Projection).GetValues(row.table, row.key, &row.stored) // getValues has decoded the key
 	for _, other := range row.stored.AppendConflicts(nil, row.table, values) {
-		if id := row.getConflictID(other); other.Kind == merge.ConflictUpdate && !r.selectedIDs[id] && r.listings.find(id) == nil {
-			columns = append(columns, commit.ColumnID(other.Subject))
+		id := row.getConflictID(other)
+		if r.selectedIDs[id] || other.Kind == merge.ConflictCheck {
+			continue
+		}
+		for _, version := range row.stored.Versions {
+			isHeld := version.Column != commit.PresenceColumn && uint64(version.Column) == other.Subject ||
+				other.Kind == merge.ConflictDelete && values == nil && row.table.GetPosition(version.Column) >= 0
+			if isHeld && (r.request.Action != ActionDelete || !r.expandListing(r.listings.find(id)).Covers(version.Dot)) {
+				columns = append(columns, version.Column)
+			}
 		}
 	}
-	return columns
+	return slices.Compact(columns)
 }
 
 // confirmDeletion resolves the delete conflict of a hidden row by discarding its edits. If a primary key update
 // competes with the deletion, the action delete also deletes the row under its new key, and the others keep it there.
-func (r *resolution) confirmDeletion(row *draftRow) error {
-	if r.request.Action == ActionDelete {
-		row.draft.Delete()
+func (r *resolution) confirmDeletion(open *openConflict, row *draftRow) error {
+	if undecided := r.listUndecidedColumns(open, row); r.request.Action == ActionDelete {
+		row.draft.Delete(undecided...)
 	} else {
-		row.draft.KeepDeletion()
+		row.draft.KeepDeletion(undecided...)
 	}
 	if !row.stored.HasCompetingMoves() {
 		return nil

@@ -201,7 +201,7 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 	case row.stored.IsShown():
 		row.draft.KeepRow()
 	case action == ActionKeep || isOnlyMoved(&row.stored):
-		return r.confirmDeletion(row)
+		return r.confirmDeletion(open, row)
 	default:
 		r.restoration.AddRow(row.table, row.key)
 	}

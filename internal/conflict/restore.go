@@ -26,6 +26,15 @@ func (r restorer) RestoreRow(table *schema.Table, key []byte, _ *merge.Row, tomb
 	if restore(tombstone) != nil {
 		return nil, row.refuse("cannot be restored: gc removed its values on this node; try a node that retains them, or insert the row again")
 	}
+	for _, deletion := range row.stored.GetPresence() {
+		if destination := deletion.GetMove(); destination != nil {
+			moved, err := r.loadRow(table, destination)
+			if err != nil {
+				return nil, err
+			}
+			r.keptRows = append(r.keptRows, moved)
+		}
+	}
 	values, err := row.getValues()
 	for index := 0; index < len(table.ReferencedBy) && err == nil; index++ {
 		err = r.keepOrphans(table.ReferencedBy[index], values)

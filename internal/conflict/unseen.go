@@ -40,7 +40,12 @@ func (r *resolution) getSeen(open *openConflict) causal.Coverage {
 		r.request.DryRun && !record.isShown {
 		return nil
 	}
-	if r.coverages[record] == nil {
+	return r.expandListing(record)
+}
+
+// expandListing returns the commits that the node held at a listing, which are none if record is nil.
+func (r *resolution) expandListing(record *listingRecord) causal.Coverage {
+	if record != nil && r.coverages[record] == nil {
 		r.coverages[record] = r.view.Store.GetGraph().Expand(record.vector)
 	}
 	return r.coverages[record]

@@ -35,6 +35,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	if conflicting := change.findConflictingPresence(); conflicting != nil {
 		d.proposePresence(Version{Value: conflicting.Value})
 	}
+	d.keepCompetingMoves(d.previous.GetPresence())
 }
 
 func (d *Draft) mergeDeletion(change *BranchChange) {

@@ -136,15 +136,14 @@ func (c *BranchChange) changesCell(id commit.ColumnID) bool {
 func (c *BranchChange) relate(version *Version) relation {
 	dot := version.Dot
 	if c.State.MergeCommits[dot] {
-		if dot = version.Origin; dot.IsZero() {
-			return relationExpected
-		}
+		dot = version.Origin
 	}
+	isOwn := dot.IsZero()
 	switch {
-	case !c.State.Held.Covers(dot):
+	case !isOwn && !c.State.Held.Covers(dot):
 		return relationEdit
 	case slices.ContainsFunc(c.After.GetRegister(version.Column), func(held Version) bool {
-		return !c.State.IsUnmerged(held.Dot) && held.GetOrigin() == version.GetOrigin() && bytes.Equal(held.Value, version.Value)
+		return !c.State.IsUnmerged(held.Dot) && (isOwn || held.GetOrigin() == version.GetOrigin()) && bytes.Equal(held.Value, version.Value)
 	}):
 		return relationKnown
 	}

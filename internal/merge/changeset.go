@@ -93,12 +93,13 @@ func (d *Draft) writeAboveLosers(column *schema.Column, values []Version, isLose
 }
 
 // isEditedSince reports whether the step's classification found an edit of a live column or a re-creation, in
-// a row of minGeneration or later.
+// a row of minGeneration or later. For a branch, which had not seen it, an affirmation is one too.
 func (d *Draft) isEditedSince(minGeneration uint32) bool {
 	for index, related := range d.relations {
 		version := &d.row.Versions[index]
 		if related == relationEdit && version.Generation >= minGeneration &&
-			(d.table.GetPosition(version.Column) >= 0 || !isColumn(version.Column) && version.Priority != commit.Pending) {
+			(d.table.GetPosition(version.Column) >= 0 || !isColumn(version.Column) && version.Priority != commit.Pending ||
+				version.IsAffirmation() && d.stamp.Kind == commit.KindMerge) {
 			return true
 		}
 	}

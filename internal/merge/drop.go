@@ -51,13 +51,11 @@ func (r *Row) IsInDropConflict(column *schema.Column, version *Version) bool {
 	return r.isUnseenByDrop(column, version) || r.wasDroppedInConflict(column)
 }
 
-// wasDroppedInConflict reports whether the versions that the drop of column covers are in an unresolved conflict.
+// wasDroppedInConflict reports whether a version that the drop of column covers is in an unresolved conflict.
 func (r *Row) wasDroppedInConflict(column *schema.Column) bool {
-	seen := r.GetRegister(column.ID)
-	if isUnseen := func(version Version) bool { return !column.Drop.Seen.Covers(version.Dot) }; slices.ContainsFunc(seen, isUnseen) {
-		seen = slices.DeleteFunc(slices.Clone(seen), isUnseen)
-	}
-	return r.hidesValue(column, seen) && !hasAcceptedVersion(column.Drop, seen)
+	register := r.GetRegister(column.ID)
+	return r.hidesValue(column, register) && !hasAcceptedVersion(column.Drop, register) &&
+		slices.ContainsFunc(register, func(version Version) bool { return column.Drop.Seen.Covers(version.Dot) })
 }
 
 // isUnseenByDrop reports whether version, of the dropped column, is an edit that the drop does not cover. A

@@ -65,3 +65,17 @@ func (r *Row) HasCompetingMoves() bool {
 		return !bytes.Equal(getMoveRecord(version.Value), getMoveRecord(presence[0].Value))
 	})
 }
+
+// keepCompetingMoves keeps open the conflict between the primary key updates of previous, the row's presence before
+// a step that does not decide that conflict.
+func (d *Draft) keepCompetingMoves(previous []Version) {
+	if !(&Row{Versions: previous}).HasCompetingMoves() || d.row.HasCompetingMoves() {
+		return
+	}
+	isDeleted := d.row.IsDeleted()
+	for _, version := range previous {
+		_, spelling := splitPresence(version.Value)
+		version.Value = joinPresence(getMoveRecord(version.Value), isDeleted, spelling)
+		d.proposePresence(version)
+	}
+}

@@ -74,17 +74,16 @@ func (d *Draft) resolveGroup(column *schema.Column, getOutcome func(member *sche
 }
 
 // Delete adds a step that deletes the row, shown or not, with its competing versions. The hidden versions of
-// keptColumns stay, in a delete conflict.
+// keptColumns stay in a conflict.
 func (d *Draft) Delete(keptColumns ...commit.ColumnID) {
 	d.beginStep()
-	presence := d.row.Versions[0].Value
-	if d.row.IsDeleted() {
-		presence = d.choosePresence()
-	}
+	presence := d.choosePresence()
 	var shown commit.Operation
 	builder := writeBuilder{operation: &shown, table: d.table, row: d.stored, generation: d.generation}
 	for _, id := range keptColumns {
-		builder.supersedeShown(FindColumn(d.table, id))
+		if column := FindColumn(d.table, id); d.stored.IsShown() && column.Drop == nil {
+			builder.supersedeShown(column)
+		}
 	}
 	d.supersede(func(version *Version) bool {
 		return !slices.Contains(keptColumns, version.Column) || slices.Contains(shown.Supersedes, version.GetReference())
@@ -94,8 +93,8 @@ func (d *Draft) Delete(keptColumns ...commit.ColumnID) {
 
 // KeepDeletion is Delete for a row that is deleted already. A single deletion keeps its author, so restoring the row
 // whose deletion cascaded to this one still restores both.
-func (d *Draft) KeepDeletion() {
-	d.Delete()
+func (d *Draft) KeepDeletion(keptColumns ...commit.ColumnID) {
+	d.Delete(keptColumns...)
 	deletions := slices.DeleteFunc(slices.Clone(d.stored.GetPresence()), func(version Version) bool { return !version.isEffectiveDeletion() })
 	if !slices.ContainsFunc(deletions, func(version Version) bool { return version.GetOrigin() != deletions[0].GetOrigin() }) {
 		d.row.Versions[0].Origin = deletions[0].GetOrigin()

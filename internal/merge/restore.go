@@ -39,6 +39,7 @@ func (d *Draft) RestoreWithoutEdits(tombstone *Tombstone) error {
 	}) {
 		return ErrContentCollected
 	}
+	defer d.keepCompetingMoves(slices.Clone(d.row.GetPresence()))
 	return d.restoreColumns(tombstone, func(column *schema.Column, edits, last []Version) {
 		if len(last) == 0 && len(edits) > 0 && !isInserted {
 			last = []Version{{Value: column.Fill}}

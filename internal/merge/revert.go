@@ -30,6 +30,12 @@ func (d *Draft) Revert(target *Effect) {
 	default:
 		d.revertUpdate(target)
 	}
+	if d.previous.HasCompetingMoves() {
+		// The revert withdraws only a side of that conflict which target itself added.
+		d.keepCompetingMoves(slices.DeleteFunc(slices.Clone(d.previous.GetPresence()), func(version Version) bool {
+			return version.Dot == target.Dot && !target.Superseded.HasCompetingMoves() && (version.Priority == commit.Pending || version.GetOwnMove() != nil)
+		}))
+	}
 }
 
 func (d *Draft) relateToTarget(version *Version, target *Effect) relation {
@@ -57,6 +63,9 @@ func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 		version.Generation != written[0].Generation && version.GetOrigin() != written[0].GetOrigin() {
 		return false
 	}
+	if written[0].Priority == commit.Pending && version.Clock < target.Clock {
+		return false // target left the version in place
+	}
 	if version.Priority == commit.Pending && !version.isDrafted() &&
 		(d.row.GetRegister(version.Column)[0].GetID() != version.GetID() || d.row.findCreation(version.Dot) == nil) {
 		return false
@@ -83,6 +92,9 @@ func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 
 func (d *Draft) revertInsertion(target *Effect) {
 	presence := d.addReverseMove(d.row.Versions[0].Value, true, target)
+	if undone := &target.Superseded; target.MovedFrom == nil && undone.IsDeleted() && undone.GetGeneration() == d.generation {
+		presence = changePresence(undone.Versions[0].Value, true, d.generation) // target can have undone a primary key update
+	}
 	switch {
 	case !d.row.IsShown() && target.MovedFrom != nil:
 		// The row returns under its previous key, so a conflict holds the deletion of its new one.

@@ -38,6 +38,7 @@ func (r *replica) checkState() {
 func (r *replica) getCurrentState() *reference.State { return r.getState(r.durable) }
 
 // describeOperations returns a line per row, with the versions that it loses (-) and gains (+) by column ID.
+// A generation follows #.
 func (r *replica) describeOperations(made *commit.Commit) string {
 	var text strings.Builder
 	_, after := r.getStatesAround(made.Dot)
@@ -49,6 +50,9 @@ func (r *replica) describeOperations(made *commit.Commit) string {
 		}
 		for _, write := range operation.Writes {
 			fmt.Fprintf(&text, " +%d:%s=%s", write.Column, write.Priority, write.Value)
+			if write.Generation > 0 {
+				fmt.Fprintf(&text, "#%d", write.Generation)
+			}
 		}
 	}
 	return text.String()

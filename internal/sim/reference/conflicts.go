@@ -50,15 +50,13 @@ func (r Row) hidesValue(column *schema.Column) bool {
 	})
 }
 
-// isInDropConflict reports whether the drop of column had not seen version, or had seen a conflict that is still undecided.
+// isInDropConflict reports whether the drop of column had not seen version, or had seen a side of a conflict that is still undecided.
 func (r Row) isInDropConflict(column *schema.Column, version Version) bool {
-	seen, isAccepted := Row{commit.PresenceColumn: r[commit.PresenceColumn]}, false
-	for _, held := range r[column.ID] {
-		if column.Drop.Seen.Covers(held.ID.Dot) {
-			seen[column.ID], isAccepted = append(seen[column.ID], held), isAccepted || column.Drop.Accepted.Covers(held.ID.Dot)
-		}
+	isAnyCoveredBy := func(coverage causal.Coverage) bool {
+		return slices.ContainsFunc(r[column.ID], func(held Version) bool { return coverage.Covers(held.ID.Dot) })
 	}
-	return !column.Drop.Seen.Covers(version.ID.Dot) && r.isEdit(version) || !isAccepted && seen.hidesValue(column)
+	return !column.Drop.Seen.Covers(version.ID.Dot) && r.isEdit(version) ||
+		isAnyCoveredBy(column.Drop.Seen) && !isAnyCoveredBy(column.Drop.Accepted) && r.hidesValue(column)
 }
 
 func (r Row) hasColumnDropConflict(column *schema.Column) bool {

@@ -1,0 +1,69 @@
+// Package intent checks that every acknowledged write is shown on the row that its author meant, or is in an open
+// conflict, or was replaced by somebody who saw it.
+//
+// The oracle knows no merge rule. It sees only what users see: tables and conflict details, before and after each
+// request. Every written value is unique, and every row has a tag that never changes, so both are recognized under any key.
+package intent
+
+import (
+	"fmt"
+	"slices"
+)
+
+// tagColumn holds a row's identity.
+const tagColumn = "tag"
+
+// Column names a column, or with an empty Name its table.
+type Column struct{ Table, Name string }
+
+// Value is a value that somebody wrote to a column.
+type Value struct {
+	Column
+	Number int
+}
+
+func (v Value) String() string { return fmt.Sprintf("%s.%s=%d", v.Table, v.Name, v.Number) }
+
+// Cell is a value that the row with Key and Tag shows.
+type Cell struct {
+	Value
+	Key, Tag int
+}
+
+// Conflict is an open conflict. Key is zero for one between schema changes.
+type Conflict struct {
+	Kind, Table string
+	Key         int
+	Values      []Value
+}
+
+// Observation is all that a node or branch shows.
+type Observation struct {
+	// Columns holds the tables and columns that are not dropped.
+	Columns   map[Column]bool
+	Cells     []Cell
+	Conflicts []Conflict
+}
+
+func (o *Observation) countShown(written Value) (count int) {
+	for _, cell := range o.Cells {
+		if cell.Value == written {
+			count++
+		}
+	}
+	return count
+}
+
+func (o *Observation) isInConflict(written Value) bool {
+	return slices.ContainsFunc(o.Conflicts, func(open Conflict) bool { return slices.Contains(open.Values, written) })
+}
+
+// listKeys returns the keys under which the row with tag is shown.
+func (o *Observation) listKeys(tag int) (keys []int) {
+	for _, cell := range o.Cells {
+		if cell.Name == tagColumn && cell.Tag == tag {
+			keys = append(keys, cell.Key)
+		}
+	}
+	return keys
+}

@@ -1,0 +1,173 @@
+package intent
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Request is one acknowledged request. A node knows it if it holds its commit.
+type Request struct {
+	// values holds what the request wrote, and priors the cells that it overwrote or deleted.
+	values []Value
+	priors []Cell
+}
+
+// Knowledge reports whether a node or branch holds the commit of a request.
+type Knowledge func(*Request) bool
+
+type factKind int
+
+const (
+	factValue    factKind = iota // the row shows the value
+	factLocation                 // the row is shown under no other key than Key, which is zero after a deletion
+	factKept                     // a resolution kept the row
+)
+
+// fact is something that the author of a request meant to be true. Tag is zero if any row can show the value.
+type fact struct {
+	kind factKind
+	Cell
+	author     *Request
+	isComputed bool
+	// previousKey is where the author of a factLocation saw the row.
+	previousKey int
+	// knownInsertions lists those that the author of a factKept had seen.
+	knownInsertions []insertion
+	// Each list holds requests whose authors saw the fact, and ended it in that way.
+	replacedBy, erasedBy []*Request
+}
+
+func (f *fact) String() string {
+	switch f.kind {
+	case factLocation:
+		return fmt.Sprintf("the deletion or key update (to %d) of %s row %d", f.Key, f.Table, f.Tag)
+	case factKept:
+		return fmt.Sprintf("the decision to keep %s row %d", f.Table, f.Tag)
+	default:
+		return fmt.Sprintf("the write %s of row %d", f.Value, f.Tag)
+	}
+}
+
+// Oracle holds the facts of one history. Its zero value is ready.
+type Oracle struct {
+	facts []*fact
+	// keys lists each key that a row has been shown under.
+	keys map[int][]int
+	// sameRows joins the tags that competed in one conflict, as after two inserts of one key. They are one row.
+	sameRows map[int]int
+	// drops lists the requests that dropped the column or table of a value while its author saw it.
+	drops []drop
+	// copies holds the tag cells that a resolution restored or kept. Under a key that the row had left, that makes a second row.
+	copies     []Cell
+	insertions []insertion
+}
+
+// insertion is a request that gave a key to the row of a tag cell.
+type insertion struct {
+	Cell
+	author *Request
+}
+
+func (o *Oracle) getRow(tag int) int {
+	for o.sameRows[tag] != 0 {
+		tag = o.sameRows[tag]
+	}
+	return tag
+}
+
+func (o *Oracle) learnRows(shown *Observation) {
+	if o.keys == nil {
+		o.keys, o.sameRows = map[int][]int{}, map[int]int{}
+	}
+	for _, cell := range shown.Cells {
+		if !slices.Contains(o.keys[cell.Tag], cell.Key) {
+			o.keys[cell.Tag] = append(o.keys[cell.Tag], cell.Key)
+		}
+	}
+	for _, open := range shown.Conflicts {
+		first := 0
+		for _, held := range open.Values {
+			if row := o.getRow(held.Number); held.Name == tagColumn && first == 0 {
+				first = row
+			} else if held.Name == tagColumn && row != first {
+				o.sameRows[row] = first
+			}
+		}
+	}
+}
+
+// Check returns a description of each fact that shown has lost.
+func (o *Oracle) Check(shown *Observation, knows Knowledge) (losses []string) {
+	o.learnRows(shown)
+	computedCounts := map[Value]int{}
+	for _, current := range o.facts {
+		if !knows(current.author) || slices.ContainsFunc(current.replacedBy, knows) ||
+			!shown.Columns[current.Column] && o.isDropped(current, shown, knows) || o.isInConflict(current, shown, knows) ||
+			o.hasLostKey(current, knows) {
+			continue
+		}
+		if !o.isShown(current, shown) {
+			losses = append(losses, current.String()+" is neither in effect nor in a conflict")
+		} else if current.isComputed {
+			if computedCounts[current.Value]++; computedCounts[current.Value] > shown.countShown(current.Value) {
+				losses = append(losses, current.String()+" was computed twice and counts once")
+			}
+		}
+	}
+	return losses
+}
+
+// drop ends the facts that are equal to one, whoever repeats it. If needsRow is true, the row was in a delete
+// conflict, which the drop does not decide.
+type drop struct {
+	kind factKind
+	Value
+	tag      int
+	author   *Request
+	needsRow bool
+}
+
+func (o *Oracle) isDropped(current *fact, shown *Observation, knows Knowledge) bool {
+	return slices.ContainsFunc(o.drops, func(dropped drop) bool {
+		return dropped.kind == current.kind && dropped.Value == current.Value && (current.kind == factValue || dropped.tag == current.Tag) &&
+			knows(dropped.author) && (!dropped.needsRow || o.isShown(&fact{kind: factKept, Cell: current.Cell}, shown))
+	})
+}
+
+// hasLostKey reports whether the key of a kept row has passed to another row, beside which it cannot be restored.
+func (o *Oracle) hasLostKey(current *fact, knows Knowledge) bool {
+	return current.kind == factKept && slices.ContainsFunc(o.insertions, func(other insertion) bool {
+		return other.Table == current.Table && other.Key == current.Key && other.Tag != current.Tag && knows(other.author) &&
+			!slices.Contains(current.knownInsertions, other)
+	})
+}
+
+func (o *Oracle) isShown(current *fact, shown *Observation) bool {
+	if current.kind == factLocation {
+		return !slices.ContainsFunc(shown.listKeys(current.Tag), func(key int) bool {
+			isCopy := key != current.previousKey && slices.ContainsFunc(o.copies, func(cell Cell) bool { return cell.Tag == current.Tag && cell.Key == key })
+			return key != current.Key && !isCopy
+		})
+	}
+	return slices.ContainsFunc(shown.Cells, func(cell Cell) bool {
+		return (current.kind == factKept || cell.Value == current.Value) && (current.Tag == 0 || o.getRow(cell.Tag) == o.getRow(current.Tag))
+	})
+}
+
+func (o *Oracle) isInConflict(current *fact, shown *Observation, knows Knowledge) bool {
+	return slices.ContainsFunc(shown.Conflicts, func(open Conflict) bool { return o.isHeldBy(current, open, knows) })
+}
+
+// isHeldBy reports whether open puts current before whoever resolves it.
+func (o *Oracle) isHeldBy(current *fact, open Conflict, knows Knowledge) bool {
+	switch {
+	case open.Table != current.Table:
+		return false
+	case open.Key == 0:
+		return slices.ContainsFunc(current.erasedBy, knows)
+	case current.kind == factValue:
+		return slices.Contains(open.Values, current.Value)
+	}
+	return (open.Kind == "delete" || open.Kind == "schema") && slices.Contains(o.keys[current.Tag], open.Key) ||
+		slices.Contains(open.Values, Value{Column{current.Table, tagColumn}, current.Tag})
+}

@@ -1,0 +1,178 @@
+package intent
+
+import "slices"
+
+// Step is a request with what its node showed before and after it. Knows is the node's knowledge before it.
+type Step struct {
+	*Oracle
+	Request       *Request
+	Before, After *Observation
+	Knows         Knowledge
+}
+
+func (s Step) addFact(kind factKind, cell Cell) *fact {
+	if kind == factValue {
+		s.Request.values = append(s.Request.values, cell.Value)
+	} else {
+		cell.Value = Value{Column: Column{Table: cell.Table}}
+	}
+	s.facts = append(s.facts, &fact{kind: kind, Cell: cell, author: s.Request})
+	return s.facts[len(s.facts)-1]
+}
+
+// listKnownFacts returns the facts of earlier requests that the node held.
+func (s Step) listKnownFacts() []*fact {
+	return slices.DeleteFunc(slices.Clone(s.facts), func(known *fact) bool { return known.author == s.Request || !s.Knows(known.author) })
+}
+
+func (s Step) replaceFacts(isReplaced func(*fact) bool) {
+	for _, known := range s.listKnownFacts() {
+		if isReplaced(known) {
+			known.replacedBy = append(known.replacedBy, s.Request)
+		}
+	}
+}
+
+// isRemoved reports whether a shown value has gone from a column that still exists.
+func (s Step) isRemoved(written Value) bool {
+	return s.After.Columns[written.Column] && s.After.countShown(written) < s.Before.countShown(written)
+}
+
+func (s Step) hasMoved(table string, tag int) bool {
+	return s.Before.Columns[Column{Table: table}] && s.After.Columns[Column{Table: table}] && !slices.Equal(s.Before.listKeys(tag), s.After.listKeys(tag))
+}
+
+// isRelocated reports whether the request deleted, moved or restored the row of a fact that is not about a shown column.
+func (s Step) isRelocated(known *fact) bool {
+	return (known.kind != factValue || !s.Before.Columns[known.Column] && s.isDropped(known, s.Before, s.Knows)) &&
+		slices.ContainsFunc(slices.Concat(s.Before.Cells, s.After.Cells), func(cell Cell) bool {
+			return cell.Name == tagColumn && s.getRow(cell.Tag) == s.getRow(known.Tag) && s.hasMoved(cell.Table, cell.Tag)
+		})
+}
+
+// listNewCells returns the cells whose value the request made appear, other than by undoing a drop.
+func (s Step) listNewCells() []Cell {
+	return slices.DeleteFunc(slices.Clone(s.After.Cells), func(cell Cell) bool {
+		return !s.Before.Columns[cell.Column] || s.After.countShown(cell.Value) <= s.Before.countShown(cell.Value) || slices.Contains(s.Before.Cells, cell)
+	})
+}
+
+func (s Step) addLocations() {
+	for _, cell := range s.Before.Cells {
+		if keys := append(s.After.listKeys(cell.Tag), 0); cell.Name == tagColumn && s.hasMoved(cell.Table, cell.Tag) &&
+			len(keys) <= 2 && len(s.Before.listKeys(cell.Tag)) == 1 {
+			location := s.addFact(factLocation, cell)
+			location.previousKey, location.Key = cell.Key, keys[0]
+		}
+	}
+}
+
+// RecordAny notes what every kind of request can do: give a key to a row, and drop tables and columns.
+func (s Step) RecordAny() {
+	for _, cell := range s.After.Cells {
+		if cell.Name == tagColumn && s.Before.Columns[cell.Column] && !slices.Contains(s.Before.Cells, cell) {
+			s.insertions = append(s.insertions, insertion{cell, s.Request})
+		}
+	}
+	for _, known := range s.listKnownFacts() {
+		if !s.Before.Columns[known.Column] || s.After.Columns[known.Column] {
+			continue
+		}
+		isShown := s.isShown(known, s.Before)
+		if isShown || slices.ContainsFunc(s.Before.Conflicts, func(open Conflict) bool { return open.Kind == "delete" && s.isHeldBy(known, open, s.Knows) }) {
+			s.drops = append(s.drops, drop{known.kind, known.Value, known.Tag, s.Request, !isShown})
+		}
+	}
+}
+
+// RecordWrite records a transaction, which computed the values of computedColumn from their previous ones.
+func (s Step) RecordWrite(computedColumn string) {
+	s.learnRows(s.After)
+	s.replaceFacts(func(known *fact) bool {
+		return known.kind == factValue && s.isRemoved(known.Value) || s.isRelocated(known)
+	})
+	for _, cell := range s.listNewCells() {
+		s.addFact(factValue, cell).isComputed = cell.Name == computedColumn
+	}
+	for _, cell := range s.Before.Cells {
+		if s.isRemoved(cell.Value) {
+			s.Request.priors = append(s.Request.priors, cell)
+		}
+	}
+	s.addLocations()
+}
+
+// RecordResolution records the resolution of some conflicts, which kept the rows of the cells in kept.
+func (s Step) RecordResolution(resolved []Conflict, kept []Cell) {
+	isHeld := func(known *fact) bool {
+		return slices.ContainsFunc(resolved, func(open Conflict) bool { return s.isHeldBy(known, open, s.Knows) })
+	}
+	for _, known := range s.listKnownFacts() {
+		if !s.After.Columns[known.Column] && isHeld(known) {
+			s.drops = append(s.drops, drop{known.kind, known.Value, known.Tag, s.Request, false})
+		}
+	}
+	s.replaceFacts(func(known *fact) bool {
+		return isHeld(known) || known.kind == factValue && s.isRemoved(known.Value) || s.isRelocated(known) || s.isErasureAccepted(known)
+	})
+	newCells := s.listNewCells()
+	s.copies = append(s.copies, slices.DeleteFunc(slices.Clone(newCells), func(cell Cell) bool { return cell.Name != tagColumn })...)
+	for _, cell := range s.After.Cells {
+		if cell.Name == tagColumn && isHeld(&fact{kind: factLocation, Cell: cell}) && len(s.After.listKeys(cell.Tag)) > 1 {
+			s.copies = append(s.copies, cell)
+		}
+		if slices.Contains(newCells, cell) || slices.ContainsFunc(resolved, func(open Conflict) bool {
+			return open.Kind == "update" && open.Key == cell.Key && slices.Contains(open.Values, cell.Value)
+		}) {
+			s.addFact(factValue, cell)
+		}
+	}
+	for _, cell := range kept {
+		s.addFact(factKept, cell).knownInsertions = slices.DeleteFunc(slices.Clone(s.insertions), func(other insertion) bool { return !s.Knows(other.author) })
+	}
+	s.addLocations()
+}
+
+// isErasureAccepted reports whether the request undid a drop although its author knew of the erasure of a fact.
+func (s Step) isErasureAccepted(known *fact) bool {
+	return !s.Before.Columns[known.Column] && s.After.Columns[known.Column] && slices.ContainsFunc(known.erasedBy, s.Knows)
+}
+
+// RecordRevert records the revert of target. It can remove only what target wrote, and must put back what a
+// transaction overwrote.
+func (s Step) RecordRevert(targets ...*Request) {
+	for _, target := range targets {
+		s.replaceFacts(func(known *fact) bool {
+			return known.author == target || slices.Contains(target.values, known.Value) || s.isRelocated(known) || s.isErasureAccepted(known)
+		})
+	}
+	for _, cell := range s.listNewCells() {
+		// A surviving edit that returns with its row is still its own author's fact.
+		if s.Request.values = append(s.Request.values, cell.Value); !s.Before.isInConflict(cell.Value) {
+			s.addFact(factValue, cell)
+		}
+	}
+	if len(targets) == 1 {
+		for _, cell := range targets[0].priors {
+			if s.After.Columns[cell.Column] {
+				s.addFact(factValue, cell)
+			}
+		}
+	}
+	for _, open := range s.After.Conflicts {
+		for _, held := range open.Values {
+			if !s.Before.isInConflict(held) && s.Before.countShown(held) == 0 {
+				s.Request.values = append(s.Request.values, held)
+			}
+		}
+	}
+}
+
+// RecordErasure records the erasure of the dropped data of table.
+func (s Step) RecordErasure(table string) {
+	for _, known := range s.listKnownFacts() {
+		if known.Table == table && !s.Before.Columns[known.Column] && s.isDropped(known, s.Before, s.Knows) {
+			known.erasedBy = append(known.erasedBy, s.Request)
+		}
+	}
+}

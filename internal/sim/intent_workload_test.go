@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+)
+
+// intentSchema has a tag in each row, which no statement changes. The oracle follows every column but the keys.
+const intentSchema = `
+CREATE TABLE patients (id INT PRIMARY KEY, code INT UNIQUE, tag INT, note INT, stock INT,
+	drug INT COMMENT 'mesh:group=dosage', dose INT COMMENT 'mesh:group=dosage');
+CREATE TABLE visits (id INT PRIMARY KEY, patient INT, tag INT, note INT,
+	FOREIGN KEY (patient) REFERENCES patients (id) ON DELETE CASCADE ON UPDATE CASCADE)`
+
+// firstFollowedPosition is that of the tag. The column before it is the one that a constraint is about.
+const firstFollowedPosition = 2
+
+// statementGenerator generates SQL over few keys, in which no value occurs twice.
+type statementGenerator struct {
+	random    *rand.Rand
+	lastValue int
+}
+
+// drawValue leaves room below each value for its decrements.
+func (g *statementGenerator) drawValue() int {
+	g.lastValue += 100
+	return g.lastValue
+}
+
+func (g *statementGenerator) drawKey() int { return 1 + g.random.IntN(3) }
+
+func (g *statementGenerator) generateRow(table string, key int) string {
+	if table == "visits" {
+		return fmt.Sprintf("INTO visits (id, patient, tag, note) VALUES (%d, %d, %d, %d)", key, g.drawKey(), g.drawValue(), g.drawValue())
+	}
+	return fmt.Sprintf("INTO patients (id, code, tag, stock, drug, dose) VALUES (%d, %s, %d, %d, %d, %d)",
+		key, chooseItem(g.random, "NULL", "1", "2"), g.drawValue(), g.drawValue(), g.drawValue(), g.drawValue())
+}
+
+// generateWrite returns a transaction, which can fail, and the column that it computes from its previous value.
+func (g *statementGenerator) generateWrite() (script, computedColumn string) {
+	table, key := chooseItem(g.random, "patients", "patients", "visits"), g.drawKey()
+	switch choice := g.random.IntN(20); {
+	case choice < 4:
+		return "INSERT " + g.generateRow(table, key), ""
+	case choice < 8:
+		return fmt.Sprintf("UPDATE %s SET note = %d WHERE id = %d", table, g.drawValue(), key), ""
+	case choice < 10:
+		return fmt.Sprintf("UPDATE patients SET %s = %d WHERE id = %d", chooseItem(g.random, "drug", "dose"), g.drawValue(), key), ""
+	case choice < 12:
+		return fmt.Sprintf("UPDATE patients SET stock = stock - 1 WHERE id = %d", key), "stock"
+	case choice < 13:
+		return fmt.Sprintf("UPDATE patients SET code = 3 WHERE id = %d", key), ""
+	case choice < 16:
+		return fmt.Sprintf("DELETE FROM %s WHERE id = %d", table, key), ""
+	case choice < 18:
+		return fmt.Sprintf("UPDATE %s SET id = %d WHERE id = %d", table, 1+g.random.IntN(4), key), ""
+	}
+	return chooseItem(g.random,
+		"REPLACE "+g.generateRow(table, key),
+		fmt.Sprintf("BEGIN; DELETE FROM %s WHERE id = %d; INSERT %s; COMMIT", table, key, g.generateRow(table, key)),
+		fmt.Sprintf("UPDATE %s SET id = id + 1 ORDER BY id DESC", table),
+		fmt.Sprintf("BEGIN; UPDATE %[1]s SET id = id + 10 WHERE id < 3; UPDATE %[1]s SET id = 13 - id WHERE id IN (11, 12); COMMIT", table),
+	), ""
+}
