@@ -80,3 +80,12 @@ func (r *Row) HasVersionOf(records []Supersession, isSelected func(causal.Dot) b
 	return slices.ContainsFunc(r.Versions, isMatch) ||
 		slices.ContainsFunc(records, func(record Supersession) bool { return slices.ContainsFunc(record.Versions, isMatch) })
 }
+
+// Clone returns a copy of d that shares only the values.
+func (d *RowDelta) Clone() *RowDelta {
+	clone := &RowDelta{slices.Clone(d.Versions), slices.Clone(d.History)}
+	for index, record := range clone.History {
+		clone.History[index].Versions = slices.Clone(record.Versions)
+	}
+	return clone
+}

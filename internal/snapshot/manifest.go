@@ -27,6 +27,9 @@ type Manifest struct {
 	Schema   []SchemaRecord
 	Settings []Setting
 	Deferral Deferral
+	// Previous, if not zero, is the part that this snapshot continues. That supplies the rows through PreviousLastRow.
+	Previous        ID
+	PreviousLastRow RowPosition
 }
 
 // Deferral says what a snapshot omits of the commits that its sender retains. The receiver requests them after the join.
@@ -64,6 +67,15 @@ type Setting struct {
 	commit.Setting
 }
 
+// GetVector returns a vector of the sender's commit set, with an entry for each of Epochs.
+func (m *Manifest) GetVector() causal.Vector {
+	vector := make(causal.Vector, len(m.Epochs))
+	for index := range m.Epochs {
+		vector[index] = m.Epochs[index].GetTip()
+	}
+	return vector
+}
+
 // Encode returns the manifest's frame.
 func (m *Manifest) Encode() []byte {
 	encoded := causal.AppendDots(binary.AppendUvarint(nil, uint64(m.Clock)), m.Heads)
@@ -81,7 +93,11 @@ func (m *Manifest) Encode() []byte {
 		encoded = binary.AppendUvarint(causal.AppendDot(encoded, setting.Dot), uint64(setting.Clock))
 		encoded = wire.AppendBytes(wire.AppendBytes(encoded, setting.Key), setting.Value)
 	}
-	return entropy.AppendBlock(nil, append(encoded, byte(m.Deferral)))
+	if encoded = append(encoded, byte(m.Deferral)); m.Previous != (ID{}) {
+		encoded = binary.BigEndian.AppendUint64(append(encoded, m.Previous[:]...), uint64(m.PreviousLastRow.Table))
+		encoded = wire.AppendBytes(encoded, m.PreviousLastRow.Key)
+	}
+	return entropy.AppendBlock(nil, encoded)
 }
 
 // DecodeManifest is the inverse of Manifest.Encode. The result may alias frame.
@@ -106,6 +122,12 @@ func DecodeManifest(frame []byte) (*Manifest, error) {
 	}
 	if len(reader.Remaining()) > 0 { // version 1 ends here
 		m.Deferral = Deferral(reader.ReadNumber(int(DeferRowHistory)))
+	}
+	if len(reader.Remaining()) > 0 && m.Deferral != DeferNothing {
+		copy(m.Previous[:], reader.ReadFixed(len(m.Previous)))
+		if m.PreviousLastRow = (RowPosition{commit.TableID(reader.ReadUint64()), reader.ReadBytes()}); m.Previous == (ID{}) {
+			reader.Fail()
+		}
 	}
 	if compressed.Finish() != nil || reader.Finish() != nil {
 		return nil, fmt.Errorf("manifest: %w", wire.ErrMalformed)

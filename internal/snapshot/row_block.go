@@ -41,6 +41,9 @@ type RowBlock struct {
 	values, metadata          []byte
 }
 
+// GetLastRow returns the position of the block's last row.
+func (b *RowBlock) GetLastRow() RowPosition { return RowPosition{b.Table, b.LastKey} }
+
 // GetDecodedBytes estimates the memory that the block's rows take.
 func (b *RowBlock) GetDecodedBytes() int { return b.valueBytes + b.metadataBytes }
 

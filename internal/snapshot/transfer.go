@@ -31,6 +31,8 @@ type Request struct {
 	Base causal.Coverage
 	// CanBackfill means that the receiver can request commits after the join, as it can over a link.
 	CanBackfill bool
+	// Parts lists the parts of an interrupted transfer, oldest first. They need CanBackfill.
+	Parts []Part
 }
 
 // Exporter yields the chunks of one snapshot; statesync.Exporter documents its methods.

@@ -49,6 +49,7 @@ type Exporter struct {
 	view           *store.View
 	tables         []*schema.Table
 	base, coverage causal.Coverage
+	parts          []continuedPart // oldest first
 	manifest       *snapshot.Manifest
 	loggedRanges   commitlog.RangeSet
 	maxFrameBytes  int // of stored rows
@@ -100,17 +101,17 @@ type encodedFrame struct {
 // frameEncoder does not read the view, so it can outlive the exporter.
 type frameEncoder func() ([]byte, error)
 
-// NewSnapshotExporter returns an exporter of the latest view, for any store that holds at least the
-// commits in request.Base.
-func (r *Replica) NewSnapshotExporter(request snapshot.Request) (snapshot.Exporter, error) {
-	view := r.AcquireView()
+// newExporter takes over the reference to view.
+func newExporter(view *store.View, request snapshot.Request) (*Exporter, error) {
 	e := &Exporter{view: view, tables: derive.ListTables(view.GetCatalog()), base: maps.Clone(request.Base)}
-	e.maxFrameBytes = min(r.GetOptions().StepBytes/8, snapshot.MaxBlockBytes)
-	if err := errors.Join(r.ReadRandom(e.id[:]), e.buildManifest()); err != nil {
+	e.maxFrameBytes = min(view.Store.GetOptions().StepBytes/8, snapshot.MaxBlockBytes)
+	if err := errors.Join(view.Store.ReadRandom(e.id[:]), e.buildManifest()); err != nil {
 		view.Release()
 		return nil, fmt.Errorf("starting a snapshot: %w", err)
 	}
-	e.manifest.Deferral = chooseDeferral(view, slices.Collect(maps.Values(e.loggedRanges)), request.CanBackfill)
+	if ranges := slices.Collect(maps.Values(e.loggedRanges)); !e.continueParts(request.Parts, ranges) {
+		e.manifest.Deferral = chooseDeferral(view, ranges, request.CanBackfill)
+	}
 	e.readsHistory = e.manifest.Deferral != snapshot.DeferRowHistory ||
 		slices.ContainsFunc(e.manifest.Epochs, func(epoch snapshot.Epoch) bool { return epoch.Base < epoch.Pruned })
 	return e, nil
@@ -265,11 +266,11 @@ func (e *Exporter) readLogFrame(position exportPosition) (frameEncoder, exportPo
 		err := commitlog.ScanEntries(e.view.GetState().State, position.logPosition, func(logPosition uint64, stored *commitlog.Entry) error {
 			if byteCount > min(logFrameBytes, e.maxFrameBytes) {
 				next = exportPosition{section: sectionLog, logPosition: logPosition}
-				return errFrameIsFull
+				return errStopScan
 			}
 			return combiner.AddEntry(stored, false)
 		})
-		if errors.Is(err, errFrameIsFull) {
+		if errors.Is(err, errStopScan) {
 			return nil
 		}
 		return err
@@ -277,4 +278,5 @@ func (e *Exporter) readLogFrame(position exportPosition) (frameEncoder, exportPo
 	return func() ([]byte, error) { return frame.Encode(), nil }, next, err
 }
 
-var errFrameIsFull = errors.New("the frame is full")
+// errStopScan ends a scan of the log early.
+var errStopScan = errors.New("scan stopped")

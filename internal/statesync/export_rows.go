@@ -71,10 +71,10 @@ func (e *Exporter) readRows(frame *rowFrame, table commit.TableID, firstKey []by
 		}
 		frame.scannedBytes += len(key) + len(stored)
 		// This scan is the serial part of an export, so a first copy skips the decoding.
-		if len(e.base) > 0 || !e.readsHistory {
+		if base := e.getRowBase(table, key); len(base) > 0 || !e.readsHistory {
 			if err := row.Decode(stored); err != nil {
 				return nil, false, kv.MarkCorrupt(err)
-			} else if !row.HasVersionOutside(e.base) {
+			} else if !row.HasVersionOutside(base) {
 				continue
 			}
 		}
@@ -111,14 +111,15 @@ func (e *Exporter) encodeRowFrame(f *rowFrame) ([]byte, error) {
 	f.encoder.Reserve(len(f.rows.Data))
 	for _, block := range f.blocks {
 		for index, stored := range entries[:block.rowCount] {
-			if err := errors.Join(row.Decode(f.rows.GetValue(stored)), delta.Extract(&row, e.base)); err != nil {
+			base := e.getRowBase(block.table, f.rows.GetKey(stored))
+			if err := errors.Join(row.Decode(f.rows.GetValue(stored)), delta.Extract(&row, base)); err != nil {
 				return nil, kv.MarkCorrupt(err)
 			}
 			if e.readsHistory && e.manifest.Deferral == snapshot.DeferRowHistory {
 				if err := superseded.Decode(f.superseded[len(f.rows.Entries)-len(entries)+index]); err != nil {
 					return nil, kv.MarkCorrupt(err)
 				}
-				delta.DeferHistory(e.base, isDeferred, &superseded)
+				delta.DeferHistory(base, isDeferred, &superseded)
 			}
 			f.encoder.Add(f.rows.GetKey(stored), &delta)
 		}

@@ -70,7 +70,7 @@ func (c *firstCopy) prepare(ctx context.Context, r *Replica, join *snapshotJoin)
 		return err
 	}
 	defer file.Close()
-	return join.prepare(&chunkReader{file: &growingFile{ctx: ctx, copy: c, base: join.job.Base, file: file}})
+	return join.prepare(r, c.id, &growingFile{ctx: ctx, copy: c, base: join.job.Base, file: file})
 }
 
 func (j *snapshotJoin) closeFirstCopy() {

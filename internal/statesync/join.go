@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 
@@ -66,14 +67,9 @@ func (r *Replica) installSnapshot(ctx context.Context, id snapshot.ID) (*snapsho
 	if join != nil && job.Base == join.job.Base {
 		job.Admission, job.Result = join.job.Admission, join.job.Result
 	} else {
-		file, err := r.GetOptions().FileSystem.Open(r.getSnapshotPath(id.String()))
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
 		join = newSnapshotJoin(job)
 		defer join.removeFiles()
-		if err := join.prepare(&chunkReader{file: file}); err != nil {
+		if err := join.prepare(r, id, nil); err != nil {
 			return nil, err
 		}
 	}
@@ -104,57 +100,41 @@ func (j *snapshotJoin) removeFiles() {
 	j.logSpill.RemoveFiles()
 }
 
-// prepare computes the job's result. It writes only to the spills.
-func (j *snapshotJoin) prepare(reader *chunkReader) error {
-	frame, err := reader.readFrame()
+// prepare computes the job's result from the staged snapshot id; see openParts. It writes only to the spills.
+func (j *snapshotJoin) prepare(r *Replica, id snapshot.ID, file io.Reader) error {
+	parts, err := r.openParts(id, file)
+	defer parts.close()
 	if err != nil {
 		return err
 	}
-	manifest, err := snapshot.DecodeManifest(frame)
-	if err != nil {
-		return markInvalidSnapshot(err)
-	}
-	if err := j.admitCommitSet(manifest); err != nil || j.result.CommitCount == 0 {
+	last := parts[len(parts)-1]
+	if err := j.admitCommitSet(parts); err != nil || j.result.CommitCount == 0 {
 		return err
 	}
-	if err := j.admitSchemaAndSettings(manifest); err != nil {
+	if err := j.admitSchemaAndSettings(last.manifest); err != nil {
 		return err
 	}
-	return j.joinFrames(reader)
-}
-
-// joinFrames joins the rows, and then checks their constraints while it joins the log.
-func (j *snapshotJoin) joinFrames(reader *chunkReader) (err error) {
-	rows := &rowJoin{
-		SteppedFold: j.job.NewSteppedFold(j.rowSpill), catalog: j.job.Result.After.Catalog, localSet: j.localSet, remoteSet: j.remoteSet,
-		job: j.job, superseded: j.logSpill,
-	}
-	var frame *snapshot.Frame
-	for err == nil && !reader.staged.IsComplete && (frame == nil || len(frame.Segments) == 0) {
-		if frame, err = reader.decodeFrame(); err == nil {
-			err = rows.addBlocks(frame.Blocks)
-		}
-	}
-	if err != nil {
+	rows := &rowJoin{SteppedFold: j.job.NewSteppedFold(j.rowSpill), job: j.job, superseded: j.logSpill, localSet: j.localSet}
+	if err := rows.addParts(parts); err != nil {
 		return errors.Join(err, rows.Wait())
 	}
 	j.result.RowCount = rows.rowCount
 	var group errgroup.Group
 	group.Go(rows.Finish)
-	group.Go(func() error { return j.joinLog(reader, frame) })
+	group.Go(func() error { return j.joinLog(&last.chunkReader, &last.frame) })
 	return group.Wait()
 }
 
-// joinLog joins the segments of frame, which can be nil, and of the remaining frames.
+// joinLog joins the segments of frame, and of the remaining frames.
 func (j *snapshotJoin) joinLog(reader *chunkReader, frame *snapshot.Frame) (err error) {
 	if j.job.Admission.AddedGap != nil {
-		if frame != nil && len(frame.Segments) > 0 {
+		if len(frame.Segments) > 0 {
 			return fmt.Errorf("%w: it defers its commits, and holds some", snapshot.ErrInvalid)
 		}
 		return nil
 	}
 	log := newLogJoin(j.job, j.logSpill)
-	for frame != nil {
+	for {
 		if err := log.addSegments(frame.Segments); err != nil {
 			return err
 		}
@@ -170,20 +150,8 @@ func (j *snapshotJoin) joinLog(reader *chunkReader, frame *snapshot.Frame) (err 
 	return log.finish()
 }
 
-func (r *chunkReader) decodeFrame() (*snapshot.Frame, error) {
-	encoded, err := r.readFrame()
-	if err != nil {
-		return nil, err
-	}
-	frame, err := snapshot.DecodeFrame(encoded)
-	if err != nil {
-		return nil, markInvalidSnapshot(fmt.Errorf("the frame that ends at chunk %d: %w", r.staged.ChunkCount-1, err))
-	}
-	return &frame, nil
-}
-
 // admitCommitSet checks the sender's commit set against the local one, and admits their union.
-func (j *snapshotJoin) admitCommitSet(manifest *snapshot.Manifest) error {
+func (j *snapshotJoin) admitCommitSet(parts stagedParts) error {
 	records, err := store.LoadEpochRecords(j.job.Base.GetState())
 	if err != nil {
 		return err
@@ -192,8 +160,21 @@ func (j *snapshotJoin) admitCommitSet(manifest *snapshot.Manifest) error {
 	for epoch, record := range records {
 		j.localSet[epoch] = record.Last
 	}
-	if err := j.expandRemoteSet(manifest, records); err != nil {
-		return err
+	manifest := parts[len(parts)-1].manifest
+	pruned := causal.Coverage{} // the rows of each part lack the history of what its sender had pruned
+	for _, part := range parts {
+		previousSet := j.remoteSet
+		if err := j.expandRemoteSet(part.manifest, records); err != nil {
+			return err
+		}
+		if len(previousSet.ListMissing(j.remoteSet)) > 0 ||
+			(part.manifest.Deferral == snapshot.DeferRowHistory) != (manifest.Deferral == snapshot.DeferRowHistory) {
+			return fmt.Errorf("%w: the commit set or deferral of part %s does not match the other parts", snapshot.ErrInvalid, part.staged.ID)
+		}
+		part.remoteSet, part.joinedSet = j.remoteSet, uniteSets(j.localSet, j.remoteSet)
+		for _, remote := range part.manifest.Epochs {
+			pruned.Add(causal.Dot{Epoch: remote.Epoch, Sequence: remote.Pruned})
+		}
 	}
 	if manifest.Deferral != snapshot.DeferNothing {
 		j.job.Admission.AddedGap = &commitlog.Gap{LacksRowHistory: manifest.Deferral == snapshot.DeferRowHistory}
@@ -201,6 +182,7 @@ func (j *snapshotJoin) admitCommitSet(manifest *snapshot.Manifest) error {
 	var behind []snapshot.Epoch
 	for _, remote := range manifest.Epochs {
 		local, isKnown := records[remote.Epoch]
+		remote.Pruned = pruned[remote.Epoch]
 		switch {
 		case isKnown &&
 			(remote.Node != local.Node || remote.Continues != local.Continues || remote.Last == local.Last && remote.Hash != local.Hash):
@@ -225,11 +207,19 @@ func (j *snapshotJoin) admitCommitSet(manifest *snapshot.Manifest) error {
 	return j.compareTips(behind)
 }
 
+func uniteSets(left, right causal.Coverage) causal.Coverage {
+	union := maps.Clone(right)
+	for epoch, last := range left {
+		union.Add(causal.Dot{Epoch: epoch, Sequence: last})
+	}
+	return union
+}
+
 // expandRemoteSet sets j.remoteSet. The local commit set must hold every part of it that the snapshot omits.
 func (j *snapshotJoin) expandRemoteSet(manifest *snapshot.Manifest, records map[causal.Epoch]causal.EpochRecord) error {
-	known, tips := maps.Clone(records), make(causal.Vector, len(manifest.Epochs))
-	for index, remote := range manifest.Epochs {
-		known[remote.Epoch], tips[index] = remote.EpochRecord, remote.GetTip()
+	known, tips := maps.Clone(records), manifest.GetVector()
+	for _, remote := range manifest.Epochs {
+		known[remote.Epoch] = remote.EpochRecord
 	}
 	graph := causal.NewGraph()
 	graph.Update(maps.Values(known))

@@ -25,6 +25,7 @@ func markInvalidSnapshot(err error) error {
 type Replica struct {
 	*store.Store
 	staging snapshotStaging
+	exports sharedExports
 }
 
 // OpenReplica finds the snapshots that are staged in the directory of source. A store has at most one Replica.

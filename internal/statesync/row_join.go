@@ -4,59 +4,177 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/concurrent"
 	"meshdb/internal/derive"
 	"meshdb/internal/kv"
 	"meshdb/internal/merge"
-	"meshdb/internal/schema"
 	"meshdb/internal/snapshot"
 	"meshdb/internal/store"
 )
 
-// rowJoin runs a snapshot's rows through a derive.SteppedFold, one step per frame.
+// rowJoin runs the rows of a transfer through a derive.SteppedFold, about one step per frame.
 type rowJoin struct {
 	*derive.SteppedFold
-	job                 *store.MergeJob
-	superseded          *kv.Spill // receives the entries of kv.KindSuperseded
-	catalog             *schema.Catalog
+	job        *store.MergeJob
+	superseded *kv.Spill // receives the entries of kv.KindSuperseded
+	localSet   causal.Coverage
+	rowCount   int64
+}
+
+// rowInterval is the rows of one table after lower through upper. Each part has at most one block in it.
+type rowInterval struct {
+	lower, upper snapshot.RowPosition
+	sources      []rowSource // oldest first
+}
+
+// rowSource is a block, with the commit sets under which its rows in an interval are joined.
+type rowSource struct {
+	*sharedBlock
 	localSet, remoteSet causal.Coverage
-	previous            snapshot.RowBlock // only Table and LastKey are set
-	rowCount            int64
 }
 
-// addBlocks adds the row blocks of one frame.
-func (r *rowJoin) addBlocks(blocks []snapshot.RowBlock) error {
-	if len(blocks) == 0 {
-		return nil
-	}
-	tasks := make([]derive.FoldTask, len(blocks))
-	for index, block := range blocks {
-		table := r.catalog.Tables[block.Table]
-		if table == nil || block.Table < r.previous.Table ||
-			block.Table == r.previous.Table && bytes.Compare(block.FirstKey, r.previous.LastKey) <= 0 {
-			return fmt.Errorf("%w: table %016x is unknown, or its rows are out of order", snapshot.ErrInvalid, uint64(block.Table))
-		}
-		r.previous, r.rowCount = snapshot.RowBlock{Table: block.Table, LastKey: block.LastKey}, r.rowCount+int64(block.RowCount)
-		tasks[index] = derive.FoldTask{Table: table, Run: func(updater *derive.RowUpdater) error { return r.joinBlock(updater, &block) }}
-	}
-	return r.StartStep(derive.NewFoldStep(tasks))
+// sharedBlock is a block that can span several intervals, which then decode it once.
+type sharedBlock struct {
+	*snapshot.RowBlock
+	decodeRows func() ([]decodedRow, error)
 }
 
-func (r *rowJoin) joinBlock(updater *derive.RowUpdater, block *snapshot.RowBlock) error {
-	gap, editor := r.job.Admission.AddedGap, newSupersededEditor(r.job.Base, updater)
-	err := block.Decode(func(key []byte, delta *merge.RowDelta) error {
-		if gap == nil || !gap.LacksRowHistory || len(gap.Ranges) == 0 {
-			return updater.EditRow(key, func(row *merge.Row) error { return row.Join(delta, r.localSet, r.remoteSet) })
-		}
-		return editor.editRow(key, func(row, superseded *merge.Row) error {
-			return row.JoinDeferred(delta, r.localSet, r.remoteSet, superseded, gap.Contains)
+type decodedRow struct {
+	key    []byte
+	delta  *merge.RowDelta
+	source *rowSource
+}
+
+func newSharedBlock(block *snapshot.RowBlock) *sharedBlock {
+	return &sharedBlock{block, sync.OnceValues(func() (rows []decodedRow, _ error) {
+		err := block.Decode(func(key []byte, delta *merge.RowDelta) error {
+			rows = append(rows, decodedRow{key: key, delta: delta.Clone()})
+			return nil
 		})
+		return rows, err
+	})}
+}
+
+// addParts cuts the rows at the end of every block of every part, and starts a task for each interval.
+func (r *rowJoin) addParts(parts stagedParts) error {
+	var tasks []derive.FoldTask
+	for lower := (snapshot.RowPosition{}); ; {
+		interval, endsFrame, err := r.readInterval(parts, lower)
+		if err != nil || interval == nil {
+			return err
+		}
+		table := r.job.Result.After.Catalog.Tables[interval.upper.Table]
+		if lower = interval.upper; table == nil {
+			return fmt.Errorf("%w: table %016x is unknown", snapshot.ErrInvalid, uint64(interval.upper.Table))
+		}
+		tasks = append(tasks, derive.FoldTask{Table: table, Run: func(updater *derive.RowUpdater) error { return r.joinInterval(updater, interval) }})
+		if endsFrame {
+			if err := r.StartStep(derive.NewFoldStep(tasks)); err != nil {
+				return err
+			}
+			tasks = nil
+		}
+	}
+}
+
+// readInterval returns the interval after lower, or nil after the last.
+func (r *rowJoin) readInterval(parts stagedParts, lower snapshot.RowPosition) (interval *rowInterval, endsFrame bool, _ error) {
+	for _, part := range parts {
+		block, err := part.peekBlock()
+		if err != nil {
+			return nil, false, err
+		} else if block == nil {
+			continue
+		}
+		if part.block == nil {
+			if first := (snapshot.RowPosition{Table: block.Table, Key: block.FirstKey}); first.Compare(lower) <= 0 || first.Compare(block.GetLastRow()) > 0 {
+				return nil, false, fmt.Errorf("%w: the rows of table %016x are out of order", snapshot.ErrInvalid, uint64(block.Table))
+			}
+			part.block, r.rowCount = newSharedBlock(block), r.rowCount+int64(block.RowCount)
+		}
+		if interval == nil || block.GetLastRow().Compare(interval.upper) < 0 {
+			interval = &rowInterval{lower: lower, upper: block.GetLastRow()}
+		}
+	}
+	localSet := r.localSet
+	for _, part := range parts {
+		if part.block == nil {
+			continue
+		}
+		if part.block.Table == interval.upper.Table && bytes.Compare(part.block.FirstKey, interval.upper.Key) <= 0 {
+			interval.sources = append(interval.sources, rowSource{part.block, localSet, part.remoteSet})
+		}
+		// The part covers the interval even where it has no row: its commits did not change those.
+		if localSet = part.joinedSet; part.block.GetLastRow().Compare(interval.upper) == 0 {
+			part.finishBlock()
+			endsFrame = endsFrame || len(part.frame.Blocks) == 0
+		}
+	}
+	return interval, endsFrame, nil
+}
+
+func (i *rowInterval) containsKey(key []byte) bool {
+	return (i.lower.Table < i.upper.Table || bytes.Compare(i.lower.Key, key) < 0) && bytes.Compare(key, i.upper.Key) <= 0
+}
+
+// visitRows calls visit for each row in key order, with its deltas from the oldest part on.
+func (i *rowInterval) visitRows(visit func(deltas []decodedRow) error) error {
+	if only := &i.sources[0]; len(i.sources) == 1 && i.containsKey(only.FirstKey) {
+		deltas := make([]decodedRow, 1)
+		return only.Decode(func(key []byte, delta *merge.RowDelta) error {
+			deltas[0] = decodedRow{key, delta, only}
+			return visit(deltas)
+		})
+	}
+	var rows []decodedRow
+	for index := range i.sources {
+		decoded, err := i.sources[index].decodeRows()
+		if err != nil {
+			return err
+		}
+		for _, row := range decoded {
+			if row.source = &i.sources[index]; i.containsKey(row.key) {
+				rows = append(rows, row)
+			}
+		}
+	}
+	slices.SortStableFunc(rows, func(left, right decodedRow) int { return bytes.Compare(left.key, right.key) })
+	for count := 1; len(rows) > 0; rows, count = rows[count:], 1 {
+		for count < len(rows) && bytes.Equal(rows[0].key, rows[count].key) {
+			count++
+		}
+		if err := visit(rows[:count]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *rowJoin) joinInterval(updater *derive.RowUpdater, interval *rowInterval) error {
+	gap, editor := r.job.Admission.AddedGap, newSupersededEditor(r.job.Base, updater)
+	err := interval.visitRows(func(deltas []decodedRow) error {
+		joinDeltas := func(row, superseded *merge.Row) (err error) {
+			for index := 0; index < len(deltas) && err == nil; index++ {
+				if joined := deltas[index]; superseded == nil {
+					err = row.Join(joined.delta, joined.source.localSet, joined.source.remoteSet)
+				} else {
+					err = row.JoinDeferred(joined.delta, joined.source.localSet, joined.source.remoteSet, superseded, gap.Contains)
+				}
+			}
+			return err
+		}
+		if gap != nil && gap.LacksRowHistory && len(gap.Ranges) > 0 {
+			return editor.editRow(deltas[0].key, joinDeltas)
+		}
+		return updater.EditRow(deltas[0].key, func(row *merge.Row) error { return joinDeltas(row, nil) })
 	})
 	if kv.CloseCursor(editor.stored, &err); err == nil {
 		writes := kv.Layer{}
-		writes.AddRun(kv.GetSupersededSpace(block.Table), &editor.changes)
+		writes.AddRun(kv.GetSupersededSpace(interval.upper.Table), &editor.changes)
 		err = r.superseded.AddLayer(concurrent.Pool{Context: r.job.Pool.Context, Size: 1}, writes)
 	}
 	if errors.Is(err, snapshot.ErrInvalidBlock) || errors.Is(err, merge.ErrInvalidDelta) ||

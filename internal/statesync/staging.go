@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"time"
@@ -22,8 +21,8 @@ const (
 	// write, which the next chunk overwrites.
 	snapshotDirectory = "snapshots"
 	chunkLengthBytes  = 4
-	// maxStagedSnapshotCount bounds the disk space of abandoned transfers. The least recently used one goes first.
-	maxStagedSnapshotCount = 8
+	// maxStagedTransferCount bounds the disk space of abandoned transfers. The least recently used one goes first.
+	maxStagedTransferCount = 8
 	// stagedSnapshotLifetime is the time without a chunk after which CollectGarbage discards a transfer.
 	stagedSnapshotLifetime = 24 * time.Hour
 )
@@ -92,7 +91,7 @@ func (r *Replica) loadStagedSnapshots() error {
 			return err
 		}
 	}
-	return nil
+	return r.discardBrokenTransfers()
 }
 
 // StageSnapshotChunk verifies a chunk and stores it durably. The chunks of a snapshot arrive in order; one
@@ -119,10 +118,13 @@ func (r *Replica) StageSnapshotChunk(encoded []byte) (snapshot.Progress, error) 
 	r.staging.removeLocked(chunk.ID)
 	r.staging.snapshots = slices.Insert(r.staging.snapshots, 0, staged)
 	r.advanceFirstCopyLocked(staged)
-	if len(r.staging.snapshots) > maxStagedSnapshotCount {
-		err = r.discardSnapshotLocked(r.staging.snapshots[maxStagedSnapshotCount].ID)
+	transfers := map[snapshot.TransferID]bool{}
+	for _, other := range r.staging.snapshots {
+		if transfers[other.ID.GetTransferID()] = true; len(transfers) > maxStagedTransferCount {
+			return staged.Progress, r.discardSnapshotLocked(other.ID)
+		}
 	}
-	return staged.Progress, err
+	return staged.Progress, nil
 }
 
 func (r *Replica) writeChunk(staged *stagedSnapshot, encoded []byte) (err error) {
@@ -166,7 +168,7 @@ func (r *Replica) ListStagedSnapshots() (snapshots []snapshot.Progress) {
 	return snapshots
 }
 
-// DiscardSnapshot deletes the staged chunks of a snapshot, if there are any.
+// DiscardSnapshot deletes the staged chunks of a snapshot, and of the other parts of its transfer.
 func (r *Replica) DiscardSnapshot(id snapshot.ID) error {
 	r.staging.mutex.Lock()
 	defer r.staging.mutex.Unlock()
@@ -174,70 +176,29 @@ func (r *Replica) DiscardSnapshot(id snapshot.ID) error {
 }
 
 func (r *Replica) discardSnapshotLocked(id snapshot.ID) error {
-	if preparing := r.staging.firstCopy; preparing != nil && preparing.id == id {
+	if preparing := r.staging.firstCopy; preparing != nil && preparing.id.GetTransferID() == id.GetTransferID() {
 		r.stopFirstCopyLocked()
 	}
-	r.staging.removeLocked(id)
-	return r.GetOptions().FileSystem.RemoveAll(r.getSnapshotPath(id.String()))
+	var err error
+	for _, staged := range slices.Clone(r.staging.snapshots) {
+		if staged.ID.GetTransferID() == id.GetTransferID() {
+			r.staging.removeLocked(staged.ID)
+			err = errors.Join(err, r.GetOptions().FileSystem.RemoveAll(r.getSnapshotPath(staged.ID.String())))
+		}
+	}
+	return err
 }
 
 func (r *Replica) discardAbandonedSnapshots() (err error) {
 	r.staging.mutex.Lock()
 	defer r.staging.mutex.Unlock()
+	isInUse := map[snapshot.TransferID]bool{}
 	for _, staged := range slices.Clone(r.staging.snapshots) {
-		if r.GetAge()-staged.lastUse > stagedSnapshotLifetime {
+		if transfer := staged.ID.GetTransferID(); r.GetAge()-staged.lastUse <= stagedSnapshotLifetime {
+			isInUse[transfer] = true
+		} else if !isInUse[transfer] {
 			err = errors.Join(err, r.discardSnapshotLocked(staged.ID))
 		}
 	}
 	return err
-}
-
-// chunkReader reads a staged snapshot from its start, and verifies each chunk again.
-type chunkReader struct {
-	file   io.Reader
-	staged stagedSnapshot // the chunks read so far
-}
-
-func (r *chunkReader) readChunk() (snapshot.Chunk, error) {
-	var length [chunkLengthBytes]byte
-	if err := r.readFully(length[:]); err != nil {
-		return snapshot.Chunk{}, err
-	}
-	encoded := make([]byte, min(binary.BigEndian.Uint32(length[:]), snapshot.MaxChunkBytes))
-	if err := r.readFully(encoded); err != nil {
-		return snapshot.Chunk{}, err
-	}
-	chunk, err := snapshot.DecodeChunk(encoded)
-	if err == nil && (chunk.Index != r.staged.ChunkCount || chunk.Index > 0 && chunk.ID != r.staged.ID) {
-		err = fmt.Errorf("chunk %d is stored at index %d", chunk.Index, r.staged.ChunkCount)
-	}
-	if err != nil {
-		return snapshot.Chunk{}, markInvalidSnapshot(err)
-	}
-	r.staged.ID = chunk.ID
-	r.staged.add(&chunk, len(encoded))
-	return chunk, nil
-}
-
-func (r *chunkReader) readFully(buffer []byte) error {
-	_, err := io.ReadFull(r.file, buffer)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return fmt.Errorf("%w: the staged file ends after %d chunks", snapshot.ErrInvalid, r.staged.ChunkCount)
-	}
-	return err
-}
-
-// readFrame returns the next frame.
-func (r *chunkReader) readFrame() ([]byte, error) {
-	var payloads [][]byte
-	for byteCount := 0; byteCount <= snapshot.MaxFrameBytes; {
-		chunk, err := r.readChunk()
-		if err != nil || chunk.EndsFrame && payloads == nil {
-			return chunk.Payload, err
-		}
-		if payloads, byteCount = append(payloads, chunk.Payload), byteCount+len(chunk.Payload)+chunkLengthBytes; chunk.EndsFrame {
-			return slices.Concat(payloads...), nil
-		}
-	}
-	return nil, fmt.Errorf("%w: a frame is above the limit of %d bytes", snapshot.ErrInvalid, snapshot.MaxFrameBytes)
 }

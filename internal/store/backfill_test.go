@@ -23,8 +23,12 @@ import (
 
 func deferEveryLog(options *store.Options) { options.MinDeferredWeight = 1 }
 
+func exportRows(node, source *storetest.Node) [][]byte {
+	return source.ExportRequested(snapshot.Request{Base: node.GetCoverage(), CanBackfill: true, Parts: node.ListSnapshotParts()})
+}
+
 func pullRows(t *testing.T, node, source *storetest.Node) {
-	require.NoError(t, joinChunks(node, source.ExportRequested(snapshot.Request{Base: node.GetCoverage(), CanBackfill: true})))
+	require.NoError(t, joinChunks(node, exportRows(node, source)))
 }
 
 // readGap returns a segment for each commit in the first gap of node.
@@ -194,18 +198,25 @@ func (f *retentionFleet) runDeferredStep(collects bool) {
 	f.uptime += time.Minute
 	order := f.random.Perm(len(f.nodes))
 	node, other := f.nodes[order[0]], f.nodes[order[1]]
-	choice := f.random.IntN(100)
-	if choice >= 80 && f.random.IntN(2) == 0 {
-		f.writeDuringInstall = func() { f.writtenDuringJoin[f.writeRows(node)] = true }
-		defer func() { f.writeDuringInstall = nil }()
-	}
-	switch {
+	write := func() { f.writtenDuringJoin[f.writeRows(node)] = true }
+	switch choice := f.random.IntN(100); {
 	case choice < 80:
 		f.writeRows(node)
 	case choice < 88:
+		// Each interrupted part comes from any node, and the fleet writes in between.
+		for range f.random.IntN(4) {
+			chunks := exportRows(node, f.nodes[order[1+f.random.IntN(3)/2]])
+			node.StageSnapshot(chunks[:f.random.IntN(len(chunks))])
+			f.writeRows(other)
+			f.writeRows(node)
+		}
+		f.writeDuringInstall = write
 		pullRows(f.t, node, other)
+		f.writeDuringInstall = nil
 	case choice < 96:
+		f.writeDuringInstall = write
 		f.backfill(node, 1+f.random.IntN(40))
+		f.writeDuringInstall = nil
 	case choice < 97:
 		node.CutPower()
 	case collects:

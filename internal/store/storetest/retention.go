@@ -32,13 +32,20 @@ func (n *Node) ExportSnapshot(coverage causal.Coverage) [][]byte {
 }
 
 // ExportRequested returns the chunks of the snapshot that answers request.
-func (n *Node) ExportRequested(request snapshot.Request) (chunks [][]byte) {
+func (n *Node) ExportRequested(request snapshot.Request) [][]byte {
 	n.t.Helper()
 	exporter, err := n.NewSnapshotExporter(request)
 	require.NoError(n.t, err)
 	defer exporter.Close()
+	return n.ReadChunks(exporter)
+}
+
+// ReadChunks returns all chunks of one of the node's exporters.
+func (n *Node) ReadChunks(exporter snapshot.Exporter) (chunks [][]byte) {
+	n.t.Helper()
 	for isLast := false; !isLast; {
 		var chunk []byte
+		var err error
 		chunk, isLast, err = exporter.ReadChunk(context.Background(), uint64(len(chunks)))
 		require.NoError(n.t, err)
 		chunks = append(chunks, chunk)

@@ -1,0 +1,41 @@
+package snapshot
+
+import (
+	"bytes"
+	"cmp"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+)
+
+// An interrupted snapshot whose export is gone becomes a part of a transfer. Any node that holds the part's commits can
+// continue it with another snapshot, whose base for the rows that have arrived is the part's commit set.
+
+// MaxPartCount bounds the parts of a transfer, each of which costs its join an open file and a decoded block.
+const MaxPartCount = 32
+
+// TransferID is the start of an ID. The snapshots of one transfer share it.
+type TransferID [8]byte
+
+// GetTransferID returns the transfer that the snapshot belongs to.
+func (id ID) GetTransferID() TransferID { return TransferID(id[:]) }
+
+// RowPosition is a row's position in a snapshot.
+type RowPosition struct {
+	Table commit.TableID
+	Key   []byte
+}
+
+// Compare orders positions by table, and then by key.
+func (p RowPosition) Compare(other RowPosition) int {
+	return cmp.Or(cmp.Compare(p.Table, other.Table), bytes.Compare(p.Key, other.Key))
+}
+
+// Part describes what has arrived of an interrupted snapshot.
+type Part struct {
+	ID      ID
+	LastRow RowPosition
+	// Vector is the sender's commit set.
+	Vector          causal.Vector
+	LacksRowHistory bool
+}
