@@ -25,6 +25,7 @@ name enrols it again and keeps its data.`,
 	}
 	invitation := command.Flags().String("invite", "", "the `TEXT` that \"meshdb invite\" printed, or - to read it from standard input")
 	address := command.Flags().String("peer", "", "the sync address `HOST:PORT` of any member")
+	isRowsOnly := addRowsOnlyFlag(command)
 	markRequired(command, "invite", "peer")
 	return newDataCommand(command, func(i *invocation) error {
 		text, err := readInvitation(i, *invitation)
@@ -38,7 +39,7 @@ name enrols it again and keeps its data.`,
 			return err
 		}
 		i.client = server.ConnectInProcess(joined)
-		if err = syncWithPeer(i, *address); err != nil {
+		if err = syncWithPeer(i, *address, *isRowsOnly); err != nil {
 			err = fmt.Errorf("enrolled, but the copy stopped; run the command again to resume it: %w", err)
 		}
 		return errors.Join(err, i.client.Close())

@@ -72,6 +72,9 @@ func printStatus(i *invocation, report statusReport) {
 	} else {
 		table.AddRow("Only here", terminal.FormatCount(report.UnconfirmedCommitCount, "commit")+" that no other node has confirmed")
 	}
+	if report.PendingHistoryCommitCount > 0 {
+		table.AddRow("History", describePendingHistory(report.PendingHistoryCommitCount))
+	}
 	table.AddRow("Open conflicts", report.OpenConflicts)
 	table.AddRow("Tombstones", report.Tombstones)
 	table.AddRow("Commit set", report.CommitSet)

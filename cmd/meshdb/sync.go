@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meshdb/internal/api"
 	"meshdb/internal/peer"
 	"meshdb/internal/terminal"
 )
@@ -20,17 +21,26 @@ func newSyncCommand() *cobra.Command {
 		Args:    acceptArguments(0, 1),
 	}
 	address := command.Flags().String("peer", "", "the member's sync address `HOST:PORT`")
+	isRowsOnly := addRowsOnlyFlag(command)
 	return newClientCommand(command, func(i *invocation) error {
 		if (*address == "") == (len(i.arguments) == 0) {
 			return addUsageHint(command, errors.New("name one peer"))
 		}
-		return syncWithPeer(i, cmp.Or(*address, i.getArgument(0)))
+		return syncWithPeer(i, cmp.Or(*address, i.getArgument(0)), *isRowsOnly)
 	})
 }
 
-func syncWithPeer(i *invocation, address string) error {
+func addRowsOnlyFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("rows-only", false, "return once the rows are shown, and leave their history to the serving node or the next sync")
+}
+
+func describePendingHistory(commitCount int64) string {
+	return "rows are shown; log and revert await the history of " + terminal.FormatCount(commitCount, "commit")
+}
+
+func syncWithPeer(i *invocation, address string, isRowsOnly bool) error {
 	stopProgress := terminal.ShowProgress(func() string { return describeSync(i, address) })
-	traffic, err := i.client.SyncWith(i.ctx, address)
+	traffic, err := i.client.RequestSync(i.ctx, api.SyncRequest{Peer: address, WaitsForHistory: !isRowsOnly})
 	stopProgress()
 	if err != nil {
 		return err
@@ -39,6 +49,9 @@ func syncWithPeer(i *invocation, address string) error {
 		i.printLine("In sync with %s: sent %s (%s), received %s (%s).", address,
 			terminal.FormatCount(traffic.CommitsSent, "commit"), terminal.FormatBytes(traffic.BytesSent),
 			terminal.FormatCount(traffic.CommitsReceived, "commit"), terminal.FormatBytes(traffic.BytesReceived))
+		if status, _ := i.client.GetStatus(i.ctx); status.PendingHistoryCommitCount > 0 {
+			i.printLine("The %s.", describePendingHistory(status.PendingHistoryCommitCount))
+		}
 	})
 }
 
@@ -46,6 +59,9 @@ func describeSync(i *invocation, address string) string {
 	status, _ := i.client.GetStatus(i.ctx)
 	if status.Sync.State == peer.StateSyncing {
 		return fmt.Sprintf("Sending: %s. Receiving: %s", describeProgress(status.Sync.Sending), describeProgress(status.Sync.Receiving))
+	}
+	if status.PendingHistoryCommitCount > 0 {
+		return "The " + describePendingHistory(status.PendingHistoryCommitCount)
 	}
 	return "Syncing with " + address
 }

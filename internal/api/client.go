@@ -124,8 +124,13 @@ func (c *Client) GetDigest(ctx context.Context) (digest Digest, err error) {
 }
 
 // SyncWith makes the node exchange commits with the member at a sync address.
-func (c *Client) SyncWith(ctx context.Context, address string) (result SyncResult, err error) {
-	err = c.Call(ctx, http.MethodPost, "/sync", SyncRequest{Peer: address}, &result)
+func (c *Client) SyncWith(ctx context.Context, address string) (SyncResult, error) {
+	return c.RequestSync(ctx, SyncRequest{Peer: address})
+}
+
+// RequestSync is SyncWith with all options.
+func (c *Client) RequestSync(ctx context.Context, request SyncRequest) (result SyncResult, err error) {
+	err = c.Call(ctx, http.MethodPost, "/sync", request, &result)
 	return result, err
 }
 

@@ -12,6 +12,8 @@ import (
 // SyncRequest is the body of POST /sync.
 type SyncRequest struct {
 	Peer string `json:"peer"`
+	// WaitsForHistory delays the response until the history of rows that were sent first has arrived too.
+	WaitsForHistory bool `json:"wait_for_history,omitzero"`
 }
 
 // SyncResult is the response of POST /sync.
@@ -41,11 +43,15 @@ type Revocation struct {
 	Commit causal.Dot `json:"commit"`
 }
 
-func (s *Server) syncWithPeer(c *call, request SyncRequest) (SyncResult, error) {
+func (s *Server) syncWithPeer(c *call, request SyncRequest) (traffic SyncResult, err error) {
 	if _, _, err := net.SplitHostPort(request.Peer); err != nil {
 		return SyncResult{}, classInvalidInput.newError("peer %.200q is not a sync address of the form HOST:PORT", request.Peer)
 	}
-	traffic, err := s.node.Network.Sync(c.getContext(), request.Peer, nil)
+	if request.WaitsForHistory {
+		traffic, err = s.node.Network.Sync(c.getContext(), request.Peer, nil)
+	} else {
+		traffic, err = s.node.Network.SyncRows(c.getContext(), request.Peer)
+	}
 	if err != nil {
 		return traffic, classifyError(err, classSyncFailed)
 	}

@@ -25,11 +25,13 @@ type Status struct {
 	CommitCount     uint64     `json:"commit_count"`
 	CommitSet       string     `json:"commit_set"`
 	// UnconfirmedCommitCount counts the commits written here that no other node is known to hold.
-	UnconfirmedCommitCount uint64          `json:"unconfirmed_commit_count"`
-	RowCount               int64           `json:"row_count"`
-	OpenConflicts          int64           `json:"open_conflicts"`
-	Tombstones             int64           `json:"tombstones"`
-	Sync                   peer.SyncStatus `json:"sync"`
+	UnconfirmedCommitCount uint64 `json:"unconfirmed_commit_count"`
+	// PendingHistoryCommitCount counts the commits whose rows are shown, and whose history has not arrived.
+	PendingHistoryCommitCount int64           `json:"pending_history_commit_count"`
+	RowCount                  int64           `json:"row_count"`
+	OpenConflicts             int64           `json:"open_conflicts"`
+	Tombstones                int64           `json:"tombstones"`
+	Sync                      peer.SyncStatus `json:"sync"`
 	DiskStatus
 	peer.Traffic
 	Links []peer.Link `json:"links"`
@@ -58,6 +60,7 @@ func (n *Node) GetStatus() Status {
 		Traffic:         n.Network.GetTotals(),
 		Links:           append([]peer.Link{}, n.Network.ListLinks()...),
 	}
+	status.PendingHistoryCommitCount = view.GetGaps().CountCommits()
 	if err := n.CheckReady(); err != nil {
 		status.IsReady, status.NotReadyReason = false, err.Error()
 	}

@@ -18,12 +18,21 @@ import (
 const minResumedBytes = 64 << 10
 
 // Sync connects to address, and returns once each side has made durable and shows all that the other held
-// at the start. It calls reportProgress, if not nil, a few times a second. A first copy that is cut
+// at the start, with the history that the other can supply. It calls reportProgress, if not nil, a few times a second. A first copy that is cut
 // reconnects by itself for as long as it advances.
 func (n *Network) Sync(ctx context.Context, address string, reportProgress func(Link)) (Traffic, error) {
+	return n.syncWithRetries(ctx, address, true, reportProgress)
+}
+
+// SyncRows is Sync without the wait for history, for which the connection stays open after the return.
+func (n *Network) SyncRows(ctx context.Context, address string) (Traffic, error) {
+	return n.syncWithRetries(ctx, address, false, nil)
+}
+
+func (n *Network) syncWithRetries(ctx context.Context, address string, waitsForHistory bool, reportProgress func(Link)) (Traffic, error) {
 	var total Traffic
 	for {
-		traffic, err := n.syncOnce(ctx, address, func(progress Link) {
+		traffic, err := n.syncOnce(ctx, address, waitsForHistory, func(progress Link) {
 			if progress.Traffic = total.add(progress.Traffic); reportProgress != nil {
 				reportProgress(progress)
 			}
@@ -44,7 +53,7 @@ func isCut(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, replication.ErrTimeout) || errors.As(err, &networkErr)
 }
 
-func (n *Network) syncOnce(ctx context.Context, address string, reportProgress func(Link)) (Traffic, error) {
+func (n *Network) syncOnce(ctx context.Context, address string, waitsForHistory bool, reportProgress func(Link)) (Traffic, error) {
 	c, err := n.dialOneShot(ctx, address)
 	if err != nil {
 		n.recordProblem("", err)
@@ -58,8 +67,21 @@ func (n *Network) syncOnce(ctx context.Context, address string, reportProgress f
 	}
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
+	rowsShown := make(chan struct{})
+	if !waitsForHistory {
+		waiting, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			if n.waitUntil(waiting, c.link.IsAwaitingOnlyHistory) == nil {
+				close(rowsShown)
+			}
+		}()
+	}
 	for {
 		select {
+		case <-rowsShown:
+			result, _ := describe()
+			return result.Traffic, n.saveLoss()
 		case <-ticker.C:
 			progress, _ := describe()
 			reportProgress(progress)

@@ -40,6 +40,7 @@ func (m *Machine) refresh() {
 	var records []causal.EpochRecord
 	records, m.graphCursor = m.graph.ListUpdates(m.graphCursor)
 	m.isStale = false
+	m.refreshGaps()
 	for _, record := range records {
 		if !m.local.Covers(record.GetTip()) {
 			m.addLocal(getTip(record))
@@ -190,7 +191,7 @@ type confirmer struct {
 
 // queueConfirmation takes ownership of coverage.
 func (m *Machine) queueConfirmation(link *Link, coverage causal.Coverage) {
-	if len(coverage) == 0 {
+	if link.removePeerGaps(coverage); len(coverage) == 0 {
 		return
 	}
 	for epoch, last := range m.queuedConfirmation {

@@ -101,6 +101,9 @@ func (l *Link) receiveHello(hello *Hello) error {
 		summary = encodeDelta(previous.sent, tips)
 	}
 	previous.sent = tips
+	if len(m.gaps) > 0 {
+		l.send(&PendingHistory{m.gaps.ListRanges()})
+	}
 	l.send(summary)
 	return nil
 }

@@ -23,7 +23,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[Data](), reflect.TypeFor[Pruned](), reflect.TypeFor[Credit](), reflect.TypeFor[Ping](),
 	reflect.TypeFor[Pong](), reflect.TypeFor[Finish](), reflect.TypeFor[HolderQuery](), reflect.TypeFor[Holders](),
 	reflect.TypeFor[ContactReports](), reflect.TypeFor[Offer](), reflect.TypeFor[Availability](), reflect.TypeFor[BlockRequest](),
-	reflect.TypeFor[Block](), reflect.TypeFor[Referral](),
+	reflect.TypeFor[Block](), reflect.TypeFor[Referral](), reflect.TypeFor[PendingHistory](),
 }
 
 func getMessageType(message Message) reflect.Type { return reflect.TypeOf(message).Elem() }

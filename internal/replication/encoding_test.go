@@ -21,10 +21,12 @@ var (
 		&Comparison{[]causal.Dot{exampleTip.Dot}, 8},
 		&Announcement{[]Tip{exampleTip}, []Advance{{0, 2, [1]byte{9}}}},
 		&LogRequest{1, 1, []causal.Range{{Epoch: 1, First: 1, Last: 1}}, ResumePoint{4, 5}},
-		&SnapshotRequest{2, []snapshot.Progress{{ID: snapshot.ID{1}, ChunkCount: 3}}, ResumePoint{}},
+		&SnapshotRequest{2, []snapshot.Progress{{ID: snapshot.ID{1}, ChunkCount: 3}}, []snapshot.Part{{
+			LastRow: snapshot.RowPosition{Table: 5, Key: []byte("key")}, Vector: causal.Vector{{Epoch: 3, Sequence: 4}}, LacksRowHistory: true,
+		}}, ResumePoint{}},
 		&Cancel{1},
 		&Data{1, 2, 10, 4, 9, 8, []byte("data")},
-		&Pruned{1},
+		&Pruned{1, []causal.Dot{{Epoch: 3, Sequence: 4}}},
 		&Credit{1 << 40, 1 << 20, 8},
 		&Ping{}, &Pong{}, &Finish{},
 		&HolderQuery{exampleTip.Dot},
@@ -35,6 +37,7 @@ var (
 		&BlockRequest{BlockID{5, 0}, true},
 		&Block{BlockID{5, 0}, 8, []byte("block")},
 		&Referral{"laptop:7470"},
+		&PendingHistory{[]causal.Range{{Epoch: 3, First: 1, Last: 4}}},
 	}
 )
 

@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"meshdb/internal/causal"
@@ -53,6 +54,7 @@ type Link struct {
 	responder
 	blockExchange
 	holderSurvey
+	peerHistory
 	isFinishSent, isFinishRequested bool
 }
 
@@ -82,7 +84,7 @@ func (l *Link) holds(dot causal.Dot) bool {
 // HoldsAll reports whether the peer has confirmed every commit in coverage, all of which this node holds.
 func (l *Link) HoldsAll(coverage causal.Coverage) bool {
 	for epoch, last := range coverage {
-		if !l.holds(causal.Dot{Epoch: epoch, Sequence: last}) {
+		if !l.holds(causal.Dot{Epoch: epoch, Sequence: last}) || slices.ContainsFunc(l.peerGaps[epoch], causal.Range{Epoch: epoch, First: 1, Last: last}.Overlaps) {
 			return false
 		}
 	}
@@ -135,6 +137,8 @@ func (l *Link) isExpected(message Message) bool {
 		return true
 	case *Hello:
 		return !l.hasHello
+	case *PendingHistory:
+		return l.hasHello
 	case *Summary:
 		return l.hasHello && !l.hasSummary
 	case *AncestryQuery:
@@ -158,12 +162,12 @@ func (l *Link) finish() {
 	}
 	l.advanceCheckpoint()
 	isJoining := m.snapshotImport != nil && m.snapshotImport.link == l && m.snapshotImport.isStopped // its commits are not yet counted
-	if l.options.IsOneShot && !l.isFinishSent && l.hasCompleted && m.isConfirmed(l) && !isJoining {
+	if l.options.IsOneShot && !l.isFinishSent && l.hasCompleted && m.isConfirmed(l) && !isJoining && !l.isNeededForHistory() {
 		l.flushAnnouncement()
 		l.send(&Finish{})
 		l.isFinishSent = true
 	}
-	if l.isFinishRequested && m.isConfirmed(l) {
+	if l.isFinishRequested && m.isConfirmed(l) && !l.isNeededForHistory() {
 		l.send(&Close{})
 		m.Disconnect(l, nil)
 	}

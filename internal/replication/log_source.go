@@ -10,6 +10,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 )
 
 // sharedRead is the response to one set of ranges. All of a clinic's laptops answer an announcement with the
@@ -25,7 +26,9 @@ type sharedRead struct {
 type logSource struct {
 	replica Replica
 	ranges  []causal.Range
-	shared  *sharedRead
+	// isBacklog means that the peer is catching up, so that a snapshot can replace the commits.
+	isBacklog bool
+	shared    *sharedRead
 	// whole is the whole response, if another source has read it or it is fit for sharing.
 	whole *item
 
@@ -84,11 +87,14 @@ func (s *logSource) iterateSegments(yield func(*commit.Segment, error) bool) {
 	}
 }
 
-func (s *logSource) readItem(context.Context) (item, bool, error) {
+func (s *logSource) readItem(ctx context.Context) (item, bool, error) {
 	if s.whole != nil {
 		return *s.whole, true, nil
 	}
 	isFirst := s.next == nil
+	if isFirst && s.isBacklog && s.replica.PrefersSnapshot(ctx, s.ranges) {
+		return item{}, false, commitlog.ErrPruned
+	}
 	if isFirst {
 		s.next, s.stop = iter.Pull2(s.iterateSegments)
 		s.reading.remainingCommitCount = causal.CountCommits(s.ranges)

@@ -25,6 +25,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/commitlog"
 )
 
 // Machine is one node's protocol state. It is not safe for concurrent use.
@@ -57,6 +58,9 @@ type Machine struct {
 	sharedReads    []*sharedRead // oldest first
 	exports        []*export
 	snapshotImport *snapshotImport // nil unless a snapshot is being received
+	// gaps is the replica's gaps as last sent to the peers.
+	gaps     commitlog.Gaps
+	backfill *backfill // nil unless history is being received
 }
 
 // Counts are commits that crossed one or all links. Received includes Duplicates: commits that were already
@@ -186,6 +190,8 @@ func (m *Machine) dispatch(link *Link, message Message) error {
 		return link.receiveData(message)
 	case *Pruned:
 		link.receivePruned(message)
+	case *PendingHistory:
+		link.receivePendingHistory(message)
 	case *Credit:
 		link.receiveCredit(message)
 	case *Offer:
@@ -213,6 +219,7 @@ func (m *Machine) dispatch(link *Link, message Message) error {
 // Advance makes the decisions that the inputs and the time call for, and returns all output since its last call.
 func (m *Machine) Advance(now time.Duration) Output {
 	m.now = now
+	m.scheduleBackfill() // its end can let a link finish
 	for _, link := range m.links {
 		link.detectFailure()
 		link.finish()
@@ -226,6 +233,7 @@ func (m *Machine) Advance(now time.Duration) Output {
 	m.scheduleDecoding()
 	m.announce()
 	m.scheduleStaging()
+	m.scheduleBackfill()
 	m.trimCache()
 	for _, link := range m.links {
 		m.acceptOffers()

@@ -85,6 +85,8 @@ type SnapshotRequest struct {
 	ID uint64
 	// Staged lists interrupted transfers, of which the receiver continues one if it still can.
 	Staged []snapshot.Progress
+	// Parts describes one of them, for a receiver that cannot.
+	Parts  []snapshot.Part
 	Resume ResumePoint
 }
 
@@ -103,8 +105,12 @@ type Data struct {
 	Bytes        []byte
 }
 
-// Pruned answers a LogRequest for commits that the sender no longer retains.
-type Pruned struct{ ID uint64 }
+// Pruned answers a LogRequest for commits that the sender does not have in its log, or whose rows are faster to send.
+type Pruned struct {
+	ID uint64
+	// Dots has the last pruned commit of each range that starts with one.
+	Dots []causal.Dot
+}
 
 // Credit allows Data until the total length of Data.Bytes on the link reaches Limit.
 type Credit struct {
@@ -185,6 +191,14 @@ func (m *SnapshotRequest) code(c *coder) {
 		c.codeArray(staged.ID[:])
 		c.codeNumber(&staged.ChunkCount)
 	})
+	codeList(c, &m.Parts, func(part *snapshot.Part) {
+		c.codeArray(part.ID[:])
+		c.codeDigest((*uint64)(&part.LastRow.Table))
+		c.codeBytes(&part.LastRow.Key)
+		codeList(c, (*[]causal.Dot)(&part.Vector), c.codeDot)
+		c.codeFlag(&part.LacksRowHistory)
+	})
+	c.requireValid(len(m.Parts) <= snapshot.MaxPartCount)
 	c.codeResumePoint(&m.Resume)
 }
 
@@ -214,8 +228,12 @@ func (m *Holders) code(c *coder) {
 	})
 }
 
+func (m *Pruned) code(c *coder) {
+	c.codeNumber(&m.ID)
+	codeList(c, &m.Dots, c.codeDot)
+}
+
 func (m *Cancel) code(c *coder) { c.codeNumber(&m.ID) }
-func (m *Pruned) code(c *coder) { c.codeNumber(&m.ID) }
 func (*Ping) code(*coder)       {}
 func (*Pong) code(*coder)       {}
 func (*Finish) code(*coder)     {}

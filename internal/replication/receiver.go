@@ -50,6 +50,9 @@ func (l *Link) receiveData(data *Data) error {
 		}
 		return l.receiveSegment(answered, item, data.Digest)
 	}
+	if history := l.machine.backfill; history.isReceivingFrom(l) && history.requestID == data.ID {
+		return history.receiveData(data)
+	}
 	current := l.machine.snapshotImport
 	if !current.isReceivingFrom(l) || current.requestID != data.ID {
 		return nil // sent before the peer received Cancel

@@ -5,22 +5,29 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/snapshot"
 )
 
 // Replica is what a machine needs of a store; the methods of statesync.Replica document them.
-// The machine itself calls only GetGraph. The other methods are called by Task.Run, possibly concurrently.
+// The machine itself calls only GetGraph and GetGaps. The other methods are called by Task.Run, possibly concurrently.
 type Replica interface {
 	GetGraph() *causal.Graph
 	ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) error
 	ApplyArriving(ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch) (commit.ApplyResult, error)
 	Confirm(coverage causal.Coverage) error
 
+	PrefersSnapshot(ctx context.Context, ranges []causal.Range) bool
 	NewSnapshotExporter(request snapshot.Request) (snapshot.Exporter, error)
 	ListStagedSnapshots() []snapshot.Progress
+	ListSnapshotParts() []snapshot.Part
 	StageSnapshotChunk(chunk []byte) (snapshot.Progress, error)
 	JoinSnapshot(ctx context.Context, id snapshot.ID) (snapshot.JoinResult, error)
 	DiscardSnapshot(id snapshot.ID) error
+
+	GetGaps() commitlog.Gaps
+	Backfill(ctx context.Context, segments []*commit.Segment) error
+	AbandonHistory(ctx context.Context, coverage causal.Coverage) error
 }
 
 // Task is store work that a machine hands to its driver. Tasks can run concurrently and finish in any order.

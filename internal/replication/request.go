@@ -46,7 +46,7 @@ type requester struct {
 }
 
 func (l *Link) isAwaitingData() bool {
-	return len(l.unanswered)+len(l.blockRequests) > 0 || l.machine.snapshotImport.isReceivingFrom(l)
+	return len(l.unanswered)+len(l.blockRequests) > 0 || l.machine.snapshotImport.isReceivingFrom(l) || l.machine.backfill.isReceivingFrom(l)
 }
 
 // listOffered returns the peer's commits that are neither held nor requested.
@@ -172,7 +172,9 @@ func (l *Link) findUnanswered(id uint64) *request {
 }
 
 func (l *Link) receivePruned(pruned *Pruned) {
-	if l.findUnanswered(pruned.ID) != nil {
+	if history := l.machine.backfill; history.isReceivingFrom(l) && history.requestID == pruned.ID {
+		history.receivePruned(pruned)
+	} else if l.findUnanswered(pruned.ID) != nil {
 		l.needsSnapshot = true
 		l.machine.abandonUnanswered(l)
 	}

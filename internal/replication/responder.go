@@ -78,7 +78,9 @@ func (l *Link) receiveLogRequest(received *LogRequest) error {
 	if len(received.Ranges) == 0 {
 		return fmt.Errorf("%w: a request names no commit", ErrProtocol)
 	}
-	return l.addResponse(received.ID, received.Order, received.Resume, &logSource{replica: l.machine.replica, ranges: received.Ranges, requestedAt: l.machine.now})
+	return l.addResponse(received.ID, received.Order, received.Resume, &logSource{
+		replica: l.machine.replica, ranges: received.Ranges, requestedAt: l.machine.now, isBacklog: !l.hasCompleted && received.Order != backfillOrder,
+	})
 }
 
 func (l *Link) receiveCancel(cancel *Cancel) {
@@ -183,7 +185,7 @@ func (l *Link) readNextItem(current *response) {
 		case current.isDropped:
 			current.source.release(l.machine)
 		case errors.Is(err, commitlog.ErrPruned):
-			l.send(&Pruned{ID: current.id})
+			l.send(&Pruned{ID: current.id, Dots: l.machine.listPruned(current.source)})
 			l.dropResponse(slices.Index(l.responses, current))
 		case err != nil:
 			l.machine.Abort(l, fmt.Errorf("reading data for %s: %w", l.options.Member, err))

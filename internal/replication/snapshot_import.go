@@ -38,17 +38,19 @@ func (i *snapshotImport) stopReceiving() {
 // startImport requests a snapshot, unless a crash left one that only needs to be joined.
 func (m *Machine) startImport(link *Link) {
 	m.abandonUnanswered(link)
+	m.backfill.stopReceiving()
 	started := &snapshotImport{link: link, isBusy: true}
 	m.snapshotImport, link.needsSnapshot = started, true
 	var staged []snapshot.Progress
-	m.startTask(func(context.Context) { staged = m.replica.ListStagedSnapshots() }, func() {
+	var parts []snapshot.Part
+	m.startTask(func(context.Context) { staged, parts = m.replica.ListStagedSnapshots(), m.replica.ListSnapshotParts() }, func() {
 		started.isBusy = false
 		if index := slices.IndexFunc(staged, func(progress snapshot.Progress) bool { return progress.IsComplete }); index >= 0 {
 			m.joinSnapshot(staged[index].ID)
 		} else if !started.isStopped {
 			m.lastRequestID++
 			started.requestID = m.lastRequestID
-			link.send(&SnapshotRequest{ID: started.requestID, Staged: staged, Resume: link.getResumePoint(&started.assembly)})
+			link.send(&SnapshotRequest{ID: started.requestID, Staged: staged, Parts: parts, Resume: link.getResumePoint(&started.assembly)})
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"meshdb/internal/branch"
 	"meshdb/internal/causal"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/history"
 	"meshdb/internal/sim/reference"
 	"meshdb/internal/statesync"
@@ -56,6 +57,10 @@ func (n *node) advanceBranch() {
 	case n.branch.durable == nil:
 		n.logStep("branch")
 		_, err := n.getBranches().Create(context.Background(), branchName)
+		if len(n.GetGaps()) > 0 {
+			require.ErrorIs(n.t, err, commitlog.ErrHistoryPending)
+			return
+		}
 		require.NoError(n.t, err)
 		n.branch = branchModel{durable: n.durable, merged: n.durable}
 		n.editBranch()

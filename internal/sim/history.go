@@ -122,7 +122,11 @@ func (c *cluster) heal() {
 		n.isPaused, n.side, n.concurrentCommitCount = false, 0, 0
 		addCoverage(expected, n.durable)
 	}
-	isBehind := func(n *node) bool { return len(expected.ListMissing(n.durable)) > 0 }
+	// A replaced disk can have held the only copy of some history. Otherwise every node gets it, or learns that it is pruned.
+	hasHistory := func(n *node) bool { return len(n.GetGaps()) == 0 }
+	isBehind := func(n *node) bool {
+		return len(expected.ListMissing(n.durable)) > 0 || !hasHistory(n) && slices.ContainsFunc(c.nodes, hasHistory)
+	}
 	for deadline := c.now + maxHealingDuration; slices.ContainsFunc(c.nodes, isBehind); c.advanceToNextDeadline() {
 		require.Less(c.t, c.now, deadline, "%s: the cluster does not converge", promiseDurability)
 		for index, n := range c.nodes[1:] {

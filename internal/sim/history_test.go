@@ -13,6 +13,8 @@ func TestHistories(t *testing.T) {
 		"fork of a node's history", "pruned commit", "collected tombstone", "local commit during an ingestion",
 		"conflict opened by a revert", "conflict opened by a branch merge", "resolution of update by choose",
 		"resolution of delete by restore", "schema conflict",
+		"state sync over a link into an empty node", "state sync that continued an interrupted one", "rows sent in place of retained commits",
+		"backfill of row history", "backfill of the log",
 	}
 	runSeeds(t, 16, expectedPaths, func(t testing.TB, seed uint64) PathCounts { return RunHistory(t, seed).Paths })
 }

@@ -10,8 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/replication"
-	"meshdb/internal/snapshot"
-	"meshdb/internal/statesync"
 )
 
 var errConnectionReset = errors.New("the connection was reset")
@@ -37,23 +35,6 @@ type endpoint struct {
 }
 
 type connection [2]endpoint
-
-// observedReplica counts the snapshots that a machine joins.
-type observedReplica struct {
-	*statesync.Replica
-	node *node
-}
-
-func (o observedReplica) JoinSnapshot(ctx context.Context, id snapshot.ID) (snapshot.JoinResult, error) {
-	result, err := o.Replica.JoinSnapshot(ctx, id)
-	o.node.logStep("state sync: %+v, %v", result, err)
-	if result.CommitCount > 0 && len(o.node.durable) > 0 {
-		o.node.paths["state sync over a link into a node with data"]++
-	} else if result.CommitCount > 0 {
-		o.node.paths["state sync over a link into an empty node"]++
-	}
-	return result, err
-}
 
 func (n *node) connect(peer *node, isOneShot bool) {
 	n.logStep("connection to %s, one-shot %t", peer.label, isOneShot)

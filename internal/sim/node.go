@@ -40,6 +40,7 @@ func (c *cluster) addNode(name string, disk *vfs.MemFS) *node {
 	}
 	// Small steps make merges spill their operations and rows, and the smallest also their index changes.
 	stepBytes := []int{0, 64, 1024}[len(c.nodes)%3]
+	minDeferredWeight := []int{1, 0, 8, 1}[len(c.nodes)%4]
 	n.Node = storetest.OpenNode(c.t, name, disk, func(options *store.Options) {
 		options.Random = c.drawStream()
 		options.Now = func() time.Time { return startTime.Add(c.now + n.clockOffset) }
@@ -47,6 +48,7 @@ func (c *cluster) addNode(name string, disk *vfs.MemFS) *node {
 		options.WorkerCount = chooseItem(c.random, 1, 1, 3)
 		options.MaxBatchEntryCount = chooseItem(c.random, 1, 12, 0, 0)
 		options.MaxGroupedRowCount = chooseItem(c.random, smallCommitRowCount, 0)
+		options.MinDeferredWeight = minDeferredWeight
 		options.StepBytes = stepBytes
 		options.BeforeInstall = n.runInsideMergeJob
 	})

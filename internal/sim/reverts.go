@@ -9,6 +9,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/history"
 	"meshdb/internal/schema"
 	"meshdb/internal/sim/reference"
@@ -16,7 +17,7 @@ import (
 
 // isRefusal reports whether err refuses a request. Any other error fails the test.
 func (r *replica) isRefusal(err error) bool {
-	if errors.Is(err, history.ErrRefused) || errors.Is(err, history.ErrNotFound) {
+	if errors.Is(err, history.ErrRefused) || errors.Is(err, history.ErrNotFound) || errors.Is(err, commitlog.ErrHistoryPending) && len(r.GetGaps()) > 0 {
 		return true
 	}
 	require.NoError(r.t, err)

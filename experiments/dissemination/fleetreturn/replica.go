@@ -12,7 +12,6 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
-	"meshdb/internal/replication"
 	"meshdb/internal/replication/replicationtest"
 )
 
@@ -54,7 +53,7 @@ func (t *segmentTable) encode(commits []*commit.Commit) *logEntry {
 // modelReplica is a log without operations, which passes on stored segments and charges for merges as the store does.
 // A commit's Clock holds its number of operations.
 type modelReplica struct {
-	replication.Replica
+	replicationtest.LogOnlyReplica
 	*replicationtest.Node
 	network   *replicationtest.Network
 	table     *segmentTable

@@ -20,7 +20,7 @@ const segmentBodyBytes = 512 << 10
 // MemoryReplica is a commit log without rows, cheap enough for hundreds of nodes. It starts with a commit
 // that all such replicas share and never prunes, so it needs none of the snapshot methods.
 type MemoryReplica struct {
-	replication.Replica
+	LogOnlyReplica
 	// OnApply, if set, is called with the new commits of each Apply. An error refuses them all.
 	OnApply func(added []*commit.Commit) error
 	// OnDecode, if set, is called before each Apply takes the batches that have arrived since its start.
@@ -177,3 +177,12 @@ func (r *MemoryReplica) Confirm(coverage causal.Coverage) error {
 	}
 	return nil
 }
+
+// LogOnlyReplica is the part of replication.Replica that a replica without snapshots embeds.
+type LogOnlyReplica struct{ replication.Replica }
+
+// GetGaps implements replication.Replica.
+func (LogOnlyReplica) GetGaps() commitlog.Gaps { return nil }
+
+// PrefersSnapshot implements replication.Replica.
+func (LogOnlyReplica) PrefersSnapshot(context.Context, []causal.Range) bool { return false }

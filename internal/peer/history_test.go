@@ -1,0 +1,87 @@
+package peer
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/snapshot"
+	"meshdb/internal/store"
+	"meshdb/internal/store/storetest"
+)
+
+const pendingCommitCount = 40
+
+// newLongAbsence returns a server, and two members that lack its updates of one row.
+func newLongAbsence(t *testing.T) (server, laptop, other *testNode) {
+	server = createFounder(t, "server", func(options *store.Options) { options.MinDeferredWeight = 5 })
+	server.Write(func(w *storetest.Writer) { w.Insert("notes", "a", "") })
+	other, laptop = server.addMember("other"), server.addMember("laptop")
+	for index := range pendingCommitCount {
+		server.Write(func(w *storetest.Writer) { w.Update("notes", "a", "body", fmt.Sprint(index)) })
+	}
+	return server, laptop, other
+}
+
+// pullRows leaves the node as a link does that is cut after the rows.
+func (n *testNode) pullRows(source *testNode) {
+	_, err := n.JoinSnapshot(n.t.Context(), n.StageSnapshot(source.ExportRequested(snapshot.Request{Base: n.GetCoverage(), CanBackfill: true})))
+	require.NoError(n.t, err)
+	require.EqualValues(n.t, pendingCommitCount, n.GetGaps().CountCommits())
+}
+
+func TestSyncDeliversHistoryToEitherSide(t *testing.T) {
+	server, laptop, other := newLongAbsence(t)
+	laptop.syncWith(server)
+	server.syncWith(other)
+	require.Empty(t, append(laptop.GetGaps(), other.GetGaps()...))
+	require.Empty(t, server.ListUnconfirmed())
+	storetest.RequireConverged(server.Node, laptop.Node, other.Node)
+}
+
+func TestHistoryArrivesAfterSyncRowsReturns(t *testing.T) {
+	server, laptop, _ := newLongAbsence(t)
+	traffic, err := laptop.network.SyncRows(t.Context(), server.address)
+	require.NoError(t, err)
+	require.EqualValues(t, pendingCommitCount, traffic.CommitsReceived)
+	storetest.RequireConverged(server.Node, laptop.Node)
+	require.Eventually(t, func() bool { return len(laptop.GetGaps())+len(server.ListUnconfirmed()) == 0 }, testTimeout, pollInterval)
+}
+
+func TestPendingHistoryIsNotConfirmed(t *testing.T) {
+	server, laptop, other := newLongAbsence(t)
+	laptop.pullRows(server)
+	var bundle bytes.Buffer
+	_, err := laptop.network.WriteBundle(t.Context(), &bundle, "server")
+	require.NoError(t, err)
+	_, err = server.network.ApplyBundle(t.Context(), &bundle)
+	require.NoError(t, err)
+	require.EqualValues(t, pendingCommitCount, causal.CountCommits(server.ListUnconfirmed()))
+
+	// Both ends of this link lack the history, so it stays pending.
+	other.syncWith(laptop)
+	require.NoError(t, other.AddUnconfirmed(server.ListUnconfirmed()[0]))
+	other.syncWith(laptop)
+	require.Equal(t, server.ListUnconfirmed(), other.ListUnconfirmed())
+
+	laptop.syncWith(server)
+	other.syncWith(laptop)
+	require.Empty(t, other.GetGaps())
+	require.Empty(t, append(server.ListUnconfirmed(), other.ListUnconfirmed()...))
+}
+
+func TestSyncAbandonsOnlyTheHistoryThatThePeerHasPruned(t *testing.T) {
+	server, laptop, _ := newLongAbsence(t)
+	laptop.pullRows(server)
+	pending := server.ListUnconfirmed()[0]
+	require.NoError(t, server.Confirm(causal.Coverage{pending.Epoch: pending.First + 9}))
+	server.CollectAll()
+	laptop.syncWith(server)
+	require.Empty(t, laptop.GetGaps())
+	record, _ := laptop.GetGraph().GetRecord(pending.Epoch)
+	require.Equal(t, pending.First+9, record.Pruned)
+	storetest.RequireConverged(server.Node, laptop.Node)
+}

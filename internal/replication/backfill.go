@@ -1,0 +1,194 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+)
+
+// This file requests the commits of which a snapshot has brought only the rows. They are ordinary LogRequests, outside
+// the order of the others, so they use only the capacity that new commits leave.
+
+const (
+	backfillOrder = math.MaxUint64
+	// Arrived history is stored once it has backfillBatchBytes or has waited for backfillDelay, which bounds the loss in a crash.
+	backfillBatchBytes = maxBufferedBytes / 2
+	backfillDelay      = 2 * time.Second
+	// abandonmentDelay is how long a node waits for another peer to connect before it gives up commits that its peers have pruned.
+	abandonmentDelay = 20 * time.Second
+)
+
+// backfill is the one response with history that a node receives at a time.
+type backfill struct {
+	link      *Link
+	requestID uint64 // zero once no further segment is accepted
+	assembly
+	missingCommitCount int64
+
+	// segments have arrived and are not being stored.
+	segments       []*commit.Segment
+	byteCount      int
+	firstArrivedAt time.Duration
+	isBusy         bool // a task is running
+}
+
+func (b *backfill) isReceivingFrom(link *Link) bool {
+	return b != nil && b.link == link && b.requestID != 0
+}
+
+func (b *backfill) stopReceiving() {
+	if b != nil && b.requestID != 0 {
+		b.link.keepPartialItem(&b.assembly)
+		b.link.send(&Cancel{ID: b.requestID})
+		b.requestID = 0
+	}
+}
+
+// listHistory returns the commits of the first gap that the peer has announced, unless it lacks their history too.
+// They are causally closed within the gap.
+func (l *Link) listHistory() (ranges []causal.Range) {
+	m := l.machine
+	if len(m.gaps) == 0 || !l.IsCompared() || !l.IsResponsive() || l.isFinishSent || l.hasRefusedHistory {
+		return nil
+	}
+	for _, pending := range m.gaps[0].ListRanges() {
+		if pending.Last = min(pending.Last, l.getHeld(pending.Epoch)); slices.ContainsFunc(l.peerGaps[pending.Epoch], pending.Overlaps) {
+			return nil
+		} else if pending.First <= pending.Last {
+			ranges = append(ranges, pending)
+		}
+	}
+	return ranges
+}
+
+// findPrunedHistory returns the last commit of each of ranges that the peer has pruned, and the number of such commits.
+func (l *Link) findPrunedHistory(ranges []causal.Range) (pruned causal.Coverage, commitCount uint64) {
+	pruned = causal.Coverage{}
+	for _, pending := range ranges {
+		if last := min(pending.Last, l.peerPruned[pending.Epoch]); last >= pending.First {
+			pruned[pending.Epoch], commitCount = last, commitCount+last-pending.First+1
+		}
+	}
+	return pruned, commitCount
+}
+
+// isNeededForHistory reports whether a one-shot link must stay open for this node's history.
+func (l *Link) isNeededForHistory() bool {
+	current := l.machine.backfill
+	return current != nil && current.link == l || (current == nil || l.options.IsOneShot) && len(l.listHistory()) > 0
+}
+
+func (m *Machine) scheduleBackfill() {
+	current := m.backfill
+	if current != nil && (current.link.isClosed || current.link.isUnresponsive && len(m.links) > 1) {
+		current.stopReceiving()
+	}
+	switch {
+	case current == nil:
+		if len(m.gaps) > 0 && m.snapshotImport == nil {
+			m.startBackfill()
+		}
+	case current.isBusy:
+	case len(current.segments) == 0:
+		if current.requestID == 0 {
+			m.backfill = nil
+			m.refreshGaps()
+			m.scheduleBackfill()
+		}
+	case current.requestID == 0 || current.byteCount >= backfillBatchBytes || m.isDue(current.firstArrivedAt+backfillDelay):
+		segments := current.takeSegments()
+		current.startTask(func(ctx context.Context) error { return m.replica.Backfill(ctx, segments) })
+	}
+}
+
+// startBackfill asks the link that has pruned least, or abandons what even that one has pruned.
+func (m *Machine) startBackfill() {
+	var best *Link
+	leastPrunedCount := uint64(math.MaxUint64)
+	for _, link := range m.links {
+		if ranges := link.listHistory(); len(ranges) > 0 {
+			if _, prunedCount := link.findPrunedHistory(ranges); prunedCount < leastPrunedCount {
+				best, leastPrunedCount = link, prunedCount
+			}
+		}
+	}
+	switch {
+	case best == nil || !best.hasCaughtUp:
+	case leastPrunedCount == 0:
+		ranges := best.listHistory()
+		m.lastRequestID++
+		m.backfill = &backfill{link: best, requestID: m.lastRequestID, missingCommitCount: causal.CountCommits(ranges)}
+		best.send(&LogRequest{ID: m.lastRequestID, Order: backfillOrder, Ranges: ranges, Resume: best.getResumePoint(&m.backfill.assembly)})
+	case best.options.IsOneShot || best.isFinishRequested || m.isDue(best.prunedAt+abandonmentDelay):
+		pruned, _ := best.findPrunedHistory(best.listHistory())
+		m.backfill = &backfill{link: best}
+		m.backfill.startTask(func(ctx context.Context) error { return m.replica.AbandonHistory(ctx, pruned) })
+	}
+}
+
+func (b *backfill) takeSegments() (segments []*commit.Segment) {
+	b.link.addBufferedBytes(-b.byteCount)
+	segments, b.segments, b.byteCount = b.segments, nil, 0
+	return segments
+}
+
+func (b *backfill) startTask(run func(context.Context) error) {
+	var err error
+	b.isBusy = true
+	b.link.machine.startTask(func(ctx context.Context) { err = run(ctx) }, func() {
+		if b.isBusy = false; err != nil {
+			b.takeSegments()
+			b.link.machine.Abort(b.link, fmt.Errorf("receiving history from %s: %w", b.link.options.Member, err))
+		}
+	})
+}
+
+func (b *backfill) receiveData(data *Data) error {
+	item, err := b.link.assembleItem(&b.assembly, data)
+	if item == nil {
+		return err
+	}
+	segment := SplitSegment(item)
+	ranges, err := commit.DecodeRanges(segment.Headers)
+	if err != nil {
+		return err
+	}
+	if len(b.segments) == 0 {
+		b.firstArrivedAt = b.link.machine.now
+	}
+	b.segments, b.byteCount = append(b.segments, segment), b.byteCount+len(item)
+	b.link.addBufferedBytes(len(item))
+	if b.missingCommitCount -= causal.CountCommits(ranges); b.missingCommitCount <= 0 {
+		b.requestID = 0
+	}
+	return nil
+}
+
+func (b *backfill) receivePruned(pruned *Pruned) {
+	link := b.link
+	b.requestID, link.hasRefusedHistory = 0, true
+	if link.peerPruned == nil {
+		link.peerPruned, link.prunedAt = causal.Coverage{}, link.machine.now
+	}
+	for _, dot := range pruned.Dots {
+		link.hasRefusedHistory = link.hasRefusedHistory && link.peerPruned.Covers(dot)
+		link.peerPruned.Add(dot)
+	}
+}
+
+// listPruned returns the Dots of the Pruned that refuses source.
+func (m *Machine) listPruned(source itemSource) (dots []causal.Dot) {
+	if log, isLog := source.(*logSource); isLog {
+		for _, requested := range log.ranges {
+			if record, _ := m.graph.GetRecord(requested.Epoch); record.Pruned >= requested.First {
+				dots = append(dots, causal.Dot{Epoch: record.Epoch, Sequence: record.Pruned})
+			}
+		}
+	}
+	return dots
+}

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"context"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/snapshot"
+	"meshdb/internal/statesync"
+)
+
+// observedReplica counts the kinds of state sync that a machine runs.
+type observedReplica struct {
+	*statesync.Replica
+	node *node
+}
+
+func (o observedReplica) JoinSnapshot(ctx context.Context, id snapshot.ID) (snapshot.JoinResult, error) {
+	partCount := len(slices.DeleteFunc(o.ListStagedSnapshots(), func(staged snapshot.Progress) bool { return staged.ID.GetTransferID() != id.GetTransferID() }))
+	o.node.paths["state sync that continued an interrupted one"] += max(0, partCount-1)
+	result, err := o.Replica.JoinSnapshot(ctx, id)
+	o.node.logStep("state sync: %+v, %v", result, err)
+	if result.CommitCount > 0 && len(o.node.durable) > 0 {
+		o.node.paths["state sync over a link into a node with data"]++
+	} else if result.CommitCount > 0 {
+		o.node.paths["state sync over a link into an empty node"]++
+	}
+	return result, err
+}
+
+func (o observedReplica) PrefersSnapshot(ctx context.Context, ranges []causal.Range) bool {
+	isPreferred := o.Replica.PrefersSnapshot(ctx, ranges)
+	if isPreferred {
+		o.node.paths["rows sent in place of retained commits"]++
+	}
+	return isPreferred
+}
+
+func (o observedReplica) Backfill(ctx context.Context, segments []*commit.Segment) error {
+	if gaps := o.GetGaps(); len(gaps) > 0 && gaps[0].LacksRowHistory {
+		o.node.paths["backfill of row history"]++
+	} else {
+		o.node.paths["backfill of the log"]++
+	}
+	err := o.Replica.Backfill(ctx, segments)
+	o.node.logStep("backfill, after which %d commits are pending: %v", o.GetGaps().CountCommits(), err)
+	o.node.checkState()
+	return err
+}
+
+func (o observedReplica) AbandonHistory(ctx context.Context, coverage causal.Coverage) error {
+	o.node.logStep("abandonment of the history through %v", coverage)
+	o.node.paths["abandoned history"]++
+	return o.Replica.AbandonHistory(ctx, coverage)
+}
