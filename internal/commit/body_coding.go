@@ -20,8 +20,9 @@ import (
 //	bodies = version, chunk...
 //	chunk  = form, operation count, decoded length, payload length, payload
 const (
-	chunkAsRows    = iota // the canonical encoding, as an entropy block
-	chunkAsColumns        // see chunkModel
+	chunkAsRows         = iota // the canonical encoding, as an entropy block
+	chunkAsColumns             // see chunkModel
+	chunkAsNamedColumns        // name lists, and then columns that use them and a Dictionary; see AbbreviatedSegment
 )
 
 // minColumnOperationCount is the size of a chunk below which the column form saves under a fifth of the
@@ -79,11 +80,15 @@ func splitBodies(commits []Commit) []bodyChunk {
 func encodeChunk(chunk *bodyChunk) []byte {
 	form, payload, hasColumns := byte(chunkAsColumns), []byte(nil), false
 	if chunk.operationCount >= minColumnOperationCount {
-		payload, hasColumns = appendColumns(nil, chunk)
+		payload, hasColumns = appendColumns(nil, chunk, &emptyDictionary, nil)
 	}
 	if !hasColumns {
 		form, payload = chunkAsRows, entropy.AppendBlock(nil, slices.Concat(chunk.parts...))
 	}
+	return frameChunk(chunk, form, payload)
+}
+
+func frameChunk(chunk *bodyChunk, form byte, payload []byte) []byte {
 	buffer := append(make([]byte, 0, 1+3*binary.MaxVarintLen32+len(payload)), form)
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(chunk.operationCount)), uint64(chunk.byteCount))
 	return wire.AppendBytes(buffer, payload)
@@ -94,10 +99,12 @@ type encodedChunk struct {
 	form                              byte
 	operationCount, offset, byteCount int
 	payload                           []byte
+	dictionary                        *Dictionary
+	names                             []NameList
 }
 
 // readChunks returns the chunks of bodies, if they are within their limits and add up to size.
-func readChunks(bodies []byte, size Size) ([]encodedChunk, error) {
+func readChunks(bodies []byte, size Size, maxForm byte) ([]encodedChunk, error) {
 	reader := wire.NewReader(bodies)
 	if err := checkVersion(&reader); err != nil {
 		return nil, err
@@ -111,8 +118,9 @@ func readChunks(bodies []byte, size Size) ([]encodedChunk, error) {
 			offset:         offset,
 			byteCount:      reader.ReadNumber(size.BodyBytes - offset),
 			payload:        reader.ReadBytes(),
+			dictionary:     &emptyDictionary,
 		}
-		if reader.Err() != nil || !chunk.hasPossibleSize() {
+		if reader.Err() != nil || chunk.form > maxForm || !chunk.hasPossibleSize() {
 			return nil, fmt.Errorf("chunk %d is truncated or has an impossible form or size", len(chunks))
 		}
 		chunks, operationCount, offset = append(chunks, chunk), operationCount+chunk.operationCount, offset+chunk.byteCount
@@ -131,7 +139,7 @@ func (c *encodedChunk) hasPossibleSize() bool {
 	if c.form == chunkAsRows && c.operationCount == 1 {
 		return entropy.IsPossibleLength(c.byteCount, len(c.payload))
 	}
-	return c.form <= chunkAsColumns && c.byteCount <= maxChunkBytes
+	return c.byteCount <= maxChunkBytes
 }
 
 // decodeChunks returns the concatenated bodies, every operation of which is valid.
@@ -139,19 +147,19 @@ func decodeChunks(chunks []encodedChunk, byteCount, workerCount int) ([]byte, er
 	arena := make([]byte, byteCount)
 	return arena, concurrent.RunOnWorkers(context.Background(), workerCount, len(chunks), func(index int) error {
 		chunk, decode := &chunks[index], decodeRows
-		if chunk.form == chunkAsColumns {
+		if chunk.form != chunkAsRows {
 			decode = decodeColumns
 		}
-		if err := decode(arena[chunk.offset:][:chunk.byteCount], chunk.payload, chunk.operationCount); err != nil {
+		if err := decode(arena[chunk.offset:][:chunk.byteCount], chunk); err != nil {
 			return fmt.Errorf("chunk %d: %w", index, err)
 		}
 		return nil
 	})
 }
 
-// decodeRows fills body with the operationCount operations of payload.
-func decodeRows(body, payload []byte, operationCount int) error {
-	reader := wire.NewReader(payload)
+// decodeRows fills body with the operations of chunk.
+func decodeRows(body []byte, chunk *encodedChunk) error {
+	reader, operationCount := wire.NewReader(chunk.payload), chunk.operationCount
 	rows := entropy.ReadBlock(&reader, len(body))
 	if reader.Finish() != nil || len(rows) != len(body) {
 		return wire.ErrMalformed
@@ -181,7 +189,7 @@ func decodeRows(body, payload []byte, operationCount int) error {
 // each of which is well formed. It fails unless they number operationCount and have byteCount bytes, which
 // the caller has bounded.
 func DecodeBodies(bodies []byte, operationCount, byteCount int) ([]byte, error) {
-	chunks, err := readChunks(bodies, Size{OperationCount: operationCount, BodyBytes: byteCount})
+	chunks, err := readChunks(bodies, Size{OperationCount: operationCount, BodyBytes: byteCount}, chunkAsColumns)
 	if err != nil {
 		return nil, err
 	}

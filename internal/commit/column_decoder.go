@@ -3,10 +3,9 @@ package commit
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 	"slices"
+	"sync"
 
-	"meshdb/internal/causal"
 	"meshdb/internal/commit/entropy"
 	"meshdb/internal/value"
 	"meshdb/internal/wire"
@@ -16,41 +15,52 @@ import (
 // one-byte key component whose value takes maxKeyExpansion bytes.
 const maxIntegersPerByte = 4 * maxKeyExpansion
 
-// columnDecoder reads the column form of one chunk. It rebuilds each operation with AppendOperation from
-// values that it encodes itself, so its output is well formed and canonical for any input.
+// columnDecoder reads the column form of one chunk. It encodes every value and length itself, so its output is
+// well formed and canonical for any input.
 type columnDecoder struct {
 	chunkModel
-	reader *entropy.Reader
-	texts  *entropy.TextReader
-
-	shapes []decodedShape
-	uuids  [][16]byte // every occurrence
-	// valueData holds the values of the current operation, in at most valueByteLimit bytes.
-	valueData, key []byte
+	decoderBuffers
+	reader     *entropy.Reader
+	texts      *entropy.TextReader
+	dictionary *Dictionary
+	names      []NameList // each without the UUIDs that were read
+	// valueByteLimit bounds the output and the values of a key.
 	valueByteLimit int
+	annotated      Operation // reused by addAnnotations
 }
 
-// decodedShape is a shape with an operation in which the decoder replaces the key, IDs and values.
+// decoderBuffers is the memory that a columnDecoder leaves to the next.
+type decoderBuffers struct {
+	shapes    []decodedShape // those of the dictionary, zero until their first use, and then the chunk's own
+	uuids     []UUID         // every occurrence
+	templates []template     // of all columns
+	keyValue  []byte
+	key       []byte
+}
+
+var decoderPool = sync.Pool{New: func() any { return new(columnDecoder) }}
+
 type decodedShape struct {
-	*shape
-	operation Operation
-	repeatsID []bool // of each reference
+	shape
+	shapeDefinition
 }
 
-// decodeColumns fills body with the operationCount operations of payload.
-func decodeColumns(body, payload []byte, operationCount int) error {
-	input := wire.NewReader(payload)
-	d := columnDecoder{chunkModel: chunkModel{tables: map[TableID]*tableModel{}}, valueByteLimit: maxKeyExpansion * len(body)}
+// decodeColumns fills body with the operations of chunk.
+func decodeColumns(body []byte, chunk *encodedChunk) error {
+	input, d := wire.NewReader(chunk.payload), decoderPool.Get().(*columnDecoder)
+	defer d.release()
+	d.tables, d.valueByteLimit = map[TableID]*tableModel{}, maxKeyExpansion*len(body)
+	d.dictionary, d.names = chunk.dictionary, slices.Clone(chunk.names)
+	d.shapes = append(d.shapes, make([]decodedShape, len(d.dictionary.shapes))...)
 	d.reader = entropy.NewReader(&input, maxIntegersPerByte*len(body), d.valueByteLimit)
-	d.texts = entropy.NewTextReader(&input, d.valueByteLimit)
-	d.uuids = make([][16]byte, 0, expectedUUIDCount*operationCount+operationCount/2)
-	output := body[:0:len(body)]
-	for ; operationCount > 0 && len(output) <= len(body); operationCount-- {
-		operation := d.readOperation()
-		if operation == nil || d.reader.HasFailed() || d.texts.HasFailed() {
+	d.texts = entropy.NewTextReader(&input, d.valueByteLimit, d.dictionary.vocabulary)
+	output, operationCount := body[:0:len(body)], chunk.operationCount
+	for ; operationCount > 0 && len(output) <= len(body) && !d.reader.HasFailed() && !d.texts.HasFailed(); operationCount-- {
+		operationShape := d.readShape()
+		if operationShape == nil {
 			break
 		}
-		output = AppendOperation(output, operation)
+		output = d.appendOperation(output, operationShape)
 	}
 	if errors.Join(d.reader.Finish(), d.texts.Finish(), input.Finish()) != nil || operationCount > 0 || len(output) != len(body) {
 		return wire.ErrMalformed
@@ -58,33 +68,73 @@ func decodeColumns(body, payload []byte, operationCount int) error {
 	return nil
 }
 
-// readOperation returns nil if the operation's shape is malformed.
-func (d *columnDecoder) readOperation() *Operation {
-	code := d.reader.ReadCount(&d.shapeCodes, len(d.shapes))
-	if code == 0 {
-		if !d.readShapeDefinition() {
-			return nil
-		}
-		code = len(d.shapes)
+func (d *columnDecoder) release() {
+	clear(d.shapes)
+	clear(d.templates)
+	*d = columnDecoder{decoderBuffers: decoderBuffers{d.shapes[:0], d.uuids[:0], d.templates[:0], d.keyValue, d.key}}
+	decoderPool.Put(d)
+}
+
+// readShape returns nil if the shape is malformed.
+func (d *columnDecoder) readShape() *decodedShape {
+	var result *decodedShape
+	if code := d.reader.ReadCount(&d.shapeCodes, len(d.shapes)); code == 0 {
+		entryLimit := min(maxShapeEntryCount-d.shapeEntryCount, d.valueByteLimit)
+		d.shapes = append(d.shapes, decodedShape{shapeDefinition: d.readDefinition(d.reader, entryLimit)})
+		result = &d.shapes[len(d.shapes)-1]
+	} else if result = &d.shapes[code-1]; result.table == nil {
+		result.shapeDefinition = d.dictionary.shapes[code-1]
+	} else {
+		return result
 	}
-	operationShape := &d.shapes[code-1]
-	operation := &operationShape.operation
-	d.valueData = d.valueData[:0]
-	operation.Key = d.readKey(operationShape.shape)
+	added, fits := d.addShape(&result.operation, result.layout)
+	if result.shape = *added; !fits || len(result.operation.Writes) == 0 {
+		return nil
+	}
+	return result
+}
+
+// appendOperation appends what AppendOperation would. It decodes each value at its final offset.
+func (d *columnDecoder) appendOperation(output []byte, operationShape *decodedShape) []byte {
+	definition, start := &operationShape.operation, len(output)
+	output = appendEnvelope(output, definition.Table, d.readKey(&operationShape.shape))
+	payloadOffset := len(output)
+	output = binary.AppendUvarint(output, uint64(len(definition.Supersedes)))
 	var id VersionID
 	for index, repeatsID := range operationShape.repeatsID {
+		previous := id
 		if !repeatsID {
 			id = d.readVersionID(operationShape.table)
 		}
-		operation.Supersedes[index].ID = id
+		output = appendReference(output, definition.Supersedes[index].Column, id, id == previous)
 	}
 	for index, column := range operationShape.writeColumns {
-		if column != nil {
-			operation.Writes[index].Value = d.readValue(column, roleWrite)
+		write := &definition.Writes[index]
+		output = binary.AppendUvarint(output, uint64(write.Column)<<flagBits|uint64(write.Priority))
+		if column == nil {
+			output = append(output, write.Value...)
+		} else {
+			output = d.appendValue(output, column, roleWrite)
 		}
 	}
-	for _, annotated := range operationShape.annotatedWrites {
-		write := &operation.Writes[annotated.index]
+	setPayloadLength(output, payloadOffset)
+	if len(operationShape.annotatedWrites) > 0 {
+		return d.addAnnotations(output, start, operationShape.annotatedWrites)
+	}
+	return output
+}
+
+// addAnnotations rewrites the last operation of output, at start, with the annotations that follow its values.
+func (d *columnDecoder) addAnnotations(output []byte, start int, annotatedWrites []annotatedWrite) []byte {
+	d.keyValue = append(d.keyValue[:0], output[start:]...)
+	reader := wire.NewReader(d.keyValue)
+	if d.annotated.Read(&reader) != nil || d.reader.HasFailed() {
+		d.reader.Fail()
+		return output
+	}
+	for _, annotated := range annotatedWrites {
+		write := &d.annotated.Writes[annotated.index]
+		write.IsComputed = annotated.code&codeIsComputed != 0
 		if annotated.code&codeHasGeneration != 0 {
 			write.Generation = uint32(d.reader.ReadInteger(&d.generations))
 		}
@@ -92,77 +142,27 @@ func (d *columnDecoder) readOperation() *Operation {
 			write.Origin = readDot(d.reader, &d.origins)
 		}
 		if !write.matchesCode(annotated.code) {
-			return nil
+			d.reader.Fail()
 		}
 	}
-	return operation
+	return AppendOperation(output[:start], &d.annotated)
 }
 
-func (d *columnDecoder) readShapeDefinition() bool {
-	var result decodedShape
-	operation := &result.operation
-	operation.Table = TableID(d.reader.ReadPair(&d.tableIDs).Prefix)
-	layout := keyLayout{
-		componentCount: d.reader.ReadCount(&d.keyCounts, maxKeyComponentCount),
-		collationCode:  d.reader.ReadCount(&d.keyCollations, len(uuidCollationNames)),
-	}
-	entryLimit := min(maxShapeEntryCount-d.shapeEntryCount, d.valueByteLimit)
-	operation.Supersedes, result.repeatsID = d.readShapeReferences(entryLimit)
-	operation.Writes = d.readShapeWrites(entryLimit)
-	var fits bool
-	result.shape, fits = d.addShape(operation, layout)
-	d.shapes = append(d.shapes, result)
-	return fits && len(operation.Writes) > 0
-}
-
-func (d *columnDecoder) readShapeReferences(countLimit int) (references []Reference, repeatsID []bool) {
-	references = make([]Reference, d.reader.ReadCount(&d.referenceCounts, countLimit))
-	repeatsID = make([]bool, len(references))
-	var column ColumnID
-	for index := range references {
-		column += ColumnID(d.reader.ReadSigned(&d.referenceSteps))
-		references[index].Column = column
-		repeatsID[index] = index > 0 && d.reader.ReadCount(&d.referenceRepeats, 1) == 1
-	}
-	return references, repeatsID
-}
-
-// readShapeWrites returns nil if a column ID overflows or a priority is invalid.
-func (d *columnDecoder) readShapeWrites(countLimit int) []Write {
-	writes := make([]Write, d.reader.ReadCount(&d.writeCounts, countLimit))
-	var column ColumnID
-	for index := range writes {
-		step := uint64(d.reader.ReadInteger(&d.writeSteps))
-		if step > uint64(math.MaxUint32-column) {
-			return nil
-		}
-		column += ColumnID(step)
-		code := writeCode(d.reader.ReadCount(&d.writePriorities, int(maxWriteCode)))
-		if code.getPriority() > Direct {
-			return nil
-		}
-		// The generation and the origin are placeholders, which are nonzero if each operation has its own.
-		writes[index] = Write{Column: column, Priority: code.getPriority(), Annotation: Annotation{
-			IsComputed: code&codeIsComputed != 0, Generation: uint32(code & codeHasGeneration), Origin: causal.Dot{Epoch: causal.Epoch(code & codeHasOrigin)},
-		}}
-		if column == PresenceColumn {
-			if code := d.reader.ReadCount(&d.writtenPresences, len(plainPresences)); code > 0 {
-				writes[index].Value = plainPresences[code-1]
-			}
-		}
-	}
-	return writes
-}
-
+// readKey returns a key that is valid until the next operation.
 func (d *columnDecoder) readKey(operationShape *shape) []byte {
 	if operationShape.keyLayout.componentCount == 0 {
-		return d.readByteString(operationShape.keyColumns[0], value.TagBytes, nil).GetPayload()
+		d.keyValue = d.appendByteString(d.keyValue[:0], operationShape.keyColumns[0], value.TagBytes, nil)
+		return value.Value(d.keyValue).GetPayload()
 	}
-	d.key = d.key[:0]
+	key := d.key[:0]
 	for _, column := range operationShape.keyColumns {
-		d.key = operationShape.keyLayout.appendComponent(d.key, d.readValue(column, operationShape.keyRole))
+		d.keyValue = d.appendValue(d.keyValue[:0], column, operationShape.keyRole)
+		if key = operationShape.keyLayout.appendComponent(key, d.keyValue); len(key) > d.valueByteLimit {
+			break // the output is now too long
+		}
 	}
-	return d.key
+	d.key = key
+	return key
 }
 
 func (d *columnDecoder) readVersionID(table *tableModel) (id VersionID) {
@@ -178,93 +178,86 @@ func (d *columnDecoder) readVersionID(table *tableModel) (id VersionID) {
 	return id
 }
 
-// readValue returns a well-formed value that is valid until the next operation.
-func (d *columnDecoder) readValue(column *columnModel, valueRole role) value.Value {
-	start := len(d.valueData)
+// appendValue appends the next value of column, which is well formed.
+func (d *columnDecoder) appendValue(output []byte, column *columnModel, valueRole role) []byte {
 	switch form := value.Tag(d.reader.ReadCount(&column.forms, int(formCount-1))); form {
 	case value.TagNull:
-		return value.Null
+		return append(output, form)
 	case value.TagText, value.TagBytes, value.TagDecimal, value.TagJSON, value.TagGeometry:
-		return d.readByteString(column, form, nil)
+		return d.appendByteString(output, column, form, nil)
 	case formSpelledUUID:
-		return d.readSpelledUUID(column)
-	case value.TagUUID, formKnownUUID:
-		d.uuids = append(d.uuids, d.readUUID(form, valueRole))
-		d.valueData = append(append(d.valueData, value.TagUUID), d.uuids[len(d.uuids)-1][:]...)
+		lastUUID := [1 + len(UUID{})]byte{value.TagUUID}
+		*(*UUID)(lastUUID[1:]) = d.getKnownUUID(1)
+		return d.appendByteString(output, column, value.TagBytes, lastUUID[:])
+	case value.TagUUID:
+		return d.appendUUID(output, d.readNewUUID(valueRole))
+	case formKnownUUID:
+		return d.appendUUID(output, d.getKnownUUID(d.reader.ReadCount(&d.uuidDistances, len(d.uuids))))
+	case formNamedUUID:
+		return d.appendUUID(output, d.readNamedUUID(column))
 	case value.TagFloat:
 		scale := d.reader.ReadCount(&column.selectors, floatAsBits)
-		floatBits := joinFloat(scale, d.reader.ReadInteger(&column.fields[scale]))
-		d.valueData = binary.BigEndian.AppendUint64(append(d.valueData, form), floatBits)
+		return binary.BigEndian.AppendUint64(append(output, form), joinFloat(scale, d.reader.ReadInteger(&column.fields[scale])))
 	case formLargeInteger:
 		pair := d.reader.ReadPair(&d.largeIntegers)
-		number := int64(pair.Prefix<<largeIntegerSuffixBits | pair.Suffix)
-		d.valueData = binary.AppendVarint(append(d.valueData, value.TagInteger), number)
+		return binary.AppendVarint(append(output, value.TagInteger), int64(pair.Prefix<<largeIntegerSuffixBits|pair.Suffix))
 	default:
-		d.valueData = binary.AppendVarint(append(d.valueData, form), d.reader.ReadInteger(&column.fields[form]))
+		return binary.AppendVarint(append(output, form), d.reader.ReadInteger(&column.fields[form]))
 	}
-	return d.valueData[start:]
 }
 
-func (d *columnDecoder) readUUID(form value.Tag, valueRole role) (uuid [16]byte) {
-	if form == formKnownUUID {
-		distance := d.reader.ReadCount(&d.uuidDistances, len(d.uuids))
-		if distance == 0 {
-			d.reader.Fail()
-			return uuid
-		}
-		return d.uuids[len(d.uuids)-distance]
+func (d *columnDecoder) appendUUID(output []byte, uuid UUID) []byte {
+	d.uuids = append(d.uuids, uuid)
+	return append(append(output, value.TagUUID), uuid[:]...)
+}
+
+func (d *columnDecoder) getKnownUUID(distance int) UUID {
+	if distance == 0 || distance > len(d.uuids) {
+		d.reader.Fail()
+		return UUID{}
 	}
+	return d.uuids[len(d.uuids)-distance]
+}
+
+func (d *columnDecoder) readNewUUID(valueRole role) (uuid UUID) {
 	prefix, middle := d.reader.ReadInteger(&d.uuidPrefixes[valueRole]), d.reader.ReadInteger(&d.uuidMiddles)
 	binary.BigEndian.PutUint64(uuid[:], uint64(prefix<<16|middle))
 	binary.BigEndian.PutUint64(uuid[8:], uint64(d.reader.ReadInteger(&d.uuidSuffixes)))
 	return uuid
 }
 
-func (d *columnDecoder) readSpelledUUID(column *columnModel) value.Value {
-	if len(d.uuids) == 0 {
-		d.reader.Fail()
-		return value.Null
-	}
-	lastUUID := [1 + 16]byte{value.TagUUID}
-	copy(lastUUID[1:], d.uuids[len(d.uuids)-1][:])
-	return d.readByteString(column, value.TagBytes, lastUUID[:])
-}
-
-// readByteString returns a value whose payload is the next byte string of column, followed by suffix.
-func (d *columnDecoder) readByteString(column *columnModel, tag value.Tag, suffix []byte) value.Value {
+// appendByteString appends a value whose payload is the next byte string of column, followed by suffix.
+func (d *columnDecoder) appendByteString(output []byte, column *columnModel, tag value.Tag, suffix []byte) []byte {
 	entry := d.readTemplate(column, tag)
-	start := len(d.valueData)
-	if start+len(entry.data) > d.valueByteLimit {
+	if len(output)+len(entry.data) > d.valueByteLimit {
 		d.reader.Fail()
 		entry = &template{}
 	}
-	d.valueData = binary.AppendUvarint(append(d.valueData, tag), uint64(len(entry.data)+len(suffix)))
-	payloadStart := len(d.valueData)
-	d.valueData = append(append(d.valueData, entry.data...), suffix...)
-	for index, field := range entry.fields {
-		field.insertNumber(d.valueData[payloadStart:], uint64(d.reader.ReadInteger(&column.fields[index])))
+	output = binary.AppendUvarint(append(output, tag), uint64(len(entry.data)+len(suffix)))
+	payloadStart := len(output)
+	output = append(output, entry.data...)
+	for index, field := range entry.fields[:entry.usedFieldCount] {
+		field.insertNumber(output[payloadStart:], uint64(d.reader.ReadInteger(&column.fields[index])))
 	}
-	return d.valueData[start:]
+	if suffix != nil {
+		output = append(output, suffix...)
+	}
+	return output
 }
 
 func (d *columnDecoder) readTemplate(column *columnModel, tag value.Tag) *template {
 	if len(column.templates) > 0 {
 		if code := d.reader.ReadCount(&column.templateCodes, len(column.templates)); code > 0 {
-			return &column.templates[code-1]
+			return &d.templates[column.templates[code-1]]
 		}
 	}
-	var entry template
+	column.templates, d.templates = append(column.templates, uint32(len(d.templates))), append(d.templates, template{})
+	entry := &d.templates[len(d.templates)-1]
 	if tag == value.TagText {
 		entry.data = d.texts.ReadText()
 	} else {
 		entry.data = d.reader.ReadBytes(&column.selectors)
 	}
-	var fieldStorage [fieldCount]digitField
-	entry.fields = slices.Clone(findDigitFields(&fieldStorage, entry.data))
-	if len(column.templates) == cap(column.templates) {
-		// append grows a long slice by a quarter, which copies a column of distinct texts five times over.
-		column.templates = slices.Grow(column.templates, len(column.templates))
-	}
-	column.templates = append(column.templates, entry)
-	return &column.templates[len(column.templates)-1]
+	entry.usedFieldCount = len(findDigitFields(&entry.fields, entry.data))
+	return entry
 }

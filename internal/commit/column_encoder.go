@@ -12,10 +12,12 @@ import (
 // columnEncoder writes the column form of one chunk.
 type columnEncoder struct {
 	chunkModel
-	writer *entropy.Writer
-	texts  []string
+	writer     *entropy.Writer
+	texts      []string
+	dictionary *Dictionary
+	namer      *chunkNamer // nil unless the segment is abbreviated
 
-	shapes       []*shape
+	shapes       []*shape // those of the dictionary, nil until their first use, and then the chunk's own
 	shapeIndexes map[string]int
 	// uuidPositions holds, for each UUID, the value of uuidCount at its last occurrence.
 	uuidPositions map[[16]byte]int32
@@ -32,8 +34,11 @@ const expectedBytesPerInteger = 6
 
 // appendColumns appends the column form of chunk. It returns false if an operation is malformed or the
 // chunk exceeds a limit of that form.
-func appendColumns(buffer []byte, chunk *bodyChunk) ([]byte, bool) {
+func appendColumns(buffer []byte, chunk *bodyChunk, dictionary *Dictionary, namer *chunkNamer) ([]byte, bool) {
 	e := columnEncoder{
+		dictionary:    dictionary,
+		namer:         namer,
+		shapes:        make([]*shape, len(dictionary.shapes)),
 		chunkModel:    chunkModel{tables: map[TableID]*tableModel{}},
 		writer:        entropy.NewWriter(),
 		shapeIndexes:  map[string]int{},
@@ -48,7 +53,7 @@ func appendColumns(buffer []byte, chunk *bodyChunk) ([]byte, bool) {
 			}
 		}
 	}
-	return entropy.AppendTexts(e.writer.Finish(buffer), e.texts), true
+	return entropy.AppendTexts(e.writer.Finish(buffer), e.texts, dictionary.vocabulary), true
 }
 
 func (e *columnEncoder) writeOperation(operation *Operation) bool {
@@ -87,65 +92,23 @@ func (e *columnEncoder) writeOperation(operation *Operation) bool {
 
 func (e *columnEncoder) writeShape(operation *Operation) (result *shape, fits bool) {
 	e.shapeKey = appendShapeKey(e.shapeKey[:0], operation, e.key.layout)
-	if index, found := e.shapeIndexes[string(e.shapeKey)]; found {
+	index, found := e.dictionary.shapeIndexes[string(e.shapeKey)]
+	if !found {
+		index, found = e.shapeIndexes[string(e.shapeKey)]
+	}
+	if found {
 		e.writer.WriteCount(&e.shapeCodes, index+1)
-		return e.shapes[index], true
+		if fits = true; e.shapes[index] == nil {
+			e.shapes[index], fits = e.addShape(operation, e.key.layout)
+		}
+		return e.shapes[index], fits
 	}
 	e.writer.WriteCount(&e.shapeCodes, 0)
-	e.writeShapeDefinition(operation)
+	e.writeDefinition(e.writer, operation, e.key.layout)
 	result, fits = e.addShape(operation, e.key.layout)
 	e.shapeIndexes[string(e.shapeKey)] = len(e.shapes)
 	e.shapes = append(e.shapes, result)
 	return result, fits
-}
-
-// appendShapeKey appends bytes that are equal for two operations exactly when their shapes are.
-func appendShapeKey(buffer []byte, operation *Operation, layout keyLayout) []byte {
-	buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(operation.Table)), byte(layout.componentCount), byte(layout.collationCode))
-	buffer = binary.AppendUvarint(buffer, uint64(len(operation.Supersedes)))
-	for index, reference := range operation.Supersedes {
-		repeatCount := countIf(repeatsPreviousID(operation.Supersedes, index))
-		buffer = binary.AppendUvarint(buffer, uint64(reference.Column)<<1|uint64(repeatCount))
-	}
-	for index := range operation.Writes {
-		write := &operation.Writes[index]
-		buffer = binary.AppendUvarint(buffer, uint64(write.Column))
-		buffer = append(buffer, byte(write.getCode(write.Priority)), byte(getPresenceCode(write)))
-	}
-	return buffer
-}
-
-func countIf(condition bool) int {
-	if condition {
-		return 1
-	}
-	return 0
-}
-
-func (e *columnEncoder) writeShapeDefinition(operation *Operation) {
-	e.writer.WritePair(&e.tableIDs, entropy.Pair{Prefix: uint64(operation.Table)})
-	e.writer.WriteCount(&e.keyCounts, e.key.layout.componentCount)
-	e.writer.WriteCount(&e.keyCollations, e.key.layout.collationCode)
-	e.writer.WriteCount(&e.referenceCounts, len(operation.Supersedes))
-	var previous ColumnID
-	for index, reference := range operation.Supersedes {
-		e.writer.WriteSigned(&e.referenceSteps, int64(reference.Column)-int64(previous))
-		if index > 0 {
-			e.writer.WriteCount(&e.referenceRepeats, countIf(repeatsPreviousID(operation.Supersedes, index)))
-		}
-		previous = reference.Column
-	}
-	e.writer.WriteCount(&e.writeCounts, len(operation.Writes))
-	previous = PresenceColumn
-	for index := range operation.Writes {
-		write := &operation.Writes[index]
-		e.writer.WriteInteger(&e.writeSteps, int64(write.Column-previous))
-		e.writer.WriteCount(&e.writePriorities, int(write.getCode(write.Priority)))
-		if write.Column == PresenceColumn {
-			e.writer.WriteCount(&e.writtenPresences, getPresenceCode(write))
-		}
-		previous = write.Column
-	}
 }
 
 func (e *columnEncoder) writeVersionID(table *tableModel, id VersionID) {
@@ -206,7 +169,7 @@ func (e *columnEncoder) writeUUID(column *columnModel, uuid [16]byte, valueRole 
 	if position, found := e.uuidPositions[uuid]; found {
 		e.writer.WriteCount(&column.forms, int(formKnownUUID))
 		e.writer.WriteCount(&e.uuidDistances, int(e.uuidCount-position))
-	} else {
+	} else if !e.writeName(column, uuid) {
 		high := binary.BigEndian.Uint64(uuid[:])
 		e.writer.WriteCount(&column.forms, int(value.TagUUID))
 		e.writer.WriteInteger(&e.uuidPrefixes[valueRole], int64(high>>16))

@@ -20,11 +20,7 @@ type chunkModel struct {
 	shapeEntryCount int
 
 	shapeCodes entropy.Series
-	// The parts of a new shape.
-	tableIDs                                               entropy.PairSeries
-	keyCounts, keyCollations, referenceCounts, writeCounts entropy.Series
-	referenceSteps, referenceRepeats                       entropy.Series
-	writeSteps, writePriorities, writtenPresences          entropy.Series
+	shapeModel
 
 	referenceCodes, ordinals entropy.Series
 	dots                     entropy.PairSeries
@@ -37,6 +33,7 @@ type chunkModel struct {
 	// uuidPrefixes is indexed by role, because only keys tend to be sorted or ordered by time.
 	uuidPrefixes                             [roleCount]entropy.Series
 	uuidMiddles, uuidSuffixes, uuidDistances entropy.Series
+	nameListIndexes                          entropy.Series
 }
 
 // role says where in an operation a value is.
@@ -61,7 +58,7 @@ type shape struct {
 	keyRole    role
 	// writeColumns is nil for a write whose value is part of the shape; see getPresenceCode.
 	writeColumns []*columnModel
-	// annotatedWrites lists the writes that have a generation or an origin, which are not part of the shape.
+	// annotatedWrites lists the writes that have an annotation. Its generation and origin are not part of the shape.
 	annotatedWrites []annotatedWrite
 }
 
@@ -119,6 +116,8 @@ const (
 	// formSpelledUUID is a TagBytes that ends with the last UUID value, as a presence does if it spells
 	// out the key. Only the bytes before that value are coded.
 	formSpelledUUID
+	// formNamedUUID is a TagUUID that is the next in the column's NameList. Only an abbreviated segment has it.
+	formNamedUUID
 	formCount
 
 	minLargeInteger        = 1 << 32
@@ -138,7 +137,9 @@ type columnModel struct {
 	selectors     entropy.Series // a float's scale, or the length of a template that is not text
 
 	templateIndexes map[string]int // the encoder's dictionary
-	templates       []template     // the decoder's
+	templates       []uint32       // the decoder's, as indexes in columnDecoder.templates
+	// names holds the column's values of formNamedUUID. It is nil until the first.
+	names *NameList
 }
 
 // A float is coded as an integer and the index of its divisor in decimalScales, or else as its bits.
@@ -202,7 +203,7 @@ func (m *chunkModel) addShape(operation *Operation, layout keyLayout) (*shape, b
 	result.writeColumns = make([]*columnModel, len(operation.Writes))
 	for index := range operation.Writes {
 		write := &operation.Writes[index]
-		if code := write.getCode(write.Priority); code&(codeHasGeneration|codeHasOrigin) != 0 {
+		if code := write.getCode(write.Priority); write.IsAnnotated() {
 			result.annotatedWrites = append(result.annotatedWrites, annotatedWrite{index, code})
 		}
 		if getPresenceCode(write) == 0 && m.columnCount <= maxColumnCount {

@@ -60,13 +60,13 @@ func FuzzDecodeHeaders(f *testing.F) {
 func FuzzDecodeColumns(f *testing.F) {
 	for _, commits := range generateFuzzSeeds() {
 		body, operationCount := concatenateBodies(commits)
-		payload, _ := appendColumns(nil, &bodyChunk{parts: [][]byte{body}})
+		payload, _ := appendColumns(nil, &bodyChunk{parts: [][]byte{body}}, &emptyDictionary, nil)
 		f.Add(payload, uint16(operationCount), uint16(len(body)))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte, operationCount, byteCount uint16) {
 		body := make([]byte, byteCount)
-		if decodeColumns(body, payload, int(operationCount)) == nil {
-			require.NoError(t, decodeRows(make([]byte, byteCount), entropy.AppendBlock(nil, body), int(operationCount)))
+		if decodeColumns(body, newChunk(payload, int(operationCount))) == nil {
+			require.NoError(t, decodeRows(make([]byte, byteCount), newChunk(entropy.AppendBlock(nil, body), int(operationCount))))
 		}
 	})
 }
@@ -78,12 +78,16 @@ func FuzzColumnsRoundTrip(f *testing.F) {
 		f.Add(body, uint16(operationCount))
 	}
 	f.Fuzz(func(t *testing.T, body []byte, operationCount uint16) {
-		payload, hasColumns := appendColumns(nil, &bodyChunk{parts: [][]byte{body}})
+		payload, hasColumns := appendColumns(nil, &bodyChunk{parts: [][]byte{body}}, &emptyDictionary, nil)
 		decoded := make([]byte, len(body))
-		if hasColumns && decodeRows(decoded, entropy.AppendBlock(nil, body), int(operationCount)) == nil {
+		if hasColumns && decodeRows(decoded, newChunk(entropy.AppendBlock(nil, body), int(operationCount))) == nil {
 			clear(decoded)
-			require.NoError(t, decodeColumns(decoded, payload, int(operationCount)))
+			require.NoError(t, decodeColumns(decoded, newChunk(payload, int(operationCount))))
 			require.Equal(t, string(body), string(decoded))
 		}
 	})
+}
+
+func newChunk(payload []byte, operationCount int) *encodedChunk {
+	return &encodedChunk{payload: payload, operationCount: operationCount, dictionary: &emptyDictionary}
 }

@@ -75,23 +75,12 @@ const (
 //	reference = varint(column<<2 | flags), [dot], [ordinal]
 //	write     = varint(column<<2 | priority), value | varint(column<<2 | PriorityEscape), annotation, value
 func AppendOperation(body []byte, operation *Operation) []byte {
-	body = binary.BigEndian.AppendUint64(body, uint64(operation.Table))
-	body = append(wire.AppendBytes(body, operation.Key), 0, 0, 0, 0)
+	body = appendEnvelope(body, operation.Table, operation.Key)
 	payloadOffset := len(body)
 	body = binary.AppendUvarint(body, uint64(len(operation.Supersedes)))
 	var previous VersionID
 	for _, reference := range operation.Supersedes {
-		word := uint64(reference.Column) << flagBits
-		switch {
-		case reference.ID == previous:
-			body = binary.AppendUvarint(body, word|referenceRepeatsID)
-		case reference.ID.Ordinal == 0:
-			body = causal.AppendDot(binary.AppendUvarint(body, word), reference.ID.Dot)
-		default:
-			body = causal.AppendDot(binary.AppendUvarint(body, word|referenceHasOrdinal), reference.ID.Dot)
-			body = binary.AppendUvarint(body, uint64(reference.ID.Ordinal))
-		}
-		previous = reference.ID
+		body, previous = appendReference(body, reference.Column, reference.ID, reference.ID == previous), reference.ID
 	}
 	for index := range operation.Writes {
 		write := &operation.Writes[index]
@@ -102,8 +91,28 @@ func AppendOperation(body []byte, operation *Operation) []byte {
 		}
 		body = append(body, write.Value...)
 	}
-	binary.BigEndian.PutUint32(body[payloadOffset-4:], uint32(len(body)-payloadOffset))
+	setPayloadLength(body, payloadOffset)
 	return body
+}
+
+// appendEnvelope appends what precedes an operation's payload. setPayloadLength completes it.
+func appendEnvelope(body []byte, table TableID, key []byte) []byte {
+	return append(wire.AppendBytes(binary.BigEndian.AppendUint64(body, uint64(table)), key), 0, 0, 0, 0)
+}
+
+func setPayloadLength(body []byte, payloadOffset int) {
+	binary.BigEndian.PutUint32(body[payloadOffset-4:], uint32(len(body)-payloadOffset))
+}
+
+func appendReference(body []byte, column ColumnID, id VersionID, repeatsID bool) []byte {
+	switch word := uint64(column) << flagBits; {
+	case repeatsID:
+		return binary.AppendUvarint(body, word|referenceRepeatsID)
+	case id.Ordinal == 0:
+		return causal.AppendDot(binary.AppendUvarint(body, word), id.Dot)
+	default:
+		return binary.AppendUvarint(causal.AppendDot(binary.AppendUvarint(body, word|referenceHasOrdinal), id.Dot), uint64(id.Ordinal))
+	}
 }
 
 // ReadEnvelope reads the next operation of a body without decoding its payload.

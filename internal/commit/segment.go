@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"unsafe"
 
 	"meshdb/internal/causal"
@@ -33,6 +34,8 @@ type Batch struct {
 	Commits []Commit
 	// Segment, if not nil, encodes exactly Commits, which saves encoding them again for the log.
 	Segment *Segment
+	// Dictionary is set if Segment is abbreviated. Such a batch must be expanded before a store gets it.
+	Dictionary *Dictionary
 }
 
 // Decode returns b with its Commits, using up to workerCount goroutines.
@@ -155,12 +158,17 @@ func (s *Segment) decodeCommits(workerCount int) ([]Commit, error) {
 	if err != nil {
 		return nil, err
 	}
-	chunks, err := readChunks(s.Bodies, segmentSummary.size)
+	chunks, err := readChunks(s.Bodies, segmentSummary.size, chunkAsColumns)
 	if err != nil {
 		return nil, err
 	}
+	return assembleCommits(reader, &segmentSummary, chunks, workerCount)
+}
+
+// assembleCommits decodes the header stream in reader and the chunks, and verifies the hash chains.
+func assembleCommits(reader wire.Reader, segmentSummary *summary, chunks []encodedChunk, workerCount int) ([]Commit, error) {
 	commits := make([]Commit, segmentSummary.size.CommitCount)
-	epochIndexes, err := readHeaders(&reader, &segmentSummary, func(index int) *Header { return &commits[index].Header })
+	epochIndexes, err := readHeaders(&reader, segmentSummary, func(index int) *Header { return &commits[index].Header })
 	if err != nil {
 		return nil, err
 	}
@@ -168,7 +176,7 @@ func (s *Segment) decodeCommits(workerCount int) ([]Commit, error) {
 	if err != nil {
 		return nil, err
 	}
-	bodyReader, chainHashes := wire.NewReader(bodies), segmentSummary.previousHashes
+	bodyReader, chainHashes := wire.NewReader(bodies), slices.Clone(segmentSummary.previousHashes)
 	for index := range commits {
 		c, chainHash := &commits[index], &chainHashes[epochIndexes[index]]
 		if c.Body = readBody(&bodyReader, c.OperationCount); len(c.Body) > MaxBodyBytes {

@@ -55,7 +55,7 @@ func listChunkForms(t *testing.T, segment *Segment) (forms []byte) {
 	t.Helper()
 	size, err := segment.DecodeSize()
 	require.NoError(t, err)
-	chunks, err := readChunks(segment.Bodies, size)
+	chunks, err := readChunks(segment.Bodies, size, chunkAsColumns)
 	require.NoError(t, err)
 	for _, chunk := range chunks {
 		forms = append(forms, chunk.form)

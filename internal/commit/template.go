@@ -5,8 +5,9 @@ package commit
 // own integer series, and a column has few distinct templates. Any other string is its own template,
 // so the dictionary of templates also holds a column's repeated values.
 type template struct {
-	data   []byte
-	fields []digitField
+	data           []byte
+	fields         [fieldCount]digitField
+	usedFieldCount int
 }
 
 type digitField struct{ start, end uint8 }

@@ -26,21 +26,22 @@ func (w *bitWriter) finishBytes() []byte {
 	return binary.LittleEndian.AppendUint64(w.data, w.pending)[:length]
 }
 
-// bitReader reads what a bitWriter wrote. Bits past the end of data are zero.
+// bitReader reads what a bitWriter wrote. Bits past the end are zero.
 type bitReader struct {
-	data     []byte
-	position uint
+	padded           []byte // length bytes, and then windowLength zeros
+	length, position uint
 }
 
-// peekBits returns the next 64 bits without consuming them.
-func (r *bitReader) peekBits() uint64 {
-	const windowLength = 9
-	window := r.data[min(r.position/8, uint(len(r.data))):]
-	if len(window) < windowLength {
-		var padded [windowLength]byte
-		copy(padded[:], window)
-		window = padded[:]
-	}
-	shift := r.position % 8
-	return binary.LittleEndian.Uint64(window)>>shift | uint64(window[8])<<1<<(63-shift)
+const windowLength = 9
+
+// reset copies data, so that peekBits needs no branch for its end.
+func (r *bitReader) reset(data []byte) {
+	*r = bitReader{padded: append(append(r.padded[:0], data...), make([]byte, windowLength)...), length: uint(len(data))}
+}
+
+// peekBits returns the 64 bits at position.
+func (r *bitReader) peekBits(position uint) uint64 {
+	start := min(position/8, r.length)
+	window := r.padded[start : start+windowLength : start+windowLength]
+	return binary.LittleEndian.Uint64(window)>>(position%8) | uint64(window[8])<<1<<(63-position%8)
 }

@@ -151,9 +151,9 @@ func TestFrameLongerThanItsBlockIsRefused(t *testing.T) {
 
 func requireTextsRoundTrip(t *testing.T, texts []string) (form byte) {
 	t.Helper()
-	encoded := AppendTexts(nil, texts)
+	encoded := AppendTexts(nil, texts, nil)
 	input := wire.NewReader(encoded)
-	reader := NewTextReader(&input, len(strings.Join(texts, " "))+1)
+	reader := NewTextReader(&input, len(strings.Join(texts, " "))+1, nil)
 	decoded := make([][]byte, len(texts))
 	for index := range texts {
 		decoded[index] = reader.ReadText()

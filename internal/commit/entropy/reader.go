@@ -1,6 +1,8 @@
 package entropy
 
 import (
+	"math"
+	"math/bits"
 	"sync"
 
 	"github.com/klauspost/compress/fse"
@@ -22,14 +24,17 @@ type Reader struct {
 	failed       bool
 
 	states     []seriesState
-	tokens     []byte // of every series read so far
+	tokens     []byte // 0, and then those of every series read so far
 	tokenLimit int
 	scratch    fse.Scratch
 }
 
+// seriesState has parameters with which one formula decodes every coding. Series alternate unpredictably, so a
+// branch on the coding would cost more than the arithmetic.
 type seriesState struct {
-	coding
-	shortCount          uint64
+	base, previous      int64
+	deltaMask           int64 // all ones with hasDeltas
+	step, shortCount    uint64
 	nextToken, endToken uint32
 	shortWidth          uint8
 }
@@ -40,14 +45,17 @@ var readerPool = sync.Pool{New: func() any { return new(Reader) }}
 // hold at most valueLimit integers, which must be below 1<<31, and byteLimit bytes of byte strings.
 func NewReader(input *wire.Reader, valueLimit, byteLimit int) *Reader {
 	r := readerPool.Get().(*Reader)
-	r.states, r.tokens, r.tokenLimit = append(r.states[:0], seriesState{}), r.tokens[:0], valueLimit
+	r.states, r.tokens, r.tokenLimit = append(r.states[:0], seriesState{}), append(r.tokens[:0], 0), valueLimit+1
 	switch input.ReadUint8() {
 	case streamPlain:
 		r.isPlain, r.descriptors = true, wire.NewReader(input.ReadBytes())
+		r.bits.reset(nil)
 	case streamPacked:
 		r.isPlain, r.descriptors = false, wire.NewReader(ReadBlock(input, min(valueLimit, MaxSeriesCount)*maxDescriptorBytes))
-		r.tokenStreams, r.bits = wire.NewReader(input.ReadBytes()), bitReader{data: input.ReadBytes()}
+		r.tokenStreams = wire.NewReader(input.ReadBytes())
+		r.bits.reset(input.ReadBytes())
 	default:
+		r.isPlain = true
 		input.Fail()
 	}
 	r.literals = wire.NewReader(ReadBlock(input, byteLimit))
@@ -64,28 +72,38 @@ func (r *Reader) ReadInteger(series *Series) int64 {
 		r.openSeries(series)
 	}
 	state := &r.states[series.index]
-	var offset uint64
-	if state.nextToken < state.endToken {
-		smallestOffset, extraBitCount := expandToken(r.tokens[state.nextToken])
-		state.nextToken++
-		offset = smallestOffset | r.bits.peekBits()&(1<<(extraBitCount%64)-1)
-		r.bits.position += extraBitCount
-	} else if state.span > 0 {
-		field, width := r.bits.peekBits(), uint(state.shortWidth%64)
-		offset = field & (1<<width - 1)
-		var longCount uint64 // 1 for a long code; arithmetic, because a branch would be unpredictable
-		if offset >= state.shortCount {
-			longCount = 1
-		}
-		offset += (offset - state.shortCount + field>>width&1) & -longCount
-		r.bits.position += width + uint(longCount)
-	}
+	hasToken := uint32((uint64(state.nextToken) - uint64(state.endToken)) >> 63)
+	token := r.tokens[state.nextToken&-hasToken]
+	state.nextToken += hasToken
+	field, width := r.bits.peekBits(r.bits.position), uint(tokenBitCounts[token]+state.shortWidth)%64
+	offset := field & (1<<width - 1)
+	_, isShort := bits.Sub64(offset, state.shortCount, 0)
+	offset += (offset-state.shortCount+field>>width&1)&(isShort-1) + tokenOffsets[token]
+	r.bits.position += width + 1 - uint(isShort)
 	number := state.base + int64(offset*state.step)
-	if state.flags&hasDeltas != 0 {
-		number = state.previous + decodeZigzag(number)
-		state.previous = number
+	state.previous += decodeZigzag(number)
+	return number ^ (number^state.previous)&state.deltaMask
+}
+
+// readIndexes fills indexes with the low 32 bits of the next integers of series.
+func (r *Reader) readIndexes(series *Series, indexes []uint32) {
+	if len(indexes) > 0 && series.index == 0 && !r.isPlain {
+		r.openSeries(series)
 	}
-	return number
+	state := &r.states[series.index]
+	if state.deltaMask != 0 || state.step != 1 || int(state.endToken-state.nextToken) < len(indexes) {
+		for index := range indexes {
+			indexes[index] = uint32(r.ReadInteger(series))
+		}
+		return
+	}
+	position, base := r.bits.position, uint64(state.base)
+	for index, token := range r.tokens[state.nextToken:][:len(indexes)] {
+		width := uint(tokenBitCounts[token]) % 64
+		indexes[index] = uint32(base + tokenOffsets[token] + r.bits.peekBits(position)&(1<<width-1))
+		position += width
+	}
+	r.bits.position, state.nextToken = position, state.nextToken+uint32(len(indexes))
 }
 
 // openSeries reads the descriptor and the tokens of a series at its first use.
@@ -94,22 +112,25 @@ func (r *Reader) openSeries(series *Series) {
 		r.Fail()
 		return
 	}
-	state := seriesState{coding: coding{flags: r.descriptors.ReadUint8(), base: r.descriptors.ReadVarint(), step: 1}}
-	if state.flags&hasTokens != 0 {
+	flags := r.descriptors.ReadUint8()
+	state := seriesState{base: r.descriptors.ReadVarint(), step: 1, shortCount: math.MaxUint64}
+	if flags&hasTokens != 0 {
 		state.nextToken = uint32(len(r.tokens))
 		r.decompressTokens()
 		state.endToken = uint32(len(r.tokens))
-	} else if state.span = r.descriptors.ReadUvarint(); state.span > 0 {
-		shortWidth, shortCount := getTruncatedBinary(state.span)
+	} else if span := r.descriptors.ReadUvarint(); span > 0 {
+		shortWidth, shortCount := getTruncatedBinary(span)
 		state.shortWidth, state.shortCount = uint8(shortWidth), shortCount
+	} else if flags == 0 && uint64(state.base) < math.MaxInt32 {
+		series.constant = uint32(state.base) + 1
 	}
-	if state.flags&hasDeltas != 0 {
-		state.previous = r.descriptors.ReadVarint()
+	if flags&hasDeltas != 0 {
+		state.previous, state.deltaMask = r.descriptors.ReadVarint(), -1
 	}
-	if state.flags&hasStep != 0 {
+	if flags&hasStep != 0 {
 		state.step = r.descriptors.ReadUvarint()
 	}
-	if state.flags >= flagLimit {
+	if flags >= flagLimit {
 		r.Fail()
 	}
 	series.index = int32(len(r.states))
@@ -132,7 +153,10 @@ func (r *Reader) decompressTokens() {
 // ReadCount reads the next integer of series, and fails unless it is between 0 and limit, inclusive.
 // It returns 0 on failure.
 func (r *Reader) ReadCount(series *Series, limit int) int {
-	count := r.ReadInteger(series)
+	count := int64(series.constant) - 1
+	if count < 0 {
+		count = r.ReadInteger(series)
+	}
 	if count < 0 || count > int64(limit) {
 		r.Fail()
 		return 0
@@ -157,9 +181,9 @@ func (r *Reader) HasFailed() bool { return r.failed || r.descriptors.Err() != ni
 // Finish returns wire.ErrMalformed if any read failed or the stream was not consumed exactly. The Reader
 // must not be used afterwards.
 func (r *Reader) Finish() error {
-	isExact := !r.failed && (r.bits.position+7)/8 == uint(len(r.bits.data)) &&
+	isExact := !r.failed && (r.bits.position+7)/8 == r.bits.length &&
 		r.descriptors.Finish() == nil && r.tokenStreams.Finish() == nil && r.literals.Finish() == nil
-	r.descriptors, r.tokenStreams, r.literals, r.bits = wire.Reader{}, wire.Reader{}, wire.Reader{}, bitReader{}
+	r.descriptors, r.tokenStreams, r.literals = wire.Reader{}, wire.Reader{}, wire.Reader{}
 	readerPool.Put(r)
 	if !isExact {
 		return wire.ErrMalformed

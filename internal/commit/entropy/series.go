@@ -12,6 +12,8 @@ import "math/bits"
 // Series identifies a context within one Writer or one Reader. The zero value is a new series.
 type Series struct {
 	index int32 // 1-based, in order of first use
+	// constant is 1 plus the value, if a Reader has found that all values are the same small count.
+	constant uint32
 }
 
 // MaxSeriesCount is the number of series that a Reader accepts in one stream. It bounds the Reader's state.
@@ -52,14 +54,16 @@ func splitOffset(offset uint64) (token uint8, extraBitCount uint) {
 	return uint8(uint64(extraBitCount+1)<<mantissaBits + offset>>extraBitCount), extraBitCount
 }
 
-// expandToken returns the smallest offset that has token, and the number of low bits that token omits.
-func expandToken(token uint8) (offset uint64, extraBitCount uint) {
-	if token < 1<<exactBits {
-		return uint64(token), 0
+// tokenOffsets has the smallest offset of each token, and tokenBitCounts the number of low bits that it omits.
+var tokenOffsets, tokenBitCounts = func() (offsets [256]uint64, bitCounts [256]uint8) {
+	for token := range uint64(len(offsets)) {
+		if offsets[token] = token; token >= 1<<exactBits {
+			bitCounts[token] = uint8(token>>mantissaBits) - 2
+			offsets[token] = (1<<mantissaBits | token&(1<<mantissaBits-1)) << bitCounts[token]
+		}
 	}
-	extraBitCount = uint(token>>mantissaBits) - 2
-	return uint64(1<<mantissaBits|token&(1<<mantissaBits-1)) << extraBitCount, extraBitCount
-}
+	return offsets, bitCounts
+}()
 
 // getTruncatedBinary returns the code of offsets 0 through span, which must be positive: an offset below
 // shortCount takes shortWidth bits, and any other takes one more.

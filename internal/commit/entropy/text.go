@@ -1,18 +1,15 @@
 package entropy
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
 	"strings"
-
-	"meshdb/internal/wire"
 )
 
 // The first byte of a list of texts. Word coding is shorter for brief prose in a limited vocabulary;
 // literals, which zstd compresses, are shorter for repeated phrases and for scripts without spaces.
 const (
 	textsAsLiterals = iota
+	textsAsFirstUses
 	textsAsWords
 )
 
@@ -22,16 +19,15 @@ const letterCaseBit = 'a' ^ 'A'
 // maxWordCount bounds a dictionary's memory. Texts with more distinct words are coded as literals.
 const maxWordCount = 1 << 17
 
-// textModel holds the series of a list of texts. In word coding, a text is its word count, whether its
-// first letter is a capital, and for each space-separated word either its 1-based index in a dictionary
-// or 0 and the word.
+// textModel holds the series of a list of texts. Word coding has the words that no shared Vocabulary holds, the
+// index of every word of every text, and for each text its word count and whether its first letter is a capital.
 type textModel struct {
-	lengths, wordCounts, capitals, wordCodes Series
+	totals, prefixLengths, lengths, wordCounts, capitals, wordCodes Series
 }
 
-// AppendTexts appends texts in the coding that is shorter.
-func AppendTexts(buffer []byte, texts []string) []byte {
-	encoded, fits := encodeWords(texts)
+// AppendTexts appends texts in the coding that is shorter. The reader needs the same shared, which can be nil.
+func AppendTexts(buffer []byte, texts []string, shared *Vocabulary) []byte {
+	encoded, fits := encodeWords(texts, shared)
 	if !fits || len(texts) < minSampledTextCount || estimateShortestLiterals(texts) < len(encoded) {
 		if literals := encodeLiterals(texts); !fits || len(literals) < len(encoded) {
 			encoded = literals
@@ -61,107 +57,54 @@ func encodeLiterals(texts []string) []byte {
 	return writer.Finish([]byte{textsAsLiterals})
 }
 
-func encodeWords(texts []string) (encoded []byte, fits bool) {
-	var model textModel
-	var lowered []byte
-	codes := map[string]int{}
-	writer, byteCount := NewWriter(), 0
+// splitWords calls visit for each space-separated word of text, without an initial capital, which it reports.
+func splitWords(text string, visit func(word string)) (wordCount, capitalCount int) {
+	for word := range strings.SplitSeq(text, " ") {
+		if wordCount++; wordCount == 1 && word != "" && 'A' <= word[0] && word[0] <= 'Z' {
+			word, capitalCount = string(rune(word[0]^letterCaseBit))+word[1:], 1
+		}
+		visit(word)
+	}
+	return wordCount, capitalCount
+}
+
+func encodeWords(texts []string, shared *Vocabulary) (encoded []byte, fits bool) {
+	byteCount := 0
 	for _, text := range texts {
 		byteCount += len(text) + 1
-		lowered = append(lowered[:0], text...)
-		if len(text) > 0 && 'A' <= text[0] && text[0] <= 'Z' {
-			lowered[0] ^= letterCaseBit
-			writer.WriteCount(&model.capitals, 1)
-		} else {
-			writer.WriteCount(&model.capitals, 0)
-		}
-		writer.WriteCount(&model.wordCounts, strings.Count(text, " ")+1)
-		for word := range bytes.SplitSeq(lowered, []byte{' '}) {
-			code := codes[string(word)]
-			writer.WriteCount(&model.wordCodes, code)
-			if code == 0 {
-				writer.WriteBytes(&model.lengths, word)
-				codes[string(word)] = len(codes) + 1
+	}
+	var counter WordCounter
+	codes, layouts := make([]int32, 0, byteCount/4), make([][2]int, len(texts))
+	sharedIndexes := shared.getIndexes()
+	for index, text := range texts {
+		layouts[index][0], layouts[index][1] = splitWords(text, func(word string) {
+			code, isShared := sharedIndexes[word]
+			if !isShared {
+				code = ^counter.addWord(word)
 			}
+			codes = append(codes, code)
+		})
+		if len(counter.words) > maxWordCount {
+			return nil, false
 		}
 	}
-	return writer.Finish(binary.AppendUvarint([]byte{textsAsWords}, uint64(byteCount))), len(codes) <= maxWordCount
-}
-
-// TextReader reads the texts that AppendTexts wrote, in order.
-type TextReader struct {
-	*Reader
-	model     textModel
-	usesWords bool
-	// arena starts with every text read, each followed by a space. Those take length bytes, and can take byteLimit.
-	arena             []byte
-	length, byteLimit int
-	words             []wordRange
-}
-
-// wordRange is the first occurrence of a word in the arena, with its space.
-type wordRange struct {
-	start, length uint32
-	firstByte     byte // as it is before its text gets a capital
-}
-
-// shortWordBytes is copied for every word that fits in it: a copy of a fixed size needs no call.
-const shortWordBytes = 16
-
-// NewTextReader consumes one list of texts from input. The lengths of the texts, plus one for each, may
-// total byteLimit, which must be below 1<<29. Finish releases the reader.
-func NewTextReader(input *wire.Reader, byteLimit int) *TextReader {
-	r := &TextReader{}
-	if form := input.ReadUint8(); form == textsAsWords {
-		r.usesWords, r.byteLimit = true, int(min(input.ReadUvarint(), uint64(byteLimit)))
-		r.arena = make([]byte, r.byteLimit+shortWordBytes)
-	} else if form != textsAsLiterals {
-		input.Fail()
+	var model textModel
+	writer, ranked := NewWriter(), counter.rankWords(1, maxWordCount)
+	model.writeWords(writer, ranked)
+	newCodes := make([]int32, len(ranked))
+	for rank, word := range ranked {
+		newCodes[word.index] = int32(len(sharedIndexes) + rank)
 	}
-	// An empty text takes four integers.
-	r.Reader = NewReader(input, 4*byteLimit, byteLimit)
-	return r
-}
-
-// ReadText returns the next text, which later calls do not overwrite.
-func (r *TextReader) ReadText() []byte {
-	if !r.usesWords {
-		return r.ReadBytes(&r.model.lengths)
-	}
-	arena, start, end := r.arena, r.length, r.length
-	isCapital := r.ReadCount(&r.model.capitals, 1) == 1
-	for range r.ReadCount(&r.model.wordCounts, r.byteLimit-start) {
-		code := r.ReadCount(&r.model.wordCodes, len(r.words))
-		if code == 0 && !r.readNewWord(end) || code > 0 && end+int(r.words[code-1].length) > r.byteLimit {
-			r.Fail()
-			return nil
+	writer.WriteCount(&model.totals, len(codes))
+	for _, code := range codes {
+		if code < 0 {
+			code = newCodes[^code]
 		}
-		word := r.words[cmp.Or(code, len(r.words))-1]
-		if word.length <= shortWordBytes {
-			*(*[shortWordBytes]byte)(arena[end:]) = [shortWordBytes]byte(arena[word.start:])
-		} else {
-			copy(arena[end:], arena[word.start:][:word.length])
-		}
-		arena[end] = word.firstByte
-		end += int(word.length)
+		writer.WriteCount(&model.wordCodes, int(code))
 	}
-	if end == start {
-		r.Fail()
-		return nil
+	for _, layout := range layouts {
+		writer.WriteCount(&model.wordCounts, layout[0])
+		writer.WriteCount(&model.capitals, layout[1])
 	}
-	if r.length = end; isCapital {
-		arena[start] ^= letterCaseBit
-	}
-	return arena[start : end-1]
-}
-
-// readNewWord adds the next word to the dictionary, at offset in the arena, or returns false if it does not fit.
-func (r *TextReader) readNewWord(offset int) bool {
-	word := r.ReadBytes(&r.model.lengths)
-	if offset+len(word) >= r.byteLimit || len(r.words) == maxWordCount {
-		return false
-	}
-	r.arena[offset+copy(r.arena[offset:], word)] = ' '
-	r.words = append(r.words, wordRange{uint32(offset), uint32(len(word) + 1), r.arena[offset]})
-	return true
+	return writer.Finish(binary.AppendUvarint([]byte{textsAsWords}, uint64(byteCount))), true
 }

@@ -1,0 +1,114 @@
+// Package naming abbreviates segments for a slow link, and expands them again. An abbreviated segment names a row by a
+// prefix of its UUID key. A commit refers only to rows that its ancestors wrote, and a deleted row keeps a marker, so
+// any node that can apply a segment has the named rows: the abbreviation does not depend on the receiver.
+//
+// Nothing relies on that for correctness. Expansion verifies the hash chains, which cover the full keys.
+package naming
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/derive"
+	"meshdb/internal/kv"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+// Abbreviate returns segment, whose commits state holds, with names for the rows of state.
+func Abbreviate(state derive.State, segment *commit.Segment, dictionary *commit.Dictionary) (*commit.Segment, error) {
+	n := namer{state: state, targets: map[commit.Field]commit.TableID{}}
+	for _, table := range state.Catalog.Tables {
+		n.targets[commit.Field{Table: table.ID, Component: 1}] = table.ID
+		for _, foreignKey := range table.ForeignKeys {
+			n.addForeignKey(foreignKey)
+		}
+	}
+	return segment.Abbreviate(dictionary, &n)
+}
+
+// namer implements commit.Namer.
+type namer struct {
+	state   derive.State
+	targets map[commit.Field]commit.TableID
+}
+
+func (n *namer) addForeignKey(foreignKey *schema.ForeignKey) {
+	child, parent := foreignKey.Child, foreignKey.Parent
+	if parent == nil || foreignKey.ParentIndex != parent.Primary {
+		return
+	}
+	position := foreignKey.ChildIndex.Positions[0]
+	if component := 1 + slices.Index(child.Primary.Positions, position); component > 0 {
+		n.targets[commit.Field{Table: child.ID, Component: component}] = parent.ID
+		n.targets[commit.Field{Table: child.ID, Component: component, IsNewRow: true}] = parent.ID
+	} else {
+		n.targets[commit.Field{Table: child.ID, Column: child.Columns[position].ID}] = parent.ID
+	}
+}
+
+func (n *namer) FindTable(field commit.Field) (commit.TableID, bool) {
+	table, found := n.targets[field]
+	return table, found
+}
+
+// minNameBits lets a receiver resolve the names of a small table to which it has added a thousand rows.
+const minNameBits = 14
+
+// MeasureNames returns the lengths at which the names differ from the neighbouring keys.
+func (n *namer) MeasureNames(tableID commit.TableID, uuids []commit.UUID) (lengths []int, err error) {
+	keys, counts := newKeyCursor(n.state, n.state.Catalog.Tables[tableID]), n.state.Counts[tableID]
+	defer kv.CloseCursor(keys, &err)
+	// Most names of random keys then have the same length, which costs less than the bits that it adds.
+	minLength := max(minNameBits, bits.Len64(uint64(counts.Rows+counts.Tombstones))+1)
+	lengths = make([]int, len(uuids))
+	for index, uuid := range uuids {
+		component := keys.encodeComponent(uuid)
+		if !keys.Seek(component) || !bytes.HasPrefix(keys.GetKey(), component) {
+			continue
+		}
+		length := max(minLength, keys.measureDistinctPrefix(keys.Previous(), uuid))
+		keys.Next()
+		if length = max(length, keys.measureDistinctPrefix(keys.skipComponent(component), uuid)); length <= commit.MaxNameBits {
+			lengths[index] = length
+		}
+	}
+	return lengths, nil
+}
+
+// keyCursor reads the first components of a table's keys, those of deleted rows included.
+type keyCursor struct {
+	*kv.PebbleCursor
+	keyType   *value.Type
+	component []byte
+}
+
+func newKeyCursor(state derive.State, table *schema.Table) *keyCursor {
+	return &keyCursor{PebbleCursor: kv.NewPebbleCursor(state.Snapshot, kv.GetRowSpace(table.ID)), keyType: table.Columns[table.Primary.Positions[0]].Type}
+}
+
+// encodeComponent returns the key component of uuid, which is valid until the next call.
+func (c *keyCursor) encodeComponent(uuid commit.UUID) []byte {
+	c.component = c.keyType.AppendKey(c.component[:0], append(append(make(value.Value, 0, 1+len(uuid)), value.TagUUID), uuid[:]...))
+	return c.component
+}
+
+// skipComponent moves from a key that starts with component to the first that does not.
+func (c *keyCursor) skipComponent(component []byte) bool {
+	return c.Next() && (!bytes.HasPrefix(c.GetKey(), component) || c.Seek(append(component, 0xff)))
+}
+
+// measureDistinctPrefix returns the number of bits that distinguish uuid from the cursor's, or 0 if that has none.
+func (c *keyCursor) measureDistinctPrefix(isValid bool, uuid commit.UUID) int {
+	if !isValid {
+		return 0
+	}
+	other, _, found := commit.ReadKeyUUID(c.GetKey())
+	if !found {
+		return 0
+	}
+	return 1 + bits.LeadingZeros64(binary.BigEndian.Uint64(uuid[:])^binary.BigEndian.Uint64(other[:]))
+}
