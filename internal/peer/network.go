@@ -269,6 +269,7 @@ func (n *Network) setMembershipLocked(members *membership) {
 }
 
 func (n *Network) enforceMembershipLocked(c *connection) {
+	c.link.SetBetweenServers(n.advertisedAddress != "" && n.enforced.addresses[c.member] != "")
 	// The connection can have been authorized by a newer membership than the watcher has seen.
 	if n.enforced.settingsGeneration < c.authorizedGeneration {
 		return

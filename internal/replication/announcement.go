@@ -92,11 +92,14 @@ func (m *Machine) announce() {
 	}
 	includesDistant := m.isDistantAnnouncementDue()
 	for _, link := range m.links {
-		if includesDistant || link.roundTrip < minDistantRoundTrip || !link.hasCompleted {
+		if includesDistant || !link.isBetweenServers && link.roundTrip < minDistantRoundTrip || !link.hasCompleted {
 			link.flushAnnouncement()
 		}
 	}
 }
+
+// SetBetweenServers says whether the link joins two clinics, and so is distant whatever its round trip.
+func (l *Link) SetBetweenServers(isBetweenServers bool) { l.isBetweenServers = isBetweenServers }
 
 // isDistantAnnouncementDue paces the announcements on distant links, whose bytes are scarce. Under load, longer
 // intervals give segments that are large enough to compress.

@@ -55,7 +55,7 @@ type Link struct {
 	blockExchange
 	holderSurvey
 	peerHistory
-	isFinishSent, isFinishRequested bool
+	isBetweenServers, isFinishSent, isFinishRequested bool
 }
 
 // GetError returns why the link ended, which is nil for a completed one-shot sync.
