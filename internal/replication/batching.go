@@ -47,7 +47,7 @@ func (m *Machine) selectBatch(selected []*pendingSegment, includesDeferrable boo
 
 // isDeferrable reports whether the request is a part of a transfer that may still be arriving.
 func (r *request) isDeferrable() bool {
-	return r.isBulk || len(r.missing) > 0 || r.segments[len(r.segments)-1].state < stateDecoded
+	return r.isBulk || len(r.missing) > 0 || slices.ContainsFunc(r.segments, func(segment *pendingSegment) bool { return segment.state < stateDecoded })
 }
 
 func (m *Machine) scheduleApply() {

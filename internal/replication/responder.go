@@ -154,6 +154,9 @@ func (l *Link) sendData(current *response) {
 	}
 	// Several messages fit a window, so that credit returns evenly and a slow link is never silent for long.
 	maxLength := min(max(l.peerWindowBytes/16, minDataBytes), dataBytes)
+	if current.isSmall() {
+		maxLength = dataBytes
+	}
 	length := int(min(uint64(len(sent.bytes)-current.offset), maxLength, l.sendLimit-l.sentBytes))
 	unreadBytes, _ := current.source.estimateUnreadBytes()
 	l.send(&Data{
