@@ -1,6 +1,9 @@
 package api
 
 import (
+	"net/http"
+	"time"
+
 	"meshdb/internal/history"
 	"meshdb/internal/store"
 )
@@ -91,11 +94,21 @@ func (s *Server) diffCommits(c *call) (history.Changes, error) {
 	})
 }
 
-func (s *Server) getRowHistory(c *call) (history.RowHistory, error) {
+// deadlineWriter fails a write that the client does not read in time, so that a response cannot hold its view forever.
+type deadlineWriter struct{ *call }
+
+func (w deadlineWriter) Write(data []byte) (int, error) {
+	_ = http.NewResponseController(w.call).SetWriteDeadline(time.Now().Add(transferTimeout))
+	return w.call.Write(data)
+}
+
+func (s *Server) writeRowHistory(c *call) error {
 	query := c.readParameters()
-	return readView(s, query, func(view *store.View) (history.RowHistory, error) {
-		return history.GetRowHistory(view, query.getText("table"), query.getText("row_key"))
+	_, err := readView(s, query, func(view *store.View) (struct{}, error) {
+		c.Header().Set("Content-Type", "application/json")
+		return struct{}{}, history.WriteRowHistory(c.getContext(), deadlineWriter{c}, view, query.getText("table"), query.getText("row_key"))
 	})
+	return err
 }
 
 func (s *Server) revertCommits(c *call, request RevertRequest) (history.RevertResult, error) {

@@ -75,7 +75,7 @@ func (s *Server) addRoutes() {
 		{"GET", "/commit-summaries", s.allowReader, s.requireReady(respond(s.summarizeCommits))},
 		{"GET", "/commits/{id}/review", s.allowReader, s.requireReady(respond(s.getReview))},
 		{"GET", "/diff", s.allowReader, s.requireReady(respond(s.diffCommits))},
-		{"GET", "/history", s.allowReader, s.requireReady(respond(s.getRowHistory))},
+		{"GET", "/history", s.allowReader, s.requireReady(s.writeRowHistory)},
 		{"GET", "/conflicts", s.allowReader, s.requireReady(respond(s.listConflicts))},
 		{"GET", "/conflicts/{id}", s.allowReader, s.requireReady(respond(s.getConflict))},
 		{"GET", "/branches", allowAccount, s.requireReady(respond(s.listBranches))},

@@ -1,20 +1,48 @@
 package derive
 
 import (
+	"bytes"
+
 	"meshdb/internal/commit"
 	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 )
 
-func LoadHistory(source State, table commit.TableID, key []byte, row *merge.Row) (_ []merge.Supersession, err error) {
-	var encoded []byte
+// ArchiveSuffixBytes is the length of what follows the row key in a key of kv.KindArchive.
+const ArchiveSuffixBytes = 8
+
+// ScanHistory calls visit for each archived part of the history of row, which is at key, and last for its inline part,
+// whose archiveKey is nil. The arguments are valid during the call.
+func ScanHistory(source State, table commit.TableID, key []byte, row *merge.Row, visit func(archiveKey, encoded []byte) error) error {
 	if row.History.HasArchive {
-		if encoded, err = AppendArchive(nil, source, table, key); err != nil {
-			return nil, err
+		if err := source.ScanPrefix(kv.GetArchiveSpace(table), key, visit); err != nil {
+			return err
 		}
 	}
-	records, err := merge.DecodeHistory(nil, row.History.Append(encoded))
-	return records, kv.MarkCorrupt(err)
+	return visit(nil, row.History.Append(nil))
+}
+
+// ScanRecords is ScanHistory with each part decoded.
+func ScanRecords(source State, table commit.TableID, key []byte, row *merge.Row, visit func(archiveKey []byte, records []merge.Supersession) error) error {
+	var records []merge.Supersession
+	return ScanHistory(source, table, key, row, func(archiveKey, encoded []byte) (err error) {
+		if records, err = merge.DecodeHistory(records[:0], encoded); err != nil {
+			return kv.MarkCorrupt(err)
+		}
+		return visit(archiveKey, records)
+	})
+}
+
+// LoadHistory returns the whole history of row, which is at key.
+func LoadHistory(source State, table commit.TableID, key []byte, row *merge.Row) (records []merge.Supersession, err error) {
+	err = ScanHistory(source, table, key, row, func(archiveKey, encoded []byte) (err error) {
+		if archiveKey != nil {
+			encoded = bytes.Clone(encoded)
+		}
+		records, err = merge.DecodeHistory(records, encoded)
+		return kv.MarkCorrupt(err)
+	})
+	return records, err
 }
 
 // AppendArchive appends the archived history records of the row at key.
@@ -27,7 +55,4 @@ func AppendArchive(encoded []byte, source State, table commit.TableID, key []byt
 }
 
 // GetArchivedRowKey returns the key of the row that a key of kv.KindArchive belongs to.
-func GetArchivedRowKey(key []byte) []byte {
-	const contentHashBytes = 8
-	return key[:len(key)-contentHashBytes]
-}
+func GetArchivedRowKey(key []byte) []byte { return key[:len(key)-ArchiveSuffixBytes] }

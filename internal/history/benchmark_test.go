@@ -58,7 +58,7 @@ func BenchmarkLargeClinic(b *testing.B) {
 		}
 		view := ht.AcquireView(b, clinic)
 		for b.Loop() {
-			result, err := history.GetRowHistory(view, "patients", "6")
+			result, err := ht.GetRowHistory(view, "patients", "6")
 			require.NoError(b, err)
 			require.Greater(b, len(result.Events), 1000)
 		}

@@ -209,16 +209,23 @@ func (s *logSearch) matchesNode(epoch causal.Epoch) bool {
 
 // searchRow takes the commits from the row's own versions and history.
 func (s *logSearch) searchRow() error {
-	rowHistory, err := GetRowHistory(s.view, s.filter.Table, s.filter.RowKey)
+	err := readRowIndex(s.ctx, s.view, s.filter.Table, s.filter.RowKey, func(index *rowIndex) error {
+		for position, entry := range slices.Backward(index.entries) {
+			if entry.dot == s.before {
+				index.entries = index.entries[position+1:]
+				break
+			}
+		}
+		return index.scanPages(s.ctx, func(commits []Commit, _ map[int]bool) error { return s.emitMatches(commits) })
+	})
 	if errors.Is(err, ErrNotFound) {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	events := rowHistory.Events
-	events = events[slices.IndexFunc(events, func(event RowEvent) bool { return event.Commit.ID == s.before })+1:]
-	for _, event := range events {
-		found := event.Commit
+	return err
+}
+
+func (s *logSearch) emitMatches(commits []Commit) error {
+	for _, found := range commits {
 		if !found.IsPruned && s.matchesNode(found.ID.Epoch) &&
 			s.filter.matches(found.Author, found.Kind, found.Message, s.getComparedTime(found.ID, found.Time.UnixMilli())) {
 			if err := s.emit(found); err != nil {

@@ -172,7 +172,7 @@ func TestRowHistory(t *testing.T) {
 	ht.Sync(t, clinic, laptop)
 	deletion := laptop.Write(func(w *storetest.Writer) { w.Remove("visits", 20) })
 	ht.Sync(t, clinic, laptop)
-	result, err := history.GetRowHistory(ht.AcquireView(t, clinic), "visits", "20")
+	result, err := ht.GetRowHistory(ht.AcquireView(t, clinic), "visits", "20")
 	require.NoError(t, err)
 	require.Nil(t, result.Values)
 	var events []string
@@ -185,7 +185,7 @@ func TestRowHistory(t *testing.T) {
 	require.Equal(t, map[string]causal.Dot{"clinic": local, "laptop": deletion}, result.Events[0].VersionVector)
 	require.Equal(t, map[string]causal.Dot{"clinic": local}, result.Events[1].VersionVector)
 
-	_, err = history.GetRowHistory(ht.AcquireView(t, clinic), "visits", "21")
+	_, err = ht.GetRowHistory(ht.AcquireView(t, clinic), "visits", "21")
 	require.ErrorIs(t, err, history.ErrNotFound)
 }
 
@@ -197,7 +197,7 @@ func TestRowHistoryIncludesArchivedAndPrunedCommits(t *testing.T) {
 		edits = append(edits, ht.Update(clinic, "patients", 1, "phone", fmt.Sprint(index)))
 	}
 	ht.Sync(t, clinic, laptop)
-	result, err := history.GetRowHistory(ht.AcquireView(t, clinic), "patients", "1")
+	result, err := ht.GetRowHistory(ht.AcquireView(t, clinic), "patients", "1")
 	require.NoError(t, err)
 	require.Equal(t, `"99"`, string(result.Values["phone"]))
 	require.Len(t, result.Events, 101)

@@ -1,13 +1,13 @@
 package history
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
-	"maps"
+	"io"
 	"slices"
 
 	"meshdb/internal/causal"
-	"meshdb/internal/changeset"
 	"meshdb/internal/commit"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
@@ -32,34 +32,40 @@ type RowEvent struct {
 	VersionVector map[string]causal.Dot `json:"version_vector"`
 }
 
-// GetRowHistory returns the history of the row whose key is rowKey; see ParseRowKey.
-func GetRowHistory(view *store.View, tableName, rowKey string) (result RowHistory, err error) {
-	table, err := FindTable(view.GetCatalog(), tableName)
-	if err != nil {
-		return result, err
-	}
-	key, err := ParseRowKey(table, rowKey)
-	if err != nil {
-		return result, err
-	}
-	rows := view.NewRowReader(table.ID)
-	defer rows.Close()
-	timeline, err := changeset.ReadTimeline(rows, key)
-	if err != nil {
-		return result, err
-	}
-	row := timeline.GetRow()
-	if len(row.Versions) == 0 {
-		return result, NewError(ErrNotFound, "table %s has never had a row with the key %s", table.Name, rowKey)
-	}
-	if result.RowName, err = NameRow(table, key, row); err != nil {
-		return result, err
-	}
-	if result.Values, err = getShownValues(table, key, row); err != nil {
-		return result, err
-	}
-	result.Events, err = describeEvents(view, table, timeline.ListEffects())
-	return result, err
+// WriteRowHistory writes as JSON the RowHistory of the row whose key is rowKey; see ParseRowKey. It holds one page of
+// events at a time.
+func WriteRowHistory(ctx context.Context, output io.Writer, view *store.View, tableName, rowKey string) error {
+	return readRowIndex(ctx, view, tableName, rowKey, func(index *rowIndex) (err error) {
+		result := RowHistory{Events: []RowEvent{}}
+		if result.RowName, err = NameRow(index.table, index.key, index.row); err != nil {
+			return err
+		}
+		if result.Values, err = getShownValues(index.table, index.key, index.row); err != nil {
+			return err
+		}
+		const suffix = "]}" // Events is the last field
+		encoded, err := json.Marshal(result)
+		if err != nil {
+			return err
+		}
+		page, vectors, separator := bytes.NewBuffer(encoded[:len(encoded)-len(suffix)]), index.newVectorScanner(), ""
+		err = index.scanPages(ctx, func(commits []Commit, partIndexes map[int]bool) error {
+			effects, err := index.loadEffects(partIndexes)
+			for encoder := json.NewEncoder(page); err == nil && len(commits) > 0; commits, separator = commits[1:], "," {
+				change := describeEffect(index.table, effects[commits[0].ID])
+				page.WriteString(separator)
+				err = encoder.Encode(RowEvent{commits[0], change.Action, change.Columns, change.IsPending, vectors.takeVector(commits[0].Node)})
+			}
+			if err == nil {
+				_, err = page.WriteTo(output)
+			}
+			return err
+		})
+		if err == nil {
+			_, err = io.WriteString(output, suffix+"\n")
+		}
+		return err
+	})
 }
 
 func getShownValues(table *schema.Table, key []byte, row *merge.Row) (map[string]json.RawMessage, error) {
@@ -72,26 +78,6 @@ func getShownValues(table *schema.Table, key []byte, row *merge.Row) (map[string
 		shown[column.Name] = encodeValue(column, values[position])
 	}
 	return shown, nil
-}
-
-// describeEvents describes effects, which are oldest first, in the reverse order.
-func describeEvents(view *store.View, table *schema.Table, effects []*merge.Effect) ([]RowEvent, error) {
-	dots := make([]causal.Dot, len(effects))
-	for index, effect := range effects {
-		dots[index] = effect.Dot
-	}
-	commits, err := DescribeCommits(context.Background(), view, dots)
-	if err != nil {
-		return nil, err
-	}
-	events, vector := make([]RowEvent, len(effects)), map[string]causal.Dot{}
-	for index, effect := range effects {
-		vector[commits[effect.Dot].Node] = effect.Dot
-		change := describeEffect(table, effect)
-		events[index] = RowEvent{commits[effect.Dot], change.Action, change.Columns, change.IsPending, maps.Clone(vector)}
-	}
-	slices.Reverse(events)
-	return events, nil
 }
 
 // describeEffect returns the change, without its RowName, as the commit's author saw it.

@@ -15,6 +15,7 @@ import (
 	"meshdb/internal/commitlog"
 	"meshdb/internal/derive"
 	"meshdb/internal/history"
+	"meshdb/internal/history/historytest"
 	"meshdb/internal/merge"
 	"meshdb/internal/snapshot"
 	"meshdb/internal/store"
@@ -98,8 +99,8 @@ func TestRequestsThatNeedPendingHistoryAreRefused(t *testing.T) {
 		_, revertErr := history.Revert(t.Context(), laptop.Store, []string{updates[11].String()}, history.CommitOptions{})
 		_, showErr := history.GetCommit(view, updates[11].String())
 		_, logErr := history.ListCommits(t.Context(), view, history.LogFilter{})
-		_, rowErr := history.GetRowHistory(view, "patients", "1")
-		_, err := history.GetRowHistory(view, "patients", "3")
+		_, rowErr := historytest.GetRowHistory(view, "patients", "1")
+		_, err := historytest.GetRowHistory(view, "patients", "3")
 		require.NoError(t, err, "no pending commit changed this row")
 		return []error{revertErr, showErr, logErr, rowErr}
 	}

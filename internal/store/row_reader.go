@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+
 	"meshdb/internal/commit"
 	"meshdb/internal/commitlog"
 	"meshdb/internal/derive"
@@ -40,10 +42,39 @@ func (r *RowReader) GetHistory(key []byte, row *merge.Row) ([]merge.Supersession
 
 func (v *View) loadHistory(table commit.TableID, key []byte, row *merge.Row) ([]merge.Supersession, error) {
 	records, err := derive.LoadHistory(v.state, table, key, row)
-	if gaps := v.GetGaps().SelectLackingRowHistory(); err == nil && len(gaps) > 0 && row.HasVersionOf(records, gaps.Contains) {
-		return nil, commitlog.ErrHistoryPending
+	if err = cmp.Or(err, v.checkHistoryComplete(row, records)); err != nil {
+		return nil, err
 	}
-	return records, err
+	return records, nil
+}
+
+func (v *View) checkHistoryComplete(row *merge.Row, records []merge.Supersession) error {
+	if gaps := v.GetGaps().SelectLackingRowHistory(); len(gaps) > 0 && row.HasVersionOf(records, gaps.Contains) {
+		return commitlog.ErrHistoryPending
+	}
+	return nil
+}
+
+// ScanHistory is GetHistory in parts; see derive.ScanHistory.
+func (r *RowReader) ScanHistory(key []byte, row *merge.Row, visit func(archiveKey []byte, records []merge.Supersession) error) error {
+	return derive.ScanRecords(r.view.state, r.table, key, row, func(archiveKey []byte, records []merge.Supersession) error {
+		if err := r.view.checkHistoryComplete(row, records); err != nil {
+			return err
+		}
+		return visit(archiveKey, records)
+	})
+}
+
+// AppendHistoryPart appends the records that ScanHistory passes with archiveKey.
+func (r *RowReader) AppendHistoryPart(records []merge.Supersession, row *merge.Row, archiveKey []byte) (_ []merge.Supersession, err error) {
+	var encoded []byte
+	if archiveKey == nil {
+		encoded = row.History.Append(nil)
+	} else if encoded, err = r.view.state.Get(kv.GetArchiveSpace(r.table), archiveKey); err != nil {
+		return nil, err
+	}
+	records, err = merge.DecodeHistory(records, encoded)
+	return records, kv.MarkCorrupt(err)
 }
 
 // Close releases the reader.

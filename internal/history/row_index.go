@@ -1,0 +1,229 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/derive"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+)
+
+// A page of a row's history ends at either limit.
+const (
+	maxPageCommitCount = 2048
+	maxPageValueBytes  = 4 << 20
+)
+
+// rowIndex lists the commits of one row, newest first, so that its history can be read in pages. It takes about 35 bytes
+// for each commit, and holds no superseded value.
+type rowIndex struct {
+	view  *store.View
+	table *schema.Table
+	key   []byte
+	rows  *store.RowReader
+	row   *merge.Row
+	parts []historyPart
+	// entries is ordered by descending clock and dot.
+	entries []indexEntry
+}
+
+// historyPart is one argument of store.RowReader.ScanHistory. The last one is the inline part.
+type historyPart struct {
+	archiveSuffix [derive.ArchiveSuffixBytes]byte
+	valueBytes    int
+}
+
+// indexEntry says that a part has a record or a version of the commit dot.
+type indexEntry struct {
+	dot       causal.Dot
+	clock     causal.Clock
+	partIndex int
+}
+
+// readRowIndex passes read the index of the row whose key is rowKey; see ParseRowKey.
+func readRowIndex(ctx context.Context, view *store.View, tableName, rowKey string, read func(*rowIndex) error) (err error) {
+	index := &rowIndex{view: view}
+	if index.table, err = FindTable(view.GetCatalog(), tableName); err != nil {
+		return err
+	}
+	if index.key, err = ParseRowKey(index.table, rowKey); err != nil {
+		return err
+	}
+	index.rows = view.NewRowReader(index.table.ID)
+	defer index.rows.Close()
+	if index.row, err = index.rows.GetRow(index.key); err != nil {
+		return err
+	} else if len(index.row.Versions) == 0 {
+		return NewError(ErrNotFound, "table %s has never had a row with the key %s", index.table.Name, rowKey)
+	}
+	err = index.rows.ScanHistory(index.key, index.row, func(archiveKey []byte, records []merge.Supersession) error {
+		index.addPart(archiveKey, records)
+		return ctx.Err()
+	})
+	if err != nil {
+		return err
+	}
+	index.sortEntries()
+	return read(index)
+}
+
+func (r *rowIndex) addPart(archiveKey []byte, records []merge.Supersession) {
+	var part historyPart
+	addStamp := func(stamp merge.Stamp) {
+		if added := (indexEntry{stamp.Dot, stamp.Clock, len(r.parts)}); len(r.entries) == 0 || r.entries[len(r.entries)-1] != added {
+			r.entries = append(r.entries, added)
+		}
+	}
+	addVersions := func(versions []merge.Version) {
+		for index := range versions {
+			if version := &versions[index]; version.Value != nil {
+				addStamp(version.Stamp)
+				part.valueBytes += len(version.Value)
+			}
+		}
+	}
+	for _, record := range records {
+		addVersions(record.Versions)
+		addStamp(record.By)
+	}
+	if archiveKey == nil {
+		addVersions(r.row.Versions)
+	} else {
+		copy(part.archiveSuffix[:], archiveKey[len(r.key):])
+	}
+	r.parts = append(r.parts, part)
+}
+
+func (r *rowIndex) sortEntries() {
+	// A deletion marker has no clock, but another entry of its commit can have it.
+	clocks := map[causal.Dot]causal.Clock{}
+	for _, entry := range r.entries {
+		if entry.clock == 0 {
+			clocks[entry.dot] = 0
+		}
+	}
+	for _, entry := range r.entries {
+		if clock, isMissing := clocks[entry.dot]; isMissing {
+			clocks[entry.dot] = max(clock, entry.clock)
+		}
+	}
+	for index := range r.entries {
+		r.entries[index].clock = max(r.entries[index].clock, clocks[r.entries[index].dot])
+	}
+	slices.SortFunc(r.entries, func(left, right indexEntry) int {
+		return cmp.Or(cmp.Compare(right.clock, left.clock), right.dot.Compare(left.dot))
+	})
+}
+
+// scanPages calls visit for each page, with its commits and the parts that hold their effects.
+func (r *rowIndex) scanPages(ctx context.Context, visit func(commits []Commit, partIndexes map[int]bool) error) error {
+	for entries := r.entries; len(entries) > 0; {
+		var dots []causal.Dot
+		partIndexes, valueBytes := map[int]bool{}, 0
+		for ; len(entries) > 0; entries = entries[1:] {
+			if len(dots) == 0 || dots[len(dots)-1] != entries[0].dot {
+				if len(dots) == maxPageCommitCount || valueBytes >= maxPageValueBytes {
+					break
+				}
+				dots = append(dots, entries[0].dot)
+			}
+			if partIndex := entries[0].partIndex; !partIndexes[partIndex] {
+				// The first commit's parts are not counted: one of format 1 can hold any number of commits.
+				if partIndexes[partIndex] = true; len(dots) > 1 {
+					valueBytes += r.parts[partIndex].valueBytes
+				}
+			}
+		}
+		described, err := DescribeCommits(ctx, r.view, dots)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		commits := make([]Commit, len(dots))
+		for index, dot := range dots {
+			commits[index] = described[dot]
+		}
+		if err := visit(commits, partIndexes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadEffects returns the effects of the page that has partIndexes, and incomplete ones of other commits.
+func (r *rowIndex) loadEffects(partIndexes map[int]bool) (map[causal.Dot]*merge.Effect, error) {
+	records, err := r.appendRecords(nil, partIndexes)
+	if err != nil {
+		return nil, err
+	}
+	// The value that a record lacks is in a part with an entry for the version's commit.
+	writers, otherParts := map[causal.Dot]bool{}, map[int]bool{}
+	for _, record := range records {
+		for index := range record.Versions {
+			if version := &record.Versions[index]; version.Value == nil {
+				writers[version.Dot] = true
+			}
+		}
+	}
+	for index := 0; index < len(r.entries) && len(writers) > 0; index++ {
+		if entry := r.entries[index]; writers[entry.dot] && !partIndexes[entry.partIndex] {
+			otherParts[entry.partIndex] = true
+		}
+	}
+	if records, err = r.appendRecords(records, otherParts); err != nil {
+		return nil, err
+	}
+	timeline, effects := merge.NewTimeline(r.row, records), map[causal.Dot]*merge.Effect{}
+	for _, effect := range timeline.ListEffects() {
+		effects[effect.Dot] = effect
+	}
+	return effects, nil
+}
+
+func (r *rowIndex) appendRecords(records []merge.Supersession, partIndexes map[int]bool) (_ []merge.Supersession, err error) {
+	for _, partIndex := range slices.Sorted(maps.Keys(partIndexes)) {
+		var archiveKey []byte
+		if partIndex < len(r.parts)-1 {
+			archiveKey = slices.Concat(r.key, r.parts[partIndex].archiveSuffix[:])
+		}
+		if records, err = r.rows.AppendHistoryPart(records, r.row, archiveKey); err != nil {
+			return nil, err
+		}
+	}
+	return records, nil
+}
+
+// vectorScanner yields the version vectors of a row's commits, newest first.
+type vectorScanner struct {
+	index *rowIndex
+	// pending holds, by node, the index of the first entry of each commit that has not been yielded.
+	pending map[string][]int32
+}
+
+// newVectorScanner returns a scanner at the newest commit.
+func (r *rowIndex) newVectorScanner() vectorScanner {
+	scanner := vectorScanner{r, map[string][]int32{}}
+	for index, entry := range r.entries {
+		if index == 0 || r.entries[index-1].dot != entry.dot {
+			node := r.view.GetNodeName(entry.dot)
+			scanner.pending[node] = append(scanner.pending[node], int32(index))
+		}
+	}
+	return scanner
+}
+
+// takeVector returns the vector of the next commit, which node wrote.
+func (s vectorScanner) takeVector(node string) map[string]causal.Dot {
+	vector := map[string]causal.Dot{}
+	for name, pending := range s.pending {
+		if len(pending) > 0 {
+			vector[name] = s.index.entries[pending[0]].dot
+		}
+	}
+	s.pending[node] = s.pending[node][1:]
+	return vector
+}
