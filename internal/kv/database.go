@@ -31,6 +31,7 @@ type DB struct {
 	cache            *pebble.Cache
 	writerOptions    sstable.WriterOptions
 	compactions      *disk.CompactionScheduler
+	emptyRanges      EmptyRanges
 	nextStagingID    atomic.Uint64
 	releasedLogBytes atomic.Uint64 // what the write-ahead log had received at the last ReleaseMemory that flushed
 

@@ -120,6 +120,7 @@ func (d *DB) NeedsRebuild(group Group) bool {
 func (d *DB) FinishRebuild(group Group) error {
 	err := d.Delete(getRebuildKey(group), pebble.Sync)
 	if err == nil {
+		d.emptyRanges.discardRanges(d.snapshotCount.Load() + 1)
 		d.firstCompleteSnapshots[group].Store(d.snapshotCount.Load() + 1)
 	}
 	return err

@@ -130,7 +130,7 @@ func (b *BulkInsert) buildOperations(builder *operationBuilder) error {
 			}
 		}
 		if earliest == nil || number < earliest.Number {
-			duplicate.Values = splitValues(nil, values)
+			duplicate.Values = splitValues(nil, values, nil)
 			earliest = new(duplicate)
 		}
 	}

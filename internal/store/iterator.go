@@ -27,7 +27,8 @@ type Iterator struct {
 	entryColumns []int
 	decoder      *merge.ValueReader
 
-	stored, rows               kv.PebbleCursor
+	stored                     visibleCursor
+	rows                       kv.PebbleCursor
 	skipsStored, isStoredValid bool
 	hasLookedUpRow             bool
 	writes                     *btree.Map[string, []byte] // nil if the transaction has written no row of the table
@@ -46,8 +47,11 @@ func (t *Transaction) NewIterator(table *schema.Table, index *schema.Index, posi
 	snapshot := t.view.state.Snapshot
 	iterator := &Iterator{
 		view: t.view.Retain(), table: table, index: index, isStarted: true,
-		stored: kv.PebbleCursor{Reader: snapshot, Target: kv.GetIndexSpace(table, index)},
-		rows:   kv.PebbleCursor{Reader: snapshot, Target: kv.GetRowSpace(table.ID)},
+		stored: visibleCursor{
+			PebbleCursor: kv.PebbleCursor{Reader: snapshot, Target: kv.GetIndexSpace(table, index)},
+			emptyRanges:  kv.GetEmptyRanges(snapshot),
+		},
+		rows: kv.PebbleCursor{Reader: snapshot, Target: kv.GetRowSpace(table.ID)},
 	}
 	if positions == nil || !IsCoveringIndex(table, index, positions) {
 		iterator.decoder = merge.NewValueReader(table, positions)
@@ -86,6 +90,7 @@ func (i *Iterator) SetRange(keys KeyRange) {
 		return // the range is empty
 	}
 	stored := &i.stored
+	stored.isReverse = keys.Reverse
 	stored.Lower = stored.Target.AppendKey(stored.Lower[:0], keys.Lower)
 	if keys.Upper != nil {
 		stored.Upper = stored.Target.AppendKey(stored.Upper[:0], keys.Upper)
@@ -101,7 +106,7 @@ func (i *Iterator) SetRange(keys KeyRange) {
 // iterator moves.
 func (i *Iterator) Get(key []byte) ([]value.Value, error) {
 	if written, found := i.findWrittenRow(key); found {
-		return splitValues(nil, written), nil
+		return i.view.decodeWrittenRow(nil, i.table, key, written)
 	}
 	return i.readStoredRow(key)
 }
@@ -146,10 +151,8 @@ func (i *Iterator) advance() bool {
 		i.setWrittenKey(i.written.Prev())
 	case i.isAtWritten:
 		i.setWrittenKey(i.written.Next())
-	case i.isStoredValid && i.isReverse:
-		i.isStoredValid = i.stored.Previous()
 	case i.isStoredValid:
-		i.isStoredValid = i.stored.Next()
+		i.isStoredValid = i.stored.moveToNext()
 	}
 	i.isAtWritten = i.writtenKey != nil && (!i.isStoredValid || bytes.Compare(i.writtenKey, i.stored.GetKey()) < 0 != i.isReverse)
 	return i.isAtWritten || i.isStoredValid
@@ -157,10 +160,8 @@ func (i *Iterator) advance() bool {
 
 func (i *Iterator) start() {
 	i.isStarted = true
-	if !i.skipsStored && i.isReverse {
-		i.isStoredValid = i.stored.SeekBelow(nil)
-	} else if !i.skipsStored {
-		i.isStoredValid = i.stored.Seek(i.stored.Lower[kv.SpacePrefixLength:])
+	if !i.skipsStored {
+		i.isStoredValid = i.stored.moveToFirst()
 	}
 	if i.writes == nil {
 		return
@@ -192,13 +193,13 @@ func (i *Iterator) loadRow() ([]value.Value, error) {
 	}
 	i.key = derive.GetRowKey(i.table, i.index, entryKey)
 	if written, found := i.findWrittenRow(i.key); found {
-		return i.loadWrittenRow(entryKey, written), nil
+		return i.loadWrittenRow(entryKey, written)
 	}
 	switch {
 	case i.decoder == nil:
 		return i.decodeEntry(entryKey)
 	case i.index == i.table.Primary:
-		return i.decodeRow(i.key, i.stored.GetValue())
+		return i.decodeRow(i.key, i.stored.row)
 	default:
 		return i.readStoredRow(i.key)
 	}
@@ -260,13 +261,15 @@ func (i *Iterator) decodeEntry(entryKey []byte) ([]value.Value, error) {
 	return i.valuesScratch, nil
 }
 
-func (i *Iterator) loadWrittenRow(entryKey, written []byte) []value.Value {
+func (i *Iterator) loadWrittenRow(entryKey, written []byte) (_ []value.Value, err error) {
 	if written == nil || !i.isAtWritten {
-		return nil
+		return nil, nil
 	}
-	i.valuesScratch = splitValues(i.valuesScratch[:0], written)
+	if i.valuesScratch, err = i.view.decodeWrittenRow(i.valuesScratch[:0], i.table, i.key, written); err != nil {
+		return nil, err
+	}
 	if i.scratch = i.table.AppendKey(i.scratch[:0], i.index, i.valuesScratch); !bytes.HasPrefix(entryKey, i.scratch) {
-		return nil
+		return nil, nil
 	}
-	return i.valuesScratch
+	return i.valuesScratch, nil
 }

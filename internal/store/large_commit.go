@@ -15,14 +15,15 @@ const largeCommitStepTaskCount = 4
 
 // applyLocalOperations adds the effect of a local commit's row operations. If their rows and index entries would
 // take much memory, they go to spilled.
-func (j *MergeJob) applyLocalOperations(local *commit.Commit, spilled *kv.Spill) error {
-	if len(local.Body) <= j.Store.options.StepBytes {
-		if err := j.applyOperations([]*commit.Commit{local}); !errors.Is(err, derive.ErrRowsExceedMemory) {
+func (j *MergeJob) applyLocalOperations(local *localCommit, spilled *kv.Spill) error {
+	commits, stepBytes := []*commit.Commit{&local.commit}, j.Store.options.StepBytes
+	if len(local.commit.Body) <= stepBytes && local.rowBytes <= stepBytes {
+		if err := j.applyOperations(commits); !errors.Is(err, derive.ErrRowsExceedMemory) {
 			return err
 		}
 	}
 	j.claimResources()
-	tasks, err := derive.PlanOperations(j.Pool, j.Result.After.Catalog, []*commit.Commit{local})
+	tasks, err := derive.PlanOperations(j.Pool, j.Result.After.Catalog, commits)
 	if err != nil {
 		return err
 	}

@@ -30,6 +30,8 @@ type localCommit struct {
 	base       *View
 	// expected holds, for each row written or locked, its fingerprint in base.
 	expected kv.Layer
+	// rowBytes is the size of the values that the written rows show in base.
+	rowBytes int
 	// isSerial is true if the transaction holds the merge lock, and so owns any reservation.
 	isSerial bool
 
@@ -221,7 +223,7 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 	}
 	spilled := job.NewSpill()
 	defer spilled.RemoveFiles()
-	if err := job.applyLocalOperations(&local.commit, spilled); err != nil {
+	if err := job.applyLocalOperations(local, spilled); err != nil {
 		return err
 	}
 	local.result.ConflictCount = job.Result.Opened.GetTotal()

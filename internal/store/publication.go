@@ -55,7 +55,14 @@ func (s *Store) commitLocked(batch *pebble.Batch, tables *kv.Ingestion, admitted
 	if err := s.database.Disk.CheckBatch(writer, batch); err != nil {
 		return err
 	}
-	if tables == nil || len(tables.Paths) == 0 {
+	var ingested *kv.State
+	if tables != nil && len(tables.Paths) > 0 {
+		ingested = &after.State
+	}
+	if err := s.database.RecordWrites(batch, ingested, isVisibleEntry); err != nil {
+		return err
+	}
+	if ingested == nil {
 		err = batch.Commit(pebble.NoSync)
 	} else {
 		// An ingestion can bypass the write-ahead log, and must not be durable before the writes that it builds on.

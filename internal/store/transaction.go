@@ -43,7 +43,7 @@ const (
 
 // Savepoint is the uncommitted state of a transaction.
 type Savepoint struct {
-	// writes maps the full key of a row to its concatenated values, or to nil if it is deleted. It also
+	// writes maps the full key of a row to its values (transaction_values.go), or to nil if it is deleted. It also
 	// holds locks and index entries; see transaction_scan.go.
 	writes         *btree.Map[string, []byte]
 	intents        intentMap
@@ -244,7 +244,11 @@ func (t *Transaction) Put(table *schema.Table, values []value.Value) error {
 			t.addIndexEntry(table, index, key, values)
 		}
 	}
-	return t.write(kv.GetRowSpace(table.ID), key, slices.Concat(values...))
+	written, err := t.encodeWrittenRow(table, key, values)
+	if err != nil {
+		return err
+	}
+	return t.write(kv.GetRowSpace(table.ID), key, written)
 }
 
 // Delete deletes the row at key, if there is one.

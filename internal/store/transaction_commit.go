@@ -15,8 +15,10 @@ import (
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
-	"meshdb/internal/wire"
 )
+
+// maxGroupedRowBytes bounds the rows that a transaction of several reads, and can rewrite, under the write lock.
+const maxGroupedRowBytes = 16 << 20
 
 // CommitOptions describes a local commit.
 type CommitOptions struct {
@@ -67,7 +69,7 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 		defer current.Release()
 		err = local.validateRows(current)
 	case commitlog.GetWeight([]commit.Commit{local.commit}) > s.options.MaxGroupedRowCount || len(local.changes) > 0 ||
-		options.DryRun || options.Inspect != nil:
+		options.DryRun || options.Inspect != nil || header.OperationCount > 1 && local.rowBytes > maxGroupedRowBytes:
 		if t.mode == modeConcurrent {
 			if err := s.mergeLock.acquire(ctx); err != nil {
 				return CommitResult{}, err
@@ -169,13 +171,16 @@ func (b *operationBuilder) addRow(fullKey, encodedValues []byte) error {
 	}
 	var after []value.Value
 	if encodedValues != nil {
-		b.after = splitValues(b.after[:0], encodedValues)
+		b.after = splitValues(b.after[:0], encodedValues, before)
 		after = b.after
 	}
 	if b.intents.get(tableID, key).BuildWrite(&b.operation, b.table, row, before, after) {
 		b.operation.Table, b.operation.Key = tableID, key
 		b.local.commit.Body = commit.AppendOperation(b.local.commit.Body, &b.operation)
 		b.local.commit.OperationCount++
+		for _, shown := range before {
+			b.local.rowBytes += len(shown)
+		}
 	}
 	return nil
 }
@@ -190,11 +195,4 @@ func (b *operationBuilder) finishTable() error {
 	}
 	b.local.expected[target], b.table = kv.SortedRuns{b.expected}, nil
 	return b.rows.Close()
-}
-
-func splitValues(values []value.Value, encoded []byte) []value.Value {
-	for reader := wire.NewReader(encoded); len(reader.Remaining()) > 0; {
-		values = append(values, value.Read(&reader))
-	}
-	return values
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"meshdb/internal/kv"
-	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
 )
@@ -51,16 +50,12 @@ func GetPrefixRange(prefix []byte) KeyRange {
 
 // Get returns the values of the row at key, or nil if no such row is shown.
 func (t *Transaction) Get(table *schema.Table, key []byte) ([]value.Value, error) {
-	fullKey := kv.GetRowSpace(table.ID).GetKey(key)
-	if written, found := t.pending.writes.Get(string(fullKey)); found {
-		return splitValues(nil, written), nil
+	if t.pending.writes.Len() > 0 {
+		if written, found := t.pending.writes.Get(string(kv.GetRowSpace(table.ID).GetKey(key))); found {
+			return t.view.decodeWrittenRow(nil, table, key, written)
+		}
 	}
-	stored, err := kv.GetValue(t.view.state.Snapshot, fullKey)
-	if !merge.IsShownEncoding(stored) {
-		return nil, err
-	}
-	values, err := merge.NewValueReader(table, nil).Read(key, stored)
-	return values, kv.MarkCorrupt(err)
+	return t.view.readValues(table, key)
 }
 
 // Scan returns an iterator over the shown rows in the order of index, which can be table.Primary. It sees

@@ -1,0 +1,86 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"meshdb/internal/kv"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+	"meshdb/internal/wire"
+)
+
+// A row of the write set is its concatenated values. A partial row starts with unchangedTag, and has that byte in place
+// of each value that the snapshot shows, so that a large transaction holds only what it changes.
+const (
+	unchangedTag = 0xff
+	// A partial row costs a read of the snapshot, so only a row of minPartialRowBytes in a write set of
+	// minPartialWriteSetBytes becomes one.
+	minPartialRowBytes      = 512
+	minPartialWriteSetBytes = 1 << 20
+)
+
+var unchangedValue = value.Value{unchangedTag}
+
+func isPartialRow(written []byte) bool { return len(written) > 0 && written[0] == unchangedTag }
+
+// encodeWrittenRow returns the write set's form of values, which it can modify.
+func (t *Transaction) encodeWrittenRow(table *schema.Table, key []byte, values []value.Value) ([]byte, error) {
+	byteCount := 0
+	for _, written := range values {
+		byteCount += len(written)
+	}
+	if byteCount >= minPartialRowBytes && t.pending.byteCount >= minPartialWriteSetBytes {
+		shown, err := t.view.readValues(table, key)
+		if err != nil {
+			return nil, err
+		}
+		for position := range shown {
+			if bytes.Equal(shown[position], values[position]) {
+				values[position] = unchangedValue
+			}
+		}
+		if shown != nil {
+			values = slices.Insert(values, 0, unchangedValue)
+		}
+	}
+	return slices.Concat(values...), nil
+}
+
+// decodeWrittenRow appends to values those of the write set's row at key.
+func (v *View) decodeWrittenRow(values []value.Value, table *schema.Table, key, written []byte) (_ []value.Value, err error) {
+	var shown []value.Value
+	if isPartialRow(written) {
+		if shown, err = v.readValues(table, key); err != nil {
+			return nil, err
+		}
+	}
+	return splitValues(values, written, shown), nil
+}
+
+// splitValues appends the values of a written row to values, which is empty. shown is needed only for a partial row.
+func splitValues(values []value.Value, written []byte, shown []value.Value) []value.Value {
+	if isPartialRow(written) {
+		written = written[1:]
+	}
+	for reader := wire.NewReader(written); len(reader.Remaining()) > 0; {
+		if reader.Remaining()[0] == unchangedTag {
+			reader.ReadUint8()
+			values = append(values, shown[len(values)])
+		} else {
+			values = append(values, value.Read(&reader))
+		}
+	}
+	return values
+}
+
+// readValues returns the values of the row at key, or nil if no such row is shown.
+func (v *View) readValues(table *schema.Table, key []byte) ([]value.Value, error) {
+	stored, err := kv.GetValue(v.state.Snapshot, kv.GetRowSpace(table.ID).GetKey(key))
+	if !merge.IsShownEncoding(stored) {
+		return nil, err
+	}
+	values, err := merge.NewValueReader(table, nil).Read(key, stored)
+	return values, kv.MarkCorrupt(err)
+}
