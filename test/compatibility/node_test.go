@@ -16,7 +16,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/stretchr/testify/require"
 
-	"meshdb/internal/history"
+	"meshdb/internal/history/historytest"
 	"meshdb/internal/node"
 	"meshdb/internal/sqlengine"
 )
@@ -118,7 +118,7 @@ func (n *testNode) describeLocalState() string {
 		"SELECT * FROM `main@trial`.patients ORDER BY id",
 	)
 	for _, row := range [][2]string{{"patients", "1"}, {"patients", "8"}, {"counters", "1"}} {
-		rowHistory, err := history.GetRowHistory(view, row[0], row[1])
+		rowHistory, err := historytest.GetRowHistory(view, row[0], row[1])
 		require.NoError(n.t, err)
 		text += fmt.Sprintf("> history of %s %s\n", row[0], row[1])
 		for _, event := range rowHistory.Events {
