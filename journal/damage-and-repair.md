@@ -23,9 +23,17 @@ comparison shows only noise.
 A lost manifest cannot be derived from the tables, because the sequence number of an ingested table is only in the manifest.
 So it has a mirror, which is written like the watermark.
 
-A CRC locates one flipped bit in a single pass. In the log that is tried only where the data is known to have been synced, or
-when there is no watermark. Random damage to a 16 KiB block passes for one bit with a probability of 2^17/2^32. So derived
-blocks are rebuilt instead, zeroed sectors and large blocks of rows are excluded, and a corrected table stays reported.
+## Correcting a flipped bit
+
+A CRC locates one flipped bit in a single pass. But random damage to a 16 KiB block passes for one bit with a probability of
+2^17/2^32, and the first version trusted it: a wrong value in a column without an index could then survive `repair`. The seeded
+test's `mimic` damage builds that case from the generator polynomial.
+
+| Option | Result |
+|---|---|
+| Never correct | Safe, but one bit makes rows unreadable on a laptop that is weeks from a peer. Not built. |
+| Confirm by the commits' hashes | Covers only the commit log. Kept for salvage from the write-ahead log. For table blocks it crashed the process in the seeded test: Pebble's columnar decoder uses unchecked pointers, and a falsely corrected block corrupted the heap. |
+| **A second CRC, with another polynomial, of each file as it is written** | Chosen. A false correction must now match 64 bits of checksum. The values are written unsynced, like the watermark, so a missing one costs only the correction. |
 
 ## Repair in place
 

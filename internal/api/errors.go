@@ -12,6 +12,7 @@ import (
 	"meshdb/internal/damage"
 	"meshdb/internal/disk"
 	"meshdb/internal/history"
+	"meshdb/internal/kv"
 	"meshdb/internal/node"
 	"meshdb/internal/peer"
 	"meshdb/internal/sqlengine"
@@ -85,6 +86,7 @@ func classifyError(err error, fallback errorClass) *Error {
 	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return classTooLarge.newError("the request body exceeds the limit of %d bytes", tooLarge.Limit)
 	}
+	err = kv.ExplainDamage(err)
 	for _, entry := range sentinelClasses {
 		for _, sentinel := range entry.sentinels {
 			if errors.Is(err, sentinel) {
@@ -113,4 +115,9 @@ func convertSQLError(sqlError *mysql.SQLError) *Error {
 	converted := class.newError("ERROR %d (%s): %s", sqlError.Num, sqlError.State, sqlError.Message)
 	converted.SQLCode = sqlError.Num
 	return converted
+}
+
+// WriteNotOpen answers a request to a node that is still being opened.
+func WriteNotOpen(writer http.ResponseWriter) {
+	(&call{ResponseWriter: writer}).writeError(classUnavailable.newError("%v: it is opening or migrating its store; its log shows the progress", node.ErrNotReady))
 }

@@ -34,7 +34,7 @@ func (r checkedRegion) isValid(file []byte) bool {
 // findFlippedBit returns the index in file of the one bit whose inversion makes an invalid region valid.
 //
 // CRC-32C never confuses one wrong bit with two. It confuses n random bytes with one wrong bit with a probability
-// of 8n/2^32.
+// of 8n/2^32, so the result needs an independent confirmation.
 func (r checkedRegion) findFlippedBit(file []byte) (bitIndex int, found bool) {
 	if r.overlapsZeroSector(file) {
 		return 0, false
@@ -53,7 +53,7 @@ func (r checkedRegion) findFlippedBit(file []byte) (bitIndex int, found bool) {
 	return 0, false
 }
 
-// overlapsZeroSector detects the usual heavy damage, a lost or unreadable sector, which must not pass for one bit.
+// overlapsZeroSector detects a lost sector. That of a torn write can have held a single set bit.
 func (r checkedRegion) overlapsZeroSector(file []byte) bool {
 	for start := r.start / sectorBytes * sectorBytes; start < r.end && start+sectorBytes <= len(file); start += sectorBytes {
 		if isZero(file[start : start+sectorBytes]) {

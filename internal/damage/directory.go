@@ -7,6 +7,7 @@
 // Invariants:
 //   - The watermark and the manifest's mirror describe only bytes whose fsync has returned. They can lag, but a
 //     crash never makes them report damage.
+//   - A bit is corrected only if a Fingerprint confirms the result.
 //   - A file loses content only after PreserveFiles has kept it.
 package damage
 
@@ -48,6 +49,9 @@ func (d Directory) GetPath(name string) string { return d.FileSystem.PathJoin(d.
 func (d Directory) getPreserved() Directory {
 	return Directory{d.FileSystem, d.GetPath(preservedDirectoryName)}
 }
+
+// IsTable reports whether path names a sorted table.
+func IsTable(path string) bool { return strings.HasSuffix(path, tableSuffix) }
 
 // listFiles returns the sorted names of the files. A directory that does not exist has none.
 func (d Directory) listFiles() ([]string, error) {

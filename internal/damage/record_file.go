@@ -134,27 +134,53 @@ type inspection struct {
 	isCorrected bool
 }
 
-// inspect measures the file, of which syncedBytes were durable, at least. It corrects flipped bits of f.data in
-// the durable part, and beyond it if correctsTail is set.
-func (f recordFile) inspect(syncedBytes int, correctsTail bool) inspection {
+// measure finds the intact part of the file, of which syncedBytes were durable, at least. It clears damaged padding.
+func (f recordFile) measure(syncedBytes int) inspection {
 	result := inspection{syncedBytes: syncedBytes}
 	for _, found := range f.scanChunks(0) {
 		result.syncedBytes = max(result.syncedBytes, found.syncedBytes)
 	}
-	for {
-		found, isValid := f.readChunk(result.validBytes)
-		if isValid {
-			if result.validBytes = min(found.next, len(f.data)); found.isLast {
-				result.recordBytes = result.validBytes
-			}
-			if padding := f.data[found.end:result.validBytes]; found.end < result.syncedBytes && !isZero(padding) {
-				clear(padding)
-				result.isCorrected = true
-			}
-		} else if (correctsTail || result.validBytes < result.syncedBytes) && f.correctChunk(result.validBytes) {
+	for found, isValid := f.readChunk(0); isValid; found, isValid = f.readChunk(result.validBytes) {
+		if result.validBytes = min(found.next, len(f.data)); found.isLast {
+			result.recordBytes = result.validBytes
+		}
+		if padding := f.data[found.end:result.validBytes]; found.end < result.syncedBytes && !isZero(padding) {
+			clear(padding)
 			result.isCorrected = true
+		}
+	}
+	return result
+}
+
+// inspect is measure, after it has corrected the flipped bits of f.data that synced confirms. If lacksWatermark, a
+// last chunk with one flipped bit counts as damaged and not as torn.
+func (f recordFile) inspect(synced Fingerprint, lacksWatermark bool) inspection {
+	result := f.measure(synced.length)
+	if result.validBytes >= synced.length && !lacksWatermark {
+		return result
+	}
+	candidate, hasCandidate := f.proposeCorrection()
+	switch {
+	case hasCandidate && lacksWatermark:
+		result.syncedBytes = max(result.syncedBytes, result.validBytes+1)
+	case hasCandidate && synced.matchesPrefix(candidate.data):
+		copy(f.data, candidate.data[:synced.length])
+		result = f.measure(synced.length)
+		result.isCorrected = true
+	}
+	return result
+}
+
+// proposeCorrection returns a copy of the file without the flipped bits that precede any other damage. It is unconfirmed.
+func (f recordFile) proposeCorrection() (candidate recordFile, isChanged bool) {
+	candidate = recordFile{f.id, bytes.Clone(f.data)}
+	for offset := 0; ; {
+		if found, isValid := candidate.readChunk(offset); isValid {
+			offset = found.next
+		} else if candidate.correctChunk(offset) {
+			isChanged = true
 		} else {
-			return result
+			return candidate, isChanged
 		}
 	}
 }

@@ -2,6 +2,9 @@ package damage
 
 import (
 	"bytes"
+	"crypto/subtle"
+	"encoding/binary"
+	"hash/crc32"
 	"math/rand/v2"
 	"syscall"
 	"testing"
@@ -38,8 +41,20 @@ func TestFlippedBitsOfHeadersPayloadsAndPaddingAreCorrected(t *testing.T) {
 		}
 		damaged := recordFile{file.id, bytes.Clone(file.data)}
 		flipBit(damaged.data, bitIndex)
-		require.Equal(t, recordBytes, damaged.inspect(len(file.data), false).recordBytes, "bit %d", bitIndex)
+		require.Equal(t, recordBytes, damaged.inspect(Fingerprint{}.Extend(file.data), false).recordBytes, "bit %d", bitIndex)
 		require.True(t, bytes.Equal(file.data, damaged.data), "bit %d", bitIndex)
+	}
+}
+
+func TestDamageWithTheChecksumOfOneFlippedBitIsNotCorrected(t *testing.T) {
+	file, _ := encodeLog(t, 100)
+	synced := Fingerprint{}.Extend(file.data)
+	subtle.XORBytes(file.data[50:], file.data[50:], binary.LittleEndian.AppendUint64(nil, crc32.Castagnoli<<1))
+	_, hasCandidate := file.proposeCorrection()
+	require.True(t, hasCandidate)
+	for _, result := range []inspection{file.inspect(synced, false), file.inspect(Fingerprint{}, true)} {
+		require.Zero(t, result.validBytes)
+		require.Positive(t, result.syncedBytes)
 	}
 }
 

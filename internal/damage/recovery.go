@@ -76,7 +76,7 @@ type fileRewrite struct {
 }
 
 func isDataFile(name string) bool {
-	return strings.HasSuffix(name, logSuffix) || strings.HasSuffix(name, tableSuffix)
+	return strings.HasSuffix(name, logSuffix) || IsTable(name)
 }
 
 // planRecovery only reads.
@@ -118,7 +118,7 @@ func (p *recoveryPlan) findLastName(prefix string) (last string) {
 }
 
 // lacksWatermark reports whether nothing says where the durable part of the last record ends.
-func (p *recoveryPlan) lacksWatermark() bool { return len(p.watermark.syncedBytes) == 0 }
+func (p *recoveryPlan) lacksWatermark() bool { return len(p.watermark.synced) == 0 }
 
 func (p *recoveryPlan) checkManifest() error {
 	name, err := atomicfs.ReadMarker(p.directory.FileSystem, p.directory.Path, "manifest")
@@ -137,11 +137,11 @@ func (p *recoveryPlan) checkManifest() error {
 	}
 	stored, storedErr := p.directory.readFile(name)
 	mirror, mirrorErr := p.directory.readFile(mirrorPrefix + name)
-	mirror = mirror[:recordFile{id, mirror}.inspect(0, false).validBytes]
+	mirror = mirror[:recordFile{id, mirror}.measure(0).validBytes]
 	p.manifest = recordFile{id, slices.Concat(mirror, stored[min(len(mirror), len(stored)):])}
+	result := p.manifest.inspect(p.watermark.synced[id], p.lacksWatermark())
 	// A marker names a manifest only after its first record is durable.
-	result := p.manifest.inspect(max(1, p.watermark.syncedBytes[id]), p.lacksWatermark())
-	if result.validBytes < result.syncedBytes {
+	if result.validBytes < max(1, result.syncedBytes) {
 		p.setLoss(p.manifest, result, EffectUnreadable)
 	} else if !bytes.Equal(p.manifest.data, stored) {
 		p.addRewrite(name, p.manifest.data, "restored the manifest from its mirror and checksums")
@@ -170,8 +170,8 @@ func (p *recoveryPlan) findFirstUnflushedLog() (number uint64) {
 // listUnflushedLogs returns, in order, the log files that Pebble will replay and those that it should.
 func (p *recoveryPlan) listUnflushedLogs() []fileID {
 	ids := map[fileID]bool{}
-	for id, syncedBytes := range p.watermark.syncedBytes {
-		ids[id] = syncedBytes > logTrailerBytes
+	for id, synced := range p.watermark.synced {
+		ids[id] = synced.length > logTrailerBytes
 	}
 	for _, name := range p.names {
 		if id, isNamed := parseFileID(name); isNamed {
@@ -205,7 +205,7 @@ func (p *recoveryPlan) checkLogs() error {
 
 // checkLog checks one log file. Pebble syncs and closes each before it creates the next.
 func (p *recoveryPlan) checkLog(file recordFile, isClosed bool) {
-	result := file.inspect(p.watermark.syncedBytes[file.id], p.lacksWatermark())
+	result := file.inspect(p.watermark.synced[file.id], p.lacksWatermark())
 	lacksOnlyTrailer := result.syncedBytes == result.validBytes+logTrailerBytes
 	hasInvalidEnd := isClosed && !file.endsAt(result.validBytes)
 	action := ""

@@ -2,15 +2,14 @@ package damage
 
 import (
 	"context"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 
 	"meshdb/internal/causal"
 )
 
-// ScanEntries calls visit for every intact entry of the tables and the write-ahead log, preserved files
-// included, in no particular order. It needs no manifest, and modifies nothing.
+// ScanEntries calls visit for every intact entry of the tables, and every intact or correctable one of the write-ahead
+// log, preserved files included, in no particular order. It needs no manifest, and modifies nothing.
 func (d Directory) ScanEntries(ctx context.Context, visit func(Entry)) error {
 	for _, directory := range []Directory{d, d.getPreserved()} {
 		names, err := directory.listFiles()
@@ -34,16 +33,30 @@ func (d Directory) scanFile(name string, visit func(Entry)) error {
 		return nil
 	}
 	content, err := d.readFile(name)
-	if strings.HasSuffix(name, tableSuffix) {
+	if IsTable(name) {
 		tableFile(content).scanEntries(visit)
 	} else if id, isNamed := parseFileID(name); isNamed {
-		for _, batch := range (recordFile{id, content}).listRecords() {
-			ScanBatch(batch, visit)
-		}
+		recordFile{id, content}.scanEntries(visit)
 	}
 	return err
 }
 
+func (f recordFile) scanEntries(visit func(Entry)) {
+	intact := map[string]bool{}
+	for _, batch := range f.listRecords() {
+		intact[string(batch)] = true
+		ScanBatch(batch, false, visit)
+	}
+	if candidate, hasCandidate := f.proposeCorrection(); hasCandidate {
+		for _, batch := range candidate.listRecords() {
+			if !intact[string(batch)] {
+				ScanBatch(batch, true, visit)
+			}
+		}
+	}
+}
+
+// scanEntries tries no unconfirmed correction: Pebble's block decoder corrupts memory on malformed input.
 func (t tableFile) scanEntries(visit func(Entry)) {
 	blocks, _, err := t.listBlocks()
 	if err != nil {
@@ -57,18 +70,18 @@ func (t tableFile) scanEntries(visit func(Entry)) {
 }
 
 // ScanBatch calls visit for each entry of an encoded Pebble batch.
-func ScanBatch(batch []byte, visit func(Entry)) {
+func ScanBatch(batch []byte, isUnconfirmed bool, visit func(Entry)) {
 	for reader := batchrepr.Read(batch); ; {
 		kind, key, value, isValid, _ := reader.Next()
 		if !isValid {
 			return
 		}
-		visit(Entry{key, value, kind})
+		visit(Entry{key, value, kind, isUnconfirmed})
 	}
 }
 
 // ReadLastCommit returns the last commit that the directory's node has written, unless the watermark is lost.
 func (d Directory) ReadLastCommit() (_ causal.Dot, isKnown bool, _ error) {
 	stored, err := d.readWatermark()
-	return stored.lastCommit, len(stored.syncedBytes) > 0, err
+	return stored.lastCommit, len(stored.synced) > 0, err
 }

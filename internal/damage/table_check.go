@@ -16,16 +16,14 @@ type TableFault struct {
 	// Keys encloses the unreadable entries, and the intact entry on each side. Pebble can excise it without
 	// reading the damaged part.
 	Keys pebble.KeyRange
-	// Correction is set if one bit explains the damage.
+	// Correction is set if one bit explains the damage, and the table's fingerprint confirms that.
 	Correction *Correction
 }
 
-// Correction is the byte that makes the checksum of a block of BlockBytes valid.
+// Correction is the byte that was written at Offset.
 type Correction struct {
-	Offset, BlockBytes int
-	Value              byte
-	// Entries is the content of the corrected block, if it is a data block.
-	Entries []Entry
+	Offset int
+	Value  byte
 }
 
 // GetTableName returns the name of the file that holds table.
@@ -60,7 +58,12 @@ func (d Directory) CheckTable(table pebble.SSTableInfo) (faults []TableFault, er
 		// Pebble's error can quote keys.
 		faults = append(faults, newTableFault(table, "it is truncated, or its index or footer is invalid"))
 	}
-	for index, region := range slices.Concat(dataBlocks, otherBlocks) {
+	blocks := slices.Concat(dataBlocks, otherBlocks)
+	if !slices.ContainsFunc(blocks, func(region checkedRegion) bool { return !region.isValid(file) }) {
+		return faults, nil
+	}
+	corrections, err := d.findCorrections(file, blocks)
+	for index, region := range blocks {
 		if region.isValid(file) {
 			continue
 		}
@@ -70,11 +73,11 @@ func (d Directory) CheckTable(table pebble.SSTableInfo) (faults []TableFault, er
 		}
 		// A virtual table uses only a part of its file.
 		if bytes.Compare(fault.Keys.Start, fault.Keys.End) < 0 {
-			fault.Correction = file.findCorrection(region)
+			fault.Correction = corrections[region]
 			faults = append(faults, fault)
 		}
 	}
-	return faults, nil
+	return faults, err
 }
 
 // narrowKeys limits keys to the last intact entry in before and the first one in after.
@@ -93,14 +96,19 @@ func (t tableFile) narrowKeys(keys *pebble.KeyRange, before, after []checkedRegi
 	}
 }
 
-func (t tableFile) findCorrection(region checkedRegion) *Correction {
-	bitIndex, found := region.findFlippedBit(t)
-	if !found {
-		return nil
+// findCorrections returns the corrections of blocks, if together they restore a table that was written.
+func (d Directory) findCorrections(file tableFile, blocks []checkedRegion) (map[checkedRegion]*Correction, error) {
+	candidate, corrections := slices.Clone(file), map[checkedRegion]*Correction{}
+	for _, region := range blocks {
+		if bitIndex, isFlipped := candidate.correctBlock(region); isFlipped {
+			corrections[region] = &Correction{Offset: bitIndex / 8, Value: candidate[bitIndex/8]}
+		}
 	}
-	flipBit(t, bitIndex)
-	defer flipBit(t, bitIndex)
-	return &Correction{Offset: bitIndex / 8, BlockBytes: region.end - region.start, Value: t[bitIndex/8], Entries: t.decodeBlock(region)}
+	fingerprints, err := d.readTableFingerprints()
+	if !slices.Contains(fingerprints, Fingerprint{}.Extend(candidate)) {
+		return nil, err
+	}
+	return corrections, err
 }
 
 // CorrectTable applies the Correction of fault in place, so that open readers and hard links see it.

@@ -69,10 +69,23 @@ func (t tableFile) findLeadingBlocks() (blocks []checkedRegion) {
 	return blocks
 }
 
+// correctBlock inverts one bit of an invalid block, if that makes it valid. The result is unconfirmed.
+func (t tableFile) correctBlock(region checkedRegion) (bitIndex int, isFlipped bool) {
+	if region.isValid(t) {
+		return 0, false
+	}
+	if bitIndex, isFlipped = region.findFlippedBit(t); isFlipped {
+		flipBit(t, bitIndex)
+	}
+	return bitIndex, isFlipped
+}
+
 // Entry is a key and value that a file holds. Other entries can have replaced it.
 type Entry struct {
 	Key, Value []byte
 	Kind       pebble.InternalKeyKind
+	// IsUnconfirmed means that a bit was inverted to match the checksum. The entry can be wrong unless it has a hash of its own.
+	IsUnconfirmed bool
 }
 
 // HasValue reports whether the entry sets its key.

@@ -9,7 +9,8 @@ import (
 	"meshdb/internal/causal"
 )
 
-// Tracker maintains the watermark and the manifest's mirror of an open database. It is safe for concurrent use.
+// Tracker maintains the watermark, the manifest's mirror and the tables' fingerprints of an open database. It is
+// safe for concurrent use.
 //
 // It writes them after each fsync of the log or the manifest, but does not sync them: the page cache keeps them
 // exact if the process crashes, and Sync bounds their lag after a power loss. A failed write only adds to the lag,
@@ -27,13 +28,21 @@ type Tracker struct {
 	mirrorFile    vfs.File
 	mirrorID      fileID
 	isDirty       bool
+
+	// fingerprintMutex is separate from mutex, so that no commit waits for an append to fingerprintFile.
+	fingerprintMutex sync.Mutex
+	// fingerprintFile is created by the first RecordTable, from unwrittenFingerprints.
+	fingerprintFile       vfs.File
+	unwrittenFingerprints []byte
 }
 
 // NewTracker returns a tracker, which replaces the stored watermark at the first RecordSync.
 func NewTracker(directory Directory) (*Tracker, error) {
-	stored, err := directory.readWatermark()
-	clear(stored.syncedBytes)
-	return &Tracker{directory: directory, watermark: stored}, err
+	stored, watermarkErr := directory.readWatermark()
+	clear(stored.synced)
+	fingerprints, readErr := directory.readTableFingerprints()
+	live, listErr := directory.encodeLiveFingerprints(fingerprints)
+	return &Tracker{directory: directory, watermark: stored, unwrittenFingerprints: live}, errors.Join(watermarkErr, readErr, listErr)
 }
 
 // SetLastCommit records the last commit that this node has written to the log.
@@ -61,12 +70,25 @@ func (t *Tracker) RecordSync(path string, offset int64, data []byte) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.watermark.syncedBytes[id], t.isDirty = int(offset)+len(data), true
+	t.watermark.synced[id], t.isDirty = t.watermark.synced[id].Extend(data), true
 	if t.watermarkFile == nil {
 		t.watermarkFile = t.createFile(watermarkFileName)
 	}
 	if t.watermarkFile != nil {
 		_, _ = t.watermarkFile.WriteAt(t.watermark.encode(&t.sector), 0)
+	}
+}
+
+// RecordTable records the fingerprint of a complete table.
+func (t *Tracker) RecordTable(fingerprint Fingerprint) {
+	t.fingerprintMutex.Lock()
+	defer t.fingerprintMutex.Unlock()
+	if t.fingerprintFile == nil {
+		t.fingerprintFile = t.createFile(fingerprintFileName)
+	}
+	if t.fingerprintFile != nil {
+		_, _ = t.fingerprintFile.Write(appendFingerprint(t.unwrittenFingerprints, fingerprint))
+		t.unwrittenFingerprints = nil
 	}
 }
 
@@ -102,10 +124,10 @@ func (t *Tracker) RecordRemoval(path string) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	delete(t.watermark.syncedBytes, id)
+	delete(t.watermark.synced, id)
 }
 
-// Sync makes the watermark and the mirror durable, if they have changed. RecordSync of a log file does not wait for it.
+// Sync makes the files durable, if they have changed. RecordSync of a log file does not wait for it.
 func (t *Tracker) Sync() error {
 	t.syncMutex.Lock()
 	defer t.syncMutex.Unlock()
@@ -116,13 +138,16 @@ func (t *Tracker) Sync() error {
 	if !wasDirty {
 		return nil
 	}
-	return applyToFiles(vfs.File.SyncData, t.mirrorFile, watermarkFile)
+	t.fingerprintMutex.Lock()
+	fingerprintFile := t.fingerprintFile
+	t.fingerprintMutex.Unlock()
+	return applyToFiles(vfs.File.SyncData, t.mirrorFile, watermarkFile, fingerprintFile)
 }
 
 // Close syncs and closes the files, after the database is closed.
 func (t *Tracker) Close() {
 	_ = t.Sync()
-	_ = applyToFiles(vfs.File.Close, t.mirrorFile, t.watermarkFile)
+	_ = applyToFiles(vfs.File.Close, t.mirrorFile, t.watermarkFile, t.fingerprintFile)
 }
 
 func applyToFiles(operation func(vfs.File) error, files ...vfs.File) (err error) {
@@ -134,8 +159,8 @@ func applyToFiles(operation func(vfs.File) error, files ...vfs.File) (err error)
 	return err
 }
 
-// WriteCheckpoint calls write, which makes a Pebble checkpoint at path, and gives the checkpoint a watermark and a
-// mirror. It fails with ErrDamaged if the checkpoint lacks a record that was durable before the call.
+// WriteCheckpoint calls write, which makes a Pebble checkpoint at path, and gives the checkpoint a watermark, a
+// mirror and fingerprints. It fails with ErrDamaged if the checkpoint lacks a record that was durable before the call.
 func (t *Tracker) WriteCheckpoint(path string, write func() error) error {
 	t.mutex.Lock()
 	encoded := t.watermark.encode(new([sectorBytes]byte))
@@ -144,7 +169,9 @@ func (t *Tracker) WriteCheckpoint(path string, write func() error) error {
 		return err
 	}
 	checkpoint := Directory{t.directory.FileSystem, path}
-	if err := checkpoint.writeFile(watermarkFileName, encoded); err != nil {
+	fingerprints, readErr := t.directory.readTableFingerprints()
+	live, listErr := checkpoint.encodeLiveFingerprints(fingerprints)
+	if err := errors.Join(readErr, listErr, checkpoint.writeFile(fingerprintFileName, live), checkpoint.writeFile(watermarkFileName, encoded)); err != nil {
 		return err
 	}
 	plan, err := planRecovery(checkpoint)

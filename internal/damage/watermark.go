@@ -14,9 +14,9 @@ const watermarkFileName = "watermark"
 // watermark says how much of the manifest and of each log file is durable, at least. Its encoding fills one sector,
 // so that a device writes it atomically:
 //
-//	watermark = checksum (4 bytes), last commit, (file ID, length)..., zeros
+//	watermark = checksum (4 bytes), last commit, (file ID, fingerprint)..., zeros
 type watermark struct {
-	syncedBytes map[fileID]int
+	synced map[fileID]Fingerprint
 	// lastCommit is the last commit that this disk's node had written to the log. It says what a damaged log held.
 	lastCommit causal.Dot
 }
@@ -25,9 +25,9 @@ type watermark struct {
 func (w watermark) encode(sector *[sectorBytes]byte) []byte {
 	clear(sector[:])
 	encoded := causal.AppendDot(sector[:checksumBytes], w.lastCommit)
-	for _, id := range slices.Backward(slices.Sorted(maps.Keys(w.syncedBytes))) {
-		if len(encoded)+2*binary.MaxVarintLen64 < sectorBytes {
-			encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(id)), uint64(w.syncedBytes[id]))
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(w.synced))) {
+		if len(encoded)+binary.MaxVarintLen64+fingerprintBytes < sectorBytes {
+			encoded = appendFingerprint(binary.AppendUvarint(encoded, uint64(id)), w.synced[id])
 		}
 	}
 	binary.LittleEndian.PutUint32(sector[:], computeStoredChecksum(sector[checksumBytes:]))
@@ -36,7 +36,7 @@ func (w watermark) encode(sector *[sectorBytes]byte) []byte {
 
 // readWatermark returns a watermark without files if the stored one is missing or invalid.
 func (d Directory) readWatermark() (watermark, error) {
-	decoded := watermark{syncedBytes: map[fileID]int{}}
+	decoded := watermark{synced: map[fileID]Fingerprint{}}
 	sector, err := d.readFile(watermarkFileName)
 	if len(sector) != sectorBytes || !(checkedRegion{checksumBytes, sectorBytes, 0}).isValid(sector) {
 		return decoded, err
@@ -44,7 +44,7 @@ func (d Directory) readWatermark() (watermark, error) {
 	reader := wire.NewReader(sector[checksumBytes:])
 	decoded.lastCommit = causal.ReadDot(&reader)
 	for id := reader.ReadUvarint(); id != 0; id = reader.ReadUvarint() {
-		decoded.syncedBytes[fileID(id)] = int(reader.ReadUvarint())
+		decoded.synced[fileID(id)] = readFingerprint(&reader)
 	}
 	return decoded, err
 }

@@ -205,6 +205,8 @@ func (g *Guard) openFile(name string, category vfs.DiskWriteCategory, open func(
 	}
 	if file.writer == writerLog {
 		return &syncedLogFile{guardedFile: file, name: name}, nil
+	} else if damage.IsTable(name) {
+		return &fingerprintedTable{guardedFile: file}, nil
 	}
 	return file, nil
 }

@@ -3,10 +3,11 @@ package disk
 import (
 	"errors"
 	"io"
-	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshdb/internal/damage"
 )
 
 // maxPaddingBytes makes about one single-row commit in 400 extend the file.
@@ -51,7 +52,7 @@ func (g *Guard) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	if active := g.activeLog.Load(); err == nil && active != nil && active.name == name {
 		return filePrefix{file, io.LimitReader(file, active.offset.Load())}, nil
 	}
-	if err == nil && strings.HasSuffix(name, ".sst") {
+	if err == nil && damage.IsTable(name) {
 		return tableFile{file, g, name}, nil
 	}
 	return file, err

@@ -17,22 +17,6 @@ import (
 	"meshdb/internal/damage"
 )
 
-// maxUnhashedBytes keeps the probability that heavier damage passes for one flipped bit below 1 in 8,000.
-const maxUnhashedBytes = 64 << 10
-
-// countUnhashedBytes measures a corrected block without the log, whose commits are verified by their hashes.
-func countUnhashedBytes(correction *damage.Correction) (byteCount int) {
-	if len(correction.Entries) == 0 {
-		return correction.BlockBytes
-	}
-	for _, entry := range correction.Entries {
-		if getGroup(entry.Key[0]) != GroupLog {
-			byteCount += len(entry.Key) + len(entry.Value)
-		}
-	}
-	return byteCount
-}
-
 func (o Options) getDirectory() damage.Directory {
 	return damage.Directory{FileSystem: o.FileSystem, Path: o.Directory}
 }
@@ -40,6 +24,14 @@ func (o Options) getDirectory() damage.Directory {
 // IsDamage reports whether a read has failed because of a damaged table.
 func IsDamage(err error) bool {
 	return err != nil && (pebble.IsCorruptionError(err) || damage.IsMediaError(err) || errors.Is(err, damage.ErrDamaged))
+}
+
+// ExplainDamage replaces Pebble's error for a damaged table, which quotes checksums and keys. It returns any other err as it is.
+func ExplainDamage(err error) error {
+	if !IsDamage(err) || errors.Is(err, damage.ErrDamaged) {
+		return err
+	}
+	return fmt.Errorf("%w, and this request needs an unreadable part of it; retry, and if that fails, stop the node and run `meshdb repair`", damage.ErrDamaged)
 }
 
 // explainOpenError converts an error of pebble.Open that damage has caused, such as a missing table of an
@@ -135,7 +127,7 @@ func (d *DB) CheckTables(ctx context.Context) (removable []damage.TableFault, er
 		d.faultyFiles.Store(fault.File, true)
 		finding := damage.Finding{File: fault.File, Problem: fault.Problem, Effect: damage.EffectReadsFail}
 		switch {
-		case !IsDerived(fault.Keys) && fault.Correction != nil && countUnhashedBytes(fault.Correction) <= maxUnhashedBytes:
+		case !IsDerived(fault.Keys) && fault.Correction != nil:
 			finding.Problem, finding.Effect = fmt.Sprintf("a flipped bit at offset %d was corrected", fault.Correction.Offset), damage.EffectUnverified
 			if err := d.Options.getDirectory().CorrectTable(fault); err != nil {
 				return nil, err
@@ -178,6 +170,15 @@ func (d *DB) findFaults(ctx context.Context) ([]damage.TableFault, error) {
 // ScanDamaged calls visit for every intact entry in the files of a closed database, current or not, in no
 // particular order. The value of a deletion is nil. The arguments are valid during the call.
 func ScanDamaged(ctx context.Context, directory damage.Directory, visit func(target Space, key, value []byte)) error {
+	return ScanCorrected(ctx, directory, func(target Space, key, value []byte, isUnconfirmed bool) {
+		if !isUnconfirmed {
+			visit(target, key, value)
+		}
+	})
+}
+
+// ScanCorrected is ScanDamaged, but also visits the entries with damage.Entry.IsUnconfirmed, which visit must verify.
+func ScanCorrected(ctx context.Context, directory damage.Directory, visit func(target Space, key, value []byte, isUnconfirmed bool)) error {
 	var visitEntry func(damage.Entry)
 	visitEntry = func(entry damage.Entry) {
 		if len(entry.Key) < SpacePrefixLength {
@@ -186,11 +187,11 @@ func ScanDamaged(ctx context.Context, directory damage.Directory, visit func(tar
 		target, key := Space{entry.Key[0], binary.BigEndian.Uint64(entry.Key[1:])}, entry.Key[SpacePrefixLength:]
 		switch {
 		case entry.Kind == pebble.InternalKeyKindDelete:
-			visit(target, key, nil)
+			visit(target, key, nil, entry.IsUnconfirmed)
 		case entry.HasValue() && bytes.Equal(entry.Key, redoKey):
-			damage.ScanBatch(entry.Value, visitEntry)
+			damage.ScanBatch(entry.Value, entry.IsUnconfirmed, visitEntry)
 		case entry.HasValue() && len(entry.Value) > 0:
-			visit(target, key, entry.Value)
+			visit(target, key, entry.Value, entry.IsUnconfirmed)
 		}
 	}
 	return directory.ScanEntries(ctx, visitEntry)

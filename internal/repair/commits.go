@@ -20,6 +20,8 @@ type logEntry struct {
 	headers  []byte
 	// bodies lists the candidates, because a body ID can be reused. The commits' hashes tell which is right.
 	bodies [][]byte
+	// isUnconfirmed is that of damage.Entry. Such headers are usable only if decodeCommits verifies them.
+	isUnconfirmed bool
 }
 
 func (e *logEntry) decodeCommits() []commit.Commit {
@@ -37,21 +39,22 @@ func (r *storeRepair) getCoverage() causal.Coverage {
 
 // loadLogEntries returns the entries that have a commit outside held, by position.
 func (r *storeRepair) loadLogEntries(held causal.Coverage) (entries []*logEntry, err error) {
+	const numberBytes = 8
 	entriesByBodyID := map[uint64][]*logEntry{}
-	entriesErr := kv.ScanDamaged(r.ctx, r.damaged, func(target kv.Space, key, value []byte) {
-		if target != kv.LogSpace || value == nil {
+	entriesErr := kv.ScanCorrected(r.ctx, r.damaged, func(target kv.Space, key, value []byte, isUnconfirmed bool) {
+		if target != kv.LogSpace || len(key) != numberBytes || value == nil {
 			return
 		}
 		// An entry that does not decode has no ranges.
 		segment, bodyID, _ := commitlog.DecodeSegment(value)
 		ranges, _ := commit.DecodeRanges(segment.Headers)
 		if slices.ContainsFunc(ranges, func(stored causal.Range) bool { return stored.Last > held[stored.Epoch] }) {
-			entry := &logEntry{binary.BigEndian.Uint64(key), bytes.Clone(segment.Headers), [][]byte{bytes.Clone(segment.Bodies)}}
+			entry := &logEntry{binary.BigEndian.Uint64(key), bytes.Clone(segment.Headers), [][]byte{bytes.Clone(segment.Bodies)}, isUnconfirmed}
 			entries, entriesByBodyID[bodyID] = append(entries, entry), append(entriesByBodyID[bodyID], entry)
 		}
 	})
-	bodiesErr := kv.ScanDamaged(r.ctx, r.damaged, func(target kv.Space, key, value []byte) {
-		if target == kv.BodySpace {
+	bodiesErr := kv.ScanCorrected(r.ctx, r.damaged, func(target kv.Space, key, value []byte, _ bool) {
+		if target == kv.BodySpace && len(key) == numberBytes {
 			for _, entry := range entriesByBodyID[binary.BigEndian.Uint64(key)] {
 				entry.bodies = append(entry.bodies, bytes.Clone(value))
 			}
@@ -96,7 +99,7 @@ func (r *storeRepair) restoreCommits() error {
 // takeApplicableCommits returns the commits of entry that can follow held, and adds them to it.
 func (r *storeRepair) takeApplicableCommits(entry *logEntry, held causal.Coverage) (applicable []commit.Commit) {
 	commits := entry.decodeCommits()
-	if commits == nil {
+	if commits == nil && !entry.isUnconfirmed {
 		headers, _ := commit.DecodeHeaders(entry.headers)
 		for index := range headers {
 			r.salvageCommit(&commit.Commit{Header: headers[index]})

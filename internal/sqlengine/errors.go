@@ -13,7 +13,9 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	errorkinds "gopkg.in/src-d/go-errors.v1"
 
+	"meshdb/internal/damage"
 	"meshdb/internal/disk"
+	"meshdb/internal/kv"
 	"meshdb/internal/peer"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
@@ -34,6 +36,7 @@ type errorCode struct {
 
 var sentinelCodes = map[error]errorCode{
 	store.ErrSerialization:       {1213, "40001"},
+	damage.ErrDamaged:            {1194, "HY000"},
 	disk.ErrFull:                 {1021, "HY000"},
 	typing.ErrResultOutOfRange:   {1690, "22003"},
 	typing.ErrInvalidDate:        {1525, "HY000"},
@@ -109,7 +112,7 @@ func convertError(err error) error {
 	if err == nil {
 		return nil
 	}
-	return shortenMessage(findErrorCode(sql.UnwrapError(err)))
+	return shortenMessage(findErrorCode(kv.ExplainDamage(sql.UnwrapError(err))))
 }
 
 // trackerPattern matches the ends of go-mysql-server's messages that refer to the issue tracker of its authors.

@@ -121,3 +121,20 @@ func TestSyncThatFindsTheCommitLogDamagedSendsAllRows(t *testing.T) {
 		})
 	}
 }
+
+func TestQueryOfAnUnreadableBlockNamesTheRemedy(t *testing.T) {
+	clinic, laptop := startLaptopWithUnsentNotes(t)
+	laptop.runSQL("INSERT INTO notes (body) SELECT SHA1(CONCAT(a.id, b.id)) FROM notes a, notes b")
+	laptop.stop()
+	paths, err := filepath.Glob(filepath.Join(laptop.Directory, "store", "*.sst"))
+	require.NoError(t, err)
+	getSize := func(path string) int { return len(damagetest.ReadFile(t, vfs.Default, path)) }
+	largest := slices.MaxFunc(paths, func(left, right string) int { return getSize(left) - getSize(right) })
+	// Rows sort last.
+	damagetest.DamageAt(t, vfs.Default, largest, damagetest.MimicFlip, getSize(largest)*3/4)
+	laptop.requireFailure("ERROR 1194 (HY000): a storage file is damaged", "sql", "SELECT MAX(body) FROM notes")
+	laptop.requireFailure("meshdb repair", "export", "notes")
+
+	require.Contains(t, laptop.runCommand("repair", "--peer", clinic.SyncAddress), "No edit is lost.")
+	require.Equal(t, "2550", clinic.runSQL("SELECT COUNT(*) FROM notes"))
+}

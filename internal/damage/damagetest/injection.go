@@ -3,6 +3,9 @@ package damagetest
 
 import (
 	"bytes"
+	"crypto/subtle"
+	"encoding/binary"
+	"hash/crc32"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -23,10 +26,12 @@ const (
 	ZeroSector Kind = "zero"
 	Truncate   Kind = "truncate"
 	Delete     Kind = "delete"
+	// MimicFlip changes five bytes so that their CRC-32C is that of one flipped bit.
+	MimicFlip Kind = "mimic"
 )
 
 // Kinds lists every kind.
-var Kinds = []Kind{FlipBit, ZeroSector, Truncate, Delete}
+var Kinds = []Kind{FlipBit, ZeroSector, Truncate, Delete, MimicFlip}
 
 const sectorBytes = 512
 
@@ -68,6 +73,10 @@ func DamageAt(t testing.TB, fileSystem vfs.FS, path string, kind Kind, offset in
 	case len(content) == 0:
 	case kind == FlipBit:
 		content[offset] ^= 1 << (offset % 7)
+	case kind == MimicFlip:
+		// Adding the generator polynomial leaves a CRC unchanged. This omits its highest term.
+		difference := binary.LittleEndian.AppendUint64(nil, crc32.Castagnoli<<1)
+		subtle.XORBytes(content[offset:], content[offset:], difference)
 	case kind == ZeroSector:
 		start := offset / sectorBytes * sectorBytes
 		clear(content[start:min(start+sectorBytes, len(content))])
