@@ -106,7 +106,8 @@ func connectToServer(directory string, info *runtimeInfo) (*Connection, error) {
 // ConnectInProcess returns a client of an open node, without a socket. Closing the connection closes the node.
 func ConnectInProcess(opened *node.Node) *Connection {
 	listener := &pipeListener{connections: make(chan net.Conn), closed: make(chan struct{})}
-	httpServer := newHTTPServer(opened, api.Options{})
+	httpServer := newHTTPServer(opened.GetLogger())
+	httpServer.attachNode(opened, api.Options{})
 	go httpServer.Serve(listener) //nolint:errcheck // A pipeListener fails only when it is closed.
 	transport := &http.Transport{DialContext: listener.dial}
 	return &Connection{Client: api.NewClient("http://in-process", opened.Token, transport), release: func() error {

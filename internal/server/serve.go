@@ -11,24 +11,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
-	"net/http"
 	"sync"
 	"time"
 
 	"meshdb/internal/api"
-	"meshdb/internal/console"
 	"meshdb/internal/memory"
 	"meshdb/internal/node"
 )
 
-const (
-	// drainTimeout is how long running HTTP requests can continue after a shutdown begins.
-	drainTimeout = 2 * time.Second
-	// shutdownTimeout bounds the whole shutdown. Exiting without one is safe, as after a crash.
-	shutdownTimeout = 20 * time.Second
-)
+// shutdownTimeout bounds the whole shutdown. Exiting without one is safe, as after a crash.
+const shutdownTimeout = 20 * time.Second
 
 // Options configures Serve.
 type Options struct {
@@ -56,20 +49,23 @@ func Serve(ctx context.Context, options Options) error {
 	}
 	defer listeners.close()
 	options.Node.SyncListener = listeners.sync
+	httpServer, failures := newHTTPServer(options.Node.Logger), make(chan error, 2)
+	go func() { failures <- httpServer.Serve(listeners.getHTTPListener()) }()
 	served, err := OpenExclusively(ctx, options.Node, node.Open)
 	if err != nil {
+		httpServer.abort()
 		return err
 	}
-	httpServer := newHTTPServer(served, options.API)
 	announcement := newAnnouncement(options.Node.Directory)
 	if err = served.StartCollector(options.Retention); err == nil {
 		err = announcement.publish(listeners.describe())
 	}
 	if err == nil {
+		httpServer.attachNode(served, options.API)
 		idleContext, stopReleasing := context.WithCancel(ctx)
 		var releasing sync.WaitGroup
 		releasing.Go(func() { memory.ReleaseWhenIdle(idleContext, served.Store.ReleaseMemory) })
-		err = acceptUntilDone(ctx, served, httpServer, listeners)
+		err = acceptUntilDone(ctx, served, listeners, failures)
 		stopReleasing()
 		releasing.Wait()
 	}
@@ -94,9 +90,7 @@ func (o Options) validate() error {
 	return nil
 }
 
-func acceptUntilDone(ctx context.Context, served *node.Node, httpServer *httpServer, listeners *listeners) error {
-	failures := make(chan error, 2)
-	go func() { failures <- httpServer.Serve(listeners.getHTTPListener()) }()
+func acceptUntilDone(ctx context.Context, served *node.Node, listeners *listeners, failures chan error) error {
 	go func() { failures <- served.Engine.Serve(readinessGate{listeners.sql, served}, listeners.tlsConfig) }()
 	served.GetLogger().Info("serving", "node", served.Identity.GetName(), "version", node.GetVersion(),
 		"sql", listeners.sql.Addr().String(), "http", listeners.describe().URL, "sync", listeners.sync.Addr().String())
@@ -122,39 +116,4 @@ func shutDown(served *node.Node, httpServer *httpServer, announcement *announcem
 	case <-time.After(shutdownTimeout):
 		return fmt.Errorf("the shutdown did not finish in %s; every acknowledged commit is durable", shutdownTimeout)
 	}
-}
-
-// httpServer serves a node's API and console.
-type httpServer struct {
-	http.Server
-	api            *api.Server
-	cancelRequests context.CancelFunc
-}
-
-func newHTTPServer(served *node.Node, options api.Options) *httpServer {
-	ctx, cancel := context.WithCancel(context.Background())
-	handler := api.NewServer(served, options)
-	return &httpServer{api: handler, cancelRequests: cancel, Server: http.Server{
-		Handler:           console.NewHandler(handler),
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    64 << 10,
-		ErrorLog:          slog.NewLogLogger(served.GetLogger().Handler(), slog.LevelWarn),
-	}}
-}
-
-// stop lets running requests finish for drainTimeout, and then aborts them.
-func (s *httpServer) stop() {
-	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
-	defer cancel()
-	_ = s.Shutdown(ctx)
-	s.abort()
-}
-
-// abort returns once no request uses the node.
-func (s *httpServer) abort() {
-	s.cancelRequests()
-	_ = s.Close()
-	s.api.Close()
 }
