@@ -28,6 +28,13 @@ Each node copies them once, at its upgrade. An administrator signs its copy, wit
 administrators upgraded on different days merge, and an old backup undoes no `DROP USER`. It signs before its first link or bundle, not
 when it opens: otherwise `verify` on a backup would change its commit set.
 
+## Enrolments
+
+A modified laptop could delete its own enrolment, after which only its inviter could revoke it, or delete a revocation of format 1. Both
+values carry their own signatures, so an immutable copy needs no new one. An enrolment keeps its mutable setting too, because a join that
+starts over must replace the node key. What remains: where one invitation was redeemed twice, a member can choose which of the two keys
+counts, and the other node must be invited again.
+
 ## Passwords
 
 `caching_sha2_password` is the only salted scheme that ordinary clients speak. `CREATE USER` with 100,000 rounds took 38 ms. The library

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,9 +56,12 @@ func TestAccountChangesNeedAnAdministratorsSignature(t *testing.T) {
 	records, err := view.ListSettings("immutable/")
 	view.Release()
 	require.NoError(t, err)
-	require.Len(t, records, 4)
+	require.Len(t, records, 6)
 	for key, value := range records {
 		laptop.commitUnchecked(commit.Setting{Key: key}) // deletes the record
+		if strings.HasPrefix(key, enrolmentCopyPrefix) {
+			continue
+		}
 		var signed struct{ Content accountChange }
 		require.NoError(t, json.Unmarshal(value, &signed))
 		if writes := signed.Content.Writes; len(writes) > 0 && len(writes[0].Value) > 0 {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/commit"
 )
 
 // enrolledKeyPrefix, with an enrolment's setting key, marks locally that this disk has started to commit it.
@@ -132,7 +133,8 @@ func (n *Network) recordEnrolment(accepted *chain) error {
 	}
 	// The mark goes first: after a crash, an enrolment without it could never be repeated.
 	if err = n.store.SetLocal(enrolledKeyPrefix+getEnrolmentKey(leaf), []byte{1}, true); err == nil {
-		_, err = n.commitSetting(n.lifetime, accepted.getIssuer().name, "Enrol "+leaf.name, getEnrolmentKey(leaf), accepted.encode())
+		enrolment := commit.Setting{Key: getEnrolmentKey(leaf), Value: accepted.encode()}
+		_, err = n.commitSettings(n.lifetime, accepted.getIssuer().name, "Enrol "+leaf.name, commit.NewImmutableSetting(categoryEnrolment, enrolment.Value), enrolment)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNotRecorded, err)

@@ -71,8 +71,8 @@ func (n *Network) saveInheritedAccounts(writes []accountWrite) error {
 // publishInheritedAccounts precedes each transfer of commits to another node. Until the first one, an upgrade leaves
 // the commit set as it was. After a failure, which must not prevent a sync, the next transfer tries again.
 func (n *Network) publishInheritedAccounts() {
-	if err := n.signInheritedAccounts(); err != nil && !errors.Is(err, ErrNotAdministrator) {
-		n.logger.Error("signing the accounts of format 1 failed", "error", err)
+	if err := errors.Join(n.signInheritedAccounts(), n.commitMissingCopies()); err != nil && !errors.Is(err, ErrNotAdministrator) {
+		n.logger.Error("publishing the accounts and membership of format 1 failed", "error", err)
 	}
 }
 

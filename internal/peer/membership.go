@@ -36,6 +36,8 @@ type membership struct {
 	accountChanges map[string]*accountChange // by ID
 	// records lets the next membership verify only the settings that changed.
 	records map[settingText]membershipRecord
+	// missingCopies lists the immutable copies that the settings lack; see record_copies.go.
+	missingCopies []commit.Setting
 }
 
 type settingText struct{ key, value string }
@@ -62,7 +64,7 @@ func (n *Network) getMembership() (*membership, error) {
 		return previous, nil
 	}
 	settings := map[string][]byte{}
-	for _, prefix := range []string{settingPrefix, commit.GetImmutablePrefix(categoryRevocation), commit.GetImmutablePrefix(categoryAccount)} {
+	for _, prefix := range []string{settingPrefix, enrolmentCopyPrefix, commit.GetImmutablePrefix(categoryRevocation), commit.GetImmutablePrefix(categoryAccount)} {
 		listed, err := view.ListSettings(prefix)
 		if err != nil {
 			return nil, fmt.Errorf("reading the membership: %w", err)
@@ -77,9 +79,10 @@ func (n *Network) getMembership() (*membership, error) {
 		accountChanges: map[string]*accountChange{},
 	}
 	verifier := newRecordVerifier(&founder)
-	for key, value := range settings {
+	// In this order, an enrolment precedes its copies.
+	for _, key := range slices.Backward(slices.Sorted(maps.Keys(settings))) {
 		// Failing here would disconnect the node permanently, since a commit is immutable.
-		if err := loaded.addSetting(verifier, key, value, previous); err != nil {
+		if err := loaded.addSetting(verifier, key, settings[key], previous); err != nil {
 			n.logger.Error("ignoring an invalid membership setting", "key", key, "error", err)
 		}
 	}
@@ -88,6 +91,7 @@ func (n *Network) getMembership() (*membership, error) {
 			loaded.newest[name] = enrolled
 		}
 	}
+	loaded.missingCopies = loaded.listMissingCopies(settings)
 	n.membership.Store(loaded)
 	return loaded, nil
 }
@@ -96,6 +100,13 @@ func (m *membership) addSetting(verifier recordVerifier, key string, value []byt
 	if name, isAddress := strings.CutPrefix(key, addressPrefix); isAddress {
 		m.addresses[name] = string(value)
 		return nil
+	}
+	if strings.HasPrefix(key, enrolmentCopyPrefix) {
+		copied, err := decodeChain(value)
+		if err != nil || m.enrolments[getEnrolmentKey(copied.getLeaf())] != nil {
+			return err
+		}
+		key = getEnrolmentKey(copied.getLeaf())
 	}
 	text := settingText{key, string(value)}
 	record, isVerified := previous.records[text]
@@ -226,13 +237,13 @@ func (n *Network) publishAddress() error {
 	if err != nil || members.addresses[name] == n.advertisedAddress {
 		return err
 	}
-	_, err = n.commitSetting(n.lifetime, name, "Set the address of "+name, addressPrefix+name, []byte(n.advertisedAddress))
+	_, err = n.commitSettings(n.lifetime, name, "Set the address of "+name, commit.Setting{Key: addressPrefix + name, Value: []byte(n.advertisedAddress)})
 	return err
 }
 
-func (n *Network) commitSetting(ctx context.Context, author, message, key string, value []byte) (causal.Dot, error) {
+func (n *Network) commitSettings(ctx context.Context, author, message string, settings ...commit.Setting) (causal.Dot, error) {
 	result, err := n.store.Begin().Commit(ctx, store.CommitOptions{
-		Kind: commit.KindMembership, Author: author, Message: message, Settings: []commit.Setting{{Key: key, Value: value}},
+		Kind: commit.KindMembership, Author: author, Message: message, Settings: settings,
 	})
 	return result.Commit, err
 }

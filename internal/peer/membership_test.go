@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/commit"
 )
 
 const year = 365 * 24 * time.Hour
@@ -298,7 +300,7 @@ func TestMembershipSettingsNeedAnAdministratorsSignature(t *testing.T) {
 		revocationPrefix + "server/1": {1},
 		getEnrolmentKey(&unsigned):    founder.network.identity.chain.extend(unsigned).encode(),
 	} {
-		_, err := laptop.network.commitSetting(t.Context(), "root", "", key, value)
+		_, err := laptop.network.commitSettings(t.Context(), "root", "", commit.Setting{Key: key, Value: value})
 		require.NoError(t, err)
 	}
 	laptop.syncWith(founder)

@@ -90,5 +90,5 @@ func (n *Network) Revoke(ctx context.Context, name, author string) (causal.Dot, 
 		Name: name, MinGeneration: members.getGeneration(name) + 1,
 		KeptKeys: members.listIssuedKeys(name), KeptAccountChanges: members.listSignedChangeIDs(name),
 	})
-	return n.commitSetting(ctx, author, "Revoke "+name, setting.Key, setting.Value)
+	return n.commitSettings(ctx, author, "Revoke "+name, setting)
 }
