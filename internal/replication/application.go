@@ -22,9 +22,12 @@ type application struct {
 	takenCount int // belongs to the task until it finishes
 }
 
-// takeBatches returns the offered batches that no earlier call returned.
+// takeBatches returns the offered batches that no earlier call returned, up to the first abbreviated one.
 func (a *application) takeBatches() []commit.Batch {
 	batches := (*a.offered.Load())[a.takenCount:]
+	if index := slices.IndexFunc(batches, isAbbreviated); index >= 0 {
+		batches = batches[:index:index]
+	}
 	a.takenCount += len(batches)
 	return batches
 }
@@ -36,7 +39,10 @@ func (m *Machine) startApplying(selected []*pendingSegment) {
 	var result commit.ApplyResult
 	var err error
 	m.startTask(func(ctx context.Context) {
-		result, err = m.replica.ApplyArriving(ctx, started.takeBatches(), started.takeBatches)
+		var batches []commit.Batch
+		if batches, err = started.takeFirstBatches(ctx, m.replica); err == nil {
+			result, err = m.replica.ApplyArriving(ctx, batches, started.takeBatches)
+		}
 	}, func() {
 		m.applying, m.isolatedCount = nil, max(0, m.isolatedCount-1)
 		m.mayDecode, m.mayApply = true, true

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -171,6 +172,10 @@ func listDots(coverage causal.Coverage) (dots []causal.Dot) {
 // reject ends the link that delivered an unusable segment, and drops what is left of it.
 func (m *Machine) reject(rejected *request, cause error) {
 	m.abandonRequests(func(pending *request) bool { return pending.link == rejected.link && pending.order >= rejected.order }, true)
+	if errors.Is(cause, errExpansion) {
+		m.abbreviationRetryAt = m.now + abbreviationRetryDelay // the commits are requested again, with full keys
+		return
+	}
 	// The sender of a relayed segment has not verified it. Its commits will be requested from a log.
 	if rejected.relayed == nil {
 		m.Abort(rejected.link, cause)

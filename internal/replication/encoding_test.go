@@ -38,6 +38,7 @@ var (
 		&Block{BlockID{5, 0}, 8, []byte("block")},
 		&Referral{"laptop:7470"},
 		&PendingHistory{[]causal.Range{{Epoch: 3, First: 1, Last: 4}}},
+		&AbbreviationRequest{1, 5, true},
 	}
 )
 

@@ -55,6 +55,9 @@ type Machine struct {
 	relay
 	random *rand.Rand
 
+	abbreviations abbreviationCache
+	abbreviationRequester
+
 	sharedReads    []*sharedRead // oldest first
 	exports        []*export
 	snapshotImport *snapshotImport // nil unless a snapshot is being received
@@ -184,6 +187,8 @@ func (m *Machine) dispatch(link *Link, message Message) error {
 		return link.receiveLogRequest(message)
 	case *SnapshotRequest:
 		return link.receiveSnapshotRequest(message)
+	case *AbbreviationRequest:
+		link.receiveAbbreviationRequest(message)
 	case *Cancel:
 		link.receiveCancel(message)
 	case *Data:
@@ -235,6 +240,7 @@ func (m *Machine) Advance(now time.Duration) Output {
 	m.scheduleStaging()
 	m.scheduleBackfill()
 	m.trimCache()
+	m.abbreviateResponses()
 	for _, link := range m.links {
 		m.acceptOffers()
 		m.requestOffered(link)

@@ -17,13 +17,15 @@ type receiver struct {
 	receivedBacklogBytes        int64 // since the last complete checkpoint
 	// bufferedBytes counts whole items that wait to be decoded or staged.
 	bufferedBytes int
+	hasBeenFast   bool // see considerAbbreviation
 }
 
 // assembly is the item of one response that is arriving.
 type assembly struct {
 	item *partialItem
 	// resumable is the item that the request offered to resume.
-	resumable *partialItem
+	resumable    *partialItem
+	abbreviation requestAbbreviation
 }
 
 // partialItem is the start of a segment or snapshot chunk.
@@ -45,7 +47,7 @@ func (l *Link) receiveData(data *Data) error {
 	if answered := l.findUnanswered(data.ID); answered != nil {
 		item, err := l.assembleItem(&answered.assembly, data)
 		answered.remainingBytes = int64(data.FollowingBytes+data.Length-data.Offset) - int64(len(data.Bytes))
-		if item == nil {
+		if l.considerAbbreviation(answered, len(data.Bytes)); item == nil {
 			return err
 		}
 		return l.receiveSegment(answered, item, data.Digest)
@@ -122,6 +124,9 @@ func (l *Link) getResumePoint(a *assembly) ResumePoint {
 }
 
 func (l *Link) receiveSegment(answered *request, item []byte, digest uint64) error {
+	if isDictionary, err := answered.receiveDictionary(item, digest); isDictionary {
+		return err
+	}
 	if _, err := answered.addSegment(item, digest); err != nil {
 		return err
 	}
@@ -136,7 +141,7 @@ func (l *Link) receiveSegment(answered *request, item []byte, digest uint64) err
 
 // addSegment adds the segment in item, which must hold the request's next commits.
 func (r *request) addSegment(item []byte, digest uint64) (_ *pendingSegment, err error) {
-	arrived := &pendingSegment{request: r, batch: commit.Batch{Segment: SplitSegment(item)}, item: item, digest: digest, arrivedAt: r.link.machine.now}
+	arrived := &pendingSegment{request: r, batch: r.newBatch(item), item: item, digest: digest, arrivedAt: r.link.machine.now}
 	if arrived.ranges, err = commit.DecodeRanges(arrived.batch.Segment.Headers); err != nil {
 		return nil, err
 	}

@@ -87,7 +87,7 @@ func (m *Machine) relayLogSegment(arrived *pendingSegment) {
 	offer := Offer{Digest: arrived.digest, Length: uint64(len(arrived.item)), Rank: m.lastRank + 1, Ranges: arrived.ranges, Dependencies: arrived.dependencies}
 	isLarge := arrived.request.hasLargeSegment || len(arrived.item) > maxSmallResponseBytes
 	arrived.request.hasLargeSegment = isLarge
-	if !isLarge || !offer.isWithinLimits() || !slices.ContainsFunc(m.links, func(link *Link) bool { return link.lacksAll(offer.Ranges) }) {
+	if !isLarge || arrived.batch.Segment.IsAbbreviated() || !offer.isWithinLimits() || !slices.ContainsFunc(m.links, func(link *Link) bool { return link.lacksAll(offer.Ranges) }) {
 		return
 	}
 	m.withdrawRelayed(m.relayed[offer.Digest])

@@ -136,6 +136,7 @@ func (r *request) assign(link *Link) {
 	ranges := slices.Collect(maps.Values(r.missing))
 	causal.SortRanges(ranges)
 	link.send(&LogRequest{ID: r.id, Order: r.order, Ranges: ranges, Resume: link.getResumePoint(&r.assembly)})
+	r.resumeAbbreviation()
 }
 
 // unassign ends the LogRequest, if there is one. The missing commits stay claimed.
@@ -145,6 +146,7 @@ func (r *request) unassign() {
 	}
 	if len(r.missing) > 0 {
 		r.link.keepPartialItem(&r.assembly)
+		r.keepDictionary()
 		r.link.send(&Cancel{ID: r.id})
 	}
 	if len(r.missing) > 0 || r.isBulk {

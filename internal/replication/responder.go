@@ -26,10 +26,11 @@ type item struct {
 	bytes       []byte
 	digest      uint64
 	commitCount int64
+	isFinal     bool // no abbreviation will replace it
 }
 
 func newItem(encoded []byte, commitCount int64) item {
-	return item{encoded, xxhash.Sum64(encoded), commitCount}
+	return item{bytes: encoded, digest: xxhash.Sum64(encoded), commitCount: commitCount}
 }
 
 // itemSource yields the items of one response.
@@ -47,9 +48,10 @@ type itemSource interface {
 }
 
 type response struct {
-	id, order uint64
-	resume    ResumePoint
-	source    itemSource
+	id, order    uint64
+	resume       ResumePoint
+	source       itemSource
+	abbreviation *responseAbbreviation // nil unless the peer has asked for it
 	// items holds what is read and not sent, and offset the sent part of the first.
 	items                             []item
 	offset, queuedBytes               int
@@ -162,7 +164,7 @@ func (l *Link) sendData(current *response) {
 	l.send(&Data{
 		ID: current.id, Digest: sent.digest, Length: uint64(len(sent.bytes)), Offset: uint64(current.offset),
 		SentAtMillis:   l.machine.getTimestamp(),
-		FollowingBytes: uint64(unreadBytes) + uint64(current.queuedBytes-len(sent.bytes)),
+		FollowingBytes: current.abbreviation.estimateSentBytes(unreadBytes) + uint64(current.queuedBytes-len(sent.bytes)),
 		Bytes:          sent.bytes[current.offset : current.offset+length],
 	})
 	l.sentBytes += uint64(length)

@@ -1,0 +1,169 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"meshdb/internal/commit"
+)
+
+// AbbreviationRequest allows abbreviated segments in the rest of the response to a LogRequest.
+type AbbreviationRequest struct {
+	ID uint64
+	// Dictionary is the digest of the dictionary item that the sender has from an interrupted response, or zero.
+	Dictionary uint64
+	// IsWithdrawn cancels an earlier request, on a link that has turned out to be fast.
+	IsWithdrawn bool
+}
+
+func (m *AbbreviationRequest) code(c *coder) {
+	c.codeNumber(&m.ID)
+	c.codeDigest(&m.Dictionary)
+	c.codeFlag(&m.IsWithdrawn)
+}
+
+const (
+	// A response is abbreviated if less than maxAbbreviationRate bytes a second arrive for abbreviationPeriod. One
+	// core abbreviates about as much.
+	maxAbbreviationRate = 1_500_000
+	abbreviationPeriod  = 400 * time.Millisecond
+	// It must also have minAbbreviatedDuration left, so that it saves more time than its last expansion takes.
+	minAbbreviatedDuration = 3 * time.Second
+	// Abbreviated segments are not relayed, so neighbours get them up to maxBatchDelay later. A response that has
+	// minUnrelayedDuration left saves more than that.
+	minUnrelayedDuration = 8 * maxBatchDelay
+	// After a failed expansion, a node requests only stored segments for abbreviationRetryDelay.
+	abbreviationRetryDelay = 10 * time.Minute
+)
+
+// errExpansion marks the failure of an Apply that had abbreviated segments, before it reached the store.
+var errExpansion = errors.New("expanding abbreviated segments")
+
+// receivedDictionary is a dictionary and the digest of its item.
+type receivedDictionary struct {
+	decoded *commit.Dictionary
+	digest  uint64
+}
+
+// requestAbbreviation is the part of a request's state that decides whether to send an AbbreviationRequest.
+type requestAbbreviation struct {
+	isRequested, isWithdrawn bool
+	byteCount                int
+	measuredSince            time.Duration
+	measuredSinceByte        uint64
+	dictionary               receivedDictionary
+}
+
+// abbreviationRequester is what a machine remembers of earlier abbreviated responses.
+type abbreviationRequester struct {
+	abbreviationRetryAt time.Duration
+	interrupted         interruptedAbbreviation
+}
+
+// interruptedAbbreviation lets the next request to member continue without measuring the link or receiving the dictionary.
+type interruptedAbbreviation struct {
+	member     string
+	dictionary receivedDictionary
+	expiresAt  time.Duration
+}
+
+// measureRate returns the bytes a second of the period that has just ended, or 0. The link is the bottleneck once slow
+// start has ended, unless the buffer is filling.
+func (l *Link) measureRate(state *requestAbbreviation) (rate float64) {
+	if !l.hasEndedSlowStart || state.measuredSince != 0 && l.machine.now < state.measuredSince+abbreviationPeriod {
+		return 0
+	}
+	if state.measuredSince != 0 && l.bufferedBytes < maxBufferedBytes/2 {
+		rate = float64(l.receivedBytes-state.measuredSinceByte) / (l.machine.now - state.measuredSince).Seconds()
+	}
+	state.measuredSince, state.measuredSinceByte = l.machine.now, l.receivedBytes
+	return rate
+}
+
+// considerAbbreviation is called for each Data of answered, with its length.
+func (l *Link) considerAbbreviation(answered *request, byteCount int) {
+	m, state := l.machine, &answered.abbreviation
+	state.byteCount += byteCount
+	rate, averageRate := l.measureRate(state), float64(state.byteCount)/max(m.now-answered.sentAt, abbreviationPeriod).Seconds()
+	// A fast link also delivers little in a period in which either node is busy, so one fast period decides.
+	if l.hasBeenFast = l.hasBeenFast || max(rate, averageRate) > maxAbbreviationRate; l.hasBeenFast && state.isRequested && !state.isWithdrawn {
+		state.isWithdrawn = true
+		l.send(&AbbreviationRequest{ID: answered.id, IsWithdrawn: true})
+	}
+	if _, hasRows := m.replica.(Abbreviator); !hasRows || rate == 0 || l.hasBeenFast || state.isRequested || answered.isBulk {
+		return
+	}
+	minDuration, missing := minAbbreviatedDuration, slices.Collect(maps.Values(answered.missing))
+	if slices.ContainsFunc(m.links, func(other *Link) bool { return !other.options.IsOneShot && other.lacksAll(missing) }) {
+		minDuration = minUnrelayedDuration
+	}
+	if float64(answered.remainingBytes) >= max(rate*minDuration.Seconds(), readAheadBytes/2) {
+		answered.requestAbbreviation()
+	}
+}
+
+func (r *request) requestAbbreviation() {
+	if m := r.link.machine; m.now >= m.abbreviationRetryAt {
+		r.abbreviation.isRequested = true
+		r.link.send(&AbbreviationRequest{ID: r.id, Dictionary: r.abbreviation.dictionary.digest})
+	}
+}
+
+// keepDictionary is called when a response is interrupted.
+func (r *request) keepDictionary() {
+	if m, state := r.link.machine, &r.abbreviation; state.dictionary.decoded != nil && !state.isWithdrawn {
+		m.interrupted = interruptedAbbreviation{r.link.options.Member, state.dictionary, m.now + resumeTimeout}
+	}
+}
+
+// resumeAbbreviation is called after sending a LogRequest.
+func (r *request) resumeAbbreviation() {
+	if m := r.link.machine; m.now < m.interrupted.expiresAt && m.interrupted.member == r.link.options.Member {
+		r.abbreviation.dictionary, m.interrupted = m.interrupted.dictionary, interruptedAbbreviation{}
+		r.requestAbbreviation()
+	}
+}
+
+// receiveDictionary takes item if it is a dictionary, which is a segment without headers.
+func (r *request) receiveDictionary(item []byte, digest uint64) (isDictionary bool, err error) {
+	segment, received := SplitSegment(item), &r.abbreviation.dictionary
+	if !r.abbreviation.isRequested || len(segment.Headers) > 0 {
+		return false, nil
+	}
+	received.digest = digest
+	received.decoded, err = commit.DecodeDictionary(segment.Bodies)
+	return true, err
+}
+
+// newBatch returns the segment in item. Without a dictionary, the store refuses an abbreviated one.
+func (r *request) newBatch(item []byte) commit.Batch {
+	batch := commit.Batch{Segment: SplitSegment(item)}
+	if batch.Segment.IsAbbreviated() && canAbbreviate(batch.Segment) {
+		batch.Dictionary = r.abbreviation.dictionary.decoded
+	}
+	return batch
+}
+
+func isAbbreviated(batch commit.Batch) bool { return batch.Dictionary != nil }
+
+// takeFirstBatches returns the batches with which an Apply starts. If some are abbreviated, it takes as many as can be
+// held decoded, and expands them.
+func (a *application) takeFirstBatches(ctx context.Context, replica Replica) ([]commit.Batch, error) {
+	offered, count := *a.offered.Load(), 0
+	for decodedBytes := 0; count < len(offered) && decodedBytes < maxAbbreviatedBytes; count++ {
+		decodedBytes += offered[count].GetDecodedBytes()
+	}
+	if !slices.ContainsFunc(offered[:count], isAbbreviated) {
+		return a.takeBatches(), nil
+	}
+	a.takenCount = count
+	batches, err := replica.(Abbreviator).ExpandBatches(ctx, offered[:count])
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errExpansion, err)
+	}
+	return batches, nil
+}
