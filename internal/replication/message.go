@@ -86,8 +86,9 @@ type SnapshotRequest struct {
 	// Staged lists interrupted transfers, of which the receiver continues one if it still can.
 	Staged []snapshot.Progress
 	// Parts describes one of them, for a receiver that cannot.
-	Parts  []snapshot.Part
-	Resume ResumePoint
+	Parts         []snapshot.Part
+	NeedsFullKeys bool
+	Resume        ResumePoint
 }
 
 // Cancel ends a request. For a snapshot it is also sent after the last chunk is durable.
@@ -199,6 +200,7 @@ func (m *SnapshotRequest) code(c *coder) {
 		c.codeFlag(&part.LacksRowHistory)
 	})
 	c.requireValid(len(m.Parts) <= snapshot.MaxPartCount)
+	c.codeFlag(&m.NeedsFullKeys)
 	c.codeResumePoint(&m.Resume)
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // Replica is what a machine needs of a store; the methods of statesync.Replica document them.
-// The machine itself calls only GetGraph and GetGaps. The other methods are called by Task.Run, possibly concurrently.
+// The machine itself calls only GetGraph, GetGaps and NeedsFullKeys. The other methods are called by Task.Run, possibly concurrently.
 type Replica interface {
 	GetGraph() *causal.Graph
 	ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) error
@@ -21,6 +21,7 @@ type Replica interface {
 	NewSnapshotExporter(request snapshot.Request) (snapshot.Exporter, error)
 	ListStagedSnapshots() []snapshot.Progress
 	ListSnapshotParts() []snapshot.Part
+	NeedsFullKeys() bool
 	StageSnapshotChunk(chunk []byte) (snapshot.Progress, error)
 	JoinSnapshot(ctx context.Context, id snapshot.ID) (snapshot.JoinResult, error)
 	DiscardSnapshot(id snapshot.ID) error

@@ -88,7 +88,8 @@ func (s *snapshotSource) openExport(link *Link) bool {
 func (s *snapshotSource) readItem(ctx context.Context) (_ item, _ bool, err error) {
 	open := s.export
 	if open.exporter == nil {
-		if open.exporter, err = s.replica.NewSnapshotExporter(snapshot.Request{Base: open.peer, CanBackfill: true, Parts: s.request.Parts}); err != nil {
+		request := snapshot.Request{Base: open.peer, CanBackfill: true, NeedsFullKeys: s.request.NeedsFullKeys, Parts: s.request.Parts}
+		if open.exporter, err = s.replica.NewSnapshotExporter(request); err != nil {
 			return item{}, false, err
 		}
 		open.commitCount = causal.CountCommits(open.exporter.GetCoverage().ListMissing(open.peer))

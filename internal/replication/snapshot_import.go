@@ -50,7 +50,9 @@ func (m *Machine) startImport(link *Link) {
 		} else if !started.isStopped {
 			m.lastRequestID++
 			started.requestID = m.lastRequestID
-			link.send(&SnapshotRequest{ID: started.requestID, Staged: staged, Parts: parts, Resume: link.getResumePoint(&started.assembly)})
+			link.send(&SnapshotRequest{
+				ID: started.requestID, Staged: staged, Parts: parts, NeedsFullKeys: m.replica.NeedsFullKeys(), Resume: link.getResumePoint(&started.assembly),
+			})
 		}
 	})
 }
@@ -89,6 +91,9 @@ func (m *Machine) joinSnapshot(id snapshot.ID) {
 	var err error
 	m.startTask(func(ctx context.Context) {
 		if result, err = m.replica.JoinSnapshot(ctx, id); errors.Is(err, snapshot.ErrInvalid) || errors.Is(err, commit.ErrHashMismatch) {
+			if errors.Is(err, snapshot.ErrKeyMismatch) {
+				err = nil // the link requests the rows again, with their keys
+			}
 			err = errors.Join(err, m.replica.DiscardSnapshot(id))
 		}
 	}, func() {

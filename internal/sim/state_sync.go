@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"meshdb/internal/causal"
@@ -21,6 +22,9 @@ func (o observedReplica) JoinSnapshot(ctx context.Context, id snapshot.ID) (snap
 	o.node.paths["state sync that continued an interrupted one"] += max(0, partCount-1)
 	result, err := o.Replica.JoinSnapshot(ctx, id)
 	o.node.logStep("state sync: %+v, %v", result, err)
+	if errors.Is(err, snapshot.ErrKeyMismatch) {
+		o.node.paths["state sync repeated with full keys"]++
+	}
 	if result.CommitCount > 0 && len(o.node.durable) > 0 {
 		o.node.paths["state sync over a link into a node with data"]++
 	} else if result.CommitCount > 0 {

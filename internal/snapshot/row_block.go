@@ -7,7 +7,8 @@ import (
 	"fmt"
 	"slices"
 
-	"meshdb/internal/causal"
+	"github.com/cespare/xxhash/v2"
+
 	"meshdb/internal/commit"
 	"meshdb/internal/commit/entropy"
 	"meshdb/internal/merge"
@@ -49,10 +50,14 @@ func (b *RowBlock) GetDecodedBytes() int { return b.valueBytes + b.metadataBytes
 
 // metadataModel is the series of a block's metadata.
 type metadataModel struct {
-	counts, shapeCodes, shapeLengths     entropy.Series
-	epochs, sequences, kinds             entropy.Series
-	milliseconds, counters               entropy.Series
+	counts, shapeCodes       entropy.Series
+	epochs, sequences, kinds entropy.Series
+	// milliseconds is indexed by the bit length of the step in sequence numbers.
+	milliseconds                         [65]entropy.Series
+	epochStarts, counters                entropy.Series
 	firstStampIndexes, laterStampIndexes entropy.Series
+	skipCodes, keyChecksums              entropy.Series
+	shapes                               shapeModel
 }
 
 // getStampSeries separates a row's first stamp, which is mostly that of its insert or import.
@@ -75,27 +80,35 @@ type RowEncoder struct {
 	stamps       []merge.Stamp
 	rows         []encodedRow
 	rowStamps    []int32 // indexes into stamps
+	keyChecksum  uint64  // of the omitted keys
 }
 
-type encodedRow struct{ shapeIndex, stampCount int }
+type encodedRow struct{ shapeIndex, stampCount, skipCount int }
 
 // Reserve makes room for rows whose stored encodings total byteCount.
 func (e *RowEncoder) Reserve(byteCount int) { e.operations = slices.Grow(e.operations, byteCount) }
 
 // Add appends a row, whose key follows the previous one and stays valid until Finish. The row has at
 // least one version with a value.
-func (e *RowEncoder) Add(key []byte, delta *merge.RowDelta) {
+func (e *RowEncoder) Add(key []byte, delta *merge.RowDelta) { e.AddAfter(FullKey, key, delta) }
+
+// AddAfter is Add for a row that the receiver has, skipCount of the sender's rows after the previous one. It omits the key
+// unless skipCount is FullKey.
+func (e *RowEncoder) AddAfter(skipCount int, key []byte, delta *merge.RowDelta) {
 	if len(e.rows) == 0 {
+		skipCount = FullKey
 		e.block.FirstKey, e.shapeIndexes, e.stampIndexes = key, map[string]int{}, map[merge.Stamp]int32{}
 	}
-	e.block.LastKey = key
+	if e.block.LastKey = key; skipCount != FullKey {
+		e.keyChecksum, key = e.keyChecksum+xxhash.Sum64(key), omittedKey
+	}
 	e.row.split(delta)
 	e.operations = commit.AppendOperation(e.operations, &commit.Operation{Key: key, Writes: e.row.values})
 	shapeIndex, found := e.shapeIndexes[string(e.row.encoded)]
 	if !found {
 		shapeIndex, e.shapes = len(e.shapes), append(e.shapes, string(e.row.encoded))
 		e.shapeIndexes[e.shapes[shapeIndex]] = shapeIndex
-		e.block.metadataBytes += 1 + len(e.row.encoded)
+		e.block.metadataBytes += 2 + len(e.row.encoded)
 	}
 	for _, stamp := range e.row.stamps {
 		stampIndex, found := e.stampIndexes[stamp]
@@ -105,18 +118,23 @@ func (e *RowEncoder) Add(key []byte, delta *merge.RowDelta) {
 		}
 		e.rowStamps = append(e.rowStamps, stampIndex)
 	}
-	e.rows = append(e.rows, encodedRow{shapeIndex, len(e.row.stamps)})
+	e.rows = append(e.rows, encodedRow{shapeIndex, len(e.row.stamps), skipCount})
 }
 
 // Finish returns the block of the rows added since the last call.
 func (e *RowEncoder) Finish(table commit.TableID) RowBlock {
 	var model metadataModel
 	writer := entropy.NewWriter()
+	writer.WriteCount(&model.counts, 0)
 	ranks := e.writeStamps(writer, &model)
+	e.writeSkipCounts(writer, &model)
 	shapeCount, rowStamps := 0, e.rowStamps
 	for _, row := range e.rows {
-		if writer.WriteCount(&model.shapeCodes, row.shapeIndex); row.shapeIndex == shapeCount {
-			writer.WriteString(&model.shapeLengths, e.shapes[shapeCount])
+		if row.shapeIndex < shapeCount {
+			writer.WriteCount(&model.shapeCodes, row.shapeIndex+1)
+		} else {
+			writer.WriteCount(&model.shapeCodes, 0)
+			model.shapes.write(writer, []byte(e.shapes[shapeCount]))
 			shapeCount++
 		}
 		for slot, stampIndex := range rowStamps[:row.stampCount] {
@@ -126,66 +144,11 @@ func (e *RowEncoder) Finish(table commit.TableID) RowBlock {
 	}
 	block := e.block
 	block.Table, block.RowCount, block.valueBytes = table, len(e.rows), len(e.operations)
-	block.metadataBytes += 1 + stampBytes*len(e.stamps) + len(e.rows) + len(e.rowStamps)
+	block.metadataBytes += 3 + stampBytes*len(e.stamps) + 2*len(e.rows) + len(e.rowStamps)
 	block.metadata = writer.Finish(nil)
 	block.values = commit.EncodeBodies([]commit.Commit{{Header: commit.Header{OperationCount: len(e.rows)}, Body: e.operations}})
 	*e = RowEncoder{operations: e.operations[:0], stamps: e.stamps[:0], rows: e.rows[:0], rowStamps: e.rowStamps[:0]}
 	return block
-}
-
-// writeStamps writes the stamps in sorted order, in which sequence numbers and clocks differ little from
-// their predecessors. It returns the rank of each.
-func (e *RowEncoder) writeStamps(writer *entropy.Writer, model *metadataModel) (ranks []int) {
-	slices.SortFunc(e.stamps, func(left, right merge.Stamp) int {
-		return cmp.Or(left.Dot.Compare(right.Dot), cmp.Compare(left.Clock, right.Clock), cmp.Compare(left.Kind, right.Kind))
-	})
-	ranks = make([]int, len(e.stamps))
-	writer.WriteCount(&model.counts, len(e.stamps))
-	var previous merge.Stamp
-	for rank, stamp := range e.stamps {
-		ranks[e.stampIndexes[stamp]] = rank
-		writer.WriteInteger(&model.epochs, int64(stamp.Dot.Epoch-previous.Dot.Epoch))
-		if stamp.Dot.Epoch != previous.Dot.Epoch {
-			previous.Dot.Sequence = 0
-		}
-		writer.WriteInteger(&model.sequences, int64(stamp.Dot.Sequence-previous.Dot.Sequence))
-		previous.Dot = stamp.Dot
-		// Deletion markers and versions that the base covers have no clock.
-		if stamp.Clock == 0 {
-			writer.WriteCount(&model.kinds, int(stamp.Kind)<<1)
-			continue
-		}
-		writer.WriteCount(&model.kinds, int(stamp.Kind)<<1|1)
-		writer.WriteSigned(&model.milliseconds, int64(stamp.Clock>>causal.ClockCounterBits)-int64(previous.Clock>>causal.ClockCounterBits))
-		writer.WriteCount(&model.counters, int(stamp.Clock&maxClockCounter))
-		previous.Clock = stamp.Clock
-	}
-	return ranks
-}
-
-const maxClockCounter = 1<<causal.ClockCounterBits - 1
-
-func readStamps(reader *entropy.Reader, model *metadataModel, countLimit int) []merge.Stamp {
-	var stamps []merge.Stamp
-	var previous merge.Stamp
-	for count := reader.ReadCount(&model.counts, countLimit); count > 0 && !reader.HasFailed(); count-- {
-		if step := reader.ReadInteger(&model.epochs); step != 0 {
-			previous.Dot = causal.Dot{Epoch: previous.Dot.Epoch + causal.Epoch(step)}
-		}
-		previous.Dot.Sequence += uint64(reader.ReadInteger(&model.sequences))
-		code := reader.ReadCount(&model.kinds, int(commit.KindCount)<<1-1)
-		stamp := merge.Stamp{Dot: previous.Dot, Kind: commit.Kind(code >> 1)}
-		if code&1 != 0 {
-			milliseconds := previous.Clock>>causal.ClockCounterBits + causal.Clock(reader.ReadSigned(&model.milliseconds))
-			previous.Clock = milliseconds<<causal.ClockCounterBits | causal.Clock(reader.ReadCount(&model.counters, maxClockCounter))
-			stamp.Clock = previous.Clock
-		}
-		if stamp.Dot.Sequence > causal.MaxSequence {
-			reader.Fail()
-		}
-		stamps = append(stamps, stamp)
-	}
-	return stamps
 }
 
 // ErrInvalidBlock is wrapped by the errors of RowBlock.Decode that do not come from its visit function.
@@ -194,17 +157,35 @@ var ErrInvalidBlock = errors.New("invalid row block")
 // Decode calls visit for each row, in ascending key order from FirstKey to LastKey, until visit returns an
 // error. Keys and values stay valid; the delta is reused, and visit can modify it.
 func (b *RowBlock) Decode(visit func(key []byte, delta *merge.RowDelta) error) error {
+	return b.DecodeWithKeys(func([]byte, int) []byte { return nil }, visit)
+}
+
+// DecodeWithKeys is Decode for a block that can omit keys. It fails with ErrKeyMismatch before the first call of visit.
+func (b *RowBlock) DecodeWithKeys(findKey KeyFinder, visit func(key []byte, delta *merge.RowDelta) error) error {
 	operations, err := commit.DecodeBodies(b.values, b.RowCount, b.valueBytes)
 	if err != nil {
 		return fmt.Errorf("%w: values: %w", ErrInvalidBlock, err)
 	}
 	input := wire.NewReader(b.metadata)
 	decoder := rowDecoder{metadata: entropy.NewReader(&input, b.metadataBytes, b.metadataBytes), operations: wire.NewReader(operations)}
-	decoder.stamps = readStamps(decoder.metadata, &decoder.model, b.metadataBytes/stampBytes)
+	decoder.stamps = readStamps(decoder.metadata, &decoder.model, b.metadataBytes/stampBytes, true)
+	keys := make([][]byte, b.RowCount)
+	// Version 2 starts with an empty list of stamps, which version 1 cannot have.
+	if decoder.isVersion1 = len(decoder.stamps) > 0; !decoder.isVersion1 {
+		decoder.stamps = readStamps(decoder.metadata, &decoder.model, b.metadataBytes/stampBytes, false)
+		if !decoder.findOmittedKeys(keys, findKey) {
+			if decoder.metadata.HasFailed() {
+				return fmt.Errorf("%w: metadata: %w", ErrInvalidBlock, decoder.metadata.Finish())
+			}
+			return ErrKeyMismatch
+		}
+	}
 	isValid := b.RowCount > 0
 	for index := 0; index < b.RowCount && isValid && err == nil; index++ {
 		previousKey := decoder.operation.Key
-		isValid = decoder.readRow()
+		if isValid = decoder.readRow(); keys[index] != nil {
+			decoder.operation.Key = keys[index]
+		}
 		if key := decoder.operation.Key; index == 0 {
 			isValid = isValid && bytes.Equal(key, b.FirstKey)
 		} else {
@@ -222,6 +203,7 @@ func (b *RowBlock) Decode(visit func(key []byte, delta *merge.RowDelta) error) e
 }
 
 type rowDecoder struct {
+	isVersion1 bool
 	model      metadataModel
 	metadata   *entropy.Reader
 	operations wire.Reader
@@ -239,8 +221,11 @@ type rowDecoder struct {
 // readRow sets d.operation and d.delta, and returns false if the block is malformed.
 func (d *rowDecoder) readRow() bool {
 	shapeIndex := d.metadata.ReadCount(&d.model.shapeCodes, len(d.shapes))
+	if !d.isVersion1 {
+		shapeIndex = (shapeIndex + len(d.shapes)) % (len(d.shapes) + 1) // code 0 introduces a shape
+	}
 	if shapeIndex == len(d.shapes) {
-		added, err := decodeShape(d.metadata.ReadBytes(&d.model.shapeLengths))
+		added, err := decodeShape(d.model.shapes.read(d.metadata, d.isVersion1))
 		if err != nil {
 			return false
 		}

@@ -16,7 +16,8 @@ import (
 
 // rowFrame is the stored rows of one frame, each with its whole history inline.
 type rowFrame struct {
-	rows kv.Run
+	rows       kv.Run
+	skipCounts []int // of each row; see snapshot.RowEncoder.AddAfter
 	// superseded has the entries of kv.KindSuperseded, by index into rows.
 	superseded   map[int][]byte
 	blocks       []rowFrameBlock
@@ -35,6 +36,7 @@ var rowFramePool = sync.Pool{New: func() any { return new(rowFrame) }}
 func (e *Exporter) readRowFrame(position exportPosition) (frameEncoder, exportPosition, error) {
 	frame := rowFramePool.Get().(*rowFrame)
 	frame.rows.Reset()
+	frame.skipCounts = frame.skipCounts[:0]
 	frame.rows.Data = slices.Grow(frame.rows.Data, e.maxFrameBytes)
 	frame.blocks, frame.scannedBytes, frame.superseded = nil, 0, map[int][]byte{}
 	encode := func() ([]byte, error) {
@@ -64,6 +66,7 @@ func (e *Exporter) readRows(frame *rowFrame, table commit.TableID, firstKey []by
 	superseded := e.view.GetState().NewCursor(kv.GetSupersededSpace(table))
 	defer kv.CloseCursor(superseded, &err)
 	var row merge.Row
+	skipCount := 0
 	for valid := rows.Seek(firstKey); valid; valid = rows.Next() {
 		key, stored := rows.GetKey(), rows.GetValue()
 		if frame.scannedBytes >= maxScannedFrameBytes {
@@ -75,8 +78,14 @@ func (e *Exporter) readRows(frame *rowFrame, table commit.TableID, firstKey []by
 			if err := row.Decode(stored); err != nil {
 				return nil, false, kv.MarkCorrupt(err)
 			} else if !row.HasVersionOutside(base) {
+				if skipCount++; len(e.parts) > 0 && !hasCoveredVersion(&row, e.base) {
+					skipCount += snapshot.MaxSkipCount // the receiver may have the row only in a part
+				}
 				continue
 			}
+		}
+		if !e.omitsKeys || skipCount > snapshot.MaxSkipCount || !hasCoveredVersion(&row, e.base) {
+			skipCount = snapshot.FullKey
 		}
 		if !e.readsHistory {
 			stored = stored[:len(stored)-row.History.GetSize()]
@@ -97,6 +106,7 @@ func (e *Exporter) readRows(frame *rowFrame, table commit.TableID, firstKey []by
 			frame.superseded[len(frame.rows.Entries)] = bytes.Clone(superseded.Lookup(key))
 		}
 		frame.rows.Add(key, stored)
+		frame.skipCounts, skipCount = append(frame.skipCounts, skipCount), 0
 		frame.blocks[len(frame.blocks)-1].rowCount++
 	}
 	return nil, false, nil
@@ -111,17 +121,18 @@ func (e *Exporter) encodeRowFrame(f *rowFrame) ([]byte, error) {
 	f.encoder.Reserve(len(f.rows.Data))
 	for _, block := range f.blocks {
 		for index, stored := range entries[:block.rowCount] {
+			index += len(f.rows.Entries) - len(entries)
 			base := e.getRowBase(block.table, f.rows.GetKey(stored))
 			if err := errors.Join(row.Decode(f.rows.GetValue(stored)), delta.Extract(&row, base)); err != nil {
 				return nil, kv.MarkCorrupt(err)
 			}
 			if e.readsHistory && e.manifest.Deferral == snapshot.DeferRowHistory {
-				if err := superseded.Decode(f.superseded[len(f.rows.Entries)-len(entries)+index]); err != nil {
+				if err := superseded.Decode(f.superseded[index]); err != nil {
 					return nil, kv.MarkCorrupt(err)
 				}
 				delta.DeferHistory(base, isDeferred, &superseded)
 			}
-			f.encoder.Add(f.rows.GetKey(stored), &delta)
+			f.encoder.AddAfter(f.skipCounts[index], f.rows.GetKey(stored), &delta)
 		}
 		frame.Blocks, entries = append(frame.Blocks, f.encoder.Finish(block.table)), entries[block.rowCount:]
 	}

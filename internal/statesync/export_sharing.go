@@ -56,7 +56,7 @@ type exportReader struct {
 func (r *Replica) NewSnapshotExporter(request snapshot.Request) (snapshot.Exporter, error) {
 	r.exports.mutex.Lock()
 	defer r.exports.mutex.Unlock()
-	now, isShareable := r.GetOptions().GetUptime(), request.CanBackfill && len(request.Parts) == 0
+	now, isShareable := r.GetOptions().GetUptime(), request.CanBackfill && !request.NeedsFullKeys && len(request.Parts) == 0
 	for _, open := range r.exports.exports {
 		if isShareable && now < open.openedAt+maxSharedAge && isFittingBase(open.exporter.view, open.exporter.coverage, open.exporter.base, request.Base) {
 			open.readerCount++

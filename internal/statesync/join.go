@@ -38,6 +38,7 @@ func (r *Replica) JoinSnapshot(ctx context.Context, id snapshot.ID) (snapshot.Jo
 		return snapshot.JoinResult{}, fmt.Errorf("%w: snapshot %s is incomplete after %d chunks", snapshot.ErrInvalid, id, progress.ChunkCount)
 	}
 	join, err := r.installSnapshot(ctx, id)
+	r.needsFullKeys.Store(errors.Is(err, snapshot.ErrKeyMismatch))
 	if errors.Is(err, snapshot.ErrInvalid) || errors.Is(err, commit.ErrHashMismatch) {
 		err = errors.Join(err, r.DiscardSnapshot(id))
 	}

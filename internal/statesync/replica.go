@@ -5,6 +5,7 @@ package statesync
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
@@ -24,8 +25,9 @@ func markInvalidSnapshot(err error) error {
 // Replica is a store that exports and joins snapshots. It is safe for concurrent use, and ends with the store.
 type Replica struct {
 	*store.Store
-	staging snapshotStaging
-	exports sharedExports
+	staging       snapshotStaging
+	exports       sharedExports
+	needsFullKeys atomic.Bool
 }
 
 // OpenReplica finds the snapshots that are staged in the directory of source. A store has at most one Replica.

@@ -40,6 +40,7 @@ type rowSource struct {
 // sharedBlock is a block that can span several intervals, which then decode it once.
 type sharedBlock struct {
 	*snapshot.RowBlock
+	decode     func(visit func(key []byte, delta *merge.RowDelta) error) error
 	decodeRows func() ([]decodedRow, error)
 }
 
@@ -49,9 +50,12 @@ type decodedRow struct {
 	source *rowSource
 }
 
-func newSharedBlock(block *snapshot.RowBlock) *sharedBlock {
-	return &sharedBlock{block, sync.OnceValues(func() (rows []decodedRow, _ error) {
-		err := block.Decode(func(key []byte, delta *merge.RowDelta) error {
+func newSharedBlock(base *store.View, remoteSet causal.Coverage, block *snapshot.RowBlock) *sharedBlock {
+	decode := func(visit func([]byte, *merge.RowDelta) error) error {
+		return decodeBlock(base, remoteSet, block, visit)
+	}
+	return &sharedBlock{block, decode, sync.OnceValues(func() (rows []decodedRow, _ error) {
+		err := decode(func(key []byte, delta *merge.RowDelta) error {
 			rows = append(rows, decodedRow{key: key, delta: delta.Clone()})
 			return nil
 		})
@@ -94,7 +98,7 @@ func (r *rowJoin) readInterval(parts stagedParts, lower snapshot.RowPosition) (i
 			if first := (snapshot.RowPosition{Table: block.Table, Key: block.FirstKey}); first.Compare(lower) <= 0 || first.Compare(block.GetLastRow()) > 0 {
 				return nil, false, fmt.Errorf("%w: the rows of table %016x are out of order", snapshot.ErrInvalid, uint64(block.Table))
 			}
-			part.block, r.rowCount = newSharedBlock(block), r.rowCount+int64(block.RowCount)
+			part.block, r.rowCount = newSharedBlock(r.job.Base, part.remoteSet, block), r.rowCount+int64(block.RowCount)
 		}
 		if interval == nil || block.GetLastRow().Compare(interval.upper) < 0 {
 			interval = &rowInterval{lower: lower, upper: block.GetLastRow()}
@@ -125,7 +129,7 @@ func (i *rowInterval) containsKey(key []byte) bool {
 func (i *rowInterval) visitRows(visit func(deltas []decodedRow) error) error {
 	if only := &i.sources[0]; len(i.sources) == 1 && i.containsKey(only.FirstKey) {
 		deltas := make([]decodedRow, 1)
-		return only.Decode(func(key []byte, delta *merge.RowDelta) error {
+		return only.decode(func(key []byte, delta *merge.RowDelta) error {
 			deltas[0] = decodedRow{key, delta, only}
 			return visit(deltas)
 		})

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -25,11 +26,17 @@ import (
 func deferEveryLog(options *store.Options) { options.MinDeferredWeight = 1 }
 
 func exportRows(node, source *storetest.Node) [][]byte {
-	return source.ExportRequested(snapshot.Request{Base: node.GetCoverage(), CanBackfill: true, Parts: node.ListSnapshotParts()})
+	return source.ExportRequested(snapshot.Request{
+		Base: node.GetCoverage(), CanBackfill: true, NeedsFullKeys: node.NeedsFullKeys(), Parts: node.ListSnapshotParts(),
+	})
 }
 
 func pullRows(t *testing.T, node, source *storetest.Node) {
-	require.NoError(t, joinChunks(node, exportRows(node, source)))
+	err := joinChunks(node, exportRows(node, source))
+	if errors.Is(err, snapshot.ErrKeyMismatch) {
+		err = joinChunks(node, exportRows(node, source))
+	}
+	require.NoError(t, err)
 }
 
 // readGap returns a segment for each commit in the first gap of node.

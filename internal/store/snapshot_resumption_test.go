@@ -80,3 +80,35 @@ func TestReturningLaptopsShareExports(t *testing.T) {
 		storetest.RequireConverged(clinic, laptop)
 	}
 }
+
+func TestOmittedKeysAreFoundOrRequestedAgain(t *testing.T) {
+	for _, isDeletionCollected := range []bool{false, true} {
+		clinic, laptop := newWard(t, "clinic", 0), storetest.NewNode(t, "laptop")
+		writeEvenRows := func(name string) {
+			clinic.Write(func(w *storetest.Writer) {
+				for id := 0; id < 12; id += 2 {
+					w.Insert("patients", id, name, id)
+				}
+			})
+		}
+		writeEvenRows("first")
+		laptop.Pull(clinic)
+		writeEvenRows("second")
+		laptop.Write(func(w *storetest.Writer) {
+			w.Insert("patients", 3, "unsent", 3)
+			w.Remove("patients", 6)
+		})
+		unsent := laptop.ReadMissing(clinic.GetCoverage())
+		if isDeletionCollected {
+			confirmAll(t, laptop)
+			laptop.CollectAll()
+			before := laptop.GetDigest()
+			require.ErrorIs(t, joinChunks(laptop, exportRows(laptop, clinic)), snapshot.ErrKeyMismatch)
+			require.Equal(t, before, laptop.GetDigest())
+		}
+		require.NoError(t, joinChunks(laptop, exportRows(laptop, clinic)))
+		_, err := clinic.Apply(t.Context(), unsent)
+		require.NoError(t, err)
+		storetest.RequireConverged(clinic, laptop)
+	}
+}
