@@ -67,7 +67,8 @@ def create_fleet(servers, laptops):
     founder.run_command("import", "patients", csv_path)
     for node in servers + laptops:
         if node in servers:
-            node.serve_flags = ["--advertise", node.sync_address, "--peer", servers[servers.index(node) - 1].sync_address]
+            # No server advertises, or the laptops would dial it.
+            node.serve_flags = [f"--peer={server.sync_address}" for server in servers if server is not node]
         if node is not founder:
             invitation = founder.run_command("invite", "--name", node.name, *(["--admin"] if node is servers[1] else []))
             node.run_command("join", "--invite", invitation, "--peer", founder.sync_address)
@@ -146,6 +147,7 @@ def upgrade_fleet(servers, laptops, new_binary):
         upgrade_node(server, new_binary, is_crash=index % 2 == 1)
         loads[server].wait_for_edits()
     collect_history(servers[2])
+    require_equal("unsent edits on a server", [], servers[0].list_rows("SELECT id FROM patients WHERE phone = 'unsent'"))
 
     bundle_path = laptops[-1].directory.parent / "old.bundle"
     laptops[-1].run_command("bundle write", servers[-1].name, bundle_path)
