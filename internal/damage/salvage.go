@@ -58,11 +58,11 @@ func (f recordFile) scanEntries(visit func(Entry)) {
 
 // scanEntries tries no unconfirmed correction: Pebble's block decoder corrupts memory on malformed input.
 func (t tableFile) scanEntries(visit func(Entry)) {
-	blocks, _, err := t.listBlocks()
+	layout, err := t.readLayout()
 	if err != nil {
-		blocks = t.findLeadingBlocks()
+		layout.data = t.findLeadingBlocks()
 	}
-	for _, region := range blocks {
+	for _, region := range layout.data {
 		for _, entry := range t.decodeBlock(region) {
 			visit(entry)
 		}

@@ -2,12 +2,10 @@ package damage
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // TableFault is a damaged part of a sorted table.
@@ -16,14 +14,8 @@ type TableFault struct {
 	// Keys encloses the unreadable entries, and the intact entry on each side. Pebble can excise it without
 	// reading the damaged part.
 	Keys pebble.KeyRange
-	// Correction is set if one bit explains the damage, and the table's fingerprint confirms that.
+	// Correction is set if the block can be restored, and the table's fingerprint confirms the result.
 	Correction *Correction
-}
-
-// Correction is the byte that was written at Offset.
-type Correction struct {
-	Offset int
-	Value  byte
 }
 
 // GetTableName returns the name of the file that holds table.
@@ -45,31 +37,31 @@ func (d Directory) HasExpectedSize(table pebble.SSTableInfo) (bool, error) {
 	return err == nil && (table.Virtual || uint64(info.Size()) == table.Size), ignoreMissing(err)
 }
 
-// CheckTable verifies the checksum of every block that table uses.
-func (d Directory) CheckTable(table pebble.SSTableInfo) (faults []TableFault, err error) {
+// CheckTable verifies the checksum of every block that table uses. filterPolicy is that of the database, and can be nil.
+func (d Directory) CheckTable(table pebble.SSTableInfo, filterPolicy pebble.FilterPolicy) (faults []TableFault, err error) {
 	var file tableFile
 	if file, err = d.readFile(GetTableName(table)); err != nil {
 		return nil, err
 	} else if file == nil {
 		return []TableFault{newTableFault(table, "the file is missing")}, nil
 	}
-	dataBlocks, otherBlocks, layoutErr := file.listBlocks()
+	layout, layoutErr := file.readLayout()
 	if layoutErr != nil {
 		// Pebble's error can quote keys.
 		faults = append(faults, newTableFault(table, "it is truncated, or its index or footer is invalid"))
 	}
-	blocks := slices.Concat(dataBlocks, otherBlocks)
+	blocks := layout.listBlocks()
 	if !slices.ContainsFunc(blocks, func(region checkedRegion) bool { return !region.isValid(file) }) {
 		return faults, nil
 	}
-	corrections, err := d.findCorrections(file, blocks)
+	corrections, err := d.findCorrections(file, layout, filterPolicy)
 	for index, region := range blocks {
 		if region.isValid(file) {
 			continue
 		}
 		fault := newTableFault(table, fmt.Sprintf("the block at offset %d has a wrong checksum", region.start))
-		if index < len(dataBlocks) {
-			file.narrowKeys(&fault.Keys, dataBlocks[:index], dataBlocks[index+1:])
+		if index < len(layout.data) {
+			file.narrowKeys(&fault.Keys, layout.data[:index], layout.data[index+1:])
 		}
 		// A virtual table uses only a part of its file.
 		if bytes.Compare(fault.Keys.Start, fault.Keys.End) < 0 {
@@ -94,29 +86,4 @@ func (t tableFile) narrowKeys(keys *pebble.KeyRange, before, after []checkedRegi
 			break
 		}
 	}
-}
-
-// findCorrections returns the corrections of blocks, if together they restore a table that was written.
-func (d Directory) findCorrections(file tableFile, blocks []checkedRegion) (map[checkedRegion]*Correction, error) {
-	candidate, corrections := slices.Clone(file), map[checkedRegion]*Correction{}
-	for _, region := range blocks {
-		if bitIndex, isFlipped := candidate.correctBlock(region); isFlipped {
-			corrections[region] = &Correction{Offset: bitIndex / 8, Value: candidate[bitIndex/8]}
-		}
-	}
-	fingerprints, err := d.readTableFingerprints()
-	if !slices.Contains(fingerprints, Fingerprint{}.Extend(candidate)) {
-		return nil, err
-	}
-	return corrections, err
-}
-
-// CorrectTable applies the Correction of fault in place, so that open readers and hard links see it.
-func (d Directory) CorrectTable(fault TableFault) error {
-	file, err := d.FileSystem.OpenReadWrite(d.GetPath(fault.File), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt([]byte{fault.Correction.Value}, int64(fault.Correction.Offset))
-	return errors.Join(err, file.Sync(), file.Close())
 }

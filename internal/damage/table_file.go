@@ -25,34 +25,40 @@ func getBlockRegion(handle block.Handle) checkedRegion {
 	return checkedRegion{int(handle.Offset), end, end}
 }
 
-// listBlocks returns the blocks that the table's footer and index name, unless those are damaged.
-func (t tableFile) listBlocks() (dataBlocks, otherBlocks []checkedRegion, err error) {
+// tableLayout is the blocks that a table's footer and index name.
+type tableLayout struct{ data, filters, others []checkedRegion }
+
+// listBlocks returns the data blocks first.
+func (l tableLayout) listBlocks() []checkedRegion { return slices.Concat(l.data, l.filters, l.others) }
+
+// readLayout fails if the table's footer or index is damaged.
+func (t tableFile) readLayout() (result tableLayout, _ error) {
 	readable, err := sstable.NewSimpleReadable(vfs.NewMemFile(t))
 	if err != nil {
-		return nil, nil, err
+		return result, err
 	}
 	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
 	if err != nil {
-		return nil, nil, err
+		return result, err
 	}
 	defer reader.Close()
 	layout, err := reader.Layout()
 	if err != nil {
-		return nil, nil, err
+		return result, err
 	}
 	for _, data := range layout.Data {
-		dataBlocks = append(dataBlocks, getBlockRegion(data.Handle))
+		result.data = append(result.data, getBlockRegion(data.Handle))
 	}
 	others := slices.Concat(layout.ValueBlock, []block.Handle{layout.RangeDel, layout.ValueIndex, layout.Properties})
 	for _, filter := range layout.Filter {
-		others = append(others, filter.Handle)
+		result.filters = append(result.filters, getBlockRegion(filter.Handle))
 	}
 	for _, handle := range others {
 		if handle.Length > 0 {
-			otherBlocks = append(otherBlocks, getBlockRegion(handle))
+			result.others = append(result.others, getBlockRegion(handle))
 		}
 	}
-	return dataBlocks, otherBlocks, nil
+	return result, nil
 }
 
 // findLeadingBlocks returns the blocks before the first damaged one, without the index: a block ends where the
@@ -67,17 +73,6 @@ func (t tableFile) findLeadingBlocks() (blocks []checkedRegion) {
 		}
 	}
 	return blocks
-}
-
-// correctBlock inverts one bit of an invalid block, if that makes it valid. The result is unconfirmed.
-func (t tableFile) correctBlock(region checkedRegion) (bitIndex int, isFlipped bool) {
-	if region.isValid(t) {
-		return 0, false
-	}
-	if bitIndex, isFlipped = region.findFlippedBit(t); isFlipped {
-		flipBit(t, bitIndex)
-	}
-	return bitIndex, isFlipped
 }
 
 // Entry is a key and value that a file holds. Other entries can have replaced it.

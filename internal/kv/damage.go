@@ -127,6 +127,13 @@ func (d *DB) CheckTables(ctx context.Context) (removable []damage.TableFault, er
 		d.faultyFiles.Store(fault.File, true)
 		finding := damage.Finding{File: fault.File, Problem: fault.Problem, Effect: damage.EffectReadsFail}
 		switch {
+		case fault.Correction != nil && fault.Correction.IsDerived:
+			if err := d.Options.getDirectory().CorrectTable(fault); err != nil {
+				return nil, err
+			}
+			delete(findings, fault.File)
+			err = cmp.Or(err, d.Damage.Resolve(fault.File, "rebuilt a Bloom filter"))
+			continue
 		case !IsDerived(fault.Keys) && fault.Correction != nil:
 			finding.Problem, finding.Effect = fmt.Sprintf("a flipped bit at offset %d was corrected", fault.Correction.Offset), damage.EffectUnverified
 			if err := d.Options.getDirectory().CorrectTable(fault); err != nil {
@@ -157,7 +164,7 @@ func (d *DB) findFaults(ctx context.Context) ([]damage.TableFault, error) {
 	}
 	faults := make([][]damage.TableFault, len(tables))
 	err = concurrent.RunOnWorkers(ctx, concurrentTableCount, len(tables), func(index int) (err error) {
-		faults[index], err = d.Options.getDirectory().CheckTable(tables[index])
+		faults[index], err = d.Options.getDirectory().CheckTable(tables[index], d.writerOptions.FilterPolicy)
 		return err
 	})
 	// A compaction can have deleted a table meanwhile.

@@ -50,7 +50,7 @@ func (r *storeRepair) getLastHeldElsewhere(epoch causal.Epoch) uint64 {
 func (r *storeRepair) loadEpochs() error {
 	lastCommit, isKnown, err := r.damaged.ReadLastCommit()
 	r.addCommit(lastCommit)
-	r.report.MayOmitLostCommits = r.hasNewBase && !isKnown
+	r.report.MayOmitLostCommits = r.report.MayOmitLostCommits || r.hasNewBase && !isKnown
 	return errors.Join(err, kv.ScanDamaged(r.ctx, r.damaged, func(target kv.Space, key, value []byte) {
 		switch target {
 		case kv.EpochSpace:

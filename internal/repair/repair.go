@@ -163,6 +163,7 @@ func (r *storeRepair) openClone() (isUsable bool, err error) {
 	}
 	if len(r.target.GetGraph().GetVector()) == 0 {
 		r.report.Problems, isUsable = append(r.report.Problems, "the store is missing or empty"), false
+		r.report.MayOmitLostCommits = true
 	}
 	if !isUsable {
 		return false, r.ctx.Err()

@@ -74,3 +74,28 @@ func TestLogDamageIsFoundWithoutTheWatermark(t *testing.T) {
 	damagetest.DamageText(t, disk, "store", damagetest.ZeroSector, "logged-update-11-")
 	require.False(t, openAndCheckRows(t, disk, nil))
 }
+
+func TestCommitHashConfirmsACorrectionWithoutTheWatermark(t *testing.T) {
+	f := newFixture(t)
+	disk := damagetest.CloneDisk(f.laptop.Disk)
+	require.NoError(t, disk.Remove("store/watermark"))
+	damagetest.DamageText(t, disk, "store", damagetest.FlipBit, "logged-update-114-")
+	require.False(t, openAndCheckRows(t, disk, nil))
+	report, err := repairDisk(t, disk, nil)
+	require.NoError(t, err)
+	require.Equal(t, 1, report.RestoredCommitCount)
+	storetest.RequireConverged(f.laptop, storetest.OpenNode(t, "repaired", disk))
+}
+
+// The start after the deletion creates an empty store, whose watermark says nothing of the deleted one.
+func TestRepairOfADeletedStoreAdmitsUnknownLosses(t *testing.T) {
+	f := newFixture(t)
+	disk := f.getStoppedDisk()
+	require.NoError(t, disk.RemoveAll("store"))
+	opened, err := store.Open(getStoreOptions(disk))
+	require.NoError(t, err)
+	require.NoError(t, opened.Close())
+	report, err := repairDisk(t, disk, f.server)
+	require.NoError(t, err)
+	require.True(t, report.MayOmitLostCommits)
+}
