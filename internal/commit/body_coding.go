@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit/entropy"
 	"meshdb/internal/concurrent"
 	"meshdb/internal/wire"
@@ -31,11 +32,16 @@ const minColumnOperationCount = 64
 
 // bodyChunk is a chunk to encode.
 type bodyChunk struct {
-	parts                     [][]byte // whole operations
+	parts                     [][]byte       // whole operations
+	epochs                    []causal.Epoch // of each part
 	operationCount, byteCount int
 }
 
-// EncodeBodies returns Segment.Bodies. It reads only each commit's Body and OperationCount.
+func (c *bodyChunk) addPart(part []byte, epoch causal.Epoch) {
+	c.parts, c.epochs = append(c.parts, part), append(c.epochs, epoch)
+}
+
+// EncodeBodies returns Segment.Bodies. It needs only each commit's Body and OperationCount; epochs improve its predictions.
 func EncodeBodies(commits []Commit) []byte {
 	chunks := splitBodies(commits)
 	encoded := make([][]byte, 1+len(chunks))
@@ -62,14 +68,14 @@ func splitBodies(commits []Commit) []bodyChunk {
 			ReadEnvelope(&reader)
 			length := len(part) - partLength - len(reader.Remaining())
 			if chunk.operationCount == operationLimit || chunk.operationCount > 0 && chunk.byteCount+length > maxChunkBytes {
-				chunk.parts = append(chunk.parts, part[:partLength])
+				chunk.addPart(part[:partLength], commits[index].Dot.Epoch)
 				chunks, chunk, part, partLength = append(chunks, chunk), bodyChunk{}, part[partLength:], 0
 			}
 			chunk.operationCount++
 			chunk.byteCount += length
 			partLength += length
 		}
-		chunk.parts = append(chunk.parts, part)
+		chunk.addPart(part, commits[index].Dot.Epoch)
 	}
 	if chunk.operationCount > 0 {
 		chunks = append(chunks, chunk)

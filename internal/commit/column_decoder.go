@@ -52,6 +52,7 @@ func decodeColumns(body []byte, chunk *encodedChunk) error {
 	d.tables, d.valueByteLimit = map[TableID]*tableModel{}, maxKeyExpansion*len(body)
 	d.dictionary, d.names = chunk.dictionary, slices.Clone(chunk.names)
 	d.shapes = append(d.shapes, make([]decodedShape, len(d.dictionary.shapes))...)
+	d.dictionary.addLargeIntegers(&d.chunkModel)
 	d.reader = entropy.NewReader(&input, maxIntegersPerByte*len(body), d.valueByteLimit)
 	d.texts = entropy.NewTextReader(&input, d.valueByteLimit, d.dictionary.vocabulary)
 	output, operationCount := body[:0:len(body)], chunk.operationCount
@@ -199,8 +200,9 @@ func (d *columnDecoder) appendValue(output []byte, column *columnModel, valueRol
 		scale := d.reader.ReadCount(&column.selectors, floatAsBits)
 		return binary.BigEndian.AppendUint64(append(output, form), joinFloat(scale, d.reader.ReadInteger(&column.fields[scale])))
 	case formLargeInteger:
-		pair := d.reader.ReadPair(&d.largeIntegers)
-		return binary.AppendVarint(append(output, value.TagInteger), int64(pair.Prefix<<largeIntegerSuffixBits|pair.Suffix))
+		return binary.AppendVarint(append(output, value.TagInteger), d.readLargeInteger())
+	case formLocalInteger:
+		return binary.AppendVarint(append(output, value.TagInteger), d.readLocalInteger(column, valueRole))
 	default:
 		return binary.AppendVarint(append(output, form), d.reader.ReadInteger(&column.fields[form]))
 	}

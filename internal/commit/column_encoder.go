@@ -3,7 +3,9 @@ package commit
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit/entropy"
 	"meshdb/internal/value"
 	"meshdb/internal/wire"
@@ -24,6 +26,10 @@ type columnEncoder struct {
 	uuidCount     int32
 	lastUUID      [1 + 16]byte // as a value
 
+	writerIndexes     map[causal.Epoch]int
+	nextWriterIndex   int
+	hasSeveralWriters bool
+
 	// Buffers reused between operations.
 	key                       keySplitter
 	shapeKey, numericTemplate []byte
@@ -36,17 +42,23 @@ const expectedBytesPerInteger = 6
 // chunk exceeds a limit of that form.
 func appendColumns(buffer []byte, chunk *bodyChunk, dictionary *Dictionary, namer *chunkNamer) ([]byte, bool) {
 	e := columnEncoder{
-		dictionary:    dictionary,
-		namer:         namer,
-		shapes:        make([]*shape, len(dictionary.shapes)),
-		chunkModel:    chunkModel{tables: map[TableID]*tableModel{}},
-		writer:        entropy.NewWriter(),
-		shapeIndexes:  map[string]int{},
-		uuidPositions: make(map[[16]byte]int32, expectedUUIDCount*chunk.operationCount),
+		dictionary:        dictionary,
+		namer:             namer,
+		shapes:            make([]*shape, len(dictionary.shapes)),
+		chunkModel:        chunkModel{tables: map[TableID]*tableModel{}},
+		writer:            entropy.NewWriter(),
+		shapeIndexes:      map[string]int{},
+		uuidPositions:     make(map[[16]byte]int32, expectedUUIDCount*chunk.operationCount),
+		writerIndexes:     map[causal.Epoch]int{},
+		hasSeveralWriters: slices.ContainsFunc(chunk.epochs, func(epoch causal.Epoch) bool { return epoch != chunk.epochs[0] }),
 	}
+	dictionary.addLargeIntegers(&e.chunkModel)
 	e.writer.Reserve(chunk.byteCount / expectedBytesPerInteger)
 	var operation Operation
-	for _, part := range chunk.parts {
+	for index, part := range chunk.parts {
+		if e.hasSeveralWriters {
+			e.selectWriter(chunk.epochs[index])
+		}
 		for reader := wire.NewReader(part); len(reader.Remaining()) > 0; {
 			if operation.Read(&reader) != nil || !e.writeOperation(&operation) {
 				return nil, false
@@ -146,17 +158,16 @@ func (e *columnEncoder) writeValue(column *columnModel, v value.Value, valueRole
 	default:
 		// Reading a TagUnsigned as a zigzag varint changes the number, but the decoder changes it back.
 		number, _ := binary.Varint(v[1:])
-		e.writeNumber(column, tag, number)
+		if tag != value.TagInteger || !e.writeLocalInteger(column, number, valueRole) {
+			e.writeNumber(column, tag, number)
+		}
 	}
 }
 
 func (e *columnEncoder) writeNumber(column *columnModel, tag value.Tag, number int64) {
 	if tag == value.TagInteger && number >= minLargeInteger {
 		e.writer.WriteCount(&column.forms, int(formLargeInteger))
-		e.writer.WritePair(&e.largeIntegers, entropy.Pair{
-			Prefix: uint64(number) >> largeIntegerSuffixBits,
-			Suffix: uint64(number) & (1<<largeIntegerSuffixBits - 1),
-		})
+		e.writer.WritePair(&e.largeIntegers, splitLargeInteger(number))
 		return
 	}
 	e.writer.WriteCount(&column.forms, int(tag))

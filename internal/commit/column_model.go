@@ -29,6 +29,7 @@ type chunkModel struct {
 	origins     entropy.PairSeries
 
 	largeIntegers entropy.PairSeries
+	localIntegerModel
 
 	// uuidPrefixes is indexed by role, because only keys tend to be sorted or ordered by time.
 	uuidPrefixes                             [roleCount]entropy.Series
@@ -118,6 +119,8 @@ const (
 	formSpelledUUID
 	// formNamedUUID is a TagUUID that is the next in the column's NameList. Only an abbreviated segment has it.
 	formNamedUUID
+	// formLocalInteger is a TagInteger that is coded by its writer; see localIntegerModel.
+	formLocalInteger
 	formCount
 
 	minLargeInteger        = 1 << 32
@@ -140,6 +143,11 @@ type columnModel struct {
 	templates       []uint32       // the decoder's, as indexes in columnDecoder.templates
 	// names holds the column's values of formNamedUUID. It is nil until the first.
 	names *NameList
+
+	// These are the state of formLocalInteger. Only the encoder reads the last two.
+	lastValues []int64 // by writer
+	missCount  int32
+	endsNewKey bool
 }
 
 // A float is coded as an integer and the index of its divisor in decimalScales, or else as its bits.
@@ -200,6 +208,7 @@ func (m *chunkModel) addShape(operation *Operation, layout keyLayout) (*shape, b
 		result.keyRole = roleExistingKey
 	}
 	result.keyColumns = m.getKeyColumns(result.table, layout.componentCount, result.keyRole)
+	result.keyColumns[len(result.keyColumns)-1].endsNewKey = result.keyRole == roleNewKey
 	result.writeColumns = make([]*columnModel, len(operation.Writes))
 	for index := range operation.Writes {
 		write := &operation.Writes[index]

@@ -15,25 +15,37 @@ import (
 const (
 	maxDictionaryShapeCount = 1 << 12
 	maxDictionaryEntryCount = 1 << 16
+	// maxDictionaryPairCount is the ranges of generated keys that 100 nodes have in 80 tables.
+	maxDictionaryPairCount = 1 << 13
 )
 
-// Dictionary holds the frequent shapes and words of a database, which abbreviated segments then need not define:
+// Dictionary holds the frequent shapes, key ranges and words of a database, which abbreviated segments then need not define:
 //
-//	dictionary = stream of the shape count and the definitions, stream of the words
+//	dictionary = stream of (count, shape..., count, pair...), stream of the words
 //
 // It is immutable.
 type Dictionary struct {
-	shapes       []shapeDefinition // most frequent first
-	shapeIndexes map[string]int    // by appendShapeKey; nil in a decoded dictionary, which cannot encode shapes
-	vocabulary   *entropy.Vocabulary
+	shapes        []shapeDefinition // most frequent first
+	shapeIndexes  map[string]int    // by appendShapeKey; nil in a decoded dictionary, which cannot encode shapes
+	largeIntegers []entropy.Pair
+	vocabulary    *entropy.Vocabulary
 }
 
 var emptyDictionary Dictionary
+
+func (d *Dictionary) addLargeIntegers(model *chunkModel) {
+	for _, pair := range d.largeIntegers {
+		model.largeIntegers.AddPair(pair)
+	}
+}
 
 // DictionaryBuilder counts the shapes and words of sample commits. The zero value is empty.
 type DictionaryBuilder struct {
 	shapes map[string]*countedShape
 	words  entropy.WordCounter
+	// prefixCounts counts large integers by prefix, and largeIntegers has the second of each.
+	prefixCounts  map[uint64]int
+	largeIntegers []entropy.Pair
 }
 
 type countedShape struct {
@@ -46,7 +58,7 @@ type countedShape struct {
 // AddCommits counts the operations of commits, which are valid.
 func (b *DictionaryBuilder) AddCommits(commits []Commit) {
 	if b.shapes == nil {
-		b.shapes = map[string]*countedShape{}
+		b.shapes, b.prefixCounts = map[string]*countedShape{}, map[uint64]int{}
 	}
 	var splitter keySplitter
 	var key []byte
@@ -60,11 +72,24 @@ func (b *DictionaryBuilder) AddCommits(commits []Commit) {
 			b.shapes[counted.key] = counted
 		}
 		counted.exampleCount++
+		for _, component := range splitter.values {
+			b.addValue(component)
+		}
 		for _, write := range operation.Writes {
-			var fieldStorage [fieldCount]digitField
-			if write.Value[0] == value.TagText && len(findDigitFields(&fieldStorage, write.Value.GetPayload())) == 0 {
-				b.words.AddText(string(write.Value.GetPayload()))
-			}
+			b.addValue(write.Value)
+		}
+	}
+}
+
+func (b *DictionaryBuilder) addValue(v value.Value) {
+	var fieldStorage [fieldCount]digitField
+	switch {
+	case v[0] == value.TagText && len(findDigitFields(&fieldStorage, v.GetPayload())) == 0:
+		b.words.AddText(string(v.GetPayload()))
+	case v[0] == value.TagInteger && v.GetInteger() >= minLargeInteger:
+		pair := splitLargeInteger(v.GetInteger())
+		if b.prefixCounts[pair.Prefix]++; b.prefixCounts[pair.Prefix] == 2 && len(b.largeIntegers) < maxDictionaryPairCount {
+			b.largeIntegers = append(b.largeIntegers, pair)
 		}
 	}
 }
@@ -88,6 +113,11 @@ func (b *DictionaryBuilder) Build() (*Dictionary, []byte, error) {
 	for _, counted := range ranked[:len(indexes)] {
 		model.writeDefinition(writer, &counted.example, counted.layout)
 	}
+	var pairs entropy.PairSeries
+	writer.WriteCount(new(entropy.Series), len(b.largeIntegers))
+	for _, pair := range b.largeIntegers {
+		writer.WritePair(&pairs, pair)
+	}
 	encoded := b.words.AppendVocabulary(writer.Finish(nil))
 	result, err := DecodeDictionary(encoded)
 	if err == nil {
@@ -98,8 +128,8 @@ func (b *DictionaryBuilder) Build() (*Dictionary, []byte, error) {
 
 // DecodeDictionary decodes the encoding that DictionaryBuilder.Build returns. The result does not alias it.
 func DecodeDictionary(encoded []byte) (*Dictionary, error) {
-	// A shape takes at most 7 integers, and 3 for each entry.
-	const integerLimit = 1 + 7*maxDictionaryShapeCount + 3*maxDictionaryEntryCount
+	// A shape takes at most 7 integers, and an entry or a pair 3.
+	const integerLimit = 2 + 7*maxDictionaryShapeCount + 3*(maxDictionaryEntryCount+maxDictionaryPairCount)
 	var model shapeModel
 	input, entryLimit := wire.NewReader(encoded), maxDictionaryEntryCount
 	reader := entropy.NewReader(&input, integerLimit, 0)
@@ -111,9 +141,14 @@ func DecodeDictionary(encoded []byte) (*Dictionary, error) {
 			reader.Fail()
 		}
 	}
+	var pairs entropy.PairSeries
+	largeIntegers := make([]entropy.Pair, reader.ReadCount(new(entropy.Series), maxDictionaryPairCount))
+	for index := range largeIntegers {
+		largeIntegers[index] = reader.ReadPair(&pairs)
+	}
 	vocabulary, err := entropy.ReadVocabulary(&input)
 	if err = cmp.Or(reader.Finish(), err, input.Finish()); err != nil {
 		return nil, fmt.Errorf("dictionary: %w", err)
 	}
-	return &Dictionary{shapes: shapes, vocabulary: vocabulary}, nil
+	return &Dictionary{shapes: shapes, largeIntegers: largeIntegers, vocabulary: vocabulary}, nil
 }

@@ -13,6 +13,8 @@ type headerModel struct {
 	epochs        []epochModel // parallel to the segment's ranges
 	previousDot   causal.Dot
 	previousClock causal.Clock
+	parentModel
+	runMillisDeltas entropy.Series
 
 	epochCodes, parentCounts, parentCodes            entropy.Series
 	firstMillis, millisDeltas, counters, wallOffsets entropy.Series
@@ -86,7 +88,11 @@ func (e *headerEncoder) writeHeader(header *Header, epochIndex int) {
 		w.WriteString(&e.nameLengths, header.Node)
 		writeDot(w, &e.dots, header.Continues)
 	}
-	e.writeParents(header)
+	if epoch.next.Sequence++; e.ranked != nil {
+		e.writeRankedParents(header)
+	} else {
+		e.writeParents(header)
+	}
 	e.writeTime(header)
 	w.WriteCount(&e.kinds, int(header.Kind))
 	e.authors.writeString(w, header.Author, epoch.author)
@@ -118,15 +124,18 @@ func (e *headerEncoder) writeParents(header *Header) {
 
 func (e *headerEncoder) writeTime(header *Header) {
 	millis := getMillis(header.Clock)
-	e.writer.WriteSigned(e.getMillisSeries(), millis-getMillis(e.previousClock))
+	e.writer.WriteSigned(e.getMillisSeries(header), millis-getMillis(e.previousClock))
 	e.writer.WriteInteger(&e.counters, int64((header.Clock-e.predictCounter(millis))&counterMask))
 	e.writer.WriteSigned(&e.wallOffsets, millis-header.UnixMillis)
 }
 
 // getMillisSeries keeps the first commit's time, which is not a small difference, in a series of its own.
-func (m *headerModel) getMillisSeries() *entropy.Series {
+func (m *headerModel) getMillisSeries(header *Header) *entropy.Series {
 	if m.previousDot.IsZero() {
 		return &m.firstMillis
+	}
+	if m.ranked != nil && header.Dot.Epoch == m.previousDot.Epoch {
+		return &m.runMillisDeltas // never negative
 	}
 	return &m.millisDeltas
 }
@@ -176,7 +185,11 @@ func (d *headerDecoder) readHeader(header *Header) {
 	if header.Dot.Sequence == 1 {
 		header.Node, header.Continues = string(r.ReadBytes(&d.nameLengths)), readDot(r, &d.dots)
 	}
-	d.readParents(header)
+	if d.ranked != nil {
+		d.readRankedParents(header)
+	} else {
+		d.readParents(header)
+	}
 	d.readTime(header)
 	header.Kind = Kind(r.ReadCount(&d.kinds, math.MaxUint8))
 	header.Author, header.Message = d.authors.readString(r, epoch.author), d.messages.readString(r, "")
@@ -231,7 +244,7 @@ func (d *headerDecoder) readParents(header *Header) {
 }
 
 func (d *headerDecoder) readTime(header *Header) {
-	millis := getMillis(d.previousClock) + d.reader.ReadSigned(d.getMillisSeries())
+	millis := getMillis(d.previousClock) + d.reader.ReadSigned(d.getMillisSeries(header))
 	counter := (d.predictCounter(millis) + causal.Clock(d.reader.ReadInteger(&d.counters))) & counterMask
 	header.Clock = causal.Clock(millis)<<causal.ClockCounterBits | counter
 	header.UnixMillis = millis - d.reader.ReadSigned(&d.wallOffsets)

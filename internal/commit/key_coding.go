@@ -11,8 +11,8 @@ const (
 	// maxKeyComponentCount is MySQL's limit on the columns of a key.
 	maxKeyComponentCount = 16
 	// maxKeyExpansion bounds the length of a key component's value relative to the component, so that a
-	// decoder can derive its limits from the length of the chunk.
-	maxKeyExpansion = 2
+	// decoder can derive its limits from the length of the chunk. The integers 64 to 200 reach it.
+	maxKeyExpansion = 3
 )
 
 // keyLayout says how a key is coded: as the values of its components, which are shorter than the

@@ -103,10 +103,15 @@ func (s *Segment) DecodeSize() (Size, error) {
 func EncodeHeaders(commits []Commit) []byte {
 	segmentSummary, epochIndexes := summarizeCommits(commits)
 	encoder := headerEncoder{headerModel: newHeaderModel(segmentSummary.ranges), writer: entropy.NewWriter()}
+	encoded := segmentSummary.encode()
+	if len(segmentSummary.ranges) > 1 && len(commits) >= minInterleavedCommitCount {
+		encoded = append(encoded, interleavedMarker)
+		encoder.rankEpochs()
+	}
 	for index := range commits {
 		encoder.writeHeader(&commits[index].Header, epochIndexes[index])
 	}
-	return encoder.writer.Finish(segmentSummary.encode())
+	return encoder.writer.Finish(encoded)
 }
 
 // DecodeRanges returns the commits in Segment.Headers by epoch, without decompressing anything.
@@ -207,9 +212,13 @@ func readBody(reader *wire.Reader, operationCount int) []byte {
 // readHeaders decodes each header into getHeader(index), validates it, checks the headers against
 // segmentSummary, and returns for each the index of its epoch's range.
 func readHeaders(input *wire.Reader, segmentSummary *summary, getHeader func(index int) *Header) ([]int32, error) {
-	size := segmentSummary.size
+	size, model := segmentSummary.size, newHeaderModel(segmentSummary.ranges)
+	if remaining := input.Remaining(); len(remaining) > 0 && remaining[0] == interleavedMarker {
+		input.ReadUint8()
+		model.rankEpochs()
+	}
 	decoder := headerDecoder{
-		headerModel:    newHeaderModel(segmentSummary.ranges),
+		headerModel:    model,
 		reader:         entropy.NewReader(input, getHeaderIntegerLimit(size), size.HeaderBytes),
 		parents:        make([]causal.Dot, segmentSummary.parentCount),
 		remainingBytes: size.HeaderBytes,

@@ -136,7 +136,24 @@ func TestBodiesDependOnlyOnOperations(t *testing.T) {
 	for _, c := range commits {
 		unsealed = append(unsealed, Commit{Header: Header{OperationCount: c.OperationCount}, Body: c.Body})
 	}
-	require.Equal(t, EncodeBodies(commits), EncodeBodies(unsealed))
+	segment := Segment{Headers: EncodeHeaders(commits), Bodies: EncodeBodies(unsealed)}
+	decoded, err := segment.Decode()
+	require.NoError(t, err)
+	require.Equal(t, commits, decoded)
+}
+
+func TestKeysThatEachWriterCountsUpTakeFewBits(t *testing.T) {
+	const commitCount = 2000
+	for _, rangeLength := range []int64{1 << 16, 1 << 40} {
+		g, commits := newGenerator(1, 8), make([]Commit, commitCount)
+		for index := range commits {
+			commits[index] = g.generateCommit(1, func() *Operation {
+				id := int64(g.previous.Dot.Epoch%4096)*rangeLength + int64(g.previous.Dot.Sequence)
+				return &Operation{Table: TableID(index % 2), Key: value.AppendReversibleKey(nil, value.FromInteger(id)), Writes: []Write{{Value: value.Null}}}
+			}, nil)
+		}
+		require.Less(t, len(requireRoundTrip(t, commits).Bodies), commitCount)
+	}
 }
 
 func TestFlippedBitIsDetectedOrHarmless(t *testing.T) {

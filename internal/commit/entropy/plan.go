@@ -79,7 +79,7 @@ func (p *planner) prefersDeltas(values []int64) bool {
 func convertToDeltas(values []int64) {
 	previous := values[0]
 	for index, number := range values {
-		values[index], previous = encodeZigzag(number-previous), number
+		values[index], previous = EncodeZigzag(number-previous), number
 	}
 }
 

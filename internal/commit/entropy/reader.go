@@ -81,7 +81,7 @@ func (r *Reader) ReadInteger(series *Series) int64 {
 	offset += (offset-state.shortCount+field>>width&1)&(isShort-1) + tokenOffsets[token]
 	r.bits.position += width + 1 - uint(isShort)
 	number := state.base + int64(offset*state.step)
-	state.previous += decodeZigzag(number)
+	state.previous += DecodeZigzag(number)
 	return number ^ (number^state.previous)&state.deltaMask
 }
 
@@ -165,7 +165,7 @@ func (r *Reader) ReadCount(series *Series, limit int) int {
 }
 
 // ReadSigned reads a difference written by WriteSigned.
-func (r *Reader) ReadSigned(series *Series) int64 { return decodeZigzag(r.ReadInteger(series)) }
+func (r *Reader) ReadSigned(series *Series) int64 { return DecodeZigzag(r.ReadInteger(series)) }
 
 // ReadBytes reads a byte string written by WriteBytes. The result may alias the stream.
 func (r *Reader) ReadBytes(lengths *Series) []byte {

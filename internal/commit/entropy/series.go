@@ -72,6 +72,8 @@ func getTruncatedBinary(span uint64) (shortWidth uint, shortCount uint64) {
 	return shortWidth, 2<<shortWidth - span - 1
 }
 
-func encodeZigzag(number int64) int64 { return number<<1 ^ number>>63 }
+// EncodeZigzag maps 0, -1, 1, -2 and so on to 0, 1, 2, 3.
+func EncodeZigzag(number int64) int64 { return number<<1 ^ number>>63 }
 
-func decodeZigzag(number int64) int64 { return int64(uint64(number)>>1) ^ -(number & 1) }
+// DecodeZigzag is the inverse of EncodeZigzag.
+func DecodeZigzag(number int64) int64 { return int64(uint64(number)>>1) ^ -(number & 1) }

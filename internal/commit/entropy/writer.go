@@ -60,7 +60,7 @@ func (w *Writer) WriteCount(series *Series, count int) { w.WriteInteger(series, 
 
 // WriteSigned adds to series a difference, whose magnitude is usually small.
 func (w *Writer) WriteSigned(series *Series, difference int64) {
-	w.WriteInteger(series, encodeZigzag(difference))
+	w.WriteInteger(series, EncodeZigzag(difference))
 }
 
 // WriteBytes adds the length of data to lengths, and data to the literals, which zstd compresses.
@@ -136,7 +136,7 @@ func (w *Writer) groupBySeries() {
 // groupedValues in the order of the stream would miss the cache.
 func (c *coding) computeOffset(number int64) uint64 {
 	if c.flags&hasDeltas != 0 {
-		number, c.previous = encodeZigzag(number-c.previous), number
+		number, c.previous = EncodeZigzag(number-c.previous), number
 	}
 	if c.flags&hasStep != 0 {
 		return uint64(number-c.base) / c.step
