@@ -38,7 +38,9 @@ func (f *FoldedRows) checkConstraints(pool concurrent.Pool, after State) error {
 			}
 			for _, key := range table.ForeignKeys {
 				if key.ChildIndex == index {
-					tasks = append(tasks, checkRemovedChildren(key, changes))
+					if slices.ContainsFunc(changes.Entries, kv.Entry.IsDeletion) {
+						tasks = append(tasks, checkRemovedChildren(key, changes))
+					}
 					parents = addParentLookups(parents, key, changes)
 				}
 			}
@@ -229,6 +231,9 @@ func (p *parentLookups) checkAddedChildren(groups []kv.Keyed[childGroup]) constr
 		hasParent := func([]byte) bool { return false }
 		if first := p.keys[0]; first.Parent != nil {
 			parents := NewIndexReader(after, first.Parent, first.ParentIndex, first.ColumnCount)
+			if parents.isWholeKey {
+				parents.Cursor = after.NewLookupCursor(kv.GetRowSpace(first.Parent.ID), len(p.groups), after.Counts[first.Parent.ID].Rows)
+			}
 			defer kv.CloseCursor(parents.Cursor, &err)
 			hasParent = parents.hasRow
 		}

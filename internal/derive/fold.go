@@ -28,6 +28,8 @@ const rowReportBytes = 256 << 10
 type FoldTask struct {
 	Table *schema.Table
 	Run   func(*RowUpdater) error
+	// tableOperationCount, unless 0, is the number of operations in all tasks of the table.
+	tableOperationCount int
 }
 
 // foldOutput is what one task wrote.
@@ -79,7 +81,7 @@ var rowUpdaterPool = sync.Pool{New: func() any { return new(RowUpdater) }}
 func runFoldTask(base State, task FoldTask, rows *kv.TableWriter) (output foldOutput, err error) {
 	updater := rowUpdaterPool.Get().(*RowUpdater)
 	table := task.Table
-	updater.Table, updater.rows = table, base.NewCursor(kv.GetRowSpace(table.ID))
+	updater.Table, updater.rows = table, base.NewLookupCursor(kv.GetRowSpace(table.ID), task.tableOperationCount, base.Counts[table.ID].Rows)
 	defer kv.CloseCursor(updater.rows, &err)
 	updater.output = foldOutput{table: table, conflicts: new(conflictChanges)}
 	updater.hasConflicts = base.Counts[table.ID].Conflicts > 0

@@ -74,7 +74,7 @@ func (p *OperationSpill) runStep(catalog *schema.Catalog, rows rowRange, run fun
 			readers.UpdateFirst(readers.GetFirst().advance(rows))
 		}
 		buffers.operations = operations
-		if err := run(FoldTask{table, func(updater *RowUpdater) error { return foldOperations(updater, operations) }}); err != nil {
+		if err := run(FoldTask{Table: table, Run: func(updater *RowUpdater) error { return foldOperations(updater, operations) }}); err != nil {
 			return err
 		}
 	}

@@ -124,7 +124,7 @@ func PlanOperations(pool concurrent.Pool, catalog *schema.Catalog, commits []*co
 				count++
 			}
 			part := locations[:count]
-			tasks = append(tasks, FoldTask{table, func(updater *RowUpdater) error { return sorter.fold(updater, part) }})
+			tasks = append(tasks, FoldTask{table, func(updater *RowUpdater) error { return sorter.fold(updater, part) }, len(sorted.locations)})
 			locations = locations[count:]
 		}
 	}

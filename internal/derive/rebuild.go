@@ -73,7 +73,7 @@ func planScan(base State, table *schema.Table, visit func(updater *RowUpdater, k
 			return nil
 		}
 		firstKey := bytes.Clone(key)
-		tasks = append(tasks, FoldTask{table, func(updater *RowUpdater) (err error) {
+		tasks = append(tasks, FoldTask{Table: table, Run: func(updater *RowUpdater) (err error) {
 			rows := base.NewCursor(kv.GetRowSpace(table.ID))
 			defer kv.CloseCursor(rows, &err)
 			for count, valid := 0, rows.Seek(firstKey); valid && count < rebuildTaskRowCount; count, valid = count+1, rows.Next() {

@@ -24,7 +24,7 @@ type State struct {
 
 // withLayer returns the state after the writes of added.
 func (s State) withLayer(added kv.Layer) State {
-	s.State = s.State.WithLayer(added)
+	s.State = s.WithLayer(added)
 	return s
 }
 

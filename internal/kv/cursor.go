@@ -28,6 +28,8 @@ func CloseCursor(reader Cursor, result *error) {
 
 // PebbleCursor opens its iterator on first use, since many cursors are never read.
 type PebbleCursor struct {
+	// UsesFilters makes Lookup faster if the keys are far apart, and slower if several share a block.
+	UsesFilters  bool
 	Reader       pebble.Reader
 	Target       Space
 	Keys         KeyRange // optional bounds within the space
@@ -57,7 +59,7 @@ func (c *PebbleCursor) GetBounds() (lower, upper []byte) {
 func (c *PebbleCursor) Open() bool {
 	if c.Iterator == nil && c.Err == nil {
 		lower, upper := c.GetBounds()
-		c.Iterator, c.Err = c.Reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+		c.Iterator, c.Err = c.Reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper, UseL6Filters: c.UsesFilters})
 	}
 	return c.Err == nil
 }
@@ -99,8 +101,15 @@ func (c *PebbleCursor) GetValue() []byte {
 	return value
 }
 
+// seekExactly skips the tables whose filters exclude key. Unlike Seek, it does not step over the Pebble tombstones
+// that follow an absent key.
+func (c *PebbleCursor) seekExactly(key []byte) bool {
+	c.FullKey = c.Target.AppendKey(c.FullKey[:0], key)
+	return c.Open() && c.RecordError(c.Iterator.SeekPrefixGE(c.FullKey))
+}
+
 func (c *PebbleCursor) Lookup(key []byte) []byte {
-	if c.Seek(key) && bytes.Equal(c.GetKey(), key) {
+	if c.UsesFilters && c.seekExactly(key) || !c.UsesFilters && c.Seek(key) && bytes.Equal(c.GetKey(), key) {
 		return c.GetValue()
 	}
 	return nil

@@ -26,8 +26,10 @@ const (
 // redoKey, and is committed right after the ingestion, or by Open after a crash. No view is published
 // in between.
 type Ingestion struct {
-	Database *DB
-	Paths    []string
+	// IsUncompressed leaves the compression of the tables to a later compaction.
+	IsUncompressed bool
+	Database       *DB
+	Paths          []string
 }
 
 // WriteLayer writes a layer as tables with disjoint key ranges, in parallel. The tables that g already has hold
@@ -42,7 +44,7 @@ func (g *Ingestion) WriteLayer(pool concurrent.Pool, writes Layer) error {
 	// A worker that waits for its table's fsync uses no core.
 	pool.Size += pool.Size / 2
 	return pool.Run(len(tables), func(index int) error {
-		_, err := g.Database.writeTable(g.Paths[first+index], tables[index])
+		_, err := g.writeTable(g.Paths[first+index], tables[index])
 		return err
 	})
 }
@@ -86,7 +88,7 @@ func (g *Ingestion) addPath() string {
 func (g *Ingestion) Commit(batch *pebble.Batch) error {
 	redo := new(Run)
 	redo.Add(nil, batch.Repr())
-	if _, err := g.Database.writeTable(g.addPath(), []TablePart{{redoSpace, redo, redo.Entries}}); err != nil {
+	if _, err := g.writeTable(g.addPath(), []TablePart{{redoSpace, redo, redo.Entries}}); err != nil {
 		return err
 	}
 	err := g.Database.Ingest(context.Background(), g.Paths)

@@ -5,13 +5,18 @@ import (
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meshdb/internal/disk"
 )
 
-const memTableBytes = 16 << 20
+const (
+	memTableBytes = 16 << 20
+	// filterBitsPerKey gives 1% of false positives.
+	filterBitsPerKey = 10
+)
 
 // Options configures a database. Every field is required.
 type Options struct {
@@ -35,6 +40,10 @@ func newPebbleOptions(options Options) *pebble.Options {
 		MemTableStopWritesThreshold: 64,
 		// Each batch of a long catch-up adds a sublevel. Local writers must not stall behind them.
 		L0StopWritesThreshold: 1000,
+		// Pebble compacts L0 at half this number of sublevels. Each merge spans the whole key space, so each compaction
+		// rewrites all of the next level, and must be shared by several merges (journal/merge-in-pieces.md).
+		L0CompactionThreshold: 16,
+		LBaseMaxBytes:         256 << 20,
 		// A missing table can be one that is rebuilt; see checkOpenedFiles.
 		DisableConsistencyCheck: true,
 	}
@@ -45,7 +54,8 @@ func newPebbleOptions(options Options) *pebble.Options {
 	for level := range result.Levels {
 		result.Levels[level].BlockSize = 16 << 10
 		result.Levels[level].IndexBlockSize = 32 << 10
-		result.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+		result.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.MinLZCompression }
+		result.Levels[level].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
 		result.TargetFileSizes[level] = maxTableBytes
 	}
 	result.EnsureDefaults()

@@ -11,7 +11,8 @@ func (d *DB) ClaimResources() (release func()) {
 	restoreCache := func() {}
 	if !concurrent.IsCoreReserved() {
 		// The merge reads each block once. Without a cache to fill, those reads reuse warm memory.
-		restoreCache = d.cache.Reserve(int(d.cache.MaxSize()) * mergeCachePercent / 100)
+		// The rest holds the filters and the index blocks.
+		restoreCache = d.cache.Reserve(int(d.Options.CacheBytes) * mergeCachePercent / 100)
 	}
 	return func() {
 		restoreCache()

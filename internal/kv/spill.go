@@ -25,8 +25,8 @@ type Spill struct {
 	TableBytes int
 }
 
-func NewSpill(database *DB, tableBytes int) *Spill {
-	return &Spill{files: Ingestion{Database: database}, Tables: map[Space][]StagedRange{}, TableBytes: tableBytes}
+func NewSpill(database *DB, tableBytes int, isUncompressed bool) *Spill {
+	return &Spill{files: Ingestion{Database: database, IsUncompressed: isUncompressed}, Tables: map[Space][]StagedRange{}, TableBytes: tableBytes}
 }
 
 // AddLayer writes a layer to new tables, in parallel.
@@ -37,7 +37,7 @@ func (p *Spill) AddLayer(pool concurrent.Pool, writes Layer) error {
 	}
 	written := make([][]StagedRange, len(planned))
 	err := pool.Run(len(planned), func(index int) (err error) {
-		written[index], err = p.files.Database.writeTable(p.addPath(), planned[index])
+		written[index], err = p.files.writeTable(p.addPath(), planned[index])
 		return err
 	})
 	p.AddRanges(slices.Concat(written...))
@@ -115,7 +115,7 @@ func (p *Spill) mergeTables(target Space) (merged []StagedRange, err error) {
 		}
 		ordered.UpdateFirst(first.Next())
 		if len(output.Entries) > 0 && (ordered.IsEmpty() || len(output.Data)+len(output.Entries)*EntryCostBytes >= p.TableBytes) {
-			written, err := p.files.Database.writeTable(p.addPath(), []TablePart{{target, &output, output.Entries}})
+			written, err := p.files.writeTable(p.addPath(), []TablePart{{target, &output, output.Entries}})
 			if err != nil {
 				return nil, err
 			}
@@ -159,4 +159,6 @@ func (p *Spill) ListPaths() (paths []string) {
 func (p *Spill) RemoveFiles() { p.files.RemoveFiles() }
 
 // CreateTable starts a table, whose ranges the caller passes to AddRanges. It is safe for concurrent use.
-func (p *Spill) CreateTable() (*TableWriter, error) { return p.files.Database.createTable(p.addPath()) }
+func (p *Spill) CreateTable() (*TableWriter, error) {
+	return p.files.createTable(p.addPath(), true)
+}

@@ -59,7 +59,19 @@ func (s State) NewPrefixCursor(target Space, prefix []byte) Cursor {
 			stored.Keys.Upper = append(slices.Clone(prefix[:length-1]), last+1)
 		}
 	}
-	var result Cursor = stored
+	return s.addPendingWrites(target, stored)
+}
+
+// minSparseKeyDistance is the mean distance between looked-up keys from which a filter costs less than it saves.
+const minSparseKeyDistance = 32
+
+// NewLookupCursor returns the best cursor for looking up about lookupCount of the keyCount keys of target.
+func (s State) NewLookupCursor(target Space, lookupCount int, keyCount int64) Cursor {
+	isSparse := lookupCount > 0 && int64(lookupCount)*minSparseKeyDistance <= keyCount
+	return s.addPendingWrites(target, &PebbleCursor{Reader: s.Snapshot, Target: target, UsesFilters: isSparse})
+}
+
+func (s State) addPendingWrites(target Space, result Cursor) Cursor {
 	if writes := s.Spilled.newReader(target); writes != nil {
 		result = &overlayCursor{lower: result, upper: writes}
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,18 +38,26 @@ type TableWriter struct {
 	Ranges  []StagedRange
 }
 
-func (d *DB) createTable(path string) (*TableWriter, error) {
-	file, err := d.Disk.Create(path, disk.StagedWriteCategory)
+func (g *Ingestion) createTable(path string, hasRows bool) (*TableWriter, error) {
+	options := g.Database.writerOptions
+	if g.IsUncompressed {
+		options.Compression = sstable.NoCompression
+	}
+	if !hasRows {
+		// Only rows are looked up by their whole key.
+		options.FilterPolicy = nil
+	}
+	file, err := g.Database.Disk.Create(path, disk.StagedWriteCategory)
 	if err != nil {
 		return nil, err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: tableBytesPerSync})
-	return &TableWriter{path: path, writer: sstable.NewWriter(&tableFile{file, bufio.NewWriterSize(file, tableBytesPerSync)}, d.writerOptions)}, nil
+	return &TableWriter{path: path, writer: sstable.NewWriter(&tableFile{file, bufio.NewWriterSize(file, tableBytesPerSync)}, options)}, nil
 }
 
 // writeTable writes a whole table.
-func (d *DB) writeTable(path string, parts []TablePart) (ranges []StagedRange, err error) {
-	table, err := d.createTable(path)
+func (g *Ingestion) writeTable(path string, parts []TablePart) (ranges []StagedRange, err error) {
+	table, err := g.createTable(path, slices.ContainsFunc(parts, func(part TablePart) bool { return part.Target.Kind == KindRow }))
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"meshdb/internal/causal"
@@ -13,12 +14,14 @@ import (
 // An encoded row is:
 //
 //	row     = flags (1 byte), version count, version..., history record...
-//	version = column, attributes (1 byte), [stamp], [ordinal], [annotation], [value]
+//	version = column, attributes (1 byte), [stamp], [ordinal], [annotation], [value], [run]
+//	run     = count (1 byte), value...
 //	stamp   = epoch (8 bytes), sequence<<3 | commit kind, clock
 //	record  = stamp, version count, version...
 //
 // Numbers are varints. The first distinct stamps of a list are written once and then named by index, so
-// a row written by one commit pays for one stamp.
+// a row written by one commit pays for one stamp. A run holds the versions of the next columns, if they differ
+// only in their values.
 const (
 	flagShown      = 1 << 0
 	flagTombstone  = 1 << 1
@@ -30,6 +33,7 @@ const (
 	attributeHasNoValue   = 1 << 3
 	attributeStampShift   = 4
 	inlineStampIndex      = 7
+	attributeHasRun       = 1 << 7
 
 	kindBits = 3
 )
@@ -72,10 +76,29 @@ func (r *Row) Append(buffer []byte) []byte {
 	}
 	buffer = binary.AppendUvarint(append(buffer, flags), uint64(len(r.Versions)))
 	var stamps stampDictionary
-	for index := range r.Versions {
-		buffer = stamps.appendVersion(buffer, &r.Versions[index])
+	for versions := r.Versions; len(versions) > 0; {
+		runLength := measureRun(versions)
+		if buffer = stamps.appendVersion(buffer, &versions[0], runLength > 0); runLength > 0 {
+			buffer = append(buffer, byte(runLength))
+		}
+		for index := 1; index <= runLength; index++ {
+			buffer = append(buffer, versions[index].Value...)
+		}
+		versions = versions[1+runLength:]
 	}
 	return r.History.Append(buffer)
+}
+
+// measureRun returns how many versions can be encoded as the run of the first.
+func measureRun(versions []Version) (length int) {
+	for first := &versions[0]; length < min(len(versions)-1, math.MaxUint8); length++ {
+		next := &versions[length+1]
+		if next.Column != versions[length].Column+1 || next.Stamp != first.Stamp || next.Priority != first.Priority ||
+			next.Ordinal != first.Ordinal || next.Annotation != first.Annotation {
+			break
+		}
+	}
+	return length
 }
 
 // Decode replaces the row with an encoded one, which it aliases. Empty input is the unwritten row.
@@ -103,7 +126,7 @@ func (d *stampDictionary) add(stamp Stamp) {
 	}
 }
 
-func (d *stampDictionary) appendVersion(buffer []byte, version *Version) []byte {
+func (d *stampDictionary) appendVersion(buffer []byte, version *Version, hasRun bool) []byte {
 	stampIndex := inlineStampIndex
 	for index := range d.count {
 		if d.stamps[index] == version.Stamp {
@@ -118,6 +141,9 @@ func (d *stampDictionary) appendVersion(buffer []byte, version *Version) []byte 
 	}
 	if version.Ordinal != 0 {
 		attributes |= attributeHasOrdinal
+	}
+	if hasRun {
+		attributes |= attributeHasRun
 	}
 	if version.Value == nil {
 		attributes |= attributeHasNoValue
@@ -145,7 +171,7 @@ func readVersions(reader *wire.Reader, versions []Version, allowsNoValue bool) [
 		version.Column = commit.ColumnID(reader.ReadUvarint())
 		attributes := reader.ReadUint8()
 		version.Priority = commit.Priority(attributes & attributePriorityMask)
-		switch stampIndex := int(attributes >> attributeStampShift); {
+		switch stampIndex := getStampIndex(attributes); {
 		case stampIndex < stamps.count:
 			version.Stamp = stamps.stamps[stampIndex]
 		case stampIndex == inlineStampIndex:
@@ -163,8 +189,23 @@ func readVersions(reader *wire.Reader, versions []Version, allowsNoValue bool) [
 		if attributes&attributeHasNoValue == 0 || !allowsNoValue {
 			version.Value = value.Read(reader)
 		}
+		if attributes&attributeHasRun != 0 {
+			runLength := int(reader.ReadUint8())
+			if count -= runLength; count < 1 {
+				reader.Fail()
+			}
+			for range runLength {
+				versions = append(versions, versions[len(versions)-1])
+				next := &versions[len(versions)-1]
+				next.Column, next.Value = next.Column+1, value.Read(reader)
+			}
+		}
 	}
 	return versions
+}
+
+func getStampIndex(attributes byte) int {
+	return int(attributes >> attributeStampShift & inlineStampIndex)
 }
 
 func appendStamp(buffer []byte, stamp Stamp) []byte {

@@ -63,5 +63,5 @@ func (h *History) beginRecord(by Stamp, versionCount int) recordWriter {
 }
 
 func (w *recordWriter) add(version *Version) {
-	w.history.added = w.stamps.appendVersion(w.history.added, version)
+	w.history.added = w.stamps.appendVersion(w.history.added, version, false)
 }

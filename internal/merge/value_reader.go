@@ -82,27 +82,23 @@ func (r *ValueReader) Read(key, encoded []byte) ([]value.Value, error) {
 func (r *ValueReader) readRegisters(versions []byte) (presence value.Value, needsRow bool, _ error) {
 	reader, values := wire.NewReader(versions), r.projection.values
 	previous, generation := commit.PresenceColumn, uint32(0)
-	for count := reader.ReadCount(); count > 0; count-- {
-		id := commit.ColumnID(reader.ReadUvarint())
+	var annotation commit.Annotation
+	for count, runLength := reader.ReadCount(), 0; count > 0; count-- {
+		id, hasRun := previous+1, false
+		if runLength > 0 {
+			runLength--
+		} else {
+			id = commit.ColumnID(reader.ReadUvarint())
+			annotation, hasRun = skipToValue(&reader)
+		}
 		if id > r.lastColumn {
 			break
-		}
-		attributes := reader.ReadUint8()
-		if attributes>>attributeStampShift == inlineStampIndex { // as readStamp
-			reader.ReadUint64()
-			reader.SkipUvarint()
-			reader.SkipUvarint()
-		}
-		if attributes&attributeHasOrdinal != 0 {
-			reader.SkipUvarint()
-		}
-		var annotation commit.Annotation
-		if attributes&attributePriorityMask == commit.PriorityEscape {
-			_, annotation = commit.ReadAnnotation(&reader)
 		}
 		stored := value.Read(&reader)
 		if stored == nil {
 			break
+		} else if hasRun {
+			runLength = int(reader.ReadUint8())
 		}
 		if presence == nil && id == commit.PresenceColumn {
 			presence, generation = stored, annotation.Generation
@@ -118,4 +114,21 @@ func (r *ValueReader) readRegisters(versions []byte) (presence value.Value, need
 		previous = id
 	}
 	return presence, false, reader.Err()
+}
+
+// skipToValue reads a version from its attributes up to its value.
+func skipToValue(reader *wire.Reader) (annotation commit.Annotation, hasRun bool) {
+	attributes := reader.ReadUint8()
+	if getStampIndex(attributes) == inlineStampIndex { // as readStamp
+		reader.ReadUint64()
+		reader.SkipUvarint()
+		reader.SkipUvarint()
+	}
+	if attributes&attributeHasOrdinal != 0 {
+		reader.SkipUvarint()
+	}
+	if attributes&attributePriorityMask == commit.PriorityEscape {
+		_, annotation = commit.ReadAnnotation(reader)
+	}
+	return annotation, attributes&attributeHasRun != 0
 }

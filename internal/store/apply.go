@@ -60,6 +60,7 @@ func (s *Store) mergeLeadingBatches(
 // runRemoteMerge installs what apply computes, adds its counts to total, and returns the batches that it left.
 func (s *Store) runRemoteMerge(ctx context.Context, total *commit.ApplyResult, apply func(*remoteMerge) error) ([]commit.Batch, error) {
 	job := s.StartMergeJob(ctx)
+	job.isUncompressed = true
 	merging := &remoteMerge{MergeJob: job, spilled: job.NewSpill()}
 	defer merging.Close()
 	defer merging.spilled.RemoveFiles()

@@ -3,7 +3,9 @@ package store_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -18,8 +20,11 @@ import (
 
 const noteCount = 600
 
+// formatNote returns text that does not compress, so that a test can find it in a table.
 func formatNote(id int) string {
-	return fmt.Sprintf("%04d-%x-%[2]x", id, sha256.Sum256(fmt.Append(nil, id)))
+	random := make([]byte, 96)
+	_, _ = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, id))).Read(random)
+	return fmt.Sprintf("%04d-%s", id, base64.StdEncoding.EncodeToString(random))
 }
 
 // openDamagedLaptop returns a node with unsent commits, in whose only table a sector is zeroed. That table holds

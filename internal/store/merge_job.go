@@ -48,6 +48,8 @@ type MergeJob struct {
 	Admission        *Admission
 	Result           derive.Delta
 	releaseResources func() // nil unless the job is large
+	// isUncompressed is set for commits from peers, whose tables are on the critical path of a return.
+	isUncompressed bool
 	// SpilledPaths lists tables in the staging directory that are installed with the result; see spill.
 	SpilledPaths []string
 
@@ -132,7 +134,7 @@ func (j *MergeJob) Install() error {
 	s := j.Store
 	batch := s.database.NewBatch()
 	defer batch.Close()
-	tables := &kv.Ingestion{Database: s.database, Paths: j.SpilledPaths}
+	tables := &kv.Ingestion{Database: s.database, Paths: j.SpilledPaths, IsUncompressed: j.isUncompressed}
 	defer tables.RemoveFiles()
 	if entryCount, byteCount := j.Result.Writes.Measure(); entryCount > s.options.MaxBatchEntryCount || byteCount > maxBatchByteCount {
 		if err := tables.WriteLayer(j.Pool, j.Result.Writes); err != nil {
@@ -234,7 +236,7 @@ func (s *Store) LockMerges(ctx context.Context) (unlock func(), err error) {
 
 // NewSpill returns an empty spill, whose files the caller removes.
 func (j *MergeJob) NewSpill() *kv.Spill {
-	return kv.NewSpill(j.Store.database, j.Store.options.StepBytes/4)
+	return kv.NewSpill(j.Store.database, j.Store.options.StepBytes/4, j.isUncompressed)
 }
 
 // NewSteppedFold returns a fold on top of the job's result.
