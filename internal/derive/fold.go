@@ -2,12 +2,9 @@ package derive
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
-
-	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/commit"
 	"meshdb/internal/kv"
@@ -15,13 +12,6 @@ import (
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
 )
-
-// maxInlineHistoryBytes bounds the history inside a shown row, so that a row edited thousands of times
-// costs no more to read and rewrite than any other.
-const maxInlineHistoryBytes = 512
-
-// rowReportBytes is the growth of a task's rows after which it calls RowUpdater.onRowGrowth.
-const rowReportBytes = 256 << 10
 
 // FoldTask changes rows of one table, in ascending key order. The tasks of a table are listed in key
 // order and do not overlap.
@@ -34,8 +24,8 @@ type FoldTask struct {
 
 // foldOutput is what one task wrote.
 type foldOutput struct {
-	table         *schema.Table
-	rows, archive *kv.Run
+	table *schema.Table
+	runs  [storedRunCount]*kv.Run // nil if empty
 	// indexChanges has the entries added to and removed from each of the table's indexes, and last the
 	// keys that appeared in or disappeared from the table.
 	indexChanges []*kv.Run
@@ -43,9 +33,9 @@ type foldOutput struct {
 	counts       TableCounts
 }
 
-// measure returns the memory of the output's archive and index changes.
+// measure returns the memory of the output's index changes.
 func (o *foldOutput) measure() int {
-	byteCount := o.archive.Measure()
+	byteCount := 0
 	for _, changes := range o.indexChanges {
 		byteCount += changes.Measure()
 	}
@@ -54,13 +44,14 @@ func (o *foldOutput) measure() int {
 
 // RowUpdater turns changes of rows into writes, index changes and row-local conflict changes.
 type RowUpdater struct {
+	base         State
 	Table        *schema.Table
 	rows         kv.Cursor
 	hasConflicts bool
 	tracksKeys   bool
 	output       foldOutput
-	// onRowGrowth, if set, bounds the memory of rowRun: it empties the run, or fails. reportedBytes is the
-	// run's size after the last call.
+	// onRowGrowth, if set, bounds the memory of runs: it empties them, or fails. reportedBytes is their
+	// size after the last call.
 	onRowGrowth   func() error
 	reportedBytes int
 
@@ -70,7 +61,10 @@ type RowUpdater struct {
 	gathered                        []byte
 	before, after                   merge.Projection
 	conflictsBefore, conflictsAfter []merge.Conflict
-	rowRun, ArchiveRun              kv.Run
+	runs                            [storedRunCount]kv.Run
+	archiveSuffix                   uint64 // of the last part that the current edit archived, or 0
+	largeKeys                       [][]byte
+	history                         []byte
 	indexRuns                       []kv.Run
 	encoded, keyBefore, keyAfter    []byte
 }
@@ -78,42 +72,41 @@ type RowUpdater struct {
 var rowUpdaterPool = sync.Pool{New: func() any { return new(RowUpdater) }}
 
 // runFoldTask runs task against base. The changed rows go to rows, or to the output if that is nil.
-func runFoldTask(base State, task FoldTask, rows *kv.TableWriter) (output foldOutput, err error) {
+func runFoldTask(base State, task FoldTask, rows *stepTables) (output foldOutput, err error) {
 	updater := rowUpdaterPool.Get().(*RowUpdater)
 	table := task.Table
 	updater.Table, updater.rows = table, base.NewLookupCursor(kv.GetRowSpace(table.ID), task.tableOperationCount, base.Counts[table.ID].Rows)
 	defer kv.CloseCursor(updater.rows, &err)
 	updater.output = foldOutput{table: table, conflicts: new(conflictChanges)}
-	updater.hasConflicts = base.Counts[table.ID].Conflicts > 0
+	updater.base, updater.hasConflicts = base, base.Counts[table.ID].Conflicts > 0
 	updater.tracksKeys = isIndexInForeignKey(table, table.Primary)
 	for len(updater.indexRuns) <= len(table.Indexes) {
 		updater.indexRuns = append(updater.indexRuns, kv.Run{})
 	}
 	if rows != nil {
-		updater.onRowGrowth = func() error { return updater.moveRowsTo(rows) }
+		updater.onRowGrowth = func() error { return rows.takeRuns(updater) }
 	}
 	if err := task.Run(updater); err != nil {
 		return output, fmt.Errorf("table %s: %w", table.Name, err)
 	}
 	if rows != nil {
-		if err := updater.moveRowsTo(rows); err != nil {
+		if err := rows.takeRuns(updater); err != nil {
 			return output, err
 		}
 	}
 	updater.onRowGrowth, updater.reportedBytes = nil, 0
 	output, updater.output = updater.output, foldOutput{}
-	output.rows, output.archive = updater.rowRun.Take(), updater.ArchiveRun.Take()
+	for index := range updater.runs {
+		if written := &updater.runs[index]; len(written.Entries) > 0 {
+			output.runs[index] = written.Take()
+		}
+	}
 	for index := range len(table.Indexes) + 1 {
 		output.indexChanges = append(output.indexChanges, updater.indexRuns[index].Take())
 	}
-	updater.rows = nil
+	updater.rows, updater.base = nil, State{}
 	rowUpdaterPool.Put(updater)
 	return output, nil
-}
-
-func (f *RowUpdater) moveRowsTo(rows *kv.TableWriter) error {
-	defer f.rowRun.Reset()
-	return rows.AddPart(kv.TablePart{Target: kv.GetRowSpace(f.Table.ID), Source: &f.rowRun, Entries: f.rowRun.Entries})
 }
 
 func isIndexInForeignKey(table *schema.Table, index *schema.Index) bool {
@@ -124,8 +117,9 @@ func isIndexInForeignKey(table *schema.Table, index *schema.Index) bool {
 // EditRow lets edit change the row at key, and records the consequences.
 func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Row) error) error {
 	stored := f.rows.Lookup(key)
-	if err := f.row.Decode(stored); err != nil {
-		return kv.MarkCorrupt(err)
+	f.archiveSuffix = 0
+	if err := f.decodeRow(key, stored); err != nil {
+		return err
 	}
 	before, err := f.before.GetValues(f.Table, key, &f.row)
 	if err != nil {
@@ -138,16 +132,13 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Row) error) error {
 	if err := edit(&f.row); err != nil {
 		return err
 	}
-	if f.row.History.GetSize() > maxInlineHistoryBytes && f.row.IsShown() {
-		f.archiveHistory(key)
+	if err := f.archiveLongHistory(key); err != nil {
+		return err
 	}
-	f.encoded = f.row.Append(f.encoded[:0])
-	f.rowRun.Add(key, f.encoded)
-	if f.onRowGrowth != nil && len(f.rowRun.Data) >= f.reportedBytes+rowReportBytes {
-		if err := f.onRowGrowth(); err != nil {
-			return err
-		}
-		f.reportedBytes = len(f.rowRun.Data)
+	f.encodeRow(key)
+	f.runs[rowRun].Add(key, f.encoded)
+	if err := f.reportGrowth(); err != nil {
+		return err
 	}
 	f.output.counts.addRow(stored, -1)
 	f.output.counts.addRow(f.encoded, 1)
@@ -156,21 +147,12 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Row) error) error {
 
 // deriveRow records the index entries and conflicts of a stored row as if it were new.
 func (f *RowUpdater) deriveRow(key, stored []byte) error {
-	if err := f.row.Decode(stored); err != nil {
-		return kv.MarkCorrupt(err)
+	if err := f.decodeRow(key, stored); err != nil {
+		return err
 	}
 	f.conflictsBefore = f.conflictsBefore[:0]
 	f.output.counts.addRow(stored, 1)
 	return f.deriveChanges(key, nil)
-}
-
-// archiveHistory moves the row's history to a key named by its content, so that writing it twice is harmless.
-func (f *RowUpdater) archiveHistory(key []byte) {
-	f.encoded = f.row.History.Append(f.encoded[:0])
-	f.keyAfter = binary.BigEndian.AppendUint64(append(f.keyAfter[:0], key...), xxhash.Sum64(f.encoded))
-	f.ArchiveRun.Add(f.keyAfter, f.encoded)
-	f.row.History.Reset()
-	f.row.History.HasArchive = true
 }
 
 func (f *RowUpdater) deriveChanges(key []byte, before []value.Value) error {

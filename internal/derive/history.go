@@ -8,9 +8,6 @@ import (
 	"meshdb/internal/merge"
 )
 
-// ArchiveSuffixBytes is the length of what follows the row key in a key of kv.KindArchive.
-const ArchiveSuffixBytes = 8
-
 // ScanHistory calls visit for each archived part of the history of row, which is at key, and last for its inline part,
 // whose archiveKey is nil. The arguments are valid during the call.
 func ScanHistory(source State, table commit.TableID, key []byte, row *merge.Row, visit func(archiveKey, encoded []byte) error) error {
@@ -44,15 +41,3 @@ func LoadHistory(source State, table commit.TableID, key []byte, row *merge.Row)
 	})
 	return records, err
 }
-
-// AppendArchive appends the archived history records of the row at key.
-func AppendArchive(encoded []byte, source State, table commit.TableID, key []byte) ([]byte, error) {
-	err := source.ScanPrefix(kv.GetArchiveSpace(table), key, func(_, records []byte) error {
-		encoded = append(encoded, records...)
-		return nil
-	})
-	return encoded, err
-}
-
-// GetArchivedRowKey returns the key of the row that a key of kv.KindArchive belongs to.
-func GetArchivedRowKey(key []byte) []byte { return key[:len(key)-ArchiveSuffixBytes] }

@@ -79,7 +79,7 @@ func limitRowBytes(tasks []FoldTask, maxRowBytes int) {
 	for index, task := range tasks {
 		tasks[index].Run = func(updater *RowUpdater) error {
 			updater.onRowGrowth = func() error {
-				if rowBytes.Add(int64(len(updater.rowRun.Data)-updater.reportedBytes)) > int64(maxRowBytes) {
+				if rowBytes.Add(int64(updater.measureRuns()-updater.reportedBytes)) > int64(maxRowBytes) {
 					return ErrRowsExceedMemory
 				}
 				return nil
@@ -156,8 +156,11 @@ func combineOutputs(pool concurrent.Pool, outputs []foldOutput) (*FoldedRows, er
 		folded.Tables = append(folded.Tables, changes)
 		for ; end < len(outputs) && outputs[end].table == table; end++ {
 			output := &outputs[end]
-			folded.writes.AddRun(kv.GetRowSpace(table.ID), output.rows)
-			folded.writes.AddRun(kv.GetArchiveSpace(table.ID), output.archive)
+			for index, written := range output.runs {
+				if written != nil {
+					folded.writes.AddRun(kv.Space{Kind: storedRunKinds[index], ID: uint64(table.ID)}, written)
+				}
+			}
 			folded.addConflicts(table.ID, output.conflicts)
 			changes.Counts.Add(output.counts)
 		}

@@ -31,7 +31,7 @@ func NewFoldStep(tasks []FoldTask) FoldStep {
 }
 
 // SteppedFold runs a change of any size through the merge pipeline, in one pass over the rows and in bounded
-// memory. Each step covers a range of keys on one worker, and streams its rows to a table of the spill. The
+// memory. Each step covers a range of keys on one worker, and streams its rows to tables of the spill. The
 // index changes stay in memory while they fit, and the conflict changes always. Constraints are checked
 // last, against the final state, because a child can be many steps before its parent.
 type SteppedFold struct {
@@ -104,11 +104,8 @@ func (f *SteppedFold) recordFailure(err error) error {
 
 func (f *SteppedFold) runStep(step FoldStep, output *stepOutput) error {
 	defer concurrent.AcquireCore()()
-	rows, err := f.spilled.CreateTable()
-	if err != nil {
-		return err
-	}
-	err = step(func(task FoldTask) error {
+	rows := &stepTables{spilled: f.spilled}
+	err := step(func(task FoldTask) error {
 		folded, err := runFoldTask(f.result.After, task, rows)
 		if err == nil {
 			output.tasks = append(output.tasks, folded)
@@ -116,8 +113,8 @@ func (f *SteppedFold) runStep(step FoldStep, output *stepOutput) error {
 		}
 		return err
 	})
-	output.rows = rows.Ranges
-	f.syncing.Go(func() error { return f.recordFailure(rows.Close()) })
+	output.rows = rows.listRanges()
+	f.syncing.Go(func() error { return f.recordFailure(rows.closeWriters()) })
 	return err
 }
 

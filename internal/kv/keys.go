@@ -23,9 +23,10 @@ const SpacePrefixLength = 9
 
 // The kinds of space that have an ID.
 const (
-	KindArchive    = 'a' // per table: row key, content hash -> history records moved out of the row
+	KindArchive    = 'a' // per table: row key, part ID -> history records moved out of the row
 	KindConflict   = 'c' // per table: kind, subject, constraint value, row key -> length of the constraint value
 	KindIndex      = 'i' // per index: column components, row key -> nothing
+	KindLargeValue = 'v' // per table: row key, column, ordinal, dot -> a merge.Row of that one version
 	KindRow        = 'r' // per table: row key -> merge.Row
 	KindSuperseded = 's' // per table: row key -> merge.Row of the versions whose history records are in a commitlog.Gap
 )
@@ -62,6 +63,7 @@ var (
 func GetRowSpace(table commit.TableID) Space        { return Space{KindRow, uint64(table)} }
 func GetArchiveSpace(table commit.TableID) Space    { return Space{KindArchive, uint64(table)} }
 func GetSupersededSpace(table commit.TableID) Space { return Space{KindSuperseded, uint64(table)} }
+func GetLargeValueSpace(table commit.TableID) Space { return Space{KindLargeValue, uint64(table)} }
 func GetConflictSpace(table commit.TableID) Space   { return Space{KindConflict, uint64(table)} }
 
 // GetIndexSpace returns the space of an index's entries. The primary key's entries are the rows.

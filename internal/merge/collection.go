@@ -7,44 +7,78 @@ import (
 	"meshdb/internal/commit"
 )
 
-// CanCollect reports whether Collect would drop any record of history, which is the row's whole history.
-// A tombstone is collected whole or not at all, so that it never yields a mix of last and earlier values.
-func (r *Row) CanCollect(history []Supersession, expired causal.Coverage) bool {
-	expiredCount := 0
-	for index := range history {
-		if expired.Covers(history[index].By.Dot) {
-			expiredCount++
-		}
-	}
-	return expiredCount > 0 && (expiredCount == len(history) || !r.IsDeleted())
+// Collector drops the records of the Expired commits from the history of one row, which it receives in parts. Neither
+// the IDs of the row's versions nor what it shows change.
+type Collector struct {
+	Expired                  causal.Coverage
+	hasExpired, hasUnexpired bool
+	// missing has the versions whose value a retained record lacks. Of two concurrent operations that superseded one
+	// version, only the first to apply recorded it.
+	missing map[commit.Reference]Version
 }
 
-// Collect replaces the row's history with the records of history whose commit is not in expired. A
-// tombstone becomes a deletion marker. Neither the IDs of the versions nor what the row shows change.
-func (r *Row) Collect(history []Supersession, expired causal.Coverage) {
-	// Of two concurrent operations that superseded one version, only the first to apply recorded its value.
-	dropped := map[commit.Reference]Version{}
-	history = slices.DeleteFunc(history, func(record Supersession) bool {
-		if !expired.Covers(record.By.Dot) {
-			return false
+// FindMissingValues is the first pass over the history.
+func (c *Collector) FindMissingValues(records []Supersession) {
+	for _, record := range records {
+		if c.Expired.Covers(record.By.Dot) {
+			c.hasExpired = true
+			continue
 		}
+		c.hasUnexpired = true
 		for _, version := range record.Versions {
-			if version.Value != nil {
-				dropped[version.GetReference()] = version
+			if version.Value == nil {
+				if c.missing == nil {
+					c.missing = map[commit.Reference]Version{}
+				}
+				c.missing[version.GetReference()] = version
 			}
 		}
-		return true
-	})
-	r.History.Reset()
-	for _, record := range history {
-		for index := range record.Versions {
-			if complete, found := dropped[record.Versions[index].GetReference()]; found {
-				record.Versions[index] = complete
-			}
-		}
-		r.History.Add(record)
 	}
-	if len(history) == 0 && r.IsDeleted() {
+}
+
+// CanCollect reports, after the first pass, whether row has a record to drop. A tombstone is collected whole or not at
+// all, so that it never yields a mix of last and earlier values.
+func (c *Collector) CanCollect(row *Row) bool {
+	return c.hasExpired && (!c.hasUnexpired || !row.IsDeleted())
+}
+
+// HasMissingValues reports whether the second pass is needed.
+func (c *Collector) HasMissingValues() bool { return c.missing != nil }
+
+// SaveMissingValues is the second pass.
+func (c *Collector) SaveMissingValues(records []Supersession) {
+	for _, record := range records {
+		for _, version := range record.Versions {
+			if _, isMissing := c.missing[version.GetReference()]; isMissing && version.Value != nil && c.Expired.Covers(record.By.Dot) {
+				version.Value = slices.Clone(version.Value)
+				c.missing[version.GetReference()] = version
+			}
+		}
+	}
+}
+
+// FilterRecords is the last pass. It returns the encoding of the retained records, or nil. It modifies records.
+func (c *Collector) FilterRecords(records []Supersession) (encoded []byte, isChanged bool) {
+	var retained History
+	for _, record := range records {
+		if c.Expired.Covers(record.By.Dot) {
+			isChanged = true
+			continue
+		}
+		for index := range record.Versions {
+			if complete := c.missing[record.Versions[index].GetReference()]; complete.Value != nil {
+				record.Versions[index], isChanged = complete, true
+			}
+		}
+		retained.Add(record)
+	}
+	return retained.added, isChanged
+}
+
+// FinishCollection replaces the row's history. A tombstone becomes a deletion marker.
+func (r *Row) FinishCollection(inline []byte, hasArchive bool) {
+	r.History.SetInline(inline)
+	if r.History.HasArchive = hasArchive; len(inline) == 0 && !hasArchive && r.IsDeleted() {
 		presence := r.GetPresence()
 		for index := range presence {
 			presence[index].Clock = 0

@@ -108,6 +108,9 @@ func (r *Row) Decode(encoded []byte) error {
 		return nil
 	}
 	reader := wire.NewReader(encoded)
+	if HasLargeValuesEncoding(encoded) {
+		reader.Fail() // see DecodeSeparated
+	}
 	r.History.HasArchive = reader.ReadUint8()&flagHasArchive != 0
 	r.Versions = readVersions(&reader, r.Versions, false)
 	r.History.stored = reader.Remaining()

@@ -137,7 +137,8 @@ func (r *replica) revert(target testCommit) testCommit {
 }
 
 func (r *replica) collectAll() {
-	r.row.Collect(r.getHistory(), r.applied)
+	retained, _ := (&Collector{Expired: r.applied}).FilterRecords(r.getHistory())
+	r.row.FinishCollection(retained, false)
 	require.NoError(r.t, r.row.Decode(r.row.Append(nil)))
 }
 

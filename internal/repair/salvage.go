@@ -81,13 +81,20 @@ func (r *storeRepair) salvageCommit(read *commit.Commit) {
 // and each history record what a commit superseded, so the order of those states does not matter.
 func (r *storeRepair) salvageRows() error {
 	var decoded merge.Row
+	omitValue := func(version *merge.Version) error {
+		version.Value = nil
+		return nil
+	}
 	return kv.ScanDamaged(r.ctx, r.damaged, func(target kv.Space, key, value []byte) {
 		row := derive.RowID{Table: commit.TableID(target.ID), Key: string(key)}
 		switch {
 		case value == nil:
-		case target.Kind == kv.KindRow && decoded.Decode(value) == nil:
+		case target.Kind == kv.KindRow && decoded.DecodeSeparated(value, omitValue) == nil:
 			r.addVersions(row, decoded.Versions)
 			r.addHistory(row, decoded.History.Append(nil))
+		case target.Kind == kv.KindLargeValue && decoded.Decode(value) == nil:
+			row.Key = string(derive.GetLargeValueRowKey(key))
+			r.addVersions(row, decoded.Versions)
 		case target.Kind == kv.KindArchive:
 			row.Key = string(derive.GetArchivedRowKey(key))
 			r.addHistory(row, value)

@@ -15,10 +15,15 @@ const MaxFrameBytes = commit.MaxSegmentBodyBytes + commit.MaxSegmentHeaderBytes 
 //	frame   = block count, block..., segment count, segment...
 //	block   = table (8 bytes), first key, last key, row count, value bytes, metadata bytes, values, metadata
 //	segment = headers, bodies
+//
+// The row count of a block with IsHistory is encoded as 0.
 type Frame struct {
 	Blocks   []RowBlock
 	Segments []commit.Segment
 }
+
+// IsHistory reports whether the frame is one block with RowBlock.IsHistory.
+func (f *Frame) IsHistory() bool { return len(f.Blocks) == 1 && f.Blocks[0].IsHistory }
 
 // Encode returns the frame's encoding.
 func (f *Frame) Encode() []byte {
@@ -33,6 +38,9 @@ func (f *Frame) Encode() []byte {
 	for _, block := range f.Blocks {
 		encoded = binary.BigEndian.AppendUint64(encoded, uint64(block.Table))
 		encoded = wire.AppendBytes(wire.AppendBytes(encoded, block.FirstKey), block.LastKey)
+		if block.IsHistory {
+			block.RowCount = 0
+		}
 		for _, number := range [...]int{block.RowCount, block.valueBytes, block.metadataBytes} {
 			encoded = binary.AppendUvarint(encoded, uint64(number))
 		}
@@ -50,7 +58,9 @@ func DecodeFrame(encoded []byte) (frame Frame, err error) {
 	reader := wire.NewReader(encoded)
 	for count := reader.ReadNumber(MaxBlockRowCount); count > 0 && reader.Err() == nil; count-- {
 		block := RowBlock{Table: commit.TableID(reader.ReadUint64()), FirstKey: reader.ReadBytes(), LastKey: reader.ReadBytes()}
-		block.RowCount = reader.ReadNumber(MaxBlockRowCount)
+		if block.RowCount = reader.ReadNumber(MaxBlockRowCount); block.RowCount == 0 && count == 1 && len(frame.Blocks) == 0 {
+			block.RowCount, block.IsHistory = 1, true
+		}
 		byteLimit := maxDecodedBlockBytes
 		if block.RowCount == 1 {
 			byteLimit = commit.MaxBodyBytes

@@ -36,6 +36,9 @@ type RowBlock struct {
 	Table             commit.TableID
 	FirstKey, LastKey []byte
 	RowCount          int
+	// IsHistory is true if the block has one row, of which only the history counts. It is part of the history of the next
+	// block without IsHistory, and alone in its frame.
+	IsHistory bool
 
 	// valueBytes is the length of the operations. metadataBytes bounds the integers and bytes in metadata.
 	valueBytes, metadataBytes int

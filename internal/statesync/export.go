@@ -70,6 +70,7 @@ type exportPosition struct {
 	section     exportSection
 	tableIndex  int
 	key         []byte
+	archiveKey  []byte // where the history of the row at key continues, after a history frame
 	logPosition uint64
 }
 

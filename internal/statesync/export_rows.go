@@ -14,13 +14,14 @@ import (
 	"meshdb/internal/snapshot"
 )
 
-// rowFrame is the stored rows of one frame, each with its whole history inline.
+// rowFrame is the stored rows of one frame, each with its large values and the rest of its history inline.
 type rowFrame struct {
 	rows       kv.Run
 	skipCounts []int // of each row; see snapshot.RowEncoder.AddAfter
 	// superseded has the entries of kv.KindSuperseded, by index into rows.
 	superseded   map[int][]byte
 	blocks       []rowFrameBlock
+	isHistory    bool // as in snapshot.RowBlock
 	scannedBytes int
 	encoder      snapshot.RowEncoder
 }
@@ -38,7 +39,7 @@ func (e *Exporter) readRowFrame(position exportPosition) (frameEncoder, exportPo
 	frame.rows.Reset()
 	frame.skipCounts = frame.skipCounts[:0]
 	frame.rows.Data = slices.Grow(frame.rows.Data, e.maxFrameBytes)
-	frame.blocks, frame.scannedBytes, frame.superseded = nil, 0, map[int][]byte{}
+	frame.blocks, frame.isHistory, frame.scannedBytes, frame.superseded = nil, false, 0, map[int][]byte{}
 	encode := func() ([]byte, error) {
 		encoded, err := e.encodeRowFrame(frame)
 		if err == nil {
@@ -47,11 +48,10 @@ func (e *Exporter) readRowFrame(position exportPosition) (frameEncoder, exportPo
 		return encoded, err
 	}
 	for ; position.tableIndex < len(e.tables); position.tableIndex++ {
-		var isFull bool
-		var err error
-		if position.key, isFull, err = e.readRows(frame, e.tables[position.tableIndex].ID, position.key); isFull || err != nil {
+		if isFull, err := e.readRows(frame, &position); isFull || err != nil {
 			return encode, position, err
 		}
+		position.key, position.archiveKey = nil, nil
 	}
 	if len(e.loggedRanges) == 0 || e.manifest.Deferral != snapshot.DeferNothing {
 		return encode, exportPosition{section: sectionEnd}, nil
@@ -59,24 +59,26 @@ func (e *Exporter) readRowFrame(position exportPosition) (frameEncoder, exportPo
 	return encode, exportPosition{section: sectionLog}, nil
 }
 
-// readRows adds to frame the changed rows of a table from firstKey on, until the frame is full.
-func (e *Exporter) readRows(frame *rowFrame, table commit.TableID, firstKey []byte) (nextKey []byte, isFull bool, err error) {
-	rows := e.view.GetState().NewCursor(kv.GetRowSpace(table))
+// readRows adds to frame the changed rows of a table from position on. If the frame is full, it advances position.
+func (e *Exporter) readRows(frame *rowFrame, position *exportPosition) (isFull bool, err error) {
+	table, source := e.tables[position.tableIndex].ID, e.view.GetState()
+	rows := source.NewCursor(kv.GetRowSpace(table))
 	defer kv.CloseCursor(rows, &err)
-	superseded := e.view.GetState().NewCursor(kv.GetSupersededSpace(table))
+	superseded := source.NewCursor(kv.GetSupersededSpace(table))
 	defer kv.CloseCursor(superseded, &err)
 	var row merge.Row
 	skipCount := 0
-	for valid := rows.Seek(firstKey); valid; valid = rows.Next() {
+	for valid := rows.Seek(position.key); valid; valid = rows.Next() {
 		key, stored := rows.GetKey(), rows.GetValue()
-		if frame.scannedBytes >= maxScannedFrameBytes {
-			return bytes.Clone(key), true, nil
+		if isFull = frame.scannedBytes >= maxScannedFrameBytes; isFull {
+			break
 		}
 		frame.scannedBytes += len(key) + len(stored)
 		// This scan is the serial part of an export, so a first copy skips the decoding.
-		if base := e.getRowBase(table, key); len(base) > 0 || !e.readsHistory {
-			if err := row.Decode(stored); err != nil {
-				return nil, false, kv.MarkCorrupt(err)
+		base := e.getRowBase(table, key)
+		if len(base) > 0 || !e.readsHistory {
+			if err := derive.DecodeRow(&row, &source, table, key, stored, derive.SelectNoValues); err != nil {
+				return false, err
 			} else if !row.HasVersionOutside(base) {
 				if skipCount++; len(e.parts) > 0 && !hasCoveredVersion(&row, e.base) {
 					skipCount += snapshot.MaxSkipCount // the receiver may have the row only in a part
@@ -89,27 +91,49 @@ func (e *Exporter) readRows(frame *rowFrame, table commit.TableID, firstKey []by
 		}
 		if !e.readsHistory {
 			stored = stored[:len(stored)-row.History.GetSize()]
-		} else if merge.HasArchiveEncoding(stored) {
-			// The history ends a row's encoding, so the archived records can follow it.
-			if stored, err = derive.AppendArchive(slices.Clip(stored), e.view.GetState(), table, key); err != nil {
-				return nil, false, err
-			}
 		}
-		if rowCount := len(frame.rows.Entries); rowCount == snapshot.MaxBlockRowCount ||
-			rowCount > 0 && len(frame.rows.Data)+len(key)+len(stored) > e.maxFrameBytes {
-			return bytes.Clone(key), true, nil
-		}
-		if len(frame.blocks) == 0 || frame.blocks[len(frame.blocks)-1].table != table {
-			frame.blocks = append(frame.blocks, rowFrameBlock{table: table})
+		if isFull, err = e.addRow(frame, position, key, stored, base); isFull || err != nil {
+			break
 		}
 		if e.readsHistory && len(e.view.GetGaps()) > 0 {
-			frame.superseded[len(frame.rows.Entries)] = bytes.Clone(superseded.Lookup(key))
+			frame.superseded[len(frame.rows.Entries)-1] = bytes.Clone(superseded.Lookup(key))
 		}
-		frame.rows.Add(key, stored)
 		frame.skipCounts, skipCount = append(frame.skipCounts, skipCount), 0
-		frame.blocks[len(frame.blocks)-1].rowCount++
 	}
-	return nil, false, nil
+	if isFull {
+		position.key = bytes.Clone(rows.GetKey())
+	}
+	return isFull, err
+}
+
+// addRow adds a changed row to frame, unless that is full. An empty frame can become a history frame of the row instead.
+func (e *Exporter) addRow(frame *rowFrame, position *exportPosition, key, stored []byte, base causal.Coverage) (isFull bool, err error) {
+	table, rowCount := e.tables[position.tableIndex].ID, len(frame.rows.Entries)
+	var archived, nextKey []byte
+	if e.readsHistory && merge.HasArchiveEncoding(stored) {
+		if archived, nextKey, err = e.readArchive(table, key, position.archiveKey); err != nil || nextKey != nil && rowCount > 0 {
+			return true, err
+		}
+	}
+	if nextKey != nil {
+		frame.isHistory, position.archiveKey, stored = true, nextKey, historyCarrier
+	} else if merge.HasLargeValuesEncoding(stored) {
+		isNeeded := func(version *merge.Version) bool { return !base.Covers(version.Dot) }
+		if stored, err = derive.InlineLargeValues(new(e.view.GetState()), table, key, stored, isNeeded); err != nil {
+			return false, err
+		}
+	}
+	// The history ends a row's encoding, so the archived records can follow it.
+	stored = append(slices.Clip(stored), archived...)
+	if rowCount == snapshot.MaxBlockRowCount || rowCount > 0 && len(frame.rows.Data)+len(key)+len(stored) > e.maxFrameBytes {
+		return true, nil
+	}
+	if len(frame.blocks) == 0 || frame.blocks[len(frame.blocks)-1].table != table {
+		frame.blocks = append(frame.blocks, rowFrameBlock{table: table})
+	}
+	frame.rows.Add(key, stored)
+	frame.blocks[len(frame.blocks)-1].rowCount++
+	return frame.isHistory, nil
 }
 
 func (e *Exporter) encodeRowFrame(f *rowFrame) ([]byte, error) {
@@ -132,9 +156,15 @@ func (e *Exporter) encodeRowFrame(f *rowFrame) ([]byte, error) {
 				}
 				delta.DeferHistory(base, isDeferred, &superseded)
 			}
+			if f.isHistory {
+				delta.Versions, f.skipCounts = append(delta.Versions[:0], row.Versions...), append(f.skipCounts, snapshot.FullKey)
+			}
 			f.encoder.AddAfter(f.skipCounts[index], f.rows.GetKey(stored), &delta)
 		}
 		frame.Blocks, entries = append(frame.Blocks, f.encoder.Finish(block.table)), entries[block.rowCount:]
+	}
+	if f.isHistory {
+		frame.Blocks[0].IsHistory = true
 	}
 	return frame.Encode(), nil
 }

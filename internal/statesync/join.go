@@ -115,7 +115,7 @@ func (j *snapshotJoin) prepare(r *Replica, id snapshot.ID, file io.Reader) error
 	if err := j.admitSchemaAndSettings(last.manifest); err != nil {
 		return err
 	}
-	rows := &rowJoin{SteppedFold: j.job.NewSteppedFold(j.rowSpill), job: j.job, superseded: j.logSpill, localSet: j.localSet}
+	rows := &rowJoin{SteppedFold: j.job.NewSteppedFold(j.rowSpill), replica: r, job: j.job, superseded: j.logSpill, localSet: j.localSet}
 	if err := rows.addParts(parts); err != nil {
 		return errors.Join(err, rows.Wait())
 	}

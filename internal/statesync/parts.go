@@ -21,8 +21,9 @@ type stagedPart struct {
 	// remoteSet is the sender's commit set, and joinedSet its union with the local one.
 	remoteSet, joinedSet causal.Coverage
 
-	frame snapshot.Frame // without the blocks that are done
-	block *sharedBlock   // of frame.Blocks[0], once a step has needed it
+	frame   snapshot.Frame // without the blocks that are done
+	block   *sharedBlock   // of frame.Blocks[0], once a step has needed it
+	history historyFrames  // of the first row of frame.Blocks[0]
 }
 
 // stagedParts is the snapshots of a transfer, oldest first.
@@ -66,11 +67,16 @@ func (p *stagedPart) peekBlock() (*snapshot.RowBlock, error) {
 		if p.staged.IsComplete || len(p.frame.Segments) > 0 {
 			return nil, nil
 		}
+		start := p.staged
 		frame, err := p.decodeFrame()
 		if err != nil {
 			return nil, err
 		}
-		p.frame = *frame
+		if !frame.IsHistory() {
+			p.frame = *frame
+		} else if p.history.count++; p.history.count == 1 {
+			p.history.start = start
+		}
 	}
 	return &p.frame.Blocks[0], nil
 }
@@ -79,7 +85,7 @@ func (p *stagedPart) finishBlock() {
 	if p.lastRow != nil && p.frame.Blocks[0].GetLastRow().Compare(*p.lastRow) >= 0 {
 		p.frame.Blocks, p.staged.IsComplete = p.frame.Blocks[:1], true
 	}
-	p.frame.Blocks, p.block = p.frame.Blocks[1:], nil
+	p.frame.Blocks, p.block, p.history = p.frame.Blocks[1:], nil, historyFrames{}
 }
 
 // ListSnapshotParts returns the parts of the interrupted transfer that has advanced furthest, for snapshot.Request.

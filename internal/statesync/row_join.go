@@ -19,6 +19,7 @@ import (
 // rowJoin runs the rows of a transfer through a derive.SteppedFold, about one step per frame.
 type rowJoin struct {
 	*derive.SteppedFold
+	replica    *Replica
 	job        *store.MergeJob
 	superseded *kv.Spill // receives the entries of kv.KindSuperseded
 	localSet   causal.Coverage
@@ -40,6 +41,7 @@ type rowSource struct {
 // sharedBlock is a block that can span several intervals, which then decode it once.
 type sharedBlock struct {
 	*snapshot.RowBlock
+	history    historyFrames // of the first row
 	decode     func(visit func(key []byte, delta *merge.RowDelta) error) error
 	decodeRows func() ([]decodedRow, error)
 }
@@ -50,11 +52,11 @@ type decodedRow struct {
 	source *rowSource
 }
 
-func newSharedBlock(base *store.View, remoteSet causal.Coverage, block *snapshot.RowBlock) *sharedBlock {
+func newSharedBlock(base *store.View, part *stagedPart, block *snapshot.RowBlock) *sharedBlock {
 	decode := func(visit func([]byte, *merge.RowDelta) error) error {
-		return decodeBlock(base, remoteSet, block, visit)
+		return decodeBlock(base, part.remoteSet, block, visit)
 	}
-	return &sharedBlock{block, decode, sync.OnceValues(func() (rows []decodedRow, _ error) {
+	return &sharedBlock{block, part.history, decode, sync.OnceValues(func() (rows []decodedRow, _ error) {
 		err := decode(func(key []byte, delta *merge.RowDelta) error {
 			rows = append(rows, decodedRow{key: key, delta: delta.Clone()})
 			return nil
@@ -98,7 +100,7 @@ func (r *rowJoin) readInterval(parts stagedParts, lower snapshot.RowPosition) (i
 			if first := (snapshot.RowPosition{Table: block.Table, Key: block.FirstKey}); first.Compare(lower) <= 0 || first.Compare(block.GetLastRow()) > 0 {
 				return nil, false, fmt.Errorf("%w: the rows of table %016x are out of order", snapshot.ErrInvalid, uint64(block.Table))
 			}
-			part.block, r.rowCount = newSharedBlock(r.job.Base, part.remoteSet, block), r.rowCount+int64(block.RowCount)
+			part.block, r.rowCount = newSharedBlock(r.job.Base, part, block), r.rowCount+int64(block.RowCount)
 		}
 		if interval == nil || block.GetLastRow().Compare(interval.upper) < 0 {
 			interval = &rowInterval{lower: lower, upper: block.GetLastRow()}
@@ -163,7 +165,11 @@ func (r *rowJoin) joinInterval(updater *derive.RowUpdater, interval *rowInterval
 	err := interval.visitRows(func(deltas []decodedRow) error {
 		joinDeltas := func(row, superseded *merge.Row) (err error) {
 			for index := 0; index < len(deltas) && err == nil; index++ {
-				if joined := deltas[index]; superseded == nil {
+				joined := deltas[index]
+				if err := r.joinHistoryFrames(updater, joined); err != nil {
+					return err
+				}
+				if superseded == nil {
 					err = row.Join(joined.delta, joined.source.localSet, joined.source.remoteSet)
 				} else {
 					err = row.JoinDeferred(joined.delta, joined.source.localSet, joined.source.remoteSet, superseded, gap.Contains)

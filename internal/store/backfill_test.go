@@ -235,7 +235,7 @@ func (f *retentionFleet) runDeferredStep(collects bool) {
 }
 
 func TestBackfillRebuildsTheHistoryOfRandomFleets(t *testing.T) {
-	for seed := range getSeedCount() {
+	for _, seed := range listFleetSeeds() {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			fleet, collects := newRetentionFleet(t, uint64(seed)), seed%2 == 0

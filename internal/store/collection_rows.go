@@ -90,7 +90,11 @@ func (c *rowCollector) runStep(ctx context.Context, tableID commit.TableID, firs
 	var tasks []derive.FoldTask
 	for entries := range slices.Chunk(selected.Entries, derive.FoldTaskOperationCount) {
 		tasks = append(tasks, derive.FoldTask{Table: base.Catalog.Tables[tableID], Run: func(updater *derive.RowUpdater) error {
-			return c.collectRows(updater, base, &kv.Run{Data: selected.Data, Entries: entries})
+			hasArchive, err := updater.CollectRows(&kv.Run{Data: selected.Data, Entries: entries}, c.expired)
+			if hasArchive {
+				c.hasChangedArchive.Store(true)
+			}
+			return err
 		}})
 	}
 	if err := job.Result.Add(derive.ApplyTasks(job.Pool, base, tasks)); err != nil {
@@ -120,43 +124,22 @@ func (c *rowCollector) selectRows(selected *kv.Run, base derive.State, tableID c
 		if !merge.HasHistoryEncoding(stored) || c.pins.contains(tableID, key) {
 			continue
 		}
-		if err := row.Decode(stored); err != nil {
-			return nil, kv.MarkCorrupt(err)
+		if err := derive.DecodeRow(&row, &base, tableID, key, stored, derive.SelectNoValues); err != nil {
+			return nil, err
 		}
-		history, err := derive.LoadHistory(base, tableID, key, &row)
+		collector := merge.Collector{Expired: c.expired}
+		err := derive.ScanRecords(base, tableID, key, &row, func(archiveKey []byte, records []merge.Supersession) error {
+			if collector.FindMissingValues(records); archiveKey != nil {
+				byteCount += len(records) * kv.EntryCostBytes
+			}
+			return nil
+		})
 		if err != nil {
 			return nil, err
 		}
-		if row.CanCollect(history, c.expired) {
+		if collector.CanCollect(&row) {
 			selected.Add(key, kv.EmptyValue)
-		}
-		if row.History.HasArchive {
-			byteCount += len(history) * kv.EntryCostBytes
 		}
 	}
 	return nil, nil
-}
-
-func (c *rowCollector) collectRows(updater *derive.RowUpdater, base derive.State, keys *kv.Run) error {
-	tableID := updater.Table.ID
-	for key := range (kv.SortedRuns{keys}).Iterate() {
-		err := updater.EditRow(key, func(row *merge.Row) error {
-			history, err := derive.LoadHistory(base, tableID, key, row)
-			if err == nil && row.History.HasArchive {
-				c.hasChangedArchive.Store(true)
-				// EditRow archives what remains, if that is still long.
-				err = base.ScanPrefix(kv.GetArchiveSpace(tableID), key, func(archiveKey, _ []byte) error {
-					updater.ArchiveRun.Add(archiveKey, nil)
-					return nil
-				})
-			}
-			row.Collect(history, c.expired)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	updater.ArchiveRun = *kv.CombineRuns(&updater.ArchiveRun)
-	return nil
 }

@@ -236,11 +236,7 @@ func (i *Iterator) readStoredRow(key []byte) ([]value.Value, error) {
 }
 
 func (i *Iterator) decodeRow(key, stored []byte) ([]value.Value, error) {
-	values, err := i.decoder.Read(key, stored)
-	if err != nil {
-		return nil, kv.MarkCorrupt(err)
-	}
-	return values, nil
+	return i.view.decodeValues(i.decoder, i.table, key, stored)
 }
 
 // decodeEntry returns the selected values from the key of a covering index's entry.

@@ -135,8 +135,9 @@ func (c *localCommit) validateRows(current *View) error {
 		defer kv.CloseCursor(rows, &err)
 		var row merge.Row
 		for _, expected := range part.Entries {
-			if err := row.Decode(rows.Lookup(part.Source.GetKey(expected))); err != nil {
-				return kv.MarkCorrupt(err)
+			key := part.Source.GetKey(expected)
+			if err := derive.DecodeRow(&row, &current.state, commit.TableID(part.Target.ID), key, rows.Lookup(key), derive.SelectNoValues); err != nil {
+				return err
 			}
 			if row.GetFingerprint() != binary.BigEndian.Uint64(part.Source.GetValue(expected)) {
 				return ErrSerialization

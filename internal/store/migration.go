@@ -27,6 +27,7 @@ var migrationSteps = []migrationStep{
 	{"add wall times to the arrival records", func(s *Store, batch *pebble.Batch) error {
 		return age.AddArrivalTimes(s.database, batch, s.options.Now())
 	}},
+	{"split the long parts of row histories", splitLongArchiveParts},
 }
 
 // formatRecord is the value of kv.FormatKey: its fields as varints, in order. Format 1 has only the first.

@@ -31,11 +31,12 @@ const wardSchema = `
 // retentionFleet runs a random history on nodes that collect and state-sync. Each commit is archived when
 // it is made, so a reference store can apply any node's commit set from the commits alone.
 type retentionFleet struct {
-	t       *testing.T
-	random  *rand.Rand
-	nodes   []*storetest.Node
-	uptime  time.Duration
-	archive []commit.Commit // in causal order
+	t             *testing.T
+	random        *rand.Rand
+	nodes         []*storetest.Node
+	longTextBytes int
+	uptime        time.Duration
+	archive       []commit.Commit // in causal order
 	// transfers holds, for each node, a snapshot that was exported for it earlier and is not joined yet.
 	transfers map[*storetest.Node][][]byte
 	// writeDuringInstall, if set, is called by the next merge job before it installs.
@@ -53,8 +54,20 @@ func getSeedCount() int {
 	return 12
 }
 
-func TestCollectionAndStateSyncNeverChangeTheResult(t *testing.T) {
+// firstLargeValueSeed and the seeds above it write values that are stored apart from their rows.
+const firstLargeValueSeed = 1_000_000
+
+func listFleetSeeds() (seeds []int) {
 	for seed := range getSeedCount() {
+		if seeds = append(seeds, seed); seed%6 == 0 {
+			seeds = append(seeds, firstLargeValueSeed+seed)
+		}
+	}
+	return seeds
+}
+
+func TestCollectionAndStateSyncNeverChangeTheResult(t *testing.T) {
+	for _, seed := range listFleetSeeds() {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			fleet := newRetentionFleet(t, uint64(seed))
@@ -95,7 +108,11 @@ func newRetentionFleet(t *testing.T, seed uint64) *retentionFleet {
 			}
 		}))
 	}
-	f.archiveCommit(f.nodes[0], f.nodes[0].ChangeSchema(wardSchema))
+	definition := wardSchema
+	if f.longTextBytes = 100; seed >= firstLargeValueSeed {
+		f.longTextBytes, definition = 16<<10, strings.ReplaceAll(wardSchema, "VARCHAR(200)", "TEXT")
+	}
+	f.archiveCommit(f.nodes[0], f.nodes[0].ChangeSchema(definition))
 	for _, node := range f.nodes[1:] {
 		node.CatchUp(f.nodes[0])
 	}
@@ -151,7 +168,7 @@ func (f *retentionFleet) writeRows(node *storetest.Node) causal.Dot {
 	writer, random := node.BeginWriter(), f.random
 	defer writer.Rollback()
 	for range 1 + random.IntN(3) {
-		id, text := random.IntN(8), strings.Repeat(string(rune('a'+random.IntN(3))), 1+100*random.IntN(2))
+		id, text := random.IntN(8), strings.Repeat(string(rune('a'+random.IntN(3))), 1+f.longTextBytes*random.IntN(2))
 		code := fmt.Sprint([]string{"rx", "RX"}[random.IntN(2)], id)
 		switch random.IntN(10) {
 		case 0, 1:

@@ -31,7 +31,7 @@ func (r *RowReader) GetRow(key []byte) (*merge.Row, error) {
 	if r.rows.Err != nil {
 		return nil, r.rows.Err
 	}
-	return &r.row, kv.MarkCorrupt(r.row.Decode(stored))
+	return &r.row, derive.DecodeRow(&r.row, &r.view.state, r.table, key, stored, derive.SelectAllValues)
 }
 
 // GetHistory returns the retained supersessions of row, which is at key, in no particular order. It fails with
@@ -122,8 +122,8 @@ func (r *RowReaders) Close() {
 func (v *View) ScanRows(table commit.TableID, visit func(key []byte, row *merge.Row) error) error {
 	var row merge.Row
 	return v.state.ScanPrefix(kv.GetRowSpace(table), nil, func(key, stored []byte) error {
-		if err := row.Decode(stored); err != nil {
-			return kv.MarkCorrupt(err)
+		if err := derive.DecodeRow(&row, &v.state, table, key, stored, derive.SelectAllValues); err != nil {
+			return err
 		}
 		return visit(key, &row)
 	})
@@ -136,8 +136,8 @@ func (v *View) ScanDeletedRows(table commit.TableID, visit func(key []byte, row 
 		if merge.IsShownEncoding(stored) {
 			return nil
 		}
-		if err := row.Decode(stored); err != nil {
-			return kv.MarkCorrupt(err)
+		if err := derive.DecodeRow(&row, &v.state, table, key, stored, derive.SelectAllValues); err != nil {
+			return err
 		}
 		return visit(key, &row)
 	})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"meshdb/internal/derive"
 	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
@@ -81,6 +82,19 @@ func (v *View) readValues(table *schema.Table, key []byte) ([]value.Value, error
 	if !merge.IsShownEncoding(stored) {
 		return nil, err
 	}
-	values, err := merge.NewValueReader(table, nil).Read(key, stored)
-	return values, kv.MarkCorrupt(err)
+	return v.decodeValues(merge.NewValueReader(table, nil), table, key, stored)
+}
+
+// decodeValues is decoder.Read for a stored row. It reads only the large values that decoder selects.
+func (v *View) decodeValues(decoder *merge.ValueReader, table *schema.Table, key, stored []byte) (values []value.Value, err error) {
+	if merge.HasLargeValuesEncoding(stored) {
+		isNeeded := func(version *merge.Version) bool { return decoder.NeedsColumn(version.Column) }
+		if stored, err = derive.InlineLargeValues(&v.state, table.ID, key, stored, isNeeded); err != nil {
+			return nil, err
+		}
+	}
+	if values, err = decoder.Read(key, stored); err != nil {
+		return nil, kv.MarkCorrupt(err)
+	}
+	return values, nil
 }
