@@ -55,15 +55,15 @@ func (f *RowUpdater) archiveLongHistory(key []byte) error {
 
 // CollectRows drops the records of the expired commits from the rows at keys. It holds one part of a history at a
 // time, and those that it rewrites.
-func (f *RowUpdater) CollectRows(keys *kv.Run, expired causal.Coverage) (hasArchive bool, _ error) {
+func (f *RowUpdater) CollectRows(keys *kv.Run, expired causal.Coverage) error {
 	for key := range (kv.SortedRuns{keys}).Iterate() {
 		if err := f.EditRow(key, func(row *merge.Row) error { return f.collectRow(key, row, expired) }); err != nil {
-			return false, err
+			return err
 		}
 	}
 	// EditRow can have added a part that sorts before the rewritten ones.
 	f.runs[archiveRun] = *kv.CombineRuns(&f.runs[archiveRun])
-	return len(f.runs[archiveRun].Entries) > 0, nil
+	return nil
 }
 
 func (f *RowUpdater) collectRow(key []byte, row *merge.Row, expired causal.Coverage) error {

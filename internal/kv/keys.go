@@ -40,6 +40,7 @@ var (
 	metadataSpace    = Space{Kind: 'M'} // one of the keys below
 	CountSpace       = Space{Kind: 'N'} // table ID -> TableCounts
 	LocalSpace       = Space{Kind: 'O'} // name -> value that does not replicate
+	PrunedRowSpace   = Space{Kind: 'P'} // ordinal -> the commits that one collection pruned, and the rows that they changed
 	SchemaSpace      = Space{Kind: 'S'} // dot -> clock, schema changes
 	SettingSpace     = Space{Kind: 'T'} // name -> clock, dot, value
 	UnconfirmedSpace = Space{Kind: 'U'} // epoch written here -> last sequence number that a peer confirmed
@@ -52,6 +53,7 @@ var (
 
 var (
 	AgeKey       = metadataSpace.GetKey([]byte("age"))
+	CollectedKey = metadataSpace.GetKey([]byte("collected"))
 	FormatKey    = metadataSpace.GetKey([]byte("format"))
 	GapsKey      = metadataSpace.GetKey([]byte("gaps"))
 	SemanticsKey = metadataSpace.GetKey([]byte("semantics"))

@@ -10,8 +10,10 @@ import (
 // Collector drops the records of the Expired commits from the history of one row, which it receives in parts. Neither
 // the IDs of the row's versions nor what it shows change.
 type Collector struct {
-	Expired                  causal.Coverage
-	hasExpired, hasUnexpired bool
+	Expired causal.Coverage
+	// After the first pass, ExpiredBytes estimates the expired records, and ExpiredLargeBytes is their large values.
+	ExpiredBytes, ExpiredLargeBytes int
+	hasUnexpired                    bool
 	// missing has the versions whose value a retained record lacks. Of two concurrent operations that superseded one
 	// version, only the first to apply recorded it.
 	missing map[commit.Reference]Version
@@ -21,7 +23,7 @@ type Collector struct {
 func (c *Collector) FindMissingValues(records []Supersession) {
 	for _, record := range records {
 		if c.Expired.Covers(record.By.Dot) {
-			c.hasExpired = true
+			c.measureExpired(record)
 			continue
 		}
 		c.hasUnexpired = true
@@ -36,10 +38,21 @@ func (c *Collector) FindMissingValues(records []Supersession) {
 	}
 }
 
+func (c *Collector) measureExpired(record Supersession) {
+	const recordOverheadBytes = 40
+	c.ExpiredBytes += recordOverheadBytes
+	for index := range record.Versions {
+		byteCount := len(record.Versions[index].Value)
+		if c.ExpiredBytes += byteCount; byteCount >= minLargeValueBytes {
+			c.ExpiredLargeBytes += byteCount
+		}
+	}
+}
+
 // CanCollect reports, after the first pass, whether row has a record to drop. A tombstone is collected whole or not at
 // all, so that it never yields a mix of last and earlier values.
 func (c *Collector) CanCollect(row *Row) bool {
-	return c.hasExpired && (!c.hasUnexpired || !row.IsDeleted())
+	return c.ExpiredBytes > 0 && (!c.hasUnexpired || !row.IsDeleted())
 }
 
 // HasMissingValues reports whether the second pass is needed.

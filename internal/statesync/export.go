@@ -8,6 +8,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -56,6 +57,7 @@ type Exporter struct {
 	// readsHistory is false if the receiver can rebuild all history from its own rows and the deferred commits.
 	readsHistory bool
 	omitsKeys    bool
+	selectRows   func() kv.Layer // caches selectChangedRows
 
 	// starts has an element for each frame up to the current one, whose chunks are in chunks.
 	starts    []frameStart
@@ -114,6 +116,7 @@ func newExporter(view *store.View, request snapshot.Request) (*Exporter, error) 
 	if ranges := slices.Collect(maps.Values(e.loggedRanges)); !e.continueParts(request.Parts, ranges) {
 		e.manifest.Deferral = chooseDeferral(view, ranges, request.CanBackfill)
 	}
+	e.selectRows = sync.OnceValue(e.selectChangedRows)
 	e.omitsKeys = request.CanBackfill && !request.NeedsFullKeys && len(e.base) > 0
 	e.readsHistory = e.manifest.Deferral != snapshot.DeferRowHistory ||
 		slices.ContainsFunc(e.manifest.Epochs, func(epoch snapshot.Epoch) bool { return epoch.Base < epoch.Pruned })

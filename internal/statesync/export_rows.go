@@ -12,6 +12,7 @@ import (
 	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 	"meshdb/internal/snapshot"
+	"meshdb/internal/store"
 )
 
 // rowFrame is the stored rows of one frame, each with its large values and the rest of its history inline.
@@ -59,15 +60,24 @@ func (e *Exporter) readRowFrame(position exportPosition) (frameEncoder, exportPo
 	return encode, exportPosition{section: sectionLog}, nil
 }
 
+// selectChangedRows returns nil, for a scan, if the changed rows are unknown or dense enough to omit their keys.
+func (e *Exporter) selectChangedRows() kv.Layer {
+	selection := e.view.SelectChangedRows(e.view.Store.GetLifetime(), e.coverage.ListMissing(e.base))
+	if rowCount, _ := selection.Measure(); e.omitsKeys && int64(rowCount)*store.ScannedRowsPerLookup > e.view.GetTotalCounts().Rows {
+		return nil
+	}
+	return selection
+}
+
 // readRows adds to frame the changed rows of a table from position on. If the frame is full, it advances position.
 func (e *Exporter) readRows(frame *rowFrame, position *exportPosition) (isFull bool, err error) {
 	table, source := e.tables[position.tableIndex].ID, e.view.GetState()
-	rows := source.NewCursor(kv.GetRowSpace(table))
+	rows := source.NewSelectedCursor(kv.GetRowSpace(table), e.selectRows())
 	defer kv.CloseCursor(rows, &err)
 	superseded := source.NewCursor(kv.GetSupersededSpace(table))
 	defer kv.CloseCursor(superseded, &err)
 	var row merge.Row
-	skipCount := 0
+	skipCount, omitsKeys := 0, e.omitsKeys && e.selectRows() == nil // only a scan counts the rows that it skips
 	for valid := rows.Seek(position.key); valid; valid = rows.Next() {
 		key, stored := rows.GetKey(), rows.GetValue()
 		if isFull = frame.scannedBytes >= maxScannedFrameBytes; isFull {
@@ -86,7 +96,7 @@ func (e *Exporter) readRows(frame *rowFrame, position *exportPosition) (isFull b
 				continue
 			}
 		}
-		if !e.omitsKeys || skipCount > snapshot.MaxSkipCount || !hasCoveredVersion(&row, e.base) {
+		if !omitsKeys || skipCount > snapshot.MaxSkipCount || !hasCoveredVersion(&row, e.base) {
 			skipCount = snapshot.FullKey
 		}
 		if !e.readsHistory {

@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"bytes"
+	"errors"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/derive"
@@ -23,17 +24,22 @@ func hasCoveredVersion(row *merge.Row, coverage causal.Coverage) bool {
 
 // decodeBlock decodes block with the keys of the local rows that a sender with remoteSet has too.
 func decodeBlock(base *store.View, remoteSet causal.Coverage, block *snapshot.RowBlock, visit func([]byte, *merge.RowDelta) error) (err error) {
-	rows := base.GetState().NewCursor(kv.GetRowSpace(block.Table))
+	source := base.GetState()
+	rows := source.NewCursor(kv.GetRowSpace(block.Table))
 	defer kv.CloseCursor(rows, &err)
 	var row merge.Row
 	isShared := func() bool {
-		if row.Decode(rows.GetValue()) != nil {
+		if derive.DecodeRow(&row, &source, block.Table, rows.GetKey(), rows.GetValue(), derive.SelectNoValues) != nil {
 			return false
 		} else if hasCoveredVersion(&row, remoteSet) {
 			return true
 		}
-		records, _ := derive.LoadHistory(base.GetState(), block.Table, rows.GetKey(), &row)
-		return row.HasVersionOf(records, remoteSet.Covers)
+		return errors.Is(derive.ScanRecords(source, block.Table, rows.GetKey(), &row, func(_ []byte, records []merge.Supersession) error {
+			if row.HasVersionOf(records, remoteSet.Covers) {
+				return errStopScan
+			}
+			return nil
+		}), errStopScan)
 	}
 	var current []byte // the cursor's key
 	return block.DecodeWithKeys(func(previous []byte, skipCount int) []byte {

@@ -11,6 +11,7 @@ import (
 	"meshdb/internal/age"
 	"meshdb/internal/causal"
 	"meshdb/internal/concurrent"
+	"meshdb/internal/disk"
 	"meshdb/internal/kv"
 )
 
@@ -109,6 +110,9 @@ func (s *Store) collectExpired(ctx context.Context, expired causal.Coverage) (re
 		return result, err
 	}
 	s.options.BeforePrune(ctx, expired)
+	if err := s.recordPrunedRows(ctx, expired); err != nil && !errors.Is(err, disk.ErrFull) {
+		return result, err
+	}
 
 	// The log goes first: a retained commit must have its history, and on a full disk the log's space
 	// is the cheapest to return.

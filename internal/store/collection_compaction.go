@@ -1,0 +1,53 @@
+package store
+
+import (
+	"context"
+
+	"meshdb/internal/kv"
+)
+
+const (
+	// maxCompactionRatio is how many bytes a collection compacts for each that it has made obsolete. A sparser change
+	// keeps its space until Pebble's next compaction there.
+	maxCompactionRatio = 16
+	// cheapCompactionBytes is the size of keys that take under a second to compact.
+	cheapCompactionBytes = 32 << 20
+)
+
+// compactionPlan compacts the ranges of one kind of space in which a collection has freed enough. A compaction rewrites
+// the files at both ends of its range in every level, so it combines ranges that are close.
+type compactionPlan struct {
+	database     *kv.DB
+	kind         byte
+	lower, upper []byte // of the pending range, or nil
+}
+
+// addRange takes a range of Pebble keys above the previous one.
+func (p *compactionPlan) addRange(ctx context.Context, lower, upper []byte, obsoleteBytes int) (err error) {
+	exceedsBytes := func(lower, upper []byte, limit uint64) bool {
+		var byteCount uint64
+		if err == nil {
+			byteCount, err = p.database.EstimateDiskUsage(lower, upper)
+		}
+		return byteCount > limit
+	}
+	if obsoleteBytes == 0 || exceedsBytes([]byte{p.kind}, []byte{p.kind + 1}, cheapCompactionBytes) &&
+		exceedsBytes(lower, upper, maxCompactionRatio*uint64(obsoleteBytes)) {
+		return err
+	}
+	if p.lower != nil && (exceedsBytes(p.upper, lower, cheapCompactionBytes) || exceedsBytes(p.lower, upper, p.database.Disk.GetCompactionBytes())) {
+		err = p.compactPending(ctx)
+	}
+	if p.upper = upper; p.lower == nil {
+		p.lower = lower
+	}
+	return err
+}
+
+func (p *compactionPlan) compactPending(ctx context.Context) (err error) {
+	if p.lower != nil {
+		err = p.database.CompactRange(ctx, p.lower, p.upper)
+	}
+	p.lower = nil
+	return err
+}
