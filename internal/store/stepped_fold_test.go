@@ -127,7 +127,7 @@ func TestSmallUpdatesOfWideRowsAreFoldedInSteps(t *testing.T) {
 	for state := range 2 {
 		clinic.Write(func(w *storetest.Writer) {
 			for id := range rowCount {
-				w.Insert("scans", id, state, strings.Repeat("x", 32<<10))
+				w.Insert("scans", id, state, strings.Repeat("x", 12<<10)) // too small to be stored apart
 			}
 		})
 		require.True(t, hasSpilled.Load(), "the local commit of state %d", state)
