@@ -28,7 +28,11 @@ func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
 	removed := t.collectRemoved(&tombstone)
 	tombstone.overwritten = t.collectReferences(func(by causal.Dot) bool { return !slices.Contains(tombstone.Deletions, by) })
 
-	live := slices.DeleteFunc(slices.Concat(t.row.GetPresence(), removed.GetPresence()), func(version Version) bool { return version.IsDeletion() })
+	// A pending live version without values, such as an affirmation, can have outlived its discarded row.
+	live := slices.DeleteFunc(slices.Concat(t.row.GetPresence(), removed.GetPresence()), func(presence Version) bool {
+		return presence.IsDeletion() || presence.Priority == commit.Pending &&
+			!slices.ContainsFunc(t.row.Versions, func(version Version) bool { return isColumn(version.Column) && version.Dot == presence.Dot })
+	})
 	if sortVersions(live); len(live) > 0 {
 		tombstone.generation = live[0].Generation
 	}

@@ -250,16 +250,20 @@ func (u *user) advanceBranch() {
 		if u.runScript("CALL mesh_branch_refresh('" + branchName + "')") {
 			u.node.logStep("branch refresh")
 			u.paths["branch refresh"]++
+			u.oracle.RecordDelivery(u.listUnmergedWork(), &u.shown.Observation)
 		}
 	default:
 		u.runRequest("branch merge", "", func() { u.runScript("CALL mesh_merge('" + branchName + "')") }, func(step intent.Step, _ *observation) {
-			for _, request := range u.branchWork {
-				if _, isMerged := u.commitIDs[request]; !isMerged {
-					u.commitIDs[request], u.requests = u.commitIDs[step.Request], append(u.requests, request)
-				}
+			u.oracle.RecordDelivery(u.listUnmergedWork(), step.Before)
+			for _, request := range u.listUnmergedWork() {
+				u.commitIDs[request], u.requests = u.commitIDs[step.Request], append(u.requests, request)
 			}
 		})
 	}
+}
+
+func (u *user) listUnmergedWork() []*intent.Request {
+	return slices.DeleteFunc(slices.Clone(u.branchWork), func(request *intent.Request) bool { return !u.commitIDs[request].IsZero() })
 }
 
 func (u *user) writeOnBranch() {

@@ -85,6 +85,12 @@ func (o *Oracle) learnRows(shown *Observation) {
 		}
 	}
 	for _, open := range shown.Conflicts {
+		// A merge or revert that moves an edited row shows it under both keys, and says so in a conflict.
+		for _, cell := range shown.Cells {
+			if open.Kind == "delete" && cell.Name == tagColumn && slices.Contains(open.Values, cell.Value) && len(shown.listKeys(cell.Tag)) > 1 {
+				o.copies = append(o.copies, cell)
+			}
+		}
 		first := 0
 		for _, held := range open.Values {
 			if row := o.getRow(held.Number); held.Name == tagColumn && first == 0 {

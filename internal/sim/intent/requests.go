@@ -176,3 +176,13 @@ func (s Step) RecordErasure(table string) {
 		}
 	}
 }
+
+// RecordDelivery records that a merge or refresh brings work, the requests of a branch, to a node that shows shown. A
+// deletion that is in effect there already changes nothing, and is no fact of its own.
+func (o *Oracle) RecordDelivery(work []*Request, shown *Observation) {
+	for _, current := range o.facts {
+		if current.kind == factLocation && current.Key == 0 && slices.Contains(work, current.author) && shown.listKeys(current.Tag) == nil {
+			current.replacedBy = append(current.replacedBy, current.author)
+		}
+	}
+}
