@@ -67,7 +67,8 @@ func (r *Row) isUnseenByDrop(column *schema.Column, version *Version) bool {
 	}
 	isCarried := version.Priority == commit.Pending && (version.Kind == commit.KindRevert || version.Kind == commit.KindResolution)
 	creation := r.findCreation(version.Dot)
-	return creation == nil || !isCarried && (!version.Value.IsNull() || version.Kind == commit.KindRevert && version.Origin != creation.Origin)
+	return creation == nil || version.Generation != creation.Generation ||
+		!isCarried && (!version.Value.IsNull() || version.Kind == commit.KindRevert && version.Origin != creation.Origin)
 }
 
 // findCreation returns the effective live version that a commit wrote, or nil if the row does not have one.

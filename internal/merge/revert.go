@@ -63,7 +63,8 @@ func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 		version.Generation != written[0].Generation && version.GetOrigin() != written[0].GetOrigin() {
 		return false
 	}
-	if written[0].Priority == commit.Pending && version.Clock < target.Clock {
+	isSeen := slices.ContainsFunc(target.Superseded.Versions, func(superseded Version) bool { return superseded.Dot == version.Dot })
+	if isSeen || written[0].Priority == commit.Pending && version.Clock < target.Clock {
 		return false // target left the version in place
 	}
 	if version.Priority == commit.Pending && !version.isDrafted() &&
@@ -117,6 +118,11 @@ func (d *Draft) addReverseMove(presence value.Value, isDeleted bool, target *Eff
 
 func (d *Draft) revertUpdate(target *Effect) {
 	isDeleted := d.row.IsDeleted()
+	if target.Superseded.IsDeleted() && !isDeleted {
+		// The target undid one of several deletions, and the row has returned since. It can show the target's values.
+		d.writePresence(target.Superseded.Versions[0].Value, true, commit.Pending)
+		return
+	}
 	d.supersedeExpected(isColumn)
 	d.rewritePriorCells(target, isDeleted)
 	for _, column := range d.table.Columns {
@@ -138,11 +144,9 @@ func (d *Draft) revertUpdate(target *Effect) {
 	if len(written) > 0 && written[0].Priority != commit.Pending && !isDeleted {
 		d.respellKey(superseded[0].Value, isExpected)
 	}
-	// The target undid one of several deletions. If the row has returned since, that is the later edit.
-	if target.Superseded.IsDeleted() && isDeleted {
+	// The target undid one of several deletions.
+	if target.Superseded.IsDeleted() {
 		d.writePresence(superseded[0].Value, true, commit.Derived)
-	} else if target.Superseded.IsDeleted() {
-		d.writePresence(superseded[0].Value, true, commit.Pending)
 	}
 	d.rewriteConflictingPresence(target)
 }

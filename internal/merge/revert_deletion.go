@@ -131,9 +131,7 @@ func (d *Draft) revertRepeatedDeletion(target *Effect) {
 	isRepeated := d.isDeletedOnlyBy(target)
 	d.supersedeExpected(isColumn)
 	if isRepeated {
-		d.supersede(func(version *Version) bool {
-			return version.Dot == target.Dot || !isColumn(version.Column) && version.isEffectiveDeletion() && version.mayRepeatDeletion()
-		})
+		d.supersedeDeletion(target)
 		for _, deletion := range target.Superseded.GetPresence() {
 			if deletion.isEffectiveDeletion() {
 				deletion.Generation = d.generation

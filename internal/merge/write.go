@@ -17,6 +17,8 @@ type Intent struct {
 	IsRemoved bool
 	// MovedTo is the key of the removed row after the transaction, or nil.
 	MovedTo []byte
+	// Source is the stored row that a primary key update has brought to this key, or nil.
+	Source *Row
 	// ComputedPositions lists the columns whose new value can depend on their previous one.
 	ComputedPositions []int
 }
@@ -104,10 +106,20 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 	b.repeatCompetingMoves(false)
 	for position, column := range b.table.Columns {
 		if column.IsStored {
-			if before == nil {
+			if before == nil && b.Source == nil {
 				b.supersedeAdopted(column, after)
 			}
 			b.addWrite(column.ID, after[position], b.isComputed(position))
+			b.inheritComputation(column)
+		}
+	}
+}
+
+// inheritComputation keeps the last write computed if it moves a computed value of column to the row's new key.
+func (b *writeBuilder) inheritComputation(column *schema.Column) {
+	if write := &b.operation.Writes[len(b.operation.Writes)-1]; b.Source != nil && !write.IsComputed {
+		if shown := b.Source.FindShown(b.table, column); shown != nil && shown.IsComputed && bytes.Equal(shown.Value, write.Value) {
+			write.IsComputed, write.Origin = true, shown.GetOrigin()
 		}
 	}
 }

@@ -26,16 +26,21 @@ type commitRegistry struct {
 	ancestors map[causal.Dot]causal.Coverage
 	// deletions and creations list the commits that wrote an effective `deleted` or a `live` to each row.
 	deletions, creations map[reference.RowID][]causal.Dot
+	undoneDeletions      map[reference.RowID][]undoneDeletion
 
 	catalogs map[string]*schema.Catalog  // by formatCoverage of the schema commits
 	states   map[string]*reference.State // by formatCoverage
 }
 
+// undoneDeletion is the revert of one of several deletions, whose `live` is pending until the others are undone too.
+type undoneDeletion struct{ revert, deletion causal.Dot }
+
 func newCommitRegistry(t testing.TB) *commitRegistry {
 	return &commitRegistry{
 		t: t, coverage: causal.Coverage{}, ancestors: map[causal.Dot]causal.Coverage{},
 		deletions: map[reference.RowID][]causal.Dot{}, creations: map[reference.RowID][]causal.Dot{},
-		catalogs: map[string]*schema.Catalog{}, states: map[string]*reference.State{},
+		undoneDeletions: map[reference.RowID][]undoneDeletion{},
+		catalogs:        map[string]*schema.Catalog{}, states: map[string]*reference.State{},
 	}
 }
 
@@ -86,10 +91,12 @@ func (r *commitRegistry) addCommit(added *commit.Commit) {
 		for _, write := range operation.Writes {
 			if reference.IsEffectiveDeletion(write) {
 				r.deletions[id] = append(r.deletions[id], added.Dot)
-			} else if write.Column == commit.PresenceColumn &&
-				(write.Priority != commit.Pending || added.Kind == commit.KindRevert && !reference.IsDeletion(write)) {
-				// The revert of one of several deletions is pending until the others are undone too.
+			} else if write.Column == commit.PresenceColumn && write.Priority != commit.Pending {
 				r.creations[id] = append(r.creations[id], added.Dot)
+			} else if write.Column == commit.PresenceColumn && added.Kind == commit.KindRevert && !reference.IsDeletion(write) {
+				for _, superseded := range operation.Supersedes {
+					r.undoneDeletions[id] = append(r.undoneDeletions[id], undoneDeletion{added.Dot, superseded.ID.Dot})
+				}
 			}
 		}
 	}

@@ -254,7 +254,7 @@ func (u *user) advanceBranch() {
 		}
 	default:
 		u.runRequest("branch merge", "", func() { u.runScript("CALL mesh_merge('" + branchName + "')") }, func(step intent.Step, _ *observation) {
-			u.oracle.RecordDelivery(u.listUnmergedWork(), step.Before)
+			step.RecordMerge(u.listUnmergedWork())
 			for _, request := range u.listUnmergedWork() {
 				u.commitIDs[request], u.requests = u.commitIDs[step.Request], append(u.requests, request)
 			}

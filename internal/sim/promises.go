@@ -101,7 +101,10 @@ func (c *checker) findResurrectedRows(coverage causal.Coverage, actual reference
 			isUndoneBy := func(creation causal.Dot) bool {
 				return coverage.Covers(creation) && c.ancestors[creation].Covers(deletion)
 			}
-			if coverage.Covers(deletion) && !slices.ContainsFunc(c.creations[id], isUndoneBy) {
+			isReverted := slices.ContainsFunc(c.undoneDeletions[id], func(undone undoneDeletion) bool {
+				return coverage.Covers(undone.revert) && (undone.deletion == deletion || c.ancestors[undone.deletion].Covers(deletion))
+			})
+			if coverage.Covers(deletion) && !isReverted && !slices.ContainsFunc(c.creations[id], isUndoneBy) {
 				failures = append(failures, fmt.Sprintf("row %s is shown after its deletion by commit %s", actual.DescribeRow(id), deletion))
 			}
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -101,10 +102,10 @@ func (r *replica) checkEditsKept(dot causal.Dot, isEdit func(reference.RowID, re
 				}
 				newRank := slices.IndexFunc(after.Versions[id][column], func(kept reference.Version) bool { return kept.ID == version.ID })
 				isRewritten := isLiveColumn && isHiddenAndHeld(table, table.Columns[position], version, row, after.Versions[id])
-				// A deletion takes effect at any rank.
-				keepsRank := newRank >= 0 && (newRank <= rank || column == commit.PresenceColumn)
-				isKept := (isRewritten || keepsRank) && (after.Versions[id].IsShown() || !row.IsShown() ||
-					version.Generation < row[commit.PresenceColumn][0].Generation)
+				// A deletion takes effect at any rank, and an edit of the key's previous row at none.
+				isOfPreviousRow := version.Generation < row[commit.PresenceColumn][0].Generation
+				keepsRank := newRank >= 0 && (newRank <= rank || column == commit.PresenceColumn || isOfPreviousRow)
+				isKept := (isRewritten || keepsRank) && (after.Versions[id].IsShown() || !row.IsShown() || isOfPreviousRow)
 				require.True(r.t, isKept, "%s: commit %s displaces the edit of column %d of %s by commit %s",
 					promiseConflicts, dot, column, before.DescribeRow(id), version.ID.Dot)
 			}
@@ -112,11 +113,24 @@ func (r *replica) checkEditsKept(dot causal.Dot, isEdit func(reference.RowID, re
 	}
 }
 
-// isHiddenAndHeld reports whether version was hidden in before, and after still has its value. A column that merges
-// by maximum keeps no hidden value.
+// isHiddenAndHeld reports whether version had lost in before, and after holds a pending copy of it under its author. A
+// column that merges by maximum keeps no hidden value of the current row.
 func isHiddenAndHeld(table *schema.Table, column *schema.Column, version reference.Version, before, after reference.Row) bool {
-	shown := before.FindShown(table, column)
-	return (!before.IsShown() || shown == nil || shown.ID != version.ID) && (column.MergesByMax || after.HoldsValue(column, version.Value))
+	shown, isOfPreviousRow := before.FindShown(table, column), version.Generation < before[commit.PresenceColumn][0].Generation
+	if before.IsShown() && shown != nil && shown.ID == version.ID {
+		return false
+	}
+	return column.MergesByMax && !isOfPreviousRow || slices.ContainsFunc(after[column.ID], func(held reference.Version) bool {
+		// A row that gets its key back has a new generation, and shows its edits again.
+		isResumed := isOfPreviousRow && held.Generation > before[commit.PresenceColumn][0].Generation
+		return held.Origin == cmp.Or(version.Origin, version.ID.Dot) && slices.Equal(held.Value, version.Value) &&
+			(isResumed || held.Generation == version.Generation && held.Priority == commit.Pending)
+	}) ||
+		// A commit writes each value once, so an equal one that it adds stands for the copy.
+		slices.ContainsFunc(after[column.ID], func(held reference.Version) bool {
+			return !version.IsComputed && (reference.Row{column.ID: {held}}).HoldsValue(column, version.Value) && held.Origin != cmp.Or(version.Origin, version.ID.Dot) &&
+				!slices.ContainsFunc(before[column.ID], func(old reference.Version) bool { return old.ID == held.ID })
+		})
 }
 
 // checkExactRevert requires that reverting a commit at once gives back the tables before it, unless

@@ -132,7 +132,10 @@ func (r *replica) changeSchema() {
 		for _, opened := range listOpenedBreaks(before, after) {
 			// A drop takes over the conflicts that were open in what it drops.
 			isDropped := opened.Kind == reference.KindSchema && after.Catalog.Tables[opened.Row.Table].GetPosition(commit.ColumnID(opened.Subject)) < 0
-			wasInConflict := slices.ContainsFunc(slices.Collect(maps.Keys(before.Conflicts)), func(open reference.Conflict) bool { return open.Row == opened.Row })
+			wasInConflict := slices.ContainsFunc(slices.Collect(maps.Keys(before.Conflicts)), func(open reference.Conflict) bool {
+				holdsValue := open.Kind == reference.KindUpdate || open.Kind == reference.KindSchema
+				return open.Row == opened.Row && (open.Kind == reference.KindDelete || holdsValue && (opened.Subject == 0 || open.Subject == opened.Subject))
+			})
 			require.True(r.t, isDropped && wasInConflict, "commit %s breaks a constraint of %s", dot, after.DescribeRow(opened.Row))
 		}
 	}

@@ -44,6 +44,7 @@ DELIMITER //
 		"BEGIN; UPDATE t SET n = n - 1; UPDATE t SET id = 2; COMMIT":                        {"update [2] n"},
 		"SELECT n INTO @n FROM t; UPDATE t SET n = @n - 1":                                  conflicted,
 		"SET @n = (SELECT n FROM t); UPDATE t SET n = @n - 1":                               conflicted,
+		"UPDATE t SET n = n - 1; UPDATE t SET id = 2":                                       {"update [2] n"},
 		"CALL take_one()":                  conflicted,
 		"INSERT INTO orders VALUES (1, 2)": conflicted,
 		"UPDATE notes SET body = 'b'":      conflicted,

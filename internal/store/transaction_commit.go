@@ -174,7 +174,15 @@ func (b *operationBuilder) addRow(fullKey, encodedValues []byte) error {
 		b.after = splitValues(b.after[:0], encodedValues, before)
 		after = b.after
 	}
-	if b.intents.get(tableID, key).BuildWrite(&b.operation, b.table, row, before, after) {
+	intent := b.intents.get(tableID, key)
+	if intent.movedFrom != nil {
+		sources := b.local.base.NewRowReader(tableID)
+		defer sources.Close()
+		if intent.Source, err = sources.GetRow(intent.movedFrom); err != nil {
+			return err
+		}
+	}
+	if intent.BuildWrite(&b.operation, b.table, row, before, after) {
 		b.operation.Table, b.operation.Key = tableID, key
 		b.local.commit.Body = commit.AppendOperation(b.local.commit.Body, &b.operation)
 		b.local.commit.OperationCount++

@@ -55,7 +55,7 @@ type Oracle struct {
 	keys map[int][]int
 	// sameRows joins the tags that competed in one conflict, as after two inserts of one key. They are one row.
 	sameRows map[int]int
-	// drops lists the requests that dropped the column or table of a value while its author saw it.
+	// drops lists the requests that dropped the column or table of a value while their authors saw it, or discarded it.
 	drops []drop
 	// copies holds the tag cells that a resolution restored or kept. Under a key that the row had left, that makes a second row.
 	copies     []Cell
@@ -175,5 +175,5 @@ func (o *Oracle) isHeldBy(current *fact, open Conflict, knows Knowledge) bool {
 		return slices.Contains(open.Values, current.Value)
 	}
 	return (open.Kind == "delete" || open.Kind == "schema") && slices.Contains(o.keys[current.Tag], open.Key) ||
-		slices.Contains(open.Values, Value{Column{current.Table, tagColumn}, current.Tag})
+		slices.ContainsFunc(open.Values, func(held Value) bool { return held.Name == tagColumn && o.getRow(held.Number) == o.getRow(current.Tag) })
 }

@@ -67,8 +67,10 @@ func (s Step) addLocations() {
 	}
 }
 
-// RecordAny notes what every kind of request can do: give a key to a row, and drop tables and columns.
+// RecordAny notes what every kind of request can do: give a key to a row, remove a row with its dropped
+// values, and drop tables and columns.
 func (s Step) RecordAny() {
+	s.replaceFacts(func(known *fact) bool { return known.kind == factValue && s.isRelocated(known) })
 	for _, cell := range s.After.Cells {
 		if cell.Name == tagColumn && s.Before.Columns[cell.Column] && !slices.Contains(s.Before.Cells, cell) {
 			s.insertions = append(s.insertions, insertion{cell, s.Request})
@@ -108,7 +110,7 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell) {
 		return slices.ContainsFunc(resolved, func(open Conflict) bool { return s.isHeldBy(known, open, s.Knows) })
 	}
 	for _, known := range s.listKnownFacts() {
-		if !s.After.Columns[known.Column] && isHeld(known) {
+		if isHeld(known) && (!s.After.Columns[known.Column] || known.kind == factValue && s.After.countShown(known.Value) == 0) {
 			s.drops = append(s.drops, drop{known.kind, known.Value, known.Tag, s.Request, false})
 		}
 	}
@@ -118,7 +120,8 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell) {
 	newCells := s.listNewCells()
 	s.copies = append(s.copies, slices.DeleteFunc(slices.Clone(newCells), func(cell Cell) bool { return cell.Name != tagColumn })...)
 	for _, cell := range s.After.Cells {
-		if cell.Name == tagColumn && isHeld(&fact{kind: factLocation, Cell: cell}) && len(s.After.listKeys(cell.Tag)) > 1 {
+		if cell.Name == tagColumn && isHeld(&fact{kind: factLocation, Cell: cell}) &&
+			(len(s.After.listKeys(cell.Tag)) > 1 || s.After.isInConflict(cell.Value)) {
 			s.copies = append(s.copies, cell)
 		}
 		if slices.Contains(newCells, cell) || slices.ContainsFunc(resolved, func(open Conflict) bool {
@@ -168,6 +171,14 @@ func (s Step) RecordRevert(targets ...*Request) {
 	}
 }
 
+// RecordMerge records the merge of work, the requests of a branch, whose facts are recorded already.
+func (s Step) RecordMerge(work []*Request) {
+	s.RecordDelivery(work, s.Before)
+	for _, cell := range s.listNewCells() {
+		s.Request.values = append(s.Request.values, cell.Value)
+	}
+}
+
 // RecordErasure records the erasure of the dropped data of table.
 func (s Step) RecordErasure(table string) {
 	for _, known := range s.listKnownFacts() {
@@ -178,10 +189,10 @@ func (s Step) RecordErasure(table string) {
 }
 
 // RecordDelivery records that a merge or refresh brings work, the requests of a branch, to a node that shows shown. A
-// deletion that is in effect there already changes nothing, and is no fact of its own.
+// deletion or key update that is in effect there already changes nothing, and is no fact of its own.
 func (o *Oracle) RecordDelivery(work []*Request, shown *Observation) {
 	for _, current := range o.facts {
-		if current.kind == factLocation && current.Key == 0 && slices.Contains(work, current.author) && shown.listKeys(current.Tag) == nil {
+		if current.kind == factLocation && slices.Contains(work, current.author) && append(shown.listKeys(current.Tag), 0)[0] == current.Key {
 			current.replacedBy = append(current.replacedBy, current.author)
 		}
 	}

@@ -38,7 +38,8 @@ func (r Row) isEdit(version Version) bool {
 	isCarried := version.Priority == commit.Pending && (kind == commit.KindRevert || kind == commit.KindResolution)
 	return !slices.ContainsFunc(r[commit.PresenceColumn], func(presence Version) bool {
 		isOmitted := version.Value.IsNull() && (kind != commit.KindRevert || version.Origin == presence.Origin)
-		return (isCarried || isOmitted) && presence.ID.Dot == version.ID.Dot && presence.Priority != commit.Pending && !IsDeletion(presence.Write)
+		return (isCarried || isOmitted) && presence.ID.Dot == version.ID.Dot && presence.Generation == version.Generation &&
+			presence.Priority != commit.Pending && !IsDeletion(presence.Write)
 	})
 }
 
