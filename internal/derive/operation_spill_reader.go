@@ -16,8 +16,8 @@ import (
 // rowRange is the rows from lower up to and excluding upper. A nil upper is no bound.
 type rowRange struct{ lower, upper *rowPosition }
 
-// PlanSteps divides the rows into ranges that each have about one step of records.
-func (p *OperationSpill) PlanSteps(catalog *schema.Catalog) (steps []FoldStep) {
+// PlanOperationSteps divides the rows into ranges that each have about one step of records.
+func (p *OperationSpill) PlanOperationSteps(catalog *schema.Catalog) (steps []OperationStep) {
 	var samples []*operationSample
 	for _, written := range p.runs {
 		for index := range written.samples {
@@ -34,7 +34,7 @@ func (p *OperationSpill) PlanSteps(catalog *schema.Catalog) (steps []FoldStep) {
 		if end < len(samples) {
 			rows.upper = &samples[end].row
 		}
-		steps = append(steps, func(run func(FoldTask) error) error { return p.runStep(catalog, rows, run) })
+		steps = append(steps, func(fold OperationFold, run func(FoldTask) error) error { return p.runStep(catalog, rows, fold, run) })
 	}
 	return steps
 }
@@ -54,7 +54,7 @@ func (r *OperationRun) findRecords(rows rowRange) (start, end int64) {
 }
 
 // runStep merges the runs' operations on rows, and passes them to run as tasks.
-func (p *OperationSpill) runStep(catalog *schema.Catalog, rows rowRange, run func(FoldTask) error) error {
+func (p *OperationSpill) runStep(catalog *schema.Catalog, rows rowRange, fold OperationFold, run func(FoldTask) error) error {
 	buffers := stepBuffersPool.Get().(*stepBuffers)
 	defer stepBuffersPool.Put(buffers)
 	readers, err := p.loadRecords(buffers, rows)
@@ -74,7 +74,7 @@ func (p *OperationSpill) runStep(catalog *schema.Catalog, rows rowRange, run fun
 			readers.UpdateFirst(readers.GetFirst().advance(rows))
 		}
 		buffers.operations = operations
-		if err := run(FoldTask{Table: table, Run: func(updater *RowUpdater) error { return foldOperations(updater, operations) }}); err != nil {
+		if err := run(FoldTask{Table: table, Run: func(updater *RowUpdater) error { return fold(updater, operations) }}); err != nil {
 			return err
 		}
 	}

@@ -17,7 +17,8 @@ import (
 const (
 	backfillOrder = math.MaxUint64
 	// Arrived history is stored once it has backfillBatchBytes or has waited for backfillDelay, which bounds the loss in a crash.
-	backfillBatchBytes = maxBufferedBytes / 2
+	// Each batch rewrites the rows that it changes. Only the bytes above a batch reduce the link's credit.
+	backfillBatchBytes = 32 << 20
 	backfillDelay      = 2 * time.Second
 	// abandonmentDelay is how long a node waits for another peer to connect before it gives up commits that its peers have pruned.
 	abandonmentDelay = 20 * time.Second
@@ -132,7 +133,7 @@ func (m *Machine) startBackfill() {
 }
 
 func (b *backfill) takeSegments() (segments []*commit.Segment) {
-	b.link.addBufferedBytes(-b.byteCount)
+	b.link.addBufferedBytes(-max(0, b.byteCount-backfillBatchBytes))
 	segments, b.segments, b.byteCount = b.segments, nil, 0
 	return segments
 }
@@ -162,7 +163,7 @@ func (b *backfill) receiveData(data *Data) error {
 		b.firstArrivedAt = b.link.machine.now
 	}
 	b.segments, b.byteCount = append(b.segments, segment), b.byteCount+len(item)
-	b.link.addBufferedBytes(len(item))
+	b.link.addBufferedBytes(min(len(item), max(0, b.byteCount-backfillBatchBytes)))
 	if b.missingCommitCount -= causal.CountCommits(ranges); b.missingCommitCount <= 0 {
 		b.requestID = 0
 	}

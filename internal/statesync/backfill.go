@@ -1,14 +1,16 @@
 package statesync
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
-	"meshdb/internal/changeset"
 	"meshdb/internal/commit"
 	"meshdb/internal/commitlog"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/derive"
+	"meshdb/internal/disk"
 	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 	"meshdb/internal/store"
@@ -16,101 +18,115 @@ import (
 
 // Backfill adds commits to the first gap of the log, with their history records if the rows lack those. It ignores
 // commits outside that gap. It works in atomic steps, each durable before the next, and changes no table or conflict.
-func (r *Replica) Backfill(ctx context.Context, segments []*commit.Segment) error {
+func (r *Replica) Backfill(ctx context.Context, segments []*commit.Segment) (err error) {
 	for len(segments) > 0 {
-		count := 0
-		for decodedBytes := 0; count < len(segments) && decodedBytes < 2*r.GetOptions().StepBytes; count++ {
-			decodedBytes += commit.Batch{Segment: segments[count]}.GetDecodedBytes()
-		}
-		if err := r.runBackfillStep(ctx, segments[:count]); err != nil {
+		if segments, err = r.runBackfillJob(ctx, segments); err != nil {
 			return fmt.Errorf("adding history: %w", err)
 		}
-		segments = segments[count:]
 	}
 	return nil
 }
 
-func (r *Replica) runBackfillStep(ctx context.Context, segments []*commit.Segment) error {
-	unlock, err := r.LockMerges(ctx)
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	job := r.StartMergeJob(ctx)
-	defer job.Close()
-	if len(job.Base.GetGaps()) == 0 {
-		return nil
-	}
-	batches, err := admitToGap(job, segments)
-	if err != nil || len(batches) == 0 {
-		return err
-	}
-	if job.Admission.RemainingGap.LacksRowHistory {
-		if err := rebuildRowHistory(job, batches); err != nil {
-			return err
-		}
-	}
-	spilled := job.NewSpill()
-	defer spilled.RemoveFiles()
-	if err := appendToLog(job, spilled, batches); err != nil {
-		return err
-	}
-	job.SpilledPaths = spilled.ListPaths()
-	return job.Install()
+// backfillJob is the merge job of one step of Backfill.
+type backfillJob struct {
+	*store.MergeJob
+	// logSpill also has the superseded rows.
+	rowSpill, logSpill *kv.Spill
+	operations         *derive.OperationSpill
 }
 
-// admitToGap verifies segments against the first gap, and returns the commits that it contains.
-func admitToGap(job *store.MergeJob, segments []*commit.Segment) ([]commit.Batch, error) {
-	batches := make([]commit.Batch, len(segments))
-	err := job.Pool.Run(len(segments), func(index int) (err error) {
-		batches[index], err = commit.Batch{Segment: segments[index]}.Decode(max(1, job.Pool.Size/len(segments)))
-		return err
-	})
+// runBackfillJob returns the segments that it leaves, because one row has too many operations for a single fold.
+func (r *Replica) runBackfillJob(ctx context.Context, segments []*commit.Segment) ([]*commit.Segment, error) {
+	unlock, err := r.LockMerges(ctx)
 	if err != nil {
 		return nil, err
 	}
+	defer unlock()
+	j := backfillJob{MergeJob: r.StartMergeJob(ctx)}
+	defer j.Close()
+	if len(j.Base.GetGaps()) == 0 {
+		return nil, nil
+	}
+	j.Admission.RemainingGap, j.rowSpill, j.logSpill = j.Base.GetGaps()[0], j.NewSpill(), j.NewSpill()
+	defer j.rowSpill.RemoveFiles()
+	defer j.logSpill.RemoveFiles()
+	stepBytes := r.GetOptions().StepBytes
+	if j.operations, err = derive.NewOperationSpill(r.GetDatabase(), derive.StepSize(stepBytes)); err != nil {
+		return nil, disk.MarkFull(err)
+	}
+	defer j.operations.Remove()
+	for len(segments) > 0 && !j.operations.HasOversizedRow.Load() {
+		count := 0
+		for decodedBytes := 0; count < len(segments) && decodedBytes < stepBytes; count++ {
+			decodedBytes += commit.Batch{Segment: segments[count]}.GetDecodedBytes()
+		}
+		if err := j.admitSegments(segments[:count]); err != nil {
+			return nil, err
+		}
+		segments = segments[count:]
+	}
+	if err := j.rebuildRowHistory(); err != nil {
+		return nil, err
+	}
+	j.SpilledPaths = append(j.rowSpill.ListPaths(), j.logSpill.ListPaths()...)
+	return segments, j.Install()
+}
+
+// admitSegments verifies segments against the gap, and adds the commits that it contains to the log and to j.operations.
+func (j *backfillJob) admitSegments(segments []*commit.Segment) error {
+	batches := make([]commit.Batch, len(segments))
+	workerCount := max(1, j.Pool.Size/len(segments))
+	err := j.Pool.Run(len(segments), func(index int) (err error) {
+		batches[index], err = commit.Batch{Segment: segments[index]}.Decode(workerCount)
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	var admitted []commit.Batch
-	gap := job.Base.GetGaps()[0]
 	for _, batch := range batches {
 		offeredCount := len(batch.Commits)
-		if gap, batch.Commits, err = gap.Remove(batch.Commits); err != nil {
-			return nil, err
+		if j.Admission.RemainingGap, batch.Commits, err = j.Admission.RemainingGap.Remove(batch.Commits); err != nil {
+			return err
 		}
 		if len(batch.Commits) < offeredCount {
 			batch.Segment = nil
 		}
 		admitted = append(admitted, commitlog.SplitBatch(batch)...)
 	}
-	job.Admission.RemainingGap = gap
-	return admitted, nil
-}
-
-// rebuildRowHistory adds the history records of batches to the job's result.
-func rebuildRowHistory(job *store.MergeJob, batches []commit.Batch) error {
-	parts := make([][]commit.Commit, len(batches))
-	for index, batch := range batches {
-		parts[index] = batch.Commits
-	}
-	chunks := changeset.GroupByRow(slices.Concat(parts...))
-	tasks, editors := make([]derive.FoldTask, len(chunks)), make([]*supersededEditor, len(chunks))
-	for index, chunk := range chunks {
-		table := job.Base.GetCatalog().Tables[chunk.Table]
-		if table == nil {
-			return fmt.Errorf("%w: it writes to unknown table %016x", derive.ErrInvalidCommit, uint64(chunk.Table))
-		}
-		tasks[index] = derive.FoldTask{Table: table, Run: func(updater *derive.RowUpdater) (err error) {
-			editors[index] = newSupersededEditor(job.Base, updater)
-			defer kv.CloseCursor(editors[index].stored, &err)
-			return editors[index].backfillRows(chunk.Rows)
-		}}
-	}
-	if err := job.Result.Add(derive.ApplyTasks(job.Pool, job.Base.GetState(), tasks)); err != nil {
+	if err := appendToLog(j.MergeJob, j.logSpill, admitted); err != nil || !j.Admission.RemainingGap.LacksRowHistory {
 		return err
 	}
-	for index, editor := range editors {
-		job.Result.Writes.AddRun(kv.GetSupersededSpace(chunks[index].Table), &editor.changes)
+	runs := j.operations.AddRuns(len(admitted))
+	return j.Pool.Run(len(admitted), func(index int) (err error) {
+		commits := make([]*commit.Commit, len(admitted[index].Commits))
+		for position := range commits {
+			commits[position] = &admitted[index].Commits[position]
+		}
+		runs[index], err = j.operations.WriteRun(concurrent.Pool{Context: j.Pool.Context, Size: workerCount}, commits)
+		return err
+	})
+}
+
+// rebuildRowHistory adds the history records of j.operations to the job's result.
+func (j *backfillJob) rebuildRowHistory() error {
+	fold := j.NewSteppedFold(j.rowSpill)
+	for _, step := range j.operations.PlanOperationSteps(j.Base.GetCatalog()) {
+		err := fold.StartStep(func(run func(derive.FoldTask) error) error {
+			superseded := kv.Layer{}
+			err := step(func(updater *derive.RowUpdater, operations derive.SortedOperations) (err error) {
+				editor := newSupersededEditor(j.Base, updater)
+				defer kv.CloseCursor(editor.stored, &err)
+				defer superseded.AddRun(kv.GetSupersededSpace(updater.Table.ID), &editor.changes)
+				return editor.backfillRows(operations)
+			}, run)
+			return cmp.Or(err, j.logSpill.AddLayer(concurrent.Pool{Context: j.Pool.Context, Size: 1}, superseded))
+		})
+		if err != nil {
+			return cmp.Or(fold.Wait(), err)
+		}
 	}
-	return nil
+	return fold.Finish()
 }
 
 // supersededEditor edits rows of one table, in ascending key order, together with their entries of kv.KindSuperseded.
@@ -145,16 +161,17 @@ func (e *supersededEditor) editRow(key []byte, edit func(row, superseded *merge.
 	return nil
 }
 
-func (e *supersededEditor) backfillRows(rows []changeset.Row) error {
+func (e *supersededEditor) backfillRows(pending derive.SortedOperations) error {
 	var operation commit.Operation
-	for _, changed := range rows {
-		err := e.editRow(changed.Key, func(row, superseded *merge.Row) error {
-			for index := range changed.Operations {
-				encoded := &changed.Operations[index]
-				if err := encoded.Decode(&operation); err != nil || len(row.Versions) == 0 {
-					return fmt.Errorf("%w: commit %s is malformed, or changes a row that its snapshot lacked", derive.ErrInvalidCommit, encoded.Header.Dot)
+	for len(pending) > 0 {
+		key := pending.GetFirstKey()
+		err := e.editRow(key, func(row, superseded *merge.Row) error {
+			for ; len(pending) > 0 && bytes.Equal(pending.GetFirstKey(), key); pending = pending[1:] {
+				stamp, err := pending.DecodeFirst(&operation)
+				if err != nil || len(row.Versions) == 0 {
+					return fmt.Errorf("%w: commit %s is malformed, or changes a row that its snapshot lacked", derive.ErrInvalidCommit, stamp.Dot)
 				}
-				row.Backfill(&operation, merge.GetStamp(encoded.Header), superseded)
+				row.Backfill(&operation, stamp, superseded)
 			}
 			return nil
 		})
