@@ -14,16 +14,17 @@ import (
 // writeStamps writes the stamps in sorted order, in which sequence numbers and clocks differ little from
 // their predecessors. It returns the rank of each.
 func (e *RowEncoder) writeStamps(writer *entropy.Writer, model *metadataModel) (ranks []int) {
-	slices.SortFunc(e.stamps, func(left, right merge.Stamp) int {
-		// The few stamps without a clock are the most frequent, and low ranks are the cheapest.
-		return cmp.Or(cmp.Compare(min(left.Clock, 1), min(right.Clock, 1)),
-			left.Dot.Compare(right.Dot), cmp.Compare(left.Clock, right.Clock), cmp.Compare(left.Kind, right.Kind))
-	})
+	order := make([]int32, len(e.stamps))
+	for index := range order {
+		order[index] = int32(index)
+	}
+	slices.SortFunc(order, func(left, right int32) int { return compareStamps(&e.stamps[left], &e.stamps[right]) })
 	ranks = make([]int, len(e.stamps))
 	writer.WriteCount(&model.counts, len(e.stamps))
 	var previous merge.Stamp
-	for rank, stamp := range e.stamps {
-		ranks[e.stampIndexes[stamp]] = rank
+	for rank, index := range order {
+		stamp := &e.stamps[index]
+		ranks[index] = rank
 		if stamp.Dot.Epoch == previous.Dot.Epoch && stamp.Dot.Sequence >= previous.Dot.Sequence {
 			writer.WriteCount(&model.epochStarts, 0)
 		} else {
@@ -46,6 +47,20 @@ func (e *RowEncoder) writeStamps(writer *entropy.Writer, model *metadataModel) (
 		previous.Clock = stamp.Clock
 	}
 	return ranks
+}
+
+// compareStamps puts the few stamps without a clock first: they are the most frequent, and low ranks are the cheapest.
+func compareStamps(left, right *merge.Stamp) int {
+	switch {
+	case (left.Clock == 0) != (right.Clock == 0):
+		return cmp.Compare(left.Clock, right.Clock)
+	case left.Dot.Epoch != right.Dot.Epoch:
+		return cmp.Compare(left.Dot.Epoch, right.Dot.Epoch)
+	case left.Dot.Sequence != right.Dot.Sequence:
+		return cmp.Compare(left.Dot.Sequence, right.Dot.Sequence)
+	default:
+		return cmp.Or(cmp.Compare(left.Clock, right.Clock), cmp.Compare(left.Kind, right.Kind))
+	}
 }
 
 const maxClockCounter = 1<<causal.ClockCounterBits - 1

@@ -11,7 +11,7 @@ import (
 	"meshdb/internal/store"
 )
 
-// firstCopy prepares the join of a snapshot into an empty store while its chunks arrive, so that the copy
+// firstCopy prepares the join of a snapshot while its chunks arrive, so that a state sync
 // takes as long as the slower of the two instead of their sum. It is only an optimization: it holds no
 // lock, and JoinSnapshot starts over if it fails or if the store changes meanwhile.
 type firstCopy struct {
@@ -38,13 +38,12 @@ func (r *Replica) advanceFirstCopyLocked(staged stagedSnapshot) {
 	}
 }
 
-// startFirstCopy returns nil unless the store is empty.
+// startFirstCopy returns nil if the store does no background work.
 func (r *Replica) startFirstCopy(id snapshot.ID) *firstCopy {
-	base := r.AcquireView()
-	if base.GetCommitCount() > 0 || r.GetOptions().DisableBackgroundWork {
-		base.Release()
+	if r.GetOptions().DisableBackgroundWork {
 		return nil
 	}
+	base := r.AcquireView()
 	ctx, cancel := context.WithCancel(r.GetLifetime())
 	c := &firstCopy{id: id, cancel: cancel, prepared: make(chan *snapshotJoin), wakeup: make(chan struct{}, 1)}
 	join := newSnapshotJoin(r.NewMergeJob(ctx, base))
@@ -123,7 +122,7 @@ func (f *growingFile) Read(buffer []byte) (int, error) {
 		select {
 		case <-f.copy.wakeup:
 		case <-f.base.GetSuperseded():
-			return 0, errors.New("the store is no longer empty")
+			return 0, errors.New("the store has changed")
 		case <-f.ctx.Done():
 			return 0, f.ctx.Err()
 		}
