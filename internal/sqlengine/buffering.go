@@ -55,6 +55,9 @@ func (b *bufferedRows) Next(ctx *sql.Context) (row sql.Row, err error) {
 			b.rows = append(b.rows, row)
 		}
 	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	if len(b.rows) > 0 {
 		row, b.rows[0], b.rows = b.rows[0], nil, b.rows[1:]
 		return row, nil

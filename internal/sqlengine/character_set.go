@@ -63,3 +63,10 @@ func checkClientText(ctx *sql.Context, text string) error {
 	return backend.NewUnsupportedError("non-ASCII text on a connection with the character set "+name,
 		"send UTF-8, and connect with utf8mb4 or run SET NAMES utf8mb4")
 }
+
+// newResultEncodingError refuses a result value in which MySQL would replace a character with '?'.
+func newResultEncodingError(ctx *sql.Context) error {
+	return mysql.NewSQLError(mysql.ERTruncatedWrongValueForField, "",
+		"a result has a character that %s = %s cannot encode; connect with utf8mb4 or run SET NAMES utf8mb4",
+		resultsCharacterSetVariable, getVariable[string](ctx, resultsCharacterSetVariable))
+}

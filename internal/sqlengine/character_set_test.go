@@ -9,6 +9,7 @@ import (
 func TestLatin1ConnectionReadsLatin1AndSendsASCII(t *testing.T) {
 	node := newTestNode(t)
 	node.root.execute("CREATE TABLE t (name TEXT); INSERT INTO t VALUES ('café')")
+	node.root.execute("CREATE TABLE chinese LIKE t; INSERT INTO chinese VALUES ('李')")
 	address := node.listen()
 	for _, parameters := range []string{"collation=latin1_swedish_ci", "charset=latin1"} { // the handshake, and SET NAMES
 		pool := node.connect(address, RootAccount, testPassword, parameters)
@@ -19,6 +20,7 @@ func TestLatin1ConnectionReadsLatin1AndSendsASCII(t *testing.T) {
 		require.ErrorContains(t, err, "character set latin1")
 		_, err = pool.Exec("DELETE FROM t WHERE name <> ?", name)
 		require.ErrorContains(t, err, "character set latin1")
+		require.ErrorContains(t, pool.QueryRow("SELECT name FROM chinese").Scan(&name), "character_set_results = latin1 cannot encode")
 	}
 	node.root.requireError("SET NAMES klingon", 1115)
 	node.root.requireRows("SET NAMES utf8; SET character_set_results = NULL; SELECT * FROM t WHERE name = 'café'", "café")

@@ -47,6 +47,8 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 		if s.isInStatement || s.transaction.ProcedureDepth > 0 {
 			return nil, errAccountStatementInProgram
 		}
+	case *plan.Call:
+		return nil, validateGeometryArguments(ctx, node, row)
 	case *plan.Set:
 		return nil, checkVariableScopes(ctx, node)
 	case *plan.InsertInto:

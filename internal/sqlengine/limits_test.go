@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/stretchr/testify/require"
 )
 
@@ -150,4 +151,33 @@ func TestDisconnectAfterFirstRowsCancelsQuery(t *testing.T) {
 	node.root.waitForLock("started")
 	cancel()
 	node.root.requireRows("SELECT GET_LOCK('started', 60)", "1")
+}
+
+func TestMalformedGeometriesAreRefused(t *testing.T) {
+	session, _ := newSessionPair(t, "CREATE TABLE t (g GEOMETRY DEFAULT (ST_GeomFromText('POINT(1 2)'))); INSERT INTO t VALUES ()")
+	session.execute("CREATE PROCEDURE p(a GEOMETRY, INOUT b GEOMETRY) SELECT 1")
+	const emptyCollection, miscountedCollection = "x'010700000000000000'", "x'0107000000e8030000'"
+	for _, data := range []string{miscountedCollection, "CONCAT(REPEAT(x'010700000001000000', 64), " + emptyCollection + ")"} {
+		for _, statement := range []string{
+			"SELECT ST_GeomFromWKB(%s)", "INSERT INTO t VALUES (CONCAT(x'00000000', %s))", "INSERT INTO t SELECT CONCAT(x'00000000', %s)",
+			"UPDATE t SET g = CONCAT(x'00000000', %s)", "CALL p(CONCAT(x'00000000', %s), @unset)",
+			"SET @g = CONCAT(x'00000000', %s); CALL p(NULL, @g)",
+		} {
+			require.Contains(t, session.requireError(fmt.Sprintf(statement, data), 1105).Message, "invalid GIS data")
+		}
+	}
+	require.Contains(t, session.requireError("INSERT INTO t VALUES (x'000000000107000000e8030000')", 1105).Message, "function geometry")
+	session.requireError("SELECT ST_GeomFromText(CONCAT(REPEAT('GEOMETRYCOLLECTION(', 64), 'POINT(1 1)', REPEAT(')', 64)))", 1105)
+	session.execute("INSERT INTO t VALUES (x'00000000010700000000000000')")
+	session.requireRows("SELECT ST_AsText(ST_GeomFromWKB(ST_AsWKB(g))) FROM t ORDER BY 1", "GEOMETRYCOLLECTION EMPTY", "POINT(1 2)")
+}
+
+func TestCancelledWriteSkipsItsBufferedRows(t *testing.T) {
+	cancellable, cancel := context.WithCancel(t.Context())
+	ctx, rows := sql.NewContext(cancellable), bufferedRows{RowIter: sql.RowsToRowIter(sql.Row{1}, sql.Row{2})}
+	_, err := rows.Next(ctx)
+	require.NoError(t, err)
+	cancel()
+	_, err = rows.Next(ctx)
+	require.ErrorIs(t, err, context.Canceled)
 }

@@ -107,7 +107,11 @@ func formatValue(ctx *sql.Context, columnType sql.Type, sqlValue any) (sqltypes.
 	if types.IsTimespan(columnType) { // computed, so of unknown precision
 		columnType = value.TimeType{}
 	}
-	return columnType.SQL(ctx, nil, sqlValue)
+	formatted, err := columnType.SQL(ctx, nil, sqlValue)
+	if err != nil && sql.ErrCharSetFailedToEncode.Is(err) {
+		err = newResultEncodingError(ctx)
+	}
+	return formatted, err
 }
 
 func convertOkResult(result types.OkResult) *sqltypes.Result {

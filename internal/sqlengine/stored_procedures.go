@@ -4,10 +4,13 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/typing"
 )
 
 // runCall runs a procedure, whose statements come back through nestedRunner.
@@ -15,6 +18,24 @@ func (s *Session) runCall(ctx *sql.Context, statement parsedStatement, call *sql
 	s.calledDatabase = call.ProcName.Qualifier.String()
 	s.transaction.Statement = backend.Statement{}
 	return s.collectResult(ctx, statement)
+}
+
+// validateGeometryArguments precedes go-mysql-server's conversion of the arguments of call to their parameters' types.
+func validateGeometryArguments(ctx *sql.Context, call *plan.Call, row sql.Row) error {
+	for index, parameter := range call.Procedure.Params {
+		if !types.IsGeometry(parameter.Type) {
+			continue
+		}
+		validated := typing.ValidateGeometry(call.Params[index], parameter.Type)
+		if parameter.Direction != plan.ProcedureParamDirection_In { // the argument is a variable, and must stay one
+			if _, err := validated.Eval(ctx, row); sql.ErrInvalidGISData.Is(err) {
+				return err
+			}
+		} else if !types.IsGeometry(call.Params[index].Type(ctx)) {
+			call.Params[index] = validated
+		}
+	}
+	return nil
 }
 
 // maxCallDepth is the greatest max_sp_recursion_depth of MySQL.

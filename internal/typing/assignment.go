@@ -19,6 +19,8 @@ func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.T
 	case columnClass.isString() && (sourceClass.isTemporal() || sourceClass == classLabels && !source.Equals(columnType)),
 		columnClass == classText && isFractional(source) && !IsLiteral(assigned):
 		return CoerceToText(ctx, assigned)
+	case columnType.Type() == sqltypes.Geometry && source.Type() != sqltypes.Geometry:
+		return ValidateGeometry(assigned, columnType)
 	case sourceClass.isTemporal() && IsNumeric(columnType):
 		return CoerceToNumber(ctx, assigned)
 	case columnClass == classTime && sourceClass == classDate:

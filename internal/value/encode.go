@@ -70,7 +70,7 @@ func (t *Type) convert(sqlValue any) (any, error) {
 				return nil, fmt.Errorf("%w: the text is not valid UTF-8", t.newFitError())
 			case t.class == classText && !t.hasCharacters(data):
 				return nil, fmt.Errorf("%w: character set %s lacks a character of the text; use utf8mb4", ErrUnknownCharacter, t.characterSet)
-			case t.class == classGeometry && !isGeometry(data):
+			case t.class == classGeometry && !IsGeometry(data):
 				return nil, sql.ErrInvalidGISData.New(t.text)
 			}
 		}

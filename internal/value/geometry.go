@@ -8,15 +8,15 @@ import (
 	"meshdb/internal/wire"
 )
 
-// maxGeometryDepth bounds the nesting of geometry collections, and so the stack that parsing takes.
-const maxGeometryDepth = 64
+// MaxGeometryDepth bounds the nesting of geometry collections, and so the stack that parsing takes.
+const MaxGeometryDepth = 64
 
-// isGeometry reports whether data is an SRID followed by well-formed WKB. go-mysql-server's parser
+// IsGeometry reports whether data is an SRID followed by well-formed WKB. go-mysql-server's parser
 // trusts the counts in its input, so it would panic or allocate gigabytes on anything else.
-func isGeometry(data []byte) bool {
+func IsGeometry(data []byte) bool {
 	reader := wire.NewReader(data)
 	reader.ReadFixed(types.SRIDSize)
-	skipGeometry(&reader, 0, maxGeometryDepth)
+	skipGeometry(&reader, 0, MaxGeometryDepth)
 	return reader.Finish() == nil
 }
 
