@@ -16,6 +16,8 @@ A Go stack overflow cannot be recovered, so depth is checked before the first re
   balanced trees instead.
 - Size is not depth. Forty common table expressions that each join the one before twice, and forty nested `BETWEEN`s, are short
   texts with plans of 2^40 nodes. Each has its own count.
+- Values recurse too: 7,000,000 nested geometry collections in 63 MB of WKB ended the process. A string is validated before
+  the library parses it as a geometry.
 - A merge can make a view cycle, so the check runs at each expansion. A static search of the definitions was rejected: it
   must repeat the binder's scoping of names, and a disagreement is a crash. The binder has no hook at the end of a view, so
   the depth is the number of its `resolveView` frames on the stack.
@@ -51,13 +53,24 @@ A procedure's handler can swallow the error of a cancellation, so a cancelled ca
 ## Locks
 
 `LOCK TABLES` and the contended bulk `UPDATE` share one mechanism: a weighted semaphore for each table, which a commit shares
-and a lock takes whole. It is in the SQL backend, so sync never meets it. An autocommit statement that has lost three races
+and a lock takes whole. Sync never takes it. A short autocommit statement that has lost three races
 locks its tables, after a fourth it also takes the merge lock, and only after seven does it stop all writers. Before, it
 stopped all writers after three.
 
 With 100,000 rows, in alternating runs at a load average near 30, the slowest edit of an unrelated table took 1,007, 1,029
-and 1,526 ms before, and 17, 50 and 124 ms after. With 1,000,000 rows it took 104 ms (p99 29 ms), in one run. That `UPDATE` runs
-four times, 73 s against 16 s without contention.
+and 1,526 ms before, and 17, 50 and 124 ms after. With 1,000,000 rows it took 104 ms (p99 29 ms), in one run. That `UPDATE` ran
+four times, 73 s against 16 s without contention, and a fifth time under the merge lock if a peer edited the table too.
+
+So a statement that ran for 100 ms locks its tables after its first loss, and its next commit is not validated against sync.
+Operations commute, so the tables and conflicts are those that holding sync back would have given. Locking before the first run was
+rejected, because it would stall the table's writers when none of them touches the statement's rows. With 200,000 rows, 300 edits/s
+of that table on the node and on a peer, and 4 cores each, in alternating runs:
+
+| | Before | After |
+|---|---|---|
+| The `UPDATE`, which takes 2.5 to 3.4 s alone | 14.5, 13.1, 15.3 s | 5.7, 7.1, 6.3 s |
+| Longest delay of a peer's edit | 3.5, 3.1, 3.2 s | 0.5, 0.8, 0.7 s |
+| Slowest edit of an unrelated table | 55, 27, 66 ms | 50, 75, 46 ms |
 
 Reserving only the statement's rows, as a revert does, was rejected: their other writers would fail and retry until they took
 the merge lock themselves, instead of waiting in a queue.

@@ -157,7 +157,7 @@ func (m *Manager) endReservation(reserved *branch) {
 
 func (m *Manager) ensureOpen(reserved *branch) (err error) {
 	if reserved.store == nil {
-		reserved.store, err = m.openStore(reserved.manifest)
+		reserved.store, err = m.openStore(reserved.manifest, m.getStoreOptions(reserved.manifest))
 	}
 	return err
 }
@@ -167,13 +167,12 @@ func (m *Manager) ensureOpen(reserved *branch) (err error) {
 func (m *Manager) getStoreOptions(described manifest) store.Options {
 	options := m.node.GetOptions()
 	options.Directory, options.Node = m.directory.getStorePath(described), options.Node+"@"+described.Name
-	options.CacheBytes, options.BeforeInstall = min(options.CacheBytes, maxCacheBytes), nil
+	options.BranchName, options.CacheBytes, options.BeforeInstall = described.Name, min(options.CacheBytes, maxCacheBytes), nil
 	return options
 }
 
 // openStore refuses a store that has lost commits, which no peer can give back to a branch.
-func (m *Manager) openStore(described manifest) (opened *store.Store, err error) {
-	options := m.getStoreOptions(described)
+func (m *Manager) openStore(described manifest, options store.Options) (opened *store.Store, err error) {
 	// Open would create an empty store in place of a missing one.
 	if _, err = options.FileSystem.Stat(options.Directory); errors.Is(err, fs.ErrNotExist) {
 		err = damage.Finding{File: ".", Problem: "the directory is missing", Effect: damage.EffectUnreadable}

@@ -244,7 +244,9 @@ func (m *Manager) Refresh(ctx context.Context, name string) (Info, error) {
 
 // copyUnmergedWork applies the unmerged work of previous to the new store of next, and returns the commits it made.
 func (m *Manager) copyUnmergedWork(ctx context.Context, previous source, next manifest) (commitCount int, err error) {
-	target, err := m.openStore(next)
+	options := m.getStoreOptions(next)
+	options.TableLocks = nil // the holder of one can be waiting for the reserved branch
+	target, err := m.openStore(next, options)
 	if err != nil {
 		return 0, err
 	}

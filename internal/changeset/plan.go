@@ -226,6 +226,9 @@ func RetryCommit(ctx context.Context, target *store.Store, attempt func(*store.T
 	transaction, err := target.BeginSerial(ctx)
 	for attemptCount := 1; err == nil; attemptCount++ {
 		switch err = runAttempt(transaction); {
+		case errors.Is(err, store.ErrTableLocked):
+			transaction, err = target.BeginRetry(ctx, transaction)
+			attemptCount-- // it lost no race
 		case !errors.Is(err, store.ErrSerialization) || attemptCount > serialAttemptCount:
 			return err
 		case attemptCount < serialAttemptCount:

@@ -32,10 +32,16 @@ type CommitResult struct {
 
 var errStalePreview = NewError(ErrRefused, "the rows or conflicts have changed since the preview; repeat the dry run and check its result")
 
-// Commit ends transaction with a commit or a dry run. allowed lists the constraint breaks to record.
+// Commit ends transaction, an attempt of changeset.RetryCommit, with a commit or a dry run.
+// allowed lists the constraint breaks to record.
 func (o CommitOptions) Commit(
 	ctx context.Context, transaction *store.Transaction, kind commit.Kind, settings []commit.Setting, allowed []merge.ConflictKind,
 ) (CommitResult, error) {
+	if !o.DryRun {
+		if err := transaction.ShareTableLocks(); err != nil {
+			return CommitResult{}, err
+		}
+	}
 	// The store counts only the conflicts of rows.
 	schemaConflictCount := max(0, len(transaction.GetCatalog().Conflicts)-len(transaction.GetView().GetCatalog().Conflicts))
 	options := store.CommitOptions{Kind: kind, Author: o.Author, Message: o.Message, Settings: settings, AllowedConflicts: allowed, DryRun: o.DryRun}
@@ -57,4 +63,12 @@ func (o CommitOptions) Commit(
 		result.DryRun, result.Preview = true, preview
 	}
 	return result, err
+}
+
+// RefuseOnBranch refuses action, which no merge can deliver, if target is the store of a branch.
+func RefuseOnBranch(target *store.Store, action string) error {
+	if name := target.GetOptions().BranchName; name != "" {
+		return NewError(ErrRefused, "%s on branch %s would not reach the node; merge the branch, and do it on the node", action, name)
+	}
+	return nil
 }

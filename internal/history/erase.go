@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"meshdb/internal/changeset"
 	"meshdb/internal/commit"
 	"meshdb/internal/derive"
 	"meshdb/internal/merge"
@@ -17,12 +18,18 @@ import (
 // EraseDropped deletes the rows of the dropped tables named tableName, and clears the dropped columns of the
 // live one, as one commit. tableName has the form database.table. A drop keeps that data, because any node can
 // undo it; after this commit it is history, which each node collects. Values in an open schema conflict stay.
-func EraseDropped(ctx context.Context, target *store.Store, tableName string, options CommitOptions) (CommitResult, error) {
-	transaction, err := target.BeginSerial(ctx)
-	if err != nil {
-		return CommitResult{}, err
+func EraseDropped(ctx context.Context, target *store.Store, tableName string, options CommitOptions) (result CommitResult, err error) {
+	if err := RefuseOnBranch(target, "erasing dropped data"); err != nil {
+		return result, err
 	}
-	defer transaction.Rollback()
+	err = changeset.RetryCommit(ctx, target, func(transaction *store.Transaction) (err error) {
+		result, err = commitErasure(ctx, transaction, tableName, options)
+		return err
+	})
+	return result, err
+}
+
+func commitErasure(ctx context.Context, transaction *store.Transaction, tableName string, options CommitOptions) (CommitResult, error) {
 	tables := slices.DeleteFunc(derive.ListTables(transaction.GetCatalog()), func(table *schema.Table) bool {
 		return !strings.EqualFold(table.DatabaseName+"."+table.Name, tableName)
 	})

@@ -2,6 +2,7 @@ package sqlengine
 
 import (
 	"errors"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -9,9 +10,13 @@ import (
 	"meshdb/internal/store"
 )
 
-// The numbers of lost races after which an autocommit statement excludes the other writers of its tables; also sync; and
+// The numbers of lost races after which a short autocommit statement excludes the other writers of its tables; also sync; and
 // every writer, so that it cannot lose.
 const tableLockLossCount, serialLossCount, exclusiveLossCount = 3, 4, 7
+
+// longStatementDuration is the execution time from which a statement is too long to repeat often, or to exclude sync. After
+// one lost race it locks its tables, and merges with the commits that sync brings meanwhile as if they had waited for it.
+const longStatementDuration = 100 * time.Millisecond
 
 // runAndCommit runs a statement as one commit, again if it loses a race.
 func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
@@ -21,7 +26,12 @@ func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, e
 	restoreSession := s.state.saveStatementEffects()
 	var contendedTables []backend.TableIdentity
 	for lossCount := 0; ; restoreSession() {
-		result, committed, err := s.commitAttempt(ctx, properties, contendedTables, execute)
+		isLong := false
+		result, committed, err := s.commitAttempt(ctx, properties, contendedTables, func() (resultSet, error) {
+			start := time.Now()
+			defer func() { isLong = properties.Lock == backend.LockNone && time.Since(start) >= longStatementDuration }()
+			return execute()
+		})
 		if err == nil {
 			return result, s.acknowledge(ctx, committed.Commit, committed.BranchName)
 		} else if lockRequired, ok := errors.AsType[*backend.LockRequiredError](sql.UnwrapError(err)); ok {
@@ -34,14 +44,18 @@ func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, e
 		} else if !errors.Is(err, store.ErrSerialization) || properties.Lock == backend.LockExclusive {
 			return result, err
 		}
-		if lossCount++; lossCount >= tableLockLossCount {
+		if lossCount++; isLong || lossCount >= tableLockLossCount {
 			contendedTables = append(contendedTables, committed.ContendedTables...)
 		}
-		switch lossCount {
-		case serialLossCount:
+		switch {
+		case isLong && lossCount > exclusiveLossCount: // sync keeps changing its constraints or the schema
+			return result, err
+		case isLong:
+			properties.MergesSyncedWrites = true
+		case lossCount >= exclusiveLossCount:
+			properties.Lock, properties.LockedBranch = backend.LockExclusive, &committed.BranchName
+		case lossCount >= serialLossCount:
 			properties.Lock, properties.LockedBranch = backend.LockSerial, &committed.BranchName
-		case exclusiveLossCount:
-			properties.Lock = backend.LockExclusive
 		}
 	}
 }

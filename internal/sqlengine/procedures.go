@@ -34,9 +34,12 @@ type procedure struct {
 	run                func(*procedureCall) ([]sql.Row, error)
 }
 
+// commitColumnName names the first result column of each procedure that commits.
+const commitColumnName = "commit"
+
 func defineCommitColumns(extra ...*sql.Column) sql.Schema {
 	return append(sql.Schema{
-		{Name: "commit", Type: types.TinyText, Nullable: true}, {Name: "row_count", Type: types.Int64}, {Name: "conflict_count", Type: types.Int64},
+		{Name: commitColumnName, Type: types.TinyText, Nullable: true}, {Name: "row_count", Type: types.Int64}, {Name: "conflict_count", Type: types.Int64},
 	}, extra...)
 }
 
@@ -110,7 +113,8 @@ func (p procedure) call(ctx *sql.Context, name string, arguments []string) ([]sq
 		return nil, sql.ErrReadOnlyTransaction.New()
 	}
 	call := &procedureCall{
-		ctx: ctx, session: session, options: history.CommitOptions{Author: ctx.Client().User, Message: getVariable[string](ctx, messageVariable)},
+		ctx: session.transaction.LimitLockWaits(ctx), session: session,
+		options: history.CommitOptions{Author: ctx.Client().User, Message: getVariable[string](ctx, messageVariable)},
 	}
 	call.databaseName, call.branchName = backend.SplitDatabaseName(cmp.Or(session.calledDatabase, ctx.GetCurrentDatabase()))
 	if !call.parseArguments(p, arguments) {
@@ -118,6 +122,9 @@ func (p procedure) call(ctx *sql.Context, name string, arguments []string) ([]sq
 	}
 	if err := session.transaction.CheckWritable(call.getChangedBranch(name)); err != nil && !call.options.DryRun {
 		return nil, err
+	}
+	if session.unlockWrittenTables != nil && p.columns[0].Name == commitColumnName && !call.options.DryRun {
+		return nil, mysql.NewSQLError(mysql.ERLockOrActiveTransaction, "", "%s cannot run while the session has locked tables: UNLOCK TABLES first", name)
 	}
 	// The call ends the transaction, as DDL does. Its snapshot would hide the result and keep a branch in use.
 	session.rollback()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"meshdb/internal/sqlengine/backend"
 
@@ -43,11 +44,14 @@ func TestWriteLockExcludesOtherSessions(t *testing.T) {
 	node := newTestNode(t)
 	holder := node.openSession(RootAccount, "main")
 	holder.execute("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE source LIKE t; CREATE TABLE unrelated LIKE t; CREATE VIEW v AS SELECT * FROM t")
-	holder.execute("LOCK TABLES t WRITE, source READ; INSERT INTO t VALUES (1)")
+	holder.execute("CALL mesh_branch('work'); INSERT INTO `main@work`.t VALUES (9)")
+	insertion := holder.execute("LOCK TABLES t WRITE, source READ; INSERT INTO t VALUES (1); SELECT mesh_last_commit()")[0]
+	holder.requireError("CALL mesh_merge('work')", 1192)
 	var clients sync.WaitGroup
 	for _, statement := range []string{
 		"INSERT INTO t VALUES (2)", "BEGIN; DELETE FROM t; COMMIT", "TRUNCATE t", "SELECT * FROM v", "LOCK TABLES t READ", "LOCK TABLES t WRITE",
-		"INSERT INTO source VALUES (1)",
+		"INSERT INTO source VALUES (1)", "ALTER TABLE t ADD n INT", "DROP TABLE t", "RENAME TABLE t TO renamed", "DROP DATABASE main",
+		"CALL mesh_revert('" + insertion + "')", "CALL mesh_merge('work')",
 	} {
 		session := node.openSession(RootAccount, "main")
 		clients.Go(func() { session.requireError("SET lock_wait_timeout = 1;"+statement, 1205) })
@@ -69,11 +73,12 @@ func TestContendedStatementLocksOnlyItsTable(t *testing.T) {
 		require.NoError(t, err)
 		_, err = loser.runAndCommit(ctx, backend.Statement{}, func() (resultSet, error) {
 			result, err := loser.collectResult(ctx, update)
-			if attemptCount++; attemptCount <= tableLockLossCount {
+			// On a slow machine an attempt is long, so the lock comes earlier.
+			if attemptCount++; attemptCount <= tableLockLossCount && !loser.transaction.Statement.MergesSyncedWrites {
 				node.root.execute("UPDATE t SET n = n + 1 WHERE id = 1")
 			} else {
 				node.root.requireError("UPDATE t SET n = 0 WHERE id = 1", 1205)
-				node.root.requireRows("INSERT INTO unrelated VALUES (1); SELECT n FROM t WHERE id = 1", "13")
+				node.root.requireRows("INSERT INTO unrelated VALUES (1); SELECT n FROM t WHERE id = 1", fmt.Sprint(9+attemptCount))
 				peer := node.newPeer()
 				peer.root.execute("INSERT INTO unrelated VALUES (2)")
 				node.syncWith(peer)
@@ -82,7 +87,47 @@ func TestContendedStatementLocksOnlyItsTable(t *testing.T) {
 		})
 		return err
 	}))
-	node.root.requireRows("SELECT n, (SELECT COUNT(*) FROM unrelated) FROM t WHERE id = 1", "113 2")
+	node.root.requireRows("SELECT n, (SELECT COUNT(*) FROM unrelated) FROM t WHERE id = 1", fmt.Sprint(109+attemptCount, 2))
+}
+
+func TestLongStatementRunsTwiceAndMergesWithSync(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(accountsTable)
+	peer, loser, attemptCount := node.newPeer(), node.openSession(RootAccount, "main"), 0
+	require.NoError(t, loser.runCommand(t.Context(), "", func(ctx *sql.Context) error {
+		update, _, err := loser.parseText(ctx, "UPDATE t SET n = n + 100", false)
+		require.NoError(t, err)
+		_, err = loser.runAndCommit(ctx, backend.Statement{}, func() (resultSet, error) {
+			result, err := loser.collectResult(ctx, update)
+			attemptCount++
+			require.LessOrEqual(t, attemptCount, 2)
+			time.Sleep(longStatementDuration)
+			peer.root.execute("UPDATE t SET n = n + 1 WHERE id = 1")
+			node.syncWith(peer)
+			return result, err
+		})
+		return err
+	}))
+	node.syncWith(peer)
+	for _, session := range []testSession{node.root, peer.root} {
+		session.requireRows("SELECT kind, row_key, detail->>'$.versions[0].value', detail->>'$.versions[1].value' FROM mesh_conflicts", "update [1] 111 12")
+	}
+}
+
+func TestRevertWaitsForTableLockWithoutBlockingSync(t *testing.T) {
+	node := newTestNode(t)
+	insertion := node.root.execute("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1); SELECT mesh_last_commit()")[0]
+	peer, reverter := node.newPeer(), node.openSession(RootAccount, "main")
+	node.root.execute("LOCK TABLES t WRITE")
+	var revert sync.WaitGroup
+	revert.Go(func() { reverter.execute("SELECT GET_LOCK('started', 0); CALL mesh_revert('" + insertion + "')") })
+	node.root.waitForLock("started")
+	peer.root.execute("INSERT INTO t VALUES (2)")
+	node.syncWith(peer)
+	node.root.requireRows("SELECT * FROM t", "1", "2")
+	node.root.execute("UNLOCK TABLES")
+	revert.Wait()
+	node.root.requireRows("SELECT * FROM t", "2")
 }
 
 func TestQueryOfNewTableDoesNotBlockSync(t *testing.T) {

@@ -35,6 +35,9 @@ type Options struct {
 	// BeforePrune is called by each collection with the commits that it is about to prune. It can wait, so
 	// that connected peers still get them from the log.
 	BeforePrune func(ctx context.Context, expired causal.Coverage)
+	// BranchName is set for the store of a branch, which has the TableLocks of its node.
+	BranchName string
+	TableLocks *TableLocks
 
 	// The remaining options let tests and the simulator reach rare paths with little data.
 
@@ -66,6 +69,7 @@ const (
 func (o Options) withDefaults() Options {
 	o.FileSystem = cmp.Or(o.FileSystem, atomicfile.OperatingSystem)
 	o.Random = cmp.Or(o.Random, rand.Reader)
+	o.TableLocks = cmp.Or(o.TableLocks, new(TableLocks))
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
 	o.WorkerCount = cmp.Or(o.WorkerCount, runtime.GOMAXPROCS(0))

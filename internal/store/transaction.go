@@ -31,6 +31,8 @@ type Transaction struct {
 	pending Savepoint
 	// contendedRows is set by Commit, to the rows that it validates.
 	contendedRows kv.Layer
+	// sharedTables lists the tables whose locks the transaction shares or, after ErrTableLocked, needs.
+	sharedTables []commit.TableID
 }
 
 type lockMode int
@@ -73,12 +75,6 @@ func (s *Store) Begin() *Transaction {
 // change or other serial transaction. It suits DDL, reverts and branch merges.
 func (s *Store) BeginSerial(ctx context.Context) (*Transaction, error) {
 	return s.beginLocked(ctx, modeSerial, nil)
-}
-
-// BeginRetry is BeginSerial for the next attempt of lost, whose commit failed with ErrSerialization. Until it
-// ends, other commits lose the race for the rows that lost wrote or locked. Writers of other rows do not wait.
-func (s *Store) BeginRetry(ctx context.Context, lost *Transaction) (*Transaction, error) {
-	return s.beginLocked(ctx, modeSerial, lost.contendedRows)
 }
 
 // BeginExclusive starts a transaction during which nothing else is applied, so that it cannot lose a
@@ -292,4 +288,17 @@ func (t *Transaction) addBytes(byteCount int) error {
 func (t *Transaction) AddOperations(body []byte, count int) error {
 	t.pending.operations, t.pending.operationCount = append(t.pending.operations, body...), t.pending.operationCount+count
 	return t.addBytes(len(body))
+}
+
+// MergeConcurrentWrites turns the write set into operations that no race validates. Commit, which must follow, then treats
+// the commits since the snapshot as concurrent: an overlap opens a conflict. The caller has locked the written tables.
+func (t *Transaction) MergeConcurrentWrites() error {
+	local, err := t.buildCommit(CommitOptions{})
+	if err != nil {
+		return err
+	}
+	t.pending.writes.Clear()
+	t.pending.operations, t.pending.operationCount = local.commit.Body, local.commit.OperationCount
+	t.pending.byteCount, t.pending.expected = len(local.commit.Body), nil
+	return nil
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 
@@ -9,8 +10,19 @@ import (
 	"meshdb/internal/kv"
 )
 
-// ListWrittenTables returns, in ascending order, the tables in which the transaction has put, deleted or bulk inserted a row.
+// ListWrittenTables returns, in ascending order, the tables whose rows or definitions the transaction changes.
 func (t *Transaction) ListWrittenTables() (tables []commit.TableID) {
+	for _, change := range t.pending.changes {
+		if tables = slices.AppendSeq(tables, maps.Keys(change.Seen)); t.pending.catalog.Tables[change.Table] != nil {
+			tables = append(tables, change.Table)
+		}
+	}
+	for operation, err := range commit.ReadOperations(t.pending.operations) {
+		// The commit reports an operation that does not decode.
+		if err == nil && (len(tables) == 0 || tables[len(tables)-1] != operation.Table) {
+			tables = append(tables, operation.Table)
+		}
+	}
 	for space := range t.pending.expected {
 		tables = append(tables, commit.TableID(space.ID))
 	}

@@ -2,7 +2,6 @@ package backend
 
 import (
 	"cmp"
-	"context"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -30,8 +29,6 @@ func (n TableIdentity) compare(other TableIdentity) int {
 	return cmp.Or(cmp.Compare(n.branchName, other.branchName), cmp.Compare(n.id, other.id))
 }
 
-const sharedWeight, exclusiveWeight = 1, math.MaxInt32
-
 // deadlockTimeout bounds the wait of a session that holds a table lock for another, whose holder can be waiting for it.
 const deadlockTimeout = time.Second
 
@@ -44,7 +41,7 @@ type tableLock struct {
 func (p *Provider) getTableLock(name TableIdentity) *tableLock {
 	found, exists := p.tableLocks.Load(name)
 	if !exists {
-		found, _ = p.tableLocks.LoadOrStore(name, &tableLock{weights: semaphore.NewWeighted(exclusiveWeight)})
+		found, _ = p.tableLocks.LoadOrStore(name, &tableLock{weights: p.store.GetOptions().TableLocks.GetLock(name.branchName, name.id)})
 	}
 	return found.(*tableLock)
 }
@@ -79,18 +76,18 @@ func (t *Transaction) waitForLock(ctx *sql.Context, weights *semaphore.Weighted,
 	if slices.ContainsFunc(t.sources, func(opened *source) bool { return opened.isLocked }) {
 		return store.ErrSerialization // sync would wait too
 	}
-	timeout, timeoutErr := deadlockTimeout, store.ErrSerialization
+	return store.WaitForTableLock(t.LimitLockWaits(ctx), weights, weight)
+}
+
+// LimitLockWaits returns ctx with the session's timeout for table locks.
+func (t *Transaction) LimitLockWaits(ctx *sql.Context) *sql.Context {
+	timeout := store.TableLockTimeout{Duration: deadlockTimeout, Cause: store.ErrSerialization}
 	if len(t.lockedTables) == 0 {
 		seconds, _ := ctx.GetSessionVariable(ctx, "lock_wait_timeout")
-		timeout = time.Duration(seconds.(int64)) * time.Second
-		timeoutErr = mysql.NewSQLError(mysql.ERLockWaitTimeout, "", "another session held a table lock for lock_wait_timeout = %d seconds", seconds)
+		timeout.Duration = time.Duration(seconds.(int64)) * time.Second
+		timeout.Cause = mysql.NewSQLError(mysql.ERLockWaitTimeout, "", "another session held a table lock for lock_wait_timeout = %d seconds", seconds)
 	}
-	waitContext, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	if weights.Acquire(waitContext, weight) != nil {
-		return cmp.Or(ctx.Err(), timeoutErr)
-	}
-	return nil
+	return ctx.WithContext(store.WithTableLockTimeout(ctx, timeout))
 }
 
 func (t *Transaction) releaseLocks(names []TableIdentity, weight int64) {
@@ -102,7 +99,7 @@ func (t *Transaction) releaseLocks(names []TableIdentity, weight int64) {
 // LockTables makes other sessions' commits to the tables of names wait until unlock, which does not depend on the end of
 // the transaction. New snapshots of the tables in hiddenNames, which names must include, wait too.
 func (t *Transaction) LockTables(ctx *sql.Context, names, hiddenNames []TableIdentity) (unlock func(), _ error) {
-	acquired, err := t.acquireLocks(ctx, names, exclusiveWeight)
+	acquired, err := t.acquireLocks(ctx, names, store.ExclusiveWeight)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +112,7 @@ func (t *Transaction) LockTables(ctx *sql.Context, names, hiddenNames []TableIde
 		for _, name := range hiddenNames {
 			t.provider.getTableLock(name).readableFrom.Store(t.provider.unlockCount.Add(1))
 		}
-		t.releaseLocks(acquired, exclusiveWeight)
+		t.releaseLocks(acquired, store.ExclusiveWeight)
 	}, nil
 }
 
@@ -140,8 +137,8 @@ func (t *Transaction) checkReadable(name TableIdentity) error {
 // table of names.
 func (t *Transaction) WaitForTables(ctx *sql.Context, names []TableIdentity) error {
 	t.Rollback()
-	acquired, err := t.acquireLocks(ctx, names, sharedWeight)
-	defer t.releaseLocks(acquired, sharedWeight)
+	acquired, err := t.acquireLocks(ctx, names, store.SharedWeight)
+	defer t.releaseLocks(acquired, store.SharedWeight)
 	for index := 0; err == nil && index < len(names); index++ {
 		_, err = t.GetView(ctx, names[index].branchName)
 	}

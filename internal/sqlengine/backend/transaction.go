@@ -45,6 +45,8 @@ type Statement struct {
 	AllowsDuplicates bool
 	// LocksRows is true for SELECT ... FOR UPDATE.
 	LocksRows bool
+	// MergesSyncedWrites is true if the statement, once it has locked its tables, must not lose a race to sync.
+	MergesSyncedWrites bool
 	// CanRestart is true while the caller handles a *TableLockedError.
 	CanRestart bool
 	// IsReadOnly is true in a READ ONLY transaction.
@@ -298,11 +300,16 @@ func (t *Transaction) Commit(ctx *sql.Context, author, message string) (CommitRe
 	for _, id := range written.ListWrittenTables() {
 		tables = append(tables, TableIdentity{written.branchName, id})
 	}
-	shared, err := t.acquireLocks(ctx, tables, sharedWeight)
+	shared, err := t.acquireLocks(ctx, tables, store.SharedWeight)
 	if err != nil {
 		return CommitResult{BranchName: written.branchName, ContendedTables: tables}, err
 	}
-	defer t.releaseLocks(shared, sharedWeight)
+	defer t.releaseLocks(shared, store.SharedWeight)
+	if t.Statement.MergesSyncedWrites && len(shared) == 0 {
+		if err := written.MergeConcurrentWrites(); err != nil {
+			return CommitResult{BranchName: written.branchName}, err
+		}
+	}
 	result, err := written.Commit(ctx, options)
 	if broken, ok := errors.AsType[*store.ConstraintError](err); ok {
 		err = convertConflict(broken.Conflict)
