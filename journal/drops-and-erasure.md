@@ -13,3 +13,10 @@ acceptance.
 The first version had a fault that the simulator found in 2 of 1,200 histories. A dropped table's conflicts now depend on its
 columns, but `NeedsRebuild` skipped dropped tables, so a concurrent column change left the list dependent on arrival order.
 The next 800 histories found the same for the type of a dropped column, twice.
+
+On a branch, erasure and accepting a drop were left out of the merge without a message. Delivering them was rejected: an acceptance
+covers every write of its commit, and a merge is one commit, so it would also hide the branch's other writes to the dropped table.
+Both are refused on a branch.
+
+Hiding the deleted row in the copy is not built. No operation records which row it was copied from. Writing deletion markers into the
+copy needs the deleted rows' values for the new key, and collection has removed those.

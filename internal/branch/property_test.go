@@ -193,9 +193,10 @@ func (h *randomHistory) requireEditsKept(node *storetest.Node, before map[string
 				continue
 			}
 			register := after[name].GetRegister(version.Column)
-			require.True(h.t, slices.ContainsFunc(register, func(kept merge.Version) bool { return slices.Equal(kept.Value, version.Value) }),
-				"an edit of %q was lost", name)
-			if row.IsShown() && row.GetRegister(version.Column)[0].GetID() == version.GetID() && version.Generation == row.GetGeneration() {
+			require.True(h.t, slices.ContainsFunc(register, func(kept merge.Version) bool {
+				return slices.Equal(kept.Value, version.Value) && kept.GetOrigin() == version.GetOrigin()
+			}), "an edit of %q was lost: %+v is not in %+v", name, version, register)
+			if row.GetRegister(version.Column)[0].GetID() == version.GetID() && version.Generation == row.GetGeneration() {
 				require.Equal(h.t, version, register[0], "an edit of %q was displaced", name)
 			}
 			// Undoing a restore hides the edit that it had brought back, as the deletion had.

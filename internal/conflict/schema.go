@@ -36,6 +36,9 @@ func (r *resolution) resolveSchemaConflict(open *openConflict) error {
 
 // acceptDrop adds change, which accepts drop, unless an earlier conflict has done so.
 func (r *resolution) acceptDrop(drop *schema.Drop, change schema.Change) error {
+	if err := history.RefuseOnBranch(r.view.Store, "accepting a drop"); err != nil {
+		return err
+	}
 	if slices.Contains(r.acceptedDrops, drop) {
 		return nil
 	}

@@ -25,6 +25,8 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		d.mergeOutrankedRow(change)
 	case change.isReplacement(), !wasShown && isShown && !d.row.IsShown():
 		d.mergeNewRow(change)
+	case change.closesDeleteConflict() && d.row.IsShown() == isShown && d.row.hasDeleteConflict(d.table):
+		d.mergeKeptPresence(change)
 	default:
 		d.supersedeExpected(change.changesCell)
 		d.writeBranchCells(change, d.row.IsDeleted())
@@ -34,6 +36,8 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	}
 	if conflicting := change.findConflictingPresence(); conflicting != nil {
 		d.proposePresence(Version{Value: conflicting.Value})
+	} else if change.closesDeleteConflict() { // the node can have decided the opposite
+		d.proposePresence(Version{Value: change.After.Versions[0].Value})
 	}
 	d.keepCompetingMoves(d.previous.GetPresence())
 }
@@ -46,6 +50,19 @@ func (d *Draft) mergeDeletion(change *BranchChange) {
 		d.proposePresence(Version{Value: presence})
 	}
 	d.writeBranchCells(change, true)
+}
+
+// mergeKeptPresence discards the pending deletions of a shown row, or the edits of a deleted one, that the branch discarded.
+func (d *Draft) mergeKeptPresence(change *BranchChange) {
+	presence, isDeleted := change.After.Versions[0].Value, d.row.IsDeleted()
+	if d.relations[0] != relationExpected {
+		presence = d.row.Versions[0].Value
+	}
+	d.supersedeExpected(func(id commit.ColumnID) bool {
+		return !isColumn(id) || isDeleted && d.table.GetPosition(id) >= 0 || change.changesCell(id)
+	})
+	d.writePresence(presence, isDeleted, commit.Derived)
+	d.writeBranchCells(change, isDeleted)
 }
 
 // mergeOutrankedRow holds the branch's new row in a conflict, because the node changed the key's row since.

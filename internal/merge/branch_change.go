@@ -60,7 +60,13 @@ func (c *BranchChange) ListChangedColumns() []*schema.Column {
 // IsEmpty reports whether the change has no value, deletion or conflict to deliver.
 func (c *BranchChange) IsEmpty() bool {
 	return c.isDiscarded() || c.Before.IsShown() == c.After.IsShown() && !c.isReplacement() && !c.isRespelling() &&
-		!c.HasConflictingPresence() && len(c.ListChangedColumns()) == 0
+		!c.HasConflictingPresence() && !c.closesDeleteConflict() && len(c.ListChangedColumns()) == 0
+}
+
+// closesDeleteConflict reports whether the branch decided a delete conflict for the state that the row had.
+func (c *BranchChange) closesDeleteConflict() bool {
+	return len(c.Before.Versions) > 0 && c.Before.IsShown() == c.After.IsShown() && !c.isReplacement() &&
+		c.Before.hasDeleteConflict(c.Table) && !c.After.hasDeleteConflict(c.Table)
 }
 
 // isDiscarded reports whether the branch dropped the table after the change. If the drop came with a refresh instead,
