@@ -15,6 +15,7 @@ interface NodeStatus {
   commit_count: number;
   commit_set: string;
   unconfirmed_commit_count: number;
+  pending_history_commit_count: number;
   row_count: number;
   open_conflicts: number;
   bytes_sent: number;

@@ -36,6 +36,7 @@ func (n *testNode) pullRows(source *testNode) {
 func TestSyncDeliversHistoryToEitherSide(t *testing.T) {
 	server, laptop, other := newLongAbsence(t)
 	laptop.syncWith(server)
+	other.pullRows(server)
 	server.syncWith(other)
 	require.Empty(t, append(laptop.GetGaps(), other.GetGaps()...))
 	require.Empty(t, server.ListUnconfirmed())
@@ -84,4 +85,12 @@ func TestSyncAbandonsOnlyTheHistoryThatThePeerHasPruned(t *testing.T) {
 	record, _ := laptop.GetGraph().GetRecord(pending.Epoch)
 	require.Equal(t, pending.First+9, record.Pruned)
 	storetest.RequireConverged(server.Node, laptop.Node)
+}
+
+func TestNodeThatDialsSendsItsHistoryWithItsRows(t *testing.T) {
+	dialer, listener, _ := newLongAbsence(t)
+	_, err := dialer.network.SyncRows(t.Context(), listener.address)
+	require.NoError(t, err)
+	require.Empty(t, listener.GetGaps())
+	require.Empty(t, dialer.ListUnconfirmed())
 }

@@ -18,8 +18,8 @@ import (
 const minResumedBytes = 64 << 10
 
 // Sync connects to address, and returns once each side has made durable and shows all that the other held
-// at the start, with the history that the other can supply. It calls reportProgress, if not nil, a few times a second. A first copy that is cut
-// reconnects by itself for as long as it advances.
+// at the start, with the history that the other can supply. It calls reportProgress, if not nil, a few times a second.
+// A first copy or a history that is cut reconnects by itself for as long as it advances.
 func (n *Network) Sync(ctx context.Context, address string, reportProgress func(Link)) (Traffic, error) {
 	return n.syncWithRetries(ctx, address, true, reportProgress)
 }
@@ -40,7 +40,7 @@ func (n *Network) syncWithRetries(ctx context.Context, address string, waitsForH
 		if total = total.add(traffic); err == nil {
 			return total, nil
 		}
-		if !isCut(err) || ctx.Err() != nil || n.hasFirstCopy() || traffic.BytesReceived < minResumedBytes {
+		if !isCut(err) || ctx.Err() != nil || n.hasFirstCopy() && len(n.store.GetGaps()) == 0 || traffic.BytesReceived < minResumedBytes {
 			return total, fmt.Errorf("syncing with %s: %w", address, err)
 		}
 		n.logger.Info("resuming the first copy", "address", address, "error", err)

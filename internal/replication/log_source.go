@@ -26,7 +26,8 @@ type sharedRead struct {
 type logSource struct {
 	replica Replica
 	ranges  []causal.Range
-	// isBacklog means that the peer is catching up, so that a snapshot can replace the commits.
+	// isBacklog means that the peer has dialled and is catching up, so that a snapshot can replace the commits. A node that
+	// dials sends commits, because it may leave with the only copy of their history.
 	isBacklog bool
 	shared    *sharedRead
 	// whole is the whole response, if another source has read it or it is fit for sharing.

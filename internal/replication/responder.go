@@ -81,7 +81,8 @@ func (l *Link) receiveLogRequest(received *LogRequest) error {
 		return fmt.Errorf("%w: a request names no commit", ErrProtocol)
 	}
 	return l.addResponse(received.ID, received.Order, received.Resume, &logSource{
-		replica: l.machine.replica, ranges: received.Ranges, requestedAt: l.machine.now, isBacklog: !l.hasCompleted && received.Order != backfillOrder,
+		replica: l.machine.replica, ranges: received.Ranges, requestedAt: l.machine.now,
+		isBacklog: !l.hasCompleted && !l.options.IsOutbound && received.Order != backfillOrder,
 	})
 }
 

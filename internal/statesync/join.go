@@ -59,11 +59,11 @@ func (r *Replica) JoinSnapshot(ctx context.Context, id snapshot.ID) (snapshot.Jo
 
 // installSnapshot runs the merge job of a join. The caller holds the merge lock.
 func (r *Replica) installSnapshot(ctx context.Context, id snapshot.ID) (*snapshotJoin, error) {
-	join := r.takeFirstCopy(ctx, id)
+	join := r.takeEarlyJoin(ctx, id)
 	job := r.StartMergeJob(ctx)
 	defer job.Close()
 	if join != nil {
-		defer join.closeFirstCopy()
+		defer join.closeEarlyJoin()
 	}
 	if join != nil && job.Base == join.job.Base {
 		job.Admission, job.Result = join.job.Admission, join.job.Result

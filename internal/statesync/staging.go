@@ -42,7 +42,7 @@ func (t *stagedSnapshot) add(chunk *snapshot.Chunk, encodedLength int) {
 type snapshotStaging struct {
 	mutex     sync.Mutex
 	snapshots []stagedSnapshot // most recently used first
-	firstCopy *firstCopy
+	earlyJoin *earlyJoin
 }
 
 func (g *snapshotStaging) getLocked(id snapshot.ID) stagedSnapshot {
@@ -117,7 +117,7 @@ func (r *Replica) StageSnapshotChunk(encoded []byte) (snapshot.Progress, error) 
 	staged.lastUse = r.GetAge()
 	r.staging.removeLocked(chunk.ID)
 	r.staging.snapshots = slices.Insert(r.staging.snapshots, 0, staged)
-	r.advanceFirstCopyLocked(staged)
+	r.advanceEarlyJoinLocked(staged)
 	transfers := map[snapshot.TransferID]bool{}
 	for _, other := range r.staging.snapshots {
 		if transfers[other.ID.GetTransferID()] = true; len(transfers) > maxStagedTransferCount {
@@ -176,8 +176,8 @@ func (r *Replica) DiscardSnapshot(id snapshot.ID) error {
 }
 
 func (r *Replica) discardSnapshotLocked(id snapshot.ID) error {
-	if preparing := r.staging.firstCopy; preparing != nil && preparing.id.GetTransferID() == id.GetTransferID() {
-		r.stopFirstCopyLocked()
+	if preparing := r.staging.earlyJoin; preparing != nil && preparing.id.GetTransferID() == id.GetTransferID() {
+		r.stopEarlyJoinLocked()
 	}
 	var err error
 	for _, staged := range slices.Clone(r.staging.snapshots) {

@@ -66,6 +66,7 @@ function renderStatus(status) {
     renderIndicator(...summarizeStatus(status)),
     status?.sync.state === 'syncing' && renderTransfers(status.sync),
     status && status.unconfirmed_commit_count > 0 && renderIndicator('warning', `${formatCount(status.unconfirmed_commit_count, 'commit')} saved only here`),
+    status && status.pending_history_commit_count > 0 && renderIndicator('warning', `History of ${formatCount(status.pending_history_commit_count, 'commit')} has not arrived`),
   ];
 }
 
