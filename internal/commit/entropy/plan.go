@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/klauspost/compress/fse"
+	"github.com/klauspost/compress/huff0"
 
 	"meshdb/internal/wire"
 )
@@ -16,6 +17,12 @@ const (
 	tokenStreamBits = 56 // an FSE stream's length, table header and final states
 	tokenEntryBits  = 6  // each token in an FSE table
 	deltaStartBits  = 32 // the first value, in the descriptor
+)
+
+// Huffman codes decode several times as fast as FSE. A long series uses them if they are at most 2% longer.
+const (
+	minHuffmanTokenCount = 2048
+	huffmanLossDivisor   = 50
 )
 
 // deltaSampleLength is the number of values from which a planner decides whether deltas are shorter.
@@ -29,6 +36,7 @@ type planner struct {
 	deltas  []int64
 	tokens  []byte
 	scratch fse.Scratch
+	huffman huff0.Scratch
 }
 
 // planSeries returns the coding of values, which it overwrites.
@@ -40,8 +48,8 @@ func (p *planner) planSeries(values []int64) coding {
 	}
 	result.convertToOffsets(values)
 	if _, usesTokens := estimateBits(values, 0, result.span); usesTokens {
-		if stream, found := p.compressTokens(values); found {
-			result.flags |= hasTokens
+		if stream, flags := p.compressTokens(values); flags != 0 {
+			result.flags |= flags
 			p.tokenStreams = wire.AppendBytes(p.tokenStreams, stream)
 		}
 	}
@@ -127,12 +135,21 @@ func estimateBits(values []int64, base int64, span uint64) (bitCount float64, us
 	return min(uniformBits, tokenBits), tokenBits < uniformBits
 }
 
-// compressTokens returns the FSE stream of the tokens of offsets, or false if FSE cannot shorten them.
-func (p *planner) compressTokens(offsets []int64) ([]byte, bool) {
+// compressTokens returns the stream of the tokens of offsets and its flags, which are 0 if it would be no shorter.
+func (p *planner) compressTokens(offsets []int64) (stream []byte, flags uint8) {
 	p.tokens = slices.Grow(p.tokens[:0], len(offsets))[:len(offsets)]
 	for index, offset := range offsets {
 		p.tokens[index], _ = splitOffset(uint64(offset))
 	}
 	stream, err := fse.Compress(p.tokens, &p.scratch)
-	return stream, err == nil
+	if err != nil {
+		return nil, 0
+	}
+	if len(p.tokens) >= minHuffmanTokenCount {
+		p.huffman.Reuse = huff0.ReusePolicyNone
+		if huffman, _, err := huff0.Compress4X(p.tokens, &p.huffman); err == nil && len(huffman) <= len(stream)+len(stream)/huffmanLossDivisor {
+			return append(binary.AppendUvarint(nil, uint64(len(p.tokens))), huffman...), hasTokens | hasHuffmanTokens
+		}
+	}
+	return stream, hasTokens
 }

@@ -3,9 +3,11 @@ package entropy
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/fse"
+	"github.com/klauspost/compress/huff0"
 
 	"meshdb/internal/wire"
 )
@@ -27,16 +29,15 @@ type Reader struct {
 	tokens     []byte // 0, and then those of every series read so far
 	tokenLimit int
 	scratch    fse.Scratch
+	huffman    huff0.Scratch
 }
 
-// seriesState has parameters with which one formula decodes every coding. Series alternate unpredictably, so a
-// branch on the coding would cost more than the arithmetic.
 type seriesState struct {
 	base, previous      int64
-	deltaMask           int64 // all ones with hasDeltas
 	step, shortCount    uint64
 	nextToken, endToken uint32
 	shortWidth          uint8
+	hasDeltas           bool
 }
 
 var readerPool = sync.Pool{New: func() any { return new(Reader) }}
@@ -72,17 +73,26 @@ func (r *Reader) ReadInteger(series *Series) int64 {
 		r.openSeries(series)
 	}
 	state := &r.states[series.index]
-	hasToken := uint32((uint64(state.nextToken) - uint64(state.endToken)) >> 63)
-	token := r.tokens[state.nextToken&-hasToken]
-	state.nextToken += hasToken
-	field, width := r.bits.peekBits(r.bits.position), uint(tokenBitCounts[token]+state.shortWidth)%64
-	offset := field & (1<<width - 1)
-	_, isShort := bits.Sub64(offset, state.shortCount, 0)
-	offset += (offset-state.shortCount+field>>width&1)&(isShort-1) + tokenOffsets[token]
-	r.bits.position += width + 1 - uint(isShort)
+	var offset uint64
+	if state.nextToken < state.endToken {
+		token := r.tokens[state.nextToken]
+		state.nextToken++
+		width := uint(tokenBitCounts[token]) % 64
+		offset = tokenOffsets[token] | r.bits.peekBits(r.bits.position)&(1<<width-1)
+		r.bits.position += width
+	} else {
+		field, width := r.bits.peekBits(r.bits.position), uint(state.shortWidth)%64
+		offset = field & (1<<width - 1)
+		_, isShort := bits.Sub64(offset, state.shortCount, 0) // arithmetic, because a branch would be unpredictable
+		offset += (offset - state.shortCount + field>>width&1) & (isShort - 1)
+		r.bits.position += width + 1 - uint(isShort)
+	}
 	number := state.base + int64(offset*state.step)
-	state.previous += DecodeZigzag(number)
-	return number ^ (number^state.previous)&state.deltaMask
+	if state.hasDeltas {
+		number = state.previous + DecodeZigzag(number)
+		state.previous = number
+	}
+	return number
 }
 
 // readIndexes fills indexes with the low 32 bits of the next integers of series.
@@ -91,7 +101,7 @@ func (r *Reader) readIndexes(series *Series, indexes []uint32) {
 		r.openSeries(series)
 	}
 	state := &r.states[series.index]
-	if state.deltaMask != 0 || state.step != 1 || int(state.endToken-state.nextToken) < len(indexes) {
+	if state.hasDeltas || state.step != 1 || int(state.endToken-state.nextToken) < len(indexes) {
 		for index := range indexes {
 			indexes[index] = uint32(r.ReadInteger(series))
 		}
@@ -116,7 +126,7 @@ func (r *Reader) openSeries(series *Series) {
 	state := seriesState{base: r.descriptors.ReadVarint(), step: 1, shortCount: math.MaxUint64}
 	if flags&hasTokens != 0 {
 		state.nextToken = uint32(len(r.tokens))
-		r.decompressTokens()
+		r.decompressTokens(flags&hasHuffmanTokens != 0)
 		state.endToken = uint32(len(r.tokens))
 	} else if span := r.descriptors.ReadUvarint(); span > 0 {
 		shortWidth, shortCount := getTruncatedBinary(span)
@@ -125,7 +135,7 @@ func (r *Reader) openSeries(series *Series) {
 		series.constant = uint32(state.base) + 1
 	}
 	if flags&hasDeltas != 0 {
-		state.previous, state.deltaMask = r.descriptors.ReadVarint(), -1
+		state.previous, state.hasDeltas = r.descriptors.ReadVarint(), true
 	}
 	if flags&hasStep != 0 {
 		state.step = r.descriptors.ReadUvarint()
@@ -137,17 +147,31 @@ func (r *Reader) openSeries(series *Series) {
 	r.states = append(r.states, state)
 }
 
-func (r *Reader) decompressTokens() {
+func (r *Reader) decompressTokens(isHuffman bool) {
 	if r.HasFailed() {
 		return
 	}
-	r.scratch.DecompressLimit = r.tokenLimit - len(r.tokens) + 1
-	tokens, err := fse.Decompress(r.tokenStreams.ReadBytes(), &r.scratch)
+	tokens, err := r.decompressStream(r.tokenStreams.ReadBytes(), isHuffman)
 	if err != nil || len(r.tokens)+len(tokens) > r.tokenLimit {
 		r.Fail()
 		return
 	}
 	r.tokens = append(r.tokens, tokens...)
+}
+
+func (r *Reader) decompressStream(stream []byte, isHuffman bool) ([]byte, error) {
+	if !isHuffman {
+		r.scratch.DecompressLimit = r.tokenLimit - len(r.tokens) + 1
+		return fse.Decompress(stream, &r.scratch)
+	}
+	input := wire.NewReader(stream)
+	tokenCount := input.ReadNumber(huff0.BlockSizeMax)
+	table, codes, err := huff0.ReadTable(input.Remaining(), &r.huffman)
+	if err != nil {
+		return nil, err
+	}
+	r.tokens = slices.Grow(r.tokens, tokenCount)
+	return table.Decoder().Decompress4X(r.tokens[len(r.tokens):][:0:tokenCount], codes)
 }
 
 // ReadCount reads the next integer of series, and fails unless it is between 0 and limit, inclusive.

@@ -35,6 +35,7 @@ const (
 	hasTokens = 1 << iota
 	hasDeltas
 	hasStep
+	hasHuffmanTokens // instead of FSE
 	flagLimit
 )
 
