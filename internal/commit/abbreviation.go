@@ -14,7 +14,7 @@ const abbreviationMarker = 0
 // IsAbbreviated reports whether s is the result of Abbreviate, which ParseAbbreviated reads and nothing may store.
 func (s *Segment) IsAbbreviated() bool { return len(s.Bodies) > 0 && s.Bodies[0] == abbreviationMarker }
 
-// Abbreviate returns the commits of s in a shorter encoding with the same Headers. Decoding it takes dictionary, and the
+// Abbreviate returns the commits of s with ordinary Headers and shorter Bodies. Decoding those takes dictionary, and the
 // keys of the rows that the commits' ancestors have written.
 func (s *Segment) Abbreviate(dictionary *Dictionary, namer Namer) (*Segment, error) {
 	commits, err := s.decodeOnWorkers(1)
@@ -43,7 +43,7 @@ func (s *Segment) Abbreviate(dictionary *Dictionary, namer Namer) (*Segment, err
 		}
 		bodies = append(bodies, frameChunk(&chunk, chunkAsNamedColumns, append(payload, columns...))...)
 	}
-	return &Segment{Headers: s.Headers, Bodies: bodies}, nil
+	return &Segment{Headers: EncodeHeaders(commits), Bodies: bodies}, nil
 }
 
 // AbbreviatedSegment is an abbreviated segment whose names have been read.

@@ -181,7 +181,11 @@ func (d *columnDecoder) readVersionID(table *tableModel) (id VersionID) {
 
 // appendValue appends the next value of column, which is well formed.
 func (d *columnDecoder) appendValue(output []byte, column *columnModel, valueRole role) []byte {
-	switch form := value.Tag(d.reader.ReadCount(&column.forms, int(formCount-1))); form {
+	code := column.forms.GetConstant()
+	if code >= uint32(formCount) {
+		code = uint32(d.reader.ReadCount(&column.forms, int(formCount-1)))
+	}
+	switch form := value.Tag(code); form {
 	case value.TagNull:
 		return append(output, form)
 	case value.TagText, value.TagBytes, value.TagDecimal, value.TagJSON, value.TagGeometry:

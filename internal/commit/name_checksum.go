@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -8,7 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// A name is unique among the sender's rows, but a row that only the receiver has can match it too. Checksums decide
+// A name can match several rows, such as one that only the receiver has. Checksums decide
 // between such candidates without a round trip. The names of a chunk are assigned to groups in rotation, and a group's
 // checksum is the XOR of the hashes of its UUIDs. Choosing another candidate changes that by a known vector, so the
 // right choices are the solution of a linear system over GF(2).
@@ -26,7 +27,12 @@ const (
 // ErrUnresolvedName reports an abbreviated segment whose names do not determine rows of this node.
 var ErrUnresolvedName = errors.New("a key prefix does not determine a row")
 
-func hashUUID(uuid UUID) uint64 { return xxhash.Sum64(uuid[:]) }
+// hashUUID covers the position of the name, so that two equal names cannot exchange their rows.
+func hashUUID(uuid UUID, position int) uint64 {
+	var input [len(uuid) + 8]byte
+	binary.BigEndian.PutUint64(input[copy(input[:], uuid[:]):], uint64(position))
+	return xxhash.Sum64(input[:])
+}
 
 func countChecksums(lists []NameList) int {
 	nameCount := 0
@@ -40,7 +46,7 @@ func computeChecksums(lists []NameList) []uint64 {
 	checksums, position := make([]uint64, countChecksums(lists)), 0
 	for _, list := range lists {
 		for _, uuid := range list.uuids {
-			checksums[position%len(checksums)] ^= hashUUID(uuid)
+			checksums[position%len(checksums)] ^= hashUUID(uuid, position)
 			position++
 		}
 	}
@@ -51,6 +57,7 @@ func computeChecksums(lists []NameList) []uint64 {
 type alternative struct {
 	chosen    *UUID
 	candidate UUID
+	position  int
 }
 
 // resolveNames sets the UUIDs of lists to the candidates that give checksums.
@@ -66,7 +73,7 @@ func resolveNames(lists []NameList, checksums []uint64, listCandidates Candidate
 			}
 			list.uuids[index] = candidates[0]
 			for _, candidate := range candidates[1:] {
-				*group = append(*group, alternative{&list.uuids[index], candidate})
+				*group = append(*group, alternative{&list.uuids[index], candidate, position})
 			}
 			position++
 		}
@@ -91,7 +98,7 @@ func applyAlternatives(alternatives []alternative, difference uint64) bool {
 		return c
 	}
 	for index, other := range alternatives {
-		reduced := reduce(combination{hashUUID(*other.chosen) ^ hashUUID(other.candidate), 1 << index})
+		reduced := reduce(combination{hashUUID(*other.chosen, other.position) ^ hashUUID(other.candidate, other.position), 1 << index})
 		basis[bits.Len64(reduced.change)] = reduced
 	}
 	solution := reduce(combination{change: difference})

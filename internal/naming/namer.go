@@ -55,28 +55,60 @@ func (n *namer) FindTable(field commit.Field) (commit.TableID, bool) {
 	return table, found
 }
 
-// minNameBits lets a receiver resolve the names of a small table to which it has added a thousand rows.
-const minNameBits = 14
+const (
+	// minNameBits lets a receiver resolve the names of a small table to which it has added a thousand rows.
+	minNameBits = 14
+	// One name in sampleInterval, and at least minSampleCount, show whether a table's keys are uniformly distributed.
+	sampleInterval = 16
+	minSampleCount = 16
+)
 
-// MeasureNames returns the lengths at which the names differ from the neighbouring keys.
+// MeasureNames returns lengths at which few names, or none, match another key.
 func (n *namer) MeasureNames(tableID commit.TableID, uuids []commit.UUID) (lengths []int, err error) {
 	keys, counts := newKeyCursor(n.state, n.state.Catalog.Tables[tableID]), n.state.Counts[tableID]
 	defer kv.CloseCursor(keys, &err)
-	// Most names of random keys then have the same length, which costs less than the bits that it adds.
 	minLength := max(minNameBits, bits.Len64(uint64(counts.Rows+counts.Tombstones))+1)
+	// At most one name of uniform keys in eight then matches another, which the checksums resolve.
+	if uniformLength := minLength + 2; keys.isSufficientLength(uuids, uniformLength) {
+		return slices.Repeat([]int{uniformLength}, len(uuids)), nil
+	}
 	lengths = make([]int, len(uuids))
 	for index, uuid := range uuids {
-		component := keys.encodeComponent(uuid)
-		if !keys.Seek(component) || !bytes.HasPrefix(keys.GetKey(), component) {
-			continue
-		}
-		length := max(minLength, keys.measureDistinctPrefix(keys.Previous(), uuid))
-		keys.Next()
-		if length = max(length, keys.measureDistinctPrefix(keys.skipComponent(component), uuid)); length <= commit.MaxNameBits {
-			lengths[index] = length
+		if length := keys.measureUniquePrefix(uuid); length <= commit.MaxNameBits {
+			lengths[index] = max(minLength, length)
 		}
 	}
 	return lengths, nil
+}
+
+// isSufficientLength reports whether three quarters of a sample of uuids are unique at length, and the others nearly.
+func (c *keyCursor) isSufficientLength(uuids []commit.UUID, length int) bool {
+	const maxExcessBits = 10
+	sampleCount, ambiguousCount := max(minSampleCount, len(uuids)/sampleInterval), 0
+	if len(uuids) < 2*sampleCount {
+		return false
+	}
+	for index := range sampleCount {
+		excessBits := c.measureUniquePrefix(uuids[index*len(uuids)/sampleCount]) - length
+		if excessBits > maxExcessBits {
+			return false
+		} else if excessBits > 0 {
+			ambiguousCount++
+		}
+	}
+	return 4*ambiguousCount <= sampleCount
+}
+
+// measureUniquePrefix returns the number of bits that distinguish uuid from the neighbouring keys. It is above
+// commit.MaxNameBits if no key starts with uuid.
+func (c *keyCursor) measureUniquePrefix(uuid commit.UUID) int {
+	component := c.encodeComponent(uuid)
+	if !c.Seek(component) || !bytes.HasPrefix(c.GetKey(), component) {
+		return 8 * len(uuid)
+	}
+	length := c.measureDistinctPrefix(c.Previous(), uuid)
+	c.Next()
+	return max(length, c.measureDistinctPrefix(c.skipComponent(component), uuid))
 }
 
 // keyCursor reads the first components of a table's keys, those of deleted rows included.

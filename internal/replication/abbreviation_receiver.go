@@ -16,7 +16,7 @@ type AbbreviationRequest struct {
 	ID uint64
 	// Dictionary is the digest of the dictionary item that the sender has from an interrupted response, or zero.
 	Dictionary uint64
-	// IsWithdrawn cancels an earlier request, on a link that has turned out to be fast.
+	// IsWithdrawn cancels an earlier request, when the link is no longer what limits the transfer.
 	IsWithdrawn bool
 }
 
@@ -90,11 +90,13 @@ func (l *Link) considerAbbreviation(answered *request, byteCount int) {
 	state.byteCount += byteCount
 	rate, averageRate := l.measureRate(state), float64(state.byteCount)/max(m.now-answered.sentAt, abbreviationPeriod).Seconds()
 	// A fast link also delivers little in a period in which either node is busy, so one fast period decides.
-	if l.hasBeenFast = l.hasBeenFast || max(rate, averageRate) > maxAbbreviationRate; l.hasBeenFast && state.isRequested && !state.isWithdrawn {
+	l.hasBeenFast = l.hasBeenFast || max(rate, averageRate) > maxAbbreviationRate
+	isLinkBound := !l.hasBeenFast && (m.applying == nil || m.waiting.decodedBytes < maxAbbreviatedBytes)
+	if !isLinkBound && state.isRequested && !state.isWithdrawn {
 		state.isWithdrawn = true
 		l.send(&AbbreviationRequest{ID: answered.id, IsWithdrawn: true})
 	}
-	if _, hasRows := m.replica.(Abbreviator); !hasRows || rate == 0 || l.hasBeenFast || state.isRequested || answered.isBulk {
+	if _, hasRows := m.replica.(Abbreviator); !hasRows || rate == 0 || !isLinkBound || state.isRequested || answered.isBulk {
 		return
 	}
 	minDuration, missing := minAbbreviatedDuration, slices.Collect(maps.Values(answered.missing))

@@ -156,7 +156,7 @@ func requireTextsRoundTrip(t *testing.T, texts []string) (form byte) {
 	reader := NewTextReader(&input, len(strings.Join(texts, " "))+1, nil)
 	decoded := make([][]byte, len(texts))
 	for index := range texts {
-		decoded[index] = reader.ReadText()
+		decoded[index] = bytes.Clone(reader.ReadText())
 	}
 	require.NoError(t, reader.Finish())
 	for index, expected := range texts {

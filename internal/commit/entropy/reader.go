@@ -26,7 +26,7 @@ type Reader struct {
 	failed       bool
 
 	states     []seriesState
-	tokens     []byte // 0, and then those of every series read so far
+	tokens     []byte // of every series read so far
 	tokenLimit int
 	scratch    fse.Scratch
 	huffman    huff0.Scratch
@@ -46,7 +46,7 @@ var readerPool = sync.Pool{New: func() any { return new(Reader) }}
 // hold at most valueLimit integers, which must be below 1<<31, and byteLimit bytes of byte strings.
 func NewReader(input *wire.Reader, valueLimit, byteLimit int) *Reader {
 	r := readerPool.Get().(*Reader)
-	r.states, r.tokens, r.tokenLimit = append(r.states[:0], seriesState{}), append(r.tokens[:0], 0), valueLimit+1
+	r.states, r.tokens, r.tokenLimit = append(r.states[:0], seriesState{}), r.tokens[:0], valueLimit
 	switch input.ReadUint8() {
 	case streamPlain:
 		r.isPlain, r.descriptors = true, wire.NewReader(input.ReadBytes())

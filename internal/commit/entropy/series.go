@@ -16,6 +16,9 @@ type Series struct {
 	constant uint32
 }
 
+// GetConstant returns the value that every read of s yields, or math.MaxUint32 if none is known. Unlike a read, it is inlined.
+func (s *Series) GetConstant() uint32 { return s.constant - 1 }
+
 // MaxSeriesCount is the number of series that a Reader accepts in one stream. It bounds the Reader's state.
 const MaxSeriesCount = 1 << 18
 
