@@ -20,6 +20,7 @@ func newLongAbsence(t *testing.T) (server, laptop, other *testNode) {
 	server = createFounder(t, "server", func(options *store.Options) { options.MinDeferredWeight = 5 })
 	server.Write(func(w *storetest.Writer) { w.Insert("notes", "a", "") })
 	other, laptop = server.addMember("other"), server.addMember("laptop")
+	other.syncWith(server)
 	for index := range pendingCommitCount {
 		server.Write(func(w *storetest.Writer) { w.Update("notes", "a", "body", fmt.Sprint(index)) })
 	}

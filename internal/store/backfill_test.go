@@ -61,7 +61,7 @@ func describeRowHistories(t *testing.T, node *storetest.Node) (lines []string) {
 		require.NoError(t, view.ScanRows(table.ID, func(key []byte, _ *merge.Row) error {
 			timeline, err := changeset.ReadTimeline(rows.GetReader(table.ID), key)
 			for _, effect := range timeline.ListEffects() {
-				lines = append(lines, fmt.Sprint(table.Name, key, effect.Stamp, effect.Superseded.Versions, effect.Written.Versions))
+				lines = append(lines, fmt.Sprintf("%s %x %v %v %v", table.Name, key, effect.Stamp, effect.Superseded.Versions, effect.Written.Versions))
 			}
 			return err
 		}))
