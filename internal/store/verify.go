@@ -48,10 +48,10 @@ func (v *View) Verify(ctx context.Context, reportProgress func(doneRowCount, tot
 		part := &parts[index]
 		if index == 0 {
 			if err := v.verifyLog(ctx, part); err != nil {
-				part.addProblem("log: %v", err)
+				part.addProblem("log: %v", kv.ExplainDamage(err))
 			}
 		} else if err := v.verifyTable(pool, tables[index-1], part); err != nil {
-			part.addProblem("table %s: %v", tables[index-1].Name, err)
+			part.addProblem("table %s: %v", tables[index-1].Name, kv.ExplainDamage(err))
 		}
 		progressMutex.Lock()
 		defer progressMutex.Unlock()
@@ -70,7 +70,7 @@ func (v *View) Verify(ctx context.Context, reportProgress func(doneRowCount, tot
 		report.Problems = append(report.Problems, part.Problems...)
 	}
 	if err := v.verifyConflictIDs(&report); err != nil {
-		report.addProblem("conflict IDs: %v", err)
+		report.addProblem("conflict IDs: %v", kv.ExplainDamage(err))
 	}
 	return report, nil
 }
