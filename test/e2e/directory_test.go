@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -10,11 +9,13 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"meshdb/internal/api"
 	"meshdb/internal/cluster"
+	"meshdb/internal/damage/damagetest"
 	"meshdb/internal/peer"
 )
 
@@ -133,9 +134,7 @@ func TestVerifyFailsOnADamagedStore(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
-		content, err := os.ReadFile(path)
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte("Patient 2"), []byte("Patient 9")), 0o600))
+		damagetest.DamageAt(t, vfs.Default, path, damagetest.MimicFlip, 10)
 	}
 	_, err = clinic.RunCommand(clinic.ctx, "verify")
 	require.ErrorContains(t, err, "exit status 1")
