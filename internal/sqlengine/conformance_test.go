@@ -228,8 +228,14 @@ func checkError(t *testing.T, assertion queries.ScriptTestAssertion, err error) 
 }
 
 // adoptExpectedTypes gives each number and string the Go type of an equal expected value in its column. No client sees
-// that type, and meshdb computes in other ones than go-mysql-server.
+// that type, and meshdb computes in other ones than go-mysql-server. A string never stands for an expected number, but
+// the library writes an expected DECIMAL as a string.
 func adoptExpectedTypes(expected, actual []sql.Row) {
+	isNumber := func(cell any) bool {
+		_, isInteger := typing.GetInteger(cell)
+		_, isDecimal := cell.(*apd.Decimal)
+		return isInteger || isDecimal || reflect.ValueOf(cell).CanFloat()
+	}
 	format := func(cell any) string {
 		if text, isBinary := cell.([]byte); isBinary {
 			return string(text)
@@ -246,7 +252,8 @@ func adoptExpectedTypes(expected, actual []sql.Row) {
 				}
 				if exact, isDecimal := cell.(*apd.Decimal); isDecimal && reflect.ValueOf(other[column]).CanFloat() {
 					row[column], _ = exact.Float64()
-				} else if reflect.TypeOf(cell) != reflect.TypeOf(other[column]) && format(cell) == format(other[column]) {
+				} else if reflect.TypeOf(cell) != reflect.TypeOf(other[column]) && (isNumber(cell) || !isNumber(other[column])) &&
+					format(cell) == format(other[column]) {
 					row[column] = other[column]
 				}
 			}
