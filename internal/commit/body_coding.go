@@ -43,10 +43,11 @@ func (c *bodyChunk) addPart(part []byte, epoch causal.Epoch) {
 
 // EncodeBodies returns Segment.Bodies. It needs only each commit's Body and OperationCount; epochs improve its predictions.
 func EncodeBodies(commits []Commit) []byte {
+	const maxEncoderCount = 6 // each takes several times the memory of its chunk
 	chunks := splitBodies(commits)
 	encoded := make([][]byte, 1+len(chunks))
 	encoded[0] = []byte{formatVersion}
-	_ = concurrent.RunOnAllCores(context.Background(), len(chunks), func(index int) error {
+	_ = concurrent.RunOnWorkers(context.Background(), maxEncoderCount, len(chunks), func(index int) error {
 		encoded[1+index] = encodeChunk(&chunks[index])
 		return nil
 	})

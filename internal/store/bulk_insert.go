@@ -2,11 +2,9 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"meshdb/internal/commit"
 	"meshdb/internal/kv"
@@ -16,31 +14,21 @@ import (
 	"meshdb/internal/wire"
 )
 
-const (
-	// The blocks of a bulk insert double in size from minInsertBlockBytes to maxInsertBlockBytes.
-	minInsertBlockBytes = 4 << 10
-	maxInsertBlockBytes = 4 << 20
-	// operationOverheadBytes estimates what an insert's operation takes besides its key, its values and a byte per column.
-	operationOverheadBytes = 20
-)
+// operationOverheadBytes estimates what an insert's operation takes besides its key, its values and a byte per column.
+const operationOverheadBytes = 20
 
-// BulkInsert inserts rows into one table, as the only change of a transaction. Unlike Transaction.Put, it holds
-// them without pointers and sorts them once, and the transaction's reads do not see them.
+// BulkInsert inserts rows into one table, as the only change of a transaction. Unlike Transaction.Put, it sorts
+// them through a file, and the transaction's reads do not see them.
 type BulkInsert struct {
 	transaction *Transaction
 	table       *schema.Table
-	blocks      [][]byte // of rows: key (bytes), concatenated values (bytes), number
-	rows        []insertedRow
+	rows        *kv.RecordSorter // key -> number, concatenated values
+	rowCount    int
 	key, values []byte
 
 	// After Finish, numbers is parallel to the operations in body.
 	body    []byte
 	numbers []int
-}
-
-type insertedRow struct {
-	keyPrefix          uint64
-	blockIndex, offset uint32
 }
 
 // DuplicateKeyError reports a row of a BulkInsert whose primary key is taken.
@@ -58,54 +46,37 @@ func (e *DuplicateKeyError) Error() string {
 
 // NewBulkInsert starts a bulk insert in a transaction without changes.
 func (t *Transaction) NewBulkInsert(table *schema.Table) *BulkInsert {
-	return &BulkInsert{transaction: t, table: table}
+	rows := t.store.database.NewRecordSorter(t.store.options.StepBytes)
+	t.unlock = append(t.unlock, rows.Close)
+	return &BulkInsert{transaction: t, table: table, rows: rows}
 }
 
 // Add adds a row, whose number is above that of the previous one. It computes the generated columns in values.
 func (b *BulkInsert) Add(number int, values []value.Value) error {
 	b.table.ComputeGenerated(values)
-	b.key, b.values = b.table.AppendKey(b.key[:0], b.table.Primary, values), b.values[:0]
+	b.key, b.values = b.table.AppendKey(b.key[:0], b.table.Primary, values), binary.AppendUvarint(b.values[:0], uint64(number))
+	numberBytes := len(b.values)
 	for _, added := range values {
 		b.values = append(b.values, added...)
 	}
-	if err := b.transaction.addBytes(len(b.key) + len(b.values)); err != nil {
+	if err := b.transaction.addBytes(len(b.key) + len(b.values) - numberBytes); err != nil {
 		return err
 	}
-	last, length := len(b.blocks)-1, len(b.key)+len(b.values)+3*binary.MaxVarintLen64
-	if last < 0 || length > cap(b.blocks[last])-len(b.blocks[last]) {
-		capacity := min(max(b.transaction.pending.byteCount, minInsertBlockBytes), maxInsertBlockBytes)
-		last, b.blocks = last+1, append(b.blocks, make([]byte, 0, max(capacity, length)))
-	}
-	b.rows = append(b.rows, insertedRow{kv.GetSortPrefix(b.key), uint32(last), uint32(len(b.blocks[last]))})
-	b.blocks[last] = binary.AppendUvarint(wire.AppendBytes(wire.AppendBytes(b.blocks[last], b.key), b.values), uint64(number))
-	return nil
-}
-
-func (b *BulkInsert) readRow(row insertedRow) (key, values []byte, number int) {
-	reader := wire.NewReader(b.blocks[row.blockIndex][row.offset:])
-	return reader.ReadBytes(), reader.ReadBytes(), int(reader.ReadUvarint())
-}
-
-func (b *BulkInsert) compareRows(left, right insertedRow) int {
-	if left.keyPrefix != right.keyPrefix {
-		return cmp.Compare(left.keyPrefix, right.keyPrefix)
-	}
-	leftKey, _, leftNumber := b.readRow(left)
-	rightKey, _, rightNumber := b.readRow(right)
-	return cmp.Or(bytes.Compare(leftKey, rightKey), cmp.Compare(leftNumber, rightNumber))
+	b.rowCount++
+	return b.rows.AddRecord(b.key, b.values)
 }
 
 // Finish adds the rows to the transaction, or returns the *DuplicateKeyError with the lowest number.
 func (b *BulkInsert) Finish() error {
-	slices.SortFunc(b.rows, b.compareRows)
+	defer b.rows.Close()
 	pending := &b.transaction.pending
 	local := &localCommit{base: b.transaction.view, expected: kv.Layer{}}
-	local.commit.Body = make([]byte, 0, pending.byteCount+len(b.rows)*(operationOverheadBytes+len(b.table.Columns)))
+	local.commit.Body = make([]byte, 0, pending.byteCount+b.rowCount*(operationOverheadBytes+len(b.table.Columns)))
 	builder := operationBuilder{local: local, catalog: pending.catalog, isInsertOnly: true}
 	if err := errors.Join(b.buildOperations(&builder), builder.finishTable()); err != nil {
 		return err
 	}
-	b.blocks, b.rows, b.body = nil, nil, local.commit.Body
+	b.body = local.commit.Body
 	pending.operations, pending.operationCount, pending.byteCount = b.body, len(b.numbers), len(b.body)
 	pending.expected = local.expected
 	return nil
@@ -113,31 +84,31 @@ func (b *BulkInsert) Finish() error {
 
 func (b *BulkInsert) buildOperations(builder *operationBuilder) error {
 	var earliest *DuplicateKeyError
-	var previousKey, fullKey []byte
-	b.numbers = make([]int, 0, len(b.rows))
-	for index, row := range b.rows {
-		key, values, number := b.readRow(row)
+	var fullKey []byte
+	b.numbers = make([]int, 0, b.rowCount)
+	err := b.rows.ScanRecords(func(key, record []byte) error {
+		reader := wire.NewReader(record)
+		number, values := int(reader.ReadUvarint()), reader.Remaining()
 		duplicate := DuplicateKeyError{Number: number}
-		if index > 0 && bytes.Equal(key, previousKey) {
+		if fullKey != nil && bytes.Equal(key, fullKey[kv.SpacePrefixLength:]) {
 			duplicate.EarlierNumber = b.numbers[len(b.numbers)-1]
 		} else {
-			previousKey, fullKey, b.numbers = key, kv.GetRowSpace(b.table.ID).AppendKey(fullKey[:0], key), append(b.numbers, number)
+			fullKey, b.numbers = kv.GetRowSpace(b.table.ID).AppendKey(fullKey[:0], key), append(b.numbers, number)
 			err := builder.addRow(fullKey, values)
-			if duplicate.IsInTable = errors.Is(err, errRowIsShown); err == nil {
-				continue
-			} else if !duplicate.IsInTable {
+			if duplicate.IsInTable = errors.Is(err, errRowIsShown); !duplicate.IsInTable {
 				return err
 			}
 		}
 		if earliest == nil || number < earliest.Number {
-			duplicate.Values = splitValues(nil, values, nil)
+			duplicate.Values = splitValues(nil, bytes.Clone(values), nil)
 			earliest = new(duplicate)
 		}
-	}
-	if earliest != nil {
+		return nil
+	})
+	if err == nil && earliest != nil {
 		return earliest
 	}
-	return nil
+	return err
 }
 
 // ScanRows calls visit for each row of a finished insert, also after its transaction has ended. The arguments

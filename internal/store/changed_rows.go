@@ -131,24 +131,24 @@ func (v *View) listChangedRows(ctx context.Context, ranges []causal.Range) *rowL
 	return rows
 }
 
-// recordPrunedRows lists the rows of the retained commits in expired, and deletes the lists that are too old to be of use.
-// The caller holds the collection lock.
-func (s *Store) recordPrunedRows(ctx context.Context, expired causal.Coverage) error {
+// recordPrunedRows lists the rows of the retained commits in expired, if they are few, and deletes the lists that are too
+// old to be of use. The caller holds the collection lock.
+func (s *Store) recordPrunedRows(ctx context.Context, expired causal.Coverage) (isListed bool, _ error) {
 	pruned := causal.Coverage{}
 	for _, record := range s.graph.ListRecords() {
 		pruned[record.Epoch] = record.Pruned
 	}
 	ranges := expired.ListMissing(pruned)
 	if len(ranges) == 0 {
-		return nil
+		return false, nil
 	}
 	view := s.AcquireView()
 	defer view.Release()
 	rows := view.listChangedRows(ctx, ranges)
 	if rows == nil {
-		return nil
+		return false, nil
 	}
-	return s.commitDurably(func(batch *pebble.Batch) (err error) {
+	return true, s.commitDurably(func(batch *pebble.Batch) (err error) {
 		lists := kv.NewPebbleCursor(s.database, kv.PrunedRowSpace)
 		defer kv.CloseCursor(lists, &err)
 		nextID, rowCount := uint64(0), rows.count

@@ -12,7 +12,6 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/concurrent"
 	"meshdb/internal/disk"
-	"meshdb/internal/kv"
 )
 
 const (
@@ -110,7 +109,8 @@ func (s *Store) collectExpired(ctx context.Context, expired causal.Coverage) (re
 		return result, err
 	}
 	s.options.BeforePrune(ctx, expired)
-	if err := s.recordPrunedRows(ctx, expired); err != nil && !errors.Is(err, disk.ErrFull) {
+	isSmallChange, err := s.recordPrunedRows(ctx, expired)
+	if err != nil && !errors.Is(err, disk.ErrFull) {
 		return result, err
 	}
 
@@ -121,9 +121,7 @@ func (s *Store) collectExpired(ctx context.Context, expired causal.Coverage) (re
 	}
 	isTrimmed, err := s.TrimLog(ctx)
 	if err == nil && isTrimmed {
-		// Only small spaces lie between those of the log.
-		_, upper := kv.LogSummarySpace.GetBounds()
-		err = s.database.CompactRange(ctx, kv.BodySpace.GetKey(nil), upper)
+		err = s.compactLog(ctx, isSmallChange)
 	}
 	if err != nil {
 		return result, err

@@ -51,3 +51,15 @@ func (p *compactionPlan) compactPending(ctx context.Context) (err error) {
 	p.lower = nil
 	return err
 }
+
+// compactLog returns the space of the trimmed log. That first flushes the memtable to a table that spans the log and the
+// rows, and so it can rewrite all rows too.
+func (s *Store) compactLog(ctx context.Context, isSmallChange bool) error {
+	rowBytes, err := s.database.EstimateDiskUsage([]byte{kv.KindRow}, []byte{kv.KindLargeValue + 1})
+	if err != nil || isSmallChange && rowBytes > cheapCompactionBytes {
+		return err
+	}
+	// Only small spaces lie between those of the log.
+	_, upper := kv.LogSummarySpace.GetBounds()
+	return s.database.CompactRange(ctx, kv.BodySpace.GetKey(nil), upper)
+}

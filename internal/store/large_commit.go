@@ -13,6 +13,9 @@ import (
 // largeCommitStepTaskCount gives each step, and so each table, as many rows as a frame of a state sync.
 const largeCommitStepTaskCount = 4
 
+// maxLargeCommitWorkerCount keeps the memory of a large commit independent of the number of cores.
+const maxLargeCommitWorkerCount = 6
+
 // applyLocalOperations adds the effect of a local commit's row operations. If their rows and index entries would
 // take much memory, they go to spilled.
 func (j *MergeJob) applyLocalOperations(local *localCommit, spilled *kv.Spill) error {
@@ -23,6 +26,7 @@ func (j *MergeJob) applyLocalOperations(local *localCommit, spilled *kv.Spill) e
 		}
 	}
 	j.claimResources()
+	j.Pool.Size = min(j.Pool.Size, maxLargeCommitWorkerCount)
 	tasks, err := derive.PlanOperations(j.Pool, j.Result.After.Catalog, commits)
 	if err != nil {
 		return err

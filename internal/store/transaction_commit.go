@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/commitlog"
@@ -76,6 +78,7 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 			}
 			defer s.mergeLock.release()
 		}
+		t.pending.writes, t.pending.intents = new(btree.Map[string, []byte]), intentMap{} // the merge can reuse their memory
 		err = s.commitAsMergeJob(ctx, local)
 	default:
 		if t.mode != modeExclusive {
