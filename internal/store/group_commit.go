@@ -94,7 +94,8 @@ func (s *Store) writeGroupLocked(group []*localCommit) (isAmbiguous bool, err er
 			return false, err
 		}
 	}
-	applied, err := derive.ApplyCommits(concurrent.Pool{Context: context.Background(), Size: s.options.WorkerCount}, current.state, admitted.Commits, 0)
+	pool := concurrent.Pool{Context: context.Background(), Size: s.options.WorkerCount}
+	applied, err := derive.ApplyCommits(pool, current.state, admitted.Commits, maxGroupedRowBytes)
 	if len(group) > 1 && (err != nil || applied.Opened.GetTotal() > 0) {
 		return true, nil
 	} else if err != nil {

@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/commit"
 	"meshdb/internal/derive"
 	"meshdb/internal/kv"
+	"meshdb/internal/merge"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
@@ -83,4 +85,25 @@ func TestLongHistoryTravelsInFramesAndSurvivesAnInterruption(t *testing.T) {
 		require.Equal(t, 12, partCount)
 		require.Less(t, maxPartBytes, 2*derive.ArchivePartBytes)
 	}
+}
+
+func TestSmallOperationsThatMoveLargeValuesCommitAsAMergeJob(t *testing.T) {
+	t.Parallel()
+	node := storetest.NewNode(t, "server")
+	node.ChangeSchema(documentSchema)
+	node.Write(func(w *storetest.Writer) { w.Insert("documents", 1, 0, strings.Repeat("x", 17<<20)) })
+	grouped := node.Write(func(w *storetest.Writer) { w.Update("documents", 1, "flag", 1) })
+	deletion := node.Write(func(w *storetest.Writer) {
+		table := w.GetTable("documents")
+		require.NoError(t, w.GetView().ScanRows(table.ID, func(key []byte, row *merge.Row) error {
+			operation := commit.Operation{Table: table.ID, Key: key}
+			before, err := new(merge.Projection).GetValues(table, key, row)
+			require.NoError(t, err)
+			merge.BuildWrite(&operation, table, row, before, nil)
+			return w.AddOperations(commit.AppendOperation(nil, &operation), 1)
+		}))
+	})
+	require.NotEqual(t, grouped.Epoch, deletion.Epoch)
+	require.Empty(t, node.ListRows("documents"))
+	storetest.RequireConverged(node)
 }

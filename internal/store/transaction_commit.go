@@ -13,6 +13,7 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/commitlog"
+	"meshdb/internal/derive"
 	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
@@ -72,25 +73,36 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 		err = local.validateRows(current)
 	case commitlog.GetWeight([]commit.Commit{local.commit}) > s.options.MaxGroupedRowCount || len(local.changes) > 0 ||
 		options.DryRun || options.Inspect != nil || header.OperationCount > 1 && local.rowBytes > maxGroupedRowBytes:
-		if t.mode == modeConcurrent {
-			if err := s.mergeLock.acquire(ctx); err != nil {
-				return CommitResult{}, err
-			}
-			defer s.mergeLock.release()
-		}
-		t.pending.writes, t.pending.intents = new(btree.Map[string, []byte]), intentMap{} // the merge can reuse their memory
-		err = s.commitAsMergeJob(ctx, local)
+		err = t.commitLarge(ctx, local)
 	default:
-		if t.mode != modeExclusive {
-			s.exclusiveGate.RLock()
-			defer s.exclusiveGate.RUnlock()
+		// Only the fold knows the size of the rows of AddOperations.
+		if err = t.commitSmall(local); errors.Is(err, derive.ErrRowsExceedMemory) {
+			err = t.commitLarge(ctx, local)
 		}
-		err = s.commitInGroup(local)
 	}
 	if err != nil {
 		return CommitResult{}, err
 	}
 	return local.result, nil
+}
+
+func (t *Transaction) commitSmall(local *localCommit) error {
+	if t.mode != modeExclusive {
+		t.store.exclusiveGate.RLock()
+		defer t.store.exclusiveGate.RUnlock()
+	}
+	return t.store.commitInGroup(local)
+}
+
+func (t *Transaction) commitLarge(ctx context.Context, local *localCommit) error {
+	if t.mode == modeConcurrent {
+		if err := t.store.mergeLock.acquire(ctx); err != nil {
+			return err
+		}
+		defer t.store.mergeLock.release()
+	}
+	t.pending.writes, t.pending.intents = new(btree.Map[string, []byte]), intentMap{} // the merge can reuse their memory
+	return t.store.commitAsMergeJob(ctx, local)
 }
 
 // buildCommit turns the write set into operations, by comparing it with the transaction's snapshot.
