@@ -131,9 +131,24 @@ func (v *View) listChangedRows(ctx context.Context, ranges []causal.Range) *rowL
 	return rows
 }
 
-// recordPrunedRows lists the rows of the retained commits in expired, if they are few, and deletes the lists that are too
-// old to be of use. The caller holds the collection lock.
-func (s *Store) recordPrunedRows(ctx context.Context, expired causal.Coverage) (isListed bool, _ error) {
+// selectLightSuffixes returns the last commits of ranges, which a late peer is the likeliest to lack, within half a list.
+func (v *View) selectLightSuffixes(ranges []causal.Range) (suffixes []causal.Range) {
+	remainingWeight := v.getMaxListedRowCount() / 2
+	for _, suffix := range ranges {
+		for count := min(suffix.Last-suffix.First+1, uint64(remainingWeight)); count > 0; count /= 2 {
+			suffix.First = suffix.Last - count + 1
+			if extent, err := v.MeasureRanges([]causal.Range{suffix}); err == nil && extent.Weight <= remainingWeight/4 {
+				suffixes, remainingWeight = append(suffixes, suffix), remainingWeight-extent.Weight
+				break
+			}
+		}
+	}
+	return suffixes
+}
+
+// recordPrunedRows lists the rows of the retained commits in expired, or of the last ones, and deletes the lists that are
+// too old to be of use. The caller holds the collection lock.
+func (s *Store) recordPrunedRows(ctx context.Context, expired causal.Coverage) (isComplete bool, _ error) {
 	pruned := causal.Coverage{}
 	for _, record := range s.graph.ListRecords() {
 		pruned[record.Epoch] = record.Pruned
@@ -145,10 +160,13 @@ func (s *Store) recordPrunedRows(ctx context.Context, expired causal.Coverage) (
 	view := s.AcquireView()
 	defer view.Release()
 	rows := view.listChangedRows(ctx, ranges)
-	if rows == nil {
-		return false, nil
+	if isComplete = rows != nil; !isComplete {
+		ranges = view.selectLightSuffixes(ranges)
+		if rows = view.listChangedRows(ctx, ranges); rows == nil || len(ranges) == 0 {
+			return false, nil
+		}
 	}
-	return true, s.commitDurably(func(batch *pebble.Batch) (err error) {
+	return isComplete, s.commitDurably(func(batch *pebble.Batch) (err error) {
 		lists := kv.NewPebbleCursor(s.database, kv.PrunedRowSpace)
 		defer kv.CloseCursor(lists, &err)
 		nextID, rowCount := uint64(0), rows.count

@@ -19,8 +19,10 @@ func TestFewChangedRowsAreKnownAfterTheirCommitsArePruned(t *testing.T) {
 	})
 	storetest.Sync(server, laptop, peer)
 	for id := range 3 {
-		server.CollectAll()
-		require.Zero(t, server.GetTotalCounts().Histories)
+		if id > 0 { // the first collection prunes the inserts too
+			server.CollectAll()
+			require.Zero(t, server.GetTotalCounts().Histories)
+		}
 		server.Write(func(w *storetest.Writer) {
 			w.Remove("queue", id)
 			w.Update("queue", 1000+id, "position", 0)
