@@ -68,6 +68,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 
 - [The reference and the simulator](simulator.md)
 - [Comparing SQL with MariaDB](differential-testing.md)
+- [Binding queries and converting operands ourselves](query-binding.md)
 - [Scenarios on real processes](end-to-end-scenarios.md)
 - [Compatibility fixtures](compatibility-fixtures.md)
 - [The semantics version and the migration](semantics-version.md)

@@ -119,7 +119,7 @@ func (p *Program) build(ctx *sql.Context) sql.Expression {
 	if p.resultType != nil {
 		result.Type = p.resultType.GetOperandType()
 	}
-	overrides := sql.BuilderOverrides{Parser: typing.NewParser(sql.NewMysqlParser())}
+	overrides := sql.BuilderOverrides{Parser: typing.NewParser()}
 	builder := planbuilder.NewBuilderForColumnDefaultResolution(ctx, sql.EngineOverrides{Builder: overrides})
 	generated := builder.ResolveSchemaDefaults("", "", append(columns, result))[len(columns)].Generated
 	root := sql.Expression(generated)

@@ -10,7 +10,7 @@ func TestNumberColumnsEnforceSignAndDigits(t *testing.T) {
 	clinic := newTestNode(t)
 	session := clinic.root
 	session.execute(`CREATE TABLE original (id INT PRIMARY KEY, fee DECIMAL(6,2) UNSIGNED DEFAULT 1.5 CHECK (fee < 99.5), weight FLOAT(5,2),
-		dose DOUBLE(4,1) ZEROFILL, ratio DOUBLE UNSIGNED, KEY (fee), KEY (dose)); CREATE TABLE t LIKE original;
+		dose DOUBLE(4,1) UNSIGNED, ratio DOUBLE UNSIGNED, KEY (fee), KEY (dose)); CREATE TABLE t LIKE original;
 		ALTER TABLE t ADD COLUMN extra FLOAT UNSIGNED DEFAULT 2, RENAME COLUMN ratio TO share;
 		INSERT INTO t (id, weight, dose, share) VALUES (1, -1.236, 999.94, 0), (2, 999.99, 1.26, 1e-9)`)
 	session.requireRows("SELECT fee, weight, dose, extra, fee * 2 FROM t", "1.50 -1.24 999.9 2 3.00", "1.50 999.99 1.3 2 3.00")

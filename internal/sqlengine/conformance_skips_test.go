@@ -119,6 +119,10 @@ var conformanceSkips = map[string][]string{
 	"HAVING can read a column of a grouping expression, so that it can repeat the expression": {
 		"insert into tab2(col2) select sin(col2) from tab2 group by 1 having col2 > 1;",
 	},
+	"NAME_CONST takes no DATE literal": {
+		"select name_const('abc', date '2001-02-03')",
+		"select name_const(date '2000-01-02', 123)",
+	},
 	"a plan names its aggregates by number": {
 		"explain plan select count(*) from mytable",
 	},

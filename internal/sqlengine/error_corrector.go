@@ -3,7 +3,6 @@ package sqlengine
 import (
 	"encoding/binary"
 	"net"
-	"strings"
 
 	"github.com/dolthub/vitess/go/mysql"
 )
@@ -14,8 +13,8 @@ const (
 	errorPrefixBytes = 9
 )
 
-// errorCorrector replaces the error packets in which the protocol library reports error 1105 instead of the cause: that
-// of its own parse of a prepared statement, and that of an execution under a cursor. It sits above any TLS.
+// errorCorrector replaces the error packet of an execution under a cursor, in which the protocol library reports error 1105
+// instead of the cause. It sits above any TLS.
 type errorCorrector struct {
 	net.Conn
 	// getError is set while the next packet can only be an error, and returns what to send instead.
@@ -49,9 +48,4 @@ func encodeErrorPacket(sequence byte, errorNumber uint16, text string) []byte {
 
 func encodeSQLError(sequence byte, cause *mysql.SQLError) []byte {
 	return encodeErrorPacket(sequence, uint16(cause.Num), "#"+cause.State+cause.Message)
-}
-
-func convertParseError(libraryMessage string) *mysql.SQLError {
-	message := strings.TrimPrefix(strings.TrimPrefix(libraryMessage, "unknown error: "), "Code: INVALID_ARGUMENT\n")
-	return shortenMessage(mysql.NewSQLError(mysql.ERParseError, mysql.SSClientError, "%s", strings.TrimSpace(message)))
 }

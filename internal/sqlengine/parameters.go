@@ -16,16 +16,12 @@ import (
 	"meshdb/internal/sqlengine/plancache"
 )
 
-// This file corrects how the protocol library counts and decodes the parameters of a prepared statement.
+// This file counts the parameters of a prepared statement, and corrects how the protocol library decodes them.
 
 const errorTooManyPlaceholders = 1390
 
-// declareParameters sets the parameter count of prepare to the number of placeholders in text. The library counts
-// the syntax nodes that start with ":v", so it takes string literals too, and misses some clauses.
+// declareParameters sets the parameter count of prepare to the number of placeholders in text.
 func declareParameters(prepare *mysql.PrepareData, text string) error {
-	if strings.Count(text, "?") == int(prepare.ParamsCount) && !strings.Contains(text, ":v") {
-		return nil
-	}
 	count := 0
 	tokenizer := sqlparser.NewStringTokenizer(text)
 	for token, _ := tokenizer.Scan(); token != 0 && token != sqlparser.LEX_ERROR; token, _ = tokenizer.Scan() {

@@ -22,6 +22,7 @@ type protocolHandler struct{ engine *Engine }
 type clientState struct {
 	socket    *limitedConnection
 	corrector errorCorrector
+	reader    prepareReader
 	session   *Session // nil if the engine had closed
 	watcher   disconnectWatcher
 	prepared  map[uint32]preparedStatement
@@ -38,9 +39,8 @@ const MaxPreparedStatementCount = 16_382
 
 const errorTooManyPreparedStatements = 1461
 
-// maxPreparedTextBytes bounds COM_STMT_PREPARE. The library recurses over the statement before the handler can check its
-// depth, and each byte can add a level.
-const maxPreparedTextBytes = 2 << 20
+// maxPreparedTextBytes bounds COM_STMT_PREPARE to one packet, which prepareReader can replace.
+const maxPreparedTextBytes = 15 << 20
 
 var errPreparedTextTooLong = mysql.NewSQLError(mysql.ERNetPacketTooLarge, "08S01",
 	"the text of the prepared statement exceeds the limit of %d MiB; send long values as parameters", maxPreparedTextBytes>>20)
@@ -64,6 +64,7 @@ func (h protocolHandler) NewConnection(connection *mysql.Conn) {
 func (protocolHandler) ConnectionAuthenticated(connection *mysql.Conn) error {
 	client, user := getClient(connection), connection.UserData.(sql.MysqlConnectionUser)
 	client.socket.isAuthenticated.Store(true)
+	client.reader.attachTo(connection)
 	client.corrector.Conn, connection.Conn = connection.Conn, &client.corrector
 	client.session.resetState(sql.Client{User: user.User, Address: user.Host, Capabilities: connection.Capabilities})
 	return cmp.Or(client.session.applyHandshakeCharacterSet(connection), client.socket.SetDeadline(time.Time{}))
@@ -96,15 +97,14 @@ func (protocolHandler) WarningCount(connection *mysql.Conn) uint16 {
 	return getClient(connection).session.state.WarningCount()
 }
 
-// ParserOptionsForConnection precedes only the library's parse of a statement, after which it calls ComPrepare or fails.
+// ParserOptionsForConnection precedes only the library's parse of a prepared statement.
 func (protocolHandler) ParserOptionsForConnection(connection *mysql.Conn) (sqlparser.ParserOptions, error) {
 	if requestBytes := getClient(connection).socket.requestBytes.Load(); requestBytes > maxPreparedTextBytes {
 		// The library closes the connection after this error, and sends nothing itself.
 		_, err := connection.Conn.Write(encodeSQLError(byte(1+requestBytes/mysql.MaxPacketSize), errPreparedTextTooLong))
 		return sqlparser.ParserOptions{}, errors.Join(errPreparedTextTooLong, err)
 	}
-	getClient(connection).corrector.getError = convertParseError
-	return sql.LoadSqlMode(getClient(connection).session.newContext(context.Background(), "")).ParserOptions(), nil
+	return sqlparser.ParserOptions{}, nil
 }
 
 func (protocolHandler) ComQuery(ctx context.Context, connection *mysql.Conn, text string, send mysql.ResultSpoolFn) error {
@@ -166,10 +166,10 @@ func updateStatusFlags(ctx *sql.Context, connection *mysql.Conn) {
 }
 
 func (protocolHandler) ComPrepare(
-	ctx context.Context, connection *mysql.Conn, text string, prepare *mysql.PrepareData,
+	ctx context.Context, connection *mysql.Conn, _ string, prepare *mysql.PrepareData,
 ) (fields []*query.Field, _ error) {
 	client := getClient(connection)
-	client.corrector.getError = nil
+	text := client.reader.text
 	client.socket.holdWrites() // the library would send a packet for each column and parameter
 	if len(client.prepared) > 2*len(connection.PrepareData) {
 		// The library closes statements without telling its handler.

@@ -38,6 +38,8 @@ func Align(ctx *sql.Context, original sql.Expression) (aligned sql.Expression, _
 		aligned = alignPatternMatch(ctx, original)
 	case *function.StrCmp:
 		aligned = expandStringComparison(ctx, CoerceToText(ctx, original.LeftChild), CoerceToText(ctx, original.RightChild))
+	case *function.Quote: // it does not report its name
+		aligned = convertChildren(ctx, original, func(_ int, operand sql.Expression) sql.Expression { return CoerceToText(ctx, operand) })
 	case *function.Field:
 		aligned = expandField(ctx, original.Children())
 	case *expression.Case, *function.Coalesce, *function.IfNull, *function.If, *function.NullIf:
@@ -58,6 +60,8 @@ func Align(ctx *sql.Context, original sql.Expression) (aligned sql.Expression, _
 		aligned = alignDefault(ctx, original)
 	case *expression.SetField:
 		aligned = alignAssignment(ctx, original)
+	case *json.JSONArray, json.JSONObject:
+		aligned = newBoundedDocument(ctx, original)
 	case *json.JsonValue:
 		if !types.IsJSON(original.Typ) {
 			aligned = &jsonScalar{&json.JsonValue{JSON: original.JSON, Path: original.Path, Typ: types.JSON}, original.Typ}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/apd/v3"
@@ -68,7 +69,9 @@ func newArithmetic(ctx *sql.Context, original sql.Expression) sql.Expression {
 	switch original := original.(type) {
 	case *expression.BitOp:
 		a.operator, a.operandClass, a.resultType = original.Op, classInteger, types.Uint64
-		a.left, a.right = Coerce(ctx, operands[0], types.Uint64), Coerce(ctx, operands[1], types.Uint64)
+		if a.left, a.right = coerceToBits(ctx, operands[0]), coerceToBits(ctx, operands[1]); strings.ContainsAny(a.operator, "<>") {
+			a.right = Coerce(ctx, operands[1], types.Uint64)
+		}
 		return a
 	case expression.ArithmeticOp:
 		a.operator = strings.ToLower(original.Operator())
@@ -85,6 +88,11 @@ func newArithmetic(ctx *sql.Context, original sql.Expression) sql.Expression {
 	case a.operandClass == classInteger && a.operator != sqlparser.DivStr, a.operator == sqlparser.IntDivStr:
 		if a.resultType = types.Int64; isUnsigned(ctx, a.left) || isUnsigned(ctx, a.right) && len(operands) == 2 && a.operator != sqlparser.ModStr {
 			a.resultType = types.Uint64
+		}
+		if slices.ContainsFunc(operands, func(operand sql.Expression) bool {
+			return getClass(operand.Type(ctx)) == classTime
+		}) {
+			a.resultType = types.Int64
 		}
 		a.operandClass = min(a.operandClass, classDecimal)
 	case a.operandClass == classDouble:

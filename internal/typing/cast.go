@@ -73,6 +73,8 @@ func (c *cast) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return c.Convert.Eval(ctx, row)
 	case target == types.Int64 && (hasUnsignedRange(source) || sourceClass.isString()): // the bits are kept
 		target = types.Uint64
+	case target == types.Uint64 && (isFractional(source) || sourceClass == classTime): // a negative one is 0
+		operand, target = definitions["round"].newCall(ctx, &namedCall{arguments: []sql.Expression{operand}}), newDecimalType(0)
 	case getClass(target).isNumber():
 		operand = KeepDigits(operand)
 	}
@@ -101,6 +103,11 @@ func (c *cast) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 			return append(converted, make([]byte, max(c.length-len(converted), 0))...)[:c.length], err
 		}
 	case *apd.Decimal:
+		if c.target == types.Uint64 && converted.Negative {
+			return uint64(0), err
+		} else if c.target == types.Uint64 {
+			return clampInteger(converted, true), err
+		}
 		converted = RoundDecimal(converted, getScale(c.target), apd.RoundHalfUp)
 		if precision := int(c.target.(sql.DecimalType).Precision()); converted.NumDigits() > int64(precision) {
 			ctx.Warn(mysql.ERWarnDataOutOfRange, "Out of range value for %s", c.target)

@@ -117,6 +117,8 @@ func getExtremumType(ctx *sql.Context, arguments []sql.Expression) sql.Type {
 		return newTimeType(precision)
 	case hasNumber && !getClass(merged).isNumber():
 		return types.Float64
+	case types.IsBit(merged):
+		return types.Uint64
 	case hasLabels(merged):
 		return types.CreateLongText(getCollation(merged))
 	default:
@@ -126,7 +128,7 @@ func getExtremumType(ctx *sql.Context, arguments []sql.Expression) sql.Type {
 
 // newExtremum returns GREATEST for the sign 1, and LEAST for -1.
 func newExtremum(sign int) *definition {
-	return &definition{parameters: "r", getType: getExtremumType, compute: func(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+	return &definition{parameters: "cc", isAdded: true, isVariadic: true, optionalCount: 1, getType: getExtremumType, compute: func(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
 		result, comparisonType := arguments[0], call.resultType
 		if getClass(comparisonType) == classText {
 			comparisonType = value.GetComparisonType(getCollation(comparisonType))

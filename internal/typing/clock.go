@@ -62,3 +62,11 @@ func getSessionTime(ctx *sql.Context) (time.Time, error) {
 	now, _ := evaluated.(time.Time)
 	return now, err
 }
+
+// getValueType is operand.Type, except for NOW(n), which declares six fractional digits for any n.
+func getValueType(ctx *sql.Context, operand sql.Expression) sql.Type {
+	if now, ok := operand.(*function.Now); ok && len(now.Children()) == 1 {
+		return newDatetimeType(parseField(now.Children()[0].String()))
+	}
+	return operand.Type(ctx)
+}

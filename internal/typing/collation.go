@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/value"
@@ -63,6 +64,11 @@ func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared sql.C
 		_, coercibility := deriveCollation(ctx, arguments...)
 		return declared, min(coercibility, literalCoercibility)
 	case *expression.ConvertUsing:
+		return declared, columnCoercibility
+	case *plan.Subquery:
+		if selectsLiterals(operand.Query) {
+			return declared, literalCoercibility
+		}
 		return declared, columnCoercibility
 	case *choice:
 		arguments = operand.originalResults
@@ -183,4 +189,26 @@ func (c *Conversion) CollationCoercibility(ctx *sql.Context) (sql.CollationID, b
 		return c.Target.CollationCoercibility(ctx)
 	}
 	return deriveCollation(ctx, c)
+}
+
+// selectsLiterals reports whether the select lists of query have nothing else.
+func selectsLiterals(query sql.Node) bool {
+	if _, isText := query.(*plan.StrExpr); isText { // it stands in for a query while a column is named
+		return false
+	} else if project, ok := query.(*plan.Project); ok {
+		return !slices.ContainsFunc(project.Projections, func(selected sql.Expression) bool {
+			alias, isAlias := selected.(*expression.Alias)
+			return !IsLiteral(selected) && (!isAlias || !IsLiteral(alias.Child))
+		})
+	}
+	return len(query.Children()) > 0 && !slices.ContainsFunc(query.Children(), func(child sql.Node) bool { return !selectsLiterals(child) })
+}
+
+// CoerceSubqueryColumn is CoerceCompared for operand and the value at index in a row of subquery.
+func CoerceSubqueryColumn(ctx *sql.Context, operand sql.Expression, subquery *plan.Subquery, index int) (_, element sql.Expression) {
+	element = expression.NewGetField(index, subquery.Query.Schema(ctx)[index].Type, "", true)
+	if collated := GetCollatedType(ctx, operand); IsCollated(collated) && types.IsTextOnly(element.Type(ctx)) && selectsLiterals(subquery.Query) {
+		element = &Conversion{element, collated}
+	}
+	return CoerceCompared(ctx, operand, element)
 }

@@ -41,11 +41,14 @@ func expandNullSafeEquals(ctx *sql.Context, left, right sql.Expression) sql.Expr
 	return expression.NewAnd(equality, expression.NewNot(expression.NewIsNull(left)))
 }
 
-// alignRange expands BETWEEN. A string is compared with both bounds in one type.
+// alignRange expands BETWEEN, whose three operands are compared in one type.
 func alignRange(ctx *sql.Context, test *expression.Between) sql.Expression {
-	operand, lowerClass, upperClass := exposeDigits(test.Val), getClass(test.Lower.Type(ctx)), getClass(test.Upper.Type(ctx))
-	if common := getComparisonType(lowerClass, upperClass); getClass(operand.Type(ctx)).isString() && !getClass(common).isString() {
-		operand = coerceComparedOperand(ctx, operand, common)
+	getOwnClass := func(operand sql.Expression) class { return getClass(operand.Type(ctx)) }
+	operand := exposeDigits(test.Val)
+	lower := getComparisonType(getOwnClass(operand), getOwnClass(test.Lower))
+	upper := getComparisonType(getOwnClass(operand), getOwnClass(test.Upper))
+	if !lower.Equals(upper) && (!IsNumeric(lower) || !IsNumeric(upper)) {
+		operand = coerceComparedOperand(ctx, operand, getComparisonType(getClass(lower), getClass(upper)))
 	}
 	return expression.NewAnd(getAligned(ctx, expression.NewGreaterThanOrEqual(operand, exposeDigits(test.Lower))),
 		getAligned(ctx, expression.NewLessThanOrEqual(operand, exposeDigits(test.Upper))))

@@ -40,7 +40,7 @@ func (c *Conversion) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if err != nil || evaluated == nil {
 		return nil, err
 	}
-	return convertValue(ctx, evaluated, c.Expression.Type(ctx), c.Target)
+	return convertValue(ctx, evaluated, getValueType(ctx, c.Expression), c.Target)
 }
 
 // Coerce returns operand with the type target.
@@ -48,7 +48,9 @@ func Coerce(ctx *sql.Context, operand sql.Expression, target sql.Type) sql.Expre
 	if source := operand.Type(ctx); getClass(source) == classOther || source.Equals(target) && getScale(source) == getScale(target) {
 		return operand
 	}
-	if getClass(target).isNumber() {
+	if types.IsGeometry(target) {
+		return ValidateGeometry(operand, target)
+	} else if getClass(target).isNumber() {
 		operand = readHexadecimal(operand)
 	}
 	return &Conversion{operand, target}
@@ -84,7 +86,7 @@ func CoerceToNumber(ctx *sql.Context, operand sql.Expression) sql.Expression {
 		return Coerce(ctx, operand, types.Uint64)
 	case getClass(source).isTemporal() && getScale(source) > 0:
 		return Coerce(ctx, operand, newDecimalType(getScale(source)))
-	case getClass(source).isTemporal(), getClass(source) == classInteger:
+	case getClass(source).isTemporal(), getClass(source) == classInteger, hasLabels(source):
 		return Coerce(ctx, operand, types.Int64)
 	default:
 		return Coerce(ctx, operand, types.Float64)

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
@@ -25,19 +27,21 @@ var dateFunctions = map[string]*definition{
 	"last_day":   newCalendarFunction(types.Date, func(date time.Time) any { return getLastDay(date.Year(), date.Month()) }),
 	"weekofyear": newCalendarFunction(types.Int64, func(date time.Time) any { return int64(findYearWeek(date, isoWeekMode) % 100) }),
 
-	"date":          {parameters: "r", compute: returnArgument, getType: returnType(types.Date)},
-	"week":          {parameters: "di", isAdded: true, optionalCount: 1, compute: computeWeek, getType: returnType(types.Int64)},
-	"yearweek":      {parameters: "di", isAdded: true, optionalCount: 1, compute: computeWeek, getType: returnType(types.Int64)},
-	"datediff":      {parameters: "d", compute: computeDateDifference},
-	"timestampdiff": {parameters: "sd", compute: computeUnitDifference},
-	"to_seconds":    {parameters: "d", isAdded: true, compute: computeSecondNumber, getType: returnType(types.Int64)},
-	"from_days":     {parameters: "i", compute: computeNumberedDay, getType: returnType(types.Date)},
-	"makedate":      {parameters: "ii", isAdded: true, compute: computeDayOfYear, getType: returnType(types.Date)},
-	"period_add":    {parameters: "ii", isAdded: true, compute: computePeriodSum, getType: returnType(types.Int64)},
-	"period_diff":   {parameters: "ii", isAdded: true, compute: computePeriodDifference, getType: returnType(types.Int64)},
-	"date_format":   {parameters: "ds", compute: computeDateFormat},
-	"str_to_date":   {parameters: "ss", isAdded: true, compute: computeParsedDate, getType: getParsedType},
-	"convert_tz":    {parameters: "ds", compute: computeZoneConversion, getType: getDatetimeType},
+	"date":           {parameters: "r", compute: returnArgument, getType: returnType(types.Date)},
+	"week":           {parameters: "di", isAdded: true, optionalCount: 1, nullableIndex: 1, compute: computeWeek, getType: returnType(types.Int64)},
+	"yearweek":       {parameters: "di", isAdded: true, optionalCount: 1, nullableIndex: 1, compute: computeWeek, getType: returnType(types.Int64)},
+	"datediff":       {parameters: "d", compute: computeDateDifference},
+	"timestampdiff":  {parameters: "sd", compute: computeUnitDifference},
+	"to_seconds":     {parameters: "d", isAdded: true, compute: computeSecondNumber, getType: returnType(types.Int64)},
+	"from_days":      {parameters: "i", compute: computeNumberedDay, getType: returnType(types.Date)},
+	"makedate":       {parameters: "ii", isAdded: true, compute: computeDayOfYear, getType: returnType(types.Date)},
+	"period_add":     {parameters: "ii", isAdded: true, compute: computePeriodSum, getType: returnType(types.Int64)},
+	"period_diff":    {parameters: "ii", isAdded: true, compute: computePeriodDifference, getType: returnType(types.Int64)},
+	"date_format":    {parameters: "ds", compute: computeDateFormat},
+	"str_to_date":    {parameters: "ss", isAdded: true, compute: computeParsedDate, getType: getParsedType},
+	"unix_timestamp": {parameters: "p"},
+	"from_unixtime":  {parameters: "ns", isAdded: true, optionalCount: 1, compute: computeUnixDate, getType: getUnixDateType},
+	"convert_tz":     {parameters: "ds", compute: computeZoneConversion, getType: getDatetimeType},
 }
 
 const (
@@ -131,7 +135,7 @@ func findYearWeek(date time.Time, mode int) int {
 // computeWeek is WEEK and YEARWEEK.
 func computeWeek(_ *sql.Context, call *correctedCall, arguments []any) (any, error) {
 	date, mode := arguments[0].(time.Time), 0
-	if len(arguments) > 1 {
+	if len(arguments) > 1 && arguments[1] != nil {
 		mode = int(arguments[1].(int64))
 	}
 	if isZeroDate(date) {
@@ -219,6 +223,32 @@ func computePeriodDifference(_ *sql.Context, _ *correctedCall, arguments []any) 
 func computeZoneConversion(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
 	if isZeroDate(arguments[0]) {
 		return nil, nil
+	} else if arguments[0].(time.Time).Unix() < 0 { // as in MySQL, it is not converted
+		return arguments[0], nil
 	}
 	return call.evaluateOriginal(ctx, arguments)
+}
+
+func getUnixDateType(ctx *sql.Context, arguments []sql.Expression) sql.Type {
+	if len(arguments) > 1 {
+		return types.LongText
+	}
+	return getDatetimeType(ctx, arguments)
+}
+
+// computeUnixDate is FROM_UNIXTIME, for which go-mysql-server rounds a fraction of a second.
+func computeUnixDate(ctx *sql.Context, _ *correctedCall, arguments []any) (any, error) {
+	microseconds, err := convertSeconds(arguments[0])
+	if err != nil || microseconds < 0 {
+		return nil, err
+	}
+	original, _ := function.NewFromUnixtime(ctx, expression.NewLiteral(microseconds/1e6, types.Int64)) // fails only on a wrong argument count
+	evaluated, err := original.Eval(ctx, nil)
+	date, ok := evaluated.(time.Time)
+	if date = date.Add(toDuration(microseconds % 1e6)); !ok || date.Year() > maxYear {
+		return nil, err
+	} else if len(arguments) > 1 {
+		return splitDate(date).applyFormat(arguments[1].(string)), nil
+	}
+	return date, nil
 }

@@ -15,16 +15,17 @@ import (
 type definition struct {
 	// parameters has a letter for each argument, and the last letter stands for any further ones: s for a string,
 	// i for a BIGINT, u for a BIGINT UNSIGNED, f for a DOUBLE, n for any number, d for a DATETIME, t for a TIME, r for
-	// the type of the result, and - for no conversion.
+	// the type of the result, b for the operand of a bit operation, p for a DATETIME with the argument's precision,
+	// c for r with an invalid date as zero, x for b if the argument is a number and else s, and - for no conversion.
 	parameters string
 	// compute takes the converted arguments. If one is NULL, so is the result. It is nil if the library's is right.
 	compute computeFunc
 	// getType takes the unconverted arguments. It is nil if the library's type is right.
 	getType typeFunc
 	// isAdded is true if the library lacks the function, or drops an argument. Of its parameters, the last
-	// optionalCount can be omitted.
-	isAdded       bool
-	optionalCount int
+	// optionalCount can be omitted, and the last can be repeated if isVariadic is true.
+	isAdded, isVariadic bool
+	optionalCount       int
 	// nullableIndex, unless it is 0, is the index from which compute accepts NULL arguments.
 	nullableIndex int
 }
@@ -45,12 +46,12 @@ func returnType(result sql.Type) typeFunc {
 
 // namesByParameters lists the functions that need only the conversion of their arguments.
 var namesByParameters = map[string]string{
-	"s": `ascii bit_length char_length character_length crc32 from_base64 length lower ltrim md5 ord quote
+	"s": `ascii bit_length char_length character_length from_base64 length lower ltrim md5 ord
 		rtrim sha1 soundex to_base64 trim unhex upper`,
 	"si": "sha2",
 	"is": "elt",
 	"us": "make_set",
-	"f":  "acos asin atan atan2 cos cot degrees exp ln log log10 log2 power radians sin sqrt tan",
+	"f":  "acos asin atan atan2 cos cot degrees ln log log10 log2 radians sin sqrt tan",
 }
 
 var definitions = map[string]*definition{}
@@ -70,7 +71,7 @@ func init() {
 	for name, defined := range definitions {
 		if defined.isAdded {
 			added = append(added, sql.FunctionN{Name: name, Fn: func(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
-				if omittedCount := len(defined.parameters) - len(arguments); omittedCount < 0 || omittedCount > defined.optionalCount {
+				if omittedCount := len(defined.parameters) - len(arguments); omittedCount < 0 && !defined.isVariadic || omittedCount > defined.optionalCount {
 					return nil, sql.ErrInvalidArgumentNumber.New(name, len(defined.parameters), len(arguments))
 				}
 				return &namedCall{name: name, arguments: arguments}, nil
@@ -140,12 +141,24 @@ var parameterTypes = map[byte]sql.Type{'i': types.Int64, 'u': types.Uint64, 'f':
 
 func (d *definition) convertArgument(ctx *sql.Context, index int, argument sql.Expression, resultType sql.Type) sql.Expression {
 	letter := d.parameters[min(index, len(d.parameters)-1)]
+	if letter == 'x' {
+		if letter = 's'; getClass(argument.Type(ctx)).isNumber() {
+			letter = 'b'
+		}
+	}
 	target := parameterTypes[letter]
 	switch letter {
 	case '-':
 		return argument
-	case 'r':
+	case 'c', 'r':
+		if letter == 'c' && getClass(resultType) == classDate {
+			return coerceComparedOperand(ctx, argument, resultType)
+		}
 		return Coerce(ctx, argument, resultType)
+	case 'b':
+		argument, target = coerceToBits(ctx, argument), types.Uint64
+	case 'p':
+		target = newDatetimeType(getTimePrecision(ctx, argument))
 	case 'n':
 		return KeepDigits(CoerceToNumber(ctx, argument))
 	case 's':
@@ -220,9 +233,16 @@ type namedCall struct {
 	arguments []sql.Expression
 }
 
-func (c *namedCall) FunctionName() string       { return c.name }
-func (c *namedCall) Description() string        { return c.name }
-func (c *namedCall) String() string             { return c.name + expression.Tuple(c.arguments).String() }
+func (c *namedCall) FunctionName() string { return c.name }
+func (c *namedCall) Description() string  { return c.name }
+func (c *namedCall) String() string {
+	texts := make([]string, len(c.arguments))
+	for i, argument := range c.arguments {
+		texts[i] = argument.String()
+	}
+	return c.name + "(" + strings.Join(texts, ",") + ")"
+}
+
 func (c *namedCall) Resolved() bool             { return expression.ExpressionsResolved(c.arguments...) }
 func (c *namedCall) Children() []sql.Expression { return c.arguments }
 

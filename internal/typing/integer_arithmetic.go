@@ -98,3 +98,11 @@ func addIntegers(left, right signedMagnitude) (sum signedMagnitude, carry uint64
 	}
 	return left, carry
 }
+
+// coerceToBits rounds the operand of a bit operation as a DECIMAL.
+func coerceToBits(ctx *sql.Context, operand sql.Expression) sql.Expression {
+	if getClass(operand.Type(ctx)) != classInteger {
+		operand = Coerce(ctx, operand, types.InternalDecimalType)
+	}
+	return Coerce(ctx, operand, types.Uint64)
+}

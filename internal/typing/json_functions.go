@@ -35,3 +35,47 @@ func (s *jsonScalar) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	converted, _, err := s.target.Convert(ctx, found)
 	return converted, err
 }
+
+// boundedDocument is JSON_ARRAY or JSON_OBJECT, which can multiply the size of a document.
+type boundedDocument struct{ sql.Expression }
+
+func newBoundedDocument(ctx *sql.Context, call sql.Expression) sql.Expression {
+	if aligned := alignCall(ctx, call.(sql.FunctionExpression)); aligned != nil {
+		call = aligned
+	}
+	return &boundedDocument{call}
+}
+
+func (d *boundedDocument) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return rebuildWrapper(ctx, d.Expression, children, newBoundedDocument)
+}
+
+func (d *boundedDocument) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	built, err := d.Expression.Eval(ctx, row)
+	if subtractLength(maxBuiltValueLength, built) < 0 {
+		return nil, ErrValueTooLong
+	}
+	return built, err
+}
+
+// subtractLength returns budget less a lower bound of the length of node's text. It stops below zero.
+func subtractLength(budget int, node any) int {
+	if budget < 0 {
+		return budget
+	}
+	switch node := node.(type) {
+	case types.JSONDocument:
+		return subtractLength(budget, node.Val)
+	case string:
+		budget -= len(node)
+	case []any:
+		for _, element := range node {
+			budget = subtractLength(budget, element)
+		}
+	case map[string]any:
+		for name, member := range node {
+			budget = subtractLength(budget-len(name), member)
+		}
+	}
+	return budget - len(", ")
+}

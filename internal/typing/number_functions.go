@@ -22,10 +22,13 @@ var numberFunctions = map[string]*definition{
 	"abs":      {parameters: "n", compute: computeAbsolute, getType: getNumberType},
 	"sign":     {parameters: "f", compute: computeSign},
 	"format":   {parameters: "nis", compute: computeFormat, nullableIndex: localePosition},
-	"bit_count": {parameters: "u", compute: func(_ *sql.Context, _ *correctedCall, arguments []any) (any, error) {
+	"bit_count": {parameters: "b", compute: func(_ *sql.Context, _ *correctedCall, arguments []any) (any, error) {
 		return int32(bits.OnesCount64(arguments[0].(uint64))), nil
 	}},
-	"hex":      {parameters: "-", compute: computeHexadecimal},
+	"hex":      {parameters: "x", compute: computeHexadecimal},
+	"conv":     {parameters: "-i", compute: computeBaseConversion},
+	"exp":      newDoubleFunction(func(numbers []any) float64 { return math.Exp(numbers[0].(float64)) }),
+	"power":    newDoubleFunction(func(numbers []any) float64 { return math.Pow(numbers[0].(float64), numbers[1].(float64)) }),
 	"greatest": newExtremum(1),
 	"least":    newExtremum(-1),
 }
@@ -148,11 +151,46 @@ func computeSign(_ *sql.Context, _ *correctedCall, arguments []any) (any, error)
 	return int8(cmp.Compare(arguments[0].(float64), 0)), nil
 }
 
-func computeHexadecimal(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	source, target := call.arguments[0].Type(ctx), sql.Type(types.LongText)
-	if getClass(source).isNumber() {
-		target = types.Uint64
+func computeHexadecimal(_ *sql.Context, _ *correctedCall, arguments []any) (any, error) {
+	return fmt.Sprintf("%X", arguments[0]), nil
+}
+
+// computeBaseConversion is CONV. A negative base stands for a signed number.
+func computeBaseConversion(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+	const digits = "0123456789abcdefghijklmnopqrstuvwxyz"
+	source := call.arguments[0].Type(ctx)
+	if types.IsBit(source) {
+		source = types.Uint64
 	}
-	converted, err := convertValue(ctx, arguments[0], source, target)
-	return fmt.Sprintf("%X", converted), err
+	text, err := formatText(ctx, arguments[0], source)
+	from, to := getCount(arguments[1]), getCount(arguments[2])
+	fromBase, toBase := max(from, -from), max(to, -to)
+	if min(fromBase, toBase) < 2 || max(fromBase, toBase) > len(digits) || text == "" {
+		return nil, err
+	}
+	text, isNegative := strings.CutPrefix(strings.ToLower(strings.TrimLeft(text, " +")), "-")
+	number, _ := strconv.ParseUint(text[:len(text)-len(strings.TrimLeft(text, digits[:fromBase]))], fromBase, 64) // clamps it
+	if isNegative && from < 0 {
+		number = min(number, -math.MinInt64)
+	} else if from < 0 {
+		number = min(number, math.MaxInt64)
+	}
+	if isNegative {
+		number = -number
+	}
+	if to < 0 {
+		return strings.ToUpper(strconv.FormatInt(int64(number), toBase)), nil
+	}
+	return strings.ToUpper(strconv.FormatUint(number, toBase)), nil
+}
+
+// newDoubleFunction returns a function that fails instead of returning an infinity or NaN.
+func newDoubleFunction(compute func(numbers []any) float64) *definition {
+	return &definition{parameters: "f", compute: func(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+		result := compute(arguments)
+		if math.IsNaN(result) || math.IsInf(result, 0) {
+			return nil, newRangeError(ctx, call)
+		}
+		return result, nil
+	}}
 }

@@ -13,14 +13,19 @@ import (
 	"meshdb/internal/value"
 )
 
-// NewParser returns the parser for the text of any expression that Align will see.
-func NewParser(base sql.Parser) sql.Parser {
+// NewParser returns the parser for the text of a stored expression.
+func NewParser() sql.Parser {
 	return ParseFunc(func(
 		ctx context.Context, query string, delimiter rune, allowsMore bool, options sqlparser.ParserOptions,
 	) (sqlparser.Statement, string, string, error) {
-		statement, parsedText, remainder, err := base.ParseWithOptions(ctx, query, delimiter, allowsMore, options)
-		return RewriteSyntax(statement, correctNode), parsedText, remainder, err
+		statement, parsedText, remainder, err := sql.NewMysqlParser().ParseWithOptions(ctx, query, delimiter, allowsMore, options)
+		return CorrectSyntax(statement), parsedText, remainder, err
 	})
+}
+
+// CorrectSyntax prepares a statement for the plan builder and Align.
+func CorrectSyntax(statement sqlparser.Statement) sqlparser.Statement {
+	return RewriteSyntax(statement, correctNode)
 }
 
 // correctNode corrects what the plan builder would get wrong. The plan's text must keep the meaning of the syntax,
@@ -43,6 +48,10 @@ func correctNode(node any) any {
 		if node.Operator == sqlparser.TildaStr {
 			allBits := sqlparser.NewIntVal(strconv.AppendUint(nil, math.MaxUint64, 10))
 			return &sqlparser.ParenExpr{Expr: &sqlparser.BinaryExpr{Left: node.Expr, Operator: sqlparser.BitXorStr, Right: allBits}}
+		} else if literal, ok := node.Expr.(*sqlparser.SQLVal); ok && literal.Type == sqlparser.HexVal && strings.HasPrefix(node.Operator, "_") {
+			if decoded, err := literal.HexDecode(); err == nil { // the builder would leave it binary under a character set
+				node.Expr = sqlparser.NewStrVal(decoded)
+			}
 		}
 	case *sqlparser.FuncExpr:
 		if (node.Name.EqualString("round") || node.Name.EqualString("truncate")) && len(node.Exprs) > 0 {
@@ -141,4 +150,9 @@ func (w injectedWrapper) String() string { return sqlparser.String(w.operand) }
 
 func (w injectedWrapper) WithResolvedChildren(_ context.Context, children []any) (any, error) {
 	return w.wrap(children[0].(sql.Expression)), nil
+}
+
+// HideSyntax returns syntax with the meaning of operand, which the interpreter of procedures does not visit.
+func HideSyntax(operand sqlparser.Expr) sqlparser.Expr {
+	return injectWrapper(operand, func(built sql.Expression) sql.Expression { return built })
 }

@@ -17,8 +17,8 @@ import (
 // patternFunctions holds the functions of regular expressions. go-mysql-server's count bytes, and have character
 // classes for ASCII only. Its constructors supply the default of each argument but the last, the match type.
 var patternFunctions = map[string]*definition{
-	"regexp_like":    newPositionFunction("s", computePatternTest),
-	"regexp_instr":   newPositionFunction("ssiiis", computePatternPosition),
+	"regexp_like":    newIntegerFunction("s", computePatternTest),
+	"regexp_instr":   newIntegerFunction("ssiiis", computePatternPosition),
 	"regexp_substr":  newTextFunction("ssiis", computePatternSubstring),
 	"regexp_replace": newTextFunction("sssiis", computePatternReplacement),
 }

@@ -2,6 +2,7 @@ package typing
 
 import (
 	"fmt"
+	"hash/crc32"
 	"math"
 	"slices"
 	"strings"
@@ -26,9 +27,10 @@ var stringFunctions = map[string]*definition{
 	"concat":          newTextFunction("s", func(c textCall) (any, error) { return joinTexts(c.arguments, "") }),
 	"concat_ws":       acceptNullFrom(1, newTextFunction("s", func(c textCall) (any, error) { return joinTexts(c.arguments[1:], c.getText(0)) })),
 	"replace":         newTextFunction("s", computeReplacement),
-	"locate":          newPositionFunction("ssi", func(c textCall) (any, error) { return c.locateText(0, 1), nil }),
-	"instr":           newPositionFunction("s", func(c textCall) (any, error) { return c.locateText(1, 0), nil }),
-	"find_in_set":     newPositionFunction("s", computeFindInSet),
+	"crc32":           newIntegerFunction("s", func(c textCall) (any, error) { return int64(crc32.ChecksumIEEE([]byte(c.getText(0)))), nil }),
+	"locate":          newIntegerFunction("ssi", func(c textCall) (any, error) { return c.locateText(0, 1), nil }),
+	"instr":           newIntegerFunction("s", func(c textCall) (any, error) { return c.locateText(1, 0), nil }),
+	"find_in_set":     newIntegerFunction("s", computeFindInSet),
 }
 
 // maxBuiltValueLength bounds a value that a function builds, so that a short statement cannot exhaust the node's
@@ -36,7 +38,7 @@ var stringFunctions = map[string]*definition{
 const maxBuiltValueLength = 64 << 20
 
 // ErrValueTooLong reports a call whose result would exceed maxBuiltValueLength.
-var ErrValueTooLong = fmt.Errorf("the result of a string function exceeds the limit of %d MiB", maxBuiltValueLength>>20)
+var ErrValueTooLong = fmt.Errorf("the result of a string or JSON function exceeds the limit of %d MiB", maxBuiltValueLength>>20)
 
 // textCall is a call with the values of its arguments. Its characters are bytes if its collation is binary.
 type textCall struct {
@@ -75,7 +77,7 @@ func newTextFunction(parameters string, compute func(textCall) (any, error)) *de
 	}
 }
 
-func newPositionFunction(parameters string, compute func(textCall) (any, error)) *definition {
+func newIntegerFunction(parameters string, compute func(textCall) (any, error)) *definition {
 	defined := newTextFunction(parameters, compute)
 	defined.getType = returnType(types.Int64)
 	return defined

@@ -37,11 +37,11 @@ func (parse ParseFunc) ParseOneWithOptions(ctx context.Context, query string, op
 	return statement, len(query) - len(remainder), err
 }
 
-// RewriteSyntax replaces each node of statement, from the leaves up, by its rewrite, which must fit the node's field.
+// RewriteSyntax replaces each node of root, from the leaves up, by its rewrite, which must fit the node's field.
 // It uses reflection, because sqlparser.Walk skips many clauses and cannot replace a node.
-func RewriteSyntax(statement sqlparser.Statement, rewrite func(node any) any) sqlparser.Statement {
-	rewriteField(reflect.ValueOf(&statement).Elem(), rewrite)
-	return statement
+func RewriteSyntax[Node any](root Node, rewrite func(node any) any) Node {
+	rewriteField(reflect.ValueOf(&root).Elem(), rewrite)
+	return root
 }
 
 func rewriteField(field reflect.Value, rewrite func(any) any) {
@@ -61,7 +61,11 @@ func rewriteField(field reflect.Value, rewrite func(any) any) {
 			return
 		}
 		switch node := field.Interface().(type) {
-		case *sqlparser.SQLVal, *sqlparser.ColName, sqlparser.Injectable, sql.Type:
+		case *sqlparser.SQLVal, sqlparser.Injectable, sql.Type:
+		case *sqlparser.ColName:
+			if field.Kind() == reflect.Interface && field.CanSet() { // else it is the target of an assignment
+				field.Set(reflect.ValueOf(rewrite(node)))
+			}
 		default:
 			rewriteField(reflect.Indirect(reflect.ValueOf(node)), rewrite)
 			if rewritten := rewrite(node); field.CanSet() {

@@ -29,7 +29,7 @@ var (
 	longDatePattern      = regexp.MustCompile(`^(\d{4})(\d\d)(\d\d)(?:T?(\d\d)(\d\d)(\d\d)(?:\.(\d*))?)?$`)
 	shortDatePattern     = regexp.MustCompile(`^(\d\d)(\d\d)(\d\d?)(?:T?(\d\d?)(?:(\d\d?)(?:(\d\d?)(?:\.(\d*))?)?)?)?$`)
 	delimitedTimePattern = regexp.MustCompile(`^(?:(\d+)\s+(\d+)|(\d+):(\d+))(?::(\d+))?(?::(\d+))?(?:\.(\d*))?`)
-	compactTimePattern   = regexp.MustCompile(`^(\d+)(?:\.(\d*))?`)
+	compactTimePattern   = regexp.MustCompile(`^(\d*)(\d\d)(\d\d)(?:\.(\d*))?`)
 )
 
 // dateFields is a date as it is written, which need not exist.
@@ -110,8 +110,11 @@ func (f dateFields) toTime() (_ time.Time, exists bool) {
 	return time.Date(f.year, time.Month(nextMonth), 1, 0, 0, 0, -1, time.UTC), false
 }
 
-// hasDateAndTime reports whether text is read as a DATETIME where it could also be a TIME.
-func hasDateAndTime(text string) bool {
+// hasDate reports whether the text of a value is read as a date where it could also be a TIME.
+func hasDate(text string, source sql.Type) bool {
+	if whole, _, _ := strings.Cut(text, "."); getClass(source).isNumber() {
+		return len(whole) >= len("YYYYMMDD") && len(whole) <= len("YYYYMMDDhhmmss") && whole[0] != '-'
+	}
 	fields, isDate := parseDate(text)
 	return isDate && fields.hasTime && len(text) >= len("YYMMDDhhmmss") && (strings.ContainsAny(text, " T") || !strings.Contains(text, ":"))
 }
@@ -119,17 +122,12 @@ func hasDateAndTime(text string) bool {
 // parseDuration reads a TIME, or the time of day of a DATETIME.
 func parseDuration(text string) (duration time.Duration, ok bool) {
 	text, isNegative := strings.CutPrefix(strings.TrimSpace(text), "-")
-	if hasDateAndTime(text) {
-		fields, _ := parseDate(text)
-		return fields.timeOfDay, true
-	}
 	if match := delimitedTimePattern.FindStringSubmatch(text); match != nil && match[1] != "" {
 		duration, ok = joinDuration(24*parseField(match[1])+parseField(match[2]), parseField(match[5]), parseField(match[6]), match[7])
 	} else if match != nil {
 		duration, ok = joinDuration(parseField(match[3]), parseField(match[4]), parseField(match[5]), match[7])
-	} else if match = compactTimePattern.FindStringSubmatch(text); match != nil {
-		number := parseField(match[1])
-		duration, ok = joinDuration(number/10000, number/100%100, number%100, match[2])
+	} else if match = compactTimePattern.FindStringSubmatch("000" + text); match != nil {
+		duration, ok = joinDuration(parseField(match[1]), parseField(match[2]), parseField(match[3]), match[4])
 	}
 	if isNegative {
 		duration = -duration
@@ -157,13 +155,13 @@ func convertToTemporal(ctx *sql.Context, original any, source, target sql.Type) 
 	if err != nil {
 		return nil, err
 	}
-	if isDuration {
+	if isDuration && !hasDate(text, source) {
 		if duration, ok := parseDuration(text); ok {
 			return fitDuration(ctx, duration, target), nil
 		}
 	} else if fields, ok := readDateFields(text, source); ok {
 		if date, exists := fields.toTime(); exists {
-			return fitDate(date, target), nil
+			return convertToTemporal(ctx, date, source, target)
 		}
 	}
 	ctx.Warn(mysql.ERTruncatedWrongValue, "Incorrect %s value: '%s'", strings.ToLower(target.Type().String()), text)
@@ -204,7 +202,8 @@ func getTimePrecision(ctx *sql.Context, operand sql.Expression) int {
 	return min(getScale(source), maxTimePrecision)
 }
 
-// comparedTime is a string or number that is compared with a date or TIME. It is zero if it cannot be read as one.
+// comparedTime is a string or number that is compared with a date or TIME. If it cannot be read as one it is zero, except
+// that a number is then a NULL TIME.
 type comparedTime struct{ Conversion }
 
 func (c *comparedTime) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
@@ -221,7 +220,8 @@ func (c *comparedTime) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return nil, err
 	}
 	source := c.Expression.Type(ctx)
-	if converted, err := convertValue(ctx, evaluated, source, c.Target); converted != nil || err != nil {
+	if converted, err := convertValue(ctx, evaluated, source, c.Target); converted != nil || err != nil ||
+		getClass(c.Target) == classTime && getClass(source).isNumber() {
 		return converted, err
 	} else if getClass(c.Target) == classTime {
 		return types.Timespan(0), nil

@@ -93,7 +93,7 @@ func fitShifted(ctx *sql.Context, shifted any, target sql.Type) (any, error) {
 }
 
 func computeSeconds(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	return call.fitExactResult(ctx, apd.New(getDuration(arguments[0]).Microseconds(), -maxTimePrecision))
+	return call.fitExactResult(ctx, apd.New(getDuration(arguments[0]).Truncate(getResolution(call.resultType)).Microseconds(), -maxTimePrecision))
 }
 
 // maxMicroseconds exceeds the distance between any two dates. Sums of a few cannot overflow.
@@ -140,7 +140,7 @@ func (c *correctedCall) readDateOrTime(ctx *sql.Context, arguments []any, index 
 	source, target := c.arguments[index].Type(ctx), sql.Type(types.Time)
 	if getClass(source) == classDate {
 		target = types.DatetimeMaxPrecision
-	} else if text, err := formatText(ctx, arguments[index], source); err == nil && hasDateAndTime(text) {
+	} else if text, err := formatText(ctx, arguments[index], source); err == nil && hasDate(text, source) {
 		target = types.DatetimeMaxPrecision
 	}
 	return convertValue(ctx, arguments[index], source, target)

@@ -112,7 +112,6 @@ func (l numberLimits) attachTo(sqlType sql.Type) sql.Type {
 
 // ResolveNumberType makes go-mysql-server keep the UNSIGNED and the digits of declared, if it has any.
 func ResolveNumberType(declared *sqlparser.ColumnType) {
-	declared.Unsigned = declared.Unsigned || declared.Zerofill
 	if !declared.Unsigned && declared.Scale == nil {
 		return
 	}

@@ -16,6 +16,7 @@ import (
 var (
 	firstSeed   = flag.Uint64("seed", 1, "the first seed of the differential tests")
 	seedCount   = flag.Uint64("seeds", 3, "the number of seeds of each differential test")
+	formName    = flag.String("form", "", "run only the nested and typed forms whose name contains this")
 	reportCount = flag.Int("reports", 3, "the number of differences to print for each form of statement")
 )
 
@@ -191,5 +192,38 @@ func TestRandomQueriesOverConflictsMatchFullScans(t *testing.T) {
 		require.Equal(f.t, "check; foreign_key; unique", pair.tested.queryText("SELECT DISTINCT kind FROM mesh_conflicts ORDER BY 1"))
 		pair.compareQueries(g, database)
 		pair.tested.execute("DROP DATABASE " + database)
+	})
+}
+
+// isKnownRefusal recognizes the errors with which MariaDB refuses some valid references from a nested HAVING, and meshdb
+// the comparison of a date with a constant that is none.
+func isKnownRefusal(reference, tested outcome) bool {
+	return reference.err != nil && slices.Contains([]string{"error 1052", "error 1111", "error 1247"}, reference.lines[0]) ||
+		tested.err != nil && tested.lines[0] == "error 1525"
+}
+
+func TestRandomNestingAndOperandTypesMatchMariaDB(t *testing.T) {
+	f := newFixture(t)
+	server, results := f.startMariaDB(), newComparison(t)
+	f.forEachSeed(func(f *fixture, seed uint64, database string) {
+		pair := sessionPair{results, seed, f.connect(server, database), f.connect(f.clinic, database)}
+		// Each of these rewrites gives MariaDB wrong rows for some nested query.
+		pair.reference.execute("SET NAMES utf8mb4 COLLATE utf8mb4_nopad_bin", "SET optimizer_switch = 'derived_merge=off,semijoin=off,exists_to_in=off,"+
+			"condition_pushdown_for_derived=off,condition_pushdown_from_having=off,split_materialized=off,derived_with_keys=off'")
+		for _, side := range []*session{pair.reference, pair.tested} {
+			g := newGenerator(seed)
+			side.execute(slices.Concat(g.generateNestedSchema(side == pair.tested), g.generateOperandSchema(side == pair.tested))...)
+			defer side.execute("DROP DATABASE " + database)
+		}
+		for index, form := range slices.Concat(nestedForms, listOperandForms()) {
+			g := newGenerator(seed<<8 + uint64(index))
+			for range queriesPerForm {
+				if query := form.generate(g); strings.Contains(form.name, *formName) {
+					if expected, actual := pair.reference.getOutcome(query), pair.tested.getOutcome(query); !isKnownRefusal(expected, actual) {
+						pair.record(form.name, seed, query, describeDifference(expected, actual))
+					}
+				}
+			}
+		}
 	})
 }

@@ -62,3 +62,22 @@ func TestReportsMatchMariaDB(t *testing.T) {
 	statements := strings.Split(strings.TrimSuffix(string(script), ";\n"), ";\n")
 	requireSameOutcomes(f.connect(f.startMariaDB(), "main"), f.connect(f.clinic, "main"), statements, false)
 }
+
+func TestPreparedStatementsHaveTheWholeGrammar(t *testing.T) {
+	f := newFixture(t)
+	prepared := statement{text: "SELECT n, COUNT(*) FROM (SELECT 1 AS n UNION SELECT 2) t WHERE n > ALL (SELECT ?) GROUP BY n WITH ROLLUP", arguments: []any{1}}
+	require.Equal(t, []string{"2|1", "NULL|1"}, f.connect(f.clinic, "main").getOutcome(prepared).lines)
+}
+
+func TestRefusalsNameTheirCause(t *testing.T) {
+	f := newFixture(t)
+	clinic := f.connect(f.clinic, "main")
+	clinic.requireError("CREATE FUNCTION twice(n INT) RETURNS INT DETERMINISTIC RETURN 2 * n", 1235, "stored function")
+	clinic.requireError("CREATE TABLE t (code INT(5) ZEROFILL)", 1235, "ZEROFILL")
+	clinic.requireError("SELECT @n := 1", 1235, ":=")
+	clinic.requireError("SELECT CURDATE() > '2024-13-01'", 1525, "2024-13-01")
+	clinic.requireError("SELECT JSON_ARRAY(s, JSON_OBJECT('k', s)) FROM (SELECT REPEAT('x', 34000000) AS s) t", 1301, "64 MiB")
+	refusal := clinic.getOutcome(statement{text: "CREATE TABLE t (name VARCHAR(3) COLLATE big5_bin)"}).err
+	require.ErrorContains(t, refusal, "big5")
+	require.NotContains(t, strings.ToLower(refusal.Error()), "dolthub")
+}

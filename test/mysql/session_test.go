@@ -77,7 +77,9 @@ type statement struct {
 	text      string
 	arguments []any // of a prepared statement
 	isWrite   bool
-	isOrdered bool
+	// changedTable, if it is set, has its rows added to the outcome of a write, which is then rolled back.
+	changedTable string
+	isOrdered    bool
 	// picksRepresentative is true if the server can return any one of several values that a collation makes equal.
 	picksRepresentative bool
 }
@@ -113,7 +115,13 @@ func (s *session) getOutcome(generated statement) outcome {
 }
 
 func (s *session) runStatement(generated statement) ([]string, error) {
-	if generated.isWrite {
+	if table := generated.changedTable; table != "" {
+		s.execute("BEGIN")
+		defer s.execute("ROLLBACK")
+		generated.changedTable = ""
+		lines, err := s.runStatement(generated)
+		return append(lines, s.getOutcome(statement{text: "SELECT * FROM " + table}).lines...), err
+	} else if generated.isWrite {
 		result, err := s.connection.ExecContext(s.ctx, generated.text, generated.arguments...)
 		if err != nil {
 			return nil, err

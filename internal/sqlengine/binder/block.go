@@ -192,7 +192,7 @@ func (b *block) completeOutputs(outputs []sql.Expression) []sql.Expression {
 	}
 	b.computed = b.computed.Union(listed)
 	for _, pending := range slices.Concat(b.selected, b.conditions, b.sortKeys) {
-		for _, column := range b.listColumns(pending) {
+		for _, column := range ListColumns(b.ctx, pending) {
 			if id := column.Id(); !listed.Contains(id) && (b.computed.Contains(id) || b.isInputColumn(column)) {
 				listed.Add(id)
 				outputs = append(outputs, column)

@@ -1,8 +1,10 @@
 package binder
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -146,6 +148,7 @@ func hideClauses(query *sqlparser.Select) {
 	if len(query.QueryOpts.DistinctOn) > 0 {
 		return
 	}
+	nameOuterColumns(query)
 	var operands operandList
 	var groupKeys sqlparser.OrderBy
 	hidden := clauses{isDistinct: query.QueryOpts.Distinct}
@@ -168,6 +171,28 @@ func hideClauses(query *sqlparser.Select) {
 	}
 	query.GroupBy, query.Having, query.OrderBy, query.Window = nil, nil, nil, nil
 	query.QueryOpts.Distinct, query.QueryOpts.DistinctOn = true, sqlparser.Exprs{typing.InjectCall("clauses", hidden.WithChildren, operands...)}
+}
+
+// nameOuterColumns gives an alias to each selected column of an enclosing query. A name in the hidden clauses that finds
+// it can then be told from a qualified reference, and resolved to a column of FROM instead.
+func nameOuterColumns(query *sqlparser.Select) {
+	isOwn := map[string]bool{"": true}
+	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+		table, isTable := node.(*sqlparser.AliasedTableExpr)
+		if isTable {
+			name, _ := table.Expr.(sqlparser.TableName)
+			isOwn[strings.ToLower(cmp.Or(table.As.String(), name.Name.String()))] = true
+		}
+		_, isSubquery := node.(*sqlparser.Subquery)
+		return !isTable && !isSubquery, nil
+	}, query.From)
+	for _, selected := range query.SelectExprs {
+		if aliased, ok := selected.(*sqlparser.AliasedExpr); ok && aliased.As.IsEmpty() {
+			if column, isColumn := aliased.Expr.(*sqlparser.ColName); isColumn && !isOwn[strings.ToLower(column.Qualifier.Name.String())] {
+				aliased.As = column.Name
+			}
+		}
+	}
 }
 
 // findClauses returns the clauses and the filtered FROM of the query whose select list is node, or nil.

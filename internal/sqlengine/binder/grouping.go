@@ -44,7 +44,7 @@ func (b *block) addGrouping() {
 
 // ownsNestedCall reports whether an aggregate in a subquery reads columns of this query, and none of a query inside it.
 func (b *block) ownsNestedCall(call *aggregateCall, isOuter func(sql.ColumnId) bool) (isOwned bool) {
-	for _, column := range b.listColumns(call) {
+	for _, column := range ListColumns(b.ctx, call) {
 		if !isOuter(column.Id()) {
 			return false
 		}
@@ -77,10 +77,10 @@ func (b *block) addRollupColumns(outputs *[]sql.Expression) {
 func (b *block) checkConditionColumns() {
 	for _, condition := range b.conditions {
 		visible := slices.Clone(b.selected)
-		for _, column := range b.listColumns(expression.Tuple(b.groupKeys)) {
+		for _, column := range ListColumns(b.ctx, expression.Tuple(b.groupKeys)) {
 			visible = append(visible, column)
 		}
-		for _, column := range b.listColumns(condition) {
+		for _, column := range ListColumns(b.ctx, condition) {
 			if b.isInputColumn(column) && findEquivalent(visible, column) < 0 {
 				b.recordError(sql.ErrUnknownColumn.New(column.Name(), "having clause"))
 			}

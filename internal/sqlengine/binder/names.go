@@ -101,7 +101,7 @@ func (b *block) resolveAlias(name string, isPreferred func(column sql.Expression
 	}
 	for _, column := range b.columns {
 		if strings.EqualFold(column.field.Name(), name) && isPreferred(column.field) {
-			if field, isField := b.selected[index].(*expression.GetField); isField && strings.EqualFold(field.Name(), name) {
+			if field, isField := b.selected[index].(*expression.GetField); isField && b.isInputColumn(field) && strings.EqualFold(field.Name(), name) {
 				return field // which several tables can have
 			}
 			return column.field

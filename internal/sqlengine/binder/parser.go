@@ -25,11 +25,14 @@ import (
 var Parse typing.ParseFunc = func(
 	ctx context.Context, query string, delimiter rune, allowsMore bool, options sqlparser.ParserOptions,
 ) (sqlparser.Statement, string, string, error) {
-	statement, parsedText, remainder, err := typing.NewParser(syntax.Parse).ParseWithOptions(ctx, query, delimiter, allowsMore, options)
+	statement, parsedText, remainder, err := syntax.Parse(ctx, query, delimiter, allowsMore, options)
 	if err != nil {
 		return nil, parsedText, remainder, err
 	}
-	return typing.RewriteSyntax(statement, rewriteNode), parsedText, remainder, nil
+	if definition, ok := statement.(*sqlparser.DDL); ok && definition.ProcedureSpec != nil && definition.ProcedureSpec.Body != nil {
+		exposeVariables(definition.ProcedureSpec)
+	}
+	return typing.RewriteSyntax(typing.CorrectSyntax(statement), rewriteNode), parsedText, remainder, nil
 }
 
 // rewriteNode must accept its own result, because a node can have two parents.

@@ -47,7 +47,7 @@ func (b *statementBuilder) replaceInQuery(
 	recording := func(candidate sql.Expression, isOuter func(sql.ColumnId) bool) sql.Expression {
 		replaced := replace(candidate, isOuter)
 		if field, isField := candidate.(*expression.GetField); replaced != nil {
-			for _, column := range b.listColumns(replaced) {
+			for _, column := range ListColumns(b.ctx, replaced) {
 				newCorrelated.Add(column.Id())
 			}
 		} else if isField && correlated.Contains(field.Id()) {
@@ -67,9 +67,9 @@ func (b *statementBuilder) replaceInQuery(
 	return query, newCorrelated
 }
 
-// listColumns returns the references of root to the columns of its own and the enclosing queries.
-func (b *statementBuilder) listColumns(root sql.Expression) (columns []*expression.GetField) {
-	b.replaceExpressions(root, func(candidate sql.Expression, isOuter func(sql.ColumnId) bool) sql.Expression {
+// ListColumns returns the references of root to the columns of its own and the enclosing queries.
+func ListColumns(ctx *sql.Context, root sql.Expression) (columns []*expression.GetField) {
+	(&statementBuilder{ctx: ctx}).replaceExpressions(root, func(candidate sql.Expression, isOuter func(sql.ColumnId) bool) sql.Expression {
 		if field, ok := candidate.(*expression.GetField); ok && (isOuter == nil || isOuter(field.Id())) {
 			columns = append(columns, field)
 		}
@@ -171,4 +171,12 @@ func listInputColumns(ctx *sql.Context, input sql.Node) (columns []inputColumn) 
 		}
 	}
 	return columns
+}
+
+// ListTableColumns returns a reference to each column of table.
+func ListTableColumns(ctx *sql.Context, table plan.TableIdNode) (fields []sql.Expression) {
+	for _, column := range listInputColumns(ctx, table) {
+		fields = append(fields, column.field)
+	}
+	return fields
 }

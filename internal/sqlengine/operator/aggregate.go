@@ -45,8 +45,11 @@ func newBuffer(ctx *sql.Context, selected sql.Expression) (sql.AggregationBuffer
 		return newDistinctCount(ctx, selected.Children()), nil
 	case *aggregation.GroupConcat:
 		return newConcatenation(ctx, selected), nil
-	case *aggregation.JsonArray, *aggregation.JSONObjectAgg:
+	case *aggregation.JSONObjectAgg:
 		return newRetainingBuffer(ctx, selected)
+	case *aggregation.JsonArray:
+		buffer, err := newRetainingBuffer(ctx, selected)
+		return jsonArrayBuffer{buffer}, err
 	case *aggregation.Min:
 		if labelType := selected.Child.Type(ctx); types.IsEnum(labelType) || types.IsSet(labelType) {
 			return newEnumExtremum(ctx, labelType, aggregation.NewMin(typing.CoerceToText(ctx, selected.Child)))
@@ -145,4 +148,15 @@ func (orderedJSON) Children() []sql.Expression { return nil }
 
 func (o orderedJSON) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
 	return o, nil
+}
+
+// jsonArrayBuffer is JSON_ARRAYAGG, which is NULL for no rows.
+type jsonArrayBuffer struct{ sql.AggregationBuffer }
+
+func (b jsonArrayBuffer) Eval(ctx *sql.Context) (any, error) {
+	array, err := b.AggregationBuffer.Eval(ctx)
+	if document, ok := array.(types.JSONDocument); ok && len(document.Val.([]any)) == 0 {
+		return nil, err
+	}
+	return array, err
 }

@@ -63,9 +63,6 @@ func Build(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, outerRo
 			return nil, nil
 		}
 		return buildRetainingNode(ctx, builder, node, outerRow)
-	case retainedInput:
-		input, err := builder.Build(ctx, node.Node, outerRow)
-		return RetainRows(input), err
 	default:
 		return backend.OpenScan(ctx, node, outerRow)
 	}

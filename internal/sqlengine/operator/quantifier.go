@@ -51,7 +51,7 @@ func (q *quantifiedComparison) Eval(ctx *sql.Context, row sql.Row) (any, error) 
 		return q.isAll, err
 	}
 	if q.operand == nil {
-		q.operand, q.element = typing.CoerceCompared(ctx, q.LeftChild, expression.NewGetField(0, q.RightChild.Type(ctx), "", true))
+		q.operand, q.element = typing.CoerceSubqueryColumn(ctx, q.LeftChild, q.RightChild.(*plan.Subquery), 0)
 	}
 	if len(q.values) != len(values) || &q.values[0] != &values[0] {
 		if err := q.findExtremes(ctx, values); err != nil {

@@ -27,9 +27,6 @@ func (r *retainedRows) Close(ctx *sql.Context) error {
 	return r.RowIter.Close(ctx)
 }
 
-// retainedInput is the child of a node whose iterator, one of go-mysql-server's, can retain all of its input.
-type retainedInput struct{ sql.Node }
-
 // buildRetainingNode has go-mysql-server build a node whose iterator retains the rows that it returns.
 func buildRetainingNode(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, outerRow sql.Row) (sql.RowIter, error) {
 	budget := getBudget(ctx)

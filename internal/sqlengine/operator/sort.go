@@ -43,13 +43,6 @@ func newSorting(ctx *sql.Context, conditions sql.SortConditions, limit int) *sor
 }
 
 func buildTopN(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.TopN, outerRow sql.Row) (sql.RowIter, error) {
-	if _, isRetained := node.Child.(retainedInput); isRetained {
-		return nil, nil
-	} else if node.CalcFoundRows {
-		delegated := *node
-		delegated.Child = retainedInput{node.Child}
-		return builder.Build(ctx, &delegated, outerRow)
-	}
 	limit, err := iters.GetInt64Value(ctx, node.Limit)
 	if err != nil {
 		return nil, err

@@ -58,6 +58,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			), batch.Rules)
 			// It moves a condition out of NOT EXISTS without seeing that an outer join can make it NULL.
 			removeRule(batch, "hoistOutOfScopeFilters")
+			removeRule(batch, "replaceSubqueries") // it drops the IDs of columns, which are then confused by name
 			wrapRule(batch, "unnestInSubqueries", extendToDelete)
 			insertRuleBefore(batch, "unnestInSubqueries", unnestInsertSource)
 		case "once-after":
@@ -71,11 +72,12 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			wrapRule(batch, "optimizeJoins", hideOuterConditions)
 			wrapRule(batch, "optimizeJoins", protectJoins)
 			wrapRule(batch, "optimizeJoins", planForLimit)
-			wrapRule(batch, "applyIndexesFromOuterScope", func(analyzer.RuleFunc) analyzer.RuleFunc { return indexCorrelatedKeys })
-			wrapRule(batch, "replaceAgg", func(analyzer.RuleFunc) analyzer.RuleFunc { return readKeyExtrema })
+			replaceRule(batch, "applyIndexesFromOuterScope", indexCorrelatedKeys)
+			replaceRule(batch, "replaceAgg", readKeyExtrema)
 			wrapRule(batch, "replaceIdxSort", protectSorts)
 			wrapRule(batch, "replaceIdxSort", removeRemainingSorts)
 			wrapRule(batch, "replaceIdxSort", allowTableScans)
+			wrapRule(batch, "insertTopNNodes", protectFoundRows)
 			batch.Rules = append(batch.Rules, newRules(narrowSystemScans, skipDuplicateRows)...)
 		}
 	}
@@ -98,6 +100,10 @@ func wrapRule(batch *analyzer.Batch, name string, wrap func(analyzer.RuleFunc) a
 	batch.Rules = slices.Clone(batch.Rules) // every analyzer shares the original
 	rule := &batch.Rules[findRule(batch.Rules, name)]
 	rule.Apply = wrap(rule.Apply)
+}
+
+func replaceRule(batch *analyzer.Batch, name string, apply analyzer.RuleFunc) {
+	wrapRule(batch, name, func(analyzer.RuleFunc) analyzer.RuleFunc { return apply })
 }
 
 func removeRule(batch *analyzer.Batch, name string) {

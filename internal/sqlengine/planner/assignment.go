@@ -82,8 +82,9 @@ func (c *rangeCheck) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return nil, sql.ErrInvalidValue.New(text, c.columnType)
 	}
 	roundingType, isRounding := c.columnType.(sql.RoundingNumberType)
-	if !isRounding { // a DECIMAL, whose own conversion checks the range
-		return assigned, nil
+	if !isRounding { // its own conversion checks the range
+		converted, _, err := c.columnType.Convert(ctx, assigned)
+		return converted, err
 	}
 	converted, inRange, err := roundingType.ConvertRound(ctx, assigned)
 	switch {
@@ -139,7 +140,7 @@ func convertSourceColumns(ctx *sql.Context, insert *plan.InsertInto, project *pl
 	values, isValues := project.Child.(*plan.Values)
 	for position, projection := range projections {
 		if declared, isDefault := projection.(*sql.ColumnDefaultValue); isDefault && !declared.IsLiteral() { // added after alignOperands
-			aligned, defaultIdentity, err := transform.Expr(ctx, declared, typing.Align)
+			aligned, defaultIdentity, err := transform.Expr(ctx, declared, alignDefault)
 			if err != nil {
 				return nil, identity, err
 			}
@@ -203,4 +204,12 @@ func getImplicitDefault(ctx *sql.Context, projection sql.Expression, column *sql
 		return nil
 	}
 	return expression.NewLiteral(column.Type.Zero(), column.Type)
+}
+
+// alignDefault also gives a default the values that the other columns will store, instead of those that were written.
+func alignDefault(ctx *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	if field, ok := part.(*expression.GetField); ok && (typing.IsNumeric(field.Type(ctx)) || types.IsTime(field.Type(ctx))) {
+		return &rangeCheck{field, field.Type(ctx)}, transform.NewTree, nil
+	}
+	return typing.Align(ctx, part)
 }

@@ -79,6 +79,19 @@ func protectCounts(replaceCount analyzer.RuleFunc) analyzer.RuleFunc {
 		if isUnsafe {
 			return root, transform.SameTree, nil
 		}
-		return replaceCount(ctx, a, root, scope, selector, flags)
+		replaced, identity, err := replaceCount(ctx, a, root, scope, selector, flags)
+		if err != nil || identity == transform.SameTree {
+			return replaced, identity, err
+		}
+		// The rule adds an alias that refers to itself, which overflows the stack when a condition reaches it.
+		replaced, _, err = transform.Node(ctx, replaced, func(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+			if project, isProject := node.(*plan.Project); isProject {
+				if count, isCount := project.Child.(*plan.TableCountLookup); isCount {
+					return plan.NewProject(ctx, []sql.Expression{operator.RemoveAlias(project.Projections[0])}, count), transform.NewTree, nil
+				}
+			}
+			return node, transform.SameTree, nil
+		})
+		return replaced, identity, err
 	}
 }

@@ -98,8 +98,8 @@ func (t *widenedSubqueryTest) coerceColumns(ctx *sql.Context) error {
 			return backend.NewUnsupportedError("a subquery of several columns before IN", "use EXISTS")
 		}
 	}
-	for i, pair := range pairs {
-		operand, element := typing.CoerceCompared(ctx, operands[i], expression.NewGetField(i, pair[1], "", true))
+	for i := range pairs {
+		operand, element := typing.CoerceSubqueryColumn(ctx, operands[i], t.RightChild.(*plan.Subquery), i)
 		t.operands, t.elements = append(t.operands, operand), append(t.elements, element)
 	}
 	return nil

@@ -185,3 +185,15 @@ func protectSorts(replaceSort analyzer.RuleFunc) analyzer.RuleFunc {
 		return replaceSort(ctx, a, root, scope, selector, flags)
 	}
 }
+
+// protectFoundRows keeps the whole sort of a query with SQL_CALC_FOUND_ROWS. The rule that limits it can lose the count.
+func protectFoundRows(limitSort analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
+		if containsNode(root, func(node sql.Node) bool { return isLimit(node) && node.(*plan.Limit).CalcFoundRows }) {
+			return root, transform.SameTree, nil
+		}
+		return limitSort(ctx, a, root, scope, selector, flags)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"meshdb/internal/sqlengine/binder"
 	"meshdb/internal/sqlengine/operator"
 	"meshdb/internal/typing"
 )
@@ -37,7 +38,7 @@ func protectJoin(ctx *sql.Context, position transform.Context) (sql.Node, transf
 	if !ok {
 		return position.Node, transform.SameTree, nil
 	}
-	join = collateSubqueryEqualities(ctx, join)
+	join = exposeSubqueryColumns(ctx, collateSubqueryEqualities(ctx, join))
 	var result sql.Node = join
 	if join.Op.IsSemi() && join.Filter != nil {
 		if conditions := expression.SplitConjunction(ctx, join.Filter); hideRepeatingConditions(ctx, conditions) {
@@ -156,4 +157,36 @@ func replaceHashKeys(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeI
 		entryKey.Tuple, probeKey.Tuple = append(entryKey.Tuple, entry), append(probeKey.Tuple, probe)
 	}
 	return plan.NewHashLookup(ctx, lookup.Child, entryKey, probeKey, lookup.JoinType), transform.NewTree, nil
+}
+
+// dependentCondition is a condition with a correlated subquery, followed by the columns that the subquery reads.
+type dependentCondition struct {
+	sql.Expression
+	columns []sql.Expression
+}
+
+func (c *dependentCondition) Children() []sql.Expression {
+	return append([]sql.Expression{c.Expression}, c.columns...)
+}
+
+func (*dependentCondition) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &dependentCondition{children[0], children[1:]}, nil
+}
+
+// exposeSubqueryColumns shows the join planner which tables the subqueries in the condition of join need. It would
+// evaluate one before those are joined.
+func exposeSubqueryColumns(ctx *sql.Context, join *plan.JoinNode) *plan.JoinNode {
+	conditions := expression.SplitConjunction(ctx, join.Filter)
+	for i, condition := range conditions {
+		if _, isExposed := condition.(*dependentCondition); isExposed || !hasSubquery(ctx, condition) {
+			continue
+		}
+		exposed := &dependentCondition{Expression: condition}
+		for _, column := range binder.ListColumns(ctx, condition) {
+			exposed.columns = append(exposed.columns, column)
+		}
+		conditions[i] = exposed
+		join = join.WithFilter(expression.JoinAnd(conditions...))
+	}
+	return join
 }

@@ -1,16 +1,19 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"meshdb/internal/sqlengine/binder"
 	"meshdb/internal/sqlengine/operator"
 	"meshdb/internal/typing"
 )
@@ -23,11 +26,19 @@ func alignOperands(
 	if plan.IsDDLNode(root) { // its expressions are stored as text
 		return root, transform.SameTree, nil
 	}
-	return aligner{}.alignNodes(ctx, root)
+	return aligner{map[sql.ColumnId]sql.Type{}, map[sql.ColumnId]sql.TableId{}}.alignNodes(ctx, root)
 }
 
 // aligner holds the types of the computed columns that it has aligned.
-type aligner map[sql.ColumnId]sql.Type
+type aligner struct {
+	types map[sql.ColumnId]sql.Type
+	// tables has the ID of the table of each column of a derived table.
+	tables map[sql.ColumnId]sql.TableId
+}
+
+// firstDerivedID is above the IDs that the plan builder gives to tables. It can give one to two uses of a common table
+// expression.
+const firstDerivedID = 1 << 12
 
 func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
@@ -72,7 +83,8 @@ func (a aligner) alignDerivedTable(ctx *sql.Context, derived *plan.SubqueryAlias
 	columns, outputs, mapping := derived.Child.Schema(ctx), listOutputs(ctx, derived.Child), map[sql.ColumnId]sql.Expression{}
 	for i, column := range columns {
 		id := firstID + sql.ColumnId(i)
-		if a[id] = column.Type; len(outputs) != len(columns) || columns.IndexOfColName(column.Name) != i || strings.Contains(column.Name, ".") {
+		a.tables[id] = firstDerivedID + sql.TableId(firstID)
+		if a.types[id] = column.Type; len(outputs) != len(columns) || columns.IndexOfColName(column.Name) != i || strings.Contains(column.Name, ".") {
 			continue
 		} else if alias, isAlias := outputs[i].(*expression.Alias); isAlias && alias.Id() != 0 {
 			mapping[id] = expression.NewGetField(int(alias.Id()), column.Type, column.Name, true)
@@ -80,13 +92,10 @@ func (a aligner) alignDerivedTable(ctx *sql.Context, derived *plan.SubqueryAlias
 			mapping[id] = field
 		}
 	}
-	if len(mapping) < len(columns) {
-		if inner, isNested := derived.Child.(*plan.SubqueryAlias); isNested { // the analyzer would merge the two into an empty mapping
-			derived = derived.WithChild(plan.NewProject(ctx, expression.SchemaToGetFields(columns, inner.Columns()), inner))
-		}
+	if len(mapping) < len(columns) || !canInlineAliases(ctx, derived.Child) {
 		mapping = nil
 	}
-	return derived.WithScopeMapping(mapping)
+	return derived.WithScopeMapping(mapping).WithId(a.tables[firstID])
 }
 
 // listOutputs returns the expressions of the columns of query, or nil if a condition on them cannot reach its tables.
@@ -98,7 +107,7 @@ func listOutputs(ctx *sql.Context, query sql.Node) []sql.Expression {
 		return listOutputs(ctx, query.Children()[0])
 	case *plan.SubqueryAlias:
 		if query.ScopeMapping != nil {
-			return expression.SchemaToGetFields(query.Schema(ctx), query.Columns())
+			return binder.ListTableColumns(ctx, query)
 		}
 	}
 	return nil
@@ -119,11 +128,11 @@ func (a aligner) alignProjections(ctx *sql.Context, projector sql.Node) (sql.Nod
 		}
 		if alias, isAlias := original.(*expression.Alias); isAlias {
 			copied := *alias // WithChildren would drop the ID
-			copied.Child, aligned, a[alias.Id()] = aligned, &copied, collated
+			copied.Child, aligned, a.types[alias.Id()] = aligned, &copied, collated
 		}
 		projections[i], identity = aligned, identity && ownIdentity
 	}
-	if delete(a, 0); identity == transform.SameTree {
+	if delete(a.types, 0); identity == transform.SameTree {
 		return projector, identity, nil
 	}
 	aligned, err := projector.(sql.Expressioner).WithExpressions(ctx, projections...)
@@ -154,11 +163,15 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 	var aligned sql.Expression
 	switch original := original.(type) {
 	case *expression.GetField:
-		if fieldType := a[original.Id()]; fieldType != nil && !fieldType.Equals(original.Type(ctx)) {
-			aligned = typing.RetypeField(ctx, original, fieldType)
+		fieldType, table := a.types[original.Id()], cmp.Or(a.tables[original.Id()], original.TableId())
+		if fieldType != nil && (!fieldType.Equals(original.Type(ctx)) || table != original.TableId()) {
+			aligned = expression.NewGetFieldWithTable(original.Index(), int(table), fieldType, original.Database(), original.Table(), original.Name(),
+				original.IsNullable(ctx)).WithId(original.Id())
 		}
 	case *plan.Subquery:
 		return rewriteSubquery(ctx, original, a.alignNodes)
+	case *plan.ExistsSubquery:
+		aligned = cacheExistenceTest(ctx, original)
 	case *plan.InSubquery:
 		aligned = alignSubqueryTest(ctx, original)
 	default:
@@ -168,4 +181,20 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 		return original, transform.SameTree, nil
 	}
 	return aligned, transform.NewTree, nil
+}
+
+// canInlineAliases reports whether the analyzer can replace the aliases of query by their expressions in a condition. It
+// would evaluate RAND() twice, and leaves a constant's alias in a condition that it moves into a derived table.
+func canInlineAliases(ctx *sql.Context, query sql.Node) (canInline bool) {
+	canInline = true
+	transform.InspectExpressions(ctx, query, func(_ *sql.Context, inspected sql.Expression) bool {
+		switch inspected := inspected.(type) {
+		case *function.Rand, *function.UUIDFunc:
+			canInline = false
+		case *expression.Alias:
+			canInline = canInline && (readsInput(inspected) || !containsNode(query, sql.IsOpaque))
+		}
+		return canInline
+	})
+	return canInline
 }

@@ -2,13 +2,16 @@ package planner
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"meshdb/internal/sqlengine/binder"
 	"meshdb/internal/typing"
 )
 
@@ -52,7 +55,7 @@ func keepSubqueries(
 		}
 		if isComputedKey(condition, filter.Child) && scope.IsEmpty() || summarizesRows(getTestedSubquery(condition)) ||
 			isProbeOfFewRows(ctx, condition, filter) || hasEmptyPart(ctx, getTestedSubquery(condition)) ||
-			isCorrelatedInside(ctx, getTestedSubquery(condition)) {
+			isCorrelatedInside(ctx, getTestedSubquery(condition)) || hasComputedResult(ctx, getTestedSubquery(condition)) {
 			return &typing.OpaqueCondition{Expression: condition}
 		}
 		if !comparesWithScalarSubquery(condition) {
@@ -153,18 +156,44 @@ func wrapSummary(ctx *sql.Context, condition sql.Expression, filter *plan.Filter
 // firstUnboundID is above the ID of each table and column of a statement of any practical size.
 const firstUnboundID = 1 << 15
 
-// isCorrelatedInside reports whether subquery, which can be nil, can refer to an outer row in another place than its own
-// WHERE. A join would take only that as its condition. The analyzer moves parts of WHERE into derived tables.
+// isCorrelatedInside reports whether subquery, which can be nil, is correlated in any way but by its own WHERE. A join
+// would take only that as its condition, and its planning can loop without one. The analyzer moves parts of WHERE into
+// derived tables.
 func isCorrelatedInside(ctx *sql.Context, subquery *plan.Subquery) bool {
-	return subquery != nil && !subquery.Correlated().Empty() && containsNode(subquery.Query, func(node sql.Node) bool {
-		join, isJoin := node.(*plan.JoinNode)
-		if !isJoin || join.Filter == nil {
-			return sql.IsOpaque(node)
-		}
-		return transform.InspectExpr(ctx, join.Filter, func(ctx *sql.Context, inspected sql.Expression) bool {
-			field, isField := inspected.(*expression.GetField)
-			_, isSubquery := inspected.(*plan.Subquery)
-			return isSubquery || isField && subquery.Correlated().Contains(field.Id())
+	if subquery == nil || subquery.Correlated().Empty() {
+		return false
+	}
+	hasCondition := false
+	return containsNode(subquery.Query, func(node sql.Node) bool {
+		holder, ok := node.(sql.Expressioner)
+		isCorrelated := ok && slices.ContainsFunc(binder.ListColumns(ctx, expression.Tuple(holder.Expressions())), func(column *expression.GetField) bool {
+			return subquery.Correlated().Contains(column.Id())
 		})
-	})
+		_, isFilter := node.(*plan.Filter)
+		hasCondition = hasCondition || isCorrelated && isFilter
+		return isCorrelated && !isFilter || sql.IsOpaque(node)
+	}) || !hasCondition
+}
+
+// cacheExistenceTest makes an uncorrelated EXISTS a scalar subquery, which runs once, and returns nil for any other.
+// go-mysql-server would run it for each row, or make it a join whose planning can loop forever.
+func cacheExistenceTest(ctx *sql.Context, test *plan.ExistsSubquery) sql.Expression {
+	if !test.Query.Correlated().Empty() {
+		return nil
+	}
+	one := expression.NewLiteral(int64(1), types.Int64)
+	return expression.NewNot(expression.NewIsNull(test.Query.WithQuery(plan.NewProject(ctx, []sql.Expression{one}, plan.NewLimit(one, test.Query.Query)))))
+}
+
+// hasComputedResult reports whether subquery, which can be nil, is uncorrelated and selects anything but columns. The
+// condition of a join would compute that again, from columns that the subquery does not return.
+func hasComputedResult(ctx *sql.Context, subquery *plan.Subquery) bool {
+	if subquery == nil || !subquery.Correlated().Empty() {
+		return false
+	}
+	query := subquery.Query
+	if limit, ok := query.(*plan.Limit); ok {
+		query = limit.Child
+	}
+	return slices.ContainsFunc(listOutputs(ctx, query), func(output sql.Expression) bool { return getProjectedColumn(output) == nil })
 }

@@ -1,6 +1,7 @@
 package syntax
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
@@ -10,6 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/dolthub/vitess/go/vt/vterrors"
 
+	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/typing"
 )
 
@@ -34,36 +36,67 @@ var (
 	definerPattern    = regexp.MustCompile(`(?i)\b(definer\s*=\s*current_user\b(?:\s*\(\s*\))?)[\s*/!\d]*(?:sql|view|trigger|procedure|event)\b`)
 	unitPattern       = regexp.MustCompile(`(?i)\b(year_month|day_hour|(?:day|hour)_minute|(?:day|hour|minute|second)_(?:micro)?second)\b`)
 	extractionPattern = regexp.MustCompile(`(?i)\bextract\s*\(\s*\w+`)
-	markerPattern     = regexp.MustCompile(`[-+]![-+]|\pL0\pL`)
+	markerPattern     = regexp.MustCompile(`[-+]![-+~]|\pL0\pL`)
 )
 
 // Parse is MySQL's parser with the limits, of which it reports an exceeded one as a *mysql.SQLError. It extends the
-// library's by ANY, SOME, ALL, WITH ROLLUP, DEFINER=CURRENT_USER and INTERVAL units of
-// several fields.
+// library's by ANY, SOME, ALL, WITH ROLLUP, DEFINER=CURRENT_USER, INTERVAL units of several fields,
+// and the types of temporal literals.
 var Parse typing.ParseFunc = func(
 	ctx context.Context, query string, delimiter rune, allowsMore bool, options sqlparser.ParserOptions,
 ) (sqlparser.Statement, string, string, error) {
 	statement, parsedText, remainder, err := parseWithinLimits(ctx, query, delimiter, allowsMore, options)
-	if _, isSyntaxError := vterrors.AsSyntaxError(err); !isSyntaxError {
+	_, isSyntaxError := vterrors.AsSyntaxError(err)
+	if !isSyntaxError && (err != nil || !canHaveTemporalLiteral(parsedText)) {
 		return statement, parsedText, remainder, err
 	}
 	query = sql.RemoveSpaceAndDelimiter(query, delimiter)
-	if statement, parsedText, remainder, err = parseWithinLimits(ctx, substituteSyntax(query), delimiter, allowsMore, options); err != nil {
-		firstErr := err
-		query = quoteNames(query)
-		if statement, parsedText, remainder, err = parseWithinLimits(ctx, substituteSyntax(query), delimiter, allowsMore, options); err != nil {
-			return nil, query, "", firstErr
+	for attempt, text := range []string{query, quoteNames(query)} {
+		extended, head, tail, extendedErr := parseWithinLimits(ctx, substituteSyntax(text), delimiter, allowsMore, options)
+		if extendedErr == nil {
+			return typing.RewriteSyntax(extended, func(node any) any { return restoreNode(node, text) }), text[:len(head)], text[len(text)-len(tail):], nil
+		} else if attempt == 0 && isSyntaxError {
+			err = cmp.Or(findRefusal(query), extendedErr)
 		}
 	}
-	typing.RewriteSyntax(statement, func(node any) any {
-		if selected, ok := node.(*sqlparser.AliasedExpr); ok && markerPattern.MatchString(selected.InputExpression) {
-			selected.InputExpression = strings.TrimSpace(query[selected.StartParsePos:selected.EndParsePos])
-		} else if interval, ok := node.(*sqlparser.IntervalExpr); ok {
-			interval.Unit = strings.Replace(interval.Unit, unitMarker, "_", 1)
+	return statement, parsedText, remainder, err
+}
+
+// restoreNode replaces the markers that have an equivalent in vitess's tree. text is the statement without them.
+func restoreNode(node any, text string) any {
+	switch node := node.(type) {
+	case *sqlparser.AliasedExpr:
+		if markerPattern.MatchString(node.InputExpression) {
+			node.InputExpression = strings.TrimSpace(text[node.StartParsePos:node.EndParsePos])
 		}
-		return node
-	})
-	return statement, query[:len(parsedText)], query[len(query)-len(remainder):], nil
+	case *sqlparser.IntervalExpr:
+		node.Unit = strings.Replace(node.Unit, unitMarker, "_", 1)
+	case *sqlparser.UnaryExpr:
+		return restoreTemporalLiteral(node)
+	}
+	return node
+}
+
+// refusals names the features that vitess reports as syntax errors.
+var refusals = []struct {
+	pattern              *regexp.Regexp
+	feature, alternative string
+}{
+	{
+		regexp.MustCompile(`(?i)^[\s/*!\d]*(create|alter|drop)\s+(or\s+replace\s+)?(definer\s*=\s*\S+\s+)?function\b`),
+		"a stored function", "use a view, a procedure, or the expression itself",
+	},
+	{regexp.MustCompile(`(?is)\bselect\b.*@\w+\s*:=`), "an assignment with := inside a query", "use a window function, or SELECT ... INTO"},
+}
+
+// findRefusal returns nil unless query, which has a syntax error, uses one of refusals.
+func findRefusal(query string) error {
+	for _, refusal := range refusals {
+		if refusal.pattern.MatchString(maskQuotations(query)) {
+			return backend.NewUnsupportedError(refusal.feature, refusal.alternative)
+		}
+	}
+	return nil
 }
 
 // substituteSyntax returns text of the length of query that has the same meaning to Parse, and that vitess accepts.
@@ -82,6 +115,7 @@ func substituteSyntax(query string) string {
 		return AnyMarker
 	})
 	substitute(rollupPattern, func(string) string { return "," + RollupMarker + "NULL" })
+	substitute(temporalPattern, func(name string) string { return temporalMarkers[strings.ToLower(name)] })
 	substitute(definerPattern, func(string) string { return "" }) // it is the default
 	masked = extractionPattern.ReplaceAllStringFunc(masked, func(call string) string { return strings.Repeat(" ", len(call)) })
 	substitute(unitPattern, func(unit string) string { return strings.Replace(unit, "_", unitMarker, 1) })

@@ -26,6 +26,7 @@ const errorStackOverrun = 1436
 
 var (
 	errTooDeep    = mysql.NewSQLError(errorStackOverrun, "", "the statement exceeds the limit of %d nested operators, functions and queries", maxDepth)
+	errZerofill   = backend.NewUnsupportedError("ZEROFILL", "declare the column UNSIGNED, and pad its value with LPAD")
 	errLockOption = backend.NewUnsupportedError("SKIP LOCKED or NOWAIT",
 		"FOR UPDATE never waits, and detects a race at COMMIT; use it alone, and retry the transaction after error 1213")
 )
@@ -38,7 +39,7 @@ func CheckJoinedTableCount(tableCount int) error {
 	return nil
 }
 
-// checkTree balances the long chains of tree, and refuses it if it is still too large or has a lock option that would
+// checkTree balances the long chains of tree, and refuses it if it is still too large or has an option that would
 // have no effect. It uses reflection because sqlparser.Walk skips many clauses.
 func checkTree(tree sqlparser.Statement) error {
 	return (&treeChecker{expansionCounts: map[string]int{}}).checkValue(reflect.ValueOf(tree), 0)
@@ -77,6 +78,10 @@ func (c *treeChecker) checkNode(pointer reflect.Value, depth int) (err error) {
 	switch node := pointer.Interface().(type) {
 	case *sqlparser.SQLVal, *sqlparser.ColName, *sqlparser.With: // checkDefinitions has visited a With
 		return nil
+	case *sqlparser.ColumnDefinition:
+		if node.Type.Zerofill {
+			return errZerofill
+		}
 	case *sqlparser.Lock:
 		if strings.HasSuffix(node.Type, " skip locked") || strings.HasSuffix(node.Type, " nowait") {
 			return errLockOption

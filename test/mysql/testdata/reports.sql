@@ -19,6 +19,10 @@ SELECT ward_id FROM stays GROUP BY ward_id HAVING SUM((SELECT COUNT(*) FROM ward
 SELECT id, (SELECT w.beds + COUNT(*) FROM stays WHERE ward_id = w.id) FROM wards w;
 SELECT id FROM wards o WHERE NOT EXISTS (SELECT 1 FROM (SELECT id FROM wards ORDER BY beds LIMIT 1) w WHERE w.id = o.id);
 SELECT id FROM wards o WHERE NOT EXISTS (SELECT 1 FROM (SELECT id, ROW_NUMBER() OVER (ORDER BY beds) r FROM wards) w WHERE w.id = o.id AND w.r = 1);
+SELECT (SELECT w.id FROM stays GROUP BY fee HAVING MIN(id) = 2) FROM wards w;
+SELECT * FROM (SELECT COUNT(*) AS n FROM wards) d WHERE n < 9;
+SELECT id FROM wards WHERE id IN (SELECT fee - 4 FROM stays WHERE id < 3);
+SELECT id FROM wards o WHERE EXISTS (SELECT o.beds FROM wards JOIN stays ON ward_id = wards.id);
 
 -- Ordinary reports.
 SELECT w.id, SUM(s.fee), COUNT(s.id) FROM wards w JOIN stays s ON s.ward_id = w.id GROUP BY w.id HAVING COUNT(s.id) > 1;
@@ -38,12 +42,33 @@ SELECT REGEXP_INSTR('Åse-Marie', 'M'), 'Åse' REGEXP '^[[:alpha:]]', 'Åse' REG
 SELECT ~beds, CONCAT('[', REPEAT('x', -4), ']'), DATE_FORMAT(FROM_DAYS(88), '%Y') FROM wards;
 SELECT ADDTIME('2024-02-28 23:00:00', '1 1:30:00'), SUBTIME('10:00', '0:00:01.5'), SEC_TO_TIME(-90061.5), MAKEDATE(24, 60), MAKETIME(100, 2, 3);
 SELECT PERIOD_DIFF(202402, 9912), PERIOD_ADD(202411, 3), TO_SECONDS('2024-02-29 00:00:01'), UTC_DATE = DATE(UTC_TIMESTAMP()), UTC_TIME() = TIME(UTC_TIMESTAMP());
+SELECT DATE '2024-02-29' + 0, TIME '10:00' + 0, TIMESTAMP '2024-2-9 1:2:3.5', 'date ''x', DATE '2024-2-29' = '2024-02-29', LENGTH(NOW(3)), UPPER(_utf8mb4 X'72');
+SELECT JSON_ARRAYAGG(beds) FROM wards WHERE id = 9;
+SELECT POW(-8, 0.5);
+SELECT SQL_CALC_FOUND_ROWS code FROM wards GROUP BY code ORDER BY 1 LIMIT 1;
+SELECT FOUND_ROWS();
+CREATE TABLE stamps (seen DATETIME, began DATE DEFAULT DATE '2024-02-29', note VARCHAR(40) DEFAULT (CONCAT(seen)));
+INSERT INTO stamps (seen) VALUES ('2024-1-1 10:00:00.2');
+SELECT * FROM stamps;
 CREATE DATABASE second;
 CREATE TABLE second.plan (id INT PRIMARY KEY, shared VARCHAR(20) DEFAULT 'open', began DATE, beds INT NOT NULL);
 SHOW COLUMNS FROM second.plan LIKE 'shared';
 SET sql_mode = '';
 INSERT INTO second.plan (id, began) VALUES (1, '0000-00-00'), (2, '');
 SELECT *, began = '', TIMESTAMPDIFF(YEAR, began, '2026-01-01'), DATE_FORMAT(began, '%Y-%m-%d'), YEAR(began), DAYNAME(began) FROM second.plan;
+
+-- Variables of procedures.
+CREATE PROCEDURE set_beds(id INT, beds INT) UPDATE wards SET beds = beds WHERE wards.id = id;
+CALL set_beds(1, 11);
+SELECT * FROM wards;
+CREATE PROCEDURE count_stays(low INT, high INT)
+SELECT code, SUM(CASE WHEN beds > low THEN 1 END) FROM wards JOIN stays ON ward_id = wards.id AND fee > low
+WHERE beds BETWEEN low AND high AND began < '2024-01-01' + INTERVAL low DAY GROUP BY code HAVING COUNT(*) >= low ORDER BY code LIMIT high;
+CALL count_stays(1, 30);
+CREATE PROCEDURE add_stays() BEGIN DECLARE rate DECIMAL(5,2) DEFAULT 1.10; DECLARE first_day DATE DEFAULT '2024-02-28'; DECLARE i INT DEFAULT 0; WHILE i BETWEEN 0 AND 2
+DO INSERT INTO stays VALUES (10 + i DIV 2, 3, rate * 30, first_day + INTERVAL i DAY) ON DUPLICATE KEY UPDATE fee = fee + i; SET i = CASE i WHEN 9 THEN 0 ELSE i + 1
+END; END WHILE; SELECT CONCAT(rate * 3), first_day + 0, i; END;
+CALL add_stays();
 
 -- Writes.
 UPDATE wards o SET beds = 0 WHERE NOT EXISTS (SELECT 1 FROM (SELECT id FROM wards ORDER BY id LIMIT 1) w WHERE w.id = o.id);
