@@ -18,7 +18,7 @@ const (
 	backfillOrder = math.MaxUint64
 	// Arrived history is stored once it has backfillBatchBytes or has waited for backfillDelay, which bounds the loss in a crash.
 	// Each batch rewrites the rows that it changes. Only the bytes above a batch reduce the link's credit.
-	backfillBatchBytes = 32 << 20
+	backfillBatchBytes = 24 << 20
 	backfillDelay      = 2 * time.Second
 	// abandonmentDelay is how long a node waits for another peer to connect before it gives up commits that its peers have pruned.
 	abandonmentDelay = 20 * time.Second

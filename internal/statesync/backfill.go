@@ -63,7 +63,9 @@ func (r *Replica) runBackfillJob(ctx context.Context, segments []*commit.Segment
 		if err := j.admitSegments(segments[:count]); err != nil {
 			return nil, err
 		}
-		segments = segments[count:]
+		if segments = segments[count:]; len(segments) > 0 {
+			j.ClaimResources()
+		}
 	}
 	if err := j.rebuildRowHistory(); err != nil {
 		return nil, err

@@ -25,7 +25,7 @@ func (j *MergeJob) applyLocalOperations(local *localCommit, spilled *kv.Spill) e
 			return err
 		}
 	}
-	j.claimResources()
+	j.ClaimResources()
 	j.Pool.Size = min(j.Pool.Size, maxLargeCommitWorkerCount)
 	tasks, err := derive.PlanOperations(j.Pool, j.Result.After.Catalog, commits)
 	if err != nil {

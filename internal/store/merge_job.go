@@ -117,13 +117,13 @@ func (j *MergeJob) ApplySchema(records []schema.Record) error {
 // applyOperations adds the effect of the row operations of commits, or fails with derive.ErrRowsExceedMemory.
 func (j *MergeJob) applyOperations(commits []*commit.Commit) error {
 	if derive.CountOperations(commits) >= minLargeOperationCount {
-		j.claimResources()
+		j.ClaimResources()
 	}
 	return j.Result.Add(derive.ApplyCommits(j.Pool, j.Result.After, commits, derive.StepSize(j.Store.options.StepBytes).GetMaxFoldedRowBytes()))
 }
 
-// claimResources marks the job as large until it is closed.
-func (j *MergeJob) claimResources() {
+// ClaimResources marks the job as large until it is closed.
+func (j *MergeJob) ClaimResources() {
 	if j.releaseResources == nil {
 		j.releaseResources = j.Store.database.ClaimResources()
 	}
