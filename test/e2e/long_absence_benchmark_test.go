@@ -117,16 +117,18 @@ func (r *absenceRun) runFirstCopy() {
 	r.finishHistory(laptop, start)
 }
 
-// runInterrupted kills both nodes four times, each after 25 MB, and then continues from another server.
+// runInterrupted kills both nodes four times, each after 15 MB, and then continues from another server.
 func (r *absenceRun) runInterrupted() {
 	laptop, standby := startFixtureCopy(r, r.nodes, r.fixture, "laptop", "laptop"), startFixtureCopy(r, r.nodes, r.fixture, "server", "standby")
+	_, err := standby.GetClient().SyncWith(r.Context(), r.server.SyncAddress)
+	require.NoError(r, err)
 	var cutBytes int64
 	start := time.Now()
 	for range 4 {
 		proxy, err := link.Listen(standby.SyncAddress, link.Conditions{BitsPerSecond: 20e6})
 		require.NoError(r, err)
 		require.NoError(r, errors.Join(laptop.Kill(), laptop.Start(r.Context(), cluster.ServeOptions{Peers: []string{proxy.GetAddress()}})))
-		r.waitForStatus(laptop, func(status api.Status) bool { return status.BytesReceived > 25e6 })
+		r.waitForStatus(laptop, func(status api.Status) bool { return status.BytesReceived > 15e6 })
 		require.NoError(r, errors.Join(laptop.Kill(), standby.Kill(), proxy.Close()))
 		_, byteCount := proxy.CountBytes()
 		cutBytes += byteCount
@@ -134,8 +136,9 @@ func (r *absenceRun) runInterrupted() {
 	}
 	r.ReportMetric(float64(cutBytes)/1e6, "interrupted-MB")
 	r.syncRows(laptop)
+	r.reportProgress("rows", start)
 	r.finishHistory(laptop, start)
-	_, err := laptop.RunCommand(r.Context(), "verify")
+	_, err = laptop.RunCommand(r.Context(), "verify")
 	require.NoError(r, err)
 }
 
