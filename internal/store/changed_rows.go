@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -135,12 +136,18 @@ func (v *View) listChangedRows(ctx context.Context, ranges []causal.Range) *rowL
 func (v *View) selectLightSuffixes(ranges []causal.Range) (suffixes []causal.Range) {
 	remainingWeight := v.getMaxListedRowCount() / 2
 	for _, suffix := range ranges {
-		for count := min(suffix.Last-suffix.First+1, uint64(remainingWeight)); count > 0; count /= 2 {
-			suffix.First = suffix.Last - count + 1
-			if extent, err := v.MeasureRanges([]causal.Range{suffix}); err == nil && extent.Weight <= remainingWeight/4 {
-				suffixes, remainingWeight = append(suffixes, suffix), remainingWeight-extent.Weight
-				break
+		longest, longestWeight := causal.Range{}, 0
+		sort.Search(int(min(suffix.Last-suffix.First+1, uint64(remainingWeight))), func(index int) bool {
+			suffix.First = suffix.Last - uint64(index)
+			extent, err := v.MeasureRanges([]causal.Range{suffix})
+			if err != nil || extent.Weight > remainingWeight/4 {
+				return true
 			}
+			longest, longestWeight = suffix, extent.Weight
+			return false
+		})
+		if longest.First > 0 {
+			suffixes, remainingWeight = append(suffixes, longest), remainingWeight-longestWeight
 		}
 	}
 	return suffixes

@@ -23,10 +23,8 @@ func TestFewChangedRowsAreKnownAfterTheirCommitsArePruned(t *testing.T) {
 			server.CollectAll()
 			require.Zero(t, server.GetTotalCounts().Histories)
 		}
-		server.Write(func(w *storetest.Writer) {
-			w.Remove("queue", id)
-			w.Update("queue", 1000+id, "position", 0)
-		})
+		server.Write(func(w *storetest.Writer) { w.Remove("queue", id) })
+		server.Write(func(w *storetest.Writer) { w.Update("queue", 1000+id, "position", 0) })
 		storetest.Sync(server, peer)
 	}
 	view := server.AcquireView()
