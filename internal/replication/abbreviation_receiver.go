@@ -27,9 +27,9 @@ func (m *AbbreviationRequest) code(c *coder) {
 }
 
 const (
-	// A response is abbreviated if less than maxAbbreviationRate bytes a second arrive for abbreviationPeriod. One
-	// core abbreviates about as much.
-	maxAbbreviationRate = 1_500_000
+	// A response is abbreviated if less than maxAbbreviationRate bytes a second arrive for abbreviationPeriod. On
+	// busy machines, abbreviating gained no time at 10 Mbit/s (journal/abbreviated-segments.md).
+	maxAbbreviationRate = 700_000
 	abbreviationPeriod  = 400 * time.Millisecond
 	// It must also have minAbbreviatedDuration left, so that it saves more time than its last expansion takes.
 	minAbbreviatedDuration = 3 * time.Second
