@@ -29,6 +29,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [Storage engine: Pebble, not SQLite](storage-engine.md)
 - [Key encoding](key-encoding.md)
 - [Segment format: bytes per operation](segment-format.md)
+- [Abbreviated segments, and a denser stored segment](abbreviated-segments.md)
 - [Installing a large merge without stopping local writers](merge-installation.md)
 - [Surviving a full disk](disk-full.md)
 - [Telling damage from a torn write, and repairing it](damage-and-repair.md)
