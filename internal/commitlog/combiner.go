@@ -1,81 +1,96 @@
 package commitlog
 
 import (
+	"bytes"
+	"maps"
 	"slices"
-	"sync"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/concurrent"
 	"meshdb/internal/kv"
 )
 
-const (
-	// minBulkWeight is above the weight of the responses that follow live announcements, which wait for no core.
-	minBulkWeight = 512
-	// A returning peer's requests begin and end inside one entry each.
-	maxDecodedEntryCount = 2
-	// maxDecodedEntryWeight excludes the entries that hold a large commit.
-	maxDecodedEntryWeight = 2 * commit.SegmentOperationCount
-)
+// minBulkWeight is above the weight of the responses that follow live announcements, which wait for no core.
+const minBulkWeight = 512
 
 // SegmentCombiner encodes the commits of small or partly selected entries together, which compresses better.
 type SegmentCombiner struct {
-	reader      *Reader
-	selection   RangeSet
-	emit        func(*commit.Segment) error
-	pending     []commit.Commit
-	weight      int
-	releaseCore func() // nil unless the combiner holds a core
+	reader    *Reader
+	selection RangeSet
+	emit      func(*commit.Segment) error
+	pending   []selectedEntry
+	// ranges and weight describe the selected commits of pending.
+	ranges RangeSet
+	weight int
+}
+
+// selectedEntry is either a whole entry, which is not yet decoded, or the selected commits of one.
+type selectedEntry struct {
+	whole   *Entry
+	commits []commit.Commit
 }
 
 // CombineSegments passes to emit the commits in selection of the entries that addEntries adds, in their order.
+// emit must not modify a segment.
 func (r *Reader) CombineSegments(selection RangeSet, emit func(*commit.Segment) error, addEntries func(*SegmentCombiner) error) error {
-	combiner := &SegmentCombiner{reader: r, selection: selection, emit: emit}
-	defer combiner.releaseHeldCore()
+	combiner := &SegmentCombiner{reader: r, selection: selection, emit: emit, ranges: RangeSet{}}
 	if err := addEntries(combiner); err != nil {
 		return err
 	}
 	return combiner.flush()
 }
 
-func (c *SegmentCombiner) releaseHeldCore() {
-	if c.releaseCore != nil {
-		c.releaseCore()
-		c.releaseCore = nil
-	}
-}
-
-// AddEntry adds the selected commits of stored. If isOnlyEntry is set, there is nothing to combine it with.
-func (c *SegmentCombiner) AddEntry(stored *Entry, isOnlyEntry bool) error {
+// AddEntry adds the selected commits of stored.
+func (c *SegmentCombiner) AddEntry(stored *Entry) error {
 	held, err := stored.getRanges()
 	if err != nil || !slices.ContainsFunc(held, c.selection.overlaps) {
 		return err
 	}
-	isWhole := c.selection.containsAll(held)
-	if isWhole && (isOnlyEntry || !stored.isSmall()) {
+	switch {
+	case !c.selection.containsAll(held):
+		if err := c.addSelectedCommits(stored); err != nil {
+			return err
+		}
+	case stored.isSmall():
+		whole := *stored // stored aliases a cursor
+		whole.Segment = commit.Segment{Headers: bytes.Clone(stored.Segment.Headers), Bodies: bytes.Clone(stored.Segment.Bodies)}
+		c.pending, c.weight = append(c.pending, selectedEntry{whole: &whole}), c.weight+stored.Weight
+	default:
+		if err := c.flush(); err != nil {
+			return err
+		}
 		return c.emitStored(stored)
 	}
-	var commits []commit.Commit
-	if isWhole {
-		commits, err = stored.LoadCommits(c.reader.source)
-	} else {
-		commits, err = c.reader.log.decodedEntries.loadCommits(c.reader.source, stored)
-	}
-	if err != nil {
-		return err
-	}
-	for index := range commits {
-		if c.selection.contains(commits[index].Dot) {
-			c.pending, c.weight = append(c.pending, commits[index]), c.weight+commits[index].GetWeight()
-		}
-	}
-	if c.weight >= minBulkWeight && c.releaseCore == nil {
-		c.releaseCore = concurrent.AcquireCore()
-	}
+	c.addSelectedRanges(held)
 	if c.weight < commit.SegmentOperationCount {
 		return nil
 	}
 	return c.flush()
+}
+
+func (c *SegmentCombiner) addSelectedCommits(stored *Entry) error {
+	commits, err := c.reader.log.decodedEntries.loadCommits(c.reader.source, stored)
+	var selected []commit.Commit
+	for index := range commits {
+		if c.selection.contains(commits[index].Dot) {
+			selected = append(selected, commits[index])
+		}
+	}
+	c.pending, c.weight = append(c.pending, selectedEntry{commits: selected}), c.weight+GetWeight(selected)
+	return err
+}
+
+func (c *SegmentCombiner) addSelectedRanges(ranges []causal.Range) {
+	for _, held := range ranges {
+		if selected := c.selection[held.Epoch]; selected.Overlaps(held) {
+			held.First, held.Last = max(held.First, selected.First), min(held.Last, selected.Last)
+			if earlier, hasEarlier := c.ranges[held.Epoch]; hasEarlier {
+				held.First = earlier.First
+			}
+			c.ranges[held.Epoch] = held
+		}
+	}
 }
 
 func (c *SegmentCombiner) emitStored(stored *Entry) error {
@@ -83,55 +98,49 @@ func (c *SegmentCombiner) emitStored(stored *Entry) error {
 	if err != nil {
 		return err
 	}
-	if err := c.flush(); err != nil {
+	return c.emit(segment)
+}
+
+func (c *SegmentCombiner) flush() (err error) {
+	var segment *commit.Segment
+	switch {
+	case len(c.pending) == 0:
+		return nil
+	case len(c.pending) == 1 && c.pending[0].whole != nil:
+		segment, err = c.pending[0].whole.loadSegment(c.reader.source)
+	case c.weight < minBulkWeight:
+		segment, err = c.encodePending()
+	default:
+		segment, err = c.reader.log.combinedSegments.loadSegment(c.getCacheKey(), func() (*commit.Segment, error) {
+			defer concurrent.AcquireCore()()
+			return c.encodePending()
+		})
+	}
+	c.pending, c.ranges, c.weight = nil, RangeSet{}, 0
+	if err != nil {
 		return err
 	}
 	return c.emit(segment)
 }
 
-func (c *SegmentCombiner) flush() error {
-	if len(c.pending) == 0 {
-		return nil
+func (c *SegmentCombiner) getCacheKey() string {
+	ranges := slices.Collect(maps.Values(c.ranges))
+	causal.SortRanges(ranges)
+	var key []byte
+	for _, held := range ranges {
+		key = append(key, kv.EncodeNumbers(uint64(held.Epoch), held.First, held.Last)...)
 	}
-	segment := commit.EncodeSegment(c.pending)
-	c.pending, c.weight = nil, 0
-	c.releaseHeldCore()
-	return c.emit(segment)
+	return string(key)
 }
 
-// decodedEntries caches the last entries of which a peer requested a part. Laptops that left at about the same
-// time, or follow the same announcements, each request a different part of the same few entries.
-type decodedEntries struct {
-	// mutex is held while decoding, so that concurrent requests decode an entry once.
-	mutex   sync.Mutex
-	entries []decodedEntry // least recently used first
-}
-
-type decodedEntry struct {
-	bodyID  uint64 // never reused within a process
-	commits []commit.Commit
-}
-
-// loadCommits is stored.loadCommits, except that the caller must not modify the result.
-func (d *decodedEntries) loadCommits(source kv.State, stored *Entry) (_ []commit.Commit, err error) {
-	if stored.bodyID == 0 || stored.Weight > maxDecodedEntryWeight {
-		return stored.LoadCommits(source)
+func (c *SegmentCombiner) encodePending() (_ *commit.Segment, err error) {
+	parts := make([][]commit.Commit, len(c.pending))
+	for index, selected := range c.pending {
+		if selected.whole == nil {
+			parts[index] = selected.commits
+		} else if parts[index], err = selected.whole.LoadCommits(c.reader.source); err != nil {
+			return nil, err
+		}
 	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	used := decodedEntry{bodyID: stored.bodyID}
-	if index := slices.IndexFunc(d.entries, func(cached decodedEntry) bool { return cached.bodyID == stored.bodyID }); index >= 0 {
-		used = d.entries[index]
-		d.entries = slices.Delete(d.entries, index, index+1)
-	} else if used.commits, err = stored.LoadCommits(source); err != nil {
-		return nil, err
-	}
-	d.entries = append(slices.Delete(d.entries, 0, max(0, len(d.entries)+1-maxDecodedEntryCount)), used)
-	return used.commits, nil
-}
-
-func (d *decodedEntries) clear() {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.entries = nil
+	return commit.EncodeSegment(slices.Concat(parts...)), nil
 }

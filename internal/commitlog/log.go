@@ -6,7 +6,10 @@ import (
 	"errors"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"meshdb/internal/causal"
+	"meshdb/internal/commit"
 	"meshdb/internal/kv"
 )
 
@@ -18,17 +21,19 @@ var ErrPruned = errors.New("commit is no longer retained on this node")
 
 // Log is the log of one database. It is safe for concurrent use.
 type Log struct {
-	database       *kv.DB
-	graph          *causal.Graph // of the durable commit set
-	workerCount    int
-	lastBodyID     atomic.Uint64
-	sealer         logSealer
-	decodedEntries decodedEntries
+	database         *kv.DB
+	graph            *causal.Graph // of the durable commit set
+	workerCount      int
+	lastBodyID       atomic.Uint64
+	sealer           logSealer
+	decodedEntries   decodedEntries
+	combinedSegments combinedSegments
 }
 
 // Open returns the log in database.
 func Open(database *kv.DB, graph *causal.Graph, workerCount int) (*Log, error) {
 	l := &Log{database: database, graph: graph, workerCount: workerCount, sealer: logSealer{wakeup: make(chan struct{}, 1)}}
+	l.combinedSegments.segments, _ = lru.New[string, *commit.Segment](maxCombinedSegmentCount) // fails only for a size below 1
 	lastBodyID, err := loadLastBodyID(database)
 	l.lastBodyID.Store(lastBodyID)
 	return l, err
@@ -50,5 +55,8 @@ func (r *Reader) GetGaps() Gaps { return r.gaps }
 // GetSealRequests returns a channel that is signalled when appended entries could fill a segment.
 func (l *Log) GetSealRequests() <-chan struct{} { return l.sealer.wakeup }
 
-// ReleaseMemory empties the cache of decoded entries.
-func (l *Log) ReleaseMemory() { l.decodedEntries.clear() }
+// ReleaseMemory empties the caches of decoded entries and combined segments.
+func (l *Log) ReleaseMemory() {
+	l.decodedEntries.clear()
+	l.combinedSegments.segments.Purge()
+}

@@ -17,6 +17,7 @@ import (
 // ReadSegments calls visit with segments that hold exactly the commits in ranges, in causal order, until
 // visit returns an error. ranges has at most one range per epoch. Stored segments are passed on without
 // decoding where possible. It fails before the first call if a commit is unknown, pruned or in a gap.
+// visit must not modify a segment.
 func (r *Reader) ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) (err error) {
 	positions, err := r.findPositions(ranges)
 	if err != nil {
@@ -30,7 +31,7 @@ func (r *Reader) ReadSegments(ranges []causal.Range, visit func(*commit.Segment)
 			if err != nil {
 				return err
 			}
-			if err := combiner.AddEntry(&stored, len(positions) == 1); err != nil {
+			if err := combiner.AddEntry(&stored); err != nil {
 				return err
 			}
 		}

@@ -274,7 +274,7 @@ func (e *Exporter) readLogFrame(position exportPosition) (frameEncoder, exportPo
 				next = exportPosition{section: sectionLog, logPosition: logPosition}
 				return errStopScan
 			}
-			return combiner.AddEntry(stored, false)
+			return combiner.AddEntry(stored)
 		})
 		if errors.Is(err, errStopScan) {
 			return nil

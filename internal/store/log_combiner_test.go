@@ -43,3 +43,28 @@ func TestPartsOfEntriesAreReadRepeatedly(t *testing.T) {
 		require.Equal(t, expected, actual)
 	}
 }
+
+func TestRequestsForTheSameCommitsShareOneEncoding(t *testing.T) {
+	clinic, _ := newClinicAndLaptop(t)
+	var written []causal.Dot
+	for range 4 {
+		written = append(written, clinic.Write(func(w *storetest.Writer) {
+			for row := range 300 {
+				w.Insert("patients", 10+row, nil, rand.Text())
+			}
+		}))
+	}
+	view := clinic.AcquireView()
+	defer view.Release()
+	readSegment := func(first, last int) (read *commit.Segment) {
+		expected := []causal.Range{{Epoch: written[0].Epoch, First: written[first].Sequence, Last: written[last].Sequence}}
+		require.NoError(t, view.ReadSegments(expected, func(segment *commit.Segment) error { read = segment; return nil }))
+		actual, err := commit.DecodeRanges(read.Headers)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		return read
+	}
+	for _, bounds := range [][2]int{{0, 3}, {1, 3}, {0, 2}} {
+		require.Same(t, readSegment(bounds[0], bounds[1]), readSegment(bounds[0], bounds[1]))
+	}
+}
