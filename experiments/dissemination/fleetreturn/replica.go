@@ -44,7 +44,7 @@ func (t *segmentTable) encode(commits []*commit.Commit) *logEntry {
 		values[index], entry.weight = *added, entry.weight+int(added.Clock)
 	}
 	bodyBytes := entry.weight * bodyBytesPerOperation
-	t.padding = slices.Grow(t.padding, bodyBytes)
+	t.padding = slices.Grow(append(t.padding[:0], 1), bodyBytes) // a first byte of 0 would mark the segment as abbreviated
 	entry.segment = &commit.Segment{Headers: commit.EncodeHeaders(values), Bodies: t.padding[:bodyBytes]}
 	t.entries[xxhash.Sum64(entry.segment.Headers)] = entry
 	return entry
