@@ -19,7 +19,13 @@ func (m *Machine) selectBatch(selected []*pendingSegment, includesDeferrable boo
 		segment.addTo(added)
 	}
 	isMissing := func(dot causal.Dot) bool { return !m.local.Covers(dot) && !added.Covers(dot) }
+	// A returning laptop merges its backlog without the relayed segments that it claimed later, unless they fill its memory.
+	prefersBacklog, followsBacklog := m.isCatchingUp() && !m.isHoldingEnough(), false
 	for requestIndex, pending := range m.requests {
+		if pending.isBulk && followsBacklog {
+			continue
+		}
+		followsBacklog = followsBacklog || prefersBacklog && !pending.isBulk && pending.hasLargeSegment
 		for _, segment := range pending.segments {
 			if size.IsFull() || m.isolatedCount > 0 && len(selected) > 0 {
 				return selected
@@ -72,42 +78,48 @@ func (m *Machine) scheduleApply() {
 
 // getApplyDeadline returns when the deferrable segments in ready stop waiting for more.
 func (m *Machine) getApplyDeadline(ready []*pendingSegment, urgentCount int) time.Duration {
-	size, deadline := measureSegments(ready), m.now+maxBatchDelay
+	size, deadline := measureSegments(ready), m.now+maxMeanBulkDelay
 	if size.IsFull() || m.isHoldingEnough() {
 		return m.now
 	}
-	var firstBulk *pendingSegment
+	var bulk []*pendingSegment
 	deferrableCount := 0
 	for _, segment := range ready {
 		if !segment.request.isDeferrable() {
 			continue
 		}
 		switch deferrableCount++; {
-		case !segment.request.isBulk && size.isLarge():
+		case segment.request.isBulk:
+			bulk = append(bulk, segment)
+		case size.isLarge():
 			return m.now // the Apply takes the rest of the response as it arrives
-		case !segment.request.isBulk:
+		default:
 			responseAge := segment.arrivedAt - segment.request.sentAt
 			deadline = min(deadline, segment.arrivedAt+min(max(responseAge/batchDelayDivisor, minBatchDelay), maxBatchDelay))
-		case firstBulk == nil || segment.arrivedAt < firstBulk.arrivedAt:
-			firstBulk = segment
 		}
 	}
-	if firstBulk == nil {
+	if len(bulk) == 0 {
 		return deadline
 	}
-	return min(deadline, m.getBulkDeadline(firstBulk.arrivedAt, size.itemBytes, len(ready) > deferrableCount+urgentCount))
+	return min(deadline, m.getBulkDeadline(bulk, len(ready) > deferrableCount+urgentCount))
 }
 
-// getBulkDeadline returns when to merge readyBytes of relayed segments, of which the first arrived at firstArrivedAt.
-// hasDependents means that other commits wait for them.
-func (m *Machine) getBulkDeadline(firstArrivedAt time.Duration, readyBytes int, hasDependents bool) time.Duration {
-	if !slices.ContainsFunc(m.requests, func(pending *request) bool { return pending.isBulk && len(pending.missing) > 0 }) {
+// getBulkDeadline returns when to merge the relayed segments in bulk. hasDependents means that other commits wait for them.
+func (m *Machine) getBulkDeadline(bulk []*pendingSegment, hasDependents bool) time.Duration {
+	readyBytes := measureSegments(bulk).itemBytes
+	// A merge that starts here ends about when the transfer does. That keeps the last merge, which nothing overlaps, short.
+	isNearEnd := readyBytes >= max(minEarlyMergeBytes, earlyMergeFactor*m.fetchingBytes)
+	if isNearEnd || !slices.ContainsFunc(m.requests, func(pending *request) bool { return pending.isBulk && len(pending.missing) > 0 }) {
 		return m.now
 	}
-	deadline := min(firstArrivedAt+maxBatchDelay, max(firstArrivedAt, m.lastRelayProgressAt)+stallTimeout)
-	// Halving what is left keeps the last merge, which nothing overlaps, short.
-	if hasDependents || readyBytes >= m.fetchingBytes {
-		deadline = min(deadline, m.lastBulkApplyAt+bulkIdleFactor*m.lastBulkApplyDuration)
+	firstArrivedAt, meanAge := m.now, 0.0
+	for _, segment := range bulk {
+		firstArrivedAt = min(firstArrivedAt, segment.arrivedAt)
+		meanAge += float64(m.now-segment.arrivedAt) * float64(len(segment.item)) / float64(readyBytes)
+	}
+	deadline := min(m.now+(maxMeanBulkDelay-time.Duration(meanAge)).Truncate(time.Millisecond), max(firstArrivedAt, m.lastRelayProgressAt)+stallTimeout)
+	if hasDependents {
+		deadline = min(deadline, firstArrivedAt+maxBatchDelay, m.lastBulkApplyAt+bulkIdleFactor*m.lastBulkApplyDuration)
 	}
 	return deadline
 }

@@ -99,7 +99,12 @@ const (
 	blockTimeout = 2 * time.Second
 	// A segment of which no neighbour has a missing block for stallTimeout is requested from a log that has it.
 	stallTimeout = time.Second
-	// While more segments are on their way, a merge of bulk data waits for bulkIdleFactor times the last one's duration.
+	// While more segments are on their way, the complete ones are merged when their bytes have waited maxMeanBulkDelay on
+	// average, or are both minEarlyMergeBytes and earlyMergeFactor times the incomplete ones.
+	maxMeanBulkDelay   = 12 * time.Second
+	minEarlyMergeBytes = 4 << 20
+	earlyMergeFactor   = 3
+	// If other commits depend on them, they wait only for bulkIdleFactor times the last bulk merge's duration.
 	bulkIdleFactor = 3
 )
 

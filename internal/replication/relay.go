@@ -147,6 +147,7 @@ func (m *Machine) acceptOffers() {
 		m.unaccepted = m.unaccepted[1:]
 	}
 	getClaimed := func(epoch causal.Epoch) uint64 { return max(m.local[epoch], m.requested[epoch]) }
+	hasPostponed := false
 	for m.mayAcceptOffer {
 		m.mayAcceptOffer = false
 		m.unaccepted = slices.DeleteFunc(m.unaccepted, func(segment *relayedSegment) bool {
@@ -157,12 +158,16 @@ func (m *Machine) acceptOffers() {
 			case slices.ContainsFunc(segment.Ranges, func(held causal.Range) bool { return held.First > getClaimed(held.Epoch)+1 }),
 				slices.ContainsFunc(segment.Dependencies, func(dot causal.Dot) bool { return dot.Sequence > getClaimed(dot.Epoch) }):
 				return false
+			case m.isCatchingUp() && (m.links[0].held == nil || m.links[0].lacksAll(segment.Ranges)):
+				hasPostponed = true // the peer's backlog cannot depend on the segment, and is requested first
+				return false
 			default:
 				m.acceptOffer(segment)
 			}
 			return true
 		})
 	}
+	m.mayAcceptOffer = hasPostponed
 }
 
 func (m *Machine) acceptOffer(segment *relayedSegment) {

@@ -35,10 +35,31 @@ func TestSourceUploadsABacklogAboutOnce(t *testing.T) {
 	f.requireConvergence(totalBytes / bytesPerSecond * time.Second * 5 / 4)
 	require.Less(t, uplinks[1].ByteCount, int64(totalBytes*5/4))
 	require.Less(t, f.countDuplicates(), int64(5*200/50))
-	require.LessOrEqual(t, applyCount, 5)
+	require.LessOrEqual(t, applyCount, 2)
 	for _, server := range f.nodes[1:] {
 		require.Zero(t, server.ReadCount)
 	}
+}
+
+func TestLaptopMergesItsBacklogBeforeItsSiblingsEdits(t *testing.T) {
+	const backlogCommitCount = 150
+	f := newFleet(t, 1, 4)
+	server, laptop := f.nodes[1], f.nodes[2]
+	f.write(0, 100, 20_000)
+	f.write(1, backlogCommitCount, 20_000)
+	f.link(3, 1, sitePath) // the server relays a segment only if a neighbour lacks it
+	f.requireConvergence(time.Minute, 1, 3)
+	var batchSizes []int
+	laptop.OnApply = func(added []*commit.Commit) error { batchSizes = append(batchSizes, len(added)); return nil }
+	server.OnApply = func([]*commit.Commit) error {
+		server.OnApply = nil
+		f.link(2, 1, localPath)
+		f.Run(5 * time.Second)
+		require.Equal(t, []int{backlogCommitCount, 100}, batchSizes)
+		return nil
+	}
+	f.link(0, 1, localPath)
+	f.requireConvergence(time.Minute)
 }
 
 func TestRelayedCommitsAreNotConfirmedBeforeTheyAreDurable(t *testing.T) {

@@ -106,12 +106,14 @@ func (m *Machine) requestOffered(link *Link) {
 }
 
 // isRequestDue spaces the requests on a link whose earlier responses wait for their ancestors. Its later commits would wait
-// too, and take fewer bytes in one response.
+// too, and take fewer bytes in one response. A laptop on a fast link instead answers each announcement as its siblings do, so
+// that their server encodes one response for all.
 func (l *Link) isRequestDue() bool {
 	for len(l.unmerged) > 0 && len(l.unmerged[0].segments) == 0 {
 		l.unmerged = l.unmerged[1:]
 	}
-	return len(l.unmerged) == 0 || l.machine.isDue(l.lastRequestAt+min((l.lastRequestAt-l.unmerged[0].sentAt)/2, maxBatchDelay))
+	return len(l.unmerged) == 0 || l.hasBeenFast && !l.isBetweenServers ||
+		l.machine.isDue(l.lastRequestAt+min((l.lastRequestAt-l.unmerged[0].sentAt)/2, maxBatchDelay))
 }
 
 // addRequest claims ranges, which follow what is held or requested, and depend on nothing else.
