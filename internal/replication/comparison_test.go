@@ -126,6 +126,16 @@ func TestSilentPeerIsDetected(t *testing.T) {
 	require.ErrorIs(t, end.Link.GetError(), replication.ErrTimeout)
 }
 
+func TestProbeAfterSleepDetectsOnlyALostConnection(t *testing.T) {
+	f := newFleet(t, 1, 3)
+	lost, intact := f.link(0, 1, sitePath), f.link(0, 2, sitePath)
+	f.Run(time.Hour)
+	lost.Drop()
+	f.nodes[0].Step(f.nodes[0].Machine.ProbeLinks)
+	require.True(t, f.RunUntil(600*time.Millisecond, func() bool { return !lost.Link.IsResponsive() }))
+	require.False(t, f.RunUntil(time.Minute, func() bool { return !intact.Link.IsResponsive() }))
+}
+
 func TestHolderQueryBypassesTheAnnouncementInterval(t *testing.T) {
 	f := newFleet(t, 1, 3)
 	end := f.link(0, 1, localPath)

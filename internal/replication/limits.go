@@ -141,6 +141,8 @@ const (
 	// only after deadTimeout, because it may be the only one.
 	unresponsiveTimeout = 1250 * time.Millisecond
 	deadTimeout         = 15 * time.Second
+	// A connection seldom survives a sleep, which the driver takes up to a second to notice.
+	unresponsiveTimeoutAfterSleep = 400 * time.Millisecond
 	// heartbeatInterval is the longest that a receiver stays silent. The sender's pings wait behind its data.
 	heartbeatInterval = 500 * time.Millisecond
 

@@ -17,6 +17,8 @@ type liveness struct {
 	pingSentAt                 time.Duration
 	isPingOutstanding          bool
 	isUnresponsive             bool
+	// hasSlept means that nothing has arrived since the computer slept.
+	hasSlept bool
 	// isHeartbeatPending means that bulk data arrived after this side last sent anything.
 	isHeartbeatPending bool
 }
@@ -40,7 +42,7 @@ func (l *Link) observeMessage(message Message) {
 	if l.isUnresponsive {
 		l.machine.output.HasLinkChanged = true
 	}
-	l.lastReceivedAt, l.isPingOutstanding, l.isUnresponsive = l.machine.now, false, false
+	l.lastReceivedAt, l.isPingOutstanding, l.isUnresponsive, l.hasSlept = l.machine.now, false, false, false
 	if _, isData := message.(*Data); isData {
 		l.isHeartbeatPending = true
 	}
@@ -61,13 +63,13 @@ func (l *Link) sendKeepalive() {
 	if l.isHeartbeatPending && m.isDue(l.lastSentAt+heartbeatInterval) {
 		l.send(&Pong{})
 	}
-	if !l.isPingOutstanding && m.isDue(l.lastReceivedAt+l.pingInterval) {
+	if !l.isPingOutstanding && (l.hasSlept || m.isDue(l.lastReceivedAt+l.pingInterval)) {
 		l.send(&Ping{})
 		l.pingSentAt, l.isPingOutstanding = m.now, true
 		if l.IsCompared() && !l.options.IsOneShot && !l.isAwaitingData() {
 			l.pingInterval = min(l.pingInterval*pingIntervalFactor, l.getMaxPingInterval())
 		}
-		m.isDue(m.now + unresponsiveTimeout)
+		m.isDue(m.now + l.getPingTimeout())
 	}
 }
 
@@ -79,12 +81,19 @@ func (l *Link) getMaxPingInterval() time.Duration {
 	return 2 * maxPingInterval
 }
 
+func (l *Link) getPingTimeout() time.Duration {
+	if l.hasSlept {
+		return unresponsiveTimeoutAfterSleep + 2*l.roundTrip
+	}
+	return unresponsiveTimeout + 2*l.roundTrip
+}
+
 func (l *Link) detectFailure() {
 	m := l.machine
 	if !l.isPingOutstanding {
 		return
 	}
-	if !l.isUnresponsive && m.isDue(l.pingSentAt+unresponsiveTimeout+2*l.roundTrip) {
+	if !l.isUnresponsive && m.isDue(l.pingSentAt+l.getPingTimeout()) {
 		l.isUnresponsive, m.output.HasLinkChanged = true, true
 	}
 	if m.isDue(l.pingSentAt + deadTimeout) {
@@ -92,9 +101,9 @@ func (l *Link) detectFailure() {
 	}
 }
 
-// ProbeLinks makes idle links ping soon. The driver calls it when the computer has slept.
+// ProbeLinks makes every link ping at once. The driver calls it when the computer has slept.
 func (m *Machine) ProbeLinks() {
 	for _, link := range m.links {
-		link.pingInterval = minPingInterval
+		link.pingInterval, link.hasSlept = minPingInterval, true
 	}
 }
