@@ -3,6 +3,7 @@ package statesync
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"meshdb/internal/causal"
@@ -28,6 +29,8 @@ const (
 	sampledBlockCount, sampledOperationsPerBlock = 8, 64
 	// maxSampledBlockWeight excludes the blocks that hold a commit too large to decode for an estimate.
 	maxSampledBlockWeight = 8 * commit.SegmentOperationCount
+	// Backlogs that differ by less than one part in similarityDivisor share an estimate.
+	similarityDivisor = 8
 )
 
 // PrefersSnapshot reports whether a peer that lacks the commits in ranges shows their effect sooner from a snapshot. It
@@ -37,7 +40,26 @@ func (r *Replica) PrefersSnapshot(ctx context.Context, ranges []causal.Range) bo
 	defer view.Release()
 	extent, err := view.MeasureRanges(ranges)
 	minWeight := max(minRowsFirstFactor*r.GetOptions().MinDeferredWeight, int(view.GetTotalCounts().Rows)/scannedRowsPerOperation)
-	return err == nil && extent.Weight >= minWeight && isMostlySuperseded(ctx, view, &extent)
+	return err == nil && extent.Weight >= minWeight && r.lastEstimate.isMostlySuperseded(ctx, view, &extent, causal.CountCommits(ranges))
+}
+
+// backlogEstimate caches the last result of isMostlySuperseded, which decodes sampledBlockCount blocks. A clinic's laptops
+// return together, with nearly the same backlog.
+type backlogEstimate struct {
+	mutex           sync.Mutex // held while sampling
+	weight          int
+	viewCommitCount int64
+	result          bool
+}
+
+func (e *backlogEstimate) isMostlySuperseded(ctx context.Context, view *store.View, extent *commitlog.Extent, backlogCommitCount int64) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	viewCommitCount, weightDifference := int64(view.GetCommitCount()), max(extent.Weight-e.weight, e.weight-extent.Weight)
+	if weightDifference >= extent.Weight/similarityDivisor || viewCommitCount-e.viewCommitCount > backlogCommitCount/similarityDivisor {
+		e.weight, e.viewCommitCount, e.result = extent.Weight, viewCommitCount, isMostlySuperseded(ctx, view, extent)
+	}
+	return e.result
 }
 
 // chooseDeferral returns what a snapshot omits of the commits in ranges, which view retains.

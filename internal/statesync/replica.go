@@ -27,6 +27,7 @@ type Replica struct {
 	*store.Store
 	staging       snapshotStaging
 	exports       sharedExports
+	lastEstimate  backlogEstimate
 	needsFullKeys atomic.Bool
 }
 
