@@ -107,7 +107,7 @@ func (m *Machine) getApplyDeadline(ready []*pendingSegment, urgentCount int) tim
 // getBulkDeadline returns when to merge the relayed segments in bulk. hasDependents means that other commits wait for them.
 func (m *Machine) getBulkDeadline(bulk []*pendingSegment, hasDependents bool) time.Duration {
 	readyBytes := measureSegments(bulk).itemBytes
-	// A merge that starts here ends about when the transfer does. That keeps the last merge, which nothing overlaps, short.
+	// A merge that starts here ends before the transfer does. That keeps the last merge, which nothing overlaps, short.
 	isNearEnd := readyBytes >= max(minEarlyMergeBytes, earlyMergeFactor*m.fetchingBytes)
 	if isNearEnd || !slices.ContainsFunc(m.requests, func(pending *request) bool { return pending.isBulk && len(pending.missing) > 0 }) {
 		return m.now

@@ -101,9 +101,9 @@ const (
 	stallTimeout = time.Second
 	// While more segments are on their way, the complete ones are merged when their bytes have waited maxMeanBulkDelay on
 	// average, or are both minEarlyMergeBytes and earlyMergeFactor times the incomplete ones.
-	maxMeanBulkDelay   = 12 * time.Second
-	minEarlyMergeBytes = 4 << 20
-	earlyMergeFactor   = 3
+	maxMeanBulkDelay   = 16 * time.Second
+	minEarlyMergeBytes = 3 << 20
+	earlyMergeFactor   = 2
 	// If other commits depend on them, they wait only for bulkIdleFactor times the last bulk merge's duration.
 	bulkIdleFactor = 3
 )
