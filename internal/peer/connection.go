@@ -126,6 +126,7 @@ func (n *Network) addConnectionLocked(now time.Duration, c *connection) error {
 	known := n.getContactLocked(c.member)
 	c.link = n.machine.Connect(now, replication.LinkOptions{
 		Member: c.member, IsOutbound: c.isOutbound, IsOneShot: c.isOneShot, Confirmed: slices.Concat(known.confirmed, known.lost),
+		IsSiteFallback: n.describeSite(c).Site != "" && n.enforced.addresses[c.member] != "",
 	})
 	n.lastConnectionID++
 	c.id, n.connections[c.link] = n.lastConnectionID, c

@@ -218,4 +218,7 @@ func (l *Link) receiveComparison(received *Comparison) {
 	l.isComparedByPeer, l.lost = true, slices.DeleteFunc(slices.Clone(received.Lost), l.machine.graph.Covers)
 	l.baseDelay, l.baseDelayAt = l.machine.getDelay(received.SentAtMillis), l.machine.now
 	l.machine.output.HasLinkChanged = true
+	if l.options.IsSiteFallback {
+		l.penaltyEndsAt = l.machine.now + penaltyDelay
+	}
 }

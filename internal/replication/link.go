@@ -21,6 +21,9 @@ type LinkOptions struct {
 	// IsOneShot, on the dialling side, ends the link without an error once each side holds durably all that
 	// the other held at the start.
 	IsOneShot bool
+	// IsSiteFallback is set on a laptop's link to another clinic's server, if that server may refer laptops of the same site to
+	// this one. They can already hold its backlog, so the first request waits penaltyDelay for their links.
+	IsSiteFallback bool
 	// Confirmed is the last Link.GetConfirmed and Link.ListLostByPeer of earlier links to the member.
 	Confirmed []causal.Dot
 }
