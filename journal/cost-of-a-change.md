@@ -1,13 +1,13 @@
 # Making an operation cost what it changes
 
-Several operations cost what was stored, not what they changed, and three could end the process. The figures are single runs on real
+Several operations cost what was stored, not what they changed, and three could end the process. The figures are from 1 to 3 runs on real
 processes, on a shared 32-core machine with a load average of 40 to 130. Trust the memory and processor times, not the wall times.
 
 | Operation | Before | After |
 |---|---|---|
-| `UPDATE` of one integer in 60 rows with 5 MB each | 2,756 MB; refused at 110 rows | 313 MB; 498 MB at 110 rows |
-| First copy of a row with 200 versions of 1 MiB | receiver 2,364 MB, sender 1,228 MB | 484 MB, 237 MB |
-| `history` of a row with 200,000 versions | 384 MB; a core stayed busy after the client left | 157 MB; stops |
+| `UPDATE` of one integer in 60 rows with 5 MB each | 2,756 MB; refused at 110 rows | 313 to 425 MB; 498 to 536 MB at 110 rows |
+| First copy of a row with 200 versions of 1 MiB | receiver 2,364 MB, sender 1,228 MB | 484 to 512 MB, 237 to 279 MB |
+| `history` of a row with 200,000 versions | 384 MB; a core stayed busy after the client left | 157 to 179 MB; stops |
 | `LIMIT 1` past 1,000,000 deletion markers, median of 30 | 137 ms | 0.08 ms |
 | `gc` of 200 edits in 3,000,000 rows | 3.9 to 5.4 CPU s | 0.01 to 0.05; 1.0 for the first after the load |
 | The state sync after it, on the sender | 1.1 CPU s | 0.02 to 0.04 |
