@@ -62,6 +62,20 @@ func TestLaptopMergesItsBacklogBeforeItsSiblingsEdits(t *testing.T) {
 	f.requireConvergence(time.Minute)
 }
 
+func TestLateLaptopFetchesItsBacklogFromItsSite(t *testing.T) {
+	f := newFleet(t, 1, 3)
+	f.write(0, 100, 20_000)
+	f.sync(1, 0)
+	fallback := f.ConnectWithOptions(f.nodes[2].Node, f.nodes[0].Node, sitePath, replication.LinkOptions{IsSiteFallback: true})
+	f.Run(500 * time.Millisecond)
+	f.link(1, 2, localPath)
+	f.requireConvergence(time.Second)
+	f.Run(time.Second)
+	require.Zero(t, fallback.Link.GetCounts().Received)
+	f.write(0, 1, 10)
+	f.requireConvergence(time.Second)
+}
+
 func TestRelayedCommitsAreNotConfirmedBeforeTheyAreDurable(t *testing.T) {
 	f := newFleet(t, 1, 3)
 	f.link(1, 2, sitePath)

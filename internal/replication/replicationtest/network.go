@@ -197,10 +197,16 @@ type End struct {
 
 // Connect opens a connection, and returns the dialling side.
 func (n *Network) Connect(from, to *Node, path Path, isOneShot bool) *End {
+	return n.ConnectWithOptions(from, to, path, replication.LinkOptions{IsOneShot: isOneShot})
+}
+
+// ConnectWithOptions is Connect with the dialling side's options, of which it sets Member and IsOutbound.
+func (n *Network) ConnectWithOptions(from, to *Node, path Path, options replication.LinkOptions) *End {
+	options.Member, options.IsOutbound = to.Name, true
 	near, far := &End{node: from, Path: path}, &End{node: to, Path: path}
 	near.Peer, far.Peer = far, near
 	far.open(replication.LinkOptions{Member: from.Name})
-	near.open(replication.LinkOptions{Member: to.Name, IsOutbound: true, IsOneShot: isOneShot})
+	near.open(options)
 	return near
 }
 
