@@ -37,6 +37,7 @@ On running nodes, with 300 edits a second that also cross the link, one run each
 | ... with 1 edit a second | random UUIDs | 86.1 | 20.53 |
 | 2 Mbit/s, 200 ms | integers | 64.2 | 14.35 |
 | 5 Mbit/s, 80 ms (the stored bytes need 43.6 s) | clinic | 34.4 | 19.35 |
+| ... on stores with compressed blocks | clinic | 35.7 | 19.20 |
 | 10 Mbit/s, 80 ms, with the threshold at 12 Mbit/s | clinic | 24.0 | 24.23 |
 
 At 10 Mbit/s the stored bytes need 21.7 s. One busy core abbreviated only a third of the segments in time, and the last expansion cost what
