@@ -161,7 +161,8 @@ func TestMalformedGeometriesAreRefused(t *testing.T) {
 		for _, statement := range []string{
 			"SELECT ST_GeomFromWKB(%s)", "INSERT INTO t VALUES (CONCAT(x'00000000', %s))", "INSERT INTO t SELECT CONCAT(x'00000000', %s)",
 			"UPDATE t SET g = CONCAT(x'00000000', %s)", "CALL p(CONCAT(x'00000000', %s), @unset)",
-			"SET @g = CONCAT(x'00000000', %s); CALL p(NULL, @g)",
+			"SET @g = CONCAT(x'00000000', %s); CALL p(NULL, @g)", "SELECT IFNULL(CONCAT(x'00000000', %s), g) FROM t",
+			"SELECT g FROM t UNION ALL SELECT CONCAT(x'00000000', %s)",
 		} {
 			require.Contains(t, session.requireError(fmt.Sprintf(statement, data), 1105).Message, "invalid GIS data")
 		}

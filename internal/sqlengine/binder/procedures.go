@@ -64,8 +64,14 @@ func listVisitedExpressions(node any) (visited []*sqlparser.Expr) {
 	case *sqlparser.Delete:
 		return getCondition(&node.Where)
 	case *sqlparser.Insert:
-		if values, ok := node.Rows.(*sqlparser.AliasedValues); ok && len(values.Values[0]) > 0 {
-			return []*sqlparser.Expr{&values.Values[0][0]}
+		if values, ok := node.Rows.(*sqlparser.AliasedValues); ok {
+			for _, row := range values.Values {
+				for i := range row {
+					if _, isDefault := row[i].(*sqlparser.Default); !isDefault {
+						return []*sqlparser.Expr{&row[i]}
+					}
+				}
+			}
 		}
 		return listVisitedExpressions(node.Rows)
 	case *sqlparser.SetVarExpr:

@@ -69,6 +69,11 @@ CREATE PROCEDURE add_stays() BEGIN DECLARE rate DECIMAL(5,2) DEFAULT 1.10; DECLA
 DO INSERT INTO stays VALUES (10 + i DIV 2, 3, rate * 30, first_day + INTERVAL i DAY) ON DUPLICATE KEY UPDATE fee = fee + i; SET i = CASE i WHEN 9 THEN 0 ELSE i + 1
 END; END WHILE; SELECT CONCAT(rate * 3), first_day + 0, i; END;
 CALL add_stays();
+CREATE TABLE bands (id INT PRIMARY KEY, amount DECIMAL(8,2), low INT, high INT UNSIGNED);
+CREATE PROCEDURE add_band(a INT) INSERT INTO bands (amount, id) VALUES (DEFAULT, a);
+CALL add_band(1);
+INSERT INTO bands VALUES (2, -1.50, -7, 3), (3, 2.40, 0, 2), (4, 0, 2, 40);
+SELECT * FROM bands x LEFT JOIN bands y ON x.amount BETWEEN y.low AND y.high;
 
 -- Writes.
 UPDATE wards o SET beds = 0 WHERE NOT EXISTS (SELECT 1 FROM (SELECT id FROM wards ORDER BY id LIMIT 1) w WHERE w.id = o.id);
