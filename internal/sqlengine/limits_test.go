@@ -153,6 +153,17 @@ func TestDisconnectAfterFirstRowsCancelsQuery(t *testing.T) {
 	node.root.requireRows("SELECT GET_LOCK('started', 60)", "1")
 }
 
+func TestBuiltDocumentsAreBounded(t *testing.T) {
+	session, _ := newSessionPair(t, "CREATE TABLE t (id INT PRIMARY KEY)")
+	for _, call := range []string{
+		"JSON_ARRAY(s, s)", "JSON_OBJECT('a', s, 'b', s)", "JSON_SET('{}', '$.a', s, '$.b', s)", "JSON_INSERT('{}', '$.a', s, '$.b', s)",
+		"JSON_REPLACE('[1, 2]', '$[0]', s, '$[1]', s)", "JSON_ARRAY_APPEND(JSON_ARRAY(s), '$', s)", "JSON_ARRAY_INSERT(JSON_ARRAY(s), '$[0]', s)",
+		"JSON_MERGE_PRESERVE(JSON_ARRAY(s), JSON_ARRAY(s))", "JSON_MERGE_PATCH(JSON_OBJECT('a', s), JSON_OBJECT('b', s))",
+	} {
+		session.requireError("SELECT JSON_LENGTH("+call+") FROM (SELECT REPEAT('x', 34000000) AS s) half", 1301)
+	}
+}
+
 func TestMalformedGeometriesAreRefused(t *testing.T) {
 	session, _ := newSessionPair(t, "CREATE TABLE t (g GEOMETRY DEFAULT (ST_GeomFromText('POINT(1 2)'))); INSERT INTO t VALUES ()")
 	session.execute("CREATE PROCEDURE p(a GEOMETRY, INOUT b GEOMETRY) SELECT 1")

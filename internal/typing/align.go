@@ -21,7 +21,7 @@ import (
 // Align rewrites one node of an expression, whose children are aligned already. It leaves its own result unchanged.
 func Align(ctx *sql.Context, original sql.Expression) (aligned sql.Expression, _ transform.TreeIdentity, err error) {
 	switch original := original.(type) {
-	case *correctedCall:
+	case *correctedCall, *boundedDocument:
 	case *protectedLiteral:
 		aligned = original.Expression
 	case *expression.And, *expression.Or, *expression.Xor, *expression.Not, *expression.IsTrue:
@@ -60,7 +60,8 @@ func Align(ctx *sql.Context, original sql.Expression) (aligned sql.Expression, _
 		aligned = alignDefault(ctx, original)
 	case *expression.SetField:
 		aligned = alignAssignment(ctx, original)
-	case *json.JSONArray, json.JSONObject:
+	case *json.JSONArray, json.JSONObject, json.JSONArrayAppend, json.JSONArrayInsert, json.JSONInsert, json.JSONReplace, *json.JSONSet,
+		*json.JSONMergePatch, *json.JSONMergePreserve, *json.JSONQuote:
 		aligned = newBoundedDocument(ctx, original)
 	case *json.JsonValue:
 		if !types.IsJSON(original.Typ) {

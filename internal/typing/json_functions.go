@@ -36,22 +36,22 @@ func (s *jsonScalar) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	return converted, err
 }
 
-// boundedDocument is JSON_ARRAY or JSON_OBJECT, which can multiply the size of a document.
-type boundedDocument struct{ sql.Expression }
+// boundedDocument is a call, such as JSON_ARRAY, that can multiply the size of a document.
+type boundedDocument struct{ sql.FunctionExpression }
 
 func newBoundedDocument(ctx *sql.Context, call sql.Expression) sql.Expression {
 	if aligned := alignCall(ctx, call.(sql.FunctionExpression)); aligned != nil {
 		call = aligned
 	}
-	return &boundedDocument{call}
+	return &boundedDocument{call.(sql.FunctionExpression)}
 }
 
 func (d *boundedDocument) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return rebuildWrapper(ctx, d.Expression, children, newBoundedDocument)
+	return rebuildWrapper(ctx, d.FunctionExpression, children, newBoundedDocument)
 }
 
 func (d *boundedDocument) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	built, err := d.Expression.Eval(ctx, row)
+	built, err := d.FunctionExpression.Eval(ctx, row)
 	if subtractLength(maxBuiltValueLength, built) < 0 {
 		return nil, ErrValueTooLong
 	}
