@@ -1,0 +1,71 @@
+# Rows first, history afterwards
+
+A laptop that missed 10,000,000 operations waited for 253 MB of log, although only 2,700,000 rows had changed. State sync could
+send rows, but it sent their history and the log with them, and it resumed only from the same process within 5 minutes.
+
+## Result
+
+`BenchmarkLongAbsence`, on node processes with `GOMAXPROCS=4` over loopback. Each figure is one run. The 32-core machine had a load
+average of 50 to 150, so the bytes are reliable and the seconds are not.
+
+| Backlog | Path | MB until shown | Seconds | MB with history | Seconds | Laptop CPU s | Peak MB |
+|---|---|---|---|---|---|---|---|
+| 1,000,000 | Log, as chosen | 24.2 | 1.8 | 24.2 | 1.9 | 7 | 299 |
+| 10,000,000 | Log, forced | 252.9 | 38 | 252.9 | 38 | 66 | 608 |
+| 10,000,000 | Rows first | 75.0 | 11 | 327.9 | 56 | 181 | 562 |
+@30@
+| First copy | Rows first | 129.5 | 16 | 266.8 | 23 | | |
+
+@INT@
+
+The price is the total: 30% more bytes and 2.7 times the laptop's processor time. `meshdb sync` waits for history, so it pays that
+price and gains only that it can be interrupted. A stopped node's one-shot sync should probably ask for the log; that needs a flag in the protocol.
+
+## What each step gained
+
+At 10,000,000 operations:
+
+| Step | Gain by itself |
+|---|---|
+| The existing row blocks, without history records or log | 253 to 102 MB |
+| Omitted keys | Values from 64.4 to 39.4 MB. A new text coder came at the same time; it gave the first copy, which omits no key, 2%. |
+| Shapes coded by column, clockless stamps first, clocks in the context of the sequence step | Metadata from 37.5 to 35.3 MB, which now includes the skip counts. We had guessed a gain of 8 MB. |
+| History rebuilt through the spilled fold, in batches of 32 MB instead of 4 to 8 | 298 to 181 CPU seconds, and 612 to 562 MB. The batch is now 24 MB. |
+| A join that runs while the chunks arrive, into any store | Not measured by itself |
+
+Sorting clockless stamps first at first *doubled* the metadata, to 73 MB. It put one negative step into the series of epochs. A series is
+coded as offsets from its minimum, so each zero then cost 60 bits. A flag now says whether the epoch changes.
+
+## Decisions
+
+**A gap, not a pruned prefix.** Treating missing commits as pruned, and lowering the mark later, would have dropped the laptop's earlier
+log. It also cannot describe a laptop that leaves again before its history is complete. Each join instead reserves log positions, so the log stays in
+causal order and gaps can queue. The sealer must not combine entries across one.
+
+**Superseded versions have their own key space.** A history record needs the value that it superseded, which the join has removed from the row. A placeholder
+record inside the row would have had to survive archiving and collection, and be hidden from every reader. A second row, on which
+the commits are replayed by the ordinary `Apply`, needs none of that and ends with one range deletion.
+
+**A first copy keeps its row history** if most operations survive. Its log is then only verified and stored: 6 to 8 CPU seconds.
+
+**Keys are omitted by counting, not by prefix.** A count costs a bit or two for every kind of key. It is unsafe alone, so the receiver counts only rows that
+have a version which the sender holds, and a checksum decides. A laptop that has collected a deletion which the sender lacks fails that check, and repeats the
+transfer with full keys. The simulator reached that in 1 of 150 histories.
+
+**A transfer resumes by key, not by byte.** Keeping the export on disk would survive a restart but not a change of server. What has arrived is a valid
+snapshot of a key range, so any node that holds its commits can continue it. A node that lacks one starts over.
+
+**Exports are shared by lowering the base.** The first export is exact, because a lowered base can reach into a bulk import. A second one omits a further
+eighth of the backlog from its base. In the test, 15 laptops that each lack more than the one before cost 2 exports. A continued transfer shares nothing.
+
+**Only the side that dialled gets rows first.** The first version let a laptop send rows to its server and leave with the only copy of the history. The
+server's log would then have refused queries until it returned. A laptop with pending history can still pass the gap to a server that lacks those commits.
+
+**Refusals are explicit.** A scan of the log fails when it reaches a gap, so `log` never omits commits silently. A row's history is refused if one of its versions,
+current or superseded, is of a pending commit. That is true of every row that a pending commit changed.
+
+## Not done
+
+- The first copy is 129.5 MB against a target of 110. A foreign key repeats its parent's UUID, which needs a dictionary across blocks.
+- A commit's clock is repeated in every block that has one of its versions. Metadata is 47% of the snapshot at 30,000,000 operations.
+- History is the plain log, although the receiver has the surviving values. Its rebuild has a flat profile: lookups 23%, compactions 20%.
