@@ -18,6 +18,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [Collecting tombstones without ever reviving a row](tombstone-collection.md)
 - [Measuring the age of a commit without trusting a clock](age-clock.md)
 - [Joining a snapshot atomically in bounded memory](state-sync.md)
+- [Rows first, history afterwards](rows-first.md)
 - [Dissemination: announce and pull, against push forwarding](dissemination.md)
 - [Scheduling requests without deadlock, and the size of the window](sync-scheduling.md)
 - [A fleet's return: spreading segments as a swarm](fleet-return.md)

@@ -6,17 +6,17 @@ send rows, but it sent their history and the log with them, and it resumed only 
 ## Result
 
 `BenchmarkLongAbsence`, on node processes with `GOMAXPROCS=4` over loopback. Each figure is one run. The 32-core machine had a load
-average of 50 to 150, so the bytes are reliable and the seconds are not.
+average of 50 to 240, so the bytes are reliable and the seconds are not.
 
 | Backlog | Path | MB until shown | Seconds | MB with history | Seconds | Laptop CPU s | Peak MB |
 |---|---|---|---|---|---|---|---|
 | 1,000,000 | Log, as chosen | 24.2 | 1.8 | 24.2 | 1.9 | 7 | 299 |
 | 10,000,000 | Log, forced | 252.9 | 38 | 252.9 | 38 | 66 | 608 |
 | 10,000,000 | Rows first | 75.0 | 11 | 327.9 | 56 | 181 | 562 |
-@30@
-| First copy | Rows first | 129.5 | 16 | 266.8 | 23 | | |
+| 30,000,000 | Rows first | 136.3 | 39 | 914.2 | 390 | 803 | 567 |
+| First copy | Rows first | 129.5 | 16 | 266.8 | 23 | not measured | not measured |
 
-@INT@
+Four kills of both nodes, each after 15 MB, and then a change of server raised the 75.0 MB to 76.9: about 0.5 MB an interruption.
 
 The price is the total: 30% more bytes and 2.7 times the laptop's processor time. `meshdb sync` waits for history, so it pays that
 price and gains only that it can be interrupted. A stopped node's one-shot sync should probably ask for the log; that needs a flag in the protocol.
@@ -67,5 +67,6 @@ current or superseded, is of a pending commit. That is true of every row that a 
 ## Not done
 
 - The first copy is 129.5 MB against a target of 110. A foreign key repeats its parent's UUID, which needs a dictionary across blocks.
+- 30,000,000 operations in 15 s is not shown, and the laptop's peak is above 512 MB on both paths.
 - A commit's clock is repeated in every block that has one of its versions. Metadata is 47% of the snapshot at 30,000,000 operations.
 - History is the plain log, although the receiver has the surviving values. Its rebuild has a flat profile: lookups 23%, compactions 20%.
