@@ -19,7 +19,7 @@ The demo checks each result, and deletes its temporary data when it ends.`,
 		Example: `  meshdb demo
   meshdb demo --stay`,
 	}
-	stays := command.Flags().Bool("stay", false, "keep the nodes running afterwards, and print the console's address")
+	keepsRunning := command.Flags().Bool("stay", false, "keep the nodes running afterwards, and print the console's address")
 	return newCommand(command, func(i *invocation) error {
 		return runLocalCluster("", func(nodes *cluster.Cluster) error {
 			narration := command.OutOrStdout()
@@ -30,7 +30,7 @@ The demo checks each result, and deletes its temporary data when it ends.`,
 			if err != nil {
 				return err
 			}
-			if !*stays {
+			if !*keepsRunning {
 				return i.printResult(report, func() { i.printLine(`Run "meshdb demo --stay" to explore the result in the console.`) })
 			}
 			endpoints := listEndpoints(nodes)

@@ -9,15 +9,15 @@ const (
 	MaxHeaderBytes = 64 << 20
 
 	// MaxSegmentBodyBytes and MaxSegmentHeaderBytes leave room for a largest commit after others.
-	MaxSegmentBodyBytes   = MaxBodyBytes + segmentSlackBytes
-	MaxSegmentHeaderBytes = MaxHeaderBytes + segmentSlackBytes
+	MaxSegmentBodyBytes   = MaxBodyBytes + segmentMarginBytes
+	MaxSegmentHeaderBytes = MaxHeaderBytes + segmentMarginBytes
 	// MaxSegmentCommitCount bounds the decoded commits, which can compress to nothing, at about 256 MiB.
 	MaxSegmentCommitCount = 1 << 20
 
 	// bytesPerWeight closes a segment of wide rows at 8 to 16 MiB; see Commit.GetWeight.
 	bytesPerWeight = 512
-	// segmentSlackBytes is four such segments, so a writer may also join segments that are not full.
-	segmentSlackBytes = 4 * SegmentOperationCount * 2 * bytesPerWeight
+	// segmentMarginBytes is four such segments, so a writer may also join segments that are not full.
+	segmentMarginBytes = 4 * SegmentOperationCount * 2 * bytesPerWeight
 
 	// minOperationBytes is the length of an operation with an empty key and one NULL write.
 	minOperationBytes = 16

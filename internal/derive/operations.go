@@ -140,9 +140,9 @@ func (s operationSorter) fold(updater *RowUpdater, locations []kv.Keyed[operatio
 	return foldOperations(updater, updater.located)
 }
 
-// gather moves the bytes of operations to a contiguous buffer. They lie at random addresses, and in this
+// packOperations moves the bytes of operations to a contiguous buffer. They lie at random addresses, and in this
 // short loop the processor overlaps the cache misses that the fold would take one by one.
-func (f *RowUpdater) gather(operations []stampedOperation) {
+func (f *RowUpdater) packOperations(operations []stampedOperation) {
 	byteCount := 0
 	for index := range operations {
 		byteCount += len(operations[index].encoded)
@@ -164,7 +164,7 @@ func getOperationKey(encoded []byte) []byte {
 
 // foldOperations applies sorted operations, with one read and one write per row.
 func foldOperations(updater *RowUpdater, pending []stampedOperation) error {
-	updater.gather(pending)
+	updater.packOperations(pending)
 	applyToRow := func(row *merge.Row) error {
 		for {
 			reader := wire.NewReader(pending[0].encoded)

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// A catch-up is a series of large merges. Compactions wait for compactionQuietPeriod after each, so that
+	// A catch-up is a series of large merges. Compactions wait for compactionDelay after each, so that
 	// the series gets the cores, and its output is compacted once instead of after every batch.
-	compactionQuietPeriod = 300 * time.Millisecond
+	compactionDelay = 300 * time.Millisecond
 	// maxPostponedMergeCount bounds that wait, because every uncompacted merge slows the reads of the next.
 	maxPostponedMergeCount = 8
 )
@@ -61,7 +61,7 @@ func (c *CompactionScheduler) SetMerging(isMerging bool) {
 	if isMerging {
 		c.mergeCount++
 	}
-	c.isMerging, c.seriesEnd = isMerging, now.Add(compactionQuietPeriod)
+	c.isMerging, c.seriesEnd = isMerging, now.Add(compactionDelay)
 }
 
 func (c *CompactionScheduler) isPostponed() bool {
@@ -74,7 +74,7 @@ func (c *CompactionScheduler) run(database pebble.DBForCompaction) {
 	for c.waitFor(c.wakeup, nil) {
 		for {
 			for c.isPostponed() {
-				if !c.waitFor(nil, time.After(compactionQuietPeriod/4)) {
+				if !c.waitFor(nil, time.After(compactionDelay/4)) {
 					return
 				}
 			}

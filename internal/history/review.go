@@ -172,16 +172,16 @@ func (s reviewScope) findDependents(ctx context.Context) ([]changeset.Dependent,
 // selectByAuthor keeps the dependents whose author had seen a target but not the revert. One whose author is
 // pruned stays, if its clock allows that.
 func (s reviewScope) selectByAuthor(ctx context.Context, dependents []changeset.Dependent) ([]changeset.Dependent, error) {
-	sawTarget, err := findDescendants(ctx, s.view, s.targets)
-	var sawRevert descendantSet
+	targetDescendants, err := findDescendants(ctx, s.view, s.targets)
+	var revertDescendants descendantSet
 	if err == nil && !s.revert.Dot.IsZero() {
-		sawRevert, err = findDescendants(ctx, s.view, []causal.Dot{s.revert.Dot})
+		revertDescendants, err = findDescendants(ctx, s.view, []causal.Dot{s.revert.Dot})
 	}
 	return slices.DeleteFunc(dependents, func(dependent changeset.Dependent) bool {
 		switch author := dependent.Author; {
-		case sawRevert.contains(author) || slices.Contains(s.targets, author):
+		case revertDescendants.contains(author) || slices.Contains(s.targets, author):
 			return true
-		case sawTarget.contains(author):
+		case targetDescendants.contains(author):
 			return false
 		case author != dependent.Writer:
 			return true

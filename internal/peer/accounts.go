@@ -72,11 +72,11 @@ func (m *membership) listAccountChanges() (changes []*accountChange) {
 	for _, id := range slices.Sorted(maps.Keys(m.accountChanges)) {
 		change := m.accountChanges[id]
 		leaf := change.signer.getLeaf()
-		isVoid := slices.ContainsFunc(m.revocations[leaf.name], func(revoked *revocation) bool {
+		isRevoked := slices.ContainsFunc(m.revocations[leaf.name], func(revoked *revocation) bool {
 			_, isKept := slices.BinarySearch(revoked.KeptAccountChanges, id)
 			return leaf.generation < revoked.MinGeneration && !isKept
 		})
-		if !isVoid && m.checkIssuers(change.signer) == nil {
+		if !isRevoked && m.checkIssuers(change.signer) == nil {
 			changes = append(changes, change)
 		}
 	}

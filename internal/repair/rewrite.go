@@ -17,7 +17,7 @@ import (
 // rewriteCommits commits the salvaged commits again, and accounts for every commit that the target still lacks.
 func (r *storeRepair) rewriteCommits() error {
 	r.addBranchMerges()
-	held, hasDoubtfulEpoch := r.getCoverage(), false
+	held, hasUnattributedEpoch := r.getCoverage(), false
 	var unsent []causal.Range
 	for _, epoch := range slices.Sorted(maps.Keys(r.epochs)) {
 		evidence := r.epochs[epoch]
@@ -27,12 +27,12 @@ func (r *storeRepair) rewriteCommits() error {
 		}
 		if first := max(held[epoch], elsewhere) + 1; first <= evidence.lastSequence {
 			unsent = append(unsent, causal.Range{Epoch: epoch, First: first, Last: evidence.lastSequence})
-			hasDoubtfulEpoch = hasDoubtfulEpoch || r.hasNewBase && !evidence.isWrittenHere
+			hasUnattributedEpoch = hasUnattributedEpoch || r.hasNewBase && !evidence.isWrittenHere
 			// Only its record names the epoch that this one continues.
 			r.report.MayOmitLostCommits = r.report.MayOmitLostCommits || r.hasNewBase && evidence.record.Node == ""
 		}
 	}
-	if r.Sync == nil && !r.IsOffline && len(r.salvaged) > 0 && (len(r.report.HeldElsewhere) > 0 || hasDoubtfulEpoch) {
+	if r.Sync == nil && !r.IsOffline && len(r.salvaged) > 0 && (len(r.report.HeldElsewhere) > 0 || hasUnattributedEpoch) {
 		return ErrNeedsPeer
 	}
 	for _, salvaged := range r.sortSalvaged() {

@@ -154,13 +154,13 @@ func (o *TableOptions) mergeAttributes(merge *attributeMerge, expected, desired 
 }
 
 // attributeMerge collects the attributes of one object that two concurrent changes set differently.
-type attributeMerge struct{ contested []string }
+type attributeMerge struct{ conflictingLabels []string }
 
 func (m *attributeMerge) getError() error {
-	if len(m.contested) == 0 {
+	if len(m.conflictingLabels) == 0 {
 		return nil
 	}
-	return newError(ErrConcurrentChange, "it set another %s", strings.Join(m.contested, ", "))
+	return newError(ErrConcurrentChange, "it set another %s", strings.Join(m.conflictingLabels, ", "))
 }
 
 func mergeAttribute[T comparable](merge *attributeMerge, label string, current *T, expected, desired T) {
@@ -175,6 +175,6 @@ func mergeAttributeFunc[T any](merge *attributeMerge, label string, current *T, 
 	case isEqual(*current, expected):
 		*current = desired
 	default:
-		merge.contested = append(merge.contested, label)
+		merge.conflictingLabels = append(merge.conflictingLabels, label)
 	}
 }

@@ -126,7 +126,7 @@ func (e *Exporter) addRow(frame *rowFrame, position *exportPosition, key, stored
 		}
 	}
 	if nextKey != nil {
-		frame.isHistory, position.archiveKey, stored = true, nextKey, historyCarrier
+		frame.isHistory, position.archiveKey, stored = true, nextKey, historyPlaceholderRow
 	} else if merge.HasLargeValuesEncoding(stored) {
 		isNeeded := func(version *merge.Version) bool { return !base.Covers(version.Dot) }
 		if stored, err = derive.InlineLargeValues(new(e.view.GetState()), table, key, stored, isNeeded); err != nil {

@@ -17,8 +17,8 @@ import (
 // A row whose history exceeds a frame is preceded by history frames. The receiver skips them until it reaches the row,
 // and then reads them again, one at a time, into the row's archive.
 
-// historyCarrier is the encoded row that holds the records of a history frame. A row of a block needs a value.
-var historyCarrier = slices.Clip((&merge.Row{Versions: []merge.Version{{Column: commit.PresenceColumn + 1, Value: value.Null}}}).Append(nil))
+// historyPlaceholderRow is the encoded row that holds the records of a history frame. A row of a block needs a value.
+var historyPlaceholderRow = slices.Clip((&merge.Row{Versions: []merge.Version{{Column: commit.PresenceColumn + 1, Value: value.Null}}}).Append(nil))
 
 // readArchive returns about a frame of the archived records of the row at key, from firstKey on. nextKey is nil after
 // the last part.

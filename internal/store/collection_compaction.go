@@ -10,8 +10,8 @@ const (
 	// maxCompactionRatio is how many bytes a collection compacts for each that it has made obsolete. A sparser change
 	// keeps its space until Pebble's next compaction there.
 	maxCompactionRatio = 16
-	// cheapCompactionBytes is the size of keys that take under a second to compact.
-	cheapCompactionBytes = 32 << 20
+	// smallCompactionBytes is the size of keys that take under a second to compact.
+	smallCompactionBytes = 32 << 20
 )
 
 // compactionPlan compacts the ranges of one kind of space in which a collection has freed enough. A compaction rewrites
@@ -31,11 +31,11 @@ func (p *compactionPlan) addRange(ctx context.Context, lower, upper []byte, obso
 		}
 		return byteCount > limit
 	}
-	if obsoleteBytes == 0 || exceedsBytes([]byte{p.kind}, []byte{p.kind + 1}, cheapCompactionBytes) &&
+	if obsoleteBytes == 0 || exceedsBytes([]byte{p.kind}, []byte{p.kind + 1}, smallCompactionBytes) &&
 		exceedsBytes(lower, upper, maxCompactionRatio*uint64(obsoleteBytes)) {
 		return err
 	}
-	if p.lower != nil && (exceedsBytes(p.upper, lower, cheapCompactionBytes) || exceedsBytes(p.lower, upper, p.database.Disk.GetCompactionBytes())) {
+	if p.lower != nil && (exceedsBytes(p.upper, lower, smallCompactionBytes) || exceedsBytes(p.lower, upper, p.database.Disk.GetCompactionBytes())) {
 		err = p.compactPending(ctx)
 	}
 	if p.upper = upper; p.lower == nil {
@@ -56,7 +56,7 @@ func (p *compactionPlan) compactPending(ctx context.Context) (err error) {
 // rows, and so it can rewrite all rows too.
 func (s *Store) compactLog(ctx context.Context, isSmallChange bool) error {
 	rowBytes, err := s.database.EstimateDiskUsage([]byte{kv.KindRow}, []byte{kv.KindLargeValue + 1})
-	if err != nil || isSmallChange && rowBytes > cheapCompactionBytes {
+	if err != nil || isSmallChange && rowBytes > smallCompactionBytes {
 		return err
 	}
 	// Only small spaces lie between those of the log.

@@ -338,9 +338,9 @@ func TestFirstCopyPreparedDuringTheTransfer(t *testing.T) {
 			reference.Pull(clinic)
 			reference.Pull(laptop)
 			storetest.RequireConverged(reference, laptop)
-			leftovers, err := laptop.Disk.List("store/staging")
+			stagedFiles, err := laptop.Disk.List("store/staging")
 			require.NoError(t, err)
-			require.Empty(t, leftovers, name)
+			require.Empty(t, stagedFiles, name)
 		}
 	}
 }

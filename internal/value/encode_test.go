@@ -105,49 +105,49 @@ func TestParseTypeRefusesUnsupportedTypes(t *testing.T) {
 }
 
 func TestCoerce(t *testing.T) {
-	const misfit = "NULL"
+	const unconvertible = "NULL"
 	for _, test := range []struct{ from, text, to, expected string }{
 		{"bigint", "127", "tinyint", "127"},
-		{"bigint", "128", "tinyint", misfit},
-		{"int", "-1", "int unsigned", misfit},
-		{"int", "5", "year", misfit},
+		{"bigint", "128", "tinyint", unconvertible},
+		{"int", "-1", "int unsigned", unconvertible},
+		{"int", "5", "year", unconvertible},
 		{"int", "7", "varchar(1)", "7"},
-		{"int", "70", "varchar(1)", misfit},
+		{"int", "70", "varchar(1)", unconvertible},
 		{"int", "70", "decimal(4,2)", "70.00"},
-		{"int", "1", "enum('a')", misfit},
+		{"int", "1", "enum('a')", unconvertible},
 		{"int", "1", "enum('2','1')", "1"},
-		{"bigint", "9007199254740993", "double", misfit},
+		{"bigint", "9007199254740993", "double", unconvertible},
 		{"text", "007", "int", "7"},
 		{"text", "-0", "int", "0"},
-		{"text", "7 mg", "int", misfit},
-		{"text", "", "int", misfit},
-		{"text", "1e999999999", "double", misfit},
+		{"text", "7 mg", "int", unconvertible},
+		{"text", "", "int", unconvertible},
+		{"text", "1e999999999", "double", unconvertible},
 		{"text", "2024-02-29", "date", "2024-02-29"},
-		{"text", "2024-02-29 noon", "date", misfit},
+		{"text", "2024-02-29 noon", "date", unconvertible},
 		{"text", "10:30:00.5", "time(1)", "10:30:00.500000"},
-		{"text", "900:00:00", "time", misfit},
+		{"text", "900:00:00", "time", unconvertible},
 		{"text", "[1,2]", "json", "[1, 2]"},
 		{"text", "A", "enum('a') collate utf8mb4_0900_ai_ci", "a"},
-		{"text", sampleUUID, "char(8)", misfit},
+		{"text", sampleUUID, "char(8)", unconvertible},
 		{"decimal(5,2)", "1.50", "decimal(5,1)", "1.5"},
-		{"decimal(5,2)", "1.55", "decimal(5,1)", misfit},
+		{"decimal(5,2)", "1.55", "decimal(5,1)", unconvertible},
 		{"decimal(5,2)", "100.00", "int", "100"},
 		{"float", "0.1", "decimal(5,2)", "0.10"},
-		{"double", "0.123456789012", "float", misfit},
+		{"double", "0.123456789012", "float", unconvertible},
 		{"date", "2024-02-29", "datetime", "2024-02-29 00:00:00"},
 		{"datetime", "2024-02-29 00:00:00", "date", "2024-02-29"},
-		{"datetime", "2024-02-29 10:00:00", "date", misfit},
-		{"datetime(6)", "2024-02-29 10:00:00.123456", "datetime(3)", misfit},
-		{"time", "10:00:00", "datetime", misfit},
-		{"blob", "a\xff", "text", misfit},
+		{"datetime", "2024-02-29 10:00:00", "date", unconvertible},
+		{"datetime(6)", "2024-02-29 10:00:00.123456", "datetime(3)", unconvertible},
+		{"time", "10:00:00", "datetime", unconvertible},
+		{"blob", "a\xff", "text", unconvertible},
 		{"blob", "a", "text", "a"},
 		{"enum('a','b')", "b", "enum('b')", "b"},
-		{"enum('a','b')", "a", "enum('b')", misfit},
+		{"enum('a','b')", "a", "enum('b')", unconvertible},
 		{"set('a','b')", "a,b", "set('b','a')", "b,a"},
 	} {
 		coerced, ok := MustParseType(test.to).Coerce(encode(t, test.from, test.text))
 		require.Equal(t, test.expected, coerced.String(), "%+v", test)
-		require.Equal(t, test.expected != misfit, ok, "%+v", test)
+		require.Equal(t, test.expected != unconvertible, ok, "%+v", test)
 	}
 }
 

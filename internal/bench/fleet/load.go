@@ -39,10 +39,10 @@ const (
 	bulkRateShare  = 0.01
 	// replicaCount lets a run with two lost disks still require every edit that waited for replicas.
 	replicaCount = 2
-	// quietShare is the part of each digest interval without writes, which lets commit sets become equal.
-	quietShare = 0.15
-	// settleDuration is how long probes are still read after the last write.
-	settleDuration = 2 * time.Second
+	// idleFraction is the part of each digest interval without writes, which lets commit sets become equal.
+	idleFraction = 0.15
+	// probeDrainDuration is how long probes are still read after the last write.
+	probeDrainDuration = 2 * time.Second
 )
 
 // LoadOptions configures the load. All recorders of a run must use the same values.
@@ -111,7 +111,7 @@ func (d *driver) runPhase(ctx context.Context, duration time.Duration, options L
 		_ = concurrent.Sleep(ctx, duration)
 		return
 	}
-	readContext, cancelReads := context.WithTimeout(ctx, duration+settleDuration)
+	readContext, cancelReads := context.WithTimeout(ctx, duration+probeDrainDuration)
 	defer cancelReads()
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
@@ -155,7 +155,7 @@ func (r *phaseRun) startWriter(getDelay func() time.Duration, write func(context
 // repeatWrite skips the writes of PhaseMixed that are due just before a digest.
 func (r *phaseRun) repeatWrite(getDelay func() time.Duration, write func(context.Context)) {
 	repeatAction(r.ctx, getDelay, func(ctx context.Context) {
-		if r.phase != PhaseMixed || getTimeUntilDigest(r.options).Seconds() > quietShare*r.options.DigestInterval.Seconds() {
+		if r.phase != PhaseMixed || getTimeUntilDigest(r.options).Seconds() > idleFraction*r.options.DigestInterval.Seconds() {
 			write(ctx)
 		}
 	})

@@ -30,10 +30,10 @@ type tableDependency struct {
 	rowCount   float64
 }
 
-// A plan is made again when a table's size, plus rowCountSlack, has changed by maxRowCountFactor.
+// A plan is made again when a table's size, plus rowCountOffset, has changed by maxRowCountFactor.
 const (
 	maxRowCountFactor = 2
-	rowCountSlack     = 16
+	rowCountOffset    = 16
 )
 
 // RecordDependencies calls makePlan, during which no table reports an exact row count, and returns what it read.
@@ -73,7 +73,7 @@ func (d *Dependencies) AreCurrent(ctx *sql.Context) bool {
 	}
 	for _, expected := range d.tables {
 		actual, err := t.inspectTable(ctx, expected.definition, expected.branchName)
-		growth := (actual.rowCount + rowCountSlack) / (expected.rowCount + rowCountSlack)
+		growth := (actual.rowCount + rowCountOffset) / (expected.rowCount + rowCountOffset)
 		if err != nil || !slices.Equal(actual.broken, expected.broken) || max(growth, 1/growth) > maxRowCountFactor {
 			return false
 		}

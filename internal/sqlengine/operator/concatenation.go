@@ -96,14 +96,14 @@ func (c *concatenation) Eval(ctx *sql.Context) (any, error) {
 		}
 		if result.WriteString(row[len(row)-1].(string)); result.Len() > c.maxLength {
 			ctx.Warn(warningConcatenationCut, "Row %d was cut by GROUP_CONCAT(): group_concat_max_len is %d", i+1, c.maxLength)
-			return c.cutResult(ctx, result.String()), sorter.GetError()
+			return c.truncateResult(ctx, result.String()), sorter.GetError()
 		}
 	}
 	return result.String(), sorter.GetError()
 }
 
-// cutResult returns at most maxLength bytes, and of text only whole characters.
-func (c *concatenation) cutResult(ctx *sql.Context, result string) string {
+// truncateResult returns at most maxLength bytes, and of text only whole characters.
+func (c *concatenation) truncateResult(ctx *sql.Context, result string) string {
 	if types.IsBinaryType(c.arguments[0].Type(ctx)) {
 		return result[:c.maxLength]
 	}
