@@ -14,9 +14,9 @@ import (
 // every writer, so that it cannot lose.
 const tableLockLossCount, serialLossCount, exclusiveLossCount = 3, 4, 7
 
-// longStatementDuration is the execution time from which a statement is too long to repeat often, or to exclude sync. After
-// one lost race it locks its tables, and merges with the commits that sync brings meanwhile as if they had waited for it.
-const longStatementDuration = 100 * time.Millisecond
+// defaultLongStatementDuration is the execution time from which a statement is too long to repeat often, or to exclude sync.
+// After one lost race it locks its tables, and merges with the commits that sync brings meanwhile as if they had waited for it.
+const defaultLongStatementDuration = 100 * time.Millisecond
 
 // runAndCommit runs a statement as one commit, again if it loses a race.
 func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
@@ -29,7 +29,9 @@ func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, e
 		isLong := false
 		result, committed, err := s.commitAttempt(ctx, properties, contendedTables, func() (resultSet, error) {
 			start := time.Now()
-			defer func() { isLong = properties.Lock == backend.LockNone && time.Since(start) >= longStatementDuration }()
+			defer func() {
+				isLong = properties.Lock == backend.LockNone && time.Since(start) >= s.engine.longStatementDuration
+			}()
 			return execute()
 		})
 		if err == nil {

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
 
 	sqle "github.com/dolthub/go-mysql-server"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -58,8 +59,9 @@ type Engine struct {
 	executor *sqle.Engine
 	accounts *accounts
 
-	loginLimiter loginLimiter
-	memory       operator.MemoryPool
+	loginLimiter          loginLimiter
+	memory                operator.MemoryPool
+	longStatementDuration time.Duration
 
 	mutex         sync.Mutex
 	isClosed      bool
@@ -91,6 +93,7 @@ func New(options Options) (*Engine, error) {
 	configureLibraries()
 	e := &Engine{options: options, provider: backend.NewProvider(options.Store, options.Branches), sessions: map[uint32]*Session{}}
 	e.memory.MaxStatementBytes, e.memory.MaxTotalBytes = maxStatementMemoryBytes, maxTotalMemoryBytes
+	e.longStatementDuration = defaultLongStatementDuration
 	analyzer := planner.NewAnalyzer(extendedProvider{e.provider})
 	// sqle.New would reset the process's status variables under the sessions of other engines.
 	e.executor = &sqle.Engine{

@@ -66,6 +66,7 @@ func TestWriteLockExcludesOtherSessions(t *testing.T) {
 
 func TestContendedStatementLocksOnlyItsTable(t *testing.T) {
 	node := newTestNode(t)
+	node.longStatementDuration = time.Hour // every attempt is short, on any machine
 	node.root.execute(accountsTable + "; CREATE TABLE unrelated (id INT PRIMARY KEY); SET lock_wait_timeout = 1")
 	loser, attemptCount := node.openSession(RootAccount, "main"), 0
 	require.NoError(t, loser.runCommand(t.Context(), "", func(ctx *sql.Context) error {
@@ -73,12 +74,11 @@ func TestContendedStatementLocksOnlyItsTable(t *testing.T) {
 		require.NoError(t, err)
 		_, err = loser.runAndCommit(ctx, backend.Statement{}, func() (resultSet, error) {
 			result, err := loser.collectResult(ctx, update)
-			// On a slow machine an attempt is long, so the lock comes earlier.
-			if attemptCount++; attemptCount <= tableLockLossCount && !loser.transaction.Statement.MergesSyncedWrites {
+			if attemptCount++; attemptCount <= tableLockLossCount {
 				node.root.execute("UPDATE t SET n = n + 1 WHERE id = 1")
 			} else {
 				node.root.requireError("UPDATE t SET n = 0 WHERE id = 1", 1205)
-				node.root.requireRows("INSERT INTO unrelated VALUES (1); SELECT n FROM t WHERE id = 1", fmt.Sprint(9+attemptCount))
+				node.root.requireRows("INSERT INTO unrelated VALUES (1); SELECT n FROM t WHERE id = 1", "13")
 				peer := node.newPeer()
 				peer.root.execute("INSERT INTO unrelated VALUES (2)")
 				node.syncWith(peer)
@@ -87,7 +87,7 @@ func TestContendedStatementLocksOnlyItsTable(t *testing.T) {
 		})
 		return err
 	}))
-	node.root.requireRows("SELECT n, (SELECT COUNT(*) FROM unrelated) FROM t WHERE id = 1", fmt.Sprint(109+attemptCount, 2))
+	node.root.requireRows("SELECT n, (SELECT COUNT(*) FROM unrelated) FROM t WHERE id = 1", "113 2")
 }
 
 func TestLongStatementRunsTwiceAndMergesWithSync(t *testing.T) {
@@ -101,7 +101,7 @@ func TestLongStatementRunsTwiceAndMergesWithSync(t *testing.T) {
 			result, err := loser.collectResult(ctx, update)
 			attemptCount++
 			require.LessOrEqual(t, attemptCount, 2)
-			time.Sleep(longStatementDuration)
+			time.Sleep(defaultLongStatementDuration)
 			peer.root.execute("UPDATE t SET n = n + 1 WHERE id = 1")
 			node.syncWith(peer)
 			return result, err
