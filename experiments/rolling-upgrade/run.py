@@ -15,7 +15,7 @@ import threading
 import time
 
 sys.dont_write_bytecode = True
-from node import Node, wait_until
+from node import Node, wait_until  # noqa: E402
 
 PATIENT_COUNT = 30000
 EDIT_INTERVAL_SECONDS = 0.01
@@ -77,9 +77,11 @@ def create_fleet(servers, laptops):
 
 def diverge_laptop(laptop, server, base_key):
     """Give laptop five kinds of open conflict, a branch and unsent edits of the patients from base_key on. Return an unsent commit."""
-    server.run_query(f"""UPDATE patients SET phone = 'server' WHERE id = {base_key}; DELETE FROM patients WHERE id IN ({base_key + 1}, {base_key + 2});
+    server.run_query(f"""UPDATE patients SET phone = 'server' WHERE id = {base_key};
+        DELETE FROM patients WHERE id IN ({base_key + 1}, {base_key + 2});
         UPDATE patients SET number = -{base_key} WHERE id = {base_key + 3}; UPDATE patients SET low = 6 WHERE id = {base_key + 5}""")
-    laptop.run_query(f"""UPDATE patients SET phone = 'laptop' WHERE id IN ({base_key}, {base_key + 1}); INSERT INTO visits VALUES ({base_key}, {base_key + 2});
+    laptop.run_query(f"""UPDATE patients SET phone = 'laptop' WHERE id IN ({base_key}, {base_key + 1});
+        INSERT INTO visits VALUES ({base_key}, {base_key + 2});
         UPDATE patients SET number = -{base_key} WHERE id = {base_key + 4}; UPDATE patients SET high = 4 WHERE id = {base_key + 5}""")
     laptop.run_command("sync", "--peer", server.sync_address)
     laptop.run_command("branch create", "draft")
@@ -112,7 +114,8 @@ def upgrade_node(node, new_binary, is_crash):
         node.stop_process(is_crash)
     node.start_process()
     require_equal(f"conflicts that the upgrade of {node.name} closed", set(), conflict_ids - list_conflict_ids(node))
-    print(f"{node.name}: upgraded in {time.monotonic() - start_time:.1f} s with {len(conflict_ids)} open conflicts, is_crash={is_crash}", flush=True)
+    print(f"{node.name}: upgraded in {time.monotonic() - start_time:.1f} s with {len(conflict_ids)} open conflicts, is_crash={is_crash}",
+          flush=True)
 
 
 def wait_until_converged(nodes):
@@ -125,10 +128,12 @@ def check_fleet(nodes, laptop_count, acknowledged):
     conflicts_per_laptop = {"update": 2, "delete": 2, "foreign_key": 1, "unique": 2, "check": 1}
     for node in nodes:
         require_equal(f"digest of {node.name}", expected_digest, node.call_api("digest"))
-        require_equal(f"acknowledged edits that {node.name} lacks", set(), acknowledged - set(map(tuple, node.list_rows("SELECT * FROM edits"))))
+        require_equal(f"acknowledged edits that {node.name} lacks", set(),
+                      acknowledged - set(map(tuple, node.list_rows("SELECT * FROM edits"))))
         require_equal(f"counters of {node.name}", dict(node.list_rows("SELECT node, COUNT(*) FROM edits GROUP BY node")),
                       dict(node.list_rows("SELECT * FROM counters")))
-        require_equal(f"phones of {node.name}", {"unsent": 500 * laptop_count, "branch": laptop_count, "original": PATIENT_COUNT - 505 * laptop_count},
+        require_equal(f"phones of {node.name}",
+                      {"unsent": 500 * laptop_count, "branch": laptop_count, "original": PATIENT_COUNT - 505 * laptop_count},
                       dict(node.list_rows("SELECT phone, COUNT(*) FROM patients WHERE phone NOT IN ('server', 'laptop') GROUP BY phone")))
         require_equal(f"conflicts of {node.name}", {kind: count * laptop_count for kind, count in conflicts_per_laptop.items()},
                       dict(node.list_rows("SELECT kind, COUNT(*) FROM mesh_conflicts GROUP BY kind")))
