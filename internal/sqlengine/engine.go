@@ -71,8 +71,9 @@ type Engine struct {
 	openSessions  sync.WaitGroup
 }
 
-// configureLibraries sets the process-wide state of go-mysql-server and vitess. Both log SQL text.
-var configureLibraries = sync.OnceFunc(func() {
+// init sets the process-wide state of go-mysql-server and vitess. Both log SQL text. It cannot wait for the first engine,
+// because a store that evaluates a check reads that state too.
+func init() {
 	logrus.SetOutput(io.Discard)
 	logrus.SetLevel(logrus.PanicLevel)
 	discard, discardFormatted := func(...any) {}, func(string, ...any) {}
@@ -80,7 +81,7 @@ var configureLibraries = sync.OnceFunc(func() {
 	vitesslog.Infof, vitesslog.Warningf, vitesslog.Errorf = discardFormatted, discardFormatted, discardFormatted
 	variables.InitStatusVariables()
 	registerVariables()
-})
+}
 
 // New returns an engine. It must be closed before the store and the branches.
 func New(options Options) (*Engine, error) {
@@ -90,7 +91,6 @@ func New(options Options) (*Engine, error) {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
-	configureLibraries()
 	e := &Engine{options: options, provider: backend.NewProvider(options.Store, options.Branches), sessions: map[uint32]*Session{}}
 	e.memory.MaxStatementBytes, e.memory.MaxTotalBytes = maxStatementMemoryBytes, maxTotalMemoryBytes
 	e.longStatementDuration = defaultLongStatementDuration
