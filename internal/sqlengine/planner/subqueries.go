@@ -55,7 +55,8 @@ func keepSubqueries(
 		}
 		if isComputedKey(condition, filter.Child) && scope.IsEmpty() || summarizesRows(getTestedSubquery(condition)) ||
 			isProbeOfFewRows(ctx, condition, filter) || hasEmptyPart(ctx, getTestedSubquery(condition)) ||
-			isCorrelatedInside(ctx, getTestedSubquery(condition)) || hasComputedResult(ctx, getTestedSubquery(condition)) {
+			isCorrelatedInside(ctx, getTestedSubquery(condition)) || hasComputedResult(ctx, getTestedSubquery(condition)) ||
+			breaksJoinPlanning(getTestedSubquery(condition), filter.Child) {
 			return &typing.OpaqueCondition{Expression: condition}
 		}
 		if !comparesWithScalarSubquery(condition) {
@@ -68,6 +69,15 @@ func keepSubqueries(
 		}
 		return &typing.OpaqueCondition{Expression: condition}
 	})
+}
+
+// breaksJoinPlanning reports whether subquery, which can be nil, must not be joined to input. Planning fails if input has an
+// empty table, and may not end if a correlated join is joined to a derived table.
+func breaksJoinPlanning(subquery *plan.Subquery, input sql.Node) bool {
+	isJoin := func(node sql.Node) bool { _, ok := node.(*plan.JoinNode); return ok }
+	isDerived := func(node sql.Node) bool { _, ok := node.(*plan.SubqueryAlias); return ok }
+	return subquery != nil && (containsNode(input, plan.IsEmptyTable) ||
+		!subquery.Correlated().Empty() && containsNode(subquery.Query, isJoin) && containsNode(input, isDerived))
 }
 
 // isComputedKey recognizes "column = (subquery)" on one table, which indexComputedKeys serves.

@@ -75,6 +75,11 @@ CALL add_band(1);
 INSERT INTO bands VALUES (2, -1.50, -7, 3), (3, 2.40, 0, 2), (4, 0, 2, 40);
 SELECT * FROM bands x LEFT JOIN bands y ON x.amount BETWEEN y.low AND y.high;
 
+-- Subqueries that must not become joins.
+WITH w AS (SELECT COUNT(*) AS id, 1 AS n FROM bands) SELECT x.id FROM w x LEFT JOIN (SELECT SUM(id) AS low, n FROM w GROUP BY n) bands ON x.id = bands.n
+WHERE EXISTS (SELECT y.id FROM bands JOIN bands y ON bands.id = y.id WHERE y.id < x.id AND y.id = bands.low);
+WITH w AS (SELECT id, low FROM bands) SELECT x.id FROM w x JOIN w z ON x.id = z.low AND 'A' = 'b' WHERE NOT EXISTS (SELECT 1 FROM bands WHERE id = x.id);
+
 -- Writes.
 UPDATE wards o SET beds = 0 WHERE NOT EXISTS (SELECT 1 FROM (SELECT id FROM wards ORDER BY id LIMIT 1) w WHERE w.id = o.id);
 DELETE FROM stays WHERE began < 20210101;
