@@ -11,6 +11,7 @@ import (
 
 func newFleetDiskLossCommand() *cobra.Command {
 	var backupSeconds int64
+	var isKnownToNode bool
 	command := &cobra.Command{
 		Use:   "disk-loss HISTORY_DIRECTORY NODE",
 		Short: "Record that a stopped node's disk was restored or replaced",
@@ -19,11 +20,14 @@ accepts the loss of edits that only this disk held. Without this record, every l
 		Args: cobra.ExactArgs(2),
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			return recordHistory(arguments[0], func(recorder *record.Recorder) error {
-				fleet.RecordDiskLoss(recorder, arguments[1], record.Time(time.Unix(backupSeconds, 0).UnixMicro()), record.GetTime())
+				fleet.RecordDiskLoss(recorder, record.Operation{
+					Node: arguments[1], Start: record.GetTime(), BackupTime: record.Time(time.Unix(backupSeconds, 0).UnixMicro()), IsKnownToNode: isKnownToNode,
+				})
 				return nil
 			})
 		},
 	}
 	command.Flags().Int64Var(&backupSeconds, "backup-time", 0, "when the restored backup began, in Unix seconds; 0 for an empty disk")
+	command.Flags().BoolVar(&isKnownToNode, "must-catch-up", true, "require that the node syncs before it answers; false for a plain copy of its files")
 	return command
 }

@@ -32,11 +32,13 @@ func newFleetRunCommand(global *globalOptions) *cobra.Command {
 	}
 	flags.StringSliceVar(&options.Faults, "faults", fleet.AllFaults, "faults to inject in the mixed phase")
 	flags.DurationVar(&options.Link.RoundTrip, "round-trip", 0, "round-trip time between nodes")
+	linkMegabits := flags.Float64("link-mbit", 0, "Mbit/s that the connections to one server share, each way; 0 for no limit")
 	flags.DurationVar(&options.ConvergenceTimeout, "convergence-timeout", 2*time.Minute, "longest wait for equal commit sets")
 	flags.StringVar(&options.Cluster.Directory, "directory", "",
 		"keep the nodes, logs and history here (default: a temporary directory, kept after a failure)")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		options.Cluster.Binary, options.Durations = global.binary, make(map[fleet.Phase]time.Duration)
+		options.Link.BitsPerSecond = *linkMegabits * 1e6
 		for phase, duration := range durations {
 			options.Durations[phase] = *duration
 		}

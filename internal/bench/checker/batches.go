@@ -31,22 +31,17 @@ func (c *checker) checkBatches() {
 // replayBatchReads checks the reads of node, and returns the progress that no disk loss has followed.
 func (c *checker) replayBatchReads(node string, reads []*record.Operation) batchProgress {
 	progress, previousStart := make(batchProgress), record.Time(0)
-	hasDiskLossAfter := func(start, end record.Time) bool {
-		return slices.ContainsFunc(c.diskLosses[node], func(loss *record.Operation) bool {
-			return loss.End >= start && (end == 0 || loss.Start <= end)
-		})
-	}
 	for _, read := range reads {
-		if hasDiskLossAfter(previousStart, read.End) {
+		if c.hasDiskLossBetween(node, previousStart, read.End) {
 			clear(progress)
 		}
 		c.raiseProgress(progress, func(write *record.Operation) bool {
-			return write.Node == node && write.Outcome == record.Acknowledged && write.End < read.Start && !hasDiskLossAfter(write.Start, read.End)
+			return write.Node == node && write.Outcome == record.Acknowledged && write.End < read.Start && !c.hasDiskLossBetween(node, write.Start, read.End)
 		})
 		c.checkBatchRead(read, progress)
 		previousStart = read.Start
 	}
-	if hasDiskLossAfter(previousStart, 0) {
+	if c.hasDiskLossBetween(node, previousStart, 0) {
 		return nil
 	}
 	return progress
@@ -94,14 +89,20 @@ func (c *checker) checkBatchRead(read *record.Operation, progress batchProgress)
 	}
 }
 
-// checkAnnotations requires that each note is shown or held by a conflict, unless a deletion can have seen it.
-func (c *checker) checkAnnotations() {
-	notes := slices.Clone(c.final.Notes)
-	for _, conflict := range c.final.Conflicts {
-		if conflict.Table == "samples" {
-			notes = append(notes, conflict.DetailValues...)
+// checkShownRewrites requires that a node which shows a rewrite's commit has the values that a revert of it needs.
+func (c *checker) checkShownRewrites() {
+	for _, read := range c.operations {
+		if read.Kind == record.KindShowRewrite && read.Outcome == record.Acknowledged {
+			hasWrongValue := slices.ContainsFunc(read.Revisions, func(change record.RevisionChange) bool { return change.Before != change.After-1 })
+			c.assertThat(Convergence, len(read.Revisions) > 0 && !hasWrongValue, "%s shows commit %s with the revisions %v, expected increments of 1",
+				read.Node, read.Target, read.Revisions)
 		}
 	}
+}
+
+// checkAnnotations requires that each note is shown or held by a conflict, unless a deletion can have seen it.
+func (c *checker) checkAnnotations() {
+	notes := slices.Concat(c.final.Notes, c.listConflictValues("samples"))
 	slices.Sort(notes)
 	for _, annotation := range c.operations {
 		if annotation.Kind != record.KindAnnotate || !c.mustBeFinal(annotation) {

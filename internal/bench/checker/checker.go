@@ -89,6 +89,8 @@ type checker struct {
 	report     Report
 	operations []*record.Operation
 	byID       map[string]*record.Operation
+	// nodes holds the nodes that have a final state.
+	nodes map[string]bool
 	// sessionWrites holds the transactions that did not fail. A session ends at its first unanswered one, so
 	// there is at most one for each position.
 	sessionWrites map[sessionPosition]*record.Operation
@@ -106,7 +108,7 @@ func Check(operations []*record.Operation) (Report, error) {
 	c := &checker{
 		operations: operations, byID: make(map[string]*record.Operation), sessionWrites: make(map[sessionPosition]*record.Operation),
 		byPatient: make(map[int64][]*record.Operation), batchWrites: make(map[string][]*record.Operation),
-		reverts: make(map[string]*record.Operation), diskLosses: make(map[string][]*record.Operation),
+		reverts: make(map[string]*record.Operation), diskLosses: make(map[string][]*record.Operation), nodes: make(map[string]bool),
 	}
 	for promise := Durability; promise <= ConflictVisibility; promise++ {
 		c.report = append(c.report, Verdict{Promise: promise})
@@ -124,6 +126,9 @@ func Check(operations []*record.Operation) (Report, error) {
 	c.checkConstraints()
 	c.checkBatches()
 	c.checkAnnotations()
+	c.checkShownRewrites()
+	c.checkBeds()
+	c.checkBadges()
 	c.checkRepeatedStatements()
 	return c.report, nil
 }
@@ -135,6 +140,9 @@ func (c *checker) indexOperation(operation *record.Operation) {
 	}
 	if operation.Session != "" {
 		c.sessionWrites[sessionPosition{operation.Session, operation.Sequence}] = operation
+	}
+	if operation.Kind == record.KindFinal {
+		c.nodes[operation.Node] = true
 	}
 	if operation.PatientID != 0 {
 		c.byPatient[operation.PatientID] = append(c.byPatient[operation.PatientID], operation)

@@ -53,6 +53,23 @@ func (h *testHistory) addBatchReads(node string, contents ...string) {
 	}
 }
 
+// addReplacedDiet makes south order a diet for a row that north concurrently replaces. The final row shows shownDiet.
+func (h *testHistory) addReplacedDiet(shownDiet string) {
+	previous := &record.Bed{ID: "bed", Occupant: "first"}
+	h.addOperation(record.Operation{ID: "second", Node: "north", Kind: record.KindReplaceOccupant, Bed: previous})
+	h.addOperation(record.Operation{ID: "diet", Node: "south", Kind: record.KindOrderDiet, Bed: previous})
+	h.final.Beds = []record.Bed{{ID: "bed", Occupant: "second", Diet: shownDiet}}
+}
+
+// addKnownDiskLoss makes peers show north's edit, and then east answer without it from a backup.
+func (h *testHistory) addKnownDiskLoss(peers ...string) {
+	for _, peer := range peers {
+		h.addRead(peer, h.final.Counters, nil)
+	}
+	h.addOperation(record.Operation{ID: "loss", Node: "east", Kind: record.KindDiskLoss, IsKnownToNode: true})
+	h.addRead("east", record.Counters{}, nil)
+}
+
 // loseSouthEdit removes south's edit from the final state.
 func (h *testHistory) loseSouthEdit() {
 	delete(h.final.Counters, "s")
@@ -218,6 +235,27 @@ func TestCheck(t *testing.T) {
 			h.addBatch(record.KindDeleteBatch)
 			h.addOperation(record.Operation{ID: "note", Node: "east", Kind: record.KindAnnotate, Batch: "b"})
 		}, []Promise{ConflictVisibility}},
+
+		{"rewrite lacks its previous values", func(h *testHistory) {
+			h.addOperation(record.Operation{ID: "show", Kind: record.KindShowRewrite, Revisions: []record.RevisionChange{{After: 2}}})
+		}, []Promise{Convergence}},
+
+		{"restored node is behind every peer", func(h *testHistory) { h.addKnownDiskLoss("north", "south", "west", "") }, []Promise{Durability}},
+		{"restored node has caught up with a peer that is behind", func(h *testHistory) { h.addKnownDiskLoss("north", "west", "") }, nil},
+
+		{"edit is shown on the next row of its key", func(h *testHistory) { h.addReplacedDiet("diet") }, []Promise{ConflictVisibility}},
+		{"edit of a replaced row is dropped", func(h *testHistory) { h.addReplacedDiet("") }, []Promise{ConflictVisibility}},
+		{"edit of a replaced row is listed", func(h *testHistory) {
+			h.addReplacedDiet("")
+			h.final.Conflicts = append(h.final.Conflicts, client.Conflict{Kind: "update", Table: "beds", DetailValues: []string{"diet"}})
+		}, nil},
+		{"resolutions delete every duplicate", func(h *testHistory) {
+			h.addOperation(record.Operation{ID: "badge", Kind: record.KindIssueBadge, Target: "7"})
+		}, []Promise{ConflictVisibility}},
+		{"deletion of the kept duplicate is listed", func(h *testHistory) {
+			h.addOperation(record.Operation{ID: "badge", Kind: record.KindIssueBadge, Target: "7"})
+			h.final.Conflicts = append(h.final.Conflicts, client.Conflict{Kind: "delete", Table: "badges", Key: []string{"badge"}})
+		}, nil},
 
 		{"prepared statement writes another column", func(h *testHistory) {
 			h.addOperation(record.Operation{ID: "form", Kind: record.KindSubmit})

@@ -21,6 +21,13 @@ func (c *checker) checkConstraints() {
 	for id, patientID := range c.final.Prescriptions {
 		breaks[conflictName{"foreign_key", strconv.FormatInt(patientID, 10) + " " + id}] = c.final.Patients[patientID] == nil
 	}
+	badgeCounts := make(map[string]int)
+	for _, number := range c.final.Badges {
+		badgeCounts[number]++
+	}
+	for id, number := range c.final.Badges {
+		breaks[conflictName{"unique", id}] = badgeCounts[number] > 1
+	}
 	listed := make(map[conflictName]bool)
 	for _, conflict := range c.final.Conflicts {
 		if conflict.Kind == "unique" || conflict.Kind == "check" || conflict.Kind == "foreign_key" {

@@ -17,6 +17,7 @@ func (c *checker) checkDurability() {
 			byNode[operation.Node] = append(byNode[operation.Node], operation)
 		}
 	}
+	c.checkRecovery(byNode)
 	for _, node := range slices.Sorted(maps.Keys(byNode)) {
 		for _, counters := range c.replayNode(node, byNode[node]) {
 			for session, sequence := range counters {

@@ -2,10 +2,8 @@ package fleet
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"time"
 
@@ -28,16 +26,23 @@ const (
 	FaultRestore Fault = "restore"
 	// FaultClock restarts a node with its clock up to maximumClockOffset wrong.
 	FaultClock Fault = "clock"
-	// FaultPartition splits the nodes in two. It needs Linux.
+	// FaultPartition splits the nodes in two. It needs Linux, as do the following faults.
 	FaultPartition Fault = "partition"
+	// FaultBackup restores the result of "meshdb backup", and starts the node twice with no peer in reach.
+	FaultBackup Fault = "backup"
+	// FaultDamage zeroes a sector of a killed node's write-ahead log, lets the node run, and then repairs it.
+	FaultDamage Fault = "damage"
+	// FaultAbsence disconnects the last laptop for the first absenceShare of the phase.
+	FaultAbsence Fault = "absence"
 )
 
 // AllFaults lists every Fault.
-var AllFaults = []Fault{FaultKill, FaultPause, FaultRestore, FaultClock, FaultPartition}
+var AllFaults = []Fault{FaultKill, FaultPause, FaultRestore, FaultClock, FaultPartition, FaultBackup, FaultDamage, FaultAbsence}
 
 const (
 	maximumFaultDuration = 4 * time.Second
 	maximumClockOffset   = 3 * 365 * 24 * time.Hour
+	absenceShare         = 0.6
 	// nodesPerInjector sets the share of nodes that can be failing at once.
 	nodesPerInjector = 6
 	// recoveryTimeout fails the run if a node does not serve again after a fault.
@@ -79,7 +84,14 @@ func (f *localFleet) startFaults(ctx context.Context, group *errgroup.Group, dur
 	if slices.Contains(f.Faults, FaultPartition) {
 		startInjector(injectorCount, (*injector).partitionNodes)
 	}
-	nodeFaults := slices.DeleteFunc(slices.Clone(f.Faults), func(fault Fault) bool { return fault == FaultPartition })
+	if slices.Contains(f.Faults, FaultAbsence) {
+		group.Go(func() error {
+			i, absent := &injector{localFleet: f}, f.nodes[len(f.nodes)-1:]
+			defer i.recordFault(absent[0].Name, FaultAbsence)()
+			return i.runPartitioned(absent, func() error { return concurrent.Sleep(ctx, time.Duration(absenceShare*float64(duration))) })
+		})
+	}
+	nodeFaults := slices.DeleteFunc(slices.Clone(f.Faults), func(fault Fault) bool { return fault == FaultPartition || fault == FaultAbsence })
 	for index := 0; index < injectorCount && len(nodeFaults) > 0; index++ {
 		startInjector(index, func(i *injector) error {
 			ownNodeCount := (len(f.nodes) - index + injectorCount - 1) / injectorCount
@@ -122,7 +134,11 @@ func (i *injector) injectFault(ctx context.Context, node *cluster.Node, fault Fa
 		i.waitRandomly()
 		return node.Resume()
 	case FaultRestore:
-		return i.restoreNode(ctx, node)
+		return i.restoreCopy(ctx, node)
+	case FaultBackup:
+		return i.restoreBackup(ctx, node)
+	case FaultDamage:
+		return i.damageNode(ctx, node)
 	case FaultClock:
 		if err := node.Stop(ctx); err != nil {
 			return err
@@ -135,31 +151,4 @@ func (i *injector) injectFault(ctx context.Context, node *cluster.Node, fault Fa
 	}
 	i.waitRandomly()
 	return i.startNode(ctx, node)
-}
-
-func (i *injector) restoreNode(ctx context.Context, node *cluster.Node) error {
-	backupDirectory, backupTime := node.Directory+"-backup", record.GetTime()
-	if err := node.Kill(); err != nil {
-		return err
-	}
-	if err := cluster.CopyDirectory(node.Directory, backupDirectory); err != nil {
-		return err
-	}
-	if err := i.startNode(ctx, node); err != nil {
-		return err
-	}
-	i.waitRandomly()
-	start := record.GetTime()
-	if err := errors.Join(node.Kill(), os.RemoveAll(node.Directory), os.Rename(backupDirectory, node.Directory)); err != nil {
-		return err
-	}
-	RecordDiskLoss(i.recorder, node.Name, backupTime, start)
-	return i.startNode(ctx, node)
-}
-
-// RecordDiskLoss records that the disk of a node, which stopped after start and has not yet restarted, was
-// replaced by a backup that began at backupTime, or by an empty disk if that is 0.
-func RecordDiskLoss(recorder *record.Recorder, node string, backupTime, start record.Time) {
-	operation := &record.Operation{ID: recorder.NewID(), Node: node, Kind: record.KindDiskLoss, Start: start, BackupTime: backupTime}
-	recorder.RecordResponse(operation, record.Acknowledged, nil)
 }

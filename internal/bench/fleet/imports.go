@@ -3,6 +3,7 @@ package fleet
 import (
 	"bytes"
 	"context"
+	sqldriver "database/sql/driver"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -12,6 +13,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/google/uuid"
 
 	"meshdb/internal/api"
 	"meshdb/internal/bench/client"
@@ -95,8 +98,8 @@ func (i *importer) importBatch(ctx context.Context) record.Outcome {
 	i.batch = i.recorder.NewID()
 	file, payload := bytes.NewBufferString("id,batch,ordinal,patient_id,revision,payload\n"), getPayload(i.batch, 1)
 	for ordinal := range i.rowCount {
-		// Random keys interleave the batches, so that each step of a merge holds rows of all of them.
-		fmt.Fprintf(file, "%d,%s,%d,%d,1,%s\n", rand.Int64(), i.batch, ordinal, samplePatientID, payload)
+		// Random keys interleave the batches, so that each step of a merge holds rows of all of them. Slow links abbreviate UUIDs.
+		fmt.Fprintf(file, "%s,%s,%d,%d,1,%s\n", uuid.NewString(), i.batch, ordinal, samplePatientID, payload)
 	}
 	return i.performOperation(ctx, i.newBatchWrite(record.KindImport, 1), func(ctx context.Context, send sendFunction) error {
 		if err := i.HTTP.CheckHealth(ctx); err != nil {
@@ -119,6 +122,13 @@ func (d *driver) writeRows(
 			return err
 		}
 		defer connection.Close()
+		if operation.Kind == record.KindRewrite {
+			// The pool must not reuse a connection that has the message.
+			defer func() { _ = connection.Raw(func(any) error { return sqldriver.ErrBadConn }) }()
+			if _, err := connection.ExecContext(ctx, "SET mesh_message = ?", rewriteMessage); err != nil {
+				return err
+			}
+		}
 		return send(func() error {
 			result, err := connection.ExecContext(ctx, statement, arguments...)
 			if err != nil {

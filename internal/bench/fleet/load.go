@@ -170,6 +170,11 @@ func (r *phaseRun) startMixedLoad() {
 	r.startWriter(maintenanceActor.getDelaySource(r.options.Rate*maintenanceRateShare), maintenanceActor.runMaintenance)
 	r.startWriter(getDelaySource("replicas", maintenanceRateShare), r.insertReplicatedMeasurement)
 	r.startWriter(getDelaySource("migrations", bulkRateShare), r.migrateForms)
+	r.startWriter(getDelaySource("occupants", maintenanceRateShare), (&bedOwner{driver: r.driver}).replaceOccupant)
+	r.startWriter(getDelaySource("diets", maintenanceRateShare), r.orderDiet)
+	r.startWriter(getDelaySource("badges", tableRateShare), r.issueBadge)
+	r.startWriter(getDelaySource("duplicates", tableRateShare), r.deleteDuplicateBadge)
+	r.startReader(commitReadInterval, r.recordRewriteCommit)
 	notes := &annotator{driver: r.driver}
 	r.startWriter(getDelaySource("notes", tableRateShare), notes.annotateRow)
 	r.startReader(batchReadInterval, notes.recordBatches)

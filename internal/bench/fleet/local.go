@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,6 +37,10 @@ type localFleet struct {
 	// nodes holds the servers, then the laptops. links holds one link for each server.
 	nodes []*cluster.Node
 	links []*link.Link
+
+	partitionMutex sync.Mutex
+	// partitions holds the nodes that each injector has separated from the rest.
+	partitions map[*injector][]*cluster.Node
 }
 
 // RunLocal starts a fleet, drives its phases and records the final states. An error means that the run
@@ -48,7 +53,7 @@ func RunLocal(ctx context.Context, recorder *record.Recorder, options LocalOptio
 	if err != nil {
 		return err
 	}
-	fleet := &localFleet{LocalOptions: options, recorder: recorder}
+	fleet := &localFleet{LocalOptions: options, recorder: recorder, partitions: make(map[*injector][]*cluster.Node)}
 	defer func() {
 		nodes.Close()
 		for _, proxy := range fleet.links {
@@ -96,8 +101,12 @@ func (f *localFleet) startNodes(ctx context.Context, nodes *cluster.Cluster) err
 	return cluster.ForEach(ctx, f.nodes, func(ctx context.Context, node *cluster.Node) error { return f.startNode(ctx, node) })
 }
 
-// startNode starts a server that advertises and knows the first server, or a laptop that knows its clinic.
 func (f *localFleet) startNode(ctx context.Context, node *cluster.Node, flags ...string) error {
+	return node.Start(ctx, f.getServeOptions(node, flags...))
+}
+
+// getServeOptions describes a server that advertises and knows the first server, or a laptop that knows its clinic.
+func (f *localFleet) getServeOptions(node *cluster.Node, flags ...string) cluster.ServeOptions {
 	options := cluster.ServeOptions{Flags: flags}
 	index := slices.Index(f.nodes, node)
 	if index >= len(f.links) {
@@ -108,7 +117,7 @@ func (f *localFleet) startNode(ctx context.Context, node *cluster.Node, flags ..
 			options.Peers = []string{f.links[0].GetAddress()}
 		}
 	}
-	return node.Start(ctx, options)
+	return options
 }
 
 // waitUntilConverged only logs a timeout, because the checker judges the final states.

@@ -99,6 +99,7 @@ func (d *driver) verifyStore(ctx context.Context) error {
 // ended all load and faults, and has given the nodes time to converge.
 func RecordFinalStates(ctx context.Context, endpoints []Endpoint, recorder *record.Recorder, includesState bool) error {
 	return runDrivers(endpoints, recorder, "", func(d *driver) {
+		d.recordRewriteCommit(ctx)
 		d.recordFinalState(ctx, includesState && d.Name == endpoints[0].Name)
 	})
 }

@@ -38,10 +38,12 @@ var (
 			FOREIGN KEY (patient_id) REFERENCES patients (id) ON DELETE CASCADE)`,
 		"CREATE TABLE measurements (id VARCHAR(32) PRIMARY KEY, patient_id BIGINT NOT NULL, reading DOUBLE NOT NULL, taken_at DATETIME NOT NULL)",
 		"CREATE TABLE probes (node VARCHAR(64) PRIMARY KEY, sent_at BIGINT NOT NULL)",
-		`CREATE TABLE samples (id BIGINT PRIMARY KEY, batch VARCHAR(32) NOT NULL, ordinal INT NOT NULL, patient_id BIGINT NOT NULL,
+		`CREATE TABLE samples (id CHAR(36) PRIMARY KEY, batch VARCHAR(32) NOT NULL, ordinal INT NOT NULL, patient_id BIGINT NOT NULL,
 			revision INT NOT NULL, payload TEXT NOT NULL, note VARCHAR(32), UNIQUE (batch, ordinal), INDEX (note, revision),
 			FOREIGN KEY (patient_id) REFERENCES patients (id))`,
 		"CREATE TABLE forms (id VARCHAR(32) PRIMARY KEY, answer VARCHAR(32) NOT NULL, score INT NOT NULL)",
+		"CREATE TABLE beds (id VARCHAR(32) PRIMARY KEY, occupant VARCHAR(32) NOT NULL, diet VARCHAR(32))",
+		"CREATE TABLE badges (id VARCHAR(32) PRIMARY KEY, number BIGINT NOT NULL UNIQUE)",
 	}
 )
 
@@ -118,11 +120,17 @@ func readState(ctx context.Context, database *sql.DB) (state *record.State, hash
 		return nil, "", err
 	}
 	defer func() { _ = transaction.Rollback() }()
-	state = &record.State{Patients: make(map[int64]*record.Patient), Prescriptions: make(map[string]int64), Answers: make(map[string]string)}
+	state = &record.State{
+		Patients: make(map[int64]*record.Patient), Prescriptions: make(map[string]int64),
+		Answers: make(map[string]string), Badges: make(map[string]string),
+	}
 	if state.Counters, state.Mirrors, err = readCounters(ctx, transaction, ""); err != nil {
 		return nil, "", err
 	}
 	if state.Batches, err = readBatches(ctx, transaction); err != nil {
+		return nil, "", err
+	}
+	if state.Beds, err = readBeds(ctx, transaction, "ORDER BY id"); err != nil {
 		return nil, "", err
 	}
 	if state.Conflicts, err = client.ListConflicts(ctx, transaction); err != nil {
@@ -139,10 +147,8 @@ func readState(ctx context.Context, database *sql.DB) (state *record.State, hash
 			state.Prescriptions[row[0]], err = strconv.ParseInt(row[1], 10, 64)
 			return err
 		},
-		"SELECT id, answer FROM forms": func(row []string) error {
-			state.Answers[row[0]] = row[1]
-			return nil
-		},
+		"SELECT id, answer FROM forms":                                  collectPairs(state.Answers),
+		"SELECT id, number FROM badges":                                 collectPairs(state.Badges),
 		"SELECT note FROM samples WHERE note IS NOT NULL ORDER BY note": collectFirstColumn(&state.Notes),
 		"SELECT id FROM measurements ORDER BY id":                       collectFirstColumn(&state.Measurements),
 		"SHOW COLUMNS FROM patients":                                    collectFirstColumn(&state.Columns),
@@ -154,6 +160,13 @@ func readState(ctx context.Context, database *sql.DB) (state *record.State, hash
 	digest := sha256.New()
 	err = json.NewEncoder(digest).Encode(state)
 	return state, fmt.Sprintf("%x", digest.Sum(nil)), err
+}
+
+func collectPairs(values map[string]string) func(row []string) error {
+	return func(row []string) error {
+		values[row[0]] = row[1]
+		return nil
+	}
 }
 
 func collectFirstColumn(values *[]string) func(row []string) error {

@@ -44,6 +44,7 @@ const (
 	KindDeleteBatch   Kind = "delete_batch"
 	KindAnnotate      Kind = "annotate" // sets the note of one row that has none
 	KindBatchRead     Kind = "batch_read"
+	KindShowRewrite   Kind = "show_rewrite" // reads the commit Target, which gives Revisions
 )
 
 // The requests on forms, whose statements stay prepared while its schema changes.
@@ -51,6 +52,14 @@ const (
 	KindSubmit       Kind = "submit"        // inserts a form whose key and answer are the operation's ID
 	KindCompare      Kind = "compare"       // runs one query in several ways, which gives Results
 	KindMigrateForms Kind = "migrate_forms" // applies the ALTER TABLE clause Target
+)
+
+// The requests on beds, whose keys pass from row to row, and on badges, whose duplicates are resolved.
+const (
+	KindReplaceOccupant Kind = "replace_occupant" // replaces Bed, if any, by a row whose occupant is the operation's ID
+	KindOrderDiet       Kind = "order_diet"       // sets the diet of Bed to the operation's ID
+	KindIssueBadge      Kind = "issue_badge"      // inserts a row whose key is the operation's ID, with the number Target
+	KindDeleteDuplicate Kind = "delete_duplicate"
 )
 
 // The observations.
@@ -110,6 +119,8 @@ type Operation struct {
 	Column     string `json:"column,omitempty"`
 	Target     string `json:"target,omitempty"`
 	BackupTime Time   `json:"backup_time,omitempty"`
+	// IsKnownToNode says that a node can tell its KindDiskLoss from its files, as after "meshdb backup" but not after a copy.
+	IsKnownToNode bool `json:"known_to_node,omitempty"`
 	// ReplicaCount is the number of other nodes that had to hold the commit before its acknowledgement.
 	ReplicaCount int `json:"replica_count,omitempty"`
 	// IsOnBranch says that the transaction ran on a branch. Its outcome is that of the branch's merge.
@@ -119,7 +130,10 @@ type Operation struct {
 	Content string            `json:"content,omitempty"`
 	Batches map[string]string `json:"batches,omitempty"`
 	// Results come from one snapshot. The last is that of a statement that cannot have reused a plan.
-	Results []string `json:"results,omitempty"`
+	Results   []string         `json:"results,omitempty"`
+	Revisions []RevisionChange `json:"revisions,omitempty"`
+	// Bed is the row that the transaction read before its write.
+	Bed *Bed `json:"bed,omitempty"`
 
 	Snapshot *Snapshot       `json:"snapshot,omitempty"`
 	Probes   map[string]Time `json:"probes,omitempty"`
@@ -160,6 +174,19 @@ type Patient struct {
 	Prescriptions []string          `json:"prescriptions,omitempty"`
 }
 
+// Bed is a row of beds.
+type Bed struct {
+	ID       string `json:"id"`
+	Occupant string `json:"occupant"`
+	Diet     string `json:"diet"`
+}
+
+// RevisionChange is what a commit did to the revision of one row of samples. An absent value is 0.
+type RevisionChange struct {
+	Before int `json:"before"`
+	After  int `json:"after"`
+}
+
 // State is everything that the workload can see on a node.
 type State struct {
 	Counters Counters           `json:"counters"`
@@ -174,6 +201,9 @@ type State struct {
 	Notes         []string          `json:"notes"`
 	// Answers maps each form to its answer.
 	Answers map[string]string `json:"answers"`
+	Beds    []Bed             `json:"beds"`
+	// Badges maps each badge to its number.
+	Badges map[string]string `json:"badges"`
 }
 
 // Status holds a node's totals since its start.
@@ -182,6 +212,8 @@ type Status struct {
 	BytesSent                int64 `json:"bytes_sent"`
 	BytesReceived            int64 `json:"bytes_received"`
 	DuplicateCommitsReceived int64 `json:"duplicate_commits_received"`
+	// PendingHistoryCommitCount is no total, and is positive between a state sync and the arrival of its history.
+	PendingHistoryCommitCount int64 `json:"pending_history_commit_count,omitempty"`
 	measure.Usage
 }
 

@@ -1,0 +1,4 @@
+# internal/peer/lost_commits.go
+# Flags: --faults backup
+# A node knows only until its next start that it has lost commits.
+s/^func (n \*Network) logLoss(loss \*Loss) {/& _ = n.store.Store.SetLocal(lossKey, nil, true)/

@@ -1,0 +1,3 @@
+# internal/merge/write.go
+# A row that takes over a key merges with concurrent edits of the previous row.
+/^\t\tb.generation++$/d

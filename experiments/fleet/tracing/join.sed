@@ -1,0 +1,2 @@
+# internal/statesync/join.go
+s/^\treturn join.result, nil/println("trace: joined rows", join.result.RowCount); &/

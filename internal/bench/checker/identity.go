@@ -1,0 +1,66 @@
+package checker
+
+import (
+	"slices"
+
+	"meshdb/internal/bench/record"
+)
+
+// checkBeds requires that a diet is shown only on the row for which it was ordered, although the row's key passes to
+// other rows, and that it is shown or held by a conflict until somebody who saw it replaces it.
+func (c *checker) checkBeds() {
+	isAccountedFor := make(map[string]bool)
+	checkBed := func(description string, bed record.Bed) {
+		if order := c.byID[bed.Diet]; bed.Diet != "" {
+			c.assertThat(ConflictVisibility, order != nil && order.Bed != nil && order.Bed.Occupant == bed.Occupant,
+				"%s shows diet %s on occupant %s, for whom it was not ordered", description, bed.Diet, bed.Occupant)
+		}
+	}
+	for _, operation := range c.operations {
+		if operation.Bed != nil {
+			checkBed(operation.ID+" on "+operation.Node, *operation.Bed)
+			isAccountedFor[operation.Bed.Diet] = isAccountedFor[operation.Bed.Diet] || c.mayBeFinal(operation)
+		}
+	}
+	for _, bed := range c.final.Beds {
+		checkBed("the final state", bed)
+		isAccountedFor[bed.Diet] = true
+	}
+	conflictValues := c.listConflictValues("beds")
+	for _, order := range c.operations {
+		if order.Kind == record.KindOrderDiet && c.mustBeFinal(order) {
+			_, isListed := slices.BinarySearch(conflictValues, order.ID)
+			c.assertThat(ConflictVisibility, isAccountedFor[order.ID] || isListed, "diet %s is neither shown nor in a conflict", order.ID)
+		}
+	}
+}
+
+// listConflictValues returns the scalars in the details of the final conflicts of table, sorted.
+func (c *checker) listConflictValues(table string) (values []string) {
+	for _, conflict := range c.final.Conflicts {
+		if conflict.Table == table {
+			values = append(values, conflict.DetailValues...)
+		}
+	}
+	slices.Sort(values)
+	return values
+}
+
+// checkBadges requires that each issued number keeps a row or a delete conflict. Only resolutions delete badges, and
+// each of them meant to keep a duplicate.
+func (c *checker) checkBadges() {
+	isKept := make(map[string]bool)
+	for _, number := range c.final.Badges {
+		isKept[number] = true
+	}
+	for _, conflict := range c.final.Conflicts {
+		if conflict.Table == "badges" && conflict.Kind == "delete" && c.byID[conflict.Key[0]] != nil {
+			isKept[c.byID[conflict.Key[0]].Target] = true
+		}
+	}
+	for _, issue := range c.operations {
+		if issue.Kind == record.KindIssueBadge && c.mustBeFinal(issue) {
+			c.assertThat(ConflictVisibility, isKept[issue.Target], "every badge with the number %s is deleted, without a conflict", issue.Target)
+		}
+	}
+}
