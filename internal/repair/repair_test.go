@@ -67,6 +67,27 @@ func TestRewrittenCommitsKeepSchemaChangesAndConflictWithConcurrentEdits(t *test
 	require.Len(t, f.server.DescribeConflicts(), 1)
 }
 
+func TestEditOfALostRowIsNotAppliedToThePreviousRowOfItsKey(t *testing.T) {
+	f := newFixture(t)
+	f.laptop.Write(func(writer *storetest.Writer) {
+		writer.Remove("notes", 114)
+		writer.Insert("notes", 114, "replacement")
+		writer.Insert("notes", 8000, "only in the lost commit")
+	})
+	// These commits keep the edit out of the damaged sector.
+	for id := 9000; id < 9005; id++ {
+		f.laptop.Write(func(writer *storetest.Writer) { writer.Insert("notes", id, formatBody("spacing", id)) })
+	}
+	f.laptop.Write(func(writer *storetest.Writer) { writer.Update("notes", 114, "body", "edit of the replacement") })
+	disk := damagetest.CloneDisk(f.laptop.Disk)
+	damagetest.DamageText(t, disk, "store", damagetest.ZeroSector, "only in the lost commit")
+
+	report, err := repairDisk(t, disk, f.server)
+	require.NoError(t, err)
+	require.NotContains(t, storetest.OpenNode(t, "repaired", disk).ListRows("notes"), "114|edit of the replacement")
+	require.Len(t, report.Lost, 2)
+}
+
 // Without the watermark, as in format 1, later records show that the damaged one had been synced.
 func TestLogDamageIsFoundWithoutTheWatermark(t *testing.T) {
 	disk := damagetest.CloneDisk(newFixture(t).laptop.Disk)

@@ -10,6 +10,7 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/derive"
+	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
 )
@@ -132,8 +133,7 @@ func (r *storeRepair) addOperations(transaction *store.Transaction, salvaged *sa
 		if err != nil {
 			return err
 		}
-		if transaction.GetCatalog().Tables[row.Table] == nil || len(operation.Writes) == 0 ||
-			len(stored.Versions) == 0 && operation.Writes[0].Column != commit.PresenceColumn {
+		if transaction.GetCatalog().Tables[row.Table] == nil || len(operation.Writes) == 0 || editsMissingRow(operation, stored) {
 			continue
 		}
 		if err := transaction.AddOperations(commit.AppendOperation(nil, operation), 1); err != nil {
@@ -141,6 +141,12 @@ func (r *storeRepair) addOperations(transaction *store.Transaction, salvaged *sa
 		}
 	}
 	return nil
+}
+
+// editsMissingRow reports whether operation updates a row that stored lacks, although an earlier row can hold its key.
+func editsMissingRow(operation *commit.Operation, stored *merge.Row) bool {
+	isOfLaterRow := func(write commit.Write) bool { return write.Generation > stored.GetGeneration() }
+	return operation.Writes[0].Column != commit.PresenceColumn && (len(stored.Versions) == 0 || slices.ContainsFunc(operation.Writes, isOfLaterRow))
 }
 
 // translateDot returns the target's commit for a commit of the damaged store, or the zero Dot if it has none. A
