@@ -19,7 +19,7 @@ func newFleetCommand(global *globalOptions) *cobra.Command {
 "load" and "finish" beside them and "check" on the collected histories.`,
 	}
 	command.AddCommand(newFleetRunCommand(global), newFleetPrepareCommand(global), newFleetLoadCommand(),
-		newFleetDiskLossCommand(), newFleetFinishCommand(), newFleetCheckCommand(global), newFleetReturnCommand(global))
+		newFleetDiskLossCommand(), newFleetRepairReportCommand(), newFleetFinishCommand(), newFleetCheckCommand(global), newFleetReturnCommand(global))
 	return command
 }
 

@@ -9,6 +9,10 @@ import (
 	"meshdb/internal/bench/record"
 )
 
+func convertSeconds(unixSeconds int64) record.Time {
+	return record.Time(time.Unix(unixSeconds, 0).UnixMicro())
+}
+
 func newFleetDiskLossCommand() *cobra.Command {
 	var backupSeconds int64
 	var isKnownToNode bool
@@ -21,7 +25,8 @@ accepts the loss of edits that only this disk held. Without this record, every l
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			return recordHistory(arguments[0], func(recorder *record.Recorder) error {
 				fleet.RecordDiskLoss(recorder, record.Operation{
-					Node: arguments[1], Start: record.GetTime(), BackupTime: record.Time(time.Unix(backupSeconds, 0).UnixMicro()), IsKnownToNode: isKnownToNode,
+					Node: arguments[1], IsKnownToNode: isKnownToNode,
+					Start: record.GetTime(), BackupTime: convertSeconds(backupSeconds),
 				})
 				return nil
 			})

@@ -1,6 +1,6 @@
 """Serves files, barriers and a convergence test to the machines of a fleet run. It executes nothing.
 
-Usage: coordinator.py DIRECTORY PORT. It has no authentication, so run it on a private test network only.
+Usage: coordinator.py DIRECTORY HOST PORT. It has no authentication, so run it on a private test network only.
 """
 
 import http.server
@@ -82,4 +82,4 @@ class Server(http.server.ThreadingHTTPServer):
 
 
 os.chdir(sys.argv[1])
-Server(("", int(sys.argv[2])), Handler).serve_forever()
+Server((sys.argv[2], int(sys.argv[3])), Handler).serve_forever()

@@ -45,7 +45,7 @@ start_node() {
 	local index
 	index=$(get_index "$1")
 	meshdb serve --data "$FLEET_DIRECTORY/$1" --sql-listen "127.0.0.1:$((3306 + index))" --http-listen "127.0.0.1:$((8470 + index))" \
-		--sync-listen ":$((7470 + index))" "${FLEET_SERVE_FLAGS[@]}" >>"$FLEET_RESULTS/$1.log" 2>&1 &
+		--sync-listen "$FLEET_SYNC_HOST:$((7470 + index))" "${FLEET_SERVE_FLAGS[@]}" >>"$FLEET_RESULTS/$1.log" 2>&1 &
 	echo $! >"$FLEET_RESULTS/$1.pid"
 }
 
@@ -67,6 +67,21 @@ pause_during_merge() {
 	kill -STOP "$(<"$FLEET_RESULTS/$2.pid")"
 } >/dev/null
 
+# pause_after_trace TEXT COUNT NAME stops the node's process once it has logged COUNT more lines with TEXT.
+pause_after_trace() {
+	local process_id
+	process_id=$(<"$FLEET_RESULTS/$3.pid")
+	grep -m "$2" "$1" < <(tail -n 0 -s 0.002 --pid "$process_id" -f "$FLEET_RESULTS/$3.log") && kill -STOP "$process_id"
+}
+
+# get_status_field FIELD NAME
+get_status_field() {
+	curl -fs -m 5 -H "Authorization: Bearer $(<"$FLEET_DIRECTORY/$2/token")" "http://127.0.0.1:$((8470 + $(get_index "$2")))/api/v1/status" |
+		grep -oP "\"$1\": *\K[^,}]*"
+}
+
+wait_for_pending_history() { until get_status_field pending_history_commit_count "$1" | grep '^[1-9]'; do sleep 0.05; done; }
+
 run_sql() { meshdb sql --data "$FLEET_DIRECTORY/$2" "$1"; }
 
 # run_load LABEL PHASE DURATION FLAG...
@@ -85,6 +100,18 @@ restore_node() {
 }
 
 erase_node() { meshbench fleet disk-loss "$history_directory/$1" "$2" && rm -r "${FLEET_DIRECTORY:?}/$2"; }
+
+# damage_node log|table bit|sector NAME and repair_node LABEL PEER NAME need the node stopped.
+damage_node() {
+	date +%s >"$FLEET_RESULTS/$3.damage-time"
+	python3 "$script_directory/damage.py" "$FLEET_DIRECTORY/$3/store" "$1" "$2"
+}
+
+# The checker excuses only a loss that the repair reports.
+repair_node() {
+	meshdb repair --json --data "$FLEET_DIRECTORY/$3" --peer "$2" | tee "$FLEET_RESULTS/$3.repair" |
+		meshbench fleet repair-report "$history_directory/$1" "$3" --damage-time "$(<"$FLEET_RESULTS/$3.damage-time")"
+}
 
 # reinvite_node NAME runs on the first server, and replaces the invitation that join_node reads.
 reinvite_node() {

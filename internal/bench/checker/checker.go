@@ -91,6 +91,8 @@ type checker struct {
 	byID       map[string]*record.Operation
 	// nodes holds the nodes that have a final state.
 	nodes map[string]bool
+	// lostCommits holds the commits that a repair reported as lost. Later commits of their sessions can be salvaged.
+	lostCommits map[string]bool
 	// sessionWrites holds the transactions that did not fail. A session ends at its first unanswered one, so
 	// there is at most one for each position.
 	sessionWrites map[sessionPosition]*record.Operation
@@ -108,7 +110,8 @@ func Check(operations []*record.Operation) (Report, error) {
 	c := &checker{
 		operations: operations, byID: make(map[string]*record.Operation), sessionWrites: make(map[sessionPosition]*record.Operation),
 		byPatient: make(map[int64][]*record.Operation), batchWrites: make(map[string][]*record.Operation),
-		reverts: make(map[string]*record.Operation), diskLosses: make(map[string][]*record.Operation), nodes: make(map[string]bool),
+		reverts: make(map[string]*record.Operation), diskLosses: make(map[string][]*record.Operation),
+		nodes: make(map[string]bool), lostCommits: make(map[string]bool),
 	}
 	for promise := Durability; promise <= ConflictVisibility; promise++ {
 		c.report = append(c.report, Verdict{Promise: promise})
@@ -152,6 +155,9 @@ func (c *checker) indexOperation(operation *record.Operation) {
 		c.reverts[operation.Target] = operation
 	case operation.Kind == record.KindDiskLoss:
 		c.diskLosses[operation.Node] = append(c.diskLosses[operation.Node], operation)
+		for _, commit := range operation.LostCommits {
+			c.lostCommits[commit] = true
+		}
 	case operation.IsBatchWrite():
 		c.batchWrites[operation.Batch] = append(c.batchWrites[operation.Batch], operation)
 	case operation.State != nil:
@@ -174,7 +180,7 @@ func (c *checker) assertThat(promise Promise, isTrue bool, format string, argume
 // mustBeFinal reports whether the final state certainly includes a write.
 func (c *checker) mustBeFinal(write *record.Operation) bool {
 	if write.Session != "" {
-		return c.mayBeFinal(write)
+		return c.mayBeFinal(write) && !c.lostCommits[write.Commit]
 	}
 	return write.Outcome == record.Acknowledged && !c.mayBeDestroyed(write)
 }

@@ -66,7 +66,8 @@ func (c *checker) checkDeletions(description string, snapshot *record.Snapshot) 
 		if c.mayRestore(operation) && operation.Start.Subtract(snapshot.Time) < maximumClockError {
 			return
 		}
-		if operation.Kind == record.KindDelete && operation.Session != "" && snapshot.Counters[operation.Session] >= operation.Sequence {
+		isIncluded := operation.Session != "" && snapshot.Counters[operation.Session] >= operation.Sequence && !c.lostCommits[operation.Commit]
+		if operation.Kind == record.KindDelete && isIncluded {
 			deletionID = operation.ID
 		}
 	}

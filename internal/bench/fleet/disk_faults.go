@@ -3,6 +3,7 @@ package fleet
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,11 +14,12 @@ import (
 
 	"meshdb/internal/bench/record"
 	"meshdb/internal/cluster"
+	"meshdb/internal/repair"
 )
 
 const sectorBytes = 512
 
-// RecordDiskLoss records loss, of which the caller sets Node, Start, BackupTime and IsKnownToNode. The node has not yet restarted.
+// RecordDiskLoss records loss as a record.KindDiskLoss that ends now. Its node has not yet restarted.
 func RecordDiskLoss(recorder *record.Recorder, loss record.Operation) {
 	loss.ID, loss.Kind = recorder.NewID(), record.KindDiskLoss
 	recorder.RecordResponse(&loss, record.Acknowledged, nil)
@@ -76,12 +78,12 @@ func (i *injector) relaunchNode(node *cluster.Node) error {
 }
 
 func (i *injector) damageNode(ctx context.Context, node *cluster.Node) error {
-	loss := record.Operation{Node: node.Name}
+	var damageTime record.Time
 	// The partition leaves commits that only the damaged disk holds.
 	err := i.runPartitioned([]*cluster.Node{node}, func() error {
 		i.waitRandomly()
-		loss.Start = record.GetTime()
-		return errors.Join(node.Kill(), ZeroLogSector(node.Directory))
+		damageTime = record.GetTime()
+		return errors.Join(node.Kill(), zeroLogSector(node.Directory))
 	})
 	if err != nil {
 		return err
@@ -90,47 +92,53 @@ func (i *injector) damageNode(ctx context.Context, node *cluster.Node) error {
 		return err
 	}
 	// A peer can be failing too. A repair that fails in its last sync has still printed its report.
-	hasLoss := false
 	err = cluster.WaitUntil(ctx, func() error {
 		output, err := node.RunCommand(ctx, "repair", "--json", "--peer", i.nodes[i.random.IntN(len(i.links))].SyncAddress)
-		hasLoss = hasLoss || reportsLoss(output)
-		return err
+		return errors.Join(err, RecordRepair(i.recorder, node.Name, damageTime, []byte(output)))
 	})
 	if err != nil {
 		return err
-	}
-	if slog.Info("repaired a node", "node", node.Name, "reports_loss", hasLoss); hasLoss {
-		RecordDiskLoss(i.recorder, loss)
 	}
 	return i.startNode(ctx, node)
 }
 
-// reportsLoss reports whether the output of "meshdb repair --json" admits that commits can be lost.
-func reportsLoss(output string) bool {
-	var report struct {
-		Lost               []any `json:"lost_commits"`
-		MayOmitLostCommits bool  `json:"may_omit_lost_commits"`
+// RecordRepair records a disk loss if output, that of "meshdb repair --json", reports that commits can be lost.
+func RecordRepair(recorder *record.Recorder, node string, damageTime record.Time, output []byte) error {
+	var report repair.Report
+	if err := json.Unmarshal(output, &report); err != nil {
+		return fmt.Errorf("parsing the repair report of %s: %w", node, err)
 	}
-	return json.Unmarshal([]byte(output), &report) == nil && (len(report.Lost) > 0 || report.MayOmitLostCommits)
+	loss := record.Operation{Node: node, Start: damageTime}
+	for _, commits := range report.Lost {
+		for dot := commits.First; dot.Sequence <= commits.Last.Sequence; dot.Sequence++ {
+			loss.LostCommits = append(loss.LostCommits, dot.String())
+		}
+	}
+	slog.Info("repaired a node", "node", node, "problems", report.Problems, "rewritten", len(report.Rewritten), "lost", len(loss.LostCommits))
+	if len(loss.LostCommits) > 0 || report.MayOmitLostCommits {
+		RecordDiskLoss(recorder, loss)
+	}
+	return nil
 }
 
-// ZeroLogSector overwrites a sector near the end of the newest write-ahead log of a stopped node.
-func ZeroLogSector(dataDirectory string) error {
-	const followingSectorCount = 4
+// zeroLogSector overwrites the sector in which one of the last records of a stopped node's write-ahead log starts.
+func zeroLogSector(dataDirectory string) error {
+	const followingRecordCount, wholeRecordType = 8, 9
 	paths, err := filepath.Glob(filepath.Join(dataDirectory, "store", "*.log"))
 	if err != nil || len(paths) == 0 {
 		return errors.Join(err, fmt.Errorf("%s has no write-ahead log", dataDirectory))
 	}
-	content, err := os.ReadFile(slices.Max(paths))
-	if err != nil {
+	path, logNumber := slices.Max(paths), uint32(0)
+	_, parseErr := fmt.Sscanf(filepath.Base(path), "%d.log", &logNumber)
+	content, err := os.ReadFile(path)
+	if err := errors.Join(parseErr, err); err != nil {
 		return err
 	}
-	// The log is padded with zeros.
-	sectors := slices.DeleteFunc(slices.Collect(slices.Chunk(content, sectorBytes)), func(sector []byte) bool {
-		return bytes.Count(sector, []byte{0}) == len(sector)
-	})
-	if len(sectors) > 0 {
-		clear(sectors[max(0, len(sectors)-1-followingSectorCount)])
+	// Pebble reuses log files, so only the log number in a header tells a current record from a stale one.
+	header, offset := binary.LittleEndian.AppendUint32([]byte{wholeRecordType}, logNumber), len(content)
+	for range followingRecordCount + 1 {
+		offset = max(0, bytes.LastIndex(content[:offset], header))
 	}
-	return os.WriteFile(slices.Max(paths), content, 0o600)
+	copy(content[offset-offset%sectorBytes:], make([]byte, sectorBytes))
+	return os.WriteFile(path, content, 0o600)
 }

@@ -72,26 +72,22 @@ func readLastCommit(ctx context.Context, connection *sql.Conn) (commitID string)
 }
 
 func (a *actor) writeAndRevert(ctx context.Context, kind record.Kind) {
-	write, commitID := a.newOperation(kind), ""
+	write := a.newOperation(kind)
 	a.performOperation(ctx, write, func(ctx context.Context, send sendFunction) error {
 		return a.runTransaction(ctx, a.database, write, a.cohort, func(connection *sql.Conn, transaction *sql.Tx) error {
 			if err := a.writeRevisablePatient(ctx, transaction, write); err != nil {
 				return err
 			}
-			if err := send(transaction.Commit); err != nil {
-				return err
-			}
-			commitID = readLastCommit(ctx, connection)
-			return nil
+			return commitAndReadID(ctx, connection, transaction, write, send)
 		})
 	})
-	if commitID == "" {
+	if write.Commit == "" {
 		return
 	}
 	a.waitBeforeRevision(ctx)
 	revert := a.newOperation(record.KindRevert)
 	revert.PatientID, revert.Target = write.PatientID, write.ID
-	a.postRequest(ctx, revert, "/revert", map[string]string{"commit": commitID})
+	a.postRequest(ctx, revert, "/revert", map[string]string{"commit": write.Commit})
 }
 
 func (a *actor) editOnBranch(ctx context.Context) {

@@ -3,6 +3,7 @@ package fleet
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/prometheus/procfs"
 
@@ -41,6 +42,8 @@ func (i *injector) setPartition(system procfs.FS, side []*cluster.Node) {
 	i.partitionMutex.Lock()
 	defer i.partitionMutex.Unlock()
 	i.partitions[i] = side
+	var group sync.WaitGroup
+	defer group.Wait()
 	for index, proxy := range i.links {
 		var refused []*cluster.Node
 		for _, side := range i.partitions {
@@ -50,8 +53,9 @@ func (i *injector) setPartition(system procfs.FS, side []*cluster.Node) {
 				}
 			}
 		}
-		proxy.SetFilter(func(clientPort int) bool {
+		isRefused := func(clientPort int) bool {
 			return len(refused) > 0 && cluster.FindPortOwner(system, clientPort, refused) >= 0
-		})
+		}
+		group.Go(func() { proxy.SetFilter(isRefused) })
 	}
 }

@@ -78,14 +78,14 @@ func (a *actor) runSessionTransaction(ctx context.Context) {
 		if operation.Kind == record.KindRead {
 			return a.runTransaction(ctx, a.database, operation, a.random.IntN(a.cohortCount), func(*sql.Conn, *sql.Tx) error { return nil })
 		}
-		return a.runTransaction(ctx, a.database, operation, a.cohort, func(_ *sql.Conn, transaction *sql.Tx) error {
+		return a.runTransaction(ctx, a.database, operation, a.cohort, func(connection *sql.Conn, transaction *sql.Tx) error {
 			if err := a.writePatient(ctx, transaction, operation); err != nil {
 				return err
 			}
 			if err := a.advanceSession(ctx, transaction, operation); err != nil {
 				return err
 			}
-			return send(transaction.Commit)
+			return commitAndReadID(ctx, connection, transaction, operation, send)
 		})
 	})
 	if outcome == record.Unanswered {
@@ -93,6 +93,14 @@ func (a *actor) runSessionTransaction(ctx context.Context) {
 	} else if outcome == record.Acknowledged && operation.Session != "" {
 		a.sequence = operation.Sequence
 	}
+}
+
+func commitAndReadID(ctx context.Context, connection *sql.Conn, transaction *sql.Tx, operation *record.Operation, send sendFunction) error {
+	if err := send(transaction.Commit); err != nil {
+		return err
+	}
+	operation.Commit = readLastCommit(ctx, connection)
+	return nil
 }
 
 func (a *actor) advanceSession(ctx context.Context, transaction *sql.Tx, operation *record.Operation) error {
