@@ -66,6 +66,6 @@ It also skips the statements that MariaDB refuses for a reference from a nested 
 
 On 225 new seeds (2000 to 2164 and 2300 to 2359), 29 of 227,938 statements differed. Three faults of ours were then fixed: a range join
 of a `DECIMAL` with an unsigned bound lost rows, `NOT EXISTS` above an empty join failed, and a correlated `EXISTS` over a join
-above a derived table did not end. The last is avoided by keeping the subquery; its cause was not found. For eight nested statements
-SQLite gave meshdb's rows. Two differences remain and are in `docs/sql.md`: a `TIME` that equals a string with a date, and `IN` over
+above a derived table did not end. The last is avoided by keeping the subquery; its cause was not found. For ten nested statements
+SQLite gave meshdb's rows. Two differences remain and are in `docs/sql.md`: a `TIME` that equals a string with a date, and `IN` or `BETWEEN` over
 mixed collations. Others involve the largest `BIGINT UNSIGNED`, which MariaDB takes for -1. Seed 2301 was not settled.
