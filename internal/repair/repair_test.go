@@ -67,25 +67,41 @@ func TestRewrittenCommitsKeepSchemaChangesAndConflictWithConcurrentEdits(t *test
 	require.Len(t, f.server.DescribeConflicts(), 1)
 }
 
-func TestEditOfALostRowIsNotAppliedToThePreviousRowOfItsKey(t *testing.T) {
+func TestEditOfAMissingRowIsNotAppliedToThePreviousRowOfItsKey(t *testing.T) {
 	f := newFixture(t)
-	f.laptop.Write(func(writer *storetest.Writer) {
+	f.server.Pull(f.laptop)
+	f.server.Write(func(writer *storetest.Writer) {
 		writer.Remove("notes", 114)
 		writer.Insert("notes", 114, "replacement")
-		writer.Insert("notes", 8000, "only in the lost commit")
+		writer.Insert("notes", 8000, "only in the merge")
 	})
-	// These commits keep the edit out of the damaged sector.
-	for id := 9000; id < 9005; id++ {
-		f.laptop.Write(func(writer *storetest.Writer) { writer.Insert("notes", id, formatBody("spacing", id)) })
-	}
-	f.laptop.Write(func(writer *storetest.Writer) { writer.Update("notes", 114, "body", "edit of the replacement") })
+	f.laptop.Pull(f.server)
+	f.insertNotes(9000, 5, "spacing") // keeps the edit out of the damaged sector
+	edit := f.laptop.Write(func(writer *storetest.Writer) { writer.Update("notes", 114, "body", "edit of the replacement") })
 	disk := damagetest.CloneDisk(f.laptop.Disk)
-	damagetest.DamageText(t, disk, "store", damagetest.ZeroSector, "only in the lost commit")
+	damagetest.DamageText(t, disk, "store", damagetest.ZeroSector, "only in the merge")
+
+	report, err := repair.RepairStore(t.Context(), repair.Options{Store: getStoreOptions(disk), KeptDirectory: "damaged/store", IsOffline: true})
+	require.NoError(t, err)
+	require.NotContains(t, storetest.OpenNode(t, "repaired", disk).ListRows("notes"), "114|edit of the replacement")
+	require.True(t, isReportedMissing(report, edit))
+}
+
+func TestSyncBeforeTheRepairDoesNotConfirmRolledBackCommits(t *testing.T) {
+	f := newFixture(t)
+	disk := damagetest.CloneDisk(f.laptop.Disk)
+	damagetest.DamageText(t, disk, "store", damagetest.ZeroSector, "logged-update-11-")
+	rolledBack, err := store.Open(getStoreOptions(disk))
+	require.NoError(t, err)
+	f.server.Pull(storetest.WrapStore(t, rolledBack))
+	require.NoError(t, rolledBack.Confirm(f.server.GetGraph().Expand(f.server.GetGraph().GetVector())))
+	require.NoError(t, rolledBack.Close())
 
 	report, err := repairDisk(t, disk, f.server)
 	require.NoError(t, err)
-	require.NotContains(t, storetest.OpenNode(t, "repaired", disk).ListRows("notes"), "114|edit of the replacement")
-	require.Len(t, report.Lost, 2)
+	require.Empty(t, report.HeldElsewhere)
+	require.Len(t, report.Lost, 1)
+	require.Contains(t, storetest.OpenNode(t, "repaired", disk).ListRows("notes"), "114|"+formatBody("logged-update", 114))
 }
 
 // Without the watermark, as in format 1, later records show that the damaged one had been synced.

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/damage"
 	"meshdb/internal/derive"
 	"meshdb/internal/kv"
 )
@@ -56,11 +57,13 @@ func (s *Store) Confirm(coverage causal.Coverage) error {
 	defer s.confirmations.mutex.Unlock()
 	batch := s.database.NewBatch()
 	defer batch.Close()
+	// A repair reads a deleted key as "wholly confirmed", but after a rollback an epoch continues in the preserved files.
+	_, isRolledBack := s.GetDamage().Find(damage.EffectRolledBack)
 	for epoch, pending := range s.confirmations.unconfirmed {
 		confirmed := min(coverage[epoch], pending.Last)
 		var err error
 		switch {
-		case max(confirmed, pending.First-1) == pending.Last && epoch != s.GetLocalEpoch():
+		case max(confirmed, pending.First-1) == pending.Last && epoch != s.GetLocalEpoch() && !isRolledBack:
 			delete(s.confirmations.unconfirmed, epoch)
 			err = batch.Delete(kv.UnconfirmedSpace.GetKey(kv.EncodeNumbers(uint64(epoch))), nil)
 		case confirmed >= pending.First:
