@@ -114,6 +114,11 @@ func RecordRepair(recorder *record.Recorder, node string, damageTime record.Time
 			loss.LostCommits = append(loss.LostCommits, dot.String())
 		}
 	}
+	for _, rewritten := range report.Rewritten {
+		if !rewritten.IsComplete {
+			loss.LostCommits = append(loss.LostCommits, rewritten.Original.String())
+		}
+	}
 	slog.Info("repaired a node", "node", node, "problems", report.Problems, "rewritten", len(report.Rewritten), "lost", len(loss.LostCommits))
 	if len(loss.LostCommits) > 0 || report.MayOmitLostCommits {
 		RecordDiskLoss(recorder, loss)

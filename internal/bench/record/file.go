@@ -62,7 +62,7 @@ func (r *Recorder) RecordResponse(operation *Operation, outcome Outcome, cause e
 		operation.Error = cause.Error()
 	}
 	if operation.isLogged {
-		operation = &Operation{ID: operation.ID, End: operation.End, Outcome: outcome, Error: operation.Error}
+		operation = &Operation{ID: operation.ID, End: operation.End, Outcome: outcome, Error: operation.Error, Commit: operation.Commit}
 	}
 	_ = r.writeLine(operation)
 }
@@ -125,7 +125,7 @@ func readFile(path string, operations map[string]*Operation) error {
 			return err
 		}
 		if request := operations[line.ID]; request != nil {
-			request.End, request.Outcome, request.Error = line.End, line.Outcome, line.Error
+			request.End, request.Outcome, request.Error, request.Commit = line.End, line.Outcome, line.Error, line.Commit
 		} else {
 			operations[line.ID] = line
 		}

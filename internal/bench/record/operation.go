@@ -119,7 +119,7 @@ type Operation struct {
 	Column     string `json:"column,omitempty"`
 	Target     string `json:"target,omitempty"`
 	BackupTime Time   `json:"backup_time,omitempty"`
-	// Commit is the ID of a transaction's commit, if known. LostCommits are those that a repair reported for a KindDiskLoss.
+	// Commit is the ID of a transaction's commit, if known. LostCommits are those that a repair reported as lost or incomplete.
 	Commit      string   `json:"commit,omitempty"`
 	LostCommits []string `json:"lost_commits,omitempty"`
 	// IsKnownToNode says that a node can tell its KindDiskLoss from its files, as after "meshdb backup" but not after a copy.
