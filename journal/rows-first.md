@@ -18,8 +18,10 @@ average of 50 to 240, so the bytes are reliable and the seconds are not.
 
 Four kills of both nodes, each after 15 MB, and then a change of server raised the 75.0 MB to 76.9: about 0.5 MB an interruption.
 
-The price is the total: 30% more bytes and 2.7 times the laptop's processor time. `meshdb sync` waits for history, so it pays that
-price and gains only that it can be interrupted. A stopped node's one-shot sync should probably ask for the log; that needs a flag in the protocol.
+The price is the total: 30% more bytes and 2.7 times the laptop's processor time. `meshdb sync` waits for history, so at first it paid that
+price for nothing. Its greeting now says that it waits, and it gets the log. If it needs a snapshot, as `join` does, the rows keep their history
+records, so nothing is merged twice. The log still follows separately, because only such a snapshot resumes by key. A node with a staged
+snapshot omits the flag: its serving link may be receiving that snapshot, and the log would then cross twice.
 
 ## What each step gained
 

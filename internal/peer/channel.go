@@ -78,6 +78,8 @@ type greeting struct {
 	Uptime     age.UptimeReading `json:"uptime,omitzero"`
 	Version    string            `json:"version,omitempty"`
 	Site       siteMember        `json:"site,omitzero"`
+	// WaitsForHistory means that the dialler gains nothing from rows that precede their history.
+	WaitsForHistory bool `json:"waits_for_history,omitempty"`
 }
 
 func dialSocket(ctx context.Context, address string) (net.Conn, error) {

@@ -22,6 +22,8 @@ type connection struct {
 	member     string
 	address    string
 	isOutbound bool
+	// waitsForHistory is the greeting field that this node sends.
+	waitsForHistory bool
 	// isAwaitedAtStartup is set on an inbound connection that guardStartup waits for.
 	isAwaitedAtStartup bool
 	// authorizedGeneration is the settings generation by which the peer was authorized.
@@ -87,12 +89,12 @@ func (n *Network) accept(socket net.Conn) error {
 	return err
 }
 
-func (n *Network) dialOneShot(ctx context.Context, address string) (*connection, error) {
+func (n *Network) dialOneShot(ctx context.Context, address string, waitsForHistory bool) (*connection, error) {
 	opened, err := dialChannel(ctx, n.tlsConfig, address, &n.byteTotals)
 	if err != nil {
 		return nil, err
 	}
-	return n.startConnection(&connection{channel: opened, address: address, isOutbound: true, isOneShot: true})
+	return n.startConnection(&connection{channel: opened, address: address, isOutbound: true, isOneShot: true, waitsForHistory: waitsForHistory})
 }
 
 // startConnection authorizes the peer and starts the protocol, without waiting for the peer's greeting.
@@ -104,7 +106,7 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 	}
 	n.publishInheritedAccounts()
 	sent := greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot, Uptime: n.store.ReadUptime(), Version: n.version}
-	sent.Site = n.describeSite(c)
+	sent.Site, sent.WaitsForHistory = n.describeSite(c), c.waitsForHistory
 	err = errors.Join(c.bufferGreeting(sent), c.socket.SetDeadline(time.Time{}))
 	if err == nil {
 		n.step(func(now time.Duration) { err = n.addConnectionLocked(now, c) })
@@ -160,6 +162,7 @@ func (n *Network) readMessages(c *connection) error {
 	}
 	n.step(func(time.Duration) {
 		c.isOneShot, c.site = c.isOneShot || received.IsOneShot, received.Site
+		c.link.SetPeerWaitsForHistory(received.WaitsForHistory)
 		n.recordGreetingLocked(c.member, received)
 	})
 	if err := n.store.ObserveUptime(received.Uptime); err != nil && !errors.Is(err, disk.ErrFull) {

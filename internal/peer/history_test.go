@@ -3,8 +3,11 @@ package peer
 import (
 	"bytes"
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/causal"
@@ -16,8 +19,8 @@ import (
 const pendingCommitCount = 40
 
 // newLongAbsence returns a server, and two members that lack its updates of one row.
-func newLongAbsence(t *testing.T) (server, laptop, other *testNode) {
-	server = createFounder(t, "server", func(options *store.Options) { options.MinDeferredWeight = 5 })
+func newLongAbsence(t *testing.T, configure ...func(*store.Options)) (server, laptop, other *testNode) {
+	server = createFounder(t, "server", append(configure, func(options *store.Options) { options.MinDeferredWeight = 5 })...)
 	server.Write(func(w *storetest.Writer) { w.Insert("notes", "a", "") })
 	other, laptop = server.addMember("other"), server.addMember("laptop")
 	other.syncWith(server)
@@ -36,12 +39,33 @@ func (n *testNode) pullRows(source *testNode) {
 
 func TestSyncDeliversHistoryToEitherSide(t *testing.T) {
 	server, laptop, other := newLongAbsence(t)
+	laptop.pullRows(server)
 	laptop.syncWith(server)
 	other.pullRows(server)
 	server.syncWith(other)
 	require.Empty(t, append(laptop.GetGaps(), other.GetGaps()...))
 	require.Empty(t, server.ListUnconfirmed())
 	storetest.RequireConverged(server.Node, laptop.Node, other.Node)
+}
+
+func TestSyncThatWaitsForHistoryReceivesNoSnapshot(t *testing.T) {
+	for waitsForHistory, expectedExportCount := range map[bool]int64{false: 1, true: 0} {
+		var exportCount atomic.Int64
+		server, laptop, _ := newLongAbsence(t, func(options *store.Options) {
+			options.FileSystem = errorfs.Wrap(options.FileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "export") {
+					exportCount.Add(1)
+				}
+				return nil
+			}))
+		})
+		exportCount.Store(0)
+		traffic, err := laptop.network.syncWithRetries(laptop.getContext(), server.address, waitsForHistory, nil)
+		require.NoError(t, err)
+		require.EqualValues(t, pendingCommitCount, traffic.CommitsReceived)
+		require.Equal(t, expectedExportCount, exportCount.Load())
+		storetest.RequireConverged(server.Node, laptop.Node)
+	}
 }
 
 func TestHistoryArrivesAfterSyncRowsReturns(t *testing.T) {

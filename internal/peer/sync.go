@@ -54,7 +54,8 @@ func isCut(err error) bool {
 }
 
 func (n *Network) syncOnce(ctx context.Context, address string, waitsForHistory bool, reportProgress func(Link)) (Traffic, error) {
-	c, err := n.dialOneShot(ctx, address)
+	// A staged snapshot, which another link may be receiving, is continued instead of being replaced by the log.
+	c, err := n.dialOneShot(ctx, address, waitsForHistory && len(n.store.ListStagedSnapshots()) == 0)
 	if err != nil {
 		n.recordProblem("", err)
 		return Traffic{}, err

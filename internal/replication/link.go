@@ -59,7 +59,12 @@ type Link struct {
 	holderSurvey
 	peerHistory
 	isBetweenServers, isFinishSent, isFinishRequested bool
+	peerWaitsForHistory                               bool
 }
+
+// SetPeerWaitsForHistory records whether the peer's sync ends only with the history. Such a peer is not sent rows
+// instead of retained commits, nor rows without their history records, because it would merge the commits afterwards.
+func (l *Link) SetPeerWaitsForHistory(waitsForHistory bool) { l.peerWaitsForHistory = waitsForHistory }
 
 // GetError returns why the link ended, which is nil for a completed one-shot sync.
 func (l *Link) GetError() error { return l.err }

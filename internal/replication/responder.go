@@ -82,7 +82,7 @@ func (l *Link) receiveLogRequest(received *LogRequest) error {
 	}
 	return l.addResponse(received.ID, received.Order, received.Resume, &logSource{
 		replica: l.machine.replica, ranges: received.Ranges, requestedAt: l.machine.now,
-		isBacklog: !l.hasCompleted && !l.options.IsOutbound && received.Order != backfillOrder,
+		isBacklog: !l.hasCompleted && !l.options.IsOutbound && !l.peerWaitsForHistory && received.Order != backfillOrder,
 	})
 }
 

@@ -29,14 +29,17 @@ type export struct {
 
 // snapshotSource reads the chunks of a SnapshotRequest.
 type snapshotSource struct {
-	replica   Replica
-	request   *SnapshotRequest
-	export    *export
-	nextIndex uint64
+	replica             Replica
+	request             *SnapshotRequest
+	export              *export
+	nextIndex           uint64
+	peerWaitsForHistory bool
 }
 
 func (l *Link) receiveSnapshotRequest(received *SnapshotRequest) error {
-	return l.addResponse(received.ID, math.MaxUint64, received.Resume, &snapshotSource{replica: l.machine.replica, request: received})
+	return l.addResponse(received.ID, math.MaxUint64, received.Resume, &snapshotSource{
+		replica: l.machine.replica, request: received, peerWaitsForHistory: l.peerWaitsForHistory,
+	})
 }
 
 func (s *snapshotSource) prepare(link *Link) bool {
@@ -88,7 +91,9 @@ func (s *snapshotSource) openExport(link *Link) bool {
 func (s *snapshotSource) readItem(ctx context.Context) (_ item, _ bool, err error) {
 	open := s.export
 	if open.exporter == nil {
-		request := snapshot.Request{Base: open.peer, CanBackfill: true, NeedsFullKeys: s.request.NeedsFullKeys, Parts: s.request.Parts}
+		request := snapshot.Request{
+			Base: open.peer, CanBackfill: true, WaitsForHistory: s.peerWaitsForHistory, NeedsFullKeys: s.request.NeedsFullKeys, Parts: s.request.Parts,
+		}
 		if open.exporter, err = s.replica.NewSnapshotExporter(request); err != nil {
 			return item{}, false, err
 		}

@@ -31,6 +31,8 @@ type Request struct {
 	Base causal.Coverage
 	// CanBackfill means that the receiver can request commits after the join, as it can over a link.
 	CanBackfill bool
+	// WaitsForHistory keeps the history records in the rows, if the sender has them.
+	WaitsForHistory bool
 	// NeedsFullKeys is set after ErrKeyMismatch. Without CanBackfill it is implied.
 	NeedsFullKeys bool
 	// Parts lists the parts of an interrupted transfer, oldest first. They need CanBackfill.

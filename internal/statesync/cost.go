@@ -63,19 +63,19 @@ func (e *backlogEstimate) isMostlySuperseded(ctx context.Context, view *store.Vi
 }
 
 // chooseDeferral returns what a snapshot omits of the commits in ranges, which view retains.
-func chooseDeferral(view *store.View, ranges []causal.Range, canBackfill bool) snapshot.Deferral {
+func chooseDeferral(view *store.View, ranges []causal.Range, request snapshot.Request) snapshot.Deferral {
 	switch gaps := view.GetGaps(); {
 	case slices.ContainsFunc(ranges, gaps.SelectLackingRowHistory().Overlaps):
 		return snapshot.DeferRowHistory
 	case slices.ContainsFunc(ranges, gaps.Overlaps):
 		return snapshot.DeferLog
-	case !canBackfill:
+	case !request.CanBackfill:
 		return snapshot.DeferNothing
 	}
 	switch extent, err := view.MeasureRanges(ranges); {
 	case err != nil || extent.Weight < view.Store.GetOptions().MinDeferredWeight:
 		return snapshot.DeferNothing
-	case isMostlySuperseded(view.Store.GetLifetime(), view, &extent):
+	case !request.WaitsForHistory && isMostlySuperseded(view.Store.GetLifetime(), view, &extent):
 		return snapshot.DeferRowHistory
 	default:
 		// The rows' history is small, and rebuilding it would cost the receiver a second merge.

@@ -114,7 +114,7 @@ func newExporter(view *store.View, request snapshot.Request) (*Exporter, error) 
 		return nil, fmt.Errorf("starting a snapshot: %w", err)
 	}
 	if ranges := slices.Collect(maps.Values(e.loggedRanges)); !e.continueParts(request.Parts, ranges) {
-		e.manifest.Deferral = chooseDeferral(view, ranges, request.CanBackfill)
+		e.manifest.Deferral = chooseDeferral(view, ranges, request)
 	}
 	e.selectRows = sync.OnceValue(e.selectChangedRows)
 	e.omitsKeys = request.CanBackfill && !request.NeedsFullKeys && len(e.base) > 0

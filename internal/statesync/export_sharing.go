@@ -35,6 +35,8 @@ type sharedExport struct {
 	owner       *sharedExports
 	openedAt    time.Duration
 	readerCount int
+	// waitsForHistory is equal in the requests of all readers.
+	waitsForHistory bool
 
 	mutex    sync.Mutex
 	exporter *Exporter
@@ -58,7 +60,8 @@ func (r *Replica) NewSnapshotExporter(request snapshot.Request) (snapshot.Export
 	defer r.exports.mutex.Unlock()
 	now, isShareable := r.GetOptions().GetUptime(), request.CanBackfill && !request.NeedsFullKeys && len(request.Parts) == 0
 	for _, open := range r.exports.exports {
-		if isShareable && now < open.openedAt+maxSharedAge && isFittingBase(open.exporter.view, open.exporter.coverage, open.exporter.base, request.Base) {
+		if isShareable && now < open.openedAt+maxSharedAge && open.waitsForHistory == request.WaitsForHistory &&
+			isFittingBase(open.exporter.view, open.exporter.coverage, open.exporter.base, request.Base) {
 			open.readerCount++
 			return &exportReader{sharedExport: open}, nil
 		}
@@ -75,6 +78,7 @@ func (r *Replica) NewSnapshotExporter(request snapshot.Request) (snapshot.Export
 	}
 	opened := &sharedExport{
 		owner: &r.exports, openedAt: now, readerCount: 1, exporter: exporter, path: r.GetDatabase().NewStagingPath("export"), offsets: []int64{0},
+		waitsForHistory: request.WaitsForHistory,
 	}
 	if file, err := r.GetOptions().FileSystem.Create(opened.path, vfs.WriteCategoryUnspecified); err == nil {
 		opened.file = file

@@ -98,6 +98,20 @@ func TestInsertsTravelAsCommitsOrKeepTheirRowHistory(t *testing.T) {
 	storetest.RequireConverged(clinic, laptop)
 }
 
+func TestFirstCopyKeepsRowHistoryIfTheReceiverWaitsForIt(t *testing.T) {
+	clinic, _, _ := newPendingLaptop(t)
+	shared, err := clinic.NewSnapshotExporter(snapshot.Request{CanBackfill: true})
+	require.NoError(t, err)
+	defer shared.Close()
+	for _, waitsForHistory := range []bool{false, true} {
+		tablet := storetest.NewNode(t, "tablet")
+		require.NoError(t, joinChunks(tablet, clinic.ExportRequested(snapshot.Request{CanBackfill: true, WaitsForHistory: waitsForHistory})))
+		require.Equal(t, !waitsForHistory, tablet.GetGaps()[0].LacksRowHistory)
+		require.NoError(t, tablet.Backfill(t.Context(), readGap(t, tablet, clinic)))
+		require.Equal(t, describeRowHistories(t, clinic), describeRowHistories(t, tablet))
+	}
+}
+
 func TestRequestsThatNeedPendingHistoryAreRefused(t *testing.T) {
 	clinic, laptop, updates := newPendingLaptop(t)
 	runRequests := func() []error {
