@@ -82,13 +82,15 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 		return nil, err
 	}
 	transaction.AddSchemaChanges(changes)
+	transaction.SetSeenCommits(work.state.HasSeen)
 	branchTables := work.view.GetCatalog().Tables
 	set := changeset.ChangeSet{
 		Kind: commit.KindMerge, Tables: transaction.GetCatalog().Tables,
 		Chunks: changeset.GroupByRow(commits),
 		NewEditor: func(id commit.TableID) changeset.Editor {
 			return &mergeEditor{
-				rows: work.view.NewRowReader(id), change: merge.BranchChange{State: &work.state, Table: branchTables[id], Before: new(merge.Row)},
+				rows: work.view.NewRowReader(id), destinations: work.view.NewRowReader(id),
+				change: merge.BranchChange{State: &work.state, Table: branchTables[id], Before: new(merge.Row)},
 			}
 		},
 	}
@@ -120,7 +122,7 @@ func (w *unmergedWork) listSchemaChanges(commits []commit.Commit, target *store.
 // extendDrops makes the branch's drops cover the versions in target that their author had seen: those of its base
 // that the branch has superseded, and those of its earlier merges, which it holds under other IDs.
 func (w *unmergedWork) extendDrops(changes []schema.Change, target *store.View) (err error) {
-	isSeen := func(stamp merge.Stamp) bool { return w.state.Held.Covers(stamp.Dot) || w.state.MergeCommits[stamp.Dot] }
+	isSeen := func(stamp merge.Stamp) bool { return w.state.HasSeen(stamp.Dot) }
 	for _, change := range changes {
 		for table, seen := range change.Seen {
 			if change.Seen[table], err = target.ExtendDropCoverage(seen, table, change.Column, isSeen); err != nil {
@@ -133,8 +135,9 @@ func (w *unmergedWork) extendDrops(changes []schema.Change, target *store.View) 
 
 // mergeEditor applies the branch's net change to each row.
 type mergeEditor struct {
-	rows   *store.RowReader // of the branch
-	change merge.BranchChange
+	// Both read the branch: rows the changed key, and destinations the keys that its row moved to.
+	rows, destinations *store.RowReader
+	change             merge.BranchChange
 }
 
 func (e *mergeEditor) EditRow(draft *merge.Draft, changed *changeset.Row, _ *merge.Row, _ *store.RowReader) error {
@@ -146,8 +149,11 @@ func (e *mergeEditor) EditRow(draft *merge.Draft, changed *changeset.Row, _ *mer
 		return err
 	}
 	e.change.After = timeline.GetRow()
-	draft.MergeBranch(&e.change)
-	return nil
+	err = e.change.FollowMoves(&timeline, func(key []byte) (merge.Timeline, error) { return changeset.ReadTimeline(e.destinations, key) })
+	if err == nil {
+		draft.MergeBranch(&e.change)
+	}
+	return err
 }
 
-func (e *mergeEditor) Close() error { return e.rows.Close() }
+func (e *mergeEditor) Close() error { return errors.Join(e.rows.Close(), e.destinations.Close()) }

@@ -183,6 +183,15 @@ func readRows(t *testing.T, node *storetest.Node) map[string]*storedRow {
 	return rows
 }
 
+// isWrittenAfter reports whether the commit origin is retained and later than version. In a deleted row, version
+// can then have lost to that commit's value before the deletion.
+func isWrittenAfter(node *storetest.Node, origin causal.Dot, version merge.Version) bool {
+	view := node.AcquireView()
+	defer view.Release()
+	written, err := view.GetCommit(origin)
+	return err == nil && written.Clock > version.Clock
+}
+
 // requireEditsKept requires that each direct value in before is still there, and still shown if it was,
 // unless mayReplace is true for it. A row with such a version must stay shown.
 func (h *randomHistory) requireEditsKept(node *storetest.Node, before map[string]*storedRow, mayReplace func(merge.Version) bool) {
@@ -194,9 +203,13 @@ func (h *randomHistory) requireEditsKept(node *storetest.Node, before map[string
 			}
 			register := after[name].GetRegister(version.Column)
 			require.True(h.t, slices.ContainsFunc(register, func(kept merge.Version) bool {
-				return slices.Equal(kept.Value, version.Value) && kept.GetOrigin() == version.GetOrigin()
+				// A hidden edit agrees with an equal value that the revert puts back.
+				isPutBack := kept.Kind == commit.KindRevert && kept.Priority == commit.Derived &&
+					(!row.IsShown() || row.GetRegister(version.Column)[0].GetID() != version.GetID())
+				return slices.Equal(kept.Value, version.Value) && (kept.GetOrigin() == version.GetOrigin() || isPutBack)
 			}), "an edit of %q was lost: %+v is not in %+v", name, version, register)
-			if row.GetRegister(version.Column)[0].GetID() == version.GetID() && version.Generation == row.GetGeneration() {
+			if row.GetRegister(version.Column)[0].GetID() == version.GetID() && version.Generation == row.GetGeneration() &&
+				(row.IsShown() || !isWrittenAfter(node, register[0].Origin, version)) {
 				require.Equal(h.t, version, register[0], "an edit of %q was displaced", name)
 			}
 			// Undoing a restore hides the edit that it had brought back, as the deletion had.

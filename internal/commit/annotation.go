@@ -15,6 +15,9 @@ type Annotation struct {
 	Origin causal.Dot
 	// Generation identifies the row that the value belongs to, as the count of earlier rows with its key.
 	Generation uint32
+	// KeyGeneration, in a presence, is the ParentGeneration that a reference to the row must have. ParentGeneration is
+	// the KeyGeneration of the row that the author of a reference saw; see merge.ReferenceMarks.
+	KeyGeneration, ParentGeneration uint32
 	// IsComputed is true if the value was computed from the cell's previous value.
 	IsComputed bool
 }
@@ -29,14 +32,15 @@ const (
 	codeIsComputed writeCode = 1 << (flagBits + iota)
 	codeHasGeneration
 	codeHasOrigin
-	maxWriteCode = codeHasOrigin<<1 - 1
+	codeHasMarks
+	maxWriteCode = codeHasMarks<<1 - 1
 )
 
 func (c writeCode) getPriority() Priority { return Priority(c & (1<<flagBits - 1)) }
 
 // IsAnnotated reports whether any field is set.
 func (a *Annotation) IsAnnotated() bool {
-	return a.IsComputed || a.Generation != 0 || a.Origin.Epoch != 0
+	return a.IsComputed || a.Generation|a.KeyGeneration|a.ParentGeneration != 0 || a.Origin.Epoch != 0
 }
 
 func (a *Annotation) getCode(priority Priority) writeCode {
@@ -50,10 +54,22 @@ func (a *Annotation) getCode(priority Priority) writeCode {
 	if a.Origin.Epoch != 0 {
 		code |= codeHasOrigin
 	}
+	if a.getMarks() != 0 {
+		code |= codeHasMarks
+	}
 	return code
 }
 
-// AppendAnnotation appends priority and annotation, which is not zero: a writeCode, [generation], [origin].
+// getMarks returns KeyGeneration and ParentGeneration as one number.
+func (a *Annotation) getMarks() uint64 {
+	return uint64(a.KeyGeneration)<<32 | uint64(a.ParentGeneration)
+}
+
+func (a *Annotation) setMarks(marks uint64) {
+	a.KeyGeneration, a.ParentGeneration = uint32(marks>>32), uint32(marks)
+}
+
+// AppendAnnotation appends priority and annotation, which is not zero: a writeCode, [generation], [origin], [marks].
 func AppendAnnotation(buffer []byte, priority Priority, annotation *Annotation) []byte {
 	buffer = append(buffer, byte(annotation.getCode(priority)))
 	if annotation.Generation != 0 {
@@ -61,6 +77,9 @@ func AppendAnnotation(buffer []byte, priority Priority, annotation *Annotation) 
 	}
 	if annotation.Origin.Epoch != 0 {
 		buffer = causal.AppendDot(buffer, annotation.Origin)
+	}
+	if marks := annotation.getMarks(); marks != 0 {
+		buffer = binary.AppendUvarint(buffer, marks)
 	}
 	return buffer
 }
@@ -77,6 +96,9 @@ func ReadAnnotation(reader *wire.Reader) (Priority, Annotation) {
 	}
 	if code&codeHasOrigin != 0 {
 		annotation.Origin = causal.ReadDot(reader)
+	}
+	if code&codeHasMarks != 0 {
+		annotation.setMarks(reader.ReadUvarint())
 	}
 	if !annotation.IsAnnotated() || !annotation.matchesCode(code) {
 		reader.Fail()

@@ -139,6 +139,9 @@ func (d *columnDecoder) addAnnotations(output []byte, start int, annotatedWrites
 		if annotated.code&codeHasGeneration != 0 {
 			write.Generation = uint32(d.reader.ReadInteger(&d.generations))
 		}
+		if annotated.code&codeHasMarks != 0 {
+			write.setMarks(uint64(d.reader.ReadInteger(&d.marks)))
+		}
 		if annotated.code&codeHasOrigin != 0 {
 			write.Origin = readDot(d.reader, &d.origins)
 		}

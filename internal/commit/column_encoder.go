@@ -95,6 +95,9 @@ func (e *columnEncoder) writeOperation(operation *Operation) bool {
 		if annotated.code&codeHasGeneration != 0 {
 			e.writer.WriteInteger(&e.generations, int64(write.Generation))
 		}
+		if annotated.code&codeHasMarks != 0 {
+			e.writer.WriteInteger(&e.marks, int64(write.getMarks()))
+		}
 		if annotated.code&codeHasOrigin != 0 {
 			writeDot(e.writer, &e.origins, write.Origin)
 		}

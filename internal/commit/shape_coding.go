@@ -112,6 +112,7 @@ func (m *shapeModel) readWrites(reader *entropy.Reader, countLimit int) []Write 
 		// The generation and the origin are placeholders, which are nonzero if each operation has its own.
 		writes[index] = Write{Column: column, Priority: code.getPriority(), Annotation: Annotation{
 			IsComputed: code&codeIsComputed != 0, Generation: uint32(code & codeHasGeneration), Origin: causal.Dot{Epoch: causal.Epoch(code & codeHasOrigin)},
+			ParentGeneration: uint32(code & codeHasMarks),
 		}}
 		if column == PresenceColumn {
 			if code := reader.ReadCount(&m.writtenPresences, len(plainPresences)); code > 0 {

@@ -35,6 +35,10 @@ type detail struct {
 	Deletions  []origin `json:"deletions,omitempty"`
 	// Change is the commit of a schema change.
 	Change *origin `json:"change,omitempty"`
+
+	// hasOtherParent is true in a foreign_key conflict if a row with the parent's key is shown. Deletions then holds
+	// the commits that gave it that key.
+	hasOtherParent bool
 }
 
 type origin struct {
@@ -158,6 +162,10 @@ func (b *detailBuilder) describeForeignKey(open *store.Conflict) error {
 	parent, err := b.rows.GetRow(key.Parent.ID, open.ConstraintValue)
 	if err == nil {
 		b.Deletions = b.listPresence(key.Parent, parent, true)
+		if b.hasOtherParent = parent.IsShown(); b.hasOtherParent {
+			b.Reason = "the parent's key has passed to another row than the one that the author of this reference saw"
+			b.Deletions = b.listPresence(key.Parent, parent, false)
+		}
 	}
 	return cmp.Or(err, b.err)
 }

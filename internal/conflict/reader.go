@@ -51,13 +51,15 @@ func (c *openConflict) describeHeading() Conflict {
 	return described
 }
 
-// listActions returns the actions that fit the conflict's kind.
+// listActions returns the actions that fit the conflict's kind. Those of a foreign_key conflict need its detail.
 func (c *openConflict) listActions() []Action {
 	switch {
 	case c.change != nil:
 		return []Action{ActionKeep}
 	case c.Kind == merge.ConflictUpdate:
 		return []Action{ActionKeep, ActionChoose, ActionDelete}
+	case c.detail != nil && c.detail.hasOtherParent:
+		return []Action{ActionKeep, ActionDelete}
 	case c.Kind == merge.ConflictForeignKey:
 		return []Action{ActionRestore, ActionDelete}
 	case c.Kind == merge.ConflictUnique || c.Kind == merge.ConflictCheck:

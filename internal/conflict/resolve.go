@@ -166,6 +166,11 @@ func (r *resolution) checkRevision(open *openConflict) error {
 }
 
 func (r *resolution) checkAction(open *openConflict) error {
+	if open.Kind == merge.ConflictForeignKey {
+		if err := r.loadDetail(open); err != nil {
+			return err
+		}
+	}
 	actions := open.listActions()
 	if slices.Contains(actions, r.request.Action) {
 		return nil
@@ -196,6 +201,8 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 		return r.acceptDrop(open.Table.Drop, schema.AcceptDrop(open.Table.ID, 0))
 	case action == ActionDelete:
 		return r.deleteRow(open, row)
+	case open.Kind == merge.ConflictForeignKey:
+		return r.acceptParent(getForeignKey(&open.Conflict), open.ConstraintValue, row)
 	case open.Kind == merge.ConflictUpdate:
 		return r.chooseVersion(open, row)
 	case row.stored.IsShown():

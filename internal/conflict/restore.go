@@ -1,6 +1,7 @@
 package conflict
 
 import (
+	"cmp"
 	"slices"
 
 	"meshdb/internal/cascade"
@@ -53,6 +54,20 @@ func (r restorer) keepOrphans(key *schema.ForeignKey, parent []value.Value) erro
 	}
 	orphans, err := r.listShownRows(key.Child, key.ChildIndex, reference)
 	r.keptRows = append(r.keptRows, orphans...)
+	return cmp.Or(err, r.acceptParent(key, reference, orphans...))
+}
+
+// acceptParent makes children belong to the latest row with the value reference, whichever row their authors saw.
+func (r *resolution) acceptParent(key *schema.ForeignKey, reference []byte, children ...*draftRow) error {
+	if !cascade.RefersToPrimaryKey(key) {
+		return nil
+	}
+	parent, err := r.loadRow(key.Parent, reference)
+	for index := 0; index < len(children) && err == nil; index++ {
+		if generation, child := parent.stored.GetPresenceMarks().KeyGeneration, children[index]; generation > child.stored.GetReferenceMarks(key.Child, key.ChildIndex).ParentGeneration {
+			child.draft.AcceptParent(generation)
+		}
+	}
 	return err
 }
 

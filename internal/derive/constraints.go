@@ -38,7 +38,7 @@ func (f *FoldedRows) checkConstraints(pool concurrent.Pool, after State) error {
 			}
 			for _, key := range table.ForeignKeys {
 				if key.ChildIndex == index {
-					if slices.ContainsFunc(changes.Entries, kv.Entry.IsDeletion) {
+					if hasRemovedOrMarked(changes) {
 						tasks = append(tasks, checkRemovedChildren(key, changes))
 					}
 					parents = addParentLookups(parents, key, changes)
@@ -134,13 +134,13 @@ func GetForeignKeyConflict(key *schema.ForeignKey) merge.Conflict {
 }
 
 // checkChangedParents closes the conflicts of children whose parent appeared, and opens those of
-// children whose parent disappeared.
+// children whose parent disappeared or lost its key to another row.
 func checkChangedParents(key *schema.ForeignKey, changes *kv.Run) constraintTask {
 	return func(after State, report func(*schema.Table) *conflictChanges) (err error) {
 		conflict := GetForeignKeyConflict(key)
 		stored := newConflictReader(after, key.Child, conflict)
 		defer kv.CloseCursor(stored.cursor, &err)
-		if stored.isEmpty && !slices.ContainsFunc(changes.Entries, kv.Entry.IsDeletion) {
+		if stored.isEmpty && !hasRemovedOrMarked(changes) {
 			return nil
 		}
 		parents := NewIndexReader(after, key.Parent, key.ParentIndex, key.ColumnCount)
@@ -150,14 +150,28 @@ func checkChangedParents(key *schema.ForeignKey, changes *kv.Run) constraintTask
 		for group := range groupByValue(changes, key.ColumnCount) {
 			if group.hasAddition {
 				stored.reportObsolete(report, group.value)
-			} else if !parents.hasRow(group.value) {
+				if !isRemovedOrMarked(changes, changes.Entries[group.start]) {
+					continue
+				}
+			}
+			if required := parents.getRequiredGeneration(group.value); required > 0 {
 				for rowKey := range children.FindRows(group.value) {
-					report(key.Child).require(conflict, group.value, rowKey)
+					if lacksParent(children.Cursor.GetValue(), required) {
+						report(key.Child).require(conflict, group.value, rowKey)
+					}
 				}
 			}
 		}
 		return nil
 	}
+}
+
+func hasRemovedOrMarked(changes *kv.Run) bool {
+	return slices.ContainsFunc(changes.Entries, func(change kv.Entry) bool { return isRemovedOrMarked(changes, change) })
+}
+
+func isRemovedOrMarked(changes *kv.Run, change kv.Entry) bool {
+	return change.IsDeletion() || merge.HasMarksEncoding(changes.GetValue(change))
 }
 
 // checkRemovedChildren closes the conflicts of rows that no longer refer to a missing parent.
@@ -171,7 +185,7 @@ func checkRemovedChildren(key *schema.ForeignKey, changes *kv.Run) constraintTas
 		}
 		for group := range groupByValue(changes, key.ColumnCount) {
 			for _, change := range changes.Entries[group.start:group.end] {
-				if change.IsDeletion() {
+				if isRemovedOrMarked(changes, change) {
 					rowKey := GetRowKey(key.Child, key.ChildIndex, changes.GetKey(change))
 					report(key.Child).obsolete.Add(EncodeConflictKey(conflict, group.value, rowKey), nil)
 				}
@@ -228,28 +242,28 @@ func (p *parentLookups) sortGroups() {
 // checkAddedChildren opens the conflicts of new references to missing parents.
 func (p *parentLookups) checkAddedChildren(groups []kv.Keyed[childGroup]) constraintTask {
 	return func(after State, report func(*schema.Table) *conflictChanges) (err error) {
-		hasParent := func([]byte) bool { return false }
+		getRequiredGeneration := func([]byte) uint64 { return missingParent }
 		if first := p.keys[0]; first.Parent != nil {
 			parents := NewIndexReader(after, first.Parent, first.ParentIndex, first.ColumnCount)
 			if parents.isWholeKey {
 				parents.Cursor = after.NewLookupCursor(kv.GetRowSpace(first.Parent.ID), len(p.groups), after.Counts[first.Parent.ID].Rows)
 			}
 			defer kv.CloseCursor(parents.Cursor, &err)
-			hasParent = parents.hasRow
+			getRequiredGeneration = parents.getRequiredGeneration
 		}
 		var current []byte
-		var exists bool
+		var required uint64
 		for _, sorted := range groups {
 			group := sorted.Item
 			if referenced := p.getValue(group); !bytes.Equal(referenced, current) {
-				current, exists = referenced, hasParent(referenced)
+				current, required = referenced, getRequiredGeneration(referenced)
 			}
-			if exists {
+			if required == 0 {
 				continue
 			}
 			key, changes := p.keys[group.keyIndex], p.changes[group.keyIndex]
 			for _, change := range changes.Entries[group.start:group.end] {
-				if !change.IsDeletion() {
+				if !change.IsDeletion() && lacksParent(changes.GetValue(change), required) {
 					report(key.Child).require(GetForeignKeyConflict(key), current, GetRowKey(key.Child, key.ChildIndex, changes.GetKey(change)))
 				}
 			}

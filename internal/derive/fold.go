@@ -55,11 +55,13 @@ type RowUpdater struct {
 	onRowGrowth   func() error
 	reportedBytes int
 
-	row                             merge.Row
-	operation                       commit.Operation
-	located                         []stampedOperation
-	gathered                        []byte
-	before, after                   merge.Projection
+	row           merge.Row
+	operation     commit.Operation
+	located       []stampedOperation
+	gathered      []byte
+	before, after merge.Projection
+	// marksBefore is parallel to foldOutput.indexChanges, or empty if the row had no marks.
+	marksBefore                     []merge.ReferenceMarks
 	conflictsBefore, conflictsAfter []merge.Conflict
 	runs                            [storedRunCount]kv.Run
 	archiveSuffix                   uint64 // of the last part that the current edit archived, or 0
@@ -129,6 +131,7 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Row) error) error {
 	if f.hasConflicts {
 		f.conflictsBefore = f.row.AppendConflicts(f.conflictsBefore, f.Table, before)
 	}
+	f.marksBefore = f.appendMarks(f.marksBefore[:0])
 	if err := edit(&f.row); err != nil {
 		return err
 	}
@@ -150,7 +153,7 @@ func (f *RowUpdater) deriveRow(key, stored []byte) error {
 	if err := f.decodeRow(key, stored); err != nil {
 		return err
 	}
-	f.conflictsBefore = f.conflictsBefore[:0]
+	f.conflictsBefore, f.marksBefore = f.conflictsBefore[:0], f.marksBefore[:0]
 	f.output.counts.addRow(stored, 1)
 	return f.deriveChanges(key, nil)
 }
@@ -160,11 +163,16 @@ func (f *RowUpdater) deriveChanges(key []byte, before []value.Value) error {
 	if err != nil {
 		return err
 	}
+	marks := markChanges{f.marksBefore, f.appendMarks(nil)}
 	for ordinal, index := range f.Table.Indexes {
-		f.updateIndex(&f.indexRuns[ordinal], index, key, before, after)
+		entry, isChanged := marks.encodeEntry(ordinal, kv.EmptyValue)
+		if !f.updateIndex(&f.indexRuns[ordinal], index, key, entry, before, after) && isChanged && after != nil {
+			f.indexRuns[ordinal].Add(append(f.Table.AppendKey(nil, index, after), key...), entry)
+		}
 	}
-	if keys := &f.indexRuns[len(f.Table.Indexes)]; f.tracksKeys && before == nil && after != nil {
-		keys.Add(key, merge.ShownEncoding)
+	entry, isChanged := marks.encodeEntry(len(f.Table.Indexes), merge.ShownEncoding)
+	if keys := &f.indexRuns[len(f.Table.Indexes)]; f.tracksKeys && (before == nil || isChanged) && after != nil {
+		keys.Add(key, entry)
 	} else if f.tracksKeys && before != nil && after == nil {
 		keys.Add(key, nil)
 	}
@@ -182,11 +190,37 @@ func (f *RowUpdater) deriveChanges(key []byte, before []value.Value) error {
 	return nil
 }
 
-func (f *RowUpdater) updateIndex(changes *kv.Run, index *schema.Index, key []byte, before, after []value.Value) {
+// appendMarks appends the row's marks for each index and for the primary key, or nothing if it has none.
+func (f *RowUpdater) appendMarks(marks []merge.ReferenceMarks) []merge.ReferenceMarks {
+	if f.row.HasReferenceMarks() {
+		for _, index := range append(slices.Clip(f.Table.Indexes), f.Table.Primary) {
+			marks = append(marks, f.row.GetReferenceMarks(f.Table, index))
+		}
+	}
+	return marks
+}
+
+// markChanges holds the results of appendMarks around an edit.
+type markChanges struct{ before, after []merge.ReferenceMarks }
+
+// encodeEntry returns the value of an index entry, from which a foreign key check reads the row's marks.
+func (c markChanges) encodeEntry(ordinal int, unmarked []byte) (entry []byte, isChanged bool) {
+	var before, after merge.ReferenceMarks
+	if len(c.before) > 0 {
+		before = c.before[ordinal]
+	}
+	if len(c.after) > 0 {
+		after = c.after[ordinal]
+	}
+	return after.Encode(unmarked), before != after
+}
+
+// updateIndex returns false if the key of the row's entry is unchanged.
+func (f *RowUpdater) updateIndex(changes *kv.Run, index *schema.Index, key, entry []byte, before, after []value.Value) bool {
 	if before != nil && after != nil && !slices.ContainsFunc(index.Positions, func(position int) bool {
 		return !bytes.Equal(before[position], after[position])
 	}) {
-		return
+		return false
 	}
 	f.keyBefore, f.keyAfter = f.keyBefore[:0], f.keyAfter[:0]
 	if before != nil {
@@ -196,12 +230,13 @@ func (f *RowUpdater) updateIndex(changes *kv.Run, index *schema.Index, key []byt
 		f.keyAfter = append(f.Table.AppendKey(f.keyAfter, index, after), key...)
 	}
 	if bytes.Equal(f.keyBefore, f.keyAfter) {
-		return
+		return false
 	}
 	if before != nil {
 		changes.Add(f.keyBefore, nil)
 	}
 	if after != nil {
-		changes.Add(f.keyAfter, kv.EmptyValue)
+		changes.Add(f.keyAfter, entry)
 	}
+	return true
 }

@@ -34,14 +34,24 @@ func (r *IndexReader) FindRows(prefix []byte) iter.Seq[[]byte] {
 	}
 }
 
-func (r *IndexReader) hasRow(prefix []byte) bool {
-	if r.isWholeKey {
-		return merge.IsShownEncoding(r.Cursor.Lookup(prefix))
+// missingParent exceeds every ParentGeneration.
+const missingParent = 1 << 32
+
+// getRequiredGeneration returns the least merge.ReferenceMarks.ParentGeneration with which a row can refer to prefix.
+func (r *IndexReader) getRequiredGeneration(prefix []byte) uint64 {
+	if !r.isWholeKey {
+		for range r.FindRows(prefix) {
+			return 0
+		}
+	} else if stored := r.Cursor.Lookup(prefix); merge.IsShownEncoding(stored) {
+		return uint64(merge.DecodeReferenceMarks(stored).KeyGeneration)
 	}
-	for range r.FindRows(prefix) {
-		return true
-	}
-	return false
+	return missingParent
+}
+
+// lacksParent reports whether the child with the given index entry or row needs an earlier parent than required.
+func lacksParent(entry []byte, required uint64) bool {
+	return uint64(merge.DecodeReferenceMarks(entry).ParentGeneration) < required
 }
 
 // GetRowKey returns the primary key at the end of an index entry's key.

@@ -19,16 +19,21 @@ type TableCounts struct {
 	Tombstones int64 // deleted rows that still hold their last values
 	Conflicts  int64 // open conflicts
 	Histories  int64 // rows, shown or not, that hold superseded versions
+	Marked     int64 // rows, shown or not, whose presence has merge.ReferenceMarks
 }
 
 func (c *TableCounts) Add(other TableCounts) {
 	c.Rows, c.Tombstones, c.Conflicts = c.Rows+other.Rows, c.Tombstones+other.Tombstones, c.Conflicts+other.Conflicts
 	c.Histories += other.Histories
+	c.Marked += other.Marked
 }
 
 func (c *TableCounts) addRow(encoded []byte, sign int64) {
 	if merge.HasHistoryEncoding(encoded) {
 		c.Histories += sign
+	}
+	if merge.HasMarksEncoding(encoded) {
+		c.Marked += sign
 	}
 	if merge.IsShownEncoding(encoded) {
 		c.Rows += sign

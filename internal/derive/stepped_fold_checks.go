@@ -16,7 +16,7 @@ func (f *SteppedFold) checkPendingChanges() (*FoldedRows, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A check reads only whether a row is shown, so the key changes can replace the spilled rows.
+	// A check reads only whether a row is shown, and its marks, so the key changes can replace the spilled rows.
 	writes := maps.Clone(folded.writes)
 	for _, changed := range folded.Tables {
 		writes.AddRun(kv.GetRowSpace(changed.table.ID), changed.getKeyChanges())

@@ -3,6 +3,7 @@ package history_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -80,7 +81,7 @@ func requireBulkState(t *testing.T, node *storetest.Node, getExpected func(remai
 			rows = append(rows, fmt.Sprintf("%d|%s|NULL", id, row))
 		}
 		if conflict != "" {
-			conflicts = append(conflicts, fmt.Sprintf(conflict, id))
+			conflicts = append(conflicts, strings.Split(fmt.Sprintf(conflict, id), "; ")...)
 		}
 	}
 	require.Equal(t, rows, node.ListRows("patients")[2:])
@@ -161,7 +162,9 @@ func TestRevertBulkCascadingDeleteKeepsLaterEdits(t *testing.T) {
 			return "name|old", ""
 		}
 		phone := []string{"again", "early", "late"}[remainder]
-		return "name|" + phone, "update patients [%d]: phone=" + phone + " phone=old"
+		// The visit returns to a key that another patient has by now.
+		visit := []string{"; foreign_key visits [%[1]d]: patient=%[1]d", "", ""}[remainder]
+		return "name|" + phone, "update patients [%d]: phone=" + phone + " phone=old" + visit
 	})
 }
 

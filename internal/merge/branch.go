@@ -18,13 +18,14 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	if len(d.relations) == 0 || d.relations[0] != relationEdit {
 		d.adoptGeneration(change.After.GetGeneration())
 	}
+	isReplacement := change.isReplacement() || d.isReplacedAfterPendingDeletion(change)
 	switch wasShown, isShown := change.Before.IsShown(), change.After.IsShown(); {
 	case wasShown && !isShown:
 		d.mergeDeletion(change)
-	case change.isReplacement() && (!d.row.IsShown() || d.isEditedSince(d.generation)), !wasShown && isShown && d.isDeletedSince():
+	case isReplacement && (!d.row.IsShown() || d.isEditedSince(d.generation)), !wasShown && isShown && d.isDeletedSince():
 		d.mergeOutrankedRow(change)
-	case change.isReplacement(), !wasShown && isShown && !d.row.IsShown():
-		d.mergeNewRow(change)
+	case isReplacement, !wasShown && isShown && !d.row.IsShown():
+		d.mergeNewRow(change, isReplacement)
 	case change.closesDeleteConflict() && d.row.IsShown() == isShown && d.row.hasDeleteConflict(d.table):
 		d.mergeKeptPresence(change)
 	default:
@@ -40,6 +41,12 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		d.proposePresence(Version{Value: change.After.Versions[0].Value})
 	}
 	d.keepCompetingMoves(d.previous.GetPresence())
+}
+
+// isReplacedAfterPendingDeletion reports whether the branch gave a new row the key of one that it had deleted, and
+// that the node still shows because the merge of that deletion was pending.
+func (d *Draft) isReplacedAfterPendingDeletion(change *BranchChange) bool {
+	return !change.Before.IsShown() && change.After.IsShown() && change.isAnotherRow() && d.row.IsShown() && d.relations[0] == relationExpected
 }
 
 func (d *Draft) mergeDeletion(change *BranchChange) {
@@ -75,13 +82,16 @@ func (d *Draft) mergeOutrankedRow(change *BranchChange) {
 }
 
 // mergeNewRow shows the row that the branch inserted or restored.
-func (d *Draft) mergeNewRow(change *BranchChange) {
+func (d *Draft) mergeNewRow(change *BranchChange, isReplacement bool) {
 	if change.isAnotherRow() && len(d.row.Versions) > 0 {
 		d.beginGeneration(change.After.GetGeneration())
 	}
-	d.supersedeExpected(func(id commit.ColumnID) bool { return change.isReplacement() || change.changesCell(id) })
+	d.supersedeExpected(func(id commit.ColumnID) bool { return isReplacement || change.changesCell(id) })
 	d.supersedeRegister(commit.PresenceColumn)
-	d.writePresence(change.After.Versions[0].Value, false, commit.Derived)
+	d.rewrite(Version{
+		Value:      changePresence(change.After.Versions[0].Value, false, d.generation),
+		Annotation: commit.Annotation{ParentGeneration: change.After.GetPresenceMarks().ParentGeneration},
+	}, commit.Derived)
 	d.writeBranchCells(change, false)
 }
 

@@ -23,6 +23,9 @@ type BranchState struct {
 // IsUnmerged reports whether dot, a commit of the branch, is newer than its last merge.
 func (s *BranchState) IsUnmerged(dot causal.Dot) bool { return !s.Merged.Covers(dot) }
 
+// HasSeen reports whether the branch holds dot, a commit of its node, or the changes that dot merged.
+func (s *BranchState) HasSeen(dot causal.Dot) bool { return s.Held.Covers(dot) || s.MergeCommits[dot] }
+
 // BranchChange is a branch's net change to one row since its last merge.
 type BranchChange struct {
 	State *BranchState

@@ -27,6 +27,7 @@ const (
 	flagTombstone  = 1 << 1
 	flagHasArchive = 1 << 2
 	flagHasHistory = 1 << 3 // inline
+	flagHasMarks   = 1 << 7 // in the presence; see ReferenceMarks
 
 	attributePriorityMask = 1<<2 - 1
 	attributeHasOrdinal   = 1 << 2
@@ -70,6 +71,9 @@ func (r *Row) Append(buffer []byte) []byte {
 	}
 	if r.History.GetSize() > 0 {
 		flags |= flagHasHistory
+	}
+	if hasReferenceMarks(r.GetPresence()) {
+		flags |= flagHasMarks
 	}
 	if r.History.HasArchive {
 		flags |= flagHasArchive

@@ -79,3 +79,50 @@ func (d *Draft) keepCompetingMoves(previous []Version) {
 		d.proposePresence(version)
 	}
 }
+
+// findMove returns the presence version that gave the row of the given generation another key, or nil.
+func (t *Timeline) findMove(generation uint32) (move *Version) {
+	for _, version := range (&Row{Versions: t.listVersions()}).GetPresence() {
+		if getMoveRecord(version.Value).getDestination(generation) != nil && (move == nil || version.Clock < move.Clock) {
+			move = &version
+		}
+	}
+	return move
+}
+
+// FollowMoves makes the change record the last key of a row that the branch moved more than once, since a merge writes
+// none of the keys in between. timeline is that of the change's key, and readTimeline returns the branch's for another.
+func (c *BranchChange) FollowMoves(timeline *Timeline, readTimeline func(key []byte) (Timeline, error)) error {
+	generation := c.Before.GetGeneration()
+	if !c.Before.IsShown() || getMoveRecord(c.After.Versions[0].Value).getDestination(generation) == nil {
+		return nil
+	}
+	var destination []byte
+	for move, moved := timeline.findMove(generation), generation; move != nil; {
+		destination = bytes.Clone(getMoveRecord(move.Value).getDestination(moved))
+		next, err := readTimeline(destination)
+		if err != nil {
+			return err
+		}
+		versions := next.listVersions()
+		arrival := slices.IndexFunc(versions, func(version Version) bool { return version.Dot == move.Dot })
+		if arrival < 0 {
+			break
+		}
+		moved = versions[arrival].Generation
+		// Each move is later than the one before it, so the loop ends.
+		if later := next.findMove(moved); later != nil && later.Clock > move.Clock {
+			move = later
+		} else {
+			move = nil
+		}
+	}
+	c.After = &Row{Versions: slices.Clone(c.After.Versions)}
+	for index, version := range c.After.GetPresence() {
+		if bytes.Equal(getMoveRecord(version.Value), getMoveRecord(timeline.row.Versions[0].Value)) {
+			isDeleted, spelling := splitPresence(version.Value)
+			c.After.Versions[index].Value = joinPresence(newMoveRecord(generation, destination), isDeleted, spelling)
+		}
+	}
+	return nil
+}

@@ -104,7 +104,7 @@ func (d *Draft) KeepDeletion(keptColumns ...commit.ColumnID) {
 // KeepRow adds a step that discards the pending deletions and competing primary key updates of the row, which is shown.
 func (d *Draft) KeepRow() {
 	d.beginStep()
-	presence := d.row.Versions[0].Value
+	presence := d.choosePresence()
 	d.supersedeRegister(commit.PresenceColumn)
 	d.writePresence(presence, false, commit.Direct)
 }

@@ -133,6 +133,10 @@ func (d *Draft) revertUpdate(target *Effect) {
 		}
 	}
 
+	// The target can have accepted another parent; see AcceptParent.
+	d.supersede(func(version *Version) bool {
+		return version.Dot == target.Dot && version.IsAffirmation() && version.ParentGeneration > 0
+	})
 	isExpected := func(version *Version) bool { return version.Dot == target.Dot || version.Kind == commit.KindRevert }
 	written, superseded := target.Written.GetPresence(), target.Superseded.GetPresence()
 	if slices.ContainsFunc(written, d.previous.contradictsPresence) {

@@ -32,6 +32,7 @@ func observeStore(t testing.TB, source *store.Store) *observation {
 			observed.Columns[intent.Column{Table: table.Name, Name: column.Name}] = true
 		}
 	}
+	patientTags := map[int]int{}
 	for _, id := range slices.SortedFunc(maps.Keys(snapshot.Rows), reference.CompareRowIDs) {
 		table, numbers := snapshot.Catalog.Tables[id.Table], map[string]int{}
 		for position, shown := range snapshot.Rows[id] {
@@ -43,6 +44,15 @@ func observeStore(t testing.TB, source *store.Store) *observation {
 		}
 		require.NotZero(t, numbers["tag"], "row %s has no tag", snapshot.DescribeRow(id))
 		observed.dosages = append(observed.dosages, [2]int{numbers["drug"], numbers["dose"]})
+		if table.Name == "visits" {
+			child := intent.Cell{Value: newValue(table.Name, "tag", numbers["tag"]), Key: numbers["id"], Tag: numbers["tag"]}
+			observed.References = append(observed.References, intent.Reference{Child: child, ParentKey: numbers["patient"]})
+		} else {
+			patientTags[numbers["id"]] = numbers["tag"]
+		}
+	}
+	for index, visit := range observed.References {
+		observed.References[index].ParentTag = patientTags[visit.ParentKey]
 	}
 	view := source.AcquireView()
 	defer view.Release()

@@ -99,6 +99,11 @@ func (r *replica) checkOperations(made *commit.Commit, expected []commit.Operati
 			Table: operation.Table, Key: operation.Key,
 			Supersedes: append([]commit.Reference(nil), operation.Supersedes...), Writes: slices.Clone(operation.Writes),
 		})
+		// The reference does not predict marks. A wrong one shows as a conflict, or to package intent.
+		for index := range actual[len(actual)-1].Writes {
+			write := &actual[len(actual)-1].Writes[index]
+			write.KeyGeneration, write.ParentGeneration = 0, 0
+		}
 		reference.SortOperation(&actual[len(actual)-1])
 	}
 	require.Equal(r.t, expected, actual, "the operations of commit %s", made.Dot)

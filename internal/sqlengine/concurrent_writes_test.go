@@ -111,3 +111,48 @@ func TestGroupShowsOneWriteAgainstAnEditOfOneColumn(t *testing.T) {
 	node.root.requireRows("SELECT dose FROM r", "5")
 	node.root.requireRows(listConflicts, "update [1] dose")
 }
+
+func TestReferenceToAPassedKeyIsAConflict(t *testing.T) {
+	const setup = patientsSetup + `;
+		CREATE TABLE v (id INT PRIMARY KEY, patient INT, note INT, FOREIGN KEY (patient) REFERENCES p (id) ON UPDATE CASCADE);
+		CREATE TABLE tags (patient INT, label INT, PRIMARY KEY (patient, label), FOREIGN KEY (patient) REFERENCES p (id))`
+	const reference = "INSERT INTO v VALUES (7, 1, 0); INSERT INTO tags VALUES (1, 7)"
+	const laterReference = "; INSERT INTO v VALUES (8, 1, 0); INSERT INTO tags VALUES (1, 8)"
+	for _, passKey := range []string{
+		"DELETE FROM p WHERE id = 1; INSERT INTO p VALUES (1, 'Cy', NULL)" + laterReference,
+		"BEGIN; REPLACE INTO p VALUES (1, 'Cy', NULL)" + laterReference + "; COMMIT",
+		"INSERT INTO v VALUES (9, 2, 0); UPDATE p SET id = id - 1 ORDER BY id" + laterReference,
+		"CALL mesh_branch('b'); USE `main@b`; REPLACE INTO p VALUES (1, 'Cy', NULL); CALL mesh_merge('b')" + laterReference + "; USE main; CALL mesh_merge('b')",
+	} {
+		t.Run(passKey, func(t *testing.T) {
+			node, peer := mergeScripts(t, setup, passKey, reference)
+			for _, session := range []testSession{node.root, peer.root} {
+				session.execute("UPDATE v SET note = 1")
+				session.requireRows(listConflicts, "foreign_key [1, 7] NULL", "foreign_key [7] NULL")
+			}
+			node.root.execute("CALL mesh_resolve_all('keep')")
+			node.syncWith(peer)
+			peer.root.requireRows(listConflicts)
+			node.root.execute("CALL mesh_revert(mesh_last_commit())")
+			node.root.requireRows(listConflicts, "foreign_key [1, 7] NULL", "foreign_key [7] NULL")
+		})
+	}
+	t.Run("branch against its node", func(t *testing.T) {
+		session := newTestNode(t).root
+		session.execute(setup + "; CALL mesh_branch('b'); REPLACE INTO `main@b`.p VALUES (1, 'Cy', NULL);" + reference + "; CALL mesh_merge('b')")
+		session.requireRows(listConflicts, "foreign_key [1, 7] NULL", "foreign_key [7] NULL")
+	})
+	t.Run("revert", func(t *testing.T) {
+		node, peer := mergeScripts(t, setup, "REPLACE INTO p VALUES (1, 'Cy', NULL)", reference)
+		peer.root.execute(laterReference)
+		node.root.execute("CALL mesh_revert(mesh_last_commit())")
+		node.syncWith(peer)
+		node.root.requireRows(listConflicts, "foreign_key [1, 8] NULL", "foreign_key [8] NULL")
+	})
+	t.Run("seen children and later foreign keys", func(t *testing.T) {
+		session := newTestNode(t).root
+		session.execute(setup + ";" + reference + "; SET foreign_key_checks = 0; REPLACE INTO p VALUES (1, 'Cy', NULL), (2, 'Di', NULL); SET foreign_key_checks = 1")
+		session.execute("CREATE TABLE w (id INT PRIMARY KEY, patient INT); INSERT INTO w VALUES (1, 2); ALTER TABLE w ADD FOREIGN KEY (patient) REFERENCES p (id)")
+		session.requireRows(listConflicts)
+	})
+}

@@ -34,6 +34,8 @@ type localCommit struct {
 	rowBytes int
 	// isSerial is true if the transaction holds the merge lock, and so owns any reservation.
 	isSerial bool
+	// acceptedParentCount counts the foreign_key conflicts that the schema changes open and the operations close.
+	acceptedParentCount int
 
 	result CommitResult
 	err    error
@@ -227,6 +229,7 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 	if err := job.applyLocalOperations(local, spilled); err != nil {
 		return err
 	}
+	job.Result.Opened[merge.ConflictForeignKey].Count -= local.acceptedParentCount
 	local.result.ConflictCount = job.Result.Opened.GetTotal()
 	if err = local.validateConstraints(&job.Result.Opened); err == nil && local.options.Inspect != nil {
 		err = local.options.Inspect(CommitEffect{job.Base, &local.commit, job.Result.After.Catalog, job.Result.After})

@@ -76,6 +76,9 @@ func DecodeEpochRecord(key, encoded []byte) (causal.EpochRecord, error) {
 
 func writeTableCounts(batch *pebble.Batch, table commit.TableID, counts TableCounts) error {
 	encoded := kv.EncodeNumbers(uint64(counts.Rows), uint64(counts.Tombstones), uint64(counts.Conflicts), uint64(counts.Histories))
+	if counts.Marked != 0 {
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(counts.Marked))
+	}
 	return batch.Set(kv.CountSpace.GetKey(kv.EncodeNumbers(uint64(table))), encoded, nil)
 }
 
@@ -83,9 +86,13 @@ func loadTableCounts(source derive.State) (map[commit.TableID]TableCounts, error
 	counts := map[commit.TableID]TableCounts{}
 	return counts, source.ScanPrefix(kv.CountSpace, nil, func(key, encoded []byte) error {
 		decoder := wire.NewReader(encoded)
-		counts[commit.TableID(binary.BigEndian.Uint64(key))] = TableCounts{
+		loaded := TableCounts{
 			Rows: int64(decoder.ReadUint64()), Tombstones: int64(decoder.ReadUint64()), Conflicts: int64(decoder.ReadUint64()), Histories: int64(decoder.ReadUint64()),
 		}
+		if len(decoder.Remaining()) > 0 {
+			loaded.Marked = int64(decoder.ReadUint64())
+		}
+		counts[commit.TableID(binary.BigEndian.Uint64(key))] = loaded
 		return kv.MarkCorrupt(decoder.Finish())
 	})
 }

@@ -58,6 +58,9 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 		return CommitResult{}, nil
 	}
 	local, err := t.buildCommit(options)
+	if err == nil {
+		err = t.markReferences(local)
+	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return CommitResult{}, err
 	}

@@ -40,9 +40,10 @@ type Conflict struct {
 // Observation is all that a node or branch shows.
 type Observation struct {
 	// Columns holds the tables and columns that are not dropped.
-	Columns   map[Column]bool
-	Cells     []Cell
-	Conflicts []Conflict
+	Columns    map[Column]bool
+	Cells      []Cell
+	Conflicts  []Conflict
+	References []Reference
 }
 
 func (o *Observation) countShown(written Value) (count int) {

@@ -35,6 +35,8 @@ type fact struct {
 	knownInsertions []insertion
 	// Each list holds requests whose authors saw the fact, and ended it in that way.
 	replacedBy, erasedBy []*Request
+	// restoredBy lists the requests that undid a drop of the fact's column, and whose authors held the fact.
+	restoredBy []*Request
 }
 
 func (f *fact) String() string {
@@ -60,6 +62,8 @@ type Oracle struct {
 	// copies holds the tag cells that a resolution restored or kept. Under a key that the row had left, that makes a second row.
 	copies     []Cell
 	insertions []insertion
+	references []*referenceFact
+	adoptions  []adoption
 }
 
 // insertion is a request that gave a key to the row of a tag cell.
@@ -109,7 +113,7 @@ func (o *Oracle) Check(shown *Observation, knows Knowledge) (losses []string) {
 	for _, current := range o.facts {
 		if !knows(current.author) || slices.ContainsFunc(current.replacedBy, knows) ||
 			!shown.Columns[current.Column] && o.isDropped(current, shown, knows) || o.isInConflict(current, shown, knows) ||
-			o.hasLostKey(current, knows) {
+			o.hasLostKey(current, knows) || slices.ContainsFunc(current.erasedBy, knows) && !slices.ContainsFunc(current.restoredBy, knows) {
 			continue
 		}
 		if !o.isShown(current, shown) {
@@ -120,7 +124,7 @@ func (o *Oracle) Check(shown *Observation, knows Knowledge) (losses []string) {
 			}
 		}
 	}
-	return losses
+	return append(losses, o.checkReferences(shown, knows)...)
 }
 
 // drop ends the facts that are equal to one, whoever repeats it. If needsRow is true, the row was in a delete

@@ -70,6 +70,7 @@ func (s Step) addLocations() {
 // RecordAny notes what every kind of request can do: give a key to a row, remove a row with its dropped
 // values, and drop tables and columns.
 func (s Step) RecordAny() {
+	s.recordReferences(false)
 	s.replaceFacts(func(known *fact) bool { return known.kind == factValue && s.isRelocated(known) })
 	for _, cell := range s.After.Cells {
 		if cell.Name == tagColumn && s.Before.Columns[cell.Column] && !slices.Contains(s.Before.Cells, cell) {
@@ -77,6 +78,9 @@ func (s Step) RecordAny() {
 		}
 	}
 	for _, known := range s.listKnownFacts() {
+		if !s.Before.Columns[known.Column] && s.After.Columns[known.Column] {
+			known.restoredBy = append(known.restoredBy, s.Request)
+		}
 		if !s.Before.Columns[known.Column] || s.After.Columns[known.Column] {
 			continue
 		}
@@ -90,6 +94,7 @@ func (s Step) RecordAny() {
 // RecordWrite records a transaction, which computed the values of computedColumn from their previous ones.
 func (s Step) RecordWrite(computedColumn string) {
 	s.learnRows(s.After)
+	s.recordReferences(true)
 	s.replaceFacts(func(known *fact) bool {
 		return known.kind == factValue && s.isRemoved(known.Value) || s.isRelocated(known)
 	})
@@ -131,6 +136,7 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell) {
 		}
 	}
 	for _, cell := range kept {
+		s.replaceReferences(cell.Tag)
 		s.addFact(factKept, cell).knownInsertions = slices.DeleteFunc(slices.Clone(s.insertions), func(other insertion) bool { return !s.Knows(other.author) })
 	}
 	s.addLocations()
@@ -146,7 +152,9 @@ func (s Step) isErasureAccepted(known *fact) bool {
 func (s Step) RecordRevert(targets ...*Request) {
 	for _, target := range targets {
 		s.replaceFacts(func(known *fact) bool {
-			return known.author == target || slices.Contains(target.values, known.Value) || s.isRelocated(known) || s.isErasureAccepted(known)
+			return known.author == target || slices.Contains(target.values, known.Value) ||
+				known.kind == factKept && slices.Contains(target.values, Value{Column{known.Table, tagColumn}, known.Tag}) ||
+				s.isRelocated(known) || s.isErasureAccepted(known)
 		})
 	}
 	for _, cell := range s.listNewCells() {

@@ -168,8 +168,22 @@ func (s *State) findUniqueConflicts(table *schema.Table, id RowID, values []valu
 func (s *State) findForeignKeyConflicts(table *schema.Table, id RowID, values []value.Value) {
 	for _, key := range table.ForeignKeys {
 		referenced := encodeColumns(table, key.Columns, nil, values)
-		if referenced != "" && (key.Parent == nil || s.countRows(key.Parent, key.ParentColumns, nil, referenced) == 0) {
+		if referenced != "" && (key.Parent == nil || s.countRows(key.Parent, key.ParentColumns, nil, referenced) == 0 || s.hasOtherParent(key, id, referenced)) {
 			s.Conflicts[Conflict{KindForeignKey, id, uint64(key.ID), referenced}] = true
 		}
 	}
+}
+
+// hasOtherParent reports whether the row with the primary key referenced is later than the one that the child's author saw.
+func (s *State) hasOtherParent(key *schema.ForeignKey, id RowID, referenced string) bool {
+	child, presence := s.Versions[id], &schema.Column{}
+	references := child.listCurrent(presence)
+	for _, position := range key.ChildIndex.Positions {
+		if shown := child.FindShown(key.Child, key.Child.Columns[position]); shown != nil {
+			references = append(references, *shown)
+		}
+	}
+	return key.ParentIndex == key.Parent.Primary && slices.ContainsFunc(s.Versions[RowID{key.Parent.ID, referenced}].listCurrent(presence), func(parent Version) bool {
+		return !slices.ContainsFunc(references, func(version Version) bool { return version.ParentGeneration >= parent.KeyGeneration })
+	})
 }

@@ -132,6 +132,13 @@ function describeDelete(conflict) {
 function describeForeignKey(conflict) {
   const { parent: parentRow, detail: { deletions } } = conflict;
   const parent = parentRow?.title;
+  if (conflict.actions.includes('keep')) {
+    return {
+      explanation: `This row was written for an earlier row with the key that ${parent} has now, and may not belong to it.`,
+      sides: [...listWrites(conflict), ...listDeletions(conflict, `Key given to ${parent}`)],
+      resolutions: [{ action: 'keep', label: `Keep it with ${parent}`, effect: `The row will belong to ${parent}.` }, describeRowDeletion(conflict)],
+    };
+  }
   return {
     explanation: ['This row refers to ', deletions && parentRow ? [renderRowLink(parentRow), ', which was deleted.'] : `${parent}, which does not exist.`,
       ' The row itself is still shown.'],

@@ -1,0 +1,74 @@
+package intent
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Reference is a shown child, by its tag cell, with its parent's key and the tag of the row that has that key, or zero.
+type Reference struct {
+	Child                Cell
+	ParentKey, ParentTag int
+}
+
+// referenceFact says that the author of a reference meant the row with ParentTag.
+type referenceFact struct {
+	Reference
+	author     *Request
+	replacedBy []*Request
+}
+
+// adoption is a request that gave a key to a row although its author saw rows that referred to that key.
+type adoption struct {
+	key    int
+	author *Request
+}
+
+// recordReferences ends the references that a request changed in its author's view, and records those that it wrote.
+func (s Step) recordReferences(isWrite bool) {
+	for _, before := range s.Before.References {
+		if !slices.Contains(s.After.References, before) {
+			s.replaceReferences(before.Child.Tag)
+		}
+		if slices.ContainsFunc(s.After.References, func(after Reference) bool {
+			return after.Child == before.Child && after.ParentKey == before.ParentKey && after.ParentTag != before.ParentTag &&
+				after.ParentTag != 0 && !s.After.hasConflict(after.Child)
+		}) {
+			s.adoptions = append(s.adoptions, adoption{before.ParentKey, s.Request})
+		}
+	}
+	for _, after := range s.After.References {
+		if isWrite && after.ParentTag != 0 && !slices.Contains(s.Before.References, after) {
+			s.references = append(s.references, &referenceFact{Reference: after, author: s.Request})
+		}
+	}
+}
+
+func (s Step) replaceReferences(childTag int) {
+	for _, known := range s.references {
+		if known.author != s.Request && s.Knows(known.author) && s.getRow(known.Child.Tag) == s.getRow(childTag) {
+			known.replacedBy = append(known.replacedBy, s.Request)
+		}
+	}
+}
+
+func (o *Observation) hasConflict(row Cell) bool {
+	return slices.ContainsFunc(o.Conflicts, func(open Conflict) bool { return open.Table == row.Table && open.Key == row.Key })
+}
+
+// checkReferences describes each child that is shown with the key which its author wrote, but under another parent.
+func (o *Oracle) checkReferences(shown *Observation, knows Knowledge) (losses []string) {
+	for _, meant := range o.references {
+		if !knows(meant.author) || slices.ContainsFunc(meant.replacedBy, knows) ||
+			slices.ContainsFunc(o.adoptions, func(adopted adoption) bool { return adopted.key == meant.ParentKey && knows(adopted.author) }) {
+			continue
+		}
+		for _, actual := range shown.References {
+			if actual.Child == meant.Child && actual.ParentKey == meant.ParentKey && actual.ParentTag != 0 &&
+				o.getRow(actual.ParentTag) != o.getRow(meant.ParentTag) && !shown.hasConflict(actual.Child) {
+				losses = append(losses, fmt.Sprintf("row %d was written for row %d, and refers to row %d", meant.Child.Tag, meant.ParentTag, actual.ParentTag))
+			}
+		}
+	}
+	return losses
+}
