@@ -23,6 +23,8 @@ import (
 	"meshdb/internal/store"
 )
 
+var cacheMebibytes = flag.Int64("cache", 48, "size of the block cache in MiB")
+
 func exitOnError(err error) {
 	if err != nil {
 		log.Fatal(err)
@@ -33,7 +35,7 @@ func exitOnError(err error) {
 func openCopy(directory string) (opened *store.Store, closeCopy func()) {
 	copied := fmt.Sprintf("%s-copy%d", directory, os.Getpid())
 	exitOnError(cluster.CopyDirectory(directory, copied))
-	opened, err := store.Open(store.Options{Directory: copied, Node: "experiment"})
+	opened, err := store.Open(store.Options{Directory: copied, Node: "experiment", CacheBytes: *cacheMebibytes << 20})
 	exitOnError(err)
 	return opened, func() { exitOnError(errors.Join(opened.Close(), os.RemoveAll(copied))) }
 }
