@@ -11,7 +11,7 @@ import (
 // port of a node that is restarting.
 const (
 	firstPort    = 10000
-	lastPort     = 32767
+	lastPort     = 16383
 	portsPerNode = 3
 	blockCount   = (lastPort - firstPort + 1) / portsPerNode
 )
