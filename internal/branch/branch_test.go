@@ -185,6 +185,7 @@ func TestConcurrentUseLosesNoWrite(t *testing.T) {
 }
 
 func TestEveryOperationIsAtomicUnderPowerLoss(t *testing.T) {
+	t.Parallel()
 	var recorder ht.CrashRecorder
 	clinic, _ := ht.NewClinic(t, recorder.Configure, func(options *store.Options) { options.MaxGroupedRowCount, options.MaxBatchEntryCount = 1, 1 })
 	manager := openTestManager(t, clinic)

@@ -92,6 +92,7 @@ func TestRelayedCommitsAreNotConfirmedBeforeTheyAreDurable(t *testing.T) {
 }
 
 func TestSwarmSurvivesTheDeathOfItsSourceAtAnyTime(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 5*time.Second; delay += 5*time.Millisecond + delay/2 {
 		f := newFleet(t, 1, 6)
 		f.connectMesh(1, 250_000)
@@ -134,6 +135,7 @@ func TestFreshCommitPassesBulkData(t *testing.T) {
 }
 
 func TestBothDirectionsOfASlowLinkStayBusyAfterSlowStart(t *testing.T) {
+	t.Parallel()
 	for _, rates := range [][2]int{{32_000, 32_000}, {8_000, 32_000}, {8_000, 250_000}} {
 		f := newFleet(t, 1, 2)
 		f.write(0, 100, rates[0])

@@ -18,6 +18,7 @@ import (
 )
 
 func TestRuralLinkWithCutsStaysBusyAndRepeatsLittle(t *testing.T) {
+	t.Parallel()
 	const totalBytes = 20 << 20
 	// TCP and TLS take two round trips before the protocol starts.
 	const reconnectDelay = 450 * time.Millisecond
@@ -45,6 +46,7 @@ func TestRuralLinkWithCutsStaysBusyAndRepeatsLittle(t *testing.T) {
 }
 
 func TestWindowGrowsToFillAFastLongLink(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, 1, 2)
 	f.write(1, 3000, 10_000)
 	f.link(0, 1, replicationtest.Path{Delay: 40 * time.Millisecond, BytesPerSecond: 12_500_000})
@@ -71,6 +73,7 @@ func TestEachCommitCrossesOnceInAMesh(t *testing.T) {
 }
 
 func TestRequestMovesToAnotherNeighbour(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(f *fleet, first *replicationtest.End){
 		"cut":     func(_ *fleet, first *replicationtest.End) { first.Cut() },
 		"silent":  func(_ *fleet, first *replicationtest.End) { first.Drop() },
@@ -94,6 +97,7 @@ func TestRequestMovesToAnotherNeighbour(t *testing.T) {
 }
 
 func TestEquallySlowNeighboursDoNotTradeARequestForever(t *testing.T) {
+	t.Parallel()
 	const totalBytes = 20_000_000
 	f := newFleet(t, 1, 4)
 	f.write(1, 2000, totalBytes/2000)
@@ -120,6 +124,7 @@ func TestSlowPeerDelaysNobodyAndGrowsNoQueue(t *testing.T) {
 }
 
 func TestBacklogIsAppliedInLargeBoundedBatches(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, 1, 2)
 	f.write(1, 2200, 100_000)
 	end := f.link(0, 1, localPath)

@@ -82,6 +82,7 @@ func runRandomHistory(t testing.TB, random *rand.Rand, stepCount int) []*node {
 }
 
 func TestAnyDeliveryOrderGivesOneValidCatalog(t *testing.T) {
+	t.Parallel()
 	conflictCount := 0
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -108,6 +109,7 @@ func TestAnyDeliveryOrderGivesOneValidCatalog(t *testing.T) {
 
 // Two nodes run one migration, the second possibly only in part, with their clocks interleaved at random.
 func TestIdenticalMigrationsCountOnce(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))

@@ -55,6 +55,7 @@ func TestViewCycleOfMergeIsAnError(t *testing.T) {
 }
 
 func TestNestedViewsHaveLimits(t *testing.T) {
+	t.Parallel()
 	session, _ := newSessionPair(t, "CREATE VIEW v0 AS SELECT 1 a; CREATE VIEW w0 AS SELECT 1 a")
 	session.requireRows(joinTerms(32, "CREATE VIEW v# AS SELECT a FROM v$;", "")+"SELECT * FROM v31", "1")
 	session.requireError("SELECT * FROM v32", 1462)
@@ -62,6 +63,7 @@ func TestNestedViewsHaveLimits(t *testing.T) {
 }
 
 func TestLongConditionsAndUnions(t *testing.T) {
+	t.Parallel()
 	session, _ := newSessionPair(t, "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, KEY (a, b)); INSERT INTO t VALUES (0, NULL, NULL),"+
 		joinTerms(400, "(#, #, # % 2 * #)", ","))
 	for condition, expected := range map[string]string{

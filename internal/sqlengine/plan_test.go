@@ -50,6 +50,7 @@ func TestListOfTextKeysScansNoTable(t *testing.T) {
 
 // TestIndexScansMatchTableScans compares random conditions on indexed columns with an unindexed copy.
 func TestIndexScansMatchTableScans(t *testing.T) {
+	t.Parallel()
 	const columns = "id INT, n TINYINT, d DECIMAL(4,1), s VARCHAR(3) COLLATE utf8mb4_0900_ai_ci, x TEXT, w DATETIME"
 	session, _ := newSessionPair(t,
 		"CREATE TABLE plain ("+columns+"); CREATE TABLE t ("+columns+", PRIMARY KEY (id), KEY (n, s), KEY (d), KEY (s, n), KEY (x(2)), KEY (w))")

@@ -105,6 +105,7 @@ func TestQueriesOfFewRowsNeitherScanNorSort(t *testing.T) {
 }
 
 func TestIndexedPlansMatchUnindexedPlans(t *testing.T) {
+	t.Parallel()
 	session := newScanSession(t)
 	compareDatabases := func() {
 		for _, query := range slices.Concat(indexedQueries, scanningQueries) {

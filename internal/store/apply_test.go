@@ -53,6 +53,7 @@ func TestApplyRefusesDifferentCommitUnderOneID(t *testing.T) {
 }
 
 func TestVectorGrowsOnlyWithForks(t *testing.T) {
+	t.Parallel()
 	clinic, laptop := newClinicAndLaptop(t)
 	writeName := func(name string) {
 		clinic.Write(func(w *storetest.Writer) { w.Update("patients", 1, "name", name) })
@@ -105,6 +106,7 @@ func writeRandomRows(node *storetest.Node, random *rand.Rand) {
 }
 
 func TestLocalCommitsDuringMergeSurviveIt(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -138,6 +140,7 @@ func TestLocalCommitsDuringMergeSurviveIt(t *testing.T) {
 }
 
 func TestArrivingCommitsCanDependOnLocalCommitsOfTheMerge(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -172,6 +175,7 @@ func TestArrivingCommitsCanDependOnLocalCommitsOfTheMerge(t *testing.T) {
 }
 
 func TestMergeInStepsMatchesOneInMemory(t *testing.T) {
+	t.Parallel()
 	const rowCount = 3000
 	clinic, laptop := newClinicAndLaptop(t)
 	random := rand.New(rand.NewPCG(1, 0))
@@ -207,6 +211,7 @@ func TestMergeInStepsMatchesOneInMemory(t *testing.T) {
 }
 
 func TestSealedLogServesAnyRange(t *testing.T) {
+	t.Parallel()
 	clinic, laptop := newClinicAndLaptop(t)
 	var dots []causal.Dot
 	const rowsPerCommit = 400
