@@ -36,6 +36,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [Surviving a full disk](disk-full.md)
 - [Telling damage from a torn write, and repairing it](damage-and-repair.md)
 - [Searching a log of 10,000,000 commits](log-search.md)
+- [Making an operation cost what it changes](cost-of-a-change.md)
 - [An idle laptop's memory](idle-memory.md)
 
 ## Speed

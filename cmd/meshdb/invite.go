@@ -21,7 +21,7 @@ An invitation is a secret: whoever holds it can copy all the data.`,
 	}
 	request := api.InvitationRequest{Lifetime: node.Duration(peer.DefaultInvitationLifetime)}
 	command.Flags().StringVar(&request.Name, "name", "", "the new node's `NAME`")
-	command.Flags().BoolVar(&request.IsAdministrator, "admin", false, "let the new node invite and revoke")
+	command.Flags().BoolVar(&request.IsAdministrator, "admin", false, "let the new node invite, revoke and change accounts")
 	command.Flags().Var(durationFlag{&request.Lifetime}, "expires", "how long the invitation is valid")
 	markRequired(command, "name")
 	return newClientCommand(command, func(i *invocation) error {
