@@ -1,0 +1,35 @@
+# An oracle of what authors meant
+
+## Problem
+
+The simulator compared the product with a second implementation of the same rules, so a wrong rule passed.
+
+## Design
+
+The oracle sees only tables and conflict details, around each request. Every value is unique and every row has a constant tag.
+A request creates facts (a value on a row, a deletion or key update, a kept row, a child's parent) and ends only facts that its
+node held and that it was entitled to end. Each live fact must be shown or in a conflict, on every node after every step.
+
+It drives the nodes through SQL, because an operation of format 1 cannot express a key update. The same files therefore run on b727b5d.
+
+## What it found after the known cases were fixed
+
+| Area | Loss |
+|---|---|
+| Key updates | A restore of a parent, a deletion by resolution, `keep`, and the revert of a revert each forgot where a row had gone. A branch that moved a row twice recorded the key in between. A move dropped the mark of a computed value. |
+| Drops | A losing value vanished when the winning one was edited concurrently with the drop. `keep` of a deletion discarded the values of a schema conflict. |
+| Reverts | A revert removed an equal value that its target had left in place, or another resolution's deletion. Undoing two partial undos left a row without values. |
+| Merges | A second merge removed the first one's pending value, or passed a key as an update. A branch's deletion overrode an affirmation. |
+| Restores | A live version without values made a restored row all NULL. |
+| References | Children in a dropped table went to a key's new row when the drop was undone. |
+
+## What it accepts
+
+These are the product's limits, and the oracle exempts them:
+
+- Two concurrent inserts of one key are one row, whose columns conflict.
+- A restore under a key that the row had left makes a second row. A deletion of one does not affect the other.
+- A branch's deletion or key update that is already in effect on the node adds nothing, so a revert of the node's undoes both.
+- An affirmation ends when its key passes to another row.
+- A row that is given a key with shown children adopts late ones too.
+- Deleting a row decides all of its conflicts that the user has listed.
