@@ -93,6 +93,7 @@ func editPhone(phone string) func(*storetest.Writer, int) {
 }
 
 func TestRevertBulkUpdateKeepsLaterEdits(t *testing.T) {
+	t.Parallel()
 	clinic, laptop := ht.NewClinic(t)
 	writeBulk(clinic, 0, 1, insertPatient)
 	mistake := writeBulk(clinic, 0, 1, editPhone("wrong"))
@@ -117,6 +118,7 @@ func TestRevertBulkUpdateKeepsLaterEdits(t *testing.T) {
 }
 
 func TestRevertBulkInsertKeepsLaterEdits(t *testing.T) {
+	t.Parallel()
 	clinic, laptop := ht.NewClinic(t)
 	mistake := writeBulk(clinic, 0, 1, insertPatient)
 	ht.Sync(t, clinic, laptop)
@@ -139,6 +141,7 @@ func TestRevertBulkInsertKeepsLaterEdits(t *testing.T) {
 }
 
 func TestRevertBulkCascadingDeleteKeepsLaterEdits(t *testing.T) {
+	t.Parallel()
 	clinic, laptop := ht.NewClinic(t)
 	writeBulk(clinic, 0, 1, func(w *storetest.Writer, id int) {
 		insertPatient(w, id)
@@ -367,6 +370,7 @@ func TestRevertKeepsLocalCommitThatLandsBeforeInstall(t *testing.T) {
 }
 
 func TestRevertIsAtomicUnderPowerLoss(t *testing.T) {
+	t.Parallel()
 	for name, maxRowCount := range map[string]int{"grouped": 512, "ingested": 1} {
 		t.Run(name, func(t *testing.T) {
 			var recorder ht.CrashRecorder

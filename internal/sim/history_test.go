@@ -7,6 +7,7 @@ import (
 )
 
 func TestHistories(t *testing.T) {
+	t.Parallel()
 	expectedPaths := []string{
 		"merge from a link", "state sync over a link into a node with data", "completed one-shot sync", "link timeout",
 		"message lost in a cut", "partition", "pause", "power loss", "restored disk", "cloned disk", "empty disk", "clock skew",
@@ -20,6 +21,7 @@ func TestHistories(t *testing.T) {
 }
 
 func TestHistoryReplaysFromItsSeed(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 2, nil, func(t testing.TB, seed uint64) PathCounts {
 		require.Equal(t, RunHistory(t, seed), RunHistory(t, seed))
 		return nil

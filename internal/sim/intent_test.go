@@ -27,6 +27,7 @@ var engineMutex sync.Mutex
 
 // TestIntentHistories checks random SQL, resolutions, reverts, branch work, drops and erasures against package intent.
 func TestIntentHistories(t *testing.T) {
+	t.Parallel()
 	expectedPaths := []string{
 		"revert", "branch merge", "branch refresh", "drop", "erasure", "update by choose", "update by keep", "update by delete", "delete by keep",
 		"delete by restore", "foreign_key by restore", "foreign_key by delete", "unique by delete", "schema by keep", "schema by restore",

@@ -36,6 +36,7 @@ func (b *stepBreaker) failStep(step errorfs.Op) error {
 // TestIOErrors fails one read or write of each operation at a time: a sample, or all in a long run. The
 // operation may fail with that error, but the store must keep the promises, also after a power loss.
 func TestIOErrors(t *testing.T) {
+	t.Parallel()
 	var errorCount atomic.Int64
 	t.Cleanup(func() { require.Positive(t, errorCount.Load(), "no injected error reached an operation") })
 	for _, operation := range storageOperations {

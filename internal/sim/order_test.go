@@ -14,6 +14,7 @@ import (
 // TestDeliveryOrder makes concurrent commits, and delivers them to fresh nodes in random causal orders and
 // batches, with duplicates and restarts. Every prefix must match the reference.
 func TestDeliveryOrder(t *testing.T) {
+	t.Parallel()
 	expectedPaths := []string{
 		"ingestion", "local commit during an ingestion", "local commit during a merge job", "power loss", "serialization failure",
 		"schema change", "refused foreign_key break", "refused unique break", "refused check break",

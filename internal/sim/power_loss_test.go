@@ -75,6 +75,7 @@ func (r *crashRecorder) stop() []crashImage {
 // TestPowerLoss cuts the power before every file system step of each operation, and again before every
 // step of the recoveries. Whatever was shown must survive, and the rest must be whole commits.
 func TestPowerLoss(t *testing.T) {
+	t.Parallel()
 	for _, operation := range storageOperations {
 		t.Run(operation.name, func(t *testing.T) {
 			t.Parallel()

@@ -249,6 +249,7 @@ func (f *retentionFleet) runDeferredStep(collects bool) {
 }
 
 func TestBackfillRebuildsTheHistoryOfRandomFleets(t *testing.T) {
+	t.Parallel()
 	for _, seed := range listFleetSeeds() {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()

@@ -67,6 +67,7 @@ func listFleetSeeds() (seeds []int) {
 }
 
 func TestCollectionAndStateSyncNeverChangeTheResult(t *testing.T) {
+	t.Parallel()
 	for _, seed := range listFleetSeeds() {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
