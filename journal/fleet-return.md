@@ -87,6 +87,60 @@ to 100% busy, and 88 to 97% with commits.
 A laptop's edit reached its server 4.4 to 10.5 s after silent outages of 5 to 30 s. Dialling again every second, without giving up earlier attempts or
 the silent connection, made that 0.9 to 1.0 s.
 
+## The cost of merging and serving
+
+On 85 machines the swarm took 58.2 s against a bound of 46.3. A laptop and its server took 7.5 to 18 s, and other servers used 23 CPU s per
+million operations.
+
+| Cause | Change |
+|---|---|
+| A home server spent 10 of 59 CPU s encoding the same commits for each laptop. | It caches combined segments. Laptops on a fast link answer every announcement, so that their requests are equal. |
+| Choosing between commits and rows decoded eight segments for each laptop: 12 of 44 CPU s in a small run. | Similar backlogs share an estimate. |
+| A laptop claimed its siblings' segments first, and merged them with its backlog. | It claims and merges the backlog first. |
+| Bulk data was merged every 8 s, and whenever half of the rest had arrived. | It waits 16 s on average, or for two thirds. A limit on the mean wait lets a burst wait no longer than that, and a steady transfer twice as long. |
+
+With one clinic's 15 laptops, 300,000 base rows and 300,000 operations each way, the home server's profile fell from 44 to 16 CPU s, and a laptop's
+CPU time from 17 to 9.5 s per million operations. The machine was overloaded, and the slower run also took more live edits.
+
+The simulation's store was set to 26 bytes and 7 µs an operation for these runs. The bound is 45.6 s.
+
+| Mean wait, s | Early merge at | Bulk merges a server | Their CPU s | All nodes, s |
+|---|---|---|---|---|
+| Before | 1/2 | 9.3 | 30.1 | 53.2 |
+| 12 | 3/4 | 5.8 | 25.1 | 51.7 |
+| 16 | 3/4 | 4.9 | 23.8 | 52.3 |
+| **16** | **2/3** | 4.3 | 23.1 | 51.9 |
+
+One merge runs at a time, so a fresh commit from a peer waits for a running bulk merge, which is now longer.
+
+## Link-up on an idle link
+
+Real processes were idle for 25 s, and a proxy then dropped their connection's bytes for good. Seconds from link-up until the commit was shown:
+
+| Case | Seconds |
+|---|---|
+| The laptop wrote during an outage of 5 or 20 s | 0.03 to 0.3 |
+| It wrote just after the outage | 1.4 |
+| It was paused for 5 to 60 s, and the server wrote | 1.3 to 1.4 |
+| It was awake, and only the server wrote | 44 |
+
+The last case needs a ping every second, which is about 30 times an idle laptop's 1 MB a day, and was left. Real sleep also stops the timer that detects it,
+which adds up to 1 s to the third. The ping timeout after sleep was therefore cut from 1.25 to 0.4 s.
+
+## A clinic whose server is down
+
+Fifteen real laptops fetched 15.6 MB and sent 7.7 MB through one proxy of 10 Mbit/s. The table has the bytes that they fetched over that backlog.
+
+| Arrival | Before | With 1 s before the first request |
+|---|---|---|
+| Together | 1.0 | |
+| One a second, by descending name | 1.7 | 1.03 |
+| One every 3 s, by descending name | | 1.56 |
+| One every 3 s, in random order | | 1.03 |
+
+A lower name takes over the link. Each such change probably loses a partly received segment, which had 1.7 MB here. Keeping the oldest laptop
+instead would avoid that, but names are what excludes a cycle of referrals.
+
 ## Mistakes
 
 - An announcement overtook the paced list of available blocks. Neighbours concluded that the blocks were gone, and all read the log.
