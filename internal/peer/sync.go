@@ -101,7 +101,7 @@ func (n *Network) syncOnce(ctx context.Context, address string, waitsForHistory 
 // node or to one of its neighbours.
 func (n *Network) WaitForReplicas(ctx context.Context, dot causal.Dot, replicaCount int) error {
 	holders := map[string]bool{}
-	hasEnoughHolders := func() bool {
+	hasMinHolderCount := func() bool {
 		for link := range n.connections {
 			for _, member := range link.ListHolders(dot) {
 				holders[member] = true
@@ -117,7 +117,7 @@ func (n *Network) WaitForReplicas(ctx context.Context, dot causal.Dot, replicaCo
 			}
 		})
 		attempt, cancel := context.WithTimeout(ctx, interval)
-		err := n.waitUntil(attempt, hasEnoughHolders)
+		err := n.waitUntil(attempt, hasMinHolderCount)
 		cancel()
 		if err == nil {
 			return nil

@@ -20,9 +20,9 @@ type announcer struct {
 	graphCursor        uint64
 	hasUnannounced     bool
 	nextAnnouncementAt time.Duration
-	// addedCommitCount counts the commits since distantAnnouncementAt, when distant links were last included.
-	addedCommitCount                                 uint64
-	distantAnnouncementAt, nextDistantAnnouncementAt time.Duration
+	// addedCommitCount counts the commits since wideAreaAnnouncementAt, when wide-area links were last included.
+	addedCommitCount                                   uint64
+	wideAreaAnnouncementAt, nextWideAreaAnnouncementAt time.Duration
 }
 
 // tipDictionary numbers the epochs of a link's announcements, and has the last commit announced of each.
@@ -90,30 +90,30 @@ func (m *Machine) announce() {
 		}
 		m.hasUnannounced, m.nextAnnouncementAt = false, m.now+announcementInterval
 	}
-	includesDistant := m.isDistantAnnouncementDue()
+	includesWideArea := m.isWideAreaAnnouncementDue()
 	for _, link := range m.links {
-		if includesDistant || !link.isBetweenServers && link.roundTrip < minDistantRoundTrip || !link.hasCompleted {
+		if includesWideArea || !link.isBetweenServers && link.roundTrip < minWideAreaRoundTrip || !link.hasCompleted {
 			link.flushAnnouncement()
 		}
 	}
 }
 
-// SetBetweenServers says whether the link joins two clinics, and so is distant whatever its round trip.
+// SetBetweenServers says whether the link joins two clinics, and so is a wide-area link whatever its round trip.
 func (l *Link) SetBetweenServers(isBetweenServers bool) { l.isBetweenServers = isBetweenServers }
 
-// isDistantAnnouncementDue paces the announcements on distant links, whose bytes are scarce. Under load, longer
+// isWideAreaAnnouncementDue paces the announcements on wide-area links, whose bytes are scarce. Under load, longer
 // intervals give segments that are large enough to compress.
-func (m *Machine) isDistantAnnouncementDue() bool {
+func (m *Machine) isWideAreaAnnouncementDue() bool {
 	if m.addedCommitCount == 0 {
 		return true
 	}
-	if !m.isDue(m.nextDistantAnnouncementAt) {
+	if !m.isDue(m.nextWideAreaAnnouncementAt) {
 		return false
 	}
-	if float64(m.addedCommitCount) >= minLoadedCommitRate*max(m.now-m.distantAnnouncementAt, announcementInterval).Seconds() {
-		m.nextDistantAnnouncementAt = m.now + loadedAnnouncementInterval
+	if float64(m.addedCommitCount) >= minLoadedCommitRate*max(m.now-m.wideAreaAnnouncementAt, announcementInterval).Seconds() {
+		m.nextWideAreaAnnouncementAt = m.now + loadedAnnouncementInterval
 	}
-	m.addedCommitCount, m.distantAnnouncementAt = 0, m.now
+	m.addedCommitCount, m.wideAreaAnnouncementAt = 0, m.now
 	return true
 }
 

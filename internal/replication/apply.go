@@ -86,7 +86,7 @@ type applier struct {
 	isolatedCount int
 }
 
-func (a *applier) isHoldingEnough() bool {
+func (a *applier) isBufferFull() bool {
 	return a.waiting.IsFull() || a.applying != nil && a.applying.size.itemBytes+a.waiting.itemBytes >= maxHeldItemBytes
 }
 
@@ -104,7 +104,7 @@ func (m *Machine) scheduleDecoding() {
 				continue
 			}
 			isExempt := segmentIndex == 0 && (requestIndex == 0 || len(segment.item) <= smallSegmentBytes)
-			if m.isHoldingEnough() && !isExempt {
+			if m.isBufferFull() && !isExempt {
 				break
 			}
 			m.decode(segment)

@@ -20,7 +20,7 @@ func (m *Machine) selectBatch(selected []*pendingSegment, includesDeferrable boo
 	}
 	isMissing := func(dot causal.Dot) bool { return !m.local.Covers(dot) && !added.Covers(dot) }
 	// A returning laptop merges its backlog without the relayed segments that it claimed later, unless they fill its memory.
-	prefersBacklog, followsBacklog := m.isCatchingUp() && !m.isHoldingEnough(), false
+	prefersBacklog, followsBacklog := m.isCatchingUp() && !m.isBufferFull(), false
 	for requestIndex, pending := range m.requests {
 		if pending.isBulk && followsBacklog {
 			continue
@@ -79,7 +79,7 @@ func (m *Machine) scheduleApply() {
 // getApplyDeadline returns when the deferrable segments in ready stop waiting for more.
 func (m *Machine) getApplyDeadline(ready []*pendingSegment, urgentCount int) time.Duration {
 	size, deadline := measureSegments(ready), m.now+maxMeanBulkDelay
-	if size.IsFull() || m.isHoldingEnough() {
+	if size.IsFull() || m.isBufferFull() {
 		return m.now
 	}
 	var bulk []*pendingSegment

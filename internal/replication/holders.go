@@ -2,9 +2,9 @@ package replication
 
 import "meshdb/internal/causal"
 
-// holderSurvey serves a commit that waits for replicas. It bypasses announcementInterval in both directions,
+// holderTracker serves a commit that waits for replicas. It bypasses announcementInterval in both directions,
 // and lets a node with one link count that neighbour's neighbours too. One query is outstanding at a time.
-type holderSurvey struct {
+type holderTracker struct {
 	queuedQuery, receivedQuery causal.Dot // zero if there is none
 	isHolderQueryOutstanding   bool
 	reportedHolders            Holders

@@ -113,10 +113,10 @@ const (
 	// announcementInterval is the least time between announcements. A commit after a quiet spell is announced
 	// at once, and under load neither messages nor the receivers' fsyncs grow with the commit rate.
 	announcementInterval = 50 * time.Millisecond
-	// From minLoadedCommitRate commits a second, it is loadedAnnouncementInterval on links of minDistantRoundTrip or more.
+	// From minLoadedCommitRate commits a second, it is loadedAnnouncementInterval on links of minWideAreaRoundTrip or more.
 	loadedAnnouncementInterval = 250 * time.Millisecond
 	minLoadedCommitRate        = 250
-	minDistantRoundTrip        = 20 * time.Millisecond
+	minWideAreaRoundTrip       = 20 * time.Millisecond
 
 	// A link takes a checkpoint at most every checkpointInterval. One that stays incomplete for maxCompleteLag is a
 	// backlog, and no longer the commits that are in flight under continuous writes.

@@ -56,7 +56,7 @@ type Link struct {
 	window
 	responder
 	blockExchange
-	holderSurvey
+	holderTracker
 	peerHistory
 	isBetweenServers, isFinishSent, isFinishRequested bool
 	peerWaitsForHistory                               bool

@@ -182,7 +182,7 @@ func (m *Machine) selectLink(pending *request) (best *Link, hasHolder bool) {
 
 func (l *Link) hasFreeSlot(pending *request) bool {
 	m := l.machine
-	if len(l.unanswered) >= maxRequestCount || m.isHoldingEnough() {
+	if len(l.unanswered) >= maxRequestCount || m.isBufferFull() {
 		return pending == m.requests[0] // it has a reserved slot, since all the others can be waiting for it
 	}
 	bulkCount := 0

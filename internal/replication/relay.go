@@ -196,7 +196,7 @@ func (m *Machine) isStalled(segment *relayedSegment) bool {
 
 // shouldAbandonStalled judges a stalled segment that no neighbour has announced. It may be on its way through the swarm.
 func (m *Machine) shouldAbandonStalled(stalled *request) bool {
-	isBlockingMemory := stalled == m.requests[0] && m.applying == nil && m.isHoldingEnough() && m.now >= m.lastRelayProgressAt+deadTimeout
+	isBlockingMemory := stalled == m.requests[0] && m.applying == nil && m.isBufferFull() && m.now >= m.lastRelayProgressAt+deadTimeout
 	return isBlockingMemory || stalled.relayed.isWithdrawn || m.now >= m.lastRelayProgressAt+resumeTimeout
 }
 

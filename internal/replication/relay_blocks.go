@@ -165,7 +165,7 @@ func (l *Link) selectBlock() (selected *segmentPeer, index int) {
 }
 
 func (m *Machine) canAllocate() bool {
-	return m.allocatedBytes < maxAllocatedBytes && !m.isHoldingEnough()
+	return m.allocatedBytes < maxAllocatedBytes && !m.isBufferFull()
 }
 
 func (m *Machine) allocateItem(segment *relayedSegment) {

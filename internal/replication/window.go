@@ -71,7 +71,7 @@ func (l *Link) receiveCredit(credit *Credit) {
 }
 
 func (l *Link) paceData(byteCount int) {
-	if l.roundTrip >= minDistantRoundTrip {
+	if l.roundTrip >= minWideAreaRoundTrip {
 		const burstDuration = 10 * time.Millisecond
 		// The pace is a quarter above the window's, so that the window stays the limit.
 		l.nextDataAt = max(l.nextDataAt, l.machine.now-burstDuration) + l.creditRoundTrip*time.Duration(byteCount)/time.Duration(l.peerWindowBytes*5/4)
