@@ -29,6 +29,8 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 ## Storage
 
 - [Storage engine: Pebble, not SQLite](storage-engine.md)
+- [Splitting the store](store-split.md)
+- [The size of tables](table-layout.md)
 - [Key encoding](key-encoding.md)
 - [Segment format: bytes per operation](segment-format.md)
 - [Abbreviated segments, and a denser stored segment](abbreviated-segments.md)
@@ -44,6 +46,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [The workload and oracle of `meshbench return`](benchmark-workload.md)
 - [The main job's speed](main-job-speed.md)
 - [Merging a backlog in one pass](one-pass-merge.md)
+- [Merges that arrive in pieces](merge-in-pieces.md)
 - [What a commit waits for while its node syncs](acknowledgement-latency.md)
 - [Import, conflict lists, export and collection](bulk-speed.md)
 - [Scaling beyond the main job](scaling.md)
