@@ -39,7 +39,7 @@ func TestDataDirectoryHasItsContent(t *testing.T) {
 
 		// The generator wrote clinic.txt. These expectations do not depend on it.
 		require.Equal(t, "check [6]\ndelete [2]\nforeign_key [\"9d7e6f50-1b2c-4d3e-9f40-a1b2c3d4e5f6\"]\nschema [7]\nunique [4]\nunique [5]\nupdate [1]",
-			clinic.execute("SELECT CONCAT(kind, ' ', row_key) AS name FROM mesh_conflicts ORDER BY name"))
+			clinic.execute("SELECT CONCAT(kind, ' ', row_key) AS name FROM mesh_conflicts WHERE table_name <> 'stock' ORDER BY name"))
 		_, err := clinic.Engine.Authenticate("nurse", "test-password")
 		require.NoError(t, err)
 

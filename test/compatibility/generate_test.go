@@ -28,10 +28,12 @@ const initialScript = `
 		INDEX (amount, ratio, moment));
 	CREATE TABLE readings (id INT PRIMARY KEY, pulse INT, taken_at DATETIME, remark TEXT);
 	CREATE TABLE counters (id INT PRIMARY KEY, total INT);
+	CREATE TABLE stock (id INT PRIMARY KEY, quantity INT, leaflet TEXT);
 	CREATE VIEW visit_counts AS SELECT patient_id, COUNT(*) AS visit_count FROM visits GROUP BY patient_id;
 	INSERT INTO patients (id, name) VALUES
 		(1, 'Ada'), (2, 'Ben'), (3, 'Chloé'), (4, 'Dev'), (5, 'Eve'), (6, 'Femi'), (7, 'Gus'), (8, 'Hana'), (9, 'Ivo');
 	INSERT INTO visits VALUES ('3f2b8c1e-7a4d-4e9b-8c55-0d1e2f3a4b5c', 1, 'first visit');
+	INSERT INTO stock (id, quantity) VALUES (1, 10), (2, 20), (3, 30);
 	INSERT INTO counters VALUES (1, 0);`
 
 const samplesScript = `
@@ -55,6 +57,18 @@ const (
 		UPDATE patients SET email = 'Shared@example.org' WHERE id = 5;
 		UPDATE patients SET max_dose = 2 WHERE id = 6;
 		UPDATE patients SET fax = '555 0107' WHERE id = 7;`
+)
+
+// These also run concurrently, and write what format 2 added: computed values, a reused key, a key update, and a value
+// that is stored apart from its row.
+const (
+	clinicStockScript = `
+		UPDATE stock SET quantity = quantity - 1 WHERE id = 1;
+		REPLACE INTO stock VALUES (2, 5, REPEAT('Take with water. ', 1000));
+		UPDATE stock SET id = 4 WHERE id = 3;`
+	laptopStockScript = `
+		UPDATE stock SET quantity = quantity - 1 WHERE id = 1;
+		UPDATE stock SET quantity = 25 WHERE id = 2;`
 )
 
 const finalScript = `
@@ -106,8 +120,8 @@ func generateDirectories(t *testing.T, fixtures string) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, collected.TombstonesCollected)
 
-	clinic.execute(clinicOverlapScript)
-	laptop.execute(laptopOverlapScript)
+	clinic.execute(clinicOverlapScript + clinicStockScript)
+	laptop.execute(laptopOverlapScript + laptopStockScript)
 	laptop.syncWith(clinic)
 	laptop.execute("INSERT INTO patients (id, name) VALUES (11, 'Kai')")
 

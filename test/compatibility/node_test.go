@@ -53,6 +53,7 @@ func openCopy(t *testing.T, fixtures, member string) *testNode {
 // execute runs a script as root, and returns a line for each row of its results.
 func (n *testNode) execute(script string) string {
 	n.t.Helper()
+	require.NoError(n.t, n.WaitUntilReady(n.t.Context()))
 	session, err := n.Engine.NewSession(sqlengine.RootAccount, node.DefaultDatabase)
 	require.NoError(n.t, err)
 	defer session.Close()
@@ -96,7 +97,7 @@ func (n *testNode) describeReplicatedState() string {
 	report, err := view.Verify(n.t.Context(), func(int64, int64) {})
 	require.NoError(n.t, err)
 	require.Empty(n.t, report.Problems)
-	return fmt.Sprintf("%d commits, with the digest %x\n\n", view.GetCommitCount(), view.GetCommitSet()) + n.describeQueries(
+	text := fmt.Sprintf("%d commits, with the digest %x\n\n", view.GetCommitCount(), view.GetCommitSet()) + n.describeQueries(
 		"SELECT * FROM patients ORDER BY id",
 		"SELECT * FROM visits ORDER BY id",
 		"SELECT id FROM patients WHERE email = 'SHARED@example.org' ORDER BY id",
@@ -107,6 +108,10 @@ func (n *testNode) describeReplicatedState() string {
 		"SHOW GRANTS FOR nurse",
 		"SELECT id, kind, table_name, row_key, column_name, detail FROM mesh_conflicts ORDER BY id",
 	)
+	if n.execute("SHOW TABLES LIKE 'stock'") != "" { // the fixtures of format 1 lack it
+		text += n.describeQueries("SELECT id, quantity, LENGTH(leaflet), CRC32(leaflet) FROM stock ORDER BY id")
+	}
+	return text
 }
 
 // describeLocalState returns the log, history, tombstones and branch of the clinic.
