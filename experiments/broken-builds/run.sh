@@ -2,7 +2,8 @@
 # Usage: run.sh [NAME...]
 #
 # Shows that the checker of "meshbench fleet" catches each broken build, or the named ones. Each file PROMISE-NAME.sed is
-# an input of build.sh. Its "# Flags:" line goes to "meshbench fleet run", so that the run reaches the broken code.
+# an input of build.sh. So that the run reaches the broken code, its "# Flags:" line goes to "meshbench fleet run", and
+# each "# With:" line names a further input.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 directory=experiments/broken-builds
@@ -14,7 +15,8 @@ go build -tags gms_pure_go -o "$scratch/meshbench" ./cmd/meshbench
 status=0
 for argument; do
   name=$(basename "$argument" .sed)
-  "$directory/build.sh" "$scratch/meshdb" "$directory/$name.sed"
+  mapfile -t further_scripts < <(sed -n "s|^# With: |$directory/|p" "$directory/$name.sed")
+  "$directory/build.sh" "$scratch/meshdb" "$directory/$name.sed" "${further_scripts[@]}"
   read -ra flags <<<"$(sed -n 's/^# Flags: //p' "$directory/$name.sed")"
   "$scratch/meshbench" fleet run --meshdb "$scratch/meshdb" --directory "$scratch/$name" --servers 4 --laptops 4 --steady 0 --idle 0 \
     --burst 0 --mixed 30s --convergence-timeout 15s --faults kill,pause,restore,clock,partition "${flags[@]}" >"$scratch/output" 2>&1 || true
