@@ -80,7 +80,7 @@ func generateLargeRows(random *rand.Rand) (inserts []string) {
 
 // Each line of the file is a script that runs in a transaction, often enough to get cached plans, and is rolled back.
 func TestLargeTablesMatchMariaDB(t *testing.T) {
-	const executionCount, scriptsPerSession = 8, 24
+	const executionCount, sessionCount = 8, 12
 	file, err := os.ReadFile("testdata/large_tables.sql")
 	require.NoError(t, err)
 	f := newFixture(t)
@@ -94,7 +94,13 @@ func TestLargeTablesMatchMariaDB(t *testing.T) {
 			}
 		}
 	}
-	for index, part := range slices.Collect(slices.Chunk(executions, scriptsPerSession*executionCount)) {
+	// The slow scripts are adjacent in the file, so the sessions take scripts round-robin.
+	var parts [sessionCount][]scriptExecution
+	for index, execution := range executions {
+		session := index / executionCount % sessionCount
+		parts[session] = append(parts[session], execution)
+	}
+	for index, part := range parts {
 		database := fmt.Sprint("part", index)
 		t.Run(database, func(t *testing.T) {
 			t.Parallel()
