@@ -22,8 +22,12 @@ import (
 const (
 	// The reserve is an eighth of the disk, up to maxReserveBytes: room for the memtables to flush, and for
 	// the compactions with which a collection returns space.
-	maxReserveBytes  = 256 << 20
-	minMemTableBytes = 256 << 10
+	maxReserveBytes = 256 << 20
+	// A compaction can fit once Pebble has deleted obsolete files, so it gets several attempts before a waiter gives up.
+	compactionAttemptCount = 5
+	// smallDiskL0Threshold is Pebble's default.
+	smallDiskL0Threshold = 4
+	minMemTableBytes     = 256 << 10
 	// diskRetryDelay spaces out retries. Pebble restarts a failed flush or compaction without any delay.
 	diskRetryDelay = time.Second
 	// StagedWriteCategory marks the tables that the store writes for an ingestion.
@@ -70,9 +74,10 @@ type Guard struct {
 	// reuse, so a flush frees nothing.
 	unflushedBytes atomic.Int64
 	// hasFailed is set when a flush or compaction runs out of space, and delays the next one.
-	hasFailed   atomic.Bool
-	FlushFailed chan struct{}
-	activeLog   atomic.Pointer[paddedLogFile]
+	hasFailed             atomic.Bool
+	FlushFailed           chan struct{}
+	failedCompactionCount atomic.Int64
+	activeLog             atomic.Pointer[paddedLogFile]
 }
 
 // NewGuard guards the disk of options.Directory, and adapts pebbleOptions to its size. The guard must be closed.
@@ -91,6 +96,10 @@ func NewGuard(options Options, pebbleOptions *pebble.Options) (*Guard, error) {
 	unitBytes := max(g.reserveBytes/4, minMemTableBytes)
 	pebbleOptions.FS, pebbleOptions.MemTableSize = g, min(pebbleOptions.MemTableSize, unitBytes)
 	pebbleOptions.LBaseMaxBytes = min(pebbleOptions.LBaseMaxBytes, int64(unitBytes))
+	if g.reserveBytes < maxReserveBytes {
+		// A compaction of more sublevels would not fit in the reserve.
+		pebbleOptions.L0CompactionThreshold = min(pebbleOptions.L0CompactionThreshold, smallDiskL0Threshold)
+	}
 	pebbleOptions.FlushSplitBytes = min(pebbleOptions.FlushSplitBytes, int64(unitBytes))
 	for level, fileBytes := range pebbleOptions.TargetFileSizes {
 		pebbleOptions.TargetFileSizes[level] = min(fileBytes, int64(unitBytes))
@@ -231,7 +240,7 @@ func (f *guardedFile) handleError(err error) (shouldRetry bool) {
 	if f.isBackground() {
 		f.guard.hasFailed.Store(true)
 	}
-	if f.writer == writerFlush {
+	if f.writer == writerFlush || f.writer == writerCompaction && f.guard.failedCompactionCount.Add(1)%compactionAttemptCount == 0 {
 		concurrent.Signal(f.guard.FlushFailed)
 	}
 	return f.writer == writerLog && f.guard.waitToRetry()
