@@ -60,8 +60,11 @@ func (d *Draft) restoreColumns(tombstone *Tombstone, writeColumn func(column *sc
 	d.beginStep()
 	presence := d.choosePresence()
 	d.supersedeRegister(commit.PresenceColumn)
+	if getMoveRecord(presence).getDestination(tombstone.generation) != nil {
+		_, spelling := splitPresence(presence)
+		presence = joinPresence(tombstone.earlierMove, false, spelling)
+	}
 	if tombstone.generation != d.generation {
-		presence = changePresence(presence, false, tombstone.generation)
 		d.resumeGeneration(tombstone.generation)
 	}
 	d.writePresence(presence, false, commit.Direct)

@@ -72,6 +72,9 @@ func (d *Draft) hadLostTo(column *schema.Column, version, prior *Version) bool {
 // revertDeletion writes every column's prior value, so that none is lost whatever arrives later. Another
 // commit's deletion of the row stays, in a delete conflict.
 func (d *Draft) revertDeletion(target *Effect) {
+	if len(target.Superseded.Versions) == 0 {
+		return // target deleted a row that was deleted already, and has no values to bring back
+	}
 	d.supersedeExpected(isColumn)
 	isUndone, presence := d.supersedeDeletion(target), slices.Concat(target.Superseded.GetPresence(), target.Written.GetPresence())[0]
 	presence.Value = changePresence(presence.Value, false, presence.Generation)

@@ -18,6 +18,8 @@ type Tombstone struct {
 	IsComplete bool
 	// generation is that of the latest row with the key that no resolution has discarded.
 	generation uint32
+	// earlierMove is the move record of that row before its deletion.
+	earlierMove moveRecord
 	// overwritten holds the versions that a commit other than the deletions superseded.
 	overwritten map[commit.Reference]bool
 }
@@ -34,7 +36,7 @@ func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
 			!slices.ContainsFunc(t.row.Versions, func(version Version) bool { return isColumn(version.Column) && version.Dot == presence.Dot })
 	})
 	if sortVersions(live); len(live) > 0 {
-		tombstone.generation = live[0].Generation
+		tombstone.generation, tombstone.earlierMove = live[0].Generation, getMoveRecord(live[0].Value)
 	}
 	candidates := Row{Versions: []Version{{Annotation: commit.Annotation{Generation: tombstone.generation}}}}
 	for _, version := range removed.Versions[len(removed.GetPresence()):] {

@@ -85,6 +85,10 @@ func TestKeyPassesToANewRow(t *testing.T) {
 		{moveAda, editAda, "2 Bob,6 Ada", []string{"delete [1] NULL"}},
 		{moveAda, deleteAda, "2 Bob,6 Ada", []string{"delete [1] NULL"}},
 		{moveAda, "UPDATE p SET id = 7 WHERE id = 1", "2 Bob,6 Ada,7 Ada", []string{"delete [1] NULL"}},
+		{
+			"CALL mesh_branch('b'); USE `main@b`; " + moveAda + "; UPDATE p SET id = 7 WHERE id = 6; USE main; CALL mesh_merge('b')",
+			moveAda, "2 Bob,6 Ada,7 Ada", []string{"delete [1] NULL"},
+		},
 		{moveAda + insertCy, deleteAda + insertCy, "1 Cy,2 Bob,6 Ada", []string{"delete [1] NULL"}},
 		{moveAda, "BEGIN; UPDATE p SET id = 5 WHERE id = 1; UPDATE p SET id = 6 WHERE id = 5; COMMIT", "2 Bob,6 Ada", nil},
 		{"BEGIN; " + moveAda + "; DELETE FROM p WHERE id = 6; COMMIT", deleteAda, "2 Bob", nil},
@@ -130,6 +134,7 @@ func TestReferenceToAPassedKeyIsAConflict(t *testing.T) {
 				session.execute("UPDATE v SET note = 1")
 				session.requireRows(listConflicts, "foreign_key [1, 7] NULL", "foreign_key [7] NULL")
 			}
+			node.root.requireError("UPDATE v SET id = 70 WHERE id = 7", 1452)
 			node.root.execute("CALL mesh_resolve_all('keep')")
 			node.syncWith(peer)
 			peer.root.requireRows(listConflicts)

@@ -142,3 +142,16 @@ func TestDeleteKeepsTheVersionsOfAnUnlistedConflict(t *testing.T) {
 	node.root.resolveConflict("column_name = 'phone'", "delete")
 	node.root.requireRows("SELECT kind, JSON_LENGTH(detail, '$.versions'), detail->>'$.versions[0].column' FROM mesh_conflicts", "delete 1 weight")
 }
+
+func TestRestoreOfAParentLeavesItsKeyUpdateInConflict(t *testing.T) {
+	node, _ := mergeScripts(t, clinicSetup+"; INSERT INTO p (id) VALUES (2)", "UPDATE p SET id = id + 1 ORDER BY id DESC", "DELETE FROM p WHERE id = 2")
+	node.root.resolveConflict("kind = 'foreign_key'", "restore")
+	node.root.requireRows("SELECT id FROM p ORDER BY id", "2", "3")
+	node.root.requireRows(listConflicts, "delete [2] NULL")
+}
+
+func TestKeepingADeletionLeavesItsSchemaConflict(t *testing.T) {
+	node, _ := mergeScripts(t, clinicSetup, "DELETE FROM p; ALTER TABLE p DROP weight", "UPDATE p SET phone = 2, weight = 2")
+	node.root.resolveConflict("kind = 'delete'", "keep")
+	node.root.requireRows("SELECT kind, detail->>'$.versions[0].column' FROM mesh_conflicts", "schema weight")
+}

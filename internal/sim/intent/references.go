@@ -32,7 +32,9 @@ func (s Step) recordReferences(isWrite bool) {
 		}
 		if slices.ContainsFunc(s.After.References, func(after Reference) bool {
 			return after.Child == before.Child && after.ParentKey == before.ParentKey && after.ParentTag != before.ParentTag &&
-				after.ParentTag != 0 && !s.After.hasConflict(after.Child)
+				after.ParentTag != 0 && !slices.ContainsFunc(s.After.Conflicts, func(open Conflict) bool {
+				return open.Kind == "foreign_key" && open.Key == after.Child.Key
+			})
 		}) {
 			s.adoptions = append(s.adoptions, adoption{before.ParentKey, s.Request})
 		}

@@ -135,6 +135,11 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell) {
 			s.addFact(factValue, cell)
 		}
 	}
+	for _, reference := range s.Before.References {
+		if (&Observation{Conflicts: resolved}).hasConflict(reference.Child) {
+			s.replaceReferences(reference.Child.Tag)
+		}
+	}
 	for _, cell := range kept {
 		s.replaceReferences(cell.Tag)
 		s.addFact(factKept, cell).knownInsertions = slices.DeleteFunc(slices.Clone(s.insertions), func(other insertion) bool { return !s.Knows(other.author) })
