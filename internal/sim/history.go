@@ -72,7 +72,10 @@ func RunHistory(t testing.TB, seed uint64) Result {
 			n.notifyMachine()
 		}
 		c.now += chooseItem(c.random, 0, time.Millisecond, 60*time.Millisecond)
-		c.runEvents(chooseItem(c.random, 0, 2, 10, 60))
+		for range chooseItem(c.random, 0, 2, 10, 60) {
+			c.runEvents(1)
+			c.interruptStateSyncs()
+		}
 	}
 	c.heal()
 	c.countConflictKinds()

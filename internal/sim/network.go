@@ -22,6 +22,8 @@ type syncProcess struct {
 	// deadline is when the machine must advance, or zero.
 	deadline time.Duration
 	isPaused bool
+	// hasStagedPartialSnapshot is set by an event that stages rows of an incomplete snapshot.
+	hasStagedPartialSnapshot bool
 	// side is the node's side of a partition. Messages pass only between equal sides.
 	side int
 }

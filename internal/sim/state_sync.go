@@ -17,6 +17,27 @@ type observedReplica struct {
 	node *node
 }
 
+func (o observedReplica) StageSnapshotChunk(chunk []byte) (snapshot.Progress, error) {
+	progress, err := o.Replica.StageSnapshotChunk(chunk)
+	o.node.hasStagedPartialSnapshot = progress.ChunkCount > 1 && !progress.IsComplete
+	return progress, err
+}
+
+// interruptStateSyncs may restart both ends of a snapshot transfer. The random actions seldom fall within one.
+func (c *cluster) interruptStateSyncs() {
+	for _, receiver := range c.nodes {
+		if receiver.hasStagedPartialSnapshot && c.drawChance(30) {
+			for _, peer := range c.nodes {
+				if receiver.isConnected(peer) {
+					peer.restart()
+				}
+			}
+			receiver.restart()
+		}
+		receiver.hasStagedPartialSnapshot = false
+	}
+}
+
 func (o observedReplica) JoinSnapshot(ctx context.Context, id snapshot.ID) (snapshot.JoinResult, error) {
 	partCount := len(slices.DeleteFunc(o.ListStagedSnapshots(), func(staged snapshot.Progress) bool { return staged.ID.GetTransferID() != id.GetTransferID() }))
 	o.node.paths["state sync that continued an interrupted one"] += max(0, partCount-1)
