@@ -28,7 +28,7 @@ def damage_file(path: pathlib.Path, offset: int, kind: str) -> None:
         content[offset] ^= 1
     else:
         offset -= offset % SECTOR_BYTES
-        content[offset : offset + SECTOR_BYTES] = bytes(SECTOR_BYTES)
+        content[offset:offset + SECTOR_BYTES] = bytes(SECTOR_BYTES)
     path.write_bytes(content)
     print(f"damaged a {kind} of {path} at offset {offset}")
 
