@@ -43,9 +43,10 @@ func (o *bedOwner) replaceOccupant(ctx context.Context) {
 		_, err = transaction.ExecContext(ctx, "REPLACE INTO beds VALUES (?, ?, NULL)", next.ID, next.Occupant)
 		return err
 	})
-	if outcome == record.Acknowledged {
+	switch outcome {
+	case record.Acknowledged:
 		o.bed = next
-	} else if outcome == record.Unanswered {
+	case record.Unanswered:
 		o.bed = record.Bed{}
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"meshdb/internal/bench/record"
 	"meshdb/internal/cluster"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/repair"
 )
 
@@ -64,7 +65,10 @@ func (i *injector) restoreBackup(ctx context.Context, node *cluster.Node) error 
 		return err
 	}
 	// Only a durable record tells the second process that the node has lost commits.
-	err := i.runPartitioned([]*cluster.Node{node}, func() error { return errors.Join(i.relaunchNode(node), i.relaunchNode(node)) })
+	err := i.runPartitioned([]*cluster.Node{node}, func() error {
+		// A node without that record would serve once it has waited for its peers.
+		return errors.Join(i.relaunchNode(node), i.relaunchNode(node), concurrent.Sleep(ctx, maximumFaultDuration))
+	})
 	if err != nil {
 		return err
 	}
