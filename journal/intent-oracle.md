@@ -28,7 +28,8 @@ It drives the nodes through SQL, because an operation of format 1 cannot express
 These are the product's limits, and the oracle exempts them:
 
 - Two concurrent inserts of one key are one row, whose columns conflict.
-- A restore under a key that the row had left makes a second row. A deletion of one does not affect the other.
+- Restoring a row under a key that it had left, or keeping two competing key updates, makes a second row. A deletion of one does
+  not affect the other.
 - A branch's deletion or key update that is already in effect on the node adds nothing, so a revert of the node's undoes both.
 - An affirmation ends when its key passes to another row.
 - A row that is given a key with shown children adopts late ones too.

@@ -34,6 +34,8 @@ type resolution struct {
 	selectedIDs map[string]bool
 	current     *openConflict
 	restoration *cascade.Restoration
+	// hasOrphans caches whether a foreign key has open conflicts.
+	hasOrphans map[*schema.ForeignKey]bool
 	// keptRows lists the rows in whose favour a conflict was resolved; see merge.Draft.Affirm.
 	keptRows []*draftRow
 	// affirmedRowCount counts those that the commit does not otherwise change.
@@ -58,7 +60,7 @@ type draftRow struct {
 func newResolution(ctx context.Context, transaction *store.Transaction, request Request) *resolution {
 	r := &resolution{
 		reader: newReader(transaction.GetView()), ctx: ctx, transaction: transaction, request: request,
-		drafts: map[rowID]*draftRow{}, selectedIDs: map[string]bool{},
+		drafts: map[rowID]*draftRow{}, selectedIDs: map[string]bool{}, hasOrphans: map[*schema.ForeignKey]bool{},
 		unseenCheck: unseenCheck{coverages: map[*listingRecord]causal.Coverage{}, unseen: map[causal.Dot]string{}},
 	}
 	r.restoration = cascade.NewRestoration(cancellableSource{r.rows, ctx}, restorer{r})

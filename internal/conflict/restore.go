@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meshdb/internal/cascade"
+	"meshdb/internal/derive"
 	"meshdb/internal/history"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
@@ -47,6 +48,15 @@ func (r restorer) RestoreRow(table *schema.Table, key []byte, _ *merge.Row, tomb
 func (r restorer) keepOrphans(key *schema.ForeignKey, parent []value.Value) error {
 	reference := []byte(cascade.EncodeReferenced(key, parent))
 	if len(reference) == 0 {
+		return nil
+	}
+	if _, isKnown := r.hasOrphans[key]; !isKnown {
+		open, err := r.view.FindOpenConflicts(key.Child, []merge.Conflict{derive.GetForeignKeyConflict(key)})
+		if r.hasOrphans[key] = len(open) > 0; err != nil {
+			return err
+		}
+	}
+	if !r.hasOrphans[key] {
 		return nil
 	}
 	if parents, err := r.listShownRows(key.Parent, key.ParentIndex, reference); err != nil || len(parents) > 0 {

@@ -97,9 +97,10 @@ func (c *BranchChange) FollowMoves(timeline *Timeline, readTimeline func(key []b
 	if !c.Before.IsShown() || getMoveRecord(c.After.Versions[0].Value).getDestination(generation) == nil {
 		return nil
 	}
-	var destination []byte
+	var record moveRecord
 	for move, moved := timeline.findMove(generation), generation; move != nil; {
-		destination = bytes.Clone(getMoveRecord(move.Value).getDestination(moved))
+		destination := bytes.Clone(getMoveRecord(move.Value).getDestination(moved))
+		record = newMoveRecord(generation, destination)
 		next, err := readTimeline(destination)
 		if err != nil {
 			return err
@@ -113,15 +114,15 @@ func (c *BranchChange) FollowMoves(timeline *Timeline, readTimeline func(key []b
 		// Each move is later than the one before it, so the loop ends.
 		if later := next.findMove(moved); later != nil && later.Clock > move.Clock {
 			move = later
-		} else {
-			move = nil
+		} else if move = nil; !next.row.IsShown() || next.row.GetGeneration() != moved && next.row.Versions[0].Origin.IsZero() {
+			record = getMoveRecord(c.Before.Versions[0].Value) // the branch deleted the row in the end
 		}
 	}
 	c.After = &Row{Versions: slices.Clone(c.After.Versions)}
 	for index, version := range c.After.GetPresence() {
 		if bytes.Equal(getMoveRecord(version.Value), getMoveRecord(timeline.row.Versions[0].Value)) {
 			isDeleted, spelling := splitPresence(version.Value)
-			c.After.Versions[index].Value = joinPresence(newMoveRecord(generation, destination), isDeleted, spelling)
+			c.After.Versions[index].Value = joinPresence(record, isDeleted, spelling)
 		}
 	}
 	return nil

@@ -105,13 +105,15 @@ func TestRevertOfALargeCascadingDeleteKeepsLaterEdits(t *testing.T) {
 	group[1].runSQL("UPDATE visits SET note = 'laptop' WHERE id >= 2500 AND id < 5000")
 
 	result := clinic.revertCommit(mistake)
-	require.Equal(t, []int{largeRowCount, editedRowCount}, []int{result.RowCount, result.ConflictCount})
+	// The visits of the patients that were entered again return to keys that other rows have by now.
+	require.Equal(t, []int{largeRowCount, 2 * editedRowCount}, []int{result.RowCount, result.ConflictCount})
 	group.syncAll()
 	group.requireRows("SELECT id, label FROM patients", slices.Concat(
 		formatRange("%d|Entered again", 0, 2500), formatRange("%[1]d|Patient %[1]d", 2500, patientCount))...)
 	group.requireRows("SELECT * FROM visits", slices.Concat(formatRange("%[1]d|%[1]d|Visit %[1]d", 0, 2500),
 		formatRange("%[1]d|%[1]d|laptop", 2500, 5000), formatRange("%[1]d|%[1]d|Visit %[1]d", 5000, patientCount))...)
-	group.requireConflicts(slices.Concat(formatRange("update patients [%d] label", 0, 2500), formatRange("update visits [%d] note", 2500, 5000))...)
+	group.requireConflicts(slices.Concat(formatRange("update patients [%d] label", 0, 2500), formatRange("update visits [%d] note", 2500, 5000),
+		formatRange("foreign_key visits [%d]", 0, 2500))...)
 }
 
 func TestConcurrentRevertsAgreeAndCanBeReverted(t *testing.T) {

@@ -59,7 +59,7 @@ type Oracle struct {
 	sameRows map[int]int
 	// drops lists the requests that dropped the column or table of a value while their authors saw it, or discarded it.
 	drops []drop
-	// copies holds the tag cells that a resolution restored or kept. Under a key that the row had left, that makes a second row.
+	// copies holds the tag cells that a resolution or revert restored or kept. Under a key that the row had left, that makes a second row.
 	copies     []Cell
 	insertions []insertion
 	references []*referenceFact

@@ -125,8 +125,7 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell) {
 	newCells := s.listNewCells()
 	s.copies = append(s.copies, slices.DeleteFunc(slices.Clone(newCells), func(cell Cell) bool { return cell.Name != tagColumn })...)
 	for _, cell := range s.After.Cells {
-		if cell.Name == tagColumn && isHeld(&fact{kind: factLocation, Cell: cell}) &&
-			(len(s.After.listKeys(cell.Tag)) > 1 || s.After.isInConflict(cell.Value)) {
+		if cell.Name == tagColumn && isHeld(&fact{kind: factLocation, Cell: cell}) {
 			s.copies = append(s.copies, cell)
 		}
 		if slices.Contains(newCells, cell) || slices.ContainsFunc(resolved, func(open Conflict) bool {
@@ -163,6 +162,9 @@ func (s Step) RecordRevert(targets ...*Request) {
 		})
 	}
 	for _, cell := range s.listNewCells() {
+		if cell.Name == tagColumn && len(s.After.listKeys(cell.Tag)) > 1 {
+			s.copies = append(s.copies, cell)
+		}
 		// A surviving edit that returns with its row is still its own author's fact.
 		if s.Request.values = append(s.Request.values, cell.Value); !s.Before.isInConflict(cell.Value) {
 			s.addFact(factValue, cell)
