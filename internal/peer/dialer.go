@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"meshdb/internal/concurrent"
+	"meshdb/internal/disk"
 )
 
 // dialer keeps one outbound connection open. Its fields are guarded by Network.mutex.
@@ -72,7 +74,8 @@ func (n *Network) runDialer(ctx context.Context, d *dialer, address string) {
 		} else {
 			delay = min(max(2*delay, minRedialDelay), max(shortRedialDelay, time.Since(outageStartedAt)/10), maxRedialDelay)
 			n.updateDialer(func() {
-				if d.isFailing = true; d.isPreferred && isCut(err) {
+				// A substitute would send the same commits to the same full disk, and start without backoff each time.
+				if d.isFailing = !errors.Is(err, disk.ErrFull); d.isPreferred && isCut(err) {
 					delay = min(delay, shortRedialDelay)
 				}
 			})
