@@ -68,6 +68,13 @@ DELIMITER //
 	}
 }
 
+func TestRowsOfOneUpdateKeepSeparateComputedColumns(t *testing.T) {
+	const script = `BEGIN; UPDATE t SET n = n + 1, m = 5; UPDATE t SET m = m + 1 WHERE id = 1;
+		SAVEPOINT s; UPDATE t SET m = m + 1 WHERE id = 2; DELETE FROM t WHERE id = 3; ROLLBACK TO s; COMMIT`
+	node, _ := mergeScripts(t, "CREATE TABLE t (id INT PRIMARY KEY, n INT, m INT); INSERT INTO t VALUES (1, 0, 0), (2, 0, 0), (3, 0, 0)", script, script)
+	node.root.requireRows(listConflicts, "update [1] m", "update [1] n", "update [2] n", "update [3] n")
+}
+
 const patientsSetup = "CREATE TABLE p (id INT PRIMARY KEY, name TEXT, allergy TEXT); INSERT INTO p VALUES (1, 'Ada', NULL), (2, 'Bob', NULL)"
 
 func TestKeyPassesToANewRow(t *testing.T) {

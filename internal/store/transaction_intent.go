@@ -21,7 +21,12 @@ type keyIntent struct {
 }
 
 // intentMap holds a transaction's intents by the full key of their row. Most transactions have none, and no tree.
-type intentMap struct{ tree *btree.Map[string, keyIntent] }
+type intentMap struct {
+	// The intents in tree are immutable, so savepoints and rows can share them.
+	tree *btree.Map[string, *keyIntent]
+	// lastComputed has only ComputedPositions. The rows of a large UPDATE all refer to it.
+	lastComputed *keyIntent
+}
 
 func (m intentMap) clone() intentMap {
 	if m.tree != nil {
@@ -30,20 +35,28 @@ func (m intentMap) clone() intentMap {
 	return m
 }
 
-func (m intentMap) get(table commit.TableID, key []byte) (intent keyIntent) {
+func (m intentMap) get(table commit.TableID, key []byte) keyIntent {
 	if m.tree != nil {
-		intent, _ = m.tree.Get(string(kv.GetRowSpace(table).GetKey(key)))
+		if intent, found := m.tree.Get(string(kv.GetRowSpace(table).GetKey(key))); found {
+			return *intent
+		}
 	}
-	return intent
+	return keyIntent{}
 }
 
 func (m *intentMap) update(table commit.TableID, key []byte, change func(*keyIntent)) {
 	intent := m.get(table, key)
-	if m.tree == nil {
-		m.tree = btree.NewMap[string, keyIntent](8)
-	}
 	change(&intent)
-	m.tree.Set(string(kv.GetRowSpace(table).GetKey(key)), intent)
+	m.replaceIntent(table, key, &intent)
+}
+
+// replaceIntent returns the previous intent at key, or nil.
+func (m *intentMap) replaceIntent(table commit.TableID, key []byte, intent *keyIntent) *keyIntent {
+	if m.tree == nil {
+		m.tree = btree.NewMap[string, *keyIntent](8)
+	}
+	previous, _ := m.tree.Set(string(kv.GetRowSpace(table).GetKey(key)), intent)
+	return previous
 }
 
 // forgetRow discards what is known of the row at key, which is being deleted.
@@ -88,12 +101,15 @@ func (t *Transaction) Move(table *schema.Table, oldKey []byte, values []value.Va
 // MarkComputed records that the values which the transaction has put at positions of the row at key were computed from
 // the previous values of those cells. Such a value conflicts with a concurrent one even if they are equal.
 func (t *Transaction) MarkComputed(table commit.TableID, key []byte, positions []int) {
-	t.pending.intents.update(table, key, func(intent *keyIntent) {
-		if intent.ComputedPositions != nil {
-			positions = slices.Compact(slices.Sorted(slices.Values(slices.Concat(intent.ComputedPositions, positions))))
-		}
-		intent.ComputedPositions = positions
-	})
+	intents := &t.pending.intents
+	if intents.lastComputed == nil || !slices.Equal(intents.lastComputed.ComputedPositions, positions) {
+		intents.lastComputed = &keyIntent{Intent: merge.Intent{ComputedPositions: positions}}
+	}
+	if previous := intents.replaceIntent(table, key, intents.lastComputed); previous != nil && previous != intents.lastComputed {
+		combined := *previous
+		combined.ComputedPositions = slices.Compact(slices.Sorted(slices.Values(slices.Concat(previous.ComputedPositions, positions))))
+		intents.replaceIntent(table, key, &combined)
+	}
 }
 
 // HasLocked reports whether the transaction has locked the row at key.
