@@ -72,8 +72,7 @@ func readPieces(directory string, held causal.Coverage, operationCount int) (pie
 }
 
 func readIdleUsage() measure.Usage {
-	time.Sleep(time.Second)
-	exitOnError(measure.WaitUntilIdle(context.Background(), os.Getpid()))
+	exitOnError(measure.WaitForCompactions(context.Background(), os.Getpid()))
 	usage, err := measure.ReadUsage(os.Getpid())
 	exitOnError(err)
 	return usage

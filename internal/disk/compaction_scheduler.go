@@ -3,6 +3,7 @@ package disk
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,6 +27,8 @@ type CompactionScheduler struct {
 	lifetime, manualLifetime context.Context
 	stop, stopManual         context.CancelFunc
 	running, runningManual   sync.WaitGroup
+	manualCount              atomic.Int64
+	isDeferred               func(isMerging bool) bool
 
 	mutex      sync.Mutex
 	isMerging  bool
@@ -33,8 +36,10 @@ type CompactionScheduler struct {
 	seriesEnd  time.Time
 }
 
-func NewCompactionScheduler() *CompactionScheduler {
-	c := &CompactionScheduler{wakeup: make(chan struct{}, 1), finished: make(chan struct{}, 1)}
+// NewCompactionScheduler returns a scheduler that also waits while isDeferred, which its goroutine polls, unless a manual
+// compaction is pending.
+func NewCompactionScheduler(isDeferred func(isMerging bool) bool) *CompactionScheduler {
+	c := &CompactionScheduler{wakeup: make(chan struct{}, 1), finished: make(chan struct{}, 1), isDeferred: isDeferred}
 	c.lifetime, c.stop = context.WithCancel(context.Background())
 	c.manualLifetime, c.stopManual = context.WithCancel(context.Background())
 	return c
@@ -46,7 +51,11 @@ func NewCompactionScheduler() *CompactionScheduler {
 // withdraws one when its context ends, or when another part of a parallel one fails, so neither may happen.
 func (c *CompactionScheduler) StartManual(database *pebble.DB, lower, upper []byte) <-chan error {
 	result := make(chan error, 1)
-	c.runningManual.Go(func() { result <- database.Compact(c.manualLifetime, lower, upper, false) })
+	c.manualCount.Add(1)
+	c.runningManual.Go(func() {
+		defer c.manualCount.Add(-1)
+		result <- database.Compact(c.manualLifetime, lower, upper, false)
+	})
 	return result
 }
 
@@ -66,8 +75,9 @@ func (c *CompactionScheduler) SetMerging(isMerging bool) {
 
 func (c *CompactionScheduler) isPostponed() bool {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return (c.isMerging || time.Now().Before(c.seriesEnd)) && c.mergeCount <= maxPostponedMergeCount
+	isInSeries, mergeCount := c.isMerging || time.Now().Before(c.seriesEnd), c.mergeCount
+	c.mutex.Unlock()
+	return isInSeries && mergeCount <= maxPostponedMergeCount || c.manualCount.Load() == 0 && c.isDeferred(isInSeries)
 }
 
 func (c *CompactionScheduler) run(database pebble.DBForCompaction) {

@@ -75,14 +75,14 @@ type Guard struct {
 	unflushedBytes atomic.Int64
 	// hasFailed is set when a flush or compaction runs out of space, and delays the next one.
 	hasFailed             atomic.Bool
-	FlushFailed           chan struct{}
+	BackgroundWriteFailed chan struct{}
 	failedCompactionCount atomic.Int64
 	activeLog             atomic.Pointer[paddedLogFile]
 }
 
 // NewGuard guards the disk of options.Directory, and adapts pebbleOptions to its size. The guard must be closed.
 func NewGuard(options Options, pebbleOptions *pebble.Options) (*Guard, error) {
-	g := &Guard{options: options, FlushFailed: make(chan struct{}, 1)}
+	g := &Guard{options: options, BackgroundWriteFailed: make(chan struct{}, 1)}
 	// Pebble adds this wrapper only to its default file system.
 	g.FS, g.stallDetector = vfs.WithDiskHealthChecks(markerOrderFS{options.Directory.FileSystem}, stallThreshold, nil, g.recordStall)
 	usage, err := g.getUsage()
@@ -241,7 +241,7 @@ func (f *guardedFile) handleError(err error) (shouldRetry bool) {
 		f.guard.hasFailed.Store(true)
 	}
 	if f.writer == writerFlush || f.writer == writerCompaction && f.guard.failedCompactionCount.Add(1)%compactionAttemptCount == 0 {
-		concurrent.Signal(f.guard.FlushFailed)
+		concurrent.Signal(f.guard.BackgroundWriteFailed)
 	}
 	return f.writer == writerLog && f.guard.waitToRetry()
 }

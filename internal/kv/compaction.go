@@ -19,15 +19,15 @@ const (
 // older view still reads stays until Pebble next compacts it, and so does all of it if the disk is too full.
 func (d *DB) CompactRange(ctx context.Context, lower, upper []byte) error {
 	select {
-	case <-d.Disk.FlushFailed:
+	case <-d.Disk.BackgroundWriteFailed:
 	default:
 	}
 	var err error
 	select {
 	case err = <-d.compactions.StartManual(d.DB, lower, upper):
-	case <-d.Disk.FlushFailed:
-		// The compaction first waits for a flush, which Pebble retries for as long as the disk is full.
-		err = fmt.Errorf("%w: a flush failed", disk.ErrFull)
+	case <-d.Disk.BackgroundWriteFailed:
+		// The compaction first waits for a flush and for automatic compactions, which Pebble retries for as long as the disk is full.
+		err = fmt.Errorf("%w: a flush or compaction failed", disk.ErrFull)
 	case <-ctx.Done():
 		err = ctx.Err()
 	}

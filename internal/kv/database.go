@@ -44,7 +44,8 @@ type DB struct {
 
 // Open opens or creates a database. Writes that wait for disk space give up when closed is closed.
 func Open(options Options, closed <-chan struct{}) (*DB, error) {
-	pebbleOptions, compactions := newPebbleOptions(options), disk.NewCompactionScheduler()
+	deferral := new(compactionDeferral)
+	pebbleOptions, compactions := newPebbleOptions(options), disk.NewCompactionScheduler(deferral.isDeferred)
 	pebbleOptions.Experimental.CompactionScheduler = compactions
 	pebbleOptions.AddEventListener(pebble.EventListener{
 		CompactionBegin: func(pebble.CompactionInfo) { concurrent.AddBusyCores(1) },
@@ -74,9 +75,11 @@ func Open(options Options, closed <-chan struct{}) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
+	deferral.adoptThresholds(pebbleOptions)
 	if d.DB, err = pebble.Open(options.Directory, pebbleOptions); err != nil {
 		return nil, errors.Join(explainOpenError(err), d.Disk.Close())
 	}
+	deferral.database.Store(d.DB)
 	d.writerOptions = pebbleOptions.MakeWriterOptions(0, d.TableFormat())
 	if err := d.checkOpenedFiles(); err != nil {
 		return nil, errors.Join(err, d.Close())

@@ -40,7 +40,7 @@ func newPebbleOptions(options Options) *pebble.Options {
 		MemTableStopWritesThreshold: 64,
 		// Each batch of a long catch-up adds a sublevel. Local writers must not stall behind them.
 		L0StopWritesThreshold: 1000,
-		// Pebble compacts L0 at half this number of sublevels. Each merge spans the whole key space, so each compaction
+		// While writes continue, L0 is compacted at half this number of sublevels. Each merge spans the whole key space, so each compaction
 		// rewrites all of the next level, and must be shared by several merges (journal/merge-in-pieces.md).
 		L0CompactionThreshold: 16,
 		LBaseMaxBytes:         256 << 20,

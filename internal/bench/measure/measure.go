@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"meshdb/internal/concurrent"
+	"meshdb/internal/kv"
 )
 
 // RunOpenLoop calls request rate times a second until ctx ends, then waits for the calls in progress. Each
@@ -93,6 +94,14 @@ func ReadUsage(processID int) (Usage, error) {
 		statistics.CPUTime(), float64(status.VmRSS) / 1e6, float64(status.VmHWM) / 1e6,
 		float64(transfers.ReadBytes) / 1e6, float64(int64(transfers.WriteBytes)-transfers.CancelledWriteBytes) / 1e6,
 	}, err
+}
+
+// WaitForCompactions is WaitUntilIdle that also awaits the compactions which start kv.WriteIdleDelay after the last write.
+func WaitForCompactions(ctx context.Context, processID int) error {
+	if err := concurrent.Sleep(ctx, kv.WriteIdleDelay+time.Second); err != nil {
+		return err
+	}
+	return WaitUntilIdle(ctx, processID)
 }
 
 // WaitUntilIdle waits until a process uses under a tenth of a core, as it does once its compactions end.

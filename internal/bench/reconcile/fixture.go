@@ -136,7 +136,7 @@ func (f *Fixture) prepareNodes(ctx context.Context, binary string, source *workl
 		return err
 	}
 	return cluster.ForEach(ctx, nodes.ListNodes(), func(ctx context.Context, node *cluster.Node) error {
-		return errors.Join(measure.WaitUntilIdle(ctx, node.GetProcessID()), node.Stop(ctx))
+		return errors.Join(measure.WaitForCompactions(ctx, node.GetProcessID()), node.Stop(ctx))
 	})
 }
 

@@ -130,6 +130,9 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	if err := measure.WaitForCompactions(ctx, node.GetProcessID()); err != nil {
+		return nil, err
+	}
 	return runCases(ctx, source, servers, options)
 }
 
