@@ -19,6 +19,18 @@ The last build also has other changes to sorting. Importing the clinic's 3,000,0
 Duplicates are now found after the sort, so a file with one is read to its end first. To keep reporting the earliest line, the sort also runs after
 another error. Reading the CSV and building the operations are still serial: about 3 and 2 s of a run of 7.6 s.
 
+## An UPDATE that computes its values
+
+`UPDATE c SET n = n + 1` on 1,000,000 rows recorded a separate intent for each row, which the garbage collector then scanned. The rows now share one immutable intent.
+Each run was simultaneous with one of format 1's build, which records no intents. The load average was above 100.
+
+| Build | Processor seconds | Format 1's | Peak MB | Format 1's |
+|---|---|---|---|---|
+| An intent for each row | 39.2, 37.4 | 26.2, 23.6 | 1,073–1,091 | 820–833 |
+| A shared intent, and [L0 compacted after the import](merge-in-pieces.md#compacting-once-writes-end) | 30.0, 32.0, 27.3 | 24.6, 27.1, 21.0 | 844–859 | 839–855 |
+
+The two changes were not measured separately. Each row still has an entry in a second B-tree, which a flag in the write set could replace.
+
 ## Listing 102,000 conflicts
 
 | Query | Before, s | After, s | Change |

@@ -50,6 +50,33 @@ nothing on large merges, for 460 MB, so it stays a flag.
 - **Live traffic did not get cheaper in the fleet**: 124 to 126 CPU seconds on four servers, against 117 to 124 on six before. The filters' gain pays for the deeper L0 and
   for decompression. Its disk writes fell from 3.2–5.4 to 2.5–2.8 GB.
 
+## Compacting once writes end
+
+With the threshold of 8 alone, up to 7 sublevels stayed for good after an import, and every point read searched them. Profiles had been expected to blame
+the SQL engine or compression, and showed Pebble's iterators instead. L0 is now compacted from 2 sublevels after 3 seconds without a write. Pebble's threshold
+cannot change at run time, so it gets the lower one and the scheduler defers. A manual compaction would have rewritten every level. A first version deferred
+only during large merges, which would have lost the gain on live traffic.
+
+The figures are the server's CPU time for each operation of `meshbench sql`, relative to format 1's build, in alternating rounds. They are medians of 3 rounds before, and of 9 in
+each of two runs after; the first of those had the first version. The load average was above 100, and equal runs differ by up to 0.3.
+
+| Case | Before | After |
+|---|---|---|
+| Primary key | 1.15 | 1.04, 0.95 |
+| Unique index | 1.19 | 1.09, 1.13 |
+| OR of two indexes | 1.63 | 0.96, 1.27 |
+| Prescriptions, 4 tables | 1.46 | 1.22, 1.03 |
+| Subqueries | 1.01 | 1.01, 1.24 |
+
+The price, in one run each of `experiments/merge-pieces` on 1,000,000 rows, with the last compaction:
+
+| CPU seconds; MB written | 600 operations a piece | 20,000 | 200,000 |
+|---|---|---|---|
+| Before | 77; 1,152 | 44; 1,340 | 18.7; 718 |
+| After | 82; 1,330 | 51; 1,575 | 18.5; 667 |
+
+A server that never pauses for 3 seconds keeps the deeper L0, and its slower reads.
+
 ## What is left
 
 Of 94 CPU seconds in pieces of 600: seeks 47 (of which reading blocks 29), compactions and flushes 14, sealing the log 6, the memtable 5. The target of 40
