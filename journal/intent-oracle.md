@@ -34,3 +34,4 @@ These are the product's limits, and the oracle exempts them:
 - An affirmation ends when its key passes to another row.
 - A row that is given a key with shown children adopts late ones too.
 - Deleting a row decides all of its conflicts that the user has listed.
+- A value that a revert removed needs no schema conflict, even if a concurrent restore wrote it again before its column was dropped.

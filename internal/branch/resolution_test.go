@@ -81,3 +81,18 @@ func TestDecisionsAboutDroppedDataAreRefusedOnBranch(t *testing.T) {
 		require.ErrorContains(t, err, "erasing dropped data on branch work")
 	})
 }
+
+func TestRestoreShowsBranchRowWhoseKeyTheNodeReusedAndDeleted(t *testing.T) {
+	clinic, laptop, manager := newBranch(t)
+	manager.useBranch("work", func(branch *storetest.Node) { ht.Insert(branch, "visits", 77, 1, "branch") })
+	insertion := ht.Insert(laptop, "visits", 77, 1, "first")
+	ht.Sync(t, clinic, laptop)
+	ht.Revert(t, laptop, insertion)
+	ht.Replace(clinic, "visits", 77, 1, "second")
+	ht.Sync(t, clinic, laptop)
+	require.NoError(t, resolveFirstConflict(t, clinic, conflict.ActionKeep))
+
+	require.Equal(t, 1, manager.merge("work").ConflictCount)
+	require.NoError(t, resolveFirstConflict(t, clinic, conflict.ActionRestore))
+	require.Contains(t, clinic.ListRows("visits"), "77|1|branch")
+}

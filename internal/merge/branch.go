@@ -75,6 +75,8 @@ func (d *Draft) mergeKeptPresence(change *BranchChange) {
 // mergeOutrankedRow holds the branch's new row in a conflict, because the node changed the key's row since.
 func (d *Draft) mergeOutrankedRow(change *BranchChange) {
 	if d.row.IsDeleted() {
+		// A restore takes the values that have the generation of the pending presence version.
+		d.adoptGeneration(change.After.GetGeneration())
 		d.supersedeExpected(change.changesCell)
 	}
 	d.writeBranchCells(change, true)

@@ -155,6 +155,11 @@ func (s Step) isErasureAccepted(known *fact) bool {
 // transaction overwrote.
 func (s Step) RecordRevert(targets ...*Request) {
 	for _, target := range targets {
+		for _, known := range s.listKnownFacts() {
+			if known.author == target && known.kind == factValue && s.After.countShown(known.Value) == 0 {
+				s.drops = append(s.drops, drop{known.kind, known.Value, known.Tag, s.Request, false})
+			}
+		}
 		s.replaceFacts(func(known *fact) bool {
 			return known.author == target || slices.Contains(target.values, known.Value) ||
 				known.kind == factKept && slices.Contains(target.values, Value{Column{known.Table, tagColumn}, known.Tag}) ||
