@@ -2,7 +2,9 @@ package cluster
 
 import (
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/procfs"
 )
@@ -11,11 +13,17 @@ import (
 // same address and TLS hides its certificate, so only the kernel can tell a link who its client is. A
 // process that cannot be read has exited, and owns nothing.
 func FindPortOwner(system procfs.FS, port int, nodes []*Node) int {
-	sockets, _ := system.NetTCP()
+	// procfs.NetTCP parses every socket of the machine, which is too slow for a call on each connection.
+	const localAddressField, inodeField = 1, 9
+	sockets, _ := os.ReadFile("/proc/net/tcp")
+	portSuffix := fmt.Sprintf(":%04X", port)
 	var targets []string
-	for _, socket := range sockets {
-		if socket.LocalPort == uint64(port) {
-			targets = append(targets, fmt.Sprintf("socket:[%d]", socket.Inode))
+	for line := range strings.Lines(string(sockets)) {
+		if !strings.Contains(line, portSuffix) {
+			continue
+		}
+		if fields := strings.Fields(line); strings.HasSuffix(fields[localAddressField], portSuffix) {
+			targets = append(targets, "socket:["+fields[inodeField]+"]")
 		}
 	}
 	return slices.IndexFunc(nodes, func(node *Node) bool {
