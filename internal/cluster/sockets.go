@@ -2,28 +2,41 @@ package cluster
 
 import (
 	"fmt"
-	"os"
 	"slices"
-	"strings"
+	"sync"
+	"time"
 
 	"github.com/prometheus/procfs"
 )
+
+// socketTable is the last listing of the machine's sockets.
+var socketTable struct {
+	mutex     sync.Mutex
+	startedAt time.Time
+	sockets   procfs.NetTCP
+}
+
+// listSockets returns a listing that started after the call. Concurrent callers share one, because the kernel scans
+// its whole hash table for each.
+func listSockets(system procfs.FS) procfs.NetTCP {
+	calledAt := time.Now()
+	socketTable.mutex.Lock()
+	defer socketTable.mutex.Unlock()
+	if !socketTable.startedAt.After(calledAt) {
+		socketTable.startedAt = time.Now()
+		socketTable.sockets, _ = system.NetTCP()
+	}
+	return socketTable.sockets
+}
 
 // FindPortOwner returns the index of the node that has a socket with a local TCP port, or -1. Every node dials from the
 // same address and TLS hides its certificate, so only the kernel can tell a link who its client is. A
 // process that cannot be read has exited, and owns nothing.
 func FindPortOwner(system procfs.FS, port int, nodes []*Node) int {
-	// procfs.NetTCP parses every socket of the machine, which is too slow for a call on each connection.
-	const localAddressField, inodeField = 1, 9
-	sockets, _ := os.ReadFile("/proc/net/tcp")
-	portSuffix := fmt.Sprintf(":%04X", port)
 	var targets []string
-	for line := range strings.Lines(string(sockets)) {
-		if !strings.Contains(line, portSuffix) {
-			continue
-		}
-		if fields := strings.Fields(line); strings.HasSuffix(fields[localAddressField], portSuffix) {
-			targets = append(targets, "socket:["+fields[inodeField]+"]")
+	for _, socket := range listSockets(system) {
+		if socket.LocalPort == uint64(port) {
+			targets = append(targets, fmt.Sprintf("socket:[%d]", socket.Inode))
 		}
 	}
 	return slices.IndexFunc(nodes, func(node *Node) bool {

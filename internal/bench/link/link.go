@@ -7,6 +7,7 @@ package link
 import (
 	"bytes"
 	"context"
+	"maps"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -94,13 +95,19 @@ func (l *Link) Cut() {
 // SetFilter closes the connections that filter refuses, now and until the next call. nil refuses none.
 func (l *Link) SetFilter(filter Filter) {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	l.filter = filter
-	for client, cancel := range l.connections {
-		if filter.isRefused(client) {
-			cancel()
-		}
+	connections := maps.Clone(l.connections)
+	l.mutex.Unlock()
+	// A filter can be slow, and must not delay new connections.
+	var group sync.WaitGroup
+	for client, cancel := range connections {
+		group.Go(func() {
+			if filter.isRefused(client) {
+				cancel()
+			}
+		})
 	}
+	group.Wait()
 }
 
 // Close ends every connection and stops listening.
