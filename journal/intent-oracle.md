@@ -35,3 +35,15 @@ These are the product's limits, and the oracle exempts them:
 - A row that is given a key with shown children adopts late ones too.
 - Deleting a row decides all of its conflicts that the user has listed.
 - A value that a revert removed needs no schema conflict, even if a concurrent restore wrote it again before its column was dropped.
+
+## Results and open failures
+
+On b727b5d, 93 of 500 histories fail. Of the 50,000 seeds from 3,000,000, nine failed, and six still fail at 6a466db.
+Replay one with `go test ./internal/sim -run '^TestIntentHistories$' -seed SEED -histories 1`.
+The descriptions come from reading the traces. Whether the product or the oracle must change is undecided.
+
+| Seed | History | Result |
+|---|---|---|
+| 3012891 | A patient moves to a key that others concurrently insert and delete. Its visit is then restored. | The restore brings back the other patient, and the visit refers to it without a conflict. |
+| 3016053, 3022807, 3035492 | A row is deleted under one key while a revert restores it under another key that it once had. | The row is shown, and the deletion is in no conflict. |
+| 3023970, 3040843 | A key update is reverted after a column was dropped. | The row's value of that column is missing from the schema conflicts. |
