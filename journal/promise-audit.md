@@ -114,7 +114,7 @@ still took 46 s at p99; we did not trace them.
 - In the first row's second round, 88% of the single-row edits of batches matched no row, because the load drew rows of a large batch for the small
   ones too. That is corrected in the later runs.
 
-## Repeat on the final code
+## Repeat before the release of format 1
 
 One run on `a7b79b4`, by a checker who wrote neither the product nor the load: 16 nodes on 8 machines of 4 cores, with both rounds and
 unchanged schedules. The faults round had 22,333 commits, and the backlog round 202,218.
@@ -144,3 +144,66 @@ A run without violations proves little if its faults did not happen, so the logs
 The backlog round is still slow. Of 197,999 burst inserts, 5.9% timed out. Visibility was 17.8 s at p50 and 60.6 s at p99, and 410 pairs of
 probe and node were still outstanding when the load ended; all nodes converged within 5.4 s after it. Laptops peaked at 597 MB, above
 their 512 MB, and servers at 963 MB.
+
+## Third audit: format 2
+
+Format 2 added relayed segments, rows before history, key prefixes, repair, a durable record of lost commits, row generations and affirming
+resolutions. The design has two principles. That a node shows a function of its commit set is promise 2. That every acknowledged write is
+shown on the row that its author meant, listed, or knowingly replaced is promises 1 and 5, but nothing checked "the row that its author meant".
+
+| New promise | Why the load missed it | Now | Broken build |
+|---|---|---|---|
+| An edit of a row never shows on the next row with its key | No key was reused. | Each node keeps replacing the row of one key, while all nodes edit it. | `5-key-keeps-generation` |
+| A resolution affirms the duplicates that it keeps | Any resolution excused a missing row. | All nodes resolve the same duplicates. Each value must keep a row or a `delete` conflict. | `5-resolution-affirms-nothing` |
+| History that follows its rows is whole, and refused until then | Digests cover no history. | Nodes show a random retained rewrite, which must have its previous values. | `2-backfill-omits-row-history` |
+| Key prefixes change no commit | No key was a UUID, and local links had no limit. | Imported keys are UUIDs; `--link-mbit`; the `absence` fault. | `2-key-prefix-names-wrong-row` |
+| Relayed commits arrive whole, also if their relay dies | Small imports were not relayed. | A relay is frozen and loses power between offering and merging. | `3-relayed-commit-loses-rows` |
+| A node that knows of lost commits answers no SQL, across restarts | The checker could not tell whether the node knew. | After a backup or an empty disk, the first snapshot must include what some peer had shown. | `1-restart-forgets-lost-commits` |
+| Damage is never silent, and `repair` names what is lost | No fault damaged a file. | Damage counts as a disk loss only if the repair reports one. | `1-damage-passes-for-torn-write` |
+
+The checker catches these seven builds and the earlier seven. It missed a build that never gives up on a stalled relayed segment, in one
+run in which no segment may have stalled; that build is not kept. Computed values, primary key updates, erasure, bundles and `accept-loss`
+are not in the fleet's load.
+
+### The faults that it found
+
+**`repair` dropped intact commits and reported no loss.** In 90 s of the `damage` fault on 8 nodes, promise 1 had 1,502 violations and promise
+5 had 4. A node with a damaged write-ahead log opens at an earlier state. If it reached a peer before the repair, the peer confirmed all of
+the shortened epoch, and the node deleted that epoch's confirmation key. `repair` read the deletion as "wholly confirmed", and so took the
+unsent commits after the damage for commits that a peer holds. A rolled-back store now keeps the key. Never deleting it would
+also work, but would leave a key for each start. The same run then had no violation. `TestSyncBeforeTheRepairDoesNotConfirmRolledBackCommits` fails without the fix.
+
+**`repair --offline` showed an edit on the wrong row.** This came from reading that code. If the damaged record held a peer's replacement
+of a row, a salvaged edit of the new row was shown on the old one. It is now omitted and reported, as other edits of missing rows are.
+
+One assumption of the checker was wrong: that a session's counter proves all of its earlier commits. A repair can lose one commit and
+salvage its successors. The history now has each transaction's commit ID, and only the IDs that a repair reports as lost or incomplete are exempt.
+
+### Results
+
+One run on `8e93628`, built with the five trace lines of `experiments/fleet/tracing`: 16 nodes on 16 machines of 4 cores, with both rounds of
+`experiments/fleet/README.md`. It took 330 s. All nodes ended with the same 79,820 commits, 324,150 rows and 10,366 conflicts.
+
+| Promise | Assertions | Violations |
+|---|---|---|
+| 1. Acknowledged edits are never lost | 1,565,796 | 0 |
+| 2. Equal commit sets show equal tables and conflicts | 26,249 | 0 |
+| 3. Commits show whole and after their dependencies | 2,089,296 | 0 |
+| 4. Deleted rows stay deleted | 41,001 | 0 |
+| 5. Overlaps and constraint breaks are listed | 33,650 | 0 |
+
+| Fault or path | Evidence |
+|---|---|
+| Returns | Three laptops each brought 7 to 9 commits of 50,000 rows. Every node assembled relayed segments and joined rows; two expanded key prefixes. |
+| A relay dies | server2 was frozen 2 s into the return after relaying 1.4 MB. After the power cut it had none of laptop2's 8 large commits. |
+| Power loss | No restart found its previous process. server6 was frozen in a fold with staged files, and laptop8 with 1,615 commits pending. |
+| `gc` while history arrives | laptop7 pruned 7,105 commits with 18,378 pending. Five servers each pruned over 37,000 while laptop10 had 35,114 pending. None was pending at the end. |
+| Pauses | The two servers answered nothing for 10.0 and 8.2 s. |
+| Partitions | Probes stopped crossing the 22 s partition for 25 s, and the first one-way partition for 11 s. The second one-way partition overlapped other faults, and is not confirmed. |
+| Old and empty disks | Both servers logged lost commits, and had caught up at their first answer. |
+| Damaged log | laptop3 corrected its flipped bit. laptop4 refused SQL; its repair salvaged 9 commits and reported 1 lost. |
+| Damaged tables | server5 reported all 92. A power cut interrupted its repair, and emptied those files, which the injection had not synced. The second repair lost nothing. |
+| Clock skew | The two laptops wrote commits dated 2024 and 2029. |
+
+Only the two nodes with zeroed sectors logged errors. Laptops peaked at 492 MB, and servers at 560 MB. Ten nodes pruned history that they
+had been waiting for, as the manual says they do once their peers have collected it.
