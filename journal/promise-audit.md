@@ -207,3 +207,6 @@ One run on `8e93628`, built with the five trace lines of `experiments/fleet/trac
 
 Only the two nodes with zeroed sectors logged errors. Laptops peaked at 492 MB, and servers at 560 MB. Ten nodes pruned history that they
 had been waiting for, as the manual says they do once their peers have collected it.
+
+Later commits changed compaction, dialling and two merge rules. `009afd0` and `fab3032` each passed one run of `meshbench fleet run`: 10 nodes
+on one machine for 80 s, with all eight faults, imports of 70,000 rows and 20 Mbit/s. Those runs have no power cuts.
