@@ -22,7 +22,12 @@ func readHistories(source *workload.Workload) (map[*workload.Table]map[string][]
 	for _, table := range source.Tables {
 		histories[table] = make(map[string][]event)
 	}
-	for _, stream := range slices.Backward(slices.Sorted(maps.Keys(source.Streams))) {
+	// A workload without phases can have further streams, which no node writes.
+	streams := append(source.GetLaptopStreams(), workload.ServerStream)
+	if source.Phases != nil {
+		streams = slices.Sorted(maps.Keys(source.Phases))
+	}
+	for _, stream := range streams {
 		index := 0
 		for transaction, err := range source.ReadStream(stream) {
 			if err != nil {
