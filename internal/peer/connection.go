@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"meshdb/internal/concurrent"
@@ -136,7 +137,12 @@ func (n *Network) addConnectionLocked(now time.Duration, c *connection) error {
 	n.enforceMembershipLocked(c)
 	n.workers.Go(func() {
 		var halves sync.WaitGroup
-		halves.Go(func() { n.disconnect(c, c.writeMessages()) })
+		halves.Go(func() {
+			// After a reset the reader ends the link, once it has delivered the messages that had already arrived.
+			if err := c.writeMessages(); !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.EPIPE) {
+				n.disconnect(c, err)
+			}
+		})
 		n.disconnect(c, n.readMessages(c))
 		c.drain()
 		halves.Wait()
