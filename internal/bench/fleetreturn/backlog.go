@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"strings"
 	"time"
 
 	"meshdb/internal/bench/workload"
 	"meshdb/internal/cluster"
 	"meshdb/internal/concurrent"
+	"meshdb/internal/peer"
 )
 
 // BacklogResult is a member's cost while the backlogs were written. On a server, that is the cost of live traffic.
@@ -91,6 +93,10 @@ func (p *Participant) joinFleet(ctx context.Context) error {
 		return err
 	}
 	_, err := p.Node.GetClient().SyncWith(ctx, p.getUpstreamAddress())
+	// A server restarts as soon as it shows every member's mark, which can be before the sync that brought the last one ends.
+	if err != nil && strings.Contains(err.Error(), peer.ErrClosed.Error()) {
+		return nil
+	}
 	return err
 }
 
