@@ -66,6 +66,13 @@ func runWithFailingStep(t *testing.T, operation storageOperation, stepIndex int)
 	breaker.remainingCount.Store(int64(stepIndex) + 1)
 	operationErr = operation.run(f)
 	isInjected = breaker.remainingCount.Swap(0) <= 0
+	// A background task of Pebble can still be failing to open a table, and shares that error with the table's other
+	// readers. This read waits for it, so the checks below start after the fault.
+	view := f.server.AcquireView()
+	_, err := view.Verify(t.Context(), func(int64, int64) {})
+	if view.Release(); err != nil {
+		require.ErrorIs(t, err, errorfs.ErrInjected)
+	}
 
 	require.NoError(t, f.insertPatients(1000, 1), "a commit after the failure")
 	f.recordCommits(f.server.Store)
