@@ -83,5 +83,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [The semantics version and the migration](semantics-version.md)
 - [Checking the promises from outside](fleet-checker.md)
 - [The fleet on separate machines](fleet-runs.md)
+- [A fleet's return on separate machines](fleet-return-runs.md)
+- [The figures of format 1](format-1-figures.md)
 - [What the product promises, and what tests each promise](promise-audit.md)
 - [Code audit: libraries, credentials and caveats](code-audit.md)

@@ -1,0 +1,45 @@
+# A fleet's return on separate machines
+
+## The benchmark
+
+The same code had to run in one process and on hundreds of machines. A coordinator that sends commands would have been a second distributed system. Instead each
+member runs two fixed steps, and waits for the others through rows of the database. Each generates its own stream from the seed, since 600 streams are too large to copy.
+Laptops write under clock offsets of one hour each, which fixes the winner of every conflict, so the existing oracle can check streams that overlap by chance.
+
+The oracle has checked small fleets only. At full size it had not finished after 90 s, so the runs below rest on equal digests and on the count of acknowledged edits.
+
+## Three clinics, 85 machines
+
+The links allow 46 s. One run each; docs/performance.md has the conditions.
+
+| Build | All nodes, s | A laptop: median; worst | Other servers, per million operations | Home servers' p99, ms |
+|---|---|---|---|---|
+| `b727b5d` | 224.8 | 10.3; 14.7 | 68 CPU s, 4.5 GB | 33–39 |
+| The swarm, filters and later compactions | 58.2 | 13.1; 18.0 | 23 CPU s, 0.83 GB | 30–88 |
+| `2b52acb`: also shared encodings, the backlog first, and fewer merges | 57.3 | 12.1; 19.4 | 19 CPU s, 0.76 GB | 38–77 |
+| The same, with a home server frozen after the laptops' syncs | 55.7 | 9.5; 14.1 | 19 CPU s, 0.74 GB | 48–80 |
+
+**The work on the home server gained nothing here.** It had cut that server's CPU time from 44 to 16 s on one machine, but the median home server used 40 CPU seconds a
+million operations before it and 41 after. Part of what it removed had been added between the two runs. A laptop's wait and the home servers' latency are no better than in
+format 1, and the latency is worse. The first swarm run's home server spent 10 of 59 CPU seconds encoding for its laptops, and 22 in seeks and lookups.
+
+## All 40 clinics, 640 nodes
+
+`7236706`, with 40 servers of 4 cores, and 600 laptops of 2 cores, four to a machine. Four servers took 300 edits a second. The 30,000,000 operations were about 795 MB, extrapolated from
+330 laptops, so the links allow about 620 s. They opened 3,860,345 conflicts.
+
+**The run did not complete, because of its set-up.** A node grew to 5 to 6 GB, and four laptops shared about 24 GB, so most machines ran out of disk near the end.
+
+| | Reported | All shown, s: median; worst | Per million operations | Peak MB |
+|---|---|---|---|---|
+| Servers | 25 of 40 | 695; 746 | 62 CPU s, 1.5 GB | 931 |
+| Laptops | 330 of 600 | 704; 782 | 39 CPU s, 1.3 GB | 635 |
+
+Those 355 digests were equal, and held all 941,442 acknowledged edits. Every server showed the final conflict count at 777 s, 1.25 times the bound. The nodes that reported are the faster
+ones. Servers received at most 0.6% duplicates. A laptop and its server took 9 to 27 s, and the acknowledgement p99 was 46 to 56 ms.
+
+It showed three things that smaller runs had not:
+
+- A merge's cost follows the database. At ten times the size on disk, a pass reads ten times the blocks, and six servers fell up to a minute behind their links.
+- A laptop with a full disk took its server for failed and dialled others, without backoff, and each encoded the backlog for it. It now stays with its server.
+- The harness's ports overlapped the ephemeral range of these machines, which ended one of about 1,200 starts.
