@@ -21,7 +21,7 @@ The links allow 46 s. One run each; docs/performance.md has the conditions.
 
 **The work on the home server gained nothing here.** It had cut that server's CPU time from 44 to 16 s on one machine, but the median home server used 40 CPU seconds a
 million operations before it and 41 after. Part of what it removed had been added between the two runs. A laptop's wait and the home servers' latency are no better than in
-format 1, and the latency is worse. The first swarm run's home server spent 10 of 59 CPU seconds encoding for its laptops, and 22 in seeks and lookups.
+format 1, and the latency is worse. The first swarm run's home server spent 10 of 59 CPU seconds encoding for its laptops.
 
 ## All 40 clinics, 640 nodes
 
