@@ -101,15 +101,15 @@ func (c *PebbleCursor) GetValue() []byte {
 	return value
 }
 
-// seekExactly skips the tables whose filters exclude key. Unlike Seek, it does not step over the Pebble tombstones
+// SeekExactly skips the tables whose filters exclude key. Unlike Seek, it does not step over the Pebble tombstones
 // that follow an absent key.
-func (c *PebbleCursor) seekExactly(key []byte) bool {
+func (c *PebbleCursor) SeekExactly(key []byte) bool {
 	c.FullKey = c.Target.AppendKey(c.FullKey[:0], key)
 	return c.Open() && c.RecordError(c.Iterator.SeekPrefixGE(c.FullKey))
 }
 
 func (c *PebbleCursor) Lookup(key []byte) []byte {
-	if c.UsesFilters && c.seekExactly(key) || !c.UsesFilters && c.Seek(key) && bytes.Equal(c.GetKey(), key) {
+	if c.UsesFilters && c.SeekExactly(key) || !c.UsesFilters && c.Seek(key) && bytes.Equal(c.GetKey(), key) {
 		return c.GetValue()
 	}
 	return nil

@@ -215,17 +215,16 @@ func (i *Iterator) findWrittenRow(key []byte) (written []byte, found bool) {
 
 func (i *Iterator) readStoredRow(key []byte) ([]value.Value, error) {
 	rows := &i.rows
-	rows.FullKey = rows.Target.AppendKey(rows.FullKey[:0], key)
 	if !i.hasLookedUpRow { // a Pebble iterator opens every level, which pays only if it is used again
 		i.hasLookedUpRow = true
+		rows.FullKey = rows.Target.AppendKey(rows.FullKey[:0], key)
 		stored, err := kv.GetValue(rows.Reader, rows.FullKey)
 		if err != nil {
 			return nil, err
 		}
 		return i.decodeRow(key, stored)
 	}
-	// Unlike SeekGE, this does not step over the Pebble tombstones that follow an absent key.
-	if !rows.Open() || !rows.RecordError(rows.Iterator.SeekPrefixGE(rows.FullKey)) {
+	if !rows.SeekExactly(key) {
 		return nil, rows.Err
 	}
 	stored := rows.GetValue()
