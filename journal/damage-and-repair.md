@@ -14,7 +14,7 @@ the manifest. Nothing inside a file can show that the file was truncated or dele
 | Sync a counter beside each commit | Exact, but a second fsync on every commit. Not built. |
 | A marker written at a clean stop | Says nothing after a crash. Flushing at the stop is better: the log then holds nothing to lose. |
 | Look for intact later records that were written after an fsync | Kept, since format 1 has nothing else. Blind to truncation and to the last record. |
-| **An unsynced one-sector watermark, written after each fsync** | Chosen. It is exact after a process crash, and a background fsync bounds its lag after a power loss to a second. It can only lag, so the power-loss tests passed unchanged. |
+| **An unsynced one-sector watermark, written after each fsync** | Chosen. It is exact after a process crash, and a background fsync bounds its lag after a power loss. It can only lag, so the power-loss tests passed unchanged. |
 
 `BenchmarkRecordSync` measures the watermark at 2.6 µs for each fsync. `BenchmarkDurableCommit` with one client, alternately
 before and after, gave 516, 423 and 979 µs against 531, 876 and 869 µs. The machine had a load of 60 on 32 cores, so that
@@ -22,6 +22,20 @@ comparison shows only noise.
 
 A lost manifest cannot be derived from the tables, because the sequence number of an ingested table is only in the manifest.
 So it has a mirror, which is written like the watermark.
+
+### The last second
+
+The watermark's lag left a second in which damage to the end of the log, followed by a power loss, went unreported. Evidence that
+an fsync returned can only be written after it, so closing that window takes a second fsync before each acknowledgement: a last
+record whose sector reads as zeros is byte for byte what an unfinished write leaves. Three changes narrow it.
+
+| Option | Result |
+|---|---|
+| Sync the watermark as soon as it changes, then pause for 20 ms, or ten times that fsync up to 250 ms | Built. The window is one fsync on a laptop, and 20 ms on a busy server, for at most 50 fsyncs a second that no commit waits for. An idle node no longer wakes each second. |
+| Sync the manifest's mirror before Pebble continues | Built. It costs an fsync for each flush, compaction and ingestion, and the manifest has no window left. |
+| Report an invalid record whose sectors were all written | Built, and independent of time. It covers one flipped bit, unless that is in a sector of zeros or among up to 3 bytes of the record that end a sector; and any damage to the payload of a record of two sectors that an intact one follows. |
+| Report any invalid record without a sector of zeros | Needs log files that are never recycled, so each byte of the log would be written twice. Not built. |
+| Keep the watermark inside the log file, so that the next commit's fsync covers it | A second device write that each commit waits for, to go from 20 ms to 3 at 300 edits a second. Not built. |
 
 ## Correcting a flipped bit
 

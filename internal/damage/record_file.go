@@ -152,21 +152,19 @@ func (f recordFile) measure(syncedBytes int) inspection {
 	return result
 }
 
-// inspect is measure, after it has corrected the flipped bits of f.data that synced confirms. If lacksWatermark, a
-// last chunk with one flipped bit counts as damaged and not as torn.
-func (f recordFile) inspect(synced Fingerprint, lacksWatermark bool) inspection {
+// inspect is measure, after it has corrected the flipped bits of f.data that synced confirms. An invalid chunk that
+// no torn write explains counts as synced.
+func (f recordFile) inspect(synced Fingerprint) inspection {
 	result := f.measure(synced.length)
-	if result.validBytes >= synced.length && !lacksWatermark {
-		return result
+	if result.validBytes < synced.length {
+		if candidate, hasCandidate := f.proposeCorrection(); hasCandidate && synced.matchesPrefix(candidate.data) {
+			copy(f.data, candidate.data[:synced.length])
+			result = f.measure(synced.length)
+			result.isCorrected = true
+		}
 	}
-	candidate, hasCandidate := f.proposeCorrection()
-	switch {
-	case hasCandidate && lacksWatermark:
+	if f.hasOnlyWrittenSectors(result.validBytes) || f.hasFlippedBit(result.validBytes) {
 		result.syncedBytes = max(result.syncedBytes, result.validBytes+1)
-	case hasCandidate && synced.matchesPrefix(candidate.data):
-		copy(f.data, candidate.data[:synced.length])
-		result = f.measure(synced.length)
-		result.isCorrected = true
 	}
 	return result
 }

@@ -41,7 +41,7 @@ func TestFlippedBitsOfHeadersPayloadsAndPaddingAreCorrected(t *testing.T) {
 		}
 		damaged := recordFile{file.id, bytes.Clone(file.data)}
 		flipBit(damaged.data, bitIndex)
-		require.Equal(t, recordBytes, damaged.inspect(Fingerprint{}.Extend(file.data), false).recordBytes, "bit %d", bitIndex)
+		require.Equal(t, recordBytes, damaged.inspect(Fingerprint{}.Extend(file.data)).recordBytes, "bit %d", bitIndex)
 		require.True(t, bytes.Equal(file.data, damaged.data), "bit %d", bitIndex)
 	}
 }
@@ -52,7 +52,7 @@ func TestDamageWithTheChecksumOfOneFlippedBitIsNotCorrected(t *testing.T) {
 	subtle.XORBytes(file.data[50:], file.data[50:], binary.LittleEndian.AppendUint64(nil, crc32.Castagnoli<<1))
 	_, hasCandidate := file.proposeCorrection()
 	require.True(t, hasCandidate)
-	for _, result := range []inspection{file.inspect(synced, false), file.inspect(Fingerprint{}, true)} {
+	for _, result := range []inspection{file.inspect(synced), file.inspect(Fingerprint{})} {
 		require.Zero(t, result.validBytes)
 		require.Positive(t, result.syncedBytes)
 	}

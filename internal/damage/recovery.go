@@ -117,9 +117,6 @@ func (p *recoveryPlan) findLastName(prefix string) (last string) {
 	return last
 }
 
-// lacksWatermark reports whether nothing says where the durable part of the last record ends.
-func (p *recoveryPlan) lacksWatermark() bool { return len(p.watermark.synced) == 0 }
-
 func (p *recoveryPlan) checkManifest() error {
 	name, err := atomicfs.ReadMarker(p.directory.FileSystem, p.directory.Path, "manifest")
 	if err != nil {
@@ -139,7 +136,7 @@ func (p *recoveryPlan) checkManifest() error {
 	mirror, mirrorErr := p.directory.readFile(mirrorPrefix + name)
 	mirror = mirror[:recordFile{id, mirror}.measure(0).validBytes]
 	p.manifest = recordFile{id, slices.Concat(mirror, stored[min(len(mirror), len(stored)):])}
-	result := p.manifest.inspect(p.watermark.synced[id], p.lacksWatermark())
+	result := p.manifest.inspect(p.watermark.synced[id])
 	// A marker names a manifest only after its first record is durable.
 	if result.validBytes < max(1, result.syncedBytes) {
 		p.setLoss(p.manifest, result, EffectUnreadable)
@@ -205,7 +202,7 @@ func (p *recoveryPlan) checkLogs() error {
 
 // checkLog checks one log file. Pebble syncs and closes each before it creates the next.
 func (p *recoveryPlan) checkLog(file recordFile, isClosed bool) {
-	result := file.inspect(p.watermark.synced[file.id], p.lacksWatermark())
+	result := file.inspect(p.watermark.synced[file.id])
 	lacksOnlyTrailer := result.syncedBytes == result.validBytes+logTrailerBytes
 	hasInvalidEnd := isClosed && !file.endsAt(result.validBytes)
 	action := ""

@@ -7,33 +7,35 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/concurrent"
 )
 
 // Tracker maintains the watermark, the manifest's mirror and the tables' fingerprints of an open database. It is
 // safe for concurrent use.
 //
-// It writes them after each fsync of the log or the manifest, but does not sync them: the page cache keeps them
-// exact if the process crashes, and Sync bounds their lag after a power loss. A failed write only adds to the lag,
+// It writes the watermark after each fsync of the log or the manifest, but does not sync it: the page cache keeps it
+// exact if the process crashes, and Sync bounds its lag after a power loss. A failed write only adds to the lag,
 // and must not fail a commit that is durable, so the tracker ignores it.
 type Tracker struct {
+	// NeedsSync is signalled when the watermark has changed.
+	NeedsSync chan struct{}
 	directory Directory
 
-	// syncMutex keeps the files open during Sync, which must not hold mutex.
-	syncMutex sync.Mutex
+	// Pebble writes one manifest at a time, so the mirror needs no mutex.
+	mirrorFile vfs.File
+	mirrorID   fileID
 
 	mutex         sync.Mutex
 	watermark     watermark
 	sector        [sectorBytes]byte
 	watermarkFile vfs.File
-	mirrorFile    vfs.File
-	mirrorID      fileID
-	isDirty       bool
 
 	// fingerprintMutex is separate from mutex, so that no commit waits for an append to fingerprintFile.
 	fingerprintMutex sync.Mutex
 	// fingerprintFile is created by the first RecordTable, from unwrittenFingerprints.
-	fingerprintFile       vfs.File
-	unwrittenFingerprints []byte
+	fingerprintFile         vfs.File
+	unwrittenFingerprints   []byte
+	hasUnsyncedFingerprints bool
 }
 
 // NewTracker returns a tracker, which replaces the stored watermark at the first RecordSync.
@@ -42,7 +44,8 @@ func NewTracker(directory Directory) (*Tracker, error) {
 	clear(stored.synced)
 	fingerprints, readErr := directory.readTableFingerprints()
 	live, listErr := directory.encodeLiveFingerprints(fingerprints)
-	return &Tracker{directory: directory, watermark: stored, unwrittenFingerprints: live}, errors.Join(watermarkErr, readErr, listErr)
+	tracker := &Tracker{NeedsSync: make(chan struct{}, 1), directory: directory, watermark: stored, unwrittenFingerprints: live}
+	return tracker, errors.Join(watermarkErr, readErr, listErr)
 }
 
 // SetLastCommit records the last commit that this node has written to the log.
@@ -70,13 +73,14 @@ func (t *Tracker) RecordSync(path string, offset int64, data []byte) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.watermark.synced[id], t.isDirty = t.watermark.synced[id].Extend(data), true
+	t.watermark.synced[id] = t.watermark.synced[id].Extend(data)
 	if t.watermarkFile == nil {
 		t.watermarkFile = t.createFile(watermarkFileName)
 	}
 	if t.watermarkFile != nil {
 		_, _ = t.watermarkFile.WriteAt(t.watermark.encode(&t.sector), 0)
 	}
+	concurrent.Signal(t.NeedsSync)
 }
 
 // RecordTable records the fingerprint of a complete table.
@@ -88,20 +92,19 @@ func (t *Tracker) RecordTable(fingerprint Fingerprint) {
 	}
 	if t.fingerprintFile != nil {
 		_, _ = t.fingerprintFile.Write(appendFingerprint(t.unwrittenFingerprints, fingerprint))
-		t.unwrittenFingerprints = nil
+		t.unwrittenFingerprints, t.hasUnsyncedFingerprints = nil, true
 	}
 }
 
-// writeMirror is never called concurrently: Pebble writes one manifest at a time.
+// writeMirror syncs the mirror, so that Pebble acts on no record of which the disk has only one copy.
 func (t *Tracker) writeMirror(id fileID, offset int64, data []byte) {
 	if id != t.mirrorID {
-		t.syncMutex.Lock()
 		_ = applyToFiles(vfs.File.Close, t.mirrorFile)
 		t.mirrorID, t.mirrorFile = id, t.createFile(mirrorPrefix+id.getName())
-		t.syncMutex.Unlock()
 	}
 	if t.mirrorFile != nil {
 		_, _ = t.mirrorFile.WriteAt(data, offset)
+		_ = t.mirrorFile.SyncData()
 	}
 }
 
@@ -127,21 +130,17 @@ func (t *Tracker) RecordRemoval(path string) {
 	delete(t.watermark.synced, id)
 }
 
-// Sync makes the files durable, if they have changed. RecordSync of a log file does not wait for it.
+// Sync makes the watermark and the fingerprints durable. RecordSync does not wait for it.
 func (t *Tracker) Sync() error {
-	t.syncMutex.Lock()
-	defer t.syncMutex.Unlock()
 	t.mutex.Lock()
-	wasDirty, watermarkFile := t.isDirty, t.watermarkFile
-	t.isDirty = false
+	files := []vfs.File{t.watermarkFile}
 	t.mutex.Unlock()
-	if !wasDirty {
-		return nil
-	}
 	t.fingerprintMutex.Lock()
-	fingerprintFile := t.fingerprintFile
+	if t.hasUnsyncedFingerprints {
+		files, t.hasUnsyncedFingerprints = append(files, t.fingerprintFile), false
+	}
 	t.fingerprintMutex.Unlock()
-	return applyToFiles(vfs.File.SyncData, t.mirrorFile, watermarkFile, fingerprintFile)
+	return applyToFiles(vfs.File.SyncData, files...)
 }
 
 // Close syncs and closes the files, after the database is closed.

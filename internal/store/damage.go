@@ -44,13 +44,22 @@ func (s *Store) loadAndRepair() (needsRebuild bool, _ error) {
 	return needsRebuild, err
 }
 
-// runWatermarkSync bounds the writes whose damage could pass for a torn write after a power loss.
+// runWatermarkSync bounds the writes whose damage could pass for a torn write after a power loss. It syncs
+// a change immediately, unless it is still pausing after the previous one.
 func (s *Store) runWatermarkSync(ctx context.Context) {
-	const syncInterval = time.Second
-	for concurrent.Sleep(ctx, syncInterval) == nil {
-		if err := s.database.Disk.Tracker.Sync(); err != nil {
+	// A pause of pauseFactor times the duration of the fsync leaves a slow disk to the commits.
+	const pauseFactor, minPause, maxPause = 10, 20 * time.Millisecond, 250 * time.Millisecond
+	for tracker := s.database.Disk.Tracker; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tracker.NeedsSync:
+		}
+		start := time.Now()
+		if err := tracker.Sync(); err != nil {
 			s.options.Logger.Warn("syncing the watermark failed", "error", err)
 		}
+		_ = concurrent.Sleep(ctx, min(max(pauseFactor*time.Since(start), minPause), maxPause))
 	}
 }
 
