@@ -55,6 +55,7 @@ func newReturnCommand(global *globalOptions) *cobra.Command {
 	flags.Float64Var(&c.linkMegabits, "link-mbit", 0, "bandwidth of each laptop's link in Mbit/s, each way")
 	flags.DurationVar(&c.options.Link.RoundTrip, "round-trip", 0, "round-trip time of each laptop's link")
 	flags.DurationVar(&c.options.CutInterval, "cut-every", 0, "cut each laptop's connection at this interval")
+	flags.BoolVar(&c.options.IsCold, "cold", false, "evict the nodes' files from the page cache before each run")
 	flags.StringVar(&c.profileDirectory, "cpu-profiles", "", "write each node's CPU profile of the sync into this directory")
 	for _, name := range generatorFlagNames {
 		command.MarkFlagsMutuallyExclusive("workload", name)

@@ -38,6 +38,8 @@ type Options struct {
 	// Link and CutInterval describe each laptop's link. If both are zero, laptops dial the server directly.
 	Link        link.Conditions
 	CutInterval time.Duration
+	// IsCold evicts each node's files from the page cache once it has started.
+	IsCold bool
 	// ProfilePrefix, if not empty, is followed by NODE.pprof in the path of each node's CPU profile.
 	ProfilePrefix string
 }
@@ -122,7 +124,10 @@ func (f *Fixture) startNodes(ctx context.Context, options Options, nodes *cluste
 		if err := node.Start(ctx, serveOptions); err != nil {
 			return err
 		}
-		return measure.WaitUntilIdle(ctx, node.GetProcessID())
+		if err := measure.WaitUntilIdle(ctx, node.GetProcessID()); err != nil || !options.IsCold {
+			return err
+		}
+		return measure.EvictFiles(node.Directory)
 	})
 }
 
