@@ -26,10 +26,7 @@ func newChoice(ctx *sql.Context, original sql.Expression) sql.Expression {
 	c, operands, null := &choice{Expression: original}, original.Children(), sql.Expression(expression.NewLiteral(nil, types.Null))
 	switch original := original.(type) {
 	case *expression.Case:
-		for _, branch := range original.Branches {
-			if original.Expr != nil {
-				branch.Cond = getAligned(ctx, expression.NewEquals(exposeDigits(original.Expr), exposeDigits(branch.Cond)))
-			}
+		for _, branch := range expandBranches(ctx, original) {
 			c.conditions, c.originalResults = append(c.conditions, AlignCondition(ctx, branch.Cond)), append(c.originalResults, branch.Value)
 		}
 		c.originalResults = append(c.originalResults, cmp.Or(original.Else, null))
@@ -48,6 +45,23 @@ func newChoice(ctx *sql.Context, original sql.Expression) sql.Expression {
 		c.results = append(c.results, Coerce(ctx, result, c.resultType))
 	}
 	return c
+}
+
+// expandBranches returns the branches of original, each with a whole condition.
+func expandBranches(ctx *sql.Context, original *expression.Case) (branches []expression.CaseBranch) {
+	if original.Expr == nil {
+		return original.Branches
+	}
+	operands := []sql.Expression{original.Expr}
+	for _, branch := range original.Branches {
+		operands = append(operands, branch.Cond)
+	}
+	group := newComparisonGroup(ctx, operands...)
+	for _, branch := range original.Branches {
+		branch.Cond = group.alignMember(ctx, expression.NewEquals(exposeDigits(original.Expr), exposeDigits(branch.Cond)))
+		branches = append(branches, branch)
+	}
+	return branches
 }
 
 // IsChoice reports whether candidate is an aligned CASE, IF or similar function.

@@ -136,6 +136,33 @@ func CollateComparison(ctx *sql.Context, comparison expression.Comparer) express
 	return replaceOperands(ctx, comparison, collateOperand(ctx, left, collation), collateOperand(ctx, right, collation))
 }
 
+// comparisonGroup is the operands of an IN, BETWEEN, CASE or FIELD, whose strings are all compared in one collation.
+type comparisonGroup struct{ collation sql.CollationID }
+
+func newComparisonGroup(ctx *sql.Context, operands ...sql.Expression) comparisonGroup {
+	collation, coercibility := deriveCollation(ctx, operands...)
+	if coercibility != explicitCoercibility &&
+		slices.ContainsFunc(operands, func(operand sql.Expression) bool { return getClass(operand.Type(ctx)) == classBinary }) {
+		collation = sql.Collation_binary
+	}
+	return comparisonGroup{collation}
+}
+
+// alignMember aligns a comparison of two of the group's operands.
+func (g comparisonGroup) alignMember(ctx *sql.Context, comparison expression.Comparer) sql.Expression {
+	left, right := comparison.Left(), comparison.Right()
+	if !getClass(left.Type(ctx)).isString() || !getClass(right.Type(ctx)).isString() || newComparisonGroup(ctx, left, right) == g {
+		return getAligned(ctx, comparison)
+	}
+	convertOperand := func(operand sql.Expression) sql.Expression {
+		if g.collation == sql.Collation_binary {
+			return Coerce(ctx, operand, types.LongBlob)
+		}
+		return collateOperand(ctx, CoerceToText(ctx, operand), g.collation)
+	}
+	return getAligned(ctx, replaceOperands(ctx, comparison, convertOperand(left), convertOperand(right)))
+}
+
 // alignPatternMatch returns nil if the operands of match are strings whose collation go-mysql-server sees.
 func alignPatternMatch(ctx *sql.Context, match *expression.Like) sql.Expression {
 	return convertChildren(ctx, match, func(_ int, operand sql.Expression) sql.Expression {
@@ -170,9 +197,9 @@ func expandField(ctx *sql.Context, arguments []sql.Expression) sql.Expression {
 			arguments[i] = CoerceToNumber(ctx, argument)
 		}
 	}
-	branches := make([]expression.CaseBranch, len(arguments)-1)
+	branches, group := make([]expression.CaseBranch, len(arguments)-1), newComparisonGroup(ctx, arguments...)
 	for i, candidate := range arguments[1:] {
-		branches[i].Cond = getAligned(ctx, expression.NewEquals(arguments[0], candidate))
+		branches[i].Cond = group.alignMember(ctx, expression.NewEquals(arguments[0], candidate))
 		branches[i].Value = expression.NewLiteral(int64(i+1), types.Int64)
 	}
 	return newChoice(ctx, expression.NewCase(nil, branches, expression.NewLiteral(int64(0), types.Int64)))

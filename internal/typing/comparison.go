@@ -50,8 +50,9 @@ func alignRange(ctx *sql.Context, test *expression.Between) sql.Expression {
 	if !lower.Equals(upper) && (!IsNumeric(lower) || !IsNumeric(upper)) {
 		operand = coerceComparedOperand(ctx, operand, getComparisonType(getClass(lower), getClass(upper)))
 	}
-	return expression.NewAnd(getAligned(ctx, expression.NewGreaterThanOrEqual(operand, exposeDigits(test.Lower))),
-		getAligned(ctx, expression.NewLessThanOrEqual(operand, exposeDigits(test.Upper))))
+	group := newComparisonGroup(ctx, test.Children()...)
+	return expression.NewAnd(group.alignMember(ctx, expression.NewGreaterThanOrEqual(operand, exposeDigits(test.Lower))),
+		group.alignMember(ctx, expression.NewLessThanOrEqual(operand, exposeDigits(test.Upper))))
 }
 
 // expandRowComparison compares two rows column by column, so that each pair is aligned and can use an index.
@@ -83,13 +84,13 @@ func alignList(ctx *sql.Context, test *expression.InTuple) sql.Expression {
 		return nil
 	}
 	elements, equalities := slices.Clone(list), make([]sql.Expression, len(list))
-	isChanged, isExpanded := false, isRow
+	isChanged, isExpanded, group := false, isRow, newComparisonGroup(ctx, append([]sql.Expression{test.Left()}, list...)...)
 	for i, element := range list {
 		original := expression.NewEquals(test.Left(), element)
 		if len(list) > 1 {
 			original = expression.NewEquals(exposeDigits(test.Left()), exposeDigits(element))
 		}
-		equalities[i] = getAligned(ctx, original)
+		equalities[i] = group.alignMember(ctx, original)
 		if equality, ok := equalities[i].(*expression.Equals); ok && IsIdentical(equality.Left(), test.Left()) &&
 			!IsCollated(equality.Left().Type(ctx)) && len(element.Children()) == len(equality.Right().Children()) { // IN compares text by bytes
 			elements[i], isChanged = equality.Right(), isChanged || equality != original

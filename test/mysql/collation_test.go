@@ -42,6 +42,22 @@ func TestTrailingSpacesMatchMariaDB(t *testing.T) {
 	}
 }
 
+func TestListsCompareInOneCollation(t *testing.T) {
+	f := newFixture(t)
+	reference, tested := f.connect(f.startMariaDB(), "main"), f.connect(f.clinic, "main")
+	for _, side := range []*session{reference, tested} {
+		side.execute("CREATE TABLE t (id INT, folded VARCHAR(8) COLLATE utf8mb4_general_ci, word VARCHAR(8), bytes VARBINARY(8), urgency ENUM('high'), KEY (folded))",
+			"INSERT INTO t VALUES (1, 'A ', 'a', 'a', 'high'), (2, 'HIGH', 'x', 'z', 'high'), (3, 'a', NULL, NULL, NULL)")
+	}
+	for _, condition := range []string{
+		"folded IN ('a', bytes)", "folded NOT IN (word, 'A')", "folded IN ('a', urgency)", "folded IN ('a', 7)", "'high' IN (folded, word)", "'A' IN ('a', folded)",
+		"folded BETWEEN 'a' AND word", "folded BETWEEN 'a' AND bytes", "'B' BETWEEN 'a' AND folded", "word IN (folded, 'X' COLLATE utf8mb4_general_ci)",
+		"CASE folded WHEN 'a' THEN 1 WHEN word THEN 2 END", "FIELD(folded, 'a', bytes)", "(folded, 1) IN (('a', 1), (word, 1))",
+	} {
+		requireSameOutcomes(reference, tested, []string{"SELECT id, " + condition + " FROM t", "SELECT id FROM t WHERE " + condition}, false)
+	}
+}
+
 func TestIndexedPatternFindsTextBelowItsPrefix(t *testing.T) {
 	f := newFixture(t)
 	clinic := f.connect(f.clinic, "main")
