@@ -63,7 +63,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			insertRuleBefore(batch, "unnestInSubqueries", unnestInsertSource)
 		case "once-after":
 			// The first rule moves the conditions of EXISTS subqueries into this query.
-			batch.Rules = slices.Concat(batch.Rules[:1], newRules(widenSubqueryTests), batch.Rules[1:])
+			batch.Rules = slices.Concat(batch.Rules[:1], newRules(removeInnerAliases, widenSubqueryTests), batch.Rules[1:])
 			insertRuleBefore(batch, "optimizeJoins", skipUnusedColumns)
 			insertRuleBefore(batch, "pushFilters", reduceOuterJoins)
 			insertRuleBefore(batch, "pushFilters", shortenConjunctions)

@@ -37,6 +37,8 @@ func protectJoin(ctx *sql.Context, position transform.Context) (sql.Node, transf
 	join, ok := position.Node.(*plan.JoinNode)
 	if !ok {
 		return position.Node, transform.SameTree, nil
+	} else if err := checkJoinedTables(ctx, join); err != nil {
+		return nil, transform.SameTree, err
 	}
 	join = exposeSubqueryColumns(ctx, collateSubqueryEqualities(ctx, join))
 	var result sql.Node = join

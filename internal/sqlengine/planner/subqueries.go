@@ -72,12 +72,9 @@ func keepSubqueries(
 }
 
 // breaksJoinPlanning reports whether subquery, which can be nil, must not be joined to input. Planning fails if input has an
-// empty table, and may not end if a correlated join is joined to a derived table.
+// empty table.
 func breaksJoinPlanning(subquery *plan.Subquery, input sql.Node) bool {
-	isJoin := func(node sql.Node) bool { _, ok := node.(*plan.JoinNode); return ok }
-	isDerived := func(node sql.Node) bool { _, ok := node.(*plan.SubqueryAlias); return ok }
-	return subquery != nil && (containsNode(input, plan.IsEmptyTable) ||
-		!subquery.Correlated().Empty() && containsNode(subquery.Query, isJoin) && containsNode(input, isDerived))
+	return subquery != nil && containsNode(input, plan.IsEmptyTable)
 }
 
 // isComputedKey recognizes "column = (subquery)" on one table, which indexComputedKeys serves.

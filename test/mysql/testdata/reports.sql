@@ -75,7 +75,9 @@ CALL add_band(1);
 INSERT INTO bands VALUES (2, -1.50, -7, 3), (3, 2.40, 0, 2), (4, 0, 2, 40);
 SELECT * FROM bands x LEFT JOIN bands y ON x.amount BETWEEN y.low AND y.high;
 
--- Subqueries that must not become joins.
+-- A table's name in a subquery is also in use outside it.
+SELECT x.id FROM bands x, bands WHERE EXISTS (SELECT 1 FROM bands JOIN bands y ON bands.id = y.id WHERE y.id = x.low);
+SELECT id FROM bands x WHERE EXISTS (SELECT 1 FROM bands WHERE id = x.id) AND NOT EXISTS (SELECT 1 FROM bands JOIN bands y USING (id) WHERE y.id = x.low);
 WITH w AS (SELECT COUNT(*) AS id, 1 AS n FROM bands) SELECT x.id FROM w x LEFT JOIN (SELECT SUM(id) AS low, n FROM w GROUP BY n) bands ON x.id = bands.n
 WHERE EXISTS (SELECT y.id FROM bands JOIN bands y ON bands.id = y.id WHERE y.id < x.id AND y.id = bands.low);
 WITH w AS (SELECT id, low FROM bands) SELECT x.id FROM w x JOIN w z ON x.id = z.low AND 'A' = 'b' WHERE NOT EXISTS (SELECT 1 FROM bands WHERE id = x.id);
