@@ -59,8 +59,11 @@ type Oracle struct {
 	sameRows map[int]int
 	// drops lists the requests that dropped the column or table of a value while their authors saw it, or discarded it.
 	drops []drop
-	// copies holds the tag cells that a resolution or revert restored or kept. Under a key that the row had left, that makes a second row.
-	copies     []Cell
+	// copies holds the tag cells that are a second row with their tag: a resolution restored one under a key that the
+	// row had left, or the row was shown under two keys beside a conflict that said so.
+	copies []Cell
+	// departures lists the requests that took a row from the key of a tag cell to another key.
+	departures []insertion
 	insertions []insertion
 	references []*referenceFact
 	adoptions  []adoption
@@ -155,8 +158,10 @@ func (o *Oracle) hasLostKey(current *fact, knows Knowledge) bool {
 func (o *Oracle) isShown(current *fact, shown *Observation) bool {
 	if current.kind == factLocation {
 		return !slices.ContainsFunc(shown.listKeys(current.Tag), func(key int) bool {
-			isCopy := key != current.previousKey && slices.ContainsFunc(o.copies, func(cell Cell) bool { return cell.Tag == current.Tag && cell.Key == key })
-			return key != current.Key && !isCopy
+			isOtherRow := key != current.previousKey && slices.ContainsFunc(o.copies, func(cell Cell) bool {
+				return cell.Tag == current.Tag && (cell.Key == key || cell.Key == current.previousKey)
+			})
+			return key != current.Key && !isOtherRow
 		})
 	}
 	return slices.ContainsFunc(shown.Cells, func(cell Cell) bool {

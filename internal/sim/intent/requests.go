@@ -67,10 +67,30 @@ func (s Step) addLocations() {
 	}
 }
 
+func (s Step) addDepartures() {
+	for _, cell := range s.Before.Cells {
+		departure, keys := insertion{cell, s.Request}, s.After.listKeys(cell.Tag)
+		if cell.Name == tagColumn && len(keys) > 0 && !slices.Contains(keys, cell.Key) && !slices.Contains(s.departures, departure) {
+			s.departures = append(s.departures, departure)
+		}
+	}
+}
+
+// countDepartures returns how many requests that the node held took the row of a tag cell from its key to another.
+func (s Step) countDepartures(cell Cell) (count int) {
+	for _, departure := range s.departures {
+		if departure.Key == cell.Key && s.getRow(departure.Tag) == s.getRow(cell.Tag) && s.Knows(departure.author) {
+			count++
+		}
+	}
+	return count
+}
+
 // RecordAny notes what every kind of request can do: give a key to a row, remove a row with its dropped
 // values, and drop tables and columns.
 func (s Step) RecordAny() {
 	s.recordReferences(false)
+	s.addDepartures()
 	s.replaceFacts(func(known *fact) bool { return known.kind == factValue && s.isRelocated(known) })
 	for _, cell := range s.After.Cells {
 		if cell.Name == tagColumn && s.Before.Columns[cell.Column] && !slices.Contains(s.Before.Cells, cell) {
@@ -95,6 +115,7 @@ func (s Step) RecordAny() {
 func (s Step) RecordWrite(computedColumn string) {
 	s.learnRows(s.After)
 	s.recordReferences(true)
+	s.addDepartures()
 	s.replaceFacts(func(known *fact) bool {
 		return known.kind == factValue && s.isRemoved(known.Value) || s.isRelocated(known)
 	})
@@ -123,9 +144,11 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell) {
 		return isHeld(known) || known.kind == factValue && s.isRemoved(known.Value) || s.isRelocated(known) || s.isErasureAccepted(known)
 	})
 	newCells := s.listNewCells()
-	s.copies = append(s.copies, slices.DeleteFunc(slices.Clone(newCells), func(cell Cell) bool { return cell.Name != tagColumn })...)
 	for _, cell := range s.After.Cells {
-		if cell.Name == tagColumn && isHeld(&fact{kind: factLocation, Cell: cell}) {
+		if cell.Name == tagColumn && (!slices.Contains(s.Before.Cells, cell) && s.countDepartures(cell) > 0 ||
+			slices.ContainsFunc(resolved, func(open Conflict) bool {
+				return open.Table == cell.Table && s.countDepartures(Cell{cell.Value, open.Key, cell.Tag}) > 1
+			})) {
 			s.copies = append(s.copies, cell)
 		}
 		if slices.Contains(newCells, cell) || slices.ContainsFunc(resolved, func(open Conflict) bool {
