@@ -126,7 +126,7 @@ func (r *Restoration) visitParent(key *schema.ForeignKey, reference string) erro
 		return r.visitor.ReportMissingParent(key)
 	}
 	if RefersToPrimaryKey(key) {
-		if row, err := r.source.GetRow(key.Parent.ID, []byte(reference)); err != nil || len(row.Versions) == 0 {
+		if isKnown, err := r.identifiesRow(key.Parent, reference); !isKnown {
 			return cmp.Or(err, r.visitor.ReportMissingParent(key))
 		}
 		r.AddRow(key.Parent, []byte(reference))
@@ -143,6 +143,16 @@ func (r *Restoration) visitParent(key *schema.ForeignKey, reference string) erro
 	}
 	r.AddRow(key.Parent, slices.MaxFunc(parents, func(left, right candidate) int { return cmp.Compare(left.clock, right.clock) }).key)
 	return nil
+}
+
+// identifiesRow reports whether a reference to key can only mean the row that has it, or that AddRow restores under it.
+func (r *Restoration) identifiesRow(table *schema.Table, key string) (bool, error) {
+	row, err := r.source.GetRow(table.ID, []byte(key))
+	if err != nil || !row.IsDeleted() || r.visited[rowID{table.ID, key}] {
+		return err == nil && len(row.Versions) > 0, err
+	}
+	timeline, err := r.readTimeline(table, []byte(key), row)
+	return err == nil && !timeline.GetTombstone(table).IsAmbiguous, err
 }
 
 // visitChildren visits the children of reference to which deletions applied the action of key. It skips a child

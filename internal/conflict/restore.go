@@ -100,6 +100,6 @@ func (r restorer) ReattachChild(key *schema.ForeignKey, childKey []byte, prior [
 
 func (restorer) ReportMissingParent(key *schema.ForeignKey) error {
 	return history.NewError(history.ErrRefused,
-		"foreign key %s of table %s refers to a row of table %s that this node cannot restore: it never existed, its key was changed or is in a delete conflict, or gc removed it",
+		"foreign key %s of table %s refers to a row of table %s that this node cannot restore: it never existed, its key was changed or is in a delete conflict, a discarded row had that key too, or gc removed it",
 		key.Name, key.Child.Name, key.ParentTable)
 }

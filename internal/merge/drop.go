@@ -65,10 +65,19 @@ func (r *Row) isUnseenByDrop(column *schema.Column, version *Version) bool {
 	if column.Drop.Seen.Covers(version.Dot) {
 		return false
 	}
-	isCarried := version.Priority == commit.Pending && (version.Kind == commit.KindRevert || version.Kind == commit.KindResolution)
 	creation := r.findCreation(version.Dot)
 	return creation == nil || version.Generation != creation.Generation ||
-		!isCarried && (!version.Value.IsNull() || version.Kind == commit.KindRevert && version.Origin != creation.Origin)
+		!r.isCarried(column, version) && (!version.Value.IsNull() || version.Kind == commit.KindRevert && version.Origin != creation.Origin)
+}
+
+// isCarried reports whether version, which a row's creation wrote, only repeats a value that the drop of column covers.
+// Beside a value that competes with it, it is a side of a conflict instead.
+func (r *Row) isCarried(column *schema.Column, version *Version) bool {
+	return version.Priority == commit.Pending && (version.Kind == commit.KindRevert || version.Kind == commit.KindResolution) &&
+		(version.Origin.IsZero() || column.Drop.Seen.Covers(version.Origin)) &&
+		!slices.ContainsFunc(r.GetRegister(column.ID), func(other Version) bool {
+			return other.Generation == version.Generation && !HaveSameValue(column, other.Value, version.Value)
+		})
 }
 
 // findCreation returns the effective live version that a commit wrote, or nil if the row does not have one.
@@ -85,7 +94,7 @@ func (r *Row) findCreation(dot causal.Dot) *Version {
 // is whole if a drop is undone. deleted holds the versions that the deletion removed.
 func (d *Draft) carryDroppedValues(deleted *Row) {
 	for _, column := range d.table.DroppedColumns {
-		if len(d.row.GetRegister(column.ID)) == 0 {
+		if len(selectGeneration(d.row.GetRegister(column.ID), d.generation)) == 0 {
 			d.writeValues(column, deleted.GetRegister(column.ID), commit.Pending)
 		}
 	}

@@ -39,6 +39,11 @@ func (d *Draft) Revert(target *Effect) {
 }
 
 func (d *Draft) relateToTarget(version *Version, target *Effect) relation {
+	if target.MovedFrom != nil && slices.ContainsFunc(d.table.DroppedColumns, func(column *schema.Column) bool {
+		return column.ID == version.Column && d.row.wasDroppedInConflict(column)
+	}) {
+		return relationKnown // under its previous key the value is in no conflict, so the drop would hide it
+	}
 	if version.Dot == target.Dot || d.isRewrittenByRevert(version, target) {
 		return relationExpected
 	}

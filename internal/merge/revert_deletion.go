@@ -27,12 +27,20 @@ func (d *Draft) isDeletedOnlyBy(target *Effect) bool {
 	presence := d.row.GetPresence()
 	return slices.ContainsFunc(presence, func(version Version) bool { return version.Dot == target.Dot }) ||
 		d.row.IsDeleted() && !slices.ContainsFunc(presence, func(version Version) bool {
-			return version.isEffectiveDeletion() && !version.mayRepeatDeletion()
+			return version.isEffectiveDeletion() && (!version.mayRepeatDeletion() || version.hasOtherMove(target))
 		})
 }
 
 func (v *Version) mayRepeatDeletion() bool {
 	return v.Kind == commit.KindResolution || v.Kind == commit.KindRevert
+}
+
+// hasOtherMove reports whether v, a presence version, records a primary key update that target did not make, of the
+// row that target deleted. The row lives on, or was deleted, under that other key.
+func (v *Version) hasOtherMove(target *Effect) bool {
+	deletion := &target.Written.Versions[0]
+	destination := getMoveRecord(v.Value).getDestination(deletion.Generation)
+	return destination != nil && !slices.Equal(destination, deletion.GetMove())
 }
 
 // supersedeDeletion supersedes target's deletion or, if that is gone, those of the resolutions and reverts that can
@@ -42,7 +50,7 @@ func (d *Draft) supersedeDeletion(target *Effect) bool {
 	isReplaced := !slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool { return version.Dot == target.Dot })
 	d.supersede(func(version *Version) bool {
 		return !isColumn(version.Column) && version.isEffectiveDeletion() && (version.Dot == target.Dot ||
-			isReplaced && version.mayRepeatDeletion() || target.Kind == commit.KindRevert && version.Kind == commit.KindRevert)
+			!version.hasOtherMove(target) && (isReplaced && version.mayRepeatDeletion() || target.Kind == commit.KindRevert && version.Kind == commit.KindRevert))
 	})
 	return len(d.row.Versions) < versionCount
 }

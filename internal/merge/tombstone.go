@@ -16,6 +16,9 @@ type Tombstone struct {
 	Last Row
 	// IsComplete is false if garbage collection may have removed a version of Last.
 	IsComplete bool
+	// IsAmbiguous is true if a resolution discarded another row that was inserted under the key concurrently with the
+	// deletion. A reference to the key can mean either row.
+	IsAmbiguous bool
 	// generation is that of the latest row with the key that no resolution has discarded.
 	generation uint32
 	// earlierMove is the move record of that row before its deletion.
@@ -27,7 +30,7 @@ type Tombstone struct {
 // GetTombstone returns the content of the row, which is deleted.
 func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
 	tombstone := Tombstone{IsComplete: true, generation: t.row.GetGeneration()}
-	removed := t.collectRemoved(&tombstone)
+	removed, discarded := t.collectRemoved(&tombstone)
 	tombstone.overwritten = t.collectReferences(func(by causal.Dot) bool { return !slices.Contains(tombstone.Deletions, by) })
 
 	// A pending live version without values, such as an affirmation, can have outlived its discarded row.
@@ -53,12 +56,24 @@ func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
 			tombstone.Last.AddVersion(*shown)
 		}
 	}
+	tombstone.IsAmbiguous = slices.ContainsFunc(discarded.GetPresence(), func(insertion Version) bool {
+		return !insertion.IsDeletion() && insertion.Generation >= tombstone.generation && tombstone.differsFrom(&discarded, insertion.GetOrigin()) &&
+			!slices.ContainsFunc(live, func(presence Version) bool { return presence.GetOrigin() == insertion.GetOrigin() })
+	})
 	return tombstone
+}
+
+// differsFrom reports whether a value in other that origin first wrote differs from the tombstone's.
+func (t *Tombstone) differsFrom(other *Row, origin causal.Dot) bool {
+	return slices.ContainsFunc(other.Versions, func(version Version) bool {
+		last := t.Last.GetRegister(version.Column)
+		return version.GetOrigin() == origin && len(last) > 0 && !slices.Equal(last[0].Value, version.Value)
+	})
 }
 
 // collectRemoved returns the versions that the row's deletions removed, and lists those in tombstone.
 // What a repeated deletion removed was hidden already, and was discarded on purpose.
-func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed Row) {
+func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row) {
 	var writers []causal.Dot
 	for pending := slices.Clone(t.row.GetPresence()); len(pending) > 0; pending = pending[1:] {
 		deletion := pending[0]
@@ -75,10 +90,12 @@ func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed Row) {
 		}
 		if tombstone.IsComplete = tombstone.IsComplete && isComplete; superseded.IsDeleted() {
 			pending = append(pending, superseded.GetPresence()...)
+			discarded.Versions = append(discarded.Versions, superseded.Versions...)
 		} else {
 			removed.Versions = append(removed.Versions, superseded.Versions...)
 		}
 	}
 	sortVersions(removed.Versions)
-	return removed
+	sortVersions(discarded.Versions)
+	return removed, discarded
 }

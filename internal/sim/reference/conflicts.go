@@ -32,10 +32,14 @@ func (s *State) findConflicts() {
 }
 
 // isEdit is false for what a commit that created the row wrote only to fill a column: a NULL, or the pending value
-// that a revert or resolution returns to a dropped column.
-func (r Row) isEdit(version Version) bool {
+// that a revert or resolution returns to the dropped column, if the drop had seen it and no value competes with it.
+func (r Row) isEdit(column *schema.Column, version Version) bool {
 	kind := version.Writer.Kind
-	isCarried := version.Priority == commit.Pending && (kind == commit.KindRevert || kind == commit.KindResolution)
+	isCarried := version.Priority == commit.Pending && (kind == commit.KindRevert || kind == commit.KindResolution) &&
+		(version.Origin.IsZero() || column.Drop.Seen.Covers(version.Origin)) &&
+		!slices.ContainsFunc(r[column.ID], func(other Version) bool {
+			return other.Generation == version.Generation && !haveSameValue(column, other.Value, version.Value)
+		})
 	return !slices.ContainsFunc(r[commit.PresenceColumn], func(presence Version) bool {
 		isOmitted := version.Value.IsNull() && (kind != commit.KindRevert || version.Origin == presence.Origin)
 		return (isCarried || isOmitted) && presence.ID.Dot == version.ID.Dot && presence.Generation == version.Generation &&
@@ -56,7 +60,7 @@ func (r Row) isInDropConflict(column *schema.Column, version Version) bool {
 	isAnyCoveredBy := func(coverage causal.Coverage) bool {
 		return slices.ContainsFunc(r[column.ID], func(held Version) bool { return coverage.Covers(held.ID.Dot) })
 	}
-	return !column.Drop.Seen.Covers(version.ID.Dot) && r.isEdit(version) ||
+	return !column.Drop.Seen.Covers(version.ID.Dot) && r.isEdit(column, version) ||
 		isAnyCoveredBy(column.Drop.Seen) && !isAnyCoveredBy(column.Drop.Accepted) && r.hidesValue(column)
 }
 
