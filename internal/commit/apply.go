@@ -12,6 +12,16 @@ const LargeApplyBytes = 32 << 20
 // ErrHashMismatch reports two different commits under one ID. Nothing was applied.
 var ErrHashMismatch = errors.New("hash chain mismatch")
 
+// SegmentError names the segment that made an Apply fail.
+type SegmentError struct {
+	Segment *Segment
+	Err     error
+}
+
+func (e *SegmentError) Error() string { return e.Err.Error() }
+
+func (e *SegmentError) Unwrap() error { return e.Err }
+
 // ApplyResult counts the commits given to Apply.
 type ApplyResult struct {
 	AppliedCount   int

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -14,6 +13,8 @@ import (
 type application struct {
 	segments []*pendingSegment
 	size     BatchSize // of segments
+	// isIsolated means that the Apply is expected to fail, and so is offered no more segments.
+	isIsolated bool
 	// duplicateCounts has, for each segment, the commits that this node held when it was offered.
 	duplicateCounts []int64
 
@@ -32,8 +33,8 @@ func (a *application) takeBatches() []commit.Batch {
 	return batches
 }
 
-func (m *Machine) startApplying(selected []*pendingSegment) {
-	started, startedAt := new(application), m.now
+func (m *Machine) startApplying(selected []*pendingSegment, isIsolated bool) {
+	started, startedAt := &application{isIsolated: isIsolated}, m.now
 	m.applying = started
 	m.offerSegments(selected)
 	var result commit.ApplyResult
@@ -44,8 +45,7 @@ func (m *Machine) startApplying(selected []*pendingSegment) {
 			result, err = m.replica.ApplyArriving(ctx, batches, started.takeBatches)
 		}
 	}, func() {
-		m.applying, m.isolatedCount = nil, max(0, m.isolatedCount-1)
-		m.mayDecode, m.mayApply = true, true
+		m.applying, m.mayDecode, m.mayApply = nil, true, true
 		if started.size.itemBytes >= minBulkApplyBytes {
 			m.lastBulkApplyAt, m.lastBulkApplyDuration = m.now, m.now-startedAt
 		}
@@ -98,13 +98,4 @@ func (m *Machine) finishApply(applied []*pendingSegment, duplicateCounts []int64
 	// The rest entered the store by another way during the Apply.
 	m.totals.Duplicates += int64(result.DuplicateCount)
 	m.removeFinishedRequests()
-}
-
-func (m *Machine) failApply(failed []*pendingSegment, cause error) {
-	m.withdrawSegments(failed)
-	if slices.ContainsFunc(failed, func(segment *pendingSegment) bool { return segment.request.link != failed[0].request.link }) {
-		m.isolatedCount = len(failed)
-		return
-	}
-	m.reject(failed[0].request, fmt.Errorf("applying commits from %s: %w", failed[0].request.link.options.Member, cause))
 }

@@ -1,8 +1,8 @@
 package replication
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -82,8 +82,7 @@ type applier struct {
 	applyDeadline       time.Duration // of the deferred segments, or zero
 	// lastBulkApplyAt is when the last Apply of minBulkApplyBytes ended.
 	lastBulkApplyAt, lastBulkApplyDuration time.Duration
-	// isolatedCount is the number of segments to apply one by one, to find which of them made an Apply fail.
-	isolatedCount int
+	refusals
 }
 
 func (a *applier) isBufferFull() bool {
@@ -95,7 +94,7 @@ func (m *Machine) scheduleDecoding() {
 		return
 	}
 	m.mayDecode = false
-	for requestIndex, pending := range m.requests {
+	for _, pending := range m.requests {
 		for segmentIndex, segment := range pending.segments {
 			if m.decodingCount >= m.decoderCount {
 				return
@@ -103,8 +102,7 @@ func (m *Machine) scheduleDecoding() {
 			if segment.state != stateBuffered {
 				continue
 			}
-			isExempt := segmentIndex == 0 && (requestIndex == 0 || len(segment.item) <= smallSegmentBytes)
-			if m.isBufferFull() && !isExempt {
+			if m.isBufferFull() && (segmentIndex > 0 || len(segment.item) > smallSegmentBytes && pending != pending.link.findOldestRequest()) {
 				break
 			}
 			m.decode(segment)
@@ -131,12 +129,13 @@ func (m *Machine) decode(segment *pendingSegment) {
 		if segment.state == stateDropped {
 			return
 		}
-		if segment.state = stateDecoded; err != nil {
-			m.reject(segment.request, err)
+		segment.state = stateDecoded
+		if err := cmp.Or(err, checkDependencies(segment, m.isClaimed)); err != nil {
+			m.refuseSegment(segment, err)
 			return
 		}
 		m.relayLogSegment(segment)
-		if m.applying != nil && m.applying.size.isLarge() {
+		if m.applying != nil && m.applying.size.isLarge() && !m.applying.isIsolated {
 			m.offerSegments(m.selectBatch(m.applying.segments, true))
 		}
 	})
@@ -169,22 +168,9 @@ func listDots(coverage causal.Coverage) (dots []causal.Dot) {
 	return dots
 }
 
-// reject ends the link that delivered an unusable segment, and drops what is left of it.
-func (m *Machine) reject(rejected *request, cause error) {
-	m.abandonRequests(func(pending *request) bool { return pending.link == rejected.link && pending.order >= rejected.order }, true)
-	if errors.Is(cause, errExpansion) {
-		m.abbreviationRetryAt = m.now + abbreviationRetryDelay // the commits are requested again, with full keys
-		return
-	}
-	// The sender of a relayed segment has not verified it. Its commits will be requested from a log.
-	if rejected.relayed == nil {
-		m.Abort(rejected.link, cause)
-	}
-}
-
-// dropSegments drops a request's segments that are not being applied, and passes their ranges to abandon.
-func (m *Machine) dropSegments(pending *request, abandon func(causal.Range)) {
-	pending.segments = slices.DeleteFunc(pending.segments, func(segment *pendingSegment) bool {
+// dropSegments drops a request's segments from firstIndex on that are not being applied, and passes their ranges to abandon.
+func (m *Machine) dropSegments(pending *request, firstIndex int, abandon func(causal.Range)) {
+	kept := slices.DeleteFunc(pending.segments[firstIndex:], func(segment *pendingSegment) bool {
 		switch segment.state {
 		case stateApplying:
 			return false
@@ -201,4 +187,5 @@ func (m *Machine) dropSegments(pending *request, abandon func(causal.Range)) {
 		}
 		return true
 	})
+	pending.segments = pending.segments[:firstIndex+len(kept)]
 }

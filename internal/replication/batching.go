@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -18,7 +17,7 @@ func (m *Machine) selectBatch(selected []*pendingSegment, includesDeferrable boo
 	for _, segment := range selected {
 		segment.addTo(added)
 	}
-	isMissing := func(dot causal.Dot) bool { return !m.local.Covers(dot) && !added.Covers(dot) }
+	isHeld := func(dot causal.Dot) bool { return m.local.Covers(dot) || added.Covers(dot) }
 	// A returning laptop merges its backlog without the relayed segments that it claimed later, unless they fill its memory.
 	prefersBacklog, followsBacklog := m.isCatchingUp() && !m.isBufferFull(), false
 	for requestIndex, pending := range m.requests {
@@ -27,7 +26,7 @@ func (m *Machine) selectBatch(selected []*pendingSegment, includesDeferrable boo
 		}
 		followsBacklog = followsBacklog || prefersBacklog && !pending.isBulk && pending.hasLargeSegment
 		for _, segment := range pending.segments {
-			if size.IsFull() || m.isolatedCount > 0 && len(selected) > 0 {
+			if size.IsFull() {
 				return selected
 			}
 			if segment.state == stateApplying {
@@ -35,13 +34,15 @@ func (m *Machine) selectBatch(selected []*pendingSegment, includesDeferrable boo
 			} else if segment.state != stateDecoded || !includesDeferrable && pending.isDeferrable() {
 				break
 			}
-			if index := slices.IndexFunc(segment.dependencies, isMissing); index >= 0 {
+			if slices.ContainsFunc(segment.dependencies, func(dot causal.Dot) bool { return !isHeld(dot) }) {
 				if requestIndex > 0 || len(selected) > 0 {
 					break
 				}
-				m.reject(pending,
-					fmt.Errorf("%w: a segment depends on commit %s, which was not announced before it", ErrProtocol, segment.dependencies[index]))
+				m.refuseSegment(segment, checkDependencies(segment, isHeld))
 				return m.selectBatch(nil, includesDeferrable)
+			}
+			if m.wasRefused(segment.ranges) {
+				break
 			}
 			selected = append(selected, segment)
 			segment.addTo(added)
@@ -61,16 +62,20 @@ func (m *Machine) scheduleApply() {
 		return
 	}
 	ready := m.selectBatch(nil, true)
-	if m.mayApply, m.applyDeadline = false, 0; len(ready) == 0 {
+	m.mayApply, m.applyDeadline = false, 0
+	if isolated := m.selectIsolated(len(ready) == 0); len(isolated) > 0 {
+		m.startApplying(isolated, true)
+		return
+	} else if len(ready) == 0 {
 		return
 	}
 	urgent := m.selectBatch(nil, false)
 	deadline := m.getApplyDeadline(ready, len(urgent))
 	switch {
-	case m.isolatedCount > 0 || measureSegments(urgent).itemBytes >= minBulkApplyBytes || m.isDue(deadline):
-		m.startApplying(ready)
+	case measureSegments(urgent).itemBytes >= minBulkApplyBytes || m.isDue(deadline):
+		m.startApplying(ready, false)
 	case len(urgent) > 0:
-		m.startApplying(urgent)
+		m.startApplying(urgent, false)
 	default:
 		m.applyDeadline = deadline
 	}

@@ -28,8 +28,8 @@ const (
 	// maxRequestCount bounds a link's unanswered requests. At one announcement per announcementInterval,
 	// it fills a round trip of 400 ms.
 	maxRequestCount = 8
-	// maxResponseCount adds a request that has moved to the link, and a snapshot.
-	maxResponseCount = maxRequestCount + 2
+	// maxResponseCount adds two requests that have moved to the link (hasFreeSlot), and a snapshot.
+	maxResponseCount = maxRequestCount + 3
 	// maxBufferedBytes bounds a link's received segments that wait for a decoder, and so its window:
 	// enough for 800 Mbit/s over 80 ms.
 	maxBufferedBytes = 8 << 20
@@ -62,6 +62,8 @@ const (
 	// else waits, so that segments with missing dependencies cannot starve other links.
 	smallSegmentBytes = 1 << 20
 
+	// maxRefusedEpochCount bounds the epochs whose refused commits are remembered.
+	maxRefusedEpochCount = 1 << 14
 	// maxPartialItemCount bounds the interrupted items kept for a later connection: a clinic's laptops.
 	maxPartialItemCount = 16
 	// maxExportCount bounds the open snapshots, each of which holds a view and a few chunks. Further

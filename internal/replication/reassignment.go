@@ -117,7 +117,7 @@ func (m *Machine) listUnassigned() (unassigned []*request) {
 	for _, pending := range m.requests {
 		switch {
 		case pending.id != 0 || len(pending.missing) == 0:
-		case pending.relayed == nil:
+		case pending.relayed == nil || pending.relayed.isWithdrawn:
 			unassigned = append(unassigned, pending)
 		case relayedCount < maxStallCheckCount:
 			if relayedCount++; m.isStalled(pending.relayed) {
@@ -183,7 +183,9 @@ func (m *Machine) selectLink(pending *request) (best *Link, hasHolder bool) {
 func (l *Link) hasFreeSlot(pending *request) bool {
 	m := l.machine
 	if len(l.unanswered) >= maxRequestCount || m.isBufferFull() {
-		return pending == m.requests[0] // it has a reserved slot, since all the others can be waiting for it
+		// The oldest request that the peer can answer has a reserved slot, since all the others can be waiting for it.
+		return pending == m.requests[0] ||
+			len(l.unanswered) <= maxRequestCount && m.applying == nil && pending == m.requests[slices.IndexFunc(m.requests, l.holdsMissing)]
 	}
 	bulkCount := 0
 	for _, other := range l.unanswered {

@@ -87,7 +87,8 @@ func (m *Machine) relayLogSegment(arrived *pendingSegment) {
 	offer := Offer{Digest: arrived.digest, Length: uint64(len(arrived.item)), Rank: m.lastRank + 1, Ranges: arrived.ranges, Dependencies: arrived.dependencies}
 	isLarge := arrived.request.hasLargeSegment || len(arrived.item) > maxSmallResponseBytes
 	arrived.request.hasLargeSegment = isLarge
-	if !isLarge || arrived.batch.Segment.IsAbbreviated() || !offer.isWithinLimits() || !slices.ContainsFunc(m.links, func(link *Link) bool { return link.lacksAll(offer.Ranges) }) {
+	if !isLarge || arrived.batch.Segment.IsAbbreviated() || !offer.isWithinLimits() || m.wasRefused(offer.Ranges) ||
+		!slices.ContainsFunc(m.links, func(link *Link) bool { return link.lacksAll(offer.Ranges) }) {
 		return
 	}
 	m.withdrawRelayed(m.relayed[offer.Digest])
@@ -152,7 +153,7 @@ func (m *Machine) acceptOffers() {
 		m.mayAcceptOffer = false
 		m.unaccepted = slices.DeleteFunc(m.unaccepted, func(segment *relayedSegment) bool {
 			switch {
-			case segment.isWithdrawn || len(m.local) == 0,
+			case segment.isWithdrawn || len(m.local) == 0 || m.wasRefused(segment.Ranges),
 				slices.ContainsFunc(segment.Ranges, func(held causal.Range) bool { return held.First <= getClaimed(held.Epoch) }):
 				m.withdrawRelayed(segment)
 			case slices.ContainsFunc(segment.Ranges, func(held causal.Range) bool { return held.First > getClaimed(held.Epoch)+1 }),
@@ -196,7 +197,7 @@ func (m *Machine) isStalled(segment *relayedSegment) bool {
 
 // shouldAbandonStalled judges a stalled segment that no neighbour has announced. It may be on its way through the swarm.
 func (m *Machine) shouldAbandonStalled(stalled *request) bool {
-	isBlockingMemory := stalled == m.requests[0] && m.applying == nil && m.isBufferFull() && m.now >= m.lastRelayProgressAt+deadTimeout
+	isBlockingMemory := stalled == m.requests[0] && m.applying == nil && !m.canAllocate() && m.now >= stalled.relayed.obtainableAt+deadTimeout
 	return isBlockingMemory || stalled.relayed.isWithdrawn || m.now >= m.lastRelayProgressAt+resumeTimeout
 }
 

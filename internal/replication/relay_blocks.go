@@ -134,6 +134,7 @@ func (l *Link) requestBlocks() {
 func (l *Link) selectBlock() (selected *segmentPeer, index int) {
 	m := l.machine
 	var candidates BlockSet
+	hasReservation := m.applying == nil
 	minHolderCount, tieCount, usefulCount := math.MaxInt, 0, 0
 	for position := 0; position < len(l.fetchable) && usefulCount < selectionSegmentCount; position++ {
 		peer := l.fetchable[position]
@@ -142,8 +143,13 @@ func (l *Link) selectBlock() (selected *segmentPeer, index int) {
 			position--
 			continue
 		}
+		mayAllocate := m.canAllocate() || peer.segment.request == m.requests[0]
+		// Whatever fills the memory, each link can fetch its first segment that waits for no other.
+		if !mayAllocate && hasReservation && m.holdsAll(peer.segment.Dependencies) {
+			mayAllocate, hasReservation = true, false
+		}
 		blocks, holderCount := peer.findRarestBlocks()
-		if blocks == 0 || peer.segment.item == nil && !m.canAllocate() && peer.segment.request != m.requests[0] {
+		if blocks == 0 || peer.segment.item == nil && !mayAllocate {
 			continue
 		}
 		if usefulCount++; holderCount < minHolderCount {

@@ -175,6 +175,17 @@ func (l *Link) findUnanswered(id uint64) *request {
 	return nil
 }
 
+// findOldestRequest returns the link's first log request, or nil. It depends on no other request of the link, and so has
+// reserved capacity. A reservation for the oldest of all requests could be held by a stalled peer.
+func (l *Link) findOldestRequest() *request {
+	for _, pending := range l.machine.requests {
+		if pending.link == l && pending.relayed == nil {
+			return pending
+		}
+	}
+	return nil
+}
+
 func (l *Link) receivePruned(pruned *Pruned) {
 	if history := l.machine.backfill; history.isReceivingFrom(l) && history.requestID == pruned.ID {
 		history.receivePruned(pruned)
@@ -211,7 +222,7 @@ func (m *Machine) abandonRequests(isSelected func(*request) bool, shouldDropSegm
 			pending.unassign()
 			m.withdrawRelayed(pending.relayed)
 			if pending.missing = nil; isDependent || shouldDropSegments {
-				m.dropSegments(pending, abandon)
+				m.dropSegments(pending, 0, abandon)
 			}
 		}
 		pending.addTo(m.requested)

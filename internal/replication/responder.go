@@ -56,6 +56,8 @@ type response struct {
 	items                             []item
 	offset, queuedBytes               int
 	isReading, isExhausted, isDropped bool
+	// readErr ends the link once the items before it are sent.
+	readErr error
 }
 
 func (r *response) isSmall() bool { return r.isExhausted && r.queuedBytes <= maxSmallResponseBytes }
@@ -146,7 +148,9 @@ func (l *Link) sendResponse(index int) bool {
 	if !current.isExhausted || len(current.items) > 0 {
 		return false
 	}
-	l.dropResponse(index)
+	if l.dropResponse(index); current.readErr != nil {
+		l.machine.Abort(l, fmt.Errorf("reading data for %s: %w", l.options.Member, current.readErr))
+	}
 	return true
 }
 
@@ -194,7 +198,7 @@ func (l *Link) readNextItem(current *response) {
 			l.send(&Pruned{ID: current.id, Dots: l.machine.listPruned(current.source)})
 			l.dropResponse(slices.Index(l.responses, current))
 		case err != nil:
-			l.machine.Abort(l, fmt.Errorf("reading data for %s: %w", l.options.Member, err))
+			current.readErr, current.isExhausted = err, true
 		default:
 			current.items, current.isExhausted = append(current.items, next), isLast
 			current.queuedBytes += len(next.bytes)

@@ -45,10 +45,12 @@ func (l *Link) adjustWindow(sentAtMillis uint64, byteCount int, isWindowLimited 
 }
 
 func (l *Link) grantCredit() {
-	m, freeBytes := l.machine, maxBufferedBytes-l.bufferedBytes
-	// What fills the buffer can be waiting for the oldest request.
-	if len(m.requests) > 0 && m.requests[0].link == l && len(m.requests[0].segments) == 0 && m.requests[0].id != 0 {
-		freeBytes = maxBufferedBytes
+	freeBytes := maxBufferedBytes - l.bufferedBytes
+	if freeBytes < l.windowBytes {
+		// What fills the buffer can be waiting for the oldest request.
+		if oldest := l.findOldestRequest(); oldest != nil && len(oldest.segments) == 0 && oldest.id != 0 {
+			freeBytes = maxBufferedBytes
+		}
 	}
 	if limit := l.receivedBytes + uint64(max(0, min(l.windowBytes, freeBytes))); limit >= l.grantedLimit+uint64(max(l.windowBytes/8, minDataBytes)) {
 		l.grantedLimit = limit

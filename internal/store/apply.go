@@ -179,10 +179,13 @@ func (m *remoteMerge) admitBatches(batches []commit.Batch, visit func(pool concu
 			if err == nil {
 				batch, err = m.Store.AdmitBatch(m.Admission, batch)
 			}
+			if err != nil {
+				return &commit.SegmentError{Segment: batches[index].Segment, Err: err}
+			}
 			commits, m.Admission.Commits = m.Admission.Commits, nil
 			m.counts.AppliedCount += len(commits)
 			m.counts.DuplicateCount += offeredCount - len(commits)
-			return err
+			return nil
 		})
 		if err != nil {
 			return err

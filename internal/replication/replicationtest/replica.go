@@ -116,7 +116,7 @@ func (r *MemoryReplica) ApplyArriving(_ context.Context, batches []commit.Batch,
 	for _, batch := range batches {
 		batch, err := batch.Decode(1)
 		if err != nil {
-			return commit.ApplyResult{}, err
+			return commit.ApplyResult{}, &commit.SegmentError{Segment: batch.Segment, Err: err}
 		}
 		for index := range batch.Commits {
 			offered := &batch.Commits[index]
