@@ -1,9 +1,15 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +21,12 @@ import (
 )
 
 // This file has the steps of "fleet return" for a fleet on many machines.
+
+// stepOutput is what "measure" and "check" print, and "report" reads.
+type stepOutput struct {
+	Result *fleetreturn.MemberResult `json:"result,omitempty"`
+	Check  *fleetreturn.ClinicCheck  `json:"check,omitempty"`
+}
 
 func newReturnPrepareCommand(global *globalOptions) *cobra.Command {
 	var size workload.FleetOptions
@@ -36,7 +48,8 @@ func newMemberCommand(global *globalOptions, name, summary string, action func(*
 	memberIndex := flags.Int("member", 0, "this machine's member, from 0: the servers, then the laptops by clinic")
 	serverAddresses := flags.StringSlice("servers", nil, "the sync address of each clinic's server")
 	listenAddress := flags.String("sync-listen", "", "the address at which the node listens for peers (default: a loopback port)")
-	lingerDuration := flags.Duration("linger", 30*time.Second, "how long the node goes on serving its peers afterwards")
+	lingerDuration := flags.Duration("linger", 30*time.Second, "how long the node goes on serving its peers afterwards, unless it is interrupted")
+	memberTimeout := flags.Duration("member-timeout", 2*time.Minute, "how long to wait for the next member to reach a stage that most have reached")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		plan, err := fleetreturn.ReadPlan(arguments[0])
 		if err != nil {
@@ -58,13 +71,14 @@ func newMemberCommand(global *globalOptions, name, summary string, action func(*
 		}
 		node.SyncAddress = cmp.Or(*listenAddress, node.SyncAddress)
 		participant := &fleetreturn.Participant{
-			Member: members[*memberIndex], Plan: plan, Node: node, ServerAddresses: *serverAddresses,
+			Member: members[*memberIndex], Plan: plan, Node: node, ServerAddresses: *serverAddresses, MemberTimeout: *memberTimeout,
 			ServeOptions: cluster.ServeOptions{Flags: []string{"--pprof"}},
 		}
 		if err := action(command, participant); err != nil {
 			return err
 		}
-		return cmp.Or(concurrent.Sleep(command.Context(), *lingerDuration), participant.StopNode(command.Context()))
+		_ = concurrent.Sleep(command.Context(), *lingerDuration)
+		return participant.StopNode(context.WithoutCancel(command.Context()))
 	}
 	return command
 }
@@ -88,11 +102,12 @@ func newReturnMeasureCommand(global *globalOptions) *cobra.Command {
 	options := fleetreturn.ReturnOptions{GetLinkUpTime: func() time.Time { return time.Unix(linkUpSeconds, 0) }}
 	command := newMemberCommand(global, "measure", "Run one member's part of the return, and print its result as JSON",
 		func(command *cobra.Command, participant *fleetreturn.Participant) error {
+			options.ReadyDeadline = options.GetLinkUpTime().Add(-fleetreturn.WarmUpDuration)
 			result, err := participant.MeasureReturn(command.Context(), options)
 			if err != nil {
-				return err
+				result.Error = err.Error()
 			}
-			return json.NewEncoder(command.OutOrStdout()).Encode(result)
+			return cmp.Or(json.NewEncoder(command.OutOrStdout()).Encode(stepOutput{Result: &result}), err)
 		})
 	command.Flags().Int64Var(&linkUpSeconds, "link-up", 0, "when the laptops' links come up, in Unix seconds")
 	command.Flags().Float64Var(&options.EditRate, "edit-rate", 300, "edits a second, if the member is a server")
@@ -100,12 +115,16 @@ func newReturnMeasureCommand(global *globalOptions) *cobra.Command {
 }
 
 func newReturnCheckCommand(global *globalOptions) *cobra.Command {
-	return newMemberCommand(global, "check", "Compare every row and conflict of one member with the expected ones",
+	return newMemberCommand(global, "check", "Compare one server's clinic with the expected rows and conflicts, and print the outcome as JSON",
 		func(command *cobra.Command, participant *fleetreturn.Participant) error {
-			if err := participant.Node.Start(command.Context(), participant.ServeOptions); err != nil {
+			check, err := participant.CheckClinic(command.Context())
+			if err != nil {
 				return err
 			}
-			return participant.Plan.CheckRows(command.Context(), participant.Node)
+			if check.Difference != "" {
+				err = errors.New(check.Difference)
+			}
+			return cmp.Or(json.NewEncoder(command.OutOrStdout()).Encode(stepOutput{Check: &check}), err)
 		})
 }
 
@@ -115,19 +134,29 @@ func newReturnReportCommand(global *globalOptions) *cobra.Command {
 		Use: "report DIRECTORY", Short: "Check and summarize the members' results on standard input", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			plan, err := fleetreturn.ReadPlan(arguments[0])
+			if err != nil {
+				return err
+			}
+			input, err := io.ReadAll(command.InOrStdin())
+			if err != nil {
+				return err
+			}
 			var results []fleetreturn.MemberResult
-			for decoder := json.NewDecoder(command.InOrStdin()); err == nil && decoder.More(); {
-				results = append(results, fleetreturn.MemberResult{})
-				err = decoder.Decode(&results[len(results)-1])
+			var checks []fleetreturn.ClinicCheck
+			members := plan.ListMembers()
+			for line := range bytes.Lines(input) {
+				var output stepOutput
+				switch err := json.Unmarshal(line, &output); {
+				case err == nil && output.Result != nil && slices.Contains(members, output.Result.Member):
+					results = append(results, *output.Result)
+				case err == nil && output.Check != nil:
+					checks = append(checks, *output.Check)
+				default:
+					slog.Warn("skipped a line that is not the output of a member of the plan", "line", string(line))
+				}
 			}
-			if err != nil {
-				return err
-			}
-			report, err := plan.BuildReport(results, rates)
-			if err != nil {
-				return err
-			}
-			return global.printResult(command, report)
+			report := plan.BuildReport(results, checks, rates)
+			return cmp.Or(global.printResult(command, report), report.GetError())
 		},
 	}
 	addLinkRatesFlag(command.Flags(), &rates)

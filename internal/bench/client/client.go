@@ -100,13 +100,21 @@ type Conflict struct {
 }
 
 // ListConflicts returns the open conflicts.
-func ListConflicts(ctx context.Context, session Session) (conflicts []Conflict, err error) {
+func ListConflicts(ctx context.Context, session Session) ([]Conflict, error) {
+	return SelectConflicts(ctx, session, func(string, []string) bool { return true })
+}
+
+// SelectConflicts returns the open conflicts of the rows that isSelected accepts. It calls isSelected once for each conflict.
+func SelectConflicts(ctx context.Context, session Session, isSelected func(table string, key []string) bool) (conflicts []Conflict, err error) {
 	err = ScanRows(ctx, session, "SELECT id, kind, table_name, column_name, row_key, detail FROM mesh_conflicts", func(row []string) error {
-		key, keyErr := listScalars(row[4])
-		detailValues, detailErr := listScalars(row[5])
+		key, err := listScalars(row[4])
+		if err != nil || !isSelected(row[2], key) {
+			return err
+		}
+		detailValues, err := listScalars(row[5])
 		slices.Sort(detailValues)
 		conflicts = append(conflicts, Conflict{row[0], row[1], row[2], row[3], key, detailValues})
-		return errors.Join(keyErr, detailErr)
+		return err
 	})
 	return conflicts, err
 }

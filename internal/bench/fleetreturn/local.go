@@ -19,8 +19,13 @@ import (
 	"meshdb/internal/cluster"
 )
 
-// completeFileName is written when every member of a local fixture has its backlog.
-const completeFileName = "complete"
+const (
+	// completeFileName is written when every member of a local fixture has its backlog.
+	completeFileName = "complete"
+	// localMemberTimeout never expires, because on one machine a member's failure ends the run.
+	localMemberTimeout    = 24 * time.Hour
+	localCheckConcurrency = 4
+)
 
 // LocalOptions configures a fleet whose nodes all run on this machine.
 type LocalOptions struct {
@@ -62,7 +67,7 @@ func (p *Plan) newLocalFleet(options LocalOptions) (*localFleet, error) {
 		if member.IsServer() {
 			fleet.serverAddresses[member.ClinicIndex], coreCount = node.SyncAddress, options.ServerCoreCount
 		}
-		participant.localServerAddress = fleet.serverAddresses[member.ClinicIndex]
+		participant.localServerAddress, participant.MemberTimeout = fleet.serverAddresses[member.ClinicIndex], localMemberTimeout
 		for range min(coreCount, runtime.NumCPU()) {
 			participant.ServeOptions.CPUs = append(participant.ServeOptions.CPUs, nextCore%runtime.NumCPU())
 			nextCore++
@@ -147,10 +152,20 @@ func (p *Plan) RunLocal(ctx context.Context, options LocalOptions) (report Repor
 	if err != nil {
 		return report, err
 	}
-	if report, err = p.BuildReport(results, options.Links); err != nil {
+	checks := make([]ClinicCheck, p.ClinicCount)
+	var group errgroup.Group
+	group.SetLimit(localCheckConcurrency)
+	for index := range checks {
+		group.Go(func() (err error) {
+			checks[index], err = fleet.participants[index].CheckClinic(ctx)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
 		return report, err
 	}
-	return report, p.CheckRows(ctx, fleet.ListNodes()[0])
+	report = p.BuildReport(results, checks, options.Links)
+	return report, report.GetError()
 }
 
 func (f *localFleet) measureReturn(ctx context.Context, cancel context.CancelCauseFunc, options LocalOptions) ([]MemberResult, error) {
@@ -174,7 +189,7 @@ func (f *localFleet) measureReturn(ctx context.Context, cancel context.CancelCau
 		return linkUp
 	}
 	results, err := runStep(ctx, cancel, f, func(p *Participant) (MemberResult, error) {
-		memberOptions := ReturnOptions{GetLinkUpTime: getLinkUpTime}
+		memberOptions := ReturnOptions{GetLinkUpTime: getLinkUpTime, ReadyDeadline: time.Now().Add(localMemberTimeout)}
 		if p.ClinicIndex < options.EditingServerCount {
 			memberOptions.EditRate = options.EditRate
 		}

@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"meshdb/internal/api"
 	"meshdb/internal/bench/client"
@@ -32,6 +32,8 @@ type MemberResult struct {
 	UploadedBytes int64 `json:"uploaded_bytes,omitempty"`
 	// ShownSeconds holds, for each home clinic, when the node showed the edits of all its laptops.
 	ShownSeconds []float64 `json:"shown_seconds"`
+	// UnshownLaptopCount is the number of laptops whose edits the node never showed, and that ShownSeconds omits.
+	UnshownLaptopCount int `json:"unshown_laptop_count,omitempty"`
 	// LiveBytesPerSecond is what a server received before link-up.
 	LiveBytesPerSecond float64         `json:"live_bytes_per_second,omitempty"`
 	Acknowledgement    measure.Latency `json:"acknowledgement"`
@@ -40,12 +42,17 @@ type MemberResult struct {
 	NoteCount int        `json:"note_count"`
 	Digest    api.Digest `json:"digest"`
 	Cost
+	// Error is why the member did not finish. Its ShownSeconds, if it has them, are valid.
+	Error string `json:"error,omitempty"`
+	// LateSeconds is how long after link-up the node was ready.
+	LateSeconds float64 `json:"late_seconds,omitempty"`
 }
 
 // ReturnOptions configures one member's part in a return.
 type ReturnOptions struct {
-	// GetLinkUpTime is called once the node is idle. It returns the same time to every member, at least WarmUpDuration ahead.
+	// GetLinkUpTime is called once the node is idle, or at ReadyDeadline. It returns the same time to every member.
 	GetLinkUpTime func() time.Time
+	ReadyDeadline time.Time
 	// EditRate is the number of edits a second if the member is a server.
 	EditRate float64
 }
@@ -62,7 +69,7 @@ func (p *Participant) MeasureReturn(ctx context.Context, options ReturnOptions) 
 	if err != nil {
 		return result, err
 	}
-	if err := p.passServerStage(ctx, stageStopped); err != nil {
+	if err := p.passServerStage(ctx, stageComplete, stageStopped); err != nil {
 		return result, err
 	}
 	if result.Cost, err = p.measureCostWhenIdle(ctx, result.Cost); err != nil {
@@ -76,13 +83,16 @@ func (p *Participant) MeasureReturn(ctx context.Context, options ReturnOptions) 
 }
 
 // waitForWarmUp waits until the node is idle, and then until the warm-up begins.
-func (p *Participant) waitForWarmUp(ctx context.Context, options ReturnOptions) (linkUp time.Time, err error) {
-	if err := measure.WaitUntilIdle(ctx, p.Node.GetProcessID()); err != nil {
+func (p *Participant) waitForWarmUp(ctx context.Context, options ReturnOptions, result *MemberResult) (linkUp time.Time, err error) {
+	written := marks{}
+	if err := cmp.Or(p.readMarks(ctx, stageWritten, written), p.waitUntilIdle(ctx, time.Until(options.ReadyDeadline))); err != nil {
 		return linkUp, err
 	}
-	if linkUp = options.GetLinkUpTime(); time.Until(linkUp) < WarmUpDuration/2 {
-		return linkUp, fmt.Errorf("the node was not ready %s before the link-up at %s", WarmUpDuration, linkUp.Format(time.TimeOnly))
+	if written[p.Name].IsZero() {
+		return linkUp, fmt.Errorf("member %s has not written its whole backlog", p.Name)
 	}
+	linkUp = options.GetLinkUpTime()
+	result.LateSeconds = max(0, time.Since(linkUp).Seconds())
 	return linkUp, concurrent.Sleep(ctx, time.Until(linkUp)-WarmUpDuration)
 }
 
@@ -98,7 +108,7 @@ func (p *Participant) measureServer(ctx context.Context, options ReturnOptions, 
 	if err := p.connectServer(ctx); err != nil {
 		return err
 	}
-	linkUp, err := p.waitForWarmUp(ctx, options)
+	linkUp, err := p.waitForWarmUp(ctx, options, result)
 	if err != nil {
 		return err
 	}
@@ -112,10 +122,7 @@ func (p *Participant) measureServer(ctx context.Context, options ReturnOptions, 
 		return err
 	}
 	result.LiveBytesPerSecond = float64(result.BytesReceived-warm.BytesReceived) / (WarmUpDuration / 2).Seconds()
-	if result.ShownSeconds, err = p.waitForBacklogs(ctx, linkUp); err != nil {
-		return err
-	}
-	return p.passServerStage(ctx, stageComplete)
+	return p.waitForBacklogs(ctx, linkUp, result)
 }
 
 // startEdits inserts rate rows a second until stop is called, which adds their figures to result.
@@ -132,7 +139,10 @@ func (p *Participant) startEdits(ctx context.Context, rate float64, linkUp time.
 			latency := time.Since(scheduled)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if result.EditCount, firstErr = result.EditCount+1, cmp.Or(firstErr, err); scheduled.After(linkUp) {
+			if firstErr = cmp.Or(firstErr, err); err != nil {
+				return
+			}
+			if result.EditCount++; scheduled.After(linkUp) {
 				latencies = append(latencies, latency)
 			}
 		})
@@ -155,7 +165,7 @@ func (p *Participant) measureLaptop(ctx context.Context, options ReturnOptions, 
 	if err := p.restartNode(ctx, "--peer", gate.GetAddress()); err != nil {
 		return err
 	}
-	linkUp, err := p.waitForWarmUp(ctx, options)
+	linkUp, err := p.waitForWarmUp(ctx, options, result)
 	if err != nil {
 		return err
 	}
@@ -163,29 +173,41 @@ func (p *Participant) measureLaptop(ctx context.Context, options ReturnOptions, 
 		return err
 	}
 	gate.SetFilter(nil)
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		result.ShownSeconds, err = p.waitForBacklogs(ctx, linkUp)
-		return err
-	})
-	group.Go(func() error {
-		// A sync fails if the server dies meanwhile.
-		return cluster.WaitUntil(ctx, func() error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, p.MemberTimeout)
+		defer cancel()
+		// A sync fails if the server dies meanwhile. The report names a laptop whose SyncSeconds stay zero.
+		_ = cluster.WaitUntil(ctx, func() error {
 			_, err := p.Node.GetClient().SyncWith(ctx, gate.GetAddress())
-			result.SyncSeconds = time.Since(linkUp).Seconds()
-			result.UploadedBytes, _ = gate.CountBytes()
+			if err == nil {
+				result.SyncSeconds = time.Since(linkUp).Seconds()
+				result.UploadedBytes, _ = gate.CountBytes()
+			}
 			return err
 		})
 	})
-	return group.Wait()
+	return p.waitForBacklogs(ctx, linkUp, result)
 }
 
-// waitForBacklogs returns MemberResult.ShownSeconds. A member's mark is its last commit, so it shows after all its edits.
-func (p *Participant) waitForBacklogs(ctx context.Context, linkUp time.Time) ([]float64, error) {
-	members, seconds := p.Plan.ListMembers(), make([]float64, p.Plan.HomeClinicCount)
-	times, err := p.waitForMarks(ctx, stageWritten, len(members))
-	for _, laptop := range members[p.Plan.ClinicCount:] {
-		seconds[laptop.ClinicIndex] = max(seconds[laptop.ClinicIndex], times[laptop.Name].Sub(linkUp).Seconds())
+// waitForBacklogs sets result.ShownSeconds, and then waits until all servers have. A member's mark is its last commit, so it shows
+// after all its edits.
+func (p *Participant) waitForBacklogs(ctx context.Context, linkUp time.Time, result *MemberResult) error {
+	// A laptop learns who joined after it from the servers' backlog.
+	if _, err := p.waitForNextMarks(ctx, stageJoined, stageWritten, p.Plan.listServers()); err != nil {
+		return err
 	}
-	return seconds, err
+	laptops := p.Plan.listLaptops()
+	written, err := p.waitForNextMarks(ctx, stageJoined, stageWritten, laptops)
+	if err != nil {
+		return err
+	}
+	shownLaptops := written.selectMarked(laptops)
+	result.ShownSeconds, result.UnshownLaptopCount = make([]float64, p.Plan.HomeClinicCount), len(laptops)-len(shownLaptops)
+	for _, laptop := range shownLaptops {
+		result.ShownSeconds[laptop.ClinicIndex] = max(result.ShownSeconds[laptop.ClinicIndex], written[laptop.Name].Sub(linkUp).Seconds())
+	}
+	slog.Info("shows the backlogs", "seconds", int(slices.Max(result.ShownSeconds)), "member", p.Name)
+	return p.passServerStage(ctx, stageWritten, stageComplete)
 }

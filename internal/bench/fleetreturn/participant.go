@@ -5,7 +5,6 @@ import (
 	"context"
 	"database/sql"
 	"errors"
-	"fmt"
 	"time"
 
 	"meshdb/internal/bench/client"
@@ -16,19 +15,7 @@ import (
 	"meshdb/internal/peer"
 )
 
-const (
-	connectionCount = 32
-	pollInterval    = 100 * time.Millisecond
-)
-
-// The stages that members mark.
-const (
-	stageJoined  = "joined"
-	stageWritten = "written"
-	// A server marks stageComplete when it shows every member's stageWritten, and stageStopped after its last edit.
-	stageComplete = "complete"
-	stageStopped  = "stopped"
-)
+const connectionCount = 32
 
 // Participant runs the steps of one member. Each step starts the node and leaves it running.
 type Participant struct {
@@ -39,7 +26,11 @@ type Participant struct {
 	ServerAddresses []string
 	// ServeOptions can pin the node and add flags.
 	ServeOptions cluster.ServeOptions
+	// MemberTimeout bounds each wait for members that may have failed.
+	MemberTimeout time.Duration
 
+	// bypassesUpstream makes a server use the first server, because the one above it in the tree did not answer.
+	bypassesUpstream bool
 	// localServerAddress, if not empty, is the address of the server inside its clinic.
 	localServerAddress string
 	database           *sql.DB
@@ -48,6 +39,9 @@ type Participant struct {
 // getUpstreamAddress returns the address of a laptop's server, or for a server that of an earlier one. The servers
 // form a tree, so that none serves many first copies.
 func (p *Participant) getUpstreamAddress() string {
+	if p.bypassesUpstream {
+		return p.ServerAddresses[0]
+	}
 	if p.IsServer() {
 		return p.ServerAddresses[p.ClinicIndex/4]
 	}
@@ -87,40 +81,6 @@ func (p *Participant) StopNode(ctx context.Context) error {
 	return p.Node.Stop(ctx)
 }
 
-func (p *Participant) markStage(ctx context.Context, stage string) error {
-	return client.WriteRow(ctx, p.database, "INSERT INTO return_marks VALUES (?, ?)", stage, p.Name)
-}
-
-// waitForMarks waits until the node shows expectedCount marks of stage, and returns when it first showed each.
-func (p *Participant) waitForMarks(ctx context.Context, stage string, expectedCount int) (map[string]time.Time, error) {
-	times := map[string]time.Time{}
-	for {
-		err := client.ScanRows(ctx, p.database, "SELECT member FROM return_marks WHERE stage = ?", func(row []string) error {
-			if times[row[0]].IsZero() {
-				times[row[0]] = time.Now()
-			}
-			return nil
-		}, stage)
-		if err != nil || len(times) >= expectedCount {
-			return times, err
-		}
-		if err := concurrent.Sleep(ctx, pollInterval); err != nil {
-			return times, fmt.Errorf("%d of %d members have marked the stage %q: %w", len(times), expectedCount, stage, err)
-		}
-	}
-}
-
-// passServerStage marks stage on a server, and waits until the node shows the marks of all servers.
-func (p *Participant) passServerStage(ctx context.Context, stage string) error {
-	if p.IsServer() {
-		if err := p.markStage(ctx, stage); err != nil {
-			return err
-		}
-	}
-	_, err := p.waitForMarks(ctx, stage, p.Plan.ClinicCount)
-	return err
-}
-
 // Cost is what a node used in an interval.
 type Cost struct {
 	CPUSeconds       float64 `json:"cpu_seconds"`
@@ -143,9 +103,19 @@ func (p *Participant) measureCost(ctx context.Context, earlier Cost) (Cost, erro
 	}, errors.Join(usageErr, statusErr)
 }
 
+// waitUntilIdle waits for the node's compactions, or for timeout.
+func (p *Participant) waitUntilIdle(ctx context.Context, timeout time.Duration) error {
+	idleContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := measure.WaitUntilIdle(idleContext, p.Node.GetProcessID()); idleContext.Err() == nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
 // measureCostWhenIdle is measureCost after the compactions that follow.
 func (p *Participant) measureCostWhenIdle(ctx context.Context, earlier Cost) (Cost, error) {
-	if err := cmp.Or(concurrent.Sleep(ctx, time.Second), measure.WaitUntilIdle(ctx, p.Node.GetProcessID())); err != nil {
+	if err := cmp.Or(concurrent.Sleep(ctx, time.Second), p.waitUntilIdle(ctx, p.MemberTimeout)); err != nil {
 		return Cost{}, err
 	}
 	return p.measureCost(ctx, earlier)

@@ -1,18 +1,21 @@
 // Package fleetreturn times the return of many laptops to a fleet whose clinics are joined by limited links.
 //
-// Each member runs the same two steps beside its node: WriteBacklog, and later MeasureReturn. Members wait for each
-// other through rows of the database, so the steps run alike in one process (local.go) and on many machines.
+// Each member runs the same steps beside its node: WriteBacklog, MeasureReturn and, on a server, CheckClinic. Members wait for
+// each other through rows of the database, so the steps run alike in one process (local.go) and on many machines.
 package fleetreturn
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"sync"
 
-	"meshdb/internal/bench/client"
-	"meshdb/internal/bench/oracle"
+	"golang.org/x/sync/errgroup"
+
 	"meshdb/internal/bench/workload"
 	"meshdb/internal/cluster"
 )
@@ -40,8 +43,7 @@ func Prepare(ctx context.Context, nodeOptions cluster.Options, options workload.
 	}
 	defer nodes.Close()
 	plan := &Plan{options, map[string]string{}}
-	err = plan.useWorkload(nil, true, func(source *workload.Workload) error { return plan.createFirstServer(ctx, nodes, source) })
-	if err != nil {
+	if err := plan.createFirstServer(ctx, nodes); err != nil {
 		return nil, err
 	}
 	encoded, err := json.Marshal(plan)
@@ -61,7 +63,16 @@ func ReadPlan(directory string) (*Plan, error) {
 	return plan, json.Unmarshal(encoded, plan)
 }
 
-func (p *Plan) createFirstServer(ctx context.Context, nodes *cluster.Cluster, source *workload.Workload) error {
+func (p *Plan) createFirstServer(ctx context.Context, nodes *cluster.Cluster) error {
+	directory, err := os.MkdirTemp("", "meshbench")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	source, err := workload.GenerateFleetBase(directory, p.FleetOptions)
+	if err != nil {
+		return err
+	}
 	members := p.ListMembers()
 	server, err := nodes.InitNode(ctx, members[0].Name)
 	if err != nil {
@@ -76,40 +87,21 @@ func (p *Plan) createFirstServer(ctx context.Context, nodes *cluster.Cluster, so
 	if _, err := server.RunCommand(ctx, "sql", strings.Join(benchmarkTables, ";")); err != nil {
 		return err
 	}
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(runtime.NumCPU())
 	for _, member := range members[1:] {
-		if p.Invitations[member.Name], err = server.CreateInvitation(ctx, member.Name); err != nil {
+		group.Go(func() error {
+			invitation, err := server.CreateInvitation(ctx, member.Name)
+			mutex.Lock()
+			defer mutex.Unlock()
+			p.Invitations[member.Name] = invitation
 			return err
-		}
+		})
 	}
-	return server.Stop(ctx)
+	return cmp.Or(group.Wait(), server.Stop(ctx))
 }
 
-// useWorkload generates the streams of members in a temporary directory, and calls action with them.
-func (p *Plan) useWorkload(members []workload.Member, includesBase bool, action func(*workload.Workload) error) error {
-	directory, err := os.MkdirTemp("", "meshbench")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(directory)
-	source, err := workload.GenerateFleet(directory, p.FleetOptions, members, includesBase)
-	if err != nil {
-		return err
-	}
-	return action(source)
-}
+func (p *Plan) listServers() []workload.Member { return p.ListMembers()[:p.ClinicCount] }
 
-// CheckRows compares every row and conflict of the workload's tables on a running node with the oracle's.
-func (p *Plan) CheckRows(ctx context.Context, node *cluster.Node) error {
-	return p.useWorkload(p.ListMembers(), true, func(source *workload.Workload) error {
-		expectation, err := oracle.Build(source)
-		if err != nil {
-			return err
-		}
-		database, err := node.OpenSQL(client.DatabaseName)
-		if err != nil {
-			return err
-		}
-		defer database.Close()
-		return expectation.Check(ctx, database, nil)
-	})
-}
+func (p *Plan) listLaptops() []workload.Member { return p.ListMembers()[p.ClinicCount:] }

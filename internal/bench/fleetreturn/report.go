@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"meshdb/internal/bench/measure"
-	"meshdb/internal/bench/oracle"
 )
 
 // LinkRates holds the bandwidth of the clinics' links in Mbit/s, each way. The clinics take the entries in turn.
@@ -27,7 +26,9 @@ func computeSpread(results []MemberResult, getFigure func(MemberResult) float64)
 	for _, result := range results {
 		figures = append(figures, getFigure(result))
 	}
-	slices.Sort(figures)
+	if slices.Sort(figures); len(figures) == 0 {
+		return Spread{}
+	}
 	return Spread{figures[0], measure.GetPercentile(figures, 50), measure.GetPercentile(figures, 99), figures[len(figures)-1]}
 }
 
@@ -48,8 +49,9 @@ type GroupReport struct {
 	PeakMegabytes              Spread `json:"peak_memory_mb"`
 }
 
-// Report holds the figures of a return whose nodes all ended in one state.
+// Report holds the figures of a return.
 type Report struct {
+	Verdict
 	// Seconds is the time until every node showed every laptop's edits.
 	Seconds float64 `json:"seconds"`
 	// BoundSeconds is the least time that the links allow for BacklogBytes, and LiveBoundSeconds that beside the live traffic.
@@ -63,40 +65,40 @@ type Report struct {
 	Groups        []GroupReport `json:"groups"`
 }
 
-// BuildReport checks that results, one for each member of the plan, agree on the final state, and summarizes them.
-func (p *Plan) BuildReport(results []MemberResult, rates LinkRates) (report Report, err error) {
-	var servers, laptops []MemberResult
-	editCount := 0
-	for _, member := range p.ListMembers() {
-		index := slices.IndexFunc(results, func(result MemberResult) bool { return result.Member == member })
-		if index < 0 {
-			return report, fmt.Errorf("there is no result of member %s", member.Name)
+// BuildReport summarizes the results of the members that showed the backlogs. Its Verdict names the others.
+func (p *Plan) BuildReport(results []MemberResult, checks []ClinicCheck, rates LinkRates) Report {
+	report := Report{Verdict: p.judgeResults(results, checks), ClinicSeconds: make([][]float64, p.ClinicCount)}
+	var homeServers, otherServers, laptops, syncedLaptops []MemberResult
+	liveRates, editCount := make([]float64, p.ClinicCount), 0
+	for _, result := range results {
+		if editCount += result.EditCount; result.SyncSeconds > 0 {
+			syncedLaptops, report.BacklogBytes = append(syncedLaptops, result), report.BacklogBytes+result.UploadedBytes
+			report.OperationCount += result.OperationCount
 		}
-		result := results[index]
-		if result.Digest != results[0].Digest {
-			return report, fmt.Errorf("%w: the digests of %s and %s differ", oracle.ErrWrongAnswer, member.Name, results[0].Name)
+		switch {
+		case len(result.ShownSeconds) == 0:
+			continue
+		case !result.IsServer():
+			laptops = append(laptops, result)
+		case result.ClinicIndex < p.HomeClinicCount:
+			homeServers = append(homeServers, result)
+		default:
+			otherServers = append(otherServers, result)
 		}
-		if editCount += result.EditCount; member.IsServer() {
-			servers, report.ClinicSeconds = append(servers, result), append(report.ClinicSeconds, result.ShownSeconds)
-		} else {
-			laptops, report.BacklogBytes = append(laptops, result), report.BacklogBytes+result.UploadedBytes
-			report.OperationCount += member.OperationCount
+		if report.Seconds = max(report.Seconds, slices.Max(result.ShownSeconds)); result.IsServer() {
+			report.ClinicSeconds[result.ClinicIndex], liveRates[result.ClinicIndex] = result.ShownSeconds, result.LiveBytesPerSecond
 		}
-		report.Seconds = max(report.Seconds, slices.Max(result.ShownSeconds))
 	}
-	if results[0].NoteCount != editCount {
-		return report, fmt.Errorf("%w: %d of %d acknowledged edits are shown", oracle.ErrWrongAnswer, results[0].NoteCount, editCount)
-	}
-	report.LaptopSeconds = computeSpread(laptops, func(result MemberResult) float64 { return result.SyncSeconds })
-	report.BoundSeconds = p.computeBound(laptops, func(clinic int) float64 { return rates.getBitsPerSecond(clinic) / 8 })
-	report.LiveBoundSeconds = p.computeBound(laptops, func(clinic int) float64 {
-		return max(1, rates.getBitsPerSecond(clinic)/8-servers[clinic].LiveBytesPerSecond)
+	report.LaptopSeconds = computeSpread(syncedLaptops, func(result MemberResult) float64 { return result.SyncSeconds })
+	report.BoundSeconds = p.computeBound(syncedLaptops, func(clinic int) float64 { return rates.getBitsPerSecond(clinic) / 8 })
+	report.LiveBoundSeconds = p.computeBound(syncedLaptops, func(clinic int) float64 {
+		return max(1, rates.getBitsPerSecond(clinic)/8-liveRates[clinic])
 	})
 	operationCount := report.OperationCount + editCount
-	report.addGroup("home servers", servers[:p.HomeClinicCount], operationCount)
-	report.addGroup("other servers", servers[p.HomeClinicCount:], operationCount)
+	report.addGroup("home servers", homeServers, operationCount)
+	report.addGroup("other servers", otherServers, operationCount)
 	report.addGroup("laptops", laptops, operationCount+p.Backlog-p.LaptopBacklog)
-	return report, nil
+	return report
 }
 
 // computeBound returns the largest of: a clinic's bytes over its uplink, its missing bytes over its downlink, and all
@@ -121,10 +123,13 @@ func (r *Report) addGroup(name string, results []MemberResult, operationCount in
 	if len(results) == 0 {
 		return
 	}
-	millions := float64(operationCount) / 1e6
+	millions := float64(max(1, operationCount)) / 1e6
+	shownSeconds := computeSpread(results, func(result MemberResult) float64 { return slices.Max(result.ShownSeconds) })
+	// A member that failed afterwards has not measured its cost.
+	results = slices.DeleteFunc(results, func(result MemberResult) bool { return result.Error != "" })
 	r.Groups = append(r.Groups, GroupReport{
 		Name:                   name,
-		ShownSeconds:           computeSpread(results, func(result MemberResult) float64 { return slices.Max(result.ShownSeconds) }),
+		ShownSeconds:           shownSeconds,
 		AcknowledgementP99:     computeSpread(results, func(result MemberResult) float64 { return result.Acknowledgement.P99 }),
 		LongestAcknowledgement: computeSpread(results, func(result MemberResult) float64 { return result.Acknowledgement.Maximum }),
 		DuplicatePercent: computeSpread(results, func(result MemberResult) float64 {
@@ -143,9 +148,14 @@ func (r Report) String() string {
 		r.OperationCount, float64(r.BacklogBytes)/1e6, r.Seconds, r.BoundSeconds, r.LiveBoundSeconds)
 	fmt.Fprintf(&text, "a laptop and its server, s: %v\neach server, s:", r.LaptopSeconds)
 	for _, seconds := range r.ClinicSeconds {
-		fmt.Fprintf(&text, " %.1f", slices.Max(seconds))
+		if len(seconds) == 0 {
+			text.WriteString(" -")
+		} else {
+			fmt.Fprintf(&text, " %.1f", slices.Max(seconds))
+		}
 	}
-	text.WriteByte('\n')
+	fmt.Fprintf(&text, "\n%d members have equal digests; %d clinics match the oracle in %d rows and %d conflicts, checked in %.0f s\n",
+		r.EqualMemberCount, r.CheckedClinicCount, r.Checked.RowCount, r.Checked.ConflictCount, r.CheckSeconds)
 	for _, group := range r.Groups {
 		fmt.Fprintln(&text, group.Name)
 		addLine := func(label string, figure Spread) { fmt.Fprintf(&text, "  %-36s %v\n", label, figure) }

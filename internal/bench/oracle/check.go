@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,19 +22,44 @@ const scanConcurrency = 8
 // Edits holds, for each EditableRow that was edited, the values that its cell may show.
 type Edits map[*EditableRow][]string
 
+// Counts is a number of rows and of conflicts.
+type Counts struct {
+	RowCount      int `json:"row_count"`
+	ConflictCount int `json:"conflict_count"`
+}
+
 // Check reads every row and every conflict of database, and returns an ErrWrongAnswer that describes the
 // first difference.
 func (e *Expectation) Check(ctx context.Context, database *sql.DB, edits Edits) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(scanConcurrency)
-	group.Go(func() error { return e.checkConflicts(ctx, database) })
-	for _, table := range e.Tables {
-		group.Go(func() error { return table.checkRows(ctx, database, edits) })
-	}
-	return group.Wait()
+	_, _, err := e.CheckPart(ctx, database, edits)
+	return err
 }
 
-func (t *Table) checkRows(ctx context.Context, database *sql.DB, edits Edits) error {
+// CheckPart is Check for a workload that can be partial. It returns what it compared, and the total in the workload's
+// tables. The database is correct if the compared counts of all parts add up to that total.
+func (e *Expectation) CheckPart(ctx context.Context, database *sql.DB, edits Edits) (compared, total Counts, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(scanConcurrency)
+	group.Go(func() (err error) {
+		total.ConflictCount, err = e.checkConflicts(ctx, database)
+		return err
+	})
+	var totalRowCount atomic.Int64
+	for _, table := range e.Tables {
+		compared.RowCount += len(table.RowHashes)
+		compared.ConflictCount += len(table.Conflicts)
+		group.Go(func() error {
+			rowCount, err := table.checkRows(ctx, database, edits)
+			totalRowCount.Add(int64(rowCount))
+			return err
+		})
+	}
+	err = group.Wait()
+	total.RowCount = int(totalRowCount.Load())
+	return compared, total, err
+}
+
+func (t *Table) checkRows(ctx context.Context, database *sql.DB, edits Edits) (totalCount int, err error) {
 	// ordinals maps the hash of each acceptable row to its index in RowHashes.
 	ordinals := make(map[uint64]int, len(t.RowHashes))
 	for ordinal, hash := range t.RowHashes {
@@ -51,7 +77,10 @@ func (t *Table) checkRows(ctx context.Context, database *sql.DB, edits Edits) er
 		}
 	}
 	isSeen, seenCount := make([]bool, len(t.RowHashes)), 0
-	err := client.ScanRows(ctx, database, "SELECT * FROM `"+t.Name+"`", func(row []string) error {
+	err = client.ScanRows(ctx, database, "SELECT * FROM `"+t.Name+"`", func(row []string) error {
+		if totalCount++; !t.coversKey(t.GetKey(row)) {
+			return nil
+		}
 		t.NormalizeRow(row)
 		ordinal, isExpected := ordinals[hashRow(row)]
 		if !isExpected || isSeen[ordinal] {
@@ -62,16 +91,27 @@ func (t *Table) checkRows(ctx context.Context, database *sql.DB, edits Edits) er
 		return nil
 	})
 	if err == nil && seenCount != len(t.RowHashes) {
-		return fmt.Errorf("%w: table %s has %d rows, expected %d", ErrWrongAnswer, t.Name, seenCount, len(t.RowHashes))
+		err = fmt.Errorf("%w: table %s has %d rows, expected %d", ErrWrongAnswer, t.Name, seenCount, len(t.RowHashes))
 	}
-	return err
+	return totalCount, err
 }
 
-func (e *Expectation) checkConflicts(ctx context.Context, database *sql.DB) error {
-	listed, err := client.ListConflicts(ctx, database)
-	if err != nil {
-		return err
+func (e *Expectation) checkConflicts(ctx context.Context, database *sql.DB) (totalCount int, err error) {
+	tables := make(map[string]*Table)
+	for _, table := range e.Tables {
+		tables[table.Name] = table
 	}
+	listed, err := client.SelectConflicts(ctx, database, func(tableName string, key []string) bool {
+		totalCount++
+		return tables[tableName] == nil || tables[tableName].coversKey(workload.JoinKey(key))
+	})
+	if err != nil {
+		return totalCount, err
+	}
+	return totalCount, e.matchConflicts(listed)
+}
+
+func (e *Expectation) matchConflicts(listed []client.Conflict) error {
 	type identity struct{ Kind, Table, Key, Column string }
 	unmatched := make(map[identity][]client.Conflict)
 	for _, conflict := range listed {

@@ -33,7 +33,12 @@ type Table struct {
 	RowHashes    []uint64
 	Conflicts    []Conflict
 	EditableRows []EditableRow
+	// keys holds the shown and the hidden rows of a partial workload, and is nil for any other.
+	keys map[string]bool
 }
+
+// coversKey reports whether the expectation says anything about the row with key.
+func (t *Table) coversKey(key string) bool { return t.keys == nil || t.keys[key] }
 
 // Expectation is the expected content of every table.
 type Expectation struct {
@@ -90,6 +95,9 @@ func Build(source *workload.Workload) (*Expectation, error) {
 	for _, table := range source.Tables {
 		deletedKeys[table.Name] = make(map[string]bool)
 		builder := tableBuilder{Table: &Table{Table: table}, deletedKeys: deletedKeys, uniqueValues: make(map[workload.Cell][]string)}
+		if source.IsPartial {
+			builder.keys = make(map[string]bool)
+		}
 		remaining := histories[table]
 		err := source.ScanBaseRows(table, func(row []string) {
 			key := table.GetKey(row)
@@ -117,6 +125,9 @@ type tableBuilder struct {
 }
 
 func (b *tableBuilder) addRow(key string, base []string, history []event) {
+	if b.keys != nil {
+		b.keys[key] = true
+	}
 	merged := mergeRow(b.Table.Table, key, base, history)
 	b.Conflicts = append(b.Conflicts, merged.conflicts...)
 	if merged.values == nil {

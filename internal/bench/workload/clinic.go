@@ -69,7 +69,7 @@ type generator struct {
 	// patientRows lists the rows of each patient. A base patient's index is its popularity rank.
 	patientRows [][]rowIndex
 	lastNumbers []int32
-	// A stream writes the patients whose index is clinicIndex modulo clinicCount.
+	// The files hold the patients whose index is clinicIndex modulo clinicCount. Lookup tables belong to the first clinic.
 	clinicIndex, clinicCount int
 	// streamKeyInterval separates the UUIDs of streams that give one index to different rows.
 	streamKeyInterval uint64
@@ -169,7 +169,11 @@ func (g *generator) writeTable(table *clinicTable) error {
 	}
 	err = writer.Write(header)
 	for offset := 0; offset < table.RowCount && err == nil; offset++ {
-		err = writer.Write(g.drawRow(source, table.firstRow+rowIndex(offset)))
+		// Every row is drawn, because a table's rows share one sequence of random numbers.
+		index := table.firstRow + rowIndex(offset)
+		if values := g.drawRow(source, index); int(g.rows[index].patient)%g.clinicCount == g.clinicIndex {
+			err = writer.Write(values)
+		}
 	}
 	writer.Flush()
 	return errors.Join(err, writer.Error(), file.Close())

@@ -52,9 +52,37 @@ func (o FleetOptions) ListMembers() (members []Member) {
 	return members
 }
 
-// GenerateFleet writes the streams of members into directory, and the base rows if includesBase is set. A stream does not
-// depend on the others, so each machine can generate its own. The streams of one clinic overlap by chance.
-func GenerateFleet(directory string, options FleetOptions, members []Member, includesBase bool) (*Workload, error) {
+// GenerateFleetBase writes the schema and the base rows of all clinics into directory.
+func GenerateFleetBase(directory string, options FleetOptions) (*Workload, error) {
+	base, err := writeFleetStreams(directory, options, nil)
+	if err != nil {
+		return nil, err
+	}
+	return base.workload, base.writeBase()
+}
+
+// GenerateMemberStream writes the stream of member into directory. A stream does not depend on the others, so each
+// machine can generate its own. The streams of one clinic overlap by chance.
+func GenerateMemberStream(directory string, options FleetOptions, member Member) (*Workload, error) {
+	base, err := writeFleetStreams(directory, options, []Member{member})
+	if err != nil {
+		return nil, err
+	}
+	return base.workload, nil
+}
+
+// GenerateFleetPart writes into directory the base rows of one clinic and the streams of members, which belong to it.
+func GenerateFleetPart(directory string, options FleetOptions, clinicIndex int, members []Member) (*Workload, error) {
+	base, err := writeFleetStreams(directory, options, members)
+	if err != nil {
+		return nil, err
+	}
+	base.clinicIndex, base.clinicCount, base.workload.IsPartial = clinicIndex, options.ClinicCount, true
+	return base.workload, base.writeBase()
+}
+
+// writeFleetStreams writes the streams of members, and returns the generator of the base rows.
+func writeFleetStreams(directory string, options FleetOptions, members []Member) (*generator, error) {
 	if err := cmp.Or(options.Validate(), os.MkdirAll(directory, 0o755)); err != nil {
 		return nil, err
 	}
@@ -68,10 +96,7 @@ func GenerateFleet(directory string, options FleetOptions, members []Member, inc
 			return nil, err
 		}
 	}
-	if includesBase {
-		return base.workload, base.writeBase()
-	}
-	return base.workload, nil
+	return base, nil
 }
 
 // cloneForStream returns a generator with the same rows and workload, and with random numbers and keys of its own.

@@ -105,6 +105,8 @@ type Workload struct {
 	Tables  []*Table              `json:"tables"`
 	// Phases, if set, orders whole streams by the clocks of their commits.
 	Phases map[string]int `json:"phases,omitempty"`
+	// IsPartial means that the database also holds other rows, which no stream writes and no constraint relates to these.
+	IsPartial bool `json:"-"`
 }
 
 // Open reads the manifest of a workload directory.
