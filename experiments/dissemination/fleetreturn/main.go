@@ -74,19 +74,20 @@ func (f *fleet) measureReturn() {
 
 	var counts replication.Counts
 	var mergeCost time.Duration
-	encodedCount := 0
+	encodedCount, worstDuplicateShare := 0, 0.0
 	for _, server := range f.nodes[:f.clinicCount] {
 		totals := server.Machine.GetTotals()
 		counts.Received, counts.Duplicates = counts.Received+totals.Received, counts.Duplicates+totals.Duplicates
+		worstDuplicateShare = max(worstDuplicateShare, float64(totals.Duplicates)/float64(max(1, totals.Received-totals.Duplicates)))
 		mergeCost, encodedCount = mergeCost+server.mergeCost, encodedCount+server.encodedOperationCount
 	}
 	slices.Sort(queueDelays)
 	elapsed, bound, times := (f.Now - startedAt).Seconds(), f.computeBound(), slices.Sorted(maps.Values(f.completedAt))
 	fmt.Printf("nodes %d, bound %.1f s, all %.1f s (%.2f of the bound), median %.1f s, uplink bytes %.2f of the edits, "+
-		"duplicates %.1f%%, queue p50 %d ms p99 %d ms, per server: merges %.1f CPU s, encoded %d operations\n",
+		"duplicates %.1f%% (worst server %.1f%%), queue p50 %d ms p99 %d ms, per server: merges %.1f CPU s, encoded %d operations\n",
 		len(f.nodes), bound, elapsed, elapsed/bound, (times[len(times)/2] - startedAt).Seconds(),
 		float64(f.countUplinkBytes()-startBytes)/(f.getClinicBytes()*float64(f.homeCount*(f.clinicCount-1))),
-		100*float64(counts.Duplicates)/float64(counts.Received-counts.Duplicates),
+		100*float64(counts.Duplicates)/float64(counts.Received-counts.Duplicates), 100*worstDuplicateShare,
 		queueDelays[len(queueDelays)/2].Milliseconds(), queueDelays[len(queueDelays)*99/100].Milliseconds(),
 		mergeCost.Seconds()/float64(f.clinicCount), encodedCount/f.clinicCount)
 	if len(f.linkMbits) > 1 || f.failureDelay > 0 {
@@ -100,8 +101,17 @@ func (f *fleet) printClinicTimes(startedAt time.Duration) {
 		for index := range f.nodes {
 			seconds = append(seconds, (f.shownAt[[2]int{clinic, index}] - startedAt).Seconds())
 		}
+		fmt.Printf("  edits of clinic %d:", clinic)
+		lastSeconds := map[float64]float64{}
+		for index, shownSeconds := range seconds[:f.clinicCount] {
+			rate := f.linkMbits[index%len(f.linkMbits)]
+			lastSeconds[rate] = max(lastSeconds[rate], shownSeconds)
+		}
+		for _, rate := range slices.Sorted(maps.Keys(lastSeconds)) {
+			fmt.Printf(" servers at %g Mbit/s %.1f s,", rate, lastSeconds[rate])
+		}
 		slices.Sort(seconds)
-		fmt.Printf("  edits of clinic %d: median node %.1f s, last %.1f s\n", clinic, seconds[len(seconds)/2], seconds[len(seconds)-1])
+		fmt.Printf(" median node %.1f s, last %.1f s\n", seconds[len(seconds)/2], seconds[len(seconds)-1])
 	}
 }
 

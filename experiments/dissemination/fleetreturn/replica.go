@@ -17,10 +17,10 @@ import (
 
 // The costs of the real store, from docs/performance.md.
 const (
-	bodyBytesPerOperation = 15
+	bodyBytesPerOperation = 26
 	// A merge of n operations takes n × mergeCostPerOperation, and a pass over the blocks that they touch. That is
 	// mergeCostPerSeek each, until they are dense enough to share blocks, and at most mergeCostPerPass.
-	mergeCostPerOperation = 3 * time.Microsecond
+	mergeCostPerOperation = 7 * time.Microsecond
 	mergeCostPerSeek      = 40 * time.Microsecond
 	mergeCostPerPass      = 1500 * time.Millisecond
 )
