@@ -271,7 +271,9 @@ func (c *rowComparison) getBranchChange(table *schema.Table) *merge.BranchChange
 
 // addConflictingChanges adds to described what a branch wrote into a conflict or discarded from one.
 func addConflictingChanges(described *RowChange, change *merge.BranchChange) {
-	if change.HasConflictingPresence() && described.Action == ActionUpdate {
+	if change.RepeatsDeletion() {
+		described.Action = ActionDelete
+	} else if change.HasConflictingPresence() && described.Action == ActionUpdate {
 		if described.Action, described.IsPending = ActionInsert, true; change.After.IsShown() {
 			described.Action = ActionDelete
 		}

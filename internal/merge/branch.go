@@ -20,7 +20,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	}
 	isReplacement := change.isReplacement() || d.isReplacedAfterPendingDeletion(change)
 	switch wasShown, isShown := change.Before.IsShown(), change.After.IsShown(); {
-	case wasShown && !isShown:
+	case wasShown && !isShown, change.RepeatsDeletion():
 		d.mergeDeletion(change)
 	case isReplacement && (!d.row.IsShown() || d.isEditedSince(d.generation)), !wasShown && isShown && d.isDeletedSince():
 		d.mergeOutrankedRow(change)
@@ -54,7 +54,12 @@ func (d *Draft) mergeDeletion(change *BranchChange) {
 		d.deleteUnlessEdited(presence)
 	} else {
 		d.supersedeExpected(change.changesCell)
-		d.proposePresence(Version{Value: presence})
+		// Beside an equal deletion it is effective, so that reverting that one does not undo both.
+		priority := commit.Derived
+		if d.row.contradictsPresence(Version{Value: presence}) {
+			priority = commit.Pending
+		}
+		d.write(commit.PresenceColumn, priority, presence)
 	}
 	d.writeBranchCells(change, true)
 }
@@ -89,7 +94,7 @@ func (d *Draft) mergeNewRow(change *BranchChange, isReplacement bool) {
 		d.beginGeneration(change.After.GetGeneration())
 	}
 	d.supersedeExpected(func(id commit.ColumnID) bool { return isReplacement || change.changesCell(id) })
-	d.supersedeRegister(commit.PresenceColumn)
+	d.supersedePresence(d.generation)
 	d.rewrite(Version{
 		Value:      changePresence(change.After.Versions[0].Value, false, d.generation),
 		Annotation: commit.Annotation{ParentGeneration: change.After.GetPresenceMarks().ParentGeneration},

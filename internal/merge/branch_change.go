@@ -63,7 +63,13 @@ func (c *BranchChange) ListChangedColumns() []*schema.Column {
 // IsEmpty reports whether the change has no value, deletion or conflict to deliver.
 func (c *BranchChange) IsEmpty() bool {
 	return c.isDiscarded() || c.Before.IsShown() == c.After.IsShown() && !c.isReplacement() && !c.isRespelling() &&
-		!c.HasConflictingPresence() && !c.closesDeleteConflict() && len(c.ListChangedColumns()) == 0
+		!c.HasConflictingPresence() && !c.RepeatsDeletion() && !c.closesDeleteConflict() && len(c.ListChangedColumns()) == 0
+}
+
+// RepeatsDeletion reports whether a refresh put the branch's deletion beside that of the node.
+func (c *BranchChange) RepeatsDeletion() bool {
+	return c.Before.IsDeleted() && len(c.After.ListDeletions()) > 1 &&
+		slices.ContainsFunc(c.After.ListDeletions(), c.State.IsUnmerged)
 }
 
 // closesDeleteConflict reports whether the branch decided a delete conflict for the state that the row had.

@@ -125,18 +125,22 @@ func (d *Draft) deleteExpected(presence value.Value) {
 			return version.Column == column.ID && !d.row.IsInDropConflict(column, version)
 		})
 	}
-	d.supersedeRegister(commit.PresenceColumn)
+	d.supersedePresence(d.generation)
 	d.writePresence(presence, true, commit.Derived)
 }
 
-// contradictsPresence reports whether presence has the opposite state of the row, or another primary key update.
+// contradictsPresence reports whether presence has the opposite state of the row or another primary key update, or
+// affirms an earlier row.
 func (r *Row) contradictsPresence(presence Version) bool {
-	return presence.IsDeletion() != r.IsDeleted() || !bytes.Equal(getMoveRecord(presence.Value), getMoveRecord(r.Versions[0].Value))
+	return presence.isAffirmationBefore(r.GetGeneration()) ||
+		presence.IsDeletion() != r.IsDeleted() || !bytes.Equal(getMoveRecord(presence.Value), getMoveRecord(r.Versions[0].Value))
 }
 
 // proposePresence writes presence as a pending version if that opens a delete conflict.
 func (d *Draft) proposePresence(presence Version) {
-	isWritten := func(version Version) bool { return version.isDrafted() && bytes.Equal(version.Value, presence.Value) }
+	isWritten := func(version Version) bool {
+		return version.isDrafted() && bytes.Equal(version.Value, presence.Value) && d.row.contradictsPresence(version)
+	}
 	if d.row.contradictsPresence(presence) && !slices.ContainsFunc(d.row.GetPresence(), isWritten) {
 		d.rewrite(presence, commit.Pending)
 	}
@@ -144,7 +148,9 @@ func (d *Draft) proposePresence(presence Version) {
 
 // respellKey replaces the live presence versions of a shown row, unless one of them is not replaceable.
 func (d *Draft) respellKey(presence value.Value, isReplaceable func(*Version) bool) {
-	isLive := func(version *Version) bool { return !isColumn(version.Column) && !version.IsDeletion() }
+	isLive := func(version *Version) bool {
+		return !isColumn(version.Column) && !version.IsDeletion() && !version.isAffirmationBefore(d.generation)
+	}
 	if !slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool {
 		return isLive(&version) && version.Priority != commit.Pending && !isReplaceable(&version)
 	}) {

@@ -107,7 +107,7 @@ func (r *Row) hasDeleteConflict(table *schema.Table) bool {
 			return true
 		}
 	}
-	return r.HasCompetingMoves() || isDeleted && slices.ContainsFunc(r.Versions[len(presence):], func(version Version) bool {
+	return len(presence) > 1 && (r.HasCompetingMoves() || r.HasDisplacedAffirmation()) || isDeleted && slices.ContainsFunc(r.Versions[len(presence):], func(version Version) bool {
 		return table.GetPosition(version.Column) >= 0
 	})
 }

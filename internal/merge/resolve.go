@@ -125,22 +125,3 @@ func (d *Draft) Write(before, after []value.Value) {
 	BuildWrite(&operation, d.table, &d.row, before, after)
 	d.row.Apply(&operation, d.stamp)
 }
-
-// Affirm adds a step that changes nothing that the row shows, and conflicts with a concurrent deletion of it.
-// It does nothing if the row is not shown.
-func (d *Draft) Affirm() {
-	if !d.row.IsShown() || slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool { return version.isDrafted() && !version.IsDeletion() }) {
-		return
-	}
-	d.beginStep()
-	presence := d.row.GetPresence()[0].Value
-	d.supersede(func(version *Version) bool {
-		return version.IsAffirmation() && bytes.Equal(version.Value, presence)
-	})
-	d.writePresence(presence, false, commit.Pending)
-}
-
-// IsAffirmation reports whether a resolution wrote v by Draft.Affirm.
-func (v *Version) IsAffirmation() bool {
-	return v.Column == commit.PresenceColumn && v.Priority == commit.Pending && v.Kind == commit.KindResolution && !v.IsDeletion()
-}

@@ -14,7 +14,7 @@ import (
 // For that reason each surviving edit is repeated as a pending version. The deleted value competes with
 // an edit only if the edit did not replace it.
 func (d *Draft) Restore(tombstone *Tombstone) error {
-	return d.restoreColumns(tombstone, func(column *schema.Column, edits, last []Version) {
+	err := d.restoreColumns(tombstone, func(column *schema.Column, edits, last []Version) {
 		priority := commit.Pending
 		if len(last) > 0 && (len(edits) == 0 || !tombstone.overwritten[last[0].GetReference()]) {
 			if len(edits) > 0 && edits[0].Priority != commit.Pending {
@@ -25,6 +25,10 @@ func (d *Draft) Restore(tombstone *Tombstone) error {
 		}
 		d.writeValues(column, edits, priority)
 	})
+	if err == nil {
+		d.supersede(func(version *Version) bool { return version.isAffirmationBefore(d.generation) })
+	}
+	return err
 }
 
 // RestoreWithoutEdits is Restore for a row whose own delete conflict nobody has decided. The row shows what it showed
@@ -59,7 +63,7 @@ func (d *Draft) restoreColumns(tombstone *Tombstone, writeColumn func(column *sc
 	}
 	d.beginStep()
 	presence := d.choosePresence()
-	d.supersedeRegister(commit.PresenceColumn)
+	d.supersedePresenceToRestore(tombstone.generation)
 	if getMoveRecord(presence).getDestination(tombstone.generation) != nil {
 		_, spelling := splitPresence(presence)
 		presence = joinPresence(tombstone.earlierMove, false, spelling)

@@ -25,6 +25,8 @@ func (d *Draft) Revert(target *Effect) {
 		d.revertInsertion(target)
 	case target.Written.IsDeleted() && target.Superseded.IsDeleted():
 		d.revertRepeatedDeletion(target)
+	case target.Written.IsDeleted() && len(target.Superseded.GetPresence()) == 0:
+		d.revertAddedDeletion(target)
 	case target.Written.IsDeleted():
 		d.revertDeletion(target)
 	default:
@@ -174,10 +176,11 @@ func (d *Draft) rewritePriorCells(target *Effect, isDeletedSince bool) {
 }
 
 // rewriteConflictingPresence reopens the delete conflict that target closed by superseding a pending deletion
-// of a shown row, a live version of a deleted one, or competing primary key updates.
+// of a shown row, a live version of a deleted or replaced one, or competing primary key updates.
 func (d *Draft) rewriteConflictingPresence(target *Effect) {
 	for _, version := range target.Superseded.GetPresence() {
 		if version.IsDeletion() != target.Superseded.IsDeleted() || target.Superseded.HasCompetingMoves() ||
+			version.isAffirmationBefore(target.Superseded.GetGeneration()) ||
 			version.Priority == commit.Pending && target.Superseded.Versions[0].Priority == commit.Pending {
 			d.proposePresence(version)
 		}

@@ -80,11 +80,8 @@ func (d *Draft) hadLostTo(column *schema.Column, version, prior *Version) bool {
 // revertDeletion writes every column's prior value, so that none is lost whatever arrives later. Another
 // commit's deletion of the row stays, in a delete conflict.
 func (d *Draft) revertDeletion(target *Effect) {
-	if len(target.Superseded.Versions) == 0 {
-		return // target deleted a row that was deleted already, and has no values to bring back
-	}
 	d.supersedeExpected(isColumn)
-	isUndone, presence := d.supersedeDeletion(target), slices.Concat(target.Superseded.GetPresence(), target.Written.GetPresence())[0]
+	isUndone, presence := d.supersedeDeletion(target), target.Superseded.Versions[0]
 	presence.Value = changePresence(presence.Value, false, presence.Generation)
 	if isUndone && !d.row.IsDeleted() && (!d.row.IsShown() || d.row.GetGeneration() <= presence.Generation) {
 		d.restoreRow(target, presence)
@@ -94,6 +91,15 @@ func (d *Draft) revertDeletion(target *Effect) {
 		d.writePresence(d.row.Versions[0].Value, false, commit.Pending)
 	}
 	d.proposeRow(target)
+}
+
+// revertAddedDeletion undoes a deletion that was written beside another, and so has no row to bring back.
+func (d *Draft) revertAddedDeletion(target *Effect) {
+	d.supersedeExpected(isColumn)
+	d.rewritePriorCells(target, d.row.IsDeleted())
+	if len(d.row.GetPresence()) > 1 {
+		d.supersede(func(version *Version) bool { return !isColumn(version.Column) && version.Dot == target.Dot })
+	}
 }
 
 // proposeRow holds the values of the row that target removed in conflicts, where the key's current row differs.
@@ -107,7 +113,7 @@ func (d *Draft) proposeRow(target *Effect) {
 
 // restoreRow shows the row that target removed, whose live version was presence.
 func (d *Draft) restoreRow(target *Effect, presence Version) {
-	d.supersedeRegister(commit.PresenceColumn)
+	d.supersedePresenceToRestore(presence.Generation)
 	if presence.Generation != d.generation {
 		d.resumeGeneration(presence.Generation)
 	}

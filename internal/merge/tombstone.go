@@ -82,11 +82,9 @@ func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row)
 		}
 		writers = append(writers, deletion.Dot)
 		tombstone.Deletions = append(tombstone.Deletions, deletion.Dot, deletion.GetOrigin())
-		var superseded Row
-		isComplete := false
-		if record := t.findRecord(deletion.Dot); record != nil {
-			superseded.Versions, isComplete = t.appendCompleted(nil, record)
-			sortVersions(superseded.Versions)
+		superseded, isComplete := t.readSuperseded(deletion.Dot)
+		if len(superseded.Versions) == 0 && (deletion.Kind == commit.KindMerge || deletion.Kind == commit.KindRevert) {
+			superseded, isComplete = t.readLastRemoval(deletion.Generation)
 		}
 		if tombstone.IsComplete = tombstone.IsComplete && isComplete; superseded.IsDeleted() {
 			pending = append(pending, superseded.GetPresence()...)
@@ -98,4 +96,27 @@ func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row)
 	sortVersions(removed.Versions)
 	sortVersions(discarded.Versions)
 	return removed, discarded
+}
+
+// readSuperseded returns the versions that a commit removed, and whether it has all of them.
+func (t *Timeline) readSuperseded(by causal.Dot) (superseded Row, isComplete bool) {
+	if record := t.findRecord(by); record != nil {
+		superseded.Versions, isComplete = t.appendCompleted(nil, record)
+		sortVersions(superseded.Versions)
+	}
+	return superseded, isComplete
+}
+
+// readLastRemoval is readSuperseded for the latest deletion of the shown row of the given generation. It stands for a
+// deletion that a merge or revert added beside it, which superseded nothing.
+func (t *Timeline) readLastRemoval(generation uint32) (removed Row, isComplete bool) {
+	var clock causal.Clock
+	for _, deletion := range (&Row{Versions: t.listVersions()}).GetPresence() {
+		if deletion.isEffectiveDeletion() && deletion.Generation == generation && deletion.Clock >= clock {
+			if superseded, hasAll := t.readSuperseded(deletion.Dot); superseded.IsShown() {
+				removed, isComplete, clock = superseded, hasAll, deletion.Clock
+			}
+		}
+	}
+	return removed, isComplete
 }

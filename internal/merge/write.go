@@ -69,7 +69,7 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 	// An update writes presence only to respell a key that is equal under its collation.
 	if spelling := encodeSpelling(b.table, after); !bytes.Equal(spelling, encodeSpelling(b.table, before)) {
 		for _, version := range b.row.GetPresence() {
-			if !version.IsDeletion() && bytes.Equal(getMoveRecord(version.Value), b.move) {
+			if !version.IsDeletion() && bytes.Equal(getMoveRecord(version.Value), b.move) && !version.isAffirmationBefore(b.generation) {
 				b.operation.Supersedes = append(b.operation.Supersedes, version.GetReference())
 			}
 		}
@@ -87,7 +87,13 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 
 // addReplacement deletes the row before and inserts the row after, either of which can be nil.
 func (b *writeBuilder) addReplacement(before, after []value.Value) {
-	supersedeAll(b.operation, b.row.GetPresence())
+	removedRowCount := b.row.countRemovedRows()
+	for _, version := range b.row.GetPresence() {
+		// SQL does not show the delete conflict of an affirmation.
+		if !version.isAffirmationBefore(removedRowCount) {
+			b.operation.Supersedes = append(b.operation.Supersedes, version.GetReference())
+		}
+	}
 	if before != nil {
 		b.supersedeRow()
 		if b.MovedTo != nil {
@@ -136,7 +142,7 @@ func (b *writeBuilder) inheritAnnotation(column *schema.Column, position int) {
 // repeatCompetingMoves keeps open the conflict over where an earlier row went, which SQL does not show.
 func (b *writeBuilder) repeatCompetingMoves(isDeleted bool) {
 	for _, version := range b.row.GetPresence() {
-		if move := getMoveRecord(version.Value); !bytes.Equal(move, getMoveRecord(b.row.Versions[0].Value)) {
+		if move := getMoveRecord(version.Value); !bytes.Equal(move, getMoveRecord(b.row.Versions[0].Value)) && !version.isAffirmationBefore(b.row.countRemovedRows()) {
 			_, spelling := splitPresence(version.Value)
 			b.operation.Writes = append(b.operation.Writes, commit.Write{
 				Priority: commit.Pending, Value: joinPresence(move, isDeleted, spelling),

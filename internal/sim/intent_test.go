@@ -251,11 +251,10 @@ func (u *user) advanceBranch() {
 		if u.runScript("CALL mesh_branch_refresh('" + branchName + "')") {
 			u.node.logStep("branch refresh")
 			u.paths["branch refresh"]++
-			u.oracle.RecordDelivery(u.listUnmergedWork(), &u.shown.Observation)
 		}
 	default:
 		u.runRequest("branch merge", "", func() { u.runScript("CALL mesh_merge('" + branchName + "')") }, func(step intent.Step, _ *observation) {
-			step.RecordMerge(u.listUnmergedWork())
+			step.RecordMerge()
 			for _, request := range u.listUnmergedWork() {
 				u.commitIDs[request], u.requests = u.commitIDs[step.Request], append(u.requests, request)
 			}

@@ -31,8 +31,6 @@ type fact struct {
 	isComputed bool
 	// previousKey is where the author of a factLocation saw the row.
 	previousKey int
-	// knownInsertions lists those that the author of a factKept had seen.
-	knownInsertions []insertion
 	// Each list holds requests whose authors saw the fact, and ended it in that way.
 	replacedBy, erasedBy []*Request
 	// restoredBy lists the requests that undid a drop of the fact's column, and whose authors held the fact.
@@ -61,16 +59,14 @@ type Oracle struct {
 	drops []drop
 	// copies holds the tag cells that are a second row with their tag: a resolution restored one under a key that the
 	// row had left, or the row was shown under two keys beside a conflict that said so.
-	copies []Cell
-	// departures lists the requests that took a row from the key of a tag cell to another key.
-	departures []insertion
-	insertions []insertion
+	copies     []Cell
+	departures []departure
 	references []*referenceFact
 	adoptions  []adoption
 }
 
-// insertion is a request that gave a key to the row of a tag cell.
-type insertion struct {
+// departure is a request that took a row from the key of a tag cell to another key.
+type departure struct {
 	Cell
 	author *Request
 }
@@ -116,7 +112,7 @@ func (o *Oracle) Check(shown *Observation, knows Knowledge) (losses []string) {
 	for _, current := range o.facts {
 		if !knows(current.author) || slices.ContainsFunc(current.replacedBy, knows) ||
 			!shown.Columns[current.Column] && o.isDropped(current, shown, knows) || o.isInConflict(current, shown, knows) ||
-			o.hasLostKey(current, knows) || slices.ContainsFunc(current.erasedBy, knows) && !slices.ContainsFunc(current.restoredBy, knows) {
+			slices.ContainsFunc(current.erasedBy, knows) && !slices.ContainsFunc(current.restoredBy, knows) {
 			continue
 		}
 		if !o.isShown(current, shown) {
@@ -144,14 +140,6 @@ func (o *Oracle) isDropped(current *fact, shown *Observation, knows Knowledge) b
 	return slices.ContainsFunc(o.drops, func(dropped drop) bool {
 		return dropped.kind == current.kind && dropped.Value == current.Value && (current.kind == factValue || dropped.tag == current.Tag) &&
 			knows(dropped.author) && (!dropped.needsRow || o.isShown(&fact{kind: factKept, Cell: current.Cell}, shown))
-	})
-}
-
-// hasLostKey reports whether the key of a kept row has passed to another row, beside which it cannot be restored.
-func (o *Oracle) hasLostKey(current *fact, knows Knowledge) bool {
-	return current.kind == factKept && slices.ContainsFunc(o.insertions, func(other insertion) bool {
-		return other.Table == current.Table && other.Key == current.Key && other.Tag != current.Tag && knows(other.author) &&
-			!slices.Contains(current.knownInsertions, other)
 	})
 }
 

@@ -69,17 +69,17 @@ func (s Step) addLocations() {
 
 func (s Step) addDepartures() {
 	for _, cell := range s.Before.Cells {
-		departure, keys := insertion{cell, s.Request}, s.After.listKeys(cell.Tag)
-		if cell.Name == tagColumn && len(keys) > 0 && !slices.Contains(keys, cell.Key) && !slices.Contains(s.departures, departure) {
-			s.departures = append(s.departures, departure)
+		made, keys := departure{cell, s.Request}, s.After.listKeys(cell.Tag)
+		if cell.Name == tagColumn && len(keys) > 0 && !slices.Contains(keys, cell.Key) && !slices.Contains(s.departures, made) {
+			s.departures = append(s.departures, made)
 		}
 	}
 }
 
 // countDepartures returns how many requests that the node held took the row of a tag cell from its key to another.
 func (s Step) countDepartures(cell Cell) (count int) {
-	for _, departure := range s.departures {
-		if departure.Key == cell.Key && s.getRow(departure.Tag) == s.getRow(cell.Tag) && s.Knows(departure.author) {
+	for _, made := range s.departures {
+		if made.Key == cell.Key && s.getRow(made.Tag) == s.getRow(cell.Tag) && s.Knows(made.author) {
 			count++
 		}
 	}
@@ -92,11 +92,6 @@ func (s Step) RecordAny() {
 	s.recordReferences(false)
 	s.addDepartures()
 	s.replaceFacts(func(known *fact) bool { return known.kind == factValue && s.isRelocated(known) })
-	for _, cell := range s.After.Cells {
-		if cell.Name == tagColumn && s.Before.Columns[cell.Column] && !slices.Contains(s.Before.Cells, cell) {
-			s.insertions = append(s.insertions, insertion{cell, s.Request})
-		}
-	}
 	for _, known := range s.listKnownFacts() {
 		if !s.Before.Columns[known.Column] && s.After.Columns[known.Column] {
 			known.restoredBy = append(known.restoredBy, s.Request)
@@ -164,7 +159,7 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell) {
 	}
 	for _, cell := range kept {
 		s.replaceReferences(cell.Tag)
-		s.addFact(factKept, cell).knownInsertions = slices.DeleteFunc(slices.Clone(s.insertions), func(other insertion) bool { return !s.Knows(other.author) })
+		s.addFact(factKept, cell)
 	}
 	s.addLocations()
 }
@@ -178,11 +173,6 @@ func (s Step) isErasureAccepted(known *fact) bool {
 // transaction overwrote.
 func (s Step) RecordRevert(targets ...*Request) {
 	for _, target := range targets {
-		for _, known := range s.listKnownFacts() {
-			if known.author == target && known.kind == factValue && s.After.countShown(known.Value) == 0 {
-				s.drops = append(s.drops, drop{known.kind, known.Value, known.Tag, s.Request, false})
-			}
-		}
 		s.replaceFacts(func(known *fact) bool {
 			return known.author == target || slices.Contains(target.values, known.Value) ||
 				known.kind == factKept && slices.Contains(target.values, Value{Column{known.Table, tagColumn}, known.Tag}) ||
@@ -214,9 +204,8 @@ func (s Step) RecordRevert(targets ...*Request) {
 	}
 }
 
-// RecordMerge records the merge of work, the requests of a branch, whose facts are recorded already.
-func (s Step) RecordMerge(work []*Request) {
-	s.RecordDelivery(work, s.Before)
+// RecordMerge records the merge of a branch, whose facts are recorded already.
+func (s Step) RecordMerge() {
 	for _, cell := range s.listNewCells() {
 		s.Request.values = append(s.Request.values, cell.Value)
 	}
@@ -227,16 +216,6 @@ func (s Step) RecordErasure(table string) {
 	for _, known := range s.listKnownFacts() {
 		if known.Table == table && !s.Before.Columns[known.Column] && s.isDropped(known, s.Before, s.Knows) {
 			known.erasedBy = append(known.erasedBy, s.Request)
-		}
-	}
-}
-
-// RecordDelivery records that a merge or refresh brings work, the requests of a branch, to a node that shows shown. A
-// deletion or key update that is in effect there already changes nothing, and is no fact of its own.
-func (o *Oracle) RecordDelivery(work []*Request, shown *Observation) {
-	for _, current := range o.facts {
-		if current.kind == factLocation && slices.Contains(work, current.author) && append(shown.listKeys(current.Tag), 0)[0] == current.Key {
-			current.replacedBy = append(current.replacedBy, current.author)
 		}
 	}
 }

@@ -97,9 +97,19 @@ func (s *State) findDropConflicts(table *schema.Table, id RowID, row Row) {
 	}
 }
 
+// affirmsRemovedRow reports whether version, a presence version, is a resolution's decision to keep a row that is not shown.
+func (r Row) affirmsRemovedRow(version Version) bool {
+	kind := version.Writer.Kind
+	return version.Priority == commit.Pending && !IsDeletion(version.Write) &&
+		(kind == commit.KindResolution || kind == commit.KindRevert && !version.Origin.IsZero()) &&
+		(!r.IsShown() || version.Generation < r[commit.PresenceColumn][0].Generation)
+}
+
 func (r Row) hasDeleteConflict(table *schema.Table) bool {
 	presence := r[commit.PresenceColumn]
-	if slices.ContainsFunc(presence, func(version Version) bool { return !slices.Equal(getMove(version.Value), getMove(presence[0].Value)) }) {
+	if slices.ContainsFunc(presence, func(version Version) bool {
+		return !slices.Equal(getMove(version.Value), getMove(presence[0].Value)) || r.affirmsRemovedRow(version)
+	}) {
 		return true
 	}
 	if r.IsShown() {

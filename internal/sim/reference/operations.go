@@ -91,7 +91,7 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 	live := value.FromInteger(0)
 	if presence := b.encodePresence(live, after); !slices.Equal(presence, b.encodePresence(live, before)) {
 		b.supersede(commit.PresenceColumn, func(version Version) bool {
-			return !IsDeletion(version.Write) && slices.Equal(getMove(version.Value), b.move)
+			return !IsDeletion(version.Write) && slices.Equal(getMove(version.Value), b.move) && !b.row.affirmsRemovedRow(version)
 		})
 		b.write(commit.PresenceColumn, presence)
 	}
@@ -121,7 +121,7 @@ func (b *operationBuilder) encodePresence(state value.Value, values []value.Valu
 }
 
 func (b *operationBuilder) replacePresence(presence value.Value) {
-	b.supersede(commit.PresenceColumn, func(Version) bool { return true })
+	b.supersede(commit.PresenceColumn, func(version Version) bool { return !b.row.affirmsRemovedRow(version) })
 	b.write(commit.PresenceColumn, presence)
 }
 

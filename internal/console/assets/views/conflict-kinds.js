@@ -98,6 +98,13 @@ function describeCompetingKeyChanges(conflict, removals) {
 function describeDelete(conflict) {
   const name = conflict.row.title;
   const { deletions = [], insertions = [], versions } = conflict.detail;
+  if (conflict.detail.reason && deletions.length === 0) {
+    return {
+      explanation: 'Somebody decided to keep a row while somebody else removed it and gave its key to this row. To bring it back, revert its removal.',
+      sides: listWrites(conflict, true),
+      resolutions: [{ action: 'keep', label: 'Keep this row', effect: `${name} will stay as it is.` }, describeRowDeletion(conflict)],
+    };
+  }
   // A commit that gave the old key to another row records the key change in that row's insertion.
   const removals = [...deletions.filter(({ pending }) => !pending), ...insertions.filter((origin) => origin.moved_to)];
   if (new Set(removals.map((origin) => JSON.stringify(origin.moved_to))).size > 1 || deletions.length === 0) return describeCompetingKeyChanges(conflict, removals);
