@@ -61,11 +61,12 @@ func newTLSConfigWithVersions(key ed25519.PrivateKey, own *chain, presented vers
 
 // channel is a TLS connection to the holder of the leaf key of peer. That chain is not yet verified.
 type channel struct {
-	socket *countingSocket
-	stream *tls.Conn
-	reader *bufio.Reader
-	writer *bufio.Writer
-	peer   *chain
+	socket   *countingSocket
+	buffered bufferedSocket
+	stream   *tls.Conn
+	reader   *bufio.Reader
+	writer   *bufio.Writer
+	peer     *chain
 }
 
 // greeting is the first frame in each direction.
@@ -100,7 +101,8 @@ func openChannel(
 	ctx context.Context, config *tls.Config, socket net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, totals *byteCounts,
 ) (*channel, error) {
 	opened := &channel{socket: &countingSocket{Conn: socket, totals: totals}}
-	opened.stream = wrap(opened.socket, config)
+	opened.buffered.Conn = opened.socket
+	opened.stream = wrap(&opened.buffered, config)
 	opened.reader, opened.writer = bufio.NewReader(opened.stream), bufio.NewWriterSize(opened.stream, frameChunkBytes)
 	err := socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	// Go's default TCP keepalives would use most of an idle link's budget. The protocol has its own.

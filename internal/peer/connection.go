@@ -105,6 +105,7 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 	if c.authorizedGeneration, err = n.authorize(c.peer); err != nil {
 		return nil, c.refuse(err)
 	}
+	c.buffered.isAuthorized = true
 	n.publishInheritedAccounts()
 	sent := greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot, Uptime: n.store.ReadUptime(), Version: n.version}
 	sent.Site, sent.WaitsForHistory = n.describeSite(c), c.waitsForHistory
