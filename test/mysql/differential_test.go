@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -202,6 +203,25 @@ func isKnownRefusal(reference, tested outcome) bool {
 		tested.err != nil && tested.lines[0] == "error 1525"
 }
 
+// barrierPattern matches the parts of a generated statement that do not change its meaning, and keep MariaDB from an
+// optimization that can be wrong.
+var barrierPattern = regexp.MustCompile(`«(.*?)»`)
+
+// compareWithBarriers compares a statement without its barriers. If the outcomes differ, and the barriers make MariaDB
+// give meshdb's, then MariaDB contradicts itself, and the statement is logged instead of counted.
+func (p sessionPair) compareWithBarriers(form string, generated statement) {
+	plain, equivalent := generated, generated
+	plain.text, equivalent.text = barrierPattern.ReplaceAllString(generated.text, ""), barrierPattern.ReplaceAllString(generated.text, "$1")
+	expected, actual := p.reference.getOutcome(plain), p.tested.getOutcome(plain)
+	switch description := describeDifference(expected, actual); {
+	case isKnownRefusal(expected, actual):
+	case description != "" && slices.Equal(p.reference.getOutcome(equivalent).lines, actual.lines):
+		p.tested.t.Logf("MariaDB contradicts itself on: %v", generated)
+	default:
+		p.record(form, p.seed, plain, description)
+	}
+}
+
 func TestRandomNestingAndOperandTypesMatchMariaDB(t *testing.T) {
 	f := newFixture(t)
 	server, results := f.startMariaDB(), newComparison(t)
@@ -219,9 +239,7 @@ func TestRandomNestingAndOperandTypesMatchMariaDB(t *testing.T) {
 			g := newGenerator(seed<<8 + uint64(index))
 			for range queriesPerForm {
 				if query := form.generate(g); strings.Contains(form.name, *formName) {
-					if expected, actual := pair.reference.getOutcome(query), pair.tested.getOutcome(query); !isKnownRefusal(expected, actual) {
-						pair.record(form.name, seed, query, describeDifference(expected, actual))
-					}
+					pair.compareWithBarriers(form.name, query)
 				}
 			}
 		}

@@ -111,7 +111,7 @@ func (g *generator) generateNestedAggregate(scope nestedScope, kind valueKind, a
 func (g *generator) generateNestedWindow(scope nestedScope, kind valueKind) string {
 	// In a window, MySQL takes an unqualified name for a column, and MariaDB for an alias.
 	scope.allowsWindow, scope.own, scope.outer = false, listQualified(scope.own), nil
-	partition, order := g.pickText("", "PARTITION BY "+pickElement(g, scope.own)), " ORDER BY "+pickElement(g, scope.own)+g.pickText("", " DESC")
+	partition, order := g.pickText("«PARTITION BY ''»", "PARTITION BY "+pickElement(g, scope.own)), " ORDER BY "+pickElement(g, scope.own)+g.pickText("", " DESC")
 	calls := []string{g.generateNestedAggregate(scope, kind, false) + " OVER (" + partition + g.pickText("", order) + ")"}
 	if kind == kindNumber {
 		calls = append(calls, g.pickText("RANK()", "DENSE_RANK()")+" OVER ("+partition+order+")")
@@ -134,9 +134,9 @@ func (g *generator) generateNestedCondition(scope nestedScope) string {
 	case choice < 2 && scope.depth > 0:
 		return g.pickNegation() + "EXISTS (" + g.generateNestedQuery(scope, shapeAny, kind) + ")"
 	case choice == 2 && scope.depth > 0:
-		return fmt.Sprintf("%s %sIN (%s)", operand, g.pickNegation(), g.generateNestedQuery(scope, shapeUnlimited, kind))
+		return fmt.Sprintf("«COALESCE(»%s«)» %sIN (%s)", operand, g.pickNegation(), g.generateNestedQuery(scope, shapeUnlimited, kind))
 	case choice == 3 && scope.depth > 0: // MariaDB can give false for NULL
-		return fmt.Sprintf("(%s %s %s (%s)) IS TRUE", operand, operator, g.pickText("ANY", "ALL"), g.generateNestedSelect(scope, shapeUnlimited, kind))
+		return fmt.Sprintf("(«COALESCE(»%s«)» %s %s (%s)) IS TRUE", operand, operator, g.pickText("ANY", "ALL"), g.generateNestedSelect(scope, shapeUnlimited, kind))
 	case choice == 4:
 		return fmt.Sprintf("(%s %s %s)", g.generateNestedCondition(scope), g.pickText("AND", "AND", "OR"), g.generateNestedCondition(scope))
 	case choice == 5:
@@ -189,19 +189,19 @@ func (g *generator) generateNestedSource(enclosing nestedScope) (source string, 
 		scope.own = append(scope.own, nestedColumns...)
 		return references[0], scope
 	}
-	source = fmt.Sprintf("%s %s %s ON %s.%s = %s.%s", references[0], g.pickText("JOIN", "LEFT JOIN"), references[1],
+	source = fmt.Sprintf("%s %s %s ON «IF(»%s.%s = %s.%s", references[0], g.pickText("JOIN", "LEFT JOIN"), references[1],
 		aliases[0], g.pickText("id", "k"), aliases[1], g.pickText("id", "k", "n"))
 	if g.drawOneIn(3) {
 		source += " AND " + g.generateNestedCondition(scope)
 	}
-	return source, scope
+	return source + "«, 1, 0)»", scope
 }
 
 // generateNestedSelect returns one SELECT with a column of each of kinds.
 func (g *generator) generateNestedSelect(enclosing nestedScope, shape queryShape, kinds ...valueKind) string {
 	clauses, rows := g.generateNestedSource(enclosing)
 	if len(rows.outer) > 0 || g.drawOneIn(2) {
-		clauses += " WHERE " + g.generateNestedCondition(rows)
+		clauses += " WHERE «IF(»" + g.generateNestedCondition(rows) + "«, 1, 0)»"
 	}
 	scope, hasRollup, hasHaving := rows, false, false
 	if g.drawOneIn(2) {
@@ -220,7 +220,7 @@ func (g *generator) generateNestedSelect(enclosing nestedScope, shape queryShape
 			} else {
 				tested.depth = 0
 			}
-			clauses += " HAVING " + g.generateNestedCondition(tested)
+			clauses += " HAVING «IF(»" + g.generateNestedCondition(tested) + "«, 1, 0)»"
 		}
 	}
 	scope.allowsWindow = shape == shapeTable && len(scope.own) > 0 && !hasRollup && !hasHaving && // MariaDB loses rows if it has these too

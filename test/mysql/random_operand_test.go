@@ -87,7 +87,7 @@ var valueTemplates = map[string]string{
 		TRIM(LEADING {any} FROM {any});LEFT({any}, {count});RIGHT({any}, {count});SUBSTRING({any}, {count});SUBSTR({any}, {count}, {count});REVERSE({any});
 		REPEAT({any}, {count});LPAD({any}, {count}, 'xé');RPAD({any}, {count}, 'x');REPLACE({any}, '2', '|');LOCATE({any}, {any});INSTR({any}, '2');
 		SUBSTRING_INDEX({any}, '2', {count});INSERT({any}, {count}, {count}, '|');STRCMP({any}, {any});FIND_IN_SET({any}, {any});ASCII({any});ORD({any});
-		HEX({any});MD5({any});SHA1({any});CRC32({any});TO_BASE64({any});ELT({count}, {any}, {any});FIELD({plain}, {plain}, {plain});SPACE({count});
+		HEX({any});MD5({any});SHA1({any});CRC32({any});TO_BASE64({any});ELT({count}, {any}, {any});FIELD({plain}« + 0.0», {plain}, {plain});SPACE({count});
 		{any} REGEXP '^[[:alpha:]]|2$';REGEXP_INSTR({any}, '[e2]');REGEXP_REPLACE({any}, '[a2]', '|');BIN({plain});OCT({plain});CONV({count}, 10, 16);
 		MAKE_SET({count}, 'a', {any});QUOTE({any});BIT_LENGTH({any})`,
 	"date": `YEAR({date});MONTH({date});DAY({date});DAYOFMONTH({date});QUARTER({date});DAYOFWEEK({date});WEEKDAY({date});DAYOFYEAR({date});DAYNAME({date});
@@ -128,11 +128,11 @@ func listOperandForms() []queryForm {
 	}
 	forms := []queryForm{
 		newForm("typed comparison", "SELECT id, %s FROM operands x", conditionTemplates, "x"),
-		newForm("typed filter", "SELECT id FROM operands x WHERE %s", conditionTemplates, "x"),
-		newForm("typed join", "SELECT x.id, y.id FROM operands x JOIN operands y ON %s", conditionTemplates, "x", "y"),
+		newForm("typed filter", "SELECT id FROM operands x WHERE «IF(»%s«, 1, 0)»", conditionTemplates, "x"),
+		newForm("typed join", "SELECT x.id, y.id FROM operands x JOIN operands y ON «IF(»%s«, 1, 0)»", conditionTemplates, "x", "y"),
 		newForm("typed subquery", "SELECT id FROM operands x WHERE %s", []string{
 			"{listed} IN (SELECT {listed} FROM operands y)", "{listed} NOT IN (SELECT {listed} FROM operands y WHERE id < 2)",
-			"{listed} < (SELECT {listed} FROM operands y WHERE id = 1)", "EXISTS (SELECT 1 FROM operands y WHERE {any} = {any})",
+			"{listed} < «COALESCE(»(SELECT {listed} FROM operands y WHERE id = 1)«)»", "EXISTS (SELECT 1 FROM operands y WHERE {any} = {any})",
 		}, "x", "y"),
 		newForm("typed set", "%s", []string{"SELECT id, {any} FROM operands x UNION ALL SELECT id, {any} FROM operands y"}, "x", "y"),
 		newForm("typed aggregate", "SELECT %s FROM operands x GROUP BY id %% 3", []string{
