@@ -204,19 +204,26 @@ func isKnownRefusal(reference, tested outcome) bool {
 }
 
 // barrierPattern matches the parts of a generated statement that do not change its meaning, and keep MariaDB from an
-// optimization that can be wrong.
-var barrierPattern = regexp.MustCompile(`«(.*?)»`)
+// optimization that can be wrong. Those in single guillemets are valid only if their subquery is uncorrelated.
+var barrierPattern = regexp.MustCompile(`«(.*?)»|‹(.*?)›`)
 
-// compareWithBarriers compares a statement without its barriers. If the outcomes differ, and the barriers make MariaDB
+func removeBarriers(text string) string { return barrierPattern.ReplaceAllString(text, "") }
+
+// compareWithBarriers compares a statement without its barriers. If the outcomes differ, but the barriers make MariaDB
 // give meshdb's, then MariaDB contradicts itself, and the statement is logged instead of counted.
 func (p sessionPair) compareWithBarriers(form string, generated statement) {
-	plain, equivalent := generated, generated
-	plain.text, equivalent.text = barrierPattern.ReplaceAllString(generated.text, ""), barrierPattern.ReplaceAllString(generated.text, "$1")
+	plain := generated
+	plain.text = removeBarriers(generated.text)
+	equivalents := []string{barrierPattern.ReplaceAllString(generated.text, "$1"), barrierPattern.ReplaceAllString(generated.text, "$1$2")}
 	expected, actual := p.reference.getOutcome(plain), p.tested.getOutcome(plain)
+	hasActualOutcome := func(text string) bool {
+		generated.text = text
+		return slices.Equal(p.reference.getOutcome(generated).lines, actual.lines)
+	}
 	switch description := describeDifference(expected, actual); {
 	case isKnownRefusal(expected, actual):
-	case description != "" && slices.Equal(p.reference.getOutcome(equivalent).lines, actual.lines):
-		p.tested.t.Logf("MariaDB contradicts itself on: %v", generated)
+	case description != "" && slices.ContainsFunc(equivalents, hasActualOutcome):
+		p.tested.t.Logf("MariaDB contradicts itself on: %v", plain)
 	default:
 		p.record(form, p.seed, plain, description)
 	}

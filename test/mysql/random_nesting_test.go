@@ -52,7 +52,9 @@ func listQualified(references ...[]string) []string {
 }
 
 func (g *generator) pickReference(references []string, kind valueKind) string {
-	references = slices.DeleteFunc(slices.Clone(references), func(name string) bool { return strings.HasSuffix(name, "s") != (kind == kindText) })
+	references = slices.DeleteFunc(slices.Clone(references), func(name string) bool {
+		return strings.HasSuffix(removeBarriers(name), "s") != (kind == kindText)
+	})
 	if len(references) == 0 {
 		return g.pickNestedLiteral(kind)
 	}
@@ -105,13 +107,17 @@ func (g *generator) generateNestedAggregate(scope nestedScope, kind valueKind, a
 	if allowsDistinct && g.drawOneIn(6) {
 		argument = "DISTINCT " + argument
 	}
-	return g.pickText("COUNT(*)", "COUNT("+argument+")", "SUM("+argument+")", "SUM("+argument+")", "MIN("+argument+")", "MAX("+argument+")")
+	call := g.pickText("COUNT(*)", "COUNT("+argument+")", "SUM("+argument+")", "SUM("+argument+")", "MIN("+argument+")", "MAX("+argument+")")
+	if strings.HasPrefix(call, "SUM(DISTINCT") { // without rows, MariaDB can return that of the previous execution
+		return "«IF(COUNT(*), »" + call + "«, NULL)»"
+	}
+	return call
 }
 
 func (g *generator) generateNestedWindow(scope nestedScope, kind valueKind) string {
 	// In a window, MySQL takes an unqualified name for a column, and MariaDB for an alias.
 	scope.allowsWindow, scope.own, scope.outer = false, listQualified(scope.own), nil
-	partition, order := g.pickText("«PARTITION BY ''»", "PARTITION BY "+pickElement(g, scope.own)), " ORDER BY "+pickElement(g, scope.own)+g.pickText("", " DESC")
+	partition, order := g.pickText(fmt.Sprintf("«PARTITION BY %s <=> %[1]s»", scope.own[0]), "PARTITION BY "+pickElement(g, scope.own)), " ORDER BY "+pickElement(g, scope.own)+g.pickText("", " DESC")
 	calls := []string{g.generateNestedAggregate(scope, kind, false) + " OVER (" + partition + g.pickText("", order) + ")"}
 	if kind == kindNumber {
 		calls = append(calls, g.pickText("RANK()", "DENSE_RANK()")+" OVER ("+partition+order+")")
@@ -134,7 +140,7 @@ func (g *generator) generateNestedCondition(scope nestedScope) string {
 	case choice < 2 && scope.depth > 0:
 		return g.pickNegation() + "EXISTS (" + g.generateNestedQuery(scope, shapeAny, kind) + ")"
 	case choice == 2 && scope.depth > 0:
-		return fmt.Sprintf("«COALESCE(»%s«)» %sIN (%s)", operand, g.pickNegation(), g.generateNestedQuery(scope, shapeUnlimited, kind))
+		return fmt.Sprintf("«COALESCE(»%s«)» %sIN (‹SELECT * FROM (›%s‹) listed›)", operand, g.pickNegation(), g.generateNestedQuery(scope, shapeUnlimited, kind))
 	case choice == 3 && scope.depth > 0: // MariaDB can give false for NULL
 		return fmt.Sprintf("(«COALESCE(»%s«)» %s %s (%s)) IS TRUE", operand, operator, g.pickText("ANY", "ALL"), g.generateNestedSelect(scope, shapeUnlimited, kind))
 	case choice == 4:
@@ -218,7 +224,10 @@ func (g *generator) generateNestedSelect(enclosing nestedScope, shape queryShape
 			if g.drawOneIn(2) {
 				tested.own = nil
 			} else {
-				tested.depth = 0
+				tested.depth, tested.own = 0, nil
+				for _, key := range scope.own {
+					tested.own = append(tested.own, "«MIN(»"+key+"«)»")
+				}
 			}
 			clauses += " HAVING «IF(»" + g.generateNestedCondition(tested) + "«, 1, 0)»"
 		}
