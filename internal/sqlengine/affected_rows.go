@@ -12,7 +12,7 @@ import (
 // This file corrects the row count and the insert ID that a write reports.
 
 // executeInsert sets the insert ID as MySQL does. go-mysql-server misses the values that REPLACE and
-// INSERT ... SELECT generate, takes those of triggers, and repeats an earlier statement's.
+// INSERT ... SELECT generate, and repeats an earlier statement's.
 func (s *Session) executeInsert(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
 	lastInsertID := &ctx.GetLastQueryInfo().LastInsertId
 	previousID := lastInsertID.Load()
@@ -29,8 +29,6 @@ func (s *Session) executeInsert(ctx *sql.Context, statement parsedStatement) (re
 	if ids.FirstGenerated != 0 {
 		reportedID = ids.FirstGenerated
 		lastInsertID.Store(int64(reportedID))
-	} else if ids.IsGeneratedByTrigger {
-		lastInsertID.Store(previousID)
 	} else if assigned := lastInsertID.Load(); assigned != previousID { // by LAST_INSERT_ID(expression)
 		reportedID = uint64(assigned)
 	}

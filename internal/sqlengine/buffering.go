@@ -8,28 +8,22 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
-)
 
-func skipTriggers(node sql.Node) sql.Node {
-	for {
-		trigger, ok := node.(*plan.TriggerExecutor)
-		if !ok {
-			return node
-		}
-		node = trigger.Left()
-	}
-}
+	"meshdb/internal/sqlengine/operator"
+)
 
 // bufferIfRereading has the input of a write read completely before the first row is written, if it can
 // start a scan later than that. Such a scan would see the statement's own writes: a join would update a
 // row once for each match.
 func (s *Session) bufferIfRereading(ctx *sql.Context, input sql.Node) {
+	isRereading := s.transaction.Statement.FireTriggers != nil && s.transaction.Statement.InsertedTable != "" // a trigger can write the source
 	transform.InspectWithOpaque(ctx, input, func(ctx *sql.Context, node sql.Node) bool {
-		if len(node.Children()) > 1 || hasSubquery(ctx, node) {
-			s.bufferedInput = input
-		}
-		return true
+		isRereading = isRereading || len(node.Children()) > 1 || hasSubquery(ctx, node)
+		return !isRereading
 	})
+	if isRereading {
+		s.wrapRowsOf(input, func(rows sql.RowIter) sql.RowIter { return &bufferedRows{RowIter: operator.RetainRows(rows)} })
+	}
 }
 
 func hasSubquery(ctx *sql.Context, node sql.Node) bool {

@@ -7,8 +7,8 @@ import (
 	"testing"
 )
 
-// conformanceSkips lists, by reason, the names of the scripts and the queries whose expectation does not
-// apply to meshdb.
+// conformanceSkips lists, by reason, the names of the scripts, the queries and the expected errors that do not apply to
+// meshdb.
 var conformanceSkips = map[string][]string{
 	"it expects go-mysql-server's own account, version or process list": {
 		"SELECT CURRENT_user",
@@ -122,6 +122,10 @@ var conformanceSkips = map[string][]string{
 	"NAME_CONST takes no DATE literal": {
 		"select name_const('abc', date '2001-02-03')",
 		"select name_const(date '2000-01-02', 123)",
+	},
+	"it expects an error for a feature that meshdb has": {
+		"warnings not yet implemented",
+		"delete from with explicit target tables does not support triggers; retry with single table deletes",
 	},
 	"a plan names its aggregates by number": {
 		"explain plan select count(*) from mytable",

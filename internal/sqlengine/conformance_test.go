@@ -153,7 +153,7 @@ func runConformanceScript(t *testing.T, data setupData, script queries.ScriptTes
 		}
 		// MySQL shows the index that it adds for a foreign key; meshdb hides it.
 		assertion.SkipResultsCheck = assertion.SkipResultsCheck || foreignKeyPattern.MatchString(fmt.Sprint(assertion.Expected))
-		if !assertion.Skip && assertion.Dialect != "postgres" && findSkipReason(assertion.Query) == "" {
+		if !assertion.Skip && assertion.Dialect != "postgres" && findSkipReason(assertion.Query)+findSkipReason(assertion.ExpectedErrStr) == "" {
 			sessions[client].checkAssertion(t, assertion)
 		}
 	}

@@ -102,7 +102,6 @@ func New(options Options) (*Engine, error) {
 	ctx := sql.NewEmptyContext()
 	analyzer.Catalog.RegisterFunction(ctx,
 		append(function.GetLockingFuncs(ctx, e.executor.LS), sql.FunctionN{Name: "version", Fn: function.NewVersion("")})...)
-	analyzer.Runner, analyzer.ExecBuilder.Runner = nestedRunner{}, nestedRunner{}
 	analyzer.ExecBuilder.PriorityBuilder = nodeInterceptor{}
 	e.accounts = newAccounts(options.Accounts, analyzer.Catalog.MySQLDb, options.RootPassword)
 	return e, e.accounts.refresh()

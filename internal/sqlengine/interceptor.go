@@ -18,16 +18,28 @@ import (
 // triggers, procedures and prepared statements.
 type nodeInterceptor struct{}
 
+// rowWrapper replaces the rows of one plan node.
+type rowWrapper struct {
+	node sql.Node
+	wrap func(sql.RowIter) sql.RowIter
+}
+
+// wrapRowsOf has wrap applied when node is next built. The first wrapper of a node is the outermost.
+func (s *Session) wrapRowsOf(node sql.Node, wrap func(sql.RowIter) sql.RowIter) {
+	s.rowWrappers = append(s.rowWrappers, rowWrapper{node, wrap})
+}
+
 // Build returns a nil iterator and no error to leave node to go-mysql-server.
 func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
 	if err := ctx.Err(); err != nil { // a join or recursion over rows in memory reaches no scan, which would check
 		return nil, err
 	}
 	s := getSession(ctx)
-	if node == s.bufferedInput {
-		s.bufferedInput = nil
+	if index := slices.IndexFunc(s.rowWrappers, func(pending rowWrapper) bool { return pending.node == node }); index >= 0 {
+		wrap := s.rowWrappers[index].wrap
+		s.rowWrappers = slices.Delete(s.rowWrappers, index, index+1)
 		rows, err := s.engine.executor.Analyzer.ExecBuilder.Build(ctx, node, row)
-		return &bufferedRows{RowIter: operator.RetainRows(rows)}, err
+		return wrap(rows), err
 	}
 	if rows, err := operator.Build(ctx, s.engine.executor.Analyzer.ExecBuilder, node, row); rows != nil || err != nil {
 		return rows, err
@@ -48,18 +60,23 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 			return nil, errAccountStatementInProgram
 		}
 	case *plan.Call:
-		return nil, validateGeometryArguments(ctx, node, row)
+		return s.buildCall(ctx, node)
+	case *plan.CreateTrigger:
+		return nil, s.checkRoutine(ctx, node.CreateTriggerString)
+	case *plan.CreateProcedure:
+		return nil, s.checkRoutine(ctx, node.StoredProcDetails.CreateStatement)
 	case *plan.Set:
 		return nil, checkVariableScopes(ctx, node)
 	case *plan.InsertInto:
+		err := cmp.Or(refuseGrantTables(node.Destination), s.enableInsertTriggers(ctx, node))
 		// The projection generates AUTO_INCREMENT values, which must alternate with the inserts.
-		if projection, ok := skipTriggers(node.Source).(*plan.Project); ok {
+		if projection, ok := node.Source.(*plan.Project); ok {
 			s.bufferIfRereading(ctx, projection.Child)
 		}
-		return nil, refuseGrantTables(node.Destination)
+		return nil, err
 	case *plan.DeleteFrom:
-		s.bufferIfRereading(ctx, skipTriggers(node.Child))
-		return nil, cmp.Or(refuseGrantTables(node.GetDeleteTargets()...), checkSafeUpdate(ctx, node))
+		s.bufferIfRereading(ctx, node.Child)
+		return nil, cmp.Or(refuseGrantTables(node.GetDeleteTargets()...), checkSafeUpdate(ctx, node), s.enableDeleteTriggers(ctx, node))
 	case *plan.Truncate:
 		return nil, refuseGrantTables(node.Child)
 	case *plan.Update:
@@ -92,17 +109,40 @@ func refuseGrantTables(targets ...sql.Node) error {
 }
 
 func (s *Session) buildUpdate(ctx *sql.Context, update *plan.Update, row sql.Row) (sql.RowIter, error) {
-	source, targets := skipTriggers(update.Child), []sql.Node{update.Child}
+	source, targets := update.Child, map[string]sql.Node{"": update.Child}
 	if join, ok := source.(*plan.UpdateJoin); ok {
-		source, targets = skipTriggers(join.Child), slices.Collect(maps.Values(join.UpdateTargets))
+		source, targets = join.Child, join.UpdateTargets
 	}
-	if err := cmp.Or(refuseGrantTables(targets...), checkSafeUpdate(ctx, update)); err != nil {
+	if err := cmp.Or(refuseGrantTables(slices.Collect(maps.Values(targets))...), checkSafeUpdate(ctx, update)); err != nil {
 		return nil, err
 	}
-	exact, isChanged, err := backend.CompareUpdatedColumnsExactly(ctx, update)
-	if err != nil || !isChanged {
-		s.bufferIfRereading(ctx, source)
+	if exact, isChanged, err := backend.CompareUpdatedColumnsExactly(ctx, update); err != nil {
 		return nil, err
+	} else if isChanged {
+		return s.engine.executor.Analyzer.ExecBuilder.Build(ctx, exact, row)
 	}
-	return s.engine.executor.Analyzer.ExecBuilder.Build(ctx, exact, row)
+	err := s.enableUpdateTriggers(ctx, source.(*plan.UpdateSource), targets)
+	if update.Child != source {
+		s.visitRowsOf(source, newUnmatchedRowGuard(source.Children()[0].Schema(ctx)))
+	}
+	s.bufferIfRereading(ctx, source)
+	return nil, err
+}
+
+// newUnmatchedRowGuard returns the visitor that undoes the assignments to the NULLs of an outer join, which has columns.
+// go-mysql-server would count them as a changed row.
+func newUnmatchedRowGuard(columns sql.Schema) func(*sql.Context, sql.Row) error {
+	isMatched := map[string]bool{}
+	return func(_ *sql.Context, row sql.Row) error {
+		clear(isMatched)
+		for index, column := range columns {
+			isMatched[column.Source] = isMatched[column.Source] || row[index] != nil
+		}
+		for index, column := range columns {
+			if !isMatched[column.Source] {
+				row[len(columns)+index] = nil
+			}
+		}
+		return nil
+	}
 }

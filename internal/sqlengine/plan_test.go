@@ -140,9 +140,10 @@ func TestTriggerLooksRowsUpByIndex(t *testing.T) {
 	session.requireRows("INSERT INTO payments VALUES (1, 3), (2, 3), (3, NULL); SELECT n FROM t", "110", "120", "132")
 
 	// A scan would evaluate the first condition for each of the three rows.
-	session.execute(`CREATE TABLE probes (t_id INT); SET @dummy = LAST_INSERT_ID(0);
-		CREATE TRIGGER probing AFTER INSERT ON probes FOR EACH ROW DELETE FROM t WHERE LAST_INSERT_ID(LAST_INSERT_ID() + 1) = 0 AND id = NEW.t_id`)
-	session.requireRows("INSERT INTO probes VALUES (2); SELECT LAST_INSERT_ID()", "1")
+	session.execute(`CREATE TABLE probes (t_id INT); SET @count = LAST_INSERT_ID(0);
+		CREATE TRIGGER probing AFTER INSERT ON probes FOR EACH ROW DELETE FROM t WHERE LAST_INSERT_ID(LAST_INSERT_ID() + SIGN(n)) = 0 AND id = NEW.t_id;
+		CREATE TRIGGER counting AFTER INSERT ON probes FOR EACH ROW SET @count = @count + LAST_INSERT_ID()`)
+	session.requireRows("INSERT INTO probes VALUES (2), (3); SELECT @count, LAST_INSERT_ID()", "2 0")
 }
 
 // TestGroupByWithSubqueryDoesNotRace needs the race detector.

@@ -1,41 +1,58 @@
 package sqlengine
 
 import (
+	"errors"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/sqlengine/backend"
-	"meshdb/internal/typing"
+	"meshdb/internal/sqlengine/planner"
+	"meshdb/internal/sqlengine/routine"
+	"meshdb/internal/store"
 )
 
-// runCall runs a procedure, whose statements come back through nestedRunner.
+// This file runs the statements of triggers and stored procedures.
+
+// checkRoutine refuses the body of a CREATE TRIGGER or CREATE PROCEDURE, which go-mysql-server does not see.
+func (s *Session) checkRoutine(ctx *sql.Context, text string) error {
+	program, err := routine.Compile(ctx, text, sql.LoadSqlMode(ctx))
+	if err != nil || program.Definition.TriggerSpec == nil {
+		return err
+	}
+	return s.checkTrigger(ctx, program)
+}
+
+// runCall runs a procedure, whose statements come back through routineRunner.
 func (s *Session) runCall(ctx *sql.Context, statement parsedStatement, call *sqlparser.Call) (resultSet, error) {
 	s.calledDatabase = call.ProcName.Qualifier.String()
 	s.transaction.Statement = backend.Statement{}
 	return s.collectResult(ctx, statement)
 }
 
-// validateGeometryArguments precedes go-mysql-server's conversion of the arguments of call to their parameters' types.
-func validateGeometryArguments(ctx *sql.Context, call *plan.Call, row sql.Row) error {
-	for index, parameter := range call.Procedure.Params {
-		if !types.IsGeometry(parameter.Type) {
-			continue
-		}
-		validated := typing.ValidateGeometry(call.Params[index], parameter.Type)
-		if parameter.Direction != plan.ProcedureParamDirection_In { // the argument is a variable, and must stay one
-			if _, err := validated.Eval(ctx, row); sql.ErrInvalidGISData.Is(err) {
-				return err
-			}
-		} else if !types.IsGeometry(call.Params[index].Type(ctx)) {
-			call.Params[index] = validated
-		}
+// buildCall runs a stored procedure, and returns nil for a built-in one.
+func (s *Session) buildCall(ctx *sql.Context, call *plan.Call) (sql.RowIter, error) {
+	if call.Procedure.ExternalProc != nil {
+		return nil, nil
 	}
-	return nil
+	stored, _, err := call.Database().(sql.StoredProcedureDatabase).GetStoredProcedure(ctx, call.Name)
+	if err != nil {
+		return nil, err
+	}
+	program, err := routine.Compile(ctx, stored.CreateStatement, sql.NewSqlModeFromString(stored.SqlMode))
+	if err != nil {
+		return nil, err
+	}
+	result, err := program.CallProcedure(ctx, call.Database().Name(), call.Params, routineRunner{s, program})
+	if err != nil {
+		return nil, err
+	}
+	call.SetSchema(result.Columns)
+	return sql.RowsToRowIter(result.Rows...), nil
 }
 
 // maxCallDepth is the greatest max_sp_recursion_depth of MySQL.
@@ -43,56 +60,111 @@ const maxCallDepth = 255
 
 const errorRecursionLimit = 1456
 
-// cancelledCall is the panic that ends a cancelled procedure, whose handlers could swallow any error.
-type cancelledCall struct{}
-
-// recoverFromCancelledCall is deferred by a function that can run a procedure.
-func recoverFromCancelledCall(ctx *sql.Context, err *error) {
-	if cause := recover(); cause == (cancelledCall{}) {
-		*err = ctx.Err()
-	} else if cause != nil {
-		panic(cause)
-	}
+// routineRunner is the routine.Runner of program.
+type routineRunner struct {
+	session *Session
+	program *routine.Program
 }
 
-// nestedRunner runs the statements of stored procedures.
-type nestedRunner struct{}
+// GetCondition hides from handlers the errors for which the triggering statement runs again.
+func (r routineRunner) GetCondition(err error) *mysql.SQLError {
+	cause := sql.UnwrapError(err)
+	if _, needsLock := errors.AsType[*backend.LockRequiredError](cause); r.session.isInStatement && (needsLock || errors.Is(cause, store.ErrSerialization)) {
+		return nil
+	}
+	condition, _ := errors.AsType[*mysql.SQLError](convertError(err))
+	return condition
+}
 
-func (nestedRunner) QueryWithBindings(
-	ctx *sql.Context, text string, tree sqlparser.Statement, bindings map[string]sqlparser.Expr, _ *sql.QueryFlags,
-) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
-	s, statement := getSession(ctx), parsedStatement{text: text, tree: tree, bindings: bindings}
-	if ctx.Err() != nil {
-		panic(cancelledCall{})
-	} else if s.transaction.ProcedureDepth >= maxCallDepth {
-		return nil, nil, nil, mysql.NewSQLError(errorRecursionLimit, "", "the call exceeds the limit of %d nested procedures", maxCallDepth)
+func (r routineRunner) RunStatement(ctx *sql.Context, tree sqlparser.Statement) (_ routine.Result, err error) {
+	s := r.session
+	if s.transaction.ProcedureDepth >= maxCallDepth {
+		return routine.Result{}, mysql.NewSQLError(errorRecursionLimit, "", "the call exceeds the limit of %d nested procedures", maxCallDepth)
 	}
 	s.transaction.ProcedureDepth++
 	defer func() { s.transaction.ProcedureDepth-- }()
+	var result resultSet
 	if s.isInStatement {
-		result, err := s.runInTrigger(ctx, statement)
-		return result.columns, result.rows, nil, err
+		result, err = r.runInTrigger(ctx, tree)
+	} else {
+		defer s.releaseUnusedSnapshots()
+		ctx = s.newContext(ctx.Context, "") // NOW() advances between the statements of a procedure
+		result, err = s.runStatement(ctx, parsedStatement{tree: tree})
 	}
-	defer s.releaseUnusedSnapshots()
-	result, err := s.runStatement(ctx, statement)
-	if err == nil {
-		result, err = result.materialize(ctx) // a cursor outlives its statement's snapshot
+	if err != nil {
+		return routine.Result{}, err
 	}
-	return result.columns, result.rows, nil, err
+	rows, err := result.readRows(ctx)
+	return routine.Result{Columns: result.columns, Rows: rows}, err
 }
 
-// runInTrigger runs a statement of a procedure that a trigger called, as part of the triggering statement.
-func (s *Session) runInTrigger(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
-	switch statement.tree.(type) {
-	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Set, *sqlparser.Call:
-		savepoint := s.transaction.CreateSavepoint()
-		result, err := s.collectResult(ctx, statement)
-		if err != nil {
-			s.transaction.RollbackTo(savepoint)
-		}
-		return result, err
-	default:
-		keyword, _, _ := strings.Cut(sqlparser.String(statement.tree), " ")
-		return resultSet{}, backend.NewUnsupportedError(strings.ToUpper(keyword)+" inside a trigger", "run it as a statement of its own")
+// runInTrigger runs a statement of a trigger, or of a procedure that it called, as part of the triggering statement.
+func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) (result resultSet, err error) {
+	s, enclosing := r.session, r.session.transaction.Statement
+	nested := backend.Statement{
+		MergesSyncedWrites: enclosing.MergesSyncedWrites, IsReadOnly: enclosing.IsReadOnly, Lock: enclosing.Lock, LockedBranch: enclosing.LockedBranch,
 	}
+	execute := s.collectResult
+	switch tree := tree.(type) {
+	case sqlparser.SelectStatement, *sqlparser.Set:
+		nested.IsQuery = true
+	case *sqlparser.Insert:
+		nested.InsertedTable, execute = tree.Table.Name.String(), s.executeInsert
+	case *sqlparser.Update, *sqlparser.Delete, *sqlparser.Call:
+	default:
+		keyword, _, _ := strings.Cut(sqlparser.String(tree), " ")
+		return result, backend.NewUnsupportedError(strings.ToUpper(keyword)+" inside a trigger", "run it as a statement of its own")
+	}
+	s.transaction.Statement = nested
+	defer func() { s.transaction.Statement = enclosing }()
+	statement := parsedStatement{tree: tree}
+	if r.program.Definition.TriggerSpec != nil {
+		if statement.plan, err = r.findTriggerPlan(ctx, tree); err != nil {
+			return result, err
+		}
+	}
+	if !r.program.HasHandlers { // the triggering statement fails as a whole
+		return execute(ctx, statement)
+	}
+	savepoint := s.transaction.CreateSavepoint()
+	if result, err = execute(ctx, statement); err != nil {
+		s.transaction.RollbackTo(savepoint)
+	}
+	return result, err
+}
+
+// triggerPlan is the plan of a statement of a trigger. root is nil if the statement must be planned for each row.
+type triggerPlan struct {
+	root  sql.Node
+	flags *sql.QueryFlags
+}
+
+// findTriggerPlan plans tree for the current values of the variables. From the second row of the triggering statement,
+// it returns one plan for all values if there is one.
+func (r routineRunner) findTriggerPlan(ctx *sql.Context, tree sqlparser.Statement) (*triggerPlan, error) {
+	plans := r.session.triggers.plans
+	shared, hasRun := plans[tree]
+	if hasRun && shared == nil {
+		r.program.BindsReferences = true
+		planned, err := r.planTriggerStatement(ctx, tree)
+		r.program.BindsReferences = false
+		if shared = new(triggerPlan); err == nil && planner.IsRepeatable(ctx, planned.root) {
+			shared = planned
+		}
+	}
+	if plans[tree] = shared; shared != nil && shared.root != nil {
+		return shared, nil
+	}
+	return r.planTriggerStatement(ctx, tree)
+}
+
+func (r routineRunner) planTriggerStatement(ctx *sql.Context, tree sqlparser.Statement) (*triggerPlan, error) {
+	analyzer := r.session.engine.executor.Analyzer
+	builder := planbuilder.New(ctx, analyzer.Catalog, nil)
+	builder.DisableAuth() // see checkTrigger
+	root, flags, err := builder.BindOnly(tree, "", nil)
+	if err == nil {
+		root, err = analyzer.Analyze(ctx, root, nil, flags)
+	}
+	return &triggerPlan{root, flags}, err
 }

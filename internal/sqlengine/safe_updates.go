@@ -38,7 +38,7 @@ func checkSafeUpdate(ctx *sql.Context, write sql.Node) error {
 
 // findScannedTarget returns the name of a table that node reads whole, if that is in targetNames or is assigned to.
 func findScannedTarget(ctx *sql.Context, node sql.Node, targetNames []string) string {
-	switch node := skipTriggers(node).(type) {
+	switch node := node.(type) {
 	case *plan.Limit, *plan.TopN, *plan.SubqueryAlias:
 		return ""
 	case plan.TableIdNode:
@@ -54,7 +54,7 @@ func findScannedTarget(ctx *sql.Context, node sql.Node, targetNames []string) st
 			}
 		}
 	}
-	for _, child := range skipTriggers(node).Children() {
+	for _, child := range node.Children() {
 		if name := findScannedTarget(ctx, child, targetNames); name != "" {
 			return name
 		}

@@ -37,9 +37,10 @@ type Session struct {
 	isInStatement bool
 	// calledDatabase is the database that the running CALL names.
 	calledDatabase string
-	// bufferedInput is the plan node that nodeInterceptor must read to its end when it is built.
-	bufferedInput sql.Node
-	memory        operator.MemoryBudget
+	// rowWrappers holds what nodeInterceptor must put around the rows of the nodes that are about to be built.
+	rowWrappers []rowWrapper
+	triggers    triggerState
+	memory      operator.MemoryBudget
 
 	activity activity
 }
@@ -90,6 +91,7 @@ func (e *Engine) registerSession(disconnect func()) (*Session, error) {
 	e.lastSessionID++
 	session := &Session{engine: e, id: e.lastSessionID, disconnect: disconnect, transaction: e.provider.NewTransaction()}
 	session.memory.Pool = &e.memory
+	session.triggers = triggerState{byDatabase: map[string]*databaseTriggers{}, plans: map[sqlparser.Statement]*triggerPlan{}}
 	e.sessions[session.id] = session
 	e.openSessions.Add(1)
 	return session, nil

@@ -24,6 +24,8 @@ type parsedStatement struct {
 	// reusable finds a cached plan. If isParameterized, tree is its template, and only text has the literals.
 	reusable        plancache.Statement
 	isParameterized bool
+	// plan is set for a statement of a trigger.
+	plan *triggerPlan
 }
 
 // getExecutedTree returns the statement's tree or, for EXECUTE, that of the prepared statement.
@@ -101,7 +103,10 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 
 // startExecution hands a statement to go-mysql-server.
 func (s *Session) startExecution(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
-	if root, flags := s.state.plans.FindPlan(ctx, statement.reusable, s.engine.accounts.loadCount.Load()); root != nil {
+	s.rowWrappers = nil // a statement that failed can leave some
+	if statement.plan != nil {
+		return s.startCachedPlan(ctx, statement.plan.root, statement.plan.flags)
+	} else if root, flags := s.state.plans.FindPlan(ctx, statement.reusable, s.engine.accounts.loadCount.Load()); root != nil {
 		return s.startCachedPlan(ctx, root, flags)
 	}
 	statement, err := s.restoreLiterals(ctx, statement)
@@ -120,18 +125,17 @@ func (s *Session) startExecution(ctx *sql.Context, statement parsedStatement) (r
 }
 
 // collectResult runs a statement to its end.
-func (s *Session) collectResult(ctx *sql.Context, statement parsedStatement) (_ resultSet, err error) {
-	defer recoverFromCancelledCall(ctx, &err)
+func (s *Session) collectResult(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
 	result, err := s.startExecution(ctx, statement)
 	if err != nil {
 		return result, err
 	}
-	return result.materialize(ctx)
+	rows, err := result.readRows(ctx)
+	return resultSet{result.columns, sql.RowsToRowIter(rows...)}, err
 }
 
-func (r resultSet) materialize(ctx *sql.Context) (resultSet, error) {
-	rows, err := sql.RowIterToRows(ctx, operator.RetainRows(r.rows))
-	return resultSet{r.columns, sql.RowsToRowIter(rows...)}, err
+func (r resultSet) readRows(ctx *sql.Context) ([]sql.Row, error) {
+	return sql.RowIterToRows(ctx, operator.RetainRows(r.rows))
 }
 
 func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sqlparser.Statement) (resultSet, error) {
@@ -187,6 +191,7 @@ func (s *Session) runWrite(ctx *sql.Context, properties backend.Statement, execu
 
 func (s *Session) runAttempt(ctx *sql.Context, properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
 	s.transaction.Statement, s.isInStatement = properties, true
+	defer clear(s.triggers.plans)
 	result, err := execute()
 	s.isInStatement = false
 	if err == nil {

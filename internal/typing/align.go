@@ -92,7 +92,7 @@ func AlignSortKey(ctx *sql.Context, key sql.Expression) sql.Expression {
 func IsStateless(candidate sql.Expression) bool {
 	switch candidate.(type) {
 	case *Conversion, *OpaqueCondition, *comparedTime, *assignedDate, *unroundedValue, *protectedLiteral, *arithmetic, *cast, *choice, *dateShift,
-		*correctedCall:
+		*correctedCall, *Variable, *expression.ProcedureParam: // the last is the child of a Variable
 		return true
 	default:
 		return false

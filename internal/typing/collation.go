@@ -58,6 +58,11 @@ func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared sql.C
 		return declared, explicitCoercibility
 	case *expression.Literal:
 		return declared, literalCoercibility
+	case *Variable:
+		if declared == sql.Collation_Default { // like its constant
+			return declared, literalCoercibility
+		}
+		return declared, columnCoercibility
 	case *expression.Convert, *cast:
 		return ctx.GetCollation(), columnCoercibility
 	case *Conversion:

@@ -86,7 +86,7 @@ func resolveColumnTypes(definition *sqlparser.DDL) {
 func wrapAssignedValues(selected sqlparser.SelectExprs) {
 	for _, listed := range selected {
 		if aliased, ok := listed.(*sqlparser.AliasedExpr); ok {
-			aliased.Expr = newCallSyntax("coalesce", aliased.Expr)
+			aliased.Expr = NewCallSyntax("coalesce", aliased.Expr)
 		}
 	}
 }
@@ -136,9 +136,7 @@ func (p *protectedLiteral) WithChildren(_ *sql.Context, children ...sql.Expressi
 
 // injectWrapper returns syntax with the text of operand, whose plan is the result of wrap.
 func injectWrapper(operand sqlparser.Expr, wrap func(sql.Expression) sql.Expression) sqlparser.Expr {
-	return sqlparser.InjectedExpr{
-		Auth: sqlparser.AuthInformation{AuthType: sqlparser.AuthType_IGNORE}, Expression: injectedWrapper{operand, wrap}, Children: sqlparser.Exprs{operand},
-	}
+	return InjectSyntax(injectedWrapper{operand, wrap}, operand)
 }
 
 type injectedWrapper struct {
@@ -150,9 +148,4 @@ func (w injectedWrapper) String() string { return sqlparser.String(w.operand) }
 
 func (w injectedWrapper) WithResolvedChildren(_ context.Context, children []any) (any, error) {
 	return w.wrap(children[0].(sql.Expression)), nil
-}
-
-// HideSyntax returns syntax with the meaning of operand, which the interpreter of procedures does not visit.
-func HideSyntax(operand sqlparser.Expr) sqlparser.Expr {
-	return injectWrapper(operand, func(built sql.Expression) sql.Expression { return built })
 }

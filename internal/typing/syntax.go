@@ -99,16 +99,19 @@ func (b *builder) String() string { return b.name }
 
 func (b *builder) WithResolvedChildren(context.Context, []any) (any, error) { return b, nil }
 
-// InjectCall returns syntax whose plan is the result of build. It is a function call, so that the interpreter of
-// procedures finds the variables in operands.
-func InjectCall(name string, build BuildFunc, operands ...sqlparser.Expr) sqlparser.Expr {
-	injected := sqlparser.InjectedExpr{
-		Auth: sqlparser.AuthInformation{AuthType: sqlparser.AuthType_IGNORE}, Expression: &builder{name: name, build: build},
-	}
-	return newCallSyntax(injectedFunction.Name, append([]sqlparser.Expr{injected}, operands...)...)
+// InjectSyntax returns syntax whose plan injected makes of those of children.
+func InjectSyntax(injected sqlparser.Injectable, children ...sqlparser.Expr) sqlparser.Expr {
+	return sqlparser.InjectedExpr{Auth: sqlparser.AuthInformation{AuthType: sqlparser.AuthType_IGNORE}, Expression: injected, Children: children}
 }
 
-func newCallSyntax(name string, arguments ...sqlparser.Expr) sqlparser.Expr {
+// InjectCall returns the syntax of a function call whose plan is the result of build.
+func InjectCall(name string, build BuildFunc, operands ...sqlparser.Expr) sqlparser.Expr {
+	injected := InjectSyntax(&builder{name: name, build: build})
+	return NewCallSyntax(injectedFunction.Name, append([]sqlparser.Expr{injected}, operands...)...)
+}
+
+// NewCallSyntax returns the syntax of a call of the function name.
+func NewCallSyntax(name string, arguments ...sqlparser.Expr) sqlparser.Expr {
 	call := &sqlparser.FuncExpr{Name: sqlparser.NewColIdent(name)}
 	for _, argument := range arguments {
 		call.Exprs = append(call.Exprs, &sqlparser.AliasedExpr{Expr: argument})

@@ -55,12 +55,16 @@ func TestKnownQueriesMatchMariaDB(t *testing.T) {
 	}, false)
 }
 
-func TestReportsMatchMariaDB(t *testing.T) {
-	f := newFixture(t)
-	script, err := os.ReadFile("testdata/reports.sql")
-	require.NoError(t, err)
-	statements := strings.Split(strings.TrimSuffix(string(script), ";\n"), ";\n")
-	requireSameOutcomes(f.connect(f.startMariaDB(), "main"), f.connect(f.clinic, "main"), statements, false)
+func TestScriptsMatchMariaDB(t *testing.T) {
+	for _, name := range []string{"reports", "routines"} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			script, err := os.ReadFile("testdata/" + name + ".sql")
+			require.NoError(t, err)
+			statements := strings.Split(strings.TrimSuffix(strings.ReplaceAll(string(script), "\n  ", " "), ";\n"), ";\n") // an indented line continues one
+			requireSameOutcomes(f.connect(f.startMariaDB(), "main"), f.connect(f.clinic, "main"), statements, false)
+		})
+	}
 }
 
 func TestPreparedStatementsHaveTheWholeGrammar(t *testing.T) {

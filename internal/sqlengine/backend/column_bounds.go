@@ -2,7 +2,6 @@ package backend
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -77,7 +76,7 @@ func (t *table) findKeys(ctx *sql.Context, condition sql.Expression) (position i
 
 func (t *table) convertKeys(ctx *sql.Context, column sql.Expression, constants ...sql.Expression) (position int, keys []any) {
 	field, isField := column.(*expression.GetField)
-	if !isField || IsTriggerField(field) {
+	if !isField {
 		return 0, nil
 	}
 	if position = t.columns.IndexOfColName(field.Name()); position < 0 {
@@ -98,11 +97,6 @@ func (t *table) convertKeys(ctx *sql.Context, column sql.Expression, constants .
 		}
 	}
 	return position, keys
-}
-
-// IsTriggerField reports whether field is a column of a trigger's NEW or OLD row.
-func IsTriggerField(field *expression.GetField) bool {
-	return strings.EqualFold(field.Table(), "new") || strings.EqualFold(field.Table(), "old")
 }
 
 // maxCombinedRangeCount bounds the product of several columns' lists. One list can be longer.

@@ -74,8 +74,9 @@ func TraceValues(ctx *sql.Context, node sql.Node) {
 	switch node := node.(type) {
 	case *plan.Into, *plan.Set:
 		getTransaction(ctx).Statement.assignsVariables = true
-	case *plan.Update:
-		tracer.traceUpdate(node.Child)
+	case *plan.UpdateSource:
+		tracer.root = node.Child
+		tracer.traceAssignments(node.UpdateExprs.ExplicitUpdateExprs())
 	case *plan.InsertInto:
 		tracer.traceInsert(node)
 	}
@@ -84,30 +85,12 @@ func TraceValues(ctx *sql.Context, node sql.Node) {
 type assignmentTracer struct {
 	ctx  *sql.Context
 	root sql.Node
-	// isInProcedure is true in a stored procedure, whose variables have become constants in the plan.
+	// isInProcedure is true in a trigger or stored procedure, whose variables can be constants in the plan.
 	isInProcedure bool
 }
 
 func (t assignmentTracer) addColumn(table *schema.Table, column *schema.Column) {
 	getTransaction(t.ctx).Statement.computedColumns.add(table, column)
-}
-
-// traceUpdate traces node, a descendant of a plan.Update, and returns the statement's own assignments.
-func (t assignmentTracer) traceUpdate(node sql.Node) (assignments []sql.Expression) {
-	switch node := node.(type) {
-	case *plan.UpdateSource:
-		assignments = node.UpdateExprs.ExplicitUpdateExprs()
-		t.root = node.Child
-		t.traceAssignments(assignments)
-	case *plan.TriggerExecutor:
-		assignments = t.traceUpdate(node.Left())
-		t.traceTrigger(node, assignments)
-	default:
-		if children := node.Children(); len(children) == 1 {
-			return t.traceUpdate(children[0])
-		}
-	}
-	return assignments
 }
 
 // traceInsert also marks the row that an upsert inserts: two nodes that each count a first visit have counted two.
@@ -148,7 +131,7 @@ func (t assignmentTracer) traceAssignments(assignments []sql.Expression) {
 func (t assignmentTracer) hasInput(operand sql.Expression) bool {
 	return t.containsExpression(operand, func(inspected sql.Expression) bool {
 		switch inspected.(type) {
-		case *expression.GetField, *plan.Subquery, *expression.UserVar, *expression.ProcedureParam:
+		case *expression.GetField, *plan.Subquery, *expression.UserVar:
 			return true
 		}
 		return false
@@ -160,7 +143,7 @@ func (t assignmentTracer) dependsOn(operand sql.Expression, earlier []sql.Expres
 	isInVariable := getTransaction(t.ctx).variableColumns.contains(table, column)
 	return isInVariable && t.isInProcedure || t.containsExpression(operand, func(inspected sql.Expression) bool {
 		switch inspected := inspected.(type) {
-		case *expression.UserVar, *expression.ProcedureParam:
+		case *expression.UserVar:
 			return isInVariable
 		case *plan.Subquery:
 			return t.listReadColumns(inspected.Query).contains(table, column) || t.containsField(inspected.Query, column.Name)
@@ -187,35 +170,6 @@ func (t assignmentTracer) containsField(query sql.Node, name string) (found bool
 		return true
 	})
 	return found
-}
-
-// traceTrigger finds the columns that a BEFORE UPDATE trigger sets from their old value, which NEW also has in a
-// column that the statement does not assign.
-func (t assignmentTracer) traceTrigger(trigger *plan.TriggerExecutor, assignments []sql.Expression) {
-	transform.InspectExpressions(t.ctx, trigger.Right(), func(_ *sql.Context, inspected sql.Expression) bool {
-		set, isSet := inspected.(*expression.SetField)
-		if !isSet {
-			return true
-		}
-		field, isField := set.LeftChild.(*expression.GetField)
-		if !isField || !strings.EqualFold(field.Table(), "new") {
-			return false
-		}
-		isAssigned := slices.ContainsFunc(assignments, func(assignment sql.Expression) bool {
-			assigned, ok := assignment.Children()[0].(*expression.GetField)
-			return ok && strings.EqualFold(assigned.Name(), field.Name())
-		})
-		if t.containsExpression(set.RightChild, func(operand sql.Expression) bool {
-			return isFieldNamed(operand, "old", field.Name()) || !isAssigned && isFieldNamed(operand, "new", field.Name())
-		}) {
-			for _, target := range t.listTables(trigger.Left()) {
-				if column := target.definition.GetColumn(field.Name()); column != nil {
-					t.addColumn(target.definition, column)
-				}
-			}
-		}
-		return false
-	})
 }
 
 func isFieldNamed(operand sql.Expression, tableName, columnName string) bool {

@@ -5,14 +5,17 @@ import (
 	"reflect"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/value"
 )
 
 // editor converts go-mysql-server's rows for a rowWriter.
 type editor struct {
-	table     *table
-	savepoint Savepoint
+	table *table
+	// savepoint precedes the first write since StatementBegin, and follows its BEFORE triggers, whose effects stay.
+	savepoint  Savepoint
+	hasWritten bool
 }
 
 func (t *table) Inserter(*sql.Context) sql.RowInserter { return &editor{table: t} }
@@ -22,12 +25,12 @@ func (t *table) Replacer(*sql.Context) sql.RowReplacer { return &editor{table: t
 
 // StatementBegin is called for each row of an IGNORE statement, whose failed rows must leave no
 // cascades behind. The caller of go-mysql-server undoes a statement that fails as a whole.
-func (e *editor) StatementBegin(ctx *sql.Context) {
-	e.savepoint = getTransaction(ctx).CreateSavepoint()
-}
+func (e *editor) StatementBegin(*sql.Context) { e.hasWritten = false }
 
 func (e *editor) DiscardChanges(ctx *sql.Context, _ error) error {
-	getTransaction(ctx).RollbackTo(e.savepoint)
+	if e.hasWritten {
+		getTransaction(ctx).RollbackTo(e.savepoint)
+	}
 	return nil
 }
 
@@ -35,6 +38,9 @@ func (e *editor) StatementComplete(*sql.Context) error { return nil }
 func (e *editor) Close(*sql.Context) error             { return nil }
 
 func (e *editor) newWriter(ctx *sql.Context) (rowWriter, error) {
+	if !e.hasWritten {
+		e.savepoint, e.hasWritten = getTransaction(ctx).CreateSavepoint(), true
+	}
 	source, err := getTransaction(ctx).openForWrite(ctx, e.table.branchName)
 	return rowWriter{source: source, target: e.table, checksForeignKeys: checksForeignKeys(ctx), allowsDuplicates: getTransaction(ctx).Statement.AllowsDuplicates}, err
 }
@@ -53,12 +59,17 @@ func (e *editor) Insert(ctx *sql.Context, row sql.Row) error {
 			return err
 		}
 	}
-	return e.writeRow(ctx, writer, nil, values)
+	return e.writeRow(ctx, writer, sqlparser.InsertStr, nil, nil, values)
 }
 
 // Update writes only the columns that differ between the rows, over the current row: a cascade of the
 // same statement may have changed its other columns.
 func (e *editor) Update(ctx *sql.Context, oldRow, newRow sql.Row) error {
+	if isUpsert := getTransaction(ctx).Statement.InsertedTable != ""; isUpsert {
+		if err := e.fireTriggers(ctx, sqlparser.BeforeStr, sqlparser.UpdateStr, oldRow, newRow); err != nil {
+			return err
+		}
+	}
 	writer, before, err := e.readCurrentRow(ctx, oldRow)
 	if before == nil {
 		return err
@@ -71,19 +82,30 @@ func (e *editor) Update(ctx *sql.Context, oldRow, newRow sql.Row) error {
 			return err
 		}
 	}
-	return e.writeRow(ctx, writer, before, after)
+	return e.writeRow(ctx, writer, sqlparser.UpdateStr, oldRow, before, after)
 }
 
-func (e *editor) writeRow(ctx *sql.Context, writer rowWriter, before, after []value.Value) error {
-	err := writer.writeRow(e.table.definition, before, after)
-	if err == nil {
-		getTransaction(ctx).Statement.recordWrite(e.table.definition, before, after)
-		getTransaction(ctx).markComputed(writer.source, e.table.definition, after)
+// writeRow also fires the AFTER triggers of event, which see the row as it is stored.
+func (e *editor) writeRow(ctx *sql.Context, writer rowWriter, event string, oldRow sql.Row, before, after []value.Value) error {
+	if err := writer.writeRow(e.table.definition, before, after); err != nil {
+		return err
 	}
-	return err
+	transaction := getTransaction(ctx)
+	transaction.Statement.recordWrite(e.table.definition, before, after)
+	if transaction.markComputed(writer.source, e.table.definition, after); transaction.Statement.FireTriggers == nil {
+		return nil
+	}
+	newRow, err := e.table.decodeRow(after)
+	if err != nil {
+		return err
+	}
+	return e.fireTriggers(ctx, sqlparser.AfterStr, event, oldRow, newRow)
 }
 
 func (e *editor) Delete(ctx *sql.Context, row sql.Row) error {
+	if err := e.fireTriggers(ctx, sqlparser.BeforeStr, sqlparser.DeleteStr, row, nil); err != nil {
+		return err
+	}
 	writer, before, err := e.readCurrentRow(ctx, row)
 	if before == nil {
 		return err
@@ -91,7 +113,10 @@ func (e *editor) Delete(ctx *sql.Context, row sql.Row) error {
 	statement := &getTransaction(ctx).Statement
 	statement.recordWrite(e.table.definition, before, nil)
 	statement.DeletedRowCount++
-	return writer.deleteRow(e.table.definition, before)
+	if err := writer.deleteRow(e.table.definition, before); err != nil {
+		return err
+	}
+	return e.fireTriggers(ctx, sqlparser.AfterStr, sqlparser.DeleteStr, row, nil)
 }
 
 // readCurrentRow returns the values at the key of row, which are nil if the statement has removed it.

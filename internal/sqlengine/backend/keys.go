@@ -110,18 +110,13 @@ func (t *table) GetNextAutoIncrementValue(ctx *sql.Context, explicit any) (uint6
 	versions := source.GetView().NewRowReader(t.definition.ID)
 	defer versions.Close()
 	generated, err := transaction.provider.keys.generateAutoIncrement(source, t.definition, versions)
-	if statement := &transaction.Statement; strings.EqualFold(statement.InsertedTable, t.Name()) {
-		statement.InsertIDs.lastGenerated = generated
-	} else {
-		statement.InsertIDs.IsGeneratedByTrigger = true
-	}
+	transaction.Statement.InsertIDs.lastGenerated = generated
 	return generated, err
 }
 
 // InsertIDs holds the AUTO_INCREMENT values that MySQL reports of an INSERT. Zero means none.
 type InsertIDs struct {
 	FirstGenerated, LastWritten uint64
-	IsGeneratedByTrigger        bool
 	lastGenerated               uint64 // its row may turn out to be a duplicate
 }
 

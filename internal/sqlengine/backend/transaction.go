@@ -62,6 +62,8 @@ type Statement struct {
 	RowCounts     RowCounts
 	// DeletedRowCount counts the rows deleted from any table, apart from cascades.
 	DeletedRowCount uint64
+	// FireTriggers is nil unless a table that the statement writes has triggers.
+	FireTriggers TriggerFunc
 	// ConvertsColumns is true in ALTER TABLE ... CONVERT TO, whose plan is that of a new default collation.
 	ConvertsColumns bool
 
@@ -86,7 +88,7 @@ func (*LockRequiredError) Error() string {
 // first use, and can be used again after it ends. It is not safe for concurrent use.
 type Transaction struct {
 	Statement Statement
-	// ProcedureDepth counts the running statements of stored procedures.
+	// ProcedureDepth counts the running statements of triggers and stored procedures.
 	ProcedureDepth int
 	// WritableBranch, unless it is empty, is the only branch that the session may change.
 	WritableBranch string

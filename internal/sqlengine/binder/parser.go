@@ -21,7 +21,8 @@ import (
 	"meshdb/internal/typing"
 )
 
-// Parse parses every statement, view, trigger and procedure of the engine.
+// Parse parses every statement and view of the engine. It leaves out the body of a trigger or procedure, which the package
+// routine runs.
 var Parse typing.ParseFunc = func(
 	ctx context.Context, query string, delimiter rune, allowsMore bool, options sqlparser.ParserOptions,
 ) (sqlparser.Statement, string, string, error) {
@@ -29,10 +30,17 @@ var Parse typing.ParseFunc = func(
 	if err != nil {
 		return nil, parsedText, remainder, err
 	}
-	if definition, ok := statement.(*sqlparser.DDL); ok && definition.ProcedureSpec != nil && definition.ProcedureSpec.Body != nil {
-		exposeVariables(definition.ProcedureSpec)
+	if definition, ok := statement.(*sqlparser.DDL); ok && definition.ProcedureSpec != nil {
+		definition.ProcedureSpec.Body = &sqlparser.BeginEndBlock{}
+	} else if ok && definition.TriggerSpec != nil {
+		definition.TriggerSpec.Body = &sqlparser.BeginEndBlock{}
 	}
-	return typing.RewriteSyntax(typing.CorrectSyntax(statement), rewriteNode), parsedText, remainder, nil
+	return RewriteStatement(statement), parsedText, remainder, nil
+}
+
+// RewriteStatement prepares a statement of syntax.Parse for the library's plan builder and BuildBlocks.
+func RewriteStatement(statement sqlparser.Statement) sqlparser.Statement {
+	return typing.RewriteSyntax(typing.CorrectSyntax(statement), rewriteNode)
 }
 
 // rewriteNode must accept its own result, because a node can have two parents.

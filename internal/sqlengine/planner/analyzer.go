@@ -26,6 +26,8 @@ const ruleID analyzer.RuleId = 10_000
 func init() {
 	sql.DefaultMySQLParser = binder.Parse // for stored statements that are parsed without an analyzer
 	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, newRules(binder.BuildBlocks, simplifySimpleWrite, alignOperands)...)
+	triggerIndex := findRule(analyzer.OnceAfterAll, "applyTriggers") // the session fires them
+	analyzer.OnceAfterAll = slices.Delete(analyzer.OnceAfterAll, triggerIndex, triggerIndex+1)
 	assignIndexes := &analyzer.OnceAfterAll[findRule(analyzer.OnceAfterAll, "assignExecIndexes")].Apply
 	*assignIndexes = isolateSubqueries(*assignIndexes)
 	analyzer.OnceAfterAll = slices.Concat(
@@ -38,7 +40,7 @@ func init() {
 func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 	created := analyzer.NewBuilder(provider).AddOverrides(sql.EngineOverrides{
 		Builder:                         sql.BuilderOverrides{Parser: binder.Parse},
-		CostedIndexScanExpressionFilter: longConditionFilter{triggerConditionFilter{}},
+		CostedIndexScanExpressionFilter: longConditionFilter{},
 	}).Build()
 	created.Coster = new(coster)
 	created.Catalog.StatsProvider = noStatistics{memory.NewStatsProv()}

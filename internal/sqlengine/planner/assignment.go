@@ -61,7 +61,7 @@ func addRangeCheck(ctx *sql.Context, candidate sql.Expression) (sql.Expression, 
 	return candidate, transform.SameTree, nil
 }
 
-// rangeCheck converts a value to a numeric type, and fails if it is out of range or blank.
+// rangeCheck converts a value to columnType, and fails if it is out of range or a blank number.
 type rangeCheck struct {
 	sql.Expression
 	columnType sql.Type
@@ -78,7 +78,7 @@ func (c *rangeCheck) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if err != nil || assigned == nil {
 		return nil, err
 	}
-	if text, isText := assigned.(string); isText && strings.TrimSpace(text) == "" && sql.LoadSqlMode(ctx).Strict() {
+	if text, isText := assigned.(string); isText && strings.TrimSpace(text) == "" && typing.IsNumeric(c.columnType) && sql.LoadSqlMode(ctx).Strict() {
 		return nil, sql.ErrInvalidValue.New(text, c.columnType)
 	}
 	roundingType, isRounding := c.columnType.(sql.RoundingNumberType)
@@ -94,6 +94,15 @@ func (c *rangeCheck) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		err = sql.ErrValueOutOfRange.New(assigned, c.columnType)
 	}
 	return converted, err
+}
+
+// ConvertAssignedValue returns assigned, a value of type source, as a column of type target would store it.
+func ConvertAssignedValue(ctx *sql.Context, assigned any, source, target sql.Type) (any, error) {
+	var converted sql.Expression = &typing.Variable{Value: assigned, ValueType: source}
+	if converted = cmp.Or(typing.ConvertAssigned(ctx, converted, target), converted); types.IsJSON(target) {
+		converted = &jsonParser{converted}
+	}
+	return (&rangeCheck{converted, target}).Eval(ctx, nil)
 }
 
 // convertInsertedValues applies convertInsertedValue to the source of an INSERT.
@@ -119,19 +128,10 @@ func convertInsertedValues(
 func rewriteColumnProjection(
 	ctx *sql.Context, source sql.Node, rewrite func(*plan.Project) (sql.Node, transform.TreeIdentity, error),
 ) (sql.Node, transform.TreeIdentity, error) {
-	switch source := source.(type) {
-	case *plan.Project:
-		return rewrite(source)
-	case *plan.TriggerExecutor:
-		input, identity, err := rewriteColumnProjection(ctx, source.Left(), rewrite)
-		if err != nil || identity == transform.SameTree {
-			return source, identity, err
-		}
-		rewritten, err := source.WithChildren(ctx, input, source.Right())
-		return rewritten, identity, err
-	default:
-		return source, transform.SameTree, nil
+	if project, isProject := source.(*plan.Project); isProject {
+		return rewrite(project)
 	}
+	return source, transform.SameTree, nil
 }
 
 // convertSourceColumns finds the type of each value below project, whose fields have the types of the table.

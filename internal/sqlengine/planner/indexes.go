@@ -82,17 +82,6 @@ func hideOuterConditions(chooseIndexes analyzer.RuleFunc) analyzer.RuleFunc {
 	}
 }
 
-// triggerConditionFilter hides conditions on NEW and OLD from index selection in a trigger's simple
-// writes, which hideOuterConditions does not reach.
-type triggerConditionFilter struct{}
-
-func (triggerConditionFilter) Next(condition sql.Expression) sql.Expression {
-	if isOuterCondition(condition, backend.IsTriggerField) {
-		return &typing.OpaqueCondition{Expression: condition}
-	}
-	return condition
-}
-
 // indexComputedKeys uses an index for "WHERE id = NEW.patient_id" and "WHERE id = (SELECT MAX(id) ...)", for which
 // go-mysql-server scans the table.
 func indexComputedKeys(
@@ -100,12 +89,9 @@ func indexComputedKeys(
 ) (sql.Node, transform.TreeIdentity, error) {
 	// In the query of an INSERT, a key would be evaluated before IGNORE can skip its error.
 	allowsSubqueries := scope.IsEmpty() && flags.SubqueryIsSet() && !isInsertSource(selector)
-	if scope.IsEmpty() && !allowsSubqueries {
-		return root, transform.SameTree, nil
-	}
 	return indexFilters(ctx, root, func(key sql.Expression) bool {
-		field, isField := key.(*expression.GetField)
-		return isField && backend.IsTriggerField(field) || allowsSubqueries && isConstantSubquery(key)
+		_, isVariable := removeCollation(key).(*typing.Variable)
+		return isVariable || allowsSubqueries && isConstantSubquery(key)
 	}, false)
 }
 

@@ -37,9 +37,6 @@ func parseJSONExactly(
 func addJSONParsers(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		node, identity, err := transform.OneNodeExpressions(ctx, node, addOperandParsers)
-		if call, isCall := node.(*plan.Call); isCall && err == nil && call.Procedure != nil {
-			return addArgumentParsers(ctx, call)
-		}
 		if table, isTable := node.(*plan.JSONTable); isTable && err == nil {
 			parsed := *table
 			parsed.DataExpr = &jsonParser{table.DataExpr}
@@ -58,17 +55,6 @@ func addJSONParsers(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeId
 		})
 		return insert.WithSource(source), identity && sourceIdentity && columnIdentity, err
 	})
-}
-
-func addArgumentParsers(ctx *sql.Context, call *plan.Call) (sql.Node, transform.TreeIdentity, error) {
-	arguments := slices.Clone(call.Params)
-	for index, parameter := range call.Procedure.Params {
-		if index < len(arguments) && parameter.Direction == plan.ProcedureParamDirection_In && types.IsJSON(parameter.Type) {
-			arguments[index] = &jsonParser{arguments[index]}
-		}
-	}
-	rewritten, err := call.WithExpressions(ctx, arguments...)
-	return rewritten, transform.NewTree, err
 }
 
 func addColumnParsers(ctx *sql.Context, project *plan.Project) (sql.Node, transform.TreeIdentity, error) {

@@ -12,10 +12,10 @@ import (
 )
 
 // longConditionFilter extends a filter of index selection with shortenCondition.
-type longConditionFilter struct{ sql.ExpressionTreeFilter }
+type longConditionFilter struct{}
 
-func (f longConditionFilter) Next(condition sql.Expression) sql.Expression {
-	return f.ExpressionTreeFilter.Next(shortenCondition(condition))
+func (longConditionFilter) Next(condition sql.Expression) sql.Expression {
+	return shortenCondition(condition)
 }
 
 // shortenCondition returns an equivalent of condition that shows index selection few terms.

@@ -67,8 +67,7 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 			return a.alignDerivedTable(ctx, node), transform.NewTree, nil
 		case *plan.Filter, *plan.Having, *plan.JoinNode:
 			return a.alignRoots(ctx, node, typing.AlignCondition)
-		case *plan.UpdateSource, *plan.Values, *plan.Set,
-			*plan.IfConditional, *plan.CaseStatement, *plan.Loop, *plan.While, *plan.Repeat:
+		case *plan.UpdateSource, *plan.Values, *plan.Set, *plan.Call:
 			return transform.OneNodeExpressions(ctx, node, a.alignExpression)
 		default:
 			return node, transform.SameTree, nil

@@ -70,6 +70,14 @@ func IsReusable(ctx *sql.Context, root sql.Node, stage Stage) bool {
 	return isReusable
 }
 
+// IsRepeatable reports whether root, an analyzed plan, can run again for other values of its typing.Variable expressions.
+// A join cannot: its order depends on them, and a plan.HashLookup keeps rows.
+func IsRepeatable(ctx *sql.Context, root sql.Node) bool {
+	hasJoin := false
+	VisitPlan(ctx, root, func(node sql.Node) { hasJoin = hasJoin || isJoin(node) }, func(sql.Node, sql.Expression) {})
+	return !hasJoin && IsReusable(ctx, root, StageAnalyzed)
+}
+
 // isNeverFolded reports whether the analyzer leaves the constant expressions of holder to each execution.
 func isNeverFolded(holder sql.Node, stage Stage) bool {
 	switch holder.(type) {
@@ -85,7 +93,7 @@ func isNeverFolded(holder sql.Node, stage Stage) bool {
 func isStatelessNode(node sql.Node) bool {
 	switch node := node.(type) {
 	case *plan.ResolvedTable:
-		return backend.IsStoredTable(node.Table)
+		return backend.IsStoredTable(node.Table) || plan.IsDualTable(node.Table)
 	case *plan.IndexedTableAccess:
 		return backend.IsStoredTable(node.Table)
 	case *plan.GroupBy: // a snapshot can know the COUNT(*) of a whole table

@@ -75,11 +75,16 @@ func hasSubquery(ctx *sql.Context, root sql.Expression) bool {
 
 // isConstantSubquery reports whether operand is a subquery with one value for the whole statement.
 func isConstantSubquery(operand sql.Expression) bool {
-	if collated, ok := operand.(*typing.Conversion); ok && types.IsTextOnly(collated.Target) {
-		operand = collated.Expression
-	}
-	subquery, ok := operand.(*plan.Subquery)
+	subquery, ok := removeCollation(operand).(*plan.Subquery)
 	return ok && subquery.Correlated().Empty() && !subquery.Volatile()
+}
+
+// removeCollation returns operand without its conversion to the collation of a comparison.
+func removeCollation(operand sql.Expression) sql.Expression {
+	if collated, ok := operand.(*typing.Conversion); ok && types.IsTextOnly(collated.Target) {
+		return collated.Expression
+	}
+	return operand
 }
 
 // replaceFirstChild returns nil if child is nil.

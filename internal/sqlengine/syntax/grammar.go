@@ -87,6 +87,10 @@ var refusals = []struct {
 		"a stored function", "use a view, a procedure, or the expression itself",
 	},
 	{regexp.MustCompile(`(?is)\bselect\b.*@\w+\s*:=`), "an assignment with := inside a query", "use a window function, or SELECT ... INTO"},
+	{
+		regexp.MustCompile(`(?i)\bfor\s+each\s+row\s+((follows|precedes)\s+\S+\s+)?((if|case|loop|while|repeat|signal|select)\b|\w+\s*:)`),
+		"this body of a trigger without BEGIN ... END around it", "add those, without a label",
+	},
 }
 
 // findRefusal returns nil unless query, which has a syntax error, uses one of refusals.

@@ -1,0 +1,60 @@
+package backend
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"meshdb/internal/schema"
+)
+
+// TriggerFunc runs the triggers that a table has for a time and event, which are sqlparser's names, on one row. A BEFORE
+// trigger changes newRow in place.
+type TriggerFunc func(ctx *sql.Context, target TriggerTable, time, event string, oldRow, newRow sql.Row) error
+
+// TriggerTable is a stored table that a statement writes.
+type TriggerTable struct{ stored *table }
+
+// GetTriggerTable returns false unless written is a stored table.
+func GetTriggerTable(written sql.Table) (TriggerTable, bool) {
+	stored, isStored := written.(*table)
+	return TriggerTable{stored}, isStored
+}
+
+// GetName returns the table's name.
+func (t TriggerTable) GetName() string { return t.stored.definition.Name }
+
+// GetDatabaseName returns the name of the table's database, with that of its branch.
+func (t TriggerTable) GetDatabaseName() string {
+	return (&database{name: t.stored.definition.DatabaseName, branchName: t.stored.branchName}).Name()
+}
+
+// GetColumns returns the columns of the rows that a TriggerFunc gets.
+func (t TriggerTable) GetColumns() sql.Schema { return t.stored.columns.Schema }
+
+// ListStoredObjects returns the triggers, views and procedures of the table's database.
+func (t TriggerTable) ListStoredObjects(ctx *sql.Context) ([]*schema.StoredObject, error) {
+	source, err := getTransaction(ctx).open(ctx, t.stored.branchName)
+	if err != nil {
+		return nil, err
+	}
+	return source.GetCatalog().GetDatabase(t.stored.definition.DatabaseName).Objects, nil
+}
+
+// AddComputedColumn records that the running statement computes a column from its previous value.
+func (t TriggerTable) AddComputedColumn(ctx *sql.Context, name string) {
+	if column := t.stored.definition.GetColumn(name); column != nil {
+		getTransaction(ctx).Statement.computedColumns.add(t.stored.definition, column)
+	}
+}
+
+// fireTriggers does nothing unless a table that the statement writes has triggers.
+func (e *editor) fireTriggers(ctx *sql.Context, time, event string, oldRow, newRow sql.Row) error {
+	if fire := getTransaction(ctx).Statement.FireTriggers; fire != nil {
+		return fire(ctx, TriggerTable{e.table}, time, event, oldRow, newRow)
+	}
+	return nil
+}
+
+// UpdateRow writes one row, and fires its AFTER triggers.
+func (t TriggerTable) UpdateRow(ctx *sql.Context, oldRow, newRow sql.Row) error {
+	return t.stored.Updater(ctx).Update(ctx, oldRow, newRow)
+}

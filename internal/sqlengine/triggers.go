@@ -1,0 +1,135 @@
+package sqlengine
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/schema"
+	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/routine"
+)
+
+// This file finds and runs the triggers of a table. trigger_rows.go says when.
+
+// triggerState is what a session keeps to run triggers.
+type triggerState struct {
+	byDatabase map[string]*databaseTriggers
+	// activeTables lists the tables whose triggers are running, outermost first.
+	activeTables []backend.TriggerTable
+	// plans has an entry for each statement of a trigger that the running statement has executed.
+	plans map[sqlparser.Statement]*triggerPlan
+}
+
+// databaseTriggers holds the compiled triggers of one version of a database, by the lowercase name of their table.
+type databaseTriggers struct {
+	objects []*schema.StoredObject
+	byTable map[string][]compiledTrigger
+}
+
+// compiledTrigger fails with err, if that is not nil, when it is fired. It does not stop other writes.
+type compiledTrigger struct {
+	*routine.Program
+	err error
+}
+
+func compileTriggers(ctx *sql.Context, objects []*schema.StoredObject) (*databaseTriggers, error) {
+	compiled := &databaseTriggers{objects, map[string][]compiledTrigger{}}
+	for _, object := range objects {
+		if object.Kind != schema.ObjectTrigger {
+			continue
+		}
+		program, err := routine.Compile(ctx, object.Statement, sql.NewSqlModeFromString(object.SQLMode))
+		if program == nil {
+			return nil, err
+		}
+		tableName := strings.ToLower(program.Definition.Table.Name.String())
+		earlier := compiled.byTable[tableName]
+		compiled.byTable[tableName] = slices.Insert(earlier, findTriggerIndex(earlier, program.Definition.TriggerSpec.Order), compiledTrigger{program, err})
+	}
+	return compiled, nil
+}
+
+// findTriggerIndex returns the index among earlier of a new trigger, whose FOLLOWS or PRECEDES can be nil.
+func findTriggerIndex(earlier []compiledTrigger, order *sqlparser.TriggerOrder) int {
+	index := slices.IndexFunc(earlier, func(other compiledTrigger) bool {
+		return order != nil && other.Definition.TriggerSpec.TrigName.Name.EqualString(order.OtherTriggerName)
+	})
+	if index < 0 {
+		return len(earlier)
+	} else if order.PrecedesOrFollows == sqlparser.FollowsStr {
+		return index + 1
+	}
+	return index
+}
+
+// listTriggers returns the triggers of target in the order in which they run.
+func (t *triggerState) listTriggers(ctx *sql.Context, target backend.TriggerTable) ([]compiledTrigger, error) {
+	objects, err := target.ListStoredObjects(ctx)
+	if len(objects) == 0 {
+		return nil, err
+	}
+	compiled := t.byDatabase[target.GetDatabaseName()]
+	if compiled == nil || !slices.Equal(compiled.objects, objects) {
+		if compiled, err = compileTriggers(ctx, objects); err != nil {
+			return nil, err
+		}
+		t.byDatabase[target.GetDatabaseName()] = compiled
+	}
+	return compiled.byTable[strings.ToLower(target.GetName())], nil
+}
+
+const errorTableInUse = 1442
+
+// checkInactive refuses a trigger's write to a table whose own triggers are running.
+func (t *triggerState) checkInactive(target backend.TriggerTable) error {
+	if slices.ContainsFunc(t.activeTables, func(active backend.TriggerTable) bool {
+		return active.GetName() == target.GetName() && active.GetDatabaseName() == target.GetDatabaseName()
+	}) {
+		return mysql.NewSQLError(errorTableInUse, "", "a trigger cannot write the table %s, which the statement that invoked it writes", target.GetName())
+	}
+	return nil
+}
+
+// fireTriggers is a backend.TriggerFunc.
+func (s *Session) fireTriggers(ctx *sql.Context, target backend.TriggerTable, time, event string, oldRow, newRow sql.Row) error {
+	triggers, err := s.triggers.listTriggers(ctx, target)
+	enclosingTables, lastInsertID := s.triggers.activeTables, &ctx.GetLastQueryInfo().LastInsertId
+	if len(enclosingTables) == 0 {
+		ctx.LockWarnings()
+		defer ctx.UnlockWarnings()
+	}
+	s.triggers.activeTables = append(enclosingTables, target)
+	defer func() { s.triggers.activeTables = enclosingTables }()
+	defer lastInsertID.Store(lastInsertID.Load())
+	for _, trigger := range triggers {
+		if declared := trigger.Definition.TriggerSpec; err != nil || declared.Time != time || declared.Event != event {
+			continue
+		} else if err = trigger.err; err == nil {
+			err = trigger.FireTrigger(ctx, target.GetDatabaseName(), target.GetColumns(), oldRow, newRow, routineRunner{s, trigger.Program})
+		}
+	}
+	return err
+}
+
+// checkTrigger refuses a new trigger that names an unknown column of its table, or whose body the account could not run
+// itself. Nobody's privileges are checked when it fires.
+func (s *Session) checkTrigger(ctx *sql.Context, program *routine.Program) error {
+	catalog, name := s.engine.executor.Analyzer.Catalog, program.Definition.Table
+	defer ctx.SetCurrentDatabase(ctx.GetCurrentDatabase())
+	ctx.SetCurrentDatabase(cmp.Or(name.DbQualifier.String(), ctx.GetCurrentDatabase()))
+	for _, needed := range program.Privileges {
+		if err := catalog.AuthorizationHandler().HandleAuth(ctx, nil, needed); err != nil {
+			return err
+		}
+	}
+	table, _, err := catalog.Table(ctx, ctx.GetCurrentDatabase(), name.Name.String())
+	if err != nil {
+		return err
+	}
+	return program.CheckFields(table.Schema(ctx))
+}
