@@ -3,7 +3,6 @@ package disk
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,35 +10,25 @@ import (
 	"meshdb/internal/concurrent"
 )
 
-const (
-	// A catch-up is a series of large merges. Compactions wait for compactionDelay after each, so that
-	// the series gets the cores, and its output is compacted once instead of after every batch.
-	compactionDelay = 300 * time.Millisecond
-	// maxPostponedMergeCount bounds that wait, because every uncompacted merge slows the reads of the next.
-	maxPostponedMergeCount = 8
-)
+// compactionPollInterval is how often a postponed compaction is considered again.
+const compactionPollInterval = mergeSeriesGap / 4
 
-// CompactionScheduler runs one of Pebble's compactions at a time, and postpones them during large merges.
+// CompactionScheduler runs one of Pebble's compactions at a time, when its compactionPolicy allows.
 // It implements pebble.CompactionScheduler and pebble.CompactionGrantHandle.
 type CompactionScheduler struct {
+	guard            *Guard
 	wakeup, finished chan struct{}
 	// The scheduler's goroutine ends with lifetime, and only then do the manual compactions with manualLifetime.
 	lifetime, manualLifetime context.Context
 	stop, stopManual         context.CancelFunc
 	running, runningManual   sync.WaitGroup
-	manualCount              atomic.Int64
-	isDeferred               func(isMerging bool) bool
 
-	mutex      sync.Mutex
-	isMerging  bool
-	mergeCount int // of the series
-	seriesEnd  time.Time
+	mutex  sync.Mutex
+	policy compactionPolicy
 }
 
-// NewCompactionScheduler returns a scheduler that also waits while isDeferred, which its goroutine polls, unless a manual
-// compaction is pending.
-func NewCompactionScheduler(isDeferred func(isMerging bool) bool) *CompactionScheduler {
-	c := &CompactionScheduler{wakeup: make(chan struct{}, 1), finished: make(chan struct{}, 1), isDeferred: isDeferred}
+func newCompactionScheduler(guard *Guard, policy compactionPolicy) *CompactionScheduler {
+	c := &CompactionScheduler{guard: guard, wakeup: make(chan struct{}, 1), finished: make(chan struct{}, 1), policy: policy}
 	c.lifetime, c.stop = context.WithCancel(context.Background())
 	c.manualLifetime, c.stopManual = context.WithCancel(context.Background())
 	return c
@@ -51,40 +40,45 @@ func NewCompactionScheduler(isDeferred func(isMerging bool) bool) *CompactionSch
 // withdraws one when its context ends, or when another part of a parallel one fails, so neither may happen.
 func (c *CompactionScheduler) StartManual(database *pebble.DB, lower, upper []byte) <-chan error {
 	result := make(chan error, 1)
-	c.manualCount.Add(1)
+	c.addManualCount(1)
 	c.runningManual.Go(func() {
-		defer c.manualCount.Add(-1)
+		defer c.addManualCount(-1)
 		result <- database.Compact(c.manualLifetime, lower, upper, false)
 	})
 	return result
+}
+
+func (c *CompactionScheduler) addManualCount(delta int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.policy.manualCount += delta
 }
 
 // SetMerging marks the start or end of a large merge.
 func (c *CompactionScheduler) SetMerging(isMerging bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now := time.Now()
-	if !c.isMerging && now.After(c.seriesEnd) {
-		c.mergeCount = 0
-	}
-	if isMerging {
-		c.mergeCount++
-	}
-	c.isMerging, c.seriesEnd = isMerging, now.Add(compactionDelay)
+	c.policy.setMerging(time.Now(), isMerging)
 }
 
 func (c *CompactionScheduler) isPostponed() bool {
+	database := c.guard.database.Load()
+	if database == nil {
+		return true
+	}
+	metrics := database.Metrics()
+	// On a disk that is nearly full, a larger L0 would make CheckBatch refuse commits.
+	hasRoom := c.guard.CheckSpace(WriterCommit, 2*c.guard.estimateL0Compaction()) == nil
 	c.mutex.Lock()
-	isInSeries, mergeCount := c.isMerging || time.Now().Before(c.seriesEnd), c.mergeCount
-	c.mutex.Unlock()
-	return isInSeries && mergeCount <= maxPostponedMergeCount || c.manualCount.Load() == 0 && c.isDeferred(isInSeries)
+	defer c.mutex.Unlock()
+	return c.policy.isPostponed(time.Now(), metrics) && hasRoom
 }
 
 func (c *CompactionScheduler) run(database pebble.DBForCompaction) {
 	for c.waitFor(c.wakeup, nil) {
 		for {
 			for c.isPostponed() {
-				if !c.waitFor(nil, time.After(compactionDelay/4)) {
+				if !c.waitFor(nil, time.After(compactionPollInterval)) {
 					return
 				}
 			}

@@ -63,9 +63,12 @@ type Options struct {
 // their failure is harmless. If another process takes the rest, the log waits for room instead of failing.
 type Guard struct {
 	vfs.FS
-	Tracker      *damage.Tracker
-	options      Options
-	reserveBytes uint64
+	Tracker        *damage.Tracker
+	Compactions    *CompactionScheduler
+	options        Options
+	database       atomic.Pointer[pebble.DB] // nil until it is open
+	baseLevelBytes int64
+	reserveBytes   uint64
 
 	stallDetector   io.Closer
 	lastStallReport atomic.Pointer[time.Time]
@@ -104,6 +107,8 @@ func NewGuard(options Options, pebbleOptions *pebble.Options) (*Guard, error) {
 	for level, fileBytes := range pebbleOptions.TargetFileSizes {
 		pebbleOptions.TargetFileSizes[level] = min(fileBytes, int64(unitBytes))
 	}
+	g.baseLevelBytes, g.Compactions = pebbleOptions.LBaseMaxBytes, newCompactionScheduler(g, newCompactionPolicy(pebbleOptions))
+	pebbleOptions.Experimental.CompactionScheduler = g.Compactions
 	pebbleOptions.AddEventListener(pebble.EventListener{FlushEnd: func(flush pebble.FlushInfo) {
 		if flush.Err == nil && !flush.Ingest {
 			g.unflushedBytes.Add(-min(int64(flush.InputBytes), g.unflushedBytes.Load()))
@@ -135,15 +140,26 @@ func (g *Guard) getUsage() (vfs.DiskUsage, error) {
 // CheckSpace returns ErrFull unless writer may write byteCount more bytes.
 func (g *Guard) CheckSpace(writer Writer, byteCount int) error {
 	usage, err := g.getUsage()
+	if err != nil {
+		return err
+	}
+	return g.checkAvailable(usage, g.getRequiredBytes(writer, byteCount))
+}
+
+func (g *Guard) getRequiredBytes(writer Writer, byteCount int) uint64 {
 	required := g.reserveBytes/16*uint64(writer) + uint64(byteCount)
 	if writer == WriterCommit {
 		required += uint64(g.unflushedBytes.Load())
 	}
-	if err == nil && usage.AvailBytes < required {
+	return required
+}
+
+func (g *Guard) checkAvailable(usage vfs.DiskUsage, required uint64) error {
+	if usage.AvailBytes < required {
 		return fmt.Errorf("%w: %s has %d KiB available, and this write needs %d KiB including the reserve",
 			ErrFull, g.options.Directory.Path, usage.AvailBytes>>10, required>>10)
 	}
-	return err
+	return nil
 }
 
 // GetCompactionBytes returns the size of a range whose compaction leaves room for other writers: a quarter of
@@ -151,11 +167,6 @@ func (g *Guard) CheckSpace(writer Writer, byteCount int) error {
 func (g *Guard) GetCompactionBytes() uint64 {
 	usage, _ := g.getUsage() // CheckSpace reports an error
 	return max(usage.AvailBytes/4, g.reserveBytes/2)
-}
-
-// CheckBatch is CheckSpace for a batch, which Pebble writes twice: to its log, and then to a table.
-func (g *Guard) CheckBatch(writer Writer, batch *pebble.Batch) error {
-	return g.CheckSpace(writer, 2*batch.Len())
 }
 
 // waitToRetry returns false at once if the store is closing.

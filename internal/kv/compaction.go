@@ -24,7 +24,7 @@ func (d *DB) CompactRange(ctx context.Context, lower, upper []byte) error {
 	}
 	var err error
 	select {
-	case err = <-d.compactions.StartManual(d.DB, lower, upper):
+	case err = <-d.Disk.Compactions.StartManual(d.DB, lower, upper):
 	case <-d.Disk.BackgroundWriteFailed:
 		// The compaction first waits for a flush and for automatic compactions, which Pebble retries for as long as the disk is full.
 		err = fmt.Errorf("%w: a flush or compaction failed", disk.ErrFull)

@@ -22,7 +22,7 @@ func TestCancelingAWaitingCompactionIsHarmless(t *testing.T) {
 			}
 			require.NoError(t, database.Set(LocalSpace.GetKey([]byte("key")), nil, pebble.NoSync))
 			require.NoError(t, database.Flush())
-			database.compactions.SetMerging(true)
+			database.Disk.Compactions.SetMerging(true)
 			ctx, cancel := context.WithCancel(t.Context())
 			result := make(chan error)
 			lower, upper := LocalSpace.GetBounds()
@@ -32,10 +32,22 @@ func TestCancelingAWaitingCompactionIsHarmless(t *testing.T) {
 			if err := <-result; err != nil {
 				require.ErrorIs(t, err, context.Canceled)
 			}
-			if database.compactions.SetMerging(false); !isClosedAtOnce {
+			if database.Disk.Compactions.SetMerging(false); !isClosedAtOnce {
 				require.Eventually(t, func() bool { return !isWaiting() }, time.Minute, time.Millisecond)
 			}
 			require.NoError(t, database.Close())
 		})
 	}
+}
+
+func TestSublevelsAreCompactedAfterTheLastWrite(t *testing.T) {
+	t.Parallel()
+	database, err := Open(Options{Directory: "store", FileSystem: vfs.NewMem(), Logger: slog.Default()}, nil)
+	require.NoError(t, err)
+	for range 3 {
+		require.NoError(t, database.Set(LocalSpace.GetKey([]byte("key")), nil, pebble.NoSync))
+		require.NoError(t, database.Flush())
+	}
+	require.Eventually(t, func() bool { return database.Metrics().Levels[0].Sublevels <= 1 }, time.Minute, 10*time.Millisecond)
+	require.NoError(t, database.Close())
 }

@@ -30,7 +30,6 @@ type DB struct {
 
 	cache            *pebble.Cache
 	writerOptions    sstable.WriterOptions
-	compactions      *disk.CompactionScheduler
 	emptyRanges      EmptyRanges
 	nextStagingID    atomic.Uint64
 	releasedLogBytes atomic.Uint64 // what the write-ahead log had received at the last ReleaseMemory that flushed
@@ -44,9 +43,7 @@ type DB struct {
 
 // Open opens or creates a database. Writes that wait for disk space give up when closed is closed.
 func Open(options Options, closed <-chan struct{}) (*DB, error) {
-	deferral := new(compactionDeferral)
-	pebbleOptions, compactions := newPebbleOptions(options), disk.NewCompactionScheduler(deferral.isDeferred)
-	pebbleOptions.Experimental.CompactionScheduler = compactions
+	pebbleOptions := newPebbleOptions(options)
 	pebbleOptions.AddEventListener(pebble.EventListener{
 		CompactionBegin: func(pebble.CompactionInfo) { concurrent.AddBusyCores(1) },
 		CompactionEnd:   func(pebble.CompactionInfo) { concurrent.AddBusyCores(-1) },
@@ -64,7 +61,7 @@ func Open(options Options, closed <-chan struct{}) (*DB, error) {
 	if err := damage.Recover(registry, pebbleOptions); err != nil {
 		return nil, err
 	}
-	d := &DB{Options: options, Damage: registry, ReadFailed: make(chan struct{}, 1), cache: pebbleOptions.Cache, compactions: compactions}
+	d := &DB{Options: options, Damage: registry, ReadFailed: make(chan struct{}, 1), cache: pebbleOptions.Cache}
 	// By default Pebble ends the process and prints row keys. The read fails either way, and a node that stays up
 	// can still repair itself and send its commits.
 	pebbleOptions.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { d.reportReadFailure(info.Path) }
@@ -75,11 +72,10 @@ func Open(options Options, closed <-chan struct{}) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	deferral.adoptThresholds(pebbleOptions)
 	if d.DB, err = pebble.Open(options.Directory, pebbleOptions); err != nil {
 		return nil, errors.Join(explainOpenError(err), d.Disk.Close())
 	}
-	deferral.database.Store(d.DB)
+	d.Disk.SetDatabase(d.DB)
 	d.writerOptions = pebbleOptions.MakeWriterOptions(0, d.TableFormat())
 	if err := d.checkOpenedFiles(); err != nil {
 		return nil, errors.Join(err, d.Close())
@@ -91,7 +87,7 @@ func Open(options Options, closed <-chan struct{}) (*DB, error) {
 // a stopped node needs no write-ahead log.
 func (d *DB) Close() error {
 	const flushTimeout = 5 * time.Second
-	d.compactions.Unregister()
+	d.Disk.Compactions.Unregister()
 	if d.Metrics().WAL.BytesIn > 0 && d.Disk.CheckSpace(disk.WriterCommit, 0) == nil {
 		ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
 		defer cancel()

@@ -7,7 +7,7 @@ const mergeCachePercent = 80
 
 // ClaimResources prepares the store for a large merge, until release is called.
 func (d *DB) ClaimResources() (release func()) {
-	d.compactions.SetMerging(true)
+	d.Disk.Compactions.SetMerging(true)
 	restoreCache := func() {}
 	if !concurrent.IsCoreReserved() {
 		// The merge reads each block once. Without a cache to fill, those reads reuse warm memory.
@@ -16,6 +16,6 @@ func (d *DB) ClaimResources() (release func()) {
 	}
 	return func() {
 		restoreCache()
-		d.compactions.SetMerging(false)
+		d.Disk.Compactions.SetMerging(false)
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"meshdb/internal/concurrent"
-	"meshdb/internal/kv"
+	"meshdb/internal/disk"
 )
 
 // RunOpenLoop calls request rate times a second until ctx ends, then waits for the calls in progress. Each
@@ -96,9 +96,9 @@ func ReadUsage(processID int) (Usage, error) {
 	}, err
 }
 
-// WaitForCompactions is WaitUntilIdle that also awaits the compactions which start kv.WriteIdleDelay after the last write.
+// WaitForCompactions is WaitUntilIdle that also awaits the compactions which start disk.WriteIdleDelay after the last write.
 func WaitForCompactions(ctx context.Context, processID int) error {
-	if err := concurrent.Sleep(ctx, kv.WriteIdleDelay+time.Second); err != nil {
+	if err := concurrent.Sleep(ctx, disk.WriteIdleDelay+time.Second); err != nil {
 		return err
 	}
 	return WaitUntilIdle(ctx, processID)

@@ -1,0 +1,63 @@
+package disk
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// WriteIdleDelay is the time without a write after which L0 is compacted from idleSublevelCount sublevels.
+	WriteIdleDelay    = 3 * time.Second
+	idleSublevelCount = 2
+	// A catch-up is a series of large merges that are less than mergeSeriesGap apart.
+	mergeSeriesGap = 300 * time.Millisecond
+)
+
+// compactionPolicy decides when the compaction that Pebble has picked is postponed.
+//
+// Each sublevel of L0 slows every read, but each compaction of L0 rewrites the next level. So L0 grows to
+// maxSublevelCount while writes continue, and is compacted once they end. Pebble's threshold is constant, so Pebble has
+// the lower one. The first maxSublevelCount merges of a series postpone every compaction, so that they get the cores.
+type compactionPolicy struct {
+	maxSublevelCount, maxTableCount int
+
+	manualCount            int // of the pending manual compactions
+	isMerging              bool
+	mergeCount             int // of the series
+	seriesEnd, lastWriteAt time.Time
+	writtenBytes           uint64
+}
+
+// newCompactionPolicy takes over the L0 thresholds of options, and lowers Pebble's, which is twice a number of sublevels.
+func newCompactionPolicy(options *pebble.Options) compactionPolicy {
+	policy := compactionPolicy{maxSublevelCount: options.L0CompactionThreshold / 2, maxTableCount: options.L0CompactionFileThreshold}
+	options.L0CompactionThreshold = min(options.L0CompactionThreshold, 2*idleSublevelCount)
+	return policy
+}
+
+func (p *compactionPolicy) setMerging(now time.Time, isMerging bool) {
+	if !p.isMerging && now.After(p.seriesEnd) {
+		p.mergeCount = 0
+	}
+	if isMerging {
+		p.mergeCount++
+	}
+	p.isMerging, p.seriesEnd = isMerging, now.Add(mergeSeriesGap)
+}
+
+func (p *compactionPolicy) isPostponed(now time.Time, metrics *pebble.Metrics) bool {
+	isInSeries := p.isMerging || now.Before(p.seriesEnd)
+	// An ingestion also commits a batch.
+	if isInSeries || metrics.WAL.BytesIn != p.writtenBytes || p.lastWriteAt.IsZero() {
+		p.writtenBytes, p.lastWriteAt = metrics.WAL.BytesIn, now
+	}
+	if isInSeries && p.mergeCount <= p.maxSublevelCount {
+		return true
+	}
+	top := &metrics.Levels[0]
+	return p.manualCount == 0 && now.Sub(p.lastWriteAt) < WriteIdleDelay &&
+		top.Sublevels >= idleSublevelCount && int(top.Sublevels) < p.maxSublevelCount && int(top.TablesCount) < p.maxTableCount &&
+		!slices.ContainsFunc(metrics.Levels[1:len(metrics.Levels)-1], func(level pebble.LevelMetrics) bool { return level.Score > 0 })
+}
