@@ -76,6 +76,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [The reference and the simulator](simulator.md)
 - [An oracle of what authors meant](intent-oracle.md)
 - [Row identity, computed values and resolutions](row-identity.md)
+- [Which parent a reference means](parent-identity.md)
 - [Comparing SQL with MariaDB](differential-testing.md)
 - [Binding queries and converting operands ourselves](query-binding.md)
 - [Scenarios on real processes](end-to-end-scenarios.md)

@@ -25,7 +25,7 @@ func (s *Server) listConflicts(c *call) (conflict.Listing, error) {
 		if err != nil {
 			return listing, err
 		}
-		return listing, listing.RecordShown(view, c.account.Name)
+		return listing, listing.RecordShown(view, conflict.Viewer{Account: c.account.Name})
 	})
 }
 
@@ -35,7 +35,7 @@ func (s *Server) getConflict(c *call) (conflict.Conflict, error) {
 		if err != nil {
 			return open, err
 		}
-		return open, conflict.RecordShown(view, c.account.Name, []string{open.ID})
+		return open, conflict.Viewer{Account: c.account.Name}.RecordShown(view, []string{open.ID})
 	})
 }
 

@@ -82,7 +82,6 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 		return nil, err
 	}
 	transaction.AddSchemaChanges(changes)
-	transaction.SetSeenCommits(work.state.HasSeen)
 	branchTables := work.view.GetCatalog().Tables
 	set := changeset.ChangeSet{
 		Kind: commit.KindMerge, Tables: transaction.GetCatalog().Tables,

@@ -47,7 +47,7 @@ func Apply[R Rows](rows R, table *schema.Table, before, after []value.Value, pat
 func applyAction(rows Rows, key *schema.ForeignKey, reference []byte, before, after []value.Value, path Path) error {
 	// Under an open unique conflict another row can hold the same value. The children are then still
 	// its own, and removing a duplicate must not cascade to them.
-	if key.ParentIndex != key.Parent.Primary && key.ParentIndex.Unique && key.ColumnCount == len(key.ParentIndex.Positions) {
+	if key.RefersToUniqueIndex() {
 		if holders, err := rows.FindRows(key.Parent, key.ParentIndex, reference, 1); err != nil || len(holders) > 0 {
 			return err
 		}

@@ -35,13 +35,22 @@ func encodeComponents(table *schema.Table, positions []int, values []value.Value
 
 // RefersToPrimaryKey reports whether a reference is the parent's row key.
 func RefersToPrimaryKey(key *schema.ForeignKey) bool {
-	return key.Parent != nil && key.ParentIndex == key.Parent.Primary && key.ColumnCount == len(key.ParentIndex.Positions)
+	return key.RefersToUniqueKey() && key.ParentIndex == key.Parent.Primary
 }
 
 // GetReferenceVersion returns the latest of the versions that hold the reference that child shows.
-func GetReferenceVersion(key *schema.ForeignKey, child *merge.Row) (latest *merge.Version) {
-	for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
-		version := cmp.Or(child.FindShown(key.Child, key.Child.Columns[position]), &child.GetPresence()[0])
+func GetReferenceVersion(key *schema.ForeignKey, child *merge.Row) *merge.Version {
+	return getLatestVersion(key.Child, key.ChildIndex.Positions[:key.ColumnCount], child)
+}
+
+// GetReferencedVersion is GetReferenceVersion for the row that children refer to.
+func GetReferencedVersion(key *schema.ForeignKey, parent *merge.Row) *merge.Version {
+	return getLatestVersion(key.Parent, key.ParentIndex.Positions[:key.ColumnCount], parent)
+}
+
+func getLatestVersion(table *schema.Table, positions []int, row *merge.Row) (latest *merge.Version) {
+	for _, position := range positions {
+		version := cmp.Or(row.FindShown(table, table.Columns[position]), &row.GetPresence()[0])
 		if latest == nil || version.Clock >= latest.Clock {
 			latest = version
 		}

@@ -11,13 +11,12 @@ import (
 // Annotation is what a write says of its value besides the priority. Most writes have the zero Annotation, which
 // takes no space in any encoding.
 type Annotation struct {
+	// Marks identifies the row, and the parents that the value refers to; see merge.ReferenceMarks.
+	Marks Marks
 	// Origin is the commit that first wrote the value, if a revert or a resolution wrote it again.
 	Origin causal.Dot
 	// Generation identifies the row that the value belongs to, as the count of earlier rows with its key.
 	Generation uint32
-	// KeyGeneration, in a presence, is the ParentGeneration that a reference to the row must have. ParentGeneration is
-	// the KeyGeneration of the row that the author of a reference saw; see merge.ReferenceMarks.
-	KeyGeneration, ParentGeneration uint32
 	// IsComputed is true if the value was computed from the cell's previous value.
 	IsComputed bool
 }
@@ -40,7 +39,7 @@ func (c writeCode) getPriority() Priority { return Priority(c & (1<<flagBits - 1
 
 // IsAnnotated reports whether any field is set.
 func (a *Annotation) IsAnnotated() bool {
-	return a.IsComputed || a.Generation|a.KeyGeneration|a.ParentGeneration != 0 || a.Origin.Epoch != 0
+	return a.IsComputed || a.Generation != 0 || !a.Marks.IsEmpty() || a.Origin.Epoch != 0
 }
 
 func (a *Annotation) getCode(priority Priority) writeCode {
@@ -54,19 +53,10 @@ func (a *Annotation) getCode(priority Priority) writeCode {
 	if a.Origin.Epoch != 0 {
 		code |= codeHasOrigin
 	}
-	if a.getMarks() != 0 {
+	if !a.Marks.IsEmpty() {
 		code |= codeHasMarks
 	}
 	return code
-}
-
-// getMarks returns KeyGeneration and ParentGeneration as one number.
-func (a *Annotation) getMarks() uint64 {
-	return uint64(a.KeyGeneration)<<32 | uint64(a.ParentGeneration)
-}
-
-func (a *Annotation) setMarks(marks uint64) {
-	a.KeyGeneration, a.ParentGeneration = uint32(marks>>32), uint32(marks)
 }
 
 // AppendAnnotation appends priority and annotation, which is not zero: a writeCode, [generation], [origin], [marks].
@@ -78,8 +68,8 @@ func AppendAnnotation(buffer []byte, priority Priority, annotation *Annotation) 
 	if annotation.Origin.Epoch != 0 {
 		buffer = causal.AppendDot(buffer, annotation.Origin)
 	}
-	if marks := annotation.getMarks(); marks != 0 {
-		buffer = binary.AppendUvarint(buffer, marks)
+	if !annotation.Marks.IsEmpty() {
+		buffer = AppendMarks(buffer, annotation.Marks.GetList())
 	}
 	return buffer
 }
@@ -98,7 +88,7 @@ func ReadAnnotation(reader *wire.Reader) (Priority, Annotation) {
 		annotation.Origin = causal.ReadDot(reader)
 	}
 	if code&codeHasMarks != 0 {
-		annotation.setMarks(reader.ReadUvarint())
+		annotation.Marks = NewMarks(ReadMarks(reader))
 	}
 	if !annotation.IsAnnotated() || !annotation.matchesCode(code) {
 		reader.Fail()

@@ -140,7 +140,7 @@ func (d *columnDecoder) addAnnotations(output []byte, start int, annotatedWrites
 			write.Generation = uint32(d.reader.ReadInteger(&d.generations))
 		}
 		if annotated.code&codeHasMarks != 0 {
-			write.setMarks(uint64(d.reader.ReadInteger(&d.marks)))
+			write.Marks = NewMarks(decodeMarks(d.reader.ReadCount(&d.markCounts, maxMarkCount), func() uint64 { return uint64(d.reader.ReadInteger(&d.marks)) }))
 		}
 		if annotated.code&codeHasOrigin != 0 {
 			write.Origin = readDot(d.reader, &d.origins)

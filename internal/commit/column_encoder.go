@@ -96,7 +96,10 @@ func (e *columnEncoder) writeOperation(operation *Operation) bool {
 			e.writer.WriteInteger(&e.generations, int64(write.Generation))
 		}
 		if annotated.code&codeHasMarks != 0 {
-			e.writer.WriteInteger(&e.marks, int64(write.getMarks()))
+			e.writer.WriteCount(&e.markCounts, len(write.Marks.GetList()))
+			for _, mark := range write.Marks.GetList() {
+				e.writer.WriteInteger(&e.marks, int64(mark.encode()))
+			}
 		}
 		if annotated.code&codeHasOrigin != 0 {
 			writeDot(e.writer, &e.origins, write.Origin)

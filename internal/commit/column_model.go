@@ -25,8 +25,8 @@ type chunkModel struct {
 	referenceCodes, ordinals entropy.Series
 	dots                     entropy.PairSeries
 
-	generations, marks entropy.Series
-	origins            entropy.PairSeries
+	generations, markCounts, marks entropy.Series
+	origins                        entropy.PairSeries
 
 	largeIntegers entropy.PairSeries
 	localIntegerModel

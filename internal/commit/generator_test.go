@@ -240,7 +240,7 @@ func (g *generator) generateEdgeCaseOperation() *Operation {
 		annotation := pickOne(g, Annotation{}, Annotation{
 			Origin:     pickOne(g, causal.Dot{}, causal.Dot{Epoch: 7, Sequence: 1}, causal.Dot{Epoch: math.MaxUint64, Sequence: causal.MaxSequence}),
 			Generation: pickOne[uint32](g, 0, 1, math.MaxUint32), IsComputed: g.IntN(2) == 0,
-			KeyGeneration: pickOne[uint32](g, 0, 0, 1, math.MaxUint32), ParentGeneration: pickOne[uint32](g, 0, 0, 1, math.MaxUint32),
+			Marks: NewMarks(pickOne(g, nil, nil, []Mark{{0, 1}}, []Mark{{math.MaxUint32, math.MaxUint32}, {1, 0}})),
 		})
 		operation.Writes = append(operation.Writes, Write{generateColumn(), Priority(g.IntN(3)), g.generateEdgeCaseValue(), annotation})
 	}

@@ -109,11 +109,13 @@ func (m *shapeModel) readWrites(reader *entropy.Reader, countLimit int) []Write 
 		if code.getPriority() > Direct {
 			return nil
 		}
-		// The generation and the origin are placeholders, which are nonzero if each operation has its own.
+		// The generation, the origin and the marks are placeholders, which are nonzero if each operation has its own.
 		writes[index] = Write{Column: column, Priority: code.getPriority(), Annotation: Annotation{
 			IsComputed: code&codeIsComputed != 0, Generation: uint32(code & codeHasGeneration), Origin: causal.Dot{Epoch: causal.Epoch(code & codeHasOrigin)},
-			ParentGeneration: uint32(code & codeHasMarks),
 		}}
+		if code&codeHasMarks != 0 {
+			writes[index].Marks = NewMarks([]Mark{{}})
+		}
 		if column == PresenceColumn {
 			if code := reader.ReadCount(&m.writtenPresences, len(plainPresences)); code > 0 {
 				writes[index].Value = plainPresences[code-1]

@@ -72,3 +72,29 @@ func BenchmarkConflicts(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkRestore restores the deleted patients that a laptop has edited, or given a new visit.
+func BenchmarkRestore(b *testing.B) {
+	const rowCount = 50_000
+	for kind, write := range map[string]func(*storetest.Writer, int){
+		"delete":      func(w *storetest.Writer, id int) { w.Update("patients", id, "phone", "laptop") },
+		"foreign_key": func(w *storetest.Writer, id int) { w.Insert("visits", id, id, "note") },
+	} {
+		b.Run(kind, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				clinic, laptop := ht.NewDiskNode(b, "clinic"), ht.NewDiskNode(b, "laptop")
+				clinic.ChangeSchema(ht.Schema)
+				ht.WriteBulk(clinic, rowCount, func(w *storetest.Writer, id int) { w.Insert("patients", id, "name", "phone", nil) })
+				laptop.Pull(clinic)
+				ht.WriteBulk(clinic, rowCount, func(w *storetest.Writer, id int) { w.Remove("patients", id) })
+				ht.WriteBulk(laptop, rowCount, write)
+				clinic.Pull(laptop)
+				b.StartTimer()
+				result, err := conflict.ResolveAll(ctx, clinic.Store, conflict.Filter{}, conflict.Request{Action: conflict.ActionRestore})
+				require.NoError(b, err)
+				require.Equal(b, rowCount, result.ResolvedCount)
+			}
+		})
+	}
+}

@@ -156,18 +156,28 @@ func (b *detailBuilder) describeForeignKey(open *store.Conflict) error {
 	key := getForeignKey(open)
 	b.Constraint, b.ParentTable = key.Name, key.ParentTable
 	b.addColumns(key.ChildIndex.Positions[:key.ColumnCount])
-	if !cascade.RefersToPrimaryKey(key) {
-		return nil
-	}
-	parent, err := b.rows.GetRow(key.Parent.ID, open.ConstraintValue)
-	if err == nil {
-		b.Deletions = b.listPresence(key.Parent, parent, true)
+	addParent := func(parentKey []byte) error {
+		parent, err := b.rows.GetRow(key.Parent.ID, parentKey)
+		if err != nil {
+			return err
+		}
 		if b.hasOtherParent = parent.IsShown(); b.hasOtherParent {
 			b.Reason = "the parent's key has passed to another row than the one that the author of this reference saw"
-			b.Deletions = b.listPresence(key.Parent, parent, false)
 		}
+		if key.RefersToUniqueIndex() {
+			written := cascade.GetReferencedVersion(key, parent)
+			b.Deletions = append(b.Deletions, origin{Commit: written.GetOrigin(), Node: b.view.GetNodeName(written.GetOrigin()), RewrittenBy: getRewriter(written)})
+		} else {
+			b.Deletions = append(b.Deletions, b.listPresence(key.Parent, parent, !b.hasOtherParent)...)
+		}
+		return b.err
 	}
-	return cmp.Or(err, b.err)
+	if cascade.RefersToPrimaryKey(key) {
+		return addParent(open.ConstraintValue)
+	} else if key.RefersToUniqueIndex() {
+		return b.view.FindRows(key.Parent, key.ParentIndex, open.ConstraintValue, addParent)
+	}
+	return nil
 }
 
 func (b *detailBuilder) describeCheck(open *store.Conflict, column *schema.Column) {

@@ -98,9 +98,9 @@ type Listing struct {
 	shownIDs, countedIDs []string
 }
 
-// RecordShown is the function RecordShown for a listing of view.
-func (l *Listing) RecordShown(view *store.View, account string) error {
-	return recordListing(view, account, l.shownIDs, l.countedIDs)
+// RecordShown is Viewer.RecordShown for a listing of view.
+func (l *Listing) RecordShown(view *store.View, viewer Viewer) error {
+	return viewer.recordListing(view, l.shownIDs, l.countedIDs)
 }
 
 func listOpenIDs(view *store.View) (ids []string, _ error) {

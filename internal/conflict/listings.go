@@ -4,18 +4,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/causal"
-	"meshdb/internal/disk"
 	"meshdb/internal/store"
 	"meshdb/internal/wire"
 )
 
 // A request to resolve names a conflict by its ID, which stays the same when versions arrive. So a node records
-// which commits it held when each account last listed each conflict. The records do not replicate.
+// which commits it held when each Viewer last listed each conflict. The records do not replicate.
 
 // listingRecord says that an account listed some conflicts when the node held the commits of vector.
 type listingRecord struct {
@@ -26,19 +24,15 @@ type listingRecord struct {
 	conflicts []uint64
 }
 
-// listingRecords holds the records of one account, oldest first. No conflict is in two.
+// listingRecords holds the records of one account or client, oldest first. No conflict is in two.
 type listingRecords []*listingRecord
 
 const (
-	listingKeyPrefix = "conflict-listings/"
 	// maxListingCount bounds an account's records. Beyond it the oldest absorbs the next, which can only refuse more.
 	maxListingCount = 32
 	// maxClosedCount is the number of closed conflicts that an account's records can hold before they are removed.
 	maxClosedCount = 1024
 )
-
-// listingMutex serializes the updates of records.
-var listingMutex sync.Mutex
 
 func (l listingRecords) find(id string) *listingRecord {
 	hash := xxhash.Sum64String(id)
@@ -53,33 +47,6 @@ func (l listingRecords) find(id string) *listingRecord {
 func (r *listingRecord) contains(hash uint64) bool {
 	_, found := slices.BinarySearch(r.conflicts, hash)
 	return found
-}
-
-// RecordShown records that account was shown the conflicts of view with the given IDs, of which there can be none.
-func RecordShown(view *store.View, account string, ids []string) error {
-	return recordListing(view, account, ids, nil)
-}
-
-func recordListing(view *store.View, account string, shownIDs, countedIDs []string) error {
-	vector, err := view.GetVector()
-	if err != nil {
-		return err
-	}
-	listingMutex.Lock()
-	defer listingMutex.Unlock()
-	records, err := loadListings(view, account)
-	if err == nil {
-		err = records.removeClosed(view)
-	}
-	if err != nil {
-		return err
-	}
-	records = records.add(&listingRecord{vector, false, hashIDs(countedIDs)}).add(&listingRecord{vector, true, hashIDs(shownIDs)})
-	// A node with a full disk still answers reads, and it cannot resolve.
-	if err := view.Store.SetLocal(listingKeyPrefix+account, records.encode(), false); !errors.Is(err, disk.ErrFull) {
-		return err
-	}
-	return nil
 }
 
 func hashIDs(ids []string) []uint64 {
@@ -137,8 +104,8 @@ func (l listingRecords) encode() (encoded []byte) {
 	return encoded
 }
 
-func loadListings(view *store.View, account string) (records listingRecords, _ error) {
-	encoded, err := view.Store.GetLocal(listingKeyPrefix + account)
+// decodeListings passes on err, the error of reading encoded.
+func decodeListings(encoded []byte, err error) (records listingRecords, _ error) {
 	reader := wire.NewReader(encoded)
 	for len(reader.Remaining()) > 0 {
 		record := &listingRecord{causal.ReadDots(&reader), reader.ReadUint8() == 1, make([]uint64, reader.ReadCount())}

@@ -34,8 +34,8 @@ type resolution struct {
 	selectedIDs map[string]bool
 	current     *openConflict
 	restoration *cascade.Restoration
-	// hasOrphans caches whether a foreign key has open conflicts.
-	hasOrphans map[*schema.ForeignKey]bool
+	// orphanReaders holds the results of getOrphanReader.
+	orphanReaders map[*schema.ForeignKey]*store.IndexReader
 	// keptRows lists the rows in whose favour a conflict was resolved; see merge.Draft.Affirm.
 	keptRows []*draftRow
 	// affirmedRowCount counts those that the commit does not otherwise change.
@@ -60,7 +60,7 @@ type draftRow struct {
 func newResolution(ctx context.Context, transaction *store.Transaction, request Request) *resolution {
 	r := &resolution{
 		reader: newReader(transaction.GetView()), ctx: ctx, transaction: transaction, request: request,
-		drafts: map[rowID]*draftRow{}, selectedIDs: map[string]bool{}, hasOrphans: map[*schema.ForeignKey]bool{},
+		drafts: map[rowID]*draftRow{}, selectedIDs: map[string]bool{}, orphanReaders: map[*schema.ForeignKey]*store.IndexReader{},
 		unseenCheck: unseenCheck{coverages: map[*listingRecord]causal.Coverage{}, unseen: map[causal.Dot]string{}},
 	}
 	r.restoration = cascade.NewRestoration(cancellableSource{r.rows, ctx}, restorer{r})
@@ -69,6 +69,17 @@ func newResolution(ctx context.Context, transaction *store.Transaction, request 
 		r.allowedConflicts = []merge.ConflictKind{merge.ConflictCheck, merge.ConflictSchema}
 	}
 	return r
+}
+
+// runRestoration restores the rows that the selected conflicts have added to the restoration.
+func (r *resolution) runRestoration() error {
+	err := r.restoration.Run()
+	for _, reader := range r.orphanReaders {
+		if reader != nil {
+			err = cmp.Or(err, reader.Close())
+		}
+	}
+	return err
 }
 
 // loadRow returns the draft of the row at key, which has no versions if it was never written.

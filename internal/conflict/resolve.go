@@ -34,14 +34,18 @@ type Request struct {
 	// Version is an ID from detail.versions[].id. In bulk it is a commit ID, and defaults to Filter.Commit.
 	Version string `json:"version"`
 	// Revisions holds, by ID, the Conflict.Revision that the caller decided on. The request is refused if
-	// one of these conflicts has changed since. For the others, the author's last listing stands in; see RecordShown.
+	// one of these conflicts has changed since. For the others, the author's last listing stands in; see Viewer.
 	Revisions map[string]string `json:"revisions,omitempty"`
 	// ExpectedCount, unless zero, refuses the request if it selects another number of conflicts.
 	ExpectedCount int `json:"expected_count,omitempty"`
 	history.CommitOptions
+	// Connection is as in Viewer.
+	Connection *ConnectionListings `json:"-"`
 
 	isBulk bool // true if a filter selects the conflicts
 }
+
+func (r *Request) getViewer() Viewer { return Viewer{r.Author, r.Connection} }
 
 // Result describes a resolution or its dry run.
 type Result struct {
@@ -120,7 +124,7 @@ func (r *resolution) resolveConflicts(selected []*openConflict) (err error) {
 		return history.NewError(history.ErrRefused,
 			"the conflicts have changed since they were listed: %d match, expected %d; list them again", len(selected), expected)
 	}
-	if r.listings, err = loadListings(r.view, r.request.Author); err != nil {
+	if r.listings, err = r.request.getViewer().chooseListings(r.view.Store, selected, r.request.isBulk); err != nil {
 		return err
 	}
 	if r.request.isBulk && !r.request.DryRun {
@@ -137,7 +141,7 @@ func (r *resolution) resolveConflicts(selected []*openConflict) (err error) {
 			return err
 		}
 	}
-	if err := cmp.Or(r.restoration.Run(), r.keepUniqueHolders(selected), r.checkSeen(selected)); err != nil {
+	if err := cmp.Or(r.runRestoration(), r.keepUniqueHolders(selected), r.checkSeen(selected)); err != nil {
 		return err
 	}
 	for _, row := range r.keptRows {
@@ -148,7 +152,7 @@ func (r *resolution) resolveConflicts(selected []*openConflict) (err error) {
 		row.draft.Affirm()
 	}
 	if r.request.DryRun {
-		return recordListing(r.view, r.request.Author, nil, slices.Collect(maps.Keys(r.selectedIDs)))
+		return r.request.getViewer().recordListing(r.view, nil, slices.Collect(maps.Keys(r.selectedIDs)))
 	}
 	return nil
 }

@@ -5,10 +5,12 @@ import (
 	"slices"
 
 	"meshdb/internal/cascade"
+	"meshdb/internal/causal"
 	"meshdb/internal/derive"
 	"meshdb/internal/history"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
+	"meshdb/internal/store"
 	"meshdb/internal/value"
 )
 
@@ -39,45 +41,71 @@ func (r restorer) RestoreRow(table *schema.Table, key []byte, _ *merge.Row, tomb
 	}
 	values, err := row.getValues()
 	for index := 0; index < len(table.ReferencedBy) && err == nil; index++ {
-		err = r.keepOrphans(table.ReferencedBy[index], values)
+		err = r.keepOrphans(table.ReferencedBy[index], row, values)
 	}
 	return [][]value.Value{values}, err
 }
 
-// keepOrphans keeps the rows whose foreign_key conflicts the return of parent closes.
-func (r restorer) keepOrphans(key *schema.ForeignKey, parent []value.Value) error {
-	reference := []byte(cascade.EncodeReferenced(key, parent))
-	if len(reference) == 0 {
-		return nil
+// keepOrphans keeps the rows whose foreign_key conflicts the return of parent, which then shows values, closes.
+func (r restorer) keepOrphans(key *schema.ForeignKey, parent *draftRow, values []value.Value) error {
+	reference := []byte(cascade.EncodeReferenced(key, values))
+	orphans, err := r.getOrphanReader(key)
+	if orphans == nil || len(reference) == 0 {
+		return err
 	}
-	if _, isKnown := r.hasOrphans[key]; !isKnown {
-		open, err := r.view.FindOpenConflicts(key.Child, []merge.Conflict{derive.GetForeignKeyConflict(key)})
-		if r.hasOrphans[key] = len(open) > 0; err != nil {
+	var shownParents []uint32
+	if !cascade.RefersToPrimaryKey(key) {
+		if shownParents, err = r.view.ListParents(key, reference); err != nil {
 			return err
 		}
 	}
-	if !r.hasOrphans[key] {
-		return nil
-	}
-	if parents, err := r.listShownRows(key.Parent, key.ParentIndex, reference); err != nil || len(parents) > 0 {
+	identity, err := r.getRestoredIdentity(parent)
+	if err != nil {
 		return err
 	}
-	orphans, err := r.listShownRows(key.Child, key.ChildIndex, reference)
-	r.keptRows = append(r.keptRows, orphans...)
-	return cmp.Or(err, r.acceptParent(key, reference, orphans...))
-}
-
-// acceptParent makes children belong to the latest row with the value reference, whichever row their authors saw.
-func (r *resolution) acceptParent(key *schema.ForeignKey, reference []byte, children ...*draftRow) error {
-	if !cascade.RefersToPrimaryKey(key) {
-		return nil
-	}
-	parent, err := r.loadRow(key.Parent, reference)
-	for index := 0; index < len(children) && err == nil; index++ {
-		if generation, child := parent.stored.GetPresenceMarks().KeyGeneration, children[index]; generation > child.stored.GetReferenceMarks(key.Child, key.ChildIndex).ParentGeneration {
-			child.draft.AcceptParent(generation)
+	for childKey := range orphans.FindRows(reference) {
+		child, err := r.loadRow(key.Child, childKey)
+		if err != nil {
+			return err
+		}
+		switch marks := child.stored.GetReferenceMarks(key.Child, key.ChildIndex, childKey); {
+		case marks.AcceptsParent(key, reference, shownParents):
+		case marks.AcceptsParent(key, reference, []uint32{identity}):
+			r.keptRows = append(r.keptRows, child)
+		case r.selectedIDs[child.getConflictID(derive.GetForeignKeyConflict(key))]:
+			return child.refuse("was written for another parent than the last row with that key; revert the deletion of its own parent, or change the rows with SQL")
 		}
 	}
+	return nil
+}
+
+// getOrphanReader returns a reader of the children of key, or nil if key has no open conflict.
+func (r restorer) getOrphanReader(key *schema.ForeignKey) (*store.IndexReader, error) {
+	reader, isKnown := r.orphanReaders[key]
+	if isKnown {
+		return reader, nil
+	}
+	open, err := r.view.FindOpenConflicts(key.Child, []merge.Conflict{derive.GetForeignKeyConflict(key)})
+	if err == nil && len(open) > 0 {
+		reader = new(r.view.NewIndexReader(key.Child, key.ChildIndex))
+	}
+	r.orphanReaders[key] = reader
+	return reader, err
+}
+
+func (r restorer) getRestoredIdentity(row *draftRow) (uint32, error) {
+	restored := row.draft.GetRow()
+	if restored.GetGeneration() == row.stored.GetGeneration() {
+		return row.stored.GetIdentity(row.key), nil
+	}
+	earlier, err := r.rows.FindReturningPresence(row.table, row.key, &row.stored, causal.Dot{})
+	return cmp.Or(earlier, restored).GetIdentity(row.key), err
+}
+
+// acceptParent makes child belong to the shown rows with the value reference, whichever row its author saw.
+func (r *resolution) acceptParent(key *schema.ForeignKey, reference []byte, child *draftRow) error {
+	parents, err := r.view.ListParents(key, reference)
+	child.draft.AcceptParents(merge.MarkParents(key, reference, parents)...)
 	return err
 }
 

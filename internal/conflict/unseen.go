@@ -2,6 +2,7 @@ package conflict
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
@@ -32,11 +33,12 @@ func (c *unseenCheck) chooseBulkListing(selected []*openConflict) {
 	}
 }
 
-// getSeen returns the commits that the author had been shown of open. It returns nil if there is no record, or if the
-// request states what its author saw. A dry run can count again what was only counted.
+// getSeen returns the commits that the author had been shown of open, or nil if there is no record. A dry run can count
+// again what was only counted.
 func (r *resolution) getSeen(open *openConflict) causal.Coverage {
 	record := cmp.Or(r.listings.find(open.getID()), r.bulkListing)
-	if _, hasRevision := r.request.Revisions[open.getID()]; record == nil || hasRevision || r.request.PreviewToken != "" ||
+	// A revision covers the conflict's versions, and a preview the rows that its resolution deletes.
+	if _, hasRevision := r.request.Revisions[open.getID()]; record == nil || hasRevision && (r.request.DryRun || r.request.PreviewToken != "") ||
 		r.request.DryRun && !record.isShown {
 		return nil
 	}
@@ -54,7 +56,8 @@ func (r *resolution) expandListing(record *listingRecord) causal.Coverage {
 // checkSeen checks the commits that the selected conflicts name, and those whose values a deletion removes.
 func (r *resolution) checkSeen(selected []*openConflict) error {
 	for _, open := range selected {
-		if seen := r.getSeen(open); seen != nil {
+		_, hasRevision := r.request.Revisions[open.getID()]
+		if seen := r.getSeen(open); seen != nil && !hasRevision {
 			if err := r.loadDetail(open); err != nil {
 				return err
 			}
@@ -74,7 +77,11 @@ func (r *resolution) checkSeen(selected []*openConflict) error {
 			}
 		}
 	}
-	return r.refuseUnseen()
+	err := r.refuseUnseen()
+	if errors.Is(err, history.ErrRefused) {
+		return cmp.Or(r.request.getViewer().moveToAccount(r.view), err)
+	}
+	return err
 }
 
 func (c *unseenCheck) addUnseen(open *openConflict, seen causal.Coverage, dots ...causal.Dot) {

@@ -140,25 +140,28 @@ func checkChangedParents(key *schema.ForeignKey, changes *kv.Run) constraintTask
 		conflict := GetForeignKeyConflict(key)
 		stored := newConflictReader(after, key.Child, conflict)
 		defer kv.CloseCursor(stored.cursor, &err)
-		if stored.isEmpty && !hasRemovedOrMarked(changes) {
+		// An entry without marks satisfies every child of a primary key, but not those that mean another holder of a UNIQUE value.
+		checksAdditions := key.RefersToUniqueIndex()
+		if stored.isEmpty && !checksAdditions && !hasRemovedOrMarked(changes) {
 			return nil
 		}
-		parents := NewIndexReader(after, key.Parent, key.ParentIndex, key.ColumnCount)
+		parents := parentSet{reader: NewIndexReader(after, key.Parent, key.ParentIndex, key.ColumnCount)}
 		children := NewIndexReader(after, key.Child, key.ChildIndex, key.ColumnCount)
-		defer kv.CloseCursor(parents.Cursor, &err)
+		defer kv.CloseCursor(parents.reader.Cursor, &err)
 		defer kv.CloseCursor(children.Cursor, &err)
 		for group := range groupByValue(changes, key.ColumnCount) {
-			if group.hasAddition {
+			if group.hasAddition && stored.hasConflicts(group.value) {
 				stored.reportObsolete(report, group.value)
-				if !isRemovedOrMarked(changes, changes.Entries[group.start]) {
-					continue
-				}
+			} else if !checksAdditions &&
+				!slices.ContainsFunc(changes.Entries[group.start:group.end], func(change kv.Entry) bool { return isRemovedOrMarked(changes, change) }) {
+				continue
 			}
-			if required := parents.getRequiredGeneration(group.value); required > 0 {
-				for rowKey := range children.FindRows(group.value) {
-					if lacksParent(children.Cursor.GetValue(), required) {
-						report(key.Child).require(conflict, group.value, rowKey)
-					}
+			if parents.loadParents(group.value); parents.isFirstRow || len(parents.identities) > 0 && !key.RefersToUniqueKey() {
+				continue
+			}
+			for rowKey := range children.FindRows(group.value) {
+				if !parents.hasParentOf(key, children.Cursor.GetKey(), children.Cursor.GetValue()) {
+					report(key.Child).require(conflict, group.value, rowKey)
 				}
 			}
 		}
@@ -242,29 +245,25 @@ func (p *parentLookups) sortGroups() {
 // checkAddedChildren opens the conflicts of new references to missing parents.
 func (p *parentLookups) checkAddedChildren(groups []kv.Keyed[childGroup]) constraintTask {
 	return func(after State, report func(*schema.Table) *conflictChanges) (err error) {
-		getRequiredGeneration := func([]byte) uint64 { return missingParent }
+		var parents parentSet
 		if first := p.keys[0]; first.Parent != nil {
-			parents := NewIndexReader(after, first.Parent, first.ParentIndex, first.ColumnCount)
-			if parents.isWholeKey {
-				parents.Cursor = after.NewLookupCursor(kv.GetRowSpace(first.Parent.ID), len(p.groups), after.Counts[first.Parent.ID].Rows)
+			if parents.reader = NewIndexReader(after, first.Parent, first.ParentIndex, first.ColumnCount); parents.reader.isWholeKey {
+				parents.reader.Cursor = after.NewLookupCursor(kv.GetRowSpace(first.Parent.ID), len(p.groups), after.Counts[first.Parent.ID].Rows)
 			}
-			defer kv.CloseCursor(parents.Cursor, &err)
-			getRequiredGeneration = parents.getRequiredGeneration
+			defer kv.CloseCursor(parents.reader.Cursor, &err)
 		}
-		var current []byte
-		var required uint64
 		for _, sorted := range groups {
 			group := sorted.Item
-			if referenced := p.getValue(group); !bytes.Equal(referenced, current) {
-				current, required = referenced, getRequiredGeneration(referenced)
+			if referenced := p.getValue(group); !bytes.Equal(referenced, parents.reference) {
+				parents.loadParents(referenced)
 			}
-			if required == 0 {
+			if parents.isFirstRow {
 				continue
 			}
 			key, changes := p.keys[group.keyIndex], p.changes[group.keyIndex]
 			for _, change := range changes.Entries[group.start:group.end] {
-				if !change.IsDeletion() && lacksParent(changes.GetValue(change), required) {
-					report(key.Child).require(GetForeignKeyConflict(key), current, GetRowKey(key.Child, key.ChildIndex, changes.GetKey(change)))
+				if !change.IsDeletion() && !parents.hasParentOf(key, changes.GetKey(change), changes.GetValue(change)) {
+					report(key.Child).require(GetForeignKeyConflict(key), parents.reference, GetRowKey(key.Child, key.ChildIndex, changes.GetKey(change)))
 				}
 			}
 		}

@@ -131,7 +131,7 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Row) error) error {
 	if f.hasConflicts {
 		f.conflictsBefore = f.row.AppendConflicts(f.conflictsBefore, f.Table, before)
 	}
-	f.marksBefore = f.appendMarks(f.marksBefore[:0])
+	f.marksBefore = f.appendMarks(f.marksBefore[:0], key)
 	if err := edit(&f.row); err != nil {
 		return err
 	}
@@ -163,7 +163,7 @@ func (f *RowUpdater) deriveChanges(key []byte, before []value.Value) error {
 	if err != nil {
 		return err
 	}
-	marks := markChanges{f.marksBefore, f.appendMarks(nil)}
+	marks := markChanges{f.marksBefore, f.appendMarks(nil, key)}
 	for ordinal, index := range f.Table.Indexes {
 		entry, isChanged := marks.encodeEntry(ordinal, kv.EmptyValue)
 		if !f.updateIndex(&f.indexRuns[ordinal], index, key, entry, before, after) && isChanged && after != nil {
@@ -191,10 +191,10 @@ func (f *RowUpdater) deriveChanges(key []byte, before []value.Value) error {
 }
 
 // appendMarks appends the row's marks for each index and for the primary key, or nothing if it has none.
-func (f *RowUpdater) appendMarks(marks []merge.ReferenceMarks) []merge.ReferenceMarks {
+func (f *RowUpdater) appendMarks(marks []merge.ReferenceMarks, key []byte) []merge.ReferenceMarks {
 	if f.row.HasReferenceMarks() {
 		for _, index := range append(slices.Clip(f.Table.Indexes), f.Table.Primary) {
-			marks = append(marks, f.row.GetReferenceMarks(f.Table, index))
+			marks = append(marks, f.row.GetReferenceMarks(f.Table, index, key))
 		}
 	}
 	return marks
@@ -212,7 +212,7 @@ func (c markChanges) encodeEntry(ordinal int, unmarked []byte) (entry []byte, is
 	if len(c.after) > 0 {
 		after = c.after[ordinal]
 	}
-	return after.Encode(unmarked), before != after
+	return after.Encode(unmarked), !slices.Equal(before, after)
 }
 
 // updateIndex returns false if the key of the row's entry is unchanged.

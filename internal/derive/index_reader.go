@@ -12,15 +12,16 @@ import (
 
 // IndexReader finds the shown rows by the leading components of an index.
 type IndexReader struct {
-	Cursor     kv.Cursor
-	Table      *schema.Table
-	Index      *schema.Index
-	isWholeKey bool
+	Cursor kv.Cursor
+	Table  *schema.Table
+	Index  *schema.Index
+	// isUniqueKey is true if the reader's columns are all those of a unique index, and isWholeKey if that is the primary key.
+	isUniqueKey, isWholeKey bool
 }
 
 func NewIndexReader(source State, table *schema.Table, index *schema.Index, columnCount int) *IndexReader {
-	isWholeKey := index == table.Primary && columnCount == len(index.Positions)
-	return &IndexReader{source.NewCursor(kv.GetIndexSpace(table, index)), table, index, isWholeKey}
+	isUniqueKey := index.Unique && columnCount == len(index.Positions)
+	return &IndexReader{source.NewCursor(kv.GetIndexSpace(table, index)), table, index, isUniqueKey, isUniqueKey && index == table.Primary}
 }
 
 func (r *IndexReader) FindRows(prefix []byte) iter.Seq[[]byte] {
@@ -34,24 +35,53 @@ func (r *IndexReader) FindRows(prefix []byte) iter.Seq[[]byte] {
 	}
 }
 
-// missingParent exceeds every ParentGeneration.
-const missingParent = 1 << 32
-
-// getRequiredGeneration returns the least merge.ReferenceMarks.ParentGeneration with which a row can refer to prefix.
-func (r *IndexReader) getRequiredGeneration(prefix []byte) uint64 {
-	if !r.isWholeKey {
-		for range r.FindRows(prefix) {
-			return 0
-		}
-	} else if stored := r.Cursor.Lookup(prefix); merge.IsShownEncoding(stored) {
-		return uint64(merge.DecodeReferenceMarks(stored).KeyGeneration)
+// AppendIdentities appends the identity of each shown row with the value reference; see merge.ReferenceMarks. It stops
+// after one unless the reader's columns are a unique key.
+func (r *IndexReader) AppendIdentities(identities []uint32, reference []byte) []uint32 {
+	if r.isWholeKey {
+		return r.appendIdentity(identities, reference, r.Cursor.Lookup(reference))
 	}
-	return missingParent
+	for rowKey := range r.FindRows(reference) {
+		if identities = append(identities, merge.DecodeReferenceMarks(r.Table, rowKey, r.Cursor.GetValue()).GetIdentity(rowKey)); !r.isUniqueKey {
+			break
+		}
+	}
+	return identities
 }
 
-// lacksParent reports whether the child with the given index entry or row needs an earlier parent than required.
-func lacksParent(entry []byte, required uint64) bool {
-	return uint64(merge.DecodeReferenceMarks(entry).ParentGeneration) < required
+func (r *IndexReader) appendIdentity(identities []uint32, rowKey, stored []byte) []uint32 {
+	if !merge.IsShownEncoding(stored) {
+		return identities
+	}
+	return append(identities, merge.DecodeReferenceMarks(r.Table, rowKey, stored).GetIdentity(rowKey))
+}
+
+// parentSet is the shown rows that hold one referenced value.
+type parentSet struct {
+	// reader is nil while the referenced table does not exist.
+	reader     *IndexReader
+	reference  []byte
+	identities []uint32
+	// isFirstRow is true if the parent is the only row that its primary key has had. Every child then belongs to it,
+	// and identities is not loaded.
+	isFirstRow bool
+}
+
+func (p *parentSet) loadParents(reference []byte) {
+	p.reference, p.identities, p.isFirstRow = reference, p.identities[:0], false
+	if p.reader != nil && p.reader.isWholeKey {
+		stored := p.reader.Cursor.Lookup(reference)
+		if p.isFirstRow = merge.IsShownEncoding(stored) && !merge.HasMarksEncoding(stored); !p.isFirstRow {
+			p.identities = p.reader.appendIdentity(p.identities, reference, stored)
+		}
+	} else if p.reader != nil {
+		p.identities = p.reader.AppendIdentities(p.identities, reference)
+	}
+}
+
+// hasParentOf reports whether the child with the given entry in key.ChildIndex belongs to one of the rows.
+func (p *parentSet) hasParentOf(key *schema.ForeignKey, entryKey, entry []byte) bool {
+	return merge.DecodeReferenceMarks(key.Child, GetRowKey(key.Child, key.ChildIndex, entryKey), entry).AcceptsParent(key, p.reference, p.identities)
 }
 
 // GetRowKey returns the primary key at the end of an index entry's key.

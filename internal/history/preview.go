@@ -23,7 +23,7 @@ const maxPreviewListLength = 100
 
 // Preview is what a revert, a merge or a resolution would do.
 type Preview struct {
-	// Token changes with the rest of the preview, and with the values that would be written.
+	// Token changes with the rest of the preview, the values that would be written, and the versions that a resolution would discard.
 	Token               string           `json:"token"`
 	Tables              []*TablePreview  `json:"tables"`
 	SchemaChanges       []string         `json:"schema_changes"`
@@ -141,6 +141,11 @@ func (b *tablePreviewBuilder) addWrittenRows(written []changeset.Row) error {
 		after.Apply(&operation, merge.GetStamp(&b.effect.Commit.Header))
 		if err := b.addRow(row.Key, before, &after, operation.Writes); err != nil {
 			return err
+		}
+		if b.effect.Commit.Kind == commit.KindResolution {
+			// The operation names each version that the resolution discards, shown or not.
+			b.buffer = commit.AppendOperation(b.buffer[:0], &operation)
+			b.digest.Write(b.buffer)
 		}
 		if b.isDroppedOrRestored() {
 			b.writtenKeys[string(row.Key)] = true

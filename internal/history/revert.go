@@ -75,7 +75,7 @@ func removeAffirmedRows(chunks []changeset.Chunk) []changeset.Chunk {
 		}
 		write := operation.Writes[0]
 		version := merge.Version{Stamp: merge.GetStamp(encoded.Header), Column: write.Column, Priority: write.Priority, Value: write.Value}
-		return !version.IsAffirmation() || write.ParentGeneration > 0
+		return !version.IsAffirmation() || !write.Marks.IsEmpty()
 	}
 	for index := range chunks {
 		chunks[index].Rows = slices.DeleteFunc(chunks[index].Rows, func(row changeset.Row) bool { return !slices.ContainsFunc(row.Operations, isChange) })

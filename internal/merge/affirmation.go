@@ -16,14 +16,14 @@ func (d *Draft) Affirm() {
 	d.beginStep()
 	presence := d.row.GetPresence()[0].Value
 	d.supersede(func(version *Version) bool {
-		return version.IsAffirmation() && version.Generation == d.generation && bytes.Equal(version.Value, presence)
+		return version.IsAffirmation() && !version.isAcceptance() && version.Generation == d.generation && bytes.Equal(version.Value, presence)
 	})
 	d.writePresence(presence, false, commit.Pending)
 }
 
-// IsAffirmation reports whether a resolution wrote v by Draft.Affirm.
+// IsAffirmation reports whether a resolution wrote v by Draft.Affirm, or any commit by Draft.AcceptParents.
 func (v *Version) IsAffirmation() bool {
-	return v.Column == commit.PresenceColumn && v.Priority == commit.Pending && v.Kind == commit.KindResolution && !v.IsDeletion()
+	return v.Column == commit.PresenceColumn && v.Priority == commit.Pending && v.Kind == commit.KindResolution && !v.IsDeletion() || v.isAcceptance()
 }
 
 // isAffirmationBefore reports whether v affirms a row that held the key before the given generation. A revert can have

@@ -41,6 +41,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		d.proposePresence(Version{Value: change.After.Versions[0].Value})
 	}
 	d.keepCompetingMoves(d.previous.GetPresence())
+	d.AcceptParents(change.listAcceptedParents()...)
 }
 
 // isReplacedAfterPendingDeletion reports whether the branch gave a new row the key of one that it had deleted, and
@@ -95,10 +96,8 @@ func (d *Draft) mergeNewRow(change *BranchChange, isReplacement bool) {
 	}
 	d.supersedeExpected(func(id commit.ColumnID) bool { return isReplacement || change.changesCell(id) })
 	d.supersedePresence(d.generation)
-	d.rewrite(Version{
-		Value:      changePresence(change.After.Versions[0].Value, false, d.generation),
-		Annotation: commit.Annotation{ParentGeneration: change.After.GetPresenceMarks().ParentGeneration},
-	}, commit.Derived)
+	presence := change.After.Versions[0]
+	d.rewrite(Version{Value: changePresence(presence.Value, false, d.generation), Annotation: commit.Annotation{Marks: presence.Marks}}, commit.Derived)
 	d.writeBranchCells(change, false)
 }
 

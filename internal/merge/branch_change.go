@@ -63,7 +63,7 @@ func (c *BranchChange) ListChangedColumns() []*schema.Column {
 // IsEmpty reports whether the change has no value, deletion or conflict to deliver.
 func (c *BranchChange) IsEmpty() bool {
 	return c.isDiscarded() || c.Before.IsShown() == c.After.IsShown() && !c.isReplacement() && !c.isRespelling() &&
-		!c.HasConflictingPresence() && !c.RepeatsDeletion() && !c.closesDeleteConflict() && len(c.ListChangedColumns()) == 0
+		!c.HasConflictingPresence() && !c.RepeatsDeletion() && !c.closesDeleteConflict() && len(c.ListChangedColumns())+len(c.listAcceptedParents()) == 0
 }
 
 // RepeatsDeletion reports whether a refresh put the branch's deletion beside that of the node.

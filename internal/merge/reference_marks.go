@@ -1,80 +1,236 @@
 package merge
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/schema"
+	"meshdb/internal/wire"
 )
 
-// A foreign key names its parent by a key, which can pass to another row. The presence of such a row has a
-// KeyGeneration, and a reference has the ParentGeneration that its author saw. A reference whose number is the lower
-// one was meant for an earlier row, and is a foreign_key conflict.
+// ReferenceMarks says which row a row is, and which parents it was written for.
+//
+// A foreign key names its parent by a value, which can pass to another row. So every row has an identity, and a write of
+// a reference has a mark with the identity of the parent that its author saw. A reference that no shown row with that
+// identity satisfies is a foreign_key conflict.
+//
+// Two defaults keep ordinary rows free of marks. The identity of a row without one is a hash of its primary key and
+// generation, and a reference to a primary key without one means generation zero.
+type ReferenceMarks []commit.Mark
 
-// ReferenceMarks holds the numbers of one row for one of its indexes.
-type ReferenceMarks struct{ KeyGeneration, ParentGeneration uint32 }
+const (
+	ownSubject = 0
+	// noIdentity matches no row. It stands for equal references whose authors meant different parents.
+	noIdentity = 0
+)
+
+func hashNonzero(data []byte) uint32 { return max(1, uint32(xxhash.Sum64(data))) }
+
+// GetDefaultIdentity returns the identity of a row that has no mark of its own.
+func GetDefaultIdentity(key []byte, generation uint32) uint32 {
+	return hashNonzero(append(binary.BigEndian.AppendUint32(make([]byte, 0, 64), generation), key...))
+}
+
+// GetSubject returns the commit.Mark.Subject of reference, the encoded value of key's columns. It does not depend on the
+// ID of key, so marks still apply after the constraint is dropped and added again.
+func GetSubject(key *schema.ForeignKey, reference []byte) uint32 {
+	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(key.Parent.ID))
+	for ordinal, column := range key.Columns {
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(column.ID)<<32|uint64(key.ParentColumns[ordinal].ID))
+	}
+	return hashNonzero(append(encoded, reference...))
+}
+
+// maxMarkedParentCount bounds the marks of a reference to a value that rows share in a unique conflict.
+const maxMarkedParentCount = 4
+
+// MarkParents returns the marks by which reference, the encoded value of key's columns, means the rows with the identities parents.
+func MarkParents(key *schema.ForeignKey, reference []byte, parents []uint32) (marks ReferenceMarks) {
+	for _, parent := range parents[:min(len(parents), maxMarkedParentCount)] {
+		marks = marks.addMarks(commit.Mark{Subject: GetSubject(key, reference), Identity: parent})
+	}
+	return marks
+}
+
+// SelectSubject returns the marks with the given subject.
+func (m ReferenceMarks) SelectSubject(subject uint32) ReferenceMarks {
+	return slices.DeleteFunc(slices.Clone(m), func(mark commit.Mark) bool { return mark.Subject != subject })
+}
+
+// ReplaceSubject returns a copy of m that has replacements instead of its marks with the given subject.
+func (m ReferenceMarks) ReplaceSubject(subject uint32, replacements ...commit.Mark) ReferenceMarks {
+	return append(slices.DeleteFunc(slices.Clone(m), func(mark commit.Mark) bool { return mark.Subject == subject }), replacements...)
+}
+
+func (m ReferenceMarks) addMarks(added ...commit.Mark) ReferenceMarks {
+	for _, mark := range added {
+		if !slices.Contains(m, mark) {
+			m = append(m, mark)
+		}
+	}
+	return m
+}
+
+func (m ReferenceMarks) subtractMarks(removed ReferenceMarks) ReferenceMarks {
+	return slices.DeleteFunc(slices.Clone(m), func(mark commit.Mark) bool { return slices.Contains(removed, mark) })
+}
+
+// GetIdentity returns the identity of the row with these marks and the given primary key.
+func (m ReferenceMarks) GetIdentity(key []byte) uint32 {
+	for _, mark := range m {
+		if mark.Subject == ownSubject {
+			return mark.Identity
+		}
+	}
+	return GetDefaultIdentity(key, 0)
+}
+
+// SetIdentity returns the marks for a presence write that gives identity to the row with the given key and generation.
+func (m ReferenceMarks) SetIdentity(identity uint32, key []byte, generation uint32) ReferenceMarks {
+	if identity == GetDefaultIdentity(key, generation) {
+		return m.ReplaceSubject(ownSubject)
+	}
+	return m.ReplaceSubject(ownSubject, commit.Mark{Identity: identity})
+}
+
+// AcceptsParent reports whether the child with these marks belongs to one of parents, the identities of the shown rows
+// that hold reference. Without a mark, a reference to anything but a primary key accepts any of them.
+func (m ReferenceMarks) AcceptsParent(key *schema.ForeignKey, reference []byte, parents []uint32) bool {
+	if len(parents) == 0 || !key.RefersToUniqueKey() {
+		return len(parents) > 0
+	}
+	if meant := m.SelectSubject(GetSubject(key, reference)); len(meant) > 0 {
+		return slices.ContainsFunc(meant, func(mark commit.Mark) bool { return slices.Contains(parents, mark.Identity) })
+	}
+	return key.ParentIndex != key.Parent.Primary || slices.Contains(parents, GetDefaultIdentity(reference, 0))
+}
 
 func hasReferenceMarks(versions []Version) bool {
 	for index := range versions {
-		if versions[index].KeyGeneration|versions[index].ParentGeneration != 0 {
+		if !versions[index].Marks.IsEmpty() {
 			return true
 		}
 	}
-	return false
+	return len(versions) > 0 && versions[0].Generation > 0
 }
 
-// HasReferenceMarks reports whether GetReferenceMarks can be nonzero for any index.
+// HasReferenceMarks reports whether GetReferenceMarks can return a mark for any index.
 func (r *Row) HasReferenceMarks() bool { return hasReferenceMarks(r.Versions) }
 
-// GetPresenceMarks is GetReferenceMarks for the primary key.
-func (r *Row) GetPresenceMarks() (marks ReferenceMarks) {
+// GetIdentity returns the identity of the latest row with the given primary key. If concurrent writes gave the key to
+// different rows, it is the identity of none of them.
+func (r *Row) GetIdentity(key []byte) uint32 {
+	defaultMark := commit.Mark{Identity: GetDefaultIdentity(key, r.GetGeneration())}
+	var distinct ReferenceMarks
 	for _, version := range selectGeneration(r.GetPresence(), r.GetGeneration()) {
-		marks = ReferenceMarks{max(marks.KeyGeneration, version.KeyGeneration), max(marks.ParentGeneration, version.ParentGeneration)}
-	}
-	return marks
-}
-
-// GetReferenceMarks returns the marks of the row's presence, and of the versions that it shows in index.
-func (r *Row) GetReferenceMarks(table *schema.Table, index *schema.Index) ReferenceMarks {
-	marks := r.GetPresenceMarks()
-	if index != table.Primary {
-		marks.KeyGeneration = 0
-	}
-	for _, position := range index.Positions {
-		if shown := r.FindShown(table, table.Columns[position]); shown != nil {
-			marks.ParentGeneration = max(marks.ParentGeneration, shown.ParentGeneration)
+		if version.Priority != commit.Pending {
+			distinct = distinct.addMarks(append(version.getMarks().SelectSubject(ownSubject), defaultMark)[0])
 		}
 	}
+	if len(distinct) == 0 {
+		return defaultMark.Identity
+	}
+	var sum uint32
+	for _, mark := range distinct {
+		sum += mark.Identity
+	}
+	return max(1, sum)
+}
+
+func (v *Version) getMarks() ReferenceMarks { return v.Marks.GetList() }
+
+// addAgreedMarks adds the parents on which versions, which hold equal references, agree.
+func (m ReferenceMarks) addAgreedMarks(versions []Version) ReferenceMarks {
+	for _, version := range versions {
+		for _, mark := range version.getMarks() {
+			if slices.ContainsFunc(versions, func(other Version) bool { return !slices.Contains(other.getMarks(), mark) }) {
+				mark.Identity = noIdentity
+			}
+			if mark.Subject != ownSubject {
+				m = m.addMarks(mark)
+			}
+		}
+	}
+	return m
+}
+
+// getKeyMarks returns the marks with which the references in the row's primary key were written.
+func (r *Row) getKeyMarks() ReferenceMarks {
+	presence := slices.Clone(selectGeneration(r.GetPresence(), r.GetGeneration()))
+	return ReferenceMarks(nil).addAgreedMarks(slices.DeleteFunc(presence, func(version Version) bool { return version.Priority == commit.Pending }))
+}
+
+// GetPresenceMarks returns the marks of the references in the row's primary key, and of the parents that it has accepted.
+func (r *Row) GetPresenceMarks() ReferenceMarks {
+	return r.getKeyMarks().addMarks(listAcceptedParents(selectGeneration(r.GetPresence(), r.GetGeneration()))...)
+}
+
+// GetReferenceMarks returns the marks of the row's presence and of the values that it shows in index. They include its
+// identity if index is unique, unless it is the first row of its key and has no marks in its presence.
+func (r *Row) GetReferenceMarks(table *schema.Table, index *schema.Index, key []byte) ReferenceMarks {
+	if !r.HasReferenceMarks() {
+		return nil
+	}
+	marks := r.GetPresenceMarks()
+	for _, position := range index.Positions {
+		if shown := r.FindShown(table, table.Columns[position]); shown != nil {
+			marks = marks.addAgreedMarks(slices.DeleteFunc(slices.Clone(r.GetRegister(shown.Column)), func(version Version) bool {
+				return version.Generation != shown.Generation || !bytes.Equal(version.Value, shown.Value) ||
+					version.Priority == commit.Pending && shown.Priority != commit.Pending
+			}))
+		}
+	}
+	if index.Unique && hasReferenceMarks(r.GetPresence()) {
+		return append(marks, commit.Mark{Identity: r.GetIdentity(key)})
+	}
 	return marks
 }
 
-// Encode returns a shown row that has only the marks, or unmarked if they are zero.
+// marksOnlyFlags begins the result of Encode. No row has these flags.
+const marksOnlyFlags = flagShown | flagTombstone | flagHasMarks
+
+// Encode returns a replacement for a shown row that has only the marks, or unmarked if there are none.
 func (m ReferenceMarks) Encode(unmarked []byte) []byte {
-	if m == (ReferenceMarks{}) {
+	if len(m) == 0 {
 		return unmarked
 	}
-	annotation := commit.Annotation{KeyGeneration: m.KeyGeneration, ParentGeneration: m.ParentGeneration}
-	return (&Row{Versions: []Version{{Value: presenceLive, Annotation: annotation}}}).Append(nil)
+	return commit.AppendMarks([]byte{marksOnlyFlags}, m)
 }
 
-// HasMarksEncoding reports whether the presence of an encoded row, which can be empty, has reference marks.
+// HasMarksEncoding reports whether DecodeReferenceMarks can return a mark for encoded.
 func HasMarksEncoding(encoded []byte) bool { return len(encoded) > 0 && encoded[0]&flagHasMarks != 0 }
 
-// DecodeReferenceMarks is GetPresenceMarks for an encoded row, which can be empty. The readers of the row's values
-// report a malformed one.
-func DecodeReferenceMarks(encoded []byte) ReferenceMarks {
+// DecodeReferenceMarks returns the marks in the result of Encode, or those of the encoded row of table at key. The
+// readers of a row's values report a malformed one.
+func DecodeReferenceMarks(table *schema.Table, key, encoded []byte) ReferenceMarks {
 	if !HasMarksEncoding(encoded) {
-		return ReferenceMarks{}
+		return nil
+	} else if encoded[0] == marksOnlyFlags {
+		return commit.ReadMarks(new(wire.NewReader(encoded[1:])))
 	}
 	var row Row
 	_ = row.DecodeSeparated(encoded, func(*Version) error { return nil })
-	return row.GetPresenceMarks()
+	return row.GetReferenceMarks(table, table.Primary, key)
 }
 
-// AcceptParent is Affirm, and also makes the row a child of the parent with the given KeyGeneration.
-func (d *Draft) AcceptParent(keyGeneration uint32) {
-	d.Affirm()
-	if index := slices.IndexFunc(d.row.GetPresence(), func(version Version) bool { return version.isDrafted() }); index >= 0 {
-		d.row.Versions[index].ParentGeneration = max(d.row.Versions[index].ParentGeneration, keyGeneration)
+// FindReturningPresence returns the last presence of the earlier row that returns to the key: by a revert, which writes the presence
+// of origin again, or by a restore if origin is zero. It returns nil if the history lacks that presence.
+func (t *Timeline) FindReturningPresence(table *schema.Table, origin causal.Dot) *Row {
+	generation := t.GetTombstone(table).generation
+	var last *Version
+	for _, version := range (&Row{Versions: t.listVersions()}).GetPresence() {
+		isReturning := version.GetOrigin() == origin || origin.IsZero() && version.Generation == generation
+		if isReturning && version.Priority != commit.Pending && (last == nil || version.Clock > last.Clock) {
+			last = &version
+		}
 	}
+	if last == nil {
+		return nil
+	}
+	return &Row{Versions: []Version{*last}}
 }

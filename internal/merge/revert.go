@@ -31,6 +31,7 @@ func (d *Draft) Revert(target *Effect) {
 		d.revertDeletion(target)
 	default:
 		d.revertUpdate(target)
+		d.revertAcceptance(target)
 	}
 	if d.previous.HasCompetingMoves() {
 		// The revert withdraws only a side of that conflict which target itself added.
@@ -140,10 +141,6 @@ func (d *Draft) revertUpdate(target *Effect) {
 		}
 	}
 
-	// The target can have accepted another parent; see AcceptParent.
-	d.supersede(func(version *Version) bool {
-		return version.Dot == target.Dot && version.IsAffirmation() && version.ParentGeneration > 0
-	})
 	isExpected := func(version *Version) bool { return version.Dot == target.Dot || version.Kind == commit.KindRevert }
 	written, superseded := target.Written.GetPresence(), target.Superseded.GetPresence()
 	if slices.ContainsFunc(written, d.previous.contradictsPresence) {

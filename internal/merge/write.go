@@ -116,26 +116,19 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 				b.supersedeAdopted(column, after)
 			}
 			b.addWrite(column.ID, after[position], b.isComputed(position))
-			b.inheritAnnotation(column, position)
+			b.inheritAnnotation(column)
 		}
 	}
 }
 
-// inheritAnnotation applies to the last write if it moves a value of column to the row's new key. A computed value stays
-// computed, and a reference keeps the parent that its author saw.
-func (b *writeBuilder) inheritAnnotation(column *schema.Column, position int) {
+// inheritAnnotation applies to the last write if it moves a value of column to the row's new key. A computed value stays computed.
+func (b *writeBuilder) inheritAnnotation(column *schema.Column) {
 	write := &b.operation.Writes[len(b.operation.Writes)-1]
 	if b.Source == nil || write.IsComputed {
 		return
 	}
-	isReference := slices.ContainsFunc(b.table.ForeignKeys, func(key *schema.ForeignKey) bool {
-		return key.ColumnCount == 1 && key.ChildIndex.Positions[0] == position
-	})
-	if shown := b.Source.FindShown(b.table, column); shown != nil && (shown.IsComputed || isReference) && bytes.Equal(shown.Value, write.Value) {
-		write.IsComputed, write.ParentGeneration, write.Origin = shown.IsComputed, shown.ParentGeneration, shown.GetOrigin()
-		if isReference {
-			write.ParentGeneration = max(shown.ParentGeneration, b.Source.GetPresenceMarks().ParentGeneration)
-		}
+	if shown := b.Source.FindShown(b.table, column); shown != nil && shown.IsComputed && bytes.Equal(shown.Value, write.Value) {
+		write.IsComputed, write.Origin = true, shown.GetOrigin()
 	}
 }
 

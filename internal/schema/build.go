@@ -154,9 +154,14 @@ func (t *Table) findPositions(references []ColumnReference, user string) ([]int,
 	return positions, nil
 }
 
-// ensureIndex returns the shortest index that starts with the whole values of the columns at positions,
-// or the primary key if it does. It adds a hidden index if there is none.
+// ensureIndex returns an index that starts with the whole values of the columns at positions: a unique one of just those
+// columns, or else the primary key, or else the shortest. It adds a hidden index if there is none.
 func (t *Table) ensureIndex(positions []int) *Index {
+	for _, index := range append([]*Index{t.Primary}, t.Indexes...) {
+		if index.Unique && len(index.Positions) == len(positions) && index.startsWith(positions) {
+			return index
+		}
+	}
 	if t.Primary.startsWith(positions) {
 		return t.Primary
 	}

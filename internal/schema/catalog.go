@@ -118,6 +118,16 @@ type ForeignKey struct {
 	ParentIndex *Index
 }
 
+// RefersToUniqueKey reports whether the referenced columns are a whole primary key or UNIQUE index, and so name one row.
+func (k *ForeignKey) RefersToUniqueKey() bool {
+	return k.Parent != nil && k.ParentIndex.Unique && k.ColumnCount == len(k.ParentIndex.Positions)
+}
+
+// RefersToUniqueIndex is RefersToUniqueKey without the primary key.
+func (k *ForeignKey) RefersToUniqueIndex() bool {
+	return k.RefersToUniqueKey() && k.ParentIndex != k.Parent.Primary
+}
+
 // Check describes an enforced or unenforced CHECK constraint.
 type Check struct {
 	CheckDefinition

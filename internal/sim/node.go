@@ -82,7 +82,12 @@ func (n *node) runInsideMergeJob() {
 	for range commitCount {
 		n.paths["local commit during a merge job"]++
 		n.logStep("inside a merge job")
-		n.commitTransaction(n.beginTransaction(1))
+		begun := n.beginTransaction(1)
+		if adoptedCount := begun.countAdoptableChildren(); adoptedCount > 0 && len(begun.writes)+adoptedCount > n.GetOptions().MaxGroupedRowCount {
+			begun.Rollback() // a large commit would wait for the job, which runs on this goroutine
+			continue
+		}
+		n.commitTransaction(begun)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/cascade"
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/kv"
@@ -40,6 +41,24 @@ func (r *replica) beginTransaction(editCount int) *transaction {
 	begun := &transaction{r.Begin(), base, workload.GenerateWrites(r.random, base.Snapshot, editCount)}
 	require.NoError(r.t, writeRows(begun.Transaction, begun.writes))
 	return begun
+}
+
+// countAdoptableChildren returns an upper bound on the acceptances that the store adds to the transaction's commit.
+func (t *transaction) countAdoptableChildren() (childCount int) {
+	for parentID, after := range t.writes {
+		for _, key := range t.base.Catalog.Tables[parentID.Table].ReferencedBy {
+			lost, gained := cascade.EncodeReferenced(key, t.base.Rows[parentID]), cascade.EncodeReferenced(key, after)
+			for childID, child := range t.base.Rows {
+				if childID.Table != key.Child.ID || lost == gained || !key.RefersToUniqueKey() {
+					continue
+				}
+				if referenced := cascade.EncodeReference(key, child); referenced != "" && (referenced == gained || referenced == lost && key.RefersToUniqueIndex()) {
+					childCount++
+				}
+			}
+		}
+	}
+	return childCount
 }
 
 // writeRandomRows commits a transaction at once.
@@ -74,7 +93,7 @@ func (r *replica) commitTransaction(begun *transaction) {
 		require.NoError(r.t, err)
 		require.Empty(r.t, operations, "%s: a transaction with changes made no commit", promiseDurability)
 	default:
-		r.checkOperations(r.getCommit(result.Commit), operations)
+		r.checkOperations(begun.base, r.getCommit(result.Commit), operations)
 		r.checkIsolation(begun, result.Commit)
 		if options.AllowedConflicts == nil {
 			require.Empty(r.t, listOpenedBreaks(r.getStatesAround(result.Commit)), "commit %s breaks a constraint", result.Commit)
@@ -91,20 +110,28 @@ func (r *replica) predictState(operations []commit.Operation) *reference.State {
 	return r.computeState(append(r.selectCommits(r.durable), predicted))
 }
 
-func (r *replica) checkOperations(made *commit.Commit, expected []commit.Operation) {
+func (r *replica) checkOperations(base *reference.State, made *commit.Commit, expected []commit.Operation) {
 	var actual []commit.Operation
 	for operation, err := range commit.ReadOperations(made.Body) {
 		require.NoError(r.t, err)
-		actual = append(actual, commit.Operation{
-			Table: operation.Table, Key: operation.Key,
-			Supersedes: append([]commit.Reference(nil), operation.Supersedes...), Writes: slices.Clone(operation.Writes),
-		})
-		// The reference does not predict marks. A wrong one shows as a conflict, or to package intent.
-		for index := range actual[len(actual)-1].Writes {
-			write := &actual[len(actual)-1].Writes[index]
-			write.KeyGeneration, write.ParentGeneration = 0, 0
+		// The reference predicts neither marks nor acceptances. A wrong one shows as a conflict, or to package intent.
+		written, stored := commit.Operation{Table: operation.Table, Key: operation.Key}, base.Versions[reference.RowID{Table: operation.Table, Key: string(operation.Key)}]
+		for _, superseded := range operation.Supersedes {
+			if operation.Writes[0].Priority == commit.Direct || !slices.ContainsFunc(stored[superseded.Column], func(version reference.Version) bool {
+				return version.ID == superseded.ID && reference.IsAcceptance(version.Write)
+			}) {
+				written.Supersedes = append(written.Supersedes, superseded)
+			}
 		}
-		reference.SortOperation(&actual[len(actual)-1])
+		for _, write := range operation.Writes {
+			if !reference.IsAcceptance(write) {
+				write.Marks = commit.Marks{}
+				written.Writes = append(written.Writes, write)
+			}
+		}
+		if reference.SortOperation(&written); len(written.Writes) > 0 {
+			actual = append(actual, written)
+		}
 	}
 	require.Equal(r.t, expected, actual, "the operations of commit %s", made.Dot)
 }

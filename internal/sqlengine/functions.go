@@ -12,8 +12,8 @@ import (
 // Function returns the functions that meshdb adds or replaces.
 func (extendedProvider) Function(_ *sql.Context, _, name string) (sql.Function, bool) {
 	switch name = strings.ToLower(name); name {
-	case lastCommitFunctionName:
-		return sql.NewFunction0(name, func(*sql.Context) sql.Expression { return lastCommitFunction{} }), true
+	case lastCommitFunctionName, previewTokenFunctionName:
+		return sql.NewFunction0(name, func(*sql.Context) sql.Expression { return sessionFunction{name} }), true
 	case "load_file":
 		return sql.FunctionN{Name: name, Fn: func(*sql.Context, ...sql.Expression) (sql.Expression, error) {
 			return nil, backend.NewUnsupportedError("LOAD_FILE", "send the content as a parameter")
@@ -23,24 +23,30 @@ func (extendedProvider) Function(_ *sql.Context, _, name string) (sql.Function, 
 	}
 }
 
-const lastCommitFunctionName = "mesh_last_commit"
+const (
+	lastCommitFunctionName   = "mesh_last_commit"
+	previewTokenFunctionName = "mesh_preview_token"
+)
 
-// lastCommitFunction returns the ID of the session's last commit, or NULL.
-type lastCommitFunction struct{}
+// sessionFunction returns the ID of the session's last commit or the token of its last dry run, or NULL if there is none.
+type sessionFunction struct{ name string }
 
-func (lastCommitFunction) String() string               { return lastCommitFunctionName + "()" }
-func (lastCommitFunction) Resolved() bool               { return true }
-func (lastCommitFunction) Type(*sql.Context) sql.Type   { return types.TinyText }
-func (lastCommitFunction) IsNullable(*sql.Context) bool { return true }
-func (lastCommitFunction) Children() []sql.Expression   { return nil }
+func (f sessionFunction) String() string             { return f.name + "()" }
+func (sessionFunction) Resolved() bool               { return true }
+func (sessionFunction) Type(*sql.Context) sql.Type   { return types.TinyText }
+func (sessionFunction) IsNullable(*sql.Context) bool { return true }
+func (sessionFunction) Children() []sql.Expression   { return nil }
 
-func (f lastCommitFunction) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+func (f sessionFunction) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
 	return f, nil
 }
 
-func (lastCommitFunction) Eval(ctx *sql.Context, _ sql.Row) (any, error) {
-	if commit := getSession(ctx).lastCommit; !commit.IsZero() {
-		return commit.String(), nil
+func (f sessionFunction) Eval(ctx *sql.Context, _ sql.Row) (any, error) {
+	switch session := getSession(ctx); {
+	case f.name == lastCommitFunctionName && !session.lastCommit.IsZero():
+		return session.lastCommit.String(), nil
+	case f.name == previewTokenFunctionName && session.transaction.PreviewToken != "":
+		return session.transaction.PreviewToken, nil
 	}
 	return nil, nil
 }

@@ -55,19 +55,22 @@ var (
 	resolutionColumns = defineCommitColumns(&sql.Column{Name: "resolved_count", Type: types.Int64})
 )
 
+// commitUsage names the options of each procedure that commits.
+const commitUsage = " [, '--dry-run'] [, '--preview-token=TOKEN']"
+
 var procedures = map[string]procedure{
-	"mesh_revert":  {"id [, id ...] [, '--dry-run']", 1, 0, revertColumns, (*procedureCall).revert},
+	"mesh_revert":  {"id [, id ...]" + commitUsage, 1, 0, revertColumns, (*procedureCall).revert},
 	"mesh_review":  {"id", 1, 1, reviewColumns, (*procedureCall).listReviewRows},
-	"mesh_resolve": {"id, action [, version] [, '--dry-run']", 2, 3, resolutionColumns, (*procedureCall).resolve},
+	"mesh_resolve": {"id, action [, version]" + commitUsage, 2, 3, resolutionColumns, (*procedureCall).resolve},
 	"mesh_resolve_all": {
-		"action [, version] [, '--table=NAME'] [, '--kind=KIND'] [, '--commit=ID'] [, '--dry-run']",
+		"action [, version] [, '--table=NAME'] [, '--kind=KIND'] [, '--commit=ID']" + commitUsage,
 		1, 2, resolutionColumns, (*procedureCall).resolveAll,
 	},
-	"mesh_erase_dropped":  {"table [, '--dry-run']", 1, 1, defineCommitColumns(), (*procedureCall).eraseDropped},
+	"mesh_erase_dropped":  {"table" + commitUsage, 1, 1, defineCommitColumns(), (*procedureCall).eraseDropped},
 	"mesh_branch":         {"name", 1, 1, branchColumns, (*procedureCall).createBranch},
 	"mesh_branch_refresh": {"name", 1, 1, branchColumns, (*procedureCall).refreshBranch},
 	"mesh_branch_delete":  {"name [, '--force']", 1, 1, branchColumns, (*procedureCall).deleteBranch},
-	"mesh_merge":          {"name [, '--dry-run']", 1, 1, defineCommitColumns(), (*procedureCall).mergeBranch},
+	"mesh_merge":          {"name" + commitUsage, 1, 1, defineCommitColumns(), (*procedureCall).mergeBranch},
 }
 
 // ExternalStoredProcedure marks each procedure AdminOnly, so that EXECUTE on a database does not cover
@@ -143,6 +146,7 @@ func (c *procedureCall) parseArguments(called procedure, arguments []string) boo
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	flags.SetOutput(io.Discard)
 	flags.BoolVar(&c.options.DryRun, "dry-run", false, "")
+	flags.StringVar(&c.options.PreviewToken, "preview-token", "", "")
 	flags.BoolVar(&c.isForced, "force", false, "")
 	flags.StringVar(&c.filter.Table, "table", "", "")
 	flags.StringVar(&c.filter.Kind, "kind", "", "")
@@ -155,6 +159,9 @@ func (c *procedureCall) parseArguments(called procedure, arguments []string) boo
 
 // finishCommit acknowledges a procedure's commit and returns its row.
 func (c *procedureCall) finishCommit(result history.CommitResult, branchName string, extra ...any) ([]sql.Row, error) {
+	if result.DryRun {
+		c.session.transaction.PreviewToken = cmp.Or(result.Preview, new(history.Preview)).Token
+	}
 	var id any
 	if !result.Commit.IsZero() {
 		id = result.Commit.String()
@@ -227,7 +234,7 @@ func (c *procedureCall) resolveAll() ([]sql.Row, error) {
 
 // runResolution takes the arguments action and, optionally, version.
 func (c *procedureCall) runResolution(arguments []string, resolve func(*store.Store, conflict.Request) (conflict.Result, error)) ([]sql.Row, error) {
-	request := conflict.Request{Action: conflict.Action(strings.ToLower(arguments[0])), CommitOptions: c.options}
+	request := conflict.Request{Action: conflict.Action(strings.ToLower(arguments[0])), CommitOptions: c.options, Connection: &c.session.transaction.ConflictListings}
 	if len(arguments) > 1 {
 		request.Version = arguments[1]
 	}

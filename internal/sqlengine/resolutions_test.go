@@ -155,3 +155,47 @@ func TestKeepingADeletionLeavesItsSchemaConflict(t *testing.T) {
 	node.root.resolveConflict("kind = 'delete'", "keep")
 	node.root.requireRows("SELECT kind, detail->>'$.versions[0].column' FROM mesh_conflicts", "schema weight")
 }
+
+func TestListingOfAnotherClientDoesNotCoverAResolution(t *testing.T) {
+	listConflict := func(t *testing.T, account string) (node *testNode, keep string) {
+		node, peer := mergeScripts(t, clinicSetup+"; CREATE USER report; GRANT SELECT ON *.* TO report", "UPDATE p SET phone = 1", "UPDATE p SET phone = 2")
+		keep = "CALL mesh_resolve('" + node.openSession(account, "main").findConflict("TRUE") + "', 'keep')"
+		if account == "root" {
+			node.root.findConflict("TRUE")
+		}
+		peer.root.execute("UPDATE p SET phone = 3")
+		node.syncWith(peer)
+		return node, keep
+	}
+	t.Run("shared account", func(t *testing.T) {
+		node, keep := listConflict(t, "root")
+		other := node.openSession("root", "main")
+		other.findConflict("TRUE")
+		node.root.requireStaleListing(keep)
+		node.root.requireStaleListing(keep)
+		other.findConflict("TRUE") // as a connection pool lists again
+		node.root.execute(keep)
+	})
+	t.Run("listed by another account", func(t *testing.T) {
+		node, keep := listConflict(t, "report")
+		node.root.requireStaleListing(keep)
+		node.root.resolveConflict("TRUE", "keep")
+	})
+}
+
+func TestPreviewTokenCoversDiscardedVersions(t *testing.T) {
+	node, peer := mergeScripts(t, clinicSetup, "DELETE FROM p", "UPDATE p SET phone = 2")
+	previewResolution := func() string {
+		peer.root.execute("CALL mesh_resolve_all('keep', '--dry-run')")
+		return "CALL mesh_resolve_all('keep', '--preview-token=" + peer.root.execute("SELECT mesh_preview_token()")[0] + "')"
+	}
+	stale := previewResolution()
+	node.root.execute("CALL mesh_resolve_all('keep'); CALL mesh_revert(mesh_last_commit())")
+	_, err := node.root.run(stale)
+	require.ErrorContains(t, err, "changed since the preview")
+	node.syncWith(peer)
+	node.root.execute(previewResolution())
+	node.root.requireRows(listConflicts)
+	peer.root.execute("CALL mesh_resolve_all('keep', CONCAT('--preview-token=', mesh_preview_token()))")
+	peer.root.requireRows(listConflicts)
+}

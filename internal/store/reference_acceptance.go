@@ -8,65 +8,110 @@ import (
 	"meshdb/internal/derive"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
+	"meshdb/internal/wire"
 )
 
-// This file adds the operations by which rows that a commit does not write accept a parent; see merge.Draft.AcceptParent.
+// This file makes rows that a commit's author saw accept the parents that the commit gives them; see
+// merge.Draft.AcceptParents. Each row records that itself, so a child that arrives later is a conflict.
 
-// markChildrenOfNewForeignKeys makes the rows under a foreign key that the commit adds children of the present parents.
-func (m *referenceMarker) markChildrenOfNewForeignKeys() (err error) {
+// adoptSeenChildren handles the children that the author leaves on a value which passes to another row: by supplying a
+// missing parent, replacing one without foreign key checks, or deleting one of two rows that share a UNIQUE value.
+func (m *referenceMarker) adoptSeenChildren() error {
+	for _, reference := range m.changedReferences {
+		key, change := reference.key, m.parentChanges[reference]
+		mayHaveOrphans := m.isTransaction() && m.view.GetTableCounts(key.Child.ID).Conflicts > 0
+		mayLeaveChildren := (m.isTransaction() || m.pending.commit.Kind == commit.KindResolution) &&
+			len(change.removed) > 0 && (len(change.added) > 0 || !change.isRenumbered)
+		if !mayLeaveChildren && (!mayHaveOrphans || len(change.added) == 0) {
+			continue
+		}
+		err := m.otherRows.FindRows(key.Child, key.ChildIndex, []byte(reference.encoded), func(childKey []byte) error {
+			// A child that was written for yet another row stays in its conflict.
+			_, err := m.adoptChild(reference, childKey, func(marks merge.ReferenceMarks, parents []uint32) bool {
+				wasOrphan := len(change.removed) == 0 && len(parents) == len(change.added)
+				return wasOrphan || marks.AcceptsParent(key, []byte(reference.encoded), change.removed)
+			})
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// adoptChildrenOfNewForeignKeys makes the rows under a foreign key that the commit adds children of the present parents.
+func (m *referenceMarker) adoptChildrenOfNewForeignKeys() (err error) {
+	if len(m.pending.commit.Schema) == 0 {
+		return nil
+	}
 	for _, table := range derive.ListTables(m.GetCatalog()) {
 		previous := m.view.GetCatalog().Tables[table.ID]
 		for _, key := range table.ForeignKeys {
 			isSame := func(other *schema.ForeignKey) bool { return other.ID == key.ID }
 			if err == nil && previous != nil && previous.Drop == nil && m.hasMarkedParents(key) && !slices.ContainsFunc(previous.ForeignKeys, isSame) {
-				err = m.view.ScanRows(table.ID, func(rowKey []byte, row *merge.Row) error { return m.acceptParents(table, previous, rowKey, row) })
-				break
+				err = m.adoptAllChildren(key)
 			}
 		}
 	}
 	return err
 }
 
-// acceptParents adds an operation for row if one of the foreign keys that previous lacks needs it.
-func (m *referenceMarker) acceptParents(table, previous *schema.Table, rowKey []byte, row *merge.Row) error {
-	values, err := new(merge.Projection).GetValues(table, rowKey, row)
-	if err != nil || m.operations[derive.RowID{Table: table.ID, Key: string(rowKey)}] != nil {
-		return err
-	}
-	var draft merge.Draft
-	draft.Reset(table, row, m.commit.Kind)
-	for _, key := range table.ForeignKeys {
-		generation, _, err := m.findParentGeneration(key, cascade.EncodeReference(key, values))
-		if err != nil {
+func (m *referenceMarker) adoptAllChildren(key *schema.ForeignKey) error {
+	return m.view.ScanRows(key.Child.ID, func(childKey []byte, child *merge.Row) error {
+		if key.RefersToUniqueIndex() && !child.HasReferenceMarks() {
+			return nil
+		}
+		values, err := projectRow(key.Child, childKey, child)
+		reference := referencedValue{key, cascade.EncodeReference(key, values)}
+		if reference.encoded == "" {
 			return err
 		}
-		if generation > row.GetReferenceMarks(table, key.ChildIndex).ParentGeneration &&
-			!slices.ContainsFunc(previous.ForeignKeys, func(other *schema.ForeignKey) bool { return other.ID == key.ID }) {
-			draft.AcceptParent(generation)
-			*m.acceptedCount++
+		isAdopted, err := m.adoptChild(reference, childKey, func(merge.ReferenceMarks, []uint32) bool { return true })
+		if isAdopted {
+			m.pending.acceptedParentCount++
 		}
-	}
-	m.addOperation(table, rowKey, &draft)
-	return nil
-}
-
-func (m *referenceMarker) addOperation(table *schema.Table, key []byte, draft *merge.Draft) {
-	if operation := (commit.Operation{Table: table.ID, Key: key}); draft.BuildOperation(&operation) {
-		encoded := commit.AppendOperation(nil, &operation)
-		m.operations[derive.RowID{Table: table.ID, Key: string(key)}], m.added = encoded, append(m.added, encoded...)
-		m.commit.OperationCount++
-	}
-}
-
-// reclaimChildren gives a row that a revert brings back with presence the children that were written for it.
-func (m *referenceMarker) reclaimChildren(table *schema.Table, rowKey []byte, presence *commit.Write) error {
-	return m.visitChildren(table, rowKey, func(key *schema.ForeignKey, childKey []byte, child *merge.Row) {
-		if m.operations[derive.RowID{Table: key.Child.ID, Key: string(childKey)}] == nil &&
-			child.GetReferenceMarks(key.Child, key.ChildIndex).ParentGeneration == presence.KeyGeneration {
-			var draft merge.Draft
-			draft.Reset(key.Child, child, m.commit.Kind)
-			draft.AcceptParent(presence.Generation)
-			m.addOperation(key.Child, childKey, &draft)
-		}
+		return err
 	})
+}
+
+// adoptChild makes the row at childKey accept the parents of reference, if isSelected is true for its stored marks and
+// those parents. It reports whether that added or changed an operation.
+func (m *referenceMarker) adoptChild(reference referencedValue, childKey []byte, isSelected func(merge.ReferenceMarks, []uint32) bool) (bool, error) {
+	table := reference.key.Child
+	parents, err := m.listParents(reference)
+	if len(parents) == 0 {
+		return false, err
+	}
+	id, operation := derive.RowID{Table: table.ID, Key: string(childKey)}, commit.Operation{Table: table.ID, Key: childKey}
+	stored, err := m.rows.GetRow(table.ID, childKey)
+	index, isWritten := m.operationIndexes[id]
+	if err == nil && isWritten {
+		err = operation.Read(new(wire.NewReader(m.operations[index])))
+	}
+	if err != nil || !isSelected(stored.GetReferenceMarks(table, reference.key.ChildIndex, childKey), parents) ||
+		!m.acceptParents(reference, parents, stored, &operation) {
+		return false, err
+	}
+	if !isWritten {
+		index, m.operations = len(m.operations), append(m.operations, nil)
+	}
+	m.operationIndexes[id], m.operations[index] = index, commit.AppendOperation(nil, &operation)
+	return true, nil
+}
+
+// acceptParents adds an acceptance of parents to operation, if it leaves stored with reference and without a mark for
+// any of them. It reports whether it did.
+func (m *referenceMarker) acceptParents(reference referencedValue, parents []uint32, stored *merge.Row, operation *commit.Operation) bool {
+	var draft merge.Draft
+	key := reference.key
+	draft.Reset(key.Child, stored, m.pending.commit.Kind)
+	draft.ApplyOperation(operation)
+	values, _ := projectRow(key.Child, operation.Key, draft.GetRow()) // the fold reports a malformed key
+	if len(parents) == 0 || cascade.EncodeReference(key, values) != reference.encoded ||
+		draft.GetRow().GetReferenceMarks(key.Child, key.ChildIndex, operation.Key).AcceptsParent(key, []byte(reference.encoded), parents) {
+		return false
+	}
+	draft.AcceptParents(reference.markParents(parents)...)
+	return draft.BuildOperation(operation)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -14,247 +15,229 @@ import (
 	"meshdb/internal/wire"
 )
 
-// SetSeenCommits says which of the snapshot's commits the author of the transaction's changes had seen, if not all.
-func (t *Transaction) SetSeenCommits(isSeen func(causal.Dot) bool) { t.isSeen = isSeen }
-
 // referenceMarker gives the operations of a local commit their merge.ReferenceMarks.
 type referenceMarker struct {
 	*Transaction
-	commit        *commit.Commit
-	rows          *RowReaders
-	acceptedCount *int
-	// operations holds the commit's encoded operations by row, and newKeys the KeyGeneration of each key that it
-	// passes to another row.
-	operations map[derive.RowID][]byte
-	newKeys    map[derive.RowID]uint32
-	// added holds the operations that the marker adds to the commit.
-	added []byte
+	pending *localCommit
+	// rows reads the rows to mark, and otherRows their parents and sources, which can be in the same table.
+	rows, otherRows *RowReaders
+	// operations holds the commit's encoded operations, and operationIndexes the index of each row's.
+	operations       [][]byte
+	operationIndexes map[derive.RowID]int
+	// movedFrom holds the previous key of each row whose primary key the commit updates.
+	movedFrom map[derive.RowID][]byte
+	// changedReferences lists the keys of parentChanges in a deterministic order.
+	parentChanges     map[referencedValue]*parentChange
+	changedReferences []referencedValue
+	// parents caches the results of listParents.
+	parents map[referencedValue][]uint32
 }
 
-// markReferences rewrites the body of pending. It reads no row unless a key that rows can refer to was reused.
+// markReferences rewrites the body of pending. It reads no row unless a foreign key refers to a UNIQUE index, or to a
+// table in which a primary key was reused.
 func (t *Transaction) markReferences(pending *localCommit) error {
 	local := &pending.commit
-	m := referenceMarker{Transaction: t, commit: local, acceptedCount: &pending.acceptedParentCount}
-	if !m.isNeeded() {
+	if !t.needsMarks(local) {
 		return nil
 	}
-	m.rows, m.operations, m.newKeys = t.view.NewRowReaders(), map[derive.RowID][]byte{}, map[derive.RowID]uint32{}
+	m := &referenceMarker{
+		Transaction: t, pending: pending, rows: t.view.NewRowReaders(), otherRows: t.view.NewRowReaders(),
+		operationIndexes: map[derive.RowID]int{}, movedFrom: map[derive.RowID][]byte{},
+		parentChanges: map[referencedValue]*parentChange{}, parents: map[referencedValue][]uint32{},
+	}
 	defer m.rows.Close()
+	defer m.otherRows.Close()
 	for reader := wire.NewReader(local.Body); len(reader.Remaining()) > 0; {
 		encoded := reader.Remaining()
-		if table, key, _ := commit.ReadEnvelope(&reader); len(t.GetCatalog().Tables[table].ForeignKeys) > 0 {
-			m.operations[derive.RowID{Table: table, Key: string(key)}] = encoded
+		table, key, _ := commit.ReadEnvelope(&reader)
+		m.operationIndexes[derive.RowID{Table: table, Key: string(key)}] = len(m.operations)
+		m.operations = append(m.operations, encoded[:len(encoded)-len(reader.Remaining())])
+	}
+	// Each pass needs the previous one's result for any row, because a child can precede its parent in the body.
+	for _, mark := range []func(*schema.Table, *commit.Operation) error{m.recordMove, m.markParent, m.markChild} {
+		if err := m.rewriteOperations(mark); err != nil {
+			return err
 		}
 	}
-	// Parents come first, because a child can precede its parent in the body.
-	for _, mark := range []func(*schema.Table, *commit.Operation) error{m.markPresence, m.markChild} {
-		body := make([]byte, 0, len(local.Body))
-		for operation, err := range commit.ReadOperations(local.Body) {
-			if err = cmp.Or(err, mark(t.GetCatalog().Tables[operation.Table], operation)); err != nil {
-				return err
-			}
-			body = commit.AppendOperation(body, operation)
-		}
-		local.Body = body
-	}
-	err := m.markChildrenOfNewForeignKeys()
-	local.Body = append(local.Body, m.added...)
+	err := cmp.Or(m.adoptSeenChildren(), m.adoptChildrenOfNewForeignKeys())
+	local.Body, local.OperationCount = bytes.Join(m.operations, nil), len(m.operations)
 	return err
 }
 
-func (m *referenceMarker) hasMarkedParents(key *schema.ForeignKey) bool {
-	return cascade.RefersToPrimaryKey(key) && m.view.GetTableCounts(key.Parent.ID).Marked > 0
+func (m *referenceMarker) rewriteOperations(mark func(*schema.Table, *commit.Operation) error) error {
+	var operation commit.Operation
+	var marked []byte
+	for index, encoded := range m.operations {
+		if err := operation.Read(new(wire.NewReader(encoded))); err != nil {
+			return err
+		}
+		if err := mark(m.GetCatalog().Tables[operation.Table], &operation); err != nil {
+			return err
+		}
+		if marked = commit.AppendOperation(marked[:0], &operation); !bytes.Equal(marked, encoded) {
+			m.operations[index] = bytes.Clone(marked)
+		}
+	}
+	return nil
 }
 
-// mayHaveChildren counts every dropped table, whose rows and foreign keys return if the drop is undone.
-func (m *referenceMarker) mayHaveChildren(table *schema.Table) bool {
-	for _, other := range m.GetCatalog().Tables {
+// hasMarkedParents reports whether a reference to a row of the snapshot can need a mark.
+func (t *Transaction) hasMarkedParents(key *schema.ForeignKey) bool {
+	return key.RefersToUniqueKey() && (key.ParentIndex != key.Parent.Primary || t.view.GetTableCounts(key.Parent.ID).Marked > 0)
+}
+
+func (t *Transaction) needsMarks(local *commit.Commit) bool {
+	var operation commit.Operation
+	for reader := wire.NewReader(local.Body); len(reader.Remaining()) > 0 && operation.Read(&reader) == nil; {
+		table, first := t.GetCatalog().Tables[operation.Table], &operation.Writes[0]
+		if first.Column == commit.PresenceColumn && (first.Generation > 0 && len(table.ReferencedBy) > 0 ||
+			len(operation.Supersedes) > 0 && t.view.GetTableCounts(table.ID).Marked > 0 && t.mayBeInForeignKey(table)) ||
+			slices.ContainsFunc(table.ForeignKeys, func(key *schema.ForeignKey) bool { return writesReference(&operation, key) && t.hasMarkedParents(key) }) ||
+			slices.ContainsFunc(table.ReferencedBy, func(key *schema.ForeignKey) bool {
+				return key.RefersToUniqueIndex() && writesReferenced(&operation, key) &&
+					(len(operation.Supersedes) > 0 || t.view.GetTableCounts(key.Child.ID).Conflicts > 0)
+			}) {
+			return true
+		}
+	}
+	return len(local.Schema) > 0
+}
+
+// mayBeInForeignKey counts every dropped table, whose rows and foreign keys return if the drop is undone.
+func (t *Transaction) mayBeInForeignKey(table *schema.Table) bool {
+	if len(table.ForeignKeys)+len(table.ReferencedBy) > 0 {
+		return true
+	}
+	for _, other := range t.GetCatalog().Tables {
 		if other.Drop != nil {
 			return true
 		}
 	}
-	return slices.ContainsFunc(table.ReferencedBy, cascade.RefersToPrimaryKey)
+	return false
 }
 
-func (m *referenceMarker) isNeeded() bool {
-	var operation commit.Operation
-	for reader := wire.NewReader(m.commit.Body); len(reader.Remaining()) > 0; {
-		encoded := reader
-		tableID, _, _ := commit.ReadEnvelope(&reader)
-		table := m.GetCatalog().Tables[tableID]
-		if m.view.GetTableCounts(tableID).Marked > 0 || slices.ContainsFunc(table.ForeignKeys, m.hasMarkedParents) ||
-			operation.Read(&encoded) == nil && operation.Writes[0].Column == commit.PresenceColumn && operation.Writes[0].Generation > 0 && m.mayHaveChildren(table) {
-			return true
-		}
-	}
-	return len(m.commit.Schema) > 0
-}
-
-// applyOperation returns the row after operation, and the stored row. Both are valid until the table's next read.
-func (m *referenceMarker) applyOperation(operation *commit.Operation) (after, stored *merge.Row, err error) {
-	if stored, err = m.rows.GetRow(operation.Table, operation.Key); err != nil {
-		return nil, nil, err
-	}
-	after = &merge.Row{Versions: slices.Clone(stored.Versions)}
-	after.Apply(operation, merge.Stamp{Clock: causal.MaxClock, Kind: m.commit.Kind})
-	return after, stored, nil
-}
-
-// markPresence gives a new row its KeyGeneration, and lets any other row keep its marks.
-func (m *referenceMarker) markPresence(table *schema.Table, operation *commit.Operation) error {
-	first := operation.Writes[0]
-	if first.Column != commit.PresenceColumn || len(operation.Supersedes) == 0 && first.Generation == 0 {
-		return nil
-	}
-	after, stored, err := m.applyOperation(operation)
-	if err != nil {
-		return err
-	}
-	marks := stored.GetPresenceMarks()
-	undoesAcceptance := m.commit.Kind == commit.KindRevert && first.Priority == commit.Pending
-	if undoesAcceptance || after.GetPresenceMarks().ParentGeneration >= marks.ParentGeneration {
-		marks.ParentGeneration = 0
-	}
-	if first.Generation > stored.GetGeneration() {
-		// A row that a revert brings back must not take over the children of the row that had replaced it.
-		hasOthersChildren := !first.Origin.IsZero() && marks.KeyGeneration > 0
-		if marks = (merge.ReferenceMarks{KeyGeneration: first.Generation}); !hasOthersChildren {
-			marks.KeyGeneration, err = m.chooseKeyGeneration(table, operation.Key, first.Generation)
-		}
-		if hasOthersChildren {
-			err = m.reclaimChildren(table, operation.Key, &first)
-		}
-		m.newKeys[derive.RowID{Table: table.ID, Key: string(operation.Key)}] = marks.KeyGeneration
-	}
-	for index := range operation.Writes {
-		if write := &operation.Writes[index]; write.Column == commit.PresenceColumn {
-			write.KeyGeneration, write.ParentGeneration = marks.KeyGeneration, max(write.ParentGeneration, marks.ParentGeneration)
-		}
-	}
-	return err
-}
-
-// chooseKeyGeneration returns generation, or zero if the new row at rowKey takes over the key's children. Its author
-// then saw a child and left it, as when supplying a missing parent.
-func (m *referenceMarker) chooseKeyGeneration(table *schema.Table, rowKey []byte, generation uint32) (uint32, error) {
-	if !m.mayHaveChildren(table) {
-		return 0, nil
-	}
-	err := m.visitChildren(table, rowKey, func(key *schema.ForeignKey, _ []byte, child *merge.Row) {
-		if writer := cascade.GetReferenceVersion(key, child).Dot; !writer.IsZero() && (m.isSeen == nil || m.isSeen(writer)) {
-			generation = 0
-		}
+// holdsReference reports whether the register id has the marks of key: it is one of the key's stored columns, or the
+// presence if another of them is generated or in the primary key.
+func holdsReference(key *schema.ForeignKey, id commit.ColumnID) bool {
+	return slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool {
+		column := key.Child.Columns[position]
+		return column.ID == id || !column.IsStored && id == commit.PresenceColumn
 	})
-	return generation, err
 }
 
-// visitChildren visits the rows that refer to rowKey in the snapshot, as the commit leaves them, unless it deletes them.
-func (m *referenceMarker) visitChildren(table *schema.Table, rowKey []byte, visit func(*schema.ForeignKey, []byte, *merge.Row)) (err error) {
-	for _, key := range table.ReferencedBy {
-		if cascade.RefersToPrimaryKey(key) && err == nil {
-			err = m.view.FindRows(key.Child, key.ChildIndex, rowKey, func(childKey []byte) error {
-				child, err := m.readChildAfterCommit(key.Child, childKey)
-				if err == nil && child.IsShown() {
-					visit(key, childKey, child)
-				}
-				return err
-			})
-		}
-	}
-	return err
+func writesReference(operation *commit.Operation, key *schema.ForeignKey) bool {
+	return mayChangeColumns(operation, key.Child, key.ChildIndex.Positions[:key.ColumnCount])
 }
 
-func (m *referenceMarker) readChildAfterCommit(table *schema.Table, key []byte) (*merge.Row, error) {
-	operation := commit.Operation{Table: table.ID, Key: key}
-	if encoded := m.operations[derive.RowID{Table: table.ID, Key: string(key)}]; encoded != nil {
-		if err := operation.Read(new(wire.NewReader(encoded))); err != nil {
-			return nil, err
-		}
-	}
-	after, _, err := m.applyOperation(&operation)
-	return after, err
+func writesReferenced(operation *commit.Operation, key *schema.ForeignKey) bool {
+	return mayChangeColumns(operation, key.Parent, key.ParentIndex.Positions[:key.ColumnCount])
 }
 
-// findParentGeneration returns the KeyGeneration of the row with the key reference, and whether the commit gives it that key.
-func (m *referenceMarker) findParentGeneration(key *schema.ForeignKey, reference string) (generation uint32, isNew bool, _ error) {
-	if reference == "" || !cascade.RefersToPrimaryKey(key) {
-		return 0, false, nil
-	}
-	if generation, isNew = m.newKeys[derive.RowID{Table: key.Parent.ID, Key: reference}]; isNew || !m.hasMarkedParents(key) {
-		return generation, isNew, nil
-	}
-	parent, err := m.rows.GetRow(key.Parent.ID, []byte(reference))
-	if err != nil {
-		return 0, false, err
-	}
-	return parent.GetPresenceMarks().KeyGeneration, false, nil
-}
-
-// listEarlierGenerations returns each KeyGeneration that the row with the key reference had before a revert brought it back.
-func (m *referenceMarker) listEarlierGenerations(key *schema.ForeignKey, reference []byte) (generations []uint32, _ error) {
-	parent, err := m.rows.GetRow(key.Parent.ID, reference)
-	if err != nil || !parent.IsShown() || parent.Versions[0].Origin.IsZero() {
-		return nil, err
-	}
-	records, err := m.rows.GetHistory(key.Parent.ID, reference, parent)
-	for _, record := range records {
-		for _, version := range record.Versions {
-			if version.Column == commit.PresenceColumn && version.Value != nil && version.GetOrigin() == parent.Versions[0].Origin {
-				generations = append(generations, version.KeyGeneration)
+func mayChangeColumns(operation *commit.Operation, table *schema.Table, positions []int) bool {
+	for index := range operation.Writes {
+		for _, position := range positions {
+			if id, column := operation.Writes[index].Column, table.Columns[position]; id == commit.PresenceColumn || id == column.ID || column.Generated.IsSet() {
+				return true
 			}
 		}
 	}
-	return generations, err
+	return false
 }
 
-// listReferenceColumns returns the registers that hold a reference: its stored columns, or else the presence.
-func listReferenceColumns(key *schema.ForeignKey) (columns []commit.ColumnID) {
-	for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
-		if column := key.Child.Columns[position]; column.IsStored {
-			columns = append(columns, column.ID)
-		}
-	}
-	if columns == nil {
-		return []commit.ColumnID{commit.PresenceColumn}
-	}
-	return columns
+// isTransaction reports whether SQL statements made the commit. Any other writes again what earlier commits wrote.
+func (m *referenceMarker) isTransaction() bool {
+	kind := m.pending.commit.Kind
+	return kind != commit.KindRevert && kind != commit.KindMerge && kind != commit.KindResolution
 }
 
-// markChild gives each reference that operation writes the generation of its parent. One that a revert, a resolution or
-// a merge writes again keeps the generation that its own author saw, unless the commit brings its parent too.
+// applyOperation returns stored after operation.
+func (m *referenceMarker) applyOperation(stored *merge.Row, operation *commit.Operation) *merge.Row {
+	after := &merge.Row{Versions: slices.Clone(stored.Versions)}
+	after.Apply(operation, merge.Stamp{Clock: causal.MaxClock, Kind: m.pending.commit.Kind})
+	return after
+}
+
+func projectRow(table *schema.Table, key []byte, row *merge.Row) ([]value.Value, error) {
+	return new(merge.Projection).GetValues(table, key, row)
+}
+
+// markChild gives each reference that the commit's author writes the identity of its parent. One that a revert, a
+// resolution or a merge writes again keeps the marks that it has.
 func (m *referenceMarker) markChild(table *schema.Table, operation *commit.Operation) error {
 	for _, key := range table.ForeignKeys {
-		columns := listReferenceColumns(key)
-		if !m.hasMarkedParents(key) && len(m.newKeys) == 0 ||
-			!slices.ContainsFunc(operation.Writes, func(write commit.Write) bool { return slices.Contains(columns, write.Column) }) {
+		if !key.RefersToUniqueKey() || !m.hasMarkedParents(key) && len(m.parentChanges) == 0 || !writesReference(operation, key) {
 			continue
 		}
-		values, isNewRow, err := m.projectOperation(table, operation)
-		generation, isParentNew, parentErr := m.findParentGeneration(key, cascade.EncodeReference(key, values))
-		var earlier []uint32
-		if err = cmp.Or(err, parentErr); err == nil && generation > 0 && m.commit.Kind != commit.KindWrite {
-			earlier, err = m.listEarlierGenerations(key, []byte(cascade.EncodeReference(key, values)))
+		isOwn := func(write commit.Write) bool {
+			return write.Priority == commit.Direct && holdsReference(key, write.Column) &&
+				(m.isTransaction() || write.Origin.IsZero() && write.Column != commit.PresenceColumn)
 		}
-		if err != nil {
-			return err
-		}
-		for index := range operation.Writes {
-			write := &operation.Writes[index]
-			isOwn := write.Origin.IsZero() && m.commit.Kind != commit.KindMerge && (write.Column != commit.PresenceColumn || isNewRow)
-			if slices.Contains(columns, write.Column) && write.Priority != commit.Pending &&
-				(isOwn || isParentNew || slices.Contains(earlier, write.ParentGeneration)) {
-				write.ParentGeneration = max(write.ParentGeneration, generation)
+		if m.isTransaction() || slices.ContainsFunc(operation.Writes, isOwn) {
+			if err := m.markReference(key, operation, isOwn); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
 }
 
-func (m *referenceMarker) projectOperation(table *schema.Table, operation *commit.Operation) (_ []value.Value, isNewRow bool, _ error) {
-	after, stored, err := m.applyOperation(operation)
+// markReference marks the writes of operation for which isOwn is true.
+func (m *referenceMarker) markReference(key *schema.ForeignKey, operation *commit.Operation, isOwn func(commit.Write) bool) error {
+	stored, err := m.readStoredRow(operation)
+	if err != nil {
+		return err
+	}
+	after := m.applyOperation(stored, operation)
+	values, err := projectRow(key.Child, operation.Key, after)
+	reference := referencedValue{key, cascade.EncodeReference(key, values)}
+	if reference.encoded == "" {
+		return err
+	}
+	previousKey := m.movedFrom[derive.RowID{Table: operation.Table, Key: string(operation.Key)}]
+	if previousKey == nil && stored.IsShown() && stored.GetGeneration() == after.GetGeneration() {
+		previousKey = operation.Key
+	}
+	marks, isKept, err := m.findKeptMarks(reference, previousKey)
+	var parents []uint32
+	if err == nil && !isKept {
+		parents, err = m.listParents(reference)
+		if encoded := []byte(reference.encoded); key.RefersToUniqueIndex() || !merge.ReferenceMarks(nil).AcceptsParent(key, encoded, parents) {
+			marks = reference.markParents(parents)
+		}
+	}
+	for index := range operation.Writes {
+		if write := &operation.Writes[index]; isOwn(*write) {
+			write.Marks = commit.NewMarks(merge.ReferenceMarks(write.Marks.GetList()).ReplaceSubject(reference.getSubject(), marks...))
+		}
+	}
+	// The row can have other marks for the reference, and no write holds one that a generated column makes.
+	if len(stored.Versions) > 0 {
+		m.acceptParents(reference, parents, stored, operation)
+	}
+	return err
+}
+
+// readStoredRow returns the row of operation in the snapshot, which is valid until the next call.
+func (m *referenceMarker) readStoredRow(operation *commit.Operation) (*merge.Row, error) {
+	if first := &operation.Writes[0]; len(operation.Supersedes) == 0 && first.Column == commit.PresenceColumn && first.Priority == commit.Direct {
+		return new(merge.Row), nil
+	}
+	return m.rows.GetRow(operation.Table, operation.Key)
+}
+
+// findKeptMarks returns the marks of reference in the child at previousKey, which can be nil, if that child has the
+// reference in the snapshot. An update of its other columns or of its key does not choose a parent.
+func (m *referenceMarker) findKeptMarks(reference referencedValue, previousKey []byte) (_ merge.ReferenceMarks, isKept bool, _ error) {
+	if previousKey == nil {
+		return nil, false, nil
+	}
+	key := reference.key
+	previous, err := m.otherRows.GetRow(key.Child.ID, previousKey)
 	if err != nil {
 		return nil, false, err
 	}
-	values, err := new(merge.Projection).GetValues(table, operation.Key, after)
-	return values, len(stored.Versions) == 0 || after.GetGeneration() > stored.GetGeneration(), err
+	if values, err := projectRow(key.Child, previousKey, previous); cascade.EncodeReference(key, values) != reference.encoded {
+		return nil, false, err
+	}
+	return previous.GetReferenceMarks(key.Child, key.ChildIndex, previousKey).SelectSubject(reference.getSubject()), true, nil
 }

@@ -29,7 +29,6 @@ type Transaction struct {
 	unlock  []func()
 	mode    lockMode
 	pending Savepoint
-	isSeen  func(causal.Dot) bool // see SetSeenCommits
 	// contendedRows is set by Commit, to the rows that it validates.
 	contendedRows kv.Layer
 	// sharedTables lists the tables whose locks the transaction shares or, after ErrTableLocked, needs.

@@ -62,7 +62,6 @@ type Oracle struct {
 	copies     []Cell
 	departures []departure
 	references []*referenceFact
-	adoptions  []adoption
 }
 
 // departure is a request that took a row from the key of a tag cell to another key.

@@ -18,25 +18,11 @@ type referenceFact struct {
 	replacedBy []*Request
 }
 
-// adoption is a request that gave a key to a row although its author saw rows that referred to that key.
-type adoption struct {
-	key    int
-	author *Request
-}
-
 // recordReferences ends the references that a request changed in its author's view, and records those that it wrote.
 func (s Step) recordReferences(isWrite bool) {
 	for _, before := range s.Before.References {
 		if !slices.Contains(s.After.References, before) {
 			s.replaceReferences(before.Child.Tag)
-		}
-		if slices.ContainsFunc(s.After.References, func(after Reference) bool {
-			return after.Child == before.Child && after.ParentKey == before.ParentKey && after.ParentTag != before.ParentTag &&
-				after.ParentTag != 0 && !slices.ContainsFunc(s.After.Conflicts, func(open Conflict) bool {
-				return open.Kind == "foreign_key" && open.Key == after.Child.Key
-			})
-		}) {
-			s.adoptions = append(s.adoptions, adoption{before.ParentKey, s.Request})
 		}
 	}
 	for _, after := range s.After.References {
@@ -61,8 +47,7 @@ func (o *Observation) hasConflict(row Cell) bool {
 // checkReferences describes each child that is shown with the key which its author wrote, but under another parent.
 func (o *Oracle) checkReferences(shown *Observation, knows Knowledge) (losses []string) {
 	for _, meant := range o.references {
-		if !knows(meant.author) || slices.ContainsFunc(meant.replacedBy, knows) ||
-			slices.ContainsFunc(o.adoptions, func(adopted adoption) bool { return adopted.key == meant.ParentKey && knows(adopted.author) }) {
+		if !knows(meant.author) || slices.ContainsFunc(meant.replacedBy, knows) {
 			continue
 		}
 		for _, actual := range shown.References {

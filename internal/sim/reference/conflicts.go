@@ -187,17 +187,3 @@ func (s *State) findForeignKeyConflicts(table *schema.Table, id RowID, values []
 		}
 	}
 }
-
-// hasOtherParent reports whether the row with the primary key referenced is later than the one that the child's author saw.
-func (s *State) hasOtherParent(key *schema.ForeignKey, id RowID, referenced string) bool {
-	child, presence := s.Versions[id], &schema.Column{}
-	references := child.listCurrent(presence)
-	for _, position := range key.ChildIndex.Positions {
-		if shown := child.FindShown(key.Child, key.Child.Columns[position]); shown != nil {
-			references = append(references, *shown)
-		}
-	}
-	return key.ParentIndex == key.Parent.Primary && slices.ContainsFunc(s.Versions[RowID{key.Parent.ID, referenced}].listCurrent(presence), func(parent Version) bool {
-		return !slices.ContainsFunc(references, func(version Version) bool { return version.ParentGeneration >= parent.KeyGeneration })
-	})
-}

@@ -10,7 +10,7 @@ import (
 	"meshdb/internal/store"
 )
 
-// ConflictScan returns rows of mesh_conflicts, and records that the account was shown them; see conflict.RecordShown.
+// ConflictScan returns rows of mesh_conflicts, and records that the account was shown them; see conflict.Viewer.
 type ConflictScan struct {
 	sql.RowIter
 	view      *store.View
@@ -57,7 +57,8 @@ func (s *ConflictScan) Next(ctx *sql.Context) (sql.Row, error) {
 // Close implements sql.RowIter.
 func (s *ConflictScan) Close(ctx *sql.Context) (err error) {
 	if s.view != nil {
-		err, s.view = conflict.RecordShown(s.view, ctx.Client().User, s.shownIDs), nil
+		viewer := conflict.Viewer{Account: ctx.Client().User, Connection: &getTransaction(ctx).ConflictListings}
+		err, s.view = viewer.RecordShown(s.view, s.shownIDs), nil
 	}
 	return errors.Join(err, s.RowIter.Close(ctx))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/conflict"
 	"meshdb/internal/merge"
 	"meshdb/internal/store"
 )
@@ -92,6 +93,10 @@ type Transaction struct {
 	ProcedureDepth int
 	// WritableBranch, unless it is empty, is the only branch that the session may change.
 	WritableBranch string
+	// ConflictListings holds what the session has read of mesh_conflicts.
+	ConflictListings conflict.ConnectionListings
+	// PreviewToken is that of the session's last dry run.
+	PreviewToken string
 
 	provider *Provider
 	sources  []*source

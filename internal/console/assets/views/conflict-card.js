@@ -61,17 +61,18 @@ async function loadParents(row, table, loadRow) {
 }
 
 /**
- * @param {Conflict} conflict @param {RowLoader} loadRow @param {AbortSignal} signal
+ * @param {Conflict} conflict @param {Table | undefined} table @param {RowLoader} loadRow @param {AbortSignal} signal
  * @returns {Promise<LoadedConflict>}
  */
-async function loadRelatedRows(conflict, loadRow, signal) {
-  const { parent_table: parentTable, values = [], deletions } = conflict.detail;
+async function loadRelatedRows(conflict, table, loadRow, signal) {
+  const { parent_table: parentTable, columns = [], values = [], deletions } = conflict.detail;
+  const isPrimaryKey = (table?.references ?? []).some((key) => key.table_name === parentTable && key.columns.join() === columns.join());
   /** @type {ConflictListing} */
   const noDuplicates = { conflicts: [], conflict_count: 0 };
   const [row, parent, others] = await Promise.all([
     conflict.row_key.length > 0 ? loadRow(conflict) : describeKey(conflict),
-    // Without `deletions`, the values can be those of a UNIQUE column, which as a key would name another row.
-    parentTable ? (deletions ? loadRow : describeKey)({ database: conflict.database, table_name: parentTable, row_key: values }) : undefined,
+    // The values can be those of a UNIQUE column, which as a key would name another row.
+    parentTable ? (deletions && isPrimaryKey ? loadRow : describeKey)({ database: conflict.database, table_name: parentTable, row_key: values }) : undefined,
     conflict.kind === 'unique'
       ? /** @type {Promise<ConflictListing>} */ (callAPI('GET', '/conflicts', { query: { duplicates_of: conflict.id, limit: sideBatchSize - 1 }, signal }))
         .catch(recoverFromStatus(404, noDuplicates))
@@ -100,7 +101,7 @@ export function loadConflictCards(conflicts, tables, signal, checkboxes = []) {
   const loadRow = createRowLoader(tables, signal);
   return Promise.all(conflicts.map(async (listed, index) => {
     const table = findTable(tables, listed);
-    const conflict = await loadRelatedRows(listed, loadRow, signal);
+    const conflict = await loadRelatedRows(listed, table, loadRow, signal);
     const { explanation, sides, resolutions } = describeConflict(conflict);
     return createElement('article', { class: 'card conflict', 'data-kind': conflict.kind },
       createElement('header', '', checkboxes[index],

@@ -1,0 +1,129 @@
+package sqlengine
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const recordNumberSetup = `CREATE TABLE p (id INT PRIMARY KEY, name TEXT, mrn VARCHAR(8), KEY (mrn), UNIQUE (mrn));
+	INSERT INTO p VALUES (1, 'Ada', 'A'), (2, 'Bob', 'B');
+	CREATE TABLE v (id INT PRIMARY KEY, mrn VARCHAR(8), note INT, FOREIGN KEY (mrn) REFERENCES p (mrn) ON UPDATE CASCADE);
+	CREATE TABLE tags (mrn VARCHAR(8), label INT, PRIMARY KEY (mrn, label), FOREIGN KEY (mrn) REFERENCES p (mrn) ON UPDATE CASCADE)`
+
+const listBrokenKeys = "SELECT table_name, row_key FROM mesh_conflicts WHERE kind = 'foreign_key' ORDER BY 1, CAST(row_key AS CHAR)"
+
+func TestReferenceToAPassedUniqueValueIsAConflict(t *testing.T) {
+	const reference = "INSERT INTO v VALUES (7, 'A', 0); INSERT INTO tags VALUES ('A', 7)"
+	const laterReference = "; INSERT INTO v VALUES (8, 'A', 0); INSERT INTO tags VALUES ('A', 8)"
+	const renumber = "UPDATE p SET mrn = 'C' WHERE id = 1; UPDATE p SET mrn = 'A' WHERE id = 2"
+	expected := []string{`tags ["A", 7]`, "v [7]"}
+	for _, passValue := range []string{
+		"INSERT INTO v VALUES (9, 'B', 0); INSERT INTO tags VALUES ('B', 9);" + renumber + laterReference,
+		"BEGIN;" + renumber + laterReference + "; COMMIT",
+		"DELETE FROM p WHERE id = 1; INSERT INTO p VALUES (3, 'Cy', 'A')" + laterReference,
+		"REPLACE INTO p VALUES (1, 'Cy', 'A')" + laterReference,
+		"CALL mesh_branch('b'); USE `main@b`; REPLACE INTO p VALUES (3, 'Cy', 'A')" + laterReference + "; USE main; CALL mesh_merge('b')",
+	} {
+		t.Run(passValue, func(t *testing.T) {
+			node, peer := mergeScripts(t, recordNumberSetup, passValue, reference)
+			peer.root.requireRows(listBrokenKeys, expected...)
+			node.root.execute("UPDATE v SET note = 1")
+			node.root.requireError("UPDATE tags SET label = 70 WHERE label = 7", 1452)
+			node.root.requireRows(listBrokenKeys, expected...)
+			node.root.execute("CALL mesh_resolve_all('keep')")
+			node.syncWith(peer)
+			peer.root.requireRows(listConflicts)
+			node.root.execute("CALL mesh_revert(mesh_last_commit())")
+			node.root.requireRows(listBrokenKeys, expected...)
+		})
+	}
+	for _, keepParent := range []string{
+		"UPDATE p SET id = 5, name = 'Eda' WHERE id = 1",
+		"UPDATE p SET mrn = 'C' WHERE id = 1; UPDATE p SET mrn = 'A' WHERE id = 1",
+		"DELETE FROM p; CALL mesh_revert(mesh_last_commit())",
+		"REPLACE INTO p VALUES (1, 'Cy', 'A'); CALL mesh_revert(mesh_last_commit())",
+	} {
+		t.Run(keepParent, func(t *testing.T) {
+			node, _ := mergeScripts(t, recordNumberSetup, keepParent+laterReference, reference)
+			node.root.requireRows(listConflicts)
+		})
+	}
+}
+
+func TestChildrenOfASharedUniqueValueKeepTheirParent(t *testing.T) {
+	const insertCy, insertDi = "INSERT INTO p VALUES (3, 'Cy', 'C')", "INSERT INTO p VALUES (4, 'Di', 'C'); INSERT INTO v VALUES (4, 'C', 0)"
+	t.Run("renumbering", func(t *testing.T) {
+		node, _ := mergeScripts(t, recordNumberSetup, insertCy, insertDi)
+		node.root.requireError("UPDATE p SET mrn = 'D' WHERE id = 4", 1452)
+		node.root.execute("BEGIN; UPDATE p SET mrn = 'D' WHERE id = 4; UPDATE v SET mrn = 'D'; COMMIT")
+		node.root.requireRows(listConflicts)
+	})
+	t.Run("deletion", func(t *testing.T) {
+		node, peer := mergeScripts(t, recordNumberSetup, insertCy, insertDi)
+		node.root.resolveConflict("row_key->>'$[0]' = 4", "delete")
+		peer.root.execute("INSERT INTO v VALUES (5, 'C', 0)")
+		node.syncWith(peer)
+		node.root.requireRows(listConflicts)
+	})
+}
+
+func TestNewParentAdoptsOnlySeenChildren(t *testing.T) {
+	const setup = patientsSetup + "; CREATE TABLE v (id INT PRIMARY KEY, patient INT, FOREIGN KEY (patient) REFERENCES p (id)); INSERT INTO v VALUES (1, 1)"
+	const replace = "SET foreign_key_checks = 0; REPLACE INTO p VALUES (1, 'Cy', NULL)"
+	for _, adopt := range []string{
+		replace,
+		"SET foreign_key_checks = 0; DELETE FROM p WHERE id = 1; INSERT INTO p VALUES (1, 'Cy', NULL)",
+		"SET foreign_key_checks = 0; UPDATE p SET id = id - 1 ORDER BY id",
+		"CALL mesh_branch('b'); USE `main@b`;" + replace + "; REPLACE INTO p VALUES (1, 'Di', NULL); USE main; CALL mesh_merge('b')",
+	} {
+		t.Run(adopt, func(t *testing.T) {
+			node, _ := mergeScripts(t, setup, adopt, "INSERT INTO v VALUES (7, 1)")
+			node.root.requireRows(listConflicts, "foreign_key [7] NULL")
+			node.root.execute(replace)
+			node.root.requireRows(listConflicts, "foreign_key [7] NULL")
+		})
+	}
+	t.Run("revert", func(t *testing.T) {
+		node, _ := mergeScripts(t, setup, replace+"; SET @first = mesh_last_commit();"+replace, "INSERT INTO v VALUES (7, 1)")
+		node.root.execute("CALL mesh_revert(mesh_last_commit())")
+		node.root.requireRows(listConflicts, "foreign_key [7] NULL")
+		node.root.execute("CALL mesh_revert(@first)")
+		node.root.requireRows(listConflicts)
+	})
+	t.Run("restore of another row", func(t *testing.T) {
+		node, _ := mergeScripts(t, setup, "DELETE FROM v; REPLACE INTO p VALUES (1, 'Cy', NULL); DELETE FROM p", "INSERT INTO v VALUES (7, 1)")
+		_, err := node.root.run("CALL mesh_resolve_all('restore')")
+		require.ErrorContains(t, err, "was written for another parent")
+	})
+	t.Run("concurrent foreign key", func(t *testing.T) {
+		node, _ := mergeScripts(t, patientsSetup, replace, strings.TrimPrefix(setup, patientsSetup+";"))
+		node.root.requireRows(listConflicts, "foreign_key [1] NULL")
+	})
+}
+
+func TestEachForeignKeyOfARowIsCheckedSeparately(t *testing.T) {
+	const parents = patientsSetup + "; CREATE TABLE d (id INT PRIMARY KEY); INSERT INTO d VALUES (1); REPLACE INTO d VALUES (1); REPLACE INTO d VALUES (1);"
+	for _, columns := range []string{
+		"patient INT, drug INT, PRIMARY KEY (patient, drug), FOREIGN KEY (drug) REFERENCES d (id)",
+		"patient INT, drug INT, KEY (patient, drug), FOREIGN KEY (drug) REFERENCES d (id)",
+		"patient INT, drug INT, FOREIGN KEY (patient) REFERENCES d (id)",
+	} {
+		t.Run(columns, func(t *testing.T) {
+			setup := parents + "CREATE TABLE rx (" + columns + ", CONSTRAINT has_patient FOREIGN KEY (patient) REFERENCES p (id))"
+			node, _ := mergeScripts(t, setup, "REPLACE INTO p VALUES (1, 'Cy', NULL)", "INSERT INTO rx VALUES (1, 1)")
+			node.root.requireRows("SELECT detail->>'$.constraint' FROM mesh_conflicts", "has_patient")
+			node.root.resolveConflict("TRUE", "keep")
+			node.root.requireRows(listConflicts)
+		})
+	}
+}
+
+func TestEqualReferencesToDifferentParentsConflict(t *testing.T) {
+	const setup = patientsSetup + `; CREATE TABLE v (id INT PRIMARY KEY, patient INT, FOREIGN KEY (patient) REFERENCES p (id)); INSERT INTO v VALUES (1, 2);
+		CREATE TABLE tags (patient INT PRIMARY KEY, FOREIGN KEY (patient) REFERENCES p (id))`
+	const reference = "UPDATE v SET patient = 1; INSERT INTO tags VALUES (1)"
+	node, _ := mergeScripts(t, setup, "REPLACE INTO p VALUES (1, 'Cy', NULL);"+reference, reference)
+	node.root.requireRows(listBrokenKeys, "tags [1]", "v [1]")
+}
