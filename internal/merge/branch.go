@@ -35,9 +35,10 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 			d.respellKey(change.After.Versions[0].Value, func(version *Version) bool { return change.relate(version) == relationExpected })
 		}
 	}
-	if conflicting := change.findConflictingPresence(); conflicting != nil {
+	for _, conflicting := range change.listConflictingPresence() {
 		d.proposePresence(Version{Value: conflicting.Value})
-	} else if change.closesDeleteConflict() { // the node can have decided the opposite
+	}
+	if change.closesDeleteConflict() { // the node can have decided the opposite
 		d.proposePresence(Version{Value: change.After.Versions[0].Value})
 	}
 	d.keepCompetingMoves(d.previous.GetPresence())

@@ -167,13 +167,13 @@ func (c *BranchChange) relate(version *Version) relation {
 
 // HasConflictingPresence reports whether the branch added a presence version that opens a delete conflict. A
 // refresh does so when it applies unmerged work on top of the node's edits.
-func (c *BranchChange) HasConflictingPresence() bool { return c.findConflictingPresence() != nil }
+func (c *BranchChange) HasConflictingPresence() bool { return len(c.listConflictingPresence()) > 0 }
 
-func (c *BranchChange) findConflictingPresence() *Version {
+func (c *BranchChange) listConflictingPresence() (conflicting []Version) {
 	for _, version := range c.ListAdded(commit.PresenceColumn) {
 		if version.IsDeletion() != c.After.IsDeleted() || c.After.HasCompetingMoves() {
-			return &version
+			conflicting = append(conflicting, version)
 		}
 	}
-	return nil
+	return conflicting
 }

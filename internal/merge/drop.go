@@ -71,10 +71,10 @@ func (r *Row) isUnseenByDrop(column *schema.Column, version *Version) bool {
 }
 
 // isCarried reports whether version, which a row's creation wrote, only repeats a value that the drop of column covers.
-// Beside a value that competes with it, it is a side of a conflict instead.
+// Beside a value that competes with it, or in a row that is removed, it is a side of a conflict instead.
 func (r *Row) isCarried(column *schema.Column, version *Version) bool {
 	return version.Priority == commit.Pending && (version.Kind == commit.KindRevert || version.Kind == commit.KindResolution) &&
-		(version.Origin.IsZero() || column.Drop.Seen.Covers(version.Origin)) &&
+		(version.Origin.IsZero() || column.Drop.Seen.Covers(version.Origin)) && r.IsShown() && version.Generation == r.GetGeneration() &&
 		!slices.ContainsFunc(r.GetRegister(column.ID), func(other Version) bool {
 			return other.Generation == version.Generation && !HaveSameValue(column, other.Value, version.Value)
 		})

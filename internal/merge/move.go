@@ -13,8 +13,17 @@ import (
 // authors disagree on where a row went, even after the key has passed to another row.
 type moveRecord value.Value
 
-func newMoveRecord(generation uint32, destination []byte) moveRecord {
-	return moveRecord(value.FromBytes(append(binary.AppendUvarint(nil, uint64(generation)), destination...)))
+func newMoveRecord(generation uint64, destination []byte) moveRecord {
+	return moveRecord(value.FromBytes(append(binary.AppendUvarint(nil, generation), destination...)))
+}
+
+// flagCopied, above the generation in a moveRecord, says that a restore has put a copy of the row under the old key. The
+// record then is not about that copy, but still differs from that of a deletion which had not seen the move.
+const flagCopied = 1 << 32
+
+func (m moveRecord) markCopied() moveRecord {
+	generation, destination := m.decode()
+	return newMoveRecord(generation|flagCopied, destination)
 }
 
 // getMoveRecord returns the record in a presence value, or nil.
@@ -29,7 +38,7 @@ func getMoveRecord(presence value.Value) moveRecord {
 	return payload[:max(0, value.GetLength(payload))]
 }
 
-func (m moveRecord) decode() (generation uint32, destination []byte) {
+func (m moveRecord) decode() (generation uint64, destination []byte) {
 	if len(m) == 0 {
 		return 0, nil
 	}
@@ -38,12 +47,12 @@ func (m moveRecord) decode() (generation uint32, destination []byte) {
 	if length <= 0 {
 		return 0, nil
 	}
-	return uint32(number), payload[length:]
+	return number, payload[length:]
 }
 
 // getDestination returns the new key of the row of the given generation, or nil if the record is not about it.
 func (m moveRecord) getDestination(generation uint32) []byte {
-	if moved, destination := m.decode(); moved == generation {
+	if moved, destination := m.decode(); moved == uint64(generation) {
 		return destination
 	}
 	return nil
@@ -100,7 +109,7 @@ func (c *BranchChange) FollowMoves(timeline *Timeline, readTimeline func(key []b
 	var record moveRecord
 	for move, moved := timeline.findMove(generation), generation; move != nil; {
 		destination := bytes.Clone(getMoveRecord(move.Value).getDestination(moved))
-		record = newMoveRecord(generation, destination)
+		record = newMoveRecord(uint64(generation), destination)
 		next, err := readTimeline(destination)
 		if err != nil {
 			return err

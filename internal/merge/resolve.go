@@ -114,7 +114,8 @@ func (d *Draft) choosePresence() value.Value {
 	return slices.MaxFunc(d.row.GetPresence(), func(left, right Version) int {
 		leftGeneration, leftKey := getMoveRecord(left.Value).decode()
 		rightGeneration, rightKey := getMoveRecord(right.Value).decode()
-		return cmp.Or(cmp.Compare(leftGeneration, rightGeneration), bytes.Compare(leftKey, rightKey))
+		return cmp.Or(cmp.Compare(leftGeneration&^flagCopied, rightGeneration&^flagCopied), cmp.Compare(rightGeneration, leftGeneration),
+			bytes.Compare(leftKey, rightKey))
 	}).Value
 }
 

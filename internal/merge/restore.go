@@ -64,9 +64,9 @@ func (d *Draft) restoreColumns(tombstone *Tombstone, writeColumn func(column *sc
 	d.beginStep()
 	presence := d.choosePresence()
 	d.supersedePresenceToRestore(tombstone.generation)
-	if getMoveRecord(presence).getDestination(tombstone.generation) != nil {
+	if move := getMoveRecord(presence); move.getDestination(tombstone.generation) != nil {
 		_, spelling := splitPresence(presence)
-		presence = joinPresence(tombstone.earlierMove, false, spelling)
+		presence = joinPresence(move.markCopied(), false, spelling)
 	}
 	if tombstone.generation != d.generation {
 		d.resumeGeneration(tombstone.generation)

@@ -34,11 +34,24 @@ func (d *Draft) Revert(target *Effect) {
 		d.revertAcceptance(target)
 	}
 	if d.previous.HasCompetingMoves() {
-		// The revert withdraws only a side of that conflict which target itself added.
-		d.keepCompetingMoves(slices.DeleteFunc(slices.Clone(d.previous.GetPresence()), func(version Version) bool {
-			return version.Dot == target.Dot && !target.Superseded.HasCompetingMoves() && (version.Priority == commit.Pending || version.GetOwnMove() != nil)
-		}))
+		d.keepCompetingMoves(target.withdrawMove(d.previous.GetPresence()))
 	}
+}
+
+// withdrawMove returns presence without the side of a conflict between primary key updates that the commit added. A
+// move of its own yields to the earlier one that its author knew.
+func (e *Effect) withdrawMove(presence []Version) (remaining []Version) {
+	for _, version := range presence {
+		switch {
+		case version.Dot != e.Dot || e.Superseded.HasCompetingMoves():
+		case version.Priority == commit.Pending || len(e.Superseded.GetPresence()) == 0 && version.GetOwnMove() != nil:
+			continue
+		case version.GetOwnMove() != nil:
+			version.Value = e.Superseded.Versions[0].Value
+		}
+		remaining = append(remaining, version)
+	}
+	return remaining
 }
 
 func (d *Draft) relateToTarget(version *Version, target *Effect) relation {
@@ -72,16 +85,19 @@ func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 		return false
 	}
 	isSeen := slices.ContainsFunc(target.Superseded.Versions, func(superseded Version) bool { return superseded.Dot == version.Dot })
-	if isSeen || written[0].Priority == commit.Pending && version.Clock < target.Clock {
+	// An earlier revert stands for target only if both can have undone the same commit.
+	isOtherRestore := d.row.findCreation(version.Dot) != nil && target.Written.findCreation(target.Dot) == nil
+	if isSeen || (written[0].Priority == commit.Pending || isOtherRestore && target.Kind == commit.KindRevert) && version.Clock < target.Clock {
 		return false // target left the version in place
 	}
 	if version.Priority == commit.Pending && !version.isDrafted() &&
 		(d.row.GetRegister(version.Column)[0].GetID() != version.GetID() || d.row.findCreation(version.Dot) == nil) {
 		return false
 	}
-	// Undoing a write that replaced nothing and was not shown writes nothing back. If that removed any
+	// Undoing a write that replaced nothing of its row and was not shown writes nothing back. If that removed any
 	// version but the target's own, it could leave a shown row without a value.
-	if len(target.Superseded.GetRegister(version.Column)) == 0 && (written[0].Priority == commit.Pending || target.Written.IsDeleted()) {
+	if len(selectGeneration(target.Superseded.GetRegister(version.Column), written[0].Generation)) == 0 &&
+		(written[0].Priority == commit.Pending || target.Written.IsDeleted()) {
 		return false
 	}
 	// A schema change can have moved a column into the group since, so either write can lack it.
@@ -121,7 +137,7 @@ func (d *Draft) addReverseMove(presence value.Value, isDeleted bool, target *Eff
 		return changePresence(presence, isDeleted, d.generation)
 	}
 	_, spelling := splitPresence(presence)
-	return joinPresence(newMoveRecord(d.generation, target.MovedFrom), isDeleted, spelling)
+	return joinPresence(newMoveRecord(uint64(d.generation), target.MovedFrom), isDeleted, spelling)
 }
 
 func (d *Draft) revertUpdate(target *Effect) {

@@ -12,6 +12,10 @@ import (
 // revertReplacement returns the key to its previous row. If the new row was changed since, it stays whole.
 func (d *Draft) revertReplacement(target *Effect) {
 	if !d.row.IsShown() || d.isEditedSince(d.generation) {
+		// The moved row returns under its previous key, so a conflict holds its removal from this one.
+		if target.MovedFrom != nil && (!d.row.IsShown() || d.adoptedGeneration == target.Written.GetGeneration()) {
+			d.proposePresence(Version{Value: d.addReverseMove(d.row.Versions[0].Value, true, target)})
+		}
 		d.proposeRow(target)
 		return
 	}

@@ -21,8 +21,6 @@ type Tombstone struct {
 	IsAmbiguous bool
 	// generation is that of the latest row with the key that no resolution has discarded.
 	generation uint32
-	// earlierMove is the move record of that row before its deletion.
-	earlierMove moveRecord
 	// overwritten holds the versions that a commit other than the deletions superseded.
 	overwritten map[commit.Reference]bool
 }
@@ -39,7 +37,7 @@ func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
 			!slices.ContainsFunc(t.row.Versions, func(version Version) bool { return isColumn(version.Column) && version.Dot == presence.Dot })
 	})
 	if sortVersions(live); len(live) > 0 {
-		tombstone.generation, tombstone.earlierMove = live[0].Generation, getMoveRecord(live[0].Value)
+		tombstone.generation = live[0].Generation
 	}
 	candidates := Row{Versions: []Version{{Annotation: commit.Annotation{Generation: tombstone.generation}}}}
 	for _, version := range removed.Versions[len(removed.GetPresence()):] {

@@ -31,6 +31,8 @@ type fact struct {
 	isComputed bool
 	// previousKey is where the author of a factLocation saw the row.
 	previousKey int
+	// isOfCopy is true if that author held the resolution which made the row under previousKey a copy.
+	isOfCopy bool
 	// Each list holds requests whose authors saw the fact, and ended it in that way.
 	replacedBy, erasedBy []*Request
 	// restoredBy lists the requests that undid a drop of the fact's column, and whose authors held the fact.
@@ -59,15 +61,10 @@ type Oracle struct {
 	drops []drop
 	// copies holds the tag cells that are a second row with their tag: a resolution restored one under a key that the
 	// row had left, or the row was shown under two keys beside a conflict that said so.
-	copies     []Cell
-	departures []departure
+	copies []keyChange
+	// departures holds the tag cells whose row left their key for another.
+	departures []keyChange
 	references []*referenceFact
-}
-
-// departure is a request that took a row from the key of a tag cell to another key.
-type departure struct {
-	Cell
-	author *Request
 }
 
 func (o *Oracle) getRow(tag int) int {
@@ -90,7 +87,7 @@ func (o *Oracle) learnRows(shown *Observation) {
 		// A merge or revert that moves an edited row shows it under both keys, and says so in a conflict.
 		for _, cell := range shown.Cells {
 			if open.Kind == "delete" && cell.Name == tagColumn && slices.Contains(open.Values, cell.Value) && len(shown.listKeys(cell.Tag)) > 1 {
-				o.copies = append(o.copies, cell)
+				o.copies = append(o.copies, keyChange{Cell: cell})
 			}
 		}
 		first := 0
@@ -145,9 +142,9 @@ func (o *Oracle) isDropped(current *fact, shown *Observation, knows Knowledge) b
 func (o *Oracle) isShown(current *fact, shown *Observation) bool {
 	if current.kind == factLocation {
 		return !slices.ContainsFunc(shown.listKeys(current.Tag), func(key int) bool {
-			isOtherRow := key != current.previousKey && slices.ContainsFunc(o.copies, func(cell Cell) bool {
-				return cell.Tag == current.Tag && (cell.Key == key || cell.Key == current.previousKey)
-			})
+			isOtherRow := key != current.previousKey && (current.isOfCopy || slices.ContainsFunc(o.copies, func(copied keyChange) bool {
+				return o.getRow(copied.Tag) == o.getRow(current.Tag) && copied.Key == key
+			}))
 			return key != current.Key && !isOtherRow
 		})
 	}

@@ -62,31 +62,12 @@ func (s Step) addLocations() {
 		if keys := append(s.After.listKeys(cell.Tag), 0); cell.Name == tagColumn && s.hasMoved(cell.Table, cell.Tag) &&
 			len(keys) <= 2 && len(s.Before.listKeys(cell.Tag)) == 1 {
 			location := s.addFact(factLocation, cell)
-			location.previousKey, location.Key = cell.Key, keys[0]
+			location.previousKey, location.Key, location.isOfCopy = cell.Key, keys[0], len(s.listKnown(s.copies, cell)) > 0
 		}
 	}
 }
 
-func (s Step) addDepartures() {
-	for _, cell := range s.Before.Cells {
-		made, keys := departure{cell, s.Request}, s.After.listKeys(cell.Tag)
-		if cell.Name == tagColumn && len(keys) > 0 && !slices.Contains(keys, cell.Key) && !slices.Contains(s.departures, made) {
-			s.departures = append(s.departures, made)
-		}
-	}
-}
-
-// countDepartures returns how many requests that the node held took the row of a tag cell from its key to another.
-func (s Step) countDepartures(cell Cell) (count int) {
-	for _, made := range s.departures {
-		if made.Key == cell.Key && s.getRow(made.Tag) == s.getRow(cell.Tag) && s.Knows(made.author) {
-			count++
-		}
-	}
-	return count
-}
-
-// RecordAny notes what every kind of request can do: give a key to a row, remove a row with its dropped
+// RecordAny notes what every kind of request can do: change the key of a row, remove a row with its dropped
 // values, and drop tables and columns.
 func (s Step) RecordAny() {
 	s.recordReferences(false)
@@ -118,7 +99,8 @@ func (s Step) RecordWrite(computedColumn string) {
 		s.addFact(factValue, cell).isComputed = cell.Name == computedColumn
 	}
 	for _, cell := range s.Before.Cells {
-		if s.isRemoved(cell.Value) {
+		// A resolution can have given another row the same value.
+		if s.isRemoved(cell.Value) && !slices.Contains(s.After.Cells, cell) {
 			s.Request.priors = append(s.Request.priors, cell)
 		}
 	}
@@ -139,13 +121,8 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell) {
 		return isHeld(known) || known.kind == factValue && s.isRemoved(known.Value) || s.isRelocated(known) || s.isErasureAccepted(known)
 	})
 	newCells := s.listNewCells()
+	s.addCopies(resolved)
 	for _, cell := range s.After.Cells {
-		if cell.Name == tagColumn && (!slices.Contains(s.Before.Cells, cell) && s.countDepartures(cell) > 0 ||
-			slices.ContainsFunc(resolved, func(open Conflict) bool {
-				return open.Table == cell.Table && s.countDepartures(Cell{cell.Value, open.Key, cell.Tag}) > 1
-			})) {
-			s.copies = append(s.copies, cell)
-		}
 		if slices.Contains(newCells, cell) || slices.ContainsFunc(resolved, func(open Conflict) bool {
 			return open.Kind == "update" && open.Key == cell.Key && slices.Contains(open.Values, cell.Value)
 		}) {
@@ -181,7 +158,7 @@ func (s Step) RecordRevert(targets ...*Request) {
 	}
 	for _, cell := range s.listNewCells() {
 		if cell.Name == tagColumn && len(s.After.listKeys(cell.Tag)) > 1 {
-			s.copies = append(s.copies, cell)
+			s.copies = append(s.copies, keyChange{Cell: cell, author: s.Request})
 		}
 		// A surviving edit that returns with its row is still its own author's fact.
 		if s.Request.values = append(s.Request.values, cell.Value); !s.Before.isInConflict(cell.Value) {

@@ -32,11 +32,11 @@ func (s *State) findConflicts() {
 }
 
 // isEdit is false for what a commit that created the row wrote only to fill a column: a NULL, or the pending value
-// that a revert or resolution returns to the dropped column, if the drop had seen it and no value competes with it.
+// that a revert or resolution returns to the dropped column, if the drop had seen it and nothing competes with it.
 func (r Row) isEdit(column *schema.Column, version Version) bool {
 	kind := version.Writer.Kind
 	isCarried := version.Priority == commit.Pending && (kind == commit.KindRevert || kind == commit.KindResolution) &&
-		(version.Origin.IsZero() || column.Drop.Seen.Covers(version.Origin)) &&
+		(version.Origin.IsZero() || column.Drop.Seen.Covers(version.Origin)) && r.IsShown() && version.Generation == r[commit.PresenceColumn][0].Generation &&
 		!slices.ContainsFunc(r[column.ID], func(other Version) bool {
 			return other.Generation == version.Generation && !haveSameValue(column, other.Value, version.Value)
 		})

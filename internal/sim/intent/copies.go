@@ -1,0 +1,44 @@
+package intent
+
+import "slices"
+
+// keyChange is a tag cell with the request that gave its row the key or took it away, or nil if that is unknown.
+type keyChange struct {
+	Cell
+	author *Request
+	// destination is the row's next key, in a departure.
+	destination int
+}
+
+func (s Step) addDepartures() {
+	for _, cell := range s.Before.Cells {
+		if keys := s.After.listKeys(cell.Tag); cell.Name == tagColumn && !slices.Contains(keys, cell.Key) {
+			for _, key := range keys {
+				s.departures = append(s.departures, keyChange{cell, s.Request, key})
+			}
+		}
+	}
+}
+
+// listKnown returns the changes that the node held, and that are about the row and key of a tag cell.
+func (s Step) listKnown(changes []keyChange, cell Cell) []keyChange {
+	return slices.DeleteFunc(slices.Clone(changes), func(made keyChange) bool {
+		return made.Key != cell.Key || s.getRow(made.Tag) != s.getRow(cell.Tag) || !s.Knows(made.author)
+	})
+}
+
+// addCopies records the rows that a resolution restored under a key that they had left, and those that it kept under
+// the new keys of competing key updates.
+func (s Step) addCopies(resolved []Conflict) {
+	for _, cell := range s.After.Cells {
+		if cell.Name == tagColumn && !slices.Contains(s.Before.Cells, cell) && len(s.listKnown(s.departures, cell)) > 0 {
+			s.copies = append(s.copies, keyChange{Cell: cell, author: s.Request})
+		}
+	}
+	for _, move := range s.departures {
+		isCompeting := func(other keyChange) bool { return other.destination != move.destination }
+		if (&Observation{Conflicts: resolved}).hasConflict(move.Cell) && s.Knows(move.author) && slices.ContainsFunc(s.listKnown(s.departures, move.Cell), isCompeting) {
+			s.copies = append(s.copies, keyChange{Cell: Cell{move.Value, move.destination, move.Tag}, author: s.Request})
+		}
+	}
+}
