@@ -81,7 +81,7 @@ func (r *resolution) confirmDeletion(open *openConflict, row *draftRow) error {
 func (r *resolution) deleteMovedRow(moved *draftRow, move *merge.Version) error {
 	presence := moved.stored.GetPresence()
 	isSameRow := slices.ContainsFunc(presence, func(version merge.Version) bool {
-		return version.GetOrigin() == move.GetOrigin() && version.Generation == moved.stored.GetGeneration()
+		return (version.GetOrigin() == move.GetOrigin() || version.Dot == move.GetOrigin()) && version.Generation == moved.stored.GetGeneration()
 	})
 	if moved.stored.IsShown() && !isSameRow || slices.ContainsFunc(presence, func(version merge.Version) bool { return version.GetMove() != nil }) {
 		return moved.refuse("was moved, replaced or restored after it got this key; delete the row with SQL, and resolve with keep")

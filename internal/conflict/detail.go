@@ -119,7 +119,9 @@ func (b *detailBuilder) describeConflict(open *store.Conflict) error {
 		b.addVersions(column, b.row.GetRegister(column.ID))
 		b.addGroupValues(column)
 	case merge.ConflictDelete:
-		b.addRow()
+		if b.addRow(); b.row.HasDisplacedAffirmation() && !b.row.HasCompetingMoves() {
+			b.Reason = "a resolution kept an earlier row with this key; revert the commit that removed that row to bring it back"
+		}
 	case merge.ConflictForeignKey:
 		return b.describeForeignKey(open)
 	case merge.ConflictUnique:

@@ -2,9 +2,11 @@ package merge
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
+	"meshdb/internal/commit"
 	"meshdb/internal/value"
 )
 
@@ -58,6 +60,18 @@ func (m moveRecord) getDestination(generation uint32) []byte {
 	return nil
 }
 
+// isAboutRowAfter reports whether the row that moved held the key after the row of the given generation.
+func (m moveRecord) isAboutRowAfter(generation uint32) bool {
+	moved, _ := m.decode()
+	return uint32(moved) > generation
+}
+
+// replaceMoveRecord returns a presence value with another record.
+func replaceMoveRecord(presence value.Value, move moveRecord) value.Value {
+	isDeleted, spelling := splitPresence(presence)
+	return joinPresence(move, isDeleted, spelling)
+}
+
 // GetMove returns the row's new key if v, a presence version, is the deletion of a primary key update, or else nil.
 func (v *Version) GetMove() []byte { return getMoveRecord(v.Value).getDestination(v.Generation) }
 
@@ -89,11 +103,16 @@ func (d *Draft) keepCompetingMoves(previous []Version) {
 	}
 }
 
-// findMove returns the presence version that gave the row of the given generation another key, or nil.
+// findMove returns the presence version that gave the row of the given generation another key, or nil. It skips a
+// move that was undone.
 func (t *Timeline) findMove(generation uint32) (move *Version) {
-	for _, version := range (&Row{Versions: t.listVersions()}).GetPresence() {
-		if getMoveRecord(version.Value).getDestination(generation) != nil && (move == nil || version.Clock < move.Clock) {
-			move = &version
+	presence := (&Row{Versions: t.listVersions()}).GetPresence()
+	slices.SortStableFunc(presence, func(left, right Version) int { return cmp.Compare(left.Clock, right.Clock) })
+	for _, version := range presence {
+		if getMoveRecord(version.Value).getDestination(generation) != nil {
+			move = cmp.Or(move, &version)
+		} else if version.Generation == generation && version.Priority != commit.Pending && !version.IsDeletion() {
+			move = nil
 		}
 	}
 	return move
@@ -130,8 +149,7 @@ func (c *BranchChange) FollowMoves(timeline *Timeline, readTimeline func(key []b
 	c.After = &Row{Versions: slices.Clone(c.After.Versions)}
 	for index, version := range c.After.GetPresence() {
 		if bytes.Equal(getMoveRecord(version.Value), getMoveRecord(timeline.row.Versions[0].Value)) {
-			isDeleted, spelling := splitPresence(version.Value)
-			c.After.Versions[index].Value = joinPresence(record, isDeleted, spelling)
+			c.After.Versions[index].Value = replaceMoveRecord(version.Value, record)
 		}
 	}
 	return nil

@@ -86,6 +86,9 @@ func (d *Draft) hadLostTo(column *schema.Column, version, prior *Version) bool {
 func (d *Draft) revertDeletion(target *Effect) {
 	d.supersedeExpected(isColumn)
 	isUndone, presence := d.supersedeDeletion(target), target.Superseded.Versions[0]
+	if move := getMoveRecord(d.previous.Versions[0].Value); move.isAboutRowAfter(presence.Generation) {
+		presence.Value = replaceMoveRecord(presence.Value, move)
+	}
 	presence.Value = changePresence(presence.Value, false, presence.Generation)
 	if isUndone && !d.row.IsDeleted() && (!d.row.IsShown() || d.row.GetGeneration() <= presence.Generation) {
 		d.restoreRow(target, presence)
