@@ -19,10 +19,10 @@ import (
 func (m *referenceMarker) adoptSeenChildren() error {
 	for _, reference := range m.changedReferences {
 		key, change := reference.key, m.parentChanges[reference]
-		mayHaveOrphans := m.isTransaction() && m.view.GetTableCounts(key.Child.ID).Conflicts > 0
-		mayLeaveChildren := (m.isTransaction() || m.pending.commit.Kind == commit.KindResolution) &&
-			len(change.removed) > 0 && (len(change.added) > 0 || !change.isRenumbered)
-		if !mayLeaveChildren && (!mayHaveOrphans || len(change.added) == 0) {
+		mayPassValue := len(change.added) > 0 && m.isTransaction() && (len(change.removed) > 0 || m.view.GetTableCounts(key.Child.ID).Conflicts > 0)
+		mayDeleteDuplicate := len(change.added) == 0 && key.RefersToUniqueIndex() && !change.isRenumbered &&
+			m.view.GetTableCounts(key.Parent.ID).Conflicts > 0
+		if !mayPassValue && !mayDeleteDuplicate {
 			continue
 		}
 		err := m.otherRows.FindRows(key.Child, key.ChildIndex, []byte(reference.encoded), func(childKey []byte) error {

@@ -89,18 +89,31 @@ func (t *Transaction) hasMarkedParents(key *schema.ForeignKey) bool {
 func (t *Transaction) needsMarks(local *commit.Commit) bool {
 	var operation commit.Operation
 	for reader := wire.NewReader(local.Body); len(reader.Remaining()) > 0 && operation.Read(&reader) == nil; {
-		table, first := t.GetCatalog().Tables[operation.Table], &operation.Writes[0]
-		if first.Column == commit.PresenceColumn && (first.Generation > 0 && len(table.ReferencedBy) > 0 ||
-			len(operation.Supersedes) > 0 && t.view.GetTableCounts(table.ID).Marked > 0 && t.mayBeInForeignKey(table)) ||
+		table := t.GetCatalog().Tables[operation.Table]
+		if t.needsPresenceMarks(table, &operation) ||
 			slices.ContainsFunc(table.ForeignKeys, func(key *schema.ForeignKey) bool { return writesReference(&operation, key) && t.hasMarkedParents(key) }) ||
-			slices.ContainsFunc(table.ReferencedBy, func(key *schema.ForeignKey) bool {
-				return key.RefersToUniqueIndex() && writesReferenced(&operation, key) &&
-					(len(operation.Supersedes) > 0 || t.view.GetTableCounts(key.Child.ID).Conflicts > 0)
-			}) {
+			slices.ContainsFunc(table.ReferencedBy, func(key *schema.ForeignKey) bool { return t.mayAdoptByUniqueValue(local.Kind, &operation, key) }) {
 			return true
 		}
 	}
 	return len(local.Schema) > 0
+}
+
+func (t *Transaction) needsPresenceMarks(table *schema.Table, operation *commit.Operation) bool {
+	first := &operation.Writes[0]
+	return first.Column == commit.PresenceColumn && (first.Generation > 0 && len(table.ReferencedBy) > 0 ||
+		len(operation.Supersedes) > 0 && t.view.GetTableCounts(table.ID).Marked > 0 && t.mayBeInForeignKey(table))
+}
+
+// mayAdoptByUniqueValue reports whether adoptSeenChildren can find children of a UNIQUE value that operation changes.
+func (t *Transaction) mayAdoptByUniqueValue(kind commit.Kind, operation *commit.Operation, key *schema.ForeignKey) bool {
+	if !key.RefersToUniqueIndex() || !writesReferenced(operation, key) {
+		return false
+	}
+	if first := &operation.Writes[0]; kind == commit.KindResolution {
+		return first.Column == commit.PresenceColumn && (&merge.Version{Value: first.Value}).IsDeletion()
+	}
+	return isTransactionKind(kind) && (len(operation.Supersedes) > 0 || t.view.GetTableCounts(key.Child.ID).Conflicts > 0)
 }
 
 // mayBeInForeignKey counts every dropped table, whose rows and foreign keys return if the drop is undone.
@@ -144,9 +157,10 @@ func mayChangeColumns(operation *commit.Operation, table *schema.Table, position
 	return false
 }
 
-// isTransaction reports whether SQL statements made the commit. Any other writes again what earlier commits wrote.
-func (m *referenceMarker) isTransaction() bool {
-	kind := m.pending.commit.Kind
+func (m *referenceMarker) isTransaction() bool { return isTransactionKind(m.pending.commit.Kind) }
+
+// isTransactionKind reports whether SQL statements make commits of kind. Any other writes again what earlier commits wrote.
+func isTransactionKind(kind commit.Kind) bool {
 	return kind != commit.KindRevert && kind != commit.KindMerge && kind != commit.KindResolution
 }
 

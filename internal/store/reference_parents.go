@@ -54,7 +54,8 @@ func (m *referenceMarker) recordMove(table *schema.Table, operation *commit.Oper
 // markParent marks the presence that operation writes, and records the referenced values that its row loses and gains.
 func (m *referenceMarker) markParent(table *schema.Table, operation *commit.Operation) error {
 	isChanged := func(key *schema.ForeignKey) bool { return key.RefersToUniqueKey() && writesReferenced(operation, key) }
-	isParent := slices.ContainsFunc(table.ReferencedBy, isChanged)
+	// A revert or a merge chooses no parent.
+	isParent := (m.isTransaction() || m.pending.commit.Kind == commit.KindResolution) && slices.ContainsFunc(table.ReferencedBy, isChanged)
 	if operation.Writes[0].Column != commit.PresenceColumn && !isParent {
 		return nil
 	}
