@@ -24,6 +24,7 @@ type Source interface {
 // Visitor receives the rows that a Restoration reaches.
 type Visitor interface {
 	// RestoreRow is called once for a deleted row. It returns each set of values that the row can show afterwards.
+	// It can keep values, but not row or tombstone.
 	RestoreRow(table *schema.Table, key []byte, row *merge.Row, tombstone *merge.Tombstone) ([][]value.Value, error)
 	// ReattachChild is called for a shown row whose reference a restored row's deletion set to NULL. prior has that reference.
 	ReattachChild(key *schema.ForeignKey, childKey []byte, prior []value.Value) error
@@ -42,6 +43,11 @@ type Restoration struct {
 	visited  map[rowID]bool
 	restored map[restoredValue]bool
 	searches map[search]map[string][]candidate
+
+	// These hold the row in progress.
+	row       merge.Row
+	tombstone merge.Tombstone
+	encoded   []byte
 }
 
 type rowID struct {
@@ -91,30 +97,62 @@ func (r *Restoration) readTimeline(table *schema.Table, key []byte, row *merge.R
 }
 
 func (r *Restoration) visitRow(table *schema.Table, key []byte) error {
+	if err := r.loadRow(table, key); err != nil || !r.row.IsDeleted() {
+		return err
+	}
+	return r.restoreRow(table, key)
+}
+
+// visitParentRow is visitRow for the row whose primary key is reference, if that can only mean one row.
+func (r *Restoration) visitParentRow(key *schema.ForeignKey, reference string) error {
+	id, rowKey := rowID{key.Parent.ID, reference}, []byte(reference)
+	if r.visited[id] {
+		return nil
+	}
+	switch err := r.loadRow(key.Parent, rowKey); {
+	case err != nil || r.row.IsShown():
+		return err
+	case len(r.row.Versions) == 0 || r.tombstone.IsAmbiguous:
+		return r.visitor.ReportMissingParent(key)
+	}
+	r.visited[id] = true
+	return r.restoreRow(key.Parent, rowKey)
+}
+
+// loadRow sets row, and tombstone if that is deleted.
+func (r *Restoration) loadRow(table *schema.Table, key []byte) error {
 	stored, err := r.source.GetRow(table.ID, key)
-	if err != nil || !stored.IsDeleted() {
-		return err
-	}
-	// The visitor can keep the values, so they must not alias the source.
-	var row merge.Row
-	if err := row.Decode(stored.Append(nil)); err != nil {
-		return err
-	}
-	timeline, err := r.readTimeline(table, key, &row)
 	if err != nil {
 		return err
+	} else if !stored.IsDeleted() {
+		r.row.Versions = append(r.row.Versions[:0], stored.GetPresence()...)
+		return nil
 	}
-	tombstone := timeline.GetTombstone(table)
-	contents, err := r.visitor.RestoreRow(table, key, &row, &tombstone)
+	// The visitor can keep the values, so they must not alias the source.
+	r.encoded = stored.Append(r.encoded[:0])
+	if err := r.row.Decode(bytes.Clone(r.encoded)); err != nil {
+		return err
+	}
+	timeline, err := r.readTimeline(table, key, &r.row)
+	if err == nil {
+		r.tombstone = timeline.GetTombstone(table)
+	}
+	return err
+}
+
+func (r *Restoration) restoreRow(table *schema.Table, key []byte) error {
+	contents, err := r.visitor.RestoreRow(table, key, &r.row, &r.tombstone)
 	for _, values := range contents {
 		for _, foreignKey := range table.ForeignKeys {
 			r.AddParent(foreignKey, EncodeReference(foreignKey, values))
 		}
 		for _, foreignKey := range table.ReferencedBy {
 			reference := EncodeReferenced(foreignKey, values)
-			r.restored[restoredValue{foreignKey, reference}] = true
-			if reference != "" && foreignKey.ChangesChildrenOnDelete() {
-				r.steps = append(r.steps, func() error { return r.visitChildren(foreignKey, reference, tombstone.Deletions) })
+			if !RefersToPrimaryKey(foreignKey) {
+				r.restored[restoredValue{foreignKey, reference}] = true
+			}
+			if err == nil && reference != "" && foreignKey.ChangesChildrenOnDelete() {
+				err = r.visitChildren(foreignKey, reference, r.tombstone.Deletions)
 			}
 		}
 	}
@@ -126,11 +164,7 @@ func (r *Restoration) visitParent(key *schema.ForeignKey, reference string) erro
 		return r.visitor.ReportMissingParent(key)
 	}
 	if RefersToPrimaryKey(key) {
-		if isKnown, err := r.identifiesRow(key.Parent, reference); !isKnown {
-			return cmp.Or(err, r.visitor.ReportMissingParent(key))
-		}
-		r.AddRow(key.Parent, []byte(reference))
-		return nil
+		return r.visitParentRow(key, reference)
 	}
 	isShown := r.restored[restoredValue{key, reference}]
 	err := r.source.FindRows(key.Parent, key.ParentIndex, []byte(reference), func([]byte) error { isShown = true; return nil })
@@ -143,16 +177,6 @@ func (r *Restoration) visitParent(key *schema.ForeignKey, reference string) erro
 	}
 	r.AddRow(key.Parent, slices.MaxFunc(parents, func(left, right candidate) int { return cmp.Compare(left.clock, right.clock) }).key)
 	return nil
-}
-
-// identifiesRow reports whether a reference to key can only mean the row that has it, or that AddRow restores under it.
-func (r *Restoration) identifiesRow(table *schema.Table, key string) (bool, error) {
-	row, err := r.source.GetRow(table.ID, []byte(key))
-	if err != nil || !row.IsDeleted() || r.visited[rowID{table.ID, key}] {
-		return err == nil && len(row.Versions) > 0, err
-	}
-	timeline, err := r.readTimeline(table, []byte(key), row)
-	return err == nil && !timeline.GetTombstone(table).IsAmbiguous, err
 }
 
 // visitChildren visits the children of reference to which deletions applied the action of key. It skips a child

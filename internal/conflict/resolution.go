@@ -30,6 +30,7 @@ type resolution struct {
 
 	drafts     map[rowID]*draftRow
 	loadedRows []*draftRow
+	encodedRow []byte
 	// selectedIDs holds the IDs of the conflicts to resolve, and current is the one in progress.
 	selectedIDs map[string]bool
 	current     *openConflict
@@ -84,22 +85,34 @@ func (r *resolution) runRestoration() error {
 
 // loadRow returns the draft of the row at key, which has no versions if it was never written.
 func (r *resolution) loadRow(table *schema.Table, key []byte) (*draftRow, error) {
-	id := rowID{table.ID, string(key)}
-	if row := r.drafts[id]; row != nil {
+	if row := r.drafts[rowID{table.ID, string(key)}]; row != nil {
 		return row, nil
 	}
 	stored, err := r.rows.GetRow(table.ID, key)
 	if err = cmp.Or(err, r.ctx.Err()); err != nil {
 		return nil, err
 	}
-	row := &draftRow{table: table, key: bytes.Clone(key), cause: r.current}
 	// The reader reuses its buffer, so the draft needs a copy.
-	if err := row.stored.Decode(stored.Append(nil)); err != nil {
+	var copied merge.Row
+	r.encodedRow = stored.Append(r.encodedRow[:0])
+	if err := copied.Decode(bytes.Clone(r.encodedRow)); err != nil {
 		return nil, err
 	}
+	return r.addDraft(table, key, copied), nil
+}
+
+// addDraft takes over stored.
+func (r *resolution) addDraft(table *schema.Table, key []byte, stored merge.Row) *draftRow {
+	row := &draftRow{table: table, key: bytes.Clone(key), stored: stored, cause: r.current}
+	// The capacity suffices for an affirmation or a restore, either of which would otherwise double it.
+	capacity := len(stored.Versions) + 1
+	if stored.IsDeleted() {
+		capacity += len(table.Columns) - 1
+	}
+	row.draft.GetRow().Versions = make([]merge.Version, 0, capacity)
 	row.draft.Reset(table, &row.stored, commit.KindResolution)
-	r.drafts[id], r.loadedRows = row, append(r.loadedRows, row)
-	return row, nil
+	r.drafts[rowID{table.ID, string(key)}], r.loadedRows = row, append(r.loadedRows, row)
+	return row
 }
 
 // getValues returns what the draft shows, or nil.

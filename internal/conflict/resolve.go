@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"meshdb/internal/cascade"
 	"meshdb/internal/changeset"
 	"meshdb/internal/commit"
 	"meshdb/internal/history"
@@ -144,9 +145,10 @@ func (r *resolution) resolveConflicts(selected []*openConflict) (err error) {
 	if err := cmp.Or(r.runRestoration(), r.keepUniqueHolders(selected), r.checkSeen(selected)); err != nil {
 		return err
 	}
+	var operation commit.Operation
 	for _, row := range r.keptRows {
 		// Only the first affirmation of a row finds it unchanged.
-		if !row.draft.BuildOperation(new(commit.Operation)) && row.stored.IsShown() {
+		if !row.draft.BuildOperation(&operation) && row.stored.IsShown() {
 			r.affirmedRowCount++
 		}
 		row.draft.Affirm()
@@ -171,7 +173,7 @@ func (r *resolution) checkRevision(open *openConflict) error {
 
 func (r *resolution) checkAction(open *openConflict) error {
 	if open.Kind == merge.ConflictForeignKey {
-		if err := r.loadDetail(open); err != nil {
+		if err := r.loadDetailUnlessOrphaned(open); err != nil {
 			return err
 		}
 	}
@@ -185,6 +187,15 @@ func (r *resolution) checkAction(open *openConflict) error {
 	}
 	return history.NewError(history.ErrRefused, "conflict %s is of kind %s, and %s %s; use %s, or change the rows with SQL",
 		open.getID(), open.Kind, r.request.Action, reason, strings.Trim(strings.ReplaceAll(fmt.Sprint(actions), " ", " or "), "[]"))
+}
+
+// loadDetailUnlessOrphaned skips a foreign_key conflict whose parent is missing, because its actions need no detail.
+func (r *resolution) loadDetailUnlessOrphaned(open *openConflict) error {
+	// No key has passed to another row in a table without marks.
+	if key := getForeignKey(&open.Conflict); cascade.RefersToPrimaryKey(key) && r.view.GetTableCounts(key.Parent.ID).Marked == 0 {
+		return nil
+	}
+	return r.loadDetail(open)
 }
 
 func (r *resolution) resolveConflict(open *openConflict) error {

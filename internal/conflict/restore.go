@@ -18,10 +18,10 @@ import (
 type restorer struct{ *resolution }
 
 // RestoreRow shows a row's surviving edits only if its own delete conflict is among those resolved.
-func (r restorer) RestoreRow(table *schema.Table, key []byte, _ *merge.Row, tombstone *merge.Tombstone) ([][]value.Value, error) {
-	row, err := r.loadRow(table, key)
-	if err != nil {
-		return nil, err
+func (r restorer) RestoreRow(table *schema.Table, key []byte, stored *merge.Row, tombstone *merge.Tombstone) ([][]value.Value, error) {
+	row := r.drafts[rowID{table.ID, string(key)}]
+	if row == nil {
+		row = r.addDraft(table, key, merge.Row{Versions: slices.Clone(stored.Versions), History: stored.History})
 	}
 	restore := row.draft.RestoreWithoutEdits
 	if r.selectedIDs[row.getConflictID(merge.Conflict{Kind: merge.ConflictDelete})] {
@@ -48,10 +48,13 @@ func (r restorer) RestoreRow(table *schema.Table, key []byte, _ *merge.Row, tomb
 
 // keepOrphans keeps the rows whose foreign_key conflicts the return of parent, which then shows values, closes.
 func (r restorer) keepOrphans(key *schema.ForeignKey, parent *draftRow, values []value.Value) error {
-	reference := []byte(cascade.EncodeReferenced(key, values))
 	orphans, err := r.getOrphanReader(key)
-	if orphans == nil || len(reference) == 0 {
+	if orphans == nil {
 		return err
+	}
+	reference := []byte(cascade.EncodeReferenced(key, values))
+	if len(reference) == 0 {
+		return nil
 	}
 	var shownParents []uint32
 	if !cascade.RefersToPrimaryKey(key) {

@@ -39,7 +39,8 @@ func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
 	if sortVersions(live); len(live) > 0 {
 		tombstone.generation = live[0].Generation
 	}
-	candidates := Row{Versions: []Version{{Annotation: commit.Annotation{Generation: tombstone.generation}}}}
+	candidates := Row{Versions: make([]Version, 1, max(1, len(removed.Versions)))}
+	candidates.Versions[0].Generation = tombstone.generation
 	for _, version := range removed.Versions[len(removed.GetPresence()):] {
 		// One deletion can have removed an edit, and a concurrent one the value before that edit.
 		isNewer := func(other Version) bool {
@@ -49,6 +50,7 @@ func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
 			candidates.Versions = append(candidates.Versions, version)
 		}
 	}
+	tombstone.Last.Versions = removed.Versions[:0] // removed is not read again
 	for _, column := range slices.Concat(table.Columns, table.DroppedColumns) {
 		if shown := candidates.FindShown(table, column); shown != nil {
 			tombstone.Last.AddVersion(*shown)
@@ -87,6 +89,8 @@ func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row)
 		if tombstone.IsComplete = tombstone.IsComplete && isComplete; superseded.IsDeleted() {
 			pending = append(pending, superseded.GetPresence()...)
 			discarded.Versions = append(discarded.Versions, superseded.Versions...)
+		} else if removed.Versions == nil {
+			removed = superseded
 		} else {
 			removed.Versions = append(removed.Versions, superseded.Versions...)
 		}
