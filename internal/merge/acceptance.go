@@ -29,14 +29,9 @@ func (d *Draft) listAcceptedParents() ReferenceMarks {
 // AcceptParents makes the row a child of parents, in place of those that it had accepted for the same
 // references. It does nothing if the row is not shown.
 func (d *Draft) AcceptParents(parents ...commit.Mark) {
-	if len(parents) == 0 {
-		return
+	if len(parents) > 0 {
+		d.setAcceptedParents(d.listAcceptedParents().overrideMarks(parents))
 	}
-	accepted := d.listAcceptedParents()
-	for _, parent := range parents {
-		accepted = accepted.ReplaceSubject(parent.Subject)
-	}
-	d.setAcceptedParents(accepted.addMarks(parents...))
 }
 
 func (d *Draft) setAcceptedParents(parents ReferenceMarks) {

@@ -76,6 +76,14 @@ func (m ReferenceMarks) addMarks(added ...commit.Mark) ReferenceMarks {
 	return m
 }
 
+// overrideMarks returns m with overrides instead of its marks that have their subjects.
+func (m ReferenceMarks) overrideMarks(overrides ReferenceMarks) ReferenceMarks {
+	for _, mark := range overrides {
+		m = m.ReplaceSubject(mark.Subject)
+	}
+	return m.addMarks(overrides...)
+}
+
 func (m ReferenceMarks) subtractMarks(removed ReferenceMarks) ReferenceMarks {
 	return slices.DeleteFunc(slices.Clone(m), func(mark commit.Mark) bool { return slices.Contains(removed, mark) })
 }
@@ -165,18 +173,18 @@ func (r *Row) getKeyMarks() ReferenceMarks {
 	return ReferenceMarks(nil).addAgreedMarks(slices.DeleteFunc(presence, func(version Version) bool { return version.Priority == commit.Pending }))
 }
 
-// GetPresenceMarks returns the marks of the references in the row's primary key, and of the parents that it has accepted.
+// GetPresenceMarks returns the marks of the references in the row's primary key, overridden by the parents that it has accepted.
 func (r *Row) GetPresenceMarks() ReferenceMarks {
-	return r.getKeyMarks().addMarks(listAcceptedParents(selectGeneration(r.GetPresence(), r.GetGeneration()))...)
+	return r.getKeyMarks().overrideMarks(listAcceptedParents(selectGeneration(r.GetPresence(), r.GetGeneration())))
 }
 
-// GetReferenceMarks returns the marks of the row's presence and of the values that it shows in index. They include its
+// GetReferenceMarks returns the marks of the values that the row shows in index, overridden by its presence. They include its
 // identity if index is unique, unless it is the first row of its key and has no marks in its presence.
 func (r *Row) GetReferenceMarks(table *schema.Table, index *schema.Index, key []byte) ReferenceMarks {
 	if !r.HasReferenceMarks() {
 		return nil
 	}
-	marks := r.GetPresenceMarks()
+	var marks ReferenceMarks
 	for _, position := range index.Positions {
 		if shown := r.FindShown(table, table.Columns[position]); shown != nil {
 			marks = marks.addAgreedMarks(slices.DeleteFunc(slices.Clone(r.GetRegister(shown.Column)), func(version Version) bool {
@@ -185,6 +193,7 @@ func (r *Row) GetReferenceMarks(table *schema.Table, index *schema.Index, key []
 			}))
 		}
 	}
+	marks = marks.overrideMarks(r.GetPresenceMarks())
 	if index.Unique && hasReferenceMarks(r.GetPresence()) {
 		return append(marks, commit.Mark{Identity: r.GetIdentity(key)})
 	}

@@ -60,12 +60,21 @@ func TestChildrenOfASharedUniqueValueKeepTheirParent(t *testing.T) {
 		node.root.execute("BEGIN; UPDATE p SET mrn = 'D' WHERE id = 4; UPDATE v SET mrn = 'D'; COMMIT")
 		node.root.requireRows(listConflicts)
 	})
+	t.Run("adoption against a key update", func(t *testing.T) {
+		node, _ := mergeScripts(t, recordNumberSetup+"; INSERT INTO v VALUES (7, 'A', 0)",
+			"SET foreign_key_checks = 0; REPLACE INTO p VALUES (1, 'Cy', 'A')", "UPDATE p SET id = 5 WHERE id = 1")
+		node.root.requireRows(listBrokenKeys, "v [7]")
+	})
 	t.Run("deletion", func(t *testing.T) {
-		node, peer := mergeScripts(t, recordNumberSetup, insertCy, insertDi)
+		node, peer := mergeScripts(t, recordNumberSetup, "SELECT 1", "SELECT 1")
+		node.root.execute(insertCy)
+		peer.root.execute(insertDi + "; CALL mesh_branch('b'); INSERT INTO `main@b`.v VALUES (6, 'C', 0)")
+		node.syncWith(peer)
 		node.root.resolveConflict("row_key->>'$[0]' = 4", "delete")
 		peer.root.execute("INSERT INTO v VALUES (5, 'C', 0)")
 		node.syncWith(peer)
-		node.root.requireRows(listConflicts)
+		peer.root.execute("CALL mesh_merge('b')")
+		peer.root.requireRows(listConflicts, "foreign_key [6] NULL")
 	})
 }
 

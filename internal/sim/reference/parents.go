@@ -49,7 +49,7 @@ func (r Row) getIdentity(key string) (sum uint32) {
 	return max(1, sum)
 }
 
-// listMeantParents returns the identities that child has accepted for the value referenced of key, and those on which all
+// listMeantParents returns the identities that child has accepted for the value referenced of key, or else those on which all
 // equal writes of one of its registers agree. isMarked is false if none of these versions has a mark for the value.
 func listMeantParents(key *schema.ForeignKey, child Row, referenced string) (meant []uint32, isMarked bool) {
 	prefix := binary.BigEndian.AppendUint64(nil, uint64(key.Parent.ID))
@@ -71,7 +71,10 @@ func listMeantParents(key *schema.ForeignKey, child Row, referenced string) (mea
 			}))
 		}
 	}
-	for _, register := range registers {
+	for index, register := range registers {
+		if isMarked && index < 2 {
+			break // an acceptance overrides the presence, and either overrides the columns
+		}
 		for _, version := range register {
 			for _, identity := range listIdentities(version, subject) {
 				if isMarked = true; !slices.ContainsFunc(register, func(other Version) bool { return !slices.Contains(listIdentities(other, subject), identity) }) {
