@@ -28,6 +28,7 @@ With --json and no FILE, the rows are printed as "meshdb sql --json" prints them
 	addTargetFlags(command, &request.Target)
 	command.Flags().StringVar(&request.SQL, "query", "", "export the result of this `SQL` instead of a table")
 	command.Flags().StringVar(&request.Format, "format", "", "csv or parquet (default parquet for a FILE that ends in .parquet, else csv)")
+	command.Flags().BoolVar(&request.IsForSpreadsheet, "spreadsheet", false, "in CSV, put an apostrophe before numbers that a spreadsheet would round or strip of zeros")
 	return newClientCommand(command, func(i *invocation) error {
 		request.Table = i.getArgument(0)
 		path := i.getArgument(1)
