@@ -201,10 +201,12 @@ func readVersions(reader *wire.Reader, versions []Version, allowsNoValue bool) [
 			if count -= runLength; count < 1 {
 				reader.Fail()
 			}
-			for range runLength {
-				versions = append(versions, versions[len(versions)-1])
-				next := &versions[len(versions)-1]
-				next.Column, next.Value = next.Column+1, value.Read(reader)
+			versions = extendVersions(versions, runLength)
+			run := versions[len(versions)-runLength-1:]
+			for index := 1; index < len(run); index++ {
+				stored := value.Read(reader)
+				run[index] = run[0]
+				run[index].Column, run[index].Value = run[0].Column+commit.ColumnID(index), stored
 			}
 		}
 	}

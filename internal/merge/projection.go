@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"meshdb/internal/commit"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
 )
@@ -33,18 +34,24 @@ func (p *Projection) GetHiddenValues(table *schema.Table, key []byte, row *Row) 
 	for position, column := range table.Columns {
 		p.values[position] = column.Fill
 	}
-	for start := 0; start < len(row.Versions); {
-		end := row.findRegisterEnd(start+1, row.Versions[start].Column)
-		if position := table.GetPosition(row.Versions[start].Column); position >= 0 {
-			if shown := row.findShownIn(table, table.Columns[position], row.Versions[start:end]); shown != nil {
-				p.values[position] = coerce(table.Columns[position], shown.Value)
-			}
+	versions, values, generation := row.Versions, p.values, row.GetGeneration()
+	for start, end := 0, 0; start < len(versions); start = end {
+		shown := &versions[start]
+		end = row.findRegisterEnd(start+1, shown.Column)
+		position := table.GetPosition(shown.Column)
+		if position < 0 {
+			continue
 		}
-		start = end
+		if end > start+1 || shown.Generation < generation {
+			shown = row.findShownIn(table, table.Columns[position], versions[start:end])
+		}
+		if shown != nil {
+			values[position] = coerce(table.Columns[position], shown.Value)
+		}
 	}
 	var presence value.Value
-	if register := row.GetPresence(); len(register) > 0 {
-		presence = register[0].Value
+	if len(versions) > 0 && versions[0].Column == commit.PresenceColumn {
+		presence = versions[0].Value
 	}
 	if err := p.decodeKey(table, key, presence); err != nil {
 		return nil, err

@@ -110,8 +110,9 @@ func (r *Row) findRegisterEnd(start int, column commit.ColumnID) int {
 // Apply applies an operation of the commit with the given stamp. Each operation applies once, after
 // the operations that its author had seen. The superseded versions move to the row's history.
 func (r *Row) Apply(operation *commit.Operation, stamp Stamp) {
+	vacantCount := 0
 	if len(operation.Supersedes) > 0 {
-		r.supersede(operation.Supersedes, stamp)
+		vacantCount = r.supersede(operation.Supersedes, stamp)
 	}
 	ordinal := uint32(0)
 	for index := range operation.Writes {
@@ -119,21 +120,65 @@ func (r *Row) Apply(operation *commit.Operation, stamp Stamp) {
 		if ordinal++; index == 0 || operation.Writes[index-1].Column != write.Column {
 			ordinal = 0
 		}
-		r.AddVersion(Version{stamp, write.Column, ordinal, write.Priority, write.Value, write.Annotation})
+		if vacantCount > 0 {
+			// The usual update replaces a register's only version, and moves no other.
+			if register := r.GetRegister(write.Column); len(register) == 1 && register[0].Value == nil {
+				register[0].setWrite(stamp, ordinal, write)
+				vacantCount--
+				continue
+			}
+		}
+		r.Versions = extendVersions(r.Versions, 1)
+		r.Versions[len(r.Versions)-1].setWrite(stamp, ordinal, write)
+		r.rankLastVersion()
 	}
+	if vacantCount > 0 {
+		r.removeVacantVersions()
+	}
+}
+
+func (v *Version) setWrite(stamp Stamp, ordinal uint32, write *commit.Write) {
+	v.Stamp, v.Column, v.Ordinal, v.Priority, v.Value = stamp, write.Column, ordinal, write.Priority, write.Value
+	v.Annotation = write.Annotation
+}
+
+// extendVersions returns versions with count more elements, which the caller must overwrite.
+func extendVersions(versions []Version, count int) []Version {
+	return slices.Grow(versions, count)[:len(versions)+count]
 }
 
 // AddVersion inserts a version at its rank.
 func (r *Row) AddVersion(version Version) {
-	index := len(r.Versions)
 	r.Versions = append(r.Versions, version)
-	for ; index > 0 && compareVersions(&version, &r.Versions[index-1]) < 0; index-- {
-		r.Versions[index] = r.Versions[index-1]
-	}
-	r.Versions[index] = version
+	r.rankLastVersion()
 }
 
-func (r *Row) supersede(references []commit.Reference, stamp Stamp) {
+func (r *Row) rankLastVersion() {
+	last := len(r.Versions) - 1
+	index := last
+	for index > 0 && compareVersions(&r.Versions[last], &r.Versions[index-1]) < 0 {
+		index--
+	}
+	if index < last {
+		moved := r.Versions[last]
+		copy(r.Versions[index+1:], r.Versions[index:last])
+		r.Versions[index] = moved
+	}
+}
+
+func (r *Row) removeVacantVersions() {
+	keptCount := 0
+	for index := range r.Versions {
+		if r.Versions[index].Value != nil {
+			r.Versions[keptCount] = r.Versions[index]
+			keptCount++
+		}
+	}
+	r.Versions = r.Versions[:keptCount]
+}
+
+// supersede records the referenced versions in the history, and leaves them vacant: with a nil Value.
+func (r *Row) supersede(references []commit.Reference, stamp Stamp) (vacantCount int) {
 	record := r.History.beginRecord(stamp, len(references))
 	next := 0
 	for _, reference := range references {
@@ -149,9 +194,9 @@ func (r *Row) supersede(references []commit.Reference, stamp Stamp) {
 		}
 		record.add(&r.Versions[index])
 		r.Versions[index].Value = nil
-		next = index + 1
+		next, vacantCount = index+1, vacantCount+1
 	}
-	r.Versions = slices.DeleteFunc(r.Versions, func(version Version) bool { return version.Value == nil })
+	return vacantCount
 }
 
 func (r *Row) findVersion(reference commit.Reference) int {

@@ -4,6 +4,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 )
 
 // ErrMalformed reports input that is truncated or holds an impossible length.
@@ -12,7 +13,9 @@ var ErrMalformed = errors.New("malformed encoding")
 // Reader consumes a byte slice. The first failure is sticky: later reads return zero values, so a
 // decoder checks Err once at the end. Returned slices alias the input.
 type Reader struct {
-	data   []byte
+	data []byte
+	// offset is that of the unread input. Advancing it, unlike reslicing data, stores no pointer.
+	offset int
 	failed bool
 }
 
@@ -20,7 +23,7 @@ type Reader struct {
 func NewReader(data []byte) Reader { return Reader{data: data} }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.data, r.failed = nil, true }
+func (r *Reader) Fail() { *r = Reader{failed: true} }
 
 // Err returns ErrMalformed if any read failed.
 func (r *Reader) Err() error {
@@ -32,58 +35,57 @@ func (r *Reader) Err() error {
 
 // Finish returns ErrMalformed if any read failed or input remains.
 func (r *Reader) Finish() error {
-	if len(r.data) > 0 {
+	if r.offset < len(r.data) {
 		return ErrMalformed
 	}
 	return r.Err()
 }
 
 // Remaining returns the unread input without consuming it.
-func (r *Reader) Remaining() []byte { return r.data }
+func (r *Reader) Remaining() []byte { return r.data[r.offset:] }
 
 // ReadUint8 reads one byte.
 func (r *Reader) ReadUint8() uint8 {
-	if len(r.data) == 0 {
+	if uint(r.offset) >= uint(len(r.data)) {
 		r.Fail()
 		return 0
 	}
-	result := r.data[0]
-	r.data = r.data[1:]
+	result := r.data[r.offset]
+	r.offset++
 	return result
 }
 
 // ReadUint64 reads eight big-endian bytes.
 func (r *Reader) ReadUint64() uint64 {
-	if len(r.data) < 8 {
+	if len(r.data)-r.offset < 8 {
 		r.Fail()
 		return 0
 	}
-	result := binary.BigEndian.Uint64(r.data)
-	r.data = r.data[8:]
+	result := binary.BigEndian.Uint64(r.data[r.offset:])
+	r.offset += 8
 	return result
 }
 
 // ReadUvarint reads an unsigned varint.
 func (r *Reader) ReadUvarint() uint64 {
-	if len(r.data) > 0 && r.data[0] < 0x80 {
-		result := r.data[0]
-		r.data = r.data[1:]
-		return uint64(result)
+	if data, offset := r.data, r.offset; uint(offset) < uint(len(data)) && data[offset] < 0x80 {
+		r.offset++
+		return uint64(data[offset])
 	}
-	result, length := binary.Uvarint(r.data)
+	result, length := binary.Uvarint(r.Remaining())
 	if length <= 0 {
 		r.Fail()
 		return 0
 	}
-	r.data = r.data[length:]
+	r.offset += length
 	return result
 }
 
 // SkipUvarint is ReadUvarint without a result, and without its check for overflow.
 func (r *Reader) SkipUvarint() {
-	for i, encoded := range r.data {
+	for i, encoded := range r.Remaining() {
 		if encoded < 0x80 {
-			r.data = r.data[i+1:]
+			r.offset += i + 1
 			return
 		}
 	}
@@ -110,7 +112,7 @@ func (r *Reader) ReadNumber(limit int) int {
 // count above the remaining input, which bounds the caller's allocation.
 func (r *Reader) ReadCount() int {
 	count := r.ReadUvarint()
-	if count > uint64(len(r.data)) {
+	if count > uint64(len(r.data)-r.offset) {
 		r.Fail()
 		return 0
 	}
@@ -119,17 +121,17 @@ func (r *Reader) ReadCount() int {
 
 // ReadFixed reads exactly length bytes. A negative length fails.
 func (r *Reader) ReadFixed(length int) []byte {
-	if uint(length) > uint(len(r.data)) {
+	if uint(length) > uint(len(r.data)-r.offset) {
 		r.Fail()
 		return nil
 	}
-	result := r.data[:length:length]
-	r.data = r.data[length:]
+	result := r.data[r.offset : r.offset+length : r.offset+length]
+	r.offset += length
 	return result
 }
 
 // ReadBytes reads a byte string written by AppendBytes.
-func (r *Reader) ReadBytes() []byte { return r.ReadFixed(r.ReadCount()) }
+func (r *Reader) ReadBytes() []byte { return r.ReadFixed(int(min(r.ReadUvarint(), math.MaxInt))) }
 
 // ReadString reads a copy of a byte string written by AppendBytes.
 func (r *Reader) ReadString() string { return string(r.ReadBytes()) }
