@@ -124,6 +124,14 @@ func ReadEnvelope(reader *wire.Reader) (table TableID, key, payload []byte) {
 	return table, key, payload
 }
 
+// MeasureOperation returns the table, key and length of the first operation of a body. If that is malformed, length is
+// the body's, and Operation.Read fails.
+func MeasureOperation(body []byte) (table TableID, key []byte, length int) {
+	reader := wire.NewReader(body)
+	table, key, _ = ReadEnvelope(&reader)
+	return table, key, len(body) - len(reader.Remaining())
+}
+
 // Read decodes the next operation of a body into o, reusing o's slices. Keys and values alias the body.
 func (o *Operation) Read(bodyReader *wire.Reader) error {
 	var payload []byte

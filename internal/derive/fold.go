@@ -58,7 +58,6 @@ type RowUpdater struct {
 	row           merge.Row
 	operation     commit.Operation
 	located       []stampedOperation
-	gathered      []byte
 	before, after merge.Projection
 	// marksBefore is parallel to foldOutput.indexChanges, or empty if the row had no marks.
 	marksBefore                     []merge.ReferenceMarks

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -79,7 +78,16 @@ func (p *rowPosition) compare(other *rowPosition) int {
 // stepBuffers is the memory of a worker that writes a run or reads a step.
 type stepBuffers struct {
 	records    []byte
+	list       operationList
 	operations []stampedOperation
+}
+
+// reserveRecords returns an empty buffer for byteCount bytes. Its margin saves most reallocations.
+func (b *stepBuffers) reserveRecords(byteCount int) []byte {
+	if cap(b.records) < byteCount {
+		b.records = make([]byte, 0, byteCount+byteCount/8)
+	}
+	return b.records[:0]
 }
 
 var stepBuffersPool = sync.Pool{New: func() any { return new(stepBuffers) }}
@@ -104,22 +112,22 @@ func (p *OperationSpill) AddRuns(count int) []OperationRun {
 
 // WriteRun writes the operations of commits to the file. It is safe for concurrent use.
 func (p *OperationSpill) WriteRun(pool concurrent.Pool, commits []*commit.Commit) (OperationRun, error) {
-	tables, err := sortOperations(pool, commits)
+	sorter, buffers := operationSorter(commits), stepBuffersPool.Get().(*stepBuffers)
+	defer stepBuffersPool.Put(buffers)
+	tables, err := sorter.sortOperations(pool, &buffers.list)
 	if err != nil {
 		return OperationRun{}, err
 	}
-	buffers := stepBuffersPool.Get().(*stepBuffers)
-	defer stepBuffersPool.Put(buffers)
 	byteCount := 0
 	for _, measured := range commits {
 		byteCount += len(measured.Body) + measured.OperationCount*recordStampBytes
 	}
-	records, sampleBytes := slices.Grow(buffers.records[:0], byteCount), p.size.getFoldStepBytes()/samplesPerStep
+	records, sampleBytes := buffers.reserveRecords(byteCount), p.size.getFoldStepBytes()/samplesPerStep
 	var samples []operationSample
-	sorter := operationSorter(commits)
 	for _, sorted := range tables {
 		rowStart := len(records)
 		for index, location := range sorted.locations {
+			kv.PrefetchAhead(sorted.locations, index, sorter.getBytes)
 			operation := sorter.getOperation(location.Item)
 			if len(samples) == 0 || samples[len(samples)-1].byteCount > sampleBytes {
 				row := rowPosition{sorted.table, location.Prefix, bytes.Clone(getOperationKey(operation.encoded))}
@@ -127,7 +135,7 @@ func (p *OperationSpill) WriteRun(pool concurrent.Pool, commits []*commit.Commit
 			}
 			samples[len(samples)-1].byteCount += recordStampBytes + len(operation.encoded)
 			records = append(appendRecordStamp(records, operation.stamp), operation.encoded...)
-			if next := sorted.locations[index+1:]; len(next) == 0 || !sorter.isSameRow(location, next[0]) {
+			if next := sorted.locations[index+1:]; len(next) == 0 || !isSameRow(location, next[0], sorter.getKey) {
 				if len(records)-rowStart > sampleBytes {
 					p.addRowBytes(sorted.table, getOperationKey(operation.encoded), len(records)-rowStart)
 				}
@@ -135,7 +143,6 @@ func (p *OperationSpill) WriteRun(pool concurrent.Pool, commits []*commit.Commit
 			}
 		}
 	}
-	buffers.records = records
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -1,17 +1,17 @@
 package derive
 
 import (
-	"cmp"
+	"context"
 	"slices"
 	"sort"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/kv"
 	"meshdb/internal/schema"
-	"meshdb/internal/wire"
 )
 
-// This file divides an OperationSpill into the steps of a fold, and merges its runs for each.
+// This file divides an OperationSpill into the steps of a fold, and reads its runs for each.
 
 // rowRange is the rows from lower up to and excluding upper. A nil upper is no bound.
 type rowRange struct{ lower, upper *rowPosition }
@@ -53,83 +53,77 @@ func (r *OperationRun) findRecords(rows rowRange) (start, end int64) {
 	return r.samples[first].offset, r.samples[last].offset
 }
 
-// runStep merges the runs' operations on rows, and passes them to run as tasks.
+// runStep sorts the runs' operations on rows, and passes them to run as tasks.
 func (p *OperationSpill) runStep(catalog *schema.Catalog, rows rowRange, fold OperationFold, run func(FoldTask) error) error {
 	buffers := stepBuffersPool.Get().(*stepBuffers)
 	defer stepBuffersPool.Put(buffers)
-	readers, err := p.loadRecords(buffers, rows)
+	records, err := p.loadRecords(buffers, rows)
 	if err != nil {
 		return err
 	}
-	for !readers.IsEmpty() {
-		first := readers.GetFirst().row
-		table, err := findTable(catalog, first.table, readers.GetFirst().operation.stamp.Dot)
+	tables, err := buffers.list.sortByRow(concurrent.Pool{Context: context.Background(), Size: 1}, records.getKey)
+	if err != nil {
+		return err
+	}
+	for _, sorted := range tables {
+		table, err := findTable(catalog, sorted.table, records.getOperation(sorted.locations[0].Item).stamp.Dot)
 		if err != nil {
 			return err
 		}
-		operations := buffers.operations[:0]
-		for last := first; !readers.IsEmpty() && readers.GetFirst().row.table == first.table &&
-			(len(operations) < FoldTaskOperationCount || readers.GetFirst().row.compare(&last) == 0); {
-			operations, last = append(operations, readers.GetFirst().operation), readers.GetFirst().row
-			readers.UpdateFirst(readers.GetFirst().advance(rows))
-		}
-		buffers.operations = operations
-		if err := run(FoldTask{Table: table, Run: func(updater *RowUpdater) error { return fold(updater, operations) }}); err != nil {
-			return err
+		for _, part := range splitOperations(sorted.locations, records.getKey) {
+			operations := buffers.operations[:0]
+			for _, location := range part {
+				operations = append(operations, records.getOperation(location.Item))
+			}
+			buffers.operations = operations
+			if err := run(FoldTask{Table: table, Run: func(updater *RowUpdater) error { return fold(updater, operations) }}); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// loadRecords returns a reader at the first operation on rows of each run that has one.
-func (p *OperationSpill) loadRecords(buffers *stepBuffers, rows rowRange) (*kv.MergeHeap[*recordReader], error) {
-	var readers []*recordReader
+// stepRecords is the records that one step has read from all runs.
+type stepRecords []byte
+
+func (r stepRecords) getOperation(location operationLocation) stampedOperation {
+	return stampedOperation{decodeRecordStamp(r[location.offset-recordStampBytes:]), r[location.offset:][:location.length]}
+}
+
+func (r stepRecords) getKey(location operationLocation) []byte {
+	return getOperationKey(r[location.offset:])
+}
+
+// loadRecords reads the operations on rows, and adds them to the list of buffers in causal order.
+func (p *OperationSpill) loadRecords(buffers *stepBuffers, rows rowRange) (stepRecords, error) {
 	byteCount := 0
 	for index := range p.runs {
 		start, end := p.runs[index].findRecords(rows)
 		byteCount += int(end - start)
 	}
-	buffers.records = slices.Grow(buffers.records[:0], byteCount)
-	remaining := buffers.records[:byteCount]
+	buffers.list.reset(0)
+	records := buffers.reserveRecords(byteCount)
 	for index := range p.runs {
 		start, end := p.runs[index].findRecords(rows)
 		if start == end {
 			continue
 		}
-		reader := &recordReader{runIndex: index, records: remaining[:end-start]}
-		if _, err := p.file.ReadAt(reader.records, start); err != nil {
+		offset := len(records)
+		records = records[:offset+int(end-start)]
+		if _, err := p.file.ReadAt(records[offset:], start); err != nil {
 			return nil, err
 		}
-		if remaining = remaining[end-start:]; reader.advance(rows) {
-			readers = append(readers, reader)
+		// The part is parsed while the read has left it in the processor's cache.
+		for offset += recordStampBytes; offset < len(records); {
+			table, key, length := commit.MeasureOperation(records[offset:])
+			if row := (rowPosition{table, kv.GetSortPrefix(key), key}); rows.upper != nil && row.compare(rows.upper) >= 0 {
+				break
+			} else if row.compare(rows.lower) >= 0 {
+				buffers.list.addOperation(table, key, operationLocation{offset: uint32(offset), length: uint32(length)})
+			}
+			offset += length + recordStampBytes
 		}
 	}
-	return kv.NewMergeHeap(readers, (*recordReader).isBefore), nil
-}
-
-// recordReader is at one operation of a run.
-type recordReader struct {
-	row       rowPosition
-	runIndex  int
-	operation stampedOperation
-	records   []byte // those after it
-}
-
-// advance moves to the next operation on rows, and returns false if there is none.
-func (r *recordReader) advance(rows rowRange) bool {
-	for len(r.records) > 0 {
-		record, reader := r.records, wire.NewReader(r.records[recordStampBytes:])
-		r.row.table, r.row.key, _ = commit.ReadEnvelope(&reader)
-		r.row.prefix, r.records = kv.GetSortPrefix(r.row.key), reader.Remaining()
-		if r.row.compare(rows.lower) >= 0 {
-			r.operation = stampedOperation{decodeRecordStamp(record), record[recordStampBytes : len(record)-len(r.records)]}
-			return rows.upper == nil || r.row.compare(rows.upper) < 0
-		}
-	}
-	return false
-}
-
-// isBefore orders readers by their row, and then causally.
-func (r *recordReader) isBefore(other *recordReader) bool {
-	return cmp.Or(r.row.compare(&other.row), r.runIndex-other.runIndex) < 0
+	return records, nil
 }

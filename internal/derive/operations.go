@@ -3,8 +3,6 @@ package derive
 import (
 	"bytes"
 	"fmt"
-	"maps"
-	"slices"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
@@ -17,12 +15,6 @@ import (
 
 // FoldTaskOperationCount is large enough to amortize a task's iterator, and small enough to balance workers.
 const FoldTaskOperationCount = 4096
-
-// locateTaskCommitCount is the number of commits whose operations one task lists.
-const locateTaskCommitCount = 8192
-
-// operationLocation is an operation within a list of commits.
-type operationLocation struct{ commitIndex, offset, length uint32 }
 
 // operationSorter orders the operations of commits by row, and causally within a row.
 type operationSorter []*commit.Commit
@@ -42,60 +34,25 @@ func (s operationSorter) getKey(location operationLocation) []byte {
 	return getOperationKey(s[location.commitIndex].Body[location.offset:])
 }
 
-func (s operationSorter) isSameRow(left, right kv.Keyed[operationLocation]) bool {
-	return left.Prefix == right.Prefix && bytes.Equal(s.getKey(left.Item), s.getKey(right.Item))
+func isSameRow(left, right kv.Keyed[operationLocation], getKey func(operationLocation) []byte) bool {
+	return left.Prefix == right.Prefix && bytes.Equal(getKey(left.Item), getKey(right.Item))
 }
 
-// locate lists the operations of the commits from first to end, by table.
-func (s operationSorter) locate(first, end int) map[commit.TableID]*[]kv.Keyed[operationLocation] {
-	locationsByTable := map[commit.TableID]*[]kv.Keyed[operationLocation]{}
-	for commitIndex := first; commitIndex < end; commitIndex++ {
-		body := s[commitIndex].Body
-		for reader := wire.NewReader(body); len(reader.Remaining()) > 0; {
-			offset := len(body) - len(reader.Remaining())
-			tableID, key, _ := commit.ReadEnvelope(&reader)
-			locations := locationsByTable[tableID]
-			if locations == nil {
-				locations = new([]kv.Keyed[operationLocation])
-				locationsByTable[tableID] = locations
-			}
-			length := len(body) - len(reader.Remaining()) - offset
-			*locations = append(*locations, kv.Keyed[operationLocation]{Prefix: kv.GetSortPrefix(key), Item: operationLocation{uint32(commitIndex), uint32(offset), uint32(length)}})
+func (s operationSorter) getBytes(location *kv.Keyed[operationLocation]) []byte {
+	return s[location.Item.commitIndex].Body[location.Item.offset:][:location.Item.length]
+}
+
+// sortOperations returns the operations of the commits, which are in causal order, by ascending table. It reuses list.
+func (s operationSorter) sortOperations(pool concurrent.Pool, list *operationList) ([]tableOperations, error) {
+	list.reset(CountOperations(s))
+	for commitIndex, source := range s {
+		for offset := 0; offset < len(source.Body); {
+			table, key, length := commit.MeasureOperation(source.Body[offset:])
+			list.addOperation(table, key, operationLocation{commitIndex: uint32(commitIndex), offset: uint32(offset), length: uint32(length)})
+			offset += length
 		}
 	}
-	return locationsByTable
-}
-
-// tableOperations is the operations on one table, in the order of operationSorter.
-type tableOperations struct {
-	table     commit.TableID
-	locations []kv.Keyed[operationLocation]
-}
-
-// sortOperations returns the operations of commits, which are in causal order, by ascending table.
-func sortOperations(pool concurrent.Pool, commits []*commit.Commit) ([]tableOperations, error) {
-	sorter := operationSorter(commits)
-	located := make([]map[commit.TableID]*[]kv.Keyed[operationLocation], (len(commits)+locateTaskCommitCount-1)/locateTaskCommitCount)
-	err := pool.Run(len(located), func(index int) error {
-		located[index] = sorter.locate(index*locateTaskCommitCount, min((index+1)*locateTaskCommitCount, len(commits)))
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	partsByTable := map[commit.TableID][][]kv.Keyed[operationLocation]{}
-	for _, part := range located {
-		for tableID, locations := range part {
-			partsByTable[tableID] = append(partsByTable[tableID], *locations)
-		}
-	}
-	tableIDs := slices.Sorted(maps.Keys(partsByTable))
-	sorted := make([]tableOperations, len(tableIDs))
-	return sorted, pool.Run(len(tableIDs), func(index int) error {
-		sorted[index] = tableOperations{tableIDs[index], slices.Concat(partsByTable[tableIDs[index]]...)}
-		kv.SortByKey(sorted[index].locations, sorter.getKey)
-		return nil
-	})
+	return list.sortByRow(pool, s.getKey)
 }
 
 // findTable returns the table that the commit writer writes to.
@@ -108,27 +65,33 @@ func findTable(catalog *schema.Catalog, tableID commit.TableID, writer causal.Do
 
 // PlanOperations returns the tasks that apply commits, which are in causal order.
 func PlanOperations(pool concurrent.Pool, catalog *schema.Catalog, commits []*commit.Commit) (tasks []FoldTask, err error) {
-	tables, err := sortOperations(pool, commits)
+	sorter := operationSorter(commits)
+	tables, err := sorter.sortOperations(pool, new(operationList))
 	if err != nil {
 		return nil, err
 	}
-	sorter := operationSorter(commits)
 	for _, sorted := range tables {
 		table, err := findTable(catalog, sorted.table, commits[sorted.locations[0].Item.commitIndex].Dot)
 		if err != nil {
 			return nil, err
 		}
-		for locations := sorted.locations; len(locations) > 0; {
-			count := min(len(locations), FoldTaskOperationCount)
-			for count < len(locations) && sorter.isSameRow(locations[count-1], locations[count]) {
-				count++
-			}
-			part := locations[:count]
+		for _, part := range splitOperations(sorted.locations, sorter.getKey) {
 			tasks = append(tasks, FoldTask{table, func(updater *RowUpdater) error { return sorter.fold(updater, part) }, len(sorted.locations)})
-			locations = locations[count:]
 		}
 	}
 	return tasks, nil
+}
+
+// splitOperations divides the sorted operations of one table among tasks, between rows.
+func splitOperations(locations []kv.Keyed[operationLocation], getKey func(operationLocation) []byte) (parts [][]kv.Keyed[operationLocation]) {
+	for len(locations) > 0 {
+		count := min(len(locations), FoldTaskOperationCount)
+		for count < len(locations) && isSameRow(locations[count-1], locations[count], getKey) {
+			count++
+		}
+		parts, locations = append(parts, locations[:count]), locations[count:]
+	}
+	return parts
 }
 
 // fold applies the operations at sorted locations.
@@ -140,33 +103,17 @@ func (s operationSorter) fold(updater *RowUpdater, locations []kv.Keyed[operatio
 	return foldOperations(updater, updater.located)
 }
 
-// packOperations moves the bytes of operations to a contiguous buffer. They lie at random addresses, and in this
-// short loop the processor overlaps the cache misses that the fold would take one by one.
-func (f *RowUpdater) packOperations(operations []stampedOperation) {
-	byteCount := 0
-	for index := range operations {
-		byteCount += len(operations[index].encoded)
-	}
-	buffer := slices.Grow(f.gathered[:0], byteCount)
-	for index := range operations {
-		start := len(buffer)
-		buffer = append(buffer, operations[index].encoded...)
-		operations[index].encoded = buffer[start:]
-	}
-	f.gathered = buffer
-}
-
 func getOperationKey(encoded []byte) []byte {
-	reader := wire.NewReader(encoded)
-	_, key, _ := commit.ReadEnvelope(&reader)
+	_, key, _ := commit.MeasureOperation(encoded)
 	return key
 }
 
 // foldOperations applies sorted operations, with one read and one write per row.
-func foldOperations(updater *RowUpdater, pending []stampedOperation) error {
-	updater.packOperations(pending)
+func foldOperations(updater *RowUpdater, operations []stampedOperation) error {
+	pending := operations
 	applyToRow := func(row *merge.Row) error {
 		for {
+			kv.PrefetchAhead(operations, len(operations)-len(pending), func(operation *stampedOperation) []byte { return operation.encoded })
 			reader := wire.NewReader(pending[0].encoded)
 			if err := updater.operation.Read(&reader); err != nil {
 				return fmt.Errorf("%w: commit %s: %w", ErrInvalidCommit, pending[0].stamp.Dot, err)

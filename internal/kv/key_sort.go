@@ -32,10 +32,16 @@ func GetSortPrefix(key []byte) uint64 {
 
 // SortByKey sorts items by their keys, and keeps the order of those with equal keys.
 func SortByKey[T any](items []Keyed[T], getKey func(T) []byte) {
-	sorter := keySorter[T]{getKey: getKey}
+	var scratch []Keyed[T]
 	if len(items) > maxInsertionSortCount {
-		sorter.scratch = make([]Keyed[T], len(items))
+		scratch = make([]Keyed[T], len(items))
 	}
+	SortByKeyUsing(items, scratch, getKey)
+}
+
+// SortByKeyUsing is SortByKey, and overwrites scratch, which is as long as items.
+func SortByKeyUsing[T any](items, scratch []Keyed[T], getKey func(T) []byte) {
+	sorter := keySorter[T]{getKey, scratch}
 	sorter.sort(items, 0)
 }
 
@@ -85,6 +91,10 @@ func (s *keySorter[T]) sort(items []Keyed[T], offset int) {
 
 // sortBySuffix sorts items whose keys, padded with zeros, are equal up to offset.
 func (s *keySorter[T]) sortBySuffix(items []Keyed[T], offset int) {
+	// The entries of one value in an index arrive in the order of their rows.
+	if s.isSorted(items) {
+		return
+	}
 	prefix, maxLength := items[0].Prefix, 0
 	for index := range items {
 		key := s.getKey(items[index].Item)
@@ -100,6 +110,18 @@ func (s *keySorter[T]) sortBySuffix(items []Keyed[T], offset int) {
 	for index := range items {
 		items[index].Prefix = prefix
 	}
+}
+
+func (s *keySorter[T]) isSorted(items []Keyed[T]) bool {
+	var previous []byte
+	for index := range items {
+		key := s.getKey(items[index].Item)
+		if bytes.Compare(previous, key) > 0 {
+			return false
+		}
+		previous = key
+	}
+	return true
 }
 
 func (s *keySorter[T]) sortByInsertion(items []Keyed[T]) {

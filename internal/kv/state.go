@@ -68,7 +68,10 @@ const minSparseKeyDistance = 32
 // NewLookupCursor returns the best cursor for looking up about lookupCount of the keyCount keys of target.
 func (s State) NewLookupCursor(target Space, lookupCount int, keyCount int64) Cursor {
 	isSparse := lookupCount > 0 && int64(lookupCount)*minSparseKeyDistance <= keyCount
-	return s.addPendingWrites(target, &PebbleCursor{Reader: s.Snapshot, Target: target, UsesFilters: isSparse})
+	if isSparse {
+		return s.addPendingWrites(target, &PebbleCursor{Reader: s.Snapshot, Target: target, UsesFilters: true})
+	}
+	return s.addPendingWrites(target, &lookupCursor{PebbleCursor: PebbleCursor{Reader: s.Snapshot, Target: target}})
 }
 
 func (s State) addPendingWrites(target Space, result Cursor) Cursor {
