@@ -17,9 +17,11 @@ func (r *Row) hasTableDropConflict(table *schema.Table) bool {
 	if slices.ContainsFunc(r.Versions, func(version Version) bool { return !table.Drop.Seen.Covers(version.Dot) }) {
 		return true
 	}
-	if !hasAcceptedVersion(table.Drop, r.GetPresence()) {
-		return r.hasDeleteConflict(table) || slices.ContainsFunc(table.DroppedColumns, r.hasColumnDropConflict) ||
-			slices.ContainsFunc(table.Columns, func(column *schema.Column) bool { return r.hidesValue(column, r.GetRegister(column.ID)) })
+	if slices.ContainsFunc(table.Columns, func(column *schema.Column) bool { return r.hasUndecidedValue(table.Drop, column) }) {
+		return true
+	}
+	if !slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return table.Drop.Accepted.Covers(version.Dot) }) {
+		return r.hasDeleteConflict(table) || slices.ContainsFunc(table.DroppedColumns, r.hasColumnDropConflict)
 	}
 	// One resolution can have kept the row while a concurrent one deleted it.
 	deletions := r.ListDeletions()
@@ -28,8 +30,12 @@ func (r *Row) hasTableDropConflict(table *schema.Table) bool {
 	})
 }
 
-func hasAcceptedVersion(drop *schema.Drop, versions []Version) bool {
-	return slices.ContainsFunc(versions, func(version Version) bool { return drop.Accepted.Covers(version.Dot) })
+// hasUndecidedValue reports whether drop covers a side of a conflict in column. A commit that accepts the drop rewrites
+// every version that it has seen, so it has decided no other.
+func (r *Row) hasUndecidedValue(drop *schema.Drop, column *schema.Column) bool {
+	register := r.GetRegister(column.ID)
+	return r.hidesValue(column, register) &&
+		slices.ContainsFunc(register, func(version Version) bool { return drop.Seen.Covers(version.Dot) && !drop.Accepted.Covers(version.Dot) })
 }
 
 // hidesValue reports whether register has a value that only a conflict would list if column were live.
@@ -53,9 +59,7 @@ func (r *Row) IsInDropConflict(column *schema.Column, version *Version) bool {
 
 // wasDroppedInConflict reports whether a version that the drop of column covers is in an unresolved conflict.
 func (r *Row) wasDroppedInConflict(column *schema.Column) bool {
-	register := r.GetRegister(column.ID)
-	return r.hidesValue(column, register) && !hasAcceptedVersion(column.Drop, register) &&
-		slices.ContainsFunc(register, func(version Version) bool { return column.Drop.Seen.Covers(version.Dot) })
+	return r.hasUndecidedValue(column.Drop, column)
 }
 
 // isUnseenByDrop reports whether version, of the dropped column, is an edit that the drop does not cover. A

@@ -4,28 +4,39 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"hash/crc32"
 	"slices"
 
 	"meshdb/internal/commit"
 	"meshdb/internal/value"
 )
 
-// moveRecord is the last primary key update that took a row away from a key: a binary string of the row's generation
-// and its new key. Later presence versions of the old key repeat it, so concurrent versions differ in it if their
-// authors disagree on where a row went, even after the key has passed to another row.
+// moveRecord is the last primary key update that took a row away from a key: a binary string of a varint, whose low 32
+// bits are the row's generation, and its new key. Later presence versions of the old key repeat it, so concurrent
+// versions differ in it if their authors disagree on where a row went, even after the key has passed to another row.
 type moveRecord value.Value
 
-func newMoveRecord(generation uint64, destination []byte) moveRecord {
-	return moveRecord(value.FromBytes(append(binary.AppendUvarint(nil, generation), destination...)))
+const (
+	// flagCopied says that a restore has put a copy of the row under the old key. The record then is not about that
+	// copy, but still differs from that of a deletion which had not seen the move.
+	flagCopied = 1 << 32
+	// The bits from checksumShift on hold a checksum of the key's previous record, which is zero without one. Equal
+	// moves of a later row therefore do not hide a disagreement about an earlier one.
+	checksumShift = 33
+)
+
+// addMove returns the record that follows m, which can be empty.
+func (m moveRecord) addMove(generation uint32, destination []byte) moveRecord {
+	return encodeMoveRecord(uint64(crc32.ChecksumIEEE(m))<<checksumShift|uint64(generation), destination)
 }
 
-// flagCopied, above the generation in a moveRecord, says that a restore has put a copy of the row under the old key. The
-// record then is not about that copy, but still differs from that of a deletion which had not seen the move.
-const flagCopied = 1 << 32
-
 func (m moveRecord) markCopied() moveRecord {
-	generation, destination := m.decode()
-	return newMoveRecord(generation|flagCopied, destination)
+	header, destination := m.decode()
+	return encodeMoveRecord(header|flagCopied, destination)
+}
+
+func encodeMoveRecord(header uint64, destination []byte) moveRecord {
+	return moveRecord(value.FromBytes(append(binary.AppendUvarint(nil, header), destination...)))
 }
 
 // getMoveRecord returns the record in a presence value, or nil.
@@ -40,7 +51,7 @@ func getMoveRecord(presence value.Value) moveRecord {
 	return payload[:max(0, value.GetLength(payload))]
 }
 
-func (m moveRecord) decode() (generation uint64, destination []byte) {
+func (m moveRecord) decode() (header uint64, destination []byte) {
 	if len(m) == 0 {
 		return 0, nil
 	}
@@ -54,7 +65,7 @@ func (m moveRecord) decode() (generation uint64, destination []byte) {
 
 // getDestination returns the new key of the row of the given generation, or nil if the record is not about it.
 func (m moveRecord) getDestination(generation uint32) []byte {
-	if moved, destination := m.decode(); moved == uint64(generation) {
+	if header, destination := m.decode(); uint32(header) == generation && header&flagCopied == 0 {
 		return destination
 	}
 	return nil
@@ -62,8 +73,8 @@ func (m moveRecord) getDestination(generation uint32) []byte {
 
 // isAboutRowAfter reports whether the row that moved held the key after the row of the given generation.
 func (m moveRecord) isAboutRowAfter(generation uint32) bool {
-	moved, _ := m.decode()
-	return uint32(moved) > generation
+	header, _ := m.decode()
+	return uint32(header) > generation
 }
 
 // replaceMoveRecord returns a presence value with another record.
@@ -128,7 +139,7 @@ func (c *BranchChange) FollowMoves(timeline *Timeline, readTimeline func(key []b
 	var record moveRecord
 	for move, moved := timeline.findMove(generation), generation; move != nil; {
 		destination := bytes.Clone(getMoveRecord(move.Value).getDestination(moved))
-		record = newMoveRecord(uint64(generation), destination)
+		record = getMoveRecord(c.Before.Versions[0].Value).addMove(generation, destination)
 		next, err := readTimeline(destination)
 		if err != nil {
 			return err

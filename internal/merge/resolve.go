@@ -112,10 +112,10 @@ func (d *Draft) KeepRow() {
 // choosePresence returns the presence value that stands for all of the row's: one with its latest primary key update.
 func (d *Draft) choosePresence() value.Value {
 	return slices.MaxFunc(d.row.GetPresence(), func(left, right Version) int {
-		leftGeneration, leftKey := getMoveRecord(left.Value).decode()
-		rightGeneration, rightKey := getMoveRecord(right.Value).decode()
-		return cmp.Or(cmp.Compare(leftGeneration&^flagCopied, rightGeneration&^flagCopied), cmp.Compare(rightGeneration, leftGeneration),
-			bytes.Compare(leftKey, rightKey))
+		leftHeader, leftKey := getMoveRecord(left.Value).decode()
+		rightHeader, rightKey := getMoveRecord(right.Value).decode()
+		return cmp.Or(cmp.Compare(uint32(leftHeader), uint32(rightHeader)), cmp.Compare(min(len(leftKey), 1), min(len(rightKey), 1)),
+			cmp.Compare(rightHeader&flagCopied, leftHeader&flagCopied), bytes.Compare(leftKey, rightKey))
 	}).Value
 }
 

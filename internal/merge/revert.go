@@ -69,7 +69,8 @@ func (d *Draft) relateToTarget(version *Version, target *Effect) relation {
 	// A restore writes a pending value exactly where it found a surviving edit, unless that is pending itself.
 	written := target.Written.GetRegister(version.Column)
 	if isColumn(version.Column) && len(written) > 0 && version.Clock < target.Clock &&
-		(written[0].Priority == commit.Pending || version.Priority == commit.Pending) {
+		(written[0].Priority == commit.Pending || version.Priority == commit.Pending ||
+			version.Kind == commit.KindRevert && bytes.Equal(version.Value, written[0].Value)) {
 		return relationKnown
 	}
 	return relationEdit
@@ -85,9 +86,13 @@ func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 		return false
 	}
 	isSeen := slices.ContainsFunc(target.Superseded.Versions, func(superseded Version) bool { return superseded.Dot == version.Dot })
+	isUpdate := target.Written.findCreation(target.Dot) == nil
+	if isUpdate && written[0].Priority == commit.Pending && !version.isDrafted() {
+		return false // the version can stand for the edit that outranked target
+	}
 	// An earlier revert stands for target only if both can have undone the same commit.
-	isOtherRestore := d.row.findCreation(version.Dot) != nil && target.Written.findCreation(target.Dot) == nil
-	if isSeen || (written[0].Priority == commit.Pending || isOtherRestore && target.Kind == commit.KindRevert) && version.Clock < target.Clock {
+	undidOtherCommit := target.Kind == commit.KindRevert && isColumn(version.Column) && isUpdate != (d.row.findCreation(version.Dot) == nil)
+	if isSeen || (written[0].Priority == commit.Pending || undidOtherCommit) && version.Clock < target.Clock {
 		return false // target left the version in place
 	}
 	if version.Priority == commit.Pending && !version.isDrafted() &&
@@ -137,7 +142,7 @@ func (d *Draft) addReverseMove(presence value.Value, isDeleted bool, target *Eff
 		return changePresence(presence, isDeleted, d.generation)
 	}
 	_, spelling := splitPresence(presence)
-	return joinPresence(newMoveRecord(uint64(d.generation), target.MovedFrom), isDeleted, spelling)
+	return joinPresence(getMoveRecord(target.Written.Versions[0].Value).addMove(d.generation, target.MovedFrom), isDeleted, spelling)
 }
 
 func (d *Draft) revertUpdate(target *Effect) {

@@ -39,6 +39,11 @@ func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
 	if sortVersions(live); len(live) > 0 {
 		tombstone.generation = live[0].Generation
 	}
+	// One resolution can have kept a row while another discarded its insertion.
+	if t.row.lacksColumnOf(table, &discarded, tombstone.generation) &&
+		!slices.ContainsFunc(removed.Versions, func(version Version) bool { return isColumn(version.Column) && version.Generation == tombstone.generation }) {
+		removed = discarded
+	}
 	candidates := Row{Versions: make([]Version, 1, max(1, len(removed.Versions)))}
 	candidates.Versions[0].Generation = tombstone.generation
 	for _, version := range removed.Versions[len(removed.GetPresence()):] {
@@ -61,6 +66,14 @@ func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
 			!slices.ContainsFunc(live, func(presence Version) bool { return presence.GetOrigin() == insertion.GetOrigin() })
 	})
 	return tombstone
+}
+
+// lacksColumnOf reports whether other has a value of the given generation in a live column where r has none.
+func (r *Row) lacksColumnOf(table *schema.Table, other *Row, generation uint32) bool {
+	isOfRow := func(version Version) bool { return version.Generation == generation }
+	return slices.ContainsFunc(table.Columns, func(column *schema.Column) bool {
+		return slices.ContainsFunc(other.GetRegister(column.ID), isOfRow) && !slices.ContainsFunc(r.GetRegister(column.ID), isOfRow)
+	})
 }
 
 // differsFrom reports whether a value in other that origin first wrote differs from the tombstone's.

@@ -97,7 +97,7 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 	if before != nil {
 		b.supersedeRow()
 		if b.MovedTo != nil {
-			b.move = newMoveRecord(uint64(b.generation), b.MovedTo)
+			b.move = b.move.addMove(b.generation, b.MovedTo)
 		}
 	}
 	if after == nil {

@@ -15,7 +15,17 @@ func (s Step) addDepartures() {
 		if keys := s.After.listKeys(cell.Tag); cell.Name == tagColumn && !slices.Contains(keys, cell.Key) {
 			for _, key := range keys {
 				s.departures = append(s.departures, keyChange{cell, s.Request, key})
+				s.moveCopies(cell, key)
 			}
+		}
+	}
+}
+
+// moveCopies keeps the row of a tag cell a copy, if it is one, when the request gives it the key destination.
+func (s Step) moveCopies(cell Cell, destination int) {
+	for _, copied := range s.copies {
+		if moved := (Cell{cell.Value, destination, cell.Tag}); copied.Cell == cell && !slices.Contains(s.Before.Cells, moved) {
+			s.copies = append(s.copies, keyChange{Cell: moved, author: copied.author})
 		}
 	}
 }

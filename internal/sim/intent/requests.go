@@ -57,9 +57,11 @@ func (s Step) listNewCells() []Cell {
 	})
 }
 
-func (s Step) addLocations() {
+func (s Step) addLocations(isWrite bool) {
 	for _, cell := range s.Before.Cells {
-		if keys := append(s.After.listKeys(cell.Tag), 0); cell.Name == tagColumn && s.hasMoved(cell.Table, cell.Tag) &&
+		// Choosing another of a row's competing tags deletes nothing.
+		isChoice := !isWrite && slices.ContainsFunc(s.After.Cells, func(after Cell) bool { return after.Column == cell.Column && after.Key == cell.Key })
+		if keys := append(s.After.listKeys(cell.Tag), 0); cell.Name == tagColumn && !isChoice && s.hasMoved(cell.Table, cell.Tag) &&
 			len(keys) <= 2 && len(s.Before.listKeys(cell.Tag)) == 1 {
 			location := s.addFact(factLocation, cell)
 			location.previousKey, location.Key, location.isOfCopy = cell.Key, keys[0], len(s.listKnown(s.copies, cell)) > 0
@@ -104,7 +106,7 @@ func (s Step) RecordWrite(computedColumn string) {
 			s.Request.priors = append(s.Request.priors, cell)
 		}
 	}
-	s.addLocations()
+	s.addLocations(true)
 }
 
 // RecordResolution records the resolution of some conflicts, which kept the rows of the cells in kept.
@@ -138,7 +140,7 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell) {
 		s.replaceReferences(cell.Tag)
 		s.addFact(factKept, cell)
 	}
-	s.addLocations()
+	s.addLocations(false)
 }
 
 // isErasureAccepted reports whether the request undid a drop although its author knew of the erasure of a fact.

@@ -57,11 +57,12 @@ func (r Row) hidesValue(column *schema.Column) bool {
 
 // isInDropConflict reports whether the drop of column had not seen version, or had seen a side of a conflict that is still undecided.
 func (r Row) isInDropConflict(column *schema.Column, version Version) bool {
-	isAnyCoveredBy := func(coverage causal.Coverage) bool {
-		return slices.ContainsFunc(r[column.ID], func(held Version) bool { return coverage.Covers(held.ID.Dot) })
-	}
-	return !column.Drop.Seen.Covers(version.ID.Dot) && r.isEdit(column, version) ||
-		isAnyCoveredBy(column.Drop.Seen) && !isAnyCoveredBy(column.Drop.Accepted) && r.hidesValue(column)
+	return !column.Drop.Seen.Covers(version.ID.Dot) && r.isEdit(column, version) || r.isUndecided(column.Drop, column)
+}
+
+func (r Row) isUndecided(drop *schema.Drop, column *schema.Column) bool {
+	return r.hidesValue(column) &&
+		slices.ContainsFunc(r[column.ID], func(held Version) bool { return drop.Seen.Covers(held.ID.Dot) && !drop.Accepted.Covers(held.ID.Dot) })
 }
 
 func (r Row) hasColumnDropConflict(column *schema.Column) bool {
@@ -79,9 +80,11 @@ func (r Row) hasTableDropConflict(table *schema.Table) bool {
 			}
 		}
 	}
+	if slices.ContainsFunc(table.Columns, func(column *schema.Column) bool { return r.isUndecided(table.Drop, column) }) {
+		return true
+	}
 	if len(deletesRow) == 0 {
-		return r.hasDeleteConflict(table) || slices.ContainsFunc(table.Columns, r.hidesValue) ||
-			slices.ContainsFunc(table.DroppedColumns, r.hasColumnDropConflict)
+		return r.hasDeleteConflict(table) || slices.ContainsFunc(table.DroppedColumns, r.hasColumnDropConflict)
 	}
 	return !r.IsShown() && slices.Contains(slices.Collect(maps.Values(deletesRow)), false)
 }
