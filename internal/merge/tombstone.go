@@ -41,7 +41,9 @@ func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
 	}
 	// One resolution can have kept a row while another discarded its insertion.
 	if t.row.lacksColumnOf(table, &discarded, tombstone.generation) &&
-		!slices.ContainsFunc(removed.Versions, func(version Version) bool { return isColumn(version.Column) && version.Generation == tombstone.generation }) {
+		!slices.ContainsFunc(removed.Versions, func(version Version) bool {
+			return isColumn(version.Column) && version.Generation == tombstone.generation
+		}) {
 		removed = discarded
 	}
 	candidates := Row{Versions: make([]Version, 1, max(1, len(removed.Versions)))}

@@ -16,6 +16,8 @@ type referenceFact struct {
 	Reference
 	author     *Request
 	replacedBy []*Request
+	// acceptances lists the resolutions that saw the reference in a conflict, each with the parent that it left the child.
+	acceptances []referenceFact
 }
 
 // recordReferences ends the references that a request changed in its author's view, and records those that it wrote.
@@ -40,6 +42,26 @@ func (s Step) replaceReferences(childTag int) {
 	}
 }
 
+// recordAcceptances notes the parent that a resolution left to each child whose conflict it resolved.
+func (s Step) recordAcceptances(resolved []Conflict) {
+	for _, after := range s.After.References {
+		for _, known := range s.references {
+			if known.Child == after.Child && s.Knows(known.author) && (&Observation{Conflicts: resolved}).hasConflict(after.Child) {
+				known.acceptances = append(known.acceptances, referenceFact{Reference: after, author: s.Request})
+			}
+		}
+	}
+}
+
+// isAccepted reports whether a resolution saw the reference meant, and chose actual. Two nodes that make the same key
+// update write the same reference, and seeing either is seeing both.
+func (o *Oracle) isAccepted(meant, actual Reference, knows Knowledge) bool {
+	return slices.ContainsFunc(o.references, func(equal *referenceFact) bool {
+		return equal.Reference == meant &&
+			slices.ContainsFunc(equal.acceptances, func(accepted referenceFact) bool { return accepted.Reference == actual && knows(accepted.author) })
+	})
+}
+
 func (o *Observation) hasConflict(row Cell) bool {
 	return slices.ContainsFunc(o.Conflicts, func(open Conflict) bool { return open.Table == row.Table && open.Key == row.Key })
 }
@@ -52,7 +74,7 @@ func (o *Oracle) checkReferences(shown *Observation, knows Knowledge) (losses []
 		}
 		for _, actual := range shown.References {
 			if actual.Child == meant.Child && actual.ParentKey == meant.ParentKey && actual.ParentTag != 0 &&
-				o.getRow(actual.ParentTag) != o.getRow(meant.ParentTag) && !shown.hasConflict(actual.Child) {
+				o.getRow(actual.ParentTag) != o.getRow(meant.ParentTag) && !shown.hasConflict(actual.Child) && !o.isAccepted(meant.Reference, actual, knows) {
 				losses = append(losses, fmt.Sprintf("row %d was written for row %d, and refers to row %d", meant.Child.Tag, meant.ParentTag, actual.ParentTag))
 			}
 		}

@@ -124,6 +124,7 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell) {
 	})
 	newCells := s.listNewCells()
 	s.addCopies(resolved)
+	s.recordAcceptances(resolved)
 	for _, cell := range s.After.Cells {
 		if slices.Contains(newCells, cell) || slices.ContainsFunc(resolved, func(open Conflict) bool {
 			return open.Kind == "update" && open.Key == cell.Key && slices.Contains(open.Values, cell.Value)
