@@ -209,9 +209,11 @@ func (d *Draft) BuildOperation(operation *commit.Operation) bool {
 	if len(operation.Writes) == 0 && len(operation.Supersedes) > 0 {
 		// An operation needs a write. A pending repetition of the row's state changes nothing that is shown.
 		presence := changePresence(d.row.GetPresence()[0].Value, d.row.IsDeleted(), d.generation)
-		operation.Writes = append(operation.Writes, commit.Write{
-			Column: commit.PresenceColumn, Priority: commit.Pending, Value: presence, Annotation: commit.Annotation{Generation: d.generation},
-		})
+		annotation := commit.Annotation{Generation: d.generation}
+		if index := slices.IndexFunc(d.row.GetPresence(), func(version Version) bool { return version.isEffectiveDeletion() }); index >= 0 {
+			annotation.Origin = d.row.Versions[index].GetOrigin()
+		}
+		operation.Writes = append(operation.Writes, commit.Write{Column: commit.PresenceColumn, Priority: commit.Pending, Value: presence, Annotation: annotation})
 	}
 	return len(operation.Writes) > 0
 }

@@ -28,9 +28,8 @@ func (d *Draft) revertReplacement(target *Effect) {
 // isDeletedOnlyBy reports whether target's deletion is still there, or only resolutions and reverts, which
 // can have taken its place, keep the row deleted.
 func (d *Draft) isDeletedOnlyBy(target *Effect) bool {
-	presence := d.row.GetPresence()
-	return slices.ContainsFunc(presence, func(version Version) bool { return version.Dot == target.Dot }) ||
-		d.row.IsDeleted() && !slices.ContainsFunc(presence, func(version Version) bool {
+	return slices.Contains(d.row.ListDeletions(), target.Dot) ||
+		d.row.IsDeleted() && !slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool {
 			return version.isEffectiveDeletion() && (!version.mayRepeatDeletion() || version.hasOtherMove(target))
 		})
 }
@@ -51,7 +50,7 @@ func (v *Version) hasOtherMove(target *Effect) bool {
 // have replaced it. Two nodes that revert one commit make the same deletion. It returns false if there is none.
 func (d *Draft) supersedeDeletion(target *Effect) bool {
 	versionCount := len(d.row.Versions)
-	isReplaced := !slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool { return version.Dot == target.Dot })
+	isReplaced := !slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool { return version.Dot == target.Dot && version.isEffectiveDeletion() })
 	d.supersede(func(version *Version) bool {
 		return !isColumn(version.Column) && version.isEffectiveDeletion() && (version.Dot == target.Dot ||
 			!version.hasOtherMove(target) && (isReplaced && version.mayRepeatDeletion() || target.Kind == commit.KindRevert && version.Kind == commit.KindRevert))
@@ -126,12 +125,27 @@ func (d *Draft) restoreRow(target *Effect, presence Version) {
 	}
 	d.rewrite(presence, commit.Derived)
 	d.rewriteConflictingPresence(target)
+	d.keepPendingDeletions(target, presence.Generation)
 	for _, column := range d.table.Columns {
 		prior := target.Superseded.GetRegister(column.ID)
 		d.writeAboveLosers(column, prior, func(version *Version) bool { return d.hadLostTo(column, version, &prior[0]) })
 	}
 	d.reopenDropConflicts(target)
 	d.carryDroppedValues(&target.Superseded)
+}
+
+// keepPendingDeletions keeps in a delete conflict the pending deletions that other commits gave the restored row, which
+// had the given generation. One that only repeats a deletion which the step undoes is undone with it.
+func (d *Draft) keepPendingDeletions(target *Effect, generation uint32) {
+	presence := d.previous.GetPresence()
+	for _, version := range presence {
+		isRepeated := func(other Version) bool {
+			return other.isEffectiveDeletion() && other.GetOrigin() == version.GetOrigin()
+		}
+		if version.IsDeletion() && version.Generation == generation && version.Dot != target.Dot && !slices.ContainsFunc(presence, isRepeated) {
+			d.proposePresence(version)
+		}
+	}
 }
 
 // resumeGeneration passes the key back to the row of the given generation, with the edits that survived its removal.
@@ -154,6 +168,10 @@ func (d *Draft) reopenDropConflicts(target *Effect) {
 func (d *Draft) revertRepeatedDeletion(target *Effect) {
 	isRepeated := d.isDeletedOnlyBy(target)
 	d.supersedeExpected(isColumn)
+	// Target can have reopened a delete conflict.
+	d.supersede(func(version *Version) bool {
+		return version.Dot == target.Dot && !isColumn(version.Column) && !version.IsDeletion()
+	})
 	if isRepeated {
 		d.supersedeDeletion(target)
 		for _, deletion := range target.Superseded.GetPresence() {

@@ -31,10 +31,8 @@ func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
 	removed, discarded := t.collectRemoved(&tombstone)
 	tombstone.overwritten = t.collectReferences(func(by causal.Dot) bool { return !slices.Contains(tombstone.Deletions, by) })
 
-	// A pending live version without values, such as an affirmation, can have outlived its discarded row.
 	live := slices.DeleteFunc(slices.Concat(t.row.GetPresence(), removed.GetPresence()), func(presence Version) bool {
-		return presence.IsDeletion() || presence.Priority == commit.Pending &&
-			!slices.ContainsFunc(t.row.Versions, func(version Version) bool { return isColumn(version.Column) && version.Dot == presence.Dot })
+		return presence.IsDeletion() || t.hasOutlivedRow(table, &presence, &removed, &discarded)
 	})
 	if sortVersions(live); len(live) > 0 {
 		tombstone.generation = live[0].Generation
@@ -68,6 +66,22 @@ func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
 			!slices.ContainsFunc(live, func(presence Version) bool { return presence.GetOrigin() == insertion.GetOrigin() })
 	})
 	return tombstone
+}
+
+// hasOutlivedRow reports whether presence is a live version without values, such as an affirmation, whose row was
+// discarded or replaced. removed and discarded are the results of collectRemoved.
+func (t *Timeline) hasOutlivedRow(table *schema.Table, presence *Version, removed, discarded *Row) bool {
+	if slices.ContainsFunc(t.row.Versions, func(version Version) bool { return isColumn(version.Column) && version.Dot == presence.Dot }) {
+		return false
+	}
+	isOfRow := func(version Version) bool {
+		return isColumn(version.Column) && version.Generation == presence.Generation
+	}
+	return presence.Priority == commit.Pending || !slices.ContainsFunc(removed.Versions, isOfRow) &&
+		slices.ContainsFunc(table.Columns, func(column *schema.Column) bool {
+			return len(removed.GetRegister(column.ID)) > 0 &&
+				!slices.ContainsFunc(slices.Concat(t.row.GetRegister(column.ID), discarded.GetRegister(column.ID)), isOfRow)
+		})
 }
 
 // lacksColumnOf reports whether other has a value of the given generation in a live column where r has none.

@@ -153,6 +153,11 @@ func (s Step) isErasureAccepted(known *fact) bool {
 // transaction overwrote.
 func (s Step) RecordRevert(targets ...*Request) {
 	for _, target := range targets {
+		for _, reference := range s.references {
+			if reference.author == target {
+				reference.replacedBy = append(reference.replacedBy, s.Request)
+			}
+		}
 		s.replaceFacts(func(known *fact) bool {
 			return known.author == target || slices.Contains(target.values, known.Value) ||
 				known.kind == factKept && slices.Contains(target.values, Value{Column{known.Table, tagColumn}, known.Tag}) ||
