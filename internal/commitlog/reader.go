@@ -49,6 +49,14 @@ func newRangeSet(ranges []causal.Range) RangeSet {
 	return set
 }
 
+// extend adds commits that directly follow those of their epoch in s.
+func (s RangeSet) extend(added causal.Range) {
+	if earlier, hasEarlier := s[added.Epoch]; hasEarlier {
+		added.First = earlier.First
+	}
+	s[added.Epoch] = added
+}
+
 func (s RangeSet) contains(dot causal.Dot) bool { return s[dot.Epoch].Contains(dot) }
 
 func (s RangeSet) containsAll(ranges []causal.Range) bool {

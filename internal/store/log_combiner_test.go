@@ -68,3 +68,39 @@ func TestRequestsForTheSameCommitsShareOneEncoding(t *testing.T) {
 		require.Same(t, readSegment(bounds[0], bounds[1]), readSegment(bounds[0], bounds[1]))
 	}
 }
+
+// The log is one entry of 20 commits, and then 22 entries of one.
+func TestRequestsThatDifferAtTheirEndsShareTheRest(t *testing.T) {
+	clinic, laptop := newClinicAndLaptop(t)
+	var written []causal.Dot
+	for index := range 42 {
+		written = append(written, laptop.Write(func(w *storetest.Writer) {
+			for row := range 256 {
+				w.Insert("patients", 10+row, nil, rand.Text())
+			}
+		}))
+		if index >= 19 {
+			clinic.Pull(laptop)
+		}
+	}
+	view := clinic.AcquireView()
+	defer view.Release()
+	readSegments := func(first, last int) (segments []*commit.Segment) {
+		var actual []causal.Dot
+		ranges := []causal.Range{{Epoch: written[0].Epoch, First: written[first].Sequence, Last: written[last].Sequence}}
+		require.NoError(t, view.ReadSegments(ranges, func(segment *commit.Segment) error {
+			commits, err := segment.Decode()
+			for _, decoded := range commits {
+				actual = append(actual, decoded.Dot)
+			}
+			segments = append(segments, segment)
+			return err
+		}))
+		require.Equal(t, written[first:last+1], actual)
+		require.Len(t, segments, 4)
+		return segments
+	}
+	longer, shorter := readSegments(1, 41), readSegments(2, 40)
+	require.Same(t, longer[1], shorter[1])
+	require.Same(t, longer[2], shorter[2])
+}
