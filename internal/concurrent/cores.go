@@ -45,6 +45,13 @@ func IsCoreReserved() bool { return cores.isReserved() }
 // AddBusyCores counts the start (1) or end (-1) of bulk work that must not wait, like a compaction.
 func AddBusyCores(delta int) { cores.updateCounts(func() { cores.busyCount += delta }) }
 
+// RunWithoutCore lends the core of a counted goroutine to other bulk work while wait runs.
+func RunWithoutCore(wait func()) {
+	AddBusyCores(-1)
+	defer AddBusyCores(1)
+	wait()
+}
+
 // AcquireCore waits until a core is available for bulk work that many peers can cause at once. Until it calls
 // release, the caller must neither call AcquireCore again nor wait for a peer.
 func AcquireCore() (release func()) {

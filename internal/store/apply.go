@@ -126,7 +126,7 @@ func (m *remoteMerge) applyInSteps(batches []commit.Batch, takeMore func() []com
 		if batches = batches[count:]; m.isFull.Load() {
 			m.remaining, batches = append(m.remaining, batches...), nil
 		} else if len(batches) == 0 {
-			batches = takeMore()
+			concurrent.RunWithoutCore(func() { batches = takeMore() })
 		}
 	}
 	// A peer can have received a local commit, and overwritten it in one of the later batches.
@@ -139,7 +139,9 @@ func (m *remoteMerge) applyInSteps(batches []commit.Batch, takeMore func() []com
 		return m.Store.log.SpillBodies(concurrent.Pool{Context: m.Pool.Context, Size: 1}, m.spilled, m.Admission.LogEntries)
 	})
 	fold := m.NewSteppedFold(m.spilled)
-	if err := cmp.Or(fold.RunSteps(operations.PlanSteps(m.Result.After.Catalog)), logging.Wait()); err != nil {
+	steps := operations.PlanSteps(m.Result.After.Catalog)
+	concurrent.RunWithoutCore(func() { err = fold.RunSteps(steps) })
+	if err := cmp.Or(err, logging.Wait()); err != nil {
 		return cmp.Or(fold.Wait(), err)
 	}
 	err = fold.Finish()
