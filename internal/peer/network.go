@@ -121,6 +121,7 @@ func Start(options Options) (*Network, error) {
 		connections: map[*replication.Link]*connection{},
 		topology:    topology{peerAddresses: options.Peers, site: getSite(options), dialers: map[string]*dialer{}},
 	}
+	n.machine.AllowBlockingTasks()
 	var tlsErr, stateErr, membershipErr error
 	n.tlsConfig, tlsErr = newTLSConfig(n.identity.key, n.identity.chain)
 	stateErr = n.loadState()

@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 )
 
 // application is a running Apply. The machine offers it each segment that fits the batch, and it takes the
@@ -18,9 +20,16 @@ type application struct {
 	// duplicateCounts has, for each segment, the commits that this node held when it was offered.
 	duplicateCounts []int64
 
-	// offered has the batches of segments. It is the only field that the machine and the task share.
-	offered    atomic.Pointer[[]commit.Batch]
-	takenCount int // belongs to the task until it finishes
+	// lastBulkOfferAt is when the last segment above maxSmallResponseBytes was offered.
+	startedAt, lastBulkOfferAt time.Duration
+
+	// These fields are shared by the machine and the task. offered has the batches of segments. wakeup is signalled
+	// when it changes, and closed when the task should no longer wait for that.
+	offered atomic.Pointer[[]commit.Batch]
+	wakeup  chan struct{}
+
+	isWakeupClosed bool // belongs to the machine
+	takenCount     int  // belongs to the task until it finishes
 }
 
 // takeBatches returns the offered batches that no earlier call returned, up to the first abbreviated one.
@@ -34,7 +43,7 @@ func (a *application) takeBatches() []commit.Batch {
 }
 
 func (m *Machine) startApplying(selected []*pendingSegment, isIsolated bool) {
-	started, startedAt := &application{isIsolated: isIsolated}, m.now
+	started := &application{isIsolated: isIsolated, startedAt: m.now, wakeup: make(chan struct{}, 1)}
 	m.applying = started
 	m.offerSegments(selected)
 	var result commit.ApplyResult
@@ -42,12 +51,12 @@ func (m *Machine) startApplying(selected []*pendingSegment, isIsolated bool) {
 	m.startTask(func(ctx context.Context) {
 		var batches []commit.Batch
 		if batches, err = started.takeFirstBatches(ctx, m.replica); err == nil {
-			result, err = m.replica.ApplyArriving(ctx, batches, started.takeBatches)
+			result, err = m.replica.ApplyArriving(ctx, batches, started.waitForBatches)
 		}
 	}, func() {
 		m.applying, m.mayDecode, m.mayApply = nil, true, true
 		if started.size.itemBytes >= minBulkApplyBytes {
-			m.lastBulkApplyAt, m.lastBulkApplyDuration = m.now, m.now-startedAt
+			m.lastBulkApplyAt, m.lastBulkApplyDuration = m.now, m.now-started.startedAt
 		}
 		m.withdrawSegments(started.segments[started.takenCount:])
 		if taken := started.segments[:started.takenCount]; err != nil {
@@ -65,6 +74,9 @@ func (m *Machine) offerSegments(selected []*pendingSegment) {
 		segment.state = stateApplying
 		m.waiting.addSigned(segment.size, len(segment.item), -1)
 		running.size.Add(segment.size, len(segment.item))
+		if len(segment.item) > maxSmallResponseBytes {
+			running.lastBulkOfferAt = m.now
+		}
 		var duplicateCount int64
 		for _, held := range segment.ranges {
 			duplicateCount += int64(min(max(m.local[held.Epoch], held.First-1), held.Last) - (held.First - 1))
@@ -76,6 +88,9 @@ func (m *Machine) offerSegments(selected []*pendingSegment) {
 	}
 	running.segments = selected
 	running.offered.Store(&batches)
+	if !running.isWakeupClosed {
+		concurrent.Signal(running.wakeup)
+	}
 }
 
 // withdrawSegments makes segments that were not applied wait for another Apply.

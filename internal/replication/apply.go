@@ -9,7 +9,6 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
-	"meshdb/internal/concurrent"
 )
 
 type segmentState int
@@ -36,6 +35,8 @@ type pendingSegment struct {
 	// dependencies holds, for each epoch, the last commit outside the segment that it depends on.
 	dependencies []causal.Dot
 }
+
+func (s *pendingSegment) isUndecoded() bool { return s.state < stateDecoded }
 
 func (s *pendingSegment) addTo(coverage causal.Coverage) {
 	for _, held := range s.ranges {
@@ -77,6 +78,7 @@ type applier struct {
 	waiting       BatchSize // segments that are decoding or decoded
 	decodingCount int
 	applying      *application // nil unless an Apply runs
+	canTasksBlock bool
 	// mayDecode and mayApply are set by whatever can give scheduleDecoding and scheduleApply work.
 	mayDecode, mayApply bool
 	applyDeadline       time.Duration // of the deferred segments, or zero
@@ -118,7 +120,6 @@ func (m *Machine) decode(segment *pendingSegment) {
 	m.decodingCount++
 	var err error
 	m.startTask(func(context.Context) {
-		defer concurrent.AcquireCore()()
 		var headers []commit.Header
 		if headers, err = commit.DecodeHeaders(segment.batch.Segment.Headers); err == nil {
 			segment.dependencies = listDependencies(headers, segment.ranges)

@@ -54,7 +54,7 @@ func (m *Machine) selectBatch(selected []*pendingSegment, includesDeferrable boo
 
 // isDeferrable reports whether the request is a part of a transfer that may still be arriving.
 func (r *request) isDeferrable() bool {
-	return r.isBulk || len(r.missing) > 0 || slices.ContainsFunc(r.segments, func(segment *pendingSegment) bool { return segment.state < stateDecoded })
+	return r.isBulk || len(r.missing) > 0 || slices.ContainsFunc(r.segments, (*pendingSegment).isUndecoded)
 }
 
 func (m *Machine) scheduleApply() {
@@ -66,7 +66,7 @@ func (m *Machine) scheduleApply() {
 	if isolated := m.selectIsolated(len(ready) == 0); len(isolated) > 0 {
 		m.startApplying(isolated, true)
 		return
-	} else if len(ready) == 0 {
+	} else if len(ready) == 0 || m.isWaitingForUploads(ready) {
 		return
 	}
 	urgent := m.selectBatch(nil, false)
@@ -100,7 +100,8 @@ func (m *Machine) getApplyDeadline(ready []*pendingSegment, urgentCount int) tim
 			return m.now // the Apply takes the rest of the response as it arrives
 		default:
 			responseAge := segment.arrivedAt - segment.request.sentAt
-			deadline = min(deadline, segment.arrivedAt+min(max(responseAge/batchDelayDivisor, minBatchDelay), maxBatchDelay))
+			newest := segment.request.segments[len(segment.request.segments)-1]
+			deadline = min(deadline, max(segment.arrivedAt+min(responseAge/batchDelayDivisor, maxBatchDelay), newest.arrivedAt+minBatchDelay))
 		}
 	}
 	if len(bulk) == 0 {

@@ -133,6 +133,8 @@ const (
 	minBatchDelay     = 400 * time.Millisecond
 	maxBatchDelay     = 8 * time.Second
 	batchDelayDivisor = 4
+	// maxUploadWait is the interval at which laptops dial their server, and so the spread of their links after an outage.
+	maxUploadWait = time.Second
 
 	// A silent link is pinged after minPingInterval. While nothing else happens the interval grows by
 	// pingIntervalFactor up to maxPingInterval, which costs about 600 KB a day and keeps NAT entries alive.

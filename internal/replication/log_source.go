@@ -33,7 +33,8 @@ type logSource struct {
 	// whole is the whole response, if another source has read it or it is fit for sharing.
 	whole *item
 
-	requestedAt time.Duration
+	// readAheadAt is about when the first readAheadBytes had been read.
+	readAheadAt time.Duration
 	// finished is reading as of the last finishReading. totalBytes is zero until the response is measured.
 	finished   readPosition
 	isMeasured bool
@@ -143,7 +144,10 @@ func (s *logSource) estimateUnreadBytes() (int64, bool) {
 
 // measureIfSlow finds the size of a response that somebody will wait for. Commits differ in size too much to extrapolate.
 func (s *logSource) measureIfSlow(m *Machine) {
-	if s.isMeasured || s.finished.byteCount < readAheadBytes || s.finished.byteCount >= 4*readAheadBytes || m.now < s.requestedAt+measurementDelay {
+	if s.finished.byteCount < readAheadBytes {
+		s.readAheadAt = m.now
+	}
+	if s.isMeasured || s.finished.byteCount >= 3*readAheadBytes || m.now < s.readAheadAt+measurementDelay {
 		return
 	}
 	s.isMeasured = true

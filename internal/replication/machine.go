@@ -254,6 +254,7 @@ func (m *Machine) Advance(now time.Duration) Output {
 		link.respond()
 		link.sendKeepalive()
 	}
+	m.limitApplyWait()
 	m.scheduleConfirmation()
 	m.closeExports()
 	m.partialItems = slices.DeleteFunc(m.partialItems, func(kept *partialItem) bool { return m.isDue(kept.expiresAt) })

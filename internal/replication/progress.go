@@ -42,9 +42,6 @@ type Progress struct {
 // HasCaughtUp reports whether this node shows all that the peer did when the link opened.
 func (l *Link) HasCaughtUp() bool { return l.hasCaughtUp }
 
-// isCatchingUp reports whether this node has one link, as a laptop does, and lacks commits that the peer held when it opened.
-func (m *Machine) isCatchingUp() bool { return len(m.links) == 1 && !m.links[0].hasCaughtUp }
-
 func (l *Link) advanceCheckpoint() {
 	m := l.machine
 	l.awaitedHere, l.awaitedThere = dropSatisfied(l.awaitedHere, m.local.Covers), dropSatisfied(l.awaitedThere, l.holds)

@@ -67,7 +67,7 @@ func (m *Machine) moveSlowRequests(link *Link) {
 		return
 	}
 	for _, other := range m.links {
-		mayBeFaster := !other.isSlow || other.slowRate > 2*rate || link.isUnresponsive
+		mayBeFaster := (!other.isSlow || other.slowRate > 2*rate) && other.options.Member != link.options.Member || link.isUnresponsive
 		if other != link && mayBeFaster && m.canRequest(other) && slices.ContainsFunc(link.unanswered, other.holdsMissing) {
 			link.isSlow, link.slowRate, link.penaltyEndsAt, other.penaltyEndsAt = true, rate, m.now+penaltyDuration, 0
 			for _, pending := range slices.Clone(link.unanswered) {

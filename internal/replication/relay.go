@@ -82,10 +82,10 @@ func (l *Link) lacksAll(ranges []causal.Range) bool {
 	return l.held != nil && !l.isClosed && !slices.ContainsFunc(ranges, func(held causal.Range) bool { return l.getHeld(held.Epoch) >= held.First })
 }
 
-// relayLogSegment offers a segment that came from a peer's log, if it or an earlier one of its response is large.
+// relayLogSegment offers a segment that came from a peer's log, unless it is small and the only one of its response.
 func (m *Machine) relayLogSegment(arrived *pendingSegment) {
 	offer := Offer{Digest: arrived.digest, Length: uint64(len(arrived.item)), Rank: m.lastRank + 1, Ranges: arrived.ranges, Dependencies: arrived.dependencies}
-	isLarge := arrived.request.hasLargeSegment || len(arrived.item) > maxSmallResponseBytes
+	isLarge := arrived.request.hasLargeSegment || len(arrived.item) > maxSmallResponseBytes || len(arrived.request.missing)+len(arrived.request.segments) > 1
 	arrived.request.hasLargeSegment = isLarge
 	if !isLarge || arrived.batch.Segment.IsAbbreviated() || !offer.isWithinLimits() || m.wasRefused(offer.Ranges) ||
 		!slices.ContainsFunc(m.links, func(link *Link) bool { return link.lacksAll(offer.Ranges) }) {
@@ -159,7 +159,7 @@ func (m *Machine) acceptOffers() {
 			case slices.ContainsFunc(segment.Ranges, func(held causal.Range) bool { return held.First > getClaimed(held.Epoch)+1 }),
 				slices.ContainsFunc(segment.Dependencies, func(dot causal.Dot) bool { return dot.Sequence > getClaimed(dot.Epoch) }):
 				return false
-			case m.isCatchingUp() && (m.links[0].held == nil || m.links[0].lacksAll(segment.Ranges)):
+			case m.isAfterBacklog(segment.Ranges):
 				hasPostponed = true // the peer's backlog cannot depend on the segment, and is requested first
 				return false
 			default:

@@ -124,7 +124,7 @@ func (l *Link) requestBlocks() {
 		start, end := segment.getBlockBounds(index)
 		l.blockRequests, l.requestedBlockBytes = append(l.blockRequests, blockRequest{peer, index, m.now}), l.requestedBlockBytes+end-start
 		// A node with one link passes nothing on, so it leaves the unsent blocks to others.
-		acceptsOther := len(m.links) > 1 && !l.hasSentUnusableBlock && m.canAllocate()
+		acceptsOther := !m.hasOnePeer() && !l.hasSentUnusableBlock && m.canAllocate()
 		l.send(&BlockRequest{BlockID{segment.Digest, uint64(index)}, acceptsOther})
 	}
 }

@@ -74,7 +74,7 @@ func (l *Link) isUsable() bool {
 
 // requestOffered requests all that link offers, if it offers anything.
 func (m *Machine) requestOffered(link *Link) {
-	if !link.mayOffer || !m.canRequest(link) || m.bufferedBytes >= maxTotalBufferedBytes || !link.isRequestDue() {
+	if !link.mayOffer || !m.canRequest(link) || m.bufferedBytes >= maxTotalBufferedBytes || link.isWaitingForBacklog() || !link.isRequestDue() {
 		return
 	}
 	ranges := link.listOffered()

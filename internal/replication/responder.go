@@ -83,7 +83,7 @@ func (l *Link) receiveLogRequest(received *LogRequest) error {
 		return fmt.Errorf("%w: a request names no commit", ErrProtocol)
 	}
 	return l.addResponse(received.ID, received.Order, received.Resume, &logSource{
-		replica: l.machine.replica, ranges: received.Ranges, requestedAt: l.machine.now,
+		replica: l.machine.replica, ranges: received.Ranges,
 		isBacklog: !l.hasCompleted && !l.options.IsOutbound && !l.peerWaitsForHistory && received.Order != backfillOrder,
 	})
 }
