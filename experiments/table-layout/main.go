@@ -1,10 +1,11 @@
-// Command table-layout rewrites each kind of key of a stopped store with several block sizes and compressions, and
-// prints the size and the time to write and to scan. See journal/table-layout.md.
+// Command table-layout rewrites each kind of key of a stopped store with several encodings, block sizes and
+// compressions, and prints the size and the time to write and to scan. See journal/table-layout.md.
 //
 //	go run ./experiments/table-layout DATA_DIRECTORY/store
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log"
@@ -32,6 +33,10 @@ func main() {
 	for level, metrics := range database.Metrics().Levels {
 		fmt.Printf("L%d: %d MB in %d tables, %d sublevels\n", level, metrics.TablesSize/1e6, metrics.TablesCount, metrics.Sublevels)
 	}
+	// BalancedCompression itself uses MinLZ wherever zstd gains less than a fifth.
+	zstdLevel1, zstdLevel3 := *sstable.BalancedCompression, *sstable.GoodCompression
+	zstdLevel1.Name, zstdLevel1.AdaptiveReductionCutoffPercent = "zstd 1", 0
+	zstdLevel3.Name, zstdLevel3.AdaptiveReductionCutoffPercent = "zstd 3", 0
 	for _, kind := range []byte("riaBL") {
 		iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: []byte{kind}, UpperBound: []byte{kind + 1}})
 		exitOnError(err)
@@ -41,16 +46,34 @@ func main() {
 		}
 		exitOnError(iterator.Close())
 		fmt.Printf("kind %c: %d entries, %d MB\n", kind, len(entries.Entries), len(entries.Data)/1e6)
-		for _, blockBytes := range []int{4 << 10, 16 << 10} {
-			for _, profile := range []*sstable.CompressionProfile{sstable.NoCompression, sstable.MinLZCompression, sstable.BalancedCompression} {
-				if kind == kv.KindRow || kind == kv.KindIndex {
+		for _, candidate := range encodingsByKind[kind] {
+			fmt.Println(" " + candidate.name)
+			rewritten, blockSizes := rewriteEntries(&entries, candidate), []int{16 << 10}
+			if candidate.name == currentEncoding.name {
+				blockSizes = []int{4 << 10, 16 << 10, 64 << 10}
+			}
+			for _, blockBytes := range blockSizes {
+				for _, profile := range []*sstable.CompressionProfile{sstable.NoCompression, sstable.MinLZCompression, &zstdLevel1, &zstdLevel3} {
 					writerOptions := options.MakeWriterOptions(0, database.TableFormat())
 					writerOptions.BlockSize, writerOptions.Compression = blockBytes, profile
-					measureTable(&entries, writerOptions)
+					measureTable(rewritten, writerOptions)
 				}
 			}
 		}
 	}
+}
+
+// rewriteEntries omits the few entries whose new keys are out of order.
+func rewriteEntries(entries *kv.Run, candidate encoding) *kv.Run {
+	var rewritten kv.Run
+	var previous []byte
+	for _, entry := range entries.Entries {
+		if key, stored := candidate.rewrite(entries.GetKey(entry), entries.GetValue(entry)); bytes.Compare(key, previous) > 0 {
+			rewritten.Add(key, stored)
+			previous = key
+		}
+	}
+	return &rewritten
 }
 
 func measureTable(entries *kv.Run, options sstable.WriterOptions) {
