@@ -58,6 +58,7 @@ type RowUpdater struct {
 	row           merge.Row
 	operation     commit.Operation
 	located       []stampedOperation
+	unfolded      []stampedOperation // from the current row on; empty unless the task only applies operations
 	before, after merge.Projection
 	// marksBefore is parallel to foldOutput.indexChanges, or empty if the row had no marks.
 	marksBefore                     []merge.ReferenceMarks

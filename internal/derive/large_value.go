@@ -10,6 +10,7 @@ import (
 	"meshdb/internal/commit"
 	"meshdb/internal/kv"
 	"meshdb/internal/merge"
+	"meshdb/internal/schema"
 )
 
 // largeValueSuffixBytes is the length of what follows the row key in a key of kv.KindLargeValue.
@@ -71,13 +72,45 @@ func InlineLargeValues(source *State, table commit.TableID, key, stored []byte, 
 	return row.Append(nil), nil
 }
 
-// decodeRow sets f.row, and lists the keys of its large values.
+// decodeRow sets f.row, and lists the keys of its large values. Those that the edit cannot use are merge.UnreadValue.
 func (f *RowUpdater) decodeRow(key, stored []byte) error {
-	f.largeKeys = f.largeKeys[:0]
+	if f.largeKeys = f.largeKeys[:0]; !merge.HasLargeValuesEncoding(stored) {
+		return kv.MarkCorrupt(f.row.Decode(stored))
+	}
+	changed := listChangedColumns(key, f.unfolded)
+	mayUseAll := changed == nil || changed[commit.PresenceColumn]
 	return DecodeRow(&f.row, &f.base, f.Table.ID, key, stored, func(version *merge.Version) bool {
-		f.largeKeys = append(f.largeKeys, getLargeValueKey(key, version))
-		return true
+		f.largeKeys, version.Value = append(f.largeKeys, getLargeValueKey(key, version)), merge.UnreadValue
+		return mayUseAll || changed[version.Column] || len(f.row.GetRegister(version.Column)) > 1 || hasDerivedData(f.Table, version.Column)
 	})
+}
+
+// listChangedColumns returns the registers that the leading operations on key change, or nil if that is unknown.
+func listChangedColumns(key []byte, operations []stampedOperation) (changed map[commit.ColumnID]bool) {
+	var operation commit.Operation
+	for ; len(operations) > 0 && bytes.Equal(getOperationKey(operations[0].encoded), key); operations = operations[1:] {
+		if _, err := SortedOperations(operations).DecodeFirst(&operation); err != nil {
+			return nil
+		} else if changed == nil {
+			changed = map[commit.ColumnID]bool{}
+		}
+		for _, reference := range operation.Supersedes {
+			changed[reference.Column] = true
+		}
+		for _, write := range operation.Writes {
+			changed[write.Column] = true
+		}
+	}
+	return changed
+}
+
+// hasDerivedData reports whether an index entry or a conflict can depend on the content of a column's only version.
+func hasDerivedData(table *schema.Table, id commit.ColumnID) bool {
+	position := table.GetPosition(id)
+	return position < 0 || table.Columns[position].MayHoldOtherTypes || table.Columns[position].Group != "" ||
+		slices.ContainsFunc(table.Indexes, func(index *schema.Index) bool { return slices.Contains(index.Positions, position) }) ||
+		slices.ContainsFunc(table.Checks, func(check *schema.Check) bool { return slices.Contains(check.Expression.Columns, id) }) ||
+		slices.ContainsFunc(table.Columns, func(column *schema.Column) bool { return slices.Contains(column.Generated.Columns, id) })
 }
 
 // encodeRow sets f.encoded, and writes the large values that f.row has gained and lost since decodeRow.

@@ -127,7 +127,7 @@ func foldOperations(updater *RowUpdater, operations []stampedOperation) error {
 			}
 		}
 	}
-	for len(pending) > 0 {
+	for updater.unfolded = pending; len(pending) > 0; updater.unfolded = pending {
 		if err := updater.EditRow(getOperationKey(pending[0].encoded), applyToRow); err != nil {
 			return err
 		}

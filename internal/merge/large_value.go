@@ -18,6 +18,9 @@ const flagHasLargeValues = 1 << 4
 // minLargeValueBytes is the size of a Pebble block: a larger value costs a read of its own in any case.
 const minLargeValueBytes = 16 << 10
 
+// UnreadValue replaces a large value that stays where it is stored. AppendSeparated treats it like that value.
+var UnreadValue = value.FromBytes(make([]byte, minLargeValueBytes))
+
 // HasLargeValuesEncoding reports whether an encoded row, which can be empty, is a separated row.
 func HasLargeValuesEncoding(encoded []byte) bool {
 	return len(encoded) > 0 && encoded[0]&flagHasLargeValues != 0

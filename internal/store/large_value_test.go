@@ -65,6 +65,26 @@ func TestLargeValuesStayApartFromRowsAndWriteSets(t *testing.T) {
 	}
 }
 
+func TestMergeReadsOnlyTheLargeValuesThatItNeeds(t *testing.T) {
+	t.Parallel()
+	server, laptop := storetest.NewNode(t, "server"), storetest.NewNode(t, "laptop")
+	server.ChangeSchema("CREATE TABLE documents (id INT PRIMARY KEY, flag INT, content LONGTEXT, checked LONGTEXT, CHECK (flag < LENGTH(checked)))")
+	content := strings.Repeat("x", 40_000)
+	server.Write(func(w *storetest.Writer) { w.Insert("documents", 1, 0, content, content) })
+	laptop.Pull(server)
+	values := kv.NewPebbleCursor(laptop.GetDatabase(), kv.GetLargeValueSpace(laptop.GetTable("documents").ID))
+	defer values.Close()
+	require.True(t, values.Seek(nil))
+	require.NoError(t, laptop.GetDatabase().Delete(values.Iterator.Key(), nil))
+	server.Write(func(w *storetest.Writer) { w.Update("documents", 1, "flag", 39_999) })
+	laptop.Pull(server)
+	require.Empty(t, laptop.ListConflicts())
+
+	require.NoError(t, laptop.GetDatabase().Set(values.Iterator.Key(), values.GetValue(), nil))
+	laptop.Write(func(w *storetest.Writer) { w.Insert("documents", 2, 0, "", "short") })
+	storetest.Sync(server, laptop)
+}
+
 func TestLongHistoryTravelsInFramesAndSurvivesAnInterruption(t *testing.T) {
 	t.Parallel()
 	server := storetest.NewNode(t, "server", func(options *store.Options) { options.StepBytes = 256 << 10 })
