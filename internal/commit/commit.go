@@ -71,6 +71,8 @@ type Commit struct {
 	PreviousHash causal.Hash
 	// Hash covers PreviousHash, the header and the body.
 	Hash causal.Hash
+	// Omitted, unless it is nil, replaces Body.
+	Omitted *OmittedBody
 }
 
 // HashBody returns the digest of a commit's Body, the input of Seal.

@@ -80,15 +80,15 @@ func (s *Size) addCommit(c *Commit) {
 	s.CommitCount++
 	s.OperationCount += c.OperationCount
 	s.HeaderBytes += headerBytes
-	s.BodyBytes += len(c.Body)
-	s.DecodedBytes += commitBytes + headerBytes + len(c.Body)
+	s.BodyBytes += c.GetBodyBytes()
+	s.DecodedBytes += commitBytes + headerBytes + c.GetBodyBytes()
 }
 
 // GetWeight measures c in operations, counting an empty commit as one and a large one by its bytes. A
 // writer that closes a segment when the weights reach SegmentOperationCount stays within the limits of
 // Decode, provided that every commit passes Validate.
 func (c *Commit) GetWeight() int {
-	return max(1, c.OperationCount, (len(c.Body)+c.countVariableBytes())/bytesPerWeight)
+	return max(1, c.OperationCount, (c.GetBodyBytes()+c.countVariableBytes())/bytesPerWeight)
 }
 
 // DecodeSize returns the size of s, for memory budgeting, without decompressing anything or reading
@@ -191,7 +191,7 @@ func assembleCommits(reader wire.Reader, segmentSummary *summary, chunks []encod
 		*chainHash = c.Hash
 	}
 	if digestHashes(chainHashes) != segmentSummary.digest {
-		return nil, errors.New("the hash chains do not match the digest")
+		return nil, errDigestMismatch
 	}
 	return commits, nil
 }

@@ -32,8 +32,8 @@ func isValidDot(dot causal.Dot) bool {
 // Validate returns an error if decoding would refuse the header or the length of the body. A writer calls
 // it before it acknowledges a commit, because encoding does not fail.
 func (c *Commit) Validate() error {
-	if len(c.Body) > MaxBodyBytes {
-		return fmt.Errorf("commit %v has %d bytes of row changes, above the limit of %d", c.Dot, len(c.Body), MaxBodyBytes)
+	if c.GetBodyBytes() > MaxBodyBytes {
+		return fmt.Errorf("commit %v has %d bytes of row changes, above the limit of %d", c.Dot, c.GetBodyBytes(), MaxBodyBytes)
 	}
 	return c.Header.Validate()
 }

@@ -60,9 +60,9 @@ func (l *Log) Rebuild(ctx context.Context, batch *pebble.Batch) (missing causal.
 	})
 }
 
-// DecodeSegment returns the segment in a value of kv.LogSpace, which it aliases. If bodyID is not zero, the bodies
-// are under that key of kv.BodySpace.
-func DecodeSegment(encoded []byte) (segment commit.Segment, bodyID uint64, err error) {
+// DecodeSegment returns the segment in a value of kv.LogSpace, which it aliases. If there are bodyKeys, the bodies
+// are the concatenated values of those keys of kv.BodySpace.
+func DecodeSegment(encoded []byte) (segment commit.Segment, bodyKeys [][]byte, err error) {
 	decoded, err := decodeLogEntry(encoded)
-	return decoded.Segment, decoded.bodyID, err
+	return decoded.Segment, decoded.listBodyKeys(), err
 }

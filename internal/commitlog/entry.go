@@ -3,6 +3,7 @@ package commitlog
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -18,6 +19,8 @@ const (
 	smallEntryWeight = commit.SegmentOperationCount / 2
 	// Bodies above maxInlineBodyBytes have a key of their own, so that reading headers does not load them.
 	maxInlineBodyBytes = 4 << 10
+	// maxBodyPartBytes bounds a value, of which Pebble holds several copies while it writes or compacts a table.
+	maxBodyPartBytes = 4 << 20
 )
 
 // Entry is one segment of the log. Entries are stored by position, in an order in which their commits
@@ -26,7 +29,9 @@ type Entry struct {
 	Segment commit.Segment // Bodies is nil if bodyID is set
 	Weight  int
 	bodyID  uint64 // key in kv.BodySpace, or zero
-	Summary []byte // to be written; see EncodeSummary
+	// laterPartCount counts the keys of kv.BodySpace that continue the bodies: bodyID, and an ordinal from 1.
+	laterPartCount uint64
+	Summary        []byte // to be written; see EncodeSummary
 }
 
 // GetWeight measures commits in operations, for deciding where a segment ends.
@@ -52,28 +57,66 @@ func (l *Log) MoveBodies(moved *Entry, writes kv.Layer) {
 	if len(moved.Segment.Bodies) <= maxInlineBodyBytes {
 		return
 	}
-	moved.bodyID = l.lastBodyID.Add(1)
-	bodies := new(kv.Run)
-	bodies.Add(kv.EncodeNumbers(moved.bodyID), moved.Segment.Bodies)
-	writes.AddRun(kv.BodySpace, bodies)
+	l.AppendBodies(moved, moved.Segment.Bodies, writes)
 	moved.Segment.Bodies = nil
+}
+
+// AppendBodies adds a result of commit.EncodeBodies to writes, as the next operations of an entry without inline bodies.
+func (l *Log) AppendBodies(entry *Entry, bodies []byte, writes kv.Layer) {
+	if entry.bodyID != 0 {
+		bodies = bodies[1:] // only the first has a version
+	}
+	for part := range slices.Chunk(bodies, maxBodyPartBytes) {
+		if entry.bodyID == 0 {
+			entry.bodyID = l.lastBodyID.Add(1)
+		} else {
+			entry.laterPartCount++
+		}
+		written := new(kv.Run)
+		written.Add(entry.getBodyKey(entry.laterPartCount), part)
+		writes.AddRun(kv.BodySpace, written)
+	}
+}
+
+func (e *Entry) getBodyKey(ordinal uint64) []byte {
+	if ordinal == 0 {
+		return kv.EncodeNumbers(e.bodyID)
+	}
+	return kv.EncodeNumbers(e.bodyID, ordinal)
+}
+
+func (e *Entry) listBodyKeys() (keys [][]byte) {
+	for ordinal := uint64(0); e.bodyID != 0 && ordinal <= e.laterPartCount; ordinal++ {
+		keys = append(keys, e.getBodyKey(ordinal))
+	}
+	return keys
 }
 
 // decodeLogEntry returns an entry that aliases encoded.
 func decodeLogEntry(encoded []byte) (Entry, error) {
 	decoder := wire.NewReader(encoded)
 	decoded := Entry{Weight: int(decoder.ReadUvarint()), bodyID: decoder.ReadUvarint()}
-	decoded.Segment = commit.Segment{Headers: decoder.ReadBytes(), Bodies: decoder.Remaining()}
+	if decoded.Segment.Headers = decoder.ReadBytes(); decoded.bodyID != 0 && len(decoder.Remaining()) > 0 {
+		decoded.laterPartCount = uint64(decoder.ReadNumber(decoded.Weight))
+	}
+	decoded.Segment.Bodies = decoder.Remaining()
 	return decoded, kv.MarkCorrupt(decoder.Err())
 }
 
 // loadSegment returns a copy of the entry's whole segment.
 func (e *Entry) loadSegment(source kv.State) (segment *commit.Segment, err error) {
 	segment = &commit.Segment{Headers: bytes.Clone(e.Segment.Headers), Bodies: bytes.Clone(e.Segment.Bodies)}
-	if e.bodyID != 0 {
-		segment.Bodies, err = source.Get(kv.BodySpace, kv.EncodeNumbers(e.bodyID))
+	var parts [][]byte
+	for _, key := range e.listBodyKeys() {
+		if segment.Bodies, err = source.Get(kv.BodySpace, key); err != nil {
+			return nil, err
+		}
+		parts = append(parts, segment.Bodies)
 	}
-	return segment, err
+	if len(parts) > 1 {
+		segment.Bodies = slices.Concat(parts...)
+	}
+	return segment, nil
 }
 
 // LoadCommits returns the entry's commits, verified against their hashes.
@@ -96,13 +139,16 @@ func (e *Entry) Write(batch *pebble.Batch, position uint64) error {
 	encoded := make([]byte, 0, 16+len(e.Segment.Headers)+len(e.Segment.Bodies))
 	encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(e.Weight)), e.bodyID)
 	encoded = append(wire.AppendBytes(encoded, e.Segment.Headers), e.Segment.Bodies...)
+	if e.laterPartCount > 0 {
+		encoded = binary.AppendUvarint(encoded, e.laterPartCount)
+	}
 	return e.writeKeys(batch, position, encoded, kv.EncodeNumbers(position), e.Summary)
 }
 
 // delete removes the entry at position, with its index keys, summary and bodies.
 func (e *Entry) delete(batch *pebble.Batch, position uint64) error {
-	if e.bodyID != 0 {
-		if err := batch.Delete(kv.BodySpace.GetKey(kv.EncodeNumbers(e.bodyID)), nil); err != nil {
+	for _, key := range e.listBodyKeys() {
+		if err := batch.Delete(kv.BodySpace.GetKey(key), nil); err != nil {
 			return err
 		}
 	}

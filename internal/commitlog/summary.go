@@ -62,6 +62,11 @@ func EncodeSummary(commits []commit.Commit, weight int) []byte {
 		if len(summarized.Schema) > 0 {
 			addTerm(termHasSchema)
 		}
+		if summarized.Omitted != nil {
+			for _, table := range summarized.Omitted.Tables {
+				addTerm(getTableTerm(table))
+			}
+		}
 		for reader := wire.NewReader(summarized.Body); len(reader.Remaining()) > 0; {
 			table, _, _ := commit.ReadEnvelope(&reader)
 			addTerm(getTableTerm(table))

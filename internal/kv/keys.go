@@ -34,7 +34,7 @@ const (
 // The spaces that exist once.
 var (
 	ArrivalSpace     = Space{Kind: 'A'} // age -> version vector, wall time; see age.Clock
-	BodySpace        = Space{Kind: 'B'} // blob ID -> Segment.Bodies of a large log entry
+	BodySpace        = Space{Kind: 'B'} // body ID, [ordinal] -> a part of Segment.Bodies of a large log entry
 	EpochSpace       = Space{Kind: 'E'} // epoch -> causal.EpochRecord
 	LogSpace         = Space{Kind: 'L'} // position -> commitlog.Entry
 	metadataSpace    = Space{Kind: 'M'} // one of the keys below

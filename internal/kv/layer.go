@@ -175,11 +175,11 @@ func (l Layer) Overlay(upper Layer) Layer {
 	return result
 }
 
-func (l Layer) listSpaces() []Space {
-	return slices.SortedFunc(maps.Keys(l), func(left, right Space) int {
-		return cmp.Or(cmp.Compare(left.Kind, right.Kind), cmp.Compare(left.ID, right.ID))
-	})
+func (s Space) compare(other Space) int {
+	return cmp.Or(cmp.Compare(s.Kind, other.Kind), cmp.Compare(s.ID, other.ID))
 }
+
+func (l Layer) listSpaces() []Space { return slices.SortedFunc(maps.Keys(l), Space.compare) }
 
 func (l Layer) Measure() (entryCount, byteCount int) {
 	for _, runs := range l {

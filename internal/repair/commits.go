@@ -18,15 +18,28 @@ import (
 type logEntry struct {
 	position uint64
 	headers  []byte
-	// bodies lists the candidates, because a body ID can be reused. The commits' hashes tell which is right.
-	bodies [][]byte
+	// bodyParts lists the distinct candidates for each part, because a body ID can be reused. The commits' hashes tell
+	// which are right.
+	bodyParts [][][]byte
 	// isUnconfirmed is that of damage.Entry. Such headers are usable only if decodeCommits verifies them.
 	isUnconfirmed bool
 }
 
+// maxBodyCombinationCount bounds the search among the candidates. An entry that it misses is salvaged from the rows.
+const maxBodyCombinationCount = 64
+
 func (e *logEntry) decodeCommits() []commit.Commit {
-	for _, bodies := range e.bodies {
-		if commits, err := (&commit.Segment{Headers: e.headers, Bodies: bodies}).Decode(); err == nil {
+	for combination := range maxBodyCombinationCount {
+		var bodies []byte
+		for _, candidates := range e.bodyParts {
+			if len(candidates) == 0 {
+				return nil
+			}
+			bodies, combination = append(bodies, candidates[combination%len(candidates)]...), combination/len(candidates)
+		}
+		if combination > 0 {
+			break
+		} else if commits, err := (&commit.Segment{Headers: e.headers, Bodies: bodies}).Decode(); err == nil {
 			return commits
 		}
 	}
@@ -40,23 +53,28 @@ func (r *storeRepair) getCoverage() causal.Coverage {
 // loadLogEntries returns the entries that have a commit outside held, by position.
 func (r *storeRepair) loadLogEntries(held causal.Coverage) (entries []*logEntry, err error) {
 	const numberBytes = 8
-	entriesByBodyID := map[uint64][]*logEntry{}
+	partsByKey := map[string][]*[][]byte{}
 	entriesErr := kv.ScanCorrected(r.ctx, r.damaged, func(target kv.Space, key, value []byte, isUnconfirmed bool) {
 		if target != kv.LogSpace || len(key) != numberBytes || value == nil {
 			return
 		}
 		// An entry that does not decode has no ranges.
-		segment, bodyID, _ := commitlog.DecodeSegment(value)
+		segment, bodyKeys, _ := commitlog.DecodeSegment(value)
 		ranges, _ := commit.DecodeRanges(segment.Headers)
 		if slices.ContainsFunc(ranges, func(stored causal.Range) bool { return stored.Last > held[stored.Epoch] }) {
-			entry := &logEntry{binary.BigEndian.Uint64(key), bytes.Clone(segment.Headers), [][]byte{bytes.Clone(segment.Bodies)}, isUnconfirmed}
-			entries, entriesByBodyID[bodyID] = append(entries, entry), append(entriesByBodyID[bodyID], entry)
+			entry := &logEntry{binary.BigEndian.Uint64(key), bytes.Clone(segment.Headers), [][][]byte{{bytes.Clone(segment.Bodies)}}, isUnconfirmed}
+			if entries = append(entries, entry); bodyKeys != nil {
+				entry.bodyParts = make([][][]byte, len(bodyKeys))
+			}
+			for index, bodyKey := range bodyKeys {
+				partsByKey[string(bodyKey)] = append(partsByKey[string(bodyKey)], &entry.bodyParts[index])
+			}
 		}
 	})
 	bodiesErr := kv.ScanCorrected(r.ctx, r.damaged, func(target kv.Space, key, value []byte, _ bool) {
-		if target == kv.BodySpace && len(key) == numberBytes {
-			for _, entry := range entriesByBodyID[binary.BigEndian.Uint64(key)] {
-				entry.bodies = append(entry.bodies, bytes.Clone(value))
+		for _, candidates := range partsByKey[string(key)] {
+			if target == kv.BodySpace && len(value) > 0 && !slices.ContainsFunc(*candidates, func(other []byte) bool { return bytes.Equal(other, value) }) {
+				*candidates = append(*candidates, bytes.Clone(value))
 			}
 		}
 	})

@@ -18,6 +18,7 @@ import (
 	"meshdb/internal/snapshot"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
+	"meshdb/internal/value"
 )
 
 // storageFixture is a server on a disk that a test can watch or break, and a laptop with unsent commits.
@@ -43,6 +44,9 @@ var storageOperations = []storageOperation{
 	{name: "group commit", run: (*storageFixture).commitInGroups},
 	{name: "large local commit", run: func(f *storageFixture) error {
 		return f.runWithLocalCommits(func() error { return f.insertPatients(100, 30) })
+	}},
+	{name: "spilled local commit", stepBytes: 2560, run: func(f *storageFixture) error {
+		return f.runWithLocalCommits(f.commitSpilledTransaction)
 	}},
 	{name: "schema change", run: func(f *storageFixture) error {
 		return f.runWithLocalCommits(func() error {
@@ -230,5 +234,19 @@ func (f *storageFixture) joinLaptopSnapshot() (err error) {
 		}
 	}
 	_, err = f.server.JoinSnapshot(context.Background(), progress.ID)
+	return err
+}
+
+// commitSpilledTransaction returns the errors of Put, which writes to a file.
+func (f *storageFixture) commitSpilledTransaction() error {
+	writer := f.server.BeginWriter()
+	defer writer.Rollback()
+	for id := int64(100); id < 124; id++ {
+		values := []value.Value{value.FromInteger(id), value.FromInteger(id), value.FromText("spilled")}
+		if err := writer.Put(writer.GetTable("patients"), values); err != nil {
+			return err
+		}
+	}
+	_, err := writer.Finish()
 	return err
 }

@@ -50,6 +50,7 @@ func (s *Session) LoadRows(
 		} else if loadErr != nil {
 			return nil
 		}
+		defer load.Close()
 		committed, err := s.commit(ctx)
 		result = store.CommitResult{Commit: committed.Commit, RowCount: committed.RowCount}
 		if recordErr := load.ExplainFailure(err); recordErr != nil {

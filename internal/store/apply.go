@@ -113,14 +113,7 @@ func (m *remoteMerge) applyInSteps(batches []commit.Batch, takeMore func() []com
 	defer operations.Remove()
 	for len(batches) > 0 {
 		count := countConcurrentBatches(batches, m.Store.options.StepBytes/2)
-		runs := operations.AddRuns(count)
-		err := m.admitBatches(batches[:count], func(pool concurrent.Pool, index int, commits []*commit.Commit) (err error) {
-			if runs[index], err = operations.WriteRun(pool, commits); operations.HasOversizedRow.Load() {
-				m.isFull.Store(true)
-			}
-			return err
-		})
-		if err != nil {
+		if err := m.spillOperations(batches[:count], operations); err != nil {
 			return err
 		}
 		if batches = batches[count:]; m.isFull.Load() {
@@ -147,6 +140,20 @@ func (m *remoteMerge) applyInSteps(batches []commit.Batch, takeMore func() []com
 	err = fold.Finish()
 	m.SpilledPaths = m.spilled.ListPaths()
 	return err
+}
+
+// spillOperations admits batches, and adds their new commits to operations.
+func (m *remoteMerge) spillOperations(batches []commit.Batch, operations *derive.OperationSpill) error {
+	if first := batches[0]; first.Commits == nil && first.GetDecodedBytes() > m.Store.options.StepBytes/2 && first.Segment.CanDecodeInParts() {
+		return m.admitLargeCommit(first.Segment, operations) // see countConcurrentBatches
+	}
+	runs := operations.AddRuns(len(batches))
+	return m.admitBatches(batches, func(pool concurrent.Pool, index int, commits []*commit.Commit) (err error) {
+		if runs[index], err = operations.WriteRun(pool, commits); operations.HasOversizedRow.Load() {
+			m.isFull.Store(true)
+		}
+		return err
+	})
 }
 
 // countConcurrentBatches returns how many leading batches may be decoded at once. One that is larger than

@@ -14,9 +14,6 @@ import (
 	"meshdb/internal/wire"
 )
 
-// operationOverheadBytes estimates what an insert's operation takes besides its key, its values and a byte per column.
-const operationOverheadBytes = 20
-
 // BulkInsert inserts rows into one table, as the only change of a transaction. Unlike Transaction.Put, it sorts
 // them through a file, and the transaction's reads do not see them.
 type BulkInsert struct {
@@ -26,8 +23,8 @@ type BulkInsert struct {
 	rowCount    int
 	key, values []byte
 
-	// After Finish, numbers is parallel to the operations in body.
-	body    []byte
+	// After Finish, numbers is parallel to the operations of built.
+	built   *localCommit
 	numbers []int
 }
 
@@ -69,32 +66,33 @@ func (b *BulkInsert) Add(number int, values []value.Value) error {
 // Finish adds the rows to the transaction, or returns the *DuplicateKeyError with the lowest number.
 func (b *BulkInsert) Finish() error {
 	defer b.rows.Close()
-	pending := &b.transaction.pending
-	local := &localCommit{base: b.transaction.view, expected: kv.Layer{}}
-	local.commit.Body = make([]byte, 0, pending.byteCount+b.rowCount*(operationOverheadBytes+len(b.table.Columns)))
-	builder := operationBuilder{local: local, catalog: pending.catalog, isInsertOnly: true}
-	if err := errors.Join(b.buildOperations(&builder), builder.finishTable()); err != nil {
+	t := b.transaction
+	b.built = &localCommit{base: t.view, file: &t.file, expected: expectedRows{inMemory: kv.Layer{}}}
+	builder := operationBuilder{transaction: t, local: b.built, maySpillBody: true, isInsertOnly: true}
+	if err := builder.finishCommit(b.buildOperations(&builder)); err != nil {
 		return err
 	}
-	b.body = local.commit.Body
-	pending.operations, pending.operationCount, pending.byteCount = b.body, len(b.numbers), len(b.body)
-	pending.expected = local.expected
+	t.setOperations(b.built)
+	t.file.Retain()
 	return nil
 }
 
+// Close must follow a Finish that succeeded.
+func (b *BulkInsert) Close() { b.built.file.Release() }
+
 func (b *BulkInsert) buildOperations(builder *operationBuilder) error {
 	var earliest *DuplicateKeyError
-	var fullKey []byte
+	var previousKey []byte
 	b.numbers = make([]int, 0, b.rowCount)
 	err := b.rows.ScanRecords(func(key, record []byte) error {
 		reader := wire.NewReader(record)
 		number, values := int(reader.ReadUvarint()), reader.Remaining()
 		duplicate := DuplicateKeyError{Number: number}
-		if fullKey != nil && bytes.Equal(key, fullKey[kv.SpacePrefixLength:]) {
+		if previousKey != nil && bytes.Equal(key, previousKey) {
 			duplicate.EarlierNumber = b.numbers[len(b.numbers)-1]
 		} else {
-			fullKey, b.numbers = kv.GetRowSpace(b.table.ID).AppendKey(fullKey[:0], key), append(b.numbers, number)
-			err := builder.addRow(fullKey, values)
+			previousKey, b.numbers = append(previousKey[:0], key...), append(b.numbers, number)
+			err := builder.addRow(kv.GetRowSpace(b.table.ID), key, values)
 			if duplicate.IsInTable = errors.Is(err, errRowIsShown); !duplicate.IsInTable {
 				return err
 			}
@@ -117,18 +115,20 @@ func (b *BulkInsert) ScanRows(visit func(number int, key []byte, values []value.
 	var row merge.Row
 	var projection merge.Projection
 	numbers := b.numbers
-	for operation, err := range commit.ReadOperations(b.body) {
-		if err != nil {
-			return err
+	return b.built.scanBody(func(part *commit.Commit) error {
+		for operation, err := range commit.ReadOperations(part.Body) {
+			if err != nil {
+				return err
+			}
+			row.Reset()
+			row.Apply(operation, merge.Stamp{})
+			values, err := projection.GetValues(b.table, operation.Key, &row)
+			if err != nil {
+				return err
+			}
+			visit(numbers[0], operation.Key, values)
+			numbers = numbers[1:]
 		}
-		row.Reset()
-		row.Apply(operation, merge.Stamp{})
-		values, err := projection.GetValues(b.table, operation.Key, &row)
-		if err != nil {
-			return err
-		}
-		visit(numbers[0], operation.Key, values)
-		numbers = numbers[1:]
-	}
-	return nil
+		return nil
+	})
 }

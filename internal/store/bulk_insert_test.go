@@ -20,7 +20,11 @@ func TestBulkInsertSortsThroughAFile(t *testing.T) {
 		for number := range rowCount {
 			require.NoError(t, insert.Add(number, []value.Value{value.FromInteger(int64(number * 51 % keyCount)), value.FromInteger(int64(number))}))
 		}
-		return insert.Finish()
+		err := insert.Finish()
+		if err == nil {
+			insert.Close()
+		}
+		return err
 	}
 	refused := node.BeginWriter()
 	var duplicate *store.DuplicateKeyError

@@ -55,10 +55,10 @@ func (s *Store) commitGroupLocked(queued []*localCommit) {
 	var group []*localCommit
 	for _, local := range queued {
 		err := local.validateRows(s.written)
-		if reserved := s.reservedRows.Load(); reserved != nil && !local.isSerial && haveCommonKey(local.expected, *reserved) {
+		if reserved := s.reservedRows.Load(); reserved != nil && !local.isSerial && reserved.hasKeyOf(local.expected.inMemory) {
 			err = ErrSerialization
 		}
-		if err == nil && slices.ContainsFunc(group, func(earlier *localCommit) bool { return haveCommonKey(local.expected, earlier.expected) }) {
+		if err == nil && slices.ContainsFunc(group, func(earlier *localCommit) bool { return earlier.expected.hasKeyOf(local.expected.inMemory) }) {
 			err = ErrSerialization
 		}
 		if local.err = err; err == nil {

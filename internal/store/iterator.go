@@ -6,8 +6,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	"meshdb/internal/derive"
 	"meshdb/internal/kv"
 	"meshdb/internal/merge"
@@ -19,6 +17,7 @@ import (
 // its Pebble iterators and their blocks. It must be closed.
 type Iterator struct {
 	view      *View
+	file      *kv.BlockFile
 	table     *schema.Table
 	index     *schema.Index
 	isReverse bool
@@ -31,8 +30,8 @@ type Iterator struct {
 	rows                       kv.PebbleCursor
 	skipsStored, isStoredValid bool
 	hasLookedUpRow             bool
-	writes                     *btree.Map[string, []byte] // nil if the transaction has written no row of the table
-	written                    btree.MapIter[string, []byte]
+	writes                     *kv.SpillingMap // nil if the transaction has written no row of the table
+	remainingWrites            KeyRange
 	writtenKey                 []byte // nil at the end
 	isStarted, isAtWritten     bool
 	key, scratch               []byte
@@ -46,7 +45,7 @@ type Iterator struct {
 func (t *Transaction) NewIterator(table *schema.Table, index *schema.Index, positions []int) *Iterator {
 	snapshot := t.view.state.Snapshot
 	iterator := &Iterator{
-		view: t.view.Retain(), table: table, index: index, isStarted: true,
+		view: t.view.Retain(), file: t.file.Retain(), table: table, index: index, isStarted: true,
 		stored: visibleCursor{
 			PebbleCursor: kv.PebbleCursor{Reader: snapshot, Target: kv.GetIndexSpace(table, index)},
 			emptyRanges:  kv.GetEmptyRanges(snapshot),
@@ -105,7 +104,9 @@ func (i *Iterator) SetRange(keys KeyRange) {
 // Get returns the values of the row at a primary key, or nil if no such row is shown. They are valid until the
 // iterator moves.
 func (i *Iterator) Get(key []byte) ([]value.Value, error) {
-	if written, found := i.findWrittenRow(key); found {
+	if written, found, err := i.findWrittenRow(key); err != nil {
+		return nil, err
+	} else if found {
 		return i.view.decodeWrittenRow(nil, i.table, key, written)
 	}
 	return i.readStoredRow(key)
@@ -122,7 +123,7 @@ func (i *Iterator) Next() bool {
 }
 
 // Err returns the first error, without which the end of a range is not certain.
-func (i *Iterator) Err() error { return cmp.Or(i.stored.Err, i.rows.Err, i.err) }
+func (i *Iterator) Err() error { return cmp.Or(i.stored.Err, i.rows.Err, i.err, i.file.Err()) }
 
 // GetKey returns the row's primary key. It is valid until the next call of Next.
 func (i *Iterator) GetKey() []byte { return i.key }
@@ -133,7 +134,8 @@ func (i *Iterator) GetValues() []value.Value { return i.values }
 // Close releases the iterator and returns its first error. It can be called again.
 func (i *Iterator) Close() error {
 	if i.view != nil {
-		i.err = errors.Join(i.stored.Close(), i.rows.Close(), i.err)
+		i.err = errors.Join(i.stored.Close(), i.rows.Close(), cmp.Or(i.err, i.file.Err()))
+		i.file.Release()
 		i.view.Release()
 		i.view, i.isStarted, i.isStoredValid, i.writtenKey = nil, true, false, nil
 	}
@@ -147,10 +149,8 @@ func (i *Iterator) advance() bool {
 		return false
 	case !i.isStarted:
 		i.start()
-	case i.isAtWritten && i.isReverse:
-		i.setWrittenKey(i.written.Prev())
 	case i.isAtWritten:
-		i.setWrittenKey(i.written.Next())
+		i.advanceWrittenKey()
 	case i.isStoredValid:
 		i.isStoredValid = i.stored.moveToNext()
 	}
@@ -166,22 +166,18 @@ func (i *Iterator) start() {
 	if i.writes == nil {
 		return
 	}
-	i.written = i.writes.Iter()
 	lower, upper := i.stored.GetBounds()
-	switch {
-	case !i.isReverse:
-		i.setWrittenKey(i.written.Seek(string(lower)))
-	case i.written.Seek(string(upper)):
-		i.setWrittenKey(i.written.Prev())
-	default:
-		i.setWrittenKey(i.written.Last())
+	if i.remainingWrites = (KeyRange{Lower: lower[kv.SpacePrefixLength:], Reverse: i.isReverse}); len(upper) > kv.SpacePrefixLength {
+		i.remainingWrites.Upper = upper[kv.SpacePrefixLength:]
 	}
+	i.advanceWrittenKey()
 }
 
-func (i *Iterator) setWrittenKey(valid bool) {
+func (i *Iterator) advanceWrittenKey() {
 	i.writtenKey = nil
-	if lower, upper := i.stored.GetBounds(); valid && i.written.Key() >= string(lower) && i.written.Key() < string(upper) {
-		i.writtenKey = []byte(i.written.Key()[kv.SpacePrefixLength:])
+	if key, found := i.writes.FindFirstKey(i.stored.Target, i.remainingWrites); found {
+		i.writtenKey = key
+		i.remainingWrites.SkipThrough(key)
 	}
 }
 
@@ -192,7 +188,9 @@ func (i *Iterator) loadRow() ([]value.Value, error) {
 		entryKey = i.stored.GetKey()
 	}
 	i.key = derive.GetRowKey(i.table, i.index, entryKey)
-	if written, found := i.findWrittenRow(i.key); found {
+	if written, found, err := i.findWrittenRow(i.key); err != nil {
+		return nil, err
+	} else if found {
 		return i.loadWrittenRow(entryKey, written)
 	}
 	switch {
@@ -205,12 +203,12 @@ func (i *Iterator) loadRow() ([]value.Value, error) {
 	}
 }
 
-func (i *Iterator) findWrittenRow(key []byte) (written []byte, found bool) {
+func (i *Iterator) findWrittenRow(key []byte) (written []byte, found bool, _ error) {
 	if i.writes == nil {
-		return nil, false
+		return nil, false, nil
 	}
-	i.scratch = i.rows.Target.AppendKey(i.scratch[:0], key)
-	return i.writes.Get(string(i.scratch))
+	written, found = i.writes.Get(i.rows.Target, key)
+	return written, found, i.file.Err()
 }
 
 func (i *Iterator) readStoredRow(key []byte) ([]value.Value, error) {

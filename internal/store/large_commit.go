@@ -2,10 +2,13 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/derive"
 	"meshdb/internal/kv"
 )
@@ -17,27 +20,70 @@ const largeCommitStepTaskCount = 4
 const maxLargeCommitWorkerCount = 6
 
 // applyLocalOperations adds the effect of a local commit's row operations. If their rows and index entries would
-// take much memory, they go to spilled.
-func (j *MergeJob) applyLocalOperations(local *localCommit, spilled *kv.Spill) error {
-	commits, stepBytes := []*commit.Commit{&local.commit}, j.Store.options.StepBytes
-	if len(local.commit.Body) <= stepBytes && local.rowBytes <= stepBytes {
-		if err := j.applyOperations(commits); !errors.Is(err, derive.ErrRowsExceedMemory) {
+// take much memory, they go to spilled, to which the log's encoder adds tables until waitForEncoder returns.
+func (j *MergeJob) applyLocalOperations(local *localCommit, spilled *kv.Spill, waitForEncoder func() error) error {
+	stepBytes := j.Store.options.StepBytes
+	if local.spilled == nil && len(local.commit.Body) <= stepBytes && local.rowBytes <= stepBytes {
+		if err := j.applyOperations([]*commit.Commit{&local.commit}); !errors.Is(err, derive.ErrRowsExceedMemory) {
 			return err
 		}
 	}
 	j.ClaimResources()
 	j.Pool.Size = min(j.Pool.Size, maxLargeCommitWorkerCount)
-	tasks, err := derive.PlanOperations(j.Pool, j.Result.After.Catalog, commits)
+	steps, err := j.planLocalSteps(local)
 	if err != nil {
 		return err
 	}
-	fold := j.NewSteppedFold(spilled)
-	for stepTasks := range slices.Chunk(tasks, largeCommitStepTaskCount) {
-		if err := fold.StartStep(derive.NewFoldStep(stepTasks)); err != nil {
-			return cmp.Or(fold.Wait(), err)
-		}
+	// The index changes get a third of a merge's memory, since the log's encoders run beside the fold.
+	fold := derive.NewSteppedFold(j.Pool, derive.StepSize(stepBytes/3), &j.Result, spilled)
+	if err := cmp.Or(fold.RunSteps(steps), waitForEncoder()); err != nil {
+		return cmp.Or(fold.Wait(), err)
 	}
 	err = fold.Finish()
 	j.SpilledPaths = spilled.ListPaths()
 	return err
+}
+
+func (j *MergeJob) planLocalSteps(local *localCommit) (steps []derive.FoldStep, _ error) {
+	if local.spilled != nil {
+		return local.spilled.planSteps(j, local.commit.Header), nil
+	}
+	tasks, err := derive.PlanOperations(j.Pool, j.Result.After.Catalog, []*commit.Commit{&local.commit})
+	for stepTasks := range slices.Chunk(tasks, largeCommitStepTaskCount) {
+		steps = append(steps, derive.NewFoldStep(stepTasks))
+	}
+	return steps, err
+}
+
+// encodeLogEntry sets c.bodyDigest, and returns the commit's entry without headers.
+func (c *localCommit) encodeLogEntry(ctx context.Context, log *commitlog.Log, tables *kv.Spill) (commitlog.Entry, error) {
+	commits, weight := []commit.Commit{c.commit}, c.commit.GetWeight()
+	entry := commitlog.Entry{Weight: weight, Summary: commitlog.EncodeSummary(commits, weight)}
+	if c.spilled == nil {
+		c.bodyDigest, entry.Segment.Bodies = commit.HashBody(c.commit.Body), commit.EncodeBodies(commits)
+		return entry, nil
+	}
+	c.bodyDigest = c.spilled.GetDigest()
+	err := c.spilled.encodeBodies(log, concurrent.Pool{Context: ctx, Size: partCoderCount}, c.commit.Header, &entry, tables)
+	return entry, err
+}
+
+// admitLargeCommit is admitBatches for a segment of one commit. It adds the operations to a spill without holding them all.
+func (m *remoteMerge) admitLargeCommit(segment *commit.Segment, operations *derive.OperationSpill) error {
+	var runs []derive.OperationRun
+	commits, err := segment.DecodeInParts(min(m.Pool.Size, partCoderCount), func(part *commit.Commit) error {
+		written, err := operations.WriteRun(m.Pool, []*commit.Commit{part})
+		runs = append(runs, written)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return m.admitBatches([]commit.Batch{{Commits: commits, Segment: segment}}, func(_ concurrent.Pool, _ int, admitted []*commit.Commit) error {
+		if len(admitted) > 0 {
+			copy(operations.AddRuns(len(runs)), runs)
+		}
+		m.isFull.Store(operations.HasOversizedRow.Load())
+		return nil
+	})
 }

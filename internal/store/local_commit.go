@@ -10,11 +10,11 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/commitlog"
-	"meshdb/internal/concurrent"
 	"meshdb/internal/derive"
 	"meshdb/internal/kv"
 	"meshdb/internal/merge"
@@ -28,8 +28,10 @@ type localCommit struct {
 	options    CommitOptions
 	changes    []schema.Change
 	base       *View
-	// expected holds, for each row written or locked, its fingerprint in base.
-	expected kv.Layer
+	file       *kv.BlockFile // of the transaction
+	// spilled, unless it is nil, replaces commit.Body.
+	spilled  *spilledBody
+	expected expectedRows
 	// rowBytes is the size of the values that the written rows show in base.
 	rowBytes int
 	// isSerial is true if the transaction holds the merge lock, and so owns any reservation.
@@ -117,38 +119,6 @@ func (s *Store) admitLocalLocked(admitted *Admission, local *localCommit, curren
 	return err
 }
 
-// validateRows fails if a row that the transaction wrote or locked differs in current.
-func (c *localCommit) validateRows(current *View) error {
-	if current == c.base {
-		return nil
-	}
-	var parts []kv.TablePart
-	rowCount := 0
-	for target, runs := range c.expected {
-		for _, expected := range runs {
-			for entries := range slices.Chunk(expected.Entries, derive.FoldTaskOperationCount) {
-				parts, rowCount = append(parts, kv.TablePart{Target: target, Source: expected, Entries: entries}), rowCount+len(entries)
-			}
-		}
-	}
-	pool := concurrent.Pool{Context: context.Background(), Size: min(current.Store.options.WorkerCount, 1+rowCount/derive.FoldTaskOperationCount)}
-	return pool.Run(len(parts), func(index int) (err error) {
-		part, rows := parts[index], current.state.NewCursor(parts[index].Target)
-		defer kv.CloseCursor(rows, &err)
-		var row merge.Row
-		for _, expected := range part.Entries {
-			key := part.Source.GetKey(expected)
-			if err := derive.DecodeRow(&row, &current.state, commit.TableID(part.Target.ID), key, rows.Lookup(key), derive.SelectNoValues); err != nil {
-				return err
-			}
-			if row.GetFingerprint() != binary.BigEndian.Uint64(part.Source.GetValue(expected)) {
-				return ErrSerialization
-			}
-		}
-		return nil
-	})
-}
-
 // isRefused reports whether the transaction may not open a conflict of the given kind.
 func (c *localCommit) isRefused(kind merge.ConflictKind) bool {
 	return slices.Contains(AllConstraintConflicts, kind) && !slices.Contains(c.options.AllowedConflicts, kind)
@@ -208,25 +178,24 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 	header.Dot = causal.Dot{Epoch: epoch, Sequence: 1}
 	s.setTime(header)
 
-	entry := commitlog.Entry{Weight: commitlog.GetWeight([]commit.Commit{local.commit})}
-	encoded := make(chan struct{})
-	defer func() { <-encoded }()
-	go func(bodies commit.Commit) {
-		defer close(encoded)
+	spilled := job.NewSpill()
+	defer spilled.RemoveFiles()
+	var entry commitlog.Entry
+	var encoding errgroup.Group
+	defer func() { _ = encoding.Wait() }()
+	encoding.Go(func() (err error) {
 		if !local.options.DryRun {
-			local.bodyDigest, entry.Segment.Bodies = commit.HashBody(bodies.Body), commit.EncodeBodies([]commit.Commit{bodies})
-			entry.Summary = commitlog.EncodeSummary([]commit.Commit{bodies}, entry.Weight)
+			entry, err = local.encodeLogEntry(ctx, s.log, spilled)
 		}
-	}(local.commit)
+		return err
+	})
 
 	if len(local.changes) > 0 {
 		if err := job.ApplySchema([]schema.Record{{Clock: header.Clock, Dot: header.Dot, Changes: local.changes}}); err != nil {
 			return err
 		}
 	}
-	spilled := job.NewSpill()
-	defer spilled.RemoveFiles()
-	if err := job.applyLocalOperations(local, spilled); err != nil {
+	if err := job.applyLocalOperations(local, spilled, encoding.Wait); err != nil {
 		return err
 	}
 	job.Result.Opened[merge.ConflictForeignKey].Count -= local.acceptedParentCount
@@ -238,10 +207,12 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 		return err
 	}
 
-	<-encoded
+	if err := encoding.Wait(); err != nil {
+		return err
+	}
 	s.log.MoveBodies(&entry, job.Result.Writes)
 	job.validateReplay = func(group *localGroup) error {
-		if haveCommonKey(group.delta.Writes, local.expected) {
+		if local.expected.hasKeyOf(group.delta.Writes) {
 			return ErrSerialization
 		}
 		return nil
@@ -262,18 +233,4 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 	}
 	local.result.Commit = header.Dot
 	return nil
-}
-
-// haveCommonKey reports whether two layers write a common key. It iterates over the first.
-func haveCommonKey(small, large kv.Layer) bool {
-	for target, runs := range small {
-		if other := large[target]; other != nil {
-			for key := range runs.Iterate() {
-				if _, found := other.Lookup(key); found {
-					return true
-				}
-			}
-		}
-	}
-	return false
 }

@@ -38,7 +38,7 @@ type Store struct {
 	// exclusiveGate is held for writing by an exclusive transaction, and for reading by other small commits.
 	exclusiveGate sync.RWMutex
 	// reservedRows is set while a transaction of BeginRetry runs.
-	reservedRows atomic.Pointer[kv.Layer]
+	reservedRows atomic.Pointer[expectedRows]
 
 	queueMutex sync.Mutex
 	queue      []*localCommit

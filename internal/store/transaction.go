@@ -7,8 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/kv"
@@ -30,7 +28,12 @@ type Transaction struct {
 	mode    lockMode
 	pending Savepoint
 	// contendedRows is set by Commit, to the rows that it validates.
-	contendedRows kv.Layer
+	contendedRows *expectedRows
+	// file holds what does not fit in memory. The transaction and each of its iterators retain it.
+	file kv.BlockFile
+	// readers has an iterator for each table in which the transaction has looked up a row, once readCount is large.
+	readers   map[*schema.Table]*Iterator
+	readCount int
 	// sharedTables lists the tables whose locks the transaction shares or, after ErrTableLocked, needs.
 	sharedTables []commit.TableID
 }
@@ -45,28 +48,31 @@ const (
 
 // Savepoint is the uncommitted state of a transaction.
 type Savepoint struct {
-	// writes maps the full key of a row to its values (transaction_values.go), or to nil if it is deleted. It also
-	// holds locks and index entries; see transaction_scan.go.
-	writes         *btree.Map[string, []byte]
+	// writes maps the key of a row to its values (transaction_values.go), or to nil if it is deleted. It also
+	// holds index entries (transaction_scan.go), and the kinds of space below.
+	writes         *kv.SpillingMap
 	intents        intentMap
 	byteCount      int
 	catalog        *schema.Catalog
 	changes        []schema.Change
 	operations     []byte
 	operationCount int
-	// expected is as in localCommit, for the rows of a BulkInsert.
-	expected kv.Layer
+	// expected and spilled are as in localCommit; see setOperations.
+	expected expectedRows
+	spilled  *spilledBody
 }
 
 // Kinds of space that exist only in a write set.
 const (
 	kindLock      = 'l' // per table: the rows locked
 	kindIndexFlag = 'm' // per index: present once the index's entries are in the write set
+	kindComputed  = 'n' // per table: row key -> the positions of MarkComputed, as varints
 )
 
 // Begin starts a transaction on the latest view. It blocks nobody, and its commit can lose a race.
 func (s *Store) Begin() *Transaction {
-	transaction := &Transaction{store: s, view: s.AcquireView()}
+	transaction := &Transaction{store: s, view: s.AcquireView(), file: kv.BlockFile{Database: s.database}}
+	transaction.file.Retain()
 	transaction.DiscardChanges()
 	return transaction
 }
@@ -83,7 +89,7 @@ func (s *Store) BeginExclusive(ctx context.Context) (*Transaction, error) {
 	return s.beginLocked(ctx, modeExclusive, nil)
 }
 
-func (s *Store) beginLocked(ctx context.Context, mode lockMode, reservedRows kv.Layer) (*Transaction, error) {
+func (s *Store) beginLocked(ctx context.Context, mode lockMode, reservedRows *expectedRows) (*Transaction, error) {
 	if err := s.mergeLock.acquire(ctx); err != nil {
 		return nil, err
 	}
@@ -95,7 +101,7 @@ func (s *Store) beginLocked(ctx context.Context, mode lockMode, reservedRows kv.
 	if reservedRows != nil {
 		// The gate waits for the small commits that were validated without the reservation.
 		s.exclusiveGate.Lock()
-		s.reservedRows.Store(&reservedRows)
+		s.reservedRows.Store(reservedRows)
 		s.exclusiveGate.Unlock()
 		unlock = slices.Insert(unlock, 0, func() { s.reservedRows.Store(nil) })
 	}
@@ -109,6 +115,10 @@ func (t *Transaction) Rollback() {
 	if t.view == nil {
 		return
 	}
+	for _, reader := range t.readers {
+		_ = reader.Close() // each lookup has returned its error
+	}
+	t.file.Release()
 	t.view.Release()
 	for _, unlock := range t.unlock {
 		unlock()
@@ -127,7 +137,7 @@ func (t *Transaction) HasChanges() bool { return t.pending.byteCount > 0 || len(
 
 // HasWritten reports whether the transaction has put or deleted the row at key.
 func (t *Transaction) HasWritten(table *schema.Table, key []byte) bool {
-	_, found := t.pending.writes.Get(string(kv.GetRowSpace(table.ID).GetKey(key)))
+	_, found := t.pending.writes.Get(kv.GetRowSpace(table.ID), key)
 	return found
 }
 
@@ -144,7 +154,11 @@ func (t *Transaction) RollbackTo(savepoint Savepoint) { t.pending = savepoint.cl
 
 // DiscardChanges undoes every change and lock, and keeps the snapshot.
 func (t *Transaction) DiscardChanges() {
-	t.pending = Savepoint{writes: btree.NewMap[string, []byte](16), catalog: t.view.GetCatalog()}
+	t.pending = Savepoint{writes: t.newWriteSet(), catalog: t.view.GetCatalog()}
+}
+
+func (t *Transaction) newWriteSet() *kv.SpillingMap {
+	return kv.NewSpillingMap(&t.file, t.store.options.StepBytes)
 }
 
 func (s Savepoint) clone() Savepoint {
@@ -213,7 +227,7 @@ func (t *Transaction) changeSchema(change schema.Change, getSeen func(*schema.Ta
 		return err
 	}
 	t.pending.changes, t.pending.catalog = append(t.pending.changes, planned), catalog
-	t.pending.writes = btree.NewMap[string, []byte](16)
+	t.pending.writes = t.newWriteSet()
 	return nil
 }
 
@@ -249,7 +263,7 @@ func (t *Transaction) Put(table *schema.Table, values []value.Value) error {
 
 // Delete deletes the row at key, if there is one.
 func (t *Transaction) Delete(table *schema.Table, key []byte) error {
-	t.pending.intents.forgetRow(table.ID, key)
+	t.forgetRow(table.ID, key)
 	return t.write(kv.GetRowSpace(table.ID), key, nil)
 }
 
@@ -265,7 +279,11 @@ func (t *Transaction) LockFingerprint(table commit.TableID, key []byte, fingerpr
 }
 
 func (t *Transaction) write(target kv.Space, key, values []byte) error {
-	previous, replaced := t.pending.writes.Set(string(target.GetKey(key)), values)
+	if err := t.pending.writes.LimitMemory(); err != nil {
+		return err
+	}
+	previous, replaced := t.pending.writes.Get(target, key)
+	t.pending.writes.Set(target, key, values)
 	if replaced {
 		if target.Kind == kv.KindRow && previous == nil && values != nil {
 			t.pending.intents.update(commit.TableID(target.ID), key, func(intent *keyIntent) { intent.IsRemoved = true })
@@ -297,8 +315,14 @@ func (t *Transaction) MergeConcurrentWrites() error {
 	if err != nil {
 		return err
 	}
-	t.pending.writes.Clear()
-	t.pending.operations, t.pending.operationCount = local.commit.Body, local.commit.OperationCount
-	t.pending.byteCount, t.pending.expected = len(local.commit.Body), nil
+	local.expected = expectedRows{}
+	t.setOperations(local)
 	return nil
+}
+
+// setOperations replaces the transaction's row changes by those of built. No other change may follow.
+func (t *Transaction) setOperations(built *localCommit) {
+	pending := &t.pending
+	pending.writes, pending.expected, pending.spilled = t.newWriteSet(), built.expected, built.spilled
+	pending.operations, pending.operationCount, pending.byteCount = built.commit.Body, built.commit.OperationCount, built.commit.GetBodyBytes()
 }

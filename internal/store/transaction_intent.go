@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -11,6 +12,7 @@ import (
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
+	"meshdb/internal/wire"
 )
 
 // keyIntent is what a transaction did to a key besides leaving values at it.
@@ -21,11 +23,10 @@ type keyIntent struct {
 }
 
 // intentMap holds a transaction's intents by the full key of their row. Most transactions have none, and no tree.
+// The ComputedPositions, which each row of a large UPDATE has, are in the write set.
 type intentMap struct {
-	// The intents in tree are immutable, so savepoints and rows can share them.
+	// The intents in tree are immutable, so savepoints can share them.
 	tree *btree.Map[string, *keyIntent]
-	// lastComputed has only ComputedPositions. The rows of a large UPDATE all refer to it.
-	lastComputed *keyIntent
 }
 
 func (m intentMap) clone() intentMap {
@@ -47,26 +48,34 @@ func (m intentMap) get(table commit.TableID, key []byte) keyIntent {
 func (m *intentMap) update(table commit.TableID, key []byte, change func(*keyIntent)) {
 	intent := m.get(table, key)
 	change(&intent)
-	m.replaceIntent(table, key, &intent)
-}
-
-// replaceIntent returns the previous intent at key, or nil.
-func (m *intentMap) replaceIntent(table commit.TableID, key []byte, intent *keyIntent) *keyIntent {
 	if m.tree == nil {
 		m.tree = btree.NewMap[string, *keyIntent](8)
 	}
-	previous, _ := m.tree.Set(string(kv.GetRowSpace(table).GetKey(key)), intent)
-	return previous
+	m.tree.Set(string(kv.GetRowSpace(table).GetKey(key)), &intent)
+}
+
+func getComputedSpace(table commit.TableID) kv.Space {
+	return kv.Space{Kind: kindComputed, ID: uint64(table)}
+}
+
+// appendComputedPositions appends the positions that MarkComputed has recorded in writes for the row at key.
+func appendComputedPositions(positions []int, writes *kv.SpillingMap, table commit.TableID, key []byte) []int {
+	encoded, _ := writes.Get(getComputedSpace(table), key)
+	for reader := wire.NewReader(encoded); len(reader.Remaining()) > 0; {
+		positions = append(positions, int(reader.ReadUvarint()))
+	}
+	return positions
 }
 
 // forgetRow discards what is known of the row at key, which is being deleted.
-func (m *intentMap) forgetRow(table commit.TableID, key []byte) {
-	intent := m.get(table, key)
-	if intent.movedFrom != nil {
-		m.update(table, intent.movedFrom, func(origin *keyIntent) { origin.MovedTo = nil })
+func (t *Transaction) forgetRow(table commit.TableID, key []byte) {
+	intents := &t.pending.intents
+	if origin := intents.get(table, key).movedFrom; origin != nil {
+		intents.update(table, origin, func(vacated *keyIntent) { vacated.MovedTo = nil })
+		intents.update(table, key, func(deleted *keyIntent) { deleted.movedFrom = nil })
 	}
-	if intent.movedFrom != nil || intent.ComputedPositions != nil {
-		m.update(table, key, func(deleted *keyIntent) { deleted.movedFrom, deleted.ComputedPositions = nil, nil })
+	if _, found := t.pending.writes.Get(getComputedSpace(table), key); found {
+		t.pending.writes.Set(getComputedSpace(table), key, nil)
 	}
 }
 
@@ -74,7 +83,7 @@ func (m *intentMap) forgetRow(table commit.TableID, key []byte) {
 func (t *Transaction) Move(table *schema.Table, oldKey []byte, values []value.Value) error {
 	intents := &t.pending.intents
 	previous, newKey := intents.get(table.ID, oldKey), table.AppendKey(nil, table.Primary, values)
-	origin := previous.movedFrom
+	origin, computedPositions := previous.movedFrom, appendComputedPositions(nil, t.pending.writes, table.ID, oldKey)
 	if origin == nil && !previous.IsRemoved {
 		origin = bytes.Clone(oldKey)
 	}
@@ -84,9 +93,12 @@ func (t *Transaction) Move(table *schema.Table, oldKey []byte, values []value.Va
 	if err := t.Put(table, values); err != nil {
 		return err
 	}
+	if computedPositions != nil {
+		t.MarkComputed(table.ID, newKey, computedPositions)
+	}
 	hasReturned := bytes.Equal(origin, newKey)
 	intents.update(table.ID, newKey, func(moved *keyIntent) {
-		if moved.ComputedPositions = previous.ComputedPositions; hasReturned {
+		if hasReturned {
 			moved.IsRemoved = false
 		} else {
 			moved.movedFrom = origin
@@ -101,19 +113,17 @@ func (t *Transaction) Move(table *schema.Table, oldKey []byte, values []value.Va
 // MarkComputed records that the values which the transaction has put at positions of the row at key were computed from
 // the previous values of those cells. Such a value conflicts with a concurrent one even if they are equal.
 func (t *Transaction) MarkComputed(table commit.TableID, key []byte, positions []int) {
-	intents := &t.pending.intents
-	if intents.lastComputed == nil || !slices.Equal(intents.lastComputed.ComputedPositions, positions) {
-		intents.lastComputed = &keyIntent{Intent: merge.Intent{ComputedPositions: positions}}
+	combined := append(appendComputedPositions(make([]int, 0, 8), t.pending.writes, table, key), positions...)
+	slices.Sort(combined)
+	var encoded []byte
+	for _, position := range slices.Compact(combined) {
+		encoded = binary.AppendUvarint(encoded, uint64(position))
 	}
-	if previous := intents.replaceIntent(table, key, intents.lastComputed); previous != nil && previous != intents.lastComputed {
-		combined := *previous
-		combined.ComputedPositions = slices.Compact(slices.Sorted(slices.Values(slices.Concat(previous.ComputedPositions, positions))))
-		intents.replaceIntent(table, key, &combined)
-	}
+	t.pending.writes.Set(getComputedSpace(table), key, encoded)
 }
 
 // HasLocked reports whether the transaction has locked the row at key.
 func (t *Transaction) HasLocked(table commit.TableID, key []byte) bool {
-	_, found := t.pending.writes.Get(string(kv.Space{Kind: kindLock, ID: uint64(table)}.GetKey(key)))
+	_, found := t.pending.writes.Get(kv.Space{Kind: kindLock, ID: uint64(table)}, key)
 	return found
 }

@@ -12,18 +12,17 @@ import (
 // The write set holds index entries only for the indexes that the transaction has scanned, so that a bulk
 // load pays for none. Entries are never removed: a scan skips those that no longer match their row.
 
-func getIndexFlagKey(index *schema.Index) string {
-	return string(kv.Space{Kind: kindIndexFlag, ID: index.StorageID}.GetKey(nil))
+func getIndexFlagSpace(index *schema.Index) kv.Space {
+	return kv.Space{Kind: kindIndexFlag, ID: index.StorageID}
 }
 
 func (t *Transaction) hasIndexEntries(index *schema.Index) bool {
-	_, found := t.pending.writes.Get(getIndexFlagKey(index))
+	_, found := t.pending.writes.Get(getIndexFlagSpace(index), nil)
 	return found
 }
 
 func (t *Transaction) addIndexEntry(table *schema.Table, index *schema.Index, key []byte, values []value.Value) {
-	fullKey := append(table.AppendKey(kv.GetIndexSpace(table, index).GetKey(nil), index, values), key...)
-	t.pending.writes.Set(string(fullKey), nil)
+	t.pending.writes.Set(kv.GetIndexSpace(table, index), append(table.AppendKey(nil, index, values), key...), nil)
 }
 
 // addIndexEntries adds the entries that the snapshot lacks: those of the written rows, or of all rows if
@@ -36,11 +35,15 @@ func (t *Transaction) addIndexEntries(table *schema.Table, index *schema.Index) 
 		return err
 	}
 	rows.skipsStored = isBuilt
-	for rows.Next() {
+	for err == nil && rows.Next() {
 		t.addIndexEntry(table, index, rows.GetKey(), rows.GetValues())
+		err = t.pending.writes.LimitMemory()
 	}
-	t.pending.writes.Set(getIndexFlagKey(index), nil)
-	return rows.Close()
+	if err := errors.Join(err, rows.Close()); err != nil {
+		return err
+	}
+	t.pending.writes.Set(getIndexFlagSpace(index), nil, nil)
+	return nil
 }
 
 // GetPrefixRange returns the range of the entries that start with whole key components.
@@ -50,12 +53,13 @@ func GetPrefixRange(prefix []byte) KeyRange {
 
 // Get returns the values of the row at key, or nil if no such row is shown.
 func (t *Transaction) Get(table *schema.Table, key []byte) ([]value.Value, error) {
-	if t.pending.writes.Len() > 0 {
-		if written, found := t.pending.writes.Get(string(kv.GetRowSpace(table.ID).GetKey(key))); found {
-			return t.view.decodeWrittenRow(nil, table, key, written)
-		}
+	written, found := t.pending.writes.Get(kv.GetRowSpace(table.ID), key)
+	if err := t.file.Err(); err != nil {
+		return nil, err
+	} else if found {
+		return t.view.decodeWrittenRow(nil, table, key, written)
 	}
-	return t.view.readValues(table, key)
+	return t.readValues(table, key)
 }
 
 // Scan returns an iterator over the shown rows in the order of index, which can be table.Primary. It sees
@@ -88,19 +92,8 @@ func (t *Transaction) ShowWrites(rows *Iterator) error {
 			return err
 		}
 	}
-	if rows.writes = nil; t.hasWrites(kv.GetRowSpace(table.ID)) || t.hasWrites(kv.GetIndexSpace(table, index)) {
+	if rows.writes = nil; t.pending.writes.HasEntries(kv.GetRowSpace(table.ID)) || t.pending.writes.HasEntries(kv.GetIndexSpace(table, index)) {
 		rows.writes = t.pending.writes
 	}
 	return nil
-}
-
-func (t *Transaction) hasWrites(target kv.Space) (found bool) {
-	if t.pending.writes.Len() > 0 {
-		prefix := string(target.GetKey(nil))
-		t.pending.writes.Ascend(prefix, func(fullKey string, _ []byte) bool {
-			found = fullKey[:kv.SpacePrefixLength] == prefix
-			return false
-		})
-	}
-	return found
 }

@@ -33,7 +33,7 @@ func (t *Transaction) encodeWrittenRow(table *schema.Table, key []byte, values [
 		byteCount += len(written)
 	}
 	if byteCount >= minPartialRowBytes && t.pending.byteCount >= minPartialWriteSetBytes {
-		shown, err := t.view.readValues(table, key)
+		shown, err := t.readValues(table, key)
 		if err != nil {
 			return nil, err
 		}
@@ -83,6 +83,30 @@ func (v *View) readValues(table *schema.Table, key []byte) ([]value.Value, error
 		return nil, err
 	}
 	return v.decodeValues(merge.NewValueReader(table, nil), table, key, stored)
+}
+
+// minIteratorReadCount is the number of lookups after which a transaction keeps an iterator for each table.
+const minIteratorReadCount = 32
+
+// readValues is View.readValues.
+func (t *Transaction) readValues(table *schema.Table, key []byte) ([]value.Value, error) {
+	if t.readCount++; t.readCount < minIteratorReadCount {
+		return t.view.readValues(table, key)
+	} else if t.readers == nil {
+		t.readers = map[*schema.Table]*Iterator{}
+	}
+	if t.readers[table] == nil {
+		t.readers[table] = t.NewIterator(table, table.Primary, nil)
+	}
+	values, err := t.readers[table].readStoredRow(key)
+	if err != nil {
+		_ = t.readers[table].Close() // it would repeat err for other keys
+		delete(t.readers, table)
+	}
+	if values == nil {
+		return nil, err
+	}
+	return splitValues(make([]value.Value, 0, len(values)), slices.Concat(values...), nil), nil
 }
 
 // decodeValues is decoder.Read for a stored row. It reads only the large values that decoder selects.

@@ -1,9 +1,7 @@
 package store
 
 import (
-	"encoding/binary"
 	"maps"
-	"math"
 	"slices"
 
 	"meshdb/internal/commit"
@@ -23,18 +21,11 @@ func (t *Transaction) ListWrittenTables() (tables []commit.TableID) {
 			tables = append(tables, operation.Table)
 		}
 	}
-	for space := range t.pending.expected {
-		tables = append(tables, commit.TableID(space.ID))
+	if t.pending.spilled != nil {
+		tables = append(tables, t.pending.spilled.Tables...)
 	}
-	for next, hasMore := commit.TableID(0), true; hasMore; {
-		hasMore = false
-		t.pending.writes.Ascend(string(kv.GetRowSpace(next).GetKey(nil)), func(fullKey string, _ []byte) bool {
-			if fullKey[0] == kv.KindRow {
-				table := commit.TableID(binary.BigEndian.Uint64([]byte(fullKey[1:kv.SpacePrefixLength])))
-				tables, next, hasMore = append(tables, table), table+1, table < math.MaxUint64
-			}
-			return false
-		})
+	for _, target := range t.pending.writes.ListSpaces(kv.KindRow) {
+		tables = append(tables, commit.TableID(target.ID))
 	}
 	slices.Sort(tables)
 	return slices.Compact(tables)

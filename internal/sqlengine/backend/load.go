@@ -65,7 +65,7 @@ type Load struct {
 	explicitIDs map[int64]bool
 }
 
-// LoadRows writes records to a table of the current database, in the session's transaction.
+// LoadRows writes records to a table of the current database, in the session's transaction. The result must be closed.
 func LoadRows(ctx *sql.Context, tableName string, columnNames []string, records iter.Seq2[Record, error]) (*Load, error) {
 	definition, branchName, err := findTableDefinition(ctx, ctx.GetCurrentDatabase(), tableName)
 	if err != nil {
@@ -110,6 +110,9 @@ func (l *Load) finishInsert() error {
 	key := formatValues(duplicate.Values, l.table.definition.Primary.Positions)
 	return &RecordError{Number: duplicate.Number, Err: fmt.Errorf("duplicate primary key '%s', which %s", key, holder)}
 }
+
+// Close releases the rows that ExplainFailure needs.
+func (l *Load) Close() { l.inserted.Close() }
 
 // ErrHasInsertTrigger reports, before any record is read, a table that LoadRows cannot load because it runs no triggers.
 var ErrHasInsertTrigger = errors.New("the table has an insert trigger")
