@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -51,6 +52,9 @@ func newPebbleOptions(options Options) *pebble.Options {
 	// rewrites hundreds of megabytes after every large merge.
 	result.Experimental.ReadSamplingMultiplier = -1
 	result.Experimental.TombstoneDenseCompactionThreshold = 2
+	// A reader prefetches at most 256 KiB. The kernel's read-ahead can take megabytes, most of which a merge skips.
+	result.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	result.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
 	for level := range result.Levels {
 		result.Levels[level].BlockSize = 16 << 10
 		result.Levels[level].IndexBlockSize = 32 << 10
