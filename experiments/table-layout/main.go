@@ -37,6 +37,8 @@ func main() {
 	zstdLevel1, zstdLevel3 := *sstable.BalancedCompression, *sstable.GoodCompression
 	zstdLevel1.Name, zstdLevel1.AdaptiveReductionCutoffPercent = "zstd 1", 0
 	zstdLevel3.Name, zstdLevel3.AdaptiveReductionCutoffPercent = "zstd 3", 0
+	minLZLevel2 := *sstable.MinLZCompression
+	minLZLevel2.Name, minLZLevel2.DataBlocks.Level, minLZLevel2.MinReductionPercent = "MinLZ 2", 2, 5
 	for _, kind := range []byte("riaBL") {
 		iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: []byte{kind}, UpperBound: []byte{kind + 1}})
 		exitOnError(err)
@@ -53,7 +55,7 @@ func main() {
 				blockSizes = []int{4 << 10, 16 << 10, 64 << 10}
 			}
 			for _, blockBytes := range blockSizes {
-				for _, profile := range []*sstable.CompressionProfile{sstable.NoCompression, sstable.MinLZCompression, &zstdLevel1, &zstdLevel3} {
+				for _, profile := range []*sstable.CompressionProfile{sstable.NoCompression, sstable.MinLZCompression, &minLZLevel2, &zstdLevel1, &zstdLevel3} {
 					writerOptions := options.MakeWriterOptions(0, database.TableFormat())
 					writerOptions.BlockSize, writerOptions.Compression = blockBytes, profile
 					measureTable(rewritten, writerOptions)
