@@ -23,6 +23,7 @@ var (
 		&LogRequest{1, 1, []causal.Range{{Epoch: 1, First: 1, Last: 1}}, ResumePoint{4, 5}},
 		&SnapshotRequest{2, []snapshot.Progress{{ID: snapshot.ID{1}, ChunkCount: 3}}, []snapshot.Part{{
 			LastRow: snapshot.RowPosition{Table: 5, Key: []byte("key")}, Vector: causal.Vector{{Epoch: 3, Sequence: 4}}, LacksRowHistory: true,
+			ParentTables: snapshot.TableOrder{7},
 		}}, true, ResumePoint{}},
 		&Cancel{1},
 		&Data{1, 2, 10, 4, 9, 8, []byte("data")},

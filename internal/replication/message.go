@@ -2,6 +2,7 @@ package replication
 
 import (
 	"meshdb/internal/causal"
+	"meshdb/internal/commit"
 	"meshdb/internal/snapshot"
 )
 
@@ -198,6 +199,8 @@ func (m *SnapshotRequest) code(c *coder) {
 		c.codeBytes(&part.LastRow.Key)
 		codeList(c, (*[]causal.Dot)(&part.Vector), c.codeDot)
 		c.codeFlag(&part.LacksRowHistory)
+		codeList(c, (*[]commit.TableID)(&part.ParentTables), func(table *commit.TableID) { c.codeDigest((*uint64)(table)) })
+		c.requireValid(len(part.ParentTables) <= snapshot.MaxParentTableCount)
 	})
 	c.requireValid(len(m.Parts) <= snapshot.MaxPartCount)
 	c.codeFlag(&m.NeedsFullKeys)

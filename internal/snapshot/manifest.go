@@ -3,6 +3,7 @@ package snapshot
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
@@ -13,6 +14,8 @@ import (
 const (
 	// maxManifestBytes holds about 2,000,000 epochs: eight years of daily restarts of 640 nodes.
 	maxManifestBytes = 128 << 20
+	// flagHasParents is added to the deferral of a manifest with ParentTables.
+	flagHasParents = 1 << 2
 )
 
 // Manifest is the first frame of a snapshot. It describes the sender's commit set relative to the base,
@@ -27,6 +30,9 @@ type Manifest struct {
 	Schema   []SchemaRecord
 	Settings []Setting
 	Deferral Deferral
+	// ParentTables is equal in all parts of a transfer. The Parent of each of References is among them, and precedes its Child.
+	ParentTables TableOrder
+	References   []Reference
 	// Previous, if not zero, is the part that this snapshot continues. That supplies the rows through PreviousLastRow.
 	Previous        ID
 	PreviousLastRow RowPosition
@@ -93,7 +99,12 @@ func (m *Manifest) Encode() []byte {
 		encoded = binary.AppendUvarint(causal.AppendDot(encoded, setting.Dot), uint64(setting.Clock))
 		encoded = wire.AppendBytes(wire.AppendBytes(encoded, setting.Key), setting.Value)
 	}
-	if encoded = append(encoded, byte(m.Deferral)); m.Previous != (ID{}) {
+	if len(m.ParentTables) == 0 {
+		encoded = append(encoded, byte(m.Deferral))
+	} else {
+		encoded = m.appendParents(append(encoded, byte(m.Deferral)|flagHasParents))
+	}
+	if m.Previous != (ID{}) {
 		encoded = binary.BigEndian.AppendUint64(append(encoded, m.Previous[:]...), uint64(m.PreviousLastRow.Table))
 		encoded = wire.AppendBytes(encoded, m.PreviousLastRow.Key)
 	}
@@ -121,7 +132,12 @@ func DecodeManifest(frame []byte) (*Manifest, error) {
 		})
 	}
 	if len(reader.Remaining()) > 0 { // version 1 ends here
-		m.Deferral = Deferral(reader.ReadNumber(int(DeferRowHistory)))
+		code := reader.ReadUint8()
+		if m.Deferral = Deferral(code &^ flagHasParents); m.Deferral > DeferRowHistory {
+			reader.Fail()
+		} else if code&flagHasParents != 0 {
+			m.readParents(&reader)
+		}
 	}
 	if len(reader.Remaining()) > 0 && m.Deferral != DeferNothing {
 		copy(m.Previous[:], reader.ReadFixed(len(m.Previous)))
@@ -133,6 +149,32 @@ func DecodeManifest(frame []byte) (*Manifest, error) {
 		return nil, fmt.Errorf("manifest: %w", wire.ErrMalformed)
 	}
 	return m, nil
+}
+
+func (m *Manifest) appendParents(encoded []byte) []byte {
+	encoded = binary.AppendUvarint(encoded, uint64(len(m.ParentTables)))
+	for _, table := range m.ParentTables {
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(table))
+	}
+	encoded = binary.AppendUvarint(encoded, uint64(len(m.References)))
+	for _, reference := range m.References {
+		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, uint64(reference.Child)), uint64(reference.Parent))
+		encoded = binary.AppendUvarint(encoded, uint64(reference.Column))
+	}
+	return encoded
+}
+
+func (m *Manifest) readParents(reader *wire.Reader) {
+	for range reader.ReadNumber(MaxParentTableCount) {
+		m.ParentTables = append(m.ParentTables, commit.TableID(reader.ReadUint64()))
+	}
+	for range reader.ReadNumber(MaxReferenceCount) {
+		reference := Reference{commit.TableID(reader.ReadUint64()), commit.TableID(reader.ReadUint64()), commit.ColumnID(reader.ReadUvarint())}
+		if !slices.Contains(m.ParentTables, reference.Parent) || m.ParentTables.CompareTables(reference.Parent, reference.Child) >= 0 {
+			reader.Fail()
+		}
+		m.References = append(m.References, reference)
+	}
 }
 
 func readClock(reader *wire.Reader, limit causal.Clock) causal.Clock {

@@ -1,9 +1,6 @@
 package snapshot
 
 import (
-	"bytes"
-	"cmp"
-
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 )
@@ -26,11 +23,6 @@ type RowPosition struct {
 	Key   []byte
 }
 
-// Compare orders positions by table, and then by key.
-func (p RowPosition) Compare(other RowPosition) int {
-	return cmp.Or(cmp.Compare(p.Table, other.Table), bytes.Compare(p.Key, other.Key))
-}
-
 // Part describes what has arrived of an interrupted snapshot.
 type Part struct {
 	ID      ID
@@ -38,4 +30,5 @@ type Part struct {
 	// Vector is the sender's commit set.
 	Vector          causal.Vector
 	LacksRowHistory bool
+	ParentTables    TableOrder
 }

@@ -60,6 +60,7 @@ type metadataModel struct {
 	epochStarts, counters                entropy.Series
 	firstStampIndexes, laterStampIndexes entropy.Series
 	skipCodes, keyChecksums              entropy.Series
+	rankChecksums                        entropy.Series
 	shapes                               shapeModel
 }
 
@@ -73,6 +74,9 @@ func (m *metadataModel) getStampSeries(slot int) *entropy.Series {
 
 // RowEncoder builds row blocks. Its zero value is ready, and it reuses its buffers.
 type RowEncoder struct {
+	// RankedColumns can be set before a block's first row. Decoding then needs the same columns.
+	RankedColumns []RankedColumn
+
 	block      RowBlock
 	operations []byte
 	row        shapeEncoder
@@ -84,9 +88,11 @@ type RowEncoder struct {
 	rows         []encodedRow
 	rowStamps    []int32 // indexes into stamps
 	keyChecksum  uint64  // of the omitted keys
+	rankCodes    []rankCode
+	rankChecksum uint64
 }
 
-type encodedRow struct{ shapeIndex, stampCount, skipCount int }
+type encodedRow struct{ shapeIndex, stampCount, skipCount, rankCodeCount int }
 
 // Reserve makes room for rows whose stored encodings total byteCount.
 func (e *RowEncoder) Reserve(byteCount int) { e.operations = slices.Grow(e.operations, byteCount) }
@@ -106,6 +112,8 @@ func (e *RowEncoder) AddAfter(skipCount int, key []byte, delta *merge.RowDelta) 
 		e.keyChecksum, key = e.keyChecksum+xxhash.Sum64(key), omittedKey
 	}
 	e.row.split(delta)
+	firstRankCode := len(e.rankCodes)
+	e.replaceParentKeys()
 	e.operations = commit.AppendOperation(e.operations, &commit.Operation{Key: key, Writes: e.row.values})
 	shapeIndex, found := e.shapeIndexes[string(e.row.encoded)]
 	if !found {
@@ -121,7 +129,7 @@ func (e *RowEncoder) AddAfter(skipCount int, key []byte, delta *merge.RowDelta) 
 		}
 		e.rowStamps = append(e.rowStamps, stampIndex)
 	}
-	e.rows = append(e.rows, encodedRow{shapeIndex, len(e.row.stamps), skipCount})
+	e.rows = append(e.rows, encodedRow{shapeIndex, len(e.row.stamps), skipCount, len(e.rankCodes) - firstRankCode})
 }
 
 // Finish returns the block of the rows added since the last call.
@@ -132,6 +140,7 @@ func (e *RowEncoder) Finish(table commit.TableID) RowBlock {
 	ranks := e.writeStamps(writer, &model)
 	e.writeSkipCounts(writer, &model)
 	shapeCount, rowStamps := 0, e.rowStamps
+	rankCodes, rankSeries := e.rankCodes, make([]entropy.Series, len(e.RankedColumns))
 	for _, row := range e.rows {
 		if row.shapeIndex < shapeCount {
 			writer.WriteCount(&model.shapeCodes, row.shapeIndex+1)
@@ -143,14 +152,20 @@ func (e *RowEncoder) Finish(table commit.TableID) RowBlock {
 		for slot, stampIndex := range rowStamps[:row.stampCount] {
 			writer.WriteCount(model.getStampSeries(slot), ranks[stampIndex])
 		}
-		rowStamps = rowStamps[row.stampCount:]
+		for _, rank := range rankCodes[:row.rankCodeCount] {
+			writer.WriteCount(&rankSeries[rank.columnIndex], int(rank.code))
+		}
+		rowStamps, rankCodes = rowStamps[row.stampCount:], rankCodes[row.rankCodeCount:]
+	}
+	if len(e.RankedColumns) > 0 {
+		writer.WriteInteger(&model.rankChecksums, int64(e.rankChecksum))
 	}
 	block := e.block
 	block.Table, block.RowCount, block.valueBytes = table, len(e.rows), len(e.operations)
-	block.metadataBytes += 3 + stampBytes*len(e.stamps) + 2*len(e.rows) + len(e.rowStamps)
+	block.metadataBytes += 4 + stampBytes*len(e.stamps) + 2*len(e.rows) + len(e.rowStamps) + len(e.rankCodes)
 	block.metadata = writer.Finish(nil)
 	block.values = commit.EncodeBodies([]commit.Commit{{Header: commit.Header{OperationCount: len(e.rows)}, Body: e.operations}})
-	*e = RowEncoder{operations: e.operations[:0], stamps: e.stamps[:0], rows: e.rows[:0], rowStamps: e.rowStamps[:0]}
+	*e = RowEncoder{operations: e.operations[:0], stamps: e.stamps[:0], rows: e.rows[:0], rowStamps: e.rowStamps[:0], rankCodes: e.rankCodes[:0]}
 	return block
 }
 
@@ -160,17 +175,19 @@ var ErrInvalidBlock = errors.New("invalid row block")
 // Decode calls visit for each row, in ascending key order from FirstKey to LastKey, until visit returns an
 // error. Keys and values stay valid; the delta is reused, and visit can modify it.
 func (b *RowBlock) Decode(visit func(key []byte, delta *merge.RowDelta) error) error {
-	return b.DecodeWithKeys(func([]byte, int) []byte { return nil }, visit)
+	return b.DecodeWithKeys(func([]byte, int) []byte { return nil }, nil, visit)
 }
 
-// DecodeWithKeys is Decode for a block that can omit keys. It fails with ErrKeyMismatch before the first call of visit.
-func (b *RowBlock) DecodeWithKeys(findKey KeyFinder, visit func(key []byte, delta *merge.RowDelta) error) error {
+// DecodeWithKeys is Decode for a block that can omit keys, and rank the values of columns. If it fails with
+// ErrKeyMismatch, visit can have received wrong values.
+func (b *RowBlock) DecodeWithKeys(findKey KeyFinder, columns []RankedColumn, visit func(key []byte, delta *merge.RowDelta) error) error {
 	operations, err := commit.DecodeBodies(b.values, b.RowCount, b.valueBytes)
 	if err != nil {
 		return fmt.Errorf("%w: values: %w", ErrInvalidBlock, err)
 	}
 	input := wire.NewReader(b.metadata)
 	decoder := rowDecoder{metadata: entropy.NewReader(&input, b.metadataBytes, b.metadataBytes), operations: wire.NewReader(operations)}
+	decoder.rankedColumns, decoder.rankSeries = columns, make([]entropy.Series, len(columns))
 	decoder.stamps = readStamps(decoder.metadata, &decoder.model, b.metadataBytes/stampBytes, true)
 	keys := make([][]byte, b.RowCount)
 	// Version 2 starts with an empty list of stamps, which version 1 cannot have.
@@ -198,6 +215,10 @@ func (b *RowBlock) DecodeWithKeys(findKey KeyFinder, visit func(key []byte, delt
 			err = visit(decoder.operation.Key, &decoder.delta)
 		}
 	}
+	if decoder.hasUnknownKey ||
+		isValid && err == nil && len(columns) > 0 && uint64(decoder.metadata.ReadInteger(&decoder.model.rankChecksums)) != decoder.rankChecksum {
+		return ErrKeyMismatch
+	}
 	if metadataErr := cmp.Or(decoder.metadata.Finish(), input.Finish()); err == nil &&
 		(metadataErr != nil || !isValid || !bytes.Equal(decoder.operation.Key, b.LastKey)) {
 		return fmt.Errorf("%w: the metadata does not match the values, or the keys are out of order", ErrInvalidBlock)
@@ -212,6 +233,7 @@ type rowDecoder struct {
 	operations wire.Reader
 	stamps     []merge.Stamp
 	shapes     []*shape
+	rankDecoder
 
 	operation commit.Operation
 	delta     merge.RowDelta
@@ -244,6 +266,7 @@ func (d *rowDecoder) readRow() bool {
 	for slot := range rowShape.stampCount {
 		d.rowStamps = append(d.rowStamps, d.stamps[d.metadata.ReadCount(d.model.getStampSeries(slot), len(d.stamps)-1)])
 	}
+	d.restoreParentKeys()
 	d.versions = rowShape.assemble(&d.delta, d.versions, d.rowStamps, d.operation.Writes)
-	return !d.metadata.HasFailed()
+	return !d.metadata.HasFailed() && !d.hasUnknownKey
 }

@@ -57,7 +57,9 @@ type Exporter struct {
 	// readsHistory is false if the receiver can rebuild all history from its own rows and the deferred commits.
 	readsHistory bool
 	omitsKeys    bool
-	selectRows   func() kv.Layer // caches selectChangedRows
+	ranksParents bool
+	parentKeys   map[commit.TableID][]commit.UUID // nil until loadParentKeys
+	selectRows   func() kv.Layer                  // caches selectChangedRows
 
 	// starts has an element for each frame up to the current one, whose chunks are in chunks.
 	starts    []frameStart
@@ -113,11 +115,16 @@ func newExporter(view *store.View, request snapshot.Request) (*Exporter, error) 
 		view.Release()
 		return nil, fmt.Errorf("starting a snapshot: %w", err)
 	}
+	e.ranksParents = request.CanBackfill && !request.NeedsFullKeys
 	if ranges := slices.Collect(maps.Values(e.loggedRanges)); !e.continueParts(request.Parts, ranges) {
 		e.manifest.Deferral = chooseDeferral(view, ranges, request)
+		if e.ranksParents {
+			e.manifest.ParentTables = e.chooseParentTables()
+		}
 	}
+	slices.SortFunc(e.tables, func(left, right *schema.Table) int { return e.manifest.ParentTables.CompareTables(left.ID, right.ID) })
 	e.selectRows = sync.OnceValue(e.selectChangedRows)
-	e.omitsKeys = request.CanBackfill && !request.NeedsFullKeys && len(e.base) > 0
+	e.omitsKeys = e.ranksParents && len(e.base) > 0
 	e.readsHistory = e.manifest.Deferral != snapshot.DeferRowHistory ||
 		slices.ContainsFunc(e.manifest.Epochs, func(epoch snapshot.Epoch) bool { return epoch.Base < epoch.Pruned })
 	return e, nil
@@ -252,7 +259,7 @@ func (e *Exporter) getPendingFrameLimit() int {
 func (e *Exporter) readFrame(position exportPosition) (frameEncoder, exportPosition, error) {
 	switch position.section {
 	case sectionManifest:
-		return func() ([]byte, error) { return e.manifest.Encode(), nil }, exportPosition{section: sectionRows}, nil
+		return func() ([]byte, error) { return e.manifest.Encode(), nil }, exportPosition{section: sectionRows}, e.loadParentKeys()
 	case sectionRows:
 		return e.readRowFrame(position)
 	default:

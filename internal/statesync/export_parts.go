@@ -26,18 +26,27 @@ func (e *Exporter) continueParts(parts []snapshot.Part, ranges []causal.Range) b
 		if e.manifest.Previous, e.manifest.PreviousLastRow, e.manifest.Deferral = part.ID, part.LastRow, snapshot.DeferLog; part.LacksRowHistory {
 			e.manifest.Deferral = snapshot.DeferRowHistory
 		}
+		e.manifest.ParentTables = part.ParentTables
 		transfer := part.ID.GetTransferID()
 		copy(e.id[:], transfer[:])
 	}
 	return len(e.parts) > 0
 }
 
+// findPart returns the latest part that has supplied the row at position, or nil.
+func (e *Exporter) findPart(position snapshot.RowPosition) *continuedPart {
+	for index := len(e.parts) - 1; index >= 0; index-- {
+		if e.manifest.ParentTables.CompareRows(e.parts[index].lastRow, position) >= 0 {
+			return &e.parts[index]
+		}
+	}
+	return nil
+}
+
 // getRowBase returns the commits whose effect on a row the receiver has.
 func (e *Exporter) getRowBase(table commit.TableID, key []byte) causal.Coverage {
-	for _, part := range slices.Backward(e.parts) {
-		if part.lastRow.Compare(snapshot.RowPosition{Table: table, Key: key}) >= 0 {
-			return part.base
-		}
+	if part := e.findPart(snapshot.RowPosition{Table: table, Key: key}); part != nil {
+		return part.base
 	}
 	return e.base
 }

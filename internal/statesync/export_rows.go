@@ -154,6 +154,9 @@ func (e *Exporter) encodeRowFrame(f *rowFrame) ([]byte, error) {
 	entries := f.rows.Entries
 	f.encoder.Reserve(len(f.rows.Data))
 	for _, block := range f.blocks {
+		if !f.isHistory {
+			f.encoder.RankedColumns = e.listRankedColumns(snapshot.RowPosition{Table: block.table, Key: f.rows.GetKey(entries[0])})
+		}
 		for index, stored := range entries[:block.rowCount] {
 			index += len(f.rows.Entries) - len(entries)
 			base := e.getRowBase(block.table, f.rows.GetKey(stored))

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/commit"
 	"meshdb/internal/derive"
 	"meshdb/internal/kv"
 	"meshdb/internal/merge"
@@ -22,30 +23,36 @@ func hasCoveredVersion(row *merge.Row, coverage causal.Coverage) bool {
 	return row.HasVersionOf(records, coverage.Covers)
 }
 
-// decodeBlock decodes block with the keys of the local rows that a sender with remoteSet has too.
-func decodeBlock(base *store.View, remoteSet causal.Coverage, block *snapshot.RowBlock, visit func([]byte, *merge.RowDelta) error) (err error) {
+// newSharedRowFilter returns a function that reports whether a sender with remoteSet has a local row of table too.
+func newSharedRowFilter(base *store.View, remoteSet causal.Coverage, table commit.TableID) func(key, stored []byte) bool {
 	source := base.GetState()
-	rows := source.NewCursor(kv.GetRowSpace(block.Table))
-	defer kv.CloseCursor(rows, &err)
 	var row merge.Row
-	isShared := func() bool {
-		if derive.DecodeRow(&row, &source, block.Table, rows.GetKey(), rows.GetValue(), derive.SelectNoValues) != nil {
+	return func(key, stored []byte) bool {
+		if derive.DecodeRow(&row, &source, table, key, stored, derive.SelectNoValues) != nil {
 			return false
 		} else if hasCoveredVersion(&row, remoteSet) {
 			return true
 		}
-		return errors.Is(derive.ScanRecords(source, block.Table, rows.GetKey(), &row, func(_ []byte, records []merge.Supersession) error {
+		return errors.Is(derive.ScanRecords(source, table, key, &row, func(_ []byte, records []merge.Supersession) error {
 			if row.HasVersionOf(records, remoteSet.Covers) {
 				return errStopScan
 			}
 			return nil
 		}), errStopScan)
 	}
+}
+
+// decodeBlock decodes block with the keys of the local rows that a sender with remoteSet has too.
+func decodeBlock(
+	base *store.View, remoteSet causal.Coverage, block *snapshot.RowBlock, columns []snapshot.RankedColumn, visit func([]byte, *merge.RowDelta) error,
+) (err error) {
+	rows, isShared := base.GetState().NewCursor(kv.GetRowSpace(block.Table)), newSharedRowFilter(base, remoteSet, block.Table)
+	defer kv.CloseCursor(rows, &err)
 	var current []byte // the cursor's key
 	return block.DecodeWithKeys(func(previous []byte, skipCount int) []byte {
 		valid := current != nil && bytes.Equal(current, previous) || rows.Seek(previous)
 		for ; valid; valid = rows.Next() {
-			if !bytes.Equal(rows.GetKey(), previous) && isShared() {
+			if !bytes.Equal(rows.GetKey(), previous) && isShared(rows.GetKey(), rows.GetValue()) {
 				if skipCount--; skipCount < 0 {
 					current = bytes.Clone(rows.GetKey())
 					return current
@@ -53,7 +60,7 @@ func decodeBlock(base *store.View, remoteSet causal.Coverage, block *snapshot.Ro
 			}
 		}
 		return nil
-	}, visit)
+	}, columns, visit)
 }
 
 // NeedsFullKeys reports whether the last join failed with snapshot.ErrKeyMismatch. That happens if this node has collected

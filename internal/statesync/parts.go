@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/commit"
 	"meshdb/internal/snapshot"
 )
 
@@ -16,6 +17,7 @@ import (
 type stagedPart struct {
 	chunkReader
 	manifest *snapshot.Manifest
+	index    int // in stagedParts
 	// lastRow ends the rows that the part supplies. It is nil in the transfer's last snapshot.
 	lastRow *snapshot.RowPosition
 	// remoteSet is the sender's commit set, and joinedSet its union with the local one.
@@ -24,6 +26,8 @@ type stagedPart struct {
 	frame   snapshot.Frame // without the blocks that are done
 	block   *sharedBlock   // of frame.Blocks[0], once a step has needed it
 	history historyFrames  // of the first row of frame.Blocks[0]
+	// parentKeys caches parentIndex.loadKeys by table, until the part's last block.
+	parentKeys map[commit.TableID]func() []commit.UUID
 }
 
 // stagedParts is the snapshots of a transfer, oldest first.
@@ -49,6 +53,11 @@ func (r *Replica) openParts(id snapshot.ID, last io.Reader) (parts stagedParts, 
 			return parts, err
 		}
 		id, part = part.manifest.Previous, &stagedPart{lastRow: &part.manifest.PreviousLastRow}
+	}
+	for index, part := range parts {
+		if part.index = index; !slices.Equal(part.manifest.ParentTables, parts[0].manifest.ParentTables) {
+			return parts, fmt.Errorf("%w: the table order of part %s differs from that of the first part", snapshot.ErrInvalid, part.staged.ID)
+		}
 	}
 	return parts, nil
 }
@@ -82,8 +91,8 @@ func (p *stagedPart) peekBlock() (*snapshot.RowBlock, error) {
 }
 
 func (p *stagedPart) finishBlock() {
-	if p.lastRow != nil && p.frame.Blocks[0].GetLastRow().Compare(*p.lastRow) >= 0 {
-		p.frame.Blocks, p.staged.IsComplete = p.frame.Blocks[:1], true
+	if p.lastRow != nil && p.manifest.ParentTables.CompareRows(p.frame.Blocks[0].GetLastRow(), *p.lastRow) >= 0 {
+		p.frame.Blocks, p.staged.IsComplete, p.parentKeys = p.frame.Blocks[:1], true, nil
 	}
 	p.frame.Blocks, p.block, p.history = p.frame.Blocks[1:], nil, historyFrames{}
 }
@@ -116,7 +125,9 @@ func (r *Replica) ListSnapshotParts() (best []snapshot.Part) {
 
 // describe reads the part to the end of its last whole frame.
 func (p *stagedPart) describe() snapshot.Part {
-	described := snapshot.Part{ID: p.staged.ID, Vector: p.manifest.GetVector(), LacksRowHistory: p.manifest.Deferral == snapshot.DeferRowHistory}
+	described := snapshot.Part{
+		ID: p.staged.ID, Vector: p.manifest.GetVector(), ParentTables: p.manifest.ParentTables, LacksRowHistory: p.manifest.Deferral == snapshot.DeferRowHistory,
+	}
 	for block, _ := p.peekBlock(); block != nil; block, _ = p.peekBlock() {
 		described.LastRow = snapshot.RowPosition{Table: block.Table, Key: bytes.Clone(block.LastKey)}
 		p.finishBlock()

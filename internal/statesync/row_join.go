@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/commit"
 	"meshdb/internal/concurrent"
 	"meshdb/internal/derive"
 	"meshdb/internal/kv"
@@ -24,6 +25,8 @@ type rowJoin struct {
 	superseded *kv.Spill // receives the entries of kv.KindSuperseded
 	localSet   causal.Coverage
 	rowCount   int64
+	order      snapshot.TableOrder
+	parents    parentIndex
 }
 
 // rowInterval is the rows of one table after lower through upper. Each part has at most one block in it.
@@ -52,9 +55,20 @@ type decodedRow struct {
 	source *rowSource
 }
 
-func newSharedBlock(base *store.View, part *stagedPart, block *snapshot.RowBlock) *sharedBlock {
+func (r *rowJoin) newSharedBlock(part *stagedPart, block *snapshot.RowBlock) *sharedBlock {
+	columns, isParent := r.parents.listRankedColumns(r.job.Base, part, block.Table), slices.Contains(r.order, block.Table)
 	decode := func(visit func([]byte, *merge.RowDelta) error) error {
-		return decodeBlock(base, part.remoteSet, block, visit)
+		var newKeys []commit.UUID
+		err := decodeBlock(r.job.Base, part.remoteSet, block, columns, func(key []byte, delta *merge.RowDelta) error {
+			if isParent && !(&merge.Row{Versions: delta.Versions}).HasVersionOf(nil, r.localSet.Covers) {
+				if uuid, _, isUUID := commit.ReadKeyUUID(key); isUUID {
+					newKeys = append(newKeys, uuid)
+				}
+			}
+			return visit(key, delta)
+		})
+		r.parents.addKeys(receivedKeys{part.index, block.Table, newKeys})
+		return err
 	}
 	return &sharedBlock{block, part.history, decode, sync.OnceValues(func() (rows []decodedRow, _ error) {
 		err := decode(func(key []byte, delta *merge.RowDelta) error {
@@ -68,10 +82,22 @@ func newSharedBlock(base *store.View, part *stagedPart, block *snapshot.RowBlock
 // addParts cuts the rows at the end of every block of every part, and starts a task for each interval.
 func (r *rowJoin) addParts(parts stagedParts) error {
 	var tasks []derive.FoldTask
+	var lastFinishedTable commit.TableID
+	r.order = parts[0].manifest.ParentTables
 	for lower := (snapshot.RowPosition{}); ; {
 		interval, endsFrame, err := r.readInterval(parts, lower)
 		if err != nil || interval == nil {
 			return err
+		}
+		if r.isOrderBoundary(lower.Table, interval.upper.Table) && len(tasks) > 0 {
+			if err, tasks = r.StartStep(derive.NewFoldStep(tasks)), nil; err != nil {
+				return err
+			}
+		}
+		if lower.Table != interval.upper.Table && parts.hasParentAfter(interval.upper.Table, lastFinishedTable) {
+			if err, lastFinishedTable = r.Wait(), lower.Table; err != nil {
+				return err
+			}
 		}
 		table := r.job.Result.After.Catalog.Tables[interval.upper.Table]
 		if lower = interval.upper; table == nil {
@@ -87,6 +113,23 @@ func (r *rowJoin) addParts(parts stagedParts) error {
 	}
 }
 
+// isOrderBoundary reports whether a step must end between two consecutive tables, because its table files would not
+// be sorted, or would overlap those of a parent table.
+func (r *rowJoin) isOrderBoundary(previous, next commit.TableID) bool {
+	return previous != next && slices.ContainsFunc(r.order, func(parent commit.TableID) bool {
+		return min(previous, next) <= parent && parent <= max(previous, next)
+	})
+}
+
+// hasParentAfter reports whether a part ranks the values of child among the keys of a table that follows table.
+func (parts stagedParts) hasParentAfter(child, table commit.TableID) bool {
+	return slices.ContainsFunc(parts, func(part *stagedPart) bool {
+		return slices.ContainsFunc(part.manifest.References, func(reference snapshot.Reference) bool {
+			return reference.Child == child && part.manifest.ParentTables.CompareTables(reference.Parent, table) > 0
+		})
+	})
+}
+
 // readInterval returns the interval after lower, or nil after the last.
 func (r *rowJoin) readInterval(parts stagedParts, lower snapshot.RowPosition) (interval *rowInterval, endsFrame bool, _ error) {
 	for _, part := range parts {
@@ -97,12 +140,13 @@ func (r *rowJoin) readInterval(parts stagedParts, lower snapshot.RowPosition) (i
 			continue
 		}
 		if part.block == nil {
-			if first := (snapshot.RowPosition{Table: block.Table, Key: block.FirstKey}); first.Compare(lower) <= 0 || first.Compare(block.GetLastRow()) > 0 {
+			first := snapshot.RowPosition{Table: block.Table, Key: block.FirstKey}
+			if r.order.CompareRows(first, lower) <= 0 || r.order.CompareRows(first, block.GetLastRow()) > 0 {
 				return nil, false, fmt.Errorf("%w: the rows of table %016x are out of order", snapshot.ErrInvalid, uint64(block.Table))
 			}
-			part.block, r.rowCount = newSharedBlock(r.job.Base, part, block), r.rowCount+int64(block.RowCount)
+			part.block, r.rowCount = r.newSharedBlock(part, block), r.rowCount+int64(block.RowCount)
 		}
-		if interval == nil || block.GetLastRow().Compare(interval.upper) < 0 {
+		if interval == nil || r.order.CompareRows(block.GetLastRow(), interval.upper) < 0 {
 			interval = &rowInterval{lower: lower, upper: block.GetLastRow()}
 		}
 	}
@@ -115,7 +159,7 @@ func (r *rowJoin) readInterval(parts stagedParts, lower snapshot.RowPosition) (i
 			interval.sources = append(interval.sources, rowSource{part.block, localSet, part.remoteSet})
 		}
 		// The part covers the interval even where it has no row: its commits did not change those.
-		if localSet = part.joinedSet; part.block.GetLastRow().Compare(interval.upper) == 0 {
+		if localSet = part.joinedSet; r.order.CompareRows(part.block.GetLastRow(), interval.upper) == 0 {
 			part.finishBlock()
 			endsFrame = endsFrame || len(part.frame.Blocks) == 0
 		}
@@ -124,7 +168,7 @@ func (r *rowJoin) readInterval(parts stagedParts, lower snapshot.RowPosition) (i
 }
 
 func (i *rowInterval) containsKey(key []byte) bool {
-	return (i.lower.Table < i.upper.Table || bytes.Compare(i.lower.Key, key) < 0) && bytes.Compare(key, i.upper.Key) <= 0
+	return (i.lower.Table != i.upper.Table || bytes.Compare(i.lower.Key, key) < 0) && bytes.Compare(key, i.upper.Key) <= 0
 }
 
 // visitRows calls visit for each row in key order, with its deltas from the oldest part on.
