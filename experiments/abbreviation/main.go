@@ -4,20 +4,16 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"log"
 	"os"
-	"slices"
 	"time"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/naming"
 	"meshdb/internal/store"
 )
-
-// segmentsPerApply is what arrives between two merges at 2 Mbit/s.
-const segmentsPerApply = 6
 
 func requireResult[T any](result T, err error) T {
 	if err != nil {
@@ -78,12 +74,11 @@ func main() {
 			return batches[len(batches)-1].Segment
 		})
 	}
-	var duration time.Duration
-	for applied := range slices.Chunk(batches, segmentsPerApply) {
-		start := time.Now()
-		expanded := requireResult(laptop.ExpandBatches(context.Background(), applied))
-		duration += time.Since(start)
-		requireResult(laptop.ApplyArriving(context.Background(), expanded, func() []commit.Batch { return nil }))
+	var expander naming.Expander
+	view, start := laptop.AcquireView(), time.Now()
+	defer view.Release()
+	for _, batch := range batches {
+		requireResult(expander.Expand(view.GetState(), batch))
 	}
-	fmt.Printf("expanded in %.1f s; the laptop now holds the backlog\n", duration.Seconds())
+	fmt.Printf("expanded and verified in %.1f s\n", time.Since(start).Seconds())
 }

@@ -22,7 +22,7 @@ func (s *Segment) Abbreviate(dictionary *Dictionary, namer Namer) (*Segment, err
 		return nil, err
 	}
 	bodies := []byte{abbreviationMarker, formatVersion}
-	newRows := listNewRows(commits)
+	newRows := ListNewRows(commits)
 	for _, chunk := range splitBodies(commits) {
 		names, err := planNames(&chunk, namer, newRows)
 		if err != nil {

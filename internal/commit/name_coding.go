@@ -13,6 +13,20 @@ import (
 // UUID is the payload of a value.TagUUID.
 type UUID = [16]byte
 
+// CompareUUIDs orders UUIDs by their bytes.
+func CompareUUIDs(left, right UUID) int {
+	if order := cmp.Compare(binary.BigEndian.Uint64(left[:]), binary.BigEndian.Uint64(right[:])); order != 0 {
+		return order
+	}
+	return cmp.Compare(binary.BigEndian.Uint64(left[8:]), binary.BigEndian.Uint64(right[8:]))
+}
+
+// SortUUIDs sorts uuids in place, and returns them without duplicates.
+func SortUUIDs(uuids []UUID) []UUID {
+	slices.SortFunc(uuids, CompareUUIDs)
+	return slices.Compact(uuids)
+}
+
 // MaxNameBits is the length of the longest Name.
 const MaxNameBits = 64
 
@@ -60,25 +74,26 @@ type chunkNamer struct {
 
 type plannedName struct{ listIndex, length int32 }
 
-// rowUUID is the first key component of a row.
-type rowUUID struct {
-	table TableID
-	uuid  UUID
-}
-
-// listNewRows returns the rows that commits may create. Within a commit, a reference to one can precede its insert.
-func listNewRows(commits []Commit) map[rowUUID]bool {
-	rows := map[rowUUID]bool{}
+// ListNewRows returns the sorted first key components of the rows that commits may create. Within a commit, a reference to
+// one can precede its insert.
+func ListNewRows(commits []Commit) map[TableID][]UUID {
+	rows := map[TableID][]UUID{}
 	for operation := range iterateOperations(listBodies(commits)) {
-		if uuid, _, found := ReadKeyUUID(operation.Key); found && len(operation.Supersedes) == 0 {
-			rows[rowUUID{operation.Table, uuid}] = true
+		if len(operation.Supersedes) > 0 {
+			continue
 		}
+		if uuid, _, found := ReadKeyUUID(operation.Key); found {
+			rows[operation.Table] = append(rows[operation.Table], uuid)
+		}
+	}
+	for table, uuids := range rows {
+		rows[table] = SortUUIDs(uuids)
 	}
 	return rows
 }
 
 // planNames names the UUIDs whose first occurrence in chunk refers to a row that is not in newRows.
-func planNames(chunk *bodyChunk, namer Namer, newRows map[rowUUID]bool) (*chunkNamer, error) {
+func planNames(chunk *bodyChunk, namer Namer, newRows map[TableID][]UUID) (*chunkNamer, error) {
 	result := &chunkNamer{names: make(map[UUID]plannedName, expectedUUIDCount*chunk.operationCount)}
 	referenced := map[TableID][]UUID{}
 	addValue := func(field Field, v value.Value) {
@@ -90,7 +105,8 @@ func planNames(chunk *bodyChunk, namer Namer, newRows map[rowUUID]bool) (*chunkN
 			return
 		}
 		result.names[uuid] = plannedName{}
-		if table, found := namer.FindTable(field); found && !newRows[rowUUID{table, uuid}] {
+		table, found := namer.FindTable(field)
+		if _, isNew := slices.BinarySearchFunc(newRows[table], uuid, CompareUUIDs); found && !isNew {
 			if referenced[table] == nil {
 				result.lists = append(result.lists, NameList{Table: table})
 			}
@@ -109,7 +125,7 @@ func planNames(chunk *bodyChunk, namer Namer, newRows map[rowUUID]bool) (*chunkN
 	}
 	for listIndex, list := range result.lists {
 		uuids := referenced[list.Table]
-		slices.SortFunc(uuids, func(left, right UUID) int { return slices.Compare(left[:], right[:]) })
+		slices.SortFunc(uuids, CompareUUIDs)
 		lengths, err := namer.MeasureNames(list.Table, uuids)
 		if err != nil {
 			return nil, err

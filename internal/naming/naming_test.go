@@ -97,9 +97,22 @@ func TestExpansionRestoresEveryKindOfKey(t *testing.T) {
 				require.LessOrEqual(t, 100*len(abbreviated.Bodies)/len(batch.Segment.Bodies), test.maxPercent)
 				sent = append(sent, commit.Batch{Segment: abbreviated, Dictionary: received})
 			}
-			expanded, err := laptop.ExpandBatches(t.Context(), sent)
+			for index, batch := range sent {
+				expanded, err := laptop.StageSegment(batch)
+				require.NoError(t, err)
+				require.Equal(t, batches[index].Segment, expanded)
+			}
+
+			// The keys that the first expansion has loaded lack those of an ancestor that arrives on another link.
+			laptop.DiscardStagedSegments()
+			first, err := server.AbbreviateSegment(batches[0].Segment, dictionary)
 			require.NoError(t, err)
-			require.Equal(t, batches, expanded)
+			_, err = laptop.StageSegment(commit.Batch{Segment: first, Dictionary: received})
+			require.NoError(t, err)
+			_, err = laptop.Apply(t.Context(), batches[:2])
+			require.NoError(t, err)
+			_, err = laptop.StageSegment(sent[2])
+			require.NoError(t, err)
 		})
 	}
 }

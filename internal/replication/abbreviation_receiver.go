@@ -1,9 +1,6 @@
 package replication
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -40,9 +37,6 @@ const (
 	abbreviationRetryDelay = 10 * time.Minute
 )
 
-// errExpansion marks the failure of an Apply that had abbreviated segments, before it reached the store.
-var errExpansion = errors.New("expanding abbreviated segments")
-
 // receivedDictionary is a dictionary and the digest of its item.
 type receivedDictionary struct {
 	decoded *commit.Dictionary
@@ -52,10 +46,12 @@ type receivedDictionary struct {
 // requestAbbreviation is the part of a request's state that decides whether to send an AbbreviationRequest.
 type requestAbbreviation struct {
 	isRequested, isWithdrawn bool
-	byteCount                int
-	measuredSince            time.Duration
-	measuredSinceByte        uint64
-	dictionary               receivedDictionary
+	// defersMerge is set while the response is slow enough for its segments to be staged.
+	defersMerge       bool
+	byteCount         int
+	measuredSince     time.Duration
+	measuredSinceByte uint64
+	dictionary        receivedDictionary
 }
 
 // abbreviationRequester is what a machine remembers of earlier abbreviated responses.
@@ -91,21 +87,35 @@ func (l *Link) considerAbbreviation(answered *request, byteCount int) {
 	rate, averageRate := l.measureRate(state), float64(state.byteCount)/max(m.now-answered.sentAt, abbreviationPeriod).Seconds()
 	// A fast link also delivers little in a period in which either node is busy, so one fast period decides.
 	l.hasBeenFast = l.hasBeenFast || max(rate, averageRate) > maxAbbreviationRate
-	isLinkBound := !l.hasBeenFast && (m.applying == nil || m.waiting.decodedBytes < maxAbbreviatedBytes)
+	isLinkBound := !l.hasBeenFast && answered.measureUnexpandedBytes() < maxAbbreviatedBytes
+	state.defersMerge = state.defersMerge && !l.hasBeenFast
 	if !isLinkBound && state.isRequested && !state.isWithdrawn {
 		state.isWithdrawn = true
 		l.send(&AbbreviationRequest{ID: answered.id, IsWithdrawn: true})
 	}
-	if _, hasRows := m.replica.(Abbreviator); !hasRows || rate == 0 || !isLinkBound || state.isRequested || answered.isBulk {
+	if _, canStage := m.replica.(SegmentStager); !canStage || rate == 0 || !isLinkBound || answered.isBulk {
 		return
 	}
-	minDuration, missing := minAbbreviatedDuration, slices.Collect(maps.Values(answered.missing))
-	if slices.ContainsFunc(m.links, func(other *Link) bool { return !other.options.IsOneShot && other.lacksAll(missing) }) {
-		minDuration = minUnrelayedDuration
+	isLongerThan := func(duration time.Duration) bool {
+		return float64(answered.remainingBytes) >= max(rate*duration.Seconds(), readAheadBytes/2)
 	}
-	if float64(answered.remainingBytes) >= max(rate*minDuration.Seconds(), readAheadBytes/2) {
+	if !isLongerThan(minAbbreviatedDuration) {
+		return
+	}
+	missing := slices.Collect(maps.Values(answered.missing))
+	isAwaited := slices.ContainsFunc(m.links, func(other *Link) bool { return !other.options.IsOneShot && other.lacksAll(missing) })
+	if !state.isRequested && (!isAwaited || isLongerThan(minUnrelayedDuration)) {
 		answered.requestAbbreviation()
 	}
+	state.defersMerge = !isAwaited || !state.isRequested
+}
+
+// measureUnexpandedBytes returns the decoded size of the abbreviated segments that wait behind the first one.
+func (r *request) measureUnexpandedBytes() (byteCount int) {
+	for index := len(r.segments) - 1; index > 0 && r.segments[index-1].batch.Dictionary != nil; index-- {
+		byteCount += r.segments[index].size.DecodedBytes
+	}
+	return byteCount
 }
 
 func (r *request) requestAbbreviation() {
@@ -148,24 +158,4 @@ func (r *request) newBatch(item []byte) commit.Batch {
 		batch.Dictionary = r.abbreviation.dictionary.decoded
 	}
 	return batch
-}
-
-func isAbbreviated(batch commit.Batch) bool { return batch.Dictionary != nil }
-
-// takeFirstBatches returns the batches with which an Apply starts. If some are abbreviated, it takes as many as can be
-// held decoded, and expands them.
-func (a *application) takeFirstBatches(ctx context.Context, replica Replica) ([]commit.Batch, error) {
-	offered, count := *a.offered.Load(), 0
-	for decodedBytes := 0; count < len(offered) && decodedBytes < maxAbbreviatedBytes; count++ {
-		decodedBytes += offered[count].GetDecodedBytes()
-	}
-	if !slices.ContainsFunc(offered[:count], isAbbreviated) {
-		return a.takeBatches(), nil
-	}
-	a.takenCount = count
-	batches, err := replica.(Abbreviator).ExpandBatches(ctx, offered[:count])
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errExpansion, err)
-	}
-	return batches, nil
 }

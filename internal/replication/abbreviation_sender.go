@@ -11,10 +11,9 @@ import (
 	"meshdb/internal/concurrent"
 )
 
-// Abbreviator is a Replica that has rows, and so can exchange abbreviated segments. store.Store documents the methods.
+// Abbreviator is a Replica that has rows, and so can send abbreviated segments. store.Store documents the method.
 type Abbreviator interface {
 	AbbreviateSegment(segment *commit.Segment, dictionary *commit.Dictionary) (*commit.Segment, error)
-	ExpandBatches(ctx context.Context, batches []commit.Batch) ([]commit.Batch, error)
 }
 
 const (

@@ -9,16 +9,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/replication/replicationtest"
 	"meshdb/internal/statesync"
 	"meshdb/internal/store/storetest"
 )
 
-// countingReplica counts the calls of a replication.Abbreviator.
+// countingReplica counts the calls that a slow link causes.
 type countingReplica struct {
 	*statesync.Replica
-	abbreviationCount, expansionCount, failureCount int
+	abbreviationCount, stagedCount, mergeCount, failureCount int
 }
 
 func (r *countingReplica) AbbreviateSegment(segment *commit.Segment, dictionary *commit.Dictionary) (*commit.Segment, error) {
@@ -26,9 +27,14 @@ func (r *countingReplica) AbbreviateSegment(segment *commit.Segment, dictionary 
 	return r.Replica.AbbreviateSegment(segment, dictionary)
 }
 
-func (r *countingReplica) ExpandBatches(ctx context.Context, batches []commit.Batch) ([]commit.Batch, error) {
-	expanded, err := r.Replica.ExpandBatches(ctx, batches)
-	if r.expansionCount++; err != nil {
+func (r *countingReplica) ApplyArriving(ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch) (commit.ApplyResult, error) {
+	r.mergeCount++
+	return r.Replica.ApplyArriving(ctx, batches, takeMore)
+}
+
+func (r *countingReplica) StageSegment(batch commit.Batch) (*commit.Segment, error) {
+	expanded, err := r.Replica.StageSegment(batch)
+	if r.stagedCount++; err != nil {
 		r.failureCount++
 	}
 	return expanded, err
@@ -111,6 +117,7 @@ func TestOnlySlowLinksAbbreviateAndShareTheWork(t *testing.T) {
 	slow := network.Connect(laptops[1].driver, server.driver, narrowPath, true)
 	require.True(t, network.RunUntil(time.Minute, slow.IsClosed))
 	require.Less(t, slow.Peer.SentBytes, fast.Peer.SentBytes/2)
+	require.Equal(t, 1, laptops[1].counter.mergeCount)
 
 	// Each later connection is too short for a whole segment, so it must resume one. Stored segments would take twice as many.
 	connectionCount := 0
@@ -128,6 +135,26 @@ func TestOnlySlowLinksAbbreviateAndShareTheWork(t *testing.T) {
 		require.Equal(t, server.GetCoverage(), laptop.GetCoverage())
 	}
 	storetest.RequireConverged(server.Node, laptops[2].Node)
+}
+
+func TestStagedSegmentsSurviveAPowerLoss(t *testing.T) {
+	t.Parallel()
+	const stagedCount = backlogSegmentCount - 3
+	network := replicationtest.NewNetwork(1)
+	server, laptops := newBacklog(t, network, 1, false)
+	laptop := laptops[0]
+	before := laptop.GetCoverage()
+	interrupted := network.Connect(laptop.driver, server.driver, narrowPath, true)
+	require.True(t, network.RunUntil(time.Minute, func() bool { return laptop.counter.stagedCount == stagedCount }))
+	restarted := storetest.OpenNode(t, "laptop-0", laptop.CopyDisk())
+	require.Equal(t, before, restarted.GetCoverage())
+	interrupted.Cut()
+
+	end := network.Connect(network.AddNode("restarted", restarted.Replica), server.driver, localPath, true)
+	require.True(t, network.RunUntil(time.Minute, end.IsClosed))
+	require.Equal(t, causal.CountCommits(server.GetCoverage().ListMissing(before))-stagedCount, end.Link.GetCounts().Received)
+	require.False(t, restarted.HasStagedSegments())
+	require.Equal(t, server.GetDigest(), restarted.GetDigest())
 }
 
 func TestUnresolvedNamesAreRepairedOnTheSameLink(t *testing.T) {

@@ -32,12 +32,9 @@ type application struct {
 	takenCount     int  // belongs to the task until it finishes
 }
 
-// takeBatches returns the offered batches that no earlier call returned, up to the first abbreviated one.
+// takeBatches returns the offered batches that no earlier call returned.
 func (a *application) takeBatches() []commit.Batch {
 	batches := (*a.offered.Load())[a.takenCount:]
-	if index := slices.IndexFunc(batches, isAbbreviated); index >= 0 {
-		batches = batches[:index:index]
-	}
 	a.takenCount += len(batches)
 	return batches
 }
@@ -49,10 +46,7 @@ func (m *Machine) startApplying(selected []*pendingSegment, isIsolated bool) {
 	var result commit.ApplyResult
 	var err error
 	m.startTask(func(ctx context.Context) {
-		var batches []commit.Batch
-		if batches, err = started.takeFirstBatches(ctx, m.replica); err == nil {
-			result, err = m.replica.ApplyArriving(ctx, batches, started.waitForBatches)
-		}
+		result, err = m.replica.ApplyArriving(ctx, started.takeBatches(), started.waitForBatches)
 	}, func() {
 		m.applying, m.mayDecode, m.mayApply = nil, true, true
 		if started.size.itemBytes >= minBulkApplyBytes {
@@ -69,6 +63,9 @@ func (m *Machine) startApplying(selected []*pendingSegment, isIsolated bool) {
 
 // offerSegments sets the segments of the running Apply to selected, which starts with those offered before.
 func (m *Machine) offerSegments(selected []*pendingSegment) {
+	if index := slices.IndexFunc(selected, func(segment *pendingSegment) bool { return segment.batch.Dictionary != nil }); index >= 0 {
+		selected = selected[:index] // it has yet to be expanded
+	}
 	running, batches := m.applying, make([]commit.Batch, len(selected))
 	for _, segment := range selected[len(running.segments):] {
 		segment.state = stateApplying

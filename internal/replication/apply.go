@@ -32,6 +32,7 @@ type pendingSegment struct {
 	arrivedAt time.Duration
 	ranges    []causal.Range
 	size      commit.Size
+	isStaged  bool // see SegmentStager
 	// dependencies holds, for each epoch, the last commit outside the segment that it depends on.
 	dependencies []causal.Dot
 }

@@ -58,15 +58,17 @@ func (r *request) isDeferrable() bool {
 }
 
 func (m *Machine) scheduleApply() {
-	if m.applying != nil || !m.mayApply && (m.applyDeadline == 0 || !m.isDue(m.applyDeadline)) {
+	if m.applying != nil || m.isStagerBusy || !m.mayApply && (m.applyDeadline == 0 || !m.isDue(m.applyDeadline)) {
 		return
 	}
 	ready := m.selectBatch(nil, true)
 	m.mayApply, m.applyDeadline = false, 0
 	if isolated := m.selectIsolated(len(ready) == 0); len(isolated) > 0 {
-		m.startApplying(isolated, true)
+		if !m.stageSegments(isolated) {
+			m.startApplying(isolated, true)
+		}
 		return
-	} else if len(ready) == 0 || m.isWaitingForUploads(ready) {
+	} else if len(ready) == 0 || m.stageSegments(ready) || m.isWaitingForUploads(ready) {
 		return
 	}
 	urgent := m.selectBatch(nil, false)
@@ -96,6 +98,8 @@ func (m *Machine) getApplyDeadline(ready []*pendingSegment, urgentCount int) tim
 		switch deferrableCount++; {
 		case segment.request.isBulk:
 			bulk = append(bulk, segment)
+		case segment.request.abbreviation.defersMerge:
+			deadline = min(deadline, segment.arrivedAt+maxStagedDelay)
 		case size.isLarge():
 			return m.now // the Apply takes the rest of the response as it arrives
 		default:

@@ -57,6 +57,7 @@ type Machine struct {
 
 	abbreviations abbreviationCache
 	abbreviationRequester
+	segmentStaging
 
 	sharedReads    []*sharedRead // oldest first
 	exports        []*export
@@ -97,6 +98,7 @@ func NewMachine(replica Replica, decoderCount int) *Machine {
 		local: causal.Coverage{}, requested: causal.Coverage{}, relay: relay{relayed: map[uint64]*relayedSegment{}},
 	}
 	m.refresh()
+	m.recoverStagedSegments()
 	return m
 }
 
@@ -234,6 +236,7 @@ func (m *Machine) Advance(now time.Duration) Output {
 		link.releaseOverdueBlocks()
 	}
 	m.reassignRequests()
+	m.releaseStagedSegments()
 	m.scheduleApply()
 	m.scheduleDecoding()
 	m.announce()

@@ -70,13 +70,6 @@ func (m *Machine) selectIsolated(isIdle bool) []*pendingSegment {
 func (m *Machine) failApply(failed []*pendingSegment, cause error) {
 	m.withdrawSegments(failed)
 	m.suspects = nil
-	if errors.Is(cause, errExpansion) {
-		m.abbreviationRetryAt = m.now + abbreviationRetryDelay // the commits are requested again, with full keys
-		m.abandonRequests(func(pending *request) bool {
-			return slices.ContainsFunc(pending.segments, func(segment *pendingSegment) bool { return isAbbreviated(segment.batch) })
-		}, true)
-		return
-	}
 	if named, isNamed := errors.AsType[*commit.SegmentError](cause); isNamed {
 		if index := slices.IndexFunc(failed, func(segment *pendingSegment) bool { return segment.batch.Segment == named.Segment }); index >= 0 {
 			failed = failed[index : index+1]

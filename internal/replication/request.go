@@ -62,7 +62,7 @@ func (l *Link) listOffered() (ranges []causal.Range) {
 
 func (m *Machine) canRequest(link *Link) bool {
 	// A first copy makes every other transfer redundant, and a second snapshot waits for the first.
-	if m.snapshotImport != nil && (len(m.local) == 0 || link.needsSnapshot) {
+	if m.isRecovering || m.snapshotImport != nil && (len(m.local) == 0 || link.needsSnapshot) {
 		return false
 	}
 	return link.isUsable() && len(link.unanswered) < maxRequestCount

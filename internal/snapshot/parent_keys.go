@@ -3,7 +3,6 @@ package snapshot
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -50,16 +49,8 @@ type Reference struct {
 // RankedColumn is a Reference of one block's table.
 type RankedColumn struct {
 	Column commit.ColumnID
-	// GetParentKeys returns the sender's keys of the parent table, those of deleted rows included, sorted by CompareUUIDs.
+	// GetParentKeys returns the sender's keys of the parent table, those of deleted rows included, sorted.
 	GetParentKeys func() []commit.UUID
-}
-
-// CompareUUIDs orders UUIDs by their bytes.
-func CompareUUIDs(left, right commit.UUID) int {
-	if order := cmp.Compare(binary.BigEndian.Uint64(left[:]), binary.BigEndian.Uint64(right[:])); order != 0 {
-		return order
-	}
-	return bytes.Compare(left[8:], right[8:])
 }
 
 // rankCode is 0 for a value that stays in the block's operations, or else 1 plus its rank.
@@ -77,7 +68,7 @@ func (e *RowEncoder) replaceParentKeys() {
 				continue
 			}
 			if write.Value[0] == value.TagUUID {
-				if rank, found := slices.BinarySearchFunc(ranked.GetParentKeys(), commit.UUID(write.Value[1:]), CompareUUIDs); found {
+				if rank, found := slices.BinarySearchFunc(ranked.GetParentKeys(), commit.UUID(write.Value[1:]), commit.CompareUUIDs); found {
 					code, e.rankChecksum, write.Value = rank+1, addToChecksum(e.rankChecksum, write.Value[1:]), value.Null
 				}
 			}

@@ -78,8 +78,7 @@ func appendParentKeys(keys []commit.UUID, view *store.View, table commit.TableID
 		}
 		return nil
 	})
-	slices.SortFunc(keys, snapshot.CompareUUIDs)
-	return slices.Compact(keys), err
+	return commit.SortUUIDs(keys), err
 }
 
 // loadParentKeys reads the keys of the parent tables, and adds the references to them to the manifest. A snapshot of few

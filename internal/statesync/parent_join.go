@@ -43,7 +43,7 @@ func (p *parentIndex) loadKeys(base *store.View, part *stagedPart, table commit.
 		}
 	}
 	p.mutex.Unlock()
-	slices.SortFunc(lists, func(left, right []commit.UUID) int { return snapshot.CompareUUIDs(left[0], right[0]) })
+	slices.SortFunc(lists, func(left, right []commit.UUID) int { return commit.CompareUUIDs(left[0], right[0]) })
 	keys, _ := appendParentKeys(slices.Concat(lists...), base, table, newSharedRowFilter(base, part.remoteSet, table))
 	return keys
 }

@@ -25,10 +25,11 @@ func markInvalidSnapshot(err error) error {
 // Replica is a store that exports and joins snapshots. It is safe for concurrent use, and ends with the store.
 type Replica struct {
 	*store.Store
-	staging       snapshotStaging
-	exports       sharedExports
-	lastEstimate  backlogEstimate
-	needsFullKeys atomic.Bool
+	staging        snapshotStaging
+	segmentStaging segmentStaging
+	exports        sharedExports
+	lastEstimate   backlogEstimate
+	needsFullKeys  atomic.Bool
 }
 
 // OpenReplica finds the snapshots that are staged in the directory of source. A store has at most one Replica.

@@ -110,7 +110,8 @@ func (r *Replica) StageSnapshotChunk(encoded []byte) (snapshot.Progress, error) 
 		return staged.Progress, fmt.Errorf("%w: chunk %d does not follow the %d staged chunks of snapshot %s",
 			snapshot.ErrInvalid, chunk.Index, staged.ChunkCount, chunk.ID)
 	}
-	if err := r.writeChunk(&staged, encoded); err != nil {
+	record := append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)
+	if err := r.writeRecord(r.getSnapshotPath(staged.ID.String()), staged.byteCount, record); err != nil {
 		return staged.Progress, fmt.Errorf("staging chunk %d of snapshot %s: %w", chunk.Index, chunk.ID, disk.MarkFull(err))
 	}
 	staged.add(&chunk, len(encoded))
@@ -127,21 +128,21 @@ func (r *Replica) StageSnapshotChunk(encoded []byte) (snapshot.Progress, error) 
 	return staged.Progress, nil
 }
 
-func (r *Replica) writeChunk(staged *stagedSnapshot, encoded []byte) (err error) {
-	if err := r.GetDatabase().Disk.CheckSpace(disk.WriterCommit, len(encoded)); err != nil {
+// writeRecord writes record durably at offset in the file at path, which it creates if offset is 0.
+func (r *Replica) writeRecord(path string, offset int64, record []byte) (err error) {
+	if err := r.GetDatabase().Disk.CheckSpace(disk.WriterCommit, len(record)); err != nil {
 		return err
 	}
 	fileSystem := r.GetOptions().FileSystem
-	file, err := fileSystem.OpenReadWrite(r.getSnapshotPath(staged.ID.String()), vfs.WriteCategoryUnspecified)
+	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	record := append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)
-	if _, err := file.WriteAt(record, staged.byteCount); err != nil {
+	if _, err := file.WriteAt(record, offset); err != nil {
 		return err
 	}
-	if err := file.SyncData(); err != nil || staged.ChunkCount > 0 {
+	if err := file.SyncData(); err != nil || offset > 0 {
 		return err
 	}
 	return errors.Join(

@@ -1,10 +1,7 @@
 package store
 
 import (
-	"context"
-
 	"meshdb/internal/commit"
-	"meshdb/internal/concurrent"
 	"meshdb/internal/naming"
 )
 
@@ -13,11 +10,4 @@ func (s *Store) AbbreviateSegment(segment *commit.Segment, dictionary *commit.Di
 	view := s.AcquireView()
 	defer view.Release()
 	return naming.Abbreviate(view.state, segment, dictionary)
-}
-
-// ExpandBatches is naming.Expand on the latest view.
-func (s *Store) ExpandBatches(ctx context.Context, batches []commit.Batch) ([]commit.Batch, error) {
-	view := s.AcquireView()
-	defer view.Release()
-	return naming.Expand(concurrent.Pool{Context: ctx, Size: s.options.WorkerCount}, view.state, batches)
 }
