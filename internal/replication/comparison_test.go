@@ -126,6 +126,17 @@ func TestSilentPeerIsDetected(t *testing.T) {
 	require.ErrorIs(t, end.Link.GetError(), replication.ErrTimeout)
 }
 
+func TestDiallerDetectsASilentOutageOfAnIdleLink(t *testing.T) {
+	for idleDuration, maxDelay := range map[time.Duration]time.Duration{25 * time.Second: 6 * time.Second, 59 * time.Minute: 6 * time.Second, 2 * time.Hour: 27 * time.Second} {
+		f := newFleet(t, 1, 2)
+		end := f.link(0, 1, sitePath)
+		isUnresponsive := func() bool { return !end.Link.IsResponsive() }
+		require.False(t, f.RunUntil(idleDuration, isUnresponsive))
+		end.Drop()
+		require.True(t, f.RunUntil(maxDelay, isUnresponsive), "idle for %s", idleDuration)
+	}
+}
+
 func TestProbeAfterSleepDetectsOnlyALostConnection(t *testing.T) {
 	f := newFleet(t, 1, 3)
 	lost, intact := f.link(0, 1, sitePath), f.link(0, 2, sitePath)

@@ -136,11 +136,16 @@ const (
 	// maxUploadWait is the interval at which laptops dial their server, and so the spread of their links after an outage.
 	maxUploadWait = time.Second
 
-	// A silent link is pinged after minPingInterval. While nothing else happens the interval grows by
-	// pingIntervalFactor up to maxPingInterval, which costs about 600 KB a day and keeps NAT entries alive.
-	minPingInterval    = time.Second
-	maxPingInterval    = 50 * time.Second
-	pingIntervalFactor = 4
+	// A silent link is pinged after minPingInterval. While nothing else happens, the side that accepted it repeats that after maxPingInterval.
+	minPingInterval = time.Second
+	maxPingInterval = 95 * time.Second
+	// That side also sends a keep-alive after shortKeepaliveInterval, or longKeepaliveInterval once the link has been idle for
+	// shortKeepaliveDuration. The side that dialled pings when one is keepaliveMargin late, and so is already dialling when a
+	// longer outage ends. A day costs under 1 MB with packet headers (journal/link-up.md).
+	shortKeepaliveInterval = 4 * time.Second
+	longKeepaliveInterval  = 25 * time.Second
+	shortKeepaliveDuration = time.Hour
+	keepaliveMargin        = 500 * time.Millisecond
 	// A link whose ping is unanswered for unresponsiveTimeout and two round trips gets no request and is replaced. It is closed
 	// only after deadTimeout, because it may be the only one.
 	unresponsiveTimeout = 1250 * time.Millisecond

@@ -13,6 +13,7 @@ var ErrTimeout = errors.New("the peer does not answer")
 // almost no cost while it is idle.
 type liveness struct {
 	lastReceivedAt, lastSentAt time.Duration
+	lastUsedAt                 time.Duration // for any message but a keep-alive
 	pingInterval               time.Duration
 	pingSentAt                 time.Duration
 	isPingOutstanding          bool
@@ -47,14 +48,14 @@ func (l *Link) observeMessage(message Message) {
 		l.isHeartbeatPending = true
 	}
 	if !isKeepalive(message) {
-		l.pingInterval = minPingInterval
+		l.pingInterval, l.lastUsedAt = minPingInterval, l.machine.now
 	}
 }
 
 func (l *Link) observeSent(message Message) {
 	l.lastSentAt, l.isHeartbeatPending = l.machine.now, false
 	if !isKeepalive(message) {
-		l.pingInterval = minPingInterval
+		l.pingInterval, l.lastUsedAt = minPingInterval, l.machine.now
 	}
 }
 
@@ -63,22 +64,34 @@ func (l *Link) sendKeepalive() {
 	if l.isHeartbeatPending && m.isDue(l.lastSentAt+heartbeatInterval) {
 		l.send(&Pong{})
 	}
-	if !l.isPingOutstanding && (l.hasSlept || m.isDue(l.lastReceivedAt+l.pingInterval)) {
+	if !l.isPingOutstanding && (l.hasSlept || m.isDue(l.lastReceivedAt+min(l.pingInterval, l.getMaxPingInterval()))) {
 		l.send(&Ping{})
 		l.pingSentAt, l.isPingOutstanding = m.now, true
 		if l.IsCompared() && !l.options.IsOneShot && !l.isAwaitingData() {
-			l.pingInterval = min(l.pingInterval*pingIntervalFactor, l.getMaxPingInterval())
+			l.pingInterval = maxPingInterval
 		}
 		m.isDue(m.now + l.getPingTimeout())
 	}
+	// The second round of the loop only sets the deadline.
+	for !l.options.IsOutbound && !l.isClosed && m.isDue(l.lastSentAt+l.getKeepaliveInterval(l.lastSentAt)) {
+		l.send(&Pong{})
+	}
 }
 
-// getMaxPingInterval differs between the sides, so that only one of them pings an idle link.
+// getKeepaliveInterval returns the longest silence of the accepting side after a message at sentAt.
+func (l *Link) getKeepaliveInterval(sentAt time.Duration) time.Duration {
+	if sentAt < l.lastUsedAt+shortKeepaliveDuration {
+		return shortKeepaliveInterval
+	}
+	return longKeepaliveInterval
+}
+
 func (l *Link) getMaxPingInterval() time.Duration {
 	if l.options.IsOutbound {
-		return maxPingInterval
+		// The peer's clock for the end of the short intervals can be a little ahead.
+		return l.getKeepaliveInterval(l.lastReceivedAt+shortKeepaliveInterval) + keepaliveMargin
 	}
-	return 2 * maxPingInterval
+	return maxPingInterval
 }
 
 func (l *Link) getPingTimeout() time.Duration {
