@@ -30,6 +30,7 @@ type returnCommand struct {
 	profileDirectory string
 	runCount         int
 	linkMegabits     float64
+	uplinkMegabits   float64
 }
 
 func newReturnCommand(global *globalOptions) *cobra.Command {
@@ -53,6 +54,7 @@ func newReturnCommand(global *globalOptions) *cobra.Command {
 	flags.IntVar(&c.options.LaptopCoreCount, "laptop-cores", 0, "cores of each laptop (default --cores)")
 	flags.DurationVar(&c.options.Tail, "tail", 5*time.Second, "how long the edits continue after the sync")
 	flags.Float64Var(&c.linkMegabits, "link-mbit", 0, "bandwidth of each laptop's link in Mbit/s, each way")
+	flags.Float64Var(&c.uplinkMegabits, "uplink-mbit", 0, "bandwidth from each laptop in Mbit/s (default --link-mbit)")
 	flags.DurationVar(&c.options.Link.RoundTrip, "round-trip", 0, "round-trip time of each laptop's link")
 	flags.DurationVar(&c.options.CutInterval, "cut-every", 0, "cut each laptop's connection at this interval")
 	flags.BoolVar(&c.options.IsCold, "cold", false, "evict the nodes' files from the page cache before each run")
@@ -78,6 +80,7 @@ func (c *returnCommand) addSharedFlags(command *cobra.Command) {
 // runWithFixture calls action with the fixture that the flags name, or with a temporary one.
 func (c *returnCommand) runWithFixture(command *cobra.Command, action func(*cobra.Command, *reconcile.Fixture) error) (err error) {
 	c.options.Binary, c.options.Link.BitsPerSecond = c.binary, c.linkMegabits*1e6
+	c.options.Link.UplinkBitsPerSecond = c.uplinkMegabits * 1e6
 	if c.fixtureDirectory == "" {
 		if c.fixtureDirectory, err = os.MkdirTemp("", "meshbench"); err != nil {
 			return err

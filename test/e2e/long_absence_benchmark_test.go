@@ -2,11 +2,11 @@ package e2e
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -39,28 +39,48 @@ func createAbsenceFixture(t testing.TB, directory string, operationCount int) {
 	writeUpdateBacklog(t, server, options, operationCount)
 }
 
-// startFixtureCopy starts a copy of the fixture's node fixtureName.
-func startFixtureCopy(t testing.TB, nodes *cluster.Cluster, fixture, fixtureName, name string) *cluster.Node {
-	node, err := nodes.AddNode(name)
-	require.NoError(t, err)
-	require.NoError(t, cluster.CopyDirectory(filepath.Join(fixture, fixtureName), node.Directory))
-	require.NoError(t, node.Start(t.Context(), cluster.ServeOptions{}))
-	return node
+// listAbsenceCores gives each node of a fixture 4 cores, if the machine has enough.
+func listAbsenceCores(fixtureName string) []int {
+	if runtime.NumCPU() < 8 {
+		return nil
+	}
+	return map[string][]int{"server": {0, 1, 2, 3}, "laptop": {4, 5, 6, 7}}[fixtureName]
 }
 
 // absenceRun is one run on a copy of a fixture. Its proxy counts the bytes from the server.
 type absenceRun struct {
 	*testing.B
-	fixture string
-	nodes   *cluster.Cluster
-	server  *cluster.Node
-	proxy   *link.Link
+	fixture      string
+	nodes        *cluster.Cluster
+	server       *cluster.Node
+	proxy        *link.Link
+	earlierBytes int64 // of the proxies that it has replaced
 }
 
-func (r *absenceRun) reportProgress(name string, start time.Time) {
+// startFixtureCopy starts a copy of the fixture's node fixtureName, and returns when it is idle.
+func (r *absenceRun) startFixtureCopy(fixtureName, name string) *cluster.Node {
+	node, err := r.nodes.AddNode(name)
+	require.NoError(r, err)
+	require.NoError(r, cluster.CopyDirectory(filepath.Join(r.fixture, fixtureName), node.Directory))
+	require.NoError(r, node.Start(r.Context(), cluster.ServeOptions{CPUs: listAbsenceCores(fixtureName)}))
+	require.NoError(r, measure.WaitUntilIdle(r.Context(), node.GetProcessID()))
+	return node
+}
+
+func (r *absenceRun) countBytes() int64 {
 	_, byteCount := r.proxy.CountBytes()
-	r.ReportMetric(float64(byteCount)/1e6, name+"-MB")
-	r.ReportMetric(time.Since(start).Seconds(), name+"-s")
+	return r.earlierBytes + byteCount
+}
+
+// reportProgress reports the bytes and time of a phase, and what nodes have used since they started.
+func (r *absenceRun) reportProgress(phase string, start time.Time, nodes ...*cluster.Node) {
+	r.ReportMetric(float64(r.countBytes())/1e6, phase+"-MB")
+	r.ReportMetric(time.Since(start).Seconds(), phase+"-s")
+	for _, node := range nodes {
+		usage, err := measure.ReadUsage(node.GetProcessID())
+		require.NoError(r, err)
+		r.Logf("%s with the %s: %+v", node.Name, phase, usage)
+	}
 }
 
 func (r *absenceRun) waitForStatus(node *cluster.Node, isExpected func(api.Status) bool) {
@@ -83,13 +103,15 @@ func (r *absenceRun) requireEqualOutput(laptop *cluster.Node, method, path strin
 	require.Equal(r, expected, actual)
 }
 
-// finishHistory waits for the laptop's history, and checks the result.
+// finishHistory is called when the laptop shows the rows. It waits for the history, and checks the result.
 func (r *absenceRun) finishHistory(laptop *cluster.Node, start time.Time) {
+	r.reportProgress("rows", start, r.server, laptop)
+	r.checkHistory(laptop, start)
+}
+
+func (r *absenceRun) checkHistory(laptop *cluster.Node, start time.Time) {
 	r.waitForStatus(laptop, func(status api.Status) bool { return status.PendingHistoryCommitCount == 0 })
-	r.reportProgress("history", start)
-	usage, err := measure.ReadUsage(laptop.GetProcessID())
-	require.NoError(r, err)
-	r.Logf("laptop: %+v", usage)
+	r.reportProgress("history", start, laptop)
 	r.requireEqualOutput(laptop, http.MethodGet, "/digest", nil)
 	for index := range 20 {
 		dot := causal.Dot{Epoch: causal.Epoch(xxhash.Sum64String(fmt.Sprint("writer", 20*index))), Sequence: uint64(1 + 5*index)}
@@ -98,9 +120,8 @@ func (r *absenceRun) finishHistory(laptop *cluster.Node, start time.Time) {
 }
 
 func (r *absenceRun) runReturn() {
-	laptop, start := startFixtureCopy(r, r.nodes, r.fixture, "laptop", "laptop"), time.Now()
+	laptop, start := r.startFixtureCopy("laptop", "laptop"), time.Now()
 	r.syncRows(laptop)
-	r.reportProgress("rows", start)
 	r.finishHistory(laptop, start)
 }
 
@@ -114,32 +135,7 @@ func (r *absenceRun) runFirstCopy() {
 	require.NoError(r, err)
 	r.reportProgress("rows", start)
 	require.NoError(r, laptop.Start(r.Context(), cluster.ServeOptions{Peers: []string{r.proxy.GetAddress()}}))
-	r.finishHistory(laptop, start)
-}
-
-// runInterrupted kills both nodes four times, each after 15 MB, and then continues from another server.
-func (r *absenceRun) runInterrupted() {
-	laptop, standby := startFixtureCopy(r, r.nodes, r.fixture, "laptop", "laptop"), startFixtureCopy(r, r.nodes, r.fixture, "server", "standby")
-	_, err := standby.GetClient().SyncWith(r.Context(), r.server.SyncAddress)
-	require.NoError(r, err)
-	var cutBytes int64
-	start := time.Now()
-	for range 4 {
-		proxy, err := link.Listen(standby.SyncAddress, link.Conditions{BitsPerSecond: 20e6})
-		require.NoError(r, err)
-		require.NoError(r, errors.Join(laptop.Kill(), laptop.Start(r.Context(), cluster.ServeOptions{Peers: []string{proxy.GetAddress()}})))
-		r.waitForStatus(laptop, func(status api.Status) bool { return status.BytesReceived > 15e6 })
-		require.NoError(r, errors.Join(laptop.Kill(), standby.Kill(), proxy.Close()))
-		_, byteCount := proxy.CountBytes()
-		cutBytes += byteCount
-		require.NoError(r, errors.Join(laptop.Start(r.Context(), cluster.ServeOptions{}), standby.Start(r.Context(), cluster.ServeOptions{})))
-	}
-	r.ReportMetric(float64(cutBytes)/1e6, "interrupted-MB")
-	r.syncRows(laptop)
-	r.reportProgress("rows", start)
-	r.finishHistory(laptop, start)
-	_, err = laptop.RunCommand(r.Context(), "verify")
-	require.NoError(r, err)
+	r.checkHistory(laptop, start)
 }
 
 // BenchmarkLongAbsence measures the bytes and time until a laptop shows a backlog that is mostly updates, and until it has
@@ -153,8 +149,11 @@ func BenchmarkLongAbsence(b *testing.B) {
 	}{
 		{"Return1M", 1_000_000, (*absenceRun).runReturn},
 		{"FirstCopy", 1_000_000, (*absenceRun).runFirstCopy},
+		{"Upload1M", 1_000_000, (*absenceRun).runUpload},
+		{"Interrupted1M", 1_000_000, func(r *absenceRun) { r.runInterrupted(link.Conditions{BitsPerSecond: 2e6}, 3e6) }},
 		{"Return10M", 10_000_000, (*absenceRun).runReturn},
-		{"Interrupted10M", 10_000_000, (*absenceRun).runInterrupted},
+		{"Interrupted10M", 10_000_000, func(r *absenceRun) { r.runInterrupted(link.Conditions{BitsPerSecond: 10e6}, 12e6) }},
+		{"Clinic10M", 10_000_000, (*absenceRun).runClinic},
 		{"Return30M", 30_000_000, (*absenceRun).runReturn},
 	} {
 		b.Run(benchmark.name, func(b *testing.B) {
@@ -166,10 +165,10 @@ func BenchmarkLongAbsence(b *testing.B) {
 			run.nodes, err = cluster.New(cluster.Options{Binary: binaryPath, Directory: b.TempDir()})
 			require.NoError(b, err)
 			defer run.nodes.Close()
-			run.server = startFixtureCopy(b, run.nodes, run.fixture, "server", "server")
+			run.server = run.startFixtureCopy("server", "server")
 			run.proxy, err = link.Listen(run.server.SyncAddress, link.Conditions{})
 			require.NoError(b, err)
-			defer run.proxy.Close()
+			defer func() { run.proxy.Close() }()
 			benchmark.run(&run)
 		})
 	}

@@ -6,6 +6,7 @@ package link
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"net"
@@ -24,9 +25,9 @@ const (
 
 // Conditions describes a link. The zero value adds no limit.
 type Conditions struct {
-	// BitsPerSecond is the bandwidth of each direction.
-	BitsPerSecond float64
-	RoundTrip     time.Duration
+	// BitsPerSecond is the bandwidth of each direction, unless UplinkBitsPerSecond gives that towards the target.
+	BitsPerSecond, UplinkBitsPerSecond float64
+	RoundTrip                          time.Duration
 }
 
 // Link forwards the connections made to its address to one target.
@@ -42,6 +43,8 @@ type Link struct {
 	filter      Filter
 
 	upBytes, downBytes atomic.Int64
+	isSilent           atomic.Bool
+	outageCount        atomic.Int64
 }
 
 // Filter reports whether the link refuses the client that dialled from clientPort.
@@ -55,7 +58,8 @@ func (f Filter) isRefused(client net.Conn) bool {
 
 // Listen starts a link to the address target. The caller closes it.
 func Listen(target string, conditions Conditions) (*Link, error) {
-	route := Route{[]*Line{NewLine(conditions.BitsPerSecond)}, []*Line{NewLine(conditions.BitsPerSecond)}, conditions.RoundTrip}
+	uplink := NewLine(cmp.Or(conditions.UplinkBitsPerSecond, conditions.BitsPerSecond))
+	route := Route{[]*Line{uplink}, []*Line{NewLine(conditions.BitsPerSecond)}, conditions.RoundTrip}
 	return ListenWithRoutes(target, func(int) Route { return route })
 }
 
@@ -90,6 +94,14 @@ func (l *Link) CountBytes() (up, down int64) {
 func (l *Link) Cut() {
 	l.SetFilter(refuseAll)
 	l.SetFilter(nil)
+}
+
+// SetSilent starts or ends an outage that neither side is told of. A connection that is open or made during it loses
+// all of its later bytes, as when a NAT has forgotten it.
+func (l *Link) SetSilent(isSilent bool) {
+	if l.isSilent.Store(isSilent); isSilent {
+		l.outageCount.Add(1)
+	}
 }
 
 // SetFilter closes the connections that filter refuses, now and until the next call. nil refuses none.
@@ -131,6 +143,8 @@ func (l *Link) serveConnection(client net.Conn) {
 		defer l.mutex.Unlock()
 		delete(l.connections, client)
 	}()
+	outageCount, wasSilent := l.outageCount.Load(), l.isSilent.Load()
+	isLost := func() bool { return wasSilent || l.outageCount.Load() != outageCount }
 	route := l.findRoute(client.RemoteAddr().(*net.TCPAddr).Port)
 	// The TCP handshake takes a round trip.
 	if filter.isRefused(client) || concurrent.Sleep(ctx, route.RoundTrip) != nil {
@@ -142,8 +156,8 @@ func (l *Link) serveConnection(client net.Conn) {
 	}
 	context.AfterFunc(ctx, func() { client.Close(); server.Close() })
 	var group sync.WaitGroup
-	group.Go(func() { forwardBytes(ctx, cancel, client, server, route.Up, route.RoundTrip/2, &l.upBytes) })
-	forwardBytes(ctx, cancel, server, client, route.Down, route.RoundTrip/2, &l.downBytes)
+	group.Go(func() { forwardBytes(ctx, cancel, isLost, client, server, route.Up, route.RoundTrip/2, &l.upBytes) })
+	forwardBytes(ctx, cancel, isLost, server, client, route.Down, route.RoundTrip/2, &l.downBytes)
 	group.Wait()
 }
 
@@ -153,7 +167,9 @@ type chunk struct {
 }
 
 // forwardBytes copies source to destination, and calls cancel if destination fails.
-func forwardBytes(ctx context.Context, cancel func(), source, destination net.Conn, lines []*Line, delay time.Duration, byteCount *atomic.Int64) {
+func forwardBytes(
+	ctx context.Context, cancel func(), isLost func() bool, source, destination net.Conn, lines []*Line, delay time.Duration, byteCount *atomic.Int64,
+) {
 	queue := make(chan chunk, queueLength)
 	go func() {
 		defer close(queue)
@@ -161,6 +177,8 @@ func forwardBytes(ctx context.Context, cancel func(), source, destination net.Co
 			length, err := source.Read(content)
 			if err != nil {
 				return
+			} else if isLost() {
+				continue
 			}
 			byteCount.Add(int64(length))
 			end, err := transmitChunk(ctx, lines, length)
@@ -171,11 +189,13 @@ func forwardBytes(ctx context.Context, cancel func(), source, destination net.Co
 		}
 	}()
 	for next := range queue {
-		if concurrent.Sleep(ctx, time.Until(next.arrival)) == nil {
+		if concurrent.Sleep(ctx, time.Until(next.arrival)) == nil && !isLost() {
 			if _, err := destination.Write(next.content); err != nil {
 				cancel()
 			}
 		}
 	}
-	_ = destination.(*net.TCPConn).CloseWrite()
+	if !isLost() {
+		_ = destination.(*net.TCPConn).CloseWrite()
+	}
 }
