@@ -8,7 +8,7 @@ import (
 	"meshdb/internal/commit"
 )
 
-// AbbreviationRequest allows abbreviated segments in the rest of the response to a LogRequest.
+// AbbreviationRequest allows abbreviated segments in the rest of the response to a LogRequest, which it can directly precede.
 type AbbreviationRequest struct {
 	ID uint64
 	// Dictionary is the digest of the dictionary item that the sender has from an interrupted response, or zero.
@@ -132,7 +132,7 @@ func (r *request) keepDictionary() {
 	}
 }
 
-// resumeAbbreviation is called after sending a LogRequest.
+// resumeAbbreviation is called before sending a LogRequest, whose first item the peer may send at once.
 func (r *request) resumeAbbreviation() {
 	if m := r.link.machine; m.now < m.interrupted.expiresAt && m.interrupted.member == r.link.options.Member {
 		r.abbreviation.dictionary, m.interrupted = m.interrupted.dictionary, interruptedAbbreviation{}

@@ -51,6 +51,7 @@ type responseAbbreviation struct {
 }
 
 func (l *Link) receiveAbbreviationRequest(received *AbbreviationRequest) {
+	l.lastAbbreviationRequest = received
 	_, hasRows := l.machine.replica.(Abbreviator)
 	for _, queued := range l.responses {
 		switch source, isLog := queued.source.(*logSource); {

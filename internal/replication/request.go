@@ -137,8 +137,8 @@ func (r *request) assign(link *Link) {
 	r.id, r.link, r.sentAt, link.unanswered = m.lastRequestID, link, m.now, append(link.unanswered, r)
 	ranges := slices.Collect(maps.Values(r.missing))
 	causal.SortRanges(ranges)
-	link.send(&LogRequest{ID: r.id, Order: r.order, Ranges: ranges, Resume: link.getResumePoint(&r.assembly)})
 	r.resumeAbbreviation()
+	link.send(&LogRequest{ID: r.id, Order: r.order, Ranges: ranges, Resume: link.getResumePoint(&r.assembly)})
 }
 
 // unassign ends the LogRequest, if there is one. The missing commits stay claimed.

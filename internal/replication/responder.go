@@ -18,7 +18,8 @@ type responder struct {
 	responses            []*response // by order
 	sentBytes, sendLimit uint64
 	pacer
-	sentBacklogBytes int64 // since the last complete checkpoint
+	lastAbbreviationRequest *AbbreviationRequest
+	sentBacklogBytes        int64 // since the last complete checkpoint
 }
 
 // item is a segment or snapshot chunk to send.
@@ -81,6 +82,9 @@ func (l *Link) receiveLogRequest(received *LogRequest) error {
 	}
 	if len(received.Ranges) == 0 {
 		return fmt.Errorf("%w: a request names no commit", ErrProtocol)
+	}
+	if early := l.lastAbbreviationRequest; early != nil && early.ID == received.ID {
+		defer l.receiveAbbreviationRequest(early)
 	}
 	return l.addResponse(received.ID, received.Order, received.Resume, &logSource{
 		replica: l.machine.replica, ranges: received.Ranges,
