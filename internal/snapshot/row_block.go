@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -83,10 +84,9 @@ type RowEncoder struct {
 
 	shapeIndexes map[string]int
 	shapes       []string
-	stampIndexes map[merge.Stamp]int32
-	stamps       []merge.Stamp
 	rows         []encodedRow
-	rowStamps    []int32 // indexes into stamps
+	rowStamps    []merge.Stamp
+	stampRanks   []int32 // parallel to rowStamps
 	keyChecksum  uint64  // of the omitted keys
 	rankCodes    []rankCode
 	rankChecksum uint64
@@ -106,7 +106,7 @@ func (e *RowEncoder) Add(key []byte, delta *merge.RowDelta) { e.AddAfter(FullKey
 func (e *RowEncoder) AddAfter(skipCount int, key []byte, delta *merge.RowDelta) {
 	if len(e.rows) == 0 {
 		skipCount = FullKey
-		e.block.FirstKey, e.shapeIndexes, e.stampIndexes = key, map[string]int{}, map[merge.Stamp]int32{}
+		e.block.FirstKey, e.shapeIndexes = key, map[string]int{}
 	}
 	if e.block.LastKey = key; skipCount != FullKey {
 		e.keyChecksum, key = e.keyChecksum+xxhash.Sum64(key), omittedKey
@@ -121,14 +121,7 @@ func (e *RowEncoder) AddAfter(skipCount int, key []byte, delta *merge.RowDelta) 
 		e.shapeIndexes[e.shapes[shapeIndex]] = shapeIndex
 		e.block.metadataBytes += 2 + len(e.row.encoded)
 	}
-	for _, stamp := range e.row.stamps {
-		stampIndex, found := e.stampIndexes[stamp]
-		if !found {
-			stampIndex, e.stamps = int32(len(e.stamps)), append(e.stamps, stamp)
-			e.stampIndexes[stamp] = stampIndex
-		}
-		e.rowStamps = append(e.rowStamps, stampIndex)
-	}
+	e.rowStamps = append(e.rowStamps, e.row.stamps...)
 	e.rows = append(e.rows, encodedRow{shapeIndex, len(e.row.stamps), skipCount, len(e.rankCodes) - firstRankCode})
 }
 
@@ -137,9 +130,9 @@ func (e *RowEncoder) Finish(table commit.TableID) RowBlock {
 	var model metadataModel
 	writer := entropy.NewWriter()
 	writer.WriteCount(&model.counts, 0)
-	ranks := e.writeStamps(writer, &model)
+	e.writeStamps(writer, &model)
 	e.writeSkipCounts(writer, &model)
-	shapeCount, rowStamps := 0, e.rowStamps
+	shapeCount, stampRanks := 0, e.stampRanks
 	rankCodes, rankSeries := e.rankCodes, make([]entropy.Series, len(e.RankedColumns))
 	for _, row := range e.rows {
 		if row.shapeIndex < shapeCount {
@@ -149,23 +142,23 @@ func (e *RowEncoder) Finish(table commit.TableID) RowBlock {
 			model.shapes.write(writer, []byte(e.shapes[shapeCount]))
 			shapeCount++
 		}
-		for slot, stampIndex := range rowStamps[:row.stampCount] {
-			writer.WriteCount(model.getStampSeries(slot), ranks[stampIndex])
+		for slot, rank := range stampRanks[:row.stampCount] {
+			writer.WriteCount(model.getStampSeries(slot), int(rank))
 		}
 		for _, rank := range rankCodes[:row.rankCodeCount] {
 			writer.WriteCount(&rankSeries[rank.columnIndex], int(rank.code))
 		}
-		rowStamps, rankCodes = rowStamps[row.stampCount:], rankCodes[row.rankCodeCount:]
+		stampRanks, rankCodes = stampRanks[row.stampCount:], rankCodes[row.rankCodeCount:]
 	}
 	if len(e.RankedColumns) > 0 {
 		writer.WriteInteger(&model.rankChecksums, int64(e.rankChecksum))
 	}
 	block := e.block
 	block.Table, block.RowCount, block.valueBytes = table, len(e.rows), len(e.operations)
-	block.metadataBytes += 4 + stampBytes*len(e.stamps) + 2*len(e.rows) + len(e.rowStamps) + len(e.rankCodes)
+	block.metadataBytes += 4 + stampBytes*int(slices.Max(e.stampRanks)+1) + 2*len(e.rows) + len(e.rowStamps) + len(e.rankCodes)
 	block.metadata = writer.Finish(nil)
 	block.values = commit.EncodeBodies([]commit.Commit{{Header: commit.Header{OperationCount: len(e.rows)}, Body: e.operations}})
-	*e = RowEncoder{operations: e.operations[:0], stamps: e.stamps[:0], rows: e.rows[:0], rowStamps: e.rowStamps[:0], rankCodes: e.rankCodes[:0]}
+	*e = RowEncoder{operations: e.operations[:0], stampRanks: e.stampRanks[:0], rows: e.rows[:0], rowStamps: e.rowStamps[:0], rankCodes: e.rankCodes[:0]}
 	return block
 }
 
@@ -188,11 +181,16 @@ func (b *RowBlock) DecodeWithKeys(findKey KeyFinder, columns []RankedColumn, vis
 	input := wire.NewReader(b.metadata)
 	decoder := rowDecoder{metadata: entropy.NewReader(&input, b.metadataBytes, b.metadataBytes), operations: wire.NewReader(operations)}
 	decoder.rankedColumns, decoder.rankSeries = columns, make([]entropy.Series, len(columns))
-	decoder.stamps = readStamps(decoder.metadata, &decoder.model, b.metadataBytes/stampBytes, true)
+	stamps := stampPool.Get().(*[]merge.Stamp)
+	defer func() {
+		*stamps = decoder.stamps[:0]
+		stampPool.Put(stamps)
+	}()
+	decoder.stamps = readStamps(*stamps, decoder.metadata, &decoder.model, b.metadataBytes/stampBytes, true)
 	keys := make([][]byte, b.RowCount)
 	// Version 2 starts with an empty list of stamps, which version 1 cannot have.
 	if decoder.isVersion1 = len(decoder.stamps) > 0; !decoder.isVersion1 {
-		decoder.stamps = readStamps(decoder.metadata, &decoder.model, b.metadataBytes/stampBytes, false)
+		decoder.stamps = readStamps(*stamps, decoder.metadata, &decoder.model, b.metadataBytes/stampBytes, false)
 		if !decoder.findOmittedKeys(keys, findKey) {
 			if decoder.metadata.HasFailed() {
 				return fmt.Errorf("%w: metadata: %w", ErrInvalidBlock, decoder.metadata.Finish())
@@ -225,6 +223,8 @@ func (b *RowBlock) DecodeWithKeys(findKey KeyFinder, columns []RankedColumn, vis
 	}
 	return err
 }
+
+var stampPool = sync.Pool{New: func() any { return new([]merge.Stamp) }}
 
 type rowDecoder struct {
 	isVersion1 bool

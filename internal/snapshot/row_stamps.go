@@ -11,20 +11,78 @@ import (
 	"meshdb/internal/merge"
 )
 
-// writeStamps writes the stamps in sorted order, in which sequence numbers and clocks differ little from
-// their predecessors. It returns the rank of each.
-func (e *RowEncoder) writeStamps(writer *entropy.Writer, model *metadataModel) (ranks []int) {
-	order := make([]int32, len(e.stamps))
-	for index := range order {
-		order[index] = int32(index)
+// stampGroup is the stamps of one epoch that have a clock, or that have none.
+type stampGroup struct {
+	epoch      causal.Epoch
+	clockCount int // 0 or 1
+}
+
+// stampUse is an element of RowEncoder.rowStamps, with the field that decides most comparisons in its group.
+type stampUse struct {
+	sequence uint64
+	index    int
+}
+
+// sortStamps returns the distinct stamps in order, as indexes into e.rowStamps, and sets e.stampRanks. The few without a clock
+// come first: they are the most frequent, and low ranks are the cheapest.
+func (e *RowEncoder) sortStamps() (distinct []int32) {
+	// A counting sort by group leaves short ranges to the comparison sort.
+	var groups []stampGroup
+	var ends []int
+	groupIndexes := [2]map[causal.Epoch]int32{{}, {}}
+	e.stampRanks = slices.Grow(e.stampRanks, len(e.rowStamps))[:len(e.rowStamps)]
+	for index, stamp := range e.rowStamps {
+		clockCount := int(min(stamp.Clock, 1))
+		group, found := groupIndexes[clockCount][stamp.Dot.Epoch]
+		if !found {
+			group, groups, ends = int32(len(groups)), append(groups, stampGroup{stamp.Dot.Epoch, clockCount}), append(ends, 0)
+			groupIndexes[clockCount][stamp.Dot.Epoch] = group
+		}
+		e.stampRanks[index] = group
+		ends[group]++
 	}
-	slices.SortFunc(order, func(left, right int32) int { return compareStamps(&e.stamps[left], &e.stamps[right]) })
-	ranks = make([]int, len(e.stamps))
-	writer.WriteCount(&model.counts, len(e.stamps))
+	slices.SortFunc(groups, func(left, right stampGroup) int {
+		return cmp.Or(left.clockCount-right.clockCount, cmp.Compare(left.epoch, right.epoch))
+	})
+	uses, sortedGroups := make([]stampUse, len(e.rowStamps)), make([][]stampUse, len(groups))
+	start := 0
+	for rank, group := range groups {
+		end := &ends[groupIndexes[group.clockCount][group.epoch]]
+		sortedGroups[rank] = uses[start:][:*end]
+		*end, start = start, start+*end
+	}
+	for index, group := range e.stampRanks {
+		uses[ends[group]] = stampUse{e.rowStamps[index].Dot.Sequence, index}
+		ends[group]++
+	}
+	for _, group := range sortedGroups {
+		slices.SortFunc(group, e.compareUses)
+		for position, use := range group {
+			if position == 0 || e.compareUses(group[position-1], use) != 0 {
+				distinct = append(distinct, int32(use.index))
+			}
+			e.stampRanks[use.index] = int32(len(distinct) - 1)
+		}
+	}
+	return distinct
+}
+
+func (e *RowEncoder) compareUses(left, right stampUse) int {
+	if left.sequence != right.sequence {
+		return cmp.Compare(left.sequence, right.sequence)
+	}
+	leftStamp, rightStamp := &e.rowStamps[left.index], &e.rowStamps[right.index]
+	return cmp.Or(cmp.Compare(leftStamp.Clock, rightStamp.Clock), cmp.Compare(leftStamp.Kind, rightStamp.Kind))
+}
+
+// writeStamps writes the stamps in sorted order, in which sequence numbers and clocks differ little from
+// their predecessors.
+func (e *RowEncoder) writeStamps(writer *entropy.Writer, model *metadataModel) {
+	distinct := e.sortStamps()
+	writer.WriteCount(&model.counts, len(distinct))
 	var previous merge.Stamp
-	for rank, index := range order {
-		stamp := &e.stamps[index]
-		ranks[index] = rank
+	for _, index := range distinct {
+		stamp := &e.rowStamps[index]
 		if stamp.Dot.Epoch == previous.Dot.Epoch && stamp.Dot.Sequence >= previous.Dot.Sequence {
 			writer.WriteCount(&model.epochStarts, 0)
 		} else {
@@ -46,27 +104,12 @@ func (e *RowEncoder) writeStamps(writer *entropy.Writer, model *metadataModel) (
 		writer.WriteCount(&model.counters, int(stamp.Clock&maxClockCounter))
 		previous.Clock = stamp.Clock
 	}
-	return ranks
-}
-
-// compareStamps puts the few stamps without a clock first: they are the most frequent, and low ranks are the cheapest.
-func compareStamps(left, right *merge.Stamp) int {
-	switch {
-	case (left.Clock == 0) != (right.Clock == 0):
-		return cmp.Compare(left.Clock, right.Clock)
-	case left.Dot.Epoch != right.Dot.Epoch:
-		return cmp.Compare(left.Dot.Epoch, right.Dot.Epoch)
-	case left.Dot.Sequence != right.Dot.Sequence:
-		return cmp.Compare(left.Dot.Sequence, right.Dot.Sequence)
-	default:
-		return cmp.Or(cmp.Compare(left.Clock, right.Clock), cmp.Compare(left.Kind, right.Kind))
-	}
 }
 
 const maxClockCounter = 1<<causal.ClockCounterBits - 1
 
-func readStamps(reader *entropy.Reader, model *metadataModel, countLimit int, isVersion1 bool) []merge.Stamp {
-	var stamps []merge.Stamp
+// readStamps appends to stamps.
+func readStamps(stamps []merge.Stamp, reader *entropy.Reader, model *metadataModel, countLimit int, isVersion1 bool) []merge.Stamp {
 	var previous merge.Stamp
 	for count := reader.ReadCount(&model.counts, countLimit); count > 0 && !reader.HasFailed(); count-- {
 		if isVersion1 || reader.ReadCount(&model.epochStarts, 1) == 1 {

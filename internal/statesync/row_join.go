@@ -204,8 +204,17 @@ func (i *rowInterval) visitRows(visit func(deltas []decodedRow) error) error {
 	return nil
 }
 
+var supersededRunPool = sync.Pool{New: func() any { return new(kv.Run) }}
+
 func (r *rowJoin) joinInterval(updater *derive.RowUpdater, interval *rowInterval) error {
 	gap, editor := r.job.Admission.AddedGap, newSupersededEditor(r.job.Base, updater)
+	changes := supersededRunPool.Get().(*kv.Run)
+	editor.changes = *changes
+	defer func() {
+		*changes = editor.changes
+		changes.Reset()
+		supersededRunPool.Put(changes)
+	}()
 	err := interval.visitRows(func(deltas []decodedRow) error {
 		joinDeltas := func(row, superseded *merge.Row) (err error) {
 			for index := 0; index < len(deltas) && err == nil; index++ {

@@ -2,7 +2,6 @@ package entropy
 
 import (
 	"encoding/binary"
-	"strings"
 )
 
 // The first byte of a list of texts. Word coding is shorter for brief prose in a limited vocabulary;
@@ -57,54 +56,42 @@ func encodeLiterals(texts []string) []byte {
 	return writer.Finish([]byte{textsAsLiterals})
 }
 
-// splitWords calls visit for each space-separated word of text, without an initial capital, which it reports.
-func splitWords(text string, visit func(word string)) (wordCount, capitalCount int) {
-	for word := range strings.SplitSeq(text, " ") {
-		if wordCount++; wordCount == 1 && word != "" && 'A' <= word[0] && word[0] <= 'Z' {
-			word, capitalCount = string(rune(word[0]^letterCaseBit))+word[1:], 1
-		}
-		visit(word)
-	}
-	return wordCount, capitalCount
-}
-
 func encodeWords(texts []string, shared *Vocabulary) (encoded []byte, fits bool) {
 	byteCount := 0
 	for _, text := range texts {
 		byteCount += len(text) + 1
 	}
 	var counter WordCounter
-	codes, layouts := make([]int32, 0, byteCount/4), make([][2]int, len(texts))
-	sharedIndexes := shared.getIndexes()
+	indexes, wordCounts := make([]int32, 0, byteCount/4), make([]int, len(texts))
 	for index, text := range texts {
-		layouts[index][0], layouts[index][1] = splitWords(text, func(word string) {
-			code, isShared := sharedIndexes[word]
-			if !isShared {
-				code = ^counter.addWord(word)
-			}
-			codes = append(codes, code)
-		})
-		if len(counter.words) > maxWordCount {
+		start := len(indexes)
+		if indexes = counter.appendWordIndexes(indexes, text); len(counter.words) > maxWordCount {
 			return nil, false
 		}
+		wordCounts[index] = len(indexes) - start
+	}
+	codes, sharedCodes := make([]int32, len(counter.words)), shared.getIndexes()
+	ranked := counter.rankWords(func(word countedWord) (isShared bool) {
+		codes[word.index], isShared = sharedCodes[word.text]
+		return isShared
+	}, maxWordCount)
+	for rank, word := range ranked {
+		codes[word.index] = int32(len(sharedCodes) + rank)
 	}
 	var model textModel
-	writer, ranked := NewWriter(), counter.rankWords(1, maxWordCount)
+	writer := NewWriter()
 	model.writeWords(writer, ranked)
-	newCodes := make([]int32, len(ranked))
-	for rank, word := range ranked {
-		newCodes[word.index] = int32(len(sharedIndexes) + rank)
+	writer.WriteCount(&model.totals, len(indexes))
+	for _, index := range indexes {
+		writer.WriteCount(&model.wordCodes, int(codes[index]))
 	}
-	writer.WriteCount(&model.totals, len(codes))
-	for _, code := range codes {
-		if code < 0 {
-			code = newCodes[^code]
+	for index, text := range texts {
+		capitalCount := 0
+		if hasCapital(text) {
+			capitalCount = 1
 		}
-		writer.WriteCount(&model.wordCodes, int(code))
-	}
-	for _, layout := range layouts {
-		writer.WriteCount(&model.wordCounts, layout[0])
-		writer.WriteCount(&model.capitals, layout[1])
+		writer.WriteCount(&model.wordCounts, wordCounts[index])
+		writer.WriteCount(&model.capitals, capitalCount)
 	}
 	return writer.Finish(binary.AppendUvarint([]byte{textsAsWords}, uint64(byteCount))), true
 }

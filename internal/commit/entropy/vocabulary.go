@@ -9,43 +9,10 @@ import (
 	"meshdb/internal/wire"
 )
 
-// WordCounter counts the words of texts. The zero value is empty.
-type WordCounter struct {
-	indexes map[string]int32
-	words   []countedWord
-}
-
-type countedWord struct {
-	text         string
-	index, count int32 // index is in order of first use
-}
-
-// AddText counts the words of text.
-func (c *WordCounter) AddText(text string) {
-	splitWords(text, func(word string) {
-		if len(word) <= maxSharedWordBytes {
-			c.addWord(word)
-		}
-	})
-}
-
-func (c *WordCounter) addWord(word string) int32 {
-	index, found := c.indexes[word]
-	if !found {
-		if c.indexes == nil {
-			c.indexes = map[string]int32{}
-		}
-		index = int32(len(c.words))
-		c.indexes[word], c.words = index, append(c.words, countedWord{text: word, index: index})
-	}
-	c.words[index].count++
-	return index
-}
-
-// rankWords returns the most frequent countLimit words that occur minCount times, and invalidates c. Ranks with one token
+// rankWords returns the most frequent countLimit words that are not omitted, and invalidates c. Ranks with one token
 // have codes of equal length, so their words are sorted, which gives them common prefixes.
-func (c *WordCounter) rankWords(minCount int32, countLimit int) []countedWord {
-	ranked := slices.DeleteFunc(c.words, func(word countedWord) bool { return word.count < minCount })
+func (c *WordCounter) rankWords(isOmitted func(countedWord) bool, countLimit int) []countedWord {
+	ranked := slices.DeleteFunc(c.listWords(), isOmitted)
 	compareTexts := func(left, right countedWord) int { return strings.Compare(left.text, right.text) }
 	slices.SortFunc(ranked, func(left, right countedWord) int {
 		if left.count == right.count {
@@ -115,7 +82,8 @@ type Vocabulary struct {
 // AppendVocabulary appends the words that c has counted more than once, and invalidates c.
 func (c *WordCounter) AppendVocabulary(buffer []byte) []byte {
 	writer := NewWriter()
-	new(textModel).writeWords(writer, c.rankWords(2, maxSharedWordCount))
+	isOmitted := func(word countedWord) bool { return word.count < 2 || len(word.text) > maxSharedWordBytes }
+	new(textModel).writeWords(writer, c.rankWords(isOmitted, maxSharedWordCount))
 	return writer.Finish(buffer)
 }
 
