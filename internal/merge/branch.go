@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"slices"
+
 	"meshdb/internal/commit"
 )
 
@@ -48,7 +50,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 // isReplacedAfterPendingDeletion reports whether the branch gave a new row the key of one that it had deleted, and
 // that the node still shows because the merge of that deletion was pending.
 func (d *Draft) isReplacedAfterPendingDeletion(change *BranchChange) bool {
-	return !change.Before.IsShown() && change.After.IsShown() && change.isAnotherRow() && d.row.IsShown() && d.relations[0] == relationExpected
+	return !change.Before.IsShown() && change.After.IsShown() && change.isAnotherRow() && d.row.IsShown() && slices.Contains(d.relations, relationExpected)
 }
 
 func (d *Draft) mergeDeletion(change *BranchChange) {

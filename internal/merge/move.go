@@ -17,7 +17,7 @@ import (
 type moveRecord value.Value
 
 const (
-	// flagCopied says that a restore has put a copy of the row under the old key. The record then is not about that
+	// flagCopied says that a copy of the row was shown under the old key after the move. The record then is not about that
 	// copy, but still differs from that of a deletion which had not seen the move.
 	flagCopied = 1 << 32
 	// The bits from checksumShift on hold a checksum of the key's previous record, which is zero without one. Equal

@@ -78,6 +78,9 @@ func (d *Draft) resolveGroup(column *schema.Column, getOutcome func(member *sche
 func (d *Draft) Delete(keptColumns ...commit.ColumnID) {
 	d.beginStep()
 	presence := d.choosePresence()
+	if move := getMoveRecord(presence); d.row.IsShown() && move.getDestination(d.generation) != nil {
+		presence = replaceMoveRecord(presence, move.markCopied()) // a pending key update has shown the row under both keys
+	}
 	var shown commit.Operation
 	builder := writeBuilder{operation: &shown, table: d.table, row: d.stored, generation: d.generation}
 	for _, id := range keptColumns {

@@ -32,7 +32,7 @@ type commitRegistry struct {
 	states   map[string]*reference.State // by formatCoverage
 }
 
-// undoneDeletion is the revert of one of several deletions. It writes a pending presence, and the row returns once the others are undone too.
+// undoneDeletion is the revert of one of several deletions. The row returns once the others are undone too.
 type undoneDeletion struct{ revert, deletion causal.Dot }
 
 func newCommitRegistry(t testing.TB) *commitRegistry {
@@ -93,10 +93,11 @@ func (r *commitRegistry) addCommit(added *commit.Commit) {
 				r.deletions[id] = append(r.deletions[id], added.Dot)
 			} else if write.Column == commit.PresenceColumn && write.Priority != commit.Pending {
 				r.creations[id] = append(r.creations[id], added.Dot)
-			} else if write.Column == commit.PresenceColumn && added.Kind == commit.KindRevert {
-				for _, superseded := range operation.Supersedes {
-					r.undoneDeletions[id] = append(r.undoneDeletions[id], undoneDeletion{added.Dot, superseded.ID.Dot})
-				}
+			}
+		}
+		for _, superseded := range operation.Supersedes {
+			if added.Kind == commit.KindRevert && superseded.Column == commit.PresenceColumn && slices.Contains(r.deletions[id], superseded.ID.Dot) {
+				r.undoneDeletions[id] = append(r.undoneDeletions[id], undoneDeletion{added.Dot, superseded.ID.Dot})
 			}
 		}
 	}

@@ -155,6 +155,7 @@ func (u *user) writeRows() { u.runWrite(u.generateWrite()) }
 
 func (u *user) runWrite(script, computedColumn string) {
 	u.runRequest("write", script, func() { u.runScript(script) }, func(step intent.Step, _ *observation) {
+		step.SwappedTable = getSwappedTable(script)
 		step.RecordWrite(computedColumn)
 		u.addDosages(u.shown)
 	})
@@ -279,7 +280,7 @@ func (u *user) writeOnBranch() {
 	if !slices.Equal(before.Cells, after.Cells) {
 		u.node.logStep("on the branch: %s", script)
 	}
-	intent.Step{Oracle: &u.oracle, Request: request, Before: &before.Observation, After: &after.Observation, Knows: func(other *intent.Request) bool {
+	intent.Step{Oracle: &u.oracle, Request: request, Before: &before.Observation, After: &after.Observation, SwappedTable: getSwappedTable(script), Knows: func(other *intent.Request) bool {
 		id, isCommitted := u.commitIDs[other]
 		return slices.Contains(u.branchWork, other) || isCommitted && handle.GetStore().GetGraph().Covers(id)
 	}}.RecordWrite(computedColumn)

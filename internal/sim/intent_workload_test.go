@@ -60,6 +60,13 @@ func (g *statementGenerator) generateWrite() (script, computedColumn string) {
 		"REPLACE "+g.generateRow(table, key),
 		fmt.Sprintf("BEGIN; DELETE FROM %s WHERE id = %d; INSERT %s; COMMIT", table, key, g.generateRow(table, key)),
 		fmt.Sprintf("UPDATE %s SET id = id + 1 ORDER BY id DESC", table),
-		fmt.Sprintf("BEGIN; UPDATE %[1]s SET id = id + 10 WHERE id < 3; UPDATE %[1]s SET id = 13 - id WHERE id IN (11, 12); COMMIT", table),
+		fmt.Sprintf(swapFormat, table),
 	), ""
+}
+
+const swapFormat = "BEGIN; UPDATE %[1]s SET id = id + 10 WHERE id < 3; UPDATE %[1]s SET id = 13 - id WHERE id IN (11, 12); COMMIT"
+
+// getSwappedTable returns the table in which script exchanges two keys, or "".
+func getSwappedTable(script string) string {
+	return map[string]string{fmt.Sprintf(swapFormat, "patients"): "patients", fmt.Sprintf(swapFormat, "visits"): "visits"}[script]
 }

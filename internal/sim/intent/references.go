@@ -16,7 +16,7 @@ type referenceFact struct {
 	Reference
 	author     *Request
 	replacedBy []*Request
-	// acceptances lists the resolutions that saw the reference in a conflict, each with the parent that it left the child.
+	// acceptances lists the requests that saw the reference in a conflict, each with the parent that it left the child.
 	acceptances []referenceFact
 }
 
@@ -42,23 +42,29 @@ func (s Step) replaceReferences(childTag int) {
 	}
 }
 
-// recordAcceptances notes the parent that a resolution left to each child whose conflict it resolved.
-func (s Step) recordAcceptances(resolved []Conflict) {
+// recordAcceptances notes the parent that a write or resolution gave each child whose foreign_key conflict it closed.
+func (s Step) recordAcceptances() {
 	for _, after := range s.After.References {
 		for _, known := range s.references {
-			if known.Child == after.Child && s.Knows(known.author) && (&Observation{Conflicts: resolved}).hasConflict(after.Child) {
+			if known.Child == after.Child && s.Knows(known.author) && s.Before.isOrphan(after.Child) && !s.After.isOrphan(after.Child) {
 				known.acceptances = append(known.acceptances, referenceFact{Reference: after, author: s.Request})
 			}
 		}
 	}
 }
 
-// isAccepted reports whether a resolution saw the reference meant, and chose actual. Two nodes that make the same key
+// isAccepted reports whether a request saw the reference meant, and chose actual. Two nodes that make the same key
 // update write the same reference, and seeing either is seeing both.
 func (o *Oracle) isAccepted(meant, actual Reference, knows Knowledge) bool {
 	return slices.ContainsFunc(o.references, func(equal *referenceFact) bool {
 		return equal.Reference == meant &&
 			slices.ContainsFunc(equal.acceptances, func(accepted referenceFact) bool { return accepted.Reference == actual && knows(accepted.author) })
+	})
+}
+
+func (o *Observation) isOrphan(row Cell) bool {
+	return slices.ContainsFunc(o.Conflicts, func(open Conflict) bool {
+		return open.Kind == "foreign_key" && open.Table == row.Table && open.Key == row.Key
 	})
 }
 

@@ -8,6 +8,8 @@ type Step struct {
 	Request       *Request
 	Before, After *Observation
 	Knows         Knowledge
+	// SwappedTable names the table in which a transaction exchanged two keys, which two equal rows do not show.
+	SwappedTable string
 }
 
 func (s Step) addFact(kind factKind, cell Cell) *fact {
@@ -92,10 +94,11 @@ func (s Step) RecordAny() {
 // RecordWrite records a transaction, which computed the values of computedColumn from their previous ones.
 func (s Step) RecordWrite(computedColumn string) {
 	s.learnRows(s.After)
+	s.recordAcceptances()
 	s.recordReferences(true)
 	s.addDepartures()
 	s.replaceFacts(func(known *fact) bool {
-		return known.kind == factValue && s.isRemoved(known.Value) || s.isRelocated(known)
+		return known.kind == factValue && s.isRemoved(known.Value) || s.isRelocated(known) || s.isSwappedWithCopy(known)
 	})
 	for _, cell := range s.listNewCells() {
 		s.addFact(factValue, cell).isComputed = cell.Name == computedColumn
@@ -124,7 +127,7 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell) {
 	})
 	newCells := s.listNewCells()
 	s.addCopies(resolved)
-	s.recordAcceptances(resolved)
+	s.recordAcceptances()
 	for _, cell := range s.After.Cells {
 		if slices.Contains(newCells, cell) || slices.ContainsFunc(resolved, func(open Conflict) bool {
 			return open.Kind == "update" && open.Key == cell.Key && slices.Contains(open.Values, cell.Value)
