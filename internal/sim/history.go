@@ -12,9 +12,9 @@ import (
 
 const (
 	stepCount = 100
-	// maxHealingDuration bounds the simulated time in which a healed cluster converges. It is several
+	// convergenceTimeout bounds the simulated time in which a healed cluster converges. It is several
 	// times the protocol's longest timeout.
-	maxHealingDuration = 20 * time.Minute
+	convergenceTimeout = 20 * time.Minute
 	// maxBurstEventCount bounds the events at one instant, so that a livelock is a failure and not a hang.
 	maxBurstEventCount = 20_000
 )
@@ -130,7 +130,7 @@ func (c *cluster) heal() {
 	isBehind := func(n *node) bool {
 		return len(expected.ListMissing(n.durable)) > 0 || !hasHistory(n) && slices.ContainsFunc(c.nodes, hasHistory)
 	}
-	for deadline := c.now + maxHealingDuration; slices.ContainsFunc(c.nodes, isBehind); c.advanceToNextDeadline() {
+	for deadline := c.now + convergenceTimeout; slices.ContainsFunc(c.nodes, isBehind); c.advanceToNextDeadline() {
 		require.Less(c.t, c.now, deadline, "%s: the cluster does not converge", promiseDurability)
 		for index, n := range c.nodes[1:] {
 			if !n.isConnected(c.nodes[index]) {

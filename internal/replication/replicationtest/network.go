@@ -100,22 +100,22 @@ func (n *Network) AddNode(name string, replica replication.Replica) *Node {
 func (n *Node) SetPaused(isPaused bool) {
 	n.isPaused = isPaused
 	for !n.isPaused && len(n.deferred) > 0 {
-		giveInput := n.deferred[0]
+		applyInput := n.deferred[0]
 		n.deferred = n.deferred[1:]
-		n.Step(giveInput)
+		n.Step(applyInput)
 	}
 }
 
 // NotifyCommit tells the machine of a local commit.
 func (n *Node) NotifyCommit() { n.Step(n.Machine.NotifyCommit) }
 
-// Step calls giveInput, advances the machine, and carries out its output.
-func (n *Node) Step(giveInput func()) {
+// Step calls applyInput, advances the machine, and carries out its output.
+func (n *Node) Step(applyInput func()) {
 	if n.isPaused {
-		n.deferred = append(n.deferred, giveInput)
+		n.deferred = append(n.deferred, applyInput)
 		return
 	}
-	giveInput()
+	applyInput()
 	network := n.network
 	output := n.Machine.Advance(network.Now)
 	var previous *replication.Link
