@@ -38,6 +38,7 @@ more rows than before, and a per-table count lets a commit skip the parent looku
 
 Comparing with the parent's generation itself was rejected. Supplying a missing parent, or `REPLACE` without foreign key checks,
 would have had to rewrite every child. So a new row whose author saw children and left them has the number zero.
+[Row identities](parent-identity.md) later replaced these numbers.
 
 ## Computed values
 

@@ -79,9 +79,9 @@ func (m *referenceMarker) adoptAllChildren(key *schema.ForeignKey) error {
 // those parents. It reports whether that added or changed an operation.
 func (m *referenceMarker) adoptChild(reference referencedValue, childKey []byte, isSelected func(merge.ReferenceMarks, []uint32) bool) (bool, error) {
 	table := reference.key.Child
-	parents, err := m.listParents(reference)
+	parents := m.listParents(reference)
 	if len(parents) == 0 {
-		return false, err
+		return false, nil
 	}
 	id, operation := derive.RowID{Table: table.ID, Key: string(childKey)}, commit.Operation{Table: table.ID, Key: childKey}
 	stored, err := m.rows.GetRow(table.ID, childKey)

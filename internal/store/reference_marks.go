@@ -9,6 +9,7 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/derive"
+	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
@@ -30,23 +31,24 @@ type referenceMarker struct {
 	parentChanges     map[referencedValue]*parentChange
 	changedReferences []referencedValue
 	// parents caches the results of listParents.
-	parents map[referencedValue][]uint32
+	parents       map[referencedValue][]uint32
+	parentReaders map[*schema.ForeignKey]*derive.IndexReader
 }
 
 // markReferences rewrites the body of pending. It reads no row unless a foreign key refers to a UNIQUE index, or to a
 // table in which a primary key was reused.
-func (t *Transaction) markReferences(pending *localCommit) error {
+func (t *Transaction) markReferences(pending *localCommit) (err error) {
 	local := &pending.commit
 	if !t.needsMarks(local) {
 		return nil
 	}
 	m := &referenceMarker{
 		Transaction: t, pending: pending, rows: t.view.NewRowReaders(), otherRows: t.view.NewRowReaders(),
-		operationIndexes: map[derive.RowID]int{}, movedFrom: map[derive.RowID][]byte{},
+		operationIndexes: make(map[derive.RowID]int, local.OperationCount), movedFrom: map[derive.RowID][]byte{},
 		parentChanges: map[referencedValue]*parentChange{}, parents: map[referencedValue][]uint32{},
+		parentReaders: map[*schema.ForeignKey]*derive.IndexReader{},
 	}
-	defer m.rows.Close()
-	defer m.otherRows.Close()
+	defer m.closeReaders(&err)
 	for reader := wire.NewReader(local.Body); len(reader.Remaining()) > 0; {
 		encoded := reader.Remaining()
 		table, key, _ := commit.ReadEnvelope(&reader)
@@ -59,9 +61,17 @@ func (t *Transaction) markReferences(pending *localCommit) error {
 			return err
 		}
 	}
-	err := cmp.Or(m.adoptSeenChildren(), m.adoptChildrenOfNewForeignKeys())
+	err = cmp.Or(m.adoptSeenChildren(), m.adoptChildrenOfNewForeignKeys())
 	local.Body, local.OperationCount = bytes.Join(m.operations, nil), len(m.operations)
 	return err
+}
+
+func (m *referenceMarker) closeReaders(err *error) {
+	m.rows.Close()
+	m.otherRows.Close()
+	for _, reader := range m.parentReaders {
+		kv.CloseCursor(reader.Cursor, err)
+	}
 }
 
 func (m *referenceMarker) rewriteOperations(mark func(*schema.Table, *commit.Operation) error) error {
@@ -214,7 +224,7 @@ func (m *referenceMarker) markReference(key *schema.ForeignKey, operation *commi
 	marks, isKept, err := m.findKeptMarks(reference, previousKey)
 	var parents []uint32
 	if err == nil && !isKept {
-		parents, err = m.listParents(reference)
+		parents = m.listParents(reference)
 		if encoded := []byte(reference.encoded); key.RefersToUniqueIndex() || !merge.ReferenceMarks(nil).AcceptsParent(key, encoded, parents) {
 			marks = reference.markParents(parents)
 		}

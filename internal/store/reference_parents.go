@@ -156,14 +156,17 @@ func (m *referenceMarker) getParentChange(reference referencedValue) *parentChan
 	return m.parentChanges[reference]
 }
 
-// listParents returns the identities of the shown rows that hold reference after the commit.
-func (m *referenceMarker) listParents(reference referencedValue) (parents []uint32, err error) {
+// listParents returns the identities of the shown rows that hold reference after the commit. Closing
+// parentReaders reports a failed read.
+func (m *referenceMarker) listParents(reference referencedValue) []uint32 {
 	if parents, isCached := m.parents[reference]; isCached {
-		return parents, nil
+		return parents
 	}
-	if parents, err = m.view.ListParents(reference.key, []byte(reference.encoded)); err != nil {
-		return nil, err
+	key := reference.key
+	if m.parentReaders[key] == nil {
+		m.parentReaders[key] = derive.NewIndexReader(m.view.state, key.Parent, key.ParentIndex, key.ColumnCount)
 	}
+	parents := m.parentReaders[key].AppendIdentities(nil, []byte(reference.encoded))
 	if change := m.parentChanges[reference]; change != nil {
 		for _, removed := range change.removed {
 			// Concurrent updates of one primary key leave two rows with one identity.
@@ -174,7 +177,7 @@ func (m *referenceMarker) listParents(reference referencedValue) (parents []uint
 		parents = append(parents, change.added...)
 	}
 	m.parents[reference] = parents
-	return parents, nil
+	return parents
 }
 
 // ListParents returns the identities of the shown rows that hold reference; see merge.ReferenceMarks.
