@@ -38,8 +38,8 @@ func (f *FoldedRows) checkConstraints(pool concurrent.Pool, after State) error {
 			}
 			for _, key := range table.ForeignKeys {
 				if key.ChildIndex == index {
-					if hasRemovedOrMarked(changes) {
-						tasks = append(tasks, checkRemovedChildren(key, changes))
+					if after.Counts[table.ID].Conflicts > 0 {
+						tasks = append(tasks, checkChangedChildren(key, changes))
 					}
 					parents = addParentLookups(parents, key, changes)
 				}
@@ -177,8 +177,8 @@ func isRemovedOrMarked(changes *kv.Run, change kv.Entry) bool {
 	return change.IsDeletion() || merge.HasMarksEncoding(changes.GetValue(change))
 }
 
-// checkRemovedChildren closes the conflicts of rows that no longer refer to a missing parent.
-func checkRemovedChildren(key *schema.ForeignKey, changes *kv.Run) constraintTask {
+// checkChangedChildren closes the conflicts of rows whose reference or marks changed. checkAddedChildren reopens those that remain.
+func checkChangedChildren(key *schema.ForeignKey, changes *kv.Run) constraintTask {
 	return func(after State, report func(*schema.Table) *conflictChanges) (err error) {
 		conflict := GetForeignKeyConflict(key)
 		stored := newConflictReader(after, key.Child, conflict)
@@ -186,12 +186,21 @@ func checkRemovedChildren(key *schema.ForeignKey, changes *kv.Run) constraintTas
 		if stored.isEmpty {
 			return nil
 		}
+		// nextConflict is the value and row key of the first conflict at or after the last seek.
+		var nextConflict []byte
 		for group := range groupByValue(changes, key.ColumnCount) {
-			for _, change := range changes.Entries[group.start:group.end] {
-				if isRemovedOrMarked(changes, change) {
-					rowKey := GetRowKey(key.Child, key.ChildIndex, changes.GetKey(change))
-					report(key.Child).obsolete.Add(EncodeConflictKey(conflict, group.value, rowKey), nil)
+			if bytes.Compare(nextConflict, group.value) < 0 {
+				if !stored.cursor.Seek(EncodeConflictKey(conflict, group.value, nil)) || !bytes.HasPrefix(stored.cursor.GetKey(), EncodeConflictKey(conflict, nil, nil)) {
+					break
 				}
+				nextConflict = stored.cursor.GetKey()[conflictHeadLength:]
+			}
+			if !bytes.HasPrefix(nextConflict, group.value) {
+				continue
+			}
+			for _, change := range changes.Entries[group.start:group.end] {
+				rowKey := GetRowKey(key.Child, key.ChildIndex, changes.GetKey(change))
+				report(key.Child).obsolete.Add(EncodeConflictKey(conflict, group.value, rowKey), nil)
 			}
 		}
 		return nil

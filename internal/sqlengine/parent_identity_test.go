@@ -136,3 +136,14 @@ func TestEqualReferencesToDifferentParentsConflict(t *testing.T) {
 	node, _ := mergeScripts(t, setup, "REPLACE INTO p VALUES (1, 'Cy', NULL);"+reference, reference)
 	node.root.requireRows(listBrokenKeys, "tags [1]", "v [1]")
 }
+
+func TestConflictClosesWhenAReferenceLosesItsMark(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(patientsSetup + `; CREATE TABLE v (id INT PRIMARY KEY, patient INT, FOREIGN KEY (patient) REFERENCES p (id));
+		CALL mesh_branch('b'); INSERT INTO ` + "`main@b`" + `.v VALUES (7, 1);
+		REPLACE INTO p VALUES (1, 'Cy', NULL); SET @replacement = mesh_last_commit();
+		CALL mesh_merge('b'); CALL mesh_resolve_all('keep'); SET @acceptance = mesh_last_commit(); CALL mesh_revert(@replacement)`)
+	session.requireRows(listConflicts, "foreign_key [7] NULL")
+	session.execute("CALL mesh_revert(@acceptance)")
+	session.requireRows(listConflicts)
+}
