@@ -40,7 +40,9 @@ func (d *Draft) setAcceptedParents(parents ReferenceMarks) {
 	}
 	presence := changePresence(d.row.Versions[0].Value, false, d.generation)
 	previous := slices.Clone(d.row.GetPresence())
-	d.supersede((*Version).isAcceptance)
+	d.supersede(func(version *Version) bool {
+		return version.isAcceptance() && !version.isAffirmationBefore(d.generation)
+	})
 	if len(parents) > 0 {
 		d.rewrite(Version{Value: presence, Annotation: commit.Annotation{Marks: commit.NewMarks(parents)}}, commit.Pending)
 	}

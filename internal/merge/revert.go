@@ -142,7 +142,12 @@ func (d *Draft) addReverseMove(presence value.Value, isDeleted bool, target *Eff
 		return changePresence(presence, isDeleted, d.generation)
 	}
 	_, spelling := splitPresence(presence)
-	return joinPresence(getMoveRecord(target.Written.Versions[0].Value).addMove(d.generation, target.MovedFrom), isDeleted, spelling)
+	return joinPresence(target.getReverseMove(d.generation), isDeleted, spelling)
+}
+
+// getReverseMove returns the record of the return to MovedFrom of the row with the given generation.
+func (e *Effect) getReverseMove(generation uint32) moveRecord {
+	return getMoveRecord(e.Written.Versions[0].Value).addMove(generation, e.MovedFrom)
 }
 
 func (d *Draft) revertUpdate(target *Effect) {

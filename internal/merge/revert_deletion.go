@@ -15,6 +15,8 @@ func (d *Draft) revertReplacement(target *Effect) {
 		// The moved row returns under its previous key, so a conflict holds its removal from this one.
 		if target.MovedFrom != nil && (!d.row.IsShown() || d.adoptedGeneration == target.Written.GetGeneration()) {
 			d.proposePresence(Version{Value: d.addReverseMove(d.row.Versions[0].Value, true, target)})
+		} else if target.MovedFrom != nil {
+			d.proposePresence(Version{Value: replaceMoveRecord(d.row.Versions[0].Value, target.getReverseMove(target.Written.GetGeneration()))})
 		}
 		d.proposeRow(target)
 		return
