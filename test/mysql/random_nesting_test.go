@@ -110,6 +110,8 @@ func (g *generator) generateNestedAggregate(scope nestedScope, kind valueKind, a
 	call := g.pickText("COUNT(*)", "COUNT("+argument+")", "SUM("+argument+")", "SUM("+argument+")", "MIN("+argument+")", "MAX("+argument+")")
 	if strings.HasPrefix(call, "SUM(DISTINCT") { // without rows, MariaDB can return that of the previous execution
 		return "«IF(COUNT(*), »" + call + "«, NULL)»"
+	} else if strings.HasPrefix(call, "COUNT(DISTINCT") {
+		return "«IF(COUNT(*), »" + call + "«, 0)»"
 	}
 	return call
 }
@@ -255,11 +257,11 @@ func (g *generator) generateNestedSelect(enclosing nestedScope, shape queryShape
 	} else if shape != shapeUnlimited && !hasRollup && g.drawOneIn(4) {
 		clauses += " ORDER BY " + strings.Join(order, ", ") + g.pickText(" LIMIT 1", " LIMIT 3")
 	}
-	distinct := ""
+	body := strings.Join(selected, ", ") + " FROM " + clauses
 	if !hasRollup && g.drawOneIn(8) {
-		distinct = "DISTINCT "
+		return "‹SELECT DISTINCT * FROM (›SELECT DISTINCT " + body + "‹) repeated›"
 	}
-	return "SELECT " + distinct + strings.Join(selected, ", ") + " FROM " + clauses
+	return "SELECT " + body
 }
 
 func (g *generator) generateNestedQuery(enclosing nestedScope, shape queryShape, kinds ...valueKind) string {
