@@ -28,6 +28,12 @@ func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, e
 	for lossCount := 0; ; restoreSession() {
 		isLong := false
 		result, committed, err := s.commitAttempt(ctx, properties, contendedTables, func() (resultSet, error) {
+			// go-mysql-server resolves a name under a mutex of its own, which DROP DATABASE takes under the store's lock.
+			if properties.LockedBranch != nil {
+				if _, err := s.transaction.GetView(ctx, *properties.LockedBranch); err != nil {
+					return resultSet{}, err
+				}
+			}
 			start := time.Now()
 			defer func() {
 				isLong = properties.Lock == backend.LockNone && time.Since(start) >= s.engine.longStatementDuration

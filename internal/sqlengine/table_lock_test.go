@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"meshdb/internal/sqlengine/backend"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -62,6 +64,22 @@ func TestWriteLockExcludesOtherSessions(t *testing.T) {
 	holder.execute("INSERT INTO t VALUES (3)")
 	holder.Close()
 	clients.Wait()
+}
+
+func TestSchemaChangeLocksItsStoreBeforeResolvingNames(t *testing.T) {
+	node := newTestNode(t)
+	require.NoError(t, node.root.runCommand(t.Context(), "", func(ctx *sql.Context) error {
+		_, err := node.root.runAndCommit(ctx, backend.Statement{Lock: backend.LockSerial, LockedBranch: new("")}, func() (resultSet, error) {
+			waiting, cancel := context.WithTimeout(ctx, 10*time.Millisecond)
+			defer cancel()
+			unlock, err := node.options.Store.LockMerges(waiting)
+			if !assert.ErrorIs(t, err, context.DeadlineExceeded) {
+				unlock()
+			}
+			return newOkResult(), nil
+		})
+		return err
+	}))
 }
 
 func TestContendedStatementLocksOnlyItsTable(t *testing.T) {
