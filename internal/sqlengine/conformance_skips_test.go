@@ -97,7 +97,6 @@ var conformanceSkips = map[string][]string{
 		"select 1 / 3 * 3 in (0.999999999);",
 		"select 0 in (1/100000);",
 		"select @@time_zone, NOW(6) = UTC_TIMESTAMP();",
-		"select 0 as col1, 1 as col2, 2 as col2 group by col2 having col2 = 1",
 		"SELECT date_add('9999-12-31:23:59:59.9999995', INTERVAL 0 day);",
 		"select cast('2020-01-01 12:34:56.123456abc' as datetime(4));",
 		"select cast('2020-01-01 12:34:56.123456abc' as datetime(5));",
@@ -119,9 +118,12 @@ var conformanceSkips = map[string][]string{
 	"HAVING can read a column of a grouping expression, so that it can repeat the expression": {
 		"insert into tab2(col2) select sin(col2) from tab2 group by 1 having col2 > 1;",
 	},
-	"NAME_CONST takes no DATE literal": {
-		"select name_const('abc', date '2001-02-03')",
-		"select name_const(date '2000-01-02', 123)",
+	"a name that two selected expressions have is refused as ambiguous": {
+		"select 0 as col1, 1 as col2, 2 as col2 group by col2 having col2 = 1",
+	},
+	"a selected b'1010' is a binary string, as in MySQL": {
+		"view with explicit column list supports various literal and expression types",
+		"SELECT v.`b'1010'` FROM v;",
 	},
 	"it expects an error for a feature that meshdb has": {
 		"warnings not yet implemented",

@@ -106,6 +106,9 @@ func (s *Session) renameTables(ctx *sql.Context, rename *sqlparser.DDL) error {
 		if err := s.engine.executor.Analyzer.Catalog.AuthorizationHandler().HandleAuth(ctx, nil, request); err != nil {
 			return err
 		}
+		if err := s.checkRenamedTable(ctx, names[0], names[1]); err != nil {
+			return err
+		}
 		if err := backend.RenameTable(ctx, names[0], names[1], names[2], names[3]); err != nil {
 			return err
 		}

@@ -125,6 +125,28 @@ func TestStatementsHaveMemoryBudget(t *testing.T) {
 	node.root.requireRows("SELECT COUNT(*) FROM (SELECT DISTINCT k FROM wide WHERE id <= 8) u", "800") // failed statements hold nothing
 }
 
+func TestNestedComparisonsAreBounded(t *testing.T) {
+	session, _ := newSessionPair(t, accountsTable)
+	for _, template := range []string{
+		"NULLIF(#, 0)", "(# IN (n, 'a', 2.5))", "(# <=> n)", "(# BETWEEN 1 AND n)", "CASE # WHEN 1 THEN 2 WHEN 2 THEN 1 END", "STRCMP('a', #)", "((#, 1) < (n, 2))",
+	} {
+		opening, closing, _ := strings.Cut(template, "#")
+		session.requireError("SELECT "+strings.Repeat(opening, 40)+"id"+strings.Repeat(closing, 40)+" FROM t", 1436)
+	}
+}
+
+func TestKillEndsFunctionsOverRowsInMemory(t *testing.T) {
+	session, killer := newSessionPair(t, "SELECT 1")
+	var query sync.WaitGroup
+	query.Go(func() {
+		session.requireError(`SELECT MAX(MD5(REPEAT(n + GET_LOCK('started', 0), 20000000)))
+			FROM JSON_TABLE(CONCAT('[', REPEAT('1,', 20000), '1]'), '$[*]' COLUMNS (n INT PATH '$')) j`, 1317)
+	})
+	killer.waitForLock("started")
+	killer.execute(fmt.Sprintf("KILL QUERY %d", session.id))
+	query.Wait()
+}
+
 func TestKillEndsProcedureLoop(t *testing.T) {
 	for _, body := range []string{
 		"BEGIN SET @a = GET_LOCK('started', 0); again: LOOP ITERATE again; END LOOP; END",

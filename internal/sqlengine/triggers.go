@@ -133,3 +133,17 @@ func (s *Session) checkTrigger(ctx *sql.Context, program *routine.Program) error
 	}
 	return program.CheckFields(table.Schema(ctx))
 }
+
+// checkRenamedTable refuses to rename a table with triggers, which find it by its name.
+func (s *Session) checkRenamedTable(ctx *sql.Context, databaseName, tableName string) error {
+	table, _, _ := s.engine.executor.Analyzer.Catalog.Table(ctx, databaseName, tableName) // the rename reports a missing one
+	target, isStored := backend.GetTriggerTable(table)
+	if !isStored {
+		return nil
+	}
+	triggers, err := s.triggers.listTriggers(ctx, target)
+	if len(triggers) > 0 {
+		return backend.NewUnsupportedError("renaming a table with triggers", "drop them first, and create them again for the new name")
+	}
+	return err
+}

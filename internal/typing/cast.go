@@ -129,3 +129,12 @@ func alignCharacterSetConversion(ctx *sql.Context, conversion *expression.Conver
 	}
 	return &Conversion{expression.NewConvertUsing(CoerceToText(ctx, operand), target), types.CreateLongText(target.DefaultCollation())}
 }
+
+// encodeText returns the bytes of operand in its character set, or operand itself if those are its UTF-8.
+func encodeText(ctx *sql.Context, operand sql.Expression) sql.Expression {
+	collated := GetCollatedType(ctx, operand)
+	if !types.IsTextOnly(collated) || strings.HasPrefix(getCollation(collated).CharacterSet().Name(), "utf8") {
+		return operand
+	}
+	return &cast{expression.NewConvert(Coerce(ctx, operand, collated), expression.ConvertToBinary), types.LongBlob, -1}
+}

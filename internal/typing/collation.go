@@ -1,7 +1,9 @@
 package typing
 
 import (
+	"fmt"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -141,36 +143,50 @@ func CollateComparison(ctx *sql.Context, comparison expression.Comparer) express
 	return replaceOperands(ctx, comparison, collateOperand(ctx, left, collation), collateOperand(ctx, right, collation))
 }
 
-// comparisonGroup is the operands of an IN, BETWEEN, CASE or FIELD, whose strings are all compared in one collation.
+// comparisonGroup is the operands of an operator such as =, IN or CASE, whose strings are all compared in one collation.
 type comparisonGroup struct{ collation sql.CollationID }
 
 func newComparisonGroup(ctx *sql.Context, operands ...sql.Expression) comparisonGroup {
 	collation, coercibility := deriveCollation(ctx, operands...)
-	if coercibility != explicitCoercibility &&
-		slices.ContainsFunc(operands, func(operand sql.Expression) bool { return getClass(operand.Type(ctx)) == classBinary }) {
+	if slices.ContainsFunc(operands, func(operand sql.Expression) bool {
+		return getClass(operand.Type(ctx)) == classBinary && (coercibility > columnCoercibility || !isCoercibleBinary(operand))
+	}) {
 		collation = sql.Collation_binary
 	}
 	return comparisonGroup{collation}
 }
 
+// isCoercibleBinary reports whether a binary operand takes the collation of a column that it is compared with.
+func isCoercibleBinary(operand sql.Expression) bool {
+	return isBinaryLiteral(operand) && utf8.ValidString(fmt.Sprintf("%s", operand.(*expression.Literal).Value()))
+}
+
+// convertOperand gives a string the group's collation.
+func (g comparisonGroup) convertOperand(ctx *sql.Context, operand sql.Expression) sql.Expression {
+	if g.collation == sql.Collation_binary {
+		return Coerce(ctx, operand, types.LongBlob)
+	} else if isBinaryLiteral(operand) {
+		operand = expression.NewLiteral(fmt.Sprintf("%s", operand.(*expression.Literal).Value()), types.LongText)
+	}
+	return collateOperand(ctx, CoerceToText(ctx, operand), g.collation)
+}
+
 // alignMember aligns a comparison of two of the group's operands.
 func (g comparisonGroup) alignMember(ctx *sql.Context, comparison expression.Comparer) sql.Expression {
 	left, right := comparison.Left(), comparison.Right()
-	if !getClass(left.Type(ctx)).isString() || !getClass(right.Type(ctx)).isString() || newComparisonGroup(ctx, left, right) == g {
-		return getAligned(ctx, comparison)
+	if getClass(left.Type(ctx)).isString() && getClass(right.Type(ctx)).isString() && newComparisonGroup(ctx, left, right) != g {
+		comparison = replaceOperands(ctx, comparison, g.convertOperand(ctx, left), g.convertOperand(ctx, right))
 	}
-	convertOperand := func(operand sql.Expression) sql.Expression {
-		if g.collation == sql.Collation_binary {
-			return Coerce(ctx, operand, types.LongBlob)
-		}
-		return collateOperand(ctx, CoerceToText(ctx, operand), g.collation)
-	}
-	return getAligned(ctx, replaceOperands(ctx, comparison, convertOperand(left), convertOperand(right)))
+	return getAligned(ctx, comparison)
 }
 
 // alignPatternMatch returns nil if the operands of match are strings whose collation go-mysql-server sees.
 func alignPatternMatch(ctx *sql.Context, match *expression.Like) sql.Expression {
-	return convertChildren(ctx, match, func(_ int, operand sql.Expression) sql.Expression {
+	isBinary := newComparisonGroup(ctx, match.LeftChild, match.RightChild).collation == sql.Collation_binary
+	return convertChildren(ctx, match, func(index int, operand sql.Expression) sql.Expression {
+		if isEscape := index == 2; isBinary && !isEscape && getClass(operand.Type(ctx)) != classBinary && !IsLiteral(operand) {
+			return Coerce(ctx, operand, types.LongBlob)
+		}
 		switch operand = CoerceToText(ctx, operand); operand.(type) {
 		case *expression.GetField, *expression.Literal, *Conversion:
 		default:

@@ -184,9 +184,9 @@ func CoerceCompared(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expr
 		return left, right
 	case getClass(leftType) == classInteger && getClass(rightType) == classInteger:
 		common = mergeTypePair(leftType, rightType)
-	case getClass(common) == classText:
-		collation, _ := deriveCollation(ctx, left, right)
-		return collateOperand(ctx, CoerceToText(ctx, left), collation), collateOperand(ctx, CoerceToText(ctx, right), collation)
+	case getClass(common).isString():
+		group := newComparisonGroup(ctx, left, right)
+		return group.convertOperand(ctx, left), group.convertOperand(ctx, right)
 	}
 	return coerceComparedOperand(ctx, left, common), coerceComparedOperand(ctx, right, common)
 }

@@ -58,12 +58,27 @@ func Coerce(ctx *sql.Context, operand sql.Expression, target sql.Type) sql.Expre
 
 // readHexadecimal returns the number that a literal such as 0x41 stands for, and any other operand unchanged.
 func readHexadecimal(operand sql.Expression) sql.Expression {
-	if literal, isLiteral := operand.(*expression.Literal); isLiteral && types.LongBlob.Equals(literal.Typ) {
-		if digits, ok := literal.Value().([]byte); ok {
+	if isBinaryLiteral(operand) {
+		if digits, ok := operand.(*expression.Literal).Value().([]byte); ok {
 			return expression.NewLiteral(new(big.Int).SetBytes(digits).Uint64(), types.Uint64)
 		}
 	}
 	return operand
+}
+
+// isBinaryLiteral recognizes 0x41 and _binary 'A'.
+func isBinaryLiteral(operand sql.Expression) bool {
+	literal, isLiteral := operand.(*expression.Literal)
+	return isLiteral && literal.Value() != nil && types.LongBlob.Equals(literal.Typ)
+}
+
+// MarkComputedBinary gives a constant such as BINARY 'A' another type than that of 0x41, which it would become when the
+// analyzer evaluates it. It returns nil for any other.
+func MarkComputedBinary(ctx *sql.Context, constant sql.Expression) sql.Expression {
+	if _, isList := constant.(expression.Tuple); isList || IsLiteral(constant) || !types.LongBlob.Equals(constant.Type(ctx)) {
+		return nil
+	}
+	return &Conversion{constant, types.MediumBlob}
 }
 
 // CoerceToText returns operand as text, unless it is a binary string.

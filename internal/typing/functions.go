@@ -16,7 +16,8 @@ type definition struct {
 	// parameters has a letter for each argument, and the last letter stands for any further ones: s for a string,
 	// i for a BIGINT, u for a BIGINT UNSIGNED, f for a DOUBLE, n for any number, d for a DATETIME, t for a TIME, r for
 	// the type of the result, b for the operand of a bit operation, p for a DATETIME with the argument's precision,
-	// c for r with an invalid date as zero, x for b if the argument is a number and else s, and - for no conversion.
+	// c for r with an invalid date as zero, e for the bytes of a string in its character set, x for b if the argument is a
+	// number and else e, and - for no conversion.
 	parameters string
 	// compute takes the converted arguments. If one is NULL, so is the result. It is nil if the library's is right.
 	compute computeFunc
@@ -46,9 +47,9 @@ func returnType(result sql.Type) typeFunc {
 
 // namesByParameters lists the functions that need only the conversion of their arguments.
 var namesByParameters = map[string]string{
-	"s": `ascii bit_length char_length character_length from_base64 length lower ltrim md5 ord
-		rtrim sha1 soundex to_base64 trim unhex upper`,
-	"si": "sha2",
+	"s":  "char_length character_length from_base64 lower ltrim rtrim soundex trim unhex upper",
+	"e":  "bit_length length md5 sha1 to_base64",
+	"ei": "sha2",
 	"is": "elt",
 	"us": "make_set",
 	"f":  "acos asin atan atan2 cos cot degrees ln log log10 log2 radians sin sqrt tan",
@@ -139,12 +140,20 @@ func convertChildren(ctx *sql.Context, parent sql.Expression, convert func(index
 
 var parameterTypes = map[byte]sql.Type{'i': types.Int64, 'u': types.Uint64, 'f': types.Float64, 'd': types.DatetimeMaxPrecision, 't': types.Time}
 
+// getParameter returns the letter of the argument at index.
+func getParameter(parameters string, index int) byte {
+	return parameters[min(index, len(parameters)-1)]
+}
+
 func (d *definition) convertArgument(ctx *sql.Context, index int, argument sql.Expression, resultType sql.Type) sql.Expression {
-	letter := d.parameters[min(index, len(d.parameters)-1)]
+	letter := getParameter(d.parameters, index)
 	if letter == 'x' {
-		if letter = 's'; getClass(argument.Type(ctx)).isNumber() {
+		if letter = 'e'; getClass(argument.Type(ctx)).isNumber() {
 			letter = 'b'
 		}
+	}
+	if letter == 'e' {
+		argument, letter = encodeText(ctx, argument), 's'
 	}
 	target := parameterTypes[letter]
 	switch letter {
@@ -210,7 +219,11 @@ func (c *correctedCall) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
 			return nil, err
 		}
 	}
-	return c.compute(ctx, c, values)
+	result, err := c.compute(ctx, c, values)
+	if err == nil {
+		err = ctx.Err() // a call can build 64 MiB, so that the checks between rows are too rare
+	}
+	return result, err
 }
 
 // evaluateOriginal runs go-mysql-server's function on the values of its arguments.

@@ -19,6 +19,9 @@ var (
 	integerPattern = regexp.MustCompile(`^\s*([-+]?\d+)?\s*`)
 )
 
+// maxExactTextLength bounds the text of a number that is read exactly, which takes quadratic time. A longer one is a DOUBLE.
+const maxExactTextLength = 1000
+
 var separatorRemover = strings.NewReplacer("-", "", ":", "", " ", "")
 
 // convertToNumber returns a float64, an *apd.Decimal, a uint64 for an unsigned target, or else an int64.
@@ -30,6 +33,9 @@ func convertToNumber(ctx *sql.Context, original any, source, target sql.Type) (a
 			return nil, err
 		}
 		original = min(max(original.(float64), -math.MaxFloat64), math.MaxFloat64)
+		if len(digits) > maxExactTextLength {
+			digits = strconv.FormatFloat(original.(float64), 'f', -1, 64)
+		}
 		if exact, _, err := apd.NewFromString(digits); err == nil && targetClass != classDouble &&
 			max(exact.Exponent, -exact.Exponent) <= types.DecimalTypeMaxPrecision {
 			original = exact

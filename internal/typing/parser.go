@@ -3,7 +3,9 @@ package typing
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"math"
+	"math/big"
 	"strconv"
 	"strings"
 
@@ -37,6 +39,9 @@ func correctNode(node any) any {
 	case *sqlparser.Insert:
 		resolveInsertedValues(node)
 	case *sqlparser.Select:
+		for _, selected := range node.SelectExprs {
+			convertBitLiteral(selected)
+		}
 		if node.Into != nil {
 			wrapAssignedValues(node.SelectExprs)
 		}
@@ -54,6 +59,11 @@ func correctNode(node any) any {
 			}
 		}
 	case *sqlparser.FuncExpr:
+		for index, argument := range node.Exprs {
+			if defined := definitions[node.Name.Lowered()]; defined != nil && strings.IndexByte("esx", getParameter(defined.parameters, index)) >= 0 {
+				convertBitLiteral(argument)
+			}
+		}
 		if (node.Name.EqualString("round") || node.Name.EqualString("truncate")) && len(node.Exprs) > 0 {
 			if argument, ok := node.Exprs[0].(*sqlparser.AliasedExpr); ok {
 				argument.Expr = expandAverage(argument.Expr)
@@ -69,6 +79,16 @@ func correctNode(node any) any {
 		return injectCast(node)
 	}
 	return node
+}
+
+// convertBitLiteral replaces listed by x'41' if it is b'1000001', which the plan builder would make a number.
+func convertBitLiteral(listed sqlparser.SelectExpr) {
+	if aliased, isExpression := listed.(*sqlparser.AliasedExpr); isExpression {
+		if literal, isLiteral := aliased.Expr.(*sqlparser.SQLVal); isLiteral && literal.Type == sqlparser.BitVal {
+			number, _ := new(big.Int).SetString("0"+string(literal.Val), 2)
+			aliased.Expr = sqlparser.NewHexVal(hex.AppendEncode(nil, number.FillBytes(make([]byte, (len(literal.Val)+7)/8))))
+		}
+	}
 }
 
 // resolveColumnTypes keeps the attributes that go-mysql-server drops from the columns that definition declares.

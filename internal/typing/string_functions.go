@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"math/big"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -27,7 +28,9 @@ var stringFunctions = map[string]*definition{
 	"concat":          newTextFunction("s", func(c textCall) (any, error) { return joinTexts(c.arguments, "") }),
 	"concat_ws":       acceptNullFrom(1, newTextFunction("s", func(c textCall) (any, error) { return joinTexts(c.arguments[1:], c.getText(0)) })),
 	"replace":         newTextFunction("s", computeReplacement),
-	"crc32":           newIntegerFunction("s", func(c textCall) (any, error) { return int64(crc32.ChecksumIEEE([]byte(c.getText(0)))), nil }),
+	"crc32":           newIntegerFunction("e", func(c textCall) (any, error) { return int64(crc32.ChecksumIEEE([]byte(c.getText(0)))), nil }),
+	"ascii":           newIntegerFunction("e", func(c textCall) (any, error) { return readLeadingBytes(c.getText(0), 1), nil }),
+	"ord":             newIntegerFunction("e", computeCharacterCode),
 	"locate":          newIntegerFunction("ssi", func(c textCall) (any, error) { return c.locateText(0, 1), nil }),
 	"instr":           newIntegerFunction("s", func(c textCall) (any, error) { return c.locateText(1, 0), nil }),
 	"find_in_set":     newIntegerFunction("s", computeFindInSet),
@@ -42,6 +45,7 @@ var ErrValueTooLong = fmt.Errorf("the result of a string or JSON function exceed
 
 // textCall is a call with the values of its arguments. Its characters are bytes if its collation is binary.
 type textCall struct {
+	ctx       *sql.Context
 	arguments []any
 	collation sql.CollationID
 }
@@ -50,7 +54,7 @@ type textCall struct {
 func getTextCollation(ctx *sql.Context, parameters string, arguments []sql.Expression) sql.CollationID {
 	var texts []sql.Expression
 	for i, argument := range arguments {
-		if parameters[min(i, len(parameters)-1)] != 's' {
+		if letter := getParameter(parameters, i); letter != 's' && letter != 'e' {
 			continue
 		} else if getClass(argument.Type(ctx)) == classBinary {
 			return sql.Collation_binary
@@ -67,8 +71,8 @@ func newTextFunction(parameters string, compute func(textCall) (any, error)) *de
 		getType: func(ctx *sql.Context, arguments []sql.Expression) sql.Type {
 			return types.CreateLongText(getTextCollation(ctx, parameters, arguments))
 		},
-		compute: func(_ *sql.Context, call *correctedCall, arguments []any) (any, error) {
-			result, err := compute(textCall{arguments, call.collation})
+		compute: func(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+			result, err := compute(textCall{ctx, arguments, call.collation})
 			if text, isText := result.(string); isText && call.collation == sql.Collation_binary {
 				return []byte(text), err
 			}
@@ -224,12 +228,22 @@ func (c textCall) locateText(patternIndex, textIndex int) int64 {
 		start = c.getCount(2)
 	}
 	pattern, text := c.getWeights(c.getText(patternIndex)), c.getWeights(c.getText(textIndex))
-	for position := start; position >= 1 && position <= len(text)-len(pattern)+1; position++ {
+	for position := start; position >= 1 && position <= len(text)-len(pattern)+1 && c.ctx.Err() == nil; position++ {
 		if slices.Equal(text[position-1:][:len(pattern)], pattern) {
 			return int64(position)
 		}
 	}
 	return 0
+}
+
+// readLeadingBytes returns up to byteCount bytes of text as a big-endian number.
+func readLeadingBytes(text string, byteCount int) int64 {
+	return new(big.Int).SetBytes([]byte(text[:min(len(text), byteCount)])).Int64()
+}
+
+func computeCharacterCode(c textCall) (any, error) {
+	_, byteCount := utf8.DecodeRuneInString(c.getText(0))
+	return readLeadingBytes(c.getText(0), min(byteCount, int(c.collation.CharacterSet().MaxLength()))), nil
 }
 
 func computeFindInSet(c textCall) (any, error) {

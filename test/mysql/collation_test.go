@@ -53,6 +53,8 @@ func TestListsCompareInOneCollation(t *testing.T) {
 		"folded IN ('a', bytes)", "folded NOT IN (word, 'A')", "folded IN ('a', urgency)", "folded IN ('a', 7)", "'high' IN (folded, word)", "'A' IN ('a', folded)",
 		"folded BETWEEN 'a' AND word", "folded BETWEEN 'a' AND bytes", "'B' BETWEEN 'a' AND folded", "word IN (folded, 'X' COLLATE utf8mb4_general_ci)",
 		"CASE folded WHEN 'a' THEN 1 WHEN word THEN 2 END", "FIELD(folded, 'a', bytes)", "(folded, 1) IN (('a', 1), (word, 1))",
+		"folded = x'61'", "folded IN (_binary 'high', 'b')", "folded = BINARY 'A'", "folded = CONCAT(BINARY 'A')", "folded LIKE BINARY 'A%'", "BINARY folded LIKE 'a%'",
+		"id = BINARY '1'", "word = x'61'",
 	} {
 		requireSameOutcomes(reference, tested, []string{"SELECT id, " + condition + " FROM t", "SELECT id FROM t WHERE " + condition}, false)
 	}

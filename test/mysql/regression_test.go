@@ -79,6 +79,11 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 	clinic.requireError("CREATE FUNCTION twice(n INT) RETURNS INT DETERMINISTIC RETURN 2 * n", 1235, "stored function")
 	clinic.requireError("CREATE TABLE t (code INT(5) ZEROFILL)", 1235, "ZEROFILL")
 	clinic.requireError("SELECT @n := 1", 1235, ":=")
+	clinic.requireError("SELECT 1 AS n GROUP BY n DESC", 1235, "DESC in GROUP BY")
+	clinic.requireError("SELECT 1 AS n GROUP BY n ORDER BY n DESC DESC", 1064, "syntax")
+	clinic.requireError("SELECT GROUPING(n) FROM (SELECT 1 AS n) t GROUP BY n WITH ROLLUP", 1235, "GROUPING()")
+	clinic.requireError("(SELECT 1 LIMIT 2) ORDER BY 1", 1235, "outside the parentheses")
+	clinic.requireError("WITH w AS (SELECT 1) (SELECT * FROM w)", 1235, "outside the parentheses")
 	clinic.requireError("SELECT CURDATE() > '2024-13-01'", 1525, "2024-13-01")
 	clinic.requireError("SELECT JSON_ARRAY(s, JSON_OBJECT('k', s)) FROM (SELECT REPEAT('x', 34000000) AS s) t", 1301, "64 MiB")
 	refusal := clinic.getOutcome(statement{text: "CREATE TABLE t (name VARCHAR(3) COLLATE big5_bin)"}).err

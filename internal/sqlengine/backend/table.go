@@ -156,6 +156,7 @@ func (t *table) convertColumn(column *schema.Column, zonedType *value.Type) *sql
 		// The name differs between tables, so that NATURAL JOIN ignores the column.
 		converted.Name = fmt.Sprintf("%s%x", sql.HiddenSystemColumnPrefix, uint64(t.definition.ID))
 		converted.HiddenSystem, converted.Nullable = true, true
+		converted.PrimaryKey = true // or UPDATE ... JOIN would refuse the table
 	}
 	return converted
 }

@@ -15,6 +15,9 @@ type TriggerTable struct{ stored *table }
 
 // GetTriggerTable returns false unless written is a stored table.
 func GetTriggerTable(written sql.Table) (TriggerTable, bool) {
+	if declared, isDeclared := written.(declaredTable); isDeclared {
+		written = declared.table
+	}
 	stored, isStored := written.(*table)
 	return TriggerTable{stored}, isStored
 }

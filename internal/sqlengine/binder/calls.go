@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/sqlengine/operator"
 	"meshdb/internal/typing"
 )
@@ -65,7 +66,11 @@ func listArguments(arguments sqlparser.SelectExprs) (operands operandList, ok bo
 func hideCall(call *sqlparser.FuncExpr) sqlparser.Expr {
 	name := call.Name.Lowered()
 	isAggregate, _ := planbuilder.IsMySQLAggregateFuncName(nil, name) // it ignores its context
-	if !isAggregate && call.Over == nil {
+	if name == "grouping" {
+		return typing.InjectCall(name, func(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+			return nil, backend.NewUnsupportedError("GROUPING()", "group by a key that is never NULL, and test it with IS NULL")
+		})
+	} else if !isAggregate && call.Over == nil {
 		return call
 	}
 	operands, ok := listArguments(call.Exprs)

@@ -75,7 +75,7 @@ func (g *grouping) Next(ctx *sql.Context) (row sql.Row, err error) {
 		}
 	}
 	row, g.finished = g.finished[0], g.finished[1:]
-	return row, nil
+	return row, ctx.Err()
 }
 
 func (g *grouping) Close(ctx *sql.Context) error {

@@ -111,7 +111,7 @@ func (b *blockingIterator) Next(ctx *sql.Context) (row sql.Row, err error) {
 		return nil, io.EOF
 	}
 	row, b.rows = b.rows[0], b.rows[1:]
-	return row, nil
+	return row, ctx.Err()
 }
 
 func (b *blockingIterator) Close(ctx *sql.Context) error {

@@ -51,7 +51,11 @@ func protectExpression(ctx *sql.Context, candidate sql.Expression) (sql.Expressi
 	if _, isRange := candidate.(*expression.Between); !isRange && readsInput(candidate) {
 		return candidate, transform.SameTree, nil
 	}
-	return typing.Align(ctx, candidate)
+	aligned, identity, err := typing.Align(ctx, candidate)
+	if marked := typing.MarkComputedBinary(ctx, aligned); marked != nil {
+		return marked, transform.NewTree, err
+	}
+	return aligned, identity, err
 }
 
 // readsInput reports whether candidate depends on a row or a parameter.

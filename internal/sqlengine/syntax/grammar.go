@@ -36,12 +36,13 @@ var (
 	definerPattern    = regexp.MustCompile(`(?i)\b(definer\s*=\s*current_user\b(?:\s*\(\s*\))?)[\s*/!\d]*(?:sql|view|trigger|procedure|event)\b`)
 	unitPattern       = regexp.MustCompile(`(?i)\b(year_month|day_hour|(?:day|hour)_minute|(?:day|hour|minute|second)_(?:micro)?second)\b`)
 	extractionPattern = regexp.MustCompile(`(?i)\bextract\s*\(\s*\w+`)
+	orderPattern      = regexp.MustCompile(`(?i)\border\s+by\b`)
 	markerPattern     = regexp.MustCompile(`[-+]![-+~]|\pL0\pL`)
 )
 
 // Parse is MySQL's parser with the limits, of which it reports an exceeded one as a *mysql.SQLError. It extends the
 // library's by ANY, SOME, ALL, WITH ROLLUP, DEFINER=CURRENT_USER, INTERVAL units of several fields,
-// and the types of temporal literals.
+// the types of temporal literals, and parentheses around a whole query.
 var Parse typing.ParseFunc = func(
 	ctx context.Context, query string, delimiter rune, allowsMore bool, options sqlparser.ParserOptions,
 ) (sqlparser.Statement, string, string, error) {
@@ -71,6 +72,10 @@ func restoreNode(node any, text string) any {
 		}
 	case *sqlparser.IntervalExpr:
 		node.Unit = strings.Replace(node.Unit, unitMarker, "_", 1)
+	case *sqlparser.FuncExpr:
+		if node.Name.EqualString("name_const") {
+			removeTemporalCasts(node.Exprs)
+		}
 	case *sqlparser.UnaryExpr:
 		return restoreTemporalLiteral(node)
 	}
@@ -87,6 +92,7 @@ var refusals = []struct {
 		"a stored function", "use a view, a procedure, or the expression itself",
 	},
 	{regexp.MustCompile(`(?is)\bselect\b.*@\w+\s*:=`), "an assignment with := inside a query", "use a window function, or SELECT ... INTO"},
+	{regexp.MustCompile(`(?i)\bgroup\s+by\s[^;]*\b(asc|desc)\b`), "ASC or DESC in GROUP BY", "use ORDER BY"},
 	{
 		regexp.MustCompile(`(?i)\bfor\s+each\s+row\s+((follows|precedes)\s+\S+\s+)?((if|case|loop|while|repeat|signal|select)\b|\w+\s*:)`),
 		"this body of a trigger without BEGIN ... END around it", "add those, without a label",
@@ -95,10 +101,14 @@ var refusals = []struct {
 
 // findRefusal returns nil unless query, which has a syntax error, uses one of refusals.
 func findRefusal(query string) error {
+	masked := orderPattern.ReplaceAllString(maskQuotations(query), ";") // so that a pattern can stop there
 	for _, refusal := range refusals {
-		if refusal.pattern.MatchString(maskQuotations(query)) {
+		if refusal.pattern.MatchString(masked) {
 			return backend.NewUnsupportedError(refusal.feature, refusal.alternative)
 		}
+	}
+	if hasClauseOutsideParentheses(maskQuotations(query)) {
+		return backend.NewUnsupportedError("WITH, ORDER BY or LIMIT outside the parentheses of a whole query", "write SELECT * FROM (query) AS name")
 	}
 	return nil
 }
@@ -120,6 +130,9 @@ func substituteSyntax(query string) string {
 	})
 	substitute(rollupPattern, func(string) string { return "," + RollupMarker + "NULL" })
 	substitute(temporalPattern, func(name string) string { return temporalMarkers[strings.ToLower(name)] })
+	for _, offset := range listOuterParentheses(masked) {
+		substituted[offset] = ' '
+	}
 	substitute(definerPattern, func(string) string { return "" }) // it is the default
 	masked = extractionPattern.ReplaceAllStringFunc(masked, func(call string) string { return strings.Repeat(" ", len(call)) })
 	substitute(unitPattern, func(unit string) string { return strings.Replace(unit, "_", unitMarker, 1) })

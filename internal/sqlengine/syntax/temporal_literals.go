@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 
+	"meshdb/internal/typing"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -17,6 +19,9 @@ var (
 	temporalPattern = regexp.MustCompile(`(?i)[^\w.@$](date|time|timestamp)\s*'`)
 	temporalMarkers = map[string]string{"date": "-!-", "time": "-!~", "timestamp": "+!~"}
 )
+
+// temporalCastName tells the CAST of a literal from one that is written.
+const temporalCastName = "cast "
 
 // canHaveTemporalLiteral is much faster than temporalPattern, and false for most statements.
 func canHaveTemporalLiteral(query string) bool {
@@ -48,8 +53,18 @@ func restoreTemporalLiteral(operation *sqlparser.UnaryExpr) sqlparser.Expr {
 			if _, _, err := checked.Convert(context.Background(), string(literal.Val)); err != nil {
 				return literal
 			}
-			return &sqlparser.ConvertExpr{Name: "cast", Expr: literal, Type: target}
+			return &sqlparser.ConvertExpr{Name: temporalCastName, Expr: literal, Type: target}
 		}
 	}
 	return operation
+}
+
+// removeTemporalCasts makes text of the temporal literals among the arguments of NAME_CONST, which takes no CAST.
+func removeTemporalCasts(arguments sqlparser.SelectExprs) {
+	typing.RewriteSyntax(arguments, func(node any) any {
+		if cast, isCast := node.(*sqlparser.ConvertExpr); isCast && cast.Name == temporalCastName {
+			return cast.Expr
+		}
+		return node
+	})
 }

@@ -14,8 +14,6 @@ import (
 const (
 	// maxDepth bounds the levels of a syntax tree. It is SQLite's limit.
 	maxDepth = 1000
-	// betweenDepth is the levels that BETWEEN counts as. Its plan has its operand twice, so each nested one doubles that.
-	betweenDepth = 80
 	// maxJoinedTableCount is MySQL's limit. go-mysql-server keeps a join's tables in a set of 64 bits.
 	maxJoinedTableCount = 61
 	// maxExpansionCount bounds the copies of common table expressions in a plan, which can double with each one.
@@ -42,13 +40,16 @@ func CheckJoinedTableCount(tableCount int) error {
 // checkTree balances the long chains of tree, and refuses it if it is still too large or has an option that would
 // have no effect. It uses reflection because sqlparser.Walk skips many clauses.
 func checkTree(tree sqlparser.Statement) error {
-	return (&treeChecker{expansionCounts: map[string]int{}}).checkValue(reflect.ValueOf(tree), 0)
+	return (&treeChecker{expansionCounts: map[string]int{}, copyCount: 1, useCounts: map[any]int{}}).checkValue(reflect.ValueOf(tree), 0)
 }
 
 type treeChecker struct {
 	// expansionCounts holds, for each common table expression, how many a reference to it expands to.
 	expansionCounts     map[string]int
 	totalExpansionCount int
+	// copyCount is the number of copies of the current node in the plan. useCounts has the factor of each repeated operand.
+	copyCount int
+	useCounts map[any]int
 }
 
 func (c *treeChecker) checkValue(node reflect.Value, depth int) (err error) {
@@ -86,10 +87,6 @@ func (c *treeChecker) checkNode(pointer reflect.Value, depth int) (err error) {
 		if strings.HasSuffix(node.Type, " skip locked") || strings.HasSuffix(node.Type, " nowait") {
 			return errLockOption
 		}
-	case *sqlparser.Loop:
-		addCancellationPoint(node)
-	case *sqlparser.RangeCond:
-		depth += betweenDepth
 	case *sqlparser.Select:
 		err = CheckJoinedTableCount(len(node.From))
 	case *sqlparser.AliasedTableExpr:
@@ -98,6 +95,13 @@ func (c *treeChecker) checkNode(pointer reflect.Value, depth int) (err error) {
 		balanceChain(node)
 	}
 	if err = cmp.Or(err, c.checkDefinitions(pointer.Elem(), depth)); err != nil {
+		return err
+	}
+	if useCount := c.useCounts[pointer.Interface()]; useCount > 0 {
+		c.copyCount *= useCount
+		defer func() { c.copyCount /= useCount }()
+	}
+	if err = c.countCopies(pointer.Interface()); err != nil {
 		return err
 	}
 	return c.checkValue(pointer.Elem(), depth)
@@ -130,13 +134,4 @@ func (c *treeChecker) countExpansions(table *sqlparser.AliasedTableExpr) error {
 			"the statement exceeds the limit of %d direct and indirect references to common table expressions", maxExpansionCount)
 	}
 	return nil
-}
-
-// addCancellationPoint makes each iteration of loop run a query, because only a query can end a cancelled procedure.
-func addCancellationPoint(loop *sqlparser.Loop) {
-	switch loop.Statements[0].(type) {
-	case *sqlparser.Iterate, *sqlparser.BeginEndBlock, *sqlparser.FetchCursor:
-		always := sqlparser.IfStatementCondition{Expr: sqlparser.BoolVal(true), Statements: loop.Statements}
-		loop.Statements = sqlparser.Statements{&sqlparser.IfStatement{Conditions: []sqlparser.IfStatementCondition{always}}}
-	}
 }

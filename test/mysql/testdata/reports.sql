@@ -82,6 +82,19 @@ WITH w AS (SELECT COUNT(*) AS id, 1 AS n FROM bands) SELECT x.id FROM w x LEFT J
 WHERE EXISTS (SELECT y.id FROM bands JOIN bands y ON bands.id = y.id WHERE y.id < x.id AND y.id = bands.low);
 WITH w AS (SELECT id, low FROM bands) SELECT x.id FROM w x JOIN w z ON x.id = z.low AND 'A' = 'b' WHERE NOT EXISTS (SELECT 1 FROM bands WHERE id = x.id);
 
+-- A whole query in parentheses.
+(SELECT id FROM bands ORDER BY id DESC LIMIT 2);
+((SELECT 1 UNION SELECT 2));
+CREATE TABLE keyless AS (SELECT low, 0 AS n FROM bands UNION ALL SELECT low, 0 FROM bands);
+UPDATE keyless JOIN bands ON keyless.low <= bands.id AND bands.id < 3 SET n = n + 1;
+SELECT * FROM keyless;
+
+-- The bytes of a string.
+CREATE TABLE names (name VARCHAR(8) CHARACTER SET latin1, flag BIT(1), n INT);
+INSERT INTO names SELECT 'é', b'1', b'101';
+SELECT LENGTH(name), CHAR_LENGTH(name), HEX(name), HEX(CONCAT(name, 'å')), MD5(name), CRC32(name), ASCII(name), ORD(name), TO_BASE64(name), flag + 0, n FROM names;
+SELECT b'1000001', CONCAT(b'1000001'), b'101' + 0, HEX(b'101'), BIT_COUNT(b'101'), ABS(b'101'), IF(b'1', 1, 0), IF(b'0', 1, 0);
+
 -- Writes.
 UPDATE wards o SET beds = 0 WHERE NOT EXISTS (SELECT 1 FROM (SELECT id FROM wards ORDER BY id LIMIT 1) w WHERE w.id = o.id);
 DELETE FROM stays WHERE began < 20210101;
