@@ -3,6 +3,7 @@ package commitlog
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -54,11 +55,17 @@ func (e *Entry) isSmall() bool { return e.Weight < smallEntryWeight }
 
 // MoveBodies moves an entry's bodies to writes if they are large.
 func (l *Log) MoveBodies(moved *Entry, writes kv.Layer) {
-	if len(moved.Segment.Bodies) <= maxInlineBodyBytes {
-		return
+	for part := range moved.splitLargeBodies() {
+		l.appendBodyPart(moved, part, writes)
 	}
-	l.AppendBodies(moved, moved.Segment.Bodies, writes)
-	moved.Segment.Bodies = nil
+}
+
+func (e *Entry) splitLargeBodies() iter.Seq[[]byte] {
+	bodies := e.Segment.Bodies
+	if len(bodies) <= maxInlineBodyBytes {
+		bodies = nil
+	}
+	return slices.Chunk(bodies, maxBodyPartBytes)
 }
 
 // AppendBodies adds a result of commit.EncodeBodies to writes, as the next operations of an entry without inline bodies.
@@ -67,15 +74,19 @@ func (l *Log) AppendBodies(entry *Entry, bodies []byte, writes kv.Layer) {
 		bodies = bodies[1:] // only the first has a version
 	}
 	for part := range slices.Chunk(bodies, maxBodyPartBytes) {
-		if entry.bodyID == 0 {
-			entry.bodyID = l.lastBodyID.Add(1)
-		} else {
-			entry.laterPartCount++
-		}
-		written := new(kv.Run)
-		written.Add(entry.getBodyKey(entry.laterPartCount), part)
-		writes.AddRun(kv.BodySpace, written)
+		l.appendBodyPart(entry, part, writes)
 	}
+}
+
+func (l *Log) appendBodyPart(entry *Entry, part []byte, writes kv.Layer) {
+	if entry.bodyID == 0 {
+		entry.bodyID, entry.Segment.Bodies = l.lastBodyID.Add(1), nil
+	} else {
+		entry.laterPartCount++
+	}
+	written := new(kv.Run)
+	written.Add(entry.getBodyKey(entry.laterPartCount), part)
+	writes.AddRun(kv.BodySpace, written)
 }
 
 func (e *Entry) getBodyKey(ordinal uint64) []byte {
@@ -219,13 +230,15 @@ func SplitBatch(batch commit.Batch) (parts []commit.Batch) {
 func (l *Log) SpillBodies(pool concurrent.Pool, spilled *kv.Spill, entries []Entry) error {
 	bodies := kv.Layer{}
 	for index := range entries {
-		l.MoveBodies(&entries[index], bodies)
-		if _, byteCount := bodies.Measure(); byteCount >= spilled.TableBytes*3/4 || index == len(entries)-1 {
-			if err := spilled.AddLayer(pool, bodies); err != nil {
-				return err
+		for part := range entries[index].splitLargeBodies() {
+			l.appendBodyPart(&entries[index], part, bodies)
+			if _, byteCount := bodies.Measure(); byteCount >= spilled.TableBytes*3/4 {
+				if err := spilled.AddLayer(pool, bodies); err != nil {
+					return err
+				}
+				clear(bodies)
 			}
-			clear(bodies)
 		}
 	}
-	return nil
+	return spilled.AddLayer(pool, bodies)
 }
