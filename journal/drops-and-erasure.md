@@ -18,5 +18,16 @@ On a branch, erasure and accepting a drop were left out of the merge without a m
 covers every write of its commit, and a merge is one commit, so it would also hide the branch's other writes to the dropped table.
 Both are refused on a branch.
 
-Hiding the deleted row in the copy is not built. No operation records which row it was copied from. Writing deletion markers into the
-copy needs the deleted rows' values for the new key, and collection has removed those.
+## A deleted row in a stale node's copy
+
+Whoever runs `CREATE TABLE t2; INSERT INTO t2 SELECT ... FROM t; DROP TABLE t` as a migration expects a row that another node deleted
+from `t` to be absent from `t2`. It is shown, and a conflict on `t` names it. No rule that hides it is sound:
+
+| Rule | Counterexample |
+|---|---|
+| Record each copy's source row, and hide the copy if the source has a concurrent deletion | A laptop archives `t` with those same three statements, while a clinic purges old rows from `t`. The commits equal the migration's, and the archive loses the rows that it was made to keep. |
+| If two nodes created `t2`, hide a row that only one copied although both had seen it | Two clinics each copy their own patients with a `WHERE`. Every row is hidden. It also misses the case in which only the stale node migrates. |
+| Let the migration write a deletion marker in `t2` for each deleted row of `t` | The new key needs the deleted row's values, which collection has removed, so the result would depend on collection. An `AUTO_INCREMENT` key cannot be derived at all. |
+
+The copy is an acknowledged insert of a new row, and `t`'s row stays deleted, so promise 4 holds. The one statement that does declare `t2`
+to be `t`, a rename onto the old name, is refused for this reason.
