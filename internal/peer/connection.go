@@ -23,8 +23,9 @@ type connection struct {
 	member     string
 	address    string
 	isOutbound bool
-	// waitsForHistory is the greeting field that this node sends.
+	// waitsForHistory and greetedAtMillis are fields of the greeting that this node sends.
 	waitsForHistory bool
+	greetedAtMillis int64
 	// isAwaitedAtStartup is set on an inbound connection that guardStartup waits for.
 	isAwaitedAtStartup bool
 	// authorizedGeneration is the settings generation by which the peer was authorized.
@@ -108,7 +109,7 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 	c.buffered.isAuthorized = true
 	n.publishInheritedAccounts()
 	sent := greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot, Uptime: n.store.ReadUptime(), Version: n.version}
-	sent.Site, sent.WaitsForHistory = n.describeSite(c), c.waitsForHistory
+	sent.Site, sent.WaitsForHistory, c.greetedAtMillis = n.describeSite(c), c.waitsForHistory, sent.UnixMillis
 	err = errors.Join(c.bufferGreeting(sent), c.socket.SetDeadline(time.Time{}))
 	if err == nil {
 		n.step(func(now time.Duration) { err = n.addConnectionLocked(now, c) })
@@ -130,7 +131,7 @@ func (n *Network) addConnectionLocked(now time.Duration, c *connection) error {
 	known := n.getContactLocked(c.member)
 	c.link = n.machine.Connect(now, replication.LinkOptions{
 		Member: c.member, IsOutbound: c.isOutbound, IsOneShot: c.isOneShot, Confirmed: slices.Concat(known.confirmed, known.lost),
-		IsSiteFallback: n.describeSite(c).Site != "" && n.enforced.addresses[c.member] != "",
+		IsSiteFallback: n.isFallback(c) && n.enforced.addresses[c.member] != "",
 	})
 	n.lastConnectionID++
 	c.id, n.connections[c.link] = n.lastConnectionID, c
@@ -168,7 +169,8 @@ func (n *Network) readMessages(c *connection) error {
 		return err
 	}
 	n.step(func(time.Duration) {
-		c.isOneShot, c.site = c.isOneShot || received.IsOneShot, received.Site
+		c.isOneShot = c.isOneShot || received.IsOneShot
+		n.recordSiteLocked(c, received)
 		c.link.SetPeerWaitsForHistory(received.WaitsForHistory)
 		n.recordGreetingLocked(c.member, received)
 	})

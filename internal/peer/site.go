@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"net"
 	"slices"
 	"strconv"
@@ -13,8 +14,9 @@ import (
 )
 
 // When a clinic's server is down, each of its laptops would fetch the same commits over the clinic's link. Laptops that can be
-// dialled and have the same configured peers form a site instead. They fall back to one server, which refers them to the one with
-// the lowest name. A laptop syncs only through a lower name, so the references have no cycle.
+// dialled and have the same configured peers form a site instead. They fall back to one server, which refers them to the one that
+// fell back first, so that a later one interrupts no transfer. A laptop syncs only through one that precedes it in that order, so
+// the references have no cycle.
 
 // referral is the last Referral that a laptop received.
 type referral struct {
@@ -33,21 +35,44 @@ func getSite(options Options) string {
 	return strconv.FormatUint(xxhash.Sum64String(strings.Join(slices.Sorted(slices.Values(options.Peers)), " ")), 16)
 }
 
-// siteMember is what a laptop of a site tells the server that it has fallen back to.
+// siteMember is what a laptop of a site tells the server that it has fallen back to. Its other peers get only FallbackMillis.
 type siteMember struct {
 	Site    string `json:"name"`
 	Address string `json:"address"`
+	// FallbackMillis is the wall time of the first server that the laptop fell back to, in Unix milliseconds. It is zero on the
+	// connection to that server, whose greeting sets it.
+	FallbackMillis int64 `json:"fallback_time,omitempty"`
+}
+
+// compareFallbacks orders the laptops of a site.
+func compareFallbacks(left siteMember, leftName string, right siteMember, rightName string) int {
+	return cmp.Or(cmp.Compare(left.FallbackMillis, right.FallbackMillis), strings.Compare(leftName, rightName))
+}
+
+// recordSiteLocked takes the site from the peer's greeting.
+func (n *Network) recordSiteLocked(c *connection, received greeting) {
+	if c.site = received.Site; !c.isOutbound {
+		c.site.FallbackMillis = cmp.Or(c.site.FallbackMillis, c.greetedAtMillis)
+	}
+	if n.isFallback(c) && n.enforced.addresses[c.member] != "" {
+		n.fallbackMillis.CompareAndSwap(0, received.UnixMillis)
+	}
+}
+
+// isFallback reports whether this node is a laptop of a site, and has dialled c in place of its configured peers.
+func (n *Network) isFallback(c *connection) bool {
+	return n.site != "" && c.isOutbound && !c.isOneShot && !slices.Contains(n.peerAddresses, c.address)
 }
 
 func (n *Network) describeSite(c *connection) siteMember {
-	if n.site == "" || !c.isOutbound || c.isOneShot || slices.Contains(n.peerAddresses, c.address) {
-		return siteMember{}
+	if !n.isFallback(c) {
+		return siteMember{FallbackMillis: n.fallbackMillis.Load()}
 	}
 	address := *n.listener.Addr().(*net.TCPAddr)
 	if address.IP.IsUnspecified() {
 		address.IP = c.socket.LocalAddr().(*net.TCPAddr).IP
 	}
-	return siteMember{n.site, address.String()}
+	return siteMember{n.site, address.String(), n.fallbackMillis.Load()}
 }
 
 // sendReferralsLocked refers the laptops of each site that are linked to this server to the first of them.
@@ -59,7 +84,9 @@ func (n *Network) sendReferralsLocked() {
 		}
 	}
 	for _, laptops := range sites {
-		first := slices.MinFunc(laptops, func(left, right *connection) int { return strings.Compare(left.member, right.member) })
+		first := slices.MinFunc(laptops, func(left, right *connection) int {
+			return compareFallbacks(left.site, left.member, right.site, right.member)
+		})
 		for _, c := range laptops {
 			if c.member != first.member && c.referredAddress != first.site.Address {
 				c.referredAddress = first.site.Address
@@ -84,6 +111,6 @@ func (n *Network) followReferralLocked(kept map[string]bool) bool {
 	}
 	kept[n.referral.address] = true
 	c := n.getDialerLocked(n.referral.address).connection
-	return c != nil && c.link.IsCompared() && c.link.IsResponsive() && c.member < n.identity.GetName() &&
-		time.Since(n.referral.receivedAt) < referralLifetime
+	return c != nil && c.link.IsCompared() && c.link.IsResponsive() && time.Since(n.referral.receivedAt) < referralLifetime &&
+		c.site.FallbackMillis != 0 && compareFallbacks(c.site, c.member, siteMember{FallbackMillis: n.fallbackMillis.Load()}, n.identity.GetName()) < 0
 }

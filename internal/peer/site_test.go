@@ -18,16 +18,29 @@ func TestLaptopsOfADeadServerShareOneLink(t *testing.T) {
 	laptops := []*testNode{clinic.addMember("laptop-1"), clinic.addMember("laptop-2"), clinic.addMember("laptop-3")}
 	proxy := startProxy(t, clinic.address)
 	proxy.cutConnectionCount.Store(math.MaxInt64)
+	for _, laptop := range laptops {
+		laptop.stop()
+	}
+	// A laptop with a lower name does not take over the link.
 	for _, laptop := range slices.Backward(laptops) {
 		laptop.isReachable = true
 		laptop.start(Options{Peers: []string{proxy.address}})
+		district.writeNotes(1)
+		waitForConvergence(district, laptop)
+		waitUntil(t, "the first laptop's link", func() bool { return slices.Equal(district.listLinkedMembers(), []string{"clinic", "laptop-3"}) })
 	}
-	for ; len(laptops) > 1; laptops = laptops[1:] {
-		waitUntil(t, "one link to the district", func() bool { return slices.Equal(district.listLinkedMembers(), []string{"clinic", laptops[0].name}) })
+	for len(laptops) > 1 {
+		var index int
+		waitUntil(t, "one link to the district", func() bool {
+			linked := district.listLinkedMembers()
+			index = slices.IndexFunc(laptops, func(laptop *testNode) bool { return slices.Equal(linked, []string{"clinic", laptop.name}) })
+			return index >= 0
+		})
 		district.writeNote(100_000)
-		laptops[1].writeNotes(1)
+		laptops[(index+1)%len(laptops)].writeNotes(1)
 		waitForConvergence(append([]*testNode{district}, laptops...)...)
-		laptops[0].stop()
+		laptops[index].stop()
+		laptops = slices.Delete(laptops, index, index+1)
 	}
 	proxy.cutConnectionCount.Store(0)
 	waitUntil(t, "the return to the clinic", func() bool { return slices.Equal(laptops[0].listLinkedMembers(), []string{"clinic"}) })

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -17,8 +18,9 @@ var errLinkReplaced = errors.New("the link is no longer needed")
 type topology struct {
 	peerAddresses []string
 	// site is set on a laptop that other laptops can dial; see site.go.
-	site     string
-	referral referral
+	site           string
+	referral       referral
+	fallbackMillis atomic.Int64 // see siteMember
 	// ringOrder and randomOrder hold the other advertising members, in this node's order of preference.
 	ringOrder, randomOrder []string
 	dialers                map[string]*dialer // by address
@@ -54,12 +56,16 @@ func (n *Network) updateDialersLocked() {
 		kept[address], n.getDialerLocked(address).isPreferred = true, true
 		hasWorkingPeer = n.getDialerLocked(address).isWorking() || hasWorkingPeer
 	}
+	if len(n.connections) == 0 {
+		n.fallbackMillis.Store(0)
+	}
 	visited := map[string]bool{}
 	if n.advertisedAddress != "" {
 		n.linkServersLocked(n.ringOrder, 1, visited, kept)
 		n.linkServersLocked(n.randomOrder, RandomLinkCount, visited, kept)
 	} else if hasWorkingPeer {
 		n.referral = referral{}
+		n.fallbackMillis.Store(0)
 	} else if !n.followReferralLocked(kept) {
 		n.linkServersLocked(n.randomOrder, 1, visited, kept)
 	}
