@@ -35,6 +35,9 @@ type pendingSegment struct {
 	isStaged  bool // see SegmentStager
 	// dependencies holds, for each epoch, the last commit outside the segment that it depends on.
 	dependencies []causal.Dot
+	// firstDependencies has those of each epoch's first commit, once startSplit has examined the segment.
+	firstDependencies [][]causal.Dot
+	isExamined        bool
 }
 
 func (s *pendingSegment) isUndecoded() bool { return s.state < stateDecoded }

@@ -128,8 +128,14 @@ func (m *Machine) getBulkDeadline(bulk []*pendingSegment, hasDependents bool) ti
 		meanAge += float64(m.now-segment.arrivedAt) * float64(len(segment.item)) / float64(readyBytes)
 	}
 	deadline := min(m.now+(maxMeanBulkDelay-time.Duration(meanAge)).Truncate(time.Millisecond), max(firstArrivedAt, m.lastRelayProgressAt)+stallTimeout)
-	if hasDependents {
+	// A slow clinic's transfer thus does not delay the edits of the others.
+	if hasDependents || slices.ContainsFunc(bulk, m.completesEpoch) {
 		deadline = min(deadline, firstArrivedAt+maxBatchDelay, m.lastBulkApplyAt+bulkIdleFactor*m.lastBulkApplyDuration)
 	}
 	return deadline
+}
+
+// completesEpoch reports whether segment holds the last claimed commit of an epoch.
+func (m *Machine) completesEpoch(segment *pendingSegment) bool {
+	return slices.ContainsFunc(segment.ranges, func(held causal.Range) bool { return m.requested[held.Epoch] == held.Last })
 }

@@ -2,6 +2,15 @@ package replication
 
 import "fmt"
 
+// CountHeldBytes returns the memory of the segments that have arrived in whole or in part.
+func (m *Machine) CountHeldBytes() int {
+	byteCount := m.allocatedBytes + m.cachedBytes
+	for _, pending := range m.requests {
+		byteCount += measureSegments(pending.segments).itemBytes
+	}
+	return byteCount
+}
+
 // DescribeResources returns a line for each kind of resource that the machine still holds.
 func (m *Machine) DescribeResources() (held []string) {
 	for name, count := range map[string]int{

@@ -33,7 +33,7 @@ const (
 	// maxBufferedBytes bounds a link's received segments that wait for a decoder, and so its window:
 	// enough for 800 Mbit/s over 80 ms.
 	maxBufferedBytes = 8 << 20
-	// maxTotalBufferedBytes stops new requests while closed links' segments wait to be applied.
+	// maxTotalBufferedBytes stops new requests while small segments, or those of closed links, wait to be applied.
 	maxTotalBufferedBytes = 16 * maxBufferedBytes
 	// initialWindowBytes fills 256 kbit/s over 500 ms. minWindowBytes fills 64 kbit/s when credits queue too.
 	initialWindowBytes = 16 << 10
@@ -75,8 +75,9 @@ const (
 
 // Relayed segments.
 const (
-	// A segment has blocks of up to dataBytes, or maxBlockCount larger ones. One above maxRelayedBytes, or with more than
+	// A segment has blocks of up to blockBytes, or maxBlockCount larger ones. One above maxRelayedBytes, or with more than
 	// maxOfferEntryCount ranges and dependencies, travels from log to log.
+	blockBytes         = dataBytes / 2
 	maxBlockCount      = 64
 	maxRelayedBytes    = 8 << 20
 	maxOfferEntryCount = 1024
@@ -84,9 +85,13 @@ const (
 	maxRelayedCount         = 16384
 	maxUnacceptedOfferCount = 1024
 	// maxAllocatedBytes bounds the incomplete segments, and maxCachedBytes the applied ones: 50 s at 10 Mbit/s.
-	maxAllocatedBytes    = 48 << 20
-	maxCachedBytes       = 64 << 20
-	maxBlockRequestCount = maxBufferedBytes / dataBytes
+	maxAllocatedBytes = 48 << 20
+	maxCachedBytes    = 64 << 20
+	// With fewer than minBlockRequestCount requests, a slow link is idle while the next one travels.
+	minBlockRequestCount = 2
+	maxBlockRequestCount = maxBufferedBytes / blockBytes
+	// maxRebuildCount bounds the segments that a link is rebuilding, or has rebuilt and not yet sent.
+	maxRebuildCount = 4
 	// selectionSegmentCount is the number of segments among which a block is chosen. From 4 to 16 it made no difference.
 	selectionSegmentCount = 8
 	// maxStallCheckCount bounds the incomplete segments that are examined in each reassignmentInterval.
@@ -106,8 +111,11 @@ const (
 	maxMeanBulkDelay   = 16 * time.Second
 	minEarlyMergeBytes = 3 << 20
 	earlyMergeFactor   = 2
-	// If other commits depend on them, they wait only for bulkIdleFactor times the last bulk merge's duration.
+	// If they complete a node's edits, or other commits depend on them, they wait only for bulkIdleFactor times the last bulk
+	// merge's duration.
 	bulkIdleFactor = 3
+	// splitInterval paces the search for commits that need not wait with the rest of their segment.
+	splitInterval = 50 * time.Millisecond
 )
 
 // Timeouts.
@@ -155,8 +163,10 @@ const (
 	// heartbeatInterval is the longest that a receiver stays silent. The sender's pings wait behind its data.
 	heartbeatInterval = 500 * time.Millisecond
 
-	// A link's data may queue for minQueueDelayTarget and half a round trip.
-	minQueueDelayTarget = 50 * time.Millisecond
+	// A link's data may queue for minQueueDelayTarget and half a round trip. Blocks have to keep two queues filled, the
+	// sender's uplink and the receiver's downlink, which they share with other links.
+	minQueueDelayTarget      = 50 * time.Millisecond
+	minBlockQueueDelayTarget = 2 * minQueueDelayTarget
 	// clockDriftDivisor allows two nodes' monotonic clocks to differ by 200 parts per million.
 	clockDriftDivisor = 5000
 

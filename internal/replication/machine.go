@@ -52,6 +52,7 @@ type Machine struct {
 	partialItems             []*partialItem // oldest first
 	applier
 	reassigner
+	splitter
 	relay
 	random *rand.Rand
 
@@ -203,6 +204,8 @@ func (m *Machine) dispatch(link *Link, message Message) error {
 		link.receiveCredit(message)
 	case *Offer:
 		link.receiveOffer(message)
+	case *RebuildRequest:
+		return link.receiveRebuildRequest(message)
 	case *Availability:
 		link.receiveAvailability(message)
 	case *BlockRequest:
@@ -239,6 +242,7 @@ func (m *Machine) Advance(now time.Duration) Output {
 	m.releaseStagedSegments()
 	m.scheduleApply()
 	m.scheduleDecoding()
+	m.scheduleSplit()
 	m.announce()
 	m.scheduleStaging()
 	m.scheduleBackfill()
@@ -255,6 +259,7 @@ func (m *Machine) Advance(now time.Duration) Output {
 		link.exchangeHolders()
 		link.grantCredit()
 		link.respond()
+		link.keepActiveWhileRelaying()
 		link.sendKeepalive()
 	}
 	m.limitApplyWait()

@@ -139,6 +139,9 @@ func (m *Machine) reassignRequest(pending *request) bool {
 			return false // a bundle or a snapshot has brought some of it
 		}
 	}
+	if pending.relayed != nil && m.requestRebuild(pending.relayed) {
+		return true
+	}
 	best, hasHolder := m.selectLink(pending)
 	if best == nil {
 		m.mayHaveUnassigned = m.mayHaveUnassigned || hasHolder

@@ -43,7 +43,7 @@ func (l *Link) receiveData(data *Data) error {
 	}
 	l.receivedBacklogBytes += int64(len(data.Bytes))
 	l.lastDataMillis = data.SentAtMillis
-	l.adjustWindow(data.SentAtMillis, len(data.Bytes), data.Length > maxSmallResponseBytes)
+	l.adjustWindow(data.SentAtMillis, len(data.Bytes), minQueueDelayTarget, data.Length > maxSmallResponseBytes)
 	if answered := l.findUnanswered(data.ID); answered != nil {
 		item, err := l.assembleItem(&answered.assembly, data)
 		answered.remainingBytes = int64(data.FollowingBytes+data.Length-data.Offset) - int64(len(data.Bytes))
@@ -140,12 +140,9 @@ func (l *Link) receiveSegment(answered *request, item []byte, digest uint64) err
 }
 
 // addSegment adds the segment in item, which must hold the request's next commits.
-func (r *request) addSegment(item []byte, digest uint64) (_ *pendingSegment, err error) {
+func (r *request) addSegment(item []byte, digest uint64) (*pendingSegment, error) {
 	arrived := &pendingSegment{request: r, batch: r.newBatch(item), item: item, digest: digest, arrivedAt: r.link.machine.now}
-	if arrived.ranges, err = commit.DecodeRanges(arrived.batch.Segment.Headers); err != nil {
-		return nil, err
-	}
-	if arrived.size, err = arrived.batch.Segment.DecodeSize(); err != nil {
+	if err := arrived.decodeSummary(); err != nil {
 		return nil, err
 	}
 	if len(arrived.ranges) == 0 {
@@ -163,4 +160,12 @@ func (r *request) addSegment(item []byte, digest uint64) (_ *pendingSegment, err
 	r.segments = append(r.segments, arrived)
 	r.link.addCounts(Counts{Received: int64(arrived.size.CommitCount)})
 	return arrived, nil
+}
+
+// decodeSummary sets the segment's ranges and size.
+func (s *pendingSegment) decodeSummary() (err error) {
+	if s.ranges, err = commit.DecodeRanges(s.batch.Segment.Headers); err == nil {
+		s.size, err = s.batch.Segment.DecodeSize()
+	}
+	return err
 }

@@ -34,9 +34,10 @@ type relayedSegment struct {
 type segmentPeer struct {
 	link                      *Link
 	segment                   *relayedSegment
-	blocks, requestedBlocks   BlockSet // that the peer has, and was asked for
-	substitutedBlocks         BlockSet // that the peer was sent instead of others
-	isUnreported, isFetchable bool     // it is in the link's list of that name
+	blocks, requestedBlocks   BlockSet      // that the peer has, and was asked for
+	substitutedBlocks         BlockSet      // that the peer was sent instead of others
+	isUnreported, isFetchable bool          // it is in the link's list of that name
+	rebuildRequestedAt        time.Duration // zero unless the peer was sent a RebuildRequest
 }
 
 // relay is a machine's relayed segments.

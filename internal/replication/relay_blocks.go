@@ -1,8 +1,8 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
-	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -24,6 +24,9 @@ type blockExchange struct {
 	overdueCount, requestedBlockBytes int
 	// hasSentUnusableBlock is set once the peer has substituted a block that this node did not need.
 	hasSentUnusableBlock bool
+	// awaitedRebuilds holds the unanswered RebuildRequests that this node sent, and rebuildTaskCount counts the peer's.
+	awaitedRebuilds  []*segmentPeer
+	rebuildTaskCount int
 }
 
 type blockRequest struct {
@@ -33,7 +36,7 @@ type blockRequest struct {
 }
 
 func (s *relayedSegment) getBlockCount() int {
-	return min(int(s.Length+dataBytes-1)/dataBytes, maxBlockCount)
+	return min(int(s.Length+blockBytes-1)/blockBytes, maxBlockCount)
 }
 
 func (s *relayedSegment) getAllBlocks() BlockSet { return 1<<s.getBlockCount() - 1 }
@@ -77,6 +80,7 @@ func (l *Link) receiveAvailability(message *Availability) {
 			if peer := segment.findPeer(l); peer != nil {
 				peer.blocks = available.Blocks & segment.getAllBlocks()
 				peer.markFetchable()
+				l.awaitedRebuilds = slices.DeleteFunc(l.awaitedRebuilds, func(awaited *segmentPeer) bool { return awaited == peer })
 			}
 		}
 	}
@@ -95,7 +99,7 @@ func (p *segmentPeer) markFetchable() {
 }
 
 func (l *Link) isBlockWindowFull() bool {
-	return len(l.blockRequests) > 0 && l.requestedBlockBytes+dataBytes/2 > l.windowBytes || len(l.blockRequests) >= maxBlockRequestCount
+	return len(l.blockRequests) >= minBlockRequestCount && l.requestedBlockBytes+blockBytes/2 > l.windowBytes || len(l.blockRequests) >= maxBlockRequestCount
 }
 
 // releaseOverdueBlocks lets other links be asked for the blocks that this one is slow to deliver.
@@ -129,13 +133,14 @@ func (l *Link) requestBlocks() {
 	}
 }
 
-// selectBlock returns a random one of the rarest blocks in the peer's first few useful segments, or nil. Neighbours of a
-// source thus take different blocks and then trade them, and segments still complete in about the order of their ranks.
+// selectBlock returns a random block of the peer's first few useful segments that no other neighbour has, or else one of the
+// first, or nil. Neighbours of a source thus take different blocks and then trade them, and segments complete in the order of
+// their ranks, which leaves little for the last merge.
 func (l *Link) selectBlock() (selected *segmentPeer, index int) {
 	m := l.machine
 	var candidates BlockSet
 	hasReservation := m.applying == nil
-	minHolderCount, tieCount, usefulCount := math.MaxInt, 0, 0
+	rareCount, usefulCount := 0, 0
 	for position := 0; position < len(l.fetchable) && usefulCount < selectionSegmentCount; position++ {
 		peer := l.fetchable[position]
 		if !peer.hasMissingBlock() {
@@ -148,17 +153,15 @@ func (l *Link) selectBlock() (selected *segmentPeer, index int) {
 		if !mayAllocate && hasReservation && m.holdsAll(peer.segment.Dependencies) {
 			mayAllocate, hasReservation = true, false
 		}
-		blocks, holderCount := peer.findRarestBlocks()
+		blocks, isRare := peer.findUsefulBlocks()
 		if blocks == 0 || peer.segment.item == nil && !mayAllocate {
 			continue
 		}
-		if usefulCount++; holderCount < minHolderCount {
-			minHolderCount, tieCount = holderCount, 0
+		if usefulCount++; isRare {
+			rareCount++
 		}
-		if holderCount == minHolderCount {
-			if tieCount++; m.random.IntN(tieCount) == 0 {
-				selected, candidates = peer, blocks
-			}
+		if selected == nil || isRare && m.random.IntN(rareCount) == 0 {
+			selected, candidates = peer, blocks
 		}
 	}
 	if selected == nil {
@@ -180,24 +183,16 @@ func (m *Machine) allocateItem(segment *relayedSegment) {
 	}
 }
 
-// findRarestBlocks returns the blocks to ask the peer for that the fewest other neighbours have, and that number, up to 2.
-func (p *segmentPeer) findRarestBlocks() (blocks BlockSet, holderCount int) {
+// findUsefulBlocks returns the blocks to ask the peer for: if there are any, only the rare ones that no other neighbour has.
+func (p *segmentPeer) findUsefulBlocks() (blocks BlockSet, isRare bool) {
 	useful := p.blocks &^ (p.segment.heldBlocks | p.segment.requestedBlocks | p.requestedBlocks)
-	if useful == 0 {
-		return 0, 0
-	}
-	var heldOnce, heldTwice BlockSet
+	rare := useful
 	for _, other := range p.segment.peers {
-		if other != p && other.link.IsResponsive() {
-			heldOnce, heldTwice = heldOnce|other.blocks, heldTwice|heldOnce&other.blocks
+		if rare != 0 && other != p && other.link.IsResponsive() {
+			rare &^= other.blocks
 		}
 	}
-	for holderCount, common := range []BlockSet{heldOnce, heldTwice} {
-		if useful&^common != 0 {
-			return useful &^ common, holderCount
-		}
-	}
-	return useful, 2
+	return cmp.Or(rare, useful), rare != 0
 }
 
 func (l *Link) receiveBlockRequest(received *BlockRequest) {
@@ -242,7 +237,7 @@ func (l *Link) receiveBlock(block *Block) error {
 	m, answered := l.machine, l.blockRequests[0]
 	segment, bit := answered.peer.segment, BlockSet(1)<<answered.index
 	start, end := segment.getBlockBounds(answered.index)
-	l.adjustWindow(block.SentAtMillis, len(block.Bytes), l.isBlockWindowFull())
+	l.adjustWindow(block.SentAtMillis, len(block.Bytes), minBlockQueueDelayTarget, l.isBlockWindowFull())
 	l.receivedBacklogBytes += int64(len(block.Bytes))
 	if answered.peer.requestedBlocks &^= bit; l.overdueCount == 0 {
 		segment.requestedBlocks &^= bit

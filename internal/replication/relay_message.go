@@ -14,6 +14,10 @@ type Offer struct {
 	Dependencies []causal.Dot
 }
 
+// RebuildRequest asks a peer that has announced the commits of a stalled segment to encode it again and serve its blocks. An
+// Availability answers it, with no block if the bytes differ.
+type RebuildRequest struct{ Offer }
+
 // SegmentBlocks is blocks of the segment with Digest.
 type SegmentBlocks struct {
 	Digest uint64

@@ -102,8 +102,129 @@ func TestSwarmSurvivesTheDeathOfItsSourceAtAnyTime(t *testing.T) {
 		f.nodes[1].SetPaused(true)
 		f.link(0, 2, localPath)
 		f.requireConvergence(14*time.Second, 0, 2, 3, 4, 5)
-		// Node 2 gets whole segments from the laptop. The others keep their blocks.
-		require.Less(t, f.countDuplicates(), int64(100), "delay %s", delay)
+		// The laptop rebuilds the segments, so all nodes keep their blocks.
+		require.Less(t, f.countDuplicates(), int64(4*100/50), "delay %s", delay)
+	}
+}
+
+func TestSegmentThatCannotBeRebuiltIsReadFromTheLog(t *testing.T) {
+	f := newFleet(t, 1, 3)
+	f.connectMesh(1, 250_000)
+	f.write(0, 100, 12_000)
+	f.link(0, 1, localPath)
+	f.Run(time.Second)
+	f.nodes[1].SetPaused(true)
+	requestCount := 0
+	f.link(0, 2, localPath).Peer.Rewrite = func(message replication.Message) replication.Message {
+		if request, isRequest := message.(*replication.RebuildRequest); isRequest {
+			altered := *request
+			altered.Length++
+			requestCount++
+			return &altered
+		}
+		return message
+	}
+	f.requireConvergence(5*time.Second, 0, 2)
+	require.Equal(t, 3, requestCount, "one request for each segment")
+}
+
+func TestQuietLaptopNoticesTheDeathOfItsRelay(t *testing.T) {
+	f := newFleet(t, 1, 3)
+	f.connectMesh(1, 50_000)
+	f.write(0, 100, 12_000)
+	end := f.link(0, 1, localPath)
+	f.Run(10 * time.Second)
+	f.nodes[1].SetPaused(true)
+	f.Run(2300 * time.Millisecond)
+	require.False(t, end.Link.IsResponsive())
+}
+
+// The relay loses its memory after each number of events in turn, and the laptop is never seen again.
+func TestRelayCrashLosesNoConfirmedCommit(t *testing.T) {
+	t.Parallel()
+	heldCrashCount := 0
+	for eventCount, isComplete := 0, false; !isComplete; eventCount++ {
+		f := newFleet(t, 1, 3)
+		laptop, relay := f.nodes[0], f.nodes[1]
+		f.write(0, 2, 20_000)
+		ends := []*replicationtest.End{f.link(1, 2, sitePath)}
+		f.Run(time.Second)
+		ends = append(ends, f.link(0, 1, localPath))
+		remainingCount := eventCount
+		f.RunUntil(time.Minute, func() bool { remainingCount--; return remainingCount < 0 })
+		if isComplete = f.haveConverged(); relay.Machine.CountHeldBytes() > 0 && len(relay.GetLog()) == 1 {
+			heldCrashCount++
+		}
+		relay.SetPaused(true)
+		f.Run(100 * time.Millisecond)
+		for _, end := range ends {
+			end.Cut()
+		}
+		relay.Node = f.AddNode(relay.Name, relay.MemoryReplica)
+		f.link(1, 2, sitePath)
+		f.write(1, 1, 10)
+		f.requireConvergence(5*time.Second, 1, 2)
+		for _, written := range laptop.GetLog() {
+			require.True(t, !laptop.Confirmed.Covers(written.Dot) || relay.GetGraph().Covers(written.Dot), "crash after %d events", eventCount)
+		}
+	}
+	require.Positive(t, heldCrashCount)
+}
+
+func TestRelayMemoryIsBoundedWhileItsMergeIsStalled(t *testing.T) {
+	t.Parallel()
+	const totalBytes = 200 << 20
+	f := newFleet(t, 1, 3)
+	f.link(1, 2, localPath)
+	f.Run(time.Second)
+	f.write(0, 400, totalBytes/400)
+	slow := f.nodes[2]
+	slow.OnApply = func([]*commit.Commit) error {
+		slow.OnApply = nil
+		f.requireConvergence(time.Minute, 0, 1)
+		f.Run(time.Minute)
+		require.InDelta(t, 104<<20, slow.Machine.CountHeldBytes(), 25<<20, "80 MiB of whole segments, and up to 48 MiB of partial ones")
+		return nil
+	}
+	f.link(0, 1, localPath)
+	f.requireConvergence(5 * time.Minute)
+}
+
+func TestSlowSourceDoesNotDelayTheMergeOfAnother(t *testing.T) {
+	f := newFleet(t, 1, 5)
+	f.connectMesh(2, 1_000_000)[2].BytesPerSecond = 50_000
+	f.write(0, 100, 20_000)
+	f.write(1, 50, 20_000)
+	f.link(0, 2, localPath)
+	f.link(1, 3, localPath)
+	last := f.nodes[1].GetLog()[50].Dot
+	require.True(t, f.RunUntil(3*time.Second, func() bool { return f.nodes[4].GetGraph().Covers(last) }))
+}
+
+func TestFreshCommitPassesTheDescendantsOfBulkData(t *testing.T) {
+	for _, isRelayed := range []bool{false, true} {
+		f := newFleet(t, 1, 3)
+		f.write(0, 500, 10_000)
+		if !isRelayed {
+			f.sync(0, 1)
+		}
+		f.link(2, 1, ruralPath)
+		f.Run(time.Second)
+		f.link(0, 1, localPath)
+		other := replicationtest.NewMemoryReplica("other", f.Random)
+		for range 5 {
+			for range 20 {
+				f.write(1, 1, 100)
+				f.Run(100 * time.Millisecond)
+			}
+			fresh := other.Write(100)
+			f.nodes[1].Add(fresh)
+			f.write(1, 1, 100)
+			require.True(t, f.RunUntil(time.Second, func() bool { return f.nodes[2].GetGraph().Covers(fresh.Dot) }))
+		}
+		require.False(t, f.haveConverged())
+		f.requireConvergence(time.Minute)
+		require.Zero(t, f.countDuplicates())
 	}
 }
 

@@ -35,8 +35,8 @@ type requester struct {
 	// unanswered holds the requests with missing commits, oldest first.
 	unanswered []*request
 	// unmerged holds the answered requests, oldest first, from the first that is not wholly applied.
-	unmerged      []*request
-	lastRequestAt time.Duration
+	unmerged                          []*request
+	lastRequestAt, nextUrgencyCheckAt time.Duration
 	// mayOffer is set when the peer may hold commits that are neither held nor requested.
 	mayOffer bool
 	// needsSnapshot is set when the peer has pruned a commit that this node lacks.
@@ -74,7 +74,8 @@ func (l *Link) isUsable() bool {
 
 // requestOffered requests all that link offers, if it offers anything.
 func (m *Machine) requestOffered(link *Link) {
-	if !link.mayOffer || !m.canRequest(link) || m.bufferedBytes >= maxTotalBufferedBytes || link.isWaitingForBacklog() || !link.isRequestDue() {
+	if !link.mayOffer || !m.canRequest(link) || m.bufferedBytes+m.waiting.itemBytes >= maxTotalBufferedBytes ||
+		link.isWaitingForBacklog() || !link.isRequestDue() {
 		return
 	}
 	ranges := link.listOffered()
@@ -113,7 +114,23 @@ func (l *Link) isRequestDue() bool {
 		l.unmerged = l.unmerged[1:]
 	}
 	return len(l.unmerged) == 0 || l.hasBeenFast && !l.isBetweenServers ||
-		l.machine.isDue(l.lastRequestAt+min((l.lastRequestAt-l.unmerged[0].sentAt)/2, maxBatchDelay))
+		l.machine.isDue(l.lastRequestAt+min((l.lastRequestAt-l.unmerged[0].sentAt)/2, maxBatchDelay)) || l.offersUrgentCommits()
+}
+
+// offersUrgentCommits reports whether the peer has announced commits of an epoch that has none waiting, or so many that a
+// later response would be too large to pass bulk data.
+func (l *Link) offersUrgentCommits() bool {
+	m := l.machine
+	if !m.isDue(l.nextUrgencyCheckAt) {
+		return false
+	}
+	l.nextUrgencyCheckAt = m.now + announcementInterval
+	ranges, sample := l.listOffered(), l.unmerged[0].segments[0]
+	if last := l.unmerged[len(l.unmerged)-1].segments; len(last) > 0 {
+		sample = last[0]
+	}
+	return slices.ContainsFunc(ranges, func(offered causal.Range) bool { return m.requested[offered.Epoch] == 0 }) ||
+		causal.CountCommits(ranges)*int64(len(sample.item)) >= maxSmallResponseBytes/2*int64(sample.size.CommitCount)
 }
 
 // addRequest claims ranges, which follow what is held or requested, and depend on nothing else.

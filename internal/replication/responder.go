@@ -73,15 +73,22 @@ func (l *Link) addResponse(id, order uint64, resume ResumePoint, source itemSour
 	return nil
 }
 
-func (l *Link) receiveLogRequest(received *LogRequest) error {
-	for index, requested := range received.Ranges {
+func (m *Machine) checkRequestedRanges(ranges []causal.Range) error {
+	for index, requested := range ranges {
 		last := causal.Dot{Epoch: requested.Epoch, Sequence: requested.Last}
-		if !l.machine.local.Covers(last) || index > 0 && requested.Epoch <= received.Ranges[index-1].Epoch {
+		if !m.local.Covers(last) || index > 0 && requested.Epoch <= ranges[index-1].Epoch {
 			return fmt.Errorf("%w: commit %s was not announced, or is requested out of order", ErrProtocol, last)
 		}
 	}
-	if len(received.Ranges) == 0 {
+	if len(ranges) == 0 {
 		return fmt.Errorf("%w: a request names no commit", ErrProtocol)
+	}
+	return nil
+}
+
+func (l *Link) receiveLogRequest(received *LogRequest) error {
+	if err := l.machine.checkRequestedRanges(received.Ranges); err != nil {
+		return err
 	}
 	if early := l.lastAbbreviationRequest; early != nil && early.ID == received.ID {
 		defer l.receiveAbbreviationRequest(early)

@@ -25,13 +25,13 @@ func (m *Machine) getDelay(sentAtMillis uint64) time.Duration {
 }
 
 // adjustWindow takes the arrival of byteCount bytes. The window grows only if it is what limits the link.
-func (l *Link) adjustWindow(sentAtMillis uint64, byteCount int, isWindowLimited bool) {
+func (l *Link) adjustWindow(sentAtMillis uint64, byteCount int, minTarget time.Duration, isWindowLimited bool) {
 	m := l.machine
 	delay := m.getDelay(sentAtMillis)
 	l.baseDelay, l.baseDelayAt = min(delay, l.baseDelay+(m.now-l.baseDelayAt)/clockDriftDivisor), m.now
 	l.recentDelays[l.delayCount%len(l.recentDelays)] = delay - l.baseDelay
 	l.delayCount++
-	queueDelay, target := slices.Min(l.recentDelays[:]), minQueueDelayTarget+l.roundTrip/2
+	queueDelay, target := slices.Min(l.recentDelays[:]), minTarget+l.roundTrip/2
 	gain := 0.5
 	if delay-l.baseDelay < target/2 {
 		gain = 1 // the window doubles in a round trip

@@ -99,7 +99,9 @@ func (f *fleet) connect(from, to int) *replicationtest.End {
 // connectServers links the servers as internal/peer does.
 func (f *fleet) connectServers() {
 	for _, link := range topology.ListServerLinks(f.clinicCount) {
-		f.connect(link[0], link[1])
+		end := f.connect(link[0], link[1])
+		end.Link.SetBetweenServers(true)
+		end.Peer.Link.SetBetweenServers(true)
 	}
 }
 
