@@ -189,7 +189,7 @@ func (f *localFleet) measureReturn(ctx context.Context, cancel context.CancelCau
 		return linkUp
 	}
 	results, err := runStep(ctx, cancel, f, func(p *Participant) (MemberResult, error) {
-		memberOptions := ReturnOptions{GetLinkUpTime: getLinkUpTime, ReadyDeadline: time.Now().Add(localMemberTimeout)}
+		memberOptions := ReturnOptions{GetLinkUpTime: getLinkUpTime, ReadyDeadline: time.Now().Add(localMemberTimeout), MeasuresStalls: options.FreezeAfter > 0}
 		if p.ClinicIndex < options.EditingServerCount {
 			memberOptions.EditRate = options.EditRate
 		}

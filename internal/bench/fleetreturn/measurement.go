@@ -23,6 +23,9 @@ import (
 // WarmUpDuration is how long the servers' edits run before link-up. Its second half gives the rate of live traffic.
 const WarmUpDuration = 6 * time.Second
 
+// progressBytes is a block of bulk data, and more than the control messages of a few seconds.
+const progressBytes = 8 << 10
+
 // MemberResult is what one member saw of a return. Times are seconds since link-up.
 type MemberResult struct {
 	workload.Member
@@ -34,6 +37,8 @@ type MemberResult struct {
 	ShownSeconds []float64 `json:"shown_seconds"`
 	// UnshownLaptopCount is the number of laptops whose edits the node never showed, and that ShownSeconds omits.
 	UnshownLaptopCount int `json:"unshown_laptop_count,omitempty"`
+	// StallSeconds is the longest interval before the end of the return in which a server received under progressBytes.
+	StallSeconds float64 `json:"stall_seconds,omitempty"`
 	// LiveBytesPerSecond is what a server received before link-up.
 	LiveBytesPerSecond float64         `json:"live_bytes_per_second,omitempty"`
 	Acknowledgement    measure.Latency `json:"acknowledgement"`
@@ -55,6 +60,8 @@ type ReturnOptions struct {
 	ReadyDeadline time.Time
 	// EditRate is the number of edits a second if the member is a server.
 	EditRate float64
+	// MeasuresStalls makes a server poll its status for MemberResult.StallSeconds.
+	MeasuresStalls bool
 }
 
 // MeasureReturn starts the node, connects a laptop at link-up, and returns when the node has the fleet's final state.
@@ -122,7 +129,29 @@ func (p *Participant) measureServer(ctx context.Context, options ReturnOptions, 
 		return err
 	}
 	result.LiveBytesPerSecond = float64(result.BytesReceived-warm.BytesReceived) / (WarmUpDuration / 2).Seconds()
+	var group sync.WaitGroup
+	defer group.Wait()
+	stallContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if options.MeasuresStalls {
+		group.Go(func() { result.StallSeconds = p.measureLongestStall(stallContext).Seconds() })
+	}
 	return p.waitForBacklogs(ctx, linkUp, result)
+}
+
+// measureLongestStall samples the node's received bytes until ctx ends or the node fails.
+func (p *Participant) measureLongestStall(ctx context.Context) (longest time.Duration) {
+	progressAt, receivedBytes := time.Now(), int64(0)
+	for concurrent.Sleep(ctx, pollInterval) == nil {
+		status, err := p.Node.GetClient().GetStatus(ctx)
+		if err != nil {
+			break
+		}
+		if status.BytesReceived >= receivedBytes+progressBytes {
+			longest, progressAt, receivedBytes = max(longest, time.Since(progressAt)), time.Now(), status.BytesReceived
+		}
+	}
+	return longest
 }
 
 // startEdits inserts rate rows a second until stop is called, which adds their figures to result.

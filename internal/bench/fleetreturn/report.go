@@ -42,6 +42,7 @@ type GroupReport struct {
 	ShownSeconds               Spread `json:"shown_seconds"`
 	AcknowledgementP99         Spread `json:"acknowledgement_p99_ms"`
 	LongestAcknowledgement     Spread `json:"longest_acknowledgement_ms"`
+	LongestStallSeconds        Spread `json:"longest_stall_seconds"`
 	DuplicatePercent           Spread `json:"duplicate_percent"`
 	CPUSecondsPerMillion       Spread `json:"cpu_seconds_per_million_operations"`
 	WrittenMegabytesPerMillion Spread `json:"written_mb_per_million_operations"`
@@ -132,6 +133,7 @@ func (r *Report) addGroup(name string, results []MemberResult, operationCount in
 		ShownSeconds:           shownSeconds,
 		AcknowledgementP99:     computeSpread(results, func(result MemberResult) float64 { return result.Acknowledgement.P99 }),
 		LongestAcknowledgement: computeSpread(results, func(result MemberResult) float64 { return result.Acknowledgement.Maximum }),
+		LongestStallSeconds:    computeSpread(results, func(result MemberResult) float64 { return result.StallSeconds }),
 		DuplicatePercent: computeSpread(results, func(result MemberResult) float64 {
 			return 100 * float64(result.DuplicateCommitsReceived) / float64(max(1, result.CommitsReceived-result.DuplicateCommitsReceived))
 		}),
@@ -163,6 +165,9 @@ func (r Report) String() string {
 		if group.AcknowledgementP99.Maximum > 0 {
 			addLine("acknowledgement p99, ms", group.AcknowledgementP99)
 			addLine("longest acknowledgement, ms", group.LongestAcknowledgement)
+		}
+		if group.LongestStallSeconds.Maximum > 0 {
+			addLine("longest stall, s", group.LongestStallSeconds)
 		}
 		addLine("duplicate commits, %", group.DuplicatePercent)
 		addLine("CPU s per million operations", group.CPUSecondsPerMillion)
