@@ -79,6 +79,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [Which parent a reference means](parent-identity.md)
 - [Comparing SQL with MariaDB](differential-testing.md)
 - [Binding queries and converting operands ourselves](query-binding.md)
+- [Running triggers and procedures ourselves](routines.md)
 - [Scenarios on real processes](end-to-end-scenarios.md)
 - [Compatibility fixtures](compatibility-fixtures.md)
 - [The semantics version and the migration](semantics-version.md)

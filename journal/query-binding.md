@@ -62,10 +62,46 @@ in which MariaDB 10.11 was seen to be wrong, so no generated test covers them:
 It also skips the statements that MariaDB refuses for a reference from a nested `HAVING`, and those that meshdb refuses with error
 1525. MariaDB takes a mistyped date for zero, so that `DELETE ... WHERE d > 'typo'` would remove every row.
 
-## Last run
+## The last differences
 
-On 225 new seeds (2000 to 2164 and 2300 to 2359), 29 of 227,938 statements differed. Three faults of ours were then fixed: a range join
-of a `DECIMAL` with an unsigned bound lost rows, `NOT EXISTS` above an empty join failed, and a correlated `EXISTS` over a join
-above a derived table did not end. The last is avoided by keeping the subquery; its cause was not found. For ten nested statements
-SQLite gave meshdb's rows. Two differences remain and are in `docs/sql.md`: a `TIME` that equals a string with a date, and `IN` or `BETWEEN` over
-mixed collations. Others involve the largest `BIGINT UNSIGNED`, which MariaDB takes for -1. Seed 2301 was not settled.
+On 225 new seeds (2000 to 2164 and 2300 to 2359), 29 of 227,938 statements differed. Four kinds were ours: a range join of a `DECIMAL`
+with an unsigned bound lost rows, `NOT EXISTS` above an empty join failed, [join planning did not end](statement-limits.md#a-loop-in-the-join-planner), and
+`IN` and `BETWEEN` chose a collation for each pair of operands instead of one for all. `CASE` and `FIELD` had the last fault too.
+
+In every other kind MariaDB 10.11.19 contradicts itself:
+
+| Seed | Its result | Its result for an equivalent, which is meshdb's |
+|---|---|---|
+| 2351 | `WHERE elapsed = '2024-03-01 00:00:00'` finds no row | `WHERE IF(..., 1, 0)` finds it, as `<=>` and `IS TRUE` do for such a string |
+| 2301 | `FIRST_VALUE(id) OVER (ORDER BY id)` is 2 for the IDs 1 to 5, beside a window `OVER ()` | 1 without that other window |
+| 2300 | `WHERE id IN (correlated subquery)` loses its row under a window | The row is there without the window, or for `COALESCE(id) IN` |
+| 2311 | No `FLOAT` is below `(SELECT 18446744073709551615)` | All are, in a join with that value |
+| 2093 | `FIELD(18446744073709551615, -1)` is 1 | `18446744073709551615 = -1` is 0 |
+| 2032 | A selected column is NULL in every row once it is also the left side of `IN` | Its stored values, for `COALESCE(k) IN` |
+| 2139, 2122 | A subquery in the `ON` of a correlated outer join gives wrong matches | Right ones for `ON IF(..., 1, 0)` |
+| 2261 | `SELECT DISTINCT ... GROUP BY n, k HAVING k >= 2` returns the group of k = 1 | (Checked against the table's five rows) |
+| 2266 | A correlated `SUM(DISTINCT k)` matches where its own query returns NULL | No match when that query is not nested in another |
+| 2166 | `2 IN (subquery with HAVING on a GROUP_CONCAT)` is false, though the subquery returns 2 | True over a derived table |
+| 5042 | `SELECT DISTINCT` with a `GROUP_CONCAT` returns one row twice | Once, under a second `DISTINCT` |
+| 5158 | `0 = ALL (SELECT COUNT(DISTINCT ...))` is false where that count is 0 | True for `IF(COUNT(*), COUNT(DISTINCT ...), 0)` |
+
+Leaving each form out, as above, would also have ended its testing, and a list of seeds breaks with each change of the generator. So the
+generator now writes **barriers** into each statement: parts that keep its meaning and stop an optimization, such as `IF(condition, 1, 0)`. Both
+servers get the statement without them. Only if they differ does MariaDB get it with them; if it then returns meshdb's rows, it has contradicted
+itself, and the statement is logged and not counted. A fault of ours can pass only if MariaDB has the same one in the plainer plan.
+
+Two barriers failed. MariaDB removes `PARTITION BY ''`, so the empty partition is now `x <=> x`. And `materialization=on` did not change seed 2166.
+
+## The library's suites
+
+Each statement that has been skipped since format 1 was run on both servers. 43 give MariaDB's rows. Three had hidden
+a regression to an error: `NAME_CONST` of a `DATE` literal, twice, which is fixed, and `GROUP BY` on an alias that two selected expressions have,
+which stays refused as ambiguous. One statement that MariaDB refuses is accepted, and one is the text of a plan. The list was not
+the whole story, because the harness also skips whatever meshdb refuses by name. Comparing the skipped tests of both builds showed that
+`(SELECT 1, 2) IN (SELECT 1, 2)` had become such a refusal.
+
+## Sakila
+
+The 41 statements of its schema 0.8 were transcribed, with shortened bodies for the functions, and given 45,000 random rows. Four are refused by name: three stored
+functions, and the table with a `FULLTEXT` index. With that table created without its index, all seven views and three triggers agree with MariaDB. The three
+procedures are created, and fail when they reach a stored function or a temporary table.

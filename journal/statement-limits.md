@@ -48,7 +48,27 @@ index union serves the `OR`, and the product of lists is bounded. `NOT IN` with 
 alternatives 0.22 s. `KILL` is checked between rules. A chain that alternates `UNION` and `UNION ALL` cannot be regrouped, and
 800 of them still take over 3 s, but it can be cancelled.
 
-A procedure's handler can swallow the error of a cancellation, so a cancelled call ends by a panic that its statement recovers.
+### A loop in the join planner
+
+A correlated `EXISTS` over a join never ended. The first guess blamed the derived table in the failing statement, and kept such subqueries
+out of joins. A stack dump showed the cause. To make `EXISTS` a join, the library renames each table whose name the outer query
+uses too, even under an alias: `bands y` gets two aliases. Its join planner then looks for the stored table in a loop that
+tests the same child forever. So the guard had missed the plain form, `FROM bands x, bands WHERE EXISTS (... bands JOIN bands y ...)`.
+The inner alias is now removed, and a join that would still enter that loop is refused.
+
+### What else ignored KILL
+
+28 expensive statements were killed after 2 s, and 14 were still running 3 s later.
+
+| Cause | Count | Fix |
+|---|---|---|
+| `NULLIF`, `IN` and `<=>` copy an operand, as `BETWEEN` does, so 60 levels never finish one rule | 3 | One limit on the product of the copies, for all seven such operators |
+| A costly function for each row of a window, group, sort or `JSON_TABLE`, or between the checks of a scan | 5 | Those operators and our functions check |
+| `LOCATE`, and a `CAST` of 20,000,000 digits, are quadratic | 2 | A check; such a number is read as a `DOUBLE` |
+| One call of `LIKE`, `REGEXP`, `JSON_CONTAINS` or `JSON_OVERLAPS`, whose time is the product of its operands' sizes | 4 | **None** |
+
+The last four are single calls into a library. Abandoning each in a goroutine was rejected, because the work would go on, outside the limit on
+connections. A limit on the product would refuse harmless searches of large values.
 
 ## Locks
 
