@@ -114,6 +114,21 @@ func (d *Draft) keepCompetingMoves(previous []Version) {
 	}
 }
 
+// recordWithdrawnMove applies after the step has superseded withdrawn, pending presence versions. If one gave the deleted
+// row another key, the deletions record that copy. It can return there, and must then conflict with a late deletion.
+func (d *Draft) recordWithdrawnMove(withdrawn []Version) {
+	index := slices.IndexFunc(withdrawn, func(version Version) bool { return version.GetMove() != nil })
+	if index < 0 || !d.row.IsDeleted() || d.row.hasDeleteConflict(d.table) {
+		return
+	}
+	d.rewriteSelected(func(version *Version) bool { return !isColumn(version.Column) })
+	for position, version := range d.row.GetPresence() {
+		if version.GetMove() == nil {
+			d.row.Versions[position].Value = replaceMoveRecord(version.Value, getMoveRecord(withdrawn[index].Value).markCopied())
+		}
+	}
+}
+
 // findMove returns the presence version that gave the row of the given generation another key, or nil. It skips a
 // move that was undone.
 func (t *Timeline) findMove(generation uint32) (move *Version) {

@@ -174,6 +174,7 @@ func (d *Draft) revertUpdate(target *Effect) {
 			return !isColumn(version.Column) && version.Priority == commit.Pending && d.previous.contradictsPresence(*version) &&
 				(version.Dot == target.Dot || version.isDrafted())
 		})
+		d.recordWithdrawnMove(written)
 	}
 	if len(written) > 0 && written[0].Priority != commit.Pending && !isDeleted {
 		d.respellKey(superseded[0].Value, isExpected)

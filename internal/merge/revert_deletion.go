@@ -43,9 +43,9 @@ func (v *Version) mayRepeatDeletion() bool {
 // hasOtherMove reports whether v, a presence version, records a primary key update that target did not make, of the
 // row that target deleted. The row lives on, or was deleted, under that other key.
 func (v *Version) hasOtherMove(target *Effect) bool {
-	deletion := &target.Written.Versions[0]
-	destination := getMoveRecord(v.Value).getDestination(deletion.Generation)
-	return destination != nil && !slices.Equal(destination, deletion.GetMove())
+	deletion, move := &target.Written.Versions[0], getMoveRecord(v.Value)
+	header, destination := move.decode()
+	return destination != nil && uint32(header) == deletion.Generation && !slices.Equal(move, getMoveRecord(deletion.Value))
 }
 
 // supersedeDeletion supersedes target's deletion or, if that is gone, those of the resolutions and reverts that can

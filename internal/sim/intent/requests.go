@@ -180,6 +180,8 @@ func (s Step) RecordRevert(targets ...*Request) {
 		for _, cell := range targets[0].priors {
 			if s.After.Columns[cell.Column] {
 				s.addFact(factValue, cell)
+			} else {
+				s.Request.values = append(s.Request.values, cell.Value)
 			}
 		}
 	}
