@@ -13,6 +13,7 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/kv"
+	"meshdb/internal/schema"
 	"meshdb/internal/sim/reference"
 	"meshdb/internal/sim/workload"
 	"meshdb/internal/store"
@@ -87,7 +88,7 @@ func (r *replica) commitTransaction(begun *transaction) {
 		require.True(r.t, begun.base != r.getCurrentState(), "a transaction lost a race against no commit")
 	case errors.As(err, &broken):
 		r.paths["refused "+broken.Conflict.Kind.String()+" break"]++
-		require.NotEmpty(r.t, listOpenedBreaks(r.getCurrentState(), r.predictState(operations)),
+		require.True(r.t, len(listOpenedBreaks(r.getCurrentState(), r.predictState(operations))) > 0 || r.hasOtherParent(begun, &broken.Conflict),
 			"refused for %+v, which the reference does not open", broken.Conflict)
 	case result.Commit.IsZero():
 		require.NoError(r.t, err)
@@ -99,6 +100,19 @@ func (r *replica) commitTransaction(begun *transaction) {
 			require.Empty(r.t, listOpenedBreaks(r.getStatesAround(result.Commit)), "commit %s breaks a constraint", result.Commit)
 		}
 	}
+}
+
+// hasOtherParent reports whether begun writes the child of broken, whose referenced value has passed to other rows since
+// the snapshot. predictState has no marks, and so cannot show that.
+func (r *replica) hasOtherParent(begun *transaction, broken *store.Conflict) bool {
+	table, keyID, referenced := broken.Table.ID, schema.ID(broken.Subject), string(broken.ConstraintValue)
+	if begun.writes[reference.RowID{Table: table, Key: string(broken.RowKey)}] == nil {
+		return false
+	}
+	seen := begun.base.ListParentIdentities(table, keyID, referenced)
+	return len(seen) > 0 && !slices.ContainsFunc(r.getCurrentState().ListParentIdentities(table, keyID, referenced), func(identity uint32) bool {
+		return slices.Contains(seen, identity)
+	})
 }
 
 // predictState returns the replica's state if it committed operations now.

@@ -94,10 +94,7 @@ func (s *State) hasOtherParent(key *schema.ForeignKey, id RowID, referenced stri
 	} else if !isMarked {
 		meant = []uint32{getDefaultIdentity(referenced, 0)}
 	}
-	for parentID, values := range s.Rows {
-		if parentID.Table != key.Parent.ID || encodeColumns(key.Parent, key.ParentColumns, nil, values) != referenced {
-			continue
-		}
+	for _, parentID := range s.listParents(key, referenced) {
 		parent := s.Versions[parentID]
 		isFirstRow := !key.RefersToUniqueIndex() && !slices.ContainsFunc(parent[commit.PresenceColumn], func(version Version) bool {
 			return version.Generation > 0 || !version.Marks.IsEmpty()
@@ -107,4 +104,25 @@ func (s *State) hasOtherParent(key *schema.ForeignKey, id RowID, referenced stri
 		}
 	}
 	return true
+}
+
+func (s *State) listParents(key *schema.ForeignKey, referenced string) (parents []RowID) {
+	for id, values := range s.Rows {
+		if id.Table == key.Parent.ID && encodeColumns(key.Parent, key.ParentColumns, nil, values) == referenced {
+			parents = append(parents, id)
+		}
+	}
+	return parents
+}
+
+// ListParentIdentities returns the identities of the rows that hold referenced, the value of a foreign key of table.
+func (s *State) ListParentIdentities(table commit.TableID, keyID schema.ID, referenced string) (identities []uint32) {
+	for _, key := range s.Catalog.Tables[table].ForeignKeys {
+		if key.ID == keyID && key.RefersToUniqueKey() {
+			for _, id := range s.listParents(key, referenced) {
+				identities = append(identities, s.Versions[id].getIdentity(id.Key))
+			}
+		}
+	}
+	return identities
 }
