@@ -83,6 +83,14 @@ func replaceMoveRecord(presence value.Value, move moveRecord) value.Value {
 	return joinPresence(move, isDeleted, spelling)
 }
 
+// markMoveCopied returns presence with flagCopied, if it records the move of the row with the given generation.
+func markMoveCopied(presence value.Value, generation uint32) value.Value {
+	if move := getMoveRecord(presence); move.getDestination(generation) != nil {
+		return replaceMoveRecord(presence, move.markCopied())
+	}
+	return presence
+}
+
 // GetMove returns the row's new key if v, a presence version, is the deletion of a primary key update, or else nil.
 func (v *Version) GetMove() []byte { return getMoveRecord(v.Value).getDestination(v.Generation) }
 

@@ -78,8 +78,8 @@ func (d *Draft) resolveGroup(column *schema.Column, getOutcome func(member *sche
 func (d *Draft) Delete(keptColumns ...commit.ColumnID) {
 	d.beginStep()
 	presence := d.choosePresence()
-	if move := getMoveRecord(presence); d.row.IsShown() && move.getDestination(d.generation) != nil {
-		presence = replaceMoveRecord(presence, move.markCopied()) // a pending key update has shown the row under both keys
+	if d.row.IsShown() {
+		presence = markMoveCopied(presence, d.generation) // a pending key update has shown the row under both keys
 	}
 	var shown commit.Operation
 	builder := writeBuilder{operation: &shown, table: d.table, row: d.stored, generation: d.generation}
@@ -107,7 +107,7 @@ func (d *Draft) KeepDeletion(keptColumns ...commit.ColumnID) {
 // KeepRow adds a step that discards the pending deletions and competing primary key updates of the row, which is shown.
 func (d *Draft) KeepRow() {
 	d.beginStep()
-	presence := d.choosePresence()
+	presence := markMoveCopied(d.choosePresence(), d.generation)
 	d.supersedeRegister(commit.PresenceColumn)
 	d.writePresence(presence, false, commit.Direct)
 }

@@ -62,12 +62,8 @@ func (d *Draft) restoreColumns(tombstone *Tombstone, writeColumn func(column *sc
 		return ErrContentCollected
 	}
 	d.beginStep()
-	presence := d.choosePresence()
+	presence := markMoveCopied(d.choosePresence(), tombstone.generation)
 	d.supersedePresenceToRestore(tombstone.generation)
-	if move := getMoveRecord(presence); move.getDestination(tombstone.generation) != nil {
-		_, spelling := splitPresence(presence)
-		presence = joinPresence(move.markCopied(), false, spelling)
-	}
 	if tombstone.generation != d.generation {
 		d.resumeGeneration(tombstone.generation)
 	}
