@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/value"
 )
 
 // MergeBranch adds a step that applies a branch's change.
@@ -38,7 +39,11 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		}
 	}
 	for _, conflicting := range change.listConflictingPresence() {
-		d.proposePresence(Version{Value: conflicting.Value})
+		if change.After.IsShown() && conflicting.IsDeletion() && d.row.IsDeleted() {
+			d.addDeletion(conflicting.Value)
+		} else {
+			d.proposePresence(Version{Value: conflicting.Value})
+		}
 	}
 	if change.closesDeleteConflict() { // the node can have decided the opposite
 		d.proposePresence(Version{Value: change.After.Versions[0].Value})
@@ -58,14 +63,19 @@ func (d *Draft) mergeDeletion(change *BranchChange) {
 		d.deleteUnlessEdited(presence)
 	} else {
 		d.supersedeExpected(change.changesCell)
-		// Beside an equal deletion it is effective, so that reverting that one does not undo both.
-		priority := commit.Derived
-		if d.row.contradictsPresence(Version{Value: presence}) {
-			priority = commit.Pending
-		}
-		d.write(commit.PresenceColumn, priority, presence)
+		d.addDeletion(presence)
 	}
 	d.writeBranchCells(change, true)
+}
+
+// addDeletion writes presence, a deletion of the deleted row. Beside an equal deletion it is effective, so that undoing
+// that one does not undo both.
+func (d *Draft) addDeletion(presence value.Value) {
+	priority := commit.Derived
+	if d.row.contradictsPresence(Version{Value: presence}) {
+		priority = commit.Pending
+	}
+	d.write(commit.PresenceColumn, priority, presence)
 }
 
 // mergeKeptPresence discards the pending deletions of a shown row, or the edits of a deleted one, that the branch discarded.

@@ -5,10 +5,7 @@
 // request. Every written value is unique, and every row has a tag that never changes, so both are recognized under any key.
 package intent
 
-import (
-	"fmt"
-	"slices"
-)
+import "fmt"
 
 // tagColumn holds a row's identity.
 const tagColumn = "tag"
@@ -55,8 +52,16 @@ func (o *Observation) countShown(written Value) (count int) {
 	return count
 }
 
-func (o *Observation) isInConflict(written Value) bool {
-	return slices.ContainsFunc(o.Conflicts, func(open Conflict) bool { return slices.Contains(open.Values, written) })
+// countHeld returns how often conflicts list a value.
+func (o *Observation) countHeld(written Value) (count int) {
+	for _, open := range o.Conflicts {
+		for _, held := range open.Values {
+			if held == written {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // listKeys returns the keys under which the row with tag is shown.

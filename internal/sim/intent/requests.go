@@ -172,7 +172,7 @@ func (s Step) RecordRevert(targets ...*Request) {
 			s.copies = append(s.copies, keyChange{Cell: cell, author: s.Request})
 		}
 		// A surviving edit that returns with its row is still its own author's fact.
-		if s.Request.values = append(s.Request.values, cell.Value); !s.Before.isInConflict(cell.Value) {
+		if s.Request.values = append(s.Request.values, cell.Value); s.Before.countHeld(cell.Value) == 0 {
 			s.addFact(factValue, cell)
 		}
 	}
@@ -187,7 +187,7 @@ func (s Step) RecordRevert(targets ...*Request) {
 	}
 	for _, open := range s.After.Conflicts {
 		for _, held := range open.Values {
-			if !s.Before.isInConflict(held) && s.Before.countShown(held) == 0 {
+			if s.After.countHeld(held) > s.Before.countHeld(held) && s.Before.countShown(held) == 0 {
 				s.Request.values = append(s.Request.values, held)
 			}
 		}
