@@ -93,44 +93,62 @@ func (o *OpenedConflicts) GetTotal() (total int) {
 	return total
 }
 
-// writeConflicts compares changes with the conflicts stored in base, and adds the differences to writes
-// and counts.
-func writeConflicts(
-	base State, changes map[commit.TableID][]*conflictChanges, writes kv.Layer, counts map[commit.TableID]TableCounts,
-) (opened OpenedConflicts, err error) {
-	var byID kv.Run
-	for _, tableID := range slices.Sorted(maps.Keys(changes)) {
-		var obsolete, required []*kv.Run
-		for _, part := range changes[tableID] {
-			obsolete, required = append(obsolete, &part.obsolete), append(required, &part.required)
-		}
-		differences, tableCounts := new(kv.Run), counts[tableID]
-		stored := base.NewCursor(kv.GetConflictSpace(tableID))
-		for key, value := range (kv.SortedRuns{kv.CombineRuns(append(obsolete, required...)...)}).Iterate() {
-			storedValue := stored.Lookup(key)
-			if (storedValue == nil) == (value == nil) {
-				continue
-			}
-			var conflict Conflict
-			if value != nil {
-				conflict = DecodeConflict(base.Catalog.Tables[tableID], key, value)
-				opened.add(conflict, 1)
-				tableCounts.Conflicts++
-			} else {
-				conflict = DecodeConflict(base.Catalog.Tables[tableID], key, storedValue)
-				tableCounts.Conflicts--
-			}
-			differences.Add(key, value)
-			byID.Add(slices.Concat(conflict.ID[:], kv.EncodeNumbers(uint64(tableID)), key), value)
-		}
-		if err := stored.Close(); err != nil {
-			return opened, err
-		}
-		writes.AddRun(kv.GetConflictSpace(tableID), differences)
-		counts[tableID] = tableCounts
+// conflictWrites is the change to the stored conflicts of one table.
+type conflictWrites struct {
+	byKey, byID kv.Run
+	opened      OpenedConflicts
+	addedCount  int64
+}
+
+// compareConflicts sets w to the differences between changes and the conflicts stored in base.
+func (w *conflictWrites) compareConflicts(base State, tableID commit.TableID, changes []*conflictChanges) error {
+	var obsolete, required []*kv.Run
+	for _, part := range changes {
+		obsolete, required = append(obsolete, &part.obsolete), append(required, &part.required)
 	}
-	if len(byID.Entries) > 0 {
-		writes.AddRun(kv.ConflictIDSpace, kv.CombineRuns(&byID))
+	stored := base.NewCursor(kv.GetConflictSpace(tableID))
+	var idKey []byte
+	for key, value := range (kv.SortedRuns{kv.CombineRuns(append(obsolete, required...)...)}).Iterate() {
+		storedValue := stored.Lookup(key)
+		if (storedValue == nil) == (value == nil) {
+			continue
+		}
+		var conflict Conflict
+		if value != nil {
+			conflict = DecodeConflict(base.Catalog.Tables[tableID], key, value)
+			w.opened.add(conflict, 1)
+			w.addedCount++
+		} else {
+			conflict = DecodeConflict(base.Catalog.Tables[tableID], key, storedValue)
+			w.addedCount--
+		}
+		idKey = append(binary.BigEndian.AppendUint64(append(idKey[:0], conflict.ID[:]...), uint64(tableID)), key...)
+		w.byKey.Add(key, value)
+		w.byID.Add(idKey, value)
 	}
+	return stored.Close()
+}
+
+// writeConflicts adds the differences between the conflict changes and the conflicts stored in base to the writes and to counts.
+func (f *FoldedRows) writeConflicts(base State, counts map[commit.TableID]TableCounts) (opened OpenedConflicts, err error) {
+	if len(f.conflicts) == 0 {
+		return opened, nil
+	}
+	tableIDs, tables := slices.Sorted(maps.Keys(f.conflicts)), make([]conflictWrites, len(f.conflicts))
+	err = f.pool.Run(len(tables), func(index int) error {
+		return tables[index].compareConflicts(base, tableIDs[index], f.conflicts[tableIDs[index]])
+	})
+	if err != nil {
+		return opened, err
+	}
+	var byID []*kv.Run
+	for index, tableID := range tableIDs {
+		written, tableCounts := &tables[index], counts[tableID]
+		f.writes.AddRun(kv.GetConflictSpace(tableID), &written.byKey)
+		opened.addAll(written.opened)
+		tableCounts.Conflicts += written.addedCount
+		counts[tableID], byID = tableCounts, append(byID, &written.byID)
+	}
+	f.writes.AddRun(kv.ConflictIDSpace, kv.CombineRuns(byID...))
 	return opened, nil
 }

@@ -239,6 +239,11 @@ func (p *parentLookups) getValue(group childGroup) []byte {
 }
 
 func (p *parentLookups) sortGroups() {
+	changeCount := 0
+	for _, changes := range p.changes {
+		changeCount += len(changes.Entries)
+	}
+	p.groups = make([]kv.Keyed[childGroup], 0, changeCount/2)
 	for keyIndex, key := range p.keys {
 		for group := range groupByValue(p.changes[keyIndex], key.ColumnCount) {
 			if group.hasAddition {
@@ -261,7 +266,9 @@ func (p *parentLookups) checkAddedChildren(groups []kv.Keyed[childGroup]) constr
 			}
 			defer kv.CloseCursor(parents.reader.Cursor, &err)
 		}
-		for _, sorted := range groups {
+		getValue := func(sorted *kv.Keyed[childGroup]) []byte { return p.getValue(sorted.Item) }
+		for index, sorted := range groups {
+			kv.PrefetchAhead(groups, index, getValue)
 			group := sorted.Item
 			if referenced := p.getValue(group); !bytes.Equal(referenced, parents.reference) {
 				parents.loadParents(referenced)

@@ -16,9 +16,13 @@ import (
 // rowRange is the rows from lower up to and excluding upper. A nil upper is no bound.
 type rowRange struct{ lower, upper *rowPosition }
 
+// taperDivisor shortens the last steps to this fraction of the remaining records, so that the workers finish together.
+const taperDivisor = 6
+
 // PlanOperationSteps divides the rows into ranges that each have about one step of records.
 func (p *OperationSpill) PlanOperationSteps(catalog *schema.Catalog) (steps []OperationStep) {
 	var samples []*operationSample
+	remainingBytes, maxBytes := int(p.byteCount), p.size.getFoldStepBytes()
 	for _, written := range p.runs {
 		for index := range written.samples {
 			samples = append(samples, &written.samples[index])
@@ -26,9 +30,9 @@ func (p *OperationSpill) PlanOperationSteps(catalog *schema.Catalog) (steps []Op
 	}
 	slices.SortFunc(samples, func(left, right *operationSample) int { return left.row.compare(&right.row) })
 	for start, end := 0, 0; start < len(samples); start = end {
-		for byteCount := 0; end < len(samples) &&
-			(byteCount < p.size.getFoldStepBytes() || samples[end].row.compare(&samples[start].row) == 0); end++ {
-			byteCount += samples[end].byteCount
+		for endBytes := remainingBytes - min(max(remainingBytes/taperDivisor, maxBytes/taperDivisor), maxBytes); end < len(samples) &&
+			(remainingBytes > endBytes || samples[end].row.compare(&samples[start].row) == 0); end++ {
+			remainingBytes -= samples[end].byteCount
 		}
 		rows := rowRange{lower: &samples[start].row}
 		if end < len(samples) {

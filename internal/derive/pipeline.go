@@ -128,6 +128,7 @@ func (c *TableChanges) getKeyChanges() *kv.Run { return c.IndexChanges[len(c.tab
 
 // FoldedRows is the intermediate result of the pipeline.
 type FoldedRows struct {
+	pool      concurrent.Pool
 	writes    kv.Layer
 	Tables    []*TableChanges
 	conflicts map[commit.TableID][]*conflictChanges
@@ -154,7 +155,7 @@ func combineOutputs(pool concurrent.Pool, outputs []foldOutput) (*FoldedRows, er
 		outputs []foldOutput
 	}
 	var sorts []indexSort
-	folded := &FoldedRows{writes: kv.Layer{}, conflicts: map[commit.TableID][]*conflictChanges{}}
+	folded := &FoldedRows{pool: pool, writes: kv.Layer{}, conflicts: map[commit.TableID][]*conflictChanges{}}
 	for start, end := 0, 0; start < len(outputs); start = end {
 		table := outputs[start].table
 		changes := &TableChanges{table: table, IndexChanges: make([]*kv.Run, len(table.Indexes)+1)}
@@ -211,7 +212,7 @@ func (f *FoldedRows) addConflicts(table commit.TableID, changes *conflictChanges
 
 // Finish adds the conflict changes to the writes and to counts, which it takes over.
 func (f *FoldedRows) Finish(base State, counts map[commit.TableID]TableCounts) (Delta, error) {
-	opened, err := writeConflicts(base, f.conflicts, f.writes, counts)
+	opened, err := f.writeConflicts(base, counts)
 	after := base.withLayer(f.writes)
 	after.Counts = counts
 	return Delta{f.writes, after, opened}, err

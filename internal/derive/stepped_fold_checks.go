@@ -33,7 +33,7 @@ func (f *SteppedFold) checkSpilledChanges() (*FoldedRows, error) {
 	}
 	after := f.result.After
 	after.Spilled = f.spilled
-	folded := &FoldedRows{writes: kv.Layer{}, conflicts: f.conflicts}
+	folded := &FoldedRows{pool: f.pool, writes: kv.Layer{}, conflicts: f.conflicts}
 	for _, group := range f.groupSpilledChanges(after.Catalog) {
 		folded.Tables = make([]*TableChanges, len(group))
 		err := f.pool.Run(len(group), func(index int) (err error) {
