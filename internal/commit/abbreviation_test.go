@@ -2,6 +2,7 @@ package commit
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -105,6 +106,20 @@ func FuzzAbbreviatedSegment(f *testing.F) {
 		segment := &Segment{Headers: abbreviated.Headers, Bodies: append([]byte{abbreviationMarker}, bodies...)}
 		if expanded, err := expandSegment(segment, dictionary, rows.listCandidates); err == nil {
 			require.Equal(t, commits, expanded)
+		}
+	})
+}
+
+func FuzzPunctuation(f *testing.F) {
+	for _, text := range []string{"", "pain.\nThe end.", "a.b", "a, b", "a .b", "é?! .", "a\x01 .", "1.5"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		texts := []string{text}
+		isSeparated := separatePunctuation(texts, maxChunkBytes)
+		require.Equal(t, !strings.ContainsRune(text, joinMarker), isSeparated)
+		if isSeparated {
+			require.Equal(t, text, string(joinPunctuation([]byte(texts[0]))))
 		}
 	})
 }

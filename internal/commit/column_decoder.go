@@ -20,10 +20,11 @@ const maxIntegersPerByte = 4 * maxKeyExpansion
 type columnDecoder struct {
 	chunkModel
 	decoderBuffers
-	reader     *entropy.Reader
-	texts      *entropy.TextReader
-	dictionary *Dictionary
-	names      []NameList // each without the UUIDs that were read
+	reader        *entropy.Reader
+	texts         *entropy.TextReader
+	dictionary    *Dictionary
+	names         []NameList // each without the UUIDs that were read
+	isAbbreviated bool
 	// valueByteLimit bounds the output and the values of a key.
 	valueByteLimit int
 	annotated      Operation // reused by addAnnotations
@@ -50,7 +51,7 @@ func decodeColumns(body []byte, chunk *encodedChunk) error {
 	input, d := wire.NewReader(chunk.payload), decoderPool.Get().(*columnDecoder)
 	defer d.release()
 	d.tables, d.valueByteLimit = map[TableID]*tableModel{}, maxKeyExpansion*len(body)
-	d.dictionary, d.names = chunk.dictionary, slices.Clone(chunk.names)
+	d.dictionary, d.names, d.isAbbreviated = chunk.dictionary, slices.Clone(chunk.names), chunk.form == chunkAsNamedColumns
 	d.shapes = append(d.shapes, make([]decodedShape, len(d.dictionary.shapes))...)
 	d.dictionary.addLargeIntegers(&d.chunkModel)
 	d.reader = entropy.NewReader(&input, maxIntegersPerByte*len(body), d.valueByteLimit)
@@ -207,12 +208,23 @@ func (d *columnDecoder) appendValue(output []byte, column *columnModel, valueRol
 		scale := d.reader.ReadCount(&column.selectors, floatAsBits)
 		return binary.BigEndian.AppendUint64(append(output, form), joinFloat(scale, d.reader.ReadInteger(&column.fields[scale])))
 	case formLargeInteger:
-		return binary.AppendVarint(append(output, value.TagInteger), d.readLargeInteger())
+		return d.appendInteger(output, d.readLargeInteger())
 	case formLocalInteger:
-		return binary.AppendVarint(append(output, value.TagInteger), d.readLocalInteger(column, valueRole))
+		return d.appendInteger(output, d.readLocalInteger(column, valueRole))
+	case formRepeatedInteger:
+		return binary.AppendVarint(append(output, value.TagInteger), d.getRecentInteger(d.reader.ReadCount(&d.repetitionDistances, recentIntegerCount-1)))
+	case value.TagInteger:
+		return d.appendInteger(output, d.reader.ReadInteger(&column.fields[form]))
 	default:
 		return binary.AppendVarint(append(output, form), d.reader.ReadInteger(&column.fields[form]))
 	}
+}
+
+func (d *columnDecoder) appendInteger(output []byte, number int64) []byte {
+	if d.isAbbreviated {
+		d.recordInteger(number)
+	}
+	return binary.AppendVarint(append(output, value.TagInteger), number)
 }
 
 func (d *columnDecoder) appendUUID(output []byte, uuid UUID) []byte {
@@ -263,7 +275,9 @@ func (d *columnDecoder) readTemplate(column *columnModel, tag value.Tag) *templa
 	column.templates, d.templates = append(column.templates, uint32(len(d.templates))), append(d.templates, template{})
 	entry := &d.templates[len(d.templates)-1]
 	if tag == value.TagText {
-		entry.data = d.texts.ReadText()
+		if entry.data = d.texts.ReadText(); d.isAbbreviated {
+			entry.data = joinPunctuation(entry.data)
+		}
 	} else {
 		entry.data = d.reader.ReadBytes(&column.selectors)
 	}

@@ -65,6 +65,9 @@ func appendColumns(buffer []byte, chunk *bodyChunk, dictionary *Dictionary, name
 			}
 		}
 	}
+	if namer != nil && !separatePunctuation(e.texts, maxKeyExpansion*chunk.byteCount) {
+		return nil, false
+	}
 	return entropy.AppendTexts(e.writer.Finish(buffer), e.texts, dictionary.vocabulary), true
 }
 
@@ -164,7 +167,7 @@ func (e *columnEncoder) writeValue(column *columnModel, v value.Value, valueRole
 	default:
 		// Reading a TagUnsigned as a zigzag varint changes the number, but the decoder changes it back.
 		number, _ := binary.Varint(v[1:])
-		if tag != value.TagInteger || !e.writeLocalInteger(column, number, valueRole) {
+		if tag != value.TagInteger || !e.writeRepeatedInteger(column, number) && !e.writeLocalInteger(column, number, valueRole) {
 			e.writeNumber(column, tag, number)
 		}
 	}

@@ -30,6 +30,7 @@ type chunkModel struct {
 
 	largeIntegers entropy.PairSeries
 	localIntegerModel
+	repeatedIntegerModel
 
 	// uuidPrefixes is indexed by role, because only keys tend to be sorted or ordered by time.
 	uuidPrefixes                             [roleCount]entropy.Series
@@ -121,6 +122,8 @@ const (
 	formNamedUUID
 	// formLocalInteger is a TagInteger that is coded by its writer; see localIntegerModel.
 	formLocalInteger
+	// formRepeatedInteger is a TagInteger that is among those of repeatedIntegerModel. Only an abbreviated segment has it.
+	formRepeatedInteger
 	formCount
 
 	minLargeInteger        = 1 << 32

@@ -85,7 +85,9 @@ func (b *DictionaryBuilder) addValue(v value.Value) {
 	var fieldStorage [fieldCount]digitField
 	switch {
 	case v[0] == value.TagText && len(findDigitFields(&fieldStorage, v.GetPayload())) == 0:
-		b.words.AddText(string(v.GetPayload()))
+		if texts := []string{string(v.GetPayload())}; separatePunctuation(texts, maxChunkBytes) {
+			b.words.AddText(texts[0])
+		}
 	case v[0] == value.TagInteger && v.GetInteger() >= minLargeInteger:
 		pair := splitLargeInteger(v.GetInteger())
 		if b.prefixCounts[pair.Prefix]++; b.prefixCounts[pair.Prefix] == 2 && len(b.largeIntegers) < maxDictionaryPairCount {
