@@ -50,6 +50,7 @@ func (m *Machine) startImport(link *Link) {
 		} else if !started.isStopped {
 			m.lastRequestID++
 			started.requestID = m.lastRequestID
+			link.flushAnnouncement() // the peer exports for what it knows this node to hold
 			link.send(&SnapshotRequest{
 				ID: started.requestID, Staged: staged, Parts: parts, NeedsFullKeys: m.replica.NeedsFullKeys(), Resume: link.getResumePoint(&started.assembly),
 			})

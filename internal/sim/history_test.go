@@ -20,6 +20,12 @@ func TestHistories(t *testing.T) {
 	runSeeds(t, 16, expectedPaths, func(t testing.TB, seed uint64) PathCounts { return RunHistory(t, seed).Paths })
 }
 
+// In this history a node asks for a second snapshot within the announcement interval of its first.
+func TestSecondStateSyncIsNotTheFirstAgain(t *testing.T) {
+	t.Parallel()
+	require.Greater(t, RunHistory(t, 5078).Paths["state sync over a link into a node with data"], 1)
+}
+
 func TestHistoryReplaysFromItsSeed(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, 2, nil, func(t testing.TB, seed uint64) PathCounts {
