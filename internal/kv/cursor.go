@@ -29,7 +29,10 @@ func CloseCursor(reader Cursor, result *error) {
 // PebbleCursor opens its iterator on first use, since many cursors are never read.
 type PebbleCursor struct {
 	// UsesFilters makes Lookup faster if the keys are far apart, and slower if several share a block.
-	UsesFilters  bool
+	UsesFilters bool
+	// UsesRowCache makes Lookup faster for recently used rows, and slower for others.
+	UsesRowCache bool
+	cachedRow    []byte
 	Reader       pebble.Reader
 	Target       Space
 	Keys         KeyRange // optional bounds within the space
@@ -109,6 +112,26 @@ func (c *PebbleCursor) SeekExactly(key []byte) bool {
 }
 
 func (c *PebbleCursor) Lookup(key []byte) []byte {
+	if !c.UsesRowCache {
+		return c.lookupStored(key)
+	}
+	c.FullKey = c.Target.AppendKey(c.FullKey[:0], key)
+	cache, snapshot := findRowCache(c.Reader, c.FullKey)
+	if cache == nil {
+		return c.lookupStored(key)
+	}
+	value, isCached := cache.appendRow(c.cachedRow[:0], snapshot, c.FullKey)
+	if value != nil {
+		c.cachedRow = value
+	} else if !isCached {
+		if value = c.lookupStored(key); c.Err == nil {
+			cache.addRow(snapshot, c.FullKey, value, false)
+		}
+	}
+	return value
+}
+
+func (c *PebbleCursor) lookupStored(key []byte) []byte {
 	if c.UsesFilters && c.SeekExactly(key) || !c.UsesFilters && c.Seek(key) && bytes.Equal(c.GetKey(), key) {
 		return c.GetValue()
 	}

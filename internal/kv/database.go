@@ -30,6 +30,7 @@ type DB struct {
 
 	cache            *pebble.Cache
 	writerOptions    sstable.WriterOptions
+	rows             rowCache
 	emptyRanges      EmptyRanges
 	nextStagingID    atomic.Uint64
 	releasedLogBytes atomic.Uint64 // what the write-ahead log had received at the last ReleaseMemory that flushed
@@ -62,6 +63,7 @@ func Open(options Options, closed <-chan struct{}) (*DB, error) {
 		return nil, err
 	}
 	d := &DB{Options: options, Damage: registry, ReadFailed: make(chan struct{}, 1), cache: pebbleOptions.Cache}
+	d.rows.shardBytes = max(int(min(options.CacheBytes/rowCacheDivisor, maxRowCacheBytes))/rowCacheShardCount, maxCachedRowBytes)
 	// By default Pebble ends the process and prints row keys. The read fails either way, and a node that stays up
 	// can still repair itself and send its commits.
 	pebbleOptions.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { d.reportReadFailure(info.Path) }

@@ -186,7 +186,7 @@ func (e *EmptyRanges) removeKeys(first, last []byte) {
 	e.ranges = slices.Replace(e.ranges, start, end, remaining...)
 }
 
-// RecordWrites updates EmptyRanges for a batch that the next snapshot will have. If tables are ingested with the
+// RecordWrites updates EmptyRanges and the row cache for a batch that the next snapshot will have. If tables are ingested with the
 // batch, ingested has their writes in its layers and its spill. isVisible selects the entries that scans return.
 func (d *DB) RecordWrites(batch *pebble.Batch, ingested *State, isVisible func(kind byte, value []byte) bool) error {
 	e := &d.emptyRanges
@@ -196,6 +196,7 @@ func (d *DB) RecordWrites(batch *pebble.Batch, ingested *State, isVisible func(k
 	if e.latestSnapshot = d.snapshotCount.Load(); ingested != nil {
 		e.oldestSnapshot = e.latestSnapshot + 1
 		e.removeIngestedKeys(ingested)
+		d.rows.discardEntries(e.latestSnapshot + 1)
 	}
 	var number [8]byte
 	binary.BigEndian.PutUint64(number[:], e.latestSnapshot)
@@ -204,6 +205,7 @@ func (d *DB) RecordWrites(batch *pebble.Batch, ingested *State, isVisible func(k
 		if !found {
 			return err
 		}
+		d.rows.recordWrite(e.latestSnapshot+1, kind, key, value)
 		if kind == pebble.InternalKeyKindSet && isVisible(key[0], value) {
 			e.removeKeys(key, key)
 			e.addRecentKey(key, number[:])

@@ -10,9 +10,10 @@ import (
 // minReleasedMemTableBytes keeps a node that commits now and then from flushing after each commit.
 const minReleasedMemTableBytes = 2 << 20
 
-// ReleaseMemory empties the block cache and memtables, for a process that has become idle.
+// ReleaseMemory empties the caches and memtables, for a process that has become idle.
 func (d *DB) ReleaseMemory(ctx context.Context) {
 	d.cache.Reserve(int(d.cache.MaxSize()))()
+	d.rows.releaseMemory()
 	writtenBytes := d.Metrics().WAL.BytesIn
 	if writtenBytes-d.releasedLogBytes.Load() < minReleasedMemTableBytes || d.Disk.CheckSpace(disk.WriterCommit, 0) != nil {
 		return

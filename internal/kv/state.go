@@ -39,6 +39,21 @@ func (s State) Get(target Space, key []byte) ([]byte, error) {
 
 // GetValue returns a copy of a value, or nil if fullKey is absent.
 func GetValue(reader pebble.Reader, fullKey []byte) ([]byte, error) {
+	cache, snapshot := findRowCache(reader, fullKey)
+	if cache == nil {
+		return readValue(reader, fullKey)
+	}
+	if value, isCached := cache.appendRow(nil, snapshot, fullKey); isCached {
+		return value, nil
+	}
+	value, err := readValue(reader, fullKey)
+	if err == nil {
+		cache.addRow(snapshot, fullKey, value, false)
+	}
+	return value, err
+}
+
+func readValue(reader pebble.Reader, fullKey []byte) ([]byte, error) {
 	value, closer, err := reader.Get(fullKey)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
@@ -65,11 +80,14 @@ func (s State) NewPrefixCursor(target Space, prefix []byte) Cursor {
 // minSparseKeyDistance is the mean distance between looked-up keys from which a filter costs less than it saves.
 const minSparseKeyDistance = 32
 
+// maxCachedLookupCount keeps the lookups of a large merge, which reads each row once, out of the row cache.
+const maxCachedLookupCount = 2048
+
 // NewLookupCursor returns the best cursor for looking up about lookupCount of the keyCount keys of target.
 func (s State) NewLookupCursor(target Space, lookupCount int, keyCount int64) Cursor {
 	isSparse := lookupCount > 0 && int64(lookupCount)*minSparseKeyDistance <= keyCount
 	if isSparse {
-		return s.addPendingWrites(target, &PebbleCursor{Reader: s.Snapshot, Target: target, UsesFilters: true})
+		return s.addPendingWrites(target, &PebbleCursor{Reader: s.Snapshot, Target: target, UsesFilters: true, UsesRowCache: lookupCount <= maxCachedLookupCount})
 	}
 	return s.addPendingWrites(target, &lookupCursor{PebbleCursor: PebbleCursor{Reader: s.Snapshot, Target: target}})
 }

@@ -70,6 +70,7 @@ func (s *Store) commitLocked(batch *pebble.Batch, tables *kv.Ingestion, admitted
 		err = disk.MarkFull(tables.Commit(batch))
 	}
 	if err != nil {
+		s.database.CancelWrites()
 		return err
 	}
 	if !admitted.lastLocal.IsZero() {

@@ -10,13 +10,17 @@ import (
 	"meshdb/internal/merge"
 )
 
+// maxSparseReadCount is the number of reads for which a RowReader assumes a small transaction, whose rows are far apart.
+const maxSparseReadCount = 32
+
 // RowReader reads the versions and history of rows of one table. Reads in ascending key order are the
 // fastest. It is not safe for concurrent use, and must be closed.
 type RowReader struct {
-	view  *View
-	table commit.TableID
-	rows  *kv.PebbleCursor
-	row   merge.Row
+	view      *View
+	table     commit.TableID
+	rows      *kv.PebbleCursor
+	row       merge.Row
+	readCount int
 }
 
 // NewRowReader returns a reader of a table's rows, shown or not.
@@ -27,6 +31,8 @@ func (v *View) NewRowReader(table commit.TableID) *RowReader {
 // GetRow returns the row at key, which has no versions if it was never written. The row and its values
 // are valid until the next call.
 func (r *RowReader) GetRow(key []byte) (*merge.Row, error) {
+	r.readCount++
+	r.rows.UsesFilters, r.rows.UsesRowCache = r.readCount <= maxSparseReadCount, r.readCount <= maxSparseReadCount
 	stored := r.rows.Lookup(key)
 	if r.rows.Err != nil {
 		return nil, r.rows.Err
