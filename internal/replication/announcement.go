@@ -107,7 +107,7 @@ func (m *Machine) isWideAreaAnnouncementDue() bool {
 	if m.addedCommitCount == 0 {
 		return true
 	}
-	if !m.isDue(m.nextWideAreaAnnouncementAt) {
+	if !m.isDue(m.nextWideAreaAnnouncementAt) || m.isAnnouncementAwaitingApply() {
 		return false
 	}
 	if float64(m.addedCommitCount) >= minLoadedCommitRate*max(m.now-m.wideAreaAnnouncementAt, announcementInterval).Seconds() {

@@ -53,6 +53,7 @@ func (m *Machine) startApplying(selected []*pendingSegment, isIsolated bool) {
 			m.lastBulkApplyAt, m.lastBulkApplyDuration = m.now, m.now-started.startedAt
 		}
 		m.withdrawSegments(started.segments[started.takenCount:])
+		m.paceApplies(startedAt)
 		if taken := started.segments[:started.takenCount]; err != nil {
 			m.failApply(taken, err)
 		} else {

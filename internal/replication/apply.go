@@ -78,6 +78,7 @@ func measureSegments(segments []*pendingSegment) (size BatchSize) {
 // applier is the state of the pipeline from received segments to Replica.Apply. Whatever is decoded when an
 // Apply ends forms the next one, so batches grow by themselves when data arrives faster than it applies.
 type applier struct {
+	applyPacer
 	bufferedBytes int       // of all links, open or closed
 	waiting       BatchSize // segments that are decoding or decoded
 	decodingCount int

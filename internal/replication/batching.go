@@ -76,6 +76,8 @@ func (m *Machine) scheduleApply() {
 	switch {
 	case measureSegments(urgent).itemBytes >= minBulkApplyBytes || m.isDue(deadline):
 		m.startApplying(ready, false)
+	case len(urgent) > 0 && m.isPaced(urgent):
+		m.applyDeadline = min(deadline, m.nextLiveApplyAt)
 	case len(urgent) > 0:
 		m.startApplying(urgent, false)
 	default:

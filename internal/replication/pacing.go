@@ -1,0 +1,41 @@
+package replication
+
+import (
+	"slices"
+	"time"
+)
+
+// liveApplyIntervalFactor is the interval between the merges of a loaded node over their duration, up to
+// loadedAnnouncementInterval.
+const liveApplyIntervalFactor = 16
+
+// applyPacer paces the merges of live traffic. Each merge opens every level of each table that it changes, and syncs the
+// log, so one of 3,000 operations costs half as much as ten of 300. A node that is not loaded merges at once.
+type applyPacer struct {
+	nextLiveApplyAt time.Duration
+	// isApplyPaced means that there is one merge for each wide-area announcement.
+	isApplyPaced bool
+}
+
+// paceApplies sets when live traffic is merged next, at the end of an Apply.
+func (m *Machine) paceApplies(startedAt time.Duration) {
+	if m.isApplyPaced = false; m.nextWideAreaAnnouncementAt == 0 || m.now > m.nextWideAreaAnnouncementAt+loadedAnnouncementInterval {
+		return
+	}
+	interval := min(liveApplyIntervalFactor*(m.now-startedAt), loadedAnnouncementInterval)
+	if m.nextLiveApplyAt, m.isApplyPaced = startedAt+interval, interval == loadedAnnouncementInterval; m.isApplyPaced {
+		// The commits have waited for the merge, and do not wait again for their announcement.
+		m.nextWideAreaAnnouncementAt = min(m.nextWideAreaAnnouncementAt, m.now)
+	}
+}
+
+// isPaced reports whether segments wait for nextLiveApplyAt. A link's first exchange never does.
+func (m *Machine) isPaced(segments []*pendingSegment) bool {
+	return !slices.ContainsFunc(segments, func(segment *pendingSegment) bool { return !segment.request.link.hasCompleted }) &&
+		!m.isDue(m.nextLiveApplyAt)
+}
+
+// isAnnouncementAwaitingApply reports whether a due wide-area announcement waits to include the running merge of live traffic.
+func (m *Machine) isAnnouncementAwaitingApply() bool {
+	return m.applying != nil && m.isApplyPaced && !m.isDue(m.nextWideAreaAnnouncementAt+announcementInterval)
+}
