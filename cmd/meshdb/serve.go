@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"meshdb/internal/memory"
 	"meshdb/internal/node"
 	"meshdb/internal/server"
 )
@@ -55,7 +56,7 @@ SQL and HTTP need --tls-cert and --tls-key to listen beyond loopback. Sync alway
 	flags.Var(durationFlag{&options.Retention}, "retention", "how long to keep history and deleted rows' values")
 	flags.StringVar(&options.CertificateFile, "tls-cert", "", "the PEM certificate `FILE` for SQL and HTTP")
 	flags.StringVar(&options.KeyFile, "tls-key", "", "the PEM private key `FILE` for SQL and HTTP")
-	flags.Uint32Var(&options.cacheMiB, "cache-mib", 0, "the block cache's size in `MiB`, if not the default")
+	flags.Uint32Var(&options.cacheMiB, "cache-mib", 0, "the block cache's size in `MiB` (default 48, or an eighth of the memory with --advertise)")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "log from this `LEVEL` up: debug, info, warn or error")
 	flags.BoolVar(&options.logsJSON, "json", false, "log JSON instead of key=value text")
 	flags.BoolVar(&options.API.EnableProfiling, "pprof", false, "serve /debug/pprof/ to administrators")
@@ -76,6 +77,12 @@ func runServe(command *cobra.Command, options *serveFlags) error {
 	options.Node.Directory = *options.directory
 	options.Node.ClockOffset = time.Duration(options.clockOffset)
 	options.Node.CacheBytes = int64(options.cacheMiB) << 20
+	if options.cacheMiB == 0 && options.Node.AdvertisedAddress != "" {
+		var err error
+		if options.Node.CacheBytes, err = memory.ConfigureServer(); err != nil {
+			return err
+		}
+	}
 	options.Node.Logger = newLogger(options.logLevel, options.logsJSON)
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()

@@ -14,7 +14,10 @@ import (
 )
 
 const (
-	memTableBytes = 16 << 20
+	// A memtable has 1/memTableDivisor of the block cache's size, within these bounds. A larger one makes fewer sublevels.
+	memTableDivisor  = 16
+	minMemTableBytes = 16 << 20
+	maxMemTableBytes = 64 << 20
 	// filterBitsPerKey gives 1% of false positives.
 	filterBitsPerKey = 10
 )
@@ -30,13 +33,14 @@ type Options struct {
 
 // newPebbleOptions tunes Pebble for merges that read in key order and ingest their result.
 func newPebbleOptions(options Options) *pebble.Options {
+	memTableBytes := min(max(options.CacheBytes/memTableDivisor, minMemTableBytes), maxMemTableBytes)
 	result := &pebble.Options{
 		FS:                 options.FileSystem,
 		Logger:             pebbleLogger{options.Logger},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// Pebble charges the current and the recycled memtable to the cache.
 		Cache:        pebble.NewCache(options.CacheBytes + 2*memTableBytes),
-		MemTableSize: memTableBytes,
+		MemTableSize: uint64(memTableBytes),
 		// An ingestion queues like a memtable, and would block on a flush if the queue were full.
 		MemTableStopWritesThreshold: 64,
 		// Each batch of a long catch-up adds a sublevel. Local writers must not stall behind them.

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,6 +26,9 @@ const (
 	idleAllocationBytes = 4 << 20
 )
 
+// serverHeadroomBytes is zero unless ConfigureServer was called.
+var serverHeadroomBytes atomic.Uint64
+
 func readMetric(name string) uint64 {
 	samples := []metrics.Sample{{Name: name}}
 	metrics.Read(samples)
@@ -32,7 +36,7 @@ func readMetric(name string) uint64 {
 }
 
 func getGrowthPercent(liveBytes uint64) int {
-	return int(min(max(100*headroomBytes/max(liveBytes, 1), minGrowthPercent), maxGrowthPercent))
+	return int(min(max(100*max(headroomBytes, serverHeadroomBytes.Load())/max(liveBytes, 1), minGrowthPercent), maxGrowthPercent))
 }
 
 // TuneCollector sets the heap's growth after every collection, for the life of the process. It leaves an
