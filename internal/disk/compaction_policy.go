@@ -11,8 +11,12 @@ const (
 	// WriteIdleDelay is the time without a write after which L0 is compacted from idleSublevelCount sublevels.
 	WriteIdleDelay    = 3 * time.Second
 	idleSublevelCount = 2
-	// A catch-up is a series of large merges that are less than mergeSeriesGap apart.
+	// The large merges of a series are less than mergeSeriesGap apart.
 	mergeSeriesGap = 300 * time.Millisecond
+	// For catchUpDuration after a large merge, L0 may grow catchUpFactor times as deep. Each such merge adds two sublevels, its tables
+	// and the memtable that they flush, and a compaction of four of them already rewrites every level.
+	catchUpDuration = time.Minute
+	catchUpFactor   = 2
 )
 
 // compactionPolicy decides when the compaction that Pebble has picked is postponed.
@@ -56,8 +60,11 @@ func (p *compactionPolicy) isPostponed(now time.Time, metrics *pebble.Metrics) b
 	if isInSeries && p.mergeCount <= p.maxSublevelCount {
 		return true
 	}
-	top := &metrics.Levels[0]
+	top, factor := &metrics.Levels[0], 1
+	if p.isMerging || now.Before(p.seriesEnd.Add(catchUpDuration)) {
+		factor = catchUpFactor
+	}
 	return p.manualCount == 0 && now.Sub(p.lastWriteAt) < WriteIdleDelay &&
-		top.Sublevels >= idleSublevelCount && int(top.Sublevels) < p.maxSublevelCount && int(top.TablesCount) < p.maxTableCount &&
+		top.Sublevels >= idleSublevelCount && int(top.Sublevels) < factor*p.maxSublevelCount && int(top.TablesCount) < factor*p.maxTableCount &&
 		!slices.ContainsFunc(metrics.Levels[1:len(metrics.Levels)-1], func(level pebble.LevelMetrics) bool { return level.Score > 0 })
 }

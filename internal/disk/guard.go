@@ -25,6 +25,8 @@ const (
 	maxReserveBytes = 256 << 20
 	// A compaction can fit once Pebble has deleted obsolete files, so it gets several attempts before a waiter gives up.
 	compactionAttemptCount = 5
+	// The base level takes at most 1/baseLevelDivisor of the disk, because commits leave room to rewrite it.
+	baseLevelDivisor = 32
 	// smallDiskL0Threshold is Pebble's default.
 	smallDiskL0Threshold = 4
 	minMemTableBytes     = 256 << 10
@@ -98,7 +100,7 @@ func NewGuard(options Options, pebbleOptions *pebble.Options) (*Guard, error) {
 	g.reserveBytes = min(usage.TotalBytes/8, maxReserveBytes)
 	unitBytes := max(g.reserveBytes/4, minMemTableBytes)
 	pebbleOptions.FS, pebbleOptions.MemTableSize = g, min(pebbleOptions.MemTableSize, unitBytes)
-	pebbleOptions.LBaseMaxBytes = min(pebbleOptions.LBaseMaxBytes, int64(unitBytes))
+	pebbleOptions.LBaseMaxBytes = min(pebbleOptions.LBaseMaxBytes, int64(max(usage.TotalBytes/baseLevelDivisor, unitBytes)))
 	if g.reserveBytes < maxReserveBytes {
 		// A compaction of more sublevels would not fit in the reserve.
 		pebbleOptions.L0CompactionThreshold = min(pebbleOptions.L0CompactionThreshold, smallDiskL0Threshold)

@@ -18,6 +18,9 @@ const (
 	memTableDivisor  = 16
 	minMemTableBytes = 16 << 20
 	maxMemTableBytes = 64 << 20
+	// The base level holds at least two compactions of flushed memtables, which compress to half their size.
+	baseLevelMemTableCount = 8
+	minBaseLevelBytes      = 256 << 20
 	// filterBitsPerKey gives 1% of false positives.
 	filterBitsPerKey = 10
 )
@@ -48,7 +51,7 @@ func newPebbleOptions(options Options) *pebble.Options {
 		// While writes continue, L0 is compacted at half this number of sublevels. Each merge spans the whole key space, so each compaction
 		// rewrites all of the next level, and must be shared by several merges (journal/merge-in-pieces.md).
 		L0CompactionThreshold: 16,
-		LBaseMaxBytes:         256 << 20,
+		LBaseMaxBytes:         max(minBaseLevelBytes, baseLevelMemTableCount*memTableBytes),
 		// A missing table can be one that is rebuilt; see checkOpenedFiles.
 		DisableConsistencyCheck: true,
 	}
