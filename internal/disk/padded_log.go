@@ -10,10 +10,15 @@ import (
 	"meshdb/internal/damage"
 )
 
-// maxPaddingBytes makes about one single-row commit in 400 extend the file.
-const maxPaddingBytes = 256 << 10
+const (
+	// maxPaddingBytes makes about one single-row commit in 400 extend the file.
+	maxPaddingBytes = 256 << 10
+	// paddingWriteBytes bounds each write of padding. Linux caches a write in folios of up to its size, and charges the
+	// process for a whole folio each time that a commit changes one.
+	paddingWriteBytes = 16 << 10
+)
 
-var zeroPadding [maxPaddingBytes]byte
+var zeroPadding [paddingWriteBytes]byte
 
 // paddedLogFile is a file of the write-ahead log that keeps zeros written past its last record.
 //
@@ -83,8 +88,12 @@ func (f *paddedLogFile) SyncData() error {
 	offset := f.offset.Load()
 	if paddingBytes := min(offset, maxPaddingBytes); offset > f.size && f.guard.CheckSpace(WriterCommit, int(paddingBytes)) == nil {
 		// The records are complete without their padding.
-		writtenCount, _ := f.WriteAt(zeroPadding[:paddingBytes], offset)
-		f.size = offset + int64(writtenCount)
+		f.size = offset
+		for end, err := offset+paddingBytes, error(nil); f.size < end && err == nil; {
+			var writtenCount int
+			writtenCount, err = f.WriteAt(zeroPadding[:min(end-f.size, paddingWriteBytes)], f.size)
+			f.size += int64(writtenCount)
+		}
 	}
 	return f.File.SyncData()
 }
