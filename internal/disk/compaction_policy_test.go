@@ -43,3 +43,17 @@ func TestOnlyTheFirstMergesOfASeriesPostponeEveryCompaction(t *testing.T) {
 		now = now.Add(2 * mergeSeriesGap)
 	}
 }
+
+func TestL0GrowsDeeperOnlyDuringACatchUp(t *testing.T) {
+	policy := newCompactionPolicy(&pebble.Options{L0CompactionThreshold: 16, L0CompactionFileThreshold: 500})
+	metrics, start := new(pebble.Metrics), time.Now()
+	policy.setMerging(start, true)
+	policy.setMerging(start, false)
+	isPostponed := func(elapsed time.Duration, sublevelCount int32) bool {
+		metrics.Levels[0].Sublevels, metrics.WAL.BytesIn = sublevelCount, metrics.WAL.BytesIn+1
+		return policy.isPostponed(start.Add(elapsed), metrics)
+	}
+	require.True(t, isPostponed(10*time.Second, 15))
+	require.False(t, isPostponed(20*time.Second, 16))
+	require.False(t, isPostponed(2*catchUpDuration, 8))
+}

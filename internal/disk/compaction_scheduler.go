@@ -61,6 +61,13 @@ func (c *CompactionScheduler) SetMerging(isMerging bool) {
 	c.policy.setMerging(time.Now(), isMerging)
 }
 
+// ExpectWrite postpones compactions as a write does.
+func (c *CompactionScheduler) ExpectWrite() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.policy.lastWriteAt = time.Now()
+}
+
 func (c *CompactionScheduler) isPostponed() bool {
 	database := c.guard.database.Load()
 	if database == nil {

@@ -3,21 +3,23 @@ package kv
 import "meshdb/internal/concurrent"
 
 const (
-	// mergeCachePercent is how much of the block cache a large merge takes out of use.
+	// DefaultCacheBytes is the block cache of a laptop.
+	DefaultCacheBytes = 48 << 20
+	// mergeCachePercent is how much of such a cache a large merge takes out of use.
 	mergeCachePercent = 80
-	// A cache of minRetainedCacheBytes holds enough of the rows to serve the next merge, and stays in use.
-	minRetainedCacheBytes = 256 << 20
 )
 
 // ClaimResources prepares the store for a large merge, until release is called.
+//
+// The merge reads each block once. Without a cache to fill, those reads reuse warm memory, so a larger cache than
+// the default does not grow meanwhile. Without clients, a small one keeps only room for the filters and index blocks.
 func (d *DB) ClaimResources() (release func()) {
 	d.Disk.Compactions.SetMerging(true)
-	restoreCache := func() {}
-	if !concurrent.IsCoreReserved() && d.Options.CacheBytes < minRetainedCacheBytes {
-		// The merge reads each block once. Without a cache to fill, those reads reuse warm memory.
-		// The rest holds the filters and the index blocks.
-		restoreCache = d.cache.Reserve(int(d.Options.CacheBytes) * mergeCachePercent / 100)
+	reservedBytes := max(0, d.Options.CacheBytes-max(d.cache.Size(), DefaultCacheBytes))
+	if d.Options.CacheBytes <= DefaultCacheBytes && !concurrent.IsCoreReserved() {
+		reservedBytes = d.Options.CacheBytes * mergeCachePercent / 100
 	}
+	restoreCache := d.cache.Reserve(int(reservedBytes))
 	return func() {
 		restoreCache()
 		d.Disk.Compactions.SetMerging(false)

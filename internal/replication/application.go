@@ -53,7 +53,7 @@ func (m *Machine) startApplying(selected []*pendingSegment, isIsolated bool) {
 			m.lastBulkApplyAt, m.lastBulkApplyDuration = m.now, m.now-started.startedAt
 		}
 		m.withdrawSegments(started.segments[started.takenCount:])
-		m.paceApplies(startedAt)
+		m.paceApplies(started.startedAt)
 		if taken := started.segments[:started.takenCount]; err != nil {
 			m.failApply(taken, err)
 		} else {

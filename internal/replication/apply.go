@@ -125,6 +125,7 @@ func (m *Machine) decode(segment *pendingSegment) {
 	m.decodingCount++
 	var err error
 	m.startTask(func(context.Context) {
+		m.replica.ExpectMerge()
 		var headers []commit.Header
 		if headers, err = commit.DecodeHeaders(segment.batch.Segment.Headers); err == nil {
 			segment.dependencies = listDependencies(headers, segment.ranges)

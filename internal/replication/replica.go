@@ -15,6 +15,7 @@ type Replica interface {
 	GetGraph() *causal.Graph
 	ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) error
 	ApplyArriving(ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch) (commit.ApplyResult, error)
+	ExpectMerge()
 	Confirm(coverage causal.Coverage) error
 
 	PrefersSnapshot(ctx context.Context, ranges []causal.Range) bool

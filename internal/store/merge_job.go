@@ -229,6 +229,9 @@ func undoStaleWrites(batch *pebble.Batch, original kv.Layer, replayed derive.Del
 	return nil
 }
 
+// ExpectMerge reports that commits have arrived for a later Apply, so the store is not idle even if nothing is written.
+func (s *Store) ExpectMerge() { s.database.Disk.Compactions.ExpectWrite() }
+
 // LockMerges acquires the merge lock, which the caller of StartMergeJob must hold.
 func (s *Store) LockMerges(ctx context.Context) (unlock func(), err error) {
 	return s.mergeLock.release, s.mergeLock.acquire(ctx)

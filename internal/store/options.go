@@ -14,6 +14,7 @@ import (
 	"meshdb/internal/atomicfile"
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/kv"
 )
 
 // Options configures a store. Only Directory and Node are required.
@@ -58,8 +59,7 @@ type Options struct {
 }
 
 const (
-	maxStepBytes      = commit.LargeApplyBytes
-	defaultCacheBytes = 48 << 20
+	maxStepBytes = commit.LargeApplyBytes
 	// maxGroupedRowCount keeps a transaction's time under the write lock to a few milliseconds.
 	maxGroupedRowCount = 512
 	// minDeferredWeight is about 1.7 MB of log: 7 s at 2 Mbit/s.
@@ -71,7 +71,7 @@ func (o Options) withDefaults() Options {
 	o.Random = cmp.Or(o.Random, rand.Reader)
 	o.TableLocks = cmp.Or(o.TableLocks, new(TableLocks))
 	o.Logger = cmp.Or(o.Logger, slog.Default())
-	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
+	o.CacheBytes = cmp.Or(o.CacheBytes, kv.DefaultCacheBytes)
 	o.WorkerCount = cmp.Or(o.WorkerCount, runtime.GOMAXPROCS(0))
 	o.MaxBatchEntryCount = cmp.Or(o.MaxBatchEntryCount, maxBatchEntryCount)
 	o.MaxGroupedRowCount = cmp.Or(o.MaxGroupedRowCount, maxGroupedRowCount)

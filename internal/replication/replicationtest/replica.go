@@ -181,6 +181,9 @@ func (r *MemoryReplica) Confirm(coverage causal.Coverage) error {
 // LogOnlyReplica is the part of replication.Replica that a replica without snapshots embeds.
 type LogOnlyReplica struct{ replication.Replica }
 
+// ExpectMerge implements replication.Replica.
+func (LogOnlyReplica) ExpectMerge() {}
+
 // GetGaps implements replication.Replica.
 func (LogOnlyReplica) GetGaps() commitlog.Gaps { return nil }
 
