@@ -92,9 +92,12 @@ func (c *SegmentCombiner) addPending(added selectedEntry) {
 }
 
 func (c *SegmentCombiner) addSelectedCommits(stored *Entry) error {
-	commits, err := c.reader.log.decodedEntries.loadCommits(c.reader.source, stored)
-	if err != nil {
-		return err
+	commits := c.reader.log.recentCommits.findCommits(stored)
+	if commits == nil {
+		var err error
+		if commits, err = c.reader.log.decodedEntries.loadCommits(c.reader.source, stored); err != nil {
+			return err
+		}
 	}
 	selected := slices.DeleteFunc(slices.Clone(commits), func(held commit.Commit) bool { return !c.selection.contains(held.Dot) })
 	weight := GetWeight(selected)
@@ -180,7 +183,7 @@ func (c *SegmentCombiner) encodeEntries(entries []selectedEntry) (_ *commit.Segm
 	for index, selected := range entries {
 		if selected.whole == nil {
 			parts[index] = selected.commits
-		} else if parts[index], err = selected.whole.LoadCommits(c.reader.source); err != nil {
+		} else if parts[index], err = c.reader.log.recentCommits.loadCommits(c.reader.source, selected.whole); err != nil {
 			return nil, err
 		}
 	}

@@ -26,6 +26,7 @@ type Log struct {
 	workerCount      int
 	lastBodyID       atomic.Uint64
 	sealer           logSealer
+	recentCommits    recentCommits
 	decodedEntries   decodedEntries
 	combinedSegments combinedSegments
 }
@@ -57,6 +58,7 @@ func (l *Log) GetSealRequests() <-chan struct{} { return l.sealer.wakeup }
 
 // ReleaseMemory empties the caches of decoded entries and combined segments.
 func (l *Log) ReleaseMemory() {
+	l.recentCommits.clearEntries()
 	l.decodedEntries.clear()
 	l.combinedSegments.segments.Purge()
 }

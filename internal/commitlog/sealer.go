@@ -119,7 +119,7 @@ func (l *Log) combineEntries(source kv.State, positions []uint64, sealedEnd uint
 // rewriteEntries replaces the entries at the sorted positions with one at the last of them.
 func (l *Log) rewriteEntries(batch *pebble.Batch, source kv.State, positions []uint64) error {
 	defer concurrent.AcquireCore()()
-	commits, err := takeCommits(batch, source, positions)
+	commits, err := l.takeCommits(batch, source, positions)
 	if err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func (l *Log) rewriteEntries(batch *pebble.Batch, source kv.State, positions []u
 }
 
 // takeCommits deletes the entries at the sorted positions and returns their commits.
-func takeCommits(batch *pebble.Batch, source kv.State, positions []uint64) (commits []commit.Commit, err error) {
+func (l *Log) takeCommits(batch *pebble.Batch, source kv.State, positions []uint64) (commits []commit.Commit, err error) {
 	entries := source.NewCursor(kv.LogSpace)
 	defer kv.CloseCursor(entries, &err)
 	for _, position := range positions {
@@ -135,7 +135,7 @@ func takeCommits(batch *pebble.Batch, source kv.State, positions []uint64) (comm
 		if err != nil {
 			return nil, err
 		}
-		held, err := stored.LoadCommits(source)
+		held, err := l.recentCommits.loadCommits(source, &stored)
 		if err != nil {
 			return nil, err
 		}

@@ -200,7 +200,7 @@ func (m *remoteMerge) admitBatches(batches []commit.Batch, visit func(pool concu
 			return err
 		}
 		for _, part := range commitlog.SplitBatch(batch) {
-			entries[index] = append(entries[index], commitlog.NewEntry(part))
+			entries[index] = append(entries[index], m.Store.log.NewRecentEntry(part))
 		}
 		return visit(pool, index, commits)
 	})

@@ -104,7 +104,7 @@ func (s *Store) writeGroupLocked(group []*localCommit) (isAmbiguous bool, err er
 	if err := group[0].validateConstraints(&applied.Opened); err != nil {
 		return false, err
 	}
-	admitted.LogEntries = []commitlog.Entry{commitlog.NewEntry(commit.Batch{Commits: copyCommits(admitted.Commits)})}
+	admitted.LogEntries = []commitlog.Entry{s.log.NewRecentEntry(commit.Batch{Commits: copyCommits(admitted.Commits)})}
 	batch := s.database.NewBatch()
 	defer batch.Close()
 	if err := applied.Writes.WriteTo(batch); err != nil {
