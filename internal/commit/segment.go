@@ -47,16 +47,18 @@ func (b Batch) Decode(workerCount int) (_ Batch, err error) {
 }
 
 // GetDecodedBytes returns the memory of b's commits, without decoding them. It is 0 if Decode will fail at once.
-func (b Batch) GetDecodedBytes() int {
-	var size Size
+func (b Batch) GetDecodedBytes() int { return b.GetSize().DecodedBytes }
+
+// GetSize measures b's commits, without decoding them. It is zero if Decode will fail at once.
+func (b Batch) GetSize() (size Size) {
 	if b.Segment != nil {
 		size, _ = b.Segment.DecodeSize()
-		return size.DecodedBytes
+		return size
 	}
 	for index := range b.Commits {
 		size.addCommit(&b.Commits[index])
 	}
-	return size.DecodedBytes
+	return size
 }
 
 // EncodeSegment encodes sealed commits.

@@ -17,15 +17,16 @@ import (
 )
 
 // Apply merges commits from other nodes. When it returns nil, they are durable and visible; otherwise only the
-// leading ones that the result counts are, which is none unless a row has more than maxRowOperationBytes of
-// operations. It skips commits that the store holds. Every other commit must follow its dependencies, in the
-// store or earlier in batches. Local commits do not wait for it.
+// leading ones that the result counts are. It skips commits that the store holds. Every other commit must follow its
+// dependencies, in the store or earlier in batches. Local commits do not wait for it.
 //
 // A large merge reads the stored rows once, and decodes only a few segments at a time, so the more batches
 // one call gets, the less each costs.
 func (s *Store) Apply(ctx context.Context, batches []commit.Batch) (commit.ApplyResult, error) {
-	return s.ApplyArriving(ctx, batches, func() []commit.Batch { return nil })
+	return s.ApplyArriving(ctx, batches, takeNoBatches)
 }
+
+func takeNoBatches() []commit.Batch { return nil }
 
 // ApplyArriving is Apply for a transfer that continues. Each time that a large merge has decoded its batches, it
 // adds those that takeMore returns, until there are none. takeMore must not wait.
@@ -35,7 +36,14 @@ func (s *Store) ApplyArriving(ctx context.Context, batches []commit.Batch, takeM
 	}
 	defer s.mergeLock.release()
 	for err == nil && len(batches) > 0 {
-		batches, err = s.mergeLeadingBatches(ctx, batches, takeMore, &total)
+		count := countNextMergeBatches(batches)
+		var remaining []commit.Batch
+		if count == len(batches) {
+			remaining, err = s.mergeLeadingBatches(ctx, batches, takeMore, &total)
+		} else {
+			remaining, err = s.mergeLeadingBatches(ctx, batches[:count], takeNoBatches, &total)
+		}
+		batches = append(remaining, batches[count:]...)
 	}
 	return total, err
 }

@@ -18,8 +18,8 @@ const (
 	minLargeOperationCount = 32768
 	// A layer above either limit is ingested as sorted tables. Below them, a batch holds the write lock
 	// for less time than an ingestion's fsyncs do.
-	maxBatchEntryCount = 8192
-	maxBatchByteCount  = 2 << 20
+	maxBatchEntryCount = 12288
+	maxBatchByteCount  = 3 << 20
 	// maxUnlockedReplayCount bounds the rounds that replay local commits before taking the write lock.
 	// Each round is shorter than the one before, unless local writers saturate a core.
 	maxUnlockedReplayCount = 4
