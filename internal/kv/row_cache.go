@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// The row cache has 1/rowCacheDivisor of the block cache's size, up to maxRowCacheBytes: the rows of about 200,000 operations.
+	// The row cache has 1/rowCacheDivisor of the block cache's size, up to maxRowCacheBytes. A larger one costs as much as it saves.
 	rowCacheDivisor    = 8
-	maxRowCacheBytes   = 64 << 20
+	maxRowCacheBytes   = 4 << 20
 	rowCacheShardCount = 16
 	// rowCacheBytesPerSlot leaves two thirds of the slots free if rows have 190 bytes.
 	rowCacheBytesPerSlot = 64
@@ -20,7 +20,7 @@ const (
 )
 
 // rowCache holds the latest state, present or absent, of recently read or written rows. A lookup in Pebble searches the
-// memtables and every level, and a transaction or merge looks up mostly rows that others have just used. It is safe for
+// memtables and every level, and a transaction looks up each row that it writes four times. It is safe for
 // concurrent use.
 //
 // An entry is valid in every snapshot from its slot's firstSnapshot on, because each write is recorded before a snapshot has it.

@@ -80,8 +80,8 @@ func (s State) NewPrefixCursor(target Space, prefix []byte) Cursor {
 // minSparseKeyDistance is the mean distance between looked-up keys from which a filter costs less than it saves.
 const minSparseKeyDistance = 32
 
-// maxCachedLookupCount keeps the lookups of a large merge, which reads each row once, out of the row cache.
-const maxCachedLookupCount = 2048
+// maxCachedLookupCount keeps the lookups of a merge, which reads each row once, out of the row cache.
+const maxCachedLookupCount = 512
 
 // NewLookupCursor returns the best cursor for looking up about lookupCount of the keyCount keys of target.
 func (s State) NewLookupCursor(target Space, lookupCount int, keyCount int64) Cursor {
