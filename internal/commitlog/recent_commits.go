@@ -1,6 +1,7 @@
 package commitlog
 
 import (
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -35,7 +36,7 @@ func measureRecentEntry(headers string, commits []commit.Commit) int {
 // NewRecentEntry is NewEntry for commits that are being appended, and that nobody modifies afterwards.
 func (l *Log) NewRecentEntry(batch commit.Batch) Entry {
 	entry := NewEntry(batch)
-	if entry.isSmall() {
+	if entry.isSmall() && !slices.ContainsFunc(batch.Commits, func(added commit.Commit) bool { return added.Omitted != nil }) {
 		l.recentCommits.addEntry(string(entry.Segment.Headers), batch.Commits)
 	}
 	return entry
