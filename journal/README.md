@@ -46,6 +46,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [The workload and oracle of `meshbench return`](benchmark-workload.md)
 - [The main job's speed](main-job-speed.md)
 - [Merging a backlog in one pass](one-pass-merge.md)
+- [The processor time of one large merge](bulk-merge-cost.md)
 - [Merges that arrive in pieces](merge-in-pieces.md)
 - [What a commit waits for while its node syncs](acknowledgement-latency.md)
 - [Import, conflict lists, export and collection](bulk-speed.md)
