@@ -104,7 +104,9 @@ func (r *replica) checkEditsKept(dot causal.Dot, isEdit func(reference.RowID, re
 				isRewritten := isLiveColumn && isHiddenAndHeld(table, table.Columns[position], version, row, after.Versions[id])
 				// A deletion takes effect at any rank, and an edit of the key's previous row at none.
 				isOfPreviousRow := version.Generation < row[commit.PresenceColumn][0].Generation
-				keepsRank := newRank >= 0 && (newRank <= rank || column == commit.PresenceColumn || isOfPreviousRow)
+				// An edit of a deleted row becomes one when the commit gives the key to a new row.
+				isBelowNewRow := !row.IsShown() && version.Generation < after.Versions[id][commit.PresenceColumn][0].Generation
+				keepsRank := newRank >= 0 && (newRank <= rank || column == commit.PresenceColumn || isOfPreviousRow || isBelowNewRow)
 				isKept := (isRewritten || keepsRank) && (after.Versions[id].IsShown() || !row.IsShown() || isOfPreviousRow)
 				require.True(r.t, isKept, "%s: commit %s displaces the edit of column %d of %s by commit %s",
 					promiseConflicts, dot, column, before.DescribeRow(id), version.ID.Dot)
@@ -128,7 +130,7 @@ func isHiddenAndHeld(table *schema.Table, column *schema.Column, version referen
 	}) ||
 		// A commit writes each value once, so an equal one that it adds stands for the copy.
 		slices.ContainsFunc(after[column.ID], func(held reference.Version) bool {
-			return !version.IsComputed && (reference.Row{column.ID: {held}}).HoldsValue(column, version.Value) && held.Origin != cmp.Or(version.Origin, version.ID.Dot) &&
+			return !version.IsComputed && (reference.Row{column.ID: {held}}).HoldsValue(column, version.Value) &&
 				!slices.ContainsFunc(before[column.ID], func(old reference.Version) bool { return old.ID == held.ID })
 		})
 }

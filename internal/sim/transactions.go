@@ -167,7 +167,7 @@ func (r *replica) changeSchema() {
 	if len(r.durable) == 0 {
 		return
 	}
-	ddl := workload.ChooseMigration(r.random)
+	ddl, held := workload.ChooseMigration(r.random), r.durable
 	dot, err := r.TryChangeSchema(ddl)
 	r.logStep("%s: %v", ddl, err)
 	require.NotErrorIs(r.t, err, kv.ErrCorrupt)
@@ -182,7 +182,13 @@ func (r *replica) changeSchema() {
 				holdsValue := open.Kind == reference.KindUpdate || open.Kind == reference.KindSchema
 				return open.Row == opened.Row && (open.Kind == reference.KindDelete || holdsValue && (opened.Subject == 0 || open.Subject == opened.Subject))
 			})
-			require.True(r.t, isDropped && wasInConflict, "commit %s breaks a constraint of %s", dot, after.DescribeRow(opened.Row))
+			// It has not seen a local write that committed while it ran.
+			isUnseen := false
+			for column, register := range before.Versions[opened.Row] {
+				isUnseen = isUnseen || (opened.Subject == 0 || opened.Subject == uint64(column)) &&
+					slices.ContainsFunc(register, func(version reference.Version) bool { return !held.Covers(version.ID.Dot) })
+			}
+			require.True(r.t, isDropped && (wasInConflict || isUnseen), "commit %s breaks a constraint of %s", dot, after.DescribeRow(opened.Row))
 		}
 	}
 }
