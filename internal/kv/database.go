@@ -85,12 +85,15 @@ func Open(options Options, closed <-chan struct{}) (*DB, error) {
 	return d, nil
 }
 
+// hasDiskRoom reports whether commits may write. Without room, Metrics can block behind a write of the manifest.
+func (d *DB) hasDiskRoom() bool { return d.Disk.CheckSpace(disk.WriterCommit, 0) == nil }
+
 // Close ends the compactions and closes the database. It first does the flush that the next Open would, so that
 // a stopped node needs no write-ahead log.
 func (d *DB) Close() error {
 	const flushTimeout = 5 * time.Second
 	d.Disk.Compactions.Unregister()
-	if d.Metrics().WAL.BytesIn > 0 && d.Disk.CheckSpace(disk.WriterCommit, 0) == nil {
+	if d.hasDiskRoom() && d.Metrics().WAL.BytesIn > 0 {
 		ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
 		defer cancel()
 		_ = d.flushMemTable(ctx) // the log still holds what is not flushed

@@ -3,8 +3,6 @@ package kv
 import (
 	"context"
 	"errors"
-
-	"meshdb/internal/disk"
 )
 
 // minReleasedMemTableBytes keeps a node that commits now and then from flushing after each commit.
@@ -15,7 +13,7 @@ func (d *DB) ReleaseMemory(ctx context.Context) {
 	d.cache.Reserve(int(d.cache.MaxSize()))()
 	d.rows.releaseMemory()
 	writtenBytes := d.Metrics().WAL.BytesIn
-	if writtenBytes-d.releasedLogBytes.Load() < minReleasedMemTableBytes || d.Disk.CheckSpace(disk.WriterCommit, 0) != nil {
+	if writtenBytes-d.releasedLogBytes.Load() < minReleasedMemTableBytes || !d.hasDiskRoom() {
 		return
 	}
 	d.releasedLogBytes.Store(writtenBytes)
@@ -43,6 +41,14 @@ func (d *DB) replaceMemTables(ctx context.Context) error {
 		err = errors.Join(err, closeHolder())
 	}
 	return err
+}
+
+// FlushLongLog flushes the memtables if their log is longer than the smallest memtable's can be.
+func (d *DB) FlushLongLog(ctx context.Context) error {
+	if !d.hasDiskRoom() || d.Metrics().WAL.Size <= minMemTableBytes {
+		return nil
+	}
+	return d.flushMemTable(ctx)
 }
 
 func (d *DB) flushMemTable(ctx context.Context) error {

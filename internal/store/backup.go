@@ -53,6 +53,10 @@ func (s *Store) Backup(ctx context.Context, directory string) (err error) {
 // Checkpoint writes an independent copy of the store to a new directory, which Open accepts, and returns the
 // heads of the copy. On one file system the copy shares the immutable files, so it takes milliseconds.
 func (s *Store) Checkpoint(ctx context.Context, directory string) (heads []causal.Dot, err error) {
+	// The log is copied under the write lock.
+	if err := s.database.FlushLongLog(ctx); err != nil {
+		return nil, err
+	}
 	err = s.database.Disk.Tracker.WriteCheckpoint(directory, func() error {
 		if err := s.writeLock.acquire(ctx); err != nil {
 			return err
