@@ -19,12 +19,14 @@ const reservationPeriod = time.Second
 // counted, and its optional parallelism waits while the count is at the limit. Whatever is needed for progress
 // can exceed the limit, so nested use cannot deadlock.
 type coreLimiter struct {
-	getCoreCount  func() int
+	coreCount     int
+	transferSlots chan struct{} // see AcquireTransferCore
 	reservedUntil atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// busyCount is the number of goroutines in bulk work, of which requiredCount have a required claim.
 	busyCount, requiredCount int
+	transferCount            int          // goroutines that hold or await one of transferSlots
 	waiting                  []*coreClaim // oldest first
 }
 
@@ -34,7 +36,26 @@ type coreClaim struct {
 	granted    chan struct{}
 }
 
-var cores = &coreLimiter{getCoreCount: func() int { return runtime.GOMAXPROCS(0) }}
+var cores = newCoreLimiter(runtime.GOMAXPROCS(0))
+
+func newCoreLimiter(coreCount int) *coreLimiter {
+	return &coreLimiter{coreCount: coreCount, transferSlots: make(chan struct{}, max(1, coreCount/coresPerTransferSlot))}
+}
+
+// AddSpareProcessor raises GOMAXPROCS by one until remove is called, if a core is reserved. The garbage
+// collector, which a large merge keeps busy, otherwise takes the processor that ReserveCore leaves free.
+func AddSpareProcessor() (remove func()) {
+	if !IsCoreReserved() {
+		return func() {}
+	}
+	addProcessors := func(delta int) {
+		cores.mutex.Lock()
+		defer cores.mutex.Unlock()
+		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + delta)
+	}
+	addProcessors(1)
+	return func() { addProcessors(-1) }
+}
 
 // ReserveCore keeps one core free of bulk work for the next second. Each request that must be quick calls it.
 func ReserveCore() { cores.reservedUntil.Store(new(time.Now().Add(reservationPeriod))) }
@@ -68,7 +89,7 @@ func (l *coreLimiter) isReserved() bool {
 // getLimit returns the number of goroutines that may do bulk work.
 func (l *coreLimiter) getLimit() int {
 	if l.isReserved() {
-		return max(1, l.getCoreCount()-1)
+		return max(1, l.coreCount-1)
 	}
 	return math.MaxInt
 }
@@ -78,11 +99,11 @@ func (l *coreLimiter) updateCounts(change func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	change()
-	limit := l.getLimit()
+	limit := l.getLimit() - min(l.transferCount, cap(l.transferSlots))
 	l.waiting = slices.DeleteFunc(l.waiting, func(claim *coreClaim) bool {
 		isGranted := l.busyCount < limit
 		if claim.isRequired {
-			isGranted = l.requiredCount == 0 || isGranted && l.requiredCount < l.getCoreCount()
+			isGranted = l.requiredCount == 0 || isGranted && l.requiredCount < l.coreCount
 		}
 		if isGranted {
 			l.countLocked(claim, 1)

@@ -14,7 +14,7 @@ func runWithCores(t *testing.T, coreCount int, test func(*testing.T)) {
 	original := cores
 	defer func() { cores = original }()
 	synctest.Test(t, func(t *testing.T) {
-		cores = &coreLimiter{getCoreCount: func() int { return coreCount }}
+		cores = newCoreLimiter(coreCount)
 		test(t)
 	})
 }
@@ -65,5 +65,20 @@ func TestAcquireCoreAdmitsOneCallerAboveTheLimit(t *testing.T) {
 		release()
 		synctest.Wait()
 		require.True(t, hasAcquired.Load())
+	})
+}
+
+func TestTransfersShareOneCoreUntilTheirTimeout(t *testing.T) {
+	runWithCores(t, 4, func(t *testing.T) {
+		ReserveCore()
+		release := AcquireTransferCore(time.Millisecond)
+		require.Equal(t, 3, countRunningTasks(t), "the caller and two workers")
+		AddBusyCores(1)
+		require.Equal(t, 2, countRunningTasks(t))
+		start := time.Now()
+		AcquireTransferCore(time.Millisecond)()
+		require.Equal(t, time.Millisecond, time.Since(start))
+		release()
+		require.Equal(t, 3, countRunningTasks(t))
 	})
 }

@@ -48,6 +48,7 @@ type connection struct {
 	queueMutex sync.Mutex
 	queue      []replication.Message
 	wakeup     chan struct{}
+	encoded    []byte // the buffer of writeGroup
 }
 
 func (n *Network) acceptConnections() {
@@ -228,7 +229,6 @@ func (c *connection) enqueue(message replication.Message) {
 
 // writeMessages sends the queue until the link has ended and its last messages are out.
 func (c *connection) writeMessages() error {
-	var encoded []byte
 	for isLast := false; !isLast; {
 		select {
 		case <-c.wakeup:
@@ -239,14 +239,8 @@ func (c *connection) writeMessages() error {
 		messages := c.queue
 		c.queue = nil
 		c.queueMutex.Unlock()
-		for _, message := range messages {
-			encoded = replication.AppendMessage(encoded[:0], message)
-			err := writeFrame(c.writer, encoded)
-			// The peer can read nothing of a TLS record until all of it has crossed the link.
-			if err == nil && c.writer.Buffered() >= minFlushedBytes {
-				err = c.writer.Flush()
-			}
-			if err != nil {
+		for group := range slices.Chunk(messages, maxGroupedMessageCount) {
+			if err := c.writeGroup(group); err != nil {
 				return err
 			}
 		}
@@ -255,6 +249,24 @@ func (c *connection) writeMessages() error {
 		}
 	}
 	return c.stream.CloseWrite()
+}
+
+func (c *connection) writeGroup(messages []replication.Message) error {
+	if len(messages) >= minBulkMessageCount {
+		defer concurrent.AcquireTransferCore(bulkWriteTimeout)()
+	}
+	for _, message := range messages {
+		c.encoded = replication.AppendMessage(c.encoded[:0], message)
+		err := writeFrame(c.writer, c.encoded)
+		// The peer can read nothing of a TLS record until all of it has crossed the link.
+		if err == nil && c.writer.Buffered() >= minFlushedBytes {
+			err = c.writer.Flush()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // removeConnectionLocked is called when the machine has ended c's link.

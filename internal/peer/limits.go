@@ -20,6 +20,11 @@ const (
 	// frameChunkBytes is how much of a frame is allocated before it has arrived.
 	frameChunkBytes = 32 << 10
 
+	// From minBulkMessageCount, messages are written as bulk work, in groups of up to maxGroupedMessageCount. A group that takes
+	// bulkWriteTimeout is waiting for its socket, and uses no core.
+	minBulkMessageCount, maxGroupedMessageCount = 4, 32
+	bulkWriteTimeout                            = 3 * time.Millisecond
+
 	// minFlushedBytes is the size from which a TLS record ends with its last message.
 	minFlushedBytes = 2 << 10
 	// maxStartupCutCount is the number of cut connections after which a starting node stops waiting for a peer.

@@ -9,6 +9,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 )
 
 type segmentState int
@@ -125,6 +126,9 @@ func (m *Machine) decode(segment *pendingSegment) {
 	m.decodingCount++
 	var err error
 	m.startTask(func(context.Context) {
+		if segment.size.CommitCount >= minBulkCommitCount {
+			defer concurrent.AcquireTransferCore(bulkReadTimeout)()
+		}
 		m.replica.ExpectMerge()
 		var headers []commit.Header
 		if headers, err = commit.DecodeHeaders(segment.batch.Segment.Headers); err == nil {

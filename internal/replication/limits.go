@@ -43,6 +43,10 @@ const (
 	// readAheadBytes is how much of a response is read from the store before it is sent.
 	readAheadBytes = 1 << 20
 
+	// Reading a response of minBulkCommitCount is bulk work. An item that takes bulkReadTimeout no longer delays those of others.
+	minBulkCommitCount = 512
+	bulkReadTimeout    = 20 * time.Millisecond
+
 	// maxSharedReadCount responses of up to maxSharedReadBytes are kept for other links that request the same
 	// commits: those of the last few announcements.
 	maxSharedReadCount = 8

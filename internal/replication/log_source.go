@@ -11,6 +11,7 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/commitlog"
+	"meshdb/internal/concurrent"
 )
 
 // sharedRead is the response to one set of ranges. All of a clinic's laptops answer an announcement with the
@@ -92,6 +93,9 @@ func (s *logSource) iterateSegments(yield func(*commit.Segment, error) bool) {
 func (s *logSource) readItem(ctx context.Context) (item, bool, error) {
 	if s.whole != nil {
 		return *s.whole, true, nil
+	}
+	if causal.CountCommits(s.ranges) >= minBulkCommitCount {
+		defer concurrent.AcquireTransferCore(bulkReadTimeout)()
 	}
 	isFirst := s.next == nil
 	if isFirst && s.isBacklog && s.replica.PrefersSnapshot(ctx, s.ranges) {

@@ -114,6 +114,7 @@ func (m *remoteMerge) applyInMemory(batches []commit.Batch) error {
 
 func (m *remoteMerge) applyInSteps(batches []commit.Batch, takeMore func() []commit.Batch) error {
 	m.ClaimResources()
+	defer concurrent.AddSpareProcessor()()
 	operations, err := derive.NewOperationSpill(m.Store.database, derive.StepSize(m.Store.options.StepBytes))
 	if err != nil {
 		return err
