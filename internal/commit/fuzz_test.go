@@ -30,7 +30,7 @@ func FuzzDecode(f *testing.F) {
 		f.Add(EncodeHeaders(commits), EncodeBodies(commits))
 	}
 	f.Fuzz(func(t *testing.T, headers, bodies []byte) {
-		segment := Segment{headers, bodies}
+		segment := Segment{Headers: headers, Bodies: bodies}
 		if size, _ := segment.DecodeSize(); size.DecodedBytes > maxFuzzBytes {
 			return
 		}

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"runtime"
@@ -26,6 +27,24 @@ type Segment struct {
 	// Bodies holds every commit's Body. It does not depend on the headers, so a large commit's body
 	// can be encoded before its parents are known.
 	Bodies []byte
+	// packed, if not nil, is the result of Pack, of which Headers and Bodies are parts.
+	packed []byte
+}
+
+// Pack returns the length of Headers, Headers and Bodies in one buffer, which the caller must not modify.
+func (s *Segment) Pack() []byte {
+	if s.packed != nil {
+		return s.packed
+	}
+	packed := make([]byte, 0, binary.MaxVarintLen32+len(s.Headers)+len(s.Bodies))
+	return append(wire.AppendBytes(packed, s.Headers), s.Bodies...)
+}
+
+// ClonePacked returns an immutable copy of s, for which Pack copies nothing.
+func (s *Segment) ClonePacked() *Segment {
+	packed := s.Pack()
+	reader := wire.NewReader(packed)
+	return &Segment{Headers: reader.ReadBytes(), Bodies: reader.Remaining(), packed: packed}
 }
 
 // Batch is a sequence of sealed commits in causal order.

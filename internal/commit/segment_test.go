@@ -19,7 +19,7 @@ import (
 func requireRoundTrip(t *testing.T, commits []Commit) *Segment {
 	t.Helper()
 	segment := EncodeSegment(commits)
-	input := Segment{bytes.Clone(segment.Headers), bytes.Clone(segment.Bodies)}
+	input := Segment{Headers: bytes.Clone(segment.Headers), Bodies: bytes.Clone(segment.Bodies)}
 	decoded, err := input.Decode()
 	require.NoError(t, err)
 	headers, err := DecodeHeaders(input.Headers)
@@ -197,7 +197,7 @@ func TestTruncatedOrExtendedSegmentIsRefused(t *testing.T) {
 }
 
 func TestUnknownVersionIsNamed(t *testing.T) {
-	for _, segment := range []Segment{{[]byte{9}, EncodeBodies(nil)}, {EncodeHeaders(nil), []byte{9}}} {
+	for _, segment := range []Segment{{Headers: []byte{9}, Bodies: EncodeBodies(nil)}, {Headers: EncodeHeaders(nil), Bodies: []byte{9}}} {
 		_, err := segment.Decode()
 		require.ErrorContains(t, err, "unknown format version 9")
 	}
@@ -274,7 +274,7 @@ func TestImpossibleSizeIsRefusedBeforeAllocating(t *testing.T) {
 		declared := summary{size: testCase.size, ranges: []causal.Range{{Epoch: 1, First: 1, Last: 1}}}
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, err := (&Segment{declared.encode(), testCase.bodies}).Decode()
+		_, err := (&Segment{Headers: declared.encode(), Bodies: testCase.bodies}).Decode()
 		runtime.ReadMemStats(&after)
 		require.ErrorContains(t, err, testCase.message)
 		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(1<<20))

@@ -126,7 +126,7 @@ func (c *SegmentCombiner) addCommits(commits []commit.Commit) {
 }
 
 func (c *SegmentCombiner) emitStored(stored *Entry) error {
-	segment, err := stored.loadSegment(c.reader.source)
+	segment, err := c.reader.loadSharedSegment(stored)
 	if err != nil {
 		return err
 	}

@@ -18,23 +18,44 @@ const (
 	maxDecodedEntryWeight = 2 * commit.SegmentOperationCount
 
 	maxCombinedSegmentCount = 32
-	maxCombinedSegmentBytes = 1 << 20
+	// maxStoredSegmentCount holds a backlog of 1,000,000 operations.
+	maxStoredSegmentCount = 64
+	maxCachedSegmentBytes = 1 << 20
 )
 
-// combinedSegments caches the last segments that a SegmentCombiner encoded. A clinic's laptops request mostly the same commits.
-type combinedSegments struct {
+// segmentCache has the last segments that were encoded or read for peers. A clinic's laptops request mostly the same commits.
+type segmentCache struct {
 	segments  *lru.Cache[string, *commit.Segment]
 	encodings singleflight.Group
 }
 
+func newSegmentCache(segmentCount int) *segmentCache {
+	segments, _ := lru.New[string, *commit.Segment](segmentCount) // fails only for a size below 1
+	return &segmentCache{segments: segments}
+}
+
+// loadSharedSegment is stored.loadSegment, except that the caller must not modify the result.
+func (r *Reader) loadSharedSegment(stored *Entry) (*commit.Segment, error) {
+	if stored.bodyID == 0 || stored.Weight > maxDecodedEntryWeight {
+		return stored.loadSegment(r.source)
+	}
+	return r.log.storedSegments.loadSegment(string(kv.EncodeNumbers(stored.bodyID)), func() (*commit.Segment, error) {
+		segment, err := stored.loadSegment(r.source)
+		if err != nil {
+			return nil, err
+		}
+		return segment.ClonePacked(), nil
+	})
+}
+
 // loadSegment returns the segment of the commits that key names. Concurrent calls with one key share a call of encode.
-func (c *combinedSegments) loadSegment(key string, encode func() (*commit.Segment, error)) (*commit.Segment, error) {
+func (c *segmentCache) loadSegment(key string, encode func() (*commit.Segment, error)) (*commit.Segment, error) {
 	segment, err, _ := c.encodings.Do(key, func() (any, error) {
 		if cached, isCached := c.segments.Get(key); isCached {
 			return cached, nil
 		}
 		encoded, err := encode()
-		if err == nil && len(encoded.Headers)+len(encoded.Bodies) <= maxCombinedSegmentBytes {
+		if err == nil && len(encoded.Headers)+len(encoded.Bodies) <= maxCachedSegmentBytes {
 			c.segments.Add(key, encoded)
 		}
 		return encoded, err

@@ -6,10 +6,7 @@ import (
 	"errors"
 	"sync/atomic"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"meshdb/internal/causal"
-	"meshdb/internal/commit"
 	"meshdb/internal/kv"
 )
 
@@ -28,13 +25,16 @@ type Log struct {
 	sealer           logSealer
 	recentCommits    recentCommits
 	decodedEntries   decodedEntries
-	combinedSegments combinedSegments
+	combinedSegments *segmentCache
+	storedSegments   *segmentCache
+	departures       departures
 }
 
 // Open returns the log in database.
 func Open(database *kv.DB, graph *causal.Graph, workerCount int) (*Log, error) {
 	l := &Log{database: database, graph: graph, workerCount: workerCount, sealer: logSealer{wakeup: make(chan struct{}, 1)}}
-	l.combinedSegments.segments, _ = lru.New[string, *commit.Segment](maxCombinedSegmentCount) // fails only for a size below 1
+	l.combinedSegments, l.storedSegments = newSegmentCache(maxCombinedSegmentCount), newSegmentCache(maxStoredSegmentCount)
+	l.departures.positions = map[string]uint64{}
 	lastBodyID, err := loadLastBodyID(database)
 	l.lastBodyID.Store(lastBodyID)
 	return l, err
@@ -56,9 +56,10 @@ func (r *Reader) GetGaps() Gaps { return r.gaps }
 // GetSealRequests returns a channel that is signalled when appended entries could fill a segment.
 func (l *Log) GetSealRequests() <-chan struct{} { return l.sealer.wakeup }
 
-// ReleaseMemory empties the caches of decoded entries and combined segments.
+// ReleaseMemory empties the caches of decoded entries and segments.
 func (l *Log) ReleaseMemory() {
 	l.recentCommits.clearEntries()
 	l.decodedEntries.clear()
 	l.combinedSegments.segments.Purge()
+	l.storedSegments.segments.Purge()
 }

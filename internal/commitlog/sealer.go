@@ -53,12 +53,14 @@ func (l *Log) Seal(ctx context.Context, end uint64, gaps Gaps, tailWeight int) (
 	if end, err = findTailStart(snapshot, end, tailWeight); err != nil {
 		return false, err
 	}
+	l.locateDepartures(source)
 	var positions []uint64
+	var weights []int
 	weight := 0
-	combinePending := func(sealedEnd uint64) error {
-		hasCombined = hasCombined || len(positions) > 1
-		err := l.combineEntries(source, positions, sealedEnd)
-		positions, weight = positions[:0], 0
+	combineLeading := func(entryCount int, sealedEnd uint64) error {
+		hasCombined = hasCombined || entryCount > 1
+		err := l.combineEntries(source, positions[:entryCount], sealedEnd)
+		positions, weights, weight = positions[entryCount:], weights[entryCount:], sumWeights(weights[entryCount:])
 		return cmp.Or(err, ctx.Err())
 	}
 	err = ScanEntries(source, binary.BigEndian.Uint64(first), func(position uint64, stored *Entry) error {
@@ -66,20 +68,29 @@ func (l *Log) Seal(ctx context.Context, end uint64, gaps Gaps, tailWeight int) (
 			return nil
 		}
 		if len(positions) > 0 && gaps.hasGapBetween(positions[0], position) {
-			if err := combinePending(position); err != nil {
+			if err := combineLeading(len(positions), position); err != nil {
 				return err
 			}
 		}
-		if stored.isSmall() {
-			positions, weight = append(positions, position), weight+stored.Weight
-			if weight < commit.SegmentOperationCount {
-				return nil
-			}
+		if !stored.isSmall() {
+			return combineLeading(len(positions), position+1)
 		}
-		return combinePending(position + 1)
+		positions, weights, weight = append(positions, position), append(weights, stored.Weight), weight+stored.Weight
+		if weight < commit.SegmentOperationCount {
+			return nil
+		}
+		entryCount := l.departures.countSegmentEntries(positions, weights)
+		return combineLeading(entryCount, positions[entryCount-1]+1)
 	})
 	l.sealer.pendingWeight.Add(int64(weight))
 	return hasCombined, err
+}
+
+func sumWeights(weights []int) (total int) {
+	for _, weight := range weights {
+		total += weight
+	}
+	return total
 }
 
 // findTailStart returns the position of the first of the small entries before end that reach tailWeight.

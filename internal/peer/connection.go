@@ -272,6 +272,7 @@ func (c *connection) writeGroup(messages []replication.Message) error {
 // removeConnectionLocked is called when the machine has ended c's link.
 func (n *Network) removeConnectionLocked(c *connection) {
 	n.recordContactLocked(c)
+	n.store.NotifyDeparture(c.member, n.contacts[c.member].confirmed)
 	concurrent.Signal(n.stateChanged)
 	delete(n.connections, c.link)
 	_ = c.socket.SetDeadline(time.Now().Add(lingerTimeout)) // fails only on a closed socket

@@ -41,6 +41,9 @@ func (n *Network) loadState() (err error) {
 	var reports []*contactReport
 	source := n.store.Store
 	n.contacts, err = loadContacts(source)
+	for member, known := range n.contacts {
+		source.NotifyDeparture(member, known.confirmed)
+	}
 	err = errors.Join(err, loadLocal(source, lossKey, &loss), loadLocal(source, syncStatusKey, &n.syncStatus), loadLocal(source, reportsKey, &reports))
 	n.syncStatus.markDisconnected()
 	n.savedSyncStatus = n.syncStatus

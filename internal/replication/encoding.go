@@ -168,8 +168,7 @@ func (c *coder) codeResumePoint(point *ResumePoint) {
 
 // EncodeSegment returns the item that carries segment.
 func EncodeSegment(segment *commit.Segment) []byte {
-	item := make([]byte, 0, binary.MaxVarintLen32+len(segment.Headers)+len(segment.Bodies))
-	return append(wire.AppendBytes(item, segment.Headers), segment.Bodies...)
+	return segment.Pack()
 }
 
 // SplitSegment returns the segment in an item, unverified and aliasing item.

@@ -19,11 +19,7 @@ func TestPartsOfEntriesAreReadRepeatedly(t *testing.T) {
 	var written []causal.Dot
 	for range entryCount {
 		for range commitsPerEntry {
-			written = append(written, laptop.Write(func(w *storetest.Writer) {
-				for row := range 50 {
-					w.Insert("patients", 10+row, nil, rand.Text())
-				}
-			}))
+			written = append(written, writePatients(laptop, 50))
 		}
 		clinic.Pull(laptop)
 	}
@@ -48,11 +44,7 @@ func TestRequestsForTheSameCommitsShareOneEncoding(t *testing.T) {
 	clinic, _ := newClinicAndLaptop(t)
 	var written []causal.Dot
 	for range 4 {
-		written = append(written, clinic.Write(func(w *storetest.Writer) {
-			for row := range 300 {
-				w.Insert("patients", 10+row, nil, rand.Text())
-			}
-		}))
+		written = append(written, writePatients(clinic, 300))
 	}
 	view := clinic.AcquireView()
 	defer view.Release()
@@ -74,11 +66,7 @@ func TestRequestsThatDifferAtTheirEndsShareTheRest(t *testing.T) {
 	clinic, laptop := newClinicAndLaptop(t)
 	var written []causal.Dot
 	for index := range 42 {
-		written = append(written, laptop.Write(func(w *storetest.Writer) {
-			for row := range 256 {
-				w.Insert("patients", 10+row, nil, rand.Text())
-			}
-		}))
+		written = append(written, writePatients(laptop, 256))
 		if index >= 19 {
 			clinic.Pull(laptop)
 		}
@@ -103,4 +91,34 @@ func TestRequestsThatDifferAtTheirEndsShareTheRest(t *testing.T) {
 	longer, shorter := readSegments(1, 41), readSegments(2, 40)
 	require.Same(t, longer[1], shorter[1])
 	require.Same(t, longer[2], shorter[2])
+}
+
+func TestSegmentsEndWherePeersDeparted(t *testing.T) {
+	clinic, _ := newClinicAndLaptop(t)
+	var written []causal.Dot
+	for range 40 {
+		written = append(written, writePatients(clinic, 500))
+	}
+	for member, index := range map[string]int{"first": 1, "last": 3} {
+		clinic.NotifyDeparture(member, causal.Vector{written[index]})
+	}
+	require.NoError(t, clinic.SealLog(t.Context(), 0))
+	view := clinic.AcquireView()
+	defer view.Release()
+	block, err := view.FindLogBlock(written[4])
+	require.NoError(t, err)
+	ranges, err := block.GetRanges()
+	require.NoError(t, err)
+	require.Equal(t, []causal.Range{{Epoch: written[4].Epoch, First: written[4].Sequence, Last: written[36].Sequence}}, ranges)
+	commits, err := view.ReadCommits(t.Context(), []causal.Range{{Epoch: written[0].Epoch, First: written[0].Sequence, Last: written[39].Sequence}})
+	require.NoError(t, err)
+	require.Len(t, commits, len(written))
+}
+
+func writePatients(node *storetest.Node, rowCount int) causal.Dot {
+	return node.Write(func(w *storetest.Writer) {
+		for row := range rowCount {
+			w.Insert("patients", 10+row, nil, rand.Text())
+		}
+	})
 }

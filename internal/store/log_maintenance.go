@@ -39,6 +39,11 @@ func (s *Store) SealLog(ctx context.Context, tailWeight int) error {
 	return s.refreshView(ctx)
 }
 
+// NotifyDeparture lets SealLog end a segment after the commits that a disconnected member holds.
+func (s *Store) NotifyDeparture(member string, held causal.Vector) {
+	s.log.NotifyDeparture(member, held)
+}
+
 // TrimLog deletes the pruned commits from the log, and reports whether there were any.
 func (s *Store) TrimLog(ctx context.Context) (isTrimmed bool, err error) {
 	if isTrimmed, err = s.log.Trim(ctx); err != nil || !isTrimmed {
