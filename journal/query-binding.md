@@ -84,6 +84,7 @@ In every other kind MariaDB 10.11.19 contradicts itself:
 | 2166 | `2 IN (subquery with HAVING on a GROUP_CONCAT)` is false, though the subquery returns 2 | True over a derived table |
 | 5042 | `SELECT DISTINCT` with a `GROUP_CONCAT` returns one row twice | Once, under a second `DISTINCT` |
 | 5158 | `0 = ALL (SELECT COUNT(DISTINCT ...))` is false where that count is 0 | True for `IF(COUNT(*), COUNT(DISTINCT ...), 0)` |
+| 91039, of the first generator | A prepared `code BETWEEN 'A' AND 'a '` finds 2 rows through a `PAD SPACE` key | 10 for `IF(..., 1, 0)`. A write cannot be repeated, so MariaDB alone now always scans there. |
 
 Leaving each form out, as above, would also have ended its testing, and a list of seeds breaks with each change of the generator. So the
 generator now writes **barriers** into each statement: parts that keep its meaning and stop an optimization, such as `IF(condition, 1, 0)`. Both

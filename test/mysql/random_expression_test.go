@@ -120,10 +120,14 @@ func (g *generator) pickNegation() string { return g.pickText("", "", "NOT ") }
 // generateComparison returns a condition on one column, of a form from which an index range can be derived.
 func (g *generator) generateComparison(columns []column) string {
 	compared := pickElement(g, columns)
+	isPaddedKey := compared.family == "padded" && !compared.isNullable
 	switch choice := g.random.IntN(10); {
 	case choice == 0:
 		return fmt.Sprintf("%s IS %sNULL", compared.name, g.pickNegation())
 	case choice == 1:
+		if isPaddedKey { // MariaDB's index range can miss rows that its scan finds. meshdb ignores these comments.
+			compared.name = "/*M! CONCAT( */ " + compared.name + " /*M! ) */"
+		}
 		return fmt.Sprintf("%s %sBETWEEN %s AND %s", compared.name, g.pickNegation(), g.pickBound(compared), g.pickBound(compared))
 	case choice == 2:
 		return fmt.Sprintf("%s %sIN (%s, %s)", compared.name, g.pickNegation(), g.pickBound(compared), g.pickBound(compared))
@@ -133,7 +137,7 @@ func (g *generator) generateComparison(columns []column) string {
 		pattern := g.pickText("'a%'", "'A%'", "'ab%'", "'a_'", "'a %'", "'%b'", "'é%'", "'a'", "'%'", "''", "'a_c%'", "'z%'")
 		// Under PAD SPACE, MariaDB's index range misses a final tab: for two of the patterns, and for any in the padded key.
 		// An expression makes it compare each row.
-		operand, isPaddedKey := compared.name, compared.family == "padded" && !compared.isNullable
+		operand := compared.name
 		if isPaddedKey || compared.family != "text" && (pattern == "'a_'" || pattern == "'a %'") {
 			operand = "CONCAT(" + operand + ")"
 		}
