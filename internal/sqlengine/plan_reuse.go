@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/sqlengine/plancache"
@@ -30,17 +29,6 @@ func (s *Session) restoreLiterals(ctx *sql.Context, statement parsedStatement) (
 	}
 	statement.reusable = plancache.Statement{}
 	return statement, err
-}
-
-// startCachedPlan is startExecution for a plan of the cache.
-func (s *Session) startCachedPlan(ctx *sql.Context, root sql.Node, flags *sql.QueryFlags) (resultSet, error) {
-	ctx.ClearWarnings()
-	sql.IncrementStatusVariable(ctx, "Questions", 1)
-	if plan.NodeRepresentsSelect(ctx, root) {
-		sql.IncrementStatusVariable(ctx, "Com_select", 1)
-	}
-	columns, rows, _, err := s.engine.executor.PrepQueryPlanForExecution(ctx, "", root, flags)
-	return resultSet{columns, rows}, err
 }
 
 // transactionVariables are those that clients set for each transaction. No plan depends on them.

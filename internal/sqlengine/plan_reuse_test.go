@@ -28,7 +28,7 @@ func (s testSession) warmPlanCache(ctx *sql.Context, text string) (hasPlan bool)
 		if statement, _, err := s.parseStatement(ctx, text, false); err == nil {
 			_, isQuery := statement.tree.(sqlparser.SelectStatement)
 			s.transaction.Statement = backend.Statement{IsQuery: isQuery}
-			root, _ := s.state.plans.FindPlan(ctx, statement.reusable, s.engine.accounts.loadCount.Load())
+			root := s.state.plans.FindPlan(ctx, statement.reusable, s.engine.accounts.loadCount.Load())
 			hasPlan = root != nil
 		}
 	}

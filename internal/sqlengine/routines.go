@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/plancache"
 	"meshdb/internal/sqlengine/planner"
 	"meshdb/internal/sqlengine/routine"
 	"meshdb/internal/store"
@@ -133,38 +134,41 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 	return result, err
 }
 
-// triggerPlan is the plan of a statement of a trigger. root is nil if the statement must be planned for each row.
+// triggerPlan is what the triggering statement keeps for one statement of a trigger.
 type triggerPlan struct {
-	root  sql.Node
-	flags *sql.QueryFlags
+	executionCount int
+	// shared is nil until the second execution, and if the statement must be planned for each row.
+	shared *plancache.Executable
 }
 
 // findTriggerPlan plans tree for the current values of the variables. From the second row of the triggering statement,
 // it returns one plan for all values if there is one.
-func (r routineRunner) findTriggerPlan(ctx *sql.Context, tree sqlparser.Statement) (*triggerPlan, error) {
-	plans := r.session.triggers.plans
-	shared, hasRun := plans[tree]
-	if hasRun && shared == nil {
+func (r routineRunner) findTriggerPlan(ctx *sql.Context, tree sqlparser.Statement) (*plancache.Executable, error) {
+	kept := r.session.triggers.plans[tree]
+	if kept.executionCount++; kept.executionCount == 2 {
 		r.program.BindsReferences = true
-		planned, err := r.planTriggerStatement(ctx, tree)
-		r.program.BindsReferences = false
-		if shared = new(triggerPlan); err == nil && planner.IsRepeatable(ctx, planned.root) {
-			shared = planned
+		root, err := r.planTriggerStatement(ctx, tree)
+		if r.program.BindsReferences = false; err == nil && planner.IsRepeatable(ctx, root) {
+			kept.shared = plancache.NewExecutable(ctx, root)
 		}
 	}
-	if plans[tree] = shared; shared != nil && shared.root != nil {
-		return shared, nil
+	if r.session.triggers.plans[tree] = kept; kept.shared != nil {
+		return kept.shared, nil
 	}
-	return r.planTriggerStatement(ctx, tree)
+	root, err := r.planTriggerStatement(ctx, tree)
+	if err != nil {
+		return nil, err
+	}
+	return plancache.NewExecutable(ctx, root), nil
 }
 
-func (r routineRunner) planTriggerStatement(ctx *sql.Context, tree sqlparser.Statement) (*triggerPlan, error) {
+func (r routineRunner) planTriggerStatement(ctx *sql.Context, tree sqlparser.Statement) (sql.Node, error) {
 	analyzer := r.session.engine.executor.Analyzer
 	builder := planbuilder.New(ctx, analyzer.Catalog, nil)
 	builder.DisableAuth() // see checkTrigger
 	root, flags, err := builder.BindOnly(tree, "", nil)
-	if err == nil {
-		root, err = analyzer.Analyze(ctx, root, nil, flags)
+	if err != nil {
+		return nil, err
 	}
-	return &triggerPlan{root, flags}, err
+	return analyzer.Analyze(ctx, root, nil, flags)
 }

@@ -24,6 +24,7 @@ func TestRoutinesRefuseWhatTheyCannotRun(t *testing.T) {
 		"CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW BEGIN SELECT 1; END":                 1415,
 		"CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW IF NEW.n THEN SET NEW.n = 1; END IF": 1235,
 		"CREATE TRIGGER kept AFTER INSERT ON t FOR EACH ROW SET @n = 1// RENAME TABLE t TO u":  1235,
+		"CREATE TRIGGER g AFTER INSERT ON t FOR EACH ROW FOLLOWS absent SET @n = 1":            1105,
 		"CREATE PROCEDURE p() BEGIN SELECT 1; SELECT 2; END// CALL p()":                        1235,
 	} {
 		session.requireError("DELIMITER //\n"+script, number)

@@ -91,7 +91,7 @@ func (e *Engine) registerSession(disconnect func()) (*Session, error) {
 	e.lastSessionID++
 	session := &Session{engine: e, id: e.lastSessionID, disconnect: disconnect, transaction: e.provider.NewTransaction()}
 	session.memory.Pool = &e.memory
-	session.triggers = triggerState{byDatabase: map[string]*databaseTriggers{}, plans: map[sqlparser.Statement]*triggerPlan{}}
+	session.triggers = triggerState{byDatabase: map[string]*databaseTriggers{}, plans: map[sqlparser.Statement]triggerPlan{}}
 	e.sessions[session.id] = session
 	e.openSessions.Add(1)
 	return session, nil

@@ -25,7 +25,7 @@ type parsedStatement struct {
 	reusable        plancache.Statement
 	isParameterized bool
 	// plan is set for a statement of a trigger.
-	plan *triggerPlan
+	plan *plancache.Executable
 }
 
 // getExecutedTree returns the statement's tree or, for EXECUTE, that of the prepared statement.
@@ -104,10 +104,12 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 // startExecution hands a statement to go-mysql-server.
 func (s *Session) startExecution(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
 	s.rowWrappers = nil // a statement that failed can leave some
+	if statement.plan == nil {
+		statement.plan = s.state.plans.FindPlan(ctx, statement.reusable, s.engine.accounts.loadCount.Load())
+	}
 	if statement.plan != nil {
-		return s.startCachedPlan(ctx, statement.plan.root, statement.plan.flags)
-	} else if root, flags := s.state.plans.FindPlan(ctx, statement.reusable, s.engine.accounts.loadCount.Load()); root != nil {
-		return s.startCachedPlan(ctx, root, flags)
+		columns, rows, err := statement.plan.StartExecution(ctx, s.engine.executor.Analyzer.ExecBuilder)
+		return resultSet{columns, rows}, err
 	}
 	statement, err := s.restoreLiterals(ctx, statement)
 	if err != nil {

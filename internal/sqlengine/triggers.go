@@ -22,7 +22,7 @@ type triggerState struct {
 	// activeTables lists the tables whose triggers are running, outermost first.
 	activeTables []backend.TriggerTable
 	// plans has an entry for each statement of a trigger that the running statement has executed.
-	plans map[sqlparser.Statement]*triggerPlan
+	plans map[sqlparser.Statement]triggerPlan
 }
 
 // databaseTriggers holds the compiled triggers of one version of a database, by the lowercase name of their table.
@@ -54,11 +54,19 @@ func compileTriggers(ctx *sql.Context, objects []*schema.StoredObject) (*databas
 	return compiled, nil
 }
 
+// findTrigger returns -1 unless one of triggers has the name.
+func findTrigger(triggers []compiledTrigger, name string) (index int) {
+	return slices.IndexFunc(triggers, func(trigger compiledTrigger) bool {
+		return trigger.Definition.TriggerSpec.TrigName.Name.EqualString(name)
+	})
+}
+
 // findTriggerIndex returns the index among earlier of a new trigger, whose FOLLOWS or PRECEDES can be nil.
 func findTriggerIndex(earlier []compiledTrigger, order *sqlparser.TriggerOrder) int {
-	index := slices.IndexFunc(earlier, func(other compiledTrigger) bool {
-		return order != nil && other.Definition.TriggerSpec.TrigName.Name.EqualString(order.OtherTriggerName)
-	})
+	index := -1
+	if order != nil {
+		index = findTrigger(earlier, order.OtherTriggerName)
+	}
 	if index < 0 {
 		return len(earlier)
 	} else if order.PrecedesOrFollows == sqlparser.FollowsStr {
@@ -81,6 +89,14 @@ func (t *triggerState) listTriggers(ctx *sql.Context, target backend.TriggerTabl
 		t.byDatabase[target.GetDatabaseName()] = compiled
 	}
 	return compiled.byTable[strings.ToLower(target.GetName())], nil
+}
+
+// listTriggersOf is listTriggers for a table of any kind.
+func (t *triggerState) listTriggersOf(ctx *sql.Context, table sql.Table) ([]compiledTrigger, error) {
+	if target, isStored := backend.GetTriggerTable(table); isStored {
+		return t.listTriggers(ctx, target)
+	}
+	return nil, nil
 }
 
 const errorTableInUse = 1442
@@ -116,7 +132,7 @@ func (s *Session) fireTriggers(ctx *sql.Context, target backend.TriggerTable, ti
 	return err
 }
 
-// checkTrigger refuses a new trigger that names an unknown column of its table, or whose body the account could not run
+// checkTrigger refuses a new trigger that names an unknown column or trigger, or whose body the account could not run
 // itself. Nobody's privileges are checked when it fires.
 func (s *Session) checkTrigger(ctx *sql.Context, program *routine.Program) error {
 	catalog, name := s.engine.executor.Analyzer.Catalog, program.Definition.Table
@@ -131,17 +147,17 @@ func (s *Session) checkTrigger(ctx *sql.Context, program *routine.Program) error
 	if err != nil {
 		return err
 	}
-	return program.CheckFields(table.Schema(ctx))
+	earlier, err := s.triggers.listTriggersOf(ctx, table)
+	if order := program.Definition.TriggerSpec.Order; err == nil && order != nil && findTrigger(earlier, order.OtherTriggerName) < 0 {
+		err = sql.ErrTriggerDoesNotExist.New(order.OtherTriggerName)
+	}
+	return cmp.Or(err, program.CheckFields(table.Schema(ctx)))
 }
 
 // checkRenamedTable refuses to rename a table with triggers, which find it by its name.
 func (s *Session) checkRenamedTable(ctx *sql.Context, databaseName, tableName string) error {
 	table, _, _ := s.engine.executor.Analyzer.Catalog.Table(ctx, databaseName, tableName) // the rename reports a missing one
-	target, isStored := backend.GetTriggerTable(table)
-	if !isStored {
-		return nil
-	}
-	triggers, err := s.triggers.listTriggers(ctx, target)
+	triggers, err := s.triggers.listTriggersOf(ctx, table)
 	if len(triggers) > 0 {
 		return backend.NewUnsupportedError("renaming a table with triggers", "drop them first, and create them again for the new name")
 	}

@@ -96,19 +96,19 @@ func (c *Cache) Prepare(text string, tree sqlparser.Statement, argumentCount int
 
 // FindPlan returns a plan that holds the arguments of statement until the next call, or nil. grantVersion must
 // change whenever the account's privileges do.
-func (c *Cache) FindPlan(ctx *sql.Context, statement Statement, grantVersion uint64) (sql.Node, *sql.QueryFlags) {
+func (c *Cache) FindPlan(ctx *sql.Context, statement Statement, grantVersion uint64) *Executable {
 	if statement.Template == nil {
-		return nil, nil
+		return nil
 	}
 	key := planKey{statement.Template, planner.StageAnalyzed, statement.formatKey(), ctx.GetCurrentDatabase(), grantVersion}
 	found, ok := c.getCurrentEntry(ctx, key).getOrBuild(func() (*reusablePlan, bool) { return makePlan(ctx, c.executor, statement) })
 	if !ok || !found.setArguments(ctx, statement) {
-		return nil, nil
+		return nil
 	}
 	for _, lookup := range found.hashLookups {
 		lookup.Dispose(ctx)
 	}
-	return found.root, found.flags
+	return found.executable
 }
 
 // FindBoundPlan returns what bind would: the plan of template without arguments, which serves only to describe its

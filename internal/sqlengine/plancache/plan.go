@@ -18,7 +18,7 @@ import (
 // reusablePlan is an analyzed statement.
 type reusablePlan struct {
 	root         sql.Node
-	flags        *sql.QueryFlags
+	executable   *Executable
 	parameters   []*backend.Parameter // nil for a fixed argument
 	dependencies *backend.Dependencies
 	// hashLookups keep their rows until their statement ends normally, which an error can prevent.
@@ -63,9 +63,10 @@ func (p *reusablePlan) analyzeStatement(ctx *sql.Context, executor *sqle.Engine,
 		return false
 	}
 	p.root, err = executor.Analyzer.Analyze(ctx, bound, nil, flags)
-	if p.flags = flags; err != nil || !planner.IsReusable(ctx, p.root, planner.StageAnalyzed) {
+	if err != nil || !planner.IsReusable(ctx, p.root, planner.StageAnalyzed) {
 		return false
 	}
+	p.executable = NewExecutable(ctx, p.root)
 	planner.VisitPlan(ctx, p.root, func(node sql.Node) {
 		if lookup, ok := node.(*plan.HashLookup); ok {
 			p.hashLookups = append(p.hashLookups, lookup)
