@@ -124,15 +124,19 @@ func (m *Machine) getBulkDeadline(bulk []*pendingSegment, hasDependents bool) ti
 	if isNearEnd || !slices.ContainsFunc(m.requests, func(pending *request) bool { return pending.isBulk && len(pending.missing) > 0 }) {
 		return m.now
 	}
-	firstArrivedAt, meanAge := m.now, 0.0
+	firstArrivedAt, lastArrivedAt, meanAge := m.now, time.Duration(0), 0.0
 	for _, segment := range bulk {
-		firstArrivedAt = min(firstArrivedAt, segment.arrivedAt)
+		firstArrivedAt, lastArrivedAt = min(firstArrivedAt, segment.arrivedAt), max(lastArrivedAt, segment.arrivedAt)
 		meanAge += float64(m.now-segment.arrivedAt) * float64(len(segment.item)) / float64(readyBytes)
 	}
 	deadline := min(m.now+(maxMeanBulkDelay-time.Duration(meanAge)).Truncate(time.Millisecond), max(firstArrivedAt, m.lastRelayProgressAt)+stallTimeout)
-	// A slow clinic's transfer thus does not delay the edits of the others.
-	if hasDependents || slices.ContainsFunc(bulk, m.completesEpoch) {
-		deadline = min(deadline, firstArrivedAt+maxBatchDelay, m.lastBulkApplyAt+bulkIdleFactor*m.lastBulkApplyDuration)
+	earlyDeadline := min(firstArrivedAt+maxBatchDelay, m.lastBulkApplyAt+bulkIdleFactor*m.lastBulkApplyDuration)
+	if hasDependents {
+		return min(deadline, earlyDeadline)
+	}
+	// A node's complete edits do not wait while only a slow clinic's are arriving.
+	if slices.ContainsFunc(bulk, m.completesEpoch) {
+		return min(deadline, max(earlyDeadline, lastArrivedAt+stallTimeout))
 	}
 	return deadline
 }

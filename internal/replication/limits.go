@@ -115,8 +115,8 @@ const (
 	maxMeanBulkDelay   = 16 * time.Second
 	minEarlyMergeBytes = 3 << 20
 	earlyMergeFactor   = 2
-	// If they complete a node's edits, or other commits depend on them, they wait only for bulkIdleFactor times the last bulk
-	// merge's duration.
+	// If other commits depend on them, or they complete a node's edits and no segment has followed for stallTimeout, they wait
+	// only for bulkIdleFactor times the last bulk merge's duration.
 	bulkIdleFactor = 3
 	// splitInterval paces the search for commits that need not wait with the rest of their segment.
 	splitInterval = 50 * time.Millisecond
