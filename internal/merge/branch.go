@@ -48,6 +48,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	if change.closesDeleteConflict() { // the node can have decided the opposite
 		d.proposePresence(Version{Value: change.After.Versions[0].Value})
 	}
+	d.keepDeletionsOfMovedRow()
 	d.keepCompetingMoves(d.previous.GetPresence())
 	d.AcceptParents(change.listAcceptedParents()...)
 }

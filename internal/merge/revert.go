@@ -33,6 +33,7 @@ func (d *Draft) Revert(target *Effect) {
 		d.revertUpdate(target)
 		d.revertAcceptance(target)
 	}
+	d.keepDeletionsOfMovedRow()
 	if d.previous.HasCompetingMoves() {
 		d.keepCompetingMoves(target.withdrawMove(d.previous.GetPresence()))
 	}
