@@ -53,14 +53,24 @@ func (d *DB) checkOpenedFiles() error {
 		}
 	}
 	tables, err := d.listTables()
+	if err != nil {
+		return err
+	}
+	var faults []damage.TableFault
 	for _, table := range tables {
 		if hasExpectedSize, err := d.Options.getDirectory().HasExpectedSize(table); err != nil {
 			return err
 		} else if !hasExpectedSize {
-			d.reportReadFailure(damage.GetTableName(table))
+			faults = append(faults, damage.TableFault{File: damage.GetTableName(table)})
 		}
 	}
-	return err
+	if faults, err = d.dropObsoleteFaults(faults); err != nil {
+		return err
+	}
+	for _, fault := range faults {
+		d.reportReadFailure(fault.File)
+	}
+	return nil
 }
 
 // listTables replaces DB.SSTables, which fails if a file is missing.
@@ -167,11 +177,16 @@ func (d *DB) findFaults(ctx context.Context) ([]damage.TableFault, error) {
 		faults[index], err = d.Options.getDirectory().CheckTable(tables[index], d.writerOptions.FilterPolicy)
 		return err
 	})
-	// A compaction can have deleted a table meanwhile.
-	remaining, listErr := d.listTables()
-	return slices.DeleteFunc(slices.Concat(faults...), func(fault damage.TableFault) bool {
+	current, listErr := d.dropObsoleteFaults(slices.Concat(faults...))
+	return current, cmp.Or(err, listErr)
+}
+
+// dropObsoleteFaults removes the faults of tables that a compaction has deleted since they were listed.
+func (d *DB) dropObsoleteFaults(faults []damage.TableFault) ([]damage.TableFault, error) {
+	remaining, err := d.listTables()
+	return slices.DeleteFunc(faults, func(fault damage.TableFault) bool {
 		return !slices.ContainsFunc(remaining, func(table pebble.SSTableInfo) bool { return damage.GetTableName(table) == fault.File })
-	}), cmp.Or(err, listErr)
+	}), err
 }
 
 // ScanDamaged calls visit for every intact entry in the files of a closed database, current or not, in no
