@@ -115,7 +115,7 @@ func (p *Participant) waitUntilIdle(ctx context.Context, timeout time.Duration) 
 
 // measureCostWhenIdle is measureCost after the compactions that follow.
 func (p *Participant) measureCostWhenIdle(ctx context.Context, earlier Cost) (Cost, error) {
-	if err := cmp.Or(concurrent.Sleep(ctx, time.Second), p.waitUntilIdle(ctx, p.MemberTimeout)); err != nil {
+	if err := cmp.Or(concurrent.Sleep(ctx, measure.CompactionDelay), p.waitUntilIdle(ctx, p.MemberTimeout)); err != nil {
 		return Cost{}, err
 	}
 	return p.measureCost(ctx, earlier)

@@ -96,9 +96,13 @@ func ReadUsage(processID int) (Usage, error) {
 	}, err
 }
 
-// WaitForCompactions is WaitUntilIdle that also awaits the compactions which start disk.WriteIdleDelay after the last write.
+// CompactionDelay is the time from a node's last commit until its idle compactions have started. Its last writes follow that
+// commit: it seals the log, and records arrivals and confirmations.
+const CompactionDelay = 4*time.Second + disk.WriteIdleDelay
+
+// WaitForCompactions is WaitUntilIdle after CompactionDelay.
 func WaitForCompactions(ctx context.Context, processID int) error {
-	if err := concurrent.Sleep(ctx, disk.WriteIdleDelay+time.Second); err != nil {
+	if err := concurrent.Sleep(ctx, CompactionDelay); err != nil {
 		return err
 	}
 	return WaitUntilIdle(ctx, processID)
