@@ -50,6 +50,14 @@ func TuneCollector() {
 	runtime.AddCleanup(new([32]byte), func(struct{}) { TuneCollector() }, struct{}{})
 }
 
+// ReleaseFreeMemory returns free memory and pooled buffers to the operating system.
+func ReleaseFreeMemory() {
+	// The first collection moves pooled buffers to the pools' victim caches, and the second frees them.
+	runtime.GC()
+	debug.FreeOSMemory()
+	trimCHeap()
+}
+
 // ReleaseWhenIdle calls dropCaches and returns free memory to the operating system each time the process
 // becomes idle, until ctx ends.
 func ReleaseWhenIdle(ctx context.Context, dropCaches func(context.Context)) {
@@ -66,10 +74,7 @@ func ReleaseWhenIdle(ctx context.Context, dropCaches func(context.Context)) {
 		allocated := readMetric("/gc/heap/allocs:bytes")
 		if allocated-allocatedAtTick < idleAllocationBytes && allocated-allocatedAtRelease >= idleAllocationBytes {
 			dropCaches(ctx)
-			// The first collection moves pooled buffers to the pools' victim caches, and the second frees them.
-			runtime.GC()
-			debug.FreeOSMemory()
-			trimCHeap()
+			ReleaseFreeMemory()
 			allocatedAtRelease = allocated
 		}
 		allocatedAtTick = allocated

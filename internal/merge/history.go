@@ -3,6 +3,7 @@ package merge
 import (
 	"encoding/binary"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/wire"
 )
 
@@ -50,6 +51,20 @@ func DecodeHistory(records []Supersession, encoded []byte) ([]Supersession, erro
 		records = append(records, Supersession{By: readStamp(&reader), Versions: readVersions(&reader, nil, true)})
 	}
 	return records, reader.Err()
+}
+
+// HasVersionOf reports whether a commit that isSelected selects wrote a version in a record. It reads no further than that record.
+func (h *History) HasVersionOf(isSelected func(causal.Dot) bool) bool {
+	var record Row
+	for _, encoded := range [...][]byte{h.stored, h.added} {
+		for reader := wire.NewReader(encoded); len(reader.Remaining()) > 0; {
+			readStamp(&reader)
+			if record.Versions = readVersions(&reader, record.Versions[:0], true); record.HasVersionOf(nil, isSelected) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 type recordWriter struct {

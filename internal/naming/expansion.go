@@ -34,8 +34,11 @@ type storedKeys struct {
 	seekCounts     map[commit.TableID]int64
 }
 
-// ReleaseStoredKeys frees the keys that were read from the store.
-func (e *Expander) ReleaseStoredKeys() { e.storedKeys = storedKeys{} }
+// ReleaseStoredKeys frees the keys that were read from the store, and returns their number.
+func (e *Expander) ReleaseStoredKeys() (keyCount int64) {
+	keyCount, e.storedKeys = e.loadedKeyCount, storedKeys{}
+	return keyCount
+}
 
 // Expand returns the segment of batch in a form that can be stored, and verifies it if it was abbreviated. The ancestors of
 // its commits are in state, or in the batches of earlier calls.

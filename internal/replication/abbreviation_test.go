@@ -13,6 +13,7 @@ import (
 	"meshdb/internal/commit"
 	"meshdb/internal/replication/replicationtest"
 	"meshdb/internal/statesync"
+	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
 
@@ -55,7 +56,7 @@ var narrowPath = replicationtest.Path{Delay: 50 * time.Millisecond, BytesPerSeco
 func newBacklog(t *testing.T, network *replicationtest.Network, laptopCount int, hasLateParents bool) (server storeNode, laptops []storeNode) {
 	const columnCount, rowCount = 20, 200
 	addNode := func(name string) storeNode {
-		added := storetest.NewNode(t, name)
+		added := storetest.NewNode(t, name, func(options *store.Options) { options.MinDeferredWeight = 1 << 15 })
 		counter := &countingReplica{Replica: added.Replica}
 		return storeNode{added, network.AddNode(name, counter), counter}
 	}
@@ -155,6 +156,26 @@ func TestStagedSegmentsSurviveAPowerLoss(t *testing.T) {
 	require.Equal(t, causal.CountCommits(server.GetCoverage().ListMissing(before))-stagedCount, end.Link.GetCounts().Received)
 	require.False(t, restarted.HasStagedSegments())
 	require.Equal(t, server.GetDigest(), restarted.GetDigest())
+}
+
+func TestSlowHistoryIsStagedAndSurvivesAPowerLoss(t *testing.T) {
+	t.Parallel()
+	network := replicationtest.NewNetwork(1)
+	server, _ := newBacklog(t, network, 0, false)
+	laptop := storetest.NewNode(t, "laptop")
+	interrupted := network.Connect(network.AddNode("laptop", laptop.Replica), server.driver, narrowPath, false)
+	require.True(t, network.RunUntil(time.Minute, func() bool { return len(laptop.GetGaps()) > 0 }))
+	pending := laptop.GetGaps()[0].ListRanges()
+	network.Run(15 * time.Second)
+	restarted := storetest.OpenNode(t, "laptop", laptop.CopyDisk())
+	require.Equal(t, pending, restarted.GetGaps()[0].ListRanges())
+	interrupted.Cut()
+
+	end := network.Connect(network.AddNode("restarted", restarted.Replica), server.driver, localPath, true)
+	require.True(t, network.RunUntil(time.Minute, end.IsClosed))
+	require.LessOrEqual(t, end.Peer.Link.GetCounts().Sent, causal.CountCommits(pending)*2/3)
+	require.Empty(t, restarted.GetGaps())
+	require.False(t, restarted.HasStagedSegments())
 }
 
 func TestUnresolvedNamesAreRepairedOnTheSameLink(t *testing.T) {

@@ -16,8 +16,8 @@ import (
 
 const (
 	backfillOrder = math.MaxUint64
-	// Arrived history is stored once it has backfillBatchBytes or has waited for backfillDelay, which bounds the loss in a crash.
-	// Each batch rewrites the rows that it changes. Only the bytes above a batch reduce the link's credit.
+	// Arrived history is stored once it has backfillBatchBytes or has waited for maxStagedDelay: each batch reads most of the store.
+	// Meanwhile it is staged every backfillDelay, which bounds the loss in a crash. Only the bytes above a batch reduce the link's credit.
 	backfillBatchBytes = 24 << 20
 	backfillDelay      = 2 * time.Second
 	// abandonmentDelay is how long a node waits for another peer to connect before it gives up commits that its peers have pruned.
@@ -35,7 +35,10 @@ type backfill struct {
 	segments       []*commit.Segment
 	byteCount      int
 	firstArrivedAt time.Duration
-	isBusy         bool // a task is running
+	// stagedCount of segments were staged at stagedAt, which is otherwise firstArrivedAt.
+	stagedCount int
+	stagedAt    time.Duration
+	isBusy      bool // a task is running
 }
 
 func (b *backfill) isReceivingFrom(link *Link) bool {
@@ -91,7 +94,7 @@ func (m *Machine) scheduleBackfill() {
 	}
 	switch {
 	case current == nil:
-		if len(m.gaps) > 0 && m.snapshotImport == nil {
+		if len(m.gaps) > 0 && m.snapshotImport == nil && !m.isRecovering {
 			m.startBackfill()
 		}
 	case current.isBusy:
@@ -101,9 +104,16 @@ func (m *Machine) scheduleBackfill() {
 			m.refreshGaps()
 			m.scheduleBackfill()
 		}
-	case current.requestID == 0 || current.byteCount >= backfillBatchBytes || m.isDue(current.firstArrivedAt+backfillDelay):
+	case current.requestID == 0 || current.byteCount >= backfillBatchBytes || m.isDue(current.firstArrivedAt+maxStagedDelay):
 		segments := current.takeSegments()
 		current.startTask(func(ctx context.Context) error { return m.replica.Backfill(ctx, segments) })
+	case current.stagedCount < len(current.segments) && m.isDue(current.stagedAt+backfillDelay):
+		segments := slices.Clone(current.segments[current.stagedCount:])
+		current.stagedCount, current.stagedAt = len(current.segments), m.now
+		current.startTask(func(context.Context) error {
+			m.replica.(SegmentStager).StageHistory(segments)
+			return nil
+		})
 	}
 }
 
@@ -134,7 +144,7 @@ func (m *Machine) startBackfill() {
 
 func (b *backfill) takeSegments() (segments []*commit.Segment) {
 	b.link.addBufferedBytes(-max(0, b.byteCount-backfillBatchBytes))
-	segments, b.segments, b.byteCount = b.segments, nil, 0
+	segments, b.segments, b.byteCount, b.stagedCount = b.segments, nil, 0, 0
 	return segments
 }
 
@@ -160,7 +170,7 @@ func (b *backfill) receiveData(data *Data) error {
 		return err
 	}
 	if len(b.segments) == 0 {
-		b.firstArrivedAt = b.link.machine.now
+		b.firstArrivedAt, b.stagedAt = b.link.machine.now, b.link.machine.now
 	}
 	b.segments, b.byteCount = append(b.segments, segment), b.byteCount+len(item)
 	b.link.addBufferedBytes(min(len(item), max(0, b.byteCount-backfillBatchBytes)))

@@ -15,6 +15,7 @@ import (
 // SegmentStager is a Replica that has rows and a disk. statesync.Replica documents the methods.
 type SegmentStager interface {
 	StageSegment(batch commit.Batch) (*commit.Segment, error)
+	StageHistory(segments []*commit.Segment)
 	ReleaseStagingMemory()
 	DiscardStagedSegments()
 	HasStagedSegments() bool
@@ -26,7 +27,7 @@ const maxStagedDelay = 2 * time.Minute
 
 // segmentStaging is a machine's state of its SegmentStager, which runs one task at a time. No Apply starts meanwhile.
 type segmentStaging struct {
-	isStagerBusy, hasStagedSegments bool
+	isStagerBusy, hasStagedSegments, hasStagingMemory bool
 	// isRecovering is set while the segments that an earlier process staged are applied. Requests would repeat them.
 	isRecovering bool
 }
@@ -78,7 +79,7 @@ func (m *Machine) stageSegments(ready []*pendingSegment) bool {
 			}
 		}
 	}, func() {
-		m.hasStagedSegments = true
+		m.hasStagedSegments, m.hasStagingMemory = true, true
 		for index, result := range results {
 			m.finishStaging(segments[index], result)
 		}
@@ -114,8 +115,9 @@ func (m *Machine) rejectExpansion(failed *pendingSegment) {
 func (m *Machine) releaseStagedSegments() {
 	switch {
 	case !m.hasStagedSegments || m.isStagerBusy:
-	case m.applying != nil && slices.ContainsFunc(m.applying.segments, isStaged):
-		m.replica.(SegmentStager).ReleaseStagingMemory()
+	case m.hasStagingMemory && m.applying != nil && slices.ContainsFunc(m.applying.segments, isStaged):
+		m.hasStagingMemory = false
+		m.startStagerTask(func(_ context.Context, stager SegmentStager) { stager.ReleaseStagingMemory() }, func() {})
 	case !slices.ContainsFunc(m.requests, func(pending *request) bool { return slices.ContainsFunc(pending.segments, isStaged) }):
 		m.hasStagedSegments = false
 		m.startStagerTask(func(_ context.Context, stager SegmentStager) { stager.DiscardStagedSegments() }, func() {})

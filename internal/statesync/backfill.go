@@ -16,9 +16,21 @@ import (
 	"meshdb/internal/store"
 )
 
+// StageHistory keeps segments on disk until the next call of Backfill, which must include them and not run concurrently.
+func (r *Replica) StageHistory(segments []*commit.Segment) {
+	for _, segment := range segments {
+		r.stagedHistory.appendSegment(segment)
+	}
+}
+
 // Backfill adds commits to the first gap of the log, with their history records if the rows lack those. It ignores
 // commits outside that gap. It works in atomic steps, each durable before the next, and changes no table or conflict.
 func (r *Replica) Backfill(ctx context.Context, segments []*commit.Segment) (err error) {
+	defer func() {
+		if ctx.Err() == nil && r.stagedHistory.byteCount > 0 {
+			r.stagedHistory.removeFile()
+		}
+	}()
 	for len(segments) > 0 {
 		if segments, err = r.runBackfillJob(ctx, segments); err != nil {
 			return fmt.Errorf("adding history: %w", err)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
 	"meshdb/internal/kv"
 	"meshdb/internal/schema"
 	"meshdb/internal/snapshot"
@@ -87,16 +88,20 @@ func (e *Exporter) loadParentKeys() (err error) {
 	if e.parentKeys != nil || !e.ranksParents || len(e.manifest.ParentTables) == 0 || len(e.base) > 0 && e.selectRows() != nil {
 		return nil
 	}
-	parentKeys, keyCount := map[commit.TableID][]commit.UUID{}, 0
-	for _, table := range e.manifest.ParentTables {
-		keys, err := appendParentKeys(nil, e.view, table, func(_, _ []byte) bool { return true })
-		if keyCount += len(keys); err != nil {
-			return err
-		} else if keyCount > snapshot.MaxParentKeyCount {
-			clear(parentKeys)
-			break
+	tables := e.manifest.ParentTables
+	lists, parentKeys, keyCount := make([][]commit.UUID, len(tables)), map[commit.TableID][]commit.UUID{}, 0
+	pool := concurrent.Pool{Context: e.view.Store.GetLifetime(), Size: min(e.view.Store.GetOptions().WorkerCount, maxFrameEncoderCount)}
+	err = pool.Run(len(tables), func(index int) (err error) {
+		lists[index], err = appendParentKeys(nil, e.view, tables[index], func(_, _ []byte) bool { return true })
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for index, keys := range lists {
+		if keyCount += len(keys); keyCount <= snapshot.MaxParentKeyCount {
+			parentKeys[tables[index]] = keys
 		}
-		parentKeys[table] = keys
 	}
 	for _, child := range e.tables {
 		for _, foreignKey := range child.ForeignKeys {

@@ -14,6 +14,7 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/commitlog"
+	"meshdb/internal/derive"
 	"meshdb/internal/kv"
 	"meshdb/internal/schema"
 	"meshdb/internal/snapshot"
@@ -115,7 +116,14 @@ func (j *snapshotJoin) prepare(r *Replica, id snapshot.ID, file io.Reader) error
 	if err := j.admitSchemaAndSettings(last.manifest); err != nil {
 		return err
 	}
-	rows := &rowJoin{SteppedFold: j.job.NewSteppedFold(j.rowSpill), replica: r, job: j.job, superseded: j.logSpill, localSet: j.localSet}
+	stepSize := derive.StepSize(r.GetOptions().StepBytes)
+	if last.manifest.Deferral != snapshot.DeferNothing {
+		// Such a snapshot is large. Its index changes mostly go to files in any case, and smaller files cost no more.
+		stepSize /= 2
+		defer r.GetDatabase().ShrinkCache()()
+	}
+	fold := derive.NewSteppedFold(j.job.Pool, stepSize, &j.job.Result, j.rowSpill)
+	rows := &rowJoin{SteppedFold: fold, replica: r, job: j.job, superseded: j.logSpill, localSet: j.localSet}
 	if err := rows.addParts(parts); err != nil {
 		return errors.Join(err, rows.Wait())
 	}

@@ -16,11 +16,7 @@ import (
 // hasCoveredVersion reports whether a commit in coverage wrote a version of row or of its inline history. A node that
 // holds those commits then has the row, because markers are permanent.
 func hasCoveredVersion(row *merge.Row, coverage causal.Coverage) bool {
-	if row.HasVersionOf(nil, coverage.Covers) {
-		return true
-	}
-	records, _ := merge.DecodeHistory(nil, row.History.Append(nil))
-	return row.HasVersionOf(records, coverage.Covers)
+	return row.HasVersionOf(nil, coverage.Covers) || row.History.HasVersionOf(coverage.Covers)
 }
 
 // newSharedRowFilter returns a function that reports whether a sender with remoteSet has a local row of table too.

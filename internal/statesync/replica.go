@@ -11,6 +11,7 @@ import (
 	"meshdb/internal/commit"
 	"meshdb/internal/commitlog"
 	"meshdb/internal/kv"
+	"meshdb/internal/naming"
 	"meshdb/internal/snapshot"
 	"meshdb/internal/store"
 )
@@ -25,16 +26,18 @@ func markInvalidSnapshot(err error) error {
 // Replica is a store that exports and joins snapshots. It is safe for concurrent use, and ends with the store.
 type Replica struct {
 	*store.Store
-	staging        snapshotStaging
-	segmentStaging segmentStaging
-	exports        sharedExports
-	lastEstimate   backlogEstimate
-	needsFullKeys  atomic.Bool
+	staging                       snapshotStaging
+	stagedSegments, stagedHistory segmentFile
+	expander                      naming.Expander
+	exports                       sharedExports
+	lastEstimate                  backlogEstimate
+	needsFullKeys                 atomic.Bool
 }
 
 // OpenReplica finds the snapshots that are staged in the directory of source. A store has at most one Replica.
 func OpenReplica(source *store.Store) (*Replica, error) {
 	r := &Replica{Store: source}
+	r.stagedSegments, r.stagedHistory = r.newSegmentFile("staged-segments"), r.newSegmentFile("staged-history")
 	if err := r.loadStagedSnapshots(); err != nil {
 		return nil, fmt.Errorf("reading the staged snapshots of %s: %w", source.GetOptions().Directory, err)
 	}

@@ -150,7 +150,7 @@ func BenchmarkLongAbsence(b *testing.B) {
 		{"Return1M", 1_000_000, (*absenceRun).runReturn},
 		{"FirstCopy", 1_000_000, (*absenceRun).runFirstCopy},
 		{"Upload1M", 1_000_000, (*absenceRun).runUpload},
-		{"Interrupted1M", 1_000_000, func(r *absenceRun) { r.runInterrupted(link.Conditions{BitsPerSecond: 2e6}, 3e6) }},
+		{"Interrupted1M", 1_000_000, func(r *absenceRun) { r.runInterrupted(link.Conditions{BitsPerSecond: 2e6}, 2e6) }},
 		{"Return10M", 10_000_000, (*absenceRun).runReturn},
 		{"Interrupted10M", 10_000_000, func(r *absenceRun) { r.runInterrupted(link.Conditions{BitsPerSecond: 10e6}, 12e6) }},
 		{"Clinic10M", 10_000_000, (*absenceRun).runClinic},
