@@ -101,7 +101,7 @@ func (m *Machine) getApplyDeadline(ready []*pendingSegment, urgentCount int) tim
 		case segment.request.isBulk:
 			bulk = append(bulk, segment)
 		case segment.request.abbreviation.defersMerge:
-			deadline = min(deadline, segment.arrivedAt+maxStagedDelay)
+			deadline = min(deadline, m.getStagedDeadline(segment, size.itemBytes))
 		case size.isLarge():
 			return m.now // the Apply takes the rest of the response as it arrives
 		default:

@@ -22,8 +22,14 @@ type SegmentStager interface {
 	ApplyStagedSegments(ctx context.Context)
 }
 
-// maxStagedDelay is how long a staged segment waits for the rest of its response.
-const maxStagedDelay = 2 * time.Minute
+const (
+	// maxStagedDelay is how long a staged segment waits for the rest of its response.
+	maxStagedDelay = 2 * time.Minute
+	// At least minOverlappedMergeBytes are merged when they are overlappedMergeFactor times the rest of their response. That merge ends
+	// before the transfer does, and leaves a short one that nothing overlaps.
+	minOverlappedMergeBytes = 4 << 20
+	overlappedMergeFactor   = 24
+)
 
 // segmentStaging is a machine's state of its SegmentStager, which runs one task at a time. No Apply starts meanwhile.
 type segmentStaging struct {
@@ -48,6 +54,14 @@ func (m *Machine) recoverStagedSegments() {
 			m.refresh()
 		})
 	}
+}
+
+// getStagedDeadline returns when to merge readyBytes of segments, which include staged.
+func (m *Machine) getStagedDeadline(staged *pendingSegment, readyBytes int) time.Duration {
+	if int64(readyBytes) >= max(minOverlappedMergeBytes, overlappedMergeFactor*staged.request.remainingBytes) {
+		return m.now
+	}
+	return staged.arrivedAt + maxStagedDelay
 }
 
 func isStaged(segment *pendingSegment) bool { return segment.isStaged }

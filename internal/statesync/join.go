@@ -119,7 +119,7 @@ func (j *snapshotJoin) prepare(r *Replica, id snapshot.ID, file io.Reader) error
 	stepSize := derive.StepSize(r.GetOptions().StepBytes)
 	if last.manifest.Deferral != snapshot.DeferNothing {
 		// Such a snapshot is large. Its index changes mostly go to files in any case, and smaller files cost no more.
-		stepSize /= 2
+		stepSize /= 3
 		defer r.GetDatabase().ShrinkCache()()
 	}
 	fold := derive.NewSteppedFold(j.job.Pool, stepSize, &j.job.Result, j.rowSpill)
