@@ -55,11 +55,12 @@ type Exporter struct {
 	loggedRanges   commitlog.RangeSet
 	maxFrameBytes  int // of stored rows
 	// readsHistory is false if the receiver can rebuild all history from its own rows and the deferred commits.
-	readsHistory bool
-	omitsKeys    bool
-	ranksParents bool
-	parentKeys   map[commit.TableID][]commit.UUID // nil until loadParentKeys
-	selectRows   func() kv.Layer                  // caches selectChangedRows
+	readsHistory   bool
+	omitsKeys      bool
+	ranksParents   bool
+	parentKeys     map[commit.TableID][]commit.UUID // nil until loadParentKeys
+	selectRows     func() kv.Layer                  // caches selectChangedRows
+	selectPartRows func() kv.Layer                  // caches selectRowsChangedSinceParts
 
 	// starts has an element for each frame up to the current one, whose chunks are in chunks.
 	starts    []frameStart
@@ -123,7 +124,7 @@ func newExporter(view *store.View, request snapshot.Request) (*Exporter, error) 
 		}
 	}
 	slices.SortFunc(e.tables, func(left, right *schema.Table) int { return e.manifest.ParentTables.CompareTables(left.ID, right.ID) })
-	e.selectRows = sync.OnceValue(e.selectChangedRows)
+	e.selectRows, e.selectPartRows = sync.OnceValue(e.selectChangedRows), sync.OnceValue(e.selectRowsChangedSinceParts)
 	e.omitsKeys = e.ranksParents && len(e.base) > 0
 	e.readsHistory = e.manifest.Deferral != snapshot.DeferRowHistory ||
 		slices.ContainsFunc(e.manifest.Epochs, func(epoch snapshot.Epoch) bool { return epoch.Base < epoch.Pruned })

@@ -5,6 +5,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/kv"
 	"meshdb/internal/snapshot"
 )
 
@@ -41,6 +42,24 @@ func (e *Exporter) findPart(position snapshot.RowPosition) *continuedPart {
 		}
 	}
 	return nil
+}
+
+// selectRowsChangedSinceParts returns nil, for a scan, if those rows are unknown or many.
+func (e *Exporter) selectRowsChangedSinceParts() kv.Layer {
+	return e.view.SelectChangedRows(e.view.Store.GetLifetime(), e.coverage.ListMissing(e.parts[0].base))
+}
+
+// selectRowsFrom returns the rows to read of a table from first on, or nil for all. It spares a continuation from scanning what has
+// arrived. If endKey is not nil, the selection holds only below it.
+func (e *Exporter) selectRowsFrom(first snapshot.RowPosition) (selection kv.Layer, endKey []byte) {
+	part := e.findPart(first)
+	if part == nil || e.selectPartRows() == nil {
+		return e.selectRows(), nil
+	}
+	if part.lastRow.Table == first.Table {
+		endKey = append(slices.Clip(part.lastRow.Key), 0)
+	}
+	return e.selectPartRows(), endKey
 }
 
 // getRowBase returns the commits whose effect on a row the receiver has.

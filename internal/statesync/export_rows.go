@@ -72,13 +72,14 @@ func (e *Exporter) selectChangedRows() kv.Layer {
 // readRows adds to frame the changed rows of a table from position on. If the frame is full, it advances position.
 func (e *Exporter) readRows(frame *rowFrame, position *exportPosition) (isFull bool, err error) {
 	table, source := e.tables[position.tableIndex].ID, e.view.GetState()
-	rows := source.NewSelectedCursor(kv.GetRowSpace(table), e.selectRows())
+	selection, endKey := e.selectRowsFrom(snapshot.RowPosition{Table: table, Key: position.key})
+	rows := source.NewSelectedCursor(kv.GetRowSpace(table), selection)
 	defer kv.CloseCursor(rows, &err)
 	superseded := source.NewCursor(kv.GetSupersededSpace(table))
 	defer kv.CloseCursor(superseded, &err)
 	var row merge.Row
-	skipCount, omitsKeys := 0, e.omitsKeys && e.selectRows() == nil // only a scan counts the rows that it skips
-	for valid := rows.Seek(position.key); valid; valid = rows.Next() {
+	skipCount, omitsKeys := 0, e.omitsKeys && selection == nil // only a scan counts the rows that it skips
+	for valid := rows.Seek(position.key); valid && (endKey == nil || bytes.Compare(rows.GetKey(), endKey) < 0); valid = rows.Next() {
 		key, stored := rows.GetKey(), rows.GetValue()
 		if isFull = frame.scannedBytes >= maxScannedFrameBytes; isFull {
 			break
@@ -112,6 +113,8 @@ func (e *Exporter) readRows(frame *rowFrame, position *exportPosition) (isFull b
 	}
 	if isFull {
 		position.key = bytes.Clone(rows.GetKey())
+	} else if endKey != nil {
+		position.key, isFull = endKey, true // a new block restarts the skip counts
 	}
 	return isFull, err
 }

@@ -74,17 +74,7 @@ func TestRanksCountOnlySharedParentsOrAreRefused(t *testing.T) {
 			w.Insert("level0", deriveUUID("unsent", 0), nil)
 			w.Remove("level0", deriveUUID("childless", 0))
 		})
-		unsent := laptop.ReadMissing(clinic.GetCoverage())
-		if isDeletionCollected {
-			confirmAll(t, laptop)
-			laptop.CollectAll()
-			before := laptop.GetDigest()
-			require.ErrorIs(t, joinChunks(laptop, exportRows(laptop, clinic)), snapshot.ErrKeyMismatch)
-			require.Equal(t, before, laptop.GetDigest())
-		}
-		require.NoError(t, joinChunks(laptop, exportRows(laptop, clinic)))
-		_, err := clinic.Apply(t.Context(), unsent)
-		require.NoError(t, err)
+		exchangeRowsAfterDeletion(t, clinic, laptop, isDeletionCollected)
 		require.Equal(t, clinic.GetDigest(), laptop.GetDigest())
 	}
 }

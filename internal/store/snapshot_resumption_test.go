@@ -98,17 +98,22 @@ func TestOmittedKeysAreFoundOrRequestedAgain(t *testing.T) {
 			w.Insert("patients", 3, "unsent", 3)
 			w.Remove("patients", 6)
 		})
-		unsent := laptop.ReadMissing(clinic.GetCoverage())
-		if isDeletionCollected {
-			confirmAll(t, laptop)
-			laptop.CollectAll()
-			before := laptop.GetDigest()
-			require.ErrorIs(t, joinChunks(laptop, exportRows(laptop, clinic)), snapshot.ErrKeyMismatch)
-			require.Equal(t, before, laptop.GetDigest())
-		}
-		require.NoError(t, joinChunks(laptop, exportRows(laptop, clinic)))
-		_, err := clinic.Apply(t.Context(), unsent)
-		require.NoError(t, err)
+		exchangeRowsAfterDeletion(t, clinic, laptop, isDeletionCollected)
 		storetest.RequireConverged(clinic, laptop)
 	}
+}
+
+// exchangeRowsAfterDeletion requires that the laptop needs full keys exactly if it has collected its unsent deletion.
+func exchangeRowsAfterDeletion(t *testing.T, clinic, laptop *storetest.Node, isDeletionCollected bool) {
+	unsent := laptop.ReadMissing(clinic.GetCoverage())
+	if isDeletionCollected {
+		confirmAll(t, laptop)
+		laptop.CollectAll()
+		before := laptop.GetDigest()
+		require.ErrorIs(t, joinChunks(laptop, exportRows(laptop, clinic)), snapshot.ErrKeyMismatch)
+		require.Equal(t, before, laptop.GetDigest())
+	}
+	require.NoError(t, joinChunks(laptop, exportRows(laptop, clinic)))
+	_, err := clinic.Apply(t.Context(), unsent)
+	require.NoError(t, err)
 }
