@@ -67,9 +67,10 @@ const (
 func (n *namer) MeasureNames(tableID commit.TableID, uuids []commit.UUID) (lengths []int, err error) {
 	keys, counts := newKeyCursor(n.state, n.state.Catalog.Tables[tableID]), n.state.Counts[tableID]
 	defer kv.CloseCursor(keys, &err)
-	minLength := max(minNameBits, bits.Len64(uint64(counts.Rows+counts.Tombstones))+1)
+	countBits := bits.Len64(uint64(counts.Rows + counts.Tombstones))
+	minLength := max(minNameBits, countBits+1)
 	// At most one name of uniform keys in eight then matches another, which the checksums resolve.
-	if uniformLength := minLength + 2; keys.isSufficientLength(uuids, uniformLength) {
+	if uniformLength := max(minNameBits, countBits+3); keys.isSufficientLength(uuids, uniformLength) {
 		return slices.Repeat([]int{uniformLength}, len(uuids)), nil
 	}
 	lengths = make([]int, len(uuids))
