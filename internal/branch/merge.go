@@ -147,7 +147,7 @@ func (e *mergeEditor) EditRow(draft *merge.Draft, changed *changeset.Row, _ *mer
 	if err := timeline.Rewind(e.change.Before, e.change.State.IsUnmerged); err != nil {
 		return err
 	}
-	e.change.After = timeline.GetRow()
+	e.change.After, e.change.Key = timeline.GetRow(), changed.Key
 	err = e.change.FollowMoves(&timeline, func(key []byte) (merge.Timeline, error) { return changeset.ReadTimeline(e.destinations, key) })
 	if err == nil {
 		draft.MergeBranch(&e.change)

@@ -22,6 +22,10 @@ func listAcceptedParents(versions []Version) (marks ReferenceMarks) {
 	return marks
 }
 
+func (r *Row) listAcceptedParents() ReferenceMarks {
+	return listAcceptedParents(selectGeneration(r.GetPresence(), r.GetGeneration()))
+}
+
 func (d *Draft) listAcceptedParents() ReferenceMarks {
 	return listAcceptedParents(selectGeneration(d.row.GetPresence(), d.generation))
 }
@@ -49,20 +53,49 @@ func (d *Draft) setAcceptedParents(parents ReferenceMarks) {
 	d.keepCompetingMoves(previous)
 }
 
+// changeAcceptedParents applies the difference between before and after to the accepted parents.
+func (d *Draft) changeAcceptedParents(before, after ReferenceMarks) {
+	d.setAcceptedParents(d.listAcceptedParents().subtractMarks(before.subtractMarks(after)).addMarks(after.subtractMarks(before)...))
+}
+
 // revertAcceptance undoes the change that target made to the accepted parents.
 func (d *Draft) revertAcceptance(target *Effect) {
 	written, superseded := listAcceptedParents(target.Written.Versions), listAcceptedParents(target.Superseded.Versions)
-	if len(written)+len(superseded) > 0 && target.Written.GetGeneration() == d.adoptedGeneration {
-		d.setAcceptedParents(d.listAcceptedParents().subtractMarks(written.subtractMarks(superseded)).addMarks(superseded.subtractMarks(written)...))
+	generation := target.Written.GetGeneration()
+	if len(written)+len(superseded) > 0 && (generation == d.adoptedGeneration || d.isRestoredFrom(generation)) {
+		d.changeAcceptedParents(written, superseded)
 	}
 }
 
-// listAcceptedParents returns the parents that the branch has accepted for the row since its last merge.
-func (c *BranchChange) listAcceptedParents() ReferenceMarks {
-	if !c.After.HasReferenceMarks() {
-		return nil
+// isRestoredFrom reports whether the row is that of the given generation, which a revert has brought back. It is false
+// if the record of that row's removal is archived or unreadable.
+func (d *Draft) isRestoredFrom(generation uint32) bool {
+	records, _ := DecodeHistory(nil, d.stored.History.Append(nil))
+	return slices.ContainsFunc(new(NewTimeline(d.stored, records)).listVersions(), func(version Version) bool {
+		return !isColumn(version.Column) && version.Generation == generation && version.GetOrigin() == d.row.Versions[0].GetOrigin()
+	})
+}
+
+// restoreAcceptance gives the row that target removed the parents that it had accepted, or accepted concurrently.
+func (d *Draft) restoreAcceptance(target *Effect) {
+	concurrent := slices.DeleteFunc(slices.Clone(d.previous.GetPresence()), func(version Version) bool {
+		return version.Generation != target.Superseded.GetGeneration()
+	})
+	d.AcceptParents(target.Superseded.listAcceptedParents().overrideMarks(listAcceptedParents(concurrent))...)
+}
+
+// mergeAcceptance delivers the parents that the branch has accepted or withdrawn since its last merge.
+func (d *Draft) mergeAcceptance(change *BranchChange) {
+	if change.changesAcceptedParents() {
+		d.changeAcceptedParents(change.Before.listAcceptedParents().subtractMarks(change.After.listAcceptedParents()), nil)
 	}
-	return listAcceptedParents(selectGeneration(c.ListAdded(commit.PresenceColumn), c.After.GetGeneration()))
+	if change.After.HasReferenceMarks() {
+		d.AcceptParents(listAcceptedParents(selectGeneration(change.ListAdded(commit.PresenceColumn), change.After.GetGeneration()))...)
+	}
+}
+
+func (c *BranchChange) changesAcceptedParents() bool {
+	return c.After.IsShown() && !c.isAnotherRow() && !slices.Equal(c.Before.listAcceptedParents(), c.After.listAcceptedParents())
 }
 
 // ApplyOperation adds a step that applies operation, which was built for the stored row.

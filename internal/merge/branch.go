@@ -14,7 +14,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	}
 	if len(d.row.Versions) == 0 {
 		// The node lacks the whole row, even if an earlier merge skipped it because its table was dropped.
-		change = &BranchChange{State: &BranchState{Base: change.State.Base}, Table: change.Table, Before: new(Row), After: change.After}
+		change = &BranchChange{State: &BranchState{Base: change.State.Base}, Table: change.Table, Before: new(Row), After: change.After, Key: change.Key}
 	}
 	d.beginChange(change.relate)
 	// An earlier merge can have given the row another generation than it has on the branch.
@@ -50,7 +50,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	}
 	d.keepDeletionsOfMovedRow()
 	d.keepCompetingMoves(d.previous.GetPresence())
-	d.AcceptParents(change.listAcceptedParents()...)
+	d.mergeAcceptance(change)
 }
 
 // isReplacedAfterPendingDeletion reports whether the branch gave a new row the key of one that it had deleted, and
@@ -111,7 +111,9 @@ func (d *Draft) mergeNewRow(change *BranchChange, isReplacement bool) {
 	d.supersedeExpected(func(id commit.ColumnID) bool { return isReplacement || change.changesCell(id) })
 	d.supersedePresence(d.generation)
 	presence := change.After.Versions[0]
-	d.rewrite(Version{Value: changePresence(presence.Value, false, d.generation), Annotation: commit.Annotation{Marks: presence.Marks}}, commit.Derived)
+	// The row keeps the identity that it has on the branch, where its generation can be another.
+	marks := presence.getMarks().SetIdentity(change.After.GetIdentity(change.Key), change.Key, d.generation)
+	d.rewrite(Version{Value: changePresence(presence.Value, false, d.generation), Annotation: commit.Annotation{Marks: commit.NewMarks(marks)}}, commit.Derived)
 	d.writeBranchCells(change, false)
 }
 

@@ -32,6 +32,7 @@ type BranchChange struct {
 	// Table is the branch's definition, and Before and After are the branch's rows.
 	Table         *schema.Table
 	Before, After *Row
+	Key           []byte
 }
 
 // ListAdded returns the unmerged versions of a register, highest first. None has a private commit as its origin.
@@ -63,7 +64,7 @@ func (c *BranchChange) ListChangedColumns() []*schema.Column {
 // IsEmpty reports whether the change has no value, deletion or conflict to deliver.
 func (c *BranchChange) IsEmpty() bool {
 	return c.isDiscarded() || c.Before.IsShown() == c.After.IsShown() && !c.isReplacement() && !c.isRespelling() &&
-		!c.HasConflictingPresence() && !c.RepeatsDeletion() && !c.closesDeleteConflict() && len(c.ListChangedColumns())+len(c.listAcceptedParents()) == 0
+		!c.HasConflictingPresence() && !c.RepeatsDeletion() && !c.closesDeleteConflict() && len(c.ListChangedColumns()) == 0 && !c.changesAcceptedParents()
 }
 
 // RepeatsDeletion reports whether a refresh put the branch's deletion beside that of the node.
@@ -117,9 +118,10 @@ func getOnlyValue(row *Row, column *schema.Column) value.Value {
 	return register[0].Value
 }
 
+// hasSameValues is false for an equal reference that the branch wrote for another parent.
 func (c *BranchChange) hasSameValues(column *schema.Column) bool {
 	if before, after := getOnlyValue(c.Before, column), getOnlyValue(c.After, column); before != nil && after != nil && c.After.IsShown() {
-		return HaveSameValue(column, before, after)
+		return HaveSameValue(column, before, after) && slices.Equal(c.Before.getColumnMarks(column.ID), c.After.getColumnMarks(column.ID))
 	}
 	return slices.EqualFunc(c.Before.GetRegister(column.ID), c.After.GetRegister(column.ID), func(left, right Version) bool {
 		return HaveSameValue(column, left.Value, right.Value)

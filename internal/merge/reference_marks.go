@@ -152,6 +152,14 @@ func (r *Row) GetIdentity(key []byte) uint32 {
 
 func (v *Version) getMarks() ReferenceMarks { return v.Marks.GetList() }
 
+// getColumnMarks returns the marks of the highest version of column.
+func (r *Row) getColumnMarks(column commit.ColumnID) ReferenceMarks {
+	if register := r.GetRegister(column); len(register) > 0 {
+		return register[0].getMarks()
+	}
+	return nil
+}
+
 // addAgreedMarks adds the parents on which versions, which hold equal references, agree.
 func (m ReferenceMarks) addAgreedMarks(versions []Version) ReferenceMarks {
 	for _, version := range versions {

@@ -106,6 +106,9 @@ func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 		(written[0].Priority == commit.Pending || target.Written.IsDeleted()) {
 		return false
 	}
+	if !isColumn(version.Column) && !version.IsDeletion() && !written[0].IsDeletion() && version.GetOrigin() == written[0].GetOrigin() {
+		return true // the row can have left its key and returned, which changes only the record of moves
+	}
 	// A schema change can have moved a column into the group since, so either write can lack it.
 	differsFromTarget := func(id commit.ColumnID) bool {
 		written := target.Written.GetRegister(id)

@@ -125,6 +125,7 @@ func (d *Draft) restoreRow(target *Effect, presence Version) {
 	if presence.Generation != d.generation {
 		d.resumeGeneration(presence.Generation)
 	}
+	presence.Marks = commit.NewMarks(append(target.Superseded.getKeyMarks(), presence.getMarks().SelectSubject(ownSubject)...))
 	d.rewrite(presence, commit.Derived)
 	d.rewriteConflictingPresence(target)
 	d.keepPendingDeletions(target, presence.Generation)
@@ -134,6 +135,7 @@ func (d *Draft) restoreRow(target *Effect, presence Version) {
 	}
 	d.reopenDropConflicts(target)
 	d.carryDroppedValues(&target.Superseded)
+	d.restoreAcceptance(target)
 }
 
 // keepPendingDeletions keeps in a delete conflict the pending deletions that other commits gave the restored row, which

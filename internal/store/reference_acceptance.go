@@ -20,7 +20,7 @@ func (m *referenceMarker) adoptSeenChildren() error {
 	for _, reference := range m.changedReferences {
 		key, change := reference.key, m.parentChanges[reference]
 		mayPassValue := len(change.added) > 0 && m.isTransaction() && (len(change.removed) > 0 || m.view.GetTableCounts(key.Child.ID).Conflicts > 0)
-		mayDeleteDuplicate := len(change.added) == 0 && key.RefersToUniqueIndex() && !change.isRenumbered &&
+		mayDeleteDuplicate := len(change.added) == 0 && key.RefersToUniqueIndex() && !change.isRenumbered && m.choosesParents() &&
 			m.view.GetTableCounts(key.Parent.ID).Conflicts > 0
 		if !mayPassValue && !mayDeleteDuplicate {
 			continue
@@ -83,14 +83,20 @@ func (m *referenceMarker) adoptChild(reference referencedValue, childKey []byte,
 	if len(parents) == 0 {
 		return false, nil
 	}
-	id, operation := derive.RowID{Table: table.ID, Key: string(childKey)}, commit.Operation{Table: table.ID, Key: childKey}
 	stored, err := m.rows.GetRow(table.ID, childKey)
+	if err != nil || !isSelected(stored.GetReferenceMarks(table, reference.key.ChildIndex, childKey), parents) {
+		return false, err
+	}
+	if newKey := m.movedTo[derive.RowID{Table: table.ID, Key: string(childKey)}]; newKey != nil {
+		childKey = newKey
+		stored, err = m.rows.GetRow(table.ID, childKey)
+	}
+	id, operation := derive.RowID{Table: table.ID, Key: string(childKey)}, commit.Operation{Table: table.ID, Key: childKey}
 	index, isWritten := m.operationIndexes[id]
 	if err == nil && isWritten {
 		err = operation.Read(new(wire.NewReader(m.operations[index])))
 	}
-	if err != nil || !isSelected(stored.GetReferenceMarks(table, reference.key.ChildIndex, childKey), parents) ||
-		!m.acceptParents(reference, parents, stored, &operation) {
+	if err != nil || !m.acceptParents(reference, parents, stored, &operation) {
 		return false, err
 	}
 	if !isWritten {

@@ -25,8 +25,8 @@ type referenceMarker struct {
 	// operations holds the commit's encoded operations, and operationIndexes the index of each row's.
 	operations       [][]byte
 	operationIndexes map[derive.RowID]int
-	// movedFrom holds the previous key of each row whose primary key the commit updates.
-	movedFrom map[derive.RowID][]byte
+	// movedFrom holds the previous key of each row whose primary key the commit updates, and movedTo is its inverse.
+	movedFrom, movedTo map[derive.RowID][]byte
 	// changedReferences lists the keys of parentChanges in a deterministic order.
 	parentChanges     map[referencedValue]*parentChange
 	changedReferences []referencedValue
@@ -46,7 +46,7 @@ func (t *Transaction) markReferences(pending *localCommit) (err error) {
 		Transaction: t, pending: pending, rows: t.view.NewRowReaders(), otherRows: t.view.NewRowReaders(),
 		operationIndexes: make(map[derive.RowID]int, local.OperationCount), movedFrom: map[derive.RowID][]byte{},
 		parentChanges: map[referencedValue]*parentChange{}, parents: map[referencedValue][]uint32{},
-		parentReaders: map[*schema.ForeignKey]*derive.IndexReader{},
+		parentReaders: map[*schema.ForeignKey]*derive.IndexReader{}, movedTo: map[derive.RowID][]byte{},
 	}
 	defer m.closeReaders(&err)
 	for reader := wire.NewReader(local.Body); len(reader.Remaining()) > 0; {
@@ -168,6 +168,11 @@ func mayChangeColumns(operation *commit.Operation, table *schema.Table, position
 }
 
 func (m *referenceMarker) isTransaction() bool { return isTransactionKind(m.pending.commit.Kind) }
+
+// choosesParents is false for a revert or a merge, which adopts children only under a foreign key that it adds.
+func (m *referenceMarker) choosesParents() bool {
+	return m.isTransaction() || m.pending.commit.Kind == commit.KindResolution
+}
 
 // isTransactionKind reports whether SQL statements make commits of kind. Any other writes again what earlier commits wrote.
 func isTransactionKind(kind commit.Kind) bool {

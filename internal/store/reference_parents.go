@@ -47,6 +47,7 @@ func (m *referenceMarker) recordMove(table *schema.Table, operation *commit.Oper
 	stored, err := m.readStoredRow(operation)
 	if err == nil && stored.IsShown() && (presence.IsDeletion() || first.Generation > stored.GetGeneration()) {
 		m.movedFrom[derive.RowID{Table: table.ID, Key: string(presence.GetOwnMove())}] = operation.Key
+		m.movedTo[derive.RowID{Table: table.ID, Key: string(operation.Key)}] = presence.GetOwnMove()
 	}
 	return err
 }
@@ -54,8 +55,7 @@ func (m *referenceMarker) recordMove(table *schema.Table, operation *commit.Oper
 // markParent marks the presence that operation writes, and records the referenced values that its row loses and gains.
 func (m *referenceMarker) markParent(table *schema.Table, operation *commit.Operation) error {
 	isChanged := func(key *schema.ForeignKey) bool { return key.RefersToUniqueKey() && writesReferenced(operation, key) }
-	// A revert or a merge chooses no parent.
-	isParent := (m.isTransaction() || m.pending.commit.Kind == commit.KindResolution) && slices.ContainsFunc(table.ReferencedBy, isChanged)
+	isParent := (m.choosesParents() || len(m.pending.commit.Schema) > 0) && slices.ContainsFunc(table.ReferencedBy, isChanged)
 	if operation.Writes[0].Column != commit.PresenceColumn && !isParent {
 		return nil
 	}
@@ -92,7 +92,11 @@ func (m *referenceMarker) choosePresenceMarks(
 			return presence.Marks.GetList(), err
 		}
 	}
-	return previous.GetPresenceMarks().SetIdentity(previous.GetIdentity(key), key, presence.Generation), nil
+	marks := previous.GetPresenceMarks()
+	if m.pending.commit.Kind == commit.KindRevert && !presence.Origin.IsZero() {
+		marks = presence.Marks.GetList() // the revert restores the accepted parents separately, unless it undoes them too
+	}
+	return marks.SetIdentity(previous.GetIdentity(key), key, presence.Generation), nil
 }
 
 // FindReturningPresence is merge.Timeline.FindReturningPresence for stored, the row of table at key.
