@@ -17,8 +17,16 @@ type Rows interface {
 	GetRow(table *schema.Table, key []byte) ([]value.Value, error)
 	// ChangeChild replaces the row before by after, or deletes it if after is nil. path leads to that row.
 	ChangeChild(table *schema.Table, before, after []value.Value, path Path) error
-	// RefuseChange is called if the change of parent leaves a row that refers to it by key.
-	RefuseChange(key *schema.ForeignKey, parent []value.Value) error
+	// RefuseChange is called if the change of parent leaves a row that refers to it by key. isShared is true if
+	// another row has the same UNIQUE value.
+	RefuseChange(key *schema.ForeignKey, parent []value.Value, isShared bool) error
+	GetOwnership() Ownership
+}
+
+// Ownership says which parent a child was written for. store.Transaction implements it.
+type Ownership interface {
+	HasLostParent(key *schema.ForeignKey, child []value.Value) (bool, error)
+	BelongsToAny(key *schema.ForeignKey, child []value.Value, parents ...[]value.Value) (bool, error)
 }
 
 // Path is the foreign keys by which a cascade reached a row. It is zero for the row at which it starts.
@@ -44,11 +52,11 @@ func Apply[R Rows](rows R, table *schema.Table, before, after []value.Value, pat
 	return nil
 }
 
-func applyAction(rows Rows, key *schema.ForeignKey, reference []byte, before, after []value.Value, path Path) error {
-	// Under an open unique conflict another row can hold the same value. The children are then still
-	// its own, and removing a duplicate must not cascade to them.
+func applyAction(rows Rows, key *schema.ForeignKey, reference []byte, before, after []value.Value, path Path) (err error) {
+	// Under an open unique conflict other rows can hold the same value. Deleting a duplicate leaves them its children.
+	var holders [][]value.Value
 	if key.RefersToUniqueIndex() {
-		if holders, err := rows.FindRows(key.Parent, key.ParentIndex, reference, 1); err != nil || len(holders) > 0 {
+		if holders, err = rows.FindRows(key.Parent, key.ParentIndex, reference, maxComparedHolderCount); err != nil || len(holders) > 0 && after == nil {
 			return err
 		}
 	}
@@ -58,21 +66,52 @@ func applyAction(rows Rows, key *schema.ForeignKey, reference []byte, before, af
 	}
 	if action != actionCascade && action != actionSetNull ||
 		after != nil && (key.Child == key.Parent || slices.Contains(path.updatedKeys, key)) { // MySQL's rule against cycles
-		if children, err := rows.FindRows(key.Child, key.ChildIndex, reference, 1); err != nil || len(children) == 0 {
+		if found, err := hasDependentChild(rows, key, reference, after, holders); err != nil || !found {
 			return err
 		}
-		return rows.RefuseChange(key, before)
+		return rows.RefuseChange(key, before, len(holders) > 0)
 	}
 	if path.Depth++; after != nil {
 		path.updatedKeys = append(slices.Clip(path.updatedKeys), key)
 	}
 	return visitChildren(rows, key, reference, func(child []value.Value) error {
+		if isDependent, err := isDependentChild(rows.GetOwnership(), key, child, after, holders); err != nil || !isDependent {
+			return err
+		}
 		changed, fits := computeChild(key, action, child, after)
 		if !fits {
-			return rows.RefuseChange(key, before)
+			return rows.RefuseChange(key, before, len(holders) > 0)
 		}
 		return rows.ChangeChild(key.Child, child, changed, path)
 	})
+}
+
+// maxComparedHolderCount keeps linear the renumbering of many rows that share one value.
+const maxComparedHolderCount = 4
+
+// isDependentChild reports whether child belongs to parent, which has left a value, and to none of the value's other holders.
+func isDependentChild(ownership Ownership, key *schema.ForeignKey, child, parent []value.Value, holders [][]value.Value) (bool, error) {
+	if len(holders) == 0 {
+		hasLostParent, err := ownership.HasLostParent(key, child)
+		return !hasLostParent, err
+	}
+	if keepsParent, err := ownership.BelongsToAny(key, child, holders...); err != nil || keepsParent {
+		return false, err
+	}
+	return ownership.BelongsToAny(key, child, parent)
+}
+
+func hasDependentChild(rows Rows, key *schema.ForeignKey, reference []byte, parent []value.Value, holders [][]value.Value) (found bool, _ error) {
+	for _, limit := range []int{1, 0} { // without an open conflict, the first child decides
+		children, err := rows.FindRows(key.Child, key.ChildIndex, reference, limit)
+		for index := 0; index < len(children) && err == nil && !found; index++ {
+			found, err = isDependentChild(rows.GetOwnership(), key, children[index], parent, holders)
+		}
+		if err != nil || found || len(children) == 0 {
+			return found, err
+		}
+	}
+	return false, nil
 }
 
 const (

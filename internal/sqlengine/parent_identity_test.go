@@ -30,7 +30,7 @@ func TestReferenceToAPassedUniqueValueIsAConflict(t *testing.T) {
 			node, peer := mergeScripts(t, recordNumberSetup, passValue, reference)
 			peer.root.requireRows(listBrokenKeys, expected...)
 			node.root.execute("UPDATE v SET note = 1")
-			node.root.requireError("UPDATE tags SET label = 70 WHERE label = 7", 1452)
+			require.Contains(t, node.root.requireError("UPDATE tags SET label = 70 WHERE label = 7", 1452).Message, "has passed to another row")
 			node.root.requireRows(listBrokenKeys, expected...)
 			node.root.execute("CALL mesh_resolve_all('keep')")
 			node.syncWith(peer)
@@ -54,11 +54,36 @@ func TestReferenceToAPassedUniqueValueIsAConflict(t *testing.T) {
 
 func TestChildrenOfASharedUniqueValueKeepTheirParent(t *testing.T) {
 	const insertCy, insertDi = "INSERT INTO p VALUES (3, 'Cy', 'C')", "INSERT INTO p VALUES (4, 'Di', 'C'); INSERT INTO v VALUES (4, 'C', 0)"
-	t.Run("renumbering", func(t *testing.T) {
-		node, _ := mergeScripts(t, recordNumberSetup, insertCy, insertDi)
-		node.root.requireError("UPDATE p SET mrn = 'D' WHERE id = 4", 1452)
-		node.root.execute("BEGIN; UPDATE p SET mrn = 'D' WHERE id = 4; UPDATE v SET mrn = 'D'; COMMIT")
-		node.root.requireRows(listConflicts)
+	const insertCyWithVisit, renumber = insertCy + "; INSERT INTO v VALUES (3, 'C', 0)", "UPDATE p SET mrn = 'D' WHERE id = 4"
+	const listVisits = "SELECT id, mrn FROM v ORDER BY id"
+	// Visit 5 is written while both rows have the value.
+	for script, expected := range map[string][]string{
+		renumber: {"3 C", "4 D", "5 C"},
+		"UPDATE p SET id = 9, mrn = 'D' WHERE id = 3":                      {"3 D", "4 C", "5 C"},
+		"UPDATE p SET mrn = CONCAT('N', id) ORDER BY id":                   {"3 N3", "4 N4", "5 N4"},
+		"BEGIN; UPDATE v SET id = 9 WHERE id = 4;" + renumber + "; COMMIT": {"3 C", "5 C", "9 D"},
+	} {
+		t.Run(script, func(t *testing.T) {
+			node, _ := mergeScripts(t, recordNumberSetup, insertCyWithVisit, insertDi+"; INSERT INTO tags VALUES ('C', 4)")
+			node.root.requireRows("INSERT INTO v VALUES (5, 'C', 0);"+script+";"+listVisits, expected...)
+			node.root.requireRows("SELECT name FROM p JOIN tags USING (mrn)", "Di")
+			node.root.requireRows(listConflicts)
+			node.root.requireRows("CALL mesh_revert(mesh_last_commit());" + listBrokenKeys)
+		})
+	}
+	t.Run("renumbering with SET NULL", func(t *testing.T) {
+		node, _ := mergeScripts(t, strings.Replace(recordNumberSetup, "CASCADE", "SET NULL", 1), insertCyWithVisit, insertDi)
+		node.root.requireRows(renumber+";"+listVisits, "3 C", "4 NULL")
+	})
+	t.Run("renumbering with RESTRICT", func(t *testing.T) {
+		setup := strings.ReplaceAll(recordNumberSetup, "CASCADE", "RESTRICT")
+		node, _ := mergeScripts(t, setup, insertCyWithVisit, insertDi)
+		require.Contains(t, node.root.requireError(renumber, 1451).Message, "several rows of table p have the value [C]")
+		node.root.requireRows("SET foreign_key_checks = 0;"+renumber+";"+listBrokenKeys, "v [4]")
+		node.root.requireRows("UPDATE v SET mrn = 'D' WHERE id = 4;" + listConflicts)
+
+		node, _ = mergeScripts(t, setup, insertCy, insertDi)
+		node.root.requireRows("UPDATE p SET mrn = 'D' WHERE id = 3;" + listConflicts)
 	})
 	t.Run("adoption against a key update", func(t *testing.T) {
 		node, _ := mergeScripts(t, recordNumberSetup+"; INSERT INTO v VALUES (7, 'A', 0)",
@@ -76,6 +101,17 @@ func TestChildrenOfASharedUniqueValueKeepTheirParent(t *testing.T) {
 		peer.root.execute("CALL mesh_merge('b')")
 		peer.root.requireRows(listConflicts, "foreign_key [6] NULL")
 	})
+}
+
+func TestReferentialActionsSkipTheChildOfAnotherParent(t *testing.T) {
+	for _, action := range []string{"CASCADE", "SET NULL", "RESTRICT"} {
+		for _, change := range []string{"UPDATE p SET id = 5 WHERE id = 1", "DELETE FROM p WHERE id = 1"} {
+			setup := patientsSetup + "; CREATE TABLE v (id INT PRIMARY KEY, patient INT, FOREIGN KEY (patient) REFERENCES p (id) ON UPDATE " + action + " ON DELETE " + action + ")"
+			node, _ := mergeScripts(t, setup, "REPLACE INTO p VALUES (1, 'Cy', NULL)", "INSERT INTO v VALUES (7, 1)")
+			node.root.requireRows(change+"; SELECT * FROM v", "7 1")
+			node.root.requireRows(listBrokenKeys, "v [7]")
+		}
+	}
 }
 
 func TestNewParentAdoptsOnlySeenChildren(t *testing.T) {

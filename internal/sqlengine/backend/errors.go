@@ -50,6 +50,19 @@ func newMissingParentError(key *schema.ForeignKey, childValues []value.Value) er
 		"["+formatValues(childValues, key.ChildIndex.Positions[:key.ColumnCount])+"]")
 }
 
+func newLostParentError(key *schema.ForeignKey, childValues []value.Value) error {
+	return mysql.NewSQLError(mysql.ErNoReferencedRow2, mysql.SSDupKey, "cannot change the primary key of a row of table %s: its value [%s] for foreign key %s "+
+		"has passed to another row of table %s; resolve the row's foreign_key conflict first",
+		key.Child.Name, formatValues(childValues, key.ChildIndex.Positions[:key.ColumnCount]), key.Name, key.ParentTable)
+}
+
+func newSharedParentError(key *schema.ForeignKey, parentValues []value.Value) error {
+	return mysql.NewSQLError(mysql.ERRowIsReferenced2, mysql.SSDupKey, "cannot update a parent row: several rows of table %s have the value [%s], and foreign key %s "+
+		"cannot cascade to the rows of table %s that were written for this one; repeat the update under foreign_key_checks=0, "+
+		"then correct the rows that mesh_conflicts lists",
+		key.ParentTable, formatValues(parentValues, key.ParentIndex.Positions[:key.ColumnCount]), key.Name, key.Child.Name)
+}
+
 // convertConflict returns MySQL's error for a schema change that an existing row does not satisfy.
 func convertConflict(conflict store.Conflict) error {
 	table := conflict.Table

@@ -44,6 +44,9 @@ func (w rowWriter) writeRow(table *schema.Table, before, after []value.Value) er
 		return err
 	}
 	if before != nil && previous == nil {
+		if err := w.checkMovedReferences(table, before, after); err != nil {
+			return err
+		}
 		if err := w.source.Move(table, table.AppendKey(nil, table.Primary, before), after); err != nil {
 			return err
 		}
@@ -165,6 +168,19 @@ func (w rowWriter) checkParents(table *schema.Table, previous, after []value.Val
 	return nil
 }
 
+// checkMovedReferences refuses a new primary key for a row that keeps a reference whose value has passed to another parent.
+func (w rowWriter) checkMovedReferences(table *schema.Table, before, after []value.Value) error {
+	for _, key := range table.ForeignKeys {
+		if reference := cascade.EncodeReference(key, after); !w.checksForeignKeys || reference == "" || reference != cascade.EncodeReference(key, before) {
+			continue
+		}
+		if hasLostParent, err := w.source.HasLostParent(key, before); err != nil || hasLostParent {
+			return cmp.Or(err, newLostParentError(key, before))
+		}
+	}
+	return nil
+}
+
 // applyReferentialActions handles the children of a row that has changed from before to after, which
 // is nil if the row was deleted.
 func (w rowWriter) applyReferentialActions(table *schema.Table, before, after []value.Value) error {
@@ -188,7 +204,12 @@ func (w rowWriter) ChangeChild(table *schema.Table, before, after []value.Value,
 	return w.writeRow(table, before, after)
 }
 
-func (rowWriter) RefuseChange(key *schema.ForeignKey, parent []value.Value) error {
+func (w rowWriter) GetOwnership() cascade.Ownership { return w.source.Transaction }
+
+func (rowWriter) RefuseChange(key *schema.ForeignKey, parent []value.Value, isShared bool) error {
+	if isShared {
+		return newSharedParentError(key, parent)
+	}
 	return sql.ErrForeignKeyParentViolation.New(key.Name, key.Child.Name, key.ParentTable,
 		"["+formatValues(parent, key.ParentIndex.Positions[:key.ColumnCount])+"]")
 }
