@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,10 +16,18 @@ import (
 func (c *Catalog) Invert(changes []Change) ([]Change, error) {
 	var inverses []Change
 	seeNothing := func(*Table) (causal.Coverage, error) { return nil, nil }
+	// Undoing the drop of an index, constraint or stored object gives it a new ID, which an earlier change lacks.
+	newIDs := map[ID]ID{}
 	for _, change := range slices.Backward(changes) {
+		previousID := change.Object
+		change.Object = cmp.Or(newIDs[previousID], previousID)
 		steps, err := c.state.invert(&change)
 		for i := 0; i < len(steps) && err == nil; i++ {
-			_, c, err = c.Plan(steps[i], seeNothing)
+			var planned Change
+			steps[i].Object = cmp.Or(newIDs[steps[i].Object], steps[i].Object)
+			if planned, c, err = c.Plan(steps[i], seeNothing); previousID != 0 && planned.getCreatedObject() != 0 {
+				newIDs[previousID] = planned.getCreatedObject()
+			}
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%w: %s: %w", ErrNotInvertible, change.Describe(), err)
@@ -26,6 +35,21 @@ func (c *Catalog) Invert(changes []Change) ([]Change, error) {
 		inverses = append(inverses, steps...)
 	}
 	return inverses, nil
+}
+
+// getCreatedObject returns the ID of the index, constraint or stored object that c creates, or zero.
+func (c *Change) getCreatedObject() ID {
+	switch {
+	case c.NewIndex != nil:
+		return c.NewIndex.ID
+	case c.NewForeignKey != nil:
+		return c.NewForeignKey.ID
+	case c.NewCheck != nil:
+		return c.NewCheck.ID
+	case c.NewObject != nil:
+		return c.NewObject.ID
+	}
+	return 0
 }
 
 func (s *state) invert(change *Change) ([]Change, error) {

@@ -242,6 +242,27 @@ func TestInvertRestoresDefinitions(t *testing.T) {
 	}
 }
 
+// A branch merge puts several statements in one record.
+func TestInvertUndoesTheCreationAndDropOfOneObject(t *testing.T) {
+	for _, statements := range [][]string{
+		{"create index by_id_code on patient (id, code)", "alter table patient rename index by_id_code to renamed", "drop index renamed on patient"},
+		{"alter table patient add constraint positive check (id > 0)", "alter table patient drop check positive"},
+		{"alter table visit add constraint same_id foreign key (id) references patient (id)", "alter table visit drop foreign key same_id"},
+	} {
+		n := newClinic(t)
+		expected := formatTables(n.catalog)
+		var changes []schema.Change
+		for _, statement := range statements {
+			n.run(t, statement)
+			changes = append(changes, n.getLastChanges()...)
+		}
+		inverses, err := n.catalog.Invert(changes)
+		require.NoError(t, err, statements)
+		require.NoError(t, n.apply(t, inverses...), statements)
+		require.Equal(t, expected, formatTables(n.catalog), statements)
+	}
+}
+
 func TestInvertKeepsLaterChanges(t *testing.T) {
 	n := newClinic(t)
 	n.run(t, "alter table patient rename column name to full_name")
