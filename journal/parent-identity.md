@@ -34,6 +34,21 @@ Only the chosen options were built.
   earlier marks. Of 1,400 histories run again, 2 are still reported; in both, an author had seen the child and adopted it.
 - The incremental check looked only at removed or marked index entries. An entry that lost its last mark kept its conflict on that
   node, and not on one that received both commits together.
+- Merges and reverts copied marks only with changed values. In 7 of 400 random histories, a merge into an unchanged node or a revert of
+  the latest commits opened a conflict. A generator without concurrency, whose oracle is a plain anti-join, found six causes: an equal
+  reference to a new parent, an implied identity whose generation differs on the node, an acceptance withdrawn on a branch, one lost
+  with its row's deletion, one copied into the deletion, and an adopted child that changed its key.
+- Referential actions went by value. Renumbering a duplicate left its children behind and failed at the commit, and a change of a key's
+  new row took along, or deleted, a child that was in a conflict because it meant the previous row. Actions now compare marks, but
+  only if the value is shared or the child's table has a conflict.
+
+## Hash collisions
+
+An identity is compared only with those of rows that hold the same value, and a subject only with the other marks of one row. So the
+size of a table does not matter, although 3 million rows contain about 1,000 pairs of equal identities. A collision gives a late child
+to the value's new row without a conflict, on every node alike. Its probability is 2^-32 for each value that passes while a child is
+in flight: at 1,000 such cases a year, once in 4 million years. These figures are computed, not measured. Wider marks would double the
+cost below.
 
 ## Cost
 
