@@ -23,27 +23,69 @@ It drives the nodes through SQL, because an operation of format 1 cannot express
 | Restores | A live version without values made a restored row all NULL. |
 | References | Children in a dropped table went to a key's new row when the drop was undone. |
 
-## What it accepts
+## What longer runs found
 
-These are the product's limits, and the oracle exempts them:
+Most rare losses had one cause. A key holds only the record of its last move, and some step that rewrote the presence dropped it.
+`internal/sim/testdata/key_updates` and `decisions` have the scenarios.
 
-- Two concurrent inserts of one key are one row, whose columns conflict.
-- Restoring a row under a key that it had left, or keeping two competing key updates, makes a second row. A deletion of one does
-  not affect the other.
-- A branch's deletion or key update that is already in effect on the node adds nothing, so a revert of the node's undoes both.
-- An affirmation ends when its key passes to another row.
-- A row that is given a key with shown children adopts late ones too.
+| Loss | Rule |
+|---|---|
+| A late deletion of a moved row raised no conflict after a restore, a `keep` or a reverted merge. | The record stays, marked as copied. A new generation for the copy was rejected: its late edits and children would all conflict. |
+| Equal moves of a key's second row hid the conflict over its first. | A record holds a checksum of the one before it. A list would grow without bound. |
+| A revert undid a resolution that also stood for a key update, or returned a shifted row that was deleted since. | Both are `delete` conflicts. |
+| A merge followed a reverted move, or delivered one of several competing moves. | It follows the last move, and delivers all. |
+| A restore or key update superseded somebody else's pending deletion. | It is written again. |
+| A dropped column's value left its conflict, because it looked like one that a restore only carries along. | A value is carried only if the drop had seen its origin, its row is shown and nothing competes with it. |
+| An erasure closed a conflict that it had not seen. | Accepting a drop decides only the versions that it rewrites. |
+| A restore gave a child the other row that was inserted under its parent's key. | It is refused. |
+| Undoing a revert removed an equal value of another commit, and a restore showed a row without values. | A pending write expects only its own version, and a live version needs values to name the restored row. |
+
+## Exemptions
+
+Four of seven excused real losses or were unnecessary, and are gone.
+
+| Former exemption | Now |
+|---|---|
+| A branch's deletion that is in effect on the node adds nothing. | The merge adds a second deletion. Naming the versions that the first had superseded was rejected, since collection can have removed them. |
+| An affirmation ends when its key passes to another row. | It stays, as a `delete` conflict. The first version of this rule let a revert delete the new row, which 40,000 histories found. |
+| A row that is given a key with shown children adopts late ones. | See [row identity](row-identity.md). |
+| A reverted value of a dropped column needs no conflict. | The rule for carried values covers it. |
+
+Three remain, because each is a decision of somebody who was shown the conflict:
+
+- Two rows whose values compete under one key are one row. That includes a row and the key's previous one, so once both tags were in a
+  conflict, the oracle would miss a value that passes between them.
+- Restoring a row under a key that it had left, or keeping two competing key updates, makes a second row. A deletion of one does not affect the other.
 - Deleting a row decides all of its conflicts that the user has listed.
-- A value that a revert removed needs no schema conflict, even if a concurrent restore wrote it again before its column was dropped.
 
-## Results and open failures
+## Where the oracle was wrong
 
-On b727b5d, 93 of 500 histories fail. Of the 50,000 seeds from 3,000,000, nine failed, and six still fail at 6a466db.
-Replay one with `go test ./internal/sim -run '^TestIntentHistories$' -seed SEED -histories 1`.
-The descriptions come from reading the traces. Whether the product or the oracle must change is undecided.
-
-| Seed | History | Result |
+| Seed | History | Error |
 |---|---|---|
-| 3012891 | A patient moves to a key that others concurrently insert and delete. Its visit is then restored. | The restore brings back the other patient, and the visit refers to it without a conflict. |
-| 3016053, 3022807, 3035492 | A row is deleted under one key while a revert restores it under another key that it once had. | The row is shown, and the deletion is in no conflict. |
-| 3023970, 3040843 | A key update is reverted after a column was dropped. | The row's value of that column is missing from the schema conflicts. |
+| 3022807, 4524904 | A restored copy is deleted, or moved on. | It applied the rule for copies in one direction only, and only under the copy's first key. |
+| 4139529 | `choose` shows another tag. | It recorded a deletion. |
+| 4214579 | Two rows show one value, and one is deleted. | It expected the revert to restore the value on both. |
+| 4537003, 5318380 | Two nodes move a child alike, and one accepts a new parent. | It treated the equal references as two facts. |
+| 5105010 | A merge that accepted a parent is reverted. | The revert did not end the reference. |
+| 5324956 | Two copies exchange their keys. | It saw no change. |
+| 5514892, 5702730 | A revert of a dropped value is reverted. | It did not know that the first revert had written the value. |
+
+## Results
+
+On b727b5d, 93 of 500 histories failed the first version of the oracle. Each run below used new seeds, and its failures were fixed before a later one.
+
+| First seed | Histories | Failures |
+|---|---|---|
+| 3,000,000 | 50,000 | 9 |
+| 5,300,000 | 40,000 | 8 |
+| 5,500,000 | 50,000 | 3 |
+| 6,000,000 | 50,000 | 2 |
+| 6,100,000 | 50,000 | 0 |
+| 6,200,000 | 50,000 | 0 |
+| 6,300,000, on e6aa28c | 50,000 | 0 |
+
+The rate fell slowly, so rarer failures are likely. A history takes 60 ms of CPU time, and a process runs one at a time: 40 processes on 16 cores ran 50,000 in about five minutes.
+Replay one with `go test ./internal/sim -run '^TestIntentHistories$' -seed SEED -histories 1`.
+
+`TestRandomHistories` in `internal/branch` fails about 3% of the seeds beyond its default 24 with "an edit was displaced" or "lost". In the seven that were
+traced, the value was still shown or in a conflict: that check compares versions, and its few values are often equal.
