@@ -26,7 +26,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{server: storetest.NewNode(t, "server"), writers: map[string][]causal.Dot{}}
 	f.laptop = storetest.NewNode(t, "laptop", func(options *store.Options) {
-		options.MaxBatchEntryCount, options.MaxGroupedRowCount, options.StepBytes = 100, 100, 256<<10
+		options.MaxBatchEntryCount, options.MaxGroupedRowCount, options.StepBytes = 100, 100, 64<<10
 	})
 	f.server.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body VARCHAR(200), KEY by_body (body))")
 	f.server.Write(func(writer *storetest.Writer) {

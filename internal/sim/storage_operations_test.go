@@ -45,7 +45,7 @@ var storageOperations = []storageOperation{
 	{name: "large local commit", run: func(f *storageFixture) error {
 		return f.runWithLocalCommits(func() error { return f.insertPatients(100, 30) })
 	}},
-	{name: "spilled local commit", stepBytes: 2560, run: func(f *storageFixture) error {
+	{name: "spilled local commit", stepBytes: 768, run: func(f *storageFixture) error {
 		return f.runWithLocalCommits(f.commitSpilledTransaction)
 	}},
 	{name: "schema change", run: func(f *storageFixture) error {

@@ -68,6 +68,7 @@ func (b *BulkInsert) Finish() error {
 	defer b.rows.Close()
 	t := b.transaction
 	b.built = &localCommit{base: t.view, file: &t.file, expected: expectedRows{inMemory: kv.Layer{}}}
+	b.built.commit.Body = make([]byte, 0, min(2*t.pending.byteCount, t.store.options.StepBytes))
 	builder := operationBuilder{transaction: t, local: b.built, maySpillBody: true, isInsertOnly: true}
 	if err := builder.finishCommit(b.buildOperations(&builder)); err != nil {
 		return err

@@ -17,8 +17,6 @@ type operationBuilder struct {
 	transaction  *Transaction
 	local        *localCommit
 	maySpillBody bool
-	// spilledOperationCount is the number of operations that local.commit.Body no longer has.
-	spilledOperationCount int
 	// isInsertOnly makes addRow fail with errRowIsShown for a row that the snapshot shows.
 	isInsertOnly bool
 
@@ -53,16 +51,12 @@ func (b *operationBuilder) addWriteSet() error {
 // limitMemory moves the fingerprints and the operations to the transaction's file, once there are too many for a group commit.
 func (b *operationBuilder) limitMemory() error {
 	options, local := &b.transaction.store.options, b.local
-	partBytes := options.StepBytes / partsPerStep
-	if len(b.expected.Entries) > options.MaxGroupedRowCount && b.expected.Measure() >= partBytes {
+	if len(b.expected.Entries) > options.MaxGroupedRowCount && b.expected.Measure() >= options.StepBytes/partsPerStep {
 		if err := local.expected.spillRun(local.file, kv.GetRowSpace(b.table.ID), b.expected); err != nil {
 			return err
 		}
 	}
-	operationCount := local.commit.OperationCount - b.spilledOperationCount
-	if b.maySpillBody && (len(local.commit.Body) > partBytes || operationCount >= maxPartOperationCount) &&
-		(local.spilled != nil || local.commit.GetWeight() > options.MaxGroupedRowCount) {
-		b.spilledOperationCount = local.commit.OperationCount
+	if b.maySpillBody && len(local.commit.Body) > options.StepBytes && local.commit.GetWeight() > options.MaxGroupedRowCount {
 		return local.spillBody()
 	}
 	return nil
@@ -73,9 +67,7 @@ func (b *operationBuilder) finishCommit(err error) error {
 	if err = errors.Join(err, b.finishTable()); err != nil || b.local.spilled == nil {
 		return err
 	}
-	if len(b.local.commit.Body) > 0 {
-		err = b.local.spillBody()
-	}
+	err = b.local.spillBody()
 	b.local.commit.Body, b.local.commit.Omitted = nil, &b.local.spilled.OmittedBody
 	return err
 }

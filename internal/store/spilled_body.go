@@ -8,6 +8,7 @@ import (
 	"meshdb/internal/concurrent"
 	"meshdb/internal/derive"
 	"meshdb/internal/kv"
+	"meshdb/internal/wire"
 )
 
 const (
@@ -36,10 +37,18 @@ func (c *localCommit) spillBody() (err error) {
 	if c.spilled == nil {
 		c.spilled = &spilledBody{file: c.file}
 	}
-	b, operations := c.spilled, c.commit.Body
-	part := bodyPart{operationCount: b.AddPart(operations)}
-	part.block, err = b.file.AppendBlock(operations)
-	b.parts, c.commit.Body = append(b.parts, part), operations[:0]
+	b, partBytes := c.spilled, c.base.Store.options.StepBytes/partsPerStep
+	for reader := wire.NewReader(c.commit.Body); len(reader.Remaining()) > 0 && err == nil; {
+		operations, length, part := reader.Remaining(), 0, bodyPart{}
+		for ; length < len(operations) && length <= partBytes && part.operationCount < maxPartOperationCount; part.operationCount++ {
+			commit.ReadEnvelope(&reader)
+			length = len(operations) - len(reader.Remaining())
+		}
+		b.AddPart(operations[:length])
+		part.block, err = b.file.AppendBlock(operations[:length])
+		b.parts = append(b.parts, part)
+	}
+	c.commit.Body = c.commit.Body[:0]
 	return err
 }
 

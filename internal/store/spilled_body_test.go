@@ -16,7 +16,7 @@ const spilledRowCount = 300
 
 func newSpillingNode(t *testing.T, beforeInstall *func()) *storetest.Node {
 	node := storetest.NewNode(t, "server", func(options *store.Options) {
-		options.StepBytes, options.MaxGroupedRowCount, options.BeforeInstall = 16<<10, 8, func() { (*beforeInstall)() }
+		options.StepBytes, options.MaxGroupedRowCount, options.BeforeInstall = 8<<10, 8, func() { (*beforeInstall)() }
 	})
 	node.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body VARCHAR(20), KEY by_body (body))")
 	node.Write(func(w *storetest.Writer) {

@@ -118,7 +118,7 @@ func (t *Transaction) buildCommit(options CommitOptions) (*localCommit, error) {
 		Settings: options.Settings, OperationCount: t.pending.operationCount,
 	}
 	// The operations are about as large as the write set, and append would copy a large body five times over.
-	local.commit.Body = slices.Grow(t.pending.operations, min(t.pending.byteCount-len(t.pending.operations), t.store.options.StepBytes/(partsPerStep-1)))
+	local.commit.Body = slices.Grow(t.pending.operations, min(t.pending.byteCount-len(t.pending.operations), t.store.options.StepBytes))
 	if len(local.changes) > 0 {
 		local.commit.Schema = schema.EncodeChanges(local.changes)
 		if options.Kind == commit.KindWrite {
