@@ -34,8 +34,8 @@ func (j *MergeJob) applyLocalOperations(local *localCommit, spilled *kv.Spill, w
 	if err != nil {
 		return err
 	}
-	// The index changes get a third of a merge's memory, since the log's encoders run beside the fold.
-	fold := derive.NewSteppedFold(j.Pool, derive.StepSize(stepBytes/3), &j.Result, spilled)
+	j.hasLargeCommit = true
+	fold := j.NewSteppedFold(spilled)
 	if err := cmp.Or(fold.RunSteps(steps), waitForEncoder()); err != nil {
 		return cmp.Or(fold.Wait(), err)
 	}
@@ -82,6 +82,7 @@ func (m *remoteMerge) admitLargeCommit(segment *commit.Segment, operations *deri
 	return m.admitBatches([]commit.Batch{{Commits: commits, Segment: segment}}, func(_ concurrent.Pool, _ int, admitted []*commit.Commit) error {
 		if len(admitted) > 0 {
 			copy(operations.AddRuns(len(runs)), runs)
+			m.hasLargeCommit = m.hasLargeCommit || len(segment.Bodies) > m.Store.options.StepBytes
 		}
 		m.isFull.Store(operations.HasOversizedRow.Load())
 		return nil

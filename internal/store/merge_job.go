@@ -50,6 +50,8 @@ type MergeJob struct {
 	releaseResources func() // nil unless the job is large
 	// isUncompressed is set for commits from peers, whose tables are on the critical path of a return.
 	isUncompressed bool
+	// hasLargeCommit is set if coding or holding one commit takes much of the job's memory.
+	hasLargeCommit bool
 	// SpilledPaths lists tables in the staging directory that are installed with the result; see spill.
 	SpilledPaths []string
 
@@ -244,5 +246,9 @@ func (j *MergeJob) NewSpill() *kv.Spill {
 
 // NewSteppedFold returns a fold on top of the job's result.
 func (j *MergeJob) NewSteppedFold(spilled *kv.Spill) *derive.SteppedFold {
-	return derive.NewSteppedFold(j.Pool, derive.StepSize(j.Store.options.StepBytes), &j.Result, spilled)
+	size := derive.StepSize(j.Store.options.StepBytes)
+	if j.hasLargeCommit {
+		size /= 3
+	}
+	return derive.NewSteppedFold(j.Pool, size, &j.Result, spilled)
 }
