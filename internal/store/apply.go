@@ -29,21 +29,21 @@ func (s *Store) Apply(ctx context.Context, batches []commit.Batch) (commit.Apply
 func takeNoBatches() []commit.Batch { return nil }
 
 // ApplyArriving is Apply for a transfer that continues. Each time that a large merge has decoded its batches, it
-// adds those that takeMore returns, until there are none. takeMore must not wait.
+// adds those that takeMore returns, until there are none. Other merges wait while takeMore does.
 func (s *Store) ApplyArriving(ctx context.Context, batches []commit.Batch, takeMore func() []commit.Batch) (total commit.ApplyResult, err error) {
 	if err := s.mergeLock.acquire(ctx); err != nil {
 		return commit.ApplyResult{}, err
 	}
 	defer s.mergeLock.release()
 	for err == nil && len(batches) > 0 {
-		count := countNextMergeBatches(batches)
-		var remaining []commit.Batch
+		count, takeRest := countNextMergeBatches(batches), takeNoBatches
 		if count == len(batches) {
-			remaining, err = s.mergeLeadingBatches(ctx, batches, takeMore, &total)
-		} else {
-			remaining, err = s.mergeLeadingBatches(ctx, batches[:count], takeNoBatches, &total)
+			takeRest = takeMore
 		}
-		batches = append(remaining, batches[count:]...)
+		for remaining := batches[:count]; err == nil && len(remaining) > 0; {
+			remaining, err = s.mergeLeadingBatches(ctx, remaining, takeRest, &total)
+		}
+		batches = batches[count:]
 	}
 	return total, err
 }
