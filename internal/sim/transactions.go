@@ -102,11 +102,14 @@ func (r *replica) commitTransaction(begun *transaction) {
 	}
 }
 
-// hasOtherParent reports whether begun writes the child of broken, whose referenced value has passed to other rows since
+// hasOtherParent reports whether begun writes the reference of broken, whose value has passed to other rows since
 // the snapshot. predictState has no marks, and so cannot show that.
 func (r *replica) hasOtherParent(begun *transaction, broken *store.Conflict) bool {
 	table, keyID, referenced := broken.Table.ID, schema.ID(broken.Subject), string(broken.ConstraintValue)
-	if begun.writes[reference.RowID{Table: table, Key: string(broken.RowKey)}] == nil {
+	id := reference.RowID{Table: table, Key: string(broken.RowKey)}
+	if begun.writes[id] == nil || !slices.ContainsFunc(begun.base.Catalog.Tables[table].ForeignKeys, func(key *schema.ForeignKey) bool {
+		return key.ID == keyID && cascade.EncodeReference(key, begun.base.Rows[id]) != referenced
+	}) {
 		return false
 	}
 	seen := begun.base.ListParentIdentities(table, keyID, referenced)

@@ -55,5 +55,6 @@ func (s Step) addCopies(resolved []Conflict) {
 
 // isSwappedWithCopy reports whether the request exchanged the keys of two rows with the tag of a factLocation.
 func (s Step) isSwappedWithCopy(known *fact) bool {
-	return known.kind == factLocation && known.Table == s.SwappedTable && len(s.Before.listKeys(known.Tag)) > 1
+	keys := s.Before.listKeys(known.Tag)
+	return known.kind == factLocation && known.Table == s.SwappedTable && slices.Contains(keys, 1) && slices.Contains(keys, 2)
 }

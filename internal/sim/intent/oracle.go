@@ -10,6 +10,8 @@ type Request struct {
 	// values holds what the request wrote, and priors the cells that it overwrote or deleted.
 	values []Value
 	priors []Cell
+	// heldFacts lists, for a revert, the facts that conflicts held before it. Undoing it does not end them.
+	heldFacts []*fact
 }
 
 // Knowledge reports whether a node or branch holds the commit of a request.

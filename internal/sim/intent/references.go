@@ -21,9 +21,12 @@ type referenceFact struct {
 }
 
 // recordReferences ends the references that a request changed in its author's view, and records those that it wrote.
+// Only a transaction chooses a parent by giving a referenced key to another row.
 func (s Step) recordReferences(isWrite bool) {
 	for _, before := range s.Before.References {
-		if !slices.Contains(s.After.References, before) {
+		if !slices.ContainsFunc(s.After.References, func(after Reference) bool {
+			return after == before || !isWrite && after.Child == before.Child && after.ParentKey == before.ParentKey
+		}) {
 			s.replaceReferences(before.Child.Tag)
 		}
 	}
@@ -42,9 +45,13 @@ func (s Step) replaceReferences(childTag int) {
 	}
 }
 
-// recordAcceptances notes the parent that a write or resolution gave each child whose foreign_key conflict it closed.
-func (s Step) recordAcceptances() {
+// recordAcceptances notes the parent that a write or resolution gave each child whose foreign_key conflict it closed, by
+// changing the child's parent or by resolving a conflict of the child.
+func (s Step) recordAcceptances(resolved []Conflict) {
 	for _, after := range s.After.References {
+		if slices.Contains(s.Before.References, after) && !(&Observation{Conflicts: resolved}).hasConflict(after.Child) {
+			continue
+		}
 		for _, known := range s.references {
 			if known.Child == after.Child && s.Knows(known.author) && s.Before.isOrphan(after.Child) && !s.After.isOrphan(after.Child) {
 				known.acceptances = append(known.acceptances, referenceFact{Reference: after, author: s.Request})

@@ -8,7 +8,7 @@ type Step struct {
 	Request       *Request
 	Before, After *Observation
 	Knows         Knowledge
-	// SwappedTable names the table in which a transaction exchanged two keys, which two equal rows do not show.
+	// SwappedTable names the table in which a transaction exchanged the keys 1 and 2, which two equal rows do not show.
 	SwappedTable string
 }
 
@@ -94,7 +94,7 @@ func (s Step) RecordAny() {
 // RecordWrite records a transaction, which computed the values of computedColumn from their previous ones.
 func (s Step) RecordWrite(computedColumn string) {
 	s.learnRows(s.After)
-	s.recordAcceptances()
+	s.recordAcceptances(nil)
 	s.recordReferences(true)
 	s.addDepartures()
 	s.replaceFacts(func(known *fact) bool {
@@ -127,7 +127,7 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell) {
 	})
 	newCells := s.listNewCells()
 	s.addCopies(resolved)
-	s.recordAcceptances()
+	s.recordAcceptances(resolved)
 	for _, cell := range s.After.Cells {
 		if slices.Contains(newCells, cell) || slices.ContainsFunc(resolved, func(open Conflict) bool {
 			return open.Kind == "update" && open.Key == cell.Key && slices.Contains(open.Values, cell.Value)
@@ -162,7 +162,7 @@ func (s Step) RecordRevert(targets ...*Request) {
 			}
 		}
 		s.replaceFacts(func(known *fact) bool {
-			return known.author == target || slices.Contains(target.values, known.Value) ||
+			return known.author == target || slices.Contains(target.values, known.Value) && !slices.Contains(target.heldFacts, known) ||
 				known.kind == factKept && slices.Contains(target.values, Value{Column{known.Table, tagColumn}, known.Tag}) ||
 				s.isRelocated(known) || s.isErasureAccepted(known)
 		})
@@ -185,6 +185,9 @@ func (s Step) RecordRevert(targets ...*Request) {
 			}
 		}
 	}
+	s.Request.heldFacts = slices.DeleteFunc(s.listKnownFacts(), func(known *fact) bool {
+		return s.Before.countHeld(known.Value) == 0 || s.After.countShown(known.Value) > 0
+	})
 	for _, open := range s.After.Conflicts {
 		for _, held := range open.Values {
 			if s.After.countHeld(held) > s.Before.countHeld(held) && s.Before.countShown(held) == 0 {
