@@ -40,6 +40,8 @@ func Align(ctx *sql.Context, original sql.Expression) (aligned sql.Expression, _
 		aligned = expandStringComparison(ctx, CoerceToText(ctx, original.LeftChild), CoerceToText(ctx, original.RightChild))
 	case *function.Quote: // it does not report its name
 		aligned = convertChildren(ctx, original, func(_ int, operand sql.Expression) sql.Expression { return CoerceToText(ctx, operand) })
+	case *expression.EnumToString: // its operand need no longer be an ENUM
+		aligned = CoerceToText(ctx, original.Enum)
 	case *function.Field:
 		aligned = expandField(ctx, original.Children())
 	case *expression.Case, *function.Coalesce, *function.IfNull, *function.If, *function.NullIf:

@@ -242,7 +242,7 @@ func TestRandomNestingAndOperandTypesMatchMariaDB(t *testing.T) {
 			side.execute(slices.Concat(g.generateNestedSchema(side == pair.tested), g.generateOperandSchema(side == pair.tested))...)
 			defer side.execute("DROP DATABASE " + database)
 		}
-		for index, form := range slices.Concat(nestedForms, listOperandForms()) {
+		for index, form := range slices.Concat(nestedForms, listOperandForms(), []queryForm{sortedForm}) {
 			g := newGenerator(seed<<8 + uint64(index))
 			for range queriesPerForm {
 				if query := form.generate(g); strings.Contains(form.name, *formName) {

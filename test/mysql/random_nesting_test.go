@@ -252,16 +252,21 @@ func (g *generator) generateNestedSelect(enclosing nestedScope, shape queryShape
 		}
 		selected, order = append(selected, value), append(order, key+g.pickText("", " DESC"))
 	}
+	limit := ""
 	if g.random.Shuffle(len(order), reflect.Swapper(order)); shape == shapeOneRow && len(scope.own) > 0 {
-		clauses += " ORDER BY " + order[0] + " LIMIT 1"
+		limit = " ORDER BY " + order[0] + " LIMIT 1"
 	} else if shape != shapeUnlimited && !hasRollup && g.drawOneIn(4) {
-		clauses += " ORDER BY " + strings.Join(order, ", ") + g.pickText(" LIMIT 1", " LIMIT 3")
+		limit = " ORDER BY " + strings.Join(order, ", ") + g.pickText(" LIMIT 1", " LIMIT 3")
 	}
-	body := strings.Join(selected, ", ") + " FROM " + clauses
+	keyword := "SELECT"
 	if !hasRollup && g.drawOneIn(8) {
-		return "‹SELECT DISTINCT * FROM (›SELECT DISTINCT " + body + "‹) repeated›"
+		keyword = "SELECT DISTINCT"
 	}
-	return "SELECT " + body
+	query := keyword + " " + strings.Join(selected, ", ") + " FROM " + clauses
+	if len(rows.outer) == 0 {
+		query = "‹" + keyword + " * FROM (›" + query + "‹) computed›"
+	}
+	return query + limit
 }
 
 func (g *generator) generateNestedQuery(enclosing nestedScope, shape queryShape, kinds ...valueKind) string {
@@ -298,6 +303,14 @@ var nestedForms = []queryForm{
 	}},
 	{"write levels", (*generator).generateNestedWrite},
 }
+
+// sortedForm selects and sorts by the same columns, so that the order of its rows is defined.
+var sortedForm = queryForm{"sorted levels", func(g *generator) statement {
+	source, scope := g.generateNestedSource(newNestedScope(2 + g.random.IntN(2)))
+	first, second, direction := pickElement(g, scope.own), pickElement(g, scope.own), g.pickText("", " DESC")
+	template := g.pickText("SELECT %[1]s FROM %[3]s ORDER BY %[1]s%[4]s", "SELECT %s, %s FROM %s ORDER BY 1%s, 2%[4]s")
+	return statement{text: fmt.Sprintf(template, first, second, source, direction) + g.pickText("", " LIMIT 2"), isOrdered: true}
+}}
 
 // generateNestedWrite changes the table c, which no view reads.
 func (g *generator) generateNestedWrite() statement {

@@ -57,6 +57,21 @@ func removeLimitedSort(ctx *sql.Context, node sql.Node) (sql.Node, transform.Tre
 	return node, transform.SameTree, nil
 }
 
+func isDerivedTable(node sql.Node) bool {
+	_, ok := node.(*plan.SubqueryAlias)
+	return ok
+}
+
+// removeDerivedSort lets any index replace the sort of a view or derived table of one table, as it would that of the table.
+func removeDerivedSort(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	if _, isSort := node.(*plan.Sort); isSort && !hasNestedJoin(ctx, node) {
+		if ordered := replaceSortByIndex(ctx, node, true); ordered != nil {
+			return ordered, transform.NewTree, nil
+		}
+	}
+	return node, transform.SameTree, nil
+}
+
 // replaceSortByIndex returns a limited query without its sort, or nil if it has none or needs it.
 func replaceSortByIndex(ctx *sql.Context, node sql.Node, allowsSecondaryScan bool) sql.Node {
 	switch node := node.(type) {
@@ -83,6 +98,10 @@ func (o rowOrder) applyToNode(ctx *sql.Context, node sql.Node) sql.Node {
 		if node.Op.IsMerge() || node.Op.IsRange() || node.Op.IsFullOuter() || node.Op.IsLateral() {
 			return nil
 		}
+	case *plan.SubqueryAlias:
+		if o.fields = mapDerivedColumns(o.fields, node); slices.Contains(o.fields, nil) {
+			return nil
+		}
 	case *plan.TableAlias:
 		return replaceFirstChild(ctx, node, o.applyToTable(ctx, node.Child, node.Columns()))
 	case plan.TableIdNode:
@@ -91,6 +110,15 @@ func (o rowOrder) applyToNode(ctx *sql.Context, node sql.Node) sql.Node {
 		return nil
 	}
 	return replaceFirstChild(ctx, node, o.applyToNode(ctx, node.Children()[0]))
+}
+
+// mapDerivedColumns returns the column of derived's query for each of fields, or nil for one that has none.
+func mapDerivedColumns(fields []*expression.GetField, derived *plan.SubqueryAlias) []*expression.GetField {
+	mapped := make([]*expression.GetField, len(fields))
+	for i, field := range fields {
+		mapped[i], _ = derived.ScopeMapping[field.Id()].(*expression.GetField)
+	}
+	return mapped
 }
 
 // applyToGroups needs the order's columns to be grouping columns. Groups are in the order of their first rows.
@@ -162,17 +190,24 @@ func (o rowOrder) newAccess(ctx *sql.Context, table sql.TableNode, lookup sql.In
 }
 
 // protectSorts skips the rule that takes a sort order from an index where it gets the order wrong: the NULLs of
-// an outer merge join are out of order, and in a self-join it can sort the wrong occurrence of the table.
+// an outer merge join are out of order, a reversed merge join mismatches the rows before its NULL keys, and in a self-join
+// it can sort the wrong occurrence of the table. It also matches the columns of a derived table to those of its query by name,
+// even through a LIMIT.
 func protectSorts(replaceSort analyzer.RuleFunc) analyzer.RuleFunc {
 	return func(
 		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
 	) (sql.Node, transform.TreeIdentity, error) {
+		if containsNode(root, isDerivedTable) {
+			return transform.Node(ctx, root, removeDerivedSort)
+		}
 		var tableNames []string
-		isUnsafe := false
+		isUnsafe, isDescending := false, false
 		transform.InspectWithOpaque(ctx, root, func(_ *sql.Context, node sql.Node) bool {
 			switch node := node.(type) {
+			case *plan.Sort:
+				isDescending = isDescending || node.SortConditions[0].Order == sql.Descending
 			case *plan.JoinNode:
-				isUnsafe = isUnsafe || node.Op.IsMerge() && node.Op.IsLeftOuter()
+				isUnsafe = isUnsafe || node.Op.IsMerge() && (node.Op.IsLeftOuter() || isDescending)
 			case sql.TableNode:
 				isUnsafe, tableNames = isUnsafe || slices.Contains(tableNames, node.Name()), append(tableNames, node.Name())
 				return false

@@ -73,9 +73,7 @@ func IsReusable(ctx *sql.Context, root sql.Node, stage Stage) bool {
 // IsRepeatable reports whether root, an analyzed plan, can run again for other values of its typing.Variable expressions.
 // A join cannot: its order depends on them, and a plan.HashLookup keeps rows.
 func IsRepeatable(ctx *sql.Context, root sql.Node) bool {
-	hasJoin := false
-	VisitPlan(ctx, root, func(node sql.Node) { hasJoin = hasJoin || isJoin(node) }, func(sql.Node, sql.Expression) {})
-	return !hasJoin && IsReusable(ctx, root, StageAnalyzed)
+	return !hasNestedJoin(ctx, root) && IsReusable(ctx, root, StageAnalyzed)
 }
 
 // isNeverFolded reports whether the analyzer leaves the constant expressions of holder to each execution.

@@ -28,6 +28,12 @@ func isJoin(node sql.Node) bool {
 	return ok
 }
 
+// hasNestedJoin reports whether root, or any of its subqueries or derived tables, has a join.
+func hasNestedJoin(ctx *sql.Context, root sql.Node) (hasJoin bool) {
+	VisitPlan(ctx, root, func(node sql.Node) { hasJoin = hasJoin || isJoin(node) }, func(sql.Node, sql.Expression) {})
+	return hasJoin
+}
+
 func isInnerJoin(join *plan.JoinNode) bool { return join.Op.IsInner() || join.Op.IsCross() }
 
 func isLimit(node sql.Node) bool {

@@ -89,6 +89,11 @@ CREATE TABLE keyless AS (SELECT low, 0 AS n FROM bands UNION ALL SELECT low, 0 F
 UPDATE keyless JOIN bands ON keyless.low <= bands.id AND bands.id < 3 SET n = n + 1;
 SELECT * FROM keyless;
 
+-- A merge join in descending order, with NULL keys.
+CREATE TABLE beds (id INT PRIMARY KEY, band INT, KEY (band));
+INSERT INTO beds VALUES (1, 2), (2, NULL), (3, 1), (4, 2);
+SELECT x.id FROM beds y JOIN bands x ON y.band = x.id ORDER BY x.id DESC;
+
 -- The bytes of a string.
 CREATE TABLE names (name VARCHAR(8) CHARACTER SET latin1, flag BIT(1), n INT);
 INSERT INTO names SELECT 'é', b'1', b'101';
