@@ -25,6 +25,7 @@ func TestOrderOfRenamedColumnsMatchesMariaDB(t *testing.T) {
 		for _, template := range []string{
 			"SELECT id FROM (%s) a ORDER BY %s", "SELECT id FROM (%s) y ORDER BY %s LIMIT 2", "SELECT id FROM (%s) a JOIN (SELECT 1) z ORDER BY %s",
 			"SELECT (SELECT id FROM (%s) y ORDER BY %s LIMIT 1) FROM a y LIMIT 1",
+			"SELECT id FROM (%s) x JOIN (SELECT k AS j FROM a) z ON k = j AND (SELECT 1 FROM c WHERE k <> x.id LIMIT 1) ORDER BY %s LIMIT 2",
 		} {
 			for _, order := range []string{"id", "id DESC", "k, id"} {
 				query := statement{text: fmt.Sprintf(template, derived, order), isOrdered: true}

@@ -98,8 +98,8 @@ func (o rowOrder) applyToNode(ctx *sql.Context, node sql.Node) sql.Node {
 		if node.Op.IsMerge() || node.Op.IsRange() || node.Op.IsFullOuter() || node.Op.IsLateral() {
 			return nil
 		}
-	case *plan.SubqueryAlias:
-		if o.fields = mapDerivedColumns(o.fields, node); slices.Contains(o.fields, nil) {
+	case *plan.SubqueryAlias: // the library can plan its joins again, and fails if their tables already have an index
+		if o.fields = mapDerivedColumns(o.fields, node); slices.Contains(o.fields, nil) || hasNestedJoin(ctx, node) {
 			return nil
 		}
 	case *plan.TableAlias:

@@ -80,6 +80,11 @@ func findLimitedJoin(ctx *sql.Context, node sql.Node) (query limitedJoin, found 
 		case *plan.JoinNode:
 			if query.isSorted = len(order.fields) > 0; query.isSorted {
 				query.firstTable = order.fields[0].TableId()
+				// A derived table is planned after the join, so its index cannot be chosen yet.
+				found = found && !containsNode(node, func(table sql.Node) bool {
+					derived, isDerived := table.(*plan.SubqueryAlias)
+					return isDerived && derived.ScopeMapping[order.fields[0].Id()] != nil
+				})
 			} else if tables := listTables(node); len(tables) > 0 {
 				query.firstTable = tables[0]
 			}
