@@ -1,2 +1,2 @@
 # internal/naming/expansion.go
-s/^\texpanded := slices.Clone(batches)/&; println("trace: expanding key prefixes of segments", len(batches))/
+s/^\thadLoadedKeys := /println("trace: expanding key prefixes"); &/

@@ -131,6 +131,7 @@ func Check(operations []*record.Operation) (Report, error) {
 	c.checkAnnotations()
 	c.checkShownRewrites()
 	c.checkBeds()
+	c.checkMeals()
 	c.checkBadges()
 	c.checkRepeatedStatements()
 	return c.report, nil
@@ -189,7 +190,7 @@ func (c *checker) mustBeFinal(write *record.Operation) bool {
 // acknowledgement stood for.
 func (c *checker) mayBeDestroyed(write *record.Operation) bool {
 	destroysCopy := func(loss *record.Operation) bool { return write.End >= loss.BackupTime && write.Start <= loss.End }
-	if !slices.ContainsFunc(c.diskLosses[write.Node], destroysCopy) {
+	if !slices.ContainsFunc(c.diskLosses[write.Node], func(loss *record.Operation) bool { return destroysCopy(loss) && !c.mustSurvive(write, loss) }) {
 		return false
 	}
 	lostDiskCount := 0
@@ -199,6 +200,11 @@ func (c *checker) mayBeDestroyed(write *record.Operation) bool {
 		}
 	}
 	return lostDiskCount > write.ReplicaCount
+}
+
+// mustSurvive reports whether loss is a repair that would have listed write, and did not.
+func (c *checker) mustSurvive(write, loss *record.Operation) bool {
+	return loss.ListsEveryLoss && write.Node == loss.Node && write.Commit != "" && !c.lostCommits[write.Commit]
 }
 
 // mayBeFinal reports whether the final state can include a write.

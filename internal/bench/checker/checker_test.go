@@ -59,6 +59,24 @@ func (h *testHistory) addReplacedDiet(shownDiet string) {
 	h.addOperation(record.Operation{ID: "second", Node: "north", Kind: record.KindReplaceOccupant, Bed: previous})
 	h.addOperation(record.Operation{ID: "diet", Node: "south", Kind: record.KindOrderDiet, Bed: previous})
 	h.final.Beds = []record.Bed{{ID: "bed", Occupant: "second", Diet: shownDiet}}
+	h.final.Meals = map[string]record.Bed{"diet": *previous}
+	h.final.Conflicts = append(h.final.Conflicts, client.Conflict{Kind: "foreign_key", Table: "meals", Key: []string{"diet"}})
+}
+
+// addListedDiet is addReplacedDiet with the correct final state.
+func (h *testHistory) addListedDiet() {
+	h.addReplacedDiet("")
+	h.final.Conflicts = append(h.final.Conflicts, client.Conflict{Kind: "update", Table: "beds", DetailValues: []string{"diet"}})
+}
+
+func (h *testHistory) removeMealConflict() {
+	h.final.Conflicts = slices.DeleteFunc(h.final.Conflicts, func(conflict client.Conflict) bool { return conflict.Table == "meals" })
+}
+
+// addRepair repairs south, whose edit is the commit "south-1".
+func (h *testHistory) addRepair(lostCommit string) {
+	h.getOperation("southEdit").Commit = "south-1"
+	h.addOperation(record.Operation{ID: "repair", Node: "south", Kind: record.KindDiskLoss, ListsEveryLoss: true, LostCommits: []string{lostCommit}})
 }
 
 // addKnownDiskLoss makes peers show north's edit, and then east answer without it from a backup.
@@ -148,6 +166,18 @@ func TestCheck(t *testing.T) {
 			h.addOperation(record.Operation{ID: "loss", Node: "south", Kind: record.KindDiskLoss})
 			h.addOperation(record.Operation{ID: "otherLoss", Node: "east", Kind: record.KindDiskLoss})
 		}, nil},
+		{"repair lists the lost edit", func(h *testHistory) {
+			h.addRepair("south-1")
+			h.loseSouthEdit()
+		}, nil},
+		{"repair loses an edit that it does not list", func(h *testHistory) {
+			h.addRepair("south-2")
+			h.loseSouthEdit()
+		}, []Promise{Durability}},
+		{"repair loses a measurement that it does not list", func(h *testHistory) {
+			h.addOperation(record.Operation{ID: "m", Node: "south", Kind: record.KindMeasure, Commit: "south-3"})
+			h.addRepair("south-2")
+		}, []Promise{Durability}},
 		{"row vanishes", func(h *testHistory) {
 			h.final.Patients, h.final.Conflicts[0].Kind = nil, "delete"
 		}, []Promise{Durability}},
@@ -245,10 +275,24 @@ func TestCheck(t *testing.T) {
 
 		{"edit is shown on the next row of its key", func(h *testHistory) { h.addReplacedDiet("diet") }, []Promise{ConflictVisibility}},
 		{"edit of a replaced row is dropped", func(h *testHistory) { h.addReplacedDiet("") }, []Promise{ConflictVisibility}},
-		{"edit of a replaced row is listed", func(h *testHistory) {
-			h.addReplacedDiet("")
-			h.final.Conflicts = append(h.final.Conflicts, client.Conflict{Kind: "update", Table: "beds", DetailValues: []string{"diet"}})
-		}, nil},
+		{"edit of a replaced row is listed", (*testHistory).addListedDiet, nil},
+		{"child of a replaced row is not listed", func(h *testHistory) {
+			h.addListedDiet()
+			h.removeMealConflict()
+		}, []Promise{ConflictVisibility}},
+		{"trigger's row is lost", func(h *testHistory) {
+			h.addListedDiet()
+			h.removeMealConflict()
+			h.final.Meals = nil
+		}, []Promise{Durability}},
+		{"trigger writes another row's values", func(h *testHistory) {
+			h.addListedDiet()
+			h.final.Meals["diet"] = record.Bed{ID: "other", Occupant: "first"}
+		}, []Promise{Causality}},
+		{"child survives the cascade that saw it", func(h *testHistory) {
+			h.addListedDiet()
+			h.getOperation("second").Meals = []string{"diet"}
+		}, []Promise{Deletion}},
 		{"resolutions delete every duplicate", func(h *testHistory) {
 			h.addOperation(record.Operation{ID: "badge", Kind: record.KindIssueBadge, Target: "7"})
 		}, []Promise{ConflictVisibility}},

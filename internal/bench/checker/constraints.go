@@ -5,7 +5,8 @@ import (
 	"strings"
 )
 
-// checkConstraints requires that the final state lists exactly the constraints that its rows break.
+// checkConstraints requires that the final state lists exactly the constraints that its rows break. A child breaks its
+// foreign key also if its parent's key has passed to another row.
 func (c *checker) checkConstraints() {
 	type conflictName struct{ kind, key string }
 	breaks := make(map[conflictName]bool)
@@ -20,6 +21,13 @@ func (c *checker) checkConstraints() {
 	}
 	for id, patientID := range c.final.Prescriptions {
 		breaks[conflictName{"foreign_key", strconv.FormatInt(patientID, 10) + " " + id}] = c.final.Patients[patientID] == nil
+	}
+	occupants := make(map[string]string)
+	for _, bed := range c.final.Beds {
+		occupants[bed.ID] = bed.Occupant
+	}
+	for id, meal := range c.final.Meals {
+		breaks[conflictName{"foreign_key", id}] = occupants[meal.ID] != meal.Occupant
 	}
 	badgeCounts := make(map[string]int)
 	for _, number := range c.final.Badges {

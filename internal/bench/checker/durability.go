@@ -9,7 +9,8 @@ import (
 )
 
 // checkDurability requires that what a node acknowledged or showed stays on that node, and reaches the
-// final state. Only the loss of its disk releases a node, and only from what came after the backup.
+// final state. Only the loss of its disk releases a node, and only from what came after the backup. A repair
+// releases it from other nodes' commits, and from those of its own that the repair lists.
 func (c *checker) checkDurability() {
 	byNode := make(map[string][]*record.Operation)
 	for _, operation := range c.operations {
@@ -53,6 +54,19 @@ func (d durableCounters) raiseCounters(cohort int, counters record.Counters) {
 	}
 }
 
+// selectSurvivingCounters returns, for each session, the last transaction in counters that must survive loss.
+func (c *checker) selectSurvivingCounters(counters record.Counters, loss *record.Operation) record.Counters {
+	surviving := make(record.Counters)
+	for session, sequence := range counters {
+		for ; sequence > 0 && surviving[session] == 0; sequence-- {
+			if write := c.sessionWrites[sessionPosition{session, sequence}]; write != nil && c.mustSurvive(write, loss) {
+				surviving[session] = sequence
+			}
+		}
+	}
+	return surviving
+}
+
 // replayNode checks that each snapshot of node includes what was durable there when it began, and returns
 // what is durable there at the end.
 func (c *checker) replayNode(node string, operations []*record.Operation) durableCounters {
@@ -68,7 +82,12 @@ func (c *checker) replayNode(node string, operations []*record.Operation) durabl
 			for cohort, counters := range durable {
 				backup.raiseCounters(cohort, counters)
 			}
-		}}, event{loss.End, func() { durable = backup }})
+		}}, event{loss.End, func() {
+			for cohort, counters := range durable {
+				backup.raiseCounters(cohort, c.selectSurvivingCounters(counters, loss))
+			}
+			durable = backup
+		}})
 	}
 	for _, operation := range operations {
 		snapshot := operation.Snapshot

@@ -35,6 +35,30 @@ func (c *checker) checkBeds() {
 	}
 }
 
+// checkMeals requires that the trigger of each order inserted its meal, and that a replacement of the bed deleted exactly
+// the meals that it saw.
+func (c *checker) checkMeals() {
+	mayBeDeleted := make(map[string]bool)
+	for _, replacement := range c.operations {
+		for _, id := range replacement.Meals {
+			mayBeDeleted[id] = mayBeDeleted[id] || c.mayBeFinal(replacement)
+			if _, isShown := c.final.Meals[id]; c.mustBeFinal(replacement) {
+				c.assertThat(Deletion, !isShown, "meal %s is shown after the replacement %s cascaded to it", id, replacement.ID)
+			}
+		}
+	}
+	for _, order := range c.operations {
+		if _, isShown := c.final.Meals[order.ID]; order.Kind == record.KindOrderDiet && c.mustBeFinal(order) {
+			c.assertThat(Durability, isShown || mayBeDeleted[order.ID], "%s acknowledged diet %s, whose meal the final state lacks", order.Node, order.ID)
+		}
+	}
+	for id, meal := range c.final.Meals {
+		order := c.byID[id]
+		isOrdered := order != nil && order.Bed != nil && c.mayBeFinal(order) && order.Bed.ID == meal.ID && order.Bed.Occupant == meal.Occupant
+		c.assertThat(Causality, isOrdered, "the final state shows the meal %+v, which no commit ordered", meal)
+	}
+}
+
 // listConflictValues returns the scalars in the details of the final conflicts of table, sorted.
 func (c *checker) listConflictValues(table string) (values []string) {
 	for _, conflict := range c.final.Conflicts {

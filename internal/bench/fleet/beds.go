@@ -4,6 +4,8 @@ import (
 	"context"
 	"database/sql"
 
+	"github.com/google/uuid"
+
 	"meshdb/internal/bench/client"
 	"meshdb/internal/bench/record"
 )
@@ -11,7 +13,12 @@ import (
 // commitTransaction performs an operation that is one transaction.
 func (d *driver) commitTransaction(ctx context.Context, operation *record.Operation, write func(context.Context, *sql.Tx) error) record.Outcome {
 	return d.performOperation(ctx, operation, func(ctx context.Context, send sendFunction) error {
-		transaction, err := d.database.BeginTx(ctx, nil)
+		connection, err := d.database.Conn(ctx)
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		transaction, err := connection.BeginTx(ctx, nil)
 		if err != nil {
 			return err
 		}
@@ -19,7 +26,7 @@ func (d *driver) commitTransaction(ctx context.Context, operation *record.Operat
 		if err := write(ctx, transaction); err != nil {
 			return err
 		}
-		return send(transaction.Commit)
+		return commitAndReadID(ctx, connection, transaction, operation, send)
 	})
 }
 
@@ -38,9 +45,14 @@ func (o *bedOwner) replaceOccupant(ctx context.Context) {
 			return err
 		}
 		if operation.Bed == nil {
-			next.ID = operation.ID
+			next.ID = uuid.NewString() // a state sync sends a reference to a UUID as a rank
 		}
-		_, err = transaction.ExecContext(ctx, "REPLACE INTO beds VALUES (?, ?, NULL)", next.ID, next.Occupant)
+		// The deletion does not cascade to the meals of earlier occupants, which are in conflicts.
+		query := "SELECT id FROM meals WHERE COALESCE(bed_id, bed_label) = ? AND occupant = ?"
+		if err := client.ScanRows(ctx, transaction, query, collectFirstColumn(&operation.Meals), next.ID, o.bed.Occupant); err != nil {
+			return err
+		}
+		_, err = transaction.ExecContext(ctx, "REPLACE INTO beds (id, label, occupant) VALUES (?, ?, ?)", next.ID, next.ID, next.Occupant)
 		return err
 	})
 	switch outcome {

@@ -115,7 +115,7 @@ func RecordRepair(recorder *record.Recorder, node string, damageTime record.Time
 	if err := json.Unmarshal(output, &report); err != nil {
 		return fmt.Errorf("parsing the repair report of %s: %w", node, err)
 	}
-	loss := record.Operation{Node: node, Start: damageTime}
+	loss := record.Operation{Node: node, Start: damageTime, ListsEveryLoss: !report.MayOmitLostCommits}
 	for _, commits := range report.Lost {
 		for dot := commits.First; dot.Sequence <= commits.Last.Sequence; dot.Sequence++ {
 			loss.LostCommits = append(loss.LostCommits, dot.String())

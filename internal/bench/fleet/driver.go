@@ -92,6 +92,10 @@ func (d *driver) executeStatement(ctx context.Context, operation *record.Operati
 		defer connection.Close()
 		return send(func() error {
 			_, err := connection.ExecContext(ctx, statement, arguments...)
+			// A further round trip would count in the latencies of bursts and probes.
+			if err == nil && d.phase == PhaseMixed && operation.Kind != record.KindProbe {
+				operation.Commit = readLastCommit(ctx, connection)
+			}
 			return err
 		})
 	})
@@ -100,8 +104,16 @@ func (d *driver) executeStatement(ctx context.Context, operation *record.Operati
 // postRequest performs an operation that is one HTTP request.
 func (d *driver) postRequest(ctx context.Context, operation *record.Operation, path string, body any) record.Outcome {
 	return d.performOperation(ctx, operation, func(ctx context.Context, send sendFunction) error {
-		return send(func() error { return d.HTTP.Call(ctx, http.MethodPost, path, body, nil) })
+		return send(func() error { return d.postAndReadCommit(ctx, operation, path, body) })
 	})
+}
+
+// postAndReadCommit sets operation's Commit, if the request makes one.
+func (d *driver) postAndReadCommit(ctx context.Context, operation *record.Operation, path string, body any) error {
+	var response struct{ Commit string }
+	err := d.HTTP.Call(ctx, http.MethodPost, path, body, &response)
+	operation.Commit = response.Commit
+	return err
 }
 
 func isRefusal(err error) bool {

@@ -101,12 +101,16 @@ func (i *importer) importBatch(ctx context.Context) record.Outcome {
 		// Random keys interleave the batches, so that each step of a merge holds rows of all of them. Slow links abbreviate UUIDs.
 		fmt.Fprintf(file, "%s,%s,%d,%d,1,%s\n", uuid.NewString(), i.batch, ordinal, samplePatientID, payload)
 	}
-	return i.performOperation(ctx, i.newBatchWrite(record.KindImport, 1), func(ctx context.Context, send sendFunction) error {
+	operation := i.newBatchWrite(record.KindImport, 1)
+	return i.performOperation(ctx, operation, func(ctx context.Context, send sendFunction) error {
 		if err := i.HTTP.CheckHealth(ctx); err != nil {
 			return err
 		}
 		return send(func() error {
-			_, err := i.HTTP.ImportCSV(ctx, api.ImportRequest{Target: api.Target{Database: databaseName}, Table: "samples"}, file)
+			result, err := i.HTTP.ImportCSV(ctx, api.ImportRequest{Target: api.Target{Database: databaseName}, Table: "samples"}, file)
+			if err == nil {
+				operation.Commit = result.Commit.String()
+			}
 			return err
 		})
 	})
@@ -137,11 +141,11 @@ func (d *driver) writeRows(
 			if rowCount, _ := result.RowsAffected(); rowCount == 0 {
 				return errNoMatchingRow
 			}
-			commitID = readLastCommit(ctx, connection)
+			operation.Commit = readLastCommit(ctx, connection)
 			return nil
 		})
 	})
-	return commitID, outcome
+	return operation.Commit, outcome
 }
 
 // annotator reads the batches, and edits single rows of them while their importers rewrite and delete them.

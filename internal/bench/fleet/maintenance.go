@@ -66,8 +66,11 @@ func (a *actor) waitBeforeRevision(ctx context.Context) {
 }
 
 // readLastCommit returns the ID of the connection's last commit. After an error it returns "", and the commit is not reverted.
-func readLastCommit(ctx context.Context, connection *sql.Conn) (commitID string) {
-	_ = connection.QueryRowContext(ctx, "SELECT mesh_last_commit()").Scan(&commitID)
+func readLastCommit(ctx context.Context, connection client.Session) (commitID string) {
+	_ = client.ScanRows(ctx, connection, "SELECT mesh_last_commit()", func(row []string) error {
+		commitID = row[0]
+		return nil
+	})
 	return commitID
 }
 
@@ -114,7 +117,7 @@ func (a *actor) editOnBranch(ctx context.Context) {
 		}
 		a.waitBeforeRevision(ctx)
 		return send(func() error {
-			return a.HTTP.Call(ctx, http.MethodPost, "/branches/"+operation.ID+"/merge", struct{}{}, nil)
+			return a.postAndReadCommit(ctx, operation, "/branches/"+operation.ID+"/merge", struct{}{})
 		})
 	})
 }
@@ -135,7 +138,7 @@ func (a *actor) resolveConflict(ctx context.Context) {
 			}
 		}
 		return send(func() error {
-			return a.HTTP.Call(ctx, http.MethodPost, "/conflicts/"+conflictID+"/resolve", request, nil)
+			return a.postAndReadCommit(ctx, operation, "/conflicts/"+conflictID+"/resolve", request)
 		})
 	})
 }

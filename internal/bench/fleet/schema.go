@@ -42,7 +42,13 @@ var (
 			revision INT NOT NULL, payload TEXT NOT NULL, note VARCHAR(32), UNIQUE (batch, ordinal), INDEX (note, revision),
 			FOREIGN KEY (patient_id) REFERENCES patients (id))`,
 		"CREATE TABLE forms (id VARCHAR(32) PRIMARY KEY, answer VARCHAR(32) NOT NULL, score INT NOT NULL)",
-		"CREATE TABLE beds (id VARCHAR(32) PRIMARY KEY, occupant VARCHAR(32) NOT NULL, diet VARCHAR(32))",
+		"CREATE TABLE beds (id CHAR(36) PRIMARY KEY, label CHAR(36) NOT NULL UNIQUE, occupant VARCHAR(32) NOT NULL, diet VARCHAR(32))",
+		`CREATE TABLE meals (id VARCHAR(32) PRIMARY KEY, occupant VARCHAR(32) NOT NULL, bed_id CHAR(36), bed_label CHAR(36),
+			FOREIGN KEY (bed_id) REFERENCES beds (id) ON DELETE CASCADE, FOREIGN KEY (bed_label) REFERENCES beds (label) ON DELETE CASCADE)`,
+		`CREATE TRIGGER insert_meal AFTER UPDATE ON beds FOR EACH ROW BEGIN
+			IF CRC32(NEW.diet) % 2 = 0 THEN INSERT INTO meals (id, occupant, bed_id) VALUES (NEW.diet, OLD.occupant, NEW.id);
+			ELSE INSERT INTO meals (id, occupant, bed_label) VALUES (NEW.diet, OLD.occupant, NEW.label);
+			END IF; END`,
 		"CREATE TABLE badges (id VARCHAR(32) PRIMARY KEY, number BIGINT NOT NULL UNIQUE)",
 	}
 )
@@ -122,7 +128,7 @@ func readState(ctx context.Context, database *sql.DB) (state *record.State, hash
 	defer func() { _ = transaction.Rollback() }()
 	state = &record.State{
 		Patients: make(map[int64]*record.Patient), Prescriptions: make(map[string]int64),
-		Answers: make(map[string]string), Badges: make(map[string]string),
+		Answers: make(map[string]string), Badges: make(map[string]string), Meals: make(map[string]record.Bed),
 	}
 	if state.Counters, state.Mirrors, err = readCounters(ctx, transaction, ""); err != nil {
 		return nil, "", err
@@ -146,6 +152,10 @@ func readState(ctx context.Context, database *sql.DB) (state *record.State, hash
 		"SELECT id, patient_id FROM prescriptions": func(row []string) (err error) {
 			state.Prescriptions[row[0]], err = strconv.ParseInt(row[1], 10, 64)
 			return err
+		},
+		"SELECT id, occupant, COALESCE(bed_id, bed_label) FROM meals": func(row []string) error {
+			state.Meals[row[0]] = record.Bed{ID: row[2], Occupant: row[1], Diet: row[0]}
+			return nil
 		},
 		"SELECT id, answer FROM forms":                                  collectPairs(state.Answers),
 		"SELECT id, number FROM badges":                                 collectPairs(state.Badges),

@@ -89,7 +89,7 @@ func (c *statementClient) submitForm(ctx context.Context) {
 			return err
 		}
 		c.formID = operation.ID
-		return send(transaction.Commit)
+		return commitAndReadID(ctx, c.pool, transaction, operation, send)
 	})
 }
 

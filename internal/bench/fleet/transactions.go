@@ -95,7 +95,7 @@ func (a *actor) runSessionTransaction(ctx context.Context) {
 	}
 }
 
-func commitAndReadID(ctx context.Context, connection *sql.Conn, transaction *sql.Tx, operation *record.Operation, send sendFunction) error {
+func commitAndReadID(ctx context.Context, connection client.Session, transaction *sql.Tx, operation *record.Operation, send sendFunction) error {
 	if err := send(transaction.Commit); err != nil {
 		return err
 	}

@@ -57,7 +57,7 @@ const (
 // The requests on beds, whose keys pass from row to row, and on badges, whose duplicates are resolved.
 const (
 	KindReplaceOccupant Kind = "replace_occupant" // replaces Bed, if any, by a row whose occupant is the operation's ID
-	KindOrderDiet       Kind = "order_diet"       // sets the diet of Bed to the operation's ID
+	KindOrderDiet       Kind = "order_diet"       // sets the diet of Bed to the operation's ID; a trigger inserts a meal with that key
 	KindIssueBadge      Kind = "issue_badge"      // inserts a row whose key is the operation's ID, with the number Target
 	KindDeleteDuplicate Kind = "delete_duplicate"
 )
@@ -119,9 +119,11 @@ type Operation struct {
 	Column     string `json:"column,omitempty"`
 	Target     string `json:"target,omitempty"`
 	BackupTime Time   `json:"backup_time,omitempty"`
-	// Commit is the ID of a transaction's commit, if known. LostCommits are those that a repair reported as lost or incomplete.
+	// Commit is the ID of a write's commit, if known. LostCommits are those that a repair reported as lost or incomplete.
 	Commit      string   `json:"commit,omitempty"`
 	LostCommits []string `json:"lost_commits,omitempty"`
+	// ListsEveryLoss says that a KindDiskLoss destroyed none of its node's own commits but LostCommits.
+	ListsEveryLoss bool `json:"lists_every_loss,omitempty"`
 	// IsKnownToNode says that a node can tell its KindDiskLoss from its files, as after "meshdb backup" but not after a copy.
 	IsKnownToNode bool `json:"known_to_node,omitempty"`
 	// ReplicaCount is the number of other nodes that had to hold the commit before its acknowledgement.
@@ -135,8 +137,9 @@ type Operation struct {
 	// Results come from one snapshot. The last is that of a statement that cannot have reused a plan.
 	Results   []string         `json:"results,omitempty"`
 	Revisions []RevisionChange `json:"revisions,omitempty"`
-	// Bed is the row that the transaction read before its write.
-	Bed *Bed `json:"bed,omitempty"`
+	// Bed is the row that the transaction read before its write. Meals are its children, which a KindReplaceOccupant deletes.
+	Bed   *Bed     `json:"bed,omitempty"`
+	Meals []string `json:"meals,omitempty"`
 
 	Snapshot *Snapshot       `json:"snapshot,omitempty"`
 	Probes   map[string]Time `json:"probes,omitempty"`
@@ -205,6 +208,8 @@ type State struct {
 	// Answers maps each form to its answer.
 	Answers map[string]string `json:"answers"`
 	Beds    []Bed             `json:"beds"`
+	// Meals holds, for each meal, the row of beds that its trigger saw.
+	Meals map[string]Bed `json:"meals"`
 	// Badges maps each badge to its number.
 	Badges map[string]string `json:"badges"`
 }
