@@ -99,7 +99,8 @@ func (l *coreLimiter) updateCounts(change func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	change()
-	limit := l.getLimit() - min(l.transferCount, cap(l.transferSlots))
+	// Transfers that queue for their slots cause about as much work again in the kernel and in processing credits.
+	limit := l.getLimit() - min(l.transferCount, 2*cap(l.transferSlots))
 	l.waiting = slices.DeleteFunc(l.waiting, func(claim *coreClaim) bool {
 		isGranted := l.busyCount < limit
 		if claim.isRequired {

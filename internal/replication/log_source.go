@@ -94,10 +94,10 @@ func (s *logSource) readItem(ctx context.Context) (item, bool, error) {
 	if s.whole != nil {
 		return *s.whole, true, nil
 	}
-	isFirst := s.next == nil
-	if isFirst && causal.CountCommits(s.ranges) >= minBulkCommitCount {
-		defer concurrent.AcquireTransferCore(bulkReadTimeout)() // later items are read only as fast as they are sent
+	if causal.CountCommits(s.ranges) >= minBulkCommitCount {
+		defer concurrent.AcquireTransferCore(bulkReadTimeout)()
 	}
+	isFirst := s.next == nil
 	if isFirst && s.isBacklog && s.replica.PrefersSnapshot(ctx, s.ranges) {
 		return item{}, false, commitlog.ErrPruned
 	}
