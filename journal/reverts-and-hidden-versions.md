@@ -46,3 +46,14 @@ figures include format 2's annotations, which were not timed separately.
 |---|---|---|
 | an update | 0.83, 0.81, 0.56 | 1.00, 0.73, 0.77 |
 | an insert | 0.87, 0.89, 0.70 | 0.90, 0.87, 0.83 |
+
+## A hidden edit that equals a reverted one
+
+`TestRandomHistories` in `internal/branch` runs 24 seeds, and 16 of 600 failed. The first that we traced were the test's fault: it required the same version where
+an equal value was shown, or where the key had passed to a new row. That noise hid a loss. With those checks corrected, seeds 915 and 1585 of 2,500 still lost an edit.
+
+A laptop and a clinic both write 222, and the clinic then writes 333. Reverting the clinic's two commits gave 111 and no conflict. The first step had
+written the laptop's hidden 222 and the clinic's as one version, and the second took that for the clinic's. Versions with different origins are no longer written
+as one, a hidden edit that equals the value put back stays as it is, and a pending version stands for a target only if it has the target's origin.
+
+Seeds 1728 and 2002 still fail. In both, a deleted row returns with an earlier value shown and its surviving edit in an `update` conflict, where the test expects the reverse.

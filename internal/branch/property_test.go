@@ -183,13 +183,41 @@ func readRows(t *testing.T, node *storetest.Node) map[string]*storedRow {
 	return rows
 }
 
-// isWrittenAfter reports whether the commit origin is retained and later than version. In a deleted row, version
-// can then have lost to that commit's value before the deletion.
-func isWrittenAfter(node *storetest.Node, origin causal.Dot, version merge.Version) bool {
-	view := node.AcquireView()
-	defer view.Release()
-	written, err := view.GetCommit(origin)
-	return err == nil && written.Clock > version.Clock
+// hadLost reports whether the row's history has a version that outranks edit.
+func (r *storedRow) hadLost(t *testing.T, edit merge.Version) bool {
+	records, err := merge.DecodeHistory(nil, r.History.Append(nil))
+	require.NoError(t, err)
+	ranked := merge.Row{Versions: []merge.Version{edit}}
+	for _, record := range records {
+		for _, superseded := range record.Versions {
+			if superseded.Column == edit.Column {
+				ranked.AddVersion(superseded)
+			}
+		}
+	}
+	return ranked.Versions[0].GetID() != edit.GetID()
+}
+
+// rowChange describes a failure of requireEditsKept.
+type rowChange struct {
+	name          string
+	edit          merge.Version
+	before, after *storedRow
+	mayReplace    func(merge.Version) bool
+}
+
+func (c rowChange) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "row %q", c.name)
+	for index, versions := range [][]merge.Version{{c.edit}, c.before.Versions, c.after.Versions} {
+		for _, v := range versions {
+			if v.Column == c.edit.Column || v.Column == commit.PresenceColumn {
+				fmt.Fprintf(&text, "\n%s: column %d, generation %d, %s %s %s of origin %s, replaceable %t: %x", [...]string{"edit", "before", "after"}[index],
+					v.Column, v.Generation, v.Priority, v.Kind, v.Dot, v.GetOrigin(), c.mayReplace(v), []byte(v.Value))
+			}
+		}
+	}
+	return text.String()
 }
 
 // requireEditsKept requires that each direct value in before is still there, and still shown if it was,
@@ -202,22 +230,23 @@ func (h *randomHistory) requireEditsKept(node *storetest.Node, before map[string
 				continue
 			}
 			register := after[name].GetRegister(version.Column)
-			require.True(h.t, slices.ContainsFunc(register, func(kept merge.Version) bool {
-				// A hidden edit agrees with an equal value that the revert puts back.
-				isPutBack := kept.Kind == commit.KindRevert && kept.Priority == commit.Derived &&
-					(!row.IsShown() || row.GetRegister(version.Column)[0].GetID() != version.GetID())
-				return slices.Equal(kept.Value, version.Value) && (kept.GetOrigin() == version.GetOrigin() || isPutBack)
-			}), "an edit of %q was lost: %+v is not in %+v", name, version, register)
-			if row.GetRegister(version.Column)[0].GetID() == version.GetID() && version.Generation == row.GetGeneration() &&
-				(row.IsShown() || !isWrittenAfter(node, register[0].Origin, version)) {
-				require.Equal(h.t, version, register[0], "an edit of %q was displaced", name)
+			change := rowChange{name, version, row, after[name], mayReplace}
+			hasValue := func(kept merge.Version) bool { return slices.Equal(kept.Value, version.Value) }
+			switch isFirst := row.GetRegister(version.Column)[0].GetID() == version.GetID() && version.Generation == row.GetGeneration(); {
+			case isFirst && row.IsShown():
+				require.Equal(h.t, version, register[0], "an edit was displaced: %s", change)
+			case isFirst && after[name].GetGeneration() == version.Generation && !row.hadLost(h.t, version):
+				require.True(h.t, hasValue(register[0]), "an edit of a deleted row was displaced: %s", change)
+			default:
+				// Equal values agree, so one version can stand for several hidden ones.
+				require.True(h.t, slices.ContainsFunc(register, hasValue), "an edit was lost: %s", change)
 			}
 			// Undoing a restore hides the edit that it had brought back, as the deletion had.
 			isRestored := slices.ContainsFunc(row.GetPresence(), func(presence merge.Version) bool {
 				return presence.Kind != commit.KindWrite && mayReplace(presence)
 			})
 			isOfPreviousRow := version.Generation < row.GetGeneration()
-			require.True(h.t, !row.IsShown() || after[name].IsShown() || isRestored || isOfPreviousRow, "the edited row %q was hidden", name)
+			require.True(h.t, !row.IsShown() || after[name].IsShown() || isRestored || isOfPreviousRow, "an edited row was hidden: %s", change)
 		}
 	}
 }

@@ -85,9 +85,19 @@ func (d *Draft) writeAboveLosers(column *schema.Column, values []Version, isLose
 		loserCount--
 	}
 	if loserCount > 0 {
-		values = slices.Concat(values, register[:loserCount])
+		// A loser that equals the value to show stays as it is. Written as one, both would be undone by one revert.
+		isDemoted := func(loser Version) bool {
+			return priority == commit.Pending || column.Group != "" || !bytes.Equal(loser.Value, values[0].Value)
+		}
+		values = slices.Clip(values)
+		for _, loser := range register[:loserCount] {
+			if isDemoted(loser) {
+				values = append(values, loser)
+			}
+		}
 		start := d.row.findRegister(column.ID)
-		d.row.Versions = slices.Delete(d.row.Versions, start, start+loserCount)
+		keptCount := len(slices.DeleteFunc(register[:loserCount], isDemoted))
+		d.row.Versions = slices.Delete(d.row.Versions, start+keptCount, start+loserCount)
 	}
 	d.writeValues(column, values, priority)
 }

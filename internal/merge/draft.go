@@ -120,7 +120,7 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 	if len(versions) > 1 && column.Group == "" && !hasCompetingValues(column, versions) {
 		versions = []Version{*findGreatest(column, versions)}
 	}
-	// A value is written once, or each restore of a row would double its versions. Equal values stay
+	// Each author's value is written once, or each restore of a row would double its versions. Equal values stay
 	// distinct in a group, whose columns name one write by one ordinal.
 	isWritten := map[string]bool{}
 	for _, version := range versions {
@@ -139,11 +139,7 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 
 // appendContent appends bytes that are equal for two versions of a register if either can stand for both.
 func (v *Version) appendContent(buffer []byte) []byte {
-	var origin causal.Dot
-	if v.IsComputed {
-		origin = v.GetOrigin()
-	}
-	return append(causal.AppendDot(binary.AppendUvarint(buffer, uint64(v.Generation)), origin), v.Value...)
+	return append(causal.AppendDot(binary.AppendUvarint(buffer, uint64(v.Generation)), v.GetOrigin()), v.Value...)
 }
 
 // getRestorePriority returns the priority at which a restored value leaves a surviving edit shown.

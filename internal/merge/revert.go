@@ -86,6 +86,9 @@ func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 		version.Generation != written[0].Generation && version.GetOrigin() != written[0].GetOrigin() {
 		return false
 	}
+	if version.Priority == commit.Pending && version.isDrafted() && isColumn(version.Column) && version.GetOrigin() != written[0].GetOrigin() {
+		return false // an earlier step kept another author's equal value hidden
+	}
 	isSeen := slices.ContainsFunc(target.Superseded.Versions, func(superseded Version) bool { return superseded.Dot == version.Dot })
 	isUpdate := target.Written.findCreation(target.Dot) == nil
 	if isUpdate && written[0].Priority == commit.Pending && !version.isDrafted() {
