@@ -5,15 +5,19 @@ import (
 	"errors"
 )
 
-// minReleasedMemTableBytes keeps a node that commits now and then from flushing after each commit.
-const minReleasedMemTableBytes = 2 << 20
+// minReleasedMemTableBytes keeps a node that commits now and then from flushing after each commit, since every second
+// flush has the base level rewritten. A node with a large cache also keeps 1/releasedMemTableDivisor of its size.
+const (
+	minReleasedMemTableBytes = 2 << 20
+	releasedMemTableDivisor  = 32
+)
 
 // ReleaseMemory empties the caches and memtables, for a process that has become idle.
 func (d *DB) ReleaseMemory(ctx context.Context) {
 	d.cache.Reserve(int(d.cache.MaxSize()))()
 	d.rows.releaseMemory()
 	writtenBytes := d.Metrics().WAL.BytesIn
-	if writtenBytes-d.releasedLogBytes.Load() < minReleasedMemTableBytes || !d.hasDiskRoom() {
+	if writtenBytes-d.releasedLogBytes.Load() < uint64(max(minReleasedMemTableBytes, d.Options.CacheBytes/releasedMemTableDivisor)) || !d.hasDiskRoom() {
 		return
 	}
 	d.releasedLogBytes.Store(writtenBytes)

@@ -20,12 +20,15 @@ func (d *DB) ClaimResources() (release func()) {
 }
 
 // ShrinkCache limits the block cache for work that reads each block once, until restore is called. Without a cache to
-// fill, those reads reuse warm memory. A cache above the default size, or one that serves clients, only stops growing.
+// fill, those reads reuse warm memory. A cache above the default size only stops growing, and a smaller one that serves clients stays.
 func (d *DB) ShrinkCache() (restore func()) {
-	reservedBytes := d.Options.CacheBytes - max(d.cache.Size(), DefaultCacheBytes)
-	if d.Options.CacheBytes <= DefaultCacheBytes && !concurrent.IsCoreReserved() && d.hasDiskRoom() {
-		memTables := d.Metrics().MemTable
-		reservedBytes = d.cache.MaxSize() - int64(memTables.Size+memTables.ZombieSize) - d.Options.CacheBytes*scanCachePercent/100
+	isLarge := d.Options.CacheBytes > DefaultCacheBytes
+	if !isLarge && concurrent.IsCoreReserved() || !d.hasDiskRoom() {
+		return func() {}
 	}
-	return d.cache.Reserve(int(max(0, reservedBytes)))
+	keptBytes, memTables := d.Options.CacheBytes*scanCachePercent/100, d.Metrics().MemTable
+	if isLarge {
+		keptBytes = max(d.cache.Size(), DefaultCacheBytes+maxMemTableBytes) // a memtable can be added meanwhile
+	}
+	return d.cache.Reserve(int(max(0, d.cache.MaxSize()-int64(memTables.Size+memTables.ZombieSize)-keptBytes)))
 }
