@@ -34,8 +34,9 @@ func (f *RowUpdater) reportGrowth() error {
 
 // stepTables receives the runs of one step of a SteppedFold.
 type stepTables struct {
-	spilled *kv.Spill
-	writers [storedRunCount]*kv.TableWriter // created on first use
+	spilled      *kv.Spill
+	writers      [storedRunCount]*kv.TableWriter // created on first use
+	closedRanges []kv.StagedRange
 }
 
 // takeRuns empties the runs of updater.
@@ -45,12 +46,18 @@ func (t *stepTables) takeRuns(updater *RowUpdater) (err error) {
 		if len(source.Entries) == 0 {
 			continue
 		}
+		target := kv.Space{Kind: kind, ID: uint64(updater.Table.ID)}
+		if writer := t.writers[index]; writer != nil && !writer.CanHold(target) {
+			t.closedRanges, t.writers[index] = append(t.closedRanges, writer.Ranges...), nil
+			if err := writer.Close(); err != nil {
+				return err
+			}
+		}
 		if t.writers[index] == nil {
 			if t.writers[index], err = t.spilled.CreateTable(); err != nil {
 				return err
 			}
 		}
-		target := kv.Space{Kind: kind, ID: uint64(updater.Table.ID)}
 		if err := t.writers[index].AddPart(kv.TablePart{Target: target, Source: source, Entries: source.Entries}); err != nil {
 			return err
 		}
@@ -59,7 +66,8 @@ func (t *stepTables) takeRuns(updater *RowUpdater) (err error) {
 	return nil
 }
 
-func (t *stepTables) listRanges() (ranges []kv.StagedRange) {
+func (t *stepTables) listRanges() []kv.StagedRange {
+	ranges := t.closedRanges
 	for _, writer := range t.writers {
 		if writer != nil {
 			ranges = append(ranges, writer.Ranges...)

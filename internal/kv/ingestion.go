@@ -49,12 +49,14 @@ func (g *Ingestion) WriteLayer(pool concurrent.Pool, writes Layer) error {
 	})
 }
 
-// splitLayer divides writes into tables of about TableBytes. If separatesKinds is set, each holds one kind of space.
+// splitLayer divides writes into tables of about tableBytes, each within a partition. If separatesKinds is set, each holds one kind of space.
 func splitLayer(writes Layer, tableBytes int, separatesKinds bool) (tables [][]TablePart) {
 	size := tableBytes
 	for _, target := range writes.listSpaces() {
-		if separatesKinds && len(tables) > 0 && tables[len(tables)-1][0].Target.Kind != target.Kind {
-			size = tableBytes
+		if len(tables) > 0 {
+			if first := tables[len(tables)-1][0].Target; first.getPartitionEnd() != target.getPartitionEnd() || separatesKinds && first.Kind != target.Kind {
+				size = tableBytes
+			}
 		}
 		for _, source := range writes[target] {
 			for entries := source.Entries; len(entries) > 0; {

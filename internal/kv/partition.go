@@ -1,0 +1,39 @@
+package kv
+
+import (
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// partitionBits is the number of leading bits of an ID that divide the rows, and the indexes, into partitions.
+const partitionBits = 3
+
+// getPartitionEnd returns the first two bytes of the first Pebble key after the partition of a space.
+//
+// No table that is flushed, compacted or ingested spans two partitions. Pebble compacts L0 in parts of about 100 MB,
+// and without common boundaries, several of those rewrite the same tables of the base level.
+func (s Space) getPartitionEnd() uint16 {
+	if s.Kind == KindIndex || s.Kind == KindRow {
+		return uint16(s.Kind)<<8 + uint16(s.ID>>56|0xff>>partitionBits) + 1
+	}
+	for _, nextKind := range []byte{KindArchive, KindIndex, KindRow} {
+		if s.Kind < nextKind {
+			return uint16(nextKind) << 8
+		}
+	}
+	return 0xffff
+}
+
+// findPartitionEnd is a pebble.SpanPolicyFunc.
+func findPartitionEnd(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+	var prefix [SpacePrefixLength]byte
+	copy(prefix[:], startKey)
+	end := Space{prefix[0], binary.BigEndian.Uint64(prefix[1:])}.getPartitionEnd()
+	return pebble.SpanPolicy{}, binary.BigEndian.AppendUint16(nil, end), nil
+}
+
+// CanHold reports whether target is in the partition of the table's first writes.
+func (w *TableWriter) CanHold(target Space) bool {
+	return len(w.Ranges) == 0 || w.Ranges[0].target.getPartitionEnd() == target.getPartitionEnd()
+}
