@@ -48,6 +48,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [Merging a backlog in one pass](one-pass-merge.md)
 - [The processor time of one large merge](bulk-merge-cost.md)
 - [Merges that arrive in pieces](merge-in-pieces.md)
+- [What merging costs a server](server-merge-cost.md)
 - [What a commit waits for while its node syncs](acknowledgement-latency.md)
 - [Import, conflict lists, export and collection](bulk-speed.md)
 - [Scaling beyond the main job](scaling.md)

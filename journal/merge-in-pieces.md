@@ -40,7 +40,7 @@ written, from one run on 4 cores of one of three virtual machines, which differ 
 
 Chosen: filters only where a merge looks up under one key in 32, 8 sublevels, a base level of 256 MiB, 16 KiB blocks, and the compression of
 table-layout.md. Twelve sublevels write less, but left 13 levels for every index scan to seek in. A large cache gains a fifth on live traffic and
-nothing on large merges, for 460 MB, so it stays a flag.
+nothing on large merges, for 460 MB, so it stays a flag. The base level turned out to be limited to 64 MiB on every disk; see server-merge-cost.md.
 
 ## What failed
 
