@@ -55,6 +55,15 @@ can lack the last compaction.
 - **Most of the 3 GB never reached the disk.** Linux cached each 256 KiB of log padding in large folios, and charged the process for a whole one at each commit: 84 KB in a test where the
   device received about 6. Padding in writes of 16 KiB is charged 7 KB. That corrects the figure and saves the device nothing; it is most of the gain in writes on servers that take edits.
 
+A store below 100 MiB is not partitioned. The fleet's last return had 4 ranges, and its live traffic none.
+
+## What it costs elsewhere
+
+- A server's peak memory under live traffic is 1.3 GB instead of 0.55. Laptops keep their limits.
+- One laptop's return took 0.82 to 0.85 s, against 0.84 to 0.85, in three runs each in turn. The acknowledgement p99 stayed at 2 ms, but the longest was 11, 17 and 21 ms, against
+  20, 4 and 8. An ingestion now has more files to add under the write lock, which may be why.
+- The 16 cases of `meshbench sql` without sysbench took 0.76 to 1.12 times as long as before, in two runs of alternating rounds. No case lost more than 8% in both.
+
 ## What failed
 
 - **A large row cache gained merges nothing** (37.8 and 38.3). Of 1,700,000 row lookups, 25% find nothing and 42% repeat, but the cache saved only 8% of the time in seeks. Probably the repeats

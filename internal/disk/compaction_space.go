@@ -12,16 +12,25 @@ func (g *Guard) SetDatabase(database *pebble.DB) { g.database.Store(database) }
 // that compaction can take all of L0 and of the base level. Pebble runs no manual compaction before it, and
 // a collection therefore frees nothing unless it fits.
 func (g *Guard) estimateL0Compaction() int {
-	// DB.Metrics would wait for a write of the manifest, which on a full disk waits for room.
-	levels := &g.database.Load().DebugCurrentVersion().Levels
-	if levels[0].AggregateSize() == 0 {
+	topBytes, lowerBytes := g.MeasureLevels()
+	if topBytes == 0 {
 		return 0
 	}
-	var lowerBytes uint64
+	return int(min(topBytes, maxL0InputBytes) + min(lowerBytes, uint64(g.baseLevelBytes)))
+}
+
+// MeasureLevels returns the size of the tables in L0 and below it, or zeros until the database is open.
+func (g *Guard) MeasureLevels() (topBytes, lowerBytes uint64) {
+	database := g.database.Load()
+	if database == nil {
+		return 0, 0
+	}
+	// DB.Metrics would wait for a write of the manifest, which on a full disk waits for room.
+	levels := &database.DebugCurrentVersion().Levels
 	for level := 1; level < len(levels); level++ {
 		lowerBytes += levels[level].AggregateSize()
 	}
-	return int(min(levels[0].AggregateSize(), maxL0InputBytes) + min(lowerBytes, uint64(g.baseLevelBytes)))
+	return levels[0].AggregateSize(), lowerBytes
 }
 
 // CheckBatch is CheckSpace for a batch, which Pebble writes twice: to its log, and then to a table. A commit must

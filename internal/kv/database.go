@@ -28,12 +28,13 @@ type DB struct {
 	// ReadFailed is signalled when a read finds a table damaged.
 	ReadFailed chan struct{}
 
-	cache            *pebble.Cache
-	writerOptions    sstable.WriterOptions
-	rows             rowCache
-	emptyRanges      EmptyRanges
-	nextStagingID    atomic.Uint64
-	releasedLogBytes atomic.Uint64 // what the write-ahead log had received at the last ReleaseMemory that flushed
+	cache               *pebble.Cache
+	minPartitionedBytes uint64
+	writerOptions       sstable.WriterOptions
+	rows                rowCache
+	emptyRanges         EmptyRanges
+	nextStagingID       atomic.Uint64
+	releasedLogBytes    atomic.Uint64 // what the write-ahead log had received at the last ReleaseMemory that flushed
 
 	// faultyFiles has the name of each table in which CheckTables has found a fault.
 	faultyFiles   sync.Map
@@ -64,6 +65,7 @@ func Open(options Options, closed <-chan struct{}) (*DB, error) {
 	}
 	d := &DB{Options: options, Damage: registry, ReadFailed: make(chan struct{}, 1), cache: pebbleOptions.Cache}
 	d.rows.shardBytes = max(int(min(options.CacheBytes/rowCacheDivisor, maxRowCacheBytes))/rowCacheShardCount, maxCachedRowBytes)
+	d.minPartitionedBytes, pebbleOptions.Experimental.SpanPolicyFunc = defaultMinPartitionedBytes, d.findPartitionEnd
 	// By default Pebble ends the process and prints row keys. The read fails either way, and a node that stays up
 	// can still repair itself and send its commits.
 	pebbleOptions.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { d.reportReadFailure(info.Path) }

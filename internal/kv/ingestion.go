@@ -37,7 +37,11 @@ type Ingestion struct {
 func (g *Ingestion) WriteLayer(pool concurrent.Pool, writes Layer) error {
 	entryCount, byteCount := writes.Measure()
 	first := len(g.Paths)
-	tables := splitLayer(writes, min(max((byteCount+entryCount*EntryCostBytes)/(2*pool.Size), minTableBytes), maxTableBytes), first > 0)
+	isPartitioned := g.Database.isPartitioned()
+	areSeparate := func(left, right Space) bool {
+		return first > 0 && left.Kind != right.Kind || isPartitioned && left.getPartitionEnd() != right.getPartitionEnd()
+	}
+	tables := splitLayer(writes, min(max((byteCount+entryCount*EntryCostBytes)/(2*pool.Size), minTableBytes), maxTableBytes), areSeparate)
 	for range tables {
 		g.addPath()
 	}
@@ -49,14 +53,13 @@ func (g *Ingestion) WriteLayer(pool concurrent.Pool, writes Layer) error {
 	})
 }
 
-// splitLayer divides writes into tables of about tableBytes, each within a partition. If separatesKinds is set, each holds one kind of space.
-func splitLayer(writes Layer, tableBytes int, separatesKinds bool) (tables [][]TablePart) {
+// splitLayer divides writes into tables of about tableBytes. No table holds two spaces that areSeparate, which
+// can be nil for the writes of one space.
+func splitLayer(writes Layer, tableBytes int, areSeparate func(left, right Space) bool) (tables [][]TablePart) {
 	size := tableBytes
 	for _, target := range writes.listSpaces() {
-		if len(tables) > 0 {
-			if first := tables[len(tables)-1][0].Target; first.getPartitionEnd() != target.getPartitionEnd() || separatesKinds && first.Kind != target.Kind {
-				size = tableBytes
-			}
+		if len(tables) > 0 && areSeparate(tables[len(tables)-1][0].Target, target) {
+			size = tableBytes
 		}
 		for _, source := range writes[target] {
 			for entries := source.Entries; len(entries) > 0; {

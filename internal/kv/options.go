@@ -62,7 +62,6 @@ func newPebbleOptions(options Options) *pebble.Options {
 	// A reader prefetches at most 256 KiB. The kernel's read-ahead can take megabytes, most of which a merge skips.
 	result.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	result.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
-	result.Experimental.SpanPolicyFunc = findPartitionEnd
 	for level := range result.Levels {
 		result.Levels[level].BlockSize = 16 << 10
 		result.Levels[level].IndexBlockSize = 32 << 10

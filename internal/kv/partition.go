@@ -6,12 +6,21 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// partitionBits is the number of leading bits of an ID that divide the rows, and the indexes, into partitions.
-const partitionBits = 3
+const (
+	// partitionBits is the number of leading bits of an ID that divide the rows, and the indexes, into partitions.
+	partitionBits = 3
+	// A database below defaultMinPartitionedBytes compacts L0 in one part, so partitions would only multiply its files.
+	defaultMinPartitionedBytes = 100 << 20
+)
+
+func (d *DB) isPartitioned() bool {
+	topBytes, lowerBytes := d.Disk.MeasureLevels()
+	return topBytes+lowerBytes >= d.minPartitionedBytes
+}
 
 // getPartitionEnd returns the first two bytes of the first Pebble key after the partition of a space.
 //
-// No table that is flushed, compacted or ingested spans two partitions. Pebble compacts L0 in parts of about 100 MB,
+// No new table of a large database spans two partitions. Pebble compacts L0 in parts of about 100 MB,
 // and without common boundaries, several of those rewrite the same tables of the base level.
 func (s Space) getPartitionEnd() uint16 {
 	if s.Kind == KindIndex || s.Kind == KindRow {
@@ -26,7 +35,10 @@ func (s Space) getPartitionEnd() uint16 {
 }
 
 // findPartitionEnd is a pebble.SpanPolicyFunc.
-func findPartitionEnd(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+func (d *DB) findPartitionEnd(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+	if !d.isPartitioned() {
+		return pebble.SpanPolicy{}, nil, nil
+	}
 	var prefix [SpacePrefixLength]byte
 	copy(prefix[:], startKey)
 	end := Space{prefix[0], binary.BigEndian.Uint64(prefix[1:])}.getPartitionEnd()

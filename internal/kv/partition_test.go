@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/concurrent"
 )
 
 func TestFlushesAndIngestionsSplitAtTheSamePartitions(t *testing.T) {
@@ -19,10 +21,14 @@ func TestFlushesAndIngestionsSplitAtTheSamePartitions(t *testing.T) {
 		writes.AddRun(target, run)
 	}
 	const partitionCount = 7
-	require.Len(t, splitLayer(writes, maxTableBytes, false), partitionCount)
-
 	database, err := Open(Options{Directory: "store", FileSystem: vfs.NewMem(), Logger: slog.Default()}, nil)
 	require.NoError(t, err)
+	database.minPartitionedBytes = 0
+	require.NoError(t, database.RecoverStaging())
+	ingestion := Ingestion{Database: database}
+	require.NoError(t, ingestion.WriteLayer(concurrent.Pool{Context: t.Context(), Size: 1}, writes))
+	require.Len(t, ingestion.Paths, partitionCount)
+
 	batch := database.NewBatch()
 	require.NoError(t, writes.WriteTo(batch))
 	require.NoError(t, batch.Commit(pebble.NoSync))

@@ -33,7 +33,7 @@ func NewSpill(database *DB, tableBytes int, isUncompressed bool) *Spill {
 func (p *Spill) AddLayer(pool concurrent.Pool, writes Layer) error {
 	var planned [][]TablePart
 	for _, target := range writes.listSpaces() {
-		planned = append(planned, splitLayer(Layer{target: writes[target]}, p.TableBytes, false)...)
+		planned = append(planned, splitLayer(Layer{target: writes[target]}, p.TableBytes, nil)...)
 	}
 	written := make([][]StagedRange, len(planned))
 	err := pool.Run(len(planned), func(index int) (err error) {
