@@ -6,7 +6,7 @@ The same code had to run in one process and on hundreds of machines. A coordinat
 member runs two fixed steps, and waits for the others through rows of the database. Each generates its own stream from the seed, since 600 streams are too large to copy.
 Laptops write under clock offsets of one hour each, which fixes the winner of every conflict, so the existing oracle can check streams that overlap by chance.
 
-The oracle has checked small fleets only. At full size it had not finished after 90 s, so the runs below rest on equal digests and on the count of acknowledged edits.
+The oracle first checked small fleets only. At full size it had not finished after 90 s, so the runs of the next two sections rest on equal digests and on the count of acknowledged edits.
 
 ## Three clinics, 85 machines
 
@@ -43,3 +43,19 @@ It showed three things that smaller runs had not:
 - A merge's cost follows the database. At ten times the size on disk, a pass reads ten times the blocks, and six servers fell up to a minute behind their links.
 - A laptop with a full disk took its server for failed and dialled others, without backoff, and each encoded the backlog for it. It now stays with its server.
 - The harness's ports overlapped the ephemeral range of these machines, which ended one of about 1,200 starts.
+
+## Checking a full-size fleet
+
+The oracle held every stream in one process. Clinics share no patient, so each server now builds the expectation of its own clinic. SQL cannot select a clinic's rows, since orphans
+have no path to their patient. So every server reads all rows and conflicts, compares those whose keys it generated, and counts the rest. The report requires the compared counts to add up to the
+total, which leaves no room for a row that nobody expects.
+
+On 4 cores it took 97 s and 1.9 GB for a database of 15,000,000 rows and 4,070,000 conflicts, made by an import and two bulk updates. It reported those updates as wrong; the timed run went on past them.
+
+| Run, with 3,000,000 base rows at 10 Mbit/s | All nodes, s | Bound | Rows; conflicts, all as expected | Check, s |
+|---|---|---|---|---|
+| `a643ca4`: 8 servers of 4 cores, and 3 clinics' 45 laptops, three on 4 cores | 53.2 | 47.7 | 4,118,780; 337,184 | 58 |
+| 8 clinics, each with one laptop of 250,000 operations on its server's machine | 47.0 | 36.8 | 4,029,304; 113,567 | 27 |
+
+A member now gives up on others once most have reached a stage and none has followed for two minutes, and it does not wait for them at later stages. With one laptop and one server of
+twelve members killed, the other ten reported. One run was lost by limiting the links before the servers had joined.
