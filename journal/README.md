@@ -39,6 +39,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [Telling damage from a torn write, and repairing it](damage-and-repair.md)
 - [Searching a log of 10,000,000 commits](log-search.md)
 - [Making an operation cost what it changes](cost-of-a-change.md)
+- [Transactions larger than memory](large-transactions.md)
 - [An idle laptop's memory](idle-memory.md)
 
 ## Speed

@@ -25,7 +25,9 @@ version, so that salvage can use it without its row. Superseded values go into t
 nothing needs reference counts. Pebble's blob files would not help, since they separate whole rows. An ordinary row is byte for byte the
 same. One batch of the main job took 10.0, 9.9 and 12.0 CPU s a million operations before, and 10.5, 9.9 and 8.8 after.
 
-A fold and a SQL `UPDATE` still *read* a row's large values, one row at a time, because checks, indexes and conflicts can depend on them.
+A fold reads a large value only if an operation changes its column or the row's presence, if it competes with another, or if an index, check, group or generated
+column uses it. Receiving an edit of each of 30 rows with 5 MB fell from 0.41 CPU s and 222 MB to under 0.01 s and 62 MB. A SQL `UPDATE` still *reads* them, one row
+at a time, which takes 21 ms for 5 MB: triggers, cascades and key updates all take whole rows, and a placeholder that reached one of them would be written as data.
 An `UPDATE` that sorts or joins holds them, up to the statement's memory limit. A scan reads only the columns that it selects.
 
 Two more causes had to go. The write set held whole rows, and now refers to the snapshot for unchanged values once it has 1 MiB. And a
@@ -63,8 +65,10 @@ prunes, if they are few. Most of `gc` was not the scan, though:
 The first version listed nothing if a collection also pruned a bulk load. It now lists the light end of each epoch. Halving the range to
 find that end lost half of the edits; it takes a binary search. A collection or state sync of 1,000,000 operations still scans.
 
+On the two running nodes of `meshbench return`, with 3,360,000 rows, three rounds of 200 edits took 0.79, 0.71 and 0.62 s for `meshdb gc`, and 0.09, 0.05 and 0.07 s for the state sync
+after it. The `gc` of the whole return before them took 20 s.
+
 ## A transaction's memory
 
-This is reduced, not bounded. A commit's body is one buffer on every node, so a bound needs another commit format. An import now sorts
-through a file instead of holding its rows beside the body, and a large commit uses at most 6 encoders and 6 fold workers. The two were not
-measured apart. An `UPDATE` of 1,000,000 narrow rows still takes 1.4 GB.
+An import first sorted through a file instead of holding its rows beside the body, and a large commit got at most 6 encoders and 6 fold workers. The two were not
+measured apart. [Transactions larger than memory](large-transactions.md) removed the rest.

@@ -37,6 +37,9 @@ record whose sector reads as zeros is byte for byte what an unfinished write lea
 | Report any invalid record without a sector of zeros | Needs log files that are never recycled, so each byte of the log would be written twice. Not built. |
 | Keep the watermark inside the log file, so that the next commit's fsync covers it | A second device write that each commit waits for, to go from 20 ms to 3 at 300 edits a second. Not built. |
 
+A simulated power loss on a virtual machine, at 300 commits a second, left 1 to 4 acknowledged commits past the watermark on four nodes. Four nodes of the earlier
+build on the same file system had only 1 to 6, so that run does not show the gain. The tests use an in-memory file system, which drops exactly the unsynced bytes.
+
 ## Correcting a flipped bit
 
 A CRC locates one flipped bit in a single pass. But random damage to a 16 KiB block passes for one bit with a probability of
