@@ -127,7 +127,7 @@ func TestSilentPeerIsDetected(t *testing.T) {
 }
 
 func TestDiallerDetectsASilentOutageOfAnIdleLink(t *testing.T) {
-	for idleDuration, maxDelay := range map[time.Duration]time.Duration{25 * time.Second: 6 * time.Second, 59 * time.Minute: 6 * time.Second, 2 * time.Hour: 27 * time.Second} {
+	for idleDuration, maxDelay := range map[time.Duration]time.Duration{25 * time.Second: 6 * time.Second, 59 * time.Minute: 6 * time.Second, 2 * time.Hour: 34 * time.Second} {
 		f := newFleet(t, 1, 2)
 		end := f.link(0, 1, sitePath)
 		isUnresponsive := func() bool { return !end.Link.IsResponsive() }

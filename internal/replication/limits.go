@@ -155,7 +155,7 @@ const (
 	// shortKeepaliveDuration. The side that dialled pings when one is keepaliveMargin late, and so is already dialling when a
 	// longer outage ends. A day costs under 1 MB with packet headers (journal/link-up.md).
 	shortKeepaliveInterval = 4 * time.Second
-	longKeepaliveInterval  = 25 * time.Second
+	longKeepaliveInterval  = 32 * time.Second
 	shortKeepaliveDuration = time.Hour
 	keepaliveMargin        = 500 * time.Millisecond
 	// A link whose ping is unanswered for unresponsiveTimeout and two round trips gets no request and is replaced. It is closed
