@@ -111,7 +111,7 @@ func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit) error {
 	}
 	result, err := transaction.Commit(r.ctx, store.CommitOptions{
 		Kind: header.Kind, Author: cmp.Or(header.Author, "repair"), Settings: header.Settings, AllowedConflicts: store.AllConstraintConflicts,
-		Message: strings.TrimSpace(fmt.Sprintf("%s (salvaged from commit %s)", header.Message, header.Dot)),
+		Message: strings.TrimSpace(fmt.Sprintf("%s (salvaged from commit %s)", header.Message, header.Dot)), IsMarked: true,
 	})
 	if err == nil && !result.Commit.IsZero() {
 		r.replacements[header.Dot] = result.Commit

@@ -27,6 +27,8 @@ type CommitOptions struct {
 	// AllowedConflicts lists the kinds of constraint break that are recorded instead of refused. Update
 	// and delete conflicts are always allowed.
 	AllowedConflicts []merge.ConflictKind
+	// IsMarked means that the operations repeat an earlier commit's, with the merge.ReferenceMarks of its author.
+	IsMarked bool
 	// DryRun computes the result and commits nothing.
 	DryRun bool
 	// Inspect, if set, receives the commit's effect. Its error refuses the commit.
@@ -56,7 +58,7 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 		// The mark of one operation can depend on any other.
 		err = local.loadBodyIf(func(part *commit.Commit) bool { return options.Inspect != nil || t.needsMarks(part) })
 	}
-	if err == nil {
+	if err == nil && !options.IsMarked {
 		err = t.markReferences(local)
 	}
 	if err = cmp.Or(err, t.file.Err(), ctx.Err()); err != nil {
