@@ -51,7 +51,7 @@ type Verdict struct {
 	Examples       []string `json:"examples,omitempty"`
 }
 
-// Report holds a Verdict for each promise, in order.
+// Report holds a Verdict for each promise, in order, or only that of Convergence if the final state was unreadable.
 type Report []Verdict
 
 // ListBroken returns the promises that have a violation.
@@ -119,11 +119,13 @@ func Check(operations []*record.Operation) (Report, error) {
 	for _, operation := range operations {
 		c.indexOperation(operation)
 	}
-	if c.final == nil {
+	c.checkConvergence()
+	if c.final == nil && slices.ContainsFunc(operations, isFailedFinalRead) {
+		return c.report[Convergence-1 : Convergence], nil
+	} else if c.final == nil {
 		return nil, errors.New("the history holds no final state; record one after the load has ended")
 	}
 	c.checkDurability()
-	c.checkConvergence()
 	c.checkSnapshots()
 	c.checkFinalRows()
 	c.checkConstraints()
@@ -135,6 +137,10 @@ func Check(operations []*record.Operation) (Report, error) {
 	c.checkBadges()
 	c.checkRepeatedStatements()
 	return c.report, nil
+}
+
+func isFailedFinalRead(operation *record.Operation) bool {
+	return operation.Kind == record.KindFinal && operation.Outcome == record.Failed
 }
 
 func (c *checker) indexOperation(operation *record.Operation) {

@@ -324,6 +324,14 @@ func TestCheck(t *testing.T) {
 	}
 }
 
+func TestUnreadableFinalStateBreaksConvergence(t *testing.T) {
+	history := newTestHistory()
+	history.addOperation(record.Operation{ID: "final", Node: "north", Kind: record.KindFinal}).Outcome = record.Failed
+	report, err := Check(history.operations)
+	require.NoError(t, err)
+	assert.Equal(t, []Promise{Convergence}, report.ListBroken())
+}
+
 func TestCheckNeedsFinalState(t *testing.T) {
 	_, err := Check(newTestHistory().operations)
 	assert.ErrorContains(t, err, "no final state")
