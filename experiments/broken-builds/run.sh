@@ -21,7 +21,7 @@ for argument; do
   # A repeated --faults appends.
   [[ ${flags[*]} == *--faults* ]] || flags+=(--faults "kill,pause,restore,clock,partition")
   "$scratch/meshbench" fleet run --meshdb "$scratch/meshdb" --directory "$scratch/$name" --servers 4 --laptops 4 --steady 0 --idle 0 \
-    --burst 0 --mixed 30s --convergence-timeout 15s "${flags[@]}" >"$scratch/output" 2>&1 || true
+    --burst 0 --mixed 30s --convergence-timeout 30s "${flags[@]}" >"$scratch/output" 2>&1 || true
   if grep -q "^promise ${name%%-*} BROKEN" "$scratch/output"; then
     echo "$name: caught"
     grep -A1 BROKEN "$scratch/output" | cut -c1-200

@@ -104,7 +104,7 @@ erase_node() { meshbench fleet disk-loss "$history_directory/$1" "$2" && rm -r "
 # damage_node log|table bit|sector NAME and repair_node LABEL PEER NAME need the node stopped.
 damage_node() {
 	date +%s >"$FLEET_RESULTS/$3.damage-time"
-	python3 "$script_directory/damage.py" "$FLEET_DIRECTORY/$3/store" "$1" "$2"
+	python3 "$script_directory/damage.py" "$FLEET_DIRECTORY/$3/store" "$1" "$2" && sync
 }
 
 # The checker excuses only a loss that the repair reports.

@@ -1,0 +1,2 @@
+# internal/replication/refusal.go
+s/^func (m \*Machine) refuseSegment(.*{$/& println("trace: refusing a segment")/
