@@ -66,6 +66,30 @@ func TestRefreshDoesNotChangeWhatMergeDelivers(t *testing.T) {
 	}
 }
 
+func TestRefreshKeepsAChangeThatTheNodeRepeatsAndThenReverts(t *testing.T) {
+	for name, change := range map[string]func(*storetest.Writer){
+		"update": func(w *storetest.Writer) { w.Update("notes", 1, "body", "equal") },
+		"insert": func(w *storetest.Writer) { w.Insert("notes", 2, "equal") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := storetest.NewNode(t, "clinic")
+			node.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT)")
+			ht.Insert(node, "notes", 1, "base")
+			manager := openTestManager(t, node)
+			manager.create("work")
+			manager.useBranch("work", func(branch *storetest.Node) { branch.Write(change) })
+			repeated := node.Write(change)
+			manager.refresh("work")
+			manager.refresh("work")
+			ht.Revert(t, node, repeated)
+			manager.merge("work")
+			conflicts := ht.DescribeConflicts(t, node)
+			require.Len(t, conflicts, 1)
+			require.Contains(t, conflicts[0], "equal")
+		})
+	}
+}
+
 func TestDiffListsValueThatRefreshPutInConflict(t *testing.T) {
 	clinic, _, manager := newBranch(t)
 	manager.setPhone("work", 1, "branch")
