@@ -44,9 +44,7 @@ func (d *Draft) setAcceptedParents(parents ReferenceMarks) {
 	}
 	presence := changePresence(d.row.Versions[0].Value, false, d.generation)
 	previous := slices.Clone(d.row.GetPresence())
-	d.supersede(func(version *Version) bool {
-		return version.isAcceptance() && !version.isAffirmationBefore(d.generation)
-	})
+	d.supersede(func(version *Version) bool { return version.isAcceptance() && version.Generation == d.generation })
 	if len(parents) > 0 {
 		d.rewrite(Version{Value: presence, Annotation: commit.Annotation{Marks: commit.NewMarks(parents)}}, commit.Pending)
 	}
@@ -84,10 +82,11 @@ func (d *Draft) restoreAcceptance(target *Effect) {
 	d.AcceptParents(target.Superseded.listAcceptedParents().overrideMarks(listAcceptedParents(concurrent))...)
 }
 
-// mergeAcceptance delivers the parents that the branch has accepted or withdrawn since its last merge.
+// mergeAcceptance delivers the parents that the branch has accepted or withdrawn since its last merge. A write of the presence,
+// such as a new spelling of the key, takes over the marks of the acceptances.
 func (d *Draft) mergeAcceptance(change *BranchChange) {
 	if change.changesAcceptedParents() {
-		d.changeAcceptedParents(change.Before.listAcceptedParents().subtractMarks(change.After.listAcceptedParents()), nil)
+		d.changeAcceptedParents(change.Before.GetPresenceMarks(), change.After.GetPresenceMarks())
 	}
 	if change.After.HasReferenceMarks() {
 		d.AcceptParents(listAcceptedParents(selectGeneration(change.ListAdded(commit.PresenceColumn), change.After.GetGeneration()))...)
@@ -95,7 +94,7 @@ func (d *Draft) mergeAcceptance(change *BranchChange) {
 }
 
 func (c *BranchChange) changesAcceptedParents() bool {
-	return c.After.IsShown() && !c.isAnotherRow() && !slices.Equal(c.Before.listAcceptedParents(), c.After.listAcceptedParents())
+	return c.After.IsShown() && !c.isAnotherRow() && !slices.Equal(c.Before.GetPresenceMarks(), c.After.GetPresenceMarks())
 }
 
 // ApplyOperation adds a step that applies operation, which was built for the stored row.

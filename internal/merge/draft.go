@@ -117,13 +117,14 @@ func (d *Draft) writePresence(model value.Value, isDeleted bool, priority commit
 // writeValues rewrites versions, which are in rank order and do not alias the draft. The first
 // has the given priority. The others are pending, so they compete with it as they did.
 func (d *Draft) writeValues(column *schema.Column, versions []Version, priority commit.Priority) {
+	register := versions
 	if len(versions) > 1 && column.Group == "" && !hasCompetingValues(column, versions) {
 		versions = []Version{*findGreatest(column, versions)}
 	}
 	// Each author's value is written once, or each restore of a row would double its versions. Equal values stay
 	// distinct in a group, whose columns name one write by one ordinal.
 	isWritten := map[string]bool{}
-	for _, version := range versions {
+	for index, version := range versions {
 		if len(versions) > 1 && column.Group == "" {
 			content := string(version.appendContent(nil))
 			if isWritten[content] {
@@ -131,7 +132,9 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 			}
 			isWritten[content] = true
 		}
-		version.Column = column.ID
+		if version.Column = column.ID; index == 0 {
+			version = combineEqualReferences(register, version)
+		}
 		d.rewrite(version, priority)
 		priority = commit.Pending
 	}

@@ -175,6 +175,23 @@ func (m ReferenceMarks) addAgreedMarks(versions []Version) ReferenceMarks {
 	return m
 }
 
+// listEqualReferences returns the versions of register that must agree on the parent of shown.
+func listEqualReferences(register []Version, shown *Version) []Version {
+	return slices.DeleteFunc(slices.Clone(register), func(version Version) bool {
+		return version.Generation != shown.Generation || !bytes.Equal(version.Value, shown.Value) ||
+			version.Priority == commit.Pending && shown.Priority != commit.Pending
+	})
+}
+
+// combineEqualReferences returns shown with marks by which it can stand for the equal versions of register, whose authors
+// can have meant another parent.
+func combineEqualReferences(register []Version, shown Version) Version {
+	if len(register) > 1 && hasReferenceMarks(register) {
+		shown.Marks = commit.NewMarks(ReferenceMarks(nil).addAgreedMarks(listEqualReferences(register, &shown)))
+	}
+	return shown
+}
+
 // getKeyMarks returns the marks with which the references in the row's primary key were written.
 func (r *Row) getKeyMarks() ReferenceMarks {
 	presence := slices.Clone(selectGeneration(r.GetPresence(), r.GetGeneration()))
@@ -195,10 +212,7 @@ func (r *Row) GetReferenceMarks(table *schema.Table, index *schema.Index, key []
 	var marks ReferenceMarks
 	for _, position := range index.Positions {
 		if shown := r.FindShown(table, table.Columns[position]); shown != nil {
-			marks = marks.addAgreedMarks(slices.DeleteFunc(slices.Clone(r.GetRegister(shown.Column)), func(version Version) bool {
-				return version.Generation != shown.Generation || !bytes.Equal(version.Value, shown.Value) ||
-					version.Priority == commit.Pending && shown.Priority != commit.Pending
-			}))
+			marks = marks.addAgreedMarks(listEqualReferences(r.GetRegister(shown.Column), shown))
 		}
 	}
 	marks = marks.overrideMarks(r.GetPresenceMarks())

@@ -125,7 +125,7 @@ func (d *Draft) restoreRow(target *Effect, presence Version) {
 	if presence.Generation != d.generation {
 		d.resumeGeneration(presence.Generation)
 	}
-	presence.Marks = commit.NewMarks(append(target.Superseded.getKeyMarks(), presence.getMarks().SelectSubject(ownSubject)...))
+	presence.Marks = commit.NewMarks(target.Superseded.getKeyMarks().SetIdentity(target.Superseded.GetIdentity(target.key), target.key, d.generation))
 	d.rewrite(presence, commit.Derived)
 	d.rewriteConflictingPresence(target)
 	d.keepPendingDeletions(target, presence.Generation)

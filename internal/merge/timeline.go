@@ -21,6 +21,7 @@ type Effect struct {
 	Superseded, Written Row
 	// MovedFrom is set by the caller of Draft.Revert: the previous key of the row that the commit gave this key, or nil.
 	MovedFrom []byte
+	key       []byte
 }
 
 // IsInsertion reports whether the commit made the row appear to its author.
@@ -35,7 +36,7 @@ func (e *Effect) IsReplacement() bool {
 }
 
 func (e *Effect) start(operation *commit.Operation, stamp Stamp) {
-	e.Stamp = stamp
+	e.Stamp, e.key = stamp, operation.Key
 	e.Superseded.Reset()
 	e.Written.Reset()
 	e.Written.Apply(&commit.Operation{Writes: operation.Writes}, stamp)

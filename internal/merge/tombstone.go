@@ -58,7 +58,7 @@ func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
 	tombstone.Last.Versions = removed.Versions[:0] // removed is not read again
 	for _, column := range slices.Concat(table.Columns, table.DroppedColumns) {
 		if shown := candidates.FindShown(table, column); shown != nil {
-			tombstone.Last.AddVersion(*shown)
+			tombstone.Last.AddVersion(combineEqualReferences(candidates.GetRegister(column.ID), *shown))
 		}
 	}
 	tombstone.IsAmbiguous = slices.ContainsFunc(discarded.GetPresence(), func(insertion Version) bool {

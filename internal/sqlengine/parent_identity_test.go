@@ -171,6 +171,33 @@ func TestEqualReferencesToDifferentParentsConflict(t *testing.T) {
 	const reference = "UPDATE v SET patient = 1; INSERT INTO tags VALUES (1)"
 	node, _ := mergeScripts(t, setup, "REPLACE INTO p VALUES (1, 'Cy', NULL);"+reference, reference)
 	node.root.requireRows(listBrokenKeys, "tags [1]", "v [1]")
+	for _, change := range []string{"CALL mesh_resolve_all('delete')", "UPDATE v SET patient = 2"} {
+		node, _ = mergeScripts(t, setup, "REPLACE INTO p VALUES (1, 'Cy', NULL);"+reference, reference)
+		node.root.requireRows(change+"; CALL mesh_revert(mesh_last_commit());"+listBrokenKeys, "tags [1]", "v [1]")
+	}
+}
+
+func TestMergeDeliversTheAdoptionOfARespelledChild(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(patientsSetup + `; CREATE TABLE tags (patient INT, label CHAR(1) COLLATE utf8mb4_general_ci, PRIMARY KEY (patient, label),
+		FOREIGN KEY (patient) REFERENCES p (id)); INSERT INTO tags VALUES (1, 'a'); CALL mesh_branch('b')`)
+	session.execute("USE `main@b`; SET foreign_key_checks = 0; REPLACE INTO p VALUES (1, 'Cy', NULL); UPDATE tags SET label = 'A'")
+	session.requireRows("USE main; CALL mesh_merge('b');" + listConflicts)
+}
+
+func TestRevertKeepsTheIdentityOfConcurrentInserts(t *testing.T) {
+	const setup = patientsSetup + "; CREATE TABLE v (id INT PRIMARY KEY, patient INT, FOREIGN KEY (patient) REFERENCES p (id) ON DELETE CASCADE)"
+	node, _ := mergeScripts(t, setup, "REPLACE INTO p VALUES (1, 'Cy', NULL)", "REPLACE INTO p VALUES (1, 'Di', NULL)")
+	node.root.execute("CALL mesh_resolve_all('keep'); INSERT INTO v VALUES (7, 1); REPLACE INTO p VALUES (1, 'Ed', NULL)")
+	node.root.requireRows("CALL mesh_revert(mesh_last_commit()); SELECT * FROM v", "7 1")
+	node.root.requireRows(listConflicts)
+}
+
+func TestRevertedAcceptanceReopensBesideThatOfAPreviousRow(t *testing.T) {
+	const setup = patientsSetup + "; CREATE TABLE v (id INT PRIMARY KEY, patient INT, FOREIGN KEY (patient) REFERENCES p (id)); INSERT INTO v VALUES (7, 1)"
+	node, _ := mergeScripts(t, setup, "SET foreign_key_checks = 0; REPLACE INTO p VALUES (1, 'Cy', NULL)", "REPLACE INTO v VALUES (7, 1)")
+	node.root.requireRows("CALL mesh_resolve_all('keep');" + listConflicts)
+	node.root.requireRows("CALL mesh_revert(mesh_last_commit());"+listBrokenKeys, "v [7]")
 }
 
 func TestConflictClosesWhenAReferenceLosesItsMark(t *testing.T) {

@@ -79,12 +79,13 @@ func (m *referenceMarker) choosePresenceMarks(
 	table *schema.Table, operation *commit.Operation, presence *commit.Write, stored *merge.Row,
 ) (merge.ReferenceMarks, error) {
 	key, previous := operation.Key, stored
+	isRewritten := m.pending.commit.Kind == commit.KindRevert && !presence.Origin.IsZero()
 	if len(stored.Versions) == 0 || presence.Generation > stored.GetGeneration() {
 		if m.isTransaction() {
 			identity, err := m.chooseIdentity(table, operation)
 			return merge.ReferenceMarks(nil).SetIdentity(identity, key, presence.Generation), err
 		}
-		if m.pending.commit.Kind == commit.KindMerge || len(stored.Versions) == 0 {
+		if m.pending.commit.Kind == commit.KindMerge || isRewritten || len(stored.Versions) == 0 {
 			return presence.Marks.GetList(), nil
 		}
 		var err error
@@ -93,7 +94,7 @@ func (m *referenceMarker) choosePresenceMarks(
 		}
 	}
 	marks := previous.GetPresenceMarks()
-	if m.pending.commit.Kind == commit.KindRevert && !presence.Origin.IsZero() {
+	if isRewritten {
 		marks = presence.Marks.GetList() // the revert restores the accepted parents separately, unless it undoes them too
 	}
 	return marks.SetIdentity(previous.GetIdentity(key), key, presence.Generation), nil
