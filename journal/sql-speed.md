@@ -37,3 +37,33 @@ a factor of two between the columns are within the noise.
   query's ratio was 2.9 before, and 2.6 to 2.8 in three runs just after, so a replacement was not worth its code.
 - **A scan decodes every column's versions,** whichever columns the query needs. Passing the projection down to the store's
   row decoder was the next step: see [sql-row-cost.md](sql-row-cost.md).
+
+## After the work on exact results
+
+`meshbench sql` for b727b5d and a625630 on one 8-core VM, in operations per second: medians of six runs. The host's speed varied by up to a factor of two
+between runs, so each pair of runs was simultaneous. The last column is noisy to about 20%.
+
+| Case | b727b5d | a625630 | MariaDB | a625630 / b727b5d |
+|---|---|---|---|---|
+| point: primary key | 5,660 | 6,830 | 8,380 | 1.21 |
+| point: unique index | 5,210 | 7,720 | 7,870 | 1.48 |
+| point: OR of two indexes | 5,090 | 6,590 | 6,210 | 1.29 |
+| patient: last encounters | 5,040 | 4,800 | 5,240 | 0.95 |
+| patient: prescriptions, 4 tables | 3,410 | 4,000 | 4,220 | 1.17 |
+| patient: lab values, outer joins | 3,840 | 4,370 | 4,890 | 1.14 |
+| patient: subqueries | 4,040 | 4,650 | 4,000 | 1.15 |
+| analysis: filtered scan | 18.0 | 21.4 | 28.1 | 1.19 |
+| analysis: group | 20.7 | 24.7 | 14.3 | 1.19 |
+| analysis: join of 2 tables | 18.8 | 23.3 | 4.7 | 1.24 |
+| analysis: join of 3 tables | 5.3 | 5.2 | 2.7 | 0.97 |
+| analysis: one clinic | 42.3 | 40.2 | 52.7 | 0.95 |
+| analysis: NOT EXISTS | 23.1 | 24.2 | 9.7 | 1.05 |
+| analysis: window | 4.1 | 4.3 | 2.3 | 1.05 |
+| commit: INSERT, clients=1 | 879 | 787 | 2,250 | 0.90 |
+| commit: INSERT, clients=32 | 9,580 | 13,300 | 18,100 | 1.39 |
+| sysbench: oltp_point_select, threads=8 | 59,800 | 63,000 | 91,500 | 1.05 |
+| sysbench: oltp_read_write, threads=8 | 894 | 872 | 1,900 | 0.98 |
+
+Three alternating runs before it had given 0.88 and 0.89 for the two sysbench loads. A profile showed six traversals of each cached plan before its execution, which
+`plancache.Executable` now avoids. The join of 3 tables had given 0.79 and 0.93 in two such sets; nothing was changed for it. The commit of one client
+gave 1.14 there and 0.90 here, so these runs do not settle whether it lost 10%.

@@ -81,6 +81,9 @@ With 100,000 rows, in alternating runs at a load average near 30, the slowest ed
 and 1,526 ms before, and 17, 50 and 124 ms after. With 1,000,000 rows it took 104 ms (p99 29 ms), in one run. That `UPDATE` ran
 four times, 73 s against 16 s without contention, and a fifth time under the merge lock if a peer edited the table too.
 
+Those stalls were mostly the machine's load. On an idle 8-core VM, with no change to the locks, the slowest such edit took 4 to 14 ms at 100,000 rows (6 runs).
+At 1,000,000 rows it took 72, 78 and 174 ms on an earlier build, and 13 to 32 ms in 9 runs of later ones. The cause of the 174 ms was not found.
+
 So a statement that ran for 100 ms locks its tables after its first loss, and its next commit is not validated against sync.
 Operations commute, so the tables and conflicts are those that holding sync back would have given. Locking before the first run was
 rejected, because it would stall the table's writers when none of them touches the statement's rows. With 200,000 rows, 300 edits/s

@@ -103,7 +103,8 @@ func (g *generator) generateNestedAggregate(scope nestedScope, kind valueKind, a
 		}
 		return fmt.Sprintf("%s(%s)", g.pickText("MIN", "MAX"), g.pickText(text, "CONCAT("+text+", "+g.pickNestedLiteral(kind)+")"))
 	}
-	argument := g.pickText(number, number, text+" = "+g.pickNestedLiteral(kindText), number+" + "+g.generateNestedValue(scope, kind))
+	column := "«COALESCE(»" + number + "«)»" // MariaDB's MAX of a view's column can ignore its window frame
+	argument := g.pickText(column, column, text+" = "+g.pickNestedLiteral(kindText), number+" + "+g.generateNestedValue(scope, kind))
 	if allowsDistinct && g.drawOneIn(6) {
 		argument = "DISTINCT " + argument
 	}

@@ -42,10 +42,9 @@ func protectJoin(ctx *sql.Context, position transform.Context) (sql.Node, transf
 	}
 	join = exposeSubqueryColumns(ctx, collateSubqueryEqualities(ctx, join))
 	var result sql.Node = join
-	if join.Op.IsSemi() && join.Filter != nil {
-		if conditions := expression.SplitConjunction(ctx, join.Filter); hideRepeatingConditions(ctx, conditions) {
-			result = join.WithFilter(expression.JoinAnd(conditions...))
-		}
+	conditions := expression.SplitConjunction(ctx, join.Filter)
+	if join.Op.IsSemi() && hideRepeatingConditions(ctx, conditions) || join.Op.IsAnti() && hideTransitiveEqualities(ctx, join, conditions) {
+		result = join.WithFilter(expression.JoinAnd(conditions...))
 	}
 	// Reordering drops a condition of an inner join if it moves the outer join that the condition refers to
 	// above it. A filter repeats such conditions, above all the joins that can be reordered.
@@ -127,6 +126,42 @@ func hideRepeatingConditions(ctx *sql.Context, conditions []sql.Expression) (isC
 		conditions[i], isChanged = &typing.OpaqueCondition{Expression: condition}, true
 	}
 	return isChanged
+}
+
+// hideTransitiveEqualities hides the conditions of an anti join that can imply that two of its left columns are equal. The
+// planner would assume that equality for the join's rows, although they are those without a match.
+func hideTransitiveEqualities(ctx *sql.Context, join *plan.JoinNode, conditions []sql.Expression) (isChanged bool) {
+	leftTables, hasRightEquality := listTables(join.Left()), false
+	VisitPlan(ctx, join.Right(), func(sql.Node) {}, func(_ sql.Node, part sql.Expression) {
+		_, _, isEquality := getEqualColumns(part)
+		hasRightEquality = hasRightEquality || isEquality
+	})
+	var rightColumns sql.ColSet
+	for i, condition := range conditions {
+		left, right, isEquality := getEqualColumns(condition)
+		if !isEquality {
+			continue
+		} else if slices.Contains(leftTables, right.TableId()) {
+			left, right = right, left
+		}
+		joinsBothSides := slices.Contains(leftTables, left.TableId()) && !slices.Contains(leftTables, right.TableId())
+		if !joinsBothSides || rightColumns.Contains(right.Id()) || hasRightEquality && !rightColumns.Empty() {
+			conditions[i], isChanged = &typing.OpaqueCondition{Expression: condition}, true
+		} else {
+			rightColumns.Add(right.Id())
+		}
+	}
+	return isChanged
+}
+
+// getEqualColumns returns the operands of an equality of two columns.
+func getEqualColumns(condition sql.Expression) (left, right *expression.GetField, ok bool) {
+	switch condition.(type) {
+	case *expression.Equals, *expression.NullSafeEquals:
+		left, _ = condition.Children()[0].(*expression.GetField)
+		right, _ = condition.Children()[1].(*expression.GetField)
+	}
+	return left, right, left != nil && right != nil
 }
 
 // replaceHashKeys gives a hash join keys that are equal whenever its condition holds. go-mysql-server's key of

@@ -100,6 +100,14 @@ INSERT INTO names SELECT 'é', b'1', b'101';
 SELECT LENGTH(name), CHAR_LENGTH(name), HEX(name), HEX(CONCAT(name, 'å')), MD5(name), CRC32(name), ASCII(name), ORD(name), TO_BASE64(name), flag + 0, n FROM names;
 SELECT b'1000001', CONCAT(b'1000001'), b'101' + 0, HEX(b'101'), BIT_COUNT(b'101'), ABS(b'101'), IF(b'1', 1, 0), IF(b'0', 1, 0);
 
+-- The equalities inside NOT EXISTS do not hold for the rows that it keeps.
+CREATE TABLE links (id INT PRIMARY KEY, k INT, KEY (k));
+INSERT INTO links VALUES (1, 2), (2, 1), (3, 3), (4, 3), (5, 2);
+SELECT x.id FROM links x JOIN links y ON x.k = y.k WHERE NOT EXISTS (SELECT 1 FROM links w WHERE x.k = x.id);
+SELECT x.id FROM links x JOIN links y ON x.k = y.k WHERE NOT EXISTS (SELECT 1 FROM links w WHERE x.k = w.k AND w.k = x.id);
+SELECT x.id FROM links x JOIN links y ON x.k = y.k WHERE NOT EXISTS (SELECT 1 FROM links w WHERE x.k = w.k AND w.id = x.id AND w.id = w.k);
+SELECT x.id FROM links x JOIN links y ON x.k = y.k WHERE NOT EXISTS (SELECT 1 FROM links w JOIN links v ON w.k = v.k WHERE x.k = w.k AND v.k = x.id);
+
 -- Writes.
 UPDATE wards o SET beds = 0 WHERE NOT EXISTS (SELECT 1 FROM (SELECT id FROM wards ORDER BY id LIMIT 1) w WHERE w.id = o.id);
 DELETE FROM stays WHERE began < 20210101;
