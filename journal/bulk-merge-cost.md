@@ -26,6 +26,10 @@ Go has no prefetch instruction. A loop that only loads three bytes of each of th
 A timeline found more than the profiles did. For the first 100 to 115 ms both nodes used one core and sent nothing, because each decoded and encoded again the
 sealed segment in which the last sync had ended.
 
+## Memory on many cores
+
+The laptop's peak was 416, 461, 523 and 682 MB on 4, 8, 16 and 32 cores. A merge now has at most 10 workers, which on 32 busy cores gave 501 MB instead of 701, in equal time.
+
 ## What failed
 
 | Attempt | CPU seconds without; with |

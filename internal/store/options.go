@@ -31,7 +31,7 @@ type Options struct {
 	Logger *slog.Logger
 	// CacheBytes is the size of the block cache.
 	CacheBytes int64
-	// WorkerCount is the parallelism of a merge. It defaults to the number of usable cores.
+	// WorkerCount is the parallelism of a merge. It defaults to the number of usable cores, up to maxWorkerCount.
 	WorkerCount int
 	// BeforePrune is called by each collection with the commits that it is about to prune. It can wait, so
 	// that connected peers still get them from the log.
@@ -60,6 +60,8 @@ type Options struct {
 
 const (
 	maxStepBytes = commit.LargeApplyBytes
+	// maxWorkerCount keeps a merge within a laptop's memory limit. Each worker takes about 10 MB.
+	maxWorkerCount = 10
 	// maxGroupedRowCount keeps a transaction's time under the write lock to a few milliseconds.
 	maxGroupedRowCount = 512
 	// minDeferredWeight is about 1.7 MB of log: 7 s at 2 Mbit/s.
@@ -72,7 +74,7 @@ func (o Options) withDefaults() Options {
 	o.TableLocks = cmp.Or(o.TableLocks, new(TableLocks))
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.CacheBytes = cmp.Or(o.CacheBytes, kv.DefaultCacheBytes)
-	o.WorkerCount = cmp.Or(o.WorkerCount, runtime.GOMAXPROCS(0))
+	o.WorkerCount = cmp.Or(o.WorkerCount, min(runtime.GOMAXPROCS(0), maxWorkerCount))
 	o.MaxBatchEntryCount = cmp.Or(o.MaxBatchEntryCount, maxBatchEntryCount)
 	o.MaxGroupedRowCount = cmp.Or(o.MaxGroupedRowCount, maxGroupedRowCount)
 	o.MinDeferredWeight = cmp.Or(o.MinDeferredWeight, minDeferredWeight)
