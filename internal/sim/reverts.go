@@ -125,14 +125,12 @@ func isHiddenAndHeld(table *schema.Table, column *schema.Column, version referen
 	return column.MergesByMax && !isOfPreviousRow || slices.ContainsFunc(after[column.ID], func(held reference.Version) bool {
 		// A row that gets its key back has a new generation, and shows its edits again.
 		isResumed := isOfPreviousRow && held.Generation > before[commit.PresenceColumn][0].Generation
-		return held.Origin == cmp.Or(version.Origin, version.ID.Dot) && slices.Equal(held.Value, version.Value) &&
-			(isResumed || held.Generation == version.Generation && held.Priority == commit.Pending)
-	}) ||
-		// A commit writes each value once, so an equal one that it adds stands for the copy.
-		slices.ContainsFunc(after[column.ID], func(held reference.Version) bool {
-			return !version.IsComputed && (reference.Row{column.ID: {held}}).HoldsValue(column, version.Value) &&
-				!slices.ContainsFunc(before[column.ID], func(old reference.Version) bool { return old.ID == held.ID })
-		})
+		isCopy := held.Origin == cmp.Or(version.Origin, version.ID.Dot) && slices.Equal(held.Value, version.Value) && (isResumed || held.Priority == commit.Pending)
+		// An equal value that the commit adds to the same row stands for the copy.
+		isEqual := !version.IsComputed && (reference.Row{column.ID: {held}}).HoldsValue(column, version.Value) &&
+			!slices.ContainsFunc(before[column.ID], func(old reference.Version) bool { return old.ID == held.ID })
+		return (isResumed || held.Generation == version.Generation) && (isCopy || isEqual)
+	})
 }
 
 // checkExactRevert requires that reverting a commit at once gives back the tables before it, unless
