@@ -70,6 +70,21 @@ Three remain, because each is a decision of somebody who was shown the conflict:
 | 5324956 | Two copies exchange their keys. | It saw no change. |
 | 5514892, 5702730 | A revert of a dropped value is reverted. | It did not know that the first revert had written the value. |
 
+## Where the checks were too loose
+
+Some of those corrections exempted more than their history needed. These were narrowed:
+
+| Exemption | Now |
+|---|---|
+| Any write that closed a `foreign_key` conflict chose the parent. | It must change the child's parent, or resolve that child. A mutant in which every update of a visit accepts the present patient passed 600 histories before, and fails seed 229 now. |
+| A revert or merge that changed a child's parent ended the reference. | Only a transaction does. |
+| A key swap ended the locations of all copies. | Only those under the two keys. |
+| Undoing a revert ended every fact with a value that it had repeated. | Facts that conflicts held before it remain. |
+| Any write of a child could be refused once its parent's value had passed on. | Only a write of the reference. |
+| An equal value in any generation stood for a hidden edit. | Only one of the same row. |
+
+The oracle still has no foreign key to a `UNIQUE` column, and does not require a conflict between the deletion and the key update of a restored copy.
+
 ## Results
 
 On b727b5d, 93 of 500 histories failed the first version of the oracle. Each run below used new seeds, and its failures were fixed before a later one.
@@ -83,9 +98,10 @@ On b727b5d, 93 of 500 histories failed the first version of the oracle. Each run
 | 6,100,000 | 50,000 | 0 |
 | 6,200,000 | 50,000 | 0 |
 | 6,300,000, on e6aa28c | 50,000 | 0 |
+| 10,000, with the narrower oracle | 4,200 | 1 |
+| 8,000,000, with the narrower oracle | 50,000 | 0 |
+
+Seed 13674 was a loss: a branch and its node made the same change, the branch was refreshed, and the node's revert then undid both.
 
 The rate fell slowly, so rarer failures are likely. A history takes 60 ms of CPU time, and a process runs one at a time: 40 processes on 16 cores ran 50,000 in about five minutes.
 Replay one with `go test ./internal/sim -run '^TestIntentHistories$' -seed SEED -histories 1`.
-
-`TestRandomHistories` in `internal/branch` fails about 3% of the seeds beyond its default 24 with "an edit was displaced" or "lost". In the seven that were
-traced, the value was still shown or in a conflict: that check compares versions, and its few values are often equal.

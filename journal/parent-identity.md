@@ -38,6 +38,8 @@ Only the chosen options were built.
   the latest commits opened a conflict. A generator without concurrency, whose oracle is a plain anti-join, found six causes: an equal
   reference to a new parent, an implied identity whose generation differs on the node, an acceptance withdrawn on a branch, one lost
   with its row's deletion, one copied into the deletion, and an adopted child that changed its key.
+- A revert wrote one version for several: one of two equal references to different parents, which closed their conflict, and the
+  identity of one of two concurrent inserts. It now writes their combined marks.
 - Referential actions went by value. Renumbering a duplicate left its children behind and failed at the commit, and a change of a key's
   new row took along, or deleted, a child that was in a conflict because it meant the previous row. Actions now compare marks, but
   only if the value is shared or the child's table has a conflict.
