@@ -37,7 +37,6 @@ func recordBatchSizes(replica *replicationtest.MemoryReplica) *[]int {
 }
 
 func TestLargeApplyWaitsOnlyWhileItsResponseArrives(t *testing.T) {
-	t.Parallel()
 	const commitCount = 80
 	for _, doesStall := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
@@ -72,7 +71,6 @@ func TestLaptopsThatReturnTogetherShareAMerge(t *testing.T) {
 }
 
 func TestLaptopWithTwoLinksFetchesNothingElseWhileItMergesItsBacklog(t *testing.T) {
-	t.Parallel()
 	const backlogCommitCount = 64
 	f := newFleet(t, 1, 3)
 	laptop := f.nodes[1]

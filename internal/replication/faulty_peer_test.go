@@ -56,7 +56,6 @@ func dropData(end *replicationtest.End) {
 }
 
 func TestFaultyLaptopDelaysOnlyItself(t *testing.T) {
-	t.Parallel()
 	for name, damage := range map[string]func([]commit.Commit) (*commit.Segment, error){
 		"unreadable entry": func([]commit.Commit) (*commit.Segment, error) { return nil, errors.New("the log is corrupt") },
 		"omitted commit":   func(commits []commit.Commit) (*commit.Segment, error) { return commit.EncodeSegment(commits[1:]), nil },
@@ -122,7 +121,6 @@ func TestFaultyLaptopDelaysOnlyItself(t *testing.T) {
 
 // The server's buffer for node 2 fills with commits that depend on one which node 1 fails to deliver.
 func TestStalledLaptopTakesNoReservedCapacity(t *testing.T) {
-	t.Parallel()
 	f := newFleet(t, 1, 4)
 	f.write(3, 1, 10)
 	dropData(f.link(3, 0, localPath))
