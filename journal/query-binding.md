@@ -93,6 +93,27 @@ itself, and the statement is logged and not counted. A fault of ours can pass on
 
 Two barriers failed. MariaDB removes `PARTITION BY ''`, so the empty partition is now `x <=> x`. And `materialization=on` did not change seed 2166.
 
+## Further seeds
+
+| Seeds | Build | Statements | Differences |
+|---|---|---|---|
+| 6000 to 6199 | 2dd6ad9 | 202,599 | None |
+| 6400 to 6499 | a625630 | 101,286 | One ours, one MariaDB's |
+| 9000 to 9199 | c812455 | 214,593 | One ours, one MariaDB's |
+| 9200 to 9399 | c91972f | 214,595 | Two ours, three MariaDB's |
+
+So one clean run of 200,000 proves little: a fault of ours still appears in about 180,000 statements. These were fixed:
+
+- The sort keys of a derived table were matched to its query's columns by name (6489), and a reversed merge join lost rows before NULL keys. The generator
+  had never checked the order of a nested query. The form that does found 8 differences in 35,946 statements.
+- `NOT EXISTS` above a join lost rows if its condition implied that two outer columns are equal (9124).
+- `MAX` over a filtered derived table in a correlated subquery returned the minimum (9319). The first fix had caused that.
+
+Seed 9250 is open: a subquery two levels deep, which joins views and reads both sides of an outer join, fails with error 1105.
+
+MariaDB contradicts itself on the rest, and these three have no barrier yet. For 9367 and 9379 a window is wrong beside another, and right once its
+keys are in `COALESCE`. For 9325, `SELECT DISTINCT ... ORDER BY 1 DESC LIMIT 1` returns 2, and 4 without `DISTINCT`. Seed 6346 crashes MariaDB.
+
 ## The library's suites
 
 Each statement that has been skipped since format 1 was run on both servers. 43 give MariaDB's rows. Three had hidden

@@ -98,8 +98,14 @@ func (o rowOrder) applyToNode(ctx *sql.Context, node sql.Node) sql.Node {
 		if node.Op.IsMerge() || node.Op.IsRange() || node.Op.IsFullOuter() || node.Op.IsLateral() {
 			return nil
 		}
-	case *plan.SubqueryAlias: // the library can plan its joins again, and fails if their tables already have an index
-		if o.fields = mapDerivedColumns(o.fields, node); slices.Contains(o.fields, nil) || hasNestedJoin(ctx, node) {
+	case *plan.SubqueryAlias:
+		// The library can plan it again. That fails for a join of indexed tables, and loses the order of a filtered one.
+		hasFilter := false
+		VisitPlan(ctx, node, func(visited sql.Node) {
+			_, isFilter := visited.(*plan.Filter)
+			hasFilter = hasFilter || isFilter
+		}, func(sql.Node, sql.Expression) {})
+		if o.fields = mapDerivedColumns(o.fields, node); slices.Contains(o.fields, nil) || hasFilter || hasNestedJoin(ctx, node) {
 			return nil
 		}
 	case *plan.TableAlias:

@@ -108,6 +108,9 @@ SELECT x.id FROM links x JOIN links y ON x.k = y.k WHERE NOT EXISTS (SELECT 1 FR
 SELECT x.id FROM links x JOIN links y ON x.k = y.k WHERE NOT EXISTS (SELECT 1 FROM links w WHERE x.k = w.k AND w.id = x.id AND w.id = w.k);
 SELECT x.id FROM links x JOIN links y ON x.k = y.k WHERE NOT EXISTS (SELECT 1 FROM links w JOIN links v ON w.k = v.k WHERE x.k = w.k AND v.k = x.id);
 
+-- A derived table in a correlated subquery is planned twice.
+SELECT (SELECT MAX(d.k) FROM (SELECT k FROM links) d WHERE d.k IS NOT NULL HAVING x.id > 0) FROM links x;
+
 -- Writes.
 UPDATE wards o SET beds = 0 WHERE NOT EXISTS (SELECT 1 FROM (SELECT id FROM wards ORDER BY id LIMIT 1) w WHERE w.id = o.id);
 DELETE FROM stays WHERE began < 20210101;
