@@ -59,3 +59,14 @@ On 4 cores it took 97 s and 1.9 GB for a database of 15,000,000 rows and 4,070,0
 
 A member now gives up on others once most have reached a stage and none has followed for two minutes, and it does not wait for them at later stages. With one laptop and one server of
 twelve members killed, the other ten reported. One run was lost by limiting the links before the servers had joined.
+
+## Three clinics of 40, at both rates
+
+`6b81b4f`, one run each from copies of one backlog. The four editing servers had 4 cores and the others 2; three laptops shared 6.
+
+| Mbit/s | All nodes, s | Bound | A laptop: median; worst | Home servers' p99, ms | Worst duplicates | Other servers, per million operations |
+|---|---|---|---|---|---|---|
+| 10 | 55.2 | 46.3 | 7.2; 8.9 | 7–36 | 1.2% | 23 CPU s, 0.83 GB |
+| 2 | 282.6 | 228.4 | 6.0; 7.2 | 5–19 | 1.9% | 52 CPU s, 1.8 GB |
+
+All 85 digests were equal in both. The second was checked against the oracle, in 41 s: 4,161,766 rows and 297,873 conflicts, with no difference.
