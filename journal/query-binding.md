@@ -101,8 +101,9 @@ Two barriers failed. MariaDB removes `PARTITION BY ''`, so the empty partition i
 | 6400 to 6499 | a625630 | 101,286 | One ours, one MariaDB's |
 | 9000 to 9199 | c812455 | 214,593 | One ours, one MariaDB's |
 | 9200 to 9399 | c91972f | 214,595 | Two ours, three MariaDB's |
+| 9400 to 9589 | a2686c0 | 203,858 | Three MariaDB's |
 
-So one clean run of 200,000 proves little: a fault of ours still appears in about 180,000 statements. These were fixed:
+So one clean run of 200,000 proves little: these runs found four faults of ours in 937,000 statements. These were fixed:
 
 - The sort keys of a derived table were matched to its query's columns by name (6489), and a reversed merge join lost rows before NULL keys. The generator
   had never checked the order of a nested query. The form that does found 8 differences in 35,946 statements.
@@ -111,8 +112,9 @@ So one clean run of 200,000 proves little: a fault of ours still appears in abou
 
 Seed 9250 is open: a subquery two levels deep, which joins views and reads both sides of an outer join, fails with error 1105.
 
-MariaDB contradicts itself on the rest, and these three have no barrier yet. For 9367 and 9379 a window is wrong beside another, and right once its
-keys are in `COALESCE`. For 9325, `SELECT DISTINCT ... ORDER BY 1 DESC LIMIT 1` returns 2, and 4 without `DISTINCT`. Seed 6346 crashes MariaDB.
+MariaDB contradicts itself on the rest, and these six have no barrier yet. For 9367 and 9379 a window is wrong beside another, and right once its
+keys are in `COALESCE`. For 9325, `SELECT DISTINCT ... ORDER BY 1 DESC LIMIT 1` returns 2, and 4 without `DISTINCT`. Without `DISTINCT`, 9456 and 9526 also have the row that they lacked.
+For 9545, `MAX` over a window differs between two peers, and from the same `MAX` in a subquery. Seed 6346 crashes MariaDB.
 
 ## The library's suites
 
