@@ -34,6 +34,8 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [Key encoding](key-encoding.md)
 - [Segment format: bytes per operation](segment-format.md)
 - [Abbreviated segments, and a denser stored segment](abbreviated-segments.md)
+- [One merge for a slow transfer](slow-link-merges.md)
+- [Starting soon after a silent outage, and losing little in a cut](link-up.md)
 - [Installing a large merge without stopping local writers](merge-installation.md)
 - [Surviving a full disk](disk-full.md)
 - [Telling damage from a torn write, and repairing it](damage-and-repair.md)

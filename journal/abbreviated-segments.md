@@ -66,7 +66,7 @@ would have allowed neither.
 
 **Checksums replace a round trip for ambiguous names.** A longer name that is almost never ambiguous would add about 14 bits. A 64-bit XOR
 of hashes for every 128 names adds half a bit, and Gaussian elimination finds the right rows among 48 further matches. If that fails, or the
-hash chain does, the receiver requests stored segments for ten minutes. That loses what it had not merged, normally up to 8 s of the link. It happens
+hash chain does, the receiver requests stored segments for ten minutes. That loses only what was in flight, since [segments are expanded as they arrive](slow-link-merges.md). It happens
 when a foreign key was added after children that preceded their parents, or when the laptop has several times the sender's rows in a busy table.
 
 **The link never waits for the encoder.** A queued segment is replaced when its abbreviation is ready. The first segment of a response is
@@ -85,6 +85,20 @@ A window that spans segments would save about what the dictionary does. It was n
   A test with 700 ms connections needed 37 of them; keeping it for any interrupted response needs 26, and never keeping it 53.
 
 The receiver spends 7 to 15 s on 1,000,000 operations with UUID keys, spread over the transfer: a seek for each name, and encoding the segment for its log.
+
+## A second attempt at integer keys
+
+Counting the bits of each series gave, of 14.05 MB: words 5.73, integers 5.04, shapes 0.95, other values 0.74, references 0.31 and headers 0.31. Every large series is within 2% of its order-0 entropy.
+
+| Change, only in abbreviated segments | Gain by itself |
+|---|---|
+| Punctuation as a word of its own | 0.12 MB. It cost 0.07 while the dictionary still had the joined words. |
+| An integer as its distance among the last 16 | 0.15 MB; we had guessed 0.3. With the former, it costs random UUIDs 0.03. |
+| Names of 14 bits, not 16, in small tables | 0.04 MB with random UUIDs |
+| A series of UUID distances for each column | 0.03 MB worse, and dropped |
+
+That is 13.78 MB, or 10.6% below format 1. The 15% need 0.67 MB more. We estimate 0.16 for shapes in the context of the previous table, 0.15 for code tables in the dictionary, and 0.3 for references
+that the receiver infers. None was built: all three together would still fall short.
 
 ## Decoding
 

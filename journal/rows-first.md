@@ -66,9 +66,33 @@ server's log would then have refused queries until it returned. A laptop with pe
 **Refusals are explicit.** A scan of the log fails when it reaches a gap, so `log` never omits commits silently. A row's history is refused if one of its versions,
 current or superseded, is of a pending commit. That is true of every row that a pending commit changed.
 
+## Second pass: parents' keys, time and memory
+
+Each node has 4 of a quiet machine's 8 cores, and its files are in memory. The 39 s above were mostly load: that build takes 16 s here.
+
+| | MB until shown | Seconds | MB with history | Seconds | Laptop's peak MB |
+|---|---|---|---|---|---|
+| 10,000,000 | 71.8 | 7.8 | 323 | 39 | 361 |
+| 30,000,000 | 128.5 | 13.8 | 901 | 170 | 401 |
+| First copy | 100.2 | 7.1 | 235 | 9.2 | not measured |
+
+In alternation, 30,000,000 operations took 15.7, 16.0 and 17.0 s before, with peaks of 585 to 599 MB, and 13.8, 14.4 and 13.4 s after, with 391 to 404 MB. With a server that was
+still compacting its backlog, they took 12.9 to 15.8 s, and 17.0 s beside two other benchmarks. Fifteen laptops that asked at once for the 10,000,000 cost their server 35 CPU seconds, against 16 for one.
+
+| Step | Gain by itself |
+|---|---|
+| A foreign key is its rank among the parent's keys | First copy from 129.5 to 100.2 MB; 75.1 to 71.8; 136.3 to 128.5 |
+| Stamps sorted by epoch buckets, and words counted without Go's map | With the ranks, the sender's 48 CPU seconds became 42 to 45. We had hoped for twice that. |
+| The serial scan stops at a row's first covered history record | 3.2 to 1.5 s of that scan's 10 |
+| The join keeps half of the index changes in memory, and shrinks the block cache | 623 to 491 MB |
+| ... a third | 428 to 455 MB |
+
+**Ranks, not prefixes or a dictionary.** The receiver can rebuild the sender's keys exactly, as it does for omitted keys, so a rank needs no spare bits and no search. A dictionary at the start of the snapshot would have kept
+the table order, but a continuation from another server would have had to send its 10 MB again. Parents travel first instead, and the join waits for them once for each level.
+
 ## Not done
 
-- The first copy is 129.5 MB against a target of 110. A foreign key repeats its parent's UUID, which needs a dictionary across blocks.
-- 30,000,000 operations in 15 s is not shown, and the laptop's peak is above 512 MB on both paths.
-- A commit's clock is repeated in every block that has one of its versions. Metadata is 47% of the snapshot at 30,000,000 operations.
-- History is the plain log, although the receiver has the surviving values. Its rebuild has a flat profile: lookups 23%, compactions 20%.
+- A foreign key inside a composite primary key is still sent in full.
+- A commit's clock is repeated in every block that has one of its versions. Metadata is half of the snapshot at 30,000,000 operations.
+- History is the plain log, although the receiver has the surviving values. Rebuilding it takes 560 CPU seconds at 30,000,000, since each batch of 24 MB reads most rows.
+- Memory grows with the cores: the first version peaked at 801 MB on 32.
