@@ -22,6 +22,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [Dissemination: announce and pull, against push forwarding](dissemination.md)
 - [Scheduling requests without deadlock, and the size of the window](sync-scheduling.md)
 - [A fleet's return: spreading segments as a swarm](fleet-return.md)
+- [Small fleets, slow links and dead relays](small-fleets.md)
 - [Lost commits, progress and the view of the fleet](sync-status.md)
 - [Membership: certificates that no clock judges](membership.md)
 - [Accounts that a stolen laptop cannot change](signed-accounts.md)
