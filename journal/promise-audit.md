@@ -210,3 +210,43 @@ had been waiting for, as the manual says they do once their peers have collected
 
 Later commits changed compaction, dialling and two merge rules. `009afd0` and `fab3032` each passed one run of `meshbench fleet run`: 10 nodes
 on one machine for 80 s, with all eight faults, imports of 70,000 rows and 20 Mbit/s. Those runs have no power cuts.
+
+## Fourth audit: caches, spills, staging and reference marks
+
+The five promises are unchanged. The manual adds the first four rows below; the other mechanisms must only keep the old promises.
+
+| Promise or mechanism | How the load reaches it | Broken build |
+|---|---|---|
+| A child belongs to the parent that its author saw, by primary key or `UNIQUE` value. The next row's deletion does not cascade to it. | New: each edit of a row that keeps being replaced adds a child. Exactly the children of earlier rows must be conflicts. | `1-reference-accepts-any-parent` |
+| A trigger's writes are part of its commit | New: a trigger with an `IF` inserts those children from `OLD` and `NEW`. | `3-trigger-keeps-old-row` |
+| An invalid segment costs only its sender | New: `faults/corrupt-segments.sed` makes a node change a key in one segment of 50. | `2-refused-commits-are-never-merged` |
+| A restart loses only the segment of a slow transfer that is in flight | Kills at 1 Mbit/s | `2-restart-changes-staged-segment` |
+| Parent ranks in a state sync | New: the replaced rows have UUID keys. No parent had one. | `2-parent-rank-names-wrong-row` |
+| The row cache | Any load | `2-row-cache-survives-ingestion` |
+| Transactions and commits outside memory | Imports of 70,000 rows, or `thresholds/small-steps.sed` | `3-transaction-loses-spilled-writes`, `3-spilled-commit-loses-part`, `3-received-commit-loses-part` |
+| Paced and split merges | A round trip of 20 ms or more, and backlogs | `2-paced-merge-never-starts`, `2-split-merge-changes-rows` |
+| Shared log segments | Several laptops that request one import | `2-shared-segment-has-wrong-key` |
+
+The builds for refusals, pacing and shared segments can only stop convergence, because the receiver verifies hashes and dependencies. A first
+build for spilled writes was not caught: it refused every import with a false foreign key error, and **no check requires that a valid request
+succeeds**. The errors in the histories were therefore read separately.
+
+Two runs of a coverage build reached 46 of 52 statements of the row cache, 72 of 80 of the spilling map, 55 of 66 of spilled bodies, 95 of 111 of
+staging, 117 of 125 of parent ranks, and 64 of 66 of pacing and splitting. Not checked: stored procedures, cursors and handlers; primary key
+updates; accepting a new parent; the refusal of a resolution after a stale listing; and the window in which damage passes for a torn write.
+
+### Changes to the checker
+
+A repair that reported one lost commit used to excuse all of its node's earlier unreplicated writes. The history now has the commit ID of each
+write that is checked. A repair excuses the IDs that it lists, and a write whose ID the client failed to read; the wide exemption remains only
+after `may_omit_lost_commits`. The repaired node must also still show its own other transactions.
+
+If `verify` failed on the one node whose rows are recorded, the checker asked for a final state instead of reporting promise 2. The broken row
+cache showed that.
+
+### The fault that it found
+
+**`repair` gave children to the wrong parent, without a conflict.** It was one violation of promise 5 in the first 60 s of the `damage` fault
+with the new load. A salvaged commit chose its reference marks again, from the state after the repair's sync. So a salvaged `REPLACE` adopted
+the children that a peer had written for the old row, and a salvaged child moved to the row that a peer had put under its key. `13c7d0d` keeps
+the original marks. A run of 150 s with 39 repairs then had no violation.
