@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"flag"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +14,7 @@ import (
 	"meshdb/internal/wire"
 )
 
-var updatesGolden = flag.Bool("update", false, "rewrite testdata/version2.segment")
+var updatesGolden = flag.Bool("update", false, "rewrite the segments of version 2 in testdata")
 
 // The hash of a commit is its identity on every node, so the canonical encoding can never change.
 func TestCanonicalEncodingIsStable(t *testing.T) {
@@ -62,4 +63,30 @@ func TestStoredSegmentStillDecodes(t *testing.T) {
 		_, err = segment.Decode()
 		require.NoError(t, err)
 	}
+}
+
+// The file holds the dictionary, the headers, the bodies, and the UUIDs of the receiver's rows.
+func TestAbbreviatedSegmentStillDecodes(t *testing.T) {
+	const path = "testdata/version2.abbreviated"
+	if *updatesGolden {
+		segment, dictionary, rows := abbreviateCommits(t, newGenerator(1, 3).generateClinicCommits(400))
+		stored := wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(nil, dictionary), segment.Headers), segment.Bodies)
+		for _, uuids := range rows {
+			stored = append(stored, uuids[0][:]...)
+		}
+		require.NoError(t, os.WriteFile(path, stored, 0o644))
+	}
+	stored, err := os.ReadFile(path)
+	require.NoError(t, err)
+	reader := wire.NewReader(stored)
+	dictionary := reader.ReadBytes()
+	segment := &Segment{Headers: reader.ReadBytes(), Bodies: reader.ReadBytes()}
+	rows := recordingNamer{}
+	for uuid := range slices.Chunk(reader.Remaining(), len(UUID{})) {
+		_, err = rows.MeasureNames(1, []UUID{UUID(uuid)})
+		require.NoError(t, err)
+	}
+	commits, err := expandSegment(segment, dictionary, rows.listCandidates)
+	require.NoError(t, err)
+	require.NotEmpty(t, commits)
 }

@@ -39,7 +39,7 @@ func TestDataDirectoryHasItsContent(t *testing.T) {
 
 		// The generator wrote clinic.txt. These expectations do not depend on it.
 		require.Equal(t, "check [6]\ndelete [2]\nforeign_key [\"9d7e6f50-1b2c-4d3e-9f40-a1b2c3d4e5f6\"]\nschema [7]\nunique [4]\nunique [5]\nupdate [1]",
-			clinic.execute("SELECT CONCAT(kind, ' ', row_key) AS name FROM mesh_conflicts WHERE table_name <> 'stock' ORDER BY name"))
+			clinic.execute("SELECT CONCAT(kind, ' ', row_key) AS name FROM mesh_conflicts WHERE table_name NOT IN ('stock', 'beds') ORDER BY name"))
 		_, err := clinic.Engine.Authenticate("nurse", "test-password")
 		require.NoError(t, err)
 
@@ -56,13 +56,23 @@ func TestDataDirectoryHasItsContent(t *testing.T) {
 	})
 }
 
+func TestReferenceMarksOfFormat2IdentifyTheirParents(t *testing.T) {
+	t.Parallel()
+	clinic := openCopy(t, "testdata/version2", "clinic")
+	const conflictsQuery = "SELECT kind, row_key FROM mesh_conflicts WHERE table_name = 'beds' ORDER BY row_key"
+	require.Equal(t, "foreign_key | [2]\nforeign_key | [3]", clinic.execute(conflictsQuery))
+
+	clinic.execute("CALL mesh_revert('" + clinic.execute("SELECT id FROM mesh_commits WHERE message = 'Replace the wards'") + "')")
+	require.Equal(t, "foreign_key | [4]", clinic.execute(conflictsQuery), "only bed 4 still means a ward that the revert removed")
+}
+
 func TestDataDirectoriesAcceptWritesAndSync(t *testing.T) {
 	runOnEachVersion(t, func(t *testing.T, fixtures string) {
 		clinic, laptop, tablet := openCopy(t, fixtures, "clinic"), openCopy(t, fixtures, "laptop"), openCopy(t, fixtures, "tablet")
 		deletion := clinic.execute("SELECT id FROM mesh_commits WHERE message = 'Remove a duplicate'")
 		clinic.execute("CALL mesh_revert('" + deletion + "'); CALL mesh_merge('trial')")
-		for _, kind := range []string{"delete", "foreign_key"} {
-			_, err := conflict.ResolveAll(t.Context(), clinic.Store, conflict.Filter{Kind: kind}, conflict.Request{Action: conflict.ActionRestore})
+		for _, filter := range []conflict.Filter{{Kind: "delete"}, {Kind: "foreign_key", Table: "visits"}} {
+			_, err := conflict.ResolveAll(t.Context(), clinic.Store, filter, conflict.Request{Action: conflict.ActionRestore})
 			require.NoError(t, err)
 		}
 		laptop.execute("UPDATE patients SET name = 'Kay' WHERE id = 11")

@@ -71,6 +71,23 @@ const (
 		UPDATE stock SET quantity = 25 WHERE id = 2;`
 )
 
+// The second and third scripts run concurrently, and write reference marks. Bed 1 is adopted by the ward that takes its ward's code.
+// Beds 2 and 3 mean the previous rows of a UNIQUE value and of a primary key. Bed 4 accepts its new parent.
+const (
+	wardsScript = `
+		CREATE TABLE wards (id CHAR(36) PRIMARY KEY, code CHAR(1) UNIQUE);
+		CREATE TABLE beds (id INT PRIMARY KEY, ward_id CHAR(36), ward_code CHAR(1),
+			FOREIGN KEY (ward_id) REFERENCES wards (id), FOREIGN KEY (ward_code) REFERENCES wards (code));
+		INSERT INTO wards VALUES ('1c0e5a77-52d3-4b8f-a6e1-7f9b3d2c4e01', 'A'), ('b84d9e20-c6f1-47a5-93d8-25e0a1f6c702', 'B');
+		INSERT INTO beds VALUES (1, NULL, 'A');`
+	clinicWardsScript = `
+		SET foreign_key_checks = 0;
+		SET mesh_message = 'Replace the wards';
+		REPLACE INTO wards VALUES ('6a31f8d4-09be-4c72-8e5f-d4c7b0a91303', 'A'), ('b84d9e20-c6f1-47a5-93d8-25e0a1f6c702', 'C');`
+	laptopWardsScript = `
+		INSERT INTO beds VALUES (2, NULL, 'A'), (3, 'b84d9e20-c6f1-47a5-93d8-25e0a1f6c702', NULL), (4, NULL, 'A');`
+)
+
 const finalScript = `
 	ALTER TABLE patients ADD COLUMN language VARCHAR(8) DEFAULT 'en';
 	CREATE USER nurse IDENTIFIED BY 'test-password';
@@ -110,7 +127,7 @@ func generateDirectories(t *testing.T, fixtures string) {
 	clinic := startNode(t, filepath.Join(fixtures, "clinic"), func(options node.Options) (*node.Node, error) {
 		return node.Init(t.Context(), options, "clinic")
 	})
-	clinic.execute(initialScript)
+	clinic.execute(initialScript + wardsScript)
 	laptop, tablet := joinMember(clinic, fixtures, "laptop"), joinMember(clinic, fixtures, "tablet")
 	tablet.execute("UPDATE patients SET phone = '555 0109' WHERE id = 9; INSERT INTO patients (id, name) VALUES (10, 'Jo')")
 
@@ -120,9 +137,10 @@ func generateDirectories(t *testing.T, fixtures string) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, collected.TombstonesCollected)
 
-	clinic.execute(clinicOverlapScript + clinicStockScript)
-	laptop.execute(laptopOverlapScript + laptopStockScript)
+	clinic.execute(clinicOverlapScript + clinicStockScript + clinicWardsScript)
+	laptop.execute(laptopOverlapScript + laptopStockScript + laptopWardsScript)
 	laptop.syncWith(clinic)
+	clinic.execute("CALL mesh_resolve('" + clinic.execute("SELECT id FROM mesh_conflicts WHERE table_name = 'beds' AND row_key = JSON_ARRAY(4)") + "', 'keep')")
 	laptop.execute("INSERT INTO patients (id, name) VALUES (11, 'Kai')")
 
 	// These are enough rows for a segment's column encoding, and enough updates to move history out of a row.

@@ -108,8 +108,12 @@ func (n *testNode) describeReplicatedState() string {
 		"SHOW GRANTS FOR nurse",
 		"SELECT id, kind, table_name, row_key, column_name, detail FROM mesh_conflicts ORDER BY id",
 	)
-	if n.execute("SHOW TABLES LIKE 'stock'") != "" { // the fixtures of format 1 lack it
-		text += n.describeQueries("SELECT id, quantity, LENGTH(leaflet), CRC32(leaflet) FROM stock ORDER BY id")
+	if n.execute("SHOW TABLES LIKE 'stock'") != "" { // the fixtures of format 1 lack these tables
+		text += n.describeQueries(
+			"SELECT id, quantity, LENGTH(leaflet), CRC32(leaflet) FROM stock ORDER BY id",
+			"SELECT * FROM wards ORDER BY id",
+			"SELECT * FROM beds ORDER BY id",
+		)
 	}
 	return text
 }
