@@ -186,8 +186,10 @@ func (b browser) downloadFile(label, fileName string) string {
 	b.clickElement("button", label)
 	var content []byte
 	require.NoError(b.t, b.waitUntil(func() (err error) {
-		// Chromium renames the complete file to fileName.
-		content, err = os.ReadFile(filepath.Join(directory, fileName))
+		// Chromium creates fileName empty, and then renames the complete file to it.
+		if content, err = os.ReadFile(filepath.Join(directory, fileName)); err == nil && len(content) == 0 {
+			return fmt.Errorf("%s is empty", fileName)
+		}
 		return err
 	}))
 	return string(content)
