@@ -23,6 +23,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [Scheduling requests without deadlock, and the size of the window](sync-scheduling.md)
 - [A fleet's return: spreading segments as a swarm](fleet-return.md)
 - [Small fleets, slow links and dead relays](small-fleets.md)
+- [One faulty laptop among healthy ones](faulty-peers.md)
 - [Lost commits, progress and the view of the fleet](sync-status.md)
 - [Membership: certificates that no clock judges](membership.md)
 - [Accounts that a stolen laptop cannot change](signed-accounts.md)
@@ -53,6 +54,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [The processor time of one large merge](bulk-merge-cost.md)
 - [Merges that arrive in pieces](merge-in-pieces.md)
 - [What merging costs a server](server-merge-cost.md)
+- [Fifteen laptops return to one server](home-server.md)
 - [What a commit waits for while its node syncs](acknowledgement-latency.md)
 - [Import, conflict lists, export and collection](bulk-speed.md)
 - [Scaling beyond the main job](scaling.md)
