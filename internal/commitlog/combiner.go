@@ -118,7 +118,7 @@ func (c *SegmentCombiner) addCommits(commits []commit.Commit) {
 	ranges := RangeSet{}
 	for index := range commits {
 		dot := commits[index].Dot
-		ranges.extend(causal.Range{Epoch: dot.Epoch, First: dot.Sequence, Last: dot.Sequence})
+		ranges.extendRange(causal.Range{Epoch: dot.Epoch, First: dot.Sequence, Last: dot.Sequence})
 	}
 	if len(commits) > 0 {
 		c.addPending(selectedEntry{commits: commits, ranges: slices.Collect(maps.Values(ranges)), weight: GetWeight(commits)})
@@ -166,7 +166,7 @@ func getCacheKey(entries []selectedEntry) string {
 	combined := RangeSet{}
 	for _, selected := range entries {
 		for _, held := range selected.ranges {
-			combined.extend(held)
+			combined.extendRange(held)
 		}
 	}
 	ranges := slices.Collect(maps.Values(combined))

@@ -49,8 +49,8 @@ func newRangeSet(ranges []causal.Range) RangeSet {
 	return set
 }
 
-// extend adds commits that directly follow those of their epoch in s.
-func (s RangeSet) extend(added causal.Range) {
+// extendRange adds commits that directly follow those of their epoch in s.
+func (s RangeSet) extendRange(added causal.Range) {
 	if earlier, hasEarlier := s[added.Epoch]; hasEarlier {
 		added.First = earlier.First
 	}

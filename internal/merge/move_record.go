@@ -89,9 +89,3 @@ func markMoveCopied(presence value.Value, generation uint32) value.Value {
 
 // GetMove returns the row's new key if v, a presence version, is the deletion of a primary key update, or else nil.
 func (v *Version) GetMove() []byte { return getMoveRecord(v.Value).getDestination(v.Generation) }
-
-// GetLastMove returns the new key of the last row that left the key as the author of v, a presence version, knew it.
-func (v *Version) GetLastMove() []byte {
-	_, destination := getMoveRecord(v.Value).decode()
-	return destination
-}

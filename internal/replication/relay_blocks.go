@@ -134,7 +134,7 @@ func (l *Link) requestBlocks() {
 }
 
 // selectBlock returns a random block of the peer's first few useful segments that no other neighbour has, or else one of the
-// first, or nil. Neighbours of a source thus take different blocks and then trade them, and segments complete in the order of
+// first, or nil. Neighbours of a source thus take different blocks and then exchange them, and segments complete in the order of
 // their ranks, which leaves little for the last merge.
 func (l *Link) selectBlock() (selected *segmentPeer, index int) {
 	m := l.machine

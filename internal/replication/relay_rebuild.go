@@ -17,7 +17,7 @@ func (m *Machine) requestRebuild(segment *relayedSegment) bool {
 	}
 	var best *Link
 	for _, link := range m.links {
-		// A server's log is as good if no block is at stake. A laptop's uplink is shared by its siblings, which have the same commits.
+		// If no block has arrived, a server's log costs no more. A laptop's uplink is shared by its siblings, which have the same commits.
 		if !link.canRebuild(segment) || segment.heldBlocks == 0 && (link.isBetweenServers || m.hasOnePeer()) {
 			continue
 		}

@@ -49,7 +49,7 @@ func (e *Exporter) selectRowsChangedSinceParts() kv.Layer {
 	return e.view.SelectChangedRows(e.view.Store.GetLifetime(), e.coverage.ListMissing(e.parts[0].base))
 }
 
-// selectRowsFrom returns the rows to read of a table from first on, or nil for all. It spares a continuation from scanning what has
+// selectRowsFrom returns the rows to read of a table from first on, or nil for all. A continuation then does not scan what has
 // arrived. If endKey is not nil, the selection holds only below it.
 func (e *Exporter) selectRowsFrom(first snapshot.RowPosition) (selection kv.Layer, endKey []byte) {
 	part := e.findPart(first)

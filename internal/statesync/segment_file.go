@@ -12,7 +12,7 @@ import (
 	"meshdb/internal/wire"
 )
 
-// segmentFile holds segments that a slow link has delivered and no merge has taken yet, in causal order. It only spares a
+// segmentFile holds segments that a slow link has delivered and no merge has taken yet, in causal order. It only keeps a
 // restarted node from requesting them again, so its failures are logged and not returned. Whatever follows the last valid
 // record is a torn write.
 //

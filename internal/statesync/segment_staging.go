@@ -25,7 +25,7 @@ func (r *Replica) StageSegment(batch commit.Batch) (*commit.Segment, error) {
 	return segment, err
 }
 
-// ReleaseStagingMemory frees what StageSegment has cached, which a merge has more use for.
+// ReleaseStagingMemory frees the keys that StageSegment has cached, before a merge allocates its own memory.
 func (r *Replica) ReleaseStagingMemory() {
 	// Without a collection, the heap would keep the size that these keys gave it.
 	const minCollectedKeyCount = 1 << 19
