@@ -110,7 +110,9 @@ So one clean run of 200,000 proves little: these runs found four faults of ours 
 - `NOT EXISTS` above a join lost rows if its condition implied that two outer columns are equal (9124).
 - `MAX` over a filtered derived table in a correlated subquery returned the minimum (9319). The first fix had caused that.
 
-Seed 9250 is open: a subquery two levels deep, which joins views and reads both sides of an outer join, fails with error 1105.
+Seed 9250 failed with error 1105, and seemed to need views and an outer join. The cause was wider, and also lost rows: the library turns `= (subquery)` into a join
+as it does `IN`, but our rules protected the tests nested in only the latter. In seed 20003 of the first generator, a conversion hid a correlated subquery from the
+join planner, which took it for a constant key.
 
 MariaDB contradicts itself on the rest, and these six have no barrier yet. For 9367 and 9379 a window is wrong beside another, and right once its
 keys are in `COALESCE`. For 9325, `SELECT DISTINCT ... ORDER BY 1 DESC LIMIT 1` returns 2, and 4 without `DISTINCT`. Without `DISTINCT`, 9456 and 9526 also have the row that they lacked.
@@ -120,9 +122,17 @@ For 9545, `MAX` over a window differs between two peers, and from the same `MAX`
 
 Each statement that has been skipped since format 1 was run on both servers. 43 give MariaDB's rows. Three had hidden
 a regression to an error: `NAME_CONST` of a `DATE` literal, twice, which is fixed, and `GROUP BY` on an alias that two selected expressions have,
-which stays refused as ambiguous. One statement that MariaDB refuses is accepted, and one is the text of a plan. The list was not
+which is fixed too. One statement that MariaDB refuses is accepted, and one is the text of a plan. The list was not
 the whole story, because the harness also skips whatever meshdb refuses by name. Comparing the skipped tests of both builds showed that
-`(SELECT 1, 2) IN (SELECT 1, 2)` had become such a refusal.
+`(SELECT 1, 2) IN (SELECT 1, 2)` had become such a refusal. It works again.
+
+## Refusals that must not reach stored expressions
+
+An illegal mix of collations, and `YEAR('2024-02-00')`, are refused in statements. A `CHECK` or generated column must keep its result, which replicates. A test of the
+session's type was not enough for that: the library also evaluates generated columns inside each `INSERT` and `UPDATE`, so those are exempted in the plan.
+
+Two differences are only narrowed, because the library recognizes its types by identity, and a type of ours would not be a number or text to its operators. The scale of
+`FLOAT(M,D)` is traced through the plan to a result column, but not through expressions. `latin1` text that is too long only in UTF-8 is refused by name.
 
 ## Sakila
 

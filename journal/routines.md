@@ -37,14 +37,19 @@ The protocol library can send only one result set for a statement, so a second i
 The library planned a body once for a statement. The first row now gets a plan with the variables as constants, which can use any index. Later rows share a plan that
 reads them when it runs, unless it has a join or keeps state.
 
-CPU seconds for an `INSERT ... SELECT` of 50,000 rows, and CPU milliseconds for one of one row, in single runs on a busy machine:
+CPU seconds for an `INSERT ... SELECT` of 50,000 rows, as medians of three runs on a busy machine. The ratios of the first version are from earlier single runs.
 
-| Body | Format 1's build | Now |
-|---|---|---|
-| `SET NEW.n = NEW.n + 1` | 0.76; 2.1 | 0.93; 2.2 |
-| `IF ... THEN SIGNAL` | 0.65; 2.2 | **1.09**; 2.8 |
-| `INSERT` into a log | 2.87; 3.1 | 2.94; 1.6 |
-| `UPDATE` by key | 2.79; 2.4 | **3.87**; 1.5 |
-| `INSERT` of a user variable, which is planned for each row | 2.51; 2.8 | **8.20**; 2.0 |
+| Body | Format 1's build | Now | First version, against format 1 |
+|---|---|---|---|
+| `SET NEW.n = NEW.n + 1` | 0.53 | 0.41 | 1.2 times |
+| `IF ... THEN SIGNAL` | 0.67 | 0.45 | 1.7 times |
+| `INSERT` into a log | 2.26 | 1.47 | 1.0 times |
+| `UPDATE` by key | 2.24 | 1.68 | 1.4 times |
+| `INSERT` of a user variable | 2.15 | 2.34 | 3.3 times |
+| `SET @total = ...` | 0.88 | 0.54 | Not measured |
 
-A user variable's type is fixed when a plan is made, and the trigger can change it, so that plan is not shared. The last row shows what sharing gains.
+Three changes closed the gap (`BenchmarkTrigger`):
+
+- A plan fixes a user variable's type, and in a condition its value, so the first version planned for each row. The plan now records both, and is shared while they hold.
+- Each write of a trigger took a savepoint, after which the next write copied a path of the transaction's B-tree: a sixth of the triggers' time. Only `IGNORE` needs one.
+- An expression or `SET` without a table is evaluated without iterators. The first attempt was 9 times slower, because the library's `IsDualTable` creates a session.

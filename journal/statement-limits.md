@@ -65,10 +65,12 @@ The inner alias is now removed, and a join that would still enter that loop is r
 | `NULLIF`, `IN` and `<=>` copy an operand, as `BETWEEN` does, so 60 levels never finish one rule | 3 | One limit on the product of the copies, for all seven such operators |
 | A costly function for each row of a window, group, sort or `JSON_TABLE`, or between the checks of a scan | 5 | Those operators and our functions check |
 | `LOCATE`, and a `CAST` of 20,000,000 digits, are quadratic | 2 | A check; such a number is read as a `DOUBLE` |
-| One call of `LIKE`, `REGEXP`, `JSON_CONTAINS` or `JSON_OVERLAPS`, whose time is the product of its operands' sizes | 4 | **None** |
+| One call of `LIKE`, `REGEXP`, `JSON_CONTAINS` or `JSON_OVERLAPS`, whose time is the product of its operands' sizes | 4 | Our own `LIKE`; a reader that checks; the second array in chunks |
 
 The last four are single calls into a library. Abandoning each in a goroutine was rejected, because the work would go on, outside the limit on
-connections. A limit on the product would refuse harmless searches of large values.
+connections. A limit on the product would refuse harmless searches of large values. The library's `LIKE` backtracks to every `%`,
+in exponential time, and ours only to the last: `'%ab%cd%'` over 200,000 rows took 0.32 CPU seconds instead of 0.80. Go's `regexp` finds only a first match
+through a reader, so later ones stay uninterrupted.
 
 ## Locks
 

@@ -149,3 +149,27 @@ func BenchmarkConflictsOfOneTable(b *testing.B) {
 		require.Len(b, session.execute("SELECT detail FROM mesh_conflicts WHERE table_name = 'notes'"), 1)
 	}
 }
+
+// BenchmarkTrigger measures an INSERT of 20,000 rows, without its commit.
+func BenchmarkTrigger(b *testing.B) {
+	for _, test := range []struct{ name, body string }{
+		{"assignment", "SET NEW.n = NEW.n + 1"},
+		{"condition", "BEGIN IF NEW.n < 0 THEN SIGNAL SQLSTATE '45000'; END IF; END"},
+		{"insert", "INSERT INTO log (n, at) VALUES (NEW.n, NOW())"},
+		{"update", "UPDATE totals SET n = n + NEW.n WHERE id = NEW.id"},
+		{"read_variable", "INSERT INTO log (n) VALUES (@total)"},
+		{"set_variable", "SET @total = @total + NEW.n"},
+	} {
+		b.Run(test.name, func(b *testing.B) {
+			session := newTestNode(b).root
+			session.execute(`CREATE TABLE source (id INT PRIMARY KEY, n INT); CREATE TABLE t LIKE source; CREATE TABLE totals LIKE source;
+				CREATE TABLE log (id BIGINT AUTO_INCREMENT PRIMARY KEY, n INT, at DATETIME); SET @total = 0;
+				INSERT INTO source SELECT id, id FROM JSON_TABLE(CONCAT('[', REPEAT('1,', 19999), '1]'), '$[*]' COLUMNS (id FOR ORDINALITY)) j;
+				INSERT INTO totals SELECT * FROM source`)
+			session.execute("DELIMITER //\nCREATE TRIGGER measured BEFORE INSERT ON t FOR EACH ROW " + test.body)
+			for b.Loop() {
+				session.execute("BEGIN; INSERT INTO t SELECT * FROM source; ROLLBACK")
+			}
+		})
+	}
+}

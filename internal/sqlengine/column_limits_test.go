@@ -47,3 +47,31 @@ func TestTextColumnsEnforceCharacterSet(t *testing.T) {
 	session.requireRows("SELECT * FROM t WHERE code = 'é'")
 	session.requireError("ALTER TABLE t MODIFY note VARCHAR(9) CHARACTER SET utf8mb3", 1265)
 }
+
+func TestLatin1TextIsNeverTruncatedByItsBytes(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (name VARCHAR(3) CHARACTER SET latin1); INSERT INTO t VALUES ('aé')")
+	for _, write := range []string{
+		"INSERT INTO t VALUES ('aéb')", "INSERT INTO t SELECT 'aéb'", "INSERT IGNORE INTO t VALUES ('aébcd')",
+		"UPDATE t SET name = 'aéb'", "UPDATE IGNORE t SET name = 'aéb'",
+	} {
+		assert.Contains(t, session.requireError(write, 1406).Message, "UTF-8 bytes", write)
+	}
+	session.requireRows("SELECT name FROM t", "aé")
+}
+
+func TestFloatColumnsShowTheirDeclaredDigits(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE t (id INT PRIMARY KEY, weight FLOAT(9,2), dose DOUBLE(12,4) UNSIGNED, ratio FLOAT, KEY (dose));
+		INSERT INTO t VALUES (1, 1.5, 2, 1.5); CREATE VIEW v (ratio, weight, dose) AS SELECT weight, dose, ratio FROM t`)
+	for _, query := range []string{
+		"SELECT weight, dose, ratio FROM t WHERE id = 1", "SELECT * FROM v", "SELECT MIN(weight), MAX(dose), MAX(ratio) FROM t",
+		"SELECT x.weight AS ratio, y.dose, y.ratio AS weight FROM t x LEFT JOIN t y ON x.id = y.id ORDER BY x.dose DESC LIMIT 3",
+		"SELECT * FROM v UNION SELECT weight, dose, ratio FROM t GROUP BY id",
+	} {
+		for range 5 { // the last executions use a cached plan
+			session.requireRows(query, "1.50 2.0000 1.5")
+		}
+	}
+	session.requireRows("SELECT * FROM t", "1 1.50 2.0000 1.5")
+}

@@ -118,9 +118,6 @@ var conformanceSkips = map[string][]string{
 	"HAVING can read a column of a grouping expression, so that it can repeat the expression": {
 		"insert into tab2(col2) select sin(col2) from tab2 group by 1 having col2 > 1;",
 	},
-	"a name that two selected expressions have is refused as ambiguous": {
-		"select 0 as col1, 1 as col2, 2 as col2 group by col2 having col2 = 1",
-	},
 	"a selected b'1010' is a binary string, as in MySQL": {
 		"view with explicit column list supports various literal and expression types",
 		"SELECT v.`b'1010'` FROM v;",

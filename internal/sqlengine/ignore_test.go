@@ -6,7 +6,7 @@ func TestIgnoreStoresNearestValue(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ columnType, assigned, expected string }{
 		{"VARCHAR(3)", "'ééééé'", "ééé"},
-		{"VARCHAR(3) CHARACTER SET latin1", "'aébcd'", "aé"},
+		{"VARCHAR(3) CHARACTER SET latin1", "'abcéd'", "abc"},
 		{"VARCHAR(3) CHARACTER SET ascii", "'abcé'", "abc"},
 		{"DECIMAL(4,1) UNSIGNED", "99999", "999.9"},
 		{"CHAR(3)", "123456", "123"},

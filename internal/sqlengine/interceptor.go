@@ -35,6 +35,9 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 		return nil, err
 	}
 	s := getSession(ctx)
+	if s.planRoot == nil {
+		s.planRoot = node
+	}
 	if index := slices.IndexFunc(s.rowWrappers, func(pending rowWrapper) bool { return pending.node == node }); index >= 0 {
 		wrap := s.rowWrappers[index].wrap
 		s.rowWrappers = slices.Delete(s.rowWrappers, index, index+1)

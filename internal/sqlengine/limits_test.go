@@ -147,6 +147,28 @@ func TestKillEndsFunctionsOverRowsInMemory(t *testing.T) {
 	query.Wait()
 }
 
+func TestKillEndsOneLongEvaluation(t *testing.T) {
+	for name, call := range map[string]string{
+		"LIKE":          "REPEAT('a', 3000000) LIKE CONCAT('%', REPEAT('a', 100000), GET_LOCK('started', 0))",
+		"REGEXP":        "REPEAT('a', 30000000) REGEXP CONCAT('(a{1,30}){1,30}', GET_LOCK('started', 0))",
+		"JSON_CONTAINS": "JSON_CONTAINS(CONCAT('[', REPEAT('0,', 100000), '1]'), CONCAT('[', REPEAT('1,', 100000), GET_LOCK('started', 0), ']'))",
+		"JSON_OVERLAPS": "JSON_OVERLAPS(CONCAT('[', REPEAT('0,', 100000), '0]'), CONCAT('[', REPEAT('1,', 100000), GET_LOCK('started', 0), ']'))",
+	} {
+		t.Run(name, func(t *testing.T) {
+			session, killer := newSessionPair(t, "SELECT 1")
+			var query sync.WaitGroup
+			query.Go(func() { session.requireError("SELECT "+call, 1317) })
+			killer.waitForLock("started")
+			killer.execute(fmt.Sprintf("SELECT SLEEP(0.05); KILL QUERY %d", session.id)) // CONCAT would report an earlier cancellation
+			query.Wait()
+		})
+	}
+}
+
+func TestLikeWithManyWildcardsEnds(t *testing.T) {
+	newTestNode(t).root.requireRows("SELECT 1 WHERE REPEAT('a', 200) NOT LIKE CONCAT(REPEAT('%a', 30), 'b')", "1")
+}
+
 func TestKillEndsProcedureLoop(t *testing.T) {
 	for _, body := range []string{
 		"BEGIN SET @a = GET_LOCK('started', 0); again: LOOP ITERATE again; END LOOP; END",

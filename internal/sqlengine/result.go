@@ -3,6 +3,7 @@ package sqlengine
 import (
 	"errors"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -10,6 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 
+	"meshdb/internal/sqlengine/planner"
 	"meshdb/internal/typing"
 	"meshdb/internal/value"
 )
@@ -33,7 +35,7 @@ func (s *Session) sendResult(ctx *sql.Context, statement parsedStatement, send f
 		return err
 	}
 	result.rows = applySelectLimit(ctx, statement.getExecutedTree(ctx), result.rows)
-	last, err := result.sendFullBatches(ctx, send)
+	last, err := result.sendFullBatches(ctx, s.describeExecutedColumns(ctx, result.columns), send)
 	if closeErr := result.rows.Close(ctx); err == nil {
 		err = closeErr
 	}
@@ -45,8 +47,8 @@ func (s *Session) sendResult(ctx *sql.Context, statement parsedStatement, send f
 }
 
 // sendFullBatches returns the last batch without sending it.
-func (r resultSet) sendFullBatches(ctx *sql.Context, send func(*sqltypes.Result) error) (*sqltypes.Result, error) {
-	batch, byteCount := &sqltypes.Result{Fields: describeColumns(ctx, r.columns)}, 0
+func (r resultSet) sendFullBatches(ctx *sql.Context, fields []*query.Field, send func(*sqltypes.Result) error) (*sqltypes.Result, error) {
+	batch, byteCount := &sqltypes.Result{Fields: fields}, 0
 	for isFirstBatch := true; ; {
 		row, err := r.rows.Next(ctx)
 		if errors.Is(err, io.EOF) {
@@ -70,7 +72,7 @@ func (r resultSet) sendFullBatches(ctx *sql.Context, send func(*sqltypes.Result)
 				if values[i], err = formatValue(ctx, column.Type, row[i]); err != nil {
 					return nil, err
 				}
-				values[i] = sqltypes.MakeTrusted(batch.Fields[i].Type, values[i].Raw())
+				values[i] = sqltypes.MakeTrusted(fields[i].Type, padFloat(fields[i], values[i].Raw()))
 			}
 			byteCount += values[i].Len() + valueOverheadBytes
 		}
@@ -84,6 +86,33 @@ func (r resultSet) sendFullBatches(ctx *sql.Context, send func(*sqltypes.Result)
 			batch, byteCount, isFirstBatch = &sqltypes.Result{Fields: batch.Fields}, 0, false
 		}
 	}
+}
+
+// describeExecutedColumns is describeColumns with the scale of each FLOAT(M,D), which only the plan shows.
+func (s *Session) describeExecutedColumns(ctx *sql.Context, columns sql.Schema) []*query.Field {
+	fields, root := describeColumns(ctx, columns), s.planRoot
+	s.planRoot = nil
+	for i, field := range fields {
+		if !sqltypes.IsFloat(field.Type) || root == nil {
+			continue
+		} else if planned := root.Schema(ctx); len(planned) == len(fields) && planned[i].Name == columns[i].Name { // a CALL has several plans
+			field.Decimals = uint32(planner.FindFloatScale(ctx, root, i))
+		}
+	}
+	return fields
+}
+
+// padFloat gives the text of a FLOAT(M,D) its D fractional digits.
+func padFloat(field *query.Field, text []byte) []byte {
+	if field.Decimals == 0 || !sqltypes.IsFloat(field.Type) {
+		return text
+	}
+	bitCount := 64
+	if field.Type == sqltypes.Float32 {
+		bitCount = 32
+	}
+	number, _ := strconv.ParseFloat(string(text), bitCount) // it is the text of a finite number
+	return strconv.AppendFloat(nil, number, 'f', int(field.Decimals), 64)
 }
 
 const maxTimePrecision = 6

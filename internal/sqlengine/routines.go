@@ -1,12 +1,15 @@
 package sqlengine
 
 import (
+	"cmp"
 	"errors"
+	"math/bits"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/go-mysql-server/sql/rowexec"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -104,6 +107,7 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 	s, enclosing := r.session, r.session.transaction.Statement
 	nested := backend.Statement{
 		MergesSyncedWrites: enclosing.MergesSyncedWrites, IsReadOnly: enclosing.IsReadOnly, Lock: enclosing.Lock, LockedBranch: enclosing.LockedBranch,
+		FailsWithAnyRow: enclosing.FailsWithAnyRow && !hasIgnoreKeyword(tree),
 	}
 	execute := s.collectResult
 	switch tree := tree.(type) {
@@ -122,6 +126,12 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 	if r.program.Definition.TriggerSpec != nil {
 		if statement.plan, err = r.findTriggerPlan(ctx, tree); err != nil {
 			return result, err
+		} else if selection := statement.plan.GetTablelessQuery(); selection != nil {
+			row, err := rowexec.ProjectRow(ctx, selection.Projections, nil)
+			return resultSet{selection.Schema(ctx), sql.RowsToRowIter(row)}, cmp.Or(err, ctx.Err())
+		} else if assignments := statement.plan.GetTablelessSet(); assignments != nil {
+			result.rows, err = s.engine.executor.Analyzer.ExecBuilder.Build(ctx, assignments, nil)
+			return result, err
 		}
 	}
 	if !r.program.HasHandlers { // the triggering statement fails as a whole
@@ -136,18 +146,23 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 
 // triggerPlan is what the triggering statement keeps for one statement of a trigger.
 type triggerPlan struct {
-	executionCount int
+	executionCount uint
 	// shared is nil until the second execution, and if the statement must be planned for each row.
-	shared *plancache.Executable
+	shared        *plancache.Executable
+	userVariables planner.UserVariables
 }
 
 // findTriggerPlan plans tree for the current values of the variables. From the second row of the triggering statement,
-// it returns one plan for all values if there is one.
+// it returns one plan for all values if there is one. It tries again at each power of two, because a user variable's
+// type can change during the first rows.
 func (r routineRunner) findTriggerPlan(ctx *sql.Context, tree sqlparser.Statement) (*plancache.Executable, error) {
 	kept := r.session.triggers.plans[tree]
-	if kept.executionCount++; kept.executionCount == 2 {
+	if kept.executionCount++; kept.shared != nil && !kept.userVariables.AreCurrent(ctx) {
+		kept.shared = nil
+	}
+	if kept.shared == nil && kept.executionCount > 1 && bits.OnesCount(kept.executionCount) == 1 {
 		r.program.BindsReferences = true
-		root, err := r.planTriggerStatement(ctx, tree)
+		root, err := r.planTriggerStatement(ctx, tree, &kept.userVariables)
 		if r.program.BindsReferences = false; err == nil && planner.IsRepeatable(ctx, root) {
 			kept.shared = plancache.NewExecutable(ctx, root)
 		}
@@ -155,20 +170,27 @@ func (r routineRunner) findTriggerPlan(ctx *sql.Context, tree sqlparser.Statemen
 	if r.session.triggers.plans[tree] = kept; kept.shared != nil {
 		return kept.shared, nil
 	}
-	root, err := r.planTriggerStatement(ctx, tree)
+	root, err := r.planTriggerStatement(ctx, tree, nil)
 	if err != nil {
 		return nil, err
 	}
 	return plancache.NewExecutable(ctx, root), nil
 }
 
-func (r routineRunner) planTriggerStatement(ctx *sql.Context, tree sqlparser.Statement) (sql.Node, error) {
+// planTriggerStatement also sets userVariables, unless that is nil.
+func (r routineRunner) planTriggerStatement(ctx *sql.Context, tree sqlparser.Statement, userVariables *planner.UserVariables) (sql.Node, error) {
 	analyzer := r.session.engine.executor.Analyzer
 	builder := planbuilder.New(ctx, analyzer.Catalog, nil)
 	builder.DisableAuth() // see checkTrigger
 	root, flags, err := builder.BindOnly(tree, "", nil)
 	if err != nil {
 		return nil, err
+	}
+	if userVariables != nil {
+		if root, err = planner.CompleteBinding(ctx, root); err != nil {
+			return nil, err
+		}
+		*userVariables = planner.RecordUserVariables(ctx, root)
 	}
 	return analyzer.Analyze(ctx, root, nil, flags)
 }

@@ -39,8 +39,10 @@ type Session struct {
 	calledDatabase string
 	// rowWrappers holds what nodeInterceptor must put around the rows of the nodes that are about to be built.
 	rowWrappers []rowWrapper
-	triggers    triggerState
-	memory      operator.MemoryBudget
+	// planRoot is the first node that the last execution built.
+	planRoot sql.Node
+	triggers triggerState
+	memory   operator.MemoryBudget
 
 	activity activity
 }
@@ -215,3 +217,6 @@ func (s *Session) parseText(ctx *sql.Context, text string, allowsMore bool) (_ p
 	}
 	return parsedStatement{text: parsedText, tree: tree}, remainder, nil
 }
+
+// RunsStatements implements typing.StatementSession.
+func (*sessionState) RunsStatements() {}

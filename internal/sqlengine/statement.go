@@ -59,6 +59,7 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 		return s.runAccountStatement(ctx, statement, tree)
 	}
 	runChange := func(properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
+		properties.FailsWithAnyRow = !hasIgnoreKeyword(tree)
 		return s.runWrite(ctx, properties, func() (resultSet, error) { return s.checkDivisions(ctx, tree, execute) })
 	}
 	switch tree := tree.(type) {
@@ -103,6 +104,7 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 
 // startExecution hands a statement to go-mysql-server.
 func (s *Session) startExecution(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+	s.planRoot = nil
 	s.rowWrappers = nil // a statement that failed can leave some
 	if statement.plan == nil {
 		statement.plan = s.state.plans.FindPlan(ctx, statement.reusable, s.engine.accounts.loadCount.Load())

@@ -36,3 +36,18 @@ func TestTimeColumnsKeepTheirPrecision(t *testing.T) {
 	session.requireError("ALTER TABLE t MODIFY ms TIME", 1265)
 	session.requireRows("ALTER TABLE t MODIFY s TIME(1); SELECT s FROM t WHERE s = '10:00'", "10:00:00.0")
 }
+
+func TestPartialDatesAreRefusedOutsideGeneratedColumns(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (born VARCHAR(20), birth_year INT AS (YEAR(born)) STORED); INSERT INTO t (born) VALUES ('2024-02-00')")
+	for _, call := range []string{
+		"YEAR(born)", "DAYOFMONTH(20240200)", "CAST(born AS DATE)", "EXTRACT(MONTH FROM born)", "DATE_FORMAT(born, '%Y')", "LAST_DAY(born)",
+		"STR_TO_DATE('2024-02', '%Y-%m')", "HOUR('2024-00-00 10:00:00')",
+	} {
+		session.requireError("SELECT "+call+" FROM t", 1235)
+	}
+	session.requireRows(`UPDATE t SET born = '2024-03-00'; UPDATE t SET birth_year = DEFAULT; INSERT INTO t VALUES ('2024-01-00', DEFAULT);
+		INSERT INTO t (born) SELECT born FROM t; ALTER TABLE t ADD birth_month INT AS (MONTH(born)), ADD CHECK (DAY(born) > 0);
+		REPLACE INTO t (born) VALUES ('2023-00-00'); SELECT COUNT(*) FROM t WHERE birth_year IS NULL AND DATEDIFF(born, born) IS NULL
+		AND born < DATE '2024-03-01' AND YEAR('0000-00-00') = 0`, "5")
+}

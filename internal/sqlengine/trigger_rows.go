@@ -61,9 +61,9 @@ func (s *Session) enableDeleteTriggers(ctx *sql.Context, deletion *plan.DeleteFr
 func (s *Session) enableInsertTriggers(ctx *sql.Context, insert *plan.InsertInto) error {
 	target, hasTriggers, err := s.enableTriggers(ctx, insert.Destination, insert.OnDupExprs)
 	if hasTriggers && err == nil {
-		s.visitRowsOf(insert.Source, func(ctx *sql.Context, row sql.Row) error {
+		s.visitRowsOf(insert.Source, target.HideAutoIncrement(func(ctx *sql.Context, row sql.Row) error {
 			return s.fireTriggers(ctx, target, sqlparser.BeforeStr, sqlparser.InsertStr, nil, row)
-		})
+		}))
 	}
 	return err
 }

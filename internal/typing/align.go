@@ -3,7 +3,7 @@
 // one Conversion, which knows both types (class.go, conversion.go).
 //
 // Invariant: Align depends on nothing but its expression, so a condition has the same result in a query, a
-// CHECK and a generated column.
+// CHECK and a generated column, unless the query is refused (CheckCollations, ErrPartialDate).
 package typing
 
 import (
@@ -94,7 +94,7 @@ func AlignSortKey(ctx *sql.Context, key sql.Expression) sql.Expression {
 func IsStateless(candidate sql.Expression) bool {
 	switch candidate.(type) {
 	case *Conversion, *OpaqueCondition, *comparedTime, *assignedDate, *unroundedValue, *protectedLiteral, *arithmetic, *cast, *choice, *dateShift,
-		*correctedCall, *Variable, *expression.ProcedureParam: // the last is the child of a Variable
+		*correctedCall, *StoredExpression, *Variable, *expression.ProcedureParam: // the last is the child of a Variable
 		return true
 	default:
 		return false

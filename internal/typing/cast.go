@@ -81,7 +81,7 @@ func (c *cast) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if getClass(target).isNumber() {
 		operand = readHexadecimal(operand)
 	}
-	converted, err := (&Conversion{operand, target}).Eval(ctx, row)
+	converted, err := requireWholeDate(&Conversion{operand, target}).Eval(ctx, row)
 	switch converted := converted.(type) {
 	case uint64:
 		if c.target == types.Int64 {

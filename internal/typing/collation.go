@@ -1,8 +1,11 @@
 package typing
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -73,7 +76,7 @@ func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared sql.C
 	case *expression.ConvertUsing:
 		return declared, columnCoercibility
 	case *plan.Subquery:
-		if selectsLiterals(operand.Query) {
+		if SelectsLiteral(operand.Query, 0) {
 			return declared, literalCoercibility
 		}
 		return declared, columnCoercibility
@@ -239,24 +242,51 @@ func (c *Conversion) CollationCoercibility(ctx *sql.Context) (sql.CollationID, b
 	return deriveCollation(ctx, c)
 }
 
-// selectsLiterals reports whether the select lists of query have nothing else.
-func selectsLiterals(query sql.Node) bool {
-	if _, isText := query.(*plan.StrExpr); isText { // it stands in for a query while a column is named
+// SelectsLiteral reports whether each select list of query has a literal at index.
+func SelectsLiteral(query sql.Node, index int) bool {
+	switch query := query.(type) {
+	case *plan.Project:
+		if index >= len(query.Projections) { // the analyzer reports a union of different column counts
+			return false
+		}
+		alias, isAlias := query.Projections[index].(*expression.Alias)
+		return IsLiteral(query.Projections[index]) || isAlias && IsLiteral(alias.Child)
+	case *plan.JoinNode, *plan.StrExpr: // the latter stands in for a query while a column is named
 		return false
-	} else if project, ok := query.(*plan.Project); ok {
-		return !slices.ContainsFunc(project.Projections, func(selected sql.Expression) bool {
-			alias, isAlias := selected.(*expression.Alias)
-			return !IsLiteral(selected) && (!isAlias || !IsLiteral(alias.Child))
-		})
 	}
-	return len(query.Children()) > 0 && !slices.ContainsFunc(query.Children(), func(child sql.Node) bool { return !selectsLiterals(child) })
+	return len(query.Children()) > 0 && !slices.ContainsFunc(query.Children(), func(child sql.Node) bool { return !SelectsLiteral(child, index) })
 }
 
 // CoerceSubqueryColumn is CoerceCompared for operand and the value at index in a row of subquery.
 func CoerceSubqueryColumn(ctx *sql.Context, operand sql.Expression, subquery *plan.Subquery, index int) (_, element sql.Expression) {
 	element = expression.NewGetField(index, subquery.Query.Schema(ctx)[index].Type, "", true)
-	if collated := GetCollatedType(ctx, operand); IsCollated(collated) && types.IsTextOnly(element.Type(ctx)) && selectsLiterals(subquery.Query) {
+	if collated := GetCollatedType(ctx, operand); IsCollated(collated) && types.IsTextOnly(element.Type(ctx)) && SelectsLiteral(subquery.Query, index) {
 		element = &Conversion{element, collated}
 	}
 	return CoerceCompared(ctx, operand, element)
+}
+
+// ErrIllegalCollationMix reports a comparison of texts of which neither has the stronger collation.
+var ErrIllegalCollationMix = errors.New("illegal mix of collations")
+
+// CheckCollations refuses compared operands that MySQL finds no collation for. Align takes the first one's, so that a stored
+// CHECK or generated column keeps its result. isIgnored is true for an operand whose collation may not be its own.
+func CheckCollations(ctx *sql.Context, operands []sql.Expression, isIgnored func(sql.Expression, sql.CollationID) bool) error {
+	if slices.ContainsFunc(operands, func(operand sql.Expression) bool { return !types.IsTextOnly(operand.Type(ctx)) }) {
+		return nil
+	}
+	common, lowest := deriveCollation(ctx, operands...)
+	if lowest > columnCoercibility || lowest == columnCoercibility && strings.HasSuffix(common.Name(), "_bin") {
+		return nil
+	}
+	first := sql.Collation_Unspecified
+	for _, operand := range operands {
+		collation, coercibility := deriveCollation(ctx, operand)
+		if coercibility != lowest || collation.CharacterSet() != common.CharacterSet() || lowest == columnCoercibility && isIgnored(operand, collation) {
+			continue
+		} else if first = cmp.Or(first, collation); first != collation {
+			return fmt.Errorf("%w %s and %s in a comparison; write COLLATE after one operand", ErrIllegalCollationMix, first.Name(), collation.Name())
+		}
+	}
+	return nil
 }

@@ -223,6 +223,8 @@ func computeParsedDate(ctx *sql.Context, call *correctedCall, arguments []any) (
 			return fitDuration(ctx, s.timeOfDay, call.resultType), nil
 		} else if date, exists := s.toTime(); exists && s.month > 0 {
 			return date, nil
+		} else if err := s.checkWholeDate(ctx); err != nil {
+			return nil, err
 		}
 	}
 	const wrongValueForType = 1411

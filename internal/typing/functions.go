@@ -202,6 +202,9 @@ func (d *definition) newCall(ctx *sql.Context, original sql.Expression) sql.Expr
 	for i, argument := range original.Children() {
 		call.arguments = append(call.arguments, d.convertArgument(ctx, i, argument, call.resultType))
 	}
+	if acceptsPartialDate(call) {
+		call.arguments[0] = requireWholeDate(call.arguments[0])
+	}
 	return call
 }
 

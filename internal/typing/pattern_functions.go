@@ -110,9 +110,44 @@ func (c textCall) startSearch(position, matchTypeIndex int) (search patternSearc
 	return search, err
 }
 
+// isLong reports whether the search can take long enough to need a cancellableReader, which is slower than a string.
+func (s patternSearch) isLong() bool {
+	const minTextBytes = 1 << 16
+	return len(s.text) >= minTextBytes
+}
+
+// cancellableReader ends early if ctx is cancelled. correctedCall then discards the result.
+type cancellableReader struct {
+	ctx  *sql.Context
+	text *strings.Reader
+}
+
+func (r cancellableReader) ReadRune() (rune, int, error) {
+	const bytesPerCheck = 1 << 10
+	if r.text.Len()%bytesPerCheck < utf8.UTFMax && r.ctx.Err() != nil {
+		return 0, 0, r.ctx.Err()
+	}
+	return r.text.ReadRune()
+}
+
+func (s patternSearch) hasMatch(ctx *sql.Context) bool {
+	if prefix, isWhole := s.LiteralPrefix(); s.isLong() && !isWhole {
+		return strings.Contains(s.text, prefix) && s.MatchReader(cancellableReader{ctx, strings.NewReader(s.text)})
+	}
+	return s.MatchString(s.text)
+}
+
+// findMatches is cancellable only until it has found a first match: package regexp finds later ones only in a string.
+func (s patternSearch) findMatches(ctx *sql.Context, maxCount int) [][]int {
+	if s.isLong() && (!s.hasMatch(ctx) || ctx.Err() != nil) {
+		return nil
+	}
+	return s.FindAllStringSubmatchIndex(s.text, maxCount)
+}
+
 func computePatternTest(c textCall) (any, error) {
 	search, err := c.startSearch(1, 2)
-	if err == nil && search.MatchString(search.text) {
+	if err == nil && search.hasMatch(c.ctx) {
 		return int64(1), nil
 	}
 	return int64(0), err
@@ -122,7 +157,7 @@ func computePatternTest(c textCall) (any, error) {
 func (c textCall) findOccurrence(matchTypeIndex int) (parts []string, _ error) {
 	search, err := c.startSearch(c.getCount(2), matchTypeIndex)
 	if occurrence := max(c.getCount(3), 1); err == nil {
-		if matches := search.FindAllStringIndex(search.text, occurrence); len(matches) == occurrence {
+		if matches := search.findMatches(c.ctx, occurrence); len(matches) == occurrence {
 			match := matches[occurrence-1]
 			return []string{search.text[:match[0]], search.text[match[0]:match[1]]}, nil
 		}
@@ -162,7 +197,7 @@ func computePatternReplacement(c textCall) (any, error) {
 	})
 	var result []byte
 	end, occurrence := 0, c.getCount(4)
-	for i, match := range search.FindAllStringSubmatchIndex(search.text, -1) {
+	for i, match := range search.findMatches(c.ctx, -1) {
 		if occurrence <= 0 || occurrence == i+1 {
 			result, end = search.ExpandString(append(result, search.text[end:match[0]]...), template, search.text, match), match[1]
 		}

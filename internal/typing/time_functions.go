@@ -186,14 +186,19 @@ func computeExtraction(ctx *sql.Context, call *correctedCall, arguments []any) (
 		format += extractionFormats[unit]
 	}
 	var operand any
+	var target sql.Type = types.Date
 	if strings.ContainsAny(format, "Hisf") {
+		target = types.Time
 		operand, err = call.readDateOrTime(ctx, arguments, 1)
 	} else {
-		operand, err = convertValue(ctx, arguments[1], call.arguments[1].Type(ctx), types.Date)
+		operand, err = convertValue(ctx, arguments[1], call.arguments[1].Type(ctx), target)
 	}
 	var fields dateFields
 	switch operand := operand.(type) {
 	case nil:
+		if err == nil {
+			err = checkUnconvertedDate(ctx, arguments[1], call.arguments[1].Type(ctx), target)
+		}
 		return nil, err
 	case time.Time:
 		fields = splitDate(operand)

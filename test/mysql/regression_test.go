@@ -37,6 +37,23 @@ func TestKnownQueriesMatchMariaDB(t *testing.T) {
 		"SELECT id FROM t WHERE id = 9223372036854775807 + 1",
 		"SELECT id FROM u WHERE name = LOWER(CONVERT(x'41' USING utf8mb4)) AND CONCAT(DATE('2024-02-29')) = '2024-02-29'",
 		"SELECT * FROM exact",
+		"SELECT u.id FROM u JOIN ranks USING (id) WHERE u.id = (SELECT r.id FROM ranks r WHERE EXISTS (SELECT SUM(id) FROM vacant v WHERE v.id = r.id) ORDER BY 1 LIMIT 1)",
+		"SELECT n FROM (SELECT id AS n FROM u WHERE id > 1) y WHERE n = (SELECT u.id FROM u LEFT JOIN ranks r ON u.id = r.id WHERE EXISTS (SELECT SUM(z.k) FROM " +
+			"(SELECT MIN(id) AS id, name FROM u GROUP BY name) y JOIN (SELECT id AS k FROM u WHERE id > 1) z ON y.id = z.k AND z.k = u.id " +
+			"WHERE z.k = r.id AND y.name >= u.name) ORDER BY 1 DESC LIMIT 1)",
+		"SELECT id, JSON_CONTAINS('[1,2]', list), JSON_OVERLAPS('[2,3]', list), JSON_OVERLAPS('2', list), JSON_CONTAINS('{\"a\":[1,3]}', list, '$.a') " +
+			"FROM (SELECT id, CONCAT('[', REPEAT('1,', 40), id, ']') AS list FROM u) d",
+		"SELECT (SELECT 1, 2) IN (SELECT 1, 2), (SELECT 1, 2) IN (SELECT 1, 3), (SELECT 1, NULL) IN (SELECT 1, 2), (SELECT 1, 2.5) NOT IN (SELECT 1, 2)",
+		"SELECT id FROM u WHERE (SELECT t.id, t.code FROM t WHERE t.id = u.id) IN (SELECT id, 'a' FROM ranks)",
+		"SELECT (SELECT id, id FROM vacant) NOT IN (SELECT id, id FROM u), (SELECT 1, 1) IN (SELECT id, id FROM vacant)",
+		"SELECT (SELECT id, id FROM u) IN (SELECT 1, 2)",
+		"SELECT 0 AS a, 1 AS b, 2 AS b GROUP BY b HAVING b = 1",
+		"SELECT id % 2 AS k, COUNT(*) AS k, 'x' AS K FROM u GROUP BY id % 2 ORDER BY k DESC LIMIT 1",
+		"SELECT id % 2 AS k, id % 2 AS k, COUNT(*) FROM u GROUP BY k",
+		"SELECT name AS k, name AS k, COUNT(*) FROM u GROUP BY k",
+		"SELECT name, name, COUNT(*) FROM u GROUP BY name",
+		"SELECT -id AS k, id AS k FROM u ORDER BY k LIMIT 1",
+		"SELECT name AS k, id AS k FROM u GROUP BY k",
 		"SELECT CASE WHEN id = 1 THEN 'a' ELSE UPPER(urgency) END FROM ranks",
 		"SELECT id FROM (SELECT id FROM u ORDER BY id LIMIT 3) u ORDER BY id DESC LIMIT 1",
 		"SELECT (SELECT y.id FROM (SELECT u.name AS id, 1 AS k FROM ranks JOIN u ON ranks.id = u.id) y ORDER BY 1 LIMIT 1) FROM u y",

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -147,3 +148,13 @@ func (unusedHooks) UpdateForeignKey(*sql.Context, string, sql.ForeignKeyConstrai
 func (unusedHooks) GetForeignKeyEditor(*sql.Context) sql.ForeignKeyEditor { return nil }
 func (unusedHooks) CreateIndex(*sql.Context, sql.IndexDef) error          { return errors.ErrUnsupported }
 func (unusedHooks) RenameIndex(*sql.Context, string, string) error        { return errors.ErrUnsupported }
+
+// GetFloatScale returns the D of a column of type FLOAT(M,D) or DOUBLE(M,D), or 0 if it has none or source is not stored.
+func GetFloatScale(source sql.Table, columnName string) (scale int) {
+	if stored, isStored := source.(*table); isStored && stored.definition.GetColumn(columnName) != nil {
+		if _, digits, hasScale := strings.Cut(stored.definition.GetColumn(columnName).Type.String(), ","); hasScale {
+			scale, _ = strconv.Atoi(strings.TrimSuffix(strings.TrimSuffix(digits, " unsigned"), ")"))
+		}
+	}
+	return scale
+}

@@ -38,7 +38,7 @@ func (e *editor) StatementComplete(*sql.Context) error { return nil }
 func (e *editor) Close(*sql.Context) error             { return nil }
 
 func (e *editor) newWriter(ctx *sql.Context) (rowWriter, error) {
-	if !e.hasWritten {
+	if !e.hasWritten && !getTransaction(ctx).Statement.FailsWithAnyRow {
 		e.savepoint, e.hasWritten = getTransaction(ctx).CreateSavepoint(), true
 	}
 	source, err := getTransaction(ctx).openForWrite(ctx, e.table.branchName)

@@ -37,6 +37,8 @@ const (
 
 // Statement holds what the backend must know about the running statement.
 type Statement struct {
+	// FailsWithAnyRow is true if neither the statement nor one that triggered it has IGNORE, so that no row needs a savepoint.
+	FailsWithAnyRow bool
 	// IsQuery is true if the statement cannot write.
 	IsQuery bool
 	// NeedsDeclarations is true if the statement shows or changes the schema and plans no query, so

@@ -1,6 +1,8 @@
 package backend
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"meshdb/internal/schema"
@@ -60,4 +62,32 @@ func (e *editor) fireTriggers(ctx *sql.Context, time, event string, oldRow, newR
 // UpdateRow writes one row, and fires its AFTER triggers.
 func (t TriggerTable) UpdateRow(ctx *sql.Context, oldRow, newRow sql.Row) error {
 	return t.stored.Updater(ctx).Update(ctx, oldRow, newRow)
+}
+
+// HideAutoIncrement wraps fireTriggers, which runs the BEFORE INSERT triggers for each row of one statement. As in MySQL,
+// they see 0 instead of a generated AUTO_INCREMENT value, and a 0 or NULL that they leave becomes a generated value.
+func (t TriggerTable) HideAutoIncrement(fireTriggers func(*sql.Context, sql.Row) error) func(*sql.Context, sql.Row) error {
+	position := slices.IndexFunc(t.GetColumns(), func(column *sql.Column) bool { return column.AutoIncrement })
+	if position < 0 {
+		return fireTriggers
+	}
+	columnType, previousID := t.GetColumns()[position].Type, uint64(0)
+	return func(ctx *sql.Context, row sql.Row) error {
+		original, lastID := row[position], getTransaction(ctx).Statement.InsertIDs.lastGenerated
+		isGenerated := lastID != previousID
+		if previousID = lastID; isGenerated {
+			row[position] = columnType.Zero()
+		}
+		err := fireTriggers(ctx, row)
+		switch {
+		case err != nil || row[position] != nil && row[position] != columnType.Zero():
+		case isGenerated:
+			row[position] = original
+		case row[position] == nil || !sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero):
+			if previousID, err = t.stored.GetNextAutoIncrementValue(ctx, nil); err == nil {
+				row[position], _, err = columnType.Convert(ctx, previousID)
+			}
+		}
+		return err
+	}
 }

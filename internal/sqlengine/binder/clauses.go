@@ -166,6 +166,7 @@ func hideClauses(query *sqlparser.Select) {
 	for _, window := range query.Window {
 		hidden.windows = append(hidden.windows, operands.addWindow(window))
 	}
+	hideRepeatedAliases(query, operands)
 	if query.Where == nil { // or the builder could drop the projection of a derived table
 		query.Where = sqlparser.NewWhere(sqlparser.WhereStr, sqlparser.BoolVal(true))
 	}

@@ -7,6 +7,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/typing"
 )
 
 // resolveClauses sets the expressions of b. The library's builder has preferred an alias of the select list to a column
@@ -117,4 +121,44 @@ func (b *block) inlineSelected(root sql.Expression) sql.Expression {
 		}
 		return nil
 	})
+}
+
+// hideRepeatedAliases leaves to resolveAlias the references of operands to an alias that query repeats, which the library's
+// builder refuses. As in MySQL, they mean its first use, unless that is a column and a later use is something else.
+func hideRepeatedAliases(query *sqlparser.Select, operands operandList) {
+	firstUses, isResolvable := map[string]sqlparser.Expr{}, map[string]bool{}
+	for _, selected := range query.SelectExprs {
+		if aliased, ok := selected.(*sqlparser.AliasedExpr); ok && !aliased.As.IsEmpty() {
+			name := aliased.As.Lowered()
+			if first := firstUses[name]; first == nil {
+				firstUses[name] = aliased.Expr
+			} else if wasResolvable, isKnown := isResolvable[name]; wasResolvable || !isKnown {
+				isResolvable[name] = getKeyForm(first) != formName || sqlparser.String(first) == sqlparser.String(aliased.Expr)
+			}
+		}
+	}
+	if len(isResolvable) == 0 {
+		return
+	}
+	isHidden := map[*sqlparser.ColName]bool{}
+	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+		if name, isName := node.(*sqlparser.ColName); isName && name != nil {
+			isHidden[name] = name.Qualifier.IsEmpty() && isResolvable[name.Name.Lowered()]
+		}
+		switch node.(type) {
+		case *sqlparser.Subquery, *sqlparser.SubstrExpr, *sqlparser.ValuesFuncExpr: // the last two take only a name
+			return false, nil
+		}
+		return true, nil
+	}, sqlparser.Exprs(operands))
+	for i, operand := range operands {
+		operands[i] = typing.RewriteSyntax(operand, func(node any) any {
+			if name, isName := node.(*sqlparser.ColName); isName && isHidden[name] {
+				return typing.InjectCall(name.Name.String(), func(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+					return expression.NewGetField(0, types.Null, name.Name.String(), true), nil
+				})
+			}
+			return node
+		})
+	}
 }

@@ -48,3 +48,21 @@ func (e *Executable) StartExecution(ctx *sql.Context, builder sql.NodeExecBuilde
 	tracked.QueryType, tracked.ShouldSetFoundRows = e.tracking.QueryType, e.tracking.ShouldSetFoundRows
 	return columns, tracked, nil
 }
+
+// GetTablelessQuery returns the plan if it only evaluates expressions, and so needs no iterators. Otherwise it returns nil.
+func (e *Executable) GetTablelessQuery() *plan.Project {
+	if project, isProject := e.root.(*plan.Project); isProject && e.disposable == nil {
+		if table, isTable := project.Child.(*plan.ResolvedTable); isTable && table.Name() == plan.DualTableName { // IsDualTable creates a session
+			return project
+		}
+	}
+	return nil
+}
+
+// GetTablelessSet is GetTablelessQuery for a SET.
+func (e *Executable) GetTablelessSet() (assignments *plan.Set) {
+	if e.disposable == nil {
+		assignments, _ = e.root.(*plan.Set)
+	}
+	return assignments
+}

@@ -53,7 +53,7 @@ func addRangeCheck(ctx *sql.Context, candidate sql.Expression) (sql.Expression, 
 	if assignment, ok := candidate.(*expression.SetField); ok {
 		column, isColumn := assignment.LeftChild.(*expression.GetField)
 		if _, isChecked := assignment.RightChild.(*rangeCheck); isColumn && !isChecked {
-			if typing.IsNumeric(column.Type(ctx)) {
+			if typing.IsNumeric(column.Type(ctx)) || isSingleByteText(column.Type(ctx)) {
 				return expression.NewSetField(column, &rangeCheck{assignment.RightChild, column.Type(ctx)}), transform.NewTree, nil
 			}
 		}
@@ -80,6 +80,9 @@ func (c *rangeCheck) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	}
 	if text, isText := assigned.(string); isText && strings.TrimSpace(text) == "" && typing.IsNumeric(c.columnType) && sql.LoadSqlMode(ctx).Strict() {
 		return nil, sql.ErrInvalidValue.New(text, c.columnType)
+	}
+	if err := checkSingleByteLength(assigned, c.columnType); err != nil {
+		return nil, err
 	}
 	roundingType, isRounding := c.columnType.(sql.RoundingNumberType)
 	if !isRounding { // its own conversion checks the range
@@ -189,6 +192,8 @@ func convertInsertedValue(ctx *sql.Context, insert *plan.InsertInto, inserted sq
 	}
 	if typing.IsNumeric(columnType) && types.IsTextOnly(inserted.Type(ctx)) {
 		return &rangeCheck{inserted, columnType}
+	} else if isSingleByteText(columnType) && types.IsTextOnly(inserted.Type(ctx)) {
+		return &rangeCheck{cmp.Or(typing.ConvertAssigned(ctx, inserted, columnType), inserted), columnType}
 	}
 	return typing.ConvertAssigned(ctx, inserted, columnType)
 }

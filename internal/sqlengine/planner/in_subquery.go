@@ -12,7 +12,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/sqlengine/operator"
 	"meshdb/internal/typing"
 )
@@ -36,8 +35,9 @@ func widenSubqueryTests(
 // alignSubqueryTest returns nil unless test would be wrong even as a join's equality.
 func alignSubqueryTest(ctx *sql.Context, test *plan.InSubquery) sql.Expression {
 	pairs := listComparedTypes(ctx, test)
+	_, isTuple := test.LeftChild.(expression.Tuple)
 	for _, pair := range pairs {
-		if !typing.ComparesExactly(pair[0], pair[1]) || len(pairs) > 1 && (!pair[0].Equals(pair[1]) || typing.IsCollated(pair[0])) {
+		if !typing.ComparesExactly(pair[0], pair[1]) || len(pairs) > 1 && (!isTuple || !pair[0].Equals(pair[1]) || typing.IsCollated(pair[0])) {
 			return &widenedSubqueryTest{BinaryExpressionStub: test.BinaryExpressionStub}
 		}
 	}
@@ -74,6 +74,8 @@ type widenedSubqueryTest struct {
 	expression.BinaryExpressionStub
 	// operands are the converted left columns, and elements convert those of a row of the subquery.
 	operands, elements []sql.Expression
+	// hasRowSubquery is true if LeftChild is a subquery of several columns. operands then read its row.
+	hasRowSubquery bool
 
 	// values is the subquery's last result, which it returns again unless it is correlated. The other fields
 	// hold the keys of its rows without a NULL, of those with one, and of all.
@@ -91,18 +93,20 @@ func (k rowKeys) canEqual(other rowKeys) bool {
 	return slices.EqualFunc(k, other, func(left, right string) bool { return left == right || left == "" || right == "" })
 }
 
-func (t *widenedSubqueryTest) coerceColumns(ctx *sql.Context) error {
+func (t *widenedSubqueryTest) coerceColumns(ctx *sql.Context) {
 	pairs, operands := listComparedTypes(ctx, t), expression.Tuple{t.LeftChild}
 	if len(pairs) > 1 {
 		if operands, _ = t.LeftChild.(expression.Tuple); operands == nil {
-			return backend.NewUnsupportedError("a subquery of several columns before IN", "use EXISTS")
+			t.hasRowSubquery = true
+			for i, pair := range pairs {
+				operands = append(operands, expression.NewGetField(i, pair[0], "", true))
+			}
 		}
 	}
 	for i := range pairs {
 		operand, element := typing.CoerceSubqueryColumn(ctx, operands[i], t.RightChild.(*plan.Subquery), i)
 		t.operands, t.elements = append(t.operands, operand), append(t.elements, element)
 	}
-	return nil
 }
 
 func (t *widenedSubqueryTest) Type(*sql.Context) sql.Type   { return types.Boolean }
@@ -125,6 +129,15 @@ func (t *widenedSubqueryTest) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 			return nil, err
 		}
 	}
+	if t.hasRowSubquery {
+		selected, err := t.LeftChild.Eval(ctx, row)
+		if err != nil {
+			return nil, err
+		}
+		columns, _ := selected.([]any) // without a row, each column is NULL
+		row = make(sql.Row, len(t.operands))
+		copy(row, columns)
+	}
 	keys, err := encodeKeys(ctx, t.operands, row)
 	if err != nil {
 		return nil, err
@@ -143,9 +156,7 @@ func (t *widenedSubqueryTest) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 
 func (t *widenedSubqueryTest) indexValues(ctx *sql.Context, values []any) error {
 	if t.operands == nil {
-		if err := t.coerceColumns(ctx); err != nil {
-			return err
-		}
+		t.coerceColumns(ctx)
 	}
 	t.values, t.completeRows, t.partialRows, t.all = nil, map[string]bool{}, nil, nil
 	for _, value := range values {

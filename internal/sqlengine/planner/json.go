@@ -83,20 +83,15 @@ func addOperandParsers(ctx *sql.Context, candidate sql.Expression) (sql.Expressi
 			return wrapChildren(ctx, candidate, 1, 2)
 		}
 	case *sql.ColumnDefaultValue:
-		if candidate != nil && types.IsJSON(candidate.OutType) {
-			return wrapChildren(ctx, candidate, 0, 1)
+		if candidate != nil {
+			return wrapStoredExpression(ctx, candidate)
 		}
 	case *expression.Convert:
 		if types.IsJSON(candidate.Type(ctx)) {
 			return wrapChildren(ctx, candidate, 0, 1)
 		}
-	case *json.JSONContains, *json.JSONOverlaps:
-		operands := candidate.Children()
-		if _, isMasked := operands[0].(*numberMask); !isMasked {
-			masked, err := candidate.WithChildren(ctx,
-				append([]sql.Expression{&numberMask{operands[0]}, &numberMask{operands[1]}}, operands[2:]...)...)
-			return masked, transform.NewTree, err
-		}
+	case *json.JSONContains, *json.JSONOverlaps, *expression.Like: // the last needs no traversal of its own
+		return makeCancellable(candidate), transform.NewTree, nil
 	case sql.FunctionExpression:
 		if count := documentArgumentCounts[candidate.FunctionName()]; count == allArguments {
 			return wrapChildren(ctx, candidate, 0, len(candidate.Children()))
@@ -105,6 +100,23 @@ func addOperandParsers(ctx *sql.Context, candidate sql.Expression) (sql.Expressi
 		}
 	}
 	return candidate, transform.SameTree, nil
+}
+
+// wrapStoredExpression takes a default or a generated column.
+func wrapStoredExpression(ctx *sql.Context, declared *sql.ColumnDefaultValue) (sql.Expression, transform.TreeIdentity, error) {
+	if _, isWrapped := declared.Expr.(*typing.StoredExpression); isWrapped {
+		return declared, transform.SameTree, nil
+	} else if !readsInput(declared.Expr) && types.IsJSON(declared.OutType) {
+		return wrapChildren(ctx, declared, 0, 1)
+	} else if !readsInput(declared.Expr) {
+		return declared, transform.SameTree, nil
+	}
+	wrapped := *declared
+	if types.IsJSON(declared.OutType) {
+		wrapped.Expr = &jsonParser{wrapped.Expr}
+	}
+	wrapped.Expr = &typing.StoredExpression{Expression: wrapped.Expr}
+	return &wrapped, transform.NewTree, nil
 }
 
 // wrapChildren puts a jsonParser around the children from index start up to end.

@@ -42,6 +42,9 @@ func (n *nearestValue) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	converted, inRange, err := n.columnType.Convert(ctx, assigned)
 	switch {
 	case types.ErrLengthBeyondLimit.Is(err):
+		if err := checkSingleByteLength(assigned, n.columnType); err != nil {
+			return nil, err
+		}
 		ctx.Warn(warningTruncated, "a value was truncated to fit the type %s", n.columnType)
 		return truncateText(ctx, assigned, n.columnType.(sql.StringType))
 	case types.ErrConvertToDecimalLimit.Is(err):

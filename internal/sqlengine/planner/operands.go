@@ -26,7 +26,7 @@ func alignOperands(
 	if plan.IsDDLNode(root) { // its expressions are stored as text
 		return root, transform.SameTree, nil
 	}
-	return aligner{map[sql.ColumnId]sql.Type{}, map[sql.ColumnId]sql.TableId{}}.alignNodes(ctx, root)
+	return aligner{map[sql.ColumnId]sql.Type{}, map[sql.ColumnId]sql.TableId{}, map[sql.ColumnId]bool{}, false}.alignNodes(ctx, root)
 }
 
 // aligner holds the types of the computed columns that it has aligned.
@@ -34,6 +34,9 @@ type aligner struct {
 	types map[sql.ColumnId]sql.Type
 	// tables has the ID of the table of each column of a derived table.
 	tables map[sql.ColumnId]sql.TableId
+	// isLiteral has the columns of derived tables that are text literals.
+	isLiteral          map[sql.ColumnId]bool
+	allowsCollationMix bool
 }
 
 // firstDerivedID is above the IDs that the plan builder gives to tables. It can give one to two uses of a common table
@@ -59,7 +62,7 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 			} else if identity == transform.NewTree {
 				node = node.WithSource(source)
 			}
-			aligned, updateIdentity, err := transform.OneNodeExpressions(ctx, node, a.alignExpression)
+			aligned, updateIdentity, err := a.alignAssignments(ctx, node)
 			return aligned, identity && updateIdentity, err
 		case *plan.Sort:
 			return a.alignRoots(ctx, node, typing.AlignSortKey)
@@ -68,7 +71,7 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 		case *plan.Filter, *plan.Having, *plan.JoinNode:
 			return a.alignRoots(ctx, node, typing.AlignCondition)
 		case *plan.UpdateSource, *plan.Values, *plan.Set, *plan.Call:
-			return transform.OneNodeExpressions(ctx, node, a.alignExpression)
+			return a.alignAssignments(ctx, node)
 		default:
 			return node, transform.SameTree, nil
 		}
@@ -83,6 +86,9 @@ func (a aligner) alignDerivedTable(ctx *sql.Context, derived *plan.SubqueryAlias
 	for i, column := range columns {
 		id := firstID + sql.ColumnId(i)
 		a.tables[id] = firstDerivedID + sql.TableId(firstID)
+		if types.IsTextOnly(column.Type) && typing.SelectsLiteral(derived.Child, i) {
+			a.isLiteral[id] = true
+		}
 		if a.types[id] = column.Type; len(outputs) != len(columns) || columns.IndexOfColName(column.Name) != i || strings.Contains(column.Name, ".") {
 			continue
 		} else if alias, isAlias := outputs[i].(*expression.Alias); isAlias && alias.Id() != 0 {
@@ -159,6 +165,12 @@ func (a aligner) alignRoots(
 }
 
 func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	if coerced := a.coerceLiteralColumn(ctx, original); coerced != nil {
+		aligned, _, err := typing.Align(ctx, coerced)
+		return aligned, transform.NewTree, err
+	} else if err := a.checkCollations(ctx, original); err != nil && !a.allowsCollationMix {
+		return nil, transform.SameTree, err
+	}
 	var aligned sql.Expression
 	switch original := original.(type) {
 	case *expression.GetField:

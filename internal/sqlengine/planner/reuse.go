@@ -21,6 +21,8 @@ type Stage int
 const (
 	StageBound Stage = iota
 	StageAnalyzed
+	// stageTriggered is StageAnalyzed for a plan whose owner checks its UserVariables.
+	stageTriggered
 )
 
 // VisitPlan visits every node of root, those of subqueries and of an INSERT's source included, and each expression
@@ -61,6 +63,8 @@ func IsReusable(ctx *sql.Context, root sql.Node, stage Stage) bool {
 			isReusable = isReusable && (stage == StageBound || !isConstantSubquery(held))
 		case *function.Now, *function.UUIDFunc:
 			isReusable = isReusable && isNeverFolded(holder, stage)
+		case *expression.UserVar:
+			isReusable = isReusable && stage == stageTriggered
 		case *expression.Like: // it compiles its pattern once
 			isReusable = isReusable && typing.IsLiteral(held.RightChild) && (held.Escape == nil || typing.IsLiteral(held.Escape))
 		default:
@@ -70,10 +74,10 @@ func IsReusable(ctx *sql.Context, root sql.Node, stage Stage) bool {
 	return isReusable
 }
 
-// IsRepeatable reports whether root, an analyzed plan, can run again for other values of its typing.Variable expressions.
-// A join cannot: its order depends on them, and a plan.HashLookup keeps rows.
+// IsRepeatable reports whether root, an analyzed plan, can run again for other values of its typing.Variable expressions,
+// while its UserVariables are current. A join cannot: its order depends on them, and a plan.HashLookup keeps rows.
 func IsRepeatable(ctx *sql.Context, root sql.Node) bool {
-	return !hasNestedJoin(ctx, root) && IsReusable(ctx, root, StageAnalyzed)
+	return !hasNestedJoin(ctx, root) && IsReusable(ctx, root, stageTriggered)
 }
 
 // isNeverFolded reports whether the analyzer leaves the constant expressions of holder to each execution.
@@ -82,7 +86,7 @@ func isNeverFolded(holder sql.Node, stage Stage) bool {
 	case *plan.Values, *plan.UpdateSource, *plan.InsertInto, *plan.InsertDestination:
 		return true
 	case *plan.Project: // of an INSERT's defaults, unless the binder made it
-		return stage == StageAnalyzed
+		return stage != StageBound
 	default:
 		return false
 	}
@@ -100,7 +104,7 @@ func isStatelessNode(node sql.Node) bool {
 		return !isTable && !isAlias || len(node.GroupByExprs) > 0
 	case *plan.TableAlias, *plan.SubqueryAlias, *plan.Filter, *plan.Project, *plan.JoinNode, *plan.HashLookup, *plan.Having, *plan.Distinct, *plan.OrderedDistinct,
 		*operator.IsolatedQuery, *plan.Sort, *plan.TopN, *plan.Limit, *plan.Offset,
-		*plan.InsertInto, *plan.InsertDestination, *plan.Values, *plan.Update, *plan.UpdateSource, *plan.DeleteFrom:
+		*plan.InsertInto, *plan.InsertDestination, *plan.Values, *plan.Update, *plan.UpdateSource, *plan.DeleteFrom, *plan.Set:
 		return true
 	default:
 		return false
@@ -115,7 +119,7 @@ func isStatelessOperator(candidate sql.Expression) bool {
 		*expression.Between, *expression.InTuple, *expression.HashInTuple, *plan.InSubquery, *plan.ExistsSubquery,
 		*expression.Arithmetic, *expression.UnaryMinus, *expression.Div, *expression.IntDiv, *expression.Mod, *expression.Convert,
 		*expression.SetField, *expression.AutoIncrement, *expression.Wrapper, *sql.ColumnDefaultValue,
-		*operator.OuterValue, *operator.HashKey, *operator.SortedKey, *widenedSubqueryTest, *rangeCheck, *nearestValue, *jsonParser:
+		*operator.OuterValue, *operator.HashKey, *operator.SortedKey, *widenedSubqueryTest, *rangeCheck, *nearestValue, *jsonParser, *cancellableMatch:
 		return true
 	default:
 		return typing.IsStateless(candidate)

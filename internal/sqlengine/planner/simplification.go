@@ -45,6 +45,9 @@ func protectExpression(ctx *sql.Context, candidate sql.Expression) (sql.Expressi
 		return rewriteSubquery(ctx, candidate, protectFilters)
 	case *expression.Like:
 		if protected := protectPattern(ctx, candidate); protected != nil {
+			if !readsInput(protected) {
+				protected = makeCancellable(protected)
+			}
 			return protected, transform.NewTree, nil
 		}
 	}
@@ -54,6 +57,8 @@ func protectExpression(ctx *sql.Context, candidate sql.Expression) (sql.Expressi
 	aligned, identity, err := typing.Align(ctx, candidate)
 	if marked := typing.MarkComputedBinary(ctx, aligned); marked != nil {
 		return marked, transform.NewTree, err
+	} else if cancellable := makeCancellable(aligned); !typing.IsIdentical(cancellable, aligned) {
+		return cancellable, transform.NewTree, err
 	}
 	return aligned, identity, err
 }

@@ -15,7 +15,7 @@ import (
 	"meshdb/internal/typing"
 )
 
-// extendToInSubqueries also applies rule to the subqueries of IN tests. go-mysql-server turns those into joins, and
+// extendToInSubqueries also applies rule to the subqueries of IN and =. go-mysql-server turns those into joins, and
 // the tests nested in them as well, before it analyzes any of them.
 func extendToInSubqueries(rule analyzer.RuleFunc) (extended analyzer.RuleFunc) {
 	return func(
@@ -26,13 +26,18 @@ func extendToInSubqueries(rule analyzer.RuleFunc) (extended analyzer.RuleFunc) {
 		}
 		root, nestedIdentity, err := transform.NodeExprs(ctx, root,
 			func(ctx *sql.Context, original sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-				test, isTest := original.(*plan.InSubquery)
-				if !isTest || !isConstantSubquery(test.RightChild) {
+				_, isTest := original.(*plan.InSubquery)
+				_, isEquality := original.(*expression.Equals)
+				subquery := getTestedSubquery(original)
+				if !isTest && !isEquality || subquery == nil || !isConstantSubquery(subquery) {
 					return original, transform.SameTree, nil
 				}
-				subquery := test.RightChild.(*plan.Subquery)
 				query, identity, err := extended(ctx, a, subquery.Query, scope, selector, flags)
-				return plan.NewInSubquery(ctx, test.LeftChild, subquery.WithQuery(query)), identity, err
+				if err != nil || identity == transform.SameTree {
+					return original, transform.SameTree, err
+				}
+				rewritten, err := original.WithChildren(ctx, original.Children()[0], subquery.WithQuery(query))
+				return rewritten, identity, err
 			})
 		if err != nil {
 			return nil, nestedIdentity, err
@@ -56,7 +61,7 @@ func keepSubqueries(
 		if isComputedKey(condition, filter.Child) && scope.IsEmpty() || summarizesRows(getTestedSubquery(condition)) ||
 			isProbeOfFewRows(ctx, condition, filter) || hasEmptyPart(ctx, getTestedSubquery(condition)) ||
 			isCorrelatedInside(ctx, getTestedSubquery(condition)) || hasComputedResult(ctx, getTestedSubquery(condition)) ||
-			breaksJoinPlanning(getTestedSubquery(condition), filter.Child) {
+			breaksJoinPlanning(getTestedSubquery(condition), filter.Child) || hasCorrelatedKey(ctx, condition) {
 			return &typing.OpaqueCondition{Expression: condition}
 		}
 		if !comparesWithScalarSubquery(condition) {
@@ -75,6 +80,18 @@ func keepSubqueries(
 // empty table.
 func breaksJoinPlanning(subquery *plan.Subquery, input sql.Node) bool {
 	return subquery != nil && containsNode(input, plan.IsEmptyTable)
+}
+
+// hasCorrelatedKey recognizes an equality with an expression of a correlated subquery, such as its conversion. The join
+// planner would take that for a constant, and so for a key of a lookup in the table that it reads.
+func hasCorrelatedKey(ctx *sql.Context, condition sql.Expression) bool {
+	_, isEquality := condition.(*expression.Equals)
+	return isEquality && slices.ContainsFunc(condition.Children(), func(operand sql.Expression) bool {
+		return transform.InspectExpr(ctx, expression.Tuple(operand.Children()), func(_ *sql.Context, part sql.Expression) bool {
+			subquery, isSubquery := part.(*plan.Subquery)
+			return isSubquery && !subquery.Correlated().Empty()
+		})
+	})
 }
 
 // isComputedKey recognizes "column = (subquery)" on one table, which indexComputedKeys serves.

@@ -116,3 +116,37 @@ UPDATE wards o SET beds = 0 WHERE NOT EXISTS (SELECT 1 FROM (SELECT id FROM ward
 DELETE FROM stays WHERE began < 20210101;
 DELETE FROM stays WHERE EXISTS (SELECT 1 FROM (SELECT id FROM wards ORDER BY id LIMIT 2) w WHERE w.id = stays.id);
 SELECT * FROM wards, stays;
+CREATE TABLE spellings (g VARCHAR(9) COLLATE utf8mb4_general_ci, u VARCHAR(9) COLLATE utf8mb4_unicode_ci, b VARCHAR(9) COLLATE utf8mb4_bin,
+  l VARCHAR(9) CHARACTER SET latin1);
+INSERT INTO spellings VALUES ('a', 'A', 'A', 'a'), ('abab', 'é%b', '%b', 'x'), ('Éab', '%_%_%b%', 'e%a%', ''), ('a%b', '%\\%%', '_|%%', 'a'),
+  ('', '%%', '', 'b'), (NULL, NULL, '%a%a_', NULL);
+SELECT g = u FROM spellings;
+SELECT COUNT(*) FROM spellings x JOIN spellings y ON LOWER(x.g) < y.u;
+DELETE FROM spellings WHERE g IN (u);
+SELECT g FROM spellings WHERE g IN (SELECT u FROM spellings);
+SELECT g LIKE u FROM spellings;
+SELECT g COLLATE utf8mb4_bin = u COLLATE utf8mb4_general_ci FROM spellings;
+SELECT g = b, b = u, g = l, u = 'a', g = u COLLATE utf8mb4_unicode_ci, CONCAT(g, u), g IN (u, b COLLATE utf8mb4_bin) FROM spellings;
+SELECT g, u FROM spellings JOIN (SELECT 'a' AS constant) d ON g = constant AND u = constant;
+SELECT u, n FROM spellings JOIN (SELECT 1 AS n, 'a' AS constant UNION SELECT 2, 'E%B') d ON constant = u AND u LIKE constant;
+SELECT x.g, y.b, x.g LIKE y.b, x.g LIKE y.b ESCAPE '|', x.g COLLATE utf8mb4_unicode_ci LIKE y.u, x.g LIKE '%a%b' FROM spellings x, spellings y;
+CREATE TABLE weighings (id INT PRIMARY KEY, weight FLOAT(9,2), dose DOUBLE(12,4) UNSIGNED, ratio FLOAT, KEY (dose));
+INSERT INTO weighings VALUES (1, 1.5, 2, 1.5), (2, 1234567.89, 0.00005, 2), (3, -70, 0.1, NULL), (4, NULL, NULL, 0);
+CREATE VIEW renamed_weighings (ratio, weight) AS SELECT weight, ratio FROM weighings;
+SELECT * FROM weighings;
+SELECT * FROM renamed_weighings;
+SELECT dose FROM weighings WHERE id = 1;
+SELECT x.weight AS dose, y.dose AS weight, y.ratio FROM weighings x LEFT JOIN weighings y ON x.id = y.id + 1 ORDER BY x.dose DESC LIMIT 3;
+SELECT DISTINCT weight, weight + 1e0 > 0, ROW_NUMBER() OVER (ORDER BY id) FROM weighings WHERE id IN (SELECT id FROM weighings WHERE dose > 0.01);
+SELECT MIN(weight), MAX(dose), MAX(ratio) FROM weighings;
+SELECT MAX(dose) FROM weighings;
+SELECT weight, COUNT(*) FROM weighings GROUP BY weight HAVING COUNT(*) > 0;
+SELECT weight FROM weighings UNION SELECT weight FROM weighings;
+WITH RECURSIVE r AS (SELECT id, ratio FROM weighings UNION ALL SELECT id + 4, ratio FROM r WHERE id < 2) SELECT * FROM r;
+-- A correlated subquery is no key of a lookup in the table that it reads.
+CREATE TABLE tagged (tag VARCHAR(8) COLLATE utf8mb4_general_ci, line INT, score INT, PRIMARY KEY (tag, line));
+INSERT INTO tagged VALUES ('a', 1, 1), ('abab', 2, 4), ('b', 3, 1), ('c', 4, 4);
+SELECT /*+ JOIN_ORDER(w,t) LOOKUP_JOIN(w,t) */ w.id FROM weighings w JOIN tagged t ON t.line = w.id
+  WHERE t.tag = (SELECT MAX(g) FROM spellings WHERE CHAR_LENGTH(g) = t.score);
+SELECT /*+ LOOKUP_JOIN(w,t) */ id FROM weighings w
+  WHERE id NOT IN (SELECT line FROM tagged t WHERE t.tag = (SELECT MAX(g) FROM spellings WHERE CHAR_LENGTH(g) = t.score));

@@ -62,3 +62,11 @@ CREATE TABLE doses (id INT PRIMARY KEY);
 CALL main.count_doses();
 DELETE FROM main.doses;
 SELECT * FROM main.log;
+CREATE TABLE serials (id BIGINT AUTO_INCREMENT PRIMARY KEY, n INT, seen BIGINT);
+CREATE TRIGGER serials_before BEFORE INSERT ON serials FOR EACH ROW
+  BEGIN SET NEW.seen = IF(NEW.n IN (1, 4, 7), COALESCE(NEW.id, 0), NEW.id); IF NEW.n = 4 THEN SET NEW.id = -4; ELSEIF NEW.n = 5 THEN SET NEW.id = NULL; END IF; END;
+CREATE TRIGGER serials_after AFTER INSERT ON serials FOR EACH ROW SET @serial = NEW.id;
+INSERT INTO serials (id, n) VALUES (NULL, 1), (0, 2), (-3, 3), (NULL, 4), (-5, 5), (-6, 6), (NULL, 7);
+SELECT n, seen, LEAST(id, 1), id = LAST_INSERT_ID(), id = @serial FROM serials;
+INSERT INTO serials (n) SELECT 8 UNION SELECT 9;
+SELECT n, seen, LEAST(id, 1), id = LAST_INSERT_ID(), id = @serial FROM serials;

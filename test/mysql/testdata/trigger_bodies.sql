@@ -38,3 +38,7 @@ UPDATE t SET n = 0
 CALL add_half(NEW.n)
 BEGIN SELECT n INTO @x FROM u; END
 BEGIN UPDATE u SET n = n + 1 WHERE id = NEW.id; IF NEW.n > 5 THEN SET NEW.n = ROW_COUNT(); END IF; END
+BEGIN SET @k = NEW.id % 2 + 1; UPDATE u SET n = n + NEW.id WHERE id = @k; END
+BEGIN IF NEW.id < 3 THEN SET @k = 1; ELSEIF NEW.id = 3 THEN SET @k = 2.5; ELSE SET @k = '7'; END IF; SET NEW.n = @k * 2, NEW.s = @k; END
+BEGIN SET @k = NEW.id; INSERT INTO u VALUES (@k + 10, @k) ON DUPLICATE KEY UPDATE n = n + @k; END
+BEGIN UPDATE u SET n = n + 1 WHERE id <= NEW.id; SET @k = ROW_COUNT(); SET NEW.n = @k; END

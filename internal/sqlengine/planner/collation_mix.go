@@ -1,0 +1,79 @@
+package planner
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"meshdb/internal/typing"
+)
+
+// checkCollations refuses an operator that compares an illegal mix of collations.
+func (a aligner) checkCollations(ctx *sql.Context, candidate sql.Expression) error {
+	switch candidate.(type) {
+	case expression.Comparer, *expression.Between, *expression.Like, *plan.InSubquery, *function.StrCmp, *function.Field, *function.NullIf:
+	default:
+		return nil
+	}
+	operands := candidate.Children()
+	if list, isList := operands[len(operands)-1].(expression.Tuple); isList {
+		operands = slices.Concat(operands[:1], list)
+	}
+	// A constant has the connection's collation, and in MySQL stays coercible as the column of a derived table.
+	return typing.CheckCollations(ctx, operands, func(operand sql.Expression, collation sql.CollationID) bool {
+		return collation == ctx.GetCollation() && !a.readsCollatedColumn(ctx, operand, collation)
+	})
+}
+
+// alignAssignments aligns the expressions of node. They include a table's generated columns, in which an illegal mix of
+// collations must not prevent every write.
+func (a aligner) alignAssignments(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	aligned, identity, err := transform.OneNodeExpressions(ctx, node, a.alignExpression)
+	if errors.Is(err, typing.ErrIllegalCollationMix) && transform.InspectExpr(ctx, expression.Tuple(node.(sql.Expressioner).Expressions()), a.isRefusedDefault) {
+		a.allowsCollationMix = true
+		return transform.OneNodeExpressions(ctx, node, a.alignExpression)
+	}
+	return aligned, identity, err
+}
+
+func (a aligner) isRefusedDefault(ctx *sql.Context, candidate sql.Expression) bool {
+	declared, _ := candidate.(*sql.ColumnDefaultValue)
+	if declared == nil {
+		return false
+	}
+	_, _, err := transform.Expr(ctx, declared, a.alignExpression)
+	return err != nil
+}
+
+// readsCollatedColumn reports whether operand reads a column of a table, not a derived one, that has collation.
+func (a aligner) readsCollatedColumn(ctx *sql.Context, operand sql.Expression, collation sql.CollationID) bool {
+	if field, isField := operand.(*expression.GetField); isField {
+		text, isText := field.Type(ctx).(sql.TypeWithCollation)
+		return isText && text.Collation() == collation && field.Database() != "" && a.tables[field.Id()] == 0
+	}
+	return slices.ContainsFunc(operand.Children(), func(child sql.Expression) bool { return a.readsCollatedColumn(ctx, child, collation) })
+}
+
+// coerceLiteralColumn gives a derived table's literal the collation of the operand that it is compared with, as if it were
+// written there. It returns nil if candidate is no such comparison.
+func (a aligner) coerceLiteralColumn(ctx *sql.Context, candidate sql.Expression) sql.Expression {
+	_, isMatch := candidate.(*expression.Like)
+	if _, isComparison := candidate.(expression.Comparer); len(a.isLiteral) == 0 || !isComparison && !isMatch {
+		return nil
+	}
+	operands := slices.Clone(candidate.Children())
+	for i, operand := range operands {
+		field, isField := operand.(*expression.GetField)
+		if target := typing.GetCollatedType(ctx, operands[1-i]); isField && a.isLiteral[field.Id()] && typing.IsCollated(target) && readsInput(operands[1-i]) {
+			operands[i] = &typing.Conversion{Expression: field, Target: target.Promote()}
+			coerced, _ := candidate.WithChildren(ctx, operands...) // fails only on a wrong number of children
+			return coerced
+		}
+	}
+	return nil
+}
