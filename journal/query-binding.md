@@ -102,8 +102,9 @@ Two barriers failed. MariaDB removes `PARTITION BY ''`, so the empty partition i
 | 9000 to 9199 | c812455 | 214,593 | One ours, one MariaDB's |
 | 9200 to 9399 | c91972f | 214,595 | Two ours, three MariaDB's |
 | 9400 to 9589 | a2686c0 | 203,858 | Three MariaDB's |
+| 21000 to 21149, and 20003 to 20022 of the first generator | a55cc62 | 226,315 | One MariaDB's |
 
-So one clean run of 200,000 proves little: these runs found four faults of ours in 937,000 statements. These were fixed:
+So one clean run of 200,000 proves little: these runs found four faults of ours in 1,163,000 statements. These were fixed:
 
 - The sort keys of a derived table were matched to its query's columns by name (6489), and a reversed merge join lost rows before NULL keys. The generator
   had never checked the order of a nested query. The form that does found 8 differences in 35,946 statements.
@@ -114,9 +115,10 @@ Seed 9250 failed with error 1105, and seemed to need views and an outer join. Th
 as it does `IN`, but our rules protected the tests nested in only the latter. In seed 20003 of the first generator, a conversion hid a correlated subquery from the
 join planner, which took it for a constant key.
 
-MariaDB contradicts itself on the rest, and these six have no barrier yet. For 9367 and 9379 a window is wrong beside another, and right once its
+MariaDB contradicts itself on the rest, and these seven have no barrier yet. For 9367 and 9379 a window is wrong beside another, and right once its
 keys are in `COALESCE`. For 9325, `SELECT DISTINCT ... ORDER BY 1 DESC LIMIT 1` returns 2, and 4 without `DISTINCT`. Without `DISTINCT`, 9456 and 9526 also have the row that they lacked.
-For 9545, `MAX` over a window differs between two peers, and from the same `MAX` in a subquery. Seed 6346 crashes MariaDB.
+For 9545, `MAX` over a window differs between two peers, and from the same `MAX` in a subquery.
+For 21069, a subquery beside `SUM(DISTINCT)` reads the previous group's key, and its own beside `SUM`. Seed 6346 crashes MariaDB.
 
 ## The library's suites
 
