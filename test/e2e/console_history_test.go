@@ -152,6 +152,7 @@ func TestConsoleMergesOnlyWhatItPreviewed(t *testing.T) {
 	b.clickElement("dialog button", "Delete the branch")
 	b.requireText("dialog [role=alert]", "so it was not deleted")
 	b.clickElement("dialog button", "Cancel")
+	b.requireText("main", "1 changed row and 1 schema change") // the stale view reloads, and takes no click meanwhile
 
 	b.clickElement("button", "Merge into main")
 	b.requireText("dialog", "DROP TABLE", "Deletes 2 rows of prescriptions", "prescriptions #1 (insulin)")
