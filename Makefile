@@ -15,6 +15,9 @@ install:
 demo: build
 	bin/meshdb demo
 
+# By default the race detector calls mmap for each large allocation, which serializes parallel tests.
+test: export GORACE += clear_shadow_mmap_threshold=1073741824
+
 # The timeout is for each package, on a machine with two cores.
 test:
 	go test -timeout 30m $(TESTFLAGS) ./...

@@ -89,6 +89,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [Binding queries and converting operands ourselves](query-binding.md)
 - [Running triggers and procedures ourselves](routines.md)
 - [Scenarios on real processes](end-to-end-scenarios.md)
+- [The cost of the race detector](race-detector-cost.md)
 - [Compatibility fixtures](compatibility-fixtures.md)
 - [The semantics version and the migration](semantics-version.md)
 - [Checking the promises from outside](fleet-checker.md)

@@ -29,7 +29,7 @@ func RunWithBinary(m *testing.M, binaryPath *string) {
 	}
 	// A killed node has no exit status to report a race with. By default, each process also sleeps 1 s on exit.
 	reportPrefix := filepath.Join(directory, "race")
-	if err := os.Setenv("GORACE", fmt.Sprintf("log_path='%s' atexit_sleep_ms=0", reportPrefix)); err != nil {
+	if err := os.Setenv("GORACE", fmt.Sprintf("%s log_path='%s' atexit_sleep_ms=0", os.Getenv("GORACE"), reportPrefix)); err != nil {
 		panic(err)
 	}
 	m.Run()
