@@ -57,3 +57,8 @@ Of 7.3 CPU seconds:
 No function of ours has 3%. Reaching 4 seconds takes removing whole rows of this table, and each is the price of something that ranks higher.
 Uncompressed rows would save 0.4 s, and cost 130 MB on disk and in every cold read. Showing a merge from memory, before its tables are written, would save
 0.8 s, and not fit a laptop's 512 MB. SQLite's figure includes no decoding, hashing, sorting, foreign key check or conflict detection.
+
+## On an idle machine
+
+Five alternating runs of `f1ea9d5` had a median of 1.70 s and 6.0 CPU seconds, against 2.05 and 6.8 for `b727b5d`, and 8.24 s for SQLite. The ranges of the two builds overlap, but the new one was
+faster in all ten pairs of the two workloads. The server's longest acknowledgement on UUID keys rose from 10–20 ms to 24–47. We did not find which change did that.

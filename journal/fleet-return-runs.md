@@ -10,7 +10,7 @@ The oracle first checked small fleets only. At full size it had not finished aft
 
 ## Three clinics, 85 machines
 
-The links allow 46 s. One run each; docs/performance.md has the conditions.
+The links allow 46 s. One run each, with 40 servers at 10 Mbit/s and 80 ms.
 
 | Build | All nodes, s | A laptop: median; worst | Other servers, per million operations | Home servers' p99, ms |
 |---|---|---|---|---|
@@ -70,3 +70,19 @@ twelve members killed, the other ten reported. One run was lost by limiting the 
 | 2 | 282.6 | 228.4 | 6.0; 7.2 | 5–19 | 1.9% | 52 CPU s, 1.8 GB |
 
 All 85 digests were equal in both. The second was checked against the oracle, in 41 s: 4,161,766 rows and 297,873 conflicts, with no difference.
+
+## 640 nodes, completed
+
+`a2686c0`, whose sync and storage code is that of `f1ea9d5`. Two laptops shared each machine of 3 cores. Three on 4 cores would have been cheaper, but a deeper L0 could have filled their
+disk again: servers reached 7.2 GB. All 640 digests were equal, and the oracle matched 14,369,971 rows and 3,860,345 conflicts in 150 s.
+
+| | All shown, s: median; worst | Per million operations | Peak MB: median; worst |
+|---|---|---|---|
+| Servers | 730; 739 | 41 CPU s, 1.16 GB | 1,951; 3,256 |
+| Laptops | 751; 825 | 32 CPU s, 0.93 GB | 509; 671 |
+
+The links allow 611 s, so the servers took 1.21 times that and the last laptop 1.35. The cost fell by a third on servers, and the time did not.
+
+- **The laptops are probably limited by their cores.** Each used about 950 CPU seconds, of the 1,130 that its 1.5 cores give in 751 s; the figure includes the compactions afterwards.
+- Their memory follows the database: 422 MB at most for three clinics, and 671 here. We did not find out which part grows.
+- Four servers received 2.6 to 9.4% of their commits twice, where the simulation's worst is 0.8%. The cause is unknown.
