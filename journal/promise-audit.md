@@ -223,7 +223,7 @@ The five promises are unchanged. The manual adds the first four rows below; the 
 | A restart loses only the segment of a slow transfer that is in flight | Kills at 1 Mbit/s | `2-restart-changes-staged-segment` |
 | Parent ranks in a state sync | New: the replaced rows have UUID keys. No parent had one. | `2-parent-rank-names-wrong-row` |
 | The row cache | Any load | `2-row-cache-survives-ingestion` |
-| Transactions and commits outside memory | Imports of 70,000 rows, or `thresholds/small-steps.sed` | `3-transaction-loses-spilled-writes`, `3-spilled-commit-loses-part`, `3-received-commit-loses-part` |
+| Transactions and commits outside memory | Imports of 100,000 rows, or `thresholds/small-steps.sed` | `3-transaction-loses-spilled-writes`, `3-spilled-commit-loses-part`, `3-received-commit-loses-part` |
 | Paced and split merges | A round trip of 20 ms or more, and backlogs | `2-paced-merge-never-starts`, `2-split-merge-changes-rows` |
 | Shared log segments | Several laptops that request one import | `2-shared-segment-has-wrong-key` |
 
@@ -250,3 +250,39 @@ cache showed that.
 with the new load. A salvaged commit chose its reference marks again, from the state after the repair's sync. So a salvaged `REPLACE` adopted
 the children that a peer had written for the old row, and a salvaged child moved to the row that a peer had put under its key. `13c7d0d` keeps
 the original marks. A run of 150 s with 39 repairs then had no violation.
+
+### Results
+
+One run on `bb575b4`, built with `experiments/fleet/tracing`: 6 servers of 4 cores and 10 laptops of 3, each on its own machine, with the three rounds
+of `experiments/fleet/README.md`. It had 385 s of load, and was checked after the second round and again after the third. All nodes ended with
+the same 136,310 commits, rows and conflicts.
+
+| Promise | Assertions | Violations |
+|---|---|---|
+| 1. Acknowledged edits are never lost | 2,550,682 | 0 |
+| 2. Equal commit sets show equal tables and conflicts | 34,440 | 0 |
+| 3. Commits show whole and after their dependencies | 3,410,135 | 0 |
+| 4. Deleted rows stay deleted | 54,964 | 0 |
+| 5. Overlaps and constraint breaks are listed | 48,083 | 0 |
+
+| Fault or path | Evidence |
+|---|---|
+| Returns | Three laptops brought 8, 6 and 4 commits of 50,000 rows. |
+| A relay dies | server2 was frozen 2 s into the return after relaying 1.5 MB. After the power cut it had none of the laptops' large commits. |
+| Power loss | No restart found its previous process. server6 was frozen in a fold, server1 in a spilled commit, laptop8 with 19,078 commits pending, and laptop9 with a staged segment, which it then recovered. |
+| `gc` while history arrives | laptop7 pruned 2,961 commits with 22,328 pending. **No sender's `gc` finished while a peer's history was pending**: five servers' had run for 17 s when they lost power, and in the third round the returning laptop reported no pending history. |
+| Pauses | The two servers answered nothing for 10.0 and 8.2 s. |
+| Partitions | Probes stopped crossing the 22 s partition for 23 s, and each one-way partition for 11 s. |
+| Old and empty disks | Both servers logged lost commits, and had caught up at their first answer. |
+| Damaged log | laptop3 corrected its flipped bit. laptop4 refused SQL; its repair salvaged 9 commits and reported 1 lost. |
+| Damaged tables | server5 could not open its store. A power cut interrupted its repair, and the second one lost nothing. |
+| Faulty peers | In the first two rounds, two nodes sent 70 corrupt segments, and receivers refused a segment 100 times. |
+| Clock skew | The two laptops wrote commits dated 2024 and 2029. |
+| New paths, in the first two rounds | 50 split merges, 628 split segments, 223 commits decoded in parts, 52 lists of ranked keys, 28 staged and 12 rebuilt segments. |
+
+The third round was added because the trace showed that no commit of 70,000 rows had spilled its body. Only damage and the faulty peers' links
+logged errors. In the first two rounds, laptops peaked at 671 MB, above their 512 MB, with the checker's scans of 500,000 rows; servers, whose cache
+now grows with the machine, peaked at 2,293 MB.
+
+On the same commit, the rolling upgrade from `b727b5d` kept all 22,296 acknowledged edits, and the checker caught all 26 broken builds.
+`2-restart-changes-staged-segment` needs a random kill to fall in a staged transfer, and passed in one of its six runs.
