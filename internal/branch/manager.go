@@ -250,7 +250,7 @@ func (m *Manager) copyUnmergedWork(ctx context.Context, previous source, next ma
 	if err != nil {
 		return 0, err
 	}
-	result, err := previous.mergeInto(ctx, target, history.CommitOptions{Message: "Unmerged changes from before the refresh"})
+	result, err := previous.mergeInto(ctx, target, history.CommitOptions{Message: "Unmerged changes from before the refresh"}, true)
 	if !result.Commit.IsZero() {
 		commitCount = 1
 	}
@@ -283,7 +283,7 @@ func (m *Manager) checkMerged(ctx context.Context, reserved *branch) error {
 	}
 	transaction := m.node.Begin()
 	defer transaction.Rollback()
-	record, err := reserved.getSource().addUnmergedWork(ctx, transaction)
+	record, err := reserved.getSource().addUnmergedWork(ctx, transaction, false)
 	if err == nil && record != nil {
 		return history.NewError(history.ErrRefused,
 			"branch %s has unmerged changes; merge it first, or force the deletion to discard them", reserved.manifest.Name)

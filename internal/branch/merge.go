@@ -44,16 +44,16 @@ func (m *Manager) Merge(ctx context.Context, name string, options history.Commit
 	}
 	defer handle.Release()
 	options.Message = cmp.Or(options.Message, "Merge branch "+handle.source.manifest.Name)
-	return handle.source.mergeInto(ctx, m.node, options)
+	return handle.source.mergeInto(ctx, m.node, options, false)
 }
 
-// mergeInto merges the branch into target: the node, or a copy of it.
-func (s source) mergeInto(ctx context.Context, target *store.Store, options history.CommitOptions) (result history.CommitResult, err error) {
+// mergeInto merges the branch into target: the node, or a copy of it if isRefresh is true.
+func (s source) mergeInto(ctx context.Context, target *store.Store, options history.CommitOptions, isRefresh bool) (result history.CommitResult, err error) {
 	if slices.ContainsFunc(s.manifest.Base, func(head causal.Dot) bool { return !target.GetGraph().Covers(head) }) {
 		return result, history.NewError(history.ErrRefused, "the node lacks commits that branch %s is based on; sync first", s.manifest.Name)
 	}
 	err = changeset.RetryCommit(ctx, target, func(transaction *store.Transaction) error {
-		record, err := s.addUnmergedWork(ctx, transaction)
+		record, err := s.addUnmergedWork(ctx, transaction, isRefresh)
 		if err == nil {
 			result, err = options.Commit(ctx, transaction, commit.KindMerge, record, store.AllConstraintConflicts)
 		}
@@ -67,7 +67,7 @@ func (s source) mergeInto(ctx context.Context, target *store.Store, options hist
 
 // addUnmergedWork adds the branch's net changes to transaction. It returns the setting that records their
 // merge, or nil if there are none.
-func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transaction) ([]commit.Setting, error) {
+func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transaction, isRefresh bool) ([]commit.Setting, error) {
 	work, err := s.findUnmergedWork(transaction.GetView())
 	if err != nil {
 		return nil, err
@@ -89,7 +89,7 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 		NewEditor: func(id commit.TableID) changeset.Editor {
 			return &mergeEditor{
 				rows: work.view.NewRowReader(id), destinations: work.view.NewRowReader(id),
-				change: merge.BranchChange{State: &work.state, Table: branchTables[id], Before: new(merge.Row)},
+				change: merge.BranchChange{State: &work.state, Table: branchTables[id], Before: new(merge.Row), IsRefresh: isRefresh},
 			}
 		},
 	}

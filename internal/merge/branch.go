@@ -22,11 +22,15 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		d.adoptGeneration(change.After.GetGeneration())
 	}
 	isReplacement := change.isReplacement() || d.isReplacedAfterPendingDeletion(change)
+	pendingReplacement := change.findPendingReplacement()
 	switch wasShown, isShown := change.Before.IsShown(), change.After.IsShown(); {
 	case wasShown && !isShown, change.RepeatsDeletion():
 		d.mergeDeletion(change)
 	case isReplacement && (!d.row.IsShown() || d.isEditedSince(d.generation)), !wasShown && isShown && d.isDeletedSince():
 		d.mergeOutrankedRow(change)
+		if isReplacement {
+			pendingReplacement = change.After.Versions[0].Value
+		}
 	case isReplacement, !wasShown && isShown && !d.row.IsShown():
 		d.mergeNewRow(change, isReplacement)
 	case change.closesDeleteConflict() && d.row.IsShown() == isShown && d.row.hasDeleteConflict(d.table):
@@ -47,6 +51,9 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	}
 	if change.closesDeleteConflict() { // the node can have decided the opposite
 		d.proposePresence(Version{Value: change.After.Versions[0].Value})
+	}
+	if pendingReplacement != nil {
+		d.proposeReplacement(Version{Value: pendingReplacement}, change.IsRefresh)
 	}
 	d.keepDeletionsOfMovedRow()
 	d.keepCompetingMoves(d.previous.GetPresence())
@@ -101,6 +108,16 @@ func (d *Draft) mergeOutrankedRow(change *BranchChange) {
 	}
 	d.writeBranchCells(change, true)
 	d.proposePresence(Version{Value: change.After.Versions[0].Value})
+}
+
+// proposeReplacement writes the presence of a replacement whose values are pending. A refresh writes it even if it
+// opens no delete conflict, because the node can give the replaced row another key before the merge.
+func (d *Draft) proposeReplacement(presence Version, isRefresh bool) {
+	if isRefresh && !d.row.contradictsPresence(presence) {
+		d.rewrite(presence, commit.Pending)
+	} else {
+		d.proposePresence(presence)
+	}
 }
 
 // mergeNewRow shows the row that the branch inserted or restored.

@@ -33,6 +33,8 @@ type BranchChange struct {
 	Table         *schema.Table
 	Before, After *Row
 	Key           []byte
+	// IsRefresh is true if the change is applied to the branch's new base instead of the node.
+	IsRefresh bool
 }
 
 // ListAdded returns the unmerged versions of a register, highest first. None has a private commit as its origin.
@@ -95,6 +97,23 @@ func (c *BranchChange) isAnotherRow() bool {
 
 func (c *BranchChange) isReplacement() bool {
 	return c.isAnotherRow() && c.Before.IsShown() && c.After.IsShown()
+}
+
+// findPendingReplacement returns the presence value that a refresh wrote by Draft.proposeReplacement. It returns nil
+// unless a value of that replacement is still in an update conflict.
+func (c *BranchChange) findPendingReplacement() value.Value {
+	for _, presence := range c.After.GetPresence() {
+		isInConflict := func(column *schema.Column) bool {
+			register := c.After.GetRegister(column.ID)
+			return c.After.isUpdateConflict(column, register) &&
+				slices.ContainsFunc(register, func(version Version) bool { return version.Dot == presence.Dot })
+		}
+		if presence.Priority == commit.Pending && presence.Kind == commit.KindMerge && !presence.IsDeletion() && !presence.isAcceptance() &&
+			c.State.IsUnmerged(presence.Dot) && c.After.IsShown() && slices.ContainsFunc(c.Table.Columns, isInConflict) {
+			return presence.Value
+		}
+	}
+	return nil
 }
 
 func (c *BranchChange) isRespelling() bool {

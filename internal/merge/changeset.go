@@ -127,12 +127,13 @@ func (d *Draft) deleteUnlessEdited(presence value.Value) bool {
 	return true
 }
 
-// deleteExpected deletes the row with the versions that the change expects.
+// deleteExpected deletes the row with the versions that the change expects. Other versions of dropped columns stay if a
+// schema conflict held them before the step.
 func (d *Draft) deleteExpected(presence value.Value) {
 	d.supersedeExpected(isColumn)
 	for _, column := range d.table.DroppedColumns {
 		d.supersede(func(version *Version) bool {
-			return version.Column == column.ID && !d.row.IsInDropConflict(column, version)
+			return version.Column == column.ID && !d.previous.IsInDropConflict(column, version)
 		})
 	}
 	d.supersedePresence(d.generation)
