@@ -256,6 +256,10 @@ func (b *detailBuilder) addVersions(column *schema.Column, register []merge.Vers
 	position := b.table.GetPosition(column.ID)
 	for index := range register {
 		version := &register[index]
+		if !version.Origin.IsZero() && b.view.GetNodeName(version.Origin) == "" {
+			merged := *version // the origin is a private commit of a branch, which the detail must not name
+			merged.Origin, version = causal.Dot{}, &merged
+		}
 		b.Versions = append(b.Versions, versionDetail{
 			ID: formatVersionID(version.GetID()), Column: column.Name, Value: history.ConvertValue(column, version.Value),
 			Commit: version.GetOrigin(), Node: b.view.GetNodeName(version.GetOrigin()), Priority: version.Priority.String(),

@@ -37,7 +37,8 @@ type BranchChange struct {
 	IsRefresh bool
 }
 
-// ListAdded returns the unmerged versions of a register, highest first. None has a private commit as its origin.
+// ListAdded returns the unmerged versions of a register, highest first. A private commit stays the origin only of a
+// version that would otherwise stop competing with a higher one.
 func (c *BranchChange) ListAdded(column commit.ColumnID) []Version {
 	register := c.After.GetRegister(column)
 	isMerged := func(version Version) bool { return !c.State.IsUnmerged(version.Dot) }
@@ -48,12 +49,24 @@ func (c *BranchChange) ListAdded(column commit.ColumnID) []Version {
 		return register
 	}
 	added := slices.DeleteFunc(slices.Clone(register), isMerged)
-	for index := range added {
-		if !c.State.Base.Covers(added[index].Origin) {
+	for index, version := range slices.Backward(added) {
+		if c.competesOnlyByOrigin(&version, added[:index]) {
+			added[index].Origin = version.GetOrigin()
+		} else if !c.State.Base.Covers(version.Origin) {
 			added[index].Origin = causal.Dot{}
 		}
 	}
 	return added
+}
+
+// competesOnlyByOrigin reports whether version competes with one of others that has a private origin, and would
+// agree with it if both had one origin. Two equal computed values do.
+func (c *BranchChange) competesOnlyByOrigin(version *Version, others []Version) bool {
+	column := FindColumn(c.Table, version.Column)
+	return column != nil && slices.ContainsFunc(others, func(other Version) bool {
+		return !c.State.Base.Covers(other.GetOrigin()) && version.Generation == other.Generation &&
+			HaveSameValue(column, version.Value, other.Value) && version.competesWith(column, &other)
+	})
 }
 
 // ListChangedColumns returns the live and dropped columns that the change writes.
@@ -177,8 +190,10 @@ func (c *BranchChange) relate(version *Version) relation {
 		dot = version.Origin
 	}
 	isOwn := dot.IsZero()
+	// A private origin can be a commit from before a refresh, which Held lacks.
+	hasOrigin := func(held Version) bool { return held.Origin == dot }
 	switch {
-	case !isOwn && !c.State.Held.Covers(dot):
+	case !isOwn && !c.State.Held.Covers(dot) && !slices.ContainsFunc(c.Before.GetRegister(version.Column), hasOrigin):
 		return relationEdit
 	case slices.ContainsFunc(c.After.GetRegister(version.Column), func(held Version) bool {
 		return !c.State.IsUnmerged(held.Dot) && (isOwn || held.GetOrigin() == version.GetOrigin()) && bytes.Equal(held.Value, version.Value)

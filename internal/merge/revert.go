@@ -86,6 +86,10 @@ func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 		version.Generation != written[0].Generation && version.GetOrigin() != written[0].GetOrigin() {
 		return false
 	}
+	if len(target.Written.GetPresence()) == 0 && version.Generation != written[0].Generation &&
+		!d.isSameRow(target.key, version.Generation, written[0].Generation) {
+		return false // a resolution gave the value to another row, which must not get the prior value of target's row
+	}
 	if version.Priority == commit.Pending && version.isDrafted() && isColumn(version.Column) && version.GetOrigin() != written[0].GetOrigin() {
 		return false // an earlier step kept another author's equal value hidden
 	}
@@ -125,6 +129,24 @@ func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 		})
 	}
 	return !differsFromTarget(version.Column)
+}
+
+// isSameRow reports whether the row that held key under laterGeneration is that of generation, restored. A generation
+// whose records are archived, collected or unreadable gets its default identity, which no other row has.
+func (d *Draft) isSameRow(key []byte, laterGeneration, generation uint32) bool {
+	records, _ := DecodeHistory([]Supersession{{Versions: d.row.Versions}, {Versions: d.stored.Versions}}, d.stored.History.Append(nil))
+	collectPresence := func(generation uint32) *Row {
+		row := &Row{Versions: []Version{{Priority: commit.Pending, Annotation: commit.Annotation{Generation: generation}}}}
+		for _, record := range records {
+			for _, version := range record.Versions {
+				if !isColumn(version.Column) && version.Value != nil && !version.IsDeletion() && version.Generation == generation {
+					row.AddVersion(version)
+				}
+			}
+		}
+		return row
+	}
+	return collectPresence(laterGeneration).GetIdentity(key) == collectPresence(generation).GetIdentity(key)
 }
 
 func (d *Draft) revertInsertion(target *Effect) {
