@@ -100,8 +100,19 @@ On b727b5d, 93 of 500 histories failed the first version of the oracle. Each run
 | 6,300,000, on e6aa28c | 50,000 | 0 |
 | 10,000, with the narrower oracle | 4,200 | 1 |
 | 8,000,000, with the narrower oracle | 50,000 | 0 |
+| 9,000,000 | 50,000 | 4 |
+| 11,000,000, on bc6de4d | 50,000 | 0 |
 
 Seed 13674 was a loss: a branch and its node made the same change, the branch was refreshed, and the node's revert then undid both.
 
-The rate fell slowly, so rarer failures are likely. A history takes 60 ms of CPU time, and a process runs one at a time: 40 processes on 16 cores ran 50,000 in about five minutes.
+The run from 9,000,000 was meant only to confirm the one before it. All four of its failures were the product's:
+
+| Seed | Cause |
+|---|---|
+| 9008546 | A refresh reduced a branch's `REPLACE` to pending values, so a later key swap opened no `delete` conflict. |
+| 9029934 | A merge superseded a dropped column's shown value, then found no conflict left, and superseded the losing value too. |
+| 9048812 | A merge gave two equal computed values one origin, so they agreed. The lower one now keeps its branch commit as its origin. `repair` clears origins that it does not know, so by our reading it would close that conflict if it rewrote the merge. |
+| 9049058 | A revert took its target's value in a later generation as proof that the row had been restored, although a resolution can give that value to another row. |
+
+A clean run of 50,000 therefore proves little, and more failures are likely. A history takes 60 ms of CPU time, and a process runs one at a time: 40 processes on 16 cores ran 50,000 in about five minutes.
 Replay one with `go test ./internal/sim -run '^TestIntentHistories$' -seed SEED -histories 1`.
