@@ -286,3 +286,8 @@ now grows with the machine, peaked at 2,293 MB.
 
 On the same commit, the rolling upgrade from `b727b5d` kept all 22,296 acknowledged edits, and the checker caught all 26 broken builds.
 `2-restart-changes-staged-segment` needs a random kill to fall in a staged transfer, and passed in one of its six runs.
+
+The three rounds were repeated on `a028e5e`, after two fixes to reverts and branch merges. All 16 nodes ended with the same 138,954 commits, and promises 1 to 5
+had no violation in 2,750,934, 35,409, 3,616,198, 55,206 and 49,256 assertions. Logs and probes confirmed the faults, but again no sender's `gc` finished while a
+peer's history was pending. The forward clock skew needed an extra 15 s of load: in the first round, laptop8's restart directly after `stop_node KILL` was refused
+with "a node is already serving". Laptops peaked at 770 MB in the three rounds, above their 512 MB.
