@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meshdb/internal/concurrent"
+	"meshdb/internal/ports"
 )
 
 // maxConcurrency bounds the calls that ForEach runs at once, so that thousands of nodes do not start together.
@@ -56,7 +57,7 @@ func New(options Options) (*Cluster, error) {
 // AddNode reserves addresses for a stopped node, whose Directory the caller fills with Node.Init, Node.Join
 // or a copy of another directory.
 func (c *Cluster) AddNode(name string) (*Node, error) {
-	ports, err := reservePorts()
+	reserved, err := ports.ReserveBlock()
 	if err != nil {
 		return nil, err
 	}
@@ -64,11 +65,11 @@ func (c *Cluster) AddNode(name string) (*Node, error) {
 		Name:        name,
 		Directory:   filepath.Join(c.options.Directory, name),
 		LogPath:     filepath.Join(c.options.Directory, name+".log"),
-		SQLAddress:  ports.getAddress(0),
-		HTTPAddress: ports.getAddress(1),
-		SyncAddress: ports.getAddress(2),
+		SQLAddress:  reserved.GetAddress(0),
+		HTTPAddress: reserved.GetAddress(1),
+		SyncAddress: reserved.GetAddress(2),
 		cluster:     c,
-		ports:       ports,
+		ports:       reserved,
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -118,7 +119,7 @@ func (c *Cluster) RunCommand(ctx context.Context, input io.Reader, arguments ...
 func (c *Cluster) Close() error {
 	var errs []error
 	for _, node := range c.ListNodes() {
-		errs = append(errs, node.Kill(), node.ports.release())
+		errs = append(errs, node.Kill(), node.ports.Release())
 	}
 	return errors.Join(errs...)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/go-sql-driver/mysql"
 
 	"meshdb/internal/api"
+	"meshdb/internal/ports"
 )
 
 // transport is shared by all clients. Unlike the default one it uses no proxy and keeps a connection to each
@@ -29,7 +30,7 @@ type Node struct {
 	SyncAddress string
 
 	cluster *Cluster
-	ports   portBlock
+	ports   ports.Block
 
 	mutex        sync.Mutex
 	process      *process // nil while stopped

@@ -18,6 +18,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/concurrent"
+	"meshdb/internal/ports"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
@@ -66,7 +67,10 @@ func (b *logBuffer) String() string {
 
 // newTestNode returns a node with an empty store and no identity.
 func newTestNode(t testing.TB, name string, configure ...func(*store.Options)) *testNode {
-	node := &testNode{t: t, name: name, directory: t.TempDir(), address: "127.0.0.1:0"}
+	reserved, err := ports.ReserveBlock()
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, reserved.Release()) })
+	node := &testNode{t: t, name: name, directory: t.TempDir(), address: reserved.GetAddress(0)}
 	node.Node = storetest.NewNode(t, name, append(configure, func(options *store.Options) {
 		options.Random = nil // several nodes of a test can have one name
 		options.Logger = slog.New(slog.NewTextHandler(&node.log, nil))
@@ -90,13 +94,13 @@ func createFounder(t testing.TB, name string, configure ...func(*store.Options))
 	return node
 }
 
-// start runs the network with the node's earlier address, if it had one. An AdvertisedAddress of "self" is that address.
+// start runs the network on the node's address. An AdvertisedAddress of "self" is that address.
 func (n *testNode) start(options Options) {
 	n.t.Helper()
 	n.stop()
 	listener, err := net.Listen("tcp", n.address)
 	require.NoError(n.t, err)
-	n.address, options.Store, options.Listener = listener.Addr().String(), n.Store, listener
+	options.Store, options.Listener = n.Store, listener
 	if n.isReachable {
 		options.Listener = wildcardListener{listener}
 	}
