@@ -90,13 +90,19 @@ func (n *testNode) describeQueries(queries ...string) string {
 	return text.String()
 }
 
-// describeReplicatedState verifies the store, and returns what nodes with equal commits have in common.
-func (n *testNode) describeReplicatedState() string {
+func (n *testNode) requireVerified() {
 	view := n.Store.AcquireView()
 	defer view.Release()
 	report, err := view.Verify(n.t.Context(), func(int64, int64) {})
 	require.NoError(n.t, err)
 	require.Empty(n.t, report.Problems)
+}
+
+// describeReplicatedState verifies the store, and returns what nodes with equal commits have in common.
+func (n *testNode) describeReplicatedState() string {
+	n.requireVerified()
+	view := n.Store.AcquireView()
+	defer view.Release()
 	text := fmt.Sprintf("%d commits, with the digest %x\n\n", view.GetCommitCount(), view.GetCommitSet()) + n.describeQueries(
 		"SELECT * FROM patients ORDER BY id",
 		"SELECT * FROM visits ORDER BY id",

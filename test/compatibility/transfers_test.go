@@ -1,0 +1,50 @@
+package compatibility
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	transferFixtures = "testdata/transfers2"
+	dosesQuery       = "SELECT * FROM doses ORDER BY id"
+	notesQuery       = "SELECT id, note FROM doses WHERE note NOT LIKE 'row %' ORDER BY id"
+)
+
+func TestUnfinishedTransfersFinishAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
+	for id, name := range receiverNames {
+		t.Run(name, func(t *testing.T) {
+			clinic, member := openCopy(t, transferFixtures, "clinic"), openCopy(t, transferFixtures, name)
+			require.Equal(t, name, member.execute(fmt.Sprintf("SELECT note FROM doses WHERE id = %d", id)))
+			require.Equal(t, name == "pending-history", len(member.Store.GetGaps()) > 0)
+
+			member.syncWith(clinic)
+			require.Empty(t, member.Store.GetGaps())
+			require.Equal(t, "110 | 545", member.execute(fmt.Sprintf("SELECT COUNT(*), SUM(IF(id = %d, 0, dose)) FROM doses", id)))
+			require.Equal(t, fmt.Sprintf("%d | %s\n100 | edited after the merge\n103 | after the backup", id, name), member.execute(notesQuery))
+			require.Equal(t, fmt.Sprintf("update | [%d] | dose", id), member.execute("SELECT kind, row_key, column_name FROM mesh_conflicts"))
+			queries := []string{dosesQuery, "SELECT id FROM mesh_commits ORDER BY id", "SELECT id FROM mesh_conflicts"}
+			require.Equal(t, clinic.describeQueries(queries...), member.describeQueries(queries...))
+			member.requireVerified()
+
+			// A revert needs the history of the deleted rows.
+			member.execute("CALL mesh_revert('" + member.execute("SELECT id FROM mesh_commits WHERE row_count = 10") + "')")
+			require.Equal(t, "10 | 50", member.execute("SELECT COUNT(*), SUM(dose) FROM doses WHERE id >= 110"))
+		})
+	}
+}
+
+func TestRestoredBackupMergesOnlyItsUnmergedBranchWork(t *testing.T) {
+	t.Parallel()
+	member, restored := openCopy(t, transferFixtures, "staged-segments"), openCopy(t, transferFixtures, "backup")
+	member.syncWith(openCopy(t, transferFixtures, "clinic"))
+	restored.syncWith(member)
+	restored.execute("CALL mesh_merge('trial')")
+	require.Equal(t, "3 | staged-segments\n100 | edited after the merge\n101 | before the refresh\n102 | after the refresh\n103 | after the backup",
+		restored.execute(notesQuery))
+	require.Equal(t, "[3]", restored.execute("SELECT row_key FROM mesh_conflicts"))
+	restored.requireVerified()
+}
