@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/damage"
 	"meshdb/internal/repair"
 )
@@ -53,9 +54,13 @@ func (m *Manager) Repair(ctx context.Context, keptDirectory string) (map[string]
 	reports, view := map[string]repair.Report{}, m.node.AcquireView()
 	defer view.Release()
 	for _, described := range m.listManifests() {
-		merges, err := source{manifest: described}.listMerges(view)
+		records, err := described.listMerges(view)
 		if err != nil {
 			return reports, err
+		}
+		merges := map[causal.Dot]causal.Dot{}
+		for _, record := range records {
+			merges[record.Position] = record.commit
 		}
 		report, err := repair.RepairStore(ctx, repair.Options{
 			Store: m.getStoreOptions(described), Branch: &repair.Branch{Node: m.node, Merges: merges}, IsOffline: true,

@@ -55,10 +55,14 @@ type manifest struct {
 	Name    string `json:"name"`
 	// Creator is the name of the account that created the branch, if one did.
 	Creator string `json:"creator,omitempty"`
-	// ID is random. It names the store, and the settings that record the branch's merges.
+	// ID is random, and names the store.
 	ID       string       `json:"id"`
 	BaseTime time.Time    `json:"base_time"`
 	Base     []causal.Dot `json:"base"`
+	// FirstID is the ID that the branch had before its first refresh, if it had one.
+	FirstID string `json:"first_id,omitempty"`
+	// CarriedTips has the last commit of each epoch whose unmerged work the refresh has carried into this store.
+	CarriedTips []causal.Dot `json:"carried_tips,omitempty"`
 	// Checksum is the CRC-32 of the encoding without it. Format 1 has none.
 	Checksum uint32 `json:"checksum,omitzero"`
 }

@@ -227,19 +227,32 @@ func (m *Manager) Refresh(ctx context.Context, name string) (Info, error) {
 		return Info{}, err
 	}
 	previous := refreshed.getSource()
-	described, err := m.createStore(ctx, previous.manifest.Name, previous.manifest.Creator)
+	described, commitCount, err := m.createRefreshedStore(ctx, previous)
 	if err != nil {
 		return Info{}, err
-	}
-	commitCount, err := m.copyUnmergedWork(ctx, previous, described)
-	if err != nil {
-		return Info{}, errors.Join(err, m.directory.removeStore(described))
 	}
 	if err := m.directory.writeManifest(described); err != nil {
 		return Info{}, errors.Join(fmt.Errorf("refreshing branch %s: %w", name, err), m.directory.writeManifest(previous.manifest))
 	}
 	m.setManifest(refreshed, described, true)
 	return newInfo(described, commitCount), errors.Join(refreshed.closeStore(), m.directory.removeStore(previous.manifest))
+}
+
+// createRefreshedStore returns the manifest of a copy of the node with the unmerged work of previous.
+func (m *Manager) createRefreshedStore(ctx context.Context, previous source) (described manifest, commitCount int, _ error) {
+	work, err := previous.findUnmergedWorkOn(m.node)
+	if err != nil {
+		return described, 0, err
+	}
+	work.view.Release()
+	if described, err = m.createStore(ctx, previous.manifest.Name, previous.manifest.Creator); err != nil {
+		return described, 0, err
+	}
+	described.FirstID, described.CarriedTips = previous.manifest.getFirstID(), work.tips
+	if commitCount, err = m.copyUnmergedWork(ctx, previous, described); err != nil {
+		return described, 0, errors.Join(err, m.directory.removeStore(described))
+	}
+	return described, commitCount, nil
 }
 
 // copyUnmergedWork applies the unmerged work of previous to the new store of next, and returns the commits it made.

@@ -98,7 +98,7 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 		return nil, err
 	}
 	_, err = plan.AddTo(transaction)
-	return []commit.Setting{s.newMergeSetting(work.view.GetHeads()[0])}, err
+	return []commit.Setting{s.newMergeSetting(work)}, err
 }
 
 // listSchemaChanges returns the schema changes of commits as they apply to target.

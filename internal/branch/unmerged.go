@@ -1,9 +1,11 @@
 package branch
 
 import (
+	"cmp"
+	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
-	"strings"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
@@ -18,21 +20,29 @@ type source struct {
 	store    *store.Store
 }
 
-// mergeRecord is the value of the replicated setting "branch/ID/POSITION", which a merge's commit holds.
-// The setting is never pruned, and the store knows which commit wrote it.
+// mergeRecord is the value of the replicated setting "branch/ID/POSITION", which a merge's commit holds. ID is
+// the branch's first. The setting is never pruned, and the store knows which commit wrote it.
 type mergeRecord struct {
 	Name string       `json:"name"`
 	Base []causal.Dot `json:"base"`
 	// Position is the branch's last merged commit.
 	Position causal.Dot `json:"position"`
+	// Tips has the last merged commit of each epoch, so that an older copy of the branch finds its own among them.
+	// Formats 1 and 2 have none.
+	Tips []causal.Dot `json:"tips"`
+
+	commit causal.Dot
 }
 
-func (s source) getSettingPrefix() string { return "branch/" + s.manifest.ID + "/" }
+func (m manifest) getFirstID() string { return cmp.Or(m.FirstID, m.ID) }
 
-func (s source) newMergeSetting(position causal.Dot) commit.Setting {
+func (m manifest) getSettingPrefix() string { return "branch/" + m.getFirstID() + "/" }
+
+func (s source) newMergeSetting(work *unmergedWork) commit.Setting {
+	position := work.view.GetHeads()[0]
 	return commit.Setting{
-		Key:   s.getSettingPrefix() + position.String(),
-		Value: history.EncodeJSON(mergeRecord{s.manifest.Name, s.manifest.Base, position}),
+		Key:   s.manifest.getSettingPrefix() + position.String(),
+		Value: history.EncodeJSON(mergeRecord{Name: s.manifest.Name, Base: s.manifest.Base, Position: position, Tips: work.tips}),
 	}
 }
 
@@ -43,6 +53,8 @@ type unmergedWork struct {
 	state merge.BranchState
 	// ranges holds the commits, newest epoch first.
 	ranges []causal.Range
+	// tips has the last commit of each range, and the manifest's CarriedTips until a merge has recorded them.
+	tips []causal.Dot
 }
 
 func (s source) findUnmergedWorkOn(node *store.Store) (*unmergedWork, error) {
@@ -51,31 +63,24 @@ func (s source) findUnmergedWorkOn(node *store.Store) (*unmergedWork, error) {
 	return s.findUnmergedWork(view)
 }
 
-// listMerges maps the last branch commit of each merge in target to the commit of that merge.
-func (s source) listMerges(target *store.View) (map[causal.Dot]causal.Dot, error) {
-	settings, err := target.ListSettingCommits(s.getSettingPrefix())
-	merges := map[causal.Dot]causal.Dot{}
-	for key, mergeCommit := range settings {
-		position, err := causal.ParseDot(strings.TrimPrefix(key, s.getSettingPrefix()))
-		if err != nil {
-			return nil, err
+// listMerges returns the merges in target of every copy of the branch.
+func (m manifest) listMerges(target *store.View) (merges []mergeRecord, err error) {
+	scanErr := target.ScanSettings(m.getSettingPrefix(), func(_ string, version store.SettingVersion) {
+		if record := (mergeRecord{commit: version.Dot}); len(version.Value) > 0 {
+			err = errors.Join(err, json.Unmarshal(version.Value, &record))
+			merges = append(merges, record)
 		}
-		merges[position] = mergeCommit
-	}
-	return merges, err
+	})
+	return merges, errors.Join(err, scanErr)
 }
 
 // findUnmergedWork returns the branch's commits that no merge in target holds.
 func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
-	merges, err := s.listMerges(target)
+	merges, err := s.manifest.listMerges(target)
 	if err != nil {
 		return nil, err
 	}
-	work := &unmergedWork{state: merge.BranchState{MergeCommits: map[causal.Dot]bool{}}}
-	var positions causal.Vector
-	for position, mergeCommit := range merges {
-		positions, work.state.MergeCommits[mergeCommit] = append(positions, position), true
-	}
+	work := &unmergedWork{state: merge.BranchState{MergeCommits: map[causal.Dot]bool{}, ForeignMerges: map[causal.Dot]bool{}}}
 	work.view = s.store.AcquireView()
 	graph := s.store.GetGraph()
 	work.state.Held = graph.Expand(graph.GetVector())
@@ -85,11 +90,22 @@ func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
 		return record.Node == s.store.GetOptions().Node
 	})
 	work.state.Merged = maps.Clone(work.state.Held)
+	var positions causal.Vector
+	for _, record := range merges {
+		positions = append(append(positions, record.Position), record.Tips...)
+		if work.state.Held.Covers(record.Position) {
+			work.state.MergeCommits[record.commit] = true
+		} else if !work.state.Held.Covers(record.commit) {
+			work.state.ForeignMerges[record.commit] = true
+		}
+	}
 	merged := graph.Expand(positions)
+	work.tips = slices.DeleteFunc(slices.Clone(s.manifest.CarriedTips), merged.Covers)
 	// The branch's own commits are a path that ends in its only head.
 	for dots := slices.Clone(work.view.GetHeads()); len(dots) == 1 && !merged.Covers(dots[0]) && !work.state.Base.Covers(dots[0]); {
 		record, _ := graph.GetRecord(dots[0].Epoch)
 		work.ranges = append(work.ranges, causal.Range{Epoch: record.Epoch, First: merged[record.Epoch] + 1, Last: dots[0].Sequence})
+		work.tips = append(work.tips, dots[0])
 		work.state.Merged[record.Epoch], dots[0] = merged[record.Epoch], record.Continues
 	}
 	return work, nil

@@ -18,6 +18,8 @@ type BranchState struct {
 	Merged causal.Coverage
 	// MergeCommits holds the node's commits that merged the branch.
 	MergeCommits map[causal.Dot]bool
+	// ForeignMerges holds those that merged a state which this copy of the branch lacks, as after a restore from a backup.
+	ForeignMerges map[causal.Dot]bool
 }
 
 // IsUnmerged reports whether dot, a commit of the branch, is newer than its last merge.
@@ -186,7 +188,7 @@ func (c *BranchChange) changesCell(id commit.ColumnID) bool {
 // branch's own values from earlier merges. Such a merge can also have rewritten another author's losing version.
 func (c *BranchChange) relate(version *Version) relation {
 	dot := version.Dot
-	if c.State.MergeCommits[dot] {
+	if c.State.MergeCommits[dot] || c.State.ForeignMerges[dot] && c.hasMergedValue(version) {
 		dot = version.Origin
 	}
 	isOwn := dot.IsZero()
@@ -201,6 +203,13 @@ func (c *BranchChange) relate(version *Version) relation {
 		return relationKnown
 	}
 	return relationExpected
+}
+
+// hasMergedValue reports whether the branch wrote the value of version before its last merge, and then still held it.
+func (c *BranchChange) hasMergedValue(version *Version) bool {
+	return slices.ContainsFunc(c.Before.GetRegister(version.Column), func(held Version) bool {
+		return !c.State.Base.Covers(held.Dot) && bytes.Equal(held.Value, version.Value)
+	})
 }
 
 // HasConflictingPresence reports whether the branch added a presence version that opens a delete conflict. A
