@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	formatVersion = 2
+	formatVersion = 3
 	// MaxChunkBytes bounds an encoded chunk: four seconds of a 2 Mbit/s link.
 	MaxChunkBytes   = 1 << 20
 	maxPayloadBytes = MaxChunkBytes - 32
