@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -104,6 +105,14 @@ func (l *Link) getHeld(epoch causal.Epoch) uint64 {
 		return last
 	}
 	return l.machine.local[epoch]
+}
+
+// getPeerCoverage returns a copy of the commit set that the peer has announced.
+func (l *Link) getPeerCoverage() causal.Coverage {
+	peer := maps.Clone(l.machine.local)
+	maps.Copy(peer, l.held)
+	maps.DeleteFunc(peer, func(_ causal.Epoch, last uint64) bool { return last == 0 })
+	return peer
 }
 
 // GetConfirmed returns a vector of the commits that both sides hold, or nil before the comparison.

@@ -21,7 +21,7 @@ type Replica interface {
 	PrefersSnapshot(ctx context.Context, ranges []causal.Range) bool
 	NewSnapshotExporter(request snapshot.Request) (snapshot.Exporter, error)
 	ListStagedSnapshots() []snapshot.Progress
-	ListSnapshotParts() []snapshot.Part
+	ListSnapshotParts(sender snapshot.Sender) []snapshot.Part
 	NeedsFullKeys() bool
 	StageSnapshotChunk(chunk []byte) (snapshot.Progress, error)
 	JoinSnapshot(ctx context.Context, id snapshot.ID) (snapshot.JoinResult, error)

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -80,10 +79,7 @@ func (s *snapshotSource) openExport(link *Link) bool {
 		m.exports[index].isReleased = true
 		m.closeExports()
 	}
-	peer := maps.Clone(m.local)
-	maps.Copy(peer, link.held)
-	maps.DeleteFunc(peer, func(_ causal.Epoch, last uint64) bool { return last == 0 })
-	s.export = &export{peer: peer, link: link, requestID: s.request.ID}
+	s.export = &export{peer: link.getPeerCoverage(), link: link, requestID: s.request.ID}
 	m.exports = append(m.exports, s.export)
 	return true
 }

@@ -43,7 +43,10 @@ func (m *Machine) startImport(link *Link) {
 	m.snapshotImport, link.needsSnapshot = started, true
 	var staged []snapshot.Progress
 	var parts []snapshot.Part
-	m.startTask(func(context.Context) { staged, parts = m.replica.ListStagedSnapshots(), m.replica.ListSnapshotParts() }, func() {
+	sender := snapshot.Sender{Coverage: link.getPeerCoverage(), HasPendingHistory: len(link.peerGaps) > 0}
+	m.startTask(func(context.Context) {
+		staged, parts = m.replica.ListStagedSnapshots(), m.replica.ListSnapshotParts(sender)
+	}, func() {
 		started.isBusy = false
 		if index := slices.IndexFunc(staged, func(progress snapshot.Progress) bool { return progress.IsComplete }); index >= 0 {
 			m.joinSnapshot(staged[index].ID)

@@ -61,11 +61,10 @@ func DecodeFrame(encoded []byte) (frame Frame, err error) {
 		if block.RowCount = reader.ReadNumber(MaxBlockRowCount); block.RowCount == 0 && count == 1 && len(frame.Blocks) == 0 {
 			block.RowCount, block.IsHistory = 1, true
 		}
-		byteLimit := maxDecodedBlockBytes
-		if block.RowCount == 1 {
-			byteLimit = commit.MaxBodyBytes
+		block.valueBytes, block.metadataBytes = reader.ReadNumber(MaxFrameBytes), reader.ReadNumber(MaxFrameBytes)
+		if !(blockSize{rowCount: block.RowCount, valueBytes: block.valueBytes, metadataBytes: block.metadataBytes}).isWithinLimits() {
+			reader.Fail()
 		}
-		block.valueBytes, block.metadataBytes = reader.ReadNumber(byteLimit), reader.ReadNumber(min(byteLimit, maxMetadataBytes))
 		block.values, block.metadata = reader.ReadBytes(), reader.ReadBytes()
 		frame.Blocks = append(frame.Blocks, block)
 	}

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -12,8 +13,8 @@ import (
 )
 
 const (
-	// maxManifestBytes holds about 2,000,000 epochs: eight years of daily restarts of 640 nodes.
-	maxManifestBytes = 128 << 20
+	// maxManifestBytes bounds the epochs, the settings and all schema changes ever made. Every node holds those in memory.
+	maxManifestBytes = commit.MaxBodyBytes
 	// flagHasParents is added to the deferral of a manifest with ParentTables.
 	flagHasParents = 1 << 2
 )
@@ -36,6 +37,9 @@ type Manifest struct {
 	// Previous, if not zero, is the part that this snapshot continues. That supplies the rows through PreviousLastRow.
 	Previous        ID
 	PreviousLastRow RowPosition
+	// AssumedParts lists every part whose rows the sender omitted, through the row that it assumed. A continuation of
+	// version 2 has no such list.
+	AssumedParts []PartEnd
 }
 
 // Deferral says what a snapshot omits of the commits that its sender retains. The receiver requests them after the join.
@@ -105,10 +109,25 @@ func (m *Manifest) Encode() []byte {
 		encoded = m.appendParents(append(encoded, byte(m.Deferral)|flagHasParents))
 	}
 	if m.Previous != (ID{}) {
-		encoded = binary.BigEndian.AppendUint64(append(encoded, m.Previous[:]...), uint64(m.PreviousLastRow.Table))
-		encoded = wire.AppendBytes(encoded, m.PreviousLastRow.Key)
+		encoded = appendPartEnd(encoded, PartEnd{m.Previous, m.PreviousLastRow})
+		for _, assumed := range m.AssumedParts {
+			encoded = appendPartEnd(encoded, assumed)
+		}
 	}
 	return entropy.AppendBlock(nil, encoded)
+}
+
+func appendPartEnd(encoded []byte, end PartEnd) []byte {
+	return wire.AppendBytes(binary.BigEndian.AppendUint64(append(encoded, end.ID[:]...), uint64(end.LastRow.Table)), end.LastRow.Key)
+}
+
+// readPartEnd copies the key, so that the result does not keep the manifest's buffer in memory.
+func readPartEnd(reader *wire.Reader) (end PartEnd) {
+	copy(end.ID[:], reader.ReadFixed(len(end.ID)))
+	if end.LastRow = (RowPosition{commit.TableID(reader.ReadUint64()), bytes.Clone(reader.ReadBytes())}); end.ID == (ID{}) {
+		reader.Fail()
+	}
+	return end
 }
 
 // DecodeManifest is the inverse of Manifest.Encode. The result may alias frame.
@@ -140,9 +159,10 @@ func DecodeManifest(frame []byte) (*Manifest, error) {
 		}
 	}
 	if len(reader.Remaining()) > 0 && m.Deferral != DeferNothing {
-		copy(m.Previous[:], reader.ReadFixed(len(m.Previous)))
-		if m.PreviousLastRow = (RowPosition{commit.TableID(reader.ReadUint64()), reader.ReadBytes()}); m.Previous == (ID{}) {
-			reader.Fail()
+		previous := readPartEnd(&reader)
+		m.Previous, m.PreviousLastRow = previous.ID, previous.LastRow
+		for len(reader.Remaining()) > 0 && reader.Err() == nil && len(m.AssumedParts) < MaxPartCount {
+			m.AssumedParts = append(m.AssumedParts, readPartEnd(&reader))
 		}
 	}
 	if compressed.Finish() != nil || reader.Finish() != nil {

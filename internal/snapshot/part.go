@@ -8,7 +8,7 @@ import (
 // An interrupted snapshot whose export is gone becomes a part of a transfer. Any node that holds the part's commits can
 // continue it with another snapshot, whose base for the rows that have arrived is the part's commit set.
 
-// MaxPartCount bounds the parts of a transfer, each of which costs its join an open file and a decoded block.
+// MaxPartCount bounds the parts that a Request lists. A transfer can have any number.
 const MaxPartCount = 32
 
 // TransferID is the start of an ID. The snapshots of one transfer share it.
@@ -21,6 +21,18 @@ func (id ID) GetTransferID() TransferID { return TransferID(id[:]) }
 type RowPosition struct {
 	Table commit.TableID
 	Key   []byte
+}
+
+// PartEnd names a part, and the last row that it supplies.
+type PartEnd struct {
+	ID      ID
+	LastRow RowPosition
+}
+
+// Sender describes the node that is asked to continue a transfer.
+type Sender struct {
+	Coverage          causal.Coverage
+	HasPendingHistory bool
 }
 
 // Part describes what has arrived of an interrupted snapshot.

@@ -24,6 +24,8 @@ const (
 
 	// maxDecodedBlockBytes allows for the metadata, which can be longer than the stored encoding.
 	maxDecodedBlockBytes = 4 * MaxBlockBytes
+	// maxBlockVersionCount bounds the versions and history records, because a short block can repeat a long shape.
+	maxBlockVersionCount = MaxBlockBytes / 2
 	// maxMetadataBytes bounds one row at several million versions.
 	maxMetadataBytes = 256 << 20
 	// stampBytes is the weight of a distinct stamp in RowBlock.metadataBytes, above its count of integers.
@@ -44,6 +46,16 @@ type RowBlock struct {
 	// valueBytes is the length of the operations. metadataBytes bounds the integers and bytes in metadata.
 	valueBytes, metadataBytes int
 	values, metadata          []byte
+}
+
+// blockSize is what a decoder bounds of a block. Encoders end a block by the same measure.
+type blockSize struct{ rowCount, valueBytes, metadataBytes, versionCount int }
+
+func (s blockSize) isWithinLimits() bool {
+	if s.rowCount == 1 {
+		return s.valueBytes <= commit.MaxBodyBytes && s.metadataBytes <= maxMetadataBytes
+	}
+	return s.rowCount <= MaxBlockRowCount && max(s.valueBytes, s.metadataBytes) <= maxDecodedBlockBytes && s.versionCount <= maxBlockVersionCount
 }
 
 // GetLastRow returns the position of the block's last row.
@@ -90,6 +102,7 @@ type RowEncoder struct {
 	keyChecksum  uint64  // of the omitted keys
 	rankCodes    []rankCode
 	rankChecksum uint64
+	versionCount int
 }
 
 type encodedRow struct{ shapeIndex, stampCount, skipCount, rankCodeCount int }
@@ -97,32 +110,47 @@ type encodedRow struct{ shapeIndex, stampCount, skipCount, rankCodeCount int }
 // Reserve makes room for rows whose stored encodings total byteCount.
 func (e *RowEncoder) Reserve(byteCount int) { e.operations = slices.Grow(e.operations, byteCount) }
 
-// Add appends a row, whose key follows the previous one and stays valid until Finish. The row has at
-// least one version with a value.
-func (e *RowEncoder) Add(key []byte, delta *merge.RowDelta) { e.AddAfter(FullKey, key, delta) }
+// Add appends a row, whose key follows the previous one and stays valid until Finish. The row has at least one version with a
+// value. It returns false, and adds nothing, if the block has rows and a decoder would refuse it with this one.
+func (e *RowEncoder) Add(key []byte, delta *merge.RowDelta) bool {
+	return e.AddAfter(FullKey, key, delta)
+}
 
 // AddAfter is Add for a row that the receiver has, skipCount of the sender's rows after the previous one. It omits the key
 // unless skipCount is FullKey.
-func (e *RowEncoder) AddAfter(skipCount int, key []byte, delta *merge.RowDelta) {
+func (e *RowEncoder) AddAfter(skipCount int, key []byte, delta *merge.RowDelta) bool {
 	if len(e.rows) == 0 {
 		skipCount = FullKey
 		e.block.FirstKey, e.shapeIndexes = key, map[string]int{}
 	}
+	before := *e
 	if e.block.LastKey = key; skipCount != FullKey {
 		e.keyChecksum, key = e.keyChecksum+xxhash.Sum64(key), omittedKey
 	}
 	e.row.split(delta)
-	firstRankCode := len(e.rankCodes)
 	e.replaceParentKeys()
 	e.operations = commit.AppendOperation(e.operations, &commit.Operation{Key: key, Writes: e.row.values})
 	shapeIndex, found := e.shapeIndexes[string(e.row.encoded)]
 	if !found {
 		shapeIndex, e.shapes = len(e.shapes), append(e.shapes, string(e.row.encoded))
-		e.shapeIndexes[e.shapes[shapeIndex]] = shapeIndex
 		e.block.metadataBytes += 2 + len(e.row.encoded)
 	}
-	e.rowStamps = append(e.rowStamps, e.row.stamps...)
-	e.rows = append(e.rows, encodedRow{shapeIndex, len(e.row.stamps), skipCount, len(e.rankCodes) - firstRankCode})
+	e.rowStamps, e.versionCount = append(e.rowStamps, e.row.stamps...), e.versionCount+e.row.versionCount
+	e.rows = append(e.rows, encodedRow{shapeIndex, len(e.row.stamps), skipCount, len(e.rankCodes) - len(before.rankCodes)})
+	if len(e.rows) > 1 && !e.measureBlock(len(e.rowStamps)).isWithinLimits() {
+		*e = before
+		return false
+	}
+	if !found {
+		e.shapeIndexes[e.shapes[shapeIndex]] = shapeIndex
+	}
+	return true
+}
+
+// measureBlock returns the size of the rows added so far, if they have distinctStampCount distinct stamps.
+func (e *RowEncoder) measureBlock(distinctStampCount int) blockSize {
+	metadataBytes := e.block.metadataBytes + 4 + stampBytes*distinctStampCount + 2*len(e.rows) + len(e.rowStamps) + len(e.rankCodes)
+	return blockSize{len(e.rows), len(e.operations), metadataBytes, e.versionCount}
 }
 
 // Finish returns the block of the rows added since the last call.
@@ -153,9 +181,8 @@ func (e *RowEncoder) Finish(table commit.TableID) RowBlock {
 	if len(e.RankedColumns) > 0 {
 		writer.WriteInteger(&model.rankChecksums, int64(e.rankChecksum))
 	}
-	block := e.block
-	block.Table, block.RowCount, block.valueBytes = table, len(e.rows), len(e.operations)
-	block.metadataBytes += 4 + stampBytes*int(slices.Max(e.stampRanks)+1) + 2*len(e.rows) + len(e.rowStamps) + len(e.rankCodes)
+	block, size := e.block, e.measureBlock(int(slices.Max(e.stampRanks)+1))
+	block.Table, block.RowCount, block.valueBytes, block.metadataBytes = table, size.rowCount, size.valueBytes, size.metadataBytes
 	block.metadata = writer.Finish(nil)
 	block.values = commit.EncodeBodies([]commit.Commit{{Header: commit.Header{OperationCount: len(e.rows)}, Body: e.operations}})
 	*e = RowEncoder{operations: e.operations[:0], stampRanks: e.stampRanks[:0], rows: e.rows[:0], rowStamps: e.rowStamps[:0], rankCodes: e.rankCodes[:0]}
@@ -239,8 +266,8 @@ type rowDecoder struct {
 	delta     merge.RowDelta
 	rowStamps []merge.Stamp
 	versions  []merge.Version
-	// versionCount is bounded, because a short block can repeat a long shape.
-	versionCount int
+	// size counts the rows and versions that have been read.
+	size blockSize
 }
 
 // readRow sets d.operation and d.delta, and returns false if the block is malformed.
@@ -256,10 +283,11 @@ func (d *rowDecoder) readRow() bool {
 		}
 		d.shapes = append(d.shapes, added)
 	}
-	rowShape, isFirstRow := d.shapes[shapeIndex], d.versionCount == 0
-	d.versionCount += len(rowShape.versions) + len(rowShape.records)
+	rowShape := d.shapes[shapeIndex]
+	d.size.rowCount++
+	d.size.versionCount += len(rowShape.versions) + len(rowShape.records)
 	if d.operation.Read(&d.operations) != nil || len(d.operation.Writes) != len(rowShape.valuedVersions) ||
-		len(d.stamps) == 0 || !isFirstRow && d.versionCount > MaxBlockBytes/2 {
+		len(d.stamps) == 0 || !d.size.isWithinLimits() {
 		return false
 	}
 	d.rowStamps = d.rowStamps[:0]

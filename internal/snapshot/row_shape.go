@@ -47,10 +47,12 @@ type shapeEncoder struct {
 	encoded []byte
 	stamps  []merge.Stamp
 	values  []commit.Write
+	// versionCount counts the row's versions, its history records and their versions.
+	versionCount int
 }
 
 func (e *shapeEncoder) split(delta *merge.RowDelta) {
-	e.encoded, e.stamps, e.values = e.encoded[:0], e.stamps[:0], e.values[:0]
+	e.encoded, e.stamps, e.values, e.versionCount = e.encoded[:0], e.stamps[:0], e.values[:0], len(delta.History)
 	e.addVersions(delta.Versions)
 	for _, record := range delta.History {
 		e.addStamp(record.By)
@@ -62,7 +64,7 @@ func (e *shapeEncoder) split(delta *merge.RowDelta) {
 }
 
 func (e *shapeEncoder) addVersions(versions []merge.Version) {
-	e.encoded = binary.AppendUvarint(e.encoded, uint64(len(versions)))
+	e.encoded, e.versionCount = binary.AppendUvarint(e.encoded, uint64(len(versions))), e.versionCount+len(versions)
 	for index := range versions {
 		version := &versions[index]
 		e.encoded = binary.AppendUvarint(e.encoded, uint64(version.Column))

@@ -35,7 +35,8 @@ type Request struct {
 	WaitsForHistory bool
 	// NeedsFullKeys is set after ErrKeyMismatch. Without CanBackfill it is implied.
 	NeedsFullKeys bool
-	// Parts lists the parts of an interrupted transfer, oldest first. They need CanBackfill.
+	// Parts lists parts of an interrupted transfer, oldest first, each a direct or indirect continuation of the one before.
+	// They need CanBackfill.
 	Parts []Part
 }
 

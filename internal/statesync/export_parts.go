@@ -28,6 +28,7 @@ func (e *Exporter) continueParts(parts []snapshot.Part, ranges []causal.Range) b
 			e.manifest.Deferral = snapshot.DeferRowHistory
 		}
 		e.manifest.ParentTables = part.ParentTables
+		e.manifest.AssumedParts = append(e.manifest.AssumedParts, snapshot.PartEnd{ID: part.ID, LastRow: part.LastRow})
 		transfer := part.ID.GetTransferID()
 		copy(e.id[:], transfer[:])
 	}

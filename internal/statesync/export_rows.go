@@ -20,11 +20,12 @@ type rowFrame struct {
 	rows       kv.Run
 	skipCounts []int // of each row; see snapshot.RowEncoder.AddAfter
 	// superseded has the entries of kv.KindSuperseded, by index into rows.
-	superseded   map[int][]byte
-	blocks       []rowFrameBlock
-	isHistory    bool // as in snapshot.RowBlock
-	scannedBytes int
-	encoder      snapshot.RowEncoder
+	superseded      map[int][]byte
+	supersededBytes int
+	blocks          []rowFrameBlock
+	isHistory       bool // as in snapshot.RowBlock
+	scannedBytes    int
+	encoder         snapshot.RowEncoder
 }
 
 type rowFrameBlock struct {
@@ -40,7 +41,8 @@ func (e *Exporter) readRowFrame(position exportPosition) (frameEncoder, exportPo
 	frame.rows.Reset()
 	frame.skipCounts = frame.skipCounts[:0]
 	frame.rows.Data = slices.Grow(frame.rows.Data, e.maxFrameBytes)
-	frame.blocks, frame.isHistory, frame.scannedBytes, frame.superseded = nil, false, 0, map[int][]byte{}
+	frame.blocks, frame.isHistory, frame.scannedBytes = nil, false, 0
+	frame.superseded, frame.supersededBytes = map[int][]byte{}, 0
 	encode := func() ([]byte, error) {
 		encoded, err := e.encodeRowFrame(frame)
 		if err == nil {
@@ -103,11 +105,15 @@ func (e *Exporter) readRows(frame *rowFrame, position *exportPosition) (isFull b
 		if !e.readsHistory {
 			stored = stored[:len(stored)-row.History.GetSize()]
 		}
-		if isFull, err = e.addRow(frame, position, key, stored, base); isFull || err != nil {
+		var supersededRow []byte
+		if e.readsHistory && len(e.view.GetGaps()) > 0 {
+			supersededRow = superseded.Lookup(key)
+		}
+		if isFull, err = e.addRow(frame, position, key, stored, len(supersededRow), base); isFull || err != nil {
 			break
 		}
-		if e.readsHistory && len(e.view.GetGaps()) > 0 {
-			frame.superseded[len(frame.rows.Entries)-1] = bytes.Clone(superseded.Lookup(key))
+		if supersededRow != nil {
+			frame.superseded[len(frame.rows.Entries)-1] = bytes.Clone(supersededRow)
 		}
 		frame.skipCounts, skipCount = append(frame.skipCounts, skipCount), 0
 	}
@@ -120,7 +126,7 @@ func (e *Exporter) readRows(frame *rowFrame, position *exportPosition) (isFull b
 }
 
 // addRow adds a changed row to frame, unless that is full. An empty frame can become a history frame of the row instead.
-func (e *Exporter) addRow(frame *rowFrame, position *exportPosition, key, stored []byte, base causal.Coverage) (isFull bool, err error) {
+func (e *Exporter) addRow(frame *rowFrame, position *exportPosition, key, stored []byte, supersededBytes int, base causal.Coverage) (isFull bool, err error) {
 	table, rowCount := e.tables[position.tableIndex].ID, len(frame.rows.Entries)
 	var archived, nextKey []byte
 	if e.readsHistory && merge.HasArchiveEncoding(stored) {
@@ -138,9 +144,11 @@ func (e *Exporter) addRow(frame *rowFrame, position *exportPosition, key, stored
 	}
 	// The history ends a row's encoding, so the archived records can follow it.
 	stored = append(slices.Clip(stored), archived...)
-	if rowCount == snapshot.MaxBlockRowCount || rowCount > 0 && len(frame.rows.Data)+len(key)+len(stored) > e.maxFrameBytes {
+	supersededBytes += frame.supersededBytes
+	if rowCount == snapshot.MaxBlockRowCount || rowCount > 0 && len(frame.rows.Data)+len(key)+len(stored)+supersededBytes > e.maxFrameBytes {
 		return true, nil
 	}
+	frame.supersededBytes = supersededBytes
 	if len(frame.blocks) == 0 || frame.blocks[len(frame.blocks)-1].table != table {
 		frame.blocks = append(frame.blocks, rowFrameBlock{table: table})
 	}
@@ -175,7 +183,11 @@ func (e *Exporter) encodeRowFrame(f *rowFrame) ([]byte, error) {
 			if f.isHistory {
 				delta.Versions, f.skipCounts = append(delta.Versions[:0], row.Versions...), append(f.skipCounts, snapshot.FullKey)
 			}
-			f.encoder.AddAfter(f.skipCounts[index], f.rows.GetKey(stored), &delta)
+			// Rows can decode to far more than their stored bytes, and then take several blocks.
+			for key := f.rows.GetKey(stored); !f.encoder.AddAfter(f.skipCounts[index], key, &delta); {
+				frame.Blocks = append(frame.Blocks, f.encoder.Finish(block.table))
+				f.encoder.RankedColumns = e.listRankedColumns(snapshot.RowPosition{Table: block.table, Key: key})
+			}
 		}
 		frame.Blocks, entries = append(frame.Blocks, f.encoder.Finish(block.table)), entries[block.rowCount:]
 	}

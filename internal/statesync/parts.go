@@ -1,7 +1,6 @@
 package statesync
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -20,6 +19,8 @@ type stagedPart struct {
 	index    int // in stagedParts
 	// lastRow ends the rows that the part supplies. It is nil in the transfer's last snapshot.
 	lastRow *snapshot.RowPosition
+	// hasReachedLastRow is set once a block has ended exactly at lastRow.
+	hasReachedLastRow bool
 	// remoteSet is the sender's commit set, and joinedSet its union with the local one.
 	remoteSet, joinedSet causal.Coverage
 
@@ -36,30 +37,81 @@ type stagedParts []*stagedPart
 // openParts reads the manifests of a snapshot and of the parts that it continues. last, if not nil, replaces the
 // snapshot's file. The caller closes the result, also after an error.
 func (r *Replica) openParts(id snapshot.ID, last io.Reader) (parts stagedParts, err error) {
-	transfer := id.GetTransferID()
-	for part := (&stagedPart{chunkReader: chunkReader{file: last}}); len(parts) == 0 || id != (snapshot.ID{}); {
-		if len(parts) > snapshot.MaxPartCount || id.GetTransferID() != transfer {
-			return parts, fmt.Errorf("%w: part %s is of another transfer, or exceeds the limit of %d", snapshot.ErrInvalid, id, snapshot.MaxPartCount)
+	chain, err := listChain(id, func(id snapshot.ID) (*snapshot.Manifest, error) {
+		part, err := r.openPart(id, last)
+		if parts, last = append(parts, part), nil; err == nil && len(parts) > 1 {
+			part.manifest.Schema, part.manifest.Settings = nil, nil // the last snapshot repeats them
 		}
-		if part.file == nil {
-			if part.file, err = r.GetOptions().FileSystem.Open(r.getSnapshotPath(id.String())); errors.Is(err, fs.ErrNotExist) {
-				return parts, markInvalidSnapshot(err)
-			} else if err != nil {
-				return parts, err
+		return part.manifest, err
+	})
+	slices.Reverse(parts)
+	for index := range chain {
+		if parts[index].index = index; index < len(chain)-1 {
+			parts[index].lastRow = &chain[index].LastRow
+		}
+	}
+	return parts, err
+}
+
+// openPart reads the manifest of a snapshot from file or, if that is nil, from its staged file. The caller closes the
+// result, also after an error.
+func (r *Replica) openPart(id snapshot.ID, file io.Reader) (part *stagedPart, err error) {
+	part = &stagedPart{chunkReader: chunkReader{file: file}}
+	if file == nil {
+		opened, err := r.GetOptions().FileSystem.Open(r.getSnapshotPath(id.String()))
+		if errors.Is(err, fs.ErrNotExist) {
+			return part, markInvalidSnapshot(err)
+		} else if err != nil {
+			return part, err
+		}
+		part.file = opened
+	}
+	part.manifest, err = part.decodeManifest()
+	return part, err
+}
+
+// listChain returns the parts that the snapshot id continues, oldest first, and then id without a last row. It fails unless
+// those parts supply every row that the sender of a continuation omitted. It calls getManifest once for each, from id on.
+func listChain(id snapshot.ID, getManifest func(snapshot.ID) (*snapshot.Manifest, error)) (chain []snapshot.PartEnd, _ error) {
+	var manifests []*snapshot.Manifest
+	indexes := map[snapshot.ID]int{}
+	for end := (snapshot.PartEnd{ID: id}); len(chain) == 0 || end.ID != (snapshot.ID{}); {
+		if _, isRepeated := indexes[end.ID]; isRepeated || end.ID.GetTransferID() != id.GetTransferID() {
+			return nil, fmt.Errorf("%w: part %s is of another transfer, or continues itself", snapshot.ErrInvalid, end.ID)
+		}
+		manifest, err := getManifest(end.ID)
+		if err != nil {
+			return nil, err
+		}
+		indexes[end.ID], chain, manifests = len(chain), append(chain, end), append(manifests, manifest)
+		end = snapshot.PartEnd{ID: manifest.Previous, LastRow: manifest.PreviousLastRow}
+	}
+	for index, manifest := range manifests {
+		if !slices.Equal(manifest.ParentTables, manifests[0].ParentTables) {
+			return nil, fmt.Errorf("%w: the table order of part %s differs from that of the other parts", snapshot.ErrInvalid, chain[index].ID)
+		}
+		// Without a list, only the continuation of a single part shows what its sender assumed.
+		if len(manifest.AssumedParts) == 0 && index < len(chain)-2 {
+			return nil, fmt.Errorf("%w: part %s does not list the rows that it omits", snapshot.ErrInvalid, chain[index].ID)
+		}
+		for _, assumed := range manifest.AssumedParts {
+			if found := indexes[assumed.ID]; found <= index || manifest.ParentTables.CompareRows(chain[found].LastRow, assumed.LastRow) < 0 {
+				return nil, fmt.Errorf("%w: part %s omits rows that part %s does not supply", snapshot.ErrInvalid, chain[index].ID, assumed.ID)
 			}
 		}
-		parts = slices.Insert(parts, 0, part)
-		if part.manifest, err = part.decodeManifest(); err != nil {
-			return parts, err
-		}
-		id, part = part.manifest.Previous, &stagedPart{lastRow: &part.manifest.PreviousLastRow}
 	}
-	for index, part := range parts {
-		if part.index = index; !slices.Equal(part.manifest.ParentTables, parts[0].manifest.ParentTables) {
-			return parts, fmt.Errorf("%w: the table order of part %s differs from that of the first part", snapshot.ErrInvalid, part.staged.ID)
+	slices.Reverse(chain)
+	return chain, nil
+}
+
+// checkLastRows fails unless each continued part has supplied its rows through its lastRow. All blocks are done.
+func (parts stagedParts) checkLastRows() error {
+	for _, part := range parts {
+		if part.lastRow != nil && !part.hasReachedLastRow {
+			return fmt.Errorf("%w: no block of part %s ends at the row where its continuation starts", snapshot.ErrInvalid, part.staged.ID)
 		}
 	}
-	return parts, nil
+	return nil
 }
 
 func (parts stagedParts) close() {
@@ -92,56 +144,9 @@ func (p *stagedPart) peekBlock() (*snapshot.RowBlock, error) {
 
 func (p *stagedPart) finishBlock() {
 	if p.lastRow != nil && p.manifest.ParentTables.CompareRows(p.frame.Blocks[0].GetLastRow(), *p.lastRow) >= 0 {
+		p.hasReachedLastRow = p.manifest.ParentTables.CompareRows(p.frame.Blocks[0].GetLastRow(), *p.lastRow) == 0
 		p.frame.Blocks, p.staged.IsComplete, p.parentKeys = p.frame.Blocks[:1], true, nil
 	}
+	p.frame.Blocks[0] = snapshot.RowBlock{} // or a finished part would keep its last frame in memory
 	p.frame.Blocks, p.block, p.history = p.frame.Blocks[1:], nil, historyFrames{}
-}
-
-// ListSnapshotParts returns the parts of the interrupted transfer that has advanced furthest, for snapshot.Request.
-func (r *Replica) ListSnapshotParts() (best []snapshot.Part) {
-	r.staging.mutex.Lock()
-	defer r.staging.mutex.Unlock()
-	described, bestBytes := map[snapshot.ID]snapshot.Part{}, int64(0)
-	for _, staged := range r.staging.snapshots {
-		parts, err := r.openParts(staged.ID, nil)
-		var chain []snapshot.Part
-		var byteCount int64
-		for index := 0; err == nil && index < min(len(parts), snapshot.MaxPartCount); index++ {
-			id := parts[index].staged.ID
-			if _, isDescribed := described[id]; !isDescribed {
-				described[id] = parts[index].describe()
-			}
-			if described[id].LastRow.Key == nil {
-				break
-			}
-			chain, byteCount = append(chain, described[id]), byteCount+r.staging.getLocked(id).byteCount
-		}
-		if parts.close(); byteCount > bestBytes {
-			best, bestBytes = chain, byteCount
-		}
-	}
-	return best
-}
-
-// describe reads the part to the end of its last whole frame.
-func (p *stagedPart) describe() snapshot.Part {
-	described := snapshot.Part{
-		ID: p.staged.ID, Vector: p.manifest.GetVector(), ParentTables: p.manifest.ParentTables, LacksRowHistory: p.manifest.Deferral == snapshot.DeferRowHistory,
-	}
-	for block, _ := p.peekBlock(); block != nil; block, _ = p.peekBlock() {
-		described.LastRow = snapshot.RowPosition{Table: block.Table, Key: bytes.Clone(block.LastKey)}
-		p.finishBlock()
-	}
-	return described
-}
-
-// discardBrokenTransfers completes a DiscardSnapshot that a crash interrupted.
-func (r *Replica) discardBrokenTransfers() (err error) {
-	for _, staged := range r.ListStagedSnapshots() {
-		parts, openErr := r.openParts(staged.ID, nil)
-		if parts.close(); errors.Is(openErr, fs.ErrNotExist) {
-			err = errors.Join(err, r.DiscardSnapshot(staged.ID))
-		}
-	}
-	return err
 }

@@ -86,8 +86,10 @@ func (r *rowJoin) addParts(parts stagedParts) error {
 	r.order = parts[0].manifest.ParentTables
 	for lower := (snapshot.RowPosition{}); ; {
 		interval, endsFrame, err := r.readInterval(parts, lower)
-		if err != nil || interval == nil {
+		if err != nil {
 			return err
+		} else if interval == nil {
+			return parts.checkLastRows()
 		}
 		if r.isOrderBoundary(lower.Table, interval.upper.Table) && len(tasks) > 0 {
 			if err, tasks = r.StartStep(derive.NewFoldStep(tasks)), nil; err != nil {
@@ -144,7 +146,7 @@ func (r *rowJoin) readInterval(parts stagedParts, lower snapshot.RowPosition) (i
 			if r.order.CompareRows(first, lower) <= 0 || r.order.CompareRows(first, block.GetLastRow()) > 0 {
 				return nil, false, fmt.Errorf("%w: the rows of table %016x are out of order", snapshot.ErrInvalid, uint64(block.Table))
 			}
-			part.block, r.rowCount = r.newSharedBlock(part, block), r.rowCount+int64(block.RowCount)
+			part.block, r.rowCount = r.newSharedBlock(part, new(*block)), r.rowCount+int64(block.RowCount)
 		}
 		if interval == nil || r.order.CompareRows(block.GetLastRow(), interval.upper) < 0 {
 			interval = &rowInterval{lower: lower, upper: block.GetLastRow()}

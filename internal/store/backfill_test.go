@@ -27,7 +27,8 @@ func deferEveryLog(options *store.Options) { options.MinDeferredWeight = 1 }
 
 func exportRows(node, source *storetest.Node) [][]byte {
 	return source.ExportRequested(snapshot.Request{
-		Base: node.GetCoverage(), CanBackfill: true, NeedsFullKeys: node.NeedsFullKeys(), Parts: node.ListSnapshotParts(),
+		Base: node.GetCoverage(), CanBackfill: true, NeedsFullKeys: node.NeedsFullKeys(),
+		Parts: node.ListSnapshotParts(snapshot.Sender{Coverage: source.GetCoverage(), HasPendingHistory: len(source.GetGaps()) > 0}),
 	})
 }
 
