@@ -73,7 +73,8 @@ func interruptTransfers(t *testing.T, fixtures string) {
 	}
 	clinic := openStore("clinic")
 	exportRows := func(receiver *storetest.Node) [][]byte {
-		return clinic.ExportRequested(snapshot.Request{Base: receiver.GetCoverage(), CanBackfill: true, Parts: receiver.ListSnapshotParts()})
+		parts := receiver.ListSnapshotParts(snapshot.Sender{Coverage: clinic.GetCoverage()})
+		return clinic.ExportRequested(snapshot.Request{Base: receiver.GetCoverage(), CanBackfill: true, Parts: parts})
 	}
 
 	receiver := openStore("pending-history")
@@ -85,7 +86,7 @@ func interruptTransfers(t *testing.T, fixtures string) {
 	for range 2 {
 		receiver.StageSnapshot(exportRows(receiver)[:3])
 	}
-	require.Len(t, receiver.ListSnapshotParts(), 2)
+	require.Len(t, receiver.ListStagedSnapshots(), 2)
 
 	receiver = openStore("complete-snapshot")
 	receiver.StageSnapshot(exportRows(receiver))
