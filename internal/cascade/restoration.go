@@ -3,7 +3,6 @@ package cascade
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"slices"
 
 	"meshdb/internal/causal"
@@ -30,11 +29,18 @@ type Visitor interface {
 	ReattachChild(key *schema.ForeignKey, childKey []byte, prior []value.Value) error
 	// ReportMissingParent is called for a reference that no row holds, and that no deleted row held last.
 	ReportMissingParent(key *schema.ForeignKey) error
+	// ReportChangedParent is called if a child returns with a reference that a surviving edit of its parent has changed.
+	ReportChangedParent()
+	// ReportUnknownChildren is called if the deletion of the parent at parentKey also removed rows or references of
+	// key.Child whose values are collected, and which can have been that parent's.
+	ReportUnknownChildren(key *schema.ForeignKey, parentKey []byte) error
+	// VisitCandidate is called for a row whose history decides which children return, although it does not return itself.
+	VisitCandidate(table *schema.Table, key []byte)
 }
 
-// Restoration visits deleted rows, their deleted ancestors, and the rows to which the deletion of any of these
-// cascaded. It needs only tombstones, not the deletions' commits. No index lists deleted rows, so it scans each side
-// of a foreign key, at most once.
+// Restoration visits deleted rows, their deleted ancestors, and the children that the deletion of any of these removed
+// or detached, by a referential action or by the same transaction. It needs only tombstones, not the deletions' commits.
+// No index lists deleted rows, so it scans each side of a foreign key, at most once.
 type Restoration struct {
 	source  Source
 	visitor Visitor
@@ -42,7 +48,7 @@ type Restoration struct {
 	steps    []func() error
 	visited  map[rowID]bool
 	restored map[restoredValue]bool
-	searches map[search]map[string][]candidate
+	searches map[search]*searchResult
 
 	// These hold the row in progress.
 	row       merge.Row
@@ -65,7 +71,7 @@ type restoredValue struct {
 func NewRestoration(source Source, visitor Visitor) *Restoration {
 	return &Restoration{
 		source: source, visitor: visitor,
-		visited: map[rowID]bool{}, restored: map[restoredValue]bool{}, searches: map[search]map[string][]candidate{},
+		visited: map[rowID]bool{}, restored: map[restoredValue]bool{}, searches: map[search]*searchResult{},
 	}
 }
 
@@ -142,17 +148,32 @@ func (r *Restoration) loadRow(table *schema.Table, key []byte) error {
 
 func (r *Restoration) restoreRow(table *schema.Table, key []byte) error {
 	contents, err := r.visitor.RestoreRow(table, key, &r.row, &r.tombstone)
+	if err != nil {
+		return err
+	}
 	for _, values := range contents {
 		for _, foreignKey := range table.ForeignKeys {
 			r.AddParent(foreignKey, EncodeReference(foreignKey, values))
 		}
-		for _, foreignKey := range table.ReferencedBy {
-			reference := EncodeReferenced(foreignKey, values)
-			if !RefersToPrimaryKey(foreignKey) {
-				r.restored[restoredValue{foreignKey, reference}] = true
-			}
-			if err == nil && reference != "" && foreignKey.ChangesChildrenOnDelete() {
-				err = r.visitChildren(foreignKey, reference, r.tombstone.Deletions)
+	}
+	if len(table.ReferencedBy) == 0 || len(contents) == 0 {
+		return nil
+	}
+	last, err := new(tombstoneReader).getLastValues(table, key, &r.row, &r.tombstone)
+	for index := 0; index < len(table.ReferencedBy) && err == nil; index++ {
+		foreignKey := table.ReferencedBy[index]
+		var references []string
+		for _, values := range contents {
+			references = append(references, EncodeReferenced(foreignKey, values))
+		}
+		for _, reference := range references {
+			_, childErr := r.visitChildren(foreignKey, key, reference)
+			err = cmp.Or(err, childErr)
+		}
+		if reference := EncodeReferenced(foreignKey, last); err == nil && !slices.Contains(references, reference) {
+			var hasChildren bool
+			if hasChildren, err = r.visitChildren(foreignKey, key, reference); hasChildren {
+				r.visitor.ReportChangedParent()
 			}
 		}
 	}
@@ -171,7 +192,8 @@ func (r *Restoration) visitParent(key *schema.ForeignKey, reference string) erro
 	if err != nil || isShown {
 		return err
 	}
-	parents, err := r.searchRows(search{key, searchDeletedParents}, reference)
+	found, err := r.searchRows(search{key, searchDeletedParents})
+	parents := found.byReference[reference]
 	if err != nil || len(parents) == 0 {
 		return cmp.Or(err, r.visitor.ReportMissingParent(key))
 	}
@@ -179,120 +201,51 @@ func (r *Restoration) visitParent(key *schema.ForeignKey, reference string) erro
 	return nil
 }
 
-// visitChildren visits the children of reference to which deletions applied the action of key. It skips a child
-// that another commit deleted or detached too.
-func (r *Restoration) visitChildren(key *schema.ForeignKey, reference string, deletions []causal.Dot) error {
-	kind := searchDetachedChildren
-	if key.CascadesOnDelete() {
-		kind = searchDeletedChildren
+// visitChildren visits the children of reference that the deletions of the row in progress, which is at parentKey,
+// deleted or detached. It skips a child that another commit deleted or detached too.
+func (r *Restoration) visitChildren(key *schema.ForeignKey, parentKey []byte, reference string) (hasChildren bool, _ error) {
+	if reference == "" {
+		return false, nil
 	}
-	children, err := r.searchRows(search{key, kind}, reference)
-	for index := 0; index < len(children) && err == nil; index++ {
-		switch child := children[index]; {
-		case slices.ContainsFunc(child.writers, func(dot causal.Dot) bool { return !slices.Contains(deletions, dot) }):
-		case kind == searchDeletedChildren:
-			r.AddRow(key.Child, child.key)
-		default:
-			err = r.visitor.ReattachChild(key, child.key, child.prior)
+	isSeparate := func(dot causal.Dot) bool { return !slices.Contains(r.tombstone.Deletions, dot) }
+	for _, kind := range []searchKind{searchDeletedChildren, searchDetachedChildren} {
+		found, err := r.searchRows(search{key, kind})
+		if err == nil && !r.tombstone.HasRetainedChildren {
+			err = r.checkChildrenKnown(key, parentKey, found)
 		}
-	}
-	return err
-}
-
-// search is a scan of one side of a foreign key, for rows that its index does not list under their value.
-type search struct {
-	key  *schema.ForeignKey
-	kind searchKind
-}
-
-type searchKind uint8
-
-const (
-	searchDeletedParents searchKind = iota
-	searchDeletedChildren
-	searchDetachedChildren // shown rows whose reference was set to NULL
-)
-
-// candidate is a row that a search found.
-type candidate struct {
-	key []byte
-	// writers lists the commits that deleted or detached the row. clock is that of a deletion.
-	writers []causal.Dot
-	clock   causal.Clock
-	// prior is what a detached row showed before.
-	prior []value.Value
-}
-
-func (r *Restoration) searchRows(scan search, reference string) (_ []candidate, err error) {
-	found := r.searches[scan]
-	if found == nil {
-		found = map[string][]candidate{}
-		add := func(reference string, row candidate) { found[reference] = append(found[reference], row) }
-		if r.searches[scan] = found; scan.kind == searchDetachedChildren {
-			err = r.scanDetachedChildren(scan.key, add)
-		} else {
-			err = r.scanDeletedRows(scan, add)
-		}
-	}
-	return found[reference], err
-}
-
-// scanDeletedRows calls add with the value that each deleted row would show if it were restored without its edits.
-func (r *Restoration) scanDeletedRows(scan search, add func(string, candidate)) error {
-	table, encode := scan.key.Child, EncodeReference
-	if scan.kind == searchDeletedParents {
-		table, encode = scan.key.Parent, EncodeReferenced
-	}
-	var draft merge.Draft
-	var projection merge.Projection
-	return r.source.ScanDeletedRows(table.ID, func(key []byte, row *merge.Row) error {
-		timeline, err := r.readTimeline(table, key, row)
-		if err != nil {
-			return err
-		}
-		tombstone := timeline.GetTombstone(table)
-		if draft.Reset(table, row, commit.KindResolution); errors.Is(draft.RestoreWithoutEdits(&tombstone), merge.ErrContentCollected) {
-			return nil
-		}
-		values, err := projection.GetValues(table, key, draft.GetRow())
-		if err == nil {
-			add(encode(scan.key, values), candidate{key: bytes.Clone(key), writers: listDeleters(row), clock: row.Versions[0].Clock})
-		}
-		return err
-	})
-}
-
-func listDeleters(row *merge.Row) (deleters []causal.Dot) {
-	for _, version := range row.GetPresence() {
-		if version.IsDeletion() && version.Priority != commit.Pending {
-			deleters = append(deleters, version.GetOrigin())
-		}
-	}
-	return deleters
-}
-
-// scanDetachedChildren calls add with the reference that each row without one had before its latest write, unless
-// garbage collection removed it.
-func (r *Restoration) scanDetachedChildren(key *schema.ForeignKey, add func(string, candidate)) error {
-	nullPrefix := key.Child.Columns[key.ChildIndex.Positions[0]].Type.AppendKey(nil, value.Null)
-	return r.source.FindRows(key.Child, key.ChildIndex, nullPrefix, func(childKey []byte) error {
-		row, err := r.source.GetRow(key.Child.ID, childKey)
-		if err != nil {
-			return err
-		}
-		var prior merge.Row
-		writer := GetReferenceVersion(key, row).Dot
-		timeline, err := r.readTimeline(key.Child, childKey, row)
-		if err != nil || errors.Is(timeline.Rewind(&prior, func(dot causal.Dot) bool { return dot == writer }), merge.ErrContentCollected) {
-			return err
-		}
-		values, err := new(merge.Projection).GetValues(key.Child, childKey, &prior)
-		if reference := EncodeReference(key, values); reference != "" {
-			for position := range values {
-				values[position] = bytes.Clone(values[position])
+		for _, child := range found.byReference[reference] {
+			if err != nil || slices.ContainsFunc(child.writers, isSeparate) {
+				continue
 			}
-			add(reference, candidate{key: bytes.Clone(childKey), writers: []causal.Dot{writer}, prior: values})
+			if hasChildren = true; kind == searchDeletedChildren {
+				r.AddRow(key.Child, child.key)
+			} else {
+				err = r.visitor.ReattachChild(key, child.key, child.prior)
+			}
+			for _, previousKey := range child.previousKeys {
+				r.visitor.VisitCandidate(key.Child, previousKey)
+			}
 		}
-		return err
-	})
+		if err != nil {
+			return false, err
+		}
+	}
+	if !RefersToPrimaryKey(key) {
+		r.restored[restoredValue{key, reference}] = true
+	}
+	return hasChildren, nil
+}
+
+// checkChildrenKnown reports the rows of found that the deletions of the row in progress wrote.
+func (r *Restoration) checkChildrenKnown(key *schema.ForeignKey, parentKey []byte, found *searchResult) error {
+	for _, deletion := range r.tombstone.Deletions {
+		for _, childKey := range found.byWriter[deletion] {
+			r.visitor.VisitCandidate(key.Child, childKey)
+		}
+		delete(found.byWriter, deletion)
+	}
+	if slices.ContainsFunc(r.tombstone.Deletions, func(deletion causal.Dot) bool { return found.unknownWriters[deletion] }) {
+		return r.visitor.ReportUnknownChildren(key, parentKey)
+	}
+	return nil
 }

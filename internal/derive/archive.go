@@ -81,9 +81,9 @@ func (f *RowUpdater) collectRow(key []byte, row *merge.Row, expired causal.Cover
 	}
 	hasArchive := false
 	return ScanRecords(f.base, f.Table.ID, key, row, func(archiveKey []byte, records []merge.Supersession) error {
-		retained, isChanged := collector.FilterRecords(records)
+		retained, isChanged := collector.FilterRecords(row, records)
 		if archiveKey == nil {
-			row.FinishCollection(retained, hasArchive)
+			collector.FinishCollection(row, retained, hasArchive)
 		} else if hasArchive = hasArchive || retained != nil; isChanged {
 			f.runs[archiveRun].Add(archiveKey, retained)
 		}

@@ -103,7 +103,7 @@ func (r *rowIndex) sortEntries() {
 	// A deletion marker has no clock, but another entry of its commit can have it.
 	clocks := map[causal.Dot]causal.Clock{}
 	for _, entry := range r.entries {
-		if entry.clock == 0 {
+		if entry.clock <= merge.MaxMarkerChecksum {
 			clocks[entry.dot] = 0
 		}
 	}

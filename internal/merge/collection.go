@@ -17,6 +17,8 @@ type Collector struct {
 	// missing has the versions whose value a retained record lacks. Of two concurrent operations that superseded one
 	// version, only the first to apply recorded it.
 	missing map[commit.Reference]Version
+	// checksums has the marker checksum of each of the row's deletions whose record was dropped.
+	checksums map[causal.Dot]causal.Clock
 }
 
 // FindMissingValues is the first pass over the history.
@@ -70,12 +72,14 @@ func (c *Collector) SaveMissingValues(records []Supersession) {
 	}
 }
 
-// FilterRecords is the last pass. It returns the encoding of the retained records, or nil. It modifies records.
-func (c *Collector) FilterRecords(records []Supersession) (encoded []byte, isChanged bool) {
+// FilterRecords is the last pass over the history of row. It returns the encoding of the retained records, or nil. It
+// modifies records.
+func (c *Collector) FilterRecords(row *Row, records []Supersession) (encoded []byte, isChanged bool) {
 	var retained History
 	for _, record := range records {
 		if c.Expired.Covers(record.By.Dot) {
 			isChanged = true
+			c.saveChecksum(row, &record)
 			continue
 		}
 		for index := range record.Versions {
@@ -88,13 +92,25 @@ func (c *Collector) FilterRecords(records []Supersession) (encoded []byte, isCha
 	return retained.added, isChanged
 }
 
-// FinishCollection replaces the row's history. A tombstone becomes a deletion marker.
-func (r *Row) FinishCollection(inline []byte, hasArchive bool) {
-	r.History.SetInline(inline)
-	if r.History.HasArchive = hasArchive; len(inline) == 0 && !hasArchive && r.IsDeleted() {
-		presence := r.GetPresence()
+func (c *Collector) saveChecksum(row *Row, record *Supersession) {
+	isDeletion := func(version Version) bool { return version.Dot == record.By.Dot && version.isEffectiveDeletion() }
+	if !record.isLocal() && slices.ContainsFunc(row.GetPresence(), isDeletion) {
+		if c.checksums == nil {
+			c.checksums = map[causal.Dot]causal.Clock{}
+		}
+		c.checksums[record.By.Dot] = computeMarkerChecksum(record.Versions)
+	}
+}
+
+// FinishCollection replaces the history of row. A tombstone becomes a deletion marker.
+func (c *Collector) FinishCollection(row *Row, inline []byte, hasArchive bool) {
+	row.History.SetInline(inline)
+	if row.History.HasArchive = hasArchive; len(inline) == 0 && !hasArchive && row.IsDeleted() {
+		presence := row.GetPresence()
 		for index := range presence {
-			presence[index].Clock = 0
+			if checksum := c.checksums[presence[index].Dot]; checksum != 0 || presence[index].Clock > MaxMarkerChecksum {
+				presence[index].Clock = checksum
+			}
 		}
 	}
 }

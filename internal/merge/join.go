@@ -106,7 +106,7 @@ func (r *Row) joinDelta(delta *RowDelta, localSet, remoteSet causal.Coverage, su
 }
 
 // keepLastValues records the local values of a row whose deletion arrived without them, as a deletion
-// marker does. The row then is a tombstone on this node, and can be restored here.
+// marker does. The row can be restored on this node if they match the marker's checksum.
 func (r *Row) keepLastValues(superseded []Version, records []Supersession, hasOwnRecord func(causal.Dot) bool) {
 	superseded = slices.DeleteFunc(slices.Clone(superseded), func(local Version) bool {
 		return slices.ContainsFunc(records, func(record Supersession) bool {
@@ -119,6 +119,6 @@ func (r *Row) keepLastValues(superseded []Version, records []Supersession, hasOw
 			!slices.ContainsFunc(records, func(record Supersession) bool { return record.By.Dot == version.Dot })
 	})
 	if deletion >= 0 && len(superseded) > 0 {
-		r.History.Add(Supersession{By: presence[deletion].Stamp, Versions: superseded})
+		r.History.Add(Supersession{By: Stamp{Dot: presence[deletion].Dot, Kind: presence[deletion].Kind}, Versions: superseded})
 	}
 }

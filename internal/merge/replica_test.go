@@ -137,8 +137,9 @@ func (r *replica) revert(target testCommit) testCommit {
 }
 
 func (r *replica) collectAll() {
-	retained, _ := (&Collector{Expired: r.applied}).FilterRecords(r.getHistory())
-	r.row.FinishCollection(retained, false)
+	collector := Collector{Expired: r.applied}
+	retained, _ := collector.FilterRecords(&r.row, r.getHistory())
+	collector.FinishCollection(&r.row, retained, false)
 	require.NoError(r.t, r.row.Decode(r.row.Append(nil)))
 }
 

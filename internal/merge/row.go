@@ -18,7 +18,7 @@ import (
 // Stamp identifies the commit that wrote or superseded a version.
 type Stamp struct {
 	Dot   causal.Dot
-	Clock causal.Clock // zero in a deletion marker
+	Clock causal.Clock // a checksum in a deletion marker; see MaxMarkerChecksum
 	Kind  commit.Kind
 }
 

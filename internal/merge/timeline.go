@@ -104,7 +104,7 @@ func (t *Timeline) getSuperseded() map[commit.Reference]*Version {
 
 func (t *Timeline) findRecord(by causal.Dot) *Supersession {
 	for index := len(t.records) - 1; index >= 0; index-- {
-		if t.records[index].By.Dot == by {
+		if t.records[index].By.Dot == by && !t.records[index].isLocal() {
 			return &t.records[index]
 		}
 	}
@@ -168,9 +168,10 @@ func (t *Timeline) ListEffects() []*Effect {
 		return effect
 	}
 	for index := range t.records {
-		superseded := &getEffect(t.records[index].By).Superseded
-		superseded.Versions, _ = t.appendCompleted(nil, &t.records[index])
-		sortVersions(superseded.Versions)
+		if superseded := &getEffect(t.records[index].By).Superseded; !t.records[index].isLocal() {
+			superseded.Versions, _ = t.appendCompleted(nil, &t.records[index])
+			sortVersions(superseded.Versions)
+		}
 	}
 	for _, version := range t.listVersions() {
 		written := &getEffect(version.Stamp).Written

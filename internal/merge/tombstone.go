@@ -16,6 +16,9 @@ type Tombstone struct {
 	Last Row
 	// IsComplete is false if garbage collection may have removed a version of Last.
 	IsComplete bool
+	// HasRetainedChildren is true if the row has the record of its only deletion. Garbage collection keeps that record
+	// and those of the rows that the deletion cascaded to together.
+	HasRetainedChildren bool
 	// IsAmbiguous is true if a resolution discarded another row that was inserted under the key concurrently with the
 	// deletion. A reference to the key can mean either row.
 	IsAmbiguous bool
@@ -27,7 +30,7 @@ type Tombstone struct {
 
 // GetTombstone returns the content of the row, which is deleted.
 func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
-	tombstone := Tombstone{IsComplete: true, generation: t.row.GetGeneration()}
+	tombstone := Tombstone{IsComplete: true, HasRetainedChildren: true, generation: t.row.GetGeneration()}
 	removed, discarded := t.collectRemoved(&tombstone)
 	tombstone.overwritten = t.collectReferences(func(by causal.Dot) bool { return !slices.Contains(tombstone.Deletions, by) })
 
@@ -104,6 +107,7 @@ func (t *Tombstone) differsFrom(other *Row, origin causal.Dot) bool {
 // What a repeated deletion removed was hidden already, and was discarded on purpose.
 func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row) {
 	var writers []causal.Dot
+	hasUnknownRemoval := false
 	for pending := slices.Clone(t.row.GetPresence()); len(pending) > 0; pending = pending[1:] {
 		deletion := pending[0]
 		if !deletion.isEffectiveDeletion() || slices.Contains(writers, deletion.Dot) {
@@ -112,8 +116,10 @@ func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row)
 		writers = append(writers, deletion.Dot)
 		tombstone.Deletions = append(tombstone.Deletions, deletion.Dot, deletion.GetOrigin())
 		superseded, isComplete := t.readSuperseded(deletion.Dot)
-		if len(superseded.Versions) == 0 && (deletion.Kind == commit.KindMerge || deletion.Kind == commit.KindRevert) {
-			superseded, isComplete = t.readLastRemoval(deletion.Generation)
+		tombstone.HasRetainedChildren = tombstone.HasRetainedChildren && isComplete && len(writers) == 1
+		if len(superseded.Versions) == 0 {
+			superseded, isComplete = t.inferRemoval(&deletion)
+			hasUnknownRemoval = hasUnknownRemoval || len(superseded.Versions) == 0 && t.findRecord(deletion.Dot) == nil
 		}
 		if tombstone.IsComplete = tombstone.IsComplete && isComplete; superseded.IsDeleted() {
 			pending = append(pending, superseded.GetPresence()...)
@@ -124,9 +130,23 @@ func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row)
 			removed.Versions = append(removed.Versions, superseded.Versions...)
 		}
 	}
+	if hasUnknownRemoval { // that deletion can have removed newer values than the others
+		removed.Versions = slices.DeleteFunc(removed.Versions, func(version Version) bool { return isColumn(version.Column) })
+	}
 	sortVersions(removed.Versions)
 	sortVersions(discarded.Versions)
 	return removed, discarded
+}
+
+// inferRemoval is readSuperseded for a deletion that has no record: a deletion marker, or one that superseded nothing.
+func (t *Timeline) inferRemoval(deletion *Version) (removed Row, isComplete bool) {
+	if deletion.Clock != 0 && deletion.Clock <= MaxMarkerChecksum {
+		removed.Versions = t.findRemovedByChecksum(deletion)
+		return removed, removed.Versions != nil
+	} else if deletion.Kind == commit.KindMerge || deletion.Kind == commit.KindRevert {
+		return t.readLastRemoval(deletion.Generation)
+	}
+	return removed, false
 }
 
 // readSuperseded returns the versions that a commit removed, and whether it has all of them.

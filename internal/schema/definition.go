@@ -1,8 +1,6 @@
 package schema
 
 import (
-	"strings"
-
 	"meshdb/internal/commit"
 	"meshdb/internal/value"
 )
@@ -94,16 +92,6 @@ type ForeignKeyDefinition struct {
 	// OnDelete and OnUpdate hold the text of a sql.ForeignKeyReferentialAction, such as "SET NULL".
 	OnDelete string `json:",omitzero"`
 	OnUpdate string `json:",omitzero"`
-}
-
-// CascadesOnDelete reports whether deleting a parent deletes its children.
-func (d *ForeignKeyDefinition) CascadesOnDelete() bool {
-	return strings.EqualFold(d.OnDelete, "CASCADE")
-}
-
-// ChangesChildrenOnDelete reports whether deleting a parent deletes its children or sets their reference to NULL.
-func (d *ForeignKeyDefinition) ChangesChildrenOnDelete() bool {
-	return d.CascadesOnDelete() || strings.EqualFold(d.OnDelete, "SET NULL")
 }
 
 // CheckDefinition is what SQL declares about a CHECK constraint.

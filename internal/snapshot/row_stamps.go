@@ -32,7 +32,7 @@ func (e *RowEncoder) sortStamps() (distinct []int32) {
 	groupIndexes := [2]map[causal.Epoch]int32{{}, {}}
 	e.stampRanks = slices.Grow(e.stampRanks, len(e.rowStamps))[:len(e.rowStamps)]
 	for index, stamp := range e.rowStamps {
-		clockCount := int(min(stamp.Clock, 1))
+		clockCount := int(min(stamp.Clock/(merge.MaxMarkerChecksum+1), 1))
 		group, found := groupIndexes[clockCount][stamp.Dot.Epoch]
 		if !found {
 			group, groups, ends = int32(len(groups)), append(groups, stampGroup{stamp.Dot.Epoch, clockCount}), append(ends, 0)
@@ -93,7 +93,7 @@ func (e *RowEncoder) writeStamps(writer *entropy.Writer, model *metadataModel) {
 		sequenceStep := stamp.Dot.Sequence - previous.Dot.Sequence
 		writer.WriteInteger(&model.sequences, int64(sequenceStep))
 		previous.Dot = stamp.Dot
-		// Deletion markers and versions that the base covers have no clock.
+		// Versions that the base covers, and deletion markers without a checksum, have a zero clock.
 		if stamp.Clock == 0 {
 			writer.WriteCount(&model.kinds, int(stamp.Kind)<<1)
 			continue

@@ -119,6 +119,10 @@ func (p pinnedRows) ReattachChild(key *schema.ForeignKey, childKey []byte, _ []v
 
 func (pinnedRows) ReportMissingParent(*schema.ForeignKey) error { return nil }
 
-func detachesOnDelete(key *schema.ForeignKey) bool {
-	return key.ChangesChildrenOnDelete() && !key.CascadesOnDelete()
+func (pinnedRows) ReportChangedParent() {}
+
+func (pinnedRows) ReportUnknownChildren(*schema.ForeignKey, []byte) error { return nil }
+
+func (p pinnedRows) VisitCandidate(table *schema.Table, key []byte) {
+	p[derive.RowID{Table: table.ID, Key: string(key)}] = true
 }

@@ -108,7 +108,7 @@ func (c *rowCollector) runStep(ctx context.Context, tableID commit.TableID, firs
 	}
 	job.Admission.isCollection = true
 	base := job.Base.state
-	if base.Counts[tableID].Tombstones > 0 || slices.ContainsFunc(base.Catalog.Tables[tableID].ForeignKeys, detachesOnDelete) {
+	if base.Counts[tableID].Tombstones > 0 || len(base.Catalog.Tables[tableID].ForeignKeys) > 0 {
 		if err := c.pins.update(job.Base); err != nil {
 			return nil, err
 		}

@@ -1,0 +1,216 @@
+package cascade
+
+import (
+	"bytes"
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+// search is a scan of one side of a foreign key, for rows that its index does not list under their value.
+type search struct {
+	key  *schema.ForeignKey
+	kind searchKind
+}
+
+type searchKind uint8
+
+const (
+	searchDeletedParents searchKind = iota
+	searchDeletedChildren
+	searchDetachedChildren // shown rows whose reference was set to NULL
+)
+
+// candidate is a row that a search found.
+type candidate struct {
+	key []byte
+	// writers lists the commits that deleted or detached the row. clock is that of a deletion.
+	writers []causal.Dot
+	clock   causal.Clock
+	// prior has the reference that a detached row showed before.
+	prior []value.Value
+	// previousKeys lists the keys that the row has left since it was detached.
+	previousKeys [][]byte
+}
+
+type searchResult struct {
+	byReference map[string][]candidate
+	// byWriter holds the key of each candidate under its first writer.
+	byWriter map[causal.Dot][][]byte
+	// unknownWriters holds the commits that deleted or detached a row whose reference is collected.
+	unknownWriters map[causal.Dot]bool
+}
+
+func (s *searchResult) addCandidate(reference string, row candidate) {
+	s.byReference[reference] = append(s.byReference[reference], row)
+	s.byWriter[row.writers[0]] = append(s.byWriter[row.writers[0]], row.key)
+}
+
+func (r *Restoration) searchRows(scan search) (*searchResult, error) {
+	if found := r.searches[scan]; found != nil {
+		return found, nil
+	}
+	found := &searchResult{map[string][]candidate{}, map[causal.Dot][][]byte{}, map[causal.Dot]bool{}}
+	if r.searches[scan] = found; scan.kind == searchDetachedChildren {
+		return found, r.scanDetachedChildren(scan.key, found)
+	}
+	return found, r.scanDeletedRows(scan, found)
+}
+
+// tombstoneReader reads the values of deleted rows. It reuses its buffers.
+type tombstoneReader struct {
+	draft      merge.Draft
+	projection merge.Projection
+}
+
+// getLastValues returns what row would show if it were restored without its edits, or nil if that is collected.
+func (t *tombstoneReader) getLastValues(table *schema.Table, key []byte, row *merge.Row, tombstone *merge.Tombstone) ([]value.Value, error) {
+	t.draft.Reset(table, row, commit.KindResolution)
+	_ = t.draft.RestoreWithoutEdits(tombstone) // merge.ErrContentCollected leaves the draft deleted
+	return t.projection.GetValues(table, key, t.draft.GetRow())
+}
+
+// scanDeletedRows adds each deleted row under its last value. It skips a child that a primary key update moved.
+func (r *Restoration) scanDeletedRows(scan search, found *searchResult) error {
+	table, index, encode := scan.key.Child, scan.key.ChildIndex, EncodeReference
+	if scan.kind == searchDeletedParents {
+		table, index, encode = scan.key.Parent, scan.key.ParentIndex, EncodeReferenced
+	}
+	isInKey := !slices.ContainsFunc(index.Positions[:scan.key.ColumnCount], func(position int) bool {
+		return !slices.Contains(table.Primary.Positions, position)
+	})
+	var reader tombstoneReader
+	return r.source.ScanDeletedRows(table.ID, func(key []byte, row *merge.Row) error {
+		deleters := listDeleters(row)
+		if len(deleters) == 0 || scan.kind == searchDeletedChildren && slices.ContainsFunc(row.GetPresence(), isMove) {
+			return nil
+		}
+		timeline, err := r.readTimeline(table, key, row)
+		if err != nil {
+			return err
+		}
+		values, err := reader.getLastValues(table, key, row, new(timeline.GetTombstone(table)))
+		if err == nil && values == nil && isInKey {
+			values, err = reader.projection.GetHiddenValues(table, key, row)
+		}
+		if values == nil {
+			found.unknownWriters[deleters[0]] = true
+		} else {
+			found.addCandidate(encode(scan.key, values), candidate{key: bytes.Clone(key), writers: deleters, clock: row.Versions[0].Clock})
+		}
+		return err
+	})
+}
+
+func isMove(presence merge.Version) bool {
+	return presence.Priority != commit.Pending && presence.GetMove() != nil
+}
+
+func listDeleters(row *merge.Row) (deleters []causal.Dot) {
+	for _, version := range row.GetPresence() {
+		if version.IsDeletion() && version.Priority != commit.Pending {
+			deleters = append(deleters, version.GetOrigin())
+		}
+	}
+	return deleters
+}
+
+// moveDestination is the key that a commit gave a row by a primary key update.
+type moveDestination struct {
+	commit causal.Dot
+	key    string
+}
+
+// scanDetachedChildren adds each row without a reference under the one that it had last.
+func (r *Restoration) scanDetachedChildren(key *schema.ForeignKey, found *searchResult) error {
+	column := key.Child.Columns[key.ChildIndex.Positions[0]]
+	if column.NotNull {
+		return nil
+	}
+	sources := map[moveDestination][]byte{}
+	err := r.source.ScanDeletedRows(key.Child.ID, func(source []byte, row *merge.Row) error {
+		for _, presence := range row.GetPresence() {
+			if isMove(presence) {
+				sources[moveDestination{presence.GetOrigin(), string(presence.GetMove())}] = bytes.Clone(source)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return r.source.FindRows(key.Child, key.ChildIndex, column.Type.AppendKey(nil, value.Null), func(childKey []byte) error {
+		childKey = bytes.Clone(childKey)
+		trace := detachmentTrace{key: key, sources: sources, unknownWriters: found.unknownWriters}
+		if err := r.traceDetachment(&trace, childKey, causal.Dot{}); err != nil || len(trace.Writers) == 0 {
+			return err
+		}
+		prior, err := r.readPriorReference(key, childKey, &trace.Prior)
+		if reference := EncodeReference(key, prior); reference != "" {
+			found.addCandidate(reference, candidate{key: childKey, writers: trace.Writers, prior: prior, previousKeys: trace.previousKeys})
+		}
+		return err
+	})
+}
+
+// detachmentTrace is the merge.Detachment of one child, across its primary key updates.
+type detachmentTrace struct {
+	merge.Detachment
+	key *schema.ForeignKey
+	// sources holds the previous key of each moved row of the table.
+	sources        map[moveDestination][]byte
+	previousKeys   [][]byte
+	unknownWriters map[causal.Dot]bool
+}
+
+// traceDetachment traces the NULL reference of the row at childKey or, unless move is zero, of the row that move took
+// away from it.
+func (r *Restoration) traceDetachment(trace *detachmentTrace, childKey []byte, move causal.Dot) error {
+	table := trace.key.Child
+	stored, err := r.source.GetRow(table.ID, childKey)
+	if err != nil {
+		return err
+	}
+	row := new(merge.Row) // the trace reads other rows of the table
+	if err := row.Decode(stored.Append(nil)); err != nil {
+		return err
+	}
+	timeline, err := r.readTimeline(table, childKey, row)
+	if err != nil {
+		return err
+	} else if !move.IsZero() {
+		row = timeline.ReadRemovedRow(move)
+	}
+	for _, writer := range timeline.TraceDetachment(&trace.Detachment, row.GetRegister(table.Columns[trace.key.ChildIndex.Positions[0]].ID)) {
+		if source := trace.sources[moveDestination{writer, string(childKey)}]; source != nil && writer != move {
+			trace.previousKeys = append(trace.previousKeys, source)
+			if err := r.traceDetachment(trace, source, writer); err != nil {
+				return err
+			}
+		} else if !slices.ContainsFunc(row.GetPresence(), func(presence merge.Version) bool { return presence.GetOrigin() == writer }) {
+			trace.unknownWriters[writer] = true
+		}
+	}
+	return nil
+}
+
+// readPriorReference returns a copy of the values of the child at childKey, with the versions of superseded in the columns of key.
+func (r *Restoration) readPriorReference(key *schema.ForeignKey, childKey []byte, superseded *merge.Row) ([]value.Value, error) {
+	row, err := r.source.GetRow(key.Child.ID, childKey)
+	if err != nil {
+		return nil, err
+	}
+	values, err := new(merge.Projection).GetValues(key.Child, childKey, row)
+	for position := range values {
+		column := key.Child.Columns[position]
+		if register := superseded.GetRegister(column.ID); len(register) > 0 && slices.Contains(key.ChildIndex.Positions[:key.ColumnCount], position) {
+			values[position] = merge.GetShownValue(column, register)
+		}
+		values[position] = bytes.Clone(values[position])
+	}
+	return values, err
+}

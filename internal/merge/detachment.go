@@ -1,0 +1,45 @@
+package merge
+
+import (
+	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+)
+
+// Detachment says how a reference became NULL.
+type Detachment struct {
+	// Writers lists the commits that replaced a value by NULL. Prior holds the versions that one of them superseded.
+	Writers []causal.Dot
+	Prior   Row
+}
+
+// TraceDetachment adds to detachment the writes behind the NULL versions in register. It follows a write that only
+// repeated the NULL, as an update of another column of its group does. It returns the commits that wrote NULL over no
+// retained version: insertions, primary key updates, and commits whose records are collected.
+func (t *Timeline) TraceDetachment(detachment *Detachment, register []Version) (unrecorded []causal.Dot) {
+	isVisited := map[causal.Dot]bool{}
+	for pending := slices.Clone(register); len(pending) > 0; pending = pending[1:] {
+		version, writer := pending[0], pending[0].GetOrigin()
+		if !version.Value.IsNull() || isVisited[writer] || version.Priority == commit.Pending && register[0].Priority != commit.Pending {
+			continue
+		}
+		isVisited[writer] = true
+		superseded, _ := t.readSuperseded(writer)
+		switch prior := selectGeneration(superseded.GetRegister(version.Column), version.Generation); {
+		case len(prior) == 0:
+			unrecorded = append(unrecorded, writer)
+		case prior[0].Value.IsNull():
+			pending = append(pending, prior...)
+		default:
+			detachment.Writers, detachment.Prior = append(detachment.Writers, writer), superseded
+		}
+	}
+	return unrecorded
+}
+
+// ReadRemovedRow returns the retained versions that the commit by superseded.
+func (t *Timeline) ReadRemovedRow(by causal.Dot) *Row {
+	removed, _ := t.readSuperseded(by)
+	return &removed
+}

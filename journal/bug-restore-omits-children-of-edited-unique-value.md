@@ -1,0 +1,13 @@
+# `restore` omitted the children of an edited UNIQUE value
+
+Found by the merge tester, a model. The surviving edit had changed the value that the children referred to, and `restore` returned none of
+them.
+
+**Cause.** Children were searched only under the value that the parent shows afterwards.
+
+**Fix.** They are searched under its last value too, and return as `foreign_key` conflicts, as they would be without the deletion. A child
+whose own key has passed to another row since is still not returned.
+
+**Test.** `internal/sim/testdata/restores`, last scenario.
+
+**Cost.** Not measured.
