@@ -1,12 +1,16 @@
 package sqlengine
 
 import (
+	"cmp"
+	"strings"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/planner"
 )
 
 // This file corrects the row count and the insert ID that a write reports.
@@ -40,15 +44,40 @@ func (s *Session) executeInsert(ctx *sql.Context, statement parsedStatement) (re
 	return resultSet{result.columns, sql.RowsToRowIter(rows...)}, nil
 }
 
-// executeDelete counts the rows of a DELETE from several tables. go-mysql-server counts their combinations.
+// executeDelete counts the rows of a DELETE with a join. go-mysql-server counts their combinations.
 func (s *Session) executeDelete(ctx *sql.Context, statement parsedStatement, tree *sqlparser.Delete) (resultSet, error) {
+	if err := checkTargetDatabases(ctx, tree); err != nil {
+		return resultSet{}, err
+	}
 	result, err := s.collectResult(ctx, statement)
-	if err != nil || len(tree.Targets) < 2 {
+	if err != nil || len(tree.Targets) == 0 {
 		return result, err
 	}
 	rowCount := s.transaction.Statement.DeletedRowCount
 	ctx.GetLastQueryInfo().RowCount.Store(int64(rowCount))
 	return resultSet{result.columns, sql.RowsToRowIter(sql.Row{types.OkResult{RowsAffected: rowCount}})}, nil
+}
+
+// checkTargetDatabases refuses a target whose database is not that of the table which the DELETE reads under its name.
+// go-mysql-server ignores the database of a target.
+func checkTargetDatabases(ctx *sql.Context, tree *sqlparser.Delete) error {
+	for _, target := range tree.Targets {
+		isRead := target.DbQualifier.IsEmpty()
+		_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+			table, isTable := node.(*sqlparser.AliasedTableExpr)
+			if isTable {
+				name, isNamed := table.Expr.(sqlparser.TableName)
+				isRead = isRead || isNamed && strings.EqualFold(cmp.Or(table.As.String(), name.Name.String()), target.Name.String()) &&
+					strings.EqualFold(cmp.Or(name.DbQualifier.String(), ctx.GetCurrentDatabase()), target.DbQualifier.String())
+			}
+			_, isCondition := node.(sqlparser.JoinCondition)
+			return !isTable && !isCondition, nil
+		}, tree.TableExprs)
+		if !isRead {
+			return planner.NewUnknownTargetError(target.DbQualifier.String() + "." + target.Name.String())
+		}
+	}
+	return nil
 }
 
 // countAffectedRows follows MySQL. go-mysql-server counts at most one deletion for each row of a REPLACE, and

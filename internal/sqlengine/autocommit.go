@@ -23,7 +23,7 @@ func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, e
 	defer func() { s.transaction.Statement = backend.Statement{} }()
 	properties.IsReadOnly = s.isReadOnly(ctx)
 	s.explicit.accessMode = ""
-	restoreSession := s.state.saveStatementEffects()
+	restoreSession := s.state.saveStatementEffects(ctx)
 	var contendedTables []backend.TableIdentity
 	for lossCount := 0; ; restoreSession() {
 		isLong := false
@@ -41,7 +41,7 @@ func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, e
 			return execute()
 		})
 		if err == nil {
-			return result, s.acknowledge(ctx, committed.Commit, committed.BranchName)
+			return result, s.acknowledgeResult(ctx, committed)
 		} else if lockRequired, ok := errors.AsType[*backend.LockRequiredError](sql.UnwrapError(err)); ok {
 			if properties.LockedBranch != nil {
 				return result, backend.NewUnsupportedError("a statement that changes a branch and the node or another branch",

@@ -16,14 +16,18 @@ import (
 // start a scan later than that. Such a scan would see the statement's own writes: a join would update a
 // row once for each match.
 func (s *Session) bufferIfRereading(ctx *sql.Context, input sql.Node) {
+	if s.isRereading(ctx, input) {
+		s.wrapRowsOf(input, newBufferedRows)
+	}
+}
+
+func (s *Session) isRereading(ctx *sql.Context, input sql.Node) bool {
 	isRereading := s.transaction.Statement.FireTriggers != nil && s.transaction.Statement.InsertedTable != "" // a trigger can write the source
 	transform.InspectWithOpaque(ctx, input, func(ctx *sql.Context, node sql.Node) bool {
 		isRereading = isRereading || len(node.Children()) > 1 || hasSubquery(ctx, node)
 		return !isRereading
 	})
-	if isRereading {
-		s.wrapRowsOf(input, func(rows sql.RowIter) sql.RowIter { return &bufferedRows{RowIter: operator.RetainRows(rows)} })
-	}
+	return isRereading
 }
 
 func hasSubquery(ctx *sql.Context, node sql.Node) bool {
@@ -41,6 +45,10 @@ type bufferedRows struct {
 	sql.RowIter
 	rows []sql.Row
 	err  error
+}
+
+func newBufferedRows(rows sql.RowIter) sql.RowIter {
+	return &bufferedRows{RowIter: operator.RetainRows(rows)}
 }
 
 func (b *bufferedRows) Next(ctx *sql.Context) (row sql.Row, err error) {

@@ -23,7 +23,7 @@ func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlpa
 	}
 	// The body of a trigger or procedure is analyzed as it will run, like the query of a new table.
 	plansQuery := definition != nil && (definition.OptSelect != nil || definition.TriggerSpec != nil || definition.ProcedureSpec != nil)
-	properties := backend.Statement{NeedsDeclarations: !plansQuery, Lock: backend.LockSerial}
+	properties := backend.Statement{IsWrite: true, NeedsDeclarations: !plansQuery, Lock: backend.LockSerial}
 	if definition != nil && definition.OptSelect != nil {
 		// Sync must not wait for the query. Without the lock, the commit loses a race only to another schema change.
 		properties.Lock = backend.LockNone

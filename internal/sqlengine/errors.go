@@ -18,6 +18,7 @@ import (
 	"meshdb/internal/kv"
 	"meshdb/internal/peer"
 	"meshdb/internal/schema"
+	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/store"
 	"meshdb/internal/typing"
 	"meshdb/internal/value"
@@ -111,6 +112,7 @@ var kindCodes = map[*errorkinds.Kind]errorCode{
 	sql.ErrStoredProcedureDoesNotExist:            {1305, "42000"},
 	sql.ErrFunctionNotFound:                       {1305, "42000"},
 	sql.ErrUnknownSystemVariable:                  {1193, "HY000"},
+	sql.ErrGeneratedColumnValue:                   {3105, "HY000"},
 	sql.ErrReadOnlyTransaction:                    {1792, "25006"},
 	sql.ErrDatabaseAccessDeniedForUser:            {1044, "42000"},
 	sql.ErrTableAccessDeniedForUser:               {1142, "42000"},
@@ -164,7 +166,6 @@ func findErrorCode(err error) *mysql.SQLError {
 // only the client gets it.
 func (s *Session) recoverFromPanic(cause any) error {
 	s.engine.options.Logger.Error("a SQL statement panicked", "type", fmt.Sprintf("%T", cause), "stack", string(debug.Stack()))
-	s.isInStatement, s.transaction.Statement.LockedBranch = false, nil
-	s.rollback()
-	return mysql.NewSQLError(mysql.ERUnknownError, "", "internal error; the transaction was rolled back: %v", cause)
+	s.transaction.Statement = backend.Statement{}
+	return mysql.NewSQLError(mysql.ERUnknownError, "", "internal error; the statement was undone: %v", cause)
 }

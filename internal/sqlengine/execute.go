@@ -14,7 +14,7 @@ import (
 type Column struct {
 	Name string
 	Type query.Type
-	// MaxLength bounds the bytes of a value's text, and Scale is the number of its fractional digits.
+	// MaxLength bounds the bytes of a value's text, and Scale is the number of its fractional digits, or 31 for a float without one.
 	MaxLength, Scale int
 }
 

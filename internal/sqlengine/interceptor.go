@@ -2,7 +2,6 @@ package sqlengine
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 
@@ -75,6 +74,9 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 		// The projection generates AUTO_INCREMENT values, which must alternate with the inserts.
 		if projection, ok := node.Source.(*plan.Project); ok {
 			s.bufferIfRereading(ctx, projection.Child)
+			if values, ok := projection.Child.(*plan.Values); ok {
+				s.transaction.Statement.InsertIDs.RowCount = len(values.ExpressionTuples)
+			}
 		}
 		return nil, err
 	case *plan.DeleteFrom:
@@ -83,7 +85,7 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 	case *plan.Truncate:
 		return nil, refuseGrantTables(node.Child)
 	case *plan.Update:
-		return s.buildUpdate(ctx, node, row)
+		return s.runUpdate(ctx, node)
 	}
 	return backend.ExecuteDDL(ctx, node)
 }
@@ -109,43 +111,4 @@ func refuseGrantTables(targets ...sql.Node) error {
 		}
 	}
 	return nil
-}
-
-func (s *Session) buildUpdate(ctx *sql.Context, update *plan.Update, row sql.Row) (sql.RowIter, error) {
-	source, targets := update.Child, map[string]sql.Node{"": update.Child}
-	if join, ok := source.(*plan.UpdateJoin); ok {
-		source, targets = join.Child, join.UpdateTargets
-	}
-	if err := cmp.Or(refuseGrantTables(slices.Collect(maps.Values(targets))...), checkSafeUpdate(ctx, update)); err != nil {
-		return nil, err
-	}
-	if exact, isChanged, err := backend.CompareUpdatedColumnsExactly(ctx, update); err != nil {
-		return nil, err
-	} else if isChanged {
-		return s.engine.executor.Analyzer.ExecBuilder.Build(ctx, exact, row)
-	}
-	err := s.enableUpdateTriggers(ctx, source.(*plan.UpdateSource), targets)
-	if update.Child != source {
-		s.visitRowsOf(source, newUnmatchedRowGuard(source.Children()[0].Schema(ctx)))
-	}
-	s.bufferIfRereading(ctx, source)
-	return nil, err
-}
-
-// newUnmatchedRowGuard returns the visitor that undoes the assignments to the NULLs of an outer join, which has columns.
-// go-mysql-server would count them as a changed row.
-func newUnmatchedRowGuard(columns sql.Schema) func(*sql.Context, sql.Row) error {
-	isMatched := map[string]bool{}
-	return func(_ *sql.Context, row sql.Row) error {
-		clear(isMatched)
-		for index, column := range columns {
-			isMatched[column.Source] = isMatched[column.Source] || row[index] != nil
-		}
-		for index, column := range columns {
-			if !isMatched[column.Source] {
-				row[len(columns)+index] = nil
-			}
-		}
-		return nil
-	}
 }

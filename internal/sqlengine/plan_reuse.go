@@ -42,5 +42,5 @@ func (s *sessionState) SetSessionVariable(ctx *sql.Context, name string, value a
 	if !slices.Contains(transactionVariables, strings.ToLower(name)) {
 		s.plans.Clear()
 	}
-	return s.BaseSession.SetSessionVariable(ctx, name, value)
+	return s.replaceSetting(ctx, name, value)
 }

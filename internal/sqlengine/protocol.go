@@ -49,7 +49,10 @@ func getClient(connection *mysql.Conn) *clientState { return connection.ClientDa
 
 func (h protocolHandler) NewConnection(connection *mysql.Conn) {
 	client := &clientState{socket: connection.Conn.(*limitedConnection), prepared: map[uint32]preparedStatement{}}
-	connection.ClientData, connection.StatusFlags = client, mysql.ServerStatusAutocommit
+	connection.ClientData = client
+	if _, autocommit, _ := sql.SystemVariables.GetGlobal(sql.AutoCommitSessionVar); autocommit != int8(0) {
+		connection.StatusFlags = mysql.ServerStatusAutocommit // drivers skip SET autocommit if the greeting shows the mode that they need
+	}
 	disconnect := func() { _ = client.socket.Close() }
 	session, err := h.engine.registerSession(disconnect)
 	if err != nil || client.socket.SetDeadline(time.Now().Add(handshakeTimeout)) != nil {
@@ -67,6 +70,7 @@ func (protocolHandler) ConnectionAuthenticated(connection *mysql.Conn) error {
 	client.reader.attachTo(connection)
 	client.corrector.Conn, connection.Conn = connection.Conn, &client.corrector
 	client.session.resetState(sql.Client{User: user.User, Address: user.Host, Capabilities: connection.Capabilities})
+	updateStatusFlags(client.session.newContext(context.Background(), ""), connection)
 	return cmp.Or(client.session.applyHandshakeCharacterSet(connection), client.socket.SetDeadline(time.Time{}))
 }
 
@@ -87,7 +91,7 @@ func (protocolHandler) ComResetConnection(connection *mysql.Conn) error {
 	database := client.session.state.GetCurrentDatabase()
 	client.session.resetState(client.session.state.Client())
 	clear(client.prepared)
-	connection.StatusFlags = mysql.ServerStatusAutocommit
+	updateStatusFlags(client.session.newContext(context.Background(), ""), connection)
 	// After an error the library would send an OK too, which the client takes for the answer to its next command.
 	_ = client.session.useDatabase(database) // a database that was dropped leaves none selected
 	return client.session.applyHandshakeCharacterSet(connection)

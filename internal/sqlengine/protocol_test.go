@@ -1,13 +1,16 @@
 package sqlengine
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
+	"math"
 	"net"
 	"net/http/httptest"
 	"strings"
 	"testing"
 
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/stretchr/testify/require"
 )
 
@@ -131,4 +134,38 @@ func TestDisconnectCancelsStatement(t *testing.T) {
 	node.root.waitForLock("started")
 	cancel()
 	node.root.requireRows("SELECT GET_LOCK('started', 60)", "1")
+}
+
+func TestGreetingShowsGlobalAutocommit(t *testing.T) {
+	node := newTestNode(t)
+	address := node.listen()
+	defer node.root.execute("SET GLOBAL autocommit = 1")
+	for _, setting := range []string{"0", "1"} {
+		node.root.execute("SET GLOBAL autocommit = " + setting)
+		socket, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		reader := bufio.NewReader(socket)
+		_, err = reader.Discard(5) // the packet's header and the protocol version
+		require.NoError(t, err)
+		_, err = reader.ReadString(0) // the server version
+		require.NoError(t, err)
+		fields, err := reader.Peek(18) // the connection ID, salt, capabilities, collation and status flags
+		require.NoError(t, err)
+		require.Equal(t, setting == "1", fields[16]&mysql.ServerStatusAutocommit != 0)
+		require.NoError(t, socket.Close())
+	}
+}
+
+func TestFloatWithoutScaleDeclaresNone(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE t (id INT PRIMARY KEY, plain FLOAT, wide DOUBLE, scaled FLOAT(7, 2))")
+	rows, err := node.connect(node.listen(), RootAccount, testPassword, "").Query("SELECT plain, wide, scaled FROM t WHERE id = ?", 1)
+	require.NoError(t, err)
+	defer rows.Close()
+	columns, err := rows.ColumnTypes()
+	require.NoError(t, err)
+	for index, expected := range []int64{math.MaxInt64, math.MaxInt64, 2} {
+		_, scale, _ := columns[index].DecimalSize()
+		require.Equal(t, expected, scale)
+	}
 }

@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"strconv"
@@ -96,15 +97,18 @@ func (s *Session) describeExecutedColumns(ctx *sql.Context, columns sql.Schema) 
 		if !sqltypes.IsFloat(field.Type) || root == nil {
 			continue
 		} else if planned := root.Schema(ctx); len(planned) == len(fields) && planned[i].Name == columns[i].Name { // a CALL has several plans
-			field.Decimals = uint32(planner.FindFloatScale(ctx, root, i))
+			field.Decimals = cmp.Or(uint32(planner.FindFloatScale(ctx, root, i)), unfixedScale)
 		}
 	}
 	return fields
 }
 
+// unfixedScale is the scale that the protocol declares for a FLOAT or DOUBLE without one. PHP rounds to a declared scale.
+const unfixedScale = 31
+
 // padFloat gives the text of a FLOAT(M,D) its D fractional digits.
 func padFloat(field *query.Field, text []byte) []byte {
-	if field.Decimals == 0 || !sqltypes.IsFloat(field.Type) {
+	if field.Decimals == unfixedScale || !sqltypes.IsFloat(field.Type) {
 		return text
 	}
 	bitCount := 64
@@ -172,6 +176,9 @@ func describeColumns(ctx *sql.Context, columns sql.Schema) []*query.Field {
 		}
 		if types.IsBinaryType(column.Type) {
 			field.Charset = uint32(sql.Collation_binary)
+		}
+		if sqltypes.IsFloat(field.Type) {
+			field.Decimals = unfixedScale
 		}
 		switch columnType := column.Type.(type) {
 		case sql.DecimalType:

@@ -73,7 +73,8 @@ type routineRunner struct {
 // GetCondition hides from handlers the errors for which the triggering statement runs again.
 func (r routineRunner) GetCondition(err error) *mysql.SQLError {
 	cause := sql.UnwrapError(err)
-	if _, needsLock := errors.AsType[*backend.LockRequiredError](cause); r.session.isInStatement && (needsLock || errors.Is(cause, store.ErrSerialization)) {
+	_, needsLock := errors.AsType[*backend.LockRequiredError](cause)
+	if _, isLocked := errors.AsType[*backend.TableLockedError](cause); r.session.isInStatement && (needsLock || isLocked || errors.Is(cause, store.ErrSerialization)) {
 		return nil
 	}
 	condition, _ := errors.AsType[*mysql.SQLError](convertError(err))
@@ -107,7 +108,7 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 	s, enclosing := r.session, r.session.transaction.Statement
 	nested := backend.Statement{
 		MergesSyncedWrites: enclosing.MergesSyncedWrites, IsReadOnly: enclosing.IsReadOnly, Lock: enclosing.Lock, LockedBranch: enclosing.LockedBranch,
-		FailsWithAnyRow: enclosing.FailsWithAnyRow && !hasIgnoreKeyword(tree),
+		IsWrite: enclosing.IsWrite, CanRestart: enclosing.CanRestart, FailsWithAnyRow: enclosing.FailsWithAnyRow && !hasIgnoreKeyword(tree), LocksRows: hasLockingClause(tree),
 	}
 	execute := s.collectResult
 	switch tree := tree.(type) {
@@ -115,7 +116,16 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 		nested.IsQuery = true
 	case *sqlparser.Insert:
 		nested.InsertedTable, execute = tree.Table.Name.String(), s.executeInsert
-	case *sqlparser.Update, *sqlparser.Delete, *sqlparser.Call:
+	case *sqlparser.Update:
+		nested.IsUpdate = true
+		execute = func(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+			return s.executeUpdate(ctx, statement, tree)
+		}
+	case *sqlparser.Delete:
+		execute = func(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+			return s.executeDelete(ctx, statement, tree)
+		}
+	case *sqlparser.Call:
 	default:
 		keyword, _, _ := strings.Cut(sqlparser.String(tree), " ")
 		return result, backend.NewUnsupportedError(strings.ToUpper(keyword)+" inside a trigger", "run it as a statement of its own")
@@ -163,7 +173,7 @@ func (r routineRunner) findTriggerPlan(ctx *sql.Context, tree sqlparser.Statemen
 	if kept.shared == nil && kept.executionCount > 1 && bits.OnesCount(kept.executionCount) == 1 {
 		r.program.BindsReferences = true
 		root, err := r.planTriggerStatement(ctx, tree, &kept.userVariables)
-		if r.program.BindsReferences = false; err == nil && planner.IsRepeatable(ctx, root) {
+		if r.program.BindsReferences = false; err == nil && root != nil {
 			kept.shared = plancache.NewExecutable(ctx, root)
 		}
 	}
@@ -177,7 +187,7 @@ func (r routineRunner) findTriggerPlan(ctx *sql.Context, tree sqlparser.Statemen
 	return plancache.NewExecutable(ctx, root), nil
 }
 
-// planTriggerStatement also sets userVariables, unless that is nil.
+// planTriggerStatement, unless userVariables is nil, sets that and returns a plan for all values of the variables, or nil.
 func (r routineRunner) planTriggerStatement(ctx *sql.Context, tree sqlparser.Statement, userVariables *planner.UserVariables) (sql.Node, error) {
 	analyzer := r.session.engine.executor.Analyzer
 	builder := planbuilder.New(ctx, analyzer.Catalog, nil)
@@ -186,11 +196,12 @@ func (r routineRunner) planTriggerStatement(ctx *sql.Context, tree sqlparser.Sta
 	if err != nil {
 		return nil, err
 	}
-	if userVariables != nil {
-		if root, err = planner.CompleteBinding(ctx, root); err != nil {
-			return nil, err
-		}
-		*userVariables = planner.RecordUserVariables(ctx, root)
+	if userVariables == nil {
+		return analyzer.Analyze(ctx, root, nil, flags)
 	}
-	return analyzer.Analyze(ctx, root, nil, flags)
+	if root, err = planner.CompleteBinding(ctx, root); err != nil {
+		return nil, err
+	}
+	*userVariables = planner.RecordUserVariables(ctx, root)
+	return planner.AnalyzeRepeatable(ctx, analyzer, root, flags)
 }

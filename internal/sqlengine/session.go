@@ -31,6 +31,9 @@ type Session struct {
 	transaction  *backend.Transaction
 	explicit     explicitTransaction
 	lastCommit   causal.Dot
+	// hasLostTransaction is true after a commit has failed and discarded its changes for another reason than a lost race, until
+	// the next statement that is not COMMIT.
+	hasLostTransaction bool
 	// unlockWrittenTables is set from LOCK TABLES ... WRITE until UNLOCK TABLES or BEGIN.
 	unlockWrittenTables func()
 	// isInStatement is true while a statement that is not a CALL runs, so that those of its triggers join it.
@@ -52,6 +55,7 @@ type sessionState struct {
 	*accountSession
 	owner             *Session
 	replacedVariables map[string]userVariable
+	replacedSettings  map[string]any
 	plans             *plancache.Cache
 	zeroDivisionCount uint64
 }
@@ -104,9 +108,9 @@ func (s *Session) resetState(client sql.Client) {
 	s.releaseResources()
 	s.state = &sessionState{
 		accountSession: s.engine.newAccountSession(client, s.id), owner: s, replacedVariables: map[string]userVariable{},
-		plans: plancache.New(s.engine.executor),
+		replacedSettings: map[string]any{}, plans: plancache.New(s.engine.executor),
 	}
-	s.lastCommit = causal.Dot{}
+	s.lastCommit, s.hasLostTransaction = causal.Dot{}, false
 	s.activity.finish(s.state)
 }
 

@@ -49,6 +49,9 @@ func newOkResult() resultSet { return resultSet{types.OkResultSchema, backend.Ne
 // runStatement runs a statement. Only a query that a client reads is still running on return.
 func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
 	tree := statement.getExecutedTree(ctx)
+	if _, isCommit := tree.(*sqlparser.Commit); !isCommit {
+		s.hasLostTransaction = false
+	}
 	if isHandled, err := s.controlTransaction(ctx, tree, statement.text); isHandled {
 		return newOkResult(), err
 	}
@@ -59,7 +62,7 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 		return s.runAccountStatement(ctx, statement, tree)
 	}
 	runChange := func(properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
-		properties.FailsWithAnyRow = !hasIgnoreKeyword(tree)
+		properties.IsWrite, properties.FailsWithAnyRow, properties.LocksRows = true, !hasIgnoreKeyword(tree), hasLockingClause(tree)
 		return s.runWrite(ctx, properties, func() (resultSet, error) { return s.checkDivisions(ctx, tree, execute) })
 	}
 	switch tree := tree.(type) {
@@ -73,7 +76,7 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 	case *sqlparser.Delete:
 		return runChange(backend.Statement{}, func() (resultSet, error) { return s.executeDelete(ctx, statement, tree) })
 	case *sqlparser.Update:
-		return runChange(backend.Statement{}, func() (resultSet, error) { return s.collectResult(ctx, statement) })
+		return runChange(backend.Statement{IsUpdate: true}, func() (resultSet, error) { return s.executeUpdate(ctx, statement, tree) })
 	case *sqlparser.DDL, *sqlparser.AlterTable, *sqlparser.DBDDL:
 		if definition, ok := tree.(*sqlparser.DDL); ok && !definition.User.IsEmpty() {
 			return changeAccounts()
@@ -89,7 +92,7 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 	case *sqlparser.Call:
 		return s.runCall(ctx, statement, tree)
 	case *sqlparser.Set:
-		return s.runSet(ctx, statement)
+		return s.runSet(ctx, statement, tree)
 	case *sqlparser.Show:
 		s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true, NeedsDeclarations: true}
 		result, err := s.startExecution(ctx, statement)
@@ -143,15 +146,20 @@ func (r resultSet) readRows(ctx *sql.Context) ([]sql.Row, error) {
 }
 
 func (s *Session) runQuery(ctx *sql.Context, statement parsedStatement, tree sqlparser.Statement) (resultSet, error) {
-	// Outside a transaction a lock would end with the statement, so it has no effect.
-	if s.isInTransaction(ctx) && !s.isReadOnly(ctx) && hasLockingClause(tree) {
+	if s.locksRows(ctx, tree) {
 		return s.runWrite(ctx, backend.Statement{IsQuery: true, LocksRows: true}, func() (resultSet, error) {
 			return s.collectResult(ctx, statement)
 		})
 	}
 	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
-	result, err := s.startAfterTableLocks(ctx, statement)
+	result, err := s.runAfterTableLocks(ctx, func() (resultSet, error) { return s.startExecution(ctx, statement) })
 	return resultSet{result.columns, cancellableRows{result.rows}}, err
+}
+
+// locksRows reports whether a statement that writes nothing locks rows. Outside a transaction a lock would end with the
+// statement, so it has no effect.
+func (s *Session) locksRows(ctx *sql.Context, tree sqlparser.Statement) bool {
+	return s.isInTransaction(ctx) && !s.isReadOnly(ctx) && hasLockingClause(tree)
 }
 
 // cancellableRows fails a cancelled query: some of go-mysql-server's iterators take a cancellation for the
@@ -166,11 +174,12 @@ func (r cancellableRows) Next(ctx *sql.Context) (sql.Row, error) {
 	return row, err
 }
 
-func hasLockingClause(tree sqlparser.Statement) (found bool) {
+// hasLockingClause also looks in the clauses that the binder has moved to DistinctOn.
+func hasLockingClause(tree sqlparser.SQLNode) (found bool) {
 	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
 		switch node := node.(type) {
 		case *sqlparser.Select:
-			found = found || node != nil && node.Lock != nil && node.Lock.Type != ""
+			found = found || node != nil && (node.Lock != nil && node.Lock.Type != "" || hasLockingClause(node.QueryOpts.DistinctOn))
 		case *sqlparser.SetOp:
 			found = found || node != nil && node.Lock != nil && node.Lock.Type != ""
 		}
@@ -185,32 +194,46 @@ func (s *Session) runWrite(ctx *sql.Context, properties backend.Statement, execu
 		return s.runAndCommit(ctx, properties, execute)
 	}
 	properties.IsReadOnly = s.isReadOnly(ctx)
-	savepoint := s.transaction.CreateSavepoint()
+	savepoint, hasSucceeded := s.transaction.CreateSavepoint(), false
+	defer func() { // also after a panic
+		if !hasSucceeded {
+			s.transaction.RollbackTo(savepoint)
+		}
+	}()
 	result, err := s.runAttempt(ctx, properties, execute)
-	if err != nil {
-		s.transaction.RollbackTo(savepoint)
-	}
+	hasSucceeded = err == nil
 	return result, err
 }
 
 func (s *Session) runAttempt(ctx *sql.Context, properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
 	s.transaction.Statement, s.isInStatement = properties, true
-	defer clear(s.triggers.plans)
-	result, err := execute()
-	s.isInStatement = false
-	if err == nil {
-		err = ctx.Err() // see cancellableRows
-	}
-	return result, err
+	defer func() { s.isInStatement = false }()
+	result, err := s.runAfterTableLocks(ctx, func() (resultSet, error) {
+		defer clear(s.triggers.plans)
+		return execute()
+	})
+	return result, cmp.Or(err, ctx.Err()) // see cancellableRows
 }
 
-func (s *Session) runSet(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
-	wasAutocommit := isAutocommit(ctx)
+// runSet assigns all of its variables or none.
+func (s *Session) runSet(ctx *sql.Context, statement parsedStatement, tree *sqlparser.Set) (result resultSet, err error) {
+	wasAutocommit, hasSucceeded := isAutocommit(ctx), false
+	restoreSession, restoreGlobals := s.state.saveStatementEffects(ctx), saveGlobalVariables(ctx, tree)
+	defer func() {
+		if !hasSucceeded {
+			restoreSession()
+			restoreGlobals()
+		}
+	}()
 	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
-	result, err := s.collectResult(ctx, statement)
+	if s.locksRows(ctx, tree) {
+		s.transaction.Statement = backend.Statement{IsQuery: true, LocksRows: true}
+	}
+	result, err = s.runAfterTableLocks(ctx, func() (resultSet, error) { return s.collectResult(ctx, statement) })
 	if err == nil && !wasAutocommit && isAutocommit(ctx) {
 		err = s.commitImplicitly(ctx)
 	}
+	hasSucceeded = err == nil
 	return result, err
 }
 
@@ -224,7 +247,8 @@ func (s *Session) describeResult(ctx *sql.Context, statement parsedStatement) (s
 	if !s.transaction.HasSnapshot() {
 		defer s.transaction.Rollback()
 	}
-	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
+	_, isUpdate := statement.tree.(*sqlparser.Update)
+	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true, IsUpdate: isUpdate}
 	node, err := s.state.plans.FindBoundPlan(ctx, statement.reusable.Template, s.engine.accounts.loadCount.Load(), func() (sql.Node, error) {
 		bound, _, err := planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil).BindOnly(statement.tree, statement.text, nil)
 		return bound, err

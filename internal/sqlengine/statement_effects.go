@@ -1,6 +1,9 @@
 package sqlengine
 
-import "github.com/dolthub/go-mysql-server/sql"
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
 
 // userVariable is the value of a user variable before a statement assigned it.
 type userVariable struct {
@@ -21,9 +24,39 @@ func (s *sessionState) SetUserVariable(ctx *sql.Context, name string, value any,
 	return s.BaseSession.SetUserVariable(ctx, name, value, variableType)
 }
 
+// replaceSetting assigns a session variable. It remembers the old value, so that a SET that fails assigns nothing.
+func (s *sessionState) replaceSetting(ctx *sql.Context, name string, value any) error {
+	oldValue, err := s.GetSessionVariable(ctx, name)
+	if err == nil {
+		err = s.BaseSession.SetSessionVariable(ctx, name, value)
+	}
+	if _, isSaved := s.replacedSettings[name]; err == nil && !isSaved {
+		s.replacedSettings[name] = oldValue
+	}
+	return err
+}
+
+// saveGlobalVariables returns a function that undoes the global assignments of set.
+func saveGlobalVariables(ctx *sql.Context, set *sqlparser.Set) (restore func()) {
+	saved := map[string]any{}
+	for _, assignment := range set.Exprs {
+		if name := assignment.Name.Name.Lowered(); assignment.Scope == sqlparser.SetScope_Global {
+			if _, value, exists := sql.SystemVariables.GetGlobal(name); exists {
+				saved[name] = value
+			}
+		}
+	}
+	return func() {
+		for name, value := range saved {
+			_ = sql.SystemVariables.SetGlobal(ctx, name, value) // it fails only for a variable that nothing can have changed
+		}
+	}
+}
+
 // saveStatementEffects returns a function that undoes what a statement does to the session.
-func (s *sessionState) saveStatementEffects() (restore func()) {
+func (s *sessionState) saveStatementEffects(ctx *sql.Context) (restore func()) {
 	clear(s.replacedVariables)
+	clear(s.replacedSettings)
 	info := s.GetLastQueryInfo()
 	lastInsertID, rowCount := info.LastInsertId.Load(), info.RowCount.Load()
 	return func() {
@@ -32,6 +65,9 @@ func (s *sessionState) saveStatementEffects() (restore func()) {
 		s.ClearWarnings()
 		for _, variable := range s.replacedVariables {
 			_ = s.BaseSession.SetUserVariable(nil, variable.name, variable.value, variable.variableType) // it only stores
+		}
+		for name, value := range s.replacedSettings {
+			_ = s.BaseSession.SetSessionVariable(ctx, name, value) // the variable has held it
 		}
 	}
 }

@@ -14,7 +14,9 @@ import (
 // transaction instead, whose snapshot gives mysqldump the consistency that it locks for, and stops no writer.
 func (s *Session) lockTables(ctx *sql.Context, statement parsedStatement, tree *sqlparser.LockTables) (err error) {
 	err = s.commitImplicitly(ctx)
-	s.releaseTableLocks()
+	if s.releaseTableLocks(); err != nil {
+		return err
+	}
 	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true}
 	var names, writtenNames []backend.TableIdentity
 	hasWriteLock := false
@@ -56,15 +58,17 @@ func (s *Session) releaseTableLocks() {
 	}
 }
 
-// startAfterTableLocks is startExecution for a query. If it takes the transaction's snapshot, it waits for the WRITE locks
-// on its tables.
-func (s *Session) startAfterTableLocks(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
-	s.transaction.Statement.CanRestart = !s.transaction.HasSnapshot()
+// runAfterTableLocks runs a statement, whose properties are set. If that takes the transaction's snapshot, it waits for the
+// WRITE locks on its tables, and runs again.
+func (s *Session) runAfterTableLocks(ctx *sql.Context, execute func() (resultSet, error)) (resultSet, error) {
+	properties := s.transaction.Statement
+	properties.CanRestart = !s.transaction.HasSnapshot()
 	defer func() { s.transaction.Statement.CanRestart = false }()
 	var names []backend.TableIdentity
-	for {
-		result, err := s.startExecution(ctx, statement)
-		locked, isLocked := errors.AsType[*backend.TableLockedError](err)
+	for restoreSession := s.state.saveStatementEffects(ctx); ; restoreSession() {
+		s.transaction.Statement = properties
+		result, err := execute()
+		locked, isLocked := errors.AsType[*backend.TableLockedError](sql.UnwrapError(err))
 		if !isLocked {
 			return result, err
 		}

@@ -14,6 +14,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/store"
 )
 
 // explicitTransaction is the state that BEGIN and SAVEPOINT create.
@@ -128,6 +129,9 @@ func (s *Session) endTransaction(ctx *sql.Context, tree sqlparser.Statement, tex
 	accessMode := s.explicit.accessMode
 	if _, isRollback := tree.(*sqlparser.Rollback); isRollback {
 		s.rollback()
+	} else if s.hasLostTransaction {
+		s.hasLostTransaction = false
+		return errLostTransaction
 	} else if err := s.commitImplicitly(ctx); err != nil {
 		return err
 	}
@@ -174,11 +178,24 @@ func (s *Session) rollback() {
 	s.transaction.Rollback()
 }
 
-// commitImplicitly ends the open transaction, if there is one.
+var errLostTransaction = mysql.NewSQLError(errorRolledBack, "XA100",
+	"the transaction was rolled back when its commit failed; run its statements again")
+
+const errorRolledBack = 1402
+
+// commitImplicitly ends the open transaction, if there is one, unless the wait for a table lock fails.
 func (s *Session) commitImplicitly(ctx *sql.Context) error {
-	s.explicit = explicitTransaction{}
-	_, err := s.commit(ctx)
-	return err
+	explicit := s.explicit
+	s.explicit, s.hasLostTransaction = explicitTransaction{}, s.transaction.HasChanges() // it stays set after a panic
+	result, err := s.commitLocally(ctx)
+	if s.transaction.HasChanges() {
+		s.explicit = explicit
+	}
+	s.hasLostTransaction = s.hasLostTransaction && err != nil && !s.transaction.HasChanges() && !errors.Is(err, store.ErrSerialization)
+	if err != nil {
+		return err
+	}
+	return s.acknowledgeResult(ctx, result)
 }
 
 func (s *Session) commitLocally(ctx *sql.Context) (backend.CommitResult, error) {
@@ -190,7 +207,15 @@ func (s *Session) commit(ctx *sql.Context) (backend.CommitResult, error) {
 	if err != nil {
 		return result, err
 	}
-	return result, s.acknowledge(ctx, result.Commit, result.BranchName)
+	return result, s.acknowledgeResult(ctx, result)
+}
+
+// acknowledgeResult also waits for a write that changed nothing, because it relies on the commits that it saw.
+func (s *Session) acknowledgeResult(ctx *sql.Context, result backend.CommitResult) error {
+	if result.Commit.IsZero() {
+		return s.waitForReplicas(ctx, result.SeenCommits...)
+	}
+	return s.acknowledge(ctx, result.Commit, result.BranchName)
 }
 
 // acknowledge records a durable commit, which can be zero, and waits for the replicas that the session asks for.
@@ -199,19 +224,32 @@ func (s *Session) acknowledge(ctx *sql.Context, commit causal.Dot, branchName st
 		return nil
 	}
 	s.lastCommit = commit
-	replicaCount := int(getVariable[int64](ctx, minReplicasVariable))
-	if replicaCount == 0 || branchName != "" {
+	if branchName != "" {
 		return nil
 	}
-	err := errors.New("this process has no peers")
-	if wait := s.engine.options.WaitForReplicas; wait != nil {
-		timeout := time.Duration(getVariable[float64](ctx, replicaTimeoutVariable) * float64(time.Second))
-		waitContext, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		if err = wait(waitContext, commit, replicaCount); err == nil {
-			return nil
+	return s.waitForReplicas(ctx, commit)
+}
+
+func (s *Session) waitForReplicas(ctx *sql.Context, commits ...causal.Dot) error {
+	if len(commits) == 0 {
+		return nil
+	}
+	replicaCount := int(getVariable[int64](ctx, minReplicasVariable))
+	if replicaCount == 0 {
+		return nil
+	}
+	timeout := time.Duration(getVariable[float64](ctx, replicaTimeoutVariable) * float64(time.Second))
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, commit := range commits {
+		err := errors.New("this process has no peers")
+		if wait := s.engine.options.WaitForReplicas; wait != nil {
+			err = wait(waitContext, commit, replicaCount)
+		}
+		if err != nil {
+			return mysql.NewSQLError(errorDuringCommit, "", "commit %s is durable on this node and will replicate, so do not repeat it; "+
+				"but it is not confirmed by %s = %d other nodes: %v", commit, minReplicasVariable, replicaCount, err)
 		}
 	}
-	return mysql.NewSQLError(errorDuringCommit, "", "commit %s is durable on this node and will replicate, so do not repeat it; "+
-		"but it is not confirmed by %s = %d other nodes: %v", commit, minReplicasVariable, replicaCount, err)
+	return nil
 }

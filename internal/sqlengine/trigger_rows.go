@@ -1,8 +1,6 @@
 package sqlengine
 
 import (
-	"reflect"
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -11,11 +9,10 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/sqlengine/backend"
-	"meshdb/internal/sqlengine/operator"
 )
 
-// This file connects a write to its triggers. The backend fires them as it writes a row, except for BEFORE INSERT and BEFORE
-// UPDATE, which must precede go-mysql-server's checks of the row, and so wrap its input.
+// This file connects a write to its triggers. The backend fires them as it writes a row, except for BEFORE INSERT, which
+// must precede go-mysql-server's checks of the row and so wraps its input, and an UPDATE's BEFORE triggers (update.go).
 
 // enableTriggers returns false if the table of written has no triggers. assignments, which can be nil, are those of the
 // UPDATE or ON DUPLICATE KEY UPDATE.
@@ -66,76 +63,6 @@ func (s *Session) enableInsertTriggers(ctx *sql.Context, insert *plan.InsertInto
 		}))
 	}
 	return err
-}
-
-// enableUpdateTriggers takes the updated tables by their lowercase names in source, or by "" if there is no join.
-func (s *Session) enableUpdateTriggers(ctx *sql.Context, source *plan.UpdateSource, tables map[string]sql.Node) error {
-	var updated []*updatedTable
-	for name, written := range tables {
-		if target, hasTriggers, err := s.enableTriggers(ctx, written, source.UpdateExprs); err != nil {
-			return err
-		} else if hasTriggers {
-			columns := source.Child.Schema(ctx)
-			start := slices.IndexFunc(columns, func(column *sql.Column) bool { return name == "" || strings.EqualFold(column.Source, name) })
-			updated = append(updated, &updatedTable{s, target, start, columns[start:][:len(target.GetColumns())], name != "", map[string]bool{}})
-		}
-	}
-	if len(updated) == 0 {
-		return nil
-	}
-	slices.SortFunc(updated, func(left, right *updatedTable) int { return left.start - right.start })
-	s.visitRowsOf(source, func(ctx *sql.Context, row sql.Row) (err error) {
-		for index := 0; err == nil && index < len(updated); index++ {
-			err = updated[index].prepareRow(ctx, row)
-		}
-		return err
-	})
-	return nil
-}
-
-// updatedTable is a table with triggers, whose columns begin at start in each half of the rows of an UPDATE's source.
-type updatedTable struct {
-	session  *Session
-	target   backend.TriggerTable
-	start    int
-	columns  sql.Schema
-	isJoined bool
-	// isVisited holds the primary keys that a join has returned.
-	isVisited map[string]bool
-}
-
-// prepareRow fires the BEFORE triggers for row, which has the old values and then the new. go-mysql-server does not write
-// a row whose halves compare as equal, so prepareRow completes the update of such a row itself.
-func (u *updatedTable) prepareRow(ctx *sql.Context, row sql.Row) error {
-	oldRow, newRow := row[u.start:][:len(u.columns)], row[len(row)/2+u.start:][:len(u.columns)]
-	if u.isJoined {
-		if isFirst, err := u.markVisited(ctx, oldRow); !isFirst {
-			return err
-		}
-	}
-	if err := u.session.fireTriggers(ctx, u.target, sqlparser.BeforeStr, sqlparser.UpdateStr, oldRow, newRow); err != nil {
-		return err
-	} else if isEqual, err := oldRow.Equals(ctx, newRow, u.columns); err != nil || !isEqual {
-		return err
-	} else if reflect.DeepEqual(oldRow, newRow) {
-		return u.session.fireTriggers(ctx, u.target, sqlparser.AfterStr, sqlparser.UpdateStr, oldRow, newRow)
-	}
-	return u.target.UpdateRow(ctx, oldRow, newRow) // a trigger has changed, say, only the case of a text
-}
-
-// markVisited returns false for a row that the join has returned before, and for the NULLs of an outer join.
-func (u *updatedTable) markVisited(ctx *sql.Context, row sql.Row) (isFirst bool, err error) {
-	var key []byte
-	for index, column := range u.target.GetColumns() {
-		if !column.PrimaryKey {
-			continue
-		} else if key, err = operator.AppendKey(ctx, key, column.Type, row[index]); err != nil || row[index] == nil {
-			return false, err
-		}
-	}
-	isFirst = !u.isVisited[string(key)]
-	u.isVisited[string(key)] = true
-	return isFirst, nil
 }
 
 // visitRowsOf has visit called with each row of input, which is about to be built. visit can change the row.

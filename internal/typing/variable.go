@@ -11,13 +11,19 @@ type Variable struct {
 	Name      string
 	ValueType sql.Type
 	Value     any
+	// WasRead is set by each evaluation, so that a planner can tell whether its plan depends on Value.
+	WasRead bool
 }
 
-func (v *Variable) String() string                          { return v.Name }
-func (v *Variable) Resolved() bool                          { return true }
-func (v *Variable) Type(*sql.Context) sql.Type              { return v.ValueType }
-func (v *Variable) IsNullable(*sql.Context) bool            { return true }
-func (v *Variable) Eval(*sql.Context, sql.Row) (any, error) { return v.Value, nil }
+func (v *Variable) String() string               { return v.Name }
+func (v *Variable) Resolved() bool               { return true }
+func (v *Variable) Type(*sql.Context) sql.Type   { return v.ValueType }
+func (v *Variable) IsNullable(*sql.Context) bool { return true }
+
+func (v *Variable) Eval(*sql.Context, sql.Row) (any, error) {
+	v.WasRead = true
+	return v.Value, nil
+}
 
 // Children returns the one expression, apart from a column, that keeps the analyzer from folding v into a constant.
 func (v *Variable) Children() []sql.Expression {

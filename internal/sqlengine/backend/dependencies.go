@@ -1,7 +1,6 @@
 package backend
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -82,10 +81,15 @@ func (d *Dependencies) AreCurrent(ctx *sql.Context) bool {
 }
 
 func (t *Transaction) inspectTable(ctx *sql.Context, definition *schema.Table, branchName string) (tableDependency, error) {
-	view, err := t.GetView(ctx, branchName)
-	if err = cmp.Or(err, t.checkReadable(TableIdentity{branchName, definition.ID})); err != nil {
+	opened, err := t.open(ctx, branchName)
+	if err != nil {
 		return tableDependency{}, err
 	}
+	t.hasUsedTable, opened.isUsedByWrite = true, opened.isUsedByWrite || t.Statement.IsWrite
+	if err := t.checkReadable(TableIdentity{branchName, definition.ID}); err != nil {
+		return tableDependency{}, err
+	}
+	view := opened.GetView()
 	broken, err := findBrokenConstraints(view, definition)
 	if written := t.findWritten(); written != nil && written.allowsDuplicates { // they open their conflicts at commit
 		for _, index := range definition.Indexes {

@@ -103,14 +103,18 @@ func (e *editor) writeRow(ctx *sql.Context, writer rowWriter, event string, oldR
 }
 
 func (e *editor) Delete(ctx *sql.Context, row sql.Row) error {
-	if err := e.fireTriggers(ctx, sqlparser.BeforeStr, sqlparser.DeleteStr, row, nil); err != nil {
-		return err
+	statement := &getTransaction(ctx).Statement
+	if statement.FireTriggers != nil { // a join can return a row again, or the NULLs of an outer join
+		if _, current, err := e.readCurrentRow(ctx, row); current == nil {
+			return err
+		} else if err := e.fireTriggers(ctx, sqlparser.BeforeStr, sqlparser.DeleteStr, row, nil); err != nil {
+			return err
+		}
 	}
 	writer, before, err := e.readCurrentRow(ctx, row)
 	if before == nil {
 		return err
 	}
-	statement := &getTransaction(ctx).Statement
 	statement.recordWrite(e.table.definition, before, nil)
 	statement.DeletedRowCount++
 	if err := writer.deleteRow(e.table.definition, before); err != nil {
@@ -125,17 +129,11 @@ func (e *editor) readCurrentRow(ctx *sql.Context, row sql.Row) (rowWriter, []val
 	if err != nil {
 		return writer, nil, err
 	}
-	definition := e.table.definition
-	var key []byte
-	for _, position := range definition.Primary.Positions {
-		columnType := e.table.columnTypes[position]
-		encoded, err := columnType.Encode(row[position])
-		if err != nil {
-			return writer, nil, err
-		}
-		key = columnType.AppendKey(key, encoded)
+	key, err := TriggerTable{e.table}.EncodeKey(row)
+	if key == nil {
+		return writer, nil, err
 	}
-	values, err := writer.source.Get(definition, key)
+	values, err := writer.source.Get(e.table.definition, key)
 	return writer, values, err
 }
 

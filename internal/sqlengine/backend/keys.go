@@ -1,10 +1,10 @@
 package backend
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -65,14 +65,17 @@ func (g *keyGenerator) getCounter(table *schema.Table) *atomic.Uint64 {
 	return counter.(*atomic.Uint64)
 }
 
-// generateAutoIncrement returns a value that the table's AUTO_INCREMENT column does not hold and, if the
-// column is the primary key, never held. versions reads the table's rows in the snapshot of source.
-func (g *keyGenerator) generateAutoIncrement(source *source, table *schema.Table, versions *store.RowReader) (uint64, error) {
+// generateAutoIncrement returns the first of count consecutive values that the table's AUTO_INCREMENT column does not hold
+// and, if the column is the primary key, never held. versions reads the table's rows in the snapshot of source.
+func (g *keyGenerator) generateAutoIncrement(source *source, table *schema.Table, versions *store.RowReader, count uint64) (_ uint64, err error) {
 	counter := g.getCounter(table)
 	for skipCount := 1; ; skipCount++ {
-		candidate := counter.Add(1)
-		if isTaken, err := isAutoIncrementTaken(source, table, versions, candidate); err != nil || !isTaken {
-			return candidate, err
+		first, isTaken := counter.Add(count)-count+1, false
+		for offset := uint64(0); offset < count && !isTaken && err == nil; offset++ {
+			isTaken, err = isAutoIncrementTaken(source, table, versions, first+offset)
+		}
+		if err != nil || !isTaken {
+			return first, err
 		}
 		if skipCount%maxSkipCount == 0 {
 			counter.Store(generateCounterStart())
@@ -103,28 +106,38 @@ func (t *table) GetNextAutoIncrementValue(ctx *sql.Context, explicit any) (uint6
 		return 0, nil
 	}
 	transaction := getTransaction(ctx)
-	source, err := transaction.open(ctx, t.branchName)
-	if err != nil {
-		return 0, err
+	ids := &transaction.Statement.InsertIDs
+	if ids.next == ids.end {
+		source, err := transaction.open(ctx, t.branchName)
+		if err != nil {
+			return 0, err
+		}
+		versions := source.GetView().NewRowReader(t.definition.ID)
+		defer versions.Close()
+		count := uint64(max(ids.RowCount, 1))
+		first, err := transaction.provider.keys.generateAutoIncrement(source, t.definition, versions, count)
+		if err != nil {
+			return 0, err
+		}
+		ids.next, ids.end = first, first+count
 	}
-	versions := source.GetView().NewRowReader(t.definition.ID)
-	defer versions.Close()
-	generated, err := transaction.provider.keys.generateAutoIncrement(source, t.definition, versions)
-	transaction.Statement.InsertIDs.lastGenerated = generated
-	return generated, err
+	ids.generationCount++
+	return ids.next, nil
 }
 
-// InsertIDs holds the AUTO_INCREMENT values that MySQL reports of an INSERT. Zero means none.
+// InsertIDs holds the AUTO_INCREMENT values of an INSERT. Zero means none.
 type InsertIDs struct {
+	// FirstGenerated and LastWritten are the values that MySQL reports.
 	FirstGenerated, LastWritten uint64
-	lastGenerated               uint64 // its row may turn out to be a duplicate
+	// RowCount is the number of rows of VALUES. Drivers compute their keys from the first, so they must be consecutive.
+	RowCount int
+	// next and end bound the values that the statement has reserved. A row that turns out to be a duplicate uses none.
+	next, end       uint64
+	generationCount int
 }
 
 // recordWrite takes nil as before for an insert, and as after for a deletion.
 func (s *Statement) recordWrite(table *schema.Table, before, after []value.Value) {
-	if !strings.EqualFold(s.InsertedTable, table.Name) {
-		return
-	}
 	switch {
 	case after == nil:
 		s.RowCounts.Deleted++
@@ -138,8 +151,9 @@ func (s *Statement) recordWrite(table *schema.Table, before, after []value.Value
 	}
 	if position := findAutoIncrementPosition(table); position >= 0 && after[position][0] == value.TagInteger {
 		ids := &s.InsertIDs
-		if ids.LastWritten = uint64(after[position].GetInteger()); ids.FirstGenerated == 0 && ids.LastWritten == ids.lastGenerated {
-			ids.FirstGenerated = ids.LastWritten
+		if ids.LastWritten = uint64(after[position].GetInteger()); ids.LastWritten == ids.next && ids.next < ids.end {
+			ids.FirstGenerated = cmp.Or(ids.FirstGenerated, ids.next)
+			ids.next++
 		}
 	}
 }

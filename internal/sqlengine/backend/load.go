@@ -201,7 +201,7 @@ func (l *Load) generateValue(column *schema.Column) (value.Value, error) {
 		return l.keys.generateRowID(), nil
 	case column.AutoIncrement:
 		for {
-			generated, err := l.keys.generateAutoIncrement(l.source, l.table.definition, l.versions)
+			generated, err := l.keys.generateAutoIncrement(l.source, l.table.definition, l.versions, 1)
 			if err != nil || !l.explicitIDs[int64(generated)] {
 				return value.FromInteger(int64(generated)), err
 			}

@@ -33,7 +33,7 @@ type Provider struct {
 	tables   sync.Map // tableKey to *table
 
 	tableLocks sync.Map // TableIdentity to *tableLock
-	// unlockCount counts the releases of WRITE locks.
+	// unlockCount counts the acquisitions and releases of WRITE locks.
 	unlockCount atomic.Uint64
 }
 

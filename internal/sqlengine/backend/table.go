@@ -55,6 +55,7 @@ type tableKey struct {
 	branchName string
 	id         commit.TableID
 	hasRowID   bool
+	isUpdate   bool
 	zoneOffset time.Duration
 }
 
@@ -70,15 +71,19 @@ func (t *Transaction) getTable(ctx *sql.Context, definition *schema.Table, branc
 		return nil, err
 	}
 	// Only a write needs the hidden key, to tell equal rows apart.
-	key := tableKey{branchName, definition.ID, !t.Statement.IsQuery && hasHiddenKey(definition), zoneOffset}
-	if len(inspected.broken) > 0 {
-		return newTable(definition, branchName, key.hasRowID, zoneOffset, inspected.broken), nil
-	}
-	if cached, ok := t.provider.tables.Load(key); ok && cached.(*table).definition == definition {
+	key := tableKey{branchName, definition.ID, !t.Statement.IsQuery && hasHiddenKey(definition), t.Statement.IsUpdate, zoneOffset}
+	if cached, ok := t.provider.tables.Load(key); ok && cached.(*table).definition == definition && len(inspected.broken) == 0 {
 		return cached.(*table), nil
 	}
-	created := newTable(definition, branchName, key.hasRowID, zoneOffset, nil)
-	t.provider.tables.Store(key, created)
+	created := newTable(definition, branchName, key.hasRowID, zoneOffset, inspected.broken)
+	if key.isUpdate { // go-mysql-server would assign these by column name, in every joined table
+		for _, column := range created.columns.Schema {
+			column.Generated, column.OnUpdate = nil, nil
+		}
+	}
+	if len(inspected.broken) == 0 {
+		t.provider.tables.Store(key, created)
+	}
 	return created, nil
 }
 

@@ -36,6 +36,8 @@ type tableLock struct {
 	weights *semaphore.Weighted
 	// readableFrom is the least Provider.unlockCount at which a snapshot has no partial work of a WRITE lock's holder.
 	readableFrom atomic.Uint64
+	// hiddenFrom is that count at the start of the last WRITE lock, and earlierReadableFrom was readableFrom then.
+	hiddenFrom, earlierReadableFrom atomic.Uint64
 }
 
 func (p *Provider) getTableLock(name TableIdentity) *tableLock {
@@ -104,7 +106,11 @@ func (t *Transaction) LockTables(ctx *sql.Context, names, hiddenNames []TableIde
 		return nil, err
 	}
 	for _, name := range hiddenNames {
-		t.provider.getTableLock(name).readableFrom.Store(math.MaxUint64)
+		if lock := t.provider.getTableLock(name); lock.readableFrom.Load() != math.MaxUint64 {
+			lock.earlierReadableFrom.Store(lock.readableFrom.Load())
+			lock.hiddenFrom.Store(t.provider.unlockCount.Add(1))
+			lock.readableFrom.Store(math.MaxUint64)
+		}
 	}
 	t.lockedTables = append(t.lockedTables, acquired...)
 	return func() {
@@ -123,12 +129,17 @@ func (*TableLockedError) Error() string {
 	return "another session holds a WRITE lock on a table of the statement"
 }
 
-// checkReadable fails if the snapshot can hold partial work under a WRITE lock on a table, and the statement
-// can still take another.
+// checkReadable fails if the snapshot can hold partial work under a WRITE lock on a table, and the statement can still take
+// another. If it cannot, and writes or locks rows, the transaction's commit will fail.
 func (t *Transaction) checkReadable(name TableIdentity) error {
-	if t.Statement.CanRestart && t.unlockCount < t.provider.getTableLock(name).readableFrom.Load() && len(t.lockedTables) == 0 &&
-		!slices.Contains(t.readableTables, name) {
+	lock := t.provider.getTableLock(name)
+	if t.unlockCount >= lock.readableFrom.Load() || slices.Contains(t.lockedTables, name) || slices.Contains(t.readableTables, name) {
+		return nil
+	} else if t.Statement.CanRestart && len(t.lockedTables) == 0 {
 		return &TableLockedError{name}
+	}
+	if t.Statement.IsWrite || t.Statement.LocksRows {
+		t.hasSeenPartialWork = t.hasSeenPartialWork || t.lastLockCount >= lock.hiddenFrom.Load() || t.unlockCount < lock.earlierReadableFrom.Load()
 	}
 	return nil
 }

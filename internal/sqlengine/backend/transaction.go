@@ -3,6 +3,7 @@ package backend
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -41,12 +42,14 @@ type Statement struct {
 	FailsWithAnyRow bool
 	// IsQuery is true if the statement cannot write.
 	IsQuery bool
+	// IsWrite is true for a statement that is meant to change rows or the schema, and IsUpdate for an UPDATE.
+	IsWrite, IsUpdate bool
 	// NeedsDeclarations is true if the statement shows or changes the schema and plans no query, so
 	// that tables must appear as they were declared.
 	NeedsDeclarations bool
 	// AllowsDuplicates is true if a duplicate in a UNIQUE index becomes a conflict instead of an error.
 	AllowsDuplicates bool
-	// LocksRows is true for SELECT ... FOR UPDATE.
+	// LocksRows is true if any query of the statement has FOR UPDATE or LOCK IN SHARE MODE.
 	LocksRows bool
 	// MergesSyncedWrites is true if the statement, once it has locked its tables, must not lose a race to sync.
 	MergesSyncedWrites bool
@@ -59,7 +62,7 @@ type Statement struct {
 	Lock         LockMode
 	LockedBranch *string
 
-	// InsertedTable is the table that an INSERT names. The backend records its InsertIDs and RowCounts.
+	// InsertedTable is the table that an INSERT names.
 	InsertedTable string
 	InsertIDs     InsertIDs
 	RowCounts     RowCounts
@@ -114,9 +117,12 @@ type Transaction struct {
 	variableColumns columnSet
 
 	// lockedTables lists the tables that the session has locked exclusively, and readableTables those that nobody had
-	// locked when the snapshots were taken. unlockCount is Provider.unlockCount before the first snapshot.
+	// locked when the snapshots were taken. unlockCount is Provider.unlockCount before the first snapshot, and
+	// lastLockCount its value after the last.
 	lockedTables, readableTables []TableIdentity
-	unlockCount                  uint64
+	unlockCount, lastLockCount   uint64
+	// hasSeenPartialWork is true if a write or a locking read has used a snapshot from the time of a WRITE lock on its table.
+	hasSeenPartialWork bool
 }
 
 // source is a transaction on the store of the node or of one branch.
@@ -125,6 +131,8 @@ type source struct {
 	branchName string
 	release    func()
 	isLocked   bool
+	// isUsedByWrite is true once a statement that can write has used the store.
+	isUsedByWrite bool
 	// allowsOrphans is true after a write under foreign_key_checks=0, and allowsDuplicates after one under
 	// Statement.AllowsDuplicates.
 	allowsOrphans, allowsDuplicates bool
@@ -166,7 +174,7 @@ func (t *Transaction) open(ctx context.Context, branchName string) (*source, err
 		release()
 		return nil, err
 	}
-	t.sources = append(t.sources, opened)
+	t.sources, t.lastLockCount = append(t.sources, opened), t.provider.unlockCount.Load()
 	t.dependencies.addCatalog(opened)
 	return opened, nil
 }
@@ -202,7 +210,7 @@ func (t *Transaction) openForWrite(ctx *sql.Context, branchName string) (*source
 	if t.Statement.Lock != LockNone && !opened.isLocked {
 		return nil, &LockRequiredError{branchName}
 	}
-	t.hasUsedTable = true
+	t.hasUsedTable, opened.isUsedByWrite = true, opened.isUsedByWrite || t.Statement.IsWrite
 	opened.allowsOrphans = opened.allowsOrphans || !checksForeignKeys(ctx)
 	opened.allowsDuplicates = opened.allowsDuplicates || t.Statement.AllowsDuplicates
 	return opened, nil
@@ -278,7 +286,7 @@ func (t *Transaction) Rollback() {
 		opened.release()
 	}
 	clear(t.sources)
-	t.sources, t.hasUsedTable = t.sources[:0], false
+	t.sources, t.hasUsedTable, t.hasSeenPartialWork = t.sources[:0], false, false
 }
 
 // CommitResult describes a finished transaction.
@@ -288,15 +296,26 @@ type CommitResult struct {
 	BranchName string // of the store written, even if the commit failed
 	// ContendedTables lists the tables whose other writers can make the commit lose a race.
 	ContendedTables []TableIdentity
+	// SeenCommits and their ancestors hold the values that the transaction's writes found, and so did not store again.
+	SeenCommits []causal.Dot
 }
 
-// Commit ends the transaction, and returns once its changes are durable. It fails with
-// store.ErrSerialization if it lost a race.
+// Commit ends the transaction, and returns once its changes are durable. It fails with store.ErrSerialization if it lost a
+// race. If the wait for a table lock times out or is cancelled, the transaction stays open.
 func (t *Transaction) Commit(ctx *sql.Context, author, message string) (CommitResult, error) {
-	defer t.Rollback()
-	written := t.findWritten()
-	if written == nil {
-		return CommitResult{}, nil
+	staysOpen := false
+	defer func() {
+		if !staysOpen {
+			t.Rollback()
+		}
+	}()
+	written, seenCommits := t.findWritten(), t.listSeenCommits()
+	if t.hasSeenPartialWork {
+		return CommitResult{}, store.ErrSerialization
+	} else if written == nil {
+		return CommitResult{SeenCommits: seenCommits}, nil
+	} else if written.branchName != "" {
+		seenCommits = nil
 	}
 	options := store.CommitOptions{Author: author, Message: message}
 	if written.allowsOrphans {
@@ -311,6 +330,7 @@ func (t *Transaction) Commit(ctx *sql.Context, author, message string) (CommitRe
 	}
 	shared, err := t.acquireLocks(ctx, tables, store.SharedWeight)
 	if err != nil {
+		staysOpen = !errors.Is(err, store.ErrSerialization)
 		return CommitResult{BranchName: written.branchName, ContendedTables: tables}, err
 	}
 	defer t.releaseLocks(shared, store.SharedWeight)
@@ -327,5 +347,15 @@ func (t *Transaction) Commit(ctx *sql.Context, author, message string) (CommitRe
 			err, tables = &constraintRaceError{broken.Conflict}, appendRelatedTables(tables, written.GetCatalog())
 		}
 	}
-	return CommitResult{result.Commit, result.RowCount, written.branchName, tables}, err
+	return CommitResult{result.Commit, result.RowCount, written.branchName, tables, seenCommits}, err
+}
+
+// listSeenCommits returns the heads of the node's snapshot, or nil if no statement that writes has used it.
+func (t *Transaction) listSeenCommits() []causal.Dot {
+	for _, opened := range t.sources {
+		if opened.branchName == "" && opened.isUsedByWrite {
+			return slices.Clone(opened.GetView().GetHeads())
+		}
+	}
+	return nil
 }

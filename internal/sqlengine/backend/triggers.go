@@ -24,6 +24,9 @@ func GetTriggerTable(written sql.Table) (TriggerTable, bool) {
 	return TriggerTable{stored}, isStored
 }
 
+// IsStored is false for the result of GetTriggerTable for any other table.
+func (t TriggerTable) IsStored() bool { return t.stored != nil }
+
 // GetName returns the table's name.
 func (t TriggerTable) GetName() string { return t.stored.definition.Name }
 
@@ -59,11 +62,6 @@ func (e *editor) fireTriggers(ctx *sql.Context, time, event string, oldRow, newR
 	return nil
 }
 
-// UpdateRow writes one row, and fires its AFTER triggers.
-func (t TriggerTable) UpdateRow(ctx *sql.Context, oldRow, newRow sql.Row) error {
-	return t.stored.Updater(ctx).Update(ctx, oldRow, newRow)
-}
-
 // HideAutoIncrement wraps fireTriggers, which runs the BEFORE INSERT triggers for each row of one statement. As in MySQL,
 // they see 0 instead of a generated AUTO_INCREMENT value, and a 0 or NULL that they leave becomes a generated value.
 func (t TriggerTable) HideAutoIncrement(fireTriggers func(*sql.Context, sql.Row) error) func(*sql.Context, sql.Row) error {
@@ -71,11 +69,11 @@ func (t TriggerTable) HideAutoIncrement(fireTriggers func(*sql.Context, sql.Row)
 	if position < 0 {
 		return fireTriggers
 	}
-	columnType, previousID := t.GetColumns()[position].Type, uint64(0)
+	columnType, previousCount := t.GetColumns()[position].Type, 0
 	return func(ctx *sql.Context, row sql.Row) error {
-		original, lastID := row[position], getTransaction(ctx).Statement.InsertIDs.lastGenerated
-		isGenerated := lastID != previousID
-		if previousID = lastID; isGenerated {
+		ids := &getTransaction(ctx).Statement.InsertIDs
+		original, isGenerated := row[position], ids.generationCount != previousCount
+		if isGenerated {
 			row[position] = columnType.Zero()
 		}
 		err := fireTriggers(ctx, row)
@@ -84,10 +82,12 @@ func (t TriggerTable) HideAutoIncrement(fireTriggers func(*sql.Context, sql.Row)
 		case isGenerated:
 			row[position] = original
 		case row[position] == nil || !sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero):
-			if previousID, err = t.stored.GetNextAutoIncrementValue(ctx, nil); err == nil {
-				row[position], _, err = columnType.Convert(ctx, previousID)
+			var generated uint64
+			if generated, err = t.stored.GetNextAutoIncrementValue(ctx, nil); err == nil {
+				row[position], _, err = columnType.Convert(ctx, generated)
 			}
 		}
+		previousCount = ids.generationCount
 		return err
 	}
 }

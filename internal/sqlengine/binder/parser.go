@@ -12,6 +12,7 @@ package binder
 
 import (
 	"context"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -52,6 +53,10 @@ func rewriteNode(node any) any {
 		}
 	case *sqlparser.SetOp:
 		prepareSetOperation(node)
+	case *sqlparser.Delete: // the library's builder looks for a target among lowercase names
+		for index, target := range node.Targets {
+			node.Targets[index].Name = sqlparser.NewTableIdent(strings.ToLower(target.Name.String()))
+		}
 	case *sqlparser.With:
 		shareNestedDefinitions(node)
 	case *sqlparser.FuncExpr:

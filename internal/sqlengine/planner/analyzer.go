@@ -25,7 +25,7 @@ const ruleID analyzer.RuleId = 10_000
 // Simple writes bypass an analyzer's own batches, and run only these global ones.
 func init() {
 	sql.DefaultMySQLParser = binder.Parse // for stored statements that are parsed without an analyzer
-	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, newRules(binder.BuildBlocks, simplifySimpleWrite, alignOperands)...)
+	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, newRules(binder.BuildBlocks, rebindWrite, simplifySimpleWrite, alignOperands)...)
 	triggerIndex := findRule(analyzer.OnceAfterAll, "applyTriggers") // the session fires them
 	analyzer.OnceAfterAll = slices.Delete(analyzer.OnceAfterAll, triggerIndex, triggerIndex+1)
 	assignIndexes := &analyzer.OnceAfterAll[findRule(analyzer.OnceAfterAll, "assignExecIndexes")].Apply
@@ -33,7 +33,7 @@ func init() {
 	analyzer.OnceAfterAll = slices.Concat(
 		newRules(extendToSimpleWrite(removeRemainingSorts(getDefaultRule("replaceIdxSort").Apply)), indexComputedKeys, deleteRowsOnce),
 		analyzer.OnceAfterAll,
-		newRules(checkAssignmentRanges, convertInsertedValues, parseJSONExactly))
+		newRules(convertInsertedValues, parseJSONExactly, checkAssignmentRanges, keepLastInsertID))
 }
 
 // NewAnalyzer returns the analyzer for the databases of provider.
@@ -75,6 +75,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			wrapRule(batch, "optimizeJoins", protectJoins)
 			wrapRule(batch, "optimizeJoins", planForLimit)
 			replaceRule(batch, "applyIndexesFromOuterScope", indexCorrelatedKeys)
+			replaceRule(batch, "modifyUpdateExprsForJoin", assignUpdateTargets)
 			replaceRule(batch, "replaceAgg", readKeyExtrema)
 			wrapRule(batch, "replaceIdxSort", protectSorts)
 			wrapRule(batch, "replaceIdxSort", removeRemainingSorts)

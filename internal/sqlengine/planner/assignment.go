@@ -43,8 +43,9 @@ func checkAssignmentRanges(
 func assignNearestValue(ctx *sql.Context, candidate sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	if assignment, ok := candidate.(*expression.SetField); ok {
 		if nearest := useNearestValue(assignment.RightChild, assignment.LeftChild.Type(ctx)); nearest != nil {
-			return expression.NewSetField(assignment.LeftChild, nearest), transform.NewTree, nil
+			assignment = expression.NewSetField(assignment.LeftChild, nearest).(*expression.SetField)
 		}
+		return ignoringAssignment{assignment}, transform.NewTree, nil
 	}
 	return candidate, transform.SameTree, nil
 }

@@ -1,7 +1,10 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
@@ -74,10 +77,30 @@ func IsReusable(ctx *sql.Context, root sql.Node, stage Stage) bool {
 	return isReusable
 }
 
-// IsRepeatable reports whether root, an analyzed plan, can run again for other values of its typing.Variable expressions,
-// while its UserVariables are current. A join cannot: its order depends on them, and a plan.HashLookup keeps rows.
-func IsRepeatable(ctx *sql.Context, root sql.Node) bool {
-	return !hasNestedJoin(ctx, root) && IsReusable(ctx, root, stageTriggered)
+// AnalyzeRepeatable returns a plan of bound that can run again for other values of its typing.Variable expressions, while
+// its UserVariables are current, or else nil. A join cannot: its order depends on them, and a plan.HashLookup keeps rows. Nor
+// can a plan into which the analyzer has folded a variable, or a call such as LAST_INSERT_ID().
+func AnalyzeRepeatable(ctx *sql.Context, a *analyzer.Analyzer, bound sql.Node, flags *sql.QueryFlags) (sql.Node, error) {
+	var variables []*typing.Variable
+	hasStatefulCall := false
+	VisitPlan(ctx, bound, func(sql.Node) {}, func(_ sql.Node, held sql.Expression) {
+		switch held := held.(type) {
+		case *typing.Variable:
+			held.WasRead, variables = false, append(variables, held)
+		case *function.Now, *function.UUIDFunc: // one is constant in the triggering statement, and the other is never folded
+		case sql.FunctionExpression:
+			hasStatefulCall = hasStatefulCall || !isStatelessOperator(held) && !isStatelessFunction(held)
+		}
+	})
+	if hasStatefulCall {
+		return nil, nil
+	}
+	root, err := a.Analyze(ctx, bound, nil, flags)
+	if err != nil || slices.ContainsFunc(variables, func(variable *typing.Variable) bool { return variable.WasRead }) ||
+		hasNestedJoin(ctx, root) || !IsReusable(ctx, root, stageTriggered) {
+		return nil, err
+	}
+	return root, nil
 }
 
 // isNeverFolded reports whether the analyzer leaves the constant expressions of holder to each execution.
@@ -118,7 +141,7 @@ func isStatelessOperator(candidate sql.Expression) bool {
 		*expression.Equals, *expression.LessThan, *expression.LessThanOrEqual, *expression.GreaterThan, *expression.GreaterThanOrEqual,
 		*expression.Between, *expression.InTuple, *expression.HashInTuple, *plan.InSubquery, *plan.ExistsSubquery,
 		*expression.Arithmetic, *expression.UnaryMinus, *expression.Div, *expression.IntDiv, *expression.Mod, *expression.Convert,
-		*expression.SetField, *expression.AutoIncrement, *expression.Wrapper, *sql.ColumnDefaultValue,
+		*expression.SetField, ignoringAssignment, *expression.AutoIncrement, *expression.Wrapper, *sql.ColumnDefaultValue,
 		*operator.OuterValue, *operator.HashKey, *operator.SortedKey, *widenedSubqueryTest, *rangeCheck, *nearestValue, *jsonParser, *cancellableMatch:
 		return true
 	default:

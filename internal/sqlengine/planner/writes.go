@@ -105,3 +105,14 @@ func deleteRowsOnce(
 	rewritten, err := deletion.WithChildren(ctx, plan.NewDistinct(deletion.Child, fields...))
 	return rewritten, transform.NewTree, err
 }
+
+// keepLastInsertID keeps go-mysql-server from changing LAST_INSERT_ID() after the first row of an INSERT, whose later rows
+// can still read it. The session sets it when the statement has succeeded.
+func keepLastInsertID(
+	_ *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
+	if insert, isInsert := root.(*plan.InsertInto); isInsert && insert.FirstGeneratedAutoIncRowIdx >= 0 {
+		return insert.WithAutoIncrementIdx(-1), transform.NewTree, nil
+	}
+	return root, transform.SameTree, nil
+}

@@ -1,0 +1,48 @@
+package sqlengine
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestKeysOfOneInsertAreConsecutive(t *testing.T) {
+	node := newTestNode(t)
+	inserter := node.openSession(RootAccount, "main")
+	node.root.execute("CREATE TABLE t (id BIGINT AUTO_INCREMENT PRIMARY KEY, n INT UNIQUE); INSERT INTO t (n) VALUES (0); SELECT GET_LOCK('resume', 0)")
+	var client sync.WaitGroup
+	client.Go(func() {
+		inserter.execute("INSERT IGNORE INTO t (n) VALUES (1), (0), (GET_LOCK('paused', 0) + GET_LOCK('resume', 60)), (3)")
+	})
+	node.root.waitForLock("paused")
+	node.root.execute("INSERT INTO t (n) VALUES (9); SELECT RELEASE_LOCK('resume')")
+	client.Wait()
+	inserter.requireRows("SELECT id - LAST_INSERT_ID() FROM t WHERE n BETWEEN 1 AND 3 ORDER BY n", "0", "1", "2")
+}
+
+func TestLastInsertIDIsConstantDuringInsert(t *testing.T) {
+	root := newTestNode(t).root
+	root.execute(`CREATE TABLE parents (id BIGINT AUTO_INCREMENT PRIMARY KEY); CREATE TABLE items (id BIGINT AUTO_INCREMENT PRIMARY KEY, parent BIGINT);
+		CREATE TABLE template (n INT PRIMARY KEY); INSERT INTO template VALUES (1), (2), (3);
+		INSERT INTO parents VALUES (NULL); INSERT INTO items (parent) SELECT LAST_INSERT_ID() FROM template`)
+	root.requireRows("SELECT COUNT(*), MIN(items.id) = LAST_INSERT_ID() FROM items JOIN parents ON parents.id = parent", "3 1")
+	result, err := root.Execute(t.Context(), "UPDATE template SET n = LAST_INSERT_ID(n + 39) WHERE n = 3", RowHandler{})
+	require.NoError(t, err)
+	require.EqualValues(t, 42, result.LastInsertID)
+}
+
+func TestTriggerStatementUsesValuesOfEachRow(t *testing.T) {
+	for _, condition := range []string{
+		"id IN (NEW.id, NEW.id + 100)", "id IN (NEW.id)", "id NOT IN (NEW.id + 1) AND id = NEW.id", "(id, 1) IN ((NEW.id, 1))",
+		"id BETWEEN NEW.id AND NEW.id", "id = LAST_INSERT_ID()", "id = LAST_INSERT_ID() + 0",
+	} {
+		root := newTestNode(t).root
+		root.execute(`CREATE TABLE visits (id INT PRIMARY KEY); CREATE TABLE totals (id INT PRIMARY KEY, visit INT);
+			CREATE TRIGGER one AFTER INSERT ON visits FOR EACH ROW UPDATE totals SET visit = NEW.id WHERE ` + condition + `;
+			CREATE TRIGGER two AFTER INSERT ON visits FOR EACH ROW PRECEDES one SET @ignored = LAST_INSERT_ID(NEW.id);
+			INSERT INTO totals (id) VALUES (1), (2), (3), (4), (5); INSERT INTO visits VALUES (1), (2), (3), (4), (5)`)
+		assert.Equal(t, []string{"1,2,3,4,5"}, root.execute("SELECT GROUP_CONCAT(visit ORDER BY id) FROM totals"), condition)
+	}
+}
