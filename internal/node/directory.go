@@ -86,7 +86,8 @@ func createEmptyDirectory(directory string) (removeIfEmpty func(), err error) {
 		return nil, err
 	}
 	return func() {
-		if isNew && checkEmpty(directory) == nil {
+		_, seedErr := os.Stat(filepath.Join(directory, peer.JoinSeedFileName))
+		if isNew && checkEmpty(directory) == nil && errors.Is(seedErr, fs.ErrNotExist) {
 			_ = os.RemoveAll(directory)
 		}
 	}, atomicfile.SyncParent(directory)
@@ -101,16 +102,18 @@ func checkEmpty(directory string) error {
 		return fmt.Errorf("%s already holds a meshdb node; name another directory", directory)
 	}
 	for _, entry := range entries {
-		if !slices.Contains([]string{lockFileName, "lost+found"}, entry.Name()) && !isTemporaryFile(entry) {
+		if !slices.Contains([]string{lockFileName, peer.JoinSeedFileName, "lost+found"}, entry.Name()) && !isTemporaryFile(entry) {
 			return fmt.Errorf("%s is not empty (it holds %s); name a new or empty directory", directory, entry.Name())
 		}
 	}
 	return nil
 }
 
-// isTemporaryFile reports whether entry is an unfinished write of the identity or the token.
+// isTemporaryFile reports whether entry is an unfinished write of the identity, the join seed or the token.
 func isTemporaryFile(entry fs.DirEntry) bool {
-	return atomicfile.IsTemporaryName(entry.Name(), peer.IdentityFileName) || atomicfile.IsTemporaryName(entry.Name(), tokenFileName)
+	return slices.ContainsFunc([]string{peer.IdentityFileName, peer.JoinSeedFileName, tokenFileName}, func(name string) bool {
+		return atomicfile.IsTemporaryName(entry.Name(), name)
+	})
 }
 
 // removeTemporaryFiles deletes the secrets that a crash left half written. The caller has locked the directory.

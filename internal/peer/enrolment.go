@@ -4,15 +4,19 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/wire"
 )
 
-// enrolledKeyPrefix, with an enrolment's setting key, marks locally that this disk has started to commit it.
+// enrolledKeyPrefix, with an enrolment's setting key, marks locally that this disk has started to commit it. The value
+// is 1, and then the results of countCommitsOf at that time.
 const enrolledKeyPrefix = "peer/enrolled/"
 
 // errNotRecorded reports a valid enrolment that this node could not store.
@@ -32,63 +36,79 @@ func Enrol(ctx context.Context, directory, invitationText, address string) (*Ide
 	if err != nil {
 		return nil, err
 	}
-	key, err := chooseNodeKey(directory, accepted)
+	existing, err := loadEarlierIdentity(directory, accepted)
 	if err != nil {
 		return nil, err
 	}
-	leaf := accepted.getLeaf()
-	leaf.nodeKey = getPublicKey(key)
+	identity, leaf := &Identity{chain: accepted}, accepted.getLeaf()
+	var seed joinSeed
+	if existing != nil {
+		identity.earlierFirstCopies = append(existing.earlierFirstCopies, existing.firstCopy)
+	}
+	if existing != nil && bytes.Equal(existing.chain.getLeaf().invitationKey, leaf.invitationKey) {
+		identity.key = existing.key
+	} else if seed, err = loadOrCreateJoinSeed(directory); err != nil {
+		return nil, err
+	} else {
+		identity.key = seed.deriveNodeKey(leaf)
+	}
+	leaf.nodeKey = getPublicKey(identity.key)
 	leaf.acceptanceSignature = ed25519.Sign(invitationKey, accepted.getSignedText(leaf, stageAccepted))
 
-	admitted, err := requestAdmission(ctx, key, accepted, address)
+	admitted, mayBeEnrolled, err := requestAdmission(ctx, identity.key, accepted, address)
+	if err == nil {
+		leaf.endorsementSignature, identity.endorsementSeed, identity.firstCopy = admitted.Endorsement, admitted.EndorsementSeed, admitted.Heads
+		err = identity.validate()
+	} else if seed.isNew && !mayBeEnrolled {
+		err = errors.Join(err, removeJoinSeed(directory))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("enrolling through %s: %w", address, err)
 	}
-	leaf.endorsementSignature = admitted.Endorsement
-	identity := &Identity{key, accepted, admitted.EndorsementSeed, admitted.Heads}
-	if err := identity.validate(); err != nil {
-		return nil, fmt.Errorf("enrolling through %s: %w", address, err)
+	if err := identity.save(directory); err != nil {
+		return nil, err
 	}
-	return identity, identity.save(directory)
+	return identity, removeJoinSeed(directory)
 }
 
-// chooseNodeKey returns a new key, unless directory has already redeemed the same invitation.
-func chooseNodeKey(directory string, granted *chain) (ed25519.PrivateKey, error) {
+// loadEarlierIdentity returns the identity in directory, or nil. It fails if that is of another member than granted.
+func loadEarlierIdentity(directory string, granted *chain) (*Identity, error) {
 	existing, err := LoadIdentity(directory)
 	switch {
 	case errors.Is(err, ErrNotEnrolled):
-		return generateKey(), nil
-	case err != nil:
-		return nil, err
-	case existing.GetClusterID() != granted.getClusterID() || existing.GetName() != granted.getLeaf().name:
+		return nil, nil
+	case err == nil && (existing.GetClusterID() != granted.getClusterID() || existing.GetName() != granted.getLeaf().name):
 		return nil, fmt.Errorf("%w: it is for %s of cluster %s, but %s holds the data of %s of cluster %s", ErrInvalidInvitation,
 			granted.getLeaf().name, granted.getClusterID(), directory, existing.GetName(), existing.GetClusterID())
-	case bytes.Equal(existing.chain.getLeaf().invitationKey, granted.getLeaf().invitationKey):
-		return existing.key, nil
 	default:
-		return generateKey(), nil
+		return existing, err
 	}
 }
 
-func requestAdmission(ctx context.Context, key ed25519.PrivateKey, accepted *chain, address string) (*admission, error) {
+// requestAdmission sets mayBeEnrolled unless the member has certainly not enrolled key on this connection.
+func requestAdmission(ctx context.Context, key ed25519.PrivateKey, accepted *chain, address string) (_ *admission, mayBeEnrolled bool, _ error) {
 	config, err := newTLSConfig(key, accepted)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	opened, err := dialChannel(ctx, config, address, new(byteCounts))
+	socket, err := dialSocket(ctx, address)
 	if err != nil {
-		return nil, err
+		return nil, false, err
+	}
+	opened, err := openChannel(ctx, config, socket, tls.Client, new(byteCounts))
+	if err != nil {
+		return nil, isCut(err) || ctx.Err() != nil, err
 	}
 	defer opened.socket.Close()
 	defer context.AfterFunc(ctx, func() { opened.socket.Close() })()
 	if err := accepted.verifyPeer(opened.peer, stageEndorsed); err != nil {
-		return nil, opened.refuse(err)
+		return nil, false, opened.refuse(err)
 	}
 	reply, err := opened.readGreeting()
 	if err == nil && reply.Admission == nil {
 		err = errors.New("the member's reply holds no admission")
 	}
-	return reply.Admission, err
+	return reply.Admission, !errors.Is(err, ErrRefused), err
 }
 
 // enrol answers a node whose chain is accepted and not yet endorsed.
@@ -121,19 +141,29 @@ func (n *Network) recordEnrolment(accepted *chain) error {
 	if err := members.checkRevocations(accepted); err != nil {
 		return err
 	}
+	// A new member would serve this node's incomplete data as its first copy.
+	if n.loss.Load() != nil || !n.hasFirstCopy() || len(n.store.GetGraph().GetVector()) == 0 {
+		return fmt.Errorf("%w: the first copy of %s is incomplete, or it has lost commits", errNotRecorded, n.identity.GetName())
+	}
 	leaf := accepted.getLeaf()
-	if members.isEnrolled(leaf) {
+	enrolment := commit.Setting{Key: getEnrolmentKey(leaf), Value: accepted.encode()}
+	_, isUsed := members.enrolments[enrolment.Key]
+	switch {
+	case members.isEnrolled(leaf) && n.isEnrolledHere(leaf):
 		return nil // a repeated join
-	}
-	if _, isUsed := members.enrolments[getEnrolmentKey(leaf)]; isUsed && !n.isFirstCopyPending(leaf) {
+	case members.isEnrolled(leaf):
+		// Writing the setting again tells the first member that the join continues here, and must not start over there.
+	case isUsed && !n.isFirstCopyPending(leaf):
 		return newInvitationUsedError(leaf)
+	default:
+		if err := n.checkExpiry(accepted); err != nil {
+			return err
+		}
+		// The mark goes first: after a crash, an enrolment without it could never be repeated.
+		ownCount, totalCount := n.countCommitsOf(leaf.name)
+		err = n.store.SetLocal(enrolledKeyPrefix+enrolment.Key, binary.AppendUvarint(binary.AppendUvarint([]byte{1}, ownCount), totalCount), true)
 	}
-	if err := n.checkExpiry(accepted); err != nil {
-		return err
-	}
-	// The mark goes first: after a crash, an enrolment without it could never be repeated.
-	if err = n.store.SetLocal(enrolledKeyPrefix+getEnrolmentKey(leaf), []byte{1}, true); err == nil {
-		enrolment := commit.Setting{Key: getEnrolmentKey(leaf), Value: accepted.encode()}
+	if err == nil {
 		_, err = n.commitSettings(n.lifetime, accepted.getIssuer().name, "Enrol "+leaf.name, commit.NewImmutableSetting(categoryEnrolment, enrolment.Value), enrolment)
 	}
 	if err != nil {
@@ -142,15 +172,48 @@ func (n *Network) recordEnrolment(accepted *chain) error {
 	return nil
 }
 
-// isFirstCopyPending reports whether this node enrolled a node with leaf's invitation that has not finished
-// its first copy. Such a join can start over in an empty directory.
-func (n *Network) isFirstCopyPending(leaf *certificate) bool {
+// countCommitsOf returns the number of commits that this node holds of member, and of all members.
+func (n *Network) countCommitsOf(member string) (ownCount, totalCount uint64) {
+	for _, record := range n.store.GetGraph().ListRecords() {
+		if totalCount += record.Last; record.Node == member {
+			ownCount += record.Last
+		}
+	}
+	return ownCount, totalCount
+}
+
+// findEnrolmentCommit returns the last commit of leaf's enrolment, and whether this node wrote it.
+func (n *Network) findEnrolmentCommit(leaf *certificate) (dot causal.Dot, isOwn bool) {
 	view, key := n.store.AcquireView(), getEnrolmentKey(leaf)
 	defer view.Release()
-	mark, markErr := n.store.GetLocal(enrolledKeyPrefix + key)
-	commits, commitsErr := view.ListSettingCommits(key)
-	return markErr == nil && commitsErr == nil && len(mark) > 0 && view.GetNodeName(commits[key]) == n.identity.GetName() &&
-		!n.store.GetGraph().Expand(n.getContact(leaf.name).confirmed).Covers(commits[key])
+	commits, err := view.ListSettingCommits(key)
+	return commits[key], err == nil && view.GetNodeName(commits[key]) == n.identity.GetName()
+}
+
+func (n *Network) isEnrolledHere(leaf *certificate) bool {
+	_, isOwn := n.findEnrolmentCommit(leaf)
+	return isOwn
+}
+
+// isFirstCopyPending reports whether this node enrolled a node with leaf's invitation, and has no sign that it has finished
+// its first copy through any member. Such a join can start over in an empty directory.
+func (n *Network) isFirstCopyPending(leaf *certificate) bool {
+	mark, err := n.store.GetLocal(enrolledKeyPrefix + getEnrolmentKey(leaf))
+	dot, isOwn := n.findEnrolmentCommit(leaf)
+	if err != nil || len(mark) == 0 || !isOwn || n.store.GetGraph().Expand(n.getContact(leaf.name).confirmed).Covers(dot) {
+		return false
+	}
+	reader := wire.NewReader(mark[1:]) // the counts are zero in a mark of format 2
+	markedOwnCount, markedTotalCount := reader.ReadUvarint(), reader.ReadUvarint()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for key, report := range n.reports.newest {
+		if key.member == leaf.name && report.CommitCount > markedTotalCount {
+			return false
+		}
+	}
+	ownCount, _ := n.countCommitsOf(leaf.name)
+	return ownCount <= markedOwnCount
 }
 
 // checkExpiry judges an invitation by its issuer's clock, as far as this node knows it, so that a wrong

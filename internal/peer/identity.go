@@ -29,14 +29,17 @@ type Identity struct {
 	endorsementSeed []byte
 	// firstCopy is the heads of the member that enrolled this one. The first copy is complete with them.
 	firstCopy []causal.Dot
+	// earlierFirstCopies has the firstCopy of each earlier join in the same directory. Any one of them is as good.
+	earlierFirstCopies [][]causal.Dot
 }
 
 type identityFile struct {
-	Version         int          `json:"version"`
-	Seed            []byte       `json:"seed"`
-	Chain           []byte       `json:"chain"`
-	EndorsementSeed []byte       `json:"endorsement_seed"`
-	FirstCopy       []causal.Dot `json:"first_copy,omitempty"`
+	Version            int            `json:"version"`
+	Seed               []byte         `json:"seed"`
+	Chain              []byte         `json:"chain"`
+	EndorsementSeed    []byte         `json:"endorsement_seed"`
+	FirstCopy          []causal.Dot   `json:"first_copy,omitempty"`
+	EarlierFirstCopies [][]causal.Dot `json:"earlier_first_copies,omitempty"`
 }
 
 // GetName returns the member's name, which is store.Options.Node.
@@ -116,7 +119,7 @@ func decodeIdentity(encoded []byte) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	identity := &Identity{key, decoded, stored.EndorsementSeed, stored.FirstCopy}
+	identity := &Identity{key, decoded, stored.EndorsementSeed, stored.FirstCopy, stored.EarlierFirstCopies}
 	return identity, identity.validate()
 }
 
@@ -137,7 +140,7 @@ func (i *Identity) validate() error {
 
 // save replaces the identity file atomically and durably.
 func (i *Identity) save(directory string) error {
-	encoded, err := json.MarshalIndent(identityFile{identityVersion, i.key.Seed(), i.chain.encode(), i.endorsementSeed, i.firstCopy}, "", "  ")
+	encoded, err := json.MarshalIndent(identityFile{identityVersion, i.key.Seed(), i.chain.encode(), i.endorsementSeed, i.firstCopy, i.earlierFirstCopies}, "", "  ")
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"meshdb/internal/replication"
@@ -101,4 +102,6 @@ func (a *startupAttempts) recordFailure(wasConnected bool, cause error) {
 	a.isStartupResolved = a.isStartupResolved || !wasConnected || !isCut(cause) || isTimeout || a.cutCount >= maxStartupCutCount
 }
 
-func (n *Network) hasFirstCopy() bool { return n.holdsAll(n.identity.firstCopy) }
+func (n *Network) hasFirstCopy() bool {
+	return n.holdsAll(n.identity.firstCopy) || slices.ContainsFunc(n.identity.earlierFirstCopies, n.holdsAll)
+}
