@@ -220,8 +220,26 @@ func (b *detailBuilder) describeSchema(column *schema.Column) {
 			return !b.row.IsInDropConflict(column, &version)
 		}))
 	default:
-		b.Reason = "the value does not fit the type " + column.Type.String()
-		b.addColumns([]int{b.table.GetPosition(column.ID)})
+		b.describeUnfitValue(column)
+	}
+}
+
+func (b *detailBuilder) describeUnfitValue(column *schema.Column) {
+	b.Reason = "the value does not fit the type " + column.Type.String()
+	b.addColumns([]int{b.table.GetPosition(column.ID)})
+	b.Versions = b.Versions[:0]
+	switch unfit := b.row.ListUnfitVersions(b.table, column); {
+	case len(unfit) > 0:
+		b.addVersions(column, unfit)
+	case column.HasRowDefault:
+		b.Reason = "the row was inserted without column " + column.Name + ", whose default differs between rows"
+	default:
+		b.Reason = "the row is older than column " + column.Name + ", whose default then does not fit the type " + column.Type.String()
+		insertion := b.row.GetPresence()[0]
+		b.addVersions(column, []merge.Version{{
+			Stamp: insertion.Stamp, Column: column.ID, Priority: insertion.Priority, Value: column.WrittenFill,
+			Annotation: commit.Annotation{Origin: insertion.Origin, Generation: insertion.Generation},
+		}})
 	}
 }
 

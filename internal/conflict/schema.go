@@ -6,7 +6,6 @@ import (
 	"meshdb/internal/history"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
-	"meshdb/internal/value"
 )
 
 // resolveSchemaConflict applies keep or restore to a conflict of kind schema.
@@ -67,17 +66,17 @@ func (r *resolution) undoDrop(open *openConflict) error {
 	return nil
 }
 
-// replaceUnfitValue stores the NULL that a value shows because it does not fit its column's type.
+// replaceUnfitValue stores what a cell shows in place of a value that does not fit its column's type.
 func (d *draftRow) replaceUnfitValue(column *schema.Column) error {
-	if column.NotNull {
-		return d.refuse("cannot keep NULL in the NOT NULL column " + column.Name + "; set a value with UPDATE")
-	}
 	after, err := d.getValues()
 	if err != nil {
 		return err
 	}
 	position, before := d.table.GetPosition(column.ID), slices.Clone(after)
-	before[position], after[position] = d.stored.GetRegister(column.ID)[0].Value, value.Null
+	if column.NotNull && after[position].IsNull() {
+		return d.refuse("cannot keep NULL in the NOT NULL column " + column.Name + "; set a value with UPDATE")
+	}
+	before[position] = nil // it differs from every value, so the cell counts as assigned
 	d.draft.Write(before, after)
 	return nil
 }

@@ -132,6 +132,7 @@ func (d *Draft) mergeNewRow(change *BranchChange, isReplacement bool) {
 	marks := presence.getMarks().SetIdentity(change.After.GetIdentity(change.Key), change.Key, d.generation)
 	d.rewrite(Version{Value: changePresence(presence.Value, false, d.generation), Annotation: commit.Annotation{Marks: commit.NewMarks(marks)}}, commit.Derived)
 	d.writeBranchCells(change, false)
+	d.carryMovedValues(change)
 }
 
 // isDeletedSince reports whether the step's classification found a deletion that the change does not expect.

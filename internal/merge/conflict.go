@@ -56,7 +56,7 @@ func (r *Row) AppendConflicts(conflicts []Conflict, table *schema.Table, values 
 	}
 	conflicts = r.appendUpdateConflicts(conflicts, table)
 	for position, column := range table.Columns {
-		if column.MayHoldOtherTypes && !r.fitsType(table, column) {
+		if (column.MayHoldOtherTypes || column.HasFillConflict) && r.hasUnfitValue(table, column) {
 			conflicts = append(conflicts, Conflict{ConflictSchema, uint64(column.ID)})
 		} else if values[position].IsNull() && (column.NotNull || column.FailsToGenerate(values)) {
 			conflicts = append(conflicts, Conflict{ConflictCheck, uint64(column.ID)})
@@ -110,16 +110,4 @@ func (r *Row) hasDeleteConflict(table *schema.Table) bool {
 	return len(presence) > 1 && (r.HasCompetingMoves() || r.HasDisplacedAffirmation()) || isDeleted && slices.ContainsFunc(r.Versions[len(presence):], func(version Version) bool {
 		return table.GetPosition(version.Column) >= 0
 	})
-}
-
-func (r *Row) fitsType(table *schema.Table, column *schema.Column) bool {
-	shown := r.FindShown(table, column)
-	if shown == nil {
-		return true
-	}
-	if column.MergesByMax {
-		shown = &r.GetRegister(column.ID)[0] // a value that does not fit is never the greatest
-	}
-	_, fits := column.Type.Coerce(shown.Value)
-	return fits
 }

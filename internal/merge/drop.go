@@ -43,8 +43,9 @@ func (r *Row) hidesValue(column *schema.Column, register []Version) bool {
 	if len(register) == 0 {
 		return false
 	}
-	isUnfit := !register[0].Value.IsNull() && coerce(column, register[0].Value).IsNull()
-	return isUnfit || r.IsDeleted() || r.isUpdateConflict(column, register)
+	hasUnfit := isUnfit(column, register[0].Value) ||
+		column.MergesByMax && slices.ContainsFunc(register, func(version Version) bool { return isUnfit(column, version.Value) })
+	return hasUnfit || r.IsDeleted() || r.isUpdateConflict(column, register)
 }
 
 func (r *Row) hasColumnDropConflict(column *schema.Column) bool {
@@ -64,7 +65,7 @@ func (r *Row) wasDroppedInConflict(column *schema.Column) bool {
 
 // isUnseenByDrop reports whether version, of the dropped column, is an edit that the drop does not cover. A
 // commit that creates a row writes every column, and two of those writes are no edit: the NULL of a column that
-// an INSERT omits, and the value that carryDroppedValues returns to a restored row.
+// an INSERT omits, and the value that a restored row, or a row under a new key, takes along.
 func (r *Row) isUnseenByDrop(column *schema.Column, version *Version) bool {
 	if column.Drop.Seen.Covers(version.Dot) {
 		return false
@@ -77,8 +78,11 @@ func (r *Row) isUnseenByDrop(column *schema.Column, version *Version) bool {
 // isCarried reports whether version, which a row's creation wrote, only repeats a value that the drop of column covers.
 // Beside a value that competes with it, or in a row that is removed, it is a side of a conflict instead.
 func (r *Row) isCarried(column *schema.Column, version *Version) bool {
-	return version.Priority == commit.Pending && (version.Kind == commit.KindRevert || version.Kind == commit.KindResolution) &&
-		(version.Origin.IsZero() || column.Drop.Seen.Covers(version.Origin)) && r.IsShown() && version.Generation == r.GetGeneration() &&
+	isCovered := column.Drop.Seen.Covers(version.Origin)
+	if version.Origin.IsZero() {
+		isCovered = version.Kind == commit.KindRevert || version.Kind == commit.KindResolution
+	}
+	return version.Priority == commit.Pending && isCovered && r.IsShown() && version.Generation == r.GetGeneration() &&
 		!slices.ContainsFunc(r.GetRegister(column.ID), func(other Version) bool {
 			return other.Generation == version.Generation && !HaveSameValue(column, other.Value, version.Value)
 		})
@@ -102,6 +106,61 @@ func (d *Draft) carryDroppedValues(deleted *Row) {
 			d.writeValues(column, deleted.GetRegister(column.ID), commit.Pending)
 		}
 	}
+}
+
+// isExcusedByCreation reports whether version, of the dropped column, is in no conflict only while the row has the
+// presence version of the same commit.
+func (r *Row) isExcusedByCreation(column *schema.Column, version *Version) bool {
+	return !column.Drop.Seen.Covers(version.Dot) && !r.IsInDropConflict(column, version)
+}
+
+// supersedeExcused adds references to the versions that would open a conflict once the operation has replaced the presence.
+func (b *writeBuilder) supersedeExcused() {
+	for _, column := range b.table.DroppedColumns {
+		for _, version := range b.row.GetRegister(column.ID) {
+			if b.row.isExcusedByCreation(column, &version) {
+				b.operation.Supersedes = append(b.operation.Supersedes, version.GetReference())
+			}
+		}
+	}
+}
+
+// repeatDroppedValues writes, for each dropped column, the highest version of source that is in no conflict and for
+// which isSelected is true. The operation must write the presence.
+func (b *writeBuilder) repeatDroppedValues(source *Row, isSelected func(*schema.Column, *Version) bool) {
+	for _, column := range b.table.DroppedColumns {
+		register := slices.DeleteFunc(slices.Clone(selectGeneration(source.GetRegister(column.ID), source.GetGeneration())), func(version Version) bool {
+			return source.IsInDropConflict(column, &version) || !isSelected(column, &version)
+		})
+		if len(register) == 0 {
+			continue
+		}
+		version := &register[0]
+		if column.MergesByMax {
+			version = findGreatest(column, register)
+		}
+		// A drop covers the commits of the versions that it saw, which need not include their origins.
+		origin := version.GetOrigin()
+		if !column.Drop.Seen.Covers(origin) {
+			origin = version.Dot
+		}
+		b.repeatVersion(version, origin).Priority = commit.Pending
+	}
+}
+
+// rewriteExcused keeps out of a conflict the versions of dropped columns whose creation the step has superseded.
+func (d *Draft) rewriteExcused() {
+	d.rewriteSelected(func(version *Version) bool {
+		column := FindColumn(d.table, version.Column)
+		return column != nil && column.Drop != nil && !version.isDrafted() && version.Generation == d.generation && d.stored.isExcusedByCreation(column, version)
+	})
+}
+
+// carryMovedValues delivers the values of dropped columns that a branch's row took along to its new key.
+func (d *Draft) carryMovedValues(change *BranchChange) {
+	d.carryDroppedValues(&Row{Versions: slices.DeleteFunc(slices.Clone(change.After.Versions), func(version Version) bool {
+		return version.Generation != change.After.GetGeneration() || version.Origin.IsZero() || !change.State.Base.Covers(version.Origin)
+	})})
 }
 
 // AcceptDrop adds a step that rewrites the versions of a dropped column, or of the whole row if column is nil. With

@@ -65,10 +65,12 @@ func (d *Draft) resolveGroup(column *schema.Column, getOutcome func(member *sche
 	d.beginStep()
 	for _, member := range d.table.Columns {
 		if isInGroupOf(member, column) {
-			outcome := *cmp.Or(getOutcome(member), &Version{Column: member.ID, Value: member.Fill})
+			outcome := *cmp.Or(getOutcome(member), &Version{Column: member.ID, Value: member.WrittenFill})
 			outcome.Generation = d.generation
-			d.supersedeRegister(member.ID)
-			d.rewrite(outcome, commit.Direct)
+			// Writing a Fill that is no row's value would close its conflict.
+			if d.supersedeRegister(member.ID); member == column || !member.HasRowDefault || getOutcome(member) != nil {
+				d.rewrite(outcome, commit.Direct)
+			}
 		}
 	}
 }
@@ -85,7 +87,7 @@ func (d *Draft) Delete(keptColumns ...commit.ColumnID) {
 	builder := writeBuilder{operation: &shown, table: d.table, row: d.stored, generation: d.generation}
 	for _, id := range keptColumns {
 		if column := FindColumn(d.table, id); d.stored.IsShown() && column.Drop == nil {
-			builder.supersedeShown(column)
+			builder.supersedeSeen(column)
 		}
 	}
 	d.supersede(func(version *Version) bool {
@@ -110,6 +112,7 @@ func (d *Draft) KeepRow() {
 	presence := markMoveCopied(d.choosePresence(), d.generation)
 	d.supersedeRegister(commit.PresenceColumn)
 	d.writePresence(presence, false, commit.Direct)
+	d.rewriteExcused()
 }
 
 // choosePresence returns the presence value that stands for all of the row's: one with its latest primary key update.

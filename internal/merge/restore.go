@@ -46,7 +46,7 @@ func (d *Draft) RestoreWithoutEdits(tombstone *Tombstone) error {
 	defer d.keepCompetingMoves(slices.Clone(d.row.GetPresence()))
 	return d.restoreColumns(tombstone, func(column *schema.Column, edits, last []Version) {
 		if len(last) == 0 && len(edits) > 0 && !isInserted {
-			last = []Version{{Value: column.Fill}}
+			last = []Version{{Value: column.WrittenFill}}
 		}
 		d.supersede(func(version *Version) bool { return version.Column == column.ID && version.Generation == d.generation })
 		d.writeValues(column, slices.Concat(last, edits), commit.Derived)
@@ -71,6 +71,7 @@ func (d *Draft) restoreColumns(tombstone *Tombstone, writeColumn func(column *sc
 	for _, column := range d.table.Columns {
 		writeColumn(column, slices.Clone(selectGeneration(d.row.GetRegister(column.ID), d.generation)), tombstone.Last.GetRegister(column.ID))
 	}
+	d.rewriteExcused()
 	d.carryDroppedValues(&tombstone.Last)
 	return nil
 }

@@ -192,7 +192,7 @@ func (d *Draft) revertUpdate(target *Effect) {
 		// An effective write that superseded nothing was the row's first value of a column added later.
 		written := target.Written.GetRegister(column.ID)
 		if len(written) > 0 && written[0].Priority != commit.Pending && len(target.Superseded.GetRegister(column.ID)) == 0 {
-			d.replaceCell(column, []Version{{Value: column.Fill}}, isDeleted)
+			d.replaceCell(column, []Version{{Value: column.WrittenFill}}, isDeleted)
 		}
 	}
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
@@ -61,6 +62,16 @@ func (b *writeBuilder) addWrite(column commit.ColumnID, written value.Value, isC
 	})
 }
 
+// repeatVersion adds a write of the value of version under origin, and returns it.
+func (b *writeBuilder) repeatVersion(version *Version, origin causal.Dot) *commit.Write {
+	b.addWrite(version.Column, version.Value, version.IsComputed)
+	write := &b.operation.Writes[len(b.operation.Writes)-1]
+	if write.Origin = origin; version.isDrafted() {
+		write.Origin = version.Origin
+	}
+	return write
+}
+
 func (b *writeBuilder) isComputed(position int) bool {
 	return slices.Contains(b.ComputedPositions, position) && !b.table.Columns[position].MergesByMax
 }
@@ -74,13 +85,17 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 			}
 		}
 		b.addWrite(commit.PresenceColumn, joinPresence(b.move, false, spelling), false)
+		b.supersedeExcused()
+		b.repeatDroppedValues(b.row, b.row.isExcusedByCreation)
 	}
 	for position, column := range b.table.Columns {
 		if column.IsStored && isChanged(b.table, position, before, after) {
-			isComputed := b.isComputed(position) && !bytes.Equal(before[position], after[position])
+			isAssigned := !bytes.Equal(before[position], after[position])
 			b.supersedeShown(column)
 			b.supersedeAdopted(column, after)
-			b.addWrite(column.ID, after[position], isComputed)
+			if isAssigned || !b.repeatUnfitValue(b.row, column, after[position]) {
+				b.addWrite(column.ID, after[position], isAssigned && b.isComputed(position))
+			}
 		}
 	}
 }
@@ -99,6 +114,8 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 		if b.MovedTo != nil {
 			b.move = b.move.addMove(b.generation, b.MovedTo)
 		}
+	} else {
+		b.supersedeExcused()
 	}
 	if after == nil {
 		b.addWrite(commit.PresenceColumn, joinPresence(b.move, true, encodeSpelling(b.table, before)), false)
@@ -111,13 +128,16 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 	b.addWrite(commit.PresenceColumn, joinPresence(b.move, false, encodeSpelling(b.table, after)), false)
 	b.repeatCompetingMoves(false)
 	for position, column := range b.table.Columns {
-		if column.IsStored {
+		if column.IsStored && !b.repeatUnfitValue(b.Source, column, after[position]) {
 			if before == nil && b.Source == nil {
 				b.supersedeAdopted(column, after)
 			}
 			b.addWrite(column.ID, after[position], b.isComputed(position))
 			b.inheritAnnotation(column)
 		}
+	}
+	if b.Source != nil {
+		b.repeatDroppedValues(b.Source, func(*schema.Column, *Version) bool { return true })
 	}
 }
 
@@ -162,7 +182,7 @@ func isChanged(table *schema.Table, position int, before, after []value.Value) b
 // supersedeRow adds references to the column versions that the deletion of a shown row removes.
 func (b *writeBuilder) supersedeRow() {
 	for _, column := range b.table.Columns {
-		b.supersedeShown(column)
+		b.supersedeSeen(column)
 	}
 	for _, column := range b.table.DroppedColumns {
 		for _, version := range b.row.GetRegister(column.ID) {
@@ -183,10 +203,16 @@ func supersedeAll(operation *commit.Operation, versions []Version) {
 // supersedeShown adds references to the versions of column whose value the author sees. A losing
 // version stays, so that only a resolution closes its conflict.
 func (b *writeBuilder) supersedeShown(column *schema.Column) {
+	b.supersedeShownIf(column, func(_, _ *Version) bool { return true })
+}
+
+func (b *writeBuilder) supersedeShownIf(column *schema.Column, isSelected func(version, shown *Version) bool) {
 	register := b.row.GetRegister(column.ID)
 	shown := b.row.findShownIn(b.table, column, register)
 	for index := range selectGeneration(register, b.generation) {
-		if version := &register[index]; version == shown || !version.competesWith(column, shown) && !b.row.losesInGroup(b.table, column.Group, version.GetID()) {
+		version := &register[index]
+		isShown := version == shown || !version.competesWith(column, shown) && !b.row.losesInGroup(b.table, column.Group, version.GetID())
+		if isShown && isSelected(version, shown) {
 			b.operation.Supersedes = append(b.operation.Supersedes, version.GetReference())
 		}
 	}

@@ -98,7 +98,7 @@ func (t *tableState) addColumn(change *Change, origin causal.Dot) error {
 		return existing.compareCreation(change.NewColumn)
 	}
 	column := newColumnState(change.Column, change.NewColumn, change.Fill)
-	column.origin = origin
+	column.origin, column.hasRowDefault = origin, change.NewColumn.HasRowDefault()
 	err := t.claimColumnName(&column)
 	position := len(t.columns)
 	if t.columns[position-1].isHidden {

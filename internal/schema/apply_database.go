@@ -52,7 +52,7 @@ func (e *editor) changeDatabase(change *Change) (err error) {
 	case KindDropObject:
 		database.objects = slices.Clone(database.objects)
 		for _, id := range slices.Concat([]ID{change.Object}, change.Dependents) {
-			err = getFirstError(err, dropMember(database.objects, id))
+			err = getFirstError(err, dropMember(database.objects, id, e.clock))
 		}
 	}
 	e.databases[change.Database] = database

@@ -50,6 +50,17 @@ func (t *tableState) addForeignKey(definition ForeignKeyDefinition, origin causa
 	}
 }
 
+// findPreviousDropClock returns ForeignKey.PreviousDropClock for definition.
+func (t *tableState) findPreviousDropClock(definition *ForeignKeyDefinition) (clock causal.Clock) {
+	for _, other := range t.foreignKeys {
+		if other.definition.ParentID == definition.ParentID && slices.Equal(getColumnIDs(other.definition.Columns), getColumnIDs(definition.Columns)) &&
+			slices.Equal(getColumnIDs(other.definition.ParentColumns), getColumnIDs(definition.ParentColumns)) {
+			clock = max(clock, other.dropClock)
+		}
+	}
+	return clock
+}
+
 // bindForeignKeys binds each foreign key without a live parent to the table that has the parent's name.
 func (e *editor) bindForeignKeys() {
 	for id, child := range e.tables {

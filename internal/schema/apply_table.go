@@ -115,15 +115,15 @@ func (e *editor) changeTable(table *tableState, change *Change) error {
 		}
 		mergeAttribute(&merge, "name", &index.definition.Name, change.Expected.Name, change.Name)
 	case KindDropIndex:
-		return dropMember(table.indexes, change.Object)
+		return dropMember(table.indexes, change.Object, e.clock)
 	case KindAddForeignKey:
 		table.addForeignKey(*change.NewForeignKey, e.dot)
 	case KindDropForeignKey:
-		return dropMember(table.foreignKeys, change.Object)
+		return dropMember(table.foreignKeys, change.Object, e.clock)
 	case KindAddCheck:
 		table.checks = addMember(table.checks, change.NewCheck.ID, e.dot, *change.NewCheck)
 	case KindDropCheck:
-		return dropMember(table.checks, change.Object)
+		return dropMember(table.checks, change.Object, e.clock)
 	}
 	return merge.getError()
 }

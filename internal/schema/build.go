@@ -96,6 +96,7 @@ func (c *Catalog) buildForeignKeys(child *Table) {
 		if foreignKey == nil {
 			continue
 		}
+		foreignKey.PreviousDropClock = source.findPreviousDropClock(&definition)
 		isTaken := func(name string) bool { return child.GetForeignKey(name) != nil }
 		if foreignKey.Name, err = claimName(definition.Name, declared.id, isTaken, ErrConstraintExists); err != nil {
 			report("name "+definition.Name, err)

@@ -76,7 +76,10 @@ func (b *builtTable) buildColumns() {
 			IsStored:          !source.Generated.IsSet() && !b.source.isKeyColumn(source.id),
 			MayHoldOtherTypes: source.mayHoldOtherTypes, Hidden: source.isHidden, Drop: source.drop,
 		}
-		column.Fill, _ = column.Type.Coerce(source.fill)
+		var fits bool
+		column.Fill, fits = column.Type.Coerce(source.fill)
+		column.WrittenFill, column.HasRowDefault = source.fill, source.hasRowDefault
+		column.HasFillConflict = !fits || source.hasRowDefault
 		if match := groupPattern.FindStringSubmatch(column.Comment); match != nil && column.IsStored {
 			column.Group = match[1]
 		} else if column.IsStored {
@@ -96,6 +99,7 @@ func (b *builtTable) buildColumns() {
 		}
 		b.Columns = append(b.Columns, column)
 	}
+	b.groupReferenceColumns()
 	inProgress := make([]bool, len(b.Columns))
 	for position, column := range b.Columns {
 		for topic, e := range map[string]*Expression{"default": &column.Default, "ON UPDATE": &column.OnUpdate} {
@@ -105,6 +109,31 @@ func (b *builtTable) buildColumns() {
 			}
 		}
 		b.buildGenerated(position, inProgress)
+	}
+}
+
+// groupReferenceColumns puts the stored columns of each composite foreign key in one group, so that a merge forms no
+// reference that nobody wrote. Groups that share a column become one.
+func (b *builtTable) groupReferenceColumns() {
+	for _, foreignKey := range b.source.foreignKeys {
+		ids := getColumnIDs(foreignKey.definition.Columns)
+		members := slices.DeleteFunc(slices.Clone(b.Columns), func(column *Column) bool { return !column.IsStored || !slices.Contains(ids, column.ID) })
+		if foreignKey.isDropped || len(members) < 2 {
+			continue
+		}
+		var groups []string
+		for _, member := range members {
+			if member.Group != "" {
+				groups = append(groups, member.Group)
+			}
+		}
+		// No comment can give a name with a space.
+		group := append(groups, "foreign key "+foreignKey.definition.Name)[0]
+		for _, column := range b.Columns {
+			if slices.Contains(members, column) || slices.Contains(groups, column.Group) {
+				column.Group, column.MergesByMax = group, false
+			}
+		}
 	}
 }
 

@@ -83,12 +83,19 @@ type Column struct {
 	ColumnDefinition
 	// Fill is shown by rows that have no version of the column, because it was added after them.
 	Fill value.Value
+	// WrittenFill is Fill under the type that the column was added with.
+	WrittenFill value.Value
+	// HasFillConflict is true if a row that shows Fill is in a schema conflict: WrittenFill does not fit the type, or
+	// HasRowDefault is true.
+	HasFillConflict bool
+	// HasRowDefault is true if the column was added with a default that differs between rows.
+	HasRowDefault bool
 	// IsStored is false for primary key and generated columns, which have no register.
 	IsStored bool
 	// MayHoldOtherTypes is true if any node may have written the column under another type, so that
 	// stored values need Type.Coerce.
 	MayHoldOtherTypes bool
-	Group             string // from COMMENT 'mesh:group=NAME'
+	Group             string // from COMMENT 'mesh:group=NAME', or from a composite foreign key
 	MergesByMax       bool   // from COMMENT 'mesh:merge=max' or ON UPDATE CURRENT_TIMESTAMP
 	Hidden            bool   // the primary key of a table declared without one
 	Drop              *Drop
@@ -116,6 +123,8 @@ type ForeignKey struct {
 	// Parent and ParentIndex are nil while the referenced table does not exist.
 	Parent      *Table
 	ParentIndex *Index
+	// PreviousDropClock is the clock of the last drop of a foreign key between the same columns, or zero.
+	PreviousDropClock causal.Clock
 }
 
 // RefersToUniqueKey reports whether the referenced columns are a whole primary key or UNIQUE index, and so name one row.

@@ -54,6 +54,17 @@ func (p *planner) completeAddColumn(table *tableState) (err error) {
 	return err
 }
 
+// HasRowDefault reports whether ADD COLUMN would give each existing row a value of its own.
+func (d *ColumnDefinition) HasRowDefault() bool {
+	if d.AutoIncrement || len(d.Default.Columns) > 0 {
+		return true
+	} else if !d.Default.IsSet() || strings.HasPrefix(d.Default.Text, "CURRENT_TIMESTAMP") {
+		return false
+	}
+	_, err := evaluateConstant(d.Default, d.Type)
+	return errors.Is(err, expression.ErrNotDeterministic)
+}
+
 // getFill returns the value that existing rows show in a new column.
 func getFill(column *ColumnDefinition, given value.Value) (value.Value, error) {
 	if column.Generated.IsSet() {

@@ -54,12 +54,12 @@ func (t *Table) getConstraintSet() map[[3]uint64]bool {
 func needsColumnRebuild(before *Table, column *Column) bool {
 	position := before.GetPosition(column.ID)
 	if position < 0 {
-		return column.NotNull && column.Fill.IsNull() || column.Generated.IsSet()
+		return column.NotNull && column.Fill.IsNull() || column.HasFillConflict || column.Generated.IsSet()
 	}
 	old := before.Columns[position]
 	// Widening changes nothing, unless some value did not fit before.
 	isRetyped := !column.Type.Equals(old.Type) && (old.MayHoldOtherTypes || !column.Type.Contains(old.Type))
 	return isRetyped || column.NotNull != old.NotNull || column.Group != old.Group || column.MergesByMax != old.MergesByMax ||
-		column.NotNull && !bytes.Equal(column.Fill, old.Fill) ||
+		column.NotNull && !bytes.Equal(column.Fill, old.Fill) || column.HasFillConflict != old.HasFillConflict ||
 		column.Generated.IsSet() && (column.generator.fingerprint != old.generator.fingerprint || !column.Type.Equals(old.Type))
 }

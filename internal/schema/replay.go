@@ -45,6 +45,7 @@ func (c *Catalog) Replay(records []Record) *Catalog {
 	}
 	e := newEditor(start)
 	for _, record := range added {
+		e.clock = record.Clock
 		for i := range record.Changes {
 			e.apply(&record.Changes[i], record.Dot)
 		}
@@ -59,11 +60,12 @@ type editor struct {
 	*state
 	copied  map[commit.TableID]bool // the tables that this editor may modify
 	dot     causal.Dot              // of the change being applied
+	clock   causal.Clock            // of that change; causal.MaxClock in Plan
 	widened []string                // see Change.Widened
 }
 
 func newEditor(original *state) *editor {
-	return &editor{copied: map[commit.TableID]bool{}, state: &state{
+	return &editor{copied: map[commit.TableID]bool{}, clock: causal.MaxClock, state: &state{
 		databases: maps.Clone(original.databases), tables: maps.Clone(original.tables),
 		applied: maps.Clone(original.applied), dismissed: maps.Clone(original.dismissed),
 		conflicts: slices.Clone(original.conflicts),

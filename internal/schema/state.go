@@ -59,6 +59,7 @@ type columnState struct {
 	created           *ColumnDefinition // compared with a second creation under the same ID
 	heldNames         []string          // in lowercase
 	fill              value.Value       // under the type that the column was added with
+	hasRowDefault     bool              // fill is then no row's value
 	isHidden          bool
 	mayHoldOtherTypes bool
 	// holdsAutoIncrement stays set once the column has been AUTO_INCREMENT or has referred to such a one.
@@ -114,6 +115,7 @@ type member[T any] struct {
 	id         ID
 	origin     causal.Dot
 	isDropped  bool
+	dropClock  causal.Clock
 	definition T
 }
 
@@ -133,12 +135,12 @@ func addMember[T any](members []member[T], id ID, origin causal.Dot, definition 
 	return append(slices.Clip(members), member[T]{id: id, origin: origin, definition: definition})
 }
 
-func dropMember[T any](members []member[T], id ID) error {
+func dropMember[T any](members []member[T], id ID, clock causal.Clock) error {
 	found := findMember(members, id)
 	if found == nil {
 		return newError(ErrUnknownObject, "ID %s", id)
 	}
-	found.isDropped = true
+	found.isDropped, found.dropClock = true, clock
 	return nil
 }
 

@@ -101,7 +101,7 @@ func (s *Store) writeGroupLocked(group []*localCommit) (isAmbiguous bool, err er
 	} else if err != nil {
 		return false, err
 	}
-	if err := group[0].validateConstraints(&applied.Opened); err != nil {
+	if err := group[0].validateConstraints(current.state, &applied); err != nil {
 		return false, err
 	}
 	admitted.LogEntries = []commitlog.Entry{s.log.NewRecentEntry(commit.Batch{Commits: copyCommits(admitted.Commits)})}

@@ -38,6 +38,7 @@ type localCommit struct {
 	isSerial bool
 	// acceptedParentCount counts the foreign_key conflicts that the schema changes open and the operations close.
 	acceptedParentCount int
+	keptConflicts       []keptConflict
 
 	result CommitResult
 	err    error
@@ -124,10 +125,16 @@ func (c *localCommit) isRefused(kind merge.ConflictKind) bool {
 	return slices.Contains(AllConstraintConflicts, kind) && !slices.Contains(c.options.AllowedConflicts, kind)
 }
 
-func (c *localCommit) validateConstraints(opened *derive.OpenedConflicts) error {
+// validateConstraints fails if applied, the effect of the commit on before, opens a conflict that is refused.
+func (c *localCommit) validateConstraints(before derive.State, applied *derive.Delta) error {
+	keptCounts, err := c.countKeptConflicts(before, applied.After)
+	if err != nil {
+		return err
+	}
+	opened := &applied.Opened
 	for _, kind := range AllConstraintConflicts {
 		// A drop always applies, and takes over the open conflicts of what it drops.
-		if opened[kind].Count > 0 && c.isRefused(kind) && (len(c.changes) == 0 || !opened[kind].First.IsOfDroppedObject()) {
+		if opened[kind].Count > keptCounts[kind] && c.isRefused(kind) && (len(c.changes) == 0 || !opened[kind].First.IsOfDroppedObject()) {
 			return &ConstraintError{opened[kind].First}
 		}
 	}
@@ -200,7 +207,7 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 	}
 	job.Result.Opened[merge.ConflictForeignKey].Count -= local.acceptedParentCount
 	local.result.ConflictCount = job.Result.Opened.GetTotal()
-	if err = local.validateConstraints(&job.Result.Opened); err == nil && local.options.Inspect != nil {
+	if err = local.validateConstraints(job.Base.state, &job.Result); err == nil && local.options.Inspect != nil {
 		err = local.options.Inspect(CommitEffect{job.Base, &local.commit, job.Result.After.Catalog, job.Result.After})
 	}
 	if err != nil || local.options.DryRun {

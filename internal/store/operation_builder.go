@@ -117,6 +117,9 @@ func (b *operationBuilder) addRow(target kv.Space, key, encodedValues []byte) er
 		if intent.Source, err = sources.GetRow(intent.movedFrom); err != nil {
 			return err
 		}
+		if err := b.local.keepMovedConflicts(b.table, intent.Source, intent.movedFrom, key); err != nil {
+			return err
+		}
 	}
 	if intent.BuildWrite(&b.operation, b.table, row, before, after) {
 		b.operation.Table, b.operation.Key = tableID, key

@@ -41,6 +41,7 @@ func (m *referenceMarker) adoptSeenChildren() error {
 }
 
 // adoptChildrenOfNewForeignKeys makes the rows under a foreign key that the commit adds children of the present parents.
+// Those that were in a conflict of the same foreign key before it was dropped stay in it.
 func (m *referenceMarker) adoptChildrenOfNewForeignKeys() (err error) {
 	if len(m.pending.commit.Schema) == 0 {
 		return nil
@@ -49,7 +50,7 @@ func (m *referenceMarker) adoptChildrenOfNewForeignKeys() (err error) {
 		previous := m.view.GetCatalog().Tables[table.ID]
 		for _, key := range table.ForeignKeys {
 			isSame := func(other *schema.ForeignKey) bool { return other.ID == key.ID }
-			if err == nil && previous != nil && previous.Drop == nil && m.hasMarkedParents(key) && !slices.ContainsFunc(previous.ForeignKeys, isSame) {
+			if err == nil && previous != nil && previous.Drop == nil && !slices.ContainsFunc(previous.ForeignKeys, isSame) {
 				err = m.adoptAllChildren(key)
 			}
 		}
@@ -58,8 +59,12 @@ func (m *referenceMarker) adoptChildrenOfNewForeignKeys() (err error) {
 }
 
 func (m *referenceMarker) adoptAllChildren(key *schema.ForeignKey) error {
+	orphans, err := m.keepEarlierOrphans(key)
+	if err != nil || !m.hasMarkedParents(key) {
+		return err
+	}
 	return m.view.ScanRows(key.Child.ID, func(childKey []byte, child *merge.Row) error {
-		if key.RefersToUniqueIndex() && !child.HasReferenceMarks() {
+		if orphans[string(childKey)] || key.RefersToUniqueIndex() && !child.HasReferenceMarks() {
 			return nil
 		}
 		values, err := projectRow(key.Child, childKey, child)

@@ -57,9 +57,10 @@ type Savepoint struct {
 	changes        []schema.Change
 	operations     []byte
 	operationCount int
-	// expected and spilled are as in localCommit; see setOperations.
-	expected expectedRows
-	spilled  *spilledBody
+	// expected, spilled and keptConflicts are as in localCommit; see setOperations.
+	expected      expectedRows
+	spilled       *spilledBody
+	keptConflicts []keptConflict
 }
 
 // Kinds of space that exist only in a write set.
@@ -324,5 +325,6 @@ func (t *Transaction) MergeConcurrentWrites() error {
 func (t *Transaction) setOperations(built *localCommit) {
 	pending := &t.pending
 	pending.writes, pending.expected, pending.spilled = t.newWriteSet(), built.expected, built.spilled
+	pending.keptConflicts = built.keptConflicts
 	pending.operations, pending.operationCount, pending.byteCount = built.commit.Body, built.commit.OperationCount, built.commit.GetBodyBytes()
 }

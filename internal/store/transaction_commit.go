@@ -113,7 +113,7 @@ func (t *Transaction) commitLarge(ctx context.Context, local *localCommit) error
 func (t *Transaction) buildCommit(options CommitOptions) (*localCommit, error) {
 	local := &localCommit{
 		options: options, changes: t.pending.changes, base: t.view, isSerial: t.mode != modeConcurrent,
-		file: &t.file, spilled: t.pending.spilled, expected: t.pending.expected.clone(),
+		file: &t.file, spilled: t.pending.spilled, expected: t.pending.expected.clone(), keptConflicts: slices.Clip(t.pending.keptConflicts),
 	}
 	local.commit.Header = commit.Header{
 		Kind: options.Kind, Author: options.Author, Message: options.Message,

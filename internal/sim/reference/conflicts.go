@@ -32,11 +32,12 @@ func (s *State) findConflicts() {
 }
 
 // isEdit is false for what a commit that created the row wrote only to fill a column: a NULL, or the pending value
-// that a revert or resolution returns to the dropped column, if the drop had seen it and nothing competes with it.
+// that a restored or moved row takes along in the dropped column, if the drop had seen it and nothing competes with it.
 func (r Row) isEdit(column *schema.Column, version Version) bool {
 	kind := version.Writer.Kind
-	isCarried := version.Priority == commit.Pending && (kind == commit.KindRevert || kind == commit.KindResolution) &&
-		(version.Origin.IsZero() || column.Drop.Seen.Covers(version.Origin)) && r.IsShown() && version.Generation == r[commit.PresenceColumn][0].Generation &&
+	isRepeated := version.Origin.IsZero() && (kind == commit.KindRevert || kind == commit.KindResolution) ||
+		!version.Origin.IsZero() && column.Drop.Seen.Covers(version.Origin)
+	isCarried := version.Priority == commit.Pending && isRepeated && r.IsShown() && version.Generation == r[commit.PresenceColumn][0].Generation &&
 		!slices.ContainsFunc(r[column.ID], func(other Version) bool {
 			return other.Generation == version.Generation && !haveSameValue(column, other.Value, version.Value)
 		})
@@ -47,11 +48,15 @@ func (r Row) isEdit(column *schema.Column, version Version) bool {
 	})
 }
 
+func isUnfit(column *schema.Column, version Version) bool {
+	_, fits := column.Type.Coerce(version.Value)
+	return !fits
+}
+
 // hidesValue reports whether the register of column has a value that the row does not show.
 func (r Row) hidesValue(column *schema.Column) bool {
 	return slices.ContainsFunc(r[column.ID], func(version Version) bool {
-		_, fits := column.Type.Coerce(r[column.ID][0].Value)
-		return !r.IsShown() || !fits || r.isLosing(new(schema.Table), column, version)
+		return !r.IsShown() || isUnfit(column, r[column.ID][0]) || column.MergesByMax && isUnfit(column, version) || r.isLosing(new(schema.Table), column, version)
 	})
 }
 
@@ -129,14 +134,10 @@ func (s *State) findColumnConflicts(table *schema.Table, id RowID, values []valu
 		if slices.ContainsFunc(register, func(version Version) bool { return row.isLosing(table, column, version) }) {
 			s.Conflicts[Conflict{Kind: KindUpdate, Row: id, Subject: uint64(column.ID)}] = true
 		}
-		fits := true
-		if shown := row.FindShown(table, column); shown != nil {
-			if column.MergesByMax {
-				shown = &register[0]
-			}
-			_, fits = column.Type.Coerce(shown.Value)
-		}
-		if !fits {
+		shown := row.FindShown(table, column)
+		if shown == nil && column.HasFillConflict || slices.ContainsFunc(row.listCurrent(column), func(version Version) bool {
+			return isUnfit(column, version) && (column.MergesByMax || shown != nil && shown.ID == version.ID)
+		}) {
 			s.Conflicts[Conflict{Kind: KindSchema, Row: id, Subject: uint64(column.ID)}] = true
 		} else if values[position].IsNull() && (column.NotNull || column.FailsToGenerate(values)) {
 			s.Conflicts[Conflict{Kind: KindCheck, Row: id, Subject: uint64(column.ID)}] = true

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
@@ -70,6 +71,9 @@ func (b *operationBuilder) addInsert(values []value.Value) {
 			b.write(column.ID, values[position])
 		}
 	}
+	for _, column := range b.table.DroppedColumns {
+		b.supersedeExcused(column)
+	}
 }
 
 func (b *operationBuilder) addUpdate(before, after []value.Value) {
@@ -84,7 +88,15 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 			b.supersede(column.ID, func(version Version) bool {
 				return b.isShown(column, version) || (version.IsComputed || version.Generation < b.generation) && b.isRepeatedBy(column, version, after)
 			})
-			b.write(column.ID, after[position])
+			// The rest of a group keeps a value that the row cannot show.
+			switch shown := b.row.FindShown(b.table, column); {
+			case !slices.Equal(before[position], after[position]):
+				b.write(column.ID, after[position])
+			case shown != nil && isUnfit(column, *shown):
+				b.repeat(*shown, commit.Direct, cmp.Or(shown.Origin, shown.ID.Dot))
+			case shown != nil || !column.HasFillConflict:
+				b.write(column.ID, after[position])
+			}
 		}
 	}
 	// A key that is equal under its collation but spelled differently.
@@ -94,13 +106,39 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 			return !IsDeletion(version.Write) && slices.Equal(getMove(version.Value), b.move) && !b.row.affirmsRemovedRow(version)
 		})
 		b.write(commit.PresenceColumn, presence)
+		for _, column := range b.table.DroppedColumns {
+			excused := b.supersedeExcused(column)
+			if version := (Row{commit.PresenceColumn: b.row[commit.PresenceColumn], column.ID: excused}).FindShown(new(schema.Table), column); version != nil {
+				origin := version.ID.Dot
+				if !version.Origin.IsZero() && column.Drop.Seen.Covers(version.Origin) {
+					origin = version.Origin
+				}
+				b.repeat(*version, commit.Pending, origin)
+			}
+		}
 	}
+}
+
+// supersedeExcused supersedes and returns the versions of a dropped column that only their commit's presence keeps out of a conflict.
+func (b *operationBuilder) supersedeExcused(column *schema.Column) []Version {
+	isExcused := func(version Version) bool {
+		return !column.Drop.Seen.Covers(version.ID.Dot) && !b.row.isInDropConflict(column, version)
+	}
+	b.supersede(column.ID, isExcused)
+	return slices.DeleteFunc(slices.Clone(b.row[column.ID]), func(version Version) bool { return !isExcused(version) })
+}
+
+func (b *operationBuilder) repeat(version Version, priority commit.Priority, origin causal.Dot) {
+	b.Writes = append(b.Writes, commit.Write{
+		Column: version.Column, Priority: priority, Value: version.Value,
+		Annotation: commit.Annotation{Generation: b.generation, Origin: origin, IsComputed: version.IsComputed},
+	})
 }
 
 func (b *operationBuilder) addDelete(values []value.Value) {
 	b.replacePresence(b.encodePresence(value.Null, values))
 	for _, column := range b.table.Columns {
-		b.supersede(column.ID, func(version Version) bool { return b.isShown(column, version) })
+		b.supersede(column.ID, func(version Version) bool { return b.isShown(column, version) && !isUnfit(column, version) })
 	}
 	for _, column := range b.table.DroppedColumns {
 		b.supersede(column.ID, func(version Version) bool { return !b.row.isInDropConflict(column, version) })

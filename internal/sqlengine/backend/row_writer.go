@@ -29,21 +29,22 @@ type rowWriter struct {
 // writeRow replaces the row before, which is nil for an insert, by after.
 func (w rowWriter) writeRow(table *schema.Table, before, after []value.Value) error {
 	table.ComputeGenerated(after)
-	// Conflicts belong to a key. Under another key the row is new, and must satisfy everything.
+	hasNewKey := before == nil || !hasSameKey(table, table.Primary, before, after)
+	if err := checkValues(table, before, after); err != nil {
+		return err
+	}
+	if err := w.checkUniqueness(table, before, after, hasNewKey); err != nil {
+		return err
+	}
+	// A statement that gives an orphan a new key must give it a parent. A cascade takes the conflict along.
 	previous := before
-	if before != nil && !hasSameKey(table, table.Primary, before, after) {
+	if hasNewKey && w.path.Depth == 0 {
 		previous = nil
-	}
-	if err := checkValues(table, previous, after); err != nil {
-		return err
-	}
-	if err := w.checkUniqueness(table, before, previous, after); err != nil {
-		return err
 	}
 	if err := w.checkParents(table, previous, after); err != nil {
 		return err
 	}
-	if before != nil && previous == nil {
+	if before != nil && hasNewKey {
 		if err := w.checkMovedReferences(table, before, after); err != nil {
 			return err
 		}
@@ -83,15 +84,15 @@ func checkValues(table *schema.Table, previous, after []value.Value) error {
 	return nil
 }
 
-func (w rowWriter) checkUniqueness(table *schema.Table, before, previous, after []value.Value) error {
-	if previous == nil && !hasHiddenKey(table) {
+func (w rowWriter) checkUniqueness(table *schema.Table, before, after []value.Value, hasNewKey bool) error {
+	if hasNewKey && !hasHiddenKey(table) {
 		existing, err := w.source.Get(table, table.AppendKey(nil, table.Primary, after))
 		if err != nil || existing != nil {
 			return cmp.Or(err, w.reportDuplicate(table, table.Primary, after, existing))
 		}
 	}
 	for _, index := range table.Indexes {
-		if !index.Unique || w.allowsDuplicates || hasNull(after, index.Positions) || previous != nil && hasSameKey(table, index, previous, after) {
+		if !index.Unique || w.allowsDuplicates || hasNull(after, index.Positions) || before != nil && hasSameKey(table, index, before, after) {
 			continue
 		}
 		// One of two holders can be the row itself, under its old primary key.

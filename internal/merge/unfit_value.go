@@ -1,0 +1,55 @@
+package merge
+
+import (
+	"bytes"
+	"slices"
+
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+// This file holds the rules for values that do not fit their column's type. The row shows a placeholder, so nobody
+// has seen such a value: only an assignment of the column or a resolution replaces it.
+
+func isUnfit(column *schema.Column, stored value.Value) bool {
+	return column.MayHoldOtherTypes && !stored.IsNull() && coerce(column, stored).IsNull()
+}
+
+// ListUnfitVersions returns the versions of column that the row could show if they fitted its type.
+func (r *Row) ListUnfitVersions(table *schema.Table, column *schema.Column) []Version {
+	if column.MergesByMax {
+		return slices.DeleteFunc(slices.Clone(selectGeneration(r.GetRegister(column.ID), r.GetGeneration())), func(version Version) bool {
+			return !isUnfit(column, version.Value)
+		})
+	} else if shown := r.FindShown(table, column); shown != nil && isUnfit(column, shown.Value) {
+		return []Version{*shown}
+	}
+	return nil
+}
+
+func (r *Row) hasUnfitValue(table *schema.Table, column *schema.Column) bool {
+	return column.HasFillConflict && r.FindShown(table, column) == nil || len(r.ListUnfitVersions(table, column)) > 0
+}
+
+// repeatUnfitValue applies if written is the placeholder that source shows in column. It writes the value behind
+// that, if there is one, and returns true.
+func (b *writeBuilder) repeatUnfitValue(source *Row, column *schema.Column, written value.Value) bool {
+	if source == nil || !column.MayHoldOtherTypes && !column.HasFillConflict {
+		return false
+	}
+	shown := source.FindShown(b.table, column)
+	if shown == nil {
+		return column.HasFillConflict && bytes.Equal(written, column.Fill)
+	} else if !written.IsNull() || !isUnfit(column, shown.Value) {
+		return false
+	}
+	b.repeatVersion(shown, shown.GetOrigin())
+	return true
+}
+
+// supersedeSeen is supersedeShown for the removal of the row. An unfit value stays, unless it moves to the row's new key.
+func (b *writeBuilder) supersedeSeen(column *schema.Column) {
+	b.supersedeShownIf(column, func(version, shown *Version) bool {
+		return !isUnfit(column, version.Value) || b.MovedTo != nil && bytes.Equal(version.Value, shown.Value)
+	})
+}
