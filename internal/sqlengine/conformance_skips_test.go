@@ -21,6 +21,9 @@ var conformanceSkips = map[string][]string{
 		"multi-alter ddl column errors",
 		"variety of alter column statements in a single statement",
 	},
+	"MySQL takes a qualified call for that of a stored function": {
+		"SELECT v.abs(1) FROM v;",
+	},
 	"InnoDB's limit on the size of a row does not apply": {
 		"multi alter with invalid schemas",
 	},

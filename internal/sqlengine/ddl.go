@@ -2,7 +2,6 @@ package sqlengine
 
 import (
 	"errors"
-	"regexp"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
@@ -10,6 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/syntax"
 )
 
 // runDDL ends the open transaction and runs a schema change as one commit.
@@ -18,9 +18,6 @@ func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlpa
 		return resultSet{}, err
 	}
 	definition, _ := tree.(*sqlparser.DDL)
-	if definition != nil && definition.EventSpec != nil && definition.Action != sqlparser.DropStr {
-		return resultSet{}, backend.NewUnsupportedError("an event, which every node would run,", "schedule meshdb sql on one node")
-	}
 	// The body of a trigger or procedure is analyzed as it will run, like the query of a new table.
 	plansQuery := definition != nil && (definition.OptSelect != nil || definition.TriggerSpec != nil || definition.ProcedureSpec != nil)
 	properties := backend.Statement{IsWrite: true, NeedsDeclarations: !plansQuery, Lock: backend.LockSerial}
@@ -58,22 +55,16 @@ func (s *Session) createView(ctx *sql.Context, statement parsedStatement) (resul
 	return result, err
 }
 
-// convertPattern finds the clause CONVERT TO, which the parser does not tell from DEFAULT CHARACTER SET.
-var convertPattern = regexp.MustCompile(`(?i)\bconvert\s+to\s+char`)
-
 // alterTable plans each clause after the earlier ones have applied, so that it can name what they added.
 func (s *Session) alterTable(ctx *sql.Context, text string, alteration *sqlparser.AlterTable) error {
-	if len(alteration.PartitionSpecs) > 0 {
-		return backend.NewUnsupportedError("partitioning", "use an index on the partitioning columns")
-	}
 	ctx.ClearWarnings()
-	s.transaction.Statement.ConvertsColumns = convertPattern.MatchString(text)
 	var renames []*sqlparser.DDL
 	for _, clause := range alteration.Statements {
 		if clause.Action == sqlparser.RenameStr {
 			renames = append(renames, clause)
 			continue
 		}
+		s.transaction.Statement.ConvertsColumns = syntax.IsConversion(clause)
 		single := *alteration
 		single.Statements = []*sqlparser.DDL{clause}
 		ctx.LockWarnings()

@@ -48,14 +48,8 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 	}
 	backend.TraceValues(ctx, node)
 	switch node := node.(type) {
-	case *plan.Into:
-		if node.Outfile != "" || node.Dumpfile != "" {
-			return nil, backend.NewUnsupportedError("SELECT ... INTO a file", "use meshdb export")
-		}
 	case *plan.ShowColumns:
 		return buildShowColumns(ctx, node)
-	case *plan.LoadData:
-		return nil, errLoadData
 	case *plan.CreateUser, *plan.AlterUser, *plan.RenameUser, *plan.DropUser, *plan.CreateRole, *plan.DropRole,
 		*plan.Grant, *plan.GrantRole, *plan.Revoke, *plan.RevokeRole:
 		if s.isInStatement || s.transaction.ProcedureDepth > 0 {
@@ -89,8 +83,6 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 	}
 	return backend.ExecuteDDL(ctx, node)
 }
-
-var errLoadData = backend.NewUnsupportedError("LOAD DATA", "use meshdb import")
 
 func checkVariableScopes(ctx *sql.Context, set *plan.Set) error {
 	for _, assignment := range set.Exprs {

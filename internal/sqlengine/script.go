@@ -110,31 +110,3 @@ func (s *scriptSplitter) finishStatement(statements []Statement) []Statement {
 	}
 	return statements
 }
-
-const dumpedYearType = " year(4)"
-
-// normalizeText rewrites what the parser and MySQL disagree is a comment. The parser takes any "--"
-// for one, so "SET n = n--1 WHERE id = 7" would change every row. And it runs MariaDB's /*M! comments, one of
-// which starts every dump. It also rejects year(4), which is how those dumps write the type YEAR.
-func normalizeText(text string) string {
-	if !strings.Contains(text, "--") && !strings.Contains(text, "/*M!") && !strings.Contains(text, dumpedYearType) {
-		return text
-	}
-	var scanner scriptSplitter
-	var normalized strings.Builder
-	for line := range strings.Lines(text) {
-		for line != "" {
-			isOutside := scanner.closer == ""
-			if isOutside && strings.HasPrefix(line, dumpedYearType) {
-				line = " year" + line[len(dumpedYearType):]
-			}
-			length, isCode := scanner.scanToken(line)
-			normalized.WriteString(line[:length])
-			if isOutside && (isCode && strings.HasPrefix(line, "--") || strings.HasPrefix(line, "/*M!")) {
-				normalized.WriteByte(' ')
-			}
-			line = line[length:]
-		}
-	}
-	return normalized.String()
-}

@@ -211,7 +211,7 @@ func (s *Session) useDatabase(name string) error {
 
 // parseText parses the only statement of text or, if allowsMore is set, the first.
 func (s *Session) parseText(ctx *sql.Context, text string, allowsMore bool) (_ parsedStatement, remainder string, _ error) {
-	tree, parsedText, remainder, err := s.engine.executor.Parser.Parse(ctx, normalizeText(text), allowsMore)
+	tree, parsedText, remainder, err := s.engine.executor.Parser.Parse(ctx, text, allowsMore)
 	if errors.Is(err, sqlparser.ErrEmpty) || errors.Is(err, io.EOF) {
 		return parsedStatement{}, "", nil
 	} else if _, isRefusal := errors.AsType[*mysql.SQLError](err); isRefusal {

@@ -1,12 +1,70 @@
 package sqlengine
 
 import (
+	"strings"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/rowexec"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sqlengine/backend"
 )
+
+func (s *Session) runShow(ctx *sql.Context, statement parsedStatement, show *sqlparser.Show) (resultSet, error) {
+	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true, NeedsDeclarations: true}
+	if show.ShowIndexFilterOpt != nil {
+		return s.showMatchingIndexes(ctx, statement, show)
+	}
+	if options := show.ShowTablesOpt; strings.EqualFold(show.Type, "triggers") && options != nil && options.DbName != "" {
+		// go-mysql-server ignores FROM, and finds the table of each trigger in the current database.
+		defer ctx.SetCurrentDatabase(ctx.GetCurrentDatabase())
+		ctx.SetCurrentDatabase(options.DbName)
+	}
+	result, err := s.startExecution(ctx, statement)
+	if err != nil {
+		return result, err
+	}
+	return s.correctDatabaseCollation(ctx, result)
+}
+
+// showMatchingIndexes runs SHOW INDEX with WHERE, which go-mysql-server ignores, as a query of the rows without it.
+func (s *Session) showMatchingIndexes(ctx *sql.Context, statement parsedStatement, show *sqlparser.Show) (resultSet, error) {
+	result, err := s.startExecution(ctx, parsedStatement{text: statement.text, tree: show})
+	if err != nil {
+		return result, err
+	}
+	rows, err := result.readRows(ctx)
+	if err != nil || len(rows) == 0 {
+		return resultSet{result.columns, sql.RowsToRowIter()}, err
+	}
+	values := &sqlparser.ValuesStatement{Rows: make(sqlparser.Values, len(rows))}
+	for position, column := range result.columns {
+		values.Columns = append(values.Columns, sqlparser.NewColIdent(column.Name))
+		for index, row := range rows {
+			cell, err := column.Type.SQL(ctx, nil, row[position])
+			if err != nil {
+				return resultSet{}, err
+			}
+			literal, err := sqlparser.ExprFromValue(cell)
+			if err != nil {
+				return resultSet{}, err
+			}
+			values.Rows[index] = append(values.Rows[index], literal)
+		}
+	}
+	source := &sqlparser.AliasedTableExpr{
+		Expr: values, As: sqlparser.NewTableIdent("statistics"), Auth: sqlparser.AuthInformation{AuthType: sqlparser.AuthType_IGNORE},
+	}
+	statement.tree = &sqlparser.Select{
+		SelectExprs: sqlparser.SelectExprs{&sqlparser.StarExpr{}}, From: sqlparser.TableExprs{source},
+		Where: sqlparser.NewWhere(sqlparser.WhereStr, show.ShowIndexFilterOpt),
+	}
+	matching, err := s.collectResult(ctx, statement)
+	return resultSet{result.columns, matching.rows}, err
+}
 
 // correctDatabaseCollation puts the current database's collation into the result of SHOW CREATE TRIGGER or
 // PROCEDURE. go-mysql-server gives the server's, and mariadb-dump exits without a message if the two differ.

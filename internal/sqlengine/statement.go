@@ -13,6 +13,7 @@ import (
 	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/sqlengine/operator"
 	"meshdb/internal/sqlengine/plancache"
+	"meshdb/internal/sqlengine/syntax"
 	"meshdb/internal/typing"
 )
 
@@ -48,11 +49,11 @@ func newOkResult() resultSet { return resultSet{types.OkResultSchema, backend.Ne
 
 // runStatement runs a statement. Only a query that a client reads is still running on return.
 func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
-	tree := statement.getExecutedTree(ctx)
+	tree, chains := syntax.CutChain(statement.getExecutedTree(ctx))
 	if _, isCommit := tree.(*sqlparser.Commit); !isCommit {
 		s.hasLostTransaction = false
 	}
-	if isHandled, err := s.controlTransaction(ctx, tree, statement.text); isHandled {
+	if isHandled, err := s.controlTransaction(ctx, tree, chains); isHandled {
 		return newOkResult(), err
 	}
 	changeAccounts := func() (resultSet, error) {
@@ -87,19 +88,17 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 		return changeAccounts()
 	case *sqlparser.LockTables:
 		return newOkResult(), s.lockTables(ctx, statement, tree)
-	case *sqlparser.Load:
-		return resultSet{}, errLoadData
+	case *sqlparser.Flush, *sqlparser.Analyze:
+		if err := s.commitImplicitly(ctx); err != nil {
+			return resultSet{}, err
+		}
+		return s.runQuery(ctx, statement, tree)
 	case *sqlparser.Call:
 		return s.runCall(ctx, statement, tree)
 	case *sqlparser.Set:
 		return s.runSet(ctx, statement, tree)
 	case *sqlparser.Show:
-		s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true, NeedsDeclarations: true}
-		result, err := s.startExecution(ctx, statement)
-		if err != nil {
-			return result, err
-		}
-		return s.correctDatabaseCollation(ctx, result)
+		return s.runShow(ctx, statement, tree)
 	default:
 		return s.runQuery(ctx, statement, tree)
 	}

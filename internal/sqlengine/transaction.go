@@ -3,7 +3,6 @@ package sqlengine
 import (
 	"context"
 	"errors"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +13,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/syntax"
 	"meshdb/internal/store"
 )
 
@@ -68,14 +68,14 @@ func (s *Session) releaseUnusedSnapshots() {
 }
 
 // controlTransaction runs tree and returns true if it is a transaction control statement, or empty.
-func (s *Session) controlTransaction(ctx *sql.Context, tree sqlparser.Statement, text string) (bool, error) {
+func (s *Session) controlTransaction(ctx *sql.Context, tree sqlparser.Statement, chains bool) (bool, error) {
 	var err error
 	switch tree := tree.(type) {
 	case nil:
 	case *sqlparser.Begin:
-		err = s.begin(ctx, tree, text)
+		err = s.begin(ctx, tree)
 	case *sqlparser.Commit, *sqlparser.Rollback:
-		err = s.endTransaction(ctx, tree, text)
+		err = s.endTransaction(ctx, tree, chains)
 	case *sqlparser.Set:
 		if slices.ContainsFunc(tree.Exprs, requestsSerializable) { // before any other characteristic applies
 			return true, errSerializable
@@ -103,8 +103,8 @@ func (s *Session) controlTransaction(ctx *sql.Context, tree sqlparser.Statement,
 	return true, err
 }
 
-func (s *Session) begin(ctx *sql.Context, begin *sqlparser.Begin, text string) error {
-	accessMode := begin.TransactionCharacteristic
+func (s *Session) begin(ctx *sql.Context, begin *sqlparser.Begin) error {
+	accessMode, takesSnapshot := strings.CutPrefix(begin.TransactionCharacteristic, syntax.ConsistentSnapshot)
 	if accessMode == "" && !s.explicit.isBegun {
 		accessMode = s.explicit.accessMode
 	}
@@ -113,19 +113,15 @@ func (s *Session) begin(ctx *sql.Context, begin *sqlparser.Begin, text string) e
 	}
 	s.releaseTableLocks()
 	s.explicit = explicitTransaction{isBegun: true, accessMode: accessMode}
-	// The parser drops WITH CONSISTENT SNAPSHOT.
-	if strings.Contains(strings.ToLower(text), "consistent") {
+	if takesSnapshot {
 		_, err := s.transaction.GetView(ctx, "")
 		return err
 	}
 	return nil
 }
 
-// chainPattern finds AND CHAIN, which the parser drops.
-var chainPattern = regexp.MustCompile(`(?i)\band\s+chain\b`)
-
 // endTransaction runs COMMIT or ROLLBACK.
-func (s *Session) endTransaction(ctx *sql.Context, tree sqlparser.Statement, text string) error {
+func (s *Session) endTransaction(ctx *sql.Context, tree sqlparser.Statement, chains bool) error {
 	accessMode := s.explicit.accessMode
 	if _, isRollback := tree.(*sqlparser.Rollback); isRollback {
 		s.rollback()
@@ -135,7 +131,7 @@ func (s *Session) endTransaction(ctx *sql.Context, tree sqlparser.Statement, tex
 	} else if err := s.commitImplicitly(ctx); err != nil {
 		return err
 	}
-	if chainPattern.MatchString(text) {
+	if chains {
 		s.explicit = explicitTransaction{isBegun: true, accessMode: accessMode}
 	}
 	return nil

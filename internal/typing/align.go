@@ -7,6 +7,7 @@
 package typing
 
 import (
+	"cmp"
 	"reflect"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -35,7 +36,11 @@ func Align(ctx *sql.Context, original sql.Expression) (aligned sql.Expression, _
 	case *expression.InTuple:
 		aligned = alignList(ctx, original)
 	case *expression.Like:
-		aligned = alignPatternMatch(ctx, original)
+		if aligned, err = alignEscape(ctx, original); aligned != nil {
+			return cmp.Or(alignPatternMatch(ctx, aligned.(*expression.Like)), aligned), transform.NewTree, nil
+		} else if err == nil {
+			aligned = alignPatternMatch(ctx, original)
+		}
 	case *function.StrCmp:
 		aligned = expandStringComparison(ctx, CoerceToText(ctx, original.LeftChild), CoerceToText(ctx, original.RightChild))
 	case *function.Quote: // it does not report its name

@@ -36,6 +36,9 @@ var Parse typing.ParseFunc = func(
 	} else if ok && definition.TriggerSpec != nil {
 		definition.TriggerSpec.Body = &sqlparser.BeginEndBlock{}
 	}
+	if err := syntax.CheckSupport(statement); err != nil {
+		return nil, parsedText, remainder, err
+	}
 	return RewriteStatement(statement), parsedText, remainder, nil
 }
 
@@ -65,6 +68,14 @@ func rewriteNode(node any) any {
 		return hideConcatenation(node)
 	case *sqlparser.ComparisonExpr:
 		return rewriteQuantifier(node)
+	case *sqlparser.ColumnDefinition:
+		if node.Type.KeyOpt == syntax.ColumnKey {
+			node.Type.KeyOpt = syntax.ColumnPrimaryKey
+		}
+	case *sqlparser.ShowFilter:
+		if node.Like == "" && node.Filter == nil { // the library's builder takes LIKE '' for no filter
+			node.Filter = sqlparser.BoolVal(false)
+		}
 	case *sqlparser.ParenTableExpr: // the library's builder takes only one table in parentheses
 		for len(node.Exprs) > 1 {
 			join := &sqlparser.JoinTableExpr{LeftExpr: node.Exprs[0], Join: sqlparser.JoinStr, RightExpr: node.Exprs[1]}

@@ -58,6 +58,8 @@ func Build(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, outerRo
 		return buildRetainingNode(ctx, builder, node, outerRow)
 	case *plan.RecursiveCte:
 		return buildRetainingNode(ctx, builder, node, outerRow)
+	case *plan.ValueDerivedTable:
+		return buildValuesTable(ctx, node, outerRow)
 	case *plan.CachedResults:
 		if node.IsFinalized() {
 			return nil, nil
@@ -85,6 +87,20 @@ func buildFilter(ctx *sql.Context, builder sql.NodeExecBuilder, node *plan.Filte
 		input.rejectMatchesFor(ctx, condition)
 	}
 	return plan.NewFilterIter(condition, input), nil
+}
+
+// buildValuesTable relies on the planner, which gives the expressions of a column one type.
+func buildValuesTable(ctx *sql.Context, node *plan.ValueDerivedTable, outerRow sql.Row) (_ sql.RowIter, err error) {
+	rows := make([]sql.Row, len(node.ExpressionTuples))
+	for index, tuple := range node.ExpressionTuples {
+		rows[index] = make(sql.Row, len(tuple))
+		for position, cell := range tuple {
+			if rows[index][position], err = cell.Eval(ctx, outerRow); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return sql.RowsToRowIter(rows...), nil
 }
 
 func isColumn(operand sql.Expression) bool {

@@ -68,6 +68,8 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 			return a.alignRoots(ctx, node, typing.AlignSortKey)
 		case *plan.SubqueryAlias:
 			return a.alignDerivedTable(ctx, node), transform.NewTree, nil
+		case *plan.ValueDerivedTable:
+			return a.alignValuesTable(ctx, node)
 		case *plan.Filter, *plan.Having, *plan.JoinNode:
 			return a.alignRoots(ctx, node, typing.AlignCondition)
 		case *plan.UpdateSource, *plan.Values, *plan.Set, *plan.Call:
@@ -101,6 +103,30 @@ func (a aligner) alignDerivedTable(ctx *sql.Context, derived *plan.SubqueryAlias
 		mapping = nil
 	}
 	return derived.WithScopeMapping(mapping).WithId(a.tables[firstID])
+}
+
+// alignValuesTable converts each column of table to a type that holds all of its values, and records that type.
+// go-mysql-server prefers the type of the first row.
+func (a aligner) alignValuesTable(ctx *sql.Context, table *plan.ValueDerivedTable) (sql.Node, transform.TreeIdentity, error) {
+	aligned, _, err := transform.OneNodeExpressions(ctx, table, a.alignExpression)
+	if err != nil {
+		return nil, transform.SameTree, err
+	}
+	cells, columnCount := slices.Clone(aligned.(sql.Expressioner).Expressions()), len(table.ExpressionTuples[0])
+	firstID, _ := table.Columns().Next(1)
+	for position := range columnCount {
+		var column []sql.Expression
+		for index := position; index < len(cells); index += columnCount {
+			column = append(column, cells[index])
+		}
+		merged := typing.MergeTypes(ctx, column...)
+		for index := position; index < len(cells); index += columnCount {
+			cells[index] = typing.Coerce(ctx, cells[index], merged)
+		}
+		a.types[firstID+sql.ColumnId(position)] = merged
+	}
+	aligned, err = table.WithExpressions(ctx, cells...)
+	return aligned, transform.NewTree, err
 }
 
 // listOutputs returns the expressions of the columns of query, or nil if a condition on them cannot reach its tables.

@@ -73,6 +73,9 @@ func Compile(ctx *sql.Context, text string, mode *sql.SqlMode) (*Program, error)
 	}
 	definition, _ := tree.(*sqlparser.DDL)
 	program := &Program{Definition: definition}
+	if err := syntax.CheckSupport(tree); err != nil {
+		return program, err
+	}
 	root := newScope(program)
 	switch {
 	case definition != nil && definition.TriggerSpec != nil:

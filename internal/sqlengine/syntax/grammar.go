@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/dolthub/vitess/go/vt/vterrors"
 
@@ -30,37 +29,33 @@ const unitMarker = "0"
 
 // The patterns match text whose quotations and comments are masked.
 var (
-	quotedPattern     = regexp.MustCompile(`(?s)'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"|` + "`[^`]*`" + `|/\*(?:[^!].*?)?\*/|(?:--\s|#)[^\n]*`)
 	quantifierPattern = regexp.MustCompile(`(?i)(?:^|[^<=>!])(?:[<>!]?=|<>|[<>])\s*(any|some|all)[\s(]*\(\s*(?:select|with)\b`)
 	rollupPattern     = regexp.MustCompile(`(?i)\b(with\s+rollup)\b`)
-	definerPattern    = regexp.MustCompile(`(?i)\b(definer\s*=\s*current_user\b(?:\s*\(\s*\))?)[\s*/!\d]*(?:sql|view|trigger|procedure|event)\b`)
+	definerPattern    = regexp.MustCompile(`(?i)\b(definer\s*=\s*current_user\b(?:\s*\(\s*\))?)\s*(?:sql|view|trigger|procedure|event)\b`)
 	unitPattern       = regexp.MustCompile(`(?i)\b(year_month|day_hour|(?:day|hour)_minute|(?:day|hour|minute|second)_(?:micro)?second)\b`)
 	extractionPattern = regexp.MustCompile(`(?i)\bextract\s*\(\s*\w+`)
 	orderPattern      = regexp.MustCompile(`(?i)\border\s+by\b`)
 	markerPattern     = regexp.MustCompile(`[-+]![-+~]|\pL0\pL`)
 )
 
-// Parse is MySQL's parser with the limits, of which it reports an exceeded one as a *mysql.SQLError. It extends the
-// library's by ANY, SOME, ALL, WITH ROLLUP, DEFINER=CURRENT_USER, INTERVAL units of several fields,
-// the types of temporal literals, and parentheses around a whole query.
-var Parse typing.ParseFunc = func(
-	ctx context.Context, query string, delimiter rune, allowsMore bool, options sqlparser.ParserOptions,
-) (sqlparser.Statement, string, string, error) {
-	statement, parsedText, remainder, err := parseWithinLimits(ctx, query, delimiter, allowsMore, options)
+// parseExtended parses the first statement of query, which is normalized, and returns its text. It extends the library's
+// grammar by ANY, SOME, ALL, WITH ROLLUP, DEFINER=CURRENT_USER, INTERVAL units of several fields, the types of temporal
+// literals, parentheses around a whole query, and the clauses of dropped_clauses.go.
+func parseExtended(ctx context.Context, query string, allowsMore bool, options sqlparser.ParserOptions) (sqlparser.Statement, string, error) {
+	statement, end, err := parseWithinLimits(ctx, query, allowsMore, options)
 	_, isSyntaxError := vterrors.AsSyntaxError(err)
-	if !isSyntaxError && (err != nil || !canHaveTemporalLiteral(parsedText)) {
-		return statement, parsedText, remainder, err
+	if !isSyntaxError && (err != nil || !canHaveTemporalLiteral(query[:end]) && !hasMarkedClause(statement, query[:end], options)) {
+		return statement, query[:end], err
 	}
-	query = sql.RemoveSpaceAndDelimiter(query, delimiter)
-	for attempt, text := range []string{query, quoteNames(query)} {
-		extended, head, tail, extendedErr := parseWithinLimits(ctx, substituteSyntax(text), delimiter, allowsMore, options)
+	for attempt, text := range []string{query, quoteNames(query, options)} {
+		extended, extendedEnd, extendedErr := parseWithinLimits(ctx, substituteSyntax(text, options), allowsMore, options)
 		if extendedErr == nil {
-			return typing.RewriteSyntax(extended, func(node any) any { return restoreNode(node, text) }), text[:len(head)], text[len(text)-len(tail):], nil
+			return typing.RewriteSyntax(extended, func(node any) any { return restoreNode(node, text) }), text[:extendedEnd], nil
 		} else if attempt == 0 && isSyntaxError {
-			err = cmp.Or(findRefusal(query), extendedErr)
+			err = cmp.Or(findRefusal(maskQuotations(query, options)), extendedErr)
 		}
 	}
-	return statement, parsedText, remainder, err
+	return statement, query[:end], err
 }
 
 // restoreNode replaces the markers that have an equivalent in vitess's tree. text is the statement without them.
@@ -79,7 +74,7 @@ func restoreNode(node any, text string) any {
 	case *sqlparser.UnaryExpr:
 		return restoreTemporalLiteral(node)
 	}
-	return node
+	return restoreClause(node)
 }
 
 // refusals names the features that vitess reports as syntax errors.
@@ -88,7 +83,7 @@ var refusals = []struct {
 	feature, alternative string
 }{
 	{
-		regexp.MustCompile(`(?i)^[\s/*!\d]*(create|alter|drop)\s+(or\s+replace\s+)?(definer\s*=\s*\S+\s+)?function\b`),
+		regexp.MustCompile(`(?i)^\s*(create|alter|drop)\s+(or\s+replace\s+)?(definer\s*=\s*\S+\s+)?function\b`),
 		"a stored function", "use a view, a procedure, or the expression itself",
 	},
 	{regexp.MustCompile(`(?is)\bselect\b.*@\w+\s*:=`), "an assignment with := inside a query", "use a window function, or SELECT ... INTO"},
@@ -99,23 +94,23 @@ var refusals = []struct {
 	},
 }
 
-// findRefusal returns nil unless query, which has a syntax error, uses one of refusals.
-func findRefusal(query string) error {
-	masked := orderPattern.ReplaceAllString(maskQuotations(query), ";") // so that a pattern can stop there
+// findRefusal returns nil unless masked, which has a syntax error, uses one of refusals.
+func findRefusal(masked string) error {
+	divided := orderPattern.ReplaceAllString(masked, ";") // so that a pattern can stop there
 	for _, refusal := range refusals {
-		if refusal.pattern.MatchString(masked) {
+		if refusal.pattern.MatchString(divided) {
 			return backend.NewUnsupportedError(refusal.feature, refusal.alternative)
 		}
 	}
-	if hasClauseOutsideParentheses(maskQuotations(query)) {
+	if hasClauseOutsideParentheses(masked) {
 		return backend.NewUnsupportedError("WITH, ORDER BY or LIMIT outside the parentheses of a whole query", "write SELECT * FROM (query) AS name")
 	}
 	return nil
 }
 
 // substituteSyntax returns text of the length of query that has the same meaning to Parse, and that vitess accepts.
-func substituteSyntax(query string) string {
-	masked, substituted := maskQuotations(query), []byte(query)
+func substituteSyntax(query string, options sqlparser.ParserOptions) string {
+	masked, substituted := maskQuotations(query, options), []byte(query)
 	substitute := func(pattern *regexp.Regexp, getReplacement func(original string) string) {
 		for _, match := range pattern.FindAllStringSubmatchIndex(masked, -1) {
 			start, end := match[2], match[3]
@@ -132,6 +127,9 @@ func substituteSyntax(query string) string {
 	substitute(temporalPattern, func(name string) string { return temporalMarkers[strings.ToLower(name)] })
 	for _, offset := range listOuterParentheses(masked) {
 		substituted[offset] = ' '
+	}
+	for _, clause := range markedClauses {
+		substitute(clause.pattern, func(string) string { return clause.replacement })
 	}
 	substitute(definerPattern, func(string) string { return "" }) // it is the default
 	masked = extractionPattern.ReplaceAllStringFunc(masked, func(call string) string { return strings.Repeat(" ", len(call)) })
@@ -150,16 +148,6 @@ func CutMarker(marked sqlparser.Expr) (marker string, operand sqlparser.Expr) {
 	}
 }
 
-// maskQuotations replaces each byte of a comment by a space, and of a quotation by a quote.
-func maskQuotations(query string) string {
-	return quotedPattern.ReplaceAllStringFunc(query, func(quoted string) string {
-		if strings.ContainsAny(quoted[:1], "/-#") {
-			return strings.Repeat(" ", len(quoted))
-		}
-		return strings.Repeat("'", len(quoted))
-	})
-}
-
 // The first group of each of these patterns is a name that vitess reserves and MySQL does not.
 var namePatterns = []*regexp.Regexp{
 	regexp.MustCompile(`(?i)^\s*(?:(?:(?:show\s+)?create|drop|alter)\s+(?:database|schema)(?:\s+if(?:\s+not)?\s+exists)?|use)\s+(\w+)`),
@@ -169,11 +157,11 @@ var namePatterns = []*regexp.Regexp{
 
 // quoteNames returns query with backticks around the names that vitess can have taken for keywords. It is for a query
 // that has failed to parse, because some of those words are keywords elsewhere.
-func quoteNames(query string) string {
+func quoteNames(query string, options sqlparser.ParserOptions) string {
 	for _, pattern := range namePatterns {
 		var quoted strings.Builder
 		end := 0
-		for _, match := range pattern.FindAllStringSubmatchIndex(maskQuotations(query), -1) {
+		for _, match := range pattern.FindAllStringSubmatchIndex(maskQuotations(query, options), -1) {
 			if isCall := match[1] > match[3]; !isCall {
 				quoted.WriteString(query[end:match[2]] + "`" + query[match[2]:match[3]] + "`")
 				end = match[3]

@@ -29,11 +29,14 @@ type tokenList struct {
 }
 
 // checkTokens checks the first statement of text.
-func checkTokens(text string) error {
+func checkTokens(text string, options sqlparser.ParserOptions) error {
 	if len(text) <= maxExpressionTokenCount {
 		return nil
 	}
 	tokenizer, lists, setOperatorCount := sqlparser.NewStringTokenizer(text), []tokenList{{}}, 0
+	if options.AnsiQuotes {
+		tokenizer = sqlparser.NewStringTokenizerForAnsiQuotes(text)
+	}
 	hasBody := false // whose statements end in semicolons
 	for range maxTokenCount + 1 {
 		token, _ := tokenizer.Scan()

@@ -7,8 +7,6 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-
-	"meshdb/internal/sqlengine/backend"
 )
 
 const (
@@ -22,12 +20,7 @@ const (
 
 const errorStackOverrun = 1436
 
-var (
-	errTooDeep    = mysql.NewSQLError(errorStackOverrun, "", "the statement exceeds the limit of %d nested operators, functions and queries", maxDepth)
-	errZerofill   = backend.NewUnsupportedError("ZEROFILL", "declare the column UNSIGNED, and pad its value with LPAD")
-	errLockOption = backend.NewUnsupportedError("SKIP LOCKED or NOWAIT",
-		"FOR UPDATE never waits, and detects a race at COMMIT; use it alone, and retry the transaction after error 1213")
-)
+var errTooDeep = mysql.NewSQLError(errorStackOverrun, "", "the statement exceeds the limit of %d nested operators, functions and queries", maxDepth)
 
 // CheckJoinedTableCount refuses a join of more than maxJoinedTableCount tables.
 func CheckJoinedTableCount(tableCount int) error {
@@ -37,8 +30,8 @@ func CheckJoinedTableCount(tableCount int) error {
 	return nil
 }
 
-// checkTree balances the long chains of tree, and refuses it if it is still too large or has an option that would
-// have no effect. It uses reflection because sqlparser.Walk skips many clauses.
+// checkTree balances the long chains of tree, and refuses it if it is still too large. It uses reflection
+// because sqlparser.Walk skips many clauses.
 func checkTree(tree sqlparser.Statement) error {
 	return (&treeChecker{expansionCounts: map[string]int{}, copyCount: 1, useCounts: map[any]int{}}).checkValue(reflect.ValueOf(tree), 0)
 }
@@ -79,14 +72,6 @@ func (c *treeChecker) checkNode(pointer reflect.Value, depth int) (err error) {
 	switch node := pointer.Interface().(type) {
 	case *sqlparser.SQLVal, *sqlparser.ColName, *sqlparser.With: // checkDefinitions has visited a With
 		return nil
-	case *sqlparser.ColumnDefinition:
-		if node.Type.Zerofill {
-			return errZerofill
-		}
-	case *sqlparser.Lock:
-		if strings.HasSuffix(node.Type, " skip locked") || strings.HasSuffix(node.Type, " nowait") {
-			return errLockOption
-		}
 	case *sqlparser.Select:
 		err = CheckJoinedTableCount(len(node.From))
 	case *sqlparser.AliasedTableExpr:

@@ -1,0 +1,167 @@
+package syntax
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sqlengine/backend"
+)
+
+// This file refuses the syntax that no later stage implements. supported_fields.go has the allow-list.
+
+// The values of ColumnType.KeyOpt, which vitess does not export.
+const (
+	ColumnPrimaryKey  sqlparser.ColumnKeyOption = 1
+	ColumnKey         sqlparser.ColumnKeyOption = 5
+	columnFulltextKey sqlparser.ColumnKeyOption = 6
+)
+
+// CheckSupport refuses tree, a result of Parse, if it has a node or field that nodeRules does not allow.
+func CheckSupport(tree sqlparser.Statement) error { return checkFields(reflect.ValueOf(tree)) }
+
+func checkFields(node reflect.Value) (err error) {
+	switch node.Kind() {
+	case reflect.Interface:
+		return checkFields(node.Elem())
+	case reflect.Pointer:
+		if node.IsNil() {
+			return nil
+		} else if _, isLiteral := node.Interface().(*sqlparser.SQLVal); isLiteral {
+			return nil
+		} else if err := checkValues(node.Interface()); err != nil {
+			return err
+		}
+		return checkFields(node.Elem())
+	case reflect.Slice:
+		for index := 0; err == nil && index < node.Len(); index++ {
+			err = checkFields(node.Index(index))
+		}
+	case reflect.Struct:
+		rule, isListed := compiledRules[node.Type()]
+		if !isListed {
+			return backend.NewUnsupportedError("the syntax "+node.Type().Name(), "write the statement without it")
+		} else if rule.refusal != nil {
+			return rule.refusal
+		}
+		for index, refusal := range rule.fieldRefusals {
+			if field := node.Field(index); refusal != nil && !field.IsZero() && (field.Kind() != reflect.Slice || field.Len() > 0) {
+				return refusal
+			}
+		}
+		for _, index := range rule.childIndexes {
+			if err := checkFields(node.Field(index)); err != nil {
+				return err
+			}
+		}
+	}
+	return err
+}
+
+// compiledRule is a nodeRule by the indexes of the fields.
+type compiledRule struct {
+	refusal error
+	// fieldRefusals is nil for each allowed field.
+	fieldRefusals []error
+	childIndexes  []int
+}
+
+var compiledRules = compileRules()
+
+func compileRules() map[reflect.Type]compiledRule {
+	compiled := map[reflect.Type]compiledRule{}
+	for _, rule := range nodeRules {
+		nodeType, result := reflect.TypeOf(rule.node), compiledRule{refusal: rule.refusal}
+		for field := range nodeType.Fields() {
+			refusal := rule.refused[field.Name]
+			if slices.Contains(strings.Fields(rule.read), field.Name) {
+				if field.IsExported() && !slices.Contains(leafTypes, field.Type) {
+					result.childIndexes = append(result.childIndexes, field.Index[0])
+				}
+			} else if refusal == nil && !slices.Contains(strings.Fields(rule.ignored), field.Name) {
+				refusal = backend.NewUnsupportedError("the syntax "+nodeType.Name()+"."+field.Name, "write the statement without it")
+			}
+			result.fieldRefusals = append(result.fieldRefusals, refusal)
+		}
+		compiled[nodeType] = result
+	}
+	return compiled
+}
+
+// leafTypes are the frequent types that contain nothing to refuse.
+var leafTypes = []reflect.Type{
+	reflect.TypeFor[sqlparser.AuthInformation](), reflect.TypeFor[sqlparser.ColIdent](), reflect.TypeFor[sqlparser.TableIdent](),
+	reflect.TypeFor[sqlparser.Comments](),
+}
+
+var (
+	errLockOption = backend.NewUnsupportedError("SKIP LOCKED or NOWAIT",
+		"FOR UPDATE never waits, and detects a race at COMMIT; use it alone, and retry the transaction after error 1213")
+	errInlineConstraint = backend.NewUnsupportedError("REFERENCES in a column of ALTER TABLE, or CHECK in a column of CHANGE,",
+		"add a clause ADD FOREIGN KEY or ADD CHECK")
+	errFulltext = backend.NewUnsupportedError("a FULLTEXT index or MATCH", "use an ordinary index, or search with LIKE or REGEXP")
+)
+
+// checkValues refuses the values and combinations of allowed fields that are not implemented.
+func checkValues(node any) error {
+	switch node := node.(type) {
+	case *sqlparser.Lock:
+		if strings.HasSuffix(node.Type, " skip locked") || strings.HasSuffix(node.Type, " nowait") {
+			return errLockOption
+		}
+	case *sqlparser.Insert:
+		if len(node.Returning) > 0 && (len(node.OnDup) > 0 || node.Action == sqlparser.ReplaceStr) {
+			return backend.NewUnsupportedError("RETURNING after REPLACE or ON DUPLICATE KEY UPDATE", "SELECT the rows in the same transaction")
+		}
+	case *sqlparser.ConvertType:
+		if node.Charset != "" && !strings.HasPrefix(strings.ToLower(node.Charset), "utf8") {
+			return backend.NewUnsupportedError("CAST to the character set "+node.Charset, "use CONVERT(... USING ...)")
+		}
+	case *sqlparser.AccountLimits:
+		return checkAccountLimits(node.MaxQueriesPerHour, node.MaxUpdatesPerHour, node.MaxConnectionsPerHour, node.MaxUserConnections)
+	case *sqlparser.PasswordOptions:
+		return checkAccountLimits(node.ExpirationTime, node.History, node.ReuseInterval, node.FailedAttempts, node.LockTime)
+	case *sqlparser.DDL:
+		return checkDefinition(node)
+	}
+	return nil
+}
+
+// checkAccountLimits allows only the limits that are omitted or 0, which means none.
+func checkAccountLimits(limits ...*sqlparser.SQLVal) error {
+	if slices.ContainsFunc(limits, func(limit *sqlparser.SQLVal) bool { return limit != nil && string(limit.Val) != "0" }) {
+		return backend.NewUnsupportedError("a limit on an account's use or passwords", "omit it")
+	}
+	return nil
+}
+
+func checkDefinition(definition *sqlparser.DDL) error {
+	if definition.EventSpec != nil && definition.Action != sqlparser.DropStr {
+		return backend.NewUnsupportedError("an event, which every node would run,", "schedule meshdb sql on one node")
+	} else if definition.TableSpec == nil {
+		return nil
+	}
+	primaryKeyCount := 0
+	for _, column := range definition.TableSpec.Columns {
+		switch declared := column.Type; {
+		case declared.ForeignKeyDef != nil && definition.ColumnAction != "", declared.Constraint != nil && definition.ColumnAction == sqlparser.ChangeStr:
+			return errInlineConstraint
+		case declared.KeyOpt == columnFulltextKey:
+			return errFulltext
+		case declared.KeyOpt == ColumnPrimaryKey, declared.KeyOpt == ColumnKey:
+			primaryKeyCount++
+		}
+	}
+	for _, index := range definition.TableSpec.Indexes {
+		if index.Info.Primary {
+			primaryKeyCount++
+		}
+	}
+	if primaryKeyCount > 1 {
+		return mysql.NewSQLError(mysql.ERMultiplePriKey, mysql.SSClientError, "Multiple primary key defined")
+	}
+	return nil
+}
