@@ -98,3 +98,7 @@ their entry; [Performance](../docs/performance.md) has the current ones.
 - [The figures of format 1](format-1-figures.md)
 - [What the product promises, and what tests each promise](promise-audit.md)
 - [Code audit: libraries, credentials and caveats](code-audit.md)
+
+## Bugs
+
+Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, the fix and its cost, and the test. The testers were models.

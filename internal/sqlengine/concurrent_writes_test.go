@@ -23,28 +23,39 @@ func TestEqualWritesConflictOnlyIfComputedFromTheCell(t *testing.T) {
 		CREATE TABLE orders (id INT PRIMARY KEY, n INT);
 		CREATE TRIGGER take_stock AFTER INSERT ON orders FOR EACH ROW UPDATE t SET n = n - NEW.n, m = NEW.n;
 		CREATE TABLE notes (id INT PRIMARY KEY, body TEXT, n INT); INSERT INTO notes VALUES (1, 'a', 0);
+		CREATE TABLE counters (id INT PRIMARY KEY, n INT, next_n INT AS (n + 1), note TEXT, is_active BOOLEAN); INSERT INTO counters (id, n) VALUES (1, 0);
 DELIMITER //
 		CREATE TRIGGER count_edits BEFORE UPDATE ON notes FOR EACH ROW BEGIN SET NEW.body = UPPER(NEW.body); IF TRUE THEN SET NEW.n = OLD.n + 1; END IF; END//
 		CREATE PROCEDURE take_one() BEGIN DECLARE stock INT; SELECT n INTO stock FROM t; SET @left = stock - 1; UPDATE t SET n = @left, m = 1; END//`
 	conflicted := []string{"update [1] n"}
 	for script, expected := range map[string][]string{
-		"UPDATE t SET n = n - 1, m = 9 WHERE id = 1":                                        conflicted,
-		"UPDATE t AS a SET a.n = LAST_INSERT_ID(N + 1)":                                     conflicted,
-		"UPDATE t SET m = n, n = m - 1":                                                     conflicted,
-		"UPDATE t JOIN u USING (id) SET t.n = t.n - u.n":                                    conflicted,
-		"UPDATE t a JOIN t b ON a.id = b.id SET a.n = b.n - 1":                              conflicted,
-		"UPDATE t JOIN (SELECT MAX(n) AS top FROM t) d SET n = d.top + 1":                   conflicted,
-		"UPDATE t SET n = (SELECT t.n - u.n FROM u)":                                        conflicted,
-		"UPDATE t SET n = (SELECT top + 1 FROM (SELECT MAX(n) AS top FROM t) d)":            conflicted,
-		"INSERT INTO t (id, n) VALUES (1, 1) ON DUPLICATE KEY UPDATE n = n + VALUES(n)":     conflicted,
-		"INSERT INTO t (id, n) VALUES (2, 1) ON DUPLICATE KEY UPDATE n = n + 1":             {"update [2] n"},
-		"REPLACE INTO u SELECT id, n - 1 FROM u":                                            conflicted,
-		"BEGIN; SELECT n FROM t WHERE id = 1 FOR UPDATE; UPDATE t SET n = 9, m = 9; COMMIT": conflicted,
-		"BEGIN; SELECT id FROM t FOR UPDATE; SELECT n FROM t; UPDATE t SET n = 9; COMMIT":   conflicted,
-		"BEGIN; UPDATE t SET n = n - 1; UPDATE t SET id = 2; COMMIT":                        {"update [2] n"},
-		"SELECT n INTO @n FROM t; UPDATE t SET n = @n - 1":                                  conflicted,
-		"SET @n = (SELECT n FROM t); UPDATE t SET n = @n - 1":                               conflicted,
-		"UPDATE t SET n = n - 1; UPDATE t SET id = 2":                                       {"update [2] n"},
+		"UPDATE t SET n = n - 1, m = 9 WHERE id = 1":                                                      conflicted,
+		"UPDATE t AS a SET a.n = LAST_INSERT_ID(N + 1)":                                                   conflicted,
+		"UPDATE t SET m = n, n = m - 1":                                                                   conflicted,
+		"UPDATE t JOIN u USING (id) SET t.n = t.n - u.n":                                                  conflicted,
+		"UPDATE t a JOIN t b ON a.id = b.id SET a.n = b.n - 1":                                            conflicted,
+		"UPDATE t JOIN (SELECT MAX(n) AS top FROM t) d SET n = d.top + 1":                                 conflicted,
+		"UPDATE t SET n = (SELECT t.n - u.n FROM u)":                                                      conflicted,
+		"UPDATE t SET n = (SELECT top + 1 FROM (SELECT MAX(n) AS top FROM t) d)":                          conflicted,
+		"INSERT INTO t (id, n) VALUES (1, 1) ON DUPLICATE KEY UPDATE n = n + VALUES(n)":                   conflicted,
+		"INSERT INTO t (id, n) VALUES (2, 1) ON DUPLICATE KEY UPDATE n = n + 1":                           {"update [2] n"},
+		"REPLACE INTO u SELECT id, n - 1 FROM u":                                                          conflicted,
+		"BEGIN; SELECT n FROM t WHERE id = 1 FOR UPDATE; UPDATE t SET n = 9, m = 9; COMMIT":               conflicted,
+		"BEGIN; SELECT id FROM t FOR UPDATE; SELECT n FROM t; UPDATE t SET n = 9; COMMIT":                 conflicted,
+		"BEGIN; UPDATE t SET n = n - 1; UPDATE t SET id = 2; COMMIT":                                      {"update [2] n"},
+		"SELECT n INTO @n FROM t; UPDATE t SET n = @n - 1":                                                conflicted,
+		"SET @n = (SELECT n FROM t); UPDATE t SET n = @n - 1":                                             conflicted,
+		"UPDATE t SET n = n - 1; UPDATE t SET id = 2":                                                     {"update [2] n"},
+		"BEGIN; SELECT n FROM t; UPDATE t SET n = 9, m = 9; COMMIT":                                       conflicted,
+		"SELECT * FROM t WHERE id = 1; UPDATE t SET n = 9, m = 10":                                        conflicted,
+		"SELECT n FROM u; REPLACE INTO u VALUES (1, 2)":                                                   conflicted,
+		"SELECT n FROM t; UPDATE t SET id = 2, n = 9":                                                     {"update [2] n"},
+		"SELECT n INTO @n FROM t; UPDATE t SET n = (SELECT @n - 1)":                                       conflicted,
+		"SELECT n INTO @n FROM u; REPLACE INTO u VALUES (1, @n - 1)":                                      conflicted,
+		"SELECT n - 1 INTO @n FROM t; PREPARE s FROM 'UPDATE t SET n = ?'; EXECUTE s USING @n":            conflicted,
+		"SELECT n INTO @n FROM u; INSERT INTO u VALUES (1, @n - 1) ON DUPLICATE KEY UPDATE n = VALUES(n)": conflicted,
+		"UPDATE counters SET n = next_n":                                                                  conflicted,
+		"SELECT next_n INTO @n FROM counters; UPDATE counters SET n = @n":                                 conflicted,
 		"CALL take_one()":                  conflicted,
 		"INSERT INTO orders VALUES (1, 2)": conflicted,
 		"UPDATE notes SET body = 'b'":      conflicted,
@@ -58,7 +69,9 @@ DELIMITER //
 		"REPLACE INTO u VALUES (1, 9)":                                                                              nil,
 		"INSERT INTO t (id, n) VALUES (1, 1) ON DUPLICATE KEY UPDATE n = VALUES(n)":                                 nil,
 		"INSERT INTO u VALUES (1, 1) AS given ON DUPLICATE KEY UPDATE n = given.n":                                  nil,
-		"BEGIN; SELECT n FROM t; UPDATE t SET n = 9; COMMIT":                                                        nil,
+		"SELECT m FROM t; SELECT n FROM t WHERE m = 0; UPDATE u SET n = 9":                                          nil,
+		"INSERT INTO u VALUES (2, 3); SELECT n FROM u WHERE id = 2; UPDATE u SET n = 9 WHERE id = 1":                nil,
+		"SELECT * FROM counters; UPDATE counters SET note = 'a', is_active = TRUE":                                  nil,
 		"BEGIN; UPDATE t SET m = 1; SAVEPOINT s; UPDATE t SET n = n - 1; ROLLBACK TO s; UPDATE t SET n = 9; COMMIT": nil,
 	} {
 		t.Run(script, func(t *testing.T) {
@@ -66,6 +79,34 @@ DELIMITER //
 			node.root.requireRows(listConflicts, expected...)
 		})
 	}
+}
+
+func TestTriggerComputesThroughVariablesAndCalls(t *testing.T) {
+	for body, expected := range map[string][]string{
+		"DECLARE previous INT; SET previous = OLD.n; SET NEW.n = previous + 1": {"update [1] n"},
+		"SET @previous = NEW.n; SET NEW.n = @previous + 1":                     {"update [1] n"},
+		"SET NEW.n = (SELECT n + 1 FROM t WHERE id = OLD.id)":                  {"update [1] n"},
+		"CALL increment(NEW.n)":                                                {"update [1] n"},
+		"SET NEW.m = OLD.n; SET NEW.n = NEW.m + 1":                             {"update [1] n"},
+		"DECLARE chosen INT DEFAULT 5; SET NEW.n = chosen":                     nil,
+	} {
+		t.Run(body, func(t *testing.T) {
+			setup := `CREATE TABLE t (id INT PRIMARY KEY, n INT, m INT); INSERT INTO t VALUES (1, 0, 0);
+				CREATE PROCEDURE increment(INOUT n INT) SET n = n + 1;
+DELIMITER //
+				CREATE TRIGGER counts BEFORE UPDATE ON t FOR EACH ROW BEGIN ` + body + "; END//"
+			node, _ := mergeScripts(t, setup, "UPDATE t SET m = 1", "UPDATE t SET m = 1")
+			node.root.requireRows(listConflicts, expected...)
+		})
+	}
+}
+
+func TestReadOfManyRowsCountsForEveryRow(t *testing.T) {
+	const setup = `CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t WITH RECURSIVE s (i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM s WHERE i < 79)
+		SELECT a.i * 80 + b.i, 10 FROM s a, s b`
+	const script = "SELECT * FROM t; UPDATE t SET n = 9 WHERE id = 6000; INSERT INTO t VALUES (-1, 9)"
+	node, _ := mergeScripts(t, setup, script, script)
+	node.root.requireRows(listConflicts, "update [6000] n")
 }
 
 func TestRowsOfOneUpdateKeepSeparateComputedColumns(t *testing.T) {

@@ -169,3 +169,13 @@ func TestFloatWithoutScaleDeclaresNone(t *testing.T) {
 		require.Equal(t, expected, scale)
 	}
 }
+
+func TestJoinedUpdateReportsFoundRows(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 0), (2, 1)")
+	result, err := node.connect(node.listen(), RootAccount, testPassword, "clientFoundRows=true").Exec("UPDATE t a JOIN t b SET a.n = 1")
+	require.NoError(t, err)
+	rowCount, err := result.RowsAffected()
+	require.NoError(t, err)
+	require.EqualValues(t, 2, rowCount)
+}

@@ -64,6 +64,9 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 	}
 	runChange := func(properties backend.Statement, execute func() (resultSet, error)) (resultSet, error) {
 		properties.IsWrite, properties.FailsWithAnyRow, properties.LocksRows = true, !hasIgnoreKeyword(tree), hasLockingClause(tree)
+		if execute, isPrepared := statement.tree.(*sqlparser.Execute); isPrepared {
+			properties.BindsVariables = len(execute.VarList) > 0
+		}
 		return s.runWrite(ctx, properties, func() (resultSet, error) { return s.checkDivisions(ctx, tree, execute) })
 	}
 	switch tree := tree.(type) {

@@ -127,6 +127,11 @@ func (s *Session) fireTriggers(ctx *sql.Context, target backend.TriggerTable, ti
 			continue
 		} else if err = trigger.err; err == nil {
 			err = trigger.FireTrigger(ctx, target.GetDatabaseName(), target.GetColumns(), oldRow, newRow, routineRunner{s, trigger.Program})
+			for _, name := range trigger.ListIndirectColumns() {
+				if event == sqlparser.UpdateStr && target.IsInVariable(ctx, name) {
+					target.AddComputedColumn(ctx, name)
+				}
+			}
 		}
 	}
 	return err

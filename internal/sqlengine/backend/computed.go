@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -34,8 +35,17 @@ func (s *columnSet) add(table *schema.Table, column *schema.Column) {
 }
 
 func (s *columnSet) addReadColumns(scanned *table) {
+	definition := scanned.definition
 	for _, position := range scanned.readPositions {
-		s.add(scanned.definition, scanned.definition.Columns[position])
+		read := definition.Columns[position]
+		if s.add(definition, read); !read.Generated.IsSet() {
+			continue
+		}
+		for _, input := range definition.Columns {
+			if isComputedFrom(definition, read, input) {
+				s.add(definition, input)
+			}
+		}
 	}
 }
 
@@ -45,21 +55,30 @@ func (s *Scan) recordRead() {
 	if statement.LocksRows || statement.IsQuery && s.source.lockedColumns != nil {
 		s.source.lockedColumns.addReadColumns(s.table)
 	}
+	if statement.IsQuery {
+		s.reads = s.transaction.readNumbers.addColumns(s.table)
+	}
 	if statement.assignsVariables || statement.IsQuery && s.transaction.ProcedureDepth > 0 {
 		s.transaction.variableColumns.addReadColumns(s.table)
 	}
 }
 
-// markComputed marks the computed cells of a row that the running statement has put.
-func (t *Transaction) markComputed(target *source, table *schema.Table, values []value.Value) {
-	if t.Statement.computedColumns == nil && target.lockedColumns == nil {
+// markComputed marks the computed cells of a row that the running statement has changed from before, which can be nil, to after.
+func (t *Transaction) markComputed(target *source, table *schema.Table, before, after []value.Value) {
+	if t.Statement.computedColumns == nil && target.lockedColumns == nil && t.readNumbers.byTable[table.ID] == nil {
 		return
 	}
-	key := table.AppendKey(nil, table.Primary, values)
-	isLocked := target.lockedColumns != nil && target.HasLocked(table.ID, key)
+	key := table.AppendKey(nil, table.Primary, after)
+	readKey := key
+	if before != nil && !hasSameKey(table, table.Primary, before, after) {
+		readKey = table.AppendKey(nil, table.Primary, before)
+	}
+	isLocked, readColumns := target.lockedColumns != nil && target.HasLocked(table.ID, readKey), t.readNumbers.listColumns(table.ID, readKey, before != nil)
 	var positions []int
 	for position, column := range table.Columns {
-		if t.Statement.computedColumns.contains(table, column) || isLocked && target.lockedColumns.contains(table, column) {
+		isChanged := before == nil || !bytes.Equal(before[position], after[position])
+		if t.Statement.computedColumns.contains(table, column) || isLocked && target.lockedColumns.contains(table, column) ||
+			isChanged && slices.Contains(readColumns, column.ID) {
 			positions = append(positions, position)
 		}
 	}
@@ -70,7 +89,7 @@ func (t *Transaction) markComputed(target *source, table *schema.Table, values [
 
 // TraceValues records which columns node, which is about to execute, computes from their previous values.
 func TraceValues(ctx *sql.Context, node sql.Node) {
-	tracer := assignmentTracer{ctx: ctx, root: node, isInProcedure: getTransaction(ctx).ProcedureDepth > 0}
+	tracer := assignmentTracer{ctx: ctx, root: node, bindsVariables: getTransaction(ctx).ProcedureDepth > 0 || getTransaction(ctx).Statement.BindsVariables}
 	switch node := node.(type) {
 	case *plan.Into, *plan.Set:
 		getTransaction(ctx).Statement.assignsVariables = true
@@ -85,8 +104,8 @@ func TraceValues(ctx *sql.Context, node sql.Node) {
 type assignmentTracer struct {
 	ctx  *sql.Context
 	root sql.Node
-	// isInProcedure is true in a trigger or stored procedure, whose variables can be constants in the plan.
-	isInProcedure bool
+	// bindsVariables is true in a trigger, a stored procedure or EXECUTE ... USING, whose variables can be constants in the plan.
+	bindsVariables bool
 }
 
 func (t assignmentTracer) addColumn(table *schema.Table, column *schema.Column) {
@@ -102,10 +121,11 @@ func (t assignmentTracer) traceInsert(insert *plan.InsertInto) {
 	if !insert.IsReplace {
 		t.traceAssignments(insert.OnDupExprs.ExplicitUpdateExprs())
 	}
-	read := t.listReadColumns(insert.Source)
+	read, variableColumns := t.listReadColumns(insert.Source), getTransaction(t.ctx).variableColumns
+	usesVariables := variableColumns != nil && (t.bindsVariables || t.containsVariable(insert.Source))
 	for _, target := range t.listTables(insert.Destination) {
 		for _, column := range target.definition.Columns {
-			if read.contains(target.definition, column) {
+			if read.contains(target.definition, column) || usesVariables && variableColumns.contains(target.definition, column) {
 				t.addColumn(target.definition, column)
 			}
 		}
@@ -115,7 +135,7 @@ func (t assignmentTracer) traceInsert(insert *plan.InsertInto) {
 func (t assignmentTracer) traceAssignments(assignments []sql.Expression) {
 	for index, assignment := range assignments {
 		field, isField := assignment.Children()[0].(*expression.GetField)
-		if !isField || !t.isInProcedure && !t.hasInput(assignment.Children()[1]) {
+		if !isField || !t.bindsVariables && !t.hasInput(assignment.Children()[1]) {
 			continue
 		}
 		for _, target := range t.listTables(t.findSource(field.Table())) {
@@ -141,12 +161,13 @@ func (t assignmentTracer) hasInput(operand sql.Expression) bool {
 // dependsOn reports whether operand can depend on a stored value of column, directly or by one of the earlier assignments.
 func (t assignmentTracer) dependsOn(operand sql.Expression, earlier []sql.Expression, table *schema.Table, column *schema.Column) bool {
 	isInVariable := getTransaction(t.ctx).variableColumns.contains(table, column)
-	return isInVariable && t.isInProcedure || t.containsExpression(operand, func(inspected sql.Expression) bool {
+	return isInVariable && t.bindsVariables || t.containsExpression(operand, func(inspected sql.Expression) bool {
 		switch inspected := inspected.(type) {
 		case *expression.UserVar:
 			return isInVariable
 		case *plan.Subquery:
-			return t.listReadColumns(inspected.Query).contains(table, column) || t.containsField(inspected.Query, column.Name)
+			return t.listReadColumns(inspected.Query).contains(table, column) || t.containsField(inspected.Query, column.Name) ||
+				isInVariable && t.containsVariable(inspected.Query)
 		case *expression.GetField:
 			for index, assignment := range earlier {
 				if isFieldNamed(assignment.Children()[0], inspected.Table(), inspected.Name()) && t.dependsOn(assignment.Children()[1], earlier[:index], table, column) {
@@ -155,10 +176,34 @@ func (t assignmentTracer) dependsOn(operand sql.Expression, earlier []sql.Expres
 			}
 			source := t.findSource(inspected.Table())
 			_, isDerived := source.(*plan.SubqueryAlias)
-			return (isDerived || strings.EqualFold(inspected.Name(), column.Name)) && t.listReadColumns(source).contains(table, column)
+			return isDerived && isInVariable && t.containsVariable(source) ||
+				(isDerived || isComputedFrom(table, table.GetColumn(inspected.Name()), column)) && t.listReadColumns(source).contains(table, column)
 		}
 		return false
 	})
+}
+
+// isComputedFrom reports whether column, which can be nil, is input or is generated from it.
+func isComputedFrom(table *schema.Table, column, input *schema.Column) bool {
+	return column != nil && (column == input || slices.ContainsFunc(table.Columns, func(operand *schema.Column) bool {
+		return slices.Contains(column.Generated.Columns, operand.ID) && isComputedFrom(table, operand, input)
+	}))
+}
+
+// containsVariable reports whether query or one of its subqueries reads a user variable.
+func (t assignmentTracer) containsVariable(query sql.Node) (found bool) {
+	transform.InspectWithOpaque(t.ctx, query, func(_ *sql.Context, node sql.Node) bool {
+		holder, hasExpressions := node.(sql.Expressioner)
+		found = found || hasExpressions && slices.ContainsFunc(holder.Expressions(), func(held sql.Expression) bool {
+			return t.containsExpression(held, func(inspected sql.Expression) bool {
+				subquery, isSubquery := inspected.(*plan.Subquery)
+				_, isVariable := inspected.(*expression.UserVar)
+				return isVariable || isSubquery && t.containsVariable(subquery.Query)
+			})
+		})
+		return !found
+	})
+	return found
 }
 
 // containsField reports whether query refers to a column with the given name of a table outside it.

@@ -92,7 +92,7 @@ func (e *editor) writeRow(ctx *sql.Context, writer rowWriter, event string, oldR
 	}
 	transaction := getTransaction(ctx)
 	transaction.Statement.recordWrite(e.table.definition, before, after)
-	if transaction.markComputed(writer.source, e.table.definition, after); transaction.Statement.FireTriggers == nil {
+	if transaction.markComputed(writer.source, e.table.definition, before, after); transaction.Statement.FireTriggers == nil {
 		return nil
 	}
 	newRow, err := e.table.decodeRow(after)

@@ -55,7 +55,8 @@ type Scan struct {
 	index       *schema.Index
 	transaction *Transaction
 	source      *source
-	prefix      sql.Row // the enclosing query's row, with which each row of a subquery starts
+	reads       *tableReads // nil unless the session must remember the returned rows
+	prefix      sql.Row     // the enclosing query's row, with which each row of a subquery starts
 
 	// condition is nil if every row is returned. It needs only the columns in testedColumns.
 	condition                      sql.Expression
@@ -113,6 +114,7 @@ func (s *Scan) Next(ctx *sql.Context) (sql.Row, error) {
 			}
 		}
 		if row, err := s.convertRow(ctx, values); row != nil || err != nil {
+			s.transaction.readNumbers.addRow(s.reads, key)
 			return row, err
 		}
 	}

@@ -31,6 +31,8 @@ type table struct {
 	// readColumns lists the indexes into positions of the columns that the plan uses, and readPositions their
 	// positions. A scan returns NULL for the others.
 	readColumns, readPositions []int
+	// quantityPositions lists the columns that satisfy isQuantity.
+	quantityPositions []int
 	// allowsTableScan is true if a lookup can return every row, in any order; see WithTableScanFallback.
 	allowsTableScan bool
 	// distinctPrefix has no index unless a scan can leave out duplicates; see WithDistinctColumns.
@@ -127,6 +129,9 @@ func newTable(definition *schema.Table, branchName string, hasRowID bool, zoneOf
 		t.columnTypes = append(t.columnTypes, column.Type.WithZoneOffset(zoneOffset))
 		if column.Hidden && !hasRowID {
 			continue
+		}
+		if isQuantity(definition, position) {
+			t.quantityPositions = append(t.quantityPositions, position)
 		}
 		converted := t.convertColumn(column, t.columnTypes[position])
 		converted.Nullable = converted.Nullable || slices.ContainsFunc(getNullConflicts(column), isBroken)

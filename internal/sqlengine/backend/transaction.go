@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/commit"
 	"meshdb/internal/conflict"
 	"meshdb/internal/merge"
 	"meshdb/internal/store"
@@ -51,6 +52,8 @@ type Statement struct {
 	AllowsDuplicates bool
 	// LocksRows is true if any query of the statement has FOR UPDATE or LOCK IN SHARE MODE.
 	LocksRows bool
+	// BindsVariables is true for EXECUTE ... USING, whose variables are constants in the plan.
+	BindsVariables bool
 	// MergesSyncedWrites is true if the statement, once it has locked its tables, must not lose a race to sync.
 	MergesSyncedWrites bool
 	// CanRestart is true while the caller handles a *TableLockedError.
@@ -115,6 +118,7 @@ type Transaction struct {
 	dependencies *Dependencies
 	// variableColumns holds the columns that the session has read into variables.
 	variableColumns columnSet
+	readNumbers     readNumbers
 
 	// lockedTables lists the tables that the session has locked exclusively, and readableTables those that nobody had
 	// locked when the snapshots were taken. unlockCount is Provider.unlockCount before the first snapshot, and
@@ -142,7 +146,7 @@ type source struct {
 
 // NewTransaction returns a transaction that holds nothing yet.
 func (p *Provider) NewTransaction() *Transaction {
-	return &Transaction{provider: p, cursors: map[sql.Closer]struct{}{}}
+	return &Transaction{provider: p, cursors: map[sql.Closer]struct{}{}, readNumbers: readNumbers{byTable: map[commit.TableID]*tableReads{}}}
 }
 
 // open returns the source of a branch, or of the node if branchName is empty.

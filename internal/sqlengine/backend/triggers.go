@@ -54,6 +54,12 @@ func (t TriggerTable) AddComputedColumn(ctx *sql.Context, name string) {
 	}
 }
 
+// IsInVariable reports whether the session has read a column into a variable.
+func (t TriggerTable) IsInVariable(ctx *sql.Context, name string) bool {
+	column := t.stored.definition.GetColumn(name)
+	return column != nil && getTransaction(ctx).variableColumns.contains(t.stored.definition, column)
+}
+
 // fireTriggers does nothing unless a table that the statement writes has triggers.
 func (e *editor) fireTriggers(ctx *sql.Context, time, event string, oldRow, newRow sql.Row) error {
 	if fire := getTransaction(ctx).Statement.FireTriggers; fire != nil {

@@ -16,6 +16,8 @@ type field struct {
 	// isAssigned is true if the body can change the field, and sources lists the fields that its assignments read.
 	isAssigned bool
 	sources    []*field
+	// isIndirect is true if the body assigns it a variable, a subquery or the result of a CALL, and isRead if the body reads it.
+	isIndirect, isRead bool
 }
 
 // findField returns nil unless name refers to NEW or OLD in a trigger.
@@ -44,8 +46,11 @@ func (p *Program) recordAssignment(assigned *field, source sqlparser.Expr) {
 		p.recordError(sql.ErrInvalidUpdateInAfterTrigger.New())
 	}
 	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
-		if name, isName := node.(*sqlparser.ColName); isName && name != nil && p.findField(name) != nil {
+		name, isName := node.(*sqlparser.ColName)
+		if isName && name != nil && p.findField(name) != nil {
 			assigned.sources = append(assigned.sources, p.findField(name))
+		} else if _, isSubquery := node.(*sqlparser.Subquery); isName || isSubquery {
+			assigned.isIndirect = true
 		}
 		return true, nil
 	}, source)
@@ -61,17 +66,32 @@ func (p *Program) CheckFields(columns sql.Schema) error {
 	return nil
 }
 
-// ListComputedColumns returns the columns that an UPDATE trigger sets from their old value. NEW has that value too,
+// ListComputedColumns returns the columns that an UPDATE trigger can set from their old value. NEW has that value too,
 // except in updatedColumns, which are lowercase.
 func (p *Program) ListComputedColumns(updatedColumns []string) (names []string) {
 	for _, assigned := range p.fields {
-		if slices.ContainsFunc(assigned.sources, func(source *field) bool {
-			return source.columnName == assigned.columnName && (!source.isNew || !slices.Contains(updatedColumns, source.columnName))
+		if assigned.isAssigned && slices.ContainsFunc(p.fields, func(source *field) bool {
+			return source.columnName == assigned.columnName && (!source.isNew || !slices.Contains(updatedColumns, source.columnName)) &&
+				(slices.Contains(assigned.sources, source) || source.isRead && assigned.hasIndirectSource())
 		}) {
 			names = append(names, assigned.columnName)
 		}
 	}
 	return names
+}
+
+// ListIndirectColumns returns the columns to which a trigger can assign the result of a query or a variable.
+func (p *Program) ListIndirectColumns() (names []string) {
+	for _, assigned := range p.fields {
+		if assigned.hasIndirectSource() {
+			names = append(names, assigned.columnName)
+		}
+	}
+	return names
+}
+
+func (f *field) hasIndirectSource() bool {
+	return f.isIndirect || slices.ContainsFunc(f.sources, func(source *field) bool { return source != f && source.isAssigned })
 }
 
 // FireTrigger runs a trigger of the database databaseName for one row, and changes newRow in place. The row that the

@@ -141,6 +141,9 @@ func getReference(operand sqlparser.Expr) *reference {
 func (s scope) replaceVariables(node any) any {
 	switch node := node.(type) {
 	case *sqlparser.ColName:
+		if read := s.findField(node); read != nil {
+			read.isRead = true
+		}
 		if found := s.findVariable(node); found != nil {
 			return typing.InjectSyntax(&reference{variable: found, program: s.Program})
 		}
@@ -169,8 +172,10 @@ func (s scope) replaceVariables(node any) any {
 func (s scope) compileCall(call *sqlparser.Call) step {
 	for index, argument := range call.Params {
 		if name, isName := argument.(*sqlparser.ColName); isName && s.findVariable(name) != nil {
-			if passed := s.findField(name); passed != nil && passed.isNew && s.Definition.TriggerSpec.Time == sqlparser.BeforeStr {
-				passed.isAssigned = true
+			if passed := s.findField(name); passed != nil {
+				if passed.isRead = true; passed.isNew && s.Definition.TriggerSpec.Time == sqlparser.BeforeStr {
+					passed.isAssigned, passed.isIndirect = true, true
+				}
 			}
 			call.Params[index] = typing.InjectSyntax(&reference{s.findVariable(name), s.Program, true})
 		}
