@@ -115,6 +115,10 @@ func openChannel(
 	if err == nil {
 		opened.peer, err = extractChain(opened.stream.ConnectionState().PeerCertificates[0], config)
 	}
+	// The greeting waits in the same queues as the handshake did.
+	if err == nil {
+		err = socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	}
 	if err != nil {
 		socket.Close()
 		return nil, fmt.Errorf("TLS handshake: %w", err)

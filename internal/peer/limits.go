@@ -44,7 +44,7 @@ const (
 
 // Timeouts.
 const (
-	// handshakeTimeout covers the TCP and TLS handshakes and the greetings, with retransmissions on a bad link.
+	// handshakeTimeout applies to each of the TCP handshake, the TLS handshake and the greetings, with retransmissions on a bad link.
 	handshakeTimeout = 10 * time.Second
 	// lingerTimeout is how long a closing connection waits for its last messages to be read.
 	lingerTimeout = time.Second

@@ -28,6 +28,7 @@ const (
 type backfill struct {
 	link      *Link
 	requestID uint64 // zero once no further segment is accepted
+	sentAt    time.Duration
 	assembly
 	missingCommitCount int64
 
@@ -45,27 +46,38 @@ func (b *backfill) isReceivingFrom(link *Link) bool {
 	return b != nil && b.link == link && b.requestID != 0
 }
 
+func (b *backfill) getWaitStart() time.Duration { return b.sentAt }
+
+func (b *backfill) canMoveTo(other *Link) bool {
+	ranges := other.listHistory()
+	_, prunedCount := other.findPrunedHistory(ranges)
+	return other.hasCaughtUp && len(ranges) > 0 && prunedCount == 0
+}
+
 func (b *backfill) stopReceiving() {
 	if b != nil && b.requestID != 0 {
 		b.link.keepPartialItem(&b.assembly)
 		b.link.send(&Cancel{ID: b.requestID})
-		b.requestID = 0
+		b.requestID, b.link.machine.historyStoppedAt = 0, b.link.machine.now
 	}
 }
 
-// listHistory returns the commits of the first gap that the peer has announced, unless it lacks their history too.
-// They are causally closed within the gap.
+// listHistory returns the commits of the first gap that the peer has announced, unless it can supply none. They are causally
+// closed within the gap. The peer sends those that precede its own pending history, and refuses the rest.
 func (l *Link) listHistory() (ranges []causal.Range) {
 	m := l.machine
-	if len(m.gaps) == 0 || !l.IsCompared() || !l.IsResponsive() || l.isFinishSent || l.hasRefusedHistory {
+	if len(m.gaps) == 0 || !l.IsCompared() || !l.IsResponsive() || l.isFinishSent || l.hasRefusedHistory || l.receiveErr != nil {
 		return nil
 	}
+	hasAvailable := false
 	for _, pending := range m.gaps[0].ListRanges() {
-		if pending.Last = min(pending.Last, l.getHeld(pending.Epoch)); slices.ContainsFunc(l.peerGaps[pending.Epoch], pending.Overlaps) {
-			return nil
-		} else if pending.First <= pending.Last {
+		if pending.Last = min(pending.Last, l.getHeld(pending.Epoch)); pending.First <= pending.Last {
 			ranges = append(ranges, pending)
+			hasAvailable = hasAvailable || !l.isPendingAtPeer(causal.Dot{Epoch: pending.Epoch, Sequence: pending.First})
 		}
+	}
+	if !hasAvailable {
+		return nil
 	}
 	return ranges
 }
@@ -89,7 +101,7 @@ func (l *Link) isNeededForHistory() bool {
 
 func (m *Machine) scheduleBackfill() {
 	current := m.backfill
-	if current != nil && (current.link.isClosed || current.link.isUnresponsive && len(m.links) > 1) {
+	if current != nil && current.link.isUnresponsive && len(m.links) > 1 {
 		current.stopReceiving()
 	}
 	switch {
@@ -117,13 +129,14 @@ func (m *Machine) scheduleBackfill() {
 	}
 }
 
-// startBackfill asks the link that has pruned least, or abandons what even that one has pruned.
+// startBackfill asks the link that has pruned least, and among equals one without a penalty, or abandons what even that one has pruned.
 func (m *Machine) startBackfill() {
 	var best *Link
 	leastPrunedCount := uint64(math.MaxUint64)
 	for _, link := range m.links {
 		if ranges := link.listHistory(); len(ranges) > 0 {
-			if _, prunedCount := link.findPrunedHistory(ranges); prunedCount < leastPrunedCount {
+			_, prunedCount := link.findPrunedHistory(ranges)
+			if prunedCount < leastPrunedCount || prunedCount == leastPrunedCount && link.hasCaughtUp && (!best.hasCaughtUp || link.penaltyEndsAt < best.penaltyEndsAt) {
 				best, leastPrunedCount = link, prunedCount
 			}
 		}
@@ -133,9 +146,10 @@ func (m *Machine) startBackfill() {
 	case leastPrunedCount == 0:
 		ranges := best.listHistory()
 		m.lastRequestID++
-		m.backfill = &backfill{link: best, requestID: m.lastRequestID, missingCommitCount: causal.CountCommits(ranges)}
+		best.startTransfer()
+		m.backfill = &backfill{link: best, requestID: m.lastRequestID, sentAt: m.now, missingCommitCount: causal.CountCommits(ranges)}
 		best.send(&LogRequest{ID: m.lastRequestID, Order: backfillOrder, Ranges: ranges, Resume: best.getResumePoint(&m.backfill.assembly)})
-	case best.options.IsOneShot || best.isFinishRequested || m.isDue(best.prunedAt+abandonmentDelay):
+	case best.options.IsOneShot || best.isFinishRequested || m.isDue(max(best.prunedAt, m.historyStoppedAt)+abandonmentDelay):
 		pruned, _ := best.findPrunedHistory(best.listHistory())
 		m.backfill = &backfill{link: best}
 		m.backfill.startTask(func(ctx context.Context) error { return m.replica.AbandonHistory(ctx, pruned) })
@@ -154,7 +168,7 @@ func (b *backfill) startTask(run func(context.Context) error) {
 	b.link.machine.startTask(func(ctx context.Context) { err = run(ctx) }, func() {
 		if b.isBusy = false; err != nil {
 			b.takeSegments()
-			b.link.machine.Abort(b.link, fmt.Errorf("receiving history from %s: %w", b.link.options.Member, err))
+			b.link.machine.failReceiving(b.link, fmt.Errorf("receiving history from %s: %w", b.link.options.Member, err))
 		}
 	})
 }

@@ -55,6 +55,11 @@ func (l *Link) receivePendingHistory(received *PendingHistory) {
 	l.machine.queueConfirmation(l, confirmed)
 }
 
+// isPendingAtPeer reports whether the peer holds only the rows of dot.
+func (l *Link) isPendingAtPeer(dot causal.Dot) bool {
+	return slices.ContainsFunc(l.peerGaps[dot.Epoch], func(pending causal.Range) bool { return pending.Contains(dot) })
+}
+
 // removePeerGaps reduces coverage to the commits before the first of each epoch whose history the peer lacks.
 func (l *Link) removePeerGaps(coverage causal.Coverage) {
 	for _, ranges := range l.peerGaps {

@@ -70,9 +70,11 @@ const (
 	maxRefusedEpochCount = 1 << 14
 	// maxPartialItemCount bounds the interrupted items kept for a later connection: a clinic's laptops.
 	maxPartialItemCount = 16
-	// maxExportCount bounds the open snapshots, each of which holds a view and a few chunks. Further
-	// requests wait.
-	maxExportCount = 16
+	// maxExportCount bounds the open snapshots, each of which holds a view and a few chunks, and maxActiveExportCount those that
+	// are not waiting for a slow link. Further requests wait.
+	maxExportCount, maxActiveExportCount = 128, 16
+	// maxHolderEpochCount bounds the epochs with a HolderQuery on one link: one for each SQL connection.
+	maxHolderEpochCount = 1024
 	// maxBaselineCount bounds the members whose last summaries are remembered, at 30 KB each in a fleet of 640.
 	maxBaselineCount = 128
 )
@@ -98,8 +100,6 @@ const (
 	maxRebuildCount = 4
 	// selectionSegmentCount is the number of segments among which a block is chosen. From 4 to 16 it made no difference.
 	selectionSegmentCount = 8
-	// maxStallCheckCount bounds the incomplete segments that are examined in each reassignmentInterval.
-	maxStallCheckCount = 256
 	// stalledGroupCount is the segments of one clinic's laptops.
 	stalledGroupCount = 64
 
@@ -171,11 +171,18 @@ const (
 	// sender's uplink and the receiver's downlink, which they share with other links.
 	minQueueDelayTarget      = 50 * time.Millisecond
 	minBlockQueueDelayTarget = 2 * minQueueDelayTarget
+	// maxRoundTripQueueDelay bounds that half. A link that opens on a standing queue measures it as its round trip, and would
+	// otherwise multiply the queue.
+	maxRoundTripQueueDelay = 300 * time.Millisecond
 	// clockDriftDivisor allows two nodes' monotonic clocks to differ by 200 parts per million.
 	clockDriftDivisor = 5000
 
 	// ratePeriod is the time over which the rate of a link with unanswered requests is measured.
 	ratePeriod = time.Second
+	// chunkTimeout is how long the sender of a snapshot may take to begin a chunk before its link counts as slow.
+	chunkTimeout = 10 * time.Second
+	// drainTimeout is how long a link that cannot receive stays open after its last response, for the peer's next request.
+	drainTimeout = 5 * time.Second
 	// fastRate, in bytes per ratePeriod, is where a link delivers about as fast as the store applies.
 	fastRate = 4 << 20
 	// For penaltyDuration after requests were moved off a link, it gets a request only for commits that

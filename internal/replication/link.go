@@ -59,6 +59,7 @@ type Link struct {
 	blockExchange
 	holderTracker
 	peerHistory
+	drain
 	isBetweenServers, isFinishSent, isFinishRequested bool
 	peerWaitsForHistory                               bool
 }
@@ -174,7 +175,7 @@ func (l *Link) isExpected(message Message) bool {
 // finish ends a one-shot sync after its first checkpoint.
 func (l *Link) finish() {
 	m := l.machine
-	if !l.IsCompared() || l.isClosed {
+	if !l.IsCompared() || l.isClosed || l.receiveErr != nil {
 		return
 	}
 	l.advanceCheckpoint()

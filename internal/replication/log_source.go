@@ -30,6 +30,8 @@ type logSource struct {
 	// isBacklog means that the peer has dialled and is catching up, so that a snapshot can replace the commits. A node that
 	// dials sends commits, because it may leave with the only copy of their history.
 	isBacklog bool
+	// isHistory means that the ranges are pending at the peer, which can use those that precede this node's own gaps.
+	isHistory bool
 	shared    *sharedRead
 	// whole is the whole response, if another source has read it or it is fit for sharing.
 	whole *item
@@ -76,7 +78,11 @@ func (s *logSource) finishReading() {
 }
 
 func (s *logSource) iterateSegments(yield func(*commit.Segment, error) bool) {
-	err := s.replica.ReadSegments(s.ranges, func(segment *commit.Segment) error {
+	readSegments := s.replica.ReadSegments
+	if s.isHistory {
+		readSegments = s.replica.ReadHistory
+	}
+	err := readSegments(s.ranges, func(segment *commit.Segment) error {
 		if !yield(segment, nil) {
 			return errStopped
 		}

@@ -66,6 +66,8 @@ type Machine struct {
 	// gaps is the replica's gaps as last sent to the peers.
 	gaps     commitlog.Gaps
 	backfill *backfill // nil unless history is being received
+	// historyStoppedAt is when a response with history was last interrupted. Its peer is likely to return.
+	historyStoppedAt time.Duration
 }
 
 // Counts are commits that crossed one or all links. Received includes Duplicates: commits that were already
@@ -114,7 +116,7 @@ func (m *Machine) Connect(now time.Duration, options LinkOptions) *Link {
 	link.grantedLimit, link.sendLimit, link.windowBytes, link.peerWindowBytes = initialWindowBytes, initialWindowBytes, initialWindowBytes, initialWindowBytes
 	// Nodes must choose different blocks, and equal inputs give equal outputs, so the inputs are the seed.
 	m.random = rand.New(rand.NewPCG(m.random.Uint64()+uint64(now), xxhash.Sum64String(options.Member)))
-	link.sentIndexes = map[causal.Epoch]int{}
+	link.sentIndexes, link.queriedEpochs, link.reportedHolders = map[causal.Epoch]int{}, map[causal.Epoch]bool{}, map[causal.Epoch][]Holder{}
 	m.links = append(m.links, link)
 	link.sendHello()
 	return link
@@ -213,9 +215,9 @@ func (m *Machine) dispatch(link *Link, message Message) error {
 	case *Block:
 		return link.receiveBlock(message)
 	case *HolderQuery:
-		link.receivedQuery = message.Dot
+		return link.receiveHolderQuery(message)
 	case *Holders:
-		link.isHolderQueryOutstanding, link.reportedHolders = false, *message
+		link.receiveHolders(message)
 	case *Ping:
 		link.send(&Pong{})
 	case *Finish:
@@ -233,9 +235,10 @@ func (m *Machine) Advance(now time.Duration) Output {
 	for _, link := range m.links {
 		link.detectFailure()
 		link.finish()
+		link.finishDraining()
 	}
 	for _, link := range m.links {
-		m.moveSlowRequests(link)
+		m.moveSlowTransfers(link)
 		link.releaseOverdueBlocks()
 	}
 	m.reassignRequests()

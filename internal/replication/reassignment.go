@@ -8,10 +8,41 @@ import (
 	"meshdb/internal/causal"
 )
 
-// This file moves the missing commits of a request to another link. The request keeps its position in the order, so
-// that nothing that has arrived is dropped.
+// This file moves transfers to other links by one rule: one that has lasted for a ratePeriod, at less than fastRate, moves to a
+// link that can serve it and may be faster. A request keeps its position in the order, so that nothing that has arrived is dropped.
 
-// rateMonitor measures a link's rate, over periods in which it has unanswered requests and enough credit.
+// transfer is a log request, the request for history or the snapshot, while one link delivers it.
+type transfer interface {
+	// getWaitStart returns from when the link, and not the start of its work, has delayed the transfer.
+	getWaitStart() time.Duration
+	canMoveTo(other *Link) bool
+	stopReceiving()
+}
+
+func (l *Link) listTransfers() (transfers []transfer) {
+	for _, pending := range l.unanswered {
+		transfers = append(transfers, pending)
+	}
+	if l.machine.backfill.isReceivingFrom(l) {
+		transfers = append(transfers, l.machine.backfill)
+	}
+	if l.machine.snapshotImport.isReceivingFrom(l) {
+		transfers = append(transfers, l.machine.snapshotImport)
+	}
+	return transfers
+}
+
+func (l *Link) hasTransfer() bool {
+	return len(l.unanswered) > 0 || l.machine.backfill.isReceivingFrom(l) || l.machine.snapshotImport.isReceivingFrom(l)
+}
+
+func (r *request) getWaitStart() time.Duration { return r.link.unanswered[0].sentAt }
+func (r *request) canMoveTo(other *Link) bool {
+	return other.machine.canRequest(other) && other.holdsMissing(r)
+}
+func (r *request) stopReceiving() { r.unassign() }
+
+// rateMonitor measures a link's rate, over periods in which it has a transfer and enough credit.
 type rateMonitor struct {
 	periodStartedAt time.Duration
 	periodStartByte uint64
@@ -28,6 +59,27 @@ type rateMonitor struct {
 type reassigner struct {
 	mayHaveUnassigned  bool
 	nextReassignmentAt time.Duration
+	// oldestHeld caches findOldestHeld during one search.
+	oldestHeld map[*Link]*request
+	// relayRate is the bytes of the blocks that all links delivered in the last period, and relayPeriodBytes in the current one.
+	relayRate, relayPeriodBytes uint64
+	relayPeriodStartedAt        time.Duration
+}
+
+// mayBeFaster reports whether the link is not known to deliver less than twice rate.
+func (l *Link) mayBeFaster(rate uint64) bool {
+	return rate < fastRate && (!l.isSlow || l.slowRate > 2*rate)
+}
+
+func (l *Link) isOverdue(waitStart time.Duration) bool {
+	return l.machine.now >= waitStart+ratePeriod+2*l.roundTrip
+}
+
+// startTransfer precedes the start of a transfer on the link.
+func (l *Link) startTransfer() {
+	if !l.hasTransfer() {
+		l.startRatePeriod()
+	}
 }
 
 func (m *Machine) scheduleReassignment() { m.mayHaveUnassigned, m.nextReassignmentAt = true, 0 }
@@ -39,20 +91,17 @@ func (l *Link) startRatePeriod() {
 
 // stopTransfers ends what is arriving from link.
 func (m *Machine) stopTransfers(link *Link) {
-	if m.snapshotImport.isReceivingFrom(link) {
-		m.snapshotImport.stopReceiving()
-	}
-	for len(link.unanswered) > 0 {
-		link.unanswered[len(link.unanswered)-1].unassign()
+	for _, stopped := range slices.Backward(link.listTransfers()) {
+		stopped.stopReceiving()
 	}
 }
 
-// moveSlowRequests unassigns the requests of a stalled or slow link if another link may do better.
-func (m *Machine) moveSlowRequests(link *Link) {
-	if len(link.unanswered) == 0 {
-		if link.isUnresponsive && len(m.links) > 1 {
-			m.stopTransfers(link)
-		}
+// moveSlowTransfers stops the transfers of a stalled or slow link that another link may serve faster.
+func (m *Machine) moveSlowTransfers(link *Link) {
+	if len(link.unanswered) == 0 && link.isUnresponsive && len(m.links) > 1 {
+		m.stopTransfers(link)
+	}
+	if !link.hasTransfer() {
 		return
 	}
 	if link.bufferedBytes > maxBufferedBytes/2 {
@@ -61,23 +110,35 @@ func (m *Machine) moveSlowRequests(link *Link) {
 	if !m.isDue(link.periodStartedAt + ratePeriod) {
 		return
 	}
-	rate, isOverdue := link.receivedBytes-link.periodStartByte, m.now >= link.unanswered[0].sentAt+ratePeriod+2*link.roundTrip
+	rate := link.receivedBytes - link.periodStartByte
 	link.startRatePeriod()
-	if !isOverdue || rate >= fastRate {
-		return
-	}
+	overdue := slices.DeleteFunc(link.listTransfers(), func(running transfer) bool { return !link.isOverdue(running.getWaitStart()) })
 	for _, other := range m.links {
-		mayBeFaster := (!other.isSlow || other.slowRate > 2*rate) && other.options.Member != link.options.Member || link.isUnresponsive
-		if other != link && mayBeFaster && m.canRequest(other) && slices.ContainsFunc(link.unanswered, other.holdsMissing) {
+		if other == link || !link.isUnresponsive && (!other.mayBeFaster(rate) || other.options.Member == link.options.Member) {
+			continue
+		}
+		if moved := slices.DeleteFunc(slices.Clone(overdue), func(running transfer) bool { return !running.canMoveTo(other) }); len(moved) > 0 {
 			link.isSlow, link.slowRate, link.penaltyEndsAt, other.penaltyEndsAt = true, rate, m.now+penaltyDuration, 0
-			for _, pending := range slices.Clone(link.unanswered) {
-				if other.holdsMissing(pending) {
-					pending.unassign()
-				}
+			for _, stopped := range moved {
+				stopped.stopReceiving()
 			}
 			return
 		}
 	}
+}
+
+func (m *Machine) startRelayPeriod(rate uint64) {
+	m.relayRate, m.relayPeriodBytes, m.relayPeriodStartedAt = rate, 0, m.now
+}
+
+// canTakeOver reports whether link may be asked for the missing commits of pending, if it holds them. The blocks of all relayed
+// segments count as one link.
+func (l *Link) canTakeOver(pending *request) bool {
+	segment := pending.relayed
+	return segment == nil || !segment.isAdvancing || l.isOverdue(pending.sentAt) && l.mayBeFaster(l.machine.relayRate) &&
+		!slices.ContainsFunc(segment.peers, func(peer *segmentPeer) bool {
+			return peer.link.options.Member == l.options.Member && peer.canSupplyBlock()
+		})
 }
 
 // holdsMissing reports whether the peer has announced a commit of pending that has not arrived.
@@ -90,12 +151,17 @@ func (l *Link) holdsMissing(pending *request) bool {
 	return false
 }
 
-// reassignRequests finds links for unassigned requests and stalled relayed segments, and abandons those that have none.
+// reassignRequests finds links for unassigned requests and stalled or slow relayed segments, and abandons those that have none.
 func (m *Machine) reassignRequests() {
 	if !m.mayHaveUnassigned && m.fetchingBytes == 0 || !m.isDue(m.nextReassignmentAt) {
 		return
 	}
-	m.mayHaveUnassigned = false
+	if m.isBufferFull() {
+		m.startRelayPeriod(fastRate) // this node is the bottleneck
+	} else if m.now >= m.relayPeriodStartedAt+ratePeriod {
+		m.startRelayPeriod(m.relayPeriodBytes)
+	}
+	m.mayHaveUnassigned, m.oldestHeld = false, map[*Link]*request{}
 	abandoned := map[*request]bool{}
 	for _, pending := range m.listUnassigned() {
 		if !m.reassignRequest(pending) {
@@ -109,26 +175,30 @@ func (m *Machine) reassignRequests() {
 	m.isDue(m.nextReassignmentAt)
 }
 
-// listUnassigned returns the requests whose missing commits are not on their way. The stalled relayed segments are shuffled in
-// groups, so that the servers which a dead server's laptops fall back to read different ones first.
+// listUnassigned returns the requests whose missing commits are not on their way, or only as slow blocks. The relayed segments are
+// shuffled in groups, so that the servers which a dead server's laptops fall back to read different ones first.
 func (m *Machine) listUnassigned() (unassigned []*request) {
-	var stalled []*request
-	relayedCount := 0
+	var stalled, slow []*request
 	for _, pending := range m.requests {
+		if pending.id != 0 || len(pending.missing) == 0 {
+			continue
+		}
+		if pending.relayed != nil {
+			pending.relayed.isAdvancing = !m.isStalled(pending.relayed)
+		}
 		switch {
-		case pending.id != 0 || len(pending.missing) == 0:
 		case pending.relayed == nil || pending.relayed.isWithdrawn:
 			unassigned = append(unassigned, pending)
-		case relayedCount < maxStallCheckCount:
-			if relayedCount++; m.isStalled(pending.relayed) {
-				stalled = append(stalled, pending)
-			}
+		case !pending.relayed.isAdvancing:
+			stalled = append(stalled, pending)
+		case m.relayRate < fastRate:
+			slow = append(slow, pending)
 		}
 	}
 	for group := range slices.Chunk(stalled, stalledGroupCount) {
 		m.random.Shuffle(len(group), reflect.Swapper(group))
 	}
-	return append(unassigned, stalled...)
+	return slices.Concat(unassigned, stalled, slow)
 }
 
 // reassignRequest assigns what the best link holds of pending, as a new request before the rest. It returns
@@ -145,7 +215,7 @@ func (m *Machine) reassignRequest(pending *request) bool {
 	best, hasHolder := m.selectLink(pending)
 	if best == nil {
 		m.mayHaveUnassigned = m.mayHaveUnassigned || hasHolder
-		return hasHolder || pending.relayed != nil && !m.shouldAbandonStalled(pending)
+		return hasHolder || pending.relayed != nil && (pending.relayed.isAdvancing || !m.shouldAbandonStalled(pending))
 	}
 	m.withdrawRelayed(pending.relayed)
 	part := &request{order: pending.order, isBulk: pending.isBulk, missing: map[causal.Epoch]causal.Range{}}
@@ -172,7 +242,7 @@ func (m *Machine) selectLink(pending *request) (best *Link, hasHolder bool) {
 		return len(link.unanswered)
 	}
 	for _, link := range m.links {
-		if !link.holdsMissing(pending) || link.needsSnapshot {
+		if !link.holdsMissing(pending) || link.needsSnapshot || !link.canTakeOver(pending) {
 			continue
 		}
 		hasHolder = true
@@ -188,7 +258,7 @@ func (l *Link) hasFreeSlot(pending *request) bool {
 	if len(l.unanswered) >= maxRequestCount || m.isBufferFull() {
 		// The oldest request that the peer can answer has a reserved slot, since all the others can be waiting for it.
 		return pending == m.requests[0] ||
-			len(l.unanswered) <= maxRequestCount && m.applying == nil && pending == m.requests[slices.IndexFunc(m.requests, l.holdsMissing)]
+			len(l.unanswered) <= maxRequestCount && m.applying == nil && pending == l.findOldestHeld()
 	}
 	bulkCount := 0
 	for _, other := range l.unanswered {
@@ -198,4 +268,13 @@ func (l *Link) hasFreeSlot(pending *request) bool {
 	}
 	// Few at a time spread the segments over the neighbours' logs.
 	return !pending.isBulk || bulkCount <= l.windowBytes/minBulkApplyBytes
+}
+
+// findOldestHeld returns the first request of which the peer holds a missing commit. There is one.
+func (l *Link) findOldestHeld() *request {
+	m := l.machine
+	if m.oldestHeld[l] == nil {
+		m.oldestHeld[l] = m.requests[slices.IndexFunc(m.requests, l.holdsMissing)]
+	}
+	return m.oldestHeld[l]
 }

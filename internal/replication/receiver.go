@@ -59,12 +59,7 @@ func (l *Link) receiveData(data *Data) error {
 	if !current.isReceivingFrom(l) || current.requestID != data.ID {
 		return nil // sent before the peer received Cancel
 	}
-	chunk, err := l.assembleItem(&current.assembly, data)
-	if chunk != nil {
-		current.chunks = append(current.chunks, chunk)
-		l.addBufferedBytes(len(chunk))
-	}
-	return err
+	return current.receiveData(data)
 }
 
 func (l *Link) addBufferedBytes(byteCount int) {

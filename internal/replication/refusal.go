@@ -80,7 +80,7 @@ func (m *Machine) failApply(failed []*pendingSegment, cause error) {
 	switch {
 	case isDiskFull && !slices.ContainsFunc(failed, func(segment *pendingSegment) bool { return segment.request.link != sender }):
 		m.abandonRequests(func(pending *request) bool { return pending.link == sender && pending.order >= failed[0].request.order }, true)
-		m.Abort(sender, cause)
+		m.failReceiving(sender, cause)
 	case len(failed) > 1:
 		m.suspects = failed
 	default:

@@ -28,6 +28,8 @@ type relayedSegment struct {
 	// obtainableAt is the last time at which a neighbour was seen to have a missing block.
 	obtainableAt time.Duration
 	isWithdrawn  bool
+	// isAdvancing is the opposite of the last result of isStalled.
+	isAdvancing bool
 }
 
 // segmentPeer is the state of a relayed segment on one link.
@@ -175,6 +177,9 @@ func (m *Machine) acceptOffers() {
 func (m *Machine) acceptOffer(segment *relayedSegment) {
 	segment.request, segment.obtainableAt, m.lastRelayProgressAt = m.addRequest(segment.offeredBy, segment.Ranges), m.now, m.now
 	segment.request.relayed, segment.request.isBulk = segment, true
+	if m.fetchingBytes == 0 {
+		m.startRelayPeriod(fastRate)
+	}
 	m.fetchingBytes += int(segment.Length)
 	m.isDue(m.now + reassignmentInterval)
 	for _, peer := range segment.peers {
@@ -188,7 +193,7 @@ func (m *Machine) acceptOffer(segment *relayedSegment) {
 // isStalled reports whether no neighbour with a missing block of segment has answered for stallTimeout.
 func (m *Machine) isStalled(segment *relayedSegment) bool {
 	for _, peer := range segment.peers {
-		if peer.hasMissingBlock() && peer.link.isUsable() {
+		if peer.canSupplyBlock() {
 			segment.obtainableAt = max(segment.obtainableAt, peer.link.lastReceivedAt)
 			return false
 		}
@@ -199,7 +204,11 @@ func (m *Machine) isStalled(segment *relayedSegment) bool {
 // shouldAbandonStalled judges a stalled segment that no neighbour has announced. It may be on its way through the swarm.
 func (m *Machine) shouldAbandonStalled(stalled *request) bool {
 	isBlockingMemory := stalled == m.requests[0] && m.applying == nil && !m.canAllocate() && m.now >= stalled.relayed.obtainableAt+deadTimeout
-	return isBlockingMemory || stalled.relayed.isWithdrawn || m.now >= m.lastRelayProgressAt+resumeTimeout
+	lastProgressAt := stalled.relayed.obtainableAt
+	if slices.ContainsFunc(stalled.relayed.peers, func(peer *segmentPeer) bool { return !peer.link.isClosed }) {
+		lastProgressAt = m.lastRelayProgressAt
+	}
+	return isBlockingMemory || stalled.relayed.isWithdrawn || m.now >= lastProgressAt+resumeTimeout
 }
 
 // withdrawRelayed stops fetching and serving segment, which can be nil. Its request, if any, keeps its claim.
@@ -215,7 +224,7 @@ func (m *Machine) withdrawRelayed(segment *relayedSegment) {
 	for _, peer := range segment.peers {
 		peer.reportBlocks()
 	}
-	segment.isWithdrawn, segment.item, segment.heldBlocks, segment.peers = true, nil, 0, nil
+	segment.isWithdrawn, segment.isAdvancing, segment.item, segment.heldBlocks, segment.peers = true, false, nil, 0, nil
 	delete(m.relayed, segment.Digest)
 	m.unsent = slices.DeleteFunc(m.unsent, func(other *relayedSegment) bool { return other == segment })
 }

@@ -90,6 +90,8 @@ func (p *segmentPeer) hasMissingBlock() bool {
 	return p.segment.isFetching() && p.blocks&^p.segment.heldBlocks != 0
 }
 
+func (p *segmentPeer) canSupplyBlock() bool { return p.hasMissingBlock() && p.link.isUsable() }
+
 func (p *segmentPeer) markFetchable() {
 	if p.isFetchable || !p.hasMissingBlock() {
 		return
@@ -269,7 +271,7 @@ func (l *Link) storeBlock(segment *relayedSegment, block *Block) error {
 		return fmt.Errorf("%w: block %d of %d bytes does not fit a segment of %d", ErrProtocol, block.Index, len(block.Bytes), segment.Length)
 	}
 	m.allocateItem(segment)
-	copy(segment.item[start:], block.Bytes)
+	m.relayPeriodBytes += uint64(copy(segment.item[start:], block.Bytes))
 	segment.heldBlocks, segment.obtainableAt, m.lastRelayProgressAt = segment.heldBlocks|1<<block.Index, m.now, m.now
 	for _, peer := range segment.peers {
 		if peer.link == l {

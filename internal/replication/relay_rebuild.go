@@ -10,7 +10,7 @@ import (
 // This file gives a swarm a new source when its source has died. Equal commits usually encode to equal bytes, so a neighbour
 // that holds them durably can rebuild a segment, and the blocks that have already spread stay useful.
 
-// requestRebuild reports whether a neighbour is, or can later be, asked to rebuild the stalled segment.
+// requestRebuild reports whether a neighbour is, or can later be, asked to rebuild the stalled or slow segment.
 func (m *Machine) requestRebuild(segment *relayedSegment) bool {
 	if segment.isWithdrawn {
 		return false
@@ -18,7 +18,7 @@ func (m *Machine) requestRebuild(segment *relayedSegment) bool {
 	var best *Link
 	for _, link := range m.links {
 		// If no block has arrived, a server's log costs no more. A laptop's uplink is shared by its siblings, which have the same commits.
-		if !link.canRebuild(segment) || segment.heldBlocks == 0 && (link.isBetweenServers || m.hasOnePeer()) {
+		if !link.canRebuild(segment) || !link.canTakeOver(segment.request) || segment.heldBlocks == 0 && (link.isBetweenServers || m.hasOnePeer()) {
 			continue
 		}
 		peer := segment.findPeer(link)

@@ -28,6 +28,7 @@ type Replica interface {
 	DiscardSnapshot(id snapshot.ID) error
 
 	GetGaps() commitlog.Gaps
+	ReadHistory(ranges []causal.Range, visit func(*commit.Segment) error) error
 	Backfill(ctx context.Context, segments []*commit.Segment) error
 	AbandonHistory(ctx context.Context, coverage causal.Coverage) error
 }

@@ -46,7 +46,7 @@ type requester struct {
 }
 
 func (l *Link) isAwaitingData() bool {
-	return len(l.unanswered)+len(l.blockRequests) > 0 || l.machine.snapshotImport.isReceivingFrom(l) || l.machine.backfill.isReceivingFrom(l)
+	return len(l.blockRequests) > 0 || l.hasTransfer()
 }
 
 // listOffered returns the peer's commits that are neither held nor requested.
@@ -69,7 +69,7 @@ func (m *Machine) canRequest(link *Link) bool {
 }
 
 func (l *Link) isUsable() bool {
-	return l.IsCompared() && l.IsResponsive() && !l.isFinishSent && !l.isFinishRequested
+	return l.IsCompared() && l.IsResponsive() && !l.isFinishSent && !l.isFinishRequested && l.receiveErr == nil
 }
 
 // requestOffered requests all that link offers, if it offers anything.
@@ -147,9 +147,7 @@ func (m *Machine) addRequest(link *Link, ranges []causal.Range) *request {
 // assign asks link for the missing commits.
 func (r *request) assign(link *Link) {
 	m := link.machine
-	if len(link.unanswered) == 0 {
-		link.startRatePeriod()
-	}
+	link.startTransfer()
 	m.lastRequestID++
 	r.id, r.link, r.sentAt, link.unanswered = m.lastRequestID, link, m.now, append(link.unanswered, r)
 	ranges := slices.Collect(maps.Values(r.missing))

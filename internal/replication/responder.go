@@ -57,7 +57,7 @@ type response struct {
 	items                             []item
 	offset, queuedBytes               int
 	isReading, isExhausted, isDropped bool
-	// readErr ends the link once the items before it are sent.
+	// readErr ends the link, or the response with Pruned, once the items before it are sent.
 	readErr error
 }
 
@@ -94,7 +94,7 @@ func (l *Link) receiveLogRequest(received *LogRequest) error {
 		defer l.receiveAbbreviationRequest(early)
 	}
 	return l.addResponse(received.ID, received.Order, received.Resume, &logSource{
-		replica: l.machine.replica, ranges: received.Ranges,
+		replica: l.machine.replica, ranges: received.Ranges, isHistory: received.Order == backfillOrder,
 		isBacklog: !l.hasCompleted && !l.options.IsOutbound && !l.peerWaitsForHistory && received.Order != backfillOrder,
 	})
 }
@@ -159,7 +159,9 @@ func (l *Link) sendResponse(index int) bool {
 	if !current.isExhausted || len(current.items) > 0 {
 		return false
 	}
-	if l.dropResponse(index); current.readErr != nil {
+	if l.dropResponse(index); errors.Is(current.readErr, commitlog.ErrPruned) {
+		l.send(&Pruned{ID: current.id, Dots: l.machine.listPruned(current.source)})
+	} else if current.readErr != nil {
 		l.machine.Abort(l, fmt.Errorf("reading data for %s: %w", l.options.Member, current.readErr))
 	}
 	return true
@@ -205,9 +207,6 @@ func (l *Link) readNextItem(current *response) {
 		switch {
 		case current.isDropped:
 			current.source.release(l.machine)
-		case errors.Is(err, commitlog.ErrPruned):
-			l.send(&Pruned{ID: current.id, Dots: l.machine.listPruned(current.source)})
-			l.dropResponse(slices.Index(l.responses, current))
 		case err != nil:
 			current.readErr, current.isExhausted = err, true
 		default:

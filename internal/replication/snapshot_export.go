@@ -18,6 +18,7 @@ type export struct {
 	peer        causal.Coverage
 	commitCount int64
 	isBusy      bool
+	lastReadAt  time.Duration
 
 	// link and requestID name the last request that used the export.
 	link       *Link
@@ -53,7 +54,7 @@ func (s *snapshotSource) prepare(link *Link) bool {
 	if s.export.isBusy {
 		return false
 	}
-	s.export.isBusy = true
+	s.export.isBusy, s.export.lastReadAt = true, link.machine.now
 	return true
 }
 
@@ -71,15 +72,21 @@ func (s *snapshotSource) resumeExport(link *Link) bool {
 
 func (s *snapshotSource) openExport(link *Link) bool {
 	m := link.machine
-	if len(m.exports) >= maxExportCount {
-		index := slices.IndexFunc(m.exports, func(open *export) bool { return open.link.isClosed && !open.isBusy })
-		if index < 0 {
-			return false
-		}
+	isAbandoned := func(open *export) bool { return open.link.isClosed && !open.isBusy }
+	if index := slices.IndexFunc(m.exports, isAbandoned); index >= 0 && len(m.exports) >= maxActiveExportCount {
 		m.exports[index].isReleased = true
 		m.closeExports()
 	}
-	s.export = &export{peer: link.getPeerCoverage(), link: link, requestID: s.request.ID}
+	activeCount := 0
+	for _, open := range m.exports {
+		if open.isBusy || !m.isDue(open.lastReadAt+ratePeriod) {
+			activeCount++
+		}
+	}
+	if activeCount >= maxActiveExportCount || len(m.exports) >= maxExportCount {
+		return false
+	}
+	s.export = &export{peer: link.getPeerCoverage(), link: link, requestID: s.request.ID, lastReadAt: m.now}
 	m.exports = append(m.exports, s.export)
 	return true
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"meshdb/internal/commit"
 	"meshdb/internal/snapshot"
@@ -19,6 +20,33 @@ type snapshotImport struct {
 	chunks    [][]byte
 	isBusy    bool // a task is running
 	isStopped bool // no further chunk is accepted
+	// changedAt is when the current chunk began to arrive, or else when the previous one ended or the import started.
+	changedAt time.Duration
+}
+
+// getWaitStart gives the sender time for its next chunk, since a scan of unchanged rows advances without sending much.
+func (i *snapshotImport) getWaitStart() time.Duration {
+	if i.item == nil {
+		return i.changedAt + chunkTimeout
+	}
+	return i.changedAt
+}
+
+func (i *snapshotImport) canMoveTo(other *Link) bool {
+	return other.isUsable() && (other.needsSnapshot || len(other.machine.local) == 0) && len(other.listOffered()) > 0
+}
+
+func (i *snapshotImport) receiveData(data *Data) error {
+	isFirstData := i.item == nil
+	chunk, err := i.link.assembleItem(&i.assembly, data)
+	if isFirstData || chunk != nil {
+		i.changedAt = i.link.machine.now
+	}
+	if chunk != nil {
+		i.chunks = append(i.chunks, chunk)
+		i.link.addBufferedBytes(len(chunk))
+	}
+	return err
 }
 
 func (i *snapshotImport) isReceivingFrom(link *Link) bool {
@@ -39,7 +67,8 @@ func (i *snapshotImport) stopReceiving() {
 func (m *Machine) startImport(link *Link) {
 	m.abandonUnanswered(link)
 	m.backfill.stopReceiving()
-	started := &snapshotImport{link: link, isBusy: true}
+	link.startTransfer()
+	started := &snapshotImport{link: link, isBusy: true, changedAt: m.now}
 	m.snapshotImport, link.needsSnapshot = started, true
 	var staged []snapshot.Progress
 	var parts []snapshot.Part
@@ -116,7 +145,7 @@ func (m *Machine) endImport(cause error) {
 		ended.link.addBufferedBytes(-len(chunk))
 	}
 	if cause != nil {
-		m.Abort(ended.link, fmt.Errorf("importing a snapshot from %s: %w", ended.link.options.Member, cause))
+		m.failReceiving(ended.link, fmt.Errorf("importing a snapshot from %s: %w", ended.link.options.Member, cause))
 	}
 	m.snapshotImport = nil
 	for _, link := range m.links {

@@ -31,7 +31,7 @@ func (l *Link) adjustWindow(sentAtMillis uint64, byteCount int, minTarget time.D
 	l.baseDelay, l.baseDelayAt = min(delay, l.baseDelay+(m.now-l.baseDelayAt)/clockDriftDivisor), m.now
 	l.recentDelays[l.delayCount%len(l.recentDelays)] = delay - l.baseDelay
 	l.delayCount++
-	queueDelay, target := slices.Min(l.recentDelays[:]), minTarget+l.roundTrip/2
+	queueDelay, target := slices.Min(l.recentDelays[:]), minTarget+min(l.roundTrip/2, maxRoundTripQueueDelay)
 	gain := 0.5
 	if delay-l.baseDelay < target/2 {
 		gain = 1 // the window doubles in a round trip

@@ -45,6 +45,21 @@ func OpenReplica(source *store.Store) (*Replica, error) {
 	return r, nil
 }
 
+// ReadHistory is ReadSegments, except that it first visits the commits that precede, in the log, the first gap that ranges overlap.
+// None of them depends on a commit in that gap.
+func (r *Replica) ReadHistory(ranges []causal.Range, visit func(*commit.Segment) error) error {
+	view := r.AcquireView()
+	defer view.Release()
+	available, isComplete, err := view.SelectBeforeGaps(ranges)
+	if err == nil && len(available) > 0 {
+		err = r.ReadSegments(available, visit)
+	}
+	if err == nil && !isComplete {
+		return fmt.Errorf("%w: %w", commitlog.ErrPruned, commitlog.ErrHistoryPending)
+	}
+	return err
+}
+
 // ReadSegments reads from the latest view, which holds every commit in the graph.
 func (r *Replica) ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) error {
 	view := r.AcquireView()
