@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -27,18 +28,16 @@ every commit that is lost.`,
 	}
 	command.Flags().StringVar(&options.PeerAddress, "peer", "", "the sync address `HOST:PORT` of a member to sync with")
 	command.Flags().BoolVar(&options.IsOffline, "offline", false, "continue even if unsent edits depend on commits that only other nodes hold")
-	command.MarkFlagsMutuallyExclusive("peer", "offline")
 	return newDataCommand(command, func(i *invocation) error {
-		stopProgress := terminal.ShowProgress(func() string { return "Repairing" })
-		report, err := server.OpenExclusively(i.ctx, i.getNodeOptions(), func(nodeOptions node.Options) (node.RepairReport, error) {
+		stopProgress := sync.OnceFunc(terminal.ShowProgress(func() string { return "Repairing" }))
+		_, err := server.OpenExclusively(i.ctx, i.getNodeOptions(), func(nodeOptions node.Options) (struct{}, error) {
 			nodeOptions.Logger = slog.New(slog.DiscardHandler) // it would repeat the report
-			return node.Repair(i.ctx, nodeOptions, options)
+			return struct{}{}, node.Repair(i.ctx, nodeOptions, options, func(report node.RepairReport) error {
+				stopProgress()
+				return i.printResult(report, func() { printNodeRepair(i, report) })
+			})
 		})
 		stopProgress()
-		// The node's store can have been replaced before a branch failed.
-		if err == nil || report.KeptDirectory != "" {
-			err = errors.Join(err, i.printResult(report, func() { printNodeRepair(i, report) }))
-		}
 		if err != nil || options.PeerAddress == "" {
 			return err
 		}
@@ -52,27 +51,29 @@ every commit that is lost.`,
 
 func printNodeRepair(i *invocation, report node.RepairReport) {
 	if len(report.Problems) > 0 {
-		printStoreRepair(i, "the node", report.Report)
+		printStoreRepair(i, "the node", "Lost, unless a peer received them", report.Report)
 	} else if len(report.Branches) == 0 {
 		i.printLine("Found no damage.")
 	}
 	for _, name := range slices.Sorted(maps.Keys(report.Branches)) {
-		printStoreRepair(i, "branch "+name, report.Branches[name])
+		printStoreRepair(i, "branch "+name, "Lost", report.Branches[name])
 	}
 }
 
-func printStoreRepair(i *invocation, subject string, report repair.Report) {
-	i.printLine("Repaired %s. The damaged files are in %s.", subject, report.KeptDirectory)
+func printStoreRepair(i *invocation, subject, lostLabel string, report repair.Report) {
+	if report.KeptDirectory == "" {
+		i.printLine("Repaired %s.", subject)
+	} else {
+		i.printLine("Repaired %s. The damaged files are in %s.", subject, report.KeptDirectory)
+	}
 	for _, problem := range report.Problems {
 		i.printLine("Damage: %s.", problem)
 	}
 	if len(report.Rewritten)+report.RestoredCommitCount > 0 {
 		i.printLine("Salvaged %s unchanged, and %d under new IDs.", terminal.FormatCount(report.RestoredCommitCount, "commit"), len(report.Rewritten))
 	}
-	isComplete := len(report.Lost) == 0
 	for _, rewritten := range report.Rewritten {
 		if !rewritten.IsComplete {
-			isComplete = false
 			i.printLine("Possibly incomplete: commit %s is now %s, with the %s that could be read.",
 				rewritten.Original, rewritten.Commit, terminal.FormatCount(rewritten.RowCount, "row"))
 		}
@@ -82,11 +83,11 @@ func printStoreRepair(i *invocation, subject string, report repair.Report) {
 			i.printLine("%s: %s, %s to %s.", label, terminal.FormatCount(commits.Last.Sequence-commits.First.Sequence+1, "commit"), commits.First, commits.Last)
 		}
 	}
-	printRanges("Lost, unless a peer received them", report.Lost)
+	printRanges(lostLabel, report.Lost)
 	printRanges("Missing until a sync brings them back", report.HeldElsewhere)
 	if report.MayOmitLostCommits {
 		i.printLine("The records of which commits existed are damaged too, so other unsent commits may be lost.")
-	} else if isComplete {
+	} else if report.IsLossless() {
 		i.printLine("No edit is lost.")
 	}
 }

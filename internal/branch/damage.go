@@ -1,16 +1,19 @@
 package branch
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 
-	"meshdb/internal/causal"
 	"meshdb/internal/damage"
-	"meshdb/internal/repair"
+	"meshdb/internal/history"
 )
+
+// openFailurePrefix starts the node's local key of the finding with which a branch has failed to open. Its ID follows.
+const openFailurePrefix = "branch/open-failure/"
 
 // listFindings returns the known damage of one branch's store.
 type listFindings = func() []damage.Finding
@@ -41,37 +44,41 @@ func (m *Manager) listManifests() (manifests []manifest) {
 
 // CheckFiles is store.Store.CheckFiles for every branch. ListDamage has the result.
 func (m *Manager) CheckFiles(ctx context.Context) error {
-	err := m.visitBranches(func(handle *Handle) error { return handle.GetStore().CheckFiles(ctx) })
-	if errors.Is(err, damage.ErrDamaged) {
-		return nil
+	for _, name := range m.listNames() {
+		handle, err := m.Acquire(name)
+		if err == nil {
+			err = handle.GetStore().CheckFiles(ctx)
+			handle.Release()
+		}
+		if err != nil && !errors.Is(err, damage.ErrDamaged) && !errors.Is(err, history.ErrNotFound) {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
-// Repair repairs the branches, of which none is open, and moves their damaged stores into keptDirectory. It returns
-// a report for each damaged one, by name.
-func (m *Manager) Repair(ctx context.Context, keptDirectory string) (map[string]repair.Report, error) {
-	reports, view := map[string]repair.Report{}, m.node.AcquireView()
-	defer view.Release()
-	for _, described := range m.listManifests() {
-		records, err := described.listMerges(view)
-		if err != nil {
-			return reports, err
-		}
-		merges := map[causal.Dot]causal.Dot{}
-		for _, record := range records {
-			merges[record.Position] = record.commit
-		}
-		report, err := repair.RepairStore(ctx, repair.Options{
-			Store: m.getStoreOptions(described), Branch: &repair.Branch{Node: m.node, Merges: merges}, IsOffline: true,
-			KeptDirectory: m.directory.fileSystem.PathJoin(keptDirectory, manifestPrefix+strings.ToLower(described.Name)),
-		})
-		if err != nil {
-			return reports, err
-		}
-		if len(report.Problems) > 0 {
-			reports[described.Name] = report
-		}
+// loadFindings returns the known damage of a branch that is not open.
+func (m *Manager) loadFindings(described manifest) ([]damage.Finding, error) {
+	if finding, isMissing := m.directory.findMissingStore(described); isMissing {
+		return []damage.Finding{finding}, nil
 	}
-	return reports, nil
+	encoded, err := m.node.GetLocal(openFailurePrefix + described.ID)
+	if err != nil {
+		return nil, err
+	} else if encoded != nil {
+		findings := make([]damage.Finding, 1)
+		return findings, json.Unmarshal(encoded, &findings[0])
+	}
+	return m.directory.getStoreDirectory(described).ReadFindings()
+}
+
+// saveOpenFailure stores the encoded finding of a branch that does not open, or removes it if encoded is nil.
+func (m *Manager) saveOpenFailure(described manifest, encoded []byte) {
+	stored, err := m.node.GetLocal(openFailurePrefix + described.ID)
+	if err == nil && !bytes.Equal(stored, encoded) {
+		err = m.node.SetLocal(openFailurePrefix+described.ID, encoded, true)
+	}
+	if err != nil {
+		m.node.GetOptions().Logger.Error("recording the damage of a branch failed", "branch", described.Name, "error", err)
+	}
 }

@@ -10,8 +10,19 @@ import (
 
 	"meshdb/internal/damage/damagetest"
 	ht "meshdb/internal/history/historytest"
+	"meshdb/internal/repair"
 	"meshdb/internal/store/storetest"
 )
+
+func (m testManager) repair() map[string]repair.Report {
+	m.t.Helper()
+	reports := map[string]repair.Report{}
+	require.NoError(m.t, m.Repair(ctx, RepairOptions{KeptDirectory: "damaged", RecordReport: func(name string, report repair.Report) error {
+		reports[name] = report
+		return nil
+	}}))
+	return reports
+}
 
 // TestBranchDamageIsNeverSilent damages each file of a branch that has merged and unmerged edits.
 func TestBranchDamageIsNeverSilent(t *testing.T) {
@@ -38,8 +49,7 @@ func TestBranchDamageIsNeverSilent(t *testing.T) {
 				if len(manager.ListDamage()) > 0 {
 					require.NoError(t, manager.Close())
 					manager = openTestManager(t, node)
-					reports, err := manager.Repair(ctx, "damaged")
-					require.NoError(t, err)
+					reports := manager.repair()
 					require.NoError(t, manager.CheckFiles(ctx))
 					require.Empty(t, manager.ListDamage())
 					if len(reports["trial"].Lost) > 0 {

@@ -65,6 +65,9 @@ type manifest struct {
 	CarriedTips []causal.Dot `json:"carried_tips,omitempty"`
 	// Checksum is the CRC-32 of the encoding without it. Format 1 has none.
 	Checksum uint32 `json:"checksum,omitzero"`
+
+	// isUnreadable marks the substitute of a manifest that is damaged and has no copy. Its ID names no store.
+	isUnreadable bool
 }
 
 func (m manifest) computeChecksum() uint32 {
@@ -115,25 +118,41 @@ func (d directory) load() (manifests []manifest, err error) {
 	if err != nil {
 		return nil, err
 	}
-	isUsed := map[string]bool{}
+	isUsed, lacksStore := map[string]bool{}, false
 	for _, name := range names {
 		if strings.HasPrefix(name, manifestPrefix) && strings.HasSuffix(name, manifestSuffix) {
 			described, err := d.readManifest(d.fileSystem.PathJoin(d.path, name))
 			if err == nil {
 				err = d.restoreCopy(described)
+			} else if errors.Is(err, damage.ErrDamaged) {
+				described, err = newManifest(strings.TrimSuffix(strings.TrimPrefix(name, manifestPrefix), manifestSuffix), time.Time{}), nil
+				described.isUnreadable = true
 			}
 			if err != nil {
 				return nil, err
 			}
+			_, isMissing := d.findMissingStore(described)
+			lacksStore = lacksStore || isMissing
 			manifests, isUsed[storePrefix+described.ID] = append(manifests, described), true
 		}
 	}
 	for _, name := range names {
-		if strings.HasPrefix(name, storePrefix) && !isUsed[name] || strings.HasSuffix(name, manifestSuffix+atomicfile.ReplacementSuffix) {
+		// A store that no manifest names can be that of a damaged one.
+		if strings.HasPrefix(name, storePrefix) && !isUsed[name] && !lacksStore || strings.HasSuffix(name, manifestSuffix+atomicfile.ReplacementSuffix) {
 			err = errors.Join(err, d.fileSystem.RemoveAll(d.fileSystem.PathJoin(d.path, name)))
 		}
 	}
 	return manifests, err
+}
+
+// findMissingStore returns a finding if described names no store.
+func (d directory) findMissingStore(described manifest) (_ damage.Finding, isMissing bool) {
+	if described.isUnreadable {
+		path := "../" + d.fileSystem.PathBase(d.getManifestPath(described.Name))
+		return damage.Finding{File: path, Problem: "the manifest is unreadable", Effect: damage.EffectUnreadable}, true
+	}
+	_, err := d.fileSystem.Stat(d.getStorePath(described))
+	return damage.Finding{File: ".", Problem: "the directory is missing", Effect: damage.EffectUnreadable}, errors.Is(err, fs.ErrNotExist)
 }
 
 func (d directory) restoreManifests() error {

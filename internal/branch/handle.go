@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
 	"sync"
@@ -174,23 +173,25 @@ func (m *Manager) getStoreOptions(described manifest) store.Options {
 // openStore refuses a store that has lost commits, which no peer can give back to a branch.
 func (m *Manager) openStore(described manifest, options store.Options) (opened *store.Store, err error) {
 	// Open would create an empty store in place of a missing one.
-	if _, err = options.FileSystem.Stat(options.Directory); errors.Is(err, fs.ErrNotExist) {
-		err = damage.Finding{File: ".", Problem: "the directory is missing", Effect: damage.EffectUnreadable}
+	if finding, isMissing := m.directory.findMissingStore(described); isMissing {
+		err = finding
 	} else if opened, err = store.Open(options); err == nil {
 		m.findingsByID.Store(described.ID, opened.GetDamage().ListFindings)
 		finding, isRolledBack := opened.GetDamage().Find(damage.EffectRolledBack)
 		if !isRolledBack {
+			m.saveOpenFailure(described, nil)
 			return opened, nil
 		}
 		err = errors.Join(finding, opened.Close())
 	}
 	if finding, isDamaged := errors.AsType[damage.Finding](err); isDamaged {
 		m.findingsByID.Store(described.ID, func() []damage.Finding { return []damage.Finding{finding} })
+		m.saveOpenFailure(described, history.EncodeJSON(finding))
 	}
 	return nil, fmt.Errorf("opening branch %s: %w", described.Name, err)
 }
 
-func (b *branch) getSource() source { return source{b.manifest, b.store} }
+func (b *branch) getSource() source { return source{manifest: b.manifest, store: b.store} }
 
 func (b *branch) closeStore() (err error) {
 	if b.store != nil {

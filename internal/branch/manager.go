@@ -84,7 +84,7 @@ func OpenManager(node *store.Store, path string) (*Manager, error) {
 	}
 	for _, described := range manifests {
 		m.branches[strings.ToLower(described.Name)] = &branch{manifest: described, exists: true}
-		findings, err := m.directory.getStoreDirectory(described).ReadFindings()
+		findings, err := m.loadFindings(described)
 		if err != nil {
 			return nil, fmt.Errorf("opening branches: %w", err)
 		}
@@ -227,7 +227,7 @@ func (m *Manager) Refresh(ctx context.Context, name string) (Info, error) {
 		return Info{}, err
 	}
 	previous := refreshed.getSource()
-	described, commitCount, err := m.createRefreshedStore(ctx, previous)
+	described, carrier, err := m.createRefreshedStore(ctx, previous)
 	if err != nil {
 		return Info{}, err
 	}
@@ -235,39 +235,41 @@ func (m *Manager) Refresh(ctx context.Context, name string) (Info, error) {
 		return Info{}, errors.Join(fmt.Errorf("refreshing branch %s: %w", name, err), m.directory.writeManifest(previous.manifest))
 	}
 	m.setManifest(refreshed, described, true)
+	commitCount := 0
+	if !carrier.IsZero() {
+		commitCount = 1
+	}
 	return newInfo(described, commitCount), errors.Join(refreshed.closeStore(), m.directory.removeStore(previous.manifest))
 }
 
-// createRefreshedStore returns the manifest of a copy of the node with the unmerged work of previous.
-func (m *Manager) createRefreshedStore(ctx context.Context, previous source) (described manifest, commitCount int, _ error) {
+// createRefreshedStore returns the manifest of a copy of the node with the unmerged work of previous, and the commit
+// that holds that work, if there is any.
+func (m *Manager) createRefreshedStore(ctx context.Context, previous source) (described manifest, carrier causal.Dot, _ error) {
 	work, err := previous.findUnmergedWorkOn(m.node)
 	if err != nil {
-		return described, 0, err
+		return described, causal.Dot{}, err
 	}
 	work.view.Release()
 	if described, err = m.createStore(ctx, previous.manifest.Name, previous.manifest.Creator); err != nil {
-		return described, 0, err
+		return described, causal.Dot{}, err
 	}
 	described.FirstID, described.CarriedTips = previous.manifest.getFirstID(), work.tips
-	if commitCount, err = m.copyUnmergedWork(ctx, previous, described); err != nil {
-		return described, 0, errors.Join(err, m.directory.removeStore(described))
+	if carrier, err = m.copyUnmergedWork(ctx, previous, described); err != nil {
+		return described, causal.Dot{}, errors.Join(err, m.directory.removeStore(described))
 	}
-	return described, commitCount, nil
+	return described, carrier, nil
 }
 
-// copyUnmergedWork applies the unmerged work of previous to the new store of next, and returns the commits it made.
-func (m *Manager) copyUnmergedWork(ctx context.Context, previous source, next manifest) (commitCount int, err error) {
+// copyUnmergedWork applies the unmerged work of previous to the new store of next, and returns the commit it made.
+func (m *Manager) copyUnmergedWork(ctx context.Context, previous source, next manifest) (causal.Dot, error) {
 	options := m.getStoreOptions(next)
 	options.TableLocks = nil // the holder of one can be waiting for the reserved branch
 	target, err := m.openStore(next, options)
 	if err != nil {
-		return 0, err
+		return causal.Dot{}, err
 	}
 	result, err := previous.mergeInto(ctx, target, history.CommitOptions{Message: "Unmerged changes from before the refresh"}, true)
-	if !result.Commit.IsZero() {
-		commitCount = 1
-	}
-	return commitCount, errors.Join(err, target.Close())
+	return result.Commit, errors.Join(err, target.Close())
 }
 
 // Delete deletes a branch. Unless discardsUnmerged is set, it refuses one that has unmerged changes.

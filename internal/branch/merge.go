@@ -49,7 +49,7 @@ func (m *Manager) Merge(ctx context.Context, name string, options history.Commit
 
 // mergeInto merges the branch into target: the node, or a copy of it if isRefresh is true.
 func (s source) mergeInto(ctx context.Context, target *store.Store, options history.CommitOptions, isRefresh bool) (result history.CommitResult, err error) {
-	if slices.ContainsFunc(s.manifest.Base, func(head causal.Dot) bool { return !target.GetGraph().Covers(head) }) {
+	if !s.manifest.hasBaseIn(target) {
 		return result, history.NewError(history.ErrRefused, "the node lacks commits that branch %s is based on; sync first", s.manifest.Name)
 	}
 	err = changeset.RetryCommit(ctx, target, func(transaction *store.Transaction) error {

@@ -13,9 +13,9 @@ import (
 	"meshdb/internal/value"
 )
 
-// TestRefreshDoesNotChangeWhatMergeDelivers runs each pair of changes, one on the branch and one on the node.
-func TestRefreshDoesNotChangeWhatMergeDelivers(t *testing.T) {
-	changes := map[string]func(node *storetest.Node, text string){
+// listNoteChanges returns each kind of change to a table of notes that has row 1.
+func listNoteChanges(t *testing.T) map[string]func(node *storetest.Node, text string) {
+	return map[string]func(node *storetest.Node, text string){
 		"insert":       func(node *storetest.Node, text string) { ht.Insert(node, "notes", 2, text, nil) },
 		"update":       func(node *storetest.Node, text string) { ht.Update(node, "notes", 1, "body", text) },
 		"equal update": func(node *storetest.Node, _ string) { ht.Update(node, "notes", 1, "body", "equal") },
@@ -36,6 +36,11 @@ func TestRefreshDoesNotChangeWhatMergeDelivers(t *testing.T) {
 		"drop column": func(node *storetest.Node, _ string) { node.ChangeSchema("ALTER TABLE notes DROP COLUMN body") },
 		"drop table":  func(node *storetest.Node, _ string) { node.ChangeSchema("DROP TABLE notes") },
 	}
+}
+
+// TestRefreshDoesNotChangeWhatMergeDelivers runs each pair of changes, one on the branch and one on the node.
+func TestRefreshDoesNotChangeWhatMergeDelivers(t *testing.T) {
+	changes := listNoteChanges(t)
 	for branchName, changeBranch := range changes {
 		for nodeName, changeNode := range changes {
 			t.Run(branchName+" against "+nodeName, func(t *testing.T) {

@@ -14,10 +14,15 @@ import (
 	"meshdb/internal/store"
 )
 
+// settingPrefix starts the key of each mergeRecord.
+const settingPrefix = "branch/"
+
 // source is an open branch.
 type source struct {
 	manifest manifest
 	store    *store.Store
+	// original is set if a repair has rebuilt store on a later state of the node: the commits that the branch had held.
+	original causal.Coverage
 }
 
 // mergeRecord is the value of the replicated setting "branch/ID/POSITION", which a merge's commit holds. ID is
@@ -36,7 +41,12 @@ type mergeRecord struct {
 
 func (m manifest) getFirstID() string { return cmp.Or(m.FirstID, m.ID) }
 
-func (m manifest) getSettingPrefix() string { return "branch/" + m.getFirstID() + "/" }
+// hasBaseIn reports whether target holds every commit that the branch is based on.
+func (m manifest) hasBaseIn(target *store.Store) bool {
+	return !slices.ContainsFunc(m.Base, func(head causal.Dot) bool { return !target.GetGraph().Covers(head) })
+}
+
+func (m manifest) getSettingPrefix() string { return settingPrefix + m.getFirstID() + "/" }
 
 func (s source) newMergeSetting(work *unmergedWork) commit.Setting {
 	position := work.view.GetHeads()[0]
@@ -90,6 +100,9 @@ func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
 		return record.Node == s.store.GetOptions().Node
 	})
 	work.state.Merged = maps.Clone(work.state.Held)
+	if s.original != nil {
+		work.state.Held = s.original
+	}
 	var positions causal.Vector
 	for _, record := range merges {
 		positions = append(append(positions, record.Position), record.Tips...)

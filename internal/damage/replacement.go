@@ -25,6 +25,12 @@ func (d Directory) Replace(keptPath string) error {
 	return errors.Join(atomicfile.SyncDirectory(fileSystem, keptParent), d.FinishReplacement())
 }
 
+// KeepCopy gives keptPath all files of d, which is closed, as hard links where possible.
+func (d Directory) KeepCopy(keptPath string) error {
+	kept := Directory{d.FileSystem, keptPath}
+	return errors.Join(d.CloneTo(kept), d.getPreserved().CloneTo(kept.getPreserved()))
+}
+
 // FinishReplacement completes a Replace that a crash interrupted, if there was one.
 func (d Directory) FinishReplacement() error {
 	if _, err := d.FileSystem.Stat(d.Path); !errors.Is(err, fs.ErrNotExist) {

@@ -19,9 +19,9 @@ import (
 	"meshdb/internal/store"
 )
 
-// revertKeyPrefix starts the replicated setting that exists while a commit is reverted. The commit's ID
+// RevertKeyPrefix starts the replicated setting that exists while a commit is reverted. The commit's ID
 // follows it. Its value is a varint that does not exceed the commit's clock, for a review list that outlives the commit.
-const revertKeyPrefix = "revert/"
+const RevertKeyPrefix = "revert/"
 
 // revertedValue is the setting's value if the commit's clock is unknown.
 var revertedValue = []byte{1}
@@ -123,7 +123,7 @@ func loadTargets(ctx context.Context, source *store.Store, ids []string) ([]comm
 
 // findRevert returns the revert of dot that is in effect, or the zero Dot.
 func findRevert(view *store.View, dot causal.Dot) (causal.Dot, error) {
-	key := revertKeyPrefix + dot.String()
+	key := RevertKeyPrefix + dot.String()
 	writers, err := view.ListSettingCommits(key)
 	return writers[key], err
 }
@@ -137,7 +137,7 @@ func markReverted(view *store.View, targets []commit.Commit) (settings []commit.
 			return nil, NewError(ErrRefused, "commit %s is of kind %s, which cannot be reverted; make the opposite change instead",
 				target.Dot, target.Kind)
 		}
-		key := revertKeyPrefix + target.Dot.String()
+		key := RevertKeyPrefix + target.Dot.String()
 		revert, err := findRevert(view, target.Dot)
 		if err != nil {
 			return nil, err
@@ -149,7 +149,7 @@ func markReverted(view *store.View, targets []commit.Commit) (settings []commit.
 		}
 		values[key] = binary.AppendUvarint(nil, uint64(target.Clock))
 		for _, setting := range target.Settings {
-			if strings.HasPrefix(setting.Key, revertKeyPrefix) {
+			if strings.HasPrefix(setting.Key, RevertKeyPrefix) {
 				if values[setting.Key] = nil; len(setting.Value) == 0 {
 					values[setting.Key] = revertedValue
 				}

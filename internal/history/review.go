@@ -125,7 +125,7 @@ type reviewScope struct {
 func loadReviewScope(ctx context.Context, view *store.View, revert *commit.Commit) (reviewScope, error) {
 	clocks := map[causal.Dot]causal.Clock{}
 	for _, setting := range revert.Settings {
-		if id, isRevertKey := strings.CutPrefix(setting.Key, revertKeyPrefix); isRevertKey && len(setting.Value) > 0 {
+		if id, isRevertKey := strings.CutPrefix(setting.Key, RevertKeyPrefix); isRevertKey && len(setting.Value) > 0 {
 			target, err := causal.ParseDot(id)
 			if err != nil {
 				return reviewScope{}, err

@@ -41,6 +41,7 @@ func (n *Node) GetDiskStatus() DiskStatus {
 	}
 	addFindings(storeDirectoryName, n.Store.GetDamage().ListFindings()...)
 	addFindings(branchesDirectoryName, n.Branches.ListDamage()...)
+	addFindings("", n.repairFindings...)
 	return status
 }
 

@@ -56,7 +56,8 @@ type Node struct {
 	options Options
 	closers []func() error // in order of opening
 	// unreadable is set if Store is an empty substitute; see openSubstituteStore.
-	unreadable *damage.Finding
+	unreadable     *damage.Finding
+	repairFindings []damage.Finding
 }
 
 // Open opens an existing node. It fails with ErrLocked if another process has it open.
@@ -74,7 +75,7 @@ func openAfter(options Options, prepare func() error) (*Node, error) {
 		return nil, err
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	node := &Node{options: options, closers: []func() error{lock.Unlock}}
+	node := &Node{options: options, closers: []func() error{lock.Unlock}, repairFindings: listRepairFindings(options.Directory)}
 	if err = prepare(); err == nil {
 		err = node.openParts()
 	}

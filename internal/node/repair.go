@@ -9,6 +9,7 @@ import (
 
 	"meshdb/internal/atomicfile"
 	"meshdb/internal/branch"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/peer"
 	"meshdb/internal/repair"
 	"meshdb/internal/store"
@@ -25,64 +26,150 @@ type RepairOptions struct {
 	IsOffline bool
 }
 
-// RepairReport describes the repair of a node, and of each of its damaged branches.
-type RepairReport struct {
-	repair.Report
-	Branches map[string]repair.Report `json:"branches"`
+// nodeRepair is one run of Repair.
+type nodeRepair struct {
+	RepairOptions
+	ctx          context.Context
+	directory    string
+	identity     *peer.Identity
+	storeOptions store.Options
+	branches     branch.RepairOptions
+	report       RepairReport
 }
 
 // Repair checks the stores of a node, and replaces the damaged ones. It fails with ErrLocked if the node is open.
-func Repair(ctx context.Context, options Options, repairOptions RepairOptions) (report RepairReport, err error) {
+//
+// It passes the result to showReport, also if it fails after a replacement. Until showReport has succeeded, the node
+// reports damage, and the next Repair includes the result in its own.
+func Repair(ctx context.Context, options Options, repairOptions RepairOptions, showReport func(RepairReport) error) (err error) {
 	if err := CheckDirectory(options.Directory); err != nil {
-		return report, err
+		return err
 	}
 	lock, err := lockDirectory(options.Directory)
 	if err != nil {
-		return report, err
+		return err
 	}
 	defer func() { err = errors.Join(err, lock.Unlock()) }()
-	identity, err := peer.LoadIdentity(options.Directory)
-	if err != nil {
-		return report, err
+	r := &nodeRepair{RepairOptions: repairOptions, ctx: ctx, directory: options.Directory}
+	if r.identity, err = peer.LoadIdentity(options.Directory); err != nil {
+		return err
 	}
-	keptDirectory := filepath.Join(options.Directory, keptDirectoryName, time.Now().UTC().Format("20060102-150405.000"))
-	storeRepair := repairOptions.connectToPeer(ctx, identity)
-	storeRepair.Store, storeRepair.KeptDirectory = getStoreOptions(options, identity.GetName()), filepath.Join(keptDirectory, storeDirectoryName)
-	storeRepair.Store.FileSystem = atomicfile.OperatingSystem
-	if report.Report, err = repair.RepairStore(ctx, storeRepair); errors.Is(err, repair.ErrNeedsPeer) {
-		return report, fmt.Errorf("%w, so nothing was changed; add --peer HOST:PORT, or --offline to salvage what is usable without them", err)
-	} else if err != nil {
-		return report, err
+	if r.report, err = loadRepairReport(options.Directory); err != nil {
+		return err
 	}
-	repaired, err := store.Open(storeRepair.Store)
-	if err != nil {
-		return report, err
+	r.storeOptions = getStoreOptions(options, r.identity.GetName())
+	r.storeOptions.FileSystem = atomicfile.OperatingSystem
+	r.branches = branch.RepairOptions{
+		KeptDirectory: filepath.Join(options.Directory, keptDirectoryName, time.Now().UTC().Format("20060102-150405.000")),
+		IsOffline:     repairOptions.IsOffline, RecordReport: r.recordBranchReport,
 	}
-	branches, err := branch.OpenManager(repaired, filepath.Join(options.Directory, branchesDirectoryName))
-	if err == nil {
-		report.Branches, err = branches.Repair(ctx, keptDirectory)
-		err = errors.Join(err, branches.Close())
+	if err = r.repairStore(); err != nil {
+		return r.explainMissingCommits(err, "nothing was changed")
 	}
-	return report, errors.Join(err, repaired.Close())
+	if err = r.explainMissingCommits(r.repairBranches(), "the branch was not changed"); err != nil && !r.report.hasProblems() {
+		return err
+	}
+	if showErr := showReport(r.report); showErr != nil {
+		return errors.Join(err, showErr)
+	}
+	return errors.Join(err, removeRepairReport(options.Directory))
 }
 
-// connectToPeer returns the options of a repair that concern other nodes.
-func (o RepairOptions) connectToPeer(ctx context.Context, identity *peer.Identity) repair.Options {
-	options := repair.Options{IsOffline: o.IsOffline, Finish: func(target *store.Store, report *repair.Report) error {
-		if len(report.HeldElsewhere) > 0 || report.MayOmitLostCommits && o.PeerAddress == "" {
-			return peer.RecordLostCommits(target, "its files were damaged")
-		}
-		return peer.WithdrawLostCommits(target, damagedLogReason)
-	}}
-	if o.PeerAddress != "" {
-		options.Sync = func(target *store.Store) error {
-			network, err := peer.Start(peer.Options{Store: target, Identity: identity, Version: GetVersion()})
-			if err != nil {
-				return err
-			}
-			_, err = network.Sync(ctx, o.PeerAddress, nil)
-			return errors.Join(err, network.Close())
-		}
+// explainMissingCommits adds the next step to repair.ErrNeedsPeer.
+func (r *nodeRepair) explainMissingCommits(err error, consequence string) error {
+	if !errors.Is(err, repair.ErrNeedsPeer) {
+		return err
 	}
-	return options
+	remedy := "add --peer HOST:PORT, or"
+	if r.PeerAddress != "" {
+		remedy = fmt.Sprintf("%s lacks them, so name another --peer, or add", r.PeerAddress)
+	}
+	return fmt.Errorf("%w, so %s; %s --offline to salvage what is usable without them", err, consequence, remedy)
+}
+
+func (r *nodeRepair) repairStore() error {
+	branchStores, err := branch.ListStores(atomicfile.OperatingSystem, filepath.Join(r.directory, branchesDirectoryName))
+	if err != nil {
+		return err
+	}
+	options := repair.Options{
+		Store: r.storeOptions, KeptDirectory: filepath.Join(r.branches.KeptDirectory, storeDirectoryName), IsOffline: r.IsOffline, BranchStores: branchStores,
+	}
+	if r.PeerAddress != "" {
+		options.Sync = r.syncWithPeer
+	}
+	replacement, err := repair.Prepare(r.ctx, options)
+	if replacement == nil {
+		return err
+	}
+	if err := r.finishReplacement(replacement); err != nil {
+		return errors.Join(err, replacement.Discard())
+	}
+	return replacement.Install()
+}
+
+// finishReplacement does all that must precede the installation of replacement.
+func (r *nodeRepair) finishReplacement(replacement *repair.Replacement) error {
+	report, target := replacement.Report, replacement.Store
+	r.branches.IsNodeIncomplete = len(report.HeldElsewhere) > 0
+	err := r.useBranches(target, func(manager *branch.Manager) error { return manager.CheckRepairable(r.ctx, r.branches) })
+	if err == nil && replacement.HasNewBase && replacement.InitialFormatVersion == 1 {
+		err = peer.RecordFormat1Commits(target, replacement.Original)
+	}
+	switch {
+	case err != nil:
+	case len(report.HeldElsewhere) > 0 || report.MayOmitLostCommits && r.PeerAddress == "":
+		err = peer.RecordLostCommits(target, "its files were damaged")
+	default:
+		err = peer.WithdrawLostCommits(target, damagedLogReason)
+	}
+	if err != nil {
+		return err
+	}
+	report.AddEarlier(r.report.Report)
+	r.report.Report = report
+	return r.report.save(r.directory)
+}
+
+func (r *nodeRepair) repairBranches() error {
+	repaired, err := store.Open(r.storeOptions)
+	if err != nil {
+		return err
+	}
+	err = r.useBranches(repaired, func(manager *branch.Manager) error {
+		err := manager.Repair(r.ctx, r.branches)
+		// A node that needed no repair has not synced yet.
+		if r.PeerAddress != "" && (errors.Is(err, repair.ErrNeedsPeer) || errors.Is(err, commitlog.ErrHistoryPending)) {
+			if err = r.syncWithPeer(repaired); err == nil {
+				err = manager.Repair(r.ctx, r.branches)
+			}
+		}
+		return err
+	})
+	return errors.Join(err, repaired.Close())
+}
+
+func (r *nodeRepair) useBranches(node *store.Store, use func(*branch.Manager) error) error {
+	manager, err := branch.OpenManager(node, filepath.Join(r.directory, branchesDirectoryName))
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(manager), manager.Close())
+}
+
+func (r *nodeRepair) recordBranchReport(name string, report repair.Report) error {
+	if earlier, isListed := r.report.Branches[name]; isListed {
+		report.AddEarlier(earlier)
+	}
+	r.report.Branches[name] = report
+	return r.report.save(r.directory)
+}
+
+func (r *nodeRepair) syncWithPeer(target *store.Store) error {
+	network, err := peer.Start(peer.Options{Store: target, Identity: r.identity, Version: GetVersion()})
+	if err != nil {
+		return err
+	}
+	_, err = network.Sync(r.ctx, r.PeerAddress, nil)
+	return errors.Join(err, network.Close())
 }

@@ -18,6 +18,10 @@ import (
 // inheritedAccountsKey is the local key of that copy, a JSON list of accountWrite.
 const inheritedAccountsKey = "peer/inherited-accounts"
 
+// format1CommitsKey is the local key of the commits of a store of format 1 that a repair has replaced, as a JSON
+// causal.Vector. It is deleted once the copy has the accounts of them all.
+const format1CommitsKey = "peer/format-1-commits"
+
 // inheritance serializes and counts the writes of that copy.
 type inheritance struct {
 	mutex      sync.Mutex
@@ -34,8 +38,36 @@ func (n *Network) loadInheritedAccounts() (writes []accountWrite, _ error) {
 	return writes, json.Unmarshal(encoded, &writes)
 }
 
+// RecordFormat1Commits makes target inherit the accounts of a store of format 1 that held commits, unless it has their copy.
+func RecordFormat1Commits(target *store.Store, commits causal.Coverage) error {
+	if encoded, err := target.GetLocal(inheritedAccountsKey); encoded != nil || err != nil {
+		return err
+	}
+	var tips causal.Vector
+	for epoch, sequence := range commits {
+		tips = append(tips, causal.Dot{Epoch: epoch, Sequence: sequence})
+	}
+	return saveLocal(target, format1CommitsKey, tips)
+}
+
+// inheritRepairedAccounts adds to the copy the accounts of RecordFormat1Commits, whose commits can arrive later.
+func (n *Network) inheritRepairedAccounts() error {
+	var tips causal.Vector
+	if err := loadLocal(n.store.Store, format1CommitsKey, &tips); err != nil || len(tips) == 0 {
+		return err
+	}
+	isComplete := n.holdsAll(tips)
+	if err := n.inheritAccounts(tips); err != nil || !isComplete {
+		return err
+	}
+	return n.store.SetLocal(format1CommitsKey, nil, true)
+}
+
 // inheritAccountsOnce makes the copy on the first start after the migration from format 1.
 func (n *Network) inheritAccountsOnce() error {
+	if err := n.inheritRepairedAccounts(); err != nil {
+		return err
+	}
 	if encoded, err := n.store.GetLocal(inheritedAccountsKey); encoded != nil || err != nil || n.store.GetInitialFormatVersion() > 1 {
 		return err
 	}
@@ -71,7 +103,7 @@ func (n *Network) saveInheritedAccounts(writes []accountWrite) error {
 // publishInheritedAccounts precedes each transfer of commits to another node. Until the first one, an upgrade leaves
 // the commit set as it was. After a failure, which must not prevent a sync, the next transfer tries again.
 func (n *Network) publishInheritedAccounts() {
-	if err := errors.Join(n.signInheritedAccounts(), n.commitMissingCopies()); err != nil && !errors.Is(err, ErrNotAdministrator) {
+	if err := errors.Join(n.inheritRepairedAccounts(), n.signInheritedAccounts(), n.commitMissingCopies()); err != nil && !errors.Is(err, ErrNotAdministrator) {
 		n.logger.Error("publishing the accounts and membership of format 1 failed", "error", err)
 	}
 }

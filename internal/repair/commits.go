@@ -7,10 +7,12 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/commitlog"
+	"meshdb/internal/damage"
 	"meshdb/internal/kv"
 )
 
@@ -50,11 +52,11 @@ func (r *storeRepair) getCoverage() causal.Coverage {
 	return r.target.GetGraph().Expand(r.target.GetGraph().GetVector())
 }
 
-// loadLogEntries returns the entries that have a commit outside held, by position.
-func (r *storeRepair) loadLogEntries(held causal.Coverage) (entries []*logEntry, err error) {
+// loadLogEntries returns the entries of source that have a commit outside held, by position.
+func (r *storeRepair) loadLogEntries(source damage.Directory, held causal.Coverage) (entries []*logEntry, err error) {
 	const numberBytes = 8
 	partsByKey := map[string][]*[][]byte{}
-	entriesErr := kv.ScanCorrected(r.ctx, r.damaged, func(target kv.Space, key, value []byte, isUnconfirmed bool) {
+	entriesErr := kv.ScanCorrected(r.ctx, source, func(target kv.Space, key, value []byte, isUnconfirmed bool) {
 		if target != kv.LogSpace || len(key) != numberBytes || value == nil {
 			return
 		}
@@ -71,7 +73,7 @@ func (r *storeRepair) loadLogEntries(held causal.Coverage) (entries []*logEntry,
 			}
 		}
 	})
-	bodiesErr := kv.ScanCorrected(r.ctx, r.damaged, func(target kv.Space, key, value []byte, _ bool) {
+	bodiesErr := kv.ScanCorrected(r.ctx, source, func(target kv.Space, key, value []byte, _ bool) {
 		for _, candidates := range partsByKey[string(key)] {
 			if target == kv.BodySpace && len(value) > 0 && !slices.ContainsFunc(*candidates, func(other []byte) bool { return bytes.Equal(other, value) }) {
 				*candidates = append(*candidates, bytes.Clone(value))
@@ -84,15 +86,28 @@ func (r *storeRepair) loadLogEntries(held causal.Coverage) (entries []*logEntry,
 
 // restoreCommits applies the readable commits whose dependencies the target has, and salvages the others.
 func (r *storeRepair) restoreCommits() error {
+	if len(r.BranchStores) > 0 {
+		// The damaged log comes first, so that a branch's is read only for what that lacks.
+		for _, source := range slices.Insert(slices.Clone(r.BranchStores), 0, r.damaged) {
+			if err := r.applyCommits(source, func(*commit.Commit) {}); err != nil {
+				return err
+			}
+		}
+	}
+	return r.applyCommits(r.damaged, r.salvageCommit)
+}
+
+// applyCommits applies the commits of source whose dependencies the target has, and passes the others to visitRejected.
+func (r *storeRepair) applyCommits(source damage.Directory, visitRejected func(*commit.Commit)) error {
 	before := r.getCoverage()
-	entries, err := r.loadLogEntries(before)
+	entries, err := r.loadLogEntries(source, before)
 	if err != nil {
 		return err
 	}
 	var batches []commit.Batch
 	held, batchBytes := maps.Clone(before), 0
 	for index, entry := range entries {
-		if batch := (commit.Batch{Commits: r.takeApplicableCommits(entry, held)}); len(batch.Commits) > 0 {
+		if batch := (commit.Batch{Commits: r.takeApplicableCommits(entry, held, visitRejected)}); len(batch.Commits) > 0 {
 			batches, batchBytes = append(batches, batch), batchBytes+batch.GetDecodedBytes()
 		}
 		if batchBytes >= r.target.GetOptions().StepBytes || index == len(entries)-1 {
@@ -115,24 +130,26 @@ func (r *storeRepair) restoreCommits() error {
 }
 
 // takeApplicableCommits returns the commits of entry that can follow held, and adds them to it.
-func (r *storeRepair) takeApplicableCommits(entry *logEntry, held causal.Coverage) (applicable []commit.Commit) {
+func (r *storeRepair) takeApplicableCommits(entry *logEntry, held causal.Coverage, visitRejected func(*commit.Commit)) (applicable []commit.Commit) {
 	commits := entry.decodeCommits()
 	if commits == nil && !entry.isUnconfirmed {
 		headers, _ := commit.DecodeHeaders(entry.headers)
 		for index := range headers {
-			r.salvageCommit(&commit.Commit{Header: headers[index]})
+			visitRejected(&commit.Commit{Header: headers[index]})
 		}
 	}
 	for index := range commits {
 		switch next := &commits[index]; {
 		case held.Covers(next.Dot):
-		// A branch's commits must follow its base, so on a new base they are all rewritten.
-		case r.Branch == nil && held.Covers(next.GetPredecessor()) &&
+		// A branch's commits must follow its base, so on a new base they are all rewritten. The name of a
+		// branch's store has an "@", and its commits never enter a node.
+		case r.Branch == nil && !strings.Contains(next.Node, "@") && held.Covers(next.GetPredecessor()) &&
 			!slices.ContainsFunc(next.Parents, func(parent causal.Dot) bool { return !held.Covers(parent) }):
 			applicable = append(applicable, *next)
+			r.addHeader(&next.Header)
 			held.Add(next.Dot)
 		default:
-			r.salvageCommit(next)
+			visitRejected(next)
 		}
 	}
 	return applicable

@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/commit"
 	"meshdb/internal/kv"
 	"meshdb/internal/store"
 )
@@ -20,6 +22,9 @@ type epochEvidence struct {
 	// isWrittenHere is true if the files prove it. Another node then holds the commits through confirmedSequence.
 	isWrittenHere     bool
 	confirmedSequence uint64
+	// isOnOwnPath is true if the last commit of this disk's node continues the epoch. isOfOtherStore is true if the
+	// files prove, without a record, that another node wrote it, or that it is in a branch's base.
+	isOnOwnPath, isOfOtherStore bool
 }
 
 func (r *storeRepair) getEpoch(epoch causal.Epoch) *epochEvidence {
@@ -35,11 +40,70 @@ func (r *storeRepair) addCommit(dot causal.Dot) *epochEvidence {
 	return evidence
 }
 
+func (r *storeRepair) addLastCommit(dot causal.Dot) {
+	if !dot.IsZero() {
+		r.addCommit(dot)
+		r.lastCommits = append(r.lastCommits, dot)
+	}
+}
+
+// addHeader takes the place of an unreadable record if header is the first of its epoch.
+func (r *storeRepair) addHeader(header *commit.Header) {
+	if evidence := r.addCommit(header.Dot); header.Dot.Sequence == 1 && evidence.record.Node == "" {
+		evidence.record = causal.EpochRecord{Epoch: header.Dot.Epoch, Node: header.Node, Continues: header.Continues}
+		r.addCommit(header.Continues)
+	}
+}
+
+// buildOriginalGraph returns the ancestry of the epochs that the damaged files or the target know.
+func (r *storeRepair) buildOriginalGraph() *causal.Graph {
+	graph := causal.NewGraph()
+	for _, evidence := range r.epochs {
+		graph.Update(slices.Values([]causal.EpochRecord{evidence.record}))
+	}
+	graph.Update(slices.Values(r.target.GetGraph().ListRecords()))
+	return graph
+}
+
+func (r *storeRepair) getOriginalCoverage() causal.Coverage {
+	var tips causal.Vector
+	for epoch, evidence := range r.epochs {
+		tips = append(tips, causal.Dot{Epoch: epoch, Sequence: evidence.lastSequence})
+	}
+	original := r.buildOriginalGraph().Expand(tips)
+	for _, rewritten := range slices.Concat(r.nodeHistory.Rewritten, r.report.Rewritten) {
+		if original.Covers(rewritten.Original) {
+			original.Add(rewritten.Commit)
+		}
+	}
+	return original
+}
+
+// attributeEpochs follows the path of this disk's node back from its last commit. If the whole path is known, a
+// parent that is not on it is another node's commit.
+func (r *storeRepair) attributeEpochs() {
+	graph := r.buildOriginalGraph()
+	path, isPathKnown := graph.Expand(r.lastCommits), len(r.lastCommits) > 0
+	for epoch := range path {
+		record, _ := graph.GetRecord(epoch)
+		r.getEpoch(epoch).isOnOwnPath, isPathKnown = true, isPathKnown && record.Node != ""
+	}
+	for dot, salvaged := range r.salvaged {
+		for _, parent := range salvaged.header.Parents {
+			if evidence := r.getEpoch(parent.Epoch); isPathKnown && path.Covers(dot) && !evidence.isOnOwnPath && !evidence.isWrittenHere {
+				evidence.isOfOtherStore = true
+			}
+		}
+	}
+}
+
 // getLastHeldElsewhere returns the last sequence number of an epoch that another node is known to hold.
 func (r *storeRepair) getLastHeldElsewhere(epoch causal.Epoch) uint64 {
 	switch evidence := r.getEpoch(epoch); {
-	case evidence.record.Node != "" && evidence.record.Node != r.Store.Node:
+	case evidence.isOfOtherStore, evidence.record.Node != "" && evidence.record.Node != r.Store.Node:
 		return math.MaxUint64
+	case r.Branch != nil:
+		return 0
 	case evidence.isWrittenHere:
 		return evidence.confirmedSequence
 	default:
@@ -49,9 +113,12 @@ func (r *storeRepair) getLastHeldElsewhere(epoch causal.Epoch) uint64 {
 
 func (r *storeRepair) loadEpochs() error {
 	lastCommit, isKnown, err := r.damaged.ReadLastCommit()
-	r.addCommit(lastCommit)
+	r.addLastCommit(lastCommit)
 	r.report.MayOmitLostCommits = r.report.MayOmitLostCommits || r.hasNewBase && !isKnown
 	return errors.Join(err, kv.ScanDamaged(r.ctx, r.damaged, func(target kv.Space, key, value []byte) {
+		if target.Kind == kv.FormatKey[0] && bytes.Equal(target.GetKey(key), kv.FormatKey) {
+			r.initialFormatVersion = store.DecodeInitialFormatVersion(value)
+		}
 		switch target {
 		case kv.EpochSpace:
 			if record, err := store.DecodeEpochRecord(key, value); err == nil {

@@ -107,5 +107,13 @@ func repairDisk(t *testing.T, disk *vfs.MemFS, server *storetest.Node) (repair.R
 			return nil
 		}
 	}
-	return repair.RepairStore(t.Context(), options)
+	return repairStore(t, options)
+}
+
+func repairStore(t *testing.T, options repair.Options) (repair.Report, error) {
+	replacement, err := repair.Prepare(t.Context(), options)
+	if replacement == nil {
+		return repair.Report{}, err
+	}
+	return replacement.Report, replacement.Install()
 }

@@ -23,7 +23,7 @@ import (
 // ErrNeedsPeer reports unsent edits that build on commits which only other nodes hold. Nothing was changed.
 var ErrNeedsPeer = errors.New("the unsent edits depend on commits that only other nodes hold")
 
-// Options configures RepairStore.
+// Options configures Prepare.
 type Options struct {
 	// Store has the options of the damaged store, which is closed. FileSystem is required.
 	Store store.Options
@@ -33,58 +33,42 @@ type Options struct {
 	Sync func(*store.Store) error
 	// IsOffline continues instead of failing with ErrNeedsPeer.
 	IsOffline bool
-	// Finish, if not nil, is called with the complete replacement before it is closed.
-	Finish func(*store.Store, *Report) error
+	// BranchStores are those of the node's branches, whose logs have copies of its commits.
+	BranchStores []damage.Directory
 	// Branch is set for the store of a branch.
 	Branch *Branch
 }
 
-// Branch says how to rebuild a branch: as a copy of Node with the commits that follow its merges.
-type Branch struct {
-	Node *store.Store
-	// Merges maps the last branch commit of each merge to the node's commit of that merge.
-	Merges map[causal.Dot]causal.Dot
+// Replacement is the verified successor of a damaged store. It must be installed or discarded.
+type Replacement struct {
+	Report Report
+	// Store is open.
+	Store *store.Store
+	// HasNewBase is true if Store did not start as a copy of the damaged store. For a branch, it then holds the node's
+	// later commits too.
+	HasNewBase bool
+	// Original is the commit set of the damaged store, as far as its files show it, with the commits that replace its own.
+	Original causal.Coverage
+	// InitialFormatVersion is that of the damaged store, or zero if that is unreadable.
+	InitialFormatVersion uint64
+
+	damaged damage.Directory
 }
 
-// Report describes the repair of one store. It holds no row values.
-type Report struct {
-	// Problems is empty if the store needed no repair.
-	Problems      []string `json:"problems"`
-	KeptDirectory string   `json:"kept_directory"`
-	// RestoredCommitCount counts the commits that were applied from the damaged files, with their IDs.
-	RestoredCommitCount int               `json:"restored_commit_count"`
-	Rewritten           []RewrittenCommit `json:"rewritten_commits"`
-	// Lost lists this node's commits of which nothing is usable, and that no other node has confirmed.
-	Lost []CommitRange `json:"lost_commits"`
-	// MayOmitLostCommits means that Lost can be incomplete, because the records of what existed are lost too.
-	MayOmitLostCommits bool `json:"may_omit_lost_commits"`
-	// HeldElsewhere lists the missing commits that a sync with the right node brings back.
-	HeldElsewhere []CommitRange `json:"commits_held_elsewhere"`
-}
-
-// RewrittenCommit is a commit of this node that has a new ID.
-type RewrittenCommit struct {
-	Original causal.Dot `json:"original"`
-	Commit   causal.Dot `json:"commit"`
-	RowCount int        `json:"row_count"`
-	// IsComplete is false if the original may have changed more rows.
-	IsComplete bool `json:"complete"`
-}
-
-// CommitRange is consecutive commits of one epoch.
-type CommitRange struct {
-	First causal.Dot `json:"first"`
-	Last  causal.Dot `json:"last"`
-}
-
-func appendRange(ranges []CommitRange, epoch causal.Epoch, first, last uint64) []CommitRange {
-	if first > last {
-		return ranges
+// Install moves the damaged store to Report.KeptDirectory, and puts the replacement in its place.
+func (r *Replacement) Install() error {
+	if err := r.Store.Close(); err != nil {
+		return err
 	}
-	return append(ranges, CommitRange{causal.Dot{Epoch: epoch, Sequence: first}, causal.Dot{Epoch: epoch, Sequence: last}})
+	return r.damaged.Replace(r.Report.KeptDirectory)
 }
 
-// storeRepair is one run of RepairStore.
+// Discard deletes the replacement.
+func (r *Replacement) Discard() error {
+	return errors.Join(r.Store.Close(), r.damaged.FileSystem.RemoveAll(r.damaged.GetReplacement().Path))
+}
+
+// storeRepair is one run of Prepare.
 type storeRepair struct {
 	Options
 	ctx     context.Context
@@ -93,6 +77,11 @@ type storeRepair struct {
 	// hasNewBase is true if target did not start as a copy of the damaged store.
 	hasNewBase bool
 	report     Report
+	// nodeHistory is that of a branch's node; see historyKey.
+	nodeHistory          Report
+	initialFormatVersion uint64
+	// lastCommits holds each commit that the watermark or a finding names as the last of this disk's node.
+	lastCommits []causal.Dot
 
 	epochs map[causal.Epoch]*epochEvidence
 	// salvaged holds what is readable of the commits that target lacks.
@@ -101,30 +90,30 @@ type storeRepair struct {
 	replacements map[causal.Dot]causal.Dot
 }
 
-// RepairStore checks a store, and replaces it if it is damaged.
-func RepairStore(ctx context.Context, options Options) (Report, error) {
+// Prepare checks a store. It returns a replacement, or nil if the store needs none.
+func Prepare(ctx context.Context, options Options) (*Replacement, error) {
 	r := &storeRepair{
 		Options: options, ctx: ctx, damaged: damage.Directory{FileSystem: options.Store.FileSystem, Path: options.Store.Directory},
 		epochs: map[causal.Epoch]*epochEvidence{}, salvaged: map[causal.Dot]*salvagedCommit{}, replacements: map[causal.Dot]causal.Dot{},
-		report: Report{Problems: []string{}, Rewritten: []RewrittenCommit{}, Lost: []CommitRange{}, HeldElsewhere: []CommitRange{}},
+		report: NewReport(),
 	}
 	r.Store.Directory = r.damaged.GetReplacement().Path
 	if err := r.buildReplacement(); err != nil || len(r.report.Problems) == 0 {
-		return r.report, errors.Join(err, r.discardTarget())
-	}
-	if err := r.target.Close(); err != nil {
-		return r.report, err
+		return nil, errors.Join(err, r.discardTarget())
 	}
 	r.report.KeptDirectory = options.KeptDirectory
-	return r.report, r.damaged.Replace(options.KeptDirectory)
+	return &Replacement{r.report, r.target, r.hasNewBase, r.getOriginalCoverage(), r.initialFormatVersion, r.damaged}, nil
 }
 
 func (r *storeRepair) buildReplacement() error {
+	if err := r.loadNodeHistory(); err != nil {
+		return err
+	}
 	isUsable, err := r.openClone()
 	if err != nil || len(r.report.Problems) == 0 {
 		return err
 	}
-	steps := []func() error{r.loadEpochs, r.syncWithPeer, r.restoreCommits, r.salvageRows, r.rewriteCommits, r.finishTarget}
+	steps := []func() error{r.loadEpochs, r.syncWithPeer, r.restoreCommits, r.salvageRows, r.rewriteCommits, r.saveHistory, r.finishTarget}
 	if r.hasNewBase = !isUsable; r.hasNewBase {
 		steps = slices.Insert(steps, 0, r.openNewBase)
 	}
@@ -150,8 +139,13 @@ func (r *storeRepair) openClone() (isUsable bool, err error) {
 	}
 	r.target, err = store.Open(r.Store)
 	if finding, isDamaged := errors.AsType[damage.Finding](err); isDamaged {
-		r.addFinding(finding)
-		return false, nil
+		// An earlier start, or this one, can have rolled back the write-ahead log before it failed.
+		recorded, err := r.damaged.GetReplacement().ReadFindings()
+		recorded = slices.DeleteFunc(recorded, func(known damage.Finding) bool { return known.File == finding.File })
+		for _, finding := range append(recorded, finding) {
+			r.addFinding(finding)
+		}
+		return false, err
 	} else if err != nil {
 		return false, err
 	}
@@ -164,6 +158,9 @@ func (r *storeRepair) openClone() (isUsable bool, err error) {
 	if len(r.target.GetGraph().GetVector()) == 0 {
 		r.report.Problems, isUsable = append(r.report.Problems, "the store is missing or empty"), false
 		r.report.MayOmitLostCommits = true
+	}
+	if r.isBasedOnReplacedCommit() {
+		r.report.Problems, isUsable = append(r.report.Problems, "it is based on commits that a repair of the node has lost or given new IDs"), false
 	}
 	if !isUsable {
 		return false, r.ctx.Err()
@@ -182,7 +179,7 @@ func (r *storeRepair) openClone() (isUsable bool, err error) {
 
 func (r *storeRepair) addFinding(finding damage.Finding) {
 	r.report.Problems = append(r.report.Problems, finding.File+": "+finding.Problem)
-	r.addCommit(finding.LastCommit)
+	r.addLastCommit(finding.LastCommit)
 }
 
 func (r *storeRepair) verifyTarget() (problems []string, err error) {
@@ -223,8 +220,6 @@ func (r *storeRepair) finishTarget() error {
 	problems, err := r.verifyTarget()
 	if len(problems) > 0 {
 		return fmt.Errorf("the repaired store does not verify, so nothing was replaced: %s", problems[0])
-	} else if err != nil || r.Finish == nil {
-		return err
 	}
-	return r.Finish(r.target, &r.report)
+	return err
 }

@@ -81,7 +81,7 @@ func TestEditOfAMissingRowIsNotAppliedToThePreviousRowOfItsKey(t *testing.T) {
 	disk := damagetest.CloneDisk(f.laptop.Disk)
 	damagetest.DamageText(t, disk, "store", damagetest.ZeroSector, "only in the merge")
 
-	report, err := repair.RepairStore(t.Context(), repair.Options{Store: getStoreOptions(disk), KeptDirectory: "damaged/store", IsOffline: true})
+	report, err := repairStore(t, repair.Options{Store: getStoreOptions(disk), KeptDirectory: "damaged/store", IsOffline: true})
 	require.NoError(t, err)
 	require.NotContains(t, storetest.OpenNode(t, "repaired", disk).ListRows("notes"), "114|edit of the replacement")
 	require.True(t, isReportedMissing(report, edit))

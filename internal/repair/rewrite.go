@@ -10,6 +10,7 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/derive"
+	"meshdb/internal/history"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
@@ -17,23 +18,26 @@ import (
 
 // rewriteCommits commits the salvaged commits again, and accounts for every commit that the target still lacks.
 func (r *storeRepair) rewriteCommits() error {
-	r.addBranchMerges()
+	r.attributeEpochs()
+	maps.DeleteFunc(r.salvaged, func(dot causal.Dot, _ *salvagedCommit) bool { return dot.Sequence <= r.getLastHeldElsewhere(dot.Epoch) })
+	r.addBranchReplacements()
 	held, hasUnattributedEpoch := r.getCoverage(), false
 	var unsent []causal.Range
 	for _, epoch := range slices.Sorted(maps.Keys(r.epochs)) {
 		evidence := r.epochs[epoch]
 		elsewhere := min(r.getLastHeldElsewhere(epoch), evidence.lastSequence)
-		if r.Branch == nil {
+		if !r.isReplacedOnNode(causal.Dot{Epoch: epoch, Sequence: held[epoch] + 1}) {
 			r.report.HeldElsewhere = appendRange(r.report.HeldElsewhere, epoch, held[epoch]+1, elsewhere)
 		}
 		if first := max(held[epoch], elsewhere) + 1; first <= evidence.lastSequence {
 			unsent = append(unsent, causal.Range{Epoch: epoch, First: first, Last: evidence.lastSequence})
-			hasUnattributedEpoch = hasUnattributedEpoch || r.hasNewBase && !evidence.isWrittenHere
+			hasUnattributedEpoch = hasUnattributedEpoch || r.Branch == nil && !evidence.isWrittenHere && (r.hasNewBase || !evidence.isOnOwnPath)
 			// Only its record names the epoch that this one continues.
-			r.report.MayOmitLostCommits = r.report.MayOmitLostCommits || r.hasNewBase && evidence.record.Node == ""
+			r.report.MayOmitLostCommits = r.report.MayOmitLostCommits || evidence.record.Node == ""
 		}
 	}
-	if r.Sync == nil && !r.IsOffline && len(r.salvaged) > 0 && (len(r.report.HeldElsewhere) > 0 || hasUnattributedEpoch) {
+	lacksCommits := len(r.report.HeldElsewhere) > 0 || r.Branch != nil && r.Branch.IsNodeIncomplete || hasUnattributedEpoch && r.Sync == nil
+	if lacksCommits && len(r.salvaged) > 0 && !r.IsOffline {
 		return ErrNeedsPeer
 	}
 	for _, salvaged := range r.sortSalvaged() {
@@ -45,30 +49,6 @@ func (r *storeRepair) rewriteCommits() error {
 		r.reportLostCommits(missing)
 	}
 	return nil
-}
-
-// addBranchMerges replaces each merged commit of a branch with the first merge that holds it.
-func (r *storeRepair) addBranchMerges() {
-	if r.Branch == nil {
-		return
-	}
-	graph := causal.NewGraph()
-	for _, evidence := range r.epochs {
-		graph.Update(slices.Values([]causal.EpochRecord{evidence.record}))
-	}
-	listMerged := func(position causal.Dot) []causal.Range {
-		return graph.Expand(causal.Vector{position}).ListMissing(r.getCoverage())
-	}
-	for _, position := range slices.SortedFunc(maps.Keys(r.Branch.Merges), func(left, right causal.Dot) int {
-		return cmp.Compare(causal.CountCommits(listMerged(right)), causal.CountCommits(listMerged(left)))
-	}) {
-		for _, merged := range listMerged(position) {
-			for dot := (causal.Dot{Epoch: merged.Epoch, Sequence: merged.First}); dot.Sequence <= merged.Last; dot.Sequence++ {
-				r.replacements[dot] = r.Branch.Merges[position]
-				delete(r.salvaged, dot)
-			}
-		}
-	}
 }
 
 // sortSalvaged returns the salvaged commits in causal order.
@@ -110,7 +90,7 @@ func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit) error {
 		return err
 	}
 	result, err := transaction.Commit(r.ctx, store.CommitOptions{
-		Kind: header.Kind, Author: cmp.Or(header.Author, "repair"), Settings: header.Settings, AllowedConflicts: store.AllConstraintConflicts,
+		Kind: header.Kind, Author: cmp.Or(header.Author, "repair"), Settings: r.translateSettings(header.Settings), AllowedConflicts: store.AllConstraintConflicts,
 		Message: strings.TrimSpace(fmt.Sprintf("%s (salvaged from commit %s)", header.Message, header.Dot)), IsMarked: true,
 	})
 	if err == nil && !result.Commit.IsZero() {
@@ -135,6 +115,12 @@ func (r *storeRepair) addOperations(transaction *store.Transaction, salvaged *sa
 		}
 		if transaction.GetCatalog().Tables[row.Table] == nil || len(operation.Writes) == 0 || editsMissingRow(operation, stored) {
 			continue
+		}
+		if r.Branch != nil {
+			// The node can have collected a version that it has superseded too, and a merge would look for its value.
+			operation.Supersedes = slices.DeleteFunc(operation.Supersedes, func(reference commit.Reference) bool {
+				return !slices.ContainsFunc(stored.Versions, func(version merge.Version) bool { return version.GetReference() == reference })
+			})
 		}
 		if err := transaction.AddOperations(commit.AppendOperation(nil, operation), 1); err != nil {
 			return err
@@ -179,6 +165,19 @@ func (r *storeRepair) translateOperation(row derive.RowID, salvaged *salvagedOpe
 	return operation
 }
 
+// translateSettings makes each mark of a reverted commit name the commit that replaces it.
+func (r *storeRepair) translateSettings(settings []commit.Setting) []commit.Setting {
+	translated := slices.Clone(settings)
+	for index, setting := range settings {
+		if id, isRevertMark := strings.CutPrefix(setting.Key, history.RevertKeyPrefix); isRevertMark {
+			if reverted, err := causal.ParseDot(id); err == nil && !r.translateDot(reverted).IsZero() {
+				translated[index].Key = history.RevertKeyPrefix + r.translateDot(reverted).String()
+			}
+		}
+	}
+	return translated
+}
+
 // translateDrops makes each drop cover the rewritten commits that its author had seen.
 func (r *storeRepair) translateDrops(changes []schema.Change) {
 	held := r.getCoverage()
@@ -188,7 +187,7 @@ func (r *storeRepair) translateDrops(changes []schema.Change) {
 			for epoch, sequence := range seen {
 				translated.Add(causal.Dot{Epoch: epoch, Sequence: min(sequence, held[epoch])})
 			}
-			for _, rewritten := range r.report.Rewritten {
+			for _, rewritten := range slices.Concat(r.nodeHistory.Rewritten, r.report.Rewritten) {
 				if seen.Covers(rewritten.Original) {
 					translated.Add(rewritten.Commit)
 				}

@@ -27,10 +27,7 @@ type salvagedOperation struct {
 
 // getSalvaged returns nil if the commit of stamp needs no salvage.
 func (r *storeRepair) getSalvaged(stamp merge.Stamp) *salvagedCommit {
-	if r.target.GetGraph().Covers(stamp.Dot) {
-		return nil
-	}
-	if r.addCommit(stamp.Dot); stamp.Dot.Sequence <= r.getLastHeldElsewhere(stamp.Dot.Epoch) {
+	if r.addCommit(stamp.Dot); r.target.GetGraph().Covers(stamp.Dot) || stamp.Dot.Sequence <= r.getLastHeldElsewhere(stamp.Dot.Epoch) {
 		return nil
 	}
 	salvaged := r.salvaged[stamp.Dot]
@@ -55,6 +52,7 @@ func (r *storeRepair) getOperation(stamp merge.Stamp, row derive.RowID) *salvage
 
 // salvageCommit adds a commit from the log. Its body is empty if that is unreadable.
 func (r *storeRepair) salvageCommit(read *commit.Commit) {
+	r.addHeader(&read.Header)
 	stamp := merge.GetStamp(&read.Header)
 	salvaged := r.getSalvaged(stamp)
 	if salvaged == nil {
@@ -72,6 +70,7 @@ func (r *storeRepair) salvageCommit(read *commit.Commit) {
 		written.Apply(&commit.Operation{Writes: operation.Writes}, stamp)
 		r.addVersions(row, written.Versions)
 		for _, reference := range operation.Supersedes {
+			r.addCommit(reference.ID.Dot)
 			salvaged.operations[row].supersedes[reference] = true
 		}
 	}

@@ -15,6 +15,8 @@ import (
 	"meshdb/internal/kv"
 )
 
+var errRebuildFailed = errors.New("the indexes and conflicts cannot be rebuilt")
+
 // GetDamage returns the record of the store's damaged files.
 func (s *Store) GetDamage() *damage.Registry { return s.database.Damage }
 
@@ -42,6 +44,19 @@ func (s *Store) loadAndRepair() (needsRebuild bool, _ error) {
 		s.logRepairFailure(errors.Join(repairErr, s.repairFaults(s.lifetime, faults)))
 	}
 	return needsRebuild, err
+}
+
+// explainRebuildError returns a damage.Finding if damaged rows have caused err, an error of rebuildDerivedData.
+func (s *Store) explainRebuildError(err error) error {
+	if !kv.IsDamage(err) {
+		return err
+	}
+	finding, hasFailedReads := s.GetDamage().Find(damage.EffectReadsFail)
+	if !hasFailedReads {
+		finding = damage.Finding{File: ".", Problem: "some rows are unreadable"}
+	}
+	finding.Effect = damage.EffectUnreadable
+	return fmt.Errorf("%w: %w", errRebuildFailed, finding)
 }
 
 // runWatermarkSync bounds the writes whose damage could pass for a torn write after a power loss. It syncs

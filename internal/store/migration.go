@@ -119,5 +119,14 @@ func (s *Store) logProgress(message string, attributes ...any) {
 	s.options.Logger.With("directory", s.options.Directory).Warn(message, attributes...)
 }
 
+// DecodeInitialFormatVersion is GetInitialFormatVersion for a value of kv.FormatKey.
+func DecodeInitialFormatVersion(encoded []byte) uint64 {
+	decoder := wire.NewReader(encoded)
+	if version := decoder.ReadUvarint(); version <= 1 {
+		return version
+	}
+	return decoder.ReadUvarint()
+}
+
 // GetInitialFormatVersion returns the format version in which the store was created.
 func (s *Store) GetInitialFormatVersion() uint64 { return s.format.initialVersion }

@@ -68,6 +68,15 @@ type Store struct {
 // Open opens the store in options.Directory, or creates an empty one, and recovers from a crash.
 func Open(options Options) (*Store, error) {
 	options = options.withDefaults()
+	opened, err := openOnce(options)
+	if errors.Is(err, errRebuildFailed) {
+		// The failed read is recorded now, so this attempt first corrects the flipped bits.
+		return openOnce(options)
+	}
+	return opened, err
+}
+
+func openOnce(options Options) (*Store, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	database, err := kv.Open(kv.Options{
 		Directory: options.Directory, FileSystem: options.FileSystem, Logger: options.Logger, CacheBytes: options.CacheBytes,
@@ -87,7 +96,7 @@ func Open(options Options) (*Store, error) {
 	}
 	if needsRebuild {
 		if err := s.rebuildDerivedData(); err != nil {
-			return nil, errors.Join(fmt.Errorf("opening store %s: %w", options.Directory, err), s.Close())
+			return nil, errors.Join(fmt.Errorf("opening store %s: %w", options.Directory, s.explainRebuildError(err)), s.Close())
 		}
 	}
 	if !options.DisableBackgroundWork {

@@ -1,6 +1,9 @@
 package compatibility
 
 import (
+	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,5 +27,30 @@ func TestUnsignedAccountsCountOnlyUntilTheUpgrade(t *testing.T) {
 		account, err := member.Engine.Authenticate("nurse", "test-password")
 		require.NoError(t, err)
 		require.False(t, account.IsAdministrator)
+	}
+}
+
+func TestRepairKeepsTheAccountsOfFormat1(t *testing.T) {
+	t.Parallel()
+	for _, hasPeer := range []bool{true, false} {
+		directory, peer := copyDirectory(t, firstFixtures, "clinic"), openCopy(t, firstFixtures, "laptop")
+		manifests, err := filepath.Glob(filepath.Join(directory, "store", "MANIFEST-*"))
+		require.NoError(t, err)
+		for _, path := range manifests {
+			require.NoError(t, os.Remove(path))
+		}
+		options := node.RepairOptions{IsOffline: true}
+		if hasPeer {
+			options = node.RepairOptions{PeerAddress: peer.address}
+		}
+		require.NoError(t, node.Repair(t.Context(), node.Options{Directory: directory, Logger: slog.New(slog.DiscardHandler)}, options,
+			func(node.RepairReport) error { return nil }))
+
+		clinic := startNode(t, directory, node.Open)
+		clinic.syncWith(peer)
+		for _, member := range []*testNode{clinic, joinMember(clinic, t.TempDir(), "new-member")} {
+			_, err := member.Engine.Authenticate("nurse", "test-password")
+			require.NoError(t, err)
+		}
 	}
 }

@@ -1,0 +1,135 @@
+package branch
+
+import (
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/atomicfile"
+	"meshdb/internal/damage/damagetest"
+	ht "meshdb/internal/history/historytest"
+	"meshdb/internal/repair"
+	"meshdb/internal/store"
+	"meshdb/internal/store/storetest"
+)
+
+// removeFiles removes the files under directory whose paths contain text.
+func removeFiles(t *testing.T, disk vfs.FS, directory, text string) {
+	for _, path := range damagetest.ListFiles(t, disk, directory) {
+		if strings.Contains(path, text) {
+			require.NoError(t, disk.Remove(path))
+		}
+	}
+}
+
+// TestRepairDoesNotChangeWhatMergeDelivers runs each pair of changes, one on the branch and a later one on the node.
+func TestRepairDoesNotChangeWhatMergeDelivers(t *testing.T) {
+	changes := listNoteChanges(t)
+	for branchName, changeBranch := range changes {
+		for nodeName, changeNode := range changes {
+			for _, variant := range []string{"plain", "earlier merge", "collected"} {
+				t.Run(fmt.Sprintf("%s against %s/%s", branchName, nodeName, variant), func(t *testing.T) {
+					t.Parallel()
+					node := storetest.NewNode(t, "clinic")
+					node.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT, size INT)")
+					ht.Insert(node, "notes", 1, "base", 1)
+					manager := openTestManager(t, node)
+					manager.create("work")
+					if variant == "earlier merge" {
+						manager.useBranch("work", func(branch *storetest.Node) { ht.Update(branch, "notes", 1, "body", "merged") })
+						manager.merge("work")
+					}
+					manager.useBranch("work", func(branch *storetest.Node) { changeBranch(branch, "branch") })
+					changeNode(node, "node")
+					if variant == "collected" {
+						require.NoError(t, node.Confirm(node.GetCoverage()))
+						node.CollectAll()
+					}
+					require.NoError(t, manager.Close())
+					undamaged := storetest.OpenNode(t, "clinic", damagetest.CloneDisk(node.Disk), func(options *store.Options) { options.Random = rand.Reader })
+					openTestManager(t, undamaged).merge("work")
+
+					removeFiles(t, node.Disk, "branches", "MANIFEST")
+					manager = openTestManager(t, node)
+					report := manager.repair()["work"]
+					require.NotEmpty(t, damagetest.ListFiles(t, node.Disk, report.KeptDirectory))
+					require.True(t, report.IsLossless(), "%+v", report)
+					manager.merge("work")
+					require.Equal(t, ht.DescribeConflicts(t, undamaged), ht.DescribeConflicts(t, node))
+					require.Equal(t, undamaged.GetDigest().Tables, node.GetDigest().Tables)
+				})
+			}
+		}
+	}
+}
+
+func TestRepairKeepsABranchWhoseBaseTheNodeLacks(t *testing.T) {
+	clinic, _ := ht.NewClinic(t)
+	manager := openTestManager(t, clinic)
+	manager.create("work")
+	manager.setPhone("work", 1, "branch")
+	require.NoError(t, manager.Close())
+	disk := damagetest.CloneDisk(clinic.Disk)
+	require.NoError(t, disk.RemoveAll("store"))
+	removeFiles(t, disk, "branches", "MANIFEST")
+	node := storetest.OpenNode(t, "clinic", disk, func(options *store.Options) { options.Random = rand.Reader })
+	manager = openTestManager(t, node)
+	paths := damagetest.ListFiles(t, disk, "branches")
+
+	require.ErrorIs(t, manager.CheckRepairable(ctx, RepairOptions{}), repair.ErrNeedsPeer)
+	require.ErrorIs(t, manager.Repair(ctx, RepairOptions{}), repair.ErrNeedsPeer)
+	require.Equal(t, paths, damagetest.ListFiles(t, disk, "branches"))
+	node.Pull(clinic)
+	manager.repair()
+	manager.merge("work")
+	require.Equal(t, []string{"1|Ada|branch|A", "2|Ben|222|B"}, node.ListRows("patients"))
+}
+
+func TestManifestIsRecoveredFromTheStore(t *testing.T) {
+	for name, content := range map[string]string{"empty": "", "wrong ID": `{"version": 1, "name": "Work", "id": "wrong"}`} {
+		t.Run(name, func(t *testing.T) {
+			node, _ := ht.NewClinic(t)
+			manager := openTestManager(t, node)
+			manager.create("other")
+			manager.create("Work")
+			manager.refresh("work")
+			manager.setPhone("work", 1, "merged")
+			manager.merge("work")
+			manager.setPhone("work", 2, "unmerged")
+			ht.Update(node, "patients", 1, "phone", "node")
+			require.NoError(t, manager.Close())
+			removeFiles(t, node.Disk, "branches", manifestCopyName)
+			require.NoError(t, atomicfile.Replace(node.Disk, manager.directory.getManifestPath("work"), []byte(content)))
+
+			manager = openTestManager(t, node)
+			require.Len(t, manager.ListDamage(), 1)
+			require.Len(t, manager.listRows("other", "patients"), 2)
+			require.Len(t, manager.repair()["Work"].Problems, 1)
+			require.Empty(t, manager.ListDamage())
+			require.Zero(t, manager.merge("work").ConflictCount)
+			require.Equal(t, []string{"1|Ada|node|A", "2|Ben|unmerged|B"}, node.ListRows("patients"))
+		})
+	}
+}
+
+func TestEachUnreadableBranchIsReportedAfterARestart(t *testing.T) {
+	node, _ := ht.NewClinic(t)
+	manager := openTestManager(t, node)
+	manager.create("first")
+	manager.create("second")
+	require.NoError(t, manager.Close())
+	removeFiles(t, node.Disk, "branches", "MANIFEST")
+	manager = openTestManager(t, node)
+	require.NoError(t, manager.CheckFiles(ctx))
+	require.NoError(t, manager.Close())
+
+	node.Restart()
+	manager = openTestManager(t, node)
+	require.Len(t, manager.ListDamage(), 2)
+	manager.repair()
+	require.Empty(t, openTestManager(t, node).ListDamage())
+}

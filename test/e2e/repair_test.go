@@ -1,0 +1,82 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/damage/damagetest"
+	"meshdb/internal/node"
+)
+
+// removeManifests makes the stores that match pattern, a path inside the data directory, unreadable.
+func (n testNode) removeManifests(pattern string) {
+	paths, err := filepath.Glob(filepath.Join(n.Directory, pattern, "*MANIFEST*"))
+	require.NoError(n.t, err)
+	require.NotEmpty(n.t, paths)
+	for _, path := range paths {
+		require.NoError(n.t, os.Remove(path))
+	}
+}
+
+func TestBranchMergesAfterARepairOfItsBase(t *testing.T) {
+	for name, isBranchDamaged := range map[string]bool{"intact branch": false, "damaged branch": true} {
+		t.Run(name, func(t *testing.T) {
+			clinic, laptop := startLaptopWithUnsentNotes(t)
+			laptop.runCommand("branch", "create", "work")
+			laptop.runSQL("UPDATE notes SET body = 'branch' WHERE body = 'unsent note 40.'", "--branch", "work")
+			require.NoError(t, laptop.Kill())
+			damagetest.DamageText(t, vfs.Default, filepath.Join(laptop.Directory, "store"), damagetest.ZeroSector, "unsent note 5.")
+			if isBranchDamaged {
+				tables, err := filepath.Glob(filepath.Join(laptop.Directory, "branches", "store-*", "*.sst"))
+				require.NoError(t, err)
+				for _, path := range tables {
+					require.NoError(t, os.Remove(path))
+				}
+			}
+			report := runJSON[node.RepairReport](laptop, "repair", "--peer", clinic.SyncAddress)
+			require.Equal(t, isBranchDamaged, len(report.Rewritten) > 0)
+			require.Equal(t, isBranchDamaged, len(report.Lost) > 0)
+			group := nodeGroup{clinic, laptop.start()}
+			laptop.runCommand("merge", "work")
+			group.syncAll()
+			group.requireRows("SELECT body FROM notes WHERE body IN ('branch', 'unsent note 40.')", "branch")
+			group.requireConflicts()
+		})
+	}
+}
+
+func TestRepairWithoutAPeerKeepsTheWorkOfABranch(t *testing.T) {
+	clinic, laptop := startLaptopWithUnsentNotes(t)
+	laptop.syncWith(clinic)
+	laptop.collectAll()
+	laptop.runCommand("branch", "create", "work")
+	laptop.runSQL("UPDATE notes SET body = 'branch'", "--branch", "work")
+	laptop.stop()
+	laptop.removeManifests("store")
+	laptop.removeManifests("branches/store-*")
+
+	laptop.requireFailure("nothing was changed; add --peer", "repair")
+	require.NoDirExists(t, filepath.Join(laptop.Directory, "damaged"))
+	laptop.runCommand("repair", "--peer", clinic.SyncAddress)
+	laptop.runCommand("merge", "work")
+	require.Equal(t, "50", laptop.runSQL("SELECT COUNT(*) FROM notes WHERE body = 'branch'"))
+}
+
+func TestInterruptedRepairReportsItsLossesLater(t *testing.T) {
+	_, laptop := startLaptopWithUnsentNotes(t)
+	require.NoError(t, laptop.Kill())
+	damagetest.DamageText(t, vfs.Default, laptop.Directory, damagetest.ZeroSector, "unsent note 5.")
+	errInterrupted := errors.New("interrupted")
+	err := node.Repair(t.Context(), node.Options{Directory: laptop.Directory}, node.RepairOptions{}, func(node.RepairReport) error { return errInterrupted })
+	require.ErrorIs(t, err, errInterrupted)
+
+	require.Contains(t, laptop.runCommand("status"), "a repair was interrupted")
+	require.Contains(t, laptop.runCommand("repair"), "Lost")
+	require.Empty(t, laptop.getStatus().Damage)
+	require.Contains(t, laptop.runCommand("repair"), "Found no damage.")
+}
