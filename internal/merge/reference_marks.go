@@ -62,6 +62,19 @@ func (m ReferenceMarks) SelectSubject(subject uint32) ReferenceMarks {
 	return slices.DeleteFunc(slices.Clone(m), func(mark commit.Mark) bool { return mark.Subject != subject })
 }
 
+// SelectMeantParents returns the marks of reference, the encoded value of key's columns. If it has none and can have been
+// written under another subject, the marks of all references stand for them.
+func (m ReferenceMarks) SelectMeantParents(key *schema.ForeignKey, reference []byte) ReferenceMarks {
+	subject := GetSubject(key, reference)
+	meant := m.SelectSubject(subject)
+	if len(meant) == 0 && key.MayHaveOtherMarks {
+		for _, mark := range m.ReplaceSubject(ownSubject) {
+			meant = meant.addMarks(commit.Mark{Subject: subject, Identity: mark.Identity})
+		}
+	}
+	return meant
+}
+
 // ReplaceSubject returns a copy of m that has replacements instead of its marks with the given subject.
 func (m ReferenceMarks) ReplaceSubject(subject uint32, replacements ...commit.Mark) ReferenceMarks {
 	return append(slices.DeleteFunc(slices.Clone(m), func(mark commit.Mark) bool { return mark.Subject == subject }), replacements...)
@@ -112,7 +125,7 @@ func (m ReferenceMarks) AcceptsParent(key *schema.ForeignKey, reference []byte, 
 	if len(parents) == 0 || !key.RefersToUniqueKey() {
 		return len(parents) > 0
 	}
-	if meant := m.SelectSubject(GetSubject(key, reference)); len(meant) > 0 {
+	if meant := m.SelectMeantParents(key, reference); len(meant) > 0 {
 		return slices.ContainsFunc(meant, func(mark commit.Mark) bool { return slices.Contains(parents, mark.Identity) })
 	}
 	return key.ParentIndex != key.Parent.Primary || slices.Contains(parents, GetDefaultIdentity(reference, 0))

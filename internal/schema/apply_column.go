@@ -21,6 +21,7 @@ func newColumnState(id commit.ColumnID, definition *ColumnDefinition, fill value
 // addWrittenType records that some node may write the column under writtenType.
 func (c *columnState) addWrittenType(writtenType *value.Type) {
 	c.mayHoldOtherTypes = c.mayHoldOtherTypes || !c.Type.Contains(writtenType)
+	c.mayHaveOtherKeys = c.mayHaveOtherKeys || !c.Type.HasSameKeys(writtenType)
 }
 
 // compareCreation handles a second creation of a column under its ID. The first one stands.
@@ -99,7 +100,7 @@ func (t *tableState) addColumn(change *Change, origin causal.Dot) error {
 	}
 	column := newColumnState(change.Column, change.NewColumn, change.Fill)
 	column.origin, column.hasRowDefault = origin, change.NewColumn.HasRowDefault()
-	err := t.claimColumnName(&column)
+	err := getFirstError(t.claimAutoIncrement(&column), t.claimColumnName(&column))
 	position := len(t.columns)
 	if t.columns[position-1].isHidden {
 		position--
@@ -114,6 +115,17 @@ func (t *tableState) claimColumnName(column *columnState) (err error) {
 	isTaken := func(name string) bool { return t.findLiveColumn(name) != nil }
 	column.Name, err = claimName(column.Name, column.id, isTaken, ErrColumnExists)
 	return err
+}
+
+// claimAutoIncrement removes AUTO_INCREMENT from a column that is or becomes live, if another column has it.
+func (t *tableState) claimAutoIncrement(column *columnState) error {
+	for _, other := range t.columns {
+		if column.AutoIncrement && other.AutoIncrement && other.drop == nil && other.id != column.id {
+			column.AutoIncrement = false
+			return newError(ErrInvalidDefinition, "table %s can have one AUTO_INCREMENT column, which is %s", t.name.name, other.Name)
+		}
+	}
+	return nil
 }
 
 // moveColumn ignores concurrent moves, since no order loses anything.
@@ -145,7 +157,9 @@ func (e *editor) changeColumn(table *tableState, change *Change) (err error) {
 		if column.Name != previousName {
 			e.closeConflicts(ErrColumnExists, table.id, column.id)
 		}
-		if err == nil && column.drop != nil {
+		if column.drop == nil {
+			err = getFirstError(err, table.claimAutoIncrement(column))
+		} else if err == nil {
 			err = errColumnDropped
 		}
 		table.moveColumn(column.id, change.Order)
@@ -153,11 +167,15 @@ func (e *editor) changeColumn(table *tableState, change *Change) (err error) {
 		if table.isKeyColumn(column.id) {
 			return newPrimaryKeyError(column.Name + " is in the primary key")
 		}
+		if !slices.ContainsFunc(table.columns, func(other columnState) bool { return other.id != column.id && other.drop == nil && !other.isHidden }) {
+			return newError(ErrInvalidDefinition, "%s is the only column of %s: use DROP TABLE", column.Name, table.name.name)
+		}
+		e.reportUnseenChanges(table, change)
 		column.addDrop(change.Seen[table.id], change.Dependents)
 		e.closeConflicts(ErrColumnExists, table.id, column.id)
 	case KindRestoreColumn:
 		if column.drop != nil {
-			err = table.claimColumnName(column)
+			err = getFirstError(table.claimColumnName(column), table.claimAutoIncrement(column))
 			column.dropState = dropState{}
 			e.closeConflicts(errColumnDropped, table.id, column.id)
 		}
@@ -207,10 +225,14 @@ func getKeyType(current, expected, desired *value.Type) *value.Type {
 	if sqlType := desired.GetSQLType(); !desired.Contains(expected) || types.IsEnum(sqlType) || types.IsSet(sqlType) {
 		return nil
 	}
-	for _, candidate := range []*value.Type{desired, current, signedBigint} {
-		if candidate.Contains(current) && candidate.Contains(desired) {
+	for _, candidate := range []*value.Type{desired, current, signedBigint, current.CombineTextTypes(desired)} {
+		if candidate != nil && candidate.Contains(current) && candidate.Contains(desired) {
 			return candidate
 		}
+	}
+	// No type has both negative keys and those from 2^63 on, which are the rarer.
+	if getBigint(current) != nil {
+		return signedBigint
 	}
 	return current
 }

@@ -45,7 +45,10 @@ func (e *editor) changeDatabase(change *Change) (err error) {
 		database.isDropped = true
 		e.dropTablesOfDatabase(change)
 	case KindCreateObject:
-		database.objects = addMember(database.objects, change.NewObject.ID, e.dot, *change.NewObject)
+		if findMember(database.objects, change.NewObject.ID) == nil {
+			database.objects = addMember(database.objects, change.NewObject.ID, e.dot, *change.NewObject)
+			database.objects[len(database.objects)-1].target = findTriggerTarget(change.NewObject)
+		}
 		if database.isDropped {
 			err = newError(ErrConcurrentChange, "the database was dropped")
 		}
@@ -62,6 +65,7 @@ func (e *editor) changeDatabase(change *Change) (err error) {
 func (e *editor) dropTablesOfDatabase(change *Change) {
 	for id, table := range e.tables {
 		if seen, isKnown := change.Seen[id]; isKnown {
+			e.reportUnseenChanges(table, change)
 			e.editTable(id).addDrop(seen, change.Dependents)
 		} else if table.name.database == change.Database && table.drop == nil {
 			e.editTable(id).dropWithDatabase()

@@ -33,11 +33,25 @@ func isNarrowInteger(columnType *value.Type) bool {
 	return bigint != nil && !bigint.Equals(columnType)
 }
 
-// isNamedLikeReference reports whether column is an INT that, by the convention of object-relational mappers,
+// IsNamedLikeReference reports whether column is an INT that, by the convention of object-relational mappers,
 // holds another table's keys. They create it before its foreign key, and can insert rows in between.
-func isNamedLikeReference(column *ColumnDefinition) bool {
+func IsNamedLikeReference(column *ColumnDefinition) bool {
 	return column.Type != nil && (column.Type.String() == "int" || column.Type.String() == "int unsigned") &&
 		strings.HasSuffix(strings.ToLower(column.Name), "_id")
+}
+
+func (t *tableState) hasAutoIncrement() bool {
+	return slices.ContainsFunc(t.columns, func(column columnState) bool { return column.AutoIncrement && column.drop == nil })
+}
+
+// isWidenedReference reports whether desired declares INT for a BIGINT column that holds AUTO_INCREMENT values of
+// another table. An object-relational mapper does so while it has dropped the column's foreign key.
+func (t *tableState) isWidenedReference(column *columnState, desired *ColumnDefinition) bool {
+	wasReference := slices.ContainsFunc(t.foreignKeys, func(key member[ForeignKeyDefinition]) bool {
+		return slices.Contains(getColumnIDs(key.definition.Columns), column.id)
+	})
+	return desired.Type != nil && isNarrowInteger(desired.Type) && getBigint(desired.Type).Equals(column.Type) &&
+		(column.holdsAutoIncrement && wasReference || t.hasAutoIncrement() && IsNamedLikeReference(desired))
 }
 
 func (t *tableState) addForeignKey(definition ForeignKeyDefinition, origin causal.Dot) {
@@ -61,12 +75,14 @@ func (t *tableState) findPreviousDropClock(definition *ForeignKeyDefinition) (cl
 	return clock
 }
 
-// bindForeignKeys binds each foreign key without a live parent to the table that has the parent's name.
+// bindForeignKeys binds each foreign key without a live parent to the table that has the parent's name. One that
+// the author of the parent's drop had not seen stays unbound, because nobody chose that table's rows for its children.
 func (e *editor) bindForeignKeys() {
 	for id, child := range e.tables {
 		for i := 0; i < len(child.foreignKeys) && child.drop == nil; i++ {
 			foreignKey := &child.foreignKeys[i]
-			if parent := e.tables[foreignKey.definition.ParentID]; foreignKey.isDropped || parent != nil && parent.drop == nil {
+			parent := e.tables[foreignKey.definition.ParentID]
+			if foreignKey.isDropped || parent != nil && (parent.drop == nil || !slices.Contains(parent.knownDependents, foreignKey.id)) {
 				continue
 			}
 			definition := e.showForeignKey(child, foreignKey.definition)
@@ -76,6 +92,19 @@ func (e *editor) bindForeignKeys() {
 			}
 		}
 	}
+}
+
+// hadReferencedHolder reports whether a live table has or had a foreign key to a dropped table with the given name.
+func (s *state) hadReferencedHolder(name tableName) bool {
+	for _, child := range s.tables {
+		if child.drop == nil && slices.ContainsFunc(child.foreignKeys, func(key member[ForeignKeyDefinition]) bool {
+			parent := s.tables[key.definition.ParentID]
+			return parent != nil && parent.drop != nil && parent.name.toLower() == name.toLower()
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // bindParent leaves the ID of a missing parent column zero, which makes the foreign key a Conflict.

@@ -35,7 +35,7 @@ func (e *editor) createTable(change *Change) (err error) {
 		err = table.compareCreation(definition)
 	} else {
 		table = newTableState(change.Table, definition)
-		table.origin = e.dot
+		table.origin, table.replacesParent = e.dot, e.hadReferencedHolder(tableName{change.Database, definition.Name})
 		for i := range table.columns {
 			table.columns[i].origin = e.dot
 		}
@@ -94,6 +94,7 @@ func (e *editor) changeTable(table *tableState, change *Change) error {
 	case KindAlterTable:
 		table.options.mergeAttributes(&merge, change.Expected.Options, change.Options)
 	case KindDropTable:
+		e.reportUnseenChanges(table, change)
 		table.addDrop(change.Seen[table.id], change.Dependents)
 		e.closeConflicts(ErrTableExists, table.id, 0)
 	case KindRestoreTable:

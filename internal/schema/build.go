@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"meshdb/internal/commit"
 )
@@ -19,7 +18,7 @@ func buildCatalog(s *state, previous *Catalog) *Catalog {
 	databases := make(map[ID]*Database, len(s.databases))
 	for id, database := range s.databases {
 		if !database.isDropped {
-			databases[id] = c.buildDatabase(id, database)
+			databases[id] = &Database{ID: id, Name: database.name, Collation: database.collation}
 			c.Databases = append(c.Databases, databases[id])
 		}
 	}
@@ -46,6 +45,7 @@ func buildCatalog(s *state, previous *Catalog) *Catalog {
 	}
 	for _, database := range c.Databases {
 		slices.SortFunc(database.Tables, func(a, b *Table) int { return cmp.Compare(a.Name, b.Name) })
+		c.buildObjects(database)
 	}
 	for _, id := range ids {
 		if c.Tables[id].Drop == nil {
@@ -60,22 +60,6 @@ func buildCatalog(s *state, previous *Catalog) *Catalog {
 		}
 	}
 	return c
-}
-
-func (c *Catalog) buildDatabase(id ID, source databaseState) *Database {
-	database := &Database{ID: id, Name: source.name, Collation: source.collation}
-	for _, object := range source.objects {
-		switch definition := object.definition; {
-		case object.isDropped:
-		case database.GetObject(definition.Kind, definition.Name) != nil:
-			// The name is part of the object's text, so it cannot take another.
-			cause := newError(ErrObjectExists, "%s %s", strings.ToLower(string(definition.Kind)), definition.Name)
-			c.allConflicts = append(c.allConflicts, newConflict(hashID("object", object.id), object.origin, 0, definition.Statement, cause))
-		default:
-			database.Objects = append(database.Objects, &definition)
-		}
-	}
-	return database
 }
 
 func (c *Catalog) buildForeignKeys(child *Table) {
@@ -95,6 +79,10 @@ func (c *Catalog) buildForeignKeys(child *Table) {
 		}
 		if foreignKey == nil {
 			continue
+		}
+		if column := foreignKey.FindNotNullColumn(); column != nil {
+			report("SET NULL", newError(ErrInvalidForeignKey, "%s cannot set the NOT NULL column %s to NULL", definition.Name, column.Name))
+			c.allConflicts[len(c.allConflicts)-1].isAllowed = true // the SQL layer refuses it with MySQL's error
 		}
 		foreignKey.PreviousDropClock = source.findPreviousDropClock(&definition)
 		isTaken := func(name string) bool { return child.GetForeignKey(name) != nil }
@@ -134,6 +122,10 @@ func (c *Catalog) buildForeignKey(child *Table, definition ForeignKeyDefinition)
 			}
 		}
 		foreignKey.Parent, foreignKey.ParentIndex = parent, parent.ensureIndex(parentPositions)
+		foreignKey.MayHaveOtherMarks = foreignKey.RefersToUniqueIndex() && (parent.ReplacesParent ||
+			slices.ContainsFunc(definition.ParentColumns, func(reference ColumnReference) bool {
+				return c.state.tables[parent.ID].findColumn(reference.ID).mayHaveOtherKeys
+			}))
 	}
 	foreignKey.ChildIndex = child.ensureIndex(childPositions)
 	return foreignKey, err

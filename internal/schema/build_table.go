@@ -21,6 +21,7 @@ type builtTable struct {
 func buildTable(source *tableState) *builtTable {
 	b := &builtTable{source: source, Table: Table{
 		ID: source.id, DatabaseID: source.name.database, Name: source.name.name, TableOptions: source.options, Drop: source.drop,
+		ReplacesParent: source.replacesParent,
 	}}
 	b.buildColumns()
 	positions := make([]int, len(source.primaryKey))
@@ -63,7 +64,7 @@ func (b *builtTable) addConflict(id ID, topic string, origin causal.Dot, change 
 
 // The options that a column's comment can hold.
 var (
-	optionPattern     = regexp.MustCompile(`\bmesh:\w+=\S*`)
+	optionPattern     = regexp.MustCompile(`(?i)\bmesh(:\w|\s*:\s*\w+\s*=|\W+(group|merge)\s*[:=])\S*`) // also a misspelled one
 	groupPattern      = regexp.MustCompile(`\bmesh:group=([\pL\pN_-]+)`)
 	mergeByMaxPattern = regexp.MustCompile(`\bmesh:merge=max\b`)
 )

@@ -10,6 +10,8 @@
 package schema
 
 import (
+	"strings"
+
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/value"
@@ -40,6 +42,8 @@ type Database struct {
 	Collation string
 	Tables    []*Table        // live tables, sorted by name
 	Objects   []*StoredObject // in order of creation
+
+	inactiveObjects []*StoredObject
 }
 
 // Table describes a table. A row's values are a slice parallel to Columns; an index into it is a position.
@@ -60,6 +64,8 @@ type Table struct {
 	ReferencedBy []*ForeignKey
 	// DroppedColumns lists the columns that were dropped.
 	DroppedColumns []*Column
+	// ReplacesParent is true if the table took the name of a dropped one that rows of a live table can refer to.
+	ReplacesParent bool
 	// Drop is nil unless the table, or its database, was dropped.
 	Drop *Drop
 
@@ -123,6 +129,9 @@ type ForeignKey struct {
 	// Parent and ParentIndex are nil while the referenced table does not exist.
 	Parent      *Table
 	ParentIndex *Index
+	// MayHaveOtherMarks is true if a child can have been written for an earlier table with the parent's name, or under
+	// another collation or kind of type of the referenced columns.
+	MayHaveOtherMarks bool
 	// PreviousDropClock is the clock of the last drop of a foreign key between the same columns, or zero.
 	PreviousDropClock causal.Clock
 }
@@ -135,6 +144,16 @@ func (k *ForeignKey) RefersToUniqueKey() bool {
 // RefersToUniqueIndex is RefersToUniqueKey without the primary key.
 func (k *ForeignKey) RefersToUniqueIndex() bool {
 	return k.RefersToUniqueKey() && k.ParentIndex != k.Parent.Primary
+}
+
+// FindNotNullColumn returns a NOT NULL column that a referential action would set to NULL, or nil.
+func (k *ForeignKey) FindNotNullColumn() *Column {
+	for _, position := range k.ChildIndex.Positions[:k.ColumnCount] {
+		if column := k.Child.Columns[position]; column.NotNull && (strings.EqualFold(k.OnDelete, "SET NULL") || strings.EqualFold(k.OnUpdate, "SET NULL")) {
+			return column
+		}
+	}
+	return nil
 }
 
 // Check describes an enforced or unenforced CHECK constraint.
@@ -154,4 +173,6 @@ type Conflict struct {
 
 	cause  error
 	column commit.ColumnID
+	// isAllowed is true if Plan accepts a change that opens the conflict, which one step of a valid migration can.
+	isAllowed bool
 }

@@ -73,6 +73,9 @@ type Change struct {
 	Expected Expected `json:",omitzero"`
 	// Seen holds, for each table that a drop affects, the writes that its author had seen.
 	Seen map[commit.TableID]causal.Coverage `json:",omitempty"`
+	// SeenChanges lists, in a drop, the changes to its tables or its column that the author had seen. It is nil in
+	// a drop of format 1 or 2.
+	SeenChanges []ID `json:",omitzero"`
 	// Dependents lists the indexes and constraints on a dropped object that the author knew of. In a restore,
 	// it lists the confirmations of the drop.
 	Dependents []ID `json:",omitempty"`

@@ -24,7 +24,16 @@ func (d *Database) GetTable(name string) *Table {
 
 // GetObject returns the stored object of that kind and name, compared without case, or nil.
 func (d *Database) GetObject(kind ObjectKind, name string) *StoredObject {
-	for _, object := range d.Objects {
+	return findObject(d.Objects, kind, name)
+}
+
+// GetInactiveObject is GetObject for a view whose name a table has, or a trigger without its table.
+func (d *Database) GetInactiveObject(kind ObjectKind, name string) *StoredObject {
+	return findObject(d.inactiveObjects, kind, name)
+}
+
+func findObject(objects []*StoredObject, kind ObjectKind, name string) *StoredObject {
+	for _, object := range objects {
 		if object.Kind == kind && strings.EqualFold(object.Name, name) {
 			return object
 		}

@@ -43,7 +43,7 @@ func (c *Catalog) Plan(change Change, getSeen func(*Table) (causal.Coverage, err
 	planned := buildCatalog(p.state, c)
 	planned.records, planned.replayed = c.records, c.replayed
 	for _, conflict := range planned.allConflicts {
-		if !change.Kind.isRestore() && !hasConflict(c.allConflicts, conflict.ID) {
+		if !change.Kind.isRestore() && !conflict.isAllowed && !hasConflict(c.allConflicts, conflict.ID) {
 			return Change{}, nil, conflict.cause
 		}
 	}
@@ -58,7 +58,7 @@ func hasConflict(conflicts []Conflict, id ID) bool {
 func (c *Change) getIdentity() Change {
 	identity := *c
 	identity.ID, identity.TableName, identity.TargetName, identity.Expected.Order = 0, "", "", ColumnOrder{}
-	identity.Fill, identity.Seen, identity.Dependents, identity.Widened = nil, nil, nil, nil
+	identity.Fill, identity.Seen, identity.Dependents, identity.Widened, identity.SeenChanges = nil, nil, nil, nil, nil
 	if c.NewObject != nil {
 		identity.Object, identity.NewObject = c.NewObject.ID, nil
 	}
@@ -67,7 +67,7 @@ func (c *Change) getIdentity() Change {
 
 func (p *planner) completeChange() error {
 	change := p.change
-	change.Seen, change.Dependents = nil, nil
+	change.Seen, change.SeenChanges, change.Dependents = nil, nil, nil
 	switch change.Kind {
 	case KindDismissConflict:
 		if !hasConflict(p.catalog.Conflicts, change.Object) {
@@ -168,8 +168,9 @@ func findLiveMember[T any](members []member[T], id ID) (definition T, err error)
 
 func (p *planner) recordSeen(id commit.TableID) (err error) {
 	if p.change.Seen == nil {
-		p.change.Seen = map[commit.TableID]causal.Coverage{}
+		p.change.Seen, p.change.SeenChanges = map[commit.TableID]causal.Coverage{}, []ID{}
 	}
+	p.recordSeenChanges(p.tables[id])
 	p.change.Seen[id], err = p.getSeen(p.catalog.Tables[id])
 	return err
 }

@@ -11,11 +11,15 @@ import (
 	"meshdb/internal/value"
 )
 
-func (t *tableState) completeColumn(column *ColumnDefinition) error {
+// completeColumn validates the comment unless it equals previousComment.
+func (t *tableState) completeColumn(column *ColumnDefinition, previousComment string) error {
 	for _, e := range column.getExpressions() {
 		if err := t.bindExpression(e); err != nil {
 			return err
 		}
+	}
+	if column.Comment == previousComment {
+		return nil
 	}
 	// A misspelled option would otherwise go unnoticed until a merge did what it was meant to prevent.
 	options := optionPattern.FindAllString(column.Comment, -1)
@@ -32,10 +36,10 @@ func (p *planner) completeAddColumn(table *tableState) (err error) {
 	if len(p.catalog.Tables[table.id].Columns) >= maxColumnCount {
 		return newError(ErrInvalidDefinition, "a table can have %d columns", maxColumnCount)
 	}
-	if column.AutoIncrement {
+	if column.AutoIncrement || table.hasAutoIncrement() && IsNamedLikeReference(&column) {
 		p.widenColumn(table.name.name, &column)
 	}
-	if err := getFirstError(table.completeColumn(&column), table.bindOrder(&change.Order)); err != nil {
+	if err := getFirstError(table.completeColumn(&column, ""), table.bindOrder(&change.Order)); err != nil {
 		return err
 	}
 	name, holderCount := strings.ToLower(column.Name), 0
@@ -127,12 +131,12 @@ func (p *planner) completeModifyColumn(table *tableState, column *columnState) e
 	change, desired, expected := p.change, *p.change.NewColumn, table.showColumn(column.ColumnDefinition)
 	change.NewColumn, change.Expected.Column = &desired, &expected
 	desired.NotNull = desired.NotNull || table.isKeyColumn(column.id)
-	needsBigint := desired.AutoIncrement
+	needsBigint := desired.AutoIncrement || table.isWidenedReference(column, &desired)
 	p.forEachAutoIncrementReference(table, func(id commit.ColumnID) { needsBigint = needsBigint || id == column.id })
 	if needsBigint {
 		p.widenColumn(table.name.name, &desired)
 	}
-	if err := getFirstError(table.completeColumn(&desired), table.bindOrder(&change.Order)); err != nil {
+	if err := getFirstError(table.completeColumn(&desired, column.Comment), table.bindOrder(&change.Order)); err != nil {
 		return err
 	}
 	if shown := p.catalog.Tables[table.id]; change.Order != (ColumnOrder{}) {
@@ -148,9 +152,6 @@ func (p *planner) completeModifyColumn(table *tableState, column *columnState) e
 // refuses the drop.
 func (p *planner) completeDropColumn(table *tableState, column *columnState) error {
 	isOther := func(id commit.ColumnID) bool { return id != column.id }
-	if !slices.ContainsFunc(p.catalog.Tables[table.id].Columns, func(other *Column) bool { return isOther(other.ID) && !other.Hidden }) {
-		return newError(ErrInvalidDefinition, "%s is the only column of %s: use DROP TABLE", column.Name, table.name.name)
-	}
 	for _, index := range table.indexes {
 		if !index.isDropped && slices.Contains(getColumnIDs(index.definition.Columns), column.id) {
 			p.change.Dependents = append(p.change.Dependents, index.id)

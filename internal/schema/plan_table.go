@@ -18,7 +18,7 @@ func (p *planner) completeCreateTable() error {
 	hasAutoIncrement := slices.ContainsFunc(definition.Columns, func(column ColumnDefinition) bool { return column.AutoIncrement })
 	for i := range definition.Columns {
 		column := &definition.Columns[i]
-		if column.AutoIncrement || hasAutoIncrement && isNamedLikeReference(column) {
+		if column.AutoIncrement || hasAutoIncrement && IsNamedLikeReference(column) {
 			p.widenColumn(definition.Name, column)
 		}
 		identity = append(identity, strings.ToLower(column.Name), column.Generated.IsSet())
@@ -39,7 +39,7 @@ func (p *planner) completeCreateTable() error {
 	table := newTableState(p.change.Table, &definition)
 	table.name = name
 	for i := range definition.Columns {
-		if err := table.completeColumn(&definition.Columns[i]); err != nil {
+		if err := table.completeColumn(&definition.Columns[i], ""); err != nil {
 			return err
 		}
 	}

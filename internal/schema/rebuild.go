@@ -41,6 +41,9 @@ func (t *Table) getConstraintSet() map[[3]uint64]bool {
 		if foreignKey.Parent != nil {
 			identity[2] = foreignKey.ParentIndex.StorageID
 		}
+		if foreignKey.MayHaveOtherMarks {
+			identity[0] = ^identity[0]
+		}
 		set[identity] = true
 	}
 	for _, check := range t.Checks {

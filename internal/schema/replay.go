@@ -108,7 +108,7 @@ func (e *editor) apply(change *Change, dot causal.Dot) {
 		e.addConflict(e.newChangeConflict(change, err))
 	}
 	switch change.Kind {
-	case KindCreateTable, KindRenameTable, KindRestoreTable, KindAddForeignKey, KindModifyColumn:
+	case KindCreateTable, KindRenameTable, KindDropTable, KindRestoreTable, KindAddForeignKey, KindModifyColumn:
 		e.bindForeignKeys()
 		e.widenForeignKeys()
 	}
@@ -164,6 +164,9 @@ func (e *editor) dispatch(change *Change) error {
 		return nil
 	case KindRestoreTable, KindRestoreColumn:
 		e.reportUnseenConfirmations(table, change)
+	}
+	if !change.Kind.isDrop() && change.Kind != KindRestoreTable {
+		table.changes = append(slices.Clip(table.changes), appliedChange{change, e.dot})
 	}
 	err := e.changeTable(table, change)
 	if err == nil && table.drop != nil && !change.Kind.isDrop() {

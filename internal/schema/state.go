@@ -42,6 +42,8 @@ type tableState struct {
 	foreignKeys    []member[ForeignKeyDefinition]
 	checks         []member[CheckDefinition]
 	confirmations  []Conflict // see confirmDrop
+	changes        []appliedChange
+	replacesParent bool // see Table.ReplacesParent
 	dropState
 }
 
@@ -62,6 +64,7 @@ type columnState struct {
 	hasRowDefault     bool              // fill is then no row's value
 	isHidden          bool
 	mayHoldOtherTypes bool
+	mayHaveOtherKeys  bool // one of those types encodes keys differently
 	// holdsAutoIncrement stays set once the column has been AUTO_INCREMENT or has referred to such a one.
 	holdsAutoIncrement bool
 	dropState
@@ -117,6 +120,7 @@ type member[T any] struct {
 	isDropped  bool
 	dropClock  causal.Clock
 	definition T
+	target     triggerTarget
 }
 
 func findMember[T any](members []member[T], id ID) *member[T] {

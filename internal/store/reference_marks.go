@@ -111,7 +111,7 @@ func (t *Transaction) needsMarks(local *commit.Commit) bool {
 
 func (t *Transaction) needsPresenceMarks(table *schema.Table, operation *commit.Operation) bool {
 	first := &operation.Writes[0]
-	return first.Column == commit.PresenceColumn && (first.Generation > 0 && len(table.ReferencedBy) > 0 ||
+	return first.Column == commit.PresenceColumn && (table.ReplacesParent || first.Generation > 0 && len(table.ReferencedBy) > 0 ||
 		len(operation.Supersedes) > 0 && t.view.GetTableCounts(table.ID).Marked > 0 && t.mayBeInForeignKey(table))
 }
 
@@ -268,5 +268,5 @@ func (m *referenceMarker) findKeptMarks(reference referencedValue, previousKey [
 	if values, err := projectRow(key.Child, previousKey, previous); cascade.EncodeReference(key, values) != reference.encoded {
 		return nil, false, err
 	}
-	return previous.GetReferenceMarks(key.Child, key.ChildIndex, previousKey).SelectSubject(reference.getSubject()), true, nil
+	return previous.GetReferenceMarks(key.Child, key.ChildIndex, previousKey).SelectMeantParents(key, []byte(reference.encoded)), true, nil
 }

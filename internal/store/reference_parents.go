@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"meshdb/internal/cascade"
@@ -112,7 +113,7 @@ func (r *RowReaders) FindReturningPresence(table *schema.Table, key []byte, stor
 // chooseIdentity returns the identity of the row to which a transaction gives the key of operation.
 func (m *referenceMarker) chooseIdentity(table *schema.Table, operation *commit.Operation) (uint32, error) {
 	generation := operation.Writes[0].Generation
-	isReused := generation > 0 && len(table.ReferencedBy) > 0
+	isReused := table.ReplacesParent || generation > 0 && len(table.ReferencedBy) > 0
 	previousKey := m.movedFrom[derive.RowID{Table: table.ID, Key: string(operation.Key)}]
 	if previousKey != nil && (isReused || slices.ContainsFunc(table.ReferencedBy, (*schema.ForeignKey).RefersToUniqueIndex)) {
 		previous, err := m.otherRows.GetRow(table.ID, previousKey)
@@ -123,6 +124,9 @@ func (m *referenceMarker) chooseIdentity(table *schema.Table, operation *commit.
 	}
 	// Two nodes, or a node and its branch, can give one generation to different rows.
 	content := bytes.Clone(operation.Key)
+	if table.ReplacesParent {
+		content = binary.BigEndian.AppendUint64(content, uint64(table.ID))
+	}
 	for index := 1; isReused && index < len(operation.Writes); index++ {
 		content = append(content, operation.Writes[index].Value...)
 	}

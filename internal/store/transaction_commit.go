@@ -53,6 +53,11 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 	if !t.HasChanges() && len(options.Settings) == 0 {
 		return CommitResult{}, nil
 	}
+	if len(t.pending.changes) > 0 && options.Kind == commit.KindWrite {
+		if err := t.convertRetypedValues(); err != nil {
+			return CommitResult{}, err
+		}
+	}
 	local, err := t.buildCommit(options)
 	if err == nil {
 		// The mark of one operation can depend on any other.

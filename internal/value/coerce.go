@@ -3,6 +3,7 @@ package value
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"math"
 	"slices"
 	"strconv"
@@ -173,8 +174,33 @@ func (t *Type) convertValue(v Value) Value {
 		if !t.hasLabels(text) {
 			return nil
 		}
+	case classJSON:
+		if !t.preservesNumbers(text) {
+			return nil
+		}
 	}
 	return converted
+}
+
+// preservesNumbers reports whether t, a JSON type, stores each number in the valid document text exactly.
+func (t *Type) preservesNumbers(text string) bool {
+	decoder := json.NewDecoder(strings.NewReader(text))
+	decoder.UseNumber()
+	for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
+		if number, isNumber := token.(json.Number); isNumber {
+			stored, err := t.Encode(number.String())
+			if err != nil || !isSameNumber(number.String(), stored.String()) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func isSameNumber(left, right string) bool {
+	leftNumber, _, leftErr := apd.NewFromString(left)
+	rightNumber, _, rightErr := apd.NewFromString(right)
+	return leftErr == nil && rightErr == nil && leftNumber.Cmp(rightNumber) == 0
 }
 
 // trimFraction removes the trailing zeros of a time's fractional seconds.

@@ -271,6 +271,19 @@ func (t *Type) HasSameKeys(other *Type) bool {
 		slices.Equal(t.labels[:sharedCount], other.labels[:sharedCount])
 }
 
+// CombineTextTypes returns a VARCHAR with the collation of t and the length of the longer type, or nil if there is none.
+func (t *Type) CombineTextTypes(other *Type) *Type {
+	if t.class != classText || other.class != classText {
+		return nil
+	}
+	sqlType, err := types.CreateString(sqltypes.VarChar, max(t.maxLength, other.maxLength), t.sqlType.(sql.TypeWithCollation).Collation())
+	if err != nil {
+		return nil
+	}
+	combined, _ := NewType(sqlType)
+	return combined
+}
+
 // Contains reports whether every value of other fits t with its bytes and its key unchanged.
 func (t *Type) Contains(other *Type) bool {
 	if t.Equals(other) {

@@ -56,7 +56,25 @@ func listMeantParents(key *schema.ForeignKey, child Row, referenced string) (mea
 	for index, column := range key.Columns {
 		prefix = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(prefix, uint32(column.ID)), uint32(key.ParentColumns[index].ID))
 	}
-	subject, presence := hashMark(prefix, referenced), child.listCurrent(new(schema.Column))
+	subject := hashMark(prefix, referenced)
+	if meant, isMarked = listMarkedParents(key, child, subject); isMarked || !key.MayHaveOtherMarks {
+		return meant, isMarked
+	}
+	// The reference can have been written under any other subject.
+	for _, register := range child {
+		for _, version := range register {
+			for _, mark := range version.Marks.GetList() {
+				if other, hasOther := listMarkedParents(key, child, mark.Subject); hasOther && mark.Subject != 0 {
+					meant, isMarked = append(meant, other...), true
+				}
+			}
+		}
+	}
+	return meant, isMarked
+}
+
+func listMarkedParents(key *schema.ForeignKey, child Row, subject uint32) (meant []uint32, isMarked bool) {
+	presence := child.listCurrent(new(schema.Column))
 	for _, version := range presence {
 		if IsAcceptance(version.Write) {
 			meant = append(meant, listIdentities(version, subject)...)

@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -105,7 +106,7 @@ func (d *database) createObject(ctx *sql.Context, object schema.StoredObject, er
 
 func (d *database) dropObject(ctx *sql.Context, kind schema.ObjectKind, name string, errMissing error) error {
 	return d.changeSchema(ctx, func(definition *schema.Database) (schema.Change, error) {
-		object := definition.GetObject(kind, name)
+		object := cmp.Or(definition.GetObject(kind, name), definition.GetInactiveObject(kind, name))
 		if object == nil {
 			return schema.Change{}, errMissing
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"meshdb/internal/schema"
+	"meshdb/internal/value"
 )
 
 // ExecuteDDL runs node if it changes a table, and otherwise returns a nil iterator. It replaces
@@ -43,31 +44,52 @@ func changeSchema(ctx *sql.Context, branchName string, changes ...schema.Change)
 		return err
 	}
 	for _, change := range changes {
+		before := source.GetCatalog()
 		if err := source.ChangeSchema(change); err != nil {
 			return err
 		}
 		planned := source.GetLastChange()
-		if err := validateSetNull(source.GetCatalog().Tables[planned.Table]); err != nil {
+		if err := validateSetNull(before.Tables[planned.Table], source.GetCatalog().Tables[planned.Table]); err != nil {
 			return err
 		}
 		for _, name := range planned.Widened {
-			ctx.Warn(mysql.ERUnknownError, "column %s was widened to BIGINT, because AUTO_INCREMENT values are up to 53 bits long", name)
+			warnOfWidening(ctx, name)
 		}
 	}
 	return nil
 }
 
-// validateSetNull refuses a foreign key of table, which can be nil, that would set a NOT NULL column to NULL.
-func validateSetNull(table *schema.Table) error {
-	if table == nil {
+func warnOfWidening(ctx *sql.Context, columnName string) {
+	ctx.Warn(mysql.ERUnknownError, "column %s was widened to BIGINT, because AUTO_INCREMENT values are up to 53 bits long", columnName)
+}
+
+// WidenAddedReference widens a column with a default as the catalog will, before go-mysql-server refuses a default that
+// is an AUTO_INCREMENT value.
+func WidenAddedReference(ctx *sql.Context, node *plan.AddColumn) {
+	column := node.Column()
+	if column.Default == nil || !types.IsInteger(column.Type) || !node.Table.Schema(ctx).HasAutoIncrement() {
+		return
+	}
+	if declared, err := value.NewType(column.Type); err != nil || !schema.IsNamedLikeReference(&schema.ColumnDefinition{Name: column.Name, Type: declared}) {
+		return
+	}
+	widened := sql.Type(types.Int64)
+	if types.IsUnsigned(column.Type) {
+		widened = types.Uint64
+	}
+	column.Type, column.Default.OutType = widened, widened
+	warnOfWidening(ctx, column.Source+"."+column.Name)
+}
+
+// validateSetNull refuses a change that makes a foreign key set a NOT NULL column to NULL. Either table can be nil.
+func validateSetNull(before, after *schema.Table) error {
+	if after == nil {
 		return nil
 	}
-	for _, key := range table.ForeignKeys {
-		for _, position := range key.ChildIndex.Positions[:key.ColumnCount] {
-			const setNull = string(sql.ForeignKeyReferentialAction_SetNull)
-			if column := table.Columns[position]; column.NotNull && (key.OnDelete == setNull || key.OnUpdate == setNull) {
-				return sql.ErrForeignKeySetNullNonNullable.New(column.Name)
-			}
+	for _, key := range after.ForeignKeys {
+		wasInvalid := func(other *schema.ForeignKey) bool { return other.ID == key.ID && other.FindNotNullColumn() != nil }
+		if column := key.FindNotNullColumn(); column != nil && (before == nil || !slices.ContainsFunc(before.ForeignKeys, wasInvalid)) {
+			return sql.ErrForeignKeySetNullNonNullable.New(column.Name)
 		}
 	}
 	return nil

@@ -66,6 +66,9 @@ func (e *editor) Insert(ctx *sql.Context, row sql.Row) error {
 // same statement may have changed its other columns.
 func (e *editor) Update(ctx *sql.Context, oldRow, newRow sql.Row) error {
 	if isUpsert := getTransaction(ctx).Statement.InsertedTable != ""; isUpsert {
+		if err := (TriggerTable{stored: e.table}).ComputeGenerated(newRow); err != nil {
+			return err
+		}
 		if err := e.fireTriggers(ctx, sqlparser.BeforeStr, sqlparser.UpdateStr, oldRow, newRow); err != nil {
 			return err
 		}

@@ -63,6 +63,11 @@ func newSharedParentError(key *schema.ForeignKey, parentValues []value.Value) er
 		key.ParentTable, formatValues(parentValues, key.ParentIndex.Positions[:key.ColumnCount]), key.Name, key.Child.Name)
 }
 
+func newGeneratedValueError(table *schema.Table, column *schema.Column) error {
+	return mysql.NewSQLError(mysql.ERWarnDataOutOfRange, mysql.SSDataOutOfRange,
+		"Out of range value for column '%s': its expression fails or does not fit %s in a row of table %s", column.Name, column.Type, table.Name)
+}
+
 // convertConflict returns MySQL's error for a schema change that an existing row does not satisfy.
 func convertConflict(conflict store.Conflict) error {
 	table := conflict.Table
@@ -83,9 +88,7 @@ func convertConflict(conflict store.Conflict) error {
 	case i < 0:
 		return store.ErrSerialization // a write to a table or column that was dropped meanwhile
 	case conflict.Kind == merge.ConflictCheck && !table.Columns[i].NotNull:
-		return mysql.NewSQLError(mysql.ERWarnDataOutOfRange, mysql.SSDataOutOfRange,
-			"Out of range value for column '%s': its expression fails or does not fit %s in a row of table %s",
-			table.Columns[i].Name, table.Columns[i].Type, table.Name)
+		return newGeneratedValueError(table, table.Columns[i])
 	case conflict.Kind == merge.ConflictCheck:
 		return sql.ErrInsertIntoNonNullableProvidedNull.New(table.Columns[i].Name)
 	default:

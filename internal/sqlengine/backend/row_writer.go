@@ -69,11 +69,14 @@ func hasSameKey(table *schema.Table, index *schema.Index, before, after []value.
 	return !slices.ContainsFunc(index.Positions, isChanged) || bytes.Equal(table.AppendKey(nil, index, before), table.AppendKey(nil, index, after))
 }
 
-// checkValues enforces NOT NULL and CHECK.
+// checkValues enforces NOT NULL, CHECK and the types of generated columns.
 func checkValues(table *schema.Table, previous, after []value.Value) error {
 	for position, column := range table.Columns {
 		if column.NotNull && after[position].IsNull() && (previous == nil || !previous[position].IsNull()) {
 			return sql.ErrInsertIntoNonNullableProvidedNull.New(column.Name)
+		}
+		if after[position].IsNull() && column.FailsToGenerate(after) && (previous == nil || !column.FailsToGenerate(previous)) {
+			return newGeneratedValueError(table, column)
 		}
 	}
 	for _, check := range table.Checks {

@@ -1,11 +1,16 @@
 package planner
 
 import (
+	"slices"
+	"strings"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"meshdb/internal/sqlengine/backend"
 )
 
 // This file holds the rules for writes. Most extend to them a rule by which go-mysql-server spares only a SELECT the scan
@@ -114,5 +119,39 @@ func keepLastInsertID(
 	if insert, isInsert := root.(*plan.InsertInto); isInsert && insert.FirstGeneratedAutoIncRowIdx >= 0 {
 		return insert.WithAutoIncrementIdx(-1), transform.NewTree, nil
 	}
+	return root, transform.SameTree, nil
+}
+
+// omitGeneratedAssignments leaves the generated columns of an upsert to the editor. go-mysql-server would compute them, and
+// fail for a row whose value is in a conflict.
+func omitGeneratedAssignments(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
+	insert, isInsert := root.(*plan.InsertInto)
+	if !isInsert || !insert.OnDupExprs.HasDerivedUpdates() {
+		return root, transform.SameTree, nil
+	}
+	columns, explicit := insert.Destination.Schema(ctx), insert.OnDupExprs.ExplicitUpdateExprs()
+	derived := slices.DeleteFunc(slices.Clone(insert.OnDupExprs.DerivedUpdateExprs()), func(assignment sql.Expression) bool {
+		return slices.ContainsFunc(columns, func(column *sql.Column) bool {
+			assigned, isColumn := assignment.Children()[0].(*expression.GetField)
+			return isColumn && column.Generated != nil && strings.EqualFold(column.Name, assigned.Name())
+		})
+	})
+	reduced := *insert
+	reduced.OnDupExprs = plan.NewUpdateExprs(slices.Concat(explicit, derived), len(explicit))
+	return &reduced, transform.NewTree, nil
+}
+
+// widenAddedReferences applies backend.WidenAddedReference.
+func widenAddedReferences(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
+	transform.Inspect(root, func(node sql.Node) bool {
+		if added, isAdded := node.(*plan.AddColumn); isAdded {
+			backend.WidenAddedReference(ctx, added)
+		}
+		return true
+	})
 	return root, transform.SameTree, nil
 }

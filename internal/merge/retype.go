@@ -1,0 +1,57 @@
+package merge
+
+import (
+	"bytes"
+	"slices"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+// ConvertShownValue adds a step for a commit that gives column, of the draft's table, the type target. A stored value is
+// converted directly to the latest type, so '007' would show as 7 under INT and as '007' under a later VARCHAR. The step
+// writes the conversion of what the row shows, if that differs.
+func (d *Draft) ConvertShownValue(column *schema.Column, target *value.Type) {
+	stored := column.WrittenFill
+	if shown := d.row.FindShown(d.table, column); shown != nil {
+		stored = shown.Value
+	} else if column.HasFillConflict {
+		return
+	}
+	shownValue, isShown := column.Type.Coerce(stored)
+	converted, fits := target.Coerce(shownValue)
+	if direct, _ := target.Coerce(stored); !isShown || !d.row.IsShown() || bytes.Equal(direct, converted) {
+		return
+	} else if !fits {
+		converted = shownValue // its conflict refuses the commit
+	}
+	d.beginStep()
+	// The values outrank no concurrent edit, unless they must stay above a losing version.
+	var written []Version
+	var replaced commit.Operation
+	builder, priority := writeBuilder{operation: &replaced, table: d.table, row: &d.row, generation: d.generation}, commit.Derived
+	for _, member := range d.table.Columns {
+		if !isInGroupOf(member, column) {
+			continue
+		}
+		version := Version{Column: member.ID}
+		if shown := d.row.FindShown(d.table, member); shown != nil {
+			version = combineEqualReferences(d.row.GetRegister(member.ID), *shown)
+		}
+		if member == column {
+			version.Value = converted
+		}
+		if len(d.row.GetRegister(member.ID)) > 1 {
+			priority = commit.Direct
+		}
+		if version.Value != nil {
+			builder.supersedeShown(member)
+			written = append(written, version)
+		}
+	}
+	d.supersede(func(version *Version) bool { return slices.Contains(replaced.Supersedes, version.GetReference()) })
+	for _, version := range written {
+		d.rewrite(version, priority)
+	}
+}

@@ -1,0 +1,75 @@
+package schema
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// buildObjects follows the tables of database. A stored object's names are part of its text, so one that cannot keep them
+// is inactive. Dismissing that conflict leaves it so for good.
+func (c *Catalog) buildObjects(database *Database) {
+	for _, object := range c.state.databases[database.ID].objects {
+		definition, targetID := object.definition, hashID("object target", object.id)
+		report := func(id ID, cause error) {
+			conflict := newConflict(id, object.origin, 0, definition.Statement, cause)
+			conflict.isAllowed = definition.Kind == ObjectTrigger && id != hashID("object", object.id)
+			c.allConflicts = append(c.allConflicts, conflict)
+		}
+		table := database.GetTable(object.target.tableName)
+		switch {
+		case object.isDropped || c.state.dismissed[targetID]:
+		case database.GetObject(definition.Kind, definition.Name) != nil:
+			report(hashID("object", object.id), newError(ErrObjectExists, "%s %s", strings.ToLower(string(definition.Kind)), definition.Name))
+		case definition.Kind == ObjectView && database.GetTable(definition.Name) != nil:
+			report(targetID, newError(ErrTableExists, "%s; the view is inactive", definition.Name))
+			database.inactiveObjects = append(database.inactiveObjects, &definition)
+		case object.target.tableName != "" && table == nil:
+			report(targetID, newError(ErrUnknownTable, "%s was renamed or dropped; the trigger is inactive", object.target.tableName))
+			database.inactiveObjects = append(database.inactiveObjects, &definition)
+		default:
+			database.Objects = append(database.Objects, &definition)
+			for _, name := range object.target.columnNames {
+				if table.GetColumn(name) == nil {
+					report(hashID("object column", object.id, name), newError(ErrUnknownColumn, "%s.%s was renamed or dropped; the trigger fails", table.Name, name))
+				}
+			}
+		}
+	}
+}
+
+// triggerTarget holds the names by which a trigger refers to its table. It is zero for another kind of object.
+type triggerTarget struct {
+	tableName   string
+	columnNames []string // of NEW and OLD, in lowercase
+}
+
+func findTriggerTarget(object *StoredObject) (target triggerTarget) {
+	if object.Kind != ObjectTrigger {
+		return target
+	}
+	tokenizer := sqlparser.NewStringTokenizer(object.Statement)
+	if sql.NewSqlModeFromString(object.SQLMode).AnsiQuotes() {
+		tokenizer = sqlparser.NewStringTokenizerForAnsiQuotes(object.Statement)
+	}
+	// previous holds the two tokens before the current one.
+	var previous [2]struct {
+		kind int
+		text string
+	}
+	for kind, text := tokenizer.Scan(); kind != 0 && kind != sqlparser.LEX_ERROR; kind, text = tokenizer.Scan() {
+		name, rowName := strings.ToLower(string(text)), strings.ToLower(previous[0].text)
+		switch {
+		case kind == sqlparser.COMMENT:
+			continue
+		case kind == sqlparser.EACH && previous[1].kind == sqlparser.FOR && target.tableName == "":
+			target.tableName = previous[0].text
+		case previous[1].kind == '.' && (rowName == "new" || rowName == "old") && target.tableName != "" && name != "" && !slices.Contains(target.columnNames, name):
+			target.columnNames = append(target.columnNames, name)
+		}
+		previous[0], previous[1].kind, previous[1].text = previous[1], kind, string(text)
+	}
+	return target
+}
