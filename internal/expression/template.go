@@ -106,16 +106,26 @@ func findColumnNames(text string) ([]string, error) {
 	return names, err
 }
 
+// parseExpression returns the syntax of text.
+func parseExpression(text string) (sqlparser.Expr, error) {
+	statement, err := sqlparser.Parse("select (" + text + "\n)")
+	if err != nil {
+		return nil, err
+	}
+	if query, ok := statement.(*sqlparser.Select); ok && len(query.SelectExprs) == 1 && len(query.From) == 0 {
+		if selected, ok := query.SelectExprs[0].(*sqlparser.AliasedExpr); ok {
+			return selected.Expr, nil
+		}
+	}
+	return nil, errors.New("expected one scalar expression")
+}
+
 // walkExpression parses text and visits every node, until visit returns an error.
 func walkExpression(text string, visit func(sqlparser.SQLNode) error) (err error) {
 	defer convertPanic(&err)
-	statement, err := sqlparser.Parse("select (" + text + "\n)")
+	root, err := parseExpression(text)
 	if err != nil {
 		return err
-	}
-	query, ok := statement.(*sqlparser.Select)
-	if !ok || len(query.SelectExprs) != 1 || len(query.From) != 0 {
-		return errors.New("expected one scalar expression")
 	}
 	var visitNode sqlparser.Visit
 	visitNode = func(node sqlparser.SQLNode) (bool, error) {
@@ -125,7 +135,7 @@ func walkExpression(text string, visit func(sqlparser.SQLNode) error) (err error
 		}
 		return true, visit(node)
 	}
-	return sqlparser.Walk(visitNode, query.SelectExprs[0])
+	return sqlparser.Walk(visitNode, root)
 }
 
 // convertPanic, when deferred, turns a panic into an error. go-mysql-server's builder reports its

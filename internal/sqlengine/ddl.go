@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -24,6 +25,10 @@ func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlpa
 	if definition != nil && definition.OptSelect != nil {
 		// Sync must not wait for the query. Without the lock, the commit loses a race only to another schema change.
 		properties.Lock = backend.LockNone
+	}
+	if definition != nil && definition.OptLike != nil {
+		template := definition.OptLike.LikeTables[0]
+		properties.TemplateTable = backend.TableName{Database: cmp.Or(template.DbQualifier.String(), ctx.GetCurrentDatabase()), Name: template.Name.String()}
 	}
 	return s.runAndCommit(ctx, properties, func() (resultSet, error) {
 		if definition != nil && definition.Action == sqlparser.RenameStr {
@@ -110,7 +115,9 @@ func (s *Session) renameTables(ctx *sql.Context, rename *sqlparser.DDL) error {
 // createTableFromQuery creates the table and then fills it by an INSERT. go-mysql-server's own copy
 // applies no defaults, and also fills a table that already existed.
 func (s *Session) createTableFromQuery(ctx *sql.Context, statement parsedStatement, definition *sqlparser.DDL) (resultSet, error) {
-	if _, err := s.collectResult(ctx, statement); err != nil || !s.transaction.HasChanges() {
+	s.transaction.Statement.DefinesColumns = true
+	_, err := s.collectResult(ctx, statement)
+	if s.transaction.Statement.DefinesColumns = false; err != nil || !s.transaction.HasChanges() {
 		return newOkResult(), err
 	}
 	builder := planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil)

@@ -48,6 +48,8 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 	}
 	backend.TraceValues(ctx, node)
 	switch node := node.(type) {
+	case *plan.ShowCreateTable:
+		return buildShowCreateTable(ctx, node)
 	case *plan.ShowColumns:
 		return buildShowColumns(ctx, node)
 	case *plan.CreateUser, *plan.AlterUser, *plan.RenameUser, *plan.DropUser, *plan.CreateRole, *plan.DropRole,

@@ -82,6 +82,14 @@ func (s *Session) correctDatabaseCollation(ctx *sql.Context, result resultSet) (
 	return resultSet{result.columns, sql.RowsToRowIter(rows...)}, err
 }
 
+func buildShowCreateTable(ctx *sql.Context, show *plan.ShowCreateTable) (sql.RowIter, error) {
+	completed, err := backend.CompleteShowCreateTable(show)
+	if err != nil {
+		return nil, err
+	}
+	return rowexec.NewBuilder(nil, sql.EngineOverrides{}).Build(ctx, completed, nil)
+}
+
 // buildShowColumns corrects the result of SHOW COLUMNS, in which go-mysql-server quotes each default and gives every
 // column the default collation.
 func buildShowColumns(ctx *sql.Context, show *plan.ShowColumns) (sql.RowIter, error) {

@@ -30,8 +30,7 @@ func CorrectSyntax(statement sqlparser.Statement) sqlparser.Statement {
 	return RewriteSyntax(statement, correctNode)
 }
 
-// correctNode corrects what the plan builder would get wrong. The plan's text must keep the meaning of the syntax,
-// because a CHECK or default is stored as that.
+// correctNode corrects what the plan builder would get wrong.
 func correctNode(node any) any {
 	switch node := node.(type) {
 	case *sqlparser.DDL:

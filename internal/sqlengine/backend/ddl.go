@@ -126,9 +126,6 @@ func findTableDefinition(ctx *sql.Context, databaseName, tableName string) (_ *s
 }
 
 func createTable(ctx *sql.Context, node *plan.CreateTable) error {
-	if node.Temporary() {
-		return NewUnsupportedError("CREATE TEMPORARY TABLE", "use a common table expression, or create the table on a branch")
-	}
 	database, branchName, err := findDatabaseDefinition(ctx, node.Db.Name())
 	if err != nil {
 		return err
@@ -142,11 +139,34 @@ func createTable(ctx *sql.Context, node *plan.CreateTable) error {
 	if err := cmp.Or(validateTableName(node.Name()), node.ValidateDefaultPosition(ctx)); err != nil {
 		return err
 	}
-	definition, err := defineTable(ctx, node, cmp.Or(node.Collation, parseCollation(database.Collation)))
+	var definition schema.TableDefinition
+	if template := getTransaction(ctx).Statement.TemplateTable; template.Name != "" {
+		definition, err = copyDefinition(ctx, template, node.Name())
+	} else {
+		definition, err = defineTable(ctx, node, cmp.Or(node.Collation, parseCollation(database.Collation)))
+	}
 	if err != nil {
 		return err
 	}
 	return changeSchema(ctx, branchName, schema.CreateTable(database.ID, definition))
+}
+
+// TableName names a table of a database.
+type TableName struct{ Database, Name string }
+
+// copyDefinition returns the definition for CREATE TABLE name LIKE template. As in MySQL, it has no foreign keys, and its
+// checks get new names.
+func copyDefinition(ctx *sql.Context, template TableName, name string) (schema.TableDefinition, error) {
+	table, _, err := findTableDefinition(ctx, template.Database, template.Name)
+	if err != nil {
+		return schema.TableDefinition{}, err
+	}
+	definition := table.GetDefinition()
+	definition.Name, definition.ForeignKeys = name, nil
+	for index := range definition.Checks {
+		definition.Checks[index].Name = ""
+	}
+	return definition, nil
 }
 
 func defineTable(ctx *sql.Context, node *plan.CreateTable, collation sql.CollationID) (schema.TableDefinition, error) {

@@ -34,11 +34,15 @@ func newDeclaredTable(ctx *sql.Context, definition *schema.Table, branchName str
 	zoneOffset, _ := getTableZoneOffset(ctx, definition) // a zone whose offset varies shows the defaults in UTC
 	declared := newTable(definition, branchName, false, zoneOffset, nil)
 	for position, column := range declared.columns.Schema {
-		column.Type, column.Virtual = definition.Columns[position].Type.GetDeclaredType(), definition.Columns[position].Virtual
+		// It leaves Virtual unset: go-mysql-server would wrap the table, and then find no key, index or check.
+		column.Type = definition.Columns[position].Type.GetDeclaredType()
+		if getTransaction(ctx).Statement.IsQuery {
+			column.Default, column.Generated = showAsStored(column.Default), showAsStored(column.Generated)
+		}
 		if label, ok := getDefaultLabel(definition.Columns[position]); ok {
 			column.Default = &sql.ColumnDefaultValue{Expr: expression.NewLiteral(label, types.LongText), Literal: true, OutType: types.LongText}
 		}
-		if column.Generated != nil && column.Virtual {
+		if column.Generated != nil && definition.Columns[position].Virtual {
 			column.Extra = "VIRTUAL GENERATED"
 		} else if column.Generated != nil {
 			column.Extra = "STORED GENERATED"
@@ -47,6 +51,39 @@ func newDeclaredTable(ctx *sql.Context, definition *schema.Table, branchName str
 	declared.columns.PkOrdinals = slices.Clone(declared.columns.PkOrdinals)
 	declared.indexes = slices.DeleteFunc(declared.indexes, func(listed sql.Index) bool { return listed.(*Index).definition.Hidden })
 	return declaredTable{table: declared}
+}
+
+// showAsStored keeps an expression in parentheses from being planned, and then printed as its plan.
+func showAsStored(stored *sql.ColumnDefaultValue) *sql.ColumnDefaultValue {
+	if stored == nil {
+		return nil
+	}
+	text, isParenthesized := strings.CutPrefix(stored.Expr.String(), "(")
+	if !isParenthesized {
+		return stored
+	}
+	return newShownDefault(strings.TrimSuffix(text, ")"))
+}
+
+// CompleteShowCreateTable returns show with the checks and the VIRTUAL columns of its table.
+func CompleteShowCreateTable(show *plan.ShowCreateTable) (sql.Node, error) {
+	resolved, isResolved := show.Child.(*plan.ResolvedTable)
+	if !isResolved {
+		return show, nil
+	}
+	declared, isDeclared := resolved.UnderlyingTable().(declaredTable)
+	if !isDeclared {
+		return show, nil
+	}
+	var checks sql.CheckConstraints
+	for _, check := range declared.definition.Checks {
+		checks = append(checks, &sql.CheckConstraint{Name: check.Name, Expr: newShownExpression(check.Expression.Text), Enforced: !check.NotEnforced})
+	}
+	columns := show.TargetSchema().Copy()
+	for position, column := range columns {
+		column.Virtual = declared.definition.Columns[position].Virtual
+	}
+	return show.WithChecks(checks).(*plan.ShowCreateTable).WithTargetSchema(columns)
 }
 
 // getDefaultLabel returns the literal default of an ENUM or SET column as text. SHOW CREATE TABLE would
@@ -70,7 +107,11 @@ func getDefaultLabel(column *schema.Column) (label string, ok bool) {
 	return encoded.String(), true
 }
 
-func (t declaredTable) GetChecks(*sql.Context) (checks []sql.CheckDefinition, _ error) {
+// GetChecks returns none to SHOW CREATE TABLE, which would print their plans; see CompleteShowCreateTable.
+func (t declaredTable) GetChecks(ctx *sql.Context) (checks []sql.CheckDefinition, _ error) {
+	if statement := &getTransaction(ctx).Statement; statement.IsQuery && statement.NeedsDeclarations {
+		return nil, nil
+	}
 	for _, check := range t.definition.Checks {
 		checks = append(checks, sql.CheckDefinition{Name: check.Name, CheckExpression: check.Expression.Text, Enforced: !check.NotEnforced})
 	}

@@ -2,20 +2,42 @@ package backend
 
 import (
 	"strings"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	storedexpression "meshdb/internal/expression"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
 )
 
 // This file converts go-mysql-server's descriptions of columns and constraints to the catalog's.
 
-// formatExpression returns SQL text whose column references are quoted and name no table.
+// formatExpression returns SQL text whose column references are quoted and name no table. It prefers the text of
+// the plan, in which different spellings of a definition agree.
 func formatExpression(ctx *sql.Context, formatted sql.Expression) (string, error) {
+	var declared *declaredExpression
+	if !transform.InspectExpr(ctx, formatted, func(_ *sql.Context, node sql.Expression) (hasSource bool) {
+		declared, hasSource = node.(*declaredExpression)
+		return hasSource
+	}) { // a literal or CURRENT_TIMESTAMP
+		return formatPlan(ctx, formatted)
+	}
+	preferred, err := formatPlan(ctx, declared.Expression)
+	if err != nil {
+		return "", err
+	}
+	text, isExact := storedexpression.FormatSource(declared.source, preferred)
+	if !isExact {
+		return "", NewUnsupportedError("storing the expression "+text, "write it with other operators or functions, or use a trigger")
+	}
+	return text, nil
+}
+
+func formatPlan(ctx *sql.Context, formatted sql.Expression) (string, error) {
 	quoted, _, err := transform.Expr(ctx, formatted, func(ctx *sql.Context, node sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 		if field, ok := node.(*expression.GetField); ok {
 			unqualified := expression.NewGetField(field.Index(), field.Type(ctx), field.Name(), field.IsNullable(ctx))
@@ -24,6 +46,8 @@ func formatExpression(ctx *sql.Context, formatted sql.Expression) (string, error
 		if literal, ok := node.(*expression.Literal); ok {
 			if duration, isTime := literal.Value().(types.Timespan); isTime { // it would be written without quotes
 				return expression.NewLiteral(duration.String(), types.LongText), transform.NewTree, nil
+			} else if text, isText := literal.Value().(string); isText && !utf8.ValidString(text) {
+				return expression.NewLiteral([]byte(text), types.LongBlob), transform.NewTree, nil
 			}
 		}
 		return node, transform.SameTree, nil
@@ -34,12 +58,24 @@ func formatExpression(ctx *sql.Context, formatted sql.Expression) (string, error
 	return quoted.String(), nil
 }
 
+// findCopiedText returns the stored text of an expression that a query has copied from the catalog.
+func findCopiedText(ctx *sql.Context, declared *sql.ColumnDefaultValue) (text string, isCopied bool) {
+	isCopied = declared != nil && transform.InspectExpr(ctx, declared.Expr, func(_ *sql.Context, node sql.Expression) bool {
+		shown, isShown := node.(*shownExpression)
+		if isShown {
+			text = shown.text
+		}
+		return isShown
+	})
+	return text, isCopied
+}
+
 func defineExpression(ctx *sql.Context, declared *sql.ColumnDefaultValue) (schema.Expression, error) {
 	if declared == nil {
 		return schema.Expression{}, nil
 	}
-	if unresolved, ok := declared.Expr.(*sql.UnresolvedColumnDefault); ok {
-		return schema.Expression{Text: unresolved.ExprString}, nil
+	if text, isCopied := findCopiedText(ctx, declared); isCopied {
+		return schema.Expression{Text: text}, nil
 	}
 	text, err := formatExpression(ctx, declared.Expr)
 	// ColumnDefaultValue.String knows which expressions take parentheses.
@@ -64,8 +100,10 @@ func defineColumn(ctx *sql.Context, column *sql.Column, tableCollation sql.Colla
 	if definition.Default, err = defineExpression(ctx, column.Default); err != nil {
 		return definition, err
 	}
-	if definition.Default, err = convertDefaultToUTC(ctx, definition.Type, definition.Default); err != nil {
-		return definition, err
+	if _, isCopied := findCopiedText(ctx, column.Default); !isCopied {
+		if definition.Default, err = convertDefaultToUTC(ctx, definition.Type, definition.Default); err != nil {
+			return definition, err
+		}
 	}
 	if definition.OnUpdate, err = defineExpression(ctx, column.OnUpdate); err != nil {
 		return definition, err

@@ -68,6 +68,9 @@ func (t *Transaction) getTable(ctx *sql.Context, definition *schema.Table, branc
 		return nil, err
 	}
 	t.dependencies.addTable(inspected)
+	if t.Statement.DefinesColumns {
+		return newTemplateTable(definition, branchName, inspected.broken), nil
+	}
 	zoneOffset, err := getTableZoneOffset(ctx, definition)
 	if err != nil {
 		return nil, err
@@ -87,6 +90,18 @@ func (t *Transaction) getTable(ctx *sql.Context, definition *schema.Table, branc
 		t.provider.tables.Store(key, created)
 	}
 	return created, nil
+}
+
+// newTemplateTable returns a table whose columns can become those of a new table: each has its stored default, and a
+// TIMESTAMP has its own type in any time zone.
+func newTemplateTable(definition *schema.Table, branchName string, broken []merge.Conflict) *table {
+	template := newTable(definition, branchName, false, 0, broken)
+	for _, column := range template.columns.Schema {
+		if column.Default != nil {
+			column.Default = newShownDefault(column.Default.Expr.String())
+		}
+	}
+	return template
 }
 
 func hasHiddenKey(definition *schema.Table) bool {

@@ -75,6 +75,10 @@ type Statement struct {
 	FireTriggers TriggerFunc
 	// ConvertsColumns is true in ALTER TABLE ... CONVERT TO, whose plan is that of a new default collation.
 	ConvertsColumns bool
+	// TemplateTable is the table after LIKE in CREATE TABLE, whose definition go-mysql-server copies only in part.
+	TemplateTable TableName
+	// DefinesColumns is true while a query is planned only for the columns of a new table.
+	DefinesColumns bool
 
 	// viewExpansionCount counts the views inside the outermost view that is being expanded.
 	viewExpansionCount int

@@ -44,6 +44,7 @@ var Parse typing.ParseFunc = func(
 
 // RewriteStatement prepares a statement of syntax.Parse for the library's plan builder and BuildBlocks.
 func RewriteStatement(statement sqlparser.Statement) sqlparser.Statement {
+	prepareDefinitions(statement)
 	return typing.RewriteSyntax(typing.CorrectSyntax(statement), rewriteNode)
 }
 
@@ -68,10 +69,6 @@ func rewriteNode(node any) any {
 		return hideConcatenation(node)
 	case *sqlparser.ComparisonExpr:
 		return rewriteQuantifier(node)
-	case *sqlparser.ColumnDefinition:
-		if node.Type.KeyOpt == syntax.ColumnKey {
-			node.Type.KeyOpt = syntax.ColumnPrimaryKey
-		}
 	case *sqlparser.ShowFilter:
 		if node.Like == "" && node.Filter == nil { // the library's builder takes LIKE '' for no filter
 			node.Filter = sqlparser.BoolVal(false)

@@ -52,6 +52,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			batch.Rules = slices.Concat(newRules(binder.BuildBlocks, allowRenameUnderCheck), batch.Rules)
 			removeRule(batch, "applyDefaultSelectLimit") // the session applies sql_select_limit
 			removeRule(batch, "validateGroupBy")
+			wrapRule(batch, "resolveCreateSelect", widenCreatedColumns)
 			wrapRule(batch, "replaceCountStar", protectCounts)
 			wrapRule(batch, "simplifyFilters", protectConditions)
 		case "validation":
