@@ -32,14 +32,29 @@ type Conflict struct {
 	Actions []Action `json:"actions"`
 	// Commits says who wrote the versions in Detail, and when. Only List and Get set it.
 	Commits []history.Commit `json:"commits,omitempty"`
-	// Revision changes whenever Detail does; see Request.Revisions. Only List and Get set it.
+	// Revision changes whenever Detail or the row does; see Request.Revisions. Only List and Get set it.
 	Revision string `json:"revision,omitempty"`
 }
 
-func (c *Conflict) computeRevision() string {
-	digest := sha256.Sum256(c.Detail)
-	return hex.EncodeToString(digest[:8])
+// computeRevision returns a digest of the detail, revisionSeparator, and a digest of the versions of the row.
+func (r *reader) computeRevision(open *openConflict, described *Conflict) (string, error) {
+	var versions []byte
+	if open.change == nil {
+		row, err := r.rows.GetRow(open.Table.ID, open.RowKey)
+		if err != nil {
+			return "", err
+		}
+		for _, version := range row.Versions {
+			if !version.IsAffirmation() {
+				versions = wire.AppendBytes(versions, formatVersionID(version.GetID()))
+			}
+		}
+	}
+	detailDigest, rowDigest := sha256.Sum256(described.Detail), sha256.Sum256(versions)
+	return hex.EncodeToString(detailDigest[:8]) + revisionSeparator + hex.EncodeToString(rowDigest[:8]), nil
 }
+
+const revisionSeparator = "-"
 
 // Filter selects conflicts. Its zero value selects all.
 type Filter struct {
@@ -100,7 +115,7 @@ type Listing struct {
 
 // RecordShown is Viewer.RecordShown for a listing of view.
 func (l *Listing) RecordShown(view *store.View, viewer Viewer) error {
-	return viewer.recordListing(view, l.shownIDs, l.countedIDs)
+	return viewer.RecordListing(view, l.shownIDs, l.countedIDs)
 }
 
 func listOpenIDs(view *store.View) (ids []string, _ error) {
@@ -119,9 +134,9 @@ func List(ctx context.Context, view *store.View, filter Filter, page history.Pag
 		return Listing{}, err
 	}
 	listing := Listing{Conflicts: []Conflict{}}
-	var commitLists [][]causal.Dot
+	var shown []*openConflict
 	paged := describer{ctx: ctx, view: view, emit: func(open *openConflict, described Conflict) error {
-		listing.Conflicts, commitLists = append(listing.Conflicts, described), append(commitLists, open.detail.listCommits())
+		listing.Conflicts, shown = append(listing.Conflicts, described), append(shown, open)
 		return nil
 	}}
 	err := paged.describeSelected(filter, func(open *openConflict) bool {
@@ -136,15 +151,21 @@ func List(ctx context.Context, view *store.View, filter Filter, page history.Pag
 	if err != nil {
 		return Listing{}, err
 	}
-	return listing, annotateConflicts(ctx, view, listing.Conflicts, commitLists)
+	return listing, annotateConflicts(ctx, view, listing.Conflicts, shown)
 }
 
-// annotateConflicts sets the Commits and Revision of conflicts, to which commitLists is parallel.
-func annotateConflicts(ctx context.Context, view *store.View, conflicts []Conflict, commitLists [][]causal.Dot) error {
+// annotateConflicts sets the Commits and Revision of conflicts, to which sources is parallel.
+func annotateConflicts(ctx context.Context, view *store.View, conflicts []Conflict, sources []*openConflict) error {
+	reader := newReader(view)
+	defer reader.close()
+	commitLists := make([][]causal.Dot, len(sources))
+	for index, open := range sources {
+		commitLists[index] = open.detail.listCommits()
+	}
 	commits, err := history.DescribeCommits(ctx, view, slices.Concat(commitLists...))
-	for index, dots := range commitLists {
-		conflicts[index].Revision = conflicts[index].computeRevision()
-		for _, dot := range dots {
+	for index := 0; index < len(sources) && err == nil; index++ {
+		conflicts[index].Revision, err = reader.computeRevision(sources[index], &conflicts[index])
+		for _, dot := range commitLists[index] {
 			conflicts[index].Commits = append(conflicts[index].Commits, commits[dot])
 		}
 	}
@@ -164,7 +185,7 @@ func Get(view *store.View, id string) (Conflict, error) {
 		return Conflict{}, err
 	}
 	conflicts := []Conflict{described}
-	err = annotateConflicts(context.Background(), view, conflicts, [][]causal.Dot{open.detail.listCommits()})
+	err = annotateConflicts(context.Background(), view, conflicts, []*openConflict{open})
 	return conflicts[0], err
 }
 

@@ -62,7 +62,7 @@ func newResolution(ctx context.Context, transaction *store.Transaction, request 
 	r := &resolution{
 		reader: newReader(transaction.GetView()), ctx: ctx, transaction: transaction, request: request,
 		drafts: map[rowID]*draftRow{}, selectedIDs: map[string]bool{}, orphanReaders: map[*schema.ForeignKey]*store.IndexReader{},
-		unseenCheck: unseenCheck{coverages: map[*listingRecord]causal.Coverage{}, unseen: map[causal.Dot]string{}},
+		unseenCheck: unseenCheck{coverages: map[*listingRecord]causal.Coverage{}, inferred: map[string]causal.Coverage{}, unseen: map[causal.Dot]unseenCommit{}},
 	}
 	r.restoration = cascade.NewRestoration(cancellableSource{r.rows, ctx}, restorer{r})
 	if request.Action == ActionRestore {

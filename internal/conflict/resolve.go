@@ -42,6 +42,8 @@ type Request struct {
 	history.CommitOptions
 	// Connection is as in Viewer.
 	Connection *ConnectionListings `json:"-"`
+	// IsFromClient is true if the IDs can come from a listing on another node. It is false for a caller that has read them from the store.
+	IsFromClient bool `json:"-"`
 
 	isBulk bool // true if a filter selects the conflicts
 }
@@ -154,7 +156,7 @@ func (r *resolution) resolveConflicts(selected []*openConflict) (err error) {
 		row.draft.Affirm()
 	}
 	if r.request.DryRun {
-		return r.request.getViewer().recordListing(r.view, nil, slices.Collect(maps.Keys(r.selectedIDs)))
+		return r.request.getViewer().RecordListing(r.view, nil, slices.Collect(maps.Keys(r.selectedIDs)))
 	}
 	return nil
 }
@@ -165,7 +167,15 @@ func (r *resolution) checkRevision(open *openConflict) error {
 		return nil
 	}
 	current, err := r.describe(open)
-	if err == nil && current.computeRevision() != expected {
+	if err != nil {
+		return err
+	}
+	revision, err := r.computeRevision(open, &current)
+	if r.request.Action != ActionDelete { // no other action discards the rest of the row
+		revision, _, _ = strings.Cut(revision, revisionSeparator)
+		expected, _, _ = strings.Cut(expected, revisionSeparator)
+	}
+	if err == nil && revision != expected {
 		return history.NewError(history.ErrRefused, "conflict %s has changed since it was listed; list it again", open.getID())
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/commit"
 	"meshdb/internal/history"
 )
 
@@ -16,8 +17,16 @@ type unseenCheck struct {
 	// bulkListing stands for the conflicts of a bulk selection that were never listed.
 	bulkListing *listingRecord
 	coverages   map[*listingRecord]causal.Coverage
-	// unseen maps each commit that a listing does not cover to the ID of a conflict that it affects.
-	unseen map[causal.Dot]string
+	// inferred holds the results of inferSeen, by conflict ID.
+	inferred map[string]causal.Coverage
+	unseen   map[causal.Dot]unseenCommit
+}
+
+// unseenCommit is a commit that a listing does not cover.
+type unseenCommit struct {
+	conflictID string
+	// isDiscarded is true if the resolution discards a value of the commit.
+	isDiscarded bool
 }
 
 // chooseBulkListing takes the oldest listing of a selected conflict, or else the latest of any.
@@ -33,16 +42,26 @@ func (c *unseenCheck) chooseBulkListing(selected []*openConflict) {
 	}
 }
 
-// getSeen returns the commits that the author had been shown of open, or nil if there is no record. A dry run can count
-// again what was only counted.
-func (r *resolution) getSeen(open *openConflict) causal.Coverage {
-	record := cmp.Or(r.listings.find(open.getID()), r.bulkListing)
-	// A revision covers the conflict's versions, and a preview the rows that its resolution deletes.
-	if _, hasRevision := r.request.Revisions[open.getID()]; record == nil || hasRevision && (r.request.DryRun || r.request.PreviewToken != "") ||
-		r.request.DryRun && !record.isShown {
-		return nil
+// getSeen returns the commits that the author had been shown of open, or nil if the request needs no such check. A dry run
+// can count again what was only counted.
+func (r *resolution) getSeen(open *openConflict) (_ causal.Coverage, err error) {
+	id, request := open.getID(), &r.request
+	record := cmp.Or(r.listings.find(id), r.bulkListing)
+	// A revision covers the conflict's versions and its row, and a preview the other rows that its resolution deletes.
+	_, hasRevision := request.Revisions[id]
+	isPreviewed := request.DryRun || request.PreviewToken != ""
+	switch {
+	case hasRevision && isPreviewed:
+		return nil, nil
+	case record != nil && (record.isShown || !request.DryRun && (request.isBulk || isPreviewed)):
+		return r.expandListing(record), nil
+	case hasRevision || isPreviewed || request.isBulk || !request.IsFromClient:
+		return nil, nil
 	}
-	return r.expandListing(record)
+	if _, isInferred := r.inferred[id]; !isInferred {
+		r.inferred[id], err = r.inferSeen(open)
+	}
+	return r.inferred[id], err
 }
 
 // expandListing returns the commits that the node held at a listing, which are none if record is nil.
@@ -57,23 +76,29 @@ func (r *resolution) expandListing(record *listingRecord) causal.Coverage {
 func (r *resolution) checkSeen(selected []*openConflict) error {
 	for _, open := range selected {
 		_, hasRevision := r.request.Revisions[open.getID()]
-		if seen := r.getSeen(open); seen != nil && !hasRevision {
-			if err := r.loadDetail(open); err != nil {
-				return err
+		seen, err := r.getSeen(open)
+		if err == nil && seen != nil && !hasRevision {
+			if err = r.loadDetail(open); err == nil {
+				for _, dot := range open.detail.listCommits() {
+					r.addUnseen(open, seen, dot, r.discardsValueOf(open, dot))
+				}
 			}
-			r.addUnseen(open, seen, open.detail.listCommits()...)
-			open.detail = nil // a bulk selection would hold all details at once
+		}
+		if open.detail = nil; err != nil { // a bulk selection would hold all details at once
+			return err
 		}
 	}
 	for _, row := range r.loadedRows {
 		if !row.stored.IsShown() || row.draft.GetRow().IsShown() {
 			continue
 		}
-		if seen := r.getSeen(row.cause); seen != nil {
-			for _, version := range row.stored.Versions {
-				if !version.IsAffirmation() {
-					r.addUnseen(row.cause, seen, version.Dot)
-				}
+		seen, err := r.getSeen(row.cause)
+		if err != nil {
+			return err
+		}
+		for _, version := range row.stored.Versions {
+			if seen != nil && !version.IsAffirmation() {
+				r.addUnseen(row.cause, seen, version.Dot, true)
 			}
 		}
 	}
@@ -84,23 +109,39 @@ func (r *resolution) checkSeen(selected []*openConflict) error {
 	return err
 }
 
-func (c *unseenCheck) addUnseen(open *openConflict, seen causal.Coverage, dots ...causal.Dot) {
-	for _, dot := range dots {
-		if !seen.Covers(dot) {
-			c.unseen[dot] = open.getID()
-		}
+func (r *resolution) discardsValueOf(open *openConflict, dot causal.Dot) bool {
+	return slices.ContainsFunc(open.detail.Versions, func(version versionDetail) bool {
+		isKept := r.request.Action == ActionRestore || r.request.Action == ActionKeep && version.IsShown ||
+			r.request.Action == ActionChoose && (r.request.Version == version.ID || r.request.Version == version.Commit.String())
+		return version.Commit == dot && !isKept
+	})
+}
+
+func (c *unseenCheck) addUnseen(open *openConflict, seen causal.Coverage, dot causal.Dot, isDiscarded bool) {
+	if !seen.Covers(dot) {
+		c.unseen[dot] = unseenCommit{open.getID(), isDiscarded || c.unseen[dot].isDiscarded}
 	}
 }
 
-// refuseUnseen accepts the commits that the author made on this node.
+// refuseUnseen accepts the commits of the request's own connection. An account can be shared, so it accepts that account's
+// other commits on this node only if they are resolutions or lose no value. A conflict that was not listed here can
+// be resolved in a way that discards no value.
 func (r *resolution) refuseUnseen() error {
 	dots := slices.SortedFunc(maps.Keys(r.unseen), causal.Dot.Compare)
 	commits, err := history.DescribeCommits(r.ctx, r.view, dots)
 	for index := 0; index < len(dots) && err == nil; index++ {
-		if made := commits[dots[index]]; made.IsPruned || made.Node != r.view.Store.GetOptions().Node || made.Author != r.request.Author {
-			err = history.NewError(history.ErrRefused, "conflict %s has changed since it was listed: commit %s of node %s arrived later; list it again",
-				r.unseen[made.ID], made.ID, made.Node)
+		made, unseen := commits[dots[index]], r.unseen[dots[index]]
+		isOfAccount := !made.IsPruned && made.Node == r.view.Store.GetOptions().Node && made.Author == r.request.Author
+		_, isUnlisted := r.inferred[unseen.conflictID]
+		if r.request.Connection.hasCommit(made.ID) || (isOfAccount || isUnlisted) && !unseen.isDiscarded ||
+			isOfAccount && made.Kind == commit.KindResolution.String() {
+			continue
+		} else if isUnlisted {
+			return history.NewError(history.ErrRefused, "conflict %s was not listed on this node, which cannot tell whether you have seen "+
+				"commit %s of node %s; list it here, or pass its revision", unseen.conflictID, made.ID, made.Node)
 		}
+		err = history.NewError(history.ErrRefused, "conflict %s has changed since it was listed: commit %s of node %s arrived later; list it again",
+			unseen.conflictID, made.ID, made.Node)
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/disk"
 	"meshdb/internal/store"
 )
@@ -20,7 +21,25 @@ type Viewer struct {
 }
 
 // ConnectionListings holds the listings of one SQL connection. Its zero value has none.
-type ConnectionListings struct{ encoded map[listingScope][]byte }
+type ConnectionListings struct {
+	encoded map[listingScope][]byte
+	// commits holds the connection's latest commits since its first listing.
+	commits []causal.Dot
+}
+
+// maxConnectionCommitCount bounds ConnectionListings.commits. A forgotten commit can only refuse more.
+const maxConnectionCommitCount = 1024
+
+// RecordCommit records a commit of the connection, which has therefore seen its values.
+func (c *ConnectionListings) RecordCommit(dot causal.Dot) {
+	if c.encoded != nil {
+		c.commits = append(c.commits[max(0, len(c.commits)+1-maxConnectionCommitCount):], dot)
+	}
+}
+
+func (c *ConnectionListings) hasCommit(dot causal.Dot) bool {
+	return c != nil && slices.Contains(c.commits, dot)
+}
 
 type listingScope struct{ account, branchName string }
 
@@ -38,10 +57,11 @@ var listingMutex sync.Mutex
 
 // RecordShown records that the viewer was shown the conflicts of view with the given IDs, of which there can be none.
 func (v Viewer) RecordShown(view *store.View, ids []string) error {
-	return v.recordListing(view, ids, nil)
+	return v.RecordListing(view, ids, nil)
 }
 
-func (v Viewer) recordListing(view *store.View, shownIDs, countedIDs []string) error {
+// RecordListing is RecordShown for a listing that has also counted, but not shown, the conflicts with countedIDs.
+func (v Viewer) RecordListing(view *store.View, shownIDs, countedIDs []string) error {
 	vector, err := view.GetVector()
 	if err != nil {
 		return err

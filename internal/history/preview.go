@@ -23,7 +23,7 @@ const maxPreviewListLength = 100
 
 // Preview is what a revert, a merge or a resolution would do.
 type Preview struct {
-	// Token changes with the rest of the preview, the values that would be written, and the versions that a resolution would discard.
+	// Token changes with the rest of the preview, the values that would be written or only held in a conflict, and the versions that a resolution would discard.
 	Token               string           `json:"token"`
 	Tables              []*TablePreview  `json:"tables"`
 	SchemaChanges       []string         `json:"schema_changes"`
@@ -178,13 +178,12 @@ func (b *tablePreviewBuilder) addRow(key []byte, before, after *merge.Row, write
 	case !isRemoved && !isAffirmation(before, after, writes):
 		b.counts.UpdatedCount++
 	}
-	// Priorities are left out, so that an edit which only adds a conflict does not invalidate the preview of a bulk change.
 	b.buffer = wire.AppendBytes(b.buffer[:0], key)
 	for _, count := range []int{b.counts.DeletedCount, b.counts.RestoredCount, len(writes)} {
 		b.buffer = binary.AppendUvarint(b.buffer, uint64(count))
 	}
 	for _, write := range writes {
-		b.buffer = append(binary.AppendUvarint(b.buffer, uint64(write.Column)), write.Value...)
+		b.buffer = append(append(binary.AppendUvarint(b.buffer, uint64(write.Column)), byte(write.Priority)), write.Value...)
 	}
 	b.digest.Write(b.buffer)
 	return err

@@ -129,6 +129,12 @@ func (p procedure) call(ctx *sql.Context, name string, arguments []string) ([]sq
 	if session.unlockWrittenTables != nil && p.columns[0].Name == commitColumnName && !call.options.DryRun {
 		return nil, mysql.NewSQLError(mysql.ERLockOrActiveTransaction, "", "%s cannot run while the session has locked tables: UNLOCK TABLES first", name)
 	}
+	for _, argument := range arguments {
+		session.transaction.NoteOutput(argument)
+	}
+	if err := session.transaction.RecordListings(ctx); err != nil {
+		return nil, err
+	}
 	// The call ends the transaction, as DDL does. Its snapshot would hide the result and keep a branch in use.
 	session.rollback()
 	return p.run(call)
@@ -234,7 +240,10 @@ func (c *procedureCall) resolveAll() ([]sql.Row, error) {
 
 // runResolution takes the arguments action and, optionally, version.
 func (c *procedureCall) runResolution(arguments []string, resolve func(*store.Store, conflict.Request) (conflict.Result, error)) ([]sql.Row, error) {
-	request := conflict.Request{Action: conflict.Action(strings.ToLower(arguments[0])), CommitOptions: c.options, Connection: &c.session.transaction.ConflictListings}
+	request := conflict.Request{
+		Action: conflict.Action(strings.ToLower(arguments[0])), CommitOptions: c.options,
+		Connection: &c.session.transaction.ConflictListings, IsFromClient: true,
+	}
 	if len(arguments) > 1 {
 		request.Version = arguments[1]
 	}

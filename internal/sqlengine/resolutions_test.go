@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/store/storetest"
 )
 
 func (s testSession) findConflict(condition string) string {
@@ -198,4 +200,70 @@ func TestPreviewTokenCoversDiscardedVersions(t *testing.T) {
 	node.root.requireRows(listConflicts)
 	peer.root.execute("CALL mesh_resolve_all('keep', CONCAT('--preview-token=', mesh_preview_token()))")
 	peer.root.requireRows(listConflicts)
+}
+
+// newThreeWriters returns two nodes with a conflict of p.phone. The second also holds a third version, 777.
+func newThreeWriters(t *testing.T) (_, _ *testNode, conflictID string) {
+	node := newTestNode(t)
+	node.root.execute(clinicSetup + "; CREATE TABLE names (name TEXT); INSERT INTO names VALUES ('other')")
+	peer, third := node.newPeer(), startEngine(t, storetest.NewNode(t, "tablet"))
+	node.syncWith(third)
+	third.root.execute("UPDATE main.p SET phone = 777")
+	node.root.execute("UPDATE p SET phone = 222")
+	peer.root.execute("UPDATE p SET phone = 333")
+	node.syncWith(peer)
+	conflictID = node.root.findConflict("TRUE")
+	peer.syncWith(third)
+	return node, peer, conflictID
+}
+
+func TestUnlistedConflictIsResolvedOnlyIfItNeverChanged(t *testing.T) {
+	_, peer, id := newThreeWriters(t)
+	for _, action := range []string{"keep", "delete"} {
+		_, err := peer.root.run(fmt.Sprintf("SELECT COUNT(id) FROM mesh_conflicts; CALL mesh_resolve('%s', '%s')", id, action))
+		require.ErrorContains(t, err, "was not listed on this node")
+	}
+	peer.root.resolveConflict("TRUE", "keep")
+
+	node, peer := mergeScripts(t, clinicSetup, "UPDATE p SET phone = 222", "UPDATE p SET phone = 333")
+	peer.root.execute("CALL mesh_resolve('" + node.root.findConflict("TRUE") + "', 'keep')")
+
+	node, peer = mergeScripts(t, clinicSetup, "UPDATE p SET phone = 222", "UPDATE p SET phone = 333")
+	id = node.root.findConflict("TRUE")
+	node.root.execute("UPDATE p SET phone = 444") // the conflict has two versions again
+	node.syncWith(peer)
+	_, err := peer.root.run("CALL mesh_resolve('" + id + "', 'keep')")
+	require.ErrorContains(t, err, "was not listed on this node")
+}
+
+func TestQueryListsOnlyTheConflictsThatItReturns(t *testing.T) {
+	for query, isListing := range map[string]bool{
+		"SELECT id, detail FROM mesh_conflicts WHERE table_name IN (SELECT name FROM names)":    false,
+		"SELECT c.* FROM names JOIN mesh_conflicts c ON c.table_name = name":                    false,
+		"SELECT * FROM mesh_conflicts c WHERE EXISTS (SELECT 1 FROM names WHERE name = c.kind)": false,
+		"SELECT * FROM mesh_conflicts ORDER BY id LIMIT 1, 1":                                   false,
+		"SELECT COUNT(id) FROM mesh_conflicts WHERE detail LIKE '%7%'":                          false,
+		"SELECT detail FROM mesh_conflicts ORDER BY id":                                         true,
+		"SELECT JSON_ARRAYAGG(id) FROM mesh_conflicts":                                          true,
+		"SELECT id INTO @id FROM mesh_conflicts":                                                true,
+	} {
+		node, peer, id := newThreeWriters(t)
+		node.syncWith(peer)
+		_, err := node.root.run(query + "; CALL mesh_resolve('" + id + "', 'keep')")
+		require.Equal(t, isListing, err == nil, "%s: %v", query, err)
+	}
+}
+
+func TestResolutionKeepsLaterEditOfSharedAccount(t *testing.T) {
+	node, _ := mergeScripts(t, clinicSetup, "UPDATE p SET phone = 222", "UPDATE p SET phone = 333")
+	id := node.root.findConflict("TRUE")
+	node.openSession(RootAccount, "main").execute("UPDATE p SET weight = 61")
+	node.root.requireStaleListing("CALL mesh_resolve('" + id + "', 'delete')")
+	node.root.findConflict("TRUE")
+	node.root.execute("UPDATE p SET weight = 62; CALL mesh_resolve('" + id + "', 'delete')")
+
+	node, _ = mergeScripts(t, clinicSetup, "UPDATE p SET phone = 222", "UPDATE p SET phone = 333")
+	id = node.root.findConflict("TRUE")
+	node.openSession(RootAccount, "main").execute("UPDATE p SET phone = 444")
+	node.root.requireRows("CALL mesh_resolve('"+id+"', 'keep'); SELECT phone FROM p", "444")
 }

@@ -38,7 +38,7 @@ func (s *Session) sendResult(ctx *sql.Context, statement parsedStatement, send f
 	result.rows = applySelectLimit(ctx, statement.getExecutedTree(ctx), result.rows)
 	last, err := result.sendFullBatches(ctx, s.describeExecutedColumns(ctx, result.columns), send)
 	if closeErr := result.rows.Close(ctx); err == nil {
-		err = closeErr
+		err = cmp.Or(closeErr, s.transaction.RecordListings(ctx))
 	}
 	if err != nil {
 		return err
@@ -63,6 +63,7 @@ func (r resultSet) sendFullBatches(ctx *sql.Context, fields []*query.Field, send
 		if len(batch.Fields) == 0 {
 			continue
 		}
+		getSession(ctx).transaction.NoteOutput(row...)
 		values := make([]sqltypes.Value, len(r.columns))
 		for i, column := range r.columns {
 			if duration, ok := row[i].(types.Timespan); ok && isFirstBatch && types.IsTimespan(column.Type) &&

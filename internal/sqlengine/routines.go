@@ -100,6 +100,12 @@ func (r routineRunner) RunStatement(ctx *sql.Context, tree sqlparser.Statement) 
 		return routine.Result{}, err
 	}
 	rows, err := result.readRows(ctx)
+	for _, row := range rows {
+		s.transaction.NoteOutput(row...)
+	}
+	if err == nil {
+		err = s.transaction.RecordListings(ctx)
+	}
 	return routine.Result{Columns: result.columns, Rows: rows}, err
 }
 

@@ -21,6 +21,7 @@ func (s *sessionState) SetUserVariable(ctx *sql.Context, name string, value any,
 		}
 		s.replacedVariables[name] = userVariable{name, oldValue, oldType}
 	}
+	s.owner.transaction.NoteOutput(value)
 	return s.BaseSession.SetUserVariable(ctx, name, value, variableType)
 }
 

@@ -220,6 +220,7 @@ func (s *Session) acknowledge(ctx *sql.Context, commit causal.Dot, branchName st
 		return nil
 	}
 	s.lastCommit = commit
+	s.transaction.ConflictListings.RecordCommit(commit)
 	if branchName != "" {
 		return nil
 	}

@@ -106,7 +106,7 @@ export function renderForm(className, handleSubmit, ...content) {
 export function renderFilterForm(...content) {
   const form = renderForm('filters', (values) => {
     const trimmedValues = Object.fromEntries(Object.entries(values).map(([name, value]) => [name, value.trim()]));
-    navigateTo(modifyURL({ ...trimmedValues, offset: 0, before: '' }));
+    navigateTo(modifyURL({ ...trimmedValues, offset: 0, before: '', after_key: '', before_key: '' }));
   }, content);
   form.addEventListener('change', (event) => event.target instanceof HTMLSelectElement && form.requestSubmit());
   return form;

@@ -1,21 +1,78 @@
 package backend
 
 import (
+	"context"
 	"errors"
+	"regexp"
+	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/conflict"
 	"meshdb/internal/store"
 )
 
-// ConflictScan returns rows of mesh_conflicts, and records that the account was shown them; see conflict.Viewer.
+// ConflictScan returns rows of mesh_conflicts, and notes which of them the statement shows; see conflict.Viewer.
 type ConflictScan struct {
 	sql.RowIter
-	view      *store.View
 	condition sql.Expression // nil if every row is returned
-	shownIDs  []string
+	listing   *pendingListing
+}
+
+// pendingListing holds the conflicts that the running statement has read from view. A join, subquery, limit or aggregate can
+// still remove one, so it counts as shown only once its ID or detail is in a value that leaves the statement.
+type pendingListing struct {
+	view *store.View
+	// isShown has an entry for each ID, and idsByDetail one for the hash of each detail that was read.
+	isShown     map[string]bool
+	idsByDetail map[uint64][]string
+}
+
+var conflictIDPattern = regexp.MustCompile(`[0-9a-f]{24}`)
+
+// NoteOutput takes the values that the running statement returns, assigns to variables or passes to a procedure.
+func (t *Transaction) NoteOutput(values ...any) {
+	for _, listing := range t.pendingListings {
+		for _, output := range values {
+			var text string
+			switch output := output.(type) {
+			case string:
+				text = output
+			case []byte:
+				text = string(output)
+			case lazyJSON:
+				text = string(output)
+			case sql.JSONWrapper:
+				text, _ = types.JsonToMySqlString(context.Background(), output) // a document without text shows nothing
+			}
+			for _, id := range slices.Concat(conflictIDPattern.FindAllString(text, -1), listing.idsByDetail[xxhash.Sum64String(text)]) {
+				if _, isRead := listing.isShown[id]; isRead {
+					listing.isShown[id] = true
+				}
+			}
+		}
+	}
+}
+
+// RecordListings records what the finished statement has read of mesh_conflicts. It must precede CloseCursors.
+func (t *Transaction) RecordListings(ctx *sql.Context) (err error) {
+	for _, listing := range t.pendingListings {
+		var shownIDs, countedIDs []string
+		for id, isShown := range listing.isShown {
+			if isShown {
+				shownIDs = append(shownIDs, id)
+			} else {
+				countedIDs = append(countedIDs, id)
+			}
+		}
+		viewer := conflict.Viewer{Account: ctx.Client().User, Connection: &t.ConflictListings}
+		err = errors.Join(err, viewer.RecordListing(listing.view, shownIDs, countedIDs))
+	}
+	t.pendingListings = nil
+	return err
 }
 
 // openConflictScan returns nil unless t is mesh_conflicts, and the plan reads more than the IDs that it looks up.
@@ -23,15 +80,21 @@ func (t *systemTable) openConflictScan(ctx *sql.Context, lookup sql.IndexLookup)
 	if t.name != conflictsTableName || t.conflicts.skipsDetails && (t.conflicts.skipsIDs || !lookup.IsEmpty()) {
 		return nil, nil
 	}
-	view, err := getTransaction(ctx).GetView(ctx, t.database.branchName)
+	transaction := getTransaction(ctx)
+	view, err := transaction.GetView(ctx, t.database.branchName)
 	if err != nil {
 		return nil, err
 	}
+	index := slices.IndexFunc(transaction.pendingListings, func(listing *pendingListing) bool { return listing.view == view })
+	if index < 0 {
+		index = len(transaction.pendingListings)
+		transaction.pendingListings = append(transaction.pendingListings, &pendingListing{view, map[string]bool{}, map[uint64][]string{}})
+	}
 	rows, err := t.PartitionRows(ctx, &partition{lookup: lookup})
-	return &ConflictScan{RowIter: rows, view: view}, err
+	return &ConflictScan{RowIter: rows, listing: transaction.pendingListings[index]}, err
 }
 
-// AddCondition makes the scan skip the rows for which condition is not true, so that they do not count as shown.
+// AddCondition makes the scan skip the rows for which condition is not true, so that they are not even counted.
 func (s *ConflictScan) AddCondition(condition sql.Expression) {
 	s.condition = expression.JoinAnd(s.condition, condition)
 }
@@ -48,17 +111,19 @@ func (s *ConflictScan) Next(ctx *sql.Context) (sql.Row, error) {
 			return nil, err
 		}
 		if sql.IsTrue(isSelected) {
-			s.shownIDs = append(s.shownIDs, row[0].(string))
+			s.listing.addConflict(row[0].(string), row[len(row)-1])
 			return row, nil
 		}
 	}
 }
 
-// Close implements sql.RowIter.
-func (s *ConflictScan) Close(ctx *sql.Context) (err error) {
-	if s.view != nil {
-		viewer := conflict.Viewer{Account: ctx.Client().User, Connection: &getTransaction(ctx).ConflictListings}
-		err, s.view = viewer.RecordShown(s.view, s.shownIDs), nil
+func (l *pendingListing) addConflict(id string, detail any) {
+	if _, isRead := l.isShown[id]; isRead {
+		return
 	}
-	return errors.Join(err, s.RowIter.Close(ctx))
+	l.isShown[id] = false
+	if text, hasDetail := detail.(lazyJSON); hasDetail {
+		hash := xxhash.Sum64String(string(text))
+		l.idsByDetail[hash] = append(l.idsByDetail[hash], id)
+	}
 }

@@ -118,6 +118,8 @@ type Transaction struct {
 	cursors map[sql.Closer]struct{}
 	// idleCursors lists those that no scan uses, least recently used first.
 	idleCursors []*cursor
+	// pendingListings has an entry for each store whose mesh_conflicts the running statement has read.
+	pendingListings []*pendingListing
 	// dependencies is set while a reusable plan is made.
 	dependencies *Dependencies
 	// variableColumns holds the columns that the session has read into variables.
@@ -256,6 +258,7 @@ func (t *Transaction) GetView(ctx context.Context, branchName string) (*store.Vi
 
 // CloseCursors closes what the finished statement left open. Each cursor removes itself.
 func (t *Transaction) CloseCursors() {
+	t.pendingListings = nil
 	for cursor := range t.cursors {
 		_ = cursor.Close(nil) // nobody reads from it any more
 	}

@@ -61,18 +61,28 @@ async function loadParents(row, table, loadRow) {
 }
 
 /**
+ * The values of a reference to UNIQUE columns are no key, so such a parent is described by them and has an empty row_key.
+ * @param {Conflict} conflict @param {string} parentTable @param {Table | undefined} table @param {RowLoader} loadRow
+ */
+function loadMissingParent({ database, detail: { columns = [], values = [], deletions } }, parentTable, table, loadRow) {
+  const reference = (table?.references ?? []).find((key) =>
+    key.table_name === parentTable && key.columns.length === columns.length && key.columns.every((column) => columns.includes(column)));
+  const name = { database, table_name: parentTable, row_key: reference?.columns.map((column) => values[columns.indexOf(column)]) ?? [] };
+  if (reference) return (deletions ? loadRow : describeKey)(name);
+  return { ...describeKey(name), title: `the row of ${parentTable} for ${columns.map((column, index) => `${column} ${values[index]}`).join(', ')}` };
+}
+
+/**
  * @param {Conflict} conflict @param {Table | undefined} table @param {RowLoader} loadRow @param {AbortSignal} signal
  * @returns {Promise<LoadedConflict>}
  */
 async function loadRelatedRows(conflict, table, loadRow, signal) {
-  const { parent_table: parentTable, columns = [], values = [], deletions } = conflict.detail;
-  const isPrimaryKey = (table?.references ?? []).some((key) => key.table_name === parentTable && key.columns.join() === columns.join());
+  const { parent_table: parentTable } = conflict.detail;
   /** @type {ConflictListing} */
   const noDuplicates = { conflicts: [], conflict_count: 0 };
   const [row, parent, others] = await Promise.all([
     conflict.row_key.length > 0 ? loadRow(conflict) : describeKey(conflict),
-    // The values can be those of a UNIQUE column, which as a key would name another row.
-    parentTable ? (deletions && isPrimaryKey ? loadRow : describeKey)({ database: conflict.database, table_name: parentTable, row_key: values }) : undefined,
+    parentTable ? loadMissingParent(conflict, parentTable, table, loadRow) : undefined,
     conflict.kind === 'unique'
       ? /** @type {Promise<ConflictListing>} */ (callAPI('GET', '/conflicts', { query: { duplicates_of: conflict.id, limit: sideBatchSize - 1 }, signal }))
         .catch(recoverFromStatus(404, noDuplicates))

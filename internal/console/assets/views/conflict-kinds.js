@@ -147,7 +147,7 @@ function describeForeignKey(conflict) {
     };
   }
   return {
-    explanation: ['This row refers to ', deletions && parentRow ? [renderRowLink(parentRow), ', which was deleted.'] : `${parent}, which does not exist.`,
+    explanation: ['This row refers to ', deletions && parentRow ? [parentRow.row_key.length > 0 ? renderRowLink(parentRow) : parent, ', which was deleted.'] : `${parent}, which does not exist.`,
       ' The row itself is still shown.'],
     sides: [...listWrites(conflict), ...listDeletions(conflict, `${parent} deleted`)],
     resolutions: [

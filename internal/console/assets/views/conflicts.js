@@ -57,7 +57,7 @@ function createSelection(conflicts, totalCount, filter) {
     }
     /** @param {Resolution} resolution */
     const confirmSelected = (resolution) =>
-      (includesAllPages ? confirmFilteredResolution(filter, totalCount, resolution) : confirmResolution(selected, resolution));
+      (includesAllPages ? confirmFilteredResolution(filter, conflicts, totalCount, resolution) : confirmResolution(selected, resolution));
     // In bulk, choose takes the version that the filter's commit wrote.
     const fitting = bulkResolutions.filter(({ action }) =>
       (action !== 'choose' || filter.commit) && selected.every((conflict) => conflict.actions.includes(action)));

@@ -1,12 +1,49 @@
 // The dialog that corrects the values with which a row breaks a UNIQUE, CHECK or NOT NULL constraint.
 
 import { callAPI } from '../api.js';
-import { renderField, showToast } from '../components.js';
+import { renderField, renderNotice, showToast } from '../components.js';
 import { confirmAction, renderMessageField } from '../dialog.js';
 import { createElement } from '../dom.js';
 import { formatRowName } from '../format.js';
 import { reloadView } from '../navigation.js';
 import { quoteIdentifier, quoteText, quoteValue } from '../sql.js';
+
+/**
+ * Refuses text that SQL would round, or read as another date.
+ * @param {TableColumn} column @param {string} text
+ */
+function checkTypedValue({ name, type }, text) {
+  const [, baseType, precision = '0', scale] = /^(\w+)(?:\((\d+)(?:, ?(\d+))?\))?/.exec(type.toLowerCase()) ?? [];
+  /** @param {string} digitCount */
+  const buildFraction = (digitCount) => `(\\.\\d{0,${digitCount}}0*)?`;
+  const [date, time] = ['\\d{4}-\\d\\d-\\d\\d', `\\d\\d:\\d\\d(:\\d\\d${buildFraction(precision)})?`];
+  /** @type {[boolean, string, string][]} */
+  const formats = [
+    [/int$|^bit$/.test(baseType), '-?\\d+', 'a whole number'],
+    [baseType === 'decimal' || scale !== undefined, `-?\\d+${buildFraction(scale ?? '0')}`, `a number with at most ${scale ?? 0} decimal places`],
+    [baseType === 'year', '\\d{4}', 'a year as YYYY'],
+    [baseType === 'date', date, 'a date as YYYY-MM-DD'],
+    [baseType === 'time', `-?\\d?${time}`, 'a time as hh:mm:ss'],
+    [baseType === 'datetime' || baseType === 'timestamp', `${date}( ${time})?`, 'a date and time as YYYY-MM-DD hh:mm:ss'],
+  ];
+  const [, pattern, description] = formats.find(([applies]) => applies) ?? [];
+  if (text && pattern && !new RegExp(`^${pattern}$`).test(text)) throw new Error(`The value of ${name} must be ${description}.`);
+}
+
+/** @type {Record<string, string>} */
+const childEffects = { CASCADE: 'will get the new value too', 'SET NULL': 'will lose that reference' };
+
+/** Describes what a change of `columnNames` does to the rows that refer to them. @param {Table} table @param {string[]} columnNames */
+async function loadChildNotices(table, columnNames) {
+  const sql = `SELECT DISTINCT k.TABLE_NAME, k.REFERENCED_COLUMN_NAME, r.UPDATE_RULE FROM information_schema.KEY_COLUMN_USAGE k
+    JOIN information_schema.REFERENTIAL_CONSTRAINTS r
+      ON r.CONSTRAINT_SCHEMA = k.CONSTRAINT_SCHEMA AND r.TABLE_NAME = k.TABLE_NAME AND r.CONSTRAINT_NAME = k.CONSTRAINT_NAME
+    WHERE k.REFERENCED_TABLE_SCHEMA = ${quoteText(table.database)} AND k.REFERENCED_TABLE_NAME = ${quoteText(table.name)} ORDER BY 1, 2`;
+  /** @type {{results: StatementResult[]}} */
+  const { results: [{ rows = [] }] } = await callAPI('POST', '/query', { body: { database: table.database, sql, read_only: true } });
+  return rows.filter(([, column]) => columnNames.includes(column ?? '')).map(([childTable, column, rule]) => renderNotice('warning',
+    `If you change ${column}, the rows of ${childTable} that refer to this row by it ${childEffects[rule ?? ''] ?? 'must be corrected or deleted first'}.`));
+}
 
 /** @param {Conflict} conflict @param {string} rowTitle @param {Table} table It has a primary key. */
 export function confirmCorrection(conflict, rowTitle, table) {
@@ -24,11 +61,17 @@ export function confirmCorrection(conflict, rowTitle, table) {
   confirmAction({
     title: `Correct ${rowTitle}`,
     confirmLabel: 'Save',
-    loadPreview: async () => createElement('p', 'muted', 'The conflict closes once the row keeps the rule. An empty field is saved as no value.'),
+    loadPreview: async () => [
+      createElement('p', 'muted', 'The conflict closes once the row keeps the rule. An empty field is saved as no value.'),
+      await loadChildNotices(table, cells.map(({ column }) => column.name)),
+    ],
     fields: [cells.map(({ column }, index) => renderField(column.name, inputs[index])), renderMessageField(`Correct ${formatRowName(conflict)}`)],
     async runAction({ message }) {
-      const assignments = cells.flatMap(({ column }, index) =>
-        (inputs[index].value === initialTexts[index] ? [] : `${quoteIdentifier(column.name)} = ${quoteValue(column, inputs[index].value || null)}`));
+      const assignments = cells.flatMap(({ column }, index) => {
+        if (inputs[index].value === initialTexts[index]) return [];
+        checkTypedValue(column, inputs[index].value);
+        return `${quoteIdentifier(column.name)} = ${quoteValue(column, inputs[index].value || null)}`;
+      });
       if (assignments.length === 0) throw new Error('No value was changed.');
       const sql = `SET mesh_message = ${quoteText(message)};
         UPDATE ${quoteIdentifier(table.name)} SET ${assignments.join(', ')} WHERE ${conditions.join(' AND ')}`;

@@ -31,15 +31,24 @@ function openDialog({ action, version, label, effect }, defaultMessage, target) 
   });
 }
 
+/** @param {Conflict[]} conflicts */
+function listRevisions(conflicts) {
+  return Object.fromEntries(conflicts.map(({ id, revision }) => [id, revision]));
+}
+
 /** @param {Conflict[]} conflicts @param {Resolution} resolution */
 export function confirmResolution(conflicts, resolution) {
   const [first] = conflicts;
   const hasOneRow = conflicts.length === 1 && first.row_key.length > 0;
   openDialog(resolution, hasOneRow ? `Resolve a conflict in ${formatRowName(first)}` : `Resolve ${formatCount(conflicts.length, 'conflict')}`,
-    { ids: conflicts.map(({ id }) => id), revisions: Object.fromEntries(conflicts.map(({ id, revision }) => [id, revision])) });
+    { ids: conflicts.map(({ id }) => id), revisions: listRevisions(conflicts) });
 }
 
-/** @param {ConflictFilter} filter @param {number} conflictCount The number that the page showed. @param {Resolution} resolution */
-export function confirmFilteredResolution(filter, conflictCount, resolution) {
-  openDialog(resolution, `Resolve ${formatCount(conflictCount, 'conflict')}`, { ...filter, all: true, expected_count: conflictCount });
+/**
+ * @param {ConflictFilter} filter @param {Conflict[]} shownConflicts
+ * @param {number} conflictCount The number on all pages. @param {Resolution} resolution
+ */
+export function confirmFilteredResolution(filter, shownConflicts, conflictCount, resolution) {
+  openDialog(resolution, `Resolve ${formatCount(conflictCount, 'conflict')}`,
+    { ...filter, all: true, expected_count: conflictCount, revisions: listRevisions(shownConflicts) });
 }

@@ -3,26 +3,31 @@
 import { account } from '../account.js';
 import { callAPI, listTables, parseJSON } from '../api.js';
 import {
-  parseOffset, renderDownloadButton, renderEmptyState, renderField, renderFilterForm, renderHeader, renderLink, renderOffsetPagination,
+  parseOffset, renderDownloadButton, renderEmptyState, renderField, renderFilterForm, renderHeader, renderLink,
   renderPagination, renderSelect, renderSubmitButton,
 } from '../components.js';
 import { createElement } from '../dom.js';
 import { formatCount, formatTableName } from '../format.js';
 import { markStaleAfterCommit } from '../freshness.js';
-import { buildURL, modifyURL } from '../navigation.js';
+import { buildURL } from '../navigation.js';
 import { getRowParameters, renderResultSet } from '../records.js';
 import { findTable } from '../row-loader.js';
 import { buildSearchCondition, quoteIdentifier } from '../sql.js';
+import { buildPageClauses, listPageLinks, pageSize } from './table-pages.js';
 
-const pageSize = 50;
 const maxSearchLength = 200;
 
-/** @param {Table} table @param {Record<string, string>} parameters */
-function buildSelectStatement(table, { search, column }) {
+/**
+ * @param {Table} table @param {Record<string, string>} parameters
+ * @param {ReturnType<typeof buildPageClauses>} [page] Without it, the statement selects all pages.
+ */
+function buildSelectStatement(table, { search, column }, page) {
+  const conditions = [search && buildSearchCondition(table.columns.filter(({ name }) => !column || name === column), search), page?.condition].filter(Boolean);
   return [
     `SELECT ${table.columns.map(({ name }) => quoteIdentifier(name)).join(', ')} FROM ${quoteIdentifier(table.name)}`,
-    search && `WHERE ${buildSearchCondition(table.columns.filter(({ name }) => !column || name === column), search)}`,
-    table.primary_key.length > 0 && `ORDER BY ${table.primary_key.map(quoteIdentifier).join(', ')}`,
+    conditions.length > 0 && `WHERE ${conditions.join(' AND ')}`,
+    table.primary_key.length > 0 && `ORDER BY ${table.primary_key.map((name) => quoteIdentifier(name) + (page?.isReversed ? ' DESC' : '')).join(', ')}`,
+    page?.limit,
   ].filter(Boolean).join(' ');
 }
 
@@ -37,17 +42,6 @@ function renderRows(table, result, branch) {
   });
 }
 
-/**
- * Pages without a total, because counting the matches would scan the whole table.
- * @param {number} offset @param {number} rowCount @param {boolean} hasNextPage
- */
-function renderSearchPagination(offset, rowCount, hasNextPage) {
-  return renderPagination(`Matches ${(offset + 1).toLocaleString()}–${(offset + rowCount).toLocaleString()}`, [
-    ['Previous', offset > 0 && modifyURL({ offset: Math.max(0, offset - pageSize) })],
-    ['Next', hasNextPage && modifyURL({ offset: offset + pageSize })],
-  ]);
-}
-
 /** @param {import('../navigation.js').ViewContext} context */
 export async function renderTableView({ parameters, signal }) {
   const { database, name, branch, search, column } = parameters;
@@ -55,12 +49,13 @@ export async function renderTableView({ parameters, signal }) {
   markStaleAfterCommit({ parameters, signal });
   const table = findTable(await listTables(branch, signal), { database, table_name: name });
   if (!table) throw new Error(`Table ${name} does not exist, or your account may not read it.`);
-  const sql = buildSelectStatement(table, parameters);
+  const [sql, page] = [buildSelectStatement(table, parameters), buildPageClauses(table, parameters)];
   /** @type {{results: StatementResult[]}} */
   const { results: [result] } = await callAPI('POST', '/query', {
-    body: { database, branch, sql: `${sql} LIMIT ${pageSize + 1} OFFSET ${offset}`, limit: pageSize }, signal,
+    body: { database, branch, sql: buildSelectStatement(table, parameters, page), limit: pageSize }, signal,
   });
-  const rowCount = result.rows?.length ?? 0;
+  const rows = (page.isReversed ? result.rows?.reverse() : result.rows) ?? [];
+  const range = `${(offset + 1).toLocaleString()}–${(offset + rows.length).toLocaleString()}`;
   return [
     renderHeader(formatTableName(database, name), [formatCount(table.row_count, 'row'), branch && ` on branch ${branch}`],
       account.reader && renderLink(buildURL('history', { table: formatTableName(database, name), branch }), 'View its history', 'button'),
@@ -71,9 +66,10 @@ export async function renderTableView({ parameters, signal }) {
       renderField('Rows that contain', createElement('input', { name: 'search', type: 'search', value: search, maxlength: maxSearchLength })),
       renderField('In column', renderSelect('column', [['', 'Any column'], ...table.columns.map((option) => [option.name, option.name])], column)),
       renderSubmitButton('Search', '')),
-    rowCount === 0 ? renderEmptyState('No rows', search ? 'No row contains all of these words.' : 'There are no rows to show.') : [
+    rows.length === 0 ? renderEmptyState('No rows', search ? 'No row contains all of these words.' : 'There are no rows to show.') : [
       renderRows(table, result, branch),
-      search ? renderSearchPagination(offset, rowCount, result.truncated ?? false) : renderOffsetPagination(offset, pageSize, table.row_count),
+      renderPagination(search ? `Matches ${range}` : `${range} of ${table.row_count.toLocaleString()}`,
+        listPageLinks(table, parameters, rows, result.truncated ?? false)),
     ],
   ];
 }

@@ -1,0 +1,101 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const numberedRows = " WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 120) "
+
+func TestConsoleRefusesToDeleteARowThatChangedAfterItsCard(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, "CREATE TABLE patients (id INT PRIMARY KEY, code INT UNIQUE, allergy TEXT)")
+	clinic.runSQL("INSERT INTO patients VALUES (1, 7, NULL)")
+	laptop.runSQL("INSERT INTO patients VALUES (2, 7, NULL)")
+	laptop.syncWith(clinic)
+	b := clinic.openConsoleAsRoot()
+	b.clickElement(".conflict input", "") // a selection keeps the page from reloading
+	laptop.runSQL("UPDATE patients SET allergy = 'latex'")
+	laptop.syncWith(clinic)
+	b.requireText(".stale-notice", "This page is out of date.")
+	b.clickElement(".side button", "Delete")
+	b.requireText("dialog [role=alert]", "has changed since it was listed")
+	require.Equal(t, "2", clinic.runSQL("SELECT COUNT(*) FROM patients"))
+}
+
+func TestConsoleRefusesToResolveAllAfterAThirdValue(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, "CREATE TABLE stock (id INT PRIMARY KEY, amount INT); INSERT INTO stock"+numberedRows+"SELECT n, 0 FROM numbers")
+	clinic.runSQL("UPDATE stock SET amount = 1")
+	laptop.runSQL("UPDATE stock SET amount = 2")
+	laptop.syncWith(clinic)
+	b := clinic.openConsoleAsRoot()
+	b.clickElement(".selection-toolbar label", "Select this page")
+	b.clickElement("button", "Select all 120")
+	laptop.runSQL("UPDATE stock SET amount = 3 WHERE id = 1")
+	laptop.syncWith(clinic)
+	b.requireText(".stale-notice", "This page is out of date.")
+	b.clickElement("button", "Keep what is shown")
+	b.requireText("dialog [role=alert]", "has changed since it was listed")
+}
+
+func TestConsoleRefusesAMergeWhosePreviewedUpdateBecameAConflict(t *testing.T) {
+	clinic, _ := startDisconnectedPair(t, patientSchema)
+	clinic.runSQL("CALL mesh_branch('trial'); UPDATE `main@trial`.patients SET phone = '111' WHERE id = 1")
+	b := clinic.openConsoleAsRoot()
+	b.openSection("Branches")
+	b.clickElement("main a", "trial")
+	b.clickElement("button", "Merge")
+	b.requireText("dialog", "Updates 1 row of patients")
+	clinic.runSQL("UPDATE patients SET phone = '222' WHERE id = 1")
+	b.clickElement("dialog [type=submit]", "")
+	b.requireText("dialog [role=alert]", "have changed since the preview")
+}
+
+func TestConsolePagesWithoutSkippingRows(t *testing.T) {
+	clinic, _ := startDisconnectedPair(t, "CREATE TABLE beds (ward VARCHAR(9), id INT, label TEXT, PRIMARY KEY (ward, id)); INSERT INTO beds"+
+		numberedRows+"SELECT CONCAT('w''', n DIV 20), n, CONCAT('<', n, '>') FROM numbers")
+	b := clinic.openConsoleAsRoot()
+	b.openTable("beds")
+	b.requireText("tbody tr:last-child", "<50>")
+	clinic.runSQL("DELETE FROM beds WHERE id = 1")
+	b.clickElement(".pagination a", "Next")
+	b.requireText("tbody tr:first-child", "<51>")
+	clinic.runSQL("INSERT INTO beds VALUES ('a', 1, NULL), ('a', 2, NULL), ('a', 3, NULL)")
+	b.clickElement(".pagination a", "Previous")
+	b.requireText("tbody tr:last-child", "<50>")
+	b.clickElement(".pagination a", "Previous")
+	b.requireCount("tbody tr", 2)
+}
+
+func TestConsoleNamesAMissingParentByItsUniqueValue(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, `CREATE TABLE patients (id INT PRIMARY KEY, mrn INT UNIQUE); INSERT INTO patients VALUES (1, 2), (2, 7);
+		CREATE TABLE visits (id INT PRIMARY KEY, mrn INT, FOREIGN KEY (mrn) REFERENCES patients (mrn))`)
+	clinic.runSQL("DELETE FROM patients WHERE id = 1")
+	laptop.runSQL("INSERT INTO visits VALUES (5, 2)")
+	laptop.syncWith(clinic)
+	b := clinic.openConsoleAsRoot()
+	b.clickElement("button", "Restore the row of patients for mrn 2")
+	b.confirmDialog("Restores 1 row of patients patients #1")
+}
+
+func TestConsoleCorrectionStoresWhatWasTypedAndNamesChildren(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, `CREATE TABLE patients (id INT PRIMARY KEY, mrn BIGINT, born DATE, fee DECIMAL(5, 1), UNIQUE (mrn, born, fee));
+		CREATE TABLE labs (id INT PRIMARY KEY, mrn BIGINT, FOREIGN KEY (mrn) REFERENCES patients (mrn) ON UPDATE SET NULL)`)
+	clinic.runSQL("INSERT INTO patients VALUES (1, 7, '2020-01-01', 1)")
+	laptop.runSQL("INSERT INTO patients VALUES (2, 7, '2020-01-01', 1)")
+	laptop.syncWith(clinic)
+	b := clinic.openConsoleAsRoot()
+	b.clickElement("button", "Correct")
+	b.requireText("dialog", "If you change mrn, the rows of labs that refer to this row by it will lose that reference.")
+	for _, step := range []struct{ field, refused, expectedError, accepted string }{
+		{"value0", "12E4", "mrn must be a whole number", "8"},
+		{"value1", "03/04/21", "born must be a date as YYYY-MM-DD", "2021-04-03"},
+		{"value2", "1.25", "fee must be a number with at most 1 decimal places", "1.50"},
+	} {
+		b.typeText(step.field, step.refused+"\n")
+		b.requireText("dialog [role=alert]", step.expectedError)
+		b.typeText(step.field, step.accepted)
+	}
+	b.confirmDialog()
+	require.Equal(t, "8|2021-04-03|1.5", clinic.runSQL("SELECT mrn, born, fee FROM patients WHERE id = 1"))
+}
