@@ -5,8 +5,10 @@ them.
 
 **Cause.** Children were searched only under the value that the parent shows afterwards.
 
-**Fix.** They are searched under its last value too, and return as `foreign_key` conflicts, as they would be without the deletion. A child
-whose own key has passed to another row since is still not returned.
+**Fix.** They are searched under its last value too, and get the new one. If they cannot, the restore is refused. A child whose own key has
+passed to another row since is still not returned.
+
+**Rejected.** Returning them as `foreign_key` conflicts broke the rule that a resolution opens none, which `TestRandomHistories` checks.
 
 **Test.** `internal/sim/testdata/restores`, last scenario.
 

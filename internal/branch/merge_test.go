@@ -77,10 +77,12 @@ func TestMergeOverlapsAndItsRevert(t *testing.T) {
 	before := ht.ListAllRows(clinic)
 
 	result := manager.merge("work")
-	require.Equal(t, []string{"delete patients 1", "delete patients 4", "delete visits 10", "delete visits 20", "update patients 3"},
-		clinic.DescribeConflicts())
+	require.Equal(t, []string{
+		"delete patients 1", "delete patients 4", "delete prescriptions 100", "delete tags 1|Asthma", "delete visits 10", "delete visits 20",
+		"update patients 3", "update referrals 1",
+	}, clinic.DescribeConflicts())
 	require.Equal(t, []string{"1|Ada|111|A", "2|Ben|222|B", "3|Cy|node|NULL", "5|Ed|branch|NULL"}, clinic.ListRows("patients"))
-	require.Equal(t, []string{"101|10|codeine|30"}, clinic.ListRows("prescriptions"))
+	require.Equal(t, []string{"100|10|aspirin|500", "101|10|codeine|30"}, clinic.ListRows("prescriptions"))
 	ht.Sync(t, clinic, laptop)
 	ht.Revert(t, laptop, result.Commit)
 	ht.Sync(t, clinic, laptop)

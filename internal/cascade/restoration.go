@@ -18,6 +18,7 @@ type Source interface {
 	ScanDeletedRows(table commit.TableID, visit func(key []byte, row *merge.Row) error) error
 	GetRow(table commit.TableID, key []byte) (*merge.Row, error)
 	GetHistory(table commit.TableID, key []byte, row *merge.Row) ([]merge.Supersession, error)
+	IsPruned(dot causal.Dot) bool
 }
 
 // Visitor receives the rows that a Restoration reaches.
@@ -25,12 +26,11 @@ type Visitor interface {
 	// RestoreRow is called once for a deleted row. It returns each set of values that the row can show afterwards.
 	// It can keep values, but not row or tombstone.
 	RestoreRow(table *schema.Table, key []byte, row *merge.Row, tombstone *merge.Tombstone) ([][]value.Value, error)
-	// ReattachChild is called for a shown row whose reference a restored row's deletion set to NULL. prior has that reference.
+	// ReattachChild is called for a shown row whose reference a restored row's deletion set to NULL, and for a restored
+	// row whose parent's surviving edit changed the referenced value. prior has the reference to write.
 	ReattachChild(key *schema.ForeignKey, childKey []byte, prior []value.Value) error
 	// ReportMissingParent is called for a reference that no row holds, and that no deleted row held last.
 	ReportMissingParent(key *schema.ForeignKey) error
-	// ReportChangedParent is called if a child returns with a reference that a surviving edit of its parent has changed.
-	ReportChangedParent()
 	// ReportUnknownChildren is called if the deletion of the parent at parentKey also removed rows or references of
 	// key.Child whose values are collected, and which can have been that parent's.
 	ReportUnknownChildren(key *schema.ForeignKey, parentKey []byte) error
@@ -167,14 +167,15 @@ func (r *Restoration) restoreRow(table *schema.Table, key []byte) error {
 			references = append(references, EncodeReferenced(foreignKey, values))
 		}
 		for _, reference := range references {
-			_, childErr := r.visitChildren(foreignKey, key, reference)
-			err = cmp.Or(err, childErr)
+			err = cmp.Or(err, r.visitChildren(foreignKey, key, reference, nil))
 		}
 		if reference := EncodeReferenced(foreignKey, last); err == nil && !slices.Contains(references, reference) {
-			var hasChildren bool
-			if hasChildren, err = r.visitChildren(foreignKey, key, reference); hasChildren {
-				r.visitor.ReportChangedParent()
+			// Without a value that fits them, the children keep theirs, and break the foreign key.
+			var edited []value.Value
+			if references[0] != "" {
+				edited, _ = computeChild(foreignKey, actionCascade, make([]value.Value, len(foreignKey.Child.Columns)), contents[0])
 			}
+			err = r.visitChildren(foreignKey, key, reference, edited)
 		}
 	}
 	return err
@@ -202,10 +203,14 @@ func (r *Restoration) visitParent(key *schema.ForeignKey, reference string) erro
 }
 
 // visitChildren visits the children of reference that the deletions of the row in progress, which is at parentKey,
-// deleted or detached. It skips a child that another commit deleted or detached too.
-func (r *Restoration) visitChildren(key *schema.ForeignKey, parentKey []byte, reference string) (hasChildren bool, _ error) {
+// deleted or detached. It skips a child that another commit deleted or detached too. Unless edited is nil, the children
+// get the reference that it has.
+func (r *Restoration) visitChildren(key *schema.ForeignKey, parentKey []byte, reference string, edited []value.Value) error {
 	if reference == "" {
-		return false, nil
+		return nil
+	}
+	if !RefersToPrimaryKey(key) {
+		r.restored[restoredValue{key, reference}] = true
 	}
 	isSeparate := func(dot causal.Dot) bool { return !slices.Contains(r.tombstone.Deletions, dot) }
 	for _, kind := range []searchKind{searchDeletedChildren, searchDetachedChildren} {
@@ -213,27 +218,28 @@ func (r *Restoration) visitChildren(key *schema.ForeignKey, parentKey []byte, re
 		if err == nil && !r.tombstone.HasRetainedChildren {
 			err = r.checkChildrenKnown(key, parentKey, found)
 		}
+		if err != nil {
+			return err
+		}
 		for _, child := range found.byReference[reference] {
-			if err != nil || slices.ContainsFunc(child.writers, isSeparate) {
+			if slices.ContainsFunc(child.writers, isSeparate) {
 				continue
 			}
-			if hasChildren = true; kind == searchDeletedChildren {
+			if kind == searchDeletedChildren {
 				r.AddRow(key.Child, child.key)
-			} else {
-				err = r.visitor.ReattachChild(key, child.key, child.prior)
+			}
+			if edited != nil {
+				child.prior = edited
+			}
+			if child.prior != nil {
+				r.steps = append(r.steps, func() error { return r.visitor.ReattachChild(key, child.key, child.prior) })
 			}
 			for _, previousKey := range child.previousKeys {
 				r.visitor.VisitCandidate(key.Child, previousKey)
 			}
 		}
-		if err != nil {
-			return false, err
-		}
 	}
-	if !RefersToPrimaryKey(key) {
-		r.restored[restoredValue{key, reference}] = true
-	}
-	return hasChildren, nil
+	return nil
 }
 
 // checkChildrenKnown reports the rows of found that the deletions of the row in progress wrote.
@@ -244,7 +250,7 @@ func (r *Restoration) checkChildrenKnown(key *schema.ForeignKey, parentKey []byt
 		}
 		delete(found.byWriter, deletion)
 	}
-	if slices.ContainsFunc(r.tombstone.Deletions, func(deletion causal.Dot) bool { return found.unknownWriters[deletion] }) {
+	if slices.ContainsFunc(r.tombstone.Deletions, func(deletion causal.Dot) bool { return found.unknownWriters[deletion] && r.source.IsPruned(deletion) }) {
 		return r.visitor.ReportUnknownChildren(key, parentKey)
 	}
 	return nil

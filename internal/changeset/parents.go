@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"meshdb/internal/cascade"
-	"meshdb/internal/commit"
 	"meshdb/internal/concurrent"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
@@ -36,40 +35,46 @@ func (p *Plan) visitTargets(isSelected func(*plannedRow) bool, visit func(refere
 	}
 }
 
-// keepReferencedParents turns the deletion of each row that a shown child would refer to into a pending
-// one. Such a row stays shown, and can in turn keep its own parents.
-func (p *Plan) keepReferencedParents(ctx context.Context) (err error) {
+// keepRelatedRows turns the deletion of each row that a shown child would refer to into a pending one. A row whose
+// removal is pending stays shown, and in turn keeps its own parents, and the children that were removed with it.
+func (p *Plan) keepRelatedRows(ctx context.Context, planners *rowPlanners) (err error) {
+	var required []referenceTarget
 	deleted := p.indexDeletedParents()
-	if len(deleted) == 0 {
-		return nil
+	if len(deleted) > 0 {
+		required, err = p.findTargetsOfUnplannedChildren(ctx)
 	}
-	required, err := p.findTargetsOfUnplannedChildren(ctx)
-	requireParents := func(child *plannedRow) {
-		for index, reference := range child.references {
-			if target := (referenceTarget{child.table.ForeignKeys[index].ParentIndex, reference}); deleted[target] != nil {
-				required = append(required, target)
+	var keptParents []*plannedRow
+	addRows := func(rows ...*plannedRow) {
+		for _, row := range rows {
+			for index, reference := range row.references {
+				if target := (referenceTarget{row.table.ForeignKeys[index].ParentIndex, reference}); deleted[target] != nil {
+					required = append(required, target)
+				}
+			}
+			if row.isRemovalPending {
+				keptParents = append(keptParents, row)
 			}
 		}
 	}
 	for _, chunk := range p.chunks {
 		for index := range chunk.rows {
-			requireParents(&chunk.rows[index])
+			addRows(&chunk.rows[index])
 		}
 	}
-	planners := map[commit.TableID]*rowPlanner{}
-	for next := 0; next < len(required) && err == nil; next++ {
-		var parents []*plannedRow
-		parents, err = p.takeLastHolders(deleted, required[next])
-		for _, parent := range parents {
-			if planners[parent.table.ID] == nil {
-				planners[parent.table.ID] = p.newRowPlanner(parent.table)
+	for err == nil && len(required)+len(keptParents) > 0 {
+		var kept []*plannedRow
+		if len(keptParents) > 0 {
+			kept, err = p.keepChildren(keptParents[0], planners)
+			keptParents = keptParents[1:]
+		} else {
+			kept, err = p.takeLastHolders(deleted, required[0])
+			required = required[1:]
+			for _, parent := range kept {
+				parent.limits.KeepsShown = true
+				err = errors.Join(err, planners.planRow(parent))
 			}
-			err = errors.Join(err, ctx.Err(), planners[parent.table.ID].planRow(parent, true))
-			requireParents(parent)
 		}
-	}
-	for _, planner := range planners {
-		planner.close(&err)
+		addRows(kept...)
 	}
 	return err
 }

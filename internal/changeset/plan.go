@@ -56,8 +56,11 @@ type plannedRow struct {
 	operation         []byte
 	wasShown, isShown bool
 	// removesRow is true if the operation deletes the row, repeats its deletion, or passes its key to another row.
-	removesRow  bool
-	fingerprint uint64 // of the stored row
+	removesRow bool
+	// isMoved is true if the row is deleted by a primary key update, and isRemovalPending as in merge.Draft.
+	isMoved, isRemovalPending bool
+	limits                    merge.ChangeLimits
+	fingerprint               uint64 // of the stored row
 	// references is parallel to table.ForeignKeys: the value that the row refers to afterwards.
 	// referenced and referencedAfter are parallel to table.ReferencedBy: the value by which children refer
 	// to the row before the change, if it was shown then, and after it. A value is empty if it has a NULL.
@@ -76,7 +79,7 @@ func (s *ChangeSet) BuildPlan(ctx context.Context, view *store.View) (*Plan, err
 		rows := make([]plannedRow, len(chunk.Rows))
 		for position := 0; position < len(rows) && err == nil; position++ {
 			rows[position] = plannedRow{Row: &chunk.Rows[position], table: planner.table}
-			err = planner.planRow(&rows[position], false)
+			err = planner.planRow(&rows[position])
 		}
 		plan.chunks[index] = plannedChunk{planner.table, rows}
 		return err
@@ -84,7 +87,35 @@ func (s *ChangeSet) BuildPlan(ctx context.Context, view *store.View) (*Plan, err
 	if err != nil {
 		return nil, err
 	}
-	return plan, plan.keepReferencedParents(ctx)
+	return plan, plan.applyForeignKeys(ctx)
+}
+
+// applyForeignKeys plans again the rows whose outcome depends on their parents or children.
+func (p *Plan) applyForeignKeys(ctx context.Context) (err error) {
+	planners := &rowPlanners{ctx, p, map[commit.TableID]*rowPlanner{}}
+	defer func() {
+		for _, planner := range planners.byTable {
+			planner.close(&err)
+		}
+	}()
+	if err := p.keepRelatedRows(ctx, planners); err != nil || p.set.Kind != commit.KindMerge {
+		return err
+	}
+	return p.separateDeletions(planners)
+}
+
+// rowPlanners plans single rows of any table.
+type rowPlanners struct {
+	ctx     context.Context
+	plan    *Plan
+	byTable map[commit.TableID]*rowPlanner
+}
+
+func (p *rowPlanners) planRow(row *plannedRow) error {
+	if p.byTable[row.table.ID] == nil {
+		p.byTable[row.table.ID] = p.plan.newRowPlanner(row.table)
+	}
+	return errors.Join(p.ctx.Err(), p.byTable[row.table.ID].planRow(row))
 }
 
 // HasOperations reports whether the plan changes any row.
@@ -129,19 +160,18 @@ func (p *rowPlanner) close(result *error) {
 	*result = errors.Join(*result, p.rows.Close(), p.editor.Close())
 }
 
-func (p *rowPlanner) planRow(row *plannedRow, keepsShown bool) error {
+func (p *rowPlanner) planRow(row *plannedRow) error {
 	stored, err := p.rows.GetRow(row.Key)
 	if err != nil {
 		return err
 	}
 	p.draft.Reset(p.table, stored, p.kind)
-	if keepsShown {
-		p.draft.KeepShown()
-	}
+	p.draft.SetLimits(row.limits)
 	if err := p.editor.EditRow(&p.draft, row.Row, stored, p.rows); err != nil {
 		return err
 	}
 	row.wasShown, row.isShown, row.operation, row.removesRow = stored.IsShown(), p.draft.GetRow().IsShown(), nil, false
+	row.isMoved, row.isRemovalPending = isMove(p.draft.GetRow()), row.wasShown && p.draft.IsRemovalPending()
 	if p.draft.BuildOperation(&p.operation) {
 		highest := p.operation.Writes[0]
 		row.removesRow = !row.isShown && highest.Column == commit.PresenceColumn && highest.Priority != commit.Pending ||

@@ -17,7 +17,8 @@ type Annotation struct {
 	Origin causal.Dot
 	// Generation identifies the row that the value belongs to, as the count of earlier rows with its key.
 	Generation uint32
-	// IsComputed is true if the value was computed from the cell's previous value.
+	// IsComputed is true if the value was computed from the cell's previous value. In a column that merges by maximum,
+	// it marks the greatest value of a row that a revert restored.
 	IsComputed bool
 }
 

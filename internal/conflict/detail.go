@@ -273,19 +273,24 @@ func (b *detailBuilder) addColumns(positions []int) {
 func (b *detailBuilder) addVersions(column *schema.Column, register []merge.Version) {
 	position := b.table.GetPosition(column.ID)
 	for index := range register {
-		version := &register[index]
-		if !version.Origin.IsZero() && b.view.GetNodeName(version.Origin) == "" {
-			merged := *version // the origin is a private commit of a branch, which the detail must not name
-			merged.Origin, version = causal.Dot{}, &merged
-		}
+		version := b.hidePrivateOrigin(register[index])
 		b.Versions = append(b.Versions, versionDetail{
 			ID: formatVersionID(version.GetID()), Column: column.Name, Value: history.ConvertValue(column, version.Value),
 			Commit: version.GetOrigin(), Node: b.view.GetNodeName(version.GetOrigin()), Priority: version.Priority.String(),
 			IsShown: b.values != nil && position >= 0 && merge.HaveSameValue(column, version.Value, b.values[position]) &&
 				!b.row.IsLosing(b.table, column, version),
-			RewrittenBy: getRewriter(version), IsComputed: version.IsComputed, IsOfPreviousRow: version.Generation < b.row.GetGeneration(),
+			RewrittenBy: getRewriter(version), IsComputed: version.IsComputed && !column.MergesByMax,
+			IsOfPreviousRow: version.Generation < b.row.GetGeneration(),
 		})
 	}
+}
+
+// hidePrivateOrigin returns version without an origin that is a commit of a branch, which the detail must not name.
+func (b *detailBuilder) hidePrivateOrigin(version merge.Version) *merge.Version {
+	if !version.Origin.IsZero() && b.view.GetNodeName(version.Origin) == "" {
+		version.Origin = causal.Dot{}
+	}
+	return &version
 }
 
 // addGroupValues completes Versions, which holds the register of column.
@@ -316,11 +321,12 @@ func getRewriter(version *merge.Version) causal.Dot {
 
 // listPresence leaves out the affirmations of a shown row, which are not in conflict.
 func (b *detailBuilder) listPresence(table *schema.Table, row *merge.Row, isDeletion bool) (origins []origin) {
-	for _, version := range row.GetPresence() {
+	for _, stored := range row.GetPresence() {
+		version := b.hidePrivateOrigin(stored)
 		if version.IsDeletion() == isDeletion && (!version.IsAffirmation() || row.IsDeleted() || table.Drop != nil) {
 			origins = append(origins, origin{
 				Commit: version.GetOrigin(), Node: b.view.GetNodeName(version.GetOrigin()), IsPending: version.Priority == commit.Pending,
-				RewrittenBy: getRewriter(&version), MovedTo: b.nameKey(table, version.GetOwnMove()),
+				RewrittenBy: getRewriter(version), MovedTo: b.nameKey(table, version.GetOwnMove()),
 			})
 		}
 	}

@@ -201,9 +201,10 @@ func (r *resolution) checkAction(open *openConflict) error {
 
 // loadDetailUnlessOrphaned skips a foreign_key conflict whose parent is missing, because its actions need no detail.
 func (r *resolution) loadDetailUnlessOrphaned(open *openConflict) error {
-	// No key has passed to another row in a table without marks.
-	if key := getForeignKey(&open.Conflict); cascade.RefersToPrimaryKey(key) && r.view.GetTableCounts(key.Parent.ID).Marked == 0 {
-		return nil
+	if key := getForeignKey(&open.Conflict); cascade.RefersToPrimaryKey(key) {
+		if parent, err := r.rows.GetRow(key.Parent.ID, open.ConstraintValue); err != nil || len(parent.Versions) == 0 || parent.IsDeleted() && !parent.HasReferenceMarks() {
+			return err
+		}
 	}
 	return r.loadDetail(open)
 }

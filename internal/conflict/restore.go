@@ -135,13 +135,6 @@ func (restorer) ReportMissingParent(key *schema.ForeignKey) error {
 		key.Name, key.Child.Name, key.ParentTable)
 }
 
-// ReportChangedParent lets the children return as foreign_key conflicts, as they would be without the deletion.
-func (r restorer) ReportChangedParent() {
-	if !slices.Contains(r.allowedConflicts, merge.ConflictForeignKey) {
-		r.allowedConflicts = append(r.allowedConflicts, merge.ConflictForeignKey)
-	}
-}
-
 func (r restorer) ReportUnknownChildren(key *schema.ForeignKey, parentKey []byte) error {
 	return r.drafts[rowID{key.Parent.ID, string(parentKey)}].refuse("cannot be restored: its deletion also changed rows of table " + key.Child.Name +
 		", whose values gc removed on this node; try a node that retains them, or insert the row again")

@@ -140,7 +140,7 @@ func checkChangedParents(key *schema.ForeignKey, changes *kv.Run) constraintTask
 		conflict := GetForeignKeyConflict(key)
 		stored := newConflictReader(after, key.Child, conflict)
 		defer kv.CloseCursor(stored.cursor, &err)
-		// An entry without marks satisfies every child of a primary key, but not those that mean another holder of a UNIQUE value.
+		// An added entry without marks opens no conflict of a child of a primary key, but it can of those that mean another holder of a UNIQUE value.
 		checksAdditions := key.RefersToUniqueIndex()
 		if stored.isEmpty && !checksAdditions && !hasRemovedOrMarked(changes) {
 			return nil
@@ -156,7 +156,7 @@ func checkChangedParents(key *schema.ForeignKey, changes *kv.Run) constraintTask
 				!slices.ContainsFunc(changes.Entries[group.start:group.end], func(change kv.Entry) bool { return isRemovedOrMarked(changes, change) }) {
 				continue
 			}
-			if parents.loadParents(group.value); parents.isFirstRow || len(parents.identities) > 0 && !key.RefersToUniqueKey() {
+			if parents.loadParents(group.value); (parents.isFirstRow || len(parents.identities) > 0) && !key.RefersToUniqueKey() {
 				continue
 			}
 			for rowKey := range children.FindRows(group.value) {
@@ -272,9 +272,6 @@ func (p *parentLookups) checkAddedChildren(groups []kv.Keyed[childGroup]) constr
 			group := sorted.Item
 			if referenced := p.getValue(group); !bytes.Equal(referenced, parents.reference) {
 				parents.loadParents(referenced)
-			}
-			if parents.isFirstRow {
-				continue
 			}
 			key, changes := p.keys[group.keyIndex], p.changes[group.keyIndex]
 			for _, change := range changes.Entries[group.start:group.end] {

@@ -62,8 +62,8 @@ type parentSet struct {
 	reader     *IndexReader
 	reference  []byte
 	identities []uint32
-	// isFirstRow is true if the parent is the only row that its primary key has had. Every child then belongs to it,
-	// and identities is not loaded.
+	// isFirstRow is true if the parent is the only row that its primary key has had. Every child without marks then
+	// belongs to it, and identities is not loaded. A branch can have marked a child for a row that never got the key.
 	isFirstRow bool
 }
 
@@ -81,6 +81,11 @@ func (p *parentSet) loadParents(reference []byte) {
 
 // hasParentOf reports whether the child with the given entry in key.ChildIndex belongs to one of the rows.
 func (p *parentSet) hasParentOf(key *schema.ForeignKey, entryKey, entry []byte) bool {
+	if p.isFirstRow && !merge.HasMarksEncoding(entry) {
+		return true
+	} else if p.isFirstRow {
+		p.identities = append(p.identities[:0], merge.GetDefaultIdentity(p.reference, 0))
+	}
 	return merge.DecodeReferenceMarks(key.Child, GetRowKey(key.Child, key.ChildIndex, entryKey), entry).AcceptsParent(key, p.reference, p.identities)
 }
 

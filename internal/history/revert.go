@@ -164,11 +164,11 @@ func markReverted(view *store.View, targets []commit.Commit) (settings []commit.
 
 // planRevert adds the inverse schema changes to transaction, and returns the plan for the rows.
 func planRevert(ctx context.Context, transaction *store.Transaction, targets []commit.Commit, chunks []changeset.Chunk) (*changeset.Plan, error) {
-	if err := revertSchema(transaction, targets, chunks); err != nil {
-		return nil, err
-	}
 	view := transaction.GetView()
 	moves, err := indexMoves(chunks)
+	if err == nil {
+		err = revertSchema(transaction, targets, chunks, moves)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -223,7 +223,18 @@ func newRevertEditor(before, after *schema.Table, moves map[moveTarget][]byte) *
 }
 
 func (e *revertEditor) EditRow(draft *merge.Draft, changed *changeset.Row, stored *merge.Row, rows *store.RowReader) error {
-	var timeline merge.Timeline // read only if an effect is not inline
+	var timeline merge.Timeline // read only if a record is not inline
+	readTimeline := func() error {
+		records, err := rows.GetHistory(changed.Key, stored)
+		timeline = merge.NewTimeline(stored, records)
+		draft.SetHistory(records)
+		return err
+	}
+	if stored.History.HasArchive {
+		if err := readTimeline(); err != nil {
+			return err
+		}
+	}
 	for index := range changed.Operations {
 		if err := changed.Operations[index].Decode(&e.operation); err != nil {
 			return err
@@ -233,11 +244,9 @@ func (e *revertEditor) EditRow(draft *merge.Draft, changed *changeset.Row, store
 		})
 		if stamp := merge.GetStamp(changed.Operations[index].Header); !e.effect.LoadInline(stored, &e.operation, stamp) {
 			if timeline.GetRow() == nil {
-				records, err := rows.GetHistory(changed.Key, stored)
-				if err != nil {
+				if err := readTimeline(); err != nil {
 					return err
 				}
-				timeline = merge.NewTimeline(stored, records)
 			}
 			if err := timeline.LoadEffect(&e.effect, &e.operation, stamp); err != nil {
 				return classifyContentError(err, e.table)

@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 
@@ -159,4 +160,22 @@ func TestRevertKeepsEditThatRacesWithReplacement(t *testing.T) {
 	isReverting = true
 	ht.Revert(t, clinic, targets...)
 	require.Contains(t, clinic.ListRows("visits"), "20|1|racing")
+}
+
+func TestRevertReadsArchivedHistory(t *testing.T) {
+	clinic, _ := ht.NewClinic(t)
+	replacePatient := func(name string) causal.Dot { return ht.Replace(clinic, "patients", 3, name, "333", nil) }
+	ht.Insert(clinic, "patients", 3, "Cy", "333", nil)
+	replacePatient("Di")
+	for index := range 40 {
+		ht.Update(clinic, "patients", 3, "name", fmt.Sprint("name ", index))
+	}
+	update := ht.Update(clinic, "patients", 3, "phone", "444")
+	ht.Revert(t, clinic, replacePatient("Ed"))
+	for index := range 40 {
+		ht.Update(clinic, "patients", 3, "name", fmt.Sprint("name ", index))
+	}
+	ht.Revert(t, clinic, update)
+	require.Contains(t, clinic.ListRows("patients"), "3|name 39|333|NULL")
+	require.Empty(t, clinic.DescribeConflicts())
 }

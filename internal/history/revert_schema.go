@@ -19,8 +19,9 @@ import (
 //
 // The inverse of a creation is a drop, which would hide the data that was written since. If there is such
 // data, a schema commit is refused; a commit that also changed rows is reverted without that drop.
-func revertSchema(transaction *store.Transaction, targets []commit.Commit, chunks []changeset.Chunk) error {
+func revertSchema(transaction *store.Transaction, targets []commit.Commit, chunks []changeset.Chunk, moves map[moveTarget][]byte) error {
 	isTarget := map[causal.Dot]bool{}
+	check := dropCheck{transaction.GetView(), isTarget, chunks, moves}
 	for index := range targets {
 		isTarget[targets[index].Dot] = true
 	}
@@ -38,7 +39,7 @@ func revertSchema(transaction *store.Transaction, targets []commit.Commit, chunk
 			if err := transaction.RevertSchemaChange(inverse, &target.Header); err != nil {
 				return NewError(ErrRefused, "commit %s cannot be reverted: %w", target.Dot, err)
 			}
-			err := checkDrops(transaction.GetView(), before, transaction.GetCatalog(), &target.Header, isTarget)
+			err := check.checkDrops(before, transaction.GetCatalog(), &target.Header)
 			if err == nil {
 				err = acceptOwnDrops(transaction, transaction.GetLastChange(), chunks)
 			}
@@ -69,9 +70,41 @@ func listDroppedColumns(before, after *schema.Table) []*schema.Column {
 	return slices.DeleteFunc(slices.Clone(before.Columns), func(column *schema.Column) bool { return after.GetPosition(column.ID) >= 0 })
 }
 
-// checkDrops returns ErrRefused if after drops a table or column that shows data written since target
-// created or restored it. What the other targets and reverts wrote does not count.
-func checkDrops(view *store.View, before, after *schema.Catalog, target *commit.Header, isTarget map[causal.Dot]bool) error {
+// dropCheck finds the data that the drops of a revert would hide.
+type dropCheck struct {
+	view     *store.View
+	isTarget map[causal.Dot]bool
+	chunks   []changeset.Chunk
+	moves    map[moveTarget][]byte
+}
+
+// scanRevertedRows calls visit with each row of table as the revert of its changes leaves it.
+func (c dropCheck) scanRevertedRows(table *schema.Table, visit func(*merge.Row) error) error {
+	var changed []changeset.Row
+	for _, chunk := range c.chunks {
+		if chunk.Table == table.ID {
+			changed = append(changed, chunk.Rows...)
+		}
+	}
+	rows, editor := c.view.NewRowReader(table.ID), newRevertEditor(table, table, c.moves)
+	defer rows.Close()
+	var draft merge.Draft
+	return c.view.ScanRows(table.ID, func(key []byte, row *merge.Row) error {
+		index, isChanged := slices.BinarySearchFunc(changed, key, func(row changeset.Row, key []byte) int { return bytes.Compare(row.Key, key) })
+		if !isChanged {
+			return visit(row)
+		}
+		draft.Reset(table, row, commit.KindRevert)
+		if err := editor.EditRow(&draft, &changed[index], row, rows); err != nil {
+			return err
+		}
+		return visit(draft.GetRow())
+	})
+}
+
+// checkDrops returns ErrRefused if after drops a table or column that would show data written since target
+// created or restored it. What the targets wrote does not count, and a value that a revert put back counts by its origin.
+func (c dropCheck) checkDrops(before, after *schema.Catalog, target *commit.Header) error {
 	for _, table := range derive.ListTables(before) {
 		isDropped, columns := after.Tables[table.ID].Drop != nil, listDroppedColumns(table, after.Tables[table.ID])
 		if table.Drop != nil || !isDropped && len(columns) == 0 {
@@ -82,11 +115,20 @@ func checkDrops(view *store.View, before, after *schema.Catalog, target *commit.
 		if !isDropped {
 			droppedColumn = columns[0].ID
 		}
-		isRestored := view.GetCatalog().FindUndoneDrop(target.Dot, table.ID, droppedColumn) != nil
+		undoneDrop := c.view.GetCatalog().FindUndoneDrop(target.Dot, table.ID, droppedColumn)
 		isLater := func(version merge.Version) bool {
-			return !isTarget[version.Dot] && version.Kind != commit.KindRevert && (!isRestored || version.Clock > target.Clock)
+			switch {
+			case c.isTarget[version.Dot] || undoneDrop != nil && version.Clock <= target.Clock:
+				return false
+			case version.Kind != commit.KindRevert:
+				return true
+			case version.Origin.IsZero(): // a pending deletion, a column's Fill, or any write of format 1
+				column := merge.FindColumn(table, version.Column)
+				return version.Priority != commit.Pending && (column == nil || !bytes.Equal(version.Value, column.Fill))
+			}
+			return !c.isTarget[version.Origin] && (undoneDrop == nil || !undoneDrop.Seen.Covers(version.Origin))
 		}
-		err := view.ScanRows(table.ID, func(_ []byte, row *merge.Row) error {
+		err := c.scanRevertedRows(table, func(row *merge.Row) error {
 			if !row.IsShown() {
 				return nil
 			}

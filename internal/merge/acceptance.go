@@ -66,10 +66,9 @@ func (d *Draft) revertAcceptance(target *Effect) {
 }
 
 // isRestoredFrom reports whether the row is that of the given generation, which a revert has brought back. It is false
-// if the record of that row's removal is archived or unreadable.
+// if the record of that row's removal is collected or unreadable.
 func (d *Draft) isRestoredFrom(generation uint32) bool {
-	records, _ := DecodeHistory(nil, d.stored.History.Append(nil))
-	return slices.ContainsFunc(new(NewTimeline(d.stored, records)).listVersions(), func(version Version) bool {
+	return slices.ContainsFunc(d.getTimeline().listVersions(), func(version Version) bool {
 		return !isColumn(version.Column) && version.Generation == generation && version.GetOrigin() == d.row.Versions[0].GetOrigin()
 	})
 }

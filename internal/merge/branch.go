@@ -29,7 +29,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	case isReplacement && (!d.row.IsShown() || d.isEditedSince(d.generation)), !wasShown && isShown && d.isDeletedSince():
 		d.mergeOutrankedRow(change)
 		if isReplacement {
-			pendingReplacement = change.After.Versions[0].Value
+			pendingReplacement, d.isRemovalPending = change.After.Versions[0].Value, true
 		}
 	case isReplacement, !wasShown && isShown && !d.row.IsShown():
 		d.mergeNewRow(change, isReplacement)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
@@ -21,12 +22,38 @@ const (
 	relationExpected                 // the change replaces it
 )
 
+// ChangeLimits is what the other rows of a revert or branch change require of one row.
+type ChangeLimits struct {
+	// KeepsShown makes a deletion of the row pending, and KeptColumns the values written to these columns and their groups.
+	KeepsShown  bool
+	KeptColumns []commit.ColumnID
+	// DeletionOrigin, unless zero, is the origin of a deletion of the row.
+	DeletionOrigin causal.Dot
+}
+
+// SetLimits applies limits to the following steps.
+func (d *Draft) SetLimits(limits ChangeLimits) { d.limits = limits }
+
+// IsRemovalPending reports whether the row stays shown although a step would have deleted or replaced it.
+func (d *Draft) IsRemovalPending() bool { return d.isRemovalPending && d.row.IsShown() }
+
+func (d *Draft) isKeptColumn(id commit.ColumnID) bool {
+	return slices.ContainsFunc(d.limits.KeptColumns, func(keptID commit.ColumnID) bool {
+		member, kept := FindColumn(d.table, id), FindColumn(d.table, keptID)
+		return member != nil && kept != nil && isInGroupOf(member, kept)
+	})
+}
+
 // beginChange starts a step, and classifies the row's versions before the step modifies any.
 func (d *Draft) beginChange(classify func(*Version) relation) {
 	d.beginStep()
 	d.relations, d.previous.Versions = d.relations[:0], append(d.previous.Versions[:0], d.row.Versions...)
 	for index := range d.row.Versions {
-		d.relations = append(d.relations, classify(&d.row.Versions[index]))
+		related := classify(&d.row.Versions[index])
+		if related == relationExpected && d.isKeptColumn(d.row.Versions[index].Column) {
+			related = relationKnown
+		}
+		d.relations = append(d.relations, related)
 	}
 }
 
@@ -119,11 +146,13 @@ func (d *Draft) isEditedSince(minGeneration uint32) bool {
 // deleteUnlessEdited deletes the row, which is shown, or else gives it a pending deletion and returns false.
 // presence is as in writePresence. It must be the step's first modification.
 func (d *Draft) deleteUnlessEdited(presence value.Value) bool {
-	if d.keepsShown || d.isEditedSince(0) {
+	if d.limits.KeepsShown || d.isEditedSince(0) {
 		d.writePresence(presence, true, commit.Pending)
+		d.isRemovalPending = true
 		return false
 	}
 	d.deleteExpected(presence)
+	d.row.Versions[0].Origin = d.limits.DeletionOrigin
 	return true
 }
 

@@ -20,8 +20,12 @@ type Draft struct {
 	stored *Row
 	row    Row
 	// stamp is that of the current step. Its epoch is zero, which no commit has.
-	stamp      Stamp
-	keepsShown bool
+	stamp  Stamp
+	limits ChangeLimits
+	// isRemovalPending is true if a step left shown a row that it would have deleted or replaced.
+	isRemovalPending bool
+	// records is the stored row's history, or nil until it is needed.
+	records []Supersession
 	// previous is the row before the current revert or branch step, and relations is parallel to its versions.
 	previous  Row
 	relations []relation
@@ -31,14 +35,22 @@ type Draft struct {
 
 // Reset starts a draft of stored, for a commit of the given kind. stored must stay valid and unchanged.
 func (d *Draft) Reset(table *schema.Table, stored *Row, kind commit.Kind) {
-	d.table, d.stored, d.keepsShown = table, stored, false
+	d.table, d.stored, d.limits, d.isRemovalPending, d.records = table, stored, ChangeLimits{}, false, nil
 	d.row.Versions = append(d.row.Versions[:0], stored.Versions...)
 	d.stamp = Stamp{Clock: draftClock, Kind: kind}
 	d.generation = stored.GetGeneration()
 }
 
-// KeepShown makes a revert or branch change that would delete the row write a pending deletion instead.
-func (d *Draft) KeepShown() { d.keepsShown = true }
+// SetHistory gives the draft all records of the stored row, which it needs if some are archived.
+func (d *Draft) SetHistory(records []Supersession) { d.records = records }
+
+// getTimeline returns the timeline of the stored row. An unreadable record is left out.
+func (d *Draft) getTimeline() *Timeline {
+	if d.records == nil {
+		d.records, _ = DecodeHistory(nil, d.stored.History.Append(nil))
+	}
+	return new(NewTimeline(d.stored, d.records))
+}
 
 // GetRow returns the row after the steps so far.
 func (d *Draft) GetRow() *Row { return &d.row }
@@ -132,6 +144,7 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 			}
 			isWritten[content] = true
 		}
+		version.IsComputed = version.IsComputed && !column.MergesByMax
 		if version.Column = column.ID; index == 0 {
 			version = combineEqualReferences(register, version)
 		}

@@ -77,13 +77,17 @@ func (d *Draft) relateToTarget(version *Version, target *Effect) relation {
 	return relationEdit
 }
 
-// isRewrittenByRevert reports whether a revert wrote version with the value that target had written: in a group,
-// with all of its values. A pending version never took effect, so it counts only within one draft, or if it is what
+// isRewrittenByRevert reports whether a revert wrote version with the value and the origin that target had written: in
+// a group, with all of its values. A pending version never took effect, so it counts only within one draft, or if it is what
 // carryDroppedValues wrote.
 func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 	written := target.Written.GetRegister(version.Column)
-	if version.Kind != commit.KindRevert || version.Priority == commit.Direct || len(written) == 0 ||
-		version.Generation != written[0].Generation && version.GetOrigin() != written[0].GetOrigin() {
+	if version.Kind != commit.KindRevert || version.Priority == commit.Direct || len(written) == 0 {
+		return false
+	}
+	// A revert of format 1 records no origin, nor does one that writes a column's Fill.
+	hasOrigin := isColumn(version.Column) && !version.Origin.IsZero() && (target.Kind != commit.KindRevert || !written[0].Origin.IsZero())
+	if version.GetOrigin() != written[0].GetOrigin() && (hasOrigin || version.Generation != written[0].Generation) {
 		return false
 	}
 	if len(target.Written.GetPresence()) == 0 && version.Generation != written[0].Generation &&
@@ -132,9 +136,9 @@ func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 }
 
 // isSameRow reports whether the row that held key under laterGeneration is that of generation, restored. A generation
-// whose records are archived, collected or unreadable gets its default identity, which no other row has.
+// whose records are collected or unreadable gets its default identity, which no other row has.
 func (d *Draft) isSameRow(key []byte, laterGeneration, generation uint32) bool {
-	records, _ := DecodeHistory([]Supersession{{Versions: d.row.Versions}, {Versions: d.stored.Versions}}, d.stored.History.Append(nil))
+	records := append([]Supersession{{Versions: d.row.Versions}, {Versions: d.stored.Versions}}, d.getTimeline().records...)
 	collectPresence := func(generation uint32) *Row {
 		row := &Row{Versions: []Version{{Priority: commit.Pending, Annotation: commit.Annotation{Generation: generation}}}}
 		for _, record := range records {
@@ -158,6 +162,13 @@ func (d *Draft) revertInsertion(target *Effect) {
 	case !d.row.IsShown() && target.MovedFrom != nil:
 		// The row returns under its previous key, so a conflict holds the deletion of its new one.
 		d.proposePresence(Version{Value: presence})
+	case d.row.IsDeleted():
+		// The row must stay deleted if the other deletion is undone.
+		isDeletedByDraft := slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool { return version.isDrafted() && version.isEffectiveDeletion() })
+		if generation := target.Written.GetGeneration(); !isDeletedByDraft && !d.row.HasCompetingMoves() && d.row.Versions[0].GetMove() == nil &&
+			(generation == d.generation || generation < d.generation && d.isSameRow(target.key, d.generation, generation)) {
+			d.writePresence(d.row.Versions[0].Value, true, commit.Derived)
+		}
 	case d.row.IsShown() && d.deleteUnlessEdited(presence):
 		d.rewritePriorCells(target, false)
 		d.rewriteConflictingPresence(target)

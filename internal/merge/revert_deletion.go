@@ -19,6 +19,7 @@ func (d *Draft) revertReplacement(target *Effect) {
 			d.proposePresence(Version{Value: replaceMoveRecord(d.row.Versions[0].Value, target.getReverseMove(target.Written.GetGeneration()))})
 		}
 		d.proposeRow(target)
+		d.isRemovalPending = true
 		return
 	}
 	presence := target.Superseded.Versions[0]
@@ -50,14 +51,28 @@ func (v *Version) hasOtherMove(target *Effect) bool {
 
 // supersedeDeletion supersedes target's deletion or, if that is gone, those of the resolutions and reverts that can
 // have replaced it. Two nodes that revert one commit make the same deletion. It returns false if there is none.
-func (d *Draft) supersedeDeletion(target *Effect) bool {
-	versionCount := len(d.row.Versions)
+// Another commit's deletion that such a version stands for is written again.
+func (d *Draft) supersedeDeletion(target *Effect) (isUndone bool) {
 	isReplaced := !slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool { return version.Dot == target.Dot && version.isEffectiveDeletion() })
+	var others []Version
 	d.supersede(func(version *Version) bool {
-		return !isColumn(version.Column) && version.isEffectiveDeletion() && (version.Dot == target.Dot ||
+		isSuperseded := !isColumn(version.Column) && version.isEffectiveDeletion() && (version.Dot == target.Dot ||
 			!version.hasOtherMove(target) && (isReplaced && version.mayRepeatDeletion() || target.Kind == commit.KindRevert && version.Kind == commit.KindRevert))
+		if isSuperseded && version.Dot != target.Dot {
+			for _, other := range d.listOtherDeletions(*version, target) {
+				other.Value = version.Value
+				others = append(others, other)
+			}
+		}
+		isUndone = isUndone || isSuperseded
+		return isSuperseded
 	})
-	return len(d.row.Versions) < versionCount
+	for _, other := range others {
+		if !slices.ContainsFunc(d.row.GetPresence(), func(held Version) bool { return held.isEffectiveDeletion() && held.GetOrigin() == other.GetOrigin() }) {
+			d.rewrite(other, commit.Derived)
+		}
+	}
+	return isUndone
 }
 
 // hadLostTo reports whether version, which survived the deletion that removed prior, competed with prior and lost. A
@@ -74,9 +89,7 @@ func (d *Draft) hadLostTo(column *schema.Column, version, prior *Version) bool {
 	} else if column.MergesByMax || compareVersions(version, prior) < 0 {
 		return false
 	}
-	// A record that is archived or unreadable leaves the version in its conflict.
-	records, _ := DecodeHistory(nil, d.stored.History.Append(nil))
-	return !slices.ContainsFunc(records, func(record Supersession) bool {
+	return !slices.ContainsFunc(d.getTimeline().records, func(record Supersession) bool {
 		return record.By.Dot == version.Dot &&
 			slices.ContainsFunc(record.Versions, func(replaced Version) bool { return replaced.GetReference() == prior.GetReference() })
 	})
@@ -131,11 +144,34 @@ func (d *Draft) restoreRow(target *Effect, presence Version) {
 	d.keepPendingDeletions(target, presence.Generation)
 	for _, column := range d.table.Columns {
 		prior := target.Superseded.GetRegister(column.ID)
+		if d.isGreatestToRestore(column, prior) {
+			greatest := *findGreatest(column, prior)
+			greatest.IsComputed = true
+			d.rewrite(greatest, d.getRestorePriority(column.ID))
+			continue
+		}
 		d.writeAboveLosers(column, prior, func(version *Version) bool { return d.hadLostTo(column, version, &prior[0]) })
 	}
 	d.reopenDropConflicts(target)
 	d.carryDroppedValues(&target.Superseded)
 	d.restoreAcceptance(target)
+}
+
+// isGreatestToRestore reports whether column merges by maximum, and no edit on this node has replaced prior, its versions
+// before the row's removal. The greatest then keeps competing with concurrent edits; see findGreatest.
+func (d *Draft) isGreatestToRestore(column *schema.Column, prior []Version) bool {
+	if !column.MergesByMax || len(prior) == 0 || prior[len(prior)-1].Generation != d.adoptedGeneration && prior[len(prior)-1].Generation != d.generation {
+		return false
+	}
+	greatest, supersessionCount := findGreatest(column, prior), 0
+	if len(selectGeneration(d.row.GetRegister(column.ID), d.generation)) > 0 {
+		for _, record := range d.getTimeline().records {
+			if slices.ContainsFunc(record.Versions, func(version Version) bool { return version.GetReference() == greatest.GetReference() }) {
+				supersessionCount++
+			}
+		}
+	}
+	return supersessionCount <= 1 && (greatest.Kind != commit.KindRevert || greatest.IsComputed)
 }
 
 // keepPendingDeletions keeps in a delete conflict the pending deletions that other commits gave the restored row, which

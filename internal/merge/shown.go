@@ -42,11 +42,12 @@ func findWrite(register []Version, id commit.VersionID) int {
 }
 
 // findGreatest returns the highest of the versions that have the greatest value in the column's current type. It skips
-// a value that a revert put back beside a version of higher priority, which it would hide without a conflict.
+// a value that a revert put back beside a version of higher priority, which it would hide without a conflict, unless
+// IsComputed marks it as the greatest value of a row that the revert restored.
 func findGreatest(column *schema.Column, register []Version) (greatest *Version) {
 	var greatestKey []byte
 	for index := range register {
-		if register[index].Kind == commit.KindRevert && register[index].Priority < register[0].Priority {
+		if register[index].Kind == commit.KindRevert && register[index].Priority < register[0].Priority && !register[index].IsComputed {
 			continue
 		}
 		if key := column.Type.AppendKey(nil, coerce(column, register[index].Value)); index == 0 || bytes.Compare(key, greatestKey) > 0 {

@@ -119,7 +119,7 @@ func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row)
 		tombstone.HasRetainedChildren = tombstone.HasRetainedChildren && isComplete && len(writers) == 1
 		if len(superseded.Versions) == 0 {
 			superseded, isComplete = t.inferRemoval(&deletion)
-			hasUnknownRemoval = hasUnknownRemoval || len(superseded.Versions) == 0 && t.findRecord(deletion.Dot) == nil
+			hasUnknownRemoval = hasUnknownRemoval || len(superseded.Versions) == 0 && deletion.Clock <= MaxMarkerChecksum
 		}
 		if tombstone.IsComplete = tombstone.IsComplete && isComplete; superseded.IsDeleted() {
 			pending = append(pending, superseded.GetPresence()...)

@@ -119,8 +119,6 @@ func (p pinnedRows) ReattachChild(key *schema.ForeignKey, childKey []byte, _ []v
 
 func (pinnedRows) ReportMissingParent(*schema.ForeignKey) error { return nil }
 
-func (pinnedRows) ReportChangedParent() {}
-
 func (pinnedRows) ReportUnknownChildren(*schema.ForeignKey, []byte) error { return nil }
 
 func (p pinnedRows) VisitCandidate(table *schema.Table, key []byte) {

@@ -96,17 +96,31 @@ func (t *Transaction) hasMarkedParents(key *schema.ForeignKey) bool {
 	return key.RefersToUniqueKey() && (key.ParentIndex != key.Parent.Primary || t.view.GetTableCounts(key.Parent.ID).Marked > 0)
 }
 
+// mayHaveLostParents reports whether a child in the snapshot can be marked for a row that does not hold its reference.
+// A branch merge can bring such a child without any mark in the parent table.
+func (t *Transaction) mayHaveLostParents(key *schema.ForeignKey) bool {
+	return key.RefersToUniqueKey() && t.view.GetTableCounts(key.Child.ID).Conflicts > 0
+}
+
 func (t *Transaction) needsMarks(local *commit.Commit) bool {
 	var operation commit.Operation
 	for reader := wire.NewReader(local.Body); len(reader.Remaining()) > 0 && operation.Read(&reader) == nil; {
 		table := t.GetCatalog().Tables[operation.Table]
 		if t.needsPresenceMarks(table, &operation) ||
-			slices.ContainsFunc(table.ForeignKeys, func(key *schema.ForeignKey) bool { return writesReference(&operation, key) && t.hasMarkedParents(key) }) ||
+			slices.ContainsFunc(table.ForeignKeys, func(key *schema.ForeignKey) bool {
+				return writesReference(&operation, key) && (t.hasMarkedParents(key) || keepsRow(&operation) && t.mayHaveLostParents(key))
+			}) ||
 			slices.ContainsFunc(table.ReferencedBy, func(key *schema.ForeignKey) bool { return t.mayAdoptByUniqueValue(local.Kind, &operation, key) }) {
 			return true
 		}
 	}
 	return len(local.Schema) > 0
+}
+
+// keepsRow reports whether operation changes a stored row, or moves it, rather than inserting or deleting one.
+func keepsRow(operation *commit.Operation) bool {
+	first := merge.Version{Value: operation.Writes[0].Value, Annotation: operation.Writes[0].Annotation}
+	return len(operation.Supersedes) > 0 && (operation.Writes[0].Column != commit.PresenceColumn || !first.IsDeletion() || first.GetMove() != nil)
 }
 
 func (t *Transaction) needsPresenceMarks(table *schema.Table, operation *commit.Operation) bool {
@@ -194,7 +208,7 @@ func projectRow(table *schema.Table, key []byte, row *merge.Row) ([]value.Value,
 // resolution or a merge writes again keeps the marks that it has.
 func (m *referenceMarker) markChild(table *schema.Table, operation *commit.Operation) error {
 	for _, key := range table.ForeignKeys {
-		if !key.RefersToUniqueKey() || !m.hasMarkedParents(key) && len(m.parentChanges) == 0 || !writesReference(operation, key) {
+		if !key.RefersToUniqueKey() || !m.hasMarkedParents(key) && !m.mayHaveLostParents(key) && len(m.parentChanges) == 0 || !writesReference(operation, key) {
 			continue
 		}
 		isOwn := func(write commit.Write) bool {

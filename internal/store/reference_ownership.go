@@ -12,7 +12,7 @@ import (
 
 // HasLostParent reports whether the value that child refers to by key has passed to another row than its parent.
 func (t *Transaction) HasLostParent(key *schema.ForeignKey, child []value.Value) (bool, error) {
-	if t.view.GetTableCounts(key.Child.ID).Conflicts == 0 || !t.hasMarkedParents(key) {
+	if !t.mayHaveLostParents(key) {
 		return false, nil
 	}
 	marks, reference, err := t.findStoredReference(key, child)

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/commitlog"
 	"meshdb/internal/derive"
@@ -114,6 +115,12 @@ func (r *RowReaders) GetRow(table commit.TableID, key []byte) (*merge.Row, error
 // GetHistory is RowReader.GetHistory.
 func (r *RowReaders) GetHistory(table commit.TableID, key []byte, row *merge.Row) ([]merge.Supersession, error) {
 	return r.loadHistory(table, key, row)
+}
+
+// IsPruned reports whether the log no longer retains the applied commit dot.
+func (r *RowReaders) IsPruned(dot causal.Dot) bool {
+	record, _ := r.Store.graph.GetRecord(dot.Epoch)
+	return dot.Sequence <= record.Pruned
 }
 
 // Close releases the readers. GetRow has returned any read error.

@@ -113,11 +113,7 @@ func (s *State) hasOtherParent(key *schema.ForeignKey, id RowID, referenced stri
 		meant = []uint32{getDefaultIdentity(referenced, 0)}
 	}
 	for _, parentID := range s.listParents(key, referenced) {
-		parent := s.Versions[parentID]
-		isFirstRow := !key.RefersToUniqueIndex() && !slices.ContainsFunc(parent[commit.PresenceColumn], func(version Version) bool {
-			return version.Generation > 0 || !version.Marks.IsEmpty()
-		})
-		if isFirstRow || slices.Contains(meant, parent.getIdentity(parentID.Key)) {
+		if slices.Contains(meant, s.Versions[parentID].getIdentity(parentID.Key)) {
 			return false
 		}
 	}

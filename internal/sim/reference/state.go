@@ -201,7 +201,7 @@ func (r Row) FindShown(table *schema.Table, column *schema.Column) *Version {
 	}
 	if priority := candidates[0].Priority; column.MergesByMax {
 		candidates = slices.DeleteFunc(candidates, func(version Version) bool {
-			return version.Writer.Kind == commit.KindRevert && version.Priority < priority
+			return version.Writer.Kind == commit.KindRevert && version.Priority < priority && !version.IsComputed
 		})
 		encode := func(version Version) []byte {
 			converted, _ := column.Type.Coerce(version.Value)
