@@ -17,7 +17,7 @@ func (r *resolution) chooseVersion(open *openConflict, row *draftRow) error {
 	if r.request.Version == "" {
 		return history.NewError(history.ErrInvalidInput, "choose needs a version: an ID from the conflict's detail.versions")
 	}
-	chosen := findNamedVersion(row.stored.GetRegister(column.ID), r.request.Version)
+	chosen := findNamedVersion(row.stored.ListCompetingVersions(row.table, column), r.request.Version)
 	if chosen == nil {
 		return history.NewError(history.ErrRefused, "conflict %s has no version %q; see its detail.versions", open.getID(), r.request.Version)
 	}

@@ -116,7 +116,7 @@ func (b *detailBuilder) describeConflict(open *store.Conflict) error {
 	switch open.Kind {
 	case merge.ConflictUpdate:
 		b.Group = column.Group
-		b.addVersions(column, b.row.GetRegister(column.ID))
+		b.addVersions(column, b.row.ListCompetingVersions(b.table, column))
 		b.addGroupValues(column)
 	case merge.ConflictDelete:
 		if b.addRow(); b.row.HasDisplacedAffirmation() && !b.row.HasCompetingMoves() {
@@ -299,12 +299,12 @@ func (b *detailBuilder) addGroupValues(column *schema.Column) {
 		return
 	}
 	writes := map[commit.VersionID]map[string]any{}
-	for index, version := range b.row.GetRegister(column.ID) {
+	for index, version := range b.row.ListCompetingVersions(b.table, column) {
 		b.Versions[index].GroupValues = map[string]any{}
 		writes[version.GetID()] = b.Versions[index].GroupValues
 	}
 	for _, member := range b.table.Columns {
-		for _, version := range b.row.GetRegister(member.ID) {
+		for _, version := range b.row.ListCompetingVersions(b.table, member) {
 			if write := writes[version.GetID()]; write != nil && member.Group == column.Group {
 				write[member.Name] = history.ConvertValue(member, version.Value)
 			}

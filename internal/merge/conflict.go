@@ -56,6 +56,9 @@ func (r *Row) AppendConflicts(conflicts []Conflict, table *schema.Table, values 
 	}
 	conflicts = r.appendUpdateConflicts(conflicts, table)
 	for position, column := range table.Columns {
+		if r.hasImplicitConflict(table, column) {
+			conflicts = append(conflicts, Conflict{ConflictUpdate, uint64(column.ID)})
+		}
 		if (column.MayHoldOtherTypes || column.HasFillConflict) && r.hasUnfitValue(table, column) {
 			conflicts = append(conflicts, Conflict{ConflictSchema, uint64(column.ID)})
 		} else if values[position].IsNull() && (column.NotNull || column.FailsToGenerate(values)) {
@@ -82,6 +85,15 @@ func (r *Row) appendUpdateConflicts(conflicts []Conflict, table *schema.Table) [
 		}
 	}
 	return conflicts
+}
+
+// hasImplicitConflict reports whether column has an update conflict that its register alone does not show.
+func (r *Row) hasImplicitConflict(table *schema.Table, column *schema.Column) bool {
+	if !column.IsStored {
+		return len(r.GetPresence()) > 1 && hasCompetingValues(column, r.listSpellings(table, column))
+	}
+	implied, _ := r.findImpliedVersion(table, column)
+	return implied != nil && !r.isUpdateConflict(column, r.GetRegister(column.ID))
 }
 
 // isUpdateConflict reports whether register, of a shown row, has a value that competes with the shown one.

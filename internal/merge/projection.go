@@ -42,7 +42,7 @@ func (p *Projection) GetHiddenValues(table *schema.Table, key []byte, row *Row) 
 		if position < 0 {
 			continue
 		}
-		if end > start+1 || shown.Generation < generation {
+		if end > start+1 || shown.Generation < generation || row.mayHaveImpliedVersion(table.Columns[position]) {
 			shown = row.findShownIn(table, table.Columns[position], versions[start:end])
 		}
 		if shown != nil {

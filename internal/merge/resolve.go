@@ -13,13 +13,21 @@ import (
 
 // Keep adds a step that resolves the update conflict of column, and of the other columns of its group, for what they show.
 func (d *Draft) Keep(column *schema.Column) {
+	if !column.IsStored {
+		d.chooseSpelling(d.stored.Versions[0].GetID())
+		return
+	}
 	d.resolveGroup(column, func(member *schema.Column) *Version { return d.stored.FindShown(d.table, member) })
 }
 
-// Choose is Keep for the write with the given ID, which column holds. timeline is that of the stored row. If the write
+// Choose is Keep for the write with the given ID, which is among ListCompetingVersions. timeline is that of the stored row. If the write
 // was made before its node knew the group, the other columns get the values that its author saw. Choose returns
 // ErrContentCollected, and changes nothing, if those are gone.
 func (d *Draft) Choose(column *schema.Column, id commit.VersionID, timeline *Timeline) error {
+	if !column.IsStored {
+		d.chooseSpelling(id)
+		return nil
+	}
 	chosen := map[*schema.Column]*Version{}
 	for _, member := range d.table.Columns {
 		register := d.stored.GetRegister(member.ID)
@@ -30,12 +38,17 @@ func (d *Draft) Choose(column *schema.Column, id commit.VersionID, timeline *Tim
 			chosen[member] = &register[index]
 			continue
 		}
+		if implied, _ := d.stored.findImpliedVersion(d.table, member); member.IsAddedToGroup || implied != nil && implied.GetID() == id {
+			continue // the author lacked the column
+		}
 		var seen Row
-		register = d.stored.GetRegister(column.ID)
-		if err := timeline.rewindCompetitors(&seen, &register[findWrite(register, id)]); err != nil {
+		competing := d.stored.ListCompetingVersions(d.table, column)
+		if err := timeline.rewindCompetitors(&seen, &competing[findWrite(competing, id)]); err != nil {
 			return err
 		}
-		if chosen[member] = seen.FindShown(d.table, member); chosen[member] == nil {
+		// An added column had no version if the records of its writers show none.
+		if chosen[member] = seen.FindShown(d.table, member); chosen[member] == nil &&
+			(!member.IsAdded || slices.ContainsFunc(register, func(version Version) bool { return timeline.findRecord(version.Dot) == nil })) {
 			return ErrContentCollected
 		}
 	}

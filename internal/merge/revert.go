@@ -218,6 +218,7 @@ func (d *Draft) revertUpdate(target *Effect) {
 	}
 	if len(written) > 0 && written[0].Priority != commit.Pending && !isDeleted {
 		d.respellKey(superseded[0].Value, isExpected)
+		d.reopenSpellingConflict(target)
 	}
 	// The target undid one of several deletions.
 	if target.Superseded.IsDeleted() {

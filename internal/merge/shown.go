@@ -15,8 +15,8 @@ func (r *Row) FindShown(table *schema.Table, column *schema.Column) *Version {
 
 func (r *Row) findShownIn(table *schema.Table, column *schema.Column, register []Version) *Version {
 	register = selectGeneration(register, r.GetGeneration())
-	switch {
-	case len(register) == 0:
+	switch _, showsImplied := r.findImpliedVersion(table, column); {
+	case len(register) == 0 || showsImplied:
 		return nil
 	case len(register) == 1:
 	case column.MergesByMax:
@@ -82,7 +82,10 @@ func (r *Row) findSplitWrite(table *schema.Table, group string) (split *Version)
 // IsLosing reports whether version competes with what its column shows.
 func (r *Row) IsLosing(table *schema.Table, column *schema.Column, version *Version) bool {
 	shown := r.FindShown(table, column)
-	return shown == nil || version.competesWith(column, shown)
+	if shown == nil {
+		return r.findVersion(version.GetReference()) >= 0 // a spelling or an implied version is not stored
+	}
+	return version.competesWith(column, shown)
 }
 
 // competesWith reports whether two versions of column are a conflict. Equal values are one if they belong to

@@ -81,7 +81,7 @@ func (r *ValueReader) Read(key, encoded []byte) ([]value.Value, error) {
 // readRegisters sets the selected stored columns, and returns the value of the highest presence version.
 func (r *ValueReader) readRegisters(versions []byte) (presence value.Value, needsRow bool, _ error) {
 	reader, values := wire.NewReader(versions), r.projection.values
-	previous, generation := commit.PresenceColumn, uint32(0)
+	previous, generation, hasSeveralPresences := commit.PresenceColumn, uint32(0), false
 	var annotation commit.Annotation
 	for count, runLength := reader.ReadCount(), 0; count > 0; count-- {
 		id, hasRun := previous+1, false
@@ -102,9 +102,13 @@ func (r *ValueReader) readRegisters(versions []byte) (presence value.Value, need
 		}
 		if presence == nil && id == commit.PresenceColumn {
 			presence, generation = stored, annotation.Generation
+		} else if id == commit.PresenceColumn {
+			hasSeveralPresences = true
 		} else if position := r.table.GetPosition(id); position >= 0 && r.isSelected[position] {
 			switch column := r.table.Columns[position]; {
 			case annotation.Generation < generation:
+			case column.IsAddedToGroup || column.IsAdded && hasSeveralPresences:
+				return nil, true, nil
 			case id != previous:
 				values[position] = coerce(column, stored)
 			case column.MergesByMax || column.Group != "":

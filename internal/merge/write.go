@@ -85,6 +85,7 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 			}
 		}
 		b.addWrite(commit.PresenceColumn, joinPresence(b.move, false, spelling), false)
+		b.keepLosingSpellings(encodeSpelling(b.table, before), spelling)
 		b.supersedeExcused()
 		b.repeatDroppedValues(b.row, b.row.isExcusedByCreation)
 	}
@@ -211,7 +212,7 @@ func (b *writeBuilder) supersedeShownIf(column *schema.Column, isSelected func(v
 	shown := b.row.findShownIn(b.table, column, register)
 	for index := range selectGeneration(register, b.generation) {
 		version := &register[index]
-		isShown := version == shown || !version.competesWith(column, shown) && !b.row.losesInGroup(b.table, column.Group, version.GetID())
+		isShown := version == shown || shown != nil && !version.competesWith(column, shown) && !b.row.losesInGroup(b.table, column.Group, version.GetID())
 		if isShown && isSelected(version, shown) {
 			b.operation.Supersedes = append(b.operation.Supersedes, version.GetReference())
 		}

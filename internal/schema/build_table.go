@@ -80,9 +80,11 @@ func (b *builtTable) buildColumns() {
 		var fits bool
 		column.Fill, fits = column.Type.Coerce(source.fill)
 		column.WrittenFill, column.HasRowDefault = source.fill, source.hasRowDefault
+		column.IsAdded = column.IsStored && column.ID&addedColumnBit != 0
 		column.HasFillConflict = !fits || source.hasRowDefault
 		if match := groupPattern.FindStringSubmatch(column.Comment); match != nil && column.IsStored {
 			column.Group = match[1]
+			column.IsAddedToGroup = column.IsAdded && groupPattern.FindString(source.created.Comment) == match[0]
 		} else if column.IsStored {
 			column.MergesByMax = column.OnUpdate.IsSet() || mergeByMaxPattern.MatchString(column.Comment)
 		}
@@ -202,6 +204,9 @@ func (t *Table) getFingerprint(subject any, positions []int) ID {
 	for _, position := range positions {
 		column := t.Columns[position]
 		parts = append(parts, column.ID, column.Type, []byte(column.Fill), column.MergesByMax, column.generator.fingerprint)
+		if column.IsAddedToGroup {
+			parts = append(parts, "added to group")
+		}
 		// A group shows one write whole, so the value depends on the other members.
 		for _, member := range t.Columns {
 			if column.Group != "" && member.Group == column.Group {

@@ -96,6 +96,9 @@ type Column struct {
 	HasFillConflict bool
 	// HasRowDefault is true if the column was added with a default that differs between rows.
 	HasRowDefault bool
+	// IsAdded is true for a stored column that CREATE TABLE did not declare, and IsAddedToGroup if it was added with
+	// the comment of its group. A write of a node that lacked such a column means Fill.
+	IsAdded, IsAddedToGroup bool
 	// IsStored is false for primary key and generated columns, which have no register.
 	IsStored bool
 	// MayHoldOtherTypes is true if any node may have written the column under another type, so that

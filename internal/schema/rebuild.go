@@ -63,6 +63,6 @@ func needsColumnRebuild(before *Table, column *Column) bool {
 	// Widening changes nothing, unless some value did not fit before.
 	isRetyped := !column.Type.Equals(old.Type) && (old.MayHoldOtherTypes || !column.Type.Contains(old.Type))
 	return isRetyped || column.NotNull != old.NotNull || column.Group != old.Group || column.MergesByMax != old.MergesByMax ||
-		column.NotNull && !bytes.Equal(column.Fill, old.Fill) || column.HasFillConflict != old.HasFillConflict ||
+		!bytes.Equal(column.WrittenFill, old.WrittenFill) || column.HasFillConflict != old.HasFillConflict || column.IsAddedToGroup != old.IsAddedToGroup ||
 		column.Generated.IsSet() && (column.generator.fingerprint != old.generator.fingerprint || !column.Type.Equals(old.Type))
 }

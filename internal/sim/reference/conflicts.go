@@ -53,10 +53,17 @@ func isUnfit(column *schema.Column, version Version) bool {
 	return !fits
 }
 
+// withoutImpliedFill returns a copy of column in which only stored versions compete.
+func withoutImpliedFill(column *schema.Column) *schema.Column {
+	copied := *column
+	copied.IsAdded = false
+	return &copied
+}
+
 // hidesValue reports whether the register of column has a value that the row does not show.
 func (r Row) hidesValue(column *schema.Column) bool {
 	return slices.ContainsFunc(r[column.ID], func(version Version) bool {
-		return !r.IsShown() || isUnfit(column, r[column.ID][0]) || column.MergesByMax && isUnfit(column, version) || r.isLosing(new(schema.Table), column, version)
+		return !r.IsShown() || isUnfit(column, r[column.ID][0]) || column.MergesByMax && isUnfit(column, version) || r.isLosing(new(schema.Table), withoutImpliedFill(column), version)
 	})
 }
 
@@ -131,7 +138,8 @@ func (s *State) findColumnConflicts(table *schema.Table, id RowID, values []valu
 	row := s.Versions[id]
 	for position, column := range table.Columns {
 		register := row[column.ID]
-		if slices.ContainsFunc(register, func(version Version) bool { return row.isLosing(table, column, version) }) {
+		if competes, _ := row.findImpliedFill(table, column); competes || slices.Contains(row.listRespelledColumns(table), column) ||
+			slices.ContainsFunc(register, func(version Version) bool { return row.isLosing(table, column, version) }) {
 			s.Conflicts[Conflict{Kind: KindUpdate, Row: id, Subject: uint64(column.ID)}] = true
 		}
 		shown := row.FindShown(table, column)

@@ -106,9 +106,14 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 			return !IsDeletion(version.Write) && slices.Equal(getMove(version.Value), b.move) && !b.row.affirmsRemovedRow(version)
 		})
 		b.write(commit.PresenceColumn, presence)
+		for _, version := range b.row.listSpellingVersions() {
+			if !slices.Equal(version.Value, presence) && !slices.Equal(version.Value, b.encodePresence(live, before)) {
+				b.repeat(version, commit.Pending, cmp.Or(version.Origin, version.ID.Dot))
+			}
+		}
 		for _, column := range b.table.DroppedColumns {
 			excused := b.supersedeExcused(column)
-			if version := (Row{commit.PresenceColumn: b.row[commit.PresenceColumn], column.ID: excused}).FindShown(new(schema.Table), column); version != nil {
+			if version := (Row{commit.PresenceColumn: b.row[commit.PresenceColumn], column.ID: excused}).FindShown(new(schema.Table), withoutImpliedFill(column)); version != nil {
 				origin := version.ID.Dot
 				if !version.Origin.IsZero() && column.Drop.Seen.Covers(version.Origin) {
 					origin = version.Origin

@@ -209,7 +209,17 @@ func (r Row) FindShown(table *schema.Table, column *schema.Column) *Version {
 		}
 		return new(slices.MaxFunc(candidates, func(left, right Version) int { return slices.Compare(encode(left), encode(right)) }))
 	}
-	// A write that is highest in one column of a group and outranked in another is shown in both.
+	if _, wins := r.findImpliedFill(table, column); wins {
+		return nil
+	} else if split := r.findSplitWrite(table, column); split != nil {
+		return &candidates[max(0, findVersion(candidates, split.ID))]
+	}
+	return &candidates[0]
+}
+
+// findSplitWrite returns the highest write that is highest in one column of a group and outranked in another, or nil. It is
+// shown in both.
+func (r Row) findSplitWrite(table *schema.Table, column *schema.Column) *Version {
 	var split []Version
 	for _, member := range listGroup(table, column) {
 		for _, other := range listGroup(table, column) {
@@ -218,10 +228,10 @@ func (r Row) FindShown(table *schema.Table, column *schema.Column) *Version {
 			}
 		}
 	}
-	if len(split) > 0 {
-		return &candidates[max(0, findVersion(candidates, slices.MaxFunc(split, compareRanks).ID))]
+	if len(split) == 0 {
+		return nil
 	}
-	return &candidates[0]
+	return new(slices.MaxFunc(split, compareRanks))
 }
 
 // GetValue returns what a column shows. A value that does not fit the column's type shows as NULL.

@@ -1,0 +1,101 @@
+package merge
+
+import (
+	"cmp"
+	"slices"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+)
+
+// An insert writes every column, and a group's write all of the group, but only those that the author's node had. Such a
+// write implies the Fill of an added column. It competes with what a concurrent insert or group write stored there.
+
+// mayHaveImpliedVersion is a fast test that findImpliedVersion can find one.
+func (r *Row) mayHaveImpliedVersion(column *schema.Column) bool {
+	return column.IsAdded && !column.MergesByMax && (column.IsAddedToGroup || len(r.Versions) > 1 && r.Versions[1].Column == commit.PresenceColumn)
+}
+
+// findImpliedVersion returns the version that competes with all stored ones of column, or nil. isShown is true if it outranks them.
+func (r *Row) findImpliedVersion(table *schema.Table, column *schema.Column) (implied *Version, isShown bool) {
+	if !r.mayHaveImpliedVersion(column) {
+		return nil, false
+	}
+	register := selectGeneration(r.GetRegister(column.ID), r.GetGeneration())
+	if !slices.ContainsFunc(register, func(version Version) bool { return !HaveSameValue(column, version.Value, column.WrittenFill) }) {
+		return nil, false
+	}
+	writer, isShown := r.findOmittingGroupWrite(table, column, register), true
+	if writer == nil {
+		writer, isShown = r.findOmittingInsert(table, column, register)
+	}
+	if writer == nil {
+		return nil, false
+	}
+	return &Version{
+		Stamp: writer.Stamp, Column: column.ID, Ordinal: writer.Ordinal, Priority: writer.Priority, Value: column.WrittenFill,
+		Annotation: commit.Annotation{Origin: writer.Origin, Generation: writer.Generation},
+	}, isShown
+}
+
+// findOmittingGroupWrite returns a version of the write that the group of column shows whole, if that lacks column and is
+// concurrent with each write in register.
+func (r *Row) findOmittingGroupWrite(table *schema.Table, column *schema.Column, register []Version) *Version {
+	if !column.IsAddedToGroup {
+		return nil
+	}
+	split := r.findSplitWrite(table, column.Group)
+	if split == nil || findWrite(register, split.GetID()) >= 0 {
+		return nil
+	}
+	for _, version := range register {
+		if !slices.ContainsFunc(table.Columns, func(member *schema.Column) bool {
+			other := r.GetRegister(member.ID)
+			return isInGroupOf(member, column) && findWrite(other, split.GetID()) >= 0 && findWrite(other, version.GetID()) >= 0
+		}) {
+			return nil
+		}
+	}
+	return split
+}
+
+// findOmittingInsert returns the presence of the latest insert of the row that lacks column and its group, if other
+// inserts wrote all of register. isLatest is true if it is later than those.
+func (r *Row) findOmittingInsert(table *schema.Table, column *schema.Column, register []Version) (omitting *Version, isLatest bool) {
+	inserts := slices.DeleteFunc(slices.Clone(selectGeneration(r.GetPresence(), r.GetGeneration())), func(presence Version) bool {
+		return presence.Priority != commit.Direct || presence.Kind != commit.KindWrite || presence.IsDeletion()
+	})
+	for _, version := range register {
+		if version.Kind == commit.KindResolution || !slices.ContainsFunc(inserts, func(insert Version) bool {
+			return insert.Dot == version.Dot || insert.Dot == version.Origin
+		}) {
+			return nil, false
+		}
+	}
+	slices.SortStableFunc(inserts, func(left, right Version) int { return cmp.Compare(right.Clock, left.Clock) })
+	for index, insert := range inserts {
+		if !slices.ContainsFunc(r.Versions, func(version Version) bool {
+			position := table.GetPosition(version.Column)
+			return position >= 0 && isInGroupOf(table.Columns[position], column) && (insert.Dot == version.Dot || insert.Dot == version.Origin)
+		}) {
+			return &inserts[index], index == 0
+		}
+	}
+	return nil, false
+}
+
+// ListCompetingVersions returns the versions of the update conflict of column: its register with any implied version, or
+// the spellings of a primary key column.
+func (r *Row) ListCompetingVersions(table *schema.Table, column *schema.Column) []Version {
+	if !column.IsStored {
+		return r.listSpellings(table, column)
+	}
+	switch implied, isShown := r.findImpliedVersion(table, column); {
+	case implied == nil:
+		return r.GetRegister(column.ID)
+	case isShown:
+		return append([]Version{*implied}, r.GetRegister(column.ID)...)
+	default:
+		return append(slices.Clone(r.GetRegister(column.ID)), *implied)
+	}
+}
