@@ -1,9 +1,13 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +21,8 @@ type statusReport struct {
 	// Peers lists the members that this node has had contact with.
 	Peers  []peer.Member `json:"peers"`
 	Digest *api.Digest   `json:"digest,omitempty"`
+	// UnmergedBranchCommitCount is nil if the branches could not be read.
+	UnmergedBranchCommitCount *int `json:"unmerged_branch_commit_count"`
 }
 
 func newStatusCommand() *cobra.Command {
@@ -39,6 +45,7 @@ func newStatusCommand() *cobra.Command {
 		report.Peers = slices.DeleteFunc(members.Members, func(member peer.Member) bool {
 			return member.LastDirectContact.IsZero()
 		})
+		report.UnmergedBranchCommitCount = countUnmergedBranchCommits(i, report.IsServing)
 		if *hasDigest {
 			if err := i.client.Call(i.ctx, http.MethodGet, "/digest", nil, &report.Digest); err != nil {
 				return err
@@ -67,11 +74,7 @@ func printStatus(i *invocation, report statusReport) {
 	addSyncRows(table, report.Sync)
 	table.AddRow("Rows", report.RowCount)
 	table.AddRow("Commits", report.CommitCount)
-	if report.UnconfirmedCommitCount == 0 {
-		table.AddRow("Only here", "nothing; every commit is also saved on another node")
-	} else {
-		table.AddRow("Only here", terminal.FormatCount(report.UnconfirmedCommitCount, "commit")+" that no other node has confirmed")
-	}
+	table.AddRow("Only here", describeOnlyHere(report))
 	if report.PendingHistoryCommitCount > 0 {
 		table.AddRow("History", describePendingHistory(report.PendingHistoryCommitCount))
 	}
@@ -87,6 +90,39 @@ func printStatus(i *invocation, report statusReport) {
 		i.printLine("")
 		printPeers(i, report)
 	}
+}
+
+// countUnmergedBranchCommits returns nil if the branches are unavailable. A serving node lists a branch only after its running merge.
+func countUnmergedBranchCommits(i *invocation, isServing bool) *int {
+	const timeout = 3 * time.Second
+	ctx := i.ctx
+	if isServing {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	var list api.BranchList
+	if i.client.Call(ctx, http.MethodGet, "/branches", nil, &list) != nil {
+		return nil
+	}
+	commitCount := 0
+	for _, listed := range list.Branches {
+		commitCount += listed.UnmergedCommitCount
+	}
+	return &commitCount
+}
+
+func describeOnlyHere(report statusReport) string {
+	var parts []string
+	if report.UnconfirmedCommitCount > 0 {
+		parts = append(parts, terminal.FormatCount(report.UnconfirmedCommitCount, "commit")+" that no other node has confirmed")
+	}
+	if report.UnmergedBranchCommitCount == nil {
+		parts = append(parts, "any unmerged commits on branches, which cannot be counted now")
+	} else if *report.UnmergedBranchCommitCount > 0 {
+		parts = append(parts, terminal.FormatCount(*report.UnmergedBranchCommitCount, "unmerged commit")+" on branches")
+	}
+	return cmp.Or(strings.Join(parts, ", and "), "nothing; every commit is also saved on another node")
 }
 
 func describeState(status api.Status) string {

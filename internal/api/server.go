@@ -93,7 +93,7 @@ func (s *Server) addRoutes() {
 		{"POST", "/accept-loss", allowAdministrator, s.requireStore(respond(s.acceptLoss))},
 		{"POST", "/invitations", allowAdministrator, s.requireReady(respondToBody(s.createInvitation))},
 		{"POST", "/members/{name}/revoke", allowAdministrator, s.requireReady(respond(s.revokeMember))},
-		{"POST", "/members/{name}/bundle", allowAdministrator, s.requireReady(s.writeBundle)},
+		{"POST", "/members/{name}/bundle", allowAdministrator, s.requireStore(s.writeBundle)},
 		{"POST", "/bundles", allowAdministrator, s.requireStore(respond(s.applyBundle))},
 		{"POST", "/gc", allowAdministrator, s.requireReady(respondToBody(s.collectGarbage))},
 		{"POST", "/verify", allowAdministrator, respond(s.verifyStore)},

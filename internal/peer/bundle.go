@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,7 +49,7 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	}
 	n.publishInheritedAccounts()
 	graph := n.store.GetGraph()
-	header := bundleHeader{Recipient: recipient, Vector: graph.GetVector()}
+	header := bundleHeader{Recipient: recipient, UnixMicros: n.getWallTime().UnixMicro(), Vector: graph.GetVector()}
 	header.PendingHistory = n.store.GetGaps().ListRanges()
 	header.Base = slices.DeleteFunc(slices.Clone(n.getContact(recipient).confirmed), func(dot causal.Dot) bool { return !graph.Covers(dot) })
 	base := graph.Expand(header.Base)
@@ -107,6 +108,8 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 	}
 	header, graph := reader.header, n.store.GetGraph()
 	report.Writer, report.Recipient, report.IsSnapshot = reader.writer.getLeaf().name, header.Recipient, header.IsSnapshot
+	loss := n.loss.Load()
+	lackedNamedCommits := loss != nil && !n.holdsAll(loss.Commits)
 	switch {
 	case !n.holdsAll(header.Base):
 		err = fmt.Errorf("%w: it continues from commits that %s had confirmed and this node lacks; apply a bundle from this node on %s, and write a new one there",
@@ -126,21 +129,45 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 		// This node's own bundle says nothing of what another node holds.
 		return report, err
 	}
+	isLatest, timeErr := n.recordBundleTime(report.Writer, header.UnixMicros, err == nil)
 	// The writer's vector is authentic whatever became of the items, and lets the next bundle fit.
 	n.step(func(now time.Duration) {
 		n.recordConfirmedLocked(report.Writer, now, header.Vector)
 		if errors.Is(err, ErrBundleOutOfOrder) && header.Recipient == n.identity.GetName() {
 			n.addLossLocked(report.Writer+lostToPeerReason, slices.DeleteFunc(header.Base, graph.Covers))
 		}
-		n.reduceLossLocked(err == nil)
+		// A bundle from before the loss says nothing of what its writer has received from this node since.
+		writtenAt := time.UnixMicro(header.UnixMicros).Add(-n.contacts[report.Writer].clockSkew)
+		isAfterLoss := loss != nil && (isLatest && !writtenAt.Before(loss.RecordedAt) || lackedNamedCommits && n.holdsAll(loss.Commits))
+		n.reduceLossLocked(err == nil && isAfterLoss)
 	})
 	concurrent.Signal(n.stateChanged)
-	if err != nil {
+	if isLatest {
+		n.withdrawConfirmations()
+	}
+	if err = cmp.Or(err, timeErr); err != nil {
 		return report, err
 	}
 	confirmed := graph.Expand(header.Vector)
 	confirmed.Truncate(header.PendingHistory)
 	return report, n.store.Confirm(confirmed)
+}
+
+// bundleTimeKeyPrefix, with a member's name, is the local key of the time in the latest bundle that was applied from it.
+const bundleTimeKeyPrefix = "peer/bundle-time/"
+
+// recordBundleTime reports whether a bundle was written after every one that this node has applied from writer.
+func (n *Network) recordBundleTime(writer string, unixMicros int64, isApplied bool) (isLatest bool, err error) {
+	var latestMicros int64
+	if err := loadLocal(n.store.Store, bundleTimeKeyPrefix+writer, &latestMicros); err != nil {
+		return false, err
+	}
+	// A writer whose clock was once ahead must not make its later bundles look old.
+	limit := n.getWallTime().Add(n.getContact(writer).clockSkew + maxClockError).UnixMicro()
+	if isLatest = unixMicros > latestMicros || unixMicros != 0 && unixMicros <= limit && latestMicros > limit; isLatest && isApplied {
+		err = saveLocal(n.store.Store, bundleTimeKeyPrefix+writer, unixMicros)
+	}
+	return isLatest, err
 }
 
 func (n *Network) holdsAll(dots []causal.Dot) bool {

@@ -35,6 +35,8 @@ type bundleHeader struct {
 	Vector causal.Vector `json:"vector"`
 	// PendingHistory is the part of Vector of which the writer held only the rows.
 	PendingHistory []causal.Range `json:"pending_history,omitempty"`
+	// UnixMicros is the writer's wall time. Earlier releases omit it.
+	UnixMicros int64 `json:"time,omitempty"`
 }
 
 // recordChain is the hash of the records so far.

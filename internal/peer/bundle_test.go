@@ -3,6 +3,7 @@ package peer
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -138,4 +139,28 @@ func TestBundleAppliedOnItsWriterConfirmsNothing(t *testing.T) {
 	server.applyBundle(file)
 	require.NotEmpty(t, server.ListUnconfirmed())
 	require.Zero(t, server.getMember("server").LastContact)
+}
+
+func TestOnlyABundleFromAfterALossEndsIt(t *testing.T) {
+	t.Parallel()
+	for _, officeClockOffset := range []time.Duration{0, 8760 * time.Hour} {
+		office := createFounder(t, "office")
+		site := office.addMember("site")
+		office.writeNotes(1)
+		unapplied, _ := office.writeBundle("site")
+		office.clockOffset.Store(int64(officeClockOffset))
+		repeated := office.sendBundle(site)
+		site.stop()
+		site.clockOffset.Store(int64(time.Hour))
+		require.NoError(t, RecordLostCommits(site.Store, "it started from a backup"))
+		site.start(Options{})
+		site.applyBundle(repeated)
+		if officeClockOffset == 0 {
+			site.applyBundle(unapplied)
+		}
+		require.NotNil(t, site.network.GetLoss())
+		office.clockOffset.Add(int64(time.Hour))
+		office.sendBundle(site)
+		require.Nil(t, site.network.GetLoss())
+	}
 }

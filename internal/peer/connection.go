@@ -43,7 +43,8 @@ type connection struct {
 	site            siteMember
 	referredAddress string
 	// sentReportNumber is the number of the last contact report that was considered for this connection.
-	sentReportNumber uint64
+	sentReportNumber                 uint64
+	sentRelayStatus, peerRelayStatus replication.RelayStatus
 
 	queueMutex sync.Mutex
 	queue      []replication.Message
@@ -108,9 +109,13 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 		return nil, c.refuse(err)
 	}
 	c.buffered.isAuthorized = true
+	n.logPartialItemFailure(n.restorePartialItem(c.member))
 	n.publishInheritedAccounts()
 	sent := greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot, Uptime: n.store.ReadUptime(), Version: n.version}
 	sent.Site, sent.WaitsForHistory, c.greetedAtMillis = n.describeSite(c), c.waitsForHistory, sent.UnixMillis
+	n.mutex.Lock()
+	sent.RelayFault, c.sentRelayStatus.Fault = n.relayFault, n.relayFault
+	n.mutex.Unlock()
 	err = errors.Join(c.bufferGreeting(sent), c.socket.SetDeadline(time.Time{}))
 	if err == nil {
 		n.step(func(now time.Duration) { err = n.addConnectionLocked(now, c) })
@@ -170,7 +175,7 @@ func (n *Network) readMessages(c *connection) error {
 		return err
 	}
 	n.step(func(time.Duration) {
-		c.isOneShot = c.isOneShot || received.IsOneShot
+		c.isOneShot, c.peerRelayStatus.Fault = c.isOneShot || received.IsOneShot, received.RelayFault
 		n.recordSiteLocked(c, received)
 		c.link.SetPeerWaitsForHistory(received.WaitsForHistory)
 		n.recordGreetingLocked(c.member, received)
@@ -193,16 +198,22 @@ func (n *Network) readMessages(c *connection) error {
 		}
 		// The start or end of a Loss is durable before the sync goes on. saveStateInBackground reports a failure.
 		_ = n.saveLoss()
+		hasFoundLoss := false
 		n.step(func(now time.Duration) {
 			c.lastReceivedAt = now
-			wasCompared := c.link.IsCompared()
+			wasCompared, hadLoss := c.link.IsCompared(), len(c.link.ListLostByPeer()) > 0
 			n.machine.Receive(now, c.link, message)
+			hasFoundLoss = !hadLoss && len(c.link.ListLostByPeer()) > 0
 			if notice, isNotice := message.(replication.Notice); isNotice && c.link.IsCompared() {
 				n.receiveNoticeLocked(c, notice)
 			} else if !wasCompared && c.link.IsCompared() && c.site.Site != "" {
 				n.sendReferralsLocked()
 			}
 		})
+		// The peer's next messages can confirm the commits again.
+		if hasFoundLoss {
+			n.withdrawConfirmations()
+		}
 	}
 }
 
@@ -212,6 +223,9 @@ func (n *Network) receiveNoticeLocked(c *connection, notice replication.Notice) 
 		n.receiveReportsLocked(c, notice.Reports)
 	case *replication.Referral:
 		n.receiveReferralLocked(c, notice)
+	case *replication.RelayStatus:
+		c.peerRelayStatus = *notice
+		n.updateDialersLocked()
 	}
 }
 

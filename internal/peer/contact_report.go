@@ -2,6 +2,8 @@ package peer
 
 import (
 	"cmp"
+	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -64,9 +66,11 @@ func (n *Network) receiveReportsLocked(source *connection, reports []replication
 }
 
 func (n *Network) exchangeReportsLocked() {
+	n.correctFutureTimesLocked()
 	n.updateOwnReportsLocked()
+	n.updateReachabilityLocked()
 	for link, c := range n.connections {
-		isLaptop := !c.isOutbound && n.enforced.addresses[c.member] == "" && len(n.enforced.newest) > maxSmallClusterSize
+		isLaptop := !c.isOutbound && n.enforced.addresses[c.member] == "" && !n.isSmallClusterLocked()
 		if c.sentReportNumber == n.reports.lastNumber || c.isOneShot || isLaptop || !link.IsCompared() || !link.IsResponsive() {
 			continue
 		}
@@ -77,7 +81,7 @@ func (n *Network) exchangeReportsLocked() {
 			}
 			if c.sentReportNumber = report.number; report.sourceID != c.id {
 				sent := report.ContactReport
-				sent.AgeSeconds = uint64(max(0, n.getWallTime().Sub(report.ContactedAt).Round(time.Second).Seconds()))
+				sent.AgeSeconds = uint64(max(0, n.getWallTime().Sub(report.getLastContact(n.reachability)).Round(time.Second).Seconds()))
 				batch = append(batch, sent)
 			}
 		}
@@ -87,11 +91,13 @@ func (n *Network) exchangeReportsLocked() {
 	}
 }
 
+func (n *Network) isSmallClusterLocked() bool { return len(n.enforced.newest) <= maxSmallClusterSize }
+
 // findWorkingLinksLocked returns a compared and responsive link to each member that has one.
-func (n *Network) findWorkingLinksLocked() map[string]*replication.Link {
+func (n *Network) findWorkingLinksLocked(includesOneShot bool) map[string]*replication.Link {
 	links := map[string]*replication.Link{}
 	for link, c := range n.connections {
-		if link.IsCompared() && link.IsResponsive() {
+		if link.IsCompared() && link.IsResponsive() && (includesOneShot || !c.isOneShot) {
 			links[c.member] = link
 		}
 	}
@@ -101,7 +107,8 @@ func (n *Network) findWorkingLinksLocked() map[string]*replication.Link {
 // updateOwnReportsLocked supersedes the reports in this node's name that differ from its contacts, including those of
 // an earlier process that peers have sent back.
 func (n *Network) updateOwnReportsLocked() {
-	self, links := n.identity.GetName(), n.findWorkingLinksLocked()
+	// A one-shot link carries no reports, so it is reported as a contact, and not as open.
+	self, links := n.identity.GetName(), n.findWorkingLinksLocked(false)
 	for _, c := range n.connections {
 		if links[c.member] == nil {
 			n.recordContactLocked(c)
@@ -115,8 +122,9 @@ func (n *Network) updateOwnReportsLocked() {
 		}
 	}
 	for member, known := range n.contacts {
-		// A server reports its links with laptops, and is itself reported by other servers.
-		if n.advertisedAddress != "" || n.enforced.addresses[member] == "" {
+		// In a large cluster, a server reports its links with laptops, and is itself reported by other servers.
+		previous := n.reports.newest[reportKey{self, member}]
+		if n.advertisedAddress != "" || n.enforced.addresses[member] == "" || n.isSmallClusterLocked() || previous != nil && previous.IsConnected {
 			n.updateOwnReportLocked(member, known, links[member])
 		}
 	}
@@ -151,11 +159,16 @@ func (n *Network) saveReports() error {
 	n.saveMutex.Lock()
 	defer n.saveMutex.Unlock()
 	n.mutex.Lock()
-	reports, lastNumber := n.reports.listAfter(0), n.reports.lastNumber
+	reports, lastNumber, reached := n.reports.listAfter(0), n.reports.lastNumber, maps.Clone(n.reachability)
+	hasReachabilityChanged := n.isReachabilityUnsaved
+	n.isReachabilityUnsaved = false
 	n.mutex.Unlock()
-	if lastNumber == n.savedReportNumber {
-		return nil
+	var err error
+	if hasReachabilityChanged {
+		err = saveLocal(n.store.Store, reachabilityKey, reached)
 	}
-	n.savedReportNumber = lastNumber
-	return saveLocal(n.store.Store, reportsKey, reports)
+	if lastNumber != n.savedReportNumber {
+		n.savedReportNumber, err = lastNumber, errors.Join(err, saveLocal(n.store.Store, reportsKey, reports))
+	}
+	return err
 }

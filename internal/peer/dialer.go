@@ -23,12 +23,14 @@ type dialer struct {
 	isFailing bool
 	// isPreferred is set for a configured peer and the first choice of server, which are redialled without backoff.
 	isPreferred bool
+	// isRevoked is set from the peer's refusal of this node as revoked until a link works.
+	isRevoked bool
 	startupAttempts
 }
 
 func (d *dialer) isWorking() bool {
 	if d.connection != nil && d.connection.link.IsCompared() && !d.connection.isEnded() {
-		d.isFailing, d.isStartupResolved = !d.connection.link.IsResponsive(), true
+		d.isFailing, d.isStartupResolved, d.isRevoked = !d.connection.isRelaying(), true, false
 	}
 	return !d.isFailing
 }
@@ -74,6 +76,7 @@ func (n *Network) runDialer(ctx context.Context, d *dialer, address string) {
 		} else {
 			delay = min(max(2*delay, minRedialDelay), max(shortRedialDelay, time.Since(outageStartedAt)/10), maxRedialDelay)
 			n.updateDialer(func() {
+				d.isRevoked = d.isRevoked || isRevocation(err)
 				// A substitute would send the same commits to the same full disk, and start without backoff each time.
 				if d.isFailing = !errors.Is(err, disk.ErrFull); d.isPreferred && isCut(err) {
 					delay = min(delay, shortRedialDelay)

@@ -64,6 +64,10 @@ const (
 	deliveryTimeout = 10 * time.Second
 	// stateSaveInterval is how stale the stored contact of a connected member can be after a crash.
 	stateSaveInterval = time.Minute
+	// maxClockError is how far in the future a time can be before it counts as that of a wrong clock.
+	maxClockError = time.Minute
+	// partialItemLifetime is how long the start of an interrupted commit stays on disk.
+	partialItemLifetime = 24 * time.Hour
 	// sampleInterval paces the measurement of rates and the exchange of contact reports.
 	sampleInterval = time.Second
 	// lagReportInterval is the least time between two reports that differ only in a member's lag.

@@ -45,6 +45,7 @@ func (n *Network) loadState() (err error) {
 		source.NotifyDeparture(member, known.confirmed)
 	}
 	err = errors.Join(err, loadLocal(source, lossKey, &loss), loadLocal(source, syncStatusKey, &n.syncStatus), loadLocal(source, reportsKey, &reports))
+	err = errors.Join(err, loadLocal(source, reachabilityKey, &n.reachability))
 	n.syncStatus.markDisconnected()
 	n.savedSyncStatus = n.syncStatus
 	if n.loss.Store(loss); loss != nil {
@@ -71,6 +72,7 @@ func (n *Network) saveStateInBackground() {
 		var err error
 		select {
 		case <-ticker.C:
+			n.logPartialItemFailure(n.removeOldPartialItems())
 			err = n.saveReports()
 		case <-n.stateChanged:
 		case <-n.lifetime.Done():
@@ -94,7 +96,9 @@ func (n *Network) sampleState() {
 				n.updateDialersLocked()
 			}
 		})
+		diskFault := n.findDiskFault()
 		n.step(func(now time.Duration) {
+			n.sendRelayStatusLocked(diskFault)
 			n.updateSyncStatusLocked()
 			n.sendingRate.addSample(now, n.syncStatus.Sending.DoneBytes)
 			n.receivingRate.addSample(now, n.syncStatus.Receiving.DoneBytes)

@@ -22,6 +22,8 @@ type Loss struct {
 	// Commits has the last lost commit of each epoch that a peer has named.
 	Commits   []causal.Dot `json:"commits,omitempty"`
 	NeedsSync bool         `json:"needs_sync"`
+	// RecordedAt is when the node last learned of a loss.
+	RecordedAt time.Time `json:"recorded_at,omitzero"`
 }
 
 // RecordLostCommits durably records a Loss in a store whose Network has not started.
@@ -30,7 +32,7 @@ func RecordLostCommits(target *store.Store, reason string) error {
 	if err := loadLocal(target, lossKey, &loss); err != nil {
 		return err
 	}
-	loss.Reason, loss.NeedsSync = cmp.Or(loss.Reason, reason), true
+	loss.Reason, loss.NeedsSync, loss.RecordedAt = cmp.Or(loss.Reason, reason), true, target.GetOptions().Now().Round(0)
 	return saveLocal(target, lossKey, loss)
 }
 
@@ -61,7 +63,7 @@ func (n *Network) AcceptLoss() (*Loss, error) {
 func (n *Network) GetLoss() *Loss { return n.loss.Load() }
 
 func (n *Network) addLossLocked(reason string, commits []causal.Dot) {
-	added := &Loss{Reason: reason, Commits: commits, NeedsSync: true}
+	added := &Loss{Reason: reason, Commits: commits, NeedsSync: true, RecordedAt: n.getWallTime().Round(0)}
 	if previous := n.loss.Load(); previous != nil {
 		added.Reason, added.Commits = previous.Reason, slices.Concat(previous.Commits, commits)
 		slices.SortFunc(added.Commits, causal.Dot.Compare)
@@ -105,7 +107,7 @@ func (n *Network) reduceLossLocked(hasCaughtUp bool) {
 		n.logger.Info("this node has its lost commits back")
 		n.loss.Store(nil)
 	} else if loss.NeedsSync {
-		n.loss.Store(&Loss{Reason: loss.Reason, Commits: loss.Commits})
+		n.loss.Store(&Loss{Reason: loss.Reason, Commits: loss.Commits, RecordedAt: loss.RecordedAt})
 	}
 }
 

@@ -34,7 +34,9 @@ func (n *Network) ListMembers() ([]Member, error) {
 	for _, c := range n.connections {
 		n.recordContactLocked(c)
 	}
-	links, contacts, reports := n.findWorkingLinksLocked(), maps.Clone(n.contacts), n.reports.listAfter(0)
+	n.correctFutureTimesLocked()
+	n.updateReachabilityLocked()
+	links, contacts, reports, reached := n.findWorkingLinksLocked(true), maps.Clone(n.contacts), n.reports.listAfter(0), maps.Clone(n.reachability)
 	n.mutex.Unlock()
 
 	self, graph := n.identity.GetName(), n.store.GetGraph()
@@ -59,34 +61,17 @@ func (n *Network) ListMembers() ([]Member, error) {
 			member.CommitsBehind -= int64(min(last, local[epoch]))
 		}
 	}
-	applyReports(byName, reports, commitCount)
+	applyReports(byName, reports, reached, commitCount)
 	return listed, nil
 }
 
-// applyReports replaces the members' contacts by later ones in reports. A link that is reported as open lasted at least
-// until the last contact with its observer, which would have reported its end.
-func applyReports(members map[string]*Member, reports []*contactReport, commitCount int64) {
-	for hasChanged := true; hasChanged; {
-		hasChanged = false
-		for _, report := range reports {
-			observer, member, contactedAt := members[report.Observer], members[report.Member], report.ContactedAt
-			if observer == nil || member == nil || member.IsConnected {
-				continue
-			}
-			commitsBehind := max(0, commitCount-int64(report.CommitCount))
-			if report.IsConnected {
-				commitsBehind = int64(report.CommitsBehind)
-				if observer.LastContact.After(contactedAt) {
-					contactedAt = observer.LastContact
-				}
-			}
-			if contactedAt.After(member.LastContact) {
-				member.LastContact, member.LastContactWith, member.Version = contactedAt, report.Observer, report.Version
-				member.CommitsBehind, hasChanged = commitsBehind, true
-				if report.IsConnected && !observer.IsConnected {
-					member.CommitsBehind += observer.CommitsBehind
-				}
-			}
+// applyReports replaces the members' contacts by later ones in reports.
+func applyReports(members map[string]*Member, reports []*contactReport, reached map[string]reachability, commitCount int64) {
+	for _, report := range reports {
+		member, contactedAt := members[report.Member], report.getLastContact(reached)
+		if members[report.Observer] != nil && member != nil && !member.IsConnected && contactedAt.After(member.LastContact) {
+			member.LastContact, member.LastContactWith, member.Version = contactedAt, report.Observer, report.Version
+			member.CommitsBehind = max(0, commitCount-report.estimateCommitCount(reached))
 		}
 	}
 }

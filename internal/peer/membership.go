@@ -230,17 +230,6 @@ func (n *Network) getMembershipAsAdministrator() (*membership, error) {
 	return members, nil
 }
 
-// publishAddress commits the advertised address, or its removal, if it has changed.
-func (n *Network) publishAddress() error {
-	members, err := n.getMembership()
-	name := n.identity.GetName()
-	if err != nil || members.addresses[name] == n.advertisedAddress {
-		return err
-	}
-	_, err = n.commitSettings(n.lifetime, name, "Set the address of "+name, commit.Setting{Key: addressPrefix + name, Value: []byte(n.advertisedAddress)})
-	return err
-}
-
 func (n *Network) commitSettings(ctx context.Context, author, message string, settings ...commit.Setting) (causal.Dot, error) {
 	result, err := n.store.Begin().Commit(ctx, store.CommitOptions{
 		Kind: commit.KindMembership, Author: author, Message: message, Settings: settings,

@@ -93,8 +93,11 @@ type Network struct {
 	enforced *membership
 	topology
 	syncTracker
-	reports          reportTable
-	lastConnectionID uint64
+	reports               reportTable
+	reachability          map[string]reachability // by member
+	isReachabilityUnsaved bool
+	lastConnectionID      uint64
+	relayFault            string // see sendRelayStatusLocked
 	// acceptedCommits are the lost commits for which AcceptLoss also holds when a peer names them again.
 	acceptedCommits []causal.Dot
 	// startupHandshakeCount counts the inbound handshakes that guardStartup waits for.
@@ -118,8 +121,8 @@ func Start(options Options) (*Network, error) {
 		logger: storeOptions.Logger, getWallTime: storeOptions.Now, startedAt: time.Now(),
 		version: options.Version, stateChanged: make(chan struct{}, 1),
 		machine:     replication.NewMachine(replica, storeOptions.WorkerCount),
-		connections: map[*replication.Link]*connection{},
-		topology:    topology{peerAddresses: options.Peers, site: getSite(options), dialers: map[string]*dialer{}},
+		connections: map[*replication.Link]*connection{}, reachability: map[string]reachability{},
+		topology: topology{peerAddresses: options.Peers, site: getSite(options), dialers: map[string]*dialer{}},
 	}
 	n.machine.AllowBlockingTasks()
 	var tlsErr, stateErr, membershipErr error
@@ -185,6 +188,9 @@ func (n *Network) step(giveInputs func(now time.Duration)) {
 	for _, link := range output.Closed {
 		n.removeConnectionLocked(n.connections[link])
 	}
+	for _, item := range output.ExpiredItems {
+		n.workers.Go(func() { n.logPartialItemFailure(n.savePartialItem(item)) })
+	}
 	for _, task := range output.Tasks {
 		n.workers.Go(func() {
 			task.Run(n.lifetime)
@@ -243,6 +249,9 @@ func (n *Network) watchCommits(members *membership) {
 		if latest, err := n.getMembership(); err != nil {
 			n.logger.Error("membership changes are not enforced", "error", err)
 		} else {
+			if latest != members && latest.countRevocations() != members.countRevocations() {
+				n.withdrawConfirmations()
+			}
 			members = latest
 		}
 		n.step(func(time.Duration) {

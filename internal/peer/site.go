@@ -78,8 +78,8 @@ func (n *Network) describeSite(c *connection) siteMember {
 // sendReferralsLocked refers the laptops of each site that are linked to this server to the first of them.
 func (n *Network) sendReferralsLocked() {
 	sites := map[string][]*connection{}
-	for link, c := range n.connections {
-		if c.site.Site != "" && n.advertisedAddress != "" && link.IsCompared() && link.IsResponsive() {
+	for _, c := range n.connections {
+		if c.site.Site != "" && n.advertisedAddress != "" && c.isRelaying() {
 			sites[c.site.Site] = append(sites[c.site.Site], c)
 		}
 	}
@@ -111,6 +111,6 @@ func (n *Network) followReferralLocked(kept map[string]bool) bool {
 	}
 	kept[n.referral.address] = true
 	c := n.getDialerLocked(n.referral.address).connection
-	return c != nil && c.link.IsCompared() && c.link.IsResponsive() && time.Since(n.referral.receivedAt) < referralLifetime &&
+	return c != nil && c.isRelaying() && !c.peerRelayStatus.LacksServer && time.Since(n.referral.receivedAt) < referralLifetime &&
 		c.site.FallbackMillis != 0 && compareFallbacks(c.site, c.member, siteMember{FallbackMillis: n.fallbackMillis.Load()}, n.identity.GetName()) < 0
 }

@@ -62,9 +62,10 @@ func (n *Network) guardStartup(expectsInboundLink bool) {
 		n.step(markStarted)
 	}
 	if n.listener != nil && n.waitUntil(n.lifetime, func() bool { return n.loss.Load() == nil }) == nil {
-		if err := n.publishAddress(); err != nil {
+		if _, err := n.publishAddress(nil); err != nil {
 			n.logger.Error("publishing the advertised address failed", "error", err)
 		}
+		n.workers.Go(n.maintainAddress)
 	}
 	n.step(markStarted)
 }

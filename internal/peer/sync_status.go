@@ -106,6 +106,9 @@ func (n *Network) GetSyncStatus() SyncStatus {
 	if status.State == StateSyncing && status.Problem != nil && status.Problem.Code != ProblemFailed {
 		status.Problem = nil
 	}
+	if status.Problem == nil {
+		status.Problem = n.findRelayProblemLocked()
+	}
 	return status
 }
 
@@ -169,6 +172,11 @@ func (n *Network) summarizeLinksLocked(links []replication.Progress) {
 	}
 }
 
+// isRevocation reports whether a peer has refused this node as revoked.
+func isRevocation(cause error) bool {
+	return errors.Is(cause, errRefusedByPeer) && strings.Contains(cause.Error(), "revoked;")
+}
+
 // recordProblem takes the error that ended an outbound connection or its handshake.
 func (n *Network) recordProblem(member string, cause error) {
 	problem := &SyncProblem{Code: ProblemFailed, Member: member, Message: cause.Error()}
@@ -178,7 +186,7 @@ func (n *Network) recordProblem(member string, cause error) {
 		problem.Code, problem.Member = ProblemUpgradeThisNode, mismatch.peerName
 	case isMismatch:
 		problem.Code, problem.Member = ProblemUpgradePeer, mismatch.peerName
-	case errors.Is(cause, errRefusedByPeer) && strings.Contains(problem.Message, "revoked;"):
+	case isRevocation(cause):
 		problem.Code = ProblemRevoked
 	case errors.Is(cause, replication.ErrClosedByPeer) && strings.Contains(problem.Message, disk.ErrFull.Error()):
 	case getLogLevel(cause) == slog.LevelInfo:

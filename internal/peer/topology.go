@@ -106,7 +106,7 @@ func (n *Network) linkServersLocked(servers []string, linkCount int, visited, ke
 // servers have dialled each other, the one with the higher name closes its own link.
 func (n *Network) hasOtherLinkLocked(member string, own *dialer) bool {
 	for _, c := range n.connections {
-		if c.member != member || c.isOneShot || !c.link.IsCompared() || !c.link.IsResponsive() {
+		if c.member != member || c.isOneShot || !c.isRelaying() {
 			continue
 		}
 		if c.isOutbound && slices.Contains(n.peerAddresses, c.address) || !c.isOutbound && (own == nil || n.identity.GetName() > member) {

@@ -41,6 +41,7 @@ var (
 		&PendingHistory{[]causal.Range{{Epoch: 3, First: 1, Last: 4}}},
 		&AbbreviationRequest{1, 5, true},
 		&RebuildRequest{Offer{7, 100_000, 3, []causal.Range{{Epoch: 9, First: 2, Last: 5}}, []causal.Dot{{Epoch: 9, Sequence: 1}}}},
+		&RelayStatus{"its disk is full", true},
 	}
 )
 

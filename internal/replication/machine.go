@@ -87,6 +87,8 @@ type Output struct {
 	Tasks    []*Task
 	// Closed lists the links that ended. The driver sends their last messages and closes the connections.
 	Closed []*Link
+	// ExpiredItems lists the interrupted items that the machine no longer keeps; see RestorePartialItem.
+	ExpiredItems []PartialItem
 	// Deadline is the time by which Advance must be called again, or zero if there is none.
 	Deadline time.Duration
 	// HasLinkChanged is set when a link's IsCompared, IsResponsive, ListLost or HasCaughtUp may have changed, and when
@@ -132,7 +134,9 @@ func (m *Machine) Disconnect(link *Link, cause error) {
 	link.isClosed, link.err = true, cause
 	m.links = slices.DeleteFunc(slices.Clone(m.links), func(other *Link) bool { return other == link })
 	m.output.Closed, m.output.HasLinkChanged = append(m.output.Closed, link), true
-	m.stopTransfers(link)
+	if m.stopTransfers(link); cause == nil && len(m.requests) == 0 {
+		m.dropPartialItem(link.options.Member) // a completed sync has left nothing to resume
+	}
 	link.releaseOverdueBlocks()
 	link.dropResponses()
 }
@@ -151,6 +155,7 @@ func (m *Machine) Shutdown(cause error) {
 	for _, open := range m.exports {
 		open.isReleased = true
 	}
+	m.expirePartialItems(true)
 }
 
 // NotifyCommit tells the machine that the replica's graph may have changed.
@@ -268,7 +273,7 @@ func (m *Machine) Advance(now time.Duration) Output {
 	m.limitApplyWait()
 	m.scheduleConfirmation()
 	m.closeExports()
-	m.partialItems = slices.DeleteFunc(m.partialItems, func(kept *partialItem) bool { return m.isDue(kept.expiresAt) })
+	m.expirePartialItems(false)
 
 	output := m.output
 	m.output = Output{}

@@ -46,3 +46,18 @@ type Referral struct{ Address string }
 
 func (*Referral) markNotice()     {}
 func (m *Referral) code(c *coder) { c.codeText(&m.Address, maxTextBytes) }
+
+// RelayStatus says whether the sender passes on commits. It replaces the previous one, and is initially zero.
+type RelayStatus struct {
+	// Fault, unless empty, is why the sender merges or spreads no commit.
+	Fault string
+	// LacksServer is set by a laptop of a site that has no path to a server.
+	LacksServer bool
+}
+
+func (*RelayStatus) markNotice() {}
+
+func (m *RelayStatus) code(c *coder) {
+	c.codeText(&m.Fault, maxTextBytes)
+	c.codeFlag(&m.LacksServer)
+}

@@ -102,9 +102,45 @@ func (l *Link) keepPartialItem(a *assembly) {
 		return
 	}
 	a.item, item.member, item.expiresAt = nil, l.options.Member, m.now+resumeTimeout
-	m.partialItems = slices.DeleteFunc(m.partialItems, func(kept *partialItem) bool { return kept.member == item.member })
+	m.addPartialItem(item)
+}
+
+func (m *Machine) addPartialItem(item *partialItem) {
+	m.dropPartialItem(item.member)
 	m.partialItems = append(m.partialItems, item)
 	m.partialItems = slices.Delete(m.partialItems, 0, max(0, len(m.partialItems)-maxPartialItemCount))
+}
+
+func (m *Machine) dropPartialItem(member string) {
+	m.partialItems = slices.DeleteFunc(m.partialItems, func(kept *partialItem) bool { return kept.member == member })
+}
+
+// PartialItem is the start of an item from Member, which a driver can keep for longer than a machine does.
+type PartialItem struct {
+	Member         string
+	Digest, Length uint64
+	Bytes          []byte
+}
+
+// expirePartialItems drops the items that have expired, or all of them. It outputs those whose member has no link that could
+// have resumed them.
+func (m *Machine) expirePartialItems(dropsAll bool) {
+	m.partialItems = slices.DeleteFunc(m.partialItems, func(kept *partialItem) bool {
+		if !dropsAll && !m.isDue(kept.expiresAt) {
+			return false
+		}
+		if !slices.ContainsFunc(m.links, func(link *Link) bool { return link.options.Member == kept.member }) {
+			m.output.ExpiredItems = append(m.output.ExpiredItems, PartialItem{kept.member, kept.digest, kept.length, kept.bytes})
+		}
+		return true
+	})
+}
+
+// RestorePartialItem takes an element of Output.ExpiredItems, of this or an earlier machine, before a link to its member opens.
+func (m *Machine) RestorePartialItem(now time.Duration, restored PartialItem) {
+	if !slices.ContainsFunc(m.partialItems, func(kept *partialItem) bool { return kept.member == restored.Member }) {
+		m.addPartialItem(&partialItem{restored.Digest, restored.Length, restored.Bytes, restored.Member, now + resumeTimeout})
+	}
 }
 
 // getResumePoint returns the resume point for a request that is about to be sent.

@@ -45,7 +45,7 @@ func (s *Store) AddUnconfirmed(commits causal.Range) error {
 	s.confirmations.mutex.Lock()
 	defer s.confirmations.mutex.Unlock()
 	if pending, isTracked := s.confirmations.unconfirmed[commits.Epoch]; isTracked {
-		commits.First = min(commits.First, pending.First)
+		commits.First, commits.Last = min(commits.First, pending.First), max(commits.Last, pending.Last)
 	}
 	s.confirmations.unconfirmed[commits.Epoch] = commits
 	return s.commitDurably(func(batch *pebble.Batch) error { return writeConfirmation(batch, commits.Epoch, commits.First-1) })

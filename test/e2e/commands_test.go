@@ -112,6 +112,7 @@ func TestBranchCommands(t *testing.T) {
 		require.Equal(t, 1, runJSON[api.BranchList](laptop, "branch").Branches[0].UnmergedCommitCount)
 		require.Contains(t, laptop.runCommand("diff", "--branch", "study"), `"Patient 1" -> "Renamed"`)
 		laptop.requireFailure("unmerged", "branch", "delete", "study")
+		require.Regexp(t, `Only here .*1 unmerged commit on branches`, laptop.runCommand("status"))
 
 		require.Contains(t, laptop.runCommand("merge", "study", "--dry-run"), "would change 1 row")
 		require.Equal(t, 1, runJSON[history.CommitResult](laptop, "merge", "study").RowCount)
@@ -163,6 +164,25 @@ func TestBundleCommands(t *testing.T) {
 		laptop.requireFailure("invalid bundle", "bundle", "apply", laptop.writeFile("damaged", strings.Repeat("x", 1<<20)))
 		laptop.requireFailure("nobody", "bundle", "write", "nobody", up+".2")
 		require.NoFileExists(t, up+".2")
+	})
+}
+
+func TestRestoredNodeRecoversByBundlesAlone(t *testing.T) {
+	runOnlineAndOffline(t, func(t *testing.T, clinic, laptop testNode) {
+		restored, directory := laptop.addNode("restored"), t.TempDir()
+		writeBundle := func(writer testNode, recipient, fileName string) string {
+			path := filepath.Join(directory, fileName)
+			writer.runCommand("bundle", "write", recipient, path)
+			return path
+		}
+		laptop.runCommand("backup", restored.Directory)
+		laptop.runSQL("INSERT INTO prescriptions VALUES (1, 1, 'metformin')")
+		clinic.runCommand("bundle", "apply", writeBundle(laptop, "clinic", "sent"))
+
+		restored.requireFailure("out of order", "bundle", "apply", writeBundle(clinic, "laptop", "refused"))
+		clinic.runCommand("bundle", "apply", writeBundle(restored, "clinic", "reply"))
+		restored.runCommand("bundle", "apply", writeBundle(clinic, "laptop", "repair"))
+		require.Equal(t, "1", restored.runSQL("SELECT id FROM prescriptions"))
 	})
 }
 

@@ -1,0 +1,59 @@
+package peer
+
+import (
+	"errors"
+	"maps"
+
+	"meshdb/internal/causal"
+)
+
+// withdrawConfirmations marks this node's commits as unconfirmed again unless the last contact with some member that is not
+// revoked shows them. It is called when a member has lost commits or is revoked. A failure is logged.
+func (n *Network) withdrawConfirmations() {
+	members, err := n.getMembership()
+	if err == nil {
+		for _, commits := range n.listOnlyHere(members) {
+			err = errors.Join(err, n.store.AddUnconfirmed(commits))
+		}
+	}
+	if err != nil {
+		n.logger.Warn("withdrawing the confirmations of a member failed", "error", err)
+	}
+}
+
+// listOnlyHere returns the commits of this node that count as confirmed, and that no contact shows.
+func (n *Network) listOnlyHere(members *membership) []causal.Range {
+	graph, self, own := n.store.GetGraph(), n.identity.GetName(), causal.Coverage{}
+	for _, record := range graph.ListRecords() {
+		if record.Node == self {
+			own[record.Epoch] = record.Last
+		}
+	}
+	confirmed := maps.Clone(own)
+	confirmed.Truncate(n.store.ListUnconfirmed())
+	n.mutex.Lock()
+	for _, c := range n.connections {
+		n.recordContactLocked(c)
+	}
+	contacts := maps.Clone(n.contacts)
+	n.mutex.Unlock()
+	var held causal.Vector
+	for member, known := range contacts {
+		if member != self && !members.isRevoked(member) {
+			held = append(held, known.confirmed...)
+		}
+	}
+	onlyHere := confirmed.ListMissing(graph.Expand(held))
+	for index := range onlyHere {
+		onlyHere[index].Last = own[onlyHere[index].Epoch]
+	}
+	return onlyHere
+}
+
+// countRevocations returns a number that grows with each revocation.
+func (m *membership) countRevocations() (count int) {
+	for _, revocations := range m.revocations {
+		count += len(revocations)
+	}
+	return count
+}

@@ -1,0 +1,69 @@
+package peer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/causal"
+)
+
+// sendBundle writes a bundle for recipient, applies it there, and returns it.
+func (n *testNode) sendBundle(recipient *testNode) []byte {
+	n.t.Helper()
+	file, _ := n.writeBundle(recipient.name)
+	recipient.applyBundle(file)
+	return file
+}
+
+func TestCommitThatItsOnlyHolderLostIsUnconfirmed(t *testing.T) {
+	t.Parallel()
+	for name, reportLoss := range map[string]func(office, site *testNode){
+		"bundle": func(office, site *testNode) { office.sendBundle(site) },
+		"cut link": func(office, site *testNode) {
+			proxy := startProxy(t, site.address)
+			proxy.cutAfterBytes.Store(50_000)
+			require.Error(t, office.trySync(proxy.address))
+		},
+		"revocation": func(_, site *testNode) { site.revoke("office") },
+	} {
+		for _, hasOtherHolder := range []bool{false, true} {
+			site := createFounder(t, "site")
+			office, other := site.addMember("office"), site.addMember("other")
+			office.syncWith(site)
+			backup, written := office.CopyDisk(), site.writeNote(200_000)
+			isUnconfirmed := func() bool {
+				unconfirmed := site.ListUnconfirmed()
+				return len(unconfirmed) > 0 && unconfirmed[0].Contains(written)
+			}
+			if office.syncWith(site); hasOtherHolder {
+				other.syncWith(site)
+			}
+			require.False(t, isUnconfirmed())
+			office.stop()
+			office.Restore(backup)
+			office.start(Options{})
+			if reportLoss(office, site); !hasOtherHolder {
+				waitUntil(t, name+" withdraws the confirmation", isUnconfirmed)
+			}
+			site.stop()
+			site.Restart()
+			require.Equal(t, !hasOtherHolder, isUnconfirmed(), name)
+			site.start(Options{})
+			other.syncWith(site)
+			require.Equal(t, []causal.Range(nil), site.ListUnconfirmed(), name)
+		}
+	}
+}
+
+func TestOldBundleWithdrawsNoConfirmation(t *testing.T) {
+	t.Parallel()
+	office := createFounder(t, "office")
+	site := office.addMember("site")
+	old := office.sendBundle(site)
+	site.writeNotes(1)
+	site.sendBundle(office)
+	office.sendBundle(site)
+	site.applyBundle(old)
+	require.Empty(t, site.ListUnconfirmed())
+}

@@ -1,0 +1,24 @@
+package peer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLargeCommitResumesInAnotherProcess(t *testing.T) {
+	t.Parallel()
+	server := createFounder(t, "server")
+	laptop, proxy := server.addMember("laptop"), startProxy(t, server.address)
+	server.writeNote(1_000_000)
+	proxy.cutAfterBytes.Store(400_000)
+	for runCount := 1; laptop.trySync(proxy.address) != nil; runCount++ {
+		require.Less(t, runCount, 8)
+		laptop.start(Options{})
+	}
+	requireConverged(server, laptop)
+	laptop.stop()
+	names, err := laptop.Disk.List(laptop.network.getPartialItemPath(""))
+	require.NoError(t, err)
+	require.Empty(t, names)
+}
