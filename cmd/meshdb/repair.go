@@ -85,8 +85,13 @@ func printStoreRepair(i *invocation, subject, lostLabel string, report repair.Re
 	}
 	printRanges(lostLabel, report.Lost)
 	printRanges("Missing until a sync brings them back", report.HeldElsewhere)
+	if count := report.UnnamedReceivedCommitCount; count > 0 {
+		i.printLine("Missing until a sync brings them back: %s from other nodes, with unreadable IDs.", terminal.FormatCount(count, "commit"))
+	}
 	if report.MayOmitLostCommits {
 		i.printLine("The records of which commits existed are damaged too, so other unsent commits may be lost.")
+	} else if report.IsLossless() && report.IsIncomplete() {
+		i.printLine("No unsent edit is lost.")
 	} else if report.IsLossless() {
 		i.printLine("No edit is lost.")
 	}

@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"meshdb/internal/kv"
 	"meshdb/internal/node"
 	"meshdb/internal/store"
 )
@@ -70,7 +71,9 @@ func (s *Server) collectGarbage(c *call, request CollectionRequest) (store.Colle
 
 func (s *Server) verifyStore(c *call) (store.VerifyReport, error) {
 	problems := []string{}
-	if err := s.node.CheckFiles(c.getContext()); err != nil {
+	if err := s.node.CheckFiles(c.getContext()); kv.IsResourceError(err) && !kv.IsDamage(err) {
+		return store.VerifyReport{}, err
+	} else if err != nil {
 		problems = append(problems, "checking the files: "+err.Error())
 	}
 	for _, finding := range s.node.GetDiskStatus().Damage {

@@ -98,6 +98,6 @@ type AcceptedLoss struct {
 }
 
 func (s *Server) acceptLoss(*call) (AcceptedLoss, error) {
-	loss, err := s.node.Network.AcceptLoss()
+	loss, err := s.node.AcceptLoss()
 	return AcceptedLoss{Loss: loss}, err
 }

@@ -31,7 +31,7 @@ func TestRepairDoesNotChangeWhatMergeDelivers(t *testing.T) {
 	changes := listNoteChanges(t)
 	for branchName, changeBranch := range changes {
 		for nodeName, changeNode := range changes {
-			for _, variant := range []string{"plain", "earlier merge", "collected"} {
+			for _, variant := range []string{"plain", "earlier merge", "undone edit", "collected"} {
 				t.Run(fmt.Sprintf("%s against %s/%s", branchName, nodeName, variant), func(t *testing.T) {
 					t.Parallel()
 					node := storetest.NewNode(t, "clinic")
@@ -41,6 +41,14 @@ func TestRepairDoesNotChangeWhatMergeDelivers(t *testing.T) {
 					manager.create("work")
 					if variant == "earlier merge" {
 						manager.useBranch("work", func(branch *storetest.Node) { ht.Update(branch, "notes", 1, "body", "merged") })
+						manager.merge("work")
+					}
+					if variant == "undone edit" {
+						manager.useBranch("work", func(branch *storetest.Node) {
+							ht.Update(branch, "notes", 1, "body", "undone")
+							ht.Update(branch, "notes", 1, "body", "base")
+							ht.Insert(branch, "notes", 9, "merged", 1)
+						})
 						manager.merge("work")
 					}
 					manager.useBranch("work", func(branch *storetest.Node) { changeBranch(branch, "branch") })

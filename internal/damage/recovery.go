@@ -26,27 +26,31 @@ const (
 //
 // It repairs what it can without loss. If the write-ahead log lacks durable records, it preserves all files, cuts
 // the log before the damage, and records EffectRolledBack. If the manifest does, it changes nothing, and fails with
-// a Finding.
-func Recover(registry *Registry, options *pebble.Options) error {
+// a Finding. It returns the size of the records that Pebble will replay.
+func Recover(registry *Registry, options *pebble.Options) (replayBytes int, _ error) {
 	plan, err := planRecovery(registry.directory)
 	if err != nil || plan.isNew {
-		return err
+		return 0, err
 	}
-	if plan.loss != nil {
-		if plan.loss.Effect == EffectUnreadable {
-			return *plan.loss
+	return plan.replayBytes, plan.apply(registry, options)
+}
+
+func (p *recoveryPlan) apply(registry *Registry, options *pebble.Options) error {
+	if p.loss != nil {
+		if p.loss.Effect == EffectUnreadable {
+			return *p.loss
 		}
-		dataNames := slices.DeleteFunc(slices.Clone(plan.names), func(name string) bool { return !isDataFile(name) })
-		if err := errors.Join(registry.Record(*plan.loss), plan.directory.PreserveFiles(dataNames...)); err != nil {
+		dataNames := slices.DeleteFunc(slices.Clone(p.names), func(name string) bool { return !isDataFile(name) })
+		if err := errors.Join(registry.Record(*p.loss), p.directory.PreserveFiles(dataNames...)); err != nil {
 			return err
 		}
 	}
-	if err := plan.checkSettings(options); err != nil {
+	if err := p.checkSettings(options); err != nil {
 		return err
 	}
 	// The later log files are emptied first, so a crash leaves the damage to be found again.
-	for _, rewrite := range slices.Backward(plan.rewrites) {
-		err := plan.directory.writeFile(rewrite.name, rewrite.content)
+	for _, rewrite := range slices.Backward(p.rewrites) {
+		err := p.directory.writeFile(rewrite.name, rewrite.content)
 		if err == nil && rewrite.action != "" {
 			err = registry.Resolve(rewrite.name, rewrite.action)
 		}
@@ -66,6 +70,8 @@ type recoveryPlan struct {
 	manifest  recordFile
 	rewrites  []fileRewrite
 	loss      *Finding
+	// replayBytes is the size of the intact records in the unflushed log files.
+	replayBytes int
 }
 
 type fileRewrite struct {
@@ -104,7 +110,7 @@ func (p *recoveryPlan) setLoss(file recordFile, result inspection, effect Effect
 	if !slices.Contains(p.names, file.id.getName()) {
 		problem = "the file is missing"
 	}
-	p.loss = &Finding{File: file.id.getName(), Problem: problem, Effect: effect, LastCommit: p.watermark.lastCommit}
+	p.loss = &Finding{File: file.id.getName(), Problem: problem, Effect: effect, LastCommit: p.watermark.lastCommit, CommitCount: p.watermark.commitCount}
 }
 
 // findLastName returns the name with prefix that has the highest number, or "".
@@ -203,6 +209,7 @@ func (p *recoveryPlan) checkLogs() error {
 // checkLog checks one log file. Pebble syncs and closes each before it creates the next.
 func (p *recoveryPlan) checkLog(file recordFile, isClosed bool) {
 	result := file.inspect(p.watermark.synced[file.id])
+	p.replayBytes += result.recordBytes
 	lacksOnlyTrailer := result.syncedBytes == result.validBytes+logTrailerBytes
 	hasInvalidEnd := isClosed && !file.endsAt(result.validBytes)
 	action := ""

@@ -42,6 +42,8 @@ type Finding struct {
 	Time    time.Time `json:"time"`
 	// LastCommit is set for a damaged write-ahead log: the last commit that this node had written.
 	LastCommit causal.Dot `json:"last_commit,omitzero"`
+	// CommitCount is set with it, unless it is unknown: the number of commits of all nodes that the database had held.
+	CommitCount uint64 `json:"commit_count,omitzero"`
 }
 
 func (f Finding) Error() string {

@@ -80,8 +80,9 @@ func ScanBatch(batch []byte, isUnconfirmed bool, visit func(Entry)) {
 	}
 }
 
-// ReadLastCommit returns the last commit that the directory's node has written, unless the watermark is lost.
-func (d Directory) ReadLastCommit() (_ causal.Dot, isKnown bool, _ error) {
+// ReadLastCommit returns the last commit that the directory's node has written, and the number of commits that it has
+// held, unless the watermark is lost.
+func (d Directory) ReadLastCommit() (_ causal.Dot, commitCount uint64, isKnown bool, _ error) {
 	stored, err := d.readWatermark()
-	return stored.lastCommit, len(stored.synced) > 0, err
+	return stored.lastCommit, stored.commitCount, len(stored.synced) > 0, err
 }

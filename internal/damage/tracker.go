@@ -2,23 +2,22 @@ package damage
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meshdb/internal/atomicfile"
 	"meshdb/internal/causal"
-	"meshdb/internal/concurrent"
 )
 
 // Tracker maintains the watermark, the manifest's mirror and the tables' fingerprints of an open database. It is
 // safe for concurrent use.
 //
-// It writes the watermark after each fsync of the log or the manifest, but does not sync it: the page cache keeps it
-// exact if the process crashes, and Sync bounds its lag after a power loss. A failed write only adds to the lag,
-// and must not fail a commit that is durable, so the tracker ignores it.
+// It writes and syncs the watermark after each fsync of the log or the manifest, before that fsync returns to Pebble. So
+// no acknowledged write can pass for a torn one. A failure must not fail a commit that is durable, so the tracker ignores it.
 type Tracker struct {
-	// NeedsSync is signalled when the watermark has changed.
-	NeedsSync chan struct{}
 	directory Directory
 
 	// Pebble writes one manifest at a time, so the mirror needs no mutex.
@@ -44,7 +43,7 @@ func NewTracker(directory Directory) (*Tracker, error) {
 	clear(stored.synced)
 	fingerprints, readErr := directory.readTableFingerprints()
 	live, listErr := directory.encodeLiveFingerprints(fingerprints)
-	tracker := &Tracker{NeedsSync: make(chan struct{}, 1), directory: directory, watermark: stored, unwrittenFingerprints: live}
+	tracker := &Tracker{directory: directory, watermark: stored, unwrittenFingerprints: live}
 	return tracker, errors.Join(watermarkErr, readErr, listErr)
 }
 
@@ -53,6 +52,13 @@ func (t *Tracker) SetLastCommit(dot causal.Dot) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.watermark.lastCommit = dot
+}
+
+// SetCommitCount records how many commits, of all nodes, the database has written.
+func (t *Tracker) SetCommitCount(commitCount uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.watermark.commitCount = commitCount
 }
 
 // parsePath returns the ID of a log file or manifest of the tracked database.
@@ -70,17 +76,25 @@ func (t *Tracker) RecordSync(path string, offset int64, data []byte) {
 	}
 	if id.isManifest() {
 		t.writeMirror(id, offset, data)
+		t.syncFingerprints()
 	}
+	// Writers wait for the mutex, so it is not held during the fsync.
+	_ = applyToFiles(vfs.File.SyncData, t.writeWatermark(id, data))
+}
+
+// writeWatermark returns the file that it has written, or nil.
+func (t *Tracker) writeWatermark(id fileID, data []byte) vfs.File {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.watermark.synced[id] = t.watermark.synced[id].Extend(data)
 	if t.watermarkFile == nil {
 		t.watermarkFile = t.createFile(watermarkFileName)
+		_ = atomicfile.SyncDirectory(t.directory.FileSystem, t.directory.Path)
 	}
 	if t.watermarkFile != nil {
 		_, _ = t.watermarkFile.WriteAt(t.watermark.encode(&t.sector), 0)
 	}
-	concurrent.Signal(t.NeedsSync)
+	return t.watermarkFile
 }
 
 // RecordTable records the fingerprint of a complete table.
@@ -130,22 +144,41 @@ func (t *Tracker) RecordRemoval(path string) {
 	delete(t.watermark.synced, id)
 }
 
-// Sync makes the watermark and the fingerprints durable. RecordSync does not wait for it.
-func (t *Tracker) Sync() error {
-	t.mutex.Lock()
-	files := []vfs.File{t.watermarkFile}
-	t.mutex.Unlock()
+func (t *Tracker) syncFingerprints() {
 	t.fingerprintMutex.Lock()
+	defer t.fingerprintMutex.Unlock()
 	if t.hasUnsyncedFingerprints {
-		files, t.hasUnsyncedFingerprints = append(files, t.fingerprintFile), false
+		t.hasUnsyncedFingerprints = t.fingerprintFile.SyncData() != nil
 	}
-	t.fingerprintMutex.Unlock()
-	return applyToFiles(vfs.File.SyncData, files...)
+}
+
+// FindDamagedLogs returns the names of the log files that no longer hold what was synced to them.
+func (t *Tracker) FindDamagedLogs() (names []string, _ error) {
+	getSynced := func() map[fileID]Fingerprint {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		return maps.Clone(t.watermark.synced)
+	}
+	for id, synced := range getSynced() {
+		if id.isManifest() {
+			continue // a start restores it from its mirror
+		}
+		content, err := t.directory.readFile(id.getName())
+		if err != nil {
+			return nil, err
+		}
+		// Pebble can have recycled the file meanwhile.
+		if _, isTracked := getSynced()[id]; isTracked && !synced.matchesPrefix(content) {
+			names = append(names, id.getName())
+		}
+	}
+	slices.Sort(names)
+	return names, nil
 }
 
 // Close syncs and closes the files, after the database is closed.
 func (t *Tracker) Close() {
-	_ = t.Sync()
+	t.syncFingerprints()
 	_ = applyToFiles(vfs.File.Close, t.mirrorFile, t.watermarkFile, t.fingerprintFile)
 }
 

@@ -57,6 +57,8 @@ type Options struct {
 	Logger    *slog.Logger
 	// ReportMediaError is called with the path of a table that has an unreadable sector.
 	ReportMediaError func(path string)
+	// ReplayBytes is the size of the records that Pebble will replay when it opens.
+	ReplayBytes int
 	// Closed ends the waits for disk space.
 	Closed <-chan struct{}
 }
@@ -117,7 +119,7 @@ func NewGuard(options Options, pebbleOptions *pebble.Options) (*Guard, error) {
 		}
 	}})
 	// Pebble does not finish opening until it has flushed the log that it replays.
-	return g, g.CheckSpace(writerFlush, int(pebbleOptions.MemTableSize))
+	return g, g.CheckSpace(writerFlush, min(options.ReplayBytes, int(pebbleOptions.MemTableSize)))
 }
 
 // Close releases the guard, after Pebble is closed.

@@ -81,3 +81,63 @@ func TestStallIsReportedWhileItLasts(t *testing.T) {
 		require.False(t, guard.IsStalled())
 	})
 }
+
+// limitedFS has availableBytes of 512 MiB free, so that its reserve is 64 MiB. With none free, writes of the log fail.
+type limitedFS struct {
+	vfs.FS
+	availableBytes uint64
+}
+
+type limitedFile struct {
+	vfs.File
+	fileSystem *limitedFS
+}
+
+func (f *limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 512 << 20, AvailBytes: f.availableBytes}, nil
+}
+
+func (f *limitedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	if category == "pebble-wal" {
+		file = limitedFile{file, f}
+	}
+	return file, err
+}
+
+func (f limitedFile) Write(data []byte) (int, error) {
+	if f.fileSystem.availableBytes == 0 {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.Write(data)
+}
+
+func TestWriteThatIsAbandonedAtCloseIsNotRecordedAsSynced(t *testing.T) {
+	fileSystem, closed := &limitedFS{vfs.NewMem(), 512 << 20}, make(chan struct{})
+	options := Options{Directory: damage.Directory{FileSystem: fileSystem}, Logger: slog.New(slog.DiscardHandler), Closed: closed}
+	guard, err := NewGuard(options, pebble.DefaultOptions())
+	require.NoError(t, err)
+	defer guard.Close()
+	file, err := guard.Create("000002.log", "pebble-wal")
+	require.NoError(t, err)
+	defer file.Close()
+	fileSystem.availableBytes = 0
+	close(closed)
+	_, err = file.Write([]byte("record"))
+	require.ErrorIs(t, err, ErrFull)
+	require.NoError(t, file.SyncData())
+	damagedNames, err := guard.Tracker.FindDamagedLogs()
+	require.NoError(t, err)
+	require.Empty(t, damagedNames)
+}
+
+func TestOpeningNeedsRoomOnlyForTheReplayedRecords(t *testing.T) {
+	for replayBytes, expectedErr := range map[int]error{0: nil, 1 << 20: nil, 16 << 20: ErrFull} {
+		pebbleOptions := pebble.DefaultOptions()
+		pebbleOptions.MemTableSize = 64 << 20
+		directory := damage.Directory{FileSystem: &limitedFS{vfs.NewMem(), 18 << 20}}
+		guard, err := NewGuard(Options{Directory: directory, Logger: slog.New(slog.DiscardHandler), ReplayBytes: replayBytes}, pebbleOptions)
+		require.ErrorIs(t, err, expectedErr)
+		require.NoError(t, guard.Close())
+	}
+}

@@ -12,12 +12,16 @@ type syncedLogFile struct {
 	name        string
 	syncedBytes int64
 	unsynced    []byte
+	// hasFailedWrite is set if the store closed during a wait for room. The file can then end inside a record.
+	hasFailedWrite bool
 }
 
 // Write implements vfs.File.
 func (f *syncedLogFile) Write(data []byte) (int, error) {
 	f.unsynced = append(f.unsynced, data...)
-	return f.guardedFile.Write(data)
+	writtenCount, err := f.guardedFile.Write(data)
+	f.hasFailedWrite = f.hasFailedWrite || err != nil
+	return writtenCount, err
 }
 
 // Sync implements vfs.File.
@@ -28,6 +32,9 @@ func (f *syncedLogFile) SyncData() error { return f.syncWrites(f.File.SyncData) 
 
 func (f *syncedLogFile) syncWrites(syncFile func() error) error {
 	err := syncFile()
+	if f.hasFailedWrite {
+		return MarkFull(err)
+	}
 	for f.handleError(err) {
 		// A failed fsync can drop the dirty pages, after which another one would succeed without writing them.
 		if _, err = f.WriteAt(f.unsynced, f.syncedBytes); err == nil {

@@ -9,12 +9,14 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"meshdb/internal/concurrent"
 	"meshdb/internal/damage"
+	"meshdb/internal/disk"
 )
 
 func (o Options) getDirectory() damage.Directory {
@@ -24,6 +26,12 @@ func (o Options) getDirectory() damage.Directory {
 // IsDamage reports whether a read has failed because of a damaged table.
 func IsDamage(err error) bool {
 	return err != nil && (pebble.IsCorruptionError(err) || damage.IsMediaError(err) || errors.Is(err, damage.ErrDamaged))
+}
+
+// IsResourceError reports whether an operation has failed for lack of file descriptors, memory or disk space, and so
+// says nothing of the files.
+func IsResourceError(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) || errors.Is(disk.MarkFull(err), disk.ErrFull)
 }
 
 // ExplainDamage replaces Pebble's error for a damaged table, which quotes checksums and keys. It returns any other err as it is.
@@ -118,6 +126,25 @@ func (d *DB) handleBackgroundError(err error) {
 	} else {
 		d.Options.Logger.Error("storage error", "error", err.Error())
 	}
+}
+
+// CheckLogs verifies the write-ahead log. The memtables hold all that a damaged file held, so a flush repairs it.
+func (d *DB) CheckLogs(ctx context.Context) error {
+	names, err := d.Disk.Tracker.FindDamagedLogs()
+	if len(names) == 0 {
+		return err
+	}
+	if err = d.Disk.CheckSpace(disk.WriterCommit, 0); err == nil {
+		err = d.flushMemTable(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %s does not hold what was written to it, and the flush that replaces it failed: %w", damage.ErrDamaged, names[0], err)
+	}
+	for _, name := range names {
+		d.Disk.Tracker.RecordRemoval(d.Options.getDirectory().GetPath(name))
+		err = cmp.Or(err, d.Damage.Resolve(name, "wrote its records to a table"))
+	}
+	return err
 }
 
 // CheckTables verifies the checksums of all tables, records their damage, and corrects flipped bits. It returns

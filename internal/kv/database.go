@@ -60,7 +60,8 @@ func Open(options Options, closed <-chan struct{}) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := damage.Recover(registry, pebbleOptions); err != nil {
+	replayBytes, err := damage.Recover(registry, pebbleOptions)
+	if err != nil {
 		return nil, err
 	}
 	d := &DB{Options: options, Damage: registry, ReadFailed: make(chan struct{}, 1), cache: pebbleOptions.Cache}
@@ -71,7 +72,7 @@ func Open(options Options, closed <-chan struct{}) (*DB, error) {
 	pebbleOptions.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { d.reportReadFailure(info.Path) }
 	pebbleOptions.EventListener.BackgroundError = d.handleBackgroundError
 	d.Disk, err = disk.NewGuard(disk.Options{
-		Directory: options.getDirectory(), Logger: options.Logger, ReportMediaError: d.reportReadFailure, Closed: closed,
+		Directory: options.getDirectory(), Logger: options.Logger, ReportMediaError: d.reportReadFailure, ReplayBytes: replayBytes, Closed: closed,
 	}, pebbleOptions)
 	if err != nil {
 		return nil, err

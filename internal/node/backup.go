@@ -3,12 +3,10 @@ package node
 import (
 	"context"
 	"errors"
-	"os"
 	"path/filepath"
 
 	"meshdb/internal/atomicfile"
 	"meshdb/internal/history"
-	"meshdb/internal/peer"
 )
 
 // Backup writes a copy of the node, with its branches, identity and token, to a new or empty directory. An
@@ -16,6 +14,9 @@ import (
 func (n *Node) Backup(ctx context.Context, destination string) error {
 	if damaged := n.GetDiskStatus().Damage; len(damaged) > 0 {
 		return damaged[0]
+	}
+	if err := n.checkIdentity(); err != nil {
+		return err
 	}
 	removeIfEmpty, err := createEmptyDirectory(destination)
 	if err != nil {
@@ -40,14 +41,8 @@ func (n *Node) copyTo(ctx context.Context, destination string) error {
 	if err := markAsBackup(destination); err != nil {
 		return err
 	}
-	for _, name := range []string{tokenFileName, peer.IdentityFileName} {
-		content, err := os.ReadFile(filepath.Join(n.options.Directory, name))
-		if err != nil {
-			return err
-		}
-		if err := atomicfile.Write(filepath.Join(destination, name), content); err != nil {
-			return err
-		}
+	if err := atomicfile.Write(filepath.Join(destination, tokenFileName), []byte(n.Token)); err != nil {
+		return err
 	}
-	return nil
+	return n.Identity.Save(destination)
 }

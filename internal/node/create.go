@@ -13,7 +13,7 @@ import (
 // Init creates a cluster, its first administrator and an empty default database in a new or empty directory,
 // and returns the open node.
 func Init(ctx context.Context, options Options, name string) (*Node, error) {
-	if err := peer.ValidateName(name); err != nil {
+	if err := peer.ValidateNewName(name); err != nil {
 		return nil, err
 	}
 	if _, err := createEmptyDirectory(options.Directory); err != nil {

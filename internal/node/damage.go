@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"net"
 	"path"
+	"reflect"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meshdb/internal/damage"
+	"meshdb/internal/kv"
 	"meshdb/internal/peer"
 	"meshdb/internal/store"
 )
@@ -58,7 +61,32 @@ func (n *Node) CheckHealth() error {
 
 // CheckFiles verifies the checksums of the node and its branches. GetDiskStatus has the result.
 func (n *Node) CheckFiles(ctx context.Context) error {
-	return errors.Join(n.Store.CheckFiles(ctx), n.Branches.CheckFiles(ctx))
+	return errors.Join(n.checkIdentity(), n.Store.CheckFiles(ctx), n.Branches.CheckFiles(ctx))
+}
+
+// checkIdentity writes the identity again if its file is no longer what the node has loaded.
+func (n *Node) checkIdentity() error {
+	stored, err := peer.LoadIdentity(n.options.Directory)
+	if kv.IsResourceError(err) {
+		return err
+	} else if err == nil && reflect.DeepEqual(stored, n.Identity) {
+		return nil
+	}
+	if err := n.Identity.Save(n.options.Directory); err != nil {
+		return err
+	}
+	return n.Store.GetDamage().Resolve("../"+peer.IdentityFileName, "wrote it again from memory")
+}
+
+// countRolledBackCommits returns how many of this node's commits only its damaged files hold, at least.
+func (n *Node) countRolledBackCommits() (count uint64) {
+	for _, finding := range n.GetDiskStatus().Damage {
+		if strings.HasPrefix(finding.File, storeDirectoryName+"/") {
+			record, _ := n.Store.GetGraph().GetRecord(finding.LastCommit.Epoch)
+			count = max(count, finding.LastCommit.Sequence-min(finding.LastCommit.Sequence, record.Last))
+		}
+	}
+	return count
 }
 
 // CheckStoreOpen fails if the store is unreadable, so that the node only reports that.

@@ -93,6 +93,9 @@ func (n *Node) openParts() (err error) {
 	if n.Token, err = readOrCreateToken(directory); err != nil {
 		return err
 	}
+	if err := markFormat1Backup(directory); err != nil {
+		return err
+	}
 	// A peer that is a few commits behind would otherwise need a state sync, which scans the whole database.
 	waitForDelivery := func(ctx context.Context, expired causal.Coverage) { n.Network.WaitForDelivery(ctx, expired) }
 	n.Store, err = openStore(n.options, n.Identity.GetName(), waitForDelivery)

@@ -111,14 +111,14 @@ func (r *nodeRepair) repairStore() error {
 // finishReplacement does all that must precede the installation of replacement.
 func (r *nodeRepair) finishReplacement(replacement *repair.Replacement) error {
 	report, target := replacement.Report, replacement.Store
-	r.branches.IsNodeIncomplete = len(report.HeldElsewhere) > 0
+	r.branches.IsNodeIncomplete = report.IsIncomplete()
 	err := r.useBranches(target, func(manager *branch.Manager) error { return manager.CheckRepairable(r.ctx, r.branches) })
 	if err == nil && replacement.HasNewBase && replacement.InitialFormatVersion == 1 {
 		err = peer.RecordFormat1Commits(target, replacement.Original)
 	}
 	switch {
 	case err != nil:
-	case len(report.HeldElsewhere) > 0 || report.MayOmitLostCommits && r.PeerAddress == "":
+	case report.IsIncomplete() || report.MayOmitLostCommits && r.PeerAddress == "":
 		err = peer.RecordLostCommits(target, "its files were damaged")
 	default:
 		err = peer.WithdrawLostCommits(target, damagedLogReason)

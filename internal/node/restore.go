@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -12,6 +13,8 @@ import (
 
 // backupFileName marks a directory that Backup wrote, and that has been neither served nor synced.
 const backupFileName = "backup"
+
+const backupReason = "it started from a backup"
 
 func markAsBackup(directory string) error {
 	return atomicfile.Write(filepath.Join(directory, backupFileName), nil)
@@ -25,22 +28,51 @@ func (n *Node) checkRestore() error {
 	} else if err != nil {
 		return err
 	}
-	removeMark := func() error { return errors.Join(os.Remove(path), atomicfile.SyncParent(path)) }
 	if n.options.SyncListener == nil {
 		n.closers = append(n.closers, func() error {
 			if n.Network == nil || !n.Network.HasSynced() {
 				return nil
 			}
-			return removeMark()
+			return n.removeBackupMark()
 		})
 		return nil
 	}
 	hasOtherMembers, err := peer.HasOtherMembers(n.Store)
-	if hasOtherMembers {
-		err = peer.RecordLostCommits(n.Store, "it started from a backup")
+	// A backup from before the first enrolment knows of no other member.
+	if err == nil && (hasOtherMembers || len(n.options.Peers) > 0) {
+		err = peer.RecordLostCommits(n.Store, backupReason)
 	}
 	if err != nil {
 		return err
 	}
-	return removeMark()
+	return n.removeBackupMark()
+}
+
+func (n *Node) removeBackupMark() error {
+	path := filepath.Join(n.options.Directory, backupFileName)
+	return errors.Join(os.RemoveAll(path), atomicfile.SyncParent(path))
+}
+
+// AcceptLoss is peer.Network.AcceptLoss. On a backup that has not been served, it accepts the loss that serving would record.
+func (n *Node) AcceptLoss() (*peer.Loss, error) {
+	loss, err := n.Network.AcceptLoss()
+	if err != nil || !isPresent(n.options.Directory, backupFileName) {
+		return loss, err
+	}
+	return cmp.Or(loss, &peer.Loss{Reason: backupReason, NeedsSync: true}), n.removeBackupMark()
+}
+
+// markFormat1Backup marks a backup of format 1 that nothing has opened. That format wrote no mark, but only a checkpoint
+// has the first iteration of Pebble's format marker, and opening it creates the lock file.
+func markFormat1Backup(directory string) error {
+	store := filepath.Join(directory, storeDirectoryName)
+	if isPresent(store, "marker.format-version.000001.024") && !isPresent(store, "LOCK") && !isPresent(store, "watermark") {
+		return markAsBackup(directory)
+	}
+	return nil
+}
+
+func isPresent(directory, name string) bool {
+	_, err := os.Stat(filepath.Join(directory, name))
+	return err == nil
 }

@@ -64,6 +64,7 @@ func (n *Node) GetStatus() Status {
 	if err := n.CheckReady(); err != nil {
 		status.IsReady, status.NotReadyReason = false, err.Error()
 	}
+	status.UnconfirmedCommitCount = n.countRolledBackCommits()
 	for _, unconfirmed := range n.Store.ListUnconfirmed() {
 		status.UnconfirmedCommitCount += unconfirmed.Last - unconfirmed.First + 1
 	}

@@ -105,7 +105,7 @@ func (n *Network) ListAccountSettings() (map[string][]byte, error) {
 		return nil, err
 	}
 	changes := members.listAccountChanges()
-	if len(changes) == 0 || n.identity.IsAdministrator() {
+	if len(changes) == 0 || n.canSignInheritedAccounts() {
 		inherited, err := n.loadInheritedAccounts()
 		if err != nil {
 			return nil, err

@@ -44,6 +44,7 @@ func Enrol(ctx context.Context, directory, invitationText, address string) (*Ide
 	var seed joinSeed
 	if existing != nil {
 		identity.earlierFirstCopies = append(existing.earlierFirstCopies, existing.firstCopy)
+		identity.wasOrdinaryMember = existing.wasOrdinaryMember || !existing.IsAdministrator()
 	}
 	if existing != nil && bytes.Equal(existing.chain.getLeaf().invitationKey, leaf.invitationKey) {
 		identity.key = existing.key
@@ -65,7 +66,7 @@ func Enrol(ctx context.Context, directory, invitationText, address string) (*Ide
 	if err != nil {
 		return nil, fmt.Errorf("enrolling through %s: %w", address, err)
 	}
-	if err := identity.save(directory); err != nil {
+	if err := identity.Save(directory); err != nil {
 		return nil, err
 	}
 	return identity, removeJoinSeed(directory)

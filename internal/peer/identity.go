@@ -31,6 +31,8 @@ type Identity struct {
 	firstCopy []causal.Dot
 	// earlierFirstCopies has the firstCopy of each earlier join in the same directory. Any one of them is as good.
 	earlierFirstCopies [][]causal.Dot
+	// wasOrdinaryMember is true if an earlier identity in the same directory was not an administrator's.
+	wasOrdinaryMember bool
 }
 
 type identityFile struct {
@@ -40,6 +42,7 @@ type identityFile struct {
 	EndorsementSeed    []byte         `json:"endorsement_seed"`
 	FirstCopy          []causal.Dot   `json:"first_copy,omitempty"`
 	EarlierFirstCopies [][]causal.Dot `json:"earlier_first_copies,omitempty"`
+	WasOrdinaryMember  bool           `json:"was_ordinary_member,omitzero"`
 }
 
 // GetName returns the member's name, which is store.Options.Node.
@@ -62,6 +65,15 @@ func ValidateName(name string) error {
 	return nil
 }
 
+// ValidateNewName is ValidateName for a member that does not exist yet. It also refuses the names that the path of a
+// request cannot hold, which an existing certificate can have.
+func ValidateNewName(name string) error {
+	if name == "." || name == ".." {
+		return fmt.Errorf("%w %q: it cannot be a segment of a URL path", ErrInvalidName, name)
+	}
+	return ValidateName(name)
+}
+
 func generateKey() ed25519.PrivateKey {
 	seed := make([]byte, ed25519.SeedSize)
 	_, _ = rand.Read(seed) // documented never to fail
@@ -72,7 +84,7 @@ func getPublicKey(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public(
 
 // CreateCluster writes the identity of a new cluster's first administrator to an existing directory.
 func CreateCluster(directory, name string) (*Identity, error) {
-	if err := ValidateName(name); err != nil {
+	if err := ValidateNewName(name); err != nil {
 		return nil, err
 	}
 	if _, err := LoadIdentity(directory); !errors.Is(err, ErrNotEnrolled) {
@@ -84,7 +96,7 @@ func CreateCluster(directory, name string) (*Identity, error) {
 		chain:           &chain{founderName: name, founderKey: getPublicKey(key), endorsementKey: getPublicKey(endorsementKey)},
 		endorsementSeed: endorsementKey.Seed(),
 	}
-	return identity, identity.save(directory)
+	return identity, identity.Save(directory)
 }
 
 // LoadIdentity reads the identity in directory, or fails with ErrNotEnrolled.
@@ -119,7 +131,7 @@ func decodeIdentity(encoded []byte) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	identity := &Identity{key, decoded, stored.EndorsementSeed, stored.FirstCopy, stored.EarlierFirstCopies}
+	identity := &Identity{key, decoded, stored.EndorsementSeed, stored.FirstCopy, stored.EarlierFirstCopies, stored.WasOrdinaryMember}
 	return identity, identity.validate()
 }
 
@@ -138,9 +150,11 @@ func (i *Identity) validate() error {
 	return errors.Join(i.chain.verify(stageEndorsed), endorsementErr)
 }
 
-// save replaces the identity file atomically and durably.
-func (i *Identity) save(directory string) error {
-	encoded, err := json.MarshalIndent(identityFile{identityVersion, i.key.Seed(), i.chain.encode(), i.endorsementSeed, i.firstCopy, i.earlierFirstCopies}, "", "  ")
+// Save replaces the identity file atomically and durably.
+func (i *Identity) Save(directory string) error {
+	encoded, err := json.MarshalIndent(identityFile{
+		identityVersion, i.key.Seed(), i.chain.encode(), i.endorsementSeed, i.firstCopy, i.earlierFirstCopies, i.wasOrdinaryMember,
+	}, "", "  ")
 	if err != nil {
 		return err
 	}

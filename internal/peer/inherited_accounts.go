@@ -108,12 +108,17 @@ func (n *Network) publishInheritedAccounts() {
 	}
 }
 
+// canSignInheritedAccounts is false after a promotion, since anybody on an ordinary member could write its copy.
+func (n *Network) canSignInheritedAccounts() bool {
+	return n.identity.IsAdministrator() && !n.identity.wasOrdinaryMember
+}
+
 // signInheritedAccounts commits the part of the copy that no administrator has signed yet.
 func (n *Network) signInheritedAccounts() error {
 	n.inheritance.mutex.Lock()
 	defer n.inheritance.mutex.Unlock()
 	members, err := n.getMembershipAsAdministrator()
-	if err != nil {
+	if err != nil || !n.canSignInheritedAccounts() {
 		return err
 	}
 	writes, err := n.loadInheritedAccounts()

@@ -32,7 +32,7 @@ func (n *Network) Invite(options InviteOptions) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if err := ValidateName(options.Name); err != nil {
+	if err := ValidateNewName(options.Name); err != nil {
 		return "", err
 	}
 	if options.Lifetime < 0 {

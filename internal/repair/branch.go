@@ -55,6 +55,7 @@ func (r *storeRepair) addBranchReplacements() {
 			r.replacements[rewritten.Original] = replacement
 		}
 	}
+	r.merged = maps.Clone(r.salvaged)
 	graph, held := r.buildOriginalGraph(), r.getCoverage()
 	countMerged := func(mergeCommit causal.Dot) int64 {
 		return causal.CountCommits(graph.Expand(r.Branch.Merges[mergeCommit]).ListMissing(held))
@@ -72,4 +73,5 @@ func (r *storeRepair) addBranchReplacements() {
 			}
 		}
 	}
+	maps.DeleteFunc(r.merged, func(dot causal.Dot, _ *salvagedCommit) bool { return r.salvaged[dot] != nil })
 }

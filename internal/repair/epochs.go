@@ -9,6 +9,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/damage"
 	"meshdb/internal/kv"
 	"meshdb/internal/store"
 )
@@ -22,6 +23,8 @@ type epochEvidence struct {
 	// isWrittenHere is true if the files prove it. Another node then holds the commits through confirmedSequence.
 	isWrittenHere     bool
 	confirmedSequence uint64
+	// isConfirmationCurrent is true if no file has a later confirmedSequence. An earlier one can be higher.
+	isConfirmationCurrent bool
 	// isOnOwnPath is true if the last commit of this disk's node continues the epoch. isOfOtherStore is true if the
 	// files prove, without a record, that another node wrote it, or that it is in a branch's base.
 	isOnOwnPath, isOfOtherStore bool
@@ -40,11 +43,34 @@ func (r *storeRepair) addCommit(dot causal.Dot) *epochEvidence {
 	return evidence
 }
 
-func (r *storeRepair) addLastCommit(dot causal.Dot) {
-	if !dot.IsZero() {
+func (r *storeRepair) addLastCommit(dot causal.Dot, commitCount uint64) {
+	if r.commitCount = max(r.commitCount, commitCount); !dot.IsZero() {
 		r.addCommit(dot)
 		r.lastCommits = append(r.lastCommits, dot)
 	}
+}
+
+// addConfirmations reads which of this node's commits are confirmed from the target, a copy of the damaged store. Before
+// format 3, a wholly confirmed epoch left no trace in the files.
+func (r *storeRepair) addConfirmations() {
+	_, isRolledBack := r.target.GetDamage().Find(damage.EffectRolledBack)
+	confirmed := r.getCoverage()
+	confirmed.Truncate(r.target.ListUnconfirmed())
+	for _, record := range r.target.GetGraph().ListRecords() {
+		if record.Node == r.Store.Node {
+			evidence := r.addCommit(record.GetTip())
+			evidence.isWrittenHere, evidence.confirmedSequence, evidence.isConfirmationCurrent = true, confirmed[record.Epoch], !isRolledBack
+		}
+	}
+}
+
+// countUnnamedCommits returns how many commits of the damaged store neither its files nor the target mention, at least.
+func (r *storeRepair) countUnnamedCommits() uint64 {
+	known := r.getCoverage()
+	for epoch, sequence := range r.getOriginalCoverage() {
+		known.Add(causal.Dot{Epoch: epoch, Sequence: sequence})
+	}
+	return r.commitCount - min(r.commitCount, uint64(causal.CountCommits(known.ListMissing(nil))))
 }
 
 // addHeader takes the place of an unreadable record if header is the first of its epoch.
@@ -112,8 +138,8 @@ func (r *storeRepair) getLastHeldElsewhere(epoch causal.Epoch) uint64 {
 }
 
 func (r *storeRepair) loadEpochs() error {
-	lastCommit, isKnown, err := r.damaged.ReadLastCommit()
-	r.addLastCommit(lastCommit)
+	lastCommit, commitCount, isKnown, err := r.damaged.ReadLastCommit()
+	r.addLastCommit(lastCommit, commitCount)
 	r.report.MayOmitLostCommits = r.report.MayOmitLostCommits || r.hasNewBase && !isKnown
 	return errors.Join(err, kv.ScanDamaged(r.ctx, r.damaged, func(target kv.Space, key, value []byte) {
 		if target.Kind == kv.FormatKey[0] && bytes.Equal(target.GetKey(key), kv.FormatKey) {
@@ -132,7 +158,9 @@ func (r *storeRepair) loadEpochs() error {
 			if value != nil {
 				confirmed = binary.BigEndian.Uint64(value)
 			}
-			evidence.isWrittenHere, evidence.confirmedSequence = true, max(evidence.confirmedSequence, confirmed)
+			if !evidence.isConfirmationCurrent {
+				evidence.isWrittenHere, evidence.confirmedSequence = true, max(evidence.confirmedSequence, confirmed)
+			}
 		}
 	}))
 }

@@ -2,6 +2,10 @@ package repair_test
 
 import (
 	"bytes"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -141,4 +145,83 @@ func TestRewrittenRevertNamesTheRewrittenCommit(t *testing.T) {
 	review, err := history.GetReview(t.Context(), historytest.AcquireView(t, repaired), replacements[mistake].String(), history.Page{Limit: 1})
 	require.NoError(t, err)
 	require.Equal(t, replacements[revert], review.Commit)
+}
+
+func TestLostCommitOfAnotherNodeIsCounted(t *testing.T) {
+	f := newFixture(t)
+	historytest.Update(f.server, "notes", 0, "body", "received last")
+	f.laptop.Pull(f.server)
+	for peer, expectedCount := range map[*storetest.Node]uint64{nil: 1, f.server: 0} {
+		disk := damagetest.CloneDisk(f.laptop.Disk)
+		damageLog(t, disk, damagetest.Truncate, "received last")
+		report, err := repairDisk(t, disk, peer)
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, report.UnnamedReceivedCommitCount)
+		require.True(t, report.IsLossless())
+	}
+}
+
+func TestWritesToALostColumnAreReported(t *testing.T) {
+	f := newFixture(t)
+	f.laptop.ChangeSchema("ALTER TABLE notes ADD COLUMN lost_column TEXT COMMENT '" + strings.Repeat("x", 600) + "'")
+	f.laptop.ChangeSchema("CREATE TABLE spacing (id INT PRIMARY KEY COMMENT '" + strings.Repeat("y", 1000) + "')")
+	update := historytest.Update(f.laptop, "notes", 0, "lost_column", "value")
+	insertion := historytest.Insert(f.laptop, "notes", 9000, "body", "value")
+	disk := damagetest.CloneDisk(f.laptop.Disk)
+	damageLog(t, disk, damagetest.ZeroSector, "lost_column")
+	report, err := repairDisk(t, disk, f.server)
+	require.NoError(t, err)
+	require.True(t, isReportedMissing(report, update))
+	require.True(t, isReportedMissing(report, insertion))
+	require.Contains(t, storetest.OpenNode(t, "repaired", disk).ListRows("notes"), "9000|body")
+}
+
+func TestConfirmedCommitsAreNotRewrittenAfterACompaction(t *testing.T) {
+	f := newFixture(t)
+	f.laptop.Restart()
+	f.server.Pull(f.laptop)
+	require.NoError(t, f.laptop.GetDatabase().Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	disk := f.getStoppedDisk()
+	for _, path := range damagetest.ListFiles(t, disk, "store") {
+		if strings.Contains(path, "MANIFEST") || strings.HasSuffix(path, ".log") {
+			require.NoError(t, disk.Remove(path))
+		}
+	}
+	report, err := repairStore(t, repair.Options{Store: getStoreOptions(disk), KeptDirectory: "damaged/store", IsOffline: true})
+	require.NoError(t, err)
+	require.Empty(t, report.Rewritten)
+	require.Empty(t, report.Lost)
+}
+
+func TestCheckOfARunningStoreRepairsItsLog(t *testing.T) {
+	directory := t.TempDir()
+	options := store.Options{Directory: directory + "/store", Node: "laptop", Logger: slog.New(slog.DiscardHandler), DisableBackgroundWork: true}
+	opened, err := store.Open(options)
+	require.NoError(t, err)
+	defer opened.Close()
+	node := storetest.WrapStore(t, opened)
+	node.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT)")
+	historytest.Insert(node, "notes", 1, "only in the log")
+	require.NoError(t, opened.CheckFiles(t.Context()))
+	require.Zero(t, opened.GetDamage().GetRepairCount())
+
+	paths, err := filepath.Glob(options.Directory + "/*.log")
+	require.NoError(t, err)
+	file, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt(make([]byte, 8), int64(bytes.Index(damagetest.ReadFile(t, vfs.Default, paths[0]), []byte("only in the log"))))
+	require.NoError(t, errors.Join(err, file.Close()))
+	for range 2 {
+		require.NoError(t, opened.CheckFiles(t.Context()))
+		require.EqualValues(t, 1, opened.GetDamage().GetRepairCount())
+	}
+
+	// A checkpoint holds what a crash would leave.
+	options.Directory = directory + "/checkpoint"
+	_, err = opened.Checkpoint(t.Context(), options.Directory)
+	require.NoError(t, err)
+	recovered, err := store.Open(options)
+	require.NoError(t, err)
+	defer recovered.Close()
+	require.Equal(t, []string{"1|only in the log"}, storetest.WrapStore(t, recovered).ListRows("notes"))
 }

@@ -3,20 +3,20 @@ package repair_test
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/atomicfile"
 	"meshdb/internal/damage/damagetest"
-	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
 
 func TestFlippedBitPastTheDurableWatermarkIsReportedAndRepaired(t *testing.T) {
 	f := newFixture(t)
-	require.NoError(t, f.laptop.GetDatabase().Disk.Tracker.Sync())
+	watermark := damagetest.ReadFile(t, f.laptop.Disk, "store/watermark")
 	f.insertNotes(2000, 1, "last")
 	disk := f.laptop.CopyDisk()
+	require.NoError(t, atomicfile.Replace(disk, "store/watermark", watermark)) // as if the power failed before its fsync
 	damagetest.DamageText(t, disk, "store", damagetest.FlipBit, "last-2000-")
 	require.False(t, openAndCheckRows(t, disk, nil))
 	_, err := repairDisk(t, disk, nil)
@@ -24,7 +24,7 @@ func TestFlippedBitPastTheDurableWatermarkIsReportedAndRepaired(t *testing.T) {
 	storetest.RequireConverged(f.laptop, storetest.OpenNode(t, "repaired", disk))
 }
 
-func TestManifestIsRestoredAfterAPowerLossWithoutABackgroundSync(t *testing.T) {
+func TestManifestIsRestoredAfterAPowerLoss(t *testing.T) {
 	f := newFixture(t)
 	f.insertNotes(2000, 400, "ingested")
 	disk := f.laptop.CopyDisk()
@@ -36,15 +36,17 @@ func TestManifestIsRestoredAfterAPowerLossWithoutABackgroundSync(t *testing.T) {
 	storetest.RequireConverged(f.laptop, storetest.OpenNode(t, "restarted", disk))
 }
 
-func TestBackgroundSyncMakesALostLastSectorDetectable(t *testing.T) {
-	laptop := storetest.NewNode(t, "laptop", func(options *store.Options) { options.DisableBackgroundWork = false })
-	laptop.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body VARCHAR(200))")
-	laptop.Write(func(writer *storetest.Writer) { writer.Insert("notes", 1, formatBody("last", 1)) })
-	require.Eventually(t, func() bool {
-		const path = "store/watermark"
-		return string(damagetest.ReadFile(t, laptop.CopyDisk(), path)) == string(damagetest.ReadFile(t, laptop.Disk, path))
-	}, time.Minute, time.Millisecond)
-	disk := laptop.CopyDisk()
-	damagetest.DamageText(t, disk, "store", damagetest.ZeroSector, "last-1-")
-	require.False(t, openAndCheckRows(t, disk, nil))
+func TestLossOfTheLastAcknowledgedRecordIsReportedAfterAPowerLoss(t *testing.T) {
+	for _, kind := range []damagetest.Kind{damagetest.ZeroSector, damagetest.Truncate} {
+		t.Run(string(kind), func(t *testing.T) {
+			f := newFixture(t)
+			f.insertNotes(2000, 1, "last")
+			disk := f.laptop.CopyDisk()
+			damagetest.DamageText(t, disk, "store", kind, "last-2000-")
+			require.False(t, openAndCheckRows(t, disk, nil))
+			report, err := repairDisk(t, disk, f.server)
+			require.NoError(t, err)
+			require.True(t, isReportedMissing(report, f.writers["2000"][0]))
+		})
+	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/damage"
+	"meshdb/internal/kv"
 	"meshdb/internal/store"
 )
 
@@ -82,10 +83,14 @@ type storeRepair struct {
 	initialFormatVersion uint64
 	// lastCommits holds each commit that the watermark or a finding names as the last of this disk's node.
 	lastCommits []causal.Dot
+	// commitCount is how many commits the damaged store has held, at least.
+	commitCount uint64
 
 	epochs map[causal.Epoch]*epochEvidence
 	// salvaged holds what is readable of the commits that target lacks.
 	salvaged map[causal.Dot]*salvagedCommit
+	// merged holds the same of a branch's commits that its node has merged.
+	merged map[causal.Dot]*salvagedCommit
 	// replacements maps a commit that target lacks to the one that has its operations.
 	replacements map[causal.Dot]causal.Dot
 }
@@ -149,6 +154,7 @@ func (r *storeRepair) openClone() (isUsable bool, err error) {
 	} else if err != nil {
 		return false, err
 	}
+	r.addConfirmations()
 	checkErr := r.target.CheckFiles(r.ctx)
 	isUsable = true
 	for _, finding := range r.target.GetDamage().ListFindings() {
@@ -162,7 +168,7 @@ func (r *storeRepair) openClone() (isUsable bool, err error) {
 	if r.isBasedOnReplacedCommit() {
 		r.report.Problems, isUsable = append(r.report.Problems, "it is based on commits that a repair of the node has lost or given new IDs"), false
 	}
-	if !isUsable {
+	if !isUsable && !kv.IsResourceError(checkErr) {
 		return false, r.ctx.Err()
 	} else if checkErr != nil {
 		return false, checkErr
@@ -179,7 +185,7 @@ func (r *storeRepair) openClone() (isUsable bool, err error) {
 
 func (r *storeRepair) addFinding(finding damage.Finding) {
 	r.report.Problems = append(r.report.Problems, finding.File+": "+finding.Problem)
-	r.addLastCommit(finding.LastCommit)
+	r.addLastCommit(finding.LastCommit, finding.CommitCount)
 }
 
 func (r *storeRepair) verifyTarget() (problems []string, err error) {

@@ -26,6 +26,8 @@ type Report struct {
 	MayOmitLostCommits bool `json:"may_omit_lost_commits"`
 	// HeldElsewhere lists the missing commits that a sync with the right node brings back.
 	HeldElsewhere []CommitRange `json:"commits_held_elsewhere"`
+	// UnnamedReceivedCommitCount counts further such commits, whose IDs are unreadable.
+	UnnamedReceivedCommitCount uint64 `json:"unnamed_received_commit_count"`
 }
 
 // RewrittenCommit is a commit of this node that has a new ID.
@@ -67,6 +69,11 @@ func (r *Report) AddEarlier(earlier Report) {
 	}
 	r.Problems, r.Lost, r.Rewritten = appendMissing(earlier.Problems, r.Problems), appendMissing(earlier.Lost, r.Lost), appendMissing(earlier.Rewritten, r.Rewritten)
 	r.MayOmitLostCommits = r.MayOmitLostCommits || earlier.MayOmitLostCommits
+}
+
+// IsIncomplete reports whether other nodes hold commits that the store has lost.
+func (r *Report) IsIncomplete() bool {
+	return len(r.HeldElsewhere) > 0 || r.UnnamedReceivedCommitCount > 0
 }
 
 // IsLossless reports whether every unsent edit was salvaged.

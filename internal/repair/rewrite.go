@@ -36,6 +36,10 @@ func (r *storeRepair) rewriteCommits() error {
 			r.report.MayOmitLostCommits = r.report.MayOmitLostCommits || evidence.record.Node == ""
 		}
 	}
+	// This node's own commits are all known, unless MayOmitLostCommits is set.
+	if r.Branch == nil && !r.report.MayOmitLostCommits {
+		r.report.UnnamedReceivedCommitCount = r.countUnnamedCommits()
+	}
 	lacksCommits := len(r.report.HeldElsewhere) > 0 || r.Branch != nil && r.Branch.IsNodeIncomplete || hasUnattributedEpoch && r.Sync == nil
 	if lacksCommits && len(r.salvaged) > 0 && !r.IsOffline {
 		return ErrNeedsPeer
@@ -86,7 +90,8 @@ func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit) error {
 		r.translateDrops(changes)
 		transaction.AddSchemaChanges(changes)
 	}
-	if err := r.addOperations(transaction, salvaged); err != nil {
+	hasOmittedWrites, err := r.addOperations(transaction, salvaged)
+	if err != nil {
 		return err
 	}
 	result, err := transaction.Commit(r.ctx, store.CommitOptions{
@@ -95,38 +100,41 @@ func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit) error {
 	})
 	if err == nil && !result.Commit.IsZero() {
 		r.replacements[header.Dot] = result.Commit
-		isComplete := salvaged.hasHeader && result.RowCount == header.OperationCount
+		isComplete := salvaged.hasHeader && result.RowCount == header.OperationCount && !hasOmittedWrites
 		r.report.Rewritten = append(r.report.Rewritten, RewrittenCommit{header.Dot, result.Commit, result.RowCount, isComplete})
 	}
 	return err
 }
 
-// addOperations omits an operation whose table or row was created by a commit that the target lacks.
-func (r *storeRepair) addOperations(transaction *store.Transaction, salvaged *salvagedCommit) error {
+// addOperations omits what writes to a table, column or row that was created by a commit that the target lacks.
+func (r *storeRepair) addOperations(transaction *store.Transaction, salvaged *salvagedCommit) (hasOmittedWrites bool, _ error) {
 	readers := transaction.GetView().NewRowReaders()
 	defer readers.Close()
 	for _, row := range slices.SortedFunc(maps.Keys(salvaged.operations), func(left, right derive.RowID) int {
 		return cmp.Or(cmp.Compare(left.Table, right.Table), cmp.Compare(left.Key, right.Key))
 	}) {
-		operation := r.translateOperation(row, salvaged.operations[row])
-		stored, err := readers.GetRow(row.Table, operation.Key)
-		if err != nil {
-			return err
-		}
-		if transaction.GetCatalog().Tables[row.Table] == nil || len(operation.Writes) == 0 || editsMissingRow(operation, stored) {
+		table := transaction.GetCatalog().Tables[row.Table]
+		if table == nil {
 			continue
 		}
-		if r.Branch != nil {
-			// The node can have collected a version that it has superseded too, and a merge would look for its value.
-			operation.Supersedes = slices.DeleteFunc(operation.Supersedes, func(reference commit.Reference) bool {
-				return !slices.ContainsFunc(stored.Versions, func(version merge.Version) bool { return version.GetReference() == reference })
-			})
+		stored, err := readers.GetRow(row.Table, []byte(row.Key))
+		if err != nil {
+			return false, err
+		}
+		operation := r.translateOperation(row, salvaged.operations[row], stored)
+		operation.Writes = slices.DeleteFunc(operation.Writes, func(write commit.Write) bool {
+			isUnknown := write.Column != commit.PresenceColumn && merge.FindColumn(table, write.Column) == nil
+			hasOmittedWrites = hasOmittedWrites || isUnknown
+			return isUnknown
+		})
+		if len(operation.Writes) == 0 || editsMissingRow(operation, stored) {
+			continue
 		}
 		if err := transaction.AddOperations(commit.AppendOperation(nil, operation), 1); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return hasOmittedWrites, nil
 }
 
 // editsMissingRow reports whether operation updates a row that stored lacks, although an earlier row can hold its key.
@@ -148,10 +156,29 @@ func compareReferences(left, right commit.Reference) int {
 	return cmp.Or(cmp.Compare(left.Column, right.Column), left.ID.Dot.Compare(right.ID.Dot), cmp.Compare(left.ID.Ordinal, right.ID.Ordinal))
 }
 
-func (r *storeRepair) translateOperation(row derive.RowID, salvaged *salvagedOperation) *commit.Operation {
+// listSuperseded returns what an operation on row superseded. For a branch, that includes what its merged commits had
+// superseded in the same cells: a merge leaves out a cell that they changed and changed back.
+func (r *storeRepair) listSuperseded(row derive.RowID, salvaged *salvagedOperation) map[commit.Reference]bool {
+	superseded := maps.Clone(salvaged.supersedes)
+	for queue := slices.Collect(maps.Keys(superseded)); len(queue) > 0; queue = queue[1:] {
+		if merged := r.merged[queue[0].ID.Dot]; merged != nil && merged.operations[row] != nil {
+			for earlier := range merged.operations[row].supersedes {
+				if earlier.Column == queue[0].Column && !superseded[earlier] {
+					superseded[earlier], queue = true, append(queue, earlier)
+				}
+			}
+		}
+	}
+	return superseded
+}
+
+func (r *storeRepair) translateOperation(row derive.RowID, salvaged *salvagedOperation, stored *merge.Row) *commit.Operation {
 	operation := &commit.Operation{Table: row.Table, Key: []byte(row.Key)}
-	for reference := range salvaged.supersedes {
-		if reference.ID.Dot = r.translateDot(reference.ID.Dot); !reference.ID.Dot.IsZero() {
+	for reference := range r.listSuperseded(row, salvaged) {
+		reference.ID.Dot = r.translateDot(reference.ID.Dot)
+		isStored := func(version merge.Version) bool { return version.GetReference() == reference }
+		// A branch's merge needs the value of each superseded version, which the node can have collected or never have had.
+		if !reference.ID.Dot.IsZero() && (r.Branch == nil || slices.ContainsFunc(stored.Versions, isStored)) {
 			operation.Supersedes = append(operation.Supersedes, reference)
 		}
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"math"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,6 +21,10 @@ type confirmations struct {
 	unconfirmed map[causal.Epoch]causal.Range
 }
 
+// whollyConfirmed is the confirmed sequence number of an epoch that has ended and is confirmed. The key stays, because a
+// repair cannot tell a deleted key from an unreadable one.
+const whollyConfirmed = math.MaxUint64
+
 func writeConfirmation(batch *pebble.Batch, epoch causal.Epoch, confirmedSequence uint64) error {
 	return batch.Set(kv.UnconfirmedSpace.GetKey(kv.EncodeNumbers(uint64(epoch))), kv.EncodeNumbers(confirmedSequence), nil)
 }
@@ -28,7 +33,9 @@ func (c *confirmations) load(source derive.State, records map[causal.Epoch]causa
 	c.unconfirmed = map[causal.Epoch]causal.Range{}
 	return source.ScanPrefix(kv.UnconfirmedSpace, nil, func(key, confirmed []byte) error {
 		epoch := causal.Epoch(binary.BigEndian.Uint64(key))
-		c.unconfirmed[epoch] = causal.Range{Epoch: epoch, First: binary.BigEndian.Uint64(confirmed) + 1, Last: records[epoch].Last}
+		if sequence := binary.BigEndian.Uint64(confirmed); sequence != whollyConfirmed {
+			c.unconfirmed[epoch] = causal.Range{Epoch: epoch, First: sequence + 1, Last: records[epoch].Last}
+		}
 		return nil
 	})
 }
@@ -57,7 +64,7 @@ func (s *Store) Confirm(coverage causal.Coverage) error {
 	defer s.confirmations.mutex.Unlock()
 	batch := s.database.NewBatch()
 	defer batch.Close()
-	// A repair reads a deleted key as "wholly confirmed", but after a rollback an epoch continues in the preserved files.
+	// After a rollback an epoch continues in the preserved files.
 	_, isRolledBack := s.GetDamage().Find(damage.EffectRolledBack)
 	for epoch, pending := range s.confirmations.unconfirmed {
 		confirmed := min(coverage[epoch], pending.Last)
@@ -65,7 +72,7 @@ func (s *Store) Confirm(coverage causal.Coverage) error {
 		switch {
 		case max(confirmed, pending.First-1) == pending.Last && epoch != s.GetLocalEpoch() && !isRolledBack:
 			delete(s.confirmations.unconfirmed, epoch)
-			err = batch.Delete(kv.UnconfirmedSpace.GetKey(kv.EncodeNumbers(uint64(epoch))), nil)
+			err = writeConfirmation(batch, epoch, whollyConfirmed)
 		case confirmed >= pending.First:
 			pending.First = confirmed + 1
 			s.confirmations.unconfirmed[epoch] = pending

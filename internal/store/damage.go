@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -59,25 +58,6 @@ func (s *Store) explainRebuildError(err error) error {
 	return fmt.Errorf("%w: %w", errRebuildFailed, finding)
 }
 
-// runWatermarkSync bounds the writes whose damage could pass for a torn write after a power loss. It syncs
-// a change immediately, unless it is still pausing after the previous one.
-func (s *Store) runWatermarkSync(ctx context.Context) {
-	// A pause of pauseFactor times the duration of the fsync leaves a slow disk to the commits.
-	const pauseFactor, minPause, maxPause = 10, 20 * time.Millisecond, 250 * time.Millisecond
-	for tracker := s.database.Disk.Tracker; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tracker.NeedsSync:
-		}
-		start := time.Now()
-		if err := tracker.Sync(); err != nil {
-			s.options.Logger.Warn("syncing the watermark failed", "error", err)
-		}
-		_ = concurrent.Sleep(ctx, min(max(pauseFactor*time.Since(start), minPause), maxPause))
-	}
-}
-
 func (s *Store) runRepairs(ctx context.Context) {
 	for {
 		select {
@@ -95,7 +75,7 @@ func (s *Store) logRepairFailure(err error) {
 	}
 }
 
-// CheckFiles verifies the checksums of all tables, and records the result in GetDamage. It corrects flipped bits,
+// CheckFiles verifies the checksums of all tables and of the write-ahead log, and records the result in GetDamage. It corrects flipped bits,
 // rebuilds derived data, and prunes unreadable commits, whose rows then travel by state sync. Writers wait for
 // a rebuild.
 func (s *Store) CheckFiles(ctx context.Context) error {
@@ -109,7 +89,7 @@ func (s *Store) CheckFiles(ctx context.Context) error {
 		return err
 	}
 	// A rebuild that its caller abandoned would leave the data unreadable.
-	return s.repairFaults(s.lifetime, faults)
+	return errors.Join(s.repairFaults(s.lifetime, faults), s.database.CheckLogs(ctx))
 }
 
 // RebuildIndexes derives the indexes and conflicts from the rows again.

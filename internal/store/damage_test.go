@@ -7,14 +7,18 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/damage"
 	"meshdb/internal/damage/damagetest"
 	"meshdb/internal/kv"
+	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
 
@@ -102,4 +106,24 @@ func TestFlippedBitInALargeLogBodyIsCorrected(t *testing.T) {
 	require.NoError(t, laptop.CheckFiles(t.Context()))
 	require.Equal(t, expected, laptop.GetDigest())
 	require.Contains(t, laptop.GetDamage().ListFindings()[0].Problem, "corrected")
+}
+
+func TestVerifyFailsWithoutReportingDamageWhenFilesCannotBeOpened(t *testing.T) {
+	var isExhausted atomic.Bool
+	node := newWard(t, "clinic", 300, func(options *store.Options) {
+		options.FileSystem = errorfs.Wrap(options.FileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isExhausted.Load() && strings.HasSuffix(operation.Path, ".sst") {
+				return syscall.EMFILE
+			}
+			return nil
+		}))
+	})
+	node.Restart()
+	view := node.AcquireView()
+	defer view.Release()
+	isExhausted.Store(true)
+	defer isExhausted.Store(false)
+	report, err := view.Verify(t.Context(), nil)
+	require.ErrorIs(t, err, syscall.EMFILE)
+	require.Empty(t, report.Problems)
 }

@@ -78,6 +78,7 @@ func (s *Store) commitLocked(batch *pebble.Batch, tables *kv.Ingestion, admitted
 		s.confirmations.track(admitted.lastLocal)
 		s.database.Disk.Tracker.SetLastCommit(admitted.lastLocal)
 	}
+	s.database.Disk.Tracker.SetCommitCount(next.commitCount)
 	s.setWrittenLocked(unpublishedWrite{s.newView(after, next), admitted, local})
 	return nil
 }

@@ -102,7 +102,6 @@ func openOnce(options Options) (*Store, error) {
 	if !options.DisableBackgroundWork {
 		s.background.Go(func() { s.runSealer(ctx) })
 		s.background.Go(func() { s.runRepairs(ctx) })
-		s.background.Go(func() { s.runWatermarkSync(ctx) })
 		s.background.Go(func() { s.runAgeClock(ctx) })
 	}
 	return s, nil
@@ -126,6 +125,7 @@ func (s *Store) load() error {
 	}
 	s.log = log
 	s.database.Disk.Tracker.SetLastCommit(loadedSummary.lastLocal)
+	s.database.Disk.Tracker.SetCommitCount(loadedSummary.commitCount)
 	s.graph.Update(maps.Values(records))
 	s.view = s.newView(derive.State{Catalog: schema.NewCatalog().Replay(schemaRecords), Counts: counts}, loadedSummary)
 	s.written = s.view.Retain()

@@ -34,6 +34,16 @@ func (r *VerifyReport) addProblem(format string, arguments ...any) {
 	r.Problems = append(r.Problems, fmt.Sprintf(format, arguments...))
 }
 
+// addFailure lists the error of verifying subject as a problem. It returns one that says nothing of the store.
+func (r *VerifyReport) addFailure(subject string, err error) error {
+	if kv.IsResourceError(err) {
+		return fmt.Errorf("verifying %s: %w", subject, err)
+	} else if err != nil {
+		r.addProblem("%s: %v", subject, kv.ExplainDamage(err))
+	}
+	return nil
+}
+
 // Verify recomputes indexes, conflicts and counts from the rows, and the hash chains from the log, and
 // compares them with what is stored. It calls reportProgress, if not nil, after each table.
 func (v *View) Verify(ctx context.Context, reportProgress func(doneRowCount, totalRowCount int64)) (VerifyReport, error) {
@@ -46,12 +56,14 @@ func (v *View) Verify(ctx context.Context, reportProgress func(doneRowCount, tot
 	var progressMutex sync.Mutex
 	err := concurrent.RunOnWorkers(ctx, concurrentVerifyCount, len(parts), func(index int) error {
 		part := &parts[index]
+		var err error
 		if index == 0 {
-			if err := v.verifyLog(ctx, part); err != nil {
-				part.addProblem("log: %v", kv.ExplainDamage(err))
-			}
-		} else if err := v.verifyTable(pool, tables[index-1], part); err != nil {
-			part.addProblem("table %s: %v", tables[index-1].Name, kv.ExplainDamage(err))
+			err = part.addFailure("log", v.verifyLog(ctx, part))
+		} else {
+			err = part.addFailure("table "+tables[index-1].Name, v.verifyTable(pool, tables[index-1], part))
+		}
+		if err != nil {
+			return err
 		}
 		progressMutex.Lock()
 		defer progressMutex.Unlock()
@@ -69,10 +81,8 @@ func (v *View) Verify(ctx context.Context, reportProgress func(doneRowCount, tot
 		report.CommitCount += part.CommitCount
 		report.Problems = append(report.Problems, part.Problems...)
 	}
-	if err := v.verifyConflictIDs(&report); err != nil {
-		report.addProblem("conflict IDs: %v", kv.ExplainDamage(err))
-	}
-	return report, nil
+	err = report.addFailure("conflict IDs", v.verifyConflictIDs(&report))
+	return report, err
 }
 
 func (v *View) verifyTable(pool concurrent.Pool, table *schema.Table, report *VerifyReport) error {

@@ -1,6 +1,7 @@
 package compatibility
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"meshdb/internal/commit"
 	"meshdb/internal/node"
+	"meshdb/internal/peer"
 	"meshdb/internal/store"
 )
 
@@ -33,7 +35,7 @@ func TestUnsignedAccountsCountOnlyUntilTheUpgrade(t *testing.T) {
 func TestRepairKeepsTheAccountsOfFormat1(t *testing.T) {
 	t.Parallel()
 	for _, hasPeer := range []bool{true, false} {
-		directory, peer := copyDirectory(t, firstFixtures, "clinic"), openCopy(t, firstFixtures, "laptop")
+		directory, laptop := copyDirectory(t, firstFixtures, "clinic"), openCopy(t, firstFixtures, "laptop")
 		manifests, err := filepath.Glob(filepath.Join(directory, "store", "MANIFEST-*"))
 		require.NoError(t, err)
 		for _, path := range manifests {
@@ -41,16 +43,40 @@ func TestRepairKeepsTheAccountsOfFormat1(t *testing.T) {
 		}
 		options := node.RepairOptions{IsOffline: true}
 		if hasPeer {
-			options = node.RepairOptions{PeerAddress: peer.address}
+			options = node.RepairOptions{PeerAddress: laptop.address}
 		}
 		require.NoError(t, node.Repair(t.Context(), node.Options{Directory: directory, Logger: slog.New(slog.DiscardHandler)}, options,
 			func(node.RepairReport) error { return nil }))
 
 		clinic := startNode(t, directory, node.Open)
-		clinic.syncWith(peer)
+		clinic.syncWith(laptop)
 		for _, member := range []*testNode{clinic, joinMember(clinic, t.TempDir(), "new-member")} {
 			_, err := member.Engine.Authenticate("nurse", "test-password")
 			require.NoError(t, err)
 		}
+	}
+}
+
+func TestPromotedMemberDoesNotSignItsAccountsOfFormat1(t *testing.T) {
+	t.Parallel()
+	directory := copyDirectory(t, firstFixtures, "laptop")
+	// Opening only the store leaves the accounts of format 1 to be copied later.
+	unopened, err := store.Open(store.Options{Directory: filepath.Join(directory, "store"), Node: "laptop", Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	grant := commit.Setting{Key: `grant/{"user":"nurse","host":"%","privilege":"SUPER"}`, Value: []byte{1}}
+	_, err = unopened.Begin().Commit(t.Context(), store.CommitOptions{Kind: commit.KindAccount, Settings: []commit.Setting{grant}})
+	require.NoError(t, errors.Join(err, unopened.Close()))
+
+	clinic := openCopy(t, firstFixtures, "clinic")
+	invitation, err := clinic.Network.Invite(peer.InviteOptions{Name: "laptop", IsAdministrator: true})
+	require.NoError(t, err)
+	laptop := startNode(t, directory, func(options node.Options) (*node.Node, error) {
+		return node.Join(t.Context(), options, invitation, clinic.address)
+	})
+	laptop.syncWith(clinic)
+	for _, member := range []*testNode{clinic, laptop} {
+		account, err := member.Engine.Authenticate("nurse", "test-password")
+		require.NoError(t, err)
+		require.False(t, account.IsAdministrator)
 	}
 }

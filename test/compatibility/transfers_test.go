@@ -1,10 +1,15 @@
 package compatibility
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/node"
 )
 
 const (
@@ -47,4 +52,18 @@ func TestRestoredBackupMergesOnlyItsUnmergedBranchWork(t *testing.T) {
 		restored.execute(notesQuery))
 	require.Equal(t, "[3]", restored.execute("SELECT row_key FROM mesh_conflicts"))
 	restored.requireVerified()
+}
+
+func TestServedBackupOfEachFormatWaitsForItsLostCommits(t *testing.T) {
+	t.Parallel()
+	// A branch's store is a checkpoint, as a backup's is. Format 1 wrote a backup with neither a mark nor a lock file.
+	format1 := copyDirectory(t, firstFixtures, "clinic")
+	checkpoints, err := filepath.Glob(filepath.Join(format1, "branches", "store-*"))
+	require.NoError(t, err)
+	storePath := filepath.Join(format1, "store")
+	require.NoError(t, errors.Join(os.RemoveAll(storePath), os.CopyFS(storePath, os.DirFS(checkpoints[0])), os.Remove(filepath.Join(storePath, "LOCK"))))
+
+	for _, directory := range []string{format1, copyDirectory(t, transferFixtures, "backup")} {
+		require.ErrorContains(t, startNode(t, directory, node.Open).CheckReady(), "it started from a backup")
+	}
 }

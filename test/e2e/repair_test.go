@@ -11,6 +11,7 @@ import (
 
 	"meshdb/internal/damage/damagetest"
 	"meshdb/internal/node"
+	"meshdb/internal/peer"
 )
 
 // removeManifests makes the stores that match pattern, a path inside the data directory, unreadable.
@@ -79,4 +80,39 @@ func TestInterruptedRepairReportsItsLossesLater(t *testing.T) {
 	require.Contains(t, laptop.runCommand("repair"), "Lost")
 	require.Empty(t, laptop.getStatus().Damage)
 	require.Contains(t, laptop.runCommand("repair"), "Found no damage.")
+}
+
+func TestStatusCountsTheCommitsOfADamagedLog(t *testing.T) {
+	_, laptop := startLaptopWithUnsentNotes(t)
+	require.NoError(t, laptop.Kill())
+	damagetest.DamageText(t, vfs.Default, laptop.Directory, damagetest.ZeroSector, "unsent note 5.")
+	require.EqualValues(t, 50, runJSON[node.Status](laptop, "status").UnconfirmedCommitCount)
+}
+
+func TestDamagedIdentityOfAServedNodeIsWrittenAgain(t *testing.T) {
+	_, laptop := startLaptopWithUnsentNotes(t)
+	backup := laptop.addNode("backup")
+	for _, arguments := range [][]string{{"verify"}, {"backup", backup.Directory}} {
+		damagetest.DamageAt(t, vfs.Default, filepath.Join(laptop.Directory, "identity"), damagetest.ZeroSector, 0)
+		laptop.runCommand(arguments...)
+		_, err := peer.LoadIdentity(laptop.Directory)
+		require.NoError(t, err)
+	}
+	require.Equal(t, "50", backup.runSQL("SELECT COUNT(*) FROM notes"))
+}
+
+func TestLossOfAStoppedBackupCanBeAccepted(t *testing.T) {
+	_, laptop := startLaptopWithUnsentNotes(t)
+	backup := laptop.addNode("backup")
+	laptop.runCommand("backup", backup.Directory)
+	require.Contains(t, backup.runCommand("accept-loss"), "backup")
+	require.Equal(t, "50", backup.start().runSQL("SELECT COUNT(*) FROM notes"))
+}
+
+func TestMemberNameMustFitAURLPath(t *testing.T) {
+	clinic := startDisconnectedNodes(t, noteSchema, "clinic")[0]
+	for _, name := range []string{".", ".."} {
+		clinic.requireFailure("URL path", "invite", "--name", name)
+		clinic.addNode("founder").requireFailure("URL path", "init", "--name", name)
+	}
 }
