@@ -25,6 +25,8 @@ type SegmentCombiner struct {
 	reader    *Reader
 	selection RangeSet
 	emit      func(*commit.Segment) error
+	// emitParts, if set, replaces emit for an entry whose bodies are stored in several parts.
+	emitParts func(headers []byte, bodies BodyParts) error
 	pending   []selectedEntry
 	weight    int // of pending
 }
@@ -126,6 +128,9 @@ func (c *SegmentCombiner) addCommits(commits []commit.Commit) {
 }
 
 func (c *SegmentCombiner) emitStored(stored *Entry) error {
+	if c.emitParts != nil && stored.laterPartCount > 0 {
+		return c.emitParts(stored.Segment.Headers, func(visit func(part []byte) error) error { return stored.scanBodyParts(c.reader.source, visit) })
+	}
 	segment, err := c.reader.loadSharedSegment(stored)
 	if err != nil {
 		return err

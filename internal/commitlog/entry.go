@@ -118,16 +118,29 @@ func decodeLogEntry(encoded []byte) (Entry, error) {
 func (e *Entry) loadSegment(source kv.State) (segment *commit.Segment, err error) {
 	segment = &commit.Segment{Headers: bytes.Clone(e.Segment.Headers), Bodies: bytes.Clone(e.Segment.Bodies)}
 	var parts [][]byte
-	for _, key := range e.listBodyKeys() {
-		if segment.Bodies, err = source.Get(kv.BodySpace, key); err != nil {
-			return nil, err
-		}
-		parts = append(parts, segment.Bodies)
+	if err := e.scanBodyParts(source, func(part []byte) error { segment.Bodies, parts = part, append(parts, part); return nil }); err != nil {
+		return nil, err
 	}
 	if len(parts) > 1 {
 		segment.Bodies = slices.Concat(parts...)
 	}
 	return segment, nil
+}
+
+// BodyParts passes a copy of each part of a segment's bodies to visit, until that returns an error. It can be called repeatedly.
+type BodyParts func(visit func(part []byte) error) error
+
+func (e *Entry) scanBodyParts(source kv.State, visit func(part []byte) error) error {
+	for _, key := range e.listBodyKeys() {
+		part, err := source.Get(kv.BodySpace, key)
+		if err == nil {
+			err = visit(part)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // LoadCommits returns the entry's commits, verified against their hashes.

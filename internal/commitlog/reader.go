@@ -18,7 +18,13 @@ import (
 // visit returns an error. ranges has at most one range per epoch. Stored segments are passed on without
 // decoding where possible. It fails before the first call if a commit is unknown, pruned or in a gap.
 // visit must not modify a segment.
-func (r *Reader) ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) (err error) {
+func (r *Reader) ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) error {
+	return r.StreamSegments(ranges, visit, nil)
+}
+
+// StreamSegments is ReadSegments, except that a segment of several megabytes goes to visitParts, if that is not nil,
+// and is never in memory as a whole. The arguments of visitParts are valid during the call.
+func (r *Reader) StreamSegments(ranges []causal.Range, visit func(*commit.Segment) error, visitParts func(headers []byte, bodies BodyParts) error) (err error) {
 	positions, err := r.findPositions(ranges)
 	if err != nil {
 		return err
@@ -26,6 +32,7 @@ func (r *Reader) ReadSegments(ranges []causal.Range, visit func(*commit.Segment)
 	entries := r.source.NewCursor(kv.LogSpace)
 	defer kv.CloseCursor(entries, &err)
 	return r.CombineSegments(newRangeSet(ranges), visit, func(combiner *SegmentCombiner) error {
+		combiner.emitParts = visitParts
 		for _, position := range positions {
 			stored, err := decodeLogEntry(entries.Lookup(kv.EncodeNumbers(position)))
 			if err != nil {

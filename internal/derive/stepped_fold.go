@@ -10,6 +10,7 @@ import (
 	"meshdb/internal/commit"
 	"meshdb/internal/concurrent"
 	"meshdb/internal/kv"
+	"meshdb/internal/schema"
 )
 
 // kindKeyChange exists only in a spill. Per table: the keys that appeared in or disappeared from it.
@@ -48,6 +49,8 @@ type SteppedFold struct {
 	pending           []*stepOutput
 	pendingBytes      atomic.Int64
 	hasSpilledIndexes bool
+	// isUnused, if set, selects the indexes whose changes are neither written nor checked.
+	isUnused func(*schema.Table, *schema.Index) bool
 
 	counts    map[commit.TableID]TableCounts
 	conflicts map[commit.TableID][]*conflictChanges
@@ -63,6 +66,10 @@ func NewSteppedFold(pool concurrent.Pool, size StepSize, result *Delta, spilled 
 	f := &SteppedFold{
 		pool: pool, size: size, result: result, spilled: spilled,
 		counts: maps.Clone(result.After.Counts), conflicts: map[commit.TableID][]*conflictChanges{},
+	}
+	if rebuilt := result.After.Spilled; rebuilt != nil { // the entries of new indexes, which no step reads
+		spilled.TakeTables(rebuilt)
+		result.After.Spilled, f.hasSpilledIndexes = nil, true
 	}
 	f.workers.SetLimit(pool.Size)
 	f.syncing.SetLimit(2 * pool.Size)
@@ -108,6 +115,11 @@ func (f *SteppedFold) runStep(step FoldStep, output *stepOutput) error {
 	err := step(func(task FoldTask) error {
 		folded, err := runFoldTask(f.result.After, task, rows)
 		if err == nil {
+			for ordinal, index := range task.Table.Indexes {
+				if f.isUnused != nil && f.isUnused(task.Table, index) {
+					folded.indexChanges[ordinal] = new(kv.Run)
+				}
+			}
 			output.tasks = append(output.tasks, folded)
 			f.pendingBytes.Add(int64(folded.measure()))
 		}
@@ -150,21 +162,27 @@ func (f *SteppedFold) spillIndexChanges() error {
 	if err != nil {
 		return err
 	}
-	if !f.hasSpilledIndexes {
-		// The entries of an index that the job's schema change added precede the changes that the rows make to it.
-		writes := f.result.Writes
-		indexes := maps.Clone(writes)
-		maps.DeleteFunc(indexes, func(target kv.Space, _ kv.SortedRuns) bool { return target.Kind != kv.KindIndex })
-		maps.DeleteFunc(writes, func(target kv.Space, _ kv.SortedRuns) bool { return target.Kind == kv.KindIndex })
-		f.result.After.Layers, f.hasSpilledIndexes = []kv.Layer{writes}, true
-		if err := f.spilled.AddLayer(f.pool, indexes); err != nil {
-			return err
-		}
+	// The entries of an index that the job's schema change added precede the changes that the rows make to it.
+	f.hasSpilledIndexes = true
+	if err := f.result.SpillIndexWrites(f.pool, f.spilled); err != nil {
+		return err
 	}
 	for _, changed := range folded.Tables {
 		folded.writes.AddRun(getChangeSpace(changed.table, changed.table.Primary), changed.getKeyChanges())
 	}
 	return f.spilled.AddLayer(f.pool, folded.writes)
+}
+
+// SpillIndexWrites moves the writes to indexes to spilled, where they can overlap earlier tables.
+func (d *Delta) SpillIndexWrites(pool concurrent.Pool, spilled *kv.Spill) error {
+	indexes := maps.Clone(d.Writes)
+	maps.DeleteFunc(indexes, func(target kv.Space, _ kv.SortedRuns) bool { return target.Kind != kv.KindIndex })
+	if len(indexes) == 0 {
+		return nil
+	}
+	maps.DeleteFunc(d.Writes, func(target kv.Space, _ kv.SortedRuns) bool { return target.Kind == kv.KindIndex })
+	d.After.Layers = []kv.Layer{d.Writes}
+	return spilled.AddLayer(pool, indexes)
 }
 
 // Finish checks the constraints, and adds the fold to the result.

@@ -59,6 +59,10 @@ func getChangeSpace(table *schema.Table, index *schema.Index) kv.Space {
 	return kv.GetIndexSpace(table, index)
 }
 
+func isConstrained(table *schema.Table, index *schema.Index) bool {
+	return index.Unique || isIndexInForeignKey(table, index)
+}
+
 // spilledChanges is some of the changes to one index.
 type spilledChanges struct {
 	table   *schema.Table
@@ -72,7 +76,7 @@ func (f *SteppedFold) groupSpilledChanges(catalog *schema.Catalog) (groups [][]s
 	remainingBytes := 0
 	for _, table := range ListTables(catalog) {
 		for ordinal, index := range append(slices.Clip(table.Indexes), table.Primary) {
-			if !index.Unique && !isIndexInForeignKey(table, index) {
+			if !isConstrained(table, index) {
 				continue
 			}
 			for _, source := range f.spilled.Tables[getChangeSpace(table, index)] {

@@ -59,6 +59,17 @@ func (p *Spill) AddRanges(ranges []StagedRange) {
 	}
 }
 
+// TakeTables moves the tables and files of source to p. It is safe for concurrent use of p.
+func (p *Spill) TakeTables(source *Spill) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for target, tables := range source.Tables {
+		p.Tables[target] = append(p.Tables[target], tables...)
+	}
+	p.files.Paths, source.files.Paths = append(p.files.Paths, source.files.Paths...), nil
+	clear(source.Tables)
+}
+
 // LoadTable returns the writes in one range.
 func (p *Spill) LoadTable(table StagedRange) (*Run, error) {
 	loaded := &Run{make([]byte, 0, table.ByteCount), make([]Entry, 0, table.EntryCount)}
@@ -98,8 +109,13 @@ func (p *Spill) MergeOverlaps(pool concurrent.Pool) error {
 
 func (p *Spill) mergeTables(target Space) (merged []StagedRange, err error) {
 	var inputs []mergeInput
-	for index := range p.Tables[target] {
-		input := mergeInput{&spillReader{database: p.files.Database, target: target, tables: p.Tables[target][index : index+1]}, index}
+	tables := p.Tables[target]
+	// Ascending and disjoint tables are one input, which keeps one file open.
+	for start, end := 0, 0; start < len(tables); start = end {
+		for end++; end < len(tables) && bytes.Compare(tables[end-1].lastKey, tables[end].firstKey) < 0; {
+			end++
+		}
+		input := mergeInput{&spillReader{database: p.files.Database, target: target, tables: tables[start:end]}, start}
 		defer func() { err = errors.Join(err, input.Close()) }()
 		if input.Seek(nil) {
 			inputs = append(inputs, input)

@@ -32,7 +32,9 @@ type logSource struct {
 	isBacklog bool
 	// isHistory means that the ranges are pending at the peer, which can use those that precede this node's own gaps.
 	isHistory bool
-	shared    *sharedRead
+	// needsWholeItems means that a large segment must not be read in parts.
+	needsWholeItems bool
+	shared          *sharedRead
 	// whole is the whole response, if another source has read it or it is fit for sharing.
 	whole *item
 
@@ -46,12 +48,12 @@ type logSource struct {
 
 	// These fields belong to the task that reads.
 	reading readPosition
-	next    func() (*commit.Segment, error, bool)
+	next    func() (item, error, bool)
 	stop    func()
 }
 
-// readPosition is how far a response has been read.
-type readPosition struct{ byteCount, commitCount, remainingCommitCount int64 }
+// readPosition is how far a response has been read. An item counts from its first part, and unreadPartBytes is the rest of it.
+type readPosition struct{ byteCount, commitCount, remainingCommitCount, unreadPartBytes int64 }
 
 var errStopped = errors.New("the response was dropped")
 
@@ -77,22 +79,39 @@ func (s *logSource) finishReading() {
 	}
 }
 
-func (s *logSource) iterateSegments(yield func(*commit.Segment, error) bool) {
-	readSegments := s.replica.ReadSegments
-	if s.isHistory {
-		readSegments = s.replica.ReadHistory
-	}
-	err := readSegments(s.ranges, func(segment *commit.Segment) error {
-		if !yield(segment, nil) {
+func (s *logSource) iterateItems(yield func(item, error) bool) {
+	visitItem := func(next item) error {
+		if !yield(next, nil) {
 			return errStopped
 		}
 		return nil
-	})
+	}
+	visitSegment := func(segment *commit.Segment) error {
+		size, err := segment.DecodeSize()
+		if err != nil {
+			return err
+		}
+		return visitItem(newItem(EncodeSegment(segment), int64(size.CommitCount)))
+	}
+	visitParts := func(headers []byte, bodies commitlog.BodyParts) error {
+		return scanItemParts(headers, bodies, visitItem)
+	}
+	var err error
+	switch streamer, canStream := s.replica.(SegmentStreamer); {
+	case canStream && s.isHistory:
+		err = streamer.StreamHistory(s.ranges, visitSegment, visitParts)
+	case canStream && !s.needsWholeItems:
+		err = streamer.StreamSegments(s.ranges, visitSegment, visitParts)
+	case s.isHistory:
+		err = s.replica.ReadHistory(s.ranges, visitSegment)
+	default:
+		err = s.replica.ReadSegments(s.ranges, visitSegment)
+	}
 	if err == nil {
 		err = errors.New("the log ends before the requested commits")
 	}
 	if !errors.Is(err, errStopped) {
-		yield(nil, err)
+		yield(item{}, err)
 	}
 }
 
@@ -108,21 +127,19 @@ func (s *logSource) readItem(ctx context.Context) (item, bool, error) {
 		return item{}, false, commitlog.ErrPruned
 	}
 	if isFirst {
-		s.next, s.stop = iter.Pull2(s.iterateSegments)
+		s.next, s.stop = iter.Pull2(s.iterateItems)
 		s.reading.remainingCommitCount = causal.CountCommits(s.ranges)
 	}
-	segment, err, _ := s.next()
+	next, err, _ := s.next()
 	if err != nil {
 		return item{}, false, err
 	}
-	size, err := segment.DecodeSize()
-	if err != nil {
-		return item{}, false, err
+	if next.precedingBytes == 0 {
+		s.reading.byteCount += int64(len(next.bytes) + next.followingBytes)
+		s.reading.commitCount += next.commitCount
+		s.reading.remainingCommitCount -= next.commitCount
 	}
-	next := newItem(EncodeSegment(segment), int64(size.CommitCount))
-	s.reading.byteCount += int64(len(next.bytes))
-	s.reading.commitCount += next.commitCount
-	if s.reading.remainingCommitCount -= next.commitCount; s.reading.remainingCommitCount > 0 {
+	if s.reading.unreadPartBytes = int64(next.followingBytes); s.reading.remainingCommitCount > 0 || next.followingBytes > 0 {
 		return next, false, nil
 	}
 	s.stop()
@@ -142,13 +159,13 @@ func (s *logSource) release(m *Machine) {
 func (s *logSource) estimateUnreadBytes() (int64, bool) {
 	switch {
 	case s.finished.remainingCommitCount == 0:
-		return 0, true
+		return s.finished.unreadPartBytes, true
 	case s.finished.commitCount == 0: // the first read has failed
 		return 0, false
 	case s.totalBytes > 0:
-		return max(0, s.totalBytes-s.finished.byteCount), true
+		return s.finished.unreadPartBytes + max(0, s.totalBytes-s.finished.byteCount), true
 	default:
-		return s.finished.byteCount * s.finished.remainingCommitCount / s.finished.commitCount, true
+		return s.finished.unreadPartBytes + s.finished.byteCount*s.finished.remainingCommitCount/s.finished.commitCount, true
 	}
 }
 
@@ -163,8 +180,8 @@ func (s *logSource) measureIfSlow(m *Machine) {
 	s.isMeasured = true
 	var totalBytes int64
 	m.startTask(func(context.Context) {
-		err := s.replica.ReadSegments(s.ranges, func(segment *commit.Segment) error {
-			if totalBytes += int64(len(segment.Headers) + len(segment.Bodies)); s.isReleased.Load() {
+		err := measureLog(s.replica, s.ranges, func(byteCount int) error {
+			if totalBytes += int64(byteCount); s.isReleased.Load() {
 				return errStopped
 			}
 			return nil

@@ -66,7 +66,7 @@ func (l *Link) countRebuilds() int {
 
 func (l *Link) receiveRebuildRequest(received *RebuildRequest) error {
 	m := l.machine
-	source := &logSource{replica: m.replica, ranges: slices.Clone(received.Ranges)}
+	source := &logSource{replica: m.replica, ranges: slices.Clone(received.Ranges), needsWholeItems: true}
 	causal.SortRanges(source.ranges)
 	if err := m.checkRequestedRanges(source.ranges); err != nil {
 		return err

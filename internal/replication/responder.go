@@ -22,12 +22,14 @@ type responder struct {
 	sentBacklogBytes        int64 // since the last complete checkpoint
 }
 
-// item is a segment or snapshot chunk to send.
+// item is a segment or snapshot chunk to send, or a part of a large segment.
 type item struct {
-	bytes       []byte
-	digest      uint64
-	commitCount int64
-	isFinal     bool // no abbreviation will replace it
+	bytes []byte
+	// precedingBytes and followingBytes are the sizes of the other parts. The remaining fields describe the whole.
+	precedingBytes, followingBytes int
+	digest                         uint64
+	commitCount                    int64
+	isFinal                        bool // no abbreviation will replace it
 }
 
 func newItem(encoded []byte, commitCount int64) item {
@@ -169,8 +171,14 @@ func (l *Link) sendResponse(index int) bool {
 
 func (l *Link) sendData(current *response) {
 	sent := current.items[0]
-	if current.offset == 0 && current.resume.Digest == sent.digest && current.resume.Offset < uint64(len(sent.bytes)) {
-		current.offset, current.resume = int(current.resume.Offset), ResumePoint{}
+	partEnd := sent.precedingBytes + len(sent.bytes)
+	itemLength := uint64(partEnd + sent.followingBytes)
+	if resume := current.resume; current.offset == 0 && resume.Digest == sent.digest && uint64(sent.precedingBytes) <= resume.Offset && resume.Offset < itemLength {
+		if resume.Offset >= uint64(partEnd) {
+			current.removeFirstItem()
+			return
+		}
+		current.offset, current.resume = int(resume.Offset)-sent.precedingBytes, ResumePoint{}
 	}
 	// Several messages fit a window, so that credit returns evenly and a slow link is never silent for long.
 	maxLength := min(max(l.peerWindowBytes/16, minDataBytes), dataBytes)
@@ -179,20 +187,26 @@ func (l *Link) sendData(current *response) {
 	}
 	length := int(min(uint64(len(sent.bytes)-current.offset), maxLength, l.sendLimit-l.sentBytes))
 	unreadBytes, _ := current.source.estimateUnreadBytes()
+	followingBytes := int64(current.abbreviation.estimateSentBytes(unreadBytes)) + int64(current.queuedBytes-len(sent.bytes)-sent.followingBytes)
 	l.send(&Data{
-		ID: current.id, Digest: sent.digest, Length: uint64(len(sent.bytes)), Offset: uint64(current.offset),
+		ID: current.id, Digest: sent.digest, Length: itemLength, Offset: uint64(sent.precedingBytes + current.offset),
 		SentAtMillis:   l.machine.getTimestamp(),
-		FollowingBytes: current.abbreviation.estimateSentBytes(unreadBytes) + uint64(current.queuedBytes-len(sent.bytes)),
+		FollowingBytes: uint64(max(0, followingBytes)),
 		Bytes:          sent.bytes[current.offset : current.offset+length],
 	})
 	l.sentBytes += uint64(length)
 	l.paceData(length)
 	l.sentBacklogBytes += int64(length)
 	if current.offset += length; current.offset == len(sent.bytes) {
-		current.items, current.offset = slices.Delete(current.items, 0, 1), 0
-		current.queuedBytes -= len(sent.bytes)
-		l.addCounts(Counts{Sent: sent.commitCount})
+		if current.removeFirstItem(); sent.followingBytes == 0 {
+			l.addCounts(Counts{Sent: sent.commitCount})
+		}
 	}
+}
+
+func (r *response) removeFirstItem() {
+	r.queuedBytes -= len(r.items[0].bytes)
+	r.items, r.offset = slices.Delete(r.items, 0, 1), 0
 }
 
 // readNextItem reads one item. The next is read while it is sent.

@@ -48,11 +48,16 @@ func OpenReplica(source *store.Store) (*Replica, error) {
 // ReadHistory is ReadSegments, except that it first visits the commits that precede, in the log, the first gap that ranges overlap.
 // None of them depends on a commit in that gap.
 func (r *Replica) ReadHistory(ranges []causal.Range, visit func(*commit.Segment) error) error {
+	return r.StreamHistory(ranges, visit, nil)
+}
+
+// StreamHistory is to ReadHistory what StreamSegments is to ReadSegments.
+func (r *Replica) StreamHistory(ranges []causal.Range, visit func(*commit.Segment) error, visitParts func([]byte, commitlog.BodyParts) error) error {
 	view := r.AcquireView()
 	defer view.Release()
 	available, isComplete, err := view.SelectBeforeGaps(ranges)
 	if err == nil && len(available) > 0 {
-		err = r.ReadSegments(available, visit)
+		err = r.StreamSegments(available, visit, visitParts)
 	}
 	if err == nil && !isComplete {
 		return fmt.Errorf("%w: %w", commitlog.ErrPruned, commitlog.ErrHistoryPending)
@@ -62,9 +67,14 @@ func (r *Replica) ReadHistory(ranges []causal.Range, visit func(*commit.Segment)
 
 // ReadSegments reads from the latest view, which holds every commit in the graph.
 func (r *Replica) ReadSegments(ranges []causal.Range, visit func(*commit.Segment) error) error {
+	return r.StreamSegments(ranges, visit, nil)
+}
+
+// StreamSegments is ReadSegments with the visitParts of commitlog.Reader.StreamSegments.
+func (r *Replica) StreamSegments(ranges []causal.Range, visit func(*commit.Segment) error, visitParts func([]byte, commitlog.BodyParts) error) error {
 	view := r.AcquireView()
 	defer view.Release()
-	err := view.ReadSegments(ranges, visit)
+	err := view.StreamSegments(ranges, visit, visitParts)
 	if errors.Is(err, commitlog.ErrHistoryPending) || kv.IsDamage(err) && r.CheckFiles(r.GetLifetime()) == nil {
 		// The peer then asks for a state sync, which sends the rows and whatever the log holds.
 		return fmt.Errorf("%w: %w", commitlog.ErrPruned, err)

@@ -12,6 +12,7 @@ import (
 	"meshdb/internal/damage"
 	"meshdb/internal/derive"
 	"meshdb/internal/kv"
+	"meshdb/internal/schema"
 )
 
 var errRebuildFailed = errors.New("the indexes and conflicts cannot be rebuilt")
@@ -164,16 +165,35 @@ func (s *Store) rebuildIndexesLocked(ctx context.Context) error {
 	pool := concurrent.Pool{Context: ctx, Size: s.options.WorkerCount}
 	base := derive.State{State: kv.State{Snapshot: s.database}, Catalog: s.written.GetCatalog(), Counts: map[commit.TableID]TableCounts{}}
 	for _, table := range derive.ListTables(base.Catalog) {
-		derived, err := deriveTable(pool, base, table)
-		if err == nil {
-			err = s.commitDurably(derived.Writes.WriteTo)
-		}
+		derived, err := s.writeDerivedData(pool, base, table)
 		if err != nil {
 			return fmt.Errorf("rebuilding the indexes and conflicts of table %s: %w", table.Name, err)
 		}
 		base.Counts = derived.After.Counts
 	}
 	return nil
+}
+
+// writeDerivedData commits the indexes and conflicts of table in batches of bounded size.
+func (s *Store) writeDerivedData(pool concurrent.Pool, base derive.State, table *schema.Table) (derive.Delta, error) {
+	spilled := kv.NewSpill(s.database, s.options.StepBytes/4, false)
+	defer spilled.RemoveFiles()
+	derived, err := derive.RebuildTable(pool, derive.StepSize(s.options.StepBytes), spilled, base, table)
+	if err != nil {
+		return derived, err
+	}
+	for index, tables := range spilled.Tables {
+		for _, staged := range tables {
+			entries, err := spilled.LoadTable(staged)
+			if err == nil {
+				err = s.commitDurably(kv.Layer{index: {entries}}.WriteTo)
+			}
+			if err != nil {
+				return derived, err
+			}
+		}
+	}
+	return derived, s.commitDurably(derived.Writes.WriteTo)
 }
 
 func (s *Store) rebuildLogLocked(ctx context.Context) (prunedCount int64, err error) {

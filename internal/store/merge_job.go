@@ -54,6 +54,8 @@ type MergeJob struct {
 	hasLargeCommit bool
 	// SpilledPaths lists tables in the staging directory that are installed with the result; see spill.
 	SpilledPaths []string
+	// indexSpill, if not nil, can hold the entries of new indexes, until a SteppedFold takes them over.
+	indexSpill *kv.Spill
 
 	// validateReplay, if set, can refuse the job because of local commits made meanwhile.
 	validateReplay func(group *localGroup) error
@@ -102,6 +104,9 @@ func (j *MergeJob) Close() {
 	j.Store.isMerging, j.Store.concurrentGroups = false, nil
 	j.Store.viewMutex.Unlock()
 	j.Base.Release()
+	if j.indexSpill != nil {
+		j.indexSpill.RemoveFiles()
+	}
 	if j.releaseResources != nil {
 		j.releaseResources()
 	}
@@ -113,7 +118,31 @@ func (j *MergeJob) ApplySchema(records []schema.Record) error {
 	if len(records) == 0 {
 		return nil
 	}
-	return j.Result.Add(derive.ChangeCatalog(j.Pool, j.Result.After, j.Result.After.Catalog.Replay(records)))
+	return j.deriveIndexes(func(size derive.StepSize, spilled *kv.Spill) (derive.Delta, error) {
+		return derive.ChangeCatalog(j.Pool, size, spilled, j.Result.After, j.Result.After.Catalog.Replay(records))
+	})
+}
+
+// deriveIndexes adds the result of deriveDelta, which is the job's first change.
+func (j *MergeJob) deriveIndexes(deriveDelta func(derive.StepSize, *kv.Spill) (derive.Delta, error)) (err error) {
+	j.indexSpill = j.NewSpill()
+	if err = j.Result.Add(deriveDelta(derive.StepSize(j.Store.options.StepBytes), j.indexSpill)); j.Result.After.Spilled == nil {
+		j.indexSpill.RemoveFiles()
+	}
+	return err
+}
+
+// completeIndexSpill adds the job's index writes to the spilled entries of new indexes, since ingested tables cannot overlap.
+func (j *MergeJob) completeIndexSpill() error {
+	if j.indexSpill == nil || len(j.indexSpill.Tables) == 0 {
+		return nil
+	}
+	if err := j.Result.SpillIndexWrites(j.Pool, j.indexSpill); err != nil {
+		return err
+	}
+	err := j.indexSpill.MergeOverlaps(j.Pool)
+	j.SpilledPaths = append(j.SpilledPaths, j.indexSpill.ListPaths()...)
+	return err
 }
 
 // applyOperations adds the effect of the row operations of commits, or fails with derive.ErrRowsExceedMemory.
@@ -133,6 +162,9 @@ func (j *MergeJob) ClaimResources() {
 
 // Install makes the job's result durable and visible, atomically.
 func (j *MergeJob) Install() error {
+	if err := j.completeIndexSpill(); err != nil {
+		return err
+	}
 	s := j.Store
 	batch := s.database.NewBatch()
 	defer batch.Close()

@@ -4,13 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"meshdb/internal/commit"
-	"meshdb/internal/concurrent"
 	"meshdb/internal/derive"
 	"meshdb/internal/kv"
 	"meshdb/internal/schema"
@@ -57,19 +55,11 @@ func (s *Store) rebuildDerivedData() error {
 func (s *Store) rebuildTable(table *schema.Table) error {
 	job := s.StartMergeJob(s.lifetime)
 	defer job.Close()
-	if err := job.Result.Add(deriveTable(job.Pool, job.Result.After, table)); err != nil {
+	err := job.deriveIndexes(func(size derive.StepSize, spilled *kv.Spill) (derive.Delta, error) {
+		return derive.RebuildTable(job.Pool, size, spilled, job.Result.After, table)
+	})
+	if err != nil {
 		return err
 	}
 	return job.Install()
-}
-
-// deriveTable works in any order of tables: the entries of a parent's index close the conflicts of earlier children.
-func deriveTable(pool concurrent.Pool, base derive.State, table *schema.Table) (derive.Delta, error) {
-	folded, err := derive.DeriveTables(pool, base, []*schema.Table{table}, func(kv.Space) bool { return true })
-	if err != nil || len(folded.Tables) == 0 {
-		return derive.Delta{After: base}, err
-	}
-	counts := maps.Clone(base.Counts)
-	counts[table.ID] = folded.Tables[0].Counts
-	return folded.Finish(base, counts)
 }

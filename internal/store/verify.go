@@ -1,12 +1,12 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"crypto/subtle"
 	"fmt"
-	"maps"
 	"sync"
+
+	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commitlog"
@@ -17,7 +17,7 @@ import (
 	"meshdb/internal/wire"
 )
 
-// concurrentVerifyCount is how many tables Verify holds the index entries of at once.
+// concurrentVerifyCount is how many tables Verify checks at once.
 const concurrentVerifyCount = 3
 
 // VerifyReport is the result of View.Verify.
@@ -85,42 +85,36 @@ func (v *View) Verify(ctx context.Context, reportProgress func(doneRowCount, tot
 	return report, err
 }
 
+// keySetDigest identifies a set of keys, whatever their order.
+type keySetDigest struct {
+	keyCount int64
+	hashSum  uint64
+}
+
+func (d *keySetDigest) addKey(key []byte) {
+	d.keyCount++
+	d.hashSum += xxhash.Sum64(key)
+}
+
 func (v *View) verifyTable(pool concurrent.Pool, table *schema.Table, report *VerifyReport) error {
-	folded, err := derive.DeriveTables(pool, v.state, []*schema.Table{table}, func(kv.Space) bool { return false })
+	expected := make([]keySetDigest, len(table.Indexes))
+	counts, hasEqualConflicts, err := derive.CheckTable(pool, derive.StepSize(v.Store.options.StepBytes), v.state, table,
+		func(ordinal int, key []byte) { expected[ordinal].addKey(key) })
 	if err != nil {
 		return err
 	}
-	var counts TableCounts
 	for ordinal, index := range table.Indexes {
-		expected := new(kv.Run)
-		if len(folded.Tables) > 0 {
-			expected = folded.Tables[0].IndexChanges[ordinal]
-		}
-		matchCount, storedCount := 0, 0
-		err := v.state.ScanPrefix(kv.GetIndexSpace(table, index), nil, func(key, _ []byte) error {
-			if storedCount < len(expected.Entries) && bytes.Equal(key, expected.GetKey(expected.Entries[storedCount])) {
-				matchCount++
-			}
-			storedCount++
-			return nil
-		})
-		if err != nil {
+		var stored keySetDigest
+		if err := v.state.ScanPrefix(kv.GetIndexSpace(table, index), nil, func(key, _ []byte) error { stored.addKey(key); return nil }); err != nil {
 			return err
 		}
-		if report.IndexEntryCount += int64(storedCount); matchCount != storedCount || storedCount != len(expected.Entries) {
+		if report.IndexEntryCount += stored.keyCount; stored != expected[ordinal] {
 			report.addProblem("table %s: index %s (%d entries) differs from the rows (%d entries)",
-				table.Name, index.Name, storedCount, len(expected.Entries))
+				table.Name, index.Name, stored.keyCount, expected[ordinal].keyCount)
 		}
 	}
-	differences, err := folded.Finish(v.state, maps.Clone(v.state.Counts))
-	if err != nil {
-		return err
-	}
-	if differenceCount, _ := differences.Writes.Measure(); differenceCount > 0 {
+	if !hasEqualConflicts {
 		report.addProblem("table %s: the stored conflicts differ from those of the rows", table.Name)
-	}
-	if len(folded.Tables) > 0 {
-		counts = folded.Tables[0].Counts
 	}
 	err = v.state.ScanPrefix(kv.GetConflictSpace(table.ID), nil, func(_, _ []byte) error { counts.Conflicts++; return nil })
 	if stored := v.state.Counts[table.ID]; err == nil && counts != stored {
