@@ -42,5 +42,10 @@ func (s *sessionState) SetSessionVariable(ctx *sql.Context, name string, value a
 	if !slices.Contains(transactionVariables, strings.ToLower(name)) {
 		s.plans.Clear()
 	}
+	if synonym := variableSynonyms[strings.ToLower(name)]; synonym != "" {
+		if err := s.replaceSetting(ctx, synonym, value); err != nil {
+			return err
+		}
+	}
 	return s.replaceSetting(ctx, name, value)
 }

@@ -68,7 +68,8 @@ func applySelectLimit(ctx *sql.Context, tree sqlparser.Statement, rows sql.RowIt
 	if !isUnlimitedQuery(tree) {
 		return rows
 	}
-	if isDefault, limit := sql.HasDefaultValue(ctx, ctx.Session, "sql_select_limit"); !isDefault {
+	// The variable's type makes a limit of 2^63 or more negative.
+	if isDefault, limit := sql.HasDefaultValue(ctx, ctx.Session, "sql_select_limit"); !isDefault && limit.(int64) >= 0 {
 		return &iters.LimitIter{ChildIter: rows, Limit: limit.(int64)}
 	}
 	return rows

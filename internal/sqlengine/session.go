@@ -53,11 +53,12 @@ type Session struct {
 // sessionState is the sql.Session of a Session.
 type sessionState struct {
 	*accountSession
-	owner             *Session
-	replacedVariables map[string]userVariable
-	replacedSettings  map[string]any
-	plans             *plancache.Cache
-	zeroDivisionCount uint64
+	owner                 *Session
+	replacedVariables     map[string]userVariable
+	replacedSettings      map[string]any
+	plans                 *plancache.Cache
+	storedExpressionDepth int
+	strictWarning         *sql.Warning
 }
 
 func (s *sessionState) GetBackendTransaction() *backend.Transaction { return s.owner.transaction }
@@ -221,6 +222,3 @@ func (s *Session) parseText(ctx *sql.Context, text string, allowsMore bool) (_ p
 	}
 	return parsedStatement{text: parsedText, tree: tree}, remainder, nil
 }
-
-// RunsStatements implements typing.StatementSession.
-func (*sessionState) RunsStatements() {}

@@ -1,14 +1,9 @@
 package sqlengine
 
 import (
-	"slices"
-	"strings"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
-
-	"meshdb/internal/sqlengine/backend"
 )
 
 // The session variables that meshdb adds.
@@ -45,9 +40,6 @@ func registerVariables() {
 		define(replicaTimeoutVariable, types.NewSystemDoubleType(replicaTimeoutVariable, 0, maxReplicaTimeoutSeconds),
 			float64(defaultReplicaTimeoutSeconds)),
 	})
-	refuseValue("transaction_isolation", "SERIALIZABLE", errSerializable)
-	refuseValue("tx_isolation", "SERIALIZABLE", errSerializable)
-	refuseValue("sql_mode", "NO_BACKSLASH_ESCAPES", backend.NewUnsupportedError("NO_BACKSLASH_ESCAPES", "double each backslash, or use parameters"))
 	err := sql.SystemVariables.AssignValues(map[string]any{
 		"version_comment": "meshdb", "max_allowed_packet": MaxPacketBytes, "max_connections": MaxConnectionCount,
 		"system_time_zone": "UTC",
@@ -55,21 +47,7 @@ func registerVariables() {
 	if err != nil {
 		panic(err)
 	}
-}
-
-var errSerializable = backend.NewUnsupportedError("the isolation level SERIALIZABLE",
-	"use REPEATABLE READ, and SELECT ... FOR UPDATE for the rows that a write depends on")
-
-// refuseValue makes an enumeration or set variable refuse a member that go-mysql-server would accept and then ignore.
-func refuseValue(name, member string, refusal error) {
-	variable, _, _ := sql.SystemVariables.GetGlobal(name)
-	variable.(*sql.MysqlSystemVariable).NotifyChanged = func(ctx *sql.Context, _ sql.SystemVariableScope, setting sql.SystemVarValue) error {
-		text, err := variable.GetType().SQL(ctx, nil, setting.Val)
-		if err == nil && slices.Contains(strings.Split(text.ToString(), ","), member) {
-			return refusal
-		}
-		return err
-	}
+	restrictVariables()
 }
 
 // getVariable returns a session variable, or the zero value if it has another type.

@@ -23,6 +23,8 @@ import (
 func Align(ctx *sql.Context, original sql.Expression) (aligned sql.Expression, _ transform.TreeIdentity, err error) {
 	switch original := original.(type) {
 	case *correctedCall, *boundedDocument:
+	case *variableValue:
+		aligned = cmp.Or(ConvertForUserVariable(ctx, original.Expression), original.Expression)
 	case *protectedLiteral:
 		aligned = original.Expression
 	case *expression.And, *expression.Or, *expression.Xor, *expression.Not, *expression.IsTrue:
@@ -98,7 +100,7 @@ func AlignSortKey(ctx *sql.Context, key sql.Expression) sql.Expression {
 // IsStateless reports whether candidate is one of this package's expressions that depend only on their children.
 func IsStateless(candidate sql.Expression) bool {
 	switch candidate.(type) {
-	case *Conversion, *OpaqueCondition, *comparedTime, *assignedDate, *unroundedValue, *protectedLiteral, *arithmetic, *cast, *choice, *dateShift,
+	case *Conversion, *OpaqueCondition, *comparedTime, *assignedDate, *assignedInteger, *unroundedValue, *protectedLiteral, *arithmetic, *cast, *choice, *dateShift,
 		*correctedCall, *StoredExpression, *Variable, *expression.ProcedureParam: // the last is the child of a Variable
 		return true
 	default:

@@ -2,8 +2,11 @@ package typing
 
 import (
 	"cmp"
+	"math"
+	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
@@ -27,6 +30,10 @@ func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.T
 		return Coerce(ctx, assigned, newTimeType(getScale(source)))
 	case columnClass == classDate && (sourceClass.isNumber() || sourceClass == classText):
 		return &assignedDate{Conversion{assigned, types.DatetimeMaxPrecision}}
+	case types.IsInteger(columnType) && (sourceClass == classDouble || sourceClass == classText):
+		if _, isConverted := assigned.(*assignedInteger); !isConverted {
+			return &assignedInteger{assigned}
+		}
 	case sourceClass == classDecimal && (columnClass == classDouble || columnClass == classDecimal && getScale(columnType) > getScale(source)):
 		if unrounded := exposeDigits(assigned); !IsIdentical(unrounded, assigned) {
 			return unrounded
@@ -52,6 +59,39 @@ func (a *assignedDate) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	}
 	date, err := convertValue(ctx, assigned, a.Expression.Type(ctx), a.Target)
 	return cmp.Or(date, assigned), err
+}
+
+// assignedInteger makes a DECIMAL of a DOUBLE or text with more digits than a DOUBLE has. go-mysql-server rounds such text
+// to a DOUBLE, and leaves the conversion of 2^63 to the processor.
+type assignedInteger struct{ sql.Expression }
+
+func (a *assignedInteger) Children() []sql.Expression { return []sql.Expression{a.Expression} }
+
+func (a *assignedInteger) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &assignedInteger{children[0]}, nil
+}
+
+func (a *assignedInteger) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	const minInexact, maxLength = 1e15, 100
+	assigned, err := a.Expression.Eval(ctx, row)
+	if assigned == nil {
+		return nil, err
+	}
+	var text string
+	switch number := assigned.(type) {
+	case string:
+		text = strings.TrimSpace(number)
+	case float32:
+		text = strconv.FormatFloat(float64(number), 'f', 1, 64)
+	case float64:
+		text = strconv.FormatFloat(min(max(number, -2*math.MaxUint64), 2*math.MaxUint64), 'f', 1, 64)
+	}
+	if number, parseErr := strconv.ParseFloat(text, 64); parseErr == nil && math.Abs(number) >= minInexact && len(text) < maxLength {
+		if exact, _, parseErr := apd.NewFromString(text); parseErr == nil && exact.Form == apd.Finite {
+			return RoundDecimal(exact, 0, apd.RoundHalfUp), err
+		}
+	}
+	return assigned, err
 }
 
 // exposeDigits returns a quotient with all its digits, and any other operand unchanged. A column, BETWEEN, IN and CASE
@@ -81,10 +121,30 @@ func alignDefault(ctx *sql.Context, declared *sql.ColumnDefaultValue) sql.Expres
 	return &aligned
 }
 
+// ConvertForUserVariable returns the text of an ENUM, SET, date or time, which is what a user variable holds, and nil for
+// any other operand.
+func ConvertForUserVariable(ctx *sql.Context, assigned sql.Expression) sql.Expression {
+	if source := assigned.Type(ctx); hasLabels(source) || getClass(source).isTemporal() {
+		return CoerceToText(ctx, assigned)
+	}
+	return nil
+}
+
+// variableValue is a value of SELECT ... INTO, until Align converts it.
+type variableValue struct{ sql.Expression }
+
+func (v *variableValue) Children() []sql.Expression { return []sql.Expression{v.Expression} }
+
+func (v *variableValue) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &variableValue{children[0]}, nil
+}
+
 // alignAssignment returns nil if assignment needs no change.
 func alignAssignment(ctx *sql.Context, assignment *expression.SetField) sql.Expression {
-	if _, isVariable := assignment.LeftChild.(*expression.UserVar); isVariable && hasLabels(assignment.RightChild.Type(ctx)) {
-		return expression.NewSetField(assignment.LeftChild, CoerceToText(ctx, assignment.RightChild))
+	if _, isVariable := assignment.LeftChild.(*expression.UserVar); isVariable {
+		if converted := ConvertForUserVariable(ctx, assignment.RightChild); converted != nil {
+			return expression.NewSetField(assignment.LeftChild, converted)
+		}
 	}
 	column, isColumn := assignment.LeftChild.(*expression.GetField)
 	if !isColumn {

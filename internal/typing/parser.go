@@ -100,12 +100,13 @@ func resolveColumnTypes(definition *sqlparser.DDL) {
 	}
 }
 
-// wrapAssignedValues applies COALESCE, which gives the text of an ENUM or SET, to the values of SELECT ... INTO.
-// A variable would otherwise get the ordinal.
+// wrapAssignedValues marks the values of SELECT ... INTO for ConvertForUserVariable.
 func wrapAssignedValues(selected sqlparser.SelectExprs) {
 	for _, listed := range selected {
 		if aliased, ok := listed.(*sqlparser.AliasedExpr); ok {
-			aliased.Expr = NewCallSyntax("coalesce", aliased.Expr)
+			aliased.Expr = InjectCall("variable value", func(_ *sql.Context, operands ...sql.Expression) (sql.Expression, error) {
+				return &variableValue{operands[0]}, nil
+			}, aliased.Expr)
 		}
 	}
 }

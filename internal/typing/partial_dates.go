@@ -14,7 +14,10 @@ var ErrPartialDate = errors.New("a date with a zero month or day is not supporte
 
 // StatementSession is a session that runs statements. That of a CHECK or generated column is none: it takes a partial date
 // for NULL, because its results are replicated and must not change.
-type StatementSession interface{ RunsStatements() }
+type StatementSession interface {
+	// AddStoredExpressionDepth adds increment to the number of StoredExpression values that are being evaluated.
+	AddStoredExpressionDepth(increment int)
+}
 
 // partialDateFunctions lists the functions whose result in MariaDB is not NULL for a partial date as the first argument.
 var partialDateFunctions = strings.Fields("year month day quarter monthname last_day date date_format hour minute second microsecond time " +
@@ -78,6 +81,10 @@ func (s *StoredExpression) WithChildren(_ *sql.Context, children ...sql.Expressi
 }
 
 func (s *StoredExpression) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	if session, isStatement := ctx.Session.(StatementSession); isStatement {
+		session.AddStoredExpressionDepth(1)
+		defer session.AddStoredExpressionDepth(-1)
+	}
 	evaluated, err := s.Expression.Eval(ctx, row)
 	if errors.Is(err, ErrPartialDate) {
 		return s.Expression.Eval(ctx.WithContext(context.WithValue(ctx.Context, storedExpressionKey{}, true)), row)

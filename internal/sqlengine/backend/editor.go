@@ -3,8 +3,11 @@ package backend
 import (
 	"fmt"
 	"reflect"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/value"
@@ -55,7 +58,7 @@ func (e *editor) Insert(ctx *sql.Context, row sql.Row) error {
 	for position, column := range definition.Columns {
 		if column.Hidden {
 			values[position] = getTransaction(ctx).provider.keys.generateRowID()
-		} else if values[position], err = e.table.encodeValue(position, row[position]); err != nil {
+		} else if values[position], err = e.encodeAssigned(ctx, position, row[position]); err != nil {
 			return err
 		}
 	}
@@ -81,7 +84,7 @@ func (e *editor) Update(ctx *sql.Context, oldRow, newRow sql.Row) error {
 	for position, column := range e.table.definition.Columns {
 		if column.Hidden || reflect.DeepEqual(oldRow[position], newRow[position]) {
 			after[position] = before[position]
-		} else if after[position], err = e.table.encodeValue(position, newRow[position]); err != nil {
+		} else if after[position], err = e.encodeAssigned(ctx, position, newRow[position]); err != nil {
 			return err
 		}
 	}
@@ -151,4 +154,14 @@ func (t *table) encodeValue(position int, sqlValue any) (value.Value, error) {
 		return nil, fmt.Errorf("column %s: %w", column.Name, err)
 	}
 	return encoded, nil
+}
+
+// encodeAssigned also applies NO_ZERO_DATE, by the warning that strict mode turns into an error.
+func (e *editor) encodeAssigned(ctx *sql.Context, position int, sqlValue any) (value.Value, error) {
+	if date, isDate := sqlValue.(time.Time); isDate && date.Equal(types.ZeroTime) {
+		if mode := sql.LoadSqlMode(ctx); mode.ModeEnabled("NO_ZERO_DATE") || mode.ModeEnabled(sql.Traditional) {
+			ctx.Warn(mysql.ERTruncatedWrongValue, "Incorrect date value: '0000-00-00' for column '%s'", e.table.definition.Columns[position].Name)
+		}
+	}
+	return e.table.encodeValue(position, sqlValue)
 }

@@ -115,7 +115,15 @@ func (b *block) checkGroupedColumns() {
 			determined = append(determined, b.inlineSelected(b.resolveAlias(field.Name(), preferAlias)))
 		}
 	}
-	isDetermined := func(candidate sql.Expression) bool { return findEquivalent(determined, candidate) >= 0 }
+	isDetermined := func(candidate sql.Expression) bool {
+		if subquery, isSubquery := candidate.(*plan.Subquery); isSubquery && !b.hasRollup { // each pass copies a correlated one
+			return transform.InspectExpr(b.ctx, expression.Tuple(b.groupKeys), func(_ *sql.Context, key sql.Expression) bool {
+				other, isSubquery := key.(*plan.Subquery)
+				return isSubquery && other.QueryString == subquery.QueryString
+			})
+		}
+		return findEquivalent(determined, candidate) >= 0
+	}
 	keyCounts := map[bool]int{} // of primary key columns, by whether they are determined
 	for _, column := range b.columns {
 		if column.isPrimaryKey {

@@ -49,6 +49,8 @@ func Build(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, outerRo
 	case *plan.Sort:
 		input, err := builder.Build(ctx, node.Child, outerRow)
 		return newSorting(ctx, node.SortConditions, maxSortLimit).newIterator(input), err
+	case *plan.Limit:
+		return buildCountingLimit(ctx, builder, node, outerRow)
 	case *plan.TopN:
 		return buildTopN(ctx, builder, node, outerRow)
 	case *plan.HashLookup:

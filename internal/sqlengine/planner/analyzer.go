@@ -64,6 +64,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			// It moves a condition out of NOT EXISTS without seeing that an outer join can make it NULL.
 			removeRule(batch, "hoistOutOfScopeFilters")
 			removeRule(batch, "replaceSubqueries") // it drops the IDs of columns, which are then confused by name
+			wrapRule(batch, "pushdownSubqueryAliasFilters", protectLateralJoins)
 			wrapRule(batch, "unnestInSubqueries", extendToDelete)
 			insertRuleBefore(batch, "unnestInSubqueries", unnestInsertSource)
 		case "once-after":
@@ -72,6 +73,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 			insertRuleBefore(batch, "optimizeJoins", skipUnusedColumns)
 			insertRuleBefore(batch, "pushFilters", reduceOuterJoins)
 			insertRuleBefore(batch, "pushFilters", shortenConjunctions)
+			wrapRule(batch, "pushFilters", protectLateralJoins)
 			wrapRule(batch, "optimizeJoins", orderLargeJoins)
 			wrapRule(batch, "optimizeJoins", keepAliases)
 			wrapRule(batch, "optimizeJoins", hideOuterConditions)

@@ -191,9 +191,7 @@ func convertInsertedValue(ctx *sql.Context, insert *plan.InsertInto, inserted sq
 		converted := typing.ConvertAssigned(ctx, inserted, columnType)
 		return cmp.Or(useNearestValue(cmp.Or(converted, inserted), columnType), converted)
 	}
-	if typing.IsNumeric(columnType) && types.IsTextOnly(inserted.Type(ctx)) {
-		return &rangeCheck{inserted, columnType}
-	} else if isSingleByteText(columnType) && types.IsTextOnly(inserted.Type(ctx)) {
+	if (typing.IsNumeric(columnType) || isSingleByteText(columnType)) && types.IsTextOnly(inserted.Type(ctx)) {
 		return &rangeCheck{cmp.Or(typing.ConvertAssigned(ctx, inserted, columnType), inserted), columnType}
 	}
 	return typing.ConvertAssigned(ctx, inserted, columnType)

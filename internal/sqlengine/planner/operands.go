@@ -68,6 +68,8 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 			return a.alignRoots(ctx, node, typing.AlignSortKey)
 		case *plan.SubqueryAlias:
 			return a.alignDerivedTable(ctx, node), transform.NewTree, nil
+		case *plan.RecursiveCte:
+			return a.alignRecursion(ctx, node)
 		case *plan.ValueDerivedTable:
 			return a.alignValuesTable(ctx, node)
 		case *plan.Filter, *plan.Having, *plan.JoinNode:
@@ -206,6 +208,10 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 				original.IsNullable(ctx)).WithId(original.Id())
 		}
 	case *plan.Subquery:
+		if !original.Volatile() && hasRandomValue(ctx, original.Query) { // or its first result would be kept
+			aligned, _, err := rewriteSubquery(ctx, original.WithVolatile(), a.alignNodes)
+			return aligned, transform.NewTree, err
+		}
 		return rewriteSubquery(ctx, original, a.alignNodes)
 	case *plan.ExistsSubquery:
 		aligned = cacheExistenceTest(ctx, original)
@@ -218,6 +224,20 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 		return original, transform.SameTree, nil
 	}
 	return aligned, transform.NewTree, nil
+}
+
+// hasRandomValue reports whether query, outside its derived tables, has RAND() without a seed or UUID().
+func hasRandomValue(ctx *sql.Context, query sql.Node) (found bool) {
+	transform.InspectExpressions(ctx, query, func(_ *sql.Context, inspected sql.Expression) bool {
+		switch inspected := inspected.(type) {
+		case *function.Rand:
+			found = found || inspected.Child == nil
+		case *function.UUIDFunc, *function.UUIDShortFunc, *function.RandomBytes:
+			found = true
+		}
+		return !found
+	})
+	return found
 }
 
 // canInlineAliases reports whether the analyzer can replace the aliases of query by their expressions in a condition. It

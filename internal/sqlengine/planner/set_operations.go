@@ -1,24 +1,32 @@
 package planner
 
 import (
+	"strings"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"meshdb/internal/sqlengine/binder"
 	"meshdb/internal/sqlengine/operator"
 	"meshdb/internal/typing"
 )
 
 // alignSetColumns gives the sides of a set operation equal types, and its sort keys those types.
 func alignSetColumns(ctx *sql.Context, operation *plan.SetOp) (sql.Node, transform.TreeIdentity, error) {
-	left, right := operation.Left().Schema(ctx), operation.Right().Schema(ctx)
+	var merged []sql.Type
+	left, right := describeResults(ctx, operation.Left()), describeResults(ctx, operation.Right())
+	for i := range min(len(left), len(right)) {
+		merged = append(merged, typing.MergeTypes(ctx, left[i], right[i]))
+	}
 	aligned, identity, err := rewriteChildren(ctx, operation, func(side sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		columns, identity := side.Schema(ctx), transform.SameTree
 		projections := make([]sql.Expression, len(columns))
 		for i, column := range columns {
 			original := operator.NewResultColumn(columns, i)
-			converted := typing.Coerce(ctx, original, typing.MergeTypes(ctx, operator.NewResultColumn(left, i), operator.NewResultColumn(right, i)))
+			converted := typing.Coerce(ctx, original, merged[i])
 			projections[i], identity = expression.NewAlias(ctx, column.Name, converted), identity && converted == original
 		}
 		if identity == transform.SameTree {
@@ -37,4 +45,69 @@ func alignSetColumns(ctx *sql.Context, operation *plan.SetOp) (sql.Node, transfo
 		return key, transform.SameTree, nil
 	})
 	return aligned, identity && keyIdentity, err
+}
+
+// describeResults returns an expression with the type and coercibility of each column of query.
+func describeResults(ctx *sql.Context, query sql.Node) (results []sql.Expression) {
+	columns := query.Schema(ctx)
+	for i, column := range columns {
+		if types.IsTextOnly(column.Type) && typing.SelectsLiteral(query, i) {
+			results = append(results, expression.NewLiteral("", column.Type))
+		} else {
+			results = append(results, operator.NewResultColumn(columns, i))
+		}
+	}
+	return results
+}
+
+// recordRecursiveTypes records the types of the columns that query reads from a working table. Those have IDs that the
+// table lacks, so it finds them by name.
+func (a aligner) recordRecursiveTypes(ctx *sql.Context, query sql.Node) {
+	tables := map[string]sql.Schema{}
+	var fields []*expression.GetField
+	transform.InspectWithOpaque(ctx, query, func(ctx *sql.Context, node sql.Node) bool {
+		source := node
+		if alias, isAlias := node.(*plan.TableAlias); isAlias {
+			source = alias.Child
+		}
+		if working, isWorking := source.(*plan.RecursiveTable); isWorking {
+			tables[strings.ToLower(node.(sql.Nameable).Name())] = working.Schema(ctx)
+		} else if holder, hasExpressions := node.(sql.Expressioner); hasExpressions {
+			fields = append(fields, binder.ListColumns(ctx, expression.Tuple(holder.Expressions()))...)
+		}
+		return true
+	})
+	for _, field := range fields {
+		if columns := tables[strings.ToLower(field.Table())]; types.IsTime(field.Type(ctx)) && columns.IndexOfColName(field.Name()) >= 0 {
+			a.types[field.Id()] = columns[columns.IndexOfColName(field.Name())].Type
+		}
+	}
+}
+
+// alignRecursion gives each date or time column of a recursive definition the type of its values. The library's builder
+// makes every date a DATETIME(6).
+func (a aligner) alignRecursion(ctx *sql.Context, recursion *plan.RecursiveCte) (sql.Node, transform.TreeIdentity, error) {
+	columns, initial, recursive := recursion.Schema(ctx), describeResults(ctx, recursion.Left()), recursion.Right()
+	// The first pass finds the types of the recursive query from those of the initial one.
+	for _, added := range [][]sql.Expression{initial, nil} {
+		if added == nil {
+			added = describeResults(ctx, recursive)
+		}
+		isChanged := false
+		for i := range min(len(columns), len(added)) {
+			if merged := typing.MergeTypes(ctx, initial[i], added[i]); types.IsTime(merged) && !merged.Equals(columns[i].Type) {
+				columns[i].Type, isChanged = merged, true // the working table shares columns
+			}
+		}
+		if !isChanged {
+			break
+		}
+		a.recordRecursiveTypes(ctx, recursive)
+		var err error
+		if recursive, _, err = a.alignNodes(ctx, recursive); err != nil {
+			return nil, transform.SameTree, err
+		}
+	}
+	aligned, err := recursion.WithChildren(ctx, recursion.Left(), recursive)
+	return aligned, transform.TreeIdentity(typing.IsIdentical(recursive, recursion.Right())), err
 }

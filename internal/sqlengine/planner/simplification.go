@@ -30,6 +30,10 @@ func protectConditions(simplify analyzer.RuleFunc) analyzer.RuleFunc {
 // protectFilters changes only the nodes that the rule does.
 func protectFilters(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		if marked := markLateralCondition(ctx, node); marked != nil {
+			marked, _, err := transform.OneNodeExpressions(ctx, marked, protectExpression)
+			return marked, transform.NewTree, err
+		}
 		switch node.(type) {
 		case *plan.Filter, *plan.JoinNode:
 			return transform.OneNodeExpressions(ctx, node, protectExpression)

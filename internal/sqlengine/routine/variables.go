@@ -34,7 +34,7 @@ type userVariable string
 
 func (u userVariable) assignValue(ctx *sql.Context, assigned any, source sql.Type) error {
 	stored := variable{Value: assigned, ValueType: source}
-	if types.IsEnum(source) || types.IsSet(source) {
+	if typing.ConvertForUserVariable(ctx, &typing.Variable{Value: assigned, ValueType: source}) != nil {
 		stored.ValueType = types.LongText
 		if err := stored.assignValue(ctx, assigned, source); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package syntax
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"strings"
@@ -112,10 +113,28 @@ func checkValues(node any) error {
 		if strings.HasSuffix(node.Type, " skip locked") || strings.HasSuffix(node.Type, " nowait") {
 			return errLockOption
 		}
+	case *sqlparser.Select:
+		return cmp.Or(checkStars(node), checkDefinitionNames(node, node.With))
+	case *sqlparser.SetOp:
+		if first := findFirstSelect(node); node.Limit != nil && first.QueryOpts.SQLCalcFoundRows {
+			return backend.NewUnsupportedError("SQL_CALC_FOUND_ROWS in a set operation", "write SELECT SQL_CALC_FOUND_ROWS * FROM (query) AS name")
+		}
+		return checkDefinitionNames(node, node.With)
+	case *sqlparser.JoinTableExpr:
+		table, isAliased := node.RightExpr.(*sqlparser.AliasedTableExpr)
+		_, isJSONTable := node.RightExpr.(*sqlparser.JSONTableExpr)
+		if (isJSONTable || isAliased && table.Lateral) && (node.Join == sqlparser.NaturalLeftJoinStr || node.Join == sqlparser.LeftJoinStr && node.Condition.On == nil) {
+			return backend.NewUnsupportedError("NATURAL or USING in a LEFT JOIN of a LATERAL table or JSON_TABLE", "use ON")
+		}
+	case *sqlparser.Update:
+		return checkDefinitionNames(node, node.With)
+	case *sqlparser.Delete:
+		return checkDefinitionNames(node, node.With)
 	case *sqlparser.Insert:
 		if len(node.Returning) > 0 && (len(node.OnDup) > 0 || node.Action == sqlparser.ReplaceStr) {
 			return backend.NewUnsupportedError("RETURNING after REPLACE or ON DUPLICATE KEY UPDATE", "SELECT the rows in the same transaction")
 		}
+		return checkDefinitionNames(node, node.With)
 	case *sqlparser.ConvertType:
 		if node.Charset != "" && !strings.HasPrefix(strings.ToLower(node.Charset), "utf8") {
 			return backend.NewUnsupportedError("CAST to the character set "+node.Charset, "use CONVERT(... USING ...)")
@@ -128,6 +147,17 @@ func checkValues(node any) error {
 		return checkDefinition(node)
 	}
 	return nil
+}
+
+func findFirstSelect(query sqlparser.SelectStatement) *sqlparser.Select {
+	switch query := query.(type) {
+	case *sqlparser.SetOp:
+		return findFirstSelect(query.Left)
+	case *sqlparser.ParenSelect:
+		return findFirstSelect(query.Select)
+	default:
+		return query.(*sqlparser.Select)
+	}
 }
 
 // checkAccountLimits allows only the limits that are omitted or 0, which means none.

@@ -1,0 +1,127 @@
+package sqlengine
+
+import (
+	"testing"
+
+	"github.com/dolthub/vitess/go/mysql"
+)
+
+const visitsTables = `CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(40), n INT, day DATE, items JSON);
+	INSERT INTO t VALUES (1, 'ann', 10, '2024-01-30', '[]'), (2, 'bob', 20, '2024-02-01', '[7]'), (3, '7', 30, '2024-02-02', '[8, 9]');
+	CREATE TABLE visits (id INT PRIMARY KEY, t_id INT); INSERT INTO visits VALUES (7, 2), (8, 3), (9, 3)`
+
+func newVisitsSession(t *testing.T) testSession {
+	session := newTestNode(t).root
+	session.execute(visitsTables)
+	return session
+}
+
+func TestLeftLateralJoinKeepsEveryRow(t *testing.T) {
+	session := newVisitsSession(t)
+	for _, source := range []string{
+		"LATERAL (SELECT id AS item FROM visits WHERE t_id = t.id)", "JSON_TABLE(t.items, '$[*]' COLUMNS (item INT PATH '$'))",
+	} {
+		for clauses, expected := range map[string][]string{
+			"ON TRUE":                            {"1 NULL", "2 7", "3 8", "3 9"},
+			"ON 1 = 0":                           {"1 NULL", "2 NULL", "3 NULL"},
+			"ON x.item = 7 WHERE x.item IS NULL": {"1 NULL", "3 NULL"},
+			"ON t.n = 20":                        {"1 NULL", "2 7", "3 NULL"},
+			"ON x.item > 7 AND t.n > 10":         {"1 NULL", "2 NULL", "3 8", "3 9"},
+			"ON TRUE WHERE x.item = 8":           {"3 8"},
+			"ON TRUE WHERE t.id < 3":             {"1 NULL", "2 7"},
+			"ON TRUE JOIN t AS u ON u.id = t.id AND COALESCE(x.item, 0) < 8": {"1 NULL", "2 7"},
+		} {
+			query := "SELECT t.id, x.item FROM t LEFT JOIN " + source + " AS x " + clauses
+			session.requireRows(query+" ORDER BY t.id, x.item", expected...)
+			session.requireRows("SELECT * FROM ("+query+") AS y WHERE id > 0 ORDER BY 1, 2", expected...)
+		}
+	}
+}
+
+func TestFoundRowsCountsSkippedRows(t *testing.T) {
+	session := newVisitsSession(t)
+	for _, clauses := range []string{"LIMIT 1", "ORDER BY id LIMIT 1 OFFSET 1", "ORDER BY name DESC LIMIT 2, 5", "GROUP BY id LIMIT 1 OFFSET 9"} {
+		session.requireRows("SELECT SQL_CALC_FOUND_ROWS id FROM t "+clauses+"; SELECT FOUND_ROWS()", "3")
+	}
+	session.requireRows("SELECT SQL_CALC_FOUND_ROWS id FROM t ORDER BY id LIMIT 1 OFFSET 1", "2")
+	session.requireError("SELECT SQL_CALC_FOUND_ROWS id FROM t UNION SELECT 0 LIMIT 1", mysql.ERNotSupportedYet)
+}
+
+func TestGroupingByCorrelatedSubquery(t *testing.T) {
+	session := newVisitsSession(t)
+	session.requireRows("SELECT EXISTS (SELECT 1 FROM visits WHERE t_id = t.id) AS seen, COUNT(*) FROM t GROUP BY seen ORDER BY seen", "0 1", "1 2")
+	session.requireRows("SELECT (SELECT COUNT(*) FROM visits WHERE t_id = t.id) DIV 2, SUM(n) FROM t GROUP BY 1 ORDER BY 1", "0 30", "1 30")
+}
+
+func TestRandomSubqueryRunsForEachRow(t *testing.T) {
+	session := newVisitsSession(t)
+	for _, subquery := range []string{"(SELECT UUID())", "(SELECT RAND() FROM visits LIMIT 1)", "(SELECT CONCAT(UUID(), id) FROM visits ORDER BY id LIMIT 1)"} {
+		session.requireRows("UPDATE t SET name = ''; UPDATE t SET name = "+subquery+"; SELECT COUNT(DISTINCT name) FROM t", "3")
+	}
+}
+
+func TestDatesKeepTheirType(t *testing.T) {
+	session := newVisitsSession(t)
+	session.requireRows("WITH RECURSIVE days (d, s) AS (SELECT day, CAST('' AS CHAR(30)) FROM t WHERE id = 1 UNION ALL "+
+		"SELECT x.d + INTERVAL 1 DAY, CONCAT(x.d) FROM days AS x WHERE d < '2024-01-31') SELECT * FROM days", "2024-01-30 ", "2024-01-31 2024-01-30")
+	session.requireRows("WITH RECURSIVE days AS (SELECT day FROM t WHERE id = 1 UNION ALL SELECT day + INTERVAL 12 HOUR FROM days "+
+		"WHERE day < '2024-01-30 01:00') SELECT * FROM days", "2024-01-30 00:00:00", "2024-01-30 12:00:00")
+	session.execute("CREATE PROCEDURE p() SELECT day INTO @day FROM t WHERE id = 1")
+	for _, assignment := range []string{"SET @day = (SELECT day FROM t WHERE id = 1)", "SELECT day INTO @day FROM t WHERE id = 1", "CALL p()"} {
+		session.requireRows("SET @day = NULL; "+assignment+"; SELECT @day, id FROM t WHERE day LIKE CONCAT(@day, '%') AND day = @day", "2024-01-30 1")
+	}
+}
+
+func TestUnionWithLiteralKeepsCollation(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (city VARCHAR(9) COLLATE utf8mb4_general_ci); INSERT INTO t VALUES ('Oslo')")
+	for _, union := range []string{"SELECT city FROM t UNION ALL SELECT 'other'", "SELECT 'other' AS city UNION SELECT city FROM t"} {
+		session.requireRows("SELECT * FROM ("+union+") AS x WHERE city = 'oslo'", "Oslo")
+	}
+}
+
+func TestQualifiedTableIsNotMistakenForItsNamesake(t *testing.T) {
+	session := newVisitsSession(t)
+	session.execute("CREATE DATABASE other; CREATE TABLE other.t (id INT); INSERT INTO other.t VALUES (1), (9)")
+	session.requireError("WITH t AS (SELECT id FROM main.t) SELECT id FROM other.t WHERE id NOT IN (SELECT id FROM t)", mysql.ERNotSupportedYet)
+	session.requireError("WITH t AS (SELECT 1 AS id) DELETE FROM visits WHERE id IN (SELECT id FROM other.t)", mysql.ERNotSupportedYet)
+	session.requireError("SELECT other.t.* FROM t JOIN other.t ON other.t.id = main.t.id", mysql.ERNotSupportedYet)
+	session.requireRows("WITH t AS (SELECT id FROM other.t) SELECT MAX(id) FROM t", "9")
+	session.requireRows("SELECT other.t.* FROM t AS own JOIN other.t ON other.t.id = own.id", "1")
+}
+
+func TestStrictWriteFailsIfExpressionLosesValue(t *testing.T) {
+	session := newVisitsSession(t)
+	session.execute("CREATE TABLE notes (body TEXT); SET group_concat_max_len = 4")
+	for statement, expectedNumber := range map[string]int{
+		"UPDATE t SET n = 0 WHERE name = 0":                             mysql.ERTruncatedWrongValue,
+		"DELETE FROM t WHERE name = 0":                                  mysql.ERTruncatedWrongValue,
+		"UPDATE t SET n = CAST(name AS SIGNED)":                         mysql.ERTruncatedWrongValue,
+		"UPDATE t SET name = 'x' AND n = 5":                             mysql.ERTruncatedWrongValue,
+		"UPDATE t SET day = CAST(name AS DATE)":                         mysql.ERTruncatedWrongValue,
+		"UPDATE t SET day = STR_TO_DATE(name, '%d.%m.%Y') WHERE id < 3": errorWrongValueForType,
+		"UPDATE t SET day = day + INTERVAL 9000 YEAR":                   errorDatetimeOverflow,
+		"INSERT INTO notes SELECT GROUP_CONCAT(name) FROM t":            errorConcatenationCut,
+		"CREATE TABLE joined AS SELECT GROUP_CONCAT(name) AS s FROM t":  errorConcatenationCut,
+		"UPDATE t SET name = (SELECT GROUP_CONCAT(id, id) FROM visits)": errorConcatenationCut,
+	} {
+		for range 5 { // the later executions can use a cached plan
+			session.requireError(statement, expectedNumber)
+		}
+	}
+	session.requireRows("SELECT SUM(n), COUNT(day), MAX(name) FROM t WHERE name = 0 OR name = 7", "60 3 bob")
+	session.requireRows("UPDATE IGNORE t SET n = CAST(name AS SIGNED); SET sql_mode = ''; UPDATE t SET n = n + 1 WHERE name = 0; SELECT SUM(n) FROM t", "9")
+}
+
+func TestLargeNumberIsAssignedExactly(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY, n BIGINT); INSERT INTO t VALUES (1, 0); CREATE TABLE g (x DOUBLE, n BIGINT AS (x))")
+	for _, number := range []string{"'9223372036854775808'", "9223372036854775808e0", "'-9223372036854775809'", "-1e300"} {
+		session.requireError("INSERT INTO t VALUES (2, "+number+")", mysql.ERWarnDataOutOfRange)
+		session.requireError("INSERT INTO t SELECT 2, "+number, mysql.ERWarnDataOutOfRange)
+		session.requireError("UPDATE t SET n = "+number, mysql.ERWarnDataOutOfRange)
+	}
+	session.requireError("INSERT INTO g (x) VALUES (9223372036854775808e0)", mysql.ERWarnDataOutOfRange)
+	session.requireRows("UPDATE t SET n = '12345678901234567.0'; INSERT INTO t VALUES (2, '12345678901234566.5'); "+
+		"INSERT IGNORE INTO t VALUES (3, 9223372036854775808e0); SELECT n FROM t", "12345678901234567", "12345678901234567", "9223372036854775807")
+}
