@@ -166,7 +166,7 @@ func (r *nodeRepair) recordBranchReport(name string, report repair.Report) error
 }
 
 func (r *nodeRepair) syncWithPeer(target *store.Store) error {
-	network, err := peer.Start(peer.Options{Store: target, Identity: r.identity, Version: GetVersion()})
+	network, err := peer.Start(peer.Options{Store: target, Identity: r.identity, Version: GetVersion(), IsTemporary: true})
 	if err != nil {
 		return err
 	}

@@ -127,6 +127,7 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 	}
 	if report.Writer == n.identity.GetName() {
 		// This node's own bundle says nothing of what another node holds.
+		n.withdrawConfirmations()
 		return report, err
 	}
 	isLatest, timeErr := n.recordBundleTime(report.Writer, header.UnixMicros, err == nil)

@@ -8,7 +8,8 @@ import (
 )
 
 // withdrawConfirmations marks this node's commits as unconfirmed again unless the last contact with some member that is not
-// revoked shows them. It is called when a member has lost commits or is revoked. A failure is logged.
+// revoked shows them. It is called when a member has lost commits or is revoked, and after commits have come from a copy of this
+// node. A failure is logged.
 func (n *Network) withdrawConfirmations() {
 	members, err := n.getMembership()
 	if err == nil {

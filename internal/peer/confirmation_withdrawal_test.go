@@ -2,7 +2,9 @@ package peer
 
 import (
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/causal"
@@ -66,4 +68,45 @@ func TestOldBundleWithdrawsNoConfirmation(t *testing.T) {
 	office.sendBundle(site)
 	site.applyBundle(old)
 	require.Empty(t, site.ListUnconfirmed())
+}
+
+func TestCopyOfANodeConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	for name, transfer := range map[string]func(laptop, copied *testNode){
+		"link": func(laptop, copied *testNode) { copied.syncWith(laptop) },
+		"bundle": func(laptop, copied *testNode) {
+			file, _ := laptop.writeBundle("server")
+			copied.applyBundle(file)
+		},
+	} {
+		laptop, copied := createFounder(t, "server").addMember("laptop"), newTestNode(t, "laptop")
+		laptop.stop()
+		copied.directory = laptop.directory
+		copied.Restore(laptop.CopyDisk())
+		laptop.start(Options{})
+		copied.start(Options{})
+		laptop.writeNotes(3)
+		transfer(laptop, copied)
+		for _, node := range []*testNode{laptop, copied} {
+			node.stop()
+			require.EqualValues(t, 3, causal.CountCommits(node.ListUnconfirmed()), name)
+		}
+	}
+}
+
+func TestTemporaryStoreIsNoReplica(t *testing.T) {
+	t.Parallel()
+	server := createFounder(t, "server")
+	laptop := server.addMember("laptop")
+	laptop.start(Options{Peers: []string{server.address}, IsTemporary: true})
+	written := server.writeNote(8)
+	laptop.syncWith(server)
+	require.True(t, laptop.GetGraph().Covers(written))
+	require.NotEmpty(t, server.ListUnconfirmed())
+	require.EqualValues(t, 1, server.getMember("laptop").CommitsBehind)
+	server.network.step(func(time.Duration) {
+		for link := range server.network.connections {
+			assert.Empty(t, link.ListHolders(written))
+		}
+	})
 }

@@ -34,9 +34,10 @@ type connection struct {
 	closed chan struct{}
 
 	// These fields are guarded by Network.mutex.
-	link           *replication.Link
-	isOneShot      bool
-	lastReceivedAt time.Duration // since Network.startedAt
+	link            *replication.Link
+	isOneShot       bool
+	isPeerTemporary bool
+	lastReceivedAt  time.Duration // since Network.startedAt
 	// isLossRecorded is set once the link's ListLost is in the Loss.
 	isLossRecorded  bool
 	id              uint64
@@ -114,7 +115,7 @@ func (n *Network) startConnection(c *connection) (*connection, error) {
 	sent := greeting{UnixMillis: n.getWallTime().UnixMilli(), IsOneShot: c.isOneShot, Uptime: n.store.ReadUptime(), Version: n.version}
 	sent.Site, sent.WaitsForHistory, c.greetedAtMillis = n.describeSite(c), c.waitsForHistory, sent.UnixMillis
 	n.mutex.Lock()
-	sent.RelayFault, c.sentRelayStatus.Fault = n.relayFault, n.relayFault
+	sent.IsTemporary, sent.RelayFault, c.sentRelayStatus.Fault = n.isTemporary, n.relayFault, n.relayFault
 	n.mutex.Unlock()
 	err = errors.Join(c.bufferGreeting(sent), c.socket.SetDeadline(time.Time{}))
 	if err == nil {
@@ -154,7 +155,9 @@ func (n *Network) addConnectionLocked(now time.Duration, c *connection) error {
 		n.disconnect(c, n.readMessages(c))
 		c.drain()
 		halves.Wait()
-		c.socket.Close()
+		if c.socket.Close(); c.member == n.identity.GetName() && !n.isTemporary {
+			n.withdrawConfirmations() // a copy of this node can have brought commits that no member holds
+		}
 	})
 	return nil
 }
@@ -177,6 +180,9 @@ func (n *Network) readMessages(c *connection) error {
 	n.step(func(time.Duration) {
 		c.isOneShot, c.peerRelayStatus.Fault = c.isOneShot || received.IsOneShot, received.RelayFault
 		n.recordSiteLocked(c, received)
+		if c.isPeerTemporary = received.IsTemporary; c.isPeerTemporary || c.member == n.identity.GetName() {
+			c.link.SetPeerProvisional()
+		}
 		c.link.SetPeerWaitsForHistory(received.WaitsForHistory)
 		n.recordGreetingLocked(c.member, received)
 	})

@@ -71,7 +71,7 @@ func (n *Network) getContactLocked(member string) contact {
 
 // recordContactLocked copies a connection's state, unless another has heard from the member since.
 func (n *Network) recordContactLocked(c *connection) {
-	if confirmed := c.link.GetConfirmed(); confirmed != nil && c.lastReceivedAt >= n.contacts[c.member].confirmedAt {
+	if confirmed := c.link.GetConfirmed(); confirmed != nil && !c.isPeerTemporary && c.lastReceivedAt >= n.contacts[c.member].confirmedAt {
 		n.recordConfirmedLocked(c.member, c.lastReceivedAt, confirmed)
 		recorded := n.contacts[c.member]
 		recorded.lost = c.link.ListLostByPeer()

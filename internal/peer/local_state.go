@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"meshdb/internal/concurrent"
@@ -45,7 +46,8 @@ func (n *Network) loadState() (err error) {
 		source.NotifyDeparture(member, known.confirmed)
 	}
 	err = errors.Join(err, loadLocal(source, lossKey, &loss), loadLocal(source, syncStatusKey, &n.syncStatus), loadLocal(source, reportsKey, &reports))
-	err = errors.Join(err, loadLocal(source, reachabilityKey, &n.reachability))
+	err = errors.Join(err, loadLocal(source, reachabilityKey, &n.reachability), loadLocal(source, awaitedKey, &n.awaited))
+	n.savedAwaited = maps.Clone(n.awaited)
 	n.syncStatus.markDisconnected()
 	n.savedSyncStatus = n.syncStatus
 	if n.loss.Store(loss); loss != nil {
@@ -61,7 +63,7 @@ func (n *Network) loadState() (err error) {
 
 // saveState stores what has changed of the network's state, except the reports.
 func (n *Network) saveState() error {
-	return errors.Join(n.saveLoss(), n.saveSyncStatus(), n.saveContacts())
+	return errors.Join(n.saveLoss(), n.saveSyncStatus(), n.saveAwaited(), n.saveContacts())
 }
 
 // saveStateInBackground calls saveState after each signal of stateChanged, and saves everything periodically.

@@ -47,6 +47,8 @@ type Options struct {
 	AdvertisedAddress string
 	// Version is the release of this program, which other members list.
 	Version string
+	// IsTemporary tells the peers that Store can be discarded, so that they count it as no copy of a commit.
+	IsTemporary bool
 }
 
 // Network syncs one store with other members. It is safe for concurrent use.
@@ -56,6 +58,7 @@ type Network struct {
 	listener          net.Listener
 	advertisedAddress string
 	version           string
+	isTemporary       bool
 	tlsConfig         *tls.Config
 	logger            *slog.Logger
 	getWallTime       func() time.Time
@@ -76,6 +79,7 @@ type Network struct {
 	saveMutex         sync.Mutex
 	savedLoss         atomic.Pointer[Loss]
 	savedSyncStatus   SyncStatus
+	savedAwaited      map[string][]causal.Dot
 	savedReportNumber uint64
 	// enrolmentMutex keeps two nodes from redeeming one invitation at once.
 	enrolmentMutex sync.Mutex
@@ -119,11 +123,12 @@ func Start(options Options) (*Network, error) {
 	n := &Network{
 		store: replica, identity: options.Identity, listener: options.Listener, advertisedAddress: options.AdvertisedAddress,
 		logger: storeOptions.Logger, getWallTime: storeOptions.Now, startedAt: time.Now(),
-		version: options.Version, stateChanged: make(chan struct{}, 1),
+		version: options.Version, isTemporary: options.IsTemporary, stateChanged: make(chan struct{}, 1),
 		machine:     replication.NewMachine(replica, storeOptions.WorkerCount),
 		connections: map[*replication.Link]*connection{}, reachability: map[string]reachability{},
 		topology: topology{peerAddresses: options.Peers, site: getSite(options), dialers: map[string]*dialer{}},
 	}
+	n.awaited = map[string][]causal.Dot{}
 	n.machine.AllowBlockingTasks()
 	var tlsErr, stateErr, membershipErr error
 	n.tlsConfig, tlsErr = newTLSConfig(n.identity.key, n.identity.chain)

@@ -98,3 +98,33 @@ func TestServerListsTheContactsOfAnotherClinic(t *testing.T) {
 	require.WithinDuration(t, stoppedAt, listed.LastContact, testTimeout)
 	require.Equal(t, Member{Name: "laptop", LastContact: listed.LastContact, LastContactWith: "south", CommitsBehind: 3, Version: "v7"}, listed)
 }
+
+func TestSyncWithAnotherPeerKeepsTheMarkOfAnInterruptedDownload(t *testing.T) {
+	t.Parallel()
+	for name, finishDownload := range map[string]func(server, laptop, colleague *testNode){
+		"same peer": func(server, laptop, _ *testNode) { laptop.syncWith(server) },
+		"other peer": func(server, laptop, colleague *testNode) {
+			colleague.syncWith(server)
+			laptop.syncWith(colleague)
+		},
+	} {
+		server := createFounder(t, "server")
+		laptop, colleague, proxy := server.addMember("laptop"), server.addMember("colleague"), startProxy(t, server.address)
+		laptop.syncWith(server)
+		completeAsOf := laptop.network.GetSyncStatus().CompleteAsOf
+		server.writeNote(400_000)
+		proxy.cutAfterBytes.Store(50_000)
+		require.Error(t, laptop.trySync(proxy.address))
+		for range 2 {
+			laptop.syncWith(colleague)
+			status := laptop.network.GetSyncStatus()
+			require.Equal(t, StateInterrupted, status.State, name)
+			require.EqualValues(t, 1, status.Receiving.RemainingCommits, name)
+			require.True(t, completeAsOf.Equal(status.CompleteAsOf), name)
+			laptop.start(Options{})
+		}
+		finishDownload(server, laptop, colleague)
+		require.Equal(t, StateOffline, laptop.network.GetSyncStatus().State, name)
+		require.True(t, laptop.network.GetSyncStatus().CompleteAsOf.After(completeAsOf), name)
+	}
+}

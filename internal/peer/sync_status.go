@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/concurrent"
 	"meshdb/internal/disk"
 	"meshdb/internal/replication"
@@ -19,7 +20,7 @@ const syncStatusKey = "peer/sync-status"
 const (
 	StateComplete    = "complete"    // connected, and no link has a backlog
 	StateSyncing     = "syncing"     // connected, with a backlog
-	StateInterrupted = "interrupted" // not connected, and the last link ended with a backlog
+	StateInterrupted = "interrupted" // not connected after a backlog, or a download is unfinished that no link continues
 	StateOffline     = "offline"     // not connected
 )
 
@@ -62,6 +63,8 @@ type syncTracker struct {
 	syncStatus                 SyncStatus
 	completeAsOf               time.Duration // syncStatus.CompleteAsOf since Network.startedAt, or zero
 	sendingRate, receivingRate rateMeter
+	// awaited has, by member, the commits of an unfinished download. The slices are immutable.
+	awaited map[string][]causal.Dot
 }
 
 // rateMeter is a moving average of the growth of a byte count.
@@ -129,7 +132,7 @@ func (n *Network) updateSyncStatusLocked() {
 			failed = append(failed, link.GetProgress())
 		}
 	}
-	status, previousState := &n.syncStatus, n.syncStatus.State
+	status, previous, awaitedCount := &n.syncStatus, n.syncStatus, n.updateAwaitedLocked()
 	if len(working) > 0 {
 		n.summarizeLinksLocked(working)
 		if status.State == StateComplete {
@@ -141,7 +144,13 @@ func (n *Network) updateSyncStatusLocked() {
 		}
 		status.markDisconnected()
 	}
-	if status.State != previousState {
+	if awaitedCount > 0 {
+		status.CompleteAsOf, status.Receiving.RemainingCommits = previous.CompleteAsOf, max(status.Receiving.RemainingCommits, awaitedCount)
+		if status.State != StateSyncing {
+			status.State = StateInterrupted
+		}
+	}
+	if status.State != previous.State {
 		concurrent.Signal(n.stateChanged)
 	}
 }

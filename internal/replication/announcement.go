@@ -194,7 +194,7 @@ type confirmer struct {
 
 // queueConfirmation takes ownership of coverage.
 func (m *Machine) queueConfirmation(link *Link, coverage causal.Coverage) {
-	if link.removePeerGaps(coverage); len(coverage) == 0 {
+	if link.removePeerGaps(coverage); len(coverage) == 0 || link.isPeerProvisional {
 		return
 	}
 	for epoch, last := range m.queuedConfirmation {

@@ -31,7 +31,7 @@ func (l *Link) QueryHolders(dot causal.Dot) {
 // ListHolders returns the members that hold dot durably, with its history, according to the peer's announcements and its last
 // answer to QueryHolders.
 func (l *Link) ListHolders(dot causal.Dot) (members []string) {
-	if l.holds(dot) && !l.isPendingAtPeer(dot) {
+	if l.holds(dot) && !l.isPendingAtPeer(dot) && !l.isPeerProvisional {
 		members = append(members, l.options.Member)
 	}
 	for _, holder := range l.reportedHolders[dot.Epoch] {
@@ -88,7 +88,7 @@ func (l *Link) exchangeHolders() {
 func (l *Link) describeHolders(epoch causal.Epoch) *Holders {
 	answer := &Holders{Epoch: epoch}
 	for _, other := range l.machine.links {
-		if other == l || !other.IsCompared() {
+		if other == l || !other.IsCompared() || other.isPeerProvisional {
 			continue
 		}
 		confirmed := causal.Coverage{epoch: other.getHeld(epoch)}

@@ -61,8 +61,12 @@ type Link struct {
 	peerHistory
 	drain
 	isBetweenServers, isFinishSent, isFinishRequested bool
-	peerWaitsForHistory                               bool
+	peerWaitsForHistory, isPeerProvisional            bool
 }
+
+// SetPeerProvisional records, before the comparison, that what the peer holds confirms nothing: it is a copy of this node, or
+// a store that can be discarded.
+func (l *Link) SetPeerProvisional() { l.isPeerProvisional = true }
 
 // SetPeerWaitsForHistory records whether the peer's sync ends only with the history. Such a peer is not sent rows
 // instead of retained commits, nor rows without their history records, because it would merge the commits afterwards.

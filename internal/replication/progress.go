@@ -42,6 +42,9 @@ type Progress struct {
 // HasCaughtUp reports whether this node shows all that the peer did when the link opened.
 func (l *Link) HasCaughtUp() bool { return l.hasCaughtUp }
 
+// ListAwaited returns the peer's last commit of each epoch of the current checkpoint, if this node may lack it.
+func (l *Link) ListAwaited() []causal.Dot { return slices.Clone(l.awaitedHere) }
+
 func (l *Link) advanceCheckpoint() {
 	m := l.machine
 	l.awaitedHere, l.awaitedThere = dropSatisfied(l.awaitedHere, m.local.Covers), dropSatisfied(l.awaitedThere, l.holds)

@@ -38,6 +38,7 @@ func TestConsoleReportsUnsyncedCommits(t *testing.T) {
 
 func TestConsoleFollowsAReturnToItsEnd(t *testing.T) {
 	clinic, laptop := startDisconnectedPair(t, "CREATE TABLE scans (id INT PRIMARY KEY, image LONGBLOB)")
+	colleague := clinic.joinNode("colleague", clinic).start()
 	laptop.stop()
 	laptop.runSQL("INSERT INTO scans VALUES (0, NULL)")
 	var script strings.Builder
@@ -66,6 +67,10 @@ func TestConsoleFollowsAReturnToItsEnd(t *testing.T) {
 	b.requireText(".alerts", "The last sync was interrupted", "its tables are incomplete")
 	b.requireText(".sidebar", "The last sync was interrupted")
 	b.saveScreenshot("interrupted")
+	laptop.syncWith(colleague)
+	b.openSection("Sync")
+	b.requireText("main", "colleague Not connected here just now")
+	b.requireText(".sync-state", "The last sync was interrupted", "Receiving: not finished")
 	laptop.syncWith(clinic)
 	b.requireText(".sidebar", "Offline. Complete as of")
 	b.requireCount(".alerts .notice", 0)
