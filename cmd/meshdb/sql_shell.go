@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/term"
 
@@ -23,10 +24,19 @@ const (
 func runShell(runner *statementRunner) error {
 	runner.printsSummaries = true
 	fmt.Fprintln(os.Stderr, `End a statement with ";". Leave with "exit" or Ctrl-D.`)
-	input := &shellInput{editor: term.NewTerminal(struct {
+	descriptor := int(os.Stdin.Fd())
+	state, err := term.GetState(descriptor)
+	if err != nil {
+		return err
+	}
+	defer term.Restore(descriptor, state) //nolint:errcheck // It fails only if the terminal is gone.
+	if err := disableLineMode(descriptor); err != nil {
+		return err
+	}
+	input := newShellInput(struct {
 		io.Reader
 		io.Writer
-	}{readUntilCanceled(runner.ctx, os.Stdin), os.Stderr}, statementPrompt)}
+	}{readUntilCanceled(runner.ctx, os.Stdin), os.Stderr})
 	for statement, err := range sqlengine.SplitScript(input) {
 		if errors.Is(err, errShellClosed) {
 			return nil
@@ -53,6 +63,39 @@ type shellInput struct {
 	editor       *term.Terminal
 	pending      strings.Reader
 	isContinuing bool
+	// lineStart is the text of the current line that no longer fits the editor.
+	lineStart strings.Builder
+}
+
+// maxEditedLength is the number of characters after which term.Terminal ignores keys.
+const maxEditedLength = 4096
+
+func newShellInput(console io.ReadWriter) *shellInput {
+	input := &shellInput{editor: term.NewTerminal(console, statementPrompt)}
+	input.editor.AutoCompleteCallback = input.insertKey
+	return input
+}
+
+// insertKey inserts the keys that the editor would drop: a tab, and any character of a full line.
+func (s *shellInput) insertKey(line string, cursor int, key rune) (newLine string, newCursor int, isHandled bool) {
+	isFull := len(line) >= maxEditedLength && utf8.RuneCountInString(line) >= maxEditedLength
+	if key != '\t' && (!isFull || key < ' ' || !utf8.ValidRune(key)) {
+		return "", 0, false
+	}
+	before := line[:cursor]
+	if isFull {
+		s.lineStart.WriteString(before)
+		before = ""
+	}
+	before += string(key)
+	return before + line[cursor:], len(before), true
+}
+
+// readEditedLine returns a whole line, of any length.
+func (s *shellInput) readEditedLine() (string, error) {
+	defer s.lineStart.Reset()
+	line, err := s.editor.ReadLine()
+	return s.lineStart.String() + line, err
 }
 
 func (s *shellInput) Read(buffer []byte) (int, error) {
@@ -86,5 +129,5 @@ func (s *shellInput) readLine() (string, error) {
 	if s.isContinuing {
 		s.editor.SetPrompt(continuationPrompt)
 	}
-	return s.editor.ReadLine()
+	return s.readEditedLine()
 }

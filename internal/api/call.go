@@ -1,10 +1,13 @@
 package api
 
 import (
+	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -106,23 +109,18 @@ func (c *call) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// readJSON decodes the body, which can be empty. It refuses unknown fields, because a misspelt "dry_run" must
-// not commit.
+// readJSON decodes the body, which can be empty.
 func (c *call) readJSON(request any) error {
 	defer c.setReadTimeout()()
 	limit := int64(maxBodyBytes)
 	if c.account.Name == "" {
 		limit = maxAnonymousBodyBytes
 	}
-	decoder := json.NewDecoder(http.MaxBytesReader(c.ResponseWriter, c.request.Body, limit))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(request)
-	if err == nil {
-		if _, err = decoder.Token(); err == nil {
-			err = errors.New("text follows the first value")
-		}
+	body, err := io.ReadAll(http.MaxBytesReader(c.ResponseWriter, c.request.Body, limit))
+	if err == nil && len(bytes.TrimSpace(body)) > 0 {
+		err = decodeJSON(body, request)
 	}
-	if errors.Is(err, io.EOF) {
+	if err == nil {
 		return nil
 	}
 	failure := classifyError(err, classInvalidInput)
@@ -142,12 +140,28 @@ func (c *call) writeError(failure *Error) {
 	switch {
 	case !c.hasWritten:
 		c.writeJSON(failure.Status, errorResponse{failure})
+	case !c.request.ProtoAtLeast(1, 1):
+		c.resetConnection() // an orderly close is the end of a whole body in HTTP/1.0
 	case c.request.Header.Get("TE") == "trailers":
 		c.setTrailer(errorTrailer, failure)
 	default:
 		// A client that reads no trailer must not take a partial download for a whole one.
 		panic(http.ErrAbortHandler)
 	}
+}
+
+func (c *call) resetConnection() {
+	socket, _, err := http.NewResponseController(c).Hijack()
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	if encrypted, isEncrypted := socket.(*tls.Conn); isEncrypted {
+		socket = encrypted.NetConn()
+	}
+	if lingering, isTCP := socket.(*net.TCPConn); isTCP {
+		_ = lingering.SetLinger(0) // it fails only if the connection is lost already
+	}
+	_ = socket.Close()
 }
 
 // beginDownload precedes the first write of a response that ends with setTrailer.

@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
+
+	"meshdb/internal/concurrent"
 )
 
 // Session is the client of POST /session. It is not safe for concurrent use, and must be closed.
@@ -27,12 +30,25 @@ func (c *Client) OpenSession(ctx context.Context, target Target) (*Session, erro
 	body, statements := io.Pipe()
 	// The transport waits for its read of the body before it reports a cancellation.
 	context.AfterFunc(ctx, func() { statements.CloseWithError(ctx.Err()) })
+	probing, stopProbing := context.WithCancel(ctx)
+	go probeConnection(probing, statements)
 	response, err := c.Send(ctx, http.MethodPost, Prefix+"/session?"+target.getParameters().Encode(), body)
+	stopProbing()
 	if err != nil {
 		statements.Close()
 		return nil, err
 	}
 	return &Session{statements: statements, response: response, events: json.NewDecoder(response.Body)}, nil
+}
+
+// probeInterval bounds the time that a lost connection goes unnoticed while a session opens.
+const probeInterval = 500 * time.Millisecond
+
+// probeConnection writes blank lines until ctx ends. The transport reports a lost connection only after its read of the body.
+func probeConnection(ctx context.Context, body io.Writer) {
+	for concurrent.Sleep(ctx, probeInterval) == nil {
+		_, _ = io.WriteString(body, "\n") // the request reports the failure
+	}
 }
 
 // Execute runs one statement. After an *Error the session is still usable; after any other error it is not.

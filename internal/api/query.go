@@ -124,7 +124,7 @@ func (s *Server) runQuery(c *call, request QueryRequest) (QueryResult, error) {
 		progress.recordStatement(session, index+1, err)
 		if err != nil {
 			failure := classifyError(err, classInternal)
-			if index > 0 {
+			if index > 0 || progress.committedNumber > 0 {
 				failure.Message += fmt.Sprintf(" (statement %d, line %d). %s", index+1, statement.Line, progress.describeOutcome())
 			}
 			return response, failure

@@ -10,6 +10,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"net/http/pprof"
 	"strings"
@@ -58,7 +59,7 @@ func (s *Server) addRoutes() {
 		handle       handler
 	}{
 		{"GET", "/account", allowAccount, respond(s.getAccount)},
-		{"POST", "/logout", allowAccount, respond(s.logOut)},
+		{"POST", "/logout", allowAccount, respondWithoutBody(s.logOut)},
 		{"GET", "/status", allowAccount, respond(s.getStatus)},
 		{"GET", "/members", allowAccount, respond(s.listMembers)},
 
@@ -85,18 +86,18 @@ func (s *Server) addRoutes() {
 		{"POST", "/conflicts/resolve", allowAccount, s.requireReady(respondToBody(s.resolveConflicts))}, // the privilege depends on the body
 		{"POST", "/conflicts/{id}/resolve", allowCaller("mesh_resolve"), s.requireReady(respondToBody(s.resolveConflict))},
 		{"POST", "/branches", allowCaller("mesh_branch"), s.requireReady(respondToBody(s.createBranch))},
-		{"POST", "/branches/{name}/refresh", allowCaller("mesh_branch_refresh"), s.requireReady(respond(s.refreshBranch))},
-		{"DELETE", "/branches/{name}", allowCaller("mesh_branch_delete"), s.requireReady(respond(s.deleteBranch))},
+		{"POST", "/branches/{name}/refresh", allowCaller("mesh_branch_refresh"), s.requireReady(respondWithoutBody(s.refreshBranch))},
+		{"DELETE", "/branches/{name}", allowCaller("mesh_branch_delete"), s.requireReady(respondWithoutBody(s.deleteBranch))},
 		{"POST", "/branches/{name}/merge", allowCaller("mesh_merge"), s.requireReady(respondToBody(s.mergeBranch))},
 
 		{"POST", "/sync", allowAdministrator, s.requireStore(respondToBody(s.syncWithPeer))},
-		{"POST", "/accept-loss", allowAdministrator, s.requireStore(respond(s.acceptLoss))},
+		{"POST", "/accept-loss", allowAdministrator, s.requireStore(respondWithoutBody(s.acceptLoss))},
 		{"POST", "/invitations", allowAdministrator, s.requireReady(respondToBody(s.createInvitation))},
-		{"POST", "/members/{name}/revoke", allowAdministrator, s.requireReady(respond(s.revokeMember))},
+		{"POST", "/members/{name}/revoke", allowAdministrator, s.requireReady(respondWithoutBody(s.revokeMember))},
 		{"POST", "/members/{name}/bundle", allowAdministrator, s.requireStore(s.writeBundle)},
 		{"POST", "/bundles", allowAdministrator, s.requireStore(respond(s.applyBundle))},
 		{"POST", "/gc", allowAdministrator, s.requireReady(respondToBody(s.collectGarbage))},
-		{"POST", "/verify", allowAdministrator, respond(s.verifyStore)},
+		{"POST", "/verify", allowAdministrator, respondWithoutBody(s.verifyStore)},
 		{"POST", "/backup", allowAdministrator, s.requireReady(respondToBody(s.writeBackup))},
 	} {
 		s.addRoute(route.method+" "+Prefix+route.path, route.authorize, route.handle)
@@ -108,7 +109,7 @@ func (s *Server) addRoute(pattern string, authorize authorizer, handle handler) 
 		// Only ServeHTTP reaches the mux, and it passes the call as the writer.
 		routed := writer.(*call)
 		routed.request = request
-		if routed.err = authorize(routed); routed.err == nil {
+		if routed.err = cmp.Or(authorize(routed), routed.checkQueryParameters()); routed.err == nil {
 			routed.err = handle(routed)
 		}
 	})

@@ -70,7 +70,9 @@ func readStatements(body io.Reader, statements chan<- []byte) error {
 	lines.Buffer(nil, maxSessionLineBytes)
 	for lines.Scan() {
 		var statement sessionStatement
-		if err := json.Unmarshal(lines.Bytes(), &statement); err != nil {
+		if len(lines.Bytes()) == 0 {
+			continue
+		} else if err := decodeJSON(lines.Bytes(), &statement); err != nil {
 			return err
 		}
 		statements <- statement.SQL

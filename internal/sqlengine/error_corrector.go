@@ -5,34 +5,52 @@ import (
 	"net"
 
 	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
 )
 
-const (
-	packetHeaderBytes = 4
-	// errorPrefixBytes counts what precedes the message of an error packet: its type, its number, '#' and its SQLSTATE.
-	errorPrefixBytes = 9
-)
+const packetHeaderBytes = 4
 
-// errorCorrector replaces the error packet of an execution under a cursor, in which the protocol library reports error 1105
-// instead of the cause. It sits above any TLS.
+// errorCorrector replaces a packet of the protocol library: the error of an execution under a cursor, which is 1105 instead
+// of the cause, and the OK of an execution or a reset, which lacks its warnings, summary or flags. It sits above any TLS.
 type errorCorrector struct {
 	net.Conn
-	// getError is set while the next packet can only be an error, and returns what to send instead.
-	getError func(libraryMessage string) *mysql.SQLError
-	packet   []byte // the part of that packet that the library has written
+	// replacement is set while the next packet is known. It is the payload to send instead.
+	replacement []byte
+	packet      []byte // the part of that packet that the library has written
+}
+
+func (c *errorCorrector) replaceError(cause *mysql.SQLError) {
+	c.replacement = encodeSQLError(0, cause)[packetHeaderBytes:]
+}
+
+func (c *errorCorrector) replaceOK(result *sqltypes.Result, statusFlags, warningCount uint16) {
+	payload := appendLengthEncoded(appendLengthEncoded([]byte{mysql.OKPacket}, result.RowsAffected), result.InsertID)
+	payload = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(payload, statusFlags), warningCount)
+	if result.Info != "" {
+		payload = append(appendLengthEncoded(payload, uint64(len(result.Info))), result.Info...)
+	}
+	c.replacement = payload
+}
+
+// appendLengthEncoded uses the shortest and the longest form of the protocol's variable-length integer.
+func appendLengthEncoded(payload []byte, number uint64) []byte {
+	if number < 0xfb {
+		return append(payload, byte(number))
+	}
+	return binary.LittleEndian.AppendUint64(append(payload, 0xfe), number)
 }
 
 func (c *errorCorrector) Write(buffer []byte) (int, error) {
-	if c.getError == nil {
+	if c.replacement == nil {
 		return c.Conn.Write(buffer)
 	}
 	// The library writes the header and the payload in one call or in two.
 	if c.packet = append(c.packet, buffer...); len(c.packet) < packetHeaderBytes || len(c.packet) < packetHeaderBytes+getPayloadLength(c.packet) {
 		return len(buffer), nil
 	}
-	corrected, sequence := c.getError(string(c.packet[packetHeaderBytes+errorPrefixBytes:])), c.packet[packetHeaderBytes-1]
-	c.getError, c.packet = nil, nil
-	_, err := c.Conn.Write(encodeSQLError(sequence, corrected))
+	corrected := encodePacket(c.packet[packetHeaderBytes-1], c.replacement)
+	c.replacement, c.packet = nil, nil
+	_, err := c.Conn.Write(corrected)
 	return len(buffer), err
 }
 
@@ -40,10 +58,13 @@ func getPayloadLength(packet []byte) int {
 	return int(binary.LittleEndian.Uint32(packet) & mysql.MaxPacketSize)
 }
 
-// encodeErrorPacket returns a packet with its header: the length in three bytes, then the sequence number.
-func encodeErrorPacket(sequence byte, errorNumber uint16, text string) []byte {
-	payload := append(binary.LittleEndian.AppendUint16([]byte{mysql.ErrPacket}, errorNumber), text...)
+// encodePacket adds the header: the length in three bytes, then the sequence number.
+func encodePacket(sequence byte, payload []byte) []byte {
 	return append(binary.LittleEndian.AppendUint32(nil, uint32(len(payload))|uint32(sequence)<<24), payload...)
+}
+
+func encodeErrorPacket(sequence byte, errorNumber uint16, text string) []byte {
+	return encodePacket(sequence, append(binary.LittleEndian.AppendUint16([]byte{mysql.ErrPacket}, errorNumber), text...))
 }
 
 func encodeSQLError(sequence byte, cause *mysql.SQLError) []byte {

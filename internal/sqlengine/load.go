@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/expression"
@@ -74,6 +75,16 @@ func (s *Session) insertRecords(ctx *sql.Context, table string, columns []string
 	if err != nil {
 		return 0, err
 	}
+	target, _, err := s.engine.executor.Analyzer.Catalog.Table(ctx, ctx.GetCurrentDatabase(), table)
+	if err != nil {
+		return 0, err
+	}
+	// As without a trigger, only an absent key is generated.
+	mode := sql.LoadSqlMode(ctx).String()
+	if err := ctx.SetSessionVariable(ctx, "sql_mode", strings.TrimPrefix(mode+","+sql.NoAutoValueOnZero, ",")); err != nil {
+		return 0, err
+	}
+	defer func() { _ = ctx.SetSessionVariable(ctx, "sql_mode", mode) }() // the variable has held it
 	s.explicit.isBegun, insert.bindings = true, map[string]sqlparser.Expr{}
 	for record, err := range records {
 		if err != nil {
@@ -81,7 +92,9 @@ func (s *Session) insertRecords(ctx *sql.Context, table string, columns []string
 		}
 		for index, field := range record.Fields {
 			var literal sqlparser.Expr = &sqlparser.NullVal{}
-			if !field.IsNull {
+			if field.Text == "0000" && types.IsYear(target.Schema(ctx)[target.Schema(ctx).IndexOfColName(columns[index])].Type) {
+				literal = sqlparser.NewIntVal([]byte("0")) // the text would be the year 2000
+			} else if !field.IsNull {
 				literal = sqlparser.NewStrVal([]byte(field.Text))
 			}
 			insert.bindings["v"+strconv.Itoa(index+1)] = literal

@@ -59,11 +59,12 @@ func (c packetClient) sendCommand(command byte, arguments ...[]byte) []byte {
 }
 
 // executeWithParameter runs a statement that has one parameter, of a length-prefixed type, and no result set.
-func (c packetClient) executeWithParameter(statement string, parameterType byte, encoded []byte) {
+func (c packetClient) executeWithParameter(statement string, parameterType byte, encoded []byte) (okPacket []byte) {
 	statementID := c.sendCommand(mysql.ComPrepare, []byte(statement))[1:5]
 	c.readPacket() // the parameter's definition
 	response := c.sendCommand(mysql.ComStmtExecute, statementID, []byte{0, 1, 0, 0, 0, 0, 1, parameterType, 0, byte(len(encoded))}, encoded)
 	require.EqualValues(c.t, mysql.OKPacket, response[0], "%s", response)
+	return response
 }
 
 func TestTypedParametersKeepTheirValues(t *testing.T) {

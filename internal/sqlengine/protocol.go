@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -94,7 +95,11 @@ func (protocolHandler) ComResetConnection(connection *mysql.Conn) error {
 	updateStatusFlags(client.session.newContext(context.Background(), ""), connection)
 	// After an error the library would send an OK too, which the client takes for the answer to its next command.
 	_ = client.session.useDatabase(database) // a database that was dropped leaves none selected
-	return client.session.applyHandshakeCharacterSet(connection)
+	err := client.session.applyHandshakeCharacterSet(connection)
+	if err == nil {
+		client.corrector.replaceOK(&sqltypes.Result{}, connection.StatusFlags, 0)
+	}
+	return err
 }
 
 func (protocolHandler) WarningCount(connection *mysql.Conn) uint16 {
@@ -208,6 +213,7 @@ func (protocolHandler) ComStmtExecute(
 		if statement.bindings, err = convertParameters(ctx, prepare); err != nil {
 			return err
 		}
+		restoreParameterTypes(ctx, statement.reusable.Template, prepare.ParamsType, statement.bindings)
 		statement.reusable = statement.reusable.Template.Bind(statement.bindings)
 		if current := ctx.GetCurrentDatabase(); current != statement.database && statement.database != "" {
 			ctx.SetCurrentDatabase(statement.database)
@@ -216,11 +222,29 @@ func (protocolHandler) ComStmtExecute(
 		return sendToClient(ctx, connection, statement.parsedStatement, func(batch *sqltypes.Result) error {
 			hasSent = true
 			client.watcher.stop() // under a cursor, the library reads the connection again after the first batch
+			if len(batch.Fields) == 0 {
+				client.corrector.replaceOK(batch, connection.StatusFlags, ctx.WarningCount())
+			}
+			clearZeroDates(batch)
 			return send(batch)
 		})
 	})
 	if cause, isCoded := errors.AsType[*mysql.SQLError](err); isCoded && !hasSent {
-		client.corrector.getError = func(string) *mysql.SQLError { return cause }
+		client.corrector.replaceError(cause)
 	}
 	return err
+}
+
+// clearZeroDates gives each zero date the empty text, which the library sends in the binary protocol's form without fields.
+func clearZeroDates(batch *sqltypes.Result) {
+	for index, field := range batch.Fields {
+		if field.Type != sqltypes.Date && field.Type != sqltypes.Datetime && field.Type != sqltypes.Timestamp {
+			continue
+		}
+		for _, row := range batch.Rows {
+			if bytes.HasPrefix(row[index].Raw(), []byte("0000-00-00")) {
+				row[index] = sqltypes.MakeTrusted(field.Type, []byte{})
+			}
+		}
+	}
 }

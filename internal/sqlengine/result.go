@@ -141,7 +141,7 @@ func formatValue(ctx *sql.Context, columnType sql.Type, sqlValue any) (sqltypes.
 	if types.IsTimespan(columnType) { // computed, so of unknown precision
 		columnType = value.TimeType{}
 	}
-	formatted, err := columnType.SQL(ctx, nil, sqlValue)
+	formatted, err := typing.FormatValue(ctx, columnType, sqlValue)
 	if err != nil && sql.ErrCharSetFailedToEncode.Is(err) {
 		err = newResultEncodingError(ctx)
 	}
@@ -172,10 +172,13 @@ func describeColumns(ctx *sql.Context, columns sql.Schema) []*query.Field {
 			Type: column.Type.Type(), ColumnLength: column.Type.MaxTextResponseByteLength(ctx),
 			Charset: uint32(textCharset), Flags: getColumnFlags(column),
 		}
+		if text, isText := column.Type.(sql.TypeWithCollation); isText && ctx.GetCharacterSetResults() == sql.CharacterSet_Unspecified {
+			field.Charset = uint32(text.Collation().CharacterSet()) // its values are not converted
+		}
 		if !isReadAsUTF8(textCharset) {
 			field.Name = string(textCharset.Encoder().EncodeReplaceUnknown([]byte(field.Name)))
 		}
-		if types.IsBinaryType(column.Type) {
+		if types.IsBinaryType(column.Type) || types.IsBit(column.Type) {
 			field.Charset = uint32(sql.Collation_binary)
 		}
 		if sqltypes.IsFloat(field.Type) {

@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -82,11 +83,22 @@ func (e *Engine) NewSession(account, database string) (*Session, error) {
 		return nil, err
 	}
 	session.resetState(sql.Client{User: user.User, Address: user.Host})
-	if err := session.useDatabase(database); err != nil {
+	if err := cmp.Or(session.resetClientVariables(), session.useDatabase(database)); err != nil {
 		session.Close()
 		return nil, err
 	}
 	return session, nil
+}
+
+// resetClientVariables undoes the global settings under which a command or an API request would lose its writes or return
+// only some rows.
+func (s *Session) resetClientVariables() (err error) {
+	ctx := s.newContext(context.Background(), "")
+	for _, name := range []string{sql.AutoCommitSessionVar, "sql_select_limit"} {
+		variable, _, _ := sql.SystemVariables.GetGlobal(name)
+		err = cmp.Or(err, ctx.SetSessionVariable(ctx, name, variable.GetDefault()))
+	}
+	return err
 }
 
 func (e *Engine) registerSession(disconnect func()) (*Session, error) {

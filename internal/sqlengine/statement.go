@@ -74,9 +74,10 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 		// REPLACE, IGNORE and ON DUPLICATE KEY UPDATE act on the duplicates that they find.
 		allowsDuplicates := tree.Action == sqlparser.InsertStr && tree.Ignore == "" && len(tree.OnDup) == 0 &&
 			getVariable[int8](ctx, "unique_checks") == 0
-		return runChange(backend.Statement{InsertedTable: tree.Table.Name.String(), AllowsDuplicates: allowsDuplicates}, func() (resultSet, error) {
-			return s.executeInsert(ctx, statement)
-		})
+		properties := backend.Statement{
+			InsertedTable: tree.Table.Name.String(), AllowsDuplicates: allowsDuplicates, AllowsInvalidRows: allowsDuplicates && isLoadingDump(ctx),
+		}
+		return runChange(properties, func() (resultSet, error) { return s.executeInsert(ctx, statement) })
 	case *sqlparser.Delete:
 		return runChange(backend.Statement{}, func() (resultSet, error) { return s.executeDelete(ctx, statement, tree) })
 	case *sqlparser.Update:
@@ -105,6 +106,11 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 	default:
 		return s.runQuery(ctx, statement, tree)
 	}
+}
+
+// isLoadingDump reports whether the session has the other settings that a dump sets beside unique_checks = 0.
+func isLoadingDump(ctx *sql.Context) bool {
+	return getVariable[int8](ctx, "foreign_key_checks") == 0 && sql.LoadSqlMode(ctx).String() == sql.NoAutoValueOnZero
 }
 
 // startExecution hands a statement to go-mysql-server.

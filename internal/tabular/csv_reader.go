@@ -2,6 +2,7 @@ package tabular
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -39,11 +40,12 @@ type CSVReader struct {
 
 // NewCSVReader reads input through its header row.
 func NewCSVReader(input io.Reader, table *schema.Table, options ReadOptions) (*CSVReader, error) {
-	decoder, err := options.newDecoder()
+	encoded := bufio.NewReader(input)
+	decoder, err := options.newDecoder(encoded)
 	if err != nil {
 		return nil, err
 	}
-	text := bufio.NewReaderSize(transform.NewReader(input, decoder), maxPreambleBytes)
+	text := bufio.NewReaderSize(transform.NewReader(encoded, decoder), maxPreambleBytes)
 	preamble, err := text.Peek(maxPreambleBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
@@ -58,6 +60,9 @@ func NewCSVReader(input io.Reader, table *schema.Table, options ReadOptions) (*C
 		if err := reader.records.scanRecord(); err != nil {
 			return nil, err
 		}
+	}
+	if err := reader.header.checkPreceding(options); err != nil {
+		return nil, err
 	}
 	reader.converters = make([]converter, len(reader.header.columns))
 	format := newNumberFormat(reader.header.delimiter)
@@ -79,20 +84,33 @@ func (o ReadOptions) Validate() error {
 	if !slices.Contains([]string{"", ".", ","}, o.DecimalSeparator) {
 		return fmt.Errorf(`decimal separator %q is neither "." nor ","`, o.DecimalSeparator)
 	}
-	_, err := o.newDecoder()
+	_, err := o.newDecoder(bufio.NewReader(bytes.NewReader(nil)))
 	return err
 }
 
-func (o ReadOptions) newDecoder() (transform.Transformer, error) {
+func (o ReadOptions) newDecoder(input *bufio.Reader) (transform.Transformer, error) {
 	encoding, err := htmlindex.Get(cmp.Or(o.Encoding, "utf-8"))
 	if err != nil {
 		return nil, fmt.Errorf("unknown encoding %q; use a name such as utf-8 or windows-1252", o.Encoding)
 	}
+	var decoder transform.Transformer = replacementMarker{encoding.NewDecoder()}
 	if encoding == unicode.UTF8 {
 		// The UTF-8 decoder would replace invalid bytes, which must be reported instead.
-		return unicode.BOMOverride(transform.Nop), nil
+		decoder = transform.Nop
 	}
-	return unicode.BOMOverride(encoding.NewDecoder()), nil
+	if start, _ := input.Peek(2); string(start) == "\xff\xfe" || string(start) == "\xfe\xff" {
+		return replacementMarker{unicode.BOMOverride(transform.Nop)}, nil
+	}
+	return unicode.BOMOverride(decoder), nil
+}
+
+// replacementMarker turns the U+FFFD that a decoder writes for undecodable bytes into invalid UTF-8, which a field refuses.
+type replacementMarker struct{ transform.Transformer }
+
+func (m replacementMarker) Transform(decoded, encoded []byte, atEOF bool) (decodedCount, encodedCount int, err error) {
+	decodedCount, encodedCount, err = m.Transformer.Transform(decoded, encoded, atEOF)
+	copy(decoded, bytes.ReplaceAll(decoded[:decodedCount], []byte("\uFFFD"), []byte("\xff\xff\xff")))
+	return decodedCount, encodedCount, err
 }
 
 // GetColumns returns the names of the columns that each record holds.

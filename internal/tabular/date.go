@@ -28,6 +28,8 @@ var (
 
 	// clockPattern finds the time of day that follows a date.
 	clockPattern = regexp.MustCompile(`[ T](\d{1,2}:\d\d.*)$`)
+	// nanosecondPattern finds a fraction of a second that no column holds.
+	nanosecondPattern = regexp.MustCompile(`:\d\d[.,]\d{6}0*[1-9]`)
 )
 
 const clockFormat = "15:04:05.999999999"
@@ -47,6 +49,9 @@ func (p dateParser) parseDate(text string) (string, error) {
 		var isValid bool
 		if clock, isValid = parseLayouts(clockLayouts, strings.ToUpper(text[match[2]:])); !isValid {
 			return "", fmt.Errorf("%.80q has an invalid time of day or a time zone; write it as YYYY-MM-DD HH:MM:SS", text)
+		}
+		if nanosecondPattern.MatchString(text) {
+			return "", fmt.Errorf("%.80q does not fit type %s exactly", text, p.columnType)
 		}
 		dateText = text[:match[0]]
 	}

@@ -30,22 +30,26 @@ type header struct {
 	columns    []*schema.Column
 	matchCount int
 	// preceding describes the records above the header.
-	preceding []recordSize
+	preceding []precedingRecord
 }
 
-type recordSize struct{ line, fieldCount, valueCount int }
+type precedingRecord struct {
+	line, matchCount int
+	fields           []field
+}
 
 // findHeader returns the record of preamble that names the most columns of table, under any delimiter.
 func findHeader(preamble []byte, table *schema.Table) (header, error) {
 	var best header
 	for _, delimiter := range []byte(delimiters) {
 		records := newScanner(bufio.NewReader(bytes.NewReader(preamble)), delimiter)
-		var preceding []recordSize
+		var preceding []precedingRecord
 		for len(preceding) < maxPreambleRecords && records.scanRecord() == nil {
-			if candidate := matchHeader(records, table); candidate.matchCount > best.matchCount {
+			candidate := matchHeader(records, table)
+			if candidate.matchCount > best.matchCount {
 				best, best.preceding = candidate, preceding
 			}
-			preceding = append(preceding, recordSize{records.recordLine, len(records.fields), countValues(records.fields)})
+			preceding = append(preceding, precedingRecord{records.recordLine, candidate.matchCount, slices.Clone(records.fields)})
 		}
 	}
 	if best.matchCount == 0 {
@@ -82,13 +86,36 @@ func (h *header) validate(table *schema.Table) error {
 			return newFieldError(h.line, index, "the header names column %s twice", column.Name)
 		}
 	}
-	// Sorting a sheet together with its header moves data above it. Skipping that as a title would lose rows.
+	return nil
+}
+
+// checkPreceding refuses data above the header. Sorting a sheet together with its header moves rows there, and skipping
+// them as a title would lose them.
+func (h *header) checkPreceding(options ReadOptions) error {
 	for _, record := range h.preceding {
-		if record.fieldCount == len(h.names) && record.valueCount > max(1, h.matchCount/2) {
+		if record.matchCount > 1 || len(record.fields) == len(h.names) &&
+			(countValues(record.fields) > max(1, h.matchCount/2) || h.isSparseRow(record.fields, options)) {
 			return &Error{Number: record.line, Err: errors.New("a row of data precedes the header; move the header to the top")}
 		}
 	}
 	return nil
+}
+
+// isSparseRow reports whether each value of fields fits its column, and they are more than the one text of a title.
+func (h *header) isSparseRow(fields []field, options ReadOptions) bool {
+	isRow := countValues(fields) > 1
+	for index, column := range h.columns {
+		if countValues(fields[index:index+1]) == 0 {
+			continue
+		} else if column == nil {
+			return false
+		}
+		if _, err := convertField(fields[index], newConverter(column.Type, options, newNumberFormat(h.delimiter))); err != nil {
+			return false
+		}
+		isRow = isRow || !column.Type.IsString()
+	}
+	return isRow
 }
 
 func countValues(fields []field) (count int) {

@@ -1,6 +1,7 @@
 package tabular
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"regexp"
@@ -64,7 +65,7 @@ func (p *numberParser) parseNumber(text string) (string, error) {
 		return "0000", nil // MySQL reads the text "0" as the year 2000
 	}
 	if baseType != sqltypes.Year && strings.Trim(text, "0123456789") == "" {
-		return text, nil
+		return text, p.checkFloat(text)
 	}
 	isInteger := sqltypes.IsIntegral(baseType) || baseType == sqltypes.Bit
 	switch {
@@ -76,11 +77,21 @@ func (p *numberParser) parseNumber(text string) (string, error) {
 	number, err := p.chooseReading(text, isInteger)
 	switch {
 	case err != nil || sqltypes.IsFloat(baseType):
-		return number, err
+		return number, cmp.Or(err, p.checkFloat(number))
 	case isInteger && strings.ContainsAny(number, "eE"):
 		return "", fmt.Errorf("%.80q is in scientific notation, in which a spreadsheet drops digits; format the column as a number and save it again", text)
 	}
 	return coerceText(p.columnType, number)
+}
+
+// checkFloat refuses a number that a FLOAT, or a DOUBLE with a scale, would round further than to the nearest DOUBLE.
+func (p *numberParser) checkFloat(number string) error {
+	if !sqltypes.IsFloat(p.columnType.GetSQLType().Type()) || p.columnType.String() == "double" {
+		return nil
+	}
+	nearest, _ := strconv.ParseFloat(number, 64) // the text of the result then fits no type
+	_, err := coerceText(p.columnType, strconv.FormatFloat(nearest, 'g', -1, 64))
+	return err
 }
 
 // parseBits returns a number as big-endian bytes, which is how MySQL reads text for a BIT column.

@@ -1,6 +1,7 @@
 package typing
 
 import (
+	"bytes"
 	"math"
 	"math/big"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"meshdb/internal/value"
 )
@@ -158,8 +160,20 @@ func formatText(ctx *sql.Context, original any, source sql.Type) (string, error)
 		text, _, err := types.ConvertToCollatedString(ctx, original, source)
 		return text, err
 	}
-	text, err := source.SQL(ctx, nil, original)
+	text, err := FormatValue(ctx, source, original)
 	return text.ToString(), err
+}
+
+// FormatValue is source.SQL with four digits in each year. go-mysql-server writes the year 24 as "24", which is read as 2024.
+func FormatValue(ctx *sql.Context, source sql.Type, original any) (sqltypes.Value, error) {
+	const yearDigitCount = 4
+	text, err := source.SQL(ctx, nil, original)
+	if err != nil || !types.IsTime(source) {
+		return text, err
+	} else if digitCount := bytes.IndexByte(text.Raw(), '-'); digitCount > 0 && digitCount < yearDigitCount {
+		return sqltypes.MakeTrusted(text.Type(), append(bytes.Repeat([]byte{'0'}, yearDigitCount-digitCount), text.Raw()...)), nil
+	}
+	return text, nil
 }
 
 // FormatDouble returns MySQL's text of a DOUBLE.

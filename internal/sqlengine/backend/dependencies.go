@@ -96,6 +96,13 @@ func (t *Transaction) inspectTable(ctx *sql.Context, definition *schema.Table, b
 			broken = append(broken, getUniqueConflict(index))
 		}
 	}
+	if written := t.findWritten(); t.Statement.AllowsInvalidRows || written != nil && written.allowsInvalidRows {
+		for _, column := range definition.Columns {
+			if column.IsStored && !column.AutoIncrement {
+				broken = append(broken, getNullConflicts(column)...)
+			}
+		}
+	}
 	return tableDependency{branchName, definition, broken, float64(view.GetTableCounts(definition.ID).Rows)}, err
 }
 

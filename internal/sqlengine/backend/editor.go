@@ -45,7 +45,11 @@ func (e *editor) newWriter(ctx *sql.Context) (rowWriter, error) {
 		e.savepoint, e.hasWritten = getTransaction(ctx).CreateSavepoint(), true
 	}
 	source, err := getTransaction(ctx).openForWrite(ctx, e.table.branchName)
-	return rowWriter{source: source, target: e.table, checksForeignKeys: checksForeignKeys(ctx), allowsDuplicates: getTransaction(ctx).Statement.AllowsDuplicates}, err
+	statement := &getTransaction(ctx).Statement
+	return rowWriter{
+		source: source, target: e.table, checksForeignKeys: checksForeignKeys(ctx),
+		allowsDuplicates: statement.AllowsDuplicates, allowsInvalidRows: statement.AllowsInvalidRows,
+	}, err
 }
 
 func (e *editor) Insert(ctx *sql.Context, row sql.Row) error {

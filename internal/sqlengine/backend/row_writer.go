@@ -23,6 +23,7 @@ type rowWriter struct {
 	target            *table // the table that the statement names
 	checksForeignKeys bool
 	allowsDuplicates  bool
+	allowsInvalidRows bool
 	path              cascade.Path
 }
 
@@ -30,7 +31,7 @@ type rowWriter struct {
 func (w rowWriter) writeRow(table *schema.Table, before, after []value.Value) error {
 	table.ComputeGenerated(after)
 	hasNewKey := before == nil || !hasSameKey(table, table.Primary, before, after)
-	if err := checkValues(table, before, after); err != nil {
+	if err := checkValues(table, before, after); err != nil && !w.allowsInvalidRows {
 		return err
 	}
 	if err := w.checkUniqueness(table, before, after, hasNewKey); err != nil {

@@ -50,6 +50,8 @@ type Statement struct {
 	NeedsDeclarations bool
 	// AllowsDuplicates is true if a duplicate in a UNIQUE index becomes a conflict instead of an error.
 	AllowsDuplicates bool
+	// AllowsInvalidRows is true if a row that breaks a CHECK or NOT NULL does so too.
+	AllowsInvalidRows bool
 	// LocksRows is true if any query of the statement has FOR UPDATE or LOCK IN SHARE MODE.
 	LocksRows bool
 	// BindsVariables is true for EXECUTE ... USING, whose variables are constants in the plan.
@@ -143,9 +145,9 @@ type source struct {
 	isLocked   bool
 	// isUsedByWrite is true once a statement that can write has used the store.
 	isUsedByWrite bool
-	// allowsOrphans is true after a write under foreign_key_checks=0, and allowsDuplicates after one under
-	// Statement.AllowsDuplicates.
-	allowsOrphans, allowsDuplicates bool
+	// allowsOrphans is true after a write under foreign_key_checks=0, and the others after one under
+	// the field of Statement with their name.
+	allowsOrphans, allowsDuplicates, allowsInvalidRows bool
 	// lockedColumns holds the columns that the transaction has read since its first SELECT ... FOR UPDATE.
 	lockedColumns columnSet
 }
@@ -223,6 +225,7 @@ func (t *Transaction) openForWrite(ctx *sql.Context, branchName string) (*source
 	t.hasUsedTable, opened.isUsedByWrite = true, opened.isUsedByWrite || t.Statement.IsWrite
 	opened.allowsOrphans = opened.allowsOrphans || !checksForeignKeys(ctx)
 	opened.allowsDuplicates = opened.allowsDuplicates || t.Statement.AllowsDuplicates
+	opened.allowsInvalidRows = opened.allowsInvalidRows || t.Statement.AllowsInvalidRows
 	return opened, nil
 }
 
@@ -331,6 +334,9 @@ func (t *Transaction) Commit(ctx *sql.Context, author, message string) (CommitRe
 	options := store.CommitOptions{Author: author, Message: message}
 	if written.allowsOrphans {
 		options.AllowedConflicts = []merge.ConflictKind{merge.ConflictForeignKey}
+	}
+	if written.allowsInvalidRows {
+		options.AllowedConflicts = append(options.AllowedConflicts, merge.ConflictCheck)
 	}
 	if written.allowsDuplicates {
 		options.AllowedConflicts = append(options.AllowedConflicts, merge.ConflictUnique)

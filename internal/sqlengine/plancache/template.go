@@ -32,6 +32,12 @@ func newTemplate(text string, tree sqlparser.Statement, argumentCount int) *Temp
 
 func (t *Template) hasFixedArgument() bool { return slices.Contains(t.roles, roleFixed) }
 
+// IsAssigned reports whether the placeholder at index is a column's whole new value. t can be nil.
+func (t *Template) IsAssigned(index int) bool { return t != nil && t.roles[index] == roleAssigned }
+
+// IsCompared reports whether the placeholder at index is compared with a column. t can be nil.
+func (t *Template) IsCompared(index int) bool { return t != nil && t.roles[index] == roleCompared }
+
 // GetArgumentName returns the name that the parser gives the placeholder at index.
 func GetArgumentName(index int) string { return "v" + strconv.Itoa(index+1) }
 

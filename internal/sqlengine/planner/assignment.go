@@ -82,6 +82,9 @@ func (c *rangeCheck) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if text, isText := assigned.(string); isText && strings.TrimSpace(text) == "" && typing.IsNumeric(c.columnType) && sql.LoadSqlMode(ctx).Strict() {
 		return nil, sql.ErrInvalidValue.New(text, c.columnType)
 	}
+	if labels, isEnum := c.columnType.(sql.EnumType); isEnum && assigned == "" && labels.IndexOf("") < 0 && !sql.LoadSqlMode(ctx).Strict() {
+		return uint16(0), nil // the error value, which a dump writes as empty text
+	}
 	if err := checkSingleByteLength(assigned, c.columnType); err != nil {
 		return nil, err
 	}
@@ -191,7 +194,8 @@ func convertInsertedValue(ctx *sql.Context, insert *plan.InsertInto, inserted sq
 		converted := typing.ConvertAssigned(ctx, inserted, columnType)
 		return cmp.Or(useNearestValue(cmp.Or(converted, inserted), columnType), converted)
 	}
-	if (typing.IsNumeric(columnType) || isSingleByteText(columnType)) && types.IsTextOnly(inserted.Type(ctx)) {
+	acceptsEnumError := types.IsEnum(columnType) && !sql.LoadSqlMode(ctx).Strict()
+	if (typing.IsNumeric(columnType) || isSingleByteText(columnType) || acceptsEnumError) && types.IsTextOnly(inserted.Type(ctx)) {
 		return &rangeCheck{cmp.Or(typing.ConvertAssigned(ctx, inserted, columnType), inserted), columnType}
 	}
 	return typing.ConvertAssigned(ctx, inserted, columnType)
