@@ -47,7 +47,7 @@ type Options struct {
 	// WaitForReplicas is called after each commit of a session whose mesh_min_replicas is above zero. It
 	// returns nil once replicaCount other nodes hold the commit durably, or the error of ctx.
 	WaitForReplicas func(ctx context.Context, commit causal.Dot, replicaCount int) error
-	// CheckReady, if set, is called before each command, which fails with its error.
+	// CheckReady, if set, is called before each command and each commit, which fails with its error.
 	CheckReady func() error
 	Logger     *slog.Logger
 }

@@ -195,6 +195,12 @@ func (s *Session) commitImplicitly(ctx *sql.Context) error {
 }
 
 func (s *Session) commitLocally(ctx *sql.Context) (backend.CommitResult, error) {
+	// A procedure or a long statement can outlast the check at the start of its command.
+	if checkReady := s.engine.options.CheckReady; checkReady != nil && s.transaction.HasChanges() {
+		if err := checkReady(); err != nil {
+			return backend.CommitResult{}, err
+		}
+	}
 	return s.transaction.Commit(ctx, ctx.Client().User, getVariable[string](ctx, messageVariable))
 }
 
