@@ -14,7 +14,7 @@ func TestRunningCommandStopsCommittingWhenTheNodeIsNotReady(t *testing.T) {
 	} {
 		node := newTestNode(t)
 		node.root.execute("CREATE TABLE notes (id INT PRIMARY KEY)")
-		node.root.execute("CREATE PROCEDURE add_notes() BEGIN " + body + " END")
+		node.root.execute("DELIMITER //\nCREATE PROCEDURE add_notes() BEGIN " + body + " END//")
 		node.options.CheckReady = func() error {
 			if len(node.node.ListRows("notes")) > 0 {
 				return errors.New("it has lost commits")
