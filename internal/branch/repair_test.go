@@ -31,7 +31,7 @@ func TestRepairDoesNotChangeWhatMergeDelivers(t *testing.T) {
 	changes := listNoteChanges(t)
 	for branchName, changeBranch := range changes {
 		for nodeName, changeNode := range changes {
-			for _, variant := range []string{"plain", "earlier merge", "undone edit", "collected"} {
+			for _, variant := range []string{"plain", "earlier merge", "undone edit", "collected", "refreshed"} {
 				t.Run(fmt.Sprintf("%s against %s/%s", branchName, nodeName, variant), func(t *testing.T) {
 					t.Parallel()
 					node := storetest.NewNode(t, "clinic")
@@ -53,6 +53,9 @@ func TestRepairDoesNotChangeWhatMergeDelivers(t *testing.T) {
 					}
 					manager.useBranch("work", func(branch *storetest.Node) { changeBranch(branch, "branch") })
 					changeNode(node, "node")
+					if variant == "refreshed" {
+						manager.refresh("work")
+					}
 					if variant == "collected" {
 						require.NoError(t, node.Confirm(node.GetCoverage()))
 						node.CollectAll()
@@ -140,4 +143,29 @@ func TestEachUnreadableBranchIsReportedAfterARestart(t *testing.T) {
 	require.Len(t, manager.ListDamage(), 2)
 	manager.repair()
 	require.Empty(t, openTestManager(t, node).ListDamage())
+}
+
+func TestBranchRepairSurvivesPowerLoss(t *testing.T) {
+	var recorder ht.CrashRecorder
+	node, _ := ht.NewClinic(t, recorder.Configure)
+	manager := openTestManager(t, node)
+	manager.create("work")
+	manager.setPhone("work", 1, "branch")
+	require.NoError(t, manager.Close())
+	removeFiles(t, node.Disk, "branches", "MANIFEST")
+	require.NoError(t, atomicfile.SyncDirectory(node.Disk, manager.directory.getStorePath(manager.listManifests()[0])))
+	manager = openTestManager(t, node)
+	disks := recorder.Record(node, func() { manager.repair() })
+	// An odd step reaches both kinds of crash.
+	for index := len(disks) - 1; index >= 0; index -= 5 {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			t.Parallel()
+			recovered := storetest.OpenNode(t, "clinic", disks[index], func(options *store.Options) { options.Random = rand.Reader })
+			manager := openTestManager(t, recovered)
+			report := manager.repair()["work"]
+			require.True(t, report.IsLossless())
+			manager.merge("work")
+			require.Equal(t, []string{"1|Ada|branch|A", "2|Ben|222|B"}, recovered.ListRows("patients"))
+		})
+	}
 }

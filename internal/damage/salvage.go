@@ -71,12 +71,13 @@ func (t tableFile) scanEntries(visit func(Entry)) {
 
 // ScanBatch calls visit for each entry of an encoded Pebble batch.
 func ScanBatch(batch []byte, isUnconfirmed bool, visit func(Entry)) {
+	header, _ := batchrepr.ReadHeader(batch)
 	for reader := batchrepr.Read(batch); ; {
 		kind, key, value, isValid, _ := reader.Next()
 		if !isValid {
 			return
 		}
-		visit(Entry{key, value, kind, isUnconfirmed})
+		visit(Entry{key, value, kind, uint64(header.SeqNum), isUnconfirmed})
 	}
 }
 
@@ -84,5 +85,6 @@ func ScanBatch(batch []byte, isUnconfirmed bool, visit func(Entry)) {
 // held, unless the watermark is lost.
 func (d Directory) ReadLastCommit() (_ causal.Dot, commitCount uint64, isKnown bool, _ error) {
 	stored, err := d.readWatermark()
-	return stored.lastCommit, stored.commitCount, len(stored.synced) > 0, err
+	// A start that fails after the loss writes one with neither.
+	return stored.lastCommit, stored.commitCount, !stored.lastCommit.IsZero() || stored.commitCount > 0, err
 }

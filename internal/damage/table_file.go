@@ -79,6 +79,8 @@ func (t tableFile) findLeadingBlocks() (blocks []checkedRegion) {
 type Entry struct {
 	Key, Value []byte
 	Kind       pebble.InternalKeyKind
+	// SequenceNumber is higher in a later write of the key. It is zero for an ingested or the oldest one.
+	SequenceNumber uint64
 	// IsUnconfirmed means that a bit was inverted to match the checksum. The entry can be wrong unless it has a hash of its own.
 	IsUnconfirmed bool
 }
@@ -111,7 +113,7 @@ func (t tableFile) decodeBlock(region checkedRegion) (entries []Entry) {
 		return nil
 	}
 	for pair := iterator.First(); pair != nil; pair = iterator.Next() {
-		entry := Entry{Key: bytes.Clone(pair.K.UserKey), Kind: pebble.InternalKeyKindInvalid}
+		entry := Entry{Key: bytes.Clone(pair.K.UserKey), Kind: pebble.InternalKeyKindInvalid, SequenceNumber: uint64(pair.K.SeqNum())}
 		if value := pair.V.LazyValue(); value.Fetcher == nil {
 			entry.Kind, entry.Value = pair.Kind(), value.ValueOrHandle
 		}

@@ -219,15 +219,15 @@ func (d *DB) dropObsoleteFaults(faults []damage.TableFault) ([]damage.TableFault
 // ScanDamaged calls visit for every intact entry in the files of a closed database, current or not, in no
 // particular order. The value of a deletion is nil. The arguments are valid during the call.
 func ScanDamaged(ctx context.Context, directory damage.Directory, visit func(target Space, key, value []byte)) error {
-	return ScanCorrected(ctx, directory, func(target Space, key, value []byte, isUnconfirmed bool) {
-		if !isUnconfirmed {
-			visit(target, key, value)
+	return ScanCorrected(ctx, directory, func(target Space, key []byte, entry damage.Entry) {
+		if !entry.IsUnconfirmed {
+			visit(target, key, entry.Value)
 		}
 	})
 }
 
-// ScanCorrected is ScanDamaged, but also visits the entries with damage.Entry.IsUnconfirmed, which visit must verify.
-func ScanCorrected(ctx context.Context, directory damage.Directory, visit func(target Space, key, value []byte, isUnconfirmed bool)) error {
+// ScanCorrected is ScanDamaged, but also visits the entries with IsUnconfirmed, which visit must verify.
+func ScanCorrected(ctx context.Context, directory damage.Directory, visit func(target Space, key []byte, entry damage.Entry)) error {
 	var visitEntry func(damage.Entry)
 	visitEntry = func(entry damage.Entry) {
 		if len(entry.Key) < SpacePrefixLength {
@@ -236,11 +236,12 @@ func ScanCorrected(ctx context.Context, directory damage.Directory, visit func(t
 		target, key := Space{entry.Key[0], binary.BigEndian.Uint64(entry.Key[1:])}, entry.Key[SpacePrefixLength:]
 		switch {
 		case entry.Kind == pebble.InternalKeyKindDelete:
-			visit(target, key, nil, entry.IsUnconfirmed)
+			entry.Value = nil
+			visit(target, key, entry)
 		case entry.HasValue() && bytes.Equal(entry.Key, redoKey):
 			damage.ScanBatch(entry.Value, entry.IsUnconfirmed, visitEntry)
 		case entry.HasValue() && len(entry.Value) > 0:
-			visit(target, key, entry.Value, entry.IsUnconfirmed)
+			visit(target, key, entry)
 		}
 	}
 	return directory.ScanEntries(ctx, visitEntry)

@@ -99,8 +99,10 @@ func (n *Node) CheckStoreOpen() error {
 
 // checkOwnCommits fails while damage keeps commits of this node out of its store.
 func (n *Node) checkOwnCommits() error {
-	if finding, isRolledBack := n.Store.GetDamage().Find(damage.EffectRolledBack); isRolledBack && !n.Store.GetGraph().Covers(finding.LastCommit) {
-		return finding
+	for _, finding := range n.Store.GetDamage().ListFindings() {
+		if finding.Effect == damage.EffectRolledBack && !n.Store.GetGraph().Covers(finding.LastCommit) {
+			return finding
+		}
 	}
 	return n.CheckStoreOpen()
 }

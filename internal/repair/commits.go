@@ -56,15 +56,15 @@ func (r *storeRepair) getCoverage() causal.Coverage {
 func (r *storeRepair) loadLogEntries(source damage.Directory, held causal.Coverage) (entries []*logEntry, err error) {
 	const numberBytes = 8
 	partsByKey := map[string][]*[][]byte{}
-	entriesErr := kv.ScanCorrected(r.ctx, source, func(target kv.Space, key, value []byte, isUnconfirmed bool) {
-		if target != kv.LogSpace || len(key) != numberBytes || value == nil {
+	entriesErr := kv.ScanCorrected(r.ctx, source, func(target kv.Space, key []byte, read damage.Entry) {
+		if target != kv.LogSpace || len(key) != numberBytes || read.Value == nil {
 			return
 		}
 		// An entry that does not decode has no ranges.
-		segment, bodyKeys, _ := commitlog.DecodeSegment(value)
+		segment, bodyKeys, _ := commitlog.DecodeSegment(read.Value)
 		ranges, _ := commit.DecodeRanges(segment.Headers)
 		if slices.ContainsFunc(ranges, func(stored causal.Range) bool { return stored.Last > held[stored.Epoch] }) {
-			entry := &logEntry{binary.BigEndian.Uint64(key), bytes.Clone(segment.Headers), [][][]byte{{bytes.Clone(segment.Bodies)}}, isUnconfirmed}
+			entry := &logEntry{binary.BigEndian.Uint64(key), bytes.Clone(segment.Headers), [][][]byte{{bytes.Clone(segment.Bodies)}}, read.IsUnconfirmed}
 			if entries = append(entries, entry); bodyKeys != nil {
 				entry.bodyParts = make([][][]byte, len(bodyKeys))
 			}
@@ -73,7 +73,8 @@ func (r *storeRepair) loadLogEntries(source damage.Directory, held causal.Covera
 			}
 		}
 	})
-	bodiesErr := kv.ScanCorrected(r.ctx, source, func(target kv.Space, key, value []byte, _ bool) {
+	bodiesErr := kv.ScanCorrected(r.ctx, source, func(target kv.Space, key []byte, read damage.Entry) {
+		value := read.Value
 		for _, candidates := range partsByKey[string(key)] {
 			if target == kv.BodySpace && len(value) > 0 && !slices.ContainsFunc(*candidates, func(other []byte) bool { return bytes.Equal(other, value) }) {
 				*candidates = append(*candidates, bytes.Clone(value))

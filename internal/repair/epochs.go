@@ -64,10 +64,10 @@ func (r *storeRepair) addConfirmations() {
 	}
 }
 
-// countUnnamedCommits returns how many commits of the damaged store neither its files nor the target mention, at least.
-func (r *storeRepair) countUnnamedCommits() uint64 {
-	known := r.getCoverage()
-	for epoch, sequence := range r.getOriginalCoverage() {
+// countUnnamedCommits returns how many commits of the damaged store neither its files nor held mention, at least.
+func (r *storeRepair) countUnnamedCommits(held causal.Coverage) uint64 {
+	known := r.getMentionedCoverage()
+	for epoch, sequence := range held {
 		known.Add(causal.Dot{Epoch: epoch, Sequence: sequence})
 	}
 	return r.commitCount - min(r.commitCount, uint64(causal.CountCommits(known.ListMissing(nil))))
@@ -91,12 +91,17 @@ func (r *storeRepair) buildOriginalGraph() *causal.Graph {
 	return graph
 }
 
-func (r *storeRepair) getOriginalCoverage() causal.Coverage {
+// getMentionedCoverage returns the commits that the damaged files mention, and their predecessors.
+func (r *storeRepair) getMentionedCoverage() causal.Coverage {
 	var tips causal.Vector
 	for epoch, evidence := range r.epochs {
 		tips = append(tips, causal.Dot{Epoch: epoch, Sequence: evidence.lastSequence})
 	}
-	original := r.buildOriginalGraph().Expand(tips)
+	return r.buildOriginalGraph().Expand(tips)
+}
+
+func (r *storeRepair) getOriginalCoverage() causal.Coverage {
+	original := r.getMentionedCoverage()
 	for _, rewritten := range slices.Concat(r.nodeHistory.Rewritten, r.report.Rewritten) {
 		if original.Covers(rewritten.Original) {
 			original.Add(rewritten.Commit)
@@ -165,16 +170,16 @@ func (r *storeRepair) loadEpochs() error {
 	}))
 }
 
-// restoreLocalValues copies the values that do not replicate. Of several, that of the newest file stays.
+// restoreLocalValues copies the latest readable version of each value that does not replicate.
 func (r *storeRepair) restoreLocalValues() error {
-	values := map[string][]byte{}
-	err := kv.ScanDamaged(r.ctx, r.damaged, func(target kv.Space, key, value []byte) {
-		if target == kv.LocalSpace {
-			values[string(key)] = bytes.Clone(value)
+	latest := map[string]damage.Entry{}
+	err := kv.ScanCorrected(r.ctx, r.damaged, func(target kv.Space, key []byte, entry damage.Entry) {
+		if target == kv.LocalSpace && !entry.IsUnconfirmed && entry.SequenceNumber >= latest[string(key)].SequenceNumber {
+			latest[string(key)] = damage.Entry{Value: bytes.Clone(entry.Value), SequenceNumber: entry.SequenceNumber}
 		}
 	})
-	for key, value := range values {
-		err = errors.Join(err, r.target.SetLocal(key, value, false))
+	for key, entry := range latest {
+		err = errors.Join(err, r.target.SetLocal(key, entry.Value, false))
 	}
 	return err
 }

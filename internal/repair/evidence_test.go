@@ -15,14 +15,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/commit"
 	"meshdb/internal/damage"
 	"meshdb/internal/damage/damagetest"
 	"meshdb/internal/history"
 	"meshdb/internal/history/historytest"
 	"meshdb/internal/kv"
+	"meshdb/internal/merge"
 	"meshdb/internal/repair"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
+	"meshdb/internal/value"
 )
 
 // damageLog damages the write-ahead log at the first occurrence of text.
@@ -224,4 +227,73 @@ func TestCheckOfARunningStoreRepairsItsLog(t *testing.T) {
 	require.NoError(t, err)
 	defer recovered.Close()
 	require.Equal(t, []string{"1|only in the log"}, storetest.WrapStore(t, recovered).ListRows("notes"))
+}
+
+func TestUnreadableEpochRecordAdmitsNoLossIfEveryCommitIsNamed(t *testing.T) {
+	f := newFixture(t)
+	f.laptop.Restart()
+	lost := historytest.Update(f.laptop, "notes", 0, "body", "first of its epoch")
+	require.NoError(t, f.laptop.SetLocal("spacing", make([]byte, 1024), true))
+	f.laptop.ChangeSchema("CREATE TABLE scratch (id INT PRIMARY KEY)")
+	disk := damagetest.CloneDisk(f.laptop.Disk)
+	damageLog(t, disk, damagetest.ZeroSector, "first of its epoch")
+	report, err := repairDisk(t, disk, nil)
+	require.NoError(t, err)
+	require.False(t, report.MayOmitLostCommits)
+	require.True(t, isReportedMissing(report, lost))
+}
+
+func TestLostWatermarkAdmitsUnknownLossesAfterAFailedStart(t *testing.T) {
+	f := newFixture(t)
+	disk := f.getStoppedDisk()
+	for _, path := range damagetest.ListFiles(t, disk, "store") {
+		if damage.IsTable(path) || path == "store/watermark" {
+			require.NoError(t, disk.Remove(path))
+		}
+	}
+	_, err := store.Open(getStoreOptions(disk))
+	require.ErrorIs(t, err, damage.ErrDamaged)
+	report, err := repairDisk(t, disk, f.server)
+	require.NoError(t, err)
+	require.True(t, report.MayOmitLostCommits)
+}
+
+func TestLatestLocalValueIsRestored(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, errors.Join(f.laptop.SetLocal("changed", []byte("old"), true), f.laptop.SetLocal("deleted", []byte("old"), true)))
+	// The flush gives the old values a file with a higher number than the log that takes the new ones.
+	require.NoError(t, f.laptop.GetDatabase().Flush())
+	require.NoError(t, errors.Join(f.laptop.SetLocal("changed", []byte("new"), true), f.laptop.SetLocal("deleted", nil, true)))
+	disk := damagetest.CloneDisk(f.laptop.Disk)
+	for _, path := range damagetest.ListFiles(t, disk, "store") {
+		if strings.Contains(path, "MANIFEST") {
+			require.NoError(t, disk.Remove(path))
+		}
+	}
+	_, err := repairDisk(t, disk, f.server)
+	require.NoError(t, err)
+	values, err := storetest.OpenNode(t, "repaired", disk).ListLocal("")
+	require.NoError(t, err)
+	require.Equal(t, map[string][]byte{"changed": []byte("new")}, values)
+}
+
+func TestRewrittenCommitKeepsThePrivateOriginOfAValue(t *testing.T) {
+	f := newFixture(t)
+	table, origin := f.laptop.GetTable("notes"), causal.Dot{Epoch: 77, Sequence: 1}
+	var key []byte
+	f.laptop.Write(func(writer *storetest.Writer) {
+		key = writer.EncodeKey("notes", 0)
+		write := commit.Write{Column: table.Columns[1].ID, Priority: commit.Derived, Value: value.Null, Annotation: commit.Annotation{Origin: origin}}
+		require.NoError(t, writer.AddOperations(commit.AppendOperation(nil, &commit.Operation{Table: table.ID, Key: key, Writes: []commit.Write{write}}), 1))
+	})
+	disk := damagetest.CloneDisk(f.laptop.Disk)
+	damageLog(t, disk, damagetest.ZeroSector, "logged-update-11-")
+	_, err := repairDisk(t, disk, f.server)
+	require.NoError(t, err)
+
+	rows := historytest.AcquireView(t, storetest.OpenNode(t, "repaired", disk)).NewRowReaders()
+	defer rows.Close()
+	row, err := rows.GetRow(table.ID, key)
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(row.Versions, func(version merge.Version) bool { return version.Origin == origin }))
 }

@@ -1,13 +1,18 @@
 package repair_test
 
 import (
+	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/atomicfile"
 	"meshdb/internal/damage/damagetest"
+	"meshdb/internal/repair"
 	"meshdb/internal/store/storetest"
 )
 
@@ -47,6 +52,38 @@ func TestLossOfTheLastAcknowledgedRecordIsReportedAfterAPowerLoss(t *testing.T) 
 			report, err := repairDisk(t, disk, f.server)
 			require.NoError(t, err)
 			require.True(t, isReportedMissing(report, f.writers["2000"][0]))
+		})
+	}
+}
+
+func TestRepairSurvivesPowerLossAtEachSync(t *testing.T) {
+	f := newFixture(t)
+	disk := damagetest.CloneDisk(f.laptop.Disk)
+	damageLog(t, disk, damagetest.ZeroSector, "logged-update-11-")
+	disk = damagetest.CloneDisk(disk)
+	var mutex sync.Mutex
+	var crashedDisks []*vfs.MemFS
+	watched := storetest.WatchWrites(disk, func(operation errorfs.Op) {
+		if operation.Kind == errorfs.OpFileSync {
+			mutex.Lock()
+			defer mutex.Unlock()
+			crashedDisks = append(crashedDisks, disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+	})
+	_, err := repairStore(t, repair.Options{Store: getStoreOptions(watched), KeptDirectory: "kept/store"})
+	require.NoError(t, err)
+	crashedDisks = append(crashedDisks, disk.CrashClone(vfs.CrashCloneCfg{}))
+	expectedRows := storetest.OpenNode(t, "laptop", disk).ListRows("notes")
+	require.Greater(t, len(crashedDisks), 10)
+	for index, crashed := range crashedDisks {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			t.Parallel()
+			report, err := repairDisk(t, crashed, nil)
+			require.NoError(t, err)
+			if len(report.Problems) == 0 {
+				require.NotEmpty(t, damagetest.ListFiles(t, crashed, "kept/store"))
+			}
+			require.Equal(t, expectedRows, storetest.OpenNode(t, "laptop", crashed).ListRows("notes"))
 		})
 	}
 }

@@ -22,6 +22,7 @@ func (r *storeRepair) rewriteCommits() error {
 	maps.DeleteFunc(r.salvaged, func(dot causal.Dot, _ *salvagedCommit) bool { return dot.Sequence <= r.getLastHeldElsewhere(dot.Epoch) })
 	r.addBranchReplacements()
 	held, hasUnattributedEpoch := r.getCoverage(), false
+	isEveryCommitNamed := r.commitCount > 0 && r.countUnnamedCommits(nil) == 0
 	var unsent []causal.Range
 	for _, epoch := range slices.Sorted(maps.Keys(r.epochs)) {
 		evidence := r.epochs[epoch]
@@ -33,12 +34,12 @@ func (r *storeRepair) rewriteCommits() error {
 			unsent = append(unsent, causal.Range{Epoch: epoch, First: first, Last: evidence.lastSequence})
 			hasUnattributedEpoch = hasUnattributedEpoch || r.Branch == nil && !evidence.isWrittenHere && (r.hasNewBase || !evidence.isOnOwnPath)
 			// Only its record names the epoch that this one continues.
-			r.report.MayOmitLostCommits = r.report.MayOmitLostCommits || evidence.record.Node == ""
+			r.report.MayOmitLostCommits = r.report.MayOmitLostCommits || evidence.record.Node == "" && !isEveryCommitNamed
 		}
 	}
 	// This node's own commits are all known, unless MayOmitLostCommits is set.
 	if r.Branch == nil && !r.report.MayOmitLostCommits {
-		r.report.UnnamedReceivedCommitCount = r.countUnnamedCommits()
+		r.report.UnnamedReceivedCommitCount = r.countUnnamedCommits(held)
 	}
 	lacksCommits := len(r.report.HeldElsewhere) > 0 || r.Branch != nil && r.Branch.IsNodeIncomplete || hasUnattributedEpoch && r.Sync == nil
 	if lacksCommits && len(r.salvaged) > 0 && !r.IsOffline {
@@ -186,7 +187,8 @@ func (r *storeRepair) translateOperation(row derive.RowID, salvaged *salvagedOpe
 	operation.Supersedes = slices.Compact(operation.Supersedes)
 	for _, reference := range slices.SortedFunc(maps.Keys(salvaged.writes), compareReferences) {
 		write := salvaged.writes[reference]
-		write.Origin = r.translateDot(write.Origin)
+		// An origin only identifies a value, and that of a branch's private commit is on no node.
+		write.Origin = cmp.Or(r.translateDot(write.Origin), write.Origin)
 		operation.Writes = append(operation.Writes, write)
 	}
 	return operation

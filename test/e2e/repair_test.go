@@ -4,11 +4,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/cluster"
 	"meshdb/internal/damage/damagetest"
 	"meshdb/internal/node"
 	"meshdb/internal/peer"
@@ -115,4 +118,26 @@ func TestMemberNameMustFitAURLPath(t *testing.T) {
 		clinic.requireFailure("URL path", "invite", "--name", name)
 		clinic.addNode("founder").requireFailure("URL path", "init", "--name", name)
 	}
+}
+
+func TestSecondRollbackRefusesSQLToo(t *testing.T) {
+	clinic, laptop := startLaptopWithUnsentNotes(t)
+	laptop.syncWith(clinic)
+	require.NoError(t, laptop.Kill())
+	damagetest.DamageText(t, vfs.Default, laptop.Directory, damagetest.ZeroSector, "unsent note 5.")
+	serveAndSync := func() {
+		require.NoError(t, laptop.Launch(cluster.ServeOptions{}))
+		require.Eventually(t, func() bool {
+			metrics, _ := laptop.readText("/metrics")
+			return strings.Contains(metrics, "meshdb_damaged_files")
+		}, time.Minute, 10*time.Millisecond)
+		laptop.runCommand("sync", "--peer", clinic.SyncAddress)
+	}
+	serveAndSync()
+	laptop.addNote("after the first rollback")
+	require.NoError(t, laptop.Kill())
+	damagetest.DamageText(t, vfs.Default, laptop.Directory, damagetest.Truncate, "after the first rollback")
+
+	serveAndSync()
+	laptop.requireFailure("a storage file is damaged", "sql", "SELECT COUNT(*) FROM notes")
 }
