@@ -71,6 +71,7 @@ func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, e
 func (s *Session) commitAttempt(
 	ctx *sql.Context, properties backend.Statement, lockedTables []backend.TableIdentity, execute func() (resultSet, error),
 ) (result resultSet, committed backend.CommitResult, err error) {
+	defer s.memory.ReleaseCaches(s.memory.CountCaches())
 	s.transaction.Rollback()
 	unlock, err := s.transaction.LockTables(ctx, lockedTables, nil)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -100,8 +101,9 @@ func New(options Options) (*Engine, error) {
 		Analyzer: analyzer, Parser: analyzer.Parser, LS: sql.NewLockSubsystem(), MemoryManager: sql.NewMemoryManager(sql.ProcessMemory),
 	}
 	ctx := sql.NewEmptyContext()
+	functions := slices.DeleteFunc(function.GetLockingFuncs(ctx, e.executor.LS), func(listed sql.Function) bool { return listed.FunctionName() == "get_lock" })
 	analyzer.Catalog.RegisterFunction(ctx,
-		append(function.GetLockingFuncs(ctx, e.executor.LS), sql.FunctionN{Name: "version", Fn: function.NewVersion("")})...)
+		append(functions, newGetLockFunction(ctx, e.executor.LS), sql.FunctionN{Name: "version", Fn: function.NewVersion("")})...)
 	analyzer.ExecBuilder.PriorityBuilder = nodeInterceptor{}
 	e.accounts = newAccounts(options.Accounts, analyzer.Catalog.MySQLDb, options.RootPassword)
 	return e, e.accounts.refresh()

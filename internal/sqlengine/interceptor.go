@@ -57,6 +57,8 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 		if s.isInStatement || s.transaction.ProcedureDepth > 0 {
 			return nil, errAccountStatementInProgram
 		}
+	case *plan.Into:
+		s.wrapRowsOf(node.Child, func(rows sql.RowIter) sql.RowIter { return &singleRow{RowIter: rows} })
 	case *plan.Call:
 		return s.buildCall(ctx, node)
 	case *plan.CreateTrigger:
@@ -84,6 +86,21 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 		return s.runUpdate(ctx, node)
 	}
 	return backend.ExecuteDDL(ctx, node)
+}
+
+// singleRow fails at its second row. go-mysql-server's SELECT ... INTO would first collect them all.
+type singleRow struct {
+	sql.RowIter
+	hasRow bool
+}
+
+func (r *singleRow) Next(ctx *sql.Context) (sql.Row, error) {
+	row, err := r.RowIter.Next(ctx)
+	if err == nil && r.hasRow {
+		return nil, sql.ErrMoreThanOneRow.New()
+	}
+	r.hasRow = true
+	return row, err
 }
 
 func checkVariableScopes(ctx *sql.Context, set *plan.Set) error {

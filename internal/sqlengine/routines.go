@@ -86,6 +86,7 @@ func (r routineRunner) RunStatement(ctx *sql.Context, tree sqlparser.Statement) 
 	if s.transaction.ProcedureDepth >= maxCallDepth {
 		return routine.Result{}, mysql.NewSQLError(errorRecursionLimit, "", "the call exceeds the limit of %d nested procedures", maxCallDepth)
 	}
+	defer s.memory.ReleaseCaches(s.memory.CountCaches())
 	s.transaction.ProcedureDepth++
 	defer func() { s.transaction.ProcedureDepth-- }()
 	var result resultSet

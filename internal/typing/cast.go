@@ -69,6 +69,8 @@ func (c *cast) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.E
 func (c *cast) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	operand, target, source := c.Child, c.target, c.Child.Type(ctx)
 	switch sourceClass := getClass(source); {
+	case c.length > maxBuiltValueLength && getClass(target) == classBinary: // it is padded to that length
+		return nil, ErrValueTooLong
 	case sourceClass == classOther, sourceClass == classText && getClass(target) == classBinary: // the latter applies the character set
 		return c.Convert.Eval(ctx, row)
 	case target == types.Int64 && (hasUnsignedRange(source) || sourceClass.isString()): // the bits are kept

@@ -1,6 +1,7 @@
 package typing
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -97,6 +98,14 @@ func init() {
 
 // alignCall returns nil if call needs no change.
 func alignCall(ctx *sql.Context, call sql.FunctionExpression) sql.Expression {
+	if isBoundedCall(strings.ToLower(call.FunctionName()), call) {
+		return newBoundedDocument(ctx, call)
+	}
+	return alignArguments(ctx, call)
+}
+
+// alignArguments is alignCall without a bound on the result.
+func alignArguments(ctx *sql.Context, call sql.FunctionExpression) sql.Expression {
 	name := strings.ToLower(call.FunctionName())
 	switch defined := definitions[name]; {
 	case strings.HasPrefix(name, "json"):
@@ -224,7 +233,7 @@ func (c *correctedCall) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
 	}
 	result, err := c.compute(ctx, c, values)
 	if err == nil {
-		err = ctx.Err() // a call can build 64 MiB, so that the checks between rows are too rare
+		err = cmp.Or(checkResultSize(result), ctx.Err()) // a call can build 64 MiB, so that the checks between rows are too rare
 	}
 	return result, err
 }

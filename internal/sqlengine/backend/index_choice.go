@@ -1,6 +1,8 @@
 package backend
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"meshdb/internal/schema"
@@ -56,8 +58,15 @@ func (t *table) chooseLookup(ctx *sql.Context, conditions []sql.Expression) (sql
 		recording.UsesRows = true
 		return sql.IndexLookup{}, nil
 	}
-	return t.findSmallestLookup(ctx, candidates)
+	smallest, err := t.findSmallestLookup(ctx, candidates)
+	if index := slices.IndexFunc(candidates, hasLongList); smallest.IsEmpty() && index >= 0 {
+		return candidates[index], err
+	}
+	return smallest, err
 }
+
+// hasLongList reports whether lookup has more ranges than the planner lets go-mysql-server derive from a conjunction.
+func hasLongList(lookup sql.IndexLookup) bool { return lookup.Ranges.Len() > MaxListLength }
 
 // findSmallestLookup counts each candidate's entries, and returns no lookup if all have too many to count.
 func (t *table) findSmallestLookup(ctx *sql.Context, candidates []sql.IndexLookup) (best sql.IndexLookup, _ error) {

@@ -25,6 +25,9 @@ type unionIndex struct {
 // time quadratic in their number.
 const MaxIndexedTermCount = 256
 
+// MaxListLength bounds the ranges that go-mysql-server derives from one IN list or other term.
+const MaxListLength = 8192
+
 // lookUpDisjunction returns an empty lookup unless each alternative of condition has an equality or a range on an
 // index, and they are not just a few such conditions on one index, which go-mysql-server serves itself.
 func (t *table) lookUpDisjunction(ctx *sql.Context, condition sql.Expression) sql.IndexLookup {
@@ -66,8 +69,11 @@ func (t *table) lookUpDisjunction(ctx *sql.Context, condition sql.Expression) sq
 	return sql.IndexLookup{Index: &union, Ranges: sql.MySQLRangeCollection{union.getFullRange()}}
 }
 
+// maxUnionKeyCount bounds the memory of findKeys, in which a row counts once for each part that finds it.
+const maxUnionKeyCount = 1 << 18
+
 // findKeys returns the primary keys of the parts' rows, in scan order, or the range of all keys if a part has a wide
-// range. template has no ranges yet.
+// range or there are too many. template has no ranges yet.
 func (u *unionIndex) findKeys(ctx *sql.Context, template Scan, isReverse bool) (keys []keyRange, _ error) {
 	for _, part := range u.rangeParts {
 		index := part.Index.(*Index)
@@ -86,6 +92,8 @@ func (u *unionIndex) findKeys(ctx *sql.Context, template Scan, isReverse bool) (
 				break
 			} else if err != nil {
 				return nil, err
+			} else if len(keys) == maxUnionKeyCount {
+				return []keyRange{{KeyRange: store.KeyRange{Reverse: isReverse}}}, rows.Close(ctx)
 			} else if values != nil {
 				keys = append(keys, keyRange{KeyRange: store.GetPrefixRange(slices.Clone(key)), isPoint: true})
 			}

@@ -24,6 +24,7 @@ type MemoryBudget struct {
 	usedBytes, pooledBytes int64
 	// delegatedNode is the node that go-mysql-server is about to build; see buildRetainingNode.
 	delegatedNode sql.Node
+	caches        []*CacheCharge
 }
 
 // Session is what the sql.Session of every context given to this package must implement.
@@ -33,6 +34,7 @@ func getBudget(ctx *sql.Context) *MemoryBudget { return ctx.Session.(Session).Ge
 
 // Reset returns all memory to the pool, at the end of a statement.
 func (b *MemoryBudget) Reset() {
+	b.ReleaseCaches(0)
 	if b.pooledBytes > 0 {
 		b.Pool.totalBytes.Add(-b.pooledBytes)
 	}

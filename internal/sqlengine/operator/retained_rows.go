@@ -39,15 +39,6 @@ func buildRetainingNode(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.
 	return RetainRows(rows), err
 }
 
-// SubqueryBuilder runs the query of a plan.Subquery, which collects all of its rows.
-type SubqueryBuilder struct{ sql.NodeExecBuilder }
-
-// Build implements sql.NodeExecBuilder.
-func (b SubqueryBuilder) Build(ctx *sql.Context, node sql.Node, outerRow sql.Row) (sql.RowIter, error) {
-	rows, err := b.NodeExecBuilder.Build(ctx, node, outerRow)
-	return RetainRows(rows), err
-}
-
 // retainingBuffer is the buffer of an aggregate of go-mysql-server that retains every value of its arguments.
 type retainingBuffer struct {
 	sql.AggregationBuffer

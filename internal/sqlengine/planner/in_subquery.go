@@ -82,12 +82,23 @@ type widenedSubqueryTest struct {
 	values           []any
 	completeRows     map[string]bool
 	partialRows, all []rowKeys
+	keyCharge        operator.CacheCharge
 }
 
 // rowKeys holds the key of each value of a row, or "" for NULL.
 type rowKeys []string
 
 func (k rowKeys) hasNull() bool { return slices.Contains(k, "") }
+
+// estimateBytes includes the entries of k in a list and a map.
+func (k rowKeys) estimateBytes() int {
+	const overheadBytes = 64
+	byteCount := overheadBytes
+	for _, key := range k {
+		byteCount += len(key)
+	}
+	return byteCount
+}
 
 func (k rowKeys) canEqual(other rowKeys) bool {
 	return slices.EqualFunc(k, other, func(left, right string) bool { return left == right || left == "" || right == "" })
@@ -159,12 +170,16 @@ func (t *widenedSubqueryTest) indexValues(ctx *sql.Context, values []any) error 
 		t.coerceColumns(ctx)
 	}
 	t.values, t.completeRows, t.partialRows, t.all = nil, map[string]bool{}, nil, nil
+	t.keyCharge.Clear(ctx)
 	for _, value := range values {
 		row := sql.Row{value}
 		if len(t.elements) > 1 {
 			row = value.([]any)
 		}
 		keys, err := encodeKeys(ctx, t.elements, row)
+		if err == nil {
+			err = t.keyCharge.AddBytes(ctx, keys.estimateBytes())
+		}
 		if err != nil {
 			return err
 		}

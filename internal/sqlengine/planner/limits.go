@@ -50,7 +50,7 @@ func chargeSubqueries(finalize analyzer.RuleFunc) analyzer.RuleFunc {
 				return candidate, transform.SameTree, nil
 			}
 			query, _, err := transform.NodeExprsWithOpaque(ctx, subquery.Query, setBuilder)
-			builder := operator.SubqueryBuilder{NodeExecBuilder: a.ExecBuilder}
+			builder := &operator.SubqueryBuilder{NodeExecBuilder: a.ExecBuilder}
 			return subquery.WithQuery(query).WithExecBuilder(builder), transform.NewTree, err
 		}
 		finalized, _, err = transform.NodeExprsWithOpaque(ctx, finalized, setBuilder)

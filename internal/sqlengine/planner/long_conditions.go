@@ -21,6 +21,10 @@ func (longConditionFilter) Next(condition sql.Expression) sql.Expression {
 // shortenCondition returns an equivalent of condition that shows index selection few terms.
 func shortenCondition(condition sql.Expression) sql.Expression {
 	switch condition := condition.(type) {
+	case *expression.InTuple:
+		if countRanges(condition) > backend.MaxListLength {
+			return &typing.OpaqueCondition{Expression: condition}
+		}
 	case *expression.Not:
 		if list, isList := condition.Child.(*expression.InTuple); isList && len(list.Right().Children()) > backend.MaxIndexedTermCount {
 			return &typing.OpaqueCondition{Expression: condition}
@@ -30,7 +34,8 @@ func shortenCondition(condition sql.Expression) sql.Expression {
 			return expression.JoinAnd(append(shown, &typing.OpaqueCondition{Expression: expression.JoinAnd(hidden...)})...)
 		}
 	case *expression.Or:
-		if alternatives := appendTerms[*expression.Or](nil, condition); len(alternatives) > backend.MaxIndexedTermCount {
+		if alternatives := appendTerms[*expression.Or](nil, condition); len(alternatives) > backend.MaxIndexedTermCount ||
+			countRanges(condition) > backend.MaxListLength {
 			implied, _ := splitConjuncts(findImpliedLists(alternatives))
 			return expression.JoinAnd(append(implied, &typing.OpaqueCondition{Expression: condition})...)
 		}
@@ -38,37 +43,79 @@ func shortenCondition(condition sql.Expression) sql.Expression {
 	return condition
 }
 
-// maxListProduct bounds the combinations of the elements of several IN lists, each of which becomes a range.
+// Index selection takes time quadratic in the number of ranges, and cannot be cancelled. maxListProduct bounds the combinations
+// of the ranges of a conjunction's terms.
 const maxListProduct = 4096
 
-// splitConjuncts always shows the longest IN list, which is likely to be the one on a key.
+// splitConjuncts shows the longest IN list that is not too long, which is likely to be the one on a key.
 func splitConjuncts(conjuncts []sql.Expression) (shown, hidden []sql.Expression) {
 	longest, listProduct := -1, 1
 	for index, conjunct := range conjuncts {
-		if listLength := getListLength(conjunct); listLength > listProduct {
+		if _, isList := conjunct.(*expression.InTuple); !isList {
+			continue
+		} else if listLength := countRanges(conjunct); listLength > listProduct && listLength <= backend.MaxListLength {
 			longest, listProduct = index, listLength
 		}
 	}
 	for index, conjunct := range conjuncts {
 		_, isOpaque := conjunct.(*typing.OpaqueCondition)
-		switch listLength := getListLength(conjunct); {
+		switch rangeCount := countRanges(conjunct); {
 		case isOpaque || index == longest:
 			shown = append(shown, conjunct)
-		case len(shown) >= backend.MaxIndexedTermCount || listLength > 1 && listProduct*listLength > maxListProduct:
+		case len(shown) >= backend.MaxIndexedTermCount || rangeCount > 1 && listProduct*rangeCount > maxListProduct:
 			hidden = append(hidden, conjunct)
 		default:
-			shown, listProduct = append(shown, conjunct), listProduct*listLength
+			shown, listProduct = append(shown, conjunct), listProduct*rangeCount
 		}
 	}
 	return shown, hidden
 }
 
-// getListLength returns 1 unless condition is an IN list.
-func getListLength(condition sql.Expression) int {
-	if list, isList := condition.(*expression.InTuple); isList {
-		return max(1, len(list.Right().Children()))
+// countRanges estimates the ranges that condition has in an index of all its columns. It stops just above backend.MaxListLength.
+func countRanges(condition sql.Expression) (rangeCount int) {
+	switch condition := condition.(type) {
+	case *expression.InTuple:
+		rangeCount = len(condition.Right().Children())
+	case *expression.HashInTuple:
+		rangeCount = len(condition.Right().Children())
+	case *expression.Not:
+		rangeCount = countRanges(condition.Child) + 1
+	case *expression.And:
+		rangeCount = countRanges(condition.LeftChild) * countRanges(condition.RightChild)
+	case *expression.Or:
+		for _, alternative := range appendTerms[*expression.Or](nil, condition) {
+			rangeCount += countRanges(alternative)
+		}
+		if rangeCount > maxOverlappingRangeCount && canOverlap(condition) {
+			rangeCount = backend.MaxListLength + 1
+		}
 	}
-	return 1
+	return min(max(rangeCount, 1), backend.MaxListLength+1)
+}
+
+// maxOverlappingRangeCount bounds the ranges of an OR that can overlap in several columns. Each can split all others, once for each column.
+const maxOverlappingRangeCount = 16
+
+// canOverlap reports whether disjunction has several columns, and a comparison that is not an equality.
+func canOverlap(disjunction sql.Expression) bool {
+	columns, hasInequality := map[sql.ColumnId]bool{}, false
+	var addTerms func(sql.Expression)
+	addTerms = func(term sql.Expression) {
+		switch term := term.(type) {
+		case *expression.GetField:
+			columns[term.Id()] = true
+		case *expression.Not, *expression.Between,
+			*expression.LessThan, *expression.LessThanOrEqual, *expression.GreaterThan, *expression.GreaterThanOrEqual:
+			hasInequality = true
+		}
+		for _, operand := range term.Children() {
+			if operand != nil {
+				addTerms(operand)
+			}
+		}
+	}
+	addTerms(disjunction)
+	return hasInequality && len(columns) > 1
 }
 
 // shortenConjunctions precedes the rule that moves conjuncts to their tables, which is quadratic too.

@@ -1,0 +1,92 @@
+package sqlengine
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSelectIntoStopsAtSecondRow(t *testing.T) {
+	t.Parallel()
+	session, _ := newSessionPair(t, "CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES "+joinTerms(100, "(#)", ","))
+	session.requireError("SELECT IF(id > 2, GET_LOCK('third_row', 0), 0) INTO @a FROM t", 1172)
+	session.requireRows("SELECT IS_FREE_LOCK('third_row')", "1")
+	session.requireError("SELECT id FROM t UNION ALL SELECT 1 INTO @a", 1172)
+	session.requireRows("SELECT id INTO @a FROM t WHERE id = 7; SELECT @a", "7")
+}
+
+func TestSubqueryResultsStayCharged(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE log (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES " + joinTerms(100, "(#)", ","))
+	node.memory.MaxStatementBytes = 2 << 20
+	for _, test := range []string{
+		"'a' IN (SELECT CONCAT(id, REPEAT('#', 2000)) FROM t)",
+		"'a' IN (SELECT CONCAT(id + x.id, REPEAT('#', 2000)) FROM t)",
+		"'0' > ANY (SELECT CONCAT(id, REPEAT('#', 2000)) FROM t)",
+	} {
+		node.root.requireRows("SELECT id FROM t x WHERE id < 0 OR " + joinTerms(2, test, " OR "))
+		node.root.requireError("SELECT id FROM t x WHERE "+joinTerms(30, test, " OR "), 1038)
+	}
+	// Each firing of the trigger releases its own result.
+	node.root.execute("CREATE TRIGGER search BEFORE INSERT ON log FOR EACH ROW SET NEW.n = 'a' IN (SELECT CONCAT(id, REPEAT('b', 2000)) FROM t)")
+	node.root.requireRows("INSERT INTO log SELECT id, NULL FROM t; SELECT COUNT(n) FROM log", "100")
+}
+
+func TestExpandingFunctionsAreBounded(t *testing.T) {
+	t.Parallel()
+	session, _ := newSessionPair(t, "SET @megabytes = REPEAT('a', 2000000)")
+	const wideDocument = "CONCAT(REPEAT('[', 5000), REPEAT('1,', 10000), '1', REPEAT(']', 5000))"
+	for _, call := range []string{
+		"JSON_PRETTY(" + wideDocument + ")", "EXPORT_SET(5, 'a', @megabytes)", "EXPORT_SET(5, 'a', 'b', @megabytes)",
+		"MAKE_SET(~0" + strings.Repeat(", @megabytes", 40) + ")", "JSON_EXTRACT(JSON_QUOTE(@megabytes)" + strings.Repeat(", '$'", 40) + ")",
+		"HEX(REPEAT(@megabytes, 17))", "CAST('a' AS BINARY(2000000000))",
+	} {
+		session.requireError("SELECT LENGTH("+call+")", 1301)
+	}
+	session.requireRows("SELECT EXPORT_SET(5, 'Y', 'N', '', 4), EXPORT_SET(NULL, 'Y', 'N'), MAKE_SET(5, 'a', @megabytes, 'c'), JSON_PRETTY('1'), TO_BASE64('a')",
+		"YNYN NULL a,c 1 YQ==")
+	session.execute("CREATE TABLE forms (id INT PRIMARY KEY, document JSON, CHECK (LENGTH(JSON_PRETTY(document)) > 0))")
+	session.requireError("INSERT INTO forms VALUES (1, "+wideDocument+")", 3819)
+}
+
+func TestNestingOfBuiltDocumentsIsBounded(t *testing.T) {
+	t.Parallel()
+	const doubling = "SET @document = JSON_REPLACE(@document, CONCAT('$', @path), @document), @path = CONCAT(@path, @path);"
+	session, _ := newSessionPair(t, "SET @document = CAST('[1]' AS JSON), @path = '[0]';"+strings.Repeat(doubling, 13))
+	session.requireError(doubling, 3157)
+}
+
+func TestIndexRangesOfConditionsAreBounded(t *testing.T) {
+	t.Parallel()
+	session, _ := newSessionPair(t, "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, c INT, KEY (a, b, c)); INSERT INTO t VALUES "+joinTerms(300, "(#, #, #, #)", ","))
+	even := joinTerms(100, "# * 2", ",")
+	for condition, expected := range map[string]string{
+		fmt.Sprintf("a NOT IN (%s) AND b NOT IN (%[1]s) AND c NOT IN (%[1]s)", joinTerms(250, "#0", ",")):                   "270",
+		fmt.Sprintf("a NOT IN (%s) OR b NOT IN (%[1]s) OR c NOT IN (%[1]s)", joinTerms(250, "#0", ",")):                     "270",
+		fmt.Sprintf("a IN (%s) AND b IN (%s) AND c NOT IN (%s)", joinTerms(20, "#0", ","), even, joinTerms(20, "#00", ",")): "18",
+		joinTerms(80, "a <> #0 AND b <> #0 AND c <> #0", " AND "):                                                           "270",
+		joinTerms(200, "(a IN ("+joinTerms(20, "#0", ",")+") AND b > #)", " OR "):                                           "20",
+		joinTerms(100, "(a BETWEEN # AND #0 AND b BETWEEN # AND #00 AND c < #)", " OR "):                                    "0",
+		"a IN (" + joinTerms(9000, "#0", ",") + ") AND b > 100":                                                             "20",
+		"a IN (" + joinTerms(9000, "#0", ",") + ") OR a IS NULL":                                                            "30",
+	} {
+		session.requireRows("SELECT COUNT(*) FROM t WHERE "+condition, expected)
+	}
+}
+
+func TestKillEndsWaitForNamedLock(t *testing.T) {
+	t.Parallel()
+	session, killer := newSessionPair(t, "SELECT 1")
+	killer.execute("SELECT GET_LOCK('held', 0)")
+	session.requireRows("SELECT GET_LOCK('held', 0.01), GET_LOCK('free', 600), GET_LOCK('held', NULL)", "0 1 NULL")
+	var query sync.WaitGroup
+	query.Go(func() { session.requireError("SELECT GET_LOCK('held', -GET_LOCK('started', 0))", 1317) })
+	killer.waitForLock("started")
+	killer.execute(fmt.Sprintf("KILL QUERY %d", session.id))
+	query.Wait()
+	require.Equal(t, []string{"0"}, killer.execute("SELECT IS_FREE_LOCK('held')"))
+}
