@@ -136,6 +136,9 @@ func (c *call) writeJSON(status int, response any) {
 	_ = json.NewEncoder(c).Encode(response)
 }
 
+// abortWrites fails the current write of the response and all later ones. It can be called from any goroutine.
+func (c *call) abortWrites() { _ = http.NewResponseController(c).SetWriteDeadline(time.Now()) }
+
 func (c *call) writeError(failure *Error) {
 	switch {
 	case !c.hasWritten:

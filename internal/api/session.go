@@ -2,7 +2,6 @@ package api
 
 import (
 	"bufio"
-	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -55,7 +54,7 @@ func (s *Server) runSession(c *call) error {
 	for statement := range statements {
 		// A lost connection ends the context and the reader. A COMMIT that was read ahead must not run then.
 		if c.getContext().Err() == nil {
-			_ = events.Encode(streamStatement(c.getContext(), session, string(statement), events))
+			_ = events.Encode(streamStatement(c, session, string(statement), events))
 			_ = controller.Flush()
 		}
 	}
@@ -81,8 +80,9 @@ func readStatements(body io.Reader, statements chan<- []byte) error {
 }
 
 // streamStatement writes a statement's result set, and returns its last event.
-func streamStatement(ctx context.Context, session *sqlengine.Session, statement string, events *json.Encoder) sessionEvent {
-	result, err := session.Execute(ctx, statement, sqlengine.RowHandler{
+func streamStatement(c *call, session *sqlengine.Session, statement string, events *json.Encoder) sessionEvent {
+	result, err := session.Execute(c.getContext(), statement, sqlengine.RowHandler{
+		Disconnect: c.abortWrites,
 		HandleColumns: func(columns []sqlengine.Column) error {
 			return events.Encode(sessionEvent{Columns: convertColumns(columns)})
 		},

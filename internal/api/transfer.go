@@ -136,7 +136,9 @@ func (s *Server) writeResultSet(c *call, request ExportRequest, writer tabular.W
 		return 0, err
 	}
 	defer session.Close()
-	result, err := session.Execute(c.getContext(), statement, sqlengine.RowHandler{HandleColumns: writer.WriteColumns, HandleRow: writer.WriteRow})
+	result, err := session.Execute(c.getContext(), statement, sqlengine.RowHandler{
+		HandleColumns: writer.WriteColumns, HandleRow: writer.WriteRow, Disconnect: c.abortWrites,
+	})
 	if err != nil {
 		return 0, err
 	}

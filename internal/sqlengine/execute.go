@@ -18,12 +18,14 @@ type Column struct {
 	MaxLength, Scale int
 }
 
-// RowHandler receives a result set as it is produced. Either function can be nil.
+// RowHandler receives a result set as it is produced. Each function can be nil.
 type RowHandler struct {
 	// HandleColumns is called once, before the rows, and only if the statement has a result set.
 	HandleColumns func(columns []Column) error
 	// HandleRow receives MySQL's text of each value (IsNull, Raw, ToString), valid during the call.
 	HandleRow func(row []sqltypes.Value) error
+	// Disconnect is called from another goroutine if the other functions stay blocked after KILL, and must make them return.
+	Disconnect func()
 }
 
 // Result summarizes a statement.
@@ -45,7 +47,11 @@ func (s *Session) Execute(ctx context.Context, statement string, handler RowHand
 		}
 		earlierWarnings := ctx.Warnings() // some statements, such as SET, keep them
 		err = s.sendResult(ctx, parsed, func(batch *sqltypes.Result) error {
-			handlerErr = result.addBatch(batch, handler)
+			if addBatch := func() error { return result.addBatch(batch, handler) }; handler.Disconnect == nil {
+				handlerErr = addBatch()
+			} else {
+				handlerErr = sendOrDisconnect(ctx, addBatch, handler.Disconnect)
+			}
 			return handlerErr
 		})
 		warnings := ctx.Warnings()

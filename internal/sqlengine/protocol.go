@@ -155,7 +155,7 @@ func sendToClient(ctx *sql.Context, connection *mysql.Conn, statement parsedStat
 			isFirst = false
 			updateStatusFlags(ctx, connection)
 		}
-		return send(batch)
+		return sendOrDisconnect(ctx, func() error { return send(batch) }, client.session.disconnect)
 	})
 	if isFirst {
 		updateStatusFlags(ctx, connection) // a failed COMMIT ends the transaction, and COM_PING reports the flags

@@ -43,7 +43,7 @@ func TestExpandingFunctionsAreBounded(t *testing.T) {
 	for _, call := range []string{
 		"JSON_PRETTY(" + wideDocument + ")", "EXPORT_SET(5, 'a', @megabytes)", "EXPORT_SET(5, 'a', 'b', @megabytes)",
 		"MAKE_SET(~0" + strings.Repeat(", @megabytes", 40) + ")", "JSON_EXTRACT(JSON_QUOTE(@megabytes)" + strings.Repeat(", '$'", 40) + ")",
-		"HEX(REPEAT(@megabytes, 17))", "CAST('a' AS BINARY(2000000000))",
+		"HEX(REPEAT(@megabytes, 17))", "QUOTE(REPEAT('\\\\', 34000000))", "CAST('a' AS BINARY(2000000000))",
 	} {
 		session.requireError("SELECT LENGTH("+call+")", 1301)
 	}
@@ -89,4 +89,38 @@ func TestKillEndsWaitForNamedLock(t *testing.T) {
 	killer.execute(fmt.Sprintf("KILL QUERY %d", session.id))
 	query.Wait()
 	require.Equal(t, []string{"0"}, killer.execute("SELECT IS_FREE_LOCK('held')"))
+}
+
+func TestWarningsAreBounded(t *testing.T) {
+	t.Parallel()
+	session, _ := newSessionPair(t, "CREATE TABLE t (id INT PRIMARY KEY, body TEXT); INSERT INTO t VALUES "+joinTerms(50, "(#, REPEAT('note', 500))", ","))
+	_, err := session.Execute(t.Context(), "CREATE PROCEDURE convert_often() BEGIN DECLARE n INT DEFAULT 0; "+
+		"WHILE n < 1100 DO SET n = n + 1, @sum = (SELECT body + n FROM t WHERE id = 1); END WHILE; END", RowHandler{})
+	require.NoError(t, err)
+	for _, statement := range []string{
+		"SELECT COUNT(*) FROM t x JOIN t y ON x.body + y.id < 0", "INSERT IGNORE INTO t SELECT x.id, '' FROM t x, t y", "CALL convert_often()",
+	} {
+		session.execute(statement)
+		require.NotEmpty(t, session.state.Warnings(), statement)
+		require.LessOrEqual(t, len(session.state.Warnings()), maxWarningCount, statement)
+		require.LessOrEqual(t, len(session.state.Warnings()[0].Message), maxWarningBytes, statement)
+	}
+}
+
+func TestKillEndsQueryWhoseClientDoesNotRead(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES " + joinTerms(100, "(#)", ","))
+	connection, err := node.connect(node.listen(), RootAccount, testPassword, "").Conn(t.Context())
+	require.NoError(t, err)
+	defer connection.Close()
+	var connectionID int
+	require.NoError(t, connection.QueryRowContext(t.Context(), "SELECT CONNECTION_ID() + 0 * GET_LOCK('held', 0)").Scan(&connectionID))
+	// The first row fills a batch, and the second is more than the sockets hold.
+	rows, err := connection.QueryContext(t.Context(), "SELECT REPEAT('a', IF(id = 1, 300000, 30000000)), IF(id = 2, GET_LOCK('started', 0), 0) FROM t")
+	require.NoError(t, err)
+	defer rows.Close()
+	require.NoError(t, rows.Err())
+	node.root.waitForLock("started")
+	node.root.requireRows(fmt.Sprintf("KILL QUERY %d; SELECT GET_LOCK('held', 60)", connectionID), "1")
 }

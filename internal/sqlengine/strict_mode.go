@@ -26,7 +26,7 @@ func (s *sessionState) Warn(warning *sql.Warning) {
 	if s.strictWarning == nil && strictWarnings[warning.Code] != "" && (s.storedExpressionDepth == 0 || warning.Code == expression.ERDivisionByZero) {
 		s.strictWarning = warning
 	}
-	s.BaseSession.Warn(warning)
+	s.storeWarning(warning)
 }
 
 // checkStrictWarnings runs write, and fails if that raises one of strictWarnings where MySQL's strict mode forbids it: in
