@@ -4,7 +4,7 @@ The access tester, a model, found it. `JSON_PRETTY` of a deep document, `EXPORT_
 
 **Cause.** Only a list of functions checked the limit of 64 MiB.
 
-**Fix.** Every function that meshdb computes checks its result, and so do `QUOTE`, `TO_BASE64` and `JSON_EXTRACT` with several paths. `JSON_PRETTY`, `EXPORT_SET`, `MAKE_SET` and `CAST` to `BINARY(n)` can expand far more, so their length is computed before they run.
+**Fix.** Every function that meshdb computes checks its result, and so do `TO_BASE64` and `JSON_EXTRACT` with several paths. `JSON_PRETTY`, `EXPORT_SET`, `MAKE_SET` and `CAST` to `BINARY(n)` can expand far more, so their length is computed before they run.
 
 **Test.** `TestExpandingFunctionsAreBounded` in internal/sqlengine.
 

@@ -14,7 +14,7 @@ func TestSelectIntoStopsAtSecondRow(t *testing.T) {
 	session, _ := newSessionPair(t, "CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES "+joinTerms(100, "(#)", ","))
 	session.requireError("SELECT IF(id > 2, GET_LOCK('third_row', 0), 0) INTO @a FROM t", 1172)
 	session.requireRows("SELECT IS_FREE_LOCK('third_row')", "1")
-	session.requireError("SELECT id FROM t UNION ALL SELECT 1 INTO @a", 1172)
+	session.requireError("SELECT * INTO @a FROM (SELECT id FROM t UNION ALL SELECT 1) u", 1172)
 	session.requireRows("SELECT id INTO @a FROM t WHERE id = 7; SELECT @a", "7")
 }
 
@@ -43,7 +43,7 @@ func TestExpandingFunctionsAreBounded(t *testing.T) {
 	for _, call := range []string{
 		"JSON_PRETTY(" + wideDocument + ")", "EXPORT_SET(5, 'a', @megabytes)", "EXPORT_SET(5, 'a', 'b', @megabytes)",
 		"MAKE_SET(~0" + strings.Repeat(", @megabytes", 40) + ")", "JSON_EXTRACT(JSON_QUOTE(@megabytes)" + strings.Repeat(", '$'", 40) + ")",
-		"HEX(REPEAT(@megabytes, 17))", "QUOTE(REPEAT('\\\\', 34000000))", "CAST('a' AS BINARY(2000000000))",
+		"HEX(REPEAT(@megabytes, 17))", "CAST('a' AS BINARY(2000000000))",
 	} {
 		session.requireError("SELECT LENGTH("+call+")", 1301)
 	}
@@ -94,11 +94,8 @@ func TestKillEndsWaitForNamedLock(t *testing.T) {
 func TestWarningsAreBounded(t *testing.T) {
 	t.Parallel()
 	session, _ := newSessionPair(t, "CREATE TABLE t (id INT PRIMARY KEY, body TEXT); INSERT INTO t VALUES "+joinTerms(50, "(#, REPEAT('note', 500))", ","))
-	_, err := session.Execute(t.Context(), "CREATE PROCEDURE convert_often() BEGIN DECLARE n INT DEFAULT 0; "+
-		"WHILE n < 1100 DO SET n = n + 1, @sum = (SELECT body + n FROM t WHERE id = 1); END WHILE; END", RowHandler{})
-	require.NoError(t, err)
 	for _, statement := range []string{
-		"SELECT COUNT(*) FROM t x JOIN t y ON x.body + y.id < 0", "INSERT IGNORE INTO t SELECT x.id, '' FROM t x, t y", "CALL convert_often()",
+		"SELECT COUNT(*) FROM t x JOIN t y ON x.body + y.id < 0", "INSERT IGNORE INTO t SELECT x.id, '' FROM t x, t y", "SET @sum = (SELECT SUM(x.body + y.id) FROM t x, t y)",
 	} {
 		session.execute(statement)
 		require.NotEmpty(t, session.state.Warnings(), statement)

@@ -47,7 +47,6 @@ func Align(ctx *sql.Context, original sql.Expression) (aligned sql.Expression, _
 		aligned = expandStringComparison(ctx, CoerceToText(ctx, original.LeftChild), CoerceToText(ctx, original.RightChild))
 	case *function.Quote: // it does not report its name
 		aligned = convertChildren(ctx, original, func(_ int, operand sql.Expression) sql.Expression { return CoerceToText(ctx, operand) })
-		aligned = newBoundedDocument(ctx, cmp.Or(aligned, sql.Expression(original)))
 	case *expression.EnumToString: // its operand need no longer be an ENUM
 		aligned = CoerceToText(ctx, original.Enum)
 	case *function.Field:

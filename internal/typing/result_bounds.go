@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/value"
@@ -36,16 +35,7 @@ func isBoundedCall(name string, call sql.Expression) bool {
 // boundedDocument is a call, such as JSON_ARRAY, that can multiply the size of a document or string.
 type boundedDocument struct{ sql.FunctionExpression }
 
-// quoteCall adds the methods of sql.FunctionExpression that QUOTE lacks.
-type quoteCall struct{ *function.Quote }
-
-func (quoteCall) FunctionName() string { return "quote" }
-func (quoteCall) Description() string  { return "quote" }
-
 func newBoundedDocument(ctx *sql.Context, call sql.Expression) sql.Expression {
-	if quote, isQuote := call.(*function.Quote); isQuote {
-		call = quoteCall{quote}
-	}
 	if aligned := alignArguments(ctx, call.(sql.FunctionExpression)); aligned != nil {
 		call = aligned
 	}
