@@ -21,6 +21,11 @@ var conformanceSkips = map[string][]string{
 		"multi-alter ddl column errors",
 		"variety of alter column statements in a single statement",
 	},
+	"as in MySQL, a view stores the columns that its * stands for": {
+		"SHOW CREATE TABLE myview",
+		"SHOW CREATE VIEW myview",
+		"SHOW CREATE VIEW returns stored definition regardless of underlying object state",
+	},
 	"MySQL takes a qualified call for that of a stored function": {
 		"SELECT v.abs(1) FROM v;",
 	},

@@ -2,11 +2,9 @@ package sqlengine
 
 import (
 	"cmp"
-	"errors"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
-	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/sqlengine/backend"
@@ -38,7 +36,12 @@ func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlpa
 			return s.createTableFromQuery(ctx, statement, definition)
 		}
 		if definition != nil && definition.ViewSpec != nil {
-			return s.createView(ctx, statement)
+			return s.createView(ctx, statement, definition.ViewSpec)
+		}
+		if definition != nil && definition.TriggerSpec != nil && definition.Action == sqlparser.CreateStr {
+			// go-mysql-server ignores the database of the trigger's name.
+			defer ctx.SetCurrentDatabase(ctx.GetCurrentDatabase())
+			ctx.SetCurrentDatabase(cmp.Or(definition.TriggerSpec.TrigName.Qualifier.String(), ctx.GetCurrentDatabase()))
 		}
 		alteration, _ := tree.(*sqlparser.AlterTable)
 		if alteration == nil {
@@ -46,18 +49,6 @@ func (s *Session) runDDL(ctx *sql.Context, statement parsedStatement, tree sqlpa
 		}
 		return newOkResult(), s.alterTable(ctx, statement.text, alteration)
 	})
-}
-
-// createView refuses a view that refers to itself, which shows only once it has replaced its old definition.
-func (s *Session) createView(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
-	result, err := s.collectResult(ctx, statement)
-	if err == nil {
-		_, _, bindErr := planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil).BindOnly(statement.getExecutedTree(ctx), statement.text, nil)
-		if cause, ok := errors.AsType[*mysql.SQLError](bindErr); ok && cause.Num == backend.ErrorRecursiveView {
-			err = cause
-		}
-	}
-	return result, err
 }
 
 // alterTable plans each clause after the earlier ones have applied, so that it can name what they added.

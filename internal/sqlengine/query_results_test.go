@@ -125,3 +125,39 @@ func TestLargeNumberIsAssignedExactly(t *testing.T) {
 	session.requireRows("UPDATE t SET n = '12345678901234567.0'; INSERT INTO t VALUES (2, '12345678901234566.5'); "+
 		"INSERT IGNORE INTO t VALUES (3, 9223372036854775808e0); SELECT n FROM t", "12345678901234567", "12345678901234567", "9223372036854775807")
 }
+
+func TestUpsertReadsColumnsOfItsQuery(t *testing.T) {
+	session := newVisitsSession(t)
+	session.execute("CREATE TABLE a (id INT PRIMARY KEY, risk ENUM('low', 'high')); CREATE TABLE b (id INT PRIMARY KEY, risk ENUM('high', 'low')); " +
+		"INSERT INTO a VALUES (1, 'high'), (2, 'low'); INSERT INTO b VALUES (1, NULL), (2, NULL); " +
+		"CREATE DATABASE other; CREATE TABLE other.t (id INT, n INT); INSERT INTO other.t VALUES (1, 3)")
+	session.requireRows("INSERT INTO b SELECT id, risk FROM a ON DUPLICATE KEY UPDATE b.risk = a.risk; SELECT risk FROM b ORDER BY id", "high", "low")
+	for statement, expected := range map[string]string{
+		"(id, n) SELECT * FROM (SELECT 1 AS k, 2.5 AS dose) AS s ON DUPLICATE KEY UPDATE n = s.dose * 10":           "25",
+		"(n, id) SELECT * FROM (SELECT 2.0 AS dose, 1 AS k) AS s ON DUPLICATE KEY UPDATE n = dose * 10 + VALUES(n)": "22",
+		"(id, n) SELECT id, n FROM other.t ON DUPLICATE KEY UPDATE n = main.t.n + 1":                                "11",
+		"(id, n) SELECT id, n FROM other.t ON DUPLICATE KEY UPDATE n = main.t.n * other.t.n":                        "30",
+		"(id, n) SELECT x.id, x.n FROM t AS x WHERE id = 1 ON DUPLICATE KEY UPDATE n = t.n + x.n":                   "20",
+	} {
+		session.requireRows("UPDATE t SET n = 10; INSERT INTO t "+statement+"; SELECT n FROM t WHERE id = 1", expected)
+	}
+}
+
+func TestUpsertStampsChangeOfCase(t *testing.T) {
+	session := newTestNode(t).root
+	session.requireRows("CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(9) COLLATE utf8mb4_general_ci, "+
+		"at DATETIME DEFAULT '2001-01-01' ON UPDATE CURRENT_TIMESTAMP); INSERT INTO t (id, name) VALUES (1, 'moe'), (2, 'lie'), (3, 'berg'); "+
+		"INSERT INTO t (id, name) VALUES (1, 'Moe'), (2, 'lie'), (3, 'Dahl') ON DUPLICATE KEY UPDATE name = VALUES(name); "+
+		"SELECT name, at > '2001-01-01' FROM t ORDER BY id", "Moe 1", "lie 0", "Dahl 1")
+}
+
+func TestChangeOfCaseCascades(t *testing.T) {
+	const code = "code VARCHAR(9) COLLATE utf8mb4_general_ci"
+	node := newTestNode(t)
+	node.root.requireRows("CREATE TABLE a ("+code+" PRIMARY KEY); CREATE TABLE d (id INT PRIMARY KEY, "+code+" REFERENCES a (code)); "+
+		"CREATE TABLE b (id INT PRIMARY KEY, "+code+" UNIQUE, FOREIGN KEY (code) REFERENCES a (code) ON UPDATE CASCADE); "+
+		"CREATE TABLE c ("+code+" PRIMARY KEY, FOREIGN KEY (code) REFERENCES b (code) ON UPDATE CASCADE); "+
+		"INSERT INTO a VALUES ('icd'); INSERT INTO b VALUES (1, 'Icd'); INSERT INTO c VALUES ('icd'); INSERT INTO d VALUES (1, 'icd'); "+
+		"UPDATE a SET code = 'ICD'; SELECT b.code, c.code, d.code FROM b, c, d", "ICD ICD icd")
+	node.newPeer().root.requireRows("SELECT code, (SELECT COUNT(*) FROM mesh_conflicts) FROM c", "ICD 0")
+}

@@ -58,6 +58,7 @@ type sessionState struct {
 	replacedVariables     map[string]userVariable
 	replacedSettings      map[string]any
 	plans                 *plancache.Cache
+	preparedSources       map[string]preparedSource
 	storedExpressionDepth int
 	strictWarning         *sql.Warning
 }
@@ -121,7 +122,7 @@ func (s *Session) resetState(client sql.Client) {
 	s.releaseResources()
 	s.state = &sessionState{
 		accountSession: s.engine.newAccountSession(client, s.id), owner: s, replacedVariables: map[string]userVariable{},
-		replacedSettings: map[string]any{}, plans: plancache.New(s.engine.executor),
+		replacedSettings: map[string]any{}, plans: plancache.New(s.engine.executor), preparedSources: map[string]preparedSource{},
 	}
 	s.lastCommit, s.hasLostTransaction = causal.Dot{}, false
 	s.activity.finish(s.state)

@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -10,6 +11,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"meshdb/internal/expression"
+	"meshdb/internal/schema"
 	"meshdb/internal/sqlengine/backend"
 )
 
@@ -27,7 +30,33 @@ func (s *Session) runShow(ctx *sql.Context, statement parsedStatement, show *sql
 	if err != nil {
 		return result, err
 	}
+	if result, err = s.correctDefinition(ctx, show, result); err != nil {
+		return result, err
+	}
 	return s.correctDatabaseCollation(ctx, result)
+}
+
+// correctDefinition completes the result of SHOW CREATE VIEW, TRIGGER or PROCEDURE, so that a dump restores the same
+// object. go-mysql-server omits a view's column list and a routine's sql_mode.
+func (s *Session) correctDefinition(ctx *sql.Context, show *sqlparser.Show, result resultSet) (resultSet, error) {
+	kind := map[string]schema.ObjectKind{"View": schema.ObjectView, "Trigger": schema.ObjectTrigger, "Procedure": schema.ObjectProcedure}
+	if !strings.HasPrefix(strings.ToLower(show.Type), "create ") || kind[result.columns[0].Name] == "" {
+		return result, nil
+	}
+	rows, err := sql.RowIterToRows(ctx, result.rows)
+	if err != nil {
+		return result, err
+	}
+	result.rows = sql.RowsToRowIter(rows...)
+	databaseName := cmp.Or(show.Table.DbQualifier.String(), ctx.GetCurrentDatabase())
+	definition, mode := backend.FindDefinition(ctx, databaseName, kind[result.columns[0].Name], show.Table.Name.String())
+	if row := rows[0]; definition != nil && result.columns[0].Name == "View" {
+		columns, query := definition.SplitView()
+		row[1] = strings.TrimSpace("CREATE VIEW "+expression.QuoteIdentifier(row[0].(string))+" "+columns) + " AS " + query
+	} else if sql.NewSqlModeFromString(mode).ParserOptions() != (sqlparser.ParserOptions{}) { // no other part of it applies to a routine
+		row[1] = mode
+	}
+	return result, nil
 }
 
 // showMatchingIndexes runs SHOW INDEX with WHERE, which go-mysql-server ignores, as a query of the rows without it.

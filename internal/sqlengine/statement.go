@@ -49,6 +49,11 @@ func newOkResult() resultSet { return resultSet{types.OkResultSchema, backend.Ne
 
 // runStatement runs a statement. Only a query that a client reads is still running on return.
 func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (resultSet, error) {
+	statement, restoreDatabase, err := s.resolveExecute(ctx, statement)
+	defer restoreDatabase()
+	if err != nil {
+		return resultSet{}, err
+	}
 	tree, chains := syntax.CutChain(statement.getExecutedTree(ctx))
 	if _, isCommit := tree.(*sqlparser.Commit); !isCommit {
 		s.hasLostTransaction = false
@@ -92,6 +97,11 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 		return changeAccounts()
 	case *sqlparser.LockTables:
 		return newOkResult(), s.lockTables(ctx, statement, tree)
+	case *sqlparser.Prepare:
+		return s.runPrepare(ctx, statement, tree)
+	case *sqlparser.Deallocate:
+		delete(s.state.preparedSources, tree.Name)
+		return s.runQuery(ctx, statement, tree)
 	case *sqlparser.Flush, *sqlparser.Analyze:
 		if err := s.commitImplicitly(ctx); err != nil {
 			return resultSet{}, err

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"meshdb/internal/schema"
+	"meshdb/internal/sqlengine/syntax"
 )
 
 // database names a database. It reads the definition from the session's transaction on each use.
@@ -99,6 +100,14 @@ func (d *database) createObject(ctx *sql.Context, object schema.StoredObject, er
 		if definition.GetObject(object.Kind, object.Name) != nil {
 			return schema.Change{}, errExists
 		}
+		statement := readDefinition(&object)
+		if d.branchName != "" && !statement.RemoveBranchQualifiers(d.name, d.branchName) { // a merge takes it to nodes without the branch
+			return schema.Change{}, NewUnsupportedError("naming another database of the branch in a view, trigger or procedure",
+				"create it after the merge")
+		}
+		if object.Statement = statement.String(); object.Kind == schema.ObjectView {
+			_, object.Body = statement.SplitView()
+		}
 		object.CreatedUnixMicros = ctx.QueryTime().UnixMicro()
 		return schema.CreateObject(definition.ID, object), nil
 	})
@@ -140,15 +149,31 @@ func listObjects[T any](ctx *sql.Context, d *database, kind schema.ObjectKind, c
 	return converted, nil
 }
 
-func convertView(object *schema.StoredObject) sql.ViewDefinition {
-	return sql.ViewDefinition{Name: object.Name, TextDefinition: object.Body, CreateViewStatement: object.Statement, SqlMode: object.SQLMode}
+// readDefinition returns the statement of object in the form that go-mysql-server's offsets into it assume.
+func readDefinition(object *schema.StoredObject) *syntax.Definition {
+	return syntax.ReadDefinition(object.Statement, sql.NewSqlModeFromString(object.SQLMode).ParserOptions()).Relocate()
 }
 
-func (d *database) CreateView(ctx *sql.Context, name, body, statement string) error {
+// FindDefinition returns the statement and the sql_mode of a stored object, or nil if there is none.
+func FindDefinition(ctx *sql.Context, databaseName string, kind schema.ObjectKind, name string) (_ *syntax.Definition, mode string) {
+	database, _, err := findDatabaseDefinition(ctx, databaseName)
+	if err != nil || database.GetObject(kind, name) == nil {
+		return nil, ""
+	}
+	return readDefinition(database.GetObject(kind, name)), database.GetObject(kind, name).SQLMode
+}
+
+func convertView(object *schema.StoredObject) sql.ViewDefinition {
+	definition := readDefinition(object)
+	_, query := definition.SplitView()
+	return sql.ViewDefinition{Name: object.Name, TextDefinition: query, CreateViewStatement: definition.String(), SqlMode: object.SQLMode}
+}
+
+func (d *database) CreateView(ctx *sql.Context, name, _, statement string) error {
 	if err := validateTableName(name); err != nil {
 		return err
 	}
-	view := schema.StoredObject{Kind: schema.ObjectView, Name: name, Statement: statement, Body: body, SQLMode: sql.LoadSqlMode(ctx).String()}
+	view := schema.StoredObject{Kind: schema.ObjectView, Name: name, Statement: statement, SQLMode: sql.LoadSqlMode(ctx).String()}
 	return d.createObject(ctx, view, sql.ErrExistingView.New(d.Name(), name))
 }
 
@@ -171,7 +196,7 @@ func (d *database) AllViews(ctx *sql.Context) ([]sql.ViewDefinition, error) {
 func (d *database) GetTriggers(ctx *sql.Context) ([]sql.TriggerDefinition, error) {
 	return listObjects(ctx, d, schema.ObjectTrigger, func(object *schema.StoredObject) sql.TriggerDefinition {
 		return sql.TriggerDefinition{
-			Name: object.Name, CreateStatement: object.Statement,
+			Name: object.Name, CreateStatement: readDefinition(object).String(),
 			CreatedAt: time.UnixMicro(object.CreatedUnixMicros).UTC(), SqlMode: object.SQLMode,
 		}
 	})
@@ -189,7 +214,7 @@ func (d *database) DropTrigger(ctx *sql.Context, name string) error {
 func convertProcedure(object *schema.StoredObject) sql.StoredProcedureDetails {
 	created := time.UnixMicro(object.CreatedUnixMicros).UTC()
 	return sql.StoredProcedureDetails{
-		Name: object.Name, CreateStatement: object.Statement, CreatedAt: created, ModifiedAt: created, SqlMode: object.SQLMode,
+		Name: object.Name, CreateStatement: readDefinition(object).String(), CreatedAt: created, ModifiedAt: created, SqlMode: object.SQLMode,
 	}
 }
 

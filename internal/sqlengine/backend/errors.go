@@ -10,13 +10,14 @@ import (
 
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
+	"meshdb/internal/sqlengine/syntax"
 	"meshdb/internal/store"
 	"meshdb/internal/value"
 )
 
 // NewUnsupportedError refuses feature by name, and says what to do instead.
 func NewUnsupportedError(feature, alternative string) error {
-	return mysql.NewSQLError(mysql.ERNotSupportedYet, mysql.SSClientError, "%s is not supported: %s", feature, alternative)
+	return syntax.NewUnsupportedError(feature, alternative)
 }
 
 // constraintRaceError is the store.ErrSerialization of a transaction whose rows, together with those of

@@ -192,7 +192,10 @@ func (w rowWriter) applyReferentialActions(table *schema.Table, before, after []
 	if !w.checksForeignKeys {
 		return nil
 	}
-	return cascade.Apply(w, table, before, after, w.path)
+	if err := cascade.Apply(w, table, before, after, w.path); err != nil {
+		return err
+	}
+	return cascade.ApplySpelling(w, table, before, after, w.path)
 }
 
 func (w rowWriter) GetRow(table *schema.Table, key []byte) ([]value.Value, error) {

@@ -65,7 +65,7 @@ var currentTimeFunctions = []string{"now", "current_timestamp", "localtime", "lo
 // recordDefault leaves a literal and CURRENT_TIMESTAMP as they are, because the builder must recognize them.
 func recordDefault(declared sqlparser.Expr) sqlparser.Expr {
 	inner := declared
-	if parenthesized, isParenthesized := declared.(*sqlparser.ParenExpr); isParenthesized {
+	for parenthesized, isParenthesized := inner.(*sqlparser.ParenExpr); isParenthesized; parenthesized, isParenthesized = inner.(*sqlparser.ParenExpr) {
 		inner = parenthesized.Expr
 	}
 	switch typed := inner.(type) {

@@ -35,7 +35,7 @@ func init() {
 	analyzer.OnceAfterAll = slices.Concat(
 		newRules(extendToSimpleWrite(removeRemainingSorts(getDefaultRule("replaceIdxSort").Apply)), indexComputedKeys, deleteRowsOnce),
 		analyzer.OnceAfterAll,
-		newRules(convertInsertedValues, parseJSONExactly, checkAssignmentRanges, keepLastInsertID))
+		newRules(convertInsertedValues, parseJSONExactly, checkAssignmentRanges, keepLastInsertID, correctUpsert))
 }
 
 // NewAnalyzer returns the analyzer for the databases of provider.

@@ -7,8 +7,6 @@ import (
 	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-
-	"meshdb/internal/sqlengine/backend"
 )
 
 // This file handles the clauses that vitess accepts and leaves out of the tree. The others that it drops change no
@@ -105,32 +103,32 @@ var droppedClauses = []struct {
 }{
 	{
 		regexp.MustCompile(` (?:commit|rollback) (?:work )?(?:and (?:no )?chain )?release ;`),
-		backend.NewUnsupportedError("RELEASE after COMMIT or ROLLBACK", "close the connection"),
+		NewUnsupportedError("RELEASE after COMMIT or ROLLBACK", "close the connection"),
 	},
 	{regexp.MustCompile(definitionPrefix + `partition by `), errPartitioning},
 	{
 		regexp.MustCompile(definitionPrefix + `alter (?:check|constraint) \S+ (?:not )?enforced `),
-		backend.NewUnsupportedError("ALTER CHECK", "drop the constraint and add it again, in one ALTER TABLE"),
+		NewUnsupportedError("ALTER CHECK", "drop the constraint and add it again, in one ALTER TABLE"),
 	},
 	{
 		regexp.MustCompile(definitionPrefix + `(?:discard|import) tablespace `),
-		backend.NewUnsupportedError("DISCARD or IMPORT TABLESPACE", "use meshdb export and meshdb import"),
+		NewUnsupportedError("DISCARD or IMPORT TABLESPACE", "use meshdb export and meshdb import"),
 	},
 	{
 		regexp.MustCompile(definitionPrefix + `with system versioning `),
-		backend.NewUnsupportedError("WITH SYSTEM VERSIONING", "use meshdb log and meshdb diff"),
+		NewUnsupportedError("WITH SYSTEM VERSIONING", "use meshdb log and meshdb diff"),
 	},
 	{
 		regexp.MustCompile(definitionPrefix + `(?:encryption (?:= )?'y'|encrypted (?:= )?yes) `),
-		backend.NewUnsupportedError("an encrypted table", "put the data directory on an encrypted disk"),
+		NewUnsupportedError("an encrypted table", "put the data directory on an encrypted disk"),
 	},
 	{
 		regexp.MustCompile(definitionPrefix + `(?:union (?:= )?\(|connection (?:= )?'|sequence (?:= )?[1-9]|engine (?:= )?(?:blackhole|federated|merge|mrg_myisam) )`),
-		backend.NewUnsupportedError("a table that does not store its own rows", "use an ordinary table or a view"),
+		NewUnsupportedError("a table that does not store its own rows", "use an ordinary table or a view"),
 	},
 }
 
-var errInvisibleColumn = backend.NewUnsupportedError("an INVISIBLE column", "use a view without the column")
+var errInvisibleColumn = NewUnsupportedError("an INVISIBLE column", "use a view without the column")
 
 // checkDroppedClauses refuses tree if its text has a dropped clause that would change a result.
 func checkDroppedClauses(ctx context.Context, tree sqlparser.Statement, text string, options sqlparser.ParserOptions) error {

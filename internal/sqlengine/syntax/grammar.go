@@ -10,7 +10,6 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/dolthub/vitess/go/vt/vterrors"
 
-	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/typing"
 )
 
@@ -47,7 +46,8 @@ func parseExtended(ctx context.Context, query string, allowsMore bool, options s
 	if !isSyntaxError && (err != nil || !canHaveTemporalLiteral(query[:end]) && !hasMarkedClause(statement, query[:end], options)) {
 		return statement, query[:end], err
 	}
-	for attempt, text := range []string{query, quoteNames(query, options)} {
+	enclosed := encloseColumnExpressions(query, options)
+	for attempt, text := range []string{enclosed, quoteNames(enclosed, options)} {
 		extended, extendedEnd, extendedErr := parseWithinLimits(ctx, substituteSyntax(text, options), allowsMore, options)
 		if extendedErr == nil {
 			return typing.RewriteSyntax(extended, func(node any) any { return restoreNode(node, text) }), text[:extendedEnd], nil
@@ -99,11 +99,11 @@ func findRefusal(masked string) error {
 	divided := orderPattern.ReplaceAllString(masked, ";") // so that a pattern can stop there
 	for _, refusal := range refusals {
 		if refusal.pattern.MatchString(divided) {
-			return backend.NewUnsupportedError(refusal.feature, refusal.alternative)
+			return NewUnsupportedError(refusal.feature, refusal.alternative)
 		}
 	}
 	if hasClauseOutsideParentheses(masked) {
-		return backend.NewUnsupportedError("WITH, ORDER BY or LIMIT outside the parentheses of a whole query", "write SELECT * FROM (query) AS name")
+		return NewUnsupportedError("WITH, ORDER BY or LIMIT outside the parentheses of a whole query", "write SELECT * FROM (query) AS name")
 	}
 	return nil
 }
@@ -146,6 +146,37 @@ func CutMarker(marked sqlparser.Expr) (marker string, operand sqlparser.Expr) {
 		}
 		marker, marked = marker+operation.Operator, operation.Expr
 	}
+}
+
+var (
+	tableDefinitionPattern = regexp.MustCompile(`(?i)^\s*(create|alter)\s+table\b`)
+	// A match of columnExpressionPattern ends in the opening parenthesis, unless it is the start of a query.
+	columnExpressionPattern = regexp.MustCompile(`(?i)\b(?:(?:as|default)\s*\((?:[\s(]*(?:select|with)\b)?|select\b)`)
+)
+
+// encloseColumnExpressions doubles the parentheses of each generated column and default of a table's definition. Inside
+// one pair, vitess accepts no comparison or logical operator.
+func encloseColumnExpressions(query string, options sqlparser.ParserOptions) string {
+	masked := maskQuotations(query, options)
+	if !tableDefinitionPattern.MatchString(masked) {
+		return query
+	}
+	var enclosed strings.Builder
+	end := 0
+	for {
+		match := columnExpressionPattern.FindStringIndex(masked[end:])
+		if match == nil || masked[end+match[1]-1] != '(' {
+			break
+		}
+		opening := end + match[1] - 1
+		closing, isFound := findClosingParenthesis(masked, opening)
+		if !isFound {
+			break
+		}
+		enclosed.WriteString(query[end:opening] + "(" + query[opening:closing] + ")")
+		end = closing
+	}
+	return enclosed.String() + query[end:]
 }
 
 // The first group of each of these patterns is a name that vitess reserves and MySQL does not.

@@ -21,17 +21,22 @@ func findEnclosedQuery(masked string) (opening, closing int, isFound bool) {
 	if match == nil {
 		return 0, 0, false
 	}
-	for offset, depth := match[2], 0; offset < len(masked); offset++ {
+	closing, isFound = findClosingParenthesis(masked, match[2])
+	return match[2], closing, isFound
+}
+
+func findClosingParenthesis(masked string, opening int) (closing int, isFound bool) {
+	for offset, depth := opening, 0; offset < len(masked); offset++ {
 		switch masked[offset] {
 		case '(':
 			depth++
 		case ')':
 			if depth--; depth == 0 {
-				return match[2], offset, true
+				return offset, true
 			}
 		}
 	}
-	return 0, 0, false
+	return 0, false
 }
 
 // listOuterParentheses returns the offsets of those that the first statement has the same meaning without.

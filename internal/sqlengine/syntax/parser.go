@@ -41,7 +41,7 @@ var Parse typing.ParseFunc = func(
 	if sql.RemoveSpaceAndDelimiter(remainder, delimiter) == "" {
 		remainder = ""
 	}
-	return statement, parsedText, remainder, nil
+	return statement, trimDefinition(statement, parsedText, options), remainder, nil
 }
 
 // bodyKeywords are those of the statements that can contain semicolons.

@@ -132,10 +132,11 @@ const dumpedYearType = " year(4)"
 
 // NormalizeText returns text with the same meaning to MySQL, on which vitess agrees. It has no executable comment. vitess
 // takes "//" and any "--" for a comment, drops the backslash of '\%' and '\_', runs the executable comments of any
-// version without the options, and does not join strings across a comment.
+// version without the options, does not join strings across a comment, and drops the collation of SET NAMES.
 func NormalizeText(text string, options sqlparser.ParserOptions) string {
 	var normalized []byte
 	var last, lastCode token
+	var earlierCode [2]string     // the two tokens before lastCode
 	copiedEnd, codeLength := 0, 0 // codeLength is the length of the result up to the end of lastCode
 	replace := func(start, end int, replacement string) {
 		normalized, copiedEnd = append(append(normalized, text[copiedEnd:start]...), replacement...), end
@@ -158,6 +159,8 @@ func NormalizeText(text string, options sqlparser.ParserOptions) string {
 			}
 		case current.kind == tokenSpace && strings.HasPrefix(rest, dumpedYearType):
 			replace(current.offset, current.offset+len(dumpedYearType), " year")
+		case strings.EqualFold(current.text, "collate") && strings.EqualFold(earlierCode[0], "set") && strings.EqualFold(earlierCode[1], "names"):
+			replace(current.offset, current.getEnd(), ", collation_connection =")
 		case current.kind != tokenSymbol:
 		case len(current.text) > 1:
 			replace(current.offset, current.getEnd(), unclosedComment)
@@ -167,6 +170,7 @@ func NormalizeText(text string, options sqlparser.ParserOptions) string {
 			replace(current.getEnd(), current.getEnd(), " ")
 		}
 		if last = current; current.isCode() {
+			earlierCode = [2]string{earlierCode[1], lastCode.text}
 			lastCode, codeLength = current, len(normalized)+current.getEnd()-copiedEnd
 		}
 	}

@@ -8,8 +8,6 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-
-	"meshdb/internal/sqlengine/backend"
 )
 
 // This file refuses the syntax that no later stage implements. supported_fields.go has the allow-list.
@@ -20,6 +18,11 @@ const (
 	ColumnKey         sqlparser.ColumnKeyOption = 5
 	columnFulltextKey sqlparser.ColumnKeyOption = 6
 )
+
+// NewUnsupportedError returns error 1235, which names a feature and what to use instead.
+func NewUnsupportedError(feature, alternative string) error {
+	return mysql.NewSQLError(mysql.ERNotSupportedYet, mysql.SSClientError, "%s is not supported: %s", feature, alternative)
+}
 
 // CheckSupport refuses tree, a result of Parse, if it has a node or field that nodeRules does not allow.
 func CheckSupport(tree sqlparser.Statement) error { return checkFields(reflect.ValueOf(tree)) }
@@ -44,7 +47,7 @@ func checkFields(node reflect.Value) (err error) {
 	case reflect.Struct:
 		rule, isListed := compiledRules[node.Type()]
 		if !isListed {
-			return backend.NewUnsupportedError("the syntax "+node.Type().Name(), "write the statement without it")
+			return NewUnsupportedError("the syntax "+node.Type().Name(), "write the statement without it")
 		} else if rule.refusal != nil {
 			return rule.refusal
 		}
@@ -83,7 +86,7 @@ func compileRules() map[reflect.Type]compiledRule {
 					result.childIndexes = append(result.childIndexes, field.Index[0])
 				}
 			} else if refusal == nil && !slices.Contains(strings.Fields(rule.ignored), field.Name) {
-				refusal = backend.NewUnsupportedError("the syntax "+nodeType.Name()+"."+field.Name, "write the statement without it")
+				refusal = NewUnsupportedError("the syntax "+nodeType.Name()+"."+field.Name, "write the statement without it")
 			}
 			result.fieldRefusals = append(result.fieldRefusals, refusal)
 		}
@@ -99,11 +102,11 @@ var leafTypes = []reflect.Type{
 }
 
 var (
-	errLockOption = backend.NewUnsupportedError("SKIP LOCKED or NOWAIT",
+	errLockOption = NewUnsupportedError("SKIP LOCKED or NOWAIT",
 		"FOR UPDATE never waits, and detects a race at COMMIT; use it alone, and retry the transaction after error 1213")
-	errInlineConstraint = backend.NewUnsupportedError("REFERENCES in a column of ALTER TABLE, or CHECK in a column of CHANGE,",
+	errInlineConstraint = NewUnsupportedError("REFERENCES in a column of ALTER TABLE, or CHECK in a column of CHANGE,",
 		"add a clause ADD FOREIGN KEY or ADD CHECK")
-	errFulltext = backend.NewUnsupportedError("a FULLTEXT index or MATCH", "use an ordinary index, or search with LIKE or REGEXP")
+	errFulltext = NewUnsupportedError("a FULLTEXT index or MATCH", "use an ordinary index, or search with LIKE or REGEXP")
 )
 
 // checkValues refuses the values and combinations of allowed fields that are not implemented.
@@ -117,14 +120,14 @@ func checkValues(node any) error {
 		return cmp.Or(checkStars(node), checkDefinitionNames(node, node.With))
 	case *sqlparser.SetOp:
 		if first := findFirstSelect(node); node.Limit != nil && first.QueryOpts.SQLCalcFoundRows {
-			return backend.NewUnsupportedError("SQL_CALC_FOUND_ROWS in a set operation", "write SELECT SQL_CALC_FOUND_ROWS * FROM (query) AS name")
+			return NewUnsupportedError("SQL_CALC_FOUND_ROWS in a set operation", "write SELECT SQL_CALC_FOUND_ROWS * FROM (query) AS name")
 		}
 		return checkDefinitionNames(node, node.With)
 	case *sqlparser.JoinTableExpr:
 		table, isAliased := node.RightExpr.(*sqlparser.AliasedTableExpr)
 		_, isJSONTable := node.RightExpr.(*sqlparser.JSONTableExpr)
 		if (isJSONTable || isAliased && table.Lateral) && (node.Join == sqlparser.NaturalLeftJoinStr || node.Join == sqlparser.LeftJoinStr && node.Condition.On == nil) {
-			return backend.NewUnsupportedError("NATURAL or USING in a LEFT JOIN of a LATERAL table or JSON_TABLE", "use ON")
+			return NewUnsupportedError("NATURAL or USING in a LEFT JOIN of a LATERAL table or JSON_TABLE", "use ON")
 		}
 	case *sqlparser.Update:
 		return checkDefinitionNames(node, node.With)
@@ -132,12 +135,12 @@ func checkValues(node any) error {
 		return checkDefinitionNames(node, node.With)
 	case *sqlparser.Insert:
 		if len(node.Returning) > 0 && (len(node.OnDup) > 0 || node.Action == sqlparser.ReplaceStr) {
-			return backend.NewUnsupportedError("RETURNING after REPLACE or ON DUPLICATE KEY UPDATE", "SELECT the rows in the same transaction")
+			return NewUnsupportedError("RETURNING after REPLACE or ON DUPLICATE KEY UPDATE", "SELECT the rows in the same transaction")
 		}
 		return checkDefinitionNames(node, node.With)
 	case *sqlparser.ConvertType:
 		if node.Charset != "" && !strings.HasPrefix(strings.ToLower(node.Charset), "utf8") {
-			return backend.NewUnsupportedError("CAST to the character set "+node.Charset, "use CONVERT(... USING ...)")
+			return NewUnsupportedError("CAST to the character set "+node.Charset, "use CONVERT(... USING ...)")
 		}
 	case *sqlparser.AccountLimits:
 		return checkAccountLimits(node.MaxQueriesPerHour, node.MaxUpdatesPerHour, node.MaxConnectionsPerHour, node.MaxUserConnections)
@@ -163,14 +166,19 @@ func findFirstSelect(query sqlparser.SelectStatement) *sqlparser.Select {
 // checkAccountLimits allows only the limits that are omitted or 0, which means none.
 func checkAccountLimits(limits ...*sqlparser.SQLVal) error {
 	if slices.ContainsFunc(limits, func(limit *sqlparser.SQLVal) bool { return limit != nil && string(limit.Val) != "0" }) {
-		return backend.NewUnsupportedError("a limit on an account's use or passwords", "omit it")
+		return NewUnsupportedError("a limit on an account's use or passwords", "omit it")
 	}
 	return nil
 }
 
+const errorTriggerInWrongDatabase = 1435
+
 func checkDefinition(definition *sqlparser.DDL) error {
 	if definition.EventSpec != nil && definition.Action != sqlparser.DropStr {
-		return backend.NewUnsupportedError("an event, which every node would run,", "schedule meshdb sql on one node")
+		return NewUnsupportedError("an event, which every node would run,", "schedule meshdb sql on one node")
+	} else if trigger := definition.TriggerSpec; trigger != nil && !trigger.TrigName.Qualifier.IsEmpty() && !definition.Table.DbQualifier.IsEmpty() &&
+		!strings.EqualFold(trigger.TrigName.Qualifier.String(), definition.Table.DbQualifier.String()) {
+		return mysql.NewSQLError(errorTriggerInWrongDatabase, "", "a trigger must be in the database of its table")
 	} else if definition.TableSpec == nil {
 		return nil
 	}

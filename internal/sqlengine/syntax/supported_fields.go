@@ -2,8 +2,6 @@ package syntax
 
 import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-
-	"meshdb/internal/sqlengine/backend"
 )
 
 // nodeRule classifies the fields of one type of node. A field or type without a rule is refused.
@@ -21,19 +19,19 @@ type nodeRule struct {
 type refusedFields = map[string]error
 
 var (
-	errAccountOption    = backend.NewUnsupportedError("this option of an account", "give the account one password, and GRANT its roles")
-	errAsOf             = backend.NewUnsupportedError("AS OF", "use meshdb log and meshdb diff, or a branch")
-	errIntoFile         = backend.NewUnsupportedError("SELECT ... INTO a file", "use meshdb export")
-	errLoadData         = backend.NewUnsupportedError("LOAD DATA", "use meshdb import")
-	errOtherDialect     = backend.NewUnsupportedError("syntax that MySQL lacks, such as a function in FROM,", "use MySQL's syntax")
-	errPartitioning     = backend.NewUnsupportedError("partitioning", "use WHERE, and an index on the partitioning columns")
-	errProxy            = backend.NewUnsupportedError("the privilege PROXY", "use a role")
-	errReadLock         = backend.NewUnsupportedError("FLUSH TABLES WITH READ LOCK", "use meshdb backup, or START TRANSACTION WITH CONSISTENT SNAPSHOT")
-	errReplication      = backend.NewUnsupportedError("MySQL's replication", "use meshdb sync")
-	errSpatialReference = backend.NewUnsupportedError("CREATE SPATIAL REFERENCE SYSTEM", "use the SRID 0, 3857 or 4326")
-	errStoredFunction   = backend.NewUnsupportedError("a stored function", "use a view, a procedure, or the expression itself")
-	errTemporaryTable   = backend.NewUnsupportedError("a TEMPORARY table", "use a common table expression, or create the table on a branch")
-	errZerofill         = backend.NewUnsupportedError("ZEROFILL", "declare the column UNSIGNED, and pad its value with LPAD")
+	errAccountOption    = NewUnsupportedError("this option of an account", "give the account one password, and GRANT its roles")
+	errAsOf             = NewUnsupportedError("AS OF", "use meshdb log and meshdb diff, or a branch")
+	errIntoFile         = NewUnsupportedError("SELECT ... INTO a file", "use meshdb export")
+	errLoadData         = NewUnsupportedError("LOAD DATA", "use meshdb import")
+	errOtherDialect     = NewUnsupportedError("syntax that MySQL lacks, such as a function in FROM,", "use MySQL's syntax")
+	errPartitioning     = NewUnsupportedError("partitioning", "use WHERE, and an index on the partitioning columns")
+	errProxy            = NewUnsupportedError("the privilege PROXY", "use a role")
+	errReadLock         = NewUnsupportedError("FLUSH TABLES WITH READ LOCK", "use meshdb backup, or START TRANSACTION WITH CONSISTENT SNAPSHOT")
+	errReplication      = NewUnsupportedError("MySQL's replication", "use meshdb sync")
+	errSpatialReference = NewUnsupportedError("CREATE SPATIAL REFERENCE SYSTEM", "use the SRID 0, 3857 or 4326")
+	errStoredFunction   = NewUnsupportedError("a stored function", "use a view, a procedure, or the expression itself")
+	errTemporaryTable   = NewUnsupportedError("a TEMPORARY table", "use a common table expression, or create the table on a branch")
+	errZerofill         = NewUnsupportedError("ZEROFILL", "declare the column UNSIGNED, and pad its value with LPAD")
 )
 
 // nodeRules has every type of vitess's tree, in the order of its source.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/typing"
 )
 
@@ -34,7 +33,7 @@ func checkStars(query *sqlparser.Select) error {
 			return !isTable && !isCondition, nil
 		}, query.From)
 		if matchCount > 1 {
-			return backend.NewUnsupportedError(sqlparser.String(star)+" in a join of two tables with that name", "give each table an alias")
+			return NewUnsupportedError(sqlparser.String(star)+" in a join of two tables with that name", "give each table an alias")
 		}
 	}
 	return nil
@@ -60,7 +59,7 @@ func checkDefinitionNames(owner any, with *sqlparser.With) error {
 			addReferences(definition, -1)
 		}
 		if name := definition.As.String(); referenceCounts[strings.ToLower(name)] > 0 {
-			return backend.NewUnsupportedError("a common table expression with the name of the qualified table "+name, "rename it")
+			return NewUnsupportedError("a common table expression with the name of the qualified table "+name, "rename it")
 		}
 	}
 	return nil

@@ -1,0 +1,188 @@
+package syntax
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/expression"
+)
+
+// This file edits the text of CREATE VIEW, CREATE TRIGGER and CREATE PROCEDURE, which the catalog stores.
+
+// Definition is such a statement, normalized and without final comments. An edit applies when it is formatted.
+type Definition struct {
+	text   string
+	tokens []token // of code
+	// kind is "view", "trigger" or "procedure", and nameIndex is that of the first token of the object's name.
+	kind      string
+	nameIndex int
+	// replacements has the new text of tokens, by index.
+	replacements map[int]string
+}
+
+// ReadDefinition takes text that Parse has accepted.
+func ReadDefinition(text string, options sqlparser.ParserOptions) *Definition {
+	d := &Definition{text: NormalizeText(text, options), replacements: map[int]string{}}
+	for current := range scanTokens(d.text, options) {
+		if !current.isCode() {
+			continue
+		}
+		word, isAccount := strings.ToLower(current.text), d.hasToken(len(d.tokens)-1, "=") || d.hasToken(len(d.tokens)-1, "@")
+		if d.tokens = append(d.tokens, current); d.kind == "" && !isAccount && (word == "view" || word == "trigger" || word == "procedure") {
+			d.kind, d.nameIndex = word, len(d.tokens)
+		}
+	}
+	if d.hasToken(d.nameIndex, "if") && d.hasToken(d.nameIndex+1, "not") {
+		d.nameIndex += len([]string{"if", "not", "exists"})
+	}
+	return d
+}
+
+func (d *Definition) hasToken(index int, text string) bool {
+	return index >= 0 && index < len(d.tokens) && strings.EqualFold(d.tokens[index].text, text)
+}
+
+// skipName returns the index after the name at index, which can be qualified.
+func (d *Definition) skipName(index int) int {
+	if d.hasToken(index+1, ".") {
+		index += 2
+	}
+	return index + 1
+}
+
+// findTableName returns the index of the table of a trigger: it follows the time, the event and ON.
+func (d *Definition) findTableName() int { return d.skipName(d.nameIndex) + 3 }
+
+func (d *Definition) removeQualifier(index int) {
+	if d.hasToken(index+1, ".") {
+		d.replacements[index], d.replacements[index+1] = "", ""
+	}
+}
+
+// Relocate removes what ties the object to one database or sql_mode: the database before its own name and before a
+// trigger's table, and double quotes around a name of a view. A branch, a merge and a dump each move the object.
+func (d *Definition) Relocate() *Definition {
+	d.removeQualifier(d.nameIndex)
+	if d.kind == "trigger" {
+		d.removeQualifier(d.findTableName())
+	}
+	for index, current := range d.tokens {
+		if _, isReplaced := d.replacements[index]; d.kind == "view" && current.kind == tokenQuotedName && current.text[0] == '"' && !isReplaced {
+			d.replacements[index] = expression.QuoteIdentifier(unquoteName(current.text))
+		}
+	}
+	return d
+}
+
+// RemoveBranchQualifiers removes each qualifier database@branch. It returns false if one names another database of branch.
+func (d *Definition) RemoveBranchQualifiers(database, branch string) bool {
+	for index, current := range d.tokens {
+		if current.kind != tokenQuotedName || !d.hasToken(index+1, ".") {
+			continue
+		}
+		if name, suffix, _ := strings.Cut(unquoteName(current.text), "@"); strings.EqualFold(suffix, branch) && strings.EqualFold(name, database) {
+			d.removeQualifier(index)
+		} else if strings.EqualFold(suffix, branch) {
+			return false
+		}
+	}
+	return true
+}
+
+// RemoveTriggerOrder removes FOLLOWS or PRECEDES, with the name after it.
+func (d *Definition) RemoveTriggerOrder() *Definition {
+	index := d.skipName(d.findTableName()) + len([]string{"for", "each", "row"})
+	if d.hasToken(index, "follows") || d.hasToken(index, "precedes") {
+		d.replacements[index], d.replacements[index+1] = "", ""
+	}
+	return d
+}
+
+// HasPipes reports whether the statement has the operator ||.
+func (d *Definition) HasPipes() bool {
+	return slices.ContainsFunc(d.tokens, func(current token) bool {
+		return current.text == "|" && strings.HasPrefix(d.text[current.offset:], "||")
+	})
+}
+
+// ReplaceStars replaces each * or table.* of a select list, in order, by the result of getReplacement for its qualifier.
+func (d *Definition) ReplaceStars(getReplacement func(qualifier string) string) *Definition {
+	predecessors := strings.Fields("select all distinct distinctrow straight_join sql_calc_found_rows sql_cache sql_no_cache ,")
+	for index, current := range d.tokens {
+		start := index
+		for current.text == "*" && d.hasToken(start-1, ".") && start >= 2 {
+			start -= 2
+		}
+		if current.text == "*" && start > 0 && slices.Contains(predecessors, strings.ToLower(d.tokens[start-1].text)) {
+			replacement := getReplacement(d.text[d.tokens[start].offset:current.offset])
+			for ; start < index; start++ {
+				d.replacements[start] = ""
+			}
+			d.replacements[index] = replacement
+		}
+	}
+	return d
+}
+
+// formatTokens returns the text from the token at start up to the one at end.
+func (d *Definition) formatTokens(start, end int) string {
+	var text strings.Builder
+	for index := start; index < min(end, len(d.tokens)); index++ {
+		if index > start {
+			text.WriteString(d.text[d.tokens[index-1].getEnd():d.tokens[index].offset])
+		}
+		if replacement, isReplaced := d.replacements[index]; isReplaced {
+			text.WriteString(replacement)
+		} else {
+			text.WriteString(d.tokens[index].text)
+		}
+	}
+	return text.String()
+}
+
+func (d *Definition) String() string {
+	if len(d.tokens) == 0 {
+		return d.text
+	}
+	return d.text[:d.tokens[0].offset] + d.formatTokens(0, len(d.tokens))
+}
+
+// findBodyEnd returns the index of a view's WITH CHECK OPTION, or else the number of tokens.
+func (d *Definition) findBodyEnd() int {
+	end := len(d.tokens)
+	if d.kind == "view" && d.hasToken(end-2, "check") && d.hasToken(end-1, "option") {
+		if end -= len([]string{"with", "check", "option"}); !d.hasToken(end, "with") { // CASCADED or LOCAL
+			end--
+		}
+	}
+	return end
+}
+
+// SplitView returns the column list of a view, which is empty or in parentheses, and its query.
+func (d *Definition) SplitView() (columns, query string) {
+	start := d.skipName(d.nameIndex)
+	end := start
+	for end < len(d.tokens) && !d.hasToken(end, "as") {
+		end++
+	}
+	return d.formatTokens(start, end), d.formatTokens(end+1, d.findBodyEnd())
+}
+
+// trimDefinition removes the final comments of text if tree is a view, trigger or procedure, and corrects the end of its
+// body. vitess includes the token after it.
+func trimDefinition(tree sqlparser.Statement, text string, options sqlparser.ParserOptions) string {
+	statement, isDDL := tree.(*sqlparser.DDL)
+	if !isDDL || statement.SubStatementPositionEnd == 0 {
+		return text
+	}
+	definition := ReadDefinition(text, options)
+	statement.SubStatementPositionEnd, statement.SubStatementStr = definition.tokens[definition.findBodyEnd()-1].getEnd(), ""
+	return text[:definition.tokens[len(definition.tokens)-1].getEnd()]
+}
+
+func unquoteName(quoted string) string {
+	quote := quoted[:1]
+	return strings.ReplaceAll(strings.TrimSuffix(quoted[1:], quote), quote+quote, quote)
+}
