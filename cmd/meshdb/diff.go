@@ -49,7 +49,7 @@ func printChanges(i *invocation, changes history.Changes) {
 		i.printLine("%s", statement)
 	}
 	for _, row := range changes.Rows {
-		i.printLine("%s %s%s", row.Action, formatRowName(row.RowName), describePending(row.IsPending))
+		i.printLine("%s %s%s%s", row.Action, formatRowName(row.RowName), describePending(row.IsPending), describeIncomplete(row.IsIncomplete))
 		printColumnChanges(i, row.Columns)
 	}
 	printPageEnd(i, len(changes.Rows), changes.RowCount, "changed row")
@@ -70,6 +70,13 @@ func printColumnChanges(i *invocation, columns []history.ColumnChange) {
 func describePending(isPending bool) string {
 	if isPending {
 		return " (not applied; opened a conflict)"
+	}
+	return ""
+}
+
+func describeIncomplete(isIncomplete bool) string {
+	if isIncomplete {
+		return " (prior values are not retained on this node)"
 	}
 	return ""
 }

@@ -44,7 +44,8 @@ func printRowHistory(i *invocation, row history.RowHistory) {
 			vector = append(vector, name+"="+event.VersionVector[name].String())
 		}
 		i.printLine("")
-		i.printLine("%s in %s %s%s", event.Action, event.Commit.ID, describeWriter(event.Commit), describePending(event.IsPending))
+		i.printLine("%s in %s %s%s%s", event.Action, event.Commit.ID, describeWriter(event.Commit),
+			describePending(event.IsPending), describeIncomplete(event.IsIncomplete))
 		i.printLine("version vector: %s", strings.Join(vector, " "))
 		printColumnChanges(i, event.Columns)
 	}

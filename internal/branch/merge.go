@@ -31,7 +31,10 @@ func (m *Manager) Diff(ctx context.Context, name string, filter history.ChangeFi
 	if err != nil {
 		return history.Changes{}, err
 	}
-	span := history.Span{Commits: commits, IsAfterStart: work.state.IsUnmerged, IsAfterEnd: func(causal.Dot) bool { return false }, Branch: &work.state}
+	span := history.Span{
+		Commits: commits, Catalog: work.view.GetCatalog(), Branch: &work.state,
+		IsAfterStart: work.state.IsUnmerged, IsAfterEnd: func(causal.Dot) bool { return false },
+	}
 	return span.Diff(ctx, work.view, filter)
 }
 
@@ -81,16 +84,28 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 	if err != nil {
 		return nil, err
 	}
+	omitted, err := s.findOmittedWork(ctx, work, changes)
+	if err != nil {
+		return nil, err
+	}
 	transaction.AddSchemaChanges(changes)
 	branchTables := work.view.GetCatalog().Tables
 	set := changeset.ChangeSet{
 		Kind: commit.KindMerge, Tables: transaction.GetCatalog().Tables,
-		Chunks: changeset.GroupByRow(commits),
+		Chunks: groupChangedRows(commits, omitted),
 		NewEditor: func(id commit.TableID) changeset.Editor {
-			return &mergeEditor{
+			editor := &mergeEditor{
 				rows: work.view.NewRowReader(id), destinations: work.view.NewRowReader(id),
 				change: merge.BranchChange{State: &work.state, Table: branchTables[id], Before: new(merge.Row), IsRefresh: isRefresh},
 			}
+			for index := range omitted {
+				if omitted[index].table == id && omitted[index].column == 0 {
+					editor.change.State = &omitted[index].state
+				} else if omitted[index].table == id {
+					editor.omitted = append(editor.omitted, &omitted[index])
+				}
+			}
+			return editor
 		},
 	}
 	plan, err := set.BuildPlan(ctx, transaction.GetView())
@@ -98,7 +113,17 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 		return nil, err
 	}
 	_, err = plan.AddTo(transaction)
-	return []commit.Setting{s.newMergeSetting(work)}, err
+	return []commit.Setting{s.newMergeSetting(work), store.NewSnapshotSetting(s.findOldestBase(commits))}, err
+}
+
+// findOldestBase returns the heads of the node that the authors of all of commits, the unmerged ones, had seen.
+func (s source) findOldestBase(commits []commit.Commit) []causal.Dot {
+	for index := range commits {
+		if heads, isFound := store.FindSnapshotHeads(&commits[index].Header); isFound && commits[index].Kind == commit.KindMerge {
+			return heads // a refresh has carried older work
+		}
+	}
+	return s.manifest.Base
 }
 
 // listSchemaChanges returns the schema changes of commits as they apply to target.
@@ -137,6 +162,7 @@ type mergeEditor struct {
 	// Both read the branch: rows the changed key, and destinations the keys that its row moved to.
 	rows, destinations *store.RowReader
 	change             merge.BranchChange
+	omitted            []*omittedWork // of columns
 }
 
 func (e *mergeEditor) EditRow(draft *merge.Draft, changed *changeset.Row, _ *merge.Row, _ *store.RowReader) error {
@@ -148,6 +174,14 @@ func (e *mergeEditor) EditRow(draft *merge.Draft, changed *changeset.Row, _ *mer
 		return err
 	}
 	e.change.After, e.change.Key = timeline.GetRow(), changed.Key
+	for _, omitted := range e.omitted {
+		if err := e.mergeOmittedValues(draft, &timeline, omitted); err != nil {
+			return err
+		}
+	}
+	if !e.change.After.HasVersionOf(nil, e.change.State.IsUnmerged) {
+		return nil // only an omitted commit wrote the row
+	}
 	err = e.change.FollowMoves(&timeline, func(key []byte) (merge.Timeline, error) { return changeset.ReadTimeline(e.destinations, key) })
 	if err == nil {
 		draft.MergeBranch(&e.change)

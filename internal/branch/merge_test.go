@@ -231,3 +231,25 @@ func TestMergeKeepsEditOffReplacedRow(t *testing.T) {
 	require.Contains(t, laptop.ListRows("visits"), "20|1|second")
 	require.Equal(t, []string{"update visits [20]: note=second note=offline"}, ht.DescribeConflicts(t, laptop))
 }
+
+func TestReviewListCoversBranchWorkFromBeforeTheRevert(t *testing.T) {
+	for _, isRefreshed := range []bool{false, true} {
+		clinic, _ := ht.NewClinic(t)
+		mistake := ht.Update(clinic, "visits", 20, "patient", 1)
+		manager := openTestManager(t, clinic)
+		manager.create("work")
+		manager.useBranch("work", func(branch *storetest.Node) { ht.Insert(branch, "visits", 30, 1, "before the revert") })
+		revert := ht.Revert(t, clinic, mistake).Commit
+		if isRefreshed {
+			manager.refresh("work")
+		}
+		manager.merge("work")
+		manager.refresh("work")
+		manager.useBranch("work", func(branch *storetest.Node) { ht.Insert(branch, "visits", 31, 1, "after the revert") })
+		manager.merge("work")
+		review, err := history.GetReview(ctx, ht.AcquireView(t, clinic), revert.String(), history.Page{})
+		require.NoError(t, err)
+		require.Len(t, review.DependentRows, 1)
+		require.Equal(t, "visits [30]", review.DependentRows[0].String())
+	}
+}

@@ -65,6 +65,8 @@ type unmergedWork struct {
 	ranges []causal.Range
 	// tips has the last commit of each range, and the manifest's CarriedTips until a merge has recorded them.
 	tips []causal.Dot
+	// mergedPositions has the last commit of each merge.
+	mergedPositions []causal.Dot
 }
 
 func (s source) findUnmergedWorkOn(node *store.Store) (*unmergedWork, error) {
@@ -106,6 +108,7 @@ func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
 	var positions causal.Vector
 	for _, record := range merges {
 		positions = append(append(positions, record.Position), record.Tips...)
+		work.mergedPositions = append(work.mergedPositions, record.Position)
 		if work.state.Held.Covers(record.Position) {
 			work.state.MergeCommits[record.commit] = true
 		} else if !work.state.Held.Covers(record.commit) {

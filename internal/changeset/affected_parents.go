@@ -38,6 +38,8 @@ type affectedParents struct {
 	rowKeys map[parentColumns]map[string][]byte
 	// plannedRemovals holds the references that a revert which is not applied yet would remove.
 	plannedRemovals map[childReference]bool
+	// plannedAdditions holds those that it would write again.
+	plannedAdditions []Dependent
 }
 
 // rowTransition is a row's values before and after a revert. They are nil if the revert restores or deletes the row.
@@ -65,6 +67,9 @@ func findAffectedParents(ctx context.Context, view *store.View, chunks []Chunk) 
 				return err
 			}
 			affected.addRow(table, &row, transition, restoresRows[table.ID])
+			if row.Operations[0].Header.Dot.IsZero() {
+				affected.addPlannedReferences(table, &row, transition, &reader.effect.Written)
+			}
 		}
 		return nil
 	})
@@ -95,6 +100,25 @@ func (a *affectedParents) addRow(table *schema.Table, row *Row, transition rowTr
 		}
 		if row.Operations[0].Header.Dot.IsZero() {
 			a.plannedRemovals[childReference{key, string(row.Key)}] = true
+		}
+	}
+}
+
+// addPlannedReferences adds the references that a planned revert, which writes the versions in written, gives to row.
+func (a *affectedParents) addPlannedReferences(table *schema.Table, row *Row, transition rowTransition, written *merge.Row) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, key := range table.ForeignKeys {
+		reference := cascade.EncodeReference(key, transition.after)
+		register := written.GetRegister(key.Columns[0].ID)
+		for index := 1; index < len(key.Columns) && len(register) == 0; index++ {
+			register = written.GetRegister(key.Columns[index].ID)
+		}
+		if len(register) == 0 {
+			register = written.GetPresence()
+		}
+		if reference != "" && reference != cascade.EncodeReference(key, transition.before) && len(register) > 0 && !register[0].Origin.IsZero() {
+			a.plannedAdditions = append(a.plannedAdditions, Dependent{ForeignKey: key, ChildKey: row.Key, Reference: reference, Author: register[0].Origin})
 		}
 	}
 }

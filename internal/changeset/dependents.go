@@ -103,11 +103,16 @@ func (s DependentSearch) FindInCommits(ctx context.Context, commits []commit.Com
 		return err
 	})
 	candidates := slices.Concat(found...)
-	if err != nil || len(candidates) == 0 {
+	if err != nil || len(candidates) == 0 && !s.writesReferences() {
 		return nil, err
 	}
 	affected, err := findAffectedParents(ctx, s.view, s.chunks)
 	return affected.selectDependents(candidates), err
+}
+
+// writesReferences reports whether the revert changes a table that has a foreign key.
+func (s DependentSearch) writesReferences() bool {
+	return slices.ContainsFunc(s.chunks, func(chunk Chunk) bool { return len(s.view.GetCatalog().Tables[chunk.Table].ForeignKeys) > 0 })
 }
 
 func (s DependentSearch) readReferences(chunk Chunk) (candidates []Dependent, _ error) {
@@ -148,9 +153,11 @@ func (s DependentSearch) appendIfNewer(candidates []Dependent, key *schema.Forei
 
 // selectDependents returns the candidates that refer to an affected parent after the revert, sorted.
 func (a *affectedParents) selectDependents(candidates []Dependent) (dependents []Dependent) {
-	for _, candidate := range candidates {
-		parentKey, isAffected := a.rowKeys[getParentColumns(candidate.ForeignKey)][candidate.Reference]
-		if isAffected && !a.plannedRemovals[childReference{candidate.ForeignKey, string(candidate.ChildKey)}] {
+	candidates = slices.DeleteFunc(candidates, func(candidate Dependent) bool {
+		return a.plannedRemovals[childReference{candidate.ForeignKey, string(candidate.ChildKey)}]
+	})
+	for _, candidate := range append(candidates, a.plannedAdditions...) {
+		if parentKey, isAffected := a.rowKeys[getParentColumns(candidate.ForeignKey)][candidate.Reference]; isAffected {
 			candidate.ParentKey = parentKey
 			dependents = append(dependents, candidate)
 		}

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/changeset"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/concurrent"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
@@ -52,11 +54,11 @@ func ShowCommit(ctx context.Context, view *store.View, id string, filter ChangeF
 		if err := row.Operations[0].Decode(&operation); err != nil {
 			return RowChange{}, err
 		}
-		// The only error is a collected prior value, which the result leaves out.
+		// The only error is a collected prior value, which the result reports.
 		_ = timeline.LoadEffect(&effect, &operation, merge.GetStamp(&shown.Header))
 		return describeEffect(table, &effect), nil
 	}
-	err = detail.addPage(ctx, view, chunks, filter.Page, describeRow)
+	err = detail.addPage(ctx, view, view.GetCatalog(), chunks, filter.Page, describeRow)
 	return detail, err
 }
 
@@ -82,11 +84,11 @@ func (c *Changes) start(view *store.View, commits []commit.Commit, filter Change
 }
 
 // addPage counts the rows of chunks, and reads and describes those that are on page.
-func (c *Changes) addPage(ctx context.Context, view *store.View, chunks []changeset.Chunk, page Page,
+func (c *Changes) addPage(ctx context.Context, view *store.View, catalog *schema.Catalog, chunks []changeset.Chunk, page Page,
 	describe func(*schema.Table, *changeset.Row, *merge.Timeline) (RowChange, error),
 ) error {
 	addChunk := func(chunk changeset.Chunk) error {
-		table, rows := view.GetCatalog().Tables[chunk.Table], view.NewRowReader(chunk.Table)
+		table, rows := catalog.Tables[chunk.Table], view.NewRowReader(chunk.Table)
 		defer rows.Close()
 		for index := range chunk.Rows {
 			if c.RowCount++; !page.Contains(c.RowCount - 1) {
@@ -152,12 +154,25 @@ func DiffCommits(ctx context.Context, view *store.View, from, to string, filter 
 	if err != nil {
 		return Changes{}, classifyLogError(err, ErrRefused)
 	}
-	return Span{Commits: commits, IsAfterStart: afterFrom.contains, IsAfterEnd: afterTo.contains}.Diff(ctx, view, filter)
+	predecessors := listParents(commits)
+	if to == "" {
+		predecessors = append(predecessors, view.GetHeads()...)
+	}
+	if late, err := findLatePrunedCommits(view, &afterFrom, predecessors); err != nil {
+		return Changes{}, err
+	} else if len(late) > 0 {
+		return Changes{}, NewError(ErrRefused, "%w: a state sync can have brought the changes of commit %s after commit %s; "+
+			"name a later commit, or try a node that retains both", commitlog.ErrPruned, slices.MinFunc(slices.Collect(maps.Keys(late)), causal.Dot.Compare), from)
+	}
+	catalog := view.GetCatalog().SelectRecords(func(dot causal.Dot) bool { return !afterTo.contains(dot) })
+	return Span{Commits: commits, Catalog: catalog, IsAfterStart: afterFrom.contains, IsAfterEnd: afterTo.contains}.Diff(ctx, view, filter)
 }
 
 // Span is consecutive commits of a log.
 type Span struct {
 	Commits []commit.Commit
+	// Catalog is the schema after Commits.
+	Catalog *schema.Catalog
 	// IsAfterStart is true for Commits and all later commits, and IsAfterEnd only for the later ones.
 	IsAfterStart, IsAfterEnd func(causal.Dot) bool
 	// Branch, if set, adds the unmerged changes that the branch's tables do not show, because a conflict holds them.
@@ -179,12 +194,12 @@ func (s Span) Diff(ctx context.Context, view *store.View, filter ChangeFilter) (
 		err := comparison.load(table, row, timeline)
 		return comparison.describe(table), err
 	}
-	err = changes.addPage(ctx, view, chunks, filter.Page, describeRow)
+	err = changes.addPage(ctx, view, s.Catalog, chunks, filter.Page, describeRow)
 	return changes, err
 }
 
 func (s Span) removeUnchangedRows(view *store.View, chunk *changeset.Chunk) error {
-	table, rows := view.GetCatalog().Tables[chunk.Table], view.NewRowReader(chunk.Table)
+	table, rows := s.Catalog.Tables[chunk.Table], view.NewRowReader(chunk.Table)
 	defer rows.Close()
 	comparison, changed := rowComparison{span: s}, chunk.Rows[:0]
 	for _, row := range chunk.Rows {

@@ -26,8 +26,20 @@ func (s descendantSet) add(dot causal.Dot) {
 	}
 }
 
-// findDescendants returns roots, which are retained, and the commits whose authors had seen one of them.
-func findDescendants(ctx context.Context, view *store.View, roots []causal.Dot) (descendantSet, error) {
+// scanHeadersAfter calls visit with the header of each commit of suffix, parents first.
+func scanHeadersAfter(ctx context.Context, view *store.View, suffix *logSuffix, visit func(*commit.Header)) error {
+	return view.ReadSegments(slices.Collect(maps.Values(suffix.ranges)), func(segment *commit.Segment) error {
+		headers, err := commit.DecodeHeaders(segment.Headers)
+		for index := range headers {
+			visit(&headers[index])
+		}
+		return cmp.Or(err, ctx.Err())
+	})
+}
+
+// findPossibleDescendants returns roots, which are retained, and the commits whose authors can have seen one of them,
+// also through pruned commits that a state sync brought.
+func findPossibleDescendants(ctx context.Context, view *store.View, roots []causal.Dot) (descendantSet, error) {
 	descendants := descendantSet{}
 	for _, root := range roots {
 		descendants.add(root)
@@ -36,15 +48,44 @@ func findDescendants(ctx context.Context, view *store.View, roots []causal.Dot) 
 	if err != nil {
 		return nil, err
 	}
-	return descendants, view.ReadSegments(slices.Collect(maps.Values(suffix.ranges)), func(segment *commit.Segment) error {
-		headers, err := commit.DecodeHeaders(segment.Headers)
-		for index := range headers {
-			if header := &headers[index]; slices.ContainsFunc(header.Parents, descendants.contains) {
+	for isComplete := false; ; isComplete = true {
+		var pruned []causal.Dot
+		err := scanHeadersAfter(ctx, view, &suffix, func(header *commit.Header) {
+			if slices.ContainsFunc(header.Parents, descendants.contains) {
+				descendants.add(header.Dot)
+			} else if slices.ContainsFunc(header.Parents, view.IsPruned) {
+				pruned = append(pruned, header.Parents...)
+			}
+		})
+		if err != nil || isComplete {
+			return descendants, err
+		}
+		late, err := findLatePrunedCommits(view, &suffix, pruned)
+		if err != nil || len(late) == 0 {
+			return descendants, err
+		}
+		for dot := range late {
+			descendants.add(dot)
+		}
+	}
+}
+
+// findObservers returns a function that reports whether the author of a commit is known to have seen root, which is
+// retained. A branch or an open transaction has not seen every parent of its commit.
+func findObservers(ctx context.Context, view *store.View, root causal.Dot) (hasSeenRoot func(causal.Dot) bool, _ error) {
+	descendants, hasOlderSnapshot := descendantSet{root.Epoch: root.Sequence}, map[causal.Dot]bool{}
+	suffix, err := findLogSuffix(view, root, math.MaxInt)
+	if err == nil {
+		err = scanHeadersAfter(ctx, view, &suffix, func(header *commit.Header) {
+			if slices.ContainsFunc(header.Parents, descendants.contains) {
 				descendants.add(header.Dot)
 			}
-		}
-		return cmp.Or(err, ctx.Err())
-	})
+			if heads, isFound := store.FindSnapshotHeads(header); isFound && !slices.ContainsFunc(heads, descendants.contains) {
+				hasOlderSnapshot[header.Dot] = true
+			}
+		})
+	}
+	return func(dot causal.Dot) bool { return descendants.contains(dot) && !hasOlderSnapshot[dot] }, err
 }
 
 // findLongestLogSuffix is findLogSuffix for the commit among dots that this node applied first.

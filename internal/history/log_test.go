@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -164,6 +165,41 @@ func TestDiffCommitsGivesNetChange(t *testing.T) {
 	}
 	_, err := history.DiffCommits(ctx, view, to.String(), from.String(), history.ChangeFilter{})
 	require.ErrorIs(t, err, history.ErrInvalidInput)
+}
+
+func TestDiffUsesTheSchemaOfItsEnd(t *testing.T) {
+	clinic, _ := ht.NewClinic(t)
+	from := ht.Update(clinic, "patients", 1, "phone", "start")
+	to := ht.Update(clinic, "visits", 10, "note", "changed")
+	clinic.ChangeSchema("ALTER TABLE visits DROP COLUMN note")
+	changes, err := history.DiffCommits(ctx, ht.AcquireView(t, clinic), from.String(), to.String(), history.ChangeFilter{})
+	require.NoError(t, err)
+	require.Equal(t, []string{`update visits [10] note:"cough">"changed"`}, formatRows(changes))
+}
+
+func TestHistoryReportsWhatIsPruned(t *testing.T) {
+	clinic, laptop := ht.NewClinic(t)
+	first, late := ht.Insert(laptop, "visits", 30, 2, "new"), ht.Update(laptop, "patients", 1, "phone", "late")
+	ht.Update(clinic, "patients", 1, "phone", "pruned")
+	require.NoError(t, clinic.Confirm(clinic.GetCoverage()))
+	clinic.CollectAll()
+	laptop.PullSnapshot(clinic)
+	afterSync := ht.Update(laptop, "patients", 2, "phone", "after the sync")
+	ht.Update(laptop, "patients", 2, "phone", "last")
+	clinic.Pull(laptop)
+
+	for _, test := range []struct {
+		from, to  string
+		isRefused bool
+	}{{first.String(), "", true}, {first.String(), afterSync.String(), true}, {first.String(), late.String(), false}, {afterSync.String(), "", false}} {
+		_, err := history.DiffCommits(ctx, ht.AcquireView(t, laptop), test.from, test.to, history.ChangeFilter{})
+		require.Equal(t, test.isRefused, errors.Is(err, history.ErrRefused), "from %s to %s: %v", test.from, test.to, err)
+	}
+	for node, isIncomplete := range map[*storetest.Node]bool{clinic: true, laptop: false} {
+		detail, err := history.ShowCommit(ctx, ht.AcquireView(t, node), late.String(), history.ChangeFilter{})
+		require.NoError(t, err)
+		require.Equal(t, isIncomplete, detail.Rows[0].IsIncomplete)
+	}
 }
 
 func TestRowHistory(t *testing.T) {

@@ -21,7 +21,7 @@ import (
 
 // RevertKeyPrefix starts the replicated setting that exists while a commit is reverted. The commit's ID
 // follows it. Its value is a varint that does not exceed the commit's clock, for a review list that outlives the commit.
-const RevertKeyPrefix = "revert/"
+const RevertKeyPrefix = store.RevertKeyPrefix
 
 // revertedValue is the setting's value if the commit's clock is unknown.
 var revertedValue = []byte{1}

@@ -163,19 +163,19 @@ func TestRevertKeepsEditThatRacesWithReplacement(t *testing.T) {
 }
 
 func TestRevertReadsArchivedHistory(t *testing.T) {
-	clinic, _ := ht.NewClinic(t)
-	replacePatient := func(name string) causal.Dot { return ht.Replace(clinic, "patients", 3, name, "333", nil) }
-	ht.Insert(clinic, "patients", 3, "Cy", "333", nil)
-	replacePatient("Di")
-	for index := range 40 {
-		ht.Update(clinic, "patients", 3, "name", fmt.Sprint("name ", index))
+	// The counts put the end of the archive before and after the reverted commits.
+	for editCount := 5; editCount < 30; editCount += 4 {
+		clinic, _ := ht.NewClinic(t)
+		replacePatient := func(name string) causal.Dot { return ht.Replace(clinic, "patients", 3, name, "333", nil) }
+		ht.Insert(clinic, "patients", 3, "Cy", "333", nil)
+		replacePatient("Di")
+		for index := range editCount {
+			ht.Update(clinic, "patients", 3, "name", fmt.Sprint("name ", editCount-index))
+		}
+		update := ht.Update(clinic, "patients", 3, "phone", "444")
+		ht.Revert(t, clinic, replacePatient("Ed"))
+		ht.Revert(t, clinic, update)
+		require.Contains(t, clinic.ListRows("patients"), "3|name 1|333|NULL")
+		require.Empty(t, clinic.DescribeConflicts())
 	}
-	update := ht.Update(clinic, "patients", 3, "phone", "444")
-	ht.Revert(t, clinic, replacePatient("Ed"))
-	for index := range 40 {
-		ht.Update(clinic, "patients", 3, "name", fmt.Sprint("name ", index))
-	}
-	ht.Revert(t, clinic, update)
-	require.Contains(t, clinic.ListRows("patients"), "3|name 39|333|NULL")
-	require.Empty(t, clinic.DescribeConflicts())
 }

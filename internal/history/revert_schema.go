@@ -30,6 +30,10 @@ func revertSchema(transaction *store.Transaction, targets []commit.Commit, chunk
 		if err != nil {
 			return err
 		}
+		// A merge's changes were planned on its branch, so the node's own can have preceded them.
+		if target.Kind == commit.KindMerge && len(changes) > 0 {
+			changes = transaction.GetCatalog().ListEffectiveChanges(target.Dot)
+		}
 		inverses, err := transaction.GetCatalog().Invert(changes)
 		if err != nil {
 			return NewError(ErrRefused, "commit %s: %w", target.Dot, err)

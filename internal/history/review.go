@@ -146,7 +146,7 @@ func loadReviewScope(ctx context.Context, view *store.View, revert *commit.Commi
 
 // findDependents searches the cheaper side: the children of the affected rows, which for a bulk update can
 // be most of the database, or the commits since the first target, which for an old one can be most of the log.
-// A later reading always searches the children, since a state sync can bring rows without their commits.
+// A later reading always searches the children, and so does one after a state sync has brought rows without their commits.
 func (s reviewScope) findDependents(ctx context.Context) ([]changeset.Dependent, error) {
 	search := changeset.NewDependentSearch(s.view, *s.revert, s.oldestClock)
 	maxWeight := min(operationsPerChildLookup*search.EstimateLookupCount(), maxDiffWeight)
@@ -166,20 +166,25 @@ func (s reviewScope) findDependents(ctx context.Context) ([]changeset.Dependent,
 	if err != nil {
 		return nil, err
 	}
+	if late, err := findLatePrunedCommits(s.view, &suffix, append(listParents(commits), s.view.GetHeads()...)); err != nil {
+		return nil, err
+	} else if len(late) > 0 {
+		return search.FindByIndex(ctx)
+	}
 	return search.FindInCommits(ctx, commits)
 }
 
 // selectByAuthor keeps the dependents whose author had seen a target but not the revert. One whose author is
 // pruned stays, if its clock allows that.
 func (s reviewScope) selectByAuthor(ctx context.Context, dependents []changeset.Dependent) ([]changeset.Dependent, error) {
-	targetDescendants, err := findDescendants(ctx, s.view, s.targets)
-	var revertDescendants descendantSet
+	targetDescendants, err := findPossibleDescendants(ctx, s.view, s.targets)
+	hasSeenRevert := func(causal.Dot) bool { return false }
 	if err == nil && !s.revert.Dot.IsZero() {
-		revertDescendants, err = findDescendants(ctx, s.view, []causal.Dot{s.revert.Dot})
+		hasSeenRevert, err = findObservers(ctx, s.view, s.revert.Dot)
 	}
 	return slices.DeleteFunc(dependents, func(dependent changeset.Dependent) bool {
 		switch author := dependent.Author; {
-		case revertDescendants.contains(author) || slices.Contains(s.targets, author):
+		case hasSeenRevert(author) || slices.Contains(s.targets, author):
 			return true
 		case targetDescendants.contains(author):
 			return false

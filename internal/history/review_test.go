@@ -9,6 +9,7 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/history"
 	ht "meshdb/internal/history/historytest"
+	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
 
@@ -74,4 +75,55 @@ func TestReviewListCoversReferencesInKeysAndToUniqueColumns(t *testing.T) {
 		describeReviewList(ht.Revert(t, clinic, mistake).ReviewList))
 	_, err := history.GetReview(ctx, ht.AcquireView(t, clinic), unreverted.String(), history.Page{})
 	require.ErrorIs(t, err, history.ErrNotFound)
+}
+
+func mergePatients(node *storetest.Node) causal.Dot {
+	return node.Write(func(w *storetest.Writer) {
+		w.Update("visits", 20, "patient", 1)
+		w.Remove("patients", 2)
+	})
+}
+
+func TestReviewListCoversTransactionsThatWereOpenDuringTheRevert(t *testing.T) {
+	for _, maxGroupedRowCount := range []int{0, 1} {
+		clinic, _ := ht.NewClinic(t, func(options *store.Options) { options.MaxGroupedRowCount = maxGroupedRowCount })
+		mistake, writer := mergePatients(clinic), clinic.BeginWriter()
+		writer.Insert("visits", 30, 1, "open")
+		writer.Insert("visits", 31, 1, "open")
+		ht.Revert(t, clinic, mistake)
+		_, err := writer.Commit(ctx, store.CommitOptions{})
+		require.NoError(t, err)
+		ht.Insert(clinic, "visits", 32, 1, "after the revert")
+		require.Equal(t, []string{"visits [30] of patients [1]", "visits [31] of patients [1]"},
+			describeReviewList(getReview(t, clinic, mistake, history.Page{}).ReviewList))
+	}
+}
+
+func TestReviewListCoversRowsAfterAStateSync(t *testing.T) {
+	clinic, laptop := ht.NewClinic(t)
+	mistake := mergePatients(laptop)
+	ht.Sync(t, clinic, laptop)
+	ht.Insert(clinic, "visits", 30, 1, "pruned")
+	require.NoError(t, clinic.Confirm(clinic.GetCoverage()))
+	clinic.CollectAll()
+	ht.Insert(clinic, "visits", 31, 1, "retained")
+	laptop.PullSnapshot(clinic)
+	expected := []string{"visits [30] of patients [1]", "visits [31] of patients [1]"}
+	require.Equal(t, expected, describeReviewList(ht.Revert(t, laptop, mistake).ReviewList))
+	require.Equal(t, expected, describeReviewList(getReview(t, laptop, mistake, history.Page{}).ReviewList))
+}
+
+func TestRevertResultListsTheDependentsThatItRestores(t *testing.T) {
+	clinic, _ := ht.NewClinic(t)
+	mistake := mergePatients(clinic)
+	ht.Insert(clinic, "visits", 30, 1, "deleted later")
+	ht.Insert(clinic, "tags", 1, "Gout")
+	deletion := clinic.Write(func(w *storetest.Writer) {
+		w.Remove("visits", 30)
+		w.Remove("tags", []any{1, "Gout"})
+		w.Remove("tags", []any{1, "Asthma"})
+	})
+	revert := ht.Revert(t, clinic, mistake, deletion)
+	require.Equal(t, []string{`tags [1,"Gout"] of patients [1]`, "visits [30] of patients [1]"}, describeReviewList(revert.ReviewList))
+	require.Equal(t, revert.ReviewList, getReview(t, clinic, revert.Commit, history.Page{}).ReviewList)
 }

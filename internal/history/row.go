@@ -28,6 +28,8 @@ type RowEvent struct {
 	Action    string         `json:"action"`
 	Columns   []ColumnChange `json:"columns"`
 	IsPending bool           `json:"pending,omitzero"`
+	// IsIncomplete is as in RowChange.
+	IsIncomplete bool `json:"incomplete,omitzero"`
 	// VersionVector holds, by node, the latest commit to the row up to this one.
 	VersionVector map[string]causal.Dot `json:"version_vector"`
 }
@@ -54,7 +56,7 @@ func WriteRowHistory(ctx context.Context, output io.Writer, view *store.View, ta
 			for encoder := json.NewEncoder(page); err == nil && len(commits) > 0; commits, separator = commits[1:], "," {
 				change := describeEffect(index.table, effects[commits[0].ID])
 				page.WriteString(separator)
-				err = encoder.Encode(RowEvent{commits[0], change.Action, change.Columns, change.IsPending, vectors.takeVector(commits[0].Node)})
+				err = encoder.Encode(RowEvent{commits[0], change.Action, change.Columns, change.IsPending, change.IsIncomplete, vectors.takeVector(commits[0].Node)})
 			}
 			if err == nil {
 				_, err = page.WriteTo(output)
@@ -82,7 +84,7 @@ func getShownValues(table *schema.Table, key []byte, row *merge.Row) (map[string
 
 // describeEffect returns the change, without its RowName, as the commit's author saw it.
 func describeEffect(table *schema.Table, effect *merge.Effect) RowChange {
-	change := RowChange{Action: ActionUpdate, Columns: []ColumnChange{}}
+	change := RowChange{Action: ActionUpdate, Columns: []ColumnChange{}, IsIncomplete: effect.IsIncomplete}
 	if presence := effect.Written.GetPresence(); effect.IsInsertion() {
 		change.Action = ActionInsert
 	} else if effect.IsReplacement() {
@@ -102,7 +104,8 @@ func describeEffect(table *schema.Table, effect *merge.Effect) RowChange {
 			cell.Before = encodeValue(column, before[0].Value)
 		}
 		if after := effect.Written.GetRegister(column.ID); len(after) > 0 {
-			cell.After, cell.IsPending = encodeValue(column, after[0].Value), after[0].Priority == commit.Pending
+			isCarried := column.Drop != nil && change.Action != ActionUpdate // a row takes its dropped values along
+			cell.After, cell.IsPending = encodeValue(column, after[0].Value), after[0].Priority == commit.Pending && !isCarried
 		}
 		if cell.Before != nil || cell.After != nil {
 			change.Columns = append(change.Columns, cell)

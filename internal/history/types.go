@@ -70,6 +70,8 @@ type RowChange struct {
 	Columns []ColumnChange `json:"columns"`
 	// IsPending is true for a deletion that only opened a conflict.
 	IsPending bool `json:"pending,omitzero"`
+	// IsIncomplete is true if this node does not retain all prior values. An insert can then have been a replace.
+	IsIncomplete bool `json:"incomplete,omitzero"`
 }
 
 // ColumnChange is a change of one cell. Before and After are JSON scalars. Before is absent in an insert

@@ -60,6 +60,20 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	d.mergeAcceptance(change)
 }
 
+// MergeColumn adds a step that applies only the change of the column id, to a row that is shown.
+func (d *Draft) MergeColumn(change *BranchChange, id commit.ColumnID) {
+	column := FindColumn(d.table, id)
+	if column == nil || !change.changesCell(id) {
+		return
+	}
+	d.beginChange(change.relate)
+	if d.relations[0] != relationEdit {
+		d.adoptGeneration(change.After.GetGeneration())
+	}
+	d.supersedeExpected(func(superseded commit.ColumnID) bool { return superseded == id })
+	d.replaceCell(column, change.ListAdded(id), false)
+}
+
 // isReplacedAfterPendingDeletion reports whether the branch gave a new row the key of one that it had deleted, and
 // that the node still shows because the merge of that deletion was pending.
 func (d *Draft) isReplacedAfterPendingDeletion(change *BranchChange) bool {

@@ -188,7 +188,7 @@ func (c *BranchChange) changesCell(id commit.ColumnID) bool {
 // branch's own values from earlier merges. Such a merge can also have rewritten another author's losing version.
 func (c *BranchChange) relate(version *Version) relation {
 	dot := version.Dot
-	if c.State.MergeCommits[dot] || c.State.ForeignMerges[dot] && c.hasMergedValue(version) {
+	if c.State.MergeCommits[dot] || version.isDrafted() || c.State.ForeignMerges[dot] && c.hasMergedValue(version) {
 		dot = version.Origin
 	}
 	isOwn := dot.IsZero()

@@ -99,11 +99,17 @@ func (r *Row) findCreation(dot causal.Dot) *Version {
 }
 
 // carryDroppedValues gives a row that the step restores the values that it had in its dropped columns, so that it
-// is whole if a drop is undone. deleted holds the versions that the deletion removed.
-func (d *Draft) carryDroppedValues(deleted *Row) {
+// is whole if a drop is undone. deleted holds the versions that deletions removed, and presence is what they wrote.
+// If the row was deleted, and not just moved, when the column was dropped, a migration cannot have copied its value, and a
+// schema conflict holds it.
+func (d *Draft) carryDroppedValues(deleted *Row, presence *Version, deletions ...causal.Dot) {
 	for _, column := range d.table.DroppedColumns {
+		register, priority := deleted.GetRegister(column.ID), commit.Pending
+		if len(register) > 0 && !register[0].Value.IsNull() && presence.GetOwnMove() == nil && slices.ContainsFunc(deletions, column.Drop.Seen.Covers) {
+			priority = commit.Derived
+		}
 		if len(selectGeneration(d.row.GetRegister(column.ID), d.generation)) == 0 {
-			d.writeValues(column, deleted.GetRegister(column.ID), commit.Pending)
+			d.writeValues(column, register, priority)
 		}
 	}
 }
@@ -160,7 +166,7 @@ func (d *Draft) rewriteExcused() {
 func (d *Draft) carryMovedValues(change *BranchChange) {
 	d.carryDroppedValues(&Row{Versions: slices.DeleteFunc(slices.Clone(change.After.Versions), func(version Version) bool {
 		return version.Generation != change.After.GetGeneration() || version.Origin.IsZero() || !change.State.Base.Covers(version.Origin)
-	})})
+	})}, &change.After.Versions[0])
 }
 
 // AcceptDrop adds a step that rewrites the versions of a dropped column, or of the whole row if column is nil. With

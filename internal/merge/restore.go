@@ -72,6 +72,6 @@ func (d *Draft) restoreColumns(tombstone *Tombstone, writeColumn func(column *sc
 		writeColumn(column, slices.Clone(selectGeneration(d.row.GetRegister(column.ID), d.generation)), tombstone.Last.GetRegister(column.ID))
 	}
 	d.rewriteExcused()
-	d.carryDroppedValues(&tombstone.Last)
+	d.carryDroppedValues(&tombstone.Last, &d.stored.Versions[0], tombstone.Deletions...)
 	return nil
 }

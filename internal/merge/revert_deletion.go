@@ -153,7 +153,7 @@ func (d *Draft) restoreRow(target *Effect, presence Version) {
 		d.writeAboveLosers(column, prior, func(version *Version) bool { return d.hadLostTo(column, version, &prior[0]) })
 	}
 	d.reopenDropConflicts(target)
-	d.carryDroppedValues(&target.Superseded)
+	d.carryDroppedValues(&target.Superseded, &target.Written.Versions[0], target.Dot)
 	d.restoreAcceptance(target)
 }
 

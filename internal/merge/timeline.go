@@ -21,7 +21,9 @@ type Effect struct {
 	Superseded, Written Row
 	// MovedFrom is set by the caller of Draft.Revert: the previous key of the row that the commit gave this key, or nil.
 	MovedFrom []byte
-	key       []byte
+	// IsIncomplete is true if Superseded lacks versions that are not retained.
+	IsIncomplete bool
+	key          []byte
 }
 
 // IsInsertion reports whether the commit made the row appear to its author.
@@ -36,7 +38,7 @@ func (e *Effect) IsReplacement() bool {
 }
 
 func (e *Effect) start(operation *commit.Operation, stamp Stamp) {
-	e.Stamp, e.key = stamp, operation.Key
+	e.Stamp, e.key, e.IsIncomplete = stamp, operation.Key, false
 	e.Superseded.Reset()
 	e.Written.Reset()
 	e.Written.Apply(&commit.Operation{Writes: operation.Writes}, stamp)
@@ -149,7 +151,7 @@ func (t *Timeline) LoadEffect(effect *Effect, operation *commit.Operation, stamp
 	}
 	sortVersions(superseded)
 	effect.Superseded.Versions = superseded
-	if len(superseded) < len(operation.Supersedes) {
+	if effect.IsIncomplete = len(superseded) < len(operation.Supersedes); effect.IsIncomplete {
 		return ErrContentCollected
 	}
 	return nil
@@ -168,10 +170,12 @@ func (t *Timeline) ListEffects() []*Effect {
 		return effect
 	}
 	for index := range t.records {
-		if superseded := &getEffect(t.records[index].By).Superseded; !t.records[index].isLocal() {
-			superseded.Versions, _ = t.appendCompleted(nil, &t.records[index])
-			sortVersions(superseded.Versions)
+		effect, isComplete := getEffect(t.records[index].By), false
+		if !t.records[index].isLocal() {
+			effect.Superseded.Versions, isComplete = t.appendCompleted(nil, &t.records[index])
+			sortVersions(effect.Superseded.Versions)
 		}
+		effect.IsIncomplete = !isComplete
 	}
 	for _, version := range t.listVersions() {
 		written := &getEffect(version.Stamp).Written

@@ -82,6 +82,9 @@ type Change struct {
 	// Widened lists, as "table.column", the columns that the change made BIGINT because they hold
 	// AUTO_INCREMENT values. The SQL layer warns of each.
 	Widened []string `json:",omitempty"`
+
+	// isInverse is set by Invert, and is not stored.
+	isInverse bool
 }
 
 // Expected holds the attributes that the author of a Change saw before it.

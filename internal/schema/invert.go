@@ -105,7 +105,9 @@ func (s *state) invertTableChange(table *tableState, change *Change) (Change, er
 	case KindRenameTable:
 		name := table.name
 		mergeAttribute(&merge, "name", &name, tableName{change.Database, change.Name}, tableName{change.Expected.Database, change.Expected.Name})
-		return RenameTable(table.id, name.database, name.name), merge.getError()
+		inverse := RenameTable(table.id, name.database, name.name)
+		inverse.isInverse = true // the table returns to its own name, whichever table has had it meanwhile
+		return inverse, merge.getError()
 	case KindAlterTable:
 		options := table.options
 		options.mergeAttributes(&merge, change.Options, change.Expected.Options)

@@ -230,7 +230,7 @@ func (p *planner) completeRenameTable(table *tableState) error {
 		return err
 	}
 	change.Expected.Database, change.Expected.Name = table.name.database, table.name.name
-	if name := (tableName{change.Database, change.Name}); p.findLiveTable(name) == nil && p.countHolders(name, table.id) > 0 {
+	if name := (tableName{change.Database, change.Name}); !change.isInverse && p.findLiveTable(name) == nil && p.countHolders(name, table.id) > 0 {
 		return newError(ErrNotReplicable, "another table once had the name %s, and offline nodes may still write to it or repeat "+
 			"this migration: choose a new name, or change the table with ALTER TABLE", change.Name)
 	}

@@ -158,6 +158,7 @@ func (a *Admission) write(batch *pebble.Batch, current *View, after derive.State
 			return next, err
 		}
 	}
+	next.revertCount += a.countReverts()
 	for key, version := range a.Settings {
 		next.settingsGeneration++
 		if err := writeSetting(batch, current.state, key, version); err != nil {

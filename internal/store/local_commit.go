@@ -111,6 +111,7 @@ func (s *Store) admitLocalLocked(admitted *Admission, local *localCommit, curren
 	if header.Dot.Sequence == 1 {
 		header.Node, header.Continues = s.options.Node, s.findContinuedCommit(current.summary.lastLocal)
 	}
+	local.recordSnapshot(admitted, current)
 	if err := local.commit.Validate(); err != nil {
 		return err
 	}

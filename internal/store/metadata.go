@@ -26,8 +26,8 @@ type summary struct {
 	nextPosition uint64     // of the next log entry
 	// gaps is stored under a key of its own.
 	gaps commitlog.Gaps
-	// settingsGeneration is not stored.
-	settingsGeneration uint64
+	// settingsGeneration and revertCount are not stored.
+	settingsGeneration, revertCount uint64
 }
 
 func (s *summary) encode() []byte {

@@ -118,8 +118,8 @@ func (r *RowReaders) GetHistory(table commit.TableID, key []byte, row *merge.Row
 }
 
 // IsPruned reports whether the log no longer retains the applied commit dot.
-func (r *RowReaders) IsPruned(dot causal.Dot) bool {
-	record, _ := r.Store.graph.GetRecord(dot.Epoch)
+func (v *View) IsPruned(dot causal.Dot) bool {
+	record, _ := v.Store.graph.GetRecord(dot.Epoch)
 	return dot.Sequence <= record.Pruned
 }
 

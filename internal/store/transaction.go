@@ -239,6 +239,7 @@ func (t *Transaction) collectDots(table *schema.Table) (causal.Coverage, error) 
 	return seen, t.view.ScanRows(table.ID, func(_ []byte, row *merge.Row) error {
 		for index := range row.Versions {
 			seen.Add(row.Versions[index].Dot)
+			seen.Add(row.Versions[index].GetOrigin()) // a restored row takes its dropped values along under their origin
 		}
 		return nil
 	})

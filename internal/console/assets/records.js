@@ -79,14 +79,14 @@ export function renderActionBadge({ action, pending }) {
 }
 
 /** @param {RowEffect} effect */
-export function renderColumnChanges({ action: rowAction, columns }) {
+export function renderColumnChanges({ action: rowAction, columns, incomplete }) {
   const action = rowAction === 'replace' ? 'update' : rowAction;
   return createElement('div', `column-changes ${action}`, renderProperties(columns.map(({ column, before, after, pending }) => [column, [
     action !== 'insert' && createElement('del', '', renderValue(before)),
     action === 'update' && createElement('span', 'muted', ' → '),
     action !== 'delete' && createElement('ins', '', renderValue(after)),
     pending && [' ', renderBadge('Became a conflict', 'warning')],
-  ]])));
+  ]])), incomplete && createElement('p', 'muted', 'This node no longer has the values from before this change.'));
 }
 
 /** @param {Changes} changes @param {string} [branch] */
