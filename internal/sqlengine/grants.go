@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -9,7 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 )
 
-// grantKeyPrefix, followed by a grant as JSON, is the key of a setting that exists while the grant holds. With
+// grantKeyPrefix, followed by a grant as JSON, is the key of a setting that has accountSettings.getGrantValue while the grant holds. With
 // a setting for each grant, a concurrent change of the same account undoes no REVOKE, DROP USER or new password.
 const grantKeyPrefix = "grant/"
 
@@ -36,8 +37,17 @@ func (g grant) getKey() string {
 	return grantKeyPrefix + string(encoded)
 }
 
-// listGrants returns the privileges and roles of user.
-func listGrants(reader *mysql_db.Reader, user *mysql_db.User) (grants []grant) {
+func (g grant) getAccount() accountName { return accountName{g.User, g.Host} }
+
+func (g grant) getRole() accountName { return accountName{g.RoleUser, g.RoleHost} }
+
+func parseGrantKey(key string) (g grant, _ error) {
+	err := json.Unmarshal([]byte(strings.TrimPrefix(key, grantKeyPrefix)), &g)
+	return g, err
+}
+
+// listGrants returns the privileges of user.
+func listGrants(user *mysql_db.User) (grants []grant) {
 	add := func(added grant) {
 		added.User, added.Host = user.User, user.Host
 		grants = append(grants, added)
@@ -69,21 +79,19 @@ func listGrants(reader *mysql_db.Reader, user *mysql_db.User) (grants []grant) {
 			}
 		}
 	}
-	for _, edge := range reader.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToHost: user.Host, ToUser: user.User}) {
-		add(grant{RoleUser: edge.FromUser, RoleHost: edge.FromHost, IsGrantable: edge.WithAdminOption})
-	}
 	return grants
 }
 
-// loadGrant adds the grant with the given setting key, unless its account was dropped concurrently.
-func loadGrant(editor *mysql_db.Editor, key string) error {
-	var g grant
-	if err := json.Unmarshal([]byte(strings.TrimPrefix(key, grantKeyPrefix)), &g); err != nil {
+// loadGrant adds the grant with the given setting key, unless a concurrent statement dropped its account or role, or
+// revoked all of the account's privileges.
+func (s accountSettings) loadGrant(editor *mysql_db.Editor, key string) error {
+	g, err := parseGrantKey(key)
+	if err != nil {
 		return err
 	}
 	user, found := editor.GetUser(mysql_db.UserPrimaryKey{Host: g.Host, User: g.User})
 	switch privilege, isKnown := sql.PrivilegeTypeFromString(g.Privilege); {
-	case !found:
+	case !found, !bytes.Equal(s[key], s.getGrantValue(g)), g.RoleUser != "" && !s.hasAccount(g.getRole()):
 	case g.RoleUser != "":
 		editor.PutRoleEdge(&mysql_db.RoleEdge{
 			FromHost: g.RoleHost, FromUser: g.RoleUser, ToHost: g.Host, ToUser: g.User, WithAdminOption: g.IsGrantable,

@@ -1,0 +1,225 @@
+package sqlengine
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/go-mysql-server/sql/rowexec"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+	"gopkg.in/src-d/go-errors.v1"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/store"
+)
+
+// This file turns account statements into settings. go-mysql-server binds and authorizes them. Its own execution matches
+// an account's host as a login does, and a REVOKE there removes more or less than it names.
+
+// errAccountStatementInProgram exists because any member can write a trigger or procedure, which an administrator
+// node would then run and sign.
+var errAccountStatementInProgram = backend.NewUnsupportedError(
+	"an account statement inside a trigger or procedure", "run it as a statement of its own")
+
+// runAccountStatement runs a statement that changes accounts or grants, as one commit.
+func (s *Session) runAccountStatement(ctx *sql.Context, statement parsedStatement, tree sqlparser.Statement) (resultSet, error) {
+	if creation, ok := tree.(*sqlparser.CreateUser); ok && creation.Locked {
+		return resultSet{}, backend.NewUnsupportedError("ACCOUNT LOCK", "create the account without a password, with which it cannot log in")
+	}
+	// The parser gives an empty password for a missing IDENTIFIED clause.
+	if alteration, ok := tree.(*sqlparser.DDL); ok && *alteration.Authentication == (sqlparser.Authentication{}) {
+		return resultSet{}, backend.NewUnsupportedError("ALTER USER without a new password", "give one with IDENTIFIED BY, or use DROP USER")
+	}
+	if s.transaction.ProcedureDepth > 0 {
+		return resultSet{}, errAccountStatementInProgram
+	}
+	if err := hashNewPasswords(tree); err != nil {
+		return resultSet{}, err
+	}
+	if err := s.commitImplicitly(ctx); err != nil {
+		return resultSet{}, err
+	}
+	ctx.ClearWarnings()
+	s.transaction.Statement = backend.Statement{IsReadOnly: true, NeedsDeclarations: true}
+	options := store.CommitOptions{Kind: commit.KindAccount, Author: ctx.Client().User, Message: getVariable[string](ctx, messageVariable)}
+	committed, err := s.engine.accounts.change(ctx, options, func(edit *accountEdit) error {
+		bound, _, err := planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil).BindOnly(tree, statement.text, nil)
+		if err != nil {
+			return err
+		}
+		return edit.applyStatement(ctx, tree, bound)
+	})
+	if err != nil {
+		return resultSet{}, err
+	}
+	return newOkResult(), s.acknowledge(ctx, committed.Commit, "")
+}
+
+func (e *accountEdit) applyStatement(ctx *sql.Context, tree sqlparser.Statement, bound sql.Node) error {
+	switch node := bound.(type) {
+	case *plan.CreateUser:
+		var names []plan.UserName
+		for _, user := range node.Users {
+			names = append(names, user.UserName)
+		}
+		return e.createAccounts(ctx, node, names)
+	case *plan.CreateRole:
+		return e.createAccounts(ctx, node, node.Roles)
+	case *plan.AlterUser:
+		return e.changePassword(ctx, node)
+	case *plan.DropUser:
+		return e.visitAccounts(node.Users, node.IfExists, sql.ErrUserDeletionFailure.New, e.dropAccount)
+	case *plan.DropRole:
+		return e.visitAccounts(node.Roles, node.IfExists, sql.ErrRoleDeletionFailure.New, e.dropAccount)
+	case *plan.Grant:
+		grants, err := expandPrivileges(ctx, *node)
+		return cmp.Or(err, e.visitGrants(node.Users, false, grants, e.addGrant))
+	case *plan.Revoke:
+		if tree.(*sqlparser.RevokePrivilege).Auth.AuthType == sqlparser.AuthType_REVOKE_ALL {
+			return e.visitAccounts(node.Users, node.IgnoreUnknownUser, errUnknownGrantee.New, e.revokeAllGrants)
+		}
+		grants, err := expandPrivileges(ctx, plan.Grant{
+			Privileges: node.Privileges, ObjectType: node.ObjectType, PrivilegeLevel: node.PrivilegeLevel,
+		}, listImpliedPrivileges(node)...)
+		return cmp.Or(err, e.visitGrants(node.Users, node.IgnoreUnknownUser, grants, e.revokeGrant))
+	case *plan.GrantRole:
+		grants, err := e.expandRoles(node.Roles, false, node.WithAdminOption)
+		return cmp.Or(err, e.visitGrants(node.TargetUsers, false, grants, e.addGrant))
+	case *plan.RevokeRole:
+		grants, err := e.expandRoles(node.Roles, node.IfExists, false)
+		return cmp.Or(err, e.visitGrants(node.TargetUsers, node.IgnoreUnknownUser, grants, e.revokeGrant))
+	default:
+		return backend.NewUnsupportedError("RENAME USER", "create the new account, and drop the old one")
+	}
+}
+
+func convertUserName(name plan.UserName) accountName { return accountName{name.Name, cmp.Or(name.Host, "%")} }
+
+// executeOnAccounts runs node on grant tables that hold only users, and returns their accounts afterwards.
+func executeOnAccounts(ctx *sql.Context, node sql.Node, users ...*mysql_db.User) ([]*mysql_db.User, error) {
+	tables := mysql_db.CreateEmptyMySQLDb()
+	tables.SetPersister(&mysql_db.NoopPersister{})
+	editor := tables.Editor()
+	for _, user := range users {
+		editor.PutUser(user)
+	}
+	editor.Close()
+	node, err := node.(sql.Databaser).WithDatabase(tables)
+	if err == nil {
+		_, err = new(rowexec.BaseBuilder).Build(ctx, node, nil)
+	}
+	return listUsers(tables), err
+}
+
+func newEmptyUser(name accountName) *mysql_db.User {
+	return &mysql_db.User{User: name.user, Host: name.host, PrivilegeSet: mysql_db.NewPrivilegeSet()}
+}
+
+// createAccounts runs a CREATE USER or CREATE ROLE of names.
+func (e *accountEdit) createAccounts(ctx *sql.Context, node sql.Node, names []plan.UserName) error {
+	var existing []*mysql_db.User
+	for _, given := range names {
+		name := convertUserName(given)
+		if e.hasAccount(name) || name == (accountName{RootAccount, "%"}) {
+			existing = append(existing, newEmptyUser(name))
+		}
+	}
+	users, err := executeOnAccounts(ctx, node, existing...)
+	for _, user := range users {
+		if err == nil && !slices.Contains(existing, user) {
+			err = cmp.Or(checkChangeable(accountName{user.User, user.Host}), e.writeCredentials(user))
+		}
+	}
+	return err
+}
+
+func (e *accountEdit) changePassword(ctx *sql.Context, node *plan.AlterUser) error {
+	name := convertUserName(node.User.UserName)
+	if err := checkChangeable(name); err != nil {
+		return err
+	}
+	current := mysql_db.CreateEmptyMySQLDb()
+	if e.hasAccount(name) {
+		if err := current.LoadData(nil, e.accountSettings[e.getCredentialsKey(name)]); err != nil {
+			return err
+		}
+	}
+	changed, err := executeOnAccounts(ctx, node, listUsers(current)...)
+	if err != nil || len(changed) == 0 {
+		return err
+	}
+	return e.writeCredentials(changed[0])
+}
+
+// visitAccounts fails with the result of newError for an account that does not exist, unless allowsUnknown is set. It then
+// visits that one too, because another administrator can have created it.
+func (e *accountEdit) visitAccounts(names []plan.UserName, allowsUnknown bool, newError func(...any) *errors.Error, visit func(accountName)) error {
+	for _, given := range names {
+		name := convertUserName(given)
+		if err := checkChangeable(name); err != nil {
+			return err
+		} else if !e.hasAccount(name) && !allowsUnknown {
+			return newError(name.String())
+		}
+		visit(name)
+	}
+	return nil
+}
+
+// visitGrants visits each of grants for each account of names.
+func (e *accountEdit) visitGrants(names []plan.UserName, allowsUnknown bool, grants []grant, visit func(grant)) error {
+	return e.visitAccounts(names, allowsUnknown, errUnknownGrantee.New, func(name accountName) {
+		for _, visited := range grants {
+			visited.User, visited.Host = name.user, name.host
+			visit(visited)
+		}
+	})
+}
+
+var errUnknownGrantee = sql.ErrGrantRevokeRoleDoesNotExist
+
+func (e *accountEdit) expandRoles(roles []plan.UserName, allowsUnknown, isGrantable bool) (grants []grant, _ error) {
+	err := e.visitAccounts(roles, allowsUnknown, errUnknownGrantee.New, func(role accountName) {
+		grants = append(grants, grant{RoleUser: role.user, RoleHost: role.host, IsGrantable: isGrantable})
+	})
+	return grants, err
+}
+
+// listImpliedPrivileges returns what a REVOKE ALL removes at its level beyond what GRANT ALL gives.
+func listImpliedPrivileges(revoke *plan.Revoke) (implied []plan.Privilege) {
+	if revoke.Privileges[0].Type != plan.PrivilegeType_All {
+		return nil
+	}
+	if revoke.PrivilegeLevel.Database == "*" {
+		for _, name := range []string{plan.DynamicPrivilege_ReplicationSlaveAdmin, plan.DynamicPrivilege_CloneAdmin} {
+			implied = append(implied, plan.Privilege{Type: plan.PrivilegeType_Dynamic, Dynamic: name})
+		}
+	}
+	return append(implied, plan.Privilege{Type: plan.PrivilegeType_GrantOption})
+}
+
+// expandPrivileges returns the grants, without their account, that statement gives, and those of added at its level.
+func expandPrivileges(ctx *sql.Context, statement plan.Grant, added ...plan.Privilege) ([]grant, error) {
+	switch statement.ObjectType {
+	case plan.ObjectType_Table:
+		statement.ObjectType = plan.ObjectType_Any
+	case plan.ObjectType_Procedure: // the library knows neither ALL nor WITH GRANT OPTION for one
+		if statement.Privileges[0].Type == plan.PrivilegeType_All {
+			statement.Privileges = []plan.Privilege{{Type: plan.PrivilegeType_Execute}, {Type: plan.PrivilegeType_AlterRoutine}}
+		}
+		if statement.WithGrantOption {
+			added = append(added, plan.Privilege{Type: plan.PrivilegeType_GrantOption})
+		}
+	}
+	user := newEmptyUser(accountName{"grantee", "%"})
+	statement.Users = []plan.UserName{{Name: user.User, Host: user.Host}}
+	_, err := executeOnAccounts(ctx, &statement, user)
+	if statement.Privileges = added; err == nil {
+		_, err = executeOnAccounts(ctx, &statement, user)
+	}
+	return listGrants(user), err
+}
