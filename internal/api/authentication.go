@@ -42,7 +42,9 @@ type Login struct {
 // any node, ends it.
 type login struct {
 	credentials LoginRequest
-	expiresAt   time.Time
+	// credentialVersion keeps the login ended when the account gets its earlier password again.
+	credentialVersion string
+	expiresAt         time.Time
 }
 
 // loginTable holds logins by the hash of their token, so that the time of a lookup reveals nothing of a token.
@@ -95,7 +97,10 @@ func (s *Server) authenticate(c *call) (err error) {
 		return err
 	}
 	if found, isValid := s.logins.findLogin(token); isValid {
-		return s.checkCredentials(c, found.credentials)
+		if err = s.checkCredentials(c, found.credentials); err == nil && c.privileges.GetCredentialVersion() != found.credentialVersion {
+			err = sqlengine.ErrAccessDenied
+		}
+		return err
 	}
 	return classUnauthorized.newError(
 		`the request needs "Authorization: Bearer TOKEN", with the content of the data directory's token file or an unexpired login's token`)
@@ -130,7 +135,7 @@ func (s *Server) logIn(c *call, request LoginRequest) (Login, error) {
 		return Login{}, err
 	}
 	response := Login{Account: convertAccount(c.account), Token: rand.Text(), ExpiresAt: time.Now().Add(loginLifetime)}
-	s.logins.addLogin(response.Token, login{credentials: request, expiresAt: response.ExpiresAt})
+	s.logins.addLogin(response.Token, login{credentials: request, credentialVersion: c.privileges.GetCredentialVersion(), expiresAt: response.ExpiresAt})
 	return response, nil
 }
 

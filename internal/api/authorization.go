@@ -23,7 +23,7 @@ func allowAdministrator(c *call) error {
 // allowReader requires SELECT on every database that has or had a table, because a commit can hold rows of any.
 // As in SQL, each database of a branch has its own grants.
 func (s *Server) allowReader(c *call) error {
-	if c.account.IsAdministrator {
+	if c.privileges.HasPrivilege(sql.PrivilegeType_Select, "", "") {
 		return nil
 	}
 	branchName := cmp.Or(c.request.PathValue("name"), c.readParameters().getText("branch"))

@@ -53,10 +53,15 @@ func (s *Server) runSession(c *call) error {
 	events := json.NewEncoder(c)
 	for statement := range statements {
 		// A lost connection ends the context and the reader. A COMMIT that was read ahead must not run then.
-		if c.getContext().Err() == nil {
-			_ = events.Encode(streamStatement(c, session, string(statement), events))
-			_ = controller.Flush()
+		if c.getContext().Err() != nil {
+			continue
 		}
+		if err := s.authenticate(c); err != nil { // the login has ended
+			_ = events.Encode(sessionEvent{Error: classifyError(err, classInternal)})
+		} else {
+			_ = events.Encode(streamStatement(c, session, string(statement), events))
+		}
+		_ = controller.Flush()
 	}
 	if readErr != nil {
 		_ = events.Encode(sessionEvent{Error: classInvalidInput.newError("read a statement: %v", readErr)})

@@ -86,6 +86,9 @@ func (n *Network) getMembership() (*membership, error) {
 			n.logger.Error("ignoring an invalid membership setting", "key", key, "error", err)
 		}
 	}
+	for name, revocations := range loaded.revocations {
+		loaded.revocations[name] = raiseConcurrentRevocations(revocations)
+	}
 	for _, enrolled := range loaded.enrolments {
 		if name := enrolled.getLeaf().name; loaded.newest[name] == nil || loaded.compareEnrolments(enrolled, loaded.newest[name]) > 0 {
 			loaded.newest[name] = enrolled

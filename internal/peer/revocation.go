@@ -2,7 +2,9 @@ package peer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 
@@ -11,6 +13,8 @@ import (
 
 // revocation invalidates the credentials of Name below MinGeneration, and the certificates that they issued.
 type revocation struct {
+	// ID is random. It is empty in a record of formats 1 and 2; see raiseConcurrentRevocations.
+	ID            string `json:"id,omitempty"`
 	Name          string `json:"name"`
 	MinGeneration uint64 `json:"min_generation"`
 	// KeptKeys is the sorted node keys that Name had admitted as far as the revoker knew. They stay valid. Any
@@ -27,6 +31,25 @@ func verifyRevocation(verifier recordVerifier, value []byte) (*revocation, error
 		return nil, err
 	}
 	return verified, nil
+}
+
+// raiseConcurrentRevocations takes those of one name, and gives each that has an ID a MinGeneration of its own. A credential
+// is then valid only if its issuer knew them all, whichever came first by the clocks.
+func raiseConcurrentRevocations(revocations []*revocation) (raised []*revocation) {
+	slices.SortFunc(revocations, func(left, right *revocation) int {
+		return cmp.Or(cmp.Compare(min(1, len(left.ID)), min(1, len(right.ID))), cmp.Compare(left.MinGeneration, right.MinGeneration), cmp.Compare(left.ID, right.ID))
+	})
+	var previous revocation
+	for _, revoked := range revocations {
+		copied := *revoked
+		if copied.ID != "" && copied.ID == previous.ID { // any member can commit a record again under another key
+			continue
+		} else if copied.ID != "" {
+			copied.MinGeneration = max(copied.MinGeneration, previous.MinGeneration+1)
+		}
+		raised, previous = append(raised, &copied), copied
+	}
+	return raised
 }
 
 // getMinGeneration returns the lowest generation of name that is not revoked.
@@ -87,7 +110,7 @@ func (n *Network) Revoke(ctx context.Context, name, author string) (causal.Dot, 
 		return causal.Dot{}, fmt.Errorf("%w %q", ErrUnknownMember, name)
 	}
 	setting := signRecord(n.identity, categoryRevocation, revocation{
-		Name: name, MinGeneration: members.getGeneration(name) + 1,
+		ID: rand.Text(), Name: name, MinGeneration: members.getGeneration(name) + 1,
 		KeptKeys: members.listIssuedKeys(name), KeptAccountChanges: members.listSignedChangeIDs(name),
 	})
 	return n.commitSettings(ctx, author, "Revoke "+name, setting)

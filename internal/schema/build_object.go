@@ -46,6 +46,9 @@ type triggerTarget struct {
 	columnNames []string // of NEW and OLD, in lowercase
 }
 
+// GetTriggerTableName returns the name of a trigger's table.
+func (o *StoredObject) GetTriggerTableName() string { return findTriggerTarget(o).tableName }
+
 func findTriggerTarget(object *StoredObject) (target triggerTarget) {
 	if object.Kind != ObjectTrigger {
 		return target

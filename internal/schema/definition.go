@@ -137,6 +137,8 @@ type StoredObject struct {
 	Statement string // the whole CREATE statement
 	Body      string `json:",omitzero"` // a view's SELECT
 	SQLMode   string `json:",omitzero"`
-	// CreatedUnixMicros does not count when two nodes' definitions are compared.
+	// Definer is the account, as `user`@`host`, whose privileges a view or trigger has. It is empty if those of its user apply.
+	Definer string `json:",omitzero"`
+	// CreatedUnixMicros and Definer do not count when two nodes' definitions are compared.
 	CreatedUnixMicros int64 `json:",omitzero"`
 }

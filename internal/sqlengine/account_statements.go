@@ -124,7 +124,7 @@ func (e *accountEdit) createAccounts(ctx *sql.Context, node sql.Node, names []pl
 	var existing []*mysql_db.User
 	for _, given := range names {
 		name := convertUserName(given)
-		if e.hasAccount(name) || name == (accountName{RootAccount, "%"}) {
+		if e.hasAccount(name) || name == rootAccountName {
 			existing = append(existing, newEmptyUser(name))
 		}
 	}

@@ -19,6 +19,8 @@ import (
 // RootAccount is the account whose password is Options.RootPassword. It has every privilege.
 const RootAccount = "root"
 
+var rootAccountName = accountName{RootAccount, "%"}
+
 // AccountRegistry replicates the settings that hold accounts and grants, and decides which nodes can change them.
 type AccountRegistry interface {
 	// GetAccountGeneration returns a number that increases whenever ListAccountSettings may have changed.
@@ -112,6 +114,14 @@ func compareHostSpecificity(left, right *mysql_db.User) int {
 	return cmp.Or(slices.Compare(getRank(left.Host), getRank(right.Host)), cmp.Compare(left.Host, right.Host))
 }
 
+// isResolvable reports whether go-mysql-server gives a session of name that account, rather than none or another that matches its host.
+func (a *accounts) isResolvable(name accountName) bool {
+	reader := a.grants.Reader()
+	defer reader.Close()
+	user := a.grants.GetUser(reader, name.user, name.host, false)
+	return user != nil && user.Host == name.host
+}
+
 // change commits the settings that edit writes, unless it fails.
 func (a *accounts) change(ctx *sql.Context, options store.CommitOptions, edit func(*accountEdit) error) (result store.CommitResult, err error) {
 	a.mutex.Lock()
@@ -130,6 +140,6 @@ func (a *accounts) change(ctx *sql.Context, options store.CommitOptions, edit fu
 	return result, cmp.Or(err, a.loadLocked())
 }
 
-func (a *accounts) hasPrivilege(ctx *sql.Context, subject sql.PrivilegeCheckSubject, privilege sql.PrivilegeType) bool {
-	return a.grants.UserHasPrivileges(ctx, sql.NewPrivilegedOperation(subject, privilege))
+func (*accounts) hasPrivilege(ctx *sql.Context, subject sql.PrivilegeCheckSubject, privilege sql.PrivilegeType) bool {
+	return getSession(ctx).state.getActivePrivileges().HasPrivilege(privilege, subject.Database, subject.Table)
 }

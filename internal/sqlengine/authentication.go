@@ -18,7 +18,7 @@ const errorHostIsBlocked, errorSecureTransportRequired = 1129, 3159
 // Account describes an authenticated account.
 type Account struct {
 	Name string
-	// IsAdministrator is true if the account has every privilege on every database.
+	// IsAdministrator is true if the account has SUPER.
 	IsAdministrator bool
 }
 

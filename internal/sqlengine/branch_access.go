@@ -4,7 +4,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
-	"meshdb/internal/branch"
 	"meshdb/internal/sqlengine/backend"
 )
 
@@ -20,20 +19,27 @@ func (s *Session) ConfineToBranch(branchName string) {
 // They are derived and not granted, so they follow a REVOKE, and do not reach another node's branch of that name.
 type accountSession struct {
 	*sql.BaseSession
-	branches *branch.Manager
+	engine *Engine
 	// branchGeneration is the generation of branches that the cached privileges reflect.
 	branchGeneration uint64
+	privilegesByAccount map[accountName]Privileges
+	// triggerDefiner is the Definer of the running trigger, and newObjectDefiner that of the view or trigger that is being created.
+	triggerDefiner, newObjectDefiner string
+	isInTrigger                      bool
 }
 
 func (e *Engine) newAccountSession(client sql.Client, id uint32) *accountSession {
-	return &accountSession{BaseSession: sql.NewBaseSessionWithClientServer("", client, id), branches: e.options.Branches}
+	return &accountSession{
+		BaseSession: sql.NewBaseSessionWithClientServer("", client, id), engine: e, privilegesByAccount: map[accountName]Privileges{},
+	}
 }
 
 // discardStalePrivileges empties the cache of privileges if a branch was created or deleted.
 func (s *accountSession) discardStalePrivileges() {
-	if generation := s.branches.GetGeneration(); generation != s.branchGeneration {
+	if generation := s.engine.options.Branches.GetGeneration(); generation != s.branchGeneration {
 		s.branchGeneration = generation
 		s.BaseSession.SetPrivilegeSet(nil, 0)
+		clear(s.privilegesByAccount)
 	}
 }
 
@@ -41,7 +47,12 @@ func (s *accountSession) discardStalePrivileges() {
 // here before it uses it.
 func (s *accountSession) SetPrivilegeSet(privileges sql.PrivilegeSet, counter uint64) {
 	if extended, ok := privileges.(mysql_db.PrivilegeSet); ok {
-		for _, branchName := range s.branches.ListCreatedBy(s.Client().User) {
+		if s.isInTrigger {
+			makeTablesVisible(extended)
+			return
+		}
+		restrictSuper(extended)
+		for _, branchName := range s.engine.options.Branches.ListCreatedBy(s.Client().User) {
 			for _, database := range extended.GetDatabases() {
 				if name, ownBranchName := backend.SplitDatabaseName(database.Name()); ownBranchName == "" {
 					copyPrivileges(extended, database, name+"@"+branchName)

@@ -105,6 +105,7 @@ func New(options Options) (*Engine, error) {
 	analyzer.Catalog.RegisterFunction(ctx,
 		append(functions, newGetLockFunction(ctx, e.executor.LS), sql.FunctionN{Name: "version", Fn: function.NewVersion("")})...)
 	analyzer.ExecBuilder.PriorityBuilder = nodeInterceptor{}
+	analyzer.Catalog.AuthHandler = authorizationHandler{analyzer.Catalog.AuthHandler}
 	e.accounts = newAccounts(options.Accounts, analyzer.Catalog.MySQLDb, options.RootPassword)
 	return e, e.accounts.refresh()
 }

@@ -61,7 +61,12 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 		s.wrapRowsOf(node.Child, func(rows sql.RowIter) sql.RowIter { return &singleRow{RowIter: rows} })
 	case *plan.Call:
 		return s.buildCall(ctx, node)
+	case *plan.CreateView:
+		if s.setDefiner(ctx, node.Definer); strings.EqualFold(node.Security, "invoker") {
+			s.state.newObjectDefiner = ""
+		}
 	case *plan.CreateTrigger:
+		s.setDefiner(ctx, node.Definer)
 		return nil, s.checkRoutine(ctx, node.CreateTriggerString)
 	case *plan.CreateProcedure:
 		return nil, s.checkRoutine(ctx, node.StoredProcDetails.CreateStatement)
@@ -106,9 +111,14 @@ func (r *singleRow) Next(ctx *sql.Context) (sql.Row, error) {
 func checkVariableScopes(ctx *sql.Context, set *plan.Set) error {
 	for _, assignment := range set.Exprs {
 		variable, ok := assignment.Children()[0].(*expression.SystemVar)
-		if ok && !variable.Scope.IsSessionOnly() &&
-			!getSession(ctx).engine.accounts.hasPrivilege(ctx, sql.PrivilegeCheckSubject{}, sql.PrivilegeType_Super) {
+		if !ok || variable.Scope.IsSessionOnly() {
+			continue
+		}
+		s := getSession(ctx)
+		if !s.state.getActivePrivileges().HasPrivilege(sql.PrivilegeType_Super, "", "") {
 			return sql.ErrPrivilegeCheckFailed.New(ctx.Client().User)
+		} else if err := s.transaction.CheckWritable(""); err != nil {
+			return err
 		}
 	}
 	return nil

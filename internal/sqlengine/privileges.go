@@ -3,8 +3,10 @@ package sqlengine
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 )
 
 // Privileges answers what an account may do, for interfaces that reach the store without SQL.
@@ -16,9 +18,45 @@ type Privileges struct {
 // GetPrivileges returns the privileges that NewSession gives account. It fails with ErrAccessDenied.
 func (e *Engine) GetPrivileges(account string) (Privileges, error) {
 	user, err := e.accounts.findUser(account, "localhost")
+	return e.newPrivileges(accountName{user.User, user.Host}), err
+}
+
+func (e *Engine) newPrivileges(name accountName) Privileges {
 	ctx := sql.NewEmptyContext()
-	ctx.Session = e.newAccountSession(sql.Client{User: user.User, Address: user.Host}, 0)
-	return Privileges{e.accounts, ctx}, err
+	ctx.Session = e.newAccountSession(sql.Client{User: name.user, Address: name.host}, 0)
+	return Privileges{e.accounts, ctx}
+}
+
+// GetName returns the account's user name and host.
+func (p Privileges) GetName() string { return getClientAccount(p.ctx.Client()).String() }
+
+// GetCredentialVersion returns a text that changes with each new password of the account, also one that it had before.
+func (p Privileges) GetCredentialVersion() string {
+	settings, name := *p.accounts.loadedSettings.Load(), getClientAccount(p.ctx.Client())
+	return settings.getCredentialsKey(name) + string(settings[passwordVersionKeyPrefix+name.getKey()])
+}
+
+func (p Privileges) getPrivilegeSet() mysql_db.PrivilegeSet {
+	return p.accounts.grants.UserActivePrivilegeSet(p.ctx)
+}
+
+// hasAllPrivileges relies on restrictSuper.
+func (p Privileges) hasAllPrivileges() bool { return p.getPrivilegeSet().Has(sql.PrivilegeType_Super) }
+
+// restrictedSuper is the dynamic privilege that stands for SUPER without all other global privileges.
+const restrictedSuper = "restricted super"
+
+// grantablePrivileges is what GRANT ALL ON *.* gives.
+var grantablePrivileges = slices.DeleteFunc(mysql_db.NewPrivilegeSetWithAllPrivileges().ToSlice(), func(privilege sql.PrivilegeType) bool {
+	return privilege == sql.PrivilegeType_GrantOption
+})
+
+// restrictSuper hides SUPER from go-mysql-server, which takes it for every privilege, unless privileges has them all.
+func restrictSuper(privileges mysql_db.PrivilegeSet) {
+	if privileges.Has(sql.PrivilegeType_Super) && !privileges.Has(grantablePrivileges...) {
+		privileges.RemoveGlobalStatic(sql.PrivilegeType_Super)
+		privileges.AddGlobalDynamic(false, restrictedSuper)
+	}
 }
 
 // AllowsHost reports whether a MySQL client at host would get this account, rather than none or another of its name.
@@ -29,7 +67,22 @@ func (p Privileges) AllowsHost(host string) bool {
 
 // HasPrivilege reports whether the account has a privilege on a table or, if table is empty, on all of database.
 func (p Privileges) HasPrivilege(privilege sql.PrivilegeType, database, table string) bool {
-	return p.accounts.hasPrivilege(p.ctx, sql.PrivilegeCheckSubject{Database: database, Table: table}, privilege)
+	held := p.getPrivilegeSet()
+	return held.Has(privilege) || held.Database(database).Has(privilege) || held.Database(database).Table(table).Has(privilege) ||
+		privilege == sql.PrivilegeType_Super && held.HasDynamic(restrictedSuper)
+}
+
+// HasAnyPrivilege reports whether the account has any privilege on a table or, if table is empty, in database.
+func (p Privileges) HasAnyPrivilege(database, table string) bool {
+	held := p.getPrivilegeSet()
+	inDatabase := held.Database(database)
+	return held.Count() > 0 || inDatabase.Count() > 0 || inDatabase.Table(table).HasPrivileges() || table == "" && inDatabase.HasPrivileges()
+}
+
+// CanExecute is CanCall for a built-in or a stored procedure.
+func (p Privileges) CanExecute(database, procedure string) bool {
+	_, isBuiltIn := procedures[strings.ToLower(procedure)]
+	return p.CanCall(database, procedure) || !isBuiltIn && p.HasPrivilege(sql.PrivilegeType_Execute, database, "")
 }
 
 // CanCall reports whether the account can call a built-in procedure in database.

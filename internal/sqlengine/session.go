@@ -31,6 +31,7 @@ type Session struct {
 	state        *sessionState
 	transaction  *backend.Transaction
 	explicit     explicitTransaction
+	login        sessionLogin
 	lastCommit   causal.Dot
 	// hasLostTransaction is true after a commit has failed and discarded its changes for another reason than a lost race, until
 	// the next statement that is not COMMIT.
@@ -120,6 +121,9 @@ func (e *Engine) registerSession(disconnect func()) (*Session, error) {
 // resetState gives the session the state of a new connection of client.
 func (s *Session) resetState(client sql.Client) {
 	s.releaseResources()
+	if s.state == nil {
+		s.login.generation = s.engine.accounts.loadedSettings.Load().getGeneration(getClientAccount(client))
+	}
 	s.state = &sessionState{
 		accountSession: s.engine.newAccountSession(client, s.id), owner: s, replacedVariables: map[string]userVariable{},
 		replacedSettings: map[string]any{}, plans: plancache.New(s.engine.executor), preparedSources: map[string]preparedSource{},
@@ -203,7 +207,7 @@ func (s *Session) runCommand(ctx context.Context, text string, run func(*sql.Con
 			return convertError(err)
 		}
 	}
-	if err := s.engine.accounts.refresh(); err != nil {
+	if err := cmp.Or(s.engine.accounts.refresh(), s.checkAccount()); err != nil {
 		return convertError(err)
 	}
 	s.state.discardStalePrivileges()

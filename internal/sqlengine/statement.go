@@ -128,6 +128,9 @@ func (s *Session) startExecution(ctx *sql.Context, statement parsedStatement) (r
 	s.planRoot = nil
 	s.rowWrappers = nil // a statement that failed can leave some
 	if statement.plan == nil {
+		if err := s.authorizeStatement(ctx, statement.getExecutedTree(ctx)); err != nil {
+			return resultSet{}, err
+		}
 		statement.plan = s.state.plans.FindPlan(ctx, statement.reusable, s.engine.accounts.loadCount.Load())
 	}
 	if statement.plan != nil {
@@ -267,6 +270,9 @@ func (s *Session) describeResult(ctx *sql.Context, statement parsedStatement) (s
 	}
 	_, isUpdate := statement.tree.(*sqlparser.Update)
 	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true, IsUpdate: isUpdate}
+	if err := s.authorizeStatement(ctx, statement.tree); err != nil {
+		return nil, err
+	}
 	node, err := s.state.plans.FindBoundPlan(ctx, statement.reusable.Template, s.engine.accounts.loadCount.Load(), func() (sql.Node, error) {
 		bound, _, err := planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil).BindOnly(statement.tree, statement.text, nil)
 		return bound, err

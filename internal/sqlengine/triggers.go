@@ -34,7 +34,8 @@ type databaseTriggers struct {
 // compiledTrigger fails with err, if that is not nil, when it is fired. It does not stop other writes.
 type compiledTrigger struct {
 	*routine.Program
-	err error
+	err     error
+	definer string
 }
 
 func compileTriggers(ctx *sql.Context, objects []*schema.StoredObject) (*databaseTriggers, error) {
@@ -49,7 +50,7 @@ func compileTriggers(ctx *sql.Context, objects []*schema.StoredObject) (*databas
 		}
 		tableName := strings.ToLower(program.Definition.Table.Name.String())
 		earlier := compiled.byTable[tableName]
-		compiled.byTable[tableName] = slices.Insert(earlier, findTriggerIndex(earlier, program.Definition.TriggerSpec.Order), compiledTrigger{program, err})
+		compiled.byTable[tableName] = slices.Insert(earlier, findTriggerIndex(earlier, program.Definition.TriggerSpec.Order), compiledTrigger{program, err, object.Definer})
 	}
 	return compiled, nil
 }
@@ -121,11 +122,15 @@ func (s *Session) fireTriggers(ctx *sql.Context, target backend.TriggerTable, ti
 	}
 	s.triggers.activeTables = append(enclosingTables, target)
 	defer func() { s.triggers.activeTables = enclosingTables }()
+	defer func(definer string, wasInTrigger bool) {
+		s.state.triggerDefiner, s.state.isInTrigger = definer, wasInTrigger
+	}(s.state.triggerDefiner, s.state.isInTrigger)
 	defer lastInsertID.Store(lastInsertID.Load())
 	for _, trigger := range triggers {
 		if declared := trigger.Definition.TriggerSpec; err != nil || declared.Time != time || declared.Event != event {
 			continue
 		} else if err = trigger.err; err == nil {
+			s.state.triggerDefiner, s.state.isInTrigger = trigger.definer, true
 			err = trigger.FireTrigger(ctx, target.GetDatabaseName(), target.GetColumns(), oldRow, newRow, routineRunner{s, trigger.Program})
 			for _, name := range trigger.ListIndirectColumns() {
 				if event == sqlparser.UpdateStr && target.IsInVariable(ctx, name) {
@@ -138,13 +143,13 @@ func (s *Session) fireTriggers(ctx *sql.Context, target backend.TriggerTable, ti
 }
 
 // checkTrigger refuses a new trigger that names an unknown column or trigger, or whose body the account could not run
-// itself. Nobody's privileges are checked when it fires.
+// itself. When it fires, only the procedures that it calls are checked, against its definer.
 func (s *Session) checkTrigger(ctx *sql.Context, program *routine.Program) error {
 	catalog, name := s.engine.executor.Analyzer.Catalog, program.Definition.Table
 	defer ctx.SetCurrentDatabase(ctx.GetCurrentDatabase())
 	ctx.SetCurrentDatabase(cmp.Or(name.DbQualifier.String(), ctx.GetCurrentDatabase()))
-	for _, needed := range program.Privileges {
-		if err := catalog.AuthorizationHandler().HandleAuth(ctx, nil, needed); err != nil {
+	for _, tree := range program.Statements {
+		if err := s.authorizeStatement(ctx, tree); err != nil {
 			return err
 		}
 	}

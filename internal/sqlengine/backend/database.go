@@ -16,6 +16,13 @@ type database struct {
 	showsDeclarations bool
 }
 
+// ObjectSession is what a Session must also implement to create and list views and triggers.
+type ObjectSession interface {
+	// GetNewObjectDefiner returns the Definer of the view or trigger that the statement creates.
+	GetNewObjectDefiner() string
+	CanSeeTriggers(databaseName, tableName string) bool
+}
+
 var (
 	_ sql.CollatedDatabase        = (*database)(nil)
 	_ sql.ViewDatabase            = (*database)(nil)
@@ -108,6 +115,9 @@ func (d *database) createObject(ctx *sql.Context, object schema.StoredObject, er
 		if object.Statement = statement.String(); object.Kind == schema.ObjectView {
 			_, object.Body = statement.SplitView()
 		}
+		if object.Kind != schema.ObjectProcedure {
+			object.Definer = ctx.Session.(ObjectSession).GetNewObjectDefiner()
+		}
 		object.CreatedUnixMicros = ctx.QueryTime().UnixMicro()
 		return schema.CreateObject(definition.ID, object), nil
 	})
@@ -193,13 +203,18 @@ func (d *database) AllViews(ctx *sql.Context) ([]sql.ViewDefinition, error) {
 	return listObjects(ctx, d, schema.ObjectView, convertView)
 }
 
-func (d *database) GetTriggers(ctx *sql.Context) ([]sql.TriggerDefinition, error) {
-	return listObjects(ctx, d, schema.ObjectTrigger, func(object *schema.StoredObject) sql.TriggerDefinition {
-		return sql.TriggerDefinition{
-			Name: object.Name, CreateStatement: readDefinition(object).String(),
-			CreatedAt: time.UnixMicro(object.CreatedUnixMicros).UTC(), SqlMode: object.SQLMode,
+// GetTriggers omits the triggers that the account cannot see, because go-mysql-server fails on one whose table it cannot resolve.
+func (d *database) GetTriggers(ctx *sql.Context) (triggers []sql.TriggerDefinition, _ error) {
+	objects, err := listObjects(ctx, d, schema.ObjectTrigger, func(object *schema.StoredObject) *schema.StoredObject { return object })
+	for _, object := range objects {
+		if ctx.Session.(ObjectSession).CanSeeTriggers(d.Name(), object.GetTriggerTableName()) {
+			triggers = append(triggers, sql.TriggerDefinition{
+				Name: object.Name, CreateStatement: readDefinition(object).String(),
+				CreatedAt: time.UnixMicro(object.CreatedUnixMicros).UTC(), SqlMode: object.SQLMode,
+			})
 		}
-	})
+	}
+	return triggers, err
 }
 
 func (d *database) CreateTrigger(ctx *sql.Context, trigger sql.TriggerDefinition) error {

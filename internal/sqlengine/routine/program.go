@@ -38,8 +38,8 @@ type Runner interface {
 // Program is a compiled trigger or procedure.
 type Program struct {
 	Definition *sqlparser.DDL
-	// Privileges lists what the queries, writes and calls of the body need. A trigger can run no other statement.
-	Privileges []sqlparser.AuthInformation
+	// Statements lists all that the body can hand to its Runner.
+	Statements []sqlparser.Statement
 	// HasHandlers is true if the body can continue after a statement has failed.
 	HasHandlers bool
 	// BindsReferences makes a plan read the variables when it runs. Otherwise it gets their current values as constants.

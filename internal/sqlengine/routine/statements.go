@@ -70,13 +70,6 @@ func (s scope) compileSQL(tree sqlparser.Statement) step {
 
 // bindStatement replaces the variables of tree, and prepares it for the plan builder.
 func (s scope) bindStatement(tree sqlparser.Statement) sqlparser.Statement {
-	typing.RewriteSyntax(tree, func(node any) any {
-		switch node.(type) {
-		case *sqlparser.AliasedTableExpr, *sqlparser.Insert, *sqlparser.Call:
-			s.Privileges = append(s.Privileges, node.(sqlparser.AuthNode).GetAuthInformation())
-		}
-		return node
-	})
 	switch typed := tree.(type) {
 	case *sqlparser.AlterTable: // a name in a table's definition is that of a column
 	case *sqlparser.DDL:
@@ -84,7 +77,9 @@ func (s scope) bindStatement(tree sqlparser.Statement) sqlparser.Statement {
 	default:
 		tree = typing.RewriteSyntax(tree, s.replaceVariables)
 	}
-	return binder.RewriteStatement(tree)
+	tree = binder.RewriteStatement(tree)
+	s.Statements = append(s.Statements, tree)
+	return tree
 }
 
 // bindExpression returns the query of one value.

@@ -1,0 +1,44 @@
+package peer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/commit"
+)
+
+func TestRevocationCoversReadmissionsThatItsSignerMissed(t *testing.T) {
+	t.Parallel()
+	for readmissionCount := 1; readmissionCount <= 2; readmissionCount++ {
+		founder := createFounder(t, "founder")
+		laptop := founder.addMember("laptop")
+		stale := founder.addAdministrator("stale")
+		for range readmissionCount {
+			founder.revoke("laptop")
+			require.NoError(t, laptop.join(founder.invite(InviteOptions{Name: "laptop"}), founder.address))
+		}
+		unused := founder.invite(InviteOptions{Name: "laptop"})
+		stale.clockOffset.Store(int64(-time.Minute))
+		stale.revoke("laptop")
+		stale.syncWith(founder)
+		for _, administrator := range []*testNode{founder, stale} {
+			requireRefusal(laptop, administrator, "were revoked")
+			require.True(t, administrator.getMember("laptop").IsRevoked)
+		}
+		require.ErrorContains(t, newTestNode(t, "laptop").join(unused, founder.address), "were revoked")
+
+		require.NoError(t, laptop.join(stale.invite(InviteOptions{Name: "laptop"}), stale.address))
+		view := laptop.AcquireView()
+		records, err := view.ListSettings(commit.GetImmutablePrefix(categoryRevocation))
+		view.Release()
+		require.NoError(t, err)
+		require.NotEmpty(t, records)
+		for _, value := range records { // a repeated record does not count again
+			laptop.commitUnchecked(commit.NewImmutableSetting(categoryRevocation, append(value, ' ')))
+		}
+		laptop.syncWith(founder)
+		require.False(t, founder.getMember("laptop").IsRevoked)
+	}
+}

@@ -1,0 +1,147 @@
+package sqlengine
+
+import (
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sqlengine/access"
+	"meshdb/internal/sqlengine/backend"
+)
+
+// This file says whose privileges a statement needs, and divides the checks between package access and go-mysql-server.
+
+// authorizeStatement must precede each binding of a statement, apart from those of a trigger's own body; see checkTrigger.
+func (s *Session) authorizeStatement(ctx *sql.Context, tree sqlparser.Statement) error {
+	privileges := s.state.getActivePrivileges()
+	if privileges.hasAllPrivileges() {
+		return nil
+	}
+	return access.CheckStatement(ctx, access.Request{Account: privileges, DatabaseName: ctx.GetCurrentDatabase(), FindDefiner: func(definer string) access.Account {
+		if found, exists := s.state.findDefiner(definer); exists {
+			return found
+		}
+		return nil
+	}}, tree)
+}
+
+// getActivePrivileges returns those of the running trigger's definer, if it has one, or else those of the session's account.
+func (s *accountSession) getActivePrivileges() Privileges {
+	if definer, exists := s.findDefiner(s.triggerDefiner); exists {
+		return definer
+	}
+	return s.findPrivileges(getClientAccount(s.Client()))
+}
+
+// findDefiner takes the Definer of a stored object, which can be empty or name an account that was dropped.
+func (s *accountSession) findDefiner(definer string) (_ Privileges, exists bool) {
+	user, host, _ := strings.Cut(strings.TrimSuffix(strings.TrimPrefix(definer, "`"), "`"), "`@`")
+	name := accountName{user, host}
+	if definer == "" || !s.engine.accounts.isResolvable(name) {
+		return Privileges{}, false
+	}
+	return s.findPrivileges(name), true
+}
+
+// findPrivileges returns privileges in a session of their own, because go-mysql-server replaces those of a statement's
+// session while it binds a view.
+func (s *accountSession) findPrivileges(name accountName) Privileges {
+	found, isCached := s.privilegesByAccount[name]
+	if !isCached {
+		found = s.engine.newPrivileges(name)
+		s.privilegesByAccount[name] = found
+	}
+	return found
+}
+
+// checkAccount fails once the session's account was dropped, so that the session gets no other account of its user name.
+func (s *Session) checkAccount() error {
+	accounts, name := s.engine.accounts, getClientAccount(s.state.Client())
+	if loadCount := accounts.loadCount.Load(); loadCount != s.login.checkedLoadCount {
+		if !accounts.isResolvable(name) || accounts.loadedSettings.Load().getGeneration(name) != s.login.generation {
+			return newAccessDeniedError(name.user)
+		}
+		s.login.checkedLoadCount = loadCount
+	}
+	return nil
+}
+
+// sessionLogin is the generation of a session's account when it logged in, and the last grant tables in which that was current.
+type sessionLogin struct {
+	generation       string
+	checkedLoadCount uint64
+}
+
+// setDefiner records the account of a new view or trigger. Only SUPER allows a DEFINER clause to name another.
+func (s *Session) setDefiner(ctx *sql.Context, declared string) {
+	s.state.newObjectDefiner = "`" + ctx.Client().User + "`@`" + ctx.Client().Address + "`"
+	if s.state.getActivePrivileges().HasPrivilege(sql.PrivilegeType_Super, "", "") {
+		s.state.newObjectDefiner = declared
+	}
+}
+
+// GetNewObjectDefiner implements backend.ObjectSession.
+func (s *accountSession) GetNewObjectDefiner() string { return s.newObjectDefiner }
+
+// CanSeeTriggers implements backend.ObjectSession. A statement that writes must find the triggers of each table that it can name.
+func (s *sessionState) CanSeeTriggers(databaseName, tableName string) bool {
+	if s.owner.transaction.Statement.IsQuery {
+		return s.getActivePrivileges().HasPrivilege(sql.PrivilegeType_Trigger, databaseName, tableName)
+	}
+	return s.isInTrigger || s.getActivePrivileges().HasAnyPrivilege(databaseName, tableName)
+}
+
+var _ backend.ObjectSession = (*sessionState)(nil)
+
+// authorizationHandler leaves to go-mysql-server's handler, which it embeds, what package access does not check: the
+// verbs of most schema, account and administrative statements, and whether a table is visible.
+type authorizationHandler struct{ sql.AuthorizationHandler }
+
+func (h authorizationHandler) HandleAuth(ctx *sql.Context, state sql.AuthorizationQueryState, request sqlparser.AuthInformation) error {
+	privileges := getSession(ctx).state.getActivePrivileges()
+	switch request.AuthType {
+	case sqlparser.AuthType_SELECT, sqlparser.AuthType_INSERT, sqlparser.AuthType_REPLACE, sqlparser.AuthType_UPDATE, sqlparser.AuthType_DELETE:
+		if request.TargetType == sqlparser.AuthTargetType_SingleTableIdentifier {
+			return nil
+		}
+	case sqlparser.AuthType_CALL, sqlparser.AuthType_TRIGGER, sqlparser.AuthType_CREATE_VIEW:
+		return nil
+	case sqlparser.AuthType_FOREIGN_KEY: // the library requires REFERENCES on the child
+		request.AuthType = sqlparser.AuthType_ALTER
+	case sqlparser.AuthType_SUPER:
+		if privileges.HasPrivilege(sql.PrivilegeType_Super, "", "") {
+			return nil
+		}
+	case sqlparser.AuthType_REVOKE_ALL:
+		if privileges.HasPrivilege(sql.PrivilegeType_CreateUser, "", "") {
+			return nil
+		}
+	case sqlparser.AuthType_ALTER_USER: // the library lets an account alter each one with its user name
+		if host := request.TargetNames[1]; host != ctx.Client().Address && (host != "" || ctx.Client().Address != "%") {
+			request.TargetNames = []string{"", host}
+		}
+	}
+	return h.AuthorizationHandler.HandleAuth(ctx, state, request)
+}
+
+// GetPrivilegeSet makes every table visible to go-mysql-server while a trigger runs.
+func (s *accountSession) GetPrivilegeSet() (sql.PrivilegeSet, uint64) {
+	if !s.isInTrigger {
+		return s.BaseSession.GetPrivilegeSet()
+	}
+	active := s.getActivePrivileges()
+	privileges := active.getPrivilegeSet()
+	if privileges.Count() == 0 {
+		privileges = privileges.Copy()
+		makeTablesVisible(privileges)
+	}
+	_, counter := active.ctx.GetPrivilegeSet()
+	return privileges, counter
+}
+
+// makeTablesVisible adds a global privilege that no supported statement needs.
+func makeTablesVisible(privileges mysql_db.PrivilegeSet) {
+	privileges.AddGlobalStatic(sql.PrivilegeType_Shutdown)
+}
