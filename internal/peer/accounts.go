@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"maps"
 	"slices"
+	"strings"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
@@ -19,6 +20,8 @@ type accountChange struct {
 	// zero for the accounts of format 1.
 	Order  int64          `json:"order"`
 	Writes []accountWrite `json:"writes"`
+	// KeepsRemovals makes the writes that take access away outlast the signer's revocation. It is false in formats 1 and 2.
+	KeepsRemovals bool `json:"keeps_removals,omitempty"`
 
 	id     string // the last 16 bytes of the signature
 	signer *chain
@@ -34,6 +37,14 @@ type accountWrite struct {
 
 	order int64
 }
+
+// removesAccess reports whether the write drops an account or revokes a grant.
+func (w accountWrite) removesAccess() bool {
+	return strings.HasPrefix(w.Key, "dropped/") && len(w.Value) > 0 || strings.HasPrefix(w.Key, "grant/") && len(w.Value) == 0
+}
+
+// maxRemovalOrder leaves room above the Order that a revoked administrator has chosen.
+const maxRemovalOrder = 1 << 62
 
 // accountState holds the last write of each key.
 type accountState map[string]accountWrite
@@ -66,8 +77,8 @@ func verifyAccountChange(verifier recordVerifier, value []byte) (*accountChange,
 	return change, nil
 }
 
-// listAccountChanges returns the changes that count, sorted by ID. Those of a revoked administrator count only if
-// its revocation kept them.
+// listAccountChanges returns the changes that count, sorted by ID. Of those that an administrator's revocation did not keep,
+// only the writes that take access away do.
 func (m *membership) listAccountChanges() (changes []*accountChange) {
 	for _, id := range slices.Sorted(maps.Keys(m.accountChanges)) {
 		change := m.accountChanges[id]
@@ -76,8 +87,15 @@ func (m *membership) listAccountChanges() (changes []*accountChange) {
 			_, isKept := slices.BinarySearch(revoked.KeptAccountChanges, id)
 			return leaf.generation < revoked.MinGeneration && !isKept
 		})
-		if !isRevoked && m.checkIssuers(change.signer) == nil {
+		if m.checkIssuers(change.signer) != nil {
+			continue
+		} else if !isRevoked {
 			changes = append(changes, change)
+		} else if removals := *change; change.KeepsRemovals && change.Order < maxRemovalOrder {
+			removals.Writes = slices.DeleteFunc(slices.Clone(change.Writes), func(write accountWrite) bool { return !write.removesAccess() })
+			if len(removals.Writes) > 0 {
+				changes = append(changes, &removals)
+			}
 		}
 	}
 	return changes
@@ -127,7 +145,7 @@ func (n *Network) CommitAccountChange(ctx context.Context, options store.CommitO
 	if err != nil {
 		return store.CommitResult{}, err
 	}
-	change := accountChange{Order: max(1, n.getWallTime().UnixMilli())}
+	change := accountChange{Order: max(1, n.getWallTime().UnixMilli()), KeepsRemovals: true}
 	for _, known := range members.listAccountChanges() {
 		change.Order = max(change.Order, known.Order+1)
 	}

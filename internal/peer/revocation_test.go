@@ -42,3 +42,23 @@ func TestRevocationCoversReadmissionsThatItsSignerMissed(t *testing.T) {
 		require.False(t, founder.getMember("laptop").IsRevoked)
 	}
 }
+
+func TestRevokedAdministratorsUnreceivedRemovalsCount(t *testing.T) {
+	t.Parallel()
+	founder := createFounder(t, "founder")
+	for _, key := range []string{"grant/ada", "dropped/eve"} {
+		require.NoError(t, founder.changeAccount(key, "1"))
+	}
+	server, laptop := founder.addAdministrator("server"), founder.addMember("laptop")
+	for _, write := range [][2]string{{"grant/ada", ""}, {"dropped/bob", "1"}, {"grant/eve", "1"}, {"dropped/eve", ""}} {
+		require.NoError(t, server.changeAccount(write[0], write[1]))
+	}
+	server.syncWith(laptop)
+	founder.revoke("server")
+	laptop.syncWith(founder)
+	for _, node := range []*testNode{founder, laptop} {
+		node.requireAccounts(map[string]string{"dropped/bob": "1", "dropped/eve": "1"})
+	}
+	require.NoError(t, founder.changeAccount("dropped/bob", ""))
+	founder.requireAccounts(map[string]string{"dropped/eve": "1"})
+}

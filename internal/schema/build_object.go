@@ -38,6 +38,24 @@ func (c *Catalog) buildObjects(database *Database) {
 			}
 		}
 	}
+	restoreObjectOrder(database.Objects, c.state.databases[database.ID])
+}
+
+// restoreObjectOrder moves each object that a revert created again to the index of the dropped original, because triggers run in order.
+func restoreObjectOrder(objects []*StoredObject, state databaseState) {
+	type creation struct {
+		name       string
+		unixMicros int64
+	}
+	firstIndexes, indexes := map[creation]int{}, map[ID]int{}
+	for index, object := range state.objects {
+		key := creation{object.definition.Name, object.definition.CreatedUnixMicros}
+		if _, isRepeated := firstIndexes[key]; !isRepeated || key.unixMicros == 0 {
+			firstIndexes[key] = index
+		}
+		indexes[object.definition.ID] = firstIndexes[key]
+	}
+	slices.SortStableFunc(objects, func(left, right *StoredObject) int { return indexes[left.ID] - indexes[right.ID] })
 }
 
 // triggerTarget holds the names by which a trigger refers to its table. It is zero for another kind of object.

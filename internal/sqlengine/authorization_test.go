@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/stretchr/testify/require"
 )
 
@@ -207,5 +208,28 @@ func TestSessionConfinedToBranchSetsNoGlobalVariable(t *testing.T) {
 	confined.ConfineToBranch("trial")
 	for _, script := range []string{"SET GLOBAL max_connections = @@GLOBAL.max_connections", "SET @x = 1, @@GLOBAL.max_connections = @@GLOBAL.max_connections"} {
 		confined.requireError(script, 1290)
+	}
+}
+
+func TestSessionsDoNotShareTheRoutinesTable(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(privilegeSchema)
+	ada := node.openSession("ada", "")
+	for _, table := range []string{"routines", "parameters"} {
+		// The analyzer has run for root's statement, and its rows are not read yet, when ada plans the same table.
+		query := "SELECT specific_name FROM information_schema." + table
+		node.root.execute("DROP PROCEDURE p; CREATE PROCEDURE p(n INT) SELECT 1")
+		expected := node.root.execute(query)
+		require.NotEmpty(t, expected)
+		require.NoError(t, node.root.runCommand(t.Context(), query, func(ctx *sql.Context) error {
+			analyzed, err := node.executor.AnalyzeQuery(ctx, query)
+			require.NoError(t, err)
+			require.Empty(t, ada.execute(query))
+			rows, err := node.executor.Analyzer.ExecBuilder.Build(ctx, analyzed, nil)
+			require.NoError(t, err)
+			actual, err := sql.RowIterToRows(ctx, rows)
+			require.Len(t, actual, len(expected))
+			return err
+		}))
 	}
 }

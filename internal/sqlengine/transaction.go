@@ -80,9 +80,10 @@ func (s *Session) controlTransaction(ctx *sql.Context, tree sqlparser.Statement,
 		if slices.ContainsFunc(tree.Exprs, requestsSerializable) { // before any other characteristic applies
 			return true, errSerializable
 		} else if first := tree.Exprs[0]; first.Scope != sqlparser.SetScope_None || !first.Name.EqualString(sqlparser.TransactionStr) {
+			s.keepAccessMode(ctx)
 			return false, nil
 		}
-		s.setNextTransaction(tree)
+		err = s.setNextTransaction(tree)
 	case *sqlparser.UnlockTables:
 		err = s.unlockTables(ctx)
 	case *sqlparser.Savepoint:
@@ -147,11 +148,26 @@ func requestsSerializable(assignment *sqlparser.SetVarExpr) bool {
 }
 
 // setNextTransaction runs SET TRANSACTION without a scope, which go-mysql-server would apply to the whole session.
-func (s *Session) setNextTransaction(set *sqlparser.Set) {
+func (s *Session) setNextTransaction(set *sqlparser.Set) error {
+	if s.hasOpenTransaction() && !s.explicit.isReadLock {
+		const errorTransactionInProgress = 1568
+		return mysql.NewSQLError(errorTransactionInProgress, "25001", "Transaction characteristics can't be changed while a transaction is in progress")
+	}
 	for _, characteristic := range set.Exprs {
 		if mode := formatCharacteristic(characteristic); (mode == sqlparser.TxReadOnly || mode == sqlparser.TxReadWrite) && !s.explicit.isReadLock {
 			s.explicit.accessMode = mode
 		}
+	}
+	return nil
+}
+
+// hasOpenTransaction is false without autocommit until a statement has used a table.
+func (s *Session) hasOpenTransaction() bool { return s.explicit.isBegun || s.transaction.HasSnapshot() }
+
+// keepAccessMode precedes a SET, whose new transaction_read_only applies only to later transactions.
+func (s *Session) keepAccessMode(ctx *sql.Context) {
+	if s.hasOpenTransaction() && s.isReadOnly(ctx) {
+		s.explicit.accessMode = sqlparser.TxReadOnly
 	}
 }
 

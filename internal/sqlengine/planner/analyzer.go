@@ -45,6 +45,7 @@ func NewAnalyzer(provider sql.DatabaseProvider) *analyzer.Analyzer {
 		CostedIndexScanExpressionFilter: longConditionFilter{},
 	}).Build()
 	created.Coster = new(coster)
+	created.Catalog.InfoSchema = unsharedDatabase{created.Catalog.InfoSchema}
 	created.Catalog.StatsProvider = noStatistics{memory.NewStatsProv()}
 	for _, batch := range created.Batches {
 		switch batch.Desc {
