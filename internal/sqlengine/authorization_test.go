@@ -81,6 +81,7 @@ var privilegeCases = []struct{ script, privileges string }{
 	{"CREATE TRIGGER x BEFORE INSERT ON u FOR EACH ROW SET NEW.b = (SELECT id FROM w)", "TRIGGER u, SELECT w, SELECT t"},
 	{"CREATE TRIGGER x BEFORE INSERT ON u FOR EACH ROW UPDATE t SET a = a + 1", "TRIGGER u, UPDATE t, SELECT t"},
 	{"CREATE TRIGGER x BEFORE INSERT ON u FOR EACH ROW SET GLOBAL max_connections = 5", "TRIGGER u, SUPER *.*"},
+	{"CREATE TRIGGER other.x BEFORE INSERT ON t FOR EACH ROW SET NEW.a = (SELECT MAX(a) FROM t)", "TRIGGER other.t, SELECT other.t"},
 	{"DROP TRIGGER g", "TRIGGER audited"},
 }
 
@@ -132,6 +133,7 @@ func TestQueriesGiveNoAccessToTheirNamesakes(t *testing.T) {
 		with + "SELECT * FROM (WITH t AS (SELECT a FROM t) SELECT * FROM t) y",
 		"WITH RECURSIVE t (a) AS (SELECT (SELECT a FROM t) UNION SELECT 1) SELECT * FROM t",
 		"WITH RECURSIVE t (a) AS (SELECT a FROM t UNION SELECT a FROM t) SELECT * FROM t",
+		"PREPARE `SELECT 1` FROM 'SELECT a FROM t'; SELECT 1",
 		"UPDATE v SET id = 2", "DELETE FROM v", "INSERT INTO v VALUES (2)", "DELETE v FROM v, u", "UPDATE v, u SET v.id = 2", "TRUNCATE v",
 		"UPDATE (SELECT * FROM v) x SET id = 2", "DELETE x FROM (SELECT * FROM v) x",
 	} {

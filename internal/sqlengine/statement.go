@@ -141,7 +141,11 @@ func (s *Session) startExecution(ctx *sql.Context, statement parsedStatement) (r
 	if err != nil {
 		return resultSet{}, err
 	}
-	if len(statement.bindings) > 0 {
+	named, isNameTaken := ctx.GetPreparedQuery(statement.text) // by PREPARE; go-mysql-server would run that tree instead
+	if isNameTaken {
+		defer ctx.PrepareQuery(statement.text, named)
+	}
+	if len(statement.bindings) > 0 || isNameTaken {
 		// go-mysql-server binds parameters only to a tree that it finds under the statement's text.
 		ctx.PrepareQuery(statement.text, statement.tree)
 		defer ctx.UnprepareQuery(statement.text)

@@ -245,7 +245,7 @@ func (s scope) checkRead(read table) error {
 		return nil
 	}
 	s.visitedViews[key] = true
-	tree, _, _, err := binder.Parse(s.ctx, read.view.Statement, ';', false, sql.NewSqlModeFromString(read.view.SQLMode).ParserOptions())
+	tree, _, _, err := binder.Parse(s.ctx, backend.GetViewStatement(read.view), ';', false, sql.NewSqlModeFromString(read.view.SQLMode).ParserOptions())
 	if definition, isDefinition := tree.(*sqlparser.DDL); isDefinition && definition.ViewSpec != nil {
 		return inner.checkValue(reflect.ValueOf(definition.ViewSpec.ViewExpr))
 	}

@@ -25,3 +25,6 @@ func IsSystemTable(name string) bool {
 	_, exists := systemTables[strings.ToLower(name)]
 	return exists
 }
+
+// GetViewStatement returns the CREATE VIEW that go-mysql-server binds for view.
+func GetViewStatement(view *schema.StoredObject) string { return convertView(view).CreateViewStatement }
