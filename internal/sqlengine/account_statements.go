@@ -97,7 +97,9 @@ func (e *accountEdit) applyStatement(ctx *sql.Context, tree sqlparser.Statement,
 	}
 }
 
-func convertUserName(name plan.UserName) accountName { return accountName{name.Name, cmp.Or(name.Host, "%")} }
+func convertUserName(name plan.UserName) accountName {
+	return accountName{name.Name, cmp.Or(name.Host, "%")}
+}
 
 // executeOnAccounts runs node on grant tables that hold only users, and returns their accounts afterwards.
 func executeOnAccounts(ctx *sql.Context, node sql.Node, users ...*mysql_db.User) ([]*mysql_db.User, error) {

@@ -21,7 +21,7 @@ type accountSession struct {
 	*sql.BaseSession
 	engine *Engine
 	// branchGeneration is the generation of branches that the cached privileges reflect.
-	branchGeneration uint64
+	branchGeneration    uint64
 	privilegesByAccount map[accountName]Privileges
 	// triggerDefiner is the Definer of the running trigger, and newObjectDefiner that of the view or trigger that is being created.
 	triggerDefiner, newObjectDefiner string

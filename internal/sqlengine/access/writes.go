@@ -50,7 +50,9 @@ func (s scope) findSource(part sqlparser.TableExpr) (_ table, isNamed bool, err 
 	return table{}, false, nil
 }
 
-func (t table) hasAlias(name sqlparser.TableName) bool { return strings.EqualFold(t.alias, name.Name.String()) }
+func (t table) hasAlias(name sqlparser.TableName) bool {
+	return strings.EqualFold(t.alias, name.Name.String())
+}
 
 // hasColumn reports whether column certainly exists in t.
 func (t table) hasColumn(column *sqlparser.ColName) bool {
