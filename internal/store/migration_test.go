@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -19,8 +20,13 @@ import (
 
 func TestMigrationSurvivesPowerLossAtEachSync(t *testing.T) {
 	t.Parallel()
+	t.Run("format 1", func(t *testing.T) { testMigrationUnderPowerLoss(t, 1, 7) })
+	t.Run("format 2", func(t *testing.T) { testMigrationUnderPowerLoss(t, 2, 11) })
+}
+
+func testMigrationUnderPowerLoss(t *testing.T, version, conflictCount int) {
 	disk := vfs.NewCrashableMem()
-	_, err := vfs.Clone(vfs.Default, disk, "../../test/compatibility/testdata/version1/clinic/store", "store")
+	_, err := vfs.Clone(vfs.Default, disk, fmt.Sprintf("../../test/compatibility/testdata/version%d/clinic/store", version), "store")
 	require.NoError(t, err)
 	random := rand.New(rand.NewPCG(1, 1))
 	disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random})
@@ -38,13 +44,13 @@ func TestMigrationSurvivesPowerLossAtEachSync(t *testing.T) {
 	})
 	isOpen.Store(true)
 	expected := migrated.GetDigest()
-	require.Len(t, expected.Conflicts, 7)
+	require.Len(t, expected.Conflicts, conflictCount)
 	require.Greater(t, len(crashedDisks), 10)
 	for _, crashed := range crashedDisks {
 		t.Run("", func(t *testing.T) {
 			recovered := storetest.OpenNode(t, "clinic", crashed, configure)
 			require.Equal(t, expected, recovered.GetDigest())
-			require.EqualValues(t, 1, recovered.GetInitialFormatVersion())
+			require.EqualValues(t, version, recovered.GetInitialFormatVersion())
 		})
 	}
 }
