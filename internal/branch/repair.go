@@ -147,10 +147,7 @@ func (m *Manager) refreshFromReplacement(ctx context.Context, repaired *branch, 
 			tips.Add(report.Rewritten[index].Original)
 		}
 	}
-	for epoch, sequence := range tips {
-		described.CarriedTips = append(described.CarriedTips, causal.Dot{Epoch: epoch, Sequence: sequence})
-	}
-	slices.SortFunc(described.CarriedTips, causal.Dot.Compare)
+	described.CarriedTips = append(described.CarriedTips, tips.ListTips()...)
 	if err := errors.Join(options.RecordReport(previous.Name, report), m.directory.getStoreDirectory(previous).KeepCopy(report.KeptDirectory)); err != nil {
 		return errors.Join(err, m.directory.removeStore(described))
 	}

@@ -41,6 +41,14 @@ func (c Coverage) ListMissing(other Coverage) (ranges []Range) {
 	return ranges
 }
 
+// ListTips returns the last commit of each epoch in c, ordered by epoch.
+func (c Coverage) ListTips() (tips []Dot) {
+	for _, held := range c.ListMissing(nil) {
+		tips = append(tips, Dot{held.Epoch, held.Last})
+	}
+	return tips
+}
+
 // SortRanges orders ranges by epoch.
 func SortRanges(ranges []Range) {
 	slices.SortFunc(ranges, func(left, right Range) int { return cmp.Compare(left.Epoch, right.Epoch) })

@@ -43,11 +43,7 @@ func RecordFormat1Commits(target *store.Store, commits causal.Coverage) error {
 	if encoded, err := target.GetLocal(inheritedAccountsKey); encoded != nil || err != nil {
 		return err
 	}
-	var tips causal.Vector
-	for epoch, sequence := range commits {
-		tips = append(tips, causal.Dot{Epoch: epoch, Sequence: sequence})
-	}
-	return saveLocal(target, format1CommitsKey, tips)
+	return saveLocal(target, format1CommitsKey, commits.ListTips())
 }
 
 // inheritRepairedAccounts adds to the copy the accounts of RecordFormat1Commits, whose commits can arrive later.

@@ -174,7 +174,7 @@ func TestWritesToALostColumnAreReported(t *testing.T) {
 	damageLog(t, disk, damagetest.ZeroSector, "lost_column")
 	report, err := repairDisk(t, disk, f.server)
 	require.NoError(t, err)
-	require.True(t, isReportedMissing(report, update))
+	require.Contains(t, report.Lost, repair.CommitRange{First: update, Last: update})
 	require.True(t, isReportedMissing(report, insertion))
 	require.Contains(t, storetest.OpenNode(t, "repaired", disk).ListRows("notes"), "9000|body")
 }

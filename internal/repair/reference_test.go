@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/damage/damagetest"
+	"meshdb/internal/history"
+	"meshdb/internal/history/historytest"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
@@ -40,6 +42,41 @@ func TestSalvagedCommitKeepsTheParentsThatItsAuthorSaw(t *testing.T) {
 			require.NoError(t, err)
 			defer repaired.Close()
 			require.Equal(t, []string{"foreign_key visits 1", "foreign_key visits 2"}, storetest.WrapStore(t, repaired).DescribeConflicts())
+		})
+	}
+}
+
+func TestRewrittenRowsStayOnAReviewListOnlyIfTheirAuthorHadNotSeenTheRevert(t *testing.T) {
+	for _, revertOrigin := range []string{"unseen", "received", "rewritten"} {
+		t.Run(revertOrigin, func(t *testing.T) {
+			f := newFixture(t)
+			f.server.ChangeSchema("CREATE TABLE visits (id INT PRIMARY KEY, note INT, FOREIGN KEY (note) REFERENCES notes (id))")
+			mistake := historytest.Update(f.server, "notes", 0, "body", "mistake")
+			f.laptop.Pull(f.server)
+			historytest.Insert(f.laptop, "visits", 1, 0)
+			historytest.Insert(f.laptop, "visits", 2, 0)
+			expectedCount := 2
+			switch revertOrigin {
+			case "unseen":
+				historytest.Revert(t, f.server, mistake)
+				expectedCount = 4
+			case "received":
+				historytest.Revert(t, f.server, mistake)
+				f.laptop.Pull(f.server)
+			case "rewritten":
+				historytest.Revert(t, f.laptop, mistake)
+			}
+			historytest.Insert(f.laptop, "visits", 3, 0)
+			historytest.Insert(f.laptop, "visits", 4, 0)
+			disk := damagetest.CloneDisk(f.laptop.Disk)
+			damageLog(t, disk, damagetest.ZeroSector, "logged-update-11-")
+			_, err := repairDisk(t, disk, f.server)
+			require.NoError(t, err)
+
+			view := historytest.AcquireView(t, storetest.OpenNode(t, "repaired", disk))
+			review, err := history.GetReview(t.Context(), view, mistake.String(), history.Page{})
+			require.NoError(t, err)
+			require.Equal(t, expectedCount, review.DependentRowCount)
 		})
 	}
 }

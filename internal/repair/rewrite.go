@@ -10,7 +10,6 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/derive"
-	"meshdb/internal/history"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
@@ -95,8 +94,13 @@ func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit) error {
 	if err != nil {
 		return err
 	}
+	salvaged.seen = r.translateHeads(append(slices.Clone(header.Parents), r.findPredecessor(header.Dot)))
+	settings := r.translateSettings(header.Settings)
+	if transaction.HasChanges() { // a commit of which nothing is usable is listed as lost
+		settings = r.addSnapshotSetting(settings, salvaged)
+	}
 	result, err := transaction.Commit(r.ctx, store.CommitOptions{
-		Kind: header.Kind, Author: cmp.Or(header.Author, "repair"), Settings: r.translateSettings(header.Settings), AllowedConflicts: store.AllConstraintConflicts,
+		Kind: header.Kind, Author: cmp.Or(header.Author, "repair"), Settings: settings, AllowedConflicts: store.AllConstraintConflicts,
 		Message: strings.TrimSpace(fmt.Sprintf("%s (salvaged from commit %s)", header.Message, header.Dot)), IsMarked: true,
 	})
 	if err == nil && !result.Commit.IsZero() {
@@ -198,9 +202,9 @@ func (r *storeRepair) translateOperation(row derive.RowID, salvaged *salvagedOpe
 func (r *storeRepair) translateSettings(settings []commit.Setting) []commit.Setting {
 	translated := slices.Clone(settings)
 	for index, setting := range settings {
-		if id, isRevertMark := strings.CutPrefix(setting.Key, history.RevertKeyPrefix); isRevertMark {
+		if id, isRevertMark := strings.CutPrefix(setting.Key, store.RevertKeyPrefix); isRevertMark {
 			if reverted, err := causal.ParseDot(id); err == nil && !r.translateDot(reverted).IsZero() {
-				translated[index].Key = history.RevertKeyPrefix + r.translateDot(reverted).String()
+				translated[index].Key = store.RevertKeyPrefix + r.translateDot(reverted).String()
 			}
 		}
 	}
