@@ -50,8 +50,8 @@ func (r *resolution) listUndecidedColumns(open *openConflict, row *draftRow) (co
 	return slices.Compact(columns)
 }
 
-// confirmDeletion resolves the delete conflict of a hidden row by discarding its edits. If a primary key update
-// competes with the deletion, the action delete also deletes the row under its new key, and the others keep it there.
+// confirmDeletion resolves the delete conflict of a hidden row by discarding its edits. If competing primary key
+// updates show the row under new keys, the action delete also deletes it there, and the others keep it there.
 func (r *resolution) confirmDeletion(open *openConflict, row *draftRow) error {
 	if undecided := r.listUndecidedColumns(open, row); r.request.Action == ActionDelete {
 		row.draft.Delete(undecided...)
@@ -60,6 +60,10 @@ func (r *resolution) confirmDeletion(open *openConflict, row *draftRow) error {
 	}
 	if !row.stored.HasCompetingMoves() {
 		return nil
+	}
+	suppressedKeys, err := findSuppressedKeys(r.view, row.table, &row.stored) // settleSuppressedRows decides these
+	if err != nil || len(suppressedKeys) > 0 {
+		return err
 	}
 	for _, move := range row.stored.GetPresence() {
 		if move.GetOwnMove() == nil {

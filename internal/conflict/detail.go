@@ -64,6 +64,8 @@ type versionDetail struct {
 	IsComputed  bool       `json:"computed,omitzero"`
 	// IsOfPreviousRow is true for an edit of a row whose key has passed to another.
 	IsOfPreviousRow bool `json:"previous_row,omitzero"`
+	// MovedTo is the key under which the version is stored, if a primary key update took it from the conflict's.
+	MovedTo json.RawMessage `json:"moved_to,omitempty"`
 	// GroupValues holds what the same write put in each column of the group.
 	GroupValues map[string]any `json:"group_values,omitempty"`
 }
@@ -105,6 +107,8 @@ type detailBuilder struct {
 	view  *store.View
 	table *schema.Table
 	row   *merge.Row
+
+	suppressions suppressionIndex
 	// values is nil unless the row is shown.
 	values []value.Value
 	err    error
@@ -122,6 +126,7 @@ func (b *detailBuilder) describeConflict(open *store.Conflict) error {
 		if b.addRow(); b.row.HasDisplacedAffirmation() && !b.row.HasCompetingMoves() {
 			b.Reason = "a resolution kept an earlier row with this key; revert the commit that removed that row to bring it back"
 		}
+		return b.addSuppression(open.RowKey)
 	case merge.ConflictForeignKey:
 		return b.describeForeignKey(open)
 	case merge.ConflictUnique:
@@ -163,7 +168,7 @@ func (b *detailBuilder) describeForeignKey(open *store.Conflict) error {
 		if err != nil {
 			return err
 		}
-		if b.hasOtherParent = parent.IsShown(); b.hasOtherParent {
+		if b.hasOtherParent = parent.IsVisible(); b.hasOtherParent {
 			b.Reason = "the parent's key has passed to another row than the one that the author of this reference saw"
 		}
 		if key.RefersToUniqueIndex() {
@@ -213,6 +218,8 @@ func (b *detailBuilder) describeSchema(column *schema.Column) {
 	case b.table.Drop != nil:
 		b.Reason = "the table was dropped " + describeDropCause(b.table.Drop, b.row.Versions, "this row's last change")
 		b.addRow()
+		_, err := b.addMovedValues()
+		b.err = cmp.Or(b.err, err)
 	case column.Drop != nil:
 		b.Reason = "the column was dropped " + describeDropCause(column.Drop, b.row.GetRegister(column.ID), "this value")
 		b.Columns = []string{column.Name}

@@ -76,10 +76,11 @@ type reader struct {
 	// rows reads the listed rows, and parents the rows that they refer to, which can be in the same table.
 	rows, parents *store.RowReaders
 	projection    merge.Projection
+	suppressions  suppressionIndex
 }
 
 func newReader(view *store.View) *reader {
-	return &reader{view: view, rows: view.NewRowReaders(), parents: view.NewRowReaders()}
+	return &reader{view: view, rows: view.NewRowReaders(), parents: view.NewRowReaders(), suppressions: suppressionIndex{}}
 }
 
 func (r *reader) close() {
@@ -223,7 +224,7 @@ func (r *reader) loadDetail(open *openConflict) error {
 	if open.name, err = history.NameRow(open.Table, open.RowKey, row); err != nil {
 		return err
 	}
-	builder := detailBuilder{rows: r.parents, view: r.view, table: open.Table, row: row}
+	builder := detailBuilder{suppressions: r.suppressions, rows: r.parents, view: r.view, table: open.Table, row: row}
 	if open.Table.Drop == nil {
 		if builder.values, err = r.projection.GetValues(open.Table, open.RowKey, row); err != nil {
 			return err

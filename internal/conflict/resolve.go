@@ -144,13 +144,13 @@ func (r *resolution) resolveConflicts(selected []*openConflict) (err error) {
 			return err
 		}
 	}
-	if err := cmp.Or(r.runRestoration(), r.keepUniqueHolders(selected), r.checkSeen(selected)); err != nil {
+	if err := cmp.Or(r.settleSuppressedRows(), r.runRestoration(), r.keepUniqueHolders(selected), r.checkSeen(selected)); err != nil {
 		return err
 	}
 	var operation commit.Operation
 	for _, row := range r.keptRows {
 		// Only the first affirmation of a row finds it unchanged.
-		if !row.draft.BuildOperation(&operation) && row.stored.IsShown() {
+		if !row.draft.BuildOperation(&operation) && row.stored.IsVisible() {
 			r.affirmedRowCount++
 		}
 		row.draft.Affirm()
@@ -215,8 +215,7 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 		return r.resolveSchemaConflict(open)
 	}
 	if open.Kind == merge.ConflictForeignKey && action == ActionRestore {
-		r.restoration.AddParent(getForeignKey(&open.Conflict), string(open.ConstraintValue))
-		return nil
+		return r.restoreParent(getForeignKey(&open.Conflict), string(open.ConstraintValue))
 	}
 	row, err := r.loadRow(open.Table, open.RowKey)
 	switch {
@@ -225,6 +224,8 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 	case action == ActionDelete && open.Table.Drop != nil:
 		row.draft.Delete()
 		return r.acceptDrop(open.Table.Drop, schema.AcceptDrop(open.Table.ID, 0))
+	case row.stored.IsSuppressed && open.Kind == merge.ConflictDelete:
+		return r.resolveSuppressedRow(row)
 	case action == ActionDelete:
 		return r.deleteRow(open, row)
 	case open.Kind == merge.ConflictForeignKey:
@@ -242,7 +243,7 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 }
 
 // isOnlyMoved reports whether a deleted row's conflict is between primary key updates and deletions alone. The row
-// is then shown under a new key, and there is nothing to restore.
+// is then under a new key, and there is nothing to restore under this one.
 func isOnlyMoved(row *merge.Row) bool {
 	return !slices.ContainsFunc(row.Versions, func(version merge.Version) bool {
 		return version.Column != commit.PresenceColumn || !version.IsDeletion()

@@ -48,6 +48,8 @@ type Delta struct {
 	Writes kv.Layer
 	After  State
 	Opened OpenedConflicts
+	// OverridesSpill is true if Writes can hold keys of After.Spilled.
+	OverridesSpill bool
 }
 
 // minParallelOperationCount is where starting workers costs less than it saves.
@@ -105,7 +107,11 @@ func ApplyTasks(pool concurrent.Pool, base State, tasks []FoldTask) (Delta, erro
 	}
 	counts := maps.Clone(base.Counts)
 	folded.addCounts(counts)
-	return folded.Finish(base, counts)
+	applied, err := folded.Finish(base, counts)
+	if err != nil {
+		return Delta{}, err
+	}
+	return addSuppression(pool, base, applied, folded.movedTables)
 }
 
 // TableChanges is the folded change to one table.
@@ -132,6 +138,8 @@ type FoldedRows struct {
 	writes    kv.Layer
 	Tables    []*TableChanges
 	conflicts map[commit.TableID][]*conflictChanges
+	// movedTables lists the tables that need ComputeSuppression.
+	movedTables []*schema.Table
 }
 
 // foldRows runs tasks and sorts the index changes that they cause.
@@ -169,6 +177,9 @@ func combineOutputs(pool concurrent.Pool, outputs []foldOutput) (*FoldedRows, er
 			}
 			folded.addConflicts(table.ID, output.conflicts)
 			changes.Counts.Add(output.counts)
+			if output.mayAffectSuppression && !slices.Contains(folded.movedTables, table) {
+				folded.movedTables = append(folded.movedTables, table)
+			}
 		}
 		for ordinal := range changes.IndexChanges {
 			sorts = append(sorts, indexSort{changes, ordinal, outputs[start:end]})
@@ -215,7 +226,7 @@ func (f *FoldedRows) Finish(base State, counts map[commit.TableID]TableCounts) (
 	opened, err := f.writeConflicts(base, counts)
 	after := base.withLayer(f.writes)
 	after.Counts = counts
-	return Delta{f.writes, after, opened}, err
+	return Delta{Writes: f.writes, After: after, Opened: opened}, err
 }
 
 // Add adds a change that was computed against d.after.

@@ -3,6 +3,7 @@ package derive
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -51,6 +52,8 @@ type SteppedFold struct {
 	hasSpilledIndexes bool
 	// isUnused, if set, selects the indexes whose changes are neither written nor checked.
 	isUnused func(*schema.Table, *schema.Index) bool
+
+	movedTables []*schema.Table // as in FoldedRows
 
 	counts    map[commit.TableID]TableCounts
 	conflicts map[commit.TableID][]*conflictChanges
@@ -150,6 +153,11 @@ func (f *SteppedFold) combinePending() (*FoldedRows, error) {
 		return nil, err
 	}
 	folded.addCounts(f.counts)
+	for _, table := range folded.movedTables {
+		if !slices.Contains(f.movedTables, table) {
+			f.movedTables = append(f.movedTables, table)
+		}
+	}
 	for tableID, changes := range folded.conflicts {
 		f.conflicts[tableID] = append(f.conflicts[tableID], changes...)
 	}
@@ -197,5 +205,8 @@ func (f *SteppedFold) Finish() error {
 	}
 	after := f.result.After
 	after.Spilled = f.spilled
-	return f.result.Add(folded.Finish(after, f.counts))
+	if err := f.result.Add(folded.Finish(after, f.counts)); err != nil {
+		return err
+	}
+	return f.result.UpdateSuppression(f.pool, f.movedTables)
 }

@@ -162,7 +162,7 @@ func (b *tablePreviewBuilder) addUnwrittenRow(key []byte, row *merge.Row) error 
 }
 
 func (b *tablePreviewBuilder) addRow(key []byte, before, after *merge.Row, writes []commit.Write) (err error) {
-	wasShown, isShown := b.wasLive && before.IsShown(), b.table.Drop == nil && after.IsShown()
+	wasShown, isShown := b.wasLive && before.IsVisible(), b.table.Drop == nil && after.IsVisible()
 	isAnotherRow := len(before.Versions) == 0 || after.GetGeneration() != before.GetGeneration()
 	isRemoved, isAdded := wasShown && (!isShown || isAnotherRow), isShown && (!wasShown || isAnotherRow)
 	if isRemoved {

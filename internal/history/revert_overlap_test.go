@@ -139,8 +139,8 @@ func TestRevertOfKeyUpdateConflictsWithDeletionOfNewKey(t *testing.T) {
 		}
 		ht.Revert(t, clinic, move)
 		ht.Sync(t, clinic, laptop)
-		require.Equal(t, []string{"1|1"}, clinic.ListRows("referrals"))
-		require.Equal(t, []string{"delete referrals 2"}, clinic.DescribeConflicts())
+		require.Empty(t, clinic.ListRows("referrals"))
+		require.Equal(t, []string{"delete referrals 1", "delete referrals 2"}, clinic.DescribeConflicts())
 	}
 }
 

@@ -27,6 +27,7 @@ const (
 	flagTombstone  = 1 << 1
 	flagHasArchive = 1 << 2
 	flagHasHistory = 1 << 3 // inline
+	flagSuppressed = 1 << 5
 	flagHasMarks   = 1 << 7 // in the presence; see ReferenceMarks
 
 	attributePriorityMask = 1<<2 - 1
@@ -64,10 +65,13 @@ func HasHistoryEncoding(encoded []byte) bool {
 // Append appends the row's encoding.
 func (r *Row) Append(buffer []byte) []byte {
 	var flags byte
-	if r.IsShown() {
+	if r.IsVisible() {
 		flags |= flagShown
-	} else if r.History.GetSize() > 0 {
+	} else if r.History.GetSize() > 0 && !r.IsShown() {
 		flags |= flagTombstone
+	}
+	if r.IsSuppressed {
+		flags |= flagSuppressed
 	}
 	if r.History.GetSize() > 0 {
 		flags |= flagHasHistory
@@ -115,7 +119,8 @@ func (r *Row) Decode(encoded []byte) error {
 	if HasLargeValuesEncoding(encoded) {
 		reader.Fail() // see DecodeSeparated
 	}
-	r.History.HasArchive = reader.ReadUint8()&flagHasArchive != 0
+	flags := reader.ReadUint8()
+	r.History.HasArchive, r.IsSuppressed = flags&flagHasArchive != 0, flags&flagSuppressed != 0
 	r.Versions = readVersions(&reader, r.Versions, false)
 	r.History.stored = reader.Remaining()
 	return reader.Err()

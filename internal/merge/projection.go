@@ -19,10 +19,11 @@ type Projection struct {
 	keyValues []byte
 }
 
-// GetValues returns a row's values by position, or nil if the row is not shown. The result is valid
+// GetValues returns a row's values by position, or nil if the row is not visible. The result is valid
 // until the next call.
 func (p *Projection) GetValues(table *schema.Table, key []byte, row *Row) ([]value.Value, error) {
-	if !row.IsShown() {
+	// Suppression is not maintained while a table is dropped.
+	if !row.IsShown() || row.IsSuppressed && table.Drop == nil {
 		return nil, nil
 	}
 	return p.GetHiddenValues(table, key, row)

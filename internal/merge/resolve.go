@@ -92,7 +92,7 @@ func (d *Draft) resolveGroup(column *schema.Column, getOutcome func(member *sche
 // keptColumns stay in a conflict.
 func (d *Draft) Delete(keptColumns ...commit.ColumnID) {
 	d.beginStep()
-	presence := d.choosePresence()
+	presence := d.row.choosePresence()
 	if d.row.IsShown() {
 		presence = markMoveCopied(presence, d.generation) // a pending key update has shown the row under both keys
 	}
@@ -122,15 +122,15 @@ func (d *Draft) KeepDeletion(keptColumns ...commit.ColumnID) {
 // KeepRow adds a step that discards the pending deletions and competing primary key updates of the row, which is shown.
 func (d *Draft) KeepRow() {
 	d.beginStep()
-	presence := markMoveCopied(d.choosePresence(), d.generation)
+	presence := markMoveCopied(d.row.choosePresence(), d.generation)
 	d.supersedeRegister(commit.PresenceColumn)
 	d.writePresence(presence, false, commit.Direct)
 	d.rewriteExcused()
 }
 
 // choosePresence returns the presence value that stands for all of the row's: one with its latest primary key update.
-func (d *Draft) choosePresence() value.Value {
-	return slices.MaxFunc(d.row.GetPresence(), func(left, right Version) int {
+func (r *Row) choosePresence() value.Value {
+	return slices.MaxFunc(r.GetPresence(), func(left, right Version) int {
 		leftHeader, leftKey := getMoveRecord(left.Value).decode()
 		rightHeader, rightKey := getMoveRecord(right.Value).decode()
 		return cmp.Or(cmp.Compare(uint32(leftHeader), uint32(rightHeader)), cmp.Compare(min(len(leftKey), 1), min(len(rightKey), 1)),

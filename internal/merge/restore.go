@@ -62,7 +62,7 @@ func (d *Draft) restoreColumns(tombstone *Tombstone, writeColumn func(column *sc
 		return ErrContentCollected
 	}
 	d.beginStep()
-	presence := markMoveCopied(d.choosePresence(), tombstone.generation)
+	presence := markMoveCopied(d.row.choosePresence(), tombstone.generation)
 	d.supersedePresenceToRestore(tombstone.generation)
 	if tombstone.generation != d.generation {
 		d.resumeGeneration(tombstone.generation)

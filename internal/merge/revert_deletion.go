@@ -140,6 +140,7 @@ func (d *Draft) restoreRow(target *Effect, presence Version) {
 	}
 	presence.Marks = commit.NewMarks(target.Superseded.getKeyMarks().SetIdentity(target.Superseded.GetIdentity(target.key), target.key, d.generation))
 	d.rewrite(presence, commit.Derived)
+	d.reopenSpellingConflict(target)
 	d.rewriteConflictingPresence(target)
 	d.keepPendingDeletions(target, presence.Generation)
 	for _, column := range d.table.Columns {

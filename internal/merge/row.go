@@ -74,11 +74,13 @@ type Row struct {
 	Versions []Version
 	// History is local: it depends on arrival order and retention, and never affects what is shown.
 	History History
+	// IsSuppressed is derived from the row's previous key; see suppression.go.
+	IsSuppressed bool
 }
 
 // Reset empties the row and keeps its capacity.
 func (r *Row) Reset() {
-	r.Versions = r.Versions[:0]
+	r.Versions, r.IsSuppressed = r.Versions[:0], false
 	r.History.Reset()
 }
 

@@ -103,6 +103,9 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 
 // addReplacement deletes the row before and inserts the row after, either of which can be nil.
 func (b *writeBuilder) addReplacement(before, after []value.Value) {
+	if len(b.row.Versions) > 0 {
+		b.move = b.row.chooseMoveRecord()
+	}
 	removedRowCount := b.row.countRemovedRows()
 	for _, version := range b.row.GetPresence() {
 		// SQL does not show the delete conflict of an affirmation.
@@ -156,11 +159,16 @@ func (b *writeBuilder) inheritAnnotation(column *schema.Column) {
 // repeatCompetingMoves keeps open the conflict over where an earlier row went, which SQL does not show.
 func (b *writeBuilder) repeatCompetingMoves(isDeleted bool) {
 	for _, version := range b.row.GetPresence() {
-		if move := getMoveRecord(version.Value); !bytes.Equal(move, getMoveRecord(b.row.Versions[0].Value)) && !version.isAffirmationBefore(b.row.countRemovedRows()) {
+		if move := getMoveRecord(version.Value); !bytes.Equal(move, b.row.chooseMoveRecord()) && !version.isAffirmationBefore(b.row.countRemovedRows()) {
+			// A later generation would turn a version that removed no row into one that suppresses.
+			generation := b.generation
+			if version.GetOwnMove() == nil && findWrite(b.row.ListSuppressingVersions(), version.GetID()) < 0 {
+				generation = 0
+			}
 			_, spelling := splitPresence(version.Value)
 			b.operation.Writes = append(b.operation.Writes, commit.Write{
 				Priority: commit.Pending, Value: joinPresence(move, isDeleted, spelling),
-				Annotation: commit.Annotation{Origin: version.GetOrigin(), Generation: b.generation},
+				Annotation: commit.Annotation{Origin: version.GetOrigin(), Generation: generation},
 			})
 		}
 	}

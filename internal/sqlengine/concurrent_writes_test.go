@@ -131,13 +131,13 @@ func TestKeyPassesToANewRow(t *testing.T) {
 		{"UPDATE p SET id = id - 1 ORDER BY id", editAda, "0 Ada,1 Bob", []string{"update [1] allergy"}},
 		{"BEGIN; " + moveAda + "; UPDATE p SET id = 1, name = 'Eda' WHERE id = 6; COMMIT", editAda, "1 Eda nuts,2 Bob", nil},
 		{moveAda, editAda, "2 Bob,6 Ada", []string{"delete [1] NULL"}},
-		{moveAda, deleteAda, "2 Bob,6 Ada", []string{"delete [1] NULL"}},
+		{moveAda, deleteAda, "2 Bob", []string{"delete [1] NULL", "delete [6] NULL"}},
 		{moveAda, "UPDATE p SET id = 7 WHERE id = 1", "2 Bob,6 Ada,7 Ada", []string{"delete [1] NULL"}},
 		{
 			"CALL mesh_branch('b'); USE `main@b`; " + moveAda + "; UPDATE p SET id = 7 WHERE id = 6; USE main; CALL mesh_merge('b')",
 			moveAda, "2 Bob,6 Ada,7 Ada", []string{"delete [1] NULL"},
 		},
-		{moveAda + insertCy, deleteAda + insertCy, "1 Cy,2 Bob,6 Ada", []string{"delete [1] NULL"}},
+		{moveAda + insertCy, deleteAda + insertCy, "1 Cy,2 Bob", []string{"delete [1] NULL", "delete [6] NULL"}},
 		{moveAda, "BEGIN; UPDATE p SET id = 5 WHERE id = 1; UPDATE p SET id = 6 WHERE id = 5; COMMIT", "2 Bob,6 Ada", nil},
 		{"BEGIN; " + moveAda + "; DELETE FROM p WHERE id = 6; COMMIT", deleteAda, "2 Bob", nil},
 	} {

@@ -54,10 +54,10 @@ func TestOppositeResolutionsReopenAConflict(t *testing.T) {
 	}
 	t.Run("key update", func(t *testing.T) {
 		node, peer := mergeScripts(t, patientsSetup, "DELETE FROM p WHERE id = 1", "UPDATE p SET id = 6 WHERE id = 1")
-		node.root.requireRows(`SELECT detail LIKE '%"moved_to"%[6]%' FROM mesh_conflicts`, "1")
-		node.root.resolveConflict("TRUE", "delete")
+		node.root.requireRows(`SELECT detail LIKE '%"moved_to"%[6]%' FROM mesh_conflicts WHERE row_key->>'$[0]' = 1`, "1")
+		node.root.resolveConflict("row_key->>'$[0]' = 1", "delete")
 		node.root.requireRows("SELECT id FROM p", "2")
-		peer.root.resolveConflict("TRUE", "restore")
+		peer.root.resolveConflict("row_key->>'$[0]' = 1", "restore")
 		peer.root.requireRows("SELECT id FROM p ORDER BY id", "2", "6")
 		node.syncWith(peer)
 		node.root.requireRows(listConflicts, "delete [6] NULL")

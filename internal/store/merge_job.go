@@ -165,12 +165,16 @@ func (j *MergeJob) Install() error {
 	if err := j.completeIndexSpill(); err != nil {
 		return err
 	}
+	if err := j.Result.UpdateSuppression(j.Pool, j.listRestoredTables()); err != nil {
+		return err
+	}
 	s := j.Store
 	batch := s.database.NewBatch()
 	defer batch.Close()
 	tables := &kv.Ingestion{Database: s.database, Paths: j.SpilledPaths, IsUncompressed: j.isUncompressed}
 	defer tables.RemoveFiles()
-	if entryCount, byteCount := j.Result.Writes.Measure(); entryCount > s.options.MaxBatchEntryCount || byteCount > maxBatchByteCount {
+	// The tables of one ingestion must not overlap.
+	if entryCount, byteCount := j.Result.Writes.Measure(); !j.Result.OverridesSpill && (entryCount > s.options.MaxBatchEntryCount || byteCount > maxBatchByteCount) {
 		if err := tables.WriteLayer(j.Pool, j.Result.Writes); err != nil {
 			return err
 		}
@@ -201,6 +205,16 @@ func (j *MergeJob) Install() error {
 		}
 	}
 	return s.commitLocked(batch, tables, j.Admission, j.Result.After, nil)
+}
+
+// listRestoredTables returns the tables whose drop the job undoes.
+func (j *MergeJob) listRestoredTables() (restored []*schema.Table) {
+	for _, previous := range derive.ListTables(j.Base.GetCatalog()) {
+		if table := j.Result.After.Catalog.Tables[previous.ID]; previous.Drop != nil && table.Drop == nil {
+			restored = append(restored, table)
+		}
+	}
+	return restored
 }
 
 func (s *Store) takeConcurrentGroups() []*localGroup {

@@ -90,7 +90,7 @@ func (b *operationBuilder) addRow(target kv.Space, key, encodedValues []byte) er
 	row, err := b.rows.GetRow(key)
 	if err != nil {
 		return err
-	} else if b.isInsertOnly && row.IsShown() {
+	} else if b.isInsertOnly && row.IsVisible() {
 		return errRowIsShown
 	}
 	var fingerprint [8]byte

@@ -60,7 +60,7 @@ func (t *Transaction) visitStoredRow(table *schema.Table, values []value.Value, 
 	rows := t.view.NewRowReaders()
 	defer rows.Close()
 	stored, err := rows.GetRow(table.ID, key)
-	if err != nil || !stored.IsShown() {
+	if err != nil || !stored.IsVisible() {
 		return err
 	}
 	return visit(key, stored)

@@ -48,6 +48,9 @@ func (s *Store) rebuildDerivedData() error {
 			return fmt.Errorf("rebuilding the indexes and conflicts of table %s: %w", table.Name, err)
 		}
 	}
+	if err := s.rebuildSuppression(tables); err != nil {
+		return fmt.Errorf("hiding the deleted rows that have another key: %w", err)
+	}
 	s.logProgress("rebuilt indexes and conflicts", "table_count", len(tables), "open_conflicts", s.view.GetTotalCounts().Conflicts)
 	return s.commitDurably(writeSemanticsVersion)
 }
@@ -59,6 +62,15 @@ func (s *Store) rebuildTable(table *schema.Table) error {
 		return derive.RebuildTable(job.Pool, size, spilled, job.Result.After, table)
 	})
 	if err != nil {
+		return err
+	}
+	return job.Install()
+}
+
+func (s *Store) rebuildSuppression(tables []*schema.Table) error {
+	job := s.StartMergeJob(s.lifetime)
+	defer job.Close()
+	if err := job.Result.UpdateSuppression(job.Pool, tables); err != nil || len(job.Result.Writes) == 0 {
 		return err
 	}
 	return job.Install()

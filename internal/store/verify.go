@@ -116,6 +116,11 @@ func (v *View) verifyTable(pool concurrent.Pool, table *schema.Table, report *Ve
 	if !hasEqualConflicts {
 		report.addProblem("table %s: the stored conflicts differ from those of the rows", table.Name)
 	}
+	if suppression, err := derive.ComputeSuppression(pool, v.state, []*schema.Table{table}); err != nil {
+		return err
+	} else if len(suppression.Writes) > 0 {
+		report.addProblem("table %s: the rows that are hidden under a new key differ from those deleted under their previous one", table.Name)
+	}
 	err = v.state.ScanPrefix(kv.GetConflictSpace(table.ID), nil, func(_, _ []byte) error { counts.Conflicts++; return nil })
 	if stored := v.state.Counts[table.ID]; err == nil && counts != stored {
 		report.addProblem("table %s: the stored counts %+v differ from the actual %+v", table.Name, stored, counts)

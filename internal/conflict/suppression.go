@@ -1,0 +1,176 @@
+package conflict
+
+import (
+	"cmp"
+	"slices"
+
+	"meshdb/internal/cascade"
+	"meshdb/internal/commit"
+	"meshdb/internal/derive"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+)
+
+// A row that was deleted under its old key and moved to a new one is suppressed; see merge.Row.IsSuppressed. Both keys have
+// a delete conflict, and resolving either decides the row.
+
+// suppressionIndex holds the results of derive.FindSuppressedRows for one view.
+type suppressionIndex map[*schema.Table]map[string][]string
+
+// listSources returns the keys that suppress the row at key.
+func (i suppressionIndex) listSources(view *store.View, table *schema.Table, key []byte) (_ []string, err error) {
+	if _, isLoaded := i[table]; !isLoaded {
+		i[table], _, err = derive.FindSuppressedRows(view.GetState(), table)
+	}
+	return i[table][string(key)], err
+}
+
+func findSuppressedKeys(view *store.View, table *schema.Table, source *merge.Row) ([]string, error) {
+	var moved merge.Row
+	state := view.GetState()
+	return source.FindSuppressedKeys(func(key []byte) (*merge.Row, error) { return &moved, state.ReadPresence(&moved, table.ID, key) })
+}
+
+// addSuppression completes the detail of the delete conflict at key.
+func (b *detailBuilder) addSuppression(key []byte) error {
+	if hasMovedRows, err := b.addMovedValues(); err != nil {
+		return err
+	} else if hasMovedRows {
+		b.Reason = "the row was removed, and is not shown under the key that it got"
+	}
+	if !b.row.IsSuppressed {
+		return b.err
+	}
+	b.Reason = "the row got this key, and was removed under its previous one"
+	sourceKeys, err := b.suppressions.listSources(b.view, b.table, key)
+	for _, sourceKey := range sourceKeys {
+		source, err := b.rows.GetRow(b.table.ID, []byte(sourceKey))
+		if err != nil {
+			return err
+		}
+		suppressing := &merge.Row{Versions: source.ListSuppressingVersions()}
+		b.Deletions = slices.Concat(b.Deletions, b.listPresence(b.table, suppressing, true), b.listPresence(b.table, suppressing, false))
+	}
+	return cmp.Or(err, b.err)
+}
+
+// addMovedValues adds the versions of the rows that the row suppresses, and reports whether there are such rows.
+func (b *detailBuilder) addMovedValues() (bool, error) {
+	movedKeys, err := findSuppressedKeys(b.view, b.table, b.row)
+	for _, movedKey := range movedKeys {
+		moved := detailBuilder{view: b.view, table: b.table}
+		if moved.row, err = b.rows.GetRow(b.table.ID, []byte(movedKey)); err != nil {
+			return false, err
+		}
+		for _, column := range b.table.Columns {
+			moved.addVersions(column, moved.row.GetRegister(column.ID))
+		}
+		name := b.nameKey(b.table, []byte(movedKey))
+		for _, version := range moved.Versions {
+			version.MovedTo = name
+			b.Versions = append(b.Versions, version)
+		}
+	}
+	return len(movedKeys) > 0, err
+}
+
+// resolveSuppressedRow applies the action to the suppressed row, and closes the conflicts of its previous keys that hold
+// nothing else.
+func (r *resolution) resolveSuppressedRow(row *draftRow) error {
+	isRestore := r.request.Action == ActionRestore
+	if !isRestore {
+		row.deleteSuppressed()
+	}
+	sourceKeys, err := r.suppressions.listSources(r.view, row.table, row.key)
+	for _, key := range sourceKeys {
+		source, err := r.loadRow(row.table, []byte(key))
+		if err != nil {
+			return err
+		}
+		id := source.getConflictID(merge.Conflict{Kind: merge.ConflictDelete})
+		switch isDeletion := func(version merge.Version) bool { return version.IsDeletion() && version.GetMove() == nil }; {
+		case r.selectedIDs[id] || !source.draft.GetRow().HasCompetingMoves():
+		case isOnlyMoved(&source.stored):
+			source.draft.KeepDeletion()
+		case isRestore && source.stored.IsVisible() && !slices.ContainsFunc(source.stored.GetPresence(), isDeletion):
+			source.draft.KeepRow()
+		case isRestore:
+			return row.refuse("was deleted under its previous key, which has other changes; resolve conflict " + id + " with restore")
+		}
+	}
+	return err
+}
+
+// restoreParent adds to the resolution the missing parent that reference names.
+func (r *resolution) restoreParent(key *schema.ForeignKey, reference string) error {
+	if cascade.RefersToPrimaryKey(key) && reference != "" {
+		if stored, err := r.rows.GetRow(key.Parent.ID, []byte(reference)); err != nil {
+			return err
+		} else if stored.IsSuppressed {
+			parent, err := r.loadRow(key.Parent, []byte(reference))
+			if err != nil {
+				return err
+			}
+			return r.resolveSuppressedRow(parent)
+		}
+	}
+	r.restoration.AddParent(key, reference)
+	return nil
+}
+
+// settleSuppressedRows decides each suppressed row whose previous key no longer suppresses it after the drafts. The action
+// restore keeps it, with its parents, and any other deletes it.
+func (r *resolution) settleSuppressedRows() error {
+	for isSettled, isChanged := map[*draftRow]bool{}, true; isChanged; {
+		if err := r.restoration.Run(); err != nil {
+			return err
+		}
+		isChanged = false
+		for _, source := range slices.Clone(r.loadedRows) {
+			if isSettled[source] || !source.stored.HasCompetingMoves() || len(source.draft.GetRow().ListSuppressingVersions()) > 0 {
+				continue
+			}
+			keys, err := findSuppressedKeys(r.view, source.table, &source.stored)
+			isSettled[source], isChanged, r.current = true, isChanged || len(keys) > 0, source.cause
+			for index := 0; index < len(keys) && err == nil; index++ {
+				err = r.settleSuppressedRow(source.table, []byte(keys[index]))
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *resolution) settleSuppressedRow(table *schema.Table, key []byte) error {
+	row, err := r.loadRow(table, key)
+	if err != nil || !row.draft.GetRow().IsShown() {
+		return err
+	}
+	if r.request.Action != ActionRestore {
+		row.deleteSuppressed()
+		return nil
+	}
+	row.draft.RestoreSuppressed()
+	r.keptRows = append(r.keptRows, row)
+	values, err := row.getValues()
+	for index := 0; index < len(table.ForeignKeys) && err == nil; index++ {
+		err = r.restoreParent(table.ForeignKeys[index], cascade.EncodeReference(table.ForeignKeys[index], values))
+	}
+	return err
+}
+
+// deleteSuppressed deletes the row with the values that its delete conflict lists. Those of its schema conflicts stay.
+func (d *draftRow) deleteSuppressed() {
+	var keptColumns []commit.ColumnID
+	for _, open := range d.stored.AppendConflicts(nil, d.table, nil) {
+		if open.Kind == merge.ConflictSchema && d.table.Drop == nil {
+			keptColumns = append(keptColumns, commit.ColumnID(open.Subject))
+		}
+	}
+	if d.draft.GetRow().IsShown() {
+		d.draft.Delete(keptColumns...)
+	}
+}

@@ -1,0 +1,118 @@
+package derive
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/concurrent"
+	"meshdb/internal/kv"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+)
+
+// This file maintains merge.Row.IsSuppressed. A suppressed row and the key that suppresses it are both in a delete conflict,
+// so the pass reads only the rows of those conflicts. It follows a change that has moved or restored a row of the table.
+
+// ReadPresence sets row to the stored row at key, without its large values.
+func (s *State) ReadPresence(row *merge.Row, table commit.TableID, key []byte) error {
+	stored, err := s.Get(kv.GetRowSpace(table), key)
+	return cmp.Or(err, DecodeRow(row, s, table, key, stored, SelectNoValues))
+}
+
+// FindSuppressedRows returns, by the key of each row that must be suppressed, the keys that suppress it. It also returns the
+// keys of the rows that are stored as suppressed.
+func FindSuppressedRows(source State, table *schema.Table) (sources map[string][]string, storedKeys []string, err error) {
+	if source.Counts[table.ID].Conflicts == 0 {
+		return nil, nil, nil
+	}
+	var row, moved merge.Row
+	sources, prefix := map[string][]string{}, EncodeConflictKey(merge.Conflict{Kind: merge.ConflictDelete}, nil, nil)
+	err = source.ScanPrefix(kv.GetConflictSpace(table.ID), prefix, func(conflictKey, _ []byte) error {
+		key := conflictKey[len(prefix):]
+		if err := source.ReadPresence(&row, table.ID, key); err != nil {
+			return err
+		} else if row.IsSuppressed {
+			storedKeys = append(storedKeys, string(key))
+		}
+		suppressedKeys, err := row.FindSuppressedKeys(func(key []byte) (*merge.Row, error) { return &moved, source.ReadPresence(&moved, table.ID, key) })
+		for _, suppressed := range suppressedKeys {
+			sources[suppressed] = append(sources[suppressed], string(key))
+		}
+		return err
+	})
+	return sources, storedKeys, err
+}
+
+// ComputeSuppression returns the change that makes merge.Row.IsSuppressed correct in tables. It has no writes if it is.
+func ComputeSuppression(pool concurrent.Pool, base State, tables []*schema.Table) (Delta, error) {
+	var tasks []FoldTask
+	for _, table := range tables {
+		if table.Drop != nil {
+			continue
+		}
+		sources, storedKeys, err := FindSuppressedRows(base, table)
+		if err != nil {
+			return Delta{}, err
+		}
+		changes := map[string]bool{}
+		for key := range sources {
+			changes[key] = true
+		}
+		for _, key := range storedKeys {
+			if changes[key] {
+				delete(changes, key)
+			} else {
+				changes[key] = false
+			}
+		}
+		if len(changes) > 0 {
+			tasks = append(tasks, FoldTask{Table: table, Run: func(updater *RowUpdater) error { return updater.setSuppression(changes) }})
+		}
+	}
+	if len(tasks) == 0 {
+		return Delta{After: base}, nil
+	}
+	return ApplyTasks(pool, base, tasks)
+}
+
+// UpdateSuppression adds the result of ComputeSuppression to d. No fold in steps may follow.
+func (d *Delta) UpdateSuppression(pool concurrent.Pool, tables []*schema.Table) error {
+	added, err := ComputeSuppression(pool, d.After, tables)
+	if err != nil || len(added.Writes) == 0 {
+		return err
+	}
+	d.OverridesSpill = d.After.Spilled != nil
+	return d.Add(added, nil)
+}
+
+func (f *RowUpdater) setSuppression(isSuppressed map[string]bool) error {
+	for _, key := range slices.Sorted(maps.Keys(isSuppressed)) {
+		if err := f.EditRow([]byte(key), func(row *merge.Row) error { row.IsSuppressed = isSuppressed[key]; return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addSuppression completes applied, the effect of a change on base, by ComputeSuppression.
+func addSuppression(pool concurrent.Pool, base State, applied Delta, tables []*schema.Table) (Delta, error) {
+	added, err := ComputeSuppression(pool, applied.After, tables)
+	if err != nil || len(added.Writes) == 0 {
+		return applied, err
+	}
+	// One of the two can have closed a conflict that the other opened.
+	combined := Delta{Writes: applied.Writes.Overlay(added.Writes), After: added.After}
+	for _, table := range ListTables(combined.After.Catalog) {
+		target := kv.GetConflictSpace(table.ID)
+		for key, value := range combined.Writes[target].Iterate() {
+			if previous, err := base.Get(target, key); err != nil {
+				return Delta{}, err
+			} else if previous == nil && value != nil {
+				combined.Opened.add(DecodeConflict(table, key, value), 1)
+			}
+		}
+	}
+	return combined, nil
+}

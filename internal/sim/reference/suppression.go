@@ -1,0 +1,82 @@
+package reference
+
+import (
+	"cmp"
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+
+	"meshdb/internal/commit"
+)
+
+// move is the record of a primary key update in a presence version.
+type move struct {
+	generation uint32
+	// previous is the checksum of the key's record before this one.
+	previous    uint32
+	isCopied    bool
+	destination string
+}
+
+func decodeMove(version Version) (decoded move, exists bool) {
+	record := getMove(version.Value)
+	if record == nil {
+		return decoded, false
+	}
+	header, length := binary.Uvarint(record.GetPayload())
+	return move{uint32(header), uint32(header >> 33), header>>32&1 != 0, string(record.GetPayload()[length:])}, true
+}
+
+// findDeparture returns the move of version, unless a copy took the row's place.
+func findDeparture(version Version) (move, bool) {
+	decoded, exists := decodeMove(version)
+	return decoded, exists && !decoded.isCopied
+}
+
+// removesDepartedRow reports whether version removed the row of departure in place.
+func removesDepartedRow(version Version, departure move) bool {
+	own, hasOwn := decodeMove(version)
+	precedesDeparture := crc32.ChecksumIEEE(getMove(version.Value))&(1<<31-1) == departure.previous && (!hasOwn || own != departure)
+	return (version.Generation > departure.generation && (!isPending(version) || !version.Origin.IsZero()) ||
+		version.Generation == departure.generation && IsEffectiveDeletion(version.Write)) &&
+		(precedesDeparture || hasOwn && own.generation > departure.generation && own.previous == departure.previous)
+}
+
+// findSuppressedRows returns the rows that were deleted or replaced under a key that they left concurrently.
+func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
+	suppressed := map[RowID]bool{}
+	var followMove func(table commit.TableID, version Version, visited map[RowID]bool)
+	followMove = func(table commit.TableID, version Version, visited map[RowID]bool) {
+		departure, _ := findDeparture(version)
+		id := RowID{table, departure.destination}
+		row := rows[id]
+		if len(row[commit.PresenceColumn]) == 0 {
+			return
+		}
+		isFirstRow := row[commit.PresenceColumn][0].Generation == 0
+		if row.IsShown() && (isFirstRow || slices.ContainsFunc(row[commit.PresenceColumn], func(arrival Version) bool {
+			return arrival.Generation == row[commit.PresenceColumn][0].Generation && !isPending(arrival) &&
+				(arrival.ID.Dot == version.ID.Dot || cmp.Or(arrival.Origin, arrival.ID.Dot) == cmp.Or(version.Origin, version.ID.Dot))
+		})) {
+			suppressed[id] = true
+		}
+		if visited[id] || row.IsShown() || !isFirstRow {
+			return
+		}
+		visited[id] = true
+		for _, next := range row[commit.PresenceColumn] {
+			if onward, exists := findDeparture(next); exists && onward.generation == 0 {
+				followMove(table, next, visited)
+			}
+		}
+	}
+	for id, row := range rows {
+		presence := row[commit.PresenceColumn]
+		for _, version := range presence {
+			if departure, exists := findDeparture(version); exists && slices.ContainsFunc(presence, func(other Version) bool { return removesDepartedRow(other, departure) }) {
+				followMove(id.Table, version, map[RowID]bool{})
+			}
+		}
+	}
+	return suppressed
+}

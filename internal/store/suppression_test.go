@@ -1,0 +1,80 @@
+package store_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/kv"
+	"meshdb/internal/merge"
+	"meshdb/internal/store"
+	"meshdb/internal/store/storetest"
+	"meshdb/internal/value"
+)
+
+const movedRowCount = 200
+
+// moveAndDeleteRows returns unsynced nodes. The laptop has given every row a new key, and the clinic has deleted every second row.
+func moveAndDeleteRows(t *testing.T, configure func(*store.Options)) (clinic, laptop *storetest.Node) {
+	clinic, laptop = storetest.NewNode(t, "clinic", configure), storetest.NewNode(t, "laptop", configure)
+	clinic.ChangeSchema("CREATE TABLE beds (id INT PRIMARY KEY, code INT, UNIQUE (code))")
+	clinic.Write(func(writer *storetest.Writer) {
+		for id := range movedRowCount {
+			writer.Insert("beds", id, id)
+		}
+	})
+	storetest.Sync(clinic, laptop)
+	laptop.Write(func(writer *storetest.Writer) {
+		for id := range int64(movedRowCount) {
+			moved := []value.Value{value.FromInteger(id + movedRowCount), value.FromInteger(id)}
+			require.NoError(t, writer.Move(writer.GetTable("beds"), writer.EncodeKey("beds", int(id)), moved))
+		}
+	})
+	clinic.Write(func(writer *storetest.Writer) {
+		for id := 0; id < movedRowCount; id += 2 {
+			writer.Remove("beds", id)
+		}
+	})
+	return clinic, laptop
+}
+
+func TestDeletionHidesMovedRowOnEveryMergePath(t *testing.T) {
+	t.Parallel()
+	for _, stepBytes := range []int{1 << 10, 1 << 20} {
+		for name, pull := range map[string]func(target, source *storetest.Node){
+			"log":        (*storetest.Node).Pull,
+			"state sync": func(target, source *storetest.Node) { target.PullSnapshot(source) },
+		} {
+			t.Run(fmt.Sprint(name, " in steps of ", stepBytes), func(t *testing.T) {
+				configure := func(options *store.Options) { options.StepBytes, options.MaxBatchEntryCount = stepBytes, 8 }
+				clinic, laptop := moveAndDeleteRows(t, configure)
+				pull(clinic, laptop)
+				pull(laptop, clinic)
+				joined := storetest.NewNode(t, "joined", configure)
+				pull(joined, clinic)
+				joined.CutPower()
+				storetest.RequireConverged(clinic, laptop, joined)
+				require.Len(t, joined.ListRows("beds"), movedRowCount/2)
+				require.Len(t, joined.ListConflicts(), movedRowCount)
+			})
+		}
+	}
+}
+
+func TestUpgradeHidesMovedRowThatWasDeleted(t *testing.T) {
+	t.Parallel()
+	clinic, laptop := moveAndDeleteRows(t, func(*store.Options) {})
+	storetest.Sync(clinic, laptop)
+	view, database, table := clinic.AcquireView(), clinic.GetDatabase(), clinic.GetTable("beds")
+	require.NoError(t, view.ScanRows(table.ID, func(key []byte, row *merge.Row) error {
+		row.IsSuppressed = false
+		return database.Set(kv.GetRowSpace(table.ID).GetKey(key), row.Append(nil), pebble.NoSync)
+	}))
+	view.Release()
+	require.NoError(t, database.Set(kv.SemanticsKey, []byte{2}, pebble.Sync))
+	clinic.Restart()
+	storetest.RequireConverged(clinic, laptop)
+	require.Len(t, clinic.ListRows("beds"), movedRowCount/2)
+}
