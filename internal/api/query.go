@@ -98,7 +98,14 @@ func (s *Server) openSession(c *call, target Target) (*sqlengine.Session, error)
 	return s.node.Engine.NewSession(c.account.Name, target.getSQLName())
 }
 
-func (s *Server) runQuery(c *call, request QueryRequest) (QueryResult, error) {
+// answerQuery holds the request's resultSlot until the response is written.
+func (s *Server) answerQuery(c *call) error {
+	slot := &resultSlot{slots: s.resultSlots}
+	defer slot.release()
+	return respondToBody(func(c *call, request QueryRequest) (QueryResult, error) { return s.runQuery(c, request, slot) })(c)
+}
+
+func (s *Server) runQuery(c *call, request QueryRequest, slot *resultSlot) (QueryResult, error) {
 	response := QueryResult{Results: []StatementResult{}}
 	if request.Limit < 0 {
 		return response, classInvalidInput.newError("limit %d is negative", request.Limit)
@@ -118,7 +125,7 @@ func (s *Server) runQuery(c *call, request QueryRequest) (QueryResult, error) {
 	if err != nil {
 		return response, err
 	}
-	collector, progress := rowCollector{rowLimit: cmp.Or(request.Limit, defaultLimit)}, scriptProgress{}
+	collector, progress := rowCollector{rowLimit: cmp.Or(request.Limit, defaultLimit), slot: slot}, scriptProgress{}
 	for index, statement := range statements {
 		result, err := collector.runStatement(c.getContext(), session, statement.Text)
 		progress.recordStatement(session, index+1, err)
@@ -197,12 +204,16 @@ func (p *scriptProgress) describeOutcome() (outcome string) {
 type rowCollector struct {
 	rowLimit  int
 	byteCount int
+	slot      *resultSlot
 }
 
 func (r *rowCollector) runStatement(ctx context.Context, session *sqlengine.Session, statement string) (StatementResult, error) {
 	const cellOverheadBytes = 24
 	var result StatementResult
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	summary, err := session.Execute(ctx, statement, sqlengine.RowHandler{
+		Disconnect: cancel,
 		HandleColumns: func(columns []sqlengine.Column) error {
 			result.Columns, result.Rows = convertColumns(columns), []Row{}
 			return nil
@@ -215,7 +226,7 @@ func (r *rowCollector) runStatement(ctx context.Context, session *sqlengine.Sess
 					r.byteCount += cell.Len() + cellOverheadBytes
 				}
 			}
-			return nil
+			return r.slot.acquireIfLarge(ctx, r.byteCount)
 		},
 	})
 	result.Summary = convertSummary(summary)

@@ -17,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"meshdb/internal/node"
 )
 
@@ -34,6 +36,8 @@ type Server struct {
 	node   *node.Node
 	mux    *http.ServeMux
 	logins loginTable
+	// resultSlots bounds the large responses of POST /query.
+	resultSlots *semaphore.Weighted
 	// activeRequests is read-locked by each request, so that Close can wait for them.
 	activeRequests sync.RWMutex
 	verification   atomic.Pointer[Progress]
@@ -41,7 +45,7 @@ type Server struct {
 
 // NewServer returns the API of a node. It must be closed before the node.
 func NewServer(served *node.Node, options Options) *Server {
-	s := &Server{node: served, mux: http.NewServeMux()}
+	s := &Server{node: served, mux: http.NewServeMux(), resultSlots: semaphore.NewWeighted(resultSlotCount)}
 	s.addRoutes()
 	s.addRoute("GET /metrics", allowAccount, adaptHandler(newMetricsHandler(served)))
 	if options.EnableProfiling {
@@ -65,7 +69,7 @@ func (s *Server) addRoutes() {
 
 		// The SQL engine enforces privileges on these.
 		{"GET", "/tables", allowAccount, s.requireReady(respond(s.listTables))},
-		{"POST", "/query", allowAccount, s.requireReady(respondToBody(s.runQuery))},
+		{"POST", "/query", allowAccount, s.requireReady(s.answerQuery)},
 		{"POST", "/session", allowAccount, s.requireReady(s.runSession)},
 		{"POST", "/import", allowAccount, s.requireReady(respond(s.importCSV))},
 		{"POST", "/export", allowAccount, s.requireReady(s.exportRows)},

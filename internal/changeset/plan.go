@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"meshdb/internal/cascade"
 	"meshdb/internal/causal"
@@ -42,6 +43,8 @@ type Plan struct {
 	set    *ChangeSet
 	view   *store.View
 	chunks []plannedChunk
+	// operationBytes is the size of the rows' operations.
+	operationBytes atomic.Int64
 }
 
 type plannedChunk struct {
@@ -142,18 +145,18 @@ func (p *Plan) findRow(table commit.TableID, key []byte) *plannedRow {
 
 // rowPlanner plans rows of one table.
 type rowPlanner struct {
-	kind       commit.Kind
+	plan       *Plan
 	table      *schema.Table
 	rows       *store.RowReader
 	editor     Editor
 	draft      merge.Draft
 	operation  commit.Operation
 	projection merge.Projection
-	body       []byte
+	encoded    []byte
 }
 
 func (p *Plan) newRowPlanner(table *schema.Table) *rowPlanner {
-	return &rowPlanner{kind: p.set.Kind, table: table, rows: p.view.NewRowReader(table.ID), editor: p.set.NewEditor(table.ID)}
+	return &rowPlanner{plan: p, table: table, rows: p.view.NewRowReader(table.ID), editor: p.set.NewEditor(table.ID)}
 }
 
 func (p *rowPlanner) close(result *error) {
@@ -165,11 +168,12 @@ func (p *rowPlanner) planRow(row *plannedRow) error {
 	if err != nil {
 		return err
 	}
-	p.draft.Reset(p.table, stored, p.kind)
+	p.draft.Reset(p.table, stored, p.plan.set.Kind)
 	p.draft.SetLimits(row.limits)
 	if err := p.editor.EditRow(&p.draft, row.Row, stored, p.rows); err != nil {
 		return err
 	}
+	p.plan.operationBytes.Add(-int64(len(row.operation)))
 	row.wasShown, row.isShown, row.operation, row.removesRow = stored.IsShown(), p.draft.GetRow().IsShown(), nil, false
 	row.isMoved, row.isRemovalPending = isMove(p.draft.GetRow()), row.wasShown && p.draft.IsRemovalPending()
 	if p.draft.BuildOperation(&p.operation) {
@@ -178,9 +182,11 @@ func (p *rowPlanner) planRow(row *plannedRow) error {
 			p.draft.GetRow().GetGeneration() != stored.GetGeneration()
 		row.fingerprint = stored.GetFingerprint()
 		p.operation.Table, p.operation.Key = p.table.ID, row.Key
-		start := len(p.body)
-		p.body = commit.AppendOperation(p.body, &p.operation)
-		row.operation = p.body[start:]
+		p.encoded = commit.AppendOperation(p.encoded[:0], &p.operation)
+		if p.plan.operationBytes.Add(int64(len(p.encoded))) > int64(min(store.MaxTransactionBytes, p.plan.view.Store.GetOptions().MaxRequestBytes)) {
+			return store.ErrTransactionTooLarge
+		}
+		row.operation = bytes.Clone(p.encoded)
 	}
 	return p.recordReferences(row, stored)
 }
@@ -226,7 +232,7 @@ func (p *rowPlanner) encodeReferenced(values []value.Value) (referenced []string
 // they outrank the plan's, and each overlap is a conflict. Only a deletion or replacement would hide such a
 // write, so those rows are locked.
 func (p *Plan) AddTo(transaction *store.Transaction) (body []byte, _ error) {
-	operationCount := 0
+	body, operationCount := make([]byte, 0, p.operationBytes.Load()), 0
 	for _, chunk := range p.chunks {
 		for index := range chunk.rows {
 			row := &chunk.rows[index]

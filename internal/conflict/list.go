@@ -135,9 +135,11 @@ func List(ctx context.Context, view *store.View, filter Filter, page history.Pag
 	}
 	listing := Listing{Conflicts: []Conflict{}}
 	var shown []*openConflict
+	memory := history.NewListingCharge(view)
 	paged := describer{ctx: ctx, view: view, emit: func(open *openConflict, described Conflict) error {
 		listing.Conflicts, shown = append(listing.Conflicts, described), append(shown, open)
-		return nil
+		const annotationBytes = 512 // Commits and Revision
+		return memory.AddEntry(len(described.Key) + len(described.Detail) + annotationBytes)
 	}}
 	err := paged.describeSelected(filter, func(open *openConflict) bool {
 		isShown := page.Contains(listing.ConflictCount)

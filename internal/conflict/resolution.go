@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"unsafe"
 
 	"meshdb/internal/cascade"
 	"meshdb/internal/causal"
@@ -31,6 +32,7 @@ type resolution struct {
 	drafts     map[rowID]*draftRow
 	loadedRows []*draftRow
 	encodedRow []byte
+	memory     history.MemoryCharge // of the drafts
 	// selectedIDs holds the IDs of the conflicts to resolve, and current is the one in progress.
 	selectedIDs map[string]bool
 	current     *openConflict
@@ -64,6 +66,7 @@ func newResolution(ctx context.Context, transaction *store.Transaction, request 
 		drafts: map[rowID]*draftRow{}, selectedIDs: map[string]bool{}, orphanReaders: map[*schema.ForeignKey]*store.IndexReader{},
 		unseenCheck: unseenCheck{coverages: map[*listingRecord]causal.Coverage{}, inferred: map[string]causal.Coverage{}, unseen: map[causal.Dot]unseenCommit{}},
 	}
+	r.memory = history.NewMemoryCharge(r.view, "resolve fewer conflicts at once, by table, kind, commit or a list of IDs")
 	r.restoration = cascade.NewRestoration(cancellableSource{r.rows, ctx}, restorer{r})
 	if request.Action == ActionRestore {
 		// SQL cannot repair a hidden row, so a break that lies in the row itself must not block its return.
@@ -95,10 +98,19 @@ func (r *resolution) loadRow(table *schema.Table, key []byte) (*draftRow, error)
 	// The reader reuses its buffer, so the draft needs a copy.
 	var copied merge.Row
 	r.encodedRow = stored.Append(r.encodedRow[:0])
+	if err := r.memory.AddBytes(estimateDraftBytes(table, stored, len(r.encodedRow))); err != nil {
+		return nil, err
+	}
 	if err := copied.Decode(bytes.Clone(r.encodedRow)); err != nil {
 		return nil, err
 	}
 	return r.addDraft(table, key, copied), nil
+}
+
+// estimateDraftBytes includes the conflict that caused the draft, and its share of the commit.
+func estimateDraftBytes(table *schema.Table, stored *merge.Row, encodedBytes int) int {
+	const overheadBytes, versionBytes = 2048, int(unsafe.Sizeof(merge.Version{}))
+	return overheadBytes + encodedBytes + (len(stored.Versions)+max(len(stored.Versions), len(table.Columns)))*versionBytes
 }
 
 // addDraft takes over stored.

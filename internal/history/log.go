@@ -107,8 +107,11 @@ func ReadLogExtremes(ctx context.Context, view *store.View, filter LogFilter, co
 
 // ListCommits collects ReadLog.
 func ListCommits(ctx context.Context, view *store.View, filter LogFilter) ([]Commit, error) {
-	commits := []Commit{}
+	commits, memory := []Commit{}, NewListingCharge(view)
 	for found, err := range ReadLog(ctx, view, filter) {
+		if err == nil {
+			err = memory.AddEntry(len(found.Message))
+		}
 		if err != nil {
 			return nil, err
 		}

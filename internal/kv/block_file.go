@@ -22,6 +22,8 @@ type BlockFile struct {
 	path           string
 	file           vfs.File
 	byteCount      int64
+	// heldBytes is the share of DB.writeSetBytes that belongs to the maps of this file.
+	heldBytes atomic.Int64
 
 	mutex   sync.Mutex
 	readErr error
@@ -41,9 +43,20 @@ func (f *BlockFile) Retain() *BlockFile {
 
 // Release drops a reference.
 func (f *BlockFile) Release() {
-	if f.referenceCount.Add(-1) == 0 && f.file != nil {
+	if f.referenceCount.Add(-1) != 0 {
+		return
+	}
+	if f.reportHeldBytes(0); f.file != nil {
 		_, _ = f.file.Close(), f.Database.Options.FileSystem.Remove(f.path) // Open empties the staging directory
 	}
+}
+
+// reportHeldBytes records the memory of the file's SpillingMap, and returns that of all in the database.
+func (f *BlockFile) reportHeldBytes(byteCount int) (totalBytes int64) {
+	if change := int64(byteCount) - f.heldBytes.Swap(int64(byteCount)); change != 0 {
+		return f.Database.writeSetBytes.Add(change)
+	}
+	return f.Database.writeSetBytes.Load()
 }
 
 // AppendBlock writes data, which it can modify.

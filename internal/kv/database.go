@@ -34,7 +34,9 @@ type DB struct {
 	rows                rowCache
 	emptyRanges         EmptyRanges
 	nextStagingID       atomic.Uint64
-	releasedLogBytes    atomic.Uint64 // what the write-ahead log had received at the last ReleaseMemory that flushed
+	// writeSetBytes is the memory of the SpillingMaps that are not small.
+	writeSetBytes    atomic.Int64
+	releasedLogBytes atomic.Uint64 // what the write-ahead log had received at the last ReleaseMemory that flushed
 
 	// faultyFiles has the name of each table in which CheckTables has found a fault.
 	faultyFiles   sync.Map

@@ -23,6 +23,9 @@ const (
 	minBaseLevelBytes      = 256 << 20
 	// filterBitsPerKey gives 1% of false positives.
 	filterBitsPerKey = 10
+	// The tables that a database keeps open take at most 1/openFileDivisor of the process's file descriptors.
+	openFileDivisor  = 8
+	maxOpenFileCount = 1000
 )
 
 // Options configures a database. Every field is required.
@@ -54,6 +57,7 @@ func newPebbleOptions(options Options) *pebble.Options {
 		LBaseMaxBytes:         max(minBaseLevelBytes, baseLevelMemTableCount*memTableBytes),
 		// A missing table can be one that is rebuilt; see checkOpenedFiles.
 		DisableConsistencyCheck: true,
+		MaxOpenFiles:            min(disk.GetOpenFileLimit()/openFileDivisor, maxOpenFileCount),
 	}
 	// Ordered seeks look like hot reads, and index updates like dense tombstones. Compacting for either
 	// rewrites hundreds of megabytes after every large merge.

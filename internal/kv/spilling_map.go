@@ -13,6 +13,8 @@ const (
 	mapNodeDegree = 16
 	// mapEntryBytes is the memory of an entry besides its key and value. Ascending keys leave the nodes half full.
 	mapEntryBytes = 112
+	// Once a database's maps together hold sharedLimitFactor times the limit of one, each spills at 1/pressureLimitDivisor of it.
+	sharedLimitFactor, pressureLimitDivisor = 8, 64
 )
 
 // SpillingMap is an ordered map of any size in bounded memory: its older entries are sorted runs of a BlockFile. A value
@@ -20,9 +22,9 @@ const (
 //
 // A failed read looks like absent entries, so the caller checks BlockFile.Err before it relies on a result.
 type SpillingMap struct {
-	file                  *BlockFile
-	spaces                []mapSpace // sorted; none is empty
-	recentBytes, maxBytes int
+	file                                *BlockFile
+	spaces                              []mapSpace // sorted; none is empty
+	recentBytes, spilledBytes, maxBytes int
 	// loaded has the last block that this copy read of each run.
 	loaded map[*spilledRun]loadedBlock
 }
@@ -179,9 +181,12 @@ func (m *SpillingMap) Iterate(target Space) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-// LimitMemory moves the entries in memory to the file, if they exceed the map's limit. An error changes no entry.
+// LimitMemory moves the entries in memory to the file, if they exceed the map's limit or the shared one. An error changes no entry.
 func (m *SpillingMap) LimitMemory() error {
-	if m.recentBytes <= m.maxBytes {
+	// A lookup visits every run, so under the shared limit each run is a fixed fraction of the earlier ones.
+	if m.recentBytes <= min(m.maxBytes, max(m.maxBytes, m.spilledBytes)/pressureLimitDivisor) {
+		return nil
+	} else if m.file.reportHeldBytes(m.recentBytes) <= int64(m.maxBytes)*sharedLimitFactor && m.recentBytes <= m.maxBytes {
 		return nil
 	}
 	for index := range m.spaces {
@@ -193,6 +198,7 @@ func (m *SpillingMap) LimitMemory() error {
 			entries.recent, entries.runs = btree.NewMap[string, []byte](mapNodeDegree), append([]*spilledRun{run}, entries.runs...)
 		}
 	}
-	m.recentBytes = 0
+	m.recentBytes, m.spilledBytes = 0, m.spilledBytes+m.recentBytes
+	m.file.reportHeldBytes(0)
 	return nil
 }

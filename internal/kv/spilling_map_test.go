@@ -96,3 +96,26 @@ func TestDamagedBlockOfASpillingMapIsReported(t *testing.T) {
 	require.False(t, found)
 	require.ErrorContains(t, file.Err(), "checksum mismatch")
 }
+
+func TestSpillingMapsOfADatabaseShareALimit(t *testing.T) {
+	const maxBytes, mapCount, entryCount = 64 << 10, 40, 40
+	database, value := newBlockFile(t).Database, make([]byte, 1<<10)
+	var files []*BlockFile
+	heldBytes := 0
+	for range mapCount {
+		file := (&BlockFile{Database: database}).Retain()
+		entries := NewSpillingMap(file, maxBytes)
+		for index := range entryCount {
+			entries.Set(Space{KindRow, 1}, []byte{byte(index)}, value)
+			require.NoError(t, entries.LimitMemory())
+		}
+		stored, _ := entries.Get(Space{KindRow, 1}, []byte{0})
+		require.Equal(t, value, stored)
+		files, heldBytes = append(files, file), heldBytes+entries.recentBytes
+	}
+	require.LessOrEqual(t, heldBytes, maxBytes*sharedLimitFactor+mapCount*maxBytes/pressureLimitDivisor)
+	for _, file := range files {
+		file.Release()
+	}
+	require.Zero(t, database.writeSetBytes.Load())
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 
+	"meshdb/internal/disk"
 	"meshdb/internal/node"
 	"meshdb/internal/sqlengine"
 )
@@ -23,10 +24,10 @@ func openListeners(options Options) (_ *listeners, err error) {
 		return nil, err
 	}
 	hasTLS := opened.tlsConfig != nil
-	if opened.sql, err = listen("--sql-listen", options.SQLAddress, hasTLS); err == nil {
-		if opened.http, err = listen("--http-listen", options.HTTPAddress, hasTLS); err == nil {
+	if opened.sql, err = listen("--sql-listen", options.SQLAddress, hasTLS, newSQLListener); err == nil {
+		if opened.http, err = listen("--http-listen", options.HTTPAddress, hasTLS, newReservingListener); err == nil {
 			// Sync always uses the cluster's own certificates.
-			opened.sync, err = listen("--sync-listen", options.SyncAddress, true)
+			opened.sync, err = listen("--sync-listen", options.SyncAddress, true, newReservingListener)
 		}
 	}
 	if err != nil {
@@ -50,7 +51,7 @@ func loadTLSConfig(certificateFile, keyFile string) (*tls.Config, error) {
 	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
 }
 
-func listen(flagName, address string, hasTLS bool) (net.Listener, error) {
+func listen(flagName, address string, hasTLS bool, reserveDescriptors func(*net.TCPListener, int) reservingListener) (net.Listener, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", flagName, err)
@@ -62,7 +63,7 @@ func listen(flagName, address string, hasTLS bool) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", flagName, err)
 	}
-	return listener, nil
+	return reserveDescriptors(listener, disk.GetOpenFileLimit()), nil
 }
 
 func (l *listeners) close() {

@@ -16,6 +16,7 @@ const tableLockLossCount, serialLossCount, exclusiveLossCount = 3, 4, 7
 
 // defaultLongStatementDuration is the execution time from which a statement is too long to repeat often, or to exclude sync.
 // After one lost race it locks its tables, and merges with the commits that sync brings meanwhile as if they had waited for it.
+// If those keep breaking its constraints or changing the schema, it excludes sync after all.
 const defaultLongStatementDuration = 100 * time.Millisecond
 
 // runAndCommit runs a statement as one commit, again if it loses a race.
@@ -56,9 +57,7 @@ func (s *Session) runAndCommit(ctx *sql.Context, properties backend.Statement, e
 			contendedTables = append(contendedTables, committed.ContendedTables...)
 		}
 		switch {
-		case isLong && lossCount > exclusiveLossCount: // sync keeps changing its constraints or the schema
-			return result, err
-		case isLong:
+		case isLong && lossCount < serialLossCount:
 			properties.MergesSyncedWrites = true
 		case lossCount >= exclusiveLossCount:
 			properties.Lock, properties.LockedBranch = backend.LockExclusive, &committed.BranchName

@@ -180,3 +180,44 @@ func TestUnlockCommitsOnlyAfterLock(t *testing.T) {
 	holder.execute("SET autocommit = 0; LOCK TABLES t WRITE; INSERT INTO t VALUES (2); UNLOCK TABLES; ROLLBACK")
 	other.requireRows("SELECT * FROM t", "2")
 }
+
+// One of the two orders has the waiter take the lock of the trigger's table first.
+func TestHolderWritesThroughTriggerWhileAnotherSessionWaits(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE a (id INT PRIMARY KEY); CREATE TABLE b LIKE a")
+	for id, names := range [][2]string{{"a", "b"}, {"b", "a"}} {
+		holder, waiter := node.openSession(RootAccount, "main"), node.openSession(RootAccount, "main")
+		holder.execute(fmt.Sprintf("CREATE TRIGGER copy_row AFTER INSERT ON %s FOR EACH ROW INSERT INTO %s VALUES (NEW.id); LOCK TABLES %[1]s WRITE", names[0], names[1]))
+		var waiting sync.WaitGroup
+		waiting.Go(func() { waiter.execute("LOCK TABLES a WRITE, b WRITE; UNLOCK TABLES") })
+		require.Eventually(t, func() bool { return waiter.activity.getProcess().Query != "" }, time.Minute, time.Millisecond)
+		holder.execute(fmt.Sprintf("INSERT INTO %s VALUES (%d); UNLOCK TABLES", names[0], id))
+		waiting.Wait()
+		holder.execute("DROP TRIGGER copy_row")
+	}
+	node.root.requireRows("SELECT COUNT(*) FROM a JOIN b USING (id)", "2")
+}
+
+func TestLongStatementExcludesSyncThatKeepsBreakingItsConstraints(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t)
+	node.longStatementDuration = 0
+	node.root.execute(`CREATE TABLE patients (id INT PRIMARY KEY); INSERT INTO patients VALUES (1);
+		CREATE TABLE visits (id INT PRIMARY KEY, patient INT, FOREIGN KEY (patient) REFERENCES patients (id) ON DELETE CASCADE)`)
+	peer, loser, attemptCount := node.newPeer(), node.openSession(RootAccount, "main"), 0
+	require.NoError(t, loser.runCommand(t.Context(), "", func(ctx *sql.Context) error {
+		deletion, _, err := loser.parseText(ctx, "DELETE FROM patients WHERE id > 0", false)
+		require.NoError(t, err)
+		_, err = loser.runAndCommit(ctx, backend.Statement{}, func() (resultSet, error) {
+			result, err := loser.collectResult(ctx, deletion)
+			if attemptCount++; loser.transaction.Statement.Lock == backend.LockNone {
+				peer.root.execute(fmt.Sprintf("INSERT INTO visits VALUES (%d, 1)", attemptCount))
+				node.syncWith(peer)
+			}
+			return result, err
+		})
+		return err
+	}))
+	node.root.requireRows("SELECT (SELECT COUNT(*) FROM patients), (SELECT COUNT(*) FROM visits), COUNT(*) FROM mesh_conflicts", "0 0 0")
+}

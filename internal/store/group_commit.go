@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"meshdb/internal/causal"
@@ -27,19 +28,29 @@ func (s *Store) commitInGroup(local *localCommit) error {
 	return local.err
 }
 
-// commitQueue finishes every queued transaction.
+// commitQueue finishes every queued transaction, also if one of them causes a panic.
 func (s *Store) commitQueue() {
 	err := s.writeLock.acquire(context.Background())
-	queued := s.takeQueue()
-	if err == nil {
+	queued, isLocked := s.takeQueue(), err == nil
+	defer func() {
+		if isLocked {
+			s.unlockAndPublish()
+		}
+		for _, local := range queued {
+			if local.result.Commit.IsZero() {
+				local.err = cmp.Or(local.err, err)
+			}
+			close(local.done)
+		}
+	}()
+	if isLocked {
+		err = errGroupPanicked
 		s.commitGroupLocked(queued)
-		s.unlockAndPublish()
-	}
-	for _, local := range queued {
-		local.err = cmp.Or(err, local.err)
-		close(local.done)
+		err = nil
 	}
 }
+
+var errGroupPanicked = errors.New("internal error in a commit that was written together with this one; nothing was stored")
 
 func (s *Store) takeQueue() []*localCommit {
 	s.queueMutex.Lock()

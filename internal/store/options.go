@@ -49,6 +49,8 @@ type Options struct {
 	// StepBytes scales the steps of a collection, a state sync and a large merge, and so their memory. It can only be
 	// below the default.
 	StepBytes int
+	// MaxRequestBytes bounds the memory of one listing, resolution, revert or branch merge.
+	MaxRequestBytes int
 	// MinDeferredWeight is the number of operations from which a state sync over a link sends the log after the join.
 	MinDeferredWeight int
 	// BeforeInstall is called by each merge job between computing its writes and installing them. The
@@ -66,6 +68,8 @@ const (
 	maxGroupedRowCount = 512
 	// minDeferredWeight is about 1.7 MB of log: 7 s at 2 Mbit/s.
 	minDeferredWeight = 65536
+	// maxRequestBytes leaves room for the rest of a node in 2 GB.
+	maxRequestBytes = 1152 << 20
 )
 
 func (o Options) withDefaults() Options {
@@ -78,6 +82,7 @@ func (o Options) withDefaults() Options {
 	o.MaxBatchEntryCount = cmp.Or(o.MaxBatchEntryCount, maxBatchEntryCount)
 	o.MaxGroupedRowCount = cmp.Or(o.MaxGroupedRowCount, maxGroupedRowCount)
 	o.MinDeferredWeight = cmp.Or(o.MinDeferredWeight, minDeferredWeight)
+	o.MaxRequestBytes = cmp.Or(o.MaxRequestBytes, maxRequestBytes)
 	o.StepBytes = min(cmp.Or(o.StepBytes, maxStepBytes), maxStepBytes)
 	if o.Now == nil {
 		o.Now = time.Now

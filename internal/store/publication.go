@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"runtime/debug"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -59,6 +60,11 @@ func (s *Store) commitLocked(batch *pebble.Batch, tables *kv.Ingestion, admitted
 	if tables != nil && len(tables.Paths) > 0 {
 		ingested = &after.State
 	}
+	defer func() {
+		if cause := recover(); cause != nil { // Pebble can hold a write that no view has
+			disk.StopProcess(fmt.Errorf("panic while writing a commit: %v\n%s", cause, debug.Stack()))
+		}
+	}()
 	if err := s.database.RecordWrites(batch, ingested, isVisibleEntry); err != nil {
 		return err
 	}

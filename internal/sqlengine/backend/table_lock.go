@@ -2,6 +2,7 @@ package backend
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -32,6 +33,9 @@ func (n TableIdentity) compare(other TableIdentity) int {
 // deadlockTimeout bounds the wait of a session that holds a table lock for another, whose holder can be waiting for it.
 const deadlockTimeout = time.Second
 
+// partialLockTimeout bounds how long a statement holds some of the locks that it needs while it waits for another.
+const partialLockTimeout = 50 * time.Millisecond
+
 type tableLock struct {
 	weights *semaphore.Weighted
 	// readableFrom is the least Provider.unlockCount at which a snapshot has no partial work of a WRITE lock's holder.
@@ -57,21 +61,36 @@ func ListStoredTables(ctx *sql.Context, resolve func()) (names []TableIdentity) 
 }
 
 // acquireLocks takes weight of the lock of each table of names, except those that the session holds, and returns them.
+//
+// The holder of LOCK TABLES can need further tables, through triggers and cascades, and in any order. So this waits for a
+// lock that stays taken without holding the earlier ones, and then starts over.
 func (t *Transaction) acquireLocks(ctx *sql.Context, names []TableIdentity, weight int64) (acquired []TableIdentity, _ error) {
 	slices.SortFunc(names, TableIdentity.compare)
-	for _, name := range names {
+	for index := 0; index < len(names); index++ {
+		name := names[index]
 		if slices.Contains(t.lockedTables, name) || slices.Contains(acquired, name) {
 			continue
 		}
-		if weights := t.provider.getTableLock(name).weights; !weights.TryAcquire(weight) {
-			if err := t.waitForLock(ctx, weights, weight); err != nil {
+		weights := t.provider.getTableLock(name).weights
+		if !weights.TryAcquire(weight) && (len(acquired) == 0 || !t.waitBriefly(ctx, weights, weight)) {
+			if len(acquired) > 0 {
 				t.releaseLocks(acquired, weight)
+				acquired, index = nil, -1
+			}
+			if err := t.waitForLock(ctx, weights, weight); err != nil {
 				return nil, err
 			}
 		}
 		acquired = append(acquired, name)
 	}
 	return acquired, nil
+}
+
+// waitBriefly reports whether it has acquired weight within partialLockTimeout.
+func (t *Transaction) waitBriefly(ctx *sql.Context, weights *semaphore.Weighted, weight int64) bool {
+	limited, cancel := context.WithTimeout(ctx, partialLockTimeout)
+	defer cancel()
+	return t.waitForLock(ctx.WithContext(limited), weights, weight) == nil
 }
 
 func (t *Transaction) waitForLock(ctx *sql.Context, weights *semaphore.Weighted, weight int64) error {

@@ -1,0 +1,15 @@
+//go:build unix
+
+package disk
+
+import (
+	"math"
+	"syscall"
+)
+
+// GetOpenFileLimit returns how many file descriptors the process can have.
+func GetOpenFileLimit() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // it fails only for an invalid argument
+	return int(min(limit.Cur, math.MaxInt32))
+}
