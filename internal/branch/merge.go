@@ -112,8 +112,11 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 	if err != nil || len(changes) == 0 && !plan.HasOperations() {
 		return nil, err
 	}
-	_, err = plan.AddTo(transaction)
-	return []commit.Setting{s.newMergeSetting(work), store.NewSnapshotSetting(s.findOldestBase(commits))}, err
+	if _, err = plan.AddTo(transaction); err != nil {
+		return nil, err
+	}
+	reverts, err := history.ListRevertSettings(transaction.GetView(), commits, work.state.Base)
+	return slices.Concat([]commit.Setting{s.newMergeSetting(work)}, reverts, []commit.Setting{store.NewSnapshotSetting(s.findOldestBase(commits))}), err
 }
 
 // findOldestBase returns the heads of the node that the authors of all of commits, the unmerged ones, had seen.
@@ -140,7 +143,8 @@ func (w *unmergedWork) listSchemaChanges(commits []commit.Commit, target *store.
 		changes = append(changes, added...)
 	}
 	// The merge omits the writes that a drop covers on the branch, and an acceptance would cover those that it delivers.
-	return slices.DeleteFunc(changes, func(change schema.Change) bool { return change.Kind.AffectsOnlyDroppedData() }), nil
+	changes = slices.DeleteFunc(changes, func(change schema.Change) bool { return change.Kind.AffectsOnlyDroppedData() })
+	return target.GetCatalog().OmitUndoneChanges(changes), nil
 }
 
 // extendDrops makes the branch's drops cover the versions in target that their author had seen: those of its base

@@ -24,10 +24,17 @@ import (
 
 var historyCount = flag.Int("histories", 24, "number of random histories in TestRandomHistories")
 
+// regressionSeeds are histories that have shown a fault.
+var regressionSeeds = []int{1104, 1433, 4592, 4979, 6557}
+
 // TestRandomHistories mixes multi-row writes, reverts, branch merges, resolutions and garbage collection on
 // three nodes, and checks each step against the promises. A subtest's name is its seed.
 func TestRandomHistories(t *testing.T) {
+	seeds := slices.DeleteFunc(slices.Clone(regressionSeeds), func(seed int) bool { return seed < *historyCount })
 	for seed := range *historyCount {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h := newRandomHistory(t, uint64(seed))
@@ -161,13 +168,16 @@ func deleteCascading(w *storetest.Writer, tableName string, id int) {
 type storedRow struct {
 	merge.Row
 	columnIDs map[string]commit.ColumnID
+	// superseded has the versions in the row's history, with its archived records.
+	superseded []merge.Version
 }
 
 // readRows returns every row by the text of its table and key, and requires that shown rows are whole.
 func readRows(t *testing.T, node *storetest.Node) map[string]*storedRow {
 	view := node.AcquireView()
 	defer view.Release()
-	rows := map[string]*storedRow{}
+	rows, readers := map[string]*storedRow{}, view.NewRowReaders()
+	defer readers.Close()
 	for _, table := range view.GetCatalog().Tables {
 		require.NoError(t, view.ScanRows(table.ID, func(key []byte, row *merge.Row) error {
 			copied := &storedRow{columnIDs: map[string]commit.ColumnID{}}
@@ -177,22 +187,22 @@ func readRows(t *testing.T, node *storetest.Node) map[string]*storedRow {
 				require.False(t, row.IsShown() && column.IsStored && len(row.GetRegister(column.ID)) == 0, "%s.%s has no version",
 					table.Name, column.Name)
 			}
-			return copied.Decode(row.Append(nil))
+			records, err := readers.GetHistory(table.ID, key, row)
+			for _, record := range records {
+				copied.superseded = append(copied.superseded, record.Versions...)
+			}
+			return errors.Join(err, copied.Decode(row.Append(nil)))
 		}))
 	}
 	return rows
 }
 
-// hadLost reports whether the row's history has a version that outranks edit.
-func (r *storedRow) hadLost(t *testing.T, edit merge.Version) bool {
-	records, err := merge.DecodeHistory(nil, r.History.Append(nil))
-	require.NoError(t, err)
+// hadLost reports whether the row's history has a version with the value of winner that outranks edit.
+func (r *storedRow) hadLost(edit, winner merge.Version) bool {
 	ranked := merge.Row{Versions: []merge.Version{edit}}
-	for _, record := range records {
-		for _, superseded := range record.Versions {
-			if superseded.Column == edit.Column {
-				ranked.AddVersion(superseded)
-			}
+	for _, superseded := range r.superseded {
+		if superseded.Column == edit.Column && slices.Equal(superseded.Value, winner.Value) {
+			ranked.AddVersion(superseded)
 		}
 	}
 	return ranked.Versions[0].GetID() != edit.GetID()
@@ -235,7 +245,7 @@ func (h *randomHistory) requireEditsKept(node *storetest.Node, before map[string
 			switch isFirst := row.GetRegister(version.Column)[0].GetID() == version.GetID() && version.Generation == row.GetGeneration(); {
 			case isFirst && row.IsShown():
 				require.Equal(h.t, version, register[0], "an edit was displaced: %s", change)
-			case isFirst && after[name].GetGeneration() == version.Generation && !row.hadLost(h.t, version):
+			case isFirst && after[name].GetGeneration() == version.Generation && !row.hadLost(version, register[0]):
 				require.True(h.t, hasValue(register[0]), "an edit of a deleted row was displaced: %s", change)
 			default:
 				// Equal values agree, so one version can stand for several hidden ones.

@@ -18,7 +18,7 @@ type Annotation struct {
 	// Generation identifies the row that the value belongs to, as the count of earlier rows with its key.
 	Generation uint32
 	// IsComputed is true if the value was computed from the cell's previous value. In a column that merges by maximum,
-	// it marks the greatest value of a row that a revert restored.
+	// it marks the greatest value of a row that a revert restored. In the presence, it marks a branch merge's affirmation.
 	IsComputed bool
 }
 

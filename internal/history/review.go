@@ -62,7 +62,7 @@ func GetReview(ctx context.Context, view *store.View, id string, page Page) (Rev
 	}
 	if err != nil {
 		return Review{}, classifyLogError(err, ErrRefused)
-	} else if revert.Kind != commit.KindRevert {
+	} else if !slices.ContainsFunc(revert.Settings, isRevertSetting) {
 		return Review{}, NewError(ErrNotFound, "commit %s has no review list: it is neither a revert nor reverted", dot)
 	}
 	list, err := buildReviewList(ctx, view, revert, page)

@@ -57,6 +57,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	}
 	d.keepDeletionsOfMovedRow()
 	d.keepCompetingMoves(d.previous.GetPresence())
+	d.mergeAffirmation(change)
 	d.mergeAcceptance(change)
 }
 
@@ -120,8 +121,28 @@ func (d *Draft) mergeOutrankedRow(change *BranchChange) {
 		d.adoptGeneration(change.After.GetGeneration())
 		d.supersedeExpected(change.changesCell)
 	}
+	for _, column := range d.table.Columns {
+		// The node's row must keep showing the Fill of a column that was added after it.
+		added := change.ListAdded(column.ID)
+		if d.row.IsShown() && column.IsAdded && len(selectGeneration(d.row.GetRegister(column.ID), d.generation)) == 0 &&
+			len(added) > 0 && !HaveSameValue(column, added[0].Value, column.WrittenFill) {
+			d.write(column.ID, commit.Derived, column.WrittenFill)
+		}
+	}
 	d.writeBranchCells(change, true)
+	if change.isAnotherRow() {
+		d.markValuesOfOtherRow(change.After.GetIdentity(change.Key))
+	}
 	d.proposePresence(Version{Value: change.After.Versions[0].Value})
+}
+
+// markValuesOfOtherRow gives identity to the step's values in the columns that merge by maximum; see Version.isOfOtherRow.
+func (d *Draft) markValuesOfOtherRow(identity uint32) {
+	for index, version := range d.row.Versions {
+		if column := FindColumn(d.table, version.Column); version.Dot == d.stamp.Dot && version.Priority == commit.Pending && column != nil && column.MergesByMax {
+			d.row.Versions[index].Marks = commit.NewMarks(version.getMarks().ReplaceSubject(ownSubject, commit.Mark{Identity: identity}))
+		}
+	}
 }
 
 // proposeReplacement writes the presence of a replacement whose values are pending. A refresh writes it even if it

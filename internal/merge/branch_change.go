@@ -123,7 +123,7 @@ func (c *BranchChange) findPendingReplacement() value.Value {
 			return c.After.isUpdateConflict(column, register) &&
 				slices.ContainsFunc(register, func(version Version) bool { return version.Dot == presence.Dot })
 		}
-		if presence.Priority == commit.Pending && presence.Kind == commit.KindMerge && !presence.IsDeletion() && !presence.isAcceptance() &&
+		if presence.Priority == commit.Pending && presence.Kind == commit.KindMerge && !presence.IsDeletion() && !presence.IsAffirmation() &&
 			c.State.IsUnmerged(presence.Dot) && c.After.IsShown() && slices.ContainsFunc(c.Table.Columns, isInConflict) {
 			return presence.Value
 		}

@@ -78,8 +78,18 @@ func (d *Draft) replaceCell(column *schema.Column, values []Version, isDeletedSi
 		return
 	}
 	d.writeAboveLosers(column, values, func(version *Version) bool {
-		return !d.row.IsDeleted() && (!d.previous.IsShown() || d.hadLost(column, version))
+		if !d.previous.IsShown() {
+			return !d.row.IsDeleted() && !d.isSurvivingEdit(version, &values[0])
+		}
+		return !d.row.IsDeleted() && d.hadLost(column, version)
 	})
+}
+
+// isSurvivingEdit reports whether version, of a row that was deleted before the step, is an edit that the change had
+// not seen, or had left shown above restored, its own value.
+func (d *Draft) isSurvivingEdit(version, restored *Version) bool {
+	index := d.previous.findVersion(version.GetReference())
+	return index >= 0 && version.Priority != commit.Pending && (d.relations[index] == relationEdit || version.Priority > restored.Priority)
 }
 
 // hadLost reports whether version was hidden before the step.
@@ -130,13 +140,13 @@ func (d *Draft) writeAboveLosers(column *schema.Column, values []Version, isLose
 }
 
 // isEditedSince reports whether the step's classification found an edit of a live column or a re-creation, in
-// a row of minGeneration or later. For a branch, which had not seen it, an affirmation is one too.
+// a row of minGeneration or later. So is a merge's affirmation and, for a branch, which had not seen it, any other.
 func (d *Draft) isEditedSince(minGeneration uint32) bool {
 	for index, related := range d.relations {
 		version := &d.row.Versions[index]
 		if related == relationEdit && version.Generation >= minGeneration &&
 			(d.table.GetPosition(version.Column) >= 0 || !isColumn(version.Column) && version.Priority != commit.Pending ||
-				version.IsAffirmation() && d.stamp.Kind == commit.KindMerge) {
+				version.IsAffirmation() && d.stamp.Kind == commit.KindMerge || version.isMergedAffirmation()) {
 			return true
 		}
 	}

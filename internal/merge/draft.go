@@ -31,6 +31,8 @@ type Draft struct {
 	relations []relation
 	// generation is that of the row. The step gives it to the versions of adoptedGeneration that it rewrites.
 	generation, adoptedGeneration uint32
+	// demotedEditors has, for each drafted version that replaces a direct one with another origin, the commit of that one.
+	demotedEditors map[commit.Reference]causal.Dot
 }
 
 // Reset starts a draft of stored, for a commit of the given kind. stored must stay valid and unchanged.
@@ -38,7 +40,7 @@ func (d *Draft) Reset(table *schema.Table, stored *Row, kind commit.Kind) {
 	d.table, d.stored, d.limits, d.isRemovalPending, d.records = table, stored, ChangeLimits{}, false, nil
 	d.row.Versions = append(d.row.Versions[:0], stored.Versions...)
 	d.stamp = Stamp{Clock: draftClock, Kind: kind}
-	d.generation = stored.GetGeneration()
+	d.generation, d.demotedEditors = stored.GetGeneration(), nil
 }
 
 // SetHistory gives the draft all records of the stored row, which it needs if some are archived.
@@ -98,6 +100,7 @@ func (d *Draft) rewrite(version Version, priority commit.Priority) {
 	if version.Stamp == (Stamp{}) || version.Generation == d.adoptedGeneration || version.Generation > d.generation {
 		version.Generation = d.generation
 	}
+	editor := d.findEditor(&version)
 	// The commits of a branch are private, so its merge is the author of their values.
 	if !version.isDrafted() && (d.stamp.Kind != commit.KindMerge || d.stored.findVersion(version.GetReference()) >= 0) {
 		version.Origin = version.GetOrigin()
@@ -109,7 +112,22 @@ func (d *Draft) rewrite(version Version, priority commit.Priority) {
 			version.Ordinal = max(version.Ordinal, register[index].Ordinal+1)
 		}
 	}
+	if !editor.IsZero() {
+		if d.demotedEditors == nil {
+			d.demotedEditors = map[commit.Reference]causal.Dot{}
+		}
+		d.demotedEditors[version.GetReference()] = editor
+	}
 	d.row.AddVersion(version)
+}
+
+// findEditor returns the commit that made the value of another commit its own edit, if version is or replaces that edit
+// in the stored row.
+func (d *Draft) findEditor(version *Version) causal.Dot {
+	if version.Priority == commit.Direct && !version.Origin.IsZero() && isColumn(version.Column) && d.stored.findVersion(version.GetReference()) >= 0 {
+		return version.Dot
+	}
+	return d.demotedEditors[version.GetReference()]
 }
 
 // rewriteSelected supersedes the versions for which isSelected is true, and writes them again at the same ranks.
@@ -138,7 +156,7 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 	isWritten := map[string]bool{}
 	for index, version := range versions {
 		if len(versions) > 1 && column.Group == "" {
-			content := string(version.appendContent(nil))
+			content := string(causal.AppendDot(version.appendContent(nil), d.findEditor(&version)))
 			if isWritten[content] {
 				continue
 			}

@@ -29,9 +29,11 @@ func (d *Draft) Revert(target *Effect) {
 		d.revertAddedDeletion(target)
 	case target.Written.IsDeleted():
 		d.revertDeletion(target)
+		d.reopenSpellingConflict(target)
 	default:
 		d.revertUpdate(target)
 		d.revertAcceptance(target)
+		d.revertMergedAffirmations(target)
 	}
 	d.keepDeletionsOfMovedRow()
 	if d.previous.HasCompetingMoves() {
@@ -84,6 +86,9 @@ func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 	written := target.Written.GetRegister(version.Column)
 	if version.Kind != commit.KindRevert || version.Priority == commit.Direct || len(written) == 0 {
 		return false
+	}
+	if editor, isDemoted := d.demotedEditors[version.GetReference()]; isDemoted && editor != target.Dot {
+		return false // it stands for a resolution that chose target's value
 	}
 	// A revert of format 1 records no origin, nor does one that writes a column's Fill.
 	hasOrigin := isColumn(version.Column) && !version.Origin.IsZero() && (target.Kind != commit.KindRevert || !written[0].Origin.IsZero())
@@ -139,18 +144,22 @@ func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 // whose records are collected or unreadable gets its default identity, which no other row has.
 func (d *Draft) isSameRow(key []byte, laterGeneration, generation uint32) bool {
 	records := append([]Supersession{{Versions: d.row.Versions}, {Versions: d.stored.Versions}}, d.getTimeline().records...)
-	collectPresence := func(generation uint32) *Row {
+	// Concurrent inserts give one generation several identities, and a resolution then their combination.
+	listIdentities := func(generation uint32) (identities []uint32) {
 		row := &Row{Versions: []Version{{Priority: commit.Pending, Annotation: commit.Annotation{Generation: generation}}}}
 		for _, record := range records {
 			for _, version := range record.Versions {
 				if !isColumn(version.Column) && version.Value != nil && !version.IsDeletion() && version.Generation == generation {
-					row.AddVersion(version)
+					if row.AddVersion(version); version.Priority != commit.Pending {
+						identities = append(identities, (&Row{Versions: []Version{version}}).GetIdentity(key))
+					}
 				}
 			}
 		}
-		return row
+		return append(identities, row.GetIdentity(key))
 	}
-	return collectPresence(laterGeneration).GetIdentity(key) == collectPresence(generation).GetIdentity(key)
+	earlier := listIdentities(generation)
+	return slices.ContainsFunc(listIdentities(laterGeneration), func(identity uint32) bool { return slices.Contains(earlier, identity) })
 }
 
 func (d *Draft) revertInsertion(target *Effect) {

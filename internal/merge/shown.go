@@ -43,11 +43,12 @@ func findWrite(register []Version, id commit.VersionID) int {
 
 // findGreatest returns the highest of the versions that have the greatest value in the column's current type. It skips
 // a value that a revert put back beside a version of higher priority, which it would hide without a conflict, unless
-// IsComputed marks it as the greatest value of a row that the revert restored.
+// IsComputed marks it as the greatest value of a row that the revert restored. It also skips the value of another row.
 func findGreatest(column *schema.Column, register []Version) (greatest *Version) {
 	var greatestKey []byte
 	for index := range register {
-		if register[index].Kind == commit.KindRevert && register[index].Priority < register[0].Priority && !register[index].IsComputed {
+		if register[index].Kind == commit.KindRevert && register[index].Priority < register[0].Priority && !register[index].IsComputed ||
+			register[index].isOfOtherRow() != register[0].isOfOtherRow() {
 			continue
 		}
 		if key := column.Type.AppendKey(nil, coerce(column, register[index].Value)); index == 0 || bytes.Compare(key, greatestKey) > 0 {
@@ -91,6 +92,14 @@ func (r *Row) IsLosing(table *schema.Table, column *schema.Column, version *Vers
 // competesWith reports whether two versions of column are a conflict. Equal values are one if they belong to
 // different rows, or if one was computed from the cell's previous value: two decrements must not count once.
 func (v *Version) competesWith(column *schema.Column, other *Version) bool {
-	return v.Generation != other.Generation || !column.MergesByMax &&
-		(!HaveSameValue(column, v.Value, other.Value) || (v.IsComputed || other.IsComputed) && v.GetOrigin() != other.GetOrigin())
+	if column.MergesByMax && v.Generation == other.Generation {
+		return v.isOfOtherRow() != other.isOfOtherRow() && !HaveSameValue(column, v.Value, other.Value)
+	}
+	return v.Generation != other.Generation ||
+		!HaveSameValue(column, v.Value, other.Value) || (v.IsComputed || other.IsComputed) && v.GetOrigin() != other.GetOrigin()
+}
+
+// isOfOtherRow reports whether v, a column's version, belongs to a branch's row whose merge left the key to the node's row.
+func (v *Version) isOfOtherRow() bool {
+	return v.Priority == commit.Pending && !v.Marks.IsEmpty() && len(v.getMarks().SelectSubject(ownSubject)) > 0
 }

@@ -16,7 +16,7 @@ import (
 func (r *Row) holdsSpelling(presence *Version) bool {
 	return !presence.IsDeletion() && presence.Generation == r.GetGeneration() &&
 		bytes.Equal(getMoveRecord(presence.Value), getMoveRecord(r.Versions[0].Value)) &&
-		(presence.Priority != commit.Pending || !presence.Origin.IsZero() && presence.Kind != commit.KindResolution)
+		(presence.Priority != commit.Pending || !presence.Origin.IsZero() && !presence.IsAffirmation())
 }
 
 // listSpellings returns a version of column for each presence version that spells it, highest first.

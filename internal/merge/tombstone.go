@@ -80,7 +80,10 @@ func (t *Timeline) hasOutlivedRow(table *schema.Table, presence *Version, remove
 	isOfRow := func(version Version) bool {
 		return isColumn(version.Column) && version.Generation == presence.Generation
 	}
-	return presence.Priority == commit.Pending || !slices.ContainsFunc(removed.Versions, isOfRow) &&
+	if presence.Priority == commit.Pending { // a row that several reverts brought back can have no other presence
+		return presence.Generation != removed.GetGeneration() || removed.findVersion(presence.GetReference()) < 0 || !slices.ContainsFunc(removed.Versions, isOfRow)
+	}
+	return !slices.ContainsFunc(removed.Versions, isOfRow) &&
 		slices.ContainsFunc(table.Columns, func(column *schema.Column) bool {
 			return len(removed.GetRegister(column.ID)) > 0 &&
 				!slices.ContainsFunc(slices.Concat(t.row.GetRegister(column.ID), discarded.GetRegister(column.ID)), isOfRow)
@@ -117,7 +120,7 @@ func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row)
 		tombstone.Deletions = append(tombstone.Deletions, deletion.Dot, deletion.GetOrigin())
 		superseded, isComplete := t.readSuperseded(deletion.Dot)
 		tombstone.HasRetainedChildren = tombstone.HasRetainedChildren && isComplete && len(writers) == 1
-		if len(superseded.Versions) == 0 {
+		if len(superseded.GetPresence()) == 0 {
 			superseded, isComplete = t.inferRemoval(&deletion)
 			hasUnknownRemoval = hasUnknownRemoval || len(superseded.Versions) == 0 && deletion.Clock <= MaxMarkerChecksum
 		}
@@ -138,7 +141,7 @@ func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row)
 	return removed, discarded
 }
 
-// inferRemoval is readSuperseded for a deletion that has no record: a deletion marker, or one that superseded nothing.
+// inferRemoval is readSuperseded for a deletion that has no record: a deletion marker, or one that superseded no presence.
 func (t *Timeline) inferRemoval(deletion *Version) (removed Row, isComplete bool) {
 	if deletion.Clock != 0 && deletion.Clock <= MaxMarkerChecksum {
 		removed.Versions = t.findRemovedByChecksum(deletion)

@@ -116,7 +116,7 @@ func (s *State) findDropConflicts(table *schema.Table, id RowID, row Row) {
 func (r Row) affirmsRemovedRow(version Version) bool {
 	kind := version.Writer.Kind
 	return version.Priority == commit.Pending && !IsDeletion(version.Write) &&
-		(kind == commit.KindResolution || kind == commit.KindRevert && !version.Origin.IsZero()) &&
+		(kind == commit.KindResolution || kind == commit.KindRevert && !version.Origin.IsZero() || version.IsComputed) &&
 		(!r.IsShown() || version.Generation < r[commit.PresenceColumn][0].Generation)
 }
 

@@ -51,7 +51,7 @@ func (r Row) findImpliedFill(table *schema.Table, column *schema.Column) (compet
 func (r Row) listSpellingVersions() []Version {
 	return slices.DeleteFunc(r.listCurrent(new(schema.Column)), func(version Version) bool {
 		return IsDeletion(version.Write) || !slices.Equal(getMove(version.Value), getMove(r[commit.PresenceColumn][0].Value)) ||
-			isPending(version) && (version.Origin.IsZero() || version.Writer.Kind == commit.KindResolution)
+			isPending(version) && (version.Origin.IsZero() || version.Writer.Kind == commit.KindResolution || version.IsComputed)
 	})
 }
 
