@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"net/url"
 	"strconv"
 
@@ -35,6 +36,10 @@ the clock of the node that made it. With --arrived, or --node of another node, -
 	return newClientCommand(command, func(i *invocation) error {
 		query.Set("arrived", strconv.FormatBool(*includesArrivals))
 		return readAPI(i, "/commits", query, func(list api.CommitList) {
+			if list.UnlistedCommitCount > 0 {
+				fmt.Fprintf(i.command.ErrOrStderr(), "Warning: the list omits %s that arrived in this period and that this node does not retain. "+
+					"The changes are in the tables. Run the same command on the other members.\n", terminal.FormatCount(list.UnlistedCommitCount, "commit"))
+			}
 			table := terminal.NewTable(i.output, "COMMIT", "TIME", "NODE", "AUTHOR", "KIND", "ROWS", "MESSAGE")
 			defer table.Flush()
 			for _, commit := range list.Commits {

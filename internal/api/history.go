@@ -11,6 +11,8 @@ import (
 // CommitList is the response of GET /commits.
 type CommitList struct {
 	Commits []history.Commit `json:"commits"`
+	// UnlistedCommitCount is that of history.CountUnlistedArrivals.
+	UnlistedCommitCount uint64 `json:"unlisted_commit_count,omitempty"`
 }
 
 // RevertRequest is the body of POST /revert. It names one commit, or several to undo as one.
@@ -66,7 +68,11 @@ func (s *Server) listCommits(c *call) (CommitList, error) {
 	filter.IncludesArrivals = query.getBoolean("arrived") || filter.Node != "" && filter.Node != s.node.Identity.GetName()
 	return readView(s, query, func(view *store.View) (CommitList, error) {
 		commits, err := history.ListCommits(c.getContext(), view, filter)
-		return CommitList{Commits: append([]history.Commit{}, commits...)}, err
+		if err != nil {
+			return CommitList{}, err
+		}
+		unlistedCount, err := history.CountUnlistedArrivals(view, filter)
+		return CommitList{Commits: append([]history.Commit{}, commits...), UnlistedCommitCount: unlistedCount}, err
 	})
 }
 

@@ -32,7 +32,20 @@ type EpochRecord struct {
 	Continues Dot    // the commit that the epoch's first commit follows; zero for a node's first epoch
 	Last      uint64 // the node has applied commits 1 through Last
 	Hash      Hash   // chain hash of commit Last
-	Pruned    uint64 // commits 1 through Pruned are no longer in this node's log
+	Pruned    uint64 // the log holds every commit after Pruned, unless it is pending
+	// KeptCount counts the last commits through Pruned that have not expired here. The log has those that it had received
+	// before a later one arrived without its history.
+	KeptCount uint64
+}
+
+// GetLastExpired returns the sequence number through which the log holds no commit.
+func (r EpochRecord) GetLastExpired() uint64 { return r.Pruned - r.KeptCount }
+
+// SkipHistory raises Pruned to last, and keeps the earlier commits of the log.
+func (r *EpochRecord) SkipHistory(last uint64) {
+	if last > r.Pruned {
+		r.Pruned, r.KeptCount = last, last-r.GetLastExpired()
+	}
 }
 
 // GetTip returns the last applied commit of the epoch.

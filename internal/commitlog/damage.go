@@ -19,7 +19,7 @@ func (l *Log) LockRewrites() (unlock func()) {
 }
 
 // Rebuild adds to batch what makes the log consistent after it has lost keys: a new index and new summaries, and
-// the deletion of incomplete entries. The log holds a suffix of each epoch, so the caller must prune the returned
+// the deletion of incomplete entries. The log must hold an unbroken suffix of each epoch, so the caller must prune the returned
 // commits, which end with the last missing one. It holds LockRewrites, and excludes appends.
 func (l *Log) Rebuild(ctx context.Context, batch *pebble.Batch) (missing causal.Coverage, err error) {
 	if err := errors.Join(kv.LogIndexSpace.DeleteAll(batch), kv.LogSummarySpace.DeleteAll(batch)); err != nil {

@@ -1,8 +1,11 @@
 package commitlog
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,7 +19,7 @@ import (
 
 func (l *Log) isPruned(dot causal.Dot) bool {
 	record, _ := l.graph.GetRecord(dot.Epoch)
-	return dot.Sequence <= record.Pruned
+	return dot.Sequence <= record.GetLastExpired()
 }
 
 // dropPrunedCommits removes the pruned commits from a list.
@@ -76,4 +79,44 @@ func (l *Log) editLog(ctx context.Context, writer disk.Writer, edit func(*pebble
 		return err
 	}
 	return ctx.Err()
+}
+
+// checkRetained fails with ErrPruned if a commit of selected is pruned. The graph is at least as new as the view, so this errs
+// only toward "pruned".
+func (r *Reader) checkRetained(selected causal.Range) error {
+	record, _ := r.log.graph.GetRecord(selected.Epoch)
+	if selected.First == 0 || selected.First > record.Pruned {
+		return nil
+	}
+	selected.Last = min(selected.Last, record.Pruned)
+	keptCount, err := r.CountRetained(selected)
+	if err == nil && keptCount <= selected.Last-selected.First {
+		return fmt.Errorf("%w: %s", ErrPruned, causal.Dot{Epoch: selected.Epoch, Sequence: selected.First})
+	}
+	return err
+}
+
+// CountRetained returns how many commits of selected the log holds.
+func (r *Reader) CountRetained(selected causal.Range) (commitCount uint64, err error) {
+	record, _ := r.log.graph.GetRecord(selected.Epoch)
+	if selected.First = max(selected.First, record.GetLastExpired()+1); selected.First > selected.Last {
+		return 0, nil
+	}
+	index, epochKey := r.source.NewCursor(kv.LogIndexSpace), kv.EncodeNumbers(uint64(selected.Epoch))
+	defer kv.CloseCursor(index, &err)
+	for valid := index.Seek(kv.EncodeNumbers(uint64(selected.Epoch), selected.First)); valid && bytes.HasPrefix(index.GetKey(), epochKey); valid = index.Next() {
+		block, err := r.getLogBlock(binary.BigEndian.Uint64(index.GetValue()))
+		if err != nil {
+			return 0, err
+		}
+		ranges, err := block.GetRanges()
+		held := newRangeSet(ranges)[selected.Epoch]
+		if held.Overlaps(selected) {
+			commitCount += min(held.Last, selected.Last) - max(held.First, selected.First) + 1
+		}
+		if err != nil || held.Last >= selected.Last {
+			return commitCount, err
+		}
+	}
+	return commitCount, nil
 }

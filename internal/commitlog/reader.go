@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -76,14 +77,20 @@ func (s RangeSet) overlaps(held causal.Range) bool { return s[held.Epoch].Overla
 
 // findPositions returns the sorted positions of the entries that hold the commits in ranges.
 func (r *Reader) findPositions(ranges []causal.Range) (positions []uint64, err error) {
+	for _, selected := range ranges {
+		if err := r.checkRetained(selected); err != nil {
+			return nil, err
+		}
+	}
+	return r.findRetainedPositions(ranges)
+}
+
+// findRetainedPositions is findPositions for ranges that can have pruned commits before their last.
+func (r *Reader) findRetainedPositions(ranges []causal.Range) (positions []uint64, err error) {
 	index := r.source.NewCursor(kv.LogIndexSpace)
 	defer kv.CloseCursor(index, &err)
 	for _, selected := range ranges {
 		first := causal.Dot{Epoch: selected.Epoch, Sequence: selected.First}
-		// The graph is at least as new as the view, so this errs only toward "pruned".
-		if record, _ := r.log.graph.GetRecord(first.Epoch); first.Sequence > 0 && first.Sequence <= record.Pruned {
-			return nil, fmt.Errorf("%w: %s", ErrPruned, first)
-		}
 		if r.gaps.Overlaps(selected) {
 			return nil, fmt.Errorf("commit %s: %w", first, ErrHistoryPending)
 		}
@@ -176,6 +183,31 @@ func (r *Reader) ReadCommits(ctx context.Context, ranges []causal.Range) ([]comm
 		return err
 	})
 	return slices.Concat(parts...), err
+}
+
+// ScanHeaders calls visit for each retained commit in ranges, in causal order. The last commit of each range is retained.
+func (r *Reader) ScanHeaders(ctx context.Context, ranges []causal.Range, visit func(*commit.Header)) error {
+	positions, err := r.findRetainedPositions(ranges)
+	if err != nil {
+		return err
+	}
+	selection := newRangeSet(ranges)
+	for _, position := range positions {
+		block, err := r.getLogBlock(position)
+		if err != nil {
+			return err
+		}
+		headers, err := block.GetHeaders()
+		for index := range headers {
+			if selection.contains(headers[index].Dot) {
+				visit(&headers[index])
+			}
+		}
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ScanLog calls visit for each block of the log, oldest or newest first, until visit returns an error.

@@ -56,7 +56,7 @@ func (l *Log) Seal(ctx context.Context, end uint64, gaps Gaps, tailWeight int) (
 	l.locateDepartures(source)
 	var positions []uint64
 	var weights []int
-	weight := 0
+	weight, scanned := 0, RangeSet{}
 	combineLeading := func(entryCount int, sealedEnd uint64) error {
 		hasCombined = hasCombined || entryCount > 1
 		err := l.combineEntries(source, positions[:entryCount], sealedEnd)
@@ -67,7 +67,11 @@ func (l *Log) Seal(ctx context.Context, end uint64, gaps Gaps, tailWeight int) (
 		if position >= end {
 			return nil
 		}
-		if len(positions) > 0 && gaps.hasGapBetween(positions[0], position) {
+		skipsCommits, err := scanned.addEntry(stored)
+		if err != nil {
+			return err
+		}
+		if len(positions) > 0 && (skipsCommits || gaps.hasGapBetween(positions[0], position)) {
 			if err := combineLeading(len(positions), position); err != nil {
 				return err
 			}
@@ -84,6 +88,18 @@ func (l *Log) Seal(ctx context.Context, end uint64, gaps Gaps, tailWeight int) (
 	})
 	l.sealer.pendingWeight.Add(int64(weight))
 	return hasCombined, err
+}
+
+// addEntry extends s by the commits of stored, and reports whether they skip any, which a segment cannot.
+func (s RangeSet) addEntry(stored *Entry) (skipsCommits bool, _ error) {
+	ranges, err := stored.getRanges()
+	for _, held := range ranges {
+		if earlier, hasEarlier := s[held.Epoch]; hasEarlier && held.First != earlier.Last+1 {
+			skipsCommits = true
+		}
+		s.extendRange(held)
+	}
+	return skipsCommits, err
 }
 
 func sumWeights(weights []int) (total int) {

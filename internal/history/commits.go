@@ -116,6 +116,8 @@ type logSuffix struct {
 	ranges map[causal.Epoch]causal.Range
 	// weight is an upper bound of the operations that reading the commits decodes.
 	weight int
+	// skipsCommits means that ranges include pruned commits, whose rows a state sync brought.
+	skipsCommits bool
 }
 
 func (s *logSuffix) contains(dot causal.Dot) bool {
@@ -125,6 +127,7 @@ func (s *logSuffix) contains(dot causal.Dot) bool {
 
 // prepend adds commits that precede all others of their epoch in the suffix.
 func (s *logSuffix) prepend(earlier causal.Range) {
+	s.skipsCommits = s.skipsCommits || earlier.Last+1 < s.ranges[earlier.Epoch].First
 	earlier.Last = max(earlier.Last, s.ranges[earlier.Epoch].Last)
 	s.ranges[earlier.Epoch] = earlier
 }

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -26,15 +25,9 @@ func (s descendantSet) add(dot causal.Dot) {
 	}
 }
 
-// scanHeadersAfter calls visit with the header of each commit of suffix, parents first.
+// scanHeadersAfter calls visit with the header of each retained commit of suffix, parents first.
 func scanHeadersAfter(ctx context.Context, view *store.View, suffix *logSuffix, visit func(*commit.Header)) error {
-	return view.ReadSegments(slices.Collect(maps.Values(suffix.ranges)), func(segment *commit.Segment) error {
-		headers, err := commit.DecodeHeaders(segment.Headers)
-		for index := range headers {
-			visit(&headers[index])
-		}
-		return cmp.Or(err, ctx.Err())
-	})
+	return view.ScanHeaders(ctx, slices.Collect(maps.Values(suffix.ranges)), visit)
 }
 
 // findPossibleDescendants returns roots, which are retained, and the commits whose authors can have seen one of them,
@@ -88,12 +81,16 @@ func findObservers(ctx context.Context, view *store.View, root causal.Dot) (hasS
 	return func(dot causal.Dot) bool { return descendants.contains(dot) && !hasOlderSnapshot[dot] }, err
 }
 
-// findLongestLogSuffix is findLogSuffix for the commit among dots that this node applied first.
+// findLongestLogSuffix is findLogSuffix for the commit among dots that this node applied first. A suffix that skips
+// commits cannot be read whole, and has the greatest weight.
 func findLongestLogSuffix(view *store.View, dots []causal.Dot, maxWeight int) (suffix logSuffix, err error) {
 	for index := 0; index < len(dots) && err == nil && suffix.weight <= maxWeight; index++ {
 		if !suffix.contains(dots[index]) {
 			suffix, err = findLogSuffix(view, dots[index], maxWeight)
 		}
+	}
+	if suffix.skipsCommits {
+		suffix.weight = math.MaxInt
 	}
 	return suffix, err
 }

@@ -46,13 +46,8 @@ func (r *Replica) JoinSnapshot(ctx context.Context, id snapshot.ID) (snapshot.Jo
 	if err != nil {
 		return snapshot.JoinResult{}, fmt.Errorf("joining snapshot %s: %w", id, err)
 	}
-	// The join stands whatever happens to these, and the next sync or collection repeats them.
-	err = r.DiscardSnapshot(id)
-	if join.hasStaleLog {
-		_, trimErr := r.TrimLog(ctx)
-		err = errors.Join(err, trimErr)
-	}
-	if err != nil {
+	// The join stands whatever happens to this, and the next sync or collection repeats it.
+	if err := r.DiscardSnapshot(id); err != nil {
 		r.GetOptions().Logger.Warn("cleaning up after a state sync failed", "error", err)
 	}
 	return join.result, nil
@@ -88,9 +83,7 @@ type snapshotJoin struct {
 	// logSpill also has the superseded rows.
 	rowSpill, logSpill  *kv.Spill
 	localSet, remoteSet causal.Coverage
-	// hasStaleLog is true if the join prunes commits that the log holds; see addEpoch.
-	hasStaleLog bool
-	result      snapshot.JoinResult
+	result              snapshot.JoinResult
 }
 
 func newSnapshotJoin(job *store.MergeJob) *snapshotJoin {
@@ -247,16 +240,16 @@ func (j *snapshotJoin) expandRemoteSet(manifest *snapshot.Manifest, records map[
 	return nil
 }
 
-// addEpoch admits an epoch in which the sender is ahead. The log holds a suffix of each epoch, so if the
-// sender has pruned a commit that this node lacks, the earlier commits are pruned here too.
+// addEpoch admits an epoch in which the sender is ahead. If the sender has pruned a commit that this node lacks,
+// the log skips that one, and keeps the earlier ones until they expire.
 func (j *snapshotJoin) addEpoch(remote, local causal.EpochRecord) {
 	pending := commitlog.GapRange{
 		Range: causal.Range{Epoch: remote.Epoch, First: max(local.Last, remote.Pruned) + 1, Last: remote.Last}, LastHash: remote.Hash,
 	}
 	if remote.Pruned <= local.Last {
-		remote.Pruned, pending.PreviousHash = local.Pruned, local.Hash
-	} else if local.Pruned < local.Last {
-		j.hasStaleLog = true
+		remote.Pruned, remote.KeptCount, pending.PreviousHash = local.Pruned, local.KeptCount, local.Hash
+	} else if local.GetLastExpired() < local.Last {
+		remote.KeptCount = remote.Pruned - local.GetLastExpired()
 	}
 	if gap := j.job.Admission.AddedGap; gap != nil && pending.First <= pending.Last {
 		gap.Ranges = append(gap.Ranges, pending)

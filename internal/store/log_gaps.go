@@ -18,14 +18,21 @@ func (s *Store) GetGaps() commitlog.Gaps {
 	return s.view.GetGaps()
 }
 
-// AbandonHistory prunes the commits in coverage, because a gap contains the last of each epoch and no peer retains them.
+// AbandonHistory gives up the pending commits in coverage, because no peer retains them. The log keeps the commits that it has.
 func (s *Store) AbandonHistory(ctx context.Context, coverage causal.Coverage) error {
-	prunedCount, err := s.pruneCommits(ctx, coverage)
-	if err != nil {
-		return err
+	prunedCount, err := s.runWithRecordsLocked(ctx, func() (int64, error) {
+		admitted, gaps := NewAdmission(writtenGraph{s}), s.GetGaps()
+		for epoch, last := range coverage {
+			record := admitted.GetRecord(epoch)
+			record.SkipHistory(last)
+			admitted.Records[epoch] = record
+		}
+		remaining := gaps.RemovePruned(func(epoch causal.Epoch) uint64 { return coverage[epoch] })
+		return gaps.CountCommits() - remaining.CountCommits(), s.commitRecordsLocked(admitted)
+	})
+	if err == nil {
+		s.options.Logger.Info("pruned commits whose history the peers no longer retain", "commits", prunedCount)
 	}
-	s.options.Logger.Info("pruned commits whose history the peers no longer retain", "commits", prunedCount)
-	_, err = s.TrimLog(ctx)
 	return err
 }
 

@@ -52,11 +52,16 @@ func (s *Store) TrimLog(ctx context.Context) (isTrimmed bool, err error) {
 	return true, s.refreshView(ctx)
 }
 
-// Pruning has two steps. Raising EpochRecord.Pruned is atomic and makes the commits unreadable. TrimLog then
+// Pruning has two steps. Changing the epoch's record is atomic and makes the commits unreadable. TrimLog then
 // deletes them from the log, which can hold pruned commits until it has run.
 
 // pruneCommits marks the commits in expired as pruned, and returns how many were not.
 func (s *Store) pruneCommits(ctx context.Context, expired causal.Coverage) (prunedCount int64, err error) {
+	return s.runWithRecordsLocked(ctx, func() (int64, error) { return s.pruneCommitsLocked(expired) })
+}
+
+// runWithRecordsLocked calls prune with the merge lock and the write lock held.
+func (s *Store) runWithRecordsLocked(ctx context.Context, prune func() (int64, error)) (prunedCount int64, err error) {
 	// A running merge job has copies of the records, with which it would undo the change.
 	if err := s.mergeLock.acquire(ctx); err != nil {
 		return 0, err
@@ -66,27 +71,35 @@ func (s *Store) pruneCommits(ctx context.Context, expired causal.Coverage) (prun
 		return 0, err
 	}
 	defer s.unlockAndPublish()
-	return s.pruneCommitsLocked(expired)
+	return prune()
 }
 
 // pruneCommitsLocked is pruneCommits for the holder of the merge lock and the write lock.
 func (s *Store) pruneCommitsLocked(expired causal.Coverage) (prunedCount int64, err error) {
-	admitted := NewAdmission(writtenGraph{s})
-	admitted.isCollection = true
+	view, admitted := s.AcquireView(), NewAdmission(writtenGraph{s})
+	defer view.Release()
 	for epoch, last := range expired {
-		if record := admitted.GetRecord(epoch); record.Pruned < last {
-			prunedCount += int64(last - record.Pruned)
-			record.Pruned = last
-			admitted.Records[epoch] = record
+		record := admitted.GetRecord(epoch)
+		if last <= record.GetLastExpired() {
+			continue
 		}
+		// The count is only reported, and a damaged log must not prevent its own pruning.
+		keptCount, _ := view.CountRetained(causal.Range{Epoch: epoch, First: 1, Last: min(last, record.Pruned)})
+		prunedCount += int64(keptCount + max(last, record.Pruned) - record.Pruned)
+		record.Pruned = max(record.Pruned, last)
+		record.KeptCount = record.Pruned - last
+		admitted.Records[epoch] = record
 	}
-	if prunedCount == 0 {
-		return 0, nil
+	return prunedCount, s.commitRecordsLocked(admitted)
+}
+
+// commitRecordsLocked writes an admission that only prunes.
+func (s *Store) commitRecordsLocked(admitted *Admission) error {
+	if len(admitted.Records) == 0 {
+		return nil
 	}
+	admitted.isCollection = true
 	batch := s.database.NewBatch()
 	defer batch.Close()
-	if err := s.commitLocked(batch, nil, admitted, s.written.state, nil); err != nil {
-		return 0, err
-	}
-	return prunedCount, nil
+	return s.commitLocked(batch, nil, admitted, s.written.state, nil)
 }

@@ -51,7 +51,10 @@ func loadSummary(reader pebble.Reader) (result summary, err error) {
 func writeEpochRecord(batch *pebble.Batch, record causal.EpochRecord) error {
 	encoded := causal.AppendDot(wire.AppendBytes(make([]byte, 0, 80), record.Node), record.Continues)
 	encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, record.Last), record.Pruned)
-	return batch.Set(kv.EpochSpace.GetKey(kv.EncodeNumbers(uint64(record.Epoch))), append(encoded, record.Hash[:]...), nil)
+	if encoded = append(encoded, record.Hash[:]...); record.KeptCount > 0 {
+		encoded = binary.AppendUvarint(encoded, record.KeptCount)
+	}
+	return batch.Set(kv.EpochSpace.GetKey(kv.EncodeNumbers(uint64(record.Epoch))), encoded, nil)
 }
 
 func LoadEpochRecords(source derive.State) (map[causal.Epoch]causal.EpochRecord, error) {
@@ -70,7 +73,9 @@ func DecodeEpochRecord(key, encoded []byte) (causal.EpochRecord, error) {
 		Epoch: causal.Epoch(binary.BigEndian.Uint64(key)), Node: decoder.ReadString(), Continues: causal.ReadDot(&decoder),
 		Last: decoder.ReadUvarint(), Pruned: decoder.ReadUvarint(),
 	}
-	copy(record.Hash[:], decoder.ReadFixed(len(record.Hash)))
+	if copy(record.Hash[:], decoder.ReadFixed(len(record.Hash))); len(decoder.Remaining()) > 0 {
+		record.KeptCount = min(decoder.ReadUvarint(), record.Pruned)
+	}
 	return record, kv.MarkCorrupt(decoder.Finish())
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/derive"
 	"meshdb/internal/merge"
 	"meshdb/internal/store"
@@ -254,7 +255,7 @@ func (f *retentionFleet) requireInvertible(reference, node *storetest.Node, comm
 	}
 	for _, applied := range commits {
 		mustBeComplete := !confirmed.Covers(applied.Dot) && !f.writtenDuringJoin[applied.Dot]
-		if record, _ := node.GetGraph().GetRecord(applied.Dot.Epoch); applied.Dot.Sequence <= record.Pruned {
+		if errors.Is(getCommitError(node, applied.Dot), commitlog.ErrPruned) {
 			require.True(t, confirmed.Covers(applied.Dot), "unconfirmed commit %s is pruned", applied.Dot)
 			continue
 		}

@@ -120,7 +120,11 @@ func (r *RowReaders) GetHistory(table commit.TableID, key []byte, row *merge.Row
 // IsPruned reports whether the log no longer retains the applied commit dot.
 func (v *View) IsPruned(dot causal.Dot) bool {
 	record, _ := v.Store.graph.GetRecord(dot.Epoch)
-	return dot.Sequence <= record.Pruned
+	if dot.Sequence > record.Pruned {
+		return false
+	}
+	keptCount, _ := v.CountRetained(causal.Range{Epoch: dot.Epoch, First: dot.Sequence, Last: dot.Sequence}) // zero after an error
+	return keptCount == 0
 }
 
 // Close releases the readers. GetRow has returned any read error.

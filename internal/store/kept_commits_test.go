@@ -1,0 +1,127 @@
+package store_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
+	"meshdb/internal/history"
+	"meshdb/internal/store/storetest"
+)
+
+func renamePatient(node *storetest.Node, id int, name string) causal.Dot {
+	return node.Write(func(w *storetest.Writer) { w.Update("patients", id, "name", name) })
+}
+
+func TestStateSyncKeepsTheCommitsThatItsReceiverHolds(t *testing.T) {
+	for name, skipHistory := range map[string]func(archive, server *storetest.Node, skipped causal.Dot){
+		"pruned by the sender": func(archive, server *storetest.Node, _ causal.Dot) {
+			confirmAll(t, server)
+			server.CollectAll()
+			archive.PullSnapshot(server)
+		},
+		"abandoned": func(archive, server *storetest.Node, skipped causal.Dot) {
+			pullRows(t, archive, server)
+			require.NoError(t, archive.AbandonHistory(t.Context(), causal.Coverage{skipped.Epoch: skipped.Sequence}))
+		},
+	} {
+		server := newWard(t, "server", 4, deferEveryLog)
+		archive := newReplica(t, "archive", server)
+		var kept, skipped []causal.Dot
+		for round := range 3 {
+			kept = append(kept, renamePatient(server, round, "kept"))
+			archive.Pull(server)
+			skipped = append(skipped, renamePatient(server, 3, fmt.Sprint("skipped ", round)))
+			skipHistory(archive, server, skipped[round])
+		}
+		// Small entries on both sides of the skipped commits fill a segment.
+		for batch := range 2*commit.SegmentOperationCount/500 + 1 {
+			server.Write(func(w *storetest.Writer) {
+				for id := range 500 {
+					w.Insert("patients", 1000+500*batch+id, "added", nil)
+				}
+			})
+			archive.Pull(server)
+		}
+		require.NoError(t, archive.SealLog(t.Context(), 0))
+		archive.Restart()
+		storetest.RequireConverged(server, archive)
+		for round := range kept {
+			require.NoError(t, getCommitError(archive, kept[round]), name)
+			require.ErrorIs(t, getCommitError(archive, skipped[round]), commitlog.ErrPruned, name)
+		}
+		require.ErrorIs(t, archive.ReadSegments([]causal.Range{{Epoch: kept[0].Epoch, First: kept[0].Sequence, Last: kept[1].Sequence}}, nil), commitlog.ErrPruned)
+		storetest.RequireConverged(server, newReplica(t, "laptop", archive))
+
+		require.Equal(t, causal.CountCommits(archive.GetCoverage().ListMissing(nil))-int64(len(skipped)), archive.CollectAll().CommitsPruned, name)
+		require.ErrorIs(t, getCommitError(archive, kept[2]), commitlog.ErrPruned, name)
+	}
+}
+
+func TestRevertOfAKeptCommitSparesASkippedEdit(t *testing.T) {
+	for editedID, expected := range []string{"0|skipped|0", "0|secret name 0|0"} {
+		server := newWard(t, "server", 2)
+		archive := newReplica(t, "archive", server)
+		kept := renamePatient(server, 0, "kept")
+		archive.Pull(server)
+		renamePatient(server, editedID, "skipped")
+		confirmAll(t, server)
+		server.CollectAll()
+		archive.PullSnapshot(server)
+		renamePatient(server, 1, "later")
+		archive.Pull(server)
+		if _, err := history.Revert(t.Context(), archive.Store, []string{kept.String()}, history.CommitOptions{}); editedID == 0 && err != nil {
+			require.ErrorIs(t, err, history.ErrRefused)
+		} else {
+			require.NoError(t, err)
+		}
+		require.Equal(t, expected, archive.ListRows("patients")[0])
+	}
+}
+
+func TestSearchByArrivalCountsTheCommitsThatItCannotList(t *testing.T) {
+	laptop := newWard(t, "laptop", 2)
+	server := newReplica(t, "server", laptop)
+	deletePatients(laptop, 0, 1)
+	deletePatients(laptop, 1, 2)
+	confirmAll(t, laptop)
+	laptop.CollectAll()
+	server.PullSnapshot(laptop)
+	view := server.AcquireView()
+	defer view.Release()
+	for node, expected := range map[string]uint64{"laptop": 2, "": 2, "server": 0} {
+		commitCount, err := history.CountUnlistedArrivals(view, history.LogFilter{Node: node, Since: time.Unix(1, 0), IncludesArrivals: true})
+		require.NoError(t, err)
+		require.Equal(t, expected, commitCount, node)
+	}
+}
+
+func TestReviewOfAKeptCommitListsRowsOnBothSidesOfASkippedOne(t *testing.T) {
+	server := newWard(t, "server", 1)
+	archive := newReplica(t, "archive", server)
+	addVisit := func(id int) causal.Dot {
+		return server.Write(func(w *storetest.Writer) { w.Insert("visits", id, 0, "note") })
+	}
+	kept := renamePatient(server, 0, "kept")
+	addVisit(1)
+	archive.Pull(server)
+	addVisit(2)
+	confirmAll(t, server)
+	server.CollectAll()
+	archive.PullSnapshot(server)
+	last := addVisit(3)
+	archive.Pull(server)
+
+	view := archive.AcquireView()
+	defer view.Release()
+	_, err := history.DiffCommits(t.Context(), view, kept.String(), last.String(), history.ChangeFilter{})
+	require.ErrorIs(t, err, history.ErrRefused)
+	result, err := history.Revert(t.Context(), archive.Store, []string{kept.String()}, history.CommitOptions{})
+	require.NoError(t, err)
+	require.Len(t, result.DependentRows, 3)
+}
