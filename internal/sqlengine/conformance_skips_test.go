@@ -26,6 +26,10 @@ var conformanceSkips = map[string][]string{
 		"SHOW CREATE VIEW myview",
 		"SHOW CREATE VIEW returns stored definition regardless of underlying object state",
 	},
+	"in MySQL, JSON_TYPE of NULL is NULL": {
+		`SELECT json_type(json_extract('{"a": 123}', null));`,
+		`SELECT json_type(json_extract('{"a": 123}', '$.a', null));`,
+	},
 	"MySQL takes a qualified call for that of a stored function": {
 		"SELECT v.abs(1) FROM v;",
 	},

@@ -22,7 +22,7 @@ import (
 // Align rewrites one node of an expression, whose children are aligned already. It leaves its own result unchanged.
 func Align(ctx *sql.Context, original sql.Expression) (aligned sql.Expression, _ transform.TreeIdentity, err error) {
 	switch original := original.(type) {
-	case *correctedCall, *boundedDocument:
+	case *correctedCall, *boundedDocument, *jsonTypeName:
 	case *variableValue:
 		aligned = cmp.Or(ConvertForUserVariable(ctx, original.Expression), original.Expression)
 	case *protectedLiteral:
@@ -70,12 +70,19 @@ func Align(ctx *sql.Context, original sql.Expression) (aligned sql.Expression, _
 	case *expression.SetField:
 		aligned = alignAssignment(ctx, original)
 	case *json.JSONArray, json.JSONObject, json.JSONArrayAppend, json.JSONArrayInsert, json.JSONInsert, json.JSONReplace, *json.JSONSet,
-		*json.JSONMergePatch, *json.JSONMergePreserve, *json.JSONQuote:
+		*json.JSONMergePreserve, *json.JSONQuote:
 		aligned = newBoundedDocument(ctx, original)
 	case *json.JsonValue:
-		if !types.IsJSON(original.Typ) {
-			aligned = &jsonScalar{&json.JsonValue{JSON: original.JSON, Path: original.Path, Typ: types.JSON}, original.Typ}
+		if _, isSearched := original.JSON.(*searchedOperand); !isSearched {
+			aligned = &json.JsonValue{JSON: &searchedOperand{original.JSON}, Path: original.Path, Typ: types.JSON}
+			if !types.IsJSON(original.Typ) {
+				aligned = &jsonScalar{aligned, original.Typ}
+			}
 		}
+	case *json.JsonLength, *json.JSONKeys, *json.JSONContains, json.JSONContainsPath, *json.JSONContainsPath:
+		aligned = alignSearchedOperand(ctx, original)
+	case json.JSONType, *json.JSONType:
+		aligned = &jsonTypeName{original.(sql.FunctionExpression)}
 	case sql.FunctionExpression:
 		aligned = alignCall(ctx, original)
 	}
@@ -100,7 +107,7 @@ func AlignSortKey(ctx *sql.Context, key sql.Expression) sql.Expression {
 // IsStateless reports whether candidate is one of this package's expressions that depend only on their children.
 func IsStateless(candidate sql.Expression) bool {
 	switch candidate.(type) {
-	case *Conversion, *OpaqueCondition, *comparedTime, *assignedDate, *assignedInteger, *unroundedValue, *protectedLiteral, *arithmetic, *cast, *choice, *dateShift,
+	case *Conversion, *OpaqueCondition, *comparedTime, *assignedDate, *assignedInteger, *searchedOperand, *unroundedValue, *protectedLiteral, *arithmetic, *cast, *choice, *dateShift,
 		*correctedCall, *StoredExpression, *Variable, *expression.ProcedureParam: // the last is the child of a Variable
 		return true
 	default:

@@ -61,7 +61,7 @@ var definitions = map[string]*definition{}
 // Every function registry of the process is built from function.BuiltIns, so the definitions also reach defaults, and
 // give their types to the columns that the plan builder derives.
 func init() {
-	for _, group := range []map[string]*definition{numberFunctions, stringFunctions, patternFunctions, dateFunctions, timeFunctions} {
+	for _, group := range []map[string]*definition{numberFunctions, stringFunctions, patternFunctions, dateFunctions, timeFunctions, jsonFunctions} {
 		maps.Copy(definitions, group)
 	}
 	for parameters, names := range namesByParameters {
@@ -98,7 +98,7 @@ func init() {
 
 // alignCall returns nil if call needs no change.
 func alignCall(ctx *sql.Context, call sql.FunctionExpression) sql.Expression {
-	if isBoundedCall(strings.ToLower(call.FunctionName()), call) {
+	if isBoundedCall(strings.ToLower(call.FunctionName())) {
 		return newBoundedDocument(ctx, call)
 	}
 	return alignArguments(ctx, call)
@@ -108,7 +108,7 @@ func alignCall(ctx *sql.Context, call sql.FunctionExpression) sql.Expression {
 func alignArguments(ctx *sql.Context, call sql.FunctionExpression) sql.Expression {
 	name := strings.ToLower(call.FunctionName())
 	switch defined := definitions[name]; {
-	case strings.HasPrefix(name, "json"):
+	case strings.HasPrefix(name, "json") && defined == nil:
 		return convertChildren(ctx, call, func(_ int, argument sql.Expression) sql.Expression {
 			if argumentClass := getClass(argument.Type(ctx)); argumentClass.isTemporal() || argumentClass == classLabels {
 				return CoerceToText(ctx, argument)

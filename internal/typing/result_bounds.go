@@ -27,10 +27,7 @@ var resultLengthEstimates = map[string]func(ctx *sql.Context, arguments []any) i
 	"make_set":    estimateSetLength,
 }
 
-func isBoundedCall(name string, call sql.Expression) bool {
-	hasSeveralPaths := name == "json_extract" && len(call.Children()) > 2
-	return resultLengthEstimates[name] != nil || name == "to_base64" || hasSeveralPaths
-}
+func isBoundedCall(name string) bool { return resultLengthEstimates[name] != nil || name == "to_base64" }
 
 // boundedDocument is a call, such as JSON_ARRAY, that can multiply the size of a document or string.
 type boundedDocument struct{ sql.FunctionExpression }

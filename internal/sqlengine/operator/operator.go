@@ -60,6 +60,8 @@ func Build(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, outerRo
 		return buildRetainingNode(ctx, builder, node, outerRow)
 	case *plan.RecursiveCte:
 		return buildRetainingNode(ctx, builder, node, outerRow)
+	case *plan.JSONTable:
+		return buildJSONTable(ctx, node, outerRow)
 	case *plan.ValueDerivedTable:
 		return buildValuesTable(ctx, node, outerRow)
 	case *plan.CachedResults:

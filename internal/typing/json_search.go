@@ -1,0 +1,183 @@
+package typing
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	jsonfunction "github.com/dolthub/go-mysql-server/sql/expression/function/json"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/value"
+)
+
+// This file corrects the JSON functions that read a path, a string or a patch.
+
+var jsonFunctions = map[string]*definition{
+	"json_extract":     {parameters: "-s", compute: extractJSON},
+	"json_unquote":     {parameters: "-", compute: unquoteJSON},
+	"json_merge_patch": {parameters: "-", compute: mergeJSONPatches},
+}
+
+// ReadJSONDocument returns the Go value of operand, which is JSON or its text, and is the argument at position of function.
+func ReadJSONDocument(ctx *sql.Context, operand any, function string, position int) (any, error) {
+	if text, isText := value.GetStringBytes(operand); isText {
+		if parsed, err := value.ParseJSON(text); err == nil {
+			operand = parsed
+		}
+	}
+	return jsonfunction.GetJSONFromWrapperOrCoercibleString(ctx, operand, function, position) // it has MySQL's errors
+}
+
+func extractJSON(ctx *sql.Context, _ *correctedCall, arguments []any) (any, error) {
+	document, err := ReadJSONDocument(ctx, arguments[0], "json_extract", 1)
+	if err != nil {
+		return nil, err
+	}
+	paths := make([]string, len(arguments)-1)
+	for index, path := range arguments[1:] {
+		text, _ := value.GetStringBytes(path)
+		paths[index] = string(text)
+	}
+	extracted, err := extractPaths(ctx, document, paths...)
+	if extracted == nil {
+		return nil, err
+	}
+	return extracted, err
+}
+
+// extractPaths returns nil if no path selects a value, and an array if several could be selected.
+func extractPaths(ctx *sql.Context, document any, paths ...string) (sql.JSONWrapper, error) {
+	var values []any
+	isList := len(paths) > 1
+	for _, text := range paths {
+		path, err := ParseJSONPath(text)
+		if err != nil {
+			return nil, err
+		}
+		found, err := path.FindValues(ctx, document)
+		if err != nil {
+			return nil, err
+		}
+		values, isList = append(values, found...), isList || path.HasWildcard
+	}
+	switch {
+	case len(values) == 0:
+		return nil, nil
+	case !isList:
+		return types.JSONDocument{Val: values[0]}, nil
+	default:
+		return types.JSONDocument{Val: values}, nil
+	}
+}
+
+func unquoteJSON(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+	if wrapper, isJSON := arguments[0].(sql.JSONWrapper); isJSON {
+		document, err := wrapper.ToInterface(ctx)
+		if text, isString := document.(string); isString || err != nil {
+			return text, err
+		}
+		return types.JsonToMySqlString(ctx, wrapper)
+	}
+	text, isText := arguments[0].(string)
+	if isText && (!strings.HasPrefix(text, `"`) || !strings.HasSuffix(text, `"`) || json.Unmarshal([]byte(text), &text) == nil) {
+		return text, nil
+	}
+	return call.evaluateOriginal(ctx, arguments)
+}
+
+func mergeJSONPatches(ctx *sql.Context, _ *correctedCall, arguments []any) (any, error) {
+	var merged any
+	for index, argument := range arguments {
+		patch, err := ReadJSONDocument(ctx, argument, "json_merge_patch", index+1)
+		if err != nil {
+			return nil, err
+		} else if index == 0 {
+			merged = patch
+		} else {
+			merged = applyJSONPatch(merged, patch)
+		}
+	}
+	return types.JSONDocument{Val: types.DeepCopyJson(merged)}, nil
+}
+
+// applyJSONPatch follows RFC 7396, and changes neither operand.
+func applyJSONPatch(target, patch any) any {
+	members, isObject := patch.(map[string]any)
+	if !isObject {
+		return patch
+	}
+	patched := map[string]any{}
+	if original, isObject := target.(map[string]any); isObject {
+		maps.Copy(patched, original)
+	}
+	for name, member := range members {
+		if member == nil {
+			delete(patched, name)
+		} else {
+			patched[name] = applyJSONPatch(patched[name], member)
+		}
+	}
+	return patched
+}
+
+// searchedOperand is the document of one of the library's functions that take a path. Its value has MySQL's paths.
+type searchedOperand struct{ sql.Expression }
+
+// alignSearchedOperand returns nil if the first argument of call is a searchedOperand already.
+func alignSearchedOperand(ctx *sql.Context, call sql.Expression) sql.Expression {
+	return convertChildren(ctx, call, func(index int, operand sql.Expression) sql.Expression {
+		if _, isSearched := operand.(*searchedOperand); index == 0 && !isSearched {
+			return &searchedOperand{operand}
+		}
+		return operand
+	})
+}
+
+func (s *searchedOperand) Children() []sql.Expression { return []sql.Expression{s.Expression} }
+
+func (s *searchedOperand) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &searchedOperand{children[0]}, nil
+}
+
+func (s *searchedOperand) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	operand, err := s.Expression.Eval(ctx, row)
+	if err != nil || operand == nil {
+		return nil, err
+	}
+	if document, err := ReadJSONDocument(ctx, operand, "", 1); err == nil { // else the function reports it under its name
+		return searchedDocument{types.JSONDocument{Val: document}, ctx}, nil
+	}
+	return operand, nil
+}
+
+// searchedDocument is a types.SearchableJSON.
+type searchedDocument struct {
+	types.JSONDocument
+	ctx *sql.Context
+}
+
+func (d searchedDocument) Lookup(_ context.Context, path string) (sql.JSONWrapper, error) {
+	return extractPaths(d.ctx, d.Val, path)
+}
+
+// jsonTypeName is JSON_TYPE, whose result for NULL is the text 'NULL' in go-mysql-server.
+type jsonTypeName struct{ sql.FunctionExpression }
+
+func (n *jsonTypeName) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return rebuildWrapper(ctx, n.FunctionExpression, children, func(_ *sql.Context, original sql.Expression) sql.Expression {
+		return &jsonTypeName{original.(sql.FunctionExpression)}
+	})
+}
+
+func (n *jsonTypeName) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	name, err := n.FunctionExpression.Eval(ctx, row)
+	if name != "NULL" {
+		return name, err
+	} else if operand, err := n.Children()[0].Eval(ctx, row); operand == nil {
+		return nil, err
+	}
+	return name, nil
+}
