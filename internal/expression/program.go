@@ -3,10 +3,13 @@ package expression
 import (
 	"context"
 	"fmt"
+	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	gmsexpression "github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -50,6 +53,7 @@ func releaseContext(ctx *sql.Context) {
 // Program is a compiled deterministic expression. It is safe for concurrent use.
 type Program struct {
 	text       string // with the references named by getInputName
+	canDivide  bool
 	inputTypes []*value.Type
 	resultType *value.Type
 	// instances holds idle *instance values. Some go-mysql-server expressions, such as REGEXP, keep
@@ -63,6 +67,8 @@ type instance struct {
 	// results caches a condition by its concatenated inputs. Most checks are on a status, a quantity or
 	// another column with few distinct values.
 	results map[string]bool
+	// hasDividedByZero describes the last evaluation.
+	hasDividedByZero bool
 }
 
 // These bound an instance's cache at about 50 KB.
@@ -87,6 +93,7 @@ func Compile(template *Template, inputTypes []*value.Type, resultType *value.Typ
 	if cached, ok := programs.Load(cacheKey); ok {
 		return cached.(*Program), nil
 	}
+	program.canDivide = divisionPattern.MatchString(program.text)
 	if err := program.validate(); err != nil {
 		return nil, err
 	}
@@ -159,7 +166,10 @@ func (p *Program) evaluate(state *instance, values []value.Value, positions []in
 	// An expression that fails or panics is discarded, in case it remembers the failure.
 	root := state.root
 	state.root = nil
-	if result, err = root.Eval(ctx, state.row); err != nil {
+	result, err = root.Eval(ctx, state.row)
+	state.hasDividedByZero = p.canDivide && ctx.WarningCount() > 0 &&
+		slices.ContainsFunc(ctx.Warnings(), func(warning *sql.Warning) bool { return warning.Code == gmsexpression.ERDivisionByZero })
+	if err != nil {
 		return nil, err
 	}
 	state.root = root
@@ -188,6 +198,19 @@ func (p *Program) IsSatisfied(values []value.Value, positions []int) bool {
 	}
 	return isSatisfied
 }
+
+// DividesByZero reports whether an evaluation does, which makes the quotient NULL.
+func (p *Program) DividesByZero(values []value.Value, positions []int) bool {
+	if !p.canDivide {
+		return false
+	}
+	state := p.takeInstance()
+	defer p.instances.Put(state)
+	_, _ = p.evaluate(state, values, positions) // IsSatisfied reports an error
+	return state.hasDividedByZero
+}
+
+var divisionPattern = regexp.MustCompile(`(?i)[/%]|\b(div|mod)\b`)
 
 // Compute returns the expression's value in its result type.
 func (p *Program) Compute(values []value.Value, positions []int) (value.Value, error) {

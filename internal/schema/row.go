@@ -71,3 +71,8 @@ func (c *Column) FailsToGenerate(values []value.Value) bool {
 func (c *Check) IsSatisfied(values []value.Value) bool {
 	return c.NotEnforced || c.condition.program.IsSatisfied(values, c.condition.inputs)
 }
+
+// DividesByZero reports whether the check divides by zero for a row, which satisfies it.
+func (c *Check) DividesByZero(values []value.Value) bool {
+	return !c.NotEnforced && c.condition.program.DividesByZero(values, c.condition.inputs)
+}

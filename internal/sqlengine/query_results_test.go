@@ -161,3 +161,33 @@ func TestChangeOfCaseCascades(t *testing.T) {
 		"UPDATE a SET code = 'ICD'; SELECT b.code, c.code, d.code FROM b, c, d", "ICD ICD icd")
 	node.newPeer().root.requireRows("SELECT code, (SELECT COUNT(*) FROM mesh_conflicts) FROM c", "ICD 0")
 }
+
+func TestHandlerKeepsFinishedStatementsOfCall(t *testing.T) {
+	newVisitsSession(t).requireRows("CREATE TABLE log (id INT PRIMARY KEY);\nDELIMITER //\n"+
+		"CREATE PROCEDURE p() BEGIN INSERT INTO log VALUES (1); INSERT INTO log VALUES (2), (1); INSERT INTO log VALUES (3); END//"+
+		"CREATE TRIGGER g AFTER DELETE ON t FOR EACH ROW BEGIN DECLARE CONTINUE HANDLER FOR 1062 BEGIN END; CALL p(); END//"+
+		"DELETE FROM t WHERE id = 1// SELECT id FROM log", "1")
+}
+
+func TestStrictWriteFailsIfCheckDividesByZero(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY, dose INT, weight INT, note TEXT, CHECK (dose / weight < 5)); INSERT INTO t VALUES (1, 1, 1, '')")
+	session.requireError("INSERT INTO t VALUES (2, 900, 0, '')", 1365)
+	session.requireError("UPDATE t SET weight = 0", 1365)
+	session.requireRows("INSERT IGNORE INTO t VALUES (2, 900, 0, ''); INSERT INTO t VALUES (3, 1, 1, ''); UPDATE t SET note = 'a'; SELECT COUNT(note) FROM t", "3")
+}
+
+func TestMixedCollationsAreRefusedWhereCompared(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (a TEXT COLLATE utf8mb4_general_ci, b TEXT COLLATE utf8mb4_0900_as_cs); INSERT INTO t VALUES ('a', 'A')")
+	for _, query := range []string{"LOCATE(a, b)", "GREATEST(a, b)", "FIND_IN_SET(a, b)", "a REGEXP b", "a FROM t UNION SELECT b", "a FROM t EXCEPT SELECT b"} {
+		session.requireError("SELECT "+query+" FROM t", 1267)
+	}
+	session.requireRows("SELECT CONCAT(a, b), LOCATE(a, b COLLATE utf8mb4_general_ci) FROM t", "aA 1")
+}
+
+// Go leaves the conversion of such a DOUBLE to an integer to the processor.
+func TestLargeDoubleIsClampedAsArgument(t *testing.T) {
+	newTestNode(t).root.requireRows("SELECT BIN(9223372036854775808e0) = BIN(9223372036854775808.0), OCT(9223372036854775808e0) = OCT(9223372036854775808.0), "+
+		"INET_NTOA(9223372036854775808e0) <=> INET_NTOA(9223372036854775808.0), CHAR(9223372036854775808e0) <=> CHAR(9223372036854775808.0)", "1 1 1 1")
+}

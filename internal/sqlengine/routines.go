@@ -117,6 +117,7 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 		MergesSyncedWrites: enclosing.MergesSyncedWrites, IsReadOnly: enclosing.IsReadOnly, Lock: enclosing.Lock, LockedBranch: enclosing.LockedBranch,
 		IsWrite: enclosing.IsWrite, CanRestart: enclosing.CanRestart, FailsWithAnyRow: enclosing.FailsWithAnyRow && !hasIgnoreKeyword(tree), LocksRows: hasLockingClause(tree),
 	}
+	nested.HasHandlers = enclosing.HasHandlers || r.program.HasHandlers
 	execute := s.collectResult
 	switch tree := tree.(type) {
 	case sqlparser.SelectStatement, *sqlparser.Set:
@@ -151,7 +152,8 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 			return result, err
 		}
 	}
-	if !r.program.HasHandlers { // the triggering statement fails as a whole
+	// Without a handler, the triggering statement fails as a whole. A CALL keeps its statements before the one that failed.
+	if _, isCall := tree.(*sqlparser.Call); !nested.HasHandlers || isCall {
 		return execute(ctx, statement)
 	}
 	savepoint := s.transaction.CreateSavepoint()

@@ -18,7 +18,7 @@ type definition struct {
 	// i for a BIGINT, u for a BIGINT UNSIGNED, f for a DOUBLE, n for any number, d for a DATETIME, t for a TIME, r for
 	// the type of the result, b for the operand of a bit operation, p for a DATETIME with the argument's precision,
 	// c for r with an invalid date as zero, e for the bytes of a string in its character set, x for b if the argument is a
-	// number and else e, and - for no conversion.
+	// number and else e, w for an integer that the library converts, and - for no conversion.
 	parameters string
 	// compute takes the converted arguments. If one is NULL, so is the result. It is nil if the library's is right.
 	compute computeFunc
@@ -48,12 +48,15 @@ func returnType(result sql.Type) typeFunc {
 
 // namesByParameters lists the functions that need only the conversion of their arguments.
 var namesByParameters = map[string]string{
-	"s":  "char_length character_length from_base64 lower ltrim rtrim soundex trim unhex upper",
-	"e":  "bit_length length md5 sha1 to_base64",
-	"ei": "sha2",
-	"is": "elt",
-	"us": "make_set",
-	"f":  "acos asin atan atan2 cos cot degrees ln log log10 log2 radians sin sqrt tan",
+	"s":     "char_length character_length from_base64 lower ltrim rtrim soundex trim unhex upper",
+	"e":     "bit_length length md5 sha1 to_base64",
+	"ei":    "sha2",
+	"is":    "elt",
+	"w":     "bin char inet_ntoa oct",
+	"-w":    "bin_to_uuid st_srid uuid_to_bin",
+	"w---w": "export_set",
+	"us":    "make_set",
+	"f":     "acos asin atan atan2 cos cot degrees ln log log10 log2 radians sin sqrt tan",
 }
 
 var definitions = map[string]*definition{}
@@ -167,6 +170,11 @@ func (d *definition) convertArgument(ctx *sql.Context, index int, argument sql.E
 	target := parameterTypes[letter]
 	switch letter {
 	case '-':
+		return argument
+	case 'w':
+		if _, isConverted := argument.(*assignedInteger); !isConverted && getClass(argument.Type(ctx)) == classDouble {
+			return &assignedInteger{argument}
+		}
 		return argument
 	case 'c', 'r':
 		if letter == 'c' && getClass(resultType) == classDate {

@@ -148,9 +148,14 @@ func (s *searchedOperand) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return nil, err
 	}
 	if document, err := ReadJSONDocument(ctx, operand, "", 1); err == nil { // else the function reports it under its name
-		return searchedDocument{types.JSONDocument{Val: document}, ctx}, nil
+		return MakeSearchable(ctx, types.JSONDocument{Val: document}), nil
 	}
 	return operand, nil
+}
+
+// MakeSearchable returns document with MySQL's paths, for a function of the library.
+func MakeSearchable(ctx *sql.Context, document types.JSONDocument) sql.JSONWrapper {
+	return searchedDocument{document, ctx}
 }
 
 // searchedDocument is a types.SearchableJSON.

@@ -27,7 +27,9 @@ var resultLengthEstimates = map[string]func(ctx *sql.Context, arguments []any) i
 	"make_set":    estimateSetLength,
 }
 
-func isBoundedCall(name string) bool { return resultLengthEstimates[name] != nil || name == "to_base64" }
+func isBoundedCall(name string) bool {
+	return resultLengthEstimates[name] != nil || name == "to_base64"
+}
 
 // boundedDocument is a call, such as JSON_ARRAY, that can multiply the size of a document or string.
 type boundedDocument struct{ sql.FunctionExpression }

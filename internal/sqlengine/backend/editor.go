@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -99,6 +100,11 @@ func (e *editor) Update(ctx *sql.Context, oldRow, newRow sql.Row) error {
 func (e *editor) writeRow(ctx *sql.Context, writer rowWriter, event string, oldRow sql.Row, before, after []value.Value) error {
 	if err := writer.writeRow(e.table.definition, before, after); err != nil {
 		return err
+	}
+	for _, check := range e.table.definition.Checks {
+		if check.DividesByZero(after) && (before == nil || !check.DividesByZero(before)) {
+			ctx.Warn(expression.ERDivisionByZero, "Division by 0") // strict mode turns it into an error
+		}
 	}
 	transaction := getTransaction(ctx)
 	transaction.Statement.recordWrite(e.table.definition, before, after)

@@ -81,6 +81,8 @@ type Statement struct {
 	TemplateTable TableName
 	// DefinesColumns is true while a query is planned only for the columns of a new table.
 	DefinesColumns bool
+	// HasHandlers is true for a statement of a trigger if a handler of any enclosing routine can catch its error.
+	HasHandlers bool
 
 	// viewExpansionCount counts the views inside the outermost view that is being expanded.
 	viewExpansionCount int

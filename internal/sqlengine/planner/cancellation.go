@@ -155,6 +155,8 @@ func (c *chunkedContainment) Eval(ctx *sql.Context, row sql.Row) (result any, er
 			return nil, err
 		} else if document, isParsed := evaluated.(types.JSONDocument); isParsed && i == 1 {
 			elements, _ = document.Val.([]any)
+		} else if isParsed && i == 0 {
+			evaluated = typing.MakeSearchable(ctx, document)
 		}
 		arguments[i] = &typing.Variable{Value: evaluated, ValueType: argument.Type(ctx)}
 	}

@@ -3,6 +3,7 @@ package planner
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -13,10 +14,17 @@ import (
 	"meshdb/internal/typing"
 )
 
+// comparingFunctions compare their text arguments with each other.
+var comparingFunctions = strings.Fields("find_in_set greatest instr least locate regexp_like")
+
 // checkCollations refuses an operator that compares an illegal mix of collations.
 func (a aligner) checkCollations(ctx *sql.Context, candidate sql.Expression) error {
-	switch candidate.(type) {
+	switch typed := candidate.(type) {
 	case expression.Comparer, *expression.Between, *expression.Like, *plan.InSubquery, *function.StrCmp, *function.Field, *function.NullIf:
+	case sql.FunctionExpression:
+		if !slices.Contains(comparingFunctions, strings.ToLower(typed.FunctionName())) {
+			return nil
+		}
 	default:
 		return nil
 	}

@@ -91,15 +91,6 @@ func (d *Definition) RemoveBranchQualifiers(database, branch string) bool {
 	return true
 }
 
-// RemoveTriggerOrder removes FOLLOWS or PRECEDES, with the name after it.
-func (d *Definition) RemoveTriggerOrder() *Definition {
-	index := d.skipName(d.findTableName()) + len([]string{"for", "each", "row"})
-	if d.hasToken(index, "follows") || d.hasToken(index, "precedes") {
-		d.replacements[index], d.replacements[index+1] = "", ""
-	}
-	return d
-}
-
 // HasPipes reports whether the statement has the operator ||.
 func (d *Definition) HasPipes() bool {
 	return slices.ContainsFunc(d.tokens, func(current token) bool {
