@@ -10,6 +10,6 @@ passed to another row since is still not returned.
 
 **Rejected.** Returning them as `foreign_key` conflicts broke the rule that a resolution opens none, which `TestRandomHistories` checks.
 
-**Test.** `internal/sim/testdata/restores`, last scenario.
+**Test.** `internal/sim/testdata/restores`, fifth scenario.
 
 **Cost.** Not measured.

@@ -11,6 +11,6 @@ after `restore`.
 **Rejected.** Writing the value as `direct` needs no new rule, but the simulator rightly takes every direct version for an edit that no
 revert may remove.
 
-**Test.** `internal/sim/testdata/revert_origins`, last scenario.
+**Test.** `internal/sim/testdata/revert_origins`, sixth scenario.
 
 **Cost.** A rule of semantics version 3. Reverts made earlier have no mark, and show what they did.

@@ -76,6 +76,9 @@ func buildReviewList(ctx context.Context, view *store.View, revert *commit.Commi
 		return ReviewList{}, err
 	}
 	dependents, err := scope.findDependents(ctx)
+	if err == nil {
+		err = changeset.TraceAuthors(view, dependents)
+	}
 	if err == nil && len(dependents) > 0 {
 		dependents, err = scope.selectByAuthor(ctx, dependents)
 	}

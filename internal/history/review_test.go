@@ -11,6 +11,7 @@ import (
 	ht "meshdb/internal/history/historytest"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
+	"meshdb/internal/value"
 )
 
 func describeReviewList(list history.ReviewList) (rows []string) {
@@ -126,4 +127,22 @@ func TestRevertResultListsTheDependentsThatItRestores(t *testing.T) {
 	revert := ht.Revert(t, clinic, mistake, deletion)
 	require.Equal(t, []string{`tags [1,"Gout"] of patients [1]`, "visits [30] of patients [1]"}, describeReviewList(revert.ReviewList))
 	require.Equal(t, revert.ReviewList, getReview(t, clinic, revert.Commit, history.Page{}).ReviewList)
+}
+
+func TestReviewListKeepsARowWhoseKeyChanges(t *testing.T) {
+	clinic, _ := ht.NewClinic(t)
+	mistake := mergePatients(clinic)
+	author := ht.Insert(clinic, "referrals", 2, 1)
+	ht.Revert(t, clinic, mistake)
+	for _, keys := range [][2]int{{2, 3}, {3, 4}, {1, 5}} {
+		clinic.Write(func(w *storetest.Writer) {
+			table, key := w.GetTable("referrals"), w.EncodeKey("referrals", keys[0])
+			values, err := w.Get(table, key)
+			require.NoError(t, err)
+			require.NoError(t, w.Move(table, key, []value.Value{value.FromInteger(int64(keys[1])), values[1]}))
+		})
+	}
+	list := getReview(t, clinic, mistake, history.Page{}).ReviewList
+	require.Equal(t, []string{"referrals [4] of patients [1]"}, describeReviewList(list))
+	require.Equal(t, author, list.DependentRows[0].Commit)
 }

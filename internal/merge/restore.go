@@ -56,9 +56,14 @@ func (d *Draft) RestoreWithoutEdits(tombstone *Tombstone) error {
 // restoreColumns makes the row live, and calls writeColumn with the versions of each column that survived the deletion
 // and the one, if any, that the deletion removed.
 func (d *Draft) restoreColumns(tombstone *Tombstone, writeColumn func(column *schema.Column, edits, last []Version)) error {
-	if !tombstone.IsComplete && slices.ContainsFunc(d.table.Columns, func(column *schema.Column) bool {
+	lacksValue := func(column *schema.Column) bool {
 		return column.IsStored && len(selectGeneration(d.row.GetRegister(column.ID), tombstone.generation))+len(tombstone.Last.GetRegister(column.ID)) == 0
-	}) {
+	}
+	// A dropped column's value returns with the drop's revert. A concurrent insertion has all of its values.
+	needsDroppedValues := tombstone.hasUnknownRemoval && !slices.ContainsFunc(d.row.GetPresence(), func(presence Version) bool {
+		return presence.Priority != commit.Pending && !presence.IsDeletion()
+	})
+	if !tombstone.IsComplete && slices.ContainsFunc(d.table.Columns, lacksValue) || needsDroppedValues && slices.ContainsFunc(d.table.DroppedColumns, lacksValue) {
 		return ErrContentCollected
 	}
 	d.beginStep()

@@ -64,6 +64,9 @@ func (d *Draft) relateToTarget(version *Version, target *Effect) relation {
 		return relationKnown // under its previous key the value is in no conflict, so the drop would hide it
 	}
 	if version.Dot == target.Dot || d.isRewrittenByRevert(version, target) {
+		if d.hasLaterGroupEdit(version.Column, target) {
+			return relationKnown
+		}
 		return relationExpected
 	}
 	if isColumn(version.Column) && version.Generation < target.Written.GetGeneration() {
@@ -172,15 +175,25 @@ func (d *Draft) revertInsertion(target *Effect) {
 		// The row returns under its previous key, so a conflict holds the deletion of its new one.
 		d.proposePresence(Version{Value: presence})
 	case d.row.IsDeleted():
-		// The row must stay deleted if the other deletion is undone.
-		isDeletedByDraft := slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool { return version.isDrafted() && version.isEffectiveDeletion() })
-		if generation := target.Written.GetGeneration(); !isDeletedByDraft && !d.row.HasCompetingMoves() && d.row.Versions[0].GetMove() == nil &&
-			(generation == d.generation || generation < d.generation && d.isSameRow(target.key, d.generation, generation)) {
-			d.writePresence(d.row.Versions[0].Value, true, commit.Derived)
-		}
+		d.deleteHiddenRow(target)
 	case d.row.IsShown() && d.deleteUnlessEdited(presence):
 		d.rewritePriorCells(target, false)
 		d.rewriteConflictingPresence(target)
+	}
+}
+
+// deleteHiddenRow undoes the insertion of a row whose key is deleted. The row must stay deleted if that deletion is
+// undone. If it has moved to another key, a conflict holds its deletion.
+func (d *Draft) deleteHiddenRow(target *Effect) {
+	generation := target.Written.GetGeneration()
+	isSameRow := generation == d.generation || generation < d.generation && d.isSameRow(target.key, d.generation, generation)
+	switch presence := d.row.Versions[0]; {
+	case d.row.HasCompetingMoves() ||
+		slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool { return version.isDrafted() && version.isEffectiveDeletion() }):
+	case isSameRow && presence.GetMove() != nil || getMoveRecord(presence.Value).getDestination(generation) != nil:
+		d.proposeMoveRecord(Version{Value: target.Written.Versions[0].Value})
+	case isSameRow:
+		d.writePresence(presence.Value, true, commit.Derived)
 	}
 }
 
@@ -208,6 +221,7 @@ func (d *Draft) revertUpdate(target *Effect) {
 	}
 	d.supersedeExpected(isColumn)
 	d.rewritePriorCells(target, isDeleted)
+	d.proposeRestOfGroups(target)
 	for _, column := range d.table.Columns {
 		// An effective write that superseded nothing was the row's first value of a column added later.
 		written := target.Written.GetRegister(column.ID)
@@ -243,7 +257,11 @@ func (d *Draft) rewritePriorCells(target *Effect, isDeletedSince bool) {
 		id := superseded.Versions[start].Column
 		end := superseded.findRegisterEnd(start, id)
 		if column := FindColumn(d.table, id); column != nil {
-			d.replaceCell(column, superseded.Versions[start:end], isDeletedSince)
+			prior := superseded.Versions[start:end]
+			if !isDeletedSince {
+				prior = d.skipRevertedValues(column, prior)
+			}
+			d.replaceCell(column, prior, isDeletedSince)
 		}
 		start = end
 	}

@@ -123,11 +123,15 @@ func (d *Draft) revertAddedDeletion(target *Effect) {
 	}
 }
 
-// proposeRow holds the values of the row that target removed in conflicts, where the key's current row differs.
+// proposeRow holds the values of the row that target removed in conflicts, where the key's current row differs. A row
+// without values conflicts by its presence alone.
 func (d *Draft) proposeRow(target *Effect) {
 	d.adoptGeneration(target.Superseded.GetGeneration())
 	for _, column := range d.table.Columns {
 		d.writeValues(column, target.Superseded.GetRegister(column.ID), commit.Pending)
+	}
+	if d.row.IsDeleted() && !d.row.hasDeleteConflict(d.table) {
+		d.writePresence(d.row.Versions[0].Value, false, commit.Pending)
 	}
 	d.reopenDropConflicts(target)
 }
@@ -144,7 +148,7 @@ func (d *Draft) restoreRow(target *Effect, presence Version) {
 	d.rewriteConflictingPresence(target)
 	d.keepPendingDeletions(target, presence.Generation)
 	for _, column := range d.table.Columns {
-		prior := target.Superseded.GetRegister(column.ID)
+		prior := d.skipRevertedValues(column, target.Superseded.GetRegister(column.ID))
 		if d.isGreatestToRestore(column, prior) {
 			greatest := *findGreatest(column, prior)
 			greatest.IsComputed = true
@@ -156,23 +160,6 @@ func (d *Draft) restoreRow(target *Effect, presence Version) {
 	d.reopenDropConflicts(target)
 	d.carryDroppedValues(&target.Superseded, &target.Written.Versions[0], target.Dot)
 	d.restoreAcceptance(target)
-}
-
-// isGreatestToRestore reports whether column merges by maximum, and no edit on this node has replaced prior, its versions
-// before the row's removal. The greatest then keeps competing with concurrent edits; see findGreatest.
-func (d *Draft) isGreatestToRestore(column *schema.Column, prior []Version) bool {
-	if !column.MergesByMax || len(prior) == 0 || prior[len(prior)-1].Generation != d.adoptedGeneration && prior[len(prior)-1].Generation != d.generation {
-		return false
-	}
-	greatest, supersessionCount := findGreatest(column, prior), 0
-	if len(selectGeneration(d.row.GetRegister(column.ID), d.generation)) > 0 {
-		for _, record := range d.getTimeline().records {
-			if slices.ContainsFunc(record.Versions, func(version Version) bool { return version.GetReference() == greatest.GetReference() }) {
-				supersessionCount++
-			}
-		}
-	}
-	return supersessionCount <= 1 && (greatest.Kind != commit.KindRevert || greatest.IsComputed)
 }
 
 // keepPendingDeletions keeps in a delete conflict the pending deletions that other commits gave the restored row, which

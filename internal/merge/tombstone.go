@@ -22,6 +22,8 @@ type Tombstone struct {
 	// IsAmbiguous is true if a resolution discarded another row that was inserted under the key concurrently with the
 	// deletion. A reference to the key can mean either row.
 	IsAmbiguous bool
+	// hasUnknownRemoval is true if a deletion is a marker, and this node lacks the versions that it removed.
+	hasUnknownRemoval bool
 	// generation is that of the latest row with the key that no resolution has discarded.
 	generation uint32
 	// overwritten holds the versions that a commit other than the deletions superseded.
@@ -110,7 +112,6 @@ func (t *Tombstone) differsFrom(other *Row, origin causal.Dot) bool {
 // What a repeated deletion removed was hidden already, and was discarded on purpose.
 func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row) {
 	var writers []causal.Dot
-	hasUnknownRemoval := false
 	for pending := slices.Clone(t.row.GetPresence()); len(pending) > 0; pending = pending[1:] {
 		deletion := pending[0]
 		if !deletion.isEffectiveDeletion() || slices.Contains(writers, deletion.Dot) {
@@ -122,7 +123,7 @@ func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row)
 		tombstone.HasRetainedChildren = tombstone.HasRetainedChildren && isComplete && len(writers) == 1
 		if len(superseded.GetPresence()) == 0 {
 			superseded, isComplete = t.inferRemoval(&deletion)
-			hasUnknownRemoval = hasUnknownRemoval || len(superseded.Versions) == 0 && deletion.Clock <= MaxMarkerChecksum
+			tombstone.hasUnknownRemoval = tombstone.hasUnknownRemoval || len(superseded.Versions) == 0 && deletion.Clock <= MaxMarkerChecksum
 		}
 		if tombstone.IsComplete = tombstone.IsComplete && isComplete; superseded.IsDeleted() {
 			pending = append(pending, superseded.GetPresence()...)
@@ -133,7 +134,7 @@ func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row)
 			removed.Versions = append(removed.Versions, superseded.Versions...)
 		}
 	}
-	if hasUnknownRemoval { // that deletion can have removed newer values than the others
+	if tombstone.hasUnknownRemoval { // that deletion can have removed newer values than the others
 		removed.Versions = slices.DeleteFunc(removed.Versions, func(version Version) bool { return isColumn(version.Column) })
 	}
 	sortVersions(removed.Versions)

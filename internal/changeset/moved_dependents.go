@@ -1,0 +1,65 @@
+package changeset
+
+import (
+	"bytes"
+
+	"meshdb/internal/cascade"
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
+	"meshdb/internal/merge"
+	"meshdb/internal/store"
+)
+
+// moveDestination is the key that a commit gave a row by a primary key update.
+type moveDestination struct {
+	commit causal.Dot
+	key    string
+}
+
+// TraceAuthors sets the Author of each dependent whose reference a primary key update only took along to the commit that
+// wrote it under the previous key, if that is retained.
+func TraceAuthors(view *store.View, dependents []Dependent) error {
+	rows, sources := view.NewRowReaders(), map[commit.TableID]map[moveDestination][]byte{}
+	defer rows.Close()
+	for index := range dependents {
+		table := dependents[index].ForeignKey.Child.ID
+		if sources[table] == nil {
+			sources[table] = map[moveDestination][]byte{}
+			err := view.ScanDeletedRows(table, func(key []byte, row *merge.Row) error {
+				for _, presence := range row.GetPresence() {
+					if destination := presence.GetMove(); destination != nil {
+						sources[table][moveDestination{presence.GetOrigin(), string(destination)}] = bytes.Clone(key)
+					}
+				}
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+		}
+		if err := traceAuthor(&dependents[index], rows.GetReader(table), sources[table]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// traceAuthor follows sources, the previous key of each moved row. Each step reaches an earlier commit.
+func traceAuthor(dependent *Dependent, rows *store.RowReader, sources map[moveDestination][]byte) error {
+	foreignKey := dependent.ForeignKey
+	for key := dependent.ChildKey; ; {
+		if key = sources[moveDestination{dependent.Author, string(key)}]; key == nil {
+			return nil
+		}
+		timeline, err := ReadTimeline(rows, key)
+		if err != nil {
+			return err
+		}
+		previous := timeline.ReadRemovedRow(dependent.Author)
+		values, err := new(merge.Projection).GetValues(foreignKey.Child, key, previous)
+		if cascade.EncodeReference(foreignKey, values) != dependent.Reference {
+			return err
+		}
+		dependent.Author = cascade.GetReferenceVersion(foreignKey, previous).GetOrigin()
+	}
+}
