@@ -39,6 +39,10 @@ func TestRequestsBeyondTheirMemoryAreRefused(t *testing.T) {
 			_, err := conflict.List(ctx, view, conflict.Filter{}, page)
 			return err
 		},
+		"show": func(page history.Page) error {
+			_, err := history.ShowCommit(ctx, view, edit, history.ChangeFilter{Page: page})
+			return err
+		},
 		"log": func(page history.Page) error {
 			_, err := history.ListCommits(ctx, view, history.LogFilter{Limit: page.Limit})
 			return err

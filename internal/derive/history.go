@@ -30,13 +30,22 @@ func ScanRecords(source State, table commit.TableID, key []byte, row *merge.Row,
 	})
 }
 
-// LoadHistory returns the whole history of row, which is at key.
+// maxLoadedArchiveBytes is the size of a row's archive beyond which LoadHistory defers long values.
+const maxLoadedArchiveBytes = 1 << 20
+
+// LoadHistory returns the whole history of row, which is at key. Only a merge.Timeline can read the values of its
+// columns, while source is open.
 func LoadHistory(source State, table commit.TableID, key []byte, row *merge.Row) (records []merge.Supersession, err error) {
+	archiveBytes := 0
 	err = ScanHistory(source, table, key, row, func(archiveKey, encoded []byte) (err error) {
-		if archiveKey != nil {
-			encoded = bytes.Clone(encoded)
+		if archiveKey == nil {
+			records, err = merge.DecodeHistory(records, encoded)
+		} else if archiveBytes += len(encoded); archiveBytes <= maxLoadedArchiveBytes {
+			records, err = merge.DecodeHistory(records, bytes.Clone(encoded))
+		} else {
+			partKey := bytes.Clone(archiveKey)
+			records, err = merge.DecodeDeferring(records, encoded, func() ([]byte, error) { return source.Get(kv.GetArchiveSpace(table), partKey) })
 		}
-		records, err = merge.DecodeHistory(records, encoded)
 		return kv.MarkCorrupt(err)
 	})
 	return records, err

@@ -87,6 +87,7 @@ func (c *Changes) start(view *store.View, commits []commit.Commit, filter Change
 func (c *Changes) addPage(ctx context.Context, view *store.View, catalog *schema.Catalog, chunks []changeset.Chunk, page Page,
 	describe func(*schema.Table, *changeset.Row, *merge.Timeline) (RowChange, error),
 ) error {
+	memory := NewListingCharge(view)
 	addChunk := func(chunk changeset.Chunk) error {
 		table, rows := catalog.Tables[chunk.Table], view.NewRowReader(chunk.Table)
 		defer rows.Close()
@@ -103,6 +104,9 @@ func (c *Changes) addPage(ctx context.Context, view *store.View, catalog *schema
 				return err
 			}
 			if change.RowName, err = NameRow(table, chunk.Rows[index].Key, timeline.GetRow()); err != nil {
+				return err
+			}
+			if err := memory.AddEntry(change.measureText()); err != nil {
 				return err
 			}
 			c.Rows = append(c.Rows, change)

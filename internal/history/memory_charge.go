@@ -33,3 +33,12 @@ func (c *MemoryCharge) AddEntry(textBytes int) error {
 	const overheadBytes, copyCount = 1024, 4
 	return c.AddBytes(overheadBytes + copyCount*textBytes)
 }
+
+func (c *RowChange) measureText() int {
+	const columnOverheadBytes = 32
+	byteCount := len(c.Key)
+	for _, column := range c.Columns {
+		byteCount += columnOverheadBytes + len(column.Before) + len(column.After)
+	}
+	return byteCount
+}

@@ -23,6 +23,8 @@ type Supersession struct {
 	// Versions has an entry for every reference of the operation. If a concurrent operation removed a
 	// version first, the entry has only its column and ID, and that operation's record has the rest.
 	Versions []Version
+	// readEncoded is set if Versions has a deferred value, which only a Timeline can read; see DecodeDeferring.
+	readEncoded func() ([]byte, error)
 }
 
 // Reset empties the history and keeps its capacity.

@@ -45,7 +45,7 @@ func (d *RowDelta) AddHistory(records []Supersession, localSet, remoteSet causal
 			return ErrInvalidDelta
 		case localSet.Covers(dot):
 		case slices.ContainsFunc(record.Versions, lacksValue) || slices.ContainsFunc(presence, func(version Version) bool { return version.Dot == dot }):
-			d.History = slices.Insert(d.History, max(0, last), Supersession{record.By, cloneVersions(record.Versions)})
+			d.History = slices.Insert(d.History, max(0, last), Supersession{By: record.By, Versions: cloneVersions(record.Versions)})
 		default:
 			archived.Add(record)
 		}

@@ -116,6 +116,13 @@ func (t *Timeline) findRecord(by causal.Dot) *Supersession {
 // appendCompleted appends the versions of record. An entry without a value is completed from the record
 // that has it, or else left out, which makes isComplete false.
 func (t *Timeline) appendCompleted(versions []Version, record *Supersession) (_ []Version, isComplete bool) {
+	versions, isComplete = t.appendWithoutLoading(versions, record)
+	versions, isLoaded := t.loadValues(versions)
+	return versions, isComplete && isLoaded
+}
+
+// appendWithoutLoading is appendCompleted, except that it leaves values deferred.
+func (t *Timeline) appendWithoutLoading(versions []Version, record *Supersession) (_ []Version, isComplete bool) {
 	versions, isComplete = slices.Grow(versions, len(record.Versions)), true
 	for index := range record.Versions {
 		version := &record.Versions[index]
@@ -148,6 +155,7 @@ func (t *Timeline) LoadEffect(effect *Effect, operation *commit.Operation, stamp
 				superseded = append(superseded, *version)
 			}
 		}
+		superseded, _ = t.loadValues(superseded)
 	}
 	sortVersions(superseded)
 	effect.Superseded.Versions = superseded
@@ -177,7 +185,8 @@ func (t *Timeline) ListEffects() []*Effect {
 		}
 		effect.IsIncomplete = !isComplete
 	}
-	for _, version := range t.listVersions() {
+	versions, _ := t.loadValues(t.listVersions())
+	for _, version := range versions {
 		written := &getEffect(version.Stamp).Written
 		written.Versions = append(written.Versions, version)
 	}
@@ -186,7 +195,7 @@ func (t *Timeline) ListEffects() []*Effect {
 	})
 }
 
-// listVersions returns every version, current or superseded, in the order of a row.
+// listVersions returns every version, current or superseded, in the order of a row. A column's value can be deferred.
 func (t *Timeline) listVersions() []Version {
 	versions := slices.Clone(t.row.Versions)
 	for _, version := range t.getSuperseded() {
@@ -204,7 +213,7 @@ func (t *Timeline) Rewind(past *Row, isUndone func(causal.Dot) bool) error {
 	for index := range t.records {
 		record, isComplete := &t.records[index], true
 		if isUndone(record.By.Dot) {
-			past.Versions, isComplete = t.appendCompleted(past.Versions, record)
+			past.Versions, isComplete = t.appendWithoutLoading(past.Versions, record)
 		}
 		if !isComplete {
 			return ErrContentCollected
@@ -220,6 +229,10 @@ func (t *Timeline) Rewind(past *Row, isUndone func(causal.Dot) bool) error {
 	})
 	sortVersions(past.Versions)
 	past.Versions = slices.CompactFunc(past.Versions, func(left, right Version) bool { return left.GetReference() == right.GetReference() })
+	isComplete := false
+	if past.Versions, isComplete = t.loadValues(past.Versions); !isComplete {
+		return ErrContentCollected
+	}
 	return nil
 }
 
