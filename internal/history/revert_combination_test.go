@@ -3,12 +3,14 @@ package history_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/conflict"
 	ht "meshdb/internal/history/historytest"
+	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
 
@@ -63,14 +65,17 @@ func TestRevertOfUpdateAndReplacementAfterConcurrentInserts(t *testing.T) {
 }
 
 func TestRevertOfSeveralCommitsKeepsResolutionThatChoseOneOfThem(t *testing.T) {
-	clinic, laptop := ht.NewClinic(t)
-	ht.Update(laptop, "patients", 1, "phone", "discarded")
-	clinic.Pull(laptop)
+	stopClock := func(options *store.Options) { options.Now = func() time.Time { return time.Unix(1e9, 0) } }
+	clinic, laptop := storetest.NewNode(t, "clinic", stopClock), storetest.NewNode(t, "laptop", stopClock)
+	clinic.ChangeSchema("CREATE TABLE patients (id INT PRIMARY KEY, phone VARCHAR(20))")
+	ht.Insert(clinic, "patients", 1, "base")
+	ht.Sync(t, clinic, laptop)
 	ht.Update(laptop, "patients", 1, "phone", "loser")
-	ht.Update(clinic, "patients", 2, "phone", "advances the clock")
+	ht.Insert(clinic, "patients", 2, "advances the clock")
 	chosen := ht.Update(clinic, "patients", 1, "phone", "chosen")
 	laptop.Pull(clinic)
 	resolveConflictOfKind(t, laptop, "update", conflict.ActionKeep)
+	ht.Insert(clinic, "patients", 3, "advances the clock")
 	ht.Update(clinic, "patients", 1, "phone", "intermediate")
 	ht.Sync(t, clinic, laptop)
 	latest := ht.Update(clinic, "patients", 1, "phone", "latest")
