@@ -276,3 +276,50 @@ func TestMergeKeepsSchemaChangesThatOthersDependOn(t *testing.T) {
 	require.Equal(t, expected, describeSchema(t, clinic))
 	require.Empty(t, ht.ListConflicts(t, clinic))
 }
+
+func TestRevertKeepsMergedEditShown(t *testing.T) {
+	for _, comment := range []string{"", "mesh:merge=max", "mesh:group=dosage"} {
+		for _, isOffline := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s,isOffline=%t", comment, isOffline), func(t *testing.T) {
+				node, laptop := newSyncedPair(t, fmt.Sprintf("CREATE TABLE orders (id INT PRIMARY KEY, dose INT COMMENT '%s')", comment),
+					func(w *storetest.Writer) { w.Insert("orders", 1, 50) })
+				mistake := ht.Update(node, "orders", 1, "dose", 99)
+				ht.Sync(t, node, laptop)
+				manager := openTestManager(t, laptop)
+				manager.create("work")
+				manager.useBranch("work", func(branch *storetest.Node) { ht.Update(branch, "orders", 1, "dose", 20) })
+				if manager.merge("work"); !isOffline {
+					ht.Sync(t, node, laptop)
+				}
+				ht.Insert(node, "orders", 2, 0) // the revert then has the later clock
+				ht.Revert(t, node, mistake)
+				ht.Sync(t, node, laptop)
+				require.Equal(t, []string{"1|20", "2|0"}, laptop.ListRows("orders"))
+			})
+		}
+	}
+}
+
+func TestRevertOfMergeKeepsEqualValueOfLaterMergeShown(t *testing.T) {
+	clinic, _, manager := newBranch(t)
+	manager.create("other")
+	manager.setPhone("work", 1, "new")
+	manager.setPhone("other", 1, "new")
+	first, second := manager.merge("work").Commit, manager.merge("other").Commit
+	ht.Revert(t, clinic, first)
+	require.Equal(t, []string{"update patients [1]: phone=new phone=111"}, ht.DescribeConflicts(t, clinic))
+	require.Contains(t, clinic.ListRows("patients"), "1|Ada|new|A")
+	ht.Revert(t, clinic, second)
+	require.Contains(t, clinic.ListRows("patients"), "1|Ada|111|A")
+	require.Empty(t, clinic.DescribeConflicts())
+}
+
+func TestRevertKeepsMergedValueThatHadLostHidden(t *testing.T) {
+	clinic, laptop, manager := newBranch(t)
+	manager.setPhone("work", 1, "merged")
+	manager.merge("work")
+	edit := ht.Update(laptop, "patients", 1, "phone", "direct")
+	ht.Sync(t, clinic, laptop)
+	ht.Revert(t, clinic, edit)
+	require.Equal(t, []string{"update patients [1]: phone=111 phone=merged"}, ht.DescribeConflicts(t, clinic))
+}

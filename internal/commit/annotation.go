@@ -20,6 +20,9 @@ type Annotation struct {
 	// IsComputed is true if the value was computed from the cell's previous value. In a column that merges by maximum,
 	// it marks the greatest value of a row that a revert restored. In the presence, it marks a branch merge's affirmation.
 	IsComputed bool
+	// IsPriorValue is true if a revert put the value back. It ranks below the other versions of its priority, such as
+	// that of a concurrent branch merge. The reverts of formats 1 and 2 do not set it.
+	IsPriorValue bool
 }
 
 // PriorityEscape replaces the two-bit priority of a write that has an annotation. AppendAnnotation's bytes follow.
@@ -33,20 +36,24 @@ const (
 	codeHasGeneration
 	codeHasOrigin
 	codeHasMarks
-	maxWriteCode = codeHasMarks<<1 - 1
+	codeIsPriorValue
+	maxWriteCode = codeIsPriorValue<<1 - 1
 )
 
 func (c writeCode) getPriority() Priority { return Priority(c & (1<<flagBits - 1)) }
 
 // IsAnnotated reports whether any field is set.
 func (a *Annotation) IsAnnotated() bool {
-	return a.IsComputed || a.Generation != 0 || !a.Marks.IsEmpty() || a.Origin.Epoch != 0
+	return a.IsComputed || a.IsPriorValue || a.Generation != 0 || !a.Marks.IsEmpty() || a.Origin.Epoch != 0
 }
 
 func (a *Annotation) getCode(priority Priority) writeCode {
 	code := writeCode(priority)
 	if a.IsComputed {
 		code |= codeIsComputed
+	}
+	if a.IsPriorValue {
+		code |= codeIsPriorValue
 	}
 	if a.Generation != 0 {
 		code |= codeHasGeneration
@@ -78,7 +85,7 @@ func AppendAnnotation(buffer []byte, priority Priority, annotation *Annotation) 
 // ReadAnnotation is the inverse of AppendAnnotation.
 func ReadAnnotation(reader *wire.Reader) (Priority, Annotation) {
 	code := writeCode(reader.ReadUint8())
-	annotation := Annotation{IsComputed: code&codeIsComputed != 0}
+	annotation := Annotation{IsComputed: code&codeIsComputed != 0, IsPriorValue: code&codeIsPriorValue != 0}
 	if code&codeHasGeneration != 0 {
 		generation := reader.ReadUvarint()
 		if annotation.Generation = uint32(generation); generation > math.MaxUint32 {

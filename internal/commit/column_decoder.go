@@ -136,7 +136,7 @@ func (d *columnDecoder) addAnnotations(output []byte, start int, annotatedWrites
 	}
 	for _, annotated := range annotatedWrites {
 		write := &d.annotated.Writes[annotated.index]
-		write.IsComputed = annotated.code&codeIsComputed != 0
+		write.IsComputed, write.IsPriorValue = annotated.code&codeIsComputed != 0, annotated.code&codeIsPriorValue != 0
 		if annotated.code&codeHasGeneration != 0 {
 			write.Generation = uint32(d.reader.ReadInteger(&d.generations))
 		}

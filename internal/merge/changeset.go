@@ -118,7 +118,10 @@ func (d *Draft) writeAboveLosers(column *schema.Column, values []Version, isLose
 	if loserCount == len(register) {
 		priority = commit.Derived
 	}
-	for loserCount > 0 && register[loserCount-1].Priority <= priority {
+	isOutranked := func(loser *Version) bool {
+		return loser.Priority < priority || loser.Priority == priority && (loser.IsPriorValue || d.stamp.Kind != commit.KindRevert)
+	}
+	for loserCount > 0 && isOutranked(&register[loserCount-1]) {
 		loserCount--
 	}
 	if loserCount > 0 {

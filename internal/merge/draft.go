@@ -106,6 +106,7 @@ func (d *Draft) rewrite(version Version, priority commit.Priority) {
 		version.Origin = version.GetOrigin()
 	}
 	version.Stamp, version.Priority, version.Ordinal = d.stamp, priority, 0
+	version.IsPriorValue = d.stamp.Kind == commit.KindRevert && isColumn(version.Column)
 	register := d.row.GetRegister(version.Column)
 	for index := range register {
 		if register[index].Dot == d.stamp.Dot {

@@ -59,6 +59,12 @@ func compareRanks(left, right *Version) int {
 	if left.Generation != right.Generation {
 		return cmp.Compare(right.Generation, left.Generation)
 	}
+	if left.Priority == right.Priority && left.IsPriorValue != right.IsPriorValue {
+		if left.IsPriorValue {
+			return 1
+		}
+		return -1
+	}
 	clockOrder := 0
 	if left.Column != commit.PresenceColumn {
 		clockOrder = cmp.Compare(right.Clock, left.Clock)

@@ -111,9 +111,16 @@ func (r Row) addWrites(origin *commit.Header, writes []commit.Write) {
 	}
 }
 
-// compareRanks orders versions by generation, priority, clock and dot. Of one operation's writes the first is highest.
+// compareRanks orders versions by generation, priority, clock and dot. A revert's prior value is the lowest of its priority, and of
+// one operation's writes the first is highest.
 func compareRanks(left, right Version) int {
-	return cmp.Or(cmp.Compare(left.Generation, right.Generation), cmp.Compare(left.Priority, right.Priority), cmp.Compare(left.getClock(), right.getClock()),
+	getLevel := func(version Version) int {
+		if version.IsPriorValue {
+			return 2 * int(version.Priority)
+		}
+		return 2*int(version.Priority) + 1
+	}
+	return cmp.Or(cmp.Compare(left.Generation, right.Generation), cmp.Compare(getLevel(left), getLevel(right)), cmp.Compare(left.getClock(), right.getClock()),
 		left.ID.Dot.Compare(right.ID.Dot), cmp.Compare(right.ID.Ordinal, left.ID.Ordinal))
 }
 
@@ -202,9 +209,10 @@ func (r Row) FindShown(table *schema.Table, column *schema.Column) *Version {
 	if len(candidates) == 0 {
 		return nil
 	}
-	if priority := candidates[0].Priority; column.MergesByMax {
+	if highest := candidates[0]; column.MergesByMax {
 		candidates = slices.DeleteFunc(candidates, func(version Version) bool {
-			return version.Writer.Kind == commit.KindRevert && version.Priority < priority && !version.IsComputed
+			isBelowEdit := version.Priority < highest.Priority || version.IsPriorValue && highest.Writer.Kind == commit.KindMerge
+			return version.Writer.Kind == commit.KindRevert && isBelowEdit && !version.IsComputed || version.isOfOtherRow() != highest.isOfOtherRow()
 		})
 		encode := func(version Version) []byte {
 			converted, _ := column.Type.Coerce(version.Value)
@@ -254,13 +262,18 @@ func convertIfFitting(column *schema.Column, written value.Value) value.Value {
 	return written
 }
 
+// isOfOtherRow reports whether v is a value of a branch's row that did not get the key. Such a value has its row's identity.
+func (v Version) isOfOtherRow() bool {
+	return isPending(v) && slices.ContainsFunc(v.Marks.GetList(), func(mark commit.Mark) bool { return mark.Subject == 0 })
+}
+
 // isLosing reports whether version is not represented by what its column shows.
 func (r Row) isLosing(table *schema.Table, column *schema.Column, version Version) bool {
 	shown := r.FindShown(table, column)
 	switch {
 	case shown == nil || version.Generation != shown.Generation:
 		return true
-	case column.MergesByMax:
+	case column.MergesByMax && version.isOfOtherRow() == shown.isOfOtherRow():
 		return false
 	case (version.IsComputed || shown.IsComputed) && cmp.Or(version.Origin, version.ID.Dot) != cmp.Or(shown.Origin, shown.ID.Dot):
 		return true
