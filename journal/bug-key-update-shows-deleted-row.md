@@ -10,9 +10,9 @@ depended on its own versions alone.
 with a removal, and sets a derived flag in the row at its end. A flagged row is in no table or index, and has a `delete` conflict. The same pass runs
 after a state sync, an undone drop and an upgrade, and `verify` checks it. Two alternatives were rejected: a deleting commit, because sync writes
 none; and a derived deletion version under the new key, because joins and reverts would take it for a write of the deleting commit. The first attempt
-followed any later move from the new key, and hid an unrelated row after a key swap. A row is now followed only if the key has had no other row or the
-same commit created it. So one case remains: the new key had an earlier row, and the updating node moved the row again or reused the old key before it
-synced. That needs the generation of the new key in the record of the move.
+followed any later move from the new key, and hid an unrelated row after a key swap. A row is now followed only if the key has had no other row, the
+same commit created it, or its presence has the mark of the old key. So one case remains: the row moved twice before the sync, and the key in between
+has held another row. That needs the generation of the new key in the record of the move.
 
 **Test.** `internal/sim/testdata/suppressed_rows`, `TestDeletionHidesMovedRowOnEveryMergePath` and `TestUpgradeHidesMovedRowThatWasDeleted`.
 

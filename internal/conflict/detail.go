@@ -126,6 +126,9 @@ func (b *detailBuilder) describeConflict(open *store.Conflict) error {
 		if b.addRow(); b.row.HasDisplacedAffirmation() && !b.row.HasCompetingMoves() {
 			b.Reason = "a resolution kept an earlier row with this key; revert the commit that removed that row to bring it back"
 		}
+		if b.row.HasEqualArrivals(b.table) {
+			b.Reason = "concurrent updates gave this key to different rows with equal values; the table shows one"
+		}
 		return b.addSuppression(open.RowKey)
 	case merge.ConflictForeignKey:
 		return b.describeForeignKey(open)
@@ -136,7 +139,7 @@ func (b *detailBuilder) describeConflict(open *store.Conflict) error {
 	case merge.ConflictCheck:
 		b.describeCheck(open, column)
 	default:
-		b.describeSchema(column)
+		b.describeSchema(open.RowKey, column)
 	}
 	return b.err
 }
@@ -213,12 +216,12 @@ func (b *detailBuilder) addExpression(name string, expression schema.Expression)
 	b.addColumns(positions)
 }
 
-func (b *detailBuilder) describeSchema(column *schema.Column) {
+func (b *detailBuilder) describeSchema(key []byte, column *schema.Column) {
 	switch {
 	case b.table.Drop != nil:
 		b.Reason = "the table was dropped " + describeDropCause(b.table.Drop, b.row.Versions, "this row's last change")
 		b.addRow()
-		_, err := b.addMovedValues()
+		_, err := b.addMovedValues(key)
 		b.err = cmp.Or(b.err, err)
 	case column.Drop != nil:
 		b.Reason = "the column was dropped " + describeDropCause(column.Drop, b.row.GetRegister(column.ID), "this value")

@@ -26,15 +26,15 @@ func (i suppressionIndex) listSources(view *store.View, table *schema.Table, key
 	return i[table][string(key)], err
 }
 
-func findSuppressedKeys(view *store.View, table *schema.Table, source *merge.Row) ([]string, error) {
+func findSuppressedKeys(view *store.View, table *schema.Table, sourceKey []byte, source *merge.Row) ([]string, error) {
 	var moved merge.Row
 	state := view.GetState()
-	return source.FindSuppressedKeys(func(key []byte) (*merge.Row, error) { return &moved, state.ReadPresence(&moved, table.ID, key) })
+	return source.FindSuppressedKeys(sourceKey, func(key []byte) (*merge.Row, error) { return &moved, state.ReadPresence(&moved, table.ID, key) })
 }
 
 // addSuppression completes the detail of the delete conflict at key.
 func (b *detailBuilder) addSuppression(key []byte) error {
-	if hasMovedRows, err := b.addMovedValues(); err != nil {
+	if hasMovedRows, err := b.addMovedValues(key); err != nil {
 		return err
 	} else if hasMovedRows {
 		b.Reason = "the row was removed, and is not shown under the key that it got"
@@ -55,9 +55,9 @@ func (b *detailBuilder) addSuppression(key []byte) error {
 	return cmp.Or(err, b.err)
 }
 
-// addMovedValues adds the versions of the rows that the row suppresses, and reports whether there are such rows.
-func (b *detailBuilder) addMovedValues() (bool, error) {
-	movedKeys, err := findSuppressedKeys(b.view, b.table, b.row)
+// addMovedValues adds the versions of the rows that the row at key suppresses, and reports whether there are such rows.
+func (b *detailBuilder) addMovedValues(key []byte) (bool, error) {
+	movedKeys, err := findSuppressedKeys(b.view, b.table, key, b.row)
 	for _, movedKey := range movedKeys {
 		moved := detailBuilder{view: b.view, table: b.table}
 		if moved.row, err = b.rows.GetRow(b.table.ID, []byte(movedKey)); err != nil {
@@ -131,7 +131,7 @@ func (r *resolution) settleSuppressedRows() error {
 			if isSettled[source] || !source.stored.HasCompetingMoves() || len(source.draft.GetRow().ListSuppressingVersions()) > 0 {
 				continue
 			}
-			keys, err := findSuppressedKeys(r.view, source.table, &source.stored)
+			keys, err := findSuppressedKeys(r.view, source.table, source.key, &source.stored)
 			isSettled[source], isChanged, r.current = true, isChanged || len(keys) > 0, source.cause
 			for index := 0; index < len(keys) && err == nil; index++ {
 				err = r.settleSuppressedRow(source.table, []byte(keys[index]))

@@ -36,7 +36,7 @@ func FindSuppressedRows(source State, table *schema.Table) (sources map[string][
 		} else if row.IsSuppressed {
 			storedKeys = append(storedKeys, string(key))
 		}
-		suppressedKeys, err := row.FindSuppressedKeys(func(key []byte) (*merge.Row, error) { return &moved, source.ReadPresence(&moved, table.ID, key) })
+		suppressedKeys, err := row.FindSuppressedKeys(key, func(key []byte) (*merge.Row, error) { return &moved, source.ReadPresence(&moved, table.ID, key) })
 		for _, suppressed := range suppressedKeys {
 			sources[suppressed] = append(sources[suppressed], string(key))
 		}

@@ -133,7 +133,7 @@ func (m ReferenceMarks) AcceptsParent(key *schema.ForeignKey, reference []byte, 
 
 func hasReferenceMarks(versions []Version) bool {
 	for index := range versions {
-		if !versions[index].Marks.IsEmpty() {
+		if version := &versions[index]; !version.Marks.IsEmpty() && (len(version.Marks.GetList()) > 1 || version.getSource() == 0) {
 			return true
 		}
 	}
@@ -180,7 +180,7 @@ func (m ReferenceMarks) addAgreedMarks(versions []Version) ReferenceMarks {
 			if slices.ContainsFunc(versions, func(other Version) bool { return !slices.Contains(other.getMarks(), mark) }) {
 				mark.Identity = noIdentity
 			}
-			if mark.Subject != ownSubject {
+			if mark.Subject != ownSubject && mark.Subject != sourceSubject {
 				m = m.addMarks(mark)
 			}
 		}

@@ -53,34 +53,40 @@ func (r *Row) ListSuppressingVersions() []Version {
 	})
 }
 
-// FindSuppressedKeys returns the keys of the rows that r suppresses. getRow needs to return only presence versions, valid until
+// FindSuppressedKeys returns the keys of the rows that r, the row at key, suppresses. getRow needs to return only presence versions, valid until
 // its next call.
-func (r *Row) FindSuppressedKeys(getRow func(key []byte) (*Row, error)) (keys []string, _ error) {
+func (r *Row) FindSuppressedKeys(key []byte, getRow func(key []byte) (*Row, error)) (keys []string, _ error) {
 	if !r.HasCompetingMoves() {
 		return nil, nil
 	}
-	presence := r.GetPresence()
-	moves := slices.DeleteFunc(slices.Clone(presence), func(move Version) bool {
-		return !slices.ContainsFunc(presence, func(version Version) bool { return version.removesMovedRow(&move) })
-	})
-	for index := range moves {
-		moves[index].Value = bytes.Clone(moves[index].Value)
+	type departure struct {
+		Version
+		sourceKey []byte
+	}
+	var moves []departure
+	addMove := func(version Version, sourceKey []byte) {
+		version.Value = bytes.Clone(version.Value)
+		moves = append(moves, departure{version, sourceKey})
+	}
+	for _, move := range r.GetPresence() {
+		if slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.removesMovedRow(&move) }) {
+			addMove(move, key)
+		}
 	}
 	for isVisited := map[string]bool{}; len(moves) > 0; moves = moves[1:] {
 		move := moves[0]
-		_, destination := move.getMovedGeneration()
+		generation, destination := move.getMovedGeneration()
 		moved, err := getRow(destination)
 		if err != nil {
 			return nil, err
 		}
-		if moved.isMovedBy(&move) && !slices.Contains(keys, string(destination)) {
+		if moved.isMovedBy(&move.Version, GetDefaultIdentity(move.sourceKey, generation)) && !slices.Contains(keys, string(destination)) {
 			keys = append(keys, string(destination))
 		}
 		// The row can have moved on. That is known only if the key has had no other.
 		for _, next := range moved.GetPresence() {
 			if next.GetMove() != nil && moved.GetGeneration() == 0 && moved.IsDeleted() && !isVisited[string(destination)] {
-				next.Value = bytes.Clone(next.Value)
-				moves = append(moves, next)
+				addMove(next, destination)
 			}
 		}
 		isVisited[string(destination)] = true
@@ -88,11 +94,11 @@ func (r *Row) FindSuppressedKeys(getRow func(key []byte) (*Row, error)) (keys []
 	return keys, nil
 }
 
-// isMovedBy reports whether r is shown, and is the row that move gave its key: the only row that the key has had, or one that
-// the same commit created.
-func (r *Row) isMovedBy(move *Version) bool {
+// isMovedBy reports whether r is shown, and is the row that move gave its key: the only row that the key has had, one that
+// the same commit created, or one with the mark of source.
+func (r *Row) isMovedBy(move *Version, source uint32) bool {
 	return r.IsShown() && (r.GetGeneration() == 0 || slices.ContainsFunc(selectGeneration(r.GetPresence(), r.GetGeneration()), func(version Version) bool {
-		return version.Priority != commit.Pending && (version.Dot == move.Dot || version.GetOrigin() == move.GetOrigin())
+		return version.Priority != commit.Pending && (version.Dot == move.Dot || version.GetOrigin() == move.GetOrigin() || version.getSource() == source)
 	}))
 }
 

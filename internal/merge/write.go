@@ -20,6 +20,8 @@ type Intent struct {
 	MovedTo []byte
 	// Source is the stored row that a primary key update has brought to this key, or nil.
 	Source *Row
+	// SourceKey is the key of Source.
+	SourceKey []byte
 	// ComputedPositions lists the columns whose new value can depend on their previous one.
 	ComputedPositions []int
 }
@@ -96,6 +98,9 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 			b.supersedeAdopted(column, after)
 			if isAssigned || !b.repeatUnfitValue(b.row, column, after[position]) {
 				b.addWrite(column.ID, after[position], isAssigned && b.isComputed(position))
+				if !isAssigned {
+					b.inheritAnnotation(b.row, column)
+				}
 			}
 		}
 	}
@@ -130,6 +135,9 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 		b.generation++
 	}
 	b.addWrite(commit.PresenceColumn, joinPresence(b.move, false, encodeSpelling(b.table, after)), false)
+	if b.Source != nil {
+		b.completeArrival(encodeSpelling(b.table, after))
+	}
 	b.repeatCompetingMoves(false)
 	for position, column := range b.table.Columns {
 		if column.IsStored && !b.repeatUnfitValue(b.Source, column, after[position]) {
@@ -137,7 +145,7 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 				b.supersedeAdopted(column, after)
 			}
 			b.addWrite(column.ID, after[position], b.isComputed(position))
-			b.inheritAnnotation(column)
+			b.inheritAnnotation(b.Source, column)
 		}
 	}
 	if b.Source != nil {
@@ -145,13 +153,14 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 	}
 }
 
-// inheritAnnotation applies to the last write if it moves a value of column to the row's new key. A computed value stays computed.
-func (b *writeBuilder) inheritAnnotation(column *schema.Column) {
+// inheritAnnotation applies to the last write if it repeats a value of source, under a new key or with its group. A computed
+// value stays computed.
+func (b *writeBuilder) inheritAnnotation(source *Row, column *schema.Column) {
 	write := &b.operation.Writes[len(b.operation.Writes)-1]
-	if b.Source == nil || write.IsComputed {
+	if source == nil || write.IsComputed {
 		return
 	}
-	if shown := b.Source.FindShown(b.table, column); shown != nil && shown.IsComputed && bytes.Equal(shown.Value, write.Value) {
+	if shown := source.FindShown(b.table, column); shown != nil && shown.IsComputed && !shown.isDrafted() && bytes.Equal(shown.Value, write.Value) {
 		write.IsComputed, write.Origin = true, shown.GetOrigin()
 	}
 }

@@ -85,7 +85,7 @@ func (b *builtTable) buildColumns() {
 		if match := groupPattern.FindStringSubmatch(column.Comment); match != nil && column.IsStored {
 			column.Group = match[1]
 			column.IsAddedToGroup = column.IsAdded && groupPattern.FindString(source.created.Comment) == match[0]
-		} else if column.IsStored {
+		} else if column.IsStored && column.Type.HasOrderedKey() {
 			column.MergesByMax = column.OnUpdate.IsSet() || mergeByMaxPattern.MatchString(column.Comment)
 		}
 		if column.Drop != nil {

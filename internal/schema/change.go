@@ -71,6 +71,8 @@ type Change struct {
 
 	// Expected is what the change replaces. If replay finds something else, the change is a Conflict.
 	Expected Expected `json:",omitzero"`
+	// Reverted is set in a drop of an index, constraint or stored object that Invert made.
+	Reverted Reverted `json:",omitzero"`
 	// Seen holds, for each table that a drop affects, the writes that its author had seen.
 	Seen map[commit.TableID]causal.Coverage `json:",omitempty"`
 	// SeenChanges lists, in a drop, the changes to its tables or its column that the author had seen. It is nil in

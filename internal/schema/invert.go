@@ -24,6 +24,9 @@ func (c *Catalog) Invert(changes []Change) ([]Change, error) {
 		steps, err := c.state.invert(&change)
 		for i := 0; i < len(steps) && err == nil; i++ {
 			var planned Change
+			if counted, isCreation := c.state.repetitions[change.ID]; isCreation {
+				steps[i].Reverted = Reverted{change.ID, counted.count}
+			}
 			steps[i].Object = cmp.Or(newIDs[steps[i].Object], steps[i].Object)
 			if planned, c, err = c.Plan(steps[i], seeNothing); previousID != 0 && planned.getCreatedObject() != 0 {
 				newIDs[previousID] = planned.getCreatedObject()

@@ -11,14 +11,17 @@ import (
 	"meshdb/internal/value"
 )
 
-// completeColumn validates the comment unless it equals previousComment.
-func (t *tableState) completeColumn(column *ColumnDefinition, previousComment string) error {
+// completeColumn validates the comment unless the definition previous has it.
+func (t *tableState) completeColumn(column *ColumnDefinition, previous *ColumnDefinition) error {
 	for _, e := range column.getExpressions() {
 		if err := t.bindExpression(e); err != nil {
 			return err
 		}
 	}
-	if column.Comment == previousComment {
+	if column.Type != nil && !column.Type.HasOrderedKey() && mergeByMaxPattern.MatchString(column.Comment) &&
+		(column.Comment != previous.Comment || previous.Type.HasOrderedKey()) {
+		return newError(ErrInvalidDefinition, "column %s cannot have mesh:merge=max, because values of the type %s have no order", column.Name, column.Type)
+	} else if column.Comment == previous.Comment {
 		return nil
 	}
 	// A misspelled option would otherwise go unnoticed until a merge did what it was meant to prevent.
@@ -39,7 +42,7 @@ func (p *planner) completeAddColumn(table *tableState) (err error) {
 	if column.AutoIncrement || table.hasAutoIncrement() && IsNamedLikeReference(&column) {
 		p.widenColumn(table.name.name, &column)
 	}
-	if err := getFirstError(table.completeColumn(&column, ""), table.bindOrder(&change.Order)); err != nil {
+	if err := getFirstError(table.completeColumn(&column, new(ColumnDefinition)), table.bindOrder(&change.Order)); err != nil {
 		return err
 	}
 	name, holderCount := strings.ToLower(column.Name), 0
@@ -136,7 +139,7 @@ func (p *planner) completeModifyColumn(table *tableState, column *columnState) e
 	if needsBigint {
 		p.widenColumn(table.name.name, &desired)
 	}
-	if err := getFirstError(table.completeColumn(&desired, column.Comment), table.bindOrder(&change.Order)); err != nil {
+	if err := getFirstError(table.completeColumn(&desired, &expected), table.bindOrder(&change.Order)); err != nil {
 		return err
 	}
 	if shown := p.catalog.Tables[table.id]; change.Order != (ColumnOrder{}) {

@@ -39,7 +39,7 @@ func (p *planner) completeCreateTable() error {
 	table := newTableState(p.change.Table, &definition)
 	table.name = name
 	for i := range definition.Columns {
-		if err := table.completeColumn(&definition.Columns[i], ""); err != nil {
+		if err := table.completeColumn(&definition.Columns[i], new(ColumnDefinition)); err != nil {
 			return err
 		}
 	}

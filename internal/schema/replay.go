@@ -14,7 +14,7 @@ import (
 func NewCatalog() *Catalog {
 	catalog := buildCatalog(&state{
 		databases: map[ID]databaseState{}, tables: map[commit.TableID]*tableState{},
-		applied: map[ID]bool{}, dismissed: map[ID]bool{},
+		applied: map[ID]bool{}, dismissed: map[ID]bool{}, repetitions: map[ID]repetition{},
 	}, nil)
 	catalog.replayed = catalog.state
 	return catalog
@@ -68,7 +68,7 @@ func newEditor(original *state) *editor {
 	return &editor{copied: map[commit.TableID]bool{}, clock: causal.MaxClock, state: &state{
 		databases: maps.Clone(original.databases), tables: maps.Clone(original.tables),
 		applied: maps.Clone(original.applied), dismissed: maps.Clone(original.dismissed),
-		conflicts: slices.Clone(original.conflicts),
+		conflicts: slices.Clone(original.conflicts), repetitions: maps.Clone(original.repetitions),
 	}}
 }
 
@@ -99,6 +99,7 @@ func (k Kind) AffectsOnlyDroppedData() bool {
 }
 
 func (e *editor) apply(change *Change, dot causal.Dot) {
+	e.countRepetition(appliedChange{change, dot})
 	// A repeated drop or acceptance adds what its author had seen, so it applies, and so must the restore after it.
 	if e.applied[change.ID] && !change.Kind.isDrop() && !change.Kind.isRestore() && !change.Kind.AffectsOnlyDroppedData() ||
 		e.repeatsUndoneDrop(change) {

@@ -17,7 +17,9 @@ type state struct {
 	tables    map[commit.TableID]*tableState
 	applied   map[ID]bool // by Change.ID
 	dismissed map[ID]bool // by Conflict.ID
-	conflicts []Conflict  // those that arose during replay; buildCatalog derives the others
+	// repetitions has each creation of an index, constraint or stored object, by Change.ID.
+	repetitions map[ID]repetition
+	conflicts   []Conflict // those that arose during replay; buildCatalog derives the others
 }
 
 type databaseState struct {

@@ -114,6 +114,7 @@ func (b *operationBuilder) addRow(target kv.Space, key, encodedValues []byte) er
 	if intent.movedFrom != nil {
 		sources := b.local.base.NewRowReader(tableID)
 		defer sources.Close()
+		intent.SourceKey = intent.movedFrom
 		if intent.Source, err = sources.GetRow(intent.movedFrom); err != nil {
 			return err
 		}

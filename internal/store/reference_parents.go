@@ -84,7 +84,7 @@ func (m *referenceMarker) choosePresenceMarks(
 	if len(stored.Versions) == 0 || presence.Generation > stored.GetGeneration() {
 		if m.isTransaction() {
 			identity, err := m.chooseIdentity(table, operation)
-			return merge.ReferenceMarks(nil).SetIdentity(identity, key, presence.Generation), err
+			return merge.ReferenceMarks(presence.Marks.GetList()).SetIdentity(identity, key, presence.Generation), err
 		}
 		if m.pending.commit.Kind == commit.KindMerge || isRewritten || len(stored.Versions) == 0 {
 			return presence.Marks.GetList(), nil

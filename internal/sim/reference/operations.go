@@ -88,11 +88,11 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 			b.supersede(column.ID, func(version Version) bool {
 				return b.isShown(column, version) || (version.IsComputed || version.Generation < b.generation) && b.isRepeatedBy(column, version, after)
 			})
-			// The rest of a group keeps a value that the row cannot show.
+			// The rest of a group keeps a value that the row cannot show, and a computed one stays computed.
 			switch shown := b.row.FindShown(b.table, column); {
 			case !slices.Equal(before[position], after[position]):
 				b.write(column.ID, after[position])
-			case shown != nil && isUnfit(column, *shown):
+			case shown != nil && (isUnfit(column, *shown) || shown.IsComputed && slices.Equal(shown.Value, after[position])):
 				b.repeat(*shown, commit.Direct, cmp.Or(shown.Origin, shown.ID.Dot))
 			case shown != nil || !column.HasFillConflict:
 				b.write(column.ID, after[position])

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/schema"
 )
 
 // move is the record of a primary key update in a presence version.
@@ -45,10 +46,10 @@ func removesDepartedRow(version Version, departure move) bool {
 // findSuppressedRows returns the rows that were deleted or replaced under a key that they left concurrently.
 func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 	suppressed := map[RowID]bool{}
-	var followMove func(table commit.TableID, version Version, visited map[RowID]bool)
-	followMove = func(table commit.TableID, version Version, visited map[RowID]bool) {
+	var followMove func(source RowID, version Version, visited map[RowID]bool)
+	followMove = func(source RowID, version Version, visited map[RowID]bool) {
 		departure, _ := findDeparture(version)
-		id := RowID{table, departure.destination}
+		id := RowID{source.Table, departure.destination}
 		row := rows[id]
 		if len(row[commit.PresenceColumn]) == 0 {
 			return
@@ -56,7 +57,8 @@ func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 		isFirstRow := row[commit.PresenceColumn][0].Generation == 0
 		if row.IsShown() && (isFirstRow || slices.ContainsFunc(row[commit.PresenceColumn], func(arrival Version) bool {
 			return arrival.Generation == row[commit.PresenceColumn][0].Generation && !isPending(arrival) &&
-				(arrival.ID.Dot == version.ID.Dot || cmp.Or(arrival.Origin, arrival.ID.Dot) == cmp.Or(version.Origin, version.ID.Dot))
+				(slices.Contains(listIdentities(arrival, sourceSubject), getDefaultIdentity(source.Key, departure.generation)) || arrival.ID.Dot == version.ID.Dot ||
+					cmp.Or(arrival.Origin, arrival.ID.Dot) == cmp.Or(version.Origin, version.ID.Dot))
 		})) {
 			suppressed[id] = true
 		}
@@ -66,7 +68,7 @@ func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 		visited[id] = true
 		for _, next := range row[commit.PresenceColumn] {
 			if onward, exists := findDeparture(next); exists && onward.generation == 0 {
-				followMove(table, next, visited)
+				followMove(id, next, visited)
 			}
 		}
 	}
@@ -74,9 +76,27 @@ func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 		presence := row[commit.PresenceColumn]
 		for _, version := range presence {
 			if departure, exists := findDeparture(version); exists && slices.ContainsFunc(presence, func(other Version) bool { return removesDepartedRow(other, departure) }) {
-				followMove(id.Table, version, map[RowID]bool{})
+				followMove(id, version, map[RowID]bool{})
 			}
 		}
 	}
 	return suppressed
+}
+
+// sourceSubject is the subject of the mark that names the previous key of a row.
+const sourceSubject = 1<<32 - 1
+
+// hasEqualArrivals reports whether rows from different keys got this one, and neither a conflict nor a resolution tells of it.
+func (r Row) hasEqualArrivals(table *schema.Table) bool {
+	sources := map[uint32]bool{}
+	for _, version := range slices.DeleteFunc(r.listCurrent(new(schema.Column)), isPending) {
+		for _, source := range listIdentities(version, sourceSubject) {
+			sources[source] = true
+		}
+	}
+	return len(sources) > 1 && !slices.ContainsFunc(slices.Concat(table.Columns, table.DroppedColumns), func(column *schema.Column) bool {
+		return slices.ContainsFunc(r[column.ID], func(version Version) bool {
+			return version.Writer.Kind == commit.KindResolution || column.Drop == nil && r.isLosing(table, withoutImpliedFill(column), version)
+		})
+	})
 }

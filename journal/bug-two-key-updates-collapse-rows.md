@@ -1,0 +1,13 @@
+# Two rows that got one key became one silently
+
+The core tester, a model, found it on running nodes. Two nodes moved different rows with equal values to one key. One row remained, with no conflict.
+
+**Cause.** The new key looked like two equal inserts, which agree.
+
+**Fix.** The presence under the new key has a mark with a hash of the previous key. Different marks are a `delete` conflict, unless an `update`
+conflict shows the overlap. Marking the values as computed was rejected, because the same update on two nodes would conflict. A branch merge writes no
+presence on a shown row, so it still opens no such conflict, and reverting `keep` does not reopen it.
+
+**Test.** `internal/sim/testdata/arrivals`.
+
+**Cost.** It is part of semantics version 3. A key update stores about 10 more bytes. Speed was not measured.
