@@ -3,7 +3,7 @@ export GOFLAGS := -tags=gms_pure_go
 VERSION ?= $(shell git describe --tags --always --dirty)
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64 windows-arm64
 
-.PHONY: build install demo test lint release
+.PHONY: build install demo test known-bugs lint release
 
 # Go uses cgo if it finds a C compiler, and Pebble's block cache is faster with C's allocator.
 build:
@@ -22,6 +22,10 @@ test: export GORACE += clear_shadow_mmap_threshold=1073741824
 test:
 	go test -timeout 30m $(TESTFLAGS) ./...
 
+# The scripts measure memory and time, so they run without the race detector and apart from the other tests.
+known-bugs:
+	go test -timeout 60m -count 1 ./test/knownbugs -scripts
+
 lint:
 	test -z "$$(gofmt -l . | tee /dev/stderr)"
 	go vet ./...
@@ -29,6 +33,7 @@ lint:
 	cd internal/console && npm ci --ignore-scripts --no-audit --no-fund && npm run lint
 	cd test/mysql/testdata/node && npm ci --ignore-scripts --no-audit --no-fund && npm run lint
 	cd test/mysql/testdata/python && flake8
+	cd test/knownbugs/testdata && flake8
 	flake8 --max-line-length 140 experiments
 	mypy --strict --cache-dir /dev/null experiments/fleet
 	shellcheck .ci/run experiments/*/*.sh
