@@ -52,7 +52,7 @@ var namesByParameters = map[string]string{
 	"e":     "bit_length length md5 sha1 to_base64",
 	"ei":    "sha2",
 	"is":    "elt",
-	"w":     "bin char inet_ntoa oct",
+	"w":     "bin char inet_ntoa",
 	"-w":    "bin_to_uuid st_srid uuid_to_bin",
 	"w---w": "export_set",
 	"us":    "make_set",
