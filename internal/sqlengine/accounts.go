@@ -40,6 +40,8 @@ type accounts struct {
 	// mutex is held while the grant tables are loaded or the settings are changed.
 	mutex          sync.Mutex
 	loadedSettings atomic.Pointer[accountSettings]
+	// indirectPrivileges holds what each account gets from the roles of its roles, which go-mysql-server does not follow.
+	indirectPrivileges atomic.Pointer[map[accountName]mysql_db.PrivilegeSet]
 	// loadedGeneration is one more than the registry's generation that the tables reflect, or zero.
 	loadedGeneration atomic.Uint64
 	// loadCount changes after every change of the grant tables.
@@ -91,6 +93,7 @@ func (a *accounts) loadLocked() error {
 	reader.VisitRoleEdges(editor.PutRoleEdge)
 	a.grants.AddSuperUser(editor, RootAccount, "%", a.rootPassword)
 	a.loadedSettings.Store(new(accountSettings(settings)))
+	a.indirectPrivileges.Store(new(collectIndirectPrivileges(reader, users)))
 	a.loadCount.Add(1)
 	a.loadedGeneration.Store(generation + 1)
 	return nil

@@ -90,6 +90,11 @@ func (s *sessionState) CanSeeTriggers(databaseName, tableName string) bool {
 	if s.owner.transaction.Statement.IsQuery {
 		return s.getActivePrivileges().HasPrivilege(sql.PrivilegeType_Trigger, databaseName, tableName)
 	}
+	return s.CanSeeTable(databaseName, tableName)
+}
+
+// CanSeeTable implements backend.ObjectSession.
+func (s *accountSession) CanSeeTable(databaseName, tableName string) bool {
 	return s.isInTrigger || s.getActivePrivileges().HasAnyPrivilege(databaseName, tableName)
 }
 
@@ -103,7 +108,7 @@ func (h authorizationHandler) HandleAuth(ctx *sql.Context, state sql.Authorizati
 	privileges := getSession(ctx).state.getActivePrivileges()
 	switch request.AuthType {
 	case sqlparser.AuthType_SELECT, sqlparser.AuthType_INSERT, sqlparser.AuthType_REPLACE, sqlparser.AuthType_UPDATE, sqlparser.AuthType_DELETE:
-		if request.TargetType == sqlparser.AuthTargetType_SingleTableIdentifier {
+		if request.AuthType == sqlparser.AuthType_SELECT || request.TargetType == sqlparser.AuthTargetType_SingleTableIdentifier {
 			return nil
 		}
 	case sqlparser.AuthType_CALL, sqlparser.AuthType_TRIGGER, sqlparser.AuthType_CREATE_VIEW:

@@ -171,6 +171,26 @@ func TestViewIsAuthorizedInItsOwnDatabaseAndBranch(t *testing.T) {
 	bob.requireError("CREATE TRIGGER x BEFORE INSERT ON u FOR EACH ROW SET NEW.b = (SELECT id FROM qualified)", 1044)
 }
 
+func TestViewIsIndependentOfTheCurrentDatabase(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(privilegeSchema + "; GRANT SELECT ON v TO ada")
+	ada := node.openSession("ada", "")
+	ada.requireRows("SELECT id, DATABASE() FROM main.v WHERE DATABASE() IS NULL", "1 NULL")
+	ada.requireError("SELECT * FROM main.v, tables", 1046)
+	for _, database := range []string{"", "other"} {
+		node.openSession(RootAccount, database).requireRows("SELECT table_name FROM information_schema.views ORDER BY 1", "foreign_view", "v", "vw", "w")
+	}
+}
+
+func TestRoleOfRoleGivesItsPrivileges(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(privilegeSchema + "; CREATE ROLE a, b, c; GRANT SELECT ON t TO a; GRANT a TO b; GRANT b TO c; GRANT c TO a, ada")
+	ada := node.openSession("ada", "main")
+	ada.requireRows("SELECT * FROM t", "1 1")
+	node.root.execute("REVOKE a FROM b")
+	ada.requireError("SELECT * FROM t", 1044)
+}
+
 func TestTriggerCallsProceduresAsItsDefiner(t *testing.T) {
 	node := newTestNode(t)
 	node.root.execute(privilegeSchema + "; GRANT ALL ON u TO ada; GRANT EXECUTE, CREATE ROUTINE, ALTER ROUTINE ON main.* TO ada")
@@ -187,6 +207,12 @@ func TestDefinitionsAreListedByPrivilege(t *testing.T) {
 	ada.requireRows("SELECT trigger_name FROM information_schema.triggers", "own")
 	require.Len(t, ada.execute("SHOW TRIGGERS"), 1)
 	ada.requireError("SHOW CREATE VIEW v", 1142)
+	ada.requireRows("SHOW TABLES", "u")
+	ada.requireRows("SELECT table_name FROM information_schema.tables WHERE table_schema = 'main'", "u")
+	for _, script := range []string{"SHOW GRANTS", "SHOW GRANTS FOR ada"} {
+		require.Len(t, ada.execute(script), 2)
+	}
+	ada.requireError("SHOW GRANTS FOR root", 1044)
 	node.root.execute("GRANT SELECT, SHOW VIEW ON main.* TO ada")
 	ada.requireRows("SELECT table_name FROM information_schema.views WHERE table_name IN ('v', 'w') ORDER BY 1", "v", "w")
 }

@@ -51,6 +51,9 @@ func (s *accountSession) SetPrivilegeSet(privileges sql.PrivilegeSet, counter ui
 			makeTablesVisible(extended)
 			return
 		}
+		if indirect, exists := (*s.engine.accounts.indirectPrivileges.Load())[getClientAccount(s.Client())]; exists {
+			extended.UnionWith(indirect)
+		}
 		restrictSuper(extended)
 		for _, branchName := range s.engine.options.Branches.ListCreatedBy(s.Client().User) {
 			for _, database := range extended.GetDatabases() {

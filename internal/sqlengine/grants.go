@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -112,4 +113,24 @@ func (s accountSettings) loadGrant(editor *mysql_db.Editor, key string) error {
 		user.PrivilegeSet.AddGlobalStatic(privilege)
 	}
 	return nil
+}
+
+// collectIndirectPrivileges returns, for each of users whose roles have roles, the privileges of all the roles that it reaches.
+func collectIndirectPrivileges(reader *mysql_db.Reader, users []*mysql_db.User) map[accountName]mysql_db.PrivilegeSet {
+	collected := map[accountName]mysql_db.PrivilegeSet{}
+	for _, user := range users {
+		reached, privileges, isIndirect := []*mysql_db.User{user}, mysql_db.NewPrivilegeSet(), false
+		for index := 0; index < len(reached); index++ {
+			for _, edge := range reader.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToHost: reached[index].Host, ToUser: reached[index].User}) {
+				if role, exists := reader.GetUser(mysql_db.UserPrimaryKey{Host: edge.FromHost, User: edge.FromUser}); exists && !slices.Contains(reached, role) {
+					reached, isIndirect = append(reached, role), isIndirect || index > 0
+					privileges.UnionWith(role.PrivilegeSet)
+				}
+			}
+		}
+		if isIndirect {
+			collected[accountName{user.User, user.Host}] = privileges
+		}
+	}
+	return collected
 }

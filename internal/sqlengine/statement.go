@@ -141,6 +141,7 @@ func (s *Session) startExecution(ctx *sql.Context, statement parsedStatement) (r
 	if err != nil {
 		return resultSet{}, err
 	}
+	defer selectDatabaseForViews(ctx, statement.getExecutedTree(ctx))()
 	named, isNameTaken := ctx.GetPreparedQuery(statement.text) // by PREPARE; go-mysql-server would run that tree instead
 	if isNameTaken {
 		defer ctx.PrepareQuery(statement.text, named)
@@ -277,6 +278,7 @@ func (s *Session) describeResult(ctx *sql.Context, statement parsedStatement) (s
 	if err := s.authorizeStatement(ctx, statement.tree); err != nil {
 		return nil, err
 	}
+	defer selectDatabaseForViews(ctx, statement.tree)()
 	node, err := s.state.plans.FindBoundPlan(ctx, statement.reusable.Template, s.engine.accounts.loadCount.Load(), func() (sql.Node, error) {
 		bound, _, err := planbuilder.New(ctx, s.engine.executor.Analyzer.Catalog, nil).BindOnly(statement.tree, statement.text, nil)
 		return bound, err

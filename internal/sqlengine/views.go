@@ -15,6 +15,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/expression"
+	"meshdb/internal/schema"
 	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/sqlengine/binder"
 	"meshdb/internal/sqlengine/syntax"
@@ -48,6 +49,26 @@ func (s *Session) createView(ctx *sql.Context, statement parsedStatement, view *
 		}
 	}
 	return result, err
+}
+
+// selectDatabaseForViews makes information_schema current until restore, if no database is and tree reads a view and no
+// unqualified table. go-mysql-server binds no view without a current database.
+func selectDatabaseForViews(ctx *sql.Context, tree sqlparser.Statement) (restore func()) {
+	readsView := false
+	if ctx.GetCurrentDatabase() == "" {
+		typing.RewriteSyntax(tree, func(node any) any {
+			if name, isTable := node.(sqlparser.TableName); isTable && !name.DbQualifier.IsEmpty() {
+				database, err := backend.FindDatabaseDefinition(ctx, name.DbQualifier.String())
+				readsView = readsView || err == nil && database.GetObject(schema.ObjectView, name.Name.String()) != nil
+			}
+			return node
+		})
+	}
+	if !readsView || len(listUnqualifiedTables(tree)) > 0 {
+		return func() {}
+	}
+	ctx.SetCurrentDatabase(sql.InformationSchemaDatabaseName)
+	return func() { ctx.SetCurrentDatabase("") }
 }
 
 func (s *Session) bindStatement(ctx *sql.Context, tree sqlparser.Statement, text string) (sql.Node, error) {

@@ -25,7 +25,7 @@ import (
 
 // Account holds privileges.
 type Account interface {
-	// GetName returns the name for an error message.
+	// GetName returns the account as 'user'@'host'.
 	GetName() string
 	// HasPrivilege reports whether the account has a privilege on a table or, if table is empty, on all of database.
 	HasPrivilege(privilege sql.PrivilegeType, database, table string) bool
@@ -190,6 +190,8 @@ func (s scope) checkNode(pointer reflect.Value) (err error) {
 		err = s.checkDefinition(node)
 	case *sqlparser.Show:
 		err = s.checkShow(node)
+	case *sqlparser.ShowGrants:
+		err = s.checkShowGrants(node)
 	case *sqlparser.Call:
 		err = s.checkCall(node)
 	case *sqlparser.SetVarExpr:

@@ -2,6 +2,7 @@ package access
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -90,6 +91,14 @@ func (s scope) checkShow(show *sqlparser.Show) error {
 		return s.newDenial("SHOW", shown)
 	}
 	return err
+}
+
+// checkShowGrants lets an account see its own grants.
+func (s scope) checkShowGrants(show *sqlparser.ShowGrants) error {
+	if show.For == nil || fmt.Sprintf("'%s'@'%s'", show.For.Name, cmp.Or(show.For.Host, "%")) == s.Account.GetName() {
+		return nil
+	}
+	return s.requirePrivileges(table{databaseName: "mysql", name: "user"}, sql.PrivilegeType_Select)
 }
 
 func (s scope) checkCall(call *sqlparser.Call) error {

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -20,6 +21,8 @@ type database struct {
 type ObjectSession interface {
 	// GetNewObjectDefiner returns the Definer of the view or trigger that the statement creates.
 	GetNewObjectDefiner() string
+	// CanSeeTable reports whether the account has any privilege on a table or view.
+	CanSeeTable(databaseName, tableName string) bool
 	CanSeeTriggers(databaseName, tableName string) bool
 }
 
@@ -84,7 +87,9 @@ func (d *database) GetTableNames(ctx *sql.Context) ([]string, error) {
 	for i, table := range definition.Tables {
 		names[i] = table.Name
 	}
-	return names, nil
+	return slices.DeleteFunc(names, func(name string) bool {
+		return d.showsDeclarations && !ctx.Session.(ObjectSession).CanSeeTable(d.Name(), name)
+	}), nil
 }
 
 func (d *database) GetCollation(ctx *sql.Context) sql.CollationID {
@@ -200,7 +205,10 @@ func (d *database) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDef
 }
 
 func (d *database) AllViews(ctx *sql.Context) ([]sql.ViewDefinition, error) {
-	return listObjects(ctx, d, schema.ObjectView, convertView)
+	views, err := listObjects(ctx, d, schema.ObjectView, convertView)
+	return slices.DeleteFunc(views, func(view sql.ViewDefinition) bool {
+		return !ctx.Session.(ObjectSession).CanSeeTable(d.Name(), view.Name)
+	}), err
 }
 
 // GetTriggers omits the triggers that the account cannot see, because go-mysql-server fails on one whose table it cannot resolve.

@@ -4,6 +4,7 @@ import (
 	"reflect"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/information_schema"
 )
 
 // unsharedDatabase gives each statement its own copy of a table of information_schema. The analyzer stores in such a table the
@@ -17,5 +18,41 @@ func (d unsharedDatabase) GetTableInsensitive(ctx *sql.Context, name string) (sq
 		copied.Elem().Set(shared.Elem())
 		table = copied.Interface().(sql.Table)
 	}
+	if views, isGeneric := table.(*information_schema.InformationSchemaTable); isGeneric && views.TableName == information_schema.ViewsTableName {
+		views.Reader = readInEachDatabase(views.Reader)
+	}
 	return table, exists, err
+}
+
+type tableReader = func(*sql.Context, sql.Catalog) (sql.RowIter, error)
+
+// readInEachDatabase corrects the reader of information_schema.views, which binds each view in the current database, and omits it
+// if that fails.
+func readInEachDatabase(read tableReader) tableReader {
+	return func(ctx *sql.Context, catalog sql.Catalog) (sql.RowIter, error) {
+		defer ctx.SetCurrentDatabase(ctx.GetCurrentDatabase())
+		var rows []sql.Row
+		for _, database := range catalog.AllDatabases(ctx) {
+			ctx.SetCurrentDatabase(database.Name())
+			views, err := read(ctx, singleDatabaseCatalog{catalog, database})
+			if err != nil {
+				return nil, err
+			}
+			listed, err := sql.RowIterToRows(ctx, views)
+			if rows = append(rows, listed...); err != nil {
+				return nil, err
+			}
+		}
+		return sql.RowsToRowIter(rows...), nil
+	}
+}
+
+// singleDatabaseCatalog lists one database, and still finds the others by name.
+type singleDatabaseCatalog struct {
+	sql.Catalog
+	listed sql.Database
+}
+
+func (c singleDatabaseCatalog) AllDatabases(*sql.Context) []sql.Database {
+	return []sql.Database{c.listed}
 }
