@@ -8,6 +8,8 @@ holder's password. The first holder got the new grants.
 **Fix.** Creating a dropped name starts a random generation, which is part of the password's key, and a new grant version. A session keeps
 the generation that it logged in with, and gets error 1045 once that or its account is gone.
 
-**Test.** `TestNewAccountGetsNothingOfItsDroppedNamesake`.
+A branch records the generation of its creator too.
+
+**Test.** `TestNewAccountGetsNothingOfItsDroppedNamesake`, `TestNewAccountGetsNoBranchOfItsDroppedNamesake`.
 
 **Cost.** New kinds of account setting in format 3.

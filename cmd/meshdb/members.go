@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -66,7 +67,8 @@ func describeContact(member peer.Member) string {
 }
 
 func revokeMember(i *invocation) error {
-	return callAPI(i, "Revoking", http.MethodPost, "/members/"+url.PathEscape(i.arguments[0])+"/revoke", nil, func(revocation api.Revocation) {
+	segment := strings.ReplaceAll(url.PathEscape(i.arguments[0]), ".", "%2E") // a member of an earlier release can be named ".."
+	return callAPI(i, "Revoking", http.MethodPost, "/members/"+segment+"/revoke", nil, func(revocation api.Revocation) {
 		i.printLine("Revoked %s in commit %s. Each member refuses it once that commit arrives.", revocation.Name, revocation.Commit)
 	})
 }

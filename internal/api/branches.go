@@ -21,7 +21,7 @@ func (s *Server) listBranches(*call) (BranchList, error) {
 }
 
 func (s *Server) createBranch(c *call, request BranchName) (branch.Info, error) {
-	return s.node.Branches.CreateAs(c.getContext(), request.Name, c.account.Name)
+	return s.node.Branches.CreateAs(c.getContext(), request.Name, c.privileges.GetBranchCreator())
 }
 
 func (s *Server) refreshBranch(c *call) (branch.Info, error) {

@@ -1,6 +1,8 @@
 package sqlengine
 
 import (
+	"strings"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
@@ -26,6 +28,8 @@ type accountSession struct {
 	// triggerDefiner is the Definer of the running trigger, and newObjectDefiner that of the view or trigger that is being created.
 	triggerDefiner, newObjectDefiner string
 	isInTrigger                      bool
+	// hasSubstituteDatabase is true while selectDatabaseForViews has selected one.
+	hasSubstituteDatabase bool
 }
 
 func (e *Engine) newAccountSession(client sql.Client, id uint32) *accountSession {
@@ -55,7 +59,7 @@ func (s *accountSession) SetPrivilegeSet(privileges sql.PrivilegeSet, counter ui
 			extended.UnionWith(indirect)
 		}
 		restrictSuper(extended)
-		for _, branchName := range s.engine.options.Branches.ListCreatedBy(s.Client().User) {
+		for _, branchName := range s.engine.options.Branches.ListCreatedBy(s.engine.accounts.getBranchCreator(s.Client())) {
 			for _, database := range extended.GetDatabases() {
 				if name, ownBranchName := backend.SplitDatabaseName(database.Name()); ownBranchName == "" {
 					copyPrivileges(extended, database, name+"@"+branchName)
@@ -65,6 +69,14 @@ func (s *accountSession) SetPrivilegeSet(privileges sql.PrivilegeSet, counter ui
 	}
 	s.BaseSession.SetPrivilegeSet(privileges, counter)
 }
+
+// getBranchCreator returns the name under which the branches of client are listed. That of a reused user name has its generation.
+func (a *accounts) getBranchCreator(client sql.Client) string {
+	return strings.TrimSuffix(client.User+"\x00"+a.loadedSettings.Load().getGeneration(getClientAccount(client)), "\x00")
+}
+
+// GetBranchCreator returns the creator to give to branch.Manager.CreateAs.
+func (p Privileges) GetBranchCreator() string { return p.accounts.getBranchCreator(p.ctx.Client()) }
 
 func copyPrivileges(target mysql_db.PrivilegeSet, source sql.PrivilegeSetDatabase, databaseName string) {
 	target.AddDatabase(databaseName, source.ToSlice()...)

@@ -46,3 +46,14 @@ func TestCreatorHasItsNodePrivilegesOnItsBranch(t *testing.T) {
 	node.root.execute("CALL mesh_branch_delete('study', '--force'); CALL mesh_branch('study')")
 	ada.requireError(readVisits, mysql.ERDBAccessDenied)
 }
+
+func TestNewAccountGetsNoBranchOfItsDroppedNamesake(t *testing.T) {
+	node := newTestNode(t)
+	const createAccount = "CREATE USER ada; GRANT SELECT ON main.* TO ada; GRANT EXECUTE ON PROCEDURE main.mesh_branch TO ada"
+	node.root.execute("CREATE TABLE t (id INT);" + createAccount)
+	node.openSession("ada", "main").execute("CALL mesh_branch('first'); SELECT * FROM `main@first`.t")
+	node.root.execute("DROP USER ada;" + createAccount)
+	ada := node.openSession("ada", "main")
+	ada.requireError("SELECT * FROM `main@first`.t", mysql.ERDBAccessDenied)
+	ada.execute("CALL mesh_branch('second'); SELECT * FROM `main@second`.t")
+}

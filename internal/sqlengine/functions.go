@@ -4,16 +4,20 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/sqlengine/backend"
 )
 
 // Function returns the functions that meshdb adds or replaces.
-func (extendedProvider) Function(_ *sql.Context, _, name string) (sql.Function, bool) {
+func (extendedProvider) Function(ctx *sql.Context, _, name string) (sql.Function, bool) {
 	switch name = strings.ToLower(name); name {
 	case lastCommitFunctionName, previewTokenFunctionName:
 		return sql.NewFunction0(name, func(*sql.Context) sql.Expression { return sessionFunction{name} }), true
+	case "database", "schema":
+		return sql.NewFunction0(name, func(*sql.Context) sql.Expression { return expression.NewLiteral(nil, types.LongText) }),
+			ctx.GetCurrentDatabase() == sql.InformationSchemaDatabaseName && getSession(ctx).state.hasSubstituteDatabase
 	case "load_file":
 		return sql.FunctionN{Name: name, Fn: func(*sql.Context, ...sql.Expression) (sql.Expression, error) {
 			return nil, backend.NewUnsupportedError("LOAD_FILE", "send the content as a parameter")

@@ -257,7 +257,7 @@ func (c *procedureCall) runResolution(arguments []string, resolve func(*store.St
 func (c *procedureCall) getBranches() *branch.Manager { return c.session.engine.options.Branches }
 
 func (c *procedureCall) createBranch() ([]sql.Row, error) {
-	created, err := c.getBranches().CreateAs(c.ctx, c.arguments[0], c.options.Author)
+	created, err := c.getBranches().CreateAs(c.ctx, c.arguments[0], c.session.engine.accounts.getBranchCreator(c.session.state.Client()))
 	return []sql.Row{{created.Name}}, err
 }
 

@@ -68,7 +68,12 @@ func selectDatabaseForViews(ctx *sql.Context, tree sqlparser.Statement) (restore
 		return func() {}
 	}
 	ctx.SetCurrentDatabase(sql.InformationSchemaDatabaseName)
-	return func() { ctx.SetCurrentDatabase("") }
+	state := getSession(ctx).state
+	state.hasSubstituteDatabase = true
+	return func() {
+		ctx.SetCurrentDatabase("")
+		state.hasSubstituteDatabase = false
+	}
 }
 
 func (s *Session) bindStatement(ctx *sql.Context, tree sqlparser.Statement, text string) (sql.Node, error) {

@@ -52,3 +52,10 @@ func TestSuperReadsNoHistory(t *testing.T) {
 	requireAPIError(t, 403, client.Call(clinic.ctx, "GET", "/commits", nil, nil))
 	require.NoError(t, client.Call(clinic.ctx, "POST", "/gc", nil, nil))
 }
+
+func TestRevocationReachesMembersNamedWithDots(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic").start()
+	for _, name := range []string{".", "..", "a.b"} {
+		clinic.requireFailure(`unknown member "`+name+`"`, "members revoke", name)
+	}
+}
