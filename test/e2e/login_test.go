@@ -56,6 +56,6 @@ func TestSuperReadsNoHistory(t *testing.T) {
 func TestRevocationReachesMembersNamedWithDots(t *testing.T) {
 	clinic := newCluster(t).initNode("clinic").start()
 	for _, name := range []string{".", "..", "a.b"} {
-		clinic.requireFailure(`unknown member "`+name+`"`, "members revoke", name)
+		clinic.requireFailure(`unknown member "`+name+`"`, "members", "revoke", name)
 	}
 }
