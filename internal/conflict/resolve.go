@@ -223,7 +223,7 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 		return err
 	case action == ActionDelete && open.Table.Drop != nil:
 		row.draft.Delete()
-		return r.acceptDrop(open.Table.Drop, schema.AcceptDrop(open.Table.ID, 0))
+		return cmp.Or(r.deleteSuppressedCopies(row), r.acceptDrop(open.Table.Drop, schema.AcceptDrop(open.Table.ID, 0)))
 	case row.stored.IsSuppressed && open.Kind == merge.ConflictDelete:
 		return r.resolveSuppressedRow(row)
 	case action == ActionDelete:

@@ -1,6 +1,7 @@
 package conflict
 
 import (
+	"cmp"
 	"slices"
 
 	"meshdb/internal/history"
@@ -23,7 +24,7 @@ func (r *resolution) resolveSchemaConflict(open *openConflict) error {
 		return r.undoDrop(open)
 	case open.Table.Drop != nil:
 		row.draft.AcceptDrop(nil)
-		return r.acceptDrop(open.Table.Drop, schema.ConfirmDrop(open.Table.ID, 0))
+		return cmp.Or(r.deleteSuppressedCopies(row), r.acceptDrop(open.Table.Drop, schema.ConfirmDrop(open.Table.ID, 0)))
 	case column.Drop != nil:
 		row.draft.AcceptDrop(column)
 		row.draft.Affirm()

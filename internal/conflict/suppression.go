@@ -44,6 +44,9 @@ func (b *detailBuilder) addSuppression(key []byte) error {
 	}
 	b.Reason = "the row got this key, and was removed under its previous one"
 	sourceKeys, err := b.suppressions.listSources(b.view, b.table, key)
+	if len(sourceKeys) == 0 {
+		b.Reason = "a migration copied the row from a dropped table, in which another node had deleted it"
+	}
 	for _, sourceKey := range sourceKeys {
 		source, err := b.rows.GetRow(b.table.ID, []byte(sourceKey))
 		if err != nil {
@@ -83,6 +86,9 @@ func (r *resolution) resolveSuppressedRow(row *draftRow) error {
 		row.deleteSuppressed()
 	}
 	sourceKeys, err := r.suppressions.listSources(r.view, row.table, row.key)
+	if len(sourceKeys) == 0 && err == nil {
+		return r.settleSuppressedRow(row.table, row.key)
+	}
 	for _, key := range sourceKeys {
 		source, err := r.loadRow(row.table, []byte(key))
 		if err != nil {
@@ -173,4 +179,17 @@ func (d *draftRow) deleteSuppressed() {
 	if d.draft.GetRow().IsShown() {
 		d.draft.Delete(keptColumns...)
 	}
+}
+
+// deleteSuppressedCopies applies to a resolution that accepts the drop of the table of original. That would show its copies.
+func (r *resolution) deleteSuppressedCopies(original *draftRow) error {
+	for _, table := range derive.ListCopyTables(r.view.GetCatalog(), original.table) {
+		row, err := r.loadRow(table, original.key)
+		if err != nil {
+			return err
+		} else if row.stored.IsSuppressed {
+			row.deleteSuppressed()
+		}
+	}
+	return nil
 }

@@ -134,11 +134,12 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Row) error) error {
 		f.conflictsBefore = f.row.AppendConflicts(f.conflictsBefore, f.Table, before)
 	}
 	f.marksBefore = f.appendMarks(f.marksBefore[:0], key)
-	mayAffectSuppression, presenceBefore := f.row.MayAffectSuppression(), (&merge.Row{Versions: f.row.GetPresence()}).GetFingerprint()
+	mayAffectSuppression, presenceBefore := f.row.MayAffectSuppression(f.Table), (&merge.Row{Versions: f.row.GetPresence()}).GetFingerprint()
 	if err := edit(&f.row); err != nil {
 		return err
 	}
-	if (mayAffectSuppression || f.row.MayAffectSuppression()) && (&merge.Row{Versions: f.row.GetPresence()}).GetFingerprint() != presenceBefore {
+	if (mayAffectSuppression || f.row.MayAffectSuppression(f.Table)) &&
+		(&merge.Row{Versions: f.row.GetPresence()}).GetFingerprint() != presenceBefore {
 		f.output.mayAffectSuppression = true
 	}
 	if err := f.archiveLongHistory(key); err != nil {

@@ -21,14 +21,14 @@ func (s *State) ReadPresence(row *merge.Row, table commit.TableID, key []byte) e
 	return cmp.Or(err, DecodeRow(row, s, table, key, stored, SelectNoValues))
 }
 
-// FindSuppressedRows returns, by the key of each row that must be suppressed, the keys that suppress it. It also returns the
-// keys of the rows that are stored as suppressed.
+// FindSuppressedRows returns, by the key of each row that must be suppressed, the keys that suppress it, which are none for
+// a copy. It also returns the keys of the rows that are stored as suppressed.
 func FindSuppressedRows(source State, table *schema.Table) (sources map[string][]string, storedKeys []string, err error) {
-	if source.Counts[table.ID].Conflicts == 0 {
-		return nil, nil, nil
+	if sources, err = findCopiesOfDeletedRows(source, table); err != nil || source.Counts[table.ID].Conflicts == 0 {
+		return sources, nil, err
 	}
 	var row, moved merge.Row
-	sources, prefix := map[string][]string{}, EncodeConflictKey(merge.Conflict{Kind: merge.ConflictDelete}, nil, nil)
+	prefix := EncodeConflictKey(merge.Conflict{Kind: merge.ConflictDelete}, nil, nil)
 	err = source.ScanPrefix(kv.GetConflictSpace(table.ID), prefix, func(conflictKey, _ []byte) error {
 		key := conflictKey[len(prefix):]
 		if err := source.ReadPresence(&row, table.ID, key); err != nil {
@@ -45,9 +45,45 @@ func FindSuppressedRows(source State, table *schema.Table) (sources map[string][
 	return sources, storedKeys, err
 }
 
-// ComputeSuppression returns the change that makes merge.Row.IsSuppressed correct in tables. It has no writes if it is.
+// findCopiesOfDeletedRows returns a map whose keys are those of the rows of table that merge.Row.IsCopyOfDeletedRow selects.
+// Each original is in a schema conflict.
+func findCopiesOfDeletedRows(source State, table *schema.Table) (map[string][]string, error) {
+	var original, row merge.Row
+	keys, prefix := map[string][]string{}, EncodeConflictKey(merge.Conflict{Kind: merge.ConflictSchema}, nil, nil)
+	for _, copied := range table.Copies {
+		err := source.ScanPrefix(kv.GetConflictSpace(copied.Source), prefix, func(conflictKey, _ []byte) error {
+			key := conflictKey[len(prefix):]
+			err := cmp.Or(source.ReadPresence(&original, copied.Source, key), source.ReadPresence(&row, table.ID, key))
+			if err == nil && row.IsCopyOfDeletedRow(copied, source.Catalog.Tables[copied.Source], &original) {
+				keys[string(key)] = nil
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return keys, nil
+}
+
+// ListCopyTables returns the tables into which migrations have copied source.
+func ListCopyTables(catalog *schema.Catalog, source *schema.Table) []*schema.Table {
+	if source.Drop == nil {
+		return nil
+	}
+	return slices.DeleteFunc(ListTables(catalog), func(table *schema.Table) bool {
+		return !slices.ContainsFunc(table.Copies, func(copied schema.Copy) bool { return copied.Source == source.ID })
+	})
+}
+
+// ComputeSuppression returns the change that makes merge.Row.IsSuppressed correct in tables, and in their copies. It has no
+// writes if it is.
 func ComputeSuppression(pool concurrent.Pool, base State, tables []*schema.Table) (Delta, error) {
 	var tasks []FoldTask
+	for _, table := range tables {
+		tables = slices.Concat(tables, ListCopyTables(base.Catalog, table))
+	}
+	tables = slices.Compact(slices.SortedFunc(slices.Values(tables), func(left, right *schema.Table) int { return cmp.Compare(left.ID, right.ID) }))
 	for _, table := range tables {
 		if table.Drop != nil {
 			continue

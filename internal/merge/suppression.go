@@ -5,7 +5,9 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/schema"
 )
 
 // A deletion wins over a concurrent primary key update too, although it names only the old key. The row under the new key is
@@ -16,9 +18,10 @@ import (
 func (r *Row) IsVisible() bool { return r.IsShown() && !r.IsSuppressed }
 
 // MayAffectSuppression reports whether a change to or from the row's presence can suppress a row, or end that.
-func (r *Row) MayAffectSuppression() bool {
-	return r.IsSuppressed || slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
-		return version.Kind != commit.KindWrite || getMoveRecord(version.Value) != nil
+func (r *Row) MayAffectSuppression(table *schema.Table) bool {
+	return r.IsSuppressed || table.Drop != nil || slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
+		return version.Kind != commit.KindWrite || getMoveRecord(version.Value) != nil ||
+			slices.ContainsFunc(table.Copies, func(copied schema.Copy) bool { return version.Clock < copied.DropClock })
 	})
 }
 
@@ -123,4 +126,13 @@ func (d *Draft) RestoreSuppressed() {
 	for _, column := range d.table.Columns {
 		d.writeValues(column, slices.Clone(selectGeneration(d.row.GetRegister(column.ID), d.generation)), commit.Pending)
 	}
+}
+
+// IsCopyOfDeletedRow reports whether only the run copied of a migration has inserted r, and had not seen the deletion of
+// original, the row with the same key in the dropped table source. Such a row is suppressed too.
+func (r *Row) IsCopyOfDeletedRow(copied schema.Copy, source *schema.Table, original *Row) bool {
+	presence := r.GetPresence()
+	return len(presence) == 1 && r.IsShown() && presence[0].Kind == commit.KindWrite &&
+		presence[0].Clock > copied.CreationClock && presence[0].Clock < copied.DropClock &&
+		slices.ContainsFunc(original.ListDeletions(), func(dot causal.Dot) bool { return !copied.Seen.Covers(dot) && !source.Drop.Seen.Covers(dot) })
 }

@@ -64,6 +64,8 @@ type Table struct {
 	ReferencedBy []*ForeignKey
 	// DroppedColumns lists the columns that were dropped.
 	DroppedColumns []*Column
+	// Copies lists the runs of copy migrations into a live table.
+	Copies []Copy
 	// ReplacesParent is true if the table took the name of a dropped one that rows of a live table can refer to.
 	ReplacesParent bool
 	// Drop is nil unless the table, or its database, was dropped.

@@ -45,7 +45,9 @@ type tableState struct {
 	checks         []member[CheckDefinition]
 	confirmations  []Conflict // see confirmDrop
 	changes        []appliedChange
-	replacesParent bool // see Table.ReplacesParent
+	creationClocks []causal.Clock // ascending
+	drops          []Copy         // since the last restore, without CreationClock
+	replacesParent bool           // see Table.ReplacesParent
 	dropState
 }
 

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -165,7 +167,7 @@ func (j *MergeJob) Install() error {
 	if err := j.completeIndexSpill(); err != nil {
 		return err
 	}
-	if err := j.Result.UpdateSuppression(j.Pool, j.listRestoredTables()); err != nil {
+	if err := j.Result.UpdateSuppression(j.Pool, j.listRedefinedTables()); err != nil {
 		return err
 	}
 	s := j.Store
@@ -207,14 +209,16 @@ func (j *MergeJob) Install() error {
 	return s.commitLocked(batch, tables, j.Admission, j.Result.After, nil)
 }
 
-// listRestoredTables returns the tables whose drop the job undoes.
-func (j *MergeJob) listRestoredTables() (restored []*schema.Table) {
-	for _, previous := range derive.ListTables(j.Base.GetCatalog()) {
-		if table := j.Result.After.Catalog.Tables[previous.ID]; previous.Drop != nil && table.Drop == nil {
-			restored = append(restored, table)
-		}
+// listRedefinedTables returns the tables in which the job's schema changes can suppress a row, or end that.
+func (j *MergeJob) listRedefinedTables() []*schema.Table {
+	before, after := j.Base.GetCatalog(), j.Result.After.Catalog
+	if before == after {
+		return nil
 	}
-	return restored
+	return slices.DeleteFunc(derive.ListTables(after), func(table *schema.Table) bool {
+		previous := cmp.Or(before.Tables[table.ID], table)
+		return previous.Drop == nil && len(previous.Copies)+len(table.Copies) == 0
+	})
 }
 
 func (s *Store) takeConcurrentGroups() []*localGroup {
