@@ -28,10 +28,7 @@ type systemTableDefinition struct {
 
 const commitsTableName, conflictsTableName = "mesh_commits", "mesh_conflicts"
 
-var (
-	nameType = types.MustCreateStringWithDefaults(sqltypes.VarChar, 255)
-	jsonType = value.MustParseType("json")
-)
+var nameType = types.MustCreateStringWithDefaults(sqltypes.VarChar, 255)
 
 var systemTables = map[string]systemTableDefinition{
 	commitsTableName: {
