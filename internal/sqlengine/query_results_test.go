@@ -110,6 +110,7 @@ func TestStrictWriteFailsIfExpressionLosesValue(t *testing.T) {
 		}
 	}
 	session.requireRows("SELECT SUM(n), COUNT(day), MAX(name) FROM t WHERE name = 0 OR name = 7", "60 3 bob")
+	session.requireRows("UPDATE t SET n = n + 1 WHERE day > '' AND day < '2024-02-31' AND day >= '2024-02-00'; SELECT SUM(n) FROM t", "62")
 	session.requireRows("UPDATE IGNORE t SET n = CAST(name AS SIGNED); SET sql_mode = ''; UPDATE t SET n = n + 1 WHERE name = 0; SELECT SUM(n) FROM t", "9")
 }
 

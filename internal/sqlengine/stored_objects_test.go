@@ -118,3 +118,18 @@ func TestObjectStoredAsWrittenWorks(t *testing.T) {
 	require.Len(t, node.root.execute("SHOW TRIGGERS"), 1)
 	require.NotContains(t, node.root.execute("SHOW CREATE TRIGGER x")[0], "/*!")
 }
+
+func TestShownTriggersCanBeCreatedInTheirOrder(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (s TEXT)")
+	for _, trigger := range [][2]string{{"b", ""}, {"a", "PRECEDES b"}, {"c", "FOLLOWS `a`"}} {
+		session.execute("CREATE TRIGGER " + trigger[0] + " BEFORE INSERT ON t FOR EACH ROW " + trigger[1] + " SET NEW.s = CONCAT(NEW.s, '" + trigger[0] + "')")
+	}
+	session.requireRows("INSERT INTO t VALUES (''); SELECT s FROM t", "acb")
+	dump := "DROP TABLE t; CREATE TABLE t (s TEXT);"
+	for _, name := range session.execute("SELECT trigger_name FROM information_schema.triggers ORDER BY action_order") {
+		statement, _, _ := strings.Cut(strings.TrimPrefix(session.execute("SHOW CREATE TRIGGER " + name)[0], name), " utf8mb4")
+		dump += statement + ";"
+	}
+	session.requireRows(dump+"INSERT INTO t VALUES (''); SELECT s FROM t", "acb")
+}

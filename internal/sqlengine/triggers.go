@@ -12,6 +12,7 @@ import (
 	"meshdb/internal/schema"
 	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/sqlengine/routine"
+	"meshdb/internal/sqlengine/syntax"
 )
 
 // This file finds and runs the triggers of a table. trigger_rows.go says when.
@@ -50,7 +51,10 @@ func compileTriggers(ctx *sql.Context, objects []*schema.StoredObject) (*databas
 		}
 		tableName := strings.ToLower(program.Definition.Table.Name.String())
 		earlier := compiled.byTable[tableName]
-		compiled.byTable[tableName] = slices.Insert(earlier, findTriggerIndex(earlier, program.Definition.TriggerSpec.Order), compiledTrigger{program, err, object.Definer})
+		index := syntax.FindTriggerIndex(earlier, program.Definition.TriggerSpec.Order, func(trigger compiledTrigger) string {
+			return trigger.Definition.TriggerSpec.TrigName.Name.String()
+		})
+		compiled.byTable[tableName] = slices.Insert(earlier, index, compiledTrigger{program, err, object.Definer})
 	}
 	return compiled, nil
 }
@@ -60,20 +64,6 @@ func findTrigger(triggers []compiledTrigger, name string) (index int) {
 	return slices.IndexFunc(triggers, func(trigger compiledTrigger) bool {
 		return trigger.Definition.TriggerSpec.TrigName.Name.EqualString(name)
 	})
-}
-
-// findTriggerIndex returns the index among earlier of a new trigger, whose FOLLOWS or PRECEDES can be nil.
-func findTriggerIndex(earlier []compiledTrigger, order *sqlparser.TriggerOrder) int {
-	index := -1
-	if order != nil {
-		index = findTrigger(earlier, order.OtherTriggerName)
-	}
-	if index < 0 {
-		return len(earlier)
-	} else if order.PrecedesOrFollows == sqlparser.FollowsStr {
-		return index + 1
-	}
-	return index
 }
 
 // listTriggers returns the triggers of target in the order in which they run.

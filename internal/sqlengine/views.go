@@ -163,6 +163,15 @@ func (s *Session) formatColumns(ctx *sql.Context, query *sqlparser.Select) strin
 	if !isProjection {
 		return ""
 	}
+	spellings := map[string]string{} // the plan has each table's name in lowercase, which MySQL would not find
+	typing.RewriteSyntax(query.From, func(node any) any {
+		if table, isTable := node.(*sqlparser.AliasedTableExpr); isTable {
+			name, _ := table.Expr.(sqlparser.TableName)
+			spelling := cmp.Or(table.As.String(), name.Name.String())
+			spellings[strings.ToLower(spelling)] = spelling
+		}
+		return node
+	})
 	var names []string
 	isListed := map[string]bool{}
 	for _, selected := range projection.Projections {
@@ -171,7 +180,7 @@ func (s *Session) formatColumns(ctx *sql.Context, query *sqlparser.Select) strin
 			return ""
 		}
 		isListed[strings.ToLower(field.String())] = true
-		names = append(names, expression.QuoteIdentifier(field.Table())+"."+expression.QuoteIdentifier(field.Name()))
+		names = append(names, expression.QuoteIdentifier(cmp.Or(spellings[field.Table()], field.Table()))+"."+expression.QuoteIdentifier(field.Name()))
 	}
 	return strings.Join(names, ", ")
 }

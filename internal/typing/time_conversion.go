@@ -220,6 +220,17 @@ func (c *comparedTime) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return nil, err
 	}
 	source := c.Expression.Type(ctx)
+	// A bound such as '2024-02-31' or '' is valid, so it must not raise the warning that fails a strict write.
+	if text, isText := evaluated.(string); isText && getClass(c.Target) == classDate && len(c.Expression.Children()) == 0 {
+		if _, isColumn := c.Expression.(*expression.GetField); !isColumn {
+			fields, isRead := readDateFields(text, source)
+			if date, exists := fields.toTime(); isRead && !exists {
+				return date, nil
+			} else if text == "" {
+				return types.ZeroTime, nil
+			}
+		}
+	}
 	if converted, err := convertValue(ctx, evaluated, source, c.Target); converted != nil || err != nil ||
 		getClass(c.Target) == classTime && getClass(source).isNumber() {
 		return converted, err

@@ -216,8 +216,12 @@ func (d *database) GetTriggers(ctx *sql.Context) (triggers []sql.TriggerDefiniti
 	objects, err := listObjects(ctx, d, schema.ObjectTrigger, func(object *schema.StoredObject) *schema.StoredObject { return object })
 	for _, object := range objects {
 		if ctx.Session.(ObjectSession).CanSeeTriggers(d.Name(), object.GetTriggerTableName()) {
-			triggers = append(triggers, sql.TriggerDefinition{
-				Name: object.Name, CreateStatement: readDefinition(object).String(),
+			statement, index := readDefinition(object), len(triggers)
+			if getTransaction(ctx).Statement.IsQuery { // as in MySQL, they are shown in their order, in which a dump creates them
+				index = syntax.FindTriggerIndex(triggers, statement.CutTriggerOrder(), func(trigger sql.TriggerDefinition) string { return trigger.Name })
+			}
+			triggers = slices.Insert(triggers, index, sql.TriggerDefinition{
+				Name: object.Name, CreateStatement: statement.String(),
 				CreatedAt: time.UnixMicro(object.CreatedUnixMicros).UTC(), SqlMode: object.SQLMode,
 			})
 		}

@@ -91,6 +91,34 @@ func (d *Definition) RemoveBranchQualifiers(database, branch string) bool {
 	return true
 }
 
+// CutTriggerOrder removes FOLLOWS or PRECEDES from a trigger, and returns it, or nil if it has neither.
+func (d *Definition) CutTriggerOrder() *sqlparser.TriggerOrder {
+	index := d.skipName(d.findTableName()) + len([]string{"for", "each", "row"})
+	if !d.hasToken(index, sqlparser.FollowsStr) && !d.hasToken(index, sqlparser.PrecedesStr) || index+1 == len(d.tokens) {
+		return nil
+	}
+	d.replacements[index], d.replacements[index+1] = "", ""
+	order := &sqlparser.TriggerOrder{PrecedesOrFollows: strings.ToLower(d.tokens[index].text), OtherTriggerName: d.tokens[index+1].text}
+	if d.tokens[index+1].kind == tokenQuotedName {
+		order.OtherTriggerName = unquoteName(order.OtherTriggerName)
+	}
+	return order
+}
+
+// FindTriggerIndex returns the position of a trigger with order, which can be nil, among the earlier ones of its table.
+// getName returns the name of one.
+func FindTriggerIndex[Trigger any](earlier []Trigger, order *sqlparser.TriggerOrder, getName func(Trigger) string) int {
+	index := slices.IndexFunc(earlier, func(trigger Trigger) bool {
+		return order != nil && strings.EqualFold(getName(trigger), order.OtherTriggerName)
+	})
+	if index < 0 {
+		return len(earlier)
+	} else if order.PrecedesOrFollows == sqlparser.FollowsStr {
+		return index + 1
+	}
+	return index
+}
+
 // HasPipes reports whether the statement has the operator ||.
 func (d *Definition) HasPipes() bool {
 	return slices.ContainsFunc(d.tokens, func(current token) bool {
