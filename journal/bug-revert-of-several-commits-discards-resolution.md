@@ -9,6 +9,6 @@ that origin then took it for its own.
 
 **Test.** `TestRevertOfSeveralCommitsKeepsResolutionThatChoseOneOfThem` in `internal/history`, and seeds 1433 and 6557. Other seeds
 reported a displaced edit wrongly: the test looked for the version that had outranked it only among the inline history records. It now
-reads the archived ones too, and requires that this version has the shown value.
+reads the archived ones too, and requires that an undone commit had removed this version.
 
 **Cost.** Not measured.

@@ -168,8 +168,8 @@ func deleteCascading(w *storetest.Writer, tableName string, id int) {
 type storedRow struct {
 	merge.Row
 	columnIDs map[string]commit.ColumnID
-	// superseded has the versions in the row's history, with its archived records.
-	superseded []merge.Version
+	// records is the row's history with its archived part. Its values are not valid.
+	records []merge.Supersession
 }
 
 // readRows returns every row by the text of its table and key, and requires that shown rows are whole.
@@ -188,21 +188,27 @@ func readRows(t *testing.T, node *storetest.Node) map[string]*storedRow {
 					table.Name, column.Name)
 			}
 			records, err := readers.GetHistory(table.ID, key, row)
-			for _, record := range records {
-				copied.superseded = append(copied.superseded, record.Versions...)
-			}
+			copied.records = records
 			return errors.Join(err, copied.Decode(row.Append(nil)))
 		}))
 	}
 	return rows
 }
 
-// hadLost reports whether the row's history has a version with the value of winner that outranks edit.
-func (r *storedRow) hadLost(edit, winner merge.Version) bool {
+// hadLost reports whether edit is outranked by a version that a commit superseded for which isUndone is true.
+func (r *storedRow) hadLost(edit merge.Version, isUndone func(merge.Version) bool) bool {
+	isRemoved := map[commit.Reference]bool{}
+	for _, record := range r.records {
+		for _, superseded := range record.Versions {
+			isRemoved[superseded.GetReference()] = isRemoved[superseded.GetReference()] || isUndone(merge.Version{Stamp: record.By})
+		}
+	}
 	ranked := merge.Row{Versions: []merge.Version{edit}}
-	for _, superseded := range r.superseded {
-		if superseded.Column == edit.Column && slices.Equal(superseded.Value, winner.Value) {
-			ranked.AddVersion(superseded)
+	for _, record := range r.records {
+		for _, superseded := range record.Versions {
+			if superseded.Column == edit.Column && isRemoved[superseded.GetReference()] {
+				ranked.AddVersion(superseded)
+			}
 		}
 	}
 	return ranked.Versions[0].GetID() != edit.GetID()
@@ -245,7 +251,7 @@ func (h *randomHistory) requireEditsKept(node *storetest.Node, before map[string
 			switch isFirst := row.GetRegister(version.Column)[0].GetID() == version.GetID() && version.Generation == row.GetGeneration(); {
 			case isFirst && row.IsShown():
 				require.Equal(h.t, version, register[0], "an edit was displaced: %s", change)
-			case isFirst && after[name].GetGeneration() == version.Generation && !row.hadLost(version, register[0]):
+			case isFirst && after[name].GetGeneration() == version.Generation && !row.hadLost(version, mayReplace):
 				require.True(h.t, hasValue(register[0]), "an edit of a deleted row was displaced: %s", change)
 			default:
 				// Equal values agree, so one version can stand for several hidden ones.
