@@ -323,3 +323,55 @@ func TestRevertKeepsMergedValueThatHadLostHidden(t *testing.T) {
 	ht.Revert(t, clinic, edit)
 	require.Equal(t, []string{"update patients [1]: phone=111 phone=merged"}, ht.DescribeConflicts(t, clinic))
 }
+
+func TestRestoreShowsEditThatMergeOrRevertMadeToDeletedRow(t *testing.T) {
+	for _, isRevert := range []bool{false, true} {
+		for _, isEditedSince := range []bool{false, true} {
+			runWithAndWithoutRefresh(t, fmt.Sprintf("isRevert=%t,isEditedSince=%t", isRevert, isEditedSince), func(t *testing.T, refresh func(testManager)) {
+				clinic, laptop := ht.NewClinic(t)
+				mistake := ht.Update(clinic, "visits", 20, "note", "mistake")
+				manager := openTestManager(t, clinic)
+				manager.create("work")
+				manager.useBranch("work", func(branch *storetest.Node) { ht.Update(branch, "visits", 20, "note", "fever") })
+				var expected []string
+				if isEditedSince {
+					ht.Update(clinic, "visits", 20, "note", "unseen")
+					expected = []string{"update visits [20]: note=fever note=unseen note=fever"} // a restore repeats the edit
+				}
+				deleteRow(clinic, "visits", 20)
+				if refresh(manager); isRevert {
+					ht.Revert(t, clinic, mistake)
+				} else {
+					manager.merge("work")
+				}
+				ht.Sync(t, clinic, laptop)
+				require.NoError(t, resolveFirstConflict(t, laptop, conflict.ActionRestore))
+				require.Contains(t, laptop.ListRows("visits"), "20|2|fever")
+				require.Equal(t, expected, ht.DescribeConflicts(t, laptop))
+			})
+		}
+	}
+}
+
+func TestMergedForeignKeyKeepsChildOfReplacedParentInConflict(t *testing.T) {
+	runWithAndWithoutRefresh(t, "visits", func(t *testing.T, refresh func(testManager)) {
+		node, laptop := newSyncedPair(t, `CREATE TABLE patients (id INT PRIMARY KEY, name VARCHAR(9));
+			CREATE TABLE visits (id INT PRIMARY KEY, patient INT, CONSTRAINT owner FOREIGN KEY (patient) REFERENCES patients (id))`,
+			func(w *storetest.Writer) { w.Insert("patients", 1, "Ada") })
+		manager := openTestManager(t, node)
+		manager.create("work")
+		manager.useBranch("work", func(branch *storetest.Node) {
+			branch.ChangeSchema("ALTER TABLE visits DROP FOREIGN KEY owner")
+			branch.ChangeSchema("ALTER TABLE visits ADD CONSTRAINT owner FOREIGN KEY (patient) REFERENCES patients (id) ON DELETE CASCADE")
+		})
+		ht.Replace(node, "patients", 1, "Ben")
+		ht.Insert(laptop, "visits", 7, 1)
+		ht.Sync(t, node, laptop)
+		refresh(manager)
+		merged := manager.merge("work").Commit
+		ht.Sync(t, node, laptop)
+		require.Equal(t, []string{"foreign_key visits 7"}, laptop.DescribeConflicts())
+		ht.Revert(t, laptop, merged)
+		require.Equal(t, []string{"foreign_key visits 7"}, laptop.DescribeConflicts())
+	})
+}

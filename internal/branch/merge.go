@@ -9,6 +9,7 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/changeset"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/history"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
@@ -169,7 +170,14 @@ type mergeEditor struct {
 	omitted            []*omittedWork // of columns
 }
 
-func (e *mergeEditor) EditRow(draft *merge.Draft, changed *changeset.Row, _ *merge.Row, _ *store.RowReader) error {
+func (e *mergeEditor) EditRow(draft *merge.Draft, changed *changeset.Row, stored *merge.Row, rows *store.RowReader) error {
+	if stored.IsDeleted() && stored.History.HasArchive {
+		records, err := rows.GetHistory(changed.Key, stored)
+		if err != nil && !errors.Is(err, commitlog.ErrHistoryPending) {
+			return err
+		}
+		draft.SetHistory(records)
+	}
 	timeline, err := changeset.ReadTimeline(e.rows, changed.Key)
 	if err != nil {
 		return err

@@ -23,6 +23,8 @@ type Annotation struct {
 	// IsPriorValue is true if a revert put the value back. It ranks below the other versions of its priority, such as
 	// that of a concurrent branch merge. The reverts of formats 1 and 2 do not set it.
 	IsPriorValue bool
+	// ReplacesDeleted is true if a revert or merge wrote the value in place of one that a deletion had removed.
+	ReplacesDeleted bool
 }
 
 // PriorityEscape replaces the two-bit priority of a write that has an annotation. AppendAnnotation's bytes follow.
@@ -37,14 +39,15 @@ const (
 	codeHasOrigin
 	codeHasMarks
 	codeIsPriorValue
-	maxWriteCode = codeIsPriorValue<<1 - 1
+	codeReplacesDeleted
+	maxWriteCode = math.MaxUint8
 )
 
 func (c writeCode) getPriority() Priority { return Priority(c & (1<<flagBits - 1)) }
 
 // IsAnnotated reports whether any field is set.
 func (a *Annotation) IsAnnotated() bool {
-	return a.IsComputed || a.IsPriorValue || a.Generation != 0 || !a.Marks.IsEmpty() || a.Origin.Epoch != 0
+	return a.IsComputed || a.IsPriorValue || a.ReplacesDeleted || a.Generation != 0 || !a.Marks.IsEmpty() || a.Origin.Epoch != 0
 }
 
 func (a *Annotation) getCode(priority Priority) writeCode {
@@ -54,6 +57,9 @@ func (a *Annotation) getCode(priority Priority) writeCode {
 	}
 	if a.IsPriorValue {
 		code |= codeIsPriorValue
+	}
+	if a.ReplacesDeleted {
+		code |= codeReplacesDeleted
 	}
 	if a.Generation != 0 {
 		code |= codeHasGeneration
@@ -65,6 +71,11 @@ func (a *Annotation) getCode(priority Priority) writeCode {
 		code |= codeHasMarks
 	}
 	return code
+}
+
+// setFlags sets the fields that code holds whole.
+func (a *Annotation) setFlags(code writeCode) {
+	a.IsComputed, a.IsPriorValue, a.ReplacesDeleted = code&codeIsComputed != 0, code&codeIsPriorValue != 0, code&codeReplacesDeleted != 0
 }
 
 // AppendAnnotation appends priority and annotation, which is not zero: a writeCode, [generation], [origin], [marks].
@@ -85,7 +96,8 @@ func AppendAnnotation(buffer []byte, priority Priority, annotation *Annotation) 
 // ReadAnnotation is the inverse of AppendAnnotation.
 func ReadAnnotation(reader *wire.Reader) (Priority, Annotation) {
 	code := writeCode(reader.ReadUint8())
-	annotation := Annotation{IsComputed: code&codeIsComputed != 0, IsPriorValue: code&codeIsPriorValue != 0}
+	var annotation Annotation
+	annotation.setFlags(code)
 	if code&codeHasGeneration != 0 {
 		generation := reader.ReadUvarint()
 		if annotation.Generation = uint32(generation); generation > math.MaxUint32 {

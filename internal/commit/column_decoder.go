@@ -136,7 +136,7 @@ func (d *columnDecoder) addAnnotations(output []byte, start int, annotatedWrites
 	}
 	for _, annotated := range annotatedWrites {
 		write := &d.annotated.Writes[annotated.index]
-		write.IsComputed, write.IsPriorValue = annotated.code&codeIsComputed != 0, annotated.code&codeIsPriorValue != 0
+		write.setFlags(annotated.code)
 		if annotated.code&codeHasGeneration != 0 {
 			write.Generation = uint32(d.reader.ReadInteger(&d.generations))
 		}

@@ -239,7 +239,7 @@ func (g *generator) generateEdgeCaseOperation() *Operation {
 	for range 1 + g.IntN(4) {
 		annotation := pickOne(g, Annotation{}, Annotation{
 			Origin:     pickOne(g, causal.Dot{}, causal.Dot{Epoch: 7, Sequence: 1}, causal.Dot{Epoch: math.MaxUint64, Sequence: causal.MaxSequence}),
-			Generation: pickOne[uint32](g, 0, 1, math.MaxUint32), IsComputed: g.IntN(2) == 0, IsPriorValue: g.IntN(2) == 0,
+			Generation: pickOne[uint32](g, 0, 1, math.MaxUint32), IsComputed: g.IntN(2) == 0, IsPriorValue: g.IntN(2) == 0, ReplacesDeleted: g.IntN(2) == 0,
 			Marks: NewMarks(pickOne(g, nil, nil, []Mark{{0, 1}}, []Mark{{math.MaxUint32, math.MaxUint32}, {1, 0}})),
 		})
 		operation.Writes = append(operation.Writes, Write{generateColumn(), Priority(g.IntN(3)), g.generateEdgeCaseValue(), annotation})

@@ -111,9 +111,9 @@ func (m *shapeModel) readWrites(reader *entropy.Reader, countLimit int) []Write 
 		}
 		// The generation, the origin and the marks are placeholders, which are nonzero if each operation has its own.
 		writes[index] = Write{Column: column, Priority: code.getPriority(), Annotation: Annotation{
-			IsComputed: code&codeIsComputed != 0, IsPriorValue: code&codeIsPriorValue != 0,
 			Generation: uint32(code & codeHasGeneration), Origin: causal.Dot{Epoch: causal.Epoch(code & codeHasOrigin)},
 		}}
+		writes[index].setFlags(code)
 		if code&codeHasMarks != 0 {
 			writes[index].Marks = NewMarks([]Mark{{}})
 		}

@@ -47,6 +47,7 @@ func (d *Draft) isKeptColumn(id commit.ColumnID) bool {
 // beginChange starts a step, and classifies the row's versions before the step modifies any.
 func (d *Draft) beginChange(classify func(*Version) relation) {
 	d.beginStep()
+	d.classify = classify
 	d.relations, d.previous.Versions = d.relations[:0], append(d.previous.Versions[:0], d.row.Versions...)
 	for index := range d.row.Versions {
 		related := classify(&d.row.Versions[index])
@@ -73,7 +74,10 @@ func isColumn(id commit.ColumnID) bool { return id != commit.PresenceColumn }
 // them, or else the edit that it showed before. On a deleted row an empty register means that the deletion was the
 // later edit.
 func (d *Draft) replaceCell(column *schema.Column, values []Version, isDeletedSince bool) {
-	if isDeletedSince {
+	if isDeletedSince && d.row.IsDeleted() {
+		d.writeDeletedCell(column, values)
+		return
+	} else if isDeletedSince {
 		d.writeValues(column, values, commit.Pending)
 		return
 	}

@@ -26,9 +26,12 @@ type Draft struct {
 	isRemovalPending bool
 	// records is the stored row's history, or nil until it is needed.
 	records []Supersession
+	// tombstone is that of the stored row, or nil until it is needed.
+	tombstone *Tombstone
 	// previous is the row before the current revert or branch step, and relations is parallel to its versions.
 	previous  Row
 	relations []relation
+	classify  func(*Version) relation
 	// generation is that of the row. The step gives it to the versions of adoptedGeneration that it rewrites.
 	generation, adoptedGeneration uint32
 	// demotedEditors has, for each drafted version that replaces a direct one with another origin, the commit of that one.
@@ -40,7 +43,7 @@ func (d *Draft) Reset(table *schema.Table, stored *Row, kind commit.Kind) {
 	d.table, d.stored, d.limits, d.isRemovalPending, d.records = table, stored, ChangeLimits{}, false, nil
 	d.row.Versions = append(d.row.Versions[:0], stored.Versions...)
 	d.stamp = Stamp{Clock: draftClock, Kind: kind}
-	d.generation, d.demotedEditors = stored.GetGeneration(), nil
+	d.generation, d.demotedEditors, d.tombstone = stored.GetGeneration(), nil, nil
 }
 
 // SetHistory gives the draft all records of the stored row, which it needs if some are archived.
@@ -106,7 +109,7 @@ func (d *Draft) rewrite(version Version, priority commit.Priority) {
 		version.Origin = version.GetOrigin()
 	}
 	version.Stamp, version.Priority, version.Ordinal = d.stamp, priority, 0
-	version.IsPriorValue = d.stamp.Kind == commit.KindRevert && isColumn(version.Column)
+	version.IsPriorValue, version.ReplacesDeleted = d.stamp.Kind == commit.KindRevert && isColumn(version.Column), false
 	register := d.row.GetRegister(version.Column)
 	for index := range register {
 		if register[index].Dot == d.stamp.Dot {

@@ -16,8 +16,8 @@ import (
 func (d *Draft) Restore(tombstone *Tombstone) error {
 	err := d.restoreColumns(tombstone, func(column *schema.Column, edits, last []Version) {
 		priority := commit.Pending
-		if len(last) > 0 && (len(edits) == 0 || !tombstone.overwritten[last[0].GetReference()]) {
-			if len(edits) > 0 && edits[0].Priority != commit.Pending {
+		if len(last) > 0 && (len(edits) == 0 || !tombstone.overwritten[last[0].GetReference()] && !d.stored.replacesDeletedValue(&edits[0])) {
+			if len(edits) > 0 && d.stored.isEditOfDeletedRow(&edits[0]) {
 				edits = append(edits, last[0])
 			} else {
 				edits, priority = slices.Insert(edits, 0, last[0]), commit.Derived
