@@ -5,7 +5,7 @@ whose parent's key had passed to another row.
 
 **Cause.** A commit that adds a foreign key made every row a child of its present parent.
 
-**Fix.** That of [a foreign key that is added again](bug-readded-foreign-key-adopts-wrong-parent.md), which applies to merges too.
+**Fix.** That of [a foreign key that a migration adds again](bug-migration-with-open-conflict-loses-foreign-key.md), which applies to merges too.
 
 **Test.** `TestMergedForeignKeyKeepsChildOfReplacedParentInConflict` in `internal/branch`.
 
