@@ -58,3 +58,20 @@ func TestLongRowHistoryIsReadWithoutItsValues(t *testing.T) {
 		require.Equal(t, []string{"1|" + getContent(save-1) + "|0"}, node.ListRows("documents"))
 	}
 }
+
+func TestRevertProposesDeferredValueOfGroup(t *testing.T) {
+	t.Parallel()
+	getContent := func(save int) string { return fmt.Sprint(save, strings.Repeat("x", 50_000)) }
+	node := storetest.NewNode(t, "clinic")
+	node.ChangeSchema("CREATE TABLE documents (id INT PRIMARY KEY, content TEXT COMMENT 'mesh:group=body', status INT COMMENT 'mesh:group=body')")
+	ht.Insert(node, "documents", 1, getContent(0), 0)
+	var edits []causal.Dot
+	for save := 1; save <= 100; save++ {
+		edits = append(edits, ht.Update(node, "documents", 1, "status", save))
+		ht.Update(node, "documents", 1, "content", getContent(save))
+	}
+	for save := 10; save < 100; save += 15 { // the archive is in no order, so some of these are deferred
+		ht.Revert(t, node, edits[save])
+		require.True(t, strings.Contains(string(ht.ListConflicts(t, node)[0].Detail), `"`+getContent(save)+`"`), "save %d", save)
+	}
+}

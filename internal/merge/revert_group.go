@@ -43,6 +43,8 @@ func (d *Draft) proposeRestOfGroups(target *Effect) {
 				prior = version
 			}
 		}
-		d.writeValues(member, []Version{prior}, commit.Pending)
+		if loaded, isLoaded := d.getTimeline().loadValues([]Version{prior}); isLoaded {
+			d.writeValues(member, loaded, commit.Pending)
+		}
 	}
 }

@@ -195,7 +195,7 @@ func (t *Timeline) ListEffects() []*Effect {
 	})
 }
 
-// listVersions returns every version, current or superseded, in the order of a row. A column's value can be deferred.
+// listVersions returns every version, current or superseded, in the order of a row. A column's value is valid only after loadValues.
 func (t *Timeline) listVersions() []Version {
 	versions := slices.Clone(t.row.Versions)
 	for _, version := range t.getSuperseded() {
