@@ -4,7 +4,7 @@ The stress tester, a model, found it. After 10,000 saves of a 200 kB document, s
 
 **Cause.** Every reader of a row's history got all of its records with their values.
 
-**Fix.** Beyond the first MiB of a row's archive, a record keeps its stamps but not its long values. The timeline reads one again when it returns that version, so no caller has to say in advance what it needs. The case now peaks at 383 MB. The tests of history, conflicts, branches and the simulator also pass with every archived value deferred.
+**Fix.** Beyond the first MiB of a row's archive, a record keeps its stamps but not its long values. The timeline reads one again when it returns that version, so no caller has to say in advance what it needs. One new caller took a value from the list of all versions, where it is still deferred; it now loads it. The case peaks at 383 MB. The tests of history, conflicts, branches and the simulator also pass with every archived value deferred.
 
 **Test.** `TestLongRowHistoryIsReadWithoutItsValues` in internal/history.
 

@@ -62,6 +62,7 @@ type Engine struct {
 
 	loginLimiter          loginLimiter
 	memory                operator.MemoryPool
+	sessionMemory         sessionMemoryPool
 	longStatementDuration time.Duration
 
 	mutex         sync.Mutex
@@ -94,6 +95,7 @@ func New(options Options) (*Engine, error) {
 	}
 	e := &Engine{options: options, provider: backend.NewProvider(options.Store, options.Branches), sessions: map[uint32]*Session{}}
 	e.memory.MaxStatementBytes, e.memory.MaxTotalBytes = maxStatementMemoryBytes, maxTotalMemoryBytes
+	e.sessionMemory.maxSessionBytes, e.sessionMemory.maxTotalBytes = maxSessionBytes, maxTotalSessionBytes
 	e.longStatementDuration = defaultLongStatementDuration
 	analyzer := planner.NewAnalyzer(extendedProvider{e.provider})
 	// sqle.New would reset the process's status variables under the sessions of other engines.

@@ -149,10 +149,13 @@ func TestKillEndsFunctionsOverRowsInMemory(t *testing.T) {
 
 func TestKillEndsOneLongEvaluation(t *testing.T) {
 	for name, call := range map[string]string{
-		"LIKE":          "REPEAT('a', 3000000) LIKE CONCAT('%', REPEAT('a', 100000), GET_LOCK('started', 0))",
-		"REGEXP":        "REPEAT('a', 30000000) REGEXP CONCAT('(a{1,30}){1,30}', GET_LOCK('started', 0))",
-		"JSON_CONTAINS": "JSON_CONTAINS(CONCAT('[', REPEAT('0,', 100000), '1]'), CONCAT('[', REPEAT('1,', 100000), GET_LOCK('started', 0), ']'))",
-		"JSON_OVERLAPS": "JSON_OVERLAPS(CONCAT('[', REPEAT('0,', 100000), '0]'), CONCAT('[', REPEAT('1,', 100000), GET_LOCK('started', 0), ']'))",
+		"LIKE":                 "REPEAT('a', 3000000) LIKE CONCAT('%', REPEAT('a', 100000), GET_LOCK('started', 0))",
+		"REGEXP":               "REPEAT('a', 30000000) REGEXP CONCAT('(a{1,30}){1,30}', GET_LOCK('started', 0))",
+		"JSON_CONTAINS":        "JSON_CONTAINS(CONCAT('[', REPEAT('0,', 100000), '1]'), CONCAT('[', REPEAT('1,', 100000), GET_LOCK('started', 0), ']'))",
+		"nested JSON_CONTAINS": "JSON_CONTAINS(CONCAT('{\"a\": [', REPEAT('0,', 200000), '1]}'), CONCAT('{\"a\": [', REPEAT('1,', 200000), GET_LOCK('started', 0), ']}'))",
+		"REGEXP_REPLACE":       "REGEXP_REPLACE(REPEAT('a', 300000), 'a*b|a', GET_LOCK('started', 0))",
+		"REGEXP_INSTR":         "REGEXP_INSTR(REPEAT('a', 300000), 'a*b|a', GET_LOCK('started', 0), 300000)",
+		"JSON_OVERLAPS":        "JSON_OVERLAPS(CONCAT('[', REPEAT('0,', 100000), '0]'), CONCAT('[', REPEAT('1,', 100000), GET_LOCK('started', 0), ']'))",
 	} {
 		t.Run(name, func(t *testing.T) {
 			session, killer := newSessionPair(t, "SELECT 1")

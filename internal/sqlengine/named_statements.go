@@ -29,10 +29,16 @@ func (s *Session) runPrepare(ctx *sql.Context, statement parsedStatement, prepar
 	if err != nil {
 		return resultSet{}, err
 	}
+	key := namedStatementKey(prepare.Name)
+	if err := s.state.keptMemory.reserveStatement(key, prepared.text); err != nil {
+		return resultSet{}, err
+	}
 	statement.tree = &sqlparser.Prepare{Name: prepare.Name, Expr: prepared.text}
 	result, err := s.runQuery(ctx, statement, statement.tree)
 	if err == nil {
 		s.state.preparedSources[prepare.Name] = preparedSource{prepared.text, ctx.GetCurrentDatabase()}
+	} else {
+		s.state.keptMemory.setBytes(key, preparedBytesPerCharacter*int64(len(s.state.preparedSources[prepare.Name].text)))
 	}
 	return result, err
 }

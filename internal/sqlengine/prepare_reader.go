@@ -20,7 +20,8 @@ type prepareReader struct {
 	missingByteCount int
 	replacement      []byte
 	// text is that of the last COM_STMT_PREPARE.
-	text string
+	text     string
+	longData longDataCounter
 }
 
 // replacedPrepare is the request that the library sees instead.
@@ -63,14 +64,15 @@ func (r *prepareReader) startPacket() error {
 		return err
 	}
 	length, isFirst := getPayloadLength(header), header[packetHeaderBytes-1] == 0
-	if isFirst && length > 0 && length < mysql.MaxPacketSize {
-		if header, err = r.source.Peek(packetHeaderBytes + 1); err != nil {
+	if isFirst && length > 0 {
+		if header, err = r.source.Peek(packetHeaderBytes + min(length, requestHeadBytes)); err != nil {
 			return err
-		} else if header[packetHeaderBytes] == mysql.ComPrepare {
+		}
+		if r.longData.startRequest(header[packetHeaderBytes:]); header[packetHeaderBytes] == mysql.ComPrepare && length < mysql.MaxPacketSize {
 			r.missingByteCount = packetHeaderBytes + length
 			return nil
 		}
 	}
 	r.forwardedByteCount = packetHeaderBytes + length
-	return nil
+	return r.longData.addPacket(length)
 }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"strings"
 	"time"
 
@@ -180,14 +179,19 @@ func (protocolHandler) ComPrepare(
 	client := getClient(connection)
 	text := client.reader.text
 	client.socket.holdWrites() // the library would send a packet for each column and parameter
-	if len(client.prepared) > 2*len(connection.PrepareData) {
-		// The library closes statements without telling its handler.
-		maps.DeleteFunc(client.prepared, func(id uint32, _ preparedStatement) bool { return connection.PrepareData[id] == nil })
-	}
 	err := client.session.runCommand(ctx, text, func(ctx *sql.Context) error {
+		if len(client.prepared) > 2*len(connection.PrepareData) {
+			client.removeClosedStatements(connection)
+		}
 		if len(connection.PrepareData) > MaxPreparedStatementCount {
 			return mysql.NewSQLError(errorTooManyPreparedStatements, "42000",
 				"the connection has %d open prepared statements, which is the limit", MaxPreparedStatementCount)
+		}
+		if memory := &client.session.state.keptMemory; memory.reserveStatement(prepare.StatementID, text) != nil {
+			client.removeClosedStatements(connection)
+			if err := memory.reserveStatement(prepare.StatementID, text); err != nil {
+				return err
+			}
 		}
 		statement, _, err := client.session.parseText(ctx, text, false)
 		if err = cmp.Or(err, declareParameters(prepare, statement.text)); err != nil {
@@ -200,8 +204,19 @@ func (protocolHandler) ComPrepare(
 	})
 	if err != nil {
 		delete(connection.PrepareData, prepare.StatementID)
+		client.session.state.keptMemory.setBytes(prepare.StatementID, 0)
 	}
 	return fields, err
+}
+
+// removeClosedStatements removes the prepared statements that the library has closed without telling its handler.
+func (c *clientState) removeClosedStatements(connection *mysql.Conn) {
+	for id := range c.prepared {
+		if connection.PrepareData[id] == nil {
+			delete(c.prepared, id)
+			c.session.state.keptMemory.setBytes(id, 0)
+		}
+	}
 }
 
 func (protocolHandler) ComStmtExecute(

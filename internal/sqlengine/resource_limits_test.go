@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/stretchr/testify/require"
 )
 
@@ -97,7 +98,8 @@ func TestWarningsAreBounded(t *testing.T) {
 	for _, statement := range []string{
 		"SELECT COUNT(*) FROM t x JOIN t y ON x.body + y.id < 0", "INSERT IGNORE INTO t SELECT x.id, '' FROM t x, t y", "SET @sum = (SELECT SUM(x.body + y.id) FROM t x, t y)",
 	} {
-		session.execute(statement)
+		session.execute("SELECT 1; " + statement)
+		require.GreaterOrEqual(t, session.state.WarningCount(), uint16(2500), statement)
 		require.NotEmpty(t, session.state.Warnings(), statement)
 		require.LessOrEqual(t, len(session.state.Warnings()), maxWarningCount, statement)
 		require.LessOrEqual(t, len(session.state.Warnings()[0].Message), maxWarningBytes, statement)
@@ -120,4 +122,80 @@ func TestKillEndsQueryWhoseClientDoesNotRead(t *testing.T) {
 	require.NoError(t, rows.Err())
 	node.root.waitForLock("started")
 	node.root.requireRows(fmt.Sprintf("KILL QUERY %d; SELECT GET_LOCK('held', 60)", connectionID), "1")
+}
+
+func TestUserVariablesAndPreparedStatementsAreBounded(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t)
+	node.sessionMemory.maxSessionBytes, node.sessionMemory.maxTotalBytes = 3<<20, 5<<19
+	first, second := node.openSession(RootAccount, "main"), node.openSession(RootAccount, "main")
+	const setLarge, prepareLarge = "SET @%s = REPEAT('a', 1000000);", "SET @text = CONCAT('SELECT ''', REPEAT('a', 200000), ''''); PREPARE %s FROM @text;"
+	first.execute(fmt.Sprintf(strings.Repeat(setLarge, 4), "a", "A", "b", "c"))
+	first.requireError("SET @a = 1, @d = REPEAT('a', 1500000)", 1038)
+	first.requireRows("SELECT LENGTH(@a), @d", "1000000 NULL")
+	first.requireError("PREPARE p FROM 'SELECT "+strings.Repeat("1,", 20000)+"1'", 1038)
+	second.execute(fmt.Sprintf(setLarge, "a"))
+	second.requireError(fmt.Sprintf(setLarge, "b"), 1038)
+	first.Close()
+	second.execute(fmt.Sprintf(prepareLarge+"DEALLOCATE PREPARE p;"+prepareLarge, "p", "q"))
+	second.Close()
+	require.Zero(t, node.sessionMemory.totalBytes.Load())
+
+	connection, err := node.connect(node.listen(), RootAccount, testPassword, "").Conn(t.Context())
+	require.NoError(t, err)
+	defer connection.Close()
+	text := "SELECT '" + strings.Repeat("a", 250000) + "'"
+	for range 3 {
+		prepared, err := connection.PrepareContext(t.Context(), text)
+		require.NoError(t, err)
+		_, err = connection.PrepareContext(t.Context(), text)
+		require.ErrorContains(t, err, "Error 1038")
+		require.NoError(t, prepared.Close())
+	}
+}
+
+func TestUnexecutedLongDataIsBounded(t *testing.T) {
+	var counter longDataCounter
+	sendRequest := func(command, statementID byte, length int) error {
+		counter.startRequest([]byte{command, statementID, 0, 0, 0})
+		return counter.addPacket(length)
+	}
+	for _, command := range []byte{mysql.ComStmtExecute, mysql.ComStmtReset, mysql.ComStmtClose, mysql.ComResetConnection} {
+		require.NoError(t, sendRequest(mysql.ComStmtSendLongData, 1, maxRequestBytes))
+		require.NoError(t, sendRequest(command, 1, 10))
+	}
+	require.NoError(t, sendRequest(mysql.ComStmtSendLongData, 1, maxRequestBytes))
+	require.NoError(t, sendRequest(mysql.ComStmtExecute, 2, 10))
+	require.ErrorIs(t, sendRequest(mysql.ComStmtSendLongData, 3, 10), errPacketTooLarge)
+}
+
+func TestNamesAreLimitedInCharacters(t *testing.T) {
+	t.Parallel()
+	expandNames := strings.NewReplacer("#", strings.Repeat("é", 63)).Replace
+	session, _ := newSessionPair(t, expandNames("CREATE TABLE `#t` (`#i` INT AUTO_INCREMENT, `#p` INT, PRIMARY KEY (`#i`), KEY `#k` (`#p`),"+
+		"CONSTRAINT `#c` CHECK (`#p` > 0), CONSTRAINT `#f` FOREIGN KEY (`#p`) REFERENCES `#t` (`#i`))"))
+	for _, statement := range []string{
+		"ALTER TABLE `#t` ADD `#a` INT, ADD `#b` INT AFTER `#a`, ADD KEY `#l` (`#a`)", "ALTER TABLE `#t` MODIFY `#a` BIGINT",
+		"ALTER TABLE `#t` MODIFY `#i` INT AUTO_INCREMENT COMMENT 'key'", "ALTER TABLE `#t` RENAME COLUMN `#b` TO `#d`",
+		"ALTER TABLE `#t` CHANGE `#d` `#e` INT", "ALTER TABLE `#t` RENAME INDEX `#l` TO `#m`", "CREATE INDEX `#n` ON `#t` (`#e`)",
+		"ALTER TABLE `#t` ADD CONSTRAINT `#g` CHECK (`#e` > 0)", "ALTER TABLE `#t` ADD CONSTRAINT `#h` FOREIGN KEY (`#e`) REFERENCES `#t` (`#i`)",
+		"RENAME TABLE `#t` TO `#u`", "INSERT INTO `#u` (`#a`) VALUES (7)", "CREATE TABLE `#v` AS SELECT `#a` FROM `#u`", "CREATE TABLE `#w` LIKE `#u`",
+	} {
+		session.execute(expandNames(statement))
+	}
+	session.requireRows(expandNames("SELECT `#a` FROM `#v`"), "7")
+	session.requireRows("SELECT CHAR_LENGTH(column_name), RIGHT(column_name, 1) FROM information_schema.columns WHERE table_name LIKE '%éu' ORDER BY ordinal_position",
+		"64 i", "64 p", "64 a", "64 e")
+	for _, statement := range []string{
+		"CREATE TABLE `#xx` (id INT)", "CREATE TABLE x (`#a` INT, `#A` INT)", "CREATE TABLE `#x` (`#a` INT AUTO_INCREMENT)", "ALTER TABLE `#u` ADD `#a` INT",
+	} {
+		_, err := session.run(expandNames(statement))
+		require.Error(t, err, statement)
+	}
+}
+
+func TestQueriesNestBeyondTheLibraryLimit(t *testing.T) {
+	t.Parallel()
+	session, _ := newSessionPair(t, "SELECT 1")
+	session.requireRows(strings.Repeat("SELECT * FROM (", 105)+"SELECT 1"+strings.Repeat(") AS nested", 105), "1")
 }

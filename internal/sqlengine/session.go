@@ -62,6 +62,8 @@ type sessionState struct {
 	preparedSources       map[string]preparedSource
 	storedExpressionDepth int
 	strictWarning         *sql.Warning
+	warningCounts         warningCounts
+	keptMemory            sessionMemory
 }
 
 func (s *sessionState) GetBackendTransaction() *backend.Transaction { return s.owner.transaction }
@@ -127,6 +129,7 @@ func (s *Session) resetState(client sql.Client) {
 	s.state = &sessionState{
 		accountSession: s.engine.newAccountSession(client, s.id), owner: s, replacedVariables: map[string]userVariable{},
 		replacedSettings: map[string]any{}, plans: plancache.New(s.engine.executor), preparedSources: map[string]preparedSource{},
+		keptMemory: sessionMemory{pool: &s.engine.sessionMemory, byteCounts: map[any]int64{}},
 	}
 	s.lastCommit, s.hasLostTransaction = causal.Dot{}, false
 	s.activity.finish(s.state)
@@ -136,6 +139,7 @@ func (s *Session) releaseResources() {
 	s.rollback()
 	s.releaseTableLocks()
 	if s.state != nil {
+		s.state.keptMemory.releaseAll()
 		_, _ = s.engine.executor.LS.ReleaseAll(s.newContext(context.Background(), "")) // GET_LOCK's; it cannot fail for their holder
 	}
 }

@@ -1,8 +1,12 @@
 package sqlengine
 
 import (
+	"strings"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sqlengine/operator"
 )
 
 // userVariable is the value of a user variable before a statement assigned it.
@@ -21,8 +25,16 @@ func (s *sessionState) SetUserVariable(ctx *sql.Context, name string, value any,
 		}
 		s.replacedVariables[name] = userVariable{name, oldValue, oldType}
 	}
+	if err := s.keptMemory.reserveBytes(measureUserVariable(name, value)); err != nil {
+		return err
+	}
 	s.owner.transaction.NoteOutput(value)
 	return s.BaseSession.SetUserVariable(ctx, name, value, variableType)
+}
+
+// measureUserVariable returns the arguments of sessionMemory.setBytes.
+func measureUserVariable(name string, value any) (key any, byteCount int64) {
+	return userVariableKey(strings.ToLower(name)), int64(operator.EstimateRowBytes([]any{name, value}))
 }
 
 // replaceSetting assigns a session variable. It remembers the old value, so that a SET that fails assigns nothing.
@@ -65,6 +77,7 @@ func (s *sessionState) saveStatementEffects(ctx *sql.Context) (restore func()) {
 		info.RowCount.Store(rowCount)
 		s.ClearWarnings()
 		for _, variable := range s.replacedVariables {
+			s.keptMemory.setBytes(measureUserVariable(variable.name, variable.value))
 			_ = s.BaseSession.SetUserVariable(nil, variable.name, variable.value, variable.variableType) // it only stores
 		}
 		for name, value := range s.replacedSettings {

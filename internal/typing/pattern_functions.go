@@ -112,8 +112,8 @@ func (c textCall) startSearch(position, matchTypeIndex int) (search patternSearc
 
 // isLong reports whether the search can take long enough to need a cancellableReader, which is slower than a string.
 func (s patternSearch) isLong() bool {
-	const minTextBytes = 1 << 16
-	return len(s.text) >= minTextBytes
+	const minTextBytes, minStepCount = 1 << 12, 1 << 30
+	return len(s.text) >= minTextBytes || len(s.text)*len(s.text)*len(s.String()) >= minStepCount
 }
 
 // cancellableReader ends early if ctx is cancelled. correctedCall then discards the result.
@@ -137,14 +137,6 @@ func (s patternSearch) hasMatch(ctx *sql.Context) bool {
 	return s.MatchString(s.text)
 }
 
-// findMatches is cancellable only until it has found a first match: package regexp finds later ones only in a string.
-func (s patternSearch) findMatches(ctx *sql.Context, maxCount int) [][]int {
-	if s.isLong() && (!s.hasMatch(ctx) || ctx.Err() != nil) {
-		return nil
-	}
-	return s.FindAllStringSubmatchIndex(s.text, maxCount)
-}
-
 func computePatternTest(c textCall) (any, error) {
 	search, err := c.startSearch(1, 2)
 	if err == nil && search.hasMatch(c.ctx) {
@@ -157,9 +149,10 @@ func computePatternTest(c textCall) (any, error) {
 func (c textCall) findOccurrence(matchTypeIndex int) (parts []string, _ error) {
 	search, err := c.startSearch(c.getCount(2), matchTypeIndex)
 	if occurrence := max(c.getCount(3), 1); err == nil {
-		if matches := search.findMatches(c.ctx, occurrence); len(matches) == occurrence {
-			match := matches[occurrence-1]
-			return []string{search.text[:match[0]], search.text[match[0]:match[1]]}, nil
+		for match := range search.iterateMatches(c.ctx, occurrence) {
+			if occurrence--; occurrence == 0 {
+				return []string{search.text[:match[0]], search.text[match[0]:match[1]]}, nil
+			}
 		}
 	}
 	return nil, err
@@ -196,9 +189,9 @@ func computePatternReplacement(c textCall) (any, error) {
 		return strings.ReplaceAll(strings.TrimPrefix(token, `\`), "$", "$$")
 	})
 	var result []byte
-	end, occurrence := 0, c.getCount(4)
-	for i, match := range search.findMatches(c.ctx, -1) {
-		if occurrence <= 0 || occurrence == i+1 {
+	end, matchCount, occurrence := 0, 0, c.getCount(4)
+	for match := range search.iterateMatches(c.ctx, -1) {
+		if matchCount++; occurrence <= 0 || occurrence == matchCount {
 			result, end = search.ExpandString(append(result, search.text[end:match[0]]...), template, search.text, match), match[1]
 		}
 		if len(result) > maxBuiltValueLength {

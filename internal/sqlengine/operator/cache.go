@@ -56,5 +56,5 @@ func (r cachedRows) Next(ctx *sql.Context) (sql.Row, error) {
 	if err != nil {
 		return row, err
 	}
-	return row, r.charge.AddBytes(ctx, estimateRowBytes(row))
+	return row, r.charge.AddBytes(ctx, EstimateRowBytes(row))
 }

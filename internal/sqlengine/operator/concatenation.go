@@ -80,7 +80,7 @@ func (c *concatenation) Update(ctx *sql.Context, row sql.Row) error {
 		entry = append(entry, value)
 	}
 	c.rows = append(c.rows, append(entry, text))
-	return c.memory.addBytes(ctx, estimateRowBytes(c.rows[len(c.rows)-1]))
+	return c.memory.addBytes(ctx, EstimateRowBytes(c.rows[len(c.rows)-1]))
 }
 
 func (c *concatenation) Eval(ctx *sql.Context) (any, error) {

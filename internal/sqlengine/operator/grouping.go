@@ -134,7 +134,7 @@ func (g *grouping) findGroup(ctx *sql.Context, row sql.Row) ([]sql.AggregationBu
 	if group, exists := g.groupsByKey[string(key)]; exists || err != nil {
 		return group, err
 	}
-	if err := g.memory.addBytes(ctx, len(key)+estimateRowBytes(row)+len(g.selected)*bufferBytes); err != nil {
+	if err := g.memory.addBytes(ctx, len(key)+EstimateRowBytes(row)+len(g.selected)*bufferBytes); err != nil {
 		return nil, err
 	}
 	return g.addGroup(ctx, string(key))

@@ -83,7 +83,7 @@ func (t *hashTable) loadRows(ctx *sql.Context, builder sql.NodeExecBuilder, prob
 			t.entries[chain[1]].next, chain[1] = index, index
 		}
 		t.entries = append(t.entries, hashEntry{row, noEntry})
-		return cmp.Or(err, t.memory.addBytes(ctx, len(key)+estimateRowBytes(row)))
+		return cmp.Or(err, t.memory.addBytes(ctx, len(key)+EstimateRowBytes(row)))
 	})
 	return cmp.Or(err, input.Close(ctx))
 }

@@ -76,7 +76,8 @@ func (r *reservation) releaseBytes(ctx *sql.Context) {
 // The memory of a retained row or key besides its values, and of a value besides its variable-length content.
 const entryOverheadBytes, valueOverheadBytes = 64, 32
 
-func estimateRowBytes(row []any) int {
+// EstimateRowBytes returns the memory of a retained row.
+func EstimateRowBytes(row []any) int {
 	byteCount := entryOverheadBytes
 	for _, element := range row {
 		byteCount += estimateValueBytes(element)
@@ -96,7 +97,7 @@ func estimateValueBytes(element any) int {
 	case types.JSONDocument:
 		byteCount += estimateValueBytes(element.Val)
 	case []any:
-		byteCount += estimateRowBytes(element)
+		byteCount += EstimateRowBytes(element)
 	case map[string]any:
 		for key, member := range element {
 			byteCount += entryOverheadBytes + len(key) + estimateValueBytes(member)

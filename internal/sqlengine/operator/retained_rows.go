@@ -19,7 +19,7 @@ func (r *retainedRows) Next(ctx *sql.Context) (sql.Row, error) {
 	if err != nil {
 		return row, err
 	}
-	return row, r.memory.addBytes(ctx, estimateRowBytes(row))
+	return row, r.memory.addBytes(ctx, EstimateRowBytes(row))
 }
 
 func (r *retainedRows) Close(ctx *sql.Context) error {

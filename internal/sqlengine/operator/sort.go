@@ -109,7 +109,7 @@ func (s *sorting) computeRows(ctx *sql.Context, input sql.RowIter) ([]sql.Row, e
 func (s *sorting) chargeEntries(ctx *sql.Context, entries []sortEntry) {
 	byteCount := 0
 	for _, entry := range entries {
-		byteCount += estimateRowBytes(entry.row)
+		byteCount += EstimateRowBytes(entry.row)
 		for i, key := range entry.keys {
 			if isColumn(s.conditions[i].Expr) { // it shares its content with the row
 				key = nil

@@ -163,10 +163,16 @@ func (c *chunkedContainment) Eval(ctx *sql.Context, row sql.Row) (result any, er
 	call, err := c.Expression.WithChildren(ctx, arguments...)
 	if err != nil {
 		return nil, err
-	} else if len(elements) <= elementsPerCheck {
-		return call.Eval(ctx, nil)
 	}
 	_, needsAll := call.(*json.JSONContains)
+	if needsAll {
+		if result, isEvaluated := evaluateContainment(ctx, arguments); isEvaluated {
+			return result, ctx.Err()
+		}
+	}
+	if len(elements) <= elementsPerCheck {
+		return call.Eval(ctx, nil)
+	}
 	for chunk := range slices.Chunk(elements, elementsPerCheck) {
 		arguments[1].(*typing.Variable).Value = types.JSONDocument{Val: chunk}
 		if result, err = call.Eval(ctx, nil); err != nil || ctx.Err() != nil || result != needsAll {
@@ -174,4 +180,45 @@ func (c *chunkedContainment) Eval(ctx *sql.Context, row sql.Row) (result any, er
 		}
 	}
 	return result, cmp.Or(err, ctx.Err())
+}
+
+// evaluateContainment is JSON_CONTAINS of masked documents, which are *typing.Variable. It leaves invalid arguments, and a
+// path without a match, to go-mysql-server.
+func evaluateContainment(ctx *sql.Context, arguments []sql.Expression) (result, isEvaluated bool) {
+	getValue := func(index int) any { return arguments[index].(*typing.Variable).Value }
+	target, _ := getValue(0).(sql.JSONWrapper)
+	candidate, isDocument := getValue(1).(types.JSONDocument)
+	if len(arguments) > 2 && target != nil {
+		path, _ := getValue(2).(string)
+		found, err := types.LookupJSONValue(ctx, target, path)
+		if target = found; err != nil || path == "" {
+			return false, false
+		}
+	}
+	if target == nil || !isDocument {
+		return false, false
+	}
+	root, err := target.ToInterface(ctx)
+	return containsDocument(ctx, root, candidate.Val), err == nil
+}
+
+// containsDocument returns any result once ctx is cancelled.
+func containsDocument(ctx *sql.Context, target, candidate any) bool {
+	switch target := target.(type) {
+	case types.JsonArray:
+		if elements, isArray := candidate.(types.JsonArray); isArray {
+			return !slices.ContainsFunc(elements, func(element any) bool { return ctx.Err() != nil || !containsDocument(ctx, target, element) })
+		}
+		return slices.ContainsFunc(target, func(element any) bool { return containsDocument(ctx, element, candidate) })
+	case types.JsonObject:
+		members, isObject := candidate.(types.JsonObject)
+		for name, member := range members {
+			if held, hasMember := target[name]; !hasMember || !containsDocument(ctx, held, member) {
+				return false
+			}
+		}
+		return isObject
+	default: // nil, a bool or a string, so the comparison cannot panic
+		return target == candidate
+	}
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"reflect"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -11,13 +12,19 @@ import (
 	"meshdb/internal/sqlengine/operator"
 )
 
-// addLimits makes planning end when its statement is cancelled, and puts subqueries under the memory budget.
+// addLimits makes planning end when its statement is cancelled, puts subqueries under the memory budget, and
+// lifts the limits of go-mysql-server that are below meshdb's.
 func addLimits(created *analyzer.Analyzer) {
 	for _, batch := range created.Batches {
 		batch.Rules = slices.Clone(batch.Rules)
 		for index, rule := range batch.Rules {
-			if rule.Id.String() == "finalizeSubqueries" {
-				rule.Apply = chargeSubqueries(rule.Apply)
+			switch rule.Id.String() {
+			case "resolveSubqueries":
+				rule.Apply = allowDeepNesting(rule.Apply)
+			case "finalizeSubqueries":
+				rule.Apply = chargeSubqueries(allowDeepNesting(rule.Apply))
+			case "validateCreateTable", "validateAlterTable", analyzer.ResolveAlterColumnId.String():
+				rule.Apply = allowLongNames(rule.Apply)
 			}
 			batch.Rules[index].Apply = stopIfCancelled(rule.Apply)
 		}
@@ -31,6 +38,22 @@ func stopIfCancelled(apply analyzer.RuleFunc) analyzer.RuleFunc {
 		if err := ctx.Err(); err != nil {
 			return root, transform.SameTree, err
 		}
+		return apply(ctx, a, root, scope, selector, flags)
+	}
+}
+
+// allowDeepNesting repeats a rule that the analyzer has refused at its 101st nested scope, counting from below zero.
+func allowDeepNesting(apply analyzer.RuleFunc) analyzer.RuleFunc {
+	const addedDepth = 900
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
+		analyzed, identity, err := apply(ctx, a, root, scope, selector, flags)
+		if scope != nil || !analyzer.ErrMaxAnalysisIters.Is(err) {
+			return analyzed, identity, err
+		}
+		scope = new(plan.Scope)
+		*(*int)(reflect.ValueOf(scope).Elem().FieldByName("recursionDepth").Addr().UnsafePointer()) = -addedDepth // it is not exported
 		return apply(ctx, a, root, scope, selector, flags)
 	}
 }
