@@ -20,6 +20,7 @@ import (
 // catalog and current versions, and of a presence version only what a deletion marker keeps.
 type detail struct {
 	Reason     string `json:"reason,omitempty"`
+	Cause      string `json:"cause,omitempty"` // of a delete conflict that involves another row
 	Statement  string `json:"statement,omitempty"`
 	Constraint string `json:"constraint,omitempty"`
 	Expression string `json:"expression,omitempty"`
@@ -127,7 +128,7 @@ func (b *detailBuilder) describeConflict(open *store.Conflict) error {
 			b.Reason = "a resolution kept an earlier row with this key; revert the commit that removed that row to bring it back"
 		}
 		if b.row.HasEqualArrivals(b.table) {
-			b.Reason = "concurrent updates gave this key to different rows with equal values; the table shows one"
+			b.Cause, b.Reason = "shared_key", "concurrent updates gave this key to different rows with equal values; the table shows one"
 		}
 		return b.addSuppression(open.RowKey)
 	case merge.ConflictForeignKey:

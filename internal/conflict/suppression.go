@@ -26,26 +26,20 @@ func (i suppressionIndex) listSources(view *store.View, table *schema.Table, key
 	return i[table][string(key)], err
 }
 
-func findSuppressedKeys(view *store.View, table *schema.Table, sourceKey []byte, source *merge.Row) ([]string, error) {
-	var moved merge.Row
-	state := view.GetState()
-	return source.FindSuppressedKeys(sourceKey, func(key []byte) (*merge.Row, error) { return &moved, state.ReadPresence(&moved, table.ID, key) })
-}
-
 // addSuppression completes the detail of the delete conflict at key.
 func (b *detailBuilder) addSuppression(key []byte) error {
 	if hasMovedRows, err := b.addMovedValues(key); err != nil {
 		return err
 	} else if hasMovedRows {
-		b.Reason = "the row was removed, and is not shown under the key that it got"
+		b.Cause, b.Reason = "moved_and_removed", "the row was removed, and is not shown under the key that it got"
 	}
 	if !b.row.IsSuppressed {
 		return b.err
 	}
-	b.Reason = "the row got this key, and was removed under its previous one"
+	b.Cause, b.Reason = "moved_and_removed", "the row got this key, and was removed under its previous one"
 	sourceKeys, err := b.suppressions.listSources(b.view, b.table, key)
 	if len(sourceKeys) == 0 {
-		b.Reason = "a migration copied the row from a dropped table, in which another node had deleted it"
+		b.Cause, b.Reason = "copied_and_deleted", "a migration copied the row from a dropped table, in which another node had deleted it"
 	}
 	for _, sourceKey := range sourceKeys {
 		source, err := b.rows.GetRow(b.table.ID, []byte(sourceKey))
@@ -60,7 +54,7 @@ func (b *detailBuilder) addSuppression(key []byte) error {
 
 // addMovedValues adds the versions of the rows that the row at key suppresses, and reports whether there are such rows.
 func (b *detailBuilder) addMovedValues(key []byte) (bool, error) {
-	movedKeys, err := findSuppressedKeys(b.view, b.table, key, b.row)
+	movedKeys, err := b.view.GetState().FindSuppressedKeys(b.table.ID, key, b.row)
 	for _, movedKey := range movedKeys {
 		moved := detailBuilder{view: b.view, table: b.table}
 		if moved.row, err = b.rows.GetRow(b.table.ID, []byte(movedKey)); err != nil {
@@ -94,9 +88,13 @@ func (r *resolution) resolveSuppressedRow(row *draftRow) error {
 		if err != nil {
 			return err
 		}
+		suppressedKeys, err := r.view.GetState().FindSuppressedKeys(row.table.ID, source.key, &source.stored)
+		if err != nil {
+			return err
+		}
 		id := source.getConflictID(merge.Conflict{Kind: merge.ConflictDelete})
 		switch isDeletion := func(version merge.Version) bool { return version.IsDeletion() && version.GetMove() == nil }; {
-		case r.selectedIDs[id] || !source.draft.GetRow().HasCompetingMoves():
+		case r.selectedIDs[id] || !isRestore && len(suppressedKeys) > 1 || !source.draft.GetRow().HasCompetingMoves():
 		case isOnlyMoved(&source.stored):
 			source.draft.KeepDeletion()
 		case isRestore && source.stored.IsVisible() && !slices.ContainsFunc(source.stored.GetPresence(), isDeletion):
@@ -137,7 +135,7 @@ func (r *resolution) settleSuppressedRows() error {
 			if isSettled[source] || !source.stored.HasCompetingMoves() || len(source.draft.GetRow().ListSuppressingVersions()) > 0 {
 				continue
 			}
-			keys, err := findSuppressedKeys(r.view, source.table, source.key, &source.stored)
+			keys, err := r.view.GetState().FindSuppressedKeys(source.table.ID, source.key, &source.stored)
 			isSettled[source], isChanged, r.current = true, isChanged || len(keys) > 0, source.cause
 			for index := 0; index < len(keys) && err == nil; index++ {
 				err = r.settleSuppressedRow(source.table, []byte(keys[index]))
@@ -155,13 +153,18 @@ func (r *resolution) settleSuppressedRow(table *schema.Table, key []byte) error 
 	if err != nil || !row.draft.GetRow().IsShown() {
 		return err
 	}
+	values, err := row.getValues()
 	if r.request.Action != ActionRestore {
-		row.deleteSuppressed()
-		return nil
+		// A SQL deletion leaves undecided the further rows that this key suppresses, whose values the conflict has not listed.
+		if len(row.stored.ListSuppressingVersions()) > 0 {
+			row.draft.Write(values, nil)
+		} else {
+			row.deleteSuppressed()
+		}
+		return err
 	}
 	row.draft.RestoreSuppressed()
 	r.keptRows = append(r.keptRows, row)
-	values, err := row.getValues()
 	for index := 0; index < len(table.ForeignKeys) && err == nil; index++ {
 		err = r.restoreParent(table.ForeignKeys[index], cascade.EncodeReference(table.ForeignKeys[index], values))
 	}

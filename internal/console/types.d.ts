@@ -113,6 +113,7 @@ interface Conflict extends RowName {
   commits?: Commit[];
   detail: {
     reason?: string;
+    cause?: string;
     statement?: string;
     constraint?: string;
     expression?: string;

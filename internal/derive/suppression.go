@@ -16,9 +16,15 @@ import (
 // so the pass reads only the rows of those conflicts. It follows a change that has moved or restored a row of the table.
 
 // ReadPresence sets row to the stored row at key, without its large values.
-func (s *State) ReadPresence(row *merge.Row, table commit.TableID, key []byte) error {
+func (s State) ReadPresence(row *merge.Row, table commit.TableID, key []byte) error {
 	stored, err := s.Get(kv.GetRowSpace(table), key)
-	return cmp.Or(err, DecodeRow(row, s, table, key, stored, SelectNoValues))
+	return cmp.Or(err, DecodeRow(row, &s, table, key, stored, SelectNoValues))
+}
+
+// FindSuppressedKeys is merge.Row.FindSuppressedKeys for source, the row of table at key.
+func (s State) FindSuppressedKeys(table commit.TableID, key []byte, source *merge.Row) ([]string, error) {
+	var moved merge.Row
+	return source.FindSuppressedKeys(key, func(key []byte) (*merge.Row, error) { return &moved, s.ReadPresence(&moved, table, key) })
 }
 
 // FindSuppressedRows returns, by the key of each row that must be suppressed, the keys that suppress it, which are none for
@@ -27,7 +33,7 @@ func FindSuppressedRows(source State, table *schema.Table) (sources map[string][
 	if sources, err = findCopiesOfDeletedRows(source, table); err != nil || source.Counts[table.ID].Conflicts == 0 {
 		return sources, nil, err
 	}
-	var row, moved merge.Row
+	var row merge.Row
 	prefix := EncodeConflictKey(merge.Conflict{Kind: merge.ConflictDelete}, nil, nil)
 	err = source.ScanPrefix(kv.GetConflictSpace(table.ID), prefix, func(conflictKey, _ []byte) error {
 		key := conflictKey[len(prefix):]
@@ -36,7 +42,7 @@ func FindSuppressedRows(source State, table *schema.Table) (sources map[string][
 		} else if row.IsSuppressed {
 			storedKeys = append(storedKeys, string(key))
 		}
-		suppressedKeys, err := row.FindSuppressedKeys(key, func(key []byte) (*merge.Row, error) { return &moved, source.ReadPresence(&moved, table.ID, key) })
+		suppressedKeys, err := source.FindSuppressedKeys(table.ID, key, &row)
 		for _, suppressed := range suppressedKeys {
 			sources[suppressed] = append(sources[suppressed], string(key))
 		}

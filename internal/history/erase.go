@@ -60,7 +60,14 @@ func (e *erasure) addTable(ctx context.Context, transaction *store.Transaction, 
 	var operation commit.Operation
 	var clearedColumns []*schema.Column
 	earlierCount := e.operationCount
-	err := transaction.GetView().ScanRows(table.ID, func(key []byte, row *merge.Row) error {
+	isHeld, err := findSuppressedRowsInConflict(transaction.GetView(), table)
+	if err != nil {
+		return err
+	}
+	err = transaction.GetView().ScanRows(table.ID, func(key []byte, row *merge.Row) error {
+		if isHeld[string(key)] {
+			return nil
+		}
 		if draft.Reset(table, row, commit.KindWrite); table.Drop != nil {
 			draft.EraseRow()
 		} else {
@@ -84,4 +91,23 @@ func (e *erasure) addTable(ctx context.Context, transaction *store.Transaction, 
 		err = cmp.Or(err, transaction.ChangeSchema(schema.EraseDropped(table.ID, column.ID)))
 	}
 	return err
+}
+
+// findSuppressedRowsInConflict returns the keys of the rows of a dropped table whose values the conflict of their previous key holds.
+func findSuppressedRowsInConflict(view *store.View, table *schema.Table) (isHeld map[string]bool, _ error) {
+	if table.Drop == nil {
+		return nil, nil
+	}
+	var source merge.Row
+	isHeld, state := map[string]bool{}, view.GetState()
+	return isHeld, view.ScanConflicts(table, func(open store.Conflict) error {
+		if err := state.ReadPresence(&source, table.ID, open.RowKey); err != nil {
+			return err
+		}
+		keys, err := state.FindSuppressedKeys(table.ID, open.RowKey, &source)
+		for _, key := range keys {
+			isHeld[key] = true
+		}
+		return err
+	})
 }

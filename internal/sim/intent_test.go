@@ -287,3 +287,10 @@ func (u *user) writeOnBranch() {
 	u.branchWork = append(u.branchWork, request)
 	u.addDosages(after)
 }
+
+// In these histories a resolution or an erasure reaches a hidden row through the conflict of its previous key.
+func TestIntentHistoriesWithSuppressedRows(t *testing.T) {
+	for _, seed := range []uint64{1044, 1576, 5449, 5479} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runIntentHistory(t, seed) })
+	}
+}

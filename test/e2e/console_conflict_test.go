@@ -214,10 +214,11 @@ func TestConsolePreviewsEveryRowAndConflictOfADeletion(t *testing.T) {
 
 func TestConsoleExplainsConflictsOfKeysAndDecisions(t *testing.T) {
 	clinic, laptop := startDisconnectedPair(t, `CREATE TABLE drugs (id INT PRIMARY KEY, name VARCHAR(20) UNIQUE, stock INT);
-		INSERT INTO drugs VALUES (1, 'insulin', 10), (2, 'metformin', 10), (3, 'warfarin', 10)`)
+		INSERT INTO drugs VALUES (1, 'insulin', 10), (2, 'metformin', 10), (3, 'warfarin', 10), (7, 'heparin', 10)`)
 	clinic.runSQL(`UPDATE drugs SET stock = stock - 1 WHERE id = 1; REPLACE INTO drugs VALUES (2, 'digoxin', 5), (5, 'aspirin', 1);
-		UPDATE drugs SET id = 4 WHERE id = 3`)
+		UPDATE drugs SET id = 4 WHERE id = 3; UPDATE drugs SET id = 8 WHERE id = 7`)
 	laptop.runSQL("UPDATE drugs SET stock = stock - 1 WHERE id < 3; DELETE FROM drugs WHERE id = 3; INSERT INTO drugs VALUES (6, 'aspirin', 1)")
+	laptop.runSQL("UPDATE drugs SET id = 9, name = 'heparin sodium' WHERE id = 7")
 	laptop.syncWith(clinic)
 	for id, resolver := range map[int]testNode{5: clinic, 6: laptop} {
 		conflictID := resolver.runSQL(fmt.Sprintf("SELECT id FROM mesh_conflicts WHERE CAST(row_key AS CHAR) = '[%d]'", id))
@@ -227,13 +228,17 @@ func TestConsoleExplainsConflictsOfKeysAndDecisions(t *testing.T) {
 	b := clinic.openConsoleAsRoot()
 	b.requireText(".conflict", "drugs #1 (insulin)", "calculated it from the earlier value")
 	b.requireText(".conflict", "drugs #2 (digoxin)", "an earlier row that had the same key")
-	b.requireText(".conflict", "drugs #3 (warfarin)", "Key changed to In effect now drugs #4")
+	b.requireText(".conflict", "drugs #3 (warfarin)", "hidden under both keys", "Key changed to #4")
+	b.requireText(".conflict", "drugs #4", "hidden under both keys", "Row deleted", "name warfarin")
+	b.requireText(".conflict", "drugs #7 (heparin)", "Key changed to In effect now drugs #8")
 	b.requireText(".conflict", "drugs #5 (aspirin)", "somebody else decided to keep it", "Row kept")
 	b.runActions(chromedp.EmulateViewport(viewportWidth, 3*viewportHeight))
 	b.saveScreenshot("keys")
 	b.clickElement("button", "Delete it under the new key")
-	b.confirmDialog("Deletes 1 row of drugs drugs #4 (warfarin)")
+	b.confirmDialog("Deletes 2 rows of drugs", "drugs #8 (heparin)", "drugs #9 (heparin sodium)")
+	b.clickElement("button", "Restore it under the new key")
+	b.confirmDialog("Restores 1 row of drugs drugs #4", "Closes 2 conflicts")
 	b.clickElement("button", "Restore the row")
 	b.confirmDialog("Restores 1 row of drugs drugs #5 (aspirin)")
-	require.Equal(t, "1; 2; 5", clinic.runSQL("SELECT id FROM drugs ORDER BY id"))
+	require.Equal(t, "1; 2; 4; 5", clinic.runSQL("SELECT id FROM drugs ORDER BY id"))
 }

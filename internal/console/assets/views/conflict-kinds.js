@@ -79,7 +79,7 @@ function describeUpdate(conflict) {
  */
 function describeCompetingKeyChanges(conflict, removals) {
   return {
-    explanation: 'This row’s key was changed while somebody else deleted the row or gave it another key. It is shown under each new key.',
+    explanation: 'This row’s key was changed while somebody else gave it another key, or kept it under the old one. It is shown under each new key.',
     sides: [
       ...removals.map((origin) => ({
         label: origin.moved_to ? 'Key changed to' : 'Deletion', origin, isShown: Boolean(origin.moved_to),
@@ -94,8 +94,34 @@ function describeCompetingKeyChanges(conflict, removals) {
   };
 }
 
+/** @type {Record<string, (conflict: LoadedConflict) => Description>} */
+const describersByCause = {
+  moved_and_removed: (conflict) => ({
+    explanation: 'This row’s key was changed while somebody else deleted or replaced the row. It is hidden under both keys for now.',
+    sides: [...listDeletions(conflict, 'Row deleted').map((side) => ({ ...side, isShown: !side.origin?.moved_to })), ...listWrites(conflict)],
+    resolutions: [
+      { action: 'restore', label: 'Restore it under the new key', effect: 'The row will return under its new key.' },
+      { action: 'keep', label: 'Discard the key change', effect: 'The row will stay deleted, and its values under the new key will be discarded.' },
+    ],
+  }),
+  copied_and_deleted: (conflict) => ({
+    explanation: 'A migration copied this row from a table in which somebody else had deleted it. It is hidden for now.',
+    sides: listWrites(conflict),
+    resolutions: [
+      { action: 'restore', label: 'Restore the row', effect: `${conflict.row.title} will be shown.` },
+      { action: 'keep', label: 'Leave it deleted', effect: `${conflict.row.title} will be deleted.` },
+    ],
+  }),
+  shared_key: (conflict) => ({
+    explanation: 'Two rows with equal values were given this key, and are now one row. If both are needed, add the other in your application.',
+    sides: listWrites(conflict, true),
+    resolutions: [{ action: 'keep', label: 'Keep one row', effect: `${conflict.row.title} will stay as it is.` }, describeRowDeletion(conflict)],
+  }),
+};
+
 /** @param {LoadedConflict} conflict @returns {Description} */
 function describeDelete(conflict) {
+  if (conflict.detail.cause) return describersByCause[conflict.detail.cause](conflict);
   const name = conflict.row.title;
   const { deletions = [], insertions = [], versions } = conflict.detail;
   if (conflict.detail.reason && deletions.length === 0) {
