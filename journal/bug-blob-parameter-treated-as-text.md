@@ -11,3 +11,7 @@
 **Test.** `TestParametersKeepTheirTypes`.
 
 **Cost.** As for dates.
+
+**Check by a new tester, a model.** A BLOB parameter stopped matching a case-insensitive column, and `12` was stored in an INT as 12594. A
+parameter is now binary only if it has a byte outside ASCII and is not compared with a column. Such a parameter is still an array of bytes
+to `JSON_OBJECT`.

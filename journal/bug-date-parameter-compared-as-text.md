@@ -11,3 +11,6 @@
 **Test.** `TestParametersKeepTheirTypes`.
 
 **Cost.** A statement with such a parameter is planned at each execution; not measured.
+
+**Check by a new tester, a model.** A TIME parameter had gained six fractional digits. It now has those of its value
+(`TestBinaryAndTimeValuesConvertLikeText`).

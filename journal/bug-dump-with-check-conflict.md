@@ -12,3 +12,6 @@ is too common in other loaders to mean that.
 **Test.** `TestDumpLoadsRowsThatBreakAConstraint`.
 
 **Cost.** Another script with the same three settings gets conflicts instead of errors.
+
+**Check by a new tester, a model.** Under those settings an omitted NOT NULL column got NULL instead of its implicit default. Only the
+columns that the INSERT names now accept NULL.

@@ -13,3 +13,6 @@ to a variable or passes to a procedure.
 
 **Cost.** A query that returns neither the ID nor the whole detail is no listing. The values of a query of `mesh_conflicts` are searched for
 IDs; not measured.
+
+**Check by a new tester, a model.** `SELECT JSON_PRETTY(detail) ... WHERE id = ...` was no listing. If a query reads one conflict, a value
+that names all of its commits now counts.

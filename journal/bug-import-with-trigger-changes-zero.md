@@ -8,6 +8,6 @@
 
 **Fix.** It sets `NO_AUTO_VALUE_ON_ZERO`, and passes the zero year as a number.
 
-**Test.** `TestLoadKeepsZeroKeysYearsAndEnumErrors`.
+**Test.** `TestLoadKeepsZeroKeysAndYears`.
 
 **Cost.** None.

@@ -6,8 +6,11 @@
 
 **Cause.** Both write it as empty text, which only IGNORE accepted.
 
-**Fix.** An import, and an INSERT outside strict mode, read empty text as that value.
+**Fix.** An INSERT outside strict mode reads empty text as that value, so the dump loads. The import still refuses it.
 
-**Test.** `TestLoadKeepsZeroKeysYearsAndEnumErrors`, `TestDumpLoadsRowsThatBreakAConstraint`.
+**Failed attempts.** The import accepted empty text too. A new tester, a model, showed that any file with `""` then stored the error value
+silently, which is worse than the refusal, so that was undone. The export needs a distinct text for it.
 
-**Cost.** An import no longer refuses `""` for an ENUM, unless its table has an insert trigger.
+**Test.** `TestDumpLoadsRowsThatBreakAConstraint`; the import is a known issue.
+
+**Cost.** None.

@@ -11,3 +11,6 @@
 **Test.** `TestWriteWithoutEffectWaitsForReplicas`.
 
 **Cost.** Such a write can now wait, and fail with error 1180, also for an unrelated commit that is not yet replicated.
+
+**Check by a new tester, a model.** A repeated schema or account statement with nothing to do was still acknowledged at once. It now waits
+too.

@@ -15,3 +15,6 @@ the shell runs.
 **Test.** `TestShellKeepsTabsAndLongLines`.
 
 **Cost.** The moved start of a line cannot be edited, and is not in the history.
+
+**Check by a new tester, a model.** Ctrl-U erased only the visible end of a long line, and its start then ran. A marker character now stands
+for the moved start, so erasing it erases that too.

@@ -11,3 +11,6 @@ procedure's body at creation was rejected, because the procedure can be replaced
 **Test.** `TestTriggerCallsProceduresAsItsDefiner`.
 
 **Cost.** A new field of stored objects in format 3. A write fails if its trigger calls a procedure that the definer cannot run.
+
+**Check by a new tester, a model.** An account that could write only a branch replaced a procedure there, and read the node through root's
+trigger. A trigger on a branch no longer lends its definer's privileges (`TestTriggerOnBranchLendsNoPrivileges`).

@@ -15,3 +15,6 @@ differed.
 **Test.** `TestUnlistedConflictIsResolvedOnlyIfItNeverChanged`.
 
 **Cost.** A program that lists on one node and resolves on another can be refused, and must pass `revisions`.
+
+**Check by a new tester, a model.** A conflict that an ordinary write had closed, and two new values had opened again, passed for one that
+never changed. A history record that replaces two versions of a cell now rules that out (`TestUnlistedConflictThatOpenedAgainIsRefused`).

@@ -11,4 +11,7 @@ write that uses the table makes the commit fail with error 1213.
 
 **Test.** `TestWriteWaitsForTableLockBeforeReading`.
 
-**Cost.** Writes wait earlier. After two locks of a table during one transaction, its commit can fail although its snapshot was whole.
+**Cost.** Writes wait earlier.
+
+**Check by a new tester, a model.** A transaction from before two locks failed needlessly. It now records which tables were locked when it
+took its snapshot (`TestSnapshotBeforeTableLocksCommits`).

@@ -63,12 +63,14 @@ type shellInput struct {
 	editor       *term.Terminal
 	pending      strings.Reader
 	isContinuing bool
-	// lineStart is the text of the current line that no longer fits the editor.
-	lineStart strings.Builder
+	// lineStart is the text of the current line that no longer fits the editor, which shows lineStartMarker in its place.
+	lineStart string
 }
 
 // maxEditedLength is the number of characters after which term.Terminal ignores keys.
 const maxEditedLength = 4096
+
+const lineStartMarker = "\uFFFC"
 
 func newShellInput(console io.ReadWriter) *shellInput {
 	input := &shellInput{editor: term.NewTerminal(console, statementPrompt)}
@@ -82,20 +84,27 @@ func (s *shellInput) insertKey(line string, cursor int, key rune) (newLine strin
 	if key != '\t' && (!isFull || key < ' ' || !utf8.ValidRune(key)) {
 		return "", 0, false
 	}
-	before := line[:cursor]
+	before, after := line[:cursor], line[cursor:]
 	if isFull {
-		s.lineStart.WriteString(before)
-		before = ""
+		before, after, s.lineStart = lineStartMarker, s.expandLineStart(after), s.expandLineStart(before)
 	}
 	before += string(key)
-	return before + line[cursor:], len(before), true
+	return before + after, len(before), true
+}
+
+// expandLineStart replaces the marker in text. Erasing the marker thus erases what it stands for.
+func (s *shellInput) expandLineStart(text string) string {
+	if s.lineStart == "" {
+		return text
+	}
+	return strings.Replace(text, lineStartMarker, s.lineStart, 1)
 }
 
 // readEditedLine returns a whole line, of any length.
 func (s *shellInput) readEditedLine() (string, error) {
-	defer s.lineStart.Reset()
+	s.lineStart = ""
 	line, err := s.editor.ReadLine()
-	return s.lineStart.String() + line, err
+	return s.expandLineStart(line), err
 }
 
 func (s *shellInput) Read(buffer []byte) (int, error) {

@@ -13,7 +13,7 @@ func TestShellKeepsTabsAndLongLines(t *testing.T) {
 	input := newShellInput(struct {
 		io.Reader
 		io.Writer
-	}{strings.NewReader(strings.Join(lines, "\r") + "\r"), io.Discard})
+	}{strings.NewReader(strings.Repeat("erased ", 1000) + "\x15" + strings.Join(lines, "\r") + "\r"), io.Discard})
 	for _, expected := range lines {
 		line, err := input.readEditedLine()
 		require.NoError(t, err)

@@ -50,7 +50,7 @@ func (d *detail) listColumnIDs(open *openConflict) (columns []commit.ColumnID) {
 }
 
 // isFirstOverlap reports whether both writers replaced the same versions of columns, or both inserted the row, and no
-// resolution, revert or merge has written it. The conflict has then never held another version.
+// earlier conflict of it was closed. The conflict has then never held another version.
 func isFirstOverlap(row *merge.Row, records []merge.Supersession, writers []causal.Dot, columns []commit.ColumnID) bool {
 	type cellVersion struct {
 		column commit.ColumnID
@@ -62,7 +62,12 @@ func isFirstOverlap(row *merge.Row, records []merge.Supersession, writers []caus
 		if !isWriter && record.By.Kind != commit.KindWrite {
 			return false
 		}
+		replacedColumns := map[commit.ColumnID]bool{}
 		for _, version := range record.Versions {
+			if replacedColumns[version.Column] { // they competed
+				return false
+			}
+			replacedColumns[version.Column] = true
 			if isWriter && slices.Contains(columns, version.Column) {
 				replacerCounts[cellVersion{version.Column, version.GetID()}]++
 			}

@@ -106,10 +106,15 @@ func TestJoinThatFinishedThroughAnotherMemberCannotStartOver(t *testing.T) {
 		"contact report": func(laptop, north, south *testNode, _ string) {
 			laptop.start(Options{})
 			laptop.syncWith(south)
+			waitUntil(t, "the laptop has confirmed its copy to south", func() bool {
+				members, err := south.network.ListMembers()
+				return err == nil && members[0].CommitsBehind == 0
+			})
 			south.start(Options{Peers: []string{north.address}})
 			waitUntil(t, "north has a report on the laptop", func() bool {
-				members, err := north.network.ListMembers()
-				return err == nil && members[0].LastContactWith == "south" && members[0].CommitsBehind == 0
+				north.network.mutex.Lock()
+				defer north.network.mutex.Unlock()
+				return north.network.reports.newest[reportKey{"south", "laptop"}] != nil
 			})
 		},
 	} {

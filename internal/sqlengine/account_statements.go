@@ -56,7 +56,10 @@ func (s *Session) runAccountStatement(ctx *sql.Context, statement parsedStatemen
 	if err != nil {
 		return resultSet{}, err
 	}
-	return newOkResult(), s.acknowledge(ctx, committed.Commit, "")
+	view := s.engine.options.Store.AcquireView()
+	seenCommits := slices.Clone(view.GetHeads())
+	view.Release()
+	return newOkResult(), s.acknowledgeResult(ctx, backend.CommitResult{Commit: committed.Commit, SeenCommits: seenCommits})
 }
 
 func (e *accountEdit) applyStatement(ctx *sql.Context, tree sqlparser.Statement, bound sql.Node) error {

@@ -139,10 +139,18 @@ func TestWriteWithoutEffectWaitsForReplicas(t *testing.T) {
 	for _, statement := range []string{
 		"UPDATE t SET n = 0", "UPDATE t SET n = 0 WHERE n <> 0", "INSERT IGNORE INTO t VALUES (1, 0)", "DELETE FROM t WHERE id = 3",
 		"INSERT INTO t VALUES (1, 0) ON DUPLICATE KEY UPDATE n = 0", "BEGIN; DELETE FROM u WHERE id = 1; COMMIT",
+		"CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)", "DROP TABLE IF EXISTS missing", "DROP USER IF EXISTS missing",
 	} {
 		awaited = nil
 		session.requireError(statement, 1180)
 		require.Equal(t, []causal.Dot{session.GetLastCommit()}, awaited)
 	}
 	session.execute("BEGIN; SELECT * FROM t FOR UPDATE; COMMIT; UPDATE `main@trial`.t SET n = 0; DELETE FROM `main@trial`.u WHERE id = 1")
+}
+
+func TestSnapshotBeforeTableLocksCommits(t *testing.T) {
+	_, holder, writer := newTwoSessions(t)
+	writer.execute("BEGIN; SELECT * FROM t")
+	holder.execute("LOCK TABLES t WRITE; UNLOCK TABLES; LOCK TABLES t WRITE; UNLOCK TABLES")
+	writer.requireRows("INSERT INTO t VALUES (3, 0); COMMIT; SELECT COUNT(*) FROM t", "3")
 }

@@ -57,3 +57,13 @@ func TestNewAccountGetsNoBranchOfItsDroppedNamesake(t *testing.T) {
 	ada.requireError("SELECT * FROM `main@first`.t", mysql.ERDBAccessDenied)
 	ada.execute("CALL mesh_branch('second'); SELECT * FROM `main@second`.t")
 }
+
+func TestTriggerOnBranchLendsNoPrivileges(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(`CREATE TABLE visits (id INT PRIMARY KEY); CREATE PROCEDURE note_visit() SET @count = 0;
+		CREATE TRIGGER noted AFTER INSERT ON visits FOR EACH ROW CALL note_visit(); CALL mesh_branch('trial');
+		CREATE USER analyst IDENTIFIED BY 'password'; GRANT ALL ON ` + "`main@trial`.* TO analyst")
+	analyst := node.openSession("analyst", "main@trial")
+	analyst.execute("INSERT INTO visits VALUES (1); DROP PROCEDURE note_visit; CREATE PROCEDURE note_visit() SET @count = (SELECT COUNT(*) FROM main.visits)")
+	analyst.requireError("INSERT INTO visits VALUES (2)", 1044)
+}

@@ -102,21 +102,19 @@ func TestLoadLosesRaceForItsKeys(t *testing.T) {
 	session.requireRows("SELECT * FROM t", "2 concurrent")
 }
 
-func TestLoadKeepsZeroKeysYearsAndEnumErrors(t *testing.T) {
-	session, _ := newSessionPair(t, `CREATE TABLE t (id BIGINT AUTO_INCREMENT PRIMARY KEY, born YEAR); CREATE TABLE states (state ENUM('open'));
+func TestLoadKeepsZeroKeysAndYears(t *testing.T) {
+	session, _ := newSessionPair(t, `CREATE TABLE t (id BIGINT AUTO_INCREMENT PRIMARY KEY, born YEAR);
 		CREATE TRIGGER noted AFTER INSERT ON t FOR EACH ROW SET @id = NEW.id`)
 	require.NoError(t, session.load("t", "id,born", "0,0000"))
 	session.requireRows("SELECT id, born + 0 FROM t", "0 0")
-	_, err := session.LoadRows(t.Context(), "states", []string{"state"}, func(yield func(Record, error) bool) { yield(Record{Fields: []Field{{}}}, nil) })
-	require.NoError(t, err)
-	session.requireRows("SELECT state + 0 FROM states", "0")
 }
 
 func TestDumpLoadsRowsThatBreakAConstraint(t *testing.T) {
 	session, _ := newSessionPair(t, "CREATE TABLE t (id INT PRIMARY KEY, low INT NOT NULL, state ENUM('open'), CHECK (low < 9))")
 	session.execute("SET unique_checks = 0, foreign_key_checks = 0")
 	session.requireError("INSERT INTO t VALUES (1, 10, 'open')", 3819)
-	session.execute("SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'; INSERT INTO t VALUES (1, 10, 'open'), (2, NULL, 'open'), (3, 1, '')")
+	session.requireRows("SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'; INSERT INTO t (id) VALUES (4); SELECT low FROM t", "0")
+	session.execute("INSERT INTO t VALUES (1, 10, 'open'), (2, NULL, 'open'), (3, 1, '')")
 	session.requireRows("SELECT kind, row_key FROM mesh_conflicts ORDER BY CAST(row_key AS CHAR)", "check [1]", "check [2]")
 	session.requireRows("SELECT state + 0 FROM t WHERE id = 3", "0")
 }

@@ -244,6 +244,7 @@ func TestQueryListsOnlyTheConflictsThatItReturns(t *testing.T) {
 		"SELECT * FROM mesh_conflicts ORDER BY id LIMIT 1, 1":                                   false,
 		"SELECT COUNT(id) FROM mesh_conflicts WHERE detail LIKE '%7%'":                          false,
 		"SELECT detail FROM mesh_conflicts ORDER BY id":                                         true,
+		"SELECT JSON_PRETTY(detail) FROM mesh_conflicts":                                        true,
 		"SELECT JSON_ARRAYAGG(id) FROM mesh_conflicts":                                          true,
 		"SELECT id INTO @id FROM mesh_conflicts":                                                true,
 	} {
@@ -266,4 +267,16 @@ func TestResolutionKeepsLaterEditOfSharedAccount(t *testing.T) {
 	id = node.root.findConflict("TRUE")
 	node.openSession(RootAccount, "main").execute("UPDATE p SET phone = 444")
 	node.root.requireRows("CALL mesh_resolve('"+id+"', 'keep'); SELECT phone FROM p", "444")
+}
+
+func TestUnlistedConflictThatOpenedAgainIsRefused(t *testing.T) {
+	node, peer := mergeScripts(t, clinicSetup, "UPDATE p SET phone = 101", "UPDATE p SET phone = 102")
+	id := peer.root.findConflict("TRUE")
+	peer.root.execute("SET @other = 203 - (SELECT phone FROM p); UPDATE p SET phone = @other")
+	node.syncWith(peer)
+	node.openSession(RootAccount, "main").execute("UPDATE p SET phone = 201")
+	peer.root.execute("UPDATE p SET phone = 202")
+	node.syncWith(peer)
+	_, err := node.root.run("CALL mesh_resolve('" + id + "', 'keep')")
+	require.ErrorContains(t, err, "was not listed on this node")
 }

@@ -80,7 +80,8 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 		allowsDuplicates := tree.Action == sqlparser.InsertStr && tree.Ignore == "" && len(tree.OnDup) == 0 &&
 			getVariable[int8](ctx, "unique_checks") == 0
 		properties := backend.Statement{
-			InsertedTable: tree.Table.Name.String(), AllowsDuplicates: allowsDuplicates, AllowsInvalidRows: allowsDuplicates && isLoadingDump(ctx),
+			InsertedTable: tree.Table.Name.String(), InsertedColumns: tree.Columns,
+			AllowsDuplicates: allowsDuplicates, AllowsInvalidRows: allowsDuplicates && isLoadingDump(ctx),
 		}
 		return runChange(properties, func() (resultSet, error) { return s.executeInsert(ctx, statement) })
 	case *sqlparser.Delete:

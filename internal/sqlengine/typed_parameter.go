@@ -2,7 +2,9 @@ package sqlengine
 
 import (
 	"context"
+	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -12,6 +14,7 @@ import (
 
 	"meshdb/internal/sqlengine/plancache"
 	"meshdb/internal/typing"
+	"meshdb/internal/value"
 )
 
 // typedParameter is the syntax of a date, time or BLOB parameter, which a string literal would turn into text.
@@ -32,13 +35,16 @@ func restoreParameterTypes(ctx *sql.Context, template *plancache.Template, decla
 		}
 		var valueType sql.Type
 		switch declared := query.Type(declared); {
-		case declared == sqltypes.Blob || declared == sqltypes.Text: // the library's names for the protocol's BLOB types
-			valueType = types.LongBlob
 		case template.IsCompared(index):
+		case declared == sqltypes.Blob || declared == sqltypes.Text: // the library's names for the protocol's BLOB types
+			if slices.ContainsFunc(literal.Val, func(character byte) bool { return character > unicode.MaxASCII }) { // else its characters are its bytes
+				valueType = types.LongBlob
+			}
 		case declared == sqltypes.Date:
 			valueType = types.Date
 		case declared == sqltypes.Time:
-			valueType = types.Time
+			_, fraction, _ := strings.Cut(string(literal.Val), ".")
+			valueType = value.TimeType{Precision: len(fraction)}
 		case (declared == sqltypes.Datetime || declared == sqltypes.Timestamp) && strings.Contains(string(literal.Val), "."):
 			valueType = types.DatetimeMaxPrecision
 		case declared == sqltypes.Datetime || declared == sqltypes.Timestamp:

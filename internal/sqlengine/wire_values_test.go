@@ -55,3 +55,16 @@ func TestColumnsDeclareTheCharacterSetOfTheirBytes(t *testing.T) {
 		require.EqualValues(t, expected, binary.LittleEndian.Uint16(definition[len(definition)-12:]), column)
 	}
 }
+
+func TestBinaryAndTimeValuesConvertLikeText(t *testing.T) {
+	const timeType, blobType = 11, 252
+	node := newTestNode(t)
+	node.root.execute(`CREATE TABLE t (id INT PRIMARY KEY, name TEXT COLLATE utf8mb4_general_ci, raw VARBINARY(9), n INT, x DOUBLE, note TEXT);
+		INSERT INTO t (id, name, raw) VALUES (1, 'Ås', '12')`)
+	node.root.requireRows("UPDATE t SET n = raw, x = raw; SELECT n, x FROM t", "12 12")
+	client := connectPacketClient(t, node)
+	client.executeWithParameter("UPDATE t SET n = COALESCE(?, n)", blobType, []byte("34"))
+	client.executeWithParameter("UPDATE t SET x = 0 WHERE name = ?", blobType, []byte("ås"))
+	client.executeWithParameter("UPDATE t SET note = CONCAT(?)", timeType, []byte{0, 0, 0, 0, 0, 10, 30, 0})
+	node.root.requireRows("SELECT n, x, note FROM t", "34 0 10:30:00")
+}

@@ -24,6 +24,9 @@ func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.T
 		return CoerceToText(ctx, assigned)
 	case columnType.Type() == sqltypes.Geometry && source.Type() != sqltypes.Geometry:
 		return ValidateGeometry(assigned, columnType)
+	case sourceClass == classBinary && IsNumeric(columnType) && !types.IsBit(columnType) && !types.LongBlob.Equals(source): // that is the type of 0x41
+		text := Coerce(ctx, assigned, types.LongText)
+		return cmp.Or(ConvertAssigned(ctx, text, columnType), text)
 	case sourceClass.isTemporal() && IsNumeric(columnType):
 		return CoerceToNumber(ctx, assigned)
 	case columnClass == classTime && sourceClass == classDate:

@@ -38,9 +38,6 @@ func (t *Type) Encode(sqlValue any) (Value, error) {
 	if sqlValue == "0000" && t.baseType == sqltypes.Year {
 		return FromInteger(0), nil // go-mysql-server reads it as 2000
 	}
-	if sqlValue == "" && t.class == classEnum {
-		return FromText(""), nil // the error value, which go-mysql-server reads only as the number 0
-	}
 	converted, err := t.convert(sqlValue)
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -29,9 +30,11 @@ type pendingListing struct {
 	// isShown has an entry for each ID, and idsByDetail one for the hash of each detail that was read.
 	isShown     map[string]bool
 	idsByDetail map[uint64][]string
+	// firstCommits lists the commits that the detail of the first conflict names.
+	firstCommits []string
 }
 
-var conflictIDPattern = regexp.MustCompile(`[0-9a-f]{24}`)
+var conflictIDPattern, commitIDPattern = regexp.MustCompile(`[0-9a-f]{24}`), regexp.MustCompile(`[0-9a-f]{16}-\d+`)
 
 // NoteOutput takes the values that the running statement returns, assigns to variables or passes to a procedure.
 func (t *Transaction) NoteOutput(values ...any) {
@@ -47,6 +50,13 @@ func (t *Transaction) NoteOutput(values ...any) {
 				text = string(output)
 			case sql.JSONWrapper:
 				text, _ = types.JsonToMySqlString(context.Background(), output) // a document without text shows nothing
+			}
+			// A function such as JSON_PRETTY changes a detail, which only the sole conflict of a query can then be.
+			if len(listing.isShown) == 1 && len(listing.firstCommits) > 0 &&
+				!slices.ContainsFunc(listing.firstCommits, func(id string) bool { return !strings.Contains(text, id) }) {
+				for id := range listing.isShown {
+					listing.isShown[id] = true
+				}
 			}
 			for _, id := range slices.Concat(conflictIDPattern.FindAllString(text, -1), listing.idsByDetail[xxhash.Sum64String(text)]) {
 				if _, isRead := listing.isShown[id]; isRead {
@@ -88,7 +98,7 @@ func (t *systemTable) openConflictScan(ctx *sql.Context, lookup sql.IndexLookup)
 	index := slices.IndexFunc(transaction.pendingListings, func(listing *pendingListing) bool { return listing.view == view })
 	if index < 0 {
 		index = len(transaction.pendingListings)
-		transaction.pendingListings = append(transaction.pendingListings, &pendingListing{view, map[string]bool{}, map[uint64][]string{}})
+		transaction.pendingListings = append(transaction.pendingListings, &pendingListing{view: view, isShown: map[string]bool{}, idsByDetail: map[uint64][]string{}})
 	}
 	rows, err := t.PartitionRows(ctx, &partition{lookup: lookup})
 	return &ConflictScan{RowIter: rows, listing: transaction.pendingListings[index]}, err
@@ -125,5 +135,8 @@ func (l *pendingListing) addConflict(id string, detail any) {
 	if text, hasDetail := detail.(lazyJSON); hasDetail {
 		hash := xxhash.Sum64String(string(text))
 		l.idsByDetail[hash] = append(l.idsByDetail[hash], id)
+		if len(l.isShown) == 1 {
+			l.firstCommits = commitIDPattern.FindAllString(string(text), -1)
+		}
 	}
 }

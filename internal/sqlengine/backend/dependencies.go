@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
@@ -96,9 +97,10 @@ func (t *Transaction) inspectTable(ctx *sql.Context, definition *schema.Table, b
 			broken = append(broken, getUniqueConflict(index))
 		}
 	}
-	if written := t.findWritten(); t.Statement.AllowsInvalidRows || written != nil && written.allowsInvalidRows {
+	if written := t.findWritten(); t.Statement.AllowsInvalidRows || t.Statement.InsertedTable == "" && written != nil && written.allowsInvalidRows {
 		for _, column := range definition.Columns {
-			if column.IsStored && !column.AutoIncrement {
+			named := t.Statement.InsertedColumns // an omitted column keeps its implicit default
+			if column.IsStored && !column.AutoIncrement && (len(named) == 0 || named.FindColumn(sqlparser.NewColIdent(column.Name)) >= 0) {
 				broken = append(broken, getNullConflicts(column)...)
 			}
 		}

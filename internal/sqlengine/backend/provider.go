@@ -33,8 +33,9 @@ type Provider struct {
 	tables   sync.Map // tableKey to *table
 
 	tableLocks sync.Map // TableIdentity to *tableLock
-	// unlockCount counts the acquisitions and releases of WRITE locks.
-	unlockCount atomic.Uint64
+	// unlockCount counts the releases of WRITE locks, and hiddenTables has a key for each table that is under one.
+	unlockCount  atomic.Uint64
+	hiddenTables sync.Map
 }
 
 var _ sql.CollatedDatabaseProvider = (*Provider)(nil)

@@ -40,8 +40,6 @@ type tableLock struct {
 	weights *semaphore.Weighted
 	// readableFrom is the least Provider.unlockCount at which a snapshot has no partial work of a WRITE lock's holder.
 	readableFrom atomic.Uint64
-	// hiddenFrom is that count at the start of the last WRITE lock, and earlierReadableFrom was readableFrom then.
-	hiddenFrom, earlierReadableFrom atomic.Uint64
 }
 
 func (p *Provider) getTableLock(name TableIdentity) *tableLock {
@@ -125,17 +123,15 @@ func (t *Transaction) LockTables(ctx *sql.Context, names, hiddenNames []TableIde
 		return nil, err
 	}
 	for _, name := range hiddenNames {
-		if lock := t.provider.getTableLock(name); lock.readableFrom.Load() != math.MaxUint64 {
-			lock.earlierReadableFrom.Store(lock.readableFrom.Load())
-			lock.hiddenFrom.Store(t.provider.unlockCount.Add(1))
-			lock.readableFrom.Store(math.MaxUint64)
-		}
+		t.provider.getTableLock(name).readableFrom.Store(math.MaxUint64)
+		t.provider.hiddenTables.Store(name, nil)
 	}
 	t.lockedTables = append(t.lockedTables, acquired...)
 	return func() {
 		t.lockedTables = slices.DeleteFunc(t.lockedTables, func(name TableIdentity) bool { return slices.Contains(acquired, name) })
 		for _, name := range hiddenNames {
 			t.provider.getTableLock(name).readableFrom.Store(t.provider.unlockCount.Add(1))
+			t.provider.hiddenTables.Delete(name)
 		}
 		t.releaseLocks(acquired, store.ExclusiveWeight)
 	}, nil
@@ -158,9 +154,17 @@ func (t *Transaction) checkReadable(name TableIdentity) error {
 		return &TableLockedError{name}
 	}
 	if t.Statement.IsWrite || t.Statement.LocksRows {
-		t.hasSeenPartialWork = t.hasSeenPartialWork || t.lastLockCount >= lock.hiddenFrom.Load() || t.unlockCount < lock.earlierReadableFrom.Load()
+		t.hasSeenPartialWork = t.hasSeenPartialWork || t.overlapsUnlock || slices.Contains(t.hiddenTables, name)
 	}
 	return nil
+}
+
+// recordHiddenTables follows the taking of a snapshot, before which Provider.unlockCount was unlockCount.
+func (t *Transaction) recordHiddenTables(unlockCount uint64) {
+	for name := range t.provider.hiddenTables.Range {
+		t.hiddenTables = append(t.hiddenTables, name.(TableIdentity))
+	}
+	t.overlapsUnlock = t.overlapsUnlock || t.provider.unlockCount.Load() != unlockCount
 }
 
 // WaitForTables replaces the transaction's snapshots, which must be unused, by ones taken while nobody has locked any

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
@@ -69,8 +70,10 @@ type Statement struct {
 
 	// InsertedTable is the table that an INSERT names.
 	InsertedTable string
-	InsertIDs     InsertIDs
-	RowCounts     RowCounts
+	// InsertedColumns is its list of columns, which can be empty.
+	InsertedColumns sqlparser.Columns
+	InsertIDs       InsertIDs
+	RowCounts       RowCounts
 	// DeletedRowCount counts the rows deleted from any table, apart from cascades.
 	DeletedRowCount uint64
 	// FireTriggers is nil unless a table that the statement writes has triggers.
@@ -131,10 +134,12 @@ type Transaction struct {
 	readNumbers     readNumbers
 
 	// lockedTables lists the tables that the session has locked exclusively, and readableTables those that nobody had
-	// locked when the snapshots were taken. unlockCount is Provider.unlockCount before the first snapshot, and
-	// lastLockCount its value after the last.
+	// locked when the snapshots were taken. unlockCount is Provider.unlockCount before the first snapshot.
 	lockedTables, readableTables []TableIdentity
-	unlockCount, lastLockCount   uint64
+	unlockCount                  uint64
+	// hiddenTables lists the tables that were under a WRITE lock when a snapshot was taken. If overlapsUnlock, it can lack one.
+	hiddenTables   []TableIdentity
+	overlapsUnlock bool
 	// hasSeenPartialWork is true if a write or a locking read has used a snapshot from the time of a WRITE lock on its table.
 	hasSeenPartialWork bool
 }
@@ -171,8 +176,9 @@ func (t *Transaction) open(ctx context.Context, branchName string) (*source, err
 	if err != nil {
 		return nil, err
 	}
+	unlockCount := t.provider.unlockCount.Load()
 	if len(t.sources) == 0 {
-		t.unlockCount, t.readableTables = t.provider.unlockCount.Load(), nil
+		t.unlockCount, t.readableTables, t.hiddenTables, t.overlapsUnlock = unlockCount, nil, nil, false
 	}
 	locked := t.Statement.LockedBranch
 	opened := &source{branchName: branchName, release: release, isLocked: locked != nil && *locked == branchName}
@@ -188,7 +194,8 @@ func (t *Transaction) open(ctx context.Context, branchName string) (*source, err
 		release()
 		return nil, err
 	}
-	t.sources, t.lastLockCount = append(t.sources, opened), t.provider.unlockCount.Load()
+	t.sources = append(t.sources, opened)
+	t.recordHiddenTables(unlockCount)
 	t.dependencies.addCatalog(opened)
 	return opened, nil
 }
@@ -372,7 +379,8 @@ func (t *Transaction) Commit(ctx *sql.Context, author, message string) (CommitRe
 // listSeenCommits returns the heads of the node's snapshot, or nil if no statement that writes has used it.
 func (t *Transaction) listSeenCommits() []causal.Dot {
 	for _, opened := range t.sources {
-		if opened.branchName == "" && opened.isUsedByWrite {
+		// A schema statement that has nothing to do uses no table.
+		if opened.branchName == "" && (opened.isUsedByWrite || t.Statement.IsWrite && len(t.sources) == 1) {
 			return slices.Clone(opened.GetView().GetHeads())
 		}
 	}

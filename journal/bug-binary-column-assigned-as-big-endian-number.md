@@ -1,0 +1,13 @@
+# A binary string assigned to a number was read as big-endian
+
+**Found by** a tester of the fix, a model.
+
+**Symptom.** Copying the VARBINARY `12` to an INT stored 12594.
+
+**Cause.** The library converts bytes as it does a hexadecimal literal.
+
+**Fix.** A binary value is converted through its text. A LONGBLOB has the type of such a literal, and is not covered.
+
+**Test.** `TestBinaryAndTimeValuesConvertLikeText`.
+
+**Cost.** None.
