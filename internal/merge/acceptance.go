@@ -58,8 +58,8 @@ func (d *Draft) changeAcceptedParents(before, after ReferenceMarks) {
 
 // revertAcceptance undoes the change that target made to the accepted parents.
 func (d *Draft) revertAcceptance(target *Effect) {
-	written, superseded := listAcceptedParents(target.Written.Versions), listAcceptedParents(target.Superseded.Versions)
 	generation := target.Written.GetGeneration()
+	written, superseded := listAcceptedParents(target.Written.Versions), listAcceptedParents(selectGeneration(target.Superseded.GetPresence(), generation))
 	if len(written)+len(superseded) > 0 && (generation == d.adoptedGeneration || d.isRestoredFrom(generation)) {
 		d.changeAcceptedParents(written, superseded)
 	}

@@ -133,6 +133,7 @@ func (d *Draft) writeAboveLosers(column *schema.Column, values []Version, isLose
 		isDemoted := func(loser Version) bool {
 			return priority == commit.Pending || column.Group != "" || !bytes.Equal(loser.Value, values[0].Value)
 		}
+		changeCount := len(values)
 		values = slices.Clip(values)
 		for _, loser := range register[:loserCount] {
 			if isDemoted(loser) {
@@ -142,6 +143,13 @@ func (d *Draft) writeAboveLosers(column *schema.Column, values []Version, isLose
 		start := d.row.findRegister(column.ID)
 		keptCount := len(slices.DeleteFunc(register[:loserCount], isDemoted))
 		d.row.Versions = slices.Delete(d.row.Versions, start+keptCount, start+loserCount)
+		if !column.MergesByMax && column.Group == "" && !hasCompetingValues(column, values) { // writeValues would write them as one
+			d.writeValues(column, values[:changeCount], priority)
+			for _, loser := range values[changeCount:] {
+				d.rewrite(loser, commit.Pending)
+			}
+			return
+		}
 	}
 	d.writeValues(column, values, priority)
 }
