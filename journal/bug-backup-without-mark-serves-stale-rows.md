@@ -9,3 +9,7 @@ does, looks like any data directory.
 
 The second kind is fixed only if the node is served with a `--peer`. Otherwise its files are those of a single node's backup. Refusing SQL there
 would make every restore of a single node wait for a peer that does not exist.
+`TestBackupFromBeforeTheFirstEnrolmentWaitsOnlyIfServedWithAPeer` in `internal/node` shows both outcomes.
+
+An independent tester, a model, confirmed that the first half of the case expects what a node cannot know: such a backup looks like that of a node
+that never had a peer.

@@ -8,4 +8,5 @@ The merge tester, a model, found it on running nodes. 12345678901234567.01234567
 
 **Test.** `internal/sim/testdata/retypes`.
 
-**Cost.** It is part of semantics version 3. Values that an earlier retype rounded show as NULL after the upgrade, in conflicts that hold them.
+**Cost.** It is part of semantics version 3. Values that an earlier retype rounded still show rounded, with conflicts that hold their digits; see
+[the upgrade bug that the first fix caused](bug-upgrade-nulls-retyped-json.md).

@@ -63,6 +63,8 @@ type manifest struct {
 	FirstID string `json:"first_id,omitempty"`
 	// CarriedTips has the last commit of each epoch whose unmerged work the refresh has carried into this store.
 	CarriedTips []causal.Dot `json:"carried_tips,omitempty"`
+	// Carrier is the commit that holds that work.
+	Carrier causal.Dot `json:"carrier,omitzero"`
 	// Checksum is the CRC-32 of the encoding without it. Format 1 has none.
 	Checksum uint32 `json:"checksum,omitzero"`
 

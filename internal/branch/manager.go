@@ -257,6 +257,7 @@ func (m *Manager) createRefreshedStore(ctx context.Context, previous source) (de
 	if carrier, err = m.copyUnmergedWork(ctx, previous, described); err != nil {
 		return described, causal.Dot{}, errors.Join(err, m.directory.removeStore(described))
 	}
+	described.Carrier = carrier
 	return described, carrier, nil
 }
 

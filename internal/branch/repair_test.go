@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/atomicfile"
+	"meshdb/internal/causal"
 	"meshdb/internal/damage/damagetest"
 	ht "meshdb/internal/history/historytest"
 	"meshdb/internal/repair"
@@ -167,5 +168,56 @@ func TestBranchRepairSurvivesPowerLoss(t *testing.T) {
 			manager.merge("work")
 			require.Equal(t, []string{"1|Ada|branch|A", "2|Ben|222|B"}, recovered.ListRows("patients"))
 		})
+	}
+}
+
+func TestRepairKeepsTheWorkUnderAnUndoneDrop(t *testing.T) {
+	for _, statement := range []string{"DROP TABLE notes", "ALTER TABLE notes DROP COLUMN body"} {
+		for _, hasLaterEdits := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/later edits %t", statement, hasLaterEdits), func(t *testing.T) {
+				t.Parallel()
+				node := storetest.NewNode(t, "clinic")
+				node.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT, size INT)")
+				for id := range 4 {
+					ht.Insert(node, "notes", id, "base", 1)
+				}
+				manager := openTestManager(t, node)
+				manager.create("work")
+				manager.useBranch("work", func(branch *storetest.Node) { ht.Update(branch, "notes", 0, "body", "merged") })
+				manager.merge("work")
+				var drop causal.Dot
+				manager.useBranch("work", func(branch *storetest.Node) {
+					for id := range 3 {
+						ht.Update(branch, "notes", id, "body", "first")
+					}
+					ht.Update(branch, "notes", 1, "body", "second")
+					deleteRow(branch, "notes", 3)
+					for id := 4; id < 7; id++ {
+						ht.Insert(branch, "notes", id, "inserted", 2)
+					}
+					ht.Update(branch, "notes", 4, "body", "updated")
+					drop = branch.ChangeSchema(statement)
+				})
+				manager.merge("work")
+				manager.useBranch("work", func(branch *storetest.Node) {
+					if ht.Revert(t, branch, drop); hasLaterEdits {
+						ht.Update(branch, "notes", 2, "body", "later")
+						ht.Update(branch, "notes", 5, "body", "later")
+						deleteRow(branch, "notes", 6)
+					}
+				})
+				expectedRows := manager.listRows("work", "notes")
+				require.NoError(t, manager.Close())
+
+				removeFiles(t, node.Disk, "branches", "MANIFEST")
+				manager = openTestManager(t, node)
+				report := manager.repair()["work"]
+				require.True(t, report.IsLossless(), "%+v", report)
+				require.Equal(t, expectedRows, manager.listRows("work", "notes"))
+				manager.merge("work")
+				require.Equal(t, expectedRows, node.ListRows("notes"))
+				require.Empty(t, node.DescribeConflicts())
+			})
+		}
 	}
 }

@@ -1,12 +1,15 @@
 package branch
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	ht "meshdb/internal/history/historytest"
+	"meshdb/internal/merge"
 	"meshdb/internal/store/storetest"
+	"meshdb/internal/value"
 )
 
 // TestRestoredBranchAgainstLaterMerge merges a backup of a branch after the original has been edited and merged.
@@ -70,6 +73,87 @@ func TestRestoredBranchAgainstLaterMerge(t *testing.T) {
 				restored.merge("work")
 				require.Equal(t, test.expectedRows, node.ListRows("notes"))
 				require.Len(t, node.ListConflicts(), test.conflictCount)
+			})
+		}
+	}
+}
+
+func TestRestoredBranchThatWasRefreshedBeforeItsMergeArrived(t *testing.T) {
+	for _, hasNewEdit := range []bool{false, true} {
+		t.Run(fmt.Sprintf("new edit %t", hasNewEdit), func(t *testing.T) {
+			node, server := storetest.NewNode(t, "clinic"), storetest.NewNode(t, "server")
+			node.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, title TEXT, body TEXT)")
+			ht.Insert(node, "notes", 1, "base", "base")
+			manager := openTestManager(t, node)
+			manager.create("work")
+			manager.useBranch("work", func(branch *storetest.Node) {
+				ht.Update(branch, "notes", 1, "title", "backup")
+				ht.Update(branch, "notes", 1, "body", "backup")
+				ht.Insert(branch, "notes", 2, "backup", "backup")
+			})
+			require.NoError(t, manager.Backup(ctx, "backup"))
+			opened, err := OpenManager(node.Store, "backup")
+			require.NoError(t, err)
+			defer opened.Close()
+			restored := testManager{opened, t}
+			restored.refresh("work")
+
+			manager.merge("work")
+			server.Pull(node)
+			ht.Update(server, "notes", 1, "body", "later")
+			deleteRow(server, "notes", 2)
+			node.Pull(server)
+			expectedRow := "1|backup|later"
+			if hasNewEdit {
+				restored.useBranch("work", func(branch *storetest.Node) { ht.Update(branch, "notes", 1, "title", "restored") })
+				expectedRow = "1|restored|later"
+			}
+			restored.merge("work")
+			require.Equal(t, []string{expectedRow}, node.ListRows("notes"))
+			require.Empty(t, node.DescribeConflicts())
+		})
+	}
+}
+
+func TestRestoredBranchEditsARowThatALaterMergeOmitted(t *testing.T) {
+	for name, test := range map[string]struct {
+		removeRow    func(*storetest.Node)
+		expectedRows []string
+	}{
+		"deletion": {func(branch *storetest.Node) { deleteRow(branch, "notes", 5) }, []string{"1|other", "5|restored"}},
+		"key update": {func(branch *storetest.Node) {
+			branch.Write(func(w *storetest.Writer) {
+				require.NoError(t, w.Move(w.GetTable("notes"), w.EncodeKey("notes", 5), []value.Value{value.FromInteger(6), value.FromText("backup")}))
+			})
+		}, []string{"1|other", "5|restored", "6|backup"}},
+	} {
+		for _, isRefreshed := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/refreshed %t", name, isRefreshed), func(t *testing.T) {
+				node := storetest.NewNode(t, "clinic")
+				node.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT)")
+				manager := openTestManager(t, node)
+				manager.create("work")
+				manager.useBranch("work", func(branch *storetest.Node) {
+					ht.Insert(branch, "notes", 1, "other")
+					ht.Insert(branch, "notes", 5, "backup")
+				})
+				require.NoError(t, manager.Backup(ctx, "backup"))
+				manager.useBranch("work", test.removeRow)
+				manager.merge("work")
+
+				opened, err := OpenManager(node.Store, "backup")
+				require.NoError(t, err)
+				defer opened.Close()
+				restored := testManager{opened, t}
+				restored.useBranch("work", func(branch *storetest.Node) { ht.Update(branch, "notes", 5, "body", "restored") })
+				if isRefreshed {
+					restored.refresh("work")
+				}
+				restored.merge("work")
+				require.Equal(t, test.expectedRows, node.ListRows("notes"))
+				conflicts := node.ListConflicts()
+				require.Len(t, conflicts, 1)
+				require.Equal(t, merge.ConflictDelete, conflicts[0].Kind)
 			})
 		}
 	}

@@ -12,6 +12,9 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	if change.isDiscarded() || len(d.row.Versions) == 0 && !change.After.IsShown() {
 		return
 	}
+	// A merge of another copy of the branch leaves no tombstone of a row that the branch had inserted and then deleted or moved.
+	isRemovedByForeignMerge := len(d.row.Versions) == 0 && len(change.State.ForeignMerges) > 0 && change.Before.IsShown() &&
+		!change.State.Base.Covers(change.Before.Versions[0].Dot) && !change.isAnotherRow()
 	if len(d.row.Versions) == 0 {
 		// The node lacks the whole row, even if an earlier merge skipped it because its table was dropped.
 		change = &BranchChange{State: &BranchState{Base: change.State.Base}, Table: change.Table, Before: new(Row), After: change.After, Key: change.Key}
@@ -51,6 +54,9 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	}
 	if change.closesDeleteConflict() { // the node can have decided the opposite
 		d.proposePresence(Version{Value: change.After.Versions[0].Value})
+	}
+	if isRemovedByForeignMerge && !d.row.hasDeleteConflict(d.table) {
+		d.writePresence(change.After.Versions[0].Value, true, commit.Pending)
 	}
 	if pendingReplacement != nil {
 		d.proposeReplacement(Version{Value: pendingReplacement}, change.IsRefresh)

@@ -96,7 +96,7 @@ func (p *Projection) decodeKey(table *schema.Table, key []byte, presence value.V
 }
 
 // GetShownValue returns what a column shows for a register in isolation: the highest version, or the greatest
-// value if it merges by maximum. A value that does not fit the column's type shows as NULL.
+// value if it merges by maximum. A value that does not fit the column's type shows as NULL, or as a rounded JSON document.
 func GetShownValue(column *schema.Column, register []Version) value.Value {
 	switch {
 	case len(register) == 0:
@@ -109,7 +109,7 @@ func GetShownValue(column *schema.Column, register []Version) value.Value {
 
 func coerce(column *schema.Column, stored value.Value) value.Value {
 	if column.MayHoldOtherTypes {
-		stored, _ = column.Type.Coerce(stored)
+		return column.Type.CoerceForDisplay(stored)
 	}
 	return stored
 }

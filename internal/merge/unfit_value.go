@@ -12,7 +12,11 @@ import (
 // has seen such a value: only an assignment of the column or a resolution replaces it.
 
 func isUnfit(column *schema.Column, stored value.Value) bool {
-	return column.MayHoldOtherTypes && !stored.IsNull() && coerce(column, stored).IsNull()
+	if !column.MayHoldOtherTypes {
+		return false
+	}
+	_, fits := column.Type.Coerce(stored)
+	return !fits
 }
 
 // ListUnfitVersions returns the versions of column that the row could show if they fitted its type.
@@ -40,7 +44,7 @@ func (b *writeBuilder) repeatUnfitValue(source *Row, column *schema.Column, writ
 	shown := source.FindShown(b.table, column)
 	if shown == nil {
 		return column.HasFillConflict && bytes.Equal(written, column.Fill)
-	} else if !written.IsNull() || !isUnfit(column, shown.Value) {
+	} else if !isUnfit(column, shown.Value) || !bytes.Equal(written, coerce(column, shown.Value)) {
 		return false
 	}
 	b.repeatVersion(shown, shown.GetOrigin())

@@ -54,6 +54,9 @@ func Repair(ctx context.Context, options Options, repairOptions RepairOptions, s
 	if r.identity, err = peer.LoadIdentity(options.Directory); err != nil {
 		return err
 	}
+	if err := markFormat1Backup(options.Directory); err != nil {
+		return err
+	}
 	if r.report, err = loadRepairReport(options.Directory); err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ type epochEvidence struct {
 	// isConfirmationCurrent is true if no file has a later confirmedSequence. An earlier one can be higher.
 	isConfirmationCurrent bool
 	// isOnOwnPath is true if the last commit of this disk's node continues the epoch. isOfOtherStore is true if the
-	// files prove, without a record, that another node wrote it, or that it is in a branch's base.
+	// files or the target prove, without record, that another node wrote it, or that it is in a branch's base.
 	isOnOwnPath, isOfOtherStore bool
 }
 
@@ -119,6 +119,11 @@ func (r *storeRepair) attributeEpochs() {
 		record, _ := graph.GetRecord(epoch)
 		r.getEpoch(epoch).isOnOwnPath, isPathKnown = true, isPathKnown && record.Node != ""
 	}
+	for epoch, evidence := range r.epochs {
+		if record, _ := r.target.GetGraph().GetRecord(epoch); record.Node != "" && record.Node != r.Store.Node {
+			evidence.isOfOtherStore = true
+		}
+	}
 	for dot, salvaged := range r.salvaged {
 		for _, parent := range salvaged.header.Parents {
 			if evidence := r.getEpoch(parent.Epoch); isPathKnown && path.Covers(dot) && !evidence.isOnOwnPath && !evidence.isWrittenHere {
@@ -126,6 +131,17 @@ func (r *storeRepair) attributeEpochs() {
 			}
 		}
 	}
+}
+
+// isOwnUnsentEpoch reports whether the commits of epoch that the target lacks can be taken for this node's unsent ones.
+// That a peer lacks them does not show it, since the peer can be stale.
+func (r *storeRepair) isOwnUnsentEpoch(epoch causal.Epoch) bool {
+	evidence := r.epochs[epoch]
+	record, _ := r.target.GetGraph().GetRecord(epoch)
+	if r.Sync != nil && (evidence.record.Node == r.Store.Node || record.Node == r.Store.Node) {
+		return true
+	}
+	return evidence.isWrittenHere || evidence.isOnOwnPath && (r.Sync != nil || !r.hasNewBase)
 }
 
 // getLastHeldElsewhere returns the last sequence number of an epoch that another node is known to hold.

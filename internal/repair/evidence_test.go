@@ -3,6 +3,7 @@ package repair_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -11,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -296,4 +299,42 @@ func TestRewrittenCommitKeepsThePrivateOriginOfAValue(t *testing.T) {
 	row, err := rows.GetRow(table.ID, key)
 	require.NoError(t, err)
 	require.True(t, slices.ContainsFunc(row.Versions, func(version merge.Version) bool { return version.Origin == origin }))
+}
+
+func TestStalePeerDoesNotMakeCommitsWithoutAnEpochRecordUnsent(t *testing.T) {
+	for _, isEpochKnownToPeer := range []bool{true, false} {
+		t.Run(fmt.Sprintf("peer knows the epoch %t", isEpochKnownToPeer), func(t *testing.T) {
+			server, stale, laptop := storetest.NewNode(t, "server"), storetest.NewNode(t, "stale"), storetest.NewNode(t, "laptop")
+			server.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT)")
+			if stale.Pull(server); !isEpochKnownToPeer {
+				server.Restart()
+			}
+			historytest.Insert(server, "notes", 1, "obsolete")
+			laptop.Pull(server)
+			laptop.CollectAll()
+			historytest.Update(server, "notes", 1, "body", "corrected")
+
+			// All that remains of the laptop is one table file with its rows.
+			disk := vfs.NewMem()
+			require.NoError(t, disk.MkdirAll("store", 0o700))
+			file, err := disk.Create("store/000010.sst", vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: laptop.GetDatabase().TableFormat()})
+			rows, err := laptop.GetDatabase().NewIter(&pebble.IterOptions{LowerBound: []byte{kv.KindRow}, UpperBound: []byte{kv.KindRow + 1}})
+			require.NoError(t, err)
+			for rows.First(); rows.Valid(); rows.Next() {
+				require.NoError(t, writer.Set(rows.Key(), rows.Value()))
+			}
+			require.NoError(t, errors.Join(rows.Close(), writer.Close()))
+
+			report, err := repairDisk(t, disk, stale)
+			if !isEpochKnownToPeer {
+				require.ErrorIs(t, err, repair.ErrNeedsPeer)
+				report, err = repairDisk(t, disk, server)
+			}
+			require.NoError(t, err)
+			require.Empty(t, report.Rewritten)
+			require.Empty(t, report.Lost)
+		})
+	}
 }

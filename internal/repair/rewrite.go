@@ -20,6 +20,9 @@ func (r *storeRepair) rewriteCommits() error {
 	r.attributeEpochs()
 	maps.DeleteFunc(r.salvaged, func(dot causal.Dot, _ *salvagedCommit) bool { return dot.Sequence <= r.getLastHeldElsewhere(dot.Epoch) })
 	r.addBranchReplacements()
+	if err := r.addOmittedWork(); err != nil {
+		return err
+	}
 	held, hasUnattributedEpoch := r.getCoverage(), false
 	isEveryCommitNamed := r.commitCount > 0 && r.countUnnamedCommits(nil) == 0
 	var unsent []causal.Range
@@ -31,7 +34,7 @@ func (r *storeRepair) rewriteCommits() error {
 		}
 		if first := max(held[epoch], elsewhere) + 1; first <= evidence.lastSequence {
 			unsent = append(unsent, causal.Range{Epoch: epoch, First: first, Last: evidence.lastSequence})
-			hasUnattributedEpoch = hasUnattributedEpoch || r.Branch == nil && !evidence.isWrittenHere && (r.hasNewBase || !evidence.isOnOwnPath)
+			hasUnattributedEpoch = hasUnattributedEpoch || r.Branch == nil && !r.isOwnUnsentEpoch(epoch)
 			// Only its record names the epoch that this one continues.
 			r.report.MayOmitLostCommits = r.report.MayOmitLostCommits || evidence.record.Node == "" && !isEveryCommitNamed
 		}
@@ -40,11 +43,11 @@ func (r *storeRepair) rewriteCommits() error {
 	if r.Branch == nil && !r.report.MayOmitLostCommits {
 		r.report.UnnamedReceivedCommitCount = r.countUnnamedCommits(held)
 	}
-	lacksCommits := len(r.report.HeldElsewhere) > 0 || r.Branch != nil && r.Branch.IsNodeIncomplete || hasUnattributedEpoch && r.Sync == nil
+	lacksCommits := len(r.report.HeldElsewhere) > 0 || r.Branch != nil && r.Branch.IsNodeIncomplete || hasUnattributedEpoch
 	if lacksCommits && len(r.salvaged) > 0 && !r.IsOffline {
 		return ErrNeedsPeer
 	}
-	for _, salvaged := range r.sortSalvaged() {
+	for _, salvaged := range sortCausally(r.salvaged) {
 		if err := r.rewriteCommit(salvaged); err != nil {
 			return fmt.Errorf("rewriting commit %s: %w", salvaged.header.Dot, err)
 		}
@@ -55,9 +58,9 @@ func (r *storeRepair) rewriteCommits() error {
 	return nil
 }
 
-// sortSalvaged returns the salvaged commits in causal order.
-func (r *storeRepair) sortSalvaged() []*salvagedCommit {
-	sorted := slices.SortedFunc(maps.Values(r.salvaged), func(left, right *salvagedCommit) int { return left.header.Dot.Compare(right.header.Dot) })
+// sortCausally returns commits in causal order.
+func sortCausally(commits map[causal.Dot]*salvagedCommit) []*salvagedCommit {
+	sorted := slices.SortedFunc(maps.Values(commits), func(left, right *salvagedCommit) int { return left.header.Dot.Compare(right.header.Dot) })
 	// A commit that is known only from a deletion marker has no clock. It goes just before its successor.
 	nextClocks := map[causal.Epoch]causal.Clock{}
 	for _, salvaged := range slices.Backward(sorted) {
@@ -105,7 +108,7 @@ func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit) error {
 	})
 	if err == nil && !result.Commit.IsZero() {
 		r.replacements[header.Dot] = result.Commit
-		isComplete := salvaged.hasHeader && result.RowCount == header.OperationCount && !hasOmittedWrites
+		isComplete := salvaged.hasHeader && result.RowCount == header.OperationCount && !hasOmittedWrites && !salvaged.lacksOmittedWork
 		r.report.Rewritten = append(r.report.Rewritten, RewrittenCommit{header.Dot, result.Commit, result.RowCount, isComplete})
 	}
 	return err

@@ -18,6 +18,8 @@ type salvagedCommit struct {
 	// hasHeader is false if header has only what the rows and the schema records give.
 	hasHeader  bool
 	operations map[derive.RowID]*salvagedOperation
+	// lacksOmittedWork is true if part of what addOmittedWork adds to the commit is unreadable.
+	lacksOmittedWork bool
 	// seen is set when the commit is rewritten: the target's commits that stand for its parents.
 	seen causal.Coverage
 }

@@ -201,7 +201,7 @@ func (t *tableState) modifyColumn(column *columnState, change *Change) error {
 	}
 	if t.isKeyColumn(column.id) {
 		merged.NotNull = true
-		if merged.Type = getKeyType(column.Type, expected.Type, desired.Type); merged.Type == nil {
+		if merged.Type = getKeyType(column.Type, expected.Type, desired.Type, change.PrefersSignedKey); merged.Type == nil {
 			return newPrimaryKeyError("key column " + column.Name + " can only be widened, within its kind of type and its collation")
 		}
 	}
@@ -217,7 +217,7 @@ func (t *tableState) modifyColumn(column *columnState, change *Change) error {
 // getKeyType returns the type of a primary key column after a change from expected to desired, or nil
 // if that change could alter or lose keys. A key that does not fit cannot be shown as NULL, so of two
 // concurrent changes the wider wins.
-func getKeyType(current, expected, desired *value.Type) *value.Type {
+func getKeyType(current, expected, desired *value.Type, prefersSigned bool) *value.Type {
 	if desired.Equals(expected) {
 		return current
 	}
@@ -231,7 +231,7 @@ func getKeyType(current, expected, desired *value.Type) *value.Type {
 		}
 	}
 	// No type has both negative keys and those from 2^63 on, which are the rarer.
-	if getBigint(current) != nil {
+	if prefersSigned {
 		return signedBigint
 	}
 	return current

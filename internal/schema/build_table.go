@@ -77,8 +77,8 @@ func (b *builtTable) buildColumns() {
 			IsStored:          !source.Generated.IsSet() && !b.source.isKeyColumn(source.id),
 			MayHoldOtherTypes: source.mayHoldOtherTypes, Hidden: source.isHidden, Drop: source.drop,
 		}
-		var fits bool
-		column.Fill, fits = column.Type.Coerce(source.fill)
+		_, fits := column.Type.Coerce(source.fill)
+		column.Fill = column.Type.CoerceForDisplay(source.fill)
 		column.WrittenFill, column.HasRowDefault = source.fill, source.hasRowDefault
 		column.IsAdded = column.IsStored && column.ID&addedColumnBit != 0
 		column.HasFillConflict = !fits || source.hasRowDefault

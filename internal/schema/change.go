@@ -84,6 +84,9 @@ type Change struct {
 	// Widened lists, as "table.column", the columns that the change made BIGINT because they hold
 	// AUTO_INCREMENT values. The SQL layer warns of each.
 	Widened []string `json:",omitempty"`
+	// PrefersSignedKey is set in a retype of an integer key column: if no type contains both it and a concurrent retype, the
+	// column becomes a signed BIGINT. Formats 1 and 2 lack it, and their rows can have keys that fit only the first type.
+	PrefersSignedKey bool `json:",omitzero"`
 
 	// isInverse is set by Invert, and is not stored.
 	isInverse bool

@@ -142,6 +142,7 @@ func (p *planner) completeModifyColumn(table *tableState, column *columnState) e
 	if err := getFirstError(table.completeColumn(&desired, &expected), table.bindOrder(&change.Order)); err != nil {
 		return err
 	}
+	change.PrefersSignedKey = table.isKeyColumn(column.id) && getBigint(desired.Type) != nil && !desired.Type.Equals(expected.Type)
 	if shown := p.catalog.Tables[table.id]; change.Order != (ColumnOrder{}) {
 		change.Expected.Order = ColumnOrder{First: true}
 		if position := shown.GetPosition(column.id); position > 0 {

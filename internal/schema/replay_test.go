@@ -267,3 +267,21 @@ func TestReplayIgnoresHeldRecordsAndPlannedChanges(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, baseTable, formatTables(planned.Replay(nil)))
 }
+
+func TestConcurrentKeyRetypesOfFormat2KeepTheFirstType(t *testing.T) {
+	for _, isFormat2 := range []bool{true, false} {
+		merged := runConcurrently(t, "CREATE TABLE lots (id INT UNSIGNED PRIMARY KEY)", "ALTER TABLE lots MODIFY id BIGINT UNSIGNED", "ALTER TABLE lots MODIFY id BIGINT")
+		expectedType := "bigint"
+		if isFormat2 {
+			expectedType = "bigint unsigned"
+			for _, record := range merged.records {
+				for index := range record.Changes {
+					record.Changes[index].PrefersSignedKey = false
+				}
+			}
+		}
+		replayed := newNode(9)
+		replayed.receive(merged.records)
+		require.Equal(t, expectedType, replayed.getTable("lots").Columns[0].Type.String())
+	}
+}

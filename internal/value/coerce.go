@@ -38,6 +38,25 @@ func (t *Type) Coerce(v Value) (Value, bool) {
 	return Null, false
 }
 
+// CoerceForDisplay is Coerce for what a cell shows. It also converts a JSON document whose numbers that rounds, because
+// the retypes of formats 1 and 2 accepted such documents.
+func (t *Type) CoerceForDisplay(v Value) Value {
+	converted, fits := t.Coerce(v)
+	if !fits && t.class == classJSON {
+		if rounded, err := t.Encode(getConversionText(v)); err == nil {
+			return rounded
+		}
+	}
+	return converted
+}
+
+func getConversionText(v Value) string {
+	if v[0] == TagBytes || v[0] == TagGeometry {
+		return string(v.GetPayload())
+	}
+	return v.String()
+}
+
 // fits reports whether v is NULL or a value that Encode can return.
 func (t *Type) fits(v Value) bool {
 	switch v[0] {
@@ -150,10 +169,7 @@ func isDigits(text []byte) bool {
 // convertValue converts v through its text, and returns nil unless the result means the same. It
 // gives go-mysql-server only text, because some of its other conversions read the clock.
 func (t *Type) convertValue(v Value) Value {
-	text := v.String()
-	if v[0] == TagBytes || v[0] == TagGeometry {
-		text = string(v.GetPayload())
-	}
+	text := getConversionText(v)
 	switch t.class {
 	case classInteger, classFloat, classDecimal:
 		return t.convertNumber(text)

@@ -63,7 +63,11 @@ func TestServedBackupOfEachFormatWaitsForItsLostCommits(t *testing.T) {
 	storePath := filepath.Join(format1, "store")
 	require.NoError(t, errors.Join(os.RemoveAll(storePath), os.CopyFS(storePath, os.DirFS(checkpoints[0])), os.Remove(filepath.Join(storePath, "LOCK"))))
 
-	for _, directory := range []string{format1, copyDirectory(t, transferFixtures, "backup")} {
+	repaired := filepath.Join(t.TempDir(), "repaired")
+	require.NoError(t, os.CopyFS(repaired, os.DirFS(format1)))
+	require.NoError(t, node.Repair(t.Context(), node.Options{Directory: repaired}, node.RepairOptions{}, func(node.RepairReport) error { return nil }))
+
+	for _, directory := range []string{format1, repaired, copyDirectory(t, transferFixtures, "backup")} {
 		require.ErrorContains(t, startNode(t, directory, node.Open).CheckReady(), "it started from a backup")
 	}
 }

@@ -245,14 +245,13 @@ func (r Row) findSplitWrite(table *schema.Table, column *schema.Column) *Version
 	return new(slices.MaxFunc(split, compareRanks))
 }
 
-// GetValue returns what a column shows. A value that does not fit the column's type shows as NULL.
+// GetValue returns what a column shows. A value that does not fit the column's type shows as NULL, or as a rounded JSON document.
 func (r Row) GetValue(table *schema.Table, column *schema.Column) value.Value {
 	shown := r.FindShown(table, column)
 	if shown == nil {
 		return column.Fill
 	}
-	converted, _ := column.Type.Coerce(shown.Value)
-	return converted
+	return column.Type.CoerceForDisplay(shown.Value)
 }
 
 func convertIfFitting(column *schema.Column, written value.Value) value.Value {

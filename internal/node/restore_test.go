@@ -1,0 +1,39 @@
+package node
+
+import (
+	"fmt"
+	"net"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestBackupFromBeforeTheFirstEnrolmentWaitsOnlyIfServedWithAPeer(t *testing.T) {
+	listenOnLoopback := func() net.Listener {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = listener.Close() })
+		return listener
+	}
+	original, err := Init(t.Context(), Options{Directory: filepath.Join(t.TempDir(), "clinic")}, "clinic")
+	require.NoError(t, err)
+	defer original.Close()
+	for _, hasPeer := range []bool{true, false} {
+		t.Run(fmt.Sprintf("peer %t", hasPeer), func(t *testing.T) {
+			options := Options{Directory: filepath.Join(t.TempDir(), "backup"), SyncListener: listenOnLoopback()}
+			require.NoError(t, original.Backup(t.Context(), options.Directory))
+			if hasPeer {
+				options.Peers = []string{listenOnLoopback().Addr().String()} // it never answers
+			}
+			restored, err := Open(options)
+			require.NoError(t, err)
+			defer restored.Close()
+			if hasPeer {
+				require.ErrorContains(t, restored.CheckReady(), backupReason)
+			} else {
+				require.NoError(t, restored.WaitUntilReady(t.Context()))
+			}
+		})
+	}
+}
