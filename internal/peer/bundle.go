@@ -131,6 +131,8 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 		return report, err
 	}
 	isLatest, timeErr := n.recordBundleTime(report.Writer, header.UnixMicros, err == nil)
+	// A bundle with new commits can be from a restored writer whose clock is behind.
+	isOutdated := err == nil && report.CommitCount == 0 && n.precedesLastLink(report.Writer, header.UnixMicros)
 	// The writer's vector is authentic whatever became of the items, and lets the next bundle fit.
 	n.step(func(now time.Duration) {
 		n.recordConfirmedLocked(report.Writer, now, header.Vector)
@@ -143,7 +145,7 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 		n.reduceLossLocked(err == nil && isAfterLoss)
 	})
 	concurrent.Signal(n.stateChanged)
-	if isLatest {
+	if isLatest && !isOutdated {
 		n.withdrawConfirmations()
 	}
 	if err = cmp.Or(err, timeErr); err != nil {

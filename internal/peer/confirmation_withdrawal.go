@@ -3,6 +3,8 @@ package peer
 import (
 	"errors"
 	"maps"
+	"strconv"
+	"time"
 
 	"meshdb/internal/causal"
 )
@@ -57,4 +59,24 @@ func (m *membership) countRevocations() (count int) {
 		count += len(revocations)
 	}
 	return count
+}
+
+// linkTimeKeyPrefix, with a member's name, is the local key of contact.linkedAt, in Unix microseconds.
+const linkTimeKeyPrefix = "peer/link-time/"
+
+func (n *Network) saveLinkTime(member string, linkedAt time.Time) error {
+	if linkedAt.IsZero() {
+		return nil
+	}
+	return n.store.SetLocal(linkTimeKeyPrefix+member, strconv.AppendInt(nil, linkedAt.UnixMicro(), 10), false)
+}
+
+// precedesLastLink reports whether unixMicros, on the clock of member, is known to be before the last message of a link to it.
+func (n *Network) precedesLastLink(member string, unixMicros int64) bool {
+	known := n.getContact(member)
+	linkedMicros := known.linkedAt.UnixMicro()
+	if known.linkedAt.IsZero() && loadLocal(n.store.Store, linkTimeKeyPrefix+member, &linkedMicros) != nil {
+		return false
+	}
+	return linkedMicros <= n.getWallTime().UnixMicro() && unixMicros < linkedMicros+known.clockSkew.Microseconds()
 }

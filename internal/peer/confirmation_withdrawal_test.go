@@ -110,3 +110,25 @@ func TestTemporaryStoreIsNoReplica(t *testing.T) {
 		}
 	})
 }
+
+func TestBundleFromBeforeALinkWithdrawsNoConfirmation(t *testing.T) {
+	t.Parallel()
+	for _, shouldRestart := range []bool{false, true} {
+		office := createFounder(t, "office")
+		site := office.addMember("site")
+		old, _ := office.writeBundle("site")
+		site.writeNotes(3)
+		site.syncWith(office)
+		// The estimate of the clock skew is off by the delay of the greeting.
+		site.network.step(func(time.Duration) {
+			known := site.network.contacts["office"]
+			known.clockSkew, known.isUnsaved = 0, true
+			site.network.contacts["office"] = known
+		})
+		if shouldRestart {
+			site.start(Options{})
+		}
+		site.applyBundle(old)
+		require.Empty(t, site.ListUnconfirmed())
+	}
+}

@@ -26,7 +26,9 @@ type contact struct {
 	// confirmedAt, since Network.startedAt, orders the reports of several links. It is not stored.
 	confirmedAt time.Duration
 	// lost is what the member had confirmed earlier and lacks. The link that told it so can have been cut. It is not stored.
-	lost      []causal.Dot
+	lost []causal.Dot
+	// linkedAt is when a link last showed confirmed in this process, or zero. It is stored under linkTimeKeyPrefix.
+	linkedAt  time.Time
 	isUnsaved bool
 }
 
@@ -74,7 +76,7 @@ func (n *Network) recordContactLocked(c *connection) {
 	if confirmed := c.link.GetConfirmed(); confirmed != nil && !c.isPeerTemporary && c.lastReceivedAt >= n.contacts[c.member].confirmedAt {
 		n.recordConfirmedLocked(c.member, c.lastReceivedAt, confirmed)
 		recorded := n.contacts[c.member]
-		recorded.lost = c.link.ListLostByPeer()
+		recorded.lost, recorded.linkedAt = c.link.ListLostByPeer(), recorded.contactedAt
 		n.contacts[c.member] = recorded
 	}
 }
@@ -111,6 +113,9 @@ func (n *Network) saveContacts() error {
 	n.mutex.Unlock()
 	for member, recorded := range unsaved {
 		delete(unsaved, member)
+		if err := n.saveLinkTime(member, recorded.linkedAt); err != nil {
+			return err
+		}
 		if err := n.store.SetLocal(contactKeyPrefix+member, recorded.encode(), len(unsaved) == 0); err != nil {
 			return err
 		}

@@ -22,3 +22,20 @@ func TestLargeCommitResumesInAnotherProcess(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, names)
 }
+
+func TestCutSyncWithoutAListenerStoresWhatHasArrived(t *testing.T) {
+	t.Parallel()
+	server := createFounder(t, "server")
+	laptop, proxy := server.addMember("laptop"), startProxy(t, server.address)
+	first := server.writeNote(6_000_000)
+	server.writeNote(6_000_000)
+	laptop.stop()
+	identity, err := LoadIdentity(laptop.directory)
+	require.NoError(t, err)
+	laptop.network, err = Start(Options{Store: laptop.Store, Identity: identity})
+	require.NoError(t, err)
+	proxy.cutAfterBytes.Store(9_000_000)
+	require.Error(t, laptop.trySync(proxy.address))
+	laptop.stop()
+	require.True(t, laptop.GetGraph().Covers(first))
+}

@@ -90,6 +90,10 @@ func (n *Network) syncOnce(ctx context.Context, address string, waitsForHistory 
 			result, err := describe()
 			if err != nil {
 				n.recordProblem(c.member, err)
+				if n.listener == nil {
+					// The process is about to exit, which would discard what has arrived. An interrupted wait leaves err as the cause.
+					_ = n.waitUntil(ctx, func() bool { return len(n.connections) > 0 || !n.machine.HasUnstoredData() })
+				}
 				return result.Traffic, err
 			}
 			return result.Traffic, n.saveLoss()

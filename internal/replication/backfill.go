@@ -31,6 +31,8 @@ type backfill struct {
 	sentAt    time.Duration
 	assembly
 	missingCommitCount int64
+	// havePeerGapsChanged means that a PendingHistory has arrived since the request, so that a refusal can be outdated.
+	havePeerGapsChanged bool
 
 	// segments have arrived and are not being stored.
 	segments       []*commit.Segment
@@ -196,7 +198,7 @@ func (b *backfill) receiveData(data *Data) error {
 
 func (b *backfill) receivePruned(pruned *Pruned) {
 	link := b.link
-	b.requestID, link.hasRefusedHistory = 0, true
+	b.requestID, link.hasRefusedHistory = 0, !b.havePeerGapsChanged
 	if link.peerPruned == nil {
 		link.peerPruned, link.prunedAt = causal.Coverage{}, link.machine.now
 	}

@@ -42,6 +42,9 @@ func (m *Machine) refreshGaps() {
 }
 
 func (l *Link) receivePendingHistory(received *PendingHistory) {
+	if history := l.machine.backfill; history.isReceivingFrom(l) {
+		history.havePeerGapsChanged = true
+	}
 	confirmed := causal.Coverage{}
 	for epoch := range l.peerGaps {
 		if l.held != nil {

@@ -2,17 +2,20 @@ package replication
 
 import (
 	"errors"
+	"maps"
 	"time"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/disk"
 )
 
 // drain is the state of a link that cannot receive because this node's disk is full. It still sends, since this node can have
 // the only copy of its commits.
 type drain struct {
-	// receiveErr ends the link once the peer has what it wants.
-	receiveErr      error
-	lastRespondedAt time.Duration
+	// receiveErr ends the link once the peer holds drainTarget, the commit set of failedAt. It is cleared after receiveRetryDelay.
+	receiveErr                error
+	drainTarget               causal.Coverage
+	failedAt, lastRespondedAt time.Duration
 }
 
 // failReceiving ends link with cause: at once, or after its sending if the disk is full.
@@ -21,12 +24,13 @@ func (m *Machine) failReceiving(link *Link, cause error) {
 	case !errors.Is(cause, disk.ErrFull):
 		m.Abort(link, cause)
 	case link.receiveErr == nil:
-		link.receiveErr, link.lastRespondedAt = cause, m.now
+		link.drain = drain{receiveErr: cause, drainTarget: maps.Clone(m.local), failedAt: m.now, lastRespondedAt: m.now}
 		m.stopTransfers(link)
 	}
 }
 
-// finishDraining ends a link with a receiveErr once the peer has confirmed all commits, or has stopped requesting them.
+// finishDraining ends a link with a receiveErr once the peer has confirmed drainTarget, or has stopped requesting commits. During
+// a longer upload, the link tries to receive again.
 func (l *Link) finishDraining() {
 	m := l.machine
 	if l.receiveErr == nil || l.isClosed {
@@ -34,7 +38,20 @@ func (l *Link) finishDraining() {
 	}
 	if len(l.responses) > 0 {
 		l.lastRespondedAt = m.now
-	} else if onlyHere, _ := l.CountDifference(); onlyHere == 0 && m.isConfirmed(l) || m.isDue(l.lastRespondedAt+drainTimeout) {
-		m.Abort(l, l.receiveErr)
 	}
+	switch {
+	case len(l.responses) == 0 && (l.hasConfirmedDrainTarget() || m.isDue(l.lastRespondedAt+drainTimeout)):
+		m.Abort(l, l.receiveErr)
+	case m.isDue(l.failedAt + receiveRetryDelay):
+		l.drain, l.mayOffer = drain{}, true
+	}
+}
+
+func (l *Link) hasConfirmedDrainTarget() bool {
+	for epoch, last := range l.drainTarget {
+		if !l.holds(causal.Dot{Epoch: epoch, Sequence: last}) {
+			return false
+		}
+	}
+	return l.machine.isConfirmed(l)
 }

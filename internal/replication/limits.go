@@ -183,12 +183,16 @@ const (
 	chunkTimeout = 10 * time.Second
 	// drainTimeout is how long a link that cannot receive stays open after its last response, for the peer's next request.
 	drainTimeout = 5 * time.Second
+	// receiveRetryDelay is how long such a link only sends before it requests commits again.
+	receiveRetryDelay = 30 * time.Second
 	// fastRate, in bytes per ratePeriod, is where a link delivers about as fast as the store applies.
 	fastRate = 4 << 20
 	// For penaltyDuration after requests were moved off a link, it gets a request only for commits that
 	// no other link has announced within penaltyDelay.
 	penaltyDuration = 30 * time.Second
 	penaltyDelay    = time.Second
+	// slowRateBackoffFactor multiplies the time until a slow snapshot or history tries another slow link again.
+	slowRateBackoffFactor = 8
 
 	// resumeTimeout is how long a partial item or a snapshot waits for its peer to reconnect.
 	resumeTimeout = 5 * time.Minute

@@ -158,6 +158,11 @@ func (m *Machine) Shutdown(cause error) {
 	m.expirePartialItems(true)
 }
 
+// HasUnstoredData reports whether segments or snapshot chunks have arrived whole, and will be stored without further data.
+func (m *Machine) HasUnstoredData() bool {
+	return m.backfill != nil || m.snapshotImport != nil || m.applying != nil || len(m.requests) > 0 && len(m.requests[0].segments) > 0
+}
+
 // NotifyCommit tells the machine that the replica's graph may have changed.
 func (m *Machine) NotifyCommit() { m.isStale = true }
 

@@ -51,6 +51,9 @@ type rateMonitor struct {
 	isSlow        bool
 	slowRate      uint64
 	penaltyEndsAt time.Duration
+	// slowRateExpiresAt is when a slow snapshot or history may try the link again. They send no request that would clear isSlow.
+	// slowRateLifetime grows with each expiry, because a move can lose the item that is arriving.
+	slowRateExpiresAt, slowRateLifetime time.Duration
 	// delayEndsAt, if not zero, is when a penalized link's announcement is accepted.
 	delayEndsAt time.Duration
 }
@@ -69,6 +72,12 @@ type reassigner struct {
 // mayBeFaster reports whether the link is not known to deliver less than twice rate.
 func (l *Link) mayBeFaster(rate uint64) bool {
 	return rate < fastRate && (!l.isSlow || l.slowRate > 2*rate)
+}
+
+func (l *Link) expireSlowRate() {
+	if l.isSlow && l.machine.now >= l.slowRateExpiresAt {
+		l.isSlow, l.slowRateLifetime = false, slowRateBackoffFactor*l.slowRateLifetime
+	}
 }
 
 func (l *Link) isOverdue(waitStart time.Duration) bool {
@@ -114,11 +123,16 @@ func (m *Machine) moveSlowTransfers(link *Link) {
 	link.startRatePeriod()
 	overdue := slices.DeleteFunc(link.listTransfers(), func(running transfer) bool { return !link.isOverdue(running.getWaitStart()) })
 	for _, other := range m.links {
+		if other != link && len(link.unanswered) == 0 {
+			other.expireSlowRate()
+		}
 		if other == link || !link.isUnresponsive && (!other.mayBeFaster(rate) || other.options.Member == link.options.Member) {
 			continue
 		}
 		if moved := slices.DeleteFunc(slices.Clone(overdue), func(running transfer) bool { return !running.canMoveTo(other) }); len(moved) > 0 {
 			link.isSlow, link.slowRate, link.penaltyEndsAt, other.penaltyEndsAt = true, rate, m.now+penaltyDuration, 0
+			link.slowRateLifetime = max(link.slowRateLifetime, other.slowRateLifetime, penaltyDuration)
+			link.slowRateExpiresAt = m.now + link.slowRateLifetime
 			for _, stopped := range moved {
 				stopped.stopReceiving()
 			}

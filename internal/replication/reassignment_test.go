@@ -246,3 +246,60 @@ func TestLinksThatOpenOnAStandingQueueDoNotMultiplyIt(t *testing.T) {
 	f.Run(time.Minute)
 	require.Less(t, uplink.GetDelay(f.Now), 6*time.Second, "the least windows alone queue for 4.6 s")
 }
+
+func TestDrainingLinkEndsOrReceivesDespiteSteadyWrites(t *testing.T) {
+	for _, path := range []replicationtest.Path{ruralPath, narrowPath} {
+		f := newFleet(t, 1, 2)
+		f.write(0, 200, 20_000)
+		written := f.nodes[1].Write(10).Dot
+		f.nodes[1].NotifyCommit()
+		f.nodes[0].OnApply = func([]*commit.Commit) error { return disk.ErrFull }
+		end := f.link(0, 1, path)
+		f.Run(2 * time.Second)
+		require.False(t, end.IsClosed())
+		f.nodes[0].OnApply = nil
+		for range 40 * 50 {
+			f.write(0, 1, 10)
+			f.Run(20 * time.Millisecond)
+		}
+		require.True(t, end.IsClosed() || f.nodes[0].GetGraph().Covers(written))
+	}
+}
+
+func TestSnapshotReturnsToAPeerThatIsNoLongerSlow(t *testing.T) {
+	for _, isRecovered := range []bool{true, false} {
+		f, north, south, laptop := newServers(t)
+		for id := range 200 {
+			f.writeNote(north, 100+id, 1000)
+		}
+		storetest.Sync(north.Node, south.Node)
+		north.CollectAll()
+		south.CollectAll()
+		slowPath, timeout := replicationtest.Path{Delay: 50 * time.Millisecond, BytesPerSecond: 8000}, 15*time.Minute
+		congested := f.Connect(laptop.driver, north.driver, slowPath, false)
+		f.Run(3 * time.Second)
+		f.Connect(laptop.driver, south.driver, slowPath, false)
+		if f.Run(6 * time.Second); isRecovered {
+			congested.Peer.Path, timeout = localPath, 45*time.Second
+		}
+		require.True(t, f.RunUntil(timeout, func() bool { return len(south.GetCoverage().ListMissing(laptop.GetCoverage())) == 0 }), "isRecovered=%t", isRecovered)
+	}
+}
+
+func TestHistoryIsRequestedAgainAfterAnOutdatedRefusal(t *testing.T) {
+	f, north, south, _ := newServers(t, deferEveryLog)
+	for id := range 5 {
+		f.writeNote(north, 100+id, 1)
+	}
+	_, err := south.JoinSnapshot(t.Context(), south.StageSnapshot(north.ExportRequested(snapshot.Request{Base: south.GetCoverage(), CanBackfill: true})))
+	require.NoError(t, err)
+	south.driver.NotifyCommit()
+	laptop := f.addNode("empty")
+	end := f.Connect(laptop.driver, south.driver, narrowPath, false)
+	require.True(t, f.RunUntil(time.Minute, func() bool { return len(laptop.GetGaps()) > 0 }))
+	end.Peer.Path = tricklePath
+	f.Run(5 * time.Second)
+	f.Connect(south.driver, north.driver, localPath, true)
+	require.True(t, f.RunUntil(time.Minute, func() bool { return len(south.GetGaps()) == 0 }))
+	require.True(t, f.RunUntil(5*time.Minute, func() bool { return len(laptop.GetGaps()) == 0 }))
+}
