@@ -158,6 +158,10 @@ func DiffCommits(ctx context.Context, view *store.View, from, to string, filter 
 	if err != nil {
 		return Changes{}, classifyLogError(err, ErrRefused)
 	}
+	lastSequences := causal.Coverage{}
+	for index := range commits {
+		lastSequences.Add(commits[index].Dot)
+	}
 	predecessors := listParents(commits)
 	if to == "" {
 		predecessors = append(predecessors, view.GetHeads()...)
@@ -168,8 +172,12 @@ func DiffCommits(ctx context.Context, view *store.View, from, to string, filter 
 		return Changes{}, NewError(ErrRefused, "%w: a state sync can have brought the changes of commit %s after commit %s; "+
 			"name a later commit, or try a node that retains both", commitlog.ErrPruned, slices.MinFunc(slices.Collect(maps.Keys(late)), causal.Dot.Compare), from)
 	}
-	catalog := view.GetCatalog().SelectRecords(func(dot causal.Dot) bool { return !afterTo.contains(dot) })
-	return Span{Commits: commits, Catalog: catalog, IsAfterStart: afterFrom.contains, IsAfterEnd: afterTo.contains}.Diff(ctx, view, filter)
+	// A commit that a state sync skipped can follow the last commit of its epoch in the span, and be absent from afterTo.
+	isAfterEnd := func(dot causal.Dot) bool {
+		return afterTo.contains(dot) || to != "" && afterFrom.contains(dot) && dot.Sequence > lastSequences[dot.Epoch]
+	}
+	catalog := view.GetCatalog().SelectRecords(func(dot causal.Dot) bool { return !isAfterEnd(dot) })
+	return Span{Commits: commits, Catalog: catalog, IsAfterStart: afterFrom.contains, IsAfterEnd: isAfterEnd}.Diff(ctx, view, filter)
 }
 
 // Span is consecutive commits of a log.
@@ -210,6 +218,9 @@ func (s Span) removeUnchangedRows(view *store.View, chunk *changeset.Chunk) erro
 		timeline, err := changeset.ReadTimeline(rows, row.Key)
 		if err == nil {
 			err = comparison.load(table, &row, &timeline)
+		}
+		if err == nil && s.Branch == nil {
+			err = comparison.checkWrites(&row, &timeline)
 		}
 		if err != nil {
 			return classifyContentError(err, table)
@@ -255,6 +266,20 @@ func (c *rowComparison) load(table *schema.Table, row *changeset.Row, timeline *
 		}
 	}
 	return err
+}
+
+// checkWrites fails with ErrContentCollected if a commit that arrived without its history has superseded a write of the span.
+func (c *rowComparison) checkWrites(row *changeset.Row, timeline *merge.Timeline) error {
+	writeCount, isInSpan := 0, make(map[causal.Dot]bool, len(row.Operations))
+	for index := range row.Operations {
+		if operation := &row.Operations[index]; operation.Decode(&c.operation) == nil {
+			writeCount, isInSpan[operation.Header.Dot] = writeCount+len(c.operation.Writes), true
+		}
+	}
+	if timeline.CountRewindableWrites(c.span.IsAfterStart, func(dot causal.Dot) bool { return isInSpan[dot] }) < writeCount {
+		return merge.ErrContentCollected
+	}
+	return nil
 }
 
 func (c *rowComparison) describe(table *schema.Table) RowChange {

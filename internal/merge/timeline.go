@@ -236,6 +236,21 @@ func (t *Timeline) Rewind(past *Row, isUndone func(causal.Dot) bool) error {
 	return nil
 }
 
+// CountRewindableWrites returns how many versions of the commits for which isCounted is true are current, or are superseded only by
+// commits for which isUndone is true. Rewind restores no other version of those commits.
+func (t *Timeline) CountRewindableWrites(isUndone, isCounted func(causal.Dot) bool) (writeCount int) {
+	references, stillSuperseded := t.collectReferences(isUndone), t.collectReferences(func(by causal.Dot) bool { return !isUndone(by) })
+	for index := range t.row.Versions {
+		references[t.row.Versions[index].GetReference()] = true
+	}
+	for reference := range references {
+		if isCounted(reference.ID.Dot) && !stillSuperseded[reference] {
+			writeCount++
+		}
+	}
+	return writeCount
+}
+
 // collectReferences returns the versions superseded by the commits for which isSelected is true.
 func (t *Timeline) collectReferences(isSelected func(by causal.Dot) bool) map[commit.Reference]bool {
 	references := map[commit.Reference]bool{}

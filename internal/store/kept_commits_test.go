@@ -125,3 +125,32 @@ func TestReviewOfAKeptCommitListsRowsOnBothSidesOfASkippedOne(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, result.DependentRows, 3)
 }
+
+func TestDiffOfAKeptCommitIsRefusedIfASkippedOneSupersededIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit        func(w *storetest.Writer)
+		expectedErr error
+	}{
+		"same cell":    {func(w *storetest.Writer) { w.Update("patients", 0, "name", "skipped") }, history.ErrRefused},
+		"deletion":     {func(w *storetest.Writer) { w.Remove("visits", 0); w.Remove("orders", "rx0"); w.Remove("patients", 0) }, nil},
+		"another cell": {func(w *storetest.Writer) { w.Update("patients", 0, "number", 7) }, nil},
+		"another row":  {func(w *storetest.Writer) { w.Update("patients", 1, "name", "skipped") }, nil},
+	} {
+		server := newWard(t, "server", 2)
+		archive := newReplica(t, "archive", server)
+		from, to := renamePatient(server, 0, "first"), renamePatient(server, 0, "second")
+		archive.Pull(server)
+		server.Write(test.edit)
+		confirmAll(t, server)
+		server.CollectAll()
+		archive.PullSnapshot(server)
+		view := archive.AcquireView()
+		changes, err := history.DiffCommits(t.Context(), view, from.String(), to.String(), history.ChangeFilter{Page: history.Page{Limit: 10}})
+		view.Release()
+		if require.ErrorIs(t, err, test.expectedErr, name); err == nil {
+			require.Len(t, changes.Rows[0].Columns, 1, name)
+			require.JSONEq(t, `"first"`, string(changes.Rows[0].Columns[0].Before))
+			require.JSONEq(t, `"second"`, string(changes.Rows[0].Columns[0].After))
+		}
+	}
+}
