@@ -1,6 +1,7 @@
 # Three of 20,000 random histories still fail
 
-Found by `TestRandomHistories`. They are not fixed, and were not tried on running nodes. Replay one with
+Found by `TestRandomHistories`. They are not fixed. Reverting a deletion with its `restore` on two running nodes did not show the first
+fault, so it needs more steps. `TestOpenRandomHistoriesStillFail` expects them to fail. Replay one with
 `go test ./internal/branch -run 'RandomHistories/^13368$' -histories 20000`.
 
 - Seeds 13368 and 13564: a `restore` has shown a surviving edit. A revert that includes that `restore` leaves the row shown with the

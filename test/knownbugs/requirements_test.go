@@ -11,18 +11,18 @@ import (
 type requirements struct {
 	// runsAlone is true if the script needs much memory, or the cores to itself.
 	runsAlone bool
-	needsRoot bool
 	program   string
 	// variable is an environment variable that the script reads, and purpose describes its value.
 	variable, purpose string
 }
 
-var requirementsByScript = map[string]requirements{}
+var requirementsByScript = map[string]requirements{
+	"django_autofield_key_out_of_range": {variable: "CASE_DJANGO_PYTHON", purpose: "a Python interpreter with Django 5 and PyMySQL"},
+	"dump_of_all_databases_fails":       {program: "mariadb-dump"},
+	"invalid_enum_value_blocks_restore": {program: "mariadb-dump"},
+}
 
 func (r requirements) skipUnlessMet(t *testing.T) {
-	if r.needsRoot && os.Geteuid() != 0 {
-		t.Skip("the script mounts a file system, which needs root")
-	}
 	if r.variable != "" && os.Getenv(r.variable) == "" {
 		t.Skipf("set %s to %s", r.variable, r.purpose)
 	}
