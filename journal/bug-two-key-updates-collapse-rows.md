@@ -4,10 +4,11 @@ The core tester, a model, found it on running nodes. Two nodes moved different r
 
 **Cause.** The new key looked like two equal inserts, which agree.
 
-**Fix.** The presence under the new key has a mark with a hash of the previous key. Different marks are a `delete` conflict, unless an `update`
-conflict shows the overlap. Marking the values as computed was rejected, because the same update on two nodes would conflict. A branch merge writes no
-presence on a shown row, so it still opens no such conflict, and reverting `keep` does not reopen it.
+**Fix.** The presence under the new key has marks with hashes of the previous keys and of the values. Equal values from different keys are a `delete`
+conflict; different values are an `update` conflict. Marking the values as computed was rejected, because the same update on two nodes would conflict.
+A branch merge writes no presence on a shown row, so it still opens no such conflict, and reverting `keep` does not reopen it.
 
 **Test.** `internal/sim/testdata/arrivals`.
 
-**Cost.** It is part of semantics version 3. A key update stores about 10 more bytes. Speed was not measured.
+**Cost.** It is part of semantics version 3. A key update stores about 18 more bytes, and more for each of up to 3 earlier keys. Speed was not
+measured.

@@ -82,6 +82,20 @@ func (r *Restoration) AddRow(table *schema.Table, key []byte) {
 	}
 }
 
+// AddMovedChildren adds the children that the deletion of the row at key removed, if their reference is a value that the row
+// still has in moved, its values under another primary key.
+func (r *Restoration) AddMovedChildren(table *schema.Table, key []byte, moved []value.Value) {
+	r.steps = append(r.steps, func() error {
+		err := r.loadRow(table, key)
+		for _, foreignKey := range table.ReferencedBy {
+			if err == nil && r.row.IsDeleted() && !RefersToPrimaryKey(foreignKey) {
+				err = r.visitChildren(foreignKey, key, EncodeReferenced(foreignKey, moved), nil)
+			}
+		}
+		return err
+	})
+}
+
 // AddParent adds the row that reference refers to, unless one is shown.
 func (r *Restoration) AddParent(key *schema.ForeignKey, reference string) {
 	if reference != "" {

@@ -127,7 +127,7 @@ func (b *detailBuilder) describeConflict(open *store.Conflict) error {
 		if b.addRow(); b.row.HasDisplacedAffirmation() && !b.row.HasCompetingMoves() {
 			b.Reason = "a resolution kept an earlier row with this key; revert the commit that removed that row to bring it back"
 		}
-		if b.row.HasEqualArrivals(b.table) {
+		if b.row.HasEqualArrivals() {
 			b.Cause, b.Reason = "shared_key", "concurrent updates gave this key to different rows with equal values; the table shows one"
 		}
 		return b.addSuppression(open.RowKey)

@@ -81,7 +81,7 @@ func (r *resolution) resolveSuppressedRow(row *draftRow) error {
 	}
 	sourceKeys, err := r.suppressions.listSources(r.view, row.table, row.key)
 	if len(sourceKeys) == 0 && err == nil {
-		return r.settleSuppressedRow(row.table, row.key)
+		return r.settleSuppressedRow(row.table, row.key, nil)
 	}
 	for _, key := range sourceKeys {
 		source, err := r.loadRow(row.table, []byte(key))
@@ -124,7 +124,7 @@ func (r *resolution) restoreParent(key *schema.ForeignKey, reference string) err
 }
 
 // settleSuppressedRows decides each suppressed row whose previous key no longer suppresses it after the drafts. The action
-// restore keeps it, with its parents, and any other deletes it.
+// restore keeps it, with its parents and children, and any other deletes it.
 func (r *resolution) settleSuppressedRows() error {
 	for isSettled, isChanged := map[*draftRow]bool{}, true; isChanged; {
 		if err := r.restoration.Run(); err != nil {
@@ -138,7 +138,7 @@ func (r *resolution) settleSuppressedRows() error {
 			keys, err := r.view.GetState().FindSuppressedKeys(source.table.ID, source.key, &source.stored)
 			isSettled[source], isChanged, r.current = true, isChanged || len(keys) > 0, source.cause
 			for index := 0; index < len(keys) && err == nil; index++ {
-				err = r.settleSuppressedRow(source.table, []byte(keys[index]))
+				err = r.settleSuppressedRow(source.table, []byte(keys[index]), source.key)
 			}
 			if err != nil {
 				return err
@@ -148,7 +148,8 @@ func (r *resolution) settleSuppressedRows() error {
 	return nil
 }
 
-func (r *resolution) settleSuppressedRow(table *schema.Table, key []byte) error {
+// settleSuppressedRow decides the row at key, which sourceKey suppressed. That is nil for a copy.
+func (r *resolution) settleSuppressedRow(table *schema.Table, key, sourceKey []byte) error {
 	row, err := r.loadRow(table, key)
 	if err != nil || !row.draft.GetRow().IsShown() {
 		return err
@@ -164,7 +165,9 @@ func (r *resolution) settleSuppressedRow(table *schema.Table, key []byte) error 
 		return err
 	}
 	row.draft.RestoreSuppressed()
-	r.keptRows = append(r.keptRows, row)
+	if r.keptRows = append(r.keptRows, row); sourceKey != nil && err == nil {
+		r.restoration.AddMovedChildren(table, sourceKey, values)
+	}
 	for index := 0; index < len(table.ForeignKeys) && err == nil; index++ {
 		err = r.restoreParent(table.ForeignKeys[index], cascade.EncodeReference(table.ForeignKeys[index], values))
 	}

@@ -135,9 +135,11 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Row) error) error {
 	}
 	f.marksBefore = f.appendMarks(f.marksBefore[:0], key)
 	mayAffectSuppression, presenceBefore := f.row.MayAffectSuppression(f.Table), (&merge.Row{Versions: f.row.GetPresence()}).GetFingerprint()
+	f.output.counts.addSuppression(&f.row, -1)
 	if err := edit(&f.row); err != nil {
 		return err
 	}
+	f.output.counts.addSuppression(&f.row, 1)
 	if (mayAffectSuppression || f.row.MayAffectSuppression(f.Table)) &&
 		(&merge.Row{Versions: f.row.GetPresence()}).GetFingerprint() != presenceBefore {
 		f.output.mayAffectSuppression = true
@@ -162,6 +164,7 @@ func (f *RowUpdater) deriveRow(key, stored []byte) error {
 	}
 	f.conflictsBefore, f.marksBefore = f.conflictsBefore[:0], f.marksBefore[:0]
 	f.output.counts.addRow(stored, 1)
+	f.output.counts.addSuppression(&f.row, 1)
 	return f.deriveChanges(key, nil)
 }
 

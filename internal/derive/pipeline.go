@@ -20,12 +20,15 @@ type TableCounts struct {
 	Conflicts  int64 // open conflicts
 	Histories  int64 // rows, shown or not, that hold superseded versions
 	Marked     int64 // rows, shown or not, whose presence has merge.ReferenceMarks
+	// Suppressions counts the rows that are suppressed, or that can suppress another.
+	Suppressions int64
 }
 
 func (c *TableCounts) Add(other TableCounts) {
 	c.Rows, c.Tombstones, c.Conflicts = c.Rows+other.Rows, c.Tombstones+other.Tombstones, c.Conflicts+other.Conflicts
 	c.Histories += other.Histories
 	c.Marked += other.Marked
+	c.Suppressions += other.Suppressions
 }
 
 func (c *TableCounts) addRow(encoded []byte, sign int64) {

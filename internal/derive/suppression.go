@@ -13,7 +13,14 @@ import (
 )
 
 // This file maintains merge.Row.IsSuppressed. A suppressed row and the key that suppresses it are both in a delete conflict,
-// so the pass reads only the rows of those conflicts. It follows a change that has moved or restored a row of the table.
+// so the pass reads only the rows of those conflicts. It follows a change that has moved or restored a row of the table, and
+// reads nothing if TableCounts.Suppressions is zero.
+
+func (c *TableCounts) addSuppression(row *merge.Row, sign int64) {
+	if row.IsSuppressed || row.HasCompetingMoves() && len(row.ListSuppressingVersions()) > 0 {
+		c.Suppressions += sign
+	}
+}
 
 // ReadPresence sets row to the stored row at key, without its large values.
 func (s State) ReadPresence(row *merge.Row, table commit.TableID, key []byte) error {
@@ -30,7 +37,7 @@ func (s State) FindSuppressedKeys(table commit.TableID, key []byte, source *merg
 // FindSuppressedRows returns, by the key of each row that must be suppressed, the keys that suppress it, which are none for
 // a copy. It also returns the keys of the rows that are stored as suppressed.
 func FindSuppressedRows(source State, table *schema.Table) (sources map[string][]string, storedKeys []string, err error) {
-	if sources, err = findCopiesOfDeletedRows(source, table); err != nil || source.Counts[table.ID].Conflicts == 0 {
+	if sources, err = findCopiesOfDeletedRows(source, table); err != nil || source.Counts[table.ID].Suppressions == 0 {
 		return sources, nil, err
 	}
 	var row merge.Row

@@ -139,8 +139,12 @@ func TestRevertOfKeyUpdateConflictsWithDeletionOfNewKey(t *testing.T) {
 		}
 		ht.Revert(t, clinic, move)
 		ht.Sync(t, clinic, laptop)
-		require.Empty(t, clinic.ListRows("referrals"))
-		require.Equal(t, []string{"delete referrals 1", "delete referrals 2"}, clinic.DescribeConflicts())
+		expectedRows, expectedConflicts := []string{"1|1"}, []string{"delete referrals 2"}
+		if !isSyncedFirst { // a deletion that the revert had not seen wins
+			expectedRows, expectedConflicts = nil, []string{"delete referrals 1", "delete referrals 2"}
+		}
+		require.Equal(t, expectedRows, clinic.ListRows("referrals"))
+		require.Equal(t, expectedConflicts, clinic.DescribeConflicts())
 	}
 }
 

@@ -6,46 +6,54 @@ import (
 	"slices"
 
 	"meshdb/internal/commit"
-	"meshdb/internal/schema"
+	"meshdb/internal/value"
 )
 
-// This file holds the rules for the presence that a primary key update writes under the new key.
+// This file holds the rules for the presence that a primary key update writes under the new key. Its marks are no reference
+// marks: one holds a hash of the row's values, and the others the row's default identities under its last keys.
+const (
+	contentSubject = math.MaxUint32 - 1
+	sourceSubject  = math.MaxUint32
+	maxSourceCount = 4
+)
 
-// sourceSubject is the subject of the mark that holds the default identity of a row under its previous key. It is no
-// reference mark.
-const sourceSubject = math.MaxUint32
+func isReferenceMark(mark commit.Mark) bool { return mark.Subject < contentSubject }
 
-// getSource returns the identity in the source mark of v, or zero.
-func (v *Version) getSource() uint32 {
-	for _, mark := range v.Marks.GetList() {
-		if mark.Subject == sourceSubject {
-			return mark.Identity
-		}
-	}
-	return 0
-}
-
-// completeArrival follows the write of the presence. It marks that with the source, and takes along the row's pending
+// completeArrival follows the write of the presence for the values after. It marks that, and takes along the row's pending
 // deletions, whose conflict SQL does not show.
-func (b *writeBuilder) completeArrival(spelling []byte) {
-	source := commit.Mark{Subject: sourceSubject, Identity: GetDefaultIdentity(b.SourceKey, b.Source.GetGeneration())}
-	b.operation.Writes[len(b.operation.Writes)-1].Marks = commit.NewMarks([]commit.Mark{source})
+func (b *writeBuilder) completeArrival(after []value.Value) {
+	marks := ReferenceMarks{{Subject: sourceSubject, Identity: GetDefaultIdentity(b.SourceKey, b.Source.GetGeneration())}}
+	if previous := b.Source.listArrivals(); len(previous) == 1 {
+		marks = append(marks, previous[0].getMarks().SelectSubject(sourceSubject)...)
+	}
+	marks = append(marks[:min(len(marks), maxSourceCount)], commit.Mark{Subject: contentSubject, Identity: hashNonzero(slices.Concat(after...))})
+	b.operation.Writes[len(b.operation.Writes)-1].Marks = commit.NewMarks(marks)
 	for _, version := range selectGeneration(b.Source.GetPresence(), b.Source.GetGeneration()) {
 		if version.IsDeletion() && bytes.Equal(getMoveRecord(version.Value), b.Source.chooseMoveRecord()) {
-			version.Value = joinPresence(b.move, true, spelling)
+			version.Value = joinPresence(b.move, true, encodeSpelling(b.table, after))
 			b.repeatVersion(&version, version.GetOrigin()).Priority = commit.Pending
 		}
 	}
 }
 
-// HasEqualArrivals reports whether concurrent updates gave the key to different rows, of which no update conflict tells.
-func (r *Row) HasEqualArrivals(table *schema.Table) bool {
-	var sources []uint32
-	for _, version := range selectGeneration(r.GetPresence(), r.GetGeneration()) {
-		if source := version.getSource(); source != 0 && version.Priority != commit.Pending && !slices.Contains(sources, source) {
-			sources = append(sources, source)
-		}
-	}
-	return len(sources) > 1 && len(r.appendUpdateConflicts(nil, table)) == 0 &&
-		!slices.ContainsFunc(r.Versions, func(version Version) bool { return isColumn(version.Column) && version.Kind == commit.KindResolution })
+// listArrivals returns the effective presence versions of the latest row with the key.
+func (r *Row) listArrivals() []Version {
+	return slices.DeleteFunc(slices.Clone(selectGeneration(r.GetPresence(), r.GetGeneration())), func(version Version) bool {
+		return version.Priority == commit.Pending
+	})
+}
+
+func (v *Version) sharesMark(other *Version, subject uint32) bool {
+	return slices.ContainsFunc(v.getMarks(), func(mark commit.Mark) bool { return mark.Subject == subject && slices.Contains(other.getMarks(), mark) })
+}
+
+// HasEqualArrivals reports whether concurrent updates gave the key to different rows with equal values, of which no update
+// conflict tells.
+func (r *Row) HasEqualArrivals() bool {
+	arrivals := r.listArrivals()
+	return slices.ContainsFunc(arrivals, func(left Version) bool {
+		return slices.ContainsFunc(arrivals, func(right Version) bool {
+			return left.sharesMark(&right, contentSubject) && !left.sharesMark(&right, sourceSubject)
+		})
+	})
 }

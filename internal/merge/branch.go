@@ -45,6 +45,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 			d.respellKey(change.After.Versions[0].Value, func(version *Version) bool { return change.relate(version) == relationExpected })
 		}
 	}
+	d.mergeEndOfSuppression(change)
 	for _, conflicting := range change.listConflictingPresence() {
 		if change.After.IsShown() && conflicting.IsDeletion() && d.row.IsDeleted() {
 			d.addDeletion(conflicting.Value)
@@ -62,7 +63,9 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		d.proposeReplacement(Version{Value: pendingReplacement}, change.IsRefresh)
 	}
 	d.keepDeletionsOfMovedRow()
-	d.keepCompetingMoves(d.previous.GetPresence())
+	if !d.isPresenceKnown() || !change.Before.HasCompetingMoves() || change.After.HasCompetingMoves() { // or else the branch has decided them
+		d.keepCompetingMoves(d.previous.GetPresence())
+	}
 	d.mergeAffirmation(change)
 	d.mergeAcceptance(change)
 }

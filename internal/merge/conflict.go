@@ -43,7 +43,7 @@ func (r *Row) AppendConflicts(conflicts []Conflict, table *schema.Table, values 
 		}
 		return conflicts
 	}
-	if r.IsSuppressed || r.hasDeleteConflict(table) || len(r.GetPresence()) > 1 && r.HasEqualArrivals(table) {
+	if r.IsSuppressed || r.hasDeleteConflict(table) || len(r.GetPresence()) > 1 && r.HasEqualArrivals() {
 		conflicts = append(conflicts, Conflict{Kind: ConflictDelete})
 	}
 	for _, column := range table.DroppedColumns {

@@ -104,6 +104,7 @@ func (d *Draft) rewrite(version Version, priority commit.Priority) {
 		version.Generation = d.generation
 	}
 	editor := d.findEditor(&version)
+	version.IsComputed = version.IsComputed && !version.isRespelling()
 	// The commits of a branch are private, so its merge is the author of their values.
 	if !version.isDrafted() && (d.stamp.Kind != commit.KindMerge || d.stored.findVersion(version.GetReference()) >= 0) {
 		version.Origin = version.GetOrigin()

@@ -63,7 +63,7 @@ func (r *Row) findOmittingGroupWrite(table *schema.Table, column *schema.Column,
 // inserts wrote all of register. isLatest is true if it is later than those.
 func (r *Row) findOmittingInsert(table *schema.Table, column *schema.Column, register []Version) (omitting *Version, isLatest bool) {
 	inserts := slices.DeleteFunc(slices.Clone(selectGeneration(r.GetPresence(), r.GetGeneration())), func(presence Version) bool {
-		return presence.Priority != commit.Direct || presence.Kind != commit.KindWrite || presence.IsDeletion()
+		return presence.Priority != commit.Direct || presence.Kind != commit.KindWrite || presence.IsDeletion() || presence.isRespelling()
 	})
 	for _, version := range register {
 		if version.Kind == commit.KindResolution || !slices.ContainsFunc(inserts, func(insert Version) bool {

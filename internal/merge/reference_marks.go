@@ -133,7 +133,7 @@ func (m ReferenceMarks) AcceptsParent(key *schema.ForeignKey, reference []byte, 
 
 func hasReferenceMarks(versions []Version) bool {
 	for index := range versions {
-		if version := &versions[index]; !version.Marks.IsEmpty() && (len(version.Marks.GetList()) > 1 || version.getSource() == 0) {
+		if slices.ContainsFunc(versions[index].Marks.GetList(), isReferenceMark) {
 			return true
 		}
 	}
@@ -180,7 +180,7 @@ func (m ReferenceMarks) addAgreedMarks(versions []Version) ReferenceMarks {
 			if slices.ContainsFunc(versions, func(other Version) bool { return !slices.Contains(other.getMarks(), mark) }) {
 				mark.Identity = noIdentity
 			}
-			if mark.Subject != ownSubject && mark.Subject != sourceSubject {
+			if mark.Subject != ownSubject && isReferenceMark(mark) {
 				m = m.addMarks(mark)
 			}
 		}

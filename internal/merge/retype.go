@@ -55,3 +55,13 @@ func (d *Draft) ConvertShownValue(column *schema.Column, target *value.Type) {
 		d.rewrite(version, priority)
 	}
 }
+
+// isConversionOf reports whether ConvertShownValue wrote v for a value that target wrote, or for a Fill of the row that it inserted.
+func (v *Version) isConversionOf(target *Effect) bool {
+	if v.Kind != commit.KindSchema || !isColumn(v.Column) {
+		return false
+	} else if written := target.Written.GetRegister(v.Column); len(written) > 0 {
+		return v.Origin == written[0].GetOrigin() && v.Generation == written[0].Generation
+	}
+	return v.Origin.IsZero() && v.Priority == commit.Derived && target.IsInsertion() && v.Generation == target.Written.GetGeneration()
+}

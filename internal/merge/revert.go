@@ -63,7 +63,7 @@ func (d *Draft) relateToTarget(version *Version, target *Effect) relation {
 	}) {
 		return relationKnown // under its previous key the value is in no conflict, so the drop would hide it
 	}
-	if version.Dot == target.Dot || d.isRewrittenByRevert(version, target) {
+	if version.Dot == target.Dot || d.isRewrittenByRevert(version, target) || version.isConversionOf(target) {
 		if d.hasLaterGroupEdit(version.Column, target) {
 			return relationKnown
 		}

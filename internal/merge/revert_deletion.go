@@ -143,6 +143,7 @@ func (d *Draft) restoreRow(target *Effect, presence Version) {
 		d.resumeGeneration(presence.Generation)
 	}
 	presence.Marks = commit.NewMarks(target.Superseded.getKeyMarks().SetIdentity(target.Superseded.GetIdentity(target.key), target.key, d.generation))
+	presence.Marks = commit.NewMarks(append(presence.getMarks(), slices.DeleteFunc(slices.Clone(target.Superseded.Versions[0].getMarks()), isReferenceMark)...))
 	d.rewrite(presence, commit.Derived)
 	d.reopenSpellingConflict(target)
 	d.rewriteConflictingPresence(target)

@@ -11,6 +11,12 @@ import (
 
 // The spelling of a collated primary key is in the row's presence. Concurrent spellings are an update conflict of the key column.
 
+// isRespelling reports whether v is the presence that an update of the spelling wrote. IsComputed tells it from an insert.
+// A repeat must clear that flag, which marks a pending presence as an acceptance.
+func (v *Version) isRespelling() bool {
+	return v.IsComputed && v.Column == commit.PresenceColumn && v.Priority == commit.Direct && v.Kind == commit.KindWrite
+}
+
 // holdsSpelling reports whether presence is a write of the shown row's key: an effective live version, or a losing one
 // that a later write has kept.
 func (r *Row) holdsSpelling(presence *Version) bool {
@@ -23,7 +29,7 @@ func (r *Row) holdsSpelling(presence *Version) bool {
 func (r *Row) listSpellings(table *schema.Table, column *schema.Column) (spellings []Version) {
 	for _, version := range r.GetPresence() {
 		if spelled := findSpelledValue(table, column, version.Value); spelled != nil && r.holdsSpelling(&version) {
-			version.Column, version.Value = column.ID, spelled
+			version.Column, version.Value, version.IsComputed = column.ID, spelled, false
 			spellings = append(spellings, version)
 		}
 	}

@@ -20,14 +20,17 @@ func (r *Row) IsVisible() bool { return r.IsShown() && !r.IsSuppressed }
 // MayAffectSuppression reports whether a change to or from the row's presence can suppress a row, or end that.
 func (r *Row) MayAffectSuppression(table *schema.Table) bool {
 	return r.IsSuppressed || table.Drop != nil || slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
-		return version.Kind != commit.KindWrite || getMoveRecord(version.Value) != nil ||
+		return version.Kind != commit.KindWrite || getMoveRecord(version.Value) != nil || len(version.getMarks().SelectSubject(sourceSubject)) > 0 ||
 			slices.ContainsFunc(table.Copies, func(copied schema.Copy) bool { return version.Clock < copied.DropClock })
 	})
 }
 
 // getMovedGeneration returns the generation of the row that v, a presence version, sent to destination, which is nil if
-// it records no move.
+// it records no move. A revert that gives a removed row its previous key has seen the removal, and does not count.
 func (v *Version) getMovedGeneration() (generation uint32, destination []byte) {
+	if v.Kind == commit.KindRevert && v.Priority == commit.Pending && v.Origin.IsZero() {
+		return 0, nil
+	}
 	header, _ := getMoveRecord(v.Value).decode()
 	return uint32(header), getMoveRecord(v.Value).getDestination(uint32(header))
 }
@@ -35,8 +38,8 @@ func (v *Version) getMovedGeneration() (generation uint32, destination []byte) {
 // removesMovedRow reports whether v deleted or replaced the row that move, a concurrent presence version, gave another key.
 func (v *Version) removesMovedRow(move *Version) bool {
 	generation, destination := move.getMovedGeneration()
-	// A pending version without an origin only proposes a removal.
-	isLaterRow := v.Generation > generation && (v.Priority != commit.Pending || !v.Origin.IsZero())
+	// A pending version stands for a removal only if a revert or resolution wrote that again.
+	isLaterRow := v.Generation > generation && (v.Priority != commit.Pending || !v.Origin.IsZero() && v.Kind != commit.KindWrite)
 	if destination == nil || !isLaterRow && (v.Generation != generation || !v.isEffectiveDeletion()) {
 		return false
 	}
@@ -62,47 +65,44 @@ func (r *Row) FindSuppressedKeys(key []byte, getRow func(key []byte) (*Row, erro
 	if !r.HasCompetingMoves() {
 		return nil, nil
 	}
-	type departure struct {
-		Version
-		sourceKey []byte
-	}
-	var moves []departure
-	addMove := func(version Version, sourceKey []byte) {
-		version.Value = bytes.Clone(version.Value)
-		moves = append(moves, departure{version, sourceKey})
-	}
 	for _, move := range r.GetPresence() {
-		if slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.removesMovedRow(&move) }) {
-			addMove(move, key)
+		if !slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.removesMovedRow(&move) }) {
+			continue
 		}
-	}
-	for isVisited := map[string]bool{}; len(moves) > 0; moves = moves[1:] {
-		move := moves[0]
 		generation, destination := move.getMovedGeneration()
-		moved, err := getRow(destination)
-		if err != nil {
-			return nil, err
-		}
-		if moved.isMovedBy(&move.Version, GetDefaultIdentity(move.sourceKey, generation)) && !slices.Contains(keys, string(destination)) {
-			keys = append(keys, string(destination))
-		}
-		// The row can have moved on. That is known only if the key has had no other.
-		for _, next := range moved.GetPresence() {
-			if next.GetMove() != nil && moved.GetGeneration() == 0 && moved.IsDeleted() && !isVisited[string(destination)] {
-				addMove(next, destination)
+		source := commit.Mark{Subject: sourceSubject, Identity: GetDefaultIdentity(key, generation)}
+		// The row can have moved on, as often as its marks record.
+		for candidates, moveCount := []string{string(destination)}, 1; len(candidates) > 0 && moveCount <= maxSourceCount; moveCount++ {
+			var nextCandidates []string
+			for _, candidate := range candidates {
+				moved, err := getRow([]byte(candidate))
+				if err != nil {
+					return nil, err
+				}
+				if moved.isArrivalOf(&move, source, moveCount == 1) {
+					keys = append(keys, candidate)
+					continue
+				}
+				for _, next := range moved.GetPresence() {
+					if _, nextKey := next.getMovedGeneration(); nextKey != nil && !slices.Contains(nextCandidates, string(nextKey)) {
+						nextCandidates = append(nextCandidates, string(nextKey))
+					}
+				}
 			}
+			candidates = nextCandidates
 		}
-		isVisited[string(destination)] = true
 	}
-	return keys, nil
+	slices.Sort(keys)
+	return slices.Compact(keys), nil
 }
 
-// isMovedBy reports whether r is shown, and is the row that move gave its key: the only row that the key has had, one that
-// the same commit created, or one with the mark of source.
-func (r *Row) isMovedBy(move *Version, source uint32) bool {
-	return r.IsShown() && (r.GetGeneration() == 0 || slices.ContainsFunc(selectGeneration(r.GetPresence(), r.GetGeneration()), func(version Version) bool {
-		return version.Priority != commit.Pending && (version.Dot == move.Dot || version.GetOrigin() == move.GetOrigin() || version.getSource() == source)
-	}))
+// isArrivalOf reports whether r is shown, and only the row that move took away holds its key: each write of its presence
+// has the mark source or, if isDestination is true, is of the commit of move.
+func (r *Row) isArrivalOf(move *Version, source commit.Mark, isDestination bool) bool {
+	arrivals := r.listArrivals()
+	return r.IsShown() && len(arrivals) > 0 && !slices.ContainsFunc(arrivals, func(version Version) bool {
+		return !slices.Contains(version.getMarks(), source) && (!isDestination || version.Dot != move.Dot && version.GetOrigin() != move.GetOrigin())
+	})
 }
 
 // chooseMoveRecord returns the record for a SQL write of the presence. The write removes the row or follows its removal, so
@@ -135,4 +135,19 @@ func (r *Row) IsCopyOfDeletedRow(copied schema.Copy, source *schema.Table, origi
 	return len(presence) == 1 && r.IsShown() && presence[0].Kind == commit.KindWrite &&
 		presence[0].Clock > copied.CreationClock && presence[0].Clock < copied.DropClock &&
 		slices.ContainsFunc(original.ListDeletions(), func(dot causal.Dot) bool { return !copied.Seen.Covers(dot) && !source.Drop.Seen.Covers(dot) })
+}
+
+// isPresenceKnown reports whether the step's classification found no presence version that its change had not seen.
+func (d *Draft) isPresenceKnown() bool {
+	return !slices.Contains(d.relations[:len(d.previous.GetPresence())], relationEdit)
+}
+
+// mergeEndOfSuppression delivers a branch's undoing of the removal that suppressed a moved row, unless the step has done so.
+func (d *Draft) mergeEndOfSuppression(change *BranchChange) {
+	if len(change.Before.ListSuppressingVersions()) == 0 || len(change.After.ListSuppressingVersions()) > 0 ||
+		len(d.row.ListSuppressingVersions()) == 0 || !d.isPresenceKnown() || d.row.IsDeleted() != change.After.IsDeleted() {
+		return
+	}
+	d.supersedePresence(d.generation)
+	d.writePresence(change.After.Versions[0].Value, change.After.IsDeleted(), commit.Derived)
 }

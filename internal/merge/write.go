@@ -66,7 +66,7 @@ func (b *writeBuilder) addWrite(column commit.ColumnID, written value.Value, isC
 
 // repeatVersion adds a write of the value of version under origin, and returns it.
 func (b *writeBuilder) repeatVersion(version *Version, origin causal.Dot) *commit.Write {
-	b.addWrite(version.Column, version.Value, version.IsComputed)
+	b.addWrite(version.Column, version.Value, version.IsComputed && !version.isRespelling())
 	write := &b.operation.Writes[len(b.operation.Writes)-1]
 	if write.Origin = origin; version.isDrafted() {
 		write.Origin = version.Origin
@@ -86,7 +86,7 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 				b.operation.Supersedes = append(b.operation.Supersedes, version.GetReference())
 			}
 		}
-		b.addWrite(commit.PresenceColumn, joinPresence(b.move, false, spelling), false)
+		b.addWrite(commit.PresenceColumn, joinPresence(b.move, false, spelling), true) // see isRespelling
 		b.keepLosingSpellings(encodeSpelling(b.table, before), spelling)
 		b.supersedeExcused()
 		b.repeatDroppedValues(b.row, b.row.isExcusedByCreation)
@@ -136,7 +136,7 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 	}
 	b.addWrite(commit.PresenceColumn, joinPresence(b.move, false, encodeSpelling(b.table, after)), false)
 	if b.Source != nil {
-		b.completeArrival(encodeSpelling(b.table, after))
+		b.completeArrival(after)
 	}
 	b.repeatCompetingMoves(false)
 	for position, column := range b.table.Columns {

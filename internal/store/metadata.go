@@ -81,8 +81,11 @@ func DecodeEpochRecord(key, encoded []byte) (causal.EpochRecord, error) {
 
 func writeTableCounts(batch *pebble.Batch, table commit.TableID, counts TableCounts) error {
 	encoded := kv.EncodeNumbers(uint64(counts.Rows), uint64(counts.Tombstones), uint64(counts.Conflicts), uint64(counts.Histories))
-	if counts.Marked != 0 {
+	if counts.Marked != 0 || counts.Suppressions != 0 {
 		encoded = binary.BigEndian.AppendUint64(encoded, uint64(counts.Marked))
+	}
+	if counts.Suppressions != 0 {
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(counts.Suppressions))
 	}
 	return batch.Set(kv.CountSpace.GetKey(kv.EncodeNumbers(uint64(table))), encoded, nil)
 }
@@ -96,6 +99,9 @@ func loadTableCounts(source derive.State) (map[commit.TableID]TableCounts, error
 		}
 		if len(decoder.Remaining()) > 0 {
 			loaded.Marked = int64(decoder.ReadUint64())
+		}
+		if len(decoder.Remaining()) > 0 {
+			loaded.Suppressions = int64(decoder.ReadUint64())
 		}
 		counts[commit.TableID(binary.BigEndian.Uint64(key))] = loaded
 		return kv.MarkCorrupt(decoder.Finish())

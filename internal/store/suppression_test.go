@@ -55,6 +55,7 @@ func TestDeletionHidesMovedRowOnEveryMergePath(t *testing.T) {
 				joined := storetest.NewNode(t, "joined", configure)
 				pull(joined, clinic)
 				joined.CutPower()
+				require.EqualValues(t, movedRowCount, joined.GetTotalCounts().Suppressions)
 				storetest.RequireConverged(clinic, laptop, joined)
 				require.Len(t, joined.ListRows("beds"), movedRowCount/2)
 				require.Len(t, joined.ListConflicts(), movedRowCount)
@@ -77,4 +78,17 @@ func TestUpgradeHidesMovedRowThatWasDeleted(t *testing.T) {
 	clinic.Restart()
 	storetest.RequireConverged(clinic, laptop)
 	require.Len(t, clinic.ListRows("beds"), movedRowCount/2)
+}
+
+func TestOrdinaryDeleteConflictsNeedNoSuppressionPass(t *testing.T) {
+	t.Parallel()
+	clinic, laptop := storetest.NewNode(t, "clinic"), storetest.NewNode(t, "laptop")
+	clinic.ChangeSchema("CREATE TABLE beds (id INT PRIMARY KEY, code INT)")
+	clinic.Write(func(writer *storetest.Writer) { writer.Insert("beds", 1, 1) })
+	storetest.Sync(clinic, laptop)
+	clinic.Write(func(writer *storetest.Writer) { writer.Remove("beds", 1) })
+	laptop.Write(func(writer *storetest.Writer) { writer.Update("beds", 1, "code", 2) })
+	storetest.Sync(clinic, laptop)
+	require.Len(t, clinic.ListConflicts(), 1)
+	require.Zero(t, clinic.GetTotalCounts().Suppressions)
 }

@@ -14,7 +14,7 @@ func (s *State) findConflicts() {
 	for id, row := range s.Versions {
 		table := s.Catalog.Tables[id.Table]
 		s.findDropConflicts(table, id, row)
-		if table.Drop == nil && (row.hasDeleteConflict(table) || row.hasEqualArrivals(table)) {
+		if table.Drop == nil && (row.hasDeleteConflict(table) || row.hasEqualArrivals()) {
 			s.Conflicts[Conflict{Kind: KindDelete, Row: id}] = true
 		}
 	}

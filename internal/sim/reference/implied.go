@@ -26,7 +26,7 @@ func (r Row) findImpliedFill(table *schema.Table, column *schema.Column) (compet
 		return true, true
 	}
 	inserts := slices.DeleteFunc(r.listCurrent(new(schema.Column)), func(version Version) bool {
-		return version.Priority != commit.Direct || version.Writer.Kind != commit.KindWrite || IsDeletion(version.Write)
+		return version.Priority != commit.Direct || version.Writer.Kind != commit.KindWrite || IsDeletion(version.Write) || version.IsComputed
 	})
 	isWrittenBy := func(version, insert Version) bool {
 		return version.ID.Dot == insert.ID.Dot || version.Origin == insert.ID.Dot

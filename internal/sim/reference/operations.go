@@ -106,6 +106,7 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 			return !IsDeletion(version.Write) && slices.Equal(getMove(version.Value), b.move) && !b.row.affirmsRemovedRow(version)
 		})
 		b.write(commit.PresenceColumn, presence)
+		b.Writes[len(b.Writes)-1].IsComputed = true
 		for _, version := range b.row.listSpellingVersions() {
 			if !slices.Equal(version.Value, presence) && !slices.Equal(version.Value, b.encodePresence(live, before)) {
 				b.repeat(version, commit.Pending, cmp.Or(version.Origin, version.ID.Dot))
@@ -134,9 +135,10 @@ func (b *operationBuilder) supersedeExcused(column *schema.Column) []Version {
 }
 
 func (b *operationBuilder) repeat(version Version, priority commit.Priority, origin causal.Dot) {
+	isRespelling := version.Column == commit.PresenceColumn && version.Priority == commit.Direct && version.Writer.Kind == commit.KindWrite
 	b.Writes = append(b.Writes, commit.Write{
 		Column: version.Column, Priority: priority, Value: version.Value,
-		Annotation: commit.Annotation{Generation: b.generation, Origin: origin, IsComputed: version.IsComputed},
+		Annotation: commit.Annotation{Generation: b.generation, Origin: origin, IsComputed: version.IsComputed && !isRespelling},
 	})
 }
 

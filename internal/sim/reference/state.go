@@ -212,7 +212,8 @@ func (r Row) FindShown(table *schema.Table, column *schema.Column) *Version {
 	if highest := candidates[0]; column.MergesByMax {
 		candidates = slices.DeleteFunc(candidates, func(version Version) bool {
 			isBelowEdit := version.Priority < highest.Priority || version.IsPriorValue && highest.Writer.Kind == commit.KindMerge
-			return version.Writer.Kind == commit.KindRevert && isBelowEdit && !version.IsComputed || version.isOfOtherRow() != highest.isOfOtherRow()
+			return version.Writer.Kind == commit.KindSchema && isBelowEdit ||
+				version.Writer.Kind == commit.KindRevert && isBelowEdit && !version.IsComputed || version.isOfOtherRow() != highest.isOfOtherRow()
 		})
 		encode := func(version Version) []byte {
 			converted, _ := column.Type.Coerce(version.Value)

@@ -28,17 +28,17 @@ func decodeMove(version Version) (decoded move, exists bool) {
 	return move{uint32(header), uint32(header >> 33), header>>32&1 != 0, string(record.GetPayload()[length:])}, true
 }
 
-// findDeparture returns the move of version, unless a copy took the row's place.
+// findDeparture returns the move of version, unless a copy took the row's place or a revert only proposed it.
 func findDeparture(version Version) (move, bool) {
 	decoded, exists := decodeMove(version)
-	return decoded, exists && !decoded.isCopied
+	return decoded, exists && !decoded.isCopied && (version.Writer.Kind != commit.KindRevert || !isPending(version) || !version.Origin.IsZero())
 }
 
 // removesDepartedRow reports whether version removed the row of departure in place.
 func removesDepartedRow(version Version, departure move) bool {
 	own, hasOwn := decodeMove(version)
 	precedesDeparture := crc32.ChecksumIEEE(getMove(version.Value))&(1<<31-1) == departure.previous && (!hasOwn || own != departure)
-	return (version.Generation > departure.generation && (!isPending(version) || !version.Origin.IsZero()) ||
+	return (version.Generation > departure.generation && (!isPending(version) || !version.Origin.IsZero() && version.Writer.Kind != commit.KindWrite) ||
 		version.Generation == departure.generation && IsEffectiveDeletion(version.Write)) &&
 		(precedesDeparture || hasOwn && own.generation > departure.generation && own.previous == departure.previous)
 }
@@ -46,29 +46,23 @@ func removesDepartedRow(version Version, departure move) bool {
 // findSuppressedRows returns the rows that were deleted or replaced under a key that they left concurrently.
 func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 	suppressed := map[RowID]bool{}
-	var followMove func(source RowID, version Version, visited map[RowID]bool)
-	followMove = func(source RowID, version Version, visited map[RowID]bool) {
-		departure, _ := findDeparture(version)
-		id := RowID{source.Table, departure.destination}
+	var followMove func(id RowID, first Version, source uint32, moveCount int)
+	followMove = func(id RowID, first Version, source uint32, moveCount int) {
 		row := rows[id]
-		if len(row[commit.PresenceColumn]) == 0 {
+		if len(row[commit.PresenceColumn]) == 0 || moveCount > 4 {
 			return
 		}
-		isFirstRow := row[commit.PresenceColumn][0].Generation == 0
-		if row.IsShown() && (isFirstRow || slices.ContainsFunc(row[commit.PresenceColumn], func(arrival Version) bool {
-			return arrival.Generation == row[commit.PresenceColumn][0].Generation && !isPending(arrival) &&
-				(slices.Contains(listIdentities(arrival, sourceSubject), getDefaultIdentity(source.Key, departure.generation)) || arrival.ID.Dot == version.ID.Dot ||
-					cmp.Or(arrival.Origin, arrival.ID.Dot) == cmp.Or(version.Origin, version.ID.Dot))
-		})) {
+		arrivals := slices.DeleteFunc(row.listCurrent(new(schema.Column)), isPending)
+		if row.IsShown() && len(arrivals) > 0 && !slices.ContainsFunc(arrivals, func(arrival Version) bool {
+			isSameCommit := arrival.ID.Dot == first.ID.Dot || cmp.Or(arrival.Origin, arrival.ID.Dot) == cmp.Or(first.Origin, first.ID.Dot)
+			return !slices.Contains(listIdentities(arrival, sourceSubject), source) && (moveCount > 1 || !isSameCommit)
+		}) {
 			suppressed[id] = true
-		}
-		if visited[id] || row.IsShown() || !isFirstRow {
 			return
 		}
-		visited[id] = true
 		for _, next := range row[commit.PresenceColumn] {
-			if onward, exists := findDeparture(next); exists && onward.generation == 0 {
-				followMove(id, next, visited)
+			if onward, exists := findDeparture(next); exists {
+				followMove(RowID{id.Table, onward.destination}, first, source, moveCount+1)
 			}
 		}
 	}
@@ -76,29 +70,30 @@ func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 		presence := row[commit.PresenceColumn]
 		for _, version := range presence {
 			if departure, exists := findDeparture(version); exists && slices.ContainsFunc(presence, func(other Version) bool { return removesDepartedRow(other, departure) }) {
-				followMove(id, version, map[RowID]bool{})
+				followMove(RowID{id.Table, departure.destination}, version, getDefaultIdentity(id.Key, departure.generation), 1)
 			}
 		}
 	}
 	return suppressed
 }
 
-// sourceSubject is the subject of the mark that names the previous key of a row.
-const sourceSubject = 1<<32 - 1
+// The subjects of the marks that hold a hash of a moved row's values, and its previous keys.
+const contentSubject, sourceSubject = 1<<32 - 2, 1<<32 - 1
 
-// hasEqualArrivals reports whether rows from different keys got this one, and neither a conflict nor a resolution tells of it.
-func (r Row) hasEqualArrivals(table *schema.Table) bool {
-	sources := map[uint32]bool{}
-	for _, version := range slices.DeleteFunc(r.listCurrent(new(schema.Column)), isPending) {
-		for _, source := range listIdentities(version, sourceSubject) {
-			sources[source] = true
+// hasEqualArrivals reports whether rows with equal values and without a common previous key got this one.
+func (r Row) hasEqualArrivals() bool {
+	arrivals := slices.DeleteFunc(r.listCurrent(new(schema.Column)), isPending)
+	for index, left := range arrivals {
+		for _, right := range arrivals[:index] {
+			isShared := func(subject uint32) bool {
+				return slices.ContainsFunc(listIdentities(left, subject), func(identity uint32) bool { return slices.Contains(listIdentities(right, subject), identity) })
+			}
+			if isShared(contentSubject) && !isShared(sourceSubject) {
+				return true
+			}
 		}
 	}
-	return len(sources) > 1 && !slices.ContainsFunc(slices.Concat(table.Columns, table.DroppedColumns), func(column *schema.Column) bool {
-		return slices.ContainsFunc(r[column.ID], func(version Version) bool {
-			return version.Writer.Kind == commit.KindResolution || column.Drop == nil && r.isLosing(table, withoutImpliedFill(column), version)
-		})
-	})
+	return false
 }
 
 // isCopyOfDeletedRow reports whether the only insert of the row id is by a run of a copy migration that had not seen the
