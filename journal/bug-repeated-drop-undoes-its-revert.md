@@ -10,4 +10,4 @@ another ID. Both clock orders now agree. A stale drop with another ID, such as `
 
 **Test.** `internal/sim/testdata/reverts_of_schema`, first scenario.
 
-**Cost.** A rule of semantics version 3: after the upgrade, a table or column that was dropped this way is shown again.
+**Cost.** A rule of semantics version 3. It leaves out drops of format 1 or 2; see `bug-upgrade-returns-dropped-table.md`.

@@ -42,7 +42,7 @@ func (e *editor) changeDatabase(change *Change) (err error) {
 		mergeAttribute(&merge, "collation", &database.collation, change.Expected.Options.Collation, change.Options.Collation)
 		err = merge.getError()
 	case KindDropDatabase:
-		database.isDropped = true
+		database.isDropped, database.hasLegacyDrop = true, change.isLegacyDrop()
 		e.dropTablesOfDatabase(change)
 	case KindCreateObject:
 		if findMember(database.objects, change.NewObject.ID) == nil {
@@ -69,7 +69,10 @@ func (e *editor) dropTablesOfDatabase(change *Change) {
 			e.editTable(id).addDrop(seen, change.Dependents)
 		} else if table.name.database == change.Database && table.drop == nil {
 			e.editTable(id).dropWithDatabase()
+		} else {
+			continue
 		}
+		e.tables[id].hasLegacyDrop = table.hasLegacyDrop || change.isLegacyDrop()
 	}
 }
 

@@ -77,12 +77,13 @@ func (t *tableState) findPreviousDropClock(definition *ForeignKeyDefinition) (cl
 
 // bindForeignKeys binds each foreign key without a live parent to the table that has the parent's name. One that
 // the author of the parent's drop had not seen stays unbound, because nobody chose that table's rows for its children.
+// A legacy drop releases every foreign key, since later commits can depend on that binding.
 func (e *editor) bindForeignKeys() {
 	for id, child := range e.tables {
 		for i := 0; i < len(child.foreignKeys) && child.drop == nil; i++ {
 			foreignKey := &child.foreignKeys[i]
 			parent := e.tables[foreignKey.definition.ParentID]
-			if foreignKey.isDropped || parent != nil && (parent.drop == nil || !slices.Contains(parent.knownDependents, foreignKey.id)) {
+			if foreignKey.isDropped || parent != nil && (parent.drop == nil || !parent.hasLegacyDrop && !slices.Contains(parent.knownDependents, foreignKey.id)) {
 				continue
 			}
 			definition := e.showForeignKey(child, foreignKey.definition)

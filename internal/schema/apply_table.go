@@ -75,6 +75,7 @@ func (t *tableState) compareCreation(definition *TableDefinition) (err error) {
 func (e *editor) claimTableName(table *tableState, name tableName) (err error) {
 	if e.databases[name.database].isDropped && table.drop == nil {
 		table.dropWithDatabase()
+		table.hasLegacyDrop = e.databases[name.database].hasLegacyDrop
 	}
 	if table.drop == nil {
 		table.name = tableName{}
@@ -96,6 +97,7 @@ func (e *editor) changeTable(table *tableState, change *Change) error {
 	case KindDropTable:
 		e.reportUnseenChanges(table, change)
 		table.addDrop(change.Seen[table.id], change.Dependents)
+		table.hasLegacyDrop = table.hasLegacyDrop || change.isLegacyDrop()
 		e.closeConflicts(ErrTableExists, table.id, 0)
 	case KindRestoreTable:
 		if table.drop != nil {

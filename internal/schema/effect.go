@@ -83,9 +83,9 @@ func isDroppedMember[T any](members []member[T], id ID) bool {
 }
 
 // repeatsUndoneDrop reports whether change is a drop that has applied before, and was undone since. Its author had not
-// seen the restore, or the change would have another ID.
+// seen the restore, or the change would have another ID. It is false for a legacy drop, which later commits can depend on.
 func (s *state) repeatsUndoneDrop(change *Change) bool {
-	if !s.applied[change.ID] {
+	if !s.applied[change.ID] || change.isLegacyDrop() {
 		return false
 	} else if table := s.tables[change.Table]; table != nil && (change.Kind == KindDropTable || change.Kind == KindDropColumn) {
 		return table.getDropState(change.Column).drop == nil

@@ -128,6 +128,7 @@ func (p *planner) completeDatabaseChange() error {
 	case KindAlterDatabase:
 		change.Expected.Options.Collation = database.collation
 	case KindDropDatabase:
+		change.SeenChanges = []ID{} // not nil even without tables; see isLegacyDrop
 		for _, table := range p.catalog.GetDatabase(database.name).Tables {
 			if err := p.completeTableDrop(table.ID); err != nil {
 				return err

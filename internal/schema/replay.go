@@ -110,6 +110,9 @@ func (e *editor) apply(change *Change, dot causal.Dot) {
 	if err := e.dispatch(change); err != nil {
 		e.addConflict(e.newChangeConflict(change, err))
 	}
+	if change.isLegacyDrop() {
+		return
+	}
 	switch change.Kind {
 	case KindCreateTable, KindRenameTable, KindDropTable, KindRestoreTable, KindAddForeignKey, KindModifyColumn:
 		e.bindForeignKeys()

@@ -28,6 +28,7 @@ type databaseState struct {
 	// createdCollation is compared with that of a second CREATE DATABASE under the same ID.
 	createdCollation string
 	isDropped        bool
+	hasLegacyDrop    bool // the latest drop has format 1 or 2
 	objects          []member[StoredObject]
 }
 
@@ -81,6 +82,8 @@ type dropState struct {
 	knownDependents []ID
 	// isUnknownToAuthors is true for a table that only drops of its database, made without it, have dropped.
 	isUnknownToAuthors bool
+	// hasLegacyDrop is true for a table that a change of format 1 or 2 has dropped.
+	hasLegacyDrop bool
 }
 
 // addDrop records a drop. Concurrent drops cover only what each of their authors had seen: a stale node that repeats
@@ -95,7 +98,7 @@ func (d *dropState) addDrop(seen causal.Coverage, dependents []ID) {
 			drop.Seen.Add(causal.Dot{Epoch: epoch, Sequence: min(sequence, d.drop.Seen[epoch])})
 		}
 	}
-	*d = dropState{drop: drop, knownDependents: slices.Concat(d.knownDependents, dependents)}
+	*d = dropState{drop: drop, knownDependents: slices.Concat(d.knownDependents, dependents), hasLegacyDrop: d.hasLegacyDrop}
 }
 
 // getDropState returns the state of a column, or of the table if columnID is zero.

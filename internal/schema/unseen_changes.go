@@ -22,6 +22,11 @@ func (c appliedChange) isLostWith(column commit.ColumnID) bool {
 	return column == 0 || c.Kind == KindModifyColumn && c.Column == column
 }
 
+// isLegacyDrop reports whether c is a drop of a database, table or column in format 1 or 2.
+func (c *Change) isLegacyDrop() bool {
+	return c.SeenChanges == nil && (c.Kind == KindDropDatabase || c.Kind == KindDropTable || c.Kind == KindDropColumn)
+}
+
 // recordSeenChanges completes a drop of table, or of its column p.change.Column.
 func (p *planner) recordSeenChanges(table *tableState) {
 	for _, applied := range table.changes {
@@ -40,7 +45,7 @@ func (e *editor) reportUnseenChanges(table *tableState, drop *Change) {
 	}
 	for _, applied := range table.changes {
 		switch id := getChangeConflictID(applied.ID); {
-		case drop.SeenChanges == nil || !applied.isLostWith(drop.Column):
+		case drop.isLegacyDrop() || !applied.isLostWith(drop.Column):
 		case slices.Contains(drop.SeenChanges, applied.ID):
 			e.conflicts = slices.DeleteFunc(e.conflicts, func(conflict Conflict) bool { return conflict.ID == id && errors.Is(conflict.cause, cause) })
 		case table.getDropState(drop.Column).drop == nil:
