@@ -264,8 +264,13 @@ func (r *Restoration) checkChildrenKnown(key *schema.ForeignKey, parentKey []byt
 		}
 		delete(found.byWriter, deletion)
 	}
-	if slices.ContainsFunc(r.tombstone.Deletions, func(deletion causal.Dot) bool { return found.unknownWriters[deletion] && r.source.IsPruned(deletion) }) {
-		return r.visitor.ReportUnknownChildren(key, parentKey)
+	for pair := range slices.Chunk(r.tombstone.Deletions, 2) {
+		// An origin on a branch is not in the log, so the commit that merged it decides.
+		writer, origin := pair[0], pair[1]
+		if (found.unknownWriters[writer] || found.unknownWriters[origin]) && r.source.IsPruned(writer) ||
+			found.unknownWriters[origin] && r.source.IsPruned(origin) {
+			return r.visitor.ReportUnknownChildren(key, parentKey)
+		}
 	}
 	return nil
 }

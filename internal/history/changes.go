@@ -166,18 +166,34 @@ func DiffCommits(ctx context.Context, view *store.View, from, to string, filter 
 	if to == "" {
 		predecessors = append(predecessors, view.GetHeads()...)
 	}
-	if late, err := findLatePrunedCommits(view, &afterFrom, predecessors); err != nil {
+	if err := checkPrunedOrder(view, &afterFrom, predecessors, from); err != nil {
 		return Changes{}, err
-	} else if len(late) > 0 {
-		return Changes{}, NewError(ErrRefused, "%w: a state sync can have brought the changes of commit %s after commit %s; "+
-			"name a later commit, or try a node that retains both", commitlog.ErrPruned, slices.MinFunc(slices.Collect(maps.Keys(late)), causal.Dot.Compare), from)
 	}
 	// A commit that a state sync skipped can follow the last commit of its epoch in the span, and be absent from afterTo.
 	isAfterEnd := func(dot causal.Dot) bool {
 		return afterTo.contains(dot) || to != "" && afterFrom.contains(dot) && dot.Sequence > lastSequences[dot.Epoch]
 	}
 	catalog := view.GetCatalog().SelectRecords(func(dot causal.Dot) bool { return !isAfterEnd(dot) })
-	return Span{Commits: commits, Catalog: catalog, IsAfterStart: afterFrom.contains, IsAfterEnd: isAfterEnd}.Diff(ctx, view, filter)
+	competitors := competingCommits{dots: map[causal.Dot]bool{}}
+	span := Span{Commits: commits, Catalog: catalog, IsAfterStart: afterFrom.contains, IsAfterEnd: isAfterEnd, competitors: &competitors}
+	changes, err := span.Diff(ctx, view, filter)
+	if err == nil {
+		err = checkPrunedOrder(view, &afterFrom, slices.Collect(maps.Keys(competitors.dots)), from)
+	}
+	if err != nil {
+		return Changes{}, err
+	}
+	return changes, nil
+}
+
+// checkPrunedOrder refuses a diff from the commit from, which precedes suffix, if candidates has a late pruned commit.
+func checkPrunedOrder(view *store.View, suffix *logSuffix, candidates []causal.Dot, from string) error {
+	late, err := findLatePrunedCommits(view, suffix, candidates)
+	if err != nil || len(late) == 0 {
+		return err
+	}
+	return NewError(ErrRefused, "%w: a state sync can have brought the changes of commit %s after commit %s; "+
+		"name a later commit, or try a node that retains both", commitlog.ErrPruned, slices.MinFunc(slices.Collect(maps.Keys(late)), causal.Dot.Compare), from)
 }
 
 // Span is consecutive commits of a log.
@@ -189,6 +205,8 @@ type Span struct {
 	IsAfterStart, IsAfterEnd func(causal.Dot) bool
 	// Branch, if set, adds the unmerged changes that the branch's tables do not show, because a conflict holds them.
 	Branch *merge.BranchState
+	// competitors is filled by Diff. It is nil for a log that no state sync can have changed.
+	competitors *competingCommits
 }
 
 // Diff returns the net change of what the tables showed before and after the span.
@@ -221,6 +239,9 @@ func (s Span) removeUnchangedRows(view *store.View, chunk *changeset.Chunk) erro
 		}
 		if err == nil && s.Branch == nil {
 			err = comparison.checkWrites(&row, &timeline)
+		}
+		if err == nil && s.competitors != nil {
+			err = s.competitors.addRow(table, &row, &comparison)
 		}
 		if err != nil {
 			return classifyContentError(err, table)

@@ -191,7 +191,7 @@ func TestHistoryReportsWhatIsPruned(t *testing.T) {
 	for _, test := range []struct {
 		from, to  string
 		isRefused bool
-	}{{first.String(), "", true}, {first.String(), afterSync.String(), true}, {first.String(), late.String(), false}, {afterSync.String(), "", false}} {
+	}{{first.String(), "", true}, {first.String(), afterSync.String(), true}, {first.String(), late.String(), true}, {afterSync.String(), "", false}} {
 		_, err := history.DiffCommits(ctx, ht.AcquireView(t, laptop), test.from, test.to, history.ChangeFilter{})
 		require.Equal(t, test.isRefused, errors.Is(err, history.ErrRefused), "from %s to %s: %v", test.from, test.to, err)
 	}

@@ -11,6 +11,7 @@ import (
 // Tombstone is the content of a deleted row.
 type Tombstone struct {
 	// Deletions lists the commits that keep the row deleted, and the deletions that those superseded or repeated.
+	// Each commit is followed by the origin of its deletion.
 	Deletions []causal.Dot
 	// Last holds, for each column, the version that the row showed before the deletions.
 	Last Row
