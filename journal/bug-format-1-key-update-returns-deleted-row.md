@@ -7,3 +7,5 @@ laptop's upgrade and sync, the row is shown under its new key, with no conflict.
 
 **No fix.** The commit is byte for byte that of a transaction which deletes one row and inserts another. Guessing from equal values needs the deleted
 row's values, which collection removes, so nodes would disagree. Syncing every node before the upgrade avoids it.
+
+**Test.** `test/knownbugs/testdata/format_1_key_update_returns_deleted_row.py`, expected to fail.

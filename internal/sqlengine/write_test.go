@@ -154,3 +154,21 @@ func TestAddingTrailingSpacesToCharChangesNoRow(t *testing.T) {
 	session.requireRows("UPDATE units SET name = 'mg '; SELECT ROW_COUNT()", "0")
 	session.requireRows("UPDATE units SET name = 'Mg '; SELECT ROW_COUNT(), name FROM units", "1 Mg")
 }
+
+func TestAliasedDeleteWithAntiJoin(t *testing.T) {
+	session, _ := newSessionPair(t, accountsTable+"; CREATE TABLE u (id INT PRIMARY KEY, t_id INT); INSERT INTO u VALUES (7, 1), (8, 3)")
+	const hasNoChild = "NOT EXISTS (SELECT 1 FROM u v WHERE v.t_id = a.id)"
+	for statement, expected := range map[string]string{
+		"DELETE a FROM t a WHERE " + hasNoChild:                                         "1,3/7,8",
+		"DELETE a FROM t a WHERE a.id NOT IN (SELECT t_id FROM u WHERE id = 7)":         "1/7,8",
+		"DELETE a FROM t a WHERE NOT EXISTS (SELECT 1 FROM t b WHERE b.id = a.id + 1)":  "1,2/7,8",
+		"DELETE b FROM t a JOIN t b ON b.id = a.id + 1 WHERE " + hasNoChild:             "1,2/7,8",
+		"DELETE a, c FROM t a JOIN u c ON c.t_id = a.id + 1 WHERE " + hasNoChild:        "1,3/7",
+		"DELETE t FROM t a JOIN t ON t.id = a.id - 1 WHERE " + hasNoChild:               "2,3/7,8",
+		"DELETE t FROM t JOIN t a ON t.id = a.id - 1 WHERE " + hasNoChild:               "2,3/7,8",
+		"DELETE u FROM t a JOIN t u ON u.id = a.id + 1 WHERE a.n > 0 AND " + hasNoChild: "1,2/7,8",
+	} {
+		session.requireRows("BEGIN;"+statement+"; SELECT CONCAT(GROUP_CONCAT(id ORDER BY id), '/', (SELECT GROUP_CONCAT(id ORDER BY id) FROM u)) FROM t", expected)
+		session.execute("ROLLBACK")
+	}
+}

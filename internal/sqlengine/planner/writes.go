@@ -107,8 +107,39 @@ func deleteRowsOnce(
 		}
 		fields = append(fields, expression.SchemaToGetFields(table.Schema(ctx), table.Columns())...)
 	}
-	rewritten, err := deletion.WithChildren(ctx, plan.NewDistinct(deletion.Child, fields...))
+	source, err := qualifyProjections(ctx, deletion.Child)
+	if err != nil {
+		return nil, transform.SameTree, err
+	}
+	rewritten, err := deletion.WithChildren(ctx, plan.NewDistinct(source, fields...))
 	return rewritten, transform.NewTree, err
+}
+
+// qualifyProjections gives each projected column of source its table's alias. DELETE finds a target's columns by that
+// name, and the projection of an anti-join has the table's own, which another table of a self-join can share.
+func qualifyProjections(ctx *sql.Context, source sql.Node) (sql.Node, error) {
+	aliases := map[sql.ColumnId]string{}
+	transform.Inspect(source, func(node sql.Node) bool {
+		if alias, isAlias := node.(*plan.TableAlias); isAlias {
+			alias.Columns().ForEach(func(id sql.ColumnId) { aliases[id] = alias.Name() })
+		}
+		return true
+	})
+	qualified, _, err := transform.Node(ctx, source, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		projection, isProjection := node.(*plan.Project)
+		if !isProjection {
+			return node, transform.SameTree, nil
+		}
+		projections := slices.Clone(projection.Projections)
+		for index, projected := range projections {
+			if field, isField := projected.(*expression.GetField); isField && aliases[field.Id()] != "" {
+				projections[index] = field.WithTable(aliases[field.Id()])
+			}
+		}
+		rewritten, err := projection.WithExpressions(ctx, projections...)
+		return rewritten, transform.NewTree, err
+	})
+	return qualified, err
 }
 
 // keepLastInsertID keeps go-mysql-server from changing LAST_INSERT_ID() after the first row of an INSERT, whose later rows
