@@ -15,3 +15,5 @@ nodes copy the row; if the keys are converted; and if the old table stays.
 
 **Cost.** It is part of semantics version 3. A new row that is inserted during such a migration, under a key deleted from the old table, is hidden in
 a conflict too. Speed was not measured.
+
+**Open.** `test/knownbugs/testdata/stale_copy_migration_shows_deleted_row.py` shows what remains, and is expected to fail.

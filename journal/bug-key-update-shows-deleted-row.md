@@ -19,3 +19,5 @@ So the row stays shown after 5 key updates, after a respelling, and after 2 key 
 **Cost.** It is part of semantics version 3, and uses one flag of the stored row. In a table with a suppressing deletion, a commit that moves,
 restores or reverts a row reads the row of every open `delete` conflict. `keep` on such a conflict now discards the key update. Speed was not
 measured.
+
+**Open.** `test/knownbugs/testdata/repeated_key_update_shows_deleted_row.py` shows what remains, and is expected to fail.

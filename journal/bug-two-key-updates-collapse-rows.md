@@ -12,3 +12,5 @@ A branch merge writes no presence on a shown row, so it still opens no such conf
 
 **Cost.** It is part of semantics version 3. A key update stores about 18 more bytes, and more for each of up to 3 earlier keys. Speed was not
 measured.
+
+**Open.** `test/knownbugs/testdata/branch_merge_collapses_equal_rows.py` shows what remains, and is expected to fail.
