@@ -5,3 +5,5 @@ The sync fixer, a model, found it with the fuzzer that compares `diff` with reco
 `Timeline.Rewind` resets `Row.IsSuppressed`, and past suppression is not stored, since it depends on the row at the old key.
 
 No fix was tried, for lack of time. One would rewind each row that suppresses another now or has changed since the start, call `FindSuppressedKeys` on both sides, and add the keys whose result differs.
+
+`test/knownbugs/testdata/diff_shows_suppressed_row.py` shows it, and is expected to fail.

@@ -25,7 +25,7 @@ import (
 var historyCount = flag.Int("histories", 24, "number of random histories in TestRandomHistories")
 
 // regressionSeeds are histories that have shown a fault.
-var regressionSeeds = []int{1104, 1433, 4592, 4979, 6557, 8630, 10689}
+var regressionSeeds = []int{1104, 1433, 1728, 4592, 4979, 6557, 8630, 10689}
 
 // TestRandomHistories mixes multi-row writes, reverts, branch merges, resolutions and garbage collection on
 // three nodes, and checks each step against the promises. A subtest's name is its seed.

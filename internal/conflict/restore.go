@@ -28,7 +28,7 @@ func (r restorer) RestoreRow(table *schema.Table, key []byte, stored *merge.Row,
 		restore = row.draft.Restore
 	}
 	if restore(tombstone) != nil {
-		return nil, row.refuse("cannot be restored: gc removed its values on this node; try a node that retains them, or insert the row again")
+		return nil, row.refuse("cannot be restored: gc removed its values on this node, or the record that confirms them; try a node that retains them, or see meshdb history and insert the row again")
 	}
 	for _, deletion := range row.stored.GetPresence() {
 		if destination := deletion.GetMove(); destination != nil {

@@ -125,5 +125,5 @@ func (s *Session) createTableFromQuery(ctx *sql.Context, statement parsedStateme
 		insert.Columns = append(insert.Columns, sqlparser.NewColIdent(column.Name))
 	}
 	statement.tree = insert
-	return s.checkStrictWarnings(ctx, insert, func() (resultSet, error) { return s.collectResult(ctx, statement) })
+	return s.checkStrictWarnings(ctx, false, func() (resultSet, error) { return s.collectResult(ctx, statement) })
 }

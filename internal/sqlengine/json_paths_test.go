@@ -27,13 +27,14 @@ func TestJSONFunctionsFollowMySQL(t *testing.T) {
 		{`{"a": "\\"x\\\\n\\""}`, `document->>'$.a'`, `"x\n"`},
 		{`1`, `JSON_UNQUOTE('"\\ud83d\\ude00"')`, "\U0001f600"},
 		{`{"a": 1}`, `JSON_MERGE_PATCH(document, '{"a": null, "c": {"d": null}}')`, `{"c": {}}`},
+		{`{"first name": [1, 2, 3]}`, `JSON_EXTRACT(document, '$.first name[-2]')`, `2`},
 		{`[null]`, `CONCAT(JSON_TYPE(document->'$[0]'), JSON_TYPE(document->'$[5]') IS NULL)`, `NULL1`},
 	} {
 		session.requireRows("DELETE FROM t; INSERT INTO t VALUES ('"+test.document+"'); SELECT "+test.call+" FROM t", test.expected)
 		session.requireRows("ALTER TABLE t ADD result TEXT AS ("+test.call+"); SELECT result FROM t", test.expected)
 		session.execute("ALTER TABLE t DROP result")
 	}
-	for _, path := range []string{"a", "$.", "$[", "$[-1]", "$**", `$."a`} {
+	for _, path := range []string{"a", "$.", "$[", "$[-]", "$**", `$."a`} {
 		session.requireError("SELECT JSON_EXTRACT('[]', '"+path+"')", 3143)
 	}
 }

@@ -141,23 +141,32 @@ func (r routineRunner) runInTrigger(ctx *sql.Context, tree sqlparser.Statement) 
 	s.transaction.Statement = nested
 	defer func() { s.transaction.Statement = enclosing }()
 	statement := parsedStatement{tree: tree}
+	// Each statement reports its own strict warning, so that a handler or IGNORE covers it.
+	runStrictly := func(run func() (resultSet, error)) (resultSet, error) {
+		return s.checkStrictWarnings(ctx, !nested.FailsWithAnyRow, run)
+	}
 	if r.program.Definition.TriggerSpec != nil {
 		if statement.plan, err = r.findTriggerPlan(ctx, tree); err != nil {
 			return result, err
 		} else if selection := statement.plan.GetTablelessQuery(); selection != nil {
-			row, err := rowexec.ProjectRow(ctx, selection.Projections, nil)
-			return resultSet{selection.Schema(ctx), sql.RowsToRowIter(row)}, cmp.Or(err, ctx.Err())
+			return runStrictly(func() (resultSet, error) {
+				row, err := rowexec.ProjectRow(ctx, selection.Projections, nil)
+				return resultSet{selection.Schema(ctx), sql.RowsToRowIter(row)}, cmp.Or(err, ctx.Err())
+			})
 		} else if assignments := statement.plan.GetTablelessSet(); assignments != nil {
-			result.rows, err = s.engine.executor.Analyzer.ExecBuilder.Build(ctx, assignments, nil)
-			return result, err
+			return runStrictly(func() (_ resultSet, err error) {
+				result.rows, err = s.engine.executor.Analyzer.ExecBuilder.Build(ctx, assignments, nil)
+				return result, err
+			})
 		}
 	}
+	run := func() (resultSet, error) { return execute(ctx, statement) }
 	// Without a handler, the triggering statement fails as a whole. A CALL keeps its statements before the one that failed.
 	if _, isCall := tree.(*sqlparser.Call); !nested.HasHandlers || isCall {
-		return execute(ctx, statement)
+		return runStrictly(run)
 	}
 	savepoint := s.transaction.CreateSavepoint()
-	if result, err = execute(ctx, statement); err != nil {
+	if result, err = runStrictly(run); err != nil {
 		s.transaction.RollbackTo(savepoint)
 	}
 	return result, err

@@ -72,7 +72,7 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 		if execute, isPrepared := statement.tree.(*sqlparser.Execute); isPrepared {
 			properties.BindsVariables = len(execute.VarList) > 0
 		}
-		return s.runWrite(ctx, properties, func() (resultSet, error) { return s.checkStrictWarnings(ctx, tree, execute) })
+		return s.runWrite(ctx, properties, func() (resultSet, error) { return s.checkStrictWarnings(ctx, hasIgnoreKeyword(tree), execute) })
 	}
 	switch tree := tree.(type) {
 	case *sqlparser.Insert:

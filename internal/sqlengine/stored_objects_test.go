@@ -133,3 +133,29 @@ func TestShownTriggersCanBeCreatedInTheirOrder(t *testing.T) {
 	}
 	session.requireRows(dump+"INSERT INTO t VALUES (''); SELECT s FROM t", "acb")
 }
+
+func TestViewDefinitionIsShownAfterItsSourceIsDropped(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY); CREATE VIEW v AS SELECT * FROM t; CREATE VIEW w AS SELECT id FROM v UNION SELECT 1")
+	inner, outer := session.execute("SHOW CREATE VIEW v"), session.execute("SHOW CREATE VIEW w")
+	require.Equal(t, inner, session.execute("DROP TABLE t; SHOW CREATE VIEW v"))
+	require.Equal(t, outer, session.execute("DROP VIEW v; SHOW CREATE VIEW w"))
+}
+
+func TestHandlerAndIgnoreInTriggerCoverConversion(t *testing.T) {
+	const insertion = "INTO doses VALUES (CAST(NEW.dose AS SIGNED))"
+	for body, expected := range map[string]string{
+		"INSERT IGNORE " + insertion: "12",
+		"BEGIN DECLARE CONTINUE HANDLER FOR SQLEXCEPTION INSERT INTO doses VALUES (0); INSERT " + insertion + "; END":              "0",
+		"BEGIN DECLARE CONTINUE HANDLER FOR SQLEXCEPTION INSERT INTO doses VALUES (0); SET NEW.id = CAST(NEW.dose AS SIGNED); END": "0",
+	} {
+		session := newTestNode(t).root
+		session.execute("CREATE TABLE t (id INT PRIMARY KEY, dose TEXT); CREATE TABLE doses (amount INT)")
+		session.execute("DELIMITER //\nCREATE TRIGGER a BEFORE INSERT ON t FOR EACH ROW " + body + "//")
+		session.requireRows("INSERT INTO t VALUES (1, '12 mg'); SELECT amount FROM doses", expected)
+		session.requireError("INSERT INTO t VALUES (CAST('2x' AS SIGNED), '3')", mysql.ERTruncatedWrongValue)
+		session.execute("CREATE TRIGGER b AFTER INSERT ON t FOR EACH ROW INSERT " + insertion)
+		session.requireError("INSERT INTO t VALUES (4, '5 mg')", mysql.ERTruncatedWrongValue)
+		session.requireRows("INSERT IGNORE INTO t VALUES (4, '5 mg'); SELECT COUNT(*) FROM t", "2")
+	}
+}

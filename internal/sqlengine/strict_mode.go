@@ -30,12 +30,13 @@ func (s *sessionState) Warn(warning *sql.Warning) {
 }
 
 // checkStrictWarnings runs write, and fails if that raises one of strictWarnings where MySQL's strict mode forbids it: in
-// a value, condition, default or trigger. The caller must undo a write that fails.
-func (s *Session) checkStrictWarnings(ctx *sql.Context, tree sqlparser.Statement, write func() (resultSet, error)) (resultSet, error) {
+// a value, condition or default. isIgnored is true under IGNORE. The caller must undo a write that fails.
+func (s *Session) checkStrictWarnings(ctx *sql.Context, isIgnored bool, write func() (resultSet, error)) (resultSet, error) {
+	defer func(outer *sql.Warning) { s.state.strictWarning = outer }(s.state.strictWarning) // that of the write which fired a trigger
 	s.state.strictWarning = nil
 	result, err := write()
 	switch warning := s.state.strictWarning; {
-	case warning == nil || hasIgnoreKeyword(tree) || !sql.LoadSqlMode(ctx).Strict():
+	case warning == nil || isIgnored || !sql.LoadSqlMode(ctx).Strict():
 	case warning.Code == expression.ERDivisionByZero:
 		return resultSet{}, errDivisionByZero // also if err is the consequence of the NULL
 	case err == nil:

@@ -135,7 +135,7 @@ func TestUnimplementedSyntaxIsRefusedBeforeAnyChange(t *testing.T) {
 		"WITH d AS (SELECT 1) SELECT * FROM d AS OF 'x'",
 		"SELECT other.length('a')",
 		"SELECT * FROM abs(1)",
-		"SELECT CAST('a' AS CHAR CHARACTER SET latin1)",
+		"UPDATE t SET n = DEFAULT(id)", "INSERT INTO t (id, n) VALUES (9, DEFAULT(id))", "INSERT INTO t SET id = 9, n = DEFAULT(id)",
 		"CREATE USER nurse WITH MAX_USER_CONNECTIONS 1",
 		"CREATE USER nurse FAILED_LOGIN_ATTEMPTS 3",
 	} {
@@ -195,4 +195,27 @@ func TestValuesTableHoldsEveryRow(t *testing.T) {
 	}
 	session.requireRows("CREATE TABLE t (id INT PRIMARY KEY, dose INT); INSERT INTO t VALUES (1, 10), (127, 10), (300, 10); "+
 		"UPDATE t JOIN (VALUES ROW(1, 5), ROW(300, 500)) AS c (id, dose) ON c.id = t.id SET t.dose = c.dose; SELECT * FROM t", "1 5", "127 10", "300 500")
+}
+
+func TestCastAppliesItsCharacterSet(t *testing.T) {
+	session := newTestNode(t).root
+	session.requireRows("SELECT CAST('Mg' AS CHAR CHARSET binary) = 'mg', LENGTH(CAST('é' AS CHAR CHARSET binary)), "+
+		"CAST(12 AS CHAR CHARACTER SET latin1), CAST('a€b' AS CHAR(2) CHARACTER SET ascii)", "0 2 12 a?")
+}
+
+func TestUnixTimestampReadsVariable(t *testing.T) {
+	session := newTestNode(t).root
+	session.requireRows("SET time_zone = '+00:00', @day = DATE '1970-01-02'; "+
+		"SELECT UNIX_TIMESTAMP(@day) = 86400, UNIX_TIMESTAMP(CONCAT(@day, ' 00:00:01.5')) = 86401.5, UNIX_TIMESTAMP(@unset) IS NULL", "1 1 1")
+}
+
+func TestUnionTakesCollateClauseOfOneSide(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (a VARCHAR(9) COLLATE utf8mb4_general_ci, b VARCHAR(9) COLLATE utf8mb4_unicode_ci); INSERT INTO t VALUES ('Ann', 'ann')")
+	session.requireRows("SELECT a FROM t UNION SELECT b COLLATE utf8mb4_unicode_ci FROM t", "Ann")
+	session.requireRows("SELECT a COLLATE utf8mb4_bin FROM t UNION SELECT b FROM t", "Ann", "ann")
+}
+
+func TestSafeUpdatesClientCanSetItsVariables(t *testing.T) {
+	newTestNode(t).root.requireRows("SET SQL_SAFE_UPDATES=1,SQL_SELECT_LIMIT=1000,MAX_JOIN_SIZE=1000000; SELECT @@sql_safe_updates", "1")
 }

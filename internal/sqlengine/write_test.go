@@ -172,3 +172,25 @@ func TestAliasedDeleteWithAntiJoin(t *testing.T) {
 		session.execute("ROLLBACK")
 	}
 }
+
+func TestUpdateReadsNullFromFalseLeftJoin(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE v (id INT PRIMARY KEY, clinic INT, minutes INT DEFAULT 30, fee INT); INSERT INTO v VALUES (1, 100, 200, 300); " +
+		"CREATE TABLE p (id INT PRIMARY KEY, region INT, category INT, amount INT); INSERT INTO p VALUES (1, 5, 6, 7)")
+	for _, source := range []string{
+		"v LEFT JOIN p ON p.id = v.id AND 1 = 0", "v LEFT JOIN p ON FALSE", "p RIGHT JOIN v ON NULL", "v LEFT JOIN (SELECT * FROM p) p ON (p.id = 1 AND 0) OR 0",
+	} {
+		session.requireRows("BEGIN; UPDATE "+source+" SET v.fee = COALESCE(p.amount, 0) WHERE p.amount IS NULL; SELECT fee FROM v", "0")
+		session.execute("ROLLBACK")
+	}
+}
+
+func TestRandomSampleIsDrawnOnce(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT); " +
+		"INSERT INTO t WITH RECURSIVE c (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM c WHERE id < 100) SELECT id, 0 FROM c")
+	for range 10 {
+		session.requireRows("UPDATE t SET n = 0; UPDATE t SET n = 1 WHERE id IN (SELECT id FROM (SELECT id FROM t ORDER BY RAND() LIMIT 5) AS sample); "+
+			"SELECT SUM(n) FROM t", "5")
+	}
+}

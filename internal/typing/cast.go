@@ -17,6 +17,36 @@ import (
 
 const defaultDecimalPrecision = 10
 
+// injectCharacterSetCast is injectCast, followed by the conversion to the character set that syntax names.
+func injectCharacterSetCast(syntax *sqlparser.ConvertExpr) sqlparser.Expr {
+	switch name := strings.ToLower(syntax.Type.Charset); {
+	case name == "" || strings.HasPrefix(name, "utf8"):
+		return injectCast(syntax)
+	case name == "binary":
+		return injectCast(&sqlparser.ConvertExpr{Expr: syntax.Expr, Type: &sqlparser.ConvertType{Type: name, Length: syntax.Type.Length}})
+	default:
+		return &sqlparser.ConvertUsingExpr{Expr: injectCast(syntax), Type: name}
+	}
+}
+
+// castVariableToDatetime casts an argument of UNIX_TIMESTAMP that reads a variable. The library would evaluate it without a context.
+func castVariableToDatetime(listed sqlparser.SelectExpr) {
+	argument, isExpression := listed.(*sqlparser.AliasedExpr)
+	if !isExpression {
+		return
+	}
+	readsVariable := false
+	RewriteSyntax(&sqlparser.ParenExpr{Expr: argument.Expr}, func(node any) any {
+		if column, isColumn := node.(*sqlparser.ColName); isColumn && strings.HasPrefix(column.Name.String(), "@") {
+			readsVariable = true
+		}
+		return node
+	})
+	if readsVariable {
+		argument.Expr = injectCast(&sqlparser.ConvertExpr{Expr: argument.Expr, Type: &sqlparser.ConvertType{Type: "datetime", Length: sqlparser.NewIntVal([]byte("6"))}})
+	}
+}
+
 // injectCast replaces the syntax of a CAST. The plan builder would drop one whose operand seems to have the type already.
 func injectCast(syntax *sqlparser.ConvertExpr) sqlparser.Expr {
 	name, length, scale := strings.ToLower(syntax.Type.Type), -1, 0

@@ -243,18 +243,28 @@ func (c *Conversion) CollationCoercibility(ctx *sql.Context) (sql.CollationID, b
 }
 
 // SelectsLiteral reports whether each select list of query has a literal at index.
-func SelectsLiteral(query sql.Node, index int) bool {
+func SelectsLiteral(query sql.Node, index int) bool { return selectsMatch(query, index, IsLiteral) }
+
+// SelectsCollateClause reports whether the column at index of query has COLLATE.
+func SelectsCollateClause(query sql.Node, index int) bool {
+	return selectsMatch(query, index, func(selected sql.Expression) bool {
+		_, isCollated := selected.(*expression.CollatedExpression)
+		return isCollated
+	})
+}
+
+func selectsMatch(query sql.Node, index int, isMatch func(sql.Expression) bool) bool {
 	switch query := query.(type) {
 	case *plan.Project:
 		if index >= len(query.Projections) { // the analyzer reports a union of different column counts
 			return false
 		}
 		alias, isAlias := query.Projections[index].(*expression.Alias)
-		return IsLiteral(query.Projections[index]) || isAlias && IsLiteral(alias.Child)
+		return isMatch(query.Projections[index]) || isAlias && isMatch(alias.Child)
 	case *plan.JoinNode, *plan.StrExpr: // the latter stands in for a query while a column is named
 		return false
 	}
-	return len(query.Children()) > 0 && !slices.ContainsFunc(query.Children(), func(child sql.Node) bool { return !SelectsLiteral(child, index) })
+	return len(query.Children()) > 0 && !slices.ContainsFunc(query.Children(), func(child sql.Node) bool { return !selectsMatch(child, index, isMatch) })
 }
 
 // CoerceSubqueryColumn is CoerceCompared for operand and the value at index in a row of subquery.

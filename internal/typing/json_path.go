@@ -42,10 +42,11 @@ type pathLeg struct {
 	first, last int
 }
 
-const indexPattern = `(\d+|last(?:\s*-\s*\d+)?)`
+// indexPattern and legPattern also accept MariaDB's negative index and unquoted name with spaces, which stored expressions can have.
+const indexPattern = `(-?\d+|last(?:\s*-\s*\d+)?)`
 
 // The groups of legPattern are a quoted name, a name, two indexes and a wildcard.
-var legPattern = regexp.MustCompile(`^(?s:\.\s*("(?:[^"\\]|\\.)*")|\.\s*([^\s.\[\]*"]+)|\.?\[\s*` + indexPattern + `(?:\s+to\s+` + indexPattern +
+var legPattern = regexp.MustCompile(`^(?s:\.\s*("(?:[^"\\]|\\.)*")|\.\s*([^\s.\[\]*"]+(?: +[^\s.\[\]*"]+)*)|\.?\[\s*` + indexPattern + `(?:\s+to\s+` + indexPattern +
 	`)?\s*]|(\.\s*\*|\[\s*\*\s*]|\*\*))`)
 
 // ParseJSONPath returns error 3143 if text is no path.
@@ -80,6 +81,8 @@ func parseIndex(text string) int {
 	index, _ := strconv.ParseInt(strings.TrimLeft(digits, " \t\r\n-"), 10, 32) // 0 without digits, and the limit above it
 	if isFromEnd {
 		return -1 - int(index)
+	} else if text[0] == '-' {
+		return -int(index)
 	}
 	return int(index)
 }

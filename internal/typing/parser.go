@@ -63,6 +63,9 @@ func correctNode(node any) any {
 				convertBitLiteral(argument)
 			}
 		}
+		if node.Name.EqualString("unix_timestamp") && len(node.Exprs) == 1 {
+			castVariableToDatetime(node.Exprs[0])
+		}
 		if (node.Name.EqualString("round") || node.Name.EqualString("truncate")) && len(node.Exprs) > 0 {
 			if argument, ok := node.Exprs[0].(*sqlparser.AliasedExpr); ok {
 				argument.Expr = expandAverage(argument.Expr)
@@ -75,7 +78,7 @@ func correctNode(node any) any {
 		}
 	case *sqlparser.ConvertExpr:
 		node.Expr = expandAverage(node.Expr)
-		return injectCast(node)
+		return injectCharacterSetCast(node)
 	}
 	return node
 }

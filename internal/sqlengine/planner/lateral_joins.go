@@ -35,17 +35,22 @@ func markLateralCondition(ctx *sql.Context, node sql.Node) sql.Node {
 	} else if _, isMarked := join.Filter.(*lateralCondition); isMarked {
 		return nil
 	}
-	condition := &lateralCondition{Expression: join.Filter}
+	condition := &lateralCondition{Expression: join.Filter, column: findFirstColumn(ctx, join.Right())}
 	if join.Filter == nil {
 		condition.Expression = expression.NewTrue()
 	}
-	containsNode(join.Right(), func(source sql.Node) bool {
-		if table, isTable := source.(plan.TableIdNode); isTable {
-			condition.column = binder.ListTableColumns(ctx, table)[0]
-		}
-		return condition.column != nil
-	})
 	return join.WithFilter(condition)
+}
+
+// findFirstColumn returns the first column of the first table of input.
+func findFirstColumn(ctx *sql.Context, input sql.Node) (column sql.Expression) {
+	containsNode(input, func(source sql.Node) bool {
+		if table, isTable := source.(plan.TableIdNode); isTable {
+			column = binder.ListTableColumns(ctx, table)[0]
+		}
+		return column != nil
+	})
+	return column
 }
 
 // protectLateralJoins shows each such join to a rule that moves conditions as an ordinary outer join.

@@ -228,14 +228,21 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 
 // hasRandomValue reports whether query, outside its derived tables, has RAND() without a seed or UUID().
 func hasRandomValue(ctx *sql.Context, query sql.Node) (found bool) {
-	transform.InspectExpressions(ctx, query, func(_ *sql.Context, inspected sql.Expression) bool {
+	isRandom := func(_ *sql.Context, inspected sql.Expression) bool {
 		switch inspected := inspected.(type) {
 		case *function.Rand:
-			found = found || inspected.Child == nil
+			return inspected.Child == nil
 		case *function.UUIDFunc, *function.UUIDShortFunc, *function.RandomBytes:
-			found = true
+			return true
 		}
-		return !found
+		return false
+	}
+	transform.InspectWithOpaque(ctx, query, func(ctx *sql.Context, node sql.Node) bool {
+		if holder, hasExpressions := node.(sql.Expressioner); hasExpressions {
+			found = found || transform.InspectExpr(ctx, expression.Tuple(holder.Expressions()), isRandom)
+		}
+		_, isDerived := node.(*plan.SubqueryAlias)
+		return !isDerived
 	})
 	return found
 }

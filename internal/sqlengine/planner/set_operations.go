@@ -59,6 +59,8 @@ func describeResults(ctx *sql.Context, query sql.Node) (results []sql.Expression
 	for i, column := range columns {
 		if types.IsTextOnly(column.Type) && typing.SelectsLiteral(query, i) {
 			results = append(results, expression.NewLiteral("", column.Type))
+		} else if collated, hasCollation := column.Type.(sql.TypeWithCollation); hasCollation && typing.SelectsCollateClause(query, i) {
+			results = append(results, expression.NewCollatedExpression(operator.NewResultColumn(columns, i), collated.Collation()))
 		} else {
 			results = append(results, operator.NewResultColumn(columns, i))
 		}

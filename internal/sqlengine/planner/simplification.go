@@ -22,9 +22,33 @@ func protectConditions(simplify analyzer.RuleFunc) analyzer.RuleFunc {
 		if err != nil {
 			return nil, protectedIdentity, err
 		}
+		if _, isUpdate := root.(*plan.Update); isUpdate {
+			protectedIdentity = transform.NewTree
+			protected, err = protectFalseJoins(ctx, protected, func(filter *plan.Filter) bool {
+				simplified, _, err := simplify(ctx, a, filter, scope, selector, flags)
+				return err == nil && isEmptyTable(simplified)
+			})
+			if err != nil {
+				return nil, protectedIdentity, err
+			}
+		}
 		simplified, identity, err := simplify(ctx, a, protected, scope, selector, flags)
 		return simplified, identity && protectedIdentity, err
 	}
+}
+
+// protectFalseJoins replaces the condition of a LEFT JOIN for which isFalse holds by one that is false and not constant. The rule
+// would substitute a right side without column IDs, in place of whose columns an UPDATE reads those of its target.
+func protectFalseJoins(ctx *sql.Context, root sql.Node, isFalse func(*plan.Filter) bool) (sql.Node, error) {
+	protected, _, err := transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		join, isJoin := node.(*plan.JoinNode)
+		if !isJoin || join.Op != plan.JoinTypeLeftOuter || join.Filter == nil || !isFalse(plan.NewFilter(ctx, join.Filter, join.Right())) {
+			return node, transform.SameTree, nil
+		}
+		column := findFirstColumn(ctx, join.Right())
+		return join.WithFilter(expression.NewAnd(expression.NewIsNull(column), expression.NewNot(expression.NewIsNull(column)))), transform.NewTree, nil
+	})
+	return protected, err
 }
 
 // protectFilters changes only the nodes that the rule does.

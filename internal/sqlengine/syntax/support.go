@@ -106,7 +106,8 @@ var (
 		"FOR UPDATE never waits, and detects a race at COMMIT; use it alone, and retry the transaction after error 1213")
 	errInlineConstraint = NewUnsupportedError("REFERENCES in a column of ALTER TABLE, or CHECK in a column of CHANGE,",
 		"add a clause ADD FOREIGN KEY or ADD CHECK")
-	errFulltext = NewUnsupportedError("a FULLTEXT index or MATCH", "use an ordinary index, or search with LIKE or REGEXP")
+	errOtherDefault = NewUnsupportedError("assigning DEFAULT() of another column", "write its value, or DEFAULT for the column's own")
+	errFulltext     = NewUnsupportedError("a FULLTEXT index or MATCH", "use an ordinary index, or search with LIKE or REGEXP")
 )
 
 // checkValues refuses the values and combinations of allowed fields that are not implemented.
@@ -137,10 +138,10 @@ func checkValues(node any) error {
 		if len(node.Returning) > 0 && (len(node.OnDup) > 0 || node.Action == sqlparser.ReplaceStr) {
 			return NewUnsupportedError("RETURNING after REPLACE or ON DUPLICATE KEY UPDATE", "SELECT the rows in the same transaction")
 		}
-		return checkDefinitionNames(node, node.With)
-	case *sqlparser.ConvertType:
-		if node.Charset != "" && !strings.HasPrefix(strings.ToLower(node.Charset), "utf8") {
-			return NewUnsupportedError("CAST to the character set "+node.Charset, "use CONVERT(... USING ...)")
+		return cmp.Or(checkInsertedDefaults(node), checkDefinitionNames(node, node.With))
+	case *sqlparser.AssignmentExpr:
+		if source, isDefault := node.Expr.(*sqlparser.Default); isDefault && source.ColName != "" && !node.Name.Name.EqualString(source.ColName) {
+			return errOtherDefault
 		}
 	case *sqlparser.AccountLimits:
 		return checkAccountLimits(node.MaxQueriesPerHour, node.MaxUpdatesPerHour, node.MaxConnectionsPerHour, node.MaxUserConnections)
@@ -200,6 +201,23 @@ func checkDefinition(definition *sqlparser.DDL) error {
 	}
 	if primaryKeyCount > 1 {
 		return mysql.NewSQLError(mysql.ERMultiplePriKey, mysql.SSClientError, "Multiple primary key defined")
+	}
+	return nil
+}
+
+// checkInsertedDefaults refuses DEFAULT(column) among the values of insert, unless insert lists that column at its position.
+func checkInsertedDefaults(insert *sqlparser.Insert) error {
+	rows, hasValues := insert.Rows.(*sqlparser.AliasedValues)
+	if !hasValues {
+		return nil
+	}
+	for _, row := range rows.Values {
+		for index, inserted := range row {
+			source, isDefault := inserted.(*sqlparser.Default)
+			if isDefault && source.ColName != "" && (index >= len(insert.Columns) || !insert.Columns[index].EqualString(source.ColName)) {
+				return errOtherDefault
+			}
+		}
 	}
 	return nil
 }

@@ -1,0 +1,11 @@
+# `UNIX_TIMESTAMP(@variable)` panicked
+
+The syntax tester, a model, found it on running nodes. The statement failed with 1105.
+
+**Cause.** The library evaluates a text argument without a context, and variables now hold dates as text.
+
+**Fix.** An argument that reads a variable is cast to `DATETIME(6)`.
+
+**Test.** `TestUnixTimestampReadsVariable`.
+
+**Cost.** Not measured.
