@@ -3,6 +3,7 @@ package peer
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,8 +29,10 @@ type contact struct {
 	// lost is what the member had confirmed earlier and lacks. The link that told it so can have been cut. It is not stored.
 	lost []causal.Dot
 	// linkedAt is when a link last showed confirmed in this process, or zero. It is stored under linkTimeKeyPrefix.
-	linkedAt  time.Time
-	isUnsaved bool
+	linkedAt time.Time
+	// isReported is true once this process has compared confirmed with its report on the member. It is not stored.
+	isReported bool
+	isUnsaved  bool
 }
 
 func (c contact) encode() []byte {
@@ -86,6 +89,7 @@ func (n *Network) recordConfirmedLocked(member string, confirmedAt time.Duration
 	if confirmedAt != recorded.confirmedAt {
 		recorded.contactedAt = n.convertToWallTime(confirmedAt)
 	}
+	recorded.isReported = recorded.isReported && slices.Equal(recorded.confirmed, confirmed)
 	recorded.confirmed, recorded.confirmedAt, recorded.isUnsaved = confirmed, confirmedAt, true
 	n.contacts[member] = recorded
 }

@@ -139,14 +139,18 @@ func (n *Network) updateOwnReportLocked(member string, known contact, link *repl
 		IsConnected: link != nil, Version: known.version,
 	}}
 	isOutdated := next.ContactedAt.Sub(previous.ContactedAt).Abs() > sampleInterval
+	countConfirmed := func() uint64 { return uint64(countCommits(n.store.GetGraph().Expand(known.confirmed))) }
 	if link != nil {
 		next.ContactedAt, next.CommitsBehind = now, uint64(link.GetProgress().Sending.CommitCount)
 		isOutdated = next.CommitsBehind != previous.CommitsBehind && (next.CommitsBehind == 0 || now.Sub(previous.ContactedAt).Abs() > lagReportInterval)
 	} else if known.confirmedAt != previous.confirmedAt {
 		isOutdated = true
+	} else if !known.isReported { // the previous process can have stopped between a confirmation and its report
+		isOutdated, known.isReported = isOutdated || countConfirmed() > previous.CommitCount, true
+		n.contacts[member] = known
 	}
 	if isOutdated || next.IsConnected != previous.IsConnected || next.Version != previous.Version {
-		next.confirmedAt, next.CommitCount = known.confirmedAt, uint64(countCommits(n.store.GetGraph().Expand(known.confirmed)))
+		next.confirmedAt, next.CommitCount = known.confirmedAt, countConfirmed()
 		n.reports.put(next)
 	}
 }

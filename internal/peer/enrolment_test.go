@@ -114,7 +114,8 @@ func TestJoinThatFinishedThroughAnotherMemberCannotStartOver(t *testing.T) {
 			waitUntil(t, "north has a report on the laptop", func() bool {
 				north.network.mutex.Lock()
 				defer north.network.mutex.Unlock()
-				return north.network.reports.newest[reportKey{"south", "laptop"}] != nil
+				report := north.network.reports.newest[reportKey{"south", "laptop"}]
+				return report != nil && report.CommitCount == uint64(countCommits(laptop.GetCoverage()))
 			})
 		},
 	} {
@@ -139,4 +140,24 @@ func TestCutReadmissionLeavesANodeReady(t *testing.T) {
 	require.NoError(t, err)
 	laptop.start(Options{})
 	waitUntil(t, "the laptop is ready", laptop.isReady)
+}
+
+func TestRestartReportsAConfirmationThatWasStoredWithoutItsReport(t *testing.T) {
+	t.Parallel()
+	server := createFounder(t, "server")
+	laptop := server.addMember("laptop")
+	expectedCount := uint64(countCommits(laptop.GetCoverage()))
+	isReported := func() bool {
+		server.network.mutex.Lock()
+		defer server.network.mutex.Unlock()
+		report := server.network.reports.newest[reportKey{"server", "laptop"}]
+		return report != nil && report.CommitCount == expectedCount
+	}
+	waitUntil(t, "the server reports the first copy", isReported)
+	server.stop()
+	reports := server.network.reports.listAfter(0)
+	reports[0].CommitCount = 0
+	require.NoError(t, saveLocal(server.Store, reportsKey, reports))
+	server.start(Options{})
+	waitUntil(t, "the restarted server reports the first copy", isReported)
 }
