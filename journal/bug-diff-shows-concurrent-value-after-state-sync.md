@@ -12,3 +12,5 @@ changes of other cells and rows do not matter.
 reading its result, and now expects its refusal.
 
 **Cost.** Such a range needs a node that retains both commits. `diff` decodes each operation once more; speed was not measured.
+
+Another model confirmed the change of `TestHistoryReportsWhatIsPruned`: the old test accepted an empty diff of a real update.

@@ -1,6 +1,6 @@
 # `diff` shows a suppressed row (open)
 
-The sync fixer, a model, found it with the fuzzer that compares `diff` with recorded tables. When one node deletes a row and another changes its key, the row under the new key is suppressed and in no table, but `diff` reports it as inserted. The tables and the conflict are right.
+A model that corrected sync found it with the fuzzer that compares `diff` with recorded tables. When one node deletes a row and another changes its key, the row under the new key is suppressed and in no table, but `diff` reports it as inserted. The tables and the conflict are right.
 
 `Timeline.Rewind` resets `Row.IsSuppressed`, and past suppression is not stored, since it depends on the row at the old key.
 
