@@ -154,15 +154,17 @@ func (b browser) confirmDialog(expected ...string) {
 	b.requireCount("dialog", 0)
 }
 
-// typeText replaces the text of the control with the given name. A newline is the Enter key.
+// typeText replaces the text of the control with the given name. A newline is the Enter key, which a form ignores
+// while its submit button is disabled, as it is until a preview has loaded.
 func (b browser) typeText(name, text string) {
 	b.t.Helper()
-	pollPage[bool](b, `(name) => {
+	pollPage[bool](b, `(name, text) => {
 		const control = document.querySelector('main:not([aria-busy=true]) [name=' + name + '], dialog [name=' + name + ']');
+		if (text.includes('\n') && control.form?.querySelector('[type=submit]:disabled')) throw new Error('the form of ' + name + ' cannot be submitted');
 		control.focus();
 		control.value = '';
 		return true;
-	}`, name)
+	}`, name, text)
 	b.runActions(chromedp.KeyEvent(text))
 }
 
