@@ -7,3 +7,5 @@ the next start delete the branch's store as a leftover.
 Such a branch is now listed as damaged, and no unnamed store is deleted meanwhile. `repair` finds the store by the branch's name in its epoch
 records, and writes the manifest again. `TestManifestIsRecoveredFromTheStore` in `internal/branch` covers both kinds of damage.
 The account that created the branch cannot be recovered, and the report says so.
+
+**Cost.** Not measured.

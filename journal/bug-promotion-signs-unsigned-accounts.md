@@ -6,3 +6,5 @@ again as an administrator then made the account appear on every node.
 Each node keeps a copy of its format 1 accounts, and signed it whenever it was an administrator. An identity now records that its directory
 has been an ordinary member's, and such a node never signs the copy. `TestPromotedMemberDoesNotSignItsAccountsOfFormat1` in `test/compatibility`
 shows it. The identity file has one more optional field.
+
+**Cost.** Not measured.

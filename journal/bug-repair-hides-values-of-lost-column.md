@@ -5,3 +5,5 @@ complete, but no table or conflict showed them.
 
 `repair` checked that an operation's table existed, and not its columns. It now omits such writes, and lists the commit as incomplete or lost.
 `TestWritesToALostColumnAreReported` in `internal/repair` shows it. Those values then remain only in the kept damaged files.
+
+**Cost.** Not measured.

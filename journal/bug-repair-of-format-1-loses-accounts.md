@@ -8,3 +8,5 @@ Format 1 kept accounts in unsigned settings, which a store adopts only if it was
 `repair` now reads the initial format from the damaged files. For format 1 it records which commits those held, and the node adopts the
 accounts that they wrote, also when they return by a later sync. `TestRepairKeepsTheAccountsOfFormat1` in `test/compatibility` shows it.
 The fix adds one local key.
+
+**Cost.** Not measured.

@@ -7,3 +7,5 @@ It admitted unknown losses for such an epoch only when it rebuilt the store from
 unless the files name as many commits as the watermark counted. The first attempt lacked that exception, and made an offline laptop refuse SQL after a
 complete repair. `TestLossOfAWholeEpochAdmitsUnknownLosses` in `internal/repair` shows it. The earlier commits cannot be named, since no file mentions them.
 Without `--peer`, the node then answers no SQL until it has synced or an operator accepts the loss.
+
+**Cost.** Not measured.

@@ -7,3 +7,5 @@ The watermark named only the last local commit. It now also has the number of co
 cannot account for, and the node answers no SQL until it has synced. `TestLostCommitOfAnotherNodeIsCounted` in `internal/repair` shows it.
 
 The watermark has one more field. With `--peer` the count is a lower bound, because newer commits from the peer can hide a missing one.
+
+**Cost.** Not measured.

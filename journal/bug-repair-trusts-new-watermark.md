@@ -6,3 +6,5 @@ query, and repaired. Commits were gone, and the report claimed a complete list w
 The query's start wrote a new watermark before it failed. That named no commit, which `repair` took to mean that there had been none. A watermark
 with neither a commit nor a count now counts as lost, so the report admits unknown losses.
 `TestLostWatermarkAdmitsUnknownLossesAfterAFailedStart` in `internal/repair` shows it. An older store that never committed gets the same caution.
+
+**Cost.** Not measured.

@@ -5,3 +5,5 @@ directories, which systemd deletes when the service stops.
 
 The unit no longer sets `PrivateTmp`. A serving node uses no temporary directory, and `ProtectSystem=strict` makes those read-only, so such a
 backup should fail with an error. No test shows this, and it was not run under systemd.
+
+**Cost.** Not measured.

@@ -3,3 +3,5 @@
 The sync tester, a model, found it. On a stopped directory the command exited at the cut, which cancelled the merge of the last complete commit. Runs that were always cut shortly after a large commit never advanced.
 
 A network without a listener now stores what has arrived before `Sync` returns its error. `TestCutSyncWithoutAListenerStoresWhatHasArrived` shows it. The error is reported later by the time of that merge.
+
+**Cost.** Not measured.

@@ -9,3 +9,5 @@ The syntax tester, a model, found it on running nodes. The statement failed with
 **Test.** `TestUnixTimestampReadsVariable`.
 
 **Cost.** Not measured.
+
+**Open.** The fix covers only variables. A subquery still fails: `test/knownbugs/testdata/unix_timestamp_of_subquery_fails.py`, expected to fail.

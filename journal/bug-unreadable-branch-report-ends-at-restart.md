@@ -5,3 +5,5 @@ store that does not open was kept only in memory. `verify` also stopped at the f
 
 The node now stores that finding until the branch opens or is repaired, and `verify` checks every branch.
 `TestEachUnreadableBranchIsReportedAfterARestart` in `internal/branch` shows both. The fix adds one local key for each unreadable branch.
+
+**Cost.** Not measured.

@@ -7,6 +7,8 @@ it too.
 
 **Fix.** In an `UPDATE`, such a condition is replaced by a false one that reads a column.
 
+The first attempt missed a false inner join on the right side of a `LEFT JOIN`.
+
 **Test.** `TestUpdateReadsNullFromFalseLeftJoin`.
 
 **Cost.** Not measured.

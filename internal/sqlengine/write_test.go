@@ -178,6 +178,7 @@ func TestUpdateReadsNullFromFalseLeftJoin(t *testing.T) {
 	session.execute("CREATE TABLE v (id INT PRIMARY KEY, clinic INT, minutes INT DEFAULT 30, fee INT); INSERT INTO v VALUES (1, 100, 200, 300); " +
 		"CREATE TABLE p (id INT PRIMARY KEY, region INT, category INT, amount INT); INSERT INTO p VALUES (1, 5, 6, 7)")
 	for _, source := range []string{
+		"v LEFT JOIN (p JOIN p q ON 1 = 0) ON p.id = v.id",
 		"v LEFT JOIN p ON p.id = v.id AND 1 = 0", "v LEFT JOIN p ON FALSE", "p RIGHT JOIN v ON NULL", "v LEFT JOIN (SELECT * FROM p) p ON (p.id = 1 AND 0) OR 0",
 	} {
 		session.requireRows("BEGIN; UPDATE "+source+" SET v.fee = COALESCE(p.amount, 0) WHERE p.amount IS NULL; SELECT fee FROM v", "0")

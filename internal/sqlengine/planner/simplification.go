@@ -37,12 +37,13 @@ func protectConditions(simplify analyzer.RuleFunc) analyzer.RuleFunc {
 	}
 }
 
-// protectFalseJoins replaces the condition of a LEFT JOIN for which isFalse holds by one that is false and not constant. The rule
-// would substitute a right side without column IDs, in place of whose columns an UPDATE reads those of its target.
+// protectFalseJoins replaces the condition of a left or inner join for which isFalse holds by one that is false and not constant. The rule
+// would substitute a table without column IDs, in place of whose columns an UPDATE reads those of its target.
 func protectFalseJoins(ctx *sql.Context, root sql.Node, isFalse func(*plan.Filter) bool) (sql.Node, error) {
 	protected, _, err := transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		join, isJoin := node.(*plan.JoinNode)
-		if !isJoin || join.Op != plan.JoinTypeLeftOuter || join.Filter == nil || !isFalse(plan.NewFilter(ctx, join.Filter, join.Right())) {
+		if !isJoin || join.Op != plan.JoinTypeLeftOuter && join.Op != plan.JoinTypeInner || join.Filter == nil ||
+			!isFalse(plan.NewFilter(ctx, join.Filter, join.Right())) {
 			return node, transform.SameTree, nil
 		}
 		column := findFirstColumn(ctx, join.Right())
