@@ -1,10 +1,17 @@
-# `restore` omits a child whose key was reused (open)
+# `restore` omitted a child whose key was reused
 
-A model that corrected `restore` noticed it, and it repeats on running nodes. A patient's deletion cascaded to an allergy, and another
-patient's allergy took that key. After `restore`, the first allergy is in no row and no conflict.
+A model that corrected `restore` noticed it, and it repeated on running nodes. A patient's deletion cascaded to an allergy, and another
+patient's allergy took that key. After `restore`, the first allergy was in no row and no conflict.
 
-**Cause.** `cascade.Restoration` finds children only among rows that are deleted now.
+**Cause.** `cascade.Restoration` found children only among rows that are deleted now.
 
-**Fix.** None yet. It needs a search of earlier generations, a conflict that holds the earlier row, and a pin that keeps it from collection.
+**Fix.** The search also reads the earlier rows of each reused key from its history, and `gc` keeps those records. Such a child cannot be shown, so
+the resolution writes its values as pending versions of the earlier row, which open conflicts. Its descendants would refer to the row that has the key
+now, so they stay deleted or detached, and conflicts hold them too. Giving the values the current row's generation, as a revert does, was rejected:
+a `max` column would show them.
 
-**Test.** `test/knownbugs/testdata/restore_omits_child_with_reused_key.py`, expected to fail.
+**Test.** `internal/sim/testdata/restored_children`.
+
+**Cost.** `restore` and `gc` decode every child row whose key was reused, with its history. Speed was not measured.
+
+**Open.** [A late laptop](bug-late-restore-omits-child-with-reused-key.md) can lack every record of the child.

@@ -14,6 +14,9 @@ import (
 
 // Source is a snapshot of the stored rows, shown or not. A key or row is valid until the next call.
 type Source interface {
+	GetCatalog() *schema.Catalog
+	ScanRows(table commit.TableID, visit func(key []byte, row *merge.Row) error) error
+	ScanKeysWithRemovals(table commit.TableID, visit func(key []byte, row *merge.Row) error) error
 	FindRows(table *schema.Table, index *schema.Index, prefix []byte, visit func(key []byte) error) error
 	ScanDeletedRows(table commit.TableID, visit func(key []byte, row *merge.Row) error) error
 	GetRow(table commit.TableID, key []byte) (*merge.Row, error)
@@ -29,6 +32,9 @@ type Visitor interface {
 	// ReattachChild is called for a shown row whose reference a restored row's deletion set to NULL, and for a restored
 	// row whose parent's surviving edit changed the referenced value. prior has the reference to write.
 	ReattachChild(key *schema.ForeignKey, childKey []byte, prior []value.Value) error
+	// ProposeValues is called for a child that cannot return, or get its reference back, because another row has taken its
+	// key or that of an ancestor. It can keep the values of versions.
+	ProposeValues(table *schema.Table, key []byte, versions []merge.Version) error
 	// ReportMissingParent is called for a reference that no row holds, and that no deleted row held last.
 	ReportMissingParent(key *schema.ForeignKey) error
 	// ReportUnknownChildren is called if the deletion of the parent at parentKey also removed rows or references of
@@ -45,10 +51,15 @@ type Restoration struct {
 	source  Source
 	visitor Visitor
 	// steps is a queue, because a chain of rows can be longer than a stack should be.
-	steps    []func() error
-	visited  map[rowID]bool
-	restored map[restoredValue]bool
-	searches map[search]*searchResult
+	steps []func() error
+	// proposals run after the steps, so that they skip the rows which return.
+	proposals []func() error
+	proposed  map[proposalID]bool
+	// references holds the results of listReferences.
+	references map[*schema.Table][]*schema.ForeignKey
+	visited    map[rowID]bool
+	restored   map[restoredValue]bool
+	searches   map[search]*searchResult
 
 	// These hold the row in progress.
 	row       merge.Row
@@ -61,6 +72,12 @@ type rowID struct {
 	key   string
 }
 
+// proposalID names a row by its key and candidate.previousIndex.
+type proposalID struct {
+	rowID
+	previousIndex int
+}
+
 // restoredValue is a referenced value that a restored row holds.
 type restoredValue struct {
 	key       *schema.ForeignKey
@@ -70,7 +87,7 @@ type restoredValue struct {
 // NewRestoration returns a restoration without rows.
 func NewRestoration(source Source, visitor Visitor) *Restoration {
 	return &Restoration{
-		source: source, visitor: visitor,
+		source: source, visitor: visitor, proposed: map[proposalID]bool{}, references: map[*schema.Table][]*schema.ForeignKey{},
 		visited: map[rowID]bool{}, restored: map[restoredValue]bool{}, searches: map[search]*searchResult{},
 	}
 }
@@ -87,8 +104,8 @@ func (r *Restoration) AddRow(table *schema.Table, key []byte) {
 func (r *Restoration) AddMovedChildren(table *schema.Table, key []byte, moved []value.Value) {
 	r.steps = append(r.steps, func() error {
 		err := r.loadRow(table, key)
-		for _, foreignKey := range table.ReferencedBy {
-			if err == nil && r.row.IsDeleted() && !RefersToPrimaryKey(foreignKey) {
+		for _, foreignKey := range r.listReferences(table) {
+			if err == nil && r.row.IsDeleted() && !slices.Equal(foreignKey.ParentIndex.Positions[:foreignKey.ColumnCount], table.Primary.Positions) {
 				err = r.visitChildren(foreignKey, key, EncodeReferenced(foreignKey, moved), nil)
 			}
 		}
@@ -108,7 +125,18 @@ func (r *Restoration) Run() (err error) {
 	for ; len(r.steps) > 0 && err == nil; r.steps = r.steps[1:] {
 		err = r.steps[0]()
 	}
+	for ; len(r.proposals) > 0 && err == nil; r.proposals = r.proposals[1:] {
+		err = r.proposals[0]()
+	}
 	return err
+}
+
+// listReferences returns the foreign keys by which a deletion from table can have reached other rows.
+func (r *Restoration) listReferences(table *schema.Table) []*schema.ForeignKey {
+	if _, isListed := r.references[table]; !isListed {
+		r.references[table] = slices.Concat(table.ReferencedBy, r.source.GetCatalog().ListFormerReferences(table))
+	}
+	return r.references[table]
 }
 
 func (r *Restoration) readTimeline(table *schema.Table, key []byte, row *merge.Row) (*merge.Timeline, error) {
@@ -148,16 +176,20 @@ func (r *Restoration) loadRow(table *schema.Table, key []byte) error {
 		r.row.Versions = append(r.row.Versions[:0], stored.GetPresence()...)
 		return nil
 	}
-	// The visitor can keep the values, so they must not alias the source.
-	r.encoded = stored.Append(r.encoded[:0])
-	if err := r.row.Decode(bytes.Clone(r.encoded)); err != nil {
-		return err
-	}
-	timeline, err := r.readTimeline(table, key, &r.row)
+	timeline, err := r.copyRow(table, key, stored)
 	if err == nil {
 		r.tombstone = timeline.GetTombstone(table)
 	}
 	return err
+}
+
+// copyRow sets row to stored, and returns its timeline. The visitor can keep the values, so they must not alias the source.
+func (r *Restoration) copyRow(table *schema.Table, key []byte, stored *merge.Row) (*merge.Timeline, error) {
+	r.encoded = stored.Append(r.encoded[:0])
+	if err := r.row.Decode(bytes.Clone(r.encoded)); err != nil {
+		return nil, err
+	}
+	return r.readTimeline(table, key, &r.row)
 }
 
 func (r *Restoration) restoreRow(table *schema.Table, key []byte) error {
@@ -170,12 +202,13 @@ func (r *Restoration) restoreRow(table *schema.Table, key []byte) error {
 			r.AddParent(foreignKey, EncodeReference(foreignKey, values))
 		}
 	}
-	if len(table.ReferencedBy) == 0 || len(contents) == 0 {
+	foreignKeys := r.listReferences(table)
+	if len(foreignKeys) == 0 || len(contents) == 0 {
 		return nil
 	}
 	last, err := new(tombstoneReader).getLastValues(table, key, &r.row, &r.tombstone)
-	for index := 0; index < len(table.ReferencedBy) && err == nil; index++ {
-		foreignKey := table.ReferencedBy[index]
+	for index := 0; index < len(foreignKeys) && err == nil; index++ {
+		foreignKey := foreignKeys[index]
 		var references []string
 		for _, values := range contents {
 			references = append(references, EncodeReferenced(foreignKey, values))
@@ -216,15 +249,32 @@ func (r *Restoration) visitParent(key *schema.ForeignKey, reference string) erro
 	return nil
 }
 
-// visitChildren visits the children of reference that the deletions of the row in progress, which is at parentKey,
-// deleted or detached. It skips a child that another commit deleted or detached too. Unless edited is nil, the children
-// get the reference that it has.
+// visitChildren restores the results of scanChildren. Unless edited is nil, they get the reference that it has.
 func (r *Restoration) visitChildren(key *schema.ForeignKey, parentKey []byte, reference string, edited []value.Value) error {
+	if reference != "" && !RefersToPrimaryKey(key) {
+		r.restored[restoredValue{key, reference}] = true
+	}
+	return r.scanChildren(key, parentKey, reference, func(kind searchKind, child candidate) {
+		if child.previousIndex > 0 {
+			r.addProposal(key, kind, child)
+			return
+		} else if kind == searchDeletedChildren {
+			r.AddRow(key.Child, child.key)
+		}
+		if edited != nil {
+			child.prior = edited
+		}
+		if child.prior != nil {
+			r.steps = append(r.steps, func() error { return r.visitor.ReattachChild(key, child.key, child.prior) })
+		}
+	})
+}
+
+// scanChildren calls visit for the children of reference that the deletions of the row in progress, which is at parentKey,
+// deleted or detached. It skips a child that another commit deleted or detached too.
+func (r *Restoration) scanChildren(key *schema.ForeignKey, parentKey []byte, reference string, visit func(searchKind, candidate)) error {
 	if reference == "" {
 		return nil
-	}
-	if !RefersToPrimaryKey(key) {
-		r.restored[restoredValue{key, reference}] = true
 	}
 	isSeparate := func(dot causal.Dot) bool { return !slices.Contains(r.tombstone.Deletions, dot) }
 	for _, kind := range []searchKind{searchDeletedChildren, searchDetachedChildren} {
@@ -239,15 +289,7 @@ func (r *Restoration) visitChildren(key *schema.ForeignKey, parentKey []byte, re
 			if slices.ContainsFunc(child.writers, isSeparate) {
 				continue
 			}
-			if kind == searchDeletedChildren {
-				r.AddRow(key.Child, child.key)
-			}
-			if edited != nil {
-				child.prior = edited
-			}
-			if child.prior != nil {
-				r.steps = append(r.steps, func() error { return r.visitor.ReattachChild(key, child.key, child.prior) })
-			}
+			visit(kind, child)
 			for _, previousKey := range child.previousKeys {
 				r.visitor.VisitCandidate(key.Child, previousKey)
 			}

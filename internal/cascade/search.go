@@ -35,6 +35,8 @@ type candidate struct {
 	prior []value.Value
 	// previousKeys lists the keys that the row has left since it was detached.
 	previousKeys [][]byte
+	// previousIndex is zero for the latest row with the key, or else the index in merge.Timeline.ListPreviousRows plus one.
+	previousIndex int
 }
 
 type searchResult struct {
@@ -84,7 +86,12 @@ func (r *Restoration) scanDeletedRows(scan search, found *searchResult) error {
 		return !slices.Contains(table.Primary.Positions, position)
 	})
 	var reader tombstoneReader
-	return r.source.ScanDeletedRows(table.ID, func(key []byte, row *merge.Row) error {
+	return r.source.ScanKeysWithRemovals(table.ID, func(key []byte, row *merge.Row) error {
+		if scan.kind == searchDeletedChildren && row.GetGeneration() > 0 {
+			if err := r.addPreviousRows(scan.key, bytes.Clone(key), row, found); err != nil {
+				return err
+			}
+		}
 		deleters := listDeleters(row)
 		if len(deleters) == 0 || scan.kind == searchDeletedChildren && slices.ContainsFunc(row.GetPresence(), isMove) {
 			return nil
@@ -104,6 +111,35 @@ func (r *Restoration) scanDeletedRows(scan search, found *searchResult) error {
 		}
 		return err
 	})
+}
+
+// addPreviousRows adds the rows that held childKey before row, under their last references.
+func (r *Restoration) addPreviousRows(key *schema.ForeignKey, childKey []byte, row *merge.Row, found *searchResult) error {
+	timeline, err := r.readTimeline(key.Child, childKey, row)
+	if err != nil {
+		return err
+	}
+	rows, isRecorded := timeline.ListPreviousRows(key.Child, childKey)
+	for writer, hasRecord := range isRecorded {
+		if hasRecord {
+			found.byWriter[writer] = append(found.byWriter[writer], childKey)
+		} else {
+			found.unknownWriters[writer] = true
+		}
+	}
+	var projection merge.Projection
+	for index, previous := range rows {
+		values, err := projection.GetValues(key.Child, childKey, &previous.Row)
+		if err != nil {
+			return err
+		}
+		child := candidate{key: childKey, previousIndex: index + 1}
+		for pair := range slices.Chunk(previous.Deletions, 2) {
+			child.writers = append(child.writers, pair[1])
+		}
+		found.addCandidate(EncodeReference(key, values), child)
+	}
+	return nil
 }
 
 func isMove(presence merge.Version) bool {
@@ -127,8 +163,7 @@ type moveDestination struct {
 
 // scanDetachedChildren adds each row without a reference under the one that it had last.
 func (r *Restoration) scanDetachedChildren(key *schema.ForeignKey, found *searchResult) error {
-	column := key.Child.Columns[key.ChildIndex.Positions[0]]
-	if column.NotNull {
+	if key.Child.Columns[key.ChildIndex.Positions[0]].NotNull {
 		return nil
 	}
 	sources := map[moveDestination][]byte{}
@@ -143,7 +178,7 @@ func (r *Restoration) scanDetachedChildren(key *schema.ForeignKey, found *search
 	if err != nil {
 		return err
 	}
-	return r.source.FindRows(key.Child, key.ChildIndex, column.Type.AppendKey(nil, value.Null), func(childKey []byte) error {
+	return r.findNullReferences(key, func(childKey []byte) error {
 		childKey = bytes.Clone(childKey)
 		trace := detachmentTrace{key: key, sources: sources, unknownWriters: found.unknownWriters}
 		if err := r.traceDetachment(&trace, childKey, causal.Dot{}); err != nil || len(trace.Writers) == 0 {
@@ -154,6 +189,22 @@ func (r *Restoration) scanDetachedChildren(key *schema.ForeignKey, found *search
 			found.addCandidate(reference, candidate{key: childKey, writers: trace.Writers, prior: prior, previousKeys: trace.previousKeys})
 		}
 		return err
+	})
+}
+
+// findNullReferences visits the shown children whose first column of key is NULL. A former foreign key has no index.
+func (r *Restoration) findNullReferences(key *schema.ForeignKey, visit func(childKey []byte) error) error {
+	position := key.ChildIndex.Positions[0]
+	if slices.Contains(key.Parent.ReferencedBy, key) {
+		return r.source.FindRows(key.Child, key.ChildIndex, key.Child.Columns[position].Type.AppendKey(nil, value.Null), visit)
+	}
+	var projection merge.Projection
+	return r.source.ScanRows(key.Child.ID, func(childKey []byte, row *merge.Row) error {
+		values, err := projection.GetValues(key.Child, childKey, row)
+		if values == nil || !values[position].IsNull() {
+			return err
+		}
+		return visit(childKey)
 	})
 }
 

@@ -129,6 +129,14 @@ func (r restorer) ReattachChild(key *schema.ForeignKey, childKey []byte, prior [
 	return nil
 }
 
+func (r restorer) ProposeValues(table *schema.Table, key []byte, versions []merge.Version) error {
+	row, err := r.loadRow(table, key)
+	if err == nil {
+		row.draft.ProposeValues(versions)
+	}
+	return err
+}
+
 func (restorer) ReportMissingParent(key *schema.ForeignKey) error {
 	return history.NewError(history.ErrRefused,
 		"foreign key %s of table %s refers to a row of table %s that this node cannot restore: it never existed, its key was changed or is in a delete conflict, a discarded row had that key too, or gc removed it",
@@ -136,7 +144,11 @@ func (restorer) ReportMissingParent(key *schema.ForeignKey) error {
 }
 
 func (r restorer) ReportUnknownChildren(key *schema.ForeignKey, parentKey []byte) error {
-	return r.drafts[rowID{key.Parent.ID, string(parentKey)}].refuse("cannot be restored: its deletion also changed rows of table " + key.Child.Name +
+	parent, err := r.loadRow(key.Parent, parentKey)
+	if err != nil {
+		return err
+	}
+	return parent.refuse("cannot be restored: its deletion also changed rows of table " + key.Child.Name +
 		", whose values gc removed on this node; try a node that retains them, or insert the row again")
 }
 

@@ -117,6 +117,11 @@ func (p pinnedRows) ReattachChild(key *schema.ForeignKey, childKey []byte, _ []v
 	return nil
 }
 
+func (p pinnedRows) ProposeValues(table *schema.Table, key []byte, _ []merge.Version) error {
+	p.VisitCandidate(table, key)
+	return nil
+}
+
 func (pinnedRows) ReportMissingParent(*schema.ForeignKey) error { return nil }
 
 func (pinnedRows) ReportUnknownChildren(*schema.ForeignKey, []byte) error { return nil }

@@ -148,9 +148,18 @@ func (v *View) ScanRows(table commit.TableID, visit func(key []byte, row *merge.
 
 // ScanDeletedRows is ScanRows for the rows that are not shown. It does not decode the others.
 func (v *View) ScanDeletedRows(table commit.TableID, visit func(key []byte, row *merge.Row) error) error {
+	return v.scanRowsExcept(table, merge.IsShownEncoding, visit)
+}
+
+// ScanKeysWithRemovals is ScanDeletedRows plus the shown rows that have taken the key of another. It can visit further shown rows.
+func (v *View) ScanKeysWithRemovals(table commit.TableID, visit func(key []byte, row *merge.Row) error) error {
+	return v.scanRowsExcept(table, func(stored []byte) bool { return merge.IsShownEncoding(stored) && !merge.HasMarksEncoding(stored) }, visit)
+}
+
+func (v *View) scanRowsExcept(table commit.TableID, isSkipped func(stored []byte) bool, visit func(key []byte, row *merge.Row) error) error {
 	var row merge.Row
 	return v.state.ScanPrefix(kv.GetRowSpace(table), nil, func(key, stored []byte) error {
-		if merge.IsShownEncoding(stored) {
+		if isSkipped(stored) {
 			return nil
 		}
 		if err := derive.DecodeRow(&row, &v.state, table, key, stored, derive.SelectAllValues); err != nil {
