@@ -1,9 +1,11 @@
-# A comment in a view makes a dump unloadable (open)
+# A comment in a view makes a dump unloadable
 
 The syntax tester, a model, found it on running nodes. The `mariadb` client fails with 1064. Format 2 has it too.
 
 **Cause.** The view keeps its comment, and the dump nests it in `/*!50001 ... */`.
 
-**Fix.** None was attempted.
+**Fix.** `SHOW CREATE VIEW` shows block comments as line comments. So does `SHOW CREATE TRIGGER`, which had the same fault.
 
-**Test.** `test/knownbugs/testdata/dump_of_view_with_inner_comment_is_unloadable.py`, expected to fail.
+**Test.** `TestDumpOfAllDatabasesLoads`. `TestShownRoutineHasItsMode` expects the new form of its comment.
+
+**Cost.** None.

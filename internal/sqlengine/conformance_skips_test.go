@@ -26,6 +26,10 @@ var conformanceSkips = map[string][]string{
 		"SHOW CREATE VIEW myview",
 		"SHOW CREATE VIEW returns stored definition regardless of underlying object state",
 	},
+	"the database mysql is not listed, so that a dump of all databases omits it": {
+		"SHOW DATABASES",
+		"SHOW SCHEMAS",
+	},
 	"in MySQL, JSON_TYPE of NULL is NULL": {
 		`SELECT json_type(json_extract('{"a": 123}', null));`,
 		`SELECT json_type(json_extract('{"a": 123}', '$.a', null));`,

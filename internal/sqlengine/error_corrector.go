@@ -1,8 +1,10 @@
 package sqlengine
 
 import (
+	"bufio"
 	"encoding/binary"
 	"net"
+	"reflect"
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -10,13 +12,19 @@ import (
 
 const packetHeaderBytes = 4
 
+// endFlagsOffset locates the status flags in both forms of the packet that ends rows.
+const endFlagsOffset = packetHeaderBytes + 3
+
 // errorCorrector replaces a packet of the protocol library: the error of an execution under a cursor, which is 1105 instead
-// of the cause, and the OK of an execution or a reset, which lacks its warnings, summary or flags. It sits above any TLS.
+// of the cause, and the OK of an execution or a reset, which lacks its warnings, summary or flags. It also adds the OK that
+// follows the rows of a stored procedure. It sits above any TLS.
 type errorCorrector struct {
 	net.Conn
 	// replacement is set while the next packet is known. It is the payload to send instead.
 	replacement []byte
-	packet      []byte // the part of that packet that the library has written
+	// finalOK is set while the next packet ends such rows. It is the payload to send after that.
+	finalOK []byte
+	packet  []byte // the part of that packet that the library has written
 }
 
 func (c *errorCorrector) replaceError(cause *mysql.SQLError) {
@@ -24,12 +32,24 @@ func (c *errorCorrector) replaceError(cause *mysql.SQLError) {
 }
 
 func (c *errorCorrector) replaceOK(result *sqltypes.Result, statusFlags, warningCount uint16) {
+	c.replacement = encodeOK(result, statusFlags, warningCount)
+}
+
+// addFinalOK runs after the last batch of rows of a request.
+func (c *errorCorrector) addFinalOK(connection *mysql.Conn, warningCount uint16) error {
+	rows := (*bufio.Writer)(reflect.ValueOf(connection).Elem().FieldByName("bufferedWriter").UnsafePointer()) // it is not exported
+	err := rows.Flush()
+	c.finalOK = encodeOK(&sqltypes.Result{}, connection.StatusFlags, warningCount)
+	return err
+}
+
+func encodeOK(result *sqltypes.Result, statusFlags, warningCount uint16) []byte {
 	payload := appendLengthEncoded(appendLengthEncoded([]byte{mysql.OKPacket}, result.RowsAffected), result.InsertID)
 	payload = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(payload, statusFlags), warningCount)
 	if result.Info != "" {
 		payload = append(appendLengthEncoded(payload, uint64(len(result.Info))), result.Info...)
 	}
-	c.replacement = payload
+	return payload
 }
 
 // appendLengthEncoded uses the shortest and the longest form of the protocol's variable-length integer.
@@ -41,15 +61,20 @@ func appendLengthEncoded(payload []byte, number uint64) []byte {
 }
 
 func (c *errorCorrector) Write(buffer []byte) (int, error) {
-	if c.replacement == nil {
+	if c.replacement == nil && c.finalOK == nil {
 		return c.Conn.Write(buffer)
 	}
 	// The library writes the header and the payload in one call or in two.
 	if c.packet = append(c.packet, buffer...); len(c.packet) < packetHeaderBytes || len(c.packet) < packetHeaderBytes+getPayloadLength(c.packet) {
 		return len(buffer), nil
 	}
-	corrected := encodePacket(c.packet[packetHeaderBytes-1], c.replacement)
-	c.replacement, c.packet = nil, nil
+	sequence := c.packet[packetHeaderBytes-1]
+	corrected := encodePacket(sequence, c.replacement)
+	if c.finalOK != nil {
+		c.packet[endFlagsOffset] |= mysql.ServerMoreResultsExists
+		corrected = append(c.packet, encodePacket(sequence+1, c.finalOK)...)
+	}
+	c.replacement, c.finalOK, c.packet = nil, nil, nil
 	_, err := c.Conn.Write(corrected)
 	return len(buffer), err
 }

@@ -50,6 +50,8 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 	switch node := node.(type) {
 	case *plan.ShowCreateTable:
 		return buildShowCreateTable(ctx, node)
+	case *plan.ShowDatabases:
+		return buildShowDatabases(ctx, node)
 	case *plan.ShowColumns:
 		return buildShowColumns(ctx, node)
 	case *plan.CreateUser, *plan.AlterUser, *plan.RenameUser, *plan.DropUser, *plan.CreateRole, *plan.DropRole,

@@ -26,6 +26,8 @@ type clientState struct {
 	session   *Session // nil if the engine had closed
 	watcher   disconnectWatcher
 	prepared  map[uint32]preparedStatement
+	// lacksFinalOK is set between the rows of a stored procedure and their OK, if more statements follow in the request.
+	lacksFinalOK bool
 }
 
 // preparedStatement is the result of COM_STMT_PREPARE. As in MySQL, it runs in the database that was current then.
@@ -126,7 +128,12 @@ func (protocolHandler) ComMultiQuery(ctx context.Context, connection *mysql.Conn
 
 // runText runs the first statement of text. An error leaves no remainder, since it ends the request.
 func runText(ctx context.Context, connection *mysql.Conn, text string, allowsMore bool, send mysql.ResultSpoolFn) (remainder string, _ error) {
-	session := getClient(connection).session
+	client := getClient(connection)
+	if client.lacksFinalOK {
+		client.lacksFinalOK = false
+		return text, send(&sqltypes.Result{}, true)
+	}
+	session := client.session
 	err := session.runCommand(ctx, text, func(ctx *sql.Context) (err error) {
 		var statement parsedStatement
 		if statement, remainder, err = session.parseStatement(ctx, text, allowsMore); err != nil {
@@ -138,7 +145,10 @@ func runText(ctx context.Context, connection *mysql.Conn, text string, allowsMor
 	if err != nil {
 		return "", err
 	}
-	return remainder, nil
+	if client.lacksFinalOK = session.hasProcedureRows && remainder != ""; session.hasProcedureRows && remainder == "" {
+		err = client.corrector.addFinalOK(connection, session.state.WarningCount())
+	}
+	return remainder, err
 }
 
 func sendToClient(ctx *sql.Context, connection *mysql.Conn, statement parsedStatement, send func(*sqltypes.Result) error) error {
@@ -198,8 +208,10 @@ func (protocolHandler) ComPrepare(
 			return err
 		}
 		statement.reusable.Template = client.session.state.plans.Prepare(text, statement.tree, int(prepare.ParamsCount))
+		client.session.planRoot = nil
 		columns, err := client.session.describeResult(ctx, statement)
-		client.prepared[prepare.StatementID], fields = preparedStatement{statement, ctx.GetCurrentDatabase()}, describeColumns(ctx, columns)
+		client.prepared[prepare.StatementID] = preparedStatement{statement, ctx.GetCurrentDatabase()}
+		fields = client.session.describePlannedColumns(ctx, columns)
 		return err
 	})
 	if err != nil {
@@ -223,7 +235,7 @@ func (protocolHandler) ComStmtExecute(
 	ctx context.Context, connection *mysql.Conn, prepare *mysql.PrepareData, send func(*sqltypes.Result) error,
 ) error {
 	client := getClient(connection)
-	statement, hasSent := client.prepared[prepare.StatementID], false
+	statement, hasSent, hasCursor := client.prepared[prepare.StatementID], false, client.reader.hasCursor
 	err := client.session.runCommand(ctx, statement.text, func(ctx *sql.Context) (err error) {
 		if statement.bindings, err = convertParameters(ctx, prepare); err != nil {
 			return err
@@ -246,6 +258,8 @@ func (protocolHandler) ComStmtExecute(
 	})
 	if cause, isCoded := errors.AsType[*mysql.SQLError](err); isCoded && !hasSent {
 		client.corrector.replaceError(cause)
+	} else if err == nil && client.session.hasProcedureRows && !hasCursor {
+		err = client.corrector.addFinalOK(connection, client.session.state.WarningCount())
 	}
 	return err
 }

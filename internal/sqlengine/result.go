@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"slices"
 	"strconv"
 	"time"
 
@@ -31,12 +32,13 @@ func (s *Session) sendResult(ctx *sql.Context, statement parsedStatement, send f
 	if err := checkClientText(ctx, statement.text); err != nil {
 		return err
 	}
+	s.hasProcedureRows = false
 	result, err := s.runStatement(ctx, statement)
 	if err != nil {
 		return err
 	}
 	result.rows = applySelectLimit(ctx, statement.getExecutedTree(ctx), result.rows)
-	last, err := result.sendFullBatches(ctx, s.describeExecutedColumns(ctx, result.columns), send)
+	last, err := result.sendFullBatches(ctx, s.describePlannedColumns(ctx, result.columns), send)
 	if closeErr := result.rows.Close(ctx); err == nil {
 		err = cmp.Or(closeErr, s.transaction.RecordListings(ctx))
 	}
@@ -90,18 +92,39 @@ func (r resultSet) sendFullBatches(ctx *sql.Context, fields []*query.Field, send
 	}
 }
 
-// describeExecutedColumns is describeColumns with the scale of each FLOAT(M,D), which only the plan shows.
-func (s *Session) describeExecutedColumns(ctx *sql.Context, columns sql.Schema) []*query.Field {
+// describePlannedColumns is describeColumns with what only the plan shows: origins, and the scale of each FLOAT(M,D).
+func (s *Session) describePlannedColumns(ctx *sql.Context, columns sql.Schema) []*query.Field {
 	fields, root := describeColumns(ctx, columns), s.planRoot
 	s.planRoot = nil
+	if len(fields) == 0 || root == nil ||
+		!slices.EqualFunc(root.Schema(ctx), columns, func(planned, actual *sql.Column) bool { return planned.Name == actual.Name }) { // a CALL has several plans
+		return fields
+	}
+	for i, origin := range planner.FindColumnOrigins(ctx, root) {
+		field := fields[i]
+		if column := origin.Column; column != nil {
+			field.Database, field.OrgTable, field.OrgName = column.DatabaseSource, column.Source, column.Name
+			field.Table = cmp.Or(field.Table, origin.TableAlias)
+			field.ColumnLength = getColumnLength(ctx, columns[i].Type, field.Table)
+		}
+		if origin.IsNullable {
+			field.Flags &^= uint32(query.MySqlFlag_NOT_NULL_FLAG)
+		}
+	}
 	for i, field := range fields {
-		if !sqltypes.IsFloat(field.Type) || root == nil {
-			continue
-		} else if planned := root.Schema(ctx); len(planned) == len(fields) && planned[i].Name == columns[i].Name { // a CALL has several plans
+		if sqltypes.IsFloat(field.Type) {
 			field.Decimals = cmp.Or(uint32(planner.FindFloatScale(ctx, root, i)), unfixedScale)
 		}
 	}
 	return fields
+}
+
+// getColumnLength returns 1 for a BOOLEAN column of a table, by which drivers tell it from a TINYINT.
+func getColumnLength(ctx *sql.Context, columnType sql.Type, tableName string) uint32 {
+	if number, isNumber := columnType.(sql.NumberType); isNumber && number.Type() == sqltypes.Int8 && number.DisplayWidth() == 1 && tableName != "" {
+		return 1
+	}
+	return columnType.MaxTextResponseByteLength(ctx)
 }
 
 // unfixedScale is the scale that the protocol declares for a FLOAT or DOUBLE without one. PHP rounds to a declared scale.
@@ -169,7 +192,7 @@ func describeColumns(ctx *sql.Context, columns sql.Schema) []*query.Field {
 	for i, column := range columns {
 		field := &query.Field{
 			Name: column.Name, OrgName: column.Name, Table: column.Source, OrgTable: column.Source, Database: column.DatabaseSource,
-			Type: column.Type.Type(), ColumnLength: column.Type.MaxTextResponseByteLength(ctx),
+			Type: column.Type.Type(), ColumnLength: getColumnLength(ctx, column.Type, column.Source),
 			Charset: uint32(textCharset), Flags: getColumnFlags(column),
 		}
 		if text, isText := column.Type.(sql.TypeWithCollation); isText && ctx.GetCharacterSetResults() == sql.CharacterSet_Unspecified {

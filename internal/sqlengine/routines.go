@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/rowexec"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -56,6 +57,7 @@ func (s *Session) buildCall(ctx *sql.Context, call *plan.Call) (sql.RowIter, err
 		return nil, err
 	}
 	call.SetSchema(result.Columns)
+	s.hasProcedureRows = !types.IsOkResultSchema(result.Columns)
 	return sql.RowsToRowIter(result.Rows...), nil
 }
 

@@ -44,10 +44,12 @@ type Session struct {
 	calledDatabase string
 	// rowWrappers holds what nodeInterceptor must put around the rows of the nodes that are about to be built.
 	rowWrappers []rowWrapper
-	// planRoot is the first node that the last execution built.
+	// planRoot is the first node that the last execution built, or the plan that describeResult bound.
 	planRoot sql.Node
-	triggers triggerState
-	memory   operator.MemoryBudget
+	// hasProcedureRows tells whether the last result that was sent is the result set of a stored procedure.
+	hasProcedureRows bool
+	triggers         triggerState
+	memory           operator.MemoryBudget
 
 	activity activity
 }

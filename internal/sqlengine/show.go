@@ -2,6 +2,7 @@ package sqlengine
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -20,6 +21,9 @@ func (s *Session) runShow(ctx *sql.Context, statement parsedStatement, show *sql
 	s.transaction.Statement = backend.Statement{IsQuery: true, IsReadOnly: true, NeedsDeclarations: true}
 	if show.ShowIndexFilterOpt != nil {
 		return s.showMatchingIndexes(ctx, statement, show)
+	}
+	if strings.EqualFold(show.Type, "events") { // CREATE EVENT is refused
+		return resultSet{new(plan.ShowEvents).Schema(ctx), sql.RowsToRowIter()}, nil
 	}
 	if options := show.ShowTablesOpt; strings.EqualFold(show.Type, "triggers") && options != nil && options.DbName != "" {
 		// go-mysql-server ignores FROM, and finds the table of each trigger in the current database.
@@ -51,10 +55,14 @@ func (s *Session) correctDefinition(ctx *sql.Context, show *sqlparser.Show, resu
 	databaseName := cmp.Or(show.Table.DbQualifier.String(), ctx.GetCurrentDatabase())
 	definition, mode := backend.FindDefinition(ctx, databaseName, kind[result.columns[0].Name], show.Table.Name.String())
 	if row := rows[0]; definition != nil && result.columns[0].Name == "View" {
-		columns, query := definition.SplitView()
+		columns, query := definition.ConvertBlockComments().SplitView()
 		row[1] = strings.TrimSpace("CREATE VIEW "+expression.QuoteIdentifier(row[0].(string))+" "+columns) + " AS " + query
 	} else if sql.NewSqlModeFromString(mode).ParserOptions() != (sqlparser.ParserOptions{}) { // no other part of it applies to a routine
 		row[1] = mode
+	}
+	if definition != nil && result.columns[0].Name == "Trigger" {
+		definition.CutTriggerOrder()
+		rows[0][2] = definition.ConvertBlockComments().String()
 	}
 	return result, nil
 }
@@ -109,6 +117,16 @@ func (s *Session) correctDatabaseCollation(ctx *sql.Context, result resultSet) (
 		}
 	}
 	return resultSet{result.columns, sql.RowsToRowIter(rows...)}, err
+}
+
+// buildShowDatabases omits the database mysql, which mariadb-dump --all-databases would dump: its tables cannot be loaded.
+func buildShowDatabases(ctx *sql.Context, show *plan.ShowDatabases) (sql.RowIter, error) {
+	original, err := new(rowexec.BaseBuilder).Build(ctx, show, nil)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := sql.RowIterToRows(ctx, original)
+	return sql.RowsToRowIter(slices.DeleteFunc(rows, func(row sql.Row) bool { return row[0] == "mysql" })...), err
 }
 
 func buildShowCreateTable(ctx *sql.Context, show *plan.ShowCreateTable) (sql.RowIter, error) {

@@ -295,5 +295,6 @@ func (s *Session) describeResult(ctx *sql.Context, statement parsedStatement) (s
 	case *sqlparser.Update, *sqlparser.Delete:
 		return nil, nil
 	}
+	s.planRoot = node
 	return node.Schema(ctx), nil
 }

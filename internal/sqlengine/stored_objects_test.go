@@ -52,6 +52,7 @@ func TestShownViewCreatesTheSameView(t *testing.T) {
 		"CREATE VIEW main.v AS SELECT doctor AS name FROM t WITH CHECK OPTION",
 		"CREATE VIEW v AS SELECT doctor AS name FROM t WITH CASCADED CHECK OPTION -- comment\n",
 		"CREATE VIEW v AS SELECT doctor AS name FROM t # comment\n",
+		"CREATE VIEW v AS SELECT doctor/* two\nlines */AS name FROM t",
 		`SET sql_mode = 'ANSI_QUOTES'; CREATE VIEW "v" AS SELECT "doctor" AS "name" FROM t`,
 		"PREPARE s FROM 'CREATE VIEW v AS SELECT doctor AS name FROM t WHERE name NOT LIKE ''\\\\%'''; EXECUTE s",
 	} {
@@ -69,7 +70,7 @@ func TestShownRoutineHasItsMode(t *testing.T) {
 	session.execute("CREATE TABLE t (n INT); SET sql_mode = 'PIPES_AS_CONCAT'; CREATE PROCEDURE p() SELECT 4 || 2; " +
 		"/*!50003 CREATE*/ /*!50003 TRIGGER g BEFORE INSERT ON t FOR EACH ROW SET NEW.n = 4 || /* c */ 2 */; SET sql_mode = DEFAULT")
 	require.Contains(t, session.execute("SHOW CREATE PROCEDURE p")[0], "p PIPES_AS_CONCAT CREATE")
-	require.Regexp(t, `^g PIPES_AS_CONCAT CREATE +TRIGGER .* /\* c \*/ 2 utf8`, session.execute("SHOW CREATE TRIGGER g")[0])
+	require.Regexp(t, `^g PIPES_AS_CONCAT CREATE +TRIGGER .* -- c\n 2 utf8`, session.execute("SHOW CREATE TRIGGER g")[0])
 	session.requireRows("INSERT INTO t VALUES (0); SELECT n FROM t", "42")
 }
 
@@ -158,4 +159,19 @@ func TestHandlerAndIgnoreInTriggerCoverConversion(t *testing.T) {
 		session.requireError("INSERT INTO t VALUES (4, '5 mg')", mysql.ERTruncatedWrongValue)
 		session.requireRows("INSERT IGNORE INTO t VALUES (4, '5 mg'); SELECT COUNT(*) FROM t", "2")
 	}
+}
+
+func TestProcedureIsListedWhateverTheSessionSettings(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(`CREATE TABLE t (n INT); SET sql_mode = 'ANSI_QUOTES'; CREATE PROCEDURE quoted() SELECT "n" FROM "t"; SET sql_mode = DEFAULT;
+		CREATE PROCEDURE plain() SIGNAL SQLSTATE "45000"; CREATE USER backup, pharmacist; GRANT SELECT ON *.* TO backup;
+		CREATE DATABASE pharmacy; GRANT ALL ON pharmacy.* TO pharmacist`)
+	query := "SELECT routine_name, sql_mode LIKE '%ANSI_QUOTES%' FROM information_schema.routines WHERE routine_schema = 'main' ORDER BY 1"
+	for _, session := range []testSession{node.root, node.openSession(RootAccount, ""), node.openSession("backup", "main")} {
+		session.requireRows(query, "plain 0", "quoted 1")
+		session.requireRows("SET sql_mode = 'ANSI_QUOTES'; "+query, "plain 0", "quoted 1")
+		session.requireRows("SELECT @@sql_mode", "ANSI_QUOTES")
+	}
+	node.openSession("pharmacist", "pharmacy").requireRows(query)
+	node.openSession("backup", "main").requireError(query+"; CALL plain()", 1142)
 }

@@ -2,10 +2,20 @@ package sqlengine
 
 import (
 	"encoding/binary"
+	"fmt"
+	"math"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -67,4 +77,71 @@ func TestBinaryAndTimeValuesConvertLikeText(t *testing.T) {
 	client.executeWithParameter("UPDATE t SET x = 0 WHERE name = ?", blobType, []byte("ås"))
 	client.executeWithParameter("UPDATE t SET note = CONCAT(?)", timeType, []byte{0, 0, 0, 0, 0, 10, 30, 0})
 	node.root.requireRows("SELECT n, x, note FROM t", "34 0 10:30:00")
+}
+
+func TestRowsOfStoredProcedureAreFollowedByOK(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE PROCEDURE list_rows() SELECT REPEAT('x', 20000); CREATE PROCEDURE do_nothing() SET @a = 1")
+	address := node.listen()
+	host, port, _ := net.SplitHostPort(address)
+	portNumber, _ := strconv.Atoi(port)
+	connection, err := mysql.Connect(t.Context(), &mysql.ConnParams{Host: host, Port: portNumber, Uname: RootAccount, Pass: testPassword, DbName: "main"})
+	require.NoError(t, err)
+	defer connection.Close()
+	for request, expectedRowCounts := range map[string][]int{
+		"CALL list_rows()": {1, 0}, "CALL do_nothing()": {0}, "SELECT 1": {1}, "CALL list_rows(); SELECT 1; CALL list_rows()": {1, 0, 1, 1, 0},
+		"PREPARE s FROM 'CALL list_rows()'; EXECUTE s": {0, 1, 0}, "CALL mesh_branch('trial')": {1},
+	} {
+		var rowCounts []int
+		for result, status, err := connection.ExecuteFetchMulti(t.Context(), request, 1, true); ; result, status, _, err = connection.ReadQueryResult(t.Context(), 1, true) {
+			require.NoError(t, err, request)
+			if rowCounts = append(rowCounts, len(result.Rows)); status&mysql.ServerMoreResultsExists == 0 {
+				break
+			}
+		}
+		require.Equal(t, expectedRowCounts, rowCounts, request)
+	}
+	client := driverClient{t: t}.connectToNode(node)
+	client.execute("CREATE PROCEDURE echo(n INT) SELECT n")
+	client.assertRows("7", "CALL echo(?)", 7)
+	client.assertRows("8", "SELECT ?", 8)
+}
+
+func TestColumnDefinitionsNameTheirOrigin(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE patients (id INT PRIMARY KEY, is_active BOOLEAN NOT NULL, age TINYINT)")
+	session := node.root.Session
+	for query, expected := range map[string]string{
+		"SELECT id FROM patients":                                                   "patients patients.id 11 false",
+		"SELECT p.id AS number FROM patients p":                                     "p patients.id 11 false",
+		"SELECT id AS n FROM patients ORDER BY n":                                   "patients patients.id 11 false",
+		"SELECT is_active FROM patients":                                            "patients patients.is_active 1 false",
+		"SELECT is_active AS a FROM patients":                                       "patients patients.is_active 1 false",
+		"SELECT age FROM patients":                                                  "patients patients.age 4 true",
+		"SELECT d.n AS m FROM (SELECT id AS n FROM patients LIMIT 1) d":             "d d.n 11 false",
+		"SELECT p.id FROM patients p LEFT JOIN patients q ON q.id = p.id + 1":       "p patients.id 11 false",
+		"SELECT q.id FROM patients p LEFT JOIN patients q ON q.id = p.id + 1":       "q patients.id 11 true",
+		"SELECT p.id FROM patients p RIGHT JOIN patients q ON q.id = p.id + 1":      "p patients.id 11 true",
+		"SELECT q.id + 1 AS n FROM patients p LEFT JOIN patients q ON q.age = p.id": " .n 20 true",
+	} {
+		require.NoError(t, session.runCommand(t.Context(), query, func(ctx *sql.Context) error {
+			statement, _, err := session.parseText(ctx, query, false)
+			require.NoError(t, err)
+			return session.sendResult(ctx, statement, func(batch *sqltypes.Result) error {
+				field := batch.Fields[0]
+				isNullable := field.Flags&uint32(querypb.MySqlFlag_NOT_NULL_FLAG) == 0
+				assert.Equal(t, expected, fmt.Sprintf("%s %s.%s %d %t", field.Table, field.OrgTable, field.OrgName, field.ColumnLength, isNullable), query)
+				return nil
+			})
+		}))
+	}
+}
+
+func TestExecutionTakesTheGreatestParameterCounts(t *testing.T) {
+	client := driverClient{t: t, parameters: "maxAllowedPacket=1000000000"}.connectToNode(newTestNode(t))
+	for count, textLength := range map[int]int{65_528: 1, 65_529: 1, 65_535: 300} { // the last needs two packets
+		arguments := slices.Repeat([]any{strings.Repeat("x", textLength)}, count)
+		arguments[0], arguments[count-3], arguments[count-2], arguments[count-1] = nil, uint64(math.MaxUint64), nil, -2.5
+		client.assertRows("NULL 1 18446744073709551615 NULL -2.5", "SELECT ?, 'x' IN ('x'"+strings.Repeat(", ?", count-4)+"), ?, ?, ?", arguments...)
+	}
 }

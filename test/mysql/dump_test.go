@@ -79,3 +79,17 @@ func TestDumpRoundTrip(t *testing.T) {
 	requireSameOutcomes(original, restored, clinicWrites, true)
 	requireSameOutcomes(original, restored, clinicQueries, false)
 }
+
+func TestDumpOfAllDatabasesLoads(t *testing.T) {
+	f := newFixture(t)
+	f.connect(f.clinic, "pharmacy").execute(
+		"CREATE TABLE stock (id INT PRIMARY KEY, amount INT)",
+		"CREATE VIEW low_stock AS SELECT id FROM stock /* below one box */ WHERE amount < 10",
+		"CREATE TRIGGER set_amount BEFORE INSERT ON stock FOR EACH ROW BEGIN /* it's the default */ SET NEW.amount = 5; END",
+		"SET sql_mode = 'ANSI_QUOTES'",
+		`CREATE PROCEDURE count_stock() SELECT COUNT(*) FROM "low_stock"`,
+	)
+	dump := f.runClient(f.clinic, "mariadb-dump", "", "--all-databases", "--routines", "--events")
+	f.runClient(f.clinic, "mariadb", "DROP DATABASE pharmacy;\n"+dump)
+	require.Equal(t, "1\n", f.runClient(f.clinic, "mariadb", "INSERT INTO stock VALUES (1, 99); CALL count_stock()", "-N", "pharmacy"))
+}

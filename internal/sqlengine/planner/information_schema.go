@@ -18,8 +18,12 @@ func (d unsharedDatabase) GetTableInsensitive(ctx *sql.Context, name string) (sq
 		copied.Elem().Set(shared.Elem())
 		table = copied.Interface().(sql.Table)
 	}
-	if views, isGeneric := table.(*information_schema.InformationSchemaTable); isGeneric && views.TableName == information_schema.ViewsTableName {
-		views.Reader = readInEachDatabase(views.Reader)
+	if generic, isGeneric := table.(*information_schema.InformationSchemaTable); isGeneric && generic.TableName == information_schema.ViewsTableName {
+		generic.Reader = readInEachDatabase(generic.Reader)
+	} else if isGeneric && generic.TableName == information_schema.EventsTableName {
+		generic.Reader = func(*sql.Context, sql.Catalog) (sql.RowIter, error) { return sql.RowsToRowIter(), nil } // CREATE EVENT is refused
+	} else if routines, hasProcedures := table.(routinesSource); hasProcedures && routines.Name() == information_schema.RoutinesTableName {
+		table = &routinesTable{routinesSource: routines}
 	}
 	return table, exists, err
 }

@@ -19,7 +19,8 @@ type Definition struct {
 	kind      string
 	nameIndex int
 	// replacements has the new text of tokens, by index.
-	replacements map[int]string
+	replacements          map[int]string
+	convertsBlockComments bool
 }
 
 // ReadDefinition takes text that Parse has accepted.
@@ -145,12 +146,34 @@ func (d *Definition) ReplaceStars(getReplacement func(qualifier string) string) 
 	return d
 }
 
+// ConvertBlockComments makes them line comments. A dump puts the statement inside a version comment, which the mariadb client
+// would end with the first block comment.
+func (d *Definition) ConvertBlockComments() *Definition {
+	d.convertsBlockComments = true
+	return d
+}
+
+// formatSeparator takes the text between two tokens of code.
+func (d *Definition) formatSeparator(separator string) string {
+	if !d.convertsBlockComments {
+		return separator
+	}
+	var text strings.Builder
+	for current := range scanTokens(separator, sqlparser.ParserOptions{}) {
+		if comment, isBlock := strings.CutPrefix(current.text, "/*"); isBlock {
+			current.text = "-- " + strings.Join(strings.Fields(strings.TrimSuffix(comment, "*/")), " ") + "\n"
+		}
+		text.WriteString(current.text)
+	}
+	return text.String()
+}
+
 // formatTokens returns the text from the token at start up to the one at end.
 func (d *Definition) formatTokens(start, end int) string {
 	var text strings.Builder
 	for index := start; index < min(end, len(d.tokens)); index++ {
 		if index > start {
-			text.WriteString(d.text[d.tokens[index-1].getEnd():d.tokens[index].offset])
+			text.WriteString(d.formatSeparator(d.text[d.tokens[index-1].getEnd():d.tokens[index].offset]))
 		}
 		if replacement, isReplaced := d.replacements[index]; isReplaced {
 			text.WriteString(replacement)
