@@ -1,9 +1,14 @@
-# `diff` shows a suppressed row (open)
+# `diff` showed a suppressed row
 
-A model that corrected sync found it with the fuzzer that compares `diff` with recorded tables. When one node deletes a row and another changes its key, the row under the new key is suppressed and in no table, but `diff` reports it as inserted. The tables and the conflict are right.
+A model that corrected sync found it with the fuzzer that compares `diff` with recorded tables. When one node deleted a row and another changed its
+key, the row under the new key was suppressed and in no table, but `diff` reported it as inserted.
 
-`Timeline.Rewind` resets `Row.IsSuppressed`, and past suppression is not stored, since it depends on the row at the old key.
+**Cause.** `Timeline.Rewind` resets `Row.IsSuppressed`, and past suppression is not stored, since it depends on the row at the old key.
 
-No fix was tried, for lack of time. One would rewind each row that suppresses another now or has changed since the start, call `FindSuppressedKeys` on both sides, and add the keys whose result differs.
+**Fix.** `diff` rewinds the rows that can suppress another, finds the suppressed rows on both sides of the span, and adds those for which only that
+differs. It does the same for the stale copies of a migration.
 
-`test/knownbugs/testdata/diff_shows_suppressed_row.py` shows it, and is expected to fail.
+**Test.** `internal/sim/testdata/suppressed_diffs`.
+
+**Cost.** A diff that includes a row with an updated key, or a table that a migration copied, scans the deleted rows of that table or of its source.
+Speed was not measured.

@@ -13,10 +13,12 @@ import (
 	"meshdb/internal/commit"
 	"meshdb/internal/commitlog"
 	"meshdb/internal/concurrent"
+	"meshdb/internal/derive"
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
 	"meshdb/internal/value"
+	"meshdb/internal/wire"
 )
 
 // maxDiffWeight bounds the operations of a diff, which are in memory together, at about 1 GiB.
@@ -175,7 +177,7 @@ func DiffCommits(ctx context.Context, view *store.View, from, to string, filter 
 	}
 	catalog := view.GetCatalog().SelectRecords(func(dot causal.Dot) bool { return !isAfterEnd(dot) })
 	competitors := competingCommits{dots: map[causal.Dot]bool{}}
-	span := Span{Commits: commits, Catalog: catalog, IsAfterStart: afterFrom.contains, IsAfterEnd: isAfterEnd, competitors: &competitors}
+	span := Span{Commits: commits, Catalog: catalog, IsAfterStart: afterFrom.contains, IsAfterEnd: isAfterEnd, competitors: &competitors, suppression: newPastSuppression()}
 	changes, err := span.Diff(ctx, view, filter)
 	if err == nil {
 		err = checkPrunedOrder(view, &afterFrom, slices.Collect(maps.Keys(competitors.dots)), from)
@@ -207,6 +209,8 @@ type Span struct {
 	Branch *merge.BranchState
 	// competitors is filled by Diff. It is nil for a log that no state sync can have changed.
 	competitors *competingCommits
+	// suppression is filled by Diff. It is nil for a branch, whose diff lists what a merge would write.
+	suppression *pastSuppression
 }
 
 // Diff returns the net change of what the tables showed before and after the span.
@@ -215,7 +219,17 @@ func (s Span) Diff(ctx context.Context, view *store.View, filter ChangeFilter) (
 	if err != nil {
 		return changes, err
 	}
-	err = concurrent.RunOnAllCores(ctx, len(chunks), func(index int) error { return s.removeUnchangedRows(view, &chunks[index]) })
+	removeUnchanged := func(index int) error { return s.removeUnchangedRows(view, &chunks[index]) }
+	err = concurrent.RunOnAllCores(ctx, len(chunks), removeUnchanged)
+	if err == nil && s.suppression != nil {
+		err = s.suppression.findRows(ctx, view, &s, s.listAffectedTables(view, filter))
+	}
+	if err == nil && s.suppression != nil && len(s.suppression.rows) > 0 {
+		if chunks, err = changes.start(view, s.Commits, filter); err == nil {
+			chunks = s.suppression.addChangedRows(chunks)
+			err = concurrent.RunOnAllCores(ctx, len(chunks), removeUnchanged)
+		}
+	}
 	if err != nil {
 		return changes, err
 	}
@@ -226,6 +240,22 @@ func (s Span) Diff(ctx context.Context, view *store.View, filter ChangeFilter) (
 	}
 	err = changes.addPage(ctx, view, s.Catalog, chunks, filter.Page, describeRow)
 	return changes, err
+}
+
+// listAffectedTables returns the tables that pass filter, and whose rows, or those of which they are copies, the span writes.
+func (s Span) listAffectedTables(view *store.View, filter ChangeFilter) []*schema.Table {
+	isWritten := map[commit.TableID]bool{}
+	for index := range s.Commits {
+		for reader := wire.NewReader(s.Commits[index].Body); len(reader.Remaining()) > 0; {
+			table, _, _ := commit.ReadEnvelope(&reader)
+			isWritten[table] = true
+		}
+	}
+	selected, _ := FindTable(view.GetCatalog(), filter.Table) // nil without a filter, and Changes.start has checked any other
+	return slices.DeleteFunc(derive.ListTables(s.Catalog), func(table *schema.Table) bool {
+		return selected != nil && selected.ID != table.ID ||
+			!isWritten[table.ID] && !slices.ContainsFunc(table.Copies, func(copied schema.Copy) bool { return isWritten[copied.Source] })
+	})
 }
 
 func (s Span) removeUnchangedRows(view *store.View, chunk *changeset.Chunk) error {
@@ -245,6 +275,8 @@ func (s Span) removeUnchangedRows(view *store.View, chunk *changeset.Chunk) erro
 		}
 		if err != nil {
 			return classifyContentError(err, table)
+		} else if s.suppression != nil {
+			s.suppression.addRow(table.ID, row.Key, timeline.GetRow(), &comparison.rows)
 		}
 		if !slices.EqualFunc(comparison.values[0], comparison.values[1], func(before, after value.Value) bool {
 			return bytes.Equal(before, after)
@@ -275,12 +307,15 @@ type rowComparison struct {
 
 func (c *rowComparison) load(table *schema.Table, row *changeset.Row, timeline *merge.Timeline) (err error) {
 	// Rewind cannot tell that a whole record is missing, but the operations name what it held.
-	if first := &row.Operations[0]; first.Decode(&c.operation) == nil {
-		err = timeline.LoadEffect(&c.effect, &c.operation, merge.GetStamp(first.Header))
+	if len(row.Operations) > 0 && row.Operations[0].Decode(&c.operation) == nil {
+		err = timeline.LoadEffect(&c.effect, &c.operation, merge.GetStamp(row.Operations[0].Header))
 	}
 	for side, isUndone := range []func(causal.Dot) bool{c.span.IsAfterStart, c.span.IsAfterEnd} {
 		if err == nil {
 			err = timeline.Rewind(&c.rows[side], isUndone)
+		}
+		if c.span.suppression != nil {
+			c.rows[side].IsSuppressed = c.span.suppression.rows[derive.RowID{Table: table.ID, Key: string(row.Key)}][side]
 		}
 		if err == nil {
 			c.values[side], err = c.projections[side].GetValues(table, row.Key, &c.rows[side])

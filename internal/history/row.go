@@ -54,7 +54,13 @@ func WriteRowHistory(ctx context.Context, output io.Writer, view *store.View, ta
 		err = index.scanPages(ctx, func(commits []Commit, partIndexes map[int]bool) error {
 			effects, err := index.loadEffects(partIndexes)
 			for encoder := json.NewEncoder(page); err == nil && len(commits) > 0; commits, separator = commits[1:], "," {
-				change := describeEffect(index.table, effects[commits[0].ID])
+				effect := effects[commits[0].ID]
+				if !commits[0].IsPruned && mayLackWrites(index.table, effect) {
+					if err := index.loadWrites(effect); err != nil {
+						return err
+					}
+				}
+				change := describeEffect(index.table, effect)
 				page.WriteString(separator)
 				err = encoder.Encode(RowEvent{commits[0], change.Action, change.Columns, change.IsPending, change.IsIncomplete, vectors.takeVector(commits[0].Node)})
 			}

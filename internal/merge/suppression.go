@@ -17,6 +17,11 @@ import (
 // IsVisible reports whether the row is shown and not suppressed.
 func (r *Row) IsVisible() bool { return r.IsShown() && !r.IsSuppressed }
 
+// HasPreviousKey reports whether the row has the marks of a primary key update.
+func (r *Row) HasPreviousKey() bool {
+	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.sharesMark(&version, sourceSubject) })
+}
+
 // MayAffectSuppression reports whether a change to or from the row's presence can suppress a row, or end that.
 func (r *Row) MayAffectSuppression(table *schema.Table) bool {
 	return r.IsSuppressed || table.Drop != nil || slices.ContainsFunc(r.GetPresence(), func(version Version) bool {

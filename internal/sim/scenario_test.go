@@ -122,6 +122,8 @@ func (s *scenario) dispatch(n *node, nodes []*node) (err error) {
 		return s.revertCommits(n)
 	case "resolve":
 		return s.resolveConflict(n)
+	case "diff":
+		return s.showDiff(n)
 	case "branch":
 		_, err = n.getBranches().Create(ctx, branchName)
 	case "merge":
@@ -210,6 +212,17 @@ func (s *scenario) revertCommits(n *node) error {
 	result, err := history.Revert(context.Background(), n.Store, ids, history.CommitOptions{DryRun: s.command.HasArg("dry-run")})
 	for _, dependent := range result.DependentRows {
 		fmt.Fprintf(&s.output, "to review: %s %s refers to %s %s\n", dependent.Table, dependent.Key, dependent.Parent.Table, dependent.Parent.Key)
+	}
+	return err
+}
+
+func (s *scenario) showDiff(n *node) error {
+	view := n.AcquireView()
+	defer view.Release()
+	filter := history.ChangeFilter{Table: s.getArgument("table"), Page: history.Page{Limit: 100}}
+	changes, err := history.DiffCommits(context.Background(), view, s.commitIDs[s.getArgument("from")], s.commitIDs[s.getArgument("to")], filter)
+	for _, row := range changes.Rows {
+		fmt.Fprintf(&s.output, "%s %s %s\n", row.Action, row.Table, row.Key)
 	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"meshdb/internal/commit"
 	"meshdb/internal/commitlog"
 	"meshdb/internal/history"
+	"meshdb/internal/history/historytest"
 	"meshdb/internal/store/storetest"
 )
 
@@ -153,4 +154,23 @@ func TestDiffOfAKeptCommitIsRefusedIfASkippedOneSupersededIt(t *testing.T) {
 			require.JSONEq(t, `"second"`, string(changes.Rows[0].Columns[0].After))
 		}
 	}
+}
+
+func TestRowHistoryHasTheValuesThatASkippedCommitSuperseded(t *testing.T) {
+	server := newWard(t, "server", 2)
+	archive := newReplica(t, "archive", server)
+	renamePatient(server, 0, "first")
+	kept := renamePatient(server, 0, "second")
+	archive.Pull(server)
+	before, err := historytest.GetRowHistory(historytest.AcquireView(t, archive), "patients", "0")
+	require.NoError(t, err)
+	require.Equal(t, kept, before.Events[0].Commit.ID)
+	renamePatient(server, 0, "skipped")
+	server.Write(func(w *storetest.Writer) { w.Update("patients", 0, "number", 7) })
+	confirmAll(t, server)
+	server.CollectAll()
+	archive.PullSnapshot(server)
+	after, err := historytest.GetRowHistory(historytest.AcquireView(t, archive), "patients", "0")
+	require.NoError(t, err)
+	require.Equal(t, before.Events, after.Events[2:])
 }

@@ -1,0 +1,171 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/changeset"
+	"meshdb/internal/commit"
+	"meshdb/internal/derive"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+	"meshdb/internal/store"
+)
+
+// pastSuppression computes merge.Row.IsSuppressed before (index 0) and after (index 1) a span. Only its present value is stored.
+type pastSuppression struct {
+	mutex sync.Mutex
+	// sources holds the rows that can suppress another on either side.
+	sources map[derive.RowID]bool
+	// hasArrivals holds the tables in which the span writes a row that has had another key.
+	hasArrivals map[commit.TableID]bool
+	rows        map[derive.RowID][2]bool
+}
+
+func newPastSuppression() *pastSuppression {
+	return &pastSuppression{sources: map[derive.RowID]bool{}, hasArrivals: map[commit.TableID]bool{}, rows: map[derive.RowID][2]bool{}}
+}
+
+// addRow receives both sides of each row that the span writes.
+func (p *pastSuppression) addRow(table commit.TableID, key []byte, stored *merge.Row, sides *[2]merge.Row) {
+	isSource := sides[0].HasCompetingMoves() || sides[1].HasCompetingMoves()
+	isArrival := stored.IsSuppressed || sides[0].HasPreviousKey() || sides[1].HasPreviousKey()
+	if !isSource && !isArrival {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.hasArrivals[table] = p.hasArrivals[table] || isArrival; isSource {
+		p.sources[derive.RowID{Table: table, Key: string(key)}] = true
+	}
+}
+
+// findRows follows the calls of addRow, and fills rows for tables.
+func (p *pastSuppression) findRows(ctx context.Context, view *store.View, span *Span, tables []*schema.Table) error {
+	readers := view.NewRowReaders()
+	defer readers.Close()
+	for _, table := range tables {
+		if table.Drop != nil {
+			continue
+		}
+		sourceKeys, err := p.listSourceKeys(view, table.ID)
+		for side, isUndone := range []func(causal.Dot) bool{span.IsAfterStart, span.IsAfterEnd} {
+			past := pastRows{ctx, readers, isUndone}
+			var keys []string
+			if err == nil {
+				keys, err = past.listSuppressedKeys(span.Catalog, table, sourceKeys)
+			}
+			for _, key := range keys {
+				sides := p.rows[derive.RowID{Table: table.ID, Key: key}]
+				sides[side] = true
+				p.rows[derive.RowID{Table: table.ID, Key: key}] = sides
+			}
+		}
+		if err != nil {
+			return classifyContentError(err, table)
+		}
+	}
+	return nil
+}
+
+// listSourceKeys returns the keys in sources, and those from which a row that the span writes can have moved earlier.
+func (p *pastSuppression) listSourceKeys(view *store.View, table commit.TableID) (keys [][]byte, err error) {
+	for id := range p.sources {
+		if id.Table == table {
+			keys = append(keys, []byte(id.Key))
+		}
+	}
+	if p.hasArrivals[table] {
+		err = view.ScanKeysWithRemovals(table, func(key []byte, row *merge.Row) error {
+			if row.HasCompetingMoves() || slices.ContainsFunc(row.GetPresence(), func(version merge.Version) bool { return version.Kind != commit.KindWrite }) {
+				keys = append(keys, bytes.Clone(key))
+			}
+			return nil
+		})
+	}
+	return keys, err
+}
+
+// addChangedRows returns chunks with the rows that only become suppressed or visible in the span.
+func (p *pastSuppression) addChangedRows(chunks []changeset.Chunk) []changeset.Chunk {
+	rowsByTable, isWritten := map[commit.TableID][]changeset.Row{}, map[derive.RowID]bool{}
+	for _, chunk := range chunks {
+		rowsByTable[chunk.Table] = append(rowsByTable[chunk.Table], chunk.Rows...)
+		for _, row := range chunk.Rows {
+			if id := (derive.RowID{Table: chunk.Table, Key: string(row.Key)}); p.rows[id] != [2]bool{} {
+				isWritten[id] = true
+			}
+		}
+	}
+	for id, sides := range p.rows {
+		if sides[0] != sides[1] && !isWritten[id] {
+			rowsByTable[id.Table] = append(rowsByTable[id.Table], changeset.Row{Key: []byte(id.Key)})
+		}
+	}
+	chunks = nil
+	for _, table := range slices.Sorted(maps.Keys(rowsByTable)) {
+		slices.SortFunc(rowsByTable[table], func(left, right changeset.Row) int { return bytes.Compare(left.Key, right.Key) })
+		chunks = append(chunks, changeset.Chunk{Table: table, Rows: rowsByTable[table]})
+	}
+	return chunks
+}
+
+// pastRows reads rows as they were without the commits for which isUndone is true.
+type pastRows struct {
+	ctx      context.Context
+	readers  *store.RowReaders
+	isUndone func(causal.Dot) bool
+}
+
+// readPresence returns a copy of the presence versions of a row.
+func (p pastRows) readPresence(table commit.TableID, key []byte) (*merge.Row, error) {
+	past := new(merge.Row)
+	timeline, err := changeset.ReadTimeline(p.readers.GetReader(table), key)
+	if err = cmp.Or(err, p.ctx.Err()); err == nil {
+		err = timeline.Rewind(past, p.isUndone)
+	}
+	past.Versions = past.GetPresence()
+	for index := range past.Versions {
+		past.Versions[index].Value = bytes.Clone(past.Versions[index].Value)
+	}
+	return past, err
+}
+
+// listSuppressedKeys returns the keys of the rows of table that sourceKeys suppress, and of its copies of deleted rows.
+func (p pastRows) listSuppressedKeys(catalog *schema.Catalog, table *schema.Table, sourceKeys [][]byte) (keys []string, _ error) {
+	for _, key := range sourceKeys {
+		source, err := p.readPresence(table.ID, key)
+		if err != nil {
+			return nil, err
+		}
+		suppressed, err := source.FindSuppressedKeys(key, func(key []byte) (*merge.Row, error) { return p.readPresence(table.ID, key) })
+		if keys = append(keys, suppressed...); err != nil {
+			return nil, err
+		}
+	}
+	for _, copied := range table.Copies {
+		err := p.readers.ScanDeletedRows(copied.Source, func(key []byte, stored *merge.Row) error {
+			if !slices.ContainsFunc(stored.ListDeletions(), func(dot causal.Dot) bool { return !copied.Seen.Covers(dot) }) {
+				return nil
+			}
+			original, err := p.readPresence(copied.Source, key)
+			if err != nil {
+				return err
+			}
+			row, err := p.readPresence(table.ID, key)
+			if row.IsCopyOfDeletedRow(copied, catalog.Tables[copied.Source], original) {
+				keys = append(keys, string(key))
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return keys, nil
+}
