@@ -28,6 +28,8 @@ func (b *writeBuilder) completeArrival(after []value.Value) {
 	}
 	marks = append(marks[:min(len(marks), maxSourceCount)], commit.Mark{Subject: contentSubject, Identity: hashNonzero(slices.Concat(after...))})
 	b.operation.Writes[len(b.operation.Writes)-1].Marks = commit.NewMarks(marks)
+	b.moveLosingSpellings(after)
+	b.moveEqualArrivals(after, marks[len(marks)-1])
 	for _, version := range selectGeneration(b.Source.GetPresence(), b.Source.GetGeneration()) {
 		if version.IsDeletion() && bytes.Equal(getMoveRecord(version.Value), b.Source.chooseMoveRecord()) {
 			version.Value = joinPresence(b.move, true, encodeSpelling(b.table, after))
@@ -47,13 +49,42 @@ func (v *Version) sharesMark(other *Version, subject uint32) bool {
 	return slices.ContainsFunc(v.getMarks(), func(mark commit.Mark) bool { return mark.Subject == subject && slices.Contains(other.getMarks(), mark) })
 }
 
+// isEqualArrival reports whether v and other gave their key to different rows with equal values.
+func (v *Version) isEqualArrival(other *Version) bool {
+	return v.sharesMark(other, contentSubject) && !v.sharesMark(other, sourceSubject)
+}
+
+// listKeyWrites returns listArrivals and the losing writes of the key.
+func (r *Row) listKeyWrites() []Version {
+	return slices.DeleteFunc(slices.Clone(selectGeneration(r.GetPresence(), r.GetGeneration())), func(version Version) bool {
+		return version.Priority == commit.Pending && !r.holdsSpelling(&version)
+	})
+}
+
 // HasEqualArrivals reports whether concurrent updates gave the key to different rows with equal values, of which no update
 // conflict tells.
 func (r *Row) HasEqualArrivals() bool {
-	arrivals := r.listArrivals()
+	arrivals := r.listKeyWrites()
 	return slices.ContainsFunc(arrivals, func(left Version) bool {
-		return slices.ContainsFunc(arrivals, func(right Version) bool {
-			return left.sharesMark(&right, contentSubject) && !left.sharesMark(&right, sourceSubject)
-		})
+		return slices.ContainsFunc(arrivals, func(right Version) bool { return left.isEqualArrival(&right) })
 	})
+}
+
+// lacksEqualArrival reports whether presence gave the key to another row with equal values, which r has no record of.
+func (r *Row) lacksEqualArrival(presence *Version) bool {
+	arrivals := r.listKeyWrites()
+	return slices.ContainsFunc(arrivals, func(held Version) bool { return held.isEqualArrival(presence) }) &&
+		!slices.ContainsFunc(arrivals, func(held Version) bool { return held.sharesMark(presence, sourceSubject) })
+}
+
+// moveEqualArrivals takes the conflict of Row.HasEqualArrivals along to the new key, whose presence has the mark content.
+func (b *writeBuilder) moveEqualArrivals(after []value.Value, content commit.Mark) {
+	arrivals := b.Source.listKeyWrites()
+	for index, version := range arrivals {
+		if slices.ContainsFunc(arrivals[:index], func(higher Version) bool { return higher.isEqualArrival(&version) }) {
+			version.Value = joinPresence(b.move, false, encodeSpelling(b.table, after))
+			write := b.repeatVersion(&version, version.GetOrigin())
+			write.Priority, write.Marks = commit.Pending, commit.NewMarks(append(version.getMarks().SelectSubject(sourceSubject), content))
+		}
+	}
 }

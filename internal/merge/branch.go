@@ -36,14 +36,12 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		}
 	case isReplacement, !wasShown && isShown && !d.row.IsShown():
 		d.mergeNewRow(change, isReplacement)
-	case change.closesDeleteConflict() && d.row.IsShown() == isShown && d.row.hasDeleteConflict(d.table):
+	case change.closesDeleteConflict() && d.row.IsShown() == isShown && d.row.hasPresenceConflict(d.table):
 		d.mergeKeptPresence(change)
 	default:
 		d.supersedeExpected(change.changesCell)
 		d.writeBranchCells(change, d.row.IsDeleted())
-		if d.row.IsShown() && change.isRespelling() {
-			d.respellKey(change.After.Versions[0].Value, func(version *Version) bool { return change.relate(version) == relationExpected })
-		}
+		d.mergeRespelling(change)
 	}
 	d.mergeEndOfSuppression(change)
 	for _, conflicting := range change.listConflictingPresence() {
@@ -68,6 +66,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	}
 	d.mergeAffirmation(change)
 	d.mergeAcceptance(change)
+	d.mergeLosingKeyWrites(change)
 }
 
 // MergeColumn adds a step that applies only the change of the column id, to a row that is shown.

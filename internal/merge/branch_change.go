@@ -80,7 +80,7 @@ func (c *BranchChange) ListChangedColumns() []*schema.Column {
 
 // IsEmpty reports whether the change has no value, deletion or conflict to deliver.
 func (c *BranchChange) IsEmpty() bool {
-	return c.isDiscarded() || c.Before.IsShown() == c.After.IsShown() && !c.isReplacement() && !c.isRespelling() &&
+	return c.isDiscarded() || c.Before.IsShown() == c.After.IsShown() && !c.isReplacement() && !c.changesKeyWrites() &&
 		!c.HasConflictingPresence() && !c.RepeatsDeletion() && !c.closesDeleteConflict() && len(c.ListChangedColumns()) == 0 && !c.changesAcceptedParents()
 }
 
@@ -93,7 +93,7 @@ func (c *BranchChange) RepeatsDeletion() bool {
 // closesDeleteConflict reports whether the branch decided a delete conflict for the state that the row had.
 func (c *BranchChange) closesDeleteConflict() bool {
 	return len(c.Before.Versions) > 0 && c.Before.IsShown() == c.After.IsShown() && !c.isReplacement() &&
-		c.Before.hasDeleteConflict(c.Table) && !c.After.hasDeleteConflict(c.Table)
+		c.Before.hasPresenceConflict(c.Table) && !c.After.hasPresenceConflict(c.Table)
 }
 
 // isDiscarded reports whether the branch dropped the table after the change. If the drop came with a refresh instead,
@@ -129,15 +129,6 @@ func (c *BranchChange) findPendingReplacement() value.Value {
 		}
 	}
 	return nil
-}
-
-func (c *BranchChange) isRespelling() bool {
-	if !c.Before.IsShown() || !c.After.IsShown() {
-		return false
-	}
-	_, before := splitPresence(c.Before.Versions[0].Value)
-	_, after := splitPresence(c.After.Versions[0].Value)
-	return !bytes.Equal(before, after)
 }
 
 // getOnlyValue returns what column shows in row, or nil if the cell is in a conflict.

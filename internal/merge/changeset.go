@@ -211,7 +211,8 @@ func (d *Draft) proposePresence(presence Version) {
 	}
 }
 
-// respellKey replaces the live presence versions of a shown row, unless one of them is not replaceable.
+// respellKey replaces the live presence versions of a shown row, unless an effective one is not replaceable. A losing
+// spelling that is not replaceable stays.
 func (d *Draft) respellKey(presence value.Value, isReplaceable func(*Version) bool) {
 	isLive := func(version *Version) bool {
 		return !isColumn(version.Column) && !version.IsDeletion() && !version.isAffirmationBefore(d.generation)
@@ -219,7 +220,7 @@ func (d *Draft) respellKey(presence value.Value, isReplaceable func(*Version) bo
 	if !slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool {
 		return isLive(&version) && version.Priority != commit.Pending && !isReplaceable(&version)
 	}) {
-		d.supersede(isLive)
+		d.supersede(func(version *Version) bool { return isLive(version) && (!version.isKeyWrite() || isReplaceable(version)) })
 		d.writePresence(presence, false, commit.Derived)
 	}
 }

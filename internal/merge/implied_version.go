@@ -99,3 +99,33 @@ func (r *Row) ListCompetingVersions(table *schema.Table, column *schema.Column) 
 		return append(slices.Clone(r.GetRegister(column.ID)), *implied)
 	}
 }
+
+// repeatImpliedLosers ends the operation that takes the row away from its key. It stores the implied versions that had lost, which
+// would end with the inserts' presence. They then stay in a conflict at the old key, as other losing versions do.
+func (b *writeBuilder) repeatImpliedLosers() {
+	for _, column := range b.table.Columns {
+		if implied, isShown := b.row.findImpliedVersion(b.table, column); implied != nil && !isShown {
+			write := b.repeatVersion(implied, implied.GetOrigin())
+			write.Priority, write.Generation = commit.Pending, implied.Generation
+		}
+	}
+}
+
+// reopenImpliedConflicts follows the restore of the row that target removed. It stores the implied versions that had lost.
+func (d *Draft) reopenImpliedConflicts(target *Effect) {
+	if len(target.Superseded.GetPresence()) < 2 {
+		return
+	}
+	removed := Row{Versions: slices.Clone(target.Superseded.Versions)}
+	for _, version := range d.previous.Versions {
+		if isColumn(version.Column) && version.Dot != target.Dot && version.Generation == target.Superseded.GetGeneration() {
+			removed.AddVersion(version)
+		}
+	}
+	for _, column := range d.table.Columns {
+		if implied, isShown := removed.findImpliedVersion(d.table, column); implied != nil && !isShown {
+			implied.Generation = d.generation
+			d.rewrite(*implied, commit.Pending)
+		}
+	}
+}

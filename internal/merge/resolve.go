@@ -123,8 +123,10 @@ func (d *Draft) KeepDeletion(keptColumns ...commit.ColumnID) {
 func (d *Draft) KeepRow() {
 	d.beginStep()
 	presence := markMoveCopied(d.row.choosePresence(), d.generation)
+	previous := slices.Clone(d.row.GetPresence())
 	d.supersedeRegister(commit.PresenceColumn)
-	d.writePresence(presence, false, commit.Direct)
+	d.writePresence(joinPresence(getMoveRecord(presence), false, getSpelling(previous[0].Value)), false, commit.Direct)
+	d.keepSpellings(previous, d.generation)
 	d.rewriteExcused()
 }
 

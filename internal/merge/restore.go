@@ -14,7 +14,7 @@ import (
 // For that reason each surviving edit is repeated as a pending version. The deleted value competes with
 // an edit only if the edit did not replace it.
 func (d *Draft) Restore(tombstone *Tombstone) error {
-	err := d.restoreColumns(tombstone, func(column *schema.Column, edits, last []Version) {
+	err := d.restoreColumns(tombstone, true, func(column *schema.Column, edits, last []Version) {
 		priority := commit.Pending
 		if len(last) > 0 && (len(edits) == 0 || !tombstone.overwritten[last[0].GetReference()] && !d.stored.replacesDeletedValue(&edits[0])) {
 			if len(edits) > 0 && d.stored.isEditOfDeletedRow(&edits[0]) {
@@ -44,7 +44,7 @@ func (d *Draft) RestoreWithoutEdits(tombstone *Tombstone) error {
 		return ErrContentCollected
 	}
 	defer d.keepCompetingMoves(slices.Clone(d.row.GetPresence()))
-	return d.restoreColumns(tombstone, func(column *schema.Column, edits, last []Version) {
+	return d.restoreColumns(tombstone, false, func(column *schema.Column, edits, last []Version) {
 		if len(last) == 0 && len(edits) > 0 && !isInserted {
 			last = []Version{{Value: column.WrittenFill}}
 		}
@@ -54,8 +54,8 @@ func (d *Draft) RestoreWithoutEdits(tombstone *Tombstone) error {
 }
 
 // restoreColumns makes the row live, and calls writeColumn with the versions of each column that survived the deletion
-// and the one, if any, that the deletion removed.
-func (d *Draft) restoreColumns(tombstone *Tombstone, writeColumn func(column *schema.Column, edits, last []Version)) error {
+// and the one, if any, that the deletion removed. showsEdits is as in Row.chooseRestoredSpelling.
+func (d *Draft) restoreColumns(tombstone *Tombstone, showsEdits bool, writeColumn func(column *schema.Column, edits, last []Version)) error {
 	lacksValue := func(column *schema.Column) bool {
 		return column.IsStored && len(selectGeneration(d.row.GetRegister(column.ID), tombstone.generation))+len(tombstone.Last.GetRegister(column.ID)) == 0
 	}
@@ -67,12 +67,14 @@ func (d *Draft) restoreColumns(tombstone *Tombstone, writeColumn func(column *sc
 		return ErrContentCollected
 	}
 	d.beginStep()
-	presence := markMoveCopied(d.row.choosePresence(), tombstone.generation)
+	presence := d.row.chooseRestoredSpelling(markMoveCopied(d.row.choosePresence(), tombstone.generation), tombstone.generation, showsEdits)
+	previous := slices.Clone(d.row.GetPresence())
 	d.supersedePresenceToRestore(tombstone.generation)
 	if tombstone.generation != d.generation {
 		d.resumeGeneration(tombstone.generation)
 	}
 	d.writePresence(presence, false, commit.Direct)
+	d.keepSpellings(previous, tombstone.generation)
 	for _, column := range d.table.Columns {
 		writeColumn(column, slices.Clone(selectGeneration(d.row.GetRegister(column.ID), d.generation)), tombstone.Last.GetRegister(column.ID))
 	}

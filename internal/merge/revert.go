@@ -34,6 +34,7 @@ func (d *Draft) Revert(target *Effect) {
 		d.revertUpdate(target)
 		d.revertAcceptance(target)
 		d.revertMergedAffirmations(target)
+		d.revertLosingKeyWrites(target)
 	}
 	d.keepDeletionsOfMovedRow()
 	if d.previous.HasCompetingMoves() {

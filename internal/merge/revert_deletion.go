@@ -146,6 +146,7 @@ func (d *Draft) restoreRow(target *Effect, presence Version) {
 	presence.Marks = commit.NewMarks(append(presence.getMarks(), slices.DeleteFunc(slices.Clone(target.Superseded.Versions[0].getMarks()), isReferenceMark)...))
 	d.rewrite(presence, commit.Derived)
 	d.reopenSpellingConflict(target)
+	d.keepSpellings(d.previous.GetPresence(), presence.Generation)
 	d.rewriteConflictingPresence(target)
 	d.keepPendingDeletions(target, presence.Generation)
 	for _, column := range d.table.Columns {
@@ -158,6 +159,7 @@ func (d *Draft) restoreRow(target *Effect, presence Version) {
 		}
 		d.writeAboveLosers(column, prior, func(version *Version) bool { return d.hadLostTo(column, version, &prior[0]) })
 	}
+	d.reopenImpliedConflicts(target)
 	d.reopenDropConflicts(target)
 	d.carryDroppedValues(&target.Superseded, &target.Written.Versions[0], target.Dot)
 	d.restoreAcceptance(target)

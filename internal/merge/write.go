@@ -122,6 +122,7 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 		b.supersedeRow()
 		if b.MovedTo != nil {
 			b.move = b.move.addMove(b.generation, b.MovedTo)
+			defer b.repeatImpliedLosers()
 		}
 	} else {
 		b.supersedeExcused()

@@ -82,7 +82,7 @@ const contentSubject, sourceSubject = 1<<32 - 2, 1<<32 - 1
 
 // hasEqualArrivals reports whether rows with equal values and without a common previous key got this one.
 func (r Row) hasEqualArrivals() bool {
-	arrivals := slices.DeleteFunc(r.listCurrent(new(schema.Column)), isPending)
+	arrivals := append(slices.DeleteFunc(r.listCurrent(new(schema.Column)), isPending), r.listSpellingVersions()...)
 	for index, left := range arrivals {
 		for _, right := range arrivals[:index] {
 			isShared := func(subject uint32) bool {
