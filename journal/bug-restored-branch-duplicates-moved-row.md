@@ -7,7 +7,7 @@ A branch inserted a row, was backed up, changed the row's key and was merged. An
 
 **Fix.** If a merge of another copy covers the insert and the node has nothing under that key, the edited row arrives with a pending deletion, which is a `delete` conflict.
 
-Still open: if the restored branch changes the row's key too, no conflict opens, and the row shows under both new keys.
+A key update on the restored branch has [its own entry](bug-restored-branch-moves-row-again.md).
 
 **Test.** `TestRestoredBranchEditsARowThatALaterMergeOmitted` in `internal/branch`.
 

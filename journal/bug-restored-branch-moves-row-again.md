@@ -1,9 +1,13 @@
-# A restored branch moves a row a second time (open)
+# A restored branch moved a row a second time
 
-A model that corrected restored branches found it on running nodes. The row shows under both new keys, with no conflict.
+A model that corrected restored branches found it on running nodes. A branch inserted a row, was backed up, changed the row's key and was merged.
+The restored copy gave the row another key, and the row showed under both, with no conflict. Its deletion of the row was lost likewise.
 
-**Cause.** The pending deletion is applied under the row's old key.
+**Cause.** A merge delivers net work, so the old key had no tombstone to conflict with.
 
-**Fix.** None yet. It could be applied at the destination of the earlier move.
+**Fix.** The second merge writes the tombstone that the first one omitted, and then follows the usual rules. It finds the row's new key by the
+marks of a key update. Writing such tombstones in every merge was rejected: they would delete an offline node's row with that key.
 
-**Test.** `test/knownbugs/testdata/restored_branch_moves_row_again.py`, expected to fail.
+**Test.** `TestRestoredBranchRemovesARowThatALaterMergeOmitted` in `internal/branch`.
+
+**Cost.** Such a merge scans the table once. Not measured.

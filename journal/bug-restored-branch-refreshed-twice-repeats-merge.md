@@ -1,9 +1,12 @@
-# A restored branch that is refreshed twice repeats a merge (open)
+# A restored branch that was refreshed twice repeated a merge
 
-A model that corrected restored branches found it on running nodes. The merge opens needless conflicts.
+A model that corrected restored branches found it on running nodes. The merge opened needless conflicts.
 
-**Cause.** The first refresh's own commit probably counts in `CarriedTips`.
+**Cause.** The second refresh listed the first one's commit among the tips that it carried. No other copy of the branch can merge that commit, so the
+carried work never counted as merged.
 
-**Fix.** None yet. None was attempted.
+**Fix.** A refresh's own commit is no tip, since it stands only for the tips that it carries.
 
-**Test.** `test/knownbugs/testdata/restored_branch_refreshed_twice_repeats_merge.py`, expected to fail.
+**Test.** `TestRestoredBranchThatWasRefreshedBeforeItsMergeArrived` in `internal/branch`, with up to three refreshes.
+
+**Cost.** None.

@@ -91,13 +91,15 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 	}
 	transaction.AddSchemaChanges(changes)
 	branchTables := work.view.GetCatalog().Tables
+	moved := &movedRows{target: transaction.GetView(), keysByTable: map[commit.TableID]map[uint32][]byte{}}
 	set := changeset.ChangeSet{
 		Kind: commit.KindMerge, Tables: transaction.GetCatalog().Tables,
 		Chunks: groupChangedRows(commits, omitted),
 		NewEditor: func(id commit.TableID) changeset.Editor {
 			editor := &mergeEditor{
 				rows: work.view.NewRowReader(id), destinations: work.view.NewRowReader(id),
-				change: merge.BranchChange{State: &work.state, Table: branchTables[id], Before: new(merge.Row), IsRefresh: isRefresh},
+				findMovedRow: func(identity uint32) ([]byte, error) { return moved.findKey(id, identity) },
+				change:       merge.BranchChange{State: &work.state, Table: branchTables[id], Before: new(merge.Row), IsRefresh: isRefresh},
 			}
 			for index := range omitted {
 				if omitted[index].table == id && omitted[index].column == 0 {
@@ -166,6 +168,7 @@ func (w *unmergedWork) extendDrops(changes []schema.Change, target *store.View) 
 type mergeEditor struct {
 	// Both read the branch: rows the changed key, and destinations the keys that its row moved to.
 	rows, destinations *store.RowReader
+	findMovedRow       func(identity uint32) ([]byte, error)
 	change             merge.BranchChange
 	omitted            []*omittedWork // of columns
 }
@@ -195,6 +198,9 @@ func (e *mergeEditor) EditRow(draft *merge.Draft, changed *changeset.Row, stored
 		return nil // only an omitted commit wrote the row
 	}
 	err = e.change.FollowMoves(&timeline, func(key []byte) (merge.Timeline, error) { return changeset.ReadTimeline(e.destinations, key) })
+	if err == nil {
+		err = draft.AddOmittedTombstone(&e.change, e.findMovedRow)
+	}
 	if err == nil {
 		draft.MergeBranch(&e.change)
 	}

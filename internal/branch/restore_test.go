@@ -1,13 +1,17 @@
 package branch
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/commit"
+	"meshdb/internal/history"
 	ht "meshdb/internal/history/historytest"
 	"meshdb/internal/merge"
+	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 	"meshdb/internal/value"
 )
@@ -79,8 +83,11 @@ func TestRestoredBranchAgainstLaterMerge(t *testing.T) {
 }
 
 func TestRestoredBranchThatWasRefreshedBeforeItsMergeArrived(t *testing.T) {
-	for _, hasNewEdit := range []bool{false, true} {
-		t.Run(fmt.Sprintf("new edit %t", hasNewEdit), func(t *testing.T) {
+	for _, test := range []struct {
+		refreshCount int
+		hasNewEdit   bool
+	}{{1, false}, {1, true}, {2, false}, {3, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			node, server := storetest.NewNode(t, "clinic"), storetest.NewNode(t, "server")
 			node.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, title TEXT, body TEXT)")
 			ht.Insert(node, "notes", 1, "base", "base")
@@ -96,7 +103,9 @@ func TestRestoredBranchThatWasRefreshedBeforeItsMergeArrived(t *testing.T) {
 			require.NoError(t, err)
 			defer opened.Close()
 			restored := testManager{opened, t}
-			restored.refresh("work")
+			for range test.refreshCount {
+				restored.refresh("work")
+			}
 
 			manager.merge("work")
 			server.Pull(node)
@@ -104,7 +113,7 @@ func TestRestoredBranchThatWasRefreshedBeforeItsMergeArrived(t *testing.T) {
 			deleteRow(server, "notes", 2)
 			node.Pull(server)
 			expectedRow := "1|backup|later"
-			if hasNewEdit {
+			if test.hasNewEdit {
 				restored.useBranch("work", func(branch *storetest.Node) { ht.Update(branch, "notes", 1, "title", "restored") })
 				expectedRow = "1|restored|later"
 			}
@@ -157,4 +166,113 @@ func TestRestoredBranchEditsARowThatALaterMergeOmitted(t *testing.T) {
 			})
 		}
 	}
+}
+
+func openBackup(t *testing.T, node *storetest.Node) testManager {
+	opened, err := OpenManager(node.Store, "backup")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, opened.Close()) })
+	return testManager{opened, t}
+}
+
+func TestRestoredBranchRemovesARowThatALaterMergeOmitted(t *testing.T) {
+	const deletion = 0
+	removeRow := func(branch *storetest.Node, newID int64) {
+		if newID == deletion {
+			deleteRow(branch, "notes", 5)
+			return
+		}
+		branch.Write(func(w *storetest.Writer) {
+			require.NoError(t, w.Move(w.GetTable("notes"), w.EncodeKey("notes", 5), []value.Value{value.FromInteger(newID), value.FromText("backup")}))
+		})
+	}
+	for name, test := range map[string]struct {
+		mergedID, restoredID int64
+		reusesKey            bool
+		expectedRows         []string
+		conflictCount        int
+	}{
+		"two keys":                {6, 7, false, []string{"1|other", "6|backup", "7|backup"}, 1},
+		"two keys and a new row":  {6, 7, true, []string{"1|other", "6|backup", "7|backup"}, 1},
+		"one key":                 {6, 6, false, []string{"1|other", "6|backup"}, 0},
+		"key update and deletion": {6, deletion, false, []string{"1|other", "6|backup"}, 1},
+		"deletion and key update": {deletion, 7, false, []string{"1|other"}, 2},
+		"two deletions":           {deletion, deletion, false, []string{"1|other"}, 0},
+	} {
+		runWithAndWithoutRefresh(t, name, func(t *testing.T, refresh func(testManager)) {
+			node := storetest.NewNode(t, "clinic")
+			node.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT)")
+			manager := openTestManager(t, node)
+			manager.create("work")
+			manager.useBranch("work", func(branch *storetest.Node) {
+				ht.Insert(branch, "notes", 1, "other")
+				ht.Insert(branch, "notes", 5, "backup")
+			})
+			require.NoError(t, manager.Backup(ctx, "backup"))
+			manager.useBranch("work", func(branch *storetest.Node) { removeRow(branch, test.mergedID) })
+			manager.merge("work")
+			rowsBefore := node.ListRows("notes")
+
+			restored := openBackup(t, node)
+			restored.useBranch("work", func(branch *storetest.Node) {
+				if removeRow(branch, test.restoredID); test.reusesKey {
+					ht.Insert(branch, "notes", 5, "new")
+				}
+			})
+			refresh(restored)
+			result := restored.merge("work")
+			require.Equal(t, test.expectedRows, node.ListRows("notes"))
+			require.Len(t, node.ListConflicts(), test.conflictCount, node.DescribeConflicts())
+			if test.conflictCount > 0 {
+				_, err := history.Revert(ctx, node.Store, []string{result.Commit.String()}, history.CommitOptions{})
+				require.NoError(t, err)
+				require.Equal(t, rowsBefore, node.ListRows("notes"))
+				require.Empty(t, node.DescribeConflicts())
+			}
+		})
+	}
+}
+
+// TestRestoredBranchAgainstLegacyMerge restores a backup whose epoch the record of the later merge does not name.
+func TestRestoredBranchAgainstLegacyMerge(t *testing.T) {
+	runWithAndWithoutRefresh(t, "notes", func(t *testing.T, refresh func(testManager)) {
+		node := storetest.NewNode(t, "clinic")
+		node.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT)")
+		for id := range 3 {
+			ht.Insert(node, "notes", id+1, "base")
+		}
+		manager := openTestManager(t, node)
+		manager.create("work")
+		manager.useBranch("work", func(branch *storetest.Node) {
+			ht.Update(branch, "notes", 1, "body", "withdrawn")
+			ht.Update(branch, "notes", 2, "body", "kept")
+			ht.Insert(branch, "notes", 4, "withdrawn")
+		})
+		require.NoError(t, manager.Backup(ctx, "backup"))
+		require.NoError(t, manager.Close())
+		manager = openTestManager(t, node)
+		manager.useBranch("work", func(branch *storetest.Node) {
+			ht.Update(branch, "notes", 1, "body", "base")
+			deleteRow(branch, "notes", 4)
+		})
+		handle, err := manager.Acquire("work")
+		require.NoError(t, err)
+		transaction := node.Begin()
+		settings, err := handle.source.addUnmergedWork(ctx, transaction, false)
+		require.NoError(t, err)
+		var record mergeRecord
+		require.NoError(t, json.Unmarshal(settings[0].Value, &record))
+		record.Tips = nil
+		settings[0].Value = history.EncodeJSON(record)
+		_, err = history.CommitOptions{}.Commit(ctx, transaction, commit.KindMerge, settings, store.AllConstraintConflicts)
+		require.NoError(t, err)
+		handle.Release()
+
+		restored := openBackup(t, node)
+		restored.useBranch("work", func(branch *storetest.Node) { ht.Update(branch, "notes", 3, "body", "restored") })
+		refresh(restored)
+		restored.merge("work")
+		require.Equal(t, []string{"1|base", "2|kept", "3|restored", "4|withdrawn"}, node.ListRows("notes"))
+		require.Len(t, node.ListConflicts(), 2, node.DescribeConflicts())
+	})
 }

@@ -37,6 +37,7 @@ type mergeRecord struct {
 	Tips []causal.Dot `json:"tips"`
 
 	commit causal.Dot
+	clock  causal.Clock
 }
 
 func (m manifest) getFirstID() string { return cmp.Or(m.FirstID, m.ID) }
@@ -63,7 +64,7 @@ type unmergedWork struct {
 	state merge.BranchState
 	// ranges holds the commits, newest epoch first.
 	ranges []causal.Range
-	// tips has the last commit of each range, and the manifest's CarriedTips until a merge has recorded them.
+	// tips has the last commit of each range but the carrier's, and the manifest's CarriedTips until a merge has recorded them.
 	tips []causal.Dot
 	// mergedPositions has the last commit of each merge.
 	mergedPositions []causal.Dot
@@ -78,7 +79,7 @@ func (s source) findUnmergedWorkOn(node *store.Store) (*unmergedWork, error) {
 // listMerges returns the merges in target of every copy of the branch.
 func (m manifest) listMerges(target *store.View) (merges []mergeRecord, err error) {
 	scanErr := target.ScanSettings(m.getSettingPrefix(), func(_ string, version store.SettingVersion) {
-		if record := (mergeRecord{commit: version.Dot}); len(version.Value) > 0 {
+		if record := (mergeRecord{commit: version.Dot, clock: version.Clock}); len(version.Value) > 0 {
 			err = errors.Join(err, json.Unmarshal(version.Value, &record))
 			merges = append(merges, record)
 		}
@@ -113,6 +114,9 @@ func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
 			work.state.MergeCommits[record.commit] = true
 		} else if !work.state.Held.Covers(record.commit) {
 			work.state.ForeignMerges[record.commit] = true
+			if len(record.Tips) == 0 && work.state.Held[record.Position.Epoch] == 0 {
+				work.state.LegacyMergeClock = max(work.state.LegacyMergeClock, record.clock)
+			}
 		}
 	}
 	merged := graph.Expand(positions)
@@ -125,7 +129,10 @@ func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
 	for dots := slices.Clone(work.view.GetHeads()); len(dots) == 1 && !merged.Covers(dots[0]) && !work.state.Base.Covers(dots[0]); {
 		record, _ := graph.GetRecord(dots[0].Epoch)
 		work.ranges = append(work.ranges, causal.Range{Epoch: record.Epoch, First: merged[record.Epoch] + 1, Last: dots[0].Sequence})
-		work.tips = append(work.tips, dots[0])
+		// The carrier stands for the carried tips. Another copy of the branch merges those, and never the carrier.
+		if dots[0] != s.manifest.Carrier {
+			work.tips = append(work.tips, dots[0])
+		}
 		work.state.Merged[record.Epoch], dots[0] = merged[record.Epoch], record.Continues
 	}
 	return work, nil

@@ -12,9 +12,8 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	if change.isDiscarded() || len(d.row.Versions) == 0 && !change.After.IsShown() {
 		return
 	}
-	// A merge of another copy of the branch leaves no tombstone of a row that the branch had inserted and then deleted or moved.
-	isRemovedByForeignMerge := len(d.row.Versions) == 0 && len(change.State.ForeignMerges) > 0 && change.Before.IsShown() &&
-		!change.State.Base.Covers(change.Before.Versions[0].Dot) && !change.isAnotherRow()
+	isRemovedByForeignMerge := len(d.row.Versions) == 0 &&
+		(change.isRemovedByForeignMerge() && !change.isAnotherRow() || change.mayRepeatLegacyMerge(commit.PresenceColumn))
 	if len(d.row.Versions) == 0 {
 		// The node lacks the whole row, even if an earlier merge skipped it because its table was dropped.
 		change = &BranchChange{State: &BranchState{Base: change.State.Base}, Table: change.Table, Before: new(Row), After: change.After, Key: change.Key}

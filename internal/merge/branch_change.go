@@ -20,6 +20,9 @@ type BranchState struct {
 	MergeCommits map[causal.Dot]bool
 	// ForeignMerges holds those that merged a state which this copy of the branch lacks, as after a restore from a backup.
 	ForeignMerges map[causal.Dot]bool
+	// LegacyMergeClock is the clock of the last of those that format 1 or 2 made, and whose record does not say which commits of this
+	// copy it covers, or zero. Earlier commits can only open conflicts.
+	LegacyMergeClock causal.Clock
 }
 
 // IsUnmerged reports whether dot, a commit of the branch, is newer than its last merge.
@@ -186,7 +189,8 @@ func (c *BranchChange) relate(version *Version) relation {
 	// A private origin can be a commit from before a refresh, which Held lacks.
 	hasOrigin := func(held Version) bool { return held.Origin == dot }
 	switch {
-	case !isOwn && !c.State.Held.Covers(dot) && !slices.ContainsFunc(c.Before.GetRegister(version.Column), hasOrigin):
+	case !isOwn && !c.State.Held.Covers(dot) && !slices.ContainsFunc(c.Before.GetRegister(version.Column), hasOrigin),
+		c.mayRepeatLegacyMerge(version.Column):
 		return relationEdit
 	case slices.ContainsFunc(c.After.GetRegister(version.Column), func(held Version) bool {
 		return !c.State.IsUnmerged(held.Dot) && (isOwn || held.GetOrigin() == version.GetOrigin()) && bytes.Equal(held.Value, version.Value)

@@ -220,7 +220,9 @@ func (d *Draft) respellKey(presence value.Value, isReplaceable func(*Version) bo
 	if !slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool {
 		return isLive(&version) && version.Priority != commit.Pending && !isReplaceable(&version)
 	}) {
-		d.supersede(func(version *Version) bool { return isLive(version) && (!version.isKeyWrite() || isReplaceable(version)) })
+		d.supersede(func(version *Version) bool {
+			return isLive(version) && (!version.isKeyWrite() || isReplaceable(version))
+		})
 		d.writePresence(presence, false, commit.Derived)
 	}
 }

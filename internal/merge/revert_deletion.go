@@ -118,9 +118,11 @@ func (d *Draft) revertDeletion(target *Effect) {
 func (d *Draft) revertAddedDeletion(target *Effect) {
 	d.supersedeExpected(isColumn)
 	d.rewritePriorCells(target, d.row.IsDeleted())
-	if len(d.row.GetPresence()) > 1 {
-		d.supersede(func(version *Version) bool { return !isColumn(version.Column) && version.Dot == target.Dot })
-	}
+	// An effective deletion of target stays if the row has no other presence; see AddOmittedTombstone.
+	hasOther := slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool { return version.Dot != target.Dot })
+	d.supersede(func(version *Version) bool {
+		return !isColumn(version.Column) && version.Dot == target.Dot && (hasOther || !version.isEffectiveDeletion())
+	})
 }
 
 // proposeRow holds the values of the row that target removed in conflicts, where the key's current row differs. A row
