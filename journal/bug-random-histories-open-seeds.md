@@ -1,12 +1,16 @@
-# Three of 20,000 random histories still fail
+# Three of 20,000 random histories failed
 
-Found by `TestRandomHistories`. They are not fixed. Reverting a deletion with its `restore` on two running nodes did not show the first
-fault, so it needs more steps. `TestOpenRandomHistoriesStillFail` expects them to fail. Replay one with
-`go test ./internal/branch -run 'RandomHistories/^13368$' -histories 20000`.
+Found by `TestRandomHistories`. One was the product's fault, and two were the test's. All three are in `regressionSeeds`, and
+`internal/sim/testdata/reverted_resolutions` has a minimal history of each kind.
 
-- Seeds 13368 and 13564: a `restore` has shown a surviving edit. A revert that includes that `restore` leaves the row shown with the
-  older value, and the edit in an `update` conflict. The probable cause is that a second step undoes the deletion, and `Draft.hadLostTo`
-  then ranks the edit below the deleted value.
-- Seed 18713: reverting `keep` for a conflict between two spellings of a key does not reopen that conflict. The cause is not traced.
+**Seed 18713.** Reverting `keep` for two spellings of a key did not reopen their conflict. The revert of a plain update of the spelling did
+nothing either, and reported success. The key also held the insertion of an earlier row, which a third node had made concurrently.
+`Draft.respellKey` took that version for a later edit of the spelling. It now ignores the insertions of earlier rows, for branch merges too. The fix
+changes no format.
+
+**Seeds 13368 and 13564.** Two nodes edit a cell, the row is deleted with the winning value, and `restore` shows the losing one. One revert of
+the deletion and the restore then shows the winning value again, with the other in an `update` conflict. The test called that a displaced edit.
+But it is the state before both commits, it is what two separate reverts give, and the manual describes it. Leaving the losing value shown
+would keep the effect of the reverted restore. For exactly that pair of targets, the test now requires the deleted value to be shown and the edit to be held.
 
 Run many seeds as several processes. One process with 20,000 seeds and `GOGC=400` grew to 110 GB.

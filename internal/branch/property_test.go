@@ -25,7 +25,7 @@ import (
 var historyCount = flag.Int("histories", 24, "number of random histories in TestRandomHistories")
 
 // regressionSeeds are histories that have shown a fault.
-var regressionSeeds = []int{1104, 1433, 1728, 4592, 4979, 6557, 8630, 10689}
+var regressionSeeds = []int{1104, 1433, 1728, 4592, 4979, 6557, 8630, 10689, 13368, 13564, 18713}
 
 // TestRandomHistories mixes multi-row writes, reverts, branch merges, resolutions and garbage collection on
 // three nodes, and checks each step against the promises. A subtest's name is its seed.
@@ -195,8 +195,8 @@ func readRows(t *testing.T, node *storetest.Node) map[string]*storedRow {
 	return rows
 }
 
-// hadLost reports whether edit is outranked by a version that a commit superseded for which isUndone is true.
-func (r *storedRow) hadLost(edit merge.Version, isUndone func(merge.Version) bool) bool {
+// findWinner returns the highest of edit and the versions that a commit superseded for which isUndone is true.
+func (r *storedRow) findWinner(edit merge.Version, isUndone func(merge.Version) bool) *merge.Version {
 	isRemoved := map[commit.Reference]bool{}
 	for _, record := range r.records {
 		for _, superseded := range record.Versions {
@@ -211,7 +211,19 @@ func (r *storedRow) hadLost(edit merge.Version, isUndone func(merge.Version) boo
 			}
 		}
 	}
-	return ranked.Versions[0].GetID() != edit.GetID()
+	return &ranked.Versions[0]
+}
+
+// isUndoneWithRestore reports whether isUndone is true for the commit deletion, and for a resolution that restored the row
+// from that deletion and is its only presence version.
+func (r *storedRow) isUndoneWithRestore(deletion causal.Dot, isUndone func(merge.Version) bool) bool {
+	restore := r.Versions[0]
+	return len(r.GetPresence()) == 1 && restore.Kind == commit.KindResolution && isUndone(restore) &&
+		slices.ContainsFunc(r.records, func(record merge.Supersession) bool {
+			return record.By.Dot == restore.Dot && slices.ContainsFunc(record.Versions, func(superseded merge.Version) bool {
+				return superseded.Dot == deletion && superseded.Column == commit.PresenceColumn && isUndone(superseded)
+			})
+		})
 }
 
 // rowChange describes a failure of requireEditsKept.
@@ -248,10 +260,15 @@ func (h *randomHistory) requireEditsKept(node *storetest.Node, before map[string
 			register := after[name].GetRegister(version.Column)
 			change := rowChange{name, version, row, after[name], mayReplace}
 			hasValue := func(kept merge.Version) bool { return slices.Equal(kept.Value, version.Value) }
+			deleted := row.findWinner(version, func(by merge.Version) bool { return row.isUndoneWithRestore(by.Dot, mayReplace) })
 			switch isFirst := row.GetRegister(version.Column)[0].GetID() == version.GetID() && version.Generation == row.GetGeneration(); {
+			case isFirst && row.IsShown() && after[name].IsShown() && deleted.GetID() != version.GetID() && !mayReplace(*deleted):
+				// Undoing a restore and its deletion gives the state before both, in which the edit had lost.
+				require.Equal(h.t, deleted.Value, register[0].Value, "a deleted value did not return: %s", change)
+				require.True(h.t, slices.ContainsFunc(register, hasValue), "an edit was lost: %s", change)
 			case isFirst && row.IsShown():
 				require.Equal(h.t, version, register[0], "an edit was displaced: %s", change)
-			case isFirst && after[name].GetGeneration() == version.Generation && !row.hadLost(version, mayReplace):
+			case isFirst && after[name].GetGeneration() == version.Generation && row.findWinner(version, mayReplace).GetID() == version.GetID():
 				require.True(h.t, hasValue(register[0]), "an edit of a deleted row was displaced: %s", change)
 			default:
 				// Equal values agree, so one version can stand for several hidden ones.

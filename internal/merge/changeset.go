@@ -212,10 +212,11 @@ func (d *Draft) proposePresence(presence Version) {
 }
 
 // respellKey replaces the live presence versions of a shown row, unless an effective one is not replaceable. A losing
-// spelling that is not replaceable stays.
+// spelling that is not replaceable stays, and so does the insertion of an earlier row with the key.
 func (d *Draft) respellKey(presence value.Value, isReplaceable func(*Version) bool) {
 	isLive := func(version *Version) bool {
-		return !isColumn(version.Column) && !version.IsDeletion() && !version.isAffirmationBefore(d.generation)
+		return !isColumn(version.Column) && !version.IsDeletion() && !version.isAffirmationBefore(d.generation) &&
+			(version.Generation == d.generation || version.Priority == commit.Pending)
 	}
 	if !slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool {
 		return isLive(&version) && version.Priority != commit.Pending && !isReplaceable(&version)
