@@ -8,5 +8,5 @@ Found by the history tester, a model. A laptop that held a deleted row's values 
 Accepting the laptop's values would bring back outdated ones without a conflict, which is `bug-restore-after-deletion-marker-returns-stale-value.md`.
 The refusal loses nothing: `history` shows the values, and an `INSERT` returns the row to its children. `docs/retention.md` says so.
 
-Another model confirmed that the refusal is right: with an update before the deletion, format 2 restored the outdated value. No Go test has a marker
-of format 2 yet.
+Another model confirmed that the refusal is right: with an update before the deletion, format 2 restored the outdated value. `TestLocalValuesAreRestoredOnlyIfTheMarkerHasTheirChecksum`
+shows the refusal.

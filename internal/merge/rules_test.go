@@ -209,3 +209,37 @@ func TestMergeBranch(t *testing.T) {
 		})
 	}
 }
+
+// A marker of format 1 or 2 has a zero clock in place of its checksum.
+func TestLocalValuesAreRestoredOnlyIfTheMarkerHasTheirChecksum(t *testing.T) {
+	for _, test := range []struct {
+		name        string
+		clinic      []string
+		hasChecksum bool
+		expectedErr error
+	}{
+		{"unchanged row", []string{"delete"}, true, nil},
+		{"updated row", []string{"phone=222", "delete"}, true, ErrContentCollected},
+		{"unchanged row, format 2", []string{"delete"}, false, ErrContentCollected},
+		{"updated row, format 2", []string{"phone=222", "delete"}, false, ErrContentCollected},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			clinic, laptop := newReplicas(t)
+			laptop.write("name=Eve")
+			clinic.writeAll(test.clinic)
+			clinic.collectAll()
+			if !test.hasChecksum {
+				clinic.row.Versions[0].Clock = 0
+			}
+			var delta RowDelta
+			require.NoError(t, delta.Extract(&clinic.row, laptop.applied))
+			require.NoError(t, laptop.row.Join(&delta, laptop.applied, clinic.applied))
+			require.Equal(t, "deleted !delete", laptop.describe())
+
+			var draft Draft
+			draft.Reset(laptop.table, &laptop.row, commit.KindResolution)
+			require.ErrorIs(t, draft.Restore(new(laptop.getTimeline().GetTombstone(laptop.table))), test.expectedErr)
+			require.Equal(t, test.expectedErr == nil, draft.GetRow().IsShown())
+		})
+	}
+}
