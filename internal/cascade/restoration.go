@@ -279,6 +279,9 @@ func (r *Restoration) scanChildren(key *schema.ForeignKey, parentKey []byte, ref
 	isSeparate := func(dot causal.Dot) bool { return !slices.Contains(r.tombstone.Deletions, dot) }
 	for _, kind := range []searchKind{searchDeletedChildren, searchDetachedChildren} {
 		found, err := r.searchRows(search{key, kind})
+		if err == nil {
+			err = r.checkRecordsComplete(key, parentKey, found)
+		}
 		if err == nil && !r.tombstone.HasRetainedChildren {
 			err = r.checkChildrenKnown(key, parentKey, found)
 		}
@@ -293,6 +296,24 @@ func (r *Restoration) scanChildren(key *schema.ForeignKey, parentKey []byte, ref
 			for _, previousKey := range child.previousKeys {
 				r.visitor.VisitCandidate(key.Child, previousKey)
 			}
+		}
+	}
+	return nil
+}
+
+// checkRecordsComplete reports the incomplete rows of found that the deletions of the row in progress wrote.
+func (r *Restoration) checkRecordsComplete(key *schema.ForeignKey, parentKey []byte, found *searchResult) error {
+	for _, deletion := range r.tombstone.Deletions {
+		childKeys := found.incompleteRows[deletion]
+		if len(childKeys) == 0 {
+			continue
+		}
+		delete(found.incompleteRows, deletion)
+		for _, childKey := range childKeys {
+			r.visitor.VisitCandidate(key.Child, childKey)
+		}
+		if err := r.visitor.ReportUnknownChildren(key, parentKey); err != nil {
+			return err
 		}
 	}
 	return nil

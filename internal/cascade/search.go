@@ -45,6 +45,19 @@ type searchResult struct {
 	byWriter map[causal.Dot][][]byte
 	// unknownWriters holds the commits that deleted or detached a row whose reference is collected.
 	unknownWriters map[causal.Dot]bool
+	// incompleteRows holds, by writer, the keys of those rows that have its record, but not the reference in it.
+	incompleteRows map[causal.Dot][][]byte
+}
+
+// addIncompleteRow adds the row of timeline at key to incompleteRows if the record of writer lacks the value at one
+// of positions, or any from which that can be generated.
+func (s *searchResult) addIncompleteRow(timeline *merge.Timeline, key []byte, writer causal.Dot, table *schema.Table, positions []int) {
+	isGenerated := slices.ContainsFunc(positions, func(position int) bool { return table.Columns[position].Generated.IsSet() })
+	if slices.ContainsFunc(table.Columns, func(column *schema.Column) bool {
+		return (isGenerated || slices.Contains(positions, table.GetPosition(column.ID))) && timeline.LacksSupersededValue(writer, column.ID)
+	}) {
+		s.incompleteRows[writer] = append(s.incompleteRows[writer], bytes.Clone(key))
+	}
 }
 
 func (s *searchResult) addCandidate(reference string, row candidate) {
@@ -56,7 +69,7 @@ func (r *Restoration) searchRows(scan search) (*searchResult, error) {
 	if found := r.searches[scan]; found != nil {
 		return found, nil
 	}
-	found := &searchResult{map[string][]candidate{}, map[causal.Dot][][]byte{}, map[causal.Dot]bool{}}
+	found := &searchResult{map[string][]candidate{}, map[causal.Dot][][]byte{}, map[causal.Dot]bool{}, map[causal.Dot][][]byte{}}
 	if r.searches[scan] = found; scan.kind == searchDetachedChildren {
 		return found, r.scanDetachedChildren(scan.key, found)
 	}
@@ -76,15 +89,26 @@ func (t *tombstoneReader) getLastValues(table *schema.Table, key []byte, row *me
 	return t.projection.GetValues(table, key, t.draft.GetRow())
 }
 
+// getPartialValues returns the last values of row that are retained, or nil unless those include the columns at positions.
+func (t *tombstoneReader) getPartialValues(
+	table *schema.Table, key []byte, row *merge.Row, tombstone *merge.Tombstone, positions []int,
+) ([]value.Value, error) {
+	if slices.ContainsFunc(positions, func(position int) bool {
+		return !slices.Contains(table.Primary.Positions, position) && len(tombstone.Last.GetRegister(table.Columns[position].ID)) == 0
+	}) {
+		return nil, nil
+	}
+	partial := merge.Row{Versions: slices.Concat(row.Versions[:1], tombstone.Last.Versions)}
+	partial.Versions[0].Generation = tombstone.Last.GetGeneration()
+	return t.projection.GetHiddenValues(table, key, &partial)
+}
+
 // scanDeletedRows adds each deleted row under its last value. It skips a child that a primary key update moved.
 func (r *Restoration) scanDeletedRows(scan search, found *searchResult) error {
 	table, index, encode := scan.key.Child, scan.key.ChildIndex, EncodeReference
 	if scan.kind == searchDeletedParents {
 		table, index, encode = scan.key.Parent, scan.key.ParentIndex, EncodeReferenced
 	}
-	isInKey := !slices.ContainsFunc(index.Positions[:scan.key.ColumnCount], func(position int) bool {
-		return !slices.Contains(table.Primary.Positions, position)
-	})
 	var reader tombstoneReader
 	return r.source.ScanKeysWithRemovals(table.ID, func(key []byte, row *merge.Row) error {
 		if scan.kind == searchDeletedChildren && row.GetGeneration() > 0 {
@@ -100,10 +124,12 @@ func (r *Restoration) scanDeletedRows(scan search, found *searchResult) error {
 		if err != nil {
 			return err
 		}
-		values, err := reader.getLastValues(table, key, row, new(timeline.GetTombstone(table)))
-		if err == nil && values == nil && isInKey {
-			values, err = reader.projection.GetHiddenValues(table, key, row)
+		tombstone := timeline.GetTombstone(table)
+		values, err := reader.getLastValues(table, key, row, &tombstone)
+		if err == nil && values == nil {
+			values, err = reader.getPartialValues(table, key, row, &tombstone, index.Positions[:scan.key.ColumnCount])
 		}
+		found.addIncompleteRow(timeline, key, deleters[0], table, index.Positions[:scan.key.ColumnCount])
 		if values == nil {
 			found.unknownWriters[deleters[0]] = true
 		} else {
@@ -180,7 +206,7 @@ func (r *Restoration) scanDetachedChildren(key *schema.ForeignKey, found *search
 	}
 	return r.findNullReferences(key, func(childKey []byte) error {
 		childKey = bytes.Clone(childKey)
-		trace := detachmentTrace{key: key, sources: sources, unknownWriters: found.unknownWriters}
+		trace := detachmentTrace{key: key, sources: sources, found: found}
 		if err := r.traceDetachment(&trace, childKey, causal.Dot{}); err != nil || len(trace.Writers) == 0 {
 			return err
 		}
@@ -213,9 +239,9 @@ type detachmentTrace struct {
 	merge.Detachment
 	key *schema.ForeignKey
 	// sources holds the previous key of each moved row of the table.
-	sources        map[moveDestination][]byte
-	previousKeys   [][]byte
-	unknownWriters map[causal.Dot]bool
+	sources      map[moveDestination][]byte
+	previousKeys [][]byte
+	found        *searchResult
 }
 
 // traceDetachment traces the NULL reference of the row at childKey or, unless move is zero, of the row that move took
@@ -243,7 +269,8 @@ func (r *Restoration) traceDetachment(trace *detachmentTrace, childKey []byte, m
 				return err
 			}
 		} else if !slices.ContainsFunc(row.GetPresence(), func(presence merge.Version) bool { return presence.GetOrigin() == writer }) {
-			trace.unknownWriters[writer] = true
+			trace.found.unknownWriters[writer] = true
+			trace.found.addIncompleteRow(timeline, childKey, writer, table, trace.key.ChildIndex.Positions[:1])
 		}
 	}
 	return nil

@@ -253,6 +253,9 @@ func (e *revertEditor) EditRow(draft *merge.Draft, changed *changeset.Row, store
 			}
 		}
 		e.effect.MovedFrom = e.moves[moveTarget{e.effect.Dot, e.table.ID, string(changed.Key)}]
+		if err := draft.CheckRevert(&e.effect); err != nil {
+			return classifyContentError(err, e.table)
+		}
 		draft.Revert(&e.effect)
 	}
 	return nil

@@ -53,3 +53,21 @@ func (d *Draft) listOtherDeletions(version Version, target *Effect) []Version {
 			slices.ContainsFunc(own, func(other Version) bool { return other.GetOrigin() == original.GetOrigin() })
 	})
 }
+
+// CheckRevert returns ErrContentCollected if a resolution without a record has taken the place of target's deletion. It can
+// have repeated that deletion, or deleted the row anew after a restore, and Revert treats the two differently.
+func (d *Draft) CheckRevert(target *Effect) error {
+	if !target.Written.IsDeleted() || slices.Contains(d.row.ListDeletions(), target.Dot) {
+		return nil
+	}
+	isUnknown := func(other Version) bool {
+		return other.Kind == commit.KindResolution && !other.isDrafted() && d.getTimeline().findRecord(other.Dot) == nil
+	}
+	for _, version := range d.row.GetPresence() {
+		if version.isEffectiveDeletion() && version.mayRepeatDeletion() && !version.hasOtherMove(target) &&
+			slices.ContainsFunc(d.listOtherDeletions(version, target), isUnknown) {
+			return ErrContentCollected
+		}
+	}
+	return nil
+}

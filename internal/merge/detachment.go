@@ -43,3 +43,12 @@ func (t *Timeline) ReadRemovedRow(by causal.Dot) *Row {
 	removed, _ := t.readSuperseded(by)
 	return &removed
 }
+
+// LacksSupersededValue reports whether the record of the commit by names a version of column whose value is collected. A
+// concurrent commit had superseded that version, and lost its own record before by arrived.
+func (t *Timeline) LacksSupersededValue(by causal.Dot, column commit.ColumnID) bool {
+	record := t.findRecord(by)
+	return record != nil && slices.ContainsFunc(record.Versions, func(version Version) bool {
+		return version.Column == column && version.Value == nil && t.getSuperseded()[version.GetReference()] == nil
+	})
+}

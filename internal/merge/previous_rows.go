@@ -11,7 +11,7 @@ import (
 
 // PreviousRow is a row that was deleted or replaced, and whose key another row has taken.
 type PreviousRow struct {
-	// Row has the presence and the last shown version of each column.
+	// Row has the presence and the last shown version of each column, unless that is collected.
 	Row
 	// Deletions is as in Tombstone.
 	Deletions []causal.Dot
@@ -66,7 +66,7 @@ func (t *Timeline) ListPreviousRows(table *schema.Table, key []byte) (rows []*Pr
 		sortVersions(versions)
 		removed := Row{Versions: versions}
 		generation := removed.GetGeneration()
-		if !isComplete || !removed.IsShown() || generation >= latest || !removal.IsDeletion() && removal.Generation <= generation {
+		if !removed.IsShown() || generation >= latest || !removal.IsDeletion() && removal.Generation <= generation {
 			continue
 		}
 		row := byGeneration[generation]
