@@ -17,7 +17,7 @@ import (
 	"meshdb/internal/store"
 )
 
-// This file turns account statements into settings. go-mysql-server binds and authorizes them. Its own execution matches
+// This file turns account statements into settings. go-mysql-server binds them. Its own execution matches
 // an account's host as a login does, and a REVOKE there removes more or less than it names.
 
 // errAccountStatementInProgram exists because any member can write a trigger or procedure, which an administrator
@@ -207,7 +207,8 @@ func listImpliedPrivileges(revoke *plan.Revoke) (implied []plan.Privilege) {
 	return append(implied, plan.Privilege{Type: plan.PrivilegeType_GrantOption})
 }
 
-// expandPrivileges returns the grants, without their account, that statement gives, and those of added at its level.
+// expandPrivileges returns the grants, without their account, that statement gives, and those of added at its level. It
+// fails unless the session's account may grant the former.
 func expandPrivileges(ctx *sql.Context, statement plan.Grant, added ...plan.Privilege) ([]grant, error) {
 	switch statement.ObjectType {
 	case plan.ObjectType_Table:
@@ -223,6 +224,12 @@ func expandPrivileges(ctx *sql.Context, statement plan.Grant, added ...plan.Priv
 	user := newEmptyUser(accountName{"grantee", "%"})
 	statement.Users = []plan.UserName{{Name: user.User, Host: user.Host}}
 	_, err := executeOnAccounts(ctx, &statement, user)
+	if given := listGrants(user); err == nil && len(given) == 0 { // USAGE needs GRANT OPTION too
+		statement.Privileges = []plan.Privilege{{Type: plan.PrivilegeType_GrantOption}}
+		_, err = expandPrivileges(ctx, statement)
+	} else if err == nil {
+		err = getSession(ctx).state.getActivePrivileges().checkGrantor(given)
+	}
 	if statement.Privileges = added; err == nil {
 		_, err = executeOnAccounts(ctx, &statement, user)
 	}

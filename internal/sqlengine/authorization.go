@@ -1,6 +1,8 @@
 package sqlengine
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -100,12 +102,20 @@ func (s *accountSession) CanSeeTable(databaseName, tableName string) bool {
 
 var _ backend.ObjectSession = (*sessionState)(nil)
 
-// authorizationHandler leaves to go-mysql-server's handler, which it embeds, what package access does not check: the
-// verbs of most schema, account and administrative statements, and whether a table is visible.
+// procedureReaderPrivileges lists the privileges on a database of which any one shows the text of its procedures.
+var procedureReaderPrivileges = []sql.PrivilegeType{
+	sql.PrivilegeType_Select, sql.PrivilegeType_CreateRoutine, sql.PrivilegeType_AlterRoutine, sql.PrivilegeType_Execute,
+}
+
+// authorizationHandler leaves to go-mysql-server's handler, which it embeds, only the
+// verbs of account and administrative statements.
 type authorizationHandler struct{ sql.AuthorizationHandler }
 
 func (h authorizationHandler) HandleAuth(ctx *sql.Context, state sql.AuthorizationQueryState, request sqlparser.AuthInformation) error {
 	privileges := getSession(ctx).state.getActivePrivileges()
+	if _, isHandled := privilegesByVerb[request.AuthType]; isHandled {
+		return privileges.checkTargets(ctx, request)
+	}
 	switch request.AuthType {
 	case sqlparser.AuthType_SELECT, sqlparser.AuthType_INSERT, sqlparser.AuthType_REPLACE, sqlparser.AuthType_UPDATE, sqlparser.AuthType_DELETE:
 		if request.AuthType == sqlparser.AuthType_SELECT || request.TargetType == sqlparser.AuthTargetType_SingleTableIdentifier {
@@ -113,8 +123,17 @@ func (h authorizationHandler) HandleAuth(ctx *sql.Context, state sql.Authorizati
 		}
 	case sqlparser.AuthType_CALL, sqlparser.AuthType_TRIGGER, sqlparser.AuthType_CREATE_VIEW:
 		return nil
-	case sqlparser.AuthType_FOREIGN_KEY: // the library requires REFERENCES on the child
-		request.AuthType = sqlparser.AuthType_ALTER
+	case sqlparser.AuthType_PROCESS: // see processList.Processes
+		return nil
+	case sqlparser.AuthType_SHOW_CREATE_PROCEDURE:
+		if slices.ContainsFunc(procedureReaderPrivileges, func(privilege sql.PrivilegeType) bool {
+			return privileges.HasPrivilege(privilege, cmp.Or(request.TargetNames[0], ctx.GetCurrentDatabase()), "")
+		}) {
+			return nil
+		}
+		return sql.ErrPrivilegeCheckFailed.New(privileges.GetName())
+	case sqlparser.AuthType_GRANT_PRIVILEGE, sqlparser.AuthType_REVOKE_PRIVILEGE: // see checkGrantor
+		return nil
 	case sqlparser.AuthType_SUPER:
 		if privileges.HasPrivilege(sql.PrivilegeType_Super, "", "") {
 			return nil
@@ -127,6 +146,9 @@ func (h authorizationHandler) HandleAuth(ctx *sql.Context, state sql.Authorizati
 		if host := request.TargetNames[1]; host != ctx.Client().Address && (host != "" || ctx.Client().Address != "%") {
 			request.TargetNames = []string{"", host}
 		}
+	}
+	if request.TargetType == sqlparser.AuthTargetType_Global || request.TargetType == sqlparser.AuthTargetType_Ignore {
+		ctx = privileges.ctx // it has no current database, whose privileges the library would take for global ones
 	}
 	return h.AuthorizationHandler.HandleAuth(ctx, state, request)
 }

@@ -261,3 +261,63 @@ func TestSessionsDoNotShareTheRoutinesTable(t *testing.T) {
 		}))
 	}
 }
+
+func TestPrivilegeOnCurrentDatabaseIsNotGlobal(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(privilegeSchema + "; CALL mesh_branch('trial'); GRANT INSERT ON main.t TO ada; CREATE USER bob; GRANT SELECT ON *.* TO bob;" +
+		"GRANT ALL ON other.* TO ada WITH GRANT OPTION; GRANT ALL ON `main@trial`.* TO ada WITH GRANT OPTION; GRANT CREATE ON fresh.* TO ada")
+	for _, database := range []string{"other", "main@trial"} {
+		ada := node.openSession("ada", database)
+		for script, number := range map[string]int{
+			"DROP DATABASE main": 1044, "DROP SCHEMA IF EXISTS main": 1044, "CREATE DATABASE study": 1044, "ALTER DATABASE main COLLATE utf8mb4_bin": 1044,
+			"PREPARE s FROM 'DROP DATABASE main'; EXECUTE s": 1044, "CREATE PROCEDURE remove() DROP DATABASE main; CALL remove()": 1044,
+			"GRANT SELECT ON *.* TO ada": 1142, "GRANT ALL ON *.* TO ada": 1142, "REVOKE SELECT ON *.* FROM bob": 1142,
+			"GRANT USAGE ON *.* TO ada WITH GRANT OPTION": 1142, "GRANT USAGE ON *.* TO ada": 1142, "GRANT CLONE_ADMIN ON *.* TO ada": 1142, "REVOKE ALL, GRANT OPTION FROM bob": 1142,
+			"REVOKE ALL ON *.* FROM bob": 1142, "GRANT INSERT ON main.t TO bob": 1142, "SHOW CREATE PROCEDURE main.p": 1142,
+			"GRANT EXECUTE ON PROCEDURE mesh_revert TO ada": 1142, "GRANT EXECUTE ON PROCEDURE main.p TO ada": 1142,
+		} {
+			ada.requireError(script, number)
+		}
+		ada.execute("GRANT SELECT ON t TO bob; GRANT ALL ON * TO bob; REVOKE ALL ON * FROM bob; GRANT EXECUTE ON PROCEDURE remove TO bob; SHOW CREATE PROCEDURE remove")
+	}
+	node.openSession("ada", "main").execute("DROP DATABASE other; CREATE DATABASE fresh")
+}
+
+func TestGrantorNeedsThePrivilegeOnAProcedure(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(privilegeSchema + "; GRANT SELECT ON main.* TO ada WITH GRANT OPTION; CREATE USER bob; GRANT EXECUTE ON PROCEDURE mesh_branch TO ada WITH GRANT OPTION")
+	ada := node.openSession("ada", "main")
+	ada.requireError("GRANT EXECUTE ON PROCEDURE p TO ada", 1142)
+	ada.execute("GRANT EXECUTE ON PROCEDURE mesh_branch TO bob; REVOKE EXECUTE ON PROCEDURE mesh_branch FROM bob")
+}
+
+func TestAlterPrivilegeCoversIndexes(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(privilegeSchema + "; GRANT ALTER ON t TO ada; GRANT INDEX ON audit TO ada; GRANT SELECT ON u TO ada")
+	ada := node.openSession("ada", "main")
+	ada.execute("ALTER TABLE t ADD INDEX i (a); ALTER TABLE main.t RENAME INDEX i TO j; ALTER TABLE t DROP INDEX j; CREATE INDEX i ON audit (n)")
+	ada.requireError("ALTER TABLE u ADD INDEX i (b)", 1142)
+	ada.requireError("ALTER TABLE audit ADD PRIMARY KEY (n)", 1142)
+}
+
+func TestAccountWithoutTablePrivilegesSeesOnlyItsProcesses(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(privilegeSchema + "; GRANT EXECUTE ON main.* TO ada; GRANT RELOAD ON *.* TO ada")
+	ada := node.openSession("ada", "main")
+	ada.requireRows("SHOW TABLES")
+	ada.requireRows("SELECT table_name FROM information_schema.columns WHERE table_schema = 'main'")
+	ada.requireError("SHOW CREATE TABLE t", 1142)
+	ada.requireError("DESCRIBE t", 1142)
+	require.Len(t, ada.execute("SHOW PROCESSLIST"), 1)
+}
+
+func TestDatabaseWithSlashHasItsOwnPrivileges(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE DATABASE `main/old`; CREATE TABLE `main/old`.t (n INT); CREATE USER ada, bob;" +
+		"GRANT ALL ON main.* TO ada; GRANT SELECT ON `main/old`.* TO ada; GRANT ALL ON `main/old`.* TO bob")
+	ada, bob := node.openSession("ada", "main/old"), node.openSession("bob", "")
+	for _, script := range []string{"ALTER TABLE t ADD m INT", "TRUNCATE t", "CREATE TABLE u (n INT)", "RENAME TABLE u TO v", "DROP TABLE t"} {
+		ada.requireError(script, 1142)
+		bob.execute("USE `main/old`;" + script)
+	}
+}

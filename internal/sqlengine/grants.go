@@ -42,6 +42,12 @@ func (g grant) getAccount() accountName { return accountName{g.User, g.Host} }
 
 func (g grant) getRole() accountName { return accountName{g.RoleUser, g.RoleHost} }
 
+// isOnBuiltInProcedure reports whether g is one that no privilege of a wider level covers.
+func (g grant) isOnBuiltInProcedure() bool {
+	_, isBuiltIn := procedures[g.Routine]
+	return isBuiltIn
+}
+
 func parseGrantKey(key string) (g grant, _ error) {
 	err := json.Unmarshal([]byte(strings.TrimPrefix(key, grantKeyPrefix)), &g)
 	return g, err

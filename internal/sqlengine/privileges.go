@@ -75,8 +75,41 @@ func (p Privileges) HasPrivilege(privilege sql.PrivilegeType, database, table st
 // HasAnyPrivilege reports whether the account has any privilege on a table or, if table is empty, in database.
 func (p Privileges) HasAnyPrivilege(database, table string) bool {
 	held := p.getPrivilegeSet()
-	inDatabase := held.Database(database)
-	return held.Count() > 0 || inDatabase.Count() > 0 || inDatabase.Table(table).HasPrivileges() || table == "" && inDatabase.HasPrivileges()
+	if table == "" {
+		return held.Count() > 0 || held.Database(database).HasPrivileges()
+	}
+	return slices.ContainsFunc(tablePrivileges, func(privilege sql.PrivilegeType) bool { return p.HasPrivilege(privilege, database, table) })
+}
+
+// tablePrivileges lists the privileges that apply to a table or view.
+var tablePrivileges = []sql.PrivilegeType{
+	sql.PrivilegeType_Select, sql.PrivilegeType_Insert, sql.PrivilegeType_Update, sql.PrivilegeType_Delete, sql.PrivilegeType_Create,
+	sql.PrivilegeType_Drop, sql.PrivilegeType_References, sql.PrivilegeType_Index, sql.PrivilegeType_Alter,
+	sql.PrivilegeType_CreateView, sql.PrivilegeType_ShowView, sql.PrivilegeType_Trigger, sql.PrivilegeType_GrantOption,
+}
+
+// holdsGrant reports whether the account has the privilege of checked, at its level or a wider one.
+func (p Privileges) holdsGrant(checked grant) bool {
+	privilege, _ := sql.PrivilegeTypeFromString(checked.Privilege)
+	held := p.getPrivilegeSet()
+	if checked.DynamicPrivilege != "" {
+		return held.HasDynamic(checked.DynamicPrivilege)
+	}
+	return checked.Routine != "" && held.Database(checked.Database).Routine(checked.Routine, checked.IsProcedure).Has(privilege) ||
+		!checked.isOnBuiltInProcedure() && p.HasPrivilege(privilege, checked.Database, checked.Table)
+}
+
+// checkGrantor fails unless the account may grant and revoke grants: it needs each, and GRANT OPTION at its level. As in
+// MySQL, UPDATE on the database mysql is enough.
+func (p Privileges) checkGrantor(grants []grant) error {
+	for _, checked := range grants {
+		option := checked
+		option.Privilege, option.DynamicPrivilege = sql.PrivilegeType_GrantOption.String(), ""
+		if !p.HasPrivilege(sql.PrivilegeType_Update, "mysql", "") && (!p.holdsGrant(checked) || !p.holdsGrant(option)) {
+			return sql.ErrPrivilegeCheckFailed.New(p.GetName())
+		}
+	}
+	return nil
 }
 
 // CanExecute is CanCall for a built-in or a stored procedure.

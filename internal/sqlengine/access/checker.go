@@ -115,11 +115,15 @@ func (s scope) requirePrivileges(checked table, privileges ...sql.PrivilegeType)
 
 func (s scope) newDenial(command string, denied table) error {
 	if !s.Account.HasAnyPrivilege(denied.databaseName, "") {
-		return mysql.NewSQLError(mysql.ERDBAccessDenied, "42000", "Access denied for user %s to database '%s'", s.Account.GetName(), denied.databaseName)
+		return s.newDatabaseDenial(denied.databaseName)
 	}
 	const errorTableAccessDenied = 1142
 	return mysql.NewSQLError(errorTableAccessDenied, "42000", "%s command denied to user %s for `%s`.`%s`",
 		command, s.Account.GetName(), denied.databaseName, denied.name)
+}
+
+func (s scope) newDatabaseDenial(databaseName string) error {
+	return mysql.NewSQLError(mysql.ERDBAccessDenied, "42000", "Access denied for user %s to database '%s'", s.Account.GetName(), databaseName)
 }
 
 // checkValue uses reflection, because sqlparser.Walk skips many clauses.
@@ -188,6 +192,8 @@ func (s scope) checkNode(pointer reflect.Value) (err error) {
 		return s.checkDelete(node)
 	case *sqlparser.DDL:
 		err = s.checkDefinition(node)
+	case *sqlparser.DBDDL:
+		err = s.checkDatabase(node)
 	case *sqlparser.Show:
 		err = s.checkShow(node)
 	case *sqlparser.ShowGrants:

@@ -3,6 +3,7 @@ package access
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -12,6 +13,15 @@ import (
 )
 
 // This file checks the statements that read and write no rows themselves.
+
+// checkDatabase requires the privilege of the statement's verb on the database that it names.
+func (s scope) checkDatabase(definition *sqlparser.DBDDL) error {
+	privilege, _ := sql.PrivilegeTypeFromString(strings.ToUpper(definition.Action))
+	if name := cmp.Or(definition.DBName, s.databaseName); name != "" && !s.Account.HasPrivilege(privilege, name, "") {
+		return s.newDatabaseDenial(name)
+	}
+	return nil
+}
 
 // checkDefinition checks views and triggers, and the other tables that the definition of a table names.
 func (s scope) checkDefinition(definition *sqlparser.DDL) (err error) {
@@ -24,6 +34,9 @@ func (s scope) checkDefinition(definition *sqlparser.DDL) (err error) {
 		return cmp.Or(err, s.requirePrivileges(view, sql.PrivilegeType_CreateView))
 	case definition.TriggerSpec != nil:
 		return s.checkTrigger(definition)
+	case definition.IndexSpec != nil && definition.IndexSpec.Type == sqlparser.PrimaryStr: // the library accepts INDEX
+		altered, err := s.findTable(definition.Table, sqlparser.TableIdent{})
+		return cmp.Or(err, s.requirePrivileges(altered, sql.PrivilegeType_Alter))
 	case definition.OptLike != nil:
 		for _, name := range definition.OptLike.LikeTables {
 			template, findErr := s.findTable(name, sqlparser.TableIdent{})
@@ -81,13 +94,13 @@ func (s scope) checkTrigger(definition *sqlparser.DDL) error {
 	return s.requirePrivileges(target, sql.PrivilegeType_Trigger)
 }
 
-// checkShow requires some privilege on a view that is described. The plan builder checks that for a table.
+// checkShow requires some privilege on a table or view that is described.
 func (s scope) checkShow(show *sqlparser.Show) error {
 	if show.ShowTablesOpt != nil {
 		s.databaseName = cmp.Or(show.ShowTablesOpt.DbName, s.databaseName)
 	}
 	shown, err := s.findTable(show.Table, sqlparser.TableIdent{})
-	if shown.view != nil && !s.Account.HasAnyPrivilege(shown.databaseName, shown.name) {
+	if (shown.view != nil || shown.definition != nil) && !s.Account.HasAnyPrivilege(shown.databaseName, shown.name) {
 		return s.newDenial("SHOW", shown)
 	}
 	return err

@@ -88,7 +88,7 @@ func (d *database) GetTableNames(ctx *sql.Context) ([]string, error) {
 		names[i] = table.Name
 	}
 	return slices.DeleteFunc(names, func(name string) bool {
-		return d.showsDeclarations && !ctx.Session.(ObjectSession).CanSeeTable(d.Name(), name)
+		return (d.showsDeclarations || getTransaction(ctx).Statement.IsQuery) && !ctx.Session.(ObjectSession).CanSeeTable(d.Name(), name)
 	}), nil
 }
 
