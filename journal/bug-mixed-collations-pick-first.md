@@ -2,6 +2,8 @@
 
 The manual listed it as a difference. The result depended on the order of the operands, where MySQL fails.
 
-The test of comparisons now also covers the set operations that compare rows, `REGEXP`, `LOCATE`, `INSTR`, `FIND_IN_SET`, `GREATEST` and `LEAST`. It does not cover `REPLACE()`, or checks and generated columns, whose stored definitions must keep a result.
+The test of comparisons now also covers the set operations that compare rows, `REGEXP`, `LOCATE`, `INSTR`, `FIND_IN_SET`, `GREATEST` and `LEAST`. A second fix added `REPLACE`, `SUBSTRING_INDEX`, `TRIM`, the other `REGEXP_` functions, a call with a position, and the comparison of text that `CONCAT` or `COALESCE` combines from such a mix.
 
-`TestMixedCollationsAreRefusedWhereCompared` shows it. No cost was measured.
+A new check or generated column is refused too. A stored one keeps its result, and a dump can declare one, so that it can be restored.
+
+`TestMixedCollationsAreRefusedWhereCompared` and `TestMixedCollationsAreRefusedInDeclarations` show it. No cost was measured.

@@ -4,7 +4,7 @@ The syntax tester, a model, found it on running nodes. `IN (SELECT ... FROM (...
 
 **Cause.** The fix that evaluates a random subquery for each row also searched its derived tables.
 
-**Fix.** The search stops at a derived table. One under `=` or a correlated `EXISTS` can still be drawn again, as in format 2.
+**Fix.** The search stops at a derived table. One under `=` or a correlated `EXISTS` needed [another fix](bug-random-table-is-drawn-in-each-subquery-run.md).
 
 **Test.** `TestRandomSampleIsDrawnOnce`.
 

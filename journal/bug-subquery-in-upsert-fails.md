@@ -1,9 +1,11 @@
-# A subquery in `ON DUPLICATE KEY UPDATE` fails (open)
+# A subquery in `ON DUPLICATE KEY UPDATE` failed
 
-A model that corrected upserts noticed it, and it repeats on running nodes, with error 1105.
+A model that corrected upserts noticed it, and it repeated on running nodes, with error 1105.
 
-**Cause.** The library does not give the subquery an executor.
+**Cause.** An `INSERT` whose values are all literals takes a shortcut through the library's analyzer, which skips the analysis of subqueries.
 
-**Fix.** None yet. None was attempted.
+**Fix.** A rule of that shortcut runs the two rules that analyze subqueries. `VALUES(column)` inside a subquery is still refused, as in MariaDB; a row alias works there.
 
-**Test.** `test/knownbugs/testdata/subquery_in_upsert_fails.py`, expected to fail.
+**Test.** `TestUpsertEvaluatesSubqueries`.
+
+**Cost.** Not measured. A statement without a subquery tests one flag.

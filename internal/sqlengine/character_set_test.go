@@ -25,3 +25,9 @@ func TestLatin1ConnectionReadsLatin1AndSendsASCII(t *testing.T) {
 	node.root.requireError("SET NAMES klingon", 1115)
 	node.root.requireRows("SET NAMES utf8; SET character_set_results = NULL; SELECT * FROM t WHERE name = 'café'", "café")
 }
+
+func TestSetNamesReadsItsCollation(t *testing.T) {
+	session := newTestNode(t).root
+	session.requireError("SET NAMES utf8mb4 COLLATE utf8mb4_uca1400_ai_ci", 1273)
+	session.requireRows("SET NAMES binary COLLATE binary; SELECT @@collation_connection", "binary")
+}

@@ -103,6 +103,8 @@ var kindCodes = map[*errorkinds.Kind]errorCode{
 	sql.ErrCheckConstraintViolated:                {3819, "HY000"},
 	sql.ErrValueOutOfRange:                        {1264, "22003"},
 	types.ErrLengthBeyondLimit:                    {1406, "22001"},
+	types.ErrConvertingToTimeType:                 {1292, "22007"},
+	sql.ErrCollationUnknown:                       {1273, "HY000"},
 	sql.ErrColumnNumberDoesNotMatch:               {1222, "21000"},
 	sql.ErrLoopLabelNotFound:                      {1308, "42000"},
 	sql.ErrCursorNotFound:                         {1324, "42000"},

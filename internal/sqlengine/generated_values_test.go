@@ -35,6 +35,7 @@ func TestDateInTextDefaultHasNoTimeOfDay(t *testing.T) {
 
 func TestGeneratedColumnKeepsItsCollationMix(t *testing.T) {
 	session := newTestNode(t).root
+	session.execute("SET foreign_key_checks = 0, sql_mode = 'NO_AUTO_VALUE_ON_ZERO'") // only a dump can declare the mix
 	session.requireRows(`CREATE TABLE t (id INT PRIMARY KEY, g CHAR(1) COLLATE utf8mb4_general_ci, u CHAR(1) COLLATE utf8mb4_unicode_ci,
 			is_equal INT AS (IF(g = u, 1, 0)), CHECK (g <= u));
 		INSERT INTO t VALUES (1, 'a', 'b', DEFAULT); INSERT INTO t (id, g, u) SELECT 2, g, u FROM t; UPDATE t SET u = 'A';

@@ -181,10 +181,31 @@ func TestStrictWriteFailsIfCheckDividesByZero(t *testing.T) {
 func TestMixedCollationsAreRefusedWhereCompared(t *testing.T) {
 	session := newTestNode(t).root
 	session.execute("CREATE TABLE t (a TEXT COLLATE utf8mb4_general_ci, b TEXT COLLATE utf8mb4_0900_as_cs); INSERT INTO t VALUES ('a', 'A')")
-	for _, query := range []string{"LOCATE(a, b)", "GREATEST(a, b)", "FIND_IN_SET(a, b)", "a REGEXP b", "a FROM t UNION SELECT b", "a FROM t EXCEPT SELECT b"} {
+	for _, query := range []string{
+		"LOCATE(a, b)", "GREATEST(a, b)", "FIND_IN_SET(a, b)", "a REGEXP b", "a FROM t UNION SELECT b", "a FROM t EXCEPT SELECT b",
+		"REPLACE(a, b, '')", "SUBSTRING_INDEX(a, b, 1)", "TRIM(a FROM b)", "LOCATE(a, b, 1)", "REGEXP_SUBSTR(a, b)", "REGEXP_REPLACE(a, b, '')",
+		"CONCAT(a, b) = 'aa'", "UPPER(COALESCE(a, b)) LIKE 'a'",
+	} {
 		session.requireError("SELECT "+query+" FROM t", 1267)
 	}
 	session.requireRows("SELECT CONCAT(a, b), LOCATE(a, b COLLATE utf8mb4_general_ci) FROM t", "aA 1")
+	session.requireRows("SELECT CONCAT(a, b) = 'aa' COLLATE utf8mb4_general_ci, MD5(CONCAT(a, b)) = '', REPLACE(a, 'a', 1) FROM t", "1 0 1")
+}
+
+func TestMixedCollationsAreRefusedInDeclarations(t *testing.T) {
+	session := newTestNode(t).root
+	const columns = "a TEXT COLLATE utf8mb4_general_ci, b TEXT COLLATE utf8mb4_0900_as_cs"
+	session.execute("CREATE TABLE t (" + columns + ")")
+	for _, declaration := range []string{"CHECK (a <> b)", "c INT AS (a IN (b, 'x'))", "c TEXT AS (REPLACE(a, b, ''))", "c INT AS (COALESCE(a, b) = 'x')"} {
+		session.requireError("CREATE TABLE u ("+columns+", "+declaration+")", 1267)
+		session.requireError("ALTER TABLE t ADD "+declaration, 1267)
+	}
+	session.execute("ALTER TABLE t ADD CHECK (a <> b COLLATE utf8mb4_general_ci)")
+
+	// A dump can hold such a declaration. Its table accepts writes and other schema changes.
+	session.execute("SET foreign_key_checks = 0, sql_mode = 'NO_AUTO_VALUE_ON_ZERO'; CREATE TABLE loaded (" + columns + ", c INT AS (a = b), CHECK (a = b)); " +
+		"SET foreign_key_checks = 1, sql_mode = DEFAULT")
+	session.requireRows("ALTER TABLE loaded ADD n INT, ADD CHECK (n > 0); INSERT INTO loaded (a, b) VALUES ('a', 'A'); SELECT c FROM loaded", "1")
 }
 
 // Go leaves the conversion of such a DOUBLE to an integer to the processor.

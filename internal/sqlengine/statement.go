@@ -81,7 +81,7 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 			getVariable[int8](ctx, "unique_checks") == 0
 		properties := backend.Statement{
 			InsertedTable: tree.Table.Name.String(), InsertedColumns: tree.Columns,
-			AllowsDuplicates: allowsDuplicates, AllowsInvalidRows: allowsDuplicates && isLoadingDump(ctx),
+			AllowsDuplicates: allowsDuplicates, AllowsInvalidRows: allowsDuplicates && backend.IsLoadingDump(ctx),
 		}
 		return runChange(properties, func() (resultSet, error) { return s.executeInsert(ctx, statement) })
 	case *sqlparser.Delete:
@@ -117,11 +117,6 @@ func (s *Session) runStatement(ctx *sql.Context, statement parsedStatement) (res
 	default:
 		return s.runQuery(ctx, statement, tree)
 	}
-}
-
-// isLoadingDump reports whether the session has the other settings that a dump sets beside unique_checks = 0.
-func isLoadingDump(ctx *sql.Context) bool {
-	return getVariable[int8](ctx, "foreign_key_checks") == 0 && sql.LoadSqlMode(ctx).String() == sql.NoAutoValueOnZero
 }
 
 // startExecution hands a statement to go-mysql-server.

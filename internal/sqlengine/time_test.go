@@ -51,3 +51,25 @@ func TestPartialDatesAreRefusedOutsideGeneratedColumns(t *testing.T) {
 		REPLACE INTO t (born) VALUES ('2023-00-00'); SELECT COUNT(*) FROM t WHERE birth_year IS NULL AND DATEDIFF(born, born) IS NULL
 		AND born < DATE '2024-03-01' AND YEAR('0000-00-00') = 0`, "5")
 }
+
+func TestUnixTimestampOfComputedArgument(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (at DATETIME(3)); INSERT INTO t VALUES ('2020-01-01 00:00:00.5'); SET @day = '2020-01-01'")
+	for argument, expected := range map[string]string{
+		"(SELECT '2020-01-01')": "1577836800.000000", "(SELECT MAX(at) FROM t)": "1577836800.500", "DATE((SELECT at FROM t))": "1577836800",
+		"CONCAT((SELECT 2020), '-01-01')": "1577836800.000000", "(SELECT NULL)": "NULL", "CONCAT(@day, ' 00:00:00.25')": "1577836800.25", "@day": "1577836800",
+	} {
+		session.requireRows("SELECT UNIX_TIMESTAMP("+argument+")", expected)
+	}
+}
+
+func TestNumberAssignedToTimeKeepsFraction(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY, span TIME(3) DEFAULT 1.25, computed TIME(2) AS (id + 0.25))")
+	session.requireRows("INSERT INTO t (id, span) VALUES (1, 123456.789), (2, 0), (3, DEFAULT); UPDATE t SET span = -12.25 WHERE id = 2; "+
+		"SELECT span, computed FROM t", "12:34:56.789 00:00:01.25", "-00:00:12.250 00:00:02.25", "00:00:01.250 00:00:03.25")
+	session.requireError("UPDATE t SET span = 99.5", 1292)
+	for _, number := range []string{"20200101123456", "20200101123456.5", "'-655360000'"} {
+		session.requireError("INSERT INTO t (id, span) VALUES (4, "+number+")", 1264)
+	}
+}

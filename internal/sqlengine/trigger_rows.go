@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -46,6 +47,31 @@ func listAssignedColumns(assignments *plan.UpdateExprs) (names []string) {
 	return names
 }
 
+// fireBeforeUpdate also corrects each ON UPDATE CURRENT_TIMESTAMP column that neither the statement, at assignedPositions,
+// nor a trigger assigns.
+func (s *Session) fireBeforeUpdate(ctx *sql.Context, target backend.TriggerTable, oldRow, newRow sql.Row, assignedPositions []int) error {
+	if err := s.fireTriggers(ctx, target, sqlparser.BeforeStr, sqlparser.UpdateStr, oldRow, newRow); err != nil {
+		return err
+	}
+	triggers, err := s.triggers.listTriggers(ctx, target)
+	if err != nil {
+		return err
+	}
+	for _, trigger := range triggers {
+		if trigger.Definition.TriggerSpec.Event == sqlparser.UpdateStr {
+			assignedPositions = slices.Concat(assignedPositions, listPositions(target, trigger.ListAssignedColumns()))
+		}
+	}
+	return target.CorrectUpdateTimes(ctx, oldRow, newRow, assignedPositions)
+}
+
+func listPositions(target backend.TriggerTable, columnNames []string) (positions []int) {
+	for _, name := range columnNames {
+		positions = append(positions, target.GetColumns().IndexOfColName(name))
+	}
+	return positions
+}
+
 func (s *Session) enableDeleteTriggers(ctx *sql.Context, deletion *plan.DeleteFrom) error {
 	for _, written := range deletion.GetDeleteTargets() {
 		if _, _, err := s.enableTriggers(ctx, written, nil); err != nil {
@@ -61,6 +87,15 @@ func (s *Session) enableInsertTriggers(ctx *sql.Context, insert *plan.InsertInto
 		s.visitRowsOf(insert.Source, target.HideAutoIncrement(func(ctx *sql.Context, row sql.Row) error {
 			return s.fireTriggers(ctx, target, sqlparser.BeforeStr, sqlparser.InsertStr, nil, row)
 		}))
+	}
+	if hasTriggers && insert.OnDupExprs.HasUpdates() {
+		assignedPositions := listPositions(target, listAssignedColumns(insert.OnDupExprs))
+		s.transaction.Statement.FireTriggers = func(ctx *sql.Context, target backend.TriggerTable, time, event string, oldRow, newRow sql.Row) error {
+			if time == sqlparser.BeforeStr && event == sqlparser.UpdateStr {
+				return s.fireBeforeUpdate(ctx, target, oldRow, newRow, assignedPositions)
+			}
+			return s.fireTriggers(ctx, target, time, event, oldRow, newRow)
+		}
 	}
 	return err
 }

@@ -202,7 +202,7 @@ func (e *updateExecution) completeRow(ctx *sql.Context, target *updateTarget, ol
 		err = target.ComputeGenerated(newRow)
 	}
 	if err == nil && target.hasTriggers {
-		err = e.session.fireTriggers(ctx, target.TriggerTable, sqlparser.BeforeStr, sqlparser.UpdateStr, oldRow, newRow)
+		err = e.session.fireBeforeUpdate(ctx, target.TriggerTable, oldRow, newRow, target.assignedPositions)
 	}
 	if err != nil || !target.hasTriggers && !e.update.Ignore {
 		return isChanged, err

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/stretchr/testify/require"
 )
 
@@ -194,4 +196,83 @@ func TestRandomSampleIsDrawnOnce(t *testing.T) {
 		session.requireRows("UPDATE t SET n = 0; UPDATE t SET n = 1 WHERE id IN (SELECT id FROM (SELECT id FROM t ORDER BY RAND() LIMIT 5) AS sample); "+
 			"SELECT SUM(n) FROM t", "5")
 	}
+}
+
+func TestRandomTableIsComputedOnce(t *testing.T) {
+	session := newTestNode(t).root
+	const sample = "(SELECT id AS k FROM t ORDER BY RAND() LIMIT 20)"
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE VIEW sample AS SELECT k FROM " + sample + " AS d; " +
+		"INSERT INTO t WITH RECURSIVE c (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM c WHERE id < 60) SELECT id, 0 FROM c")
+	for script, expected := range map[string]string{
+		"SELECT COUNT(*) FROM t WHERE id = (SELECT k FROM (SELECT id AS k FROM t ORDER BY RAND() LIMIT 1) AS d)":                                         "1",
+		"SELECT COUNT(*) FROM t WHERE EXISTS (SELECT 1 FROM " + sample + " AS d WHERE d.k = t.id)":                                                       "20",
+		"SELECT COUNT(*) FROM t WHERE NOT EXISTS (SELECT 1 FROM sample WHERE k = t.id)":                                                                  "40",
+		"WITH d AS " + sample + " SELECT SUM(EXISTS (SELECT 1 FROM d WHERE d.k = t.id)) FROM t":                                                          "20",
+		"SELECT COUNT(DISTINCT (SELECT CONCAT(k, t.n) FROM (SELECT UUID() AS k) AS d)) FROM t":                                                           "1",
+		"SELECT COUNT(DISTINCT (SELECT k FROM (SELECT CONCAT(UUID(), t.n) AS k) AS d)) FROM t":                                                           "60",
+		"SELECT COUNT(DISTINCT (SELECT (SELECT UUID()))) FROM t":                                                                                         "60",
+		"BEGIN; UPDATE t SET n = 1 WHERE EXISTS (SELECT 1 FROM " + sample + " AS d WHERE d.k = t.id); SELECT SUM(n) INTO @n FROM t; ROLLBACK; SELECT @n": "20",
+	} {
+		for range 4 {
+			session.requireRows(script, expected)
+		}
+	}
+	session.execute("PREPARE draw FROM 'SELECT k FROM (SELECT UUID() AS k) AS d'")
+	require.NotEqual(t, session.execute("EXECUTE draw"), session.execute("EXECUTE draw"))
+}
+
+func TestUpsertEvaluatesSubqueries(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE stock (id INT PRIMARY KEY, n INT); CREATE TABLE deliveries (id INT PRIMARY KEY, n INT); " +
+		"INSERT INTO deliveries VALUES (1, 5), (2, 7)")
+	for assigned, expected := range map[string][]string{
+		"(SELECT SUM(n) FROM deliveries)":                                     {"12", "12", "30"},
+		"(SELECT d.n FROM deliveries AS d WHERE d.id = stock.id) + VALUES(n)": {"15", "27", "30"},
+		"(SELECT d.n FROM deliveries AS d WHERE d.id * 10 = new.n)":           {"5", "7", "30"},
+		"id IN (SELECT id FROM deliveries WHERE n > 5)":                       {"0", "1", "30"},
+		"EXISTS (SELECT 1 FROM deliveries AS d WHERE d.id > stock.id)":        {"1", "0", "30"},
+	} {
+		alias := ""
+		if strings.Contains(assigned, "new.") {
+			alias = " AS new"
+		}
+		for range 5 { // a plan is reused after a few executions
+			session.requireRows("DELETE FROM stock; INSERT INTO stock VALUES (1, 0), (2, 0); INSERT INTO stock VALUES (1, 10), (2, 20), (3, 30)"+alias+
+				" ON DUPLICATE KEY UPDATE n = "+assigned+"; SELECT n FROM stock ORDER BY id", expected...)
+		}
+	}
+	session.requireError("INSERT INTO stock VALUES (1, 0) ON DUPLICATE KEY UPDATE n = (SELECT n FROM deliveries)", mysql.ERSubqueryNo1Row)
+}
+
+func TestUpdateTimeFollowsBeforeTriggers(t *testing.T) {
+	for _, write := range []string{"UPDATE t SET n = %d", "INSERT INTO t (id) VALUES (1) ON DUPLICATE KEY UPDATE n = %d"} {
+		for _, test := range []struct {
+			body, assignments string
+			assignedNumber    int
+			expected          string
+		}{
+			{"SET NEW.revision = OLD.revision + 1", "", 0, "0 1 1"},
+			{"SET NEW.n = OLD.n", "", 5, "0 0 0"},
+			{"SET NEW.revision = NEW.changed > OLD.changed", "", 5, "5 1 1"},
+			{"SET NEW.revision = 7, NEW.changed = OLD.changed", "", 0, "0 7 0"},
+			{"SET NEW.revision = 7", ", changed = changed", 0, "0 7 0"},
+		} {
+			session := newTestNode(t).root
+			session.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT, revision INT, changed DATETIME ON UPDATE CURRENT_TIMESTAMP); " +
+				"INSERT INTO t VALUES (1, 0, 0, '2001-01-01'); CREATE TRIGGER revise BEFORE UPDATE ON t FOR EACH ROW " + test.body)
+			session.requireRows(fmt.Sprintf(write, test.assignedNumber)+test.assignments+"; SELECT n, revision, changed > '2001-01-01' FROM t", test.expected)
+		}
+	}
+}
+
+func TestDefaultInsideExpressionIsRefused(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT DEFAULT 7); INSERT INTO t VALUES (1, 1, 1)")
+	for _, statement := range []string{
+		"UPDATE t SET a = (DEFAULT(b))", "UPDATE t SET a = COALESCE(DEFAULT(b), 0)", "INSERT INTO t (id, a) VALUES (2, (DEFAULT(b)))",
+		"INSERT INTO t (id) VALUES (1) ON DUPLICATE KEY UPDATE a = (DEFAULT)", "SELECT DEFAULT(b) FROM t", "DELETE FROM t WHERE DEFAULT(b)",
+	} {
+		session.requireError(statement, mysql.ERNotSupportedYet)
+	}
+	session.requireRows("SET sql_mode = DEFAULT; UPDATE t SET b = DEFAULT(b); INSERT INTO t VALUES (2, DEFAULT, DEFAULT); SELECT * FROM t", "1 1 7", "2 NULL 7")
 }

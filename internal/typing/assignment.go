@@ -31,6 +31,8 @@ func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.T
 		return CoerceToNumber(ctx, assigned)
 	case columnClass == classTime && sourceClass == classDate:
 		return Coerce(ctx, assigned, newTimeType(getScale(source)))
+	case columnClass == classTime && sourceClass == classDecimal: // go-mysql-server rounds it to whole seconds
+		return CoerceToText(ctx, assigned)
 	case columnClass == classDate && (sourceClass.isNumber() || sourceClass == classText):
 		return &assignedDate{Conversion{assigned, types.DatetimeMaxPrecision}}
 	case types.IsInteger(columnType) && (sourceClass == classDouble || sourceClass == classText):

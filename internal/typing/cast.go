@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -29,22 +31,36 @@ func injectCharacterSetCast(syntax *sqlparser.ConvertExpr) sqlparser.Expr {
 	}
 }
 
-// castVariableToDatetime casts an argument of UNIX_TIMESTAMP that reads a variable. The library would evaluate it without a context.
-func castVariableToDatetime(listed sqlparser.SelectExpr) {
+// convertArgumentToDatetime converts an argument of UNIX_TIMESTAMP that is not a literal. To find its precision, the
+// library would evaluate any other type before analysis, and without a context.
+func convertArgumentToDatetime(listed sqlparser.SelectExpr) {
 	argument, isExpression := listed.(*sqlparser.AliasedExpr)
 	if !isExpression {
 		return
+	} else if _, isLiteral := argument.Expr.(*sqlparser.SQLVal); isLiteral {
+		return
 	}
-	readsVariable := false
-	RewriteSyntax(&sqlparser.ParenExpr{Expr: argument.Expr}, func(node any) any {
-		if column, isColumn := node.(*sqlparser.ColName); isColumn && strings.HasPrefix(column.Name.String(), "@") {
-			readsVariable = true
+	argument.Expr = InjectCall("datetime value", func(ctx *sql.Context, operands ...sql.Expression) (sql.Expression, error) {
+		return Coerce(ctx, operands[0], newDatetimeType(getTimePrecision(ctx, evaluateConstantText(ctx, operands[0])))), nil
+	}, argument.Expr)
+}
+
+// evaluateConstantText returns the value of operand as a literal if it is text that reads no row, and otherwise operand.
+func evaluateConstantText(ctx *sql.Context, operand sql.Expression) sql.Expression {
+	if getClass(operand.Type(ctx)) != classText || transform.InspectExpr(ctx, operand, func(_ *sql.Context, part sql.Expression) bool {
+		switch part.(type) {
+		case *expression.GetField, *expression.ProcedureParam, *plan.Subquery:
+			return true
 		}
-		return node
-	})
-	if readsVariable {
-		argument.Expr = injectCast(&sqlparser.ConvertExpr{Expr: argument.Expr, Type: &sqlparser.ConvertType{Type: "datetime", Length: sqlparser.NewIntVal([]byte("6"))}})
+		return false
+	}) {
+		return operand
 	}
+	evaluated, err := operand.Eval(ctx, nil)
+	if err != nil { // the execution reports it
+		return operand
+	}
+	return expression.NewLiteral(evaluated, types.LongText)
 }
 
 // injectCast replaces the syntax of a CAST. The plan builder would drop one whose operand seems to have the type already.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -286,6 +287,13 @@ func CheckCollations(ctx *sql.Context, operands []sql.Expression, isIgnored func
 		return nil
 	}
 	common, lowest := deriveCollation(ctx, operands...)
+	for _, operand := range operands { // text that is combined from an illegal mix has no collation, unless another operand has COLLATE
+		if parts := listCombinedTexts(ctx, operand); lowest == columnCoercibility && len(parts) > 0 {
+			if err := CheckCollations(ctx, parts, isIgnored); err != nil {
+				return err
+			}
+		}
+	}
 	if lowest > columnCoercibility || lowest == columnCoercibility && strings.HasSuffix(common.Name(), "_bin") {
 		return nil
 	}
@@ -299,4 +307,15 @@ func CheckCollations(ctx *sql.Context, operands []sql.Expression, isIgnored func
 		}
 	}
 	return nil
+}
+
+// listCombinedTexts returns the arguments from which operand takes its collation, if it is a string function or a choice.
+func listCombinedTexts(ctx *sql.Context, operand sql.Expression) (texts []sql.Expression) {
+	switch operand := operand.(type) {
+	case *choice:
+		texts = operand.originalResults
+	case *correctedCall, *function.Upper, *function.Lower, *function.Coalesce, *function.IfNull: // Align makes the last two a choice
+		texts = operand.Children()
+	}
+	return slices.DeleteFunc(slices.Clone(texts), func(text sql.Expression) bool { return !types.IsTextOnly(text.Type(ctx)) })
 }

@@ -64,7 +64,7 @@ func correctNode(node any) any {
 			}
 		}
 		if node.Name.EqualString("unix_timestamp") && len(node.Exprs) == 1 {
-			castVariableToDatetime(node.Exprs[0])
+			convertArgumentToDatetime(node.Exprs[0])
 		}
 		if (node.Name.EqualString("round") || node.Name.EqualString("truncate")) && len(node.Exprs) > 0 {
 			if argument, ok := node.Exprs[0].(*sqlparser.AliasedExpr); ok {

@@ -3,10 +3,12 @@ package value
 import (
 	"context"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -55,6 +57,15 @@ func (TimeType) Equals(other sql.Type) bool { return other.Type() == sqltypes.Ti
 
 // Convert implements sql.Type. It refuses a value beyond 838:59:59, which go-mysql-server replaces by that limit.
 func (t TimeType) Convert(ctx context.Context, sqlValue any) (any, sql.ConvertInRange, error) {
+	if decimal, isDecimal := sqlValue.(*apd.Decimal); isDecimal { // go-mysql-server rounds it to whole seconds
+		sqlValue = decimal.Text('f')
+	}
+	if _, isDuration := sqlValue.(types.Timespan); !isDuration {
+		const minOverflowingNumber = 1e7 // go-mysql-server wraps the hours of a larger one
+		if number, err := strconv.ParseFloat(fmt.Sprint(sqlValue), 64); err == nil && math.Abs(number) >= minOverflowingNumber {
+			return types.Timespan(math.Copysign(maxDuration, number)), sql.Overflow, sql.ErrValueOutOfRange.New(sqlValue, t)
+		}
+	}
 	converted, inRange, err := t.TimespanType_.Convert(ctx, sqlValue)
 	if duration, ok := converted.(types.Timespan); ok && err == nil && max(duration, -duration) >= maxDuration &&
 		!strings.Contains(strings.ReplaceAll(fmt.Sprint(sqlValue), ":", ""), "8385959") {

@@ -24,6 +24,12 @@ func RecordSource(declared sqlparser.Expr) sqlparser.Expr {
 	return typing.InjectSyntax(&declaredExpression{source: expression.NewSource(declared)}, declared)
 }
 
+// IsDeclaredExpression reports whether candidate is the plan of a result of RecordSource.
+func IsDeclaredExpression(candidate sql.Expression) bool {
+	_, isDeclared := candidate.(*declaredExpression)
+	return isDeclared
+}
+
 func (d *declaredExpression) WithResolvedChildren(_ context.Context, children []any) (any, error) {
 	return &declaredExpression{children[0].(sql.Expression), d.source}, nil
 }

@@ -41,6 +41,11 @@ func (e *editor) DiscardChanges(ctx *sql.Context, _ error) error {
 func (e *editor) StatementComplete(*sql.Context) error { return nil }
 func (e *editor) Close(*sql.Context) error             { return nil }
 
+// IsLoadingDump reports whether the session has the settings that a dump sets beside unique_checks = 0.
+func IsLoadingDump(ctx *sql.Context) bool {
+	return !checksForeignKeys(ctx) && sql.LoadSqlMode(ctx).String() == sql.NoAutoValueOnZero
+}
+
 func (e *editor) newWriter(ctx *sql.Context) (rowWriter, error) {
 	if !e.hasWritten && !getTransaction(ctx).Statement.FailsWithAnyRow {
 		e.savepoint, e.hasWritten = getTransaction(ctx).CreateSavepoint(), true

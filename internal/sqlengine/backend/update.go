@@ -74,6 +74,20 @@ func (t TriggerTable) SetUpdateTimes(ctx *sql.Context, row sql.Row, assignedPosi
 	return nil
 }
 
+// CorrectUpdateTimes follows the BEFORE triggers, which can change a row or undo its change. Each ON UPDATE CURRENT_TIMESTAMP
+// column of newRow that is not in assignedPositions gets the statement's time if the row changes, and else its value in oldRow.
+func (t TriggerTable) CorrectUpdateTimes(ctx *sql.Context, oldRow, newRow sql.Row, assignedPositions []int) error {
+	for position, column := range t.stored.definition.Columns {
+		if column.OnUpdate.IsSet() && !slices.Contains(assignedPositions, position) {
+			newRow[position] = oldRow[position]
+		}
+	}
+	if isChanged, err := t.IsChanged(oldRow, newRow); !isChanged || err != nil {
+		return err
+	}
+	return t.SetUpdateTimes(ctx, newRow, assignedPositions)
+}
+
 // ComputeGenerated sets the generated columns of row.
 func (t TriggerTable) ComputeGenerated(row sql.Row) (err error) {
 	var generated []int

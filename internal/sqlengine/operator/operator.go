@@ -40,6 +40,8 @@ func Build(ctx *sql.Context, builder sql.NodeExecBuilder, node sql.Node, outerRo
 		return newDistinctIterator(ctx, input, node.Schema(ctx), nil), err
 	case *IsolatedQuery:
 		return buildIsolatedQuery(ctx, builder, node, outerRow)
+	case *MaterializedQuery:
+		return buildMaterializedQuery(ctx, builder, node, outerRow)
 	case *plan.SetOp:
 		return buildSetOperation(ctx, builder, node, outerRow)
 	case *plan.Filter:

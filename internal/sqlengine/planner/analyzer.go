@@ -26,7 +26,7 @@ const ruleID analyzer.RuleId = 10_000
 func init() {
 	sql.DefaultMySQLParser = binder.Parse // for stored statements that are parsed without an analyzer
 	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, newRules(binder.BuildBlocks, rebindWrite, simplifySimpleWrite, alignOperands)...)
-	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, newRules(omitGeneratedAssignments)...)
+	analyzer.AlwaysBeforeDefault = append(analyzer.AlwaysBeforeDefault, newRules(omitGeneratedAssignments, analyzeUpsertSubqueries)...)
 	analyzer.OnceBeforeDefault = append(newRules(widenAddedReferences), analyzer.OnceBeforeDefault...)
 	triggerIndex := findRule(analyzer.OnceAfterAll, "applyTriggers") // the session fires them
 	analyzer.OnceAfterAll = slices.Delete(analyzer.OnceAfterAll, triggerIndex, triggerIndex+1)
@@ -35,7 +35,7 @@ func init() {
 	analyzer.OnceAfterAll = slices.Concat(
 		newRules(extendToSimpleWrite(removeRemainingSorts(getDefaultRule("replaceIdxSort").Apply)), indexComputedKeys, deleteRowsOnce),
 		analyzer.OnceAfterAll,
-		newRules(convertInsertedValues, parseJSONExactly, checkAssignmentRanges, keepLastInsertID, correctUpsert))
+		newRules(convertInsertedValues, parseJSONExactly, checkAssignmentRanges, keepLastInsertID, correctUpsert, materializeRandomTables))
 }
 
 // NewAnalyzer returns the analyzer for the databases of provider.

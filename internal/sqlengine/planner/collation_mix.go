@@ -11,31 +11,62 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
+	"meshdb/internal/sqlengine/backend"
+	"meshdb/internal/sqlengine/binder"
 	"meshdb/internal/typing"
 )
 
 // comparingFunctions compare their text arguments with each other.
-var comparingFunctions = strings.Fields("find_in_set greatest instr least locate regexp_like")
+var comparingFunctions = strings.Fields(`find_in_set instr locate regexp_instr regexp_like regexp_replace regexp_substr replace
+	substring_index trim`)
 
-// checkCollations refuses an operator that compares an illegal mix of collations.
+// checkCollations is checkCollationMix for a query.
 func (a aligner) checkCollations(ctx *sql.Context, candidate sql.Expression) error {
+	// A constant has the connection's collation, and in MySQL stays coercible as the column of a derived table.
+	return checkCollationMix(ctx, candidate, func(operand sql.Expression, collation sql.CollationID) bool {
+		return collation == ctx.GetCollation() && !a.readsCollatedColumn(ctx, operand, collation)
+	})
+}
+
+// checkCollationMix refuses an operator that compares an illegal mix of collations. isIgnored is that of typing.CheckCollations.
+func checkCollationMix(ctx *sql.Context, candidate sql.Expression, isIgnored func(sql.Expression, sql.CollationID) bool) error {
+	var operands []sql.Expression
 	switch typed := candidate.(type) {
 	case expression.Comparer, *expression.Between, *expression.Like, *plan.InSubquery, *function.StrCmp, *function.Field, *function.NullIf:
+		operands = candidate.Children()
 	case sql.FunctionExpression:
-		if !slices.Contains(comparingFunctions, strings.ToLower(typed.FunctionName())) {
-			return nil
+		if name := strings.ToLower(typed.FunctionName()); name == "greatest" || name == "least" { // a number makes them compare numbers
+			operands = candidate.Children()
+		} else if slices.Contains(comparingFunctions, name) {
+			operands = slices.DeleteFunc(slices.Clone(candidate.Children()), func(operand sql.Expression) bool { return typing.IsNumeric(operand.Type(ctx)) })
 		}
-	default:
+	}
+	if len(operands) == 0 {
 		return nil
 	}
-	operands := candidate.Children()
 	if list, isList := operands[len(operands)-1].(expression.Tuple); isList {
 		operands = slices.Concat(operands[:1], list)
 	}
-	// A constant has the connection's collation, and in MySQL stays coercible as the column of a derived table.
-	return typing.CheckCollations(ctx, operands, func(operand sql.Expression, collation sql.CollationID) bool {
-		return collation == ctx.GetCollation() && !a.readsCollatedColumn(ctx, operand, collation)
+	return typing.CheckCollations(ctx, operands, isIgnored)
+}
+
+// checkDeclaredCollations refuses an illegal mix of collations in each CHECK, generated column and default that a schema
+// statement declares. A dump can declare one, because a table of an earlier format can have it.
+func checkDeclaredCollations(ctx *sql.Context, root sql.Node) (err error) {
+	if backend.IsLoadingDump(ctx) {
+		return nil
+	}
+	transform.InspectExpressions(ctx, root, func(ctx *sql.Context, inspected sql.Expression) bool {
+		if err == nil && backend.IsDeclaredExpression(inspected) {
+			_, _, err = transform.Expr(ctx, inspected, func(ctx *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+				return part, transform.SameTree, checkCollationMix(ctx, part, func(operand sql.Expression, collation sql.CollationID) bool {
+					return collation == ctx.GetCollation() && !readsCollatedField(ctx, operand, collation) // a CAST
+				})
+			})
+		}
+		return err == nil
 	})
+	return err
 }
 
 // alignAssignments aligns the expressions of node. They include a table's generated columns, in which an illegal mix of
@@ -65,6 +96,13 @@ func (a aligner) readsCollatedColumn(ctx *sql.Context, operand sql.Expression, c
 		return isText && text.Collation() == collation && field.Database() != "" && a.tables[field.Id()] == 0
 	}
 	return slices.ContainsFunc(operand.Children(), func(child sql.Expression) bool { return a.readsCollatedColumn(ctx, child, collation) })
+}
+
+func readsCollatedField(ctx *sql.Context, operand sql.Expression, collation sql.CollationID) bool {
+	return slices.ContainsFunc(binder.ListColumns(ctx, operand), func(field *expression.GetField) bool {
+		text, isText := field.Type(ctx).(sql.TypeWithCollation)
+		return isText && text.Collation() == collation
+	})
 }
 
 // coerceLiteralColumn gives a derived table's literal the collation of the operand that it is compared with, as if it were

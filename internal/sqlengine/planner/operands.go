@@ -24,7 +24,7 @@ func alignOperands(
 	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
 ) (sql.Node, transform.TreeIdentity, error) {
 	if plan.IsDDLNode(root) { // its expressions are stored as text
-		return root, transform.SameTree, nil
+		return root, transform.SameTree, checkDeclaredCollations(ctx, root)
 	}
 	return aligner{map[sql.ColumnId]sql.Type{}, map[sql.ColumnId]sql.TableId{}, map[sql.ColumnId]bool{}, false}.alignNodes(ctx, root)
 }
@@ -101,7 +101,7 @@ func (a aligner) alignDerivedTable(ctx *sql.Context, derived *plan.SubqueryAlias
 			mapping[id] = field
 		}
 	}
-	if len(mapping) < len(columns) || !canInlineAliases(ctx, derived.Child) {
+	if len(mapping) < len(columns) || !canInlineAliases(ctx, derived.Child) || hasRandomValue(ctx, derived.Child) {
 		mapping = nil
 	}
 	return derived.WithScopeMapping(mapping).WithId(a.tables[firstID])
@@ -234,6 +234,8 @@ func hasRandomValue(ctx *sql.Context, query sql.Node) (found bool) {
 			return inspected.Child == nil
 		case *function.UUIDFunc, *function.UUIDShortFunc, *function.RandomBytes:
 			return true
+		case *plan.Subquery:
+			return hasRandomValue(ctx, inspected.Query)
 		}
 		return false
 	}

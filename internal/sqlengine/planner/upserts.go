@@ -15,6 +15,24 @@ import (
 
 // This file corrects ON DUPLICATE KEY UPDATE. Its assignments see the existing row followed by the inserted one.
 
+// analyzeUpsertSubqueries analyzes the subqueries in the assignments of an INSERT whose values are all literals. Such a
+// statement bypasses the analyzer's own batches.
+func analyzeUpsertSubqueries(
+	ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags,
+) (_ sql.Node, _ transform.TreeIdentity, err error) {
+	if insert, isInsert := root.(*plan.InsertInto); !isInsert || !insert.LiteralValueSource || !flags.SubqueryIsSet() {
+		return root, transform.SameTree, nil
+	}
+	for _, batch := range a.Batches {
+		for _, rule := range batch.Rules {
+			if name := rule.Id.String(); err == nil && (name == "resolveSubqueries" || name == "finalizeSubqueries") {
+				root, _, err = rule.Apply(ctx, a, root, scope, selector, flags)
+			}
+		}
+	}
+	return root, transform.NewTree, err
+}
+
 // correctUpsert must run after the indexes of the fields are assigned.
 func correctUpsert(
 	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,

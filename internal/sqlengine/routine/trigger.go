@@ -80,6 +80,16 @@ func (p *Program) ListComputedColumns(updatedColumns []string) (names []string) 
 	return names
 }
 
+// ListAssignedColumns returns the columns of NEW that a trigger can set.
+func (p *Program) ListAssignedColumns() (names []string) {
+	for _, used := range p.fields {
+		if used.isAssigned {
+			names = append(names, used.columnName)
+		}
+	}
+	return names
+}
+
 // ListIndirectColumns returns the columns to which a trigger can assign the result of a query or a variable.
 func (p *Program) ListIndirectColumns() (names []string) {
 	for _, assigned := range p.fields {

@@ -161,6 +161,8 @@ func NormalizeText(text string, options sqlparser.ParserOptions) string {
 			replace(current.offset, current.offset+len(dumpedYearType), " year")
 		case strings.EqualFold(current.text, "collate") && strings.EqualFold(earlierCode[0], "set") && strings.EqualFold(earlierCode[1], "names"):
 			replace(current.offset, current.getEnd(), ", collation_connection =")
+		case strings.EqualFold(current.text, "binary") && strings.EqualFold(lastCode.text, "collate") && strings.EqualFold(earlierCode[0], "names"):
+			replace(current.offset, current.getEnd(), "'binary'")
 		case current.kind != tokenSymbol:
 		case len(current.text) > 1:
 			replace(current.offset, current.getEnd(), unclosedComment)

@@ -25,24 +25,32 @@ func NewUnsupportedError(feature, alternative string) error {
 }
 
 // CheckSupport refuses tree, a result of Parse, if it has a node or field that nodeRules does not allow.
-func CheckSupport(tree sqlparser.Statement) error { return checkFields(reflect.ValueOf(tree)) }
+func CheckSupport(tree sqlparser.Statement) error { return checkFields(reflect.ValueOf(tree), nil) }
 
-func checkFields(node reflect.Value) (err error) {
+// defaultOwners are the nodes in which DEFAULT is the whole value of a column or variable.
+var defaultOwners = []reflect.Type{
+	reflect.TypeFor[sqlparser.AssignmentExpr](), reflect.TypeFor[sqlparser.AliasedValues](), reflect.TypeFor[sqlparser.SetVarExpr](),
+}
+
+// checkFields takes the type of the nearest struct that holds node.
+func checkFields(node reflect.Value, parent reflect.Type) (err error) {
 	switch node.Kind() {
 	case reflect.Interface:
-		return checkFields(node.Elem())
+		return checkFields(node.Elem(), parent)
 	case reflect.Pointer:
 		if node.IsNil() {
 			return nil
 		} else if _, isLiteral := node.Interface().(*sqlparser.SQLVal); isLiteral {
 			return nil
+		} else if _, isDefault := node.Interface().(*sqlparser.Default); isDefault && !slices.Contains(defaultOwners, parent) {
+			return errNestedDefault
 		} else if err := checkValues(node.Interface()); err != nil {
 			return err
 		}
-		return checkFields(node.Elem())
+		return checkFields(node.Elem(), parent)
 	case reflect.Slice:
 		for index := 0; err == nil && index < node.Len(); index++ {
-			err = checkFields(node.Index(index))
+			err = checkFields(node.Index(index), parent)
 		}
 	case reflect.Struct:
 		rule, isListed := compiledRules[node.Type()]
@@ -57,7 +65,7 @@ func checkFields(node reflect.Value) (err error) {
 			}
 		}
 		for _, index := range rule.childIndexes {
-			if err := checkFields(node.Field(index)); err != nil {
+			if err := checkFields(node.Field(index), node.Type()); err != nil {
 				return err
 			}
 		}
@@ -106,8 +114,9 @@ var (
 		"FOR UPDATE never waits, and detects a race at COMMIT; use it alone, and retry the transaction after error 1213")
 	errInlineConstraint = NewUnsupportedError("REFERENCES in a column of ALTER TABLE, or CHECK in a column of CHANGE,",
 		"add a clause ADD FOREIGN KEY or ADD CHECK")
-	errOtherDefault = NewUnsupportedError("assigning DEFAULT() of another column", "write its value, or DEFAULT for the column's own")
-	errFulltext     = NewUnsupportedError("a FULLTEXT index or MATCH", "use an ordinary index, or search with LIKE or REGEXP")
+	errOtherDefault  = NewUnsupportedError("assigning DEFAULT() of another column", "write its value, or DEFAULT for the column's own")
+	errNestedDefault = NewUnsupportedError("DEFAULT in parentheses, an expression or a query", "write its value, or DEFAULT alone for a column's own")
+	errFulltext      = NewUnsupportedError("a FULLTEXT index or MATCH", "use an ordinary index, or search with LIKE or REGEXP")
 )
 
 // checkValues refuses the values and combinations of allowed fields that are not implemented.
