@@ -1,9 +1,13 @@
-# The text of a `FLOAT(M,D)` omits its scale (open)
+# The text of a `FLOAT(M,D)` omitted its scale
 
-A model that corrected SQL types noticed it, and it repeats on running nodes. `CONCAT` returns `1.5` for `1.50`.
+A model that corrected SQL types noticed it. `CONCAT` returned `1.5` for `1.50`. A comparison with MariaDB then showed that `amount * 2` was `2.200000047683716`, and that `amount = 1.1` found nothing.
 
-**Cause.** Only result columns are padded to the scale.
+**Cause.** The library's types cannot carry the scale, and only result columns were padded to it.
 
-**Fix.** None yet. None was attempted.
+**Fix.** One function derives the scale of an expression from that of its columns. Result columns, string functions, checks, generated columns and triggers use it. A constant that is compared with a `FLOAT(M,D)` becomes the number that the column would store.
 
-**Test.** `test/knownbugs/testdata/float_text_omits_scale.py`, expected to fail.
+**Failed attempt.** Padding a value that is assigned to a text column differed from MariaDB, which copies the plain number, and was removed.
+
+**Test.** `TestFloatKeepsItsScale`.
+
+**Cost.** An existing check or generated column that reads such a column as text, or compares it with a constant, can change its result at the upgrade, alike on every node. Speed was not measured.

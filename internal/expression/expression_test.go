@@ -89,7 +89,7 @@ func TestIsSatisfiedConcurrently(t *testing.T) {
 		for range 4 {
 			group.Go(func() {
 				for range 50 {
-					assert.Equal(t, expected, program.IsSatisfied(values, positions), text)
+					assert.Equal(t, expected, program.IsSatisfied(t.Context(), values, positions), text)
 				}
 			})
 		}
@@ -109,13 +109,13 @@ func TestCompute(t *testing.T) {
 	} {
 		program, values, positions, err := compileForTest(t, test.text, value.MustParseType(test.typeText))
 		require.NoError(t, err, test.text)
-		result, err := program.Compute(values, positions)
+		result, err := program.Compute(t.Context(), values, positions)
 		require.NoError(t, err, test.text)
 		require.Equal(t, test.expected, result.String())
 	}
 	program, values, positions, err := compileForTest(t, "n * 100", value.MustParseType("tinyint"))
 	require.NoError(t, err)
-	_, err = program.Compute(values, positions)
+	_, err = program.Compute(t.Context(), values, positions)
 	require.Error(t, err)
 }
 
@@ -145,7 +145,7 @@ func TestGlobalSettingsDoNotReachPrograms(t *testing.T) {
 	runtime.GC()
 	program, values, positions, err := compileForTest(t, `'a' <> "A" and (0 || 1) = 1 and day(seen) = 1`, nil)
 	require.NoError(t, err)
-	require.True(t, program.IsSatisfied(values, positions))
+	require.True(t, program.IsSatisfied(t.Context(), values, positions))
 }
 
 func TestCachedResultsStayCorrect(t *testing.T) {
@@ -154,7 +154,7 @@ func TestCachedResultsStayCorrect(t *testing.T) {
 	for range 2 {
 		for n := range int64(2 * maxCachedResultCount) {
 			values[0], values[1] = value.FromInteger(n/7), value.FromInteger(n%7)
-			require.Equal(t, n/7%3 == n%7%2, program.IsSatisfied(values, positions), n)
+			require.Equal(t, n/7%3 == n%7%2, program.IsSatisfied(t.Context(), values, positions), n)
 		}
 	}
 }
@@ -164,7 +164,7 @@ func BenchmarkIsSatisfiedOnDistinctValues(b *testing.B) {
 	require.NoError(b, err)
 	for n := int64(0); b.Loop(); n++ {
 		values[0] = value.FromInteger(n)
-		program.IsSatisfied(values, positions)
+		program.IsSatisfied(b.Context(), values, positions)
 	}
 }
 
@@ -174,7 +174,7 @@ func BenchmarkIsSatisfied(b *testing.B) {
 		require.NoError(b, err)
 		b.Run(text, func(b *testing.B) {
 			for b.Loop() {
-				program.IsSatisfied(values, positions)
+				program.IsSatisfied(b.Context(), values, positions)
 			}
 		})
 	}

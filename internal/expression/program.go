@@ -1,6 +1,7 @@
 package expression
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
@@ -47,6 +48,7 @@ func releaseContext(ctx *sql.Context) {
 	if ctx.WarningCount() > 0 {
 		ctx.ClearWarnings()
 	}
+	ctx.Context = context.Background()
 	contexts.Put(ctx)
 }
 
@@ -135,11 +137,31 @@ func (p *Program) build(ctx *sql.Context) sql.Expression {
 	} else if converted := typing.ConvertAssigned(ctx, generated.Expr, result.Type); converted != nil {
 		generated.Expr = converted
 	}
-	aligned, _, err := transform.Expr(ctx, root, typing.Align)
+	if p.resultType != nil && types.IsJSON(result.Type) {
+		generated.Expr = typing.AddJSONParser(generated.Expr)
+	}
+	aligned, _, err := transform.Expr(ctx, root, func(ctx *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+		part, _, err := typing.Align(ctx, cmp.Or(typing.ApplyFloatScales(ctx, part, p.getFloatScale), part))
+		return part, transform.NewTree, err
+	})
 	if err != nil {
 		panic(err)
 	}
-	return aligned
+	cancellable, _, err := transform.Expr(ctx, aligned, func(_ *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+		return typing.MakeCancellable(part), transform.NewTree, nil
+	})
+	if err != nil {
+		panic(err)
+	}
+	return cancellable
+}
+
+// getFloatScale is a typing.FloatScaleFunc.
+func (p *Program) getFloatScale(operand sql.Expression) int {
+	if field, isField := operand.(*gmsexpression.GetField); isField {
+		return p.inputTypes[field.Index()-1].GetFloatScale()
+	}
+	return value.UnfixedScale
 }
 
 // takeInstance returns an instance for the caller's sole use, to be put back in p.instances.
@@ -151,10 +173,12 @@ func (p *Program) takeInstance() *instance {
 }
 
 // evaluate decodes only the values that the expression refers to: reference i is values[positions[i]].
-func (p *Program) evaluate(state *instance, values []value.Value, positions []int) (result any, err error) {
+// Its result is meaningless if cancellation has ended.
+func (p *Program) evaluate(cancellation context.Context, state *instance, values []value.Value, positions []int) (result any, err error) {
 	defer convertPanic(&err)
 	ctx := contexts.Get().(*sql.Context)
 	defer releaseContext(ctx)
+	ctx.Context = cancellation
 	if state.root == nil {
 		state.root, state.row = p.build(ctx), make(sql.Row, 1+len(p.inputTypes))
 	}
@@ -180,7 +204,8 @@ func (p *Program) evaluate(state *instance, values []value.Value, positions []in
 }
 
 // IsSatisfied reports whether a condition is true or NULL, as CHECK requires. An error is a failure.
-func (p *Program) IsSatisfied(values []value.Value, positions []int) bool {
+// The caller must discard the result if ctx has ended.
+func (p *Program) IsSatisfied(ctx context.Context, values []value.Value, positions []int) bool {
 	state := p.takeInstance()
 	defer p.instances.Put(state)
 	var storage [maxCachedInputLength]byte
@@ -190,9 +215,9 @@ func (p *Program) IsSatisfied(values []value.Value, positions []int) bool {
 	}
 	isSatisfied, isCached := state.results[string(inputs)]
 	if !isCached {
-		result, err := p.evaluate(state, values, positions)
+		result, err := p.evaluate(ctx, state, values, positions)
 		isSatisfied = err == nil && result != false
-		if len(inputs) <= maxCachedInputLength && len(state.results) < maxCachedResultCount {
+		if len(inputs) <= maxCachedInputLength && len(state.results) < maxCachedResultCount && ctx.Err() == nil {
 			state.results[string(inputs)] = isSatisfied
 		}
 	}
@@ -206,17 +231,17 @@ func (p *Program) DividesByZero(values []value.Value, positions []int) bool {
 	}
 	state := p.takeInstance()
 	defer p.instances.Put(state)
-	_, _ = p.evaluate(state, values, positions) // IsSatisfied reports an error
+	_, _ = p.evaluate(context.Background(), state, values, positions) // IsSatisfied reports an error
 	return state.hasDividedByZero
 }
 
 var divisionPattern = regexp.MustCompile(`(?i)[/%]|\b(div|mod)\b`)
 
-// Compute returns the expression's value in its result type.
-func (p *Program) Compute(values []value.Value, positions []int) (value.Value, error) {
+// Compute returns the expression's value in its result type. The caller must discard it if ctx has ended.
+func (p *Program) Compute(ctx context.Context, values []value.Value, positions []int) (value.Value, error) {
 	state := p.takeInstance()
 	defer p.instances.Put(state)
-	result, err := p.evaluate(state, values, positions)
+	result, err := p.evaluate(ctx, state, values, positions)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -107,7 +108,7 @@ func evaluateConstant(e Expression, resultType *value.Type) (value.Value, error)
 	if err != nil {
 		return nil, err
 	}
-	return program.Compute(nil, nil)
+	return program.Compute(context.Background(), nil, nil)
 }
 
 func (p *planner) completeColumnChange(table *tableState) error {

@@ -1,6 +1,8 @@
 package schema
 
 import (
+	"context"
+
 	"meshdb/internal/commit"
 	"meshdb/internal/expression"
 	"meshdb/internal/value"
@@ -47,10 +49,15 @@ func (t *Table) AppendKey(key []byte, index *Index, values []value.Value) []byte
 
 // ComputeGenerated sets the generated columns of values from the others. An evaluation error gives NULL.
 func (t *Table) ComputeGenerated(values []value.Value) {
+	t.ComputeGeneratedContext(context.Background(), values)
+}
+
+// ComputeGeneratedContext is ComputeGenerated, but returns early with meaningless values if ctx ends.
+func (t *Table) ComputeGeneratedContext(ctx context.Context, values []value.Value) {
 	for _, position := range t.generatedPositions {
 		values[position] = value.Null
 		if generator := &t.Columns[position].generator; generator.program != nil {
-			if result, err := generator.program.Compute(values, generator.inputs); err == nil {
+			if result, err := generator.program.Compute(ctx, values, generator.inputs); err == nil {
 				values[position] = result
 			}
 		}
@@ -62,14 +69,19 @@ func (c *Column) FailsToGenerate(values []value.Value) bool {
 	if c.generator.program == nil {
 		return false
 	}
-	_, err := c.generator.program.Compute(values, c.generator.inputs)
+	_, err := c.generator.program.Compute(context.Background(), values, c.generator.inputs)
 	return err != nil
 }
 
 // IsSatisfied reports whether a row's values pass the check. An evaluation error is a failure; an
 // unenforced check always passes. It is safe for concurrent use.
 func (c *Check) IsSatisfied(values []value.Value) bool {
-	return c.NotEnforced || c.condition.program.IsSatisfied(values, c.condition.inputs)
+	return c.IsSatisfiedContext(context.Background(), values)
+}
+
+// IsSatisfiedContext is IsSatisfied, but returns early with a meaningless result if ctx ends.
+func (c *Check) IsSatisfiedContext(ctx context.Context, values []value.Value) bool {
+	return c.NotEnforced || c.condition.program.IsSatisfied(ctx, values, c.condition.inputs)
 }
 
 // DividesByZero reports whether the check divides by zero for a row, which satisfies it.

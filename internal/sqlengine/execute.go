@@ -16,6 +16,8 @@ type Column struct {
 	Type query.Type
 	// MaxLength bounds the bytes of a value's text, and Scale is the number of its fractional digits, or 31 for a float without one.
 	MaxLength, Scale int
+	// HasErrorValue is true for an ENUM without an empty label. Its empty text is what INSERT IGNORE stores for an unknown label.
+	HasErrorValue bool
 }
 
 // RowHandler receives a result set as it is produced. Each function can be nil.
@@ -47,7 +49,7 @@ func (s *Session) Execute(ctx context.Context, statement string, handler RowHand
 		}
 		earlierWarnings := ctx.Warnings() // some statements, such as SET, keep them
 		err = s.sendResult(ctx, parsed, func(batch *sqltypes.Result) error {
-			if addBatch := func() error { return result.addBatch(batch, handler) }; handler.Disconnect == nil {
+			if addBatch := func() error { return result.addBatch(batch, s.resultColumns, handler) }; handler.Disconnect == nil {
 				handlerErr = addBatch()
 			} else {
 				handlerErr = sendOrDisconnect(ctx, addBatch, handler.Disconnect)
@@ -70,7 +72,7 @@ func (s *Session) Execute(ctx context.Context, statement string, handler RowHand
 	return result, err
 }
 
-func (r *Result) addBatch(batch *sqltypes.Result, handler RowHandler) error {
+func (r *Result) addBatch(batch *sqltypes.Result, declared sql.Schema, handler RowHandler) error {
 	if len(batch.Fields) == 0 {
 		r.RowCount, r.LastInsertID = batch.RowsAffected, batch.InsertID
 		return nil
@@ -78,7 +80,10 @@ func (r *Result) addBatch(batch *sqltypes.Result, handler RowHandler) error {
 	if !r.HasResultSet && handler.HandleColumns != nil {
 		columns := make([]Column, len(batch.Fields))
 		for i, field := range batch.Fields {
-			columns[i] = Column{field.Name, field.Type, int(field.ColumnLength), int(field.Decimals)}
+			columns[i] = Column{Name: field.Name, Type: field.Type, MaxLength: int(field.ColumnLength), Scale: int(field.Decimals)}
+			if labels, isEnum := declared[i].Type.(sql.EnumType); isEnum {
+				columns[i].HasErrorValue = labels.IndexOf("") < 0
+			}
 		}
 		if err := handler.HandleColumns(columns); err != nil {
 			return err

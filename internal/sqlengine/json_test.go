@@ -129,3 +129,36 @@ func TestStringFunctionsReadConflictDetails(t *testing.T) {
 	clinic.root.requireRows("SELECT CONCAT(LEFT(detail, 2), RIGHT(row_key, 2)) FROM mesh_conflicts WHERE detail LIKE '%Ada%'", `{"1]`)
 	clinic.root.requireRows("SELECT id = id FROM mesh_conflicts ORDER BY SUBSTRING(detail, 2)", "1")
 }
+
+func TestJSONKeepsWholeDoubles(t *testing.T) {
+	node := newTestNode(t)
+	session := node.root
+	session.execute(`CREATE TABLE t (id INT PRIMARY KEY, doc JSON DEFAULT ('{"n": 1e0}'), number INT AS (doc->>'$.n'), text TEXT AS (doc->>'$.n'),
+			changed JSON AS (JSON_SET(doc, '$.z', 0)), CHECK (JSON_CONTAINS(doc, '1', '$.n') OR JSON_OVERLAPS(doc, '{"n": 2}')));
+		INSERT INTO t (id, doc) VALUES (1, '{"n": 1.0}'), (2, '{"n": 1}'), (3, DEFAULT), (4, '{"n": 1}'); UPDATE t SET doc = '{"n": 2.00}' WHERE id = 4`)
+	for _, reader := range []testSession{session, node.newPeer().root} {
+		reader.requireRows("SELECT doc, JSON_TYPE(doc->'$.n'), number, text, changed FROM t ORDER BY id", `{"n": 1.0} DOUBLE 1 1.0 {"n": 1.0, "z": 0}`,
+			`{"n": 1} INTEGER 1 1 {"n": 1, "z": 0}`, `{"n": 1.0} DOUBLE 1 1.0 {"n": 1.0, "z": 0}`, `{"n": 2.0} DOUBLE 2 2.0 {"n": 2.0, "z": 0}`)
+	}
+	session.requireRows("SELECT COUNT(DISTINCT doc), SUM(doc->'$.n' = 1), SUM(JSON_CONTAINS('[1]', doc->'$.n')) FROM t", "2 3 3")
+	session.requireRows("SELECT CAST('[1.0, 10E1, 0.5, 7]' AS JSON), JSON_TYPE('1.0'), CAST('1e23' AS JSON) = 1e23", "[1.0, 100.0, 0.5, 7] DOUBLE 1")
+	session.requireRows("UPDATE t SET id = 10 * id + CAST(doc->'$.n' AS SIGNED); SELECT id FROM t ORDER BY id", "11", "21", "31", "42")
+}
+
+func TestJSONFunctionsKeepDecimals(t *testing.T) {
+	session := newTestNode(t).root
+	for call, expected := range map[string]string{
+		"JSON_SET(JSON_SET('{}', '$.a', n), '$.b', 2)":                `{"a": 1.5, "b": 2}`,
+		"JSON_INSERT(JSON_ARRAY(n), '$[1]', 2)":                       "[1.5, 2]",
+		"JSON_REPLACE(JSON_ARRAY(n, 1), '$[1]', 2)":                   "[1.5, 2]",
+		"JSON_REMOVE(JSON_ARRAY(n, 1), '$[1]')":                       "[1.5]",
+		"JSON_ARRAY_APPEND(JSON_ARRAY(n), '$', 2)":                    "[1.5, 2]",
+		"JSON_ARRAY_INSERT(JSON_ARRAY(n), '$[0]', 2)":                 "[2, 1.5]",
+		"JSON_MERGE_PATCH(JSON_OBJECT('a', n), '{}')":                 `{"a": 1.5}`,
+		`JSON_MERGE_PRESERVE(JSON_OBJECT('a', n), '{"a": [2]}', '3')`: `[{"a": [1.5, 2]}, 3]`,
+		"JSON_PRETTY(JSON_ARRAY(n))":                                  "[\n  1.5\n]",
+	} {
+		session.execute("DROP TABLE IF EXISTS t; CREATE TABLE t (n DECIMAL(2,1), stored_call TEXT AS (" + call + ")); INSERT INTO t (n) VALUES (1.5)")
+		session.requireRows("SELECT "+call+", stored_call FROM t", expected+" "+expected)
+	}
+}

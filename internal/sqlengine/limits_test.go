@@ -168,6 +168,25 @@ func TestKillEndsOneLongEvaluation(t *testing.T) {
 	}
 }
 
+func TestKillEndsEvaluationOfStoredExpression(t *testing.T) {
+	const slowText = "CONCAT('[', REPEAT('1,', 400000), GET_LOCK('started', 0), ']')"
+	for _, declaration := range []string{
+		"CHECK (note NOT LIKE CONCAT('%', LEFT(RIGHT(note, 400001), 400000), 'x'))",
+		"CHECK (NOT JSON_OVERLAPS(note, REPLACE(note, '1', '2')))",
+		"replaced MEDIUMTEXT AS (REGEXP_REPLACE(note, '[1,]*x|1', ''))",
+	} {
+		for _, write := range []string{"UPDATE t SET note = ", "INSERT INTO t (id) VALUES (1) ON DUPLICATE KEY UPDATE note = ", "INSERT INTO t SET id = 2, note = "} {
+			session, killer := newSessionPair(t, "CREATE TABLE t (id INT PRIMARY KEY, note MEDIUMTEXT, "+declaration+"); INSERT INTO t (id) VALUES (1)")
+			var query sync.WaitGroup
+			query.Go(func() { session.requireError(write+slowText, 1317) })
+			killer.waitForLock("started")
+			killer.execute(fmt.Sprintf("SELECT SLEEP(0.05); KILL QUERY %d", session.id)) // CONCAT would report an earlier cancellation
+			query.Wait()
+			session.requireRows("SELECT id, note FROM t", "1 NULL")
+		}
+	}
+}
+
 func TestLikeWithManyWildcardsEnds(t *testing.T) {
 	newTestNode(t).root.requireRows("SELECT 1 WHERE REPEAT('a', 200) NOT LIKE CONCAT(REPEAT('%a', 30), 'b')", "1")
 }

@@ -15,6 +15,7 @@ import (
 	"meshdb/internal/expression"
 	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/store"
+	"meshdb/internal/typing"
 )
 
 // The input and the error of LoadRows.
@@ -92,7 +93,10 @@ func (s *Session) insertRecords(ctx *sql.Context, table string, columns []string
 		}
 		for index, field := range record.Fields {
 			var literal sqlparser.Expr = &sqlparser.NullVal{}
-			if field.Text == "0000" && types.IsYear(target.Schema(ctx)[target.Schema(ctx).IndexOfColName(columns[index])].Type) {
+			getType := func() sql.Type { return target.Schema(ctx)[target.Schema(ctx).IndexOfColName(columns[index])].Type }
+			if field.IsErrorValue {
+				literal = typing.InjectSyntax(typedParameter{&typing.Variable{Name: "?", ValueType: getType(), Value: uint16(0)}})
+			} else if field.Text == "0000" && types.IsYear(getType()) {
 				literal = sqlparser.NewIntVal([]byte("0")) // the text would be the year 2000
 			} else if !field.IsNull {
 				literal = sqlparser.NewStrVal([]byte(field.Text))

@@ -37,7 +37,7 @@ func (s *Session) sendResult(ctx *sql.Context, statement parsedStatement, send f
 	if err != nil {
 		return err
 	}
-	result.rows = applySelectLimit(ctx, statement.getExecutedTree(ctx), result.rows)
+	result.rows, s.resultColumns = applySelectLimit(ctx, statement.getExecutedTree(ctx), result.rows), result.columns
 	last, err := result.sendFullBatches(ctx, s.describePlannedColumns(ctx, result.columns), send)
 	if closeErr := result.rows.Close(ctx); err == nil {
 		err = cmp.Or(closeErr, s.transaction.RecordListings(ctx))
@@ -113,7 +113,7 @@ func (s *Session) describePlannedColumns(ctx *sql.Context, columns sql.Schema) [
 	}
 	for i, field := range fields {
 		if sqltypes.IsFloat(field.Type) {
-			field.Decimals = cmp.Or(uint32(planner.FindFloatScale(ctx, root, i)), unfixedScale)
+			field.Decimals = uint32(planner.FindFloatScale(ctx, root, i))
 		}
 	}
 	return fields
@@ -128,7 +128,7 @@ func getColumnLength(ctx *sql.Context, columnType sql.Type, tableName string) ui
 }
 
 // unfixedScale is the scale that the protocol declares for a FLOAT or DOUBLE without one. PHP rounds to a declared scale.
-const unfixedScale = 31
+const unfixedScale = value.UnfixedScale
 
 // padFloat gives the text of a FLOAT(M,D) its D fractional digits.
 func padFloat(field *query.Field, text []byte) []byte {

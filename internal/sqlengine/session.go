@@ -46,6 +46,8 @@ type Session struct {
 	rowWrappers []rowWrapper
 	// planRoot is the first node that the last execution built, or the plan that describeResult bound.
 	planRoot sql.Node
+	// resultColumns has the types of the last result that was sent.
+	resultColumns sql.Schema
 	// hasProcedureRows tells whether the last result that was sent is the result set of a stored procedure.
 	hasProcedureRows bool
 	triggers         triggerState

@@ -124,7 +124,7 @@ func (s *Session) fireTriggers(ctx *sql.Context, target backend.TriggerTable, ti
 			if _, branchName := backend.SplitDatabaseName(target.GetDatabaseName()); branchName != "" {
 				s.state.triggerDefiner = "" // whoever may write the branch can replace the procedures that the trigger calls
 			}
-			err = trigger.FireTrigger(ctx, target.GetDatabaseName(), target.GetColumns(), oldRow, newRow, routineRunner{s, trigger.Program})
+			err = trigger.FireTrigger(ctx, target, oldRow, newRow, routineRunner{s, trigger.Program})
 			for _, name := range trigger.ListIndirectColumns() {
 				if event == sqlparser.UpdateStr && target.IsInVariable(ctx, name) {
 					target.AddComputedColumn(ctx, name)

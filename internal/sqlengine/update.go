@@ -199,7 +199,7 @@ func (e *updateExecution) completeRow(ctx *sql.Context, target *updateTarget, ol
 		err = target.SetUpdateTimes(ctx, newRow, target.assignedPositions)
 	}
 	if err == nil && (target.hasTriggers || len(e.update.Returning) > 0) {
-		err = target.ComputeGenerated(newRow)
+		err = target.ComputeGenerated(ctx, newRow)
 	}
 	if err == nil && target.hasTriggers {
 		err = e.session.fireBeforeUpdate(ctx, target.TriggerTable, oldRow, newRow, target.assignedPositions)

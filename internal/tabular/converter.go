@@ -32,6 +32,9 @@ func newConverter(columnType *value.Type, options ReadOptions, format numberForm
 	case baseType == sqltypes.Enum || baseType == sqltypes.Set:
 		return func(text string) (sqlengine.Field, error) {
 			label, err := coerceText(columnType, unescapeFormula(text))
+			if err != nil && text == enumErrorMarker && baseType == sqltypes.Enum {
+				return sqlengine.Field{IsErrorValue: true}, nil
+			}
 			return sqlengine.Field{Text: label}, err
 		}
 	default:

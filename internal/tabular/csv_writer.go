@@ -18,8 +18,10 @@ const (
 	byteOrderMark     = "\ufeff"
 	hexadecimalPrefix = "0x"
 	// nullRowMarker, unquoted in the first field, tells a row of only NULLs from a blank line.
-	nullRowMarker  = "'"
-	csvBufferBytes = 64 << 10
+	nullRowMarker = "'"
+	// enumErrorMarker is the error value of an ENUM. An import refuses empty text, which in most files is a mistake.
+	enumErrorMarker = "#INVALID!"
+	csvBufferBytes  = 64 << 10
 )
 
 // Writer writes one result set to a file format.
@@ -34,6 +36,7 @@ type csvWriter struct {
 	output       *bufio.Writer
 	line         []byte
 	guardsDigits bool
+	columns      []sqlengine.Column
 }
 
 // NewCSVWriter returns a writer of RFC 4180 CSV in UTF-8.
@@ -55,7 +58,9 @@ func (w *csvWriter) WriteColumns(columns []sqlengine.Column) error {
 	if _, err := w.output.WriteString(byteOrderMark); err != nil {
 		return err
 	}
-	return w.WriteRow(names)
+	err := w.WriteRow(names)
+	w.columns = columns
+	return err
 }
 
 func (w *csvWriter) WriteRow(row []sqltypes.Value) error {
@@ -69,6 +74,8 @@ func (w *csvWriter) WriteRow(row []sqltypes.Value) error {
 		}
 		switch {
 		case cell.IsNull():
+		case cell.Len() == 0 && index < len(w.columns) && w.columns[index].HasErrorValue:
+			w.line = append(w.line, enumErrorMarker...)
 		case w.guardsDigits && !sqltypes.IsFloat(cell.Type()) && losesDigits(FormatCell(cell)):
 			w.line = appendText(w.line, "'"+FormatCell(cell))
 		case IsNumber(cell.Type()) || cell.Type() == sqltypes.Time:

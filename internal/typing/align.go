@@ -70,7 +70,7 @@ func Align(ctx *sql.Context, original sql.Expression) (aligned sql.Expression, _
 	case *expression.SetField:
 		aligned = alignAssignment(ctx, original)
 	case *json.JSONArray, json.JSONObject, json.JSONArrayAppend, json.JSONArrayInsert, json.JSONInsert, json.JSONReplace, *json.JSONSet,
-		*json.JSONMergePreserve, *json.JSONQuote:
+		*json.JSONQuote:
 		aligned = newBoundedDocument(ctx, original)
 	case *json.JsonValue:
 		if _, isSearched := original.JSON.(*searchedOperand); !isSearched {
@@ -82,7 +82,11 @@ func Align(ctx *sql.Context, original sql.Expression) (aligned sql.Expression, _
 	case *json.JsonLength, *json.JSONKeys, *json.JSONContains, json.JSONContainsPath, *json.JSONContainsPath:
 		aligned = alignSearchedOperand(ctx, original)
 	case json.JSONType, *json.JSONType:
-		aligned = &jsonTypeName{original.(sql.FunctionExpression)}
+		aligned = &jsonTypeName{cmp.Or(parseTextOperands(ctx, original), sql.Expression(original)).(sql.FunctionExpression)}
+	case *expression.Convert:
+		if types.IsJSON(original.Type(ctx)) {
+			aligned = parseTextOperands(ctx, original)
+		}
 	case sql.FunctionExpression:
 		aligned = alignCall(ctx, original)
 	}
@@ -108,7 +112,7 @@ func AlignSortKey(ctx *sql.Context, key sql.Expression) sql.Expression {
 func IsStateless(candidate sql.Expression) bool {
 	switch candidate.(type) {
 	case *Conversion, *OpaqueCondition, *comparedTime, *assignedDate, *assignedInteger, *searchedOperand, *unroundedValue, *protectedLiteral, *arithmetic, *cast, *choice, *dateShift,
-		*correctedCall, *StoredExpression, *Variable, *expression.ProcedureParam: // the last is the child of a Variable
+		*correctedCall, *JSONParser, *mutatedOperand, *cancellableMatch, *scaledText, *StoredExpression, *Variable, *expression.ProcedureParam: // the last is the child of a Variable
 		return true
 	default:
 		return false

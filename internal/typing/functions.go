@@ -112,8 +112,10 @@ func alignArguments(ctx *sql.Context, call sql.FunctionExpression) sql.Expressio
 	name := strings.ToLower(call.FunctionName())
 	switch defined := definitions[name]; {
 	case strings.HasPrefix(name, "json") && defined == nil:
-		return convertChildren(ctx, call, func(_ int, argument sql.Expression) sql.Expression {
-			if argumentClass := getClass(argument.Type(ctx)); argumentClass.isTemporal() || argumentClass == classLabels {
+		return convertChildren(ctx, call, func(index int, argument sql.Expression) sql.Expression {
+			if _, isWrapped := argument.(*mutatedOperand); index == 0 && !isWrapped && slices.Contains(mutatingFunctions, name) {
+				return &mutatedOperand{argument}
+			} else if argumentClass := getClass(argument.Type(ctx)); argumentClass.isTemporal() || argumentClass == classLabels {
 				return CoerceToText(ctx, argument)
 			}
 			return argument

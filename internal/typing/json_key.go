@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/value"
 )
 
 // The tags of a JSON sort key, in MySQL's order of JSON types. tagEnd ends an array or object.
@@ -76,6 +78,9 @@ func appendStringKey(key []byte, text string) []byte {
 // is no number, such as a date in JSON_ARRAY, counts as its text.
 func appendNumberKey(key []byte, scalar any) []byte {
 	nearest, isFloat := scalar.(float64)
+	if !isFloat {
+		nearest, isFloat = value.GetWholeDouble(scalar)
+	}
 	var remainder int64
 	if !isFloat {
 		exact, _, err := apd.NewFromString(fmt.Sprint(scalar))

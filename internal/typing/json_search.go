@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	jsonfunction "github.com/dolthub/go-mysql-server/sql/expression/function/json"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
@@ -16,9 +17,11 @@ import (
 // This file corrects the JSON functions that read a path, a string or a patch.
 
 var jsonFunctions = map[string]*definition{
-	"json_extract":     {parameters: "-s", compute: extractJSON},
-	"json_unquote":     {parameters: "-", compute: unquoteJSON},
-	"json_merge_patch": {parameters: "-", compute: mergeJSONPatches},
+	"json_extract":        {parameters: "-s", compute: extractJSON},
+	"json_unquote":        {parameters: "-", compute: unquoteJSON},
+	"json_merge_patch":    {parameters: "-", compute: newJSONMerge(applyJSONPatch)},
+	"json_merge_preserve": {parameters: "-", compute: newJSONMerge(combineJSONValues)},
+	"json_pretty":         {parameters: "-", compute: computePrettyText},
 }
 
 // ReadJSONDocument returns the Go value of operand, which is JSON or its text, and is the argument at position of function.
@@ -88,19 +91,48 @@ func unquoteJSON(ctx *sql.Context, call *correctedCall, arguments []any) (any, e
 	return call.evaluateOriginal(ctx, arguments)
 }
 
-func mergeJSONPatches(ctx *sql.Context, _ *correctedCall, arguments []any) (any, error) {
-	var merged any
-	for index, argument := range arguments {
-		patch, err := ReadJSONDocument(ctx, argument, "json_merge_patch", index+1)
-		if err != nil {
-			return nil, err
-		} else if index == 0 {
-			merged = patch
-		} else {
-			merged = applyJSONPatch(merged, patch)
+// newJSONMerge returns a function that folds its arguments with merge, which changes neither operand.
+func newJSONMerge(merge func(left, right any) any) computeFunc {
+	return func(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+		var merged any
+		for index, argument := range arguments {
+			document, err := ReadJSONDocument(ctx, argument, call.FunctionName(), index+1)
+			if err != nil {
+				return nil, err
+			} else if index == 0 {
+				merged = document
+			} else {
+				merged = merge(merged, document)
+			}
 		}
+		return types.JSONDocument{Val: merged}, nil
 	}
-	return types.JSONDocument{Val: types.DeepCopyJson(merged)}, nil
+}
+
+// combineJSONValues merges the members of two objects, and concatenates any other values as arrays.
+func combineJSONValues(left, right any) any {
+	leftMembers, isLeftObject := left.(map[string]any)
+	rightMembers, isRightObject := right.(map[string]any)
+	if !isLeftObject || !isRightObject {
+		return append(append([]any{}, listJSONElements(left)...), listJSONElements(right)...)
+	}
+	combined := make(map[string]any, len(leftMembers))
+	maps.Copy(combined, leftMembers)
+	for name, member := range rightMembers {
+		if earlier, hasMember := combined[name]; hasMember {
+			member = combineJSONValues(earlier, member)
+		}
+		combined[name] = member
+	}
+	return combined
+}
+
+// listJSONElements takes any other value than an array for an array of itself.
+func listJSONElements(node any) []any {
+	if elements, isArray := node.([]any); isArray {
+		return elements
+	}
+	return []any{node}
 }
 
 // applyJSONPatch follows RFC 7396, and changes neither operand.
@@ -168,7 +200,7 @@ func (d searchedDocument) Lookup(_ context.Context, path string) (sql.JSONWrappe
 	return extractPaths(d.ctx, d.Val, path)
 }
 
-// jsonTypeName is JSON_TYPE, whose result for NULL is the text 'NULL' in go-mysql-server.
+// jsonTypeName is JSON_TYPE, whose result in go-mysql-server is the text 'NULL' for NULL, and 'DECIMAL' for a whole double.
 type jsonTypeName struct{ sql.FunctionExpression }
 
 func (n *jsonTypeName) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
@@ -179,10 +211,17 @@ func (n *jsonTypeName) WithChildren(ctx *sql.Context, children ...sql.Expression
 
 func (n *jsonTypeName) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	name, err := n.FunctionExpression.Eval(ctx, row)
-	if name != "NULL" {
+	conversion, isCast := n.Children()[0].(*expression.Convert)
+	if name != "NULL" && (name != "DECIMAL" || isCast && types.IsDecimal(conversion.Child.Type(ctx))) {
 		return name, err
-	} else if operand, err := n.Children()[0].Eval(ctx, row); operand == nil {
+	}
+	operand, err := n.Children()[0].Eval(ctx, row)
+	if operand == nil {
 		return nil, err
+	} else if document, isDocument := operand.(types.JSONDocument); isDocument {
+		if _, isDouble := value.GetWholeDouble(document.Val); isDouble {
+			return "DOUBLE", nil
+		}
 	}
 	return name, nil
 }

@@ -72,7 +72,7 @@ func convertToNumber(ctx *sql.Context, original any, source, target sql.Type) (a
 func readDigits(ctx *sql.Context, original any, source sql.Type, target class) (string, error) {
 	text, err := formatText(ctx, original, source)
 	if types.IsJSON(source) {
-		text = strings.Replace(strings.Trim(text, `"`), "true", "1", 1)
+		text = strings.Replace(strings.Trim(strings.TrimSuffix(text, ".0"), `"`), "true", "1", 1)
 	}
 	pattern, isTemporal := numberPattern, getClass(source).isTemporal()
 	if isTemporal && text != "" {

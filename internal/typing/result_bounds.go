@@ -7,8 +7,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
-
-	"meshdb/internal/value"
 )
 
 // This file bounds the results of go-mysql-server's functions that can be longer than their arguments.
@@ -22,9 +20,8 @@ var ErrDocumentTooDeep = fmt.Errorf("the JSON document exceeds the limit of %d n
 // resultLengthEstimates has the functions whose result can be so much longer than their arguments that it must not be built.
 // Each returns a lower bound of that length for the values of the arguments, and leaves invalid ones to the function.
 var resultLengthEstimates = map[string]func(ctx *sql.Context, arguments []any) int{
-	"json_pretty": estimatePrettyLength,
-	"export_set":  estimateExportedSetLength,
-	"make_set":    estimateSetLength,
+	"export_set": estimateExportedSetLength,
+	"make_set":   estimateSetLength,
 }
 
 func isBoundedCall(name string) bool {
@@ -113,19 +110,6 @@ func checkResultSize(result any) error {
 		return ErrValueTooLong
 	}
 	return nil
-}
-
-func estimatePrettyLength(ctx *sql.Context, arguments []any) int {
-	document := arguments[0]
-	if text, isText := value.GetStringBytes(document); isText {
-		document, _ = value.ParseJSON(text)
-	}
-	size := documentSize{indentLength: len("  ")}
-	if wrapper, isDocument := document.(sql.JSONWrapper); isDocument {
-		root, _ := wrapper.ToInterface(ctx)
-		size.addNode(root, 0)
-	}
-	return size.length
 }
 
 func getArgumentLength(arguments []any, index int) int {

@@ -4,6 +4,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"meshdb/internal/value"
 )
 
 // Variable is a variable of a trigger or procedure, or a field of NEW or OLD. A plan that holds it reads Value when it runs.
@@ -11,6 +13,8 @@ type Variable struct {
 	Name      string
 	ValueType sql.Type
 	Value     any
+	// ColumnType is the declared type of a field, and otherwise nil.
+	ColumnType *value.Type
 	// WasRead is set by each evaluation, so that a planner can tell whether its plan depends on Value.
 	WasRead bool
 }
@@ -41,6 +45,8 @@ func (v *Variable) ToConstant() sql.Expression {
 	switch valueClass := getClass(v.ValueType); {
 	case types.IsInteger(v.ValueType): // LIMIT takes only a bare literal
 		return literal
+	case v.ColumnType != nil && v.ColumnType.GetFloatScale() != value.UnfixedScale:
+		return v
 	case isFractional(v.ValueType), valueClass.isTemporal(), valueClass == classText && !IsCollated(v.ValueType),
 		valueClass == classBinary && !types.LongBlob.Equals(v.ValueType): // that is the type of 0x41
 		return &protectedLiteral{literal}

@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"math"
 	"strconv"
+	"strings"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
-// ParseJSON is go-mysql-server's JSON conversion, except that it keeps integers that float64 would round.
+// ParseJSON is go-mysql-server's JSON conversion, except that it keeps integers that float64 would round, and whole doubles.
 func ParseJSON(text []byte) (any, error) {
 	if !json.Valid(text) {
 		return nil, sql.ErrInvalidJson.New("the text is not one JSON value")
@@ -32,7 +34,9 @@ func convertJSONNumbers(node any) (_ any, err error) {
 	switch typed := node.(type) {
 	case json.Number:
 		number, err := typed.Float64()
-		if math.Abs(number) >= 1<<53 {
+		if err == nil && number == math.Trunc(number) && strings.ContainsAny(typed.String(), ".eE") {
+			return newWholeDouble(number), nil
+		} else if math.Abs(number) >= 1<<53 {
 			if signed, err := typed.Int64(); err == nil {
 				return signed, nil
 			}
@@ -55,6 +59,23 @@ func convertJSONNumbers(node any) (_ any, err error) {
 		}
 	}
 	return node, nil
+}
+
+// newWholeDouble returns a JSON number such as 1.0. It is a DECIMAL with one fractional digit, because go-mysql-server
+// takes a whole float64 for an integer.
+func newWholeDouble(number float64) *apd.Decimal {
+	decimal, _, _ := apd.NewFromString(strconv.FormatFloat(number, 'f', -1, 64) + ".0") // number is finite
+	return decimal
+}
+
+// GetWholeDouble returns false unless node is what ParseJSON returns for a number such as 1.0.
+func GetWholeDouble(node any) (float64, bool) {
+	decimal, isDecimal := node.(*apd.Decimal)
+	if !isDecimal || decimal.Exponent != -1 {
+		return 0, false
+	}
+	number, err := decimal.Float64()
+	return number, err == nil && number == math.Trunc(number) && newWholeDouble(number).Cmp(decimal) == 0
 }
 
 // ToJSON returns v as a JSON scalar for encoding/json: nil, a number or a string. DECIMAL, dates and

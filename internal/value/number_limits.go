@@ -127,3 +127,14 @@ func ResolveNumberType(declared *sqlparser.ColumnType) {
 
 // GetDeclaredType is GetSQLType for DDL and SHOW. Its text has every attribute of t.
 func (t *Type) GetDeclaredType() sql.Type { return t.limits.attachTo(t.sqlType) }
+
+// UnfixedScale is MySQL's scale of a FLOAT or DOUBLE without one. It is above every other.
+const UnfixedScale = maxFloatScale + 1
+
+// GetFloatScale returns D for FLOAT(M,D) or DOUBLE(M,D), and otherwise UnfixedScale.
+func (t *Type) GetFloatScale() int {
+	if !t.limits.hasDigits {
+		return UnfixedScale
+	}
+	return t.limits.scale
+}

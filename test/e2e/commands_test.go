@@ -273,3 +273,20 @@ func TestExportImportRoundTripOfEveryType(t *testing.T) {
 	require.Equal(t, "5", clinic.runSQL("SELECT COUNT(*) FROM target"))
 	clinic.runCommand("export", "source", path+".parquet")
 }
+
+func TestExportImportRoundTripOfEnumErrorValue(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic").start()
+	const columns = "(id INT PRIMARY KEY, status ENUM('open', 'closed') NOT NULL, blank ENUM('a', ''))"
+	clinic.runSQL("CREATE TABLE source " + columns + "; CREATE TABLE plain " + columns + "; CREATE TABLE triggered " + columns + `;
+		CREATE TRIGGER noted BEFORE INSERT ON triggered FOR EACH ROW SET @status = NEW.status;
+		INSERT IGNORE INTO source VALUES (1, 'pending', ''), (2, 'closed', 'a'), (3, 'pending', NULL)`)
+	path := filepath.Join(t.TempDir(), "source.csv")
+	clinic.runCommand("export", "source", path)
+	exported, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Contains(t, string(exported), `1,#INVALID!,""`)
+	for _, table := range []string{"plain", "triggered"} {
+		clinic.runCommand("import", table, path)
+		require.Equal(t, clinic.runSQL("SELECT *, status + 0 FROM source ORDER BY id"), clinic.runSQL("SELECT *, status + 0 FROM "+table+" ORDER BY id"))
+	}
+}

@@ -14,6 +14,7 @@ import (
 
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
+	"meshdb/internal/value"
 )
 
 // declaredTable is a table as it was declared, for DDL, SHOW and information_schema. It is never
@@ -190,12 +191,10 @@ func (unusedHooks) GetForeignKeyEditor(*sql.Context) sql.ForeignKeyEditor { retu
 func (unusedHooks) CreateIndex(*sql.Context, sql.IndexDef) error          { return errors.ErrUnsupported }
 func (unusedHooks) RenameIndex(*sql.Context, string, string) error        { return errors.ErrUnsupported }
 
-// GetFloatScale returns the D of a column of type FLOAT(M,D) or DOUBLE(M,D), or 0 if it has none or source is not stored.
-func GetFloatScale(source sql.Table, columnName string) (scale int) {
+// GetFloatScale returns D if the column is a FLOAT(M,D) or DOUBLE(M,D) of a stored table, and otherwise value.UnfixedScale.
+func GetFloatScale(source sql.Table, columnName string) int {
 	if stored, isStored := source.(*table); isStored && stored.definition.GetColumn(columnName) != nil {
-		if _, digits, hasScale := strings.Cut(stored.definition.GetColumn(columnName).Type.String(), ","); hasScale {
-			scale, _ = strconv.Atoi(strings.TrimSuffix(strings.TrimSuffix(digits, " unsigned"), ")"))
-		}
+		return stored.definition.GetColumn(columnName).Type.GetFloatScale()
 	}
-	return scale
+	return value.UnfixedScale
 }

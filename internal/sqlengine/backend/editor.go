@@ -53,7 +53,7 @@ func (e *editor) newWriter(ctx *sql.Context) (rowWriter, error) {
 	source, err := getTransaction(ctx).openForWrite(ctx, e.table.branchName)
 	statement := &getTransaction(ctx).Statement
 	return rowWriter{
-		source: source, target: e.table, checksForeignKeys: checksForeignKeys(ctx),
+		ctx: ctx, source: source, target: e.table, checksForeignKeys: checksForeignKeys(ctx),
 		allowsDuplicates: statement.AllowsDuplicates, allowsInvalidRows: statement.AllowsInvalidRows,
 	}, err
 }
@@ -79,7 +79,7 @@ func (e *editor) Insert(ctx *sql.Context, row sql.Row) error {
 // same statement may have changed its other columns.
 func (e *editor) Update(ctx *sql.Context, oldRow, newRow sql.Row) error {
 	if isUpsert := getTransaction(ctx).Statement.InsertedTable != ""; isUpsert {
-		if err := (TriggerTable{stored: e.table}).ComputeGenerated(newRow); err != nil {
+		if err := (TriggerTable{stored: e.table}).ComputeGenerated(ctx, newRow); err != nil {
 			return err
 		}
 		if err := e.fireTriggers(ctx, sqlparser.BeforeStr, sqlparser.UpdateStr, oldRow, newRow); err != nil {

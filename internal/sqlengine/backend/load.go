@@ -25,6 +25,8 @@ import (
 type Field struct {
 	Text   string
 	IsNull bool
+	// IsErrorValue is true for the value of an ENUM that INSERT IGNORE stores for an unknown label.
+	IsErrorValue bool
 }
 
 // Record is one row to load. Number identifies it in errors; use its line in the file.

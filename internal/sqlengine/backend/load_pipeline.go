@@ -130,7 +130,9 @@ func (l *Load) encodeRecord(record Record) (encodedRecord, error) {
 		}
 		column, text := l.table.definition.Columns[position], record.Fields[fieldIndex].Text
 		var err error
-		if values[position], err = l.table.encodeValue(position, parseCommonText(column.Type.GetSQLType(), text)); err != nil {
+		if record.Fields[fieldIndex].IsErrorValue {
+			values[position] = value.FromText("")
+		} else if values[position], err = l.table.encodeValue(position, parseCommonText(column.Type.GetSQLType(), text)); err != nil {
 			// go-mysql-server's own message prints long text as a list of bytes.
 			return encodedRecord{}, &RecordError{record.Number, column.Name, fmt.Errorf("%.80q does not fit type %s", text, column.Type)}
 		}

@@ -3,6 +3,7 @@ package backend
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -19,6 +20,7 @@ const maxCascadeDepth = 15
 // rowWriter writes rows and, as a cascade.Rows, their cascades. It refuses only the constraint breaks that a write adds, so
 // that a row in an open conflict can still be edited.
 type rowWriter struct {
+	ctx               context.Context // of the statement
 	source            *source
 	target            *table // the table that the statement names
 	checksForeignKeys bool
@@ -29,10 +31,12 @@ type rowWriter struct {
 
 // writeRow replaces the row before, which is nil for an insert, by after.
 func (w rowWriter) writeRow(table *schema.Table, before, after []value.Value) error {
-	table.ComputeGenerated(after)
+	if table.ComputeGeneratedContext(w.ctx, after); w.ctx.Err() != nil {
+		return w.ctx.Err()
+	}
 	hasNewKey := before == nil || !hasSameKey(table, table.Primary, before, after)
-	if err := checkValues(table, before, after); err != nil && !w.allowsInvalidRows {
-		return err
+	if err := checkValues(w.ctx, table, before, after); w.ctx.Err() != nil || err != nil && !w.allowsInvalidRows {
+		return cmp.Or(w.ctx.Err(), err)
 	}
 	if err := w.checkUniqueness(table, before, after, hasNewKey); err != nil {
 		return err
@@ -71,7 +75,7 @@ func hasSameKey(table *schema.Table, index *schema.Index, before, after []value.
 }
 
 // checkValues enforces NOT NULL, CHECK and the types of generated columns.
-func checkValues(table *schema.Table, previous, after []value.Value) error {
+func checkValues(ctx context.Context, table *schema.Table, previous, after []value.Value) error {
 	for position, column := range table.Columns {
 		if column.NotNull && after[position].IsNull() && (previous == nil || !previous[position].IsNull()) {
 			return sql.ErrInsertIntoNonNullableProvidedNull.New(column.Name)
@@ -81,7 +85,7 @@ func checkValues(table *schema.Table, previous, after []value.Value) error {
 		}
 	}
 	for _, check := range table.Checks {
-		if !check.IsSatisfied(after) && (previous == nil || check.IsSatisfied(previous)) {
+		if !check.IsSatisfiedContext(ctx, after) && (previous == nil || check.IsSatisfiedContext(ctx, previous)) {
 			return sql.ErrCheckConstraintViolated.New(check.Name)
 		}
 	}

@@ -25,6 +25,11 @@ func (t TriggerTable) IsGenerated(position int) bool {
 	return t.stored.definition.Columns[position].Generated.IsSet()
 }
 
+// GetColumnType returns the declared type of the column at position.
+func (t TriggerTable) GetColumnType(position int) *value.Type {
+	return t.stored.definition.Columns[position].Type
+}
+
 // EncodeKey returns the stored primary key of row, or nil if row is the NULLs of an outer join.
 func (t TriggerTable) EncodeKey(row sql.Row) (key []byte, _ error) {
 	for _, position := range t.stored.definition.Primary.Positions {
@@ -89,7 +94,7 @@ func (t TriggerTable) CorrectUpdateTimes(ctx *sql.Context, oldRow, newRow sql.Ro
 }
 
 // ComputeGenerated sets the generated columns of row.
-func (t TriggerTable) ComputeGenerated(row sql.Row) (err error) {
+func (t TriggerTable) ComputeGenerated(ctx *sql.Context, row sql.Row) (err error) {
 	var generated []int
 	for position := range row {
 		if t.IsGenerated(position) {
@@ -105,7 +110,9 @@ func (t TriggerTable) ComputeGenerated(row sql.Row) (err error) {
 			return err
 		}
 	}
-	t.stored.definition.ComputeGenerated(values)
+	if t.stored.definition.ComputeGeneratedContext(ctx, values); ctx.Err() != nil {
+		return ctx.Err()
+	}
 	return t.stored.decodeColumns(row, values, generated)
 }
 

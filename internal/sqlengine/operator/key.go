@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/typing"
 )
@@ -47,9 +46,7 @@ func AppendKey(ctx *sql.Context, key []byte, valueType sql.Type, value any) (_ [
 	case time.Time:
 		key = strconv.AppendInt(key, value.UnixMicro(), 10)
 	case sql.JSONWrapper:
-		var text string
-		text, err = types.JsonToMySqlString(ctx, value)
-		key = append(key, text...)
+		key, err = typing.AppendJSONKey(ctx, key, value)
 	default:
 		key = fmt.Append(key, value)
 	}

@@ -107,7 +107,7 @@ func (c *rangeCheck) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 func ConvertAssignedValue(ctx *sql.Context, assigned any, source, target sql.Type) (any, error) {
 	var converted sql.Expression = &typing.Variable{Value: assigned, ValueType: source}
 	if converted = cmp.Or(typing.ConvertAssigned(ctx, converted, target), converted); types.IsJSON(target) {
-		converted = &jsonParser{converted}
+		converted = typing.AddJSONParser(converted)
 	}
 	return (&rangeCheck{converted, target}).Eval(ctx, nil)
 }

@@ -5,43 +5,83 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/sqlengine/operator"
+	"meshdb/internal/typing"
+	"meshdb/internal/value"
 )
 
-// FindFloatScale returns D if the column at index in the rows of node has the values of a FLOAT(M,D) or DOUBLE(M,D) column,
-// and otherwise 0. go-mysql-server's types cannot carry it.
+// FindFloatScale is typing.GetFloatScale for the column at index in the rows of node.
 func FindFloatScale(ctx *sql.Context, node sql.Node, index int) int {
 	column := node.Schema(ctx)[index]
-	tableName, columnName := column.Source, column.Name
 	switch node := node.(type) {
 	case sql.TableNode:
-		return backend.GetFloatScale(node.UnderlyingTable(), columnName)
+		return backend.GetFloatScale(node.UnderlyingTable(), column.Name)
 	case *plan.TableAlias, *plan.SubqueryAlias:
 		return FindFloatScale(ctx, node.Children()[0], index)
 	case *plan.SetOp:
-		return min(FindFloatScale(ctx, node.Left(), index), FindFloatScale(ctx, node.Right(), index))
+		return max(FindFloatScale(ctx, node.Left(), index), FindFloatScale(ctx, node.Right(), index))
 	case *plan.Project, *plan.GroupBy, *plan.Window:
-		selected := operator.RemoveAlias(node.(sql.Projector).ProjectedExprs()[index])
-		switch selected.(type) {
-		case *aggregation.Min, *aggregation.Max:
-			selected = selected.Children()[0]
-		}
-		field, isField := selected.(*expression.GetField)
-		if !isField {
-			return 0
-		}
-		tableName, columnName = field.Table(), field.Name()
+		return typing.GetFloatScale(ctx, node.(sql.Projector).ProjectedExprs()[index], newScaleFunc(ctx, func(input sql.Expression) int {
+			switch input := input.(type) {
+			case *expression.GetField:
+				return findInputScale(ctx, node, input.Table(), input.Name())
+			case *operator.ResultColumn:
+				return FindFloatScale(ctx, node.Children()[0], input.Index)
+			}
+			return value.UnfixedScale
+		}))
 	}
+	return findInputScale(ctx, node, column.Source, column.Name)
+}
+
+func findInputScale(ctx *sql.Context, node sql.Node, tableName, columnName string) int {
 	for _, child := range node.Children() {
-		for childIndex, input := range child.Schema(ctx) {
+		for index, input := range child.Schema(ctx) {
 			if strings.EqualFold(input.Source, tableName) && strings.EqualFold(input.Name, columnName) {
-				return FindFloatScale(ctx, child, childIndex)
+				return FindFloatScale(ctx, child, index)
 			}
 		}
 	}
-	return 0
+	return value.UnfixedScale
+}
+
+// newScaleFunc extends getInputScale to subqueries and window functions.
+func newScaleFunc(ctx *sql.Context, getInputScale typing.FloatScaleFunc) (getScale typing.FloatScaleFunc) {
+	return func(operand sql.Expression) int {
+		switch operand := operand.(type) {
+		case *plan.Subquery:
+			return FindFloatScale(ctx, operand.Query, 0)
+		case *operator.WindowCall:
+			return typing.GetFloatScale(ctx, operand.Function, getScale)
+		}
+		return getInputScale(operand)
+	}
+}
+
+// recordFloatScales records the scale of each floating-point column of table.
+func (a aligner) recordFloatScales(ctx *sql.Context, table plan.TableIdNode) {
+	firstID, _ := table.Columns().Next(1)
+	if columns := table.Schema(ctx); len(columns) == table.Columns().Len() {
+		for index, column := range columns {
+			if types.IsFloat(column.Type) {
+				a.floatScales[firstID+sql.ColumnId(index)] = FindFloatScale(ctx, table, index)
+			}
+		}
+	}
+}
+
+// getFloatScales returns the scales of the columns that the aligner has visited.
+func (a aligner) getFloatScales(ctx *sql.Context) typing.FloatScaleFunc {
+	return newScaleFunc(ctx, func(operand sql.Expression) int {
+		if field, isField := operand.(*expression.GetField); isField {
+			if scale, isRecorded := a.floatScales[field.Id()]; isRecorded {
+				return scale
+			}
+		}
+		return value.UnfixedScale
+	})
 }

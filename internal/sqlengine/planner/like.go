@@ -11,8 +11,6 @@ import (
 	"meshdb/internal/typing"
 )
 
-const defaultEscape = `\`
-
 // protectPattern keeps a LIKE from becoming an equality or a range where the analyzer gets that wrong: for an operand
 // that is collated or not text, and for a pattern with an escape, which it would take for a character. It adds the
 // ESCAPE clause, with which a LIKE is left as it is, and returns nil if match needs no change.
@@ -23,10 +21,10 @@ func protectPattern(ctx *sql.Context, match *expression.Like) sql.Expression {
 	}
 	pattern, _ := literal.Value().(string)
 	operandType := typing.GetCollatedType(ctx, match.LeftChild)
-	escaped := expression.NewLike(match.LeftChild, literal, expression.NewLiteral(defaultEscape, types.LongText))
+	escaped := expression.NewLike(match.LeftChild, literal, expression.NewLiteral(typing.DefaultEscape, types.LongText))
 	if column, isColumn := match.LeftChild.(*expression.GetField); isColumn && typing.IsCollated(operandType) {
 		return expression.JoinAnd(append(listPrefixBounds(ctx, column, pattern), escaped)...)
-	} else if strings.Contains(pattern, defaultEscape) || !types.IsText(operandType) || typing.IsCollated(operandType) {
+	} else if strings.Contains(pattern, typing.DefaultEscape) || !types.IsText(operandType) || typing.IsCollated(operandType) {
 		return escaped
 	}
 	return nil
@@ -35,7 +33,7 @@ func protectPattern(ctx *sql.Context, match *expression.Like) sql.Expression {
 // listPrefixBounds returns conditions, which an index can serve, that every collated text matching pattern
 // satisfies. The literal prefix itself is no lower bound: PAD SPACE sorts "a\t" below "a".
 func listPrefixBounds(ctx *sql.Context, column *expression.GetField, pattern string) (bounds []sql.Expression) {
-	prefix := pattern[:strings.IndexAny(pattern+"%", "%_"+defaultEscape)]
+	prefix := pattern[:strings.IndexAny(pattern+"%", "%_"+typing.DefaultEscape)]
 	last, length := utf8.DecodeLastRuneInString(prefix)
 	if length == 0 {
 		return nil

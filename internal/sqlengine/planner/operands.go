@@ -26,7 +26,9 @@ func alignOperands(
 	if plan.IsDDLNode(root) { // its expressions are stored as text
 		return root, transform.SameTree, checkDeclaredCollations(ctx, root)
 	}
-	return aligner{map[sql.ColumnId]sql.Type{}, map[sql.ColumnId]sql.TableId{}, map[sql.ColumnId]bool{}, false}.alignNodes(ctx, root)
+	return aligner{
+		types: map[sql.ColumnId]sql.Type{}, tables: map[sql.ColumnId]sql.TableId{}, isLiteral: map[sql.ColumnId]bool{}, floatScales: map[sql.ColumnId]int{},
+	}.alignNodes(ctx, root)
 }
 
 // aligner holds the types of the computed columns that it has aligned.
@@ -36,6 +38,7 @@ type aligner struct {
 	tables map[sql.ColumnId]sql.TableId
 	// isLiteral has the columns of derived tables that are text literals.
 	isLiteral          map[sql.ColumnId]bool
+	floatScales        map[sql.ColumnId]int
 	allowsCollationMix bool
 }
 
@@ -45,6 +48,9 @@ const firstDerivedID = 1 << 12
 
 func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		if table, isTable := node.(plan.TableIdNode); isTable {
+			a.recordFloatScales(ctx, table)
+		}
 		switch node := node.(type) {
 		case *plan.SetOp:
 			aligned, identity, err := alignSetColumns(ctx, node)
@@ -162,6 +168,9 @@ func (a aligner) alignProjections(ctx *sql.Context, projector sql.Node) (sql.Nod
 		if alias, isAlias := original.(*expression.Alias); isAlias {
 			copied := *alias // WithChildren would drop the ID
 			copied.Child, aligned, a.types[alias.Id()] = aligned, &copied, collated
+			if alias.Id() != 0 && types.IsFloat(collated) {
+				a.floatScales[alias.Id()] = typing.GetFloatScale(ctx, aligned, a.getFloatScales(ctx))
+			}
 		}
 		projections[i], identity = aligned, identity && ownIdentity
 	}
@@ -218,6 +227,10 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 	case *plan.InSubquery:
 		aligned = alignSubqueryTest(ctx, original)
 	default:
+		if scaled := typing.ApplyFloatScales(ctx, original, a.getFloatScales(ctx)); scaled != nil {
+			aligned, _, err := typing.Align(ctx, scaled)
+			return aligned, transform.NewTree, err
+		}
 		return typing.Align(ctx, original)
 	}
 	if aligned == nil {

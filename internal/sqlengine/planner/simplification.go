@@ -75,7 +75,7 @@ func protectExpression(ctx *sql.Context, candidate sql.Expression) (sql.Expressi
 	case *expression.Like:
 		if protected := protectPattern(ctx, candidate); protected != nil {
 			if !readsInput(protected) {
-				protected = makeCancellable(protected)
+				protected = typing.MakeCancellable(protected)
 			}
 			return protected, transform.NewTree, nil
 		}
@@ -86,7 +86,7 @@ func protectExpression(ctx *sql.Context, candidate sql.Expression) (sql.Expressi
 	aligned, identity, err := typing.Align(ctx, candidate)
 	if marked := typing.MarkComputedBinary(ctx, aligned); marked != nil {
 		return marked, transform.NewTree, err
-	} else if cancellable := makeCancellable(aligned); !typing.IsIdentical(cancellable, aligned) {
+	} else if cancellable := typing.MakeCancellable(aligned); !typing.IsIdentical(cancellable, aligned) {
 		return cancellable, transform.NewTree, err
 	}
 	return aligned, identity, err

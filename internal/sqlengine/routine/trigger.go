@@ -6,6 +6,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sqlengine/backend"
 )
 
 // field is a column of a trigger's row NEW or OLD.
@@ -104,9 +106,10 @@ func (f *field) hasIndirectSource() bool {
 	return f.isIndirect || slices.ContainsFunc(f.sources, func(source *field) bool { return source != f && source.isAssigned })
 }
 
-// FireTrigger runs a trigger of the database databaseName for one row, and changes newRow in place. The row that the
+// FireTrigger runs a trigger of table for one row, and changes newRow in place. The row that the
 // trigger's event lacks is nil.
-func (p *Program) FireTrigger(ctx *sql.Context, databaseName string, columns sql.Schema, oldRow, newRow sql.Row, runner Runner) error {
+func (p *Program) FireTrigger(ctx *sql.Context, table backend.TriggerTable, oldRow, newRow sql.Row, runner Runner) error {
+	columns := table.GetColumns()
 	if err := p.CheckFields(columns); err != nil {
 		return err
 	}
@@ -115,11 +118,12 @@ func (p *Program) FireTrigger(ctx *sql.Context, databaseName string, columns sql
 		if used.isNew {
 			row = newRow
 		}
+		used.ColumnType = table.GetColumnType(position)
 		if used.Value, used.ValueType = row[position], columns[position].Type; oldRow == nil && p.Definition.TriggerSpec.Time == sqlparser.BeforeStr {
 			_ = used.assignValue(ctx, used.Value, used.ValueType) // the INSERT converts it later, and reports a value that does not fit
 		}
 	}
-	_, err := p.runBody(ctx, databaseName, runner)
+	_, err := p.runBody(ctx, table.GetDatabaseName(), runner)
 	for _, used := range p.fields {
 		if used.isAssigned {
 			newRow[columns.IndexOfColName(used.columnName)] = used.Value

@@ -1,4 +1,4 @@
-package planner
+package typing
 
 import (
 	"cmp"
@@ -10,8 +10,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/json"
 	"github.com/dolthub/go-mysql-server/sql/types"
-
-	"meshdb/internal/typing"
 )
 
 // This file makes the expressions cancellable whose one evaluation takes more than linear time.
@@ -23,8 +21,11 @@ const (
 	elementsPerCheck      = 16
 )
 
-// makeCancellable returns candidate itself unless it is such an expression.
-func makeCancellable(candidate sql.Expression) sql.Expression {
+// DefaultEscape is the escape character of LIKE without ESCAPE.
+const DefaultEscape = `\`
+
+// MakeCancellable returns candidate itself unless it is such an expression.
+func MakeCancellable(candidate sql.Expression) sql.Expression {
 	switch candidate := candidate.(type) {
 	case *expression.Like:
 		if literal, isLiteral := candidate.RightChild.(*expression.Literal); isLiteral {
@@ -55,11 +56,11 @@ const anyCharacter, anySequence = -1, -2
 
 func (m *cancellableMatch) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	rebuilt, err := m.Like.WithChildren(ctx, children...)
-	return makeCancellable(rebuilt), err
+	return MakeCancellable(rebuilt), err
 }
 
 func (m *cancellableMatch) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	texts := [...]string{"", "", defaultEscape}
+	texts := [...]string{"", "", DefaultEscape}
 	for i, operand := range [...]sql.Expression{m.LeftChild, m.RightChild, m.Escape} {
 		if operand == nil {
 			break
@@ -141,7 +142,7 @@ type chunkedContainment struct{ sql.Expression }
 
 func (c *chunkedContainment) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	rebuilt, err := c.Expression.WithChildren(ctx, children...)
-	return makeCancellable(rebuilt), err
+	return MakeCancellable(rebuilt), err
 }
 
 func (c *chunkedContainment) Eval(ctx *sql.Context, row sql.Row) (result any, err error) {
@@ -156,9 +157,9 @@ func (c *chunkedContainment) Eval(ctx *sql.Context, row sql.Row) (result any, er
 		} else if document, isParsed := evaluated.(types.JSONDocument); isParsed && i == 1 {
 			elements, _ = document.Val.([]any)
 		} else if isParsed && i == 0 {
-			evaluated = typing.MakeSearchable(ctx, document)
+			evaluated = MakeSearchable(ctx, document)
 		}
-		arguments[i] = &typing.Variable{Value: evaluated, ValueType: argument.Type(ctx)}
+		arguments[i] = &Variable{Value: evaluated, ValueType: argument.Type(ctx)}
 	}
 	call, err := c.Expression.WithChildren(ctx, arguments...)
 	if err != nil {
@@ -174,7 +175,7 @@ func (c *chunkedContainment) Eval(ctx *sql.Context, row sql.Row) (result any, er
 		return call.Eval(ctx, nil)
 	}
 	for chunk := range slices.Chunk(elements, elementsPerCheck) {
-		arguments[1].(*typing.Variable).Value = types.JSONDocument{Val: chunk}
+		arguments[1].(*Variable).Value = types.JSONDocument{Val: chunk}
 		if result, err = call.Eval(ctx, nil); err != nil || ctx.Err() != nil || result != needsAll {
 			break
 		}
@@ -182,10 +183,10 @@ func (c *chunkedContainment) Eval(ctx *sql.Context, row sql.Row) (result any, er
 	return result, cmp.Or(err, ctx.Err())
 }
 
-// evaluateContainment is JSON_CONTAINS of masked documents, which are *typing.Variable. It leaves invalid arguments, and a
+// evaluateContainment is JSON_CONTAINS of masked documents, which are *Variable. It leaves invalid arguments, and a
 // path without a match, to go-mysql-server.
 func evaluateContainment(ctx *sql.Context, arguments []sql.Expression) (result, isEvaluated bool) {
-	getValue := func(index int) any { return arguments[index].(*typing.Variable).Value }
+	getValue := func(index int) any { return arguments[index].(*Variable).Value }
 	target, _ := getValue(0).(sql.JSONWrapper)
 	candidate, isDocument := getValue(1).(types.JSONDocument)
 	if len(arguments) > 2 && target != nil {

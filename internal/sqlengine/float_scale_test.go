@@ -1,0 +1,31 @@
+package sqlengine
+
+import "testing"
+
+// The expected rows are those of MariaDB 10.11.
+func TestFloatKeepsItsScale(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE doses (id INT PRIMARY KEY, amount FLOAT(5,2), total DOUBLE(8,3), whole FLOAT(12,0), plain FLOAT, note TEXT,
+			label TEXT AS (CONCAT(amount, ' mg')), KEY (amount), CHECK (amount LIKE '%.__' AND amount <> 2.2));
+		INSERT INTO doses (id, amount, total, whole, plain) VALUES (1, 1.1, 2.5, 12345678, 1.5);
+		CREATE VIEW doubled AS SELECT amount * 2 AS amount FROM doses;
+		CREATE TRIGGER annotate BEFORE UPDATE ON doses FOR EACH ROW SET NEW.note = CONCAT(OLD.total, '>', NEW.total)`)
+	for script, expected := range map[string]string{
+		"SELECT label, CONCAT(whole), CONCAT(plain), CAST(amount AS CHAR), LPAD(total, 7, 0) FROM doses":      "1.10 mg 12345678 1.5 1.10 002.500",
+		"SELECT LENGTH(amount), amount LIKE '1.10', COALESCE(amount, 'none'), QUOTE(total) FROM doses":        "4 1 1.10 '2.500'",
+		"SELECT amount * 2, amount + total, amount / 2, -amount, IFNULL(amount, 0), total + plain FROM doses": "2.20 3.600 0.550000 -1.10 1.10 4",
+		"SELECT SUM(amount), CONCAT(AVG(amount)), GROUP_CONCAT(amount ORDER BY total) FROM doses":             "1.10 1.100000 1.10",
+		"SELECT CONCAT(SUM(amount) OVER ()), CONCAT((SELECT MAX(total) FROM doses)) FROM doses":               "1.10 2.500",
+		"SELECT CONCAT(amount) FROM doubled": "2.20",
+		"SELECT GROUP_CONCAT(n ORDER BY n) FROM (SELECT amount AS n FROM doses UNION ALL SELECT total FROM doses) AS d": "1.100,2.500",
+		"SELECT amount = 1.1, 1.10 >= amount, amount > 1.1, amount = 1.101, amount = 1.1e0 FROM doses":                  "1 1 0 0 0",
+		"SELECT id FROM doses WHERE amount = 1.1":                                                                       "1",
+		"BEGIN; UPDATE doses SET total = 3; SELECT note FROM doses":                                                     "2.500>3.000",
+	} {
+		for range 5 { // a plan is reused after a few executions
+			session.requireRows(script, expected)
+			session.execute("ROLLBACK")
+		}
+	}
+	session.requireError("UPDATE doses SET amount = 2.2", 3819)
+}
