@@ -7,8 +7,7 @@ with no conflict. Tables, columns and altered attributes behaved alike.
 counted as a repetition and only the drop applied.
 
 **Fix.** `Catalog.OmitUndoneChanges` removes the changes that cancel out. It keeps a pair that other changes or rows can depend on. A
-scratch table or column that the node lacks is still created and dropped, since the branch can undo the drop later; if an offline node
-has created the same one, `schema` conflicts hold its data.
+scratch table or column that the node lacks has [its own entry](bug-branch-scratch-table-drops-offline-table.md).
 
 **Test.** `TestMergeOmitsSchemaChangesThatCancelOut` and `TestMergeKeepsSchemaChangesThatOthersDependOn` in `internal/branch`.
 

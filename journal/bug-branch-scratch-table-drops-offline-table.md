@@ -1,9 +1,13 @@
-# A branch's scratch table drops an offline node's equal table (open)
+# A branch's scratch table dropped an offline node's equal table
 
-A model that corrected branch merges found it in the code, and it repeats on running nodes.
+A model that corrected branch merges found it in the code, and it repeated on running nodes. A scratch column behaved alike.
 
-**Cause.** The merge delivers the creation and the drop. Equal creations count once, so the drop also applies to the other node's table.
+**Cause.** The merge delivered the creation and the drop, so that the branch could undo the drop later. Equal creations count once, so the drop
+also applied to the other node's table.
 
-**Fix.** None yet. A merge omits other schema changes that cancel out.
+**Fix.** A merge omits the pair. If the branch undoes the drop later, that merge creates the object from the branch's log, with its rows. The pair is
+still delivered if a change that stays refers to the object, such as an index over a scratch column and another one. A `schema` conflict then holds the other node's data.
 
-**Test.** `test/knownbugs/testdata/branch_scratch_table_drops_offline_table.py`, expected to fail.
+**Test.** `internal/sim/testdata/branch_scratch_objects`, and `TestMergeOmitsSchemaChangesThatCancelOut` in `internal/branch`, now with an offline node.
+
+**Cost.** No format changed. Speed was not measured.

@@ -6,7 +6,7 @@ migration later. Both were dropped everywhere, with no conflict.
 **Cause.** Replay applied every repetition of a drop, so that it adds what its author had seen, even after the drop was undone.
 
 **Fix.** A drop with the ID of one that has applied is skipped while its object is live. An author who has seen the restore gives the drop
-another ID. Both clock orders now agree. A stale drop with another ID, such as `DROP DATABASE` after a reverted `DROP TABLE`, still applies.
+another ID. Both clock orders now agree. A stale drop with another ID, such as `DROP DATABASE` after a reverted `DROP TABLE`, applies, [with a conflict](bug-stale-drop-by-other-statement-undoes-revert.md).
 
 **Test.** `internal/sim/testdata/reverts_of_schema`, first scenario.
 

@@ -85,16 +85,19 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 	if err != nil {
 		return nil, err
 	}
-	omitted, err := s.findOmittedWork(ctx, work, changes)
+	omitted, changes, err := work.addOmittedWork(ctx, changes, transaction.GetView().GetCatalog())
 	if err != nil {
 		return nil, err
 	}
+	changes = transaction.GetView().GetCatalog().OmitUndoneChanges(changes)
 	transaction.AddSchemaChanges(changes)
 	branchTables := work.view.GetCatalog().Tables
 	moved := &movedRows{target: transaction.GetView(), keysByTable: map[commit.TableID]map[uint32][]byte{}}
+	tables := transaction.GetCatalog().Tables
+	isOfScratchTable := func(chunk changeset.Chunk) bool { return tables[chunk.Table] == nil }
 	set := changeset.ChangeSet{
-		Kind: commit.KindMerge, Tables: transaction.GetCatalog().Tables,
-		Chunks: groupChangedRows(commits, omitted),
+		Kind: commit.KindMerge, Tables: tables,
+		Chunks: slices.DeleteFunc(groupChangedRows(commits, omitted), isOfScratchTable),
 		NewEditor: func(id commit.TableID) changeset.Editor {
 			editor := &mergeEditor{
 				rows: work.view.NewRowReader(id), destinations: work.view.NewRowReader(id),
@@ -145,9 +148,13 @@ func (w *unmergedWork) listSchemaChanges(commits []commit.Commit, target *store.
 		}
 		changes = append(changes, added...)
 	}
-	// The merge omits the writes that a drop covers on the branch, and an acceptance would cover those that it delivers.
-	changes = slices.DeleteFunc(changes, func(change schema.Change) bool { return change.Kind.AffectsOnlyDroppedData() })
-	return target.GetCatalog().OmitUndoneChanges(changes), nil
+	return omitAcceptances(changes), nil
+}
+
+// omitAcceptances removes the changes that accept a drop. A merge omits the writes that a drop covers on the branch, and an
+// acceptance would cover those that it delivers.
+func omitAcceptances(changes []schema.Change) []schema.Change {
+	return slices.DeleteFunc(changes, func(change schema.Change) bool { return change.Kind.AffectsOnlyDroppedData() })
 }
 
 // extendDrops makes the branch's drops cover the versions in target that their author had seen: those of its base

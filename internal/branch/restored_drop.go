@@ -24,64 +24,68 @@ type omittedWork struct {
 	commits []commit.Commit
 }
 
-// findOmittedWork returns the work under each merged drop that one of changes undoes.
-func (s source) findOmittedWork(ctx context.Context, work *unmergedWork, changes []schema.Change) (omitted []omittedWork, _ error) {
+// addOmittedWork returns the work under each merged drop that one of changes undoes, and changes with the creation of each such
+// object that target lacks.
+func (w *unmergedWork) addOmittedWork(
+	ctx context.Context, changes []schema.Change, target *schema.Catalog,
+) (omitted []omittedWork, _ []schema.Change, _ error) {
 	restores := slices.DeleteFunc(slices.Clone(changes), func(change schema.Change) bool {
 		return change.Kind != schema.KindRestoreTable && change.Kind != schema.KindRestoreColumn
 	})
 	if len(restores) == 0 {
-		return nil, nil
+		return nil, changes, nil
 	}
 	var ranges []causal.Range
-	for epoch, last := range work.state.Merged {
-		if work.state.Base[epoch] < last {
-			ranges = append(ranges, causal.Range{Epoch: epoch, First: work.state.Base[epoch] + 1, Last: last})
+	for epoch, last := range w.state.Merged {
+		if w.state.Base[epoch] < last {
+			ranges = append(ranges, causal.Range{Epoch: epoch, First: w.state.Base[epoch] + 1, Last: last})
 		}
 	}
-	merged, err := work.view.ReadCommits(ctx, ranges)
+	merged, err := w.view.ReadCommits(ctx, ranges)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, restore := range restores {
-		dropIndex, err := findLastDrop(merged, &restore)
+		first, err := w.findFirstOmittedCommit(merged, &restore)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		isRepeated := slices.ContainsFunc(omitted, func(other omittedWork) bool { return other.table == restore.Table && other.column == restore.Column })
-		if dropIndex < 0 || isRepeated {
+		if first == len(merged) || isRepeated {
 			continue
 		}
-		first := dropIndex
-		for first > 0 && !slices.Contains(work.mergedPositions, merged[first-1].Dot) {
-			first--
-		}
-		state := work.state
+		state := w.state
 		state.Merged = maps.Clone(state.Merged)
 		for _, later := range merged[first:] {
 			state.Merged[later.Dot.Epoch] = min(state.Merged[later.Dot.Epoch], later.Dot.Sequence-1)
 		}
-		omitted = append(omitted, omittedWork{restore.Table, restore.Column, state, merged[first:dropIndex]})
+		omitted = append(omitted, omittedWork{restore.Table, restore.Column, state, merged[first:]})
 	}
-	return omitted, nil
+	mergedChanges, err := changeset.ListSchemaChanges(merged)
+	return omitted, target.RecreateScratchObjects(changes, omitAcceptances(mergedChanges)), err
 }
 
-// findLastDrop returns the index of the commit whose drop restore undoes, or -1 if commits leave the object live.
-func findLastDrop(commits []commit.Commit, restore *schema.Change) (dropIndex int, _ error) {
-	dropIndex = -1
-	for index := range commits {
-		changes, err := changeset.ListSchemaChanges(commits[index : index+1])
+// findFirstOmittedCommit returns the index of the commit that follows the last merge which left the object of restore live. That is
+// the length of merged if the object is live after all of them.
+func (w *unmergedWork) findFirstOmittedCommit(merged []commit.Commit, restore *schema.Change) (first int, _ error) {
+	isDropped := false
+	for index := range merged {
+		changes, err := changeset.ListSchemaChanges(merged[index : index+1])
 		if err != nil {
-			return -1, err
+			return 0, err
 		}
 		for _, change := range changes {
 			if _, isDrop := change.Seen[restore.Table]; isDrop && change.Column == restore.Column {
-				dropIndex = index
+				isDropped = true
 			} else if change.Kind == restore.Kind && change.Table == restore.Table && change.Column == restore.Column {
-				dropIndex = -1
+				isDropped = false
 			}
 		}
+		if !isDropped && (index == len(merged)-1 || slices.Contains(w.mergedPositions, merged[index].Dot)) {
+			first = index + 1
+		}
 	}
-	return dropIndex, nil
+	return first, nil
 }
 
 // groupChangedRows returns the rows that commits, the unmerged ones, or omitted wrote.

@@ -19,6 +19,7 @@ func (c *Catalog) OmitUndoneChanges(changes []Change) []Change {
 	for _, change := range changes {
 		net.addChange(change)
 	}
+	net.omitScratchObjects()
 	return net.changes
 }
 
@@ -155,19 +156,12 @@ func (n *netChanges) isUnknownMember(change *Change) bool {
 }
 
 // omitCreation removes the creation or restore of the database, table or column that drop removes, with the changes to it.
-// Unless the target has the object, they stay, because the branch can undo the drop after the merge.
+// A creation that the target lacks is left to omitScratchObjects.
 func (n *netChanges) omitCreation(drop *Change) bool {
 	index := n.findLastChange(func(change Change) bool {
-		return change.hasSameContainer(drop) &&
-			(change.Kind.isRestore() || change.Kind == KindCreateDatabase || change.Kind == KindCreateTable || change.Kind == KindAddColumn)
+		return change.hasSameContainer(drop) && (change.Kind.isRestore() || change.createsContainer())
 	})
-	goesWithDrop := func(change Change) bool {
-		if drop.Column == 0 {
-			return change.Table == drop.Table && (drop.Table != 0 || change.Database == drop.Database)
-		}
-		isDependent := slices.Contains(drop.Dependents, change.getCreatedObject()) && (change.NewIndex == nil || len(change.NewIndex.Columns) == 1)
-		return change.hasSameContainer(drop) || isDependent
-	}
+	goesWithDrop := func(change Change) bool { return change.isVoidedBy(drop) }
 	if index < 0 {
 		return false
 	}

@@ -171,7 +171,7 @@ func (e *editor) dispatch(change *Change) error {
 	case KindRestoreTable, KindRestoreColumn:
 		e.reportUnseenConfirmations(table, change)
 	}
-	if !change.Kind.isDrop() && change.Kind != KindRestoreTable {
+	if !change.Kind.isDrop() {
 		table.changes = append(slices.Clip(table.changes), appliedChange{change, e.dot})
 	}
 	err := e.changeTable(table, change)
