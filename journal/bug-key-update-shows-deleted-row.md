@@ -20,4 +20,4 @@ So the row stays shown after 5 key updates, after a respelling, and after 2 key 
 restores or reverts a row reads the row of every open `delete` conflict. `keep` on such a conflict now discards the key update. Speed was not
 measured.
 
-**Open.** `test/knownbugs/testdata/repeated_key_update_shows_deleted_row.py` shows what remains, and is expected to fail.
+**Later.** [The limit of 4 is gone](bug-repeated-key-update-shows-deleted-row.md).

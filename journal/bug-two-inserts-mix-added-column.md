@@ -6,7 +6,7 @@ The merge tester, a model, found it on running nodes. Bob showed Ann's allergy, 
 
 **Fix.** An insert that lacks an added column implies that column's default, at the insert's clock. That version is shown, listed and chosen like a
 stored one. Tying it to a conflict in another column was rejected: resolving that one would bring the mix back. A value that a later `UPDATE` wrote
-has no such competitor, since the row does not record which inserts its author had seen.
+needed [another fix](bug-update-mixes-added-column.md).
 
 **Test.** `internal/sim/testdata/implied_versions`, and the reference in the random histories.
 

@@ -10,24 +10,27 @@ import (
 )
 
 // This file holds the rules for the presence that a primary key update writes under the new key. Its marks are no reference
-// marks: one holds a hash of the row's values, and the others the row's default identities under its last keys.
+// marks: one holds a hash of the row's values, and the others the row's default identities under its last keys and its first.
 const (
-	contentSubject = math.MaxUint32 - 1
-	sourceSubject  = math.MaxUint32
-	maxSourceCount = 4
+	// departureSubject marks a presence whose moveRecord is about a row that had moved before. It holds the row's last
+	// mark of sourceSubject plus its generation.
+	departureSubject = math.MaxUint32 - 2
+	contentSubject   = math.MaxUint32 - 1
+	sourceSubject    = math.MaxUint32
+	maxSourceCount   = 4
 )
 
-func isReferenceMark(mark commit.Mark) bool { return mark.Subject < contentSubject }
+func isReferenceMark(mark commit.Mark) bool { return mark.Subject < departureSubject }
 
 // completeArrival follows the write of the presence for the values after. It marks that, and takes along the row's pending
 // deletions, whose conflict SQL does not show.
 func (b *writeBuilder) completeArrival(after []value.Value) {
-	marks := ReferenceMarks{{Subject: sourceSubject, Identity: GetDefaultIdentity(b.SourceKey, b.Source.GetGeneration())}}
-	if previous := b.Source.listArrivals(); len(previous) == 1 {
-		marks = append(marks, previous[0].getMarks().SelectSubject(sourceSubject)...)
+	marks := append(ReferenceMarks{{Subject: sourceSubject, Identity: GetDefaultIdentity(b.SourceKey, b.Source.GetGeneration())}}, b.Source.listSources()...)
+	if len(marks) > maxSourceCount {
+		marks = append(marks[:maxSourceCount], marks[len(marks)-1])
 	}
-	marks = append(marks[:min(len(marks), maxSourceCount)], commit.Mark{Subject: contentSubject, Identity: hashNonzero(slices.Concat(after...))})
-	b.operation.Writes[len(b.operation.Writes)-1].Marks = commit.NewMarks(marks)
+	marks = append(marks, commit.Mark{Subject: contentSubject, Identity: hashNonzero(slices.Concat(after...))})
+	b.operation.Writes[len(b.operation.Writes)-1].Marks = commit.NewMarks(slices.Concat(b.departure, marks))
 	b.moveLosingSpellings(after)
 	b.moveEqualArrivals(after, marks[len(marks)-1])
 	for _, version := range selectGeneration(b.Source.GetPresence(), b.Source.GetGeneration()) {
@@ -36,6 +39,32 @@ func (b *writeBuilder) completeArrival(after []value.Value) {
 			b.repeatVersion(&version, version.GetOrigin()).Priority = commit.Pending
 		}
 	}
+}
+
+// listSources returns the marks of the row's previous keys, latest first.
+func (r *Row) listSources() ReferenceMarks {
+	if arrivals := r.listArrivals(); len(arrivals) == 1 {
+		return arrivals[0].getMarks().SelectSubject(sourceSubject)
+	}
+	return nil
+}
+
+// markDeparture returns the marks of departureSubject for a primary key update of the row.
+func (r *Row) markDeparture() ReferenceMarks {
+	if sources := r.listSources(); len(sources) > 0 {
+		return ReferenceMarks{{Subject: departureSubject, Identity: sources[len(sources)-1].Identity + r.GetGeneration()}}
+	}
+	return nil
+}
+
+// getDepartureMarks returns the marks of departureSubject that the presence has for record.
+func (r *Row) getDepartureMarks(record moveRecord) (marks ReferenceMarks) {
+	for _, version := range r.GetPresence() {
+		if record != nil && len(marks) == 0 && bytes.Equal(getMoveRecord(version.Value), record) {
+			marks = version.getMarks().SelectSubject(departureSubject)
+		}
+	}
+	return marks
 }
 
 // listArrivals returns the effective presence versions of the latest row with the key.

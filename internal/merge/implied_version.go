@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/schema"
 )
@@ -59,16 +60,12 @@ func (r *Row) findOmittingGroupWrite(table *schema.Table, column *schema.Column,
 	return split
 }
 
-// findOmittingInsert returns the presence of the latest insert of the row that lacks column and its group, if other
-// inserts wrote all of register. isLatest is true if it is later than those.
+// findOmittingInsert returns the presence of the latest insert of the row that lacks column and its group, if all of
+// register belongs to other inserts. isLatest is true if it is later than those and their updates.
 func (r *Row) findOmittingInsert(table *schema.Table, column *schema.Column, register []Version) (omitting *Version, isLatest bool) {
-	inserts := slices.DeleteFunc(slices.Clone(selectGeneration(r.GetPresence(), r.GetGeneration())), func(presence Version) bool {
-		return presence.Priority != commit.Direct || presence.Kind != commit.KindWrite || presence.IsDeletion() || presence.isRespelling()
-	})
+	inserts := slices.DeleteFunc(slices.Clone(selectGeneration(r.GetPresence(), r.GetGeneration())), func(presence Version) bool { return !presence.isInsert() })
 	for _, version := range register {
-		if version.Kind == commit.KindResolution || !slices.ContainsFunc(inserts, func(insert Version) bool {
-			return insert.Dot == version.Dot || insert.Dot == version.Origin
-		}) {
+		if version.Kind == commit.KindResolution || !slices.ContainsFunc(inserts, version.belongsToInsert) {
 			return nil, false
 		}
 	}
@@ -76,12 +73,41 @@ func (r *Row) findOmittingInsert(table *schema.Table, column *schema.Column, reg
 	for index, insert := range inserts {
 		if !slices.ContainsFunc(r.Versions, func(version Version) bool {
 			position := table.GetPosition(version.Column)
-			return position >= 0 && isInGroupOf(table.Columns[position], column) && (insert.Dot == version.Dot || insert.Dot == version.Origin)
+			return position >= 0 && isInGroupOf(table.Columns[position], column) && version.belongsToInsert(insert)
 		}) {
-			return &inserts[index], index == 0
+			return &inserts[index], index == 0 && !slices.ContainsFunc(register, func(version Version) bool {
+				return version.Priority == commit.Direct && version.Clock > insert.Clock
+			})
 		}
 	}
 	return nil, false
+}
+
+func (v *Version) isInsert() bool {
+	return v.Priority == commit.Direct && v.Kind == commit.KindWrite && !v.IsDeletion() && !v.isRespelling()
+}
+
+// getInsertMark returns the mark of an update whose author had seen no insert of the row but v. A column's version has no
+// other use for sourceSubject.
+func (v *Version) getInsertMark() commit.Mark {
+	return commit.Mark{Subject: sourceSubject, Identity: hashNonzero(causal.AppendDot(make([]byte, 0, 32), v.Dot))}
+}
+
+// belongsToInsert reports whether v, a column's version, has the value of insert, or replaces that without having seen another insert.
+func (v *Version) belongsToInsert(insert Version) bool {
+	return insert.Dot == v.Dot || insert.Dot == v.Origin || !v.Marks.IsEmpty() && slices.Contains(v.getMarks(), insert.getInsertMark())
+}
+
+// markSeenInsert applies to the last write, an update of column. If that replaces what the row's only insert wrote, it must
+// compete with the same implied versions.
+func (b *writeBuilder) markSeenInsert(column *schema.Column) {
+	if !column.IsAdded || column.MergesByMax {
+		return
+	}
+	arrivals, shown := b.row.listArrivals(), b.row.FindShown(b.table, column)
+	if len(arrivals) == 1 && arrivals[0].isInsert() && shown != nil && shown.belongsToInsert(arrivals[0]) {
+		b.operation.Writes[len(b.operation.Writes)-1].Marks = commit.NewMarks([]commit.Mark{arrivals[0].getInsertMark()})
+	}
 }
 
 // ListCompetingVersions returns the versions of the update conflict of column: its register with any implied version, or

@@ -165,10 +165,10 @@ func (r *Row) GetIdentity(key []byte) uint32 {
 
 func (v *Version) getMarks() ReferenceMarks { return v.Marks.GetList() }
 
-// getColumnMarks returns the marks of the highest version of column.
+// getColumnMarks returns the reference marks of the highest version of column.
 func (r *Row) getColumnMarks(column commit.ColumnID) ReferenceMarks {
 	if register := r.GetRegister(column); len(register) > 0 {
-		return register[0].getMarks()
+		return register[0].getMarks().ReplaceSubject(sourceSubject)
 	}
 	return nil
 }

@@ -75,26 +75,26 @@ func (r *Row) FindSuppressedKeys(key []byte, getRow func(key []byte) (*Row, erro
 			continue
 		}
 		generation, destination := move.getMovedGeneration()
-		source := commit.Mark{Subject: sourceSubject, Identity: GetDefaultIdentity(key, generation)}
-		// The row can have moved on, as often as its marks record.
-		for candidates, moveCount := []string{string(destination)}, 1; len(candidates) > 0 && moveCount <= maxSourceCount; moveCount++ {
-			var nextCandidates []string
-			for _, candidate := range candidates {
-				moved, err := getRow([]byte(candidate))
-				if err != nil {
-					return nil, err
-				}
-				if moved.isArrivalOf(&move, source, moveCount == 1) {
-					keys = append(keys, candidate)
-					continue
-				}
-				for _, next := range moved.GetPresence() {
-					if _, nextKey := next.getMovedGeneration(); nextKey != nil && !slices.Contains(nextCandidates, string(nextKey)) {
-						nextCandidates = append(nextCandidates, string(nextKey))
-					}
+		sources := ReferenceMarks{{Subject: sourceSubject, Identity: GetDefaultIdentity(key, generation)}}
+		for _, mark := range move.getMarks().SelectSubject(departureSubject) {
+			sources = append(sources, commit.Mark{Subject: sourceSubject, Identity: mark.Identity - generation})
+		}
+		// The row can have moved on, any number of times.
+		isVisited := map[string]bool{string(destination): true}
+		for candidates := []string{string(destination)}; len(candidates) > 0; candidates = candidates[1:] {
+			moved, err := getRow([]byte(candidates[0]))
+			if err != nil {
+				return nil, err
+			}
+			if moved.isArrivalOf(&move, sources, candidates[0] == string(destination)) {
+				keys = append(keys, candidates[0])
+				continue
+			}
+			for _, next := range moved.GetPresence() {
+				if _, nextKey := next.getMovedGeneration(); nextKey != nil && !isVisited[string(nextKey)] {
+					isVisited[string(nextKey)], candidates = true, append(candidates, string(nextKey))
 				}
 			}
-			candidates = nextCandidates
 		}
 	}
 	slices.Sort(keys)
@@ -102,11 +102,12 @@ func (r *Row) FindSuppressedKeys(key []byte, getRow func(key []byte) (*Row, erro
 }
 
 // isArrivalOf reports whether r is shown, and only the row that move took away holds its key: each write of its presence
-// has the mark source or, if isDestination is true, is of the commit of move.
-func (r *Row) isArrivalOf(move *Version, source commit.Mark, isDestination bool) bool {
+// has one of the marks sources or, if isDestination is true, is of the commit of move.
+func (r *Row) isArrivalOf(move *Version, sources ReferenceMarks, isDestination bool) bool {
 	arrivals := r.listArrivals()
 	return r.IsShown() && len(arrivals) > 0 && !slices.ContainsFunc(arrivals, func(version Version) bool {
-		return !slices.Contains(version.getMarks(), source) && (!isDestination || version.Dot != move.Dot && version.GetOrigin() != move.GetOrigin())
+		hasSource := slices.ContainsFunc(version.getMarks(), func(mark commit.Mark) bool { return slices.Contains(sources, mark) })
+		return !hasSource && (!isDestination || version.Dot != move.Dot && version.GetOrigin() != move.GetOrigin())
 	})
 }
 

@@ -56,6 +56,8 @@ type writeBuilder struct {
 	row        *Row
 	generation uint32
 	move       moveRecord
+	// departure holds the marks of move; see departureSubject.
+	departure ReferenceMarks
 }
 
 func (b *writeBuilder) addWrite(column commit.ColumnID, written value.Value, isComputed bool) {
@@ -98,7 +100,7 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 			b.supersedeAdopted(column, after)
 			if isAssigned || !b.repeatUnfitValue(b.row, column, after[position]) {
 				b.addWrite(column.ID, after[position], isAssigned && b.isComputed(position))
-				if !isAssigned {
+				if b.markSeenInsert(column); !isAssigned {
 					b.inheritAnnotation(b.row, column)
 				}
 			}
@@ -110,6 +112,7 @@ func (b *writeBuilder) addUpdate(before, after []value.Value) {
 func (b *writeBuilder) addReplacement(before, after []value.Value) {
 	if len(b.row.Versions) > 0 {
 		b.move = b.row.chooseMoveRecord()
+		b.departure = b.row.getDepartureMarks(b.move)
 	}
 	removedRowCount := b.row.countRemovedRows()
 	for _, version := range b.row.GetPresence() {
@@ -121,21 +124,21 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 	if before != nil {
 		b.supersedeRow()
 		if b.MovedTo != nil {
-			b.move = b.move.addMove(b.generation, b.MovedTo)
+			b.move, b.departure = b.move.addMove(b.generation, b.MovedTo), b.row.markDeparture()
 			defer b.repeatImpliedLosers()
 		}
 	} else {
 		b.supersedeExcused()
 	}
 	if after == nil {
-		b.addWrite(commit.PresenceColumn, joinPresence(b.move, true, encodeSpelling(b.table, before)), false)
+		b.addPresence(true, before)
 		b.repeatCompetingMoves(true)
 		return
 	}
 	if len(b.row.Versions) > 0 {
 		b.generation++
 	}
-	b.addWrite(commit.PresenceColumn, joinPresence(b.move, false, encodeSpelling(b.table, after)), false)
+	b.addPresence(false, after)
 	if b.Source != nil {
 		b.completeArrival(after)
 	}
@@ -152,6 +155,12 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 	if b.Source != nil {
 		b.repeatDroppedValues(b.Source, func(*schema.Column, *Version) bool { return true })
 	}
+}
+
+// addPresence adds the presence of an insert or a deletion of the row with the given values.
+func (b *writeBuilder) addPresence(isDeleted bool, values []value.Value) {
+	b.addWrite(commit.PresenceColumn, joinPresence(b.move, isDeleted, encodeSpelling(b.table, values)), false)
+	b.operation.Writes[len(b.operation.Writes)-1].Marks = commit.NewMarks(b.departure)
 }
 
 // inheritAnnotation applies to the last write if it repeats a value of source, under a new key or with its group. A computed
@@ -178,7 +187,7 @@ func (b *writeBuilder) repeatCompetingMoves(isDeleted bool) {
 			_, spelling := splitPresence(version.Value)
 			b.operation.Writes = append(b.operation.Writes, commit.Write{
 				Priority: commit.Pending, Value: joinPresence(move, isDeleted, spelling),
-				Annotation: commit.Annotation{Origin: version.GetOrigin(), Generation: generation},
+				Annotation: commit.Annotation{Origin: version.GetOrigin(), Generation: generation, Marks: commit.NewMarks(b.row.getDepartureMarks(move))},
 			})
 		}
 	}

@@ -98,6 +98,9 @@ func (m *referenceMarker) choosePresenceMarks(
 	if isRewritten {
 		marks = presence.Marks.GetList() // the revert restores the accepted parents separately, unless it undoes them too
 	}
+	if m.isTransaction() {
+		marks = append(marks, presence.Marks.GetList()...) // those of a primary key update
+	}
 	return marks.SetIdentity(previous.GetIdentity(key), key, presence.Generation), nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
@@ -29,7 +30,8 @@ func (r Row) findImpliedFill(table *schema.Table, column *schema.Column) (compet
 		return version.Priority != commit.Direct || version.Writer.Kind != commit.KindWrite || IsDeletion(version.Write) || version.IsComputed
 	})
 	isWrittenBy := func(version, insert Version) bool {
-		return version.ID.Dot == insert.ID.Dot || version.Origin == insert.ID.Dot
+		return version.ID.Dot == insert.ID.Dot || version.Origin == insert.ID.Dot ||
+			slices.Contains(listIdentities(version, sourceSubject), hashMark(causal.AppendDot(nil, insert.ID.Dot), ""))
 	}
 	if slices.ContainsFunc(current, func(version Version) bool {
 		return version.Writer.Kind == commit.KindResolution || !slices.ContainsFunc(inserts, func(insert Version) bool { return isWrittenBy(version, insert) })
@@ -44,7 +46,10 @@ func (r Row) findImpliedFill(table *schema.Table, column *schema.Column) (compet
 	latest := slices.MaxFunc(inserts, func(left, right Version) int {
 		return cmp.Or(cmp.Compare(left.Writer.Clock, right.Writer.Clock), left.ID.Dot.Compare(right.ID.Dot))
 	})
-	return slices.ContainsFunc(inserts, lacksGroup), lacksGroup(latest)
+	return slices.ContainsFunc(inserts, lacksGroup), lacksGroup(latest) &&
+		!slices.ContainsFunc(current, func(version Version) bool {
+			return version.Priority == commit.Direct && version.Writer.Clock > latest.Writer.Clock
+		})
 }
 
 // listSpellingVersions returns the presence versions that are writes of the shown row's key.

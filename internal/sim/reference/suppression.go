@@ -46,23 +46,25 @@ func removesDepartedRow(version Version, departure move) bool {
 // findSuppressedRows returns the rows that were deleted or replaced under a key that they left concurrently.
 func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 	suppressed := map[RowID]bool{}
-	var followMove func(id RowID, first Version, source uint32, moveCount int)
-	followMove = func(id RowID, first Version, source uint32, moveCount int) {
+	var followMove func(id RowID, first Version, sources []uint32, isVisited map[RowID]bool)
+	followMove = func(id RowID, first Version, sources []uint32, isVisited map[RowID]bool) {
 		row := rows[id]
-		if len(row[commit.PresenceColumn]) == 0 || moveCount > 4 {
+		if len(row[commit.PresenceColumn]) == 0 || isVisited[id] {
 			return
 		}
+		isVisited[id] = true
 		arrivals := slices.DeleteFunc(row.listCurrent(new(schema.Column)), isPending)
 		if row.IsShown() && len(arrivals) > 0 && !slices.ContainsFunc(arrivals, func(arrival Version) bool {
 			isSameCommit := arrival.ID.Dot == first.ID.Dot || cmp.Or(arrival.Origin, arrival.ID.Dot) == cmp.Or(first.Origin, first.ID.Dot)
-			return !slices.Contains(listIdentities(arrival, sourceSubject), source) && (moveCount > 1 || !isSameCommit)
+			hasSource := slices.ContainsFunc(listIdentities(arrival, sourceSubject), func(source uint32) bool { return slices.Contains(sources, source) })
+			return !hasSource && (len(isVisited) > 1 || !isSameCommit)
 		}) {
 			suppressed[id] = true
 			return
 		}
 		for _, next := range row[commit.PresenceColumn] {
 			if onward, exists := findDeparture(next); exists {
-				followMove(RowID{id.Table, onward.destination}, first, source, moveCount+1)
+				followMove(RowID{id.Table, onward.destination}, first, sources, isVisited)
 			}
 		}
 	}
@@ -70,15 +72,19 @@ func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 		presence := row[commit.PresenceColumn]
 		for _, version := range presence {
 			if departure, exists := findDeparture(version); exists && slices.ContainsFunc(presence, func(other Version) bool { return removesDepartedRow(other, departure) }) {
-				followMove(RowID{id.Table, departure.destination}, version, getDefaultIdentity(id.Key, departure.generation), 1)
+				sources := []uint32{getDefaultIdentity(id.Key, departure.generation)}
+				for _, identity := range listIdentities(version, departureSubject) {
+					sources = append(sources, identity-departure.generation)
+				}
+				followMove(RowID{id.Table, departure.destination}, version, sources, map[RowID]bool{})
 			}
 		}
 	}
 	return suppressed
 }
 
-// The subjects of the marks that hold a hash of a moved row's values, and its previous keys.
-const contentSubject, sourceSubject = 1<<32 - 2, 1<<32 - 1
+// The subjects of the marks that hold a departed row's first key, a hash of a moved row's values, and its previous keys.
+const departureSubject, contentSubject, sourceSubject = 1<<32 - 3, 1<<32 - 2, 1<<32 - 1
 
 // hasEqualArrivals reports whether rows with equal values and without a common previous key got this one.
 func (r Row) hasEqualArrivals() bool {
