@@ -1,9 +1,11 @@
 package sqlengine
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/dolthub/vitess/go/mysql"
+	"github.com/stretchr/testify/require"
 )
 
 const visitsTables = `CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(40), n INT, day DATE, items JSON);
@@ -212,4 +214,23 @@ func TestMixedCollationsAreRefusedInDeclarations(t *testing.T) {
 func TestLargeDoubleIsClampedAsArgument(t *testing.T) {
 	newTestNode(t).root.requireRows("SELECT BIN(9223372036854775808e0) = BIN(9223372036854775808.0), "+
 		"INET_NTOA(9223372036854775808e0) <=> INET_NTOA(9223372036854775808.0), CHAR(9223372036854775808e0) <=> CHAR(9223372036854775808.0)", "1 1 1")
+}
+
+// Each call has a conversion from a float to an integer whose result in Go differs between amd64 and arm64.
+func TestStoredExpressionsDoNotDependOnTheProcessor(t *testing.T) {
+	session := newTestNode(t).root
+	for declaration, expected := range map[string]string{
+		"TEXT AS (JSON_ARRAY(wide, narrow))": "[9223372036854775808, 2147483648]",
+		"JSON AS (CAST(wide AS JSON))":       "9223372036854775808",
+		"TEXT AS (BIN(digits))":              "1" + strings.Repeat("0", 63),
+		"TEXT AS (BIN(-256))":                strings.Repeat("1", 56) + "00000000",
+	} {
+		session.requireRows("DROP TABLE IF EXISTS t; CREATE TABLE t (wide DOUBLE, narrow FLOAT, digits TEXT, result "+declaration+"); "+
+			"INSERT INTO t VALUES (POW(2, 63), POW(2, 31), '9223372036854775808', DEFAULT); SELECT result FROM t", expected)
+	}
+	session.execute("CREATE TABLE typed (n BIGINT, bits BIT(64), labels SET('a'))")
+	for _, assignment := range []string{"n = CAST(POW(2, 63) AS JSON)", "bits = 1e30", "labels = -1.5e0"} {
+		_, err := session.run("INSERT INTO typed SET " + assignment)
+		require.Error(t, err, assignment)
+	}
 }

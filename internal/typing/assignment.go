@@ -35,7 +35,9 @@ func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.T
 		return CoerceToText(ctx, assigned)
 	case columnClass == classDate && (sourceClass.isNumber() || sourceClass == classText):
 		return &assignedDate{Conversion{assigned, types.DatetimeMaxPrecision}}
-	case types.IsInteger(columnType) && (sourceClass == classDouble || sourceClass == classText):
+	case columnClass == classLabels && sourceClass == classDouble: // go-mysql-server leaves a negative one to the processor
+		return Coerce(ctx, definitions["floor"].newCall(ctx, &namedCall{arguments: []sql.Expression{assigned}}), types.Int64)
+	case types.IsInteger(columnType) && (sourceClass == classText || sourceClass == classJSON), columnClass == classInteger && sourceClass == classDouble:
 		if _, isConverted := assigned.(*assignedInteger); !isConverted {
 			return &assignedInteger{assigned}
 		}
@@ -83,7 +85,11 @@ func (a *assignedInteger) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return nil, err
 	}
 	var text string
-	switch number := assigned.(type) {
+	scalar := assigned
+	if document, isDocument := assigned.(types.JSONDocument); isDocument {
+		scalar = document.Val
+	}
+	switch number := scalar.(type) {
 	case string:
 		text = strings.TrimSpace(number)
 	case float32:

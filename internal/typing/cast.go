@@ -80,6 +80,8 @@ func injectCast(syntax *sqlparser.ConvertExpr) sqlparser.Expr {
 		case expression.ConvertToJSON, expression.ConvertToYear:
 			if getClass(operands[0].Type(ctx)) == classTime {
 				return original.WithChildren(ctx, CoerceToText(ctx, operands[0]))
+			} else if name == expression.ConvertToYear {
+				return original.WithChildren(ctx, &assignedInteger{operands[0]})
 			}
 			return original, nil
 		case expression.ConvertToDecimal:

@@ -52,7 +52,7 @@ var namesByParameters = map[string]string{
 	"e":     "bit_length length md5 sha1 to_base64",
 	"ei":    "sha2",
 	"is":    "elt",
-	"w":     "bin char inet_ntoa",
+	"w":     "char inet_ntoa",
 	"-w":    "bin_to_uuid st_srid uuid_to_bin",
 	"w---w": "export_set",
 	"us":    "make_set",
@@ -117,6 +117,8 @@ func alignArguments(ctx *sql.Context, call sql.FunctionExpression) sql.Expressio
 				return &mutatedOperand{argument}
 			} else if argumentClass := getClass(argument.Type(ctx)); argumentClass.isTemporal() || argumentClass == classLabels {
 				return CoerceToText(ctx, argument)
+			} else if argumentClass == classDouble {
+				return AddJSONParser(argument)
 			}
 			return argument
 		})
@@ -174,7 +176,7 @@ func (d *definition) convertArgument(ctx *sql.Context, index int, argument sql.E
 	case '-':
 		return argument
 	case 'w':
-		if _, isConverted := argument.(*assignedInteger); !isConverted && getClass(argument.Type(ctx)) == classDouble {
+		if _, isConverted := argument.(*assignedInteger); !isConverted && (types.IsFloat(argument.Type(ctx)) || types.IsJSON(argument.Type(ctx))) {
 			return &assignedInteger{argument}
 		}
 		return argument

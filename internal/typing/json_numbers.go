@@ -19,7 +19,8 @@ import (
 var inexactNumberPattern = regexp.MustCompile(`\d{16}|\d[eE]|\.0+\b`)
 
 // JSONParser parses JSON text that can hold a number which go-mysql-server would change. Any other value, invalid text
-// included, is left to its consumer, which has MySQL's error for it.
+// included, is left to its consumer, which has MySQL's error for it. It also makes a DECIMAL of 2^31 and 2^63, whose JSON
+// text would depend on how the processor converts them to integers.
 type JSONParser struct{ sql.Expression }
 
 // AddJSONParser returns operand inside one JSONParser.
@@ -30,10 +31,10 @@ func AddJSONParser(operand sql.Expression) sql.Expression {
 	return &JSONParser{operand}
 }
 
-// parseTextOperands returns nil unless a string operand of parent lacks a JSONParser.
+// parseTextOperands returns nil unless a string or floating-point operand of parent lacks a JSONParser.
 func parseTextOperands(ctx *sql.Context, parent sql.Expression) sql.Expression {
 	return convertChildren(ctx, parent, func(_ int, operand sql.Expression) sql.Expression {
-		if operandClass := getClass(operand.Type(ctx)); operandClass.isString() || operandClass == classNull { // a variable can be set later
+		if operandClass := getClass(operand.Type(ctx)); operandClass.isString() || operandClass == classDouble || operandClass == classNull { // a variable can be set later
 			return AddJSONParser(operand)
 		}
 		return operand
@@ -48,6 +49,12 @@ func (p *JSONParser) WithChildren(_ *sql.Context, children ...sql.Expression) (s
 
 func (p *JSONParser) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	operand, err := p.Expression.Eval(ctx, row)
+	switch operand {
+	case float32(1 << 31):
+		return apd.New(1<<31, 0), err
+	case float32(1 << 63), float64(1 << 63):
+		return apd.NewWithBigInt(new(apd.BigInt).SetUint64(1<<63), 0), err
+	}
 	if text, isText := value.GetStringBytes(operand); isText && inexactNumberPattern.Match(text) {
 		if document, parseErr := value.ParseJSON(text); parseErr == nil {
 			return document, err

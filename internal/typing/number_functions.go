@@ -26,6 +26,7 @@ var numberFunctions = map[string]*definition{
 		return int32(bits.OnesCount64(arguments[0].(uint64))), nil
 	}},
 	"hex":      {parameters: "x", compute: computeHexadecimal},
+	"bin":      {parameters: "-", compute: computeBinaryDigits},
 	"conv":     {parameters: "-i", compute: computeBaseConversion},
 	"exp":      newDoubleFunction(func(numbers []any) float64 { return math.Exp(numbers[0].(float64)) }),
 	"power":    newDoubleFunction(func(numbers []any) float64 { return math.Pow(numbers[0].(float64), numbers[1].(float64)) }),
@@ -182,6 +183,17 @@ func computeBaseConversion(ctx *sql.Context, call *correctedCall, arguments []an
 		return strings.ToUpper(strconv.FormatInt(int64(number), toBase)), nil
 	}
 	return strings.ToUpper(strconv.FormatUint(number, toBase)), nil
+}
+
+// computeBinaryDigits is BIN. go-mysql-server omits the leading zeros of each byte of a negative number.
+func computeBinaryDigits(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+	number := arguments[0]
+	if isBinaryLiteral(call.arguments[0]) {
+		number = fmt.Sprint(readHexadecimal(call.arguments[0]))
+	} else if double, isDouble := number.(float64); isDouble {
+		number = strconv.FormatFloat(math.Trunc(double), 'f', 0, 64)
+	}
+	return computeBaseConversion(ctx, call, []any{number, int64(10), int64(2)})
 }
 
 // newDoubleFunction returns a function that fails instead of returning an infinity or NaN.
