@@ -8,7 +8,7 @@ old value.
 **Fix.** A merge that undoes a merged drop delivers the writes that were omitted with it: a table's from the merge before them, and a
 column's as a step of their own. A refresh between the two merges still discards them, and the branch then shows what the node does.
 
-**Rejected.** Always sending the dropped writes would spread a branch's scratch tables to every node.
+This now applies to scratch objects and old merges only; see [the later fix](bug-branch-drop-discards-work.md).
 
 **Test.** `internal/sim/testdata/reverts_of_schema`, third scenario.
 

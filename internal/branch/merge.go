@@ -89,20 +89,28 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 	if err != nil {
 		return nil, err
 	}
-	changes = transaction.GetView().GetCatalog().OmitUndoneChanges(changes)
-	transaction.AddSchemaChanges(changes)
+	netChanges := transaction.GetView().GetCatalog().OmitUndoneChanges(changes)
+	transaction.AddSchemaChanges(netChanges)
 	branchTables := work.view.GetCatalog().Tables
 	moved := &movedRows{target: transaction.GetView(), keysByTable: map[commit.TableID]map[uint32][]byte{}}
-	tables := transaction.GetCatalog().Tables
-	isOfScratchTable := func(chunk changeset.Chunk) bool { return tables[chunk.Table] == nil }
+	isOfScratchTable := func(chunk changeset.Chunk) bool { return transaction.GetCatalog().Tables[chunk.Table] == nil }
+	chunks := slices.DeleteFunc(groupChangedRows(commits, omitted), isOfScratchTable)
+	delivered, err := work.selectDroppedWork(transaction, changes, chunks)
+	if err != nil {
+		return nil, err
+	}
 	set := changeset.ChangeSet{
-		Kind: commit.KindMerge, Tables: tables,
-		Chunks: slices.DeleteFunc(groupChangedRows(commits, omitted), isOfScratchTable),
+		Kind: commit.KindMerge, Tables: transaction.GetCatalog().Tables, Chunks: chunks,
 		NewEditor: func(id commit.TableID) changeset.Editor {
 			editor := &mergeEditor{
 				rows: work.view.NewRowReader(id), destinations: work.view.NewRowReader(id),
 				findMovedRow: func(identity uint32) ([]byte, error) { return moved.findKey(id, identity) },
 				change:       merge.BranchChange{State: &work.state, Table: branchTables[id], Before: new(merge.Row), IsRefresh: isRefresh},
+			}
+			for _, object := range delivered {
+				if object.Table == id {
+					editor.change.DeliveredDrops = append(editor.change.DeliveredDrops, object.Column)
+				}
 			}
 			for index := range omitted {
 				if omitted[index].table == id && omitted[index].column == 0 {
@@ -115,14 +123,14 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 		},
 	}
 	plan, err := set.BuildPlan(ctx, transaction.GetView())
-	if err != nil || len(changes) == 0 && !plan.HasOperations() {
+	if err != nil || len(netChanges) == 0 && !plan.HasOperations() {
 		return nil, err
 	}
 	if _, err = plan.AddTo(transaction); err != nil {
 		return nil, err
 	}
 	reverts, err := history.ListRevertSettings(transaction.GetView(), commits, work.state.Base)
-	return slices.Concat([]commit.Setting{s.newMergeSetting(work)}, reverts, []commit.Setting{store.NewSnapshotSetting(s.findOldestBase(commits))}), err
+	return slices.Concat([]commit.Setting{s.newMergeSetting(work, delivered)}, reverts, []commit.Setting{store.NewSnapshotSetting(s.findOldestBase(commits))}), err
 }
 
 // findOldestBase returns the heads of the node that the authors of all of commits, the unmerged ones, had seen.
@@ -151,8 +159,7 @@ func (w *unmergedWork) listSchemaChanges(commits []commit.Commit, target *store.
 	return omitAcceptances(changes), nil
 }
 
-// omitAcceptances removes the changes that accept a drop. A merge omits the writes that a drop covers on the branch, and an
-// acceptance would cover those that it delivers.
+// omitAcceptances removes the changes that accept a drop. Each would cover the whole merge; see selectDroppedWork.
 func omitAcceptances(changes []schema.Change) []schema.Change {
 	return slices.DeleteFunc(changes, func(change schema.Change) bool { return change.Kind.AffectsOnlyDroppedData() })
 }

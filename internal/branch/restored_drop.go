@@ -12,8 +12,8 @@ import (
 	"meshdb/internal/schema"
 )
 
-// A merge omits the branch's writes to a table or column that the branch has dropped. If the branch undoes that drop
-// later, the next merge delivers them.
+// A merge omits the branch's writes to a scratch table or column, and one of format 1 or 2 those to any that the branch had dropped.
+// If the branch undoes that drop later, the next merge delivers them.
 
 // omittedWork is the branch's commits that the merge of a drop covered.
 type omittedWork struct {
@@ -65,23 +65,30 @@ func (w *unmergedWork) addOmittedWork(
 	return omitted, target.RecreateScratchObjects(changes, omitAcceptances(mergedChanges)), err
 }
 
-// findFirstOmittedCommit returns the index of the commit that follows the last merge which left the object of restore live. That is
-// the length of merged if the object is live after all of them.
+// findFirstOmittedCommit returns the index of the first commit whose writes to the object of restore no merge has delivered, or else
+// the length of merged.
 func (w *unmergedWork) findFirstOmittedCommit(merged []commit.Commit, restore *schema.Change) (first int, _ error) {
-	isDropped := false
+	isDropped, hasDrop, isOmitted := false, false, false
 	for index := range merged {
 		changes, err := changeset.ListSchemaChanges(merged[index : index+1])
 		if err != nil {
 			return 0, err
 		}
 		for _, change := range changes {
-			if _, isDrop := change.Seen[restore.Table]; isDrop && change.Column == restore.Column {
-				isDropped = true
+			if change.Drops(restore.Table, restore.Column) {
+				isDropped, hasDrop = true, true
 			} else if change.Kind == restore.Kind && change.Table == restore.Table && change.Column == restore.Column {
 				isDropped = false
 			}
 		}
-		if !isDropped && (index == len(merged)-1 || slices.Contains(w.mergedPositions, merged[index].Dot)) {
+		record, isLast := w.mergesByPosition[merged[index].Dot]
+		if !isLast && index < len(merged)-1 {
+			continue
+		}
+		if hasDrop || !isDropped {
+			isOmitted = isDropped && !slices.Contains(record.DeliveredDrops, droppedObject{restore.Table, restore.Column})
+		}
+		if hasDrop = false; !isOmitted {
 			first = index + 1
 		}
 	}
@@ -101,7 +108,8 @@ func groupChangedRows(commits []commit.Commit, omitted []omittedWork) []changese
 // it was e.change.Before.
 func (e *mergeEditor) mergeOmittedValues(draft *merge.Draft, timeline *merge.Timeline, omitted *omittedWork) error {
 	var earlier merge.Row
-	if err := timeline.Rewind(&earlier, omitted.state.IsUnmerged); err != nil || !e.change.Before.IsShown() || !draft.GetRow().IsShown() {
+	if err := timeline.Rewind(&earlier, omitted.state.IsUnmerged); err != nil || !e.change.Before.IsShown() ||
+		!draft.GetRow().IsShown() && (!draft.GetRow().IsDeleted() || !e.change.After.IsShown()) {
 		return err
 	}
 	change := e.change

@@ -35,6 +35,8 @@ type mergeRecord struct {
 	// Tips has the last merged commit of each epoch, so that an older copy of the branch finds its own among them.
 	// Formats 1 and 2 have none.
 	Tips []causal.Dot `json:"tips"`
+	// DeliveredDrops lists the dropped objects whose writes the merge has. It omitted those to any other that it dropped.
+	DeliveredDrops []droppedObject `json:"delivered_drops,omitempty"`
 
 	commit causal.Dot
 	clock  causal.Clock
@@ -49,11 +51,11 @@ func (m manifest) hasBaseIn(target *store.Store) bool {
 
 func (m manifest) getSettingPrefix() string { return settingPrefix + m.getFirstID() + "/" }
 
-func (s source) newMergeSetting(work *unmergedWork) commit.Setting {
+func (s source) newMergeSetting(work *unmergedWork, delivered []droppedObject) commit.Setting {
 	position := work.view.GetHeads()[0]
 	return commit.Setting{
 		Key:   s.manifest.getSettingPrefix() + position.String(),
-		Value: history.EncodeJSON(mergeRecord{Name: s.manifest.Name, Base: s.manifest.Base, Position: position, Tips: work.tips}),
+		Value: history.EncodeJSON(mergeRecord{Name: s.manifest.Name, Base: s.manifest.Base, Position: position, Tips: work.tips, DeliveredDrops: delivered}),
 	}
 }
 
@@ -66,8 +68,8 @@ type unmergedWork struct {
 	ranges []causal.Range
 	// tips has the last commit of each range but the carrier's, and the manifest's CarriedTips until a merge has recorded them.
 	tips []causal.Dot
-	// mergedPositions has the last commit of each merge.
-	mergedPositions []causal.Dot
+	// mergesByPosition has the record of each merge, by its last commit.
+	mergesByPosition map[causal.Dot]mergeRecord
 }
 
 func (s source) findUnmergedWorkOn(node *store.Store) (*unmergedWork, error) {
@@ -94,7 +96,7 @@ func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
 		return nil, err
 	}
 	work := &unmergedWork{state: merge.BranchState{MergeCommits: map[causal.Dot]bool{}, ForeignMerges: map[causal.Dot]bool{}}}
-	work.view = s.store.AcquireView()
+	work.view, work.mergesByPosition = s.store.AcquireView(), map[causal.Dot]mergeRecord{}
 	graph := s.store.GetGraph()
 	work.state.Held = graph.Expand(graph.GetVector())
 	work.state.Base = maps.Clone(work.state.Held)
@@ -109,7 +111,7 @@ func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
 	var positions causal.Vector
 	for _, record := range merges {
 		positions = append(append(positions, record.Position), record.Tips...)
-		work.mergedPositions = append(work.mergedPositions, record.Position)
+		work.mergesByPosition[record.Position] = record
 		if work.state.Held.Covers(record.Position) {
 			work.state.MergeCommits[record.commit] = true
 		} else if !work.state.Held.Covers(record.commit) {

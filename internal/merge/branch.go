@@ -16,7 +16,9 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		(change.isRemovedByForeignMerge() && !change.isAnotherRow() || change.mayRepeatLegacyMerge(commit.PresenceColumn))
 	if len(d.row.Versions) == 0 {
 		// The node lacks the whole row, even if an earlier merge skipped it because its table was dropped.
-		change = &BranchChange{State: &BranchState{Base: change.State.Base}, Table: change.Table, Before: new(Row), After: change.After, Key: change.Key}
+		whole := *change
+		whole.State, whole.Before, whole.IsRefresh = &BranchState{Base: change.State.Base, MergeCommits: change.State.MergeCommits}, new(Row), false
+		change = &whole
 	}
 	d.beginChange(change.relate)
 	// An earlier merge can have given the row another generation than it has on the branch.
@@ -68,7 +70,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	d.mergeLosingKeyWrites(change)
 }
 
-// MergeColumn adds a step that applies only the change of the column id, to a row that is shown.
+// MergeColumn adds a step that applies only the change of the column id, to a row that is shown or deleted.
 func (d *Draft) MergeColumn(change *BranchChange, id commit.ColumnID) {
 	column := FindColumn(d.table, id)
 	if column == nil || !change.changesCell(id) {
@@ -79,7 +81,7 @@ func (d *Draft) MergeColumn(change *BranchChange, id commit.ColumnID) {
 		d.adoptGeneration(change.After.GetGeneration())
 	}
 	d.supersedeExpected(func(superseded commit.ColumnID) bool { return superseded == id })
-	d.replaceCell(column, change.ListAdded(id), false)
+	d.replaceCell(column, change.ListAdded(id), d.row.IsDeleted())
 }
 
 // isReplacedAfterPendingDeletion reports whether the branch gave a new row the key of one that it had deleted, and

@@ -40,6 +40,8 @@ type BranchChange struct {
 	Key           []byte
 	// IsRefresh is true if the change is applied to the branch's new base instead of the node.
 	IsRefresh bool
+	// DeliveredDrops lists the dropped columns whose writes the change has like a live one's, and zero for a dropped table.
+	DeliveredDrops []commit.ColumnID
 }
 
 // ListAdded returns the unmerged versions of a register, highest first. A private commit stays the origin only of a
@@ -99,10 +101,10 @@ func (c *BranchChange) closesDeleteConflict() bool {
 		c.Before.hasPresenceConflict(c.Table) && !c.After.hasPresenceConflict(c.Table)
 }
 
-// isDiscarded reports whether the branch dropped the table after the change. If the drop came with a refresh instead,
+// isDiscarded reports whether the branch dropped the table after the change, and DeliveredDrops lacks it. If the drop came with a refresh instead,
 // the change is still delivered, and a schema conflict holds it.
 func (c *BranchChange) isDiscarded() bool {
-	return c.Table.Drop != nil && !slices.ContainsFunc(c.After.Versions, func(version Version) bool {
+	return c.Table.Drop != nil && !slices.Contains(c.DeliveredDrops, 0) && !slices.ContainsFunc(c.After.Versions, func(version Version) bool {
 		return c.State.IsUnmerged(version.Dot) && !c.Table.Drop.Seen.Covers(version.Dot)
 	})
 }
@@ -157,10 +159,10 @@ func (c *BranchChange) hasSameValues(column *schema.Column) bool {
 }
 
 // isCellChanged reports whether the change writes column: one of its values, or of its group's, differs. As with a
-// table, the branch's own drop of the column discards its writes.
+// table, the branch's own drop of the column discards its writes, unless DeliveredDrops has it.
 func (c *BranchChange) isCellChanged(column *schema.Column) bool {
 	if !slices.ContainsFunc(c.After.GetRegister(column.ID), func(version Version) bool {
-		return c.State.IsUnmerged(version.Dot) && (column.Drop == nil || c.After.isUnseenByDrop(column, &version) ||
+		return c.State.IsUnmerged(version.Dot) && (column.Drop == nil || slices.Contains(c.DeliveredDrops, column.ID) || c.After.isUnseenByDrop(column, &version) ||
 			version.Value.IsNull() && !column.Drop.Seen.Covers(version.Dot))
 	}) {
 		return false

@@ -162,11 +162,31 @@ func (d *Draft) rewriteExcused() {
 	})
 }
 
-// carryMovedValues delivers the values of dropped columns that a branch's row took along to its new key.
+// carryMovedValues delivers the values of dropped columns that a branch's row took along to its new key. One that the branch wrote
+// gets the origin of a merge that the drop covers.
 func (d *Draft) carryMovedValues(change *BranchChange) {
-	d.carryDroppedValues(&Row{Versions: slices.DeleteFunc(slices.Clone(change.After.Versions), func(version Version) bool {
-		return version.Generation != change.After.GetGeneration() || version.Origin.IsZero() || !change.State.Base.Covers(version.Origin)
-	})}, &change.After.Versions[0])
+	var carried Row
+	for _, column := range d.table.DroppedColumns {
+		for _, version := range selectGeneration(change.After.GetRegister(column.ID), change.After.GetGeneration()) {
+			if !version.Origin.IsZero() && !change.State.Base.Covers(version.Origin) {
+				version.Origin = change.State.findCoveredMerge(column.Drop)
+			}
+			if !version.Origin.IsZero() {
+				carried.AddVersion(version)
+			}
+		}
+	}
+	d.carryDroppedValues(&carried, &change.After.Versions[0])
+}
+
+// findCoveredMerge returns a merge of the branch that drop covers, or zero.
+func (s *BranchState) findCoveredMerge(drop *schema.Drop) (found causal.Dot) {
+	for dot := range s.MergeCommits {
+		if drop.Seen.Covers(dot) && dot.Compare(found) > 0 {
+			found = dot
+		}
+	}
+	return found
 }
 
 // AcceptDrop adds a step that rewrites the versions of a dropped column, or of the whole row if column is nil. With

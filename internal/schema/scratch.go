@@ -65,8 +65,7 @@ func (c *Change) refersToContainer(other *Change) bool {
 		keys = []ForeignKeyDefinition{*c.NewForeignKey}
 	}
 	if other.Column == 0 {
-		_, isDropped := c.Seen[other.Table]
-		return c.Table == other.Table || isDropped || slices.ContainsFunc(keys, func(key ForeignKeyDefinition) bool { return key.ParentID == other.Table })
+		return c.Table == other.Table || c.Drops(other.Table, 0) || slices.ContainsFunc(keys, func(key ForeignKeyDefinition) bool { return key.ParentID == other.Table })
 	}
 	// The ID of an added column hashes that of its table.
 	ids := []commit.ColumnID{c.Column, c.Order.After.ID}
@@ -119,4 +118,18 @@ func (n *netChanges) recreateObject(restore *Change, merged []Change) bool {
 		}
 	}
 	return true
+}
+
+// SharesDrop reports whether c has applied one of the drops in branch of a table, or of its column unless that is zero. It has none
+// of a scratch object.
+func (c *Catalog) SharesDrop(branch *Catalog, table commit.TableID, column commit.ColumnID) bool {
+	return slices.ContainsFunc(branch.records, func(record Record) bool {
+		return slices.ContainsFunc(record.Changes, func(change Change) bool { return change.Drops(table, column) && c.state.applied[change.ID] })
+	})
+}
+
+// Drops reports whether c drops column of table or, if column is zero, table itself.
+func (c *Change) Drops(table commit.TableID, column commit.ColumnID) bool {
+	_, isAffected := c.Seen[table]
+	return isAffected && c.Column == column
 }
