@@ -178,6 +178,9 @@ func (c *Catalog) FindUndoneDrop(restoring causal.Dot, table commit.TableID, col
 			case change.Column != column:
 			case isDrop:
 				dropped.addDrop(seen, nil)
+			case change.Kind == KindAcceptDrop && change.Table == table && dropped.drop != nil:
+				dropped.drop.Seen.Add(record.Dot)
+				dropped.drop.Accepted.Add(record.Dot)
 			case isRestore && record.Dot == restoring:
 				return dropped.drop
 			case isRestore:
