@@ -84,9 +84,8 @@ func TestFleetKeepsPromisesUnderFaults(t *testing.T) {
 			Seed: 1, Rate: 40, BurstRate: 100, CohortCount: 2, Probers: []string{"server2"}, DigestInterval: 4 * time.Second,
 			Importers: []string{"server1", "server3"}, ImportRowCount: 1000,
 		},
-		Durations: map[fleet.Phase]time.Duration{fleet.PhaseBurst: time.Second, fleet.PhaseMixed: 20 * time.Second},
-		// A repair can salvage part of a batch, which it reports and the checker does not excuse.
-		Faults:             slices.DeleteFunc(slices.Clone(fleet.AllFaults), func(fault fleet.Fault) bool { return fault == fleet.FaultDamage }),
+		Durations:          map[fleet.Phase]time.Duration{fleet.PhaseBurst: time.Second, fleet.PhaseMixed: 20 * time.Second},
+		Faults:             fleet.AllFaults,
 		ConvergenceTimeout: testTimeout,
 	}))
 	require.NoError(t, recorder.Close())

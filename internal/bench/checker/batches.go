@@ -63,6 +63,9 @@ func (c *checker) checkBatchRead(read *record.Operation, progress batchProgress)
 		c.assertThat(Causality, c.batchWrites[batch] != nil, "read %s on %s shows batch %s, whose import failed", read.ID, read.Node, batch)
 	}
 	for batch, writes := range c.batchWrites {
+		if slices.ContainsFunc(writes, c.mayBeIncomplete) {
+			continue
+		}
 		// contents[n] is the content after n writes.
 		contents, shown, appliedCount := []string{""}, read.Batches[batch], progress[batch]
 		for index, write := range writes {

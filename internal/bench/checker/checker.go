@@ -187,7 +187,7 @@ func (c *checker) assertThat(promise Promise, isTrue bool, format string, argume
 // mustBeFinal reports whether the final state certainly includes a write.
 func (c *checker) mustBeFinal(write *record.Operation) bool {
 	if write.Session != "" {
-		return c.mayBeFinal(write) && !c.lostCommits[write.Commit]
+		return c.isCounted(write) && !c.lostCommits[write.Commit]
 	}
 	return write.Outcome == record.Acknowledged && !c.mayBeDestroyed(write)
 }
@@ -213,9 +213,25 @@ func (c *checker) mustSurvive(write, loss *record.Operation) bool {
 	return loss.ListsEveryLoss && write.Node == loss.Node && write.Commit != "" && !c.lostCommits[write.Commit]
 }
 
-// mayBeFinal reports whether the final state can include a write.
+// mayBeFinal reports whether the final state can include a write, or a part of it.
 func (c *checker) mayBeFinal(write *record.Operation) bool {
+	return c.isCounted(write) || c.mayBeIncomplete(write)
+}
+
+// isCounted reports whether a write did not fail, and the final counter of its session, if it has one, includes it.
+func (c *checker) isCounted(write *record.Operation) bool {
 	return write.Outcome != record.Failed && (write.Session == "" || c.final.Counters[write.Session] >= write.Sequence)
+}
+
+// mayBeIncomplete reports whether a repair said that it salvaged only a part of write's commit. A write whose commit
+// is unknown counts only if the damage interrupted it.
+func (c *checker) mayBeIncomplete(write *record.Operation) bool {
+	return write.Outcome != record.Failed && slices.ContainsFunc(c.diskLosses[write.Node], func(loss *record.Operation) bool {
+		if write.Commit != "" {
+			return slices.Contains(loss.IncompleteCommits, write.Commit)
+		}
+		return len(loss.IncompleteCommits) > 0 && max(write.Start.Subtract(loss.Start), loss.Start.Subtract(write.End)) < maximumClockError
+	})
 }
 
 // mayPrecede reports whether something that began at start can have happened before operation did. An

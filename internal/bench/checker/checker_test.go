@@ -200,6 +200,25 @@ func TestCheck(t *testing.T) {
 		{"value is shown without its counter", func(h *testHistory) {
 			h.addRead("east", record.Counters{}, newPatient(1, "northEdit"))
 		}, []Promise{Causality}},
+		{"repair salvages part of a commit, and reports that", func(h *testHistory) {
+			h.addRepair("south-1")
+			h.getOperation("repair").IncompleteCommits = []string{"south-1"}
+			h.addRead("east", record.Counters{}, newPatient(1, "southEdit"))
+		}, nil},
+		{"repair salvages part of a commit that it reports as lost", func(h *testHistory) {
+			h.addRepair("south-1")
+			h.addRead("east", record.Counters{}, newPatient(1, "southEdit"))
+		}, []Promise{Causality}},
+		{"repair salvages part of another commit than it reports", func(h *testHistory) {
+			h.addRepair("south-2")
+			h.getOperation("repair").IncompleteCommits = []string{"south-2"}
+			h.addRead("east", record.Counters{}, newPatient(1, "southEdit"))
+		}, []Promise{Causality}},
+		{"repair salvages part of a batch, and reports that", func(h *testHistory) {
+			h.addBatch()
+			h.getOperation(string(record.KindImport)).Commit, h.final.Batches["b"] = "north-9", "part"
+			h.addOperation(record.Operation{ID: "repair", Node: "north", Kind: record.KindDiskLoss, IncompleteCommits: []string{"north-9"}})
+		}, nil},
 		{"refused transaction is shown", func(h *testHistory) { h.getOperation("southEdit").Outcome = record.Failed }, []Promise{Causality}},
 
 		{"deleted row returns for a while", func(h *testHistory) {

@@ -51,7 +51,7 @@ func (c *checker) checkWriters(description string, snapshot *record.Snapshot) {
 		}
 		write := c.byID[value]
 		isPossible := write != nil && write.Outcome != record.Failed
-		if isPossible && write.Session != "" && write.Snapshot.Cohort == snapshot.Cohort {
+		if isPossible && write.Session != "" && write.Snapshot.Cohort == snapshot.Cohort && !c.mayBeIncomplete(write) {
 			isPossible = snapshot.Counters[write.Session] >= write.Sequence
 		}
 		c.assertThat(Causality, isPossible, "%s shows the value %s without the rest of its commit", description, value)

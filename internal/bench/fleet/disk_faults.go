@@ -123,10 +123,12 @@ func RecordRepair(recorder *record.Recorder, node string, damageTime record.Time
 	}
 	for _, rewritten := range report.Rewritten {
 		if !rewritten.IsComplete {
-			loss.LostCommits = append(loss.LostCommits, rewritten.Original.String())
+			loss.IncompleteCommits = append(loss.IncompleteCommits, rewritten.Original.String())
 		}
 	}
-	slog.Info("repaired a node", "node", node, "problems", report.Problems, "rewritten", len(report.Rewritten), "lost", len(loss.LostCommits))
+	loss.LostCommits = append(loss.LostCommits, loss.IncompleteCommits...)
+	slog.Info("repaired a node", "node", node, "problems", report.Problems, "rewritten", len(report.Rewritten),
+		"lost", len(loss.LostCommits), "incomplete", len(loss.IncompleteCommits))
 	if len(loss.LostCommits) > 0 || report.MayOmitLostCommits {
 		RecordDiskLoss(recorder, loss)
 	}

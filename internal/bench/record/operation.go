@@ -122,6 +122,8 @@ type Operation struct {
 	// Commit is the ID of a write's commit, if known. LostCommits are those that a repair reported as lost or incomplete.
 	Commit      string   `json:"commit,omitempty"`
 	LostCommits []string `json:"lost_commits,omitempty"`
+	// IncompleteCommits are those of LostCommits of which the repair committed a part again.
+	IncompleteCommits []string `json:"incomplete_commits,omitempty"`
 	// ListsEveryLoss says that a KindDiskLoss destroyed none of its node's own commits but LostCommits.
 	ListsEveryLoss bool `json:"lists_every_loss,omitempty"`
 	// IsKnownToNode says that a node can tell its KindDiskLoss from its files, as after "meshdb backup" but not after a copy.
