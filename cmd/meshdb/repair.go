@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"maps"
@@ -34,7 +35,8 @@ every commit that is lost.`,
 			nodeOptions.Logger = slog.New(slog.DiscardHandler) // it would repeat the report
 			return struct{}{}, node.Repair(i.ctx, nodeOptions, options, func(report node.RepairReport) error {
 				stopProgress()
-				return i.printResult(report, func() { printNodeRepair(i, report) })
+				// The node forgets its losses when this returns.
+				return cmp.Or(i.printResult(report, func() { printNodeRepair(i, report) }), i.output.Flush())
 			})
 		})
 		stopProgress()

@@ -54,10 +54,15 @@ func (t tableFile) buildFilterBlock(layout tableLayout, filterPolicy pebble.Filt
 
 // CorrectTable applies the Correction of fault in place, so that open readers and hard links see it.
 func (d Directory) CorrectTable(fault TableFault) error {
-	file, err := d.FileSystem.OpenReadWrite(d.GetPath(fault.File), vfs.WriteCategoryUnspecified)
+	return d.overwriteRange(fault.File, fault.Correction.Offset, fault.Correction.Content)
+}
+
+// overwriteRange writes into a file that Pebble can have open.
+func (d Directory) overwriteRange(name string, offset int, content []byte) error {
+	file, err := d.FileSystem.OpenReadWrite(d.GetPath(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(fault.Correction.Content, int64(fault.Correction.Offset))
+	_, err = file.WriteAt(content, int64(offset))
 	return errors.Join(err, file.Sync(), file.Close())
 }

@@ -1,7 +1,9 @@
 package damage
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -26,6 +28,7 @@ type Tracker struct {
 
 	mutex         sync.Mutex
 	watermark     watermark
+	writtenCommit causal.Dot // the last argument of SetLastCommit
 	sector        [sectorBytes]byte
 	watermarkFile vfs.File
 
@@ -51,7 +54,14 @@ func NewTracker(directory Directory) (*Tracker, error) {
 func (t *Tracker) SetLastCommit(dot causal.Dot) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.watermark.lastCommit = dot
+	t.writtenCommit, t.watermark.lastCommit = dot, dot
+}
+
+// SetLastReceivedCommit records the last commit of this node that the log has from elsewhere. It counts until one is written.
+func (t *Tracker) SetLastReceivedCommit(dot causal.Dot) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.watermark.lastCommit = cmp.Or(t.writtenCommit, dot)
 }
 
 // SetCommitCount records how many commits, of all nodes, the database has written.
@@ -152,27 +162,54 @@ func (t *Tracker) syncFingerprints() {
 	}
 }
 
+func (t *Tracker) getSynced() map[fileID]Fingerprint {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return maps.Clone(t.watermark.synced)
+}
+
 // FindDamagedLogs returns the names of the log files that no longer hold what was synced to them.
 func (t *Tracker) FindDamagedLogs() (names []string, _ error) {
-	getSynced := func() map[fileID]Fingerprint {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		return maps.Clone(t.watermark.synced)
-	}
-	for id, synced := range getSynced() {
+	for id, synced := range t.getSynced() {
 		if id.isManifest() {
-			continue // a start restores it from its mirror
+			continue // see RestoreManifests
 		}
 		content, err := t.directory.readFile(id.getName())
 		if err != nil {
 			return nil, err
 		}
 		// Pebble can have recycled the file meanwhile.
-		if _, isTracked := getSynced()[id]; isTracked && !synced.matchesPrefix(content) {
+		if _, isTracked := t.getSynced()[id]; isTracked && !synced.matchesPrefix(content) {
 			names = append(names, id.getName())
 		}
 	}
 	slices.Sort(names)
+	return names, nil
+}
+
+// RestoreManifests copies the mirror over each manifest that no longer holds what was synced to it, and returns their names.
+// It fails with ErrDamaged if the mirror does not hold that either.
+func (t *Tracker) RestoreManifests() (names []string, _ error) {
+	for id, synced := range t.getSynced() {
+		if !id.isManifest() {
+			continue
+		}
+		content, contentErr := t.directory.readFile(id.getName())
+		mirror, mirrorErr := t.directory.readFile(mirrorPrefix + id.getName())
+		if err := cmp.Or(contentErr, mirrorErr); err != nil {
+			return names, err
+		}
+		// Pebble can have replaced the manifest meanwhile.
+		if _, isTracked := t.getSynced()[id]; !isTracked || synced.matchesPrefix(content) {
+			continue
+		} else if !synced.matchesPrefix(mirror) {
+			return names, fmt.Errorf("%w: neither %s nor its mirror holds what was written to it", ErrDamaged, id.getName())
+		}
+		if err := t.directory.overwriteRange(id.getName(), 0, mirror[:synced.length]); err != nil {
+			return names, err
+		}
+		names = append(names, id.getName())
+	}
 	return names, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meshdb/internal/concurrent"
+	"meshdb/internal/damage"
 	"meshdb/internal/disk"
 )
 
@@ -22,12 +23,19 @@ func (d *DB) CompactRange(ctx context.Context, lower, upper []byte) error {
 	case <-d.Disk.BackgroundWriteFailed:
 	default:
 	}
+	select {
+	case <-d.backgroundReadFailed:
+	default:
+	}
 	var err error
 	select {
 	case err = <-d.Disk.Compactions.StartManual(d.DB, lower, upper):
 	case <-d.Disk.BackgroundWriteFailed:
 		// The compaction first waits for a flush and for automatic compactions, which Pebble retries for as long as the disk is full.
 		err = fmt.Errorf("%w: a flush or compaction failed", disk.ErrFull)
+	case <-d.backgroundReadFailed:
+		// Pebble retries these too, and the correction of the table waits for the caller.
+		err = fmt.Errorf("%w: collected data keeps its disk space, because a compaction cannot read a table", damage.ErrDamaged)
 	case <-ctx.Done():
 		err = ctx.Err()
 	}

@@ -122,6 +122,7 @@ func (d *DB) reportReadFailure(path string) {
 func (d *DB) handleBackgroundError(err error) {
 	const retryDelay = 20 * time.Millisecond
 	if _, isKnown := d.Damage.Find(damage.EffectReadsFail); isKnown || errors.Is(err, fs.ErrNotExist) {
+		concurrent.Signal(d.backgroundReadFailed)
 		time.Sleep(retryDelay)
 	} else {
 		d.Options.Logger.Error("storage error", "error", err.Error())
@@ -143,6 +144,15 @@ func (d *DB) CheckLogs(ctx context.Context) error {
 	for _, name := range names {
 		d.Disk.Tracker.RecordRemoval(d.Options.getDirectory().GetPath(name))
 		err = cmp.Or(err, d.Damage.Resolve(name, "wrote its records to a table"))
+	}
+	return err
+}
+
+// CheckManifest verifies the manifest, and restores it from its mirror.
+func (d *DB) CheckManifest() error {
+	names, err := d.Disk.Tracker.RestoreManifests()
+	for _, name := range names {
+		err = errors.Join(err, d.Damage.Resolve(name, "restored the manifest from its mirror"))
 	}
 	return err
 }

@@ -27,6 +27,8 @@ type DB struct {
 	Damage  *damage.Registry
 	// ReadFailed is signalled when a read finds a table damaged.
 	ReadFailed chan struct{}
+	// backgroundReadFailed is signalled at each failure of a compaction, or other background work, on a damaged table.
+	backgroundReadFailed chan struct{}
 
 	cache               *pebble.Cache
 	minPartitionedBytes uint64
@@ -66,7 +68,7 @@ func Open(options Options, closed <-chan struct{}) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &DB{Options: options, Damage: registry, ReadFailed: make(chan struct{}, 1), cache: pebbleOptions.Cache}
+	d := &DB{Options: options, Damage: registry, ReadFailed: make(chan struct{}, 1), backgroundReadFailed: make(chan struct{}, 1), cache: pebbleOptions.Cache}
 	d.rows.shardBytes = max(int(min(options.CacheBytes/rowCacheDivisor, maxRowCacheBytes))/rowCacheShardCount, maxCachedRowBytes)
 	d.minPartitionedBytes, pebbleOptions.Experimental.SpanPolicyFunc = defaultMinPartitionedBytes, d.findPartitionEnd
 	// By default Pebble ends the process and prints row keys. The read fails either way, and a node that stays up

@@ -138,7 +138,9 @@ func (r *storeRepair) attributeEpochs() {
 func (r *storeRepair) isOwnUnsentEpoch(epoch causal.Epoch) bool {
 	evidence := r.epochs[epoch]
 	record, _ := r.target.GetGraph().GetRecord(epoch)
-	if r.Sync != nil && (evidence.record.Node == r.Store.Node || record.Node == r.Store.Node) {
+	if r.mayBePrunedUnsent(epoch) {
+		return false
+	} else if r.Sync != nil && (evidence.record.Node == r.Store.Node || record.Node == r.Store.Node) {
 		return true
 	}
 	return evidence.isWrittenHere || evidence.isOnOwnPath && (r.Sync != nil || !r.hasNewBase)
@@ -153,9 +155,19 @@ func (r *storeRepair) getLastHeldElsewhere(epoch causal.Epoch) uint64 {
 		return 0
 	case evidence.isWrittenHere:
 		return evidence.confirmedSequence
+	case r.mayBePrunedUnsent(epoch):
+		return 0
 	default:
 		return evidence.record.Pruned
 	}
+}
+
+// mayBePrunedUnsent reports whether the peer lacks pruned commits of epoch, and no readable record confirms them. Collection
+// prunes only confirmed commits, but damage to the log prunes any.
+func (r *storeRepair) mayBePrunedUnsent(epoch causal.Epoch) bool {
+	evidence := r.getEpoch(epoch)
+	held, _ := r.target.GetGraph().GetRecord(epoch)
+	return r.Sync != nil && !evidence.isWrittenHere && evidence.record.Pruned > held.Last
 }
 
 func (r *storeRepair) loadEpochs() error {

@@ -301,6 +301,24 @@ func TestRewrittenCommitKeepsThePrivateOriginOfAValue(t *testing.T) {
 	require.True(t, slices.ContainsFunc(row.Versions, func(version merge.Version) bool { return version.Origin == origin }))
 }
 
+// copyKeySpaces returns a disk on which all that remains of node is one table file with the keys of kinds.
+func copyKeySpaces(t *testing.T, node *storetest.Node, kinds ...byte) *vfs.MemFS {
+	disk := vfs.NewMem()
+	require.NoError(t, disk.MkdirAll("store", 0o700))
+	file, err := disk.Create("store/000010.sst", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: node.GetDatabase().TableFormat()})
+	entries, err := node.GetDatabase().NewIter(nil)
+	require.NoError(t, err)
+	for entries.First(); entries.Valid(); entries.Next() {
+		if slices.Contains(kinds, entries.Key()[0]) {
+			require.NoError(t, writer.Set(entries.Key(), entries.Value()))
+		}
+	}
+	require.NoError(t, errors.Join(entries.Close(), writer.Close()))
+	return disk
+}
+
 func TestStalePeerDoesNotMakeCommitsWithoutAnEpochRecordUnsent(t *testing.T) {
 	for _, isEpochKnownToPeer := range []bool{true, false} {
 		t.Run(fmt.Sprintf("peer knows the epoch %t", isEpochKnownToPeer), func(t *testing.T) {
@@ -314,19 +332,7 @@ func TestStalePeerDoesNotMakeCommitsWithoutAnEpochRecordUnsent(t *testing.T) {
 			laptop.CollectAll()
 			historytest.Update(server, "notes", 1, "body", "corrected")
 
-			// All that remains of the laptop is one table file with its rows.
-			disk := vfs.NewMem()
-			require.NoError(t, disk.MkdirAll("store", 0o700))
-			file, err := disk.Create("store/000010.sst", vfs.WriteCategoryUnspecified)
-			require.NoError(t, err)
-			writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: laptop.GetDatabase().TableFormat()})
-			rows, err := laptop.GetDatabase().NewIter(&pebble.IterOptions{LowerBound: []byte{kv.KindRow}, UpperBound: []byte{kv.KindRow + 1}})
-			require.NoError(t, err)
-			for rows.First(); rows.Valid(); rows.Next() {
-				require.NoError(t, writer.Set(rows.Key(), rows.Value()))
-			}
-			require.NoError(t, errors.Join(rows.Close(), writer.Close()))
-
+			disk := copyKeySpaces(t, laptop, kv.KindRow)
 			report, err := repairDisk(t, disk, stale)
 			if !isEpochKnownToPeer {
 				require.ErrorIs(t, err, repair.ErrNeedsPeer)
@@ -337,4 +343,81 @@ func TestStalePeerDoesNotMakeCommitsWithoutAnEpochRecordUnsent(t *testing.T) {
 			require.Empty(t, report.Lost)
 		})
 	}
+}
+
+func TestLostEndOfALogWithoutWatermarkAdmitsUnknownLosses(t *testing.T) {
+	f := newFixture(t)
+	disk := damagetest.CloneDisk(f.laptop.Disk)
+	require.NoError(t, disk.Remove("store/watermark"))
+	damageLog(t, disk, damagetest.ZeroSector, "logged-update-11-")
+	report, err := repairDisk(t, disk, f.server)
+	require.NoError(t, err)
+	require.True(t, report.MayOmitLostCommits)
+}
+
+func TestSecondRepairReportsTheUnsentCommitsThatTheFirstRestored(t *testing.T) {
+	f := newFixture(t)
+	disk := f.getStoppedDisk()
+	removeFiles := func(isRemoved func(path string) bool) {
+		for _, path := range damagetest.ListFiles(t, disk, "store") {
+			if isRemoved(path) {
+				require.NoError(t, disk.Remove(path))
+			}
+		}
+	}
+	removeFiles(func(path string) bool { return strings.Contains(path, "MANIFEST") })
+	report, err := repairDisk(t, disk, f.server)
+	require.NoError(t, err)
+	require.True(t, report.IsLossless())
+	require.Empty(t, report.Rewritten)
+
+	require.NoError(t, disk.RemoveAll("damaged"))
+	removeFiles(func(path string) bool { return damage.IsTable(path) || strings.HasSuffix(path, ".log") })
+	report, err = repairDisk(t, disk, f.server)
+	require.NoError(t, err)
+	require.False(t, report.IsLossless())
+}
+
+func TestCheckOfARunningStoreRestoresItsManifest(t *testing.T) {
+	directory := t.TempDir()
+	opened, err := store.Open(store.Options{Directory: directory + "/store", Node: "laptop", Logger: slog.New(slog.DiscardHandler), DisableBackgroundWork: true})
+	require.NoError(t, err)
+	defer opened.Close()
+	overwriteStart := func(pattern string) {
+		paths, err := filepath.Glob(directory + pattern)
+		require.NoError(t, err)
+		file, err := os.OpenFile(slices.Max(paths), os.O_WRONLY, 0)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("damaged"), 8)
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	overwriteStart("/store/MANIFEST-*")
+	require.NoError(t, opened.CheckFiles(t.Context()))
+	require.EqualValues(t, 1, opened.GetDamage().GetRepairCount())
+	_, err = opened.Checkpoint(t.Context(), directory+"/checkpoint")
+	require.NoError(t, err)
+
+	overwriteStart("/store/MANIFEST-*")
+	overwriteStart("/store/?*MANIFEST-*")
+	require.ErrorIs(t, opened.CheckFiles(t.Context()), damage.ErrDamaged)
+}
+
+func TestPrunedCommitsThatThePeerLacksAreNotTakenForSent(t *testing.T) {
+	server, peer, laptop := storetest.NewNode(t, "server"), storetest.NewNode(t, "peer"), storetest.NewNode(t, "laptop")
+	server.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT)")
+	laptop.Pull(server)
+	peer.Pull(server)
+	historytest.Insert(laptop, "notes", 1, "pruned")
+	server.Pull(laptop)
+	laptop.CollectAll()
+	disk := copyKeySpaces(t, laptop, kv.KindRow, kv.EpochSpace.Kind)
+	_, err := repairDisk(t, disk, peer)
+	require.ErrorIs(t, err, repair.ErrNeedsPeer)
+
+	report, err := repairStore(t, repair.Options{
+		Store: getStoreOptions(disk), KeptDirectory: "damaged/store", IsOffline: true,
+		Sync: func(target *store.Store) error { storetest.WrapStore(t, target).CatchUp(peer); return nil },
+	})
+	require.NoError(t, err)
+	require.Len(t, report.Rewritten, 1)
 }

@@ -186,6 +186,10 @@ func (r *storeRepair) openClone() (isUsable bool, err error) {
 func (r *storeRepair) addFinding(finding damage.Finding) {
 	r.report.Problems = append(r.report.Problems, finding.File+": "+finding.Problem)
 	r.addLastCommit(finding.LastCommit, finding.CommitCount)
+	// Without a watermark, nothing names the commits at the end of a damaged log.
+	if finding.Effect == damage.EffectRolledBack && finding.LastCommit.IsZero() && finding.CommitCount == 0 {
+		r.report.MayOmitLostCommits = true
+	}
 }
 
 func (r *storeRepair) verifyTarget() (problems []string, err error) {

@@ -55,7 +55,14 @@ func (s *Store) AddUnconfirmed(commits causal.Range) error {
 		commits.First, commits.Last = min(commits.First, pending.First), max(commits.Last, pending.Last)
 	}
 	s.confirmations.unconfirmed[commits.Epoch] = commits
+	s.trackReceivedOwnCommits()
 	return s.commitDurably(func(batch *pebble.Batch) error { return writeConfirmation(batch, commits.Epoch, commits.First-1) })
+}
+
+// trackReceivedOwnCommits makes the watermark name this node's last commit if the store has written none itself, as after a
+// repair. A later repair would otherwise take the unconfirmed ones for another node's.
+func (s *Store) trackReceivedOwnCommits() {
+	s.database.Disk.Tracker.SetLastReceivedCommit(s.findContinuedCommit(causal.Dot{}))
 }
 
 // Confirm records that another node holds the commits in coverage durably.

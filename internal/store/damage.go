@@ -76,7 +76,7 @@ func (s *Store) logRepairFailure(err error) {
 	}
 }
 
-// CheckFiles verifies the checksums of all tables and of the write-ahead log, and records the result in GetDamage. It corrects flipped bits,
+// CheckFiles verifies the checksums of all tables, the write-ahead log and the manifest, and records the result in GetDamage. It corrects flipped bits,
 // rebuilds derived data, and prunes unreadable commits, whose rows then travel by state sync. Writers wait for
 // a rebuild.
 func (s *Store) CheckFiles(ctx context.Context) error {
@@ -90,7 +90,7 @@ func (s *Store) CheckFiles(ctx context.Context) error {
 		return err
 	}
 	// A rebuild that its caller abandoned would leave the data unreadable.
-	return errors.Join(s.repairFaults(s.lifetime, faults), s.database.CheckLogs(ctx))
+	return errors.Join(s.repairFaults(s.lifetime, faults), s.database.CheckLogs(ctx), s.database.CheckManifest())
 }
 
 // RebuildIndexes derives the indexes and conflicts from the rows again.

@@ -127,3 +127,19 @@ func TestVerifyFailsWithoutReportingDamageWhenFilesCannotBeOpened(t *testing.T) 
 	require.ErrorIs(t, err, syscall.EMFILE)
 	require.Empty(t, report.Problems)
 }
+
+func TestCompactionOfADamagedTableFailsInsteadOfWaiting(t *testing.T) {
+	laptop := storetest.NewNode(t, "laptop")
+	laptop.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body VARBINARY(200))")
+	for id := range noteCount {
+		laptop.Write(func(writer *storetest.Writer) { writer.Insert("notes", id, formatNote(id)) })
+	}
+	restartWithDamage(t, laptop, damagetest.FlipBit, func(table []byte) int { return bytes.LastIndex(table, []byte(formatNote(noteCount / 2)[20:60])) })
+	for id := range 3 { // overlapping tables, which an automatic compaction takes first
+		laptop.Write(func(writer *storetest.Writer) { writer.Update("notes", 0, "body", formatNote(noteCount+id)) })
+		require.NoError(t, laptop.GetDatabase().Flush())
+	}
+	require.Error(t, laptop.GetDatabase().CompactRange(t.Context(), []byte{0}, []byte{0xff}))
+	require.NoError(t, laptop.CheckFiles(t.Context()))
+	require.Len(t, laptop.ListRows("notes"), noteCount)
+}

@@ -124,9 +124,12 @@ func (s *Store) load() error {
 		return err
 	}
 	s.log = log
+	s.graph.Update(maps.Values(records))
 	s.database.Disk.Tracker.SetLastCommit(loadedSummary.lastLocal)
 	s.database.Disk.Tracker.SetCommitCount(loadedSummary.commitCount)
-	s.graph.Update(maps.Values(records))
+	if len(s.ListUnconfirmed()) > 0 {
+		s.trackReceivedOwnCommits()
+	}
 	s.view = s.newView(derive.State{Catalog: schema.NewCatalog().Replay(schemaRecords), Counts: counts}, loadedSummary)
 	s.written = s.view.Retain()
 	return nil

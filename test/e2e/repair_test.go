@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -83,6 +84,19 @@ func TestInterruptedRepairReportsItsLossesLater(t *testing.T) {
 	require.Contains(t, laptop.runCommand("repair"), "Lost")
 	require.Empty(t, laptop.getStatus().Damage)
 	require.Contains(t, laptop.runCommand("repair"), "Found no damage.")
+}
+
+func TestRepairKeepsItsReportUntilThatIsWritten(t *testing.T) {
+	_, laptop := startLaptopWithUnsentNotes(t)
+	require.NoError(t, laptop.Kill())
+	damagetest.DamageText(t, vfs.Default, laptop.Directory, damagetest.ZeroSector, "unsent note 5.")
+	readOnlyOutput, err := os.Open(os.DevNull)
+	require.NoError(t, err)
+	defer readOnlyOutput.Close()
+	command := exec.CommandContext(t.Context(), binaryPath, "repair", "--data", laptop.Directory)
+	command.Stdout = readOnlyOutput
+	require.Error(t, command.Run())
+	require.Contains(t, laptop.runCommand("repair"), "Lost")
 }
 
 func TestStatusCountsTheCommitsOfADamagedLog(t *testing.T) {
