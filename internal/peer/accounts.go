@@ -38,9 +38,12 @@ type accountWrite struct {
 	order int64
 }
 
-// removesAccess reports whether the write drops an account or revokes a grant.
+// removesAccess reports whether the write drops an account or revokes grants.
 func (w accountWrite) removesAccess() bool {
-	return strings.HasPrefix(w.Key, "dropped/") && len(w.Value) > 0 || strings.HasPrefix(w.Key, "grant/") && len(w.Value) == 0
+	if len(w.Value) == 0 {
+		return strings.HasPrefix(w.Key, "grant/")
+	}
+	return strings.HasPrefix(w.Key, "dropped/") || strings.HasPrefix(w.Key, "grant-version/")
 }
 
 // maxRemovalOrder leaves room above the Order that a revoked administrator has chosen.

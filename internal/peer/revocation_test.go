@@ -50,15 +50,15 @@ func TestRevokedAdministratorsUnreceivedRemovalsCount(t *testing.T) {
 		require.NoError(t, founder.changeAccount(key, "1"))
 	}
 	server, laptop := founder.addAdministrator("server"), founder.addMember("laptop")
-	for _, write := range [][2]string{{"grant/ada", ""}, {"dropped/bob", "1"}, {"grant/eve", "1"}, {"dropped/eve", ""}} {
+	for _, write := range [][2]string{{"grant/ada", ""}, {"dropped/bob", "1"}, {"grant/eve", "1"}, {"dropped/eve", ""}, {"grant-version/ada", "1"}, {"generation/eve", "1"}} {
 		require.NoError(t, server.changeAccount(write[0], write[1]))
 	}
 	server.syncWith(laptop)
 	founder.revoke("server")
 	laptop.syncWith(founder)
 	for _, node := range []*testNode{founder, laptop} {
-		node.requireAccounts(map[string]string{"dropped/bob": "1", "dropped/eve": "1"})
+		node.requireAccounts(map[string]string{"dropped/bob": "1", "dropped/eve": "1", "grant-version/ada": "1"})
 	}
 	require.NoError(t, founder.changeAccount("dropped/bob", ""))
-	founder.requireAccounts(map[string]string{"dropped/eve": "1"})
+	founder.requireAccounts(map[string]string{"dropped/eve": "1", "grant-version/ada": "1"})
 }

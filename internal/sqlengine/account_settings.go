@@ -1,9 +1,9 @@
 package sqlengine
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -24,9 +24,10 @@ const (
 	// droppedKeyPrefix is that of a setting that exists from DROP USER until CREATE USER. A concurrent new password
 	// rewrites the account's setting but not this one, so it does not undo the drop.
 	droppedKeyPrefix = "dropped/"
-	// generationKeyPrefix is that of a random suffix of the account's key, which is new when a dropped name is used again.
+	// generationKeyPrefix is that of a random suffix of the account's key, which is new with each CREATE USER or CREATE ROLE.
 	generationKeyPrefix = "generation/"
-	// grantVersionKeyPrefix is that of a random value, which is new with a generation and with REVOKE ALL PRIVILEGES, GRANT OPTION.
+	// grantVersionKeyPrefix is that of a random value, which is new with REVOKE ALL PRIVILEGES, GRANT OPTION.
+	// Followed by grant.getKey instead, it is that of one that is new with each REVOKE of that grant.
 	grantVersionKeyPrefix = "grant-version/"
 	// passwordVersionKeyPrefix is that of a random value, which is new with each ALTER USER.
 	passwordVersionKeyPrefix = "password-version/"
@@ -57,9 +58,31 @@ func (s accountSettings) hasAccount(name accountName) bool {
 	return s[s.getCredentialsKey(name)] != nil && s[droppedKeyPrefix+name.getKey()] == nil
 }
 
-// getGrantValue returns the value with which the setting of held counts.
-func (s accountSettings) getGrantValue(held grant) []byte {
-	return slices.Concat([]byte{1}, s[grantVersionKeyPrefix+held.getAccount().getKey()], []byte(s.getGeneration(held.getRole())))
+// getGrantKey returns the key of the setting that exists while held holds. Its suffix changes with each revocation, which
+// so voids every GRANT that has not seen it.
+func (s accountSettings) getGrantKey(held grant) string {
+	key := held.getKey()
+	return key + s.getGeneration(held.getAccount()) + s.getGeneration(held.getRole()) +
+		string(s[grantVersionKeyPrefix+held.getAccount().getKey()]) + string(s[grantVersionKeyPrefix+key])
+}
+
+func (s accountSettings) hasGrant(held grant) bool { return s[s.getGrantKey(held)] != nil }
+
+// listHeldGrants omits the grants that a concurrent statement has revoked, or whose account or role it has dropped.
+func (s accountSettings) listHeldGrants() (grants []grant, _ error) {
+	for key, value := range s {
+		if !strings.HasPrefix(key, grantKeyPrefix) || value == nil {
+			continue
+		}
+		held, err := parseGrantKey(key)
+		if err != nil {
+			return nil, fmt.Errorf("loading %s: %w", key, err)
+		}
+		if key == s.getGrantKey(held) && s.hasAccount(held.getAccount()) && (held.RoleUser == "" || s.hasAccount(held.getRole())) {
+			grants = append(grants, held)
+		}
+	}
+	return grants, nil
 }
 
 func (s accountSettings) loadAccounts() (*mysql_db.MySQLDb, error) {
@@ -75,21 +98,19 @@ func (s accountSettings) loadAccounts() (*mysql_db.MySQLDb, error) {
 	}
 	editor := loaded.Editor()
 	defer editor.Close()
-	for key := range s {
-		if !strings.HasPrefix(key, grantKeyPrefix) {
-			continue
-		}
-		if err := s.loadGrant(editor, key); err != nil {
-			return nil, fmt.Errorf("loading %s: %w", key, err)
-		}
+	grants, err := s.listHeldGrants()
+	for _, held := range grants {
+		err = cmp.Or(err, loadGrant(editor, held))
 	}
-	return loaded, nil
+	return loaded, err
 }
 
 // accountEdit is the settings with the writes of one statement.
 type accountEdit struct {
 	accountSettings
 	writtenKeys map[string]bool
+	// errAfterCommit fails the statement, although its writes are committed.
+	errAfterCommit error
 }
 
 // writeSetting deletes key if value is nil. It records the write also if key has that value, so that it outranks an
@@ -118,18 +139,23 @@ func (s *serializedGrants) Persist(_ *sql.Context, data []byte) error {
 	return nil
 }
 
+// loadCredentials returns the account of name without its privileges, or nothing if it does not exist.
+func (s accountSettings) loadCredentials(name accountName) (_ []*mysql_db.User, err error) {
+	loaded := mysql_db.CreateEmptyMySQLDb()
+	if s.hasAccount(name) {
+		err = loaded.LoadData(nil, s[s.getCredentialsKey(name)])
+	}
+	return listUsers(loaded), err
+}
+
 // writeCredentials creates an account, or changes its password. user has no privileges.
 func (e *accountEdit) writeCredentials(user *mysql_db.User) error {
 	name := accountName{user.User, user.Host}
 	key := name.getKey()
-	switch {
-	case e.hasAccount(name):
+	if e.hasAccount(name) {
 		e.writeRandomValue(passwordVersionKeyPrefix + key)
-	case e.accountSettings[droppedKeyPrefix+key] != nil:
-		e.writeRandomValue(generationKeyPrefix + key)
-		e.writeRandomValue(grantVersionKeyPrefix + key)
-		fallthrough
-	default:
+	} else {
+		e.writeRandomValue(generationKeyPrefix + key) // another administrator can have used the name
 		e.writeSetting(droppedKeyPrefix+key, nil)
 	}
 	single, output := mysql_db.CreateEmptyMySQLDb(), new(serializedGrants)
@@ -155,24 +181,29 @@ func (e *accountEdit) revokeAllGrants(name accountName) {
 
 func (e *accountEdit) deleteGrants(isDeleted func(grant) bool) {
 	for key := range e.accountSettings {
+		if !strings.HasPrefix(key, grantKeyPrefix) {
+			continue
+		}
 		if held, err := parseGrantKey(key); err == nil && isDeleted(held) {
 			e.writeSetting(key, nil)
 		}
 	}
 }
 
-// addGrant writes nothing for a grant that holds, so that repeating it undoes no REVOKE that this node has not received.
 func (e *accountEdit) addGrant(added grant) {
-	if value := e.getGrantValue(added); !slices.Equal(e.accountSettings[added.getKey()], value) {
-		e.writeSetting(added.getKey(), value)
+	if !e.hasGrant(added) {
+		e.writeSetting(e.getGrantKey(added), []byte{1})
 	}
 }
 
 // revokeGrant removes a grant with and without its grant or admin option.
-func (e *accountEdit) revokeGrant(revoked grant) {
-	revoked.IsGrantable = false
-	e.writeSetting(revoked.getKey(), nil)
-	if revoked.IsGrantable = true; revoked.Privilege == "" {
-		e.writeSetting(revoked.getKey(), nil)
+func (e *accountEdit) revokeGrant(revoked grant) (wasHeld bool) {
+	for _, revoked.IsGrantable = range []bool{false, revoked.Privilege == ""} {
+		if e.hasGrant(revoked) {
+			wasHeld = true
+			e.writeSetting(e.getGrantKey(revoked), nil)
+		}
+		e.writeRandomValue(grantVersionKeyPrefix + revoked.getKey())
 	}
+	return wasHeld
 }

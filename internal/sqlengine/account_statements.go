@@ -3,12 +3,14 @@ package sqlengine
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/rowexec"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"gopkg.in/src-d/go-errors.v1"
 
@@ -67,6 +69,9 @@ func (e *accountEdit) applyStatement(ctx *sql.Context, tree sqlparser.Statement,
 	case *plan.CreateUser:
 		var names []plan.UserName
 		for _, user := range node.Users {
+			if err := checkHost(user.Host); err != nil {
+				return err
+			}
 			names = append(names, user.UserName)
 		}
 		return e.createAccounts(ctx, node, names)
@@ -77,24 +82,29 @@ func (e *accountEdit) applyStatement(ctx *sql.Context, tree sqlparser.Statement,
 	case *plan.DropUser:
 		return e.visitAccounts(node.Users, node.IfExists, sql.ErrUserDeletionFailure.New, e.dropAccount)
 	case *plan.DropRole:
-		return e.visitAccounts(node.Roles, node.IfExists, sql.ErrRoleDeletionFailure.New, e.dropAccount)
+		return cmp.Or(e.checkRoles(node.Roles), e.visitAccounts(node.Roles, node.IfExists, sql.ErrRoleDeletionFailure.New, e.dropAccount))
 	case *plan.Grant:
-		grants, err := expandPrivileges(ctx, *node)
-		return cmp.Or(err, e.visitGrants(node.Users, false, grants, e.addGrant))
+		statement, hasWildcard := *node, false
+		if statement.PrivilegeLevel, hasWildcard = unescapeDatabaseName(node.PrivilegeLevel); hasWildcard {
+			return backend.NewUnsupportedError("a pattern with % as the database of a GRANT", "grant on each database")
+		}
+		grants, err := expandPrivileges(ctx, statement)
+		return cmp.Or(err, e.addGrants(node.Users, grants))
 	case *plan.Revoke:
-		if tree.(*sqlparser.RevokePrivilege).Auth.AuthType == sqlparser.AuthType_REVOKE_ALL {
+		written := tree.(*sqlparser.RevokePrivilege)
+		if written.Auth.AuthType == sqlparser.AuthType_REVOKE_ALL {
 			return e.visitAccounts(node.Users, node.IgnoreUnknownUser, errUnknownGrantee.New, e.revokeAllGrants)
 		}
-		grants, err := expandPrivileges(ctx, plan.Grant{
-			Privileges: node.Privileges, ObjectType: node.ObjectType, PrivilegeLevel: node.PrivilegeLevel,
-		}, listImpliedPrivileges(node)...)
-		return cmp.Or(err, e.visitGrants(node.Users, node.IgnoreUnknownUser, grants, e.revokeGrant))
+		return e.revokePrivileges(ctx, node, written.IfExists)
 	case *plan.GrantRole:
 		grants, err := e.expandRoles(node.Roles, false, node.WithAdminOption)
-		return cmp.Or(err, e.visitGrants(node.TargetUsers, false, grants, e.addGrant))
+		return cmp.Or(err, e.addGrants(node.TargetUsers, grants))
 	case *plan.RevokeRole:
 		grants, err := e.expandRoles(node.Roles, node.IfExists, false)
-		return cmp.Or(err, e.visitGrants(node.TargetUsers, node.IgnoreUnknownUser, grants, e.revokeGrant))
+		if err != nil {
+			return err
+		}
+		return e.applyRevocation(ctx, revocation{accounts: node.TargetUsers, grants: grants, allowsUnknownAccount: node.IgnoreUnknownUser, onlyWarns: node.IfExists})
 	default:
 		return backend.NewUnsupportedError("RENAME USER", "create the new account, and drop the old one")
 	}
@@ -147,13 +157,11 @@ func (e *accountEdit) changePassword(ctx *sql.Context, node *plan.AlterUser) err
 	if err := checkChangeable(name); err != nil {
 		return err
 	}
-	current := mysql_db.CreateEmptyMySQLDb()
-	if e.hasAccount(name) {
-		if err := current.LoadData(nil, e.accountSettings[e.getCredentialsKey(name)]); err != nil {
-			return err
-		}
+	current, err := e.loadCredentials(name)
+	if err != nil {
+		return err
 	}
-	changed, err := executeOnAccounts(ctx, node, listUsers(current)...)
+	changed, err := executeOnAccounts(ctx, node, current...)
 	if err != nil || len(changed) == 0 {
 		return err
 	}
@@ -175,14 +183,44 @@ func (e *accountEdit) visitAccounts(names []plan.UserName, allowsUnknown bool, n
 	return nil
 }
 
-// visitGrants visits each of grants for each account of names.
-func (e *accountEdit) visitGrants(names []plan.UserName, allowsUnknown bool, grants []grant, visit func(grant)) error {
-	return e.visitAccounts(names, allowsUnknown, errUnknownGrantee.New, func(name accountName) {
-		for _, visited := range grants {
-			visited.User, visited.Host = name.user, name.host
-			visit(visited)
+// addGrants gives each of grants to each account of names.
+func (e *accountEdit) addGrants(names []plan.UserName, grants []grant) error {
+	return e.visitAccounts(names, false, errUnknownGrantee.New, func(name accountName) {
+		for _, added := range grants {
+			added.User, added.Host = name.user, name.host
+			e.addGrant(added)
 		}
 	})
+}
+
+// checkRoles fails if one of names is an account that is not a role. Only a role is locked.
+func (e *accountEdit) checkRoles(names []plan.UserName) error {
+	for _, given := range names {
+		if users, err := e.loadCredentials(convertUserName(given)); err != nil {
+			return err
+		} else if len(users) > 0 && !users[0].Locked {
+			const errorAccountOperationFailed = 1396
+			return mysql.NewSQLError(errorAccountOperationFailed, "", "%s is not a role; use DROP USER", convertUserName(given))
+		}
+	}
+	return nil
+}
+
+// checkHost refuses the forms of MySQL that go-mysql-server matches with no client.
+func checkHost(host string) error {
+	if strings.ContainsAny(host, "_/") || host != strings.ToLower(host) {
+		return backend.NewUnsupportedError("a host with _, a netmask or uppercase letters", "use localhost, an address, or a pattern such as '10.1.%'")
+	}
+	return nil
+}
+
+// unescapeDatabaseName takes the name of a level of a whole database, which is a LIKE pattern in MySQL, for that of one database.
+func unescapeDatabaseName(level plan.PrivilegeLevel) (_ plan.PrivilegeLevel, hasWildcard bool) {
+	if level.TableRoutine == "*" {
+		hasWildcard = strings.Contains(strings.NewReplacer(`\\`, "", `\%`, "").Replace(level.Database), "%")
+		level.Database = strings.NewReplacer(`\\`, `\`, `\%`, "%", `\_`, "_").Replace(level.Database)
+	}
+	return level, hasWildcard
 }
 
 var errUnknownGrantee = sql.ErrGrantRevokeRoleDoesNotExist

@@ -119,3 +119,128 @@ func TestLoginGetsTheMostSpecificHost(t *testing.T) {
 		}
 	}
 }
+
+func TestRevokeReportsTheAccessThatRemains(t *testing.T) {
+	const isError, isWarning, isSilent = "error", "warning", "silent"
+	for _, testCase := range [][3]string{
+		{"SELECT ON main.* TO ada", "SELECT ON main.t FROM ada", isError},
+		{"SELECT ON main.t TO ada", "SELECT ON main.* FROM ada", isError},
+		{"SELECT ON main.t TO ada", "SELECT ON *.* FROM ada", isError},
+		{"SELECT ON *.* TO ada", "ALL ON main.* FROM ada", isError},
+		{"SELECT ON main.t TO inner_role", "SELECT ON main.t FROM ada", isError},
+		{"SELECT ON main.t TO inner_role", "inner_role FROM ada", isError},
+		{"EXECUTE ON main.* TO ada", "EXECUTE ON PROCEDURE main.p FROM ada", isError},
+		{"SELECT ON main.* TO ada; GRANT INSERT ON main.t TO ada", "SELECT, INSERT ON main.t FROM ada", isError},
+		{"SELECT ON main.* TO ada", "IF EXISTS SELECT ON main.t FROM ada", isWarning},
+		{"SELECT ON main.* TO ada", "ALL ON *.* FROM ada", isWarning},
+		{"SELECT ON main.t TO ada", "SELECT ON main.misspelt FROM ada", isWarning},
+		{"SELECT ON main.t TO ada, inner_role", "SELECT ON main.t FROM ada", isWarning},
+		{"EXECUTE ON main.* TO ada", "EXECUTE ON PROCEDURE main.mesh_branch FROM ada", isWarning},
+		{"SELECT ON main.t TO ada; GRANT SELECT ON main.u TO ada", "SELECT ON main.t FROM ada", isSilent},
+		{"SELECT ON main.* TO ada; GRANT SELECT ON other.t TO ada", "ALL ON main.* FROM ada", isSilent},
+	} {
+		root := newTestNode(t).root
+		root.execute("CREATE USER ada; CREATE ROLE outer_role, inner_role; GRANT inner_role TO outer_role; GRANT outer_role TO ada; GRANT " + testCase[0])
+		if testCase[2] == isError {
+			require.Contains(t, root.requireError("REVOKE "+testCase[1], errorNoSuchGrant).Message, "keeps access by GRANT", testCase)
+		} else {
+			require.Equal(t, testCase[2] == isWarning, len(root.execute("REVOKE "+testCase[1]+"; SHOW WARNINGS")) > 0, testCase)
+		}
+	}
+}
+
+// Either order on the clock must give the same grants.
+func TestConcurrentGrantsAndRevocations(t *testing.T) {
+	const grantSelect, revokeSelect, recreate = "GRANT SELECT ON main.* TO ada;", "REVOKE SELECT ON main.* FROM ada;", "DROP USER ada; CREATE USER ada;"
+	for _, testCase := range []struct {
+		scripts    [2]string
+		grantCount int
+	}{
+		{[2]string{"REVOKE ALL, GRANT OPTION FROM ada;" + grantSelect, grantSelect}, 1},
+		{[2]string{recreate + grantSelect, grantSelect}, 1},
+		{[2]string{recreate + grantSelect, recreate + grantSelect}, 1},
+		{[2]string{revokeSelect + grantSelect, revokeSelect + grantSelect}, 1},
+		{[2]string{grantSelect + revokeSelect, grantSelect}, 0},
+		{[2]string{"REVOKE ALL ON main.* FROM ada", grantSelect}, 0},
+		{[2]string{"REVOKE reader FROM ada", "GRANT reader TO ada WITH ADMIN OPTION"}, 0},
+	} {
+		for index := range 2 {
+			server := newTestNode(t)
+			server.root.execute("CREATE USER ada; CREATE ROLE reader")
+			laptop := server.newPeer()
+			server.root.execute(testCase.scripts[index])
+			laptop.root.execute("CREATE TABLE a (n INT); CREATE TABLE b (n INT); CREATE TABLE c (n INT); CREATE TABLE d (n INT);" + testCase.scripts[1-index])
+			server.syncWith(laptop)
+			for _, node := range []*testNode{server, laptop} {
+				require.Len(t, node.root.listGrants("ada"), testCase.grantCount, testCase.scripts)
+			}
+		}
+	}
+}
+
+func TestFailedRevokeRemovesUnreceivedGrant(t *testing.T) {
+	server := newTestNode(t)
+	server.root.execute("CREATE USER ada; GRANT SELECT ON main.t TO ada")
+	laptop := server.newPeer()
+	server.root.execute("GRANT SELECT ON main.* TO ada")
+	laptop.root.requireError("REVOKE SELECT ON main.* FROM ada", errorNoSuchGrant)
+	server.syncWith(laptop)
+	require.Equal(t, []string{"GRANT SELECT ON `main`.`t` TO `ada`@`%`"}, server.root.listGrants("ada"))
+}
+
+func TestAccountGetsNothingOfAnUnreceivedNamesake(t *testing.T) {
+	for _, ending := range []string{"DROP USER ada", "SELECT 1"} {
+		server := newTestNode(t)
+		server.root.execute("CREATE TABLE t (n INT)")
+		laptop := server.newPeer()
+		server.root.execute("CREATE USER ada; GRANT EXECUTE ON PROCEDURE main.mesh_branch TO ada")
+		firstHolder := server.openSession("ada", "main")
+		firstHolder.execute("CALL mesh_branch('private')")
+		server.root.execute(ending)
+		laptop.root.execute("CREATE TABLE a (n INT); CREATE TABLE b (n INT); CREATE TABLE c (n INT); CREATE USER ada; GRANT SELECT ON main.* TO ada")
+		server.syncWith(laptop)
+		firstHolder.requireError("SELECT * FROM t", 1045)
+		server.openSession("ada", "main").requireError("SELECT * FROM `main@private`.t", 1044)
+		require.Equal(t, []string{"GRANT SELECT ON `main`.* TO `ada`@`%`"}, server.root.listGrants("ada"))
+	}
+}
+
+func TestDropRoleKeepsUsers(t *testing.T) {
+	root := newTestNode(t).root
+	root.execute("CREATE USER ada; CREATE ROLE reader")
+	root.requireError("DROP ROLE reader, ada", 1396)
+	root.requireError("DROP ROLE IF EXISTS ada", 1396)
+	root.requireRows("DROP ROLE reader; SELECT user FROM mysql.user ORDER BY 1", "ada", "root")
+}
+
+func TestPatternsInAccountStatementsWorkOrAreRefused(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE DATABASE `a_b%`; CREATE TABLE `a_b%`.t (n INT); CREATE USER ada; GRANT SELECT ON `a\\_b\\%`.* TO ada")
+	ada := node.openSession("ada", "")
+	ada.requireRows("SELECT * FROM `a_b%`.t")
+	node.root.execute("REVOKE SELECT ON `a\\_b\\%`.* FROM ada")
+	ada.requireError("SELECT * FROM `a_b%`.t", 1044)
+	for _, statement := range []string{
+		"GRANT SELECT ON `a%`.* TO ada", "CREATE USER bob@'10.0.0._'", "CREATE USER bob@'10.0.0.0/24'", "CREATE USER bob, eve@LOCALHOST",
+	} {
+		node.root.requireError(statement, 1235)
+	}
+}
+
+func TestDroppedAccountReleasesItsLocks(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE t (n INT); CREATE USER ada; GRANT ALL ON main.* TO ada")
+	ada := node.openSession("ada", "main")
+	ada.execute("SELECT GET_LOCK('job', 0); SET autocommit = 0; LOCK TABLES t WRITE; INSERT INTO t VALUES (1)")
+	node.root.execute("DROP USER ada")
+	ada.requireError("UNLOCK TABLES", 1045)
+	node.root.requireRows("SET lock_wait_timeout = 1; INSERT INTO t VALUES (2); SELECT n, IS_FREE_LOCK('job') FROM t", "2 1")
+}
+
+func TestAccountsAreLoadedOnceForEachChange(t *testing.T) {
+	node := newTestNode(t)
+	previousCount := node.accounts.loadCount.Load()
+	node.root.execute("CREATE USER ada")
+	require.NoError(t, node.accounts.loadLocked()) // as a statement does that has waited for the change
+	require.Equal(t, previousCount+1, node.accounts.loadCount.Load())
+}

@@ -65,6 +65,9 @@ func (a *accounts) refresh() error {
 
 func (a *accounts) loadLocked() error {
 	generation := a.registry.GetAccountGeneration()
+	if a.loadedGeneration.Load() == generation+1 { // each statement that has waited for the mutex gets here
+		return nil
+	}
 	settings, err := a.registry.ListAccountSettings()
 	if err != nil {
 		return err
@@ -140,7 +143,7 @@ func (a *accounts) change(ctx *sql.Context, options store.CommitOptions, edit fu
 		options.Settings = append(options.Settings, commit.Setting{Key: key, Value: edited.accountSettings[key]})
 	}
 	result, err = a.registry.CommitAccountChange(ctx, options)
-	return result, cmp.Or(err, a.loadLocked())
+	return result, cmp.Or(err, a.loadLocked(), edited.errAfterCommit)
 }
 
 func (*accounts) hasPrivilege(ctx *sql.Context, subject sql.PrivilegeCheckSubject, privilege sql.PrivilegeType) bool {

@@ -58,11 +58,14 @@ func (s *accountSession) findPrivileges(name accountName) Privileges {
 	return found
 }
 
-// checkAccount fails once the session's account was dropped, so that the session gets no other account of its user name.
+// checkAccount fails once the session's account was dropped, so that the session gets no other account of its user name. It
+// then ends the session's transaction and locks, since no statement can.
 func (s *Session) checkAccount() error {
 	accounts, name := s.engine.accounts, getClientAccount(s.state.Client())
 	if loadCount := accounts.loadCount.Load(); loadCount != s.login.checkedLoadCount {
-		if !accounts.isResolvable(name) || accounts.loadedSettings.Load().getGeneration(name) != s.login.generation {
+		if s.login.isEnded || !accounts.isResolvable(name) || accounts.loadedSettings.Load().getGeneration(name) != s.login.generation {
+			s.login.isEnded = true
+			s.releaseResources()
 			return newAccessDeniedError(name.user)
 		}
 		s.login.checkedLoadCount = loadCount
@@ -74,6 +77,7 @@ func (s *Session) checkAccount() error {
 type sessionLogin struct {
 	generation       string
 	checkedLoadCount uint64
+	isEnded          bool
 }
 
 // setDefiner records the account of a new view or trigger. Only SUPER allows a DEFINER clause to name another.

@@ -1,7 +1,6 @@
 package sqlengine
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -11,7 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 )
 
-// grantKeyPrefix, followed by a grant as JSON, is the key of a setting that has accountSettings.getGrantValue while the grant holds. With
+// grantKeyPrefix, followed by a grant as JSON, starts the key of its setting; see accountSettings.getGrantKey. With
 // a setting for each grant, a concurrent change of the same account undoes no REVOKE, DROP USER or new password.
 const grantKeyPrefix = "grant/"
 
@@ -49,7 +48,7 @@ func (g grant) isOnBuiltInProcedure() bool {
 }
 
 func parseGrantKey(key string) (g grant, _ error) {
-	err := json.Unmarshal([]byte(strings.TrimPrefix(key, grantKeyPrefix)), &g)
+	err := json.Unmarshal([]byte(strings.TrimPrefix(key[:strings.LastIndex(key, "}")+1], grantKeyPrefix)), &g)
 	return g, err
 }
 
@@ -89,16 +88,10 @@ func listGrants(user *mysql_db.User) (grants []grant) {
 	return grants
 }
 
-// loadGrant adds the grant with the given setting key, unless a concurrent statement dropped its account or role, or
-// revoked all of the account's privileges.
-func (s accountSettings) loadGrant(editor *mysql_db.Editor, key string) error {
-	g, err := parseGrantKey(key)
-	if err != nil {
-		return err
-	}
+func loadGrant(editor *mysql_db.Editor, g grant) error {
 	user, found := editor.GetUser(mysql_db.UserPrimaryKey{Host: g.Host, User: g.User})
 	switch privilege, isKnown := sql.PrivilegeTypeFromString(g.Privilege); {
-	case !found, !bytes.Equal(s[key], s.getGrantValue(g)), g.RoleUser != "" && !s.hasAccount(g.getRole()):
+	case !found:
 	case g.RoleUser != "":
 		editor.PutRoleEdge(&mysql_db.RoleEdge{
 			FromHost: g.RoleHost, FromUser: g.RoleUser, ToHost: g.Host, ToUser: g.User, WithAdminOption: g.IsGrantable,
