@@ -3,6 +3,7 @@ package api
 import (
 	"meshdb/internal/branch"
 	"meshdb/internal/history"
+	"meshdb/internal/node"
 )
 
 // BranchName is the body of POST /branches and the response of DELETE /branches/NAME.
@@ -33,6 +34,8 @@ func (s *Server) deleteBranch(c *call) (BranchName, error) {
 	discardsUnmerged := query.getBoolean("force")
 	if query.err != nil {
 		return BranchName{}, query.err
+	} else if discardsUnmerged && !c.privileges.CanDiscardBranch(node.DefaultDatabase, name) {
+		return BranchName{}, classForbidden.newError("account %s has not created the branch, so force needs DROP on `%s@%s`.*", c.account.Name, node.DefaultDatabase, name)
 	}
 	return BranchName{Name: name}, s.node.Branches.Delete(c.getContext(), name, discardsUnmerged)
 }

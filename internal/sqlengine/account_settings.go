@@ -62,30 +62,45 @@ func (s accountSettings) hasAccount(name accountName) bool {
 // so voids every GRANT that has not seen it.
 func (s accountSettings) getGrantKey(held grant) string {
 	key := held.getKey()
-	return key + s.getGeneration(held.getAccount()) + s.getGeneration(held.getRole()) +
-		string(s[grantVersionKeyPrefix+held.getAccount().getKey()]) + string(s[grantVersionKeyPrefix+key])
+	return key + s.getGranteeVersion(held.getAccount(), held.getRole()) + string(s[grantVersionKeyPrefix+key])
+}
+
+// getGranteeVersion returns the part of the suffix that an account's grants of role share. role is empty for privileges.
+func (s accountSettings) getGranteeVersion(account, role accountName) string {
+	return s.getGeneration(account) + s.getGeneration(role) + string(s[grantVersionKeyPrefix+account.getKey()])
 }
 
 func (s accountSettings) hasGrant(held grant) bool { return s[s.getGrantKey(held)] != nil }
 
 // listHeldGrants omits the grants that a concurrent statement has revoked, or whose account or role it has dropped.
-func (s accountSettings) listHeldGrants() (grants []grant, _ error) {
+func (s accountSettings) listHeldGrants(parsed grantCache) (grants []*grant, _ error) {
+	type grantee struct {
+		version string
+		exists  bool
+	}
+	grantees := map[[2]accountName]grantee{}
 	for key, value := range s {
 		if !strings.HasPrefix(key, grantKeyPrefix) || value == nil {
 			continue
 		}
-		held, err := parseGrantKey(key)
+		held, unversionedKey, err := parsed.parseKey(key)
 		if err != nil {
 			return nil, fmt.Errorf("loading %s: %w", key, err)
 		}
-		if key == s.getGrantKey(held) && s.hasAccount(held.getAccount()) && (held.RoleUser == "" || s.hasAccount(held.getRole())) {
+		names := [2]accountName{held.getAccount(), held.getRole()}
+		found, isKnown := grantees[names]
+		if !isKnown {
+			found = grantee{s.getGranteeVersion(names[0], names[1]), s.hasAccount(names[0]) && (held.RoleUser == "" || s.hasAccount(names[1]))}
+			grantees[names] = found
+		}
+		if found.exists && key[len(unversionedKey):] == found.version+string(s[grantVersionKeyPrefix+unversionedKey]) {
 			grants = append(grants, held)
 		}
 	}
 	return grants, nil
 }
 
-func (s accountSettings) loadAccounts() (*mysql_db.MySQLDb, error) {
+func (s accountSettings) loadAccounts(parsed grantCache) (*mysql_db.MySQLDb, error) {
 	loaded := mysql_db.CreateEmptyMySQLDb()
 	for key, encoded := range s {
 		nameKey := key[:strings.LastIndex(key, `"`)+1]
@@ -98,9 +113,9 @@ func (s accountSettings) loadAccounts() (*mysql_db.MySQLDb, error) {
 	}
 	editor := loaded.Editor()
 	defer editor.Close()
-	grants, err := s.listHeldGrants()
+	grants, err := s.listHeldGrants(parsed)
 	for _, held := range grants {
-		err = cmp.Or(err, loadGrant(editor, held))
+		err = cmp.Or(err, loadGrant(editor, *held))
 	}
 	return loaded, err
 }
@@ -108,7 +123,8 @@ func (s accountSettings) loadAccounts() (*mysql_db.MySQLDb, error) {
 // accountEdit is the settings with the writes of one statement.
 type accountEdit struct {
 	accountSettings
-	writtenKeys map[string]bool
+	writtenKeys  map[string]bool
+	parsedGrants grantCache
 	// errAfterCommit fails the statement, although its writes are committed.
 	errAfterCommit error
 }
@@ -184,7 +200,7 @@ func (e *accountEdit) deleteGrants(isDeleted func(grant) bool) {
 		if !strings.HasPrefix(key, grantKeyPrefix) {
 			continue
 		}
-		if held, err := parseGrantKey(key); err == nil && isDeleted(held) {
+		if held, _, err := e.parsedGrants.parseKey(key); err == nil && isDeleted(*held) {
 			e.writeSetting(key, nil)
 		}
 	}

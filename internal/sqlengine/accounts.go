@@ -39,6 +39,7 @@ type accounts struct {
 
 	// mutex is held while the grant tables are loaded or the settings are changed.
 	mutex          sync.Mutex
+	parsedGrants   grantCache
 	loadedSettings atomic.Pointer[accountSettings]
 	// indirectPrivileges holds what each account gets from the roles of its roles, which go-mysql-server does not follow.
 	indirectPrivileges atomic.Pointer[map[accountName]mysql_db.PrivilegeSet]
@@ -50,7 +51,7 @@ type accounts struct {
 
 func newAccounts(registry AccountRegistry, grants *mysql_db.MySQLDb, rootPassword string) *accounts {
 	grants.SetPersister(&mysql_db.NoopPersister{})
-	return &accounts{registry: registry, grants: grants, rootPassword: rootPassword}
+	return &accounts{registry: registry, grants: grants, rootPassword: rootPassword, parsedGrants: grantCache{}}
 }
 
 // refresh reloads the grant tables if a commit may have changed an account.
@@ -72,7 +73,7 @@ func (a *accounts) loadLocked() error {
 	if err != nil {
 		return err
 	}
-	loaded, err := accountSettings(settings).loadAccounts()
+	loaded, err := accountSettings(settings).loadAccounts(a.parsedGrants)
 	if err != nil {
 		return err
 	}
@@ -135,7 +136,7 @@ func (a *accounts) change(ctx *sql.Context, options store.CommitOptions, edit fu
 	if err := a.loadLocked(); err != nil {
 		return result, err
 	}
-	edited := &accountEdit{accountSettings: maps.Clone(*a.loadedSettings.Load()), writtenKeys: map[string]bool{}}
+	edited := &accountEdit{accountSettings: maps.Clone(*a.loadedSettings.Load()), writtenKeys: map[string]bool{}, parsedGrants: a.parsedGrants}
 	if err := edit(edited); err != nil || len(edited.writtenKeys) == 0 {
 		return result, err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/sqlengine/access"
@@ -39,8 +40,7 @@ func (s *accountSession) getActivePrivileges() Privileges {
 
 // findDefiner takes the Definer of a stored object, which can be empty or name an account that was dropped.
 func (s *accountSession) findDefiner(definer string) (_ Privileges, exists bool) {
-	user, host, _ := strings.Cut(strings.TrimSuffix(strings.TrimPrefix(definer, "`"), "`"), "`@`")
-	name := accountName{user, host}
+	name := parseDefiner(definer)
 	if definer == "" || !s.engine.accounts.isResolvable(name) {
 		return Privileges{}, false
 	}
@@ -80,12 +80,34 @@ type sessionLogin struct {
 	isEnded          bool
 }
 
-// setDefiner records the account of a new view or trigger. Only SUPER allows a DEFINER clause to name another.
-func (s *Session) setDefiner(ctx *sql.Context, declared string) {
-	s.state.newObjectDefiner = "`" + ctx.Client().User + "`@`" + ctx.Client().Address + "`"
-	if s.state.getActivePrivileges().HasPrivilege(sql.PrivilegeType_Super, "", "") {
-		s.state.newObjectDefiner = declared
+// parseDefiner takes the result of sqlparser.AccountName.String. MySQL's dumps name root at localhost, which is this node's root.
+func parseDefiner(definer string) accountName {
+	user, host, _ := strings.Cut(strings.TrimSuffix(strings.TrimPrefix(definer, "`"), "`"), "`@`")
+	if user == RootAccount {
+		return rootAccountName
 	}
+	return accountName{strings.ReplaceAll(user, "``", "`"), strings.ReplaceAll(host, "``", "`")}
+}
+
+// setDefiner records the account of a new view or trigger. Only SUPER allows a DEFINER clause to name another. Without it, the
+// session's account replaces root, which has no fewer privileges, or an account of its own user name.
+func (s *Session) setDefiner(ctx *sql.Context, declared string) error {
+	const errorNoSuchDefiner = 1449
+	definer, own := parseDefiner(declared), getClientAccount(ctx.Client())
+	switch {
+	case definer == own:
+	case s.state.getActivePrivileges().HasPrivilege(sql.PrivilegeType_Super, "", ""):
+		if !s.engine.accounts.isResolvable(definer) {
+			ctx.Warn(errorNoSuchDefiner, "the definer %s does not exist, and lends no privileges until it is created", definer)
+		}
+	case definer == rootAccountName || definer.user == own.user:
+		ctx.Warn(mysql.ERSpecifiedAccessDenied, "DEFINER %s needs SUPER, so the definer is %s", definer, own)
+		definer = own
+	default:
+		return mysql.NewSQLError(mysql.ERSpecifiedAccessDenied, "42000", "DEFINER %s needs SUPER; omit the clause to be the definer", definer)
+	}
+	s.state.newObjectDefiner = sqlparser.AccountName{Name: definer.user, Host: definer.host}.String()
+	return nil
 }
 
 // GetNewObjectDefiner implements backend.ObjectSession.
@@ -170,6 +192,16 @@ func (s *accountSession) GetPrivilegeSet() (sql.PrivilegeSet, uint64) {
 	}
 	_, counter := active.ctx.GetPrivilegeSet()
 	return privileges, counter
+}
+
+// SetPrivilegeSet keeps all tables visible if go-mysql-server loads the privileges again, after a change of an account,
+// while it binds a view with a global privilege of its own.
+func (s *sessionState) SetPrivilegeSet(privileges sql.PrivilegeSet, counter uint64) {
+	previous, previousCounter := s.BaseSession.GetPrivilegeSet()
+	if loaded, ok := privileges.(mysql_db.PrivilegeSet); ok && counter > previousCounter && previous != nil && previous.Count() > 0 && loaded.Count() == 0 {
+		makeTablesVisible(loaded)
+	}
+	s.accountSession.SetPrivilegeSet(privileges, counter)
 }
 
 // makeTablesVisible adds a global privilege that no supported statement needs.

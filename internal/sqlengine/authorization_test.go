@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/stretchr/testify/require"
 )
 
@@ -78,10 +79,14 @@ var privilegeCases = []struct{ script, privileges string }{
 	{"INSERT INTO audited VALUES (1)", "INSERT audited"},
 	{"DELETE FROM audited", "DELETE audited"},
 	{"CALL p()", "EXECUTE *, DELETE t"},
-	{"CREATE TRIGGER x BEFORE INSERT ON u FOR EACH ROW SET NEW.b = (SELECT id FROM w)", "TRIGGER u, SELECT w, SELECT t"},
+	{"CREATE TRIGGER x BEFORE INSERT ON u FOR EACH ROW SET NEW.b = (SELECT id FROM w)", "TRIGGER u, UPDATE u, SELECT w, SELECT t"},
+	{"CREATE TRIGGER x BEFORE UPDATE ON u FOR EACH ROW SET @b = OLD.b", "TRIGGER u, SELECT u"},
+	{"CREATE TRIGGER x AFTER INSERT ON u FOR EACH ROW INSERT INTO t VALUES (NEW.id, 1)", "TRIGGER u, SELECT u, INSERT t"},
+	{"CREATE TRIGGER x AFTER INSERT ON u FOR EACH ROW SET @b = SUBSTRING(NEW.b FROM 1 FOR 2)", "TRIGGER u, SELECT u"},
+	{"CREATE TRIGGER x BEFORE UPDATE ON u FOR EACH ROW SET NEW.b = NEW.b + 1", "TRIGGER u, SELECT u, UPDATE u"},
 	{"CREATE TRIGGER x BEFORE INSERT ON u FOR EACH ROW UPDATE t SET a = a + 1", "TRIGGER u, UPDATE t, SELECT t"},
 	{"CREATE TRIGGER x BEFORE INSERT ON u FOR EACH ROW SET GLOBAL max_connections = 5", "TRIGGER u, SUPER *.*"},
-	{"CREATE TRIGGER other.x BEFORE INSERT ON t FOR EACH ROW SET NEW.a = (SELECT MAX(a) FROM t)", "TRIGGER other.t, SELECT other.t"},
+	{"CREATE TRIGGER other.x BEFORE INSERT ON t FOR EACH ROW SET NEW.a = (SELECT MAX(a) FROM t)", "TRIGGER other.t, SELECT other.t, UPDATE other.t"},
 	{"DROP TRIGGER g", "TRIGGER audited"},
 }
 
@@ -320,4 +325,66 @@ func TestDatabaseWithSlashHasItsOwnPrivileges(t *testing.T) {
 		ada.requireError(script, 1142)
 		bob.execute("USE `main/old`;" + script)
 	}
+}
+
+func TestShownDefinitionKeepsItsDefiner(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(privilegeSchema + "; CREATE USER `b``ob`; GRANT ALL ON main.* TO `b``ob`")
+	bob := node.openSession("b`ob", "main")
+	for _, testCase := range []struct {
+		creator                          testSession
+		clauses, shownClauses, described string
+	}{
+		{node.root, "", "", "root@%"},
+		{node.root, "DEFINER = root@localhost", "", "root@%"},
+		{node.root, "DEFINER = 'ada'@'%'", "DEFINER=`ada`@`%` ", "ada@%"},
+		{bob, "", "DEFINER=`b``ob`@`%` ", "bob@%"},
+		{bob, "DEFINER = CURRENT_USER", "DEFINER=`b``ob`@`%` ", "bob@%"},
+		{bob, "DEFINER = root@localhost", "DEFINER=`b``ob`@`%` ", "bob@%"},
+	} {
+		testCase.creator.execute("DROP TRIGGER IF EXISTS x; CREATE OR REPLACE ALGORITHM = MERGE " + testCase.clauses + " SQL SECURITY DEFINER VIEW x AS SELECT 1;" +
+			"CREATE " + testCase.clauses + " TRIGGER x BEFORE INSERT ON t FOR EACH ROW CALL record()")
+		require.Contains(t, node.root.execute("SHOW CREATE VIEW x")[0], "CREATE "+testCase.shownClauses+"VIEW `x`")
+		require.Regexp(t, "CREATE +"+testCase.shownClauses+"TRIGGER x", node.root.execute("SHOW CREATE TRIGGER x")[0])
+		node.root.requireRows("SELECT definer FROM information_schema.views WHERE table_name = 'x' UNION SELECT definer FROM information_schema.triggers WHERE trigger_name = 'x'", testCase.described)
+	}
+	require.Contains(t, node.root.execute("SHOW CREATE TABLE w")[0], "CREATE SQL SECURITY INVOKER VIEW `w`")
+}
+
+func TestDefinerClauseIsNeverIgnoredSilently(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(privilegeSchema + "; CREATE USER bob; GRANT ALL ON main.* TO bob; GRANT SELECT ON x TO ada; CREATE DEFINER = root@localhost VIEW x AS SELECT a FROM t")
+	node.openSession("ada", "main").requireRows("SELECT * FROM x", "1")
+	require.Contains(t, node.root.execute("CREATE DEFINER = eve VIEW y AS SELECT 1; SHOW WARNINGS")[0], "1449")
+	bob := node.openSession("bob", "main")
+	require.Contains(t, bob.execute("CREATE DEFINER = bob@localhost VIEW z AS SELECT 1; SHOW WARNINGS")[0], "1227")
+	bob.requireError("CREATE OR REPLACE DEFINER = ada VIEW z AS SELECT 2", 1227)
+	bob.requireError("CREATE DEFINER = ada TRIGGER x BEFORE INSERT ON t FOR EACH ROW CALL record()", 1227)
+	bob.requireRows("SELECT * FROM z", "1")
+}
+
+// viewObserver calls beforeBinding whenever go-mysql-server starts to bind a view.
+type viewObserver struct {
+	sql.AuthorizationHandler
+	beforeBinding func()
+}
+
+func (o viewObserver) HandleAuth(ctx *sql.Context, state sql.AuthorizationQueryState, request sqlparser.AuthInformation) error {
+	if request.AuthType == sqlparser.AuthType_CREATE_VIEW {
+		o.beforeBinding()
+	}
+	return o.AuthorizationHandler.HandleAuth(ctx, state, request)
+}
+
+func TestViewIsReadDuringAnAccountChange(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(privilegeSchema + "; GRANT SELECT ON vw TO ada; GRANT SELECT ON foreign_view TO ada")
+	catalog, ada := node.executor.Analyzer.Catalog, node.openSession("ada", "main")
+	catalog.AuthHandler = viewObserver{catalog.AuthHandler, func() { node.root.execute("CREATE ROLE unrelated; DROP ROLE unrelated") }}
+	ada.requireRows("SELECT * FROM vw, foreign_view", "1 1")
+	ada.requireError("USE other", 1044)
+	node.root.execute("GRANT RELOAD ON *.* TO ada")
+	ada.execute("SHOW TABLES FROM other")
+	node.root.execute("REVOKE RELOAD ON *.* FROM ada")
+	ada.requireError("SHOW TABLES FROM other", 1044)
 }

@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -22,8 +23,8 @@ func (s *Session) ConfineToBranch(branchName string) {
 type accountSession struct {
 	*sql.BaseSession
 	engine *Engine
-	// branchGeneration is the generation of branches that the cached privileges reflect.
-	branchGeneration    uint64
+	// cachedGeneration is the sum of the generation of branches and the accounts' loadCount that the cached privileges reflect.
+	cachedGeneration    uint64
 	privilegesByAccount map[accountName]Privileges
 	// triggerDefiner is the Definer of the running trigger, and newObjectDefiner that of the view or trigger that is being created.
 	triggerDefiner, newObjectDefiner string
@@ -38,10 +39,10 @@ func (e *Engine) newAccountSession(client sql.Client, id uint32) *accountSession
 	}
 }
 
-// discardStalePrivileges empties the cache of privileges if a branch was created or deleted.
+// discardStalePrivileges empties the cache of privileges if a branch was created or deleted, or an account has changed.
 func (s *accountSession) discardStalePrivileges() {
-	if generation := s.engine.options.Branches.GetGeneration(); generation != s.branchGeneration {
-		s.branchGeneration = generation
+	if generation := s.engine.options.Branches.GetGeneration() + s.engine.accounts.loadCount.Load(); generation != s.cachedGeneration {
+		s.cachedGeneration = generation
 		s.BaseSession.SetPrivilegeSet(nil, 0)
 		clear(s.privilegesByAccount)
 	}
@@ -77,6 +78,18 @@ func (a *accounts) getBranchCreator(client sql.Client) string {
 
 // GetBranchCreator returns the creator to give to branch.Manager.CreateAs.
 func (p Privileges) GetBranchCreator() string { return p.accounts.getBranchCreator(p.ctx.Client()) }
+
+// HasCreatedBranch takes a name in any case.
+func (p Privileges) HasCreatedBranch(branchName string) bool {
+	branches := p.ctx.Session.(*accountSession).engine.options.Branches
+	return slices.Contains(branches.ListCreatedBy(p.GetBranchCreator()), strings.ToLower(branchName))
+}
+
+// CanDiscardBranch reports whether the account may delete a branch with its unmerged changes: its own, or one on whose
+// copy of database it has DROP.
+func (p Privileges) CanDiscardBranch(database, branchName string) bool {
+	return p.HasCreatedBranch(branchName) || p.HasPrivilege(sql.PrivilegeType_Drop, database+"@"+branchName, "")
+}
 
 func copyPrivileges(target mysql_db.PrivilegeSet, source sql.PrivilegeSetDatabase, databaseName string) {
 	target.AddDatabase(databaseName, source.ToSlice()...)

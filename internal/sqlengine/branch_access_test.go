@@ -67,3 +67,25 @@ func TestTriggerOnBranchLendsNoPrivileges(t *testing.T) {
 	analyst.execute("INSERT INTO visits VALUES (1); DROP PROCEDURE note_visit; CREATE PROCEDURE note_visit() SET @count = (SELECT COUNT(*) FROM main.visits)")
 	analyst.requireError("INSERT INTO visits VALUES (2)", 1044)
 }
+
+func TestViewWorksOnTheReadersOwnBranch(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(`CREATE TABLE t (id INT); INSERT INTO t VALUES (1); CREATE USER designer, ada; GRANT ALL ON main.* TO designer;
+		CREATE DEFINER = designer VIEW v AS SELECT id FROM t; GRANT SELECT ON v TO ada; GRANT EXECUTE ON PROCEDURE mesh_branch TO ada;
+		CALL mesh_branch('private'); GRANT SELECT ON ` + "`main@private`.v TO ada")
+	ada := node.openSession("ada", "main")
+	ada.requireRows("CALL mesh_branch('Own'); SELECT * FROM `main@own`.v", "1")
+	ada.requireError("SELECT * FROM `main@own`.t", 1142)
+	ada.requireError("SELECT * FROM `main@private`.v", 1142)
+}
+
+func TestAccountDiscardsOnlyItsOwnBranch(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute(`CREATE TABLE t (id INT); CREATE USER ada; GRANT ALL ON main.* TO ada; CALL mesh_branch('study');
+		GRANT EXECUTE ON PROCEDURE mesh_branch TO ada; GRANT EXECUTE ON PROCEDURE mesh_branch_delete TO ada`)
+	ada := node.openSession("ada", "main")
+	ada.execute("CALL mesh_branch('own'); INSERT INTO `main@own`.t VALUES (1); CALL mesh_branch_delete('OWN', '--force')")
+	ada.requireError("CALL mesh_branch_delete('study', '--force')", mysql.ERDBAccessDenied)
+	node.root.execute("GRANT DROP ON `main@study`.* TO ada")
+	ada.execute("CALL mesh_branch_delete('study', '--force')")
+}

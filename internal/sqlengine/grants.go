@@ -47,9 +47,21 @@ func (g grant) isOnBuiltInProcedure() bool {
 	return isBuiltIn
 }
 
-func parseGrantKey(key string) (g grant, _ error) {
-	err := json.Unmarshal([]byte(strings.TrimPrefix(key[:strings.LastIndex(key, "}")+1], grantKeyPrefix)), &g)
-	return g, err
+// grantCache holds parsed grants by grant.getKey, because every statement waits while all grants are loaded again.
+type grantCache map[string]*grant
+
+// parseKey takes the key of a grant's setting.
+func (c grantCache) parseKey(key string) (_ *grant, unversionedKey string, _ error) {
+	unversionedKey = key[:strings.LastIndexByte(key, '}')+1]
+	parsed := c[unversionedKey]
+	if parsed == nil {
+		parsed = new(grant)
+		if err := json.Unmarshal([]byte(strings.TrimPrefix(unversionedKey, grantKeyPrefix)), parsed); err != nil {
+			return nil, "", err
+		}
+		c[unversionedKey] = parsed
+	}
+	return parsed, unversionedKey, nil
 }
 
 // listGrants returns the privileges of user.

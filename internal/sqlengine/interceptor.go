@@ -64,12 +64,13 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 	case *plan.Call:
 		return s.buildCall(ctx, node)
 	case *plan.CreateView:
-		if s.setDefiner(ctx, node.Definer); strings.EqualFold(node.Security, "invoker") {
-			s.state.newObjectDefiner = ""
+		if s.state.newObjectDefiner = ""; !strings.EqualFold(node.Security, "invoker") {
+			if err := s.setDefiner(ctx, node.Definer); err != nil {
+				return nil, err
+			}
 		}
 	case *plan.CreateTrigger:
-		s.setDefiner(ctx, node.Definer)
-		return nil, s.checkRoutine(ctx, node.CreateTriggerString)
+		return nil, cmp.Or(s.setDefiner(ctx, node.Definer), s.checkRoutine(ctx, node.CreateTriggerString))
 	case *plan.CreateProcedure:
 		return nil, s.checkRoutine(ctx, node.StoredProcDetails.CreateStatement)
 	case *plan.Set:

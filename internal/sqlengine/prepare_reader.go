@@ -3,6 +3,7 @@ package sqlengine
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"io"
 	"reflect"
 
@@ -28,6 +29,8 @@ type prepareReader struct {
 	// text is that of the last COM_STMT_PREPARE.
 	text     string
 	longData longDataCounter
+	// releaseStatement is called for each COM_STMT_CLOSE, of which the library does not tell its handler.
+	releaseStatement func(id uint32)
 }
 
 // replacedPrepare is the request that the library sees instead.
@@ -93,6 +96,9 @@ func (r *prepareReader) startPacket() error {
 		head := header[packetHeaderBytes:]
 		r.longData.startRequest(head[:min(length, requestHeadBytes)])
 		isPrepare, r.wideStatement = head[0] == mysql.ComPrepare && r.isLastPacket, findWideStatement(r.connection, head)
+		if head[0] == mysql.ComStmtClose && length >= requestHeadBytes {
+			r.releaseStatement(binary.LittleEndian.Uint32(head[1:]))
+		}
 		if head[0] == mysql.ComStmtExecute && length > requestHeadBytes {
 			r.hasCursor = head[requestHeadBytes] != mysql.NoCursor && head[requestHeadBytes] != mysql.ParameterCountAvailable
 		}

@@ -267,6 +267,10 @@ func (c *procedureCall) refreshBranch() ([]sql.Row, error) {
 }
 
 func (c *procedureCall) deleteBranch() ([]sql.Row, error) {
+	if privileges := c.session.state.getActivePrivileges(); c.isForced && !privileges.CanDiscardBranch(c.databaseName, c.arguments[0]) {
+		return nil, mysql.NewSQLError(mysql.ERDBAccessDenied, "42000", "%s has not created the branch, so --force needs DROP on `%s@%s`.*",
+			privileges.GetName(), c.databaseName, c.arguments[0])
+	}
 	return []sql.Row{{c.arguments[0]}}, c.getBranches().Delete(c.ctx, c.arguments[0], c.isForced)
 }
 

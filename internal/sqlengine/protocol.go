@@ -69,6 +69,7 @@ func (h protocolHandler) NewConnection(connection *mysql.Conn) {
 func (protocolHandler) ConnectionAuthenticated(connection *mysql.Conn) error {
 	client, user := getClient(connection), connection.UserData.(sql.MysqlConnectionUser)
 	client.socket.isAuthenticated.Store(true)
+	client.reader.releaseStatement = client.releaseStatement
 	client.reader.attachTo(connection)
 	client.corrector.Conn, connection.Conn = connection.Conn, &client.corrector
 	client.session.resetState(sql.Client{User: user.User, Address: user.Host, Capabilities: connection.Capabilities})
@@ -190,18 +191,12 @@ func (protocolHandler) ComPrepare(
 	text := client.reader.text
 	client.socket.holdWrites() // the library would send a packet for each column and parameter
 	err := client.session.runCommand(ctx, text, func(ctx *sql.Context) error {
-		if len(client.prepared) > 2*len(connection.PrepareData) {
-			client.removeClosedStatements(connection)
-		}
 		if len(connection.PrepareData) > MaxPreparedStatementCount {
 			return mysql.NewSQLError(errorTooManyPreparedStatements, "42000",
 				"the connection has %d open prepared statements, which is the limit", MaxPreparedStatementCount)
 		}
-		if memory := &client.session.state.keptMemory; memory.reserveStatement(prepare.StatementID, text) != nil {
-			client.removeClosedStatements(connection)
-			if err := memory.reserveStatement(prepare.StatementID, text); err != nil {
-				return err
-			}
+		if err := client.session.state.keptMemory.reserveStatement(prepare.StatementID, text); err != nil {
+			return err
 		}
 		statement, _, err := client.session.parseText(ctx, text, false)
 		if err = cmp.Or(err, declareParameters(prepare, statement.text)); err != nil {
@@ -216,19 +211,15 @@ func (protocolHandler) ComPrepare(
 	})
 	if err != nil {
 		delete(connection.PrepareData, prepare.StatementID)
-		client.session.state.keptMemory.setBytes(prepare.StatementID, 0)
+		client.releaseStatement(prepare.StatementID)
 	}
 	return fields, err
 }
 
-// removeClosedStatements removes the prepared statements that the library has closed without telling its handler.
-func (c *clientState) removeClosedStatements(connection *mysql.Conn) {
-	for id := range c.prepared {
-		if connection.PrepareData[id] == nil {
-			delete(c.prepared, id)
-			c.session.state.keptMemory.setBytes(id, 0)
-		}
-	}
+// releaseStatement can run during a statement, while the disconnect watcher or a cursor reads the connection.
+func (c *clientState) releaseStatement(id uint32) {
+	delete(c.prepared, id)
+	c.session.state.keptMemory.setBytes(id, 0)
 }
 
 func (protocolHandler) ComStmtExecute(

@@ -151,7 +151,22 @@ func TestUserVariablesAndPreparedStatementsAreBounded(t *testing.T) {
 		_, err = connection.PrepareContext(t.Context(), text)
 		require.ErrorContains(t, err, "Error 1038")
 		require.NoError(t, prepared.Close())
+		require.NoError(t, connection.PingContext(t.Context()))
+		require.Zero(t, node.sessionMemory.totalBytes.Load())
 	}
+}
+
+func TestOpenCursorsStayCharged(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t)
+	const declaration = "DECLARE c# CURSOR FOR SELECT CONCAT(id, REPEAT('a', 5000)) FROM t;"
+	node.root.execute("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES " + joinTerms(100, "(#)", ","))
+	node.root.execute("DELIMITER //\nCREATE PROCEDURE keep_open() BEGIN " + joinTerms(10, declaration, "") + joinTerms(10, "OPEN c#;", "") + " END//" +
+		"CREATE PROCEDURE close_each() BEGIN " + joinTerms(10, declaration, "") + joinTerms(10, "OPEN c#; CLOSE c#;", "") + " END//" +
+		"CREATE PROCEDURE leave_each() BEGIN " + joinTerms(10, "BEGIN "+declaration+" OPEN c#; END;", "") + " END//")
+	node.memory.MaxStatementBytes = 2 << 20
+	node.root.requireError("CALL keep_open()", 1038)
+	node.root.execute("CALL close_each(); CALL leave_each()")
 }
 
 func TestUnexecutedLongDataIsBounded(t *testing.T) {

@@ -50,13 +50,13 @@ func (e *accountEdit) applyRevocation(ctx *sql.Context, request revocation) erro
 			}
 		}
 	})
-	held, listErr := e.listHeldGrants()
+	held, listErr := e.listHeldGrants(e.parsedGrants)
 	if err = cmp.Or(err, listErr); err != nil {
 		return err
 	}
 	grantsByAccount := map[accountName][]grant{}
 	for _, listed := range held {
-		grantsByAccount[listed.getAccount()] = append(grantsByAccount[listed.getAccount()], listed)
+		grantsByAccount[listed.getAccount()] = append(grantsByAccount[listed.getAccount()], *listed)
 	}
 	for _, given := range request.accounts {
 		name := convertUserName(given)

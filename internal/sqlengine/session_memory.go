@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"github.com/dolthub/vitess/go/mysql"
@@ -27,17 +28,24 @@ type (
 	namedStatementKey string
 )
 
-// sessionMemory is one session's share of a sessionMemoryPool.
+// sessionMemory is one session's share of a sessionMemoryPool. It is safe for concurrent use.
 type sessionMemory struct {
 	pool       *sessionMemoryPool
+	mutex      sync.Mutex
 	byteCounts map[any]int64
 	totalBytes int64
 }
 
 func (m *sessionMemory) getPooledBytes() int64 { return max(0, m.totalBytes-unpooledSessionBytes) }
 
-// setBytes replaces the size of the object at key, and returns the pool's total.
-func (m *sessionMemory) setBytes(key any, byteCount int64) (poolBytes int64) {
+// setBytes replaces the size of the object at key.
+func (m *sessionMemory) setBytes(key any, byteCount int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.setBytesLocked(key, byteCount)
+}
+
+func (m *sessionMemory) setBytesLocked(key any, byteCount int64) (poolBytes int64) {
 	pooledBefore := m.getPooledBytes()
 	if m.totalBytes += byteCount - m.byteCounts[key]; byteCount == 0 {
 		delete(m.byteCounts, key)
@@ -49,12 +57,14 @@ func (m *sessionMemory) setBytes(key any, byteCount int64) (poolBytes int64) {
 
 // reserveBytes is setBytes, except that it changes nothing and fails if the object grows beyond a limit.
 func (m *sessionMemory) reserveBytes(key any, byteCount int64) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	previous := m.byteCounts[key]
-	poolBytes := m.setBytes(key, byteCount)
+	poolBytes := m.setBytesLocked(key, byteCount)
 	if byteCount <= previous || m.totalBytes <= m.pool.maxSessionBytes && (m.getPooledBytes() == 0 || poolBytes <= m.pool.maxTotalBytes) {
 		return nil
 	}
-	m.setBytes(key, previous)
+	m.setBytesLocked(key, previous)
 	return mysql.NewSQLError(mysql.EROutOfSortMemory, "HY001",
 		"user variables and prepared statements exceed their memory limit of %d MiB for a connection, or %d MiB for all; clear or close some",
 		m.pool.maxSessionBytes>>20, m.pool.maxTotalBytes>>20)
@@ -65,6 +75,8 @@ func (m *sessionMemory) reserveStatement(key any, text string) error {
 }
 
 func (m *sessionMemory) releaseAll() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	m.pool.totalBytes.Add(-m.getPooledBytes())
 	m.totalBytes = 0
 	clear(m.byteCounts)

@@ -41,7 +41,7 @@ func (s *Session) runShow(ctx *sql.Context, statement parsedStatement, show *sql
 }
 
 // correctDefinition completes the result of SHOW CREATE VIEW, TRIGGER or PROCEDURE, so that a dump restores the same
-// object. go-mysql-server omits a view's column list and a routine's sql_mode.
+// object. go-mysql-server omits a view's column list and security, and a routine's sql_mode.
 func (s *Session) correctDefinition(ctx *sql.Context, show *sqlparser.Show, result resultSet) (resultSet, error) {
 	kind := map[string]schema.ObjectKind{"View": schema.ObjectView, "Trigger": schema.ObjectTrigger, "Procedure": schema.ObjectProcedure}
 	if !strings.HasPrefix(strings.ToLower(show.Type), "create ") || kind[result.columns[0].Name] == "" {
@@ -53,16 +53,23 @@ func (s *Session) correctDefinition(ctx *sql.Context, show *sqlparser.Show, resu
 	}
 	result.rows = sql.RowsToRowIter(rows...)
 	databaseName := cmp.Or(show.Table.DbQualifier.String(), ctx.GetCurrentDatabase())
-	definition, mode := backend.FindDefinition(ctx, databaseName, kind[result.columns[0].Name], show.Table.Name.String())
-	if row := rows[0]; definition != nil && result.columns[0].Name == "View" {
-		columns, query := definition.ConvertBlockComments().SplitView()
-		row[1] = strings.TrimSpace("CREATE VIEW "+expression.QuoteIdentifier(row[0].(string))+" "+columns) + " AS " + query
-	} else if sql.NewSqlModeFromString(mode).ParserOptions() != (sqlparser.ParserOptions{}) { // no other part of it applies to a routine
-		row[1] = mode
+	object, definition := backend.FindDefinition(ctx, databaseName, kind[result.columns[0].Name], show.Table.Name.String())
+	if object == nil {
+		return result, nil
 	}
-	if definition != nil && result.columns[0].Name == "Trigger" {
+	row, clauses := rows[0], backend.FormatSecurityClauses(object)
+	if parseDefiner(object.Definer) == rootAccountName { // another server lacks root@%, and whoever loads the dump has no more privileges
+		clauses = ""
+	}
+	if object.Kind == schema.ObjectView {
+		columns, query := definition.ConvertBlockComments().SplitView()
+		row[1] = strings.TrimSpace("CREATE "+clauses+"VIEW "+expression.QuoteIdentifier(row[0].(string))+" "+columns) + " AS " + query
+	} else if sql.NewSqlModeFromString(object.SQLMode).ParserOptions() != (sqlparser.ParserOptions{}) { // no other part of it applies to a routine
+		row[1] = object.SQLMode
+	}
+	if object.Kind == schema.ObjectTrigger {
 		definition.CutTriggerOrder()
-		rows[0][2] = definition.ConvertBlockComments().String()
+		row[2] = definition.ReplaceAttributes(clauses).ConvertBlockComments().String()
 	}
 	return result, nil
 }

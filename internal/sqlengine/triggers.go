@@ -146,6 +146,12 @@ func (s *Session) checkTrigger(ctx *sql.Context, program *routine.Program) error
 			return err
 		}
 	}
+	for _, privilege := range program.ListFieldPrivileges() {
+		if privileges := s.state.getActivePrivileges(); !privileges.HasPrivilege(privilege, ctx.GetCurrentDatabase(), name.Name.String()) {
+			const errorTableAccessDenied = 1142
+			return mysql.NewSQLError(errorTableAccessDenied, "42000", "%s command denied to user %s for NEW and OLD of `%s`", privilege, privileges.GetName(), name.Name)
+		}
+	}
 	table, _, err := catalog.Table(ctx, ctx.GetCurrentDatabase(), name.Name.String())
 	if err != nil {
 		return err

@@ -32,6 +32,7 @@ type Account interface {
 	// HasAnyPrivilege reports whether the account has any privilege on a table or, if table is empty, in database.
 	HasAnyPrivilege(database, table string) bool
 	CanExecute(database, procedure string) bool
+	HasCreatedBranch(branchName string) bool
 }
 
 // Request describes who runs a statement, and where.
@@ -103,14 +104,20 @@ func (s scope) requirePrivileges(checked table, privileges ...sql.PrivilegeType)
 	if checked.databaseName == "" || strings.EqualFold(checked.databaseName, sql.InformationSchemaDatabaseName) {
 		return nil
 	}
-	_, branchName := backend.SplitDatabaseName(checked.databaseName)
 	for _, privilege := range privileges {
-		if !s.Account.HasPrivilege(privilege, checked.databaseName, checked.name) && (s.definer.account == nil ||
-			s.definer.branchName != branchName || !s.definer.account.HasPrivilege(privilege, checked.databaseName, checked.name)) {
+		if !s.Account.HasPrivilege(privilege, checked.databaseName, checked.name) && !s.hasDefinerPrivilege(privilege, checked) {
 			return s.newDenial(privilege.String(), checked)
 		}
 	}
 	return nil
+}
+
+// hasDefinerPrivilege counts, on a branch that the reading account created, the definer's privileges on the node too.
+func (s scope) hasDefinerPrivilege(privilege sql.PrivilegeType, checked table) bool {
+	databaseName, branchName := backend.SplitDatabaseName(checked.databaseName)
+	definer := s.definer.account
+	return definer != nil && s.definer.branchName == branchName && (definer.HasPrivilege(privilege, checked.databaseName, checked.name) ||
+		s.Account.HasCreatedBranch(branchName) && definer.HasPrivilege(privilege, databaseName, checked.name))
 }
 
 func (s scope) newDenial(command string, denied table) error {

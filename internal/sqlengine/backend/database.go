@@ -169,17 +169,27 @@ func readDefinition(object *schema.StoredObject) *syntax.Definition {
 	return syntax.ReadDefinition(object.Statement, sql.NewSqlModeFromString(object.SQLMode).ParserOptions()).Relocate()
 }
 
-// FindDefinition returns the statement and the sql_mode of a stored object, or nil if there is none.
-func FindDefinition(ctx *sql.Context, databaseName string, kind schema.ObjectKind, name string) (_ *syntax.Definition, mode string) {
+// FormatSecurityClauses returns the argument of syntax.Definition.ReplaceAttributes that gives a view or trigger its Definer.
+func FormatSecurityClauses(object *schema.StoredObject) string {
+	if object.Definer != "" {
+		return "DEFINER=" + object.Definer + " "
+	} else if object.Kind == schema.ObjectView {
+		return "SQL SECURITY INVOKER "
+	}
+	return ""
+}
+
+// FindDefinition returns a stored object and its statement, or nil if there is none.
+func FindDefinition(ctx *sql.Context, databaseName string, kind schema.ObjectKind, name string) (*schema.StoredObject, *syntax.Definition) {
 	database, _, err := findDatabaseDefinition(ctx, databaseName)
 	if err != nil || database.GetObject(kind, name) == nil {
-		return nil, ""
+		return nil, nil
 	}
-	return readDefinition(database.GetObject(kind, name)), database.GetObject(kind, name).SQLMode
+	return database.GetObject(kind, name), readDefinition(database.GetObject(kind, name))
 }
 
 func convertView(object *schema.StoredObject) sql.ViewDefinition {
-	definition := readDefinition(object)
+	definition := readDefinition(object).ReplaceAttributes(FormatSecurityClauses(object))
 	_, query := definition.SplitView()
 	return sql.ViewDefinition{Name: object.Name, TextDefinition: query, CreateViewStatement: definition.String(), SqlMode: object.SQLMode}
 }
@@ -216,7 +226,7 @@ func (d *database) GetTriggers(ctx *sql.Context) (triggers []sql.TriggerDefiniti
 	objects, err := listObjects(ctx, d, schema.ObjectTrigger, func(object *schema.StoredObject) *schema.StoredObject { return object })
 	for _, object := range objects {
 		if ctx.Session.(ObjectSession).CanSeeTriggers(d.Name(), object.GetTriggerTableName()) {
-			statement, index := readDefinition(object), len(triggers)
+			statement, index := readDefinition(object).ReplaceAttributes(FormatSecurityClauses(object)), len(triggers)
 			if getTransaction(ctx).Statement.IsQuery { // as in MySQL, they are shown in their order, in which a dump creates them
 				index = syntax.FindTriggerIndex(triggers, statement.CutTriggerOrder(), func(trigger sql.TriggerDefinition) string { return trigger.Name })
 			}

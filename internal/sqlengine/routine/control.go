@@ -101,6 +101,7 @@ func (s scope) compileBlock(block *sqlparser.BeginEndBlock) step {
 	own := s.addLabel(block.Label)
 	handlers := &handlerList{enclosing: s.handlers} // they do not cover the declarations
 	var steps []step
+	var cursors []*cursor
 	statements := block.Statements
 	for ; len(statements) > 0; statements = statements[1:] {
 		declaration, isDeclaration := statements[0].(*sqlparser.Declare)
@@ -113,7 +114,7 @@ func (s scope) compileBlock(block *sqlparser.BeginEndBlock) step {
 		case declaration.Variables != nil:
 			steps = append(steps, s.addHandlers(s.compileVariables(declaration.Variables)))
 		case declaration.Cursor != nil:
-			steps = append(steps, s.compileCursor(declaration.Cursor))
+			cursors = append(cursors, s.declareCursor(declaration.Cursor))
 		case declaration.Condition != nil:
 			s.declareCondition(declaration.Condition)
 		default:
@@ -121,7 +122,7 @@ func (s scope) compileBlock(block *sqlparser.BeginEndBlock) step {
 		}
 	}
 	s.handlers = handlers
-	return own.endAtLeave(joinSteps(append(steps, s.compileStatements(statements))))
+	return releaseCursorsAfter(own.endAtLeave(joinSteps(append(steps, s.compileStatements(statements)))), cursors)
 }
 
 func (s scope) compileCases(operand sqlparser.Expr, cases []sqlparser.CaseStatementCase, otherwise step) step {

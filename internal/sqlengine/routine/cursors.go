@@ -3,6 +3,8 @@ package routine
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"meshdb/internal/sqlengine/operator"
 )
 
 // cursor holds the rest of its query's result while it is open.
@@ -10,16 +12,31 @@ type cursor struct {
 	name      string
 	query     sqlparser.Statement
 	remaining *Result
+	charge    operator.CacheCharge // of the result
 }
 
-// compileCursor returns the step that makes the declared cursor a closed one.
-func (s scope) compileCursor(declared *sqlparser.DeclareCursor) step {
+func (s scope) declareCursor(declared *sqlparser.DeclareCursor) *cursor {
 	created := &cursor{name: declared.Name, query: s.bindStatement(declared.SelectStmt)}
 	s.recordError(s.cursors.addName(declared.Name, created, sql.ErrDeclareCursorDuplicate))
-	return func(*execution) error {
-		created.remaining = nil
-		return nil
+	return created
+}
+
+// releaseCursorsAfter returns a step that runs block, and then closes cursors.
+func releaseCursorsAfter(block step, cursors []*cursor) step {
+	if len(cursors) == 0 {
+		return block
 	}
+	return func(running *execution) error {
+		for _, declared := range cursors {
+			defer declared.releaseRows(running.ctx)
+		}
+		return block(running)
+	}
+}
+
+func (c *cursor) releaseRows(ctx *sql.Context) {
+	c.remaining = nil
+	c.charge.Clear(ctx)
 }
 
 func (s scope) findCursor(name string) *cursor {
@@ -35,17 +52,20 @@ func (c *cursor) openRows(running *execution) error {
 		return sql.ErrCursorAlreadyOpen.New(c.name)
 	}
 	result, err := running.runner.RunStatement(running.ctx, c.query)
-	if err == nil {
-		c.remaining = &result
+	for index := 0; err == nil && index < len(result.Rows); index++ {
+		err = c.charge.AddBytes(running.ctx, operator.EstimateRowBytes(result.Rows[index]))
+	}
+	if c.remaining = &result; err != nil {
+		c.releaseRows(running.ctx)
 	}
 	return err
 }
 
-func (c *cursor) closeRows(*execution) error {
+func (c *cursor) closeRows(running *execution) error {
 	if c.remaining == nil {
 		return sql.ErrCursorNotOpen.New(c.name)
 	}
-	c.remaining = nil
+	c.releaseRows(running.ctx)
 	return nil
 }
 

@@ -68,6 +68,17 @@ func (p *Program) CheckFields(columns sql.Schema) error {
 	return nil
 }
 
+// ListFieldPrivileges returns those that the body's use of NEW and OLD needs on the trigger's table.
+func (p *Program) ListFieldPrivileges() (privileges []sql.PrivilegeType) {
+	if slices.ContainsFunc(p.fields, func(used *field) bool { return used.isRead }) {
+		privileges = append(privileges, sql.PrivilegeType_Select)
+	}
+	if slices.ContainsFunc(p.fields, func(used *field) bool { return used.isAssigned }) {
+		privileges = append(privileges, sql.PrivilegeType_Update)
+	}
+	return privileges
+}
+
 // ListComputedColumns returns the columns that an UPDATE trigger can set from their old value. NEW has that value too,
 // except in updatedColumns, which are lowercase.
 func (p *Program) ListComputedColumns(updatedColumns []string) (names []string) {

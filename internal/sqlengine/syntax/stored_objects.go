@@ -77,6 +77,24 @@ func (d *Definition) Relocate() *Definition {
 	return d
 }
 
+// ReplaceAttributes replaces the ALGORITHM, DEFINER and SQL SECURITY clauses before VIEW or TRIGGER. attributes is empty or
+// ends with a space.
+func (d *Definition) ReplaceAttributes(attributes string) *Definition {
+	end := d.nameIndex - 1
+	for end > 0 && !d.hasToken(end, d.kind) { // IF NOT EXISTS
+		end--
+	}
+	if start := slices.IndexFunc(d.tokens[:max(0, end)], func(current token) bool {
+		return slices.Contains([]string{"algorithm", "definer", "sql"}, strings.ToLower(current.text))
+	}); start >= 0 {
+		for index := start; index < end; index++ {
+			d.replacements[index] = ""
+		}
+	}
+	d.replacements[end] = attributes + d.tokens[end].text
+	return d
+}
+
 // RemoveBranchQualifiers removes each qualifier database@branch. It returns false if one names another database of branch.
 func (d *Definition) RemoveBranchQualifiers(database, branch string) bool {
 	for index, current := range d.tokens {

@@ -1,0 +1,10 @@
+# GROUP BY of 3,000,000 distinct rows exceeds the memory limit
+
+A lead of the access tester, a model. A search for duplicates in two columns fails with error 1038 from about 2,100,000 groups, although the manual's formula gave 400 MB.
+
+**Cause.** A group also has a map entry and a buffer for each selected value. The estimate is right: the process grew by 960 MB for 2,000,000 groups.
+
+**Not fixed.** The manual now has the formula. A fix needs more compact buffers, or groups on disk. An index on the grouped columns avoids the limit only
+with `ORDER BY` on them and a `LIMIT`.
+
+**Test.** `group_by_of_distinct_rows_exceeds_memory.py`, which is expected to fail.
