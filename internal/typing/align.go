@@ -82,7 +82,7 @@ func Align(ctx *sql.Context, original sql.Expression) (aligned sql.Expression, _
 	case *json.JsonLength, *json.JSONKeys, *json.JSONContains, json.JSONContainsPath, *json.JSONContainsPath:
 		aligned = alignSearchedOperand(ctx, original)
 	case json.JSONType, *json.JSONType:
-		aligned = &jsonTypeName{cmp.Or(parseTextOperands(ctx, original), sql.Expression(original)).(sql.FunctionExpression)}
+		aligned = &jsonTypeName{cmp.Or(parseTextOperands(ctx, original), original).(sql.FunctionExpression)}
 	case *expression.Convert:
 		if types.IsJSON(original.Type(ctx)) {
 			aligned = parseTextOperands(ctx, original)

@@ -144,6 +144,9 @@ func (s scope) checkValue(node reflect.Value) (err error) {
 		}
 	case reflect.Struct:
 		if node.Type() == reflect.TypeFor[sqlparser.InjectedExpr]() {
+			if deferred, isDeferred := node.FieldByName("Expression").Interface().(*binder.DeferredColumn); isDeferred {
+				return s.checkColumn(deferred.Name)
+			}
 			return s.checkValue(node.FieldByName("Children"))
 		}
 		return s.checkFields(node)

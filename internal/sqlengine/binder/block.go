@@ -50,6 +50,8 @@ func (b *statementBuilder) buildNode(node sql.Node) sql.Node {
 	case nil:
 		return nil
 	case *plan.InsertInto: // its source is not among its children
+		typed = b.resolveUpsertColumns(typed)
+		node = typed
 		if source := b.buildNode(typed.Source); !typing.IsIdentical(source, typed.Source) {
 			node = typed.WithSource(source)
 		}

@@ -45,6 +45,7 @@ var Parse typing.ParseFunc = func(
 // RewriteStatement prepares a statement of syntax.Parse for the library's plan builder and BuildBlocks.
 func RewriteStatement(statement sqlparser.Statement) sqlparser.Statement {
 	prepareDefinitions(statement)
+	deferUpsertColumns(statement)
 	return typing.RewriteSyntax(typing.CorrectSyntax(statement), rewriteNode)
 }
 

@@ -1,0 +1,13 @@
+# An upsert could not name a column that its `SELECT` omits
+
+A review reported it, and a model confirmed it against MariaDB: `INSERT ... SELECT id, n FROM deliveries ON DUPLICATE KEY UPDATE n = spare` failed with error 1054.
+
+**Cause.** The library's builder gives the assignments only the table's columns and the selected ones.
+
+**Fix.** A name that the builder may not find is hidden from it. The binder resolves it to a column of the table, or else of the query's `FROM`, which it appends to the select list. After `SELECT DISTINCT` that is refused with error 1235.
+
+**Still open.** Inside a subquery of an assignment, such a name fails as before. Whether it belongs to the subquery's own tables is known only to the builder, which has no way to fall back. `test/knownbugs/testdata/upsert_subquery_lacks_omitted_column.py` shows it.
+
+**Test.** `TestUpsertReadsColumnsThatItsSelectOmits`, and `TestUpsertNeedsSelectForOmittedColumnOfItsTable` for the privileges.
+
+**Cost.** Not measured.
