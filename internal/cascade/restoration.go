@@ -35,6 +35,8 @@ type Visitor interface {
 	// ProposeValues is called for a child that cannot return, or get its reference back, because another row has taken its
 	// key or that of an ancestor. It can keep the values of versions.
 	ProposeValues(table *schema.Table, key []byte, versions []merge.Version) error
+	// RestoreSuppressedRow is called for a parent that a deletion under its previous key hides; see merge.Row.IsSuppressed.
+	RestoreSuppressedRow(table *schema.Table, key []byte) error
 	// ReportMissingParent is called for a reference that no row holds, and that no deleted row held last.
 	ReportMissingParent(key *schema.ForeignKey) error
 	// ReportUnknownChildren is called if the deletion of the parent at parentKey also removed rows or references of
@@ -158,6 +160,9 @@ func (r *Restoration) visitParentRow(key *schema.ForeignKey, reference string) e
 		return nil
 	}
 	switch err := r.loadRow(key.Parent, rowKey); {
+	case err == nil && r.row.IsSuppressed:
+		r.visited[id] = true
+		return r.visitor.RestoreSuppressedRow(key.Parent, rowKey)
 	case err != nil || r.row.IsShown():
 		return err
 	case len(r.row.Versions) == 0 || r.tombstone.IsAmbiguous:
@@ -173,7 +178,7 @@ func (r *Restoration) loadRow(table *schema.Table, key []byte) error {
 	if err != nil {
 		return err
 	} else if !stored.IsDeleted() {
-		r.row.Versions = append(r.row.Versions[:0], stored.GetPresence()...)
+		r.row.Versions, r.row.IsSuppressed = append(r.row.Versions[:0], stored.GetPresence()...), stored.IsSuppressed
 		return nil
 	}
 	timeline, err := r.copyRow(table, key, stored)
@@ -245,7 +250,11 @@ func (r *Restoration) visitParent(key *schema.ForeignKey, reference string) erro
 	if err != nil || len(parents) == 0 {
 		return cmp.Or(err, r.visitor.ReportMissingParent(key))
 	}
-	r.AddRow(key.Parent, slices.MaxFunc(parents, func(left, right candidate) int { return cmp.Compare(left.clock, right.clock) }).key)
+	parent := slices.MaxFunc(parents, func(left, right candidate) int { return cmp.Compare(left.clock, right.clock) })
+	if parent.isSuppressed {
+		return r.visitParentRow(key, string(parent.key))
+	}
+	r.AddRow(key.Parent, parent.key)
 	return nil
 }
 

@@ -37,6 +37,8 @@ type candidate struct {
 	previousKeys [][]byte
 	// previousIndex is zero for the latest row with the key, or else the index in merge.Timeline.ListPreviousRows plus one.
 	previousIndex int
+	// isSuppressed is true for a parent that a deletion under its previous key hides.
+	isSuppressed bool
 }
 
 type searchResult struct {
@@ -115,6 +117,13 @@ func (r *Restoration) scanDeletedRows(scan search, found *searchResult) error {
 			if err := r.addPreviousRows(scan.key, bytes.Clone(key), row, found); err != nil {
 				return err
 			}
+		}
+		if scan.kind == searchDeletedParents && row.IsSuppressed {
+			values, err := reader.projection.GetHiddenValues(table, key, row)
+			reference := encode(scan.key, values)
+			// It takes precedence over the tombstone under its previous key.
+			found.byReference[reference] = append(found.byReference[reference], candidate{key: bytes.Clone(key), clock: causal.MaxClock, isSuppressed: true})
+			return err
 		}
 		deleters := listDeleters(row)
 		if len(deleters) == 0 || scan.kind == searchDeletedChildren && slices.ContainsFunc(row.GetPresence(), isMove) {

@@ -215,7 +215,8 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 		return r.resolveSchemaConflict(open)
 	}
 	if open.Kind == merge.ConflictForeignKey && action == ActionRestore {
-		return r.restoreParent(getForeignKey(&open.Conflict), string(open.ConstraintValue))
+		r.restoration.AddParent(getForeignKey(&open.Conflict), string(open.ConstraintValue))
+		return nil
 	}
 	row, err := r.loadRow(open.Table, open.RowKey)
 	switch {

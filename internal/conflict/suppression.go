@@ -106,21 +106,12 @@ func (r *resolution) resolveSuppressedRow(row *draftRow) error {
 	return err
 }
 
-// restoreParent adds to the resolution the missing parent that reference names.
-func (r *resolution) restoreParent(key *schema.ForeignKey, reference string) error {
-	if cascade.RefersToPrimaryKey(key) && reference != "" {
-		if stored, err := r.rows.GetRow(key.Parent.ID, []byte(reference)); err != nil {
-			return err
-		} else if stored.IsSuppressed {
-			parent, err := r.loadRow(key.Parent, []byte(reference))
-			if err != nil {
-				return err
-			}
-			return r.resolveSuppressedRow(parent)
-		}
+func (r restorer) RestoreSuppressedRow(table *schema.Table, key []byte) error {
+	row, err := r.loadRow(table, key)
+	if err != nil {
+		return err
 	}
-	r.restoration.AddParent(key, reference)
-	return nil
+	return r.resolveSuppressedRow(row)
 }
 
 // settleSuppressedRows decides each suppressed row whose previous key no longer suppresses it after the drafts. The action
@@ -168,8 +159,8 @@ func (r *resolution) settleSuppressedRow(table *schema.Table, key, sourceKey []b
 	if r.keptRows = append(r.keptRows, row); sourceKey != nil && err == nil {
 		r.restoration.AddMovedChildren(table, sourceKey, values)
 	}
-	for index := 0; index < len(table.ForeignKeys) && err == nil; index++ {
-		err = r.restoreParent(table.ForeignKeys[index], cascade.EncodeReference(table.ForeignKeys[index], values))
+	for _, key := range table.ForeignKeys {
+		r.restoration.AddParent(key, cascade.EncodeReference(key, values))
 	}
 	return err
 }

@@ -150,10 +150,14 @@ func (d *Draft) writePresence(model value.Value, isDeleted bool, priority commit
 }
 
 // writeValues rewrites versions, which are in rank order and do not alias the draft. The first
-// has the given priority. The others are pending, so they compete with it as they did.
+// has the given priority. The others are pending, so they compete with it as they did, unless a revert writes equal values.
 func (d *Draft) writeValues(column *schema.Column, versions []Version, priority commit.Priority) {
 	register := versions
-	if len(versions) > 1 && column.Group == "" && !hasCompetingValues(column, versions) {
+	isAgreed := len(versions) > 1 && column.Group == "" && !hasCompetingValues(column, versions)
+	if isAgreed && d.stamp.Kind == commit.KindRevert && priority == commit.Derived && !column.MergesByMax {
+		// Each author's write stays in effect, so that the revert of one does not undo the others.
+		versions = append(versions[:1:1], slices.DeleteFunc(slices.Clone(versions[1:]), func(version Version) bool { return version.Priority == commit.Pending })...)
+	} else if isAgreed {
 		versions = []Version{*findGreatest(column, versions)}
 	}
 	// Each author's value is written once, or each restore of a row would double its versions. Equal values stay
@@ -168,11 +172,12 @@ func (d *Draft) writeValues(column *schema.Column, versions []Version, priority 
 			isWritten[content] = true
 		}
 		version.IsComputed = version.IsComputed && !column.MergesByMax
-		if version.Column = column.ID; index == 0 {
+		if version.Column = column.ID; index == 0 || isAgreed {
 			version = combineEqualReferences(register, version)
 		}
-		d.rewrite(version, priority)
-		priority = commit.Pending
+		if d.rewrite(version, priority); !isAgreed {
+			priority = commit.Pending
+		}
 	}
 }
 

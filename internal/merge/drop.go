@@ -14,6 +14,7 @@ import (
 // hasTableDropConflict reports whether the row has a write or a deletion that the drop of table does not cover, or
 // a conflict that held a value before the drop and that nobody has resolved since.
 func (r *Row) hasTableDropConflict(table *schema.Table) bool {
+	r = &Row{Versions: r.Versions} // IsSuppressed is not maintained while a table is dropped
 	if slices.ContainsFunc(r.Versions, func(version Version) bool { return !table.Drop.Seen.Covers(version.Dot) }) {
 		return true
 	}
@@ -45,7 +46,7 @@ func (r *Row) hidesValue(column *schema.Column, register []Version) bool {
 	}
 	hasUnfit := isUnfit(column, register[0].Value) ||
 		column.MergesByMax && slices.ContainsFunc(register, func(version Version) bool { return isUnfit(column, version.Value) })
-	return hasUnfit || r.IsDeleted() || r.isUpdateConflict(column, register)
+	return hasUnfit || r.IsDeleted() || r.IsSuppressed || r.isUpdateConflict(column, register)
 }
 
 func (r *Row) hasColumnDropConflict(column *schema.Column) bool {

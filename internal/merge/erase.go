@@ -21,7 +21,7 @@ func (d *Draft) EraseRow() {
 // changes nothing, if the column has no value or a schema conflict holds one.
 func (d *Draft) EraseColumn(column *schema.Column) bool {
 	register := d.row.GetRegister(column.ID)
-	if d.row.hasColumnDropConflict(column) ||
+	if d.stored.hasColumnDropConflict(column) ||
 		!slices.ContainsFunc(register, func(version Version) bool { return !version.Value.IsNull() }) {
 		return false
 	}

@@ -91,6 +91,10 @@ func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 	if version.Kind != commit.KindRevert || version.Priority == commit.Direct || len(written) == 0 {
 		return false
 	}
+	// A revert can have written the equal values of several authors.
+	written = written[max(0, slices.IndexFunc(written, func(own Version) bool {
+		return target.Kind == commit.KindRevert && own.Priority == written[0].Priority && own.Origin == version.Origin
+	})):]
 	if editor, isDemoted := d.demotedEditors[version.GetReference()]; isDemoted && editor != target.Dot {
 		return false // it stands for a resolution that chose target's value
 	}
@@ -121,9 +125,11 @@ func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 		return false
 	}
 	// Undoing a write that replaced nothing of its row and was not shown writes nothing back. If that removed any
-	// version but the target's own, it could leave a shown row without a value.
+	// version but the target's own, it could leave a shown row without a value. A dropped value that a primary key update
+	// took along is an exception, because it goes with the row.
+	isCarried := target.Kind == commit.KindWrite && !isUpdate
 	if len(selectGeneration(target.Superseded.GetRegister(version.Column), written[0].Generation)) == 0 &&
-		(written[0].Priority == commit.Pending || target.Written.IsDeleted()) {
+		(written[0].Priority == commit.Pending && !isCarried || target.Written.IsDeleted()) {
 		return false
 	}
 	if !isColumn(version.Column) && !version.IsDeletion() && !written[0].IsDeletion() && version.GetOrigin() == written[0].GetOrigin() {
@@ -271,8 +277,12 @@ func (d *Draft) rewritePriorCells(target *Effect, isDeletedSince bool) {
 // rewriteConflictingPresence reopens the delete conflict that target closed by superseding a pending deletion
 // of a shown row, a live version of a deleted or replaced one, or competing primary key updates.
 func (d *Draft) rewriteConflictingPresence(target *Effect) {
+	suppressing := target.Superseded.ListSuppressingVersions()
 	for _, version := range target.Superseded.GetPresence() {
-		if version.IsDeletion() != target.Superseded.IsDeleted() || target.Superseded.HasCompetingMoves() ||
+		if d.row.IsDeleted() && d.row.Versions[0].isDrafted() && version.isEffectiveDeletion() && findWrite(suppressing, version.GetID()) >= 0 &&
+			version.Generation == d.generation && d.row.contradictsPresence(version) {
+			d.rewrite(version, commit.Derived) // a pending deletion would not hide the row under its new key
+		} else if version.IsDeletion() != target.Superseded.IsDeleted() || target.Superseded.HasCompetingMoves() ||
 			version.isAffirmationBefore(target.Superseded.GetGeneration()) ||
 			version.Priority == commit.Pending && target.Superseded.Versions[0].Priority == commit.Pending {
 			d.proposePresence(version)

@@ -216,11 +216,14 @@ func (r *Row) findVersion(reference commit.Reference) int {
 	return -1
 }
 
-// GetFingerprint returns a hash of the IDs of the row's versions. Any operation changes it, and
+// GetFingerprint returns a hash of the IDs of the row's versions, and of IsSuppressed. Any operation changes it, and
 // garbage collection does not.
 func (r *Row) GetFingerprint() uint64 {
 	const prime = 0x9e3779b97f4a7c15
 	var fingerprint uint64
+	if r.IsSuppressed {
+		fingerprint = prime
+	}
 	for index := range r.Versions {
 		version := &r.Versions[index]
 		for _, word := range [...]uint64{uint64(version.Dot.Epoch), version.Dot.Sequence, uint64(version.Column)} {

@@ -31,6 +31,8 @@ func TestHistoryReturnsToEachState(t *testing.T) {
 		"DELETE FROM n; DROP TABLE n",
 		"DELETE FROM p; INSERT INTO p VALUES (1, 2, NULL, 1); ALTER TABLE p DROP COLUMN u",
 		"INSERT INTO c VALUES (3, NULL, 2, 2); ALTER TABLE c DROP COLUMN x; UPDATE c SET y = 1",
+		"ALTER TABLE n DROP COLUMN z; UPDATE n SET id = 4; DELETE FROM n",
+		"ALTER TABLE c DROP COLUMN y; UPDATE c SET id = 3; UPDATE c SET id = 2",
 		"ALTER TABLE c MODIFY y VARCHAR(9); UPDATE c SET y = NULL; DELETE FROM p",
 	}
 	for seed := range *undoSeedCount {

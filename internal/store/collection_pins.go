@@ -122,6 +122,9 @@ func (p pinnedRows) ProposeValues(table *schema.Table, key []byte, _ []merge.Ver
 	return nil
 }
 
+// RestoreSuppressedRow pins nothing, because the row has a delete conflict of its own.
+func (pinnedRows) RestoreSuppressedRow(*schema.Table, []byte) error { return nil }
+
 func (pinnedRows) ReportMissingParent(*schema.ForeignKey) error { return nil }
 
 func (pinnedRows) ReportUnknownChildren(*schema.ForeignKey, []byte) error { return nil }

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"meshdb/internal/history/historytest"
 	"meshdb/internal/kv"
 	"meshdb/internal/merge"
 	"meshdb/internal/store"
@@ -91,4 +92,27 @@ func TestOrdinaryDeleteConflictsNeedNoSuppressionPass(t *testing.T) {
 	storetest.Sync(clinic, laptop)
 	require.Len(t, clinic.ListConflicts(), 1)
 	require.Zero(t, clinic.GetTotalCounts().Suppressions)
+}
+
+func TestCommitFailsIfSuppressionOfItsRowChanged(t *testing.T) {
+	t.Parallel()
+	t.Run("locked row is hidden", func(t *testing.T) {
+		clinic, laptop := moveAndDeleteRows(t, func(*store.Options) {})
+		writer := laptop.BeginWriter()
+		require.NoError(t, writer.Lock(writer.GetTable("beds").ID, writer.EncodeKey("beds", movedRowCount)))
+		writer.Insert("beds", -1, -1)
+		laptop.Pull(clinic)
+		_, err := writer.Finish()
+		require.ErrorIs(t, err, store.ErrSerialization)
+	})
+	t.Run("row of an inserted key is shown", func(t *testing.T) {
+		clinic, laptop := moveAndDeleteRows(t, func(*store.Options) {})
+		view := historytest.AcquireView(t, clinic)
+		clinic.Pull(laptop)
+		writer := clinic.BeginWriter()
+		writer.Insert("beds", movedRowCount, -1)
+		historytest.Revert(t, clinic, view.GetHeads()[0])
+		_, err := writer.Finish()
+		require.ErrorIs(t, err, store.ErrSerialization)
+	})
 }

@@ -73,8 +73,11 @@ func (r Row) isInDropConflict(column *schema.Column, version Version) bool {
 }
 
 func (r Row) isUndecided(drop *schema.Drop, column *schema.Column) bool {
-	return r.hidesValue(column) &&
-		slices.ContainsFunc(r[column.ID], func(held Version) bool { return drop.Seen.Covers(held.ID.Dot) && !drop.Accepted.Covers(held.ID.Dot) })
+	return r.hidesValue(column) && r.hasUnacceptedValue(drop, column)
+}
+
+func (r Row) hasUnacceptedValue(drop *schema.Drop, column *schema.Column) bool {
+	return slices.ContainsFunc(r[column.ID], func(held Version) bool { return drop.Seen.Covers(held.ID.Dot) && !drop.Accepted.Covers(held.ID.Dot) })
 }
 
 func (r Row) hasColumnDropConflict(column *schema.Column) bool {

@@ -66,6 +66,11 @@ func ComputeState(catalog *schema.Catalog, commits []*commit.Commit) (*State, er
 	for id, row := range rows {
 		if table := catalog.Tables[id.Table]; table.Drop == nil && (suppressed[id] || isCopyOfDeletedRow(catalog, rows, id)) {
 			state.Conflicts[Conflict{Kind: KindDelete, Row: id}] = true
+			for _, column := range table.DroppedColumns {
+				if row.hasUnacceptedValue(column.Drop, column) {
+					state.Conflicts[Conflict{Kind: KindSchema, Row: id, Subject: uint64(column.ID)}] = true
+				}
+			}
 		} else if table.Drop == nil && row.IsShown() {
 			state.Rows[id] = row.computeValues(table, []byte(id.Key))
 		}

@@ -1,0 +1,12 @@
+# A revert undid another node's equal write
+
+A model that reviewed reverts suspected it, and a scenario confirmed it. Two nodes inserted equal rows. After a deletion and its revert, reverting one
+insert deleted the row without a conflict. Two equal updates behaved alike after an overwrite and its revert.
+
+**Cause.** A revert put equal values back as one version, under the highest author.
+
+**Fix.** It puts back one version for each author.
+
+**Test.** `internal/sim/testdata/reverts_of_agreeing_writes`.
+
+**Cost.** Such a cell keeps as many versions as it had before. Speed was not measured.
