@@ -149,7 +149,7 @@ func (w *unmergedWork) listSchemaChanges(commits []commit.Commit, target *store.
 		added, err := changeset.ListSchemaChanges(commits[index : index+1])
 		// The refresh that made a merge commit has extended its drops, whose author had not seen the new base.
 		if err == nil && commits[index].Kind != commit.KindMerge {
-			err = w.extendDrops(added, target)
+			err = w.extendDrops(added, commits[index].Kind, target)
 		}
 		if err != nil {
 			return nil, err
@@ -166,16 +166,36 @@ func omitAcceptances(changes []schema.Change) []schema.Change {
 
 // extendDrops makes the branch's drops cover the versions in target that their author had seen: those of its base
 // that the branch has superseded, and those of its earlier merges, which it holds under other IDs.
-func (w *unmergedWork) extendDrops(changes []schema.Change, target *store.View) (err error) {
-	isSeen := func(stamp merge.Stamp) bool { return w.state.HasSeen(stamp.Dot) }
+func (w *unmergedWork) extendDrops(changes []schema.Change, kind commit.Kind, target *store.View) (err error) {
 	for _, change := range changes {
 		for table, seen := range change.Seen {
+			var reopened map[causal.Dot]bool
+			if kind == commit.KindRevert {
+				if reopened, err = w.listUncoveredCommits(table, change.Column, seen); err != nil {
+					return err
+				}
+			}
+			isSeen := func(stamp merge.Stamp) bool { return w.state.HasSeen(stamp.Dot) && !reopened[stamp.Dot] }
 			if change.Seen[table], err = target.ExtendDropCoverage(seen, table, change.Column, isSeen); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// listUncoveredCommits returns the commits outside seen that have a version on the branch, in column or, if that is zero, in table.
+// The revert of a restore leaves them out of its drop, which reopens their conflicts.
+func (w *unmergedWork) listUncoveredCommits(table commit.TableID, column commit.ColumnID, seen causal.Coverage) (map[causal.Dot]bool, error) {
+	uncovered := map[causal.Dot]bool{}
+	return uncovered, w.view.ScanRows(table, func(_ []byte, row *merge.Row) error {
+		for _, version := range row.Versions {
+			if (column == 0 || version.Column == column) && !seen.Covers(version.Dot) {
+				uncovered[version.Dot] = true
+			}
+		}
+		return nil
+	})
 }
 
 // mergeEditor applies the branch's net change to each row.

@@ -172,10 +172,16 @@ func planRevert(ctx context.Context, transaction *store.Transaction, targets []c
 	if err != nil {
 		return nil, err
 	}
+	writers, err := readRevertWriters(view)
+	if err != nil {
+		return nil, err
+	}
 	set := changeset.ChangeSet{
 		Kind: commit.KindRevert, Chunks: chunks, Tables: transaction.GetCatalog().Tables,
 		NewEditor: func(id commit.TableID) changeset.Editor {
-			return newRevertEditor(view.GetCatalog().Tables[id], transaction.GetCatalog().Tables[id], moves)
+			editor := newRevertEditor(view.GetCatalog().Tables[id], transaction.GetCatalog().Tables[id], moves)
+			editor.writers = writers
+			return editor
 		},
 	}
 	// Undoing a restore reopens the foreign_key conflicts of the children that it had served.
@@ -210,6 +216,7 @@ type revertEditor struct {
 	// dropped lists the columns that the revert itself drops. A write to one would only open a conflict.
 	dropped   []commit.ColumnID
 	moves     map[moveTarget][]byte
+	writers   revertWriters
 	operation commit.Operation
 	effect    merge.Effect
 }
@@ -253,6 +260,7 @@ func (e *revertEditor) EditRow(draft *merge.Draft, changed *changeset.Row, store
 			}
 		}
 		e.effect.MovedFrom = e.moves[moveTarget{e.effect.Dot, e.table.ID, string(changed.Key)}]
+		draft.RecognizeMergedReverts(&e.effect, e.writers.all, e.writers.byTarget[e.effect.Dot])
 		if err := draft.CheckRevert(&e.effect); err != nil {
 			return classifyContentError(err, e.table)
 		}

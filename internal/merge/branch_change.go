@@ -195,7 +195,9 @@ func (c *BranchChange) relate(version *Version) relation {
 		c.mayRepeatLegacyMerge(version.Column):
 		return relationEdit
 	case slices.ContainsFunc(c.After.GetRegister(version.Column), func(held Version) bool {
-		return !c.State.IsUnmerged(held.Dot) && (isOwn || held.GetOrigin() == version.GetOrigin()) && bytes.Equal(held.Value, version.Value)
+		// The base can have two versions of one origin, of which the branch has replaced one.
+		isOtherBaseVersion := c.State.Base.Covers(held.Dot) && c.State.Base.Covers(version.Dot) && held.GetID() != version.GetID()
+		return !isOtherBaseVersion && !c.State.IsUnmerged(held.Dot) && (isOwn || held.GetOrigin() == version.GetOrigin()) && bytes.Equal(held.Value, version.Value)
 	}):
 		return relationKnown
 	}
