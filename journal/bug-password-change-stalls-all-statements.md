@@ -5,7 +5,7 @@ Found by the access tester, a model. With 38,400 grants, five password changes d
 **Cause.** Statements wait while all grants are loaded again, and each one that had waited then loaded them once more.
 
 **Fix.** One load serves all waiters, and parsed grants are kept between loads. In three runs on a shared machine, the longest delay fell from 1.1 to 1.4 s to
-about 0.5 s. A load is still linear in the grants; roles keep them few.
+about 0.5 s. Three more, beside other tests, took 0.3, 1.1 and 1.9 s. A load is still linear in the grants; roles keep them few.
 
 **Test.** `TestAccountsAreLoadedOnceForEachChange`.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A search for duplicates in two columns of 3,000,000 rows fails with error 1038. The control reads them in the order of an index."""
+"""A search for duplicates in two columns of 3,000,000 rows fails with error 1038. The control searches half of them."""
 
 import os
 
@@ -15,10 +15,8 @@ IS_CONTROL = os.environ.get("CASE_CONTROL") == "1"
 )
 for offset in range(0, 3000, 1000):
     node.run_query(f"INSERT INTO visits SELECT (x.n + {offset}) * 1000 + y.n, x.n + {offset}, y.n FROM numbers x, numbers y")
-query = "SELECT patient, day, COUNT(*) FROM visits GROUP BY patient, day HAVING COUNT(*) > 1"
-if IS_CONTROL:
-    query += " ORDER BY patient, day LIMIT 1000"
-    node.run_query("CREATE INDEX patient_day ON visits (patient, day)")
+patient_count = 1500 if IS_CONTROL else 3000
+query = f"SELECT patient, day, COUNT(*) FROM visits WHERE patient < {patient_count} GROUP BY patient, day HAVING COUNT(*) > 1"
 try:
     duplicates = node.run_query(query)
 except SqlError as error:
