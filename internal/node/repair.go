@@ -9,6 +9,7 @@ import (
 
 	"meshdb/internal/atomicfile"
 	"meshdb/internal/branch"
+	"meshdb/internal/causal"
 	"meshdb/internal/commitlog"
 	"meshdb/internal/peer"
 	"meshdb/internal/repair"
@@ -122,7 +123,11 @@ func (r *nodeRepair) finishReplacement(replacement *repair.Replacement) error {
 	switch {
 	case err != nil:
 	case report.IsIncomplete() || report.MayOmitLostCommits && r.PeerAddress == "":
-		err = peer.RecordLostCommits(target, "its files were damaged")
+		var missing []causal.Dot
+		for _, commits := range report.HeldElsewhere {
+			missing = append(missing, commits.Last)
+		}
+		err = peer.RecordLostCommits(target, "its files were damaged", missing...)
 	default:
 		err = peer.WithdrawLostCommits(target, damagedLogReason)
 	}

@@ -3,6 +3,7 @@ package peer
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -41,15 +42,17 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	if err != nil {
 		return BundleReport{}, err
 	}
-	if _, isMember := members.newest[recipient]; !isMember {
-		return BundleReport{}, fmt.Errorf("%w %q", ErrUnknownMember, recipient)
+	known, err := n.loadBundleWriter(recipient)
+	if err != nil {
+		return BundleReport{}, err
 	}
-	if members.isRevoked(recipient) {
-		return BundleReport{}, fmt.Errorf("%w: %s is revoked", ErrRefused, recipient)
+	readerKeys, err := members.listBundleReaders(recipient, known.Chain)
+	if err != nil {
+		return BundleReport{}, err
 	}
 	n.publishInheritedAccounts()
 	graph := n.store.GetGraph()
-	header := bundleHeader{Recipient: recipient, UnixMicros: n.getWallTime().UnixMicro(), Vector: graph.GetVector()}
+	header := bundleHeader{Recipient: recipient, UnixMicros: n.getWallTime().UnixMicro(), AnsweredMicros: known.LastReadMicros, Vector: graph.GetVector()}
 	header.PendingHistory = n.store.GetGaps().ListRanges()
 	header.Base = slices.DeleteFunc(slices.Clone(n.getContact(recipient).confirmed), func(dot causal.Dot) bool { return !graph.Covers(dot) })
 	base := graph.Expand(header.Base)
@@ -59,7 +62,7 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	report := BundleReport{
 		Writer: n.identity.GetName(), Recipient: recipient, IsSnapshot: header.IsSnapshot, CommitCount: causal.CountCommits(missing),
 	}
-	writer, err := newBundleWriter(io.MultiWriter(output, byteCounter{&report.ByteCount}), n.identity, members.listKeys(), header)
+	writer, err := newBundleWriter(io.MultiWriter(output, byteCounter{&report.ByteCount}), n.identity, readerKeys, header)
 	if err != nil {
 		return BundleReport{}, err
 	}
@@ -77,6 +80,21 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 		err = writer.finish()
 	}
 	return report, err
+}
+
+// listBundleReaders returns the keys that can read a bundle for recipient. encodedChain is from its last bundle, or nil.
+func (m *membership) listBundleReaders(recipient string, encodedChain []byte) ([]ed25519.PublicKey, error) {
+	keys, isMember := m.listKeys(), m.newest[recipient] != nil && !m.isRevoked(recipient)
+	if writer, err := decodeChain(encodedChain); err == nil && !m.isEnrolled(writer.getLeaf()) && m.checkCredentials(writer) == nil {
+		keys, isMember = append(keys, writer.getLeaf().nodeKey), true
+	}
+	switch {
+	case isMember:
+		return keys, nil
+	case m.newest[recipient] == nil:
+		return nil, fmt.Errorf("%w %q", ErrUnknownMember, recipient)
+	}
+	return nil, fmt.Errorf("%w: %s is revoked", ErrRefused, recipient)
 }
 
 func (n *Network) writeSnapshot(ctx context.Context, writer *bundleWriter, base causal.Coverage) error {
@@ -130,47 +148,35 @@ func (n *Network) ApplyBundle(ctx context.Context, input io.Reader) (BundleRepor
 		n.withdrawConfirmations()
 		return report, err
 	}
-	isLatest, timeErr := n.recordBundleTime(report.Writer, header.UnixMicros, err == nil)
+	isLatest, isSuperseded, timeErr := n.recordBundle(report.Writer, header, err == nil)
 	// A bundle with new commits can be from a restored writer whose clock is behind.
-	isOutdated := err == nil && report.CommitCount == 0 && n.precedesLastLink(report.Writer, header.UnixMicros)
+	isOutdated := err == nil && report.CommitCount == 0 && n.precedesLastLink(report.Writer, header)
+	// The writer of a superseded bundle can have lost since what it held then.
+	isCurrent := !isSuperseded && !isOutdated
 	// The writer's vector is authentic whatever became of the items, and lets the next bundle fit.
 	n.step(func(now time.Duration) {
-		n.recordConfirmedLocked(report.Writer, now, header.Vector)
+		if isCurrent {
+			n.recordConfirmedLocked(report.Writer, now, header.Vector)
+		}
 		if errors.Is(err, ErrBundleOutOfOrder) && header.Recipient == n.identity.GetName() {
 			n.addLossLocked(report.Writer+lostToPeerReason, slices.DeleteFunc(header.Base, graph.Covers))
 		}
 		// A bundle from before the loss says nothing of what its writer has received from this node since.
 		writtenAt := time.UnixMicro(header.UnixMicros).Add(-n.contacts[report.Writer].clockSkew)
-		isAfterLoss := loss != nil && (isLatest && !writtenAt.Before(loss.RecordedAt) || lackedNamedCommits && n.holdsAll(loss.Commits))
+		isAfterLoss := loss != nil && (isLatest && !writtenAt.Before(loss.RecordedAt) || n.isAnswerSince(header, loss.RecordedAt) ||
+			lackedNamedCommits && n.holdsAll(loss.Commits))
 		n.reduceLossLocked(err == nil && isAfterLoss)
 	})
 	concurrent.Signal(n.stateChanged)
 	if isLatest && !isOutdated {
 		n.withdrawConfirmations()
 	}
-	if err = cmp.Or(err, timeErr); err != nil {
+	if err = cmp.Or(err, timeErr); err != nil || !isCurrent {
 		return report, err
 	}
 	confirmed := graph.Expand(header.Vector)
 	confirmed.Truncate(header.PendingHistory)
 	return report, n.store.Confirm(confirmed)
-}
-
-// bundleTimeKeyPrefix, with a member's name, is the local key of the time in the latest bundle that was applied from it.
-const bundleTimeKeyPrefix = "peer/bundle-time/"
-
-// recordBundleTime reports whether a bundle was written after every one that this node has applied from writer.
-func (n *Network) recordBundleTime(writer string, unixMicros int64, isApplied bool) (isLatest bool, err error) {
-	var latestMicros int64
-	if err := loadLocal(n.store.Store, bundleTimeKeyPrefix+writer, &latestMicros); err != nil {
-		return false, err
-	}
-	// A writer whose clock was once ahead must not make its later bundles look old.
-	limit := n.getWallTime().Add(n.getContact(writer).clockSkew + maxClockError).UnixMicro()
-	if isLatest = unixMicros > latestMicros || unixMicros != 0 && unixMicros <= limit && latestMicros > limit; isLatest && isApplied {
-		err = saveLocal(n.store.Store, bundleTimeKeyPrefix+writer, unixMicros)
-	}
-	return isLatest, err
 }
 
 func (n *Network) holdsAll(dots []causal.Dot) bool {

@@ -37,6 +37,8 @@ type bundleHeader struct {
 	PendingHistory []causal.Range `json:"pending_history,omitempty"`
 	// UnixMicros is the writer's wall time. Earlier releases omit it.
 	UnixMicros int64 `json:"time,omitempty"`
+	// AnsweredMicros is the UnixMicros of the last bundle that the writer had read from Recipient.
+	AnsweredMicros int64 `json:"answers,omitempty"`
 }
 
 // recordChain is the hash of the records so far.

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bytes"
+	"io"
 	"testing"
 	"time"
 
@@ -163,4 +164,49 @@ func TestOnlyABundleFromAfterALossEndsIt(t *testing.T) {
 		office.sendBundle(site)
 		require.Nil(t, site.network.GetLoss())
 	}
+}
+
+func TestAnswerEndsALossWhateverItsWritersClock(t *testing.T) {
+	t.Parallel()
+	office := createFounder(t, "office")
+	site := office.addMember("site")
+	site.stop()
+	require.NoError(t, RecordLostCommits(site.Store, "it started from a backup"))
+	site.start(Options{})
+	office.clockOffset.Store(int64(-10 * time.Minute))
+	site.sendBundle(office)
+	office.sendBundle(site)
+	require.Nil(t, site.network.GetLoss())
+}
+
+func TestLossWithNamedCommitsOutlastsASyncWithAStalePeer(t *testing.T) {
+	t.Parallel()
+	office := createFounder(t, "office")
+	stale, site := office.addMember("stale"), office.addMember("site")
+	missing := office.writeNote(1)
+	site.stop()
+	require.NoError(t, RecordLostCommits(site.Store, "its files were damaged", missing))
+	site.start(Options{})
+	site.syncWith(stale)
+	require.NotNil(t, site.network.GetLoss())
+	site.syncWith(office)
+	waitUntil(t, "the loss ends", func() bool { return site.network.GetLoss() == nil })
+}
+
+func TestNodeAnswersABundleWriterWhoseEnrolmentItLacks(t *testing.T) {
+	t.Parallel()
+	founder := createFounder(t, "founder")
+	site := founder.addMember("site")
+	hub := founder.addMember("hub")
+	_, err := site.network.WriteBundle(t.Context(), io.Discard, "hub")
+	require.ErrorIs(t, err, ErrUnknownMember)
+	hub.writeNotes(1)
+	hub.network.step(func(now time.Duration) {
+		hub.network.recordConfirmedLocked("site", now, founder.GetGraph().GetVector())
+	})
+	refused, _ := hub.writeBundle("site")
+	require.ErrorIs(t, site.tryApplyBundle(refused), ErrBundleOutOfOrder)
+	site.sendBundle(hub)
+	hub.sendBundle(site)
+	requireConverged(hub, site)
 }

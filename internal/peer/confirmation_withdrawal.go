@@ -9,7 +9,7 @@ import (
 	"meshdb/internal/causal"
 )
 
-// withdrawConfirmations marks this node's commits as unconfirmed again unless the last contact with some member that is not
+// withdrawConfirmations marks the commits of this node and of revoked members as unconfirmed unless the last contact with some member that is not
 // revoked shows them. It is called when a member has lost commits or is revoked, and after commits have come from a copy of this
 // node. A failure is logged.
 func (n *Network) withdrawConfirmations() {
@@ -24,11 +24,11 @@ func (n *Network) withdrawConfirmations() {
 	}
 }
 
-// listOnlyHere returns the commits of this node that count as confirmed, and that no contact shows.
+// listOnlyHere returns the commits of this node and of revoked members that count as confirmed, and that no contact shows.
 func (n *Network) listOnlyHere(members *membership) []causal.Range {
 	graph, self, own := n.store.GetGraph(), n.identity.GetName(), causal.Coverage{}
 	for _, record := range graph.ListRecords() {
-		if record.Node == self {
+		if record.Node == self || members.isRevoked(record.Node) {
 			own[record.Epoch] = record.Last
 		}
 	}
@@ -71,12 +71,13 @@ func (n *Network) saveLinkTime(member string, linkedAt time.Time) error {
 	return n.store.SetLocal(linkTimeKeyPrefix+member, strconv.AppendInt(nil, linkedAt.UnixMicro(), 10), false)
 }
 
-// precedesLastLink reports whether unixMicros, on the clock of member, is known to be before the last message of a link to it.
-func (n *Network) precedesLastLink(member string, unixMicros int64) bool {
+// precedesLastLink reports whether member is known to have written header before the last message of a link to it.
+func (n *Network) precedesLastLink(member string, header bundleHeader) bool {
 	known := n.getContact(member)
 	linkedMicros := known.linkedAt.UnixMicro()
 	if known.linkedAt.IsZero() && loadLocal(n.store.Store, linkTimeKeyPrefix+member, &linkedMicros) != nil {
 		return false
 	}
-	return linkedMicros <= n.getWallTime().UnixMicro() && unixMicros < linkedMicros+known.clockSkew.Microseconds()
+	return linkedMicros <= n.getWallTime().UnixMicro() && header.UnixMicros < linkedMicros+known.clockSkew.Microseconds() &&
+		!n.isAnswerSince(header, time.UnixMicro(linkedMicros))
 }

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -131,4 +132,52 @@ func TestBundleFromBeforeALinkWithdrawsNoConfirmation(t *testing.T) {
 		site.applyBundle(old)
 		require.Empty(t, site.ListUnconfirmed())
 	}
+}
+
+func TestSupersededBundleConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	site := createFounder(t, "site")
+	office := site.addMember("office")
+	backup := office.CopyDisk()
+	site.writeNotes(1)
+	site.sendBundle(office)
+	earlier, _ := office.writeBundle("site")
+	office.stop()
+	office.Restore(backup)
+	office.start(Options{})
+	office.sendBundle(site)
+	site.applyBundle(earlier)
+	require.Len(t, site.ListUnconfirmed(), 1)
+	site.sendBundle(office)
+	requireConverged(site, office)
+}
+
+func TestAnswerConfirmsAlthoughItsWritersClockWentBack(t *testing.T) {
+	t.Parallel()
+	site := createFounder(t, "site")
+	office := site.addMember("office")
+	site.syncWith(office)
+	office.sendBundle(site)
+	office.clockOffset.Store(int64(-8760 * time.Hour))
+	for range 2 {
+		site.writeNotes(1)
+		site.sendBundle(office)
+		office.sendBundle(site)
+		require.Empty(t, site.ListUnconfirmed())
+	}
+}
+
+func TestOnlyCopyOfARevokedMembersCommitIsUnconfirmed(t *testing.T) {
+	t.Parallel()
+	office := createFounder(t, "office")
+	server, laptop := office.addMember("server"), office.addMember("laptop")
+	written := laptop.writeNote(1)
+	laptop.syncWith(server)
+	office.revoke("laptop")
+	office.sendBundle(server)
+	waitUntil(t, "the commit is unconfirmed", func() bool {
+		return slices.ContainsFunc(server.ListUnconfirmed(), func(commits causal.Range) bool { return commits.Contains(written) })
+	})
+	server.syncWith(office)
+	require.Empty(t, server.ListUnconfirmed())
 }

@@ -19,20 +19,21 @@ const lostToPeerReason = " holds commits that this node once had"
 // have named, and has also caught up with some peer, since a peer knows of only a part of what the node had.
 type Loss struct {
 	Reason string `json:"reason"`
-	// Commits has the last lost commit of each epoch that a peer has named.
+	// Commits has the last lost commit of each epoch that a peer or a repair has named.
 	Commits   []causal.Dot `json:"commits,omitempty"`
 	NeedsSync bool         `json:"needs_sync"`
 	// RecordedAt is when the node last learned of a loss.
 	RecordedAt time.Time `json:"recorded_at,omitzero"`
 }
 
-// RecordLostCommits durably records a Loss in a store whose Network has not started.
-func RecordLostCommits(target *store.Store, reason string) error {
+// RecordLostCommits durably records a Loss in a store whose Network has not started. commits are those that it is known to lack.
+func RecordLostCommits(target *store.Store, reason string, commits ...causal.Dot) error {
 	var loss Loss
 	if err := loadLocal(target, lossKey, &loss); err != nil {
 		return err
 	}
 	loss.Reason, loss.NeedsSync, loss.RecordedAt = cmp.Or(loss.Reason, reason), true, target.GetOptions().Now().Round(0)
+	loss.Commits = append(loss.Commits, commits...)
 	return saveLocal(target, lossKey, loss)
 }
 

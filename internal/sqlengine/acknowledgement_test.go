@@ -139,7 +139,7 @@ func TestWriteWithoutEffectWaitsForReplicas(t *testing.T) {
 	for _, statement := range []string{
 		"UPDATE t SET n = 0", "UPDATE t SET n = 0 WHERE n <> 0", "INSERT IGNORE INTO t VALUES (1, 0)", "DELETE FROM t WHERE id = 3",
 		"INSERT INTO t VALUES (1, 0) ON DUPLICATE KEY UPDATE n = 0", "BEGIN; DELETE FROM u WHERE id = 1; COMMIT",
-		"CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)", "DROP TABLE IF EXISTS missing", "DROP USER IF EXISTS missing",
+		"CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)", "DROP TABLE IF EXISTS missing", "DROP USER IF EXISTS missing", "CALL mesh_merge('trial')",
 	} {
 		awaited = nil
 		session.requireError(statement, 1180)

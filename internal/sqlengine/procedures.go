@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -173,7 +174,13 @@ func (c *procedureCall) finishCommit(result history.CommitResult, branchName str
 		id = result.Commit.String()
 	}
 	row := append(sql.Row{id, int64(result.RowCount), int64(result.ConflictCount)}, extra...)
-	return []sql.Row{row}, c.session.acknowledge(c.ctx, result.Commit, branchName)
+	acknowledged := backend.CommitResult{Commit: result.Commit, BranchName: branchName}
+	if result.Commit.IsZero() && !result.DryRun && branchName == "" {
+		view := c.session.engine.options.Store.AcquireView()
+		acknowledged.SeenCommits = slices.Clone(view.GetHeads())
+		view.Release()
+	}
+	return []sql.Row{row}, c.session.acknowledgeResult(c.ctx, acknowledged)
 }
 
 // runOnStore runs an operation on the store of the database in which the procedure was called.

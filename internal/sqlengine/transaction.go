@@ -228,25 +228,18 @@ func (s *Session) commit(ctx *sql.Context) (backend.CommitResult, error) {
 	return result, s.acknowledgeResult(ctx, result)
 }
 
-// acknowledgeResult also waits for a write that changed nothing, because it relies on the commits that it saw.
+// acknowledgeResult records a durable commit, and waits for the replicas that the session asks for. It also waits
+// for a write that changed nothing, because it relies on the commits that it saw.
 func (s *Session) acknowledgeResult(ctx *sql.Context, result backend.CommitResult) error {
 	if result.Commit.IsZero() {
 		return s.waitForReplicas(ctx, result.SeenCommits...)
 	}
-	return s.acknowledge(ctx, result.Commit, result.BranchName)
-}
-
-// acknowledge records a durable commit, which can be zero, and waits for the replicas that the session asks for.
-func (s *Session) acknowledge(ctx *sql.Context, commit causal.Dot, branchName string) error {
-	if commit.IsZero() {
+	s.lastCommit = result.Commit
+	s.transaction.ConflictListings.RecordCommit(result.Commit)
+	if result.BranchName != "" {
 		return nil
 	}
-	s.lastCommit = commit
-	s.transaction.ConflictListings.RecordCommit(commit)
-	if branchName != "" {
-		return nil
-	}
-	return s.waitForReplicas(ctx, commit)
+	return s.waitForReplicas(ctx, result.Commit)
 }
 
 func (s *Session) waitForReplicas(ctx *sql.Context, commits ...causal.Dot) error {

@@ -35,7 +35,9 @@ func (r *Replica) JoinSnapshot(ctx context.Context, id snapshot.ID) (snapshot.Jo
 		return snapshot.JoinResult{}, err
 	}
 	defer unlock()
-	if progress := r.GetSnapshotProgress(id); !progress.IsComplete {
+	if progress := r.GetSnapshotProgress(id); !progress.IsComplete && id == r.lastJoinedID {
+		return snapshot.JoinResult{}, nil // a link and a bundle have both found it staged
+	} else if !progress.IsComplete {
 		return snapshot.JoinResult{}, fmt.Errorf("%w: snapshot %s is incomplete after %d chunks", snapshot.ErrInvalid, id, progress.ChunkCount)
 	}
 	join, err := r.installSnapshot(ctx, id)
@@ -46,6 +48,7 @@ func (r *Replica) JoinSnapshot(ctx context.Context, id snapshot.ID) (snapshot.Jo
 	if err != nil {
 		return snapshot.JoinResult{}, fmt.Errorf("joining snapshot %s: %w", id, err)
 	}
+	r.lastJoinedID = id
 	// The join stands whatever happens to this, and the next sync or collection repeats it.
 	if err := r.DiscardSnapshot(id); err != nil {
 		r.GetOptions().Logger.Warn("cleaning up after a state sync failed", "error", err)

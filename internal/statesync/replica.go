@@ -32,6 +32,8 @@ type Replica struct {
 	exports                       sharedExports
 	lastEstimate                  backlogEstimate
 	needsFullKeys                 atomic.Bool
+	// lastJoinedID is guarded by the merge lock.
+	lastJoinedID snapshot.ID
 }
 
 // OpenReplica finds the snapshots that are staged in the directory of source. A store has at most one Replica.

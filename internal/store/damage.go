@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -140,11 +141,13 @@ func (s *Store) rebuildWithout(ctx context.Context, faults []damage.TableFault) 
 	defer s.unlockAndPublish()
 	defer s.refreshViewLocked()
 	s.publish(s.written)
+	// The log then lacks only what a state sync has skipped or left pending.
+	hasAllCommits := !s.database.NeedsRebuild(kv.GroupLog) && !slices.ContainsFunc(faults, func(fault damage.TableFault) bool { return !kv.IsDerived(fault.Keys) })
 	if err := s.database.RemoveFaults(ctx, faults); err != nil {
 		return 0, err
 	}
 	if s.database.NeedsRebuild(kv.GroupLog) {
-		if prunedCount, err = s.rebuildLogLocked(ctx); err != nil {
+		if prunedCount, err = s.rebuildLogLocked(ctx, hasAllCommits); err != nil {
 			return 0, err
 		}
 	}
@@ -196,7 +199,7 @@ func (s *Store) writeDerivedData(pool concurrent.Pool, base derive.State, table 
 	return derived, s.commitDurably(derived.Writes.WriteTo)
 }
 
-func (s *Store) rebuildLogLocked(ctx context.Context) (prunedCount int64, err error) {
+func (s *Store) rebuildLogLocked(ctx context.Context, hasAllCommits bool) (prunedCount int64, err error) {
 	batch := s.database.NewBatch()
 	defer batch.Close()
 	missing, err := s.log.Rebuild(ctx, batch)
@@ -205,6 +208,9 @@ func (s *Store) rebuildLogLocked(ctx context.Context) (prunedCount int64, err er
 	}
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return 0, err
+	}
+	if hasAllCommits {
+		missing = nil
 	}
 	if prunedCount, err = s.pruneCommitsLocked(missing); err != nil {
 		return 0, err

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -10,8 +11,11 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/commitlog"
+	"meshdb/internal/damage"
+	"meshdb/internal/damage/damagetest"
 	"meshdb/internal/history"
 	"meshdb/internal/history/historytest"
+	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
 )
 
@@ -173,4 +177,47 @@ func TestRowHistoryHasTheValuesThatASkippedCommitSuperseded(t *testing.T) {
 	after, err := historytest.GetRowHistory(historytest.AcquireView(t, archive), "patients", "0")
 	require.NoError(t, err)
 	require.Equal(t, before.Events, after.Events[2:])
+}
+
+func TestRebuildOfTheLogIndexKeepsTheCommitsBeforeASkippedOne(t *testing.T) {
+	server := newWard(t, "server", 4, deferEveryLog)
+	kept := renamePatient(server, 0, "kept")
+	archive := newReplica(t, "archive", server)
+	renamePatient(server, 1, "skipped")
+	confirmAll(t, server)
+	server.CollectAll()
+	archive.PullSnapshot(server)
+	for number := range 3000 { // their index fills whole blocks
+		renamePatient(archive, 2, fmt.Sprint(number))
+	}
+	stopped := archive.Disk
+	archive.Restore(damagetest.CloneDisk(stopped))
+	rebuildCount := 0
+	for _, path := range damagetest.ListFiles(t, stopped, "store") {
+		size := len(damagetest.ReadFile(t, stopped, path))
+		for offset := size - 1; offset > size*2/3 && damage.IsTable(path); offset -= 8 << 10 {
+			disk := damagetest.CloneDisk(stopped)
+			damagetest.DamageAt(t, disk, path, damagetest.ZeroSector, offset)
+			opened, err := store.Open(store.Options{Directory: "store", Node: "archive", FileSystem: disk, Logger: slog.New(slog.DiscardHandler), DisableBackgroundWork: true})
+			if err != nil {
+				continue
+			}
+			if opened.CheckFiles(t.Context()) == nil && len(opened.GetDamage().ListFindings()) == 0 {
+				rebuildCount++
+				require.NoError(t, getCommitError(storetest.WrapStore(t, opened), kept))
+			}
+			require.NoError(t, opened.Close())
+		}
+	}
+	require.Positive(t, rebuildCount)
+}
+
+func TestSnapshotThatWasJustJoinedCanBeJoinedAgain(t *testing.T) {
+	server, laptop := newWard(t, "server", 4), storetest.NewNode(t, "laptop")
+	id := laptop.StageSnapshot(server.ExportSnapshot(nil))
+	for range 2 {
+		_, err := laptop.JoinSnapshot(t.Context(), id)
+		require.NoError(t, err)
+	}
+	storetest.RequireConverged(server, laptop)
 }

@@ -1,0 +1,57 @@
+package peer
+
+import (
+	"cmp"
+	"time"
+)
+
+// This file tells whether a bundle states what its writer holds now. A bundle can be repeated or overtaken, and its writer's
+// clock can be wrong.
+
+const (
+	// bundleTimeKeyPrefix, with a member's name, is the local key of the time in the latest bundle that was applied from it.
+	bundleTimeKeyPrefix = "peer/bundle-time/"
+	// bundleWriterKeyPrefix, with a member's name, is the local key of its bundleWriterRecord.
+	bundleWriterKeyPrefix = "peer/bundle-writer/"
+)
+
+// bundleWriterRecord is what this node remembers of the bundles of one member.
+type bundleWriterRecord struct {
+	// Chain lets a node that has lost the member's enrolment answer it.
+	Chain []byte `json:"chain"`
+	// LastReadMicros is the time in the bundle that was read last, which the next bundle to the member repeats.
+	LastReadMicros int64 `json:"last_read"`
+	// LatestAppliedAt is when, on this node's clock, the latest bundle was applied.
+	LatestAppliedAt time.Time `json:"latest_applied_at,omitzero"`
+}
+
+func (n *Network) loadBundleWriter(member string) (record bundleWriterRecord, _ error) {
+	err := loadLocal(n.store.Store, bundleWriterKeyPrefix+member, &record)
+	return record, err
+}
+
+// isAnswerSince reports whether the writer of header had read a bundle that this node wrote at instant or later. That needs
+// only this node's clock.
+func (n *Network) isAnswerSince(header bundleHeader, instant time.Time) bool {
+	return header.Recipient == n.identity.GetName() && header.AnsweredMicros != 0 &&
+		instant.UnixMicro() <= header.AnsweredMicros && header.AnsweredMicros <= n.getWallTime().UnixMicro()
+}
+
+// recordBundle reports whether a bundle was written after every one that this node has applied from writer. Bundles
+// of earlier releases have no time, so they are not the latest, and are superseded only by one that has a time.
+func (n *Network) recordBundle(writer string, header bundleHeader, isApplied bool) (isLatest, isSuperseded bool, _ error) {
+	var latestMicros int64
+	record, err := n.loadBundleWriter(writer)
+	if err = cmp.Or(err, loadLocal(n.store.Store, bundleTimeKeyPrefix+writer, &latestMicros)); err != nil {
+		return false, true, err
+	}
+	// A writer whose clock was once ahead must not make its later bundles look old.
+	limit := n.getWallTime().Add(n.getContact(writer).clockSkew + maxClockError).UnixMicro()
+	isLatest = header.UnixMicros > latestMicros || header.UnixMicros != 0 && header.UnixMicros <= limit && latestMicros > limit ||
+		!record.LatestAppliedAt.IsZero() && n.isAnswerSince(header, record.LatestAppliedAt)
+	if record.Chain, record.LastReadMicros = header.Chain, header.UnixMicros; isLatest && isApplied {
+		record.LatestAppliedAt = n.getWallTime().Round(0)
+		err = saveLocal(n.store.Store, bundleTimeKeyPrefix+writer, header.UnixMicros)
+	}
+	return isLatest, !isLatest && latestMicros != 0, cmp.Or(err, saveLocal(n.store.Store, bundleWriterKeyPrefix+writer, record))
+}
