@@ -21,6 +21,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		change = &whole
 	}
 	d.beginChange(change.relate)
+	defer d.alignGroupWrites()
 	// An earlier merge can have given the row another generation than it has on the branch.
 	if len(d.relations) == 0 || d.relations[0] != relationEdit {
 		d.adoptGeneration(change.After.GetGeneration())
@@ -43,6 +44,9 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		d.supersedeExpected(change.changesCell)
 		d.writeBranchCells(change, d.row.IsDeleted())
 		d.mergeRespelling(change)
+		if !wasShown && isShown && change.isAnotherRow() && d.row.IsShown() {
+			d.completeBranchInsert(change, false)
+		}
 	}
 	d.mergeEndOfSuppression(change)
 	for _, conflicting := range change.listConflictingPresence() {
@@ -130,15 +134,8 @@ func (d *Draft) mergeOutrankedRow(change *BranchChange) {
 		d.adoptGeneration(change.After.GetGeneration())
 		d.supersedeExpected(change.changesCell)
 	}
-	for _, column := range d.table.Columns {
-		// The node's row must keep showing the Fill of a column that was added after it.
-		added := change.ListAdded(column.ID)
-		if d.row.IsShown() && column.IsAdded && len(selectGeneration(d.row.GetRegister(column.ID), d.generation)) == 0 &&
-			len(added) > 0 && !HaveSameValue(column, added[0].Value, column.WrittenFill) {
-			d.write(column.ID, commit.Derived, column.WrittenFill)
-		}
-	}
 	d.writeBranchCells(change, true)
+	d.completeBranchInsert(change, true)
 	if change.isAnotherRow() {
 		d.markValuesOfOtherRow(change.After.GetIdentity(change.Key))
 	}

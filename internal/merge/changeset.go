@@ -77,7 +77,7 @@ func (d *Draft) replaceCell(column *schema.Column, values []Version, isDeletedSi
 	if isDeletedSince && d.row.IsDeleted() {
 		d.writeDeletedCell(column, values)
 		return
-	} else if isDeletedSince {
+	} else if isDeletedSince || d.showsImpliedEdit(column) {
 		d.writeValues(column, values, commit.Pending)
 		return
 	}
@@ -87,6 +87,7 @@ func (d *Draft) replaceCell(column *schema.Column, values []Version, isDeletedSi
 		}
 		return !d.row.IsDeleted() && d.hadLost(column, version)
 	})
+	d.demoteImpliedVersion(column)
 }
 
 // isSurvivingEdit reports whether version, of a row that was deleted before the step, is an edit that the change had

@@ -92,7 +92,7 @@ func (r *Row) hasImplicitConflict(table *schema.Table, column *schema.Column) bo
 	if !column.IsStored {
 		return len(r.GetPresence()) > 1 && hasCompetingValues(column, r.listSpellings(table, column))
 	}
-	implied, _ := r.findImpliedVersion(table, column)
+	implied, _ := r.findImpliedVersion(column)
 	return implied != nil && !r.isUpdateConflict(column, r.GetRegister(column.ID))
 }
 

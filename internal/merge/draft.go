@@ -36,6 +36,8 @@ type Draft struct {
 	generation, adoptedGeneration uint32
 	// demotedEditors has, for each drafted version that replaces a direct one with another origin, the commit of that one.
 	demotedEditors map[commit.Reference]causal.Dot
+	// sourceWrites has, for each drafted version, the ID of the version that it repeats. It is nil unless a column was added to a group.
+	sourceWrites map[commit.Reference]commit.VersionID
 }
 
 // Reset starts a draft of stored, for a commit of the given kind. stored must stay valid and unchanged.
@@ -44,6 +46,9 @@ func (d *Draft) Reset(table *schema.Table, stored *Row, kind commit.Kind) {
 	d.row.Versions = append(d.row.Versions[:0], stored.Versions...)
 	d.stamp = Stamp{Clock: draftClock, Kind: kind}
 	d.generation, d.demotedEditors, d.tombstone = stored.GetGeneration(), nil, nil
+	if d.sourceWrites = nil; slices.ContainsFunc(table.Columns, func(column *schema.Column) bool { return column.IsAddedToGroup }) {
+		d.sourceWrites = map[commit.Reference]commit.VersionID{}
+	}
 }
 
 // SetHistory gives the draft all records of the stored row, which it needs if some are archived.
@@ -103,7 +108,7 @@ func (d *Draft) rewrite(version Version, priority commit.Priority) {
 	if version.Stamp == (Stamp{}) || version.Generation == d.adoptedGeneration || version.Generation > d.generation {
 		version.Generation = d.generation
 	}
-	editor := d.findEditor(&version)
+	source, editor := version, d.findEditor(&version)
 	version.IsComputed = version.IsComputed && !version.isRespelling()
 	// The commits of a branch are private, so its merge is the author of their values.
 	if !version.isDrafted() && (d.stamp.Kind != commit.KindMerge || d.stored.findVersion(version.GetReference()) >= 0) {
@@ -122,6 +127,9 @@ func (d *Draft) rewrite(version Version, priority commit.Priority) {
 			d.demotedEditors = map[commit.Reference]causal.Dot{}
 		}
 		d.demotedEditors[version.GetReference()] = editor
+	}
+	if d.sourceWrites != nil {
+		d.recordSourceWrite(version.GetReference(), &source)
 	}
 	d.row.AddVersion(version)
 }

@@ -46,7 +46,8 @@ func (r *Row) hidesValue(column *schema.Column, register []Version) bool {
 	}
 	hasUnfit := isUnfit(column, register[0].Value) ||
 		column.MergesByMax && slices.ContainsFunc(register, func(version Version) bool { return isUnfit(column, version.Value) })
-	return hasUnfit || r.IsDeleted() || r.IsSuppressed || r.isUpdateConflict(column, register)
+	_, showsImplied := r.findImpliedVersion(column)
+	return hasUnfit || showsImplied || r.IsDeleted() || r.IsSuppressed || r.isUpdateConflict(column, register)
 }
 
 func (r *Row) hasColumnDropConflict(column *schema.Column) bool {
@@ -195,6 +196,14 @@ func (s *BranchState) findCoveredMerge(drop *schema.Drop) (found causal.Dot) {
 // if the drop is undone.
 func (d *Draft) AcceptDrop(column *schema.Column) {
 	d.beginStep()
+	defer d.alignGroupWrites()
+	if column != nil {
+		if implied, isShown := d.row.findImpliedVersion(column); isShown {
+			d.rewrite(*implied, commit.Direct)
+		}
+	} else if d.row.IsShown() {
+		d.storeImpliedVersions(d.generation, d.row.Versions)
+	}
 	d.rewriteSelected(func(version *Version) bool {
 		if column != nil {
 			return version.Column == column.ID

@@ -18,73 +18,125 @@ func (r *Row) mayHaveImpliedVersion(column *schema.Column) bool {
 }
 
 // findImpliedVersion returns the version that competes with all stored ones of column, or nil. isShown is true if it outranks them.
-func (r *Row) findImpliedVersion(table *schema.Table, column *schema.Column) (implied *Version, isShown bool) {
-	if !r.mayHaveImpliedVersion(column) {
-		return nil, false
+func (r *Row) findImpliedVersion(column *schema.Column) (implied *Version, isShown bool) {
+	if !column.IsAddedToGroup || !r.differsFromFill(column) {
+		return r.findVersionImpliedByInsert(column)
 	}
-	register := selectGeneration(r.GetRegister(column.ID), r.GetGeneration())
-	if !slices.ContainsFunc(register, func(version Version) bool { return !HaveSameValue(column, version.Value, column.WrittenFill) }) {
-		return nil, false
-	}
-	writer, isShown := r.findOmittingGroupWrite(table, column, register), true
+	writer, isShown := r.findOmittingGroupWrite(column)
 	if writer == nil {
-		writer, isShown = r.findOmittingInsert(table, column, register)
+		return r.findVersionImpliedByInsert(column)
 	}
-	if writer == nil {
-		return nil, false
-	}
-	return &Version{
-		Stamp: writer.Stamp, Column: column.ID, Ordinal: writer.Ordinal, Priority: writer.Priority, Value: column.WrittenFill,
-		Annotation: commit.Annotation{Origin: writer.Origin, Generation: writer.Generation},
-	}, isShown
-}
-
-// findOmittingGroupWrite returns a version of the write that the group of column shows whole, if that lacks column and is
-// concurrent with each write in register.
-func (r *Row) findOmittingGroupWrite(table *schema.Table, column *schema.Column, register []Version) *Version {
-	if !column.IsAddedToGroup {
-		return nil
-	}
-	split := r.findSplitWrite(table, column.Group)
-	if split == nil || findWrite(register, split.GetID()) >= 0 {
-		return nil
-	}
-	for _, version := range register {
-		if !slices.ContainsFunc(table.Columns, func(member *schema.Column) bool {
-			other := r.GetRegister(member.ID)
-			return isInGroupOf(member, column) && findWrite(other, split.GetID()) >= 0 && findWrite(other, version.GetID()) >= 0
-		}) {
-			return nil
+	if split := r.findSplitWrite(column); split != nil {
+		if isShown = r.isOmittedBy(column, split.GetID()); isShown {
+			writer = split
 		}
 	}
-	return split
+	return writer.implyFill(column), isShown
 }
 
-// findOmittingInsert returns the presence of the latest insert of the row that lacks column and its group, if all of
-// register belongs to other inserts. isLatest is true if it is later than those and their updates.
-func (r *Row) findOmittingInsert(table *schema.Table, column *schema.Column, register []Version) (omitting *Version, isLatest bool) {
-	inserts := slices.DeleteFunc(slices.Clone(selectGeneration(r.GetPresence(), r.GetGeneration())), func(presence Version) bool { return !presence.isInsert() })
+// findVersionImpliedByInsert is findImpliedVersion without the writes of the group of column.
+func (r *Row) findVersionImpliedByInsert(column *schema.Column) (implied *Version, isShown bool) {
+	if !r.mayHaveImpliedVersion(column) || !r.differsFromFill(column) {
+		return nil, false
+	}
+	insert, isShown := r.findOmittingInsert(column)
+	if insert == nil {
+		return nil, false
+	}
+	return insert.implyFill(column), isShown
+}
+
+func (r *Row) getCurrentRegister(column *schema.Column) []Version {
+	return selectGeneration(r.GetRegister(column.ID), r.GetGeneration())
+}
+
+func (r *Row) differsFromFill(column *schema.Column) bool {
+	return slices.ContainsFunc(r.getCurrentRegister(column), func(version Version) bool { return !HaveSameValue(column, version.Value, column.WrittenFill) })
+}
+
+// implyFill returns the version of column that the write of v implies.
+func (v *Version) implyFill(column *schema.Column) *Version {
+	return &Version{
+		Stamp: v.Stamp, Column: column.ID, Ordinal: v.Ordinal, Priority: v.Priority, Value: column.WrittenFill,
+		Annotation: commit.Annotation{Origin: v.Origin, Generation: v.Generation},
+	}
+}
+
+// findOmittingGroupWrite returns a version of the highest write for which isOmittedBy is true, or nil. isHigher is true if that
+// write outranks the highest version of column.
+func (r *Row) findOmittingGroupWrite(column *schema.Column) (omitting *Version, isHigher bool) {
+	register := r.getCurrentRegister(column)
+	if !column.IsAddedToGroup || len(register) == 0 {
+		return nil, false
+	}
+	for _, member := range column.GroupMembers {
+		// The two writes are compared in one register, because the columns of a merge or revert can differ in priority.
+		other := r.getCurrentRegister(member)
+		storedIndex := findWrite(other, register[0].GetID())
+		if member == column || storedIndex < 0 {
+			continue
+		}
+		index := slices.IndexFunc(other, func(version Version) bool { return r.isOmittedBy(column, version.GetID()) })
+		if index >= 0 && (omitting == nil || compareRanks(&other[index], omitting) < 0) {
+			omitting, isHigher = &other[index], index < storedIndex
+		}
+	}
+	return omitting, isHigher
+}
+
+// isOmittedBy reports whether the write id of the group of column lacks column, and shares a register with each write of column.
+func (r *Row) isOmittedBy(column *schema.Column, id commit.VersionID) bool {
+	register := r.getCurrentRegister(column)
+	return column.IsAddedToGroup && findWrite(register, id) < 0 && !slices.ContainsFunc(register, func(version Version) bool {
+		return !slices.ContainsFunc(column.GroupMembers, func(member *schema.Column) bool {
+			other := r.getCurrentRegister(member)
+			return findWrite(other, id) >= 0 && findWrite(other, version.GetID()) >= 0
+		})
+	})
+}
+
+// findOmittingInsert returns the presence of the highest insert of the row that lacks column and its group, if all versions of
+// column belong to other inserts. isHighest is true if it outranks those and their updates.
+func (r *Row) findOmittingInsert(column *schema.Column) (omitting *Version, isHighest bool) {
+	inserts, register := r.listInserts(), r.getCurrentRegister(column)
 	for _, version := range register {
 		if version.Kind == commit.KindResolution || !slices.ContainsFunc(inserts, version.belongsToInsert) {
 			return nil, false
 		}
 	}
-	slices.SortStableFunc(inserts, func(left, right Version) int { return cmp.Compare(right.Clock, left.Clock) })
 	for index, insert := range inserts {
-		if !slices.ContainsFunc(r.Versions, func(version Version) bool {
-			position := table.GetPosition(version.Column)
-			return position >= 0 && isInGroupOf(table.Columns[position], column) && version.belongsToInsert(insert)
-		}) {
+		hasVersion := func(member *schema.Column) bool {
+			return slices.ContainsFunc(r.GetRegister(member.ID), func(version Version) bool { return version.belongsToInsert(insert) })
+		}
+		if !hasVersion(column) && !slices.ContainsFunc(column.GroupMembers, hasVersion) {
 			return &inserts[index], index == 0 && !slices.ContainsFunc(register, func(version Version) bool {
-				return version.Priority == commit.Direct && version.Clock > insert.Clock
+				return version.Priority > insert.Priority || version.Priority == insert.Priority && version.Clock > insert.Clock
 			})
 		}
 	}
 	return nil, false
 }
 
+// listInserts returns the presence versions of the row's concurrent inserts, highest first.
+func (r *Row) listInserts() []Version {
+	generation := r.GetGeneration()
+	inserts := slices.DeleteFunc(slices.Clone(selectGeneration(r.GetPresence(), generation)), func(presence Version) bool { return !presence.isInsert() })
+	// A merge also writes the presence of an existing row, which has a value that is older than each such version.
+	if slices.ContainsFunc(r.Versions, func(version Version) bool {
+		return isColumn(version.Column) && version.Generation == generation && !slices.ContainsFunc(inserts, func(insert Version) bool { return insert.Clock <= version.Clock })
+	}) {
+		inserts = slices.DeleteFunc(inserts, func(insert Version) bool { return insert.Kind == commit.KindMerge })
+	}
+	slices.SortStableFunc(inserts, func(left, right Version) int {
+		return cmp.Or(cmp.Compare(right.Priority, left.Priority), cmp.Compare(right.Clock, left.Clock))
+	})
+	return inserts
+}
+
+// isInsert reports whether v, a presence version, can be that of an insert by SQL or by a branch merge.
 func (v *Version) isInsert() bool {
-	return v.Priority == commit.Direct && v.Kind == commit.KindWrite && !v.IsDeletion() && !v.isRespelling()
+	return (v.Priority == commit.Direct && v.Kind == commit.KindWrite || v.Priority == commit.Derived && v.Kind == commit.KindMerge) &&
+		!v.IsDeletion() && !v.isRespelling()
 }
 
 // getInsertMark returns the mark of an update whose author had seen no insert of the row but v. A column's version has no
@@ -116,42 +168,12 @@ func (r *Row) ListCompetingVersions(table *schema.Table, column *schema.Column) 
 	if !column.IsStored {
 		return r.listSpellings(table, column)
 	}
-	switch implied, isShown := r.findImpliedVersion(table, column); {
+	switch implied, isShown := r.findImpliedVersion(column); {
 	case implied == nil:
 		return r.GetRegister(column.ID)
 	case isShown:
 		return append([]Version{*implied}, r.GetRegister(column.ID)...)
 	default:
 		return append(slices.Clone(r.GetRegister(column.ID)), *implied)
-	}
-}
-
-// repeatImpliedLosers ends the operation that takes the row away from its key. It stores the implied versions that had lost, which
-// would end with the inserts' presence. They then stay in a conflict at the old key, as other losing versions do.
-func (b *writeBuilder) repeatImpliedLosers() {
-	for _, column := range b.table.Columns {
-		if implied, isShown := b.row.findImpliedVersion(b.table, column); implied != nil && !isShown {
-			write := b.repeatVersion(implied, implied.GetOrigin())
-			write.Priority, write.Generation = commit.Pending, implied.Generation
-		}
-	}
-}
-
-// reopenImpliedConflicts follows the restore of the row that target removed. It stores the implied versions that had lost.
-func (d *Draft) reopenImpliedConflicts(target *Effect) {
-	if len(target.Superseded.GetPresence()) < 2 {
-		return
-	}
-	removed := Row{Versions: slices.Clone(target.Superseded.Versions)}
-	for _, version := range d.previous.Versions {
-		if isColumn(version.Column) && version.Dot != target.Dot && version.Generation == target.Superseded.GetGeneration() {
-			removed.AddVersion(version)
-		}
-	}
-	for _, column := range d.table.Columns {
-		if implied, isShown := removed.findImpliedVersion(d.table, column); implied != nil && !isShown {
-			implied.Generation = d.generation
-			d.rewrite(*implied, commit.Pending)
-		}
 	}
 }

@@ -38,7 +38,7 @@ func (d *Draft) Choose(column *schema.Column, id commit.VersionID, timeline *Tim
 			chosen[member] = &register[index]
 			continue
 		}
-		if implied, _ := d.stored.findImpliedVersion(d.table, member); member.IsAddedToGroup || implied != nil && implied.GetID() == id {
+		if implied, _ := d.stored.findImpliedVersion(member); member.IsAddedToGroup || implied != nil && implied.GetID() == id {
 			continue // the author lacked the column
 		}
 		var seen Row
@@ -127,6 +127,8 @@ func (d *Draft) KeepRow() {
 	d.supersedeRegister(commit.PresenceColumn)
 	d.writePresence(joinPresence(getMoveRecord(presence), false, getSpelling(previous[0].Value)), false, commit.Direct)
 	d.keepSpellings(previous, d.generation)
+	d.storeImpliedVersions(d.generation, previous, d.row.Versions[len(d.row.GetPresence()):])
+	d.alignGroupWrites()
 	d.rewriteExcused()
 }
 

@@ -78,6 +78,8 @@ func (d *Draft) restoreColumns(tombstone *Tombstone, showsEdits bool, writeColum
 	for _, column := range d.table.Columns {
 		writeColumn(column, slices.Clone(selectGeneration(d.row.GetRegister(column.ID), d.generation)), tombstone.Last.GetRegister(column.ID))
 	}
+	d.storeImpliedVersions(tombstone.generation, tombstone.inserts, tombstone.Last.Versions, d.stored.Versions[len(d.stored.GetPresence()):])
+	d.alignGroupWrites()
 	d.rewriteExcused()
 	d.carryDroppedValues(&tombstone.Last, &d.stored.Versions[0], tombstone.Deletions...)
 	return nil

@@ -11,6 +11,7 @@ import (
 
 // Revert adds a step that undoes target. Several targets are reverted newest first.
 func (d *Draft) Revert(target *Effect) {
+	defer d.alignGroupWrites()
 	d.beginChange(func(version *Version) relation { return d.relateToTarget(version, target) })
 	// A later revert can have brought the target's row back under another generation.
 	for index, related := range d.relations {

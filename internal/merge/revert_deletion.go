@@ -161,7 +161,7 @@ func (d *Draft) restoreRow(target *Effect, presence Version) {
 		}
 		d.writeAboveLosers(column, prior, func(version *Version) bool { return d.hadLostTo(column, version, &prior[0]) })
 	}
-	d.reopenImpliedConflicts(target)
+	d.restoreImpliedVersions(target)
 	d.reopenDropConflicts(target)
 	d.carryDroppedValues(&target.Superseded, &target.Written.Versions[0], target.Dot)
 	d.restoreAcceptance(target)

@@ -18,7 +18,8 @@ func (d *Draft) hasLaterGroupEdit(id commit.ColumnID, target *Effect) bool {
 		return false
 	}
 	return slices.ContainsFunc(d.table.Columns, func(member *schema.Column) bool {
-		if !isInGroupOf(member, d.table.Columns[position]) || len(target.Written.GetRegister(member.ID)) > 0 {
+		if !isInGroupOf(member, d.table.Columns[position]) || len(target.Written.GetRegister(member.ID)) > 0 ||
+			d.previous.isOmittedBy(member, commit.VersionID{Dot: target.Dot}) {
 			return false
 		}
 		shown := d.previous.FindShown(d.table, member)

@@ -15,14 +15,14 @@ func (r *Row) FindShown(table *schema.Table, column *schema.Column) *Version {
 
 func (r *Row) findShownIn(table *schema.Table, column *schema.Column, register []Version) *Version {
 	register = selectGeneration(register, r.GetGeneration())
-	switch _, showsImplied := r.findImpliedVersion(table, column); {
+	switch _, showsImplied := r.findImpliedVersion(column); {
 	case len(register) == 0 || showsImplied:
 		return nil
 	case len(register) == 1:
 	case column.MergesByMax:
 		return findGreatest(column, register)
 	case column.Group != "":
-		if split := r.findSplitWrite(table, column.Group); split != nil {
+		if split := r.findSplitWrite(column); split != nil {
 			return &register[max(0, findWrite(register, split.GetID()))]
 		}
 	}
@@ -59,23 +59,20 @@ func findGreatest(column *schema.Column, register []Version) (greatest *Version)
 	return greatest
 }
 
-// findSplitWrite returns a version of the highest write that ranks first in one column of group and not in another,
+// findSplitWrite returns a version of the highest write that ranks first in one column of the group of column and not in another,
 // or nil. A node that has not received the group's comment writes single columns, which can outrank part of a write.
 // The group then shows that write whole, because nobody wrote the combination of the highest versions.
-func (r *Row) findSplitWrite(table *schema.Table, group string) (split *Version) {
-	var registers [][]Version
-	for _, column := range table.Columns {
-		if column.Group == group {
-			if register := selectGeneration(r.GetRegister(column.ID), r.GetGeneration()); len(register) > 0 {
-				registers = append(registers, register)
-			}
+func (r *Row) findSplitWrite(column *schema.Column) (split *Version) {
+	for _, member := range column.GroupMembers {
+		register := r.getCurrentRegister(member)
+		if len(register) == 0 || split != nil && compareRanks(&register[0], split) >= 0 ||
+			!slices.ContainsFunc(column.GroupMembers, func(other *schema.Column) bool {
+				return findWrite(r.getCurrentRegister(other), register[0].GetID()) > 0
+			}) {
+			continue
 		}
-	}
-	for _, register := range registers {
-		highest := &register[0]
-		if (split == nil || compareRanks(highest, split) < 0) &&
-			slices.ContainsFunc(registers, func(other []Version) bool { return findWrite(other, highest.GetID()) > 0 }) {
-			split = highest
+		if _, isOutranked := r.findOmittingGroupWrite(member); !isOutranked {
+			split = &register[0]
 		}
 	}
 	return split

@@ -132,6 +132,7 @@ func (d *Draft) RestoreSuppressed() {
 	for _, column := range d.table.Columns {
 		d.writeValues(column, slices.Clone(selectGeneration(d.row.GetRegister(column.ID), d.generation)), commit.Pending)
 	}
+	d.alignGroupWrites()
 }
 
 // IsCopyOfDeletedRow reports whether only the run copied of a migration has inserted r, and had not seen the deletion of

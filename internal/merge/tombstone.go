@@ -27,6 +27,8 @@ type Tombstone struct {
 	hasUnknownRemoval bool
 	// generation is that of the latest row with the key that no resolution has discarded.
 	generation uint32
+	// inserts holds the live presence versions, current or removed by the deletions.
+	inserts []Version
 	// overwritten holds the versions that a commit other than the deletions superseded.
 	overwritten map[commit.Reference]bool
 }
@@ -41,7 +43,7 @@ func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
 		return presence.IsDeletion() || t.hasOutlivedRow(table, &presence, &removed, &discarded)
 	})
 	if sortVersions(live); len(live) > 0 {
-		tombstone.generation = live[0].Generation
+		tombstone.generation, tombstone.inserts = live[0].Generation, slices.CompactFunc(slices.Clone(live), func(left, right Version) bool { return left.GetID() == right.GetID() })
 	}
 	// One resolution can have kept a row while another discarded its insertion.
 	if t.row.lacksColumnOf(table, &discarded, tombstone.generation) &&

@@ -41,7 +41,9 @@ func (i Intent) BuildWrite(operation *commit.Operation, table *schema.Table, row
 		builder.move = getMoveRecord(row.Versions[0].Value)
 	}
 	if before != nil && after != nil && !i.IsRemoved {
-		builder.addUpdate(before, after)
+		if builder.addUpdate(before, after); len(row.GetPresence()) > 1 {
+			builder.repeatImpliedVersions()
+		}
 	} else if before != nil || after != nil {
 		builder.addReplacement(before, after)
 	}
@@ -125,7 +127,7 @@ func (b *writeBuilder) addReplacement(before, after []value.Value) {
 		b.supersedeRow()
 		if b.MovedTo != nil {
 			b.move, b.departure = b.move.addMove(b.generation, b.MovedTo), b.row.markDeparture()
-			defer b.repeatImpliedLosers()
+			defer b.repeatImpliedVersions()
 		}
 	} else {
 		b.supersedeExcused()
@@ -284,6 +286,10 @@ func (r *Row) losesInGroup(table *schema.Table, group string, id commit.VersionI
 	return group != "" && slices.ContainsFunc(table.Columns, func(column *schema.Column) bool {
 		register := r.GetRegister(column.ID)
 		index := findWrite(register, id)
+		if column.Group == group && index < 0 && r.isOmittedBy(column, id) {
+			shown := r.FindShown(table, column)
+			return shown != nil && !HaveSameValue(column, shown.Value, column.WrittenFill)
+		}
 		return column.Group == group && index >= 0 && r.IsLosing(table, column, &register[index])
 	})
 }

@@ -24,6 +24,7 @@ func buildTable(source *tableState) *builtTable {
 		ReplacesParent: source.replacesParent,
 	}}
 	b.buildColumns()
+	b.setGroupMembers()
 	positions := make([]int, len(source.primaryKey))
 	for i, id := range source.primaryKey {
 		positions[i] = b.GetPosition(id)
@@ -68,6 +69,14 @@ var (
 	groupPattern      = regexp.MustCompile(`\bmesh:group=([\pL\pN_-]+)`)
 	mergeByMaxPattern = regexp.MustCompile(`\bmesh:merge=max\b`)
 )
+
+func (b *builtTable) setGroupMembers() {
+	for _, column := range slices.Concat(b.Columns, b.DroppedColumns) {
+		if column.Group != "" {
+			column.GroupMembers = slices.DeleteFunc(slices.Clone(b.Columns), func(member *Column) bool { return member.Group != column.Group })
+		}
+	}
+}
 
 func (b *builtTable) buildColumns() {
 	for i := range b.source.columns {

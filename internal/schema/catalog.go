@@ -110,6 +110,8 @@ type Column struct {
 	MergesByMax       bool   // from COMMENT 'mesh:merge=max' or ON UPDATE CURRENT_TIMESTAMP
 	Hidden            bool   // the primary key of a table declared without one
 	Drop              *Drop
+	// GroupMembers lists the live columns of Group, also for a dropped column.
+	GroupMembers []*Column
 
 	generator boundProgram
 }

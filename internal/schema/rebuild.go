@@ -26,7 +26,8 @@ func isSameDrop(a, b *Drop) bool {
 
 func hasSameDroppedColumns(before, after *Table) bool {
 	return slices.EqualFunc(before.DroppedColumns, after.DroppedColumns, func(a, b *Column) bool {
-		return a.ID == b.ID && isSameDrop(a.Drop, b.Drop) && a.Type.Equals(b.Type) && a.MergesByMax == b.MergesByMax
+		return a.ID == b.ID && isSameDrop(a.Drop, b.Drop) && a.Type.Equals(b.Type) && a.MergesByMax == b.MergesByMax &&
+			slices.EqualFunc(a.GroupMembers, b.GroupMembers, func(left, right *Column) bool { return left.ID == right.ID })
 	})
 }
 

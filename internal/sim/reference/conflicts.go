@@ -56,13 +56,14 @@ func isUnfit(column *schema.Column, version Version) bool {
 // withoutImpliedFill returns a copy of column in which only stored versions compete.
 func withoutImpliedFill(column *schema.Column) *schema.Column {
 	copied := *column
-	copied.IsAdded = false
+	copied.IsAdded, copied.IsAddedToGroup = false, false
 	return &copied
 }
 
 // hidesValue reports whether the register of column has a value that the row does not show.
 func (r Row) hidesValue(column *schema.Column) bool {
-	return slices.ContainsFunc(r[column.ID], func(version Version) bool {
+	_, showsFill := r.findImpliedFill(&schema.Table{Columns: column.GroupMembers}, column)
+	return showsFill || slices.ContainsFunc(r[column.ID], func(version Version) bool {
 		return !r.IsShown() || isUnfit(column, r[column.ID][0]) || column.MergesByMax && isUnfit(column, version) || r.isLosing(new(schema.Table), withoutImpliedFill(column), version)
 	})
 }

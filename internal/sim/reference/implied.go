@@ -17,18 +17,24 @@ func (r Row) findImpliedFill(table *schema.Table, column *schema.Column) (compet
 		!slices.ContainsFunc(current, func(version Version) bool { return !haveSameValue(column, version.Value, column.WrittenFill) }) {
 		return false, false
 	}
-	group := listGroup(table, column)
-	if split := r.findSplitWrite(table, column); column.IsAddedToGroup && split != nil && findVersion(current, split.ID) < 0 &&
-		!slices.ContainsFunc(current, func(version Version) bool {
-			return !slices.ContainsFunc(group, func(member *schema.Column) bool {
-				return findVersion(r[member.ID], split.ID) >= 0 && findVersion(r[member.ID], version.ID) >= 0
-			})
-		}) {
-		return true, true
+	group := append(listGroup(table, column), column)
+	if competes, wins := r.findOmittingWrite(table, column); competes {
+		if split := r.findSplitWrite(table, column); split != nil {
+			wins = r.omitsColumn(table, column, *split)
+		}
+		return true, wins
 	}
 	inserts := slices.DeleteFunc(r.listCurrent(new(schema.Column)), func(version Version) bool {
-		return version.Priority != commit.Direct || version.Writer.Kind != commit.KindWrite || IsDeletion(version.Write) || version.IsComputed
+		return IsDeletion(version.Write) || (version.Priority != commit.Direct || version.Writer.Kind != commit.KindWrite || version.IsComputed) &&
+			(version.Priority != commit.Derived || version.Writer.Kind != commit.KindMerge)
 	})
+	hasOlderValue := false
+	for id := range r {
+		hasOlderValue = hasOlderValue || id != commit.PresenceColumn && slices.ContainsFunc(r.listCurrent(&schema.Column{ID: id}), func(version Version) bool {
+			return !slices.ContainsFunc(inserts, func(insert Version) bool { return insert.Writer.Clock <= version.Writer.Clock })
+		})
+	}
+	inserts = slices.DeleteFunc(inserts, func(insert Version) bool { return hasOlderValue && insert.Writer.Kind == commit.KindMerge })
 	isWrittenBy := func(version, insert Version) bool {
 		return version.ID.Dot == insert.ID.Dot || version.Origin == insert.ID.Dot ||
 			slices.Contains(listIdentities(version, sourceSubject), hashMark(causal.AppendDot(nil, insert.ID.Dot), ""))
@@ -44,12 +50,37 @@ func (r Row) findImpliedFill(table *schema.Table, column *schema.Column) (compet
 		})
 	}
 	latest := slices.MaxFunc(inserts, func(left, right Version) int {
-		return cmp.Or(cmp.Compare(left.Writer.Clock, right.Writer.Clock), left.ID.Dot.Compare(right.ID.Dot))
+		return cmp.Or(cmp.Compare(left.Priority, right.Priority), cmp.Compare(left.Writer.Clock, right.Writer.Clock), left.ID.Dot.Compare(right.ID.Dot))
 	})
 	return slices.ContainsFunc(inserts, lacksGroup), lacksGroup(latest) &&
 		!slices.ContainsFunc(current, func(version Version) bool {
-			return version.Priority == commit.Direct && version.Writer.Clock > latest.Writer.Clock
+			return cmp.Or(cmp.Compare(version.Priority, latest.Priority), cmp.Compare(version.Writer.Clock, latest.Writer.Clock)) > 0
 		})
+}
+
+// omitsColumn reports whether write, of the group that column was added to, lacks column and is concurrent with each of its versions.
+func (r Row) omitsColumn(table *schema.Table, column *schema.Column, write Version) bool {
+	current := r.listCurrent(column)
+	return column.IsAddedToGroup && findVersion(current, write.ID) < 0 && !slices.ContainsFunc(current, func(version Version) bool {
+		return !slices.ContainsFunc(listGroup(table, column), func(member *schema.Column) bool {
+			return findVersion(r.listCurrent(member), write.ID) >= 0 && findVersion(r.listCurrent(member), version.ID) >= 0
+		})
+	})
+}
+
+// findOmittingWrite reports whether omitsColumn is true for any write, and whether the highest outranks the versions of column.
+func (r Row) findOmittingWrite(table *schema.Table, column *schema.Column) (exists, isHigher bool) {
+	var highest Version
+	for _, member := range listGroup(table, column) {
+		register := r.listCurrent(member)
+		storedIndex := findVersion(register, r.listCurrent(column)[0].ID)
+		for index, write := range register {
+			if storedIndex >= 0 && r.omitsColumn(table, column, write) && (!exists || compareRanks(write, highest) > 0) {
+				highest, exists, isHigher = write, true, index < storedIndex
+			}
+		}
+	}
+	return exists, isHigher
 }
 
 // listSpellingVersions returns the presence versions that are writes of the shown row's key.

@@ -241,7 +241,9 @@ func (r Row) findSplitWrite(table *schema.Table, column *schema.Column) *Version
 	for _, member := range listGroup(table, column) {
 		for _, other := range listGroup(table, column) {
 			if register := r.listCurrent(member); len(register) > 0 && findVersion(r.listCurrent(other), register[0].ID) > 0 {
-				split = append(split, register[0])
+				if _, isOutranked := r.findOmittingWrite(table, member); !isOutranked {
+					split = append(split, register[0])
+				}
 			}
 		}
 	}
