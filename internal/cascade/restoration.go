@@ -30,10 +30,11 @@ type Visitor interface {
 	// It can keep values, but not row or tombstone.
 	RestoreRow(table *schema.Table, key []byte, row *merge.Row, tombstone *merge.Tombstone) ([][]value.Value, error)
 	// ReattachChild is called for a shown row whose reference a restored row's deletion set to NULL, and for a restored
-	// row whose parent's surviving edit changed the referenced value. prior has the reference to write.
-	ReattachChild(key *schema.ForeignKey, childKey []byte, prior []value.Value) error
-	// ProposeValues is called for a child that cannot return, or get its reference back, because another row has taken its
-	// key or that of an ancestor. It can keep the values of versions.
+	// row whose parent's surviving edit changed the referenced value. prior has the reference to write. A row that shows
+	// another reference than expected, by a surviving edit of its own, keeps it.
+	ReattachChild(key *schema.ForeignKey, childKey []byte, expected string, prior []value.Value) error
+	// ProposeValues is called for a child that cannot return, or get its reference back: another row has taken its key or that of
+	// an ancestor, or its key holds a value that its parent no longer has. It can keep the values of versions.
 	ProposeValues(table *schema.Table, key []byte, versions []merge.Version) error
 	// RestoreSuppressedRow is called for a parent that a deletion under its previous key hides; see merge.Row.IsSuppressed.
 	RestoreSuppressedRow(table *schema.Table, key []byte) error
@@ -67,6 +68,8 @@ type Restoration struct {
 	row       merge.Row
 	tombstone merge.Tombstone
 	encoded   []byte
+	// earlierDeletions lists the deletions of the row in progress that removed an earlier row with its key.
+	earlierDeletions []causal.Dot
 }
 
 type rowID struct {
@@ -101,18 +104,58 @@ func (r *Restoration) AddRow(table *schema.Table, key []byte) {
 	}
 }
 
-// AddMovedChildren adds the children that the deletion of the row at key removed, if their reference is a value that the row
-// still has in moved, its values under another primary key.
+// AddMovedChildren adds the children that the deletion of the row at key removed or detached. They refer to moved, the values of
+// that row under another primary key.
 func (r *Restoration) AddMovedChildren(table *schema.Table, key []byte, moved []value.Value) {
 	r.steps = append(r.steps, func() error {
-		err := r.loadRow(table, key)
+		last, isOwnTombstone, err := r.loadMovedRow(table, key)
+		if err != nil {
+			return err
+		}
 		for _, foreignKey := range r.listReferences(table) {
-			if err == nil && r.row.IsDeleted() && !slices.Equal(foreignKey.ParentIndex.Positions[:foreignKey.ColumnCount], table.Primary.Positions) {
-				err = r.visitChildren(foreignKey, key, EncodeReferenced(foreignKey, moved), nil)
+			reference, lastReference := EncodeReferenced(foreignKey, moved), EncodeReferenced(foreignKey, last)
+			if slices.Equal(foreignKey.ParentIndex.Positions[:foreignKey.ColumnCount], table.Primary.Positions) {
+				lastReference = string(key)
+			} else {
+				err = cmp.Or(err, r.visitChildren(foreignKey, key, reference, nil))
+			}
+			// A row that returns under its old key too takes its children there.
+			if lastReference != reference && (!isOwnTombstone || !r.visited[rowID{table.ID, string(key)}]) {
+				err = cmp.Or(err, r.visitChildren(foreignKey, key, lastReference, computeEditedReference(foreignKey, moved)))
 			}
 		}
 		return err
 	})
+}
+
+// loadMovedRow sets tombstone to that of the row that left key and was removed there, and returns its last values if they are known. If
+// another row has held the key since, isOwnTombstone is false and the tombstone has only Deletions, whose children gc does not keep.
+func (r *Restoration) loadMovedRow(table *schema.Table, key []byte) (last []value.Value, isOwnTombstone bool, _ error) {
+	stored, err := r.source.GetRow(table.ID, key)
+	if err != nil {
+		return nil, false, err
+	}
+	timeline, err := r.copyRow(table, key, stored)
+	if err != nil {
+		return nil, false, err
+	}
+	if slices.ContainsFunc(r.row.GetPresence(), func(version merge.Version) bool { return version.Generation != r.row.GetGeneration() }) || !r.row.IsDeleted() ||
+		!slices.ContainsFunc(r.row.GetPresence(), isMove) {
+		r.tombstone = merge.Tombstone{Deletions: timeline.ListRemovalsOfMovedRows()}
+		return nil, false, nil
+	}
+	r.tombstone = timeline.GetTombstone(table)
+	last, err = new(tombstoneReader).getLastValues(table, key, &r.row, &r.tombstone)
+	return last, true, err
+}
+
+// computeEditedReference returns the values of a child that refers to parent. Without a value that fits them it returns nil: the
+// children keep theirs, and break the foreign key.
+func computeEditedReference(key *schema.ForeignKey, parent []value.Value) (edited []value.Value) {
+	if EncodeReferenced(key, parent) != "" {
+		edited, _ = computeChild(key, actionCascade, make([]value.Value, len(key.Child.Columns)), parent)
+	}
+	return edited
 }
 
 // AddParent adds the row that reference refers to, unless one is shown.
@@ -211,6 +254,8 @@ func (r *Restoration) restoreRow(table *schema.Table, key []byte) error {
 	if len(foreignKeys) == 0 || len(contents) == 0 {
 		return nil
 	}
+	r.earlierDeletions = r.tombstone.ListDeletionsOfEarlierRows(&r.row)
+	defer func() { r.earlierDeletions = nil }()
 	last, err := new(tombstoneReader).getLastValues(table, key, &r.row, &r.tombstone)
 	for index := 0; index < len(foreignKeys) && err == nil; index++ {
 		foreignKey := foreignKeys[index]
@@ -222,12 +267,7 @@ func (r *Restoration) restoreRow(table *schema.Table, key []byte) error {
 			err = cmp.Or(err, r.visitChildren(foreignKey, key, reference, nil))
 		}
 		if reference := EncodeReferenced(foreignKey, last); err == nil && !slices.Contains(references, reference) {
-			// Without a value that fits them, the children keep theirs, and break the foreign key.
-			var edited []value.Value
-			if references[0] != "" {
-				edited, _ = computeChild(foreignKey, actionCascade, make([]value.Value, len(foreignKey.Child.Columns)), contents[0])
-			}
-			err = r.visitChildren(foreignKey, key, reference, edited)
+			err = r.visitChildren(foreignKey, key, reference, computeEditedReference(foreignKey, contents[0]))
 		}
 	}
 	return err
@@ -237,10 +277,10 @@ func (r *Restoration) visitParent(key *schema.ForeignKey, reference string) erro
 	if key.Parent == nil {
 		return r.visitor.ReportMissingParent(key)
 	}
-	if RefersToPrimaryKey(key) {
+	isShown := r.restored[restoredValue{key, reference}]
+	if RefersToPrimaryKey(key) && !isShown {
 		return r.visitParentRow(key, reference)
 	}
-	isShown := r.restored[restoredValue{key, reference}]
 	err := r.source.FindRows(key.Parent, key.ParentIndex, []byte(reference), func([]byte) error { isShown = true; return nil })
 	if err != nil || isShown {
 		return err
@@ -260,21 +300,29 @@ func (r *Restoration) visitParent(key *schema.ForeignKey, reference string) erro
 
 // visitChildren restores the results of scanChildren. Unless edited is nil, they get the reference that it has.
 func (r *Restoration) visitChildren(key *schema.ForeignKey, parentKey []byte, reference string, edited []value.Value) error {
-	if reference != "" && !RefersToPrimaryKey(key) {
+	if reference != "" && (!RefersToPrimaryKey(key) || edited != nil) {
 		r.restored[restoredValue{key, reference}] = true
 	}
+	changesKey := edited != nil && slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool {
+		return slices.Contains(key.Child.Primary.Positions, position)
+	})
 	return r.scanChildren(key, parentKey, reference, func(kind searchKind, child candidate) {
-		if child.previousIndex > 0 {
+		var expected string
+		// A commit gives a reference that it writes to the present parent, so it would not show that the child had another.
+		isOfEarlierRow := kind == searchDetachedChildren &&
+			slices.ContainsFunc(child.writers, func(writer causal.Dot) bool { return slices.Contains(r.earlierDeletions, writer) })
+		if child.previousIndex > 0 || changesKey || isOfEarlierRow {
 			r.addProposal(key, kind, child)
 			return
 		} else if kind == searchDeletedChildren {
+			expected = reference
 			r.AddRow(key.Child, child.key)
 		}
 		if edited != nil {
 			child.prior = edited
 		}
 		if child.prior != nil {
-			r.steps = append(r.steps, func() error { return r.visitor.ReattachChild(key, child.key, child.prior) })
+			r.steps = append(r.steps, func() error { return r.visitor.ReattachChild(key, child.key, expected, child.prior) })
 		}
 	})
 }

@@ -55,13 +55,63 @@ func (p *Plan) isRemovedWith(parent, child *plannedRow, key *schema.ForeignKey) 
 	return slices.ContainsFunc(childDots, func(dot causal.Dot) bool { return slices.Contains(parentDots, dot) }), err
 }
 
-// keepChildren makes pending what the removal of parent, which stays shown, did to its children. It returns the changed children.
+// keepChildren makes pending what the removal of parent, which stays shown under its key or another, did to its children. It
+// returns the changed children.
 func (p *Plan) keepChildren(parent *plannedRow, planners *rowPlanners) (kept []*plannedRow, err error) {
-	for keyIndex, key := range parent.table.ReferencedBy {
-		if parent.referenced == nil || parent.referenced[keyIndex] == "" {
+	referenced, err := p.listReferencedByMovedRow(parent)
+	if parent.isRemovalPending && parent.referenced != nil {
+		referenced = append(referenced, parent.referenced)
+	}
+	for index := 0; index < len(referenced) && err == nil; index++ {
+		var children []*plannedRow
+		children, err = p.keepChildrenOf(parent, referenced[index], planners)
+		kept = append(kept, children...)
+	}
+	return kept, err
+}
+
+// listReferencedByMovedRow returns a plannedRow.referenced for each key that the row has which left the key of parent, unless
+// the plan removes it there.
+func (p *Plan) listReferencedByMovedRow(parent *plannedRow) (referenced [][]string, err error) {
+	if !parent.isMovedRowKept {
+		return nil, nil
+	}
+	planner := p.newRowPlanner(parent.table)
+	defer planner.close(&err)
+	stored, err := planner.rows.GetRow(parent.Key)
+	if err != nil {
+		return nil, err
+	}
+	var source merge.Row // stored is valid only until the next read
+	if err := source.Decode(stored.Append(nil)); err != nil {
+		return nil, err
+	}
+	keys, err := source.FindMovedKeys(parent.Key, planner.rows.GetRow)
+	for _, key := range keys {
+		if planned := p.findRow(parent.table.ID, []byte(key)); planned != nil && planned.removesRow {
 			continue
 		}
-		err := p.view.FindRows(key.Child, key.ChildIndex, []byte(parent.referenced[keyIndex]), func(childKey []byte) error {
+		moved, err := planner.rows.GetRow([]byte(key))
+		if err != nil {
+			return nil, err
+		}
+		values, err := planner.projection.GetValues(parent.table, []byte(key), moved)
+		if err != nil {
+			return nil, err
+		} else if values != nil {
+			referenced = append(referenced, planner.encodeReferenced(values))
+		}
+	}
+	return referenced, err
+}
+
+// keepChildrenOf is keepChildren for the children of referenced, which is parallel to the foreign keys that refer to parent.
+func (p *Plan) keepChildrenOf(parent *plannedRow, referenced []string, planners *rowPlanners) (kept []*plannedRow, err error) {
+	for keyIndex, key := range parent.table.ReferencedBy {
+		if referenced[keyIndex] == "" {
+			continue
+		}
+		err := p.view.FindRows(key.Child, key.ChildIndex, []byte(referenced[keyIndex]), func(childKey []byte) error {
 			child := p.findRow(key.Child.ID, childKey)
 			if child == nil {
 				return nil
@@ -81,7 +131,7 @@ func (p *Plan) keepChildren(parent *plannedRow, planners *rowPlanners) (kept []*
 
 // restrictChild keeps child, or its reference by key, if the removal of parent takes it away. It reports whether it did.
 func (p *Plan) restrictChild(parent, child *plannedRow, key *schema.ForeignKey) (isKept bool, err error) {
-	if child.isDeleted() && !child.isMoved && !child.limits.KeepsShown {
+	if (child.isDeleted() && !child.isMoved || child.isReplaced) && !child.limits.KeepsShown {
 		isKept, err = p.isRemovedWith(parent, child, nil)
 		child.limits.KeepsShown = isKept
 	} else if index := slices.Index(child.table.ForeignKeys, key); child.isShown && index >= 0 && child.references[index] == "" &&

@@ -51,7 +51,7 @@ func (p *Plan) keepRelatedRows(ctx context.Context, planners *rowPlanners) (err 
 					required = append(required, target)
 				}
 			}
-			if row.isRemovalPending {
+			if row.isRemovalPending || row.isMovedRowKept {
 				keptParents = append(keptParents, row)
 			}
 		}

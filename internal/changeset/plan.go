@@ -60,10 +60,12 @@ type plannedRow struct {
 	wasShown, isShown bool
 	// removesRow is true if the operation deletes the row, repeats its deletion, or passes its key to another row.
 	removesRow bool
-	// isMoved is true if the row is deleted by a primary key update, and isRemovalPending as in merge.Draft.
-	isMoved, isRemovalPending bool
-	limits                    merge.ChangeLimits
-	fingerprint               uint64 // of the stored row
+	// isReplaced is true if the operation passes the key of a shown row to another, and does not move the former.
+	isReplaced bool
+	// isMoved is true if the row is deleted by a primary key update, and the others are as in merge.Draft.
+	isMoved, isRemovalPending, isMovedRowKept bool
+	limits                                    merge.ChangeLimits
+	fingerprint                               uint64 // of the stored row
 	// references is parallel to table.ForeignKeys: the value that the row refers to afterwards.
 	// referenced and referencedAfter are parallel to table.ReferencedBy: the value by which children refer
 	// to the row before the change, if it was shown then, and after it. A value is empty if it has a NULL.
@@ -176,6 +178,9 @@ func (p *rowPlanner) planRow(row *plannedRow) error {
 	p.plan.operationBytes.Add(-int64(len(row.operation)))
 	row.wasShown, row.isShown, row.operation, row.removesRow = stored.IsShown(), p.draft.GetRow().IsShown(), nil, false
 	row.isMoved, row.isRemovalPending = isMove(p.draft.GetRow()), row.wasShown && p.draft.IsRemovalPending()
+	row.isReplaced = row.wasShown && row.isShown && p.draft.GetRow().GetGeneration() != stored.GetGeneration() &&
+		p.draft.GetRow().Versions[0].GetOwnMove() == nil
+	row.isMovedRowKept = len(p.table.ReferencedBy) > 0 && p.draft.IsMovedRowKept()
 	if p.draft.BuildOperation(&p.operation) {
 		highest := p.operation.Writes[0]
 		row.removesRow = !row.isShown && highest.Column == commit.PresenceColumn && highest.Priority != commit.Pending ||

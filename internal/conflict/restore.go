@@ -112,13 +112,13 @@ func (r *resolution) acceptParent(key *schema.ForeignKey, reference []byte, chil
 	return err
 }
 
-func (r restorer) ReattachChild(key *schema.ForeignKey, childKey []byte, prior []value.Value) error {
+func (r restorer) ReattachChild(key *schema.ForeignKey, childKey []byte, expected string, prior []value.Value) error {
 	child, err := r.loadRow(key.Child, childKey)
 	if err != nil {
 		return err
 	}
 	before, err := child.getValues()
-	if before == nil {
+	if before == nil || cascade.EncodeReference(key, before) != expected {
 		return err
 	}
 	after := slices.Clone(before)

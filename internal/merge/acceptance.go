@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/schema"
 )
 
 // An acceptance is an affirmation with marks. It makes a row a child of other parents than the authors of its
@@ -90,6 +91,32 @@ func (d *Draft) mergeAcceptance(change *BranchChange) {
 	if change.After.HasReferenceMarks() {
 		d.AcceptParents(listAcceptedParents(selectGeneration(change.ListAdded(commit.PresenceColumn), change.After.GetGeneration()))...)
 	}
+}
+
+// contestEqualReferences opens a foreign_key conflict for each reference that the step wrote as a pending version with the shown
+// value, if the branch meant another parent. No update conflict holds such a version.
+func (d *Draft) contestEqualReferences(change *BranchChange) {
+	if !d.row.IsShown() || !d.row.HasReferenceMarks() {
+		return
+	}
+	accepted := d.listAcceptedParents()
+	var contested ReferenceMarks
+	for _, column := range d.table.Columns {
+		added, shown := change.ListAdded(column.ID), d.row.FindShown(d.table, column)
+		if len(added) == 0 || added[0].Priority == commit.Pending || shown == nil || shown.isDrafted() ||
+			slices.ContainsFunc(d.table.Columns, func(member *schema.Column) bool {
+				return isInGroupOf(member, column) && d.row.isUpdateConflict(member, d.row.GetRegister(member.ID))
+			}) {
+			continue
+		}
+		for _, mark := range ReferenceMarks(nil).addAgreedMarks([]Version{*shown, added[0]}) {
+			isAccepted := slices.ContainsFunc(added[0].getMarks().SelectSubject(mark.Subject), func(meant commit.Mark) bool { return slices.Contains(accepted, meant) })
+			if mark.Identity == noIdentity && !isAccepted {
+				contested = contested.addMarks(mark)
+			}
+		}
+	}
+	d.AcceptParents(contested...)
 }
 
 func (c *BranchChange) changesAcceptedParents() bool {

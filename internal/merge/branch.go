@@ -31,7 +31,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	switch wasShown, isShown := change.Before.IsShown(), change.After.IsShown(); {
 	case wasShown && !isShown, change.RepeatsDeletion():
 		d.mergeDeletion(change)
-	case isReplacement && (!d.row.IsShown() || d.isEditedSince(d.generation)), !wasShown && isShown && d.isDeletedSince():
+	case isReplacement && (!d.row.IsShown() || d.limits.KeepsShown || d.isEditedSince(d.generation)), !wasShown && isShown && d.isDeletedSince():
 		d.mergeOutrankedRow(change)
 		if isReplacement {
 			pendingReplacement, d.isRemovalPending = change.After.Versions[0].Value, true
@@ -43,6 +43,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	default:
 		d.supersedeExpected(change.changesCell)
 		d.writeBranchCells(change, d.row.IsDeleted())
+		d.contestEqualReferences(change)
 		d.mergeRespelling(change)
 		if !wasShown && isShown && change.isAnotherRow() && d.row.IsShown() {
 			d.completeBranchInsert(change, false)

@@ -24,7 +24,7 @@ const (
 
 // ChangeLimits is what the other rows of a revert or branch change require of one row.
 type ChangeLimits struct {
-	// KeepsShown makes a deletion of the row pending, and KeptColumns the values written to these columns and their groups.
+	// KeepsShown makes a deletion or replacement of the row pending, and KeptColumns the values written to these columns and their groups.
 	KeepsShown  bool
 	KeptColumns []commit.ColumnID
 	// DeletionOrigin, unless zero, is the origin of a deletion of the row.
@@ -36,6 +36,14 @@ func (d *Draft) SetLimits(limits ChangeLimits) { d.limits = limits }
 
 // IsRemovalPending reports whether the row stays shown although a step would have deleted or replaced it.
 func (d *Draft) IsRemovalPending() bool { return d.isRemovalPending && d.row.IsShown() }
+
+// IsMovedRowKept reports whether the removal that a step would have made is pending, at a key that a row has left for another.
+func (d *Draft) IsMovedRowKept() bool {
+	return slices.ContainsFunc(d.stored.GetPresence(), func(version Version) bool { return version.GetOwnMove() != nil }) &&
+		(d.isRemovalPending || slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool {
+			return version.isDrafted() && version.Priority == commit.Pending && version.IsDeletion()
+		}))
+}
 
 func (d *Draft) isKeptColumn(id commit.ColumnID) bool {
 	return slices.ContainsFunc(d.limits.KeptColumns, func(keptID commit.ColumnID) bool {

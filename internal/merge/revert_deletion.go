@@ -11,7 +11,7 @@ import (
 
 // revertReplacement returns the key to its previous row. If the new row was changed since, it stays whole.
 func (d *Draft) revertReplacement(target *Effect) {
-	if !d.row.IsShown() || d.isEditedSince(d.generation) {
+	if !d.row.IsShown() || d.limits.KeepsShown || d.isEditedSince(d.generation) {
 		// The moved row returns under its previous key, so a conflict holds its removal from this one.
 		if target.MovedFrom != nil && (!d.row.IsShown() || d.adoptedGeneration == target.Written.GetGeneration()) {
 			d.proposePresence(Version{Value: d.addReverseMove(d.row.Versions[0].Value, true, target)})
@@ -54,10 +54,15 @@ func (v *Version) hasOtherMove(target *Effect) bool {
 // Another commit's deletion that such a version stands for is written again.
 func (d *Draft) supersedeDeletion(target *Effect) (isUndone bool) {
 	isReplaced := !slices.ContainsFunc(d.row.GetPresence(), func(version Version) bool { return version.Dot == target.Dot && version.isEffectiveDeletion() })
+	// A target that only withdrew a pending presence was made beside the earlier deletions, and repeats none of them.
+	isWithdrawal := len(target.Superseded.GetPresence()) > 0 && len(target.Superseded.listArrivals()) == 0
+	isEqualRevert := func(version *Version) bool {
+		return target.Kind == commit.KindRevert && version.Kind == commit.KindRevert && (!isWithdrawal || version.Clock > target.Clock)
+	}
 	var others []Version
 	d.supersede(func(version *Version) bool {
 		isSuperseded := !isColumn(version.Column) && version.isEffectiveDeletion() && (version.Dot == target.Dot ||
-			!version.hasOtherMove(target) && (isReplaced && version.mayRepeatDeletion() || target.Kind == commit.KindRevert && version.Kind == commit.KindRevert))
+			!version.hasOtherMove(target) && (isReplaced && version.mayRepeatDeletion() || isEqualRevert(version)))
 		if isSuperseded && version.Dot != target.Dot {
 			for _, other := range d.listOtherDeletions(*version, target) {
 				other.Value = version.Value

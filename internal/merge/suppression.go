@@ -64,6 +64,20 @@ func (r *Row) ListSuppressingVersions() []Version {
 	})
 }
 
+// ListRemovalsOfMovedRows returns, as Tombstone.Deletions does, the commits that deleted or replaced a row which a concurrent commit
+// took to another key.
+func (t *Timeline) ListRemovalsOfMovedRows() (removals []causal.Dot) {
+	for _, version := range (&Row{Versions: t.listVersions()}).GetPresence() {
+		if version.Priority != commit.Pending && version.GetOwnMove() == nil && slices.ContainsFunc(t.row.GetPresence(), func(move Version) bool {
+			generation, destination := move.getMovedGeneration()
+			return destination != nil && (&Row{Versions: []Version{version}}).countRemovedRows() == generation+1
+		}) {
+			removals = append(removals, version.Dot, version.GetOrigin())
+		}
+	}
+	return removals
+}
+
 // FindSuppressedKeys returns the keys of the rows that r, the row at key, suppresses. getRow needs to return only presence versions, valid until
 // its next call.
 func (r *Row) FindSuppressedKeys(key []byte, getRow func(key []byte) (*Row, error)) (keys []string, _ error) {
@@ -74,31 +88,56 @@ func (r *Row) FindSuppressedKeys(key []byte, getRow func(key []byte) (*Row, erro
 		if !slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.removesMovedRow(&move) }) {
 			continue
 		}
-		generation, destination := move.getMovedGeneration()
-		sources := ReferenceMarks{{Subject: sourceSubject, Identity: GetDefaultIdentity(key, generation)}}
-		for _, mark := range move.getMarks().SelectSubject(departureSubject) {
-			sources = append(sources, commit.Mark{Subject: sourceSubject, Identity: mark.Identity - generation})
+		arrivals, err := move.findArrivals(key, getRow)
+		if err != nil {
+			return nil, err
 		}
-		// The row can have moved on, any number of times.
-		isVisited := map[string]bool{string(destination): true}
-		for candidates := []string{string(destination)}; len(candidates) > 0; candidates = candidates[1:] {
-			moved, err := getRow([]byte(candidates[0]))
-			if err != nil {
-				return nil, err
-			}
-			if moved.isArrivalOf(&move, sources, candidates[0] == string(destination)) {
-				keys = append(keys, candidates[0])
-				continue
-			}
-			for _, next := range moved.GetPresence() {
-				if _, nextKey := next.getMovedGeneration(); nextKey != nil && !isVisited[string(nextKey)] {
-					isVisited[string(nextKey)], candidates = true, append(candidates, string(nextKey))
-				}
-			}
-		}
+		keys = append(keys, arrivals...)
 	}
 	slices.Sort(keys)
 	return slices.Compact(keys), nil
+}
+
+// FindMovedKeys returns the keys of the row that last left key, if that is the key's latest row or the one before it. getRow is as in
+// FindSuppressedKeys.
+func (r *Row) FindMovedKeys(key []byte, getRow func(key []byte) (*Row, error)) (keys []string, _ error) {
+	for _, move := range r.GetPresence() {
+		if move.Priority != commit.Pending && move.GetOwnMove() != nil {
+			arrivals, err := move.findArrivals(key, getRow)
+			if err != nil {
+				return nil, err
+			}
+			keys = append(keys, arrivals...)
+		}
+	}
+	return keys, nil
+}
+
+// findArrivals returns the keys that show the row which v, a presence version, took away from key.
+func (v *Version) findArrivals(key []byte, getRow func(key []byte) (*Row, error)) (keys []string, _ error) {
+	generation, destination := v.getMovedGeneration()
+	sources := ReferenceMarks{{Subject: sourceSubject, Identity: GetDefaultIdentity(key, generation)}}
+	for _, mark := range v.getMarks().SelectSubject(departureSubject) {
+		sources = append(sources, commit.Mark{Subject: sourceSubject, Identity: mark.Identity - generation})
+	}
+	// The row can have moved on, any number of times.
+	isVisited := map[string]bool{string(destination): true}
+	for candidates := []string{string(destination)}; len(candidates) > 0; candidates = candidates[1:] {
+		moved, err := getRow([]byte(candidates[0]))
+		if err != nil {
+			return nil, err
+		}
+		if moved.isArrivalOf(v, sources, candidates[0] == string(destination)) {
+			keys = append(keys, candidates[0])
+			continue
+		}
+		for _, next := range moved.GetPresence() {
+			if _, nextKey := next.getMovedGeneration(); nextKey != nil && !isVisited[string(nextKey)] {
+				isVisited[string(nextKey)], candidates = true, append(candidates, string(nextKey))
+			}
+		}
+	}
+	return keys, nil
 }
 
 // isArrivalOf reports whether r is shown, and only the row that move took away holds its key: each write of its presence

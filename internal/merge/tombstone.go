@@ -76,6 +76,17 @@ func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
 	return tombstone
 }
 
+// ListDeletionsOfEarlierRows returns the commits whose deletions in row, with their origins, removed an earlier row with the key
+// than that of the tombstone.
+func (t *Tombstone) ListDeletionsOfEarlierRows(row *Row) (deletions []causal.Dot) {
+	for _, version := range row.GetPresence() {
+		if version.isEffectiveDeletion() && version.Generation < t.generation {
+			deletions = append(deletions, version.Dot, version.GetOrigin())
+		}
+	}
+	return deletions
+}
+
 // hasOutlivedRow reports whether presence is a live version without values, such as an affirmation, whose row was
 // discarded or replaced. removed and discarded are the results of collectRemoved.
 func (t *Timeline) hasOutlivedRow(table *schema.Table, presence *Version, removed, discarded *Row) bool {
