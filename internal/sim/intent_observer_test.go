@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"unicode"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,7 +25,17 @@ type observation struct {
 	dosages [][2]int
 }
 
-func observeStore(t testing.TB, source *store.Store) *observation {
+// keyColumns are the columns that keys and constraints are about. Their values repeat, so the oracle does not follow them.
+var keyColumns = []string{"id", "ward", "code", "patient", "visit"}
+
+// referencedKey is a value that a foreign key can refer to. A ward is its tens digit.
+type referencedKey struct {
+	childTable string
+	number     int
+}
+
+func (h *intentHistory) observeStore(source *store.Store) *observation {
+	t := h.t
 	snapshot, observed := readSnapshot(t, source), &observation{Observation: intent.Observation{Columns: map[intent.Column]bool{}}}
 	for _, table := range snapshot.Catalog.Databases[0].Tables {
 		observed.Columns[intent.Column{Table: table.Name}] = true
@@ -32,27 +43,31 @@ func observeStore(t testing.TB, source *store.Store) *observation {
 			observed.Columns[intent.Column{Table: table.Name, Name: column.Name}] = true
 		}
 	}
-	patientTags := map[int]int{}
+	parentTags := map[referencedKey][]int{}
 	for _, id := range slices.SortedFunc(maps.Keys(snapshot.Rows), reference.CompareRowIDs) {
 		table, numbers := snapshot.Catalog.Tables[id.Table], map[string]int{}
 		for position, shown := range snapshot.Rows[id] {
 			if name := table.Columns[position].Name; !shown.IsNull() {
-				if numbers[name] = int(shown.GetInteger()); position >= firstFollowedPosition {
+				if numbers[name] = parseDigits(shown.String()); !slices.Contains(keyColumns, name) {
 					observed.Cells = append(observed.Cells, intent.Cell{Value: newValue(table.Name, name, numbers[name]), Key: numbers["id"], Tag: numbers["tag"]})
 				}
 			}
 		}
 		require.NotZero(t, numbers["tag"], "row %s has no tag", snapshot.DescribeRow(id))
 		observed.dosages = append(observed.dosages, [2]int{numbers["drug"], numbers["dose"]})
-		if table.Name == "visits" {
+		if table.Name != "patients" {
 			child := intent.Cell{Value: newValue(table.Name, "tag", numbers["tag"]), Key: numbers["id"], Tag: numbers["tag"]}
-			observed.References = append(observed.References, intent.Reference{Child: child, ParentKey: numbers["patient"]})
-		} else {
-			patientTags[numbers["id"]] = numbers["tag"]
+			observed.References = append(observed.References, intent.Reference{Child: child, ParentKey: 10*numbers["ward"] + numbers["patient"] + numbers["visit"]})
 		}
+		key := map[string]referencedKey{
+			"patients": {"visits", 10*numbers["ward"] + numbers[h.workload.getReferencedColumn()]}, "visits": {"samples", numbers["id"]},
+		}[table.Name]
+		parentTags[key] = append(parentTags[key], numbers["tag"])
 	}
-	for index, visit := range observed.References {
-		observed.References[index].ParentTag = patientTags[visit.ParentKey]
+	for index, child := range observed.References {
+		if tags := parentTags[referencedKey{child.Child.Table, child.ParentKey}]; len(tags) == 1 {
+			observed.References[index].ParentTag = tags[0]
+		}
 	}
 	view := source.AcquireView()
 	defer view.Release()
@@ -61,6 +76,16 @@ func observeStore(t testing.TB, source *store.Store) *observation {
 		observed.listed, observed.Conflicts = append(observed.listed, open), append(observed.Conflicts, observeConflict(t, open))
 	}
 	return observed
+}
+
+// parseDigits returns the number that the digits in text form, so that a value is recognized under any column type.
+func parseDigits(text string) (number int) {
+	for _, character := range text {
+		if unicode.IsDigit(character) {
+			number = 10*number + int(character-'0')
+		}
+	}
+	return number
 }
 
 func newValue(table, column string, number int) intent.Value {
@@ -72,7 +97,7 @@ func observeConflict(t testing.TB, open conflict.Conflict) intent.Conflict {
 	var detail struct {
 		Versions []struct {
 			Column      string
-			Value       int
+			Value       json.RawMessage
 			GroupValues map[string]int `json:"group_values"`
 		}
 	}
@@ -80,11 +105,12 @@ func observeConflict(t testing.TB, open conflict.Conflict) intent.Conflict {
 	require.NoError(t, json.Unmarshal(open.Detail, &detail))
 	observed := intent.Conflict{Kind: open.Kind, Table: open.Table, Key: append(key, 0)[0]}
 	for _, version := range detail.Versions {
-		observed.Values = append(observed.Values, newValue(open.Table, version.Column, version.Value))
+		observed.Values = append(observed.Values, newValue(open.Table, version.Column, parseDigits(string(version.Value))))
 		for column, number := range version.GroupValues {
 			observed.Values = append(observed.Values, newValue(open.Table, column, number))
 		}
 	}
+	observed.Values = slices.DeleteFunc(observed.Values, func(held intent.Value) bool { return slices.Contains(keyColumns, held.Name) })
 	return observed
 }
 

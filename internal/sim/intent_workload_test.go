@@ -12,13 +12,33 @@ CREATE TABLE patients (id INT PRIMARY KEY, code INT UNIQUE, tag INT, note INT, s
 CREATE TABLE visits (id INT PRIMARY KEY, patient INT, tag INT, note INT,
 	FOREIGN KEY (patient) REFERENCES patients (id) ON DELETE CASCADE ON UPDATE CASCADE)`
 
-// firstFollowedPosition is that of the tag. The column before it is the one that a constraint is about.
-const firstFollowedPosition = 2
+// intentWorkload generates the SQL of a history.
+type intentWorkload interface {
+	getSchema() string
+	// getReferencedColumn returns the column of patients that visits.patient refers to.
+	getReferencedColumn() string
+	// getLeafTable returns the table that no foreign key refers to.
+	getLeafTable() string
+	// generateInitialRow returns what follows INSERT for the row with index, or "" after the last.
+	generateInitialRow(index int) string
+	generateWrite() (script, computedColumn string)
+}
 
 // statementGenerator generates SQL over few keys, in which no value occurs twice.
 type statementGenerator struct {
 	random    *rand.Rand
 	lastValue int
+}
+
+func (g *statementGenerator) getSchema() string           { return intentSchema }
+func (g *statementGenerator) getReferencedColumn() string { return "id" }
+func (g *statementGenerator) getLeafTable() string        { return "visits" }
+
+func (g *statementGenerator) generateInitialRow(index int) string {
+	if tables := []string{"patients", "visits"}; index < 2*len(tables) {
+		return g.generateRow(tables[index/2], 1+index%2)
+	}
+	return ""
 }
 
 // drawValue leaves room below each value for its decrements.

@@ -43,6 +43,12 @@ func (s Step) addCopies(resolved []Conflict) {
 	for _, cell := range s.After.Cells {
 		if cell.Name == tagColumn && !slices.Contains(s.Before.Cells, cell) && len(s.listKnown(s.departures, cell)) > 0 {
 			s.copies = append(s.copies, keyChange{Cell: cell, author: s.Request})
+			if slices.ContainsFunc(s.cascades, func(cascade cascadeFact) bool {
+				return cascade.ParentTag == cell.Tag && !slices.Contains(cascade.parentKeys, cell.Key) && s.Knows(cascade.author) &&
+					slices.ContainsFunc(s.listKnown(s.departures, cell), func(move keyChange) bool { return slices.Contains(cascade.parentKeys, move.destination) })
+			}) {
+				s.returnsWithoutChildren = append(s.returnsWithoutChildren, rowDecision{cell.Tag, s.Request})
+			}
 		}
 	}
 	for _, move := range s.departures {

@@ -7,12 +7,18 @@ import (
 
 // Request is one acknowledged request. A node knows it if it holds its commit.
 type Request struct {
+	// IsOnBranch is true if the request reaches a node only through a merge.
+	IsOnBranch        bool
+	isWrite, isRevert bool
 	// values holds what the request wrote, and priors the cells that it overwrote or deleted.
 	values []Value
 	priors []Cell
 	// heldFacts lists, for a revert, the facts that conflicts held before it. Undoing it does not end them.
 	heldFacts []*fact
 }
+
+// IsRevert reports whether the request was recorded by RecordRevert.
+func (r *Request) IsRevert() bool { return r.isRevert }
 
 // Knowledge reports whether a node or branch holds the commit of a request.
 type Knowledge func(*Request) bool
@@ -55,8 +61,9 @@ func (f *fact) String() string {
 // Oracle holds the facts of one history. Its zero value is ready.
 type Oracle struct {
 	facts []*fact
-	// keys lists each key that a row has been shown under.
-	keys map[int][]int
+	// keys lists each key that a row has been shown under, and tables holds its table.
+	keys   map[int][]int
+	tables map[int]string
 	// sameRows joins the tags that competed in one conflict, as after two inserts of one key. They are one row.
 	sameRows map[int]int
 	// drops lists the requests that dropped the column or table of a value while their authors saw it, or discarded it.
@@ -67,6 +74,16 @@ type Oracle struct {
 	// departures holds the tag cells whose row left their key for another.
 	departures []keyChange
 	references []*referenceFact
+	// writtenReferences holds each reference that a transaction or a resolution gave a child.
+	writtenReferences []Reference
+	// nodeReferences holds each that a node has shown.
+	nodeReferences []Reference
+	// reattachments holds the references that a resolution gave to detached children.
+	reattachments []referenceFact
+	cascades      []cascadeFact
+	// decisions holds the children that a request changed apart from their parent. returnsWithoutChildren holds the rows that
+	// returned although their deletion stands.
+	decisions, returnsWithoutChildren []rowDecision
 }
 
 func (o *Oracle) getRow(tag int) int {
@@ -78,11 +95,11 @@ func (o *Oracle) getRow(tag int) int {
 
 func (o *Oracle) learnRows(shown *Observation) {
 	if o.keys == nil {
-		o.keys, o.sameRows = map[int][]int{}, map[int]int{}
+		o.keys, o.tables, o.sameRows = map[int][]int{}, map[int]string{}, map[int]int{}
 	}
 	for _, cell := range shown.Cells {
 		if !slices.Contains(o.keys[cell.Tag], cell.Key) {
-			o.keys[cell.Tag] = append(o.keys[cell.Tag], cell.Key)
+			o.keys[cell.Tag], o.tables[cell.Tag] = append(o.keys[cell.Tag], cell.Key), cell.Table
 		}
 	}
 	for _, open := range shown.Conflicts {
@@ -121,7 +138,7 @@ func (o *Oracle) Check(shown *Observation, knows Knowledge) (losses []string) {
 			}
 		}
 	}
-	return append(losses, o.checkReferences(shown, knows)...)
+	return slices.Concat(losses, o.checkReferences(shown, knows), o.checkCascades(shown, knows))
 }
 
 // drop ends the facts that are equal to one, whoever repeats it. If needsRow is true, the row was in a delete

@@ -71,9 +71,31 @@ func (s Step) addLocations(isWrite bool) {
 	}
 }
 
+// addPriors records the cells that the request overwrote or deleted. One that a revert, merge or resolution only moved to a
+// conflict is left out, since a later resolution can discard it.
+func (s Step) addPriors() {
+	for _, cell := range s.Before.Cells {
+		// A resolution can have given another row the same value.
+		if s.isRemoved(cell.Value) && !slices.Contains(s.After.Cells, cell) && (s.Request.isWrite || s.After.countHeld(cell.Value) == 0) {
+			s.Request.priors = append(s.Request.priors, cell)
+		}
+	}
+}
+
+// isUnfitValueAssigned reports whether the request assigned the cell whose value a schema conflict held for known.
+func (s Step) isUnfitValueAssigned(known *fact) bool {
+	return known.kind == factValue && slices.ContainsFunc(s.listNewCells(), func(cell Cell) bool {
+		return cell.Column == known.Column && slices.Contains(s.Before.listKeys(cell.Tag), cell.Key) &&
+			slices.ContainsFunc(s.Before.Conflicts, func(open Conflict) bool {
+				return open.Kind == "schema" && open.Key == cell.Key && slices.Contains(open.Values, known.Value)
+			})
+	})
+}
+
 // RecordAny notes what every kind of request can do: change the key of a row, remove a row with its dropped
 // values, and drop tables and columns.
 func (s Step) RecordAny() {
+	s.addPriors()
 	s.recordReferences(false)
 	s.addDepartures()
 	s.replaceFacts(func(known *fact) bool { return known.kind == factValue && s.isRelocated(known) })
@@ -93,22 +115,19 @@ func (s Step) RecordAny() {
 
 // RecordWrite records a transaction, which computed the values of computedColumn from their previous ones.
 func (s Step) RecordWrite(computedColumn string) {
+	s.Request.isWrite = true
 	s.learnRows(s.After)
 	s.recordAcceptances(nil)
 	s.recordReferences(true)
 	s.addDepartures()
 	s.replaceFacts(func(known *fact) bool {
-		return known.kind == factValue && s.isRemoved(known.Value) || s.isRelocated(known) || s.isSwappedWithCopy(known)
+		return known.kind == factValue && s.isRemoved(known.Value) || s.isRelocated(known) || s.isSwappedWithCopy(known) || s.isUnfitValueAssigned(known)
 	})
 	for _, cell := range s.listNewCells() {
 		s.addFact(factValue, cell).isComputed = cell.Name == computedColumn
 	}
-	for _, cell := range s.Before.Cells {
-		// A resolution can have given another row the same value.
-		if s.isRemoved(cell.Value) && !slices.Contains(s.After.Cells, cell) {
-			s.Request.priors = append(s.Request.priors, cell)
-		}
-	}
+	s.recordCascades()
+	s.addWrittenReferences()
 	s.addLocations(true)
 }
 
@@ -127,6 +146,9 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell) {
 	})
 	newCells := s.listNewCells()
 	s.addCopies(resolved)
+	s.recordCascades()
+	s.addWrittenReferences()
+	s.recordDecisions(resolved)
 	s.recordAcceptances(resolved)
 	for _, cell := range s.After.Cells {
 		if slices.Contains(newCells, cell) || slices.ContainsFunc(resolved, func(open Conflict) bool {
@@ -140,6 +162,8 @@ func (s Step) RecordResolution(resolved []Conflict, kept []Cell) {
 			s.replaceReferences(reference.Child.Tag)
 		}
 	}
+	s.discardHiddenReferences(resolved)
+	s.recordDuplicateDeletion()
 	for _, cell := range kept {
 		s.replaceReferences(cell.Tag)
 		s.addFact(factKept, cell)
@@ -152,10 +176,13 @@ func (s Step) isErasureAccepted(known *fact) bool {
 	return !s.Before.Columns[known.Column] && s.After.Columns[known.Column] && slices.ContainsFunc(known.erasedBy, s.Knows)
 }
 
-// RecordRevert records the revert of target. It can remove only what target wrote, and must put back what a
-// transaction overwrote.
+// RecordRevert records the revert of target. It can remove only what target wrote, and must put back what it
+// overwrote on the node.
 func (s Step) RecordRevert(targets ...*Request) {
+	s.Request.isRevert = true
+	s.recordCascades()
 	for _, target := range targets {
+		s.recordRevertedRows(target)
 		for _, reference := range s.references {
 			if reference.author == target {
 				reference.replacedBy = append(reference.replacedBy, s.Request)
@@ -176,11 +203,13 @@ func (s Step) RecordRevert(targets ...*Request) {
 			s.addFact(factValue, cell)
 		}
 	}
-	if len(targets) == 1 {
-		for _, cell := range targets[0].priors {
-			if s.After.Columns[cell.Column] {
+	for _, target := range targets {
+		for _, cell := range target.priors {
+			switch {
+			case slices.ContainsFunc(targets, func(other *Request) bool { return other != target && slices.Contains(other.values, cell.Value) }):
+			case s.After.Columns[cell.Column]:
 				s.addFact(factValue, cell)
-			} else {
+			default:
 				s.Request.values = append(s.Request.values, cell.Value)
 			}
 		}
@@ -206,6 +235,11 @@ func (s Step) RecordMerge() {
 
 // RecordErasure records the erasure of the dropped data of table.
 func (s Step) RecordErasure(table string) {
+	for tag, tagTable := range s.tables {
+		if tagTable == table && !s.Before.Columns[Column{Table: table}] {
+			s.decisions = append(s.decisions, rowDecision{tag, s.Request})
+		}
+	}
 	for _, known := range s.listKnownFacts() {
 		if known.Table == table && !s.Before.Columns[known.Column] && s.isDropped(known, s.Before, s.Knows) {
 			known.erasedBy = append(known.erasedBy, s.Request)
