@@ -4,10 +4,10 @@ A model that corrected SQL types noticed it. `CONCAT` returned `1.5` for `1.50`.
 
 **Cause.** The library's types cannot carry the scale, and only result columns were padded to it.
 
-**Fix.** One function derives the scale of an expression from that of its columns. Result columns, string functions, checks, generated columns and triggers use it. A constant that is compared with a `FLOAT(M,D)` becomes the number that the column would store.
+**Fix.** One function derives the scale of an expression from that of its columns. Result columns, string functions, checks, generated columns and triggers use it. A comparison rounds such an operand to its scale. A constant instead becomes the number that the column would store, so that an index still serves it.
 
 **Failed attempt.** Padding a value that is assigned to a text column differed from MariaDB, which copies the plain number, and was removed.
 
 **Test.** `TestFloatKeepsItsScale`.
 
-**Cost.** An existing check or generated column that reads such a column as text, or compares it with a constant, can change its result at the upgrade, alike on every node. Speed was not measured.
+**Cost.** An existing check or generated column that reads such a column as text, or compares it, can change its result at the upgrade, alike on every node. Speed was not measured.

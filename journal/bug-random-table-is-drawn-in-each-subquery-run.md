@@ -8,4 +8,4 @@ The fix of [the random sample](bug-random-sample-is-drawn-for-each-row.md) left 
 
 **Test.** `TestRandomTableIsComputedOnce`.
 
-**Cost.** Such a table is computed whole, even under an outer `LIMIT`, and counts against the statement's memory. Speed was not measured.
+**Cost.** In a statement with a join or subquery, such a table is computed whole, even under an outer `LIMIT`, and counts against the statement's memory. Speed was not measured.

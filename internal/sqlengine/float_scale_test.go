@@ -11,12 +11,15 @@ func TestFloatKeepsItsScale(t *testing.T) {
 		CREATE VIEW doubled AS SELECT amount * 2 AS amount FROM doses;
 		CREATE TRIGGER annotate BEFORE UPDATE ON doses FOR EACH ROW SET NEW.note = CONCAT(OLD.total, '>', NEW.total)`)
 	for script, expected := range map[string]string{
-		"SELECT label, CONCAT(whole), CONCAT(plain), CAST(amount AS CHAR), LPAD(total, 7, 0) FROM doses":      "1.10 mg 12345678 1.5 1.10 002.500",
-		"SELECT LENGTH(amount), amount LIKE '1.10', COALESCE(amount, 'none'), QUOTE(total) FROM doses":        "4 1 1.10 '2.500'",
-		"SELECT amount * 2, amount + total, amount / 2, -amount, IFNULL(amount, 0), total + plain FROM doses": "2.20 3.600 0.550000 -1.10 1.10 4",
-		"SELECT SUM(amount), CONCAT(AVG(amount)), GROUP_CONCAT(amount ORDER BY total) FROM doses":             "1.10 1.100000 1.10",
-		"SELECT CONCAT(SUM(amount) OVER ()), CONCAT((SELECT MAX(total) FROM doses)) FROM doses":               "1.10 2.500",
-		"SELECT CONCAT(amount) FROM doubled": "2.20",
+		"SELECT label, CONCAT(whole), CONCAT(plain), CAST(amount AS CHAR), LPAD(total, 7, 0) FROM doses":                "1.10 mg 12345678 1.5 1.10 002.500",
+		"SELECT LENGTH(amount), amount LIKE '1.10', COALESCE(amount, 'none'), QUOTE(total) FROM doses":                  "4 1 1.10 '2.500'",
+		"SELECT amount * 2, amount + total, amount / 2, -amount, IFNULL(amount, 0), total + plain FROM doses":           "2.20 3.600 0.550000 -1.10 1.10 4",
+		"SELECT SUM(amount), CONCAT(AVG(amount)), GROUP_CONCAT(amount ORDER BY total) FROM doses":                       "1.10 1.100000 1.10",
+		"SELECT CONCAT(SUM(amount) OVER ()), CONCAT((SELECT MAX(total) FROM doses)) FROM doses":                         "1.10 2.500",
+		"SELECT amount IN (1.1), -amount = -1.1, amount * 3 = 3.3, amount = total - 1.4, amount * 3 > 3.3 FROM doses":   "1 1 1 1 0",
+		"SELECT SUM(amount) AS n FROM doses HAVING n = 1.1":                                                             "1.10",
+		"SELECT amount FROM doses WHERE (amount, id) = (1.1, 1) GROUP BY amount WITH ROLLUP LIMIT 1":                    "1.10",
+		"SELECT CONCAT(amount) FROM doubled":                                                                            "2.20",
 		"SELECT GROUP_CONCAT(n ORDER BY n) FROM (SELECT amount AS n FROM doses UNION ALL SELECT total FROM doses) AS d": "1.100,2.500",
 		"SELECT amount = 1.1, 1.10 >= amount, amount > 1.1, amount = 1.101, amount = 1.1e0 FROM doses":                  "1 1 0 0 0",
 		"SELECT id FROM doses WHERE amount = 1.1":                                                                       "1",

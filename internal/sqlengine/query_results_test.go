@@ -186,7 +186,7 @@ func TestMixedCollationsAreRefusedWhereCompared(t *testing.T) {
 	for _, query := range []string{
 		"LOCATE(a, b)", "GREATEST(a, b)", "FIND_IN_SET(a, b)", "a REGEXP b", "a FROM t UNION SELECT b", "a FROM t EXCEPT SELECT b",
 		"REPLACE(a, b, '')", "SUBSTRING_INDEX(a, b, 1)", "TRIM(a FROM b)", "LOCATE(a, b, 1)", "REGEXP_SUBSTR(a, b)", "REGEXP_REPLACE(a, b, '')",
-		"CONCAT(a, b) = 'aa'", "UPPER(COALESCE(a, b)) LIKE 'a'",
+		"CASE a WHEN b THEN 1 END", "CONCAT(a, b) = 'aa'", "UPPER(COALESCE(a, b)) LIKE 'a'",
 	} {
 		session.requireError("SELECT "+query+" FROM t", 1267)
 	}

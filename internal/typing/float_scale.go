@@ -52,7 +52,11 @@ func GetFloatScale(ctx *sql.Context, operand sql.Expression, getColumnScale Floa
 	default:
 		return getColumnScale(operand)
 	}
-	scale := 0
+	return min(findMaxScale(ctx, sources, getColumnScale)+addedScale, value.UnfixedScale)
+}
+
+// findMaxScale returns value.UnfixedScale unless each of sources is exact, NULL or has a fixed scale.
+func findMaxScale(ctx *sql.Context, sources []sql.Expression, getColumnScale FloatScaleFunc) (scale int) {
 	for _, source := range sources {
 		if sourceClass := getClass(source.Type(ctx)); sourceClass.isExact() || sourceClass == classNull {
 			scale = max(scale, getScale(source.Type(ctx)))
@@ -60,16 +64,20 @@ func GetFloatScale(ctx *sql.Context, operand sql.Expression, getColumnScale Floa
 			scale = max(scale, GetFloatScale(ctx, source, getColumnScale))
 		}
 	}
-	return min(scale+addedScale, value.UnfixedScale)
+	return scale
 }
 
 // ApplyFloatScales precedes Align. It converts each operand of parent with a fixed scale that parent reads as text, and
-// gives the precision of a FLOAT(M,D) to the literals that parent compares with it. It returns nil if there is none.
+// removes the rounding errors of those that parent compares. It returns nil if there is none.
 func ApplyFloatScales(ctx *sql.Context, parent sql.Expression, getColumnScale FloatScaleFunc) sql.Expression {
-	switch parent.(type) {
+	switch parent := parent.(type) {
+	case *expression.InTuple:
+		if list, isList := parent.Right().(expression.Tuple); isList && len(list) == 1 {
+			return roundComparedFloats(ctx, expression.NewEquals(parent.Left(), list[0]), getColumnScale)
+		}
 	case *expression.Equals, *expression.NullSafeEquals, *expression.LessThan, *expression.LessThanOrEqual, *expression.GreaterThan,
 		*expression.GreaterThanOrEqual:
-		return narrowComparedLiterals(ctx, parent, getColumnScale)
+		return roundComparedFloats(ctx, parent, getColumnScale)
 	case *expression.Like, *cast, *function.StrCmp, *function.Quote, *aggregation.GroupConcat,
 		*expression.Case, sql.FunctionExpression:
 		return convertChildren(ctx, parent, func(index int, operand sql.Expression) sql.Expression {
@@ -121,27 +129,50 @@ func (s *scaledText) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	return strconv.FormatFloat(number.(float64)+0, 'f', s.scale, 64), nil // the addition turns -0 into 0
 }
 
-// narrowComparedLiterals returns nil unless comparison has a FLOAT(M,D) and an exact literal that such a column stores
-// inexactly. It replaces that by the stored number, so that weight = 1.1 finds 1.10.
-func narrowComparedLiterals(ctx *sql.Context, comparison sql.Expression, getColumnScale FloatScaleFunc) sql.Expression {
-	index := slices.IndexFunc(comparison.Children(), func(operand sql.Expression) bool { return operand.Type(ctx) == types.Float32 })
-	if index < 0 {
+// roundComparedFloats makes comparison exact to the greater scale of its operands, if both have a fixed one, so that
+// weight = 1.1 finds 1.10. It leaves a column that an index can serve unchanged, and returns nil for no change.
+func roundComparedFloats(ctx *sql.Context, comparison sql.Expression, getColumnScale FloatScaleFunc) sql.Expression {
+	operands := comparison.Children()
+	leftRow, isLeftRow := operands[0].(expression.Tuple)
+	if rightRow, isRightRow := operands[1].(expression.Tuple); isLeftRow && isRightRow && len(leftRow) == len(rightRow) {
+		var rounded sql.Expression
+		leftRow, rightRow = slices.Clone(leftRow), slices.Clone(rightRow)
+		for index := range leftRow {
+			if pair := roundComparedFloats(ctx, expression.NewEquals(leftRow[index], rightRow[index]), getColumnScale); pair != nil {
+				leftRow[index], rightRow[index] = pair.Children()[0], pair.Children()[1]
+				rounded = replaceOperands(ctx, comparison, leftRow, rightRow)
+			}
+		}
+		return rounded
+	}
+	hasType := func(index int, expected sql.Type) bool { return operands[index].Type(ctx) == expected }
+	if !types.IsFloat(operands[0].Type(ctx)) && !types.IsFloat(operands[1].Type(ctx)) || hasType(0, types.Float32) && hasType(1, types.Float32) {
 		return nil
 	}
-	scale := GetFloatScale(ctx, comparison.Children()[index], getColumnScale)
+	scale := findMaxScale(ctx, operands, getColumnScale)
 	if scale == value.UnfixedScale {
 		return nil
 	}
-	return convertChildren(ctx, comparison, func(_ int, operand sql.Expression) sql.Expression {
-		if !IsLiteral(operand) || getClass(operand.Type(ctx)) != classDecimal {
+	return convertChildren(ctx, comparison, func(index int, operand sql.Expression) sql.Expression {
+		field, isField := operand.(*expression.GetField)
+		switch other := operands[1-index]; {
+		case IsLiteral(operand) && hasType(1-index, types.Float32):
+			return narrowLiteral(ctx, operand, GetFloatScale(ctx, other, getColumnScale))
+		case !types.IsFloat(operand.Type(ctx)), hasType(index, types.Float32) && IsLiteral(other),
+			hasType(index, types.Float64) && isField && field.Database() != "": // a stored DOUBLE(M,D) is rounded already
 			return operand
 		}
-		exact, _ := Coerce(ctx, operand, types.Float64).Eval(ctx, nil) // a DECIMAL has a nearest DOUBLE
-		number, isNumber := exact.(float64)
-		stored := float64(float32(number))
-		if shown, _ := strconv.ParseFloat(strconv.FormatFloat(stored, 'f', scale, 64), 64); !isNumber || shown != number || stored == number {
-			return operand
-		}
-		return expression.NewLiteral(stored, types.Float64)
+		return &Conversion{&scaledText{operand, GetFloatScale(ctx, operand, getColumnScale)}, types.Float64}
 	})
+}
+
+// narrowLiteral returns the number that a FLOAT with scale stores for literal, or literal if that shows as another.
+func narrowLiteral(ctx *sql.Context, literal sql.Expression, scale int) sql.Expression {
+	exact, _ := Coerce(ctx, literal, types.Float64).Eval(ctx, nil) // every exact number has a nearest DOUBLE
+	number, isNumber := exact.(float64)
+	stored := float64(float32(number))
+	if shown, _ := strconv.ParseFloat(strconv.FormatFloat(stored, 'f', scale, 64), 64); !isNumber || shown != number || stored == number {
+		return literal
+	}
+	return expression.NewLiteral(stored, types.Float64)
 }

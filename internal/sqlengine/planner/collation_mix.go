@@ -34,6 +34,13 @@ func checkCollationMix(ctx *sql.Context, candidate sql.Expression, isIgnored fun
 	switch typed := candidate.(type) {
 	case expression.Comparer, *expression.Between, *expression.Like, *plan.InSubquery, *function.StrCmp, *function.Field, *function.NullIf:
 		operands = candidate.Children()
+	case *expression.Case:
+		if typed.Expr != nil {
+			operands = []sql.Expression{typed.Expr}
+			for _, branch := range typed.Branches {
+				operands = append(operands, branch.Cond)
+			}
+		}
 	case sql.FunctionExpression:
 		if name := strings.ToLower(typed.FunctionName()); name == "greatest" || name == "least" { // a number makes them compare numbers
 			operands = candidate.Children()

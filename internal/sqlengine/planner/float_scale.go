@@ -49,14 +49,14 @@ func findInputScale(ctx *sql.Context, node sql.Node, tableName, columnName strin
 	return value.UnfixedScale
 }
 
-// newScaleFunc extends getInputScale to subqueries and window functions.
+// newScaleFunc extends getInputScale to subqueries, window functions and the keys of WITH ROLLUP.
 func newScaleFunc(ctx *sql.Context, getInputScale typing.FloatScaleFunc) (getScale typing.FloatScaleFunc) {
 	return func(operand sql.Expression) int {
 		switch operand := operand.(type) {
 		case *plan.Subquery:
 			return FindFloatScale(ctx, operand.Query, 0)
-		case *operator.WindowCall:
-			return typing.GetFloatScale(ctx, operand.Function, getScale)
+		case *operator.WindowCall, *operator.RollupValue:
+			return typing.GetFloatScale(ctx, operand.Children()[0], getScale)
 		}
 		return getInputScale(operand)
 	}

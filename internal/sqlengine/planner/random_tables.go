@@ -14,10 +14,22 @@ import (
 func materializeRandomTables(
 	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags,
 ) (sql.Node, transform.TreeIdentity, error) {
-	if scope != nil || !flags.SubqueryIsSet() { // the analysis of the whole statement follows that of a subquery
+	if scope != nil || !flags.SubqueryIsSet() || !canRepeatInput(ctx, root) { // the analysis of the whole statement follows that of a subquery
 		return root, transform.SameTree, nil
 	}
 	return randomTables{}.materializeTables(ctx, root)
+}
+
+// canRepeatInput is false if root reads each of its tables once, so that their rows need not be kept.
+func canRepeatInput(ctx *sql.Context, root sql.Node) (canRepeat bool) {
+	VisitPlan(ctx, root, func(node sql.Node) {
+		_, isRecursion := node.(*plan.RecursiveCte)
+		canRepeat = canRepeat || isRecursion || isJoin(node)
+	}, func(_ sql.Node, held sql.Expression) {
+		_, isSubquery := held.(*plan.Subquery)
+		canRepeat = canRepeat || isSubquery
+	})
+	return canRepeat
 }
 
 // randomTables holds the result of each derived table by the ID of its first column.
