@@ -52,6 +52,11 @@ func (s *Session) buildCall(ctx *sql.Context, call *plan.Call) (sql.RowIter, err
 	if err != nil {
 		return nil, err
 	}
+	// The procedure was copied from the node, whose tables it can name.
+	if _, branchName := backend.SplitDatabaseName(call.Database().Name()); branchName != "" && s.transaction.WritableBranch == "" {
+		s.transaction.WritableBranch = branchName
+		defer func() { s.transaction.WritableBranch = "" }()
+	}
 	result, err := program.CallProcedure(ctx, call.Database().Name(), call.Params, routineRunner{s, program})
 	if err != nil {
 		return nil, err

@@ -110,7 +110,7 @@ type Transaction struct {
 	Statement Statement
 	// ProcedureDepth counts the running statements of triggers and stored procedures.
 	ProcedureDepth int
-	// WritableBranch, unless it is empty, is the only branch that the session may change.
+	// WritableBranch, unless it is empty, is the only branch that the session, or the running procedure of that branch, may change.
 	WritableBranch string
 	// ConflictListings holds what the session has read of mesh_conflicts.
 	ConflictListings conflict.ConnectionListings
@@ -210,7 +210,7 @@ func (t *Transaction) CheckWritable(branchName string) error {
 		target = "branch " + branchName
 	}
 	return mysql.NewSQLError(mysql.EROptionPreventsStatement, "",
-		"the statement would change %s, but this session may change only branch %s; run it on %[1]s instead", target, t.WritableBranch)
+		"the statement would change %s, but this session or procedure may change only branch %s; run it on %[1]s instead", target, t.WritableBranch)
 }
 
 // openForWrite is open for a caller that is about to write or lock.
