@@ -7,7 +7,7 @@ A branch from a backup was refreshed before the node received its later merge. T
 
 **Fix.** The manifest names that commit, and it counts as merged once they all are.
 
-Still open: the work is repeated if the branch was edited before that refresh, since the commit then stands for others too.
+A branch that was edited before that refresh has [its own entry](bug-restored-branch-edited-before-refresh.md).
 
 **Test.** `TestRestoredBranchThatWasRefreshedBeforeItsMergeArrived` in `internal/branch`.
 

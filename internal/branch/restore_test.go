@@ -276,3 +276,36 @@ func TestRestoredBranchAgainstLegacyMerge(t *testing.T) {
 		require.Len(t, node.ListConflicts(), 2, node.DescribeConflicts())
 	})
 }
+
+func TestRestoredBranchThatWasEditedAndRefreshedBeforeItsMergeArrived(t *testing.T) {
+	node := storetest.NewNode(t, "clinic")
+	node.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT)")
+	for id := range 3 {
+		ht.Insert(node, "notes", id+1, "base")
+	}
+	manager := openTestManager(t, node)
+	manager.create("work")
+	manager.useBranch("work", func(branch *storetest.Node) {
+		ht.Update(branch, "notes", 1, "body", "withdrawn")
+		ht.Update(branch, "notes", 2, "body", "kept")
+		ht.Insert(branch, "notes", 4, "withdrawn")
+	})
+	require.NoError(t, manager.Backup(ctx, "backup"))
+	restored := openBackup(t, node)
+	restored.useBranch("work", func(branch *storetest.Node) { ht.Insert(branch, "notes", 5, "restored") })
+	restored.refresh("work")
+	manager.useBranch("work", func(branch *storetest.Node) {
+		ht.Update(branch, "notes", 1, "body", "base")
+		deleteRow(branch, "notes", 4)
+	})
+	manager.merge("work")
+
+	restored.useBranch("work", func(branch *storetest.Node) { ht.Update(branch, "notes", 3, "body", "restored") })
+	restored.merge("work")
+	require.Equal(t, []string{"1|base", "2|kept", "3|restored", "4|withdrawn", "5|restored"}, node.ListRows("notes"))
+	var conflicts []string
+	for _, open := range ht.ListConflicts(t, node) {
+		conflicts = append(conflicts, open.Kind+" "+string(open.Key))
+	}
+	require.Subset(t, conflicts, []string{"update [1]", "delete [4]"})
+}

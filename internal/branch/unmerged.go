@@ -126,6 +126,8 @@ func (s source) findUnmergedWork(target *store.View) (*unmergedWork, error) {
 	// Another copy of the branch can have merged all the work that a refresh carried.
 	if len(work.tips) == 0 && !s.manifest.Carrier.IsZero() {
 		merged.Add(s.manifest.Carrier)
+	} else if len(work.tips) < len(s.manifest.CarriedTips) {
+		work.state.PartlyMergedCarrier = s.manifest.Carrier
 	}
 	// The branch's own commits are a path that ends in its only head.
 	for dots := slices.Clone(work.view.GetHeads()); len(dots) == 1 && !merged.Covers(dots[0]) && !work.state.Base.Covers(dots[0]); {

@@ -13,7 +13,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		return
 	}
 	isRemovedByForeignMerge := len(d.row.Versions) == 0 &&
-		(change.isRemovedByForeignMerge() && !change.isAnotherRow() || change.mayRepeatLegacyMerge(commit.PresenceColumn))
+		(change.isRemovedByForeignMerge() && !change.isAnotherRow() || change.mayRepeatMerge(commit.PresenceColumn))
 	if len(d.row.Versions) == 0 {
 		// The node lacks the whole row, even if an earlier merge skipped it because its table was dropped.
 		whole := *change

@@ -23,6 +23,8 @@ type BranchState struct {
 	// LegacyMergeClock is the clock of the last of those that format 1 or 2 made, and whose record does not say which commits of this
 	// copy it covers, or zero. Earlier commits can only open conflicts.
 	LegacyMergeClock causal.Clock
+	// PartlyMergedCarrier is the commit of a refresh if those merges cover some of the work that it holds, or zero. It too can only open conflicts.
+	PartlyMergedCarrier causal.Dot
 }
 
 // IsUnmerged reports whether dot, a commit of the branch, is newer than its last merge.
@@ -192,7 +194,7 @@ func (c *BranchChange) relate(version *Version) relation {
 	hasOrigin := func(held Version) bool { return held.Origin == dot }
 	switch {
 	case !isOwn && !c.State.Held.Covers(dot) && !slices.ContainsFunc(c.Before.GetRegister(version.Column), hasOrigin),
-		c.mayRepeatLegacyMerge(version.Column):
+		c.mayRepeatMerge(version.Column):
 		return relationEdit
 	case slices.ContainsFunc(c.After.GetRegister(version.Column), func(held Version) bool {
 		// The base can have two versions of one origin, of which the branch has replaced one.

@@ -17,10 +17,10 @@ func (c *BranchChange) isRemovedByForeignMerge() bool {
 	return len(c.State.ForeignMerges) > 0 && c.Before.IsShown() && !c.State.Base.Covers(c.Before.Versions[0].Dot)
 }
 
-// mayRepeatLegacyMerge reports whether a merge of format 1 or 2 can have covered an unmerged version of column.
-func (c *BranchChange) mayRepeatLegacyMerge(column commit.ColumnID) bool {
-	return c.State.LegacyMergeClock > 0 && slices.ContainsFunc(c.After.GetRegister(column), func(version Version) bool {
-		return c.State.IsUnmerged(version.Dot) && version.Clock < c.State.LegacyMergeClock
+// mayRepeatMerge reports whether a merge of another copy can have covered an unmerged version of column.
+func (c *BranchChange) mayRepeatMerge(column commit.ColumnID) bool {
+	return len(c.State.ForeignMerges) > 0 && slices.ContainsFunc(c.After.GetRegister(column), func(version Version) bool {
+		return c.State.IsUnmerged(version.Dot) && (version.Clock < c.State.LegacyMergeClock || version.Dot == c.State.PartlyMergedCarrier)
 	})
 }
 
