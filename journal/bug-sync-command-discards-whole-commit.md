@@ -5,3 +5,6 @@ The sync tester, a model, found it. On a stopped directory the command exited at
 A network without a listener now stores what has arrived before `Sync` returns its error. `TestCutSyncWithoutAListenerStoresWhatHasArrived` shows it. The error is reported later by the time of that merge.
 
 **Cost.** Not measured.
+
+The test failed once on an overloaded machine, and not in 500 further runs. Its proxy closed the socket with unread requests, which resets the connection and can
+discard bytes that were forwarded but not read. That is the likely cause, not a confirmed one. The proxy now ends its side in order.

@@ -209,6 +209,9 @@ func (p *recoveryPlan) checkLogs() error {
 // checkLog checks one log file. Pebble syncs and closes each before it creates the next.
 func (p *recoveryPlan) checkLog(file recordFile, isClosed bool) {
 	result := file.inspect(p.watermark.synced[file.id])
+	if len(p.watermark.synced) == 0 && file.hasLaterWrites(result.validBytes) {
+		result.syncedBytes = len(file.data)
+	}
 	p.replayBytes += result.recordBytes
 	lacksOnlyTrailer := result.syncedBytes == result.validBytes+logTrailerBytes
 	hasInvalidEnd := isClosed && !file.endsAt(result.validBytes)

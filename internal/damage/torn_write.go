@@ -34,3 +34,16 @@ func (f recordFile) hasFlippedBit(offset int) bool {
 	hasChecksum := offset >= sectorStart && len(written) >= checksumBytes
 	return !isZero(written) && (hasChecksum || len(written) > maxHeaderBytes)
 }
+
+// hasLaterWrites reports whether another commit, or the trailer of a clean stop, follows the chunk. A torn write leaves
+// those only if the disk reordered several writes, so this is evidence only where no watermark gives any.
+func (f recordFile) hasLaterWrites(offset int) bool {
+	recordCount, end := 0, 0
+	for _, found := range f.scanChunks(offset) {
+		if end = found.next; found.isFirst {
+			recordCount++
+		}
+	}
+	// The first can be the empty record that syncs the chunk's own commit.
+	return recordCount > 1 || recordCount == 1 && end < len(f.data) && f.endsAt(end)
+}

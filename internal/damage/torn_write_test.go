@@ -55,3 +55,23 @@ func TestTornWriteIsNotReportedAtAnyAlignment(t *testing.T) {
 		}
 	}
 }
+
+func TestDamageBeforeLaterWritesIsALossWithoutAWatermark(t *testing.T) {
+	const commitBytes = 5000
+	for name, test := range map[string]struct {
+		recordSizes          []int
+		hasTrailer, expected bool
+	}{
+		"last commit, after a crash":      {[]int{commitBytes, syncRecordBytes}, false, false},
+		"last commit, after a clean stop": {[]int{commitBytes, syncRecordBytes}, true, true},
+		"earlier commit, after a crash":   {[]int{commitBytes, syncRecordBytes, commitBytes, syncRecordBytes}, false, true},
+	} {
+		file, _ := encodeLog(t, test.recordSizes...)
+		if clear(file.data[sectorBytes : 2*sectorBytes]); !test.hasTrailer {
+			file.data = file.data[:len(file.data)-logTrailerBytes]
+		}
+		var plan recoveryPlan
+		plan.checkLog(file, false)
+		require.Equal(t, test.expected, plan.loss != nil, name)
+	}
+}

@@ -269,7 +269,11 @@ func (p *testProxy) forward(ctx context.Context, client net.Conn, target string)
 	if err != nil {
 		return
 	}
-	defer server.Close()
+	defer func() {
+		// Closing with unread requests would reset the connection, and discard forwarded bytes that the client has yet to read.
+		_, _ = server.Close(), client.(*net.TCPConn).CloseWrite()
+		_, _ = io.Copy(io.Discard, client)
+	}()
 	go func() {
 		_, _ = io.Copy(server, client)
 		_ = server.(*net.TCPConn).CloseWrite()
