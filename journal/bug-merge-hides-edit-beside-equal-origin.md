@@ -7,6 +7,6 @@ edited the cell, and after the merge the old value was still shown.
 
 **Fix.** Two versions of the branch's base are compared by their IDs.
 
-**Test.** The last scenario of `internal/sim/testdata/merged_reverts`.
+**Test.** The fourth scenario of `internal/sim/testdata/merged_reverts`.
 
 **Cost.** Not measured.

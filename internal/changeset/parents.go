@@ -7,6 +7,9 @@ import (
 
 	"meshdb/internal/cascade"
 	"meshdb/internal/concurrent"
+	"meshdb/internal/derive"
+	"meshdb/internal/kv"
+	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
 )
@@ -47,8 +50,12 @@ func (p *Plan) keepRelatedRows(ctx context.Context, planners *rowPlanners) (err 
 	addRows := func(rows ...*plannedRow) {
 		for _, row := range rows {
 			for index, reference := range row.references {
-				if target := (referenceTarget{row.table.ForeignKeys[index].ParentIndex, reference}); deleted[target] != nil {
-					required = append(required, target)
+				key := row.table.ForeignKeys[index]
+				if target := (referenceTarget{key.ParentIndex, reference}); deleted[target] != nil {
+					hasOtherParent, readErr := p.hasOtherParent(key, reference, row.Key)
+					if err = errors.Join(err, readErr); !hasOtherParent {
+						required = append(required, target)
+					}
 				}
 			}
 			if row.isRemovalPending || row.isMovedRowKept {
@@ -77,6 +84,17 @@ func (p *Plan) keepRelatedRows(ctx context.Context, planners *rowPlanners) (err 
 		addRows(kept...)
 	}
 	return err
+}
+
+// hasOtherParent reports whether the view's child at childKey was written for another row than the one that holds reference, which the
+// view shows. Such a child is in a foreign_key conflict, and does not keep that row.
+func (p *Plan) hasOtherParent(key *schema.ForeignKey, reference string, childKey []byte) (bool, error) {
+	if p.view.GetTableCounts(key.Child.ID).Conflicts == 0 {
+		return false, nil
+	}
+	conflict := merge.Conflict{Kind: merge.ConflictForeignKey, Subject: uint64(key.ID)}
+	stored, err := p.view.GetState().Get(kv.GetConflictSpace(key.Child.ID), derive.EncodeConflictKey(conflict, []byte(reference), childKey))
+	return len(stored) > 0, err
 }
 
 // indexDeletedParents returns the deleted rows by each value that no planned row holds afterwards. Unlike a
@@ -123,15 +141,17 @@ func (p *Plan) findTargetsOfUnplannedChildren(ctx context.Context) ([]referenceT
 				if p.findRow(key.Child.ID, childKey) != nil {
 					return true, nil
 				}
+				reference := parent.referenced[slices.Index(parent.table.ReferencedBy, key)]
+				if hasOtherParent, err := p.hasOtherParent(key, reference, childKey); hasOtherParent || err != nil {
+					return true, err
+				}
 				if p.set.MinChildClock != 0 {
 					child, err := children.GetRow(childKey)
 					if err != nil || cascade.GetReferenceVersion(key, child).Clock < p.set.MinChildClock {
 						return true, err
 					}
 				}
-				found[index] = append(found[index], referenceTarget{
-					key.ParentIndex, parent.referenced[slices.Index(parent.table.ReferencedBy, key)],
-				})
+				found[index] = append(found[index], referenceTarget{key.ParentIndex, reference})
 				return false, nil
 			})
 	})

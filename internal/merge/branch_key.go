@@ -56,3 +56,12 @@ func (d *Draft) mergeLosingKeyWrites(change *BranchChange) {
 		}
 	}
 }
+
+// mergeDecidedAffirmations removes the base's affirmations of removed rows whose delete conflict the branch has resolved.
+func (d *Draft) mergeDecidedAffirmations(change *BranchChange) {
+	if removedRowCount := d.row.countRemovedRows(); d.isPresenceKnown() && !d.IsRemovalPending() {
+		d.supersede(func(version *Version) bool {
+			return version.isAffirmationBefore(removedRowCount) && change.State.Base.Covers(version.Dot) && change.relate(version) == relationExpected
+		})
+	}
+}
