@@ -49,6 +49,11 @@ func (r *Row) listSources() ReferenceMarks {
 	return nil
 }
 
+// HasSource reports whether the row has had the default identity under one of the previous keys that its marks record.
+func (r *Row) HasSource(identity uint32) bool {
+	return slices.Contains(r.listSources(), commit.Mark{Subject: sourceSubject, Identity: identity})
+}
+
 // markDeparture returns the marks of departureSubject for a primary key update of the row.
 func (r *Row) markDeparture() ReferenceMarks {
 	if sources := r.listSources(); len(sources) > 0 {

@@ -132,7 +132,8 @@ func (d *Draft) writeAboveLosers(column *schema.Column, values []Version, isLose
 		priority = commit.Derived
 	}
 	isOutranked := func(loser *Version) bool {
-		return loser.Priority < priority || loser.Priority == priority && (loser.IsPriorValue || d.stamp.Kind != commit.KindRevert)
+		// Of two versions that one step writes, the first ranks higher.
+		return loser.Priority < priority || loser.Priority == priority && loser.Dot != d.stamp.Dot && (loser.IsPriorValue || d.stamp.Kind != commit.KindRevert)
 	}
 	for loserCount > 0 && isOutranked(&register[loserCount-1]) {
 		loserCount--

@@ -133,8 +133,14 @@ func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 		(written[0].Priority == commit.Pending && !isCarried || target.Written.IsDeleted()) {
 		return false
 	}
-	if !isColumn(version.Column) && !version.IsDeletion() && !written[0].IsDeletion() && version.GetOrigin() == written[0].GetOrigin() {
-		return true // the row can have left its key and returned, which changes only the record of moves
+	if !isColumn(version.Column) && !version.IsDeletion() && !written[0].IsDeletion() {
+		if version.GetOrigin() == written[0].GetOrigin() {
+			return true // the row can have left its key and returned, which changes only the record of moves
+		} else if slices.ContainsFunc(d.row.GetPresence(), func(other Version) bool {
+			return other.Dot == version.Dot && other.Priority != commit.Pending && other.Origin == written[0].GetOrigin()
+		}) && version.Priority != commit.Pending {
+			return false // it stands for another insert; see rewriteEqualInserts
+		}
 	}
 	// A schema change can have moved a column into the group since, so either write can lack it.
 	differsFromTarget := func(id commit.ColumnID) bool {

@@ -152,6 +152,7 @@ func (d *Draft) restoreRow(target *Effect, presence Version) {
 	presence.Marks = commit.NewMarks(target.Superseded.getKeyMarks().SetIdentity(target.Superseded.GetIdentity(target.key), target.key, d.generation))
 	presence.Marks = commit.NewMarks(append(presence.getMarks(), slices.DeleteFunc(slices.Clone(target.Superseded.Versions[0].getMarks()), isReferenceMark)...))
 	d.rewrite(presence, commit.Derived)
+	d.rewriteEqualInserts(target, &presence)
 	d.reopenSpellingConflict(target)
 	d.keepSpellings(d.previous.GetPresence(), presence.Generation)
 	d.rewriteConflictingPresence(target)
@@ -170,6 +171,21 @@ func (d *Draft) restoreRow(target *Effect, presence Version) {
 	d.reopenDropConflicts(target)
 	d.carryDroppedValues(&target.Superseded, &target.Written.Versions[0], target.Dot)
 	d.restoreAcceptance(target)
+}
+
+// rewriteEqualInserts follows the write of restored, the highest presence that target superseded. The other commits that
+// inserted the row keep a version each, so that neither a revert nor a suppression takes the row for that of one alone.
+func (d *Draft) rewriteEqualInserts(target *Effect, restored *Version) {
+	for _, version := range target.Superseded.listArrivals() {
+		isWritten := func(held Version) bool { return held.GetOrigin() == version.GetOrigin() }
+		if slices.Equal(version.Value, target.Superseded.Versions[0].Value) && (version.Kind == commit.KindWrite || !version.Origin.IsZero()) &&
+			!slices.ContainsFunc(d.row.GetPresence(), isWritten) {
+			own := slices.DeleteFunc(slices.Clone(version.getMarks()), isReferenceMark)
+			shared := slices.DeleteFunc(slices.Clone(restored.getMarks()), func(mark commit.Mark) bool { return !isReferenceMark(mark) })
+			version.Value, version.Marks = restored.Value, commit.NewMarks(append(shared, own...))
+			d.rewrite(version, commit.Derived)
+		}
+	}
 }
 
 // keepPendingDeletions keeps in a delete conflict the pending deletions that other commits gave the restored row, which

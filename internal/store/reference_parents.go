@@ -123,6 +123,10 @@ func (m *referenceMarker) chooseIdentity(table *schema.Table, operation *commit.
 		if err != nil {
 			return 0, err
 		}
+		// The first row of a key stores no identity, so it has had another under its other keys.
+		if first := merge.GetDefaultIdentity(operation.Key, 0); !table.ReplacesParent && previous.HasSource(first) {
+			return first, nil
+		}
 		return previous.GetIdentity(previousKey), nil
 	}
 	// Two nodes, or a node and its branch, can give one generation to different rows.
