@@ -20,8 +20,8 @@ type Annotation struct {
 	// IsComputed is true if the value was computed from the cell's previous value. In a column that merges by maximum,
 	// it marks the greatest value of a row that a revert restored. In the presence, it marks a branch merge's affirmation.
 	IsComputed bool
-	// IsPriorValue is true if a revert put the value back. It ranks below the other versions of its priority, such as
-	// that of a concurrent branch merge. The reverts of formats 1 and 2 do not set it.
+	// IsPriorValue is true if a revert put the value back, or a retype converted it. It ranks below the other versions of its priority,
+	// such as that of a concurrent branch merge. The reverts of formats 1 and 2 do not set it.
 	IsPriorValue bool
 	// ReplacesDeleted is true if a revert or merge wrote the value in place of one that a deletion had removed.
 	ReplacesDeleted bool

@@ -185,6 +185,9 @@ func (c *BranchChange) changesCell(id commit.ColumnID) bool {
 // relate classifies a version on the node. A cell expects the base versions that the branch superseded, and the
 // branch's own values from earlier merges. Such a merge can also have rewritten another author's losing version.
 func (c *BranchChange) relate(version *Version) relation {
+	if before := c.Before.GetRegister(version.Column); !c.State.Held.Covers(version.Dot) && version.isConversionOfShown(before) {
+		return relationExpected
+	}
 	dot := version.Dot
 	if c.State.MergeCommits[dot] || version.isDrafted() || c.State.ForeignMerges[dot] && c.hasMergedValue(version) {
 		dot = version.Origin

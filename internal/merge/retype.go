@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"meshdb/internal/causal"
 	"meshdb/internal/commit"
 	"meshdb/internal/schema"
 	"meshdb/internal/value"
@@ -30,14 +31,22 @@ func (d *Draft) ConvertShownValue(column *schema.Column, target *value.Type) {
 	// The values outrank no concurrent edit, unless they must stay above a losing version.
 	var written []Version
 	var replaced commit.Operation
+	var rankClock causal.Clock
 	builder, priority := writeBuilder{operation: &replaced, table: d.table, row: &d.row, generation: d.generation}, commit.Derived
 	for _, member := range d.table.Columns {
 		if !isInGroupOf(member, column) {
 			continue
 		}
 		version := Version{Column: member.ID}
-		if shown := d.row.FindShown(d.table, member); shown != nil {
+		shown := d.row.FindShown(d.table, member)
+		if shown != nil {
 			version = combineEqualReferences(d.row.GetRegister(member.ID), *shown)
+			rankClock = max(rankClock, shown.getRankClock())
+		}
+		for _, other := range d.row.GetRegister(member.ID) {
+			if shown == nil || other.GetID() != shown.GetID() {
+				rankClock = max(rankClock, other.getRankClock()+1)
+			}
 		}
 		if member == column {
 			version.Value = converted
@@ -52,8 +61,40 @@ func (d *Draft) ConvertShownValue(column *schema.Column, target *value.Type) {
 	}
 	d.supersede(func(version *Version) bool { return slices.Contains(replaced.Supersedes, version.GetReference()) })
 	for _, version := range written {
+		version.Marks = commit.NewMarks(version.getMarks().ReplaceSubject(rankSubject,
+			commit.Mark{Subject: rankSubject, Identity: uint32(rankClock >> 32)}, commit.Mark{Subject: rankSubject, Identity: uint32(rankClock)}))
 		d.rewrite(version, priority)
 	}
+	for index := range d.row.Versions {
+		if version := &d.row.Versions[index]; version.Dot == d.stamp.Dot {
+			version.IsPriorValue = priority == commit.Derived // a concurrent revert outranks it too
+		}
+	}
+	sortVersions(d.row.Versions)
+}
+
+// rankSubject marks a version that ConvertShownValue wrote. Its two marks hold the clock of the converted value, high half first. A column's
+// version has no other use for contentSubject.
+const rankSubject = contentSubject
+
+// getRankClock returns the clock by which v, a column's version, ranks. A conversion is no later than the value that it converts.
+func (v *Version) getRankClock() causal.Clock {
+	if v.Kind == commit.KindSchema && !v.Marks.IsEmpty() {
+		if halves := v.getMarks().SelectSubject(rankSubject); len(halves) == 2 {
+			return causal.Clock(halves[0].Identity)<<32 | causal.Clock(halves[1].Identity)
+		}
+	}
+	return v.Clock
+}
+
+// isConversionOfShown reports whether ConvertShownValue wrote v for the highest version of register, or for the Fill if that is empty.
+func (v *Version) isConversionOfShown(register []Version) bool {
+	if !isColumn(v.Column) || v.getRankClock() == v.Clock {
+		return false
+	} else if len(register) == 0 {
+		return v.Origin.IsZero()
+	}
+	return v.Origin == register[0].GetOrigin() && v.Generation == register[0].Generation && v.getRankClock() == register[0].getRankClock()
 }
 
 // isConversionOf reports whether ConvertShownValue wrote v for a value that target wrote, or for a Fill of the row that it inserted.
