@@ -37,7 +37,7 @@ func (s State) FindSuppressedKeys(table commit.TableID, key []byte, source *merg
 // FindSuppressedRows returns, by the key of each row that must be suppressed, the keys that suppress it, which are none for
 // a copy. It also returns the keys of the rows that are stored as suppressed.
 func FindSuppressedRows(source State, table *schema.Table) (sources map[string][]string, storedKeys []string, err error) {
-	if sources, err = findCopiesOfDeletedRows(source, table); err != nil || source.Counts[table.ID].Suppressions == 0 {
+	if sources, err = FindCopiesOfDeletedRows(source, table, table.Copies); err != nil || source.Counts[table.ID].Suppressions == 0 {
 		return sources, nil, err
 	}
 	var row merge.Row
@@ -58,12 +58,12 @@ func FindSuppressedRows(source State, table *schema.Table) (sources map[string][
 	return sources, storedKeys, err
 }
 
-// findCopiesOfDeletedRows returns a map whose keys are those of the rows of table that merge.Row.IsCopyOfDeletedRow selects.
-// Each original is in a schema conflict.
-func findCopiesOfDeletedRows(source State, table *schema.Table) (map[string][]string, error) {
+// FindCopiesOfDeletedRows returns a map whose keys are those of the rows of table that merge.Row.IsCopyOfDeletedRow selects for
+// one of copies. Each original is in a schema conflict.
+func FindCopiesOfDeletedRows(source State, table *schema.Table, copies []schema.Copy) (map[string][]string, error) {
 	var original, row merge.Row
 	keys, prefix := map[string][]string{}, EncodeConflictKey(merge.Conflict{Kind: merge.ConflictSchema}, nil, nil)
-	for _, copied := range table.Copies {
+	for _, copied := range copies {
 		err := source.ScanPrefix(kv.GetConflictSpace(copied.Source), prefix, func(conflictKey, _ []byte) error {
 			key := conflictKey[len(prefix):]
 			err := cmp.Or(source.ReadPresence(&original, copied.Source, key), source.ReadPresence(&row, table.ID, key))

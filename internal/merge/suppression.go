@@ -26,7 +26,7 @@ func (r *Row) HasPreviousKey() bool {
 func (r *Row) MayAffectSuppression(table *schema.Table) bool {
 	return r.IsSuppressed || table.Drop != nil || slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
 		return version.Kind != commit.KindWrite || getMoveRecord(version.Value) != nil || len(version.getMarks().SelectSubject(sourceSubject)) > 0 ||
-			slices.ContainsFunc(table.Copies, func(copied schema.Copy) bool { return version.Clock < copied.DropClock })
+			slices.ContainsFunc(table.Copies, func(copied schema.Copy) bool { return version.Clock <= copied.DropClock })
 	})
 }
 
@@ -177,10 +177,19 @@ func (d *Draft) RestoreSuppressed() {
 // IsCopyOfDeletedRow reports whether only the run copied of a migration has inserted r, and had not seen the deletion of
 // original, the row with the same key in the dropped table source. Such a row is suppressed too.
 func (r *Row) IsCopyOfDeletedRow(copied schema.Copy, source *schema.Table, original *Row) bool {
-	presence := r.GetPresence()
-	return len(presence) == 1 && r.IsShown() && presence[0].Kind == commit.KindWrite &&
-		presence[0].Clock > copied.CreationClock && presence[0].Clock < copied.DropClock &&
+	// A revert that only withdraws a version repeats the row's state.
+	presence := slices.DeleteFunc(slices.Clone(r.GetPresence()), func(version Version) bool {
+		return version.Kind == commit.KindRevert && version.Priority == commit.Pending && version.Origin.IsZero() && !version.IsDeletion()
+	})
+	return len(presence) == 1 && r.IsShown() && (presence[0].Kind == commit.KindWrite || presence[0].Kind == commit.KindMerge) &&
+		presence[0].Clock >= copied.CreationClock && presence[0].Clock <= copied.DropClock &&
 		slices.ContainsFunc(original.ListDeletions(), func(dot causal.Dot) bool { return !copied.Seen.Covers(dot) && !source.Drop.Seen.Covers(dot) })
+}
+
+// DeleteIntoConflict adds a step that deletes the shown row and supersedes nothing, so a delete conflict holds its values.
+func (d *Draft) DeleteIntoConflict() {
+	d.beginStep()
+	d.writePresence(d.row.Versions[0].Value, true, commit.Derived)
 }
 
 // isPresenceKnown reports whether the step's classification found no presence version that its change had not seen.

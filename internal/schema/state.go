@@ -48,6 +48,7 @@ type tableState struct {
 	changes        []appliedChange
 	creationClocks []causal.Clock // ascending
 	drops          []Copy         // since the last restore, without CreationClock
+	undoneDrops    []Copy         // the result of listCopyDrops at that restore
 	replacesParent bool           // see Table.ReplacesParent
 	dropState
 }

@@ -58,6 +58,9 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 			return CommitResult{}, err
 		}
 	}
+	if err := t.deleteHiddenCopies(options.Kind); err != nil {
+		return CommitResult{}, err
+	}
 	local, err := t.buildCommit(options)
 	if err == nil {
 		// The mark of one operation can depend on any other.

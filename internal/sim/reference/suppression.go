@@ -105,10 +105,12 @@ func (r Row) hasEqualArrivals() bool {
 // isCopyOfDeletedRow reports whether the only insert of the row id is by a run of a copy migration that had not seen the
 // deletion of its original.
 func isCopyOfDeletedRow(catalog *schema.Catalog, rows map[RowID]Row, id RowID) bool {
-	presence := rows[id][commit.PresenceColumn]
-	return len(presence) == 1 && rows[id].IsShown() && presence[0].Writer.Kind == commit.KindWrite &&
+	presence := slices.DeleteFunc(slices.Clone(rows[id][commit.PresenceColumn]), func(version Version) bool {
+		return isPending(version) && version.Writer.Kind == commit.KindRevert && version.Origin.IsZero() && !IsDeletion(version.Write)
+	})
+	return len(presence) == 1 && rows[id].IsShown() && (presence[0].Writer.Kind == commit.KindWrite || presence[0].Writer.Kind == commit.KindMerge) &&
 		slices.ContainsFunc(catalog.Tables[id.Table].Copies, func(copied schema.Copy) bool {
-			return copied.CreationClock < presence[0].Writer.Clock && presence[0].Writer.Clock < copied.DropClock &&
+			return copied.CreationClock <= presence[0].Writer.Clock && presence[0].Writer.Clock <= copied.DropClock &&
 				slices.ContainsFunc(rows[RowID{copied.Source, id.Key}][commit.PresenceColumn], func(version Version) bool {
 					return IsEffectiveDeletion(version.Write) && !copied.Seen.Covers(version.ID.Dot) && !catalog.Tables[copied.Source].Drop.Seen.Covers(version.ID.Dot)
 				})
