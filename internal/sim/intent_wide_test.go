@@ -15,7 +15,7 @@ func TestWideIntentHistories(t *testing.T) {
 		"reference to id", "reference to code", "reference to " + compositeColumns, "retype", "restored disk", "revert of a revert",
 		"revert of several commits", "immediate revert", "request after collection", "cascade on a branch", "delete by restore",
 	}
-	runSeeds(t, 12, expectedPaths, func(t testing.TB, seed uint64) PathCounts {
+	runSeedsOnWorkers(t, 1, 12, expectedPaths, func(t testing.TB, seed uint64) PathCounts {
 		engineMutex.Lock()
 		t.Cleanup(engineMutex.Unlock)
 		return runWideIntentHistory(t, seed)

@@ -52,11 +52,16 @@ func (r *seedRun) getProgress(expectedPaths []string) (missingPaths []string, fa
 
 // runSeeds runs histories in parallel. A short run has shortCount, and more until it has reached all expectedPaths.
 func runSeeds(t *testing.T, shortCount int, expectedPaths []string, runHistory func(t testing.TB, seed uint64) PathCounts) {
+	runSeedsOnWorkers(t, runtime.GOMAXPROCS(0), shortCount, expectedPaths, runHistory)
+}
+
+// runSeedsOnWorkers is runSeeds with at most workerCount histories at once. A short run can start that many more than it needs.
+func runSeedsOnWorkers(t *testing.T, workerCount, shortCount int, expectedPaths []string, runHistory func(t testing.TB, seed uint64) PathCounts) {
 	if *seedCount > 0 {
 		expectedPaths = nil
 	}
 	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(workerCount)
 	run := &seedRun{totals: PathCounts{}, historyCounts: PathCounts{}}
 	for offset := 0; ; offset++ {
 		missingPaths, failureCount := run.getProgress(expectedPaths)
