@@ -1,12 +1,12 @@
 # `restore` after an exchange of two keys
 
-`TestWideIntentHistories` found it, and running nodes showed it too. One node exchanges the keys of two rows. If another deletes both, `restore` of one omits
-the children of its `UNIQUE` value. If it deletes one, the revert of the `restore` leaves that row shown.
+`TestWideIntentHistories` found two faults, and running nodes showed both. One node exchanges the keys of two rows, so after a concurrent
+deletion a key has the deletion of one row and the live version of another.
 
-**Cause.** Each key then has the deletion of one row and the live version of another. In the first case the restored row is deleted by the other row's deletion,
-and its own is at a key of which it records only a hash. In the second the revert writes one deletion, for the later row, so nothing hides the moved one.
+**Fixed: both rows are deleted, and `restore` of one omitted its children.** It read only the deletions of its present key, which were the other
+row's. It now finds the row's previous keys, by one scan of the table's moved rows, and restores the children of the deletions there. `gc` keeps
+them. The test is in `internal/sim/testdata/moved_parents`. The scan's cost was not measured.
 
-**Not fixed.** Widening `AddMovedChildren` fixed the shapes in which the moved row is only hidden, but it is not reached for a deleted one. The next step is to
-find the previous key by a scan of the table's moves, and to write the superseded deletions again under their own generations.
-
-**Test.** `restore_of_swapped_row_omits_children.py` and `reverted_restore_shows_swapped_row.py` are expected to fail.
+**Open: one row is deleted, and the revert of its `restore` leaves it shown.** The revert writes one deletion, for the key's later row, and repeats
+the earlier row's only as a pending version. That hides no moved row. No fix was tried; the next step is to write it as an effective deletion of its
+own generation. `reverted_restore_shows_swapped_row.py` is expected to fail.

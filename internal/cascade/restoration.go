@@ -62,6 +62,8 @@ type Restoration struct {
 	references map[*schema.Table][]*schema.ForeignKey
 	visited    map[rowID]bool
 	restored   map[restoredValue]bool
+	// departures holds the results of indexDepartures.
+	departures map[*schema.Table]map[uint32][]byte
 	searches   map[search]*searchResult
 
 	// These hold the row in progress.
@@ -93,7 +95,7 @@ type restoredValue struct {
 func NewRestoration(source Source, visitor Visitor) *Restoration {
 	return &Restoration{
 		source: source, visitor: visitor, proposed: map[proposalID]bool{}, references: map[*schema.Table][]*schema.ForeignKey{},
-		visited: map[rowID]bool{}, restored: map[restoredValue]bool{}, searches: map[search]*searchResult{},
+		departures: map[*schema.Table]map[uint32][]byte{}, visited: map[rowID]bool{}, restored: map[restoredValue]bool{}, searches: map[search]*searchResult{},
 	}
 }
 
@@ -125,6 +127,35 @@ func (r *Restoration) AddMovedChildren(table *schema.Table, key []byte, moved []
 			}
 		}
 		return err
+	})
+}
+
+// addChildrenOfSources is AddMovedChildren for the previous keys of a restored row, whose merge.Row.ListSources is sources. Another
+// row's deletion had hidden it, and its own can be under one of those keys.
+func (r *Restoration) addChildrenOfSources(table *schema.Table, sources []uint32, moved []value.Value) {
+	r.steps = append(r.steps, func() error {
+		departures, err := r.indexDepartures(table)
+		for _, source := range sources {
+			if key := departures[source]; key != nil {
+				r.AddMovedChildren(table, key, moved)
+			}
+		}
+		return err
+	})
+}
+
+// indexDepartures returns the keys of table by the results of their merge.Row.ListDepartures.
+func (r *Restoration) indexDepartures(table *schema.Table) (map[uint32][]byte, error) {
+	if departures := r.departures[table]; departures != nil {
+		return departures, nil
+	}
+	departures := map[uint32][]byte{}
+	r.departures[table] = departures
+	return departures, r.source.ScanKeysWithRemovals(table.ID, func(key []byte, row *merge.Row) error {
+		for _, name := range row.ListDepartures(key) {
+			departures[name] = bytes.Clone(key)
+		}
+		return nil
 	})
 }
 
@@ -256,6 +287,9 @@ func (r *Restoration) restoreRow(table *schema.Table, key []byte) error {
 	}
 	r.earlierDeletions = r.tombstone.ListDeletionsOfEarlierRows(&r.row)
 	defer func() { r.earlierDeletions = nil }()
+	if sources := r.row.ListSources(); len(r.earlierDeletions) > 0 && len(sources) > 0 {
+		r.addChildrenOfSources(table, sources, contents[0])
+	}
 	last, err := new(tombstoneReader).getLastValues(table, key, &r.row, &r.tombstone)
 	for index := 0; index < len(foreignKeys) && err == nil; index++ {
 		foreignKey := foreignKeys[index]

@@ -64,6 +64,26 @@ func (r *Row) ListSuppressingVersions() []Version {
 	})
 }
 
+// ListDepartures returns a name for each row that r, the row at key, records as moved to another key.
+func (r *Row) ListDepartures(key []byte) (names []uint32) {
+	for _, move := range r.GetPresence() {
+		if generation, destination := move.getMovedGeneration(); destination != nil {
+			names = append(names, GetDefaultIdentity(key, generation))
+		}
+	}
+	return names
+}
+
+// ListSources returns the names that ListDepartures gives the latest row with the key under its previous keys.
+func (r *Row) ListSources() (names []uint32) {
+	for _, arrival := range r.listArrivals() {
+		for _, mark := range arrival.getMarks().SelectSubject(sourceSubject) {
+			names = append(names, mark.Identity)
+		}
+	}
+	return names
+}
+
 // ListRemovalsOfMovedRows returns, as Tombstone.Deletions does, the commits that deleted or replaced a row which a concurrent commit
 // took to another key.
 func (t *Timeline) ListRemovalsOfMovedRows() (removals []causal.Dot) {
