@@ -110,8 +110,11 @@ func (d *Draft) carryDroppedValues(deleted *Row, presence *Version, deletions ..
 		if len(register) > 0 && !register[0].Value.IsNull() && presence.GetOwnMove() == nil && slices.ContainsFunc(deletions, column.Drop.Seen.Covers) {
 			priority = commit.Derived
 		}
-		if len(selectGeneration(d.row.GetRegister(column.ID), d.generation)) == 0 {
+		if edits := selectGeneration(d.row.GetRegister(column.ID), d.generation); len(edits) == 0 {
 			d.writeValues(column, register, priority)
+		} else if edits[0].Priority != commit.Pending && presence.GetOwnMove() == nil && slices.ContainsFunc(deletions, column.Drop.Seen.Covers) &&
+			d.stored.wasDroppedInConflict(column) && !d.row.hasColumnDropConflict(column) {
+			d.rewrite(edits[0], commit.Derived) // the edit was in its conflict only because the row was deleted
 		}
 	}
 }

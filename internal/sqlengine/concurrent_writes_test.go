@@ -31,6 +31,10 @@ DELIMITER //
 	for script, expected := range map[string][]string{
 		"UPDATE t SET n = n - 1, m = 9 WHERE id = 1":                                                      conflicted,
 		"UPDATE t AS a SET a.n = LAST_INSERT_ID(N + 1)":                                                   conflicted,
+		"UPDATE t AS a SET a.n = a.n - 1 WHERE a.id = 1":                                                  conflicted,
+		"UPDATE t a SET n = n - 1 WHERE id IN (1, 2)":                                                     conflicted,
+		"UPDATE t a JOIN u b ON a.id = b.id SET a.n = a.n - b.n WHERE a.id = 1 AND b.id = 1":              conflicted,
+		"UPDATE t a SET n = (SELECT a.n - 1) WHERE a.id = 1":                                              conflicted,
 		"UPDATE t SET m = n, n = m - 1":                                                                   conflicted,
 		"UPDATE t JOIN u USING (id) SET t.n = t.n - u.n":                                                  conflicted,
 		"UPDATE t a JOIN t b ON a.id = b.id SET a.n = b.n - 1":                                            conflicted,
@@ -73,6 +77,28 @@ DELIMITER //
 		"INSERT INTO u VALUES (2, 3); SELECT n FROM u WHERE id = 2; UPDATE u SET n = 9 WHERE id = 1":                nil,
 		"SELECT * FROM counters; UPDATE counters SET note = 'a', is_active = TRUE":                                  nil,
 		"BEGIN; UPDATE t SET m = 1; SAVEPOINT s; UPDATE t SET n = n - 1; ROLLBACK TO s; UPDATE t SET n = 9; COMMIT": nil,
+	} {
+		t.Run(script, func(t *testing.T) {
+			node, _ := mergeScripts(t, setup, script, script)
+			node.root.requireRows(listConflicts, expected...)
+		})
+	}
+}
+
+func TestOptimisticLockingConflictsOnEqualNumbers(t *testing.T) {
+	const setup = `CREATE TABLE t (id INT PRIMARY KEY, code CHAR(2) UNIQUE, n INT, version INT, is_active BOOLEAN, KEY (version, code));
+		INSERT INTO t VALUES (1, 'a', 10, 3, FALSE); CREATE TABLE u (id INT PRIMARY KEY, n INT); INSERT INTO u VALUES (1, 10)`
+	for script, expected := range map[string][]string{
+		"UPDATE t SET n = 9 WHERE id = 1 AND n = 10":                                                  {"update [1] n"},
+		"UPDATE t AS a SET a.n = 9 WHERE a.code = 'a' AND a.n >= 10":                                  {"update [1] n"},
+		"UPDATE t SET n = 9, version = 4 WHERE id = 1 AND version = 3":                                {"update [1] version"},
+		"UPDATE t SET version = 4 WHERE version = 3 AND code = 'a'":                                   {"update [1] version"},
+		"UPDATE t JOIN u ON t.id = u.id AND t.n = u.n SET t.n = 9":                                    {"update [1] n"},
+		"PREPARE s FROM 'UPDATE t SET n = ? WHERE id = 1 AND n = 10'; SET @n = 9; EXECUTE s USING @n": {"update [1] n"},
+		"UPDATE t SET n = 9 WHERE id = 1":                                                             nil,
+		"UPDATE t SET version = 4 WHERE code = 'a'":                                                   nil,
+		"UPDATE t SET is_active = TRUE WHERE id = 1 AND is_active = FALSE":                            nil,
+		"UPDATE t JOIN u USING (id) SET t.n = 9 WHERE u.n = 10":                                       nil,
 	} {
 		t.Run(script, func(t *testing.T) {
 			node, _ := mergeScripts(t, setup, script, script)

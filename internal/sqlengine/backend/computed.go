@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/commit"
 	"meshdb/internal/schema"
@@ -96,6 +97,7 @@ func TraceValues(ctx *sql.Context, node sql.Node) {
 	case *plan.UpdateSource:
 		tracer.root = node.Child
 		tracer.traceAssignments(node.UpdateExprs.ExplicitUpdateExprs())
+		tracer.traceComparedNumbers(node.UpdateExprs.ExplicitUpdateExprs())
 	case *plan.InsertInto:
 		tracer.traceInsert(node)
 	}
@@ -138,13 +140,61 @@ func (t assignmentTracer) traceAssignments(assignments []sql.Expression) {
 		if !isField || !t.bindsVariables && !t.hasInput(assignment.Children()[1]) {
 			continue
 		}
-		for _, target := range t.listTables(t.findSource(field.Table())) {
+		for _, target := range t.listTables(t.findSource(field)) {
 			if column := target.definition.GetColumn(field.Name()); column != nil &&
 				t.dependsOn(assignment.Children()[1], assignments[:index], target.definition, column) {
 				t.addColumn(target.definition, column)
 			}
 		}
 	}
+}
+
+// traceComparedNumbers handles optimistic locking: an UPDATE whose condition reads a unique key of the row, and a number that it assigns.
+func (t assignmentTracer) traceComparedNumbers(assignments []sql.Expression) {
+	for _, assignment := range assignments {
+		field, isField := assignment.Children()[0].(*expression.GetField)
+		if !isField || !types.IsNumber(field.Type(t.ctx)) || !t.isInCondition(field, field.Name()) {
+			continue
+		}
+		for _, target := range t.listTables(t.findSource(field)) {
+			definition := target.definition
+			position := slices.Index(definition.Columns, definition.GetColumn(field.Name()))
+			identifiesRow := func(index *schema.Index) bool {
+				return index.Unique && !slices.ContainsFunc(index.Positions, func(keyPosition int) bool {
+					return keyPosition == position || !t.isInCondition(field, definition.Columns[keyPosition].Name)
+				})
+			}
+			if slices.Contains(target.quantityPositions, position) && (identifiesRow(definition.Primary) || slices.ContainsFunc(definition.Indexes, identifiesRow)) {
+				t.addColumn(definition, definition.Columns[position])
+			}
+		}
+	}
+}
+
+// isInCondition reports whether a filter, a join or an index lookup of the statement reads columnName in the table of assigned.
+func (t assignmentTracer) isInCondition(assigned *expression.GetField, columnName string) (found bool) {
+	readsColumn := func(condition sql.Expression) bool {
+		return condition != nil && t.containsExpression(condition, func(inspected sql.Expression) bool { return isFieldNamed(inspected, assigned.Table(), columnName) })
+	}
+	transform.Inspect(t.root, func(node sql.Node) bool {
+		switch node := node.(type) {
+		case *plan.Filter:
+			found = found || readsColumn(node.Expression)
+		case *plan.JoinNode:
+			found = found || readsColumn(node.Filter)
+		}
+		return !found
+	})
+	if source := t.findSource(assigned); source != nil {
+		transform.Inspect(source, func(node sql.Node) bool {
+			access, isIndexed := node.(*plan.IndexedTableAccess)
+			found = found || isIndexed && slices.ContainsFunc(access.Index().Expressions(), func(indexed string) bool {
+				return strings.EqualFold(indexed, access.Index().Table()+"."+columnName)
+			})
+			return !found
+		})
+	}
+	return found
 }
 
 // hasInput reports whether operand reads a column or a variable.
@@ -174,7 +224,7 @@ func (t assignmentTracer) dependsOn(operand sql.Expression, earlier []sql.Expres
 					return true
 				}
 			}
-			source := t.findSource(inspected.Table())
+			source := t.findSource(inspected)
 			_, isDerived := source.(*plan.SubqueryAlias)
 			return isDerived && isInVariable && t.containsVariable(source) ||
 				(isDerived || isComputedFrom(table, table.GetColumn(inspected.Name()), column)) && t.listReadColumns(source).contains(table, column)
@@ -210,7 +260,7 @@ func (t assignmentTracer) containsVariable(query sql.Node) (found bool) {
 func (t assignmentTracer) containsField(query sql.Node, name string) (found bool) {
 	transform.InspectExpressions(t.ctx, query, func(_ *sql.Context, inspected sql.Expression) bool {
 		if field, ok := inspected.(*expression.GetField); ok && strings.EqualFold(field.Name(), name) {
-			found = found || t.findSource(field.Table()) != nil
+			found = found || t.findSource(field) != nil
 		}
 		return true
 	})
@@ -226,11 +276,12 @@ func (t assignmentTracer) containsExpression(operand sql.Expression, isMatch fun
 	return transform.InspectExpr(t.ctx, operand, func(_ *sql.Context, inspected sql.Expression) bool { return isMatch(inspected) })
 }
 
-// findSource returns the table, alias or derived table that the statement calls name, or nil.
-func (t assignmentTracer) findSource(name string) (source sql.Node) {
+// findSource returns the table, alias or derived table of field, or nil. An index lookup can have lost its alias, but keeps its ID.
+func (t assignmentTracer) findSource(field *expression.GetField) (source sql.Node) {
 	transform.Inspect(t.root, func(node sql.Node) bool {
 		named, isNamed := node.(sql.Nameable)
-		if isNamed && source == nil && strings.EqualFold(named.Name(), name) {
+		access, isIndexed := node.(*plan.IndexedTableAccess)
+		if isNamed && source == nil && (strings.EqualFold(named.Name(), field.Table()) || isIndexed && access.Id() != 0 && access.Id() == field.TableId()) {
 			source = node
 		}
 		return !isNamed
