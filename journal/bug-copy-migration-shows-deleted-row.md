@@ -6,14 +6,15 @@ original. The laptop's copy of the row was shown.
 **Cause.** A copy is an ordinary insert into another table. Only the dropped table had a conflict.
 
 **Fix.** [Three earlier rules](drops-and-erasure.md) hid the copy for good, and each lost legitimate rows. This one is narrower, and keeps the row in
-a `delete` conflict. If several nodes created a table and then dropped one with the same key and most of the same columns, a row that one insert made
+a `delete` conflict. If several nodes created a table and then dropped one with the same key and most of the same columns, a row that only inserts made
 between those two statements is suppressed while its key has a deletion in the old table that the drop had not seen. It uses the pass that hides [a
-moved row](bug-key-update-shows-deleted-row.md). It remains open if only the stale node migrates, which cannot be told from archiving; if two stale
-nodes copy the row; if the keys are converted; and if the old table stays.
+moved row](bug-key-update-shows-deleted-row.md). It remains open if only the stale node migrates, which cannot be told from archiving;
+if the keys are converted; and if the old table stays.
 
 **Test.** `internal/sim/testdata/copy_migrations`.
 
 **Cost.** It is part of semantics version 3. A new row that is inserted during such a migration, under a key deleted from the old table, is hidden in
 a conflict too. Speed was not measured.
 
-**Open.** `test/knownbugs/testdata/stale_copy_migration_shows_deleted_row.py` shows what remains, and is expected to fail.
+**Open.** `test/knownbugs/testdata/stale_copy_migration_shows_deleted_row.py` shows what remains, and is expected to fail. Its commits are those of
+the archive in the scenarios, apart from the names, so any rule that hides this row hides the archived one.

@@ -67,7 +67,7 @@ func FindCopiesOfDeletedRows(source State, table *schema.Table, copies []schema.
 		err := source.ScanPrefix(kv.GetConflictSpace(copied.Source), prefix, func(conflictKey, _ []byte) error {
 			key := conflictKey[len(prefix):]
 			err := cmp.Or(source.ReadPresence(&original, copied.Source, key), source.ReadPresence(&row, table.ID, key))
-			if err == nil && row.IsCopyOfDeletedRow(copied, source.Catalog.Tables[copied.Source], &original) {
+			if err == nil && row.IsCopyOfDeletedRow(copies, source.Catalog.Tables[copied.Source], &original) {
 				keys[string(key)] = nil
 			}
 			return err

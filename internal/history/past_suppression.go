@@ -158,7 +158,7 @@ func (p pastRows) listSuppressedKeys(catalog *schema.Catalog, table *schema.Tabl
 				return err
 			}
 			row, err := p.readPresence(table.ID, key)
-			if row.IsCopyOfDeletedRow(copied, catalog.Tables[copied.Source], original) {
+			if row.IsCopyOfDeletedRow(table.Copies, catalog.Tables[copied.Source], original) {
 				keys = append(keys, string(key))
 			}
 			return err

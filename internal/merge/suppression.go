@@ -194,16 +194,20 @@ func (d *Draft) RestoreSuppressed() {
 	d.alignGroupWrites()
 }
 
-// IsCopyOfDeletedRow reports whether only the run copied of a migration has inserted r, and had not seen the deletion of
+// IsCopyOfDeletedRow reports whether only runs among copies have inserted r, and none of those had seen the deletion of
 // original, the row with the same key in the dropped table source. Such a row is suppressed too.
-func (r *Row) IsCopyOfDeletedRow(copied schema.Copy, source *schema.Table, original *Row) bool {
+func (r *Row) IsCopyOfDeletedRow(copies []schema.Copy, source *schema.Table, original *Row) bool {
 	// A revert that only withdraws a version repeats the row's state.
 	presence := slices.DeleteFunc(slices.Clone(r.GetPresence()), func(version Version) bool {
 		return version.Kind == commit.KindRevert && version.Priority == commit.Pending && version.Origin.IsZero() && !version.IsDeletion()
 	})
-	return len(presence) == 1 && r.IsShown() && (presence[0].Kind == commit.KindWrite || presence[0].Kind == commit.KindMerge) &&
-		presence[0].Clock >= copied.CreationClock && presence[0].Clock <= copied.DropClock &&
-		slices.ContainsFunc(original.ListDeletions(), func(dot causal.Dot) bool { return !copied.Seen.Covers(dot) && !source.Drop.Seen.Covers(dot) })
+	isStaleCopy := func(insert Version) bool {
+		return (insert.Kind == commit.KindWrite || insert.Kind == commit.KindMerge) && !insert.IsDeletion() && slices.ContainsFunc(copies, func(copied schema.Copy) bool {
+			return copied.Source == source.ID && insert.Clock >= copied.CreationClock && insert.Clock <= copied.DropClock &&
+				slices.ContainsFunc(original.ListDeletions(), func(dot causal.Dot) bool { return !copied.Seen.Covers(dot) && !source.Drop.Seen.Covers(dot) })
+		})
+	}
+	return len(presence) > 0 && !slices.ContainsFunc(presence, func(version Version) bool { return !isStaleCopy(version) })
 }
 
 // DeleteIntoConflict adds a step that deletes the shown row and supersedes nothing, so a delete conflict holds its values.

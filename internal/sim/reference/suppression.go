@@ -102,17 +102,23 @@ func (r Row) hasEqualArrivals() bool {
 	return false
 }
 
-// isCopyOfDeletedRow reports whether the only insert of the row id is by a run of a copy migration that had not seen the
+// isCopyOfDeletedRow reports whether each insert of the row id is by a run of a copy migration that had not seen the
 // deletion of its original.
 func isCopyOfDeletedRow(catalog *schema.Catalog, rows map[RowID]Row, id RowID) bool {
 	presence := slices.DeleteFunc(slices.Clone(rows[id][commit.PresenceColumn]), func(version Version) bool {
 		return isPending(version) && version.Writer.Kind == commit.KindRevert && version.Origin.IsZero() && !IsDeletion(version.Write)
 	})
-	return len(presence) == 1 && rows[id].IsShown() && (presence[0].Writer.Kind == commit.KindWrite || presence[0].Writer.Kind == commit.KindMerge) &&
-		slices.ContainsFunc(catalog.Tables[id.Table].Copies, func(copied schema.Copy) bool {
-			return copied.CreationClock <= presence[0].Writer.Clock && presence[0].Writer.Clock <= copied.DropClock &&
-				slices.ContainsFunc(rows[RowID{copied.Source, id.Key}][commit.PresenceColumn], func(version Version) bool {
-					return IsEffectiveDeletion(version.Write) && !copied.Seen.Covers(version.ID.Dot) && !catalog.Tables[copied.Source].Drop.Seen.Covers(version.ID.Dot)
-				})
-		})
+	copies := catalog.Tables[id.Table].Copies
+	isCopiedFrom := func(source commit.TableID, insert Version) bool {
+		return !IsDeletion(insert.Write) && (insert.Writer.Kind == commit.KindWrite || insert.Writer.Kind == commit.KindMerge) &&
+			slices.ContainsFunc(copies, func(copied schema.Copy) bool {
+				return copied.Source == source && copied.CreationClock <= insert.Writer.Clock && insert.Writer.Clock <= copied.DropClock &&
+					slices.ContainsFunc(rows[RowID{source, id.Key}][commit.PresenceColumn], func(version Version) bool {
+						return IsEffectiveDeletion(version.Write) && !copied.Seen.Covers(version.ID.Dot) && !catalog.Tables[source].Drop.Seen.Covers(version.ID.Dot)
+					})
+			})
+	}
+	return len(presence) > 0 && slices.ContainsFunc(copies, func(copied schema.Copy) bool {
+		return !slices.ContainsFunc(presence, func(insert Version) bool { return !isCopiedFrom(copied.Source, insert) })
+	})
 }
