@@ -25,7 +25,7 @@ import (
 var historyCount = flag.Int("histories", 24, "number of random histories in TestRandomHistories")
 
 // regressionSeeds are histories that have shown a fault.
-var regressionSeeds = []int{1104, 1433, 1728, 4592, 4979, 6557, 8630, 10689, 13368, 13564, 18713}
+var regressionSeeds = []int{870, 1104, 1192, 1433, 1728, 2035, 4592, 4979, 6557, 8630, 10689, 13368, 13564, 18713}
 
 // TestRandomHistories mixes multi-row writes, reverts, branch merges, resolutions and garbage collection on
 // three nodes, and checks each step against the promises. A subtest's name is its seed.
@@ -214,14 +214,15 @@ func (r *storedRow) findWinner(edit merge.Version, isUndone func(merge.Version) 
 	return &ranked.Versions[0]
 }
 
-// isUndoneWithRestore reports whether isUndone is true for the commit deletion, and for a resolution that restored the row
-// from that deletion and is its only presence version.
+// isUndoneWithRestore reports whether isUndone is true for the commit deletion, which deleted the row, and for a resolution or revert
+// that restored the row and is its only presence version.
 func (r *storedRow) isUndoneWithRestore(deletion causal.Dot, isUndone func(merge.Version) bool) bool {
 	restore := r.Versions[0]
-	return len(r.GetPresence()) == 1 && restore.Kind == commit.KindResolution && isUndone(restore) &&
+	return len(r.GetPresence()) == 1 && (restore.Kind == commit.KindResolution || restore.Kind == commit.KindRevert) && isUndone(restore) &&
 		slices.ContainsFunc(r.records, func(record merge.Supersession) bool {
-			return record.By.Dot == restore.Dot && slices.ContainsFunc(record.Versions, func(superseded merge.Version) bool {
-				return superseded.Dot == deletion && superseded.Column == commit.PresenceColumn && isUndone(superseded)
+			return (record.By.Dot == restore.Dot || restore.Kind == commit.KindRevert) && slices.ContainsFunc(record.Versions, func(superseded merge.Version) bool {
+				return superseded.Dot == deletion && superseded.Column == commit.PresenceColumn && isUndone(superseded) &&
+					(restore.Kind == commit.KindResolution || superseded.Value != nil && superseded.IsDeletion() && superseded.Priority != commit.Pending)
 			})
 		})
 }

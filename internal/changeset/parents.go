@@ -51,7 +51,7 @@ func (p *Plan) keepRelatedRows(ctx context.Context, planners *rowPlanners) (err 
 		for _, row := range rows {
 			for index, reference := range row.references {
 				key := row.table.ForeignKeys[index]
-				if target := (referenceTarget{key.ParentIndex, reference}); deleted[target] != nil {
+				if target := (referenceTarget{key.ParentIndex, reference}); deleted[target] != nil && !row.isOlderChild[index] {
 					hasOtherParent, readErr := p.hasOtherParent(key, reference, row.Key)
 					if err = errors.Join(err, readErr); !hasOtherParent {
 						required = append(required, target)

@@ -70,6 +70,9 @@ type plannedRow struct {
 	// referenced and referencedAfter are parallel to table.ReferencedBy: the value by which children refer
 	// to the row before the change, if it was shown then, and after it. A value is empty if it has a NULL.
 	references, referenced, referencedAfter []string
+	// isOlderChild is parallel to references. It is true if the change set only withdraws pending versions that a resolution gave the
+	// row, and the reference is older than ChangeSet.MinChildClock.
+	isOlderChild []bool
 }
 
 func (r *plannedRow) isDeleted() bool { return r.wasShown && !r.isShown }
@@ -202,9 +205,11 @@ func (p *rowPlanner) recordReferences(row *plannedRow, stored *merge.Row) error 
 	}
 	after, err := p.projection.GetValues(p.table, row.Key, p.draft.GetRow())
 	if after != nil {
-		row.references = make([]string, len(p.table.ForeignKeys))
+		row.references, row.isOlderChild = make([]string, len(p.table.ForeignKeys)), make([]bool, len(p.table.ForeignKeys))
+		isProposal := p.plan.set.MinChildClock != 0 && row.wasShown && row.hasOnlyProposals()
 		for index, key := range p.table.ForeignKeys {
 			row.references[index] = cascade.EncodeReference(key, after)
+			row.isOlderChild[index] = isProposal && cascade.GetReferenceVersion(key, stored).Clock < p.plan.set.MinChildClock
 		}
 		row.referencedAfter = p.encodeReferenced(after)
 	}

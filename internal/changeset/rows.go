@@ -27,6 +27,15 @@ type Row struct {
 	Operations []EncodedOperation
 }
 
+// hasOnlyProposals reports whether only resolutions wrote the row, and only pending versions.
+func (r *Row) hasOnlyProposals() bool {
+	var operation commit.Operation
+	return !slices.ContainsFunc(r.Operations, func(encoded EncodedOperation) bool {
+		return encoded.Header.Kind != commit.KindResolution || encoded.Decode(&operation) != nil ||
+			slices.ContainsFunc(operation.Writes, func(write commit.Write) bool { return write.Priority != commit.Pending })
+	})
+}
+
 // EncodedOperation is one commit's operation on a Row.
 type EncodedOperation struct {
 	Header   *commit.Header
