@@ -13,4 +13,12 @@ the deletion and the restore then shows the winning value again, with the other 
 But it is the state before both commits, it is what two separate reverts give, and the manual describes it. Leaving the losing value shown
 would keep the effect of the reverted restore. For exactly that pair of targets, the test now requires the deleted value to be shown and the edit to be held.
 
+A later run failed 25 seeds, because other fixes had changed the histories:
+
+| Seeds | Fault | Fix |
+|---|---|---|
+| 870, 1192 and 21 more | Reverting a `restore` left the rows shown, in `delete` conflicts. The restore had proposed values for a child whose key was reused, so that key's present row counted as a changed child, which keeps its parent. | A row with only such proposals counts as unchanged. |
+| 16398 | Reverting a `restore` removed a value of an earlier row from its conflict. An older revert had written it, with the origin of the restored value. | A version of an earlier row that is older than the target does not stand for the target's. |
+| 2035 | The test's, as for 13368, with a revert in the place of the `restore`. | The check covers that pair too. |
+
 Run many seeds as several processes. One process with 20,000 seeds and `GOGC=400` grew to 110 GB.

@@ -118,7 +118,8 @@ func (d *Draft) isRewrittenByRevert(version *Version, target *Effect) bool {
 	}
 	// An earlier revert stands for target only if both can have undone the same commit.
 	undidOtherCommit := target.Kind == commit.KindRevert && isColumn(version.Column) && isUpdate != (d.row.findCreation(version.Dot) == nil)
-	if isSeen || (written[0].Priority == commit.Pending || undidOtherCommit) && version.Clock < target.Clock {
+	isOfEarlierRow := isColumn(version.Column) && version.Generation < written[0].Generation
+	if isSeen || (written[0].Priority == commit.Pending || undidOtherCommit || isOfEarlierRow) && version.Clock < target.Clock {
 		return false // target left the version in place
 	}
 	if version.Priority == commit.Pending && !version.isDrafted() &&
