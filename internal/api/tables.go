@@ -23,6 +23,8 @@ type Table struct {
 	References    []Reference   `json:"references"`
 	RowCount      int64         `json:"row_count"`
 	ConflictCount int64         `json:"conflict_count"`
+	// CanUpdate is true if the account has UPDATE on the table.
+	CanUpdate bool `json:"can_update"`
 }
 
 // TableColumn describes a column of a table.
@@ -48,7 +50,9 @@ func (s *Server) listTables(c *call) (TableList, error) {
 			databaseName := Target{database.Name, query.getText("branch")}.getSQLName()
 			for _, table := range database.Tables {
 				if c.privileges.HasPrivilege(sql.PrivilegeType_Select, databaseName, table.Name) {
-					list.Tables = append(list.Tables, describeTable(table, view.GetTableCounts(table.ID)))
+					described := describeTable(table, view.GetTableCounts(table.ID))
+					described.CanUpdate = c.privileges.HasPrivilege(sql.PrivilegeType_Update, databaseName, table.Name)
+					list.Tables = append(list.Tables, described)
 				}
 			}
 		}

@@ -346,16 +346,7 @@ func (b *detailBuilder) listPresence(table *schema.Table, row *merge.Row, isDele
 
 // nameKey returns the JSON of a row's key, or nil if key is nil or was never written.
 func (b *detailBuilder) nameKey(table *schema.Table, key []byte) json.RawMessage {
-	if key == nil {
-		return nil
-	}
-	rows := b.view.NewRowReader(table.ID)
-	defer rows.Close()
-	var name history.RowName
-	row, err := rows.GetRow(key)
-	if err == nil && len(row.Versions) > 0 {
-		name, err = history.NameRow(table, key, row)
-	}
+	name, err := history.ReadKeyName(b.view, table, key)
 	b.err = cmp.Or(b.err, err)
-	return name.Key
+	return name
 }

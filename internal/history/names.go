@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -82,6 +83,10 @@ func ParseRowKey(table *schema.Table, text string) (key []byte, err error) {
 }
 
 func parseKeyValue(keyType *value.Type, part any) (value.Value, error) {
+	// Results give these types as numbers. As text, BIT would read the digits' bytes, and YEAR would read 0 as 2000.
+	if number, err := strconv.ParseUint(fmt.Sprint(part), 10, 64); err == nil && (types.IsBit(keyType.GetSQLType()) || types.IsYear(keyType.GetSQLType())) {
+		return keyType.Encode(number)
+	}
 	switch typed := part.(type) {
 	case json.Number:
 		return keyType.Encode(typed.String())
@@ -116,4 +121,19 @@ func readRowName(rows *store.RowReaders, table *schema.Table, key []byte) (RowNa
 		return RowName{}, err
 	}
 	return NameRow(table, key, row)
+}
+
+// ReadKeyName returns the RowName.Key of the row at key, or nil if key is nil or was never written.
+func ReadKeyName(view *store.View, table *schema.Table, key []byte) (json.RawMessage, error) {
+	if key == nil {
+		return nil, nil
+	}
+	rows := view.NewRowReader(table.ID)
+	defer rows.Close()
+	row, err := rows.GetRow(key)
+	if err != nil || len(row.Versions) == 0 {
+		return nil, err
+	}
+	name, err := NameRow(table, key, row)
+	return name.Key, err
 }

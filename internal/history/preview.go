@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -15,6 +16,7 @@ import (
 	"meshdb/internal/merge"
 	"meshdb/internal/schema"
 	"meshdb/internal/store"
+	"meshdb/internal/value"
 	"meshdb/internal/wire"
 )
 
@@ -37,7 +39,7 @@ type TablePreview struct {
 	Database      string `json:"database"`
 	Table         string `json:"table_name"`
 	InsertedCount int    `json:"inserted_count"`
-	// UpdatedCount includes the rows whose change is only a conflict.
+	// UpdatedCount omits the rows whose change is only in a conflict.
 	UpdatedCount  int               `json:"updated_count"`
 	DeletedCount  int               `json:"deleted_count"`
 	RestoredCount int               `json:"restored_count"`
@@ -122,6 +124,7 @@ type tablePreviewBuilder struct {
 	// writtenKeys is filled only if the table is dropped or restored.
 	writtenKeys map[string]bool
 	counts      TablePreview
+	projections [2]merge.Projection
 }
 
 func (b *tablePreviewBuilder) isDroppedOrRestored() bool { return b.wasLive != (b.table.Drop == nil) }
@@ -175,10 +178,10 @@ func (b *tablePreviewBuilder) addRow(key []byte, before, after *merge.Row, write
 	case isAdded:
 		b.counts.RestoredCount++
 		err = cmp.Or(err, b.listRow(&b.counts.RestoredRows, key, after))
-	case !isRemoved && !isAffirmation(before, after, writes):
-		b.counts.UpdatedCount++
+	case wasShown && isShown:
+		err = b.countUpdate(key, before, after)
 	}
-	b.buffer = wire.AppendBytes(b.buffer[:0], key)
+	b.buffer = wire.AppendBytes(binary.AppendUvarint(b.buffer[:0], uint64(b.table.ID)), key)
 	for _, count := range []int{b.counts.DeletedCount, b.counts.RestoredCount, len(writes)} {
 		b.buffer = binary.AppendUvarint(b.buffer, uint64(count))
 	}
@@ -189,11 +192,14 @@ func (b *tablePreviewBuilder) addRow(key []byte, before, after *merge.Row, write
 	return err
 }
 
-// isAffirmation reports whether writes only repeat that a shown row is live; see merge.Draft.Affirm.
-func isAffirmation(before, after *merge.Row, writes []commit.Write) bool {
-	isDeletion := func(version merge.Version) bool { return version.IsDeletion() }
-	return len(writes) == 1 && writes[0].Column == commit.PresenceColumn && writes[0].Priority == commit.Pending &&
-		!slices.ContainsFunc(slices.Concat(before.GetPresence(), after.GetPresence()), isDeletion)
+// countUpdate counts a row that stays shown, if it shows other values after the commit.
+func (b *tablePreviewBuilder) countUpdate(key []byte, before, after *merge.Row) error {
+	beforeValues, beforeErr := b.projections[0].GetValues(b.table, key, before)
+	afterValues, afterErr := b.projections[1].GetValues(b.table, key, after)
+	if !slices.EqualFunc(beforeValues, afterValues, func(left, right value.Value) bool { return bytes.Equal(left, right) }) {
+		b.counts.UpdatedCount++
+	}
+	return cmp.Or(beforeErr, afterErr)
 }
 
 func (b *tablePreviewBuilder) listRow(keys *[]json.RawMessage, key []byte, row *merge.Row) error {

@@ -30,6 +30,8 @@ type RowEvent struct {
 	IsPending bool           `json:"pending,omitzero"`
 	// IsIncomplete is as in RowChange.
 	IsIncomplete bool `json:"incomplete,omitzero"`
+	// MovedTo is the new key of the row that the commit deleted or replaced, after a primary key update.
+	MovedTo json.RawMessage `json:"moved_to,omitempty"`
 	// VersionVector holds, by node, the latest commit to the row up to this one.
 	VersionVector map[string]causal.Dot `json:"version_vector"`
 }
@@ -61,8 +63,12 @@ func WriteRowHistory(ctx context.Context, output io.Writer, view *store.View, ta
 					}
 				}
 				change := describeEffect(index.table, effect)
+				event := RowEvent{commits[0], change.Action, change.Columns, change.IsPending, change.IsIncomplete, nil, vectors.takeVector(commits[0].Node)}
+				if event.MovedTo, err = readMovedKey(view, index.table, effect); err != nil {
+					return err
+				}
 				page.WriteString(separator)
-				err = encoder.Encode(RowEvent{commits[0], change.Action, change.Columns, change.IsPending, change.IsIncomplete, vectors.takeVector(commits[0].Node)})
+				err = encoder.Encode(event)
 			}
 			if err == nil {
 				_, err = page.WriteTo(output)
@@ -74,6 +80,16 @@ func WriteRowHistory(ctx context.Context, output io.Writer, view *store.View, ta
 		}
 		return err
 	})
+}
+
+// readMovedKey returns the JSON of the key to which effect moved a row, or nil.
+func readMovedKey(view *store.View, table *schema.Table, effect *merge.Effect) (json.RawMessage, error) {
+	presence := effect.Written.GetPresence()
+	// Only a deletion or a new generation moves a row. Any other presence version repeats the record of an earlier move.
+	if len(presence) == 0 || presence[0].GetOwnMove() == nil || !presence[0].IsDeletion() && !effect.IsReplacement() {
+		return nil, nil
+	}
+	return ReadKeyName(view, table, presence[0].GetOwnMove())
 }
 
 func getShownValues(table *schema.Table, key []byte, row *merge.Row) (map[string]json.RawMessage, error) {
@@ -99,7 +115,7 @@ func describeEffect(table *schema.Table, effect *merge.Effect) RowChange {
 		change.Action, change.IsPending = ActionDelete, presence[0].Priority == commit.Pending
 	}
 	for _, column := range slices.Concat(table.Columns, table.DroppedColumns) {
-		cell := ColumnChange{Column: column.Name}
+		cell := ColumnChange{Column: column.Name, IsDropped: column.Drop != nil}
 		before := effect.Superseded.GetRegister(column.ID)
 		if change.Action == ActionInsert {
 			before = nil
@@ -111,11 +127,18 @@ func describeEffect(table *schema.Table, effect *merge.Effect) RowChange {
 		}
 		if after := effect.Written.GetRegister(column.ID); len(after) > 0 {
 			isCarried := column.Drop != nil && change.Action != ActionUpdate // a row takes its dropped values along
-			cell.After, cell.IsPending = encodeValue(column, after[0].Value), after[0].Priority == commit.Pending && !isCarried
+			cell.After, cell.IsPending = encodeValue(column, after[0].Value), after[0].Priority == commit.Pending && !isCarried && !isRestoredEdit(effect, &after[0])
 		}
 		if cell.Before != nil || cell.After != nil {
 			change.Columns = append(change.Columns, cell)
 		}
 	}
 	return change
+}
+
+// isRestoredEdit reports whether written, the highest version that effect wrote in a cell, is a value that a resolution shows
+// again with its row. Such a version is pending because it repeats one that the row still holds; see merge.Draft.Restore.
+func isRestoredEdit(effect *merge.Effect, written *merge.Version) bool {
+	presence := effect.Written.GetPresence()
+	return written.Kind == commit.KindResolution && len(presence) > 0 && !presence[0].IsDeletion() && written.Generation == presence[0].Generation
 }

@@ -25,3 +25,18 @@ func TestConsoleReportsDamage(t *testing.T) {
 	b.requireText("main", "The sync state is unknown until this node is repaired")
 	b.saveScreenshot("damage")
 }
+
+func TestConsoleReportsLostCommits(t *testing.T) {
+	clinic, _ := startDisconnectedPair(t, patientSchema)
+	backup := clinic.addNode("backup").Directory
+	clinic.runCommand("backup", backup)
+	clinic.replaceDirectory(backup)
+	require.NoError(t, clinic.Launch(cluster.ServeOptions{}))
+	require.NoError(t, cluster.WaitUntil(clinic.ctx, func() error { return clinic.GetClient().Call(clinic.ctx, "GET", "/status", nil, new(any)) }))
+	b := clinic.openConsole()
+	b.logIn("root", clinic.GetToken())
+	b.requireText(".alerts", "This node has lost commits", "meshdb accept-loss", "backup")
+	b.requireText(".sidebar", "This node is not ready")
+	clinic.runCommand("accept-loss")
+	b.requireCount(".alerts .notice", 0)
+}

@@ -81,7 +81,7 @@ func TestConsoleEditsAndMergesABranch(t *testing.T) {
 	b.requireText("dialog", "3 changed rows will be lost.")
 	b.clickElement("dialog button", "Cancel")
 	b.clickElement("button", "Merge into main")
-	b.confirmDialog("Updates 3 rows of patients", "Opens 1 conflict.")
+	b.confirmDialog("Updates 2 rows of patients", "Opens 1 conflict.")
 	b.requireText("main", "Nothing to merge")
 	require.Equal(t, "555-1111; 555-0000; 555-0000", clinic.runSQL("SELECT phone FROM patients ORDER BY id"))
 

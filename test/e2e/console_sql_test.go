@@ -99,3 +99,30 @@ func TestConsoleSearchFindsEverySpelling(t *testing.T) {
 	b.clickElement("button", "Search")
 	b.requireText("tbody tr:only-child", "дал%")
 }
+
+func TestConsoleSaysThatADownloadRunsTheQueryAgain(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic").start()
+	clinic.runSQL("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)")
+	b := clinic.openConsoleAsRoot()
+	b.openSection("Query")
+	b.runQuery("SELECT * FROM t")
+	b.requireCount("tbody tr", 1)
+	clinic.runSQL("INSERT INTO t VALUES (2)")
+	require.Equal(t, "\ufeffid\r\n1\r\n2\r\n", b.downloadFile("Download CSV (runs the query again)", "query.csv"))
+}
+
+func TestConsoleSearchFoldsCaseAndApostrophes(t *testing.T) {
+	clinic := newCluster(t).initNode("clinic").start()
+	clinic.runSQL(`CREATE TABLE patients (id INT PRIMARY KEY, name TEXT); INSERT INTO patients VALUES
+		(1, 'Yılmaz'), (2, 'Strauß'), (3, 'O''Neil'), (4, 'Yildiz'), (5, 'Weiss'), (6, 'D’Arcy'), (7, 'İnce'), (8, 'Οδυσσέας')`)
+	b := clinic.openConsoleAsRoot()
+	b.openTable("patients")
+	// Consecutive searches find different rows, so that none passes on the previous result.
+	for _, test := range [][2]string{
+		{"yilmaz", "Yılmaz"}, {"strauss", "Strauß"}, {"O’Neil", "O'Neil"}, {"yıldız", "Yildiz"}, {"Weiß", "Weiss"}, {"d'arcy", "D’Arcy"},
+		{"Strauß", "Strauß"}, {"ince", "İnce"}, {"οδυσσεασ", "Οδυσσέας"}, {"İnce", "İnce"},
+	} {
+		b.typeText("search", test[0]+"\n")
+		b.requireText("tbody tr:only-child", test[1])
+	}
+}

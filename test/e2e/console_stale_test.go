@@ -80,13 +80,16 @@ func TestConsoleNamesAMissingParentByItsUniqueValue(t *testing.T) {
 
 func TestConsoleCorrectionStoresWhatWasTypedAndNamesChildren(t *testing.T) {
 	clinic, laptop := startDisconnectedPair(t, `CREATE TABLE patients (id INT PRIMARY KEY, mrn BIGINT, born DATE, fee DECIMAL(5, 1), UNIQUE (mrn, born, fee));
-		CREATE TABLE labs (id INT PRIMARY KEY, mrn BIGINT, FOREIGN KEY (mrn) REFERENCES patients (mrn) ON UPDATE SET NULL)`)
+		CREATE TABLE labs (id INT PRIMARY KEY, mrn BIGINT, FOREIGN KEY (mrn) REFERENCES patients (mrn) ON UPDATE SET NULL);
+		CREATE TABLE bills (id INT PRIMARY KEY, mrn BIGINT, FOREIGN KEY (mrn) REFERENCES patients (mrn) ON UPDATE CASCADE);
+		CREATE TABLE scans (id INT PRIMARY KEY, mrn BIGINT, FOREIGN KEY (mrn) REFERENCES patients (mrn))`)
 	clinic.runSQL("INSERT INTO patients VALUES (1, 7, '2020-01-01', 1)")
 	laptop.runSQL("INSERT INTO patients VALUES (2, 7, '2020-01-01', 1)")
 	laptop.syncWith(clinic)
 	b := clinic.openConsoleAsRoot()
 	b.clickElement("button", "Correct")
-	b.requireText("dialog", "If you change mrn, the rows of labs that refer to this row by it will lose that reference.")
+	b.requireText("dialog", "If you change mrn, the rows of labs that refer to this row by it will lose that reference.",
+		"bills that refer to this row by it will get the new value too", "scans that refer to this row by it must be corrected or deleted first")
 	for _, step := range []struct{ field, refused, expectedError, accepted string }{
 		{"value0", "12E4", "mrn must be a whole number", "8"},
 		{"value1", "03/04/21", "born must be a date as YYYY-MM-DD", "2021-04-03"},
@@ -98,4 +101,65 @@ func TestConsoleCorrectionStoresWhatWasTypedAndNamesChildren(t *testing.T) {
 	}
 	b.confirmDialog()
 	require.Equal(t, "8|2021-04-03|1.5", clinic.runSQL("SELECT mrn, born, fee FROM patients WHERE id = 1"))
+}
+
+func TestConsoleRefusesToDeleteAChildThatChangedAfterItsCard(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, patientSchema)
+	clinic.runSQL("DELETE FROM patients WHERE id = 1")
+	laptop.runSQL("INSERT INTO prescriptions VALUES (1, 1, NULL)")
+	laptop.syncWith(clinic)
+	b := clinic.openConsoleAsRoot()
+	b.clickElement(".conflict input", "")
+	laptop.runSQL("SET foreign_key_checks = 0; UPDATE prescriptions SET drug = 'insulin'")
+	laptop.syncWith(clinic)
+	b.requireText(".stale-notice", "This page is out of date.")
+	b.clickElement(".conflict button", "Delete")
+	b.requireText("dialog [role=alert]", "has changed since it was listed")
+	b.clickElement("dialog button", "Show the latest")
+	b.requireText(".conflict", "drug insulin")
+}
+
+func TestConsoleReloadsACardAfterAThirdValue(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, patientSchema)
+	colleague := clinic.joinNode("colleague", clinic).start()
+	for _, writer := range []testNode{clinic, laptop, colleague} {
+		writer.runSQL("UPDATE patients SET phone = '" + writer.Name + "' WHERE id = 1")
+	}
+	laptop.syncWith(clinic)
+	b := clinic.openConsoleAsRoot()
+	b.clickElement("button", "Use this value")
+	b.requireText("dialog", "Closes 1 conflict")
+	colleague.syncWith(clinic)
+	b.clickElement("dialog [type=submit]", "")
+	b.clickElement("dialog button", "Show the latest")
+	b.requireCount(".side", 3)
+	b.clickElement("button", "Use this value")
+	b.confirmDialog()
+	b.requireText("main", "No open conflicts")
+}
+
+func TestConsoleRefusesARevertWhosePreviewedUpdateBecameAConflict(t *testing.T) {
+	clinic, _ := startDisconnectedPair(t, patientSchema+"; SET mesh_message = 'Set every phone'; UPDATE patients SET phone = '111'")
+	b := clinic.openConsoleAsRoot()
+	b.openSection("History")
+	b.clickElement(".commit-row a", "Set every phone")
+	b.clickElement("button", "Revert")
+	b.requireText("dialog", "Updates 3 rows of patients")
+	clinic.runSQL("UPDATE patients SET phone = '222' WHERE id = 1")
+	b.clickElement("dialog [type=submit]", "")
+	b.requireText("dialog [role=alert]", "have changed since the preview")
+	b.clickElement("dialog button", "Preview again")
+	b.confirmDialog("Updates 2 rows of patients", "Opens 1 conflict")
+}
+
+func TestConsoleNamesAMissingParentOfAReorderedReference(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, `CREATE TABLE beds (ward INT, id INT, PRIMARY KEY (ward, id), UNIQUE (id, ward));
+		INSERT INTO beds VALUES (1, 2), (2, 1);
+		CREATE TABLE stays (id INT PRIMARY KEY, bed INT, ward INT, FOREIGN KEY (bed, ward) REFERENCES beds (id, ward))`)
+	clinic.runSQL("DELETE FROM beds WHERE ward = 1")
+	laptop.runSQL("INSERT INTO stays VALUES (5, 2, 1)")
+	laptop.syncWith(clinic)
+	b := clinic.openConsoleAsRoot()
+	b.clickElement("button", "Restore the row of beds for bed 2, ward 1")
+	b.confirmDialog("Restores 1 row of beds beds #1, 2")
 }

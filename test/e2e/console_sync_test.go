@@ -41,14 +41,7 @@ func TestConsoleFollowsAReturnToItsEnd(t *testing.T) {
 	colleague := clinic.joinNode("colleague", clinic).start()
 	laptop.stop()
 	laptop.runSQL("INSERT INTO scans VALUES (0, NULL)")
-	var script strings.Builder
-	image := make([]byte, 200_000)
-	for id := range 20 {
-		rand.Read(image)
-		fmt.Fprintf(&script, "INSERT INTO scans VALUES (%d, X'%x');\n", id+1, image)
-	}
-	clinic.runSQL(script.String())
-	// The download would take over two minutes.
+	clinic.insertScans()
 	slowLink, err := link.Listen(clinic.SyncAddress, link.Conditions{BitsPerSecond: 250_000})
 	require.NoError(t, err)
 	require.NoError(t, laptop.Start(laptop.ctx, cluster.ServeOptions{Peers: []string{slowLink.GetAddress()}}))
@@ -105,4 +98,64 @@ func TestConsoleShowsAnotherClinicsLaptop(t *testing.T) {
 
 	pollPage[bool](b, "(now) => Boolean(Date.now = () => now)", time.Now().Add(14*24*time.Hour).UnixMilli())
 	b.requireText("tr", "laptop Silent 14 days ago, with north")
+}
+
+func TestConsoleWithdrawsSuccessAfterAnInterruption(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, "CREATE TABLE scans (id INT PRIMARY KEY, image LONGBLOB)")
+	b := laptop.openConsoleAsRoot()
+	b.openSection("Sync")
+	b.clickElement("button", "Sync now")
+	b.typeText("peer", clinic.SyncAddress)
+	b.confirmDialog()
+	b.requireText("main .notice.info", "Synced: ")
+
+	clinic.insertScans()
+	slowLink, err := link.Listen(clinic.SyncAddress, link.Conditions{BitsPerSecond: 250_000})
+	require.NoError(t, err)
+	syncError := make(chan error, 1)
+	go func() {
+		_, err := laptop.RunCommand(laptop.ctx, "sync", "--peer", slowLink.GetAddress())
+		syncError <- err
+	}()
+	b.requireText(".sync-state", "Receiving: about")
+	require.NoError(t, slowLink.Close())
+	require.Error(t, <-syncError)
+	b.requireText(".sync-state", "The last sync was interrupted", "Sending: done")
+	b.requireCount("main .notice.info", 0)
+
+	laptop.runSQL("INSERT INTO scans VALUES (0, NULL)")
+	b.requireText("main", "Sending: not finished", "1 commit saved only on this node")
+}
+
+// insertScans makes 20 commits, whose download takes over two minutes at 250,000 bits a second.
+func (n testNode) insertScans() {
+	var script strings.Builder
+	image := make([]byte, 200_000)
+	for id := range 20 {
+		rand.Read(image)
+		fmt.Fprintf(&script, "INSERT INTO scans VALUES (%d, X'%x');\n", id+1, image)
+	}
+	n.runSQL(script.String())
+}
+
+func TestConsoleFollowsAStateSync(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, "CREATE TABLE scans (id INT PRIMARY KEY, image LONGBLOB)")
+	colleague := clinic.joinNode("colleague", clinic).start()
+	laptop.stop()
+	clinic.insertScans()
+	colleague.syncWith(clinic)
+	clinic.restartWith("--clock-offset", "720h")
+	require.Positive(t, clinic.collectAll().CommitsPruned)
+	slowLink, err := link.Listen(clinic.SyncAddress, link.Conditions{BitsPerSecond: 250_000})
+	require.NoError(t, err)
+	require.NoError(t, laptop.Start(laptop.ctx, cluster.ServeOptions{Peers: []string{slowLink.GetAddress()}}))
+	b := laptop.openConsoleAsRoot()
+	b.openSection("Sync")
+	b.requireText(".sync-state", "Syncing: stay connected", "commits left")
+	b.requireCount("progress[aria-label=Receiving]", 2)
+	require.NoError(t, slowLink.Close())
+	b.requireText(".sync-state", "The last sync was interrupted", "Receiving: not finished")
+	laptop.syncWith(clinic)
+	b.requireText(".sidebar", "Offline. Complete as of")
+	require.Equal(t, "20", laptop.runSQL("SELECT COUNT(*) FROM scans"))
 }

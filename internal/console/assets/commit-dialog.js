@@ -4,7 +4,7 @@ import { callAPI, listTables } from './api.js';
 import { renderInBatches, renderLink, renderNotice, showToast } from './components.js';
 import { confirmAction, renderMessageField } from './dialog.js';
 import { createElement } from './dom.js';
-import { conflictKindLabels, formatCount, formatTableName } from './format.js';
+import { conflictKindLabels, formatCount, formatRowName, formatTableName } from './format.js';
 import { buildURL, navigateTo } from './navigation.js';
 import { renderLabelledRowLink } from './records.js';
 import { createRowLoader } from './row-loader.js';
@@ -24,6 +24,15 @@ function renderEffectList(variant, heading, items, totalCount, renderItem) {
     renderInBatches(items, listBatchSize, (item) => createElement('p', '', renderItem(item))));
 }
 
+/**
+ * A schema conflict can be in a dropped table, whose name another table has now, so its row is not loaded.
+ * @param {Preview['closed_conflicts'][number]} conflict @param {RowLoader} loadRow
+ */
+function renderConflictSubject(conflict, loadRow) {
+  if (conflict.row_key.length === 0) return conflict.table_name || 'Database';
+  return conflict.kind === 'schema' ? formatRowName(conflict) : renderLabelledRowLink(conflict, loadRow);
+}
+
 /** @param {Preview} preview @param {RowLoader} loadRow */
 function renderPreview({ tables, schema_changes: schemaChanges, closed_conflicts: closedConflicts, closed_conflict_count: closedCount }, loadRow) {
   /** @param {TablePreview} table @param {string} verb @param {number} rowCount */
@@ -40,7 +49,7 @@ function renderPreview({ tables, schema_changes: schemaChanges, closed_conflicts
       table.updated_count > 0 && createElement('p', '', formatEffect(table, 'Updates', table.updated_count)),
     ]),
     renderEffectList('info', `Closes ${formatCount(closedCount, 'conflict')}`, closedConflicts, closedCount, (conflict) => [
-      conflict.row_key.length > 0 ? renderLabelledRowLink(conflict, loadRow) : conflict.table_name || 'Database',
+      renderConflictSubject(conflict, loadRow),
       `: ${conflictKindLabels[conflict.kind].toLowerCase()}`, conflict.column_name && ` of ${conflict.column_name}`,
     ]),
   ];

@@ -3,6 +3,7 @@
 import { APIError } from './api.js';
 import { renderButton, renderError, renderField, renderForm, renderLoadingState, renderSubmitButton, showToast } from './components.js';
 import { createElement, setContent } from './dom.js';
+import { reloadView } from './navigation.js';
 
 /**
  * @typedef {object} Confirmation
@@ -28,6 +29,16 @@ export function confirmAction({ title, confirmLabel, isDestructive, loadPreview,
     Object.assign(confirmButton, { textContent: label, className: `button ${variant}` });
   }
 
+  /** @param {unknown} error */
+  function isPreconditionFailure(error) {
+    return Boolean(hasPrecondition) && error instanceof APIError && [404, 409].includes(error.status);
+  }
+
+  /** A preview of what an outdated page shows is refused until the page is loaded again. @param {unknown} [previewError] */
+  function renderRetryButton(previewError) {
+    return isPreconditionFailure(previewError) ? renderButton('Show the latest', reloadView) : renderButton('Preview again', showPreview);
+  }
+
   async function showPreview() {
     setConfirmButton(confirmLabel, isDestructive ? 'destructive' : 'primary');
     confirmButton.disabled = true;
@@ -37,7 +48,7 @@ export function confirmAction({ title, confirmLabel, isDestructive, loadPreview,
       setContent(preview, await loadPreview((label) => setConfirmButton(label, 'destructive')));
       confirmButton.disabled = false;
     } catch (error) {
-      setContent(preview, renderError(error));
+      setContent(preview, renderError(error), isPreconditionFailure(error) && renderRetryButton(error));
     }
   }
 
@@ -49,8 +60,9 @@ export function confirmAction({ title, confirmLabel, isDestructive, loadPreview,
       await runAction(values);
       dialog.close();
     } catch (error) {
-      const isPreviewStale = Boolean(hasPrecondition) && error instanceof APIError && error.status === 409;
-      setContent(outcome, renderError(error), isPreviewStale && renderButton('Preview again', showPreview));
+      const isPreviewStale = isPreconditionFailure(error);
+      const retryButton = isPreviewStale && await loadPreview(() => {}).then(() => renderRetryButton(), renderRetryButton);
+      setContent(outcome, renderError(error), retryButton);
       [confirmButton.disabled, cancelButton.disabled] = [isPreviewStale, false];
       cancelButton.scrollIntoView({ block: 'nearest' });
       // A browser lets a repeated Escape close the dialog, and the failure must still be seen.

@@ -73,7 +73,8 @@ export function renderAttribution({ author, node, time }) {
 }
 
 /** @param {RowEffect} effect */
-export function renderActionBadge({ action, pending }) {
+export function renderActionBadge({ action, pending, moved_to: newKey }) {
+  if (newKey && action === 'delete' && !pending) return renderBadge('Key changed', 'info');
   const [label, variant] = pending ? [action === 'delete' ? 'Deletion became a conflict' : 'Became a conflict', 'warning'] : actionBadges[action];
   return renderBadge(label, variant);
 }
@@ -81,7 +82,7 @@ export function renderActionBadge({ action, pending }) {
 /** @param {RowEffect} effect */
 export function renderColumnChanges({ action: rowAction, columns, incomplete }) {
   const action = rowAction === 'replace' ? 'update' : rowAction;
-  return createElement('div', `column-changes ${action}`, renderProperties(columns.map(({ column, before, after, pending }) => [column, [
+  return createElement('div', `column-changes ${action}`, renderProperties(columns.map(({ column, before, after, pending, dropped }) => [dropped ? `${column} (dropped)` : column, [
     action !== 'insert' && createElement('del', '', renderValue(before)),
     action === 'update' && createElement('span', 'muted', ' → '),
     action !== 'delete' && createElement('ins', '', renderValue(after)),

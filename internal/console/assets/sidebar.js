@@ -64,7 +64,7 @@ function renderStatus(status) {
   const renderIndicator = (variant, label) => renderLink(buildURL('sync'), label, `indicator ${variant}`);
   return [
     renderIndicator(...summarizeStatus(status)),
-    status?.sync.state === 'syncing' && renderTransfers(status.sync),
+    status?.sync.state === 'syncing' && renderTransfers(status),
     status && status.unconfirmed_commit_count > 0 && renderIndicator('warning', `${formatCount(status.unconfirmed_commit_count, 'commit')} saved only here`),
     status && status.pending_history_commit_count > 0 && renderIndicator('warning', `History of ${formatCount(status.pending_history_commit_count, 'commit')} has not arrived`),
   ];

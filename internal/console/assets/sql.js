@@ -3,6 +3,7 @@
 /** It ignores case and accents. */
 const searchCollation = 'utf8mb4_0900_ai_ci';
 const combiningMarks = '[\u0300-\u036f]';
+const typographicQuotes = '[\\p{Pi}\\p{Pf}]';
 
 /** @param {string} name */
 export function quoteIdentifier(name) {
@@ -35,20 +36,46 @@ export function quoteValue(column, value) {
   return isNumber || (isBinaryColumn(column) && /^0x[\da-f]+$/i.test(text)) ? text : quoteText(text);
 }
 
+/** @param {string} text */
+function foldCase(text) {
+  return text.toLowerCase().toUpperCase();
+}
+
+/** The result of listExpandingLetters. @type {string[] | undefined} */
+let expandingLetters;
+
+/** Returns the letters whose upper case has several letters, such as ß. SQL's UPPER maps each character to one. */
+function listExpandingLetters() {
+  expandingLetters ??= Array.from({ length: 0x10000 }, (_, code) => String.fromCharCode(code)).filter((letter) => foldCase(letter).normalize().length > 1);
+  return expandingLetters;
+}
+
+/**
+ * Returns an expression that folds `text` as far as the comparison with `foldedWord` needs.
+ * @param {string} text A SQL expression. @param {string} foldedWord
+ */
+function buildFoldedText(text, foldedWord) {
+  const expanded = listExpandingLetters().filter((letter) => foldedWord.includes(foldCase(letter)))
+    .reduce((expression, letter) => `REPLACE(${expression}, ${quoteText(letter)}, ${quoteText(foldCase(letter))})`, text);
+  const unaccented = `REGEXP_REPLACE(UPPER(${expanded}), ${quoteText(combiningMarks)}, '')`;
+  return foldedWord.includes("'") ? `REGEXP_REPLACE(${unaccented}, ${quoteText(typographicQuotes)}, '''')` : unaccented;
+}
+
 /**
  * Returns the condition that each word of `search` occurs in one of `columns`. A word matches without case and
- * accents, in either Unicode normalization form, and wherever a column's own collation equates it.
+ * accents, in either Unicode normalization form, with either kind of apostrophe, and wherever a column's own collation equates it.
  * @param {TableColumn[]} columns @param {string} search
  */
 export function buildSearchCondition(columns, search) {
   const searched = columns.filter((column) => columns.length === 1 || !isBinaryColumn(column));
   if (searched.length === 0) return 'FALSE';
   const rowText = `CONCAT_WS(' ', ${searched.map(({ name }) => `CAST(${quoteIdentifier(name)} AS CHAR)`).join(', ')})`;
-  const foldedText = `REGEXP_REPLACE(${rowText}, ${quoteText(combiningMarks)}, '')`;
   const collated = searched.filter(({ type }) => / collate \w+_ci$/i.test(type) && !type.endsWith(searchCollation));
   /** @param {string} word */
   function buildWordCondition(word) {
-    const spellings = new Set(['NFC', 'NFD'].map((form) => word.normalize(form).replace(new RegExp(combiningMarks, 'g'), '')));
+    const foldedWord = foldCase(word).replace(new RegExp(typographicQuotes, 'gu'), "'");
+    const foldedText = buildFoldedText(rowText, foldedWord);
+    const spellings = new Set(['NFC', 'NFD'].map((form) => foldedWord.normalize(form).replace(new RegExp(combiningMarks, 'g'), '')));
     return `(${[
       ...[...spellings].map((spelling) => `LOCATE(${quoteText(spelling)} COLLATE ${searchCollation}, ${foldedText})`),
       ...collated.map(({ name }) => `LOCATE(${quoteText(word.normalize())}, ${quoteIdentifier(name)})`),

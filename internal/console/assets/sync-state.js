@@ -32,19 +32,21 @@ function formatTimeLeft({ done_bytes: doneBytes, total_bytes: totalBytes, second
   return secondsLeft ? `about ${formatDuration(secondsLeft)} left` : 'estimating the time';
 }
 
-/** Returns the progress of both directions, or nothing unless a sync is unfinished. @param {SyncStatus} sync */
-export function renderTransfers({ state, sending, receiving }) {
-  /** @param {string} direction @param {TransferProgress} progress @param {string} lastStep */
-  function renderTransfer(direction, progress, lastStep) {
+/** Returns the progress of both directions, or nothing unless a sync is unfinished. @param {NodeStatus} status */
+export function renderTransfers({ sync: { state, sending, receiving }, unconfirmed_commit_count: unconfirmedCount }) {
+  /** @param {string} direction @param {TransferProgress} progress @param {string} lastStep @param {boolean} [hasLaterCommits] */
+  function renderTransfer(direction, progress, lastStep, hasLaterCommits) {
     const { remaining_commits: commitCount, done_bytes: doneBytes, total_bytes: totalBytes } = progress;
     const phase = state === 'syncing' ? formatTimeLeft(progress, lastStep) : 'not finished';
     return createElement('div', 'transfer',
-      createElement('p', '', createElement('b', '', `${direction}: `), commitCount > 0 ? phase : 'done'),
+      createElement('p', '', createElement('b', '', `${direction}: `), commitCount > 0 || hasLaterCommits ? phase : 'done'),
       commitCount > 0 && [
         createElement('progress', { 'aria-label': direction, value: totalBytes > 0 && doneBytes, max: totalBytes > 0 && totalBytes }),
         createElement('p', 'muted', formatBytes(doneBytes), totalBytes > 0 && ` of about ${formatBytes(totalBytes)}`, `, ${formatCount(commitCount, 'commit')} left`),
       ]);
   }
-  return (state === 'syncing' || state === 'interrupted')
-    && createElement('div', 'transfers', renderTransfer('Sending', sending, 'the peer is saving'), renderTransfer('Receiving', receiving, 'merging'));
+  // The progress of an interrupted sync lacks the commits that were made after its link ended.
+  return (state === 'syncing' || state === 'interrupted') && createElement('div', 'transfers',
+    renderTransfer('Sending', sending, 'the peer is saving', state === 'interrupted' && unconfirmedCount > 0),
+    renderTransfer('Receiving', receiving, 'merging'));
 }

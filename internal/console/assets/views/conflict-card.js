@@ -7,7 +7,7 @@ import { createElement } from '../dom.js';
 import { conflictKindLabels } from '../format.js';
 import { renderAttribution, renderCommitLink, renderRowLink, renderValue } from '../records.js';
 import { createRowLoader, describeKey, findTable } from '../row-loader.js';
-import { describeConflict } from './conflict-kinds.js';
+import { describeConflict, isInDroppedTable } from './conflict-kinds.js';
 import { confirmCorrection } from './correction.js';
 import { confirmResolution } from './resolution.js';
 
@@ -31,7 +31,7 @@ function renderResolutionButton(conflict, resolution, label = resolution.label) 
 
 /** SQL cannot name a row of a table without a primary key. @param {RowConflict} conflict @param {Table | undefined} table */
 function renderCorrectionButton(conflict, table) {
-  return table && table.primary_key.length > 0 && renderButton('Correct…', () => confirmCorrection(conflict, conflict.row.title, table));
+  return table?.can_update && table.primary_key.length > 0 && renderButton('Correct…', () => confirmCorrection(conflict, conflict.row.title, table));
 }
 
 /** @param {Conflict} conflict @param {Side} side @param {Table | undefined} table */
@@ -81,7 +81,7 @@ async function loadRelatedRows(conflict, table, loadRow, signal) {
   /** @type {ConflictListing} */
   const noDuplicates = { conflicts: [], conflict_count: 0 };
   const [row, parent, others] = await Promise.all([
-    conflict.row_key.length > 0 ? loadRow(conflict) : describeKey(conflict),
+    conflict.row_key.length > 0 && !isInDroppedTable(conflict) ? loadRow(conflict) : describeKey(conflict),
     parentTable ? loadMissingParent(conflict, parentTable, table, loadRow) : undefined,
     conflict.kind === 'unique'
       ? /** @type {Promise<ConflictListing>} */ (callAPI('GET', '/conflicts', { query: { duplicates_of: conflict.id, limit: sideBatchSize - 1 }, signal }))
@@ -103,6 +103,12 @@ function renderRowContext(conflict, parents, keyColumns = []) {
       createElement('div', '', createElement('span', 'muted', column), ' ', renderValue(value))));
 }
 
+/** @param {LoadedConflict} conflict @param {Table | undefined} table The live table with the name of the conflict's. */
+function renderTitle(conflict, table) {
+  if (conflict.row_key.length === 0) return conflict.table_name || 'Database';
+  return table && isInDroppedTable(conflict) ? `${conflict.row.title} of the dropped table` : renderRowLink(conflict.row);
+}
+
 /**
  * @param {Conflict[]} conflicts @param {Table[]} tables @param {AbortSignal} signal
  * @param {HTMLInputElement[]} checkboxes Parallel to `conflicts`, or empty.
@@ -115,7 +121,7 @@ export function loadConflictCards(conflicts, tables, signal, checkboxes = []) {
     const { explanation, sides, resolutions } = describeConflict(conflict);
     return createElement('article', { class: 'card conflict', 'data-kind': conflict.kind },
       createElement('header', '', checkboxes[index],
-        createElement('h2', '', conflict.row_key.length > 0 ? renderRowLink(conflict.row) : conflict.table_name || 'Database'),
+        createElement('h2', '', renderTitle(conflict, table)),
         renderBadge(conflictKindLabels[conflict.kind], 'warning')),
       renderRowContext(conflict, await loadParents(conflict.row, table, loadRow), table?.primary_key),
       createElement('p', '', explanation),

@@ -32,24 +32,49 @@ function describeRowDeletion(conflict) {
   return { action: 'delete', label: `Delete ${name}`, effect: `${name} will be deleted, with any rows that are set to be deleted along with it.` };
 }
 
+/** @param {Scalar[]} key */
+function formatKey(key) {
+  return `#${key.join(', ')}`;
+}
+
+/** Such a conflict's table name can belong to another table now. @param {Conflict} conflict */
+export function isInDroppedTable({ kind, actions, detail }) {
+  return kind === 'schema' && actions.includes('restore') && !detail.columns;
+}
+
 /**
- * Returns a side for each commit that wrote the conflict's versions.
+ * Returns a side for each commit that wrote the conflict's versions, and for each row that it wrote.
  * @param {Conflict} conflict @param {boolean} [isShown]
  * @returns {Side[]}
  */
 function listWrites({ detail }, isShown) {
-  return [...new Map(detail.versions.map((version) => [version.commit, version])).values()].map((origin) => ({
-    label: 'Values written', origin, isShown,
-    content: renderValues(detail.versions.filter(({ commit }) => commit === origin.commit).map(({ column, value }) => [column, value])),
+  return [...Map.groupBy(detail.versions, (version) => JSON.stringify([version.commit, version.moved_to, version.previous_row])).values()].map((versions) => ({
+    label: versions[0].moved_to ? `Values under the new key ${formatKey(versions[0].moved_to)}` : 'Values written',
+    origin: versions[0], isShown: isShown && versions.every(({ shown }) => shown),
+    content: renderValues(versions.map(({ column, value }) => [column, value])),
   }));
 }
 
 /** @param {Conflict} conflict @param {string} text @returns {Side[]} */
 function listDeletions({ detail, kind }, text) {
   return (detail.deletions ?? []).map((origin) => ({
-    label: 'Deletion', origin, isShown: kind === 'delete' && !origin.pending,
-    content: createElement('span', 'deletion', origin.moved_to ? `Key changed to #${origin.moved_to.join(', ')}` : text),
+    label: origin.moved_to ? 'Key change' : 'Deletion', origin, isShown: kind === 'delete' && !origin.pending,
+    content: createElement('span', 'deletion', origin.moved_to ? `Key changed to ${formatKey(origin.moved_to)}` : text),
   }));
+}
+
+/**
+ * Returns `value` with escapes, if only white space or invisible characters tell it from one of `others`.
+ * @param {Scalar} value @param {Scalar[]} others
+ */
+function renderInvisibleCharacters(value, others) {
+  const invisible = /[\s\p{Cc}\p{Cf}]/gu;
+  /** @param {Scalar} text */
+  const getVisibleText = (text) => String(text).replace(invisible, '');
+  /** @param {string} character */
+  const escapeCharacter = (character) => (character === ' ' ? '␣' : `\\u{${character.codePointAt(0)?.toString(16)}}`);
+  return typeof value === 'string' && others.some((other) => typeof other === 'string' && other !== value && getVisibleText(other) === getVisibleText(value))
+    && createElement('p', 'muted', 'With its invisible characters: ', renderValue(JSON.stringify(value).replace(invisible, escapeCharacter)));
 }
 
 /** @param {LoadedConflict} conflict @returns {Description} */
@@ -64,7 +89,10 @@ function describeUpdate(conflict) {
       action: 'choose', version: version.id, label: isShown ? 'Keep this value' : 'Use this value',
       effect: [`${conflict.row.title} will hold:`, renderValues(entries)],
     };
-    const content = version.group_values ? renderValues(entries) : createElement('div', 'large-value', renderValue(version.value));
+    const content = [
+      version.group_values ? renderValues(entries) : createElement('div', 'large-value', renderValue(version.value)),
+      renderInvisibleCharacters(version.value, versions.map(({ value }) => value)),
+    ];
     return { label: version.group_values ? 'Values that belong together' : version.column, origin: version, isShown, content, resolution };
   });
   const explanation = versions.some(({ computed }) => computed)
@@ -78,32 +106,114 @@ function describeUpdate(conflict) {
  * @returns {Description}
  */
 function describeCompetingKeyChanges(conflict, removals) {
+  const { deletions = [], versions } = conflict.detail;
+  const oldKey = formatKey(conflict.row_key);
+  const isOldKeyShown = deletions.every(({ pending }) => pending);
+  const hasHiddenValues = !isOldKeyShown && versions.length > 0;
+  const discardedValues = hasHiddenValues && ` The values written under ${oldKey} will be discarded.`;
+  /** @type {Resolution[]} */
+  const restoration = [{
+    action: 'restore', label: `Restore ${oldKey} too`, effect: `A separate row will be shown under ${oldKey}. The row under each new key will stay.`,
+  }];
   return {
-    explanation: 'This row’s key was changed while somebody else gave it another key, or kept it under the old one. It is shown under each new key.',
+    explanation: [
+      `This row’s key was changed while somebody else ${removals.every((origin) => origin.moved_to) ? 'gave it another key, or kept it under the old one' : 'deleted it'}. `,
+      'It is shown under each new key.', isOldKeyShown && ` A row is shown under ${oldKey} too.`, hasHiddenValues && ` The values written under ${oldKey} are hidden.`,
+    ],
     sides: [
       ...removals.map((origin) => ({
         label: origin.moved_to ? 'Key changed to' : 'Deletion', origin, isShown: Boolean(origin.moved_to),
         content: origin.moved_to ? renderRowLink({ ...conflict, row_key: origin.moved_to }) : createElement('span', 'deletion', 'Row deleted'),
       })),
-      ...listWrites(conflict),
+      ...listWrites(conflict, isOldKeyShown),
     ],
     resolutions: [
-      { action: 'keep', label: 'Keep it under the new key', effect: 'The tables will stay as they are.' },
-      { action: 'delete', label: 'Delete it under the new key', effect: 'The row will be deleted under each new key.' },
+      { action: 'keep', label: 'Keep it under the new key', effect: ['The tables will stay as they are.', discardedValues] },
+      ...(hasHiddenValues ? restoration : []),
+      isOldKeyShown
+        ? describeRowDeletion(conflict)
+        : { action: 'delete', label: 'Delete it under the new key', effect: ['The row will be deleted under each new key.', discardedValues] },
+    ],
+  };
+}
+
+/** Describes either key of a key update that a deletion hides. @param {LoadedConflict} conflict @returns {Description} */
+function describeHiddenKeyChange(conflict) {
+  const { versions } = conflict.detail;
+  const key = formatKey(conflict.row_key);
+  const hasValuesUnderOldKey = versions.some((version) => version.moved_to) && versions.some((version) => !version.moved_to);
+  return {
+    explanation: ['This row’s key was changed while somebody else deleted or replaced the row. It is hidden under both keys for now.',
+      hasValuesUnderOldKey && ` Other values were written under ${key}, and are hidden too.`],
+    sides: [...listDeletions(conflict, 'Row deleted').map((side) => ({ ...side, isShown: !side.origin?.moved_to })), ...listWrites(conflict)],
+    resolutions: hasValuesUnderOldKey ? [
+      { action: 'restore', label: 'Restore both rows', effect: `The row will return under its new key, and a separate row will be shown under ${key}.` },
+      { action: 'keep', label: 'Discard both rows', effect: `The values under the new key and those written under ${key} will be discarded.` },
+    ] : [
+      { action: 'restore', label: 'Restore it under the new key', effect: 'The row will return under its new key.' },
+      { action: 'keep', label: 'Discard the key change', effect: 'The row will stay deleted, and its values under the new key will be discarded.' },
+    ],
+  };
+}
+
+/**
+ * Names what a deletion or a key update had not seen, and what the actions do with it.
+ * @param {LoadedConflict} conflict
+ * @returns {{event: string, sides: Side[], restored: string, discarded: string}}
+ */
+function describeUnseenWrite(conflict) {
+  const { insertions = [], versions } = conflict.detail;
+  const name = conflict.row.title;
+  const currentVersions = versions.filter((version) => !version.previous_row);
+  if (insertions.some(({ pending }) => !pending)) {
+    return {
+      event: 'wrote a row with its key',
+      sides: versions.length > 0 ? listWrites(conflict) : insertions.map((origin) => ({ label: 'Key written', origin, content: 'Row written' })),
+      restored: `The row that was written under ${formatKey(conflict.row_key)} will be shown`, discarded: ', and the row that was written will be discarded',
+    };
+  }
+  if (versions.length === 0) {
+    const sides = insertions.map((origin) => ({ label: 'Decision', origin, content: 'Row kept' }));
+    return { event: 'decided to keep it', sides, restored: `${name} will return`, discarded: '' };
+  }
+  const hasCompetingEdits = currentVersions.some((version) => currentVersions.some(({ column, value }) => column === version.column && value !== version.value));
+  const edits = hasCompetingEdits ? 'one edit of each column' : 'the edit';
+  return {
+    event: currentVersions.length > 0 ? 'edited it' : 'edited an earlier row with its key', sides: listWrites(conflict),
+    restored: currentVersions.length > 0 ? `${name} will return with ${edits}` : `${name} will return without the edit`, discarded: ', and the edit will be discarded',
+  };
+}
+
+/** @param {LoadedConflict} conflict @param {Scalar[]} [newKey] Where the removal moved the row. @returns {Description} */
+function describeHiddenRow(conflict, newKey) {
+  const { event, sides: writes, restored, discarded } = describeUnseenWrite(conflict);
+  const sides = [...listDeletions(conflict, 'Row deleted'), ...writes];
+  const previousRowNote = conflict.detail.versions.some((version) => version.previous_row) && ' An edit of an earlier row with its key stays hidden.';
+  if (!newKey) {
+    return {
+      explanation: `This row was deleted while somebody else ${event}. It is hidden for now.`,
+      sides,
+      resolutions: [
+        { action: 'restore', label: 'Restore the row', effect: [`${restored}. The rows that were deleted along with it will return too.`, previousRowNote] },
+        { action: 'keep', label: 'Leave it deleted', effect: `${conflict.row.title} will stay deleted${discarded}.` },
+      ],
+    };
+  }
+  const movedKey = formatKey(newKey);
+  return {
+    explanation: [`This row’s key was changed to `, renderRowLink({ ...conflict, row_key: newKey }), ` while somebody else ${event}. `,
+      conflict.detail.versions.length > 0 && `The values written here are not applied to ${movedKey}. If they belong there, enter them in your application first.`],
+    sides,
+    resolutions: [
+      { action: 'restore', label: 'Restore it as a separate row', effect: [`${restored}, as a separate row. ${movedKey} will stay as it is.`, previousRowNote] },
+      { action: 'keep', label: 'Keep only the new key', effect: `${movedKey} will stay as it is${discarded}.` },
     ],
   };
 }
 
 /** @type {Record<string, (conflict: LoadedConflict) => Description>} */
 const describersByCause = {
-  moved_and_removed: (conflict) => ({
-    explanation: 'This row’s key was changed while somebody else deleted or replaced the row. It is hidden under both keys for now.',
-    sides: [...listDeletions(conflict, 'Row deleted').map((side) => ({ ...side, isShown: !side.origin?.moved_to })), ...listWrites(conflict)],
-    resolutions: [
-      { action: 'restore', label: 'Restore it under the new key', effect: 'The row will return under its new key.' },
-      { action: 'keep', label: 'Discard the key change', effect: 'The row will stay deleted, and its values under the new key will be discarded.' },
-    ],
-  }),
+  moved_and_removed: describeHiddenKeyChange,
   copied_and_deleted: (conflict) => ({
     explanation: 'A migration copied this row from a table in which somebody else had deleted it. It is hidden for now.',
     sides: listWrites(conflict),
@@ -123,7 +233,7 @@ const describersByCause = {
 function describeDelete(conflict) {
   if (conflict.detail.cause) return describersByCause[conflict.detail.cause](conflict);
   const name = conflict.row.title;
-  const { deletions = [], insertions = [], versions } = conflict.detail;
+  const { deletions = [], insertions = [] } = conflict.detail;
   if (conflict.detail.reason && deletions.length === 0) {
     return {
       explanation: 'Somebody decided to keep a row while somebody else removed it and gave its key to this row. To bring it back, revert its removal.',
@@ -134,30 +244,15 @@ function describeDelete(conflict) {
   // A commit that gave the old key to another row records the key change in that row's insertion.
   const removals = [...deletions.filter(({ pending }) => !pending), ...insertions.filter((origin) => origin.moved_to)];
   if (new Set(removals.map((origin) => JSON.stringify(origin.moved_to))).size > 1 || deletions.length === 0) return describeCompetingKeyChanges(conflict, removals);
-  if (deletions.every(({ pending }) => pending)) {
-    return {
-      explanation: 'A revert or a branch merge would have deleted this row, but it was edited or referred to since, so it is still shown.',
-      sides: [...listWrites(conflict, true), ...listDeletions(conflict, 'Row to be deleted')],
-      resolutions: [{ action: 'keep', label: 'Keep the row', effect: `${name} will stay as it is.` }, describeRowDeletion(conflict)],
-    };
-  }
-  if (versions.length === 0) {
-    return {
-      explanation: 'This row was deleted while somebody else decided to keep it. It is hidden for now.',
-      sides: [...listDeletions(conflict, 'Row deleted'), ...insertions.map((origin) => ({ label: 'Decision', origin, content: 'Row kept' }))],
-      resolutions: [
-        { action: 'restore', label: 'Restore the row', effect: `${name} will return, with the rows that were deleted along with it.` },
-        { action: 'keep', label: 'Leave it deleted', effect: `${name} will stay deleted.` },
-      ],
-    };
-  }
+  if (deletions.some(({ pending }) => !pending)) return describeHiddenRow(conflict, removals[0].moved_to);
+  const newKey = deletions.find((origin) => origin.moved_to)?.moved_to;
   return {
-    explanation: 'This row was deleted while somebody else edited it. It is hidden for now, and the edit is kept here.',
-    sides: [...listDeletions(conflict, 'Row deleted'), ...listWrites(conflict)],
-    resolutions: [
-      { action: 'restore', label: 'Restore the row', effect: `${name} will return with the edit, and with the rows that were deleted along with it.` },
-      { action: 'keep', label: 'Leave it deleted', effect: `${name} will stay deleted, and the edit will be discarded.` },
-    ],
+    explanation: newKey
+      ? ['A revert or a branch merge copied this row to ', renderRowLink({ ...conflict, row_key: newKey }),
+        ' to change its key, but it was edited or referred to since, so it is still shown under this key too.']
+      : 'A revert or a branch merge would have deleted this row, but it was edited or referred to since, so it is still shown.',
+    sides: [...listWrites(conflict, true), ...listDeletions(conflict, 'Row to be deleted')],
+    resolutions: [{ action: 'keep', label: 'Keep the row', effect: `${name} will stay as it is.` }, describeRowDeletion(conflict)],
   };
 }
 
@@ -172,12 +267,15 @@ function describeForeignKey(conflict) {
       resolutions: [{ action: 'keep', label: `Keep it with ${parent}`, effect: `The row will belong to ${parent}.` }, describeRowDeletion(conflict)],
     };
   }
+  const newKey = deletions?.every((origin) => origin.moved_to) && deletions[0].moved_to;
+  const effect = newKey ? `${parent} will return as a separate row. ${formatKey(newKey)} will stay as it is.` : `${parent} will return, with the rows that were deleted along with it.`;
+  const removal = newKey ? `whose key was changed to ${formatKey(newKey)}` : 'which was deleted';
   return {
-    explanation: ['This row refers to ', deletions && parentRow ? [parentRow.row_key.length > 0 ? renderRowLink(parentRow) : parent, ', which was deleted.'] : `${parent}, which does not exist.`,
-      ' The row itself is still shown.'],
+    explanation: ['This row refers to ', deletions && parentRow ? [parentRow.row_key.length > 0 ? renderRowLink(parentRow) : parent, `, ${removal}.`] : `${parent}, which is missing.`,
+      ' The row itself is still shown.', newKey && ' To make it refer to the new key, change it in your application.'],
     sides: [...listWrites(conflict), ...listDeletions(conflict, `${parent} deleted`)],
     resolutions: [
-      { action: 'restore', label: `Restore ${parent}`, effect: `${parent} will return, with the rows that were deleted along with it.` },
+      { action: 'restore', label: `Restore ${parent}`, effect },
       describeRowDeletion(conflict),
     ],
   };
@@ -202,9 +300,12 @@ function describeUnique(conflict) {
 
 /** @param {LoadedConflict} conflict @returns {Description} */
 function describeCheck(conflict) {
-  const { columns = [], expression } = conflict.detail;
+  const { columns = [], constraint, expression, reason } = conflict.detail;
+  const problem = reason
+    ? `In this row, ${constraint} is calculated as ${expression}, and ${reason}`
+    : `This row breaks the rule ${expression ?? `that ${columns.join(', ')} needs a value`}`;
   return {
-    explanation: `This row breaks the rule ${expression ?? `that ${columns.join(', ')} needs a value`}. Correct the value, or delete the row.`,
+    explanation: `${problem}. Correct the value, or delete the row.`,
     sides: listWrites(conflict),
     resolutions: [describeRowDeletion(conflict)],
   };
@@ -212,18 +313,32 @@ function describeCheck(conflict) {
 
 /** @param {LoadedConflict} conflict @returns {Description} */
 function describeSchema(conflict) {
-  const { change, reason, statement } = conflict.detail;
-  const isBetweenSchemaChanges = conflict.row_key.length === 0;
+  const { change, reason, statement, columns = [], values = [] } = conflict.detail;
+  if (conflict.row_key.length === 0) {
+    return {
+      explanation: `A schema change could not be applied as it was written: ${reason}.`,
+      sides: change ? [{ label: 'Schema change', origin: change, content: createElement('code', '', statement) }] : [],
+      resolutions: [{ action: 'keep', label: 'Dismiss', effect: 'The schema will stay as it is now.' }],
+    };
+  }
+  const explanation = `A schema change overlapped with this row: ${reason}.`;
+  const sides = [...listDeletions(conflict, 'Row deleted'), ...listWrites(conflict)];
+  if (conflict.actions.includes('restore')) {
+    const dropped = isInDroppedTable(conflict) ? 'table' : 'column';
+    return {
+      explanation,
+      sides,
+      resolutions: [
+        { action: 'restore', label: 'Undo the drop', effect: `The dropped ${dropped} will return with its data, under a new name if another ${dropped} has its name.` },
+        { action: 'keep', label: 'Accept the change', effect: `The ${dropped} will stay dropped. The changes listed in this conflict return only if the drop is undone.` },
+      ],
+    };
+  }
+  const effect = ['The values listed in this conflict will be discarded, and the row will hold:', renderValues(columns.map((column, index) => [column, values[index]]))];
   return {
-    explanation: `${isBetweenSchemaChanges ? 'A schema change could not be applied' : 'A schema change overlapped with this row'}: ${reason}.`,
-    sides: change ? [{ label: 'Schema change', origin: change, content: createElement('code', '', statement) }] : listWrites(conflict),
-    resolutions: [
-      { action: 'restore', label: 'Undo the drop', effect: 'The dropped table or column will return with its data.' },
-      isBetweenSchemaChanges
-        ? { action: 'keep', label: 'Dismiss', effect: 'The schema will stay as it is, without this change.' }
-        : { action: 'keep', label: 'Accept the change', effect: 'The schema will stay as it is, and the values listed in this conflict will be discarded.' },
-      ...(conflict.actions.includes('restore') ? [] : [describeRowDeletion(conflict)]),
-    ],
+    explanation: `${explanation} To store another value, set it in your application.`,
+    sides,
+    resolutions: [{ action: 'keep', label: 'Accept the change', effect }, describeRowDeletion(conflict)],
   };
 }
 

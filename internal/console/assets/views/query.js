@@ -50,7 +50,7 @@ export async function renderQueryView({ parameters: { branch = '' }, signal }) {
     /** @type {{results: StatementResult[], export_sql?: string} | null} */
     const response = await (restriction.read_only ? request.catch(recoverFromStatus(409, null)) : request);
     if (!response) return void confirmWrite(sql);
-    const downloadButton = response.export_sql && renderDownloadButton('query.csv', { branch, sql: response.export_sql });
+    const downloadButton = response.export_sql && renderDownloadButton('query.csv', { branch, sql: response.export_sql }, 'Download CSV (runs the query again)');
     return response.results.map((result) => renderResult(result, downloadButton));
   }
 

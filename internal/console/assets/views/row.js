@@ -6,18 +6,28 @@ import { createElement } from '../dom.js';
 import { formatCount } from '../format.js';
 import { loadAndWatch } from '../freshness.js';
 import { buildURL } from '../navigation.js';
-import { renderActionBadge, renderAttribution, renderColumnChanges, renderCommitLink, renderValues } from '../records.js';
+import { renderActionBadge, renderAttribution, renderColumnChanges, renderCommitLink, renderRowLink, renderValues } from '../records.js';
 import { describeRow } from '../row-loader.js';
 import { loadConflictCards } from './conflict-card.js';
 
 const versionBatchSize = 50;
 
-/** @param {RowHistory['versions'][number]} version @param {string} [branch] */
-function renderVersion(version, branch) {
+/** @param {RowHistory} row @param {RowHistory['versions'][number]} version @param {string} [branch] */
+function renderVersion(row, version, branch) {
   return createElement('article', 'timeline-entry stack compact',
     createElement('header', '', renderActionBadge(version), ' ', createElement('strong', '', renderCommitLink(version.commit, branch))),
     renderAttribution(version.commit),
+    version.moved_to && createElement('p', '', 'New key: ', renderRowLink({ ...row, row_key: version.moved_to }, branch)),
     renderColumnChanges(version));
+}
+
+/** Says why the table shows no row with this key. @param {RowHistory} row @param {Conflict[]} conflicts @param {string} [branch] */
+function renderAbsence(row, conflicts, branch) {
+  const newKey = row.versions.find(({ action, pending }) => action !== 'update' && !pending)?.moved_to;
+  if (newKey) return ['This row’s key was changed to ', renderRowLink({ ...row, row_key: newKey }, branch), '.'];
+  return conflicts.some(({ kind }) => kind === 'delete')
+    ? 'This row is hidden until its conflict is resolved.'
+    : 'This row is deleted. To restore it, open the commit that deleted it and revert that.';
 }
 
 /** @param {import('../navigation.js').ViewContext} context */
@@ -39,9 +49,9 @@ export async function renderRowView({ parameters, signal }) {
     !branch && await loadConflictCards(conflicts, tables, signal),
     createElement('div', 'row-layout',
       createElement('section', 'card padded', createElement('h2', '', 'Timeline'),
-        renderInBatches(row.versions, versionBatchSize, (version) => renderVersion(version, branch))),
+        renderInBatches(row.versions, versionBatchSize, (version) => renderVersion(row, version, branch))),
       createElement('section', 'card padded', createElement('h2', '', 'Current values'), row.values
         ? renderValues(values)
-        : createElement('p', 'muted', 'This row is deleted. To restore it, open the commit that deleted it and revert that.'))),
+        : createElement('p', 'muted', renderAbsence(row, conflicts, branch)))),
   ];
 }

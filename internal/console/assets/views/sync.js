@@ -4,25 +4,31 @@ import { account } from '../account.js';
 import { callAPI, listBranches, recoverFromStatus } from '../api.js';
 import { loadInto, renderButton, renderError, renderField, renderHeader, renderLink, renderNotice } from '../components.js';
 import { confirmAction } from '../dialog.js';
-import { createElement, updateContent } from '../dom.js';
+import { createElement, setContent, updateContent } from '../dom.js';
 import { formatBytes, formatCount } from '../format.js';
 import { buildURL } from '../navigation.js';
 import { renderCommitLink, renderTime } from '../records.js';
-import { refreshStatus, subscribeToStatus } from '../status.js';
+import { latestStatus, refreshStatus, subscribeToStatus } from '../status.js';
 import { renderTransfers, summarizeSync } from '../sync-state.js';
 import { renderFleet } from './fleet.js';
 
 const maxListedCommitCount = 5;
 
-/** @param {string} peer */
-async function syncWithPeer(peer) {
+/** Returns a notice that lasts until the node's sync is interrupted or fails. @param {string} peer @param {AbortSignal} signal */
+async function syncWithPeer(peer, signal) {
   const result = await callAPI('POST', '/sync', { body: { peer } });
   await refreshStatus();
-  return renderNotice('info', `Synced: ${formatCount(result.commits_sent, 'commit')} sent, ${result.commits_received.toLocaleString()} received.`);
+  /** @param {NodeStatus | null} [status] */
+  const hasFailure = (status) => Boolean(status?.sync.problem) || status?.sync.state === 'interrupted';
+  const hadFailure = hasFailure(latestStatus);
+  const notice = createElement('div', '', renderNotice('info', hadFailure ? 'Synced with this peer only: ' : 'Synced: ',
+    `${formatCount(result.commits_sent, 'commit')} sent, ${result.commits_received.toLocaleString()} received.`));
+  subscribeToStatus((status) => status && hasFailure(status) !== hadFailure && setContent(notice), signal);
+  return notice;
 }
 
-/** @param {Member[]} members @param {Element} outcome */
-function confirmSync(members, outcome) {
+/** @param {Member[]} members @param {Element} outcome @param {AbortSignal} signal */
+function confirmSync(members, outcome, signal) {
   confirmAction({
     title: 'Sync now',
     confirmLabel: 'Sync',
@@ -33,7 +39,7 @@ function confirmSync(members, outcome) {
         members.map(({ name, address, self }) => address && !self && createElement('option', { value: address }, name))),
     ],
     // The dialog closes at once, because a sync can take minutes and the view shows its progress.
-    runAction: async ({ peer }) => void loadInto(outcome, () => syncWithPeer(peer.trim()), 'Syncing…'),
+    runAction: async ({ peer }) => void loadInto(outcome, () => syncWithPeer(peer.trim(), signal), 'Syncing…'),
   });
 }
 
@@ -42,10 +48,11 @@ function renderSummary(variant, title, ...content) {
   return createElement('section', `notice durability stack compact ${variant}`, createElement('h2', '', title), content);
 }
 
-/** @param {SyncStatus} sync */
-function renderSyncState(sync) {
+/** @param {NodeStatus} status */
+function renderSyncState(status) {
+  const { sync } = status;
   const [variant, title] = summarizeSync(sync);
-  return renderSummary(`sync-state ${variant}`, title, renderTransfers(sync),
+  return renderSummary(`sync-state ${variant}`, title, renderTransfers(status),
     sync.complete_as_of && createElement('p', '', 'This node and its peers had last sent each other everything on ', renderTime(sync.complete_as_of), '.'));
 }
 
@@ -92,7 +99,7 @@ async function loadSections(status, signal) {
     status.ready ? listBranches(signal) : [],
   ]);
   /** @type {Content[]} */
-  const sections = [renderSyncState(status.sync), renderDurability(status, commits, branches), renderFleet(members, status.links), renderTotals(status)];
+  const sections = [renderSyncState(status), renderDurability(status, commits, branches), renderFleet(members, status.links), renderTotals(status)];
   // A damaged node counts only what it can still read.
   if (status.damage.length > 0) sections.fill(null)[0] = renderSummary('warning', 'The sync state is unknown until this node is repaired');
   return { members, sections };
@@ -113,7 +120,7 @@ export async function renderSyncView({ signal }) {
   }, signal);
   return [
     renderHeader('Sync', `This is node ${initialStatus.node}. It exchanges commits with its peers whenever it can reach them.`,
-      account.administrator && renderButton('Sync now…', () => confirmSync(members, outcome))),
+      account.administrator && renderButton('Sync now…', () => confirmSync(members, outcome, signal))),
     outcome,
     containers,
   ];

@@ -1,0 +1,153 @@
+package e2e
+
+import (
+	"cmp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const bedSchema = `CREATE TABLE beds (id INT PRIMARY KEY, label VARCHAR(20), size INT); INSERT INTO beds VALUES (1, 'one', 1), (2, 'two', 2);
+	CREATE TABLE stays (id INT PRIMARY KEY, bed_id INT, FOREIGN KEY (bed_id) REFERENCES beds (id))`
+
+// Each case compares what a card and its dialog state with what the action does.
+func TestConsoleCardsStateTheEffectOfEachAction(t *testing.T) {
+	t.Parallel()
+	const (
+		moveBed, editBed      = "UPDATE beds SET id = 9 WHERE id = 1", "UPDATE beds SET size = 500 WHERE id = 1"
+		deleteBed, replaceBed = "DELETE FROM beds WHERE id = 1", "REPLACE INTO beds VALUES (1, 'other', 7)"
+		collatedKey           = "CREATE TABLE towns (name VARCHAR(20) COLLATE utf8mb4_0900_ai_ci PRIMARY KEY); INSERT INTO towns VALUES ('san jose')"
+	)
+	for name, test := range map[string]struct {
+		setup, clinicScript, laptopScript    string
+		expectedCard, action, expectedDialog string
+		query, expectedRows                  string
+	}{
+		"edit of a moved row": {
+			clinicScript: moveBed, laptopScript: editBed, expectedCard: "key was changed to beds #9 while somebody else edited it",
+			action: "Restore it as a separate row", expectedDialog: "with the edit, as a separate row. #9 will stay as it is",
+			expectedRows: "1|one|500; 2|two|2; 9|one|1",
+		},
+		"child of a moved row": {
+			clinicScript: moveBed, laptopScript: "INSERT INTO stays VALUES (1, 1)", expectedCard: "beds #1 (one), whose key was changed to #9",
+			action: "Restore beds #1", expectedDialog: "will return as a separate row", expectedRows: "1|one|1; 2|two|2; 9|one|1",
+		},
+		"edit of a previous row": {
+			clinicScript: replaceBed + ";" + deleteBed, laptopScript: editBed, expectedCard: "edited an earlier row with its key",
+			action: "Restore the row", expectedDialog: "beds #1 (other) will return without the edit", expectedRows: "1|other|7; 2|two|2",
+		},
+		"replacement of a deleted row": {
+			clinicScript: replaceBed, laptopScript: deleteBed, expectedCard: "wrote a row with its key",
+			action: "Restore the row", expectedDialog: "The row that was written under #1 will be shown", expectedRows: "1|other|7; 2|two|2",
+		},
+		"replacement of a moved row": {
+			clinicScript: moveBed, laptopScript: replaceBed, expectedCard: "Values under the new key #9 label one",
+			action: "Restore both rows", expectedDialog: "a separate row will be shown under #1", expectedRows: "1|other|7; 2|two|2; 9|one|1",
+		},
+		"deletion in a shift of keys": {
+			clinicScript: "UPDATE beds SET id = id + 1 ORDER BY id DESC", laptopScript: "DELETE FROM beds WHERE id = 2",
+			expectedCard: "Other values were written under #2", action: "Discard both rows", expectedDialog: "those written under #2 will be discarded",
+		},
+		"new row under the key of two key updates": {
+			clinicScript: moveBed + ";" + replaceBed, laptopScript: "UPDATE beds SET id = 8 WHERE id = 1", expectedCard: "values written under #1 are hidden",
+			action: "Restore #1 too", expectedDialog: "A separate row will be shown under #1", expectedRows: "1|other|7; 2|two|2; 8|one|1; 9|one|1",
+		},
+		"discarded row under the key of two key updates": {
+			clinicScript: moveBed + ";" + replaceBed, laptopScript: "UPDATE beds SET id = 8 WHERE id = 1", expectedCard: "label other",
+			action: "Keep it under the new key", expectedDialog: "values written under #1 will be discarded", expectedRows: "2|two|2; 8|one|1; 9|one|1",
+		},
+		"shown row under the key of two key updates": {
+			clinicScript: moveBed + ";" + replaceBed, laptopScript: "UPDATE beds SET id = 8 WHERE id = 1;" + replaceBed,
+			expectedCard: "A row is shown under #1 too", action: "Delete beds #1", expectedDialog: "beds #1 (other) will be deleted",
+			expectedRows: "2|two|2; 8|one|1; 9|one|1",
+		},
+		"merged key update of an edited row": {
+			clinicScript: "CALL mesh_branch('work'); UPDATE `main@work`.beds SET id = 9 WHERE id = 1;" + editBed + "; CALL mesh_merge('work')",
+			expectedCard: "copied this row to beds #9", action: "Keep the row", expectedDialog: "will stay as it is", expectedRows: "1|one|500; 2|two|2; 9|one|1",
+		},
+		"spelling of a deleted key": {
+			setup: collatedKey, clinicScript: "UPDATE towns SET name = 'San José'", laptopScript: "DELETE FROM towns", expectedCard: "wrote a row with its key",
+			action: "Restore the row", expectedDialog: "Restores 1 row of towns towns #San José", query: "SELECT * FROM towns", expectedRows: "San José",
+		},
+		"white space": {
+			clinicScript: "UPDATE beds SET label = 'a b ' WHERE id = 1", laptopScript: "UPDATE beds SET label = 'a\u00a0b' WHERE id = 1",
+			expectedCard: `With its invisible characters: "a\u{a0}b"`, action: "Keep this value", expectedDialog: "Closes 1 conflict",
+			query: "SELECT COUNT(*) FROM mesh_conflicts", expectedRows: "0",
+		},
+		"renamed and replaced columns of a deleted row": {
+			clinicScript: deleteBed + "; ALTER TABLE beds DROP COLUMN label; ALTER TABLE beds ADD label TEXT; ALTER TABLE beds RENAME COLUMN size TO width",
+			laptopScript: editBed, expectedCard: "beds #1 Deleted and edited width 1 This row", action: "Restore the row", expectedDialog: "beds #1 will return with the edit",
+			expectedRows: "1|500|NULL; 2|2|NULL",
+		},
+		"recreated table": {
+			setup: "DROP TABLE stays", clinicScript: "DROP TABLE beds; CREATE TABLE beds (id INT PRIMARY KEY, label TEXT); INSERT INTO beds VALUES (1, 'new')",
+			laptopScript: editBed, expectedCard: "beds #1 of the dropped table Schema change A schema change", action: "Accept the change",
+			expectedDialog: "The table will stay dropped", expectedRows: "1|new",
+		},
+		"deletion from a dropped table": {
+			setup: "DROP TABLE stays", clinicScript: "DROP TABLE beds", laptopScript: deleteBed, expectedCard: "Deletion Row deleted",
+			action: "Undo the drop", expectedDialog: "The dropped table will return", expectedRows: "2|two|2",
+		},
+		"unfit value": {
+			clinicScript: "ALTER TABLE beds MODIFY size TINYINT", laptopScript: editBed, expectedCard: "does not fit the type tinyint",
+			action: "Accept the change", expectedDialog: "the row will hold: size no value", expectedRows: "1|one|NULL; 2|two|2",
+		},
+		"column added under another name": {
+			clinicScript: "ALTER TABLE beds ADD ward INT", laptopScript: "ALTER TABLE beds RENAME COLUMN size TO ward",
+			expectedCard: "could not be applied as it was written", action: "Dismiss", expectedDialog: "The schema will stay as it is now.",
+			expectedRows: "1|one|1|NULL; 2|two|2|NULL",
+		},
+		"generated value": {
+			clinicScript: "ALTER TABLE beds ADD doubled TINYINT AS (size * 2)", laptopScript: editBed, expectedCard: "doubled is calculated as",
+			action: "Delete beds #1", expectedDialog: "Deletes 1 row of beds", expectedRows: "2|two|2|4",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clinic, laptop := startDisconnectedPair(t, bedSchema+";"+test.setup)
+			clinic.runSQL(test.clinicScript)
+			laptop.runSQL(cmp.Or(test.laptopScript, "SELECT 1"))
+			laptop.syncWith(clinic)
+			b := clinic.openConsoleAsRoot()
+			b.requireText(".conflict", test.expectedCard)
+			b.clickElement(".conflict button", test.action)
+			b.confirmDialog(test.expectedDialog)
+			require.Equal(t, test.expectedRows, clinic.runSQL(cmp.Or(test.query, "SELECT * FROM beds ORDER BY id")))
+		})
+	}
+}
+
+func TestConsoleOffersCorrectionOnlyWithUpdatePrivilege(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, `CREATE TABLE beds (id INT PRIMARY KEY, code INT UNIQUE, low INT, high INT, CHECK (low < high));
+		INSERT INTO beds VALUES (1, 1, 1, 9); CREATE USER nurse IDENTIFIED BY 'secret'; GRANT SELECT ON main.* TO nurse`)
+	clinic.runSQL("UPDATE beds SET low = 6, code = 2")
+	laptop.runSQL("UPDATE beds SET high = 4; INSERT INTO beds (id, code) VALUES (2, 2)")
+	laptop.syncWith(clinic)
+	b := clinic.openConsole()
+	b.logIn("nurse", "secret")
+	b.requireCount(".conflict", 3)
+	b.requireCount(".conflict button", 0)
+	clinic.runSQL("GRANT UPDATE ON main.beds TO nurse")
+	b.openSection("Tables")
+	b.openSection("Conflicts")
+	b.requireCount(".conflict button", 5)
+}
+
+func TestConsolePreviewCountsOnlyChangedRows(t *testing.T) {
+	clinic, laptop := startDisconnectedPair(t, patientSchema)
+	clinic.runSQL("SET mesh_message = 'Set every phone'; UPDATE patients SET phone = '111'")
+	laptop.runSQL("UPDATE patients SET phone = '222' WHERE id < 3")
+	clinic.runSQL("UPDATE patients SET phone = '333' WHERE id = 1")
+	laptop.syncWith(clinic)
+	b := clinic.openConsoleAsRoot()
+	b.clickElement(".selection-toolbar label", "Select all")
+	b.clickElement("button", "Keep what is shown")
+	b.requireText("dialog", "The tables will stay as they are", "Closes 2 conflicts")
+	require.NotContains(t, pollPage[string](b, "() => document.querySelector('dialog').innerText"), "Updates")
+	b.clickElement("dialog button", "Cancel")
+
+	b.openSection("History")
+	b.clickElement(".commit-row a", "Set every phone")
+	b.clickElement("button", "Revert")
+	b.confirmDialog("Updates 1 row of patients")
+	require.Equal(t, "333; 222; NULL", clinic.runSQL("SELECT phone FROM patients ORDER BY id"))
+}
