@@ -16,6 +16,7 @@ func TestConsoleCardsStateTheEffectOfEachAction(t *testing.T) {
 	const (
 		moveBed, editBed      = "UPDATE beds SET id = 9 WHERE id = 1", "UPDATE beds SET size = 500 WHERE id = 1"
 		deleteBed, replaceBed = "DELETE FROM beds WHERE id = 1", "REPLACE INTO beds VALUES (1, 'other', 7)"
+		copyBeds              = "CREATE TABLE cots (id INT PRIMARY KEY, label VARCHAR(20), size INT); INSERT INTO cots SELECT * FROM beds; DROP TABLE beds"
 		collatedKey           = "CREATE TABLE towns (name VARCHAR(20) COLLATE utf8mb4_0900_ai_ci PRIMARY KEY); INSERT INTO towns VALUES ('san jose')"
 	)
 	for name, test := range map[string]struct {
@@ -87,6 +88,10 @@ func TestConsoleCardsStateTheEffectOfEachAction(t *testing.T) {
 		"deletion from a dropped table": {
 			setup: "DROP TABLE stays", clinicScript: "DROP TABLE beds", laptopScript: deleteBed, expectedCard: "Deletion Row deleted",
 			action: "Undo the drop", expectedDialog: "The dropped table will return", expectedRows: "2|two|2",
+		},
+		"deletion from a copied table": {
+			setup: "DROP TABLE stays", clinicScript: deleteBed + ";" + copyBeds, laptopScript: copyBeds, expectedCard: "A migration copied this row",
+			action: "Undo the drop", expectedDialog: "copy of this deleted row is hidden, it will be shown", query: "SELECT id FROM cots ORDER BY id", expectedRows: "1; 2",
 		},
 		"unfit value": {
 			clinicScript: "ALTER TABLE beds MODIFY size TINYINT", laptopScript: editBed, expectedCard: "does not fit the type tinyint",
