@@ -117,8 +117,20 @@ func (b browser) requireCount(selector string, expectedCount int) {
 }
 
 // clickElement clicks the first enabled element that matches selector and whose text starts with label, once
-// nothing covers it.
+// nothing covers it. Text that loads late can move the element before the mouse event arrives. Such a click is
+// cancelled, and repeated.
 func (b browser) clickElement(selector, label string) {
+	b.t.Helper()
+	require.NoError(b.t, b.waitUntil(func() error {
+		if b.dispatchClick(selector, label); pollPage[bool](b, "() => Boolean(window.pendingClick)") {
+			return fmt.Errorf("the click missed %s with the label %s", selector, label)
+		}
+		return nil
+	}))
+}
+
+// dispatchClick leaves window.pendingClick set unless the click reaches the element.
+func (b browser) dispatchClick(selector, label string) {
 	b.t.Helper()
 	point := pollPage[[2]float64](b, `(selector, label) => {
 		const target = [...document.querySelectorAll(selector)].find((element) => !element.disabled && element.innerText.startsWith(label));
@@ -126,6 +138,13 @@ func (b browser) clickElement(selector, label string) {
 		target.scrollIntoView({block: 'center'});
 		const {x, y, width, height} = target.getClientRects()[0], point = [x + width / 2, y + height / 2];
 		if (!target.contains(document.elementFromPoint(...point))) throw new Error(selector + ' ' + label + ' is covered');
+		window.pendingClick?.abort();
+		window.pendingClick = new AbortController();
+		addEventListener('click', (event) => {
+			if (target.contains(event.target)) return void delete window.pendingClick;
+			event.preventDefault();
+			event.stopPropagation();
+		}, {capture: true, once: true, signal: window.pendingClick.signal});
 		return point;
 	}`, selector, label)
 	b.runActions(chromedp.MouseClickXY(point[0], point[1]))
