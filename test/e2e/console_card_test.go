@@ -91,7 +91,8 @@ func TestConsoleCardsStateTheEffectOfEachAction(t *testing.T) {
 		},
 		"deletion from a copied table": {
 			setup: "DROP TABLE stays", clinicScript: deleteBed + ";" + copyBeds, laptopScript: copyBeds, expectedCard: "A migration copied this row",
-			action: "Undo the drop", expectedDialog: "copy of this deleted row is hidden, it will be shown", query: "SELECT id FROM cots ORDER BY id", expectedRows: "1; 2",
+			action: "Accept the change", expectedDialog: "copy of this deleted row is hidden, it will be deleted",
+			query: "SELECT id, (SELECT COUNT(*) FROM mesh_conflicts) FROM cots", expectedRows: "2|0",
 		},
 		"unfit value": {
 			clinicScript: "ALTER TABLE beds MODIFY size TINYINT", laptopScript: editBed, expectedCard: "does not fit the type tinyint",

@@ -325,19 +325,15 @@ function describeSchema(conflict) {
   const sides = [...listDeletions(conflict, 'Row deleted'), ...listWrites(conflict)];
   if (conflict.actions.includes('restore')) {
     const dropped = isInDroppedTable(conflict) ? 'table' : 'column';
-    /** @param {string} outcome */
-    const describeCopy = (outcome) => conflict.detail.deletions && ` If a migration’s copy of this deleted row is hidden, it will be ${outcome}.`;
+    const copyNote = conflict.detail.deletions && ' If a migration’s copy of this deleted row is hidden, it will be deleted.';
     return {
       explanation,
       sides,
       resolutions: [
-        {
-          action: 'restore', label: 'Undo the drop',
-          effect: [`The dropped ${dropped} will return with its data, under a new name if another ${dropped} has its name.`, describeCopy('shown')],
-        },
+        { action: 'restore', label: 'Undo the drop', effect: `The dropped ${dropped} will return with its data, under a new name if another ${dropped} has its name.` },
         {
           action: 'keep', label: 'Accept the change',
-          effect: [`The ${dropped} will stay dropped. The changes listed in this conflict return only if the drop is undone.`, describeCopy('deleted')],
+          effect: [`The ${dropped} will stay dropped. The changes listed in this conflict return only if the drop is undone.`, copyNote],
         },
       ],
     };
