@@ -3,7 +3,6 @@ package damage
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -187,8 +186,8 @@ func (t *Tracker) FindDamagedLogs() (names []string, _ error) {
 	return names, nil
 }
 
-// RestoreManifests copies the mirror over each manifest that no longer holds what was synced to it, and returns their names.
-// It fails with ErrDamaged if the mirror does not hold that either.
+// RestoreManifests copies the synced part of each manifest from or to its mirror if one of them lacks it, and returns the names
+// of the restored files. It fails with a Finding if both do.
 func (t *Tracker) RestoreManifests() (names []string, _ error) {
 	for id, synced := range t.getSynced() {
 		if !id.isManifest() {
@@ -199,18 +198,27 @@ func (t *Tracker) RestoreManifests() (names []string, _ error) {
 		if err := cmp.Or(contentErr, mirrorErr); err != nil {
 			return names, err
 		}
+		name, intact := id.getName(), mirror
+		if synced.matchesPrefix(content) {
+			name, intact, content = mirrorPrefix+name, content, mirror
+		}
 		// Pebble can have replaced the manifest meanwhile.
 		if _, isTracked := t.getSynced()[id]; !isTracked || synced.matchesPrefix(content) {
 			continue
-		} else if !synced.matchesPrefix(mirror) {
-			return names, fmt.Errorf("%w: neither %s nor its mirror holds what was written to it", ErrDamaged, id.getName())
+		} else if !synced.matchesPrefix(intact) {
+			return names, Finding{File: name, Problem: "neither it nor its mirror holds what was written to it", Effect: EffectUnverified}
 		}
-		if err := t.directory.overwriteRange(id.getName(), 0, mirror[:synced.length]); err != nil {
+		if err := t.directory.overwriteRange(name, 0, intact[:synced.length]); err != nil {
 			return names, err
 		}
-		names = append(names, id.getName())
+		names = append(names, name)
 	}
 	return names, nil
+}
+
+// HasSyncedManifest reports whether Pebble has written to a manifest since it opened the database.
+func (t *Tracker) HasSyncedManifest() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(t.getSynced())), fileID.isManifest)
 }
 
 // Close syncs and closes the files, after the database is closed.

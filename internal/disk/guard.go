@@ -55,7 +55,7 @@ const (
 type Options struct {
 	Directory damage.Directory
 	Logger    *slog.Logger
-	// ReportMediaError is called with the path of a table that has an unreadable sector.
+	// ReportMediaError is called with the path of a table that has an unreadable sector or is truncated.
 	ReportMediaError func(path string)
 	// ReplayBytes is the size of the records that Pebble will replay when it opens.
 	ReplayBytes int

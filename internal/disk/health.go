@@ -1,6 +1,9 @@
 package disk
 
 import (
+	"errors"
+	"fmt"
+	"io"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,7 +42,11 @@ type tableFile struct {
 // ReadAt implements vfs.File.
 func (f tableFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := f.File.ReadAt(buffer, offset)
-	if err != nil && damage.IsMediaError(err) {
+	// Pebble reads only what the table had, and its callers would take io.EOF for the end of the rows.
+	if errors.Is(err, io.EOF) && count < len(buffer) {
+		err = fmt.Errorf("%w: a table is truncated", damage.ErrDamaged)
+	}
+	if errors.Is(err, damage.ErrDamaged) || err != nil && damage.IsMediaError(err) {
 		f.guard.options.ReportMediaError(f.name)
 	}
 	return count, err

@@ -148,11 +148,14 @@ func (d *DB) CheckLogs(ctx context.Context) error {
 	return err
 }
 
-// CheckManifest verifies the manifest, and restores it from its mirror.
+// CheckManifest verifies the manifest and its mirror, and restores one from the other.
 func (d *DB) CheckManifest() error {
 	names, err := d.Disk.Tracker.RestoreManifests()
+	if finding, isDamaged := errors.AsType[damage.Finding](err); isDamaged {
+		err = errors.Join(err, d.Damage.Record(finding))
+	}
 	for _, name := range names {
-		err = errors.Join(err, d.Damage.Resolve(name, "restored the manifest from its mirror"))
+		err = errors.Join(err, d.Damage.Resolve(name, "restored it from the other copy of the manifest"))
 	}
 	return err
 }

@@ -92,6 +92,15 @@ func Open(options Options, closed <-chan struct{}) (*DB, error) {
 	return d, nil
 }
 
+// PrepareCheckpoint makes Pebble write a manifest, unless it has. After an Open that had nothing to flush, a checkpoint
+// would copy none of the old one.
+func (d *DB) PrepareCheckpoint(ctx context.Context) error {
+	if d.Disk.Tracker.HasSyncedManifest() {
+		return nil
+	}
+	return d.flushMemTable(ctx)
+}
+
 // hasDiskRoom reports whether commits may write. Without room, Metrics can block behind a write of the manifest.
 func (d *DB) hasDiskRoom() bool { return d.Disk.CheckSpace(disk.WriterCommit, 0) == nil }
 

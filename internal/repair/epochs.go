@@ -149,12 +149,12 @@ func (r *storeRepair) isOwnUnsentEpoch(epoch causal.Epoch) bool {
 // getLastHeldElsewhere returns the last sequence number of an epoch that another node is known to hold.
 func (r *storeRepair) getLastHeldElsewhere(epoch causal.Epoch) uint64 {
 	switch evidence := r.getEpoch(epoch); {
+	case evidence.isWrittenHere && r.Branch == nil: // or by a revoked member, whose commits no other node has confirmed
+		return evidence.confirmedSequence
 	case evidence.isOfOtherStore, evidence.record.Node != "" && evidence.record.Node != r.Store.Node:
 		return math.MaxUint64
 	case r.Branch != nil:
 		return 0
-	case evidence.isWrittenHere:
-		return evidence.confirmedSequence
 	case r.mayBePrunedUnsent(epoch):
 		return 0
 	default:

@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -397,9 +398,14 @@ func TestCheckOfARunningStoreRestoresItsManifest(t *testing.T) {
 	_, err = opened.Checkpoint(t.Context(), directory+"/checkpoint")
 	require.NoError(t, err)
 
+	overwriteStart("/store/?*MANIFEST-*")
+	require.NoError(t, opened.CheckFiles(t.Context()))
+	require.EqualValues(t, 2, opened.GetDamage().GetRepairCount())
+
 	overwriteStart("/store/MANIFEST-*")
 	overwriteStart("/store/?*MANIFEST-*")
 	require.ErrorIs(t, opened.CheckFiles(t.Context()), damage.ErrDamaged)
+	require.Len(t, opened.GetDamage().ListFindings(), 1)
 }
 
 func TestPrunedCommitsThatThePeerLacksAreNotTakenForSent(t *testing.T) {
@@ -420,4 +426,65 @@ func TestPrunedCommitsThatThePeerLacksAreNotTakenForSent(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Len(t, report.Rewritten, 1)
+}
+
+func TestUnconfirmedCommitOfARevokedMemberIsSalvaged(t *testing.T) {
+	revoked, laptop := storetest.NewNode(t, "revoked"), storetest.NewNode(t, "laptop")
+	laptop.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT)")
+	revoked.Pull(laptop)
+	peer := storetest.NewNode(t, "peer")
+	peer.Pull(laptop)
+	written := historytest.Insert(revoked, "notes", 1, "only here")
+	laptop.Pull(revoked)
+	require.NoError(t, laptop.AddUnconfirmed(causal.Range{Epoch: written.Epoch, First: written.Sequence, Last: written.Sequence}))
+	report, err := repairDisk(t, copyKeySpaces(t, laptop, kv.KindRow, kv.EpochSpace.Kind, kv.UnconfirmedSpace.Kind), peer)
+	require.NoError(t, err)
+	require.Len(t, report.Rewritten, 1)
+	require.Empty(t, report.HeldElsewhere)
+}
+
+func TestTableThatIsTruncatedWhileOpenFailsItsReads(t *testing.T) {
+	options := store.Options{Directory: t.TempDir() + "/store", Node: "laptop", Logger: slog.New(slog.DiscardHandler), DisableBackgroundWork: true}
+	opened, err := store.Open(options)
+	require.NoError(t, err)
+	defer opened.Close()
+	database := opened.GetDatabase()
+	for number := range 4000 {
+		require.NoError(t, opened.SetLocal(fmt.Sprintf("test/%04d", number), []byte(rand.Text()+rand.Text()), false))
+	}
+	require.NoError(t, database.Flush())
+	_, err = opened.GetLocal("test/0000") // opens the table
+	require.NoError(t, err)
+	paths, err := filepath.Glob(options.Directory + "/*.sst")
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.Truncate(path, 1000))
+	}
+	_, err = opened.GetLocal("test/3000")
+	require.ErrorIs(t, err, damage.ErrDamaged)
+	require.NotEmpty(t, opened.GetDamage().ListFindings())
+}
+
+func TestCheckpointFollowsAStartThatHadNoLogToFlush(t *testing.T) {
+	f := &fixture{laptop: storetest.NewNode(t, "laptop")}
+	f.laptop.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT)")
+	historytest.Insert(f.laptop, "notes", 1, "flushed")
+	expectedRows, disk := f.laptop.ListRows("notes"), f.getStoppedDisk()
+	// A kill between Pebble's new manifest and its new log leaves this.
+	for _, path := range damagetest.ListFiles(t, disk, "store") {
+		if strings.HasSuffix(path, ".log") {
+			require.NoError(t, disk.Remove(path))
+		}
+	}
+	options := getStoreOptions(disk)
+	opened, err := store.Open(options)
+	require.NoError(t, err)
+	defer opened.Close()
+	options.Directory = "checkpoint"
+	_, err = opened.Checkpoint(t.Context(), options.Directory)
+	require.NoError(t, err)
+	copied, err := store.Open(options)
+	require.NoError(t, err)
+	defer copied.Close()
+	require.Equal(t, expectedRows, storetest.WrapStore(t, copied).ListRows("notes"))
 }

@@ -2,6 +2,7 @@ package sqlengine
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"net"
 	"reflect"
@@ -16,7 +17,7 @@ const packetHeaderBytes = 4
 const endFlagsOffset = packetHeaderBytes + 3
 
 // errorCorrector replaces a packet of the protocol library: the error of an execution under a cursor, which is 1105 instead
-// of the cause, and the OK of an execution or a reset, which lacks its warnings, summary or flags. It also adds the OK that
+// of the cause, and an OK whose warnings, summary or flags are wrong. It also adds the OK that
 // follows the rows of a stored procedure. It sits above any TLS.
 type errorCorrector struct {
 	net.Conn
@@ -37,10 +38,23 @@ func (c *errorCorrector) replaceOK(result *sqltypes.Result, statusFlags, warning
 
 // addFinalOK runs after the last batch of rows of a request.
 func (c *errorCorrector) addFinalOK(connection *mysql.Conn, warningCount uint16) error {
-	rows := (*bufio.Writer)(reflect.ValueOf(connection).Elem().FieldByName("bufferedWriter").UnsafePointer()) // it is not exported
-	err := rows.Flush()
+	err := flushLibraryWrites(connection)
 	c.finalOK = encodeOK(&sqltypes.Result{}, connection.StatusFlags, warningCount)
 	return err
+}
+
+// sendOK calls send, which writes the OK of result for a COM_QUERY. The library gives a summary a wrong length.
+func (c *errorCorrector) sendOK(connection *mysql.Conn, result *sqltypes.Result, statusFlags, warningCount uint16, send func() error) error {
+	if err := flushLibraryWrites(connection); err != nil {
+		return err
+	}
+	c.replaceOK(result, statusFlags, warningCount)
+	return cmp.Or(send(), flushLibraryWrites(connection))
+}
+
+// flushLibraryWrites makes the library's next packet the start of its next write.
+func flushLibraryWrites(connection *mysql.Conn) error {
+	return (*bufio.Writer)(reflect.ValueOf(connection).Elem().FieldByName("bufferedWriter").UnsafePointer()).Flush() // it is not exported
 }
 
 func encodeOK(result *sqltypes.Result, statusFlags, warningCount uint16) []byte {

@@ -141,7 +141,15 @@ func runText(ctx context.Context, connection *mysql.Conn, text string, allowsMor
 			return err
 		}
 		remainder = strings.TrimSpace(remainder)
-		return sendToClient(ctx, connection, statement, func(batch *sqltypes.Result) error { return send(batch, remainder != "") })
+		return sendToClient(ctx, connection, statement, func(batch *sqltypes.Result) error {
+			sendBatch, flags := func() error { return send(batch, remainder != "") }, connection.StatusFlags
+			if batch.Info == "" {
+				return sendBatch()
+			} else if remainder != "" {
+				flags |= mysql.ServerMoreResultsExists
+			}
+			return client.corrector.sendOK(connection, batch, flags, session.state.WarningCount(), sendBatch)
+		})
 	})
 	if err != nil {
 		return "", err

@@ -105,8 +105,8 @@ func (s *Session) describePlannedColumns(ctx *sql.Context, columns sql.Schema) [
 		if column := origin.Column; column != nil {
 			field.Database, field.OrgTable, field.OrgName = column.DatabaseSource, column.Source, column.Name
 			field.Table = cmp.Or(field.Table, origin.TableAlias)
-			field.ColumnLength = getColumnLength(ctx, columns[i].Type, field.Table)
 		}
+		field.ColumnLength = getColumnLength(ctx, columns[i].Type, origin.IsStored)
 		if origin.IsNullable {
 			field.Flags &^= uint32(query.MySqlFlag_NOT_NULL_FLAG)
 		}
@@ -120,8 +120,8 @@ func (s *Session) describePlannedColumns(ctx *sql.Context, columns sql.Schema) [
 }
 
 // getColumnLength returns 1 for a BOOLEAN column of a table, by which drivers tell it from a TINYINT.
-func getColumnLength(ctx *sql.Context, columnType sql.Type, tableName string) uint32 {
-	if number, isNumber := columnType.(sql.NumberType); isNumber && number.Type() == sqltypes.Int8 && number.DisplayWidth() == 1 && tableName != "" {
+func getColumnLength(ctx *sql.Context, columnType sql.Type, isStored bool) uint32 {
+	if number, isNumber := columnType.(sql.NumberType); isNumber && number.Type() == sqltypes.Int8 && number.DisplayWidth() == 1 && isStored {
 		return 1
 	}
 	return columnType.MaxTextResponseByteLength(ctx)
@@ -192,7 +192,7 @@ func describeColumns(ctx *sql.Context, columns sql.Schema) []*query.Field {
 	for i, column := range columns {
 		field := &query.Field{
 			Name: column.Name, OrgName: column.Name, Table: column.Source, OrgTable: column.Source, Database: column.DatabaseSource,
-			Type: column.Type.Type(), ColumnLength: getColumnLength(ctx, column.Type, column.Source),
+			Type: column.Type.Type(), ColumnLength: getColumnLength(ctx, column.Type, column.Source != ""),
 			Charset: uint32(textCharset), Flags: getColumnFlags(column),
 		}
 		if text, isText := column.Type.(sql.TypeWithCollation); isText && ctx.GetCharacterSetResults() == sql.CharacterSet_Unspecified {

@@ -62,7 +62,7 @@ func (s *Session) buildCall(ctx *sql.Context, call *plan.Call) (sql.RowIter, err
 		return nil, err
 	}
 	call.SetSchema(result.Columns)
-	s.hasProcedureRows = !types.IsOkResultSchema(result.Columns)
+	s.hasProcedureRows = !s.isInStatement && !types.IsOkResultSchema(result.Columns)
 	return sql.RowsToRowIter(result.Rows...), nil
 }
 

@@ -81,7 +81,8 @@ func TestBinaryAndTimeValuesConvertLikeText(t *testing.T) {
 
 func TestRowsOfStoredProcedureAreFollowedByOK(t *testing.T) {
 	node := newTestNode(t)
-	node.root.execute("CREATE PROCEDURE list_rows() SELECT REPEAT('x', 20000); CREATE PROCEDURE do_nothing() SET @a = 1")
+	node.root.execute("CREATE PROCEDURE list_rows() SELECT REPEAT('x', 20000); CREATE PROCEDURE do_nothing() SET @a = 1; " +
+		"CREATE TABLE t (n INT); CREATE TRIGGER g AFTER INSERT ON t FOR EACH ROW CALL list_rows()")
 	address := node.listen()
 	host, port, _ := net.SplitHostPort(address)
 	portNumber, _ := strconv.Atoi(port)
@@ -90,7 +91,7 @@ func TestRowsOfStoredProcedureAreFollowedByOK(t *testing.T) {
 	defer connection.Close()
 	for request, expectedRowCounts := range map[string][]int{
 		"CALL list_rows()": {1, 0}, "CALL do_nothing()": {0}, "SELECT 1": {1}, "CALL list_rows(); SELECT 1; CALL list_rows()": {1, 0, 1, 1, 0},
-		"PREPARE s FROM 'CALL list_rows()'; EXECUTE s": {0, 1, 0}, "CALL mesh_branch('trial')": {1},
+		"PREPARE s FROM 'CALL list_rows()'; EXECUTE s": {0, 1, 0}, "CALL mesh_branch('trial')": {1}, "INSERT INTO t VALUES (1); SELECT 1": {0, 1},
 	} {
 		var rowCounts []int
 		for result, status, err := connection.ExecuteFetchMulti(t.Context(), request, 1, true); ; result, status, _, err = connection.ReadQueryResult(t.Context(), 1, true) {
@@ -112,17 +113,19 @@ func TestColumnDefinitionsNameTheirOrigin(t *testing.T) {
 	node.root.execute("CREATE TABLE patients (id INT PRIMARY KEY, is_active BOOLEAN NOT NULL, age TINYINT)")
 	session := node.root.Session
 	for query, expected := range map[string]string{
-		"SELECT id FROM patients":                                                   "patients patients.id 11 false",
-		"SELECT p.id AS number FROM patients p":                                     "p patients.id 11 false",
-		"SELECT id AS n FROM patients ORDER BY n":                                   "patients patients.id 11 false",
-		"SELECT is_active FROM patients":                                            "patients patients.is_active 1 false",
-		"SELECT is_active AS a FROM patients":                                       "patients patients.is_active 1 false",
-		"SELECT age FROM patients":                                                  "patients patients.age 4 true",
-		"SELECT d.n AS m FROM (SELECT id AS n FROM patients LIMIT 1) d":             "d d.n 11 false",
-		"SELECT p.id FROM patients p LEFT JOIN patients q ON q.id = p.id + 1":       "p patients.id 11 false",
-		"SELECT q.id FROM patients p LEFT JOIN patients q ON q.id = p.id + 1":       "q patients.id 11 true",
-		"SELECT p.id FROM patients p RIGHT JOIN patients q ON q.id = p.id + 1":      "p patients.id 11 true",
-		"SELECT q.id + 1 AS n FROM patients p LEFT JOIN patients q ON q.age = p.id": " .n 20 true",
+		"SELECT id FROM patients":                                                                  "patients patients.id 11 false",
+		"SELECT p.id AS number FROM patients p":                                                    "p patients.id 11 false",
+		"SELECT id AS n FROM patients ORDER BY n":                                                  "patients patients.id 11 false",
+		"SELECT is_active FROM patients":                                                           "patients patients.is_active 1 false",
+		"SELECT is_active AS a FROM patients":                                                      "patients patients.is_active 1 false",
+		"SELECT a FROM (SELECT is_active AS a FROM patients LIMIT 1) d":                            "d d.a 1 false",
+		"SELECT a FROM (SELECT is_active AS a FROM patients UNION ALL SELECT age FROM patients) d": "d d.a 4 true",
+		"SELECT age FROM patients":                                                                 "patients patients.age 4 true",
+		"SELECT d.n AS m FROM (SELECT id AS n FROM patients LIMIT 1) d":                            "d d.n 11 false",
+		"SELECT p.id FROM patients p LEFT JOIN patients q ON q.id = p.id + 1":                      "p patients.id 11 false",
+		"SELECT q.id FROM patients p LEFT JOIN patients q ON q.id = p.id + 1":                      "q patients.id 11 true",
+		"SELECT p.id FROM patients p RIGHT JOIN patients q ON q.id = p.id + 1":                     "p patients.id 11 true",
+		"SELECT q.id + 1 AS n FROM patients p LEFT JOIN patients q ON q.age = p.id":                " .n 20 true",
 	} {
 		require.NoError(t, session.runCommand(t.Context(), query, func(ctx *sql.Context) error {
 			statement, _, err := session.parseText(ctx, query, false)
@@ -144,4 +147,12 @@ func TestExecutionTakesTheGreatestParameterCounts(t *testing.T) {
 		arguments[0], arguments[count-3], arguments[count-2], arguments[count-1] = nil, uint64(math.MaxUint64), nil, -2.5
 		client.assertRows("NULL 1 18446744073709551615 NULL -2.5", "SELECT ?, 'x' IN ('x'"+strings.Repeat(", ?", count-4)+"), ?, ?, ?", arguments...)
 	}
+}
+
+func TestOutputParameterNeedsAVariable(t *testing.T) {
+	client := driverClient{t: t}.connectToNode(newTestNode(t))
+	client.execute("CREATE PROCEDURE double_value(IN x INT, OUT y INT) SET y = 2 * x")
+	client.assertError(mysql.ERNotSupportedYet, "CALL double_value(?, ?)", 4, nil)
+	client.execute("CALL double_value(?, @y)", 4)
+	client.assertRows("8", "SELECT @y")
 }

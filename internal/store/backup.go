@@ -57,6 +57,9 @@ func (s *Store) Checkpoint(ctx context.Context, directory string) (heads []causa
 	if err := s.database.FlushLongLog(ctx); err != nil {
 		return nil, err
 	}
+	if err := s.database.PrepareCheckpoint(ctx); err != nil {
+		return nil, err
+	}
 	err = s.database.Disk.Tracker.WriteCheckpoint(directory, func() error {
 		if err := s.writeLock.acquire(ctx); err != nil {
 			return err

@@ -129,3 +129,8 @@ func TestDjangoMigratesAndQueriesOverTLS(t *testing.T) {
 	f.runProgram(f.clinic, "", systemPython, "testdata/python/django_client.py", certificate.Path)
 	f.requireReplicated("SELECT full_name, (SELECT COUNT(*) FROM clinic_visit) FROM clinic_patient", "Zoë 😀|2")
 }
+
+func TestMariaDBClientReadsTheSummaryOfAnOK(t *testing.T) {
+	f := newFixture(t)
+	require.Equal(t, "7\n", f.runClient(f.clinic, "mariadb", "PREPARE s FROM 'SELECT 7'; EXECUTE s", "-N", "main"))
+}

@@ -19,14 +19,16 @@ type ColumnOrigin struct {
 	TableAlias string
 	// IsNullable includes the NULLs of an outer join.
 	IsNullable bool
+	// IsStored means that every value is one of a single column of a table, also through a view or derived table.
+	IsStored bool
 }
 
-// FindColumnOrigins returns the origin of each column of root, or nil if no alias or join hides it in the schema of root.
+// FindColumnOrigins returns the origin of each column of root, or nil if no alias, join or set operation hides it in the schema of root.
 func FindColumnOrigins(ctx *sql.Context, root sql.Node) []ColumnOrigin {
 	isHidden := false
 	transform.Inspect(root, func(node sql.Node) bool {
 		switch node := node.(type) {
-		case *plan.JoinNode, *plan.TableAlias:
+		case *plan.JoinNode, *plan.TableAlias, *plan.SubqueryAlias, *plan.SetOp:
 			isHidden = true
 		case *plan.Project, *plan.GroupBy, *plan.Window:
 			for _, selected := range node.(sql.Projector).ProjectedExprs() {
@@ -53,7 +55,7 @@ func traceColumns(ctx *sql.Context, node sql.Node) []ColumnOrigin {
 	origins := make([]ColumnOrigin, len(columns))
 	if _, isTable := node.(sql.TableNode); isTable {
 		for index, column := range columns {
-			origins[index] = ColumnOrigin{column, column.Source, column.Nullable}
+			origins[index] = ColumnOrigin{column, column.Source, column.Nullable, true}
 		}
 		return origins
 	}
@@ -72,10 +74,10 @@ func traceColumns(ctx *sql.Context, node sql.Node) []ColumnOrigin {
 		origin := &origins[index]
 		switch node := node.(type) {
 		case *plan.TableAlias:
-			*origin = ColumnOrigin{inputs[index].Column, node.Name(), inputs[index].IsNullable}
+			*origin = ColumnOrigin{inputs[index].Column, node.Name(), inputs[index].IsNullable, inputs[index].IsStored}
 		case *plan.SubqueryAlias:
-			*origin = ColumnOrigin{column, node.Name(), inputs[index].IsNullable}
-		case *plan.SetOp:
+			*origin = ColumnOrigin{column, node.Name(), inputs[index].IsNullable, inputs[index].IsStored}
+		case *plan.SetOp, *plan.RecursiveCte:
 			origin.IsNullable = inputs[index].IsNullable || inputs[len(inputs)-len(columns)+index].IsNullable
 		case *plan.Project, *plan.GroupBy, *plan.Window:
 			if field, isField := operator.RemoveAlias(node.(sql.Projector).ProjectedExprs()[index]).(*expression.GetField); isField {

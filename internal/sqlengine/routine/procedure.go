@@ -4,6 +4,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/typing"
@@ -18,6 +19,9 @@ func (p *Program) CallProcedure(ctx *sql.Context, databaseName string, arguments
 		argument, parameter := arguments[index], p.parameters[index]
 		if assigned := getArgumentTarget(argument); assigned != nil && declared.Direction != sqlparser.ProcedureParamDirection_In {
 			outputs, targets = append(outputs, parameter), append(targets, assigned)
+		} else if declared.Direction != sqlparser.ProcedureParamDirection_In {
+			return Result{}, mysql.NewSQLError(mysql.ERNotSupportedYet, "42000",
+				"the argument of the OUT or INOUT parameter %s is not a variable; pass one such as @value, and SELECT it after the call", declared.Name)
 		}
 		if declared.Direction != sqlparser.ProcedureParamDirection_Out {
 			given, err := argument.Eval(ctx, nil)
