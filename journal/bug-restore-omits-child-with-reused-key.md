@@ -10,7 +10,10 @@ the resolution writes its values as pending versions of the earlier row, which o
 now, so they stay deleted or detached, and conflicts hold them too. Giving the values the current row's generation, as a revert does, was rejected:
 a `max` column would show them.
 
-**Test.** `internal/sim/testdata/restored_children`.
+The first version broke the revert of such a restore in 6 of 6,000 random histories: if the row that had taken the key was itself an orphan of the parent, it
+kept that parent shown. A row for which the restore only proposed values now keeps no parent.
+
+**Test.** `internal/sim/testdata/restored_children`, and seed 1192 of `TestRandomHistories`.
 
 **Cost.** `restore` and `gc` decode every child row whose key was reused, with its history. Speed was not measured.
 
