@@ -1,12 +1,15 @@
 # `restore` after an exchange of two keys
 
-`TestWideIntentHistories` found two faults, and running nodes showed both. One node exchanges the keys of two rows, so after a concurrent
+`TestWideIntentHistories` found three faults, and running nodes showed each. One node exchanges the keys of two rows, so after a concurrent
 deletion a key has the deletion of one row and the live version of another.
 
 **Fixed: both rows are deleted, and `restore` of one omitted its children.** It read only the deletions of its present key, which were the other
 row's. It now finds the row's previous keys, by one scan of the table's moved rows, and restores the children of the deletions there. `gc` keeps
 them. The test is in `internal/sim/testdata/moved_parents`. The scan's cost was not measured.
 
-**Open: one row is deleted, and the revert of its `restore` leaves it shown.** The revert writes one deletion, for the key's later row, and repeats
-the earlier row's only as a pending version. That hides no moved row. No fix was tried; the next step is to write it as an effective deletion of its
-own generation. `reverted_restore_shows_swapped_row.py` is expected to fail.
+**Fixed: one row is deleted, and the revert of its `restore` left it shown.** The revert repeated the earlier row's deletion only as a pending
+version, which hides no moved row. It now writes it as an effective one. The test is in `internal/sim/testdata/reverted_resolutions`.
+
+**Open: the exchange is reverted, and another node has replaced one row.** The revert returns the row under a later generation than the
+replacement's, so it is shown, without the children that the replacement deleted. No fix was tried. Seed 22596, in which the revert of a
+resolution shows such a row, looks related and was not traced. `reverted_swap_shows_replaced_row.py` is expected to fail.

@@ -83,7 +83,7 @@ Some of those corrections exempted more than their history needed. These were na
 | Any write of a child could be refused once its parent's value had passed on. | Only a write of the reference. |
 | An equal value in any generation stood for a hidden edit. | Only one of the same row. |
 
-The oracle still has no foreign key to a `UNIQUE` column, and does not require a conflict between the deletion and the key update of a restored copy.
+The oracle does not require a conflict between the deletion and the key update of a restored copy.
 
 ## Results
 
@@ -116,3 +116,42 @@ The run from 9,000,000 was meant only to confirm the one before it. All four of 
 
 A clean run of 50,000 therefore proves little, and more failures are likely. A history takes 60 ms of CPU time, and a process runs one at a time: 40 processes on 16 cores ran 50,000 in about five minutes.
 Replay one with `go test ./internal/sim -run '^TestIntentHistories$' -seed SEED -histories 1`.
+
+## A wider workload
+
+Testers then found losses that the oracle could not express. `TestWideIntentHistories` has three tables; a reference to a primary, `UNIQUE` or
+composite key, with each `ON DELETE` action; retypes with values that do not fit; frequent collection; restored backups with their branches; and
+reverts of reverts and of several commits. The first workload's histories are unchanged. Both get these checks:
+
+| Check | Limit |
+|---|---|
+| A child that a transaction removed only with its parent is back whenever the parent is, and under no other. | As the manual says, not if somebody decided about the child, if a branch inserted and removed it, or if the parent is shown by a key update or its revert although the deletion stands. |
+| A shown reference is one that somebody wrote, and a written one is shown or in a conflict. | |
+| The revert of any commit, not only of a transaction, puts back what it removed. | |
+| The revert of a node's last commit gives the state before it. | If the node had conflicts, a cell can be in a conflict instead. The manual promises more: such a revert can leave a row hidden, or show a value that had lost. |
+| A revert or resolution on a node that has pruned history is refused, or equals that of a store with all commits. | Merges are not compared. |
+
+A value is recognized by its digits, so the oracle does not see whether a retype shows `'007'` or `7`.
+
+| Build | First seed | Histories | Failures |
+|---|---|---|---|
+| be1e750 | 1 | 1,000 | 40: 30 parents without their children, 8 references that nobody wrote, 1 undone deletion, 1 lost value of a retyped column |
+| d62cfd5, before the fixes below and with some errors of the oracle | 1 | 4,000 | 15 |
+| 1332cf3 | 20,001 | 5,000 | 5 |
+
+It found these bugs, which are fixed:
+
+- A merge [deleted the children of a moved parent](bug-branch-merge-deletes-children-of-moved-parent.md), [replaced a kept parent's child](bug-branch-merge-replaces-child-of-kept-parent.md),
+  and [lost a reference](bug-branch-reference-with-equal-value-lost.md).
+- `restore` [omitted a moved row's children](bug-restore-of-moved-row-omits-new-children.md), [overwrote a reference](bug-restore-overwrites-reference-of-child.md),
+  [attached a child to another row](bug-restore-attaches-child-to-later-row.md), and [failed after an exchange of keys](bug-restore-of-swapped-row.md).
+- [A third revert undid a deletion](bug-third-revert-undoes-other-deletion.md).
+
+Of the last five failures, one was fixed afterwards, three are among the README's known issues, and seed 22596 is not traced. Three kinds from an
+earlier run, from seed 10,001, have no script and no fix:
+
+| Seeds | Result |
+|---|---|
+| 13202, 14839 | Full history refuses a `restore` that a node accepts after `gc`. Among deleted rows with one `UNIQUE` value, it seems to take the last for the parent, not the child's own. |
+| 15638 | A merge keeps a parent and deletes its child in a table that the node has dropped. Undoing the drop shows the parent without it. |
+| 14263 | After `gc`, `restore` attached a detached child to the key's later row. The fix for [that kind](bug-restore-attaches-child-to-later-row.md) came afterwards. |

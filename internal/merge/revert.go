@@ -288,7 +288,7 @@ func (d *Draft) rewriteConflictingPresence(target *Effect) {
 	suppressing := target.Superseded.ListSuppressingVersions()
 	for _, version := range target.Superseded.GetPresence() {
 		if d.row.IsDeleted() && d.row.Versions[0].isDrafted() && version.isEffectiveDeletion() && findWrite(suppressing, version.GetID()) >= 0 &&
-			version.Generation == d.generation && d.row.contradictsPresence(version) {
+			d.row.contradictsPresence(version) {
 			d.rewrite(version, commit.Derived) // a pending deletion would not hide the row under its new key
 		} else if version.IsDeletion() != target.Superseded.IsDeleted() || target.Superseded.HasCompetingMoves() ||
 			version.isAffirmationBefore(target.Superseded.GetGeneration()) ||
