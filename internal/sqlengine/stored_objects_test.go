@@ -120,6 +120,25 @@ func TestObjectStoredAsWrittenWorks(t *testing.T) {
 	require.NotContains(t, node.root.execute("SHOW CREATE TRIGGER x")[0], "/*!")
 }
 
+func TestSlashCommentsOfFormat2StayComments(t *testing.T) {
+	node := newTestNode(t)
+	node.root.execute("CREATE TABLE t (name TEXT); CREATE TABLE other (n INT)")
+	for kind, statement := range map[schema.ObjectKind]string{
+		schema.ObjectView:      "CREATE VIEW x AS SELECT name // the patient's\n FROM t // all",
+		schema.ObjectTrigger:   "CREATE TRIGGER x BEFORE INSERT ON t FOR EACH ROW //* don't */ 1\n SET NEW.name = CONCAT(NEW.name, '//') // `suffix",
+		schema.ObjectProcedure: "CREATE PROCEDURE x() BEGIN // one; two\n INSERT INTO other VALUES (6 /* // */ / 2); END",
+	} {
+		node.node.Write(func(writer *storetest.Writer) {
+			object := schema.StoredObject{Kind: kind, Name: "x", Statement: statement}
+			require.NoError(t, writer.ChangeSchema(schema.CreateObject(writer.GetTable("t").DatabaseID, object)))
+		})
+	}
+	node.root.requireRows("INSERT INTO other VALUES (1); DELETE FROM other; CALL x(); SELECT * FROM other", "3")
+	node.root.requireRows("INSERT INTO t VALUES ('a'); SELECT * FROM x", "a//")
+	require.Len(t, node.root.execute("SHOW TRIGGERS"), 1)
+	node.root.requireRows("DROP TRIGGER x; CREATE VIEW quotient AS SELECT 6 //* comment */ 2 = 3 AS n; SELECT * FROM quotient", "1")
+}
+
 func TestShownTriggersCanBeCreatedInTheirOrder(t *testing.T) {
 	session := newTestNode(t).root
 	session.execute("CREATE TABLE t (s TEXT)")

@@ -45,7 +45,7 @@ func compileTriggers(ctx *sql.Context, objects []*schema.StoredObject) (*databas
 		if object.Kind != schema.ObjectTrigger {
 			continue
 		}
-		program, err := routine.Compile(ctx, object.Statement, sql.NewSqlModeFromString(object.SQLMode))
+		program, err := routine.Compile(ctx, backend.GetStatement(object), sql.NewSqlModeFromString(object.SQLMode))
 		if program == nil {
 			return nil, err
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"meshdb/internal/schema"
 	"meshdb/internal/sqlengine/syntax"
@@ -112,7 +113,7 @@ func (d *database) createObject(ctx *sql.Context, object schema.StoredObject, er
 		if definition.GetObject(object.Kind, object.Name) != nil {
 			return schema.Change{}, errExists
 		}
-		statement := readDefinition(&object)
+		statement := syntax.ReadDefinition(object.Statement, getParserOptions(&object)).Relocate()
 		if d.branchName != "" && !statement.RemoveBranchQualifiers(d.name, d.branchName) { // a merge takes it to nodes without the branch
 			return schema.Change{}, NewUnsupportedError("naming another database of the branch in a view, trigger or procedure",
 				"create it after the merge")
@@ -164,9 +165,18 @@ func listObjects[T any](ctx *sql.Context, d *database, kind schema.ObjectKind, c
 	return converted, nil
 }
 
+func getParserOptions(object *schema.StoredObject) sqlparser.ParserOptions {
+	return sql.NewSqlModeFromString(object.SQLMode).ParserOptions()
+}
+
+// GetStatement returns the CREATE statement of an object of the catalog, with MySQL's comment syntax.
+func GetStatement(object *schema.StoredObject) string {
+	return syntax.ConvertSlashComments(object.Statement, getParserOptions(object))
+}
+
 // readDefinition returns the statement of object in the form that go-mysql-server's offsets into it assume.
 func readDefinition(object *schema.StoredObject) *syntax.Definition {
-	return syntax.ReadDefinition(object.Statement, sql.NewSqlModeFromString(object.SQLMode).ParserOptions()).Relocate()
+	return syntax.ReadDefinition(GetStatement(object), getParserOptions(object)).Relocate()
 }
 
 // FormatSecurityClauses returns the argument of syntax.Definition.ReplaceAttributes that gives a view or trigger its Definer.

@@ -122,15 +122,14 @@ var ErrHasInsertTrigger = errors.New("the table has an insert trigger")
 func (l *Load) refuseTriggers() error {
 	definition := l.table.definition
 	for _, object := range l.source.GetCatalog().GetDatabase(definition.DatabaseName).Objects {
-		if object.Kind != schema.ObjectTrigger {
+		if object.Kind != schema.ObjectTrigger || !strings.EqualFold(object.GetTriggerTableName(), definition.Name) {
 			continue
 		}
-		parsed, _, _, err := sql.DefaultMySQLParser.ParseWithOptions(sql.NewEmptyContext(), object.Statement, ';', false, sql.NewSqlModeFromString(object.SQLMode).ParserOptions())
+		parsed, _, _, err := sql.DefaultMySQLParser.ParseWithOptions(sql.NewEmptyContext(), GetStatement(object), ';', false, getParserOptions(object))
 		if err != nil {
 			return err
 		}
-		if trigger := parsed.(*sqlparser.DDL); trigger.TriggerSpec.Event == sqlparser.InsertStr &&
-			strings.EqualFold(trigger.Table.Name.String(), definition.Name) {
+		if parsed.(*sqlparser.DDL).TriggerSpec.Event == sqlparser.InsertStr {
 			return ErrHasInsertTrigger
 		}
 	}

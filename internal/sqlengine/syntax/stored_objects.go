@@ -41,6 +41,29 @@ func ReadDefinition(text string, options sqlparser.ParserOptions) *Definition {
 	return d
 }
 
+// ConvertSlashComments starts each "//" comment of a stored statement with "#". Only formats 1 and 2 stored such comments:
+// NormalizeText separates two slashes.
+func ConvertSlashComments(stored string, options sqlparser.ParserOptions) string {
+	if !strings.Contains(stored, "//") {
+		return stored
+	}
+	var converted strings.Builder
+	for stored != "" {
+		rest := ""
+		for current := range scanTokens(stored, options) {
+			if comment, isComment := strings.CutPrefix(stored[current.offset:], "//"); isComment {
+				comment, _, _ = strings.Cut(comment, "\n")
+				converted.WriteString("#" + comment)
+				rest = stored[current.offset+len("//")+len(comment):]
+				break
+			}
+			converted.WriteString(current.text)
+		}
+		stored = rest
+	}
+	return converted.String()
+}
+
 func (d *Definition) hasToken(index int, text string) bool {
 	return index >= 0 && index < len(d.tokens) && strings.EqualFold(d.tokens[index].text, text)
 }
