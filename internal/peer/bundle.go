@@ -58,6 +58,10 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	base := graph.Expand(header.Base)
 	missing := graph.Expand(header.Vector).ListMissing(base)
 	header.IsSnapshot = len(missing) > 0 && n.store.NeedsStateSync(base)
+	if !header.IsSnapshot {
+		header.History, header.PrunedHistory = n.selectBundleHistory(base, known.PendingHistory)
+		missing = graph.Expand(header.Vector).ListMissing(header.getOmittedCommits(graph))
+	}
 
 	report := BundleReport{
 		Writer: n.identity.GetName(), Recipient: recipient, IsSnapshot: header.IsSnapshot, CommitCount: causal.CountCommits(missing),
@@ -186,8 +190,15 @@ func (n *Network) holdsAll(dots []causal.Dot) bool {
 func (n *Network) applySegments(ctx context.Context, reader *bundleReader, report *BundleReport) error {
 	var batches []commit.Batch
 	var batchSize replication.BatchSize
+	history, err := n.startBundleBackfill(ctx, reader.header)
+	if err != nil {
+		return err
+	}
 	applyBatches := func() error {
 		result, err := n.store.Apply(ctx, batches)
+		if err == nil {
+			err = history.addBatches(ctx, batches)
+		}
 		report.CommitCount += int64(result.AppliedCount)
 		report.DuplicateCount += int64(result.DuplicateCount)
 		batches, batchSize = nil, replication.BatchSize{}
@@ -196,7 +207,7 @@ func (n *Network) applySegments(ctx context.Context, reader *bundleReader, repor
 		}
 		return err
 	}
-	err := reader.readItems(func(item []byte) error {
+	err = reader.readItems(func(item []byte) error {
 		segment := replication.SplitSegment(item)
 		size, err := segment.DecodeSize()
 		if err != nil {

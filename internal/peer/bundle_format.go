@@ -35,6 +35,10 @@ type bundleHeader struct {
 	Vector causal.Vector `json:"vector"`
 	// PendingHistory is the part of Vector of which the writer held only the rows.
 	PendingHistory []causal.Range `json:"pending_history,omitempty"`
+	// History lists the commits of Base that the items include because Recipient had only their rows, or those of an earlier commit
+	// of the epoch. PrunedHistory has the last commit of each epoch whose pending history the writer has pruned.
+	History       []causal.Range `json:"history,omitempty"`
+	PrunedHistory []causal.Dot   `json:"pruned_history,omitempty"`
 	// UnixMicros is the writer's wall time. Earlier releases omit it.
 	UnixMicros int64 `json:"time,omitempty"`
 	// AnsweredMicros is the UnixMicros of the last bundle that the writer had read from Recipient.

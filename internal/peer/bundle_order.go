@@ -3,6 +3,8 @@ package peer
 import (
 	"cmp"
 	"time"
+
+	"meshdb/internal/causal"
 )
 
 // This file tells whether a bundle states what its writer holds now. A bundle can be repeated or overtaken, and its writer's
@@ -23,6 +25,8 @@ type bundleWriterRecord struct {
 	LastReadMicros int64 `json:"last_read"`
 	// LatestAppliedAt is when, on this node's clock, the latest bundle was applied.
 	LatestAppliedAt time.Time `json:"latest_applied_at,omitzero"`
+	// PendingHistory is that of the last bundle that was not superseded.
+	PendingHistory []causal.Range `json:"pending_history,omitempty"`
 }
 
 func (n *Network) loadBundleWriter(member string) (record bundleWriterRecord, _ error) {
@@ -53,5 +57,8 @@ func (n *Network) recordBundle(writer string, header bundleHeader, isApplied boo
 		record.LatestAppliedAt = n.getWallTime().Round(0)
 		err = saveLocal(n.store.Store, bundleTimeKeyPrefix+writer, header.UnixMicros)
 	}
-	return isLatest, !isLatest && latestMicros != 0, cmp.Or(err, saveLocal(n.store.Store, bundleWriterKeyPrefix+writer, record))
+	if isSuperseded = !isLatest && latestMicros != 0; !isSuperseded {
+		record.PendingHistory = header.PendingHistory
+	}
+	return isLatest, isSuperseded, cmp.Or(err, saveLocal(n.store.Store, bundleWriterKeyPrefix+writer, record))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"meshdb/internal/causal"
+	"meshdb/internal/commit"
 	"meshdb/internal/snapshot"
 	"meshdb/internal/store"
 	"meshdb/internal/store/storetest"
@@ -118,4 +119,63 @@ func TestNodeThatDialsSendsItsHistoryWithItsRows(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, listener.GetGaps())
 	require.Empty(t, dialer.ListUnconfirmed())
+}
+
+func TestBundleDeliversPendingHistory(t *testing.T) {
+	for _, testCase := range []struct {
+		name                  string
+		gapCount, prunedCount uint64
+	}{{"one gap", 1, 0}, {"two gaps", 2, 0}, {"partly pruned", 1, 10}, {"wholly pruned", 1, pendingCommitCount}} {
+		t.Run(testCase.name, func(t *testing.T) {
+			server, hub, site := newLongAbsence(t)
+			sendBundle := func(writer, recipient *testNode) []byte {
+				file, _ := writer.writeBundle(recipient.network.identity.GetName())
+				recipient.applyBundle(file)
+				return file
+			}
+			pending := server.ListUnconfirmed()[0]
+			for round := range testCase.gapCount {
+				for index := range round * pendingCommitCount {
+					server.Write(func(w *storetest.Writer) { w.Update("notes", "a", "body", fmt.Sprint("later ", index)) })
+				}
+				hub.pullRows(server)
+				sendBundle(site, hub)
+				sendBundle(hub, site)
+				sendBundle(site, hub)
+				sendBundle(hub, site) // the hub lacks the history too
+				require.Len(t, site.GetGaps(), int(round)+1)
+				hub.syncWith(server)
+			}
+			if testCase.prunedCount > 0 {
+				require.NoError(t, hub.AbandonHistory(t.Context(), causal.Coverage{pending.Epoch: pending.First + testCase.prunedCount - 1}))
+			}
+			hub.writeNotes(2)
+			site.applyBundle(sendBundle(hub, site))
+			require.Empty(t, site.GetGaps())
+			record, _ := site.GetGraph().GetRecord(pending.Epoch)
+			require.Equal(t, testCase.prunedCount, max(record.Pruned+1, pending.First)-pending.First)
+			storetest.RequireConverged(hub.Node, site.Node)
+
+			sendBundle(site, hub)
+			_, report := hub.writeBundle("other")
+			require.Zero(t, report.CommitCount)
+		})
+	}
+}
+
+func TestBundleThatStartsInsideAGapLeavesItPending(t *testing.T) {
+	server, laptop, other := newLongAbsence(t)
+	pending := server.ListUnconfirmed()[0]
+	require.NoError(t, server.ReadSegments([]causal.Range{{Epoch: pending.Epoch, First: pending.First, Last: pending.First + 4}},
+		func(segment *commit.Segment) error {
+			_, err := other.Apply(t.Context(), []commit.Batch{{Segment: segment}})
+			return err
+		}))
+	file, _ := other.writeBundle("server")
+	server.applyBundle(file)
+	laptop.pullRows(server)
+	file, report := server.writeBundle("other")
+	require.EqualValues(t, pendingCommitCount-5, report.CommitCount)
+	laptop.applyBundle(file)
+	require.EqualValues(t, pendingCommitCount, laptop.GetGaps().CountCommits())
 }

@@ -118,11 +118,13 @@ func (n *Network) signInheritedAccounts() error {
 		return err
 	}
 	writes, err := n.loadInheritedAccounts()
-	if len(writes) == 0 {
+	// Even an empty record ends the use of other members' copies.
+	needsFirstRecord := n.store.GetInitialFormatVersion() == 1 && len(members.listAccountChanges()) == 0
+	if err != nil || len(writes) == 0 && !needsFirstRecord {
 		return err
 	}
 	signed := foldAccountChanges(members.listAccountChanges())
-	if writes = slices.DeleteFunc(writes, func(write accountWrite) bool { return signed.compareWithLast(write) <= 0 }); len(writes) > 0 {
+	if writes = slices.DeleteFunc(writes, func(write accountWrite) bool { return signed.compareWithLast(write) <= 0 }); len(writes) > 0 || needsFirstRecord {
 		options := store.CommitOptions{Author: n.identity.GetName(), Message: "Sign the existing accounts"}
 		if _, err := n.commitAccountRecord(n.lifetime, options, accountChange{Writes: writes}); err != nil {
 			return err

@@ -80,3 +80,32 @@ func TestPromotedMemberDoesNotSignItsAccountsOfFormat1(t *testing.T) {
 		require.False(t, account.IsAdministrator)
 	}
 }
+
+func TestAccountsOfALaptopEndIfTheAdministratorInheritedNone(t *testing.T) {
+	t.Parallel()
+	directory := copyDirectory(t, firstFixtures, "clinic")
+	unopened, err := store.Open(store.Options{Directory: filepath.Join(directory, "store"), Node: "clinic", Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(unopened.SetLocal("peer/inherited-accounts", []byte("[]"), true), unopened.Close()))
+	clinic := startNode(t, directory, node.Open)
+
+	directory = copyDirectory(t, firstFixtures, "laptop")
+	unopened, err = store.Open(store.Options{Directory: filepath.Join(directory, "store"), Node: "laptop", Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	grant := commit.Setting{Key: `grant/{"user":"nurse","host":"%","privilege":"SUPER"}`, Value: []byte{1}}
+	_, err = unopened.Begin().Commit(t.Context(), store.CommitOptions{Kind: commit.KindAccount, Settings: []commit.Setting{grant}})
+	require.NoError(t, errors.Join(err, unopened.Close()))
+	laptop := startNode(t, directory, node.Open)
+	settings, err := laptop.Network.ListAccountSettings()
+	require.NoError(t, err)
+	require.Contains(t, settings, grant.Key)
+
+	laptop.syncWith(clinic)
+	settings, err = laptop.Network.ListAccountSettings()
+	require.NoError(t, err)
+	require.Empty(t, settings)
+
+	vector := clinic.Store.GetGraph().GetVector()
+	laptop.syncWith(clinic)
+	require.Equal(t, vector, clinic.Store.GetGraph().GetVector())
+}
