@@ -56,6 +56,12 @@ func TestStateSyncKeepsTheCommitsThatItsReceiverHolds(t *testing.T) {
 		require.NoError(t, archive.SealLog(t.Context(), 0))
 		archive.Restart()
 		storetest.RequireConverged(server, archive)
+		view := archive.AcquireView()
+		verified, err := view.Verify(t.Context(), nil)
+		view.Release()
+		require.NoError(t, err)
+		require.Empty(t, verified.Problems)
+		require.EqualValues(t, causal.CountCommits(archive.GetCoverage().ListMissing(nil))-int64(len(skipped)), verified.CommitCount, name)
 		for round := range kept {
 			require.NoError(t, getCommitError(archive, kept[round]), name)
 			require.ErrorIs(t, getCommitError(archive, skipped[round]), commitlog.ErrPruned, name)

@@ -169,12 +169,17 @@ func (v *View) verifyLog(ctx context.Context, report *VerifyReport) error {
 		commits, err := stored.LoadCommits(v.state.State)
 		for index := range commits {
 			held := &commits[index]
-			if held.Dot.Sequence <= records[held.Dot.Epoch].Pruned {
+			record := records[held.Dot.Epoch]
+			if held.Dot.Sequence <= record.GetLastExpired() {
 				continue
 			}
+			// A skipped commit can precede a kept one, and the first after Pruned.
 			previous, found := verified[held.Dot.Epoch]
+			if held.Dot.Sequence <= record.Pruned+1 && held.Dot.Sequence > previous.Last+1 {
+				found = false
+			}
 			if found && (held.Dot.Sequence != previous.Last+1 || held.PreviousHash != previous.Hash) ||
-				!found && held.Dot.Sequence > records[held.Dot.Epoch].Pruned+1 {
+				!found && held.Dot.Sequence > record.Pruned+1 {
 				return fmt.Errorf("commit %s does not continue its epoch's hash chain", held.Dot)
 			}
 			verified[held.Dot.Epoch] = causal.EpochRecord{Last: held.Dot.Sequence, Hash: held.Hash}
