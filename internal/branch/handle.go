@@ -38,6 +38,7 @@ func (h *Handle) Release() { h.release() }
 
 // Acquire opens a branch, or returns history.ErrNotFound. The handle must be released.
 func (m *Manager) Acquire(name string) (*Handle, error) {
+	m.refreshIfBaseReturned(name)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	acquired, err := m.waitForBranchLocked(context.Background(), name, func(*branch) bool { return true })

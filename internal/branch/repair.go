@@ -148,6 +148,9 @@ func (m *Manager) refreshFromReplacement(ctx context.Context, repaired *branch, 
 		}
 	}
 	described.CarriedTips = append(described.CarriedTips, tips.ListTips()...)
+	for _, missing := range report.HeldElsewhere {
+		described.AwaitedCommits = append(described.AwaitedCommits, missing.Last)
+	}
 	if err := errors.Join(options.RecordReport(previous.Name, report), m.directory.getStoreDirectory(previous).KeepCopy(report.KeptDirectory)); err != nil {
 		return errors.Join(err, m.directory.removeStore(described))
 	}
@@ -156,4 +159,20 @@ func (m *Manager) refreshFromReplacement(ctx context.Context, repaired *branch, 
 	}
 	m.setManifest(repaired, described, true)
 	return m.directory.removeStore(previous)
+}
+
+// refreshIfBaseReturned refreshes an unused branch once its node holds the AwaitedCommits. After a failure, the next call tries again.
+func (m *Manager) refreshIfBaseReturned(name string) {
+	m.mutex.Lock()
+	var awaited []causal.Dot
+	if found := m.branches[strings.ToLower(name)]; found != nil && found.handleCount == 0 && !found.isReserved {
+		awaited = found.manifest.AwaitedCommits
+	}
+	m.mutex.Unlock()
+	if len(awaited) == 0 || len(m.node.GetGaps()) > 0 || slices.ContainsFunc(awaited, func(dot causal.Dot) bool { return !m.node.GetGraph().Covers(dot) }) {
+		return
+	}
+	if _, err := m.Refresh(m.node.GetLifetime(), name); err != nil {
+		m.node.GetOptions().Logger.Error("refreshing a repaired branch failed", "branch", name, "error", err)
+	}
 }

@@ -101,6 +101,28 @@ func TestRepairKeepsABranchWhoseBaseTheNodeLacks(t *testing.T) {
 	require.Equal(t, []string{"1|Ada|branch|A", "2|Ben|222|B"}, node.ListRows("patients"))
 }
 
+func TestBranchRepairedOnAnIncompleteNodeIsRefreshedWhenItsBaseReturns(t *testing.T) {
+	clinic, _ := ht.NewClinic(t)
+	manager := openTestManager(t, clinic)
+	manager.create("work")
+	require.NoError(t, manager.Close())
+	disk := damagetest.CloneDisk(clinic.Disk)
+	require.NoError(t, disk.RemoveAll("store"))
+	removeFiles(t, disk, "branches", "MANIFEST")
+	node := storetest.OpenNode(t, "clinic", disk, func(options *store.Options) { options.Random = rand.Reader })
+	manager = openTestManager(t, node)
+	manager.repair()
+	require.NoError(t, manager.Close())
+
+	manager, expectedRows := openTestManager(t, node), clinic.ListRows("patients")
+	manager.useBranch("work", func(branch *storetest.Node) { require.Empty(t, branch.GetGraph().GetVector()) })
+	node.Pull(clinic)
+	for range 2 {
+		manager.useBranch("work", func(branch *storetest.Node) { require.Equal(t, expectedRows, branch.ListRows("patients")) })
+		ht.Update(node, "patients", 1, "phone", "later")
+	}
+}
+
 func TestManifestIsRecoveredFromTheStore(t *testing.T) {
 	for name, content := range map[string]string{"empty": "", "wrong ID": `{"version": 1, "name": "Work", "id": "wrong"}`} {
 		t.Run(name, func(t *testing.T) {

@@ -488,3 +488,37 @@ func TestCheckpointFollowsAStartThatHadNoLogToFlush(t *testing.T) {
 	defer copied.Close()
 	require.Equal(t, expectedRows, storetest.WrapStore(t, copied).ListRows("notes"))
 }
+
+func TestDropAfterALostCopyIsNotRepeated(t *testing.T) {
+	padding := " COMMENT '" + strings.Repeat("x", 600) + "'"
+	for name, testCase := range map[string]struct {
+		lost, drop, creation string
+		expectedRows         []string
+	}{
+		"table":            {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "DROP TABLE doses", "", []string{"1|5"}},
+		"column":           {"ALTER TABLE doses ADD COLUMN lost_copy INT" + padding, "ALTER TABLE doses DROP COLUMN dose", "", []string{"1|5"}},
+		"recreated table":  {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "DROP TABLE doses", "CREATE TABLE doses (id INT PRIMARY KEY)", nil},
+		"recreated column": {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "ALTER TABLE doses DROP COLUMN dose", "ALTER TABLE doses ADD COLUMN dose INT DEFAULT 7", []string{"1|7"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.server.ChangeSchema("CREATE TABLE doses (id INT PRIMARY KEY, dose INT)")
+			historytest.Insert(f.server, "doses", 1, 5)
+			f.laptop.Pull(f.server)
+			f.laptop.ChangeSchema(testCase.lost)
+			f.laptop.ChangeSchema("CREATE TABLE spacing (id INT PRIMARY KEY COMMENT '" + strings.Repeat("y", 1000) + "')")
+			drop := f.laptop.ChangeSchema(testCase.drop)
+			if testCase.creation != "" {
+				f.laptop.ChangeSchema(testCase.creation)
+			}
+			disk := damagetest.CloneDisk(f.laptop.Disk)
+			damageLog(t, disk, damagetest.ZeroSector, "lost_copy")
+			report, err := repairDisk(t, disk, f.server)
+			require.NoError(t, err)
+			require.Equal(t, testCase.creation == "", isReportedMissing(report, drop))
+			storetest.Sync(f.server, storetest.OpenNode(t, "repaired", disk))
+			require.ElementsMatch(t, testCase.expectedRows, f.server.ListRows("doses"))
+			require.Empty(t, f.server.DescribeConflicts())
+		})
+	}
+}

@@ -18,6 +18,7 @@ import (
 	"meshdb/internal/causal"
 	"meshdb/internal/damage"
 	"meshdb/internal/kv"
+	"meshdb/internal/schema"
 	"meshdb/internal/store"
 )
 
@@ -93,6 +94,9 @@ type storeRepair struct {
 	merged map[causal.Dot]*salvagedCommit
 	// replacements maps a commit that target lacks to the one that has its operations.
 	replacements map[causal.Dot]causal.Dot
+	// catalogAtLoss is the target's at the last lost or incomplete commit that the rewriting has passed, or nil.
+	catalogAtLoss *schema.Catalog
+	omittedDrops  []schema.Change
 }
 
 // Prepare checks a store. It returns a replacement, or nil if the store needs none.

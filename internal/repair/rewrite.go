@@ -47,8 +47,9 @@ func (r *storeRepair) rewriteCommits() error {
 	if lacksCommits && len(r.salvaged) > 0 && !r.IsOffline {
 		return ErrNeedsPeer
 	}
-	for _, salvaged := range sortCausally(r.salvaged) {
-		if err := r.rewriteCommit(salvaged); err != nil {
+	sorted := sortCausally(r.salvaged)
+	for index, salvaged := range sorted {
+		if err := r.rewriteCommit(salvaged, sorted[index:]); err != nil {
 			return fmt.Errorf("rewriting commit %s: %w", salvaged.header.Dot, err)
 		}
 	}
@@ -81,19 +82,28 @@ func (r *storeRepair) reportLostCommits(missing causal.Range) {
 	}
 }
 
-func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit) error {
-	header := &salvaged.header
+// rewriteCommit takes in later the commits that are not yet rewritten, starting with salvaged.
+func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit, later []*salvagedCommit) error {
+	header, hasOmittedChanges := &salvaged.header, false
 	transaction := r.target.Begin()
 	defer transaction.Rollback()
+	if r.isLostOrIncomplete(r.findPredecessor(header.Dot)) {
+		r.catalogAtLoss = transaction.GetCatalog()
+	}
 	if len(header.Schema) > 0 {
 		changes, err := schema.DecodeChanges(header.Schema)
 		if err != nil {
 			return err
 		}
+		changeCount := len(changes)
+		changes = slices.DeleteFunc(changes, func(change schema.Change) bool { return r.omitChange(change, later) })
+		hasOmittedChanges = len(changes) < changeCount
 		r.translateDrops(changes)
-		transaction.AddSchemaChanges(changes)
+		if len(changes) > 0 {
+			transaction.AddSchemaChanges(changes)
+		}
 	}
-	hasOmittedWrites, err := r.addOperations(transaction, salvaged)
+	hasOmittedWrites, err := r.addOperations(transaction, salvaged, hasOmittedChanges)
 	if err != nil {
 		return err
 	}
@@ -108,14 +118,14 @@ func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit) error {
 	})
 	if err == nil && !result.Commit.IsZero() {
 		r.replacements[header.Dot] = result.Commit
-		isComplete := salvaged.hasHeader && result.RowCount == header.OperationCount && !hasOmittedWrites && !salvaged.lacksOmittedWork
+		isComplete := salvaged.hasHeader && result.RowCount == header.OperationCount && !hasOmittedWrites && !hasOmittedChanges && !salvaged.lacksOmittedWork
 		r.report.Rewritten = append(r.report.Rewritten, RewrittenCommit{header.Dot, result.Commit, result.RowCount, isComplete})
 	}
 	return err
 }
 
 // addOperations omits what writes to a table, column or row that was created by a commit that the target lacks.
-func (r *storeRepair) addOperations(transaction *store.Transaction, salvaged *salvagedCommit) (hasOmittedWrites bool, _ error) {
+func (r *storeRepair) addOperations(transaction *store.Transaction, salvaged *salvagedCommit, hasOmittedChanges bool) (hasOmittedWrites bool, _ error) {
 	readers := transaction.GetView().NewRowReaders()
 	defer readers.Close()
 	for _, row := range slices.SortedFunc(maps.Keys(salvaged.operations), func(left, right derive.RowID) int {
@@ -131,9 +141,10 @@ func (r *storeRepair) addOperations(transaction *store.Transaction, salvaged *sa
 		}
 		operation := r.translateOperation(row, salvaged.operations[row], stored)
 		operation.Writes = slices.DeleteFunc(operation.Writes, func(write commit.Write) bool {
-			isUnknown := write.Column != commit.PresenceColumn && merge.FindColumn(table, write.Column) == nil
-			hasOmittedWrites = hasOmittedWrites || isUnknown
-			return isUnknown
+			isOmitted := write.Column != commit.PresenceColumn && merge.FindColumn(table, write.Column) == nil ||
+				hasOmittedChanges && r.hasOmittedDrop(row.Table, write.Column) // an erasure, or the resolution of a conflict of the drop
+			hasOmittedWrites = hasOmittedWrites || isOmitted
+			return isOmitted
 		})
 		if len(operation.Writes) == 0 || editsMissingRow(operation, stored) {
 			continue
