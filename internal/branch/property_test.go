@@ -25,7 +25,7 @@ import (
 var historyCount = flag.Int("histories", 24, "number of random histories in TestRandomHistories")
 
 // regressionSeeds are histories that have shown a fault.
-var regressionSeeds = []int{870, 1104, 1192, 1433, 1728, 2035, 4592, 4979, 6557, 8630, 10689, 13368, 13564, 16398, 18713}
+var regressionSeeds = []int{870, 1104, 1192, 1433, 1728, 2035, 4592, 4979, 6557, 8630, 9566, 10689, 13368, 13564, 16398, 18713}
 
 // TestRandomHistories mixes multi-row writes, reverts, branch merges, resolutions and garbage collection on
 // three nodes, and checks each step against the promises. A subtest's name is its seed.
@@ -262,8 +262,9 @@ func (h *randomHistory) requireEditsKept(node *storetest.Node, before map[string
 			change := rowChange{name, version, row, after[name], mayReplace}
 			hasValue := func(kept merge.Version) bool { return slices.Equal(kept.Value, version.Value) }
 			deleted := row.findWinner(version, func(by merge.Version) bool { return row.isUndoneWithRestore(by.Dot, mayReplace) })
+			isRestoredAgain := after[name].IsShown() && after[name].Versions[0].Dot != row.Versions[0].Dot
 			switch isFirst := row.GetRegister(version.Column)[0].GetID() == version.GetID() && version.Generation == row.GetGeneration(); {
-			case isFirst && row.IsShown() && after[name].IsShown() && deleted.GetID() != version.GetID() && !mayReplace(*deleted):
+			case isFirst && row.IsShown() && isRestoredAgain && deleted.GetID() != version.GetID() && !mayReplace(*deleted):
 				// Undoing a restore and its deletion gives the state before both, in which the edit had lost.
 				require.Equal(h.t, deleted.Value, register[0].Value, "a deleted value did not return: %s", change)
 				require.True(h.t, slices.ContainsFunc(register, hasValue), "an edit was lost: %s", change)
