@@ -8,7 +8,7 @@ under another name, accepting a drop claimed to discard values that return with 
 
 **Cause.** Rows and cells were found by name, and one text served all causes.
 
-**Fix.** A dropped table's card loads no row, history marks a dropped column's cell as `dropped`, and each cause has its own text.
+**Fix.** A dropped table's card loads no row, history marks a dropped column's cell as `name_reused`, and each cause has its own text.
 
 **Test.** `TestConsoleCardsStateTheEffectOfEachAction`.
 

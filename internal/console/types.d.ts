@@ -82,7 +82,7 @@ interface TablePreview extends OperationCounts { restored_count: number; deleted
 interface TableName { database: string; table_name: string }
 interface RowName extends TableName { row_key: Scalar[] }
 interface OperationCounts extends TableName { inserted_count: number; updated_count: number; deleted_count: number }
-interface ColumnChange { column: string; before?: Scalar; after?: Scalar; pending?: boolean; dropped?: boolean }
+interface ColumnChange { column: string; before?: Scalar; after?: Scalar; pending?: boolean; name_reused?: boolean }
 interface RowEffect { action: 'insert' | 'update' | 'delete' | 'replace'; columns: ColumnChange[]; pending?: boolean; incomplete?: boolean; moved_to?: Scalar[] }
 interface Changes { schema_changes: string[]; row_count: number; rows: (RowName & RowEffect)[] }
 interface CommitDetail extends Changes { commit: Commit; reverted_by?: string }

@@ -115,7 +115,7 @@ func describeEffect(table *schema.Table, effect *merge.Effect) RowChange {
 		change.Action, change.IsPending = ActionDelete, presence[0].Priority == commit.Pending
 	}
 	for _, column := range slices.Concat(table.Columns, table.DroppedColumns) {
-		cell := ColumnChange{Column: column.Name, IsDropped: column.Drop != nil}
+		cell := ColumnChange{Column: column.Name, IsNameReused: column.Drop != nil && table.GetColumn(column.Name) != nil}
 		before := effect.Superseded.GetRegister(column.ID)
 		if change.Action == ActionInsert {
 			before = nil

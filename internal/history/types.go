@@ -82,8 +82,8 @@ type ColumnChange struct {
 	After  json.RawMessage `json:"after,omitempty"`
 	// IsPending is true for a value that only opened a conflict.
 	IsPending bool `json:"pending,omitzero"`
-	// IsDropped is true if the column was dropped. Another column can have its name.
-	IsDropped bool `json:"dropped,omitzero"`
+	// IsNameReused is true if the column was dropped, and a live column has its name.
+	IsNameReused bool `json:"name_reused,omitzero"`
 }
 
 // Changes is one page of the changes of a commit, a range of commits or a branch.

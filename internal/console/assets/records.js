@@ -82,7 +82,7 @@ export function renderActionBadge({ action, pending, moved_to: newKey }) {
 /** @param {RowEffect} effect */
 export function renderColumnChanges({ action: rowAction, columns, incomplete }) {
   const action = rowAction === 'replace' ? 'update' : rowAction;
-  return createElement('div', `column-changes ${action}`, renderProperties(columns.map(({ column, before, after, pending, dropped }) => [dropped ? `${column} (dropped)` : column, [
+  return createElement('div', `column-changes ${action}`, renderProperties(columns.map(({ column, before, after, pending, name_reused: isNameReused }) => [isNameReused ? `${column} (dropped)` : column, [
     action !== 'insert' && createElement('del', '', renderValue(before)),
     action === 'update' && createElement('span', 'muted', ' → '),
     action !== 'delete' && createElement('ins', '', renderValue(after)),

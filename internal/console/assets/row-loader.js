@@ -28,7 +28,7 @@ export function findTable(tables, tableName) {
  */
 export function describeRow(row, tables) {
   const { columns = [], primary_key: keyColumns = [] } = findTable(tables, row) ?? {};
-  const deletedCells = row.versions.find(({ action }) => action === 'delete')?.columns.filter(({ dropped }) => !dropped) ?? [];
+  const deletedCells = row.versions.find(({ action }) => action === 'delete')?.columns.filter((cell) => !cell.name_reused) ?? [];
   const cells = new Map(row.values ? Object.entries(row.values) : deletedCells.map(({ column, before }) => [column, before ?? null]));
   const textColumns = columns.filter(({ name, type }) => /^\w*(char|text)\b/i.test(type) && cells.get(name) && !keyColumns.includes(name));
   const nameColumns = textColumns.filter(({ name }) => /name|label|title/i.test(name));
