@@ -73,8 +73,13 @@ func (r *Row) isUnseenByDrop(column *schema.Column, version *Version) bool {
 		return false
 	}
 	creation := r.findCreation(version.Dot)
+	// A revert writes a presence for each of the row's equal inserts.
+	isOfInsert := func(presence Version) bool {
+		return presence.Dot == version.Dot && presence.Origin == version.Origin && presence.Generation == version.Generation &&
+			presence.Priority != commit.Pending && !presence.IsDeletion()
+	}
 	return creation == nil || version.Generation != creation.Generation ||
-		!r.isCarried(column, version) && (!version.Value.IsNull() || version.Kind == commit.KindRevert && version.Origin != creation.Origin)
+		!r.isCarried(column, version) && (!version.Value.IsNull() || version.Kind == commit.KindRevert && !slices.ContainsFunc(r.GetPresence(), isOfInsert))
 }
 
 // isCarried reports whether version, which a row's creation wrote, only repeats a value that the drop of column covers.
@@ -205,7 +210,7 @@ func (d *Draft) AcceptDrop(column *schema.Column) {
 			d.rewrite(*implied, commit.Direct)
 		}
 	} else if d.row.IsShown() {
-		d.storeImpliedVersions(d.generation, d.row.Versions)
+		d.storeImpliedVersions(d.generation, false, d.row.Versions)
 	}
 	d.rewriteSelected(func(version *Version) bool {
 		if column != nil {

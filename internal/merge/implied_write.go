@@ -45,8 +45,9 @@ func (d *Draft) demoteImpliedVersion(column *schema.Column) {
 }
 
 // storeImpliedVersions follows a step that restored a row or replaced its presence. It stores the versions that the inserts of the
-// given generation imply. parts holds the row's versions before the step, and those that its deletion had removed.
-func (d *Draft) storeImpliedVersions(generation uint32, parts ...[]Version) {
+// given generation imply. parts holds the row's versions before the step, and those that its deletion had removed. showsEdits
+// is true if the step shows the versions that survived the deletion.
+func (d *Draft) storeImpliedVersions(generation uint32, showsEdits bool, parts ...[]Version) {
 	if !slices.ContainsFunc(d.table.Columns, func(column *schema.Column) bool { return column.IsAdded }) {
 		return
 	}
@@ -59,6 +60,7 @@ func (d *Draft) storeImpliedVersions(generation uint32, parts ...[]Version) {
 		if implied == nil {
 			continue
 		}
+		isShown = isShown && (!showsEdits || len(d.stored.GetRegister(column.ID)) == 0)
 		if implied.Generation = d.generation; d.showsInsert(&source, implied, isShown) {
 			d.writeAsShown(*implied)
 		} else {
@@ -72,11 +74,32 @@ func (d *Draft) storeImpliedVersions(generation uint32, parts ...[]Version) {
 func (d *Draft) restoreImpliedVersions(target *Effect) {
 	if len(target.Superseded.GetPresence())+len(d.previous.GetPresence()) > 2 {
 		survivors := slices.DeleteFunc(slices.Clone(d.previous.Versions), func(version Version) bool { return version.Dot == target.Dot })
-		d.storeImpliedVersions(target.Superseded.GetGeneration(), target.Superseded.Versions, survivors)
+		d.storeImpliedVersions(target.Superseded.GetGeneration(), false, target.Superseded.Versions, survivors)
 	}
 	for _, column := range d.table.Columns {
 		if column.IsAdded && target.Superseded.lacksGroupOf(column) && d.row.differsFromFill(column) && d.row.GetRegister(column.ID)[0].Priority == commit.Pending {
 			d.write(column.ID, commit.Derived, column.WrittenFill)
+		}
+	}
+}
+
+// reopenImpliedConflicts follows the revert of a resolution. Each version that the row's inserts implied before it gets its rank back.
+func (d *Draft) reopenImpliedConflicts(target *Effect) {
+	if target.Kind != commit.KindResolution || !d.row.IsShown() || len(target.Superseded.GetPresence())+len(d.previous.GetPresence()) < 2 {
+		return
+	} else if len(target.Superseded.GetPresence()) > 1 && target.Superseded.GetGeneration() == d.generation {
+		edits := slices.DeleteFunc(slices.Clone(d.row.Versions), func(version Version) bool { return version.isDrafted() || !isColumn(version.Column) })
+		d.storeImpliedVersions(d.generation, false, target.Superseded.Versions, edits)
+		return
+	}
+	before := Row{Versions: slices.Concat(d.previous.GetPresence(), target.Superseded.Versions[len(target.Superseded.GetPresence()):])}
+	for _, column := range d.table.Columns {
+		implied, wasShown := before.findVersionImpliedByInsert(column)
+		shown := d.row.FindShown(d.table, column)
+		if implied != nil && !wasShown && shown == nil {
+			d.rewrite(*implied, commit.Pending)
+		} else if wasShown && shown != nil && shown.Dot == d.stamp.Dot && shown.Priority == commit.Derived {
+			d.writeAsShown(*implied)
 		}
 	}
 }

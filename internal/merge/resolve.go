@@ -127,7 +127,7 @@ func (d *Draft) KeepRow() {
 	d.supersedeRegister(commit.PresenceColumn)
 	d.writePresence(joinPresence(getMoveRecord(presence), false, getSpelling(previous[0].Value)), false, commit.Direct)
 	d.keepSpellings(previous, d.generation)
-	d.storeImpliedVersions(d.generation, previous, d.row.Versions[len(d.row.GetPresence()):])
+	d.storeImpliedVersions(d.generation, false, previous, d.row.Versions[len(d.row.GetPresence()):])
 	d.alignGroupWrites()
 	d.rewriteExcused()
 }

@@ -14,10 +14,16 @@ import (
 // For that reason each surviving edit is repeated as a pending version. The deleted value competes with
 // an edit only if the edit did not replace it.
 func (d *Draft) Restore(tombstone *Tombstone) error {
+	isShownEdit := func(column *schema.Column, edit *Version) bool {
+		return d.stored.isEditOfDeletedRow(edit) || column.IsAdded && edit.Kind == commit.KindWrite // see repeatImpliedVersions
+	}
 	err := d.restoreColumns(tombstone, true, func(column *schema.Column, edits, last []Version) {
 		priority := commit.Pending
+		if len(edits) > 0 && column.IsAdded && tombstone.IsComplete && len(tombstone.Last.Versions) > 0 && len(last) == 0 && !isShownEdit(column, &edits[0]) {
+			last = []Version{{Value: column.WrittenFill}} // the deleted row showed that, and the pending value is another row's
+		}
 		if len(last) > 0 && (len(edits) == 0 || !tombstone.overwritten[last[0].GetReference()] && !d.stored.replacesDeletedValue(&edits[0])) {
-			if len(edits) > 0 && d.stored.isEditOfDeletedRow(&edits[0]) {
+			if len(edits) > 0 && isShownEdit(column, &edits[0]) {
 				edits = append(edits, last[0])
 			} else {
 				edits, priority = slices.Insert(edits, 0, last[0]), commit.Derived
@@ -78,7 +84,7 @@ func (d *Draft) restoreColumns(tombstone *Tombstone, showsEdits bool, writeColum
 	for _, column := range d.table.Columns {
 		writeColumn(column, slices.Clone(selectGeneration(d.row.GetRegister(column.ID), d.generation)), tombstone.Last.GetRegister(column.ID))
 	}
-	d.storeImpliedVersions(tombstone.generation, tombstone.inserts, tombstone.Last.Versions, d.stored.Versions[len(d.stored.GetPresence()):])
+	d.storeImpliedVersions(tombstone.generation, showsEdits, tombstone.inserts, tombstone.Last.Versions, d.stored.Versions[len(d.stored.GetPresence()):])
 	d.alignGroupWrites()
 	d.rewriteExcused()
 	d.carryDroppedValues(&tombstone.Last, &d.stored.Versions[0], tombstone.Deletions...)

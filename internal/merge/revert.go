@@ -33,6 +33,7 @@ func (d *Draft) Revert(target *Effect) {
 		d.reopenSpellingConflict(target)
 	default:
 		d.revertUpdate(target)
+		d.reopenImpliedConflicts(target)
 		d.revertAcceptance(target)
 		d.revertMergedAffirmations(target)
 		d.revertLosingKeyWrites(target)

@@ -12,18 +12,30 @@ import (
 
 // findImpliedFill reports whether a write that lacks the added column competes with all of its versions, and whether it wins.
 func (r Row) findImpliedFill(table *schema.Table, column *schema.Column) (competes, wins bool) {
-	current := r.listCurrent(column)
-	if !column.IsAdded || column.MergesByMax ||
-		!slices.ContainsFunc(current, func(version Version) bool { return !haveSameValue(column, version.Value, column.WrittenFill) }) {
+	if !r.canHaveImpliedFill(column) {
 		return false, false
 	}
-	group := append(listGroup(table, column), column)
 	if competes, wins := r.findOmittingWrite(table, column); competes {
 		if split := r.findSplitWrite(table, column); split != nil {
 			wins = r.omitsColumn(table, column, *split)
 		}
 		return true, wins
 	}
+	insert, wins := r.findOmittingInsert(table, column)
+	return insert != nil, wins
+}
+
+func (r Row) canHaveImpliedFill(column *schema.Column) bool {
+	return column.IsAdded && !column.MergesByMax &&
+		slices.ContainsFunc(r.listCurrent(column), func(version Version) bool { return !haveSameValue(column, version.Value, column.WrittenFill) })
+}
+
+// findOmittingInsert returns the presence of the highest insert whose Fill competes with all versions of column, and whether it wins.
+func (r Row) findOmittingInsert(table *schema.Table, column *schema.Column) (omitting *Version, wins bool) {
+	if !r.canHaveImpliedFill(column) {
+		return nil, false
+	}
+	current, group := r.listCurrent(column), append(listGroup(table, column), column)
 	inserts := slices.DeleteFunc(r.listCurrent(new(schema.Column)), func(version Version) bool {
 		return IsDeletion(version.Write) || (version.Priority != commit.Direct || version.Writer.Kind != commit.KindWrite || version.IsComputed) &&
 			(version.Priority != commit.Derived || version.Writer.Kind != commit.KindMerge)
@@ -42,20 +54,23 @@ func (r Row) findImpliedFill(table *schema.Table, column *schema.Column) (compet
 	if slices.ContainsFunc(current, func(version Version) bool {
 		return version.Writer.Kind == commit.KindResolution || !slices.ContainsFunc(inserts, func(insert Version) bool { return isWrittenBy(version, insert) })
 	}) {
-		return false, false
+		return nil, false
 	}
 	lacksGroup := func(insert Version) bool {
 		return !slices.ContainsFunc(group, func(member *schema.Column) bool {
 			return slices.ContainsFunc(r[member.ID], func(version Version) bool { return isWrittenBy(version, insert) })
 		})
 	}
-	latest := slices.MaxFunc(inserts, func(left, right Version) int {
+	slices.SortFunc(inserts, func(right, left Version) int {
 		return cmp.Or(cmp.Compare(left.Priority, right.Priority), cmp.Compare(left.Writer.Clock, right.Writer.Clock), left.ID.Dot.Compare(right.ID.Dot))
 	})
-	return slices.ContainsFunc(inserts, lacksGroup), lacksGroup(latest) &&
-		!slices.ContainsFunc(current, func(version Version) bool {
-			return cmp.Or(cmp.Compare(version.Priority, latest.Priority), cmp.Compare(version.Writer.Clock, latest.Writer.Clock)) > 0
-		})
+	index := slices.IndexFunc(inserts, lacksGroup)
+	if index < 0 {
+		return nil, false
+	}
+	return &inserts[index], index == 0 && !slices.ContainsFunc(current, func(version Version) bool {
+		return cmp.Or(cmp.Compare(version.Priority, inserts[0].Priority), cmp.Compare(version.Writer.Clock, inserts[0].Writer.Clock)) > 0
+	})
 }
 
 // omitsColumn reports whether write, of the group that column was added to, lacks column and is concurrent with each of its versions.

@@ -26,6 +26,7 @@ func (s *State) BuildOperations(writes WriteSet) (operations []commit.Operation)
 			builder.addInsert(after)
 		case before != nil && after != nil:
 			builder.addUpdate(before, after)
+			builder.repeatImpliedFills()
 		case before != nil:
 			builder.addDelete(before)
 		}
@@ -125,6 +126,23 @@ func (b *operationBuilder) addUpdate(before, after []value.Value) {
 	}
 }
 
+// repeatImpliedFills stores each Fill of a concurrent insert that the update would end by writing its column or the presence, unless
+// the author was shown it and replaces it.
+func (b *operationBuilder) repeatImpliedFills() {
+	isWritten := func(id commit.ColumnID) bool {
+		return slices.ContainsFunc(b.Writes, func(write commit.Write) bool { return write.Column == id })
+	}
+	for _, column := range b.table.Columns {
+		insert, wins := b.row.findOmittingInsert(b.table, column)
+		fill := Version{Write: commit.Write{Column: column.ID, Value: column.WrittenFill}}
+		if insert != nil && !wins && (isWritten(column.ID) || isWritten(commit.PresenceColumn)) {
+			b.repeat(fill, commit.Pending, cmp.Or(insert.Origin, insert.ID.Dot))
+		} else if wins && !isWritten(column.ID) && isWritten(commit.PresenceColumn) {
+			b.repeat(fill, commit.Direct, cmp.Or(insert.Origin, insert.ID.Dot))
+		}
+	}
+}
+
 // supersedeExcused supersedes and returns the versions of a dropped column that only their commit's presence keeps out of a conflict.
 func (b *operationBuilder) supersedeExcused(column *schema.Column) []Version {
 	isExcused := func(version Version) bool {
@@ -178,6 +196,9 @@ func (b *operationBuilder) isShown(column *schema.Column, version Version) bool 
 	}
 	return !slices.ContainsFunc(listGroup(b.table, column), func(member *schema.Column) bool {
 		index := findVersion(b.row[member.ID], version.ID)
+		if shown := b.row.FindShown(b.table, member); shown != nil && b.row.omitsColumn(b.table, member, version) {
+			return !haveSameValue(member, shown.Value, member.WrittenFill)
+		}
 		return index >= 0 && b.row.isLosing(b.table, member, b.row[member.ID][index])
 	})
 }
