@@ -133,31 +133,56 @@ func (r *Row) FindMovedKeys(key []byte, getRow func(key []byte) (*Row, error)) (
 	return keys, nil
 }
 
+// maxUnattributedMoves limits the moves that findArrivals follows although their marks do not name the row. A revert records
+// such a move, but so does every other row, and a shift of all keys links those into a chain as long as the table.
+const maxUnattributedMoves = 8
+
 // findArrivals returns the keys that show the row which v, a presence version, took away from key.
 func (v *Version) findArrivals(key []byte, getRow func(key []byte) (*Row, error)) (keys []string, _ error) {
-	generation, destination := v.getMovedGeneration()
-	sources := ReferenceMarks{{Subject: sourceSubject, Identity: GetDefaultIdentity(key, generation)}}
-	for _, mark := range v.getMarks().SelectSubject(departureSubject) {
-		sources = append(sources, commit.Mark{Subject: sourceSubject, Identity: mark.Identity - generation})
-	}
-	// The row can have moved on, any number of times.
-	isVisited := map[string]bool{string(destination): true}
-	for candidates := []string{string(destination)}; len(candidates) > 0; candidates = candidates[1:] {
-		moved, err := getRow([]byte(candidates[0]))
-		if err != nil {
-			return nil, err
-		}
-		if moved.isArrivalOf(v, sources, candidates[0] == string(destination)) {
-			keys = append(keys, candidates[0])
-			continue
-		}
-		for _, next := range moved.GetPresence() {
-			if _, nextKey := next.getMovedGeneration(); nextKey != nil && !isVisited[string(nextKey)] {
-				isVisited[string(nextKey)], candidates = true, append(candidates, string(nextKey))
+	generation, _ := v.getMovedGeneration()
+	sources, destination := v.listDepartedSources()
+	sources = append(sources, commit.Mark{Subject: sourceSubject, Identity: GetDefaultIdentity(key, generation)})
+	// The row can have moved on, any number of times. Index n holds the keys that n unattributed moves lead to.
+	var candidates [maxUnattributedMoves + 1][]string
+	candidates[0] = []string{string(destination)}
+	isVisited := map[string]bool{}
+	for moveCount := range candidates {
+		for index := 0; index < len(candidates[moveCount]); index++ {
+			candidate := candidates[moveCount][index]
+			if isVisited[candidate] {
+				continue
+			}
+			isVisited[candidate] = true
+			moved, err := getRow([]byte(candidate))
+			if err != nil {
+				return nil, err
+			}
+			if moved.isArrivalOf(v, sources, candidate == string(destination)) {
+				keys = append(keys, candidate)
+				continue
+			}
+			for _, next := range moved.GetPresence() {
+				switch nextSources, nextKey := next.listDepartedSources(); {
+				case nextKey == nil:
+				case slices.ContainsFunc(nextSources, func(mark commit.Mark) bool { return slices.Contains(sources, mark) }):
+					candidates[moveCount] = append(candidates[moveCount], string(nextKey))
+				case moveCount < maxUnattributedMoves:
+					candidates[moveCount+1] = append(candidates[moveCount+1], string(nextKey))
+				}
 			}
 		}
 	}
 	return keys, nil
+}
+
+// listDepartedSources returns the mark of the first key of the row that v, a presence version, sent to destination. It is
+// missing if that was the row's first move.
+func (v *Version) listDepartedSources() (sources ReferenceMarks, destination []byte) {
+	generation, destination := v.getMovedGeneration()
+	for _, mark := range v.getMarks().SelectSubject(departureSubject) {
+		sources = append(sources, commit.Mark{Subject: sourceSubject, Identity: mark.Identity - generation})
+	}
+	return sources, destination
 }
 
 // isArrivalOf reports whether r is shown, and only the row that move took away holds its key: each write of its presence

@@ -46,25 +46,32 @@ func removesDepartedRow(version Version, departure move) bool {
 // findSuppressedRows returns the rows that were deleted or replaced under a key that they left concurrently.
 func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 	suppressed := map[RowID]bool{}
-	var followMove func(id RowID, first Version, sources []uint32, isVisited map[RowID]bool)
-	followMove = func(id RowID, first Version, sources []uint32, isVisited map[RowID]bool) {
+	// budget is the number of further moves to follow whose marks do not name the row. budgets holds the greatest of each visited row.
+	var followMove func(id RowID, first Version, sources []uint32, budget int, budgets map[RowID]int)
+	followMove = func(id RowID, first Version, sources []uint32, budget int, budgets map[RowID]int) {
 		row := rows[id]
-		if len(row[commit.PresenceColumn]) == 0 || isVisited[id] {
+		if previous, isVisited := budgets[id]; len(row[commit.PresenceColumn]) == 0 || budget < 0 || isVisited && previous >= budget {
 			return
 		}
-		isVisited[id] = true
+		budgets[id] = budget
 		arrivals := slices.DeleteFunc(row.listCurrent(new(schema.Column)), isPending)
 		if row.IsShown() && len(arrivals) > 0 && !slices.ContainsFunc(arrivals, func(arrival Version) bool {
 			isSameCommit := arrival.ID.Dot == first.ID.Dot || cmp.Or(arrival.Origin, arrival.ID.Dot) == cmp.Or(first.Origin, first.ID.Dot)
 			hasSource := slices.ContainsFunc(listIdentities(arrival, sourceSubject), func(source uint32) bool { return slices.Contains(sources, source) })
-			return !hasSource && (len(isVisited) > 1 || !isSameCommit)
+			return !hasSource && (len(budgets) > 1 || !isSameCommit)
 		}) {
 			suppressed[id] = true
 			return
 		}
 		for _, next := range row[commit.PresenceColumn] {
 			if onward, exists := findDeparture(next); exists {
-				followMove(RowID{id.Table, onward.destination}, first, sources, isVisited)
+				remaining := budget - 1
+				for _, identity := range listIdentities(next, departureSubject) {
+					if slices.Contains(sources, identity-onward.generation) {
+						remaining = budget
+					}
+				}
+				followMove(RowID{id.Table, onward.destination}, first, sources, remaining, budgets)
 			}
 		}
 	}
@@ -76,7 +83,7 @@ func findSuppressedRows(rows map[RowID]Row) map[RowID]bool {
 				for _, identity := range listIdentities(version, departureSubject) {
 					sources = append(sources, identity-departure.generation)
 				}
-				followMove(RowID{id.Table, departure.destination}, version, sources, map[RowID]bool{})
+				followMove(RowID{id.Table, departure.destination}, version, sources, 8, map[RowID]int{})
 			}
 		}
 	}
