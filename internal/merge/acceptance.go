@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"slices"
 
 	"meshdb/internal/commit"
@@ -105,7 +106,8 @@ func (d *Draft) contestEqualReferences(change *BranchChange) {
 		added, shown := change.ListAdded(column.ID), d.row.FindShown(d.table, column)
 		if len(added) == 0 || added[0].Priority == commit.Pending || shown == nil || shown.isDrafted() ||
 			slices.ContainsFunc(d.table.Columns, func(member *schema.Column) bool {
-				return isInGroupOf(member, column) && d.row.isUpdateConflict(member, d.row.GetRegister(member.ID))
+				return isInGroupOf(member, column) && (d.row.isUpdateConflict(member, d.row.GetRegister(member.ID)) ||
+					!bytes.Equal(GetShownValue(member, d.row.GetRegister(member.ID)), GetShownValue(member, change.After.GetRegister(member.ID))))
 			}) {
 			continue
 		}
