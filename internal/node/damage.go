@@ -120,6 +120,35 @@ func (n *Node) openSubstituteStore(finding damage.Finding) (err error) {
 	return err
 }
 
+// restartServicesAfterDamage follows a startServices that failed with cause. It corrects the store or substitutes it.
+// storeCloserCount is the number of closers through that of the store.
+func (n *Node) restartServicesAfterDamage(cause error, storeCloserCount int) error {
+	// Closing a part can fail on the same damage.
+	closeFrom := func(index int) {
+		_ = closeParts(n.closers[index:])
+		n.closers = n.closers[:index]
+	}
+	closeFrom(storeCloserCount)
+	// A Network that has started has closed the listener.
+	if checkErr := n.Store.CheckFiles(n.Store.GetLifetime()); kv.IsResourceError(checkErr) {
+		return checkErr
+	} else if checkErr == nil && n.Network == nil {
+		if cause = n.startServices(); !kv.IsDamage(cause) {
+			return cause
+		}
+	}
+	finding, isFound := n.Store.GetDamage().Find(damage.EffectReadsFail)
+	if finding.Effect = damage.EffectUnreadable; !isFound {
+		finding.File, finding.Problem = ".", "the members, accounts or local settings are unreadable"
+	}
+	closeFrom(storeCloserCount - 1)
+	if err := n.openSubstituteStore(finding); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.Store.Close)
+	return n.startServices()
+}
+
 const damagedLogReason = "its write-ahead log is damaged, and needs `meshdb repair`"
 
 // recordLostCommits precedes peer.Start.

@@ -21,6 +21,7 @@ import (
 	"meshdb/internal/branch"
 	"meshdb/internal/causal"
 	"meshdb/internal/damage"
+	"meshdb/internal/kv"
 	"meshdb/internal/peer"
 	"meshdb/internal/sqlengine"
 	"meshdb/internal/store"
@@ -106,7 +107,16 @@ func (n *Node) openParts() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.Store.Close)
-	if n.Branches, err = branch.OpenManager(n.Store, filepath.Join(directory, branchesDirectoryName)); err != nil {
+	storeCloserCount := len(n.closers)
+	if err = n.startServices(); kv.IsDamage(err) {
+		return n.restartServicesAfterDamage(err, storeCloserCount)
+	}
+	return err
+}
+
+// startServices opens the parts that use the store.
+func (n *Node) startServices() (err error) {
+	if n.Branches, err = branch.OpenManager(n.Store, filepath.Join(n.options.Directory, branchesDirectoryName)); err != nil {
 		return err
 	}
 	n.closers = append(n.closers, n.Branches.Close)
@@ -162,9 +172,11 @@ func openStore(options Options, name string, beforePrune func(context.Context, c
 }
 
 // Close closes the parts in reverse order and unlocks the directory. The caller has ended its own use of them.
-func (n *Node) Close() error {
+func (n *Node) Close() error { return closeParts(n.closers) }
+
+func closeParts(closers []func() error) error {
 	var errs []error
-	for _, closePart := range slices.Backward(n.closers) {
+	for _, closePart := range slices.Backward(closers) {
 		errs = append(errs, closePart())
 	}
 	return errors.Join(errs...)
