@@ -1,6 +1,7 @@
 package branch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -119,8 +120,19 @@ func (m *Manager) prepareRepair(ctx context.Context, described manifest, options
 		return nil, err
 	}
 	merges := map[causal.Dot]causal.Vector{}
+	slices.SortFunc(records, func(left, right mergeRecord) int { return cmp.Compare(left.clock, right.clock) })
+	merged, unmergedTips := causal.Coverage{}, slices.Clone(described.CarriedTips)
 	for _, record := range records {
 		merges[record.commit] = append(record.Tips, record.Position)
+		for _, tip := range merges[record.commit] {
+			merged.Add(tip)
+		}
+		// No record lists the carrier, which is merged with the last of the commits that it stands for.
+		if len(unmergedTips) > 0 && !described.Carrier.IsZero() {
+			if unmergedTips = slices.DeleteFunc(unmergedTips, merged.Covers); len(unmergedTips) == 0 {
+				merges[record.commit] = append(merges[record.commit], described.Carrier)
+			}
+		}
 	}
 	return repair.Prepare(ctx, repair.Options{
 		Store: m.getStoreOptions(described), IsOffline: options.IsOffline,

@@ -243,3 +243,45 @@ func TestRepairKeepsTheWorkUnderAnUndoneDrop(t *testing.T) {
 		}
 	}
 }
+
+func TestRepairOfARestoredBranchDoesNotRepeatItsCarriedWork(t *testing.T) {
+	for _, isRefreshedBeforeBackup := range []bool{true, false} {
+		t.Run(fmt.Sprint("isRefreshedBeforeBackup=", isRefreshedBeforeBackup), func(t *testing.T) {
+			node := storetest.NewNode(t, "clinic")
+			node.ChangeSchema("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT)")
+			manager := openTestManager(t, node)
+			manager.create("work")
+			manager.useBranch("work", func(branch *storetest.Node) {
+				ht.Insert(branch, "notes", 1, "carried")
+				ht.Insert(branch, "notes", 2, "carried")
+			})
+			if isRefreshedBeforeBackup {
+				manager.refresh("work")
+			}
+			require.NoError(t, manager.Backup(ctx, "backup"))
+			openBackup := func() testManager {
+				opened, err := OpenManager(node.Store, "backup")
+				require.NoError(t, err)
+				return testManager{opened, t}
+			}
+			restored := openBackup()
+			if !isRefreshedBeforeBackup {
+				restored.refresh("work")
+			}
+			manager.useBranch("work", func(branch *storetest.Node) { ht.Insert(branch, "notes", 3, "after the backup") })
+			manager.merge("work")
+			restored.useBranch("work", func(branch *storetest.Node) { ht.Insert(branch, "notes", 4, "after the restore") })
+			require.NoError(t, restored.Close())
+			removeFiles(t, node.Disk, "backup", "MANIFEST")
+			restored = openBackup()
+			defer restored.Close()
+			restored.repair()
+
+			deleteRow(node, "notes", 1)
+			ht.Update(node, "notes", 2, "body", "later")
+			restored.merge("work")
+			require.Equal(t, []string{"2|later", "3|after the backup", "4|after the restore"}, node.ListRows("notes"))
+			require.Empty(t, node.DescribeConflicts())
+		})
+	}
+}
