@@ -210,3 +210,32 @@ func TestNodeAnswersABundleWriterWhoseEnrolmentItLacks(t *testing.T) {
 	hub.sendBundle(site)
 	requireConverged(hub, site)
 }
+
+func TestRepeatedBundleDoesNotRenewAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	server := createFounder(t, "server")
+	site := server.addMember("site")
+	backup := site.CopyDisk()
+	var files [][]byte
+	for range 3 {
+		server.writeNotes(1)
+		site.syncWith(server)
+		file, _ := server.writeBundle("site")
+		files = append(files, file)
+	}
+	site.stop()
+	site.Restore(backup)
+	site.start(Options{})
+	require.ErrorIs(t, site.tryApplyBundle(files[1]), ErrBundleOutOfOrder)
+	accepted, err := site.network.AcceptLoss()
+	require.NoError(t, err)
+	require.NotNil(t, accepted)
+	for _, file := range files[:2] {
+		require.ErrorIs(t, site.tryApplyBundle(file), ErrBundleOutOfOrder)
+		require.Nil(t, site.network.GetLoss())
+		site.stop()
+		site.start(Options{})
+	}
+	require.ErrorIs(t, site.tryApplyBundle(files[2]), ErrBundleOutOfOrder)
+	require.NotNil(t, site.network.GetLoss())
+}

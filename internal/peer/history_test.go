@@ -3,6 +3,7 @@ package peer
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -178,4 +179,34 @@ func TestBundleThatStartsInsideAGapLeavesItPending(t *testing.T) {
 	require.EqualValues(t, pendingCommitCount-5, report.CommitCount)
 	laptop.applyBundle(file)
 	require.EqualValues(t, pendingCommitCount, laptop.GetGaps().CountCommits())
+}
+
+func TestSyncDeliversTheHistoryThatThePeerKeepsBeforeSkippedCommits(t *testing.T) {
+	for _, skippedIndexes := range [][]uint64{{pendingCommitCount - 1}, {10}, {0, 10, 11, 30}} {
+		t.Run(fmt.Sprint(skippedIndexes), func(t *testing.T) {
+			server, laptop, archive := newLongAbsence(t)
+			pending := server.ListUnconfirmed()[0]
+			getRange := func(index uint64) []causal.Range {
+				return []causal.Range{{Epoch: pending.Epoch, First: pending.First + index, Last: pending.First + index}}
+			}
+			laptop.pullRows(server)
+			archive.pullRows(server)
+			for index := range uint64(pendingCommitCount) {
+				if slices.Contains(skippedIndexes, index) {
+					require.NoError(t, archive.AbandonHistory(t.Context(), causal.Coverage{pending.Epoch: pending.First + index}))
+					continue
+				}
+				require.NoError(t, server.ReadSegments(getRange(index), func(segment *commit.Segment) error {
+					return archive.network.store.Backfill(t.Context(), []*commit.Segment{segment})
+				}))
+			}
+			laptop.syncWith(archive)
+			require.Empty(t, laptop.GetGaps())
+			for index := range uint64(pendingCommitCount) {
+				err := laptop.ReadSegments(getRange(index), func(*commit.Segment) error { return nil })
+				require.Equal(t, slices.Contains(skippedIndexes, index), err != nil, "index=%d err=%v", index, err)
+			}
+			storetest.RequireConverged(server.Node, laptop.Node)
+		})
+	}
 }

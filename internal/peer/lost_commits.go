@@ -2,6 +2,7 @@ package peer
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 
 // lossKey is the local key of a Loss.
 const lossKey = "peer/lost-commits"
+
+// acceptedLossKey is the local key of the Commits of every Loss that AcceptLoss has ended.
+const acceptedLossKey = "peer/accepted-lost-commits"
 
 // lostToPeerReason follows the name of the member that reported a Loss.
 const lostToPeerReason = " holds commits that this node once had"
@@ -54,10 +58,25 @@ func (n *Network) AcceptLoss() (*Loss, error) {
 			n.acceptedCommits = append(n.acceptedCommits, accepted.Commits...)
 		}
 	})
-	if accepted != nil {
-		n.logger.Warn("an operator accepted the loss of commits", "reason", accepted.Reason)
+	if accepted == nil {
+		return nil, n.saveLoss()
 	}
-	return accepted, n.saveLoss()
+	n.logger.Warn("an operator accepted the loss of commits", "reason", accepted.Reason)
+	var commits []causal.Dot
+	err := loadLocal(n.store.Store, acceptedLossKey, &commits)
+	if err == nil {
+		err = saveLocal(n.store.Store, acceptedLossKey, append(commits, accepted.Commits...))
+	}
+	return accepted, errors.Join(err, n.saveLoss())
+}
+
+// isLossAccepted reports whether an operator has accepted the loss of each of commits that this node lacks.
+func (n *Network) isLossAccepted(commits []causal.Dot) (bool, error) {
+	var acceptedTips []causal.Dot
+	err := loadLocal(n.store.Store, acceptedLossKey, &acceptedTips)
+	graph := n.store.GetGraph()
+	accepted := graph.Expand(acceptedTips)
+	return !slices.ContainsFunc(commits, func(dot causal.Dot) bool { return !graph.Covers(dot) && !accepted.Covers(dot) }), err
 }
 
 // GetLoss returns the current Loss, or nil.

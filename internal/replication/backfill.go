@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 )
 
 // This file requests the commits of which a snapshot has brought only the rows. They are ordinary LogRequests, outside
@@ -208,8 +210,11 @@ func (b *backfill) receivePruned(pruned *Pruned) {
 	}
 }
 
-// listPruned returns the Dots of the Pruned that refuses source.
-func (m *Machine) listPruned(source itemSource) (dots []causal.Dot) {
+// listPruned returns the Dots of the Pruned that refuses source, whose read has failed with readErr.
+func (m *Machine) listPruned(source itemSource, readErr error) (dots []causal.Dot) {
+	if skipped, isSkipped := errors.AsType[*commitlog.SkippedError](readErr); isSkipped {
+		return skipped.Dots
+	}
 	if log, isLog := source.(*logSource); isLog {
 		for _, requested := range log.ranges {
 			if record, _ := m.graph.GetRecord(requested.Epoch); record.Pruned >= requested.First {

@@ -162,7 +162,7 @@ func (l *Link) sendResponse(index int) bool {
 		return false
 	}
 	if l.dropResponse(index); errors.Is(current.readErr, commitlog.ErrPruned) {
-		l.send(&Pruned{ID: current.id, Dots: l.machine.listPruned(current.source)})
+		l.send(&Pruned{ID: current.id, Dots: l.machine.listPruned(current.source, current.readErr)})
 	} else if current.readErr != nil {
 		l.machine.Abort(l, fmt.Errorf("reading data for %s: %w", l.options.Member, current.readErr))
 	}

@@ -48,7 +48,7 @@ func OpenReplica(source *store.Store) (*Replica, error) {
 }
 
 // ReadHistory is ReadSegments, except that it first visits the commits that precede, in the log, the first gap that ranges overlap.
-// None of them depends on a commit in that gap.
+// None of them depends on a commit in that gap. Before a commitlog.SkippedError, it visits those that depend on no skipped one.
 func (r *Replica) ReadHistory(ranges []causal.Range, visit func(*commit.Segment) error) error {
 	return r.StreamHistory(ranges, visit, nil)
 }
@@ -58,8 +58,15 @@ func (r *Replica) StreamHistory(ranges []causal.Range, visit func(*commit.Segmen
 	view := r.AcquireView()
 	defer view.Release()
 	available, isComplete, err := view.SelectBeforeGaps(ranges)
+	var skipped *commitlog.SkippedError
+	if err == nil {
+		available, skipped, err = view.SelectKept(available)
+	}
 	if err == nil && len(available) > 0 {
 		err = r.StreamSegments(available, visit, visitParts)
+	}
+	if err == nil && skipped != nil {
+		return skipped
 	}
 	if err == nil && !isComplete {
 		return fmt.Errorf("%w: %w", commitlog.ErrPruned, commitlog.ErrHistoryPending)
