@@ -275,7 +275,7 @@ func TestRepairOfARestoredBranchDoesNotRepeatItsCarriedWork(t *testing.T) {
 			removeFiles(t, node.Disk, "backup", "MANIFEST")
 			restored = openBackup()
 			defer restored.Close()
-			restored.repair()
+			require.Len(t, restored.repair()["work"].Rewritten, 1)
 
 			deleteRow(node, "notes", 1)
 			ht.Update(node, "notes", 2, "body", "later")

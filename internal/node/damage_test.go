@@ -31,12 +31,12 @@ func TestNodeOpensWhicheverPartOfItsAccountsTableIsDamaged(t *testing.T) {
 	getSize := func(path string) int { return len(damagetest.ReadFile(t, vfs.Default, path)) }
 	path := slices.MaxFunc(paths, func(left, right string) int { return getSize(left) - getSize(right) })
 
-	const offsetCount = 4
+	const offsetCount = 12
 	for _, kind := range []damagetest.Kind{damagetest.FlipBit, damagetest.ZeroSector} {
 		for index := range offsetCount {
 			options := Options{Directory: filepath.Join(t.TempDir(), "copy"), Logger: original.Logger}
 			require.NoError(t, os.CopyFS(options.Directory, os.DirFS(original.Directory)))
-			offset := getSize(path) * (2*index + 1) / (2 * offsetCount)
+			offset := getSize(path) * index / offsetCount
 			damagetest.DamageAt(t, vfs.Default, filepath.Join(options.Directory, storeDirectoryName, filepath.Base(path)), kind, offset)
 
 			opened, err := Open(options)
