@@ -8,9 +8,9 @@ The merge tester, a model, found it in four shapes on running nodes. A branch ch
 
 **Cause.** A merge omitted the writes under the branch's own drop, and only an undoing on the branch delivered them.
 
-**Fix.** The merge delivers them, and accepts the drop for its own commit, so they are in no conflict. Its record lists those objects. Only scratch
-objects are still omitted, and their values go to a conflict if the node has removed the row. If a revert on the branch wrote after the drop, the merge
-accepts nothing, and all of its writes to that object are conflicts.
+**Fix.** The merge delivers them, and the drop [covers its own commit](bug-branch-migration-returns-deleted-row.md), so they are in no conflict. Its record lists those objects. Only scratch
+objects are still omitted, and their values go to a conflict if the node has removed the row. If a revert on the branch wrote after the drop, the drop
+does not cover the merge, and all of its writes to that object are conflicts.
 
 **Test.** `internal/sim/testdata/branch_drops`.
 

@@ -1,6 +1,7 @@
 package branch
 
 import (
+	"maps"
 	"slices"
 
 	"meshdb/internal/changeset"
@@ -11,7 +12,7 @@ import (
 )
 
 // Any node can undo a drop, or have undone it already. So a merge delivers the branch's writes to a table or column that the branch
-// then dropped, and accepts the drop for its own commit, which keeps them out of a conflict.
+// then dropped, and that drop covers the merge, which keeps them out of a conflict. A concurrent drop has not seen them.
 
 // droppedObject is a column, or a table if Column is zero.
 type droppedObject struct {
@@ -40,21 +41,42 @@ func getDrop(table *schema.Table, id commit.ColumnID) *schema.Drop {
 	return nil
 }
 
+// coverOwnWrites makes each drop in changes cover the merge, unless the branch wrote to its object afterwards.
+func (w *unmergedWork) coverOwnWrites(changes []schema.Change) error {
+	for index := range changes {
+		drop := &changes[index]
+		drop.SeesOwnCommit = nil // a refresh can have set it
+		for _, id := range slices.Sorted(maps.Keys(drop.Seen)) {
+			table := w.view.GetCatalog().Tables[id]
+			if getDrop(table, drop.Column) == nil {
+				continue
+			}
+			if hasLaterWrite, err := w.hasWriteAfterDrop(table, drop.Column); err != nil {
+				return err
+			} else if !hasLaterWrite {
+				drop.SeesOwnCommit = append(drop.SeesOwnCommit, id)
+			}
+		}
+	}
+	return nil
+}
+
 // selectDroppedWork returns the branch's dropped objects to which the merge delivers the writes in chunks: those that changes, the
-// unmerged ones, drop, and those that are live in transaction. It adds the acceptances of the drops to transaction.
+// unmerged ones, drop, and those that are live in transaction. It adds to transaction an acceptance of each drop that
+// netChanges lacks because it only cancels a restore.
 func (w *unmergedWork) selectDroppedWork(
-	transaction *store.Transaction, changes []schema.Change, chunks []changeset.Chunk,
+	transaction *store.Transaction, changes, netChanges []schema.Change, chunks []changeset.Chunk,
 ) (delivered []droppedObject, _ error) {
 	branch := w.view.GetCatalog()
 	for _, chunk := range slices.CompactFunc(slices.Clone(chunks), func(left, right changeset.Chunk) bool { return left.Table == right.Table }) {
 		for _, id := range listDroppedColumns(branch.Tables[chunk.Table]) {
 			target := transaction.GetCatalog()
 			isLive := getDrop(target.Tables[chunk.Table], id) == nil
-			isUnmerged := slices.ContainsFunc(changes, func(change schema.Change) bool { return change.Drops(chunk.Table, id) })
-			if !isLive && !isUnmerged || !target.SharesDrop(branch, chunk.Table, id) {
+			isDrop := func(change schema.Change) bool { return change.Drops(chunk.Table, id) }
+			if !isLive && !slices.ContainsFunc(changes, isDrop) || !target.SharesDrop(branch, chunk.Table, id) {
 				continue
 			}
-			if delivered = append(delivered, droppedObject{chunk.Table, id}); isLive {
+			if delivered = append(delivered, droppedObject{chunk.Table, id}); isLive || slices.ContainsFunc(netChanges, isDrop) {
 				continue
 			}
 			hasLaterWrite, err := w.hasWriteAfterDrop(branch.Tables[chunk.Table], id)
@@ -70,7 +92,7 @@ func (w *unmergedWork) selectDroppedWork(
 }
 
 // hasWriteAfterDrop reports whether a schema conflict of the branch holds an unmerged write, such as a revert's, that the drop of
-// the column id or of table does not cover. An acceptance would hide that conflict on the node.
+// the column id or of table does not cover. Covering the merge would hide that conflict on the node.
 func (w *unmergedWork) hasWriteAfterDrop(table *schema.Table, id commit.ColumnID) (isFound bool, _ error) {
 	rows := w.view.NewRowReaders()
 	defer rows.Close()

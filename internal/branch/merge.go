@@ -90,12 +90,15 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 		return nil, err
 	}
 	netChanges := transaction.GetView().GetCatalog().OmitUndoneChanges(changes)
+	if err := work.coverOwnWrites(netChanges); err != nil {
+		return nil, err
+	}
 	transaction.AddSchemaChanges(netChanges)
 	branchTables := work.view.GetCatalog().Tables
 	moved := &movedRows{target: transaction.GetView(), keysByTable: map[commit.TableID]map[uint32][]byte{}}
 	isOfScratchTable := func(chunk changeset.Chunk) bool { return transaction.GetCatalog().Tables[chunk.Table] == nil }
 	chunks := slices.DeleteFunc(groupChangedRows(commits, omitted), isOfScratchTable)
-	delivered, err := work.selectDroppedWork(transaction, changes, chunks)
+	delivered, err := work.selectDroppedWork(transaction, changes, netChanges, chunks)
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +162,7 @@ func (w *unmergedWork) listSchemaChanges(commits []commit.Commit, target *store.
 	return omitAcceptances(changes), nil
 }
 
-// omitAcceptances removes the changes that accept a drop. Each would cover the whole merge; see selectDroppedWork.
+// omitAcceptances removes the changes that accept a drop. Each would cover the whole merge; see coverOwnWrites.
 func omitAcceptances(changes []schema.Change) []schema.Change {
 	return slices.DeleteFunc(changes, func(change schema.Change) bool { return change.Kind.AffectsOnlyDroppedData() })
 }

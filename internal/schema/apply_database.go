@@ -64,9 +64,9 @@ func (e *editor) changeDatabase(change *Change) (err error) {
 
 func (e *editor) dropTablesOfDatabase(change *Change) {
 	for id, table := range e.tables {
-		if seen, isKnown := change.Seen[id]; isKnown {
+		if _, isKnown := change.Seen[id]; isKnown {
 			e.reportUnseenChanges(table, change)
-			e.editTable(id).addDrop(seen, change.Dependents)
+			e.editTable(id).addDrop(change.getSeenWrites(id, e.dot), change.Dependents)
 		} else if table.name.database == change.Database && table.drop == nil {
 			e.editTable(id).dropWithDatabase()
 		} else {

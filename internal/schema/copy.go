@@ -27,7 +27,7 @@ func (e *editor) recordCopyStep(change *Change) {
 		table.creationClocks = append(slices.Clip(table.creationClocks), e.clock)
 	case change.Kind == KindDropTable && e.tables[change.Table].drop != nil:
 		table := e.editTable(change.Table)
-		table.drops = append(slices.Clip(table.drops), Copy{Source: table.id, DropClock: e.clock, Seen: change.Seen[table.id]})
+		table.drops = append(slices.Clip(table.drops), Copy{Source: table.id, DropClock: e.clock, Seen: change.getSeenWrites(table.id, e.dot)})
 	case change.Kind == KindRestoreTable:
 		table := e.editTable(change.Table)
 		table.drops, table.undoneDrops = nil, table.listCopyDrops()

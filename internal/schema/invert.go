@@ -173,11 +173,11 @@ func (c *Catalog) FindUndoneDrop(restoring causal.Dot, table commit.TableID, col
 	var dropped dropState
 	for _, record := range c.records {
 		for _, change := range record.Changes {
-			seen, isDrop := change.Seen[table]
+			_, isDrop := change.Seen[table]
 			switch isRestore := change.Kind.isRestore() && change.Table == table; {
 			case change.Column != column:
 			case isDrop:
-				dropped.addDrop(seen, nil)
+				dropped.addDrop(change.getSeenWrites(table, record.Dot), nil)
 			case change.Kind == KindAcceptDrop && change.Table == table && dropped.drop != nil:
 				dropped.drop.Seen.Add(record.Dot)
 				dropped.drop.Accepted.Add(record.Dot)

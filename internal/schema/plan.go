@@ -68,7 +68,7 @@ func (c *Change) getIdentity() Change {
 
 func (p *planner) completeChange() error {
 	change := p.change
-	change.Seen, change.SeenChanges, change.Dependents = nil, nil, nil
+	change.Seen, change.SeesOwnCommit, change.SeenChanges, change.Dependents = nil, nil, nil, nil
 	switch change.Kind {
 	case KindDismissConflict:
 		if !hasConflict(p.catalog.Conflicts, change.Object) {

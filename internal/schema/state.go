@@ -87,6 +87,18 @@ type dropState struct {
 	hasLegacyDrop bool
 }
 
+// getSeenWrites returns the writes to table that the author of c, a drop in the commit dot, had seen. As in acceptDrop, dot adds
+// no other commit.
+func (c *Change) getSeenWrites(table commit.TableID, dot causal.Dot) causal.Coverage {
+	if !slices.Contains(c.SeesOwnCommit, table) {
+		return c.Seen[table]
+	}
+	seen := causal.Coverage{}
+	maps.Copy(seen, c.Seen[table])
+	seen.Add(dot)
+	return seen
+}
+
 // addDrop records a drop. Concurrent drops cover only what each of their authors had seen: a stale node that repeats
 // a copy migration has copied rows that were changed or deleted elsewhere.
 func (d *dropState) addDrop(seen causal.Coverage, dependents []ID) {
