@@ -375,3 +375,21 @@ func TestMergedForeignKeyKeepsChildOfReplacedParentInConflict(t *testing.T) {
 		require.Equal(t, []string{"foreign_key visits 7"}, laptop.DescribeConflicts())
 	})
 }
+
+func TestScratchObjectsNeedNoMerge(t *testing.T) {
+	clinic, _, manager := newBranch(t)
+	const addition = "ALTER TABLE visits ADD COLUMN extra INT"
+	addAndDropColumn := func(branch *storetest.Node) { branch.ChangeSchema(addition + "; ALTER TABLE visits DROP COLUMN extra") }
+	manager.create("trial")
+	manager.useBranch("trial", addAndDropColumn)
+	require.NoError(t, manager.Delete(t.Context(), "trial", false))
+
+	manager.useBranch("work", addAndDropColumn)
+	_, err := manager.Refresh(t.Context(), "work")
+	require.NoError(t, err)
+	manager.useBranch("work", func(branch *storetest.Node) { branch.ChangeSchema(addition) })
+	clinic.ChangeSchema(addition)
+	expected := describeSchema(t, clinic)
+	manager.merge("work")
+	require.Equal(t, expected, describeSchema(t, clinic))
+}

@@ -299,7 +299,8 @@ func (m *Manager) checkMerged(ctx context.Context, reserved *branch) error {
 	}
 	transaction := m.node.Begin()
 	defer transaction.Rollback()
-	record, err := reserved.getSource().addUnmergedWork(ctx, transaction, false)
+	// Like a refresh, the deletion has no use for the names of scratch objects.
+	record, err := reserved.getSource().addUnmergedWork(ctx, transaction, true)
 	if err == nil && record != nil {
 		return history.NewError(history.ErrRefused,
 			"branch %s has unmerged changes; merge it first, or force the deletion to discard them", reserved.manifest.Name)

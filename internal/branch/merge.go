@@ -90,6 +90,9 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 		return nil, err
 	}
 	netChanges := transaction.GetView().GetCatalog().OmitUndoneChanges(changes)
+	if isRefresh { // the new store has no scratch object
+		netChanges = slices.DeleteFunc(netChanges, schema.Change.IsReservation)
+	}
 	if err := work.coverOwnWrites(netChanges); err != nil {
 		return nil, err
 	}

@@ -9,7 +9,8 @@ import (
 // Kind says what a Change does. The strings are part of the disk and wire formats.
 type Kind string
 
-// The kinds of change. Each has a constructor, except KindUndoConfirmation, which only Catalog.Invert makes.
+// The kinds of change. Each has a constructor, except KindUndoConfirmation, which only Catalog.Invert makes, and
+// KindReserveName, which only Catalog.OmitUndoneChanges makes.
 const (
 	KindCreateDatabase   Kind = "create_database"
 	KindAlterDatabase    Kind = "alter_database"
@@ -38,6 +39,7 @@ const (
 	KindConfirmDrop      Kind = "confirm_drop"
 	KindEraseDropped     Kind = "erase_dropped"
 	KindUndoConfirmation Kind = "undo_confirmation"
+	KindReserveName      Kind = "reserve_name"
 )
 
 // Change is one step of a DDL statement. It names existing objects by ID. Build one with a constructor
@@ -51,7 +53,7 @@ type Change struct {
 	Database ID              `json:",omitzero"`
 	Table    commit.TableID  `json:",omitzero"`
 	Column   commit.ColumnID `json:",omitzero"`
-	Object   ID              `json:",omitzero"` // an index, constraint, stored object or conflict
+	Object   ID              `json:",omitzero"` // an index, constraint, stored object, conflict or scratch object
 
 	// The names that the author saw, for Describe.
 	TableName  string `json:",omitzero"`

@@ -62,6 +62,8 @@ func (s *state) invert(change *Change) ([]Change, error) {
 	case KindAcceptDrop:
 		// It covers only its own commit, whose versions a revert supersedes.
 		return nil, nil
+	case KindReserveName:
+		return nil, nil
 	case KindConfirmDrop, KindEraseDropped:
 		inverse = Change{Kind: KindUndoConfirmation, Table: change.Table, Column: change.Column, Object: change.ID, Expected: Expected{Kind: change.Kind}}
 	case KindUndoConfirmation:

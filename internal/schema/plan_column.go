@@ -46,7 +46,7 @@ func (p *planner) completeAddColumn(table *tableState) (err error) {
 	if err := getFirstError(table.completeColumn(&column, new(ColumnDefinition)), table.bindOrder(&change.Order)); err != nil {
 		return err
 	}
-	name, holderCount := strings.ToLower(column.Name), 0
+	name, holderCount := strings.ToLower(column.Name), p.countReservations(0, table.id, column.Name)
 	for _, other := range table.columns {
 		if slices.Contains(other.heldNames, name) {
 			holderCount++

@@ -34,7 +34,7 @@ func (p *planner) completeCreateTable() error {
 	name := tableName{p.change.Database, definition.Name}
 	toTableID := func(id ID) commit.TableID { return commit.TableID(id &^ indexStorageBit) }
 	p.change.Table = toTableID(findUnusedID(func(id ID) bool { return p.tables[toTableID(id)] != nil },
-		"table", name.database, strings.ToLower(name.name), p.countHolders(name, 0), identity))
+		"table", name.database, strings.ToLower(name.name), p.countHolders(name, 0)+p.countReservations(name.database, 0, name.name), identity))
 
 	table := newTableState(p.change.Table, &definition)
 	table.name = name

@@ -68,7 +68,7 @@ func newEditor(original *state) *editor {
 	return &editor{copied: map[commit.TableID]bool{}, clock: causal.MaxClock, state: &state{
 		databases: maps.Clone(original.databases), tables: maps.Clone(original.tables),
 		applied: maps.Clone(original.applied), dismissed: maps.Clone(original.dismissed),
-		conflicts: slices.Clone(original.conflicts), repetitions: maps.Clone(original.repetitions),
+		conflicts: slices.Clone(original.conflicts), repetitions: maps.Clone(original.repetitions), reservations: original.reservations,
 	}}
 }
 
@@ -147,6 +147,9 @@ func (e *editor) dispatch(change *Change) error {
 	switch change.Kind {
 	case KindDismissConflict:
 		e.dismissed[change.Object] = true
+		return nil
+	case KindReserveName:
+		e.reserveName(change)
 		return nil
 	case KindCreateDatabase:
 		return e.createDatabase(change)

@@ -31,7 +31,7 @@ func (n *netChanges) omitScratchObjects() {
 	}
 }
 
-// omitScratchObject removes the drop at index with the changes to its object, unless another change refers to that.
+// omitScratchObject replaces the drop at index and the changes to its object by reservations, unless another change refers to that.
 func (n *netChanges) omitScratchObject(index int) bool {
 	drop := n.changes[index]
 	isCreation := func(change Change) bool { return change.createsContainer() && change.hasSameContainer(&drop) }
@@ -42,6 +42,9 @@ func (n *netChanges) omitScratchObject(index int) bool {
 	for position, change := range n.changes {
 		if position <= index && change.isVoidedBy(&drop) {
 			omitted = append(omitted, change)
+			if reserving, hasName := change.newReservation(&drop); hasName {
+				remaining = append(remaining, reserving)
+			}
 		} else {
 			remaining = append(remaining, change)
 		}

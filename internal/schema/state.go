@@ -18,8 +18,9 @@ type state struct {
 	applied   map[ID]bool // by Change.ID
 	dismissed map[ID]bool // by Conflict.ID
 	// repetitions has each creation of an index, constraint or stored object, by Change.ID.
-	repetitions map[ID]repetition
-	conflicts   []Conflict // those that arose during replay; buildCatalog derives the others
+	repetitions  map[ID]repetition
+	reservations []reservation
+	conflicts    []Conflict // those that arose during replay; buildCatalog derives the others
 }
 
 type databaseState struct {

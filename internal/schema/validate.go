@@ -71,7 +71,7 @@ func (c *Change) validate() error {
 		return nil
 	}
 	switch c.Kind {
-	case KindCreateDatabase, KindRenameTable, KindRenameIndex:
+	case KindCreateDatabase, KindRenameTable, KindRenameIndex, KindReserveName:
 		return validateName(c.Name)
 	case KindAlterDatabase, KindDropDatabase, KindRestoreDatabase, KindAlterTable, KindDropTable, KindRestoreTable,
 		KindDropColumn, KindRestoreColumn, KindDropIndex, KindDropForeignKey, KindDropCheck, KindDropObject,
