@@ -284,7 +284,7 @@ func (r Row) isLosing(table *schema.Table, column *schema.Column, version Versio
 		return true
 	case column.MergesByMax && version.isOfOtherRow() == shown.isOfOtherRow():
 		return false
-	case (version.IsComputed || shown.IsComputed) && cmp.Or(version.Origin, version.ID.Dot) != cmp.Or(shown.Origin, shown.ID.Dot):
+	case !column.MergesByMax && (version.IsComputed || shown.IsComputed) && cmp.Or(version.Origin, version.ID.Dot) != cmp.Or(shown.Origin, shown.ID.Dot):
 		return true
 	}
 	return !haveSameValue(column, version.Value, shown.Value)
