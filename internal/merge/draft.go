@@ -108,6 +108,7 @@ func (d *Draft) rewrite(version Version, priority commit.Priority) {
 	if version.Stamp == (Stamp{}) || version.Generation == d.adoptedGeneration || version.Generation > d.generation {
 		version.Generation = d.generation
 	}
+	d.markResolvedValue(&version)
 	source, editor := version, d.findEditor(&version)
 	version.IsComputed = version.IsComputed && !version.isRespelling()
 	// The commits of a branch are private, so its merge is the author of their values.

@@ -100,7 +100,7 @@ func (r *Row) isOmittedBy(column *schema.Column, id commit.VersionID) bool {
 func (r *Row) findOmittingInsert(column *schema.Column) (omitting *Version, isHighest bool) {
 	inserts, register := r.listInserts(), r.getCurrentRegister(column)
 	for _, version := range register {
-		if version.Kind == commit.KindResolution || !slices.ContainsFunc(inserts, version.belongsToInsert) {
+		if version.Kind == commit.KindResolution || slices.Contains(version.getMarks(), resolvedMark) || !slices.ContainsFunc(inserts, version.belongsToInsert) {
 			return nil, false
 		}
 	}
@@ -137,6 +137,18 @@ func (r *Row) listInserts() []Version {
 func (v *Version) isInsert() bool {
 	return (v.Priority == commit.Direct && v.Kind == commit.KindWrite || v.Priority == commit.Derived && v.Kind == commit.KindMerge) &&
 		!v.IsDeletion() && !v.isRespelling()
+}
+
+// resolvedMark is on a version that repeats the outcome of a resolution, with which no insert competes any more. No insert has this mark.
+var resolvedMark = commit.Mark{Subject: sourceSubject}
+
+// markResolvedValue gives resolvedMark to version, which the step writes again, if it needs it.
+func (d *Draft) markResolvedValue(version *Version) {
+	if version.Kind == commit.KindResolution && version.Priority == commit.Direct && !version.isDrafted() && len(d.row.GetPresence()) > 1 {
+		if column := FindColumn(d.table, version.Column); column != nil && column.IsAdded {
+			version.Marks = commit.NewMarks(version.getMarks().addMarks(resolvedMark))
+		}
+	}
 }
 
 // getInsertMark returns the mark of an update whose author had seen no insert of the row but v. A column's version has no

@@ -52,7 +52,8 @@ func (r Row) findOmittingInsert(table *schema.Table, column *schema.Column) (omi
 			slices.Contains(listIdentities(version, sourceSubject), hashMark(causal.AppendDot(nil, insert.ID.Dot), ""))
 	}
 	if slices.ContainsFunc(current, func(version Version) bool {
-		return version.Writer.Kind == commit.KindResolution || !slices.ContainsFunc(inserts, func(insert Version) bool { return isWrittenBy(version, insert) })
+		return version.Writer.Kind == commit.KindResolution || slices.Contains(listIdentities(version, sourceSubject), 0) ||
+			!slices.ContainsFunc(inserts, func(insert Version) bool { return isWrittenBy(version, insert) })
 	}) {
 		return nil, false
 	}
