@@ -13,3 +13,6 @@ scenarios with and without the column on both nodes, and led to the rules for up
 
 **Cost.** It is part of semantics version 3. An open conflict of this kind can show its other side after the upgrade, and such a conflict is listed
 for the added column too. Speed was not measured.
+
+A reviewer, a model, who did not write the change, confirmed that expectation, because the later of two direct writes ranks higher, the group is shown
+whole, and conflicts hold every value of the other write.

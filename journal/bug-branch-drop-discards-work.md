@@ -15,3 +15,6 @@ does not cover the merge, and all of its writes to that object are conflicts.
 **Test.** `internal/sim/testdata/branch_drops`.
 
 **Cost.** Such a merge is larger by those writes. Its record has one optional field more. Speed was not measured.
+
+A reviewer, a model, who did not write the change, confirmed the count of 6 merged rows in `reverts_of_schema`, because it includes the 2 rows of the
+dropped table, and the final tables are unchanged.

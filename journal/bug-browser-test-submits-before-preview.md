@@ -7,3 +7,6 @@
 **Fix.** `typeText` waits for an enabled submit button before it types a newline. No assertion or timeout changed.
 
 **Cost.** Not measured.
+
+A reviewer, a model, who did not write the change, confirmed this wait and the later retry in `clickElement`, because only a click that missed its
+element is repeated, and that click is cancelled.

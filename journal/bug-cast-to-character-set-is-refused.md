@@ -11,3 +11,6 @@ fails, as the changelog says.
 **Test.** `TestCastAppliesItsCharacterSet`.
 
 **Cost.** Not measured.
+
+A reviewer, a model, who did not write the change, confirmed the removal of this cast from the refused statements, because MariaDB accepts it, and the
+new test asserts its results.

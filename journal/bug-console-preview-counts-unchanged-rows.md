@@ -12,3 +12,6 @@
 
 **Cost.** A preview computes each written row's values twice; not measured. `updated_count` is lower, and a table without a visible change
 is not listed.
+
+A reviewer, a model, who did not write the change, confirmed "Updates 2 rows" in `TestConsoleEditsAndMergesABranch`, because the third row keeps the
+node's value, as that test asserts.

@@ -9,3 +9,6 @@ The clients tester, a model, found it on running nodes. The dump stops with exit
 **Test.** `TestDumpOfAllDatabasesLoads`. Two conformance queries that expect `mysql` in the list are skipped.
 
 **Cost.** None. `USE mysql` and its tables work as before.
+
+A reviewer, a model, who did not write the change, confirmed the two skips, because the manual states the omission, and added
+`TestShowDatabasesListsAllButMysql`, since no test asserted the list any more.

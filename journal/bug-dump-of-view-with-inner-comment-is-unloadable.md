@@ -9,3 +9,6 @@ The syntax tester, a model, found it on running nodes. The `mariadb` client fail
 **Test.** `TestDumpOfAllDatabasesLoads`. `TestShownRoutineHasItsMode` expects the new form of its comment.
 
 **Cost.** None.
+
+A reviewer, a model, who did not write the change, confirmed the new form, because a dump cannot nest a block comment, and the test still requires the
+comment and the trigger's result.

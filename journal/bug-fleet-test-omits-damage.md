@@ -10,4 +10,7 @@ does not report, still may not. `TestFleetKeepsPromisesUnderFaults` injects ever
 
 **Test.** The cases of `TestCheck` that begin with "repair salvages".
 
-**Cost.** The checker does not judge a batch after one of its writes was salvaged in part.
+**Cost.** The checker does not judge a batch after damage from which one of its writes was salvaged in part.
+
+A reviewer, a model, who did not write the change, confirmed the exemption, because `repair` reports those commits as incomplete, and narrowed it: it
+had also covered reads that ended before the damage.

@@ -7,3 +7,6 @@ The test of comparisons now also covers the set operations that compare rows, `R
 A new check or generated column is refused too. A stored one keeps its result, and a dump can declare one, so that it can be restored.
 
 `TestMixedCollationsAreRefusedWhereCompared` and `TestMixedCollationsAreRefusedInDeclarations` show it. No cost was measured.
+
+A reviewer, a model, who did not write the change, confirmed that `TestGeneratedColumnKeepsItsCollationMix` may declare its table as a dump does,
+because MariaDB refuses both declarations with error 1267. Its writes had run under the dump's settings too, and use the defaults again.

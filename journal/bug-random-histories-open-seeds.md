@@ -22,3 +22,6 @@ A later run failed 25 seeds, because other fixes had changed the histories:
 | 2035 | The test's, as for 13368, with a revert in the place of the `restore`. | The check covers that pair too. |
 
 Run many seeds as several processes. One process with 20,000 seeds and `GOGC=400` grew to 110 GB.
+
+A reviewer, a model, who did not write the change, confirmed the expectation for seeds 13368, 13564 and 2035, because the edit is concurrent with the
+deleted value and had lost to it, two separate reverts give the same state, and the test requires both the exact shown value and the held edit.

@@ -11,3 +11,6 @@ only changed what the test waited for, which turned its timeout into a wrong acc
 **Test.** `TestRestartReportsAConfirmationThatWasStoredWithoutItsReport`. The other test then passed 192 times under the race detector.
 
 **Cost.** One count of commits for each contact at a start. It was not measured.
+
+A reviewer, a model, who did not write the change, confirmed the changed wait, because the test concerns a finished join, which only a report of all
+commits shows, and its assertions are unchanged.

@@ -10,3 +10,6 @@ deletion had cascaded to.
 **Test.** `internal/sim/testdata/suppression_limits`.
 
 **Cost.** None known.
+
+A reviewer, a model, who did not write the change, confirmed that visit 11 returns in `suppressed_restores`, because `restore` also restores the rows
+that the deletion cascaded to.

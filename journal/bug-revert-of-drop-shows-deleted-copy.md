@@ -11,3 +11,6 @@ before. Suppressing the copies of a live table was rejected: every pass would ha
 
 **Cost.** It is part of semantics version 3. The commit counts those rows. A stale copy that reaches the node only after it has undone the drop is
 still shown.
+
+A reviewer, a model, who did not write the change, confirmed that the console's test no longer expects the deleted copy, because undoing a drop does
+not undo a deletion, and added the case that requires it to stay hidden.

@@ -7,4 +7,8 @@ A network without a listener now stores what has arrived before `Sync` returns i
 **Cost.** Not measured.
 
 The test failed once on an overloaded machine, and not in 500 further runs. Its proxy closed the socket with unread requests, which resets the connection and can
-discard bytes that were forwarded but not read. That is the likely cause, not a confirmed one. The proxy now ends its side in order.
+discard bytes that were forwarded but not read. That is the likely cause, not a confirmed one. The proxy now ends its side in order for this test.
+
+A reviewer, a model, who did not write the change, confirmed the smaller commits and the orderly close, because the test still fails in 20 of 20 runs
+without the fix, and bytes that a reset discards have not arrived. The orderly close had applied to every test of the proxy, and is now an option that
+only this test sets.

@@ -9,3 +9,6 @@ Found by the access tester, a model. An account with only `TRIGGER` on a table c
 **Test.** Four cases of `TestStatementsNeedExactlyTheirPrivileges`. Two older cases assigned `NEW` without `UPDATE`, and now have it.
 
 **Cost.** Existing triggers are not checked again.
+
+A reviewer, a model, who did not write the change, confirmed the two changed cases, because MariaDB also refuses a definer without `UPDATE` to assign
+`NEW`, and one without `SELECT` to read it.

@@ -9,3 +9,6 @@ The syntax tester, a model, found it on running nodes. `$.doses[-1]` became NULL
 **Test.** The table of paths in `internal/sqlengine/json_paths_test.go`.
 
 **Cost.** Not measured.
+
+A reviewer, a model, who did not write the change, confirmed that `$[-1]` is no longer among the invalid paths, because MariaDB returns the last
+element for it, and the test asserts a value for a negative index.

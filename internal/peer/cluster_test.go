@@ -228,6 +228,8 @@ type testProxy struct {
 	address string
 	// cutAfterBytes, if not zero, closes each connection after that many bytes.
 	cutAfterBytes atomic.Int64
+	// closesGracefully delivers all forwarded bytes before a close. Otherwise unread requests reset the connection, which can discard some.
+	closesGracefully atomic.Bool
 	// pauseAfterBytes, if not zero, holds a connection's bytes after that many, until it is zero again.
 	pauseAfterBytes atomic.Int64
 	// corruptAtByte, if not zero, inverts that byte of each connection.
@@ -270,9 +272,10 @@ func (p *testProxy) forward(ctx context.Context, client net.Conn, target string)
 		return
 	}
 	defer func() {
-		// Closing with unread requests would reset the connection, and discard forwarded bytes that the client has yet to read.
-		_, _ = server.Close(), client.(*net.TCPConn).CloseWrite()
-		_, _ = io.Copy(io.Discard, client)
+		if _ = server.Close(); p.closesGracefully.Load() {
+			_ = client.(*net.TCPConn).CloseWrite()
+			_, _ = io.Copy(io.Discard, client)
+		}
 	}()
 	go func() {
 		_, _ = io.Copy(server, client)

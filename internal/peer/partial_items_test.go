@@ -35,6 +35,7 @@ func TestCutSyncWithoutAListenerStoresWhatHasArrived(t *testing.T) {
 	laptop.network, err = Start(Options{Store: laptop.Store, Identity: identity})
 	require.NoError(t, err)
 	proxy.cutAfterBytes.Store(3_300_000)
+	proxy.closesGracefully.Store(true)
 	require.Error(t, laptop.trySync(proxy.address))
 	laptop.stop()
 	require.True(t, laptop.GetGraph().Covers(first))

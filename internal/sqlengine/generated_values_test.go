@@ -38,6 +38,7 @@ func TestGeneratedColumnKeepsItsCollationMix(t *testing.T) {
 	session.execute("SET foreign_key_checks = 0, sql_mode = 'NO_AUTO_VALUE_ON_ZERO'") // only a dump can declare the mix
 	session.requireRows(`CREATE TABLE t (id INT PRIMARY KEY, g CHAR(1) COLLATE utf8mb4_general_ci, u CHAR(1) COLLATE utf8mb4_unicode_ci,
 			is_equal INT AS (IF(g = u, 1, 0)), CHECK (g <= u));
+		SET foreign_key_checks = 1, sql_mode = DEFAULT;
 		INSERT INTO t VALUES (1, 'a', 'b', DEFAULT); INSERT INTO t (id, g, u) SELECT 2, g, u FROM t; UPDATE t SET u = 'A';
 		INSERT INTO t (id) VALUES (2) ON DUPLICATE KEY UPDATE u = 'c'; SELECT is_equal FROM t ORDER BY id`, "1", "0")
 	session.requireError("UPDATE t SET u = 'z' WHERE g = u", 1267)

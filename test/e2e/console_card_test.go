@@ -94,6 +94,11 @@ func TestConsoleCardsStateTheEffectOfEachAction(t *testing.T) {
 			action: "Accept the change", expectedDialog: "copy of this deleted row is hidden, it will be deleted",
 			query: "SELECT id, (SELECT COUNT(*) FROM mesh_conflicts) FROM cots", expectedRows: "2|0",
 		},
+		"undone drop of a copied table": {
+			setup: "DROP TABLE stays", clinicScript: deleteBed + ";" + copyBeds, laptopScript: copyBeds, expectedCard: "A migration copied this row",
+			action: "Undo the drop", expectedDialog: "The dropped table will return",
+			query: "SELECT id FROM cots UNION ALL SELECT id FROM beds", expectedRows: "2; 2",
+		},
 		"unfit value": {
 			clinicScript: "ALTER TABLE beds MODIFY size TINYINT", laptopScript: editBed, expectedCard: "does not fit the type tinyint",
 			action: "Accept the change", expectedDialog: "the row will hold: size no value", expectedRows: "1|one|NULL; 2|two|2",

@@ -63,7 +63,7 @@ func (c *checker) checkBatchRead(read *record.Operation, progress batchProgress)
 		c.assertThat(Causality, c.batchWrites[batch] != nil, "read %s on %s shows batch %s, whose import failed", read.ID, read.Node, batch)
 	}
 	for batch, writes := range c.batchWrites {
-		if slices.ContainsFunc(writes, c.mayBeIncomplete) {
+		if slices.ContainsFunc(writes, func(write *record.Operation) bool { return c.mayBeIncomplete(write, read) }) {
 			continue
 		}
 		// contents[n] is the content after n writes.

@@ -215,7 +215,7 @@ func (c *checker) mustSurvive(write, loss *record.Operation) bool {
 
 // mayBeFinal reports whether the final state can include a write, or a part of it.
 func (c *checker) mayBeFinal(write *record.Operation) bool {
-	return c.isCounted(write) || c.mayBeIncomplete(write)
+	return c.isCounted(write) || c.mayBeIncomplete(write, new(record.Operation))
 }
 
 // isCounted reports whether a write did not fail, and the final counter of its session, if it has one, includes it.
@@ -223,10 +223,13 @@ func (c *checker) isCounted(write *record.Operation) bool {
 	return write.Outcome != record.Failed && (write.Session == "" || c.final.Counters[write.Session] >= write.Sequence)
 }
 
-// mayBeIncomplete reports whether a repair said that it salvaged only a part of write's commit. A write whose commit
-// is unknown counts only if the damage interrupted it.
-func (c *checker) mayBeIncomplete(write *record.Operation) bool {
+// mayBeIncomplete reports whether a repair said that it salvaged only a part of write's commit, from damage that can have
+// preceded read. An unanswered read stands for the final state. A write whose commit is unknown counts only if the damage interrupted it.
+func (c *checker) mayBeIncomplete(write, read *record.Operation) bool {
 	return write.Outcome != record.Failed && slices.ContainsFunc(c.diskLosses[write.Node], func(loss *record.Operation) bool {
+		if !mayPrecede(loss.Start, read) {
+			return false
+		}
 		if write.Commit != "" {
 			return slices.Contains(loss.IncompleteCommits, write.Commit)
 		}

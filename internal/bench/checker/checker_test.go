@@ -219,6 +219,17 @@ func TestCheck(t *testing.T) {
 			h.getOperation(string(record.KindImport)).Commit, h.final.Batches["b"] = "north-9", "part"
 			h.addOperation(record.Operation{ID: "repair", Node: "north", Kind: record.KindDiskLoss, IncompleteCommits: []string{"north-9"}})
 		}, nil},
+		{"part of a commit is shown before the damage", func(h *testHistory) {
+			h.addRead("east", record.Counters{}, newPatient(1, "southEdit"))
+			h.addRepair("south-1")
+			h.getOperation("repair").IncompleteCommits = []string{"south-1"}
+		}, []Promise{Causality}},
+		{"part of a batch is shown before the damage", func(h *testHistory) {
+			h.addBatch()
+			h.addBatchReads("east", "part")
+			h.getOperation(string(record.KindImport)).Commit = "north-9"
+			h.addOperation(record.Operation{ID: "repair", Node: "north", Kind: record.KindDiskLoss, IncompleteCommits: []string{"north-9"}})
+		}, []Promise{Causality}},
 		{"refused transaction is shown", func(h *testHistory) { h.getOperation("southEdit").Outcome = record.Failed }, []Promise{Causality}},
 
 		{"deleted row returns for a while", func(h *testHistory) {

@@ -15,7 +15,7 @@ func (c *checker) checkSnapshots() {
 			description := "snapshot " + operation.ID + " on " + operation.Node
 			c.checkCounters(description, snapshot.Counters, snapshot.Mirrors)
 			if snapshot.Patient != nil {
-				c.checkWriters(description, snapshot)
+				c.checkWriters(description, operation)
 				c.checkDeletions(description, snapshot)
 			}
 		}
@@ -43,15 +43,16 @@ func (c *checker) checkCounters(description string, counters, mirrors record.Cou
 	}
 }
 
-// checkWriters requires that each value in a snapshot's patient comes from a write that the snapshot includes.
-func (c *checker) checkWriters(description string, snapshot *record.Snapshot) {
+// checkWriters requires that each value of the patient in read's snapshot comes from a write that the snapshot includes.
+func (c *checker) checkWriters(description string, read *record.Operation) {
+	snapshot := read.Snapshot
 	for _, value := range slices.AppendSeq(slices.Clone(snapshot.Patient.Prescriptions), maps.Values(snapshot.Patient.Cells)) {
 		if value == "" {
 			continue
 		}
 		write := c.byID[value]
 		isPossible := write != nil && write.Outcome != record.Failed
-		if isPossible && write.Session != "" && write.Snapshot.Cohort == snapshot.Cohort && !c.mayBeIncomplete(write) {
+		if isPossible && write.Session != "" && write.Snapshot.Cohort == snapshot.Cohort && !c.mayBeIncomplete(write, read) {
 			isPossible = snapshot.Counters[write.Session] >= write.Sequence
 		}
 		c.assertThat(Causality, isPossible, "%s shows the value %s without the rest of its commit", description, value)

@@ -74,7 +74,8 @@ func (s Step) discardHiddenReferences(resolved []Conflict) {
 // children that it saw belong to the other.
 func (s Step) recordDuplicateDeletion() {
 	for _, after := range s.After.References {
-		if after.ParentTag != 0 && len(s.Before.listKeys(after.ParentTag)) > 0 && slices.Contains(s.Before.References, Reference{after.Child, after.ParentKey, 0}) {
+		if after.ParentTag != 0 && slices.Equal(s.Before.listKeys(after.ParentTag), s.After.listKeys(after.ParentTag)) &&
+			slices.Contains(s.Before.References, Reference{after.Child, after.ParentKey, 0}) {
 			s.replaceReferences(after.Child.Tag)
 		}
 	}
