@@ -120,9 +120,9 @@ func (n *Node) openSubstituteStore(finding damage.Finding) (err error) {
 	return err
 }
 
-// restartServicesAfterDamage follows a startServices that failed with cause. It corrects the store or substitutes it.
+// restartServicesAfterDamage follows a startServices that failed on damage. It corrects the store or substitutes it.
 // storeCloserCount is the number of closers through that of the store.
-func (n *Node) restartServicesAfterDamage(cause error, storeCloserCount int) error {
+func (n *Node) restartServicesAfterDamage(storeCloserCount int) error {
 	// Closing a part can fail on the same damage.
 	closeFrom := func(index int) {
 		_ = closeParts(n.closers[index:])
@@ -133,8 +133,8 @@ func (n *Node) restartServicesAfterDamage(cause error, storeCloserCount int) err
 	if checkErr := n.Store.CheckFiles(n.Store.GetLifetime()); kv.IsResourceError(checkErr) {
 		return checkErr
 	} else if checkErr == nil && n.Network == nil {
-		if cause = n.startServices(); !kv.IsDamage(cause) {
-			return cause
+		if err := n.startServices(); !kv.IsDamage(err) {
+			return err
 		}
 	}
 	finding, isFound := n.Store.GetDamage().Find(damage.EffectReadsFail)

@@ -109,7 +109,7 @@ func (n *Node) openParts() (err error) {
 	n.closers = append(n.closers, n.Store.Close)
 	storeCloserCount := len(n.closers)
 	if err = n.startServices(); kv.IsDamage(err) {
-		return n.restartServicesAfterDamage(err, storeCloserCount)
+		return n.restartServicesAfterDamage(storeCloserCount)
 	}
 	return err
 }
