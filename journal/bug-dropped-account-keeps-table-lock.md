@@ -4,7 +4,7 @@ Found by the access tester, a model. Its connection's `UNLOCK TABLES` failed wit
 
 **Cause.** `checkAccount` refused each command, and released nothing.
 
-**Fix.** The first refused command rolls back and releases the session's locks, and the session stays refused. An idle connection keeps them until then, or until `KILL`, as in MySQL.
+**Fix.** The first refused command rolls back and releases the session's locks, and the session stays refused. The operator tester, a model, then noted that an idle connection kept them. Now each load of the accounts releases those of the idle sessions of dropped accounts, and a busy session releases its own when its command ends. After a drop on another node, that load is at this node's next statement, so a writer that is waiting already waits until then.
 
 **Test.** `TestDroppedAccountReleasesItsLocks`.
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -26,8 +27,8 @@ const (
 	droppedKeyPrefix = "dropped/"
 	// generationKeyPrefix is that of a random suffix of the account's key, which is new with each CREATE USER or CREATE ROLE.
 	generationKeyPrefix = "generation/"
-	// grantVersionKeyPrefix is that of a random value, which is new with REVOKE ALL PRIVILEGES, GRANT OPTION.
-	// Followed by grant.getKey instead, it is that of one that is new with each REVOKE of that grant.
+	// grantVersionKeyPrefix is that of a random value for each node, which is new with its REVOKE ALL PRIVILEGES, GRANT OPTION.
+	// Followed by grant.getKey instead, it is that of one that is new with each REVOKE of that grant. See writeGrantVersion.
 	grantVersionKeyPrefix = "grant-version/"
 	// passwordVersionKeyPrefix is that of a random value, which is new with each ALTER USER.
 	passwordVersionKeyPrefix = "password-version/"
@@ -58,27 +59,51 @@ func (s accountSettings) hasAccount(name accountName) bool {
 	return s[s.getCredentialsKey(name)] != nil && s[droppedKeyPrefix+name.getKey()] == nil
 }
 
-// getGrantKey returns the key of the setting that exists while held holds. Its suffix changes with each revocation, which
-// so voids every GRANT that has not seen it.
-func (s accountSettings) getGrantKey(held grant) string {
-	key := held.getKey()
-	return key + s.getGranteeVersion(held.getAccount(), held.getRole()) + string(s[grantVersionKeyPrefix+key])
+// grantVersions holds the last revocation of each node, by the accountName.getKey or grant.getKey that it names.
+type grantVersions map[string][]string
+
+func (s accountSettings) collectGrantVersions() grantVersions {
+	versions := grantVersions{}
+	for key, version := range s {
+		if suffix, isVersion := strings.CutPrefix(key, grantVersionKeyPrefix); isVersion && version != nil {
+			revokedKey := suffix[:strings.LastIndexAny(suffix, `"}`)+1]
+			versions[revokedKey] = append(versions[revokedKey], string(version))
+		}
+	}
+	return versions
 }
 
-// getGranteeVersion returns the part of the suffix that an account's grants of role share. role is empty for privileges.
-func (s accountSettings) getGranteeVersion(account, role accountName) string {
-	return s.getGeneration(account) + s.getGeneration(role) + string(s[grantVersionKeyPrefix+account.getKey()])
+// grantee is what an account's grants of one role share. The role is empty for privileges.
+type grantee struct {
+	generations string
+	versions    []string
+	exists      bool
 }
 
-func (s accountSettings) hasGrant(held grant) bool { return s[s.getGrantKey(held)] != nil }
+func (s accountSettings) getGrantee(versions grantVersions, held *grant) grantee {
+	account, role := held.getAccount(), held.getRole()
+	return grantee{s.getGeneration(account) + s.getGeneration(role), versions[account.getKey()], s.hasAccount(account) && (held.RoleUser == "" || s.hasAccount(role))}
+}
+
+// listKeys returns the keys of the settings that all exist while the grant of unversionedKey holds. A GRANT writes one for each
+// revocation that it has seen, so a revocation that no GRANT has seen voids the grant.
+func (g grantee) listKeys(versions grantVersions, unversionedKey string) (keys []string) {
+	for _, version := range slices.Concat(g.versions, versions[unversionedKey]) {
+		keys = append(keys, unversionedKey+g.generations+version)
+	}
+	if keys == nil {
+		return []string{unversionedKey + g.generations}
+	}
+	return keys
+}
+
+func (s accountSettings) hasKeys(keys []string) bool {
+	return !slices.ContainsFunc(keys, func(key string) bool { return s[key] == nil })
+}
 
 // listHeldGrants omits the grants that a concurrent statement has revoked, or whose account or role it has dropped.
 func (s accountSettings) listHeldGrants(parsed grantCache) (grants []*grant, _ error) {
-	type grantee struct {
-		version string
-		exists  bool
-	}
-	grantees := map[[2]accountName]grantee{}
+	grantees, versions := map[[2]accountName]grantee{}, s.collectGrantVersions()
 	for key, value := range s {
 		if !strings.HasPrefix(key, grantKeyPrefix) || value == nil {
 			continue
@@ -90,10 +115,10 @@ func (s accountSettings) listHeldGrants(parsed grantCache) (grants []*grant, _ e
 		names := [2]accountName{held.getAccount(), held.getRole()}
 		found, isKnown := grantees[names]
 		if !isKnown {
-			found = grantee{s.getGranteeVersion(names[0], names[1]), s.hasAccount(names[0]) && (held.RoleUser == "" || s.hasAccount(names[1]))}
+			found = s.getGrantee(versions, held)
 			grantees[names] = found
 		}
-		if found.exists && key[len(unversionedKey):] == found.version+string(s[grantVersionKeyPrefix+unversionedKey]) {
+		if keys := found.listKeys(versions, unversionedKey); found.exists && key == keys[0] && s.hasKeys(keys[1:]) {
 			grants = append(grants, held)
 		}
 	}
@@ -125,8 +150,9 @@ type accountEdit struct {
 	accountSettings
 	writtenKeys  map[string]bool
 	parsedGrants grantCache
-	// errAfterCommit fails the statement, although its writes are committed.
-	errAfterCommit error
+	// initialVersions precede the statement.
+	initialVersions grantVersions
+	nodeName        string
 }
 
 // writeSetting deletes key if value is nil. It records the write also if key has that value, so that it outranks an
@@ -136,6 +162,15 @@ func (e *accountEdit) writeSetting(key string, value []byte) {
 }
 
 func (e *accountEdit) writeRandomValue(key string) { e.writeSetting(key, []byte(rand.Text())) }
+
+// writeGrantVersion records a revocation. Its key ends with the node's name, so that it replaces none of another node.
+func (e *accountEdit) writeGrantVersion(revokedKey string) {
+	e.writeRandomValue(fmt.Sprintf("%s%s/%x", grantVersionKeyPrefix, revokedKey, e.nodeName))
+}
+
+func (e *accountEdit) listGrantKeys(held grant) []string {
+	return e.getGrantee(e.initialVersions, &held).listKeys(e.initialVersions, held.getKey())
+}
 
 func checkChangeable(name accountName) error {
 	switch name.user {
@@ -191,7 +226,7 @@ func (e *accountEdit) dropAccount(name accountName) {
 }
 
 func (e *accountEdit) revokeAllGrants(name accountName) {
-	e.writeRandomValue(grantVersionKeyPrefix + name.getKey())
+	e.writeGrantVersion(name.getKey())
 	e.deleteGrants(func(held grant) bool { return held.getAccount() == name })
 }
 
@@ -207,19 +242,23 @@ func (e *accountEdit) deleteGrants(isDeleted func(grant) bool) {
 }
 
 func (e *accountEdit) addGrant(added grant) {
-	if !e.hasGrant(added) {
-		e.writeSetting(e.getGrantKey(added), []byte{1})
+	if keys := e.listGrantKeys(added); !e.hasKeys(keys) {
+		for _, key := range keys {
+			e.writeSetting(key, []byte{1})
+		}
 	}
 }
 
 // revokeGrant removes a grant with and without its grant or admin option.
 func (e *accountEdit) revokeGrant(revoked grant) (wasHeld bool) {
 	for _, revoked.IsGrantable = range []bool{false, revoked.Privilege == ""} {
-		if e.hasGrant(revoked) {
+		if keys := e.listGrantKeys(revoked); e.hasKeys(keys) {
 			wasHeld = true
-			e.writeSetting(e.getGrantKey(revoked), nil)
+			for _, key := range keys {
+				e.writeSetting(key, nil)
+			}
 		}
-		e.writeRandomValue(grantVersionKeyPrefix + revoked.getKey())
+		e.writeGrantVersion(revoked.getKey())
 	}
 	return wasHeld
 }

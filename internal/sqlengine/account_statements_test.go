@@ -152,6 +152,7 @@ func TestRevokeReportsTheAccessThatRemains(t *testing.T) {
 // Either order on the clock must give the same grants.
 func TestConcurrentGrantsAndRevocations(t *testing.T) {
 	const grantSelect, revokeSelect, recreate = "GRANT SELECT ON main.* TO ada;", "REVOKE SELECT ON main.* FROM ada;", "DROP USER ada; CREATE USER ada;"
+	const revokeAll = "REVOKE ALL, GRANT OPTION FROM ada;"
 	for _, testCase := range []struct {
 		scripts    [2]string
 		grantCount int
@@ -161,6 +162,13 @@ func TestConcurrentGrantsAndRevocations(t *testing.T) {
 		{[2]string{recreate + grantSelect, recreate + grantSelect}, 1},
 		{[2]string{revokeSelect + grantSelect, revokeSelect + grantSelect}, 1},
 		{[2]string{grantSelect + revokeSelect, grantSelect}, 0},
+		{[2]string{revokeSelect, revokeSelect + grantSelect}, 0},
+		{[2]string{revokeSelect, "REVOKE ALL ON main.* FROM ada;" + grantSelect}, 0},
+		{[2]string{revokeAll, revokeAll + grantSelect}, 0},
+		{[2]string{revokeSelect, revokeAll + grantSelect}, 0},
+		{[2]string{revokeAll + grantSelect, revokeAll + grantSelect}, 1},
+		{[2]string{revokeAll + grantSelect, revokeAll + "GRANT reader TO ada"}, 0},
+		{[2]string{"REVOKE reader FROM ada", "REVOKE reader FROM ada; GRANT reader TO ada"}, 0},
 		{[2]string{"REVOKE ALL ON main.* FROM ada", grantSelect}, 0},
 		{[2]string{"REVOKE reader FROM ada", "GRANT reader TO ada WITH ADMIN OPTION"}, 0},
 	} {
@@ -174,18 +182,44 @@ func TestConcurrentGrantsAndRevocations(t *testing.T) {
 			for _, node := range []*testNode{server, laptop} {
 				require.Len(t, node.root.listGrants("ada"), testCase.grantCount, testCase.scripts)
 			}
+			server.root.execute(grantSelect)
+			server.syncWith(laptop)
+			require.Contains(t, laptop.root.listGrants("ada")[0], "GRANT SELECT", testCase.scripts)
 		}
 	}
 }
 
-func TestFailedRevokeRemovesUnreceivedGrant(t *testing.T) {
+func TestFailedRevokeChangesNothing(t *testing.T) {
+	server := newTestNode(t)
+	server.root.execute("CREATE USER ada, bob; GRANT SELECT, INSERT ON main.t TO ada; GRANT SELECT ON main.* TO bob; GRANT DELETE ON main.* TO ada")
+	laptop := server.newPeer()
+	server.root.execute("GRANT SELECT ON main.* TO ada")
+	expected := server.root.listGrants("ada")
+	for _, clauses := range []string{"SELECT ON main.* FROM ada", "SELECT ON main.t FROM ada, bob", "INSERT, DELETE ON main.t FROM ada"} {
+		laptop.root.requireError("REVOKE "+clauses, errorNoSuchGrant)
+		server.syncWith(laptop)
+		require.Equal(t, expected, laptop.root.listGrants("ada"), clauses)
+	}
+}
+
+func TestRevokeIfExistsRemovesUnreceivedGrant(t *testing.T) {
 	server := newTestNode(t)
 	server.root.execute("CREATE USER ada; GRANT SELECT ON main.t TO ada")
 	laptop := server.newPeer()
 	server.root.execute("GRANT SELECT ON main.* TO ada")
-	laptop.root.requireError("REVOKE SELECT ON main.* FROM ada", errorNoSuchGrant)
+	laptop.root.execute("REVOKE IF EXISTS SELECT ON main.* FROM ada")
 	server.syncWith(laptop)
 	require.Equal(t, []string{"GRANT SELECT ON `main`.`t` TO `ada`@`%`"}, server.root.listGrants("ada"))
+}
+
+func TestShownGrantsCanBeRunAgain(t *testing.T) {
+	root := newTestNode(t).root
+	grants := []string{"GRANT SELECT ON `a\\%b`.* TO `ada`@`%`", "GRANT INSERT ON `a%b`.`t` TO `ada`@`%`", "GRANT SELECT ON `c\\\\_d`.* TO `ada`@`%`"}
+	root.execute("CREATE USER ada")
+	for _, statement := range grants {
+		root.execute(statement)
+	}
+	require.ElementsMatch(t, grants, root.listGrants("ada"))
 }
 
 func TestAccountGetsNothingOfAnUnreceivedNamesake(t *testing.T) {
@@ -233,8 +267,8 @@ func TestDroppedAccountReleasesItsLocks(t *testing.T) {
 	ada := node.openSession("ada", "main")
 	ada.execute("SELECT GET_LOCK('job', 0); SET autocommit = 0; LOCK TABLES t WRITE; INSERT INTO t VALUES (1)")
 	node.root.execute("DROP USER ada")
-	ada.requireError("UNLOCK TABLES", 1045)
 	node.root.requireRows("SET lock_wait_timeout = 1; INSERT INTO t VALUES (2); SELECT n, IS_FREE_LOCK('job') FROM t", "2 1")
+	ada.requireError("UNLOCK TABLES", 1045)
 }
 
 func TestAccountsAreLoadedOnceForEachChange(t *testing.T) {

@@ -36,6 +36,9 @@ type accounts struct {
 	grants       *mysql_db.MySQLDb
 	rootPassword string
 	passwords    passwordVerifier
+	nodeName     string
+	// afterLoad is called, with mutex held, after each change of the grant tables.
+	afterLoad func()
 
 	// mutex is held while the grant tables are loaded or the settings are changed.
 	mutex          sync.Mutex
@@ -49,9 +52,12 @@ type accounts struct {
 	loadCount atomic.Uint64
 }
 
-func newAccounts(registry AccountRegistry, grants *mysql_db.MySQLDb, rootPassword string) *accounts {
+func newAccounts(options Options, grants *mysql_db.MySQLDb, afterLoad func()) *accounts {
 	grants.SetPersister(&mysql_db.NoopPersister{})
-	return &accounts{registry: registry, grants: grants, rootPassword: rootPassword, parsedGrants: grantCache{}}
+	return &accounts{
+		registry: options.Accounts, grants: grants, rootPassword: options.RootPassword, nodeName: options.Store.GetOptions().Node,
+		afterLoad: afterLoad, parsedGrants: grantCache{},
+	}
 }
 
 // refresh reloads the grant tables if a commit may have changed an account.
@@ -80,6 +86,7 @@ func (a *accounts) loadLocked() error {
 	users := listUsers(loaded)
 	reader := loaded.Reader()
 	defer reader.Close()
+	defer a.afterLoad() // after the editor has closed
 	editor := a.grants.Editor()
 	defer editor.Close()
 	var stale []mysql_db.UserPrimaryKey
@@ -136,7 +143,10 @@ func (a *accounts) change(ctx *sql.Context, options store.CommitOptions, edit fu
 	if err := a.loadLocked(); err != nil {
 		return result, err
 	}
-	edited := &accountEdit{accountSettings: maps.Clone(*a.loadedSettings.Load()), writtenKeys: map[string]bool{}, parsedGrants: a.parsedGrants}
+	settings := maps.Clone(*a.loadedSettings.Load())
+	edited := &accountEdit{
+		accountSettings: settings, writtenKeys: map[string]bool{}, parsedGrants: a.parsedGrants, initialVersions: settings.collectGrantVersions(), nodeName: a.nodeName,
+	}
 	if err := edit(edited); err != nil || len(edited.writtenKeys) == 0 {
 		return result, err
 	}
@@ -144,7 +154,7 @@ func (a *accounts) change(ctx *sql.Context, options store.CommitOptions, edit fu
 		options.Settings = append(options.Settings, commit.Setting{Key: key, Value: edited.accountSettings[key]})
 	}
 	result, err = a.registry.CommitAccountChange(ctx, options)
-	return result, cmp.Or(err, a.loadLocked(), edited.errAfterCommit)
+	return result, cmp.Or(err, a.loadLocked())
 }
 
 func (*accounts) hasPrivilege(ctx *sql.Context, subject sql.PrivilegeCheckSubject, privilege sql.PrivilegeType) bool {

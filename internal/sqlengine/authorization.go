@@ -63,7 +63,7 @@ func (s *accountSession) findPrivileges(name accountName) Privileges {
 func (s *Session) checkAccount() error {
 	accounts, name := s.engine.accounts, getClientAccount(s.state.Client())
 	if loadCount := accounts.loadCount.Load(); loadCount != s.login.checkedLoadCount {
-		if s.login.isEnded || !accounts.isResolvable(name) || accounts.loadedSettings.Load().getGeneration(name) != s.login.generation {
+		if s.login.isEnded || !accounts.isCurrent(s.account.Load()) {
 			s.login.isEnded = true
 			s.releaseResources()
 			return newAccessDeniedError(name.user)
@@ -73,9 +73,32 @@ func (s *Session) checkAccount() error {
 	return nil
 }
 
-// sessionLogin is the generation of a session's account when it logged in, and the last grant tables in which that was current.
+// releaseDroppedAccountLocks ends the transaction and locks of each idle session of a dropped account. A busy one runs
+// checkAccount when its command ends.
+func (e *Engine) releaseDroppedAccountLocks() {
+	for _, session := range e.listSessions() {
+		if account := session.account.Load(); account != nil && !e.accounts.isCurrent(account) && session.commandMutex.TryLock() {
+			if !session.isClosed {
+				session.login.isEnded = true
+				session.releaseLocks()
+			}
+			session.commandMutex.Unlock()
+		}
+	}
+}
+
+// sessionAccount is a session's account, with its generation at the login.
+type sessionAccount struct {
+	name       accountName
+	generation string
+}
+
+func (a *accounts) isCurrent(account *sessionAccount) bool {
+	return a.isResolvable(account.name) && a.loadedSettings.Load().getGeneration(account.name) == account.generation
+}
+
+// sessionLogin has the last grant tables in which a session's account was current.
 type sessionLogin struct {
-	generation       string
 	checkedLoadCount uint64
 	isEnded          bool
 }

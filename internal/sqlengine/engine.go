@@ -108,7 +108,7 @@ func New(options Options) (*Engine, error) {
 		append(functions, newGetLockFunction(ctx, e.executor.LS), sql.FunctionN{Name: "version", Fn: function.NewVersion("")})...)
 	analyzer.ExecBuilder.PriorityBuilder = nodeInterceptor{}
 	analyzer.Catalog.AuthHandler = authorizationHandler{analyzer.Catalog.AuthHandler}
-	e.accounts = newAccounts(options.Accounts, analyzer.Catalog.MySQLDb, options.RootPassword)
+	e.accounts = newAccounts(options, analyzer.Catalog.MySQLDb, e.releaseDroppedAccountLocks)
 	return e, e.accounts.refresh()
 }
 

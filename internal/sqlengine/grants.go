@@ -10,7 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 )
 
-// grantKeyPrefix, followed by a grant as JSON, starts the key of its setting; see accountSettings.getGrantKey. With
+// grantKeyPrefix, followed by a grant as JSON, starts the key of its setting; see grantee.listKeys. With
 // a setting for each grant, a concurrent change of the same account undoes no REVOKE, DROP USER or new password.
 const grantKeyPrefix = "grant/"
 

@@ -52,6 +52,8 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 		return buildShowCreateTable(ctx, node)
 	case *plan.ShowDatabases:
 		return buildShowDatabases(ctx, node)
+	case *plan.ShowGrants:
+		return buildShowGrants(ctx, node)
 	case *plan.ShowColumns:
 		return buildShowColumns(ctx, node)
 	case *plan.CreateUser, *plan.AlterUser, *plan.RenameUser, *plan.DropUser, *plan.CreateRole, *plan.DropRole,

@@ -62,7 +62,7 @@ func (e *accountEdit) applyRevocation(ctx *sql.Context, request revocation) erro
 		name := convertUserName(given)
 		warning, isIneffective := request.describeResult(name, removed[name], listEffectiveGrants(grantsByAccount, name))
 		if isIneffective && !request.onlyWarns {
-			e.errAfterCommit = mysql.NewSQLError(errorNoSuchGrant, "42000", "%s", warning)
+			return mysql.NewSQLError(errorNoSuchGrant, "42000", "%s", warning)
 		} else if warning != "" {
 			ctx.Warn(errorNoSuchGrant, "%s", warning)
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
@@ -24,6 +25,8 @@ type Session struct {
 	id     uint32
 	// disconnect closes a client's socket. It is nil in process.
 	disconnect func()
+	// account is nil until the login has completed.
+	account atomic.Pointer[sessionAccount]
 
 	// commandMutex is held while a command runs, and guards the fields below it.
 	commandMutex sync.Mutex
@@ -126,9 +129,12 @@ func (e *Engine) registerSession(disconnect func()) (*Session, error) {
 
 // resetState gives the session the state of a new connection of client.
 func (s *Session) resetState(client sql.Client) {
+	s.commandMutex.Lock()
+	defer s.commandMutex.Unlock()
 	s.releaseResources()
 	if s.state == nil {
-		s.login.generation = s.engine.accounts.loadedSettings.Load().getGeneration(getClientAccount(client))
+		name := getClientAccount(client)
+		s.account.Store(&sessionAccount{name, s.engine.accounts.loadedSettings.Load().getGeneration(name)})
 	}
 	s.state = &sessionState{
 		accountSession: s.engine.newAccountSession(client, s.id), owner: s, replacedVariables: map[string]userVariable{},
@@ -140,10 +146,16 @@ func (s *Session) resetState(client sql.Client) {
 }
 
 func (s *Session) releaseResources() {
+	if s.releaseLocks(); s.state != nil {
+		s.state.keptMemory.releaseAll()
+	}
+}
+
+// releaseLocks also rolls back the open transaction.
+func (s *Session) releaseLocks() {
 	s.rollback()
 	s.releaseTableLocks()
 	if s.state != nil {
-		s.state.keptMemory.releaseAll()
 		_, _ = s.engine.executor.LS.ReleaseAll(s.newContext(context.Background(), "")) // GET_LOCK's; it cannot fail for their holder
 	}
 }
@@ -203,6 +215,7 @@ func (s *Session) runCommand(ctx context.Context, text string, run func(*sql.Con
 		if cause := recover(); cause != nil {
 			err = s.recoverFromPanic(cause)
 		}
+		_ = s.checkAccount() // the next command reports a drop during this one
 		s.releaseUnusedSnapshots()
 		s.memory.Reset()
 		s.activity.finish(s.state)

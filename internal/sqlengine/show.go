@@ -2,6 +2,7 @@ package sqlengine
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -134,6 +135,24 @@ func buildShowDatabases(ctx *sql.Context, show *plan.ShowDatabases) (sql.RowIter
 	}
 	rows, err := sql.RowIterToRows(ctx, original)
 	return sql.RowsToRowIter(slices.DeleteFunc(rows, func(row sql.Row) bool { return row[0] == "mysql" })...), err
+}
+
+// databaseGrantPattern matches the row of SHOW GRANTS for a whole database, whose name is its second group.
+var databaseGrantPattern = regexp.MustCompile("(?s)^(GRANT [A-Z, ]+ ON `)([^`]*)(`\\.\\* TO .*)$")
+
+// buildShowGrants escapes the name of a whole database, which GRANT reads as a pattern. See unescapeDatabaseName.
+func buildShowGrants(ctx *sql.Context, show *plan.ShowGrants) (sql.RowIter, error) {
+	original, err := new(rowexec.BaseBuilder).Build(ctx, show, nil)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := sql.RowIterToRows(ctx, original)
+	for _, row := range rows {
+		if match := databaseGrantPattern.FindStringSubmatch(row[0].(string)); match != nil {
+			row[0] = match[1] + strings.NewReplacer(`\`, `\\`, "%", `\%`).Replace(match[2]) + match[3]
+		}
+	}
+	return sql.RowsToRowIter(rows...), err
 }
 
 func buildShowCreateTable(ctx *sql.Context, show *plan.ShowCreateTable) (sql.RowIter, error) {
