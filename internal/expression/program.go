@@ -140,8 +140,9 @@ func (p *Program) build(ctx *sql.Context) sql.Expression {
 	if p.resultType != nil && types.IsJSON(result.Type) {
 		generated.Expr = typing.AddJSONParser(generated.Expr)
 	}
+	floatColumns := typing.FloatColumns{GetScale: p.getFloatScale, IsStored: func(*gmsexpression.GetField) bool { return true }}
 	aligned, _, err := transform.Expr(ctx, root, func(ctx *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-		part, _, err := typing.Align(ctx, cmp.Or(typing.ApplyFloatScales(ctx, part, p.getFloatScale), part))
+		part, _, err := typing.Align(ctx, cmp.Or(typing.ApplyFloatScales(ctx, part, floatColumns), part))
 		return part, transform.NewTree, err
 	})
 	if err != nil {

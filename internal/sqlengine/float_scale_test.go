@@ -32,3 +32,30 @@ func TestFloatKeepsItsScale(t *testing.T) {
 	}
 	session.requireError("UPDATE doses SET amount = 2.2", 3819)
 }
+
+// The expected rows are those of MariaDB 10.11.
+func TestFloatsAreComparedToTheGreaterScale(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE t (id INT PRIMARY KEY, d DOUBLE(9,2), f FLOAT(7,2), m DECIMAL(9,2), half DECIMAL(9,3), KEY (d), CHECK (d * 0.5 = half));
+		INSERT INTO t VALUES (1, 2.25, 2.25, 2.25, 1.125), (2, 1.1, 1.1, 1.1, 0.55), (3, 2.21, 2.21, 2.21, 1.105), (4, NULL, NULL, NULL, NULL);
+		CREATE VIEW v AS SELECT *, f * 3 AS triple, d * 0.5 AS product FROM t`)
+	for condition, expected := range map[string]string{
+		"d * 0.5 = 1.125": "1", "d * d = 5.0625": "1", "d * 0.5 = half": "1,2,3", "d * 0.5 = f * 0.5": "1,2,3", "d / 7 = m / 7": "1,2,3",
+		"d = m / 7 * 7": "1,2,3", "d * 0.5 <=> half": "1,2,3,4", "(d * 0.5, id) <=> (half, id)": "1,2,3,4", "d * 0.5 < 1.125": "2,3",
+		"triple = 3.3": "2", "triple = m * 3": "1,2,3", "product = half": "1,2,3", "NULLIF(f, 1.1) IS NULL": "2,4",
+		"f IN (SELECT m FROM t)": "1,2,3", "m IN (SELECT f FROM t)": "1,2,3", "(d * 0.5, id) IN (SELECT half, id FROM t)": "1,2,3",
+		"f NOT IN (SELECT m FROM t WHERE id = 2)": "1,3",
+	} {
+		for range 5 { // a plan is reused after a few executions
+			session.requireRows("SELECT GROUP_CONCAT(id ORDER BY id) FROM v WHERE "+condition, expected)
+		}
+	}
+	session.requireRows("SELECT ROUND(f), ROUND(f, 1), ROUND(f, 3), CONCAT(TRUNCATE(d, 2)), ROUND(d, id) FROM t WHERE id = 2", "1 1.1 1.100 1.10 1.10")
+}
+
+func TestFloatAssignedToTextKeepsItsDigits(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE t (id INT PRIMARY KEY, f FLOAT(7,2), note VARCHAR(10), copied TEXT AS (f)); INSERT INTO t (id, f) VALUES (1, 12345.67), (2, 1.1);
+		UPDATE t SET note = f; INSERT INTO t (id, note) SELECT 3, f FROM t WHERE id = 1`)
+	session.requireRows("SELECT note, copied FROM t ORDER BY id", "12345.67 12345.67", "1.1 1.1", "12345.67 NULL")
+}

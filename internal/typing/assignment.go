@@ -19,6 +19,8 @@ import (
 func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.Type) sql.Expression {
 	source := assigned.Type(ctx)
 	switch sourceClass, columnClass := getClass(source), getClass(columnType); {
+	case columnClass == classText && source == types.Float32 && !IsLiteral(assigned):
+		return &assignedFloat{Conversion{assigned, types.LongText}}
 	case columnClass.isString() && (sourceClass.isTemporal() || sourceClass == classLabels && !source.Equals(columnType)),
 		columnClass == classText && isFractional(source) && !IsLiteral(assigned):
 		return CoerceToText(ctx, assigned)
@@ -47,6 +49,22 @@ func ConvertAssigned(ctx *sql.Context, assigned sql.Expression, columnType sql.T
 		}
 	}
 	return nil
+}
+
+// assignedFloat is the shortest text that identifies a FLOAT. The text that a string function reads has only six digits.
+type assignedFloat struct{ Conversion }
+
+func (a *assignedFloat) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &assignedFloat{Conversion{children[0], a.Target}}, nil
+}
+
+func (a *assignedFloat) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	number, err := (&Conversion{a.Expression, types.Float64}).Eval(ctx, row)
+	if number == nil || err != nil {
+		return nil, err
+	}
+	shortest, err := strconv.ParseFloat(strconv.FormatFloat(number.(float64), 'g', -1, 32), 64)
+	return FormatDouble(shortest), err
 }
 
 // assignedDate reads a number or text as a date. Outside strict mode, the empty string is the zero date. It leaves any

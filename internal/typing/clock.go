@@ -70,3 +70,34 @@ func getValueType(ctx *sql.Context, operand sql.Expression) sql.Type {
 	}
 	return operand.Type(ctx)
 }
+
+// unixTimestamp is a BIGINT for a date without a fraction, where go-mysql-server's UNIX_TIMESTAMP is a DECIMAL.
+type unixTimestamp struct{ *function.UnixTimestamp }
+
+func newUnixTimestamp(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
+	call, err := function.NewUnixTimestamp(ctx, arguments...)
+	if err != nil {
+		return nil, err
+	}
+	return &unixTimestamp{call.(*function.UnixTimestamp)}, nil
+}
+
+func (u *unixTimestamp) Type(ctx *sql.Context) sql.Type {
+	if declared := u.UnixTimestamp.Type(ctx); getScale(declared) > 0 {
+		return declared
+	}
+	return types.Int64
+}
+
+func (u *unixTimestamp) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	if len(children) == 1 { // the date's type can differ from the one that the plan builder gave it
+		if converted, isConverted := children[0].(*Conversion); isConverted && getClass(converted.Expression.Type(ctx)) == classDate {
+			return newUnixTimestamp(ctx, Coerce(ctx, converted.Expression, newDatetimeType(getTimePrecision(ctx, converted.Expression))))
+		}
+	}
+	return newUnixTimestamp(ctx, children...)
+}
+
+func (u *unixTimestamp) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	return Coerce(ctx, u.UnixTimestamp, u.Type(ctx)).Eval(ctx, row)
+}

@@ -57,7 +57,18 @@ func deriveCollation(ctx *sql.Context, operands ...sql.Expression) (collation sq
 	return collation, coercibility
 }
 
+// formattingFunctions return text that is coercible and has the connection's collation, whichever their arguments have.
+var formattingFunctions = strings.Fields("bin conv dayname format hex md5 monthname oct sha sha1 sha2 to_base64")
+
+func isFormattingCall(operand sql.Expression) bool {
+	call, isCall := operand.(sql.FunctionExpression)
+	return isCall && slices.Contains(formattingFunctions, strings.ToLower(call.FunctionName()))
+}
+
 func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared sql.CollationID) (sql.CollationID, byte) {
+	if isFormattingCall(operand) {
+		return ctx.GetCollation(), literalCoercibility
+	}
 	arguments := operand.Children()
 	switch operand := operand.(type) {
 	case *expression.CollatedExpression:
@@ -243,8 +254,10 @@ func (c *Conversion) CollationCoercibility(ctx *sql.Context) (sql.CollationID, b
 	return deriveCollation(ctx, c)
 }
 
-// SelectsLiteral reports whether each select list of query has a literal at index.
-func SelectsLiteral(query sql.Node, index int) bool { return selectsMatch(query, index, IsLiteral) }
+// SelectsLiteral reports whether each select list of query has a literal at index, or a call whose text is as coercible.
+func SelectsLiteral(query sql.Node, index int) bool {
+	return selectsMatch(query, index, func(selected sql.Expression) bool { return IsLiteral(selected) || isFormattingCall(selected) })
+}
 
 // SelectsCollateClause reports whether the column at index of query has COLLATE.
 func SelectsCollateClause(query sql.Node, index int) bool {
@@ -311,6 +324,9 @@ func CheckCollations(ctx *sql.Context, operands []sql.Expression, isIgnored func
 
 // listCombinedTexts returns the arguments from which operand takes its collation, if it is a string function or a choice.
 func listCombinedTexts(ctx *sql.Context, operand sql.Expression) (texts []sql.Expression) {
+	if isFormattingCall(operand) {
+		return nil
+	}
 	switch operand := operand.(type) {
 	case *choice:
 		texts = operand.originalResults

@@ -45,6 +45,9 @@ func expandNullSafeEquals(ctx *sql.Context, left, right sql.Expression) sql.Expr
 func alignRange(ctx *sql.Context, test *expression.Between) sql.Expression {
 	getOwnClass := func(operand sql.Expression) class { return getClass(operand.Type(ctx)) }
 	operand := exposeDigits(test.Val)
+	if types.IsJSON(operand.Type(ctx)) && getOwnClass(test.Lower) == classText && getOwnClass(test.Upper) == classText {
+		operand = CoerceToText(ctx, operand) // MySQL's BETWEEN does not compare JSON values
+	}
 	lower := getComparisonType(getOwnClass(operand), getOwnClass(test.Lower))
 	upper := getComparisonType(getOwnClass(operand), getOwnClass(test.Upper))
 	if !lower.Equals(upper) && (!IsNumeric(lower) || !IsNumeric(upper)) {
@@ -102,9 +105,16 @@ func alignList(ctx *sql.Context, test *expression.InTuple) sql.Expression {
 	getCompareType := func(element sql.Expression) sql.Type {
 		return types.GetCompareType(test.Left().Type(ctx).Promote(), element.Type(ctx).Promote())
 	}
-	hasOtherType := func(element sql.Expression) bool { return !getCompareType(element).Equals(getCompareType(elements[0])) }
-	switch {
-	case isExpanded, slices.ContainsFunc(elements, hasOtherType):
+	hasMixedTypes := func(compared expression.Tuple) bool {
+		return slices.ContainsFunc(compared, func(element sql.Expression) bool { return !getCompareType(element).Equals(getCompareType(compared[0])) })
+	}
+	isNull := func(element sql.Expression) bool {
+		return IsLiteral(element) && getClass(element.Type(ctx)) == classNull
+	}
+	switch typed := slices.DeleteFunc(slices.Clone(elements), isNull); {
+	case !isExpanded && len(typed) > 1 && len(typed) < len(elements) && !hasMixedTypes(typed): // the other elements can still be hashed
+		return expression.NewOr(expression.NewInTuple(test.Left(), typed), equalities[slices.IndexFunc(elements, isNull)])
+	case isExpanded, hasMixedTypes(elements):
 		return joinDisjuncts(equalities)
 	case isChanged:
 		return expression.NewInTuple(test.Left(), elements)

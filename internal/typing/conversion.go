@@ -96,7 +96,7 @@ func CoerceToText(ctx *sql.Context, operand sql.Expression) sql.Expression {
 // CoerceToNumber returns operand as the integer, DECIMAL or DOUBLE that it is in arithmetic.
 func CoerceToNumber(ctx *sql.Context, operand sql.Expression) sql.Expression {
 	operand = readHexadecimal(operand)
-	switch source := operand.Type(ctx); {
+	switch source := getValueType(ctx, operand); {
 	case IsNumeric(source):
 		return operand
 	case types.IsYear(source), types.IsBit(source):

@@ -46,6 +46,8 @@ func GetFloatScale(ctx *sql.Context, operand sql.Expression, getColumnScale Floa
 	case sql.FunctionExpression:
 		if name := strings.ToLower(operand.FunctionName()); name == "avg" {
 			addedScale = QuotientExtraScale
+		} else if name == "round" || name == "truncate" {
+			return getRoundedScale(ctx, sources, getColumnScale)
 		} else if !slices.Contains(scaleKeepingFunctions, name) {
 			return value.UnfixedScale
 		}
@@ -53,6 +55,19 @@ func GetFloatScale(ctx *sql.Context, operand sql.Expression, getColumnScale Floa
 		return getColumnScale(operand)
 	}
 	return min(findMaxScale(ctx, sources, getColumnScale)+addedScale, value.UnfixedScale)
+}
+
+// getRoundedScale is GetFloatScale for ROUND or TRUNCATE of arguments.
+func getRoundedScale(ctx *sql.Context, arguments []sql.Expression, getColumnScale FloatScaleFunc) int {
+	scale := GetFloatScale(ctx, arguments[0], getColumnScale)
+	if scale == value.UnfixedScale || len(arguments) > 1 && !IsLiteral(arguments[1]) {
+		return scale
+	} else if len(arguments) == 1 {
+		return 0
+	}
+	evaluated, _ := (&Conversion{arguments[1], types.Int64}).Eval(ctx, nil) // the call reports an error
+	digitCount, _ := evaluated.(int64)
+	return int(min(max(digitCount, 0), value.UnfixedScale))
 }
 
 // findMaxScale returns value.UnfixedScale unless each of sources is exact, NULL or has a fixed scale.
@@ -67,21 +82,33 @@ func findMaxScale(ctx *sql.Context, sources []sql.Expression, getColumnScale Flo
 	return scale
 }
 
+// FloatColumns describes the columns that an expression reads.
+type FloatColumns struct {
+	GetScale FloatScaleFunc
+	// IsStored reports whether field is a table's column, whose values are rounded to its scale already.
+	IsStored func(field *expression.GetField) bool
+}
+
 // ApplyFloatScales precedes Align. It converts each operand of parent with a fixed scale that parent reads as text, and
-// removes the rounding errors of those that parent compares. It returns nil if there is none.
-func ApplyFloatScales(ctx *sql.Context, parent sql.Expression, getColumnScale FloatScaleFunc) sql.Expression {
+// allows for the rounding errors of those that parent compares. It returns nil if there is none.
+func ApplyFloatScales(ctx *sql.Context, parent sql.Expression, columns FloatColumns) sql.Expression {
 	switch parent := parent.(type) {
 	case *expression.InTuple:
 		if list, isList := parent.Right().(expression.Tuple); isList && len(list) == 1 {
-			return roundComparedFloats(ctx, expression.NewEquals(parent.Left(), list[0]), getColumnScale)
+			return roundComparedFloats(ctx, expression.NewEquals(parent.Left(), list[0]), columns)
+		}
+	case *function.NullIf:
+		if equality := roundComparedFloats(ctx, expression.NewEquals(parent.LeftChild, parent.RightChild), columns); equality != nil {
+			condition := getAligned(ctx, equality.(expression.Comparer))
+			return function.NewIf(ctx, condition, expression.NewLiteral(nil, types.Null), parent.LeftChild)
 		}
 	case *expression.Equals, *expression.NullSafeEquals, *expression.LessThan, *expression.LessThanOrEqual, *expression.GreaterThan,
 		*expression.GreaterThanOrEqual:
-		return roundComparedFloats(ctx, parent, getColumnScale)
+		return roundComparedFloats(ctx, parent, columns)
 	case *expression.Like, *cast, *function.StrCmp, *function.Quote, *aggregation.GroupConcat,
 		*expression.Case, sql.FunctionExpression:
 		return convertChildren(ctx, parent, func(index int, operand sql.Expression) sql.Expression {
-			if scale := GetFloatScale(ctx, operand, getColumnScale); scale != value.UnfixedScale && readsAsText(ctx, parent, index) {
+			if scale := GetFloatScale(ctx, operand, columns.GetScale); scale != value.UnfixedScale && readsAsText(ctx, parent, index) {
 				return &scaledText{operand, scale}
 			}
 			return operand
@@ -127,52 +154,4 @@ func (s *scaledText) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return nil, err
 	}
 	return strconv.FormatFloat(number.(float64)+0, 'f', s.scale, 64), nil // the addition turns -0 into 0
-}
-
-// roundComparedFloats makes comparison exact to the greater scale of its operands, if both have a fixed one, so that
-// weight = 1.1 finds 1.10. It leaves a column that an index can serve unchanged, and returns nil for no change.
-func roundComparedFloats(ctx *sql.Context, comparison sql.Expression, getColumnScale FloatScaleFunc) sql.Expression {
-	operands := comparison.Children()
-	leftRow, isLeftRow := operands[0].(expression.Tuple)
-	if rightRow, isRightRow := operands[1].(expression.Tuple); isLeftRow && isRightRow && len(leftRow) == len(rightRow) {
-		var rounded sql.Expression
-		leftRow, rightRow = slices.Clone(leftRow), slices.Clone(rightRow)
-		for index := range leftRow {
-			if pair := roundComparedFloats(ctx, expression.NewEquals(leftRow[index], rightRow[index]), getColumnScale); pair != nil {
-				leftRow[index], rightRow[index] = pair.Children()[0], pair.Children()[1]
-				rounded = replaceOperands(ctx, comparison, leftRow, rightRow)
-			}
-		}
-		return rounded
-	}
-	hasType := func(index int, expected sql.Type) bool { return operands[index].Type(ctx) == expected }
-	if !types.IsFloat(operands[0].Type(ctx)) && !types.IsFloat(operands[1].Type(ctx)) || hasType(0, types.Float32) && hasType(1, types.Float32) {
-		return nil
-	}
-	scale := findMaxScale(ctx, operands, getColumnScale)
-	if scale == value.UnfixedScale {
-		return nil
-	}
-	return convertChildren(ctx, comparison, func(index int, operand sql.Expression) sql.Expression {
-		field, isField := operand.(*expression.GetField)
-		switch other := operands[1-index]; {
-		case IsLiteral(operand) && hasType(1-index, types.Float32):
-			return narrowLiteral(ctx, operand, GetFloatScale(ctx, other, getColumnScale))
-		case !types.IsFloat(operand.Type(ctx)), hasType(index, types.Float32) && IsLiteral(other),
-			hasType(index, types.Float64) && isField && field.Database() != "": // a stored DOUBLE(M,D) is rounded already
-			return operand
-		}
-		return &Conversion{&scaledText{operand, GetFloatScale(ctx, operand, getColumnScale)}, types.Float64}
-	})
-}
-
-// narrowLiteral returns the number that a FLOAT with scale stores for literal, or literal if that shows as another.
-func narrowLiteral(ctx *sql.Context, literal sql.Expression, scale int) sql.Expression {
-	exact, _ := Coerce(ctx, literal, types.Float64).Eval(ctx, nil) // every exact number has a nearest DOUBLE
-	number, isNumber := exact.(float64)
-	stored := float64(float32(number))
-	if shown, _ := strconv.ParseFloat(strconv.FormatFloat(stored, 'f', scale, 64), 64); !isNumber || shown != number || stored == number {
-		return literal
-	}
-	return expression.NewLiteral(stored, types.Float64)
 }

@@ -87,7 +87,9 @@ func init() {
 		return slices.ContainsFunc(added, func(other sql.Function) bool { return other.FunctionName() == builtIn.FunctionName() })
 	}), added...)
 	for i, builtIn := range function.BuiltIns {
-		if defined := definitions[builtIn.FunctionName()]; defined != nil && defined.compute != nil {
+		if builtIn.FunctionName() == "unix_timestamp" {
+			function.BuiltIns[i] = sql.FunctionN{Name: builtIn.FunctionName(), Fn: newUnixTimestamp}
+		} else if defined := definitions[builtIn.FunctionName()]; defined != nil && defined.compute != nil {
 			function.BuiltIns[i] = sql.FunctionN{Name: builtIn.FunctionName(), Fn: func(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
 				original, err := builtIn.NewInstance(ctx, arguments)
 				if err != nil {

@@ -190,7 +190,7 @@ var fractionPattern = regexp.MustCompile(`\.(\d*)\s*$`)
 
 // getTimePrecision returns the number of fractional digits of operand as a date or TIME.
 func getTimePrecision(ctx *sql.Context, operand sql.Expression) int {
-	source := operand.Type(ctx)
+	source := getValueType(ctx, operand)
 	if literal, ok := operand.(*expression.Literal); ok && getClass(source) == classText {
 		if match := fractionPattern.FindStringSubmatch(fmt.Sprint(literal.Value())); match != nil {
 			return min(len(match[1]), maxTimePrecision)

@@ -19,7 +19,7 @@ var timeFunctions = map[string]*definition{
 	"microsecond": newDurationField(time.Microsecond, time.Second),
 	"time":        {parameters: "r", compute: returnArgument, getType: getTimeType},
 	"time_format": {parameters: "ts", compute: computeTimeFormat},
-	"time_to_sec": {parameters: "t", compute: computeSeconds, getType: getSecondsType},
+	"time_to_sec": {parameters: "t", compute: computeSeconds, getType: returnType(types.Int64)},
 	"sec_to_time": {parameters: "n", isAdded: true, compute: computeDuration, getType: getSecondsTimeType},
 	"maketime":    {parameters: "iin", isAdded: true, compute: computeJoinedTime, getType: getSecondsTimeType},
 	"timediff":    {parameters: "-", compute: computeTimeDifference, getType: getTimeType},
@@ -56,13 +56,6 @@ func getSecondsTimeType(ctx *sql.Context, arguments []sql.Expression) sql.Type {
 	return newTimeType(getTimePrecision(ctx, CoerceToNumber(ctx, arguments[len(arguments)-1])))
 }
 
-func getSecondsType(ctx *sql.Context, arguments []sql.Expression) sql.Type {
-	if precision := findMaxPrecision(ctx, arguments); precision > 0 {
-		return newDecimalType(precision)
-	}
-	return types.Int64
-}
-
 func getTimeSumType(ctx *sql.Context, arguments []sql.Expression) sql.Type {
 	return getShiftedType(arguments[0].Type(ctx), findMaxPrecision(ctx, arguments))
 }
@@ -92,8 +85,9 @@ func fitShifted(ctx *sql.Context, shifted any, target sql.Type) (any, error) {
 	return convertValue(ctx, shifted, source, target)
 }
 
-func computeSeconds(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
-	return call.fitExactResult(ctx, apd.New(getDuration(arguments[0]).Truncate(getResolution(call.resultType)).Microseconds(), -maxTimePrecision))
+// computeSeconds omits the fraction, as in MySQL. MariaDB keeps it, but clients choose their SQL by the server's version.
+func computeSeconds(_ *sql.Context, _ *correctedCall, arguments []any) (any, error) {
+	return int64(getDuration(arguments[0]) / time.Second), nil
 }
 
 // maxMicroseconds exceeds the distance between any two dates. Sums of a few cannot overflow.

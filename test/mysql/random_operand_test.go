@@ -98,7 +98,7 @@ var valueTemplates = map[string]string{
 		{date} + INTERVAL '-1-2' YEAR_MONTH;ADDDATE({date}, {count});TIMESTAMPADD(MINUTE, {count}, {date});EXTRACT(YEAR_MONTH FROM {date});
 		EXTRACT(WEEK FROM {instant});MAKEDATE(2024, {count});FROM_DAYS(739000 + {count});PERIOD_ADD(202402, {count});PERIOD_DIFF(202402, 9900 + {count});
 		UNIX_TIMESTAMP({instant});FROM_UNIXTIME(1700000000 + {count});CONVERT_TZ({date}, '+00:00', '+01:30')`,
-	"time": `HOUR({time});MINUTE({time});SECOND({time});MICROSECOND({time});TIME({time});TIME_TO_SEC({time});SEC_TO_TIME({plain});TIMEDIFF({instant}, {instant});
+	"time": `HOUR({time});MINUTE({time});SECOND({time});MICROSECOND({time});TIME({time});TIME_TO_SEC({time}) DIV 1;SEC_TO_TIME({plain});TIMEDIFF({instant}, {instant});
 		TIMEDIFF({time}, {duration});ADDTIME({time}, {duration});SUBTIME({time}, '1:30:00.5');MAKETIME({count}, {count}, {count});TIME_FORMAT({time}, '%H %h %i %s %f %p %T');
 		EXTRACT(MINUTE_SECOND FROM {instant});EXTRACT(DAY_HOUR FROM {duration});TIMESTAMP({date}, {duration})`,
 }

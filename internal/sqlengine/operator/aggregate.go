@@ -126,6 +126,9 @@ func newEnumExtremum(ctx *sql.Context, enumType sql.Type, overText sql.Aggregati
 
 func (e enumExtremum) Eval(ctx *sql.Context) (value any, err error) {
 	if value, err = e.AggregationBuffer.Eval(ctx); err == nil {
+		if enum, isEnum := e.enumType.(sql.EnumType); isEnum && value == "" && !slices.Contains(enum.Values(), "") {
+			return uint16(0), nil // the error value, which INSERT IGNORE stores
+		}
 		value, _, err = e.enumType.Convert(ctx, value)
 	}
 	return value, err

@@ -85,3 +85,41 @@ func (a aligner) getFloatScales(ctx *sql.Context) typing.FloatScaleFunc {
 		return value.UnfixedScale
 	})
 }
+
+// isStoredColumn is typing.FloatColumns.IsStored. The field of a view has a database too.
+func (a aligner) isStoredColumn(field *expression.GetField) bool {
+	return a.selectsStoredColumn[field.Id()] || field.Database() != "" && a.tables[field.Id()] == 0
+}
+
+// findSubqueryScales returns the scales to which test rounds the left and right value of a column, by the index of each
+// column that is compared to a fixed scale.
+func (a aligner) findSubqueryScales(ctx *sql.Context, test *plan.InSubquery) map[int][2]int {
+	operands, isRow := test.LeftChild.(expression.Tuple)
+	if !isRow {
+		operands = expression.Tuple{test.LeftChild}
+	}
+	subquery, isSubquery := test.RightChild.(*plan.Subquery)
+	pairs, scales := listComparedTypes(ctx, test), map[int][2]int{}
+	if !isSubquery || len(pairs) != len(operands) {
+		return nil
+	}
+	for index, operand := range operands {
+		element := sql.Expression(expression.NewGetField(index, pairs[index][1], "", true))
+		getScale := func(column sql.Expression) int {
+			if typing.IsIdentical(column, element) {
+				return FindFloatScale(ctx, subquery.Query, index)
+			}
+			return a.getFloatScales(ctx)(column)
+		}
+		if scale := typing.FindComparedScale(ctx, operand, element, getScale); scale != value.UnfixedScale {
+			pair := [2]int{scale, scale}
+			for side, compared := range []sql.Expression{operand, element} {
+				if compared.Type(ctx) == types.Float32 { // its further digits are a rounding error
+					pair[side] = typing.GetFloatScale(ctx, compared, getScale)
+				}
+			}
+			scales[index] = pair
+		}
+	}
+	return scales
+}

@@ -32,8 +32,11 @@ func widenSubqueryTests(
 	})
 }
 
-// alignSubqueryTest returns nil unless test would be wrong even as a join's equality.
-func alignSubqueryTest(ctx *sql.Context, test *plan.InSubquery) sql.Expression {
+// alignSubqueryTest returns nil unless test would be wrong even as a join's equality. scales is the result of findSubqueryScales.
+func alignSubqueryTest(ctx *sql.Context, test *plan.InSubquery, scales map[int][2]int) sql.Expression {
+	if len(scales) > 0 {
+		return &widenedSubqueryTest{BinaryExpressionStub: test.BinaryExpressionStub, scales: scales}
+	}
 	pairs := listComparedTypes(ctx, test)
 	_, isTuple := test.LeftChild.(expression.Tuple)
 	for _, pair := range pairs {
@@ -76,6 +79,7 @@ type widenedSubqueryTest struct {
 	operands, elements []sql.Expression
 	// hasRowSubquery is true if LeftChild is a subquery of several columns. operands then read its row.
 	hasRowSubquery bool
+	scales         map[int][2]int // of findSubqueryScales
 
 	// values is the subquery's last result, which it returns again unless it is correlated. The other fields
 	// hold the keys of its rows without a NULL, of those with one, and of all.
@@ -116,6 +120,9 @@ func (t *widenedSubqueryTest) coerceColumns(ctx *sql.Context) {
 	}
 	for i := range pairs {
 		operand, element := typing.CoerceSubqueryColumn(ctx, operands[i], t.RightChild.(*plan.Subquery), i)
+		if scales, isScaled := t.scales[i]; isScaled {
+			operand, element = typing.RoundToScale(operand, scales[0]), typing.RoundToScale(element, scales[1])
+		}
 		t.operands, t.elements = append(t.operands, operand), append(t.elements, element)
 	}
 }
@@ -127,7 +134,7 @@ func (t *widenedSubqueryTest) String() string {
 }
 
 func (t *widenedSubqueryTest) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &widenedSubqueryTest{BinaryExpressionStub: expression.BinaryExpressionStub{LeftChild: children[0], RightChild: children[1]}}, nil
+	return &widenedSubqueryTest{BinaryExpressionStub: expression.BinaryExpressionStub{LeftChild: children[0], RightChild: children[1]}, scales: t.scales}, nil
 }
 
 func (t *widenedSubqueryTest) Eval(ctx *sql.Context, row sql.Row) (any, error) {

@@ -167,3 +167,21 @@ func splitEquality(condition sql.Expression) (*expression.GetField, *expression.
 	}
 	return nil, nil
 }
+
+// alignFilter is typing.AlignCondition for a condition that selects rows. It drops the "OR operand = NULL" that follows an
+// aligned IN list, which selects none, and would make index selection compare each pair of the list's ranges.
+func alignFilter(ctx *sql.Context, condition sql.Expression) sql.Expression {
+	conjuncts, isChanged := appendTerms[*expression.And](nil, condition), false
+	for index, conjunct := range conjuncts {
+		if disjunction, isOr := conjunct.(*expression.Or); isOr {
+			_, isList := disjunction.LeftChild.(*expression.InTuple)
+			if _, literal := splitEquality(disjunction.RightChild); isList && literal != nil && literal.Value() == nil {
+				conjuncts[index], isChanged = disjunction.LeftChild, true
+			}
+		}
+	}
+	if isChanged {
+		return expression.JoinAnd(conjuncts...)
+	}
+	return typing.AlignCondition(ctx, condition)
+}

@@ -28,6 +28,7 @@ func alignOperands(
 	}
 	return aligner{
 		types: map[sql.ColumnId]sql.Type{}, tables: map[sql.ColumnId]sql.TableId{}, isLiteral: map[sql.ColumnId]bool{}, floatScales: map[sql.ColumnId]int{},
+		selectsStoredColumn: map[sql.ColumnId]bool{},
 	}.alignNodes(ctx, root)
 }
 
@@ -40,6 +41,8 @@ type aligner struct {
 	isLiteral          map[sql.ColumnId]bool
 	floatScales        map[sql.ColumnId]int
 	allowsCollationMix bool
+	// selectsStoredColumn has the columns of derived tables that are a table's column.
+	selectsStoredColumn map[sql.ColumnId]bool
 }
 
 // firstDerivedID is above the IDs that the plan builder gives to tables. It can give one to two uses of a common table
@@ -79,7 +82,7 @@ func (a aligner) alignNodes(ctx *sql.Context, root sql.Node) (sql.Node, transfor
 		case *plan.ValueDerivedTable:
 			return a.alignValuesTable(ctx, node)
 		case *plan.Filter, *plan.Having, *plan.JoinNode:
-			return a.alignRoots(ctx, node, typing.AlignCondition)
+			return a.alignRoots(ctx, node, alignFilter)
 		case *plan.UpdateSource, *plan.Values, *plan.Set, *plan.Call:
 			return a.alignAssignments(ctx, node)
 		default:
@@ -98,6 +101,10 @@ func (a aligner) alignDerivedTable(ctx *sql.Context, derived *plan.SubqueryAlias
 		a.tables[id] = firstDerivedID + sql.TableId(firstID)
 		if types.IsTextOnly(column.Type) && typing.SelectsLiteral(derived.Child, i) {
 			a.isLiteral[id] = true
+		}
+		if len(outputs) == len(columns) {
+			field, isField := operator.RemoveAlias(outputs[i]).(*expression.GetField)
+			a.selectsStoredColumn[id] = isField && a.isStoredColumn(field)
 		}
 		if a.types[id] = column.Type; len(outputs) != len(columns) || columns.IndexOfColName(column.Name) != i || strings.Contains(column.Name, ".") {
 			continue
@@ -225,9 +232,9 @@ func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql
 	case *plan.ExistsSubquery:
 		aligned = cacheExistenceTest(ctx, original)
 	case *plan.InSubquery:
-		aligned = alignSubqueryTest(ctx, original)
+		aligned = alignSubqueryTest(ctx, original, a.findSubqueryScales(ctx, original))
 	default:
-		if scaled := typing.ApplyFloatScales(ctx, original, a.getFloatScales(ctx)); scaled != nil {
+		if scaled := typing.ApplyFloatScales(ctx, original, typing.FloatColumns{GetScale: a.getFloatScales(ctx), IsStored: a.isStoredColumn}); scaled != nil {
 			aligned, _, err := typing.Align(ctx, scaled)
 			return aligned, transform.NewTree, err
 		}

@@ -19,11 +19,9 @@ func alignSetColumns(ctx *sql.Context, operation *plan.SetOp) (sql.Node, transfo
 	var merged []sql.Type
 	left, right := describeResults(ctx, operation.Left()), describeResults(ctx, operation.Right())
 	for i := range min(len(left), len(right)) {
-		if operation.Distinct || operation.SetOpType != plan.UnionType {
-			isIgnored := func(_ sql.Expression, collation sql.CollationID) bool { return collation == ctx.GetCollation() }
-			if err := typing.CheckCollations(ctx, []sql.Expression{left[i], right[i]}, isIgnored); err != nil {
-				return nil, transform.SameTree, err
-			}
+		isIgnored := func(_ sql.Expression, collation sql.CollationID) bool { return collation == ctx.GetCollation() }
+		if err := typing.CheckCollations(ctx, []sql.Expression{left[i], right[i]}, isIgnored); err != nil {
+			return nil, transform.SameTree, err
 		}
 		merged = append(merged, typing.MergeTypes(ctx, left[i], right[i]))
 	}

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/typing"
 )
@@ -106,10 +108,13 @@ func bindSourceColumns(ctx *sql.Context, insert *plan.InsertInto, projection *pl
 }
 
 // stampChangedText adds assignments that apply ON UPDATE CURRENT_TIMESTAMP if text changes to a value that its collation
-// takes for the same. The library then takes the row for unchanged.
+// takes for the same, or JSON 1 to 1.0. The library then takes the row for unchanged.
 func stampChangedText(ctx *sql.Context, insert *plan.InsertInto, assignments []sql.Expression) ([]sql.Expression, error) {
 	columns, existingRow := insert.Destination.Schema(ctx), new(sql.Row)
-	if !slices.ContainsFunc(assignments, func(assignment sql.Expression) bool { return typing.IsCollated(assignment.Children()[0].Type(ctx)) }) {
+	if !slices.ContainsFunc(assignments, func(assignment sql.Expression) bool {
+		columnType := assignment.Children()[0].Type(ctx)
+		return typing.IsCollated(columnType) || types.IsJSON(columnType)
+	}) {
 		return assignments, nil
 	}
 	stamped := slices.Clone(assignments)
@@ -160,7 +165,7 @@ func (c *recordedColumn) Eval(*sql.Context, sql.Row) (any, error) {
 	return (*c.row)[len(*c.row)-c.offsetFromEnd], nil
 }
 
-// textChangeStamp is its expression if any text differs from that in existingRow, and else the column at position.
+// textChangeStamp is its expression if the text of any string or JSON value differs from that in existingRow, and else the column at position.
 type textChangeStamp struct {
 	sql.Expression
 	existingRow *sql.Row
@@ -177,6 +182,16 @@ func (s *textChangeStamp) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	for position, existing := range *s.existingRow {
 		if text, isText := existing.(string); isText && row[position] != text {
 			return s.Expression.Eval(ctx, row)
+		}
+		before, wasDocument := existing.(sql.JSONWrapper)
+		if after, isDocument := row[position].(sql.JSONWrapper); wasDocument && isDocument {
+			beforeText, beforeErr := types.JsonToMySqlString(ctx, before)
+			afterText, afterErr := types.JsonToMySqlString(ctx, after)
+			if err := cmp.Or(beforeErr, afterErr); err != nil {
+				return nil, err
+			} else if beforeText != afterText {
+				return s.Expression.Eval(ctx, row)
+			}
 		}
 	}
 	return row[s.position], nil

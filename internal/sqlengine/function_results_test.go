@@ -1,0 +1,72 @@
+package sqlengine
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDigestsAreCoercible(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE t (digest TEXT COLLATE utf8mb4_unicode_ci, body TEXT, name TEXT COLLATE utf8mb4_general_ci);
+		INSERT INTO t VALUES (UPPER(MD5('x')), 'x', 'x')`)
+	for _, condition := range []string{
+		"digest = MD5(body)", "digest = MD5(name)", "digest IN (SELECT MD5(name) FROM t)", "digest = (SELECT MD5(body) FROM t)",
+		"CONCAT(digest, SHA(name), SHA2(body, 256), HEX(body), TO_BASE64(name)) LIKE '9d%'", "MD5(name) <> UPPER(MD5(name))",
+		"HEX(CONCAT(digest, name)) <> digest",
+	} {
+		session.requireRows("SELECT COUNT(*) FROM t WHERE "+condition, "1")
+	}
+}
+
+func TestTimeToSecOmitsTheFraction(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (at TIME(6), seconds DECIMAL(9,1) AS (TIME_TO_SEC(at))); INSERT INTO t (at) VALUES ('00:01:00.6')")
+	session.requireRows("SELECT TIME_TO_SEC(at) * 1000000 + MICROSECOND(at), TIME_TO_SEC('-00:00:01.9'), seconds FROM t", "60600000 -1 60.0")
+}
+
+func TestUnixTimestampOfWholeSecondsIsAnInteger(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`SET time_zone = '+00:00'; CREATE TABLE t (at DATETIME, exact DATETIME(3)); INSERT INTO t VALUES ('2020-01-01', '2020-01-01 00:00:00.5');
+		CREATE TABLE u AS SELECT UNIX_TIMESTAMP(at) AS a, UNIX_TIMESTAMP(NOW()) AS b, UNIX_TIMESTAMP(CURRENT_TIMESTAMP) AS c, UNIX_TIMESTAMP(exact) AS d FROM t`)
+	session.requireRows("SELECT data_type FROM information_schema.columns WHERE table_name = 'u' ORDER BY column_name", "bigint", "bigint", "bigint", "decimal")
+	session.requireRows("SELECT a, d FROM u", "1577836800 1577836800.500")
+	session.execute("CREATE TABLE v (id INT PRIMARY KEY, at DATETIME, stamp TIMESTAMP, note TEXT); INSERT INTO v VALUES (1, '2020-01-01', NULL, '')")
+	session.execute("INSERT INTO v (id) SELECT 1 ON DUPLICATE KEY UPDATE note = UNIX_TIMESTAMP(at)")
+	session.requireRows("SELECT note, UNIX_TIMESTAMP(COALESCE(at, stamp)) FROM v", "1577836800 1577836800")
+	session.requireRows("SELECT UNIX_TIMESTAMP(known) FROM (SELECT COALESCE(at, stamp) AS known FROM v) AS d", "1577836800")
+	session.requireRows("SELECT LENGTH(CURRENT_TIMESTAMP + 0), LENGTH(NOW(3) + 0)", "14 18")
+}
+
+func TestBetweenComparesJSONWithTextBoundsAsText(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE t (data JSON); INSERT INTO t VALUES ('{"n": 2, "s": "b"}')`)
+	session.requireRows(`SELECT data->'$.n' BETWEEN '1' AND '3', data->'$.n' BETWEEN 1 AND 10, data->'$.s' BETWEEN '"a"' AND '"c"',
+		data->'$.s' BETWEEN 'a' AND 'c', data->>'$.s' BETWEEN 'a' AND 'c' FROM t`, "1 1 1 0 1")
+}
+
+func TestExtremaOfTheEnumErrorValue(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY, e ENUM('a', 'b')); INSERT IGNORE INTO t VALUES (1, 'unknown'), (2, 'b')")
+	session.requireRows("SELECT CONCAT('[', MIN(e), ']'), MAX(e) FROM t", "[] b")
+	session.requireRows("SELECT CONCAT('[', MAX(e) OVER (ORDER BY id), ']') FROM t ORDER BY id", "[]", "[b]")
+}
+
+func TestListWithNullIsHashed(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)")
+	session.requireRows("SELECT id FROM t WHERE id IN (NULL, 1, 3) AND id > 0 ORDER BY id", "1", "3")
+	session.requireRows("SELECT id FROM t WHERE id NOT IN (1, NULL, 3)")
+	session.requireRows("SELECT id FROM t WHERE id IN (1, 3, NULL) IS NULL", "2")
+	plan := strings.Join(session.execute("EXPLAIN PLAN SELECT id FROM t WHERE id IN (1, NULL, 3)"), "\n")
+	require.Contains(t, plan, "HASH IN (1, 3)")
+	require.NotContains(t, plan, "NULL")
+}
+
+func TestUpsertOfJSONNumberTypeSetsTheUpdateTime(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY, data JSON, at DATETIME DEFAULT '2001-01-01' ON UPDATE CURRENT_TIMESTAMP); INSERT INTO t (id, data) VALUES (1, '[1]'), (2, '[1]')")
+	session.execute("INSERT INTO t (id, data) VALUES (1, '[1.0]'), (2, '[ 1 ]') ON DUPLICATE KEY UPDATE data = VALUES(data)")
+	session.requireRows("SELECT data, at > '2001-01-01' FROM t ORDER BY id", "[1.0] 1", "[1] 0")
+}

@@ -1,0 +1,11 @@
+# Django could not subtract two times
+
+Found by the clients tester, a model. `F('end') - F('start')` of two `TimeField`s raised `TypeError`, and a filter on it counted the fraction twice.
+
+**Cause.** `TIME_TO_SEC` returned MariaDB's `DECIMAL`. The server announces MySQL, whose function returns an integer, so Django adds `MICROSECOND` to it.
+
+**Fix.** It returns whole seconds, as in MySQL. The random comparison with MariaDB now compares only those.
+
+**Test.** `TestTimeToSecOmitsTheFraction`.
+
+**Cost.** A query, check or generated column that relied on the fraction must add `MICROSECOND(t) / 1000000`.
