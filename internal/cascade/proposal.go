@@ -64,6 +64,12 @@ func (r *Restoration) loadProposedRow(table *schema.Table, child *candidate) ([]
 		r.tombstone = timeline.GetTombstone(table)
 		return new(tombstoneReader).getLastValues(table, child.key, &r.row, &r.tombstone)
 	}
+	// The proposal opens a delete conflict if the key is deleted. Restoring that shows the latest row, so it must list that row too.
+	if r.row.IsDeleted() && len(r.row.Versions) == len(r.row.GetPresence()) && !r.visited[rowID{table.ID, string(child.key)}] {
+		if err := r.visitor.ProposeValues(table, child.key, timeline.GetTombstone(table).Last.Versions); err != nil {
+			return nil, err
+		}
+	}
 	rows, _ := timeline.ListPreviousRows(table, child.key)
 	previous := rows[child.previousIndex-1]
 	r.tombstone = merge.Tombstone{Last: previous.Row, Deletions: previous.Deletions, HasRetainedChildren: true}

@@ -22,6 +22,7 @@ type Source interface {
 	GetRow(table commit.TableID, key []byte) (*merge.Row, error)
 	GetHistory(table commit.TableID, key []byte, row *merge.Row) ([]merge.Supersession, error)
 	IsPruned(dot causal.Dot) bool
+	IsOnPath(earlier, later causal.Dot) bool
 }
 
 // Visitor receives the rows that a Restoration reaches.
@@ -45,6 +46,8 @@ type Visitor interface {
 	ReportUnknownChildren(key *schema.ForeignKey, parentKey []byte) error
 	// VisitCandidate is called for a row whose history decides which children return, although it does not return itself.
 	VisitCandidate(table *schema.Table, key []byte)
+	// HasSeenDrop reports whether the author of deletion had seen drop, the drop of a foreign key. isKnown is false if the log cannot tell.
+	HasSeenDrop(deletion, drop causal.Dot) (hasSeen, isKnown bool, err error)
 }
 
 // Restoration visits deleted rows, their deleted ancestors, and the children that the deletion of any of these removed
@@ -65,6 +68,8 @@ type Restoration struct {
 	// departures holds the results of indexDepartures.
 	departures map[*schema.Table]map[uint32][]byte
 	searches   map[search]*searchResult
+	// undisplaced holds the rows that hasDisplacedAncestor has searched in vain.
+	undisplaced map[removalID]bool
 
 	// These hold the row in progress.
 	row       merge.Row
@@ -96,6 +101,7 @@ func NewRestoration(source Source, visitor Visitor) *Restoration {
 	return &Restoration{
 		source: source, visitor: visitor, proposed: map[proposalID]bool{}, references: map[*schema.Table][]*schema.ForeignKey{},
 		departures: map[*schema.Table]map[uint32][]byte{}, visited: map[rowID]bool{}, restored: map[restoredValue]bool{}, searches: map[search]*searchResult{},
+		undisplaced: map[removalID]bool{},
 	}
 }
 
@@ -340,12 +346,17 @@ func (r *Restoration) visitChildren(key *schema.ForeignKey, parentKey []byte, re
 	changesKey := edited != nil && slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool {
 		return slices.Contains(key.Child.Primary.Positions, position)
 	})
-	return r.scanChildren(key, parentKey, reference, func(kind searchKind, child candidate) {
+	var readErr error
+	err := r.scanChildren(key, parentKey, reference, func(kind searchKind, child candidate) {
 		var expected string
+		var isDisplaced bool
+		if kind == searchDeletedChildren && child.previousIndex == 0 && edited == nil && readErr == nil {
+			isDisplaced, readErr = r.hasDisplacedAncestor(key, parentKey, child)
+		}
 		// A commit gives a reference that it writes to the present parent, so it would not show that the child had another.
 		isOfEarlierRow := kind == searchDetachedChildren &&
 			slices.ContainsFunc(child.writers, func(writer causal.Dot) bool { return slices.Contains(r.earlierDeletions, writer) })
-		if child.previousIndex > 0 || changesKey || isOfEarlierRow {
+		if child.previousIndex > 0 || changesKey || isOfEarlierRow || isDisplaced {
 			r.addProposal(key, kind, child)
 			return
 		} else if kind == searchDeletedChildren {
@@ -359,6 +370,7 @@ func (r *Restoration) visitChildren(key *schema.ForeignKey, parentKey []byte, re
 			r.steps = append(r.steps, func() error { return r.visitor.ReattachChild(key, child.key, expected, child.prior) })
 		}
 	})
+	return cmp.Or(err, readErr)
 }
 
 // scanChildren calls visit for the children of reference that the deletions of the row in progress, which is at parentKey,
@@ -366,6 +378,12 @@ func (r *Restoration) visitChildren(key *schema.ForeignKey, parentKey []byte, re
 func (r *Restoration) scanChildren(key *schema.ForeignKey, parentKey []byte, reference string, visit func(searchKind, candidate)) error {
 	if reference == "" {
 		return nil
+	}
+	order, err := r.orderDeletion(key)
+	if err != nil || order == deletedAfterDrop {
+		return err
+	} else if order == deletedInUnknownOrder {
+		visit = func(kind searchKind, child candidate) { r.addProposal(key, kind, child) }
 	}
 	isSeparate := func(dot causal.Dot) bool { return !slices.Contains(r.tombstone.Deletions, dot) }
 	for _, kind := range []searchKind{searchDeletedChildren, searchDetachedChildren} {
@@ -422,9 +440,28 @@ func (r *Restoration) checkChildrenKnown(key *schema.ForeignKey, parentKey []byt
 		// An origin on a branch is not in the log, so the commit that merged it decides.
 		writer, origin := pair[0], pair[1]
 		if (found.unknownWriters[writer] || found.unknownWriters[origin]) && r.source.IsPruned(writer) ||
-			found.unknownWriters[origin] && r.source.IsPruned(origin) {
+			found.unknownWriters[origin] && r.source.IsPruned(origin) || r.mayPrecedeKeyReuse(writer, found) {
 			return r.visitor.ReportUnknownChildren(key, parentKey)
 		}
 	}
 	return nil
+}
+
+// mayPrecedeKeyReuse reports whether deletion, of the row in progress, is a marker that one of found.keyReuses can have followed.
+// That commit would have superseded the only trace of a child.
+func (r *Restoration) mayPrecedeKeyReuse(deletion causal.Dot, found *searchResult) bool {
+	if len(found.keyReuses) == 0 || !r.source.IsPruned(deletion) || !slices.ContainsFunc(r.row.GetPresence(), func(version merge.Version) bool {
+		return version.Dot == deletion && version.Clock <= merge.MaxMarkerChecksum
+	}) {
+		return false
+	}
+	for _, reuse := range found.keyReuses {
+		// The deletion has a later clock than the values that it removed.
+		isEarlier := reuse.Clock > merge.MaxMarkerChecksum &&
+			slices.ContainsFunc(r.tombstone.Last.Versions, func(version merge.Version) bool { return reuse.Clock <= version.Clock })
+		if !isEarlier && !r.source.IsOnPath(reuse.Dot, deletion) {
+			return true
+		}
+	}
+	return false
 }

@@ -49,6 +49,8 @@ type searchResult struct {
 	unknownWriters map[causal.Dot]bool
 	// incompleteRows holds, by writer, the keys of those rows that have its record, but not the reference in it.
 	incompleteRows map[causal.Dot][][]byte
+	// keyReuses holds the last pruned commit of each epoch that wrote the presence of a reused key, and whose record is collected.
+	keyReuses map[causal.Epoch]merge.Stamp
 }
 
 // addIncompleteRow adds the row of timeline at key to incompleteRows if the record of writer lacks the value at one
@@ -71,7 +73,9 @@ func (r *Restoration) searchRows(scan search) (*searchResult, error) {
 	if found := r.searches[scan]; found != nil {
 		return found, nil
 	}
-	found := &searchResult{map[string][]candidate{}, map[causal.Dot][][]byte{}, map[causal.Dot]bool{}, map[causal.Dot][][]byte{}}
+	found := &searchResult{
+		map[string][]candidate{}, map[causal.Dot][][]byte{}, map[causal.Dot]bool{}, map[causal.Dot][][]byte{}, map[causal.Epoch]merge.Stamp{},
+	}
 	if r.searches[scan] = found; scan.kind == searchDetachedChildren {
 		return found, r.scanDetachedChildren(scan.key, found)
 	}
@@ -160,6 +164,12 @@ func (r *Restoration) addPreviousRows(key *schema.ForeignKey, childKey []byte, r
 			found.byWriter[writer] = append(found.byWriter[writer], childKey)
 		} else {
 			found.unknownWriters[writer] = true
+		}
+	}
+	for _, version := range row.GetPresence() {
+		if version.Generation > 0 && version.Priority != commit.Pending && version.Dot.Sequence > found.keyReuses[version.Dot.Epoch].Dot.Sequence &&
+			!timeline.HasRecord(version.Dot) && r.source.IsPruned(version.Dot) {
+			found.keyReuses[version.Dot.Epoch] = version.Stamp
 		}
 	}
 	var projection merge.Projection

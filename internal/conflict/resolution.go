@@ -39,6 +39,8 @@ type resolution struct {
 	restoration *cascade.Restoration
 	// orphanReaders holds the results of getOrphanReader.
 	orphanReaders map[*schema.ForeignKey]*store.IndexReader
+	// dropObservers holds the results of history.FindObservers for the drops of foreign keys.
+	dropObservers map[causal.Dot]func(causal.Dot) bool
 	// keptRows lists the rows in whose favour a conflict was resolved; see merge.Draft.Affirm.
 	keptRows []*draftRow
 	// affirmedRowCount counts those that the commit does not otherwise change.
@@ -64,7 +66,8 @@ func newResolution(ctx context.Context, transaction *store.Transaction, request 
 	r := &resolution{
 		reader: newReader(transaction.GetView()), ctx: ctx, transaction: transaction, request: request,
 		drafts: map[rowID]*draftRow{}, selectedIDs: map[string]bool{}, orphanReaders: map[*schema.ForeignKey]*store.IndexReader{},
-		unseenCheck: unseenCheck{coverages: map[*listingRecord]causal.Coverage{}, inferred: map[string]causal.Coverage{}, unseen: map[causal.Dot]unseenCommit{}},
+		dropObservers: map[causal.Dot]func(causal.Dot) bool{},
+		unseenCheck:   unseenCheck{coverages: map[*listingRecord]causal.Coverage{}, inferred: map[string]causal.Coverage{}, unseen: map[causal.Dot]unseenCommit{}},
 	}
 	r.memory = history.NewMemoryCharge(r.view, "resolve fewer conflicts at once, by table, kind, commit or a list of IDs")
 	r.restoration = cascade.NewRestoration(cancellableSource{r.rows, ctx}, restorer{r})

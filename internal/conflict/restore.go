@@ -148,8 +148,21 @@ func (r restorer) ReportUnknownChildren(key *schema.ForeignKey, parentKey []byte
 	if err != nil {
 		return err
 	}
-	return parent.refuse("cannot be restored: its deletion also changed rows of table " + key.Child.Name +
+	return parent.refuse("cannot be restored: its deletion can also have changed rows of table " + key.Child.Name +
 		", whose values gc removed on this node; try a node that retains them, or insert the row again")
 }
 
 func (restorer) VisitCandidate(*schema.Table, []byte) {}
+
+func (r restorer) HasSeenDrop(deletion, drop causal.Dot) (hasSeen, isKnown bool, err error) {
+	if r.view.IsPruned(drop) || r.view.IsPruned(deletion) {
+		return false, r.view.IsOnPath(deletion, drop), nil
+	}
+	if r.dropObservers[drop] == nil {
+		if r.dropObservers[drop], err = history.FindObservers(r.ctx, r.view, drop); err != nil {
+			return false, false, err
+		}
+	}
+	// The merge of a branch can deliver both.
+	return deletion != drop && r.dropObservers[drop](deletion), true, nil
+}

@@ -63,9 +63,9 @@ func findPossibleDescendants(ctx context.Context, view *store.View, roots []caus
 	}
 }
 
-// findObservers returns a function that reports whether the author of a commit is known to have seen root, which is
+// FindObservers returns a function that reports whether the author of a commit is known to have seen root, which is
 // retained. A branch or an open transaction has not seen every parent of its commit.
-func findObservers(ctx context.Context, view *store.View, root causal.Dot) (hasSeenRoot func(causal.Dot) bool, _ error) {
+func FindObservers(ctx context.Context, view *store.View, root causal.Dot) (hasSeenRoot func(causal.Dot) bool, _ error) {
 	descendants, hasOlderSnapshot := descendantSet{root.Epoch: root.Sequence}, map[causal.Dot]bool{}
 	suffix, err := findLogSuffix(view, root, math.MaxInt)
 	if err == nil {

@@ -183,7 +183,7 @@ func (s reviewScope) selectByAuthor(ctx context.Context, dependents []changeset.
 	targetDescendants, err := findPossibleDescendants(ctx, s.view, s.targets)
 	hasSeenRevert := func(causal.Dot) bool { return false }
 	if err == nil && !s.revert.Dot.IsZero() {
-		hasSeenRevert, err = findObservers(ctx, s.view, s.revert.Dot)
+		hasSeenRevert, err = FindObservers(ctx, s.view, s.revert.Dot)
 	}
 	return slices.DeleteFunc(dependents, func(dependent changeset.Dependent) bool {
 		switch author := dependent.Author; {

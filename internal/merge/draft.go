@@ -24,6 +24,8 @@ type Draft struct {
 	limits ChangeLimits
 	// isRemovalPending is true if a step left shown a row that it would have deleted or replaced.
 	isRemovalPending bool
+	// revertedInsertions holds the versions of the insertions that steps have undone only by a pending deletion.
+	revertedInsertions []commit.Reference
 	// records is the stored row's history, or nil until it is needed.
 	records []Supersession
 	// tombstone is that of the stored row, or nil until it is needed.
@@ -43,7 +45,7 @@ type Draft struct {
 // Reset starts a draft of stored, for a commit of the given kind. stored must stay valid and unchanged.
 func (d *Draft) Reset(table *schema.Table, stored *Row, kind commit.Kind) {
 	d.table, d.stored, d.limits, d.isRemovalPending, d.records = table, stored, ChangeLimits{}, false, nil
-	d.row.Versions = append(d.row.Versions[:0], stored.Versions...)
+	d.row.Versions, d.revertedInsertions = append(d.row.Versions[:0], stored.Versions...), nil
 	d.stamp = Stamp{Clock: draftClock, Kind: kind}
 	d.generation, d.demotedEditors, d.tombstone = stored.GetGeneration(), nil, nil
 	if d.sourceWrites = nil; slices.ContainsFunc(table.Columns, func(column *schema.Column) bool { return column.IsAddedToGroup }) {

@@ -92,6 +92,12 @@ func (t *Timeline) ListPreviousRows(table *schema.Table, key []byte) (rows []*Pr
 	return rows, isRecorded
 }
 
+// HasRecord reports whether the row has the record of what the commit by superseded.
+func (t *Timeline) HasRecord(by causal.Dot) bool {
+	record := t.findRecord(by)
+	return record != nil && !record.isLocal()
+}
+
 // ProposeValues adds a step that holds values, the versions of a row that cannot be shown, in conflicts. A version without a
 // stamp belongs to the latest row with the key. If that is deleted, it has a delete conflict afterwards.
 func (d *Draft) ProposeValues(values []Version) {

@@ -186,6 +186,9 @@ func (d *Draft) revertInsertion(target *Effect) {
 	if undone := &target.Superseded; target.MovedFrom == nil && undone.IsDeleted() && undone.GetGeneration() == d.generation {
 		presence = changePresence(undone.Versions[0].Value, true, d.generation) // target can have undone a primary key update
 	}
+	if d.row.IsShown() {
+		d.combineInsertions(target)
+	}
 	switch {
 	case !d.row.IsShown() && target.MovedFrom != nil:
 		// The row returns under its previous key, so a conflict holds the deletion of its new one.
@@ -195,6 +198,22 @@ func (d *Draft) revertInsertion(target *Effect) {
 	case d.row.IsShown() && d.deleteUnlessEdited(presence):
 		d.rewritePriorCells(target, false)
 		d.rewriteConflictingPresence(target)
+	}
+}
+
+// combineInsertions makes the step expect the versions of the concurrent inserts that earlier steps have reverted, so that the last
+// of them deletes the row. It skips a target that has more to undo than its own versions.
+func (d *Draft) combineInsertions(target *Effect) {
+	if target.MovedFrom != nil || target.Kind != commit.KindWrite && target.Kind != commit.KindMerge ||
+		len(target.Superseded.Versions) > len(target.Superseded.GetPresence()) {
+		return
+	}
+	for index, related := range d.relations {
+		if reference := d.row.Versions[index].GetReference(); related == relationExpected {
+			d.revertedInsertions = append(d.revertedInsertions, reference)
+		} else if slices.Contains(d.revertedInsertions, reference) {
+			d.relations[index] = relationExpected
+		}
 	}
 }
 

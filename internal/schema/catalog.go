@@ -141,6 +141,8 @@ type ForeignKey struct {
 	MayHaveOtherMarks bool
 	// PreviousDropClock is the clock of the last drop of a foreign key between the same columns, or zero.
 	PreviousDropClock causal.Clock
+	// Drops lists, in clock order, the commits that dropped a result of Catalog.ListFormerReferences.
+	Drops []Record
 }
 
 // RefersToUniqueKey reports whether the referenced columns are a whole primary key or UNIQUE index, and so name one row.

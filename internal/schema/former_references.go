@@ -1,8 +1,12 @@
 package schema
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+
+	"meshdb/internal/causal"
+	"meshdb/internal/commit"
 )
 
 // ListFormerReferences returns the foreign keys to parent that are not in its ReferencedBy, because they, their table or parent
@@ -10,7 +14,8 @@ import (
 func (c *Catalog) ListFormerReferences(parent *Table) (keys []*ForeignKey) {
 	for _, id := range slices.Sorted(maps.Keys(c.Tables)) {
 		child := c.Tables[id]
-		for _, declared := range c.state.tables[id].foreignKeys {
+		// Of the keys between the same columns, the one that lasted longest is listed.
+		for _, declared := range slices.SortedStableFunc(slices.Values(c.state.tables[id].foreignKeys), compareLatestDropFirst) {
 			if declared.definition.ParentID != parent.ID {
 				continue
 			}
@@ -28,10 +33,25 @@ func (c *Catalog) ListFormerReferences(parent *Table) (keys []*ForeignKey) {
 				continue
 			}
 			keys = append(keys, &ForeignKey{
-				ForeignKeyDefinition: definition, ColumnCount: len(childPositions),
+				ForeignKeyDefinition: definition, ColumnCount: len(childPositions), Drops: c.listForeignKeyDrops(id, declared.id),
 				Child: child, ChildIndex: &Index{Positions: childPositions}, Parent: parent, ParentIndex: &Index{Positions: parentPositions},
 			})
 		}
 	}
 	return keys
+}
+
+func compareLatestDropFirst(left, right member[ForeignKeyDefinition]) int {
+	return cmp.Compare(cmp.Or(right.dropClock, causal.MaxClock), cmp.Or(left.dropClock, causal.MaxClock))
+}
+
+func (c *Catalog) listForeignKeyDrops(table commit.TableID, key ID) (drops []Record) {
+	for _, record := range c.records {
+		for index := range record.Changes {
+			if change := &record.Changes[index]; change.Kind == KindDropForeignKey && change.Table == table && change.Object == key {
+				drops = append(drops, record)
+			}
+		}
+	}
+	return drops
 }

@@ -132,3 +132,8 @@ func (pinnedRows) ReportUnknownChildren(*schema.ForeignKey, []byte) error { retu
 func (p pinnedRows) VisitCandidate(table *schema.Table, key []byte) {
 	p[derive.RowID{Table: table.ID, Key: string(key)}] = true
 }
+
+// HasSeenDrop pins the children under every former foreign key.
+func (pinnedRows) HasSeenDrop(_, _ causal.Dot) (hasSeen, isKnown bool, _ error) {
+	return false, true, nil
+}

@@ -127,6 +127,11 @@ func (v *View) IsPruned(dot causal.Dot) bool {
 	return keptCount == 0
 }
 
+// IsOnPath reports whether earlier is later, or a previous commit of the same node.
+func (v *View) IsOnPath(earlier, later causal.Dot) bool {
+	return v.Store.graph.Expand(causal.Vector{later}).Covers(earlier)
+}
+
 // Close releases the readers. GetRow has returned any read error.
 func (r *RowReaders) Close() {
 	for _, reader := range r.readers {
