@@ -34,6 +34,8 @@ type QueryRequest struct {
 	IsReadOnly bool `json:"read_only,omitzero"`
 	// IsBranchOnly fails a statement that would change anything but Branch.
 	IsBranchOnly bool `json:"branch_only,omitzero"`
+	// ShowsHiddenKeys adds the column mesh_row_id to each table without a primary key. It needs IsReadOnly.
+	ShowsHiddenKeys bool `json:"hidden_keys,omitzero"`
 }
 
 // Column describes a column of a result set.
@@ -113,6 +115,9 @@ func (s *Server) runQuery(c *call, request QueryRequest, slot *resultSlot) (Quer
 	if request.IsBranchOnly && request.Branch == "" {
 		return response, classInvalidInput.newError(`"branch_only" needs "branch"`)
 	}
+	if request.ShowsHiddenKeys && !request.IsReadOnly {
+		return response, classInvalidInput.newError(`"hidden_keys" needs "read_only"`)
+	}
 	session, err := s.openSession(c, request.Target)
 	if err != nil {
 		return response, err
@@ -120,6 +125,9 @@ func (s *Server) runQuery(c *call, request QueryRequest, slot *resultSlot) (Quer
 	defer session.Close()
 	if request.IsBranchOnly {
 		session.ConfineToBranch(request.Branch)
+	}
+	if request.ShowsHiddenKeys {
+		session.ShowHiddenKeys()
 	}
 	statements, err := request.splitStatements(c.getContext(), session)
 	if err != nil {

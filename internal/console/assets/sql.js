@@ -32,8 +32,24 @@ function isBinaryColumn({ type }) {
 export function quoteValue(column, value) {
   if (value === null) return 'NULL';
   const text = String(value);
-  const isNumber = /^((tiny|small|medium|big)?int|decimal|bit)\b/i.test(column.type) && /^-?\d+(\.\d+)?$/.test(text);
+  if (isBinaryColumn(column) && text === '0x') return "X''";
+  const isNumber = /^((tiny|small|medium|big)?int|decimal|bit|year)\b/i.test(column.type) && /^-?\d+(\.\d+)?$/.test(text);
   return isNumber || (isBinaryColumn(column) && /^0x[\da-f]+$/i.test(text)) ? text : quoteText(text);
+}
+
+/**
+ * Returns an expression that compares equal to a stored value. SQL would read the text of a FLOAT in double precision.
+ * @param {TableColumn} column @param {Scalar} value As the API writes it.
+ */
+export function quoteStoredValue(column, value) {
+  return /^float\b/i.test(column.type) ? `CAST(${quoteValue(column, value)} AS FLOAT)` : quoteValue(column, value);
+}
+
+/** Returns expressions for the texts in which a search looks, among them the one that a page shows. @param {TableColumn} column */
+function listSearchedTexts(column) {
+  const name = quoteIdentifier(column.name);
+  if (/^bit\b/i.test(column.type)) return [`CAST(${name} AS UNSIGNED)`];
+  return [`CAST(${name} AS CHAR)`, ...(isBinaryColumn(column) ? [`CONCAT('0x', HEX(${name}))`] : [])];
 }
 
 /** @param {string} text */
@@ -69,7 +85,7 @@ function buildFoldedText(text, foldedWord) {
 export function buildSearchCondition(columns, search) {
   const searched = columns.filter((column) => columns.length === 1 || !isBinaryColumn(column));
   if (searched.length === 0) return 'FALSE';
-  const rowText = `CONCAT_WS(' ', ${searched.map(({ name }) => `CAST(${quoteIdentifier(name)} AS CHAR)`).join(', ')})`;
+  const rowText = `CONCAT_WS(' ', ${searched.flatMap(listSearchedTexts).join(', ')})`;
   const collated = searched.filter(({ type }) => / collate \w+_ci$/i.test(type) && !type.endsWith(searchCollation));
   /** @param {string} word */
   function buildWordCondition(word) {

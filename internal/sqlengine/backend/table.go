@@ -75,6 +75,9 @@ func (t *Transaction) getTable(ctx *sql.Context, definition *schema.Table, branc
 	if err != nil {
 		return nil, err
 	}
+	if t.ShowsHiddenKeys && t.Statement.IsQuery && hasHiddenKey(definition) {
+		return newTableWithShownKey(definition, branchName, zoneOffset, inspected.broken), nil
+	}
 	// Only a write needs the hidden key, to tell equal rows apart.
 	key := tableKey{branchName, definition.ID, !t.Statement.IsQuery && hasHiddenKey(definition), t.Statement.IsUpdate, zoneOffset}
 	if cached, ok := t.provider.tables.Load(key); ok && cached.(*table).definition == definition && len(inspected.broken) == 0 {
@@ -102,6 +105,16 @@ func newTemplateTable(definition *schema.Table, branchName string, broken []merg
 		}
 	}
 	return template
+}
+
+// newTableWithShownKey returns a table whose hidden key is a primary key column named schema.HiddenKeyName.
+func newTableWithShownKey(definition *schema.Table, branchName string, zoneOffset time.Duration, broken []merge.Conflict) *table {
+	t := newTable(definition, branchName, true, zoneOffset, broken)
+	keyColumn := t.columns.Schema[definition.Primary.Positions[0]]
+	keyColumn.Name, keyColumn.HiddenSystem, keyColumn.Nullable = schema.HiddenKeyName, false, false
+	t.columns.PkOrdinals = definition.Primary.Positions
+	t.indexes = slices.Insert(t.indexes, 0, sql.Index(newIndex(t, definition.Primary, true)))
+	return t
 }
 
 func hasHiddenKey(definition *schema.Table) bool {

@@ -112,6 +112,8 @@ type Transaction struct {
 	ProcedureDepth int
 	// WritableBranch, unless it is empty, is the only branch that the session, or the running procedure of that branch, may change.
 	WritableBranch string
+	// ShowsHiddenKeys is true if a query sees the hidden key of a table as its last column and its primary key.
+	ShowsHiddenKeys bool
 	// ConflictListings holds what the session has read of mesh_conflicts.
 	ConflictListings conflict.ConnectionListings
 	// PreviewToken is that of the session's last dry run.

@@ -6,10 +6,10 @@ import { confirmAction, renderMessageField } from '../dialog.js';
 import { createElement } from '../dom.js';
 import { formatRowName } from '../format.js';
 import { reloadView } from '../navigation.js';
-import { quoteIdentifier, quoteText, quoteValue } from '../sql.js';
+import { quoteIdentifier, quoteStoredValue, quoteText, quoteValue } from '../sql.js';
 
 /**
- * Refuses text that SQL would round, or read as another date.
+ * Refuses text that SQL would round, or read as another date or as the ordinal of a member.
  * @param {TableColumn} column @param {string} text
  */
 function checkTypedValue({ name, type }, text) {
@@ -28,6 +28,9 @@ function checkTypedValue({ name, type }, text) {
   ];
   const [, pattern, description] = formats.find(([applies]) => applies) ?? [];
   if (text && pattern && !new RegExp(`^${pattern}$`).test(text)) throw new Error(`The value of ${name} must be ${description}.`);
+  if (['enum', 'set'].includes(baseType) && !Number.isNaN(Number(text)) && text && !type.includes(`'${text}'`)) {
+    throw new Error(`The value of ${name} must be a member of ${type}.`);
+  }
 }
 
 /** @type {Record<string, string>} */
@@ -56,7 +59,7 @@ export function confirmCorrection(conflict, rowTitle, table) {
   const initialTexts = inputs.map(({ value }) => value);
   // The text of a floating-point or JSON value does not compare equal to the value.
   const conditions = [...listCells(table.primary_key, conflict.row_key), ...cells.filter(({ column }) => !/^(float|double|json)/i.test(column.type))]
-    .map(({ column, value }) => `${quoteIdentifier(column.name)} ${value === null ? 'IS' : '='} ${quoteValue(column, value)}`);
+    .map(({ column, value }) => `${quoteIdentifier(column.name)} ${value === null ? 'IS' : '='} ${quoteStoredValue(column, value)}`);
 
   confirmAction({
     title: `Correct ${rowTitle}`,

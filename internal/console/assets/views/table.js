@@ -23,10 +23,11 @@ const maxSearchLength = 200;
  */
 function buildSelectStatement(table, { search, column }, page) {
   const conditions = [search && buildSearchCondition(table.columns.filter(({ name }) => !column || name === column), search), page?.condition].filter(Boolean);
+  const order = page?.order ?? table.primary_key.map(quoteIdentifier);
   return [
-    `SELECT ${table.columns.map(({ name }) => quoteIdentifier(name)).join(', ')} FROM ${quoteIdentifier(table.name)}`,
+    `SELECT ${[...table.columns.map(({ name }) => quoteIdentifier(name)), ...(page?.keyExpressions ?? [])].join(', ')} FROM ${quoteIdentifier(table.name)}`,
     conditions.length > 0 && `WHERE ${conditions.join(' AND ')}`,
-    table.primary_key.length > 0 && `ORDER BY ${table.primary_key.map((name) => quoteIdentifier(name) + (page?.isReversed ? ' DESC' : '')).join(', ')}`,
+    order.length > 0 && `ORDER BY ${order.join(', ')}`,
     page?.limit,
   ].filter(Boolean).join(' ');
 }
@@ -52,9 +53,10 @@ export async function renderTableView({ parameters, signal }) {
   const [sql, page] = [buildSelectStatement(table, parameters), buildPageClauses(table, parameters)];
   /** @type {{results: StatementResult[]}} */
   const { results: [result] } = await callAPI('POST', '/query', {
-    body: { database, branch, sql: buildSelectStatement(table, parameters, page), limit: pageSize }, signal,
+    body: { database, branch, sql: buildSelectStatement(table, parameters, page), limit: pageSize, read_only: true, hidden_keys: true }, signal,
   });
   const rows = (page.isReversed ? result.rows?.reverse() : result.rows) ?? [];
+  const columnCount = table.columns.length;
   const range = `${(offset + 1).toLocaleString()}–${(offset + rows.length).toLocaleString()}`;
   return [
     renderHeader(formatTableName(database, name), [formatCount(table.row_count, 'row'), branch && ` on branch ${branch}`],
@@ -67,7 +69,7 @@ export async function renderTableView({ parameters, signal }) {
       renderField('In column', renderSelect('column', [['', 'Any column'], ...table.columns.map((option) => [option.name, option.name])], column)),
       renderSubmitButton('Search', '')),
     rows.length === 0 ? renderEmptyState('No rows', search ? 'No row contains all of these words.' : 'There are no rows to show.') : [
-      renderRows(table, result, branch),
+      renderRows(table, { ...result, columns: result.columns?.slice(0, columnCount), rows: rows.map((row) => row.slice(0, columnCount)) }, branch),
       renderPagination(search ? `Matches ${range}` : `${range} of ${table.row_count.toLocaleString()}`,
         listPageLinks(table, parameters, rows, result.truncated ?? false)),
     ],
