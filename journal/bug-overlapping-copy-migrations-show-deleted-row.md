@@ -11,3 +11,4 @@ the replay of schema commits does not know their ancestry.
 **Test.** `internal/sim/testdata/copy_migrations`.
 
 **Cost.** It is part of semantics version 3. A run that never drops the old table extends the later runs back to its own start.
+A merge does not say which of its inserts came after the branch's migration, so one under a deleted key is hidden in a conflict too.

@@ -232,7 +232,19 @@ func (r *Row) IsCopyOfDeletedRow(copies []schema.Copy, source *schema.Table, ori
 				slices.ContainsFunc(original.ListDeletions(), func(dot causal.Dot) bool { return !copied.Seen.Covers(dot) && !source.Drop.Seen.Covers(dot) })
 		})
 	}
-	return len(presence) > 0 && !slices.ContainsFunc(presence, func(version Version) bool { return !isStaleCopy(version) })
+	return len(presence) > 0 && !slices.ContainsFunc(presence, func(version Version) bool {
+		return !isStaleCopy(version) || version.precedesDeletionOf(original, copies, source)
+	})
+}
+
+// precedesDeletionOf reports whether v, the presence of a copy, can belong to a migration that deleted original after copying it: a
+// deletion follows v in its epoch, or the run that contains v had seen one. The clock of a deletion does not survive collection.
+func (v *Version) precedesDeletionOf(original *Row, copies []schema.Copy, source *schema.Table) bool {
+	return slices.ContainsFunc(original.ListDeletions(), func(deletion causal.Dot) bool {
+		return deletion.Epoch == v.Dot.Epoch && deletion.Sequence >= v.Dot.Sequence || slices.ContainsFunc(copies, func(copied schema.Copy) bool {
+			return copied.Source == source.ID && copied.Seen.Covers(deletion) && v.Clock >= copied.LatestCreationClock && v.Clock <= copied.DropClock
+		})
+	})
 }
 
 // DeleteIntoConflict adds a step that deletes the shown row and supersedes nothing, so a delete conflict holds its values.

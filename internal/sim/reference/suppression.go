@@ -125,7 +125,19 @@ func isCopyOfDeletedRow(catalog *schema.Catalog, rows map[RowID]Row, id RowID) b
 					})
 			})
 	}
+	// A migration can delete the original after it has copied the row.
+	isMovedFrom := func(source commit.TableID, insert Version) bool {
+		return slices.ContainsFunc(rows[RowID{source, id.Key}][commit.PresenceColumn], func(version Version) bool {
+			deletion, clock := version.ID.Dot, insert.Writer.Clock
+			return IsEffectiveDeletion(version.Write) && (deletion.Epoch == insert.ID.Dot.Epoch && deletion.Sequence >= insert.ID.Dot.Sequence ||
+				slices.ContainsFunc(copies, func(copied schema.Copy) bool {
+					return copied.Source == source && copied.Seen.Covers(deletion) && copied.LatestCreationClock <= clock && clock <= copied.DropClock
+				}))
+		})
+	}
 	return len(presence) > 0 && slices.ContainsFunc(copies, func(copied schema.Copy) bool {
-		return !slices.ContainsFunc(presence, func(insert Version) bool { return !isCopiedFrom(copied.Source, insert) })
+		return !slices.ContainsFunc(presence, func(insert Version) bool {
+			return !isCopiedFrom(copied.Source, insert) || isMovedFrom(copied.Source, insert)
+		})
 	})
 }
