@@ -70,3 +70,13 @@ func TestUpsertOfJSONNumberTypeSetsTheUpdateTime(t *testing.T) {
 	session.execute("INSERT INTO t (id, data) VALUES (1, '[1.0]'), (2, '[ 1 ]') ON DUPLICATE KEY UPDATE data = VALUES(data)")
 	session.requireRows("SELECT data, at > '2001-01-01' FROM t ORDER BY id", "[1.0] 1", "[1] 0")
 }
+
+// The expected rows are those of MariaDB 10.11.
+func TestCharKeepsItsCharacterSet(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (code INT, letter TEXT AS (CHAR(code USING latin1))); INSERT INTO t (code) VALUES (233)")
+	session.requireRows("SELECT letter, CHAR(code USING latin1), CHAR(233 USING utf16), HEX(CHAR(code USING utf32)) FROM t", "é é é 000000E9")
+	session.requireRows("SELECT LOWER(CHAR(code - 168 USING utf8mb4)), CHAR(code USING utf8mb4), HEX(CHAR(code USING binary)) FROM t", "a NULL E9")
+	session.requireRows("SELECT CHAR(65, NULL, 66 USING utf16)", "AB")
+	session.requireError("SELECT CHAR(65 USING ucs2)", 1235)
+}

@@ -71,6 +71,8 @@ func correctNode(node any) any {
 				argument.Expr = expandAverage(argument.Expr)
 			}
 		}
+	case *sqlparser.CharExpr:
+		return injectDecodedChar(node)
 	case *sqlparser.ConvertUsingExpr:
 		// go-mysql-server leaves a binary operand binary, and takes any other that is no string as empty.
 		if !strings.EqualFold(node.Type, "binary") {
