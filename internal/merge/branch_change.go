@@ -171,7 +171,8 @@ func (c *BranchChange) isCellChanged(column *schema.Column) bool {
 	}
 	// A refresh can have put the branch's value beside an equal one of the node, which the node can still revert.
 	isRefreshed := slices.ContainsFunc(c.ListAdded(column.ID), func(version Version) bool { return version.Kind == commit.KindMerge })
-	return isRefreshed || c.Before.IsShown() != c.After.IsShown() || c.isAnotherRow() || !c.hasSameValues(column) ||
+	opensDropConflict := column.Drop != nil && c.After.hasColumnDropConflict(column) && !c.Before.hasColumnDropConflict(column)
+	return isRefreshed || opensDropConflict || c.Before.IsShown() != c.After.IsShown() || c.isAnotherRow() || !c.hasSameValues(column) ||
 		column.Group != "" && slices.ContainsFunc(c.Table.Columns, func(member *schema.Column) bool {
 			return member.Group == column.Group && !c.hasSameValues(member)
 		})
