@@ -8,6 +8,6 @@ the same migration. The new table showed the deleted row, with no conflict. A va
 **Fix.** The branch's drop itself says that it has seen its own commit (`Change.SeesOwnCommit`). Concurrent drops cover only what all of them had seen, so the
 deletion is in a conflict and hides the stale copy. A merge still uses an acceptance if its branch restored a dropped object and dropped it again, since it then has no drop.
 
-**Test.** The last three scenarios of `internal/sim/testdata/branch_drops`.
+**Test.** The copy migrations in `internal/sim/testdata/branch_drops`.
 
 **Cost.** An optional field of a drop, in format 3. Speed was not measured.

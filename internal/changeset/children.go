@@ -58,13 +58,22 @@ func (p *Plan) isRemovedWith(parent, child *plannedRow, key *schema.ForeignKey) 
 // keepChildren makes pending what the removal of parent, which stays shown under its key or another, did to its children. It
 // returns the changed children.
 func (p *Plan) keepChildren(parent *plannedRow, planners *rowPlanners) (kept []*plannedRow, err error) {
-	referenced, err := p.listReferencedByMovedRow(parent)
-	if parent.isRemovalPending && parent.referenced != nil {
-		referenced = append(referenced, parent.referenced)
+	if kept, err = p.keepChildrenByKeys(parent, parent.table, parent.referenced, planners); err != nil {
+		return nil, err
+	}
+	children, err := p.keepChildrenByDroppedKeys(parent, planners)
+	return append(kept, children...), err
+}
+
+// keepChildrenByKeys is keepChildren for table.ReferencedBy, to which ownReferenced, the values of parent, is parallel.
+func (p *Plan) keepChildrenByKeys(parent *plannedRow, table *schema.Table, ownReferenced []string, planners *rowPlanners) (kept []*plannedRow, _ error) {
+	referenced, err := p.listReferencedByMovedRow(parent, table)
+	if parent.isRemovalPending && ownReferenced != nil {
+		referenced = append(referenced, ownReferenced)
 	}
 	for index := 0; index < len(referenced) && err == nil; index++ {
 		var children []*plannedRow
-		children, err = p.keepChildrenOf(parent, referenced[index], planners)
+		children, err = p.keepChildrenOf(parent, table.ReferencedBy, referenced[index], planners)
 		kept = append(kept, children...)
 	}
 	return kept, err
@@ -72,11 +81,11 @@ func (p *Plan) keepChildren(parent *plannedRow, planners *rowPlanners) (kept []*
 
 // listReferencedByMovedRow returns a plannedRow.referenced for each key that the row has which left the key of parent, unless
 // the plan removes it there.
-func (p *Plan) listReferencedByMovedRow(parent *plannedRow) (referenced [][]string, err error) {
-	if !parent.isMovedRowKept {
+func (p *Plan) listReferencedByMovedRow(parent *plannedRow, table *schema.Table) (referenced [][]string, err error) {
+	if !parent.isMovedRowKept || len(table.ReferencedBy) == 0 {
 		return nil, nil
 	}
-	planner := p.newRowPlanner(parent.table)
+	planner := p.newRowPlanner(table)
 	defer planner.close(&err)
 	stored, err := planner.rows.GetRow(parent.Key)
 	if err != nil {
@@ -95,7 +104,7 @@ func (p *Plan) listReferencedByMovedRow(parent *plannedRow) (referenced [][]stri
 		if err != nil {
 			return nil, err
 		}
-		values, err := planner.projection.GetValues(parent.table, []byte(key), moved)
+		values, err := planner.projection.GetValues(table, []byte(key), moved)
 		if err != nil {
 			return nil, err
 		} else if values != nil {
@@ -105,9 +114,9 @@ func (p *Plan) listReferencedByMovedRow(parent *plannedRow) (referenced [][]stri
 	return referenced, err
 }
 
-// keepChildrenOf is keepChildren for the children of referenced, which is parallel to the foreign keys that refer to parent.
-func (p *Plan) keepChildrenOf(parent *plannedRow, referenced []string, planners *rowPlanners) (kept []*plannedRow, err error) {
-	for keyIndex, key := range parent.table.ReferencedBy {
+// keepChildrenOf is keepChildren for the children of referenced, which is parallel to keys.
+func (p *Plan) keepChildrenOf(parent *plannedRow, keys []*schema.ForeignKey, referenced []string, planners *rowPlanners) (kept []*plannedRow, err error) {
+	for keyIndex, key := range keys {
 		if referenced[keyIndex] == "" {
 			continue
 		}
@@ -134,8 +143,7 @@ func (p *Plan) restrictChild(parent, child *plannedRow, key *schema.ForeignKey) 
 	if (child.isDeleted() && !child.isMoved || child.isReplaced) && !child.limits.KeepsShown {
 		isKept, err = p.isRemovedWith(parent, child, nil)
 		child.limits.KeepsShown = isKept
-	} else if index := slices.Index(child.table.ForeignKeys, key); child.isShown && index >= 0 && child.references[index] == "" &&
-		!slices.Contains(child.limits.KeptColumns, key.Columns[0].ID) {
+	} else if child.isShown && child.clearsReference(key) && !slices.Contains(child.limits.KeptColumns, key.Columns[0].ID) {
 		if isKept, err = p.isRemovedWith(parent, child, key); isKept {
 			for _, column := range key.Columns {
 				child.limits.KeptColumns = append(child.limits.KeptColumns, column.ID)

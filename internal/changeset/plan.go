@@ -43,6 +43,8 @@ type Plan struct {
 	set    *ChangeSet
 	view   *store.View
 	chunks []plannedChunk
+	// droppedReferences is the result of findDroppedReferences.
+	droppedReferences map[commit.TableID]*schema.Table
 	// operationBytes is the size of the rows' operations.
 	operationBytes atomic.Int64
 }
@@ -79,7 +81,7 @@ func (r *plannedRow) isDeleted() bool { return r.wasShown && !r.isShown }
 
 // BuildPlan applies the change set to the rows of view.
 func (s *ChangeSet) BuildPlan(ctx context.Context, view *store.View) (*Plan, error) {
-	plan := &Plan{set: s, view: view, chunks: make([]plannedChunk, len(s.Chunks))}
+	plan := &Plan{set: s, view: view, chunks: make([]plannedChunk, len(s.Chunks)), droppedReferences: s.findDroppedReferences(view)}
 	err := concurrent.RunOnAllCores(ctx, len(s.Chunks), func(index int) (err error) {
 		chunk := s.Chunks[index]
 		planner := plan.newRowPlanner(s.Tables[chunk.Table])
@@ -183,7 +185,7 @@ func (p *rowPlanner) planRow(row *plannedRow) error {
 	row.isMoved, row.isRemovalPending = isMove(p.draft.GetRow()), row.wasShown && p.draft.IsRemovalPending()
 	row.isReplaced = row.wasShown && row.isShown && p.draft.GetRow().GetGeneration() != stored.GetGeneration() &&
 		p.draft.GetRow().Versions[0].GetOwnMove() == nil
-	row.isMovedRowKept = len(p.table.ReferencedBy) > 0 && p.draft.IsMovedRowKept()
+	row.isMovedRowKept = (len(p.table.ReferencedBy) > 0 || p.plan.droppedReferences[p.table.ID] != nil) && p.draft.IsMovedRowKept()
 	if p.draft.BuildOperation(&p.operation) {
 		highest := p.operation.Writes[0]
 		row.removesRow = !row.isShown && highest.Column == commit.PresenceColumn && highest.Priority != commit.Pending ||
