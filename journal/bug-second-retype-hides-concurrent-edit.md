@@ -9,6 +9,8 @@ conversion of the old value outranked that of an edit. A branch's edit lost to a
 conversion of the value that its branch replaced. Keeping the priority of the converted value was rejected: both values are usually direct, and a
 conversion would outrank every merge.
 
+The core tester, a model, then saw a branch's write of a group undo the conversion of another of its columns. Such a write now stays in a conflict.
+
 **Test.** `internal/sim/testdata/retypes`.
 
 **Cost.** It is part of semantics version 3. A converted cell stores 17 more bytes. Speed was not measured.

@@ -187,7 +187,10 @@ func (c *BranchChange) changesCell(id commit.ColumnID) bool {
 // branch's own values from earlier merges. Such a merge can also have rewritten another author's losing version.
 func (c *BranchChange) relate(version *Version) relation {
 	if before := c.Before.GetRegister(version.Column); !c.State.Held.Covers(version.Dot) && version.isConversionOfShown(before) {
-		return relationExpected
+		// A group's write repeats its unchanged values without their conversions.
+		if column := FindColumn(c.Table, version.Column); column != nil && (column.Group == "" || !c.After.IsShown()) {
+			return relationExpected
+		}
 	}
 	dot := version.Dot
 	if c.State.MergeCommits[dot] || version.isDrafted() || c.State.ForeignMerges[dot] && c.hasMergedValue(version) {
