@@ -126,6 +126,7 @@ func (r restorer) ReattachChild(key *schema.ForeignKey, childKey []byte, expecte
 		after[position] = prior[position]
 	}
 	child.draft.Write(before, after)
+	child.draft.SupersedeEqualValues()
 	return nil
 }
 

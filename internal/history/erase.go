@@ -59,7 +59,7 @@ func (e *erasure) addTable(ctx context.Context, transaction *store.Transaction, 
 	var draft merge.Draft
 	var operation commit.Operation
 	var clearedColumns []*schema.Column
-	earlierCount := e.operationCount
+	earlierCount, hasTombstones := e.operationCount, false
 	isHeld, err := findSuppressedRowsInConflict(transaction.GetView(), table)
 	if err != nil {
 		return err
@@ -70,6 +70,7 @@ func (e *erasure) addTable(ctx context.Context, transaction *store.Transaction, 
 		}
 		if draft.Reset(table, row, commit.KindWrite); table.Drop != nil {
 			draft.EraseRow()
+			hasTombstones = hasTombstones || row.IsDeleted() && (row.History.GetSize() > 0 || row.History.HasArchive)
 		} else {
 			for _, column := range table.DroppedColumns {
 				if draft.EraseColumn(column) && !slices.Contains(clearedColumns, column) {
@@ -83,8 +84,8 @@ func (e *erasure) addTable(ctx context.Context, transaction *store.Transaction, 
 		}
 		return ctx.Err()
 	})
-	// Otherwise each deletion and NULL would be a write that the drop had not seen.
-	if table.Drop != nil && e.operationCount > earlierCount {
+	// Otherwise each deletion and NULL would be a write that the drop had not seen, and a parent's restore could return a tombstone's values.
+	if table.Drop != nil && (e.operationCount > earlierCount || hasTombstones && !transaction.GetCatalog().IsErased(table)) {
 		err = cmp.Or(err, transaction.ChangeSchema(schema.EraseDropped(table.ID, 0)))
 	}
 	for _, column := range clearedColumns {

@@ -153,8 +153,10 @@ func (d *Draft) markResolvedValue(version *Version) {
 
 // getInsertMark returns the mark of an update whose author had seen no insert of the row but v. A column's version has no
 // other use for sourceSubject.
-func (v *Version) getInsertMark() commit.Mark {
-	return commit.Mark{Subject: sourceSubject, Identity: hashNonzero(causal.AppendDot(make([]byte, 0, 32), v.Dot))}
+func (v *Version) getInsertMark() commit.Mark { return getCommitMark(v.Dot) }
+
+func getCommitMark(dot causal.Dot) commit.Mark {
+	return commit.Mark{Subject: sourceSubject, Identity: hashNonzero(causal.AppendDot(make([]byte, 0, 32), dot))}
 }
 
 // belongsToInsert reports whether v, a column's version, has the value of insert, or replaces that without having seen another insert.

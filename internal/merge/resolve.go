@@ -149,3 +149,15 @@ func (d *Draft) Write(before, after []value.Value) {
 	BuildWrite(&operation, d.table, &d.row, before, after)
 	d.row.Apply(&operation, d.stamp)
 }
+
+// SupersedeEqualValues follows Write. It supersedes the other versions with a written value, so that a revert hides them again. It
+// skips groups, whose losing writes stay whole.
+func (d *Draft) SupersedeEqualValues() {
+	written := slices.DeleteFunc(slices.Clone(d.row.Versions), func(version Version) bool { return version.Dot != d.stamp.Dot })
+	d.supersede(func(version *Version) bool {
+		position := d.table.GetPosition(version.Column)
+		return position >= 0 && d.table.Columns[position].Group == "" && version.Dot != d.stamp.Dot && slices.ContainsFunc(written, func(own Version) bool {
+			return own.Column == version.Column && own.Generation == version.Generation && slices.Equal(own.Value, version.Value)
+		})
+	})
+}

@@ -150,7 +150,8 @@ func (d *Draft) restoreRow(target *Effect, presence Version) {
 		d.resumeGeneration(presence.Generation)
 	}
 	presence.Marks = commit.NewMarks(target.Superseded.getKeyMarks().SetIdentity(target.Superseded.GetIdentity(target.key), target.key, d.generation))
-	presence.Marks = commit.NewMarks(append(presence.getMarks(), slices.DeleteFunc(slices.Clone(target.Superseded.Versions[0].getMarks()), isReferenceMark)...))
+	presence.Marks = commit.NewMarks(slices.Concat(presence.getMarks(), target.markReturningRevert(d.table),
+		slices.DeleteFunc(slices.Clone(target.Superseded.Versions[0].getMarks()), isReferenceMark)))
 	d.rewrite(presence, commit.Derived)
 	d.rewriteEqualInserts(target, &presence)
 	d.reopenSpellingConflict(target)

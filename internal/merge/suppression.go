@@ -186,13 +186,25 @@ func (v *Version) listDepartedSources() (sources ReferenceMarks, destination []b
 }
 
 // isArrivalOf reports whether r is shown, and only the row that move took away holds its key: each write of its presence
-// has one of the marks sources or, if isDestination is true, is of the commit of move.
+// has one of the marks sources or, if isDestination is true, is of the commit of move or has its mark.
 func (r *Row) isArrivalOf(move *Version, sources ReferenceMarks, isDestination bool) bool {
 	arrivals := r.listArrivals()
 	return r.IsShown() && len(arrivals) > 0 && !slices.ContainsFunc(arrivals, func(version Version) bool {
 		hasSource := slices.ContainsFunc(version.getMarks(), func(mark commit.Mark) bool { return slices.Contains(sources, mark) })
-		return !hasSource && (!isDestination || version.Dot != move.Dot && version.GetOrigin() != move.GetOrigin())
+		return !hasSource && (!isDestination || version.Dot != move.Dot && version.GetOrigin() != move.GetOrigin() &&
+			!slices.Contains(version.getMarks(), getCommitMark(move.GetOrigin())))
 	})
+}
+
+// markReturningRevert returns the mark of the revert that wrote the presence of a suppressed row, over which e inserted another. If
+// that revert undid a key update, nothing else ties the row to the key that suppresses it.
+func (e *Effect) markReturningRevert(table *schema.Table) ReferenceMarks {
+	presence := &e.Superseded.Versions[0]
+	if !e.IsReplacement() || presence.Kind != commit.KindRevert || len(presence.getMarks().SelectSubject(sourceSubject)) > maxSourceCount+1 ||
+		slices.ContainsFunc(e.Superseded.Versions, func(version Version) bool { return table.GetPosition(version.Column) >= 0 }) {
+		return nil
+	}
+	return ReferenceMarks{getCommitMark(presence.Dot)}
 }
 
 // chooseMoveRecord returns the record for a SQL write of the presence. The write removes the row or follows its removal, so

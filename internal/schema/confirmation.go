@@ -21,6 +21,13 @@ func (c *Conflict) NeedsHistory() bool {
 	return errors.Is(c.cause, concurrentRestoreErrors[KindEraseDropped])
 }
 
+// IsErased reports whether table is dropped, and an EraseDropped of that drop is in effect.
+func (c *Catalog) IsErased(table *Table) bool {
+	return table.Drop != nil && slices.ContainsFunc(c.state.tables[table.ID].confirmations, func(confirmation Conflict) bool {
+		return confirmation.column == 0 && confirmation.NeedsHistory() && table.Drop.Accepted.Covers(confirmation.Commit)
+	})
+}
+
 // confirmDrop remembers the Conflict that a concurrent restore opens, and returns its cause if one came first.
 func (e *editor) confirmDrop(table *tableState, change *Change) error {
 	table.acceptDrop(change.Column, e.dot)

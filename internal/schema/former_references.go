@@ -10,10 +10,13 @@ import (
 )
 
 // ListFormerReferences returns the foreign keys to parent that are not in its ReferencedBy, because they, their table or parent
-// are dropped. Their indexes have only Positions, and no entries.
+// are dropped. Their indexes have only Positions, and no entries. It omits those of erased tables.
 func (c *Catalog) ListFormerReferences(parent *Table) (keys []*ForeignKey) {
 	for _, id := range slices.Sorted(maps.Keys(c.Tables)) {
 		child := c.Tables[id]
+		if c.IsErased(child) {
+			continue
+		}
 		// Of the keys between the same columns, the one that lasted longest is listed.
 		for _, declared := range slices.SortedStableFunc(slices.Values(c.state.tables[id].foreignKeys), compareLatestDropFirst) {
 			if declared.definition.ParentID != parent.ID {
