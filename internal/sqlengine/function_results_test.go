@@ -80,3 +80,17 @@ func TestCharKeepsItsCharacterSet(t *testing.T) {
 	session.requireRows("SELECT CHAR(65, NULL, 66 USING utf16)", "AB")
 	session.requireError("SELECT CHAR(65 USING ucs2)", 1235)
 }
+
+// The expected rows are those of MariaDB 10.11.
+func TestConstantQuotientKeepsItsDigitsInAFilter(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (n INT PRIMARY KEY, d DOUBLE(9,2)); INSERT INTO t VALUES (10, 10)")
+	for _, condition := range []string{
+		"n = 10 / 3 * 3", "d = 10 / 3 * 3", "n * 2 = 10 / 3 * 2 * 3", "n * (1 / 3) = 3.3333", "ROUND(n / 3, 6) = ROUND(10 / 3, 6)", "n = -(10 / 3) * -3",
+		"n NOT IN (10 / 3 * 3, 5)", "n * 1e0 / 3 < 10 / 3 + 0.00001", "n * 0.33331e0 < 10 / 3", "n * 0.333331e0 < 10 / 3",
+	} {
+		for range 5 { // a plan is reused after a few executions
+			session.requireRows("SELECT n FROM t WHERE "+condition, "10")
+		}
+	}
+}

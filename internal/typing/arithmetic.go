@@ -53,6 +53,46 @@ func KeepDigits(operand sql.Expression) sql.Expression {
 	}
 }
 
+// FoldDecimalOperands replaces each aligned DECIMAL arithmetic of literals, in which parent would see more digits than its type has,
+// by a literal with those digits. go-mysql-server would fold 10 / 3 * 3 to 9.9999. It returns nil for no change.
+func FoldDecimalOperands(ctx *sql.Context, parent sql.Expression) sql.Expression {
+	switch parent := parent.(type) {
+	case *expression.Arithmetic, *expression.Div, *expression.IntDiv, *expression.Mod, *expression.UnaryMinus:
+	case *correctedCall:
+		if getParameter(parent.parameters, 0) != 'n' {
+			return nil
+		}
+	case *expression.InTuple:
+		if list, isList := parent.Right().(expression.Tuple); isList && len(list) > 1 {
+			if folded := foldDecimalChildren(ctx, list); folded != nil {
+				return expression.NewInTuple(parent.Left(), folded)
+			}
+		}
+		return nil
+	case expression.Comparer:
+		if !types.IsFloat(parent.Left().Type(ctx)) && !types.IsFloat(parent.Right().Type(ctx)) {
+			return nil
+		}
+	default:
+		return nil
+	}
+	return foldDecimalChildren(ctx, parent)
+}
+
+func foldDecimalChildren(ctx *sql.Context, parent sql.Expression) sql.Expression {
+	return convertChildren(ctx, parent, func(_ int, operand sql.Expression) sql.Expression {
+		computed, isArithmetic := operand.(*arithmetic)
+		if !isArithmetic || !types.IsDecimal(computed.resultType) || slices.ContainsFunc(computed.Children(), func(child sql.Expression) bool { return !IsLiteral(child) }) {
+			return operand
+		}
+		folded, err := KeepDigits(operand).Eval(ctx, nil)
+		if err != nil { // the execution reports it
+			return operand
+		}
+		return expression.NewLiteral(folded, computed.resultType)
+	})
+}
+
 // isUnsigned follows MySQL. go-mysql-server gives a literal or parameter such as 200 an unsigned type; MySQL does only
 // above the signed range.
 func isUnsigned(ctx *sql.Context, operand sql.Expression) bool {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -51,6 +52,11 @@ func roundComparedFloats(ctx *sql.Context, comparison sql.Expression, columns Fl
 		}
 	}
 	return convertChildren(ctx, comparison, func(index int, operand sql.Expression) sql.Expression {
+		if literal, isLiteral := operand.(*expression.Literal); isLiteral { // FoldDecimalOperands leaves it more digits than scale
+			if exact, isDecimal := literal.Value().(*apd.Decimal); isDecimal && int(-exact.Exponent) > scale {
+				operand = expression.NewLiteral(RoundDecimal(exact, scale, apd.RoundHalfUp), literal.Type(ctx))
+			}
+		}
 		switch other := operands[1-index]; {
 		case IsLiteral(operand) && hasType(1-index, types.Float32):
 			return narrowLiteral(ctx, operand, GetFloatScale(ctx, other, columns.GetScale))

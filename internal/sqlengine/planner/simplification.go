@@ -80,6 +80,10 @@ func protectExpression(ctx *sql.Context, candidate sql.Expression) (sql.Expressi
 			return protected, transform.NewTree, nil
 		}
 	}
+	if folded := typing.FoldDecimalOperands(ctx, candidate); folded != nil {
+		protected, _, err := protectExpression(ctx, folded)
+		return protected, transform.NewTree, err
+	}
 	if _, isRange := candidate.(*expression.Between); !isRange && readsInput(candidate) {
 		return candidate, transform.SameTree, nil
 	}
