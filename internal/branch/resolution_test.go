@@ -129,3 +129,28 @@ func TestMergeDeliversDropConflictOfUnchangedValue(t *testing.T) {
 		require.Equal(t, expected, node.DescribeConflicts())
 	})
 }
+
+func TestDeletionOfDroppedValueInDeletedRowMerges(t *testing.T) {
+	runWithAndWithoutRefresh(t, "delete", func(t *testing.T, refresh func(testManager)) {
+		node, laptop := newSyncedPair(t, "CREATE TABLE patients (id INT PRIMARY KEY, phone TEXT, name TEXT)",
+			func(w *storetest.Writer) { w.Insert("patients", 1, "1", "Ann") })
+		node.ChangeSchema("ALTER TABLE patients DROP COLUMN phone")
+		ht.Update(laptop, "patients", 1, "phone", "2")
+		ht.Sync(t, node, laptop)
+		node.Write(func(w *storetest.Writer) { w.Remove("patients", 1) })
+		conflicts := []string{"schema patients 1"}
+		require.Equal(t, conflicts, node.DescribeConflicts())
+
+		manager := openTestManager(t, node)
+		manager.create("work")
+		manager.useBranch("work", func(branch *storetest.Node) {
+			require.NoError(t, resolveFirstConflict(t, branch, conflict.ActionDelete))
+		})
+		refresh(manager)
+		merged := manager.merge("work")
+		require.Empty(t, node.DescribeConflicts())
+		ht.Revert(t, node, merged.Commit)
+		require.Equal(t, conflicts, node.DescribeConflicts())
+		require.Empty(t, node.ListRows("patients"))
+	})
+}

@@ -40,6 +40,8 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		d.mergeNewRow(change, isReplacement)
 	case change.closesDeleteConflict() && d.row.IsShown() == isShown && d.row.hasPresenceConflict(d.table):
 		d.mergeKeptPresence(change)
+	case change.discardsDroppedValues() && d.row.IsDeleted():
+		d.mergeKeptPresence(change)
 	default:
 		d.supersedeExpected(change.changesCell)
 		d.writeBranchCells(change, d.row.IsDeleted())
@@ -123,7 +125,7 @@ func (d *Draft) mergeKeptPresence(change *BranchChange) {
 		presence = d.row.Versions[0].Value
 	}
 	d.supersedeExpected(func(id commit.ColumnID) bool {
-		return !isColumn(id) || isDeleted && d.table.GetPosition(id) >= 0 || change.changesCell(id)
+		return !isColumn(id) || isDeleted && d.table.GetPosition(id) >= 0 || change.changesCell(id) || change.discardsDroppedValue(id)
 	})
 	d.writePresence(presence, isDeleted, commit.Derived)
 	d.writeBranchCells(change, isDeleted)

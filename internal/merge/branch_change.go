@@ -88,7 +88,8 @@ func (c *BranchChange) ListChangedColumns() []*schema.Column {
 // IsEmpty reports whether the change has no value, deletion or conflict to deliver.
 func (c *BranchChange) IsEmpty() bool {
 	return c.isDiscarded() || c.Before.IsShown() == c.After.IsShown() && !c.isReplacement() && !c.changesKeyWrites() &&
-		!c.HasConflictingPresence() && !c.RepeatsDeletion() && !c.closesDeleteConflict() && len(c.ListChangedColumns()) == 0 && !c.changesAcceptedParents()
+		!c.HasConflictingPresence() && !c.RepeatsDeletion() && !c.closesDeleteConflict() && !c.discardsDroppedValues() &&
+		len(c.ListChangedColumns()) == 0 && !c.changesAcceptedParents()
 }
 
 // RepeatsDeletion reports whether a refresh put the branch's deletion beside that of the node.
@@ -101,6 +102,18 @@ func (c *BranchChange) RepeatsDeletion() bool {
 func (c *BranchChange) closesDeleteConflict() bool {
 	return len(c.Before.Versions) > 0 && c.Before.IsShown() == c.After.IsShown() && !c.isReplacement() &&
 		c.Before.hasPresenceConflict(c.Table) && !c.After.hasPresenceConflict(c.Table)
+}
+
+// discardsDroppedValues reports whether discardsDroppedValue is true for any column.
+func (c *BranchChange) discardsDroppedValues() bool {
+	return slices.ContainsFunc(c.Table.DroppedColumns, func(column *schema.Column) bool { return c.discardsDroppedValue(column.ID) })
+}
+
+// discardsDroppedValue reports whether the branch closed the schema conflict of a deleted row by removing its values in the dropped column id.
+func (c *BranchChange) discardsDroppedValue(id commit.ColumnID) bool {
+	column := FindColumn(c.Table, id)
+	return column != nil && column.Drop != nil && c.Before.IsDeleted() && c.After.IsDeleted() &&
+		len(c.After.GetRegister(id)) == 0 && c.Before.hasColumnDropConflict(column)
 }
 
 // isDiscarded reports whether the branch dropped the table after the change, and DeliveredDrops lacks it. If the drop came with a refresh instead,
