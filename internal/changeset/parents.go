@@ -51,7 +51,7 @@ func (p *Plan) keepRelatedRows(ctx context.Context, planners *rowPlanners) (err 
 		for _, row := range rows {
 			for index, reference := range row.references {
 				key := row.table.ForeignKeys[index]
-				if target := (referenceTarget{key.ParentIndex, reference}); deleted[target] != nil && !row.isOlderChild[index] {
+				if target := (referenceTarget{key.ParentIndex, reference}); deleted[target] != nil && !row.isOlderChild[index] && !row.wasOrphanBefore(index, deleted[target]) {
 					hasOtherParent, readErr := p.hasOtherParent(key, reference, row.Key)
 					if err = errors.Join(err, readErr); !hasOtherParent {
 						required = append(required, target)
@@ -84,6 +84,14 @@ func (p *Plan) keepRelatedRows(ctx context.Context, planners *rowPlanners) (err 
 		addRows(kept...)
 	}
 	return err
+}
+
+// wasOrphanBefore reports whether the reverted insert of parents adopted the row by the foreign key at index. The row returns to its
+// foreign_key conflict, and does not keep them.
+func (r *plannedRow) wasOrphanBefore(index int, parents []*plannedRow) bool {
+	return r.adopters != nil && !slices.ContainsFunc(parents, func(parent *plannedRow) bool {
+		return parent.Operations[len(parent.Operations)-1].Header.Dot != r.adopters[index]
+	})
 }
 
 // hasOtherParent reports whether the view's child at childKey was written for another row than the one that holds reference, which the

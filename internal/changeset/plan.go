@@ -75,6 +75,8 @@ type plannedRow struct {
 	// isOlderChild is parallel to references. It is true if the change set only withdraws pending versions that a resolution gave the
 	// row, and the reference is older than ChangeSet.MinChildClock.
 	isOlderChild []bool
+	// adopters is nil, or parallel to references. It holds the reverted commit that only made the row accept a parent, if the reference is older.
+	adopters []causal.Dot
 }
 
 func (r *plannedRow) isDeleted() bool { return r.wasShown && !r.isShown }
@@ -213,6 +215,9 @@ func (p *rowPlanner) recordReferences(row *plannedRow, stored *merge.Row) error 
 			row.references[index] = cascade.EncodeReference(key, after)
 			row.isOlderChild[index] = isProposal && cascade.GetReferenceVersion(key, stored).Clock < p.plan.set.MinChildClock
 		}
+		if p.plan.set.Kind == commit.KindRevert && row.wasShown {
+			p.recordAdopters(row, stored)
+		}
 		row.referencedAfter = p.encodeReferenced(after)
 	}
 	if row.referenced = row.referencedAfter; err == nil && row.wasShown && len(p.table.ReferencedBy) > 0 {
@@ -222,6 +227,20 @@ func (p *rowPlanner) recordReferences(row *plannedRow, stored *merge.Row) error 
 		}
 	}
 	return err
+}
+
+func (p *rowPlanner) recordAdopters(row *plannedRow, stored *merge.Row) {
+	if len(p.table.ForeignKeys) == 0 || !stored.HasReferenceMarks() {
+		return
+	}
+	if adoption := row.findAdoption(); adoption != nil {
+		row.adopters = make([]causal.Dot, len(p.table.ForeignKeys))
+		for index, key := range p.table.ForeignKeys {
+			if cascade.GetReferenceVersion(key, stored).Clock < adoption.Clock {
+				row.adopters[index] = adoption.Dot
+			}
+		}
+	}
 }
 
 func (p *rowPlanner) encodeReferenced(values []value.Value) (referenced []string) {

@@ -36,6 +36,18 @@ func (r *Row) hasOnlyProposals() bool {
 	})
 }
 
+// findAdoption returns the header of the row's only operation, if that is a transaction's and only accepted parents.
+func (r *Row) findAdoption() *commit.Header {
+	var operation commit.Operation
+	if len(r.Operations) != 1 || r.Operations[0].Header.Kind != commit.KindWrite || r.Operations[0].Decode(&operation) != nil ||
+		slices.ContainsFunc(operation.Writes, func(write commit.Write) bool {
+			return write.Column != commit.PresenceColumn || write.Priority != commit.Pending
+		}) {
+		return nil
+	}
+	return r.Operations[0].Header
+}
+
 // EncodedOperation is one commit's operation on a Row.
 type EncodedOperation struct {
 	Header   *commit.Header
