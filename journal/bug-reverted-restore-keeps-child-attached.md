@@ -5,8 +5,8 @@ to it. After `restore` and its revert, the child referred to the hidden parent, 
 
 **Cause.** The restore wrote the new key beside the cascade's equal version. The revert took that version for one that had been shown.
 
-**Fix.** The restore supersedes such a version, so its revert writes both back in their ranks. A reference in a column group is left as it was, because a
-losing write of a group must stay whole.
+**Fix.** The restore supersedes such a version, so its revert writes both back in their ranks. A write of a column group is superseded only if all of its
+values are equal, because it must stay whole.
 
 **Test.** `internal/sim/testdata/reverts_of_suppressed_rows`.
 

@@ -150,14 +150,20 @@ func (d *Draft) Write(before, after []value.Value) {
 	d.row.Apply(&operation, d.stamp)
 }
 
-// SupersedeEqualValues follows Write. It supersedes the other versions with a written value, so that a revert hides them again. It
-// skips groups, whose losing writes stay whole.
+// SupersedeEqualValues follows Write. It supersedes the other versions with a written value, so that a revert hides them again. A
+// write of a group stays whole unless all of its values are equal.
 func (d *Draft) SupersedeEqualValues() {
-	written := slices.DeleteFunc(slices.Clone(d.row.Versions), func(version Version) bool { return version.Dot != d.stamp.Dot })
+	versions := slices.Clone(d.row.Versions)
+	isRepeated := func(version *Version) bool {
+		return slices.ContainsFunc(versions, func(own Version) bool {
+			return own.Dot == d.stamp.Dot && own.Column == version.Column && own.Generation == version.Generation && slices.Equal(own.Value, version.Value)
+		})
+	}
 	d.supersede(func(version *Version) bool {
 		position := d.table.GetPosition(version.Column)
-		return position >= 0 && d.table.Columns[position].Group == "" && version.Dot != d.stamp.Dot && slices.ContainsFunc(written, func(own Version) bool {
-			return own.Column == version.Column && own.Generation == version.Generation && slices.Equal(own.Value, version.Value)
+		return position >= 0 && version.Dot != d.stamp.Dot && isRepeated(version) && !slices.ContainsFunc(versions, func(member Version) bool {
+			other := d.table.GetPosition(member.Column)
+			return other >= 0 && member.GetID() == version.GetID() && isInGroupOf(d.table.Columns[other], d.table.Columns[position]) && !isRepeated(&member)
 		})
 	})
 }
