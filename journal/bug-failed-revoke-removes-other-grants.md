@@ -9,3 +9,6 @@ Found by the operator tester, a model. A `REVOKE` that failed with error 1141 fo
 **Test.** `TestFailedRevokeChangesNothing` and `TestRevokeIfExistsRemovesUnreceivedGrant`.
 
 **Cost.** A `REVOKE` that fails leaves an unreceived grant in place.
+
+A reviewer, a model, who did not write the change, confirmed the replacement of the test that expected a failed `REVOKE` to commit, because a failed
+statement must change nothing, and the old assertion still runs for `REVOKE IF EXISTS`.

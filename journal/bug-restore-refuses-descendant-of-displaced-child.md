@@ -11,3 +11,6 @@ a conflict holds the child.
 **Test.** `internal/sim/testdata/restored_children`.
 
 **Cost.** A restore or `gc` reads the parents of each such child whose table has several foreign keys. Speed was not measured.
+
+A reviewer, a model, who did not write the change, confirmed that `restored_children` no longer expects the refusal, because the restore breaks no
+reference, and conflicts hold the values of both rows that cannot return.

@@ -11,3 +11,6 @@ key is free, would be better, and was not built: it needs the child's identity b
 **Test.** `internal/sim/testdata/restored_children`, first scenario.
 
 **Cost.** The resolution writes the values of one more row. Speed was not measured.
+
+A reviewer, a model, who did not write the change, confirmed the changed conflict in `restored_children`, because it lists all of its earlier values
+and adds those of the other row.

@@ -159,3 +159,6 @@ earlier run, from seed 10,001, have no script and no fix:
 A reviewer, a model, who did not write the change, confirmed the three exemptions that came with the wide workload, because 300 histories of the
 narrow one pass without them. `recordDuplicateDeletion` also covered a resolution that changed the parent's key, and no longer does; 400 wide
 histories pass.
+
+A reviewer, a model, who did not write the change, confirmed that the reference expects no conflict between equal values of a `mesh:merge=max` column,
+because `IsComputed` marks a restored maximum there, and different values of different rows still conflict.
