@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// TestOpenWideHistoriesStillFail replays the seeds of the README's known issues, each of which is expected to fail.
+func TestOpenWideHistoriesStillFail(t *testing.T) {
+	t.Parallel()
+	for seed, expectedMessage := range map[int]string{
+		13202: "accepts a request that full history refuses",
+		14263: "gives another result than full history",
+		14839: "accepts a request that full history refuses",
+		15638: "is shown without its child",
+		22596: "was not shown before",
+	} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			arguments := []string{"-test.run", "^TestWideIntentHistories$", "-seed", fmt.Sprint(seed), "-histories", "1"}
+			output, err := exec.CommandContext(t.Context(), os.Args[0], arguments...).CombinedOutput()
+			require.Error(t, err)
+			require.Contains(t, string(output), expectedMessage)
+		})
+	}
+}
