@@ -498,6 +498,7 @@ func TestDropAfterALostCopyIsNotRepeated(t *testing.T) {
 		"table":            {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "DROP TABLE doses", "", []string{"1|5"}},
 		"column":           {"ALTER TABLE doses ADD COLUMN lost_copy INT" + padding, "ALTER TABLE doses DROP COLUMN dose", "", []string{"1|5"}},
 		"recreated table":  {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "DROP TABLE doses", "CREATE TABLE doses (id INT PRIMARY KEY)", nil},
+		"renamed column":   {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "ALTER TABLE doses DROP COLUMN dose", "ALTER TABLE doses RENAME COLUMN id TO dose", []string{"1"}},
 		"recreated column": {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "ALTER TABLE doses DROP COLUMN dose", "ALTER TABLE doses ADD COLUMN dose INT DEFAULT 7", []string{"1|7"}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -38,7 +38,7 @@ func (r *storeRepair) hasOmittedDrop(table commit.TableID, column commit.ColumnI
 }
 
 // dropsSourceOfLostCopy reports whether drop removes a table or column that a lost commit can have copied. That excludes one
-// which a commit of later restores, or whose name it gives to a new one: its writes need the drop.
+// which a commit of later restores, or whose name it gives to another: its writes need the drop.
 func (r *storeRepair) dropsSourceOfLostCopy(drop schema.Change, later []*salvagedCommit) bool {
 	if r.catalogAtLoss == nil || drop.Kind != schema.KindDropTable && drop.Kind != schema.KindDropColumn {
 		return false
@@ -50,16 +50,24 @@ func (r *storeRepair) dropsSourceOfLostCopy(drop schema.Change, later []*salvage
 	return !slices.ContainsFunc(later, func(salvaged *salvagedCommit) bool {
 		changes, _ := schema.DecodeChanges(salvaged.header.Schema) // rewriteCommit returns the error
 		return slices.ContainsFunc(changes, func(change schema.Change) bool {
-			switch change.Kind {
-			case schema.KindRestoreTable, schema.KindRestoreColumn:
+			if change.Kind == schema.KindRestoreTable || change.Kind == schema.KindRestoreColumn {
 				return change.Table == drop.Table && change.Column == drop.Column
-			case schema.KindCreateTable:
-				return drop.Kind == schema.KindDropTable && change.Database == table.DatabaseID && strings.EqualFold(change.NewTable.Name, drop.TableName)
-			case schema.KindAddColumn:
-				return drop.Kind == schema.KindDropColumn && change.Table == drop.Table && strings.EqualFold(change.NewColumn.Name, drop.TargetName)
-			default:
-				return false
 			}
+			return reusesName(change, drop)
 		})
 	})
+}
+
+// reusesName reports whether change creates or renames something that needs the name of what drop removes.
+func reusesName(change, drop schema.Change) bool {
+	switch {
+	case drop.Kind == schema.KindDropColumn:
+		return change.Table == drop.Table && change.NewColumn != nil && strings.EqualFold(change.NewColumn.Name, drop.TargetName)
+	case change.NewTable != nil:
+		return strings.EqualFold(change.NewTable.Name, drop.TableName)
+	case change.NewObject != nil:
+		return change.NewObject.Kind == schema.ObjectView && strings.EqualFold(change.NewObject.Name, drop.TableName)
+	default:
+		return change.Kind == schema.KindRenameTable && strings.EqualFold(change.Name, drop.TableName)
+	}
 }
