@@ -148,7 +148,7 @@ It found these bugs, which are fixed:
 - [A third revert undid a deletion](bug-third-revert-undoes-other-deletion.md).
 
 Of the last five failures, one was fixed afterwards, three are among the README's known issues, and seed 22596 is not traced. Three kinds from an
-earlier run, from seed 10,001, have no script and no fix:
+earlier run, from seed 10,001, have no fix. `TestOpenWideHistoriesStillFail` replays them:
 
 | Seeds | Result |
 |---|---|
