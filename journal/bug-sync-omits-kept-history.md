@@ -6,7 +6,7 @@ pruned them all after a sync with it, and could not revert them.
 **Cause.** The archive refused the whole request, and named the skipped commit as the end of what it had pruned.
 
 **Fix.** It first sends the kept commits that depend on no missing one, and names only the next run of missing commits. The receiver gives that up and asks again.
-A bundle still brings only the commits after the last skipped one.
+Bundles [do the same](bug-bundle-prunes-history-that-its-writer-retains.md).
 
 **Test.** `TestSyncDeliversTheHistoryThatThePeerKeepsBeforeSkippedCommits`.
 

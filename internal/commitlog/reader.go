@@ -65,7 +65,7 @@ func (s RangeSet) extendRange(added causal.Range) {
 	s[added.Epoch] = added
 }
 
-func (s RangeSet) contains(dot causal.Dot) bool { return s[dot.Epoch].Contains(dot) }
+func (s RangeSet) contains(dot causal.Dot) bool { return !dot.IsZero() && s[dot.Epoch].Contains(dot) }
 
 func (s RangeSet) containsAll(ranges []causal.Range) bool {
 	return !slices.ContainsFunc(ranges, func(held causal.Range) bool {

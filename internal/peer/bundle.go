@@ -58,13 +58,17 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	base := graph.Expand(header.Base)
 	missing := graph.Expand(header.Vector).ListMissing(base)
 	header.IsSnapshot = len(missing) > 0 && n.store.NeedsStateSync(base)
-	if !header.IsSnapshot {
-		header.History, header.PrunedHistory = n.selectBundleHistory(base, known.PendingHistory)
-		missing = graph.Expand(header.Vector).ListMissing(header.getOmittedCommits(graph))
+	var trailing []causal.Range
+	if !header.IsSnapshot && n.needsBundleHistory(recipient, known) {
+		if err := n.selectBundleHistory(&header, known.PendingHistory); err != nil {
+			return BundleReport{}, err
+		}
+		missing, trailing = header.listItemRanges(graph)
 	}
 
 	report := BundleReport{
-		Writer: n.identity.GetName(), Recipient: recipient, IsSnapshot: header.IsSnapshot, CommitCount: causal.CountCommits(missing),
+		Writer: n.identity.GetName(), Recipient: recipient, IsSnapshot: header.IsSnapshot,
+		CommitCount: causal.CountCommits(missing) + causal.CountCommits(trailing),
 	}
 	writer, err := newBundleWriter(io.MultiWriter(output, byteCounter{&report.ByteCount}), n.identity, readerKeys, header)
 	if err != nil {
@@ -73,12 +77,15 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	if header.IsSnapshot {
 		err = n.writeSnapshot(ctx, writer, base)
 	} else {
-		err = n.store.ReadSegments(missing, func(segment *commit.Segment) error {
+		writeSegment := func(segment *commit.Segment) error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
 			return writer.writeRecord(replication.EncodeSegment(segment))
-		})
+		}
+		if err = n.store.ReadSegments(missing, writeSegment); err == nil && len(trailing) > 0 {
+			err = n.store.ReadSegments(trailing, writeSegment)
+		}
 	}
 	if err == nil {
 		err = writer.finish()

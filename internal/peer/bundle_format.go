@@ -39,6 +39,9 @@ type bundleHeader struct {
 	// of the epoch. PrunedHistory has the last commit of each epoch whose pending history the writer has pruned.
 	History       []causal.Range `json:"history,omitempty"`
 	PrunedHistory []causal.Dot   `json:"pruned_history,omitempty"`
+	// WithheldHistory is the part of Vector that can depend on a commit of History which the writer's log lacks. It fills no gap,
+	// and the items include only its commits after Base.
+	WithheldHistory []causal.Range `json:"withheld_history,omitempty"`
 	// UnixMicros is the writer's wall time. Earlier releases omit it.
 	UnixMicros int64 `json:"time,omitempty"`
 	// AnsweredMicros is the UnixMicros of the last bundle that the writer had read from Recipient.

@@ -13,26 +13,62 @@ import (
 
 // This file delivers pending history by bundle. A bundle for a member that has reported some starts at its first pending commits.
 
-// selectBundleHistory returns the History and PrunedHistory of a bundle that starts from base. Both are empty while one of those
-// commits is pending here too.
-func (n *Network) selectBundleHistory(base causal.Coverage, pending []causal.Range) (history []causal.Range, pruned []causal.Dot) {
-	omitted := maps.Clone(base)
+// selectBundleHistory sets History, PrunedHistory and WithheldHistory in the header of a bundle for a member that reported pending.
+func (n *Network) selectBundleHistory(header *bundleHeader, pending []causal.Range) error {
+	view, graph := n.store.AcquireView(), n.store.GetGraph()
+	defer view.Release()
+	base, held := graph.Expand(header.Base), graph.Expand(header.Vector)
+	omitted, pruned := maps.Clone(base), causal.Coverage{}
 	omitted.Truncate(pending)
-	for _, selected := range base.ListMissing(omitted) {
-		if record, _ := n.store.GetGraph().GetRecord(selected.Epoch); record.Pruned >= selected.First {
-			pruned, selected.First = append(pruned, causal.Dot{Epoch: selected.Epoch, Sequence: record.Pruned}), record.Pruned+1
-		}
-		if selected.First <= selected.Last {
-			history = append(history, selected)
+	skipThrough := func(dot causal.Dot) {
+		omitted.Add(dot)
+		pruned.Add(dot)
+	}
+	for _, requested := range base.ListMissing(omitted) {
+		if record, _ := graph.GetRecord(requested.Epoch); record.GetLastExpired() >= requested.First {
+			skipThrough(causal.Dot{Epoch: requested.Epoch, Sequence: record.GetLastExpired()})
 		}
 	}
-	if slices.ContainsFunc(history, n.store.GetGaps().Overlaps) {
-		return nil, nil
+	for {
+		available, _, err := view.SelectBeforeGaps(held.ListMissing(omitted))
+		var skipped *commitlog.SkippedError
+		if err == nil {
+			available, skipped, err = view.SelectKept(available)
+		}
+		if err != nil {
+			return err
+		}
+		included := maps.Clone(omitted)
+		for _, selected := range available {
+			included[selected.Epoch] = selected.Last
+		}
+		// The recipient prunes before it reads the items, so a skipped commit that follows an included one waits for a later bundle.
+		if skipped != nil {
+			if index := slices.IndexFunc(skipped.Dots, func(dot causal.Dot) bool { return included[dot.Epoch] == omitted[dot.Epoch] }); index >= 0 {
+				skipThrough(skipped.Dots[index])
+				continue
+			}
+		}
+		for _, abandoned := range pruned.ListMissing(nil) {
+			header.PrunedHistory = append(header.PrunedHistory, causal.Dot{Epoch: abandoned.Epoch, Sequence: abandoned.Last})
+		}
+		header.History, header.WithheldHistory = base.ListMissing(omitted), held.ListMissing(included)
+		return nil
 	}
-	return history, pruned
 }
 
-// getOmittedCommits returns the commits of Vector that the items do not include.
+// listItemRanges returns the commits of a bundle that is no snapshot: those that can fill a gap, and then the withheld ones after Base.
+func (h *bundleHeader) listItemRanges(graph *causal.Graph) (leading, trailing []causal.Range) {
+	included := graph.Expand(h.Vector)
+	included.Truncate(h.WithheldHistory)
+	leading = included.ListMissing(h.getOmittedCommits(graph))
+	for epoch, last := range graph.Expand(h.Base) {
+		included.Add(causal.Dot{Epoch: epoch, Sequence: last})
+	}
+	return leading, graph.Expand(h.Vector).ListMissing(included)
+}
+
+// getOmittedCommits returns the commits of Vector that precede the items.
 func (h *bundleHeader) getOmittedCommits(graph *causal.Graph) causal.Coverage {
 	omitted := graph.Expand(h.Base)
 	omitted.Truncate(h.History)
@@ -44,6 +80,8 @@ type bundleBackfill struct {
 	replica *statesync.Replica
 	// skipped has, for each epoch, the last commit that the rest of the bundle does not include.
 	skipped causal.Coverage
+	// withheld is the WithheldHistory of the header.
+	withheld []causal.Range
 }
 
 // startBundleBackfill first abandons the pending history that the writer has pruned, as a one-shot sync does.
@@ -59,7 +97,11 @@ func (n *Network) startBundleBackfill(ctx context.Context, header bundleHeader) 
 	if len(abandoned) > 0 {
 		err = n.store.AbandonHistory(ctx, abandoned)
 	}
-	return &bundleBackfill{n.store, header.getOmittedCommits(n.store.GetGraph())}, err
+	return &bundleBackfill{n.store, header.getOmittedCommits(n.store.GetGraph()), header.WithheldHistory}, err
+}
+
+func (b *bundleBackfill) isWithheld(item causal.Range) bool {
+	return slices.ContainsFunc(b.withheld, func(withheld causal.Range) bool { return withheld.Epoch == item.Epoch && withheld.Overlaps(item) })
 }
 
 // addBatches fills the gaps in their order. It stops at one that needs a skipped commit, which a later bundle then includes.
@@ -80,7 +122,7 @@ func (b *bundleBackfill) addBatches(ctx context.Context, batches []commit.Batch)
 		}
 		var segments []*commit.Segment
 		for index, ranges := range rangesByBatch {
-			if slices.ContainsFunc(ranges, gaps[:1].Overlaps) {
+			if slices.ContainsFunc(ranges, gaps[:1].Overlaps) && !slices.ContainsFunc(ranges, b.isWithheld) {
 				segments = append(segments, batches[index].Segment)
 			}
 		}

@@ -27,11 +27,21 @@ type bundleWriterRecord struct {
 	LatestAppliedAt time.Time `json:"latest_applied_at,omitzero"`
 	// PendingHistory is that of the last bundle that was not superseded.
 	PendingHistory []causal.Range `json:"pending_history,omitempty"`
+	// PendingHistoryMicros and PendingHistoryAnsweredMicros are the UnixMicros and AnsweredMicros of that bundle.
+	PendingHistoryMicros         int64 `json:"pending_history_time,omitempty"`
+	PendingHistoryAnsweredMicros int64 `json:"pending_history_answers,omitempty"`
 }
 
 func (n *Network) loadBundleWriter(member string) (record bundleWriterRecord, _ error) {
 	err := loadLocal(n.store.Store, bundleWriterKeyPrefix+member, &record)
 	return record, err
+}
+
+// needsBundleHistory reports whether member has named pending history in a bundle, and has had no link to this node since.
+func (n *Network) needsBundleHistory(member string, record bundleWriterRecord) bool {
+	return len(record.PendingHistory) > 0 && !n.precedesLastLink(member, bundleHeader{
+		Recipient: n.identity.GetName(), UnixMicros: record.PendingHistoryMicros, AnsweredMicros: record.PendingHistoryAnsweredMicros,
+	})
 }
 
 // isAnswerSince reports whether the writer of header had read a bundle that this node wrote at instant or later. That needs
@@ -59,6 +69,7 @@ func (n *Network) recordBundle(writer string, header bundleHeader, isApplied boo
 	}
 	if isSuperseded = !isLatest && latestMicros != 0; !isSuperseded {
 		record.PendingHistory = header.PendingHistory
+		record.PendingHistoryMicros, record.PendingHistoryAnsweredMicros = header.UnixMicros, header.AnsweredMicros
 	}
 	return isLatest, isSuperseded, cmp.Or(err, saveLocal(n.store.Store, bundleWriterKeyPrefix+writer, record))
 }

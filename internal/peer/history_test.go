@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -143,12 +144,14 @@ func TestBundleDeliversPendingHistory(t *testing.T) {
 				sendBundle(site, hub)
 				sendBundle(hub, site)
 				sendBundle(site, hub)
-				sendBundle(hub, site) // the hub lacks the history too
+				if round == 0 {
+					sendBundle(hub, site) // the hub lacks the history too
+				}
 				require.Len(t, site.GetGaps(), int(round)+1)
+				if testCase.prunedCount > 0 {
+					require.NoError(t, hub.AbandonHistory(t.Context(), causal.Coverage{pending.Epoch: pending.First + testCase.prunedCount - 1}))
+				}
 				hub.syncWith(server)
-			}
-			if testCase.prunedCount > 0 {
-				require.NoError(t, hub.AbandonHistory(t.Context(), causal.Coverage{pending.Epoch: pending.First + testCase.prunedCount - 1}))
 			}
 			hub.writeNotes(2)
 			site.applyBundle(sendBundle(hub, site))
@@ -182,6 +185,19 @@ func TestBundleThatStartsInsideAGapLeavesItPending(t *testing.T) {
 }
 
 func TestSyncDeliversTheHistoryThatThePeerKeepsBeforeSkippedCommits(t *testing.T) {
+	checkKeptHistoryDelivery(t, func(laptop, archive *testNode) { laptop.syncWith(archive) })
+}
+
+func TestBundlesDeliverTheHistoryThatTheirWriterKeepsBeforeSkippedCommits(t *testing.T) {
+	checkKeptHistoryDelivery(t, func(laptop, archive *testNode) {
+		for range 3 {
+			laptop.sendBundle(archive)
+			archive.sendBundle(laptop)
+		}
+	})
+}
+
+func checkKeptHistoryDelivery(t *testing.T, transferHistory func(laptop, archive *testNode)) {
 	for _, skippedIndexes := range [][]uint64{{pendingCommitCount - 1}, {10}, {0, 10, 11, 30}} {
 		t.Run(fmt.Sprint(skippedIndexes), func(t *testing.T) {
 			server, laptop, archive := newLongAbsence(t)
@@ -200,7 +216,7 @@ func TestSyncDeliversTheHistoryThatThePeerKeepsBeforeSkippedCommits(t *testing.T
 					return archive.network.store.Backfill(t.Context(), []*commit.Segment{segment})
 				}))
 			}
-			laptop.syncWith(archive)
+			transferHistory(laptop, archive)
 			require.Empty(t, laptop.GetGaps())
 			for index := range uint64(pendingCommitCount) {
 				err := laptop.ReadSegments(getRange(index), func(*commit.Segment) error { return nil })
@@ -209,4 +225,48 @@ func TestSyncDeliversTheHistoryThatThePeerKeepsBeforeSkippedCommits(t *testing.T
 			storetest.RequireConverged(server.Node, laptop.Node)
 		})
 	}
+}
+
+func TestBundleDeliversTheHistoryThatPrecedesAGapOfItsWriter(t *testing.T) {
+	server, hub, site := newLongAbsence(t)
+	pending := server.ListUnconfirmed()[0]
+	hub.pullRows(server)
+	site.pullRows(server)
+	pending.Last = pending.First + 9
+	require.NoError(t, server.ReadSegments([]causal.Range{pending}, func(segment *commit.Segment) error {
+		return hub.network.store.Backfill(t.Context(), []*commit.Segment{segment})
+	}))
+	site.sendBundle(hub)
+	hub.writeNotes(2)
+	hub.sendBundle(site)
+	require.EqualValues(t, pendingCommitCount-10, site.GetGaps().CountCommits())
+	storetest.RequireConverged(hub.Node, site.Node)
+}
+
+func TestBundleOmitsTheHistoryThatALinkHasDelivered(t *testing.T) {
+	server, laptop, _ := newLongAbsence(t)
+	laptop.pullRows(server)
+	laptop.sendBundle(server)
+	laptop.clockOffset.Add(int64(time.Minute))
+	server.clockOffset.Add(int64(time.Minute))
+	server.syncWith(laptop)
+	server.start(Options{})
+	server.writeNotes(1)
+	_, report := server.writeBundle("laptop")
+	require.EqualValues(t, 1, report.CommitCount)
+}
+
+func TestKeptHistoryIncludesTheFirstCommitOfTheCluster(t *testing.T) {
+	server, _, archive := newLongAbsence(t)
+	pending := server.ListUnconfirmed()[0]
+	archive.pullRows(server)
+	require.NoError(t, archive.AbandonHistory(t.Context(), causal.Coverage{pending.Epoch: pending.Last}))
+	expectedCount := causal.CountCommits(archive.GetCoverage().ListMissing(nil)) - pendingCommitCount
+	view := archive.AcquireView()
+	defer view.Release()
+	selected, skipped, err := view.SelectKept(archive.GetCoverage().ListMissing(nil))
+	require.NoError(t, err)
+	require.NotNil(t, skipped)
+	require.Equal(t, []causal.Dot{{Epoch: pending.Epoch, Sequence: pending.Last}}, skipped.Dots)
+	require.Equal(t, expectedCount, causal.CountCommits(selected))
 }

@@ -1,0 +1,11 @@
+# Three nodes that synced by file waited for each other's history
+
+The sync tester, a model, found it on running nodes. After `join --rows-only`, a hub and two sites refused `show`, `revert` and `branch create`, whatever bundles followed.
+
+**Cause.** A writer sent no history if one requested commit was pending on it too.
+
+**Fix.** It sends the commits that precede its own gap. The header lists the rest as withheld, and the recipient fills no gap with those.
+
+**Test.** `TestBundleDeliversTheHistoryThatPrecedesAGapOfItsWriter`.
+
+**Cost.** One optional member in the header. Speed was not measured.
