@@ -8,7 +8,7 @@ Found by the clients tester, a model. `F('end') - F('start')` of two `TimeField`
 
 **Test.** `TestTimeToSecOmitsTheFraction`.
 
-**Cost.** A query, check or generated column that relied on the fraction must add `MICROSECOND(t) / 1000000`.
+**Cost.** A query that relied on the fraction must add `MICROSECOND(t) / 1000000`. Checks and generated columns [keep it](bug-upgrade-changes-stored-time-to-sec.md).
 
 A reviewer, a model, who did not write the change, confirmed `DIV 1` in the random comparison with MariaDB, because it removes only the fraction in
 which the manual follows MySQL, and `function_results_test.go` asserts that the fraction is omitted.

@@ -8,4 +8,4 @@ Found by the clients tester, a model. `price * 0.5 = 1.125` missed 2.25, and a `
 
 **Test.** `TestFloatsAreComparedToTheGreaterScale`.
 
-**Cost.** An existing check or generated column with such an expression can change its result at the upgrade, alike on every node. A join on such a product compares each pair of rows; not measured.
+**Cost.** An existing check or generated column with such an expression can change its result at the upgrade, alike on every node. Joins on a product [became slow](bug-scaled-float-product-join-takes-quadratic-time.md).

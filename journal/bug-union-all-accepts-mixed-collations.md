@@ -4,8 +4,6 @@ The manual listed it as a difference. The result had the first column's collatio
 
 **Cause.** Only the set operations that compare rows were checked.
 
-**Fix.** All are checked.
+**Failed attempt.** Checking `UNION ALL` too refused [valid queries](bug-union-all-ignores-collate-of-other-branch.md) and existing views, which was worse. It is undone, and the bug is open. A fix must derive one collation from all queries of a chain, and exempt existing views.
 
-**Test.** `TestMixedCollationsAreRefusedWhereCompared`.
-
-**Cost.** Such a query or view needs `COLLATE`.
+**Test.** `test/knownbugs/testdata/union_all_accepts_mixed_collations.py`, which is expected to fail.

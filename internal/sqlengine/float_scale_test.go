@@ -1,6 +1,11 @@
 package sqlengine
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 // The expected rows are those of MariaDB 10.11.
 func TestFloatKeepsItsScale(t *testing.T) {
@@ -51,6 +56,21 @@ func TestFloatsAreComparedToTheGreaterScale(t *testing.T) {
 		}
 	}
 	session.requireRows("SELECT ROUND(f), ROUND(f, 1), ROUND(f, 3), CONCAT(TRUNCATE(d, 2)), ROUND(d, id) FROM t WHERE id = 2", "1 1.1 1.100 1.10 1.10")
+}
+
+func TestJoinOnScaledProductUsesAnIndexOrHashTable(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE line (id INT PRIMARY KEY, price DOUBLE(9,2), exact DECIMAL(9,2), quantity INT);
+		CREATE TABLE payment (id INT PRIMARY KEY, amount DOUBLE(9,2), KEY (amount));
+		INSERT INTO line WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 90) SELECT i, i * 1.1, i * 1.1, 3 FROM n;
+		INSERT INTO payment SELECT id, exact FROM line`)
+	for _, source := range []string{
+		"JOIN payment ON amount = price * quantity", "JOIN payment ON exact * quantity = amount", "JOIN payment ON amount * 2 = price * 6",
+		"JOIN payment ON amount = price * 3.0", "WHERE EXISTS (SELECT 1 FROM payment WHERE amount = price * quantity)",
+	} {
+		session.requireRows("SELECT COUNT(*) FROM line "+source, "30")
+		require.Regexp(t, "Hash|Lookup", strings.Join(session.execute("EXPLAIN PLAN SELECT COUNT(*) FROM line "+source), "\n"))
+	}
 }
 
 func TestFloatAssignedToTextKeepsItsDigits(t *testing.T) {

@@ -23,7 +23,60 @@ func TestDigestsAreCoercible(t *testing.T) {
 func TestTimeToSecOmitsTheFraction(t *testing.T) {
 	session := newTestNode(t).root
 	session.execute("CREATE TABLE t (at TIME(6), seconds DECIMAL(9,1) AS (TIME_TO_SEC(at))); INSERT INTO t (at) VALUES ('00:01:00.6')")
-	session.requireRows("SELECT TIME_TO_SEC(at) * 1000000 + MICROSECOND(at), TIME_TO_SEC('-00:00:01.9'), seconds FROM t", "60600000 -1 60.0")
+	session.requireRows("SELECT TIME_TO_SEC(at) * 1000000 + MICROSECOND(at), TIME_TO_SEC('-00:00:01.9'), seconds FROM t", "60600000 -1 60.6")
+}
+
+func TestTimeToSecKeepsTheFractionInStoredExpressions(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE t (id INT PRIMARY KEY, at TIME(3), seconds DECIMAL(9,3) AS (TIME_TO_SEC(at)) STORED,
+		milliseconds INT AS (CAST(TIME_TO_SEC(at) * 1000 AS SIGNED)) VIRTUAL, UNIQUE (milliseconds), CHECK (TIME_TO_SEC(at) > 0), CHECK (TIME_TO_SEC(at) <= 1));
+		INSERT INTO t (id, at) VALUES (1, '00:00:00.345'), (2, '00:00:00.5'); UPDATE t SET at = '00:00:00.6' WHERE id = 2`)
+	session.requireRows("SELECT seconds, milliseconds FROM t ORDER BY id", "0.345 345", "0.600 600")
+	session.requireRows("SELECT id FROM t WHERE milliseconds = 345", "1")
+	session.requireError("INSERT INTO t (id, at) VALUES (3, '00:00:01.5')", 3819)
+	session.requireRows("ALTER TABLE t ADD CHECK (TIME_TO_SEC(at) > 0.1), ADD copied DOUBLE AS (TIME_TO_SEC(at)); SELECT copied FROM t WHERE id = 1", "0.345")
+}
+
+func TestDigestsHaveTheCollationOfTheConnection(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`SET NAMES utf8mb4 COLLATE utf8mb4_general_ci;
+		CREATE TABLE t (name TEXT, digest TEXT COLLATE utf8mb4_unicode_ci, exact TEXT); INSERT INTO t VALUES ('a', UPPER(MD5('a')), UPPER(MD5('a')));
+		CREATE VIEW v AS SELECT MD5(name) AS hashed, LEFT(MD5(name), 4) AS prefix, HEX(digest) AS code FROM t`)
+	const digest = "'0CC175B9C0F1B6A831C399E269772661'"
+	for query, expected := range map[string]string{
+		"SELECT 1 FROM v WHERE hashed = " + digest:                         "1",
+		"SELECT 1 FROM v WHERE prefix = '0CC1'":                            "1",
+		"SELECT 1 FROM t WHERE MD5(name) LIKE '0CC1%'":                     "1",
+		"SELECT MD5(name) AS hashed FROM t HAVING hashed = " + digest:      "1",
+		"SELECT 1 FROM t WHERE digest = (SELECT MAX(MD5(name)) FROM t)":    "1",
+		"SELECT 1 FROM t WHERE digest IN (SELECT hashed FROM v)":           "1",
+		"SELECT 1 FROM t JOIN v ON hashed = digest":                        "1",
+		"SELECT 1 FROM t JOIN v ON hashed = exact":                         "0",
+		"SELECT 1 FROM t WHERE exact = (SELECT MAX(MD5(name)) FROM t)":     "0",
+		"SELECT 1 FROM t WHERE exact IN (SELECT MD5(name) FROM t)":         "0",
+		"SELECT 1 FROM t WHERE exact LIKE MD5(name)":                       "0",
+		"SELECT digest FROM t UNION SELECT hashed FROM v":                  "1",
+		"SELECT exact FROM t UNION SELECT hashed FROM v":                   "2",
+		"SELECT digest FROM t UNION SELECT code FROM v":                    "2",
+		"SELECT 1 FROM t WHERE (SELECT MAX(MD5(name)) FROM t) = " + digest: "1",
+		"SELECT MAX(MD5(name)) AS hashed FROM t HAVING hashed = " + digest: "1",
+	} {
+		t.Run(query, func(t *testing.T) {
+			require.Equal(t, []string{expected}, session.execute("SELECT COUNT(*) FROM ("+query+") AS found"))
+		})
+	}
+	session.requireRows("SET NAMES utf8mb3; SELECT COUNT(*) FROM t JOIN v ON hashed = exact", "0")
+	session.requireRows("SELECT hashed IN (exact, 'x'), hashed IN (SELECT exact FROM t), hashed = (SELECT exact FROM t) FROM t, v", "0 0 0")
+}
+
+func TestUnionAllTakesTheCollateClauseOfAnyQuery(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (a TEXT COLLATE utf8mb4_general_ci, b TEXT COLLATE utf8mb4_0900_as_cs); INSERT INTO t VALUES ('a', 'A')")
+	for index := range 3 {
+		queries := []string{"SELECT a", "SELECT b", "SELECT b"}
+		queries[index] += " COLLATE utf8mb4_unicode_ci"
+		session.requireRows("SELECT COUNT(*) FROM ("+strings.Join(queries, " AS name FROM t UNION ALL ")+" FROM t) AS names WHERE name = 'a'", "3")
+	}
 }
 
 func TestUnixTimestampOfWholeSecondsIsAnInteger(t *testing.T) {

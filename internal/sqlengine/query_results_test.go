@@ -185,7 +185,6 @@ func TestMixedCollationsAreRefusedWhereCompared(t *testing.T) {
 	session.execute("CREATE TABLE t (a TEXT COLLATE utf8mb4_general_ci, b TEXT COLLATE utf8mb4_0900_as_cs); INSERT INTO t VALUES ('a', 'A')")
 	for _, query := range []string{
 		"LOCATE(a, b)", "GREATEST(a, b)", "FIND_IN_SET(a, b)", "a REGEXP b", "a FROM t UNION SELECT b", "a FROM t EXCEPT SELECT b",
-		"a FROM t UNION ALL SELECT b",
 		"REPLACE(a, b, '')", "SUBSTRING_INDEX(a, b, 1)", "TRIM(a FROM b)", "LOCATE(a, b, 1)", "REGEXP_SUBSTR(a, b)", "REGEXP_REPLACE(a, b, '')",
 		"CASE a WHEN b THEN 1 END", "CONCAT(a, b) = 'aa'", "UPPER(COALESCE(a, b)) LIKE 'a'",
 	} {

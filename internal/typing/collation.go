@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"meshdb/internal/value"
@@ -49,6 +50,10 @@ func deriveCollation(ctx *sql.Context, operands ...sql.Expression) (collation sq
 		if operandType := operand.Type(ctx); types.IsTextOnly(operandType) || hasLabels(operandType) {
 			next, nextCoercibility := deriveOwnCollation(ctx, operand, getCollation(operandType))
 			resolved, lowest := sql.ResolveCoercibility(collation, coercibility, next, nextCoercibility)
+			if coercibility == nextCoercibility && collation == ctx.GetCollation() &&
+				collation.CharacterSet() == sql.CharacterSet_utf8mb3 && next.CharacterSet() == sql.CharacterSet_utf8mb4 {
+				resolved, lowest = next, nextCoercibility // a derived table's text in the connection's utf8mb3 is converted to the superset
+			}
 			if resolved != sql.Collation_binary { // which stands for no rule between two character sets
 				collation, coercibility = resolved, lowest
 			}
@@ -63,6 +68,15 @@ var formattingFunctions = strings.Fields("bin conv dayname format hex md5 monthn
 func isFormattingCall(operand sql.Expression) bool {
 	call, isCall := operand.(sql.FunctionExpression)
 	return isCall && slices.Contains(formattingFunctions, strings.ToLower(call.FunctionName()))
+}
+
+// isFormattedText reports whether operand is coercible text that is computed from a call of one of formattingFunctions.
+func isFormattedText(ctx *sql.Context, operand sql.Expression) bool {
+	if !transform.InspectExpr(ctx, operand, func(_ *sql.Context, part sql.Expression) bool { return isFormattingCall(part) }) {
+		return false
+	}
+	_, coercibility := deriveCollation(ctx, operand)
+	return coercibility == literalCoercibility
 }
 
 func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared sql.CollationID) (sql.CollationID, byte) {
@@ -88,7 +102,7 @@ func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared sql.C
 	case *expression.ConvertUsing:
 		return declared, columnCoercibility
 	case *plan.Subquery:
-		if SelectsLiteral(operand.Query, 0) {
+		if SelectsLiteral(ctx, operand.Query, 0) {
 			return declared, literalCoercibility
 		}
 		return declared, columnCoercibility
@@ -108,13 +122,14 @@ func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared sql.C
 	return declared, literalCoercibility
 }
 
-// GetCollatedType returns the type of operand, with the collation of the columns that it is computed from.
+// GetCollatedType returns the type of operand, with the collation of the columns or formatting calls that it is computed from.
 func GetCollatedType(ctx *sql.Context, operand sql.Expression) sql.Type {
 	declared := operand.Type(ctx)
 	if !types.IsTextOnly(declared) {
 		return declared
 	}
-	if collation, coercibility := deriveCollation(ctx, operand); coercibility <= columnCoercibility && collation != getCollation(declared) {
+	collation, coercibility := deriveCollation(ctx, operand)
+	if collation != getCollation(declared) && (coercibility <= columnCoercibility || isFormattedText(ctx, operand)) {
 		return types.CreateLongText(collation)
 	}
 	return declared
@@ -255,27 +270,45 @@ func (c *Conversion) CollationCoercibility(ctx *sql.Context) (sql.CollationID, b
 }
 
 // SelectsLiteral reports whether each select list of query has a literal at index, or a call whose text is as coercible.
-func SelectsLiteral(query sql.Node, index int) bool {
-	return selectsMatch(query, index, func(selected sql.Expression) bool { return IsLiteral(selected) || isFormattingCall(selected) })
+func SelectsLiteral(ctx *sql.Context, query sql.Node, index int) bool {
+	return selectsMatch(query, index, func(selected sql.Expression, source sql.Node) bool {
+		return IsLiteral(selected) || selectsFormattedText(ctx, selected, source)
+	})
+}
+
+// selectsFormattedText is isFormattedText for an expression on the rows of source, which may have computed the text.
+func selectsFormattedText(ctx *sql.Context, selected sql.Expression, source sql.Node) bool {
+	field, isField := selected.(*expression.GetField)
+	if !isField {
+		return isFormattedText(ctx, selected)
+	}
+	index := source.Schema(ctx).IndexOf(field.Name(), field.Table())
+	return index >= 0 && selectsMatch(source, index, func(selected sql.Expression, source sql.Node) bool {
+		return selectsFormattedText(ctx, selected, source)
+	})
 }
 
 // SelectsCollateClause reports whether the column at index of query has COLLATE.
 func SelectsCollateClause(query sql.Node, index int) bool {
-	return selectsMatch(query, index, func(selected sql.Expression) bool {
+	return selectsMatch(query, index, func(selected sql.Expression, _ sql.Node) bool {
 		_, isCollated := selected.(*expression.CollatedExpression)
 		return isCollated
 	})
 }
 
-func selectsMatch(query sql.Node, index int, isMatch func(sql.Expression) bool) bool {
-	switch query := query.(type) {
-	case *plan.Project:
-		if index >= len(query.Projections) { // the analyzer reports a union of different column counts
+func selectsMatch(query sql.Node, index int, isMatch func(selected sql.Expression, source sql.Node) bool) bool {
+	switch query.(type) {
+	case *plan.Project, *plan.GroupBy:
+		projections := query.(sql.Projector).ProjectedExprs()
+		if index >= len(projections) { // the analyzer reports a union of different column counts
 			return false
 		}
-		alias, isAlias := query.Projections[index].(*expression.Alias)
-		return isMatch(query.Projections[index]) || isAlias && isMatch(alias.Child)
-	case *plan.JoinNode, *plan.StrExpr: // the latter stands in for a query while a column is named
+		selected := projections[index]
+		if alias, isAlias := selected.(*expression.Alias); isAlias {
+			selected = alias.Child
+		}
+		return isMatch(selected, query.Children()[0])
+	case *plan.JoinNode, *plan.Window, *plan.StrExpr: // the last stands in for a query while a column is named
 		return false
 	}
 	return len(query.Children()) > 0 && !slices.ContainsFunc(query.Children(), func(child sql.Node) bool { return !selectsMatch(child, index, isMatch) })
@@ -284,7 +317,7 @@ func selectsMatch(query sql.Node, index int, isMatch func(sql.Expression) bool) 
 // CoerceSubqueryColumn is CoerceCompared for operand and the value at index in a row of subquery.
 func CoerceSubqueryColumn(ctx *sql.Context, operand sql.Expression, subquery *plan.Subquery, index int) (_, element sql.Expression) {
 	element = expression.NewGetField(index, subquery.Query.Schema(ctx)[index].Type, "", true)
-	if collated := GetCollatedType(ctx, operand); IsCollated(collated) && types.IsTextOnly(element.Type(ctx)) && SelectsLiteral(subquery.Query, index) {
+	if collated := GetCollatedType(ctx, operand); IsCollated(collated) && types.IsTextOnly(element.Type(ctx)) && SelectsLiteral(ctx, subquery.Query, index) {
 		element = &Conversion{element, collated}
 	}
 	return CoerceCompared(ctx, operand, element)

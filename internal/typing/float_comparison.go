@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -44,9 +45,14 @@ func roundComparedFloats(ctx *sql.Context, comparison sql.Expression, columns Fl
 		field, isField := operands[index].(*expression.GetField)
 		return hasType(index, types.Float64) && (!isField || !columns.IsStored(field))
 	}
+	fitsScale := func(index int) bool {
+		_, isField := operands[index].(*expression.GetField)
+		return !hasFractionalProduct(ctx, operands[index]) && (!isField || !isComputedDouble(index))
+	}
 	// Rounding lets a join use a hash table or an index, but can separate two close numbers that have more digits than scale.
+	isRoundedJoin := (fitsScale(0) || fitsScale(1)) && readsDifferentTables(ctx, operands[0], operands[1])
 	for index, operand := range operands {
-		if hasProduct(ctx, operand) && hasField(ctx, operand) || isComputedDouble(index) && IsLiteral(operands[1-index]) {
+		if !isRoundedJoin && hasProduct(ctx, operand) && hasField(ctx, operand) || isComputedDouble(index) && IsLiteral(operands[1-index]) {
 			_, isNullSafe := comparison.(*expression.NullSafeEquals)
 			return replaceOperands(ctx, comparison, &scaledOrder{operands[0], operands[1], scale, isNullSafe}, expression.NewLiteral(int64(0), types.Int64))
 		}
@@ -88,6 +94,26 @@ func hasProduct(ctx *sql.Context, operand sql.Expression) bool {
 	return transform.InspectExpr(ctx, operand, func(_ *sql.Context, part sql.Expression) bool {
 		computed, isArithmetic := part.(*arithmetic)
 		return isArithmetic && (computed.operator == sqlparser.MultStr || computed.operator == sqlparser.DivStr)
+	})
+}
+
+// hasFractionalProduct is hasProduct without the multiplications by an integer, which add no fractional digit.
+func hasFractionalProduct(ctx *sql.Context, operand sql.Expression) bool {
+	return transform.InspectExpr(ctx, operand, func(_ *sql.Context, part sql.Expression) bool {
+		computed, isArithmetic := part.(*arithmetic)
+		return isArithmetic && (computed.operator == sqlparser.DivStr || computed.operator == sqlparser.MultStr &&
+			!slices.ContainsFunc(computed.Children(), func(factor sql.Expression) bool { return types.IsInteger(factor.Type(ctx)) }))
+	})
+}
+
+// readsDifferentTables reports whether left reads a column of one table, and right a column of another.
+func readsDifferentTables(ctx *sql.Context, left, right sql.Expression) bool {
+	return transform.InspectExpr(ctx, left, func(_ *sql.Context, leftPart sql.Expression) bool {
+		leftField, isField := leftPart.(*expression.GetField)
+		return isField && transform.InspectExpr(ctx, right, func(_ *sql.Context, rightPart sql.Expression) bool {
+			rightField, isField := rightPart.(*expression.GetField)
+			return isField && !strings.EqualFold(leftField.Table(), rightField.Table())
+		})
 	})
 }
 

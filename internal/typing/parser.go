@@ -21,8 +21,18 @@ func NewParser() sql.Parser {
 		ctx context.Context, query string, delimiter rune, allowsMore bool, options sqlparser.ParserOptions,
 	) (sqlparser.Statement, string, string, error) {
 		statement, parsedText, remainder, err := sql.NewMysqlParser().ParseWithOptions(ctx, query, delimiter, allowsMore, options)
-		return CorrectSyntax(statement), parsedText, remainder, err
+		return RewriteSyntax(CorrectSyntax(statement), injectFractionalSeconds), parsedText, remainder, err
 	})
+}
+
+// injectFractionalSeconds replaces a call of TIME_TO_SEC by one of fractionalSeconds.
+func injectFractionalSeconds(node any) any {
+	if call, isCall := node.(*sqlparser.FuncExpr); isCall && call.Name.EqualString("time_to_sec") && len(call.Exprs) == 1 {
+		if argument, isExpression := call.Exprs[0].(*sqlparser.AliasedExpr); isExpression {
+			return InjectCall("time_to_sec", buildFractionalSeconds, argument.Expr)
+		}
+	}
+	return node
 }
 
 // CorrectSyntax prepares a statement for the plan builder and Align.

@@ -90,6 +90,24 @@ func computeSeconds(_ *sql.Context, _ *correctedCall, arguments []any) (any, err
 	return int64(getDuration(arguments[0]) / time.Second), nil
 }
 
+// fractionalSeconds is TIME_TO_SEC in a stored expression, whose result for the rows of formats 1 and 2 has the fraction.
+var fractionalSeconds = &definition{parameters: "t", compute: computeFractionalSeconds, getType: getSecondsType}
+
+func buildFractionalSeconds(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
+	return fractionalSeconds.newCall(ctx, &namedCall{name: "time_to_sec", arguments: arguments}), nil
+}
+
+func getSecondsType(ctx *sql.Context, arguments []sql.Expression) sql.Type {
+	if precision := findMaxPrecision(ctx, arguments); precision > 0 {
+		return newDecimalType(precision)
+	}
+	return types.Int64
+}
+
+func computeFractionalSeconds(ctx *sql.Context, call *correctedCall, arguments []any) (any, error) {
+	return call.fitExactResult(ctx, apd.New(getDuration(arguments[0]).Truncate(getResolution(call.resultType)).Microseconds(), -maxTimePrecision))
+}
+
 // maxMicroseconds exceeds the distance between any two dates. Sums of a few cannot overflow.
 const maxMicroseconds = 1 << 59
 

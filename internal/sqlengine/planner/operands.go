@@ -99,7 +99,7 @@ func (a aligner) alignDerivedTable(ctx *sql.Context, derived *plan.SubqueryAlias
 	for i, column := range columns {
 		id := firstID + sql.ColumnId(i)
 		a.tables[id] = firstDerivedID + sql.TableId(firstID)
-		if types.IsTextOnly(column.Type) && typing.SelectsLiteral(derived.Child, i) {
+		if types.IsTextOnly(column.Type) && typing.SelectsLiteral(ctx, derived.Child, i) {
 			a.isLiteral[id] = true
 		}
 		if len(outputs) == len(columns) {

@@ -19,9 +19,11 @@ func alignSetColumns(ctx *sql.Context, operation *plan.SetOp) (sql.Node, transfo
 	var merged []sql.Type
 	left, right := describeResults(ctx, operation.Left()), describeResults(ctx, operation.Right())
 	for i := range min(len(left), len(right)) {
-		isIgnored := func(_ sql.Expression, collation sql.CollationID) bool { return collation == ctx.GetCollation() }
-		if err := typing.CheckCollations(ctx, []sql.Expression{left[i], right[i]}, isIgnored); err != nil {
-			return nil, transform.SameTree, err
+		if operation.Distinct || operation.SetOpType != plan.UnionType {
+			isIgnored := func(_ sql.Expression, collation sql.CollationID) bool { return collation == ctx.GetCollation() }
+			if err := typing.CheckCollations(ctx, []sql.Expression{left[i], right[i]}, isIgnored); err != nil {
+				return nil, transform.SameTree, err
+			}
 		}
 		merged = append(merged, typing.MergeTypes(ctx, left[i], right[i]))
 	}
@@ -55,7 +57,7 @@ func alignSetColumns(ctx *sql.Context, operation *plan.SetOp) (sql.Node, transfo
 func describeResults(ctx *sql.Context, query sql.Node) (results []sql.Expression) {
 	columns := query.Schema(ctx)
 	for i, column := range columns {
-		if types.IsTextOnly(column.Type) && typing.SelectsLiteral(query, i) {
+		if types.IsTextOnly(column.Type) && typing.SelectsLiteral(ctx, query, i) {
 			results = append(results, expression.NewLiteral("", column.Type))
 		} else if collated, hasCollation := column.Type.(sql.TypeWithCollation); hasCollation && typing.SelectsCollateClause(query, i) {
 			results = append(results, expression.NewCollatedExpression(operator.NewResultColumn(columns, i), collated.Collation()))

@@ -1,0 +1,11 @@
+# The upgrade removed the fraction of a stored `TIME_TO_SEC`
+
+Found by the tester of the last fixes, a model. A generated column changed from 12.345 to 12.000 in existing rows, without a commit or a conflict.
+
+**Cause.** [The fix for Django](bug-django-time-difference-fails.md) changed the function everywhere, and the upgrade evaluates checks and generated columns again.
+
+**Fix.** Checks and generated columns keep the fraction. Only statements return whole seconds.
+
+**Test.** `TestTimeToSecKeepsTheFractionInStoredExpressions`.
+
+**Cost.** A generated column, also a new one, can differ from its expression in a query.
