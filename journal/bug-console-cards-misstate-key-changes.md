@@ -1,6 +1,6 @@
 # Conflict cards misstated what their actions do to changed keys
 
-**Found by** the console's fixer, a model, by running each action of about 40 shapes of conflict in a browser.
+**Found by** a developer of the console, a model, by running each action of about 40 shapes of conflict in a browser.
 
 **Symptom.** A moved row was called deleted, and "Restore" made a second row without saying so. "Discard the key change" and "Keep it under
 the new key" also discarded another row under the old key, which the latter card could not restore. "Delete it under the new key" deleted

@@ -1,6 +1,6 @@
 # Conflict cards misstated schema conflicts
 
-**Found by** the console's fixer, a model, by running each action of about 40 shapes of conflict in a browser.
+**Found by** a developer of the console, a model, by running each action of about 40 shapes of conflict in a browser.
 
 **Symptom.** The card of a dropped table showed the row of a new table with that name, and a deleted row showed a dropped column's value in
 a new column of that name. A deletion from a dropped table was not shown. "Dismiss" promised a schema without a column that had been added

@@ -1,6 +1,6 @@
 # "Correct" stored a member for a typed number
 
-**Found by** the second console fixer, a model, while reading the checks of typed values.
+**Found by** a developer of the console, a model, while reading the checks of typed values.
 
 **Symptom.** Typing 2 for an `ENUM('small', 'large')` stored `large`.
 

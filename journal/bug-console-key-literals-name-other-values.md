@@ -1,6 +1,6 @@
 # The console wrote some keys as other values
 
-**Found by** the second console fixer, a model, while testing the fix of paging.
+**Found by** a developer of the console, a model, while testing the fix of paging.
 
 **Symptom.** After a page that ended at the `YEAR` 0 or at an empty binary value, Next skipped rows. For a row with such a key, or a `FLOAT` key
 such as 0.1, "Correct" always answered that nothing was saved.

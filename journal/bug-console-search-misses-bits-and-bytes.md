@@ -1,6 +1,6 @@
 # The search missed the shown value of a BIT or binary column
 
-**Found by** the second console fixer, a model, while testing the search.
+**Found by** a developer of the console, a model, while testing the search.
 
 **Symptom.** A `BIT` value shown as 53 was found by `5` and not by `53`. With its column selected, a binary value was not found by its `0xff41`.
 

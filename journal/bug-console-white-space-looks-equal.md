@@ -1,6 +1,6 @@
 # Competing values that differ only in white space looked equal
 
-**Found by** the console's fixer, a model, by running each action of about 40 shapes of conflict in a browser.
+**Found by** a developer of the console, a model, by running each action of about 40 shapes of conflict in a browser.
 
 **Symptom.** A card offered two values that nobody could tell apart.
 
