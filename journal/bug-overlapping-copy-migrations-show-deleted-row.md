@@ -1,14 +1,15 @@
-# Overlapping copy migrations showed a deleted row
+# Overlapping copy migrations showed a deleted row (open)
 
 The merge tester, a model, found it on running nodes. One node created the new table between the other's copy and its drop. A copy that a branch merge
 delivered was shown too.
 
 **Cause.** A run began at the latest creation by any node, and only an insert by SQL strictly between the two clocks counted.
 
-**Fix.** Runs that overlap begin at the first of their creations, and a merge's insert counts. Pairing each drop with its own creation was rejected:
-the replay of schema commits does not know their ancestry.
+**Fix.** Only a merge's insert is fixed. Hiding the copies of overlapping runs was undone, because it also [hid every row](bug-repeated-move-migration-hides-all-rows.md) of
+a migration that empties the old table, which is worse. Telling the two apart needs to know whether a deletion preceded its node's `CREATE`. The next
+step is to record that in the creation: the replay of schema commits does not know their ancestry.
 
-**Test.** `internal/sim/testdata/copy_migrations`.
+**Test.** `internal/sim/testdata/copy_migrations`; `overlapping_copy_migrations_show_deleted_row.py` is expected to fail.
 
 **Cost.** It is part of semantics version 3. A run that never drops the old table extends the later runs back to its own start.
 A merge does not say which of its inserts came after the branch's migration, so one under a deleted key is hidden in a conflict too.

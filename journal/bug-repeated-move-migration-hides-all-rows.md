@@ -10,6 +10,8 @@ Comparing the two clocks was rejected: a deletion marker has none, so the result
 
 **Test.** `internal/sim/testdata/copy_migrations`.
 
-**Cost.** A stale copy is shown, beside the old table's conflict, if it was made between the deleting node's `CREATE` and `DROP`, or if its own
-migration deletes the original. Rows can still be hidden, in conflicts, if only one node deletes them, and both a schema change or restart on it and
-the other node's `CREATE` fall between its copy and its `DELETE`.
+A second tester found that rows still vanished if the other node's `CREATE` fell between the copy and the `DELETE`, or a branch deleted them. So a run that
+had seen the deletion now covers every copy since the first of the overlapping creations.
+
+**Cost.** A stale copy is shown, beside the old table's conflict, if the runs [overlap](bug-overlapping-copy-migrations-show-deleted-row.md), or if its own
+migration deletes the original.

@@ -254,7 +254,7 @@ func (r *Row) IsCopyOfDeletedRow(copies []schema.Copy, source *schema.Table, ori
 func (v *Version) precedesDeletionOf(original *Row, copies []schema.Copy, source *schema.Table) bool {
 	return slices.ContainsFunc(original.ListDeletions(), func(deletion causal.Dot) bool {
 		return deletion.Epoch == v.Dot.Epoch && deletion.Sequence >= v.Dot.Sequence || slices.ContainsFunc(copies, func(copied schema.Copy) bool {
-			return copied.Source == source.ID && copied.Seen.Covers(deletion) && v.Clock >= copied.LatestCreationClock && v.Clock <= copied.DropClock
+			return copied.Source == source.ID && copied.Seen.Covers(deletion) && v.Clock >= copied.CreationClock && v.Clock <= copied.DropClock
 		})
 	})
 }

@@ -14,8 +14,6 @@ import (
 type Copy struct {
 	Source                   commit.TableID
 	CreationClock, DropClock causal.Clock
-	// LatestCreationClock is that of the last creation before the drop. It is later than CreationClock if runs overlap.
-	LatestCreationClock causal.Clock
 	// Seen is what that node's drop had seen.
 	Seen causal.Coverage
 }
@@ -64,7 +62,7 @@ func (c *Catalog) buildCopies(ids []commit.TableID) {
 				if startedCount == 0 {
 					continue
 				}
-				copied.CreationClock, copied.LatestCreationClock = clocks[min(first, startedCount-1)], clocks[startedCount-1]
+				copied.CreationClock = clocks[min(first, startedCount-1)]
 				table.Copies = append(table.Copies, copied)
 				if finishedCount = min(finishedCount+1, startedCount); finishedCount == startedCount {
 					first = startedCount

@@ -133,7 +133,7 @@ func isCopyOfDeletedRow(catalog *schema.Catalog, rows map[RowID]Row, id RowID) b
 			deletion, clock := version.ID.Dot, insert.Writer.Clock
 			return IsEffectiveDeletion(version.Write) && (deletion.Epoch == insert.ID.Dot.Epoch && deletion.Sequence >= insert.ID.Dot.Sequence ||
 				slices.ContainsFunc(copies, func(copied schema.Copy) bool {
-					return copied.Source == source && copied.Seen.Covers(deletion) && copied.LatestCreationClock <= clock && clock <= copied.DropClock
+					return copied.Source == source && copied.Seen.Covers(deletion) && copied.CreationClock <= clock && clock <= copied.DropClock
 				}))
 		})
 	}

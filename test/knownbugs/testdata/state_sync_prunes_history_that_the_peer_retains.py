@@ -5,7 +5,14 @@
 import os
 import random
 
-from harness import NODES, ROOT_DIRECTORY, Node, create_cluster, report_result, sync_nodes
+from harness import (
+    NODES,
+    ROOT_DIRECTORY,
+    Node,
+    create_cluster,
+    report_result,
+    sync_nodes,
+)
 
 
 def run_checked(node: Node, command: str, *arguments: str) -> str:
