@@ -22,7 +22,7 @@ func (r *Restoration) orderDeletion(key *schema.ForeignKey) (deletionOrder, erro
 		return deletedWithKey, nil
 	}
 	earliest := deletedAfterDrop
-	for _, deletion := range r.tombstone.Deletions {
+	for _, deletion := range slices.Concat(r.tombstone.Deletions, r.tombstone.OriginalDeletions) {
 		order := deletedWithKey
 		for _, drop := range key.Drops {
 			if slices.ContainsFunc(r.row.GetPresence(), func(version merge.Version) bool {

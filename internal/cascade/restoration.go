@@ -48,6 +48,8 @@ type Visitor interface {
 	VisitCandidate(table *schema.Table, key []byte)
 	// HasSeenDrop reports whether the author of deletion had seen drop, the drop of a foreign key. isKnown is false if the log cannot tell.
 	HasSeenDrop(deletion, drop causal.Dot) (hasSeen, isKnown bool, err error)
+	// IsKnownAncestor reports whether the log shows that later depends on earlier.
+	IsKnownAncestor(earlier, later causal.Dot) (bool, error)
 }
 
 // Restoration visits deleted rows, their deleted ancestors, and the children that the deletion of any of these removed
@@ -385,7 +387,9 @@ func (r *Restoration) scanChildren(key *schema.ForeignKey, parentKey []byte, ref
 	} else if order == deletedInUnknownOrder {
 		visit = func(kind searchKind, child candidate) { r.addProposal(key, kind, child) }
 	}
-	isSeparate := func(dot causal.Dot) bool { return !slices.Contains(r.tombstone.Deletions, dot) }
+	isSeparate := func(dot causal.Dot) bool {
+		return !slices.Contains(r.tombstone.Deletions, dot) && !slices.Contains(r.tombstone.OriginalDeletions, dot)
+	}
 	for _, kind := range []searchKind{searchDeletedChildren, searchDetachedChildren} {
 		found, err := r.searchRows(search{key, kind})
 		if err == nil {
@@ -439,8 +443,10 @@ func (r *Restoration) checkChildrenKnown(key *schema.ForeignKey, parentKey []byt
 	for pair := range slices.Chunk(r.tombstone.Deletions, 2) {
 		// An origin on a branch is not in the log, so the commit that merged it decides.
 		writer, origin := pair[0], pair[1]
-		if (found.unknownWriters[writer] || found.unknownWriters[origin]) && r.source.IsPruned(writer) ||
-			found.unknownWriters[origin] && r.source.IsPruned(origin) || r.mayPrecedeKeyReuse(writer, found) {
+		if mayPrecede, err := r.mayPrecedeKeyReuse(writer, found); err != nil {
+			return err
+		} else if mayPrecede || (found.unknownWriters[writer] || found.unknownWriters[origin]) && r.source.IsPruned(writer) ||
+			found.unknownWriters[origin] && r.source.IsPruned(origin) {
 			return r.visitor.ReportUnknownChildren(key, parentKey)
 		}
 	}
@@ -449,19 +455,37 @@ func (r *Restoration) checkChildrenKnown(key *schema.ForeignKey, parentKey []byt
 
 // mayPrecedeKeyReuse reports whether deletion, of the row in progress, is a marker that one of found.keyReuses can have followed.
 // That commit would have superseded the only trace of a child.
-func (r *Restoration) mayPrecedeKeyReuse(deletion causal.Dot, found *searchResult) bool {
+func (r *Restoration) mayPrecedeKeyReuse(deletion causal.Dot, found *searchResult) (bool, error) {
 	if len(found.keyReuses) == 0 || !r.source.IsPruned(deletion) || !slices.ContainsFunc(r.row.GetPresence(), func(version merge.Version) bool {
 		return version.Dot == deletion && version.Clock <= merge.MaxMarkerChecksum
 	}) {
-		return false
+		return false, nil
 	}
 	for _, reuse := range found.keyReuses {
 		// The deletion has a later clock than the values that it removed.
 		isEarlier := reuse.Clock > merge.MaxMarkerChecksum &&
 			slices.ContainsFunc(r.tombstone.Last.Versions, func(version merge.Version) bool { return reuse.Clock <= version.Clock })
-		if !isEarlier && !r.source.IsOnPath(reuse.Dot, deletion) {
-			return true
+		if isEarlier || r.source.IsOnPath(reuse.Dot, deletion) {
+			continue
+		}
+		if isSeen, err := r.isSeenBySurvivingEdit(reuse.Dot); err != nil || !isSeen {
+			return true, err
 		}
 	}
-	return false
+	return false, nil
+}
+
+// isSeenBySurvivingEdit reports whether an edit of the row in progress depends on dot. That edit is concurrent with the
+// row's deletions, so dot follows none of them.
+func (r *Restoration) isSeenBySurvivingEdit(dot causal.Dot) (bool, error) {
+	for _, version := range r.row.Versions {
+		if version.Kind != commit.KindWrite || version.Priority == commit.Pending || version.Column == commit.PresenceColumn ||
+			slices.ContainsFunc(r.row.GetPresence(), func(presence merge.Version) bool { return presence.Generation != version.Generation }) {
+			continue
+		}
+		if isAncestor, err := r.visitor.IsKnownAncestor(dot, version.Dot); err != nil || isAncestor {
+			return isAncestor, err
+		}
+	}
+	return false, nil
 }

@@ -41,6 +41,8 @@ type resolution struct {
 	orphanReaders map[*schema.ForeignKey]*store.IndexReader
 	// dropObservers holds the results of history.FindObservers for the drops of foreign keys.
 	dropObservers map[causal.Dot]func(causal.Dot) bool
+	// ancestry holds the results of history.IsKnownAncestor.
+	ancestry map[[2]causal.Dot]bool
 	// keptRows lists the rows in whose favour a conflict was resolved; see merge.Draft.Affirm.
 	keptRows []*draftRow
 	// affirmedRowCount counts those that the commit does not otherwise change.
@@ -66,8 +68,8 @@ func newResolution(ctx context.Context, transaction *store.Transaction, request 
 	r := &resolution{
 		reader: newReader(transaction.GetView()), ctx: ctx, transaction: transaction, request: request,
 		drafts: map[rowID]*draftRow{}, selectedIDs: map[string]bool{}, orphanReaders: map[*schema.ForeignKey]*store.IndexReader{},
-		dropObservers: map[causal.Dot]func(causal.Dot) bool{},
-		unseenCheck:   unseenCheck{coverages: map[*listingRecord]causal.Coverage{}, inferred: map[string]causal.Coverage{}, unseen: map[causal.Dot]unseenCommit{}},
+		dropObservers: map[causal.Dot]func(causal.Dot) bool{}, ancestry: map[[2]causal.Dot]bool{},
+		unseenCheck: unseenCheck{coverages: map[*listingRecord]causal.Coverage{}, inferred: map[string]causal.Coverage{}, unseen: map[causal.Dot]unseenCommit{}},
 	}
 	r.memory = history.NewMemoryCharge(r.view, "resolve fewer conflicts at once, by table, kind, commit or a list of IDs")
 	r.restoration = cascade.NewRestoration(cancellableSource{r.rows, ctx}, restorer{r})

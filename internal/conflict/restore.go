@@ -167,3 +167,12 @@ func (r restorer) HasSeenDrop(deletion, drop causal.Dot) (hasSeen, isKnown bool,
 	// The merge of a branch can deliver both.
 	return deletion != drop && r.dropObservers[drop](deletion), true, nil
 }
+
+func (r restorer) IsKnownAncestor(earlier, later causal.Dot) (isAncestor bool, err error) {
+	isAncestor, isCached := r.ancestry[[2]causal.Dot{earlier, later}]
+	if !isCached {
+		isAncestor, err = history.IsKnownAncestor(r.ctx, r.view, earlier, later)
+		r.ancestry[[2]causal.Dot{earlier, later}] = isAncestor
+	}
+	return isAncestor, err
+}

@@ -13,6 +13,8 @@ type Tombstone struct {
 	// Deletions lists the commits that keep the row deleted, and the deletions that those superseded or repeated.
 	// Each commit is followed by the origin of its deletion.
 	Deletions []causal.Dot
+	// OriginalDeletions lists the origins of the deletions that a revert among Deletions put back in effect by undoing the row's return.
+	OriginalDeletions []causal.Dot
 	// Last holds, for each column, the version that the row showed before the deletions.
 	Last Row
 	// IsComplete is false if garbage collection may have removed a version of Last.
@@ -133,6 +135,11 @@ func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row)
 		}
 		writers = append(writers, deletion.Dot)
 		tombstone.Deletions = append(tombstone.Deletions, deletion.Dot, deletion.GetOrigin())
+		if deletion.Kind == commit.KindRevert {
+			for _, original := range t.listOriginalDeletions(deletion) {
+				tombstone.OriginalDeletions = append(tombstone.OriginalDeletions, original.GetOrigin())
+			}
+		}
 		superseded, isComplete := t.readSuperseded(deletion.Dot)
 		tombstone.HasRetainedChildren = tombstone.HasRetainedChildren && isComplete && len(writers) == 1
 		if len(superseded.GetPresence()) == 0 {

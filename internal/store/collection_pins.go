@@ -137,3 +137,5 @@ func (p pinnedRows) VisitCandidate(table *schema.Table, key []byte) {
 func (pinnedRows) HasSeenDrop(_, _ causal.Dot) (hasSeen, isKnown bool, _ error) {
 	return false, true, nil
 }
+
+func (pinnedRows) IsKnownAncestor(_, _ causal.Dot) (bool, error) { return true, nil }
