@@ -29,6 +29,7 @@ func (t *Timeline) TraceDetachment(detachment *Detachment, register []Version) (
 		switch prior := selectGeneration(superseded.GetRegister(version.Column), version.Generation); {
 		case len(prior) == 0:
 			unrecorded = append(unrecorded, writer)
+			t.traceRevertedResolution(detachment, &version)
 		case prior[0].Value.IsNull():
 			pending = append(pending, prior...)
 		default:
@@ -36,6 +37,18 @@ func (t *Timeline) TraceDetachment(detachment *Detachment, register []Version) (
 		}
 	}
 	return unrecorded
+}
+
+// traceRevertedResolution adds the commit of version, a NULL whose origin has no record, if that reverted a resolution which had set the reference.
+func (t *Timeline) traceRevertedResolution(detachment *Detachment, version *Version) {
+	if version.Kind != commit.KindRevert {
+		return
+	}
+	superseded, _ := t.readSuperseded(version.Dot)
+	if prior := selectGeneration(superseded.GetRegister(version.Column), version.Generation); len(prior) > 0 &&
+		prior[0].Kind == commit.KindResolution && !prior[0].Value.IsNull() {
+		detachment.Writers, detachment.Prior = append(detachment.Writers, version.Dot), superseded
+	}
 }
 
 // ReadRemovedRow returns the retained versions that the commit by superseded.
