@@ -10,3 +10,6 @@ The sync tester, a model, found this regression of [history by bundle](bug-bundl
 held; its hub now never receives them.
 
 **Cost.** One exchange of bundles for each run of skipped commits, and a scan of the log's headers. Not measured.
+
+A reviewer, a model, who did not write the change, confirmed that setup, because a writer must not make its recipient prune commits that it holds, and every
+assertion is unchanged.

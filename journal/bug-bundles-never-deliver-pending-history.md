@@ -9,3 +9,6 @@ The sync tester, a model, found it on running nodes. After `join --rows-only`, a
 **Test.** `TestBundleDeliversTheHistoryThatPrecedesAGapOfItsWriter`.
 
 **Cost.** One optional member in the header. Speed was not measured.
+
+A reviewer, a model, who did not write the change, confirmed the omission of one bundle from the case of two gaps in `TestBundleDeliversPendingHistory`,
+because that bundle now rightly fills the first gap, which `TestBundleFillsTheFirstGapWhileItsWriterLacksTheSecond` asserts.

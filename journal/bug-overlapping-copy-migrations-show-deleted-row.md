@@ -13,3 +13,8 @@ step is to record that in the creation: the replay of schema commits does not kn
 
 **Cost.** It is part of semantics version 3. A run that never drops the old table extends the later runs back to its own start.
 A merge does not say which of its inserts came after the branch's migration, so one under a deleted key is hidden in a conflict too.
+
+A reviewer, a model, who did not write the change, confirmed the scenario's consecutive runs and the reference model's wider run, because the scenario's
+expected output is unchanged, the model's rule is the product's, and the script still demands the hidden row.
+The bug is wider than that script: of the 20 orders of two nodes' `CREATE`, copy and `DROP`, 15 showed the row on running nodes. Twelve of those hid it before the fix
+for migrations that empty the old table.

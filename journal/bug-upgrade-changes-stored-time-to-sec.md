@@ -9,3 +9,6 @@ Found by the tester of the last fixes, a model. A generated column changed from 
 **Test.** `TestTimeToSecKeepsTheFractionInStoredExpressions`.
 
 **Cost.** A generated column, also a new one, can differ from its expression in a query.
+
+A reviewer, a model, who did not write the change, confirmed 60.6 in place of 60.0 in `TestTimeToSecOmitsTheFraction`, because that value is a generated
+column's, whose fraction the releases stored, and both results of the query are still asserted without it.

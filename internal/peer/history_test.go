@@ -243,6 +243,31 @@ func TestBundleDeliversTheHistoryThatPrecedesAGapOfItsWriter(t *testing.T) {
 	storetest.RequireConverged(hub.Node, site.Node)
 }
 
+func TestBundleFillsTheFirstGapWhileItsWriterLacksTheSecond(t *testing.T) {
+	server, hub, site := newLongAbsence(t)
+	hub.pullRows(server)
+	site.pullRows(server)
+	hub.syncWith(server)
+	for index := range pendingCommitCount {
+		server.Write(func(w *storetest.Writer) { w.Update("notes", "a", "body", fmt.Sprint("later ", index)) })
+	}
+	hub.pullRows(server)
+	site.sendBundle(hub)
+	hub.sendBundle(site)
+	require.Len(t, site.GetGaps(), 2)
+
+	site.sendBundle(hub)
+	hub.sendBundle(site)
+	require.Len(t, site.GetGaps(), 1)
+	require.Equal(t, hub.GetGaps()[0].Ranges, site.GetGaps()[0].Ranges)
+
+	hub.syncWith(server)
+	site.sendBundle(hub)
+	hub.sendBundle(site)
+	require.Empty(t, site.GetGaps())
+	storetest.RequireConverged(hub.Node, site.Node)
+}
+
 func TestBundleOmitsTheHistoryThatALinkHasDelivered(t *testing.T) {
 	server, laptop, _ := newLongAbsence(t)
 	laptop.pullRows(server)
