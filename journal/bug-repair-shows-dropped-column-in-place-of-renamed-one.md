@@ -5,8 +5,11 @@ It was a regression of [omitting such drops](bug-repair-repeats-drop-of-lost-cop
 
 **Cause.** Only `CREATE TABLE` and `ADD COLUMN` counted as using a dropped name again.
 
-**Fix.** Renames and views count too.
+**Fix.** A view counts too, and so does the rename of a column that was created after the loss.
 
-**Test.** `TestDropAfterALostCopyIsNotRepeated`.
+**Failed attempt.** Counting every rename repeated the drop when the lost commit was the migration's copy, so the column showed NULL. That version also ignored the
+database of a name. Another tester found both on running nodes.
 
-**Cost.** If the lost commit was that migration's copy, the drop is repeated, and its revert shows the data.
+**Test.** `TestDropAfterALostCopyIsNotRepeated`, `TestDropIsNotRepeatedForTheRenameOfALostCopysTarget`.
+
+**Cost.** If an unrelated commit is lost in the middle of a migration, its rename fails, with a `schema` conflict.

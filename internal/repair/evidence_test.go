@@ -498,7 +498,7 @@ func TestDropAfterALostCopyIsNotRepeated(t *testing.T) {
 		"table":            {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "DROP TABLE doses", "", []string{"1|5"}},
 		"column":           {"ALTER TABLE doses ADD COLUMN lost_copy INT" + padding, "ALTER TABLE doses DROP COLUMN dose", "", []string{"1|5"}},
 		"recreated table":  {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "DROP TABLE doses", "CREATE TABLE doses (id INT PRIMARY KEY)", nil},
-		"renamed column":   {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "ALTER TABLE doses DROP COLUMN dose", "ALTER TABLE doses RENAME COLUMN id TO dose", []string{"1"}},
+		"renamed column":   {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "ALTER TABLE doses DROP COLUMN dose", "ALTER TABLE doses ADD COLUMN n INT DEFAULT 7; ALTER TABLE doses RENAME COLUMN n TO dose", []string{"1|7"}},
 		"recreated column": {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "ALTER TABLE doses DROP COLUMN dose", "ALTER TABLE doses ADD COLUMN dose INT DEFAULT 7", []string{"1|7"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -509,8 +509,8 @@ func TestDropAfterALostCopyIsNotRepeated(t *testing.T) {
 			f.laptop.ChangeSchema(testCase.lost)
 			f.laptop.ChangeSchema("CREATE TABLE spacing (id INT PRIMARY KEY COMMENT '" + strings.Repeat("y", 1000) + "')")
 			drop := f.laptop.ChangeSchema(testCase.drop)
-			if testCase.creation != "" {
-				f.laptop.ChangeSchema(testCase.creation)
+			for statement := range strings.FieldsFuncSeq(testCase.creation, func(character rune) bool { return character == ';' }) {
+				f.laptop.ChangeSchema(statement)
 			}
 			disk := damagetest.CloneDisk(f.laptop.Disk)
 			damageLog(t, disk, damagetest.ZeroSector, "lost_copy")
@@ -522,4 +522,22 @@ func TestDropAfterALostCopyIsNotRepeated(t *testing.T) {
 			require.Empty(t, f.server.DescribeConflicts())
 		})
 	}
+}
+
+func TestDropIsNotRepeatedForTheRenameOfALostCopysTarget(t *testing.T) {
+	f := newFixture(t)
+	f.server.ChangeSchema("CREATE TABLE doses (id INT PRIMARY KEY, dose INT, new_dose VARCHAR(2000))")
+	historytest.Insert(f.server, "doses", 1, 5, nil)
+	f.laptop.Pull(f.server)
+	f.laptop.ChangeSchema("CREATE TABLE scratch (lost_copy INT PRIMARY KEY COMMENT '" + strings.Repeat("x", 600) + "')")
+	f.laptop.ChangeSchema("CREATE TABLE spacing (id INT PRIMARY KEY COMMENT '" + strings.Repeat("y", 1000) + "')")
+	drop := f.laptop.ChangeSchema("ALTER TABLE doses DROP COLUMN dose")
+	f.laptop.ChangeSchema("ALTER TABLE doses RENAME COLUMN new_dose TO dose")
+	disk := damagetest.CloneDisk(f.laptop.Disk)
+	damageLog(t, disk, damagetest.ZeroSector, "lost_copy")
+	report, err := repairDisk(t, disk, f.server)
+	require.NoError(t, err)
+	require.True(t, isReportedMissing(report, drop))
+	storetest.Sync(f.server, storetest.OpenNode(t, "repaired", disk))
+	require.Equal(t, []string{"1|5|NULL"}, f.server.ListRows("doses"))
 }

@@ -53,21 +53,23 @@ func (r *storeRepair) dropsSourceOfLostCopy(drop schema.Change, later []*salvage
 			if change.Kind == schema.KindRestoreTable || change.Kind == schema.KindRestoreColumn {
 				return change.Table == drop.Table && change.Column == drop.Column
 			}
-			return reusesName(change, drop)
+			return reusesName(change, drop, table)
 		})
 	})
 }
 
-// reusesName reports whether change creates or renames something that needs the name of what drop removes.
-func reusesName(change, drop schema.Change) bool {
+// reusesName reports whether change gives the name of what drop removes from table to something new. A column that
+// existed at the loss can be the target of the lost copy, so its rename does not count.
+func reusesName(change, drop schema.Change, table *schema.Table) bool {
 	switch {
 	case drop.Kind == schema.KindDropColumn:
-		return change.Table == drop.Table && change.NewColumn != nil && strings.EqualFold(change.NewColumn.Name, drop.TargetName)
+		return change.Table == drop.Table && change.NewColumn != nil && strings.EqualFold(change.NewColumn.Name, drop.TargetName) &&
+			(change.Kind == schema.KindAddColumn || merge.FindColumn(table, change.Column) == nil)
+	case change.Database != table.DatabaseID:
+		return false
 	case change.NewTable != nil:
 		return strings.EqualFold(change.NewTable.Name, drop.TableName)
-	case change.NewObject != nil:
-		return change.NewObject.Kind == schema.ObjectView && strings.EqualFold(change.NewObject.Name, drop.TableName)
 	default:
-		return change.Kind == schema.KindRenameTable && strings.EqualFold(change.Name, drop.TableName)
+		return change.NewObject != nil && change.NewObject.Kind == schema.ObjectView && strings.EqualFold(change.NewObject.Name, drop.TableName)
 	}
 }
