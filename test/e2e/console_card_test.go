@@ -68,7 +68,7 @@ func TestConsoleCardsStateTheEffectOfEachAction(t *testing.T) {
 		},
 		"spelling of a deleted key": {
 			setup: collatedKey, clinicScript: "UPDATE towns SET name = 'San José'", laptopScript: "DELETE FROM towns", expectedCard: "wrote a row with its key",
-			action: "Restore the row", expectedDialog: "Restores 1 row of towns towns #", query: "SELECT * FROM towns", expectedRows: "San José",
+			action: "Restore the row", expectedDialog: "Restores 1 row of towns towns #San José", query: "SELECT * FROM towns", expectedRows: "San José",
 		},
 		"white space": {
 			clinicScript: "UPDATE beds SET label = 'a b ' WHERE id = 1", laptopScript: "UPDATE beds SET label = 'a\u00a0b' WHERE id = 1",

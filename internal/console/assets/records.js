@@ -49,7 +49,8 @@ export function renderRowLink(row, branch) {
 /** Returns a link that gains the row's label once that has loaded. @param {RowName} row @param {import('./row-loader.js').RowLoader} loadRow */
 export function renderLabelledRowLink(row, loadRow) {
   const container = createElement('span', '', renderRowLink(row));
-  loadRow(row).then((described) => setContent(container, renderRowLink(described)));
+  // The loaded row can have another spelling of the key than a preview will give it.
+  loadRow(row).then(({ label }) => label && setContent(container, renderRowLink({ ...row, title: `${formatRowName(row)} (${label})` })));
   return container;
 }
 
