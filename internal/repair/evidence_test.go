@@ -495,11 +495,13 @@ func TestDropAfterALostCopyIsNotRepeated(t *testing.T) {
 		lost, drop, creation string
 		expectedRows         []string
 	}{
-		"table":            {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "DROP TABLE doses", "", []string{"1|5"}},
-		"column":           {"ALTER TABLE doses ADD COLUMN lost_copy INT" + padding, "ALTER TABLE doses DROP COLUMN dose", "", []string{"1|5"}},
-		"recreated table":  {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "DROP TABLE doses", "CREATE TABLE doses (id INT PRIMARY KEY)", nil},
-		"renamed column":   {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "ALTER TABLE doses DROP COLUMN dose", "ALTER TABLE doses ADD COLUMN n INT DEFAULT 7; ALTER TABLE doses RENAME COLUMN n TO dose", []string{"1|7"}},
-		"recreated column": {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "ALTER TABLE doses DROP COLUMN dose", "ALTER TABLE doses ADD COLUMN dose INT DEFAULT 7", []string{"1|7"}},
+		"table":              {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "DROP TABLE doses", "", []string{"1|5"}},
+		"column":             {"ALTER TABLE doses ADD COLUMN lost_copy INT" + padding, "ALTER TABLE doses DROP COLUMN dose", "", []string{"1|5"}},
+		"database":           {"CREATE DATABASE archive; CREATE TABLE archive.doses (lost_copy INT PRIMARY KEY" + padding + ")", "DROP DATABASE main", "", []string{"1|5"}},
+		"recreated database": {"CREATE DATABASE archive; CREATE TABLE archive.doses (lost_copy INT PRIMARY KEY" + padding + ")", "DROP DATABASE main", "CREATE TABLE doses (id INT PRIMARY KEY)", nil},
+		"recreated table":    {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "DROP TABLE doses", "CREATE TABLE doses (id INT PRIMARY KEY)", nil},
+		"renamed column":     {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "ALTER TABLE doses DROP COLUMN dose", "ALTER TABLE doses ADD COLUMN n INT DEFAULT 7; ALTER TABLE doses RENAME COLUMN n TO dose", []string{"1|7"}},
+		"recreated column":   {"CREATE TABLE new_doses (lost_copy INT PRIMARY KEY" + padding + ")", "ALTER TABLE doses DROP COLUMN dose", "ALTER TABLE doses ADD COLUMN dose INT DEFAULT 7", []string{"1|7"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -519,7 +521,15 @@ func TestDropAfterALostCopyIsNotRepeated(t *testing.T) {
 			require.Equal(t, testCase.creation == "", isReportedMissing(report, drop))
 			storetest.Sync(f.server, storetest.OpenNode(t, "repaired", disk))
 			require.ElementsMatch(t, testCase.expectedRows, f.server.ListRows("doses"))
-			require.Empty(t, f.server.DescribeConflicts())
+			var expectedConflicts []string
+			if testCase.creation != "" {
+				expectedConflicts = []string{"schema doses 1"}
+			}
+			conflicts := f.server.DescribeConflicts()
+			if name == "recreated database" {
+				conflicts = slices.DeleteFunc(conflicts, func(conflict string) bool { return strings.HasPrefix(conflict, "schema notes ") })
+			}
+			require.Equal(t, expectedConflicts, conflicts)
 		})
 	}
 }
@@ -540,4 +550,9 @@ func TestDropIsNotRepeatedForTheRenameOfALostCopysTarget(t *testing.T) {
 	require.True(t, isReportedMissing(report, drop))
 	storetest.Sync(f.server, storetest.OpenNode(t, "repaired", disk))
 	require.Equal(t, []string{"1|5|NULL"}, f.server.ListRows("doses"))
+	require.Empty(t, f.server.DescribeConflicts())
+	view := f.server.AcquireView()
+	defer view.Release()
+	require.Len(t, view.GetCatalog().Conflicts, 1)
+	require.Contains(t, view.GetCatalog().Conflicts[0].Statement, "new_dose")
 }

@@ -21,40 +21,58 @@ func (r *storeRepair) isLostOrIncomplete(dot causal.Dot) bool {
 	return r.replacements[dot].IsZero() || len(last) > 0 && last[0].Original == dot && !last[0].IsComplete
 }
 
-// omitChange reports whether change must not be repeated: it is such a drop, or makes an omitted one final.
-func (r *storeRepair) omitChange(change schema.Change, later []*salvagedCommit) bool {
-	if r.dropsSourceOfLostCopy(change, later) {
-		r.omittedDrops = append(r.omittedDrops, change)
+// droppedObject is a table, or its column unless that is zero.
+type droppedObject struct {
+	table  commit.TableID
+	column commit.ColumnID
+}
+
+// protectSources keeps change from hiding what a lost commit can have copied, and reports whether change must be omitted for that. If a commit
+// of later needs the name that a drop frees, it instead edits change.Seen, so that a schema conflict holds each row.
+func (r *storeRepair) protectSources(change schema.Change, later []*salvagedCommit) (isOmitted bool) {
+	if slices.Contains([]schema.Kind{schema.KindAcceptDrop, schema.KindConfirmDrop, schema.KindEraseDropped}, change.Kind) {
+		return r.isProtected(change.Table, change.Column)
+	}
+	var sources []droppedObject
+	for table := range change.Seen {
+		if source := (droppedObject{table, change.Column}); r.existedAtLoss(source) && !containsChange(later, source.isRestoredBy) {
+			sources = append(sources, source)
+		}
+	}
+	if len(sources) == 0 {
+		return false
+	}
+	r.protected = append(r.protected, sources...)
+	table := r.catalogAtLoss.Tables[sources[0].table]
+	if !containsChange(later, func(next schema.Change) bool { return reusesName(next, change, table) }) {
 		return true
 	}
-	return slices.Contains([]schema.Kind{schema.KindAcceptDrop, schema.KindConfirmDrop, schema.KindEraseDropped}, change.Kind) &&
-		r.hasOmittedDrop(change.Table, change.Column)
+	for _, source := range sources {
+		change.Seen[source.table] = causal.Coverage{}
+	}
+	return false
 }
 
-func (r *storeRepair) hasOmittedDrop(table commit.TableID, column commit.ColumnID) bool {
-	return slices.ContainsFunc(r.omittedDrops, func(drop schema.Change) bool {
-		return drop.Table == table && (drop.Kind == schema.KindDropTable || drop.Column == column)
-	})
+func (r *storeRepair) isProtected(table commit.TableID, column commit.ColumnID) bool {
+	return slices.Contains(r.protected, droppedObject{table, column}) || slices.Contains(r.protected, droppedObject{table: table})
 }
 
-// dropsSourceOfLostCopy reports whether drop removes a table or column that a lost commit can have copied. That excludes one
-// which a commit of later restores, or whose name it gives to another: its writes need the drop.
-func (r *storeRepair) dropsSourceOfLostCopy(drop schema.Change, later []*salvagedCommit) bool {
-	if r.catalogAtLoss == nil || drop.Kind != schema.KindDropTable && drop.Kind != schema.KindDropColumn {
+func (r *storeRepair) existedAtLoss(object droppedObject) bool {
+	if r.catalogAtLoss == nil {
 		return false
 	}
-	table := r.catalogAtLoss.Tables[drop.Table]
-	if table == nil || drop.Kind == schema.KindDropColumn && merge.FindColumn(table, drop.Column) == nil {
-		return false
-	}
-	return !slices.ContainsFunc(later, func(salvaged *salvagedCommit) bool {
+	table := r.catalogAtLoss.Tables[object.table]
+	return table != nil && (object.column == 0 || merge.FindColumn(table, object.column) != nil)
+}
+
+func (o droppedObject) isRestoredBy(change schema.Change) bool {
+	return (change.Kind == schema.KindRestoreTable || change.Kind == schema.KindRestoreColumn) && o == droppedObject{change.Table, change.Column}
+}
+
+func containsChange(commits []*salvagedCommit, isMatch func(schema.Change) bool) bool {
+	return slices.ContainsFunc(commits, func(salvaged *salvagedCommit) bool {
 		changes, _ := schema.DecodeChanges(salvaged.header.Schema) // rewriteCommit returns the error
-		return slices.ContainsFunc(changes, func(change schema.Change) bool {
-			if change.Kind == schema.KindRestoreTable || change.Kind == schema.KindRestoreColumn {
-				return change.Table == drop.Table && change.Column == drop.Column
-			}
-			return reusesName(change, drop, table)
-		})
+		return slices.ContainsFunc(changes, isMatch)
 	})
 }
 
@@ -62,6 +80,8 @@ func (r *storeRepair) dropsSourceOfLostCopy(drop schema.Change, later []*salvage
 // existed at the loss can be the target of the lost copy, so its rename does not count.
 func reusesName(change, drop schema.Change, table *schema.Table) bool {
 	switch {
+	case drop.Kind == schema.KindDropDatabase:
+		return change.Kind == schema.KindCreateDatabase && strings.EqualFold(change.Name, drop.TargetName)
 	case drop.Kind == schema.KindDropColumn:
 		return change.Table == drop.Table && change.NewColumn != nil && strings.EqualFold(change.NewColumn.Name, drop.TargetName) &&
 			(change.Kind == schema.KindAddColumn || merge.FindColumn(table, change.Column) == nil)

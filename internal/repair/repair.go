@@ -7,6 +7,7 @@
 // Invariants:
 //   - The damaged store stays in place until its replacement has been verified, and is then moved, never deleted.
 //   - A rewritten commit supersedes only the versions that the original did, so a concurrent edit still conflicts.
+//     On a node it also has the clock of the original, so the same version is shown.
 package repair
 
 import (
@@ -96,7 +97,9 @@ type storeRepair struct {
 	replacements map[causal.Dot]causal.Dot
 	// catalogAtLoss is the target's at the last lost or incomplete commit that the rewriting has passed, or nil.
 	catalogAtLoss *schema.Catalog
-	omittedDrops  []schema.Change
+	protected     []droppedObject
+	// lastClock is the last result of assignClock.
+	lastClock causal.Clock
 }
 
 // Prepare checks a store. It returns a replacement, or nil if the store needs none.

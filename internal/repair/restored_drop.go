@@ -15,14 +15,10 @@ import (
 
 // addOmittedWork adds to each salvaged commit of a branch the writes under the merged drops that it undoes.
 func (r *storeRepair) addOmittedWork() error {
-	type object struct {
-		table  commit.TableID
-		column commit.ColumnID // zero for a table
-	}
 	if len(r.merged) == 0 {
 		return nil
 	}
-	mergesByDropped := map[object]causal.Dot{}
+	mergesByDropped := map[droppedObject]causal.Dot{}
 	for _, salvaged := range slices.Concat(sortCausally(r.merged), sortCausally(r.salvaged)) {
 		if len(salvaged.header.Schema) == 0 {
 			continue
@@ -34,14 +30,14 @@ func (r *storeRepair) addOmittedWork() error {
 		isMerged := r.merged[salvaged.header.Dot] != nil
 		for _, change := range changes {
 			if change.Kind == schema.KindRestoreTable || change.Kind == schema.KindRestoreColumn {
-				restored := object{change.Table, change.Column}
+				restored := droppedObject{change.Table, change.Column}
 				if mergeCommit, isDropped := mergesByDropped[restored]; isDropped && !isMerged {
 					r.copyOmittedWrites(salvaged, mergeCommit, change.Table, change.Column)
 				}
 				delete(mergesByDropped, restored)
 			} else if isMerged {
 				for table := range change.Seen {
-					mergesByDropped[object{table, change.Column}] = r.replacements[salvaged.header.Dot]
+					mergesByDropped[droppedObject{table, change.Column}] = r.replacements[salvaged.header.Dot]
 				}
 			}
 		}

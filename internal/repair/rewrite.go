@@ -66,7 +66,9 @@ func sortCausally(commits map[causal.Dot]*salvagedCommit) []*salvagedCommit {
 	nextClocks := map[causal.Epoch]causal.Clock{}
 	for _, salvaged := range slices.Backward(sorted) {
 		header := &salvaged.header
-		header.Clock = cmp.Or(header.Clock, nextClocks[header.Dot.Epoch], causal.MaxClock)
+		if header.Clock <= merge.MaxMarkerChecksum {
+			header.Clock = cmp.Or(nextClocks[header.Dot.Epoch], causal.MaxClock)
+		}
 		nextClocks[header.Dot.Epoch] = header.Clock
 	}
 	slices.SortStableFunc(sorted, func(left, right *salvagedCommit) int { return cmp.Compare(left.header.Clock, right.header.Clock) })
@@ -96,7 +98,7 @@ func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit, later []*salvagedC
 			return err
 		}
 		changeCount := len(changes)
-		changes = slices.DeleteFunc(changes, func(change schema.Change) bool { return r.omitChange(change, later) })
+		changes = slices.DeleteFunc(changes, func(change schema.Change) bool { return r.protectSources(change, later) })
 		hasOmittedChanges = len(changes) < changeCount
 		r.translateDrops(changes)
 		if len(changes) > 0 {
@@ -115,6 +117,7 @@ func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit, later []*salvagedC
 	result, err := transaction.Commit(r.ctx, store.CommitOptions{
 		Kind: header.Kind, Author: cmp.Or(header.Author, "repair"), Settings: settings, AllowedConflicts: store.AllConstraintConflicts,
 		Message: strings.TrimSpace(fmt.Sprintf("%s (salvaged from commit %s)", header.Message, header.Dot)), IsMarked: true,
+		Clock: r.assignClock(header),
 	})
 	if err == nil && !result.Commit.IsZero() {
 		r.replacements[header.Dot] = result.Commit
@@ -122,6 +125,16 @@ func (r *storeRepair) rewriteCommit(salvaged *salvagedCommit, later []*salvagedC
 		r.report.Rewritten = append(r.report.Rewritten, RewrittenCommit{header.Dot, result.Commit, result.RowCount, isComplete})
 	}
 	return err
+}
+
+// assignClock returns the clock for the replacement of header, or zero for a new one. The replacement ranks as the original does, and so below
+// the edits of a peer that has received the original. A branch's commit needs a new clock, since it can refer to a later merge.
+func (r *storeRepair) assignClock(header *commit.Header) causal.Clock {
+	if r.Branch != nil || header.Clock == causal.MaxClock {
+		return 0
+	}
+	r.lastClock = max(header.Clock, r.lastClock+1)
+	return r.lastClock
 }
 
 // addOperations omits what writes to a table, column or row that was created by a commit that the target lacks.
@@ -142,7 +155,7 @@ func (r *storeRepair) addOperations(transaction *store.Transaction, salvaged *sa
 		operation := r.translateOperation(row, salvaged.operations[row], stored)
 		operation.Writes = slices.DeleteFunc(operation.Writes, func(write commit.Write) bool {
 			isOmitted := write.Column != commit.PresenceColumn && merge.FindColumn(table, write.Column) == nil ||
-				hasOmittedChanges && r.hasOmittedDrop(row.Table, write.Column) // an erasure, or the resolution of a conflict of the drop
+				hasOmittedChanges && r.isProtected(row.Table, write.Column) // an erasure, or the resolution of a conflict of the drop
 			hasOmittedWrites = hasOmittedWrites || isOmitted
 			return isOmitted
 		})

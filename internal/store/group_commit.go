@@ -100,7 +100,7 @@ func (s *Store) writeGroupLocked(group []*localCommit) (isAmbiguous bool, err er
 	admitted := NewAdmission(writtenGraph{s})
 	for _, local := range group {
 		local.commit.Dot = causal.Dot{Epoch: epoch, Sequence: admitted.GetRecord(epoch).Last + 1}
-		s.setTime(&local.commit.Header)
+		s.setTime(local)
 		if err := s.admitLocalLocked(admitted, local, current); err != nil {
 			return false, err
 		}

@@ -63,10 +63,12 @@ func (s *Store) generateEpoch() (causal.Epoch, error) {
 	return causal.Epoch(max(1, binary.BigEndian.Uint64(random[:]))), nil
 }
 
-// setTime gives header the wall time, and a clock above that of every commit seen so far.
-func (s *Store) setTime(header *commit.Header) {
-	now := s.options.Now()
-	header.UnixMillis = now.UnixMilli()
+// setTime gives local the wall time and, unless its options have one, a clock above that of every commit seen so far.
+func (s *Store) setTime(local *localCommit) {
+	header, now := &local.commit.Header, s.options.Now()
+	if header.UnixMillis, header.Clock = now.UnixMilli(), local.options.Clock; header.Clock != 0 {
+		return
+	}
 	for {
 		previous := s.clock.Load()
 		if header.Clock = causal.Clock(previous).Advance(now); s.clock.CompareAndSwap(previous, uint64(header.Clock)) {
@@ -184,7 +186,7 @@ func (s *Store) commitAsMergeJob(ctx context.Context, local *localCommit) error 
 	}
 	header := &local.commit.Header
 	header.Dot = causal.Dot{Epoch: epoch, Sequence: 1}
-	s.setTime(header)
+	s.setTime(local)
 
 	spilled := job.NewSpill()
 	defer spilled.RemoveFiles()

@@ -29,6 +29,9 @@ type CommitOptions struct {
 	AllowedConflicts []merge.ConflictKind
 	// IsMarked means that the operations repeat an earlier commit's, with the merge.ReferenceMarks of its author.
 	IsMarked bool
+	// Clock, unless it is zero, is that of the commit which the operations repeat. It must be above the clock of each commit that they
+	// refer to, and can be below that of a parent.
+	Clock causal.Clock
 	// DryRun computes the result and commits nothing.
 	DryRun bool
 	// Inspect, if set, receives the commit's effect. Its error refuses the commit.
