@@ -6,6 +6,13 @@
 **Cause.** The merge adds its own deletion to each child, and none to the parent, whose replacement is pending. The restore then takes the
 children for separately deleted.
 
-**Not fixed**, and no fix was tried. The next step is to count a merge among the parent's deletions if it wrote a pending replacement there.
+**Fix.** A replacement that a merge left pending counts among the parent's deletions. So that a child which the branch deleted by another
+transaction stays deleted, the merge now records that transaction as the origin also where the node has deleted the row already. Before, `restore`
+returned such a child if both sides had deleted the parent.
 
-**Test.** `restore_after_branch_replacement_omits_children.py` is expected to fail.
+The new test found a second fault. After the revert of that `restore`, a second one showed the branch's row with the old row's children, because
+the revert had rewritten the replacement's presence, and its values then passed for edits. They are now matched by origin too.
+
+**Test.** `internal/sim/testdata/restores_after_branch_removals`.
+
+**Cost.** A merge that repeats a deletion reads that row's tombstone. Speed was not measured. No format changed.

@@ -153,7 +153,7 @@ earlier run, from seed 10,001, have no fix. `TestOpenWideHistoriesStillFail` rep
 | Seeds | Result |
 |---|---|
 | 13202, 14839 | Full history refuses a `restore` that a node accepts after `gc`. Among deleted rows with one `UNIQUE` value, it seems to take the last for the parent, not the child's own. |
-| 15638 | A merge keeps a parent and deletes its child in a table that the node has dropped. Undoing the drop shows the parent without it. |
+| 15638 | A merge keeps a parent and deletes its child in a table that the node has dropped. Undoing the drop shows the parent without it. [Fixed since](bug-merge-deletes-children-after-node-drops-foreign-key.md). |
 | 14263 | After `gc`, `restore` opens an `update` conflict for a child that two commits had detached, which full history leaves alone. |
 
 A reviewer, a model, who did not write the change, confirmed the three exemptions that came with the wide workload, because 300 histories of the

@@ -105,8 +105,13 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 	if err != nil {
 		return nil, err
 	}
+	oldestBase, hasCarriedWork := s.findOldestBase(commits)
+	hasSeen := work.state.HasSeen
+	if hasCarriedWork {
+		hasSeen = work.view.Store.GetGraph().Expand(oldestBase).Covers
+	}
 	set := changeset.ChangeSet{
-		Kind: commit.KindMerge, Tables: transaction.GetCatalog().Tables, Chunks: chunks,
+		Kind: commit.KindMerge, Tables: transaction.GetCatalog().Tables, Chunks: chunks, HasSeen: hasSeen,
 		NewEditor: func(id commit.TableID) changeset.Editor {
 			editor := &mergeEditor{
 				rows: work.view.NewRowReader(id), destinations: work.view.NewRowReader(id),
@@ -136,17 +141,18 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 		return nil, err
 	}
 	reverts, err := history.ListRevertSettings(transaction.GetView(), commits, work.state.Base)
-	return slices.Concat([]commit.Setting{s.newMergeSetting(work, delivered)}, reverts, []commit.Setting{store.NewSnapshotSetting(s.findOldestBase(commits))}), err
+	return slices.Concat([]commit.Setting{s.newMergeSetting(work, delivered)}, reverts, []commit.Setting{store.NewSnapshotSetting(oldestBase)}), err
 }
 
-// findOldestBase returns the heads of the node that the authors of all of commits, the unmerged ones, had seen.
-func (s source) findOldestBase(commits []commit.Commit) []causal.Dot {
+// findOldestBase returns the heads of the node that the authors of all of commits, the unmerged ones, had seen. hasCarriedWork
+// is true if those precede the branch's base, because a refresh has carried older work.
+func (s source) findOldestBase(commits []commit.Commit) (_ []causal.Dot, hasCarriedWork bool) {
 	for index := range commits {
 		if heads, isFound := store.FindSnapshotHeads(&commits[index].Header); isFound && commits[index].Kind == commit.KindMerge {
-			return heads // a refresh has carried older work
+			return heads, true
 		}
 	}
-	return s.manifest.Base
+	return s.manifest.Base, false
 }
 
 // listSchemaChanges returns the schema changes of commits as they apply to target.

@@ -45,7 +45,7 @@ func (r *Restoration) hasDisplacedAncestor(key *schema.ForeignKey, parentKey []b
 			}
 			continue
 		}
-		values, err := new(tombstoneReader).getLastValues(table, rowKey, row, new(timeline.GetTombstone(table)))
+		values, err := ReadLastValues(table, rowKey, timeline)
 		if err != nil {
 			return false, err
 		}

@@ -95,6 +95,11 @@ func (t *tombstoneReader) getLastValues(table *schema.Table, key []byte, row *me
 	return t.projection.GetValues(table, key, t.draft.GetRow())
 }
 
+// ReadLastValues returns what the deleted row of timeline showed last, or nil if that is collected.
+func ReadLastValues(table *schema.Table, key []byte, timeline *merge.Timeline) ([]value.Value, error) {
+	return new(tombstoneReader).getLastValues(table, key, timeline.GetRow(), new(timeline.GetTombstone(table)))
+}
+
 // getPartialValues returns the last values of row that are retained, or nil unless those include the columns at positions.
 func (t *tombstoneReader) getPartialValues(
 	table *schema.Table, key []byte, row *merge.Row, tombstone *merge.Tombstone, positions []int,

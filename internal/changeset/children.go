@@ -30,7 +30,9 @@ func (p *Plan) listRemovals(row *plannedRow, key *schema.ForeignKey) (dots []cau
 			if slices.ContainsFunc(operation.Writes, func(write commit.Write) bool { return write.Column == key.Columns[0].ID }) {
 				dots = append(dots, encoded.Header.Dot)
 			}
-		case first.Column != commit.PresenceColumn || first.Priority == commit.Pending:
+		case first.Column != commit.PresenceColumn:
+		// A refresh writes the replacement of a row that the node has deleted as a pending live version.
+		case first.Priority == commit.Pending && (encoded.Header.Kind != commit.KindMerge || row.isShown || (&merge.Version{Value: first.Value}).IsDeletion()):
 		case encoded.Header.Kind == commit.KindMerge: // a refresh; see separateDeletions
 			dots = append(dots, cmp.Or(first.Origin, encoded.Header.Dot))
 		default:
@@ -57,37 +59,42 @@ func (p *Plan) isRemovedWith(parent, child *plannedRow, key *schema.ForeignKey) 
 
 // keepChildren makes pending what the removal of parent, which stays shown under its key or another, did to its children. It
 // returns the changed children.
-func (p *Plan) keepChildren(parent *plannedRow, planners *rowPlanners) (kept []*plannedRow, err error) {
-	if kept, err = p.keepChildrenByKeys(parent, parent.table, parent.referenced, planners); err != nil {
-		return nil, err
-	}
-	children, err := p.keepChildrenByDroppedKeys(parent, planners)
-	return append(kept, children...), err
-}
-
-// keepChildrenByKeys is keepChildren for table.ReferencedBy, to which ownReferenced, the values of parent, is parallel.
-func (p *Plan) keepChildrenByKeys(parent *plannedRow, table *schema.Table, ownReferenced []string, planners *rowPlanners) (kept []*plannedRow, _ error) {
-	referenced, err := p.listReferencedByMovedRow(parent, table)
-	if parent.isRemovalPending && ownReferenced != nil {
-		referenced = append(referenced, ownReferenced)
-	}
-	for index := 0; index < len(referenced) && err == nil; index++ {
-		var children []*plannedRow
-		children, err = p.keepChildrenOf(parent, table.ReferencedBy, referenced[index], planners)
-		kept = append(kept, children...)
-	}
-	return kept, err
-}
-
-// listReferencedByMovedRow returns a plannedRow.referenced for each key that the row has which left the key of parent, unless
-// the plan removes it there.
-func (p *Plan) listReferencedByMovedRow(parent *plannedRow, table *schema.Table) (referenced [][]string, err error) {
-	if !parent.isMovedRowKept || len(table.ReferencedBy) == 0 {
+func (p *Plan) keepChildren(parent *plannedRow, planners *rowPlanners) (kept []*plannedRow, _ error) {
+	keys := planners.listReferences(parent.table)
+	if len(keys) == 0 {
 		return nil, nil
 	}
-	planner := p.newRowPlanner(table)
-	defer planner.close(&err)
-	stored, err := planner.rows.GetRow(parent.Key)
+	parentKeys, err := p.listKeysOfKeptRow(parent, planners.getPlanner(parent.table.ID).rows)
+	if err != nil {
+		return nil, err
+	}
+	for _, parentKey := range parentKeys {
+		for _, key := range keys {
+			children, err := planners.findChildren(key, parentKey)
+			for index := 0; index < len(children) && err == nil; index++ {
+				var isKept bool
+				if isKept, err = p.restrictChild(parent, children[index], key); isKept {
+					kept, err = append(kept, children[index]), planners.planRow(children[index])
+				}
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return kept, nil
+}
+
+// listKeysOfKeptRow returns the keys under which the row whose removal is pending at the key of parent stays shown. If there is one,
+// it includes the key of parent, since children do not follow a primary key update without their foreign key.
+func (p *Plan) listKeysOfKeptRow(parent *plannedRow, rows *store.RowReader) (keys [][]byte, _ error) {
+	if parent.isRemovalPending {
+		keys = append(keys, parent.Key)
+	}
+	if !parent.isMovedRowKept {
+		return keys, nil
+	}
+	stored, err := rows.GetRow(parent.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -95,47 +102,21 @@ func (p *Plan) listReferencedByMovedRow(parent *plannedRow, table *schema.Table)
 	if err := source.Decode(stored.Append(nil)); err != nil {
 		return nil, err
 	}
-	keys, err := source.FindMovedKeys(parent.Key, planner.rows.GetRow)
-	for _, key := range keys {
+	movedKeys, err := source.FindMovedKeys(parent.Key, rows.GetRow)
+	for _, key := range movedKeys {
 		if planned := p.findRow(parent.table.ID, []byte(key)); planned != nil && planned.removesRow {
 			continue
 		}
-		moved, err := planner.rows.GetRow([]byte(key))
-		if err != nil {
+		if moved, err := rows.GetRow([]byte(key)); err != nil {
 			return nil, err
-		}
-		values, err := planner.projection.GetValues(table, []byte(key), moved)
-		if err != nil {
-			return nil, err
-		} else if values != nil {
-			referenced = append(referenced, planner.encodeReferenced(values))
+		} else if moved.IsShown() {
+			keys = append(keys, []byte(key))
 		}
 	}
-	return referenced, err
-}
-
-// keepChildrenOf is keepChildren for the children of referenced, which is parallel to keys.
-func (p *Plan) keepChildrenOf(parent *plannedRow, keys []*schema.ForeignKey, referenced []string, planners *rowPlanners) (kept []*plannedRow, err error) {
-	for keyIndex, key := range keys {
-		if referenced[keyIndex] == "" {
-			continue
-		}
-		err := p.view.FindRows(key.Child, key.ChildIndex, []byte(referenced[keyIndex]), func(childKey []byte) error {
-			child := p.findRow(key.Child.ID, childKey)
-			if child == nil {
-				return nil
-			}
-			isKept, err := p.restrictChild(parent, child, key)
-			if isKept {
-				kept, err = append(kept, child), planners.planRow(child)
-			}
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
+	if len(keys) > 0 && !parent.isRemovalPending {
+		keys = append(keys, parent.Key)
 	}
-	return kept, nil
+	return keys, err
 }
 
 // restrictChild keeps child, or its reference by key, if the removal of parent takes it away. It reports whether it did.
@@ -143,7 +124,7 @@ func (p *Plan) restrictChild(parent, child *plannedRow, key *schema.ForeignKey) 
 	if (child.isDeleted() && !child.isMoved || child.isReplaced) && !child.limits.KeepsShown {
 		isKept, err = p.isRemovedWith(parent, child, nil)
 		child.limits.KeepsShown = isKept
-	} else if child.isShown && child.clearsReference(key) && !slices.Contains(child.limits.KeptColumns, key.Columns[0].ID) {
+	} else if child.clearsReference(key) && !slices.Contains(child.limits.KeptColumns, key.Columns[0].ID) {
 		if isKept, err = p.isRemovedWith(parent, child, key); isKept {
 			for _, column := range key.Columns {
 				child.limits.KeptColumns = append(child.limits.KeptColumns, column.ID)
@@ -156,11 +137,11 @@ func (p *Plan) restrictChild(parent, child *plannedRow, key *schema.ForeignKey) 
 // separateDeletions makes a transaction of the branch the origin of its deletions, if it deleted a child and another
 // transaction the parent. A restore of that parent then does not take the child for a cascade.
 func (p *Plan) separateDeletions(planners *rowPlanners) error {
-	isSeparate, err := p.findSeparateDeletions()
+	isSeparate, err := p.findSeparateDeletions(planners)
 	for _, chunk := range p.chunks {
 		for index := 0; index < len(chunk.rows) && len(isSeparate) > 0 && err == nil; index++ {
 			row := &chunk.rows[index]
-			if !row.isDeleted() || row.isMoved {
+			if row.isShown || !row.writesPresence || row.isMoved {
 				continue
 			}
 			var removals []causal.Dot
@@ -173,27 +154,43 @@ func (p *Plan) separateDeletions(planners *rowPlanners) error {
 	return err
 }
 
-// findSeparateDeletions returns the commits that deleted a child without its parent, which another commit deleted.
-func (p *Plan) findSeparateDeletions() (isSeparate map[causal.Dot]bool, err error) {
+// findSeparateDeletions returns the commits that deleted a child without its parent, which another commit removed. The node can
+// have deleted either row already.
+func (p *Plan) findSeparateDeletions(planners *rowPlanners) (isSeparate map[causal.Dot]bool, err error) {
 	isSeparate = map[causal.Dot]bool{}
-	for index := 0; index < len(p.chunks) && err == nil; index++ {
-		err = p.visitChildren(&p.chunks[index], (*plannedRow).isDeleted,
-			func(key *schema.ForeignKey, parent *plannedRow, childKey []byte, _ *store.RowReader) (bool, error) {
-				child := p.findRow(key.Child.ID, childKey)
-				if child == nil || !child.isDeleted() || child.isMoved {
-					return true, nil
-				}
-				if isCascade, err := p.isRemovedWith(parent, child, nil); isCascade || err != nil {
-					return true, err
-				}
-				removals, err := p.listRemovals(child, nil)
-				if len(removals) > 0 {
-					isSeparate[removals[len(removals)-1]] = true
-				}
-				return true, err
-			})
+	for _, chunk := range p.chunks {
+		for index := 0; index < len(chunk.rows) && err == nil; index++ {
+			if parent := &chunk.rows[index]; !parent.isShown && parent.writesPresence {
+				err = p.addSeparateDeletions(isSeparate, parent, planners)
+			}
+		}
 	}
 	return isSeparate, err
+}
+
+func (p *Plan) addSeparateDeletions(isSeparate map[causal.Dot]bool, parent *plannedRow, planners *rowPlanners) error {
+	for _, key := range planners.listReferences(parent.table) {
+		children, err := planners.findChildren(key, parent.Key)
+		if err != nil {
+			return err
+		}
+		for _, child := range children {
+			if !child.writesDeletion() {
+				continue
+			}
+			if isCascade, err := p.isRemovedWith(parent, child, nil); err != nil {
+				return err
+			} else if isCascade {
+				continue
+			}
+			if removals, err := p.listRemovals(child, nil); err != nil {
+				return err
+			} else if len(removals) > 0 {
+				isSeparate[removals[len(removals)-1]] = true
+			}
+		}
+	}
+	return nil
 }
 
 func isMove(row *merge.Row) bool { return row.IsDeleted() && row.Versions[0].GetMove() != nil }

@@ -144,7 +144,7 @@ func (p *Plan) takeLastHolders(deleted map[referenceTarget][]*plannedRow, target
 func (p *Plan) findTargetsOfUnplannedChildren(ctx context.Context) ([]referenceTarget, error) {
 	found := make([][]referenceTarget, len(p.chunks))
 	err := concurrent.RunOnAllCores(ctx, len(p.chunks), func(index int) error {
-		return p.visitChildren(&p.chunks[index], (*plannedRow).isDeleted,
+		return p.visitChildren(&p.chunks[index],
 			func(key *schema.ForeignKey, parent *plannedRow, childKey []byte, children *store.RowReader) (bool, error) {
 				if p.findRow(key.Child.ID, childKey) != nil {
 					return true, nil
@@ -169,14 +169,14 @@ func (p *Plan) findTargetsOfUnplannedChildren(ctx context.Context) ([]referenceT
 // childVisitor receives a child that the view shows. It returns false to skip the parent's other children.
 type childVisitor func(key *schema.ForeignKey, parent *plannedRow, childKey []byte, children *store.RowReader) (bool, error)
 
-// visitChildren visits the children of the rows of chunk for which isSelected is true.
-func (p *Plan) visitChildren(chunk *plannedChunk, isSelected func(*plannedRow) bool, visit childVisitor) error {
+// visitChildren visits the children of the deleted rows of chunk.
+func (p *Plan) visitChildren(chunk *plannedChunk, visit childVisitor) error {
 	for keyIndex, key := range chunk.table.ReferencedBy {
 		index, children := p.view.NewIndexReader(key.Child, key.ChildIndex), p.view.NewRowReader(key.Child.ID)
 		var err error
 		for position := 0; position < len(chunk.rows) && err == nil; position++ {
 			parent := &chunk.rows[position]
-			if !isSelected(parent) || parent.referenced == nil || parent.referenced[keyIndex] == "" {
+			if !parent.isDeleted() || parent.referenced == nil || parent.referenced[keyIndex] == "" {
 				continue
 			}
 			for childKey := range index.FindRows([]byte(parent.referenced[keyIndex])) {

@@ -36,6 +36,9 @@ type ChangeSet struct {
 	NewEditor func(commit.TableID) Editor
 	// MinChildClock, if not zero, lets a parent be deleted under children whose reference is older.
 	MinChildClock causal.Clock
+	// HasSeen, unless nil, reports whether a commit of the view is known to precede the whole change. A foreign key that such a
+	// commit dropped relates none of the changed rows.
+	HasSeen func(causal.Dot) bool
 }
 
 // Plan is the operations of a change set on one view.
@@ -43,8 +46,6 @@ type Plan struct {
 	set    *ChangeSet
 	view   *store.View
 	chunks []plannedChunk
-	// droppedReferences is the result of findDroppedReferences.
-	droppedReferences map[commit.TableID]*schema.Table
 	// operationBytes is the size of the rows' operations.
 	operationBytes atomic.Int64
 }
@@ -62,6 +63,8 @@ type plannedRow struct {
 	wasShown, isShown bool
 	// removesRow is true if the operation deletes the row, repeats its deletion, or passes its key to another row.
 	removesRow bool
+	// writesPresence is true if the operation has a presence version, at any priority.
+	writesPresence bool
 	// isReplaced is true if the operation passes the key of a shown row to another, and does not move the former.
 	isReplaced bool
 	// isMoved is true if the row is deleted by a primary key update, and the others are as in merge.Draft.
@@ -81,9 +84,12 @@ type plannedRow struct {
 
 func (r *plannedRow) isDeleted() bool { return r.wasShown && !r.isShown }
 
+// writesDeletion reports whether the operation deletes the row or repeats its deletion, other than by a primary key update.
+func (r *plannedRow) writesDeletion() bool { return r.removesRow && !r.isShown && !r.isMoved }
+
 // BuildPlan applies the change set to the rows of view.
 func (s *ChangeSet) BuildPlan(ctx context.Context, view *store.View) (*Plan, error) {
-	plan := &Plan{set: s, view: view, chunks: make([]plannedChunk, len(s.Chunks)), droppedReferences: s.findDroppedReferences(view)}
+	plan := &Plan{set: s, view: view, chunks: make([]plannedChunk, len(s.Chunks))}
 	err := concurrent.RunOnAllCores(ctx, len(s.Chunks), func(index int) (err error) {
 		chunk := s.Chunks[index]
 		planner := plan.newRowPlanner(s.Tables[chunk.Table])
@@ -104,7 +110,10 @@ func (s *ChangeSet) BuildPlan(ctx context.Context, view *store.View) (*Plan, err
 
 // applyForeignKeys plans again the rows whose outcome depends on their parents or children.
 func (p *Plan) applyForeignKeys(ctx context.Context) (err error) {
-	planners := &rowPlanners{ctx, p, map[commit.TableID]*rowPlanner{}}
+	planners := &rowPlanners{
+		ctx: ctx, plan: p, byTable: map[commit.TableID]*rowPlanner{},
+		references: map[*schema.Table][]*schema.ForeignKey{}, children: map[*schema.ForeignKey]map[string][]*plannedRow{},
+	}
 	defer func() {
 		for _, planner := range planners.byTable {
 			planner.close(&err)
@@ -121,13 +130,20 @@ type rowPlanners struct {
 	ctx     context.Context
 	plan    *Plan
 	byTable map[commit.TableID]*rowPlanner
+	// references and children hold the results of listReferences and indexChildren.
+	references map[*schema.Table][]*schema.ForeignKey
+	children   map[*schema.ForeignKey]map[string][]*plannedRow
+}
+
+func (p *rowPlanners) getPlanner(table commit.TableID) *rowPlanner {
+	if p.byTable[table] == nil {
+		p.byTable[table] = p.plan.newRowPlanner(p.plan.set.Tables[table])
+	}
+	return p.byTable[table]
 }
 
 func (p *rowPlanners) planRow(row *plannedRow) error {
-	if p.byTable[row.table.ID] == nil {
-		p.byTable[row.table.ID] = p.plan.newRowPlanner(row.table)
-	}
-	return errors.Join(p.ctx.Err(), p.byTable[row.table.ID].planRow(row))
+	return errors.Join(p.ctx.Err(), p.getPlanner(row.table.ID).planRow(row))
 }
 
 // HasOperations reports whether the plan changes any row.
@@ -187,10 +203,11 @@ func (p *rowPlanner) planRow(row *plannedRow) error {
 	row.isMoved, row.isRemovalPending = isMove(p.draft.GetRow()), row.wasShown && p.draft.IsRemovalPending()
 	row.isReplaced = row.wasShown && row.isShown && p.draft.GetRow().GetGeneration() != stored.GetGeneration() &&
 		p.draft.GetRow().Versions[0].GetOwnMove() == nil
-	row.isMovedRowKept = (len(p.table.ReferencedBy) > 0 || p.plan.droppedReferences[p.table.ID] != nil) && p.draft.IsMovedRowKept()
+	row.isMovedRowKept, row.writesPresence = p.draft.IsMovedRowKept(), false
 	if p.draft.BuildOperation(&p.operation) {
 		highest := p.operation.Writes[0]
-		row.removesRow = !row.isShown && highest.Column == commit.PresenceColumn && highest.Priority != commit.Pending ||
+		row.writesPresence = highest.Column == commit.PresenceColumn
+		row.removesRow = !row.isShown && row.writesPresence && highest.Priority != commit.Pending ||
 			p.draft.GetRow().GetGeneration() != stored.GetGeneration()
 		row.fingerprint = stored.GetFingerprint()
 		p.operation.Table, p.operation.Key = p.table.ID, row.Key

@@ -68,6 +68,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 	if pendingReplacement != nil {
 		d.proposeReplacement(Version{Value: pendingReplacement}, change.IsRefresh)
 	}
+	d.applyDeletionOrigin()
 	d.mergeDecidedAffirmations(change)
 	d.keepDeletionsOfMovedRow()
 	if !d.isPresenceKnown() || !change.Before.HasCompetingMoves() || change.After.HasCompetingMoves() { // or else the branch has decided them

@@ -27,12 +27,21 @@ type ChangeLimits struct {
 	// KeepsShown makes a deletion or replacement of the row pending, and KeptColumns the values written to these columns and their groups.
 	KeepsShown  bool
 	KeptColumns []commit.ColumnID
-	// DeletionOrigin, unless zero, is the origin of a deletion of the row.
+	// DeletionOrigin, unless zero, is the origin of the presence versions that a merge gives a deleted row.
 	DeletionOrigin causal.Dot
 }
 
 // SetLimits applies limits to the following steps.
 func (d *Draft) SetLimits(limits ChangeLimits) { d.limits = limits }
+
+// applyDeletionOrigin gives ChangeLimits.DeletionOrigin to the step's deletion, or to its pending replacement of a deleted row.
+func (d *Draft) applyDeletionOrigin() {
+	for index, version := range d.row.GetPresence() {
+		if version.Dot == d.stamp.Dot && version.Origin.IsZero() && d.row.IsDeleted() {
+			d.row.Versions[index].Origin = d.limits.DeletionOrigin
+		}
+	}
+}
 
 // IsRemovalPending reports whether the row stays shown although a step would have deleted or replaced it.
 func (d *Draft) IsRemovalPending() bool { return d.isRemovalPending && d.row.IsShown() }
@@ -187,7 +196,6 @@ func (d *Draft) deleteUnlessEdited(presence value.Value) bool {
 		return false
 	}
 	d.deleteExpected(presence)
-	d.row.Versions[0].Origin = d.limits.DeletionOrigin
 	return true
 }
 

@@ -31,7 +31,10 @@ func (d *Draft) writeDeletedCell(column *schema.Column, values []Version) {
 // with a presence version belongs to a whole row that competes with the deleted one.
 func (r *Row) isEditOfDeletedRow(version *Version) bool {
 	return version.Priority != commit.Pending || (version.Kind == commit.KindMerge || version.Kind == commit.KindRevert) &&
-		!slices.ContainsFunc(r.GetPresence(), func(presence Version) bool { return presence.Dot == version.Dot && !presence.IsAffirmation() })
+		!slices.ContainsFunc(r.GetPresence(), func(presence Version) bool {
+			isRewritten := presence.Origin == version.Dot && presence.Priority == commit.Pending && !presence.IsDeletion() // by the revert of a restore
+			return (presence.Dot == version.Dot || isRewritten) && !presence.IsAffirmation()
+		})
 }
 
 // replacesDeletedValue reports whether the author of edit had seen the value that the row's only deletion removed.

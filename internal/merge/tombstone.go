@@ -13,7 +13,8 @@ type Tombstone struct {
 	// Deletions lists the commits that keep the row deleted, and the deletions that those superseded or repeated.
 	// Each commit is followed by the origin of its deletion.
 	Deletions []causal.Dot
-	// OriginalDeletions lists the origins of the deletions that a revert among Deletions put back in effect by undoing the row's return.
+	// OriginalDeletions lists the origins of the deletions that a revert among Deletions put back in effect by undoing the row's return,
+	// and those of the replacements that a merge left pending beside a deletion. Both removed children too.
 	OriginalDeletions []causal.Dot
 	// Last holds, for each column, the version that the row showed before the deletions.
 	Last Row
@@ -130,6 +131,9 @@ func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row)
 	var writers []causal.Dot
 	for pending := slices.Clone(t.row.GetPresence()); len(pending) > 0; pending = pending[1:] {
 		deletion := pending[0]
+		if deletion.isPendingReplacement() {
+			tombstone.OriginalDeletions = append(tombstone.OriginalDeletions, deletion.GetOrigin())
+		}
 		if !deletion.isEffectiveDeletion() || slices.Contains(writers, deletion.Dot) {
 			continue
 		}
@@ -161,6 +165,11 @@ func (t *Timeline) collectRemoved(tombstone *Tombstone) (removed, discarded Row)
 	sortVersions(removed.Versions)
 	sortVersions(discarded.Versions)
 	return removed, discarded
+}
+
+// isPendingReplacement reports whether v is the presence of a branch's row, which a deletion outranked in the merge.
+func (v *Version) isPendingReplacement() bool {
+	return v.Kind == commit.KindMerge && v.Priority == commit.Pending && !v.IsDeletion() && !v.IsAffirmation()
 }
 
 // inferRemoval is readSuperseded for a deletion that has no record: a deletion marker, or one that superseded no presence.

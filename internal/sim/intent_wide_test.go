@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -20,6 +21,13 @@ func TestWideIntentHistories(t *testing.T) {
 		t.Cleanup(engineMutex.Unlock)
 		return runWideIntentHistory(t, seed)
 	})
+}
+
+// TestWideIntentRegressions replays histories that showed a bug.
+func TestWideIntentRegressions(t *testing.T) {
+	for _, seed := range []uint64{15638, 32905} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runWideIntentHistory(t, seed) })
+	}
 }
 
 func runWideIntentHistory(t testing.TB, seed uint64) PathCounts {

@@ -16,7 +16,6 @@ func TestOpenWideHistoriesStillFail(t *testing.T) {
 		13202: "accepts a request that full history refuses",
 		14263: "gives another result than full history",
 		14839: "accepts a request that full history refuses",
-		15638: "is shown without its child",
 		22596: "was not shown before",
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
