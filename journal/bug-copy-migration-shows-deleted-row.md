@@ -16,5 +16,5 @@ if the keys are converted; and if the old table stays.
 **Cost.** It is part of semantics version 3. A new row that is inserted during such a migration, under a key deleted from the old table, is hidden in
 a conflict too. Speed was not measured.
 
-**Open.** `test/knownbugs/testdata/stale_copy_migration_shows_deleted_row.py` shows what remains, and is expected to fail. Its commits are those of
-the archive in the scenarios, apart from the names, so any rule that hides this row hides the archived one.
+**Later.** With [marks on copies and deletions](bug-sync-before-drop-returns-deleted-row.md), the row is hidden also if only the stale node migrates. Its commits are those of
+an archive that a node makes, before it drops the table, while another purges that. So the archive's scenario now expects the purged row in a `delete` conflict: the archive would lack it too had the purge come first, and `restore` shows it.

@@ -1,10 +1,12 @@
-# A migration that empties the old table shows a deleted row (open)
+# A migration that emptied the old table showed a deleted row
 
-A tester, a model, found it on running nodes. The row is shown in the new table, beside a conflict on the old one.
+A tester, a model, found it on running nodes. The row was shown in the new table, beside a conflict on the old one.
 
-**Cause.** It is the cost of [no longer hiding every moved row](bug-repeated-move-migration-hides-all-rows.md), which was worse: a deletion after the copy
-now exempts the row, although an earlier one exists too.
+**Cause.** It was the cost of [no longer hiding every moved row](bug-repeated-move-migration-hides-all-rows.md), which was worse: a deletion after the copy
+exempted the row, although an earlier one existed too.
 
-**Fix.** None was tried.
+**Fix.** Each deletion [records whether its author had a copy](bug-sync-before-drop-returns-deleted-row.md), and one that had not even the new table hides the row.
 
-**Test.** `move_migration_shows_deleted_row.py`, expected to fail.
+**Test.** `TestCopyMigrationOrders`.
+
+**Cost.** That of the marks. The row is still shown if the deleting node already had the new table, since its `DELETE` can then be the migration's own.

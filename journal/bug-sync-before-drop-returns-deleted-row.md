@@ -1,9 +1,18 @@
-# A sync inside a copy migration returns a deleted row (open)
+# A sync inside a copy migration returned a deleted row
 
-The core tester, a model, found it on running nodes. No conflict lists it.
+The core tester, a model, found it on running nodes. Both nodes copied a table, synced, and then dropped it. The stale copy of a deleted row was shown, and no conflict listed it.
 
-**Cause.** Both drops had seen the deletion, so nothing marks the earlier copy as stale.
+**Cause.** The rule guessed the copies from the clocks of `CREATE` and `DROP`, and the missed deletions from what the drops had seen. Here both drops had seen the deletion.
 
-**Fix.** None was tried.
+**Fix.** The writers record both facts, as marks of the presence. `INSERT ... SELECT` marks a row whose key comes unchanged from an older table with most of the same columns. A
+deletion there marks each table in which its author has a copy of the row. Once the old table is dropped, a row that only marked inserts wrote is suppressed if its original
+has a deletion without that mark.
 
-**Test.** `sync_before_drop_returns_deleted_row.py`, expected to fail.
+Two nodes can each copy a part and then empty the old table, so that each deletes rows of which it has no copy. A deletion therefore also marks the tables that a migration can be filling,
+and such a deletion hides nothing if another one followed a copy. Recording what `CREATE TABLE` had seen was rejected: it misses a deletion by a node that never runs the migration.
+The rule by clocks remains for copies without marks, such as an application's. A drop says whether its node had marked copies, and then no other insert of its run counts.
+
+**Test.** `TestCopyMigrationOrders`, and `internal/sim/testdata/marked_copies`.
+
+**Cost.** It is part of format and semantics version 3. A mark takes 8 bytes, and the first of a version 2 more. A deletion reads one row in each newer table that holds copies under the same type of key. The drop, and a copy or
+deletion that arrives after it, scan the old table once more. Speed was not measured.

@@ -180,7 +180,7 @@ func (d *draftRow) deleteSuppressed() {
 
 // deleteSuppressedCopies applies to a resolution that accepts the drop of the table of original. That would show its copies.
 func (r *resolution) deleteSuppressedCopies(original *draftRow) error {
-	for _, table := range derive.ListCopyTables(r.view.GetCatalog(), original.table) {
+	for _, table := range r.view.GetState().ListCopyTables(original.table) {
 		row, err := r.loadRow(table, original.key)
 		if err != nil {
 			return err

@@ -33,6 +33,8 @@ type foldOutput struct {
 	counts       TableCounts
 	// mayAffectSuppression is true if ComputeSuppression must follow.
 	mayAffectSuppression bool
+	// mayFormStaleCopy is true if it must search for new stale copies; see SuppressionScope.
+	mayFormStaleCopy bool
 }
 
 // measure returns the memory of the output's index changes.
@@ -140,9 +142,9 @@ func (f *RowUpdater) EditRow(key []byte, edit func(*merge.Row) error) error {
 		return err
 	}
 	f.output.counts.addSuppression(&f.row, 1)
-	if (mayAffectSuppression || f.row.MayAffectSuppression(f.Table)) &&
+	if mayFormStaleCopy := f.row.MayFormStaleCopy(f.Table); (mayAffectSuppression || mayFormStaleCopy || f.row.MayAffectSuppression(f.Table)) &&
 		(&merge.Row{Versions: f.row.GetPresence()}).GetFingerprint() != presenceBefore {
-		f.output.mayAffectSuppression = true
+		f.output.mayAffectSuppression, f.output.mayFormStaleCopy = true, f.output.mayFormStaleCopy || mayFormStaleCopy
 	}
 	if err := f.archiveLongHistory(key); err != nil {
 		return err

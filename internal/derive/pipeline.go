@@ -22,6 +22,7 @@ type TableCounts struct {
 	Marked     int64 // rows, shown or not, whose presence has merge.ReferenceMarks
 	// Suppressions counts the rows that are suppressed, or that can suppress another.
 	Suppressions int64
+	Copies       int64 // rows for which merge.Row.HasCopyMark is true
 }
 
 func (c *TableCounts) Add(other TableCounts) {
@@ -29,6 +30,7 @@ func (c *TableCounts) Add(other TableCounts) {
 	c.Histories += other.Histories
 	c.Marked += other.Marked
 	c.Suppressions += other.Suppressions
+	c.Copies += other.Copies
 }
 
 func (c *TableCounts) addRow(encoded []byte, sign int64) {
@@ -114,7 +116,7 @@ func ApplyTasks(pool concurrent.Pool, base State, tasks []FoldTask) (Delta, erro
 	if err != nil {
 		return Delta{}, err
 	}
-	return addSuppression(pool, base, applied, folded.movedTables)
+	return addSuppression(pool, base, applied, folded.suppression)
 }
 
 // TableChanges is the folded change to one table.
@@ -141,8 +143,8 @@ type FoldedRows struct {
 	writes    kv.Layer
 	Tables    []*TableChanges
 	conflicts map[commit.TableID][]*conflictChanges
-	// movedTables lists the tables that need ComputeSuppression.
-	movedTables []*schema.Table
+	// suppression has the tables that need ComputeSuppression.
+	suppression SuppressionScope
 }
 
 // foldRows runs tasks and sorts the index changes that they cause.
@@ -180,8 +182,8 @@ func combineOutputs(pool concurrent.Pool, outputs []foldOutput) (*FoldedRows, er
 			}
 			folded.addConflicts(table.ID, output.conflicts)
 			changes.Counts.Add(output.counts)
-			if output.mayAffectSuppression && !slices.Contains(folded.movedTables, table) {
-				folded.movedTables = append(folded.movedTables, table)
+			if output.mayAffectSuppression {
+				folded.suppression.AddTable(table, output.mayFormStaleCopy)
 			}
 		}
 		for ordinal := range changes.IndexChanges {

@@ -3,7 +3,6 @@ package derive
 import (
 	"cmp"
 	"maps"
-	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -53,7 +52,7 @@ type SteppedFold struct {
 	// isUnused, if set, selects the indexes whose changes are neither written nor checked.
 	isUnused func(*schema.Table, *schema.Index) bool
 
-	movedTables []*schema.Table // as in FoldedRows
+	suppression SuppressionScope // as in FoldedRows
 
 	counts    map[commit.TableID]TableCounts
 	conflicts map[commit.TableID][]*conflictChanges
@@ -153,10 +152,8 @@ func (f *SteppedFold) combinePending() (*FoldedRows, error) {
 		return nil, err
 	}
 	folded.addCounts(f.counts)
-	for _, table := range folded.movedTables {
-		if !slices.Contains(f.movedTables, table) {
-			f.movedTables = append(f.movedTables, table)
-		}
+	for table, searchesCopies := range folded.suppression.tables {
+		f.suppression.AddTable(table, searchesCopies)
 	}
 	for tableID, changes := range folded.conflicts {
 		f.conflicts[tableID] = append(f.conflicts[tableID], changes...)
@@ -208,5 +205,5 @@ func (f *SteppedFold) Finish() error {
 	if err := f.result.Add(folded.Finish(after, f.counts)); err != nil {
 		return err
 	}
-	return f.result.UpdateSuppression(f.pool, f.movedTables)
+	return f.result.UpdateSuppression(f.pool, f.suppression)
 }

@@ -20,6 +20,9 @@ func (c *TableCounts) addSuppression(row *merge.Row, sign int64) {
 	if row.IsSuppressed || row.HasCompetingMoves() && len(row.ListSuppressingVersions()) > 0 {
 		c.Suppressions += sign
 	}
+	if row.HasCopyMark() {
+		c.Copies += sign
+	}
 }
 
 // ReadPresence sets row to the stored row at key, without its large values.
@@ -35,12 +38,13 @@ func (s State) FindSuppressedKeys(table commit.TableID, key []byte, source *merg
 }
 
 // FindSuppressedRows returns, by the key of each row that must be suppressed, the keys that suppress it, which are none for
-// a copy. It also returns the keys of the rows that are stored as suppressed.
+// a copy. It omits the new results of FindStaleCopies. It also returns the keys of the rows that are stored as suppressed.
 func FindSuppressedRows(source State, table *schema.Table) (sources map[string][]string, storedKeys []string, err error) {
 	if sources, err = FindCopiesOfDeletedRows(source, table, table.Copies); err != nil || source.Counts[table.ID].Suppressions == 0 {
 		return sources, nil, err
 	}
 	var row merge.Row
+	copySources := source.ListCopySources(table)
 	prefix := EncodeConflictKey(merge.Conflict{Kind: merge.ConflictDelete}, nil, nil)
 	err = source.ScanPrefix(kv.GetConflictSpace(table.ID), prefix, func(conflictKey, _ []byte) error {
 		key := conflictKey[len(prefix):]
@@ -48,6 +52,11 @@ func FindSuppressedRows(source State, table *schema.Table) (sources map[string][
 			return err
 		} else if row.IsSuppressed {
 			storedKeys = append(storedKeys, string(key))
+			if isStale, err := source.isStaleCopy(table, copySources, key, &row); err != nil {
+				return err
+			} else if _, isListed := sources[string(key)]; isStale && !isListed {
+				sources[string(key)] = nil
+			}
 		}
 		suppressedKeys, err := source.FindSuppressedKeys(table.ID, key, &row)
 		for _, suppressed := range suppressedKeys {
@@ -58,50 +67,45 @@ func FindSuppressedRows(source State, table *schema.Table) (sources map[string][
 	return sources, storedKeys, err
 }
 
-// FindCopiesOfDeletedRows returns a map whose keys are those of the rows of table that merge.Row.IsCopyOfDeletedRow selects for
-// one of copies. Each original is in a schema conflict.
-func FindCopiesOfDeletedRows(source State, table *schema.Table, copies []schema.Copy) (map[string][]string, error) {
-	var original, row merge.Row
-	keys, prefix := map[string][]string{}, EncodeConflictKey(merge.Conflict{Kind: merge.ConflictSchema}, nil, nil)
-	for _, copied := range copies {
-		err := source.ScanPrefix(kv.GetConflictSpace(copied.Source), prefix, func(conflictKey, _ []byte) error {
-			key := conflictKey[len(prefix):]
-			err := cmp.Or(source.ReadPresence(&original, copied.Source, key), source.ReadPresence(&row, table.ID, key))
-			if err == nil && row.IsCopyOfDeletedRow(copies, source.Catalog.Tables[copied.Source], &original) {
-				keys[string(key)] = nil
-			}
-			return err
-		})
-		if err != nil {
-			return nil, err
+// SuppressionScope is the tables of a call of ComputeSuppression. Its zero value is empty.
+type SuppressionScope struct{ tables map[*schema.Table]bool }
+
+// AddTable adds table, and the tables into which migrations have copied it. If searchesCopies is true, ComputeSuppression also finds the
+// stale copies that are not suppressed yet, by a scan of their source.
+func (s *SuppressionScope) AddTable(table *schema.Table, searchesCopies bool) {
+	if s.tables == nil {
+		s.tables = map[*schema.Table]bool{}
+	}
+	s.tables[table] = s.tables[table] || searchesCopies
+}
+
+// NewFullScope returns the scope that checks every row of tables.
+func NewFullScope(tables ...*schema.Table) (scope SuppressionScope) {
+	for _, table := range tables {
+		scope.AddTable(table, true)
+	}
+	return scope
+}
+
+// ComputeSuppression returns the change that makes merge.Row.IsSuppressed correct in scope. It has no
+// writes if it is.
+func ComputeSuppression(pool concurrent.Pool, base State, scope SuppressionScope) (Delta, error) {
+	var tasks []FoldTask
+	searchesCopies := map[commit.TableID]bool{}
+	for table, isSearched := range scope.tables {
+		for _, affected := range append(base.ListCopyTables(table), table) {
+			searchesCopies[affected.ID] = searchesCopies[affected.ID] || isSearched
 		}
 	}
-	return keys, nil
-}
-
-// ListCopyTables returns the tables into which migrations have copied source.
-func ListCopyTables(catalog *schema.Catalog, source *schema.Table) []*schema.Table {
-	if source.Drop == nil {
-		return nil
-	}
-	return slices.DeleteFunc(ListTables(catalog), func(table *schema.Table) bool {
-		return !slices.ContainsFunc(table.Copies, func(copied schema.Copy) bool { return copied.Source == source.ID })
-	})
-}
-
-// ComputeSuppression returns the change that makes merge.Row.IsSuppressed correct in tables, and in their copies. It has no
-// writes if it is.
-func ComputeSuppression(pool concurrent.Pool, base State, tables []*schema.Table) (Delta, error) {
-	var tasks []FoldTask
-	for _, table := range tables {
-		tables = slices.Concat(tables, ListCopyTables(base.Catalog, table))
-	}
-	tables = slices.Compact(slices.SortedFunc(slices.Values(tables), func(left, right *schema.Table) int { return cmp.Compare(left.ID, right.ID) }))
-	for _, table := range tables {
+	for _, id := range slices.Sorted(maps.Keys(searchesCopies)) {
+		table := base.Catalog.Tables[id]
 		if table.Drop != nil {
 			continue
 		}
 		sources, storedKeys, err := FindSuppressedRows(base, table)
+		if err == nil && searchesCopies[id] {
+			err = base.FindStaleCopies(table, base.ListCopySources(table), sources)
+		}
 		if err != nil {
 			return Delta{}, err
 		}
@@ -127,8 +131,8 @@ func ComputeSuppression(pool concurrent.Pool, base State, tables []*schema.Table
 }
 
 // UpdateSuppression adds the result of ComputeSuppression to d. No fold in steps may follow.
-func (d *Delta) UpdateSuppression(pool concurrent.Pool, tables []*schema.Table) error {
-	added, err := ComputeSuppression(pool, d.After, tables)
+func (d *Delta) UpdateSuppression(pool concurrent.Pool, scope SuppressionScope) error {
+	added, err := ComputeSuppression(pool, d.After, scope)
 	if err != nil || len(added.Writes) == 0 {
 		return err
 	}
@@ -146,8 +150,8 @@ func (f *RowUpdater) setSuppression(isSuppressed map[string]bool) error {
 }
 
 // addSuppression completes applied, the effect of a change on base, by ComputeSuppression.
-func addSuppression(pool concurrent.Pool, base State, applied Delta, tables []*schema.Table) (Delta, error) {
-	added, err := ComputeSuppression(pool, applied.After, tables)
+func addSuppression(pool concurrent.Pool, base State, applied Delta, scope SuppressionScope) (Delta, error) {
+	added, err := ComputeSuppression(pool, applied.After, scope)
 	if err != nil || len(added.Writes) == 0 {
 		return applied, err
 	}

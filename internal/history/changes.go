@@ -254,7 +254,8 @@ func (s Span) listAffectedTables(view *store.View, filter ChangeFilter) []*schem
 	selected, _ := FindTable(view.GetCatalog(), filter.Table) // nil without a filter, and Changes.start has checked any other
 	return slices.DeleteFunc(derive.ListTables(s.Catalog), func(table *schema.Table) bool {
 		return selected != nil && selected.ID != table.ID ||
-			!isWritten[table.ID] && !slices.ContainsFunc(table.Copies, func(copied schema.Copy) bool { return isWritten[copied.Source] })
+			!isWritten[table.ID] && !slices.ContainsFunc(table.Copies, func(copied schema.Copy) bool { return isWritten[copied.Source] }) &&
+				!slices.ContainsFunc(s.Catalog.ListCopySources(table), func(source commit.TableID) bool { return isWritten[source] })
 	})
 }
 
@@ -276,7 +277,7 @@ func (s Span) removeUnchangedRows(view *store.View, chunk *changeset.Chunk) erro
 		if err != nil {
 			return classifyContentError(err, table)
 		} else if s.suppression != nil {
-			s.suppression.addRow(table.ID, row.Key, timeline.GetRow(), &comparison.rows)
+			s.suppression.addRow(table, row.Key, timeline.GetRow(), &comparison.rows)
 		}
 		if !slices.EqualFunc(comparison.values[0], comparison.values[1], func(before, after value.Value) bool {
 			return bytes.Equal(before, after)

@@ -24,24 +24,32 @@ type pastSuppression struct {
 	sources map[derive.RowID]bool
 	// hasArrivals holds the tables in which the span writes a row that has had another key.
 	hasArrivals map[commit.TableID]bool
-	rows        map[derive.RowID][2]bool
+	// copyKeys holds, by table, the keys of the written rows that can be a stale copy or its original on either side.
+	copyKeys map[commit.TableID][]string
+	rows     map[derive.RowID][2]bool
 }
 
 func newPastSuppression() *pastSuppression {
-	return &pastSuppression{sources: map[derive.RowID]bool{}, hasArrivals: map[commit.TableID]bool{}, rows: map[derive.RowID][2]bool{}}
+	return &pastSuppression{
+		sources: map[derive.RowID]bool{}, hasArrivals: map[commit.TableID]bool{}, copyKeys: map[commit.TableID][]string{}, rows: map[derive.RowID][2]bool{},
+	}
 }
 
 // addRow receives both sides of each row that the span writes.
-func (p *pastSuppression) addRow(table commit.TableID, key []byte, stored *merge.Row, sides *[2]merge.Row) {
+func (p *pastSuppression) addRow(table *schema.Table, key []byte, stored *merge.Row, sides *[2]merge.Row) {
 	isSource := sides[0].HasCompetingMoves() || sides[1].HasCompetingMoves()
 	isArrival := stored.IsSuppressed || sides[0].HasPreviousKey() || sides[1].HasPreviousKey()
-	if !isSource && !isArrival {
+	mayFormStaleCopy := sides[0].MayFormStaleCopy(table) || sides[1].MayFormStaleCopy(table)
+	if !isSource && !isArrival && !mayFormStaleCopy {
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.hasArrivals[table] = p.hasArrivals[table] || isArrival; isSource {
-		p.sources[derive.RowID{Table: table, Key: string(key)}] = true
+	if mayFormStaleCopy {
+		p.copyKeys[table.ID] = append(p.copyKeys[table.ID], string(key))
+	}
+	if p.hasArrivals[table.ID] = p.hasArrivals[table.ID] || isArrival; isSource {
+		p.sources[derive.RowID{Table: table.ID, Key: string(key)}] = true
 	}
 }
 
@@ -59,6 +67,9 @@ func (p *pastSuppression) findRows(ctx context.Context, view *store.View, span *
 			var keys []string
 			if err == nil {
 				keys, err = past.listSuppressedKeys(span.Catalog, table, sourceKeys)
+			}
+			if err == nil {
+				keys, err = past.appendStaleCopies(keys, span.Catalog, table, p.copyKeys)
 			}
 			for _, key := range keys {
 				sides := p.rows[derive.RowID{Table: table.ID, Key: key}]
@@ -165,6 +176,30 @@ func (p pastRows) listSuppressedKeys(catalog *schema.Catalog, table *schema.Tabl
 		})
 		if err != nil {
 			return nil, err
+		}
+	}
+	return keys, nil
+}
+
+// appendStaleCopies appends to keys those of the stale copies in table that candidates has for it or for its source.
+func (p pastRows) appendStaleCopies(keys []string, catalog *schema.Catalog, table *schema.Table, candidates map[commit.TableID][]string) ([]string, error) {
+	if len(candidates) == 0 {
+		return keys, nil
+	}
+	for _, source := range catalog.ListCopySources(table) {
+		for _, key := range slices.Concat(candidates[table.ID], candidates[source]) {
+			original, err := p.readPresence(source, []byte(key))
+			if err != nil {
+				return nil, err
+			} else if !original.IsDeleted() {
+				continue
+			}
+			row, err := p.readPresence(table.ID, []byte(key))
+			if err != nil {
+				return nil, err
+			} else if row.IsStaleCopy(table, catalog.Tables[source], original) {
+				keys = append(keys, key)
+			}
 		}
 	}
 	return keys, nil

@@ -12,6 +12,7 @@ import (
 // This file holds the rules for the presence that a primary key update writes under the new key. Its marks are no reference
 // marks: one holds a hash of the row's values, and the others the row's default identities under its last keys and its first.
 const (
+	copySubject = math.MaxUint32 - 3 // see CopyRole
 	// departureSubject marks a presence whose moveRecord is about a row that had moved before. It holds the row's last
 	// mark of sourceSubject plus its generation.
 	departureSubject = math.MaxUint32 - 2
@@ -20,7 +21,7 @@ const (
 	maxSourceCount   = 4
 )
 
-func isReferenceMark(mark commit.Mark) bool { return mark.Subject < departureSubject }
+func isReferenceMark(mark commit.Mark) bool { return mark.Subject < copySubject }
 
 // completeArrival follows the write of the presence for the values after. It marks that, and takes along the row's pending
 // deletions, whose conflict SQL does not show.

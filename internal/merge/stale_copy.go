@@ -9,20 +9,26 @@ import (
 )
 
 // IsCopyOfDeletedRow reports whether only runs among copies have inserted r, and none of those had seen the deletion of
-// original, the row with the same key in the dropped table source. Such a row is suppressed too.
+// original, the row with the same key in the dropped table source. Such a row is suppressed too. Unlike IsStaleCopy, it needs no marks,
+// so it also finds the rows that an application copied.
 func (r *Row) IsCopyOfDeletedRow(copies []schema.Copy, source *schema.Table, original *Row) bool {
-	// A revert that only withdraws a version repeats the row's state.
-	presence := slices.DeleteFunc(slices.Clone(r.GetPresence()), func(version Version) bool {
-		return version.Kind == commit.KindRevert && version.Priority == commit.Pending && version.Origin.IsZero() && !version.IsDeletion()
-	})
+	presence := r.listPresenceWrites()
 	isStaleCopy := func(insert Version) bool {
 		return (insert.Kind == commit.KindWrite || insert.Kind == commit.KindMerge) && !insert.IsDeletion() && slices.ContainsFunc(copies, func(copied schema.Copy) bool {
 			return copied.Source == source.ID && insert.Clock >= copied.CreationClock && insert.Clock <= copied.DropClock &&
+				(!copied.HasMarks || insert.hasCopyRole(RoleCopy)) &&
 				slices.ContainsFunc(original.ListDeletions(), func(dot causal.Dot) bool { return !copied.Seen.Covers(dot) && !source.Drop.Seen.Covers(dot) })
 		})
 	}
 	return len(presence) > 0 && !slices.ContainsFunc(presence, func(version Version) bool {
 		return !isStaleCopy(version) || version.precedesDeletionOf(original, copies, source)
+	})
+}
+
+// listPresenceWrites returns the presence without the versions of reverts that only withdraw a version, which repeat the row's state.
+func (r *Row) listPresenceWrites() []Version {
+	return slices.DeleteFunc(slices.Clone(r.GetPresence()), func(version Version) bool {
+		return version.Kind == commit.KindRevert && version.Priority == commit.Pending && version.Origin.IsZero() && !version.IsDeletion()
 	})
 }
 

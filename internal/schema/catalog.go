@@ -66,6 +66,8 @@ type Table struct {
 	DroppedColumns []*Column
 	// Copies lists the runs of copy migrations into a live table.
 	Copies []Copy
+	// HasSeveralCreations is true if several nodes created the table.
+	HasSeveralCreations bool
 	// ReplacesParent is true if the table took the name of a dropped one that rows of a live table can refer to.
 	ReplacesParent bool
 	// Drop is nil unless the table, or its database, was dropped.

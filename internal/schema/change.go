@@ -79,6 +79,8 @@ type Change struct {
 	Seen map[commit.TableID]causal.Coverage `json:",omitempty"`
 	// SeesOwnCommit lists the tables of Seen in which the author had also seen the writes of the change's own commit, a branch merge.
 	SeesOwnCommit []commit.TableID `json:",omitempty"`
+	// CopiedTo lists, in the drop of a table, the results of Catalog.ListCopyTargets in which its author had marked copies.
+	CopiedTo []commit.TableID `json:",omitempty"`
 	// SeenChanges lists, in a drop, the changes to its tables or its column that the author had seen. It is nil in
 	// a drop of format 1 or 2.
 	SeenChanges []ID `json:",omitzero"`

@@ -11,6 +11,7 @@ import (
 
 	"meshdb/internal/sqlengine/backend"
 	"meshdb/internal/sqlengine/operator"
+	"meshdb/internal/sqlengine/planner"
 )
 
 // nodeInterceptor sees each plan node just before go-mysql-server executes it, including those in
@@ -84,6 +85,8 @@ func (nodeInterceptor) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 			s.bufferIfRereading(ctx, projection.Child)
 			if values, ok := projection.Child.(*plan.Values); ok {
 				s.transaction.Statement.InsertIDs.RowCount = len(values.ExpressionTuples)
+			} else {
+				backend.TraceCopies(ctx, node, planner.ListStoredColumns(ctx, projection.Child))
 			}
 		}
 		return nil, err

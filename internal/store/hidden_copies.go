@@ -19,10 +19,14 @@ func (t *Transaction) deleteHiddenCopies(kind commit.Kind) error {
 	after := t.GetCatalog()
 	for _, table := range derive.ListTables(t.view.GetCatalog()) {
 		restored := slices.DeleteFunc(slices.Clone(table.Copies), func(copied schema.Copy) bool { return after.Tables[copied.Source].Drop != nil })
-		if len(restored) == 0 || after.Tables[table.ID].Drop != nil {
+		sources := slices.DeleteFunc(t.view.state.ListCopySources(table), func(id commit.TableID) bool { return after.Tables[id].Drop != nil })
+		if len(restored)+len(sources) == 0 || after.Tables[table.ID].Drop != nil {
 			continue
 		}
 		keys, err := derive.FindCopiesOfDeletedRows(t.view.state, table, restored)
+		if err == nil {
+			err = t.view.state.FindStaleCopies(table, sources, keys)
+		}
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -167,7 +168,7 @@ func (j *MergeJob) Install() error {
 	if err := j.completeIndexSpill(); err != nil {
 		return err
 	}
-	if err := j.Result.UpdateSuppression(j.Pool, j.listRedefinedTables()); err != nil {
+	if err := j.Result.UpdateSuppression(j.Pool, j.findRedefinedTables()); err != nil {
 		return err
 	}
 	s := j.Store
@@ -209,16 +210,24 @@ func (j *MergeJob) Install() error {
 	return s.commitLocked(batch, tables, j.Admission, j.Result.After, nil)
 }
 
-// listRedefinedTables returns the tables in which the job's schema changes can suppress a row, or end that.
-func (j *MergeJob) listRedefinedTables() []*schema.Table {
-	before, after := j.Base.GetCatalog(), j.Result.After.Catalog
-	if before == after {
-		return nil
+// findRedefinedTables returns the tables in which the job's schema changes can suppress a row, or end that.
+func (j *MergeJob) findRedefinedTables() (scope derive.SuppressionScope) {
+	before, after := j.Base.GetState(), j.Result.After
+	if before.Catalog == after.Catalog {
+		return scope
 	}
-	return slices.DeleteFunc(derive.ListTables(after), func(table *schema.Table) bool {
-		previous := cmp.Or(before.Tables[table.ID], table)
-		return previous.Drop == nil && len(previous.Copies)+len(table.Copies) == 0
-	})
+	hasOtherAcceptances := func(id commit.TableID) bool {
+		return !maps.Equal(before.Catalog.Tables[id].Drop.Accepted, after.Catalog.Tables[id].Drop.Accepted)
+	}
+	for _, table := range after.Catalog.Tables {
+		previous := cmp.Or(before.Catalog.Tables[table.ID], table)
+		sources, previousSources := after.ListCopySources(table), before.ListCopySources(previous)
+		if previous.Drop != nil || len(previous.Copies)+len(table.Copies)+len(previousSources)+len(sources) > 0 {
+			scope.AddTable(table, len(sources) > 0 && (!slices.Equal(sources, previousSources) ||
+				previous.HasSeveralCreations != table.HasSeveralCreations || slices.ContainsFunc(sources, hasOtherAcceptances)))
+		}
+	}
+	return scope
 }
 
 func (s *Store) takeConcurrentGroups() []*localGroup {

@@ -81,12 +81,11 @@ func DecodeEpochRecord(key, encoded []byte) (causal.EpochRecord, error) {
 
 func writeTableCounts(batch *pebble.Batch, table commit.TableID, counts TableCounts) error {
 	encoded := kv.EncodeNumbers(uint64(counts.Rows), uint64(counts.Tombstones), uint64(counts.Conflicts), uint64(counts.Histories))
-	if counts.Marked != 0 || counts.Suppressions != 0 {
-		encoded = binary.BigEndian.AppendUint64(encoded, uint64(counts.Marked))
+	optional := []uint64{uint64(counts.Marked), uint64(counts.Suppressions), uint64(counts.Copies)}
+	for len(optional) > 0 && optional[len(optional)-1] == 0 {
+		optional = optional[:len(optional)-1]
 	}
-	if counts.Suppressions != 0 {
-		encoded = binary.BigEndian.AppendUint64(encoded, uint64(counts.Suppressions))
-	}
+	encoded = append(encoded, kv.EncodeNumbers(optional...)...)
 	return batch.Set(kv.CountSpace.GetKey(kv.EncodeNumbers(uint64(table))), encoded, nil)
 }
 
@@ -97,11 +96,10 @@ func loadTableCounts(source derive.State) (map[commit.TableID]TableCounts, error
 		loaded := TableCounts{
 			Rows: int64(decoder.ReadUint64()), Tombstones: int64(decoder.ReadUint64()), Conflicts: int64(decoder.ReadUint64()), Histories: int64(decoder.ReadUint64()),
 		}
-		if len(decoder.Remaining()) > 0 {
-			loaded.Marked = int64(decoder.ReadUint64())
-		}
-		if len(decoder.Remaining()) > 0 {
-			loaded.Suppressions = int64(decoder.ReadUint64())
+		for _, optional := range []*int64{&loaded.Marked, &loaded.Suppressions, &loaded.Copies} {
+			if len(decoder.Remaining()) > 0 {
+				*optional = int64(decoder.ReadUint64())
+			}
 		}
 		counts[commit.TableID(binary.BigEndian.Uint64(key))] = loaded
 		return kv.MarkCorrupt(decoder.Finish())

@@ -27,6 +27,7 @@ type operationBuilder struct {
 	operation         commit.Operation
 	after             []value.Value
 	computedPositions []int
+	copies            copyMarker
 }
 
 var errRowIsShown = errors.New("the table already has the row")
@@ -79,6 +80,7 @@ func (b *operationBuilder) addRow(target kv.Space, key, encodedValues []byte) er
 			return err
 		}
 		b.table, b.rows, b.expected = pending.catalog.Tables[tableID], b.local.base.NewRowReader(tableID), new(kv.Run)
+		b.copies = copyMarker{Transaction: b.transaction}
 	}
 	if err := b.limitMemory(); err != nil {
 		return err
@@ -124,6 +126,9 @@ func (b *operationBuilder) addRow(target kv.Space, key, encodedValues []byte) er
 	}
 	if intent.BuildWrite(&b.operation, b.table, row, before, after) {
 		b.operation.Table, b.operation.Key = tableID, key
+		if _, err := b.copies.markOperation(&b.operation); err != nil {
+			return err
+		}
 		b.local.commit.Body = commit.AppendOperation(b.local.commit.Body, &b.operation)
 		b.local.commit.OperationCount++
 		for _, shown := range before {
@@ -143,5 +148,6 @@ func (b *operationBuilder) finishTable() error {
 	}
 	inMemory.AddRun(target, b.expected)
 	b.table = nil
+	b.copies.close()
 	return b.rows.Close()
 }

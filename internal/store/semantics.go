@@ -70,7 +70,7 @@ func (s *Store) rebuildTable(table *schema.Table) error {
 func (s *Store) rebuildSuppression(tables []*schema.Table) error {
 	job := s.StartMergeJob(s.lifetime)
 	defer job.Close()
-	if err := job.Result.UpdateSuppression(job.Pool, tables); err != nil || len(job.Result.Writes) == 0 {
+	if err := job.Result.UpdateSuppression(job.Pool, derive.NewFullScope(tables...)); err != nil || len(job.Result.Writes) == 0 {
 		return err
 	}
 	return job.Install()

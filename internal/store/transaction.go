@@ -68,6 +68,7 @@ const (
 	kindLock      = 'l' // per table: the rows locked
 	kindIndexFlag = 'm' // per index: present once the index's entries are in the write set
 	kindComputed  = 'n' // per table: row key -> the positions of MarkComputed, as varints
+	kindCopied    = 'o' // per table: row key -> the source of MarkCopied
 )
 
 // Begin starts a transaction on the latest view. It blocks nobody, and its commit can lose a race.
@@ -222,6 +223,9 @@ func (v *View) ExtendDropCoverage(
 func (t *Transaction) changeSchema(change schema.Change, getSeen func(*schema.Table) (causal.Coverage, error)) error {
 	if t.pending.byteCount > 0 {
 		return errors.New("a schema change cannot follow row changes in one transaction")
+	}
+	if source := t.pending.catalog.Tables[change.Table]; source != nil && change.Kind == schema.KindDropTable {
+		change.CopiedTo = t.listCopiedTables(source)
 	}
 	planned, catalog, err := t.pending.catalog.Plan(change, getSeen)
 	if err != nil {

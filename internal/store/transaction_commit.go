@@ -70,7 +70,7 @@ func (t *Transaction) Commit(ctx context.Context, options CommitOptions) (Commit
 		err = local.loadBodyIf(func(part *commit.Commit) bool { return options.Inspect != nil || t.needsMarks(part) })
 	}
 	if err == nil && !options.IsMarked {
-		err = t.markReferences(local)
+		err = cmp.Or(t.markReferences(local), t.markDraftedDeletions(&local.commit))
 	}
 	if err = cmp.Or(err, t.file.Err(), ctx.Err()); err != nil {
 		return CommitResult{}, err

@@ -74,8 +74,10 @@ func (t *Transaction) forgetRow(table commit.TableID, key []byte) {
 		intents.update(table, origin, func(vacated *keyIntent) { vacated.MovedTo = nil })
 		intents.update(table, key, func(deleted *keyIntent) { deleted.movedFrom = nil })
 	}
-	if _, found := t.pending.writes.Get(getComputedSpace(table), key); found {
-		t.pending.writes.Set(getComputedSpace(table), key, nil)
+	for _, space := range [...]kv.Space{getComputedSpace(table), getCopiedSpace(table)} {
+		if _, found := t.pending.writes.Get(space, key); found {
+			t.pending.writes.Set(space, key, nil)
+		}
 	}
 }
 

@@ -116,7 +116,7 @@ func (v *View) verifyTable(pool concurrent.Pool, table *schema.Table, report *Ve
 	if !hasEqualConflicts {
 		report.addProblem("table %s: the stored conflicts differ from those of the rows", table.Name)
 	}
-	if suppression, err := derive.ComputeSuppression(pool, v.state, []*schema.Table{table}); err != nil {
+	if suppression, err := derive.ComputeSuppression(pool, v.state, derive.NewFullScope(table)); err != nil {
 		return err
 	} else if len(suppression.Writes) > 0 {
 		report.addProblem("table %s: the rows that are hidden under a new key differ from those deleted under their previous one", table.Name)

@@ -122,6 +122,7 @@ func isCopyOfDeletedRow(catalog *schema.Catalog, rows map[RowID]Row, id RowID) b
 		return !IsDeletion(insert.Write) && (insert.Writer.Kind == commit.KindWrite || insert.Writer.Kind == commit.KindMerge) &&
 			slices.ContainsFunc(copies, func(copied schema.Copy) bool {
 				return copied.Source == source && copied.CreationClock <= insert.Writer.Clock && insert.Writer.Clock <= copied.DropClock &&
+					(!copied.HasMarks || hasCopyRole(insert, roleCopy)) &&
 					slices.ContainsFunc(rows[RowID{source, id.Key}][commit.PresenceColumn], func(version Version) bool {
 						return IsEffectiveDeletion(version.Write) && !copied.Seen.Covers(version.ID.Dot) && !catalog.Tables[source].Drop.Seen.Covers(version.ID.Dot)
 					})

@@ -112,7 +112,9 @@ func (e *editor) writeRow(ctx *sql.Context, writer rowWriter, event string, oldR
 		}
 	}
 	transaction := getTransaction(ctx)
-	transaction.Statement.recordWrite(e.table.definition, before, after)
+	if transaction.Statement.recordWrite(e.table.definition, before, after); before == nil {
+		transaction.markCopied(writer.source, e.table.definition, after)
+	}
 	if transaction.markComputed(writer.source, e.table.definition, before, after); transaction.Statement.FireTriggers == nil {
 		return nil
 	}

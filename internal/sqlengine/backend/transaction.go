@@ -92,6 +92,8 @@ type Statement struct {
 	// TraceValues sets computedColumns, which the statement computes from their previous values, and assignsVariables.
 	computedColumns  columnSet
 	assignsVariables bool
+	// copySources has, by the table of an INSERT, the one that TraceCopies found.
+	copySources map[commit.TableID]commit.TableID
 }
 
 // RowCounts counts the writes of an INSERT or REPLACE to the table that it names.

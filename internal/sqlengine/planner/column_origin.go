@@ -44,6 +44,17 @@ func FindColumnOrigins(ctx *sql.Context, root sql.Node) []ColumnOrigin {
 	return traceColumns(ctx, root)
 }
 
+// ListStoredColumns returns, for each column of query, ColumnOrigin.Column if IsStored is true, or else nil.
+func ListStoredColumns(ctx *sql.Context, query sql.Node) (columns []*sql.Column) {
+	for _, origin := range traceColumns(ctx, query) {
+		if !origin.IsStored {
+			origin.Column = nil
+		}
+		columns = append(columns, origin.Column)
+	}
+	return columns
+}
+
 type qualifiedColumn struct{ table, column string }
 
 func qualifyColumn(table, column string) qualifiedColumn {

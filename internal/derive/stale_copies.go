@@ -1,0 +1,87 @@
+package derive
+
+import (
+	"cmp"
+	"slices"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/kv"
+	"meshdb/internal/merge"
+	"meshdb/internal/schema"
+)
+
+// FindCopiesOfDeletedRows returns a map whose keys are those of the rows of table that merge.Row.IsCopyOfDeletedRow selects for
+// one of copies. Each original is in a schema conflict.
+func FindCopiesOfDeletedRows(source State, table *schema.Table, copies []schema.Copy) (map[string][]string, error) {
+	var original, row merge.Row
+	keys, prefix := map[string][]string{}, EncodeConflictKey(merge.Conflict{Kind: merge.ConflictSchema}, nil, nil)
+	for _, copied := range copies {
+		err := source.ScanPrefix(kv.GetConflictSpace(copied.Source), prefix, func(conflictKey, _ []byte) error {
+			key := conflictKey[len(prefix):]
+			err := cmp.Or(source.ReadPresence(&original, copied.Source, key), source.ReadPresence(&row, table.ID, key))
+			if err == nil && row.IsCopyOfDeletedRow(copies, source.Catalog.Tables[copied.Source], &original) {
+				keys[string(key)] = nil
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return keys, nil
+}
+
+// ListCopySources is schema.Catalog.ListCopySources, but empty if table has no marked copy.
+func (s State) ListCopySources(table *schema.Table) []commit.TableID {
+	if s.Counts[table.ID].Copies == 0 {
+		return nil
+	}
+	return s.Catalog.ListCopySources(table)
+}
+
+// FindStaleCopies adds to keys those of the rows of table that merge.Row.IsStaleCopy selects for one of sources, which it scans.
+func (s State) FindStaleCopies(table *schema.Table, sources []commit.TableID, keys map[string][]string) error {
+	var row merge.Row
+	for index, id := range sources {
+		err := s.ScanPrefix(kv.GetRowSpace(id), nil, func(key, stored []byte) error {
+			if merge.IsShownEncoding(stored) {
+				return nil
+			} else if err := s.ReadPresence(&row, table.ID, key); err != nil {
+				return err
+			}
+			isStale, err := s.isStaleCopy(table, sources[index:index+1], key, &row)
+			if _, isListed := keys[string(key)]; isStale && !isListed {
+				keys[string(key)] = nil
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isStaleCopy is merge.Row.IsStaleCopy for row, which table has at key, and any of sources.
+func (s State) isStaleCopy(table *schema.Table, sources []commit.TableID, key []byte, row *merge.Row) (bool, error) {
+	var original merge.Row
+	for _, id := range sources {
+		if !row.HasCopyMarkOf(id) {
+			continue
+		} else if err := s.ReadPresence(&original, id, key); err != nil || row.IsStaleCopy(table, s.Catalog.Tables[id], &original) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// ListCopyTables returns the tables into which migrations have copied source.
+func (s State) ListCopyTables(source *schema.Table) []*schema.Table {
+	if source.Drop == nil {
+		return nil
+	}
+	return slices.DeleteFunc(ListTables(s.Catalog), func(table *schema.Table) bool {
+		return !slices.ContainsFunc(table.Copies, func(copied schema.Copy) bool { return copied.Source == source.ID }) &&
+			(table.Drop != nil || s.Counts[table.ID].Copies == 0 || !s.Catalog.IsCopyTarget(table.ID, source.ID))
+	})
+}

@@ -1,0 +1,109 @@
+package merge
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+)
+
+// The presence of a row that INSERT ... SELECT copied has a mark of its source table. A deletion in that table has a mark of each
+// target table that its author knew, which tells a migration's own DELETE from a deletion that a stale node has missed.
+
+// CopyRole is the low bits of the identity of a mark of copySubject. The other bits are a hash of a table's ID.
+type CopyRole uint32
+
+const (
+	// RoleCopy is on an insert that copied the row with the same key in the table.
+	RoleCopy CopyRole = iota
+	// RoleSeenTarget is on a deletion whose author had the table, but no copy of the row in it.
+	RoleSeenTarget
+	// RoleSeenCopy is on a deletion whose author had a copy of the row in the table.
+	RoleSeenCopy
+	copyRoleMask = 3
+)
+
+// NewCopyMark returns the mark that gives table a role.
+func NewCopyMark(role CopyRole, table commit.TableID) commit.Mark {
+	return commit.Mark{Subject: copySubject, Identity: hashNonzero(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(table)))&^copyRoleMask | uint32(role)}
+}
+
+// maxCopyMarkCount bounds the marks of one role on a deletion.
+const maxCopyMarkCount = 4
+
+// ListCopyMarks returns the marks that give each of tables a role. Above maxCopyMarkCount, that of table zero stands for every table.
+func ListCopyMarks(role CopyRole, tables []*schema.Table) (marks []commit.Mark) {
+	if len(tables) > maxCopyMarkCount {
+		return []commit.Mark{NewCopyMark(role, 0)}
+	}
+	for _, table := range tables {
+		marks = append(marks, NewCopyMark(role, table.ID))
+	}
+	return marks
+}
+
+func (v *Version) hasCopyMark(role CopyRole, table commit.TableID) bool {
+	return slices.Contains(v.getMarks(), NewCopyMark(role, table)) || slices.Contains(v.getMarks(), NewCopyMark(role, 0))
+}
+
+// HasCopySubject reports whether m has a mark of any CopyRole.
+func (m ReferenceMarks) HasCopySubject() bool {
+	return slices.ContainsFunc(m, func(mark commit.Mark) bool { return mark.Subject == copySubject })
+}
+
+func (v *Version) hasCopyRole(role CopyRole) bool {
+	return slices.ContainsFunc(v.getMarks(), func(mark commit.Mark) bool {
+		return mark.Subject == copySubject && CopyRole(mark.Identity&copyRoleMask) == role
+	})
+}
+
+// HasCopyMark reports whether a presence version has a mark of RoleCopy.
+func (r *Row) HasCopyMark() bool {
+	presence := r.GetPresence()
+	for index := range presence {
+		if !presence[index].Marks.IsEmpty() && presence[index].hasCopyRole(RoleCopy) {
+			return true
+		}
+	}
+	return false
+}
+
+// HasCopyMarkOf is HasCopyMark for the table source.
+func (r *Row) HasCopyMarkOf(source commit.TableID) bool {
+	return slices.ContainsFunc(r.GetPresence(), func(version Version) bool { return version.hasCopyMark(RoleCopy, source) })
+}
+
+// MayFormStaleCopy reports whether IsStaleCopy can be true with r, a row of table, as the copy or as the original.
+func (r *Row) MayFormStaleCopy(table *schema.Table) bool {
+	return r.HasCopyMark() || table.Drop != nil && slices.ContainsFunc(r.GetPresence(), func(version Version) bool {
+		return version.isEffectiveDeletion() && !table.Drop.Accepted.Covers(version.Dot)
+	})
+}
+
+// IsStaleCopy reports whether each insert of r, a row of target, copied original from the dropped table source, and a node deleted
+// original without having a copy of it. Such a row is suppressed.
+func (r *Row) IsStaleCopy(target, source *schema.Table, original *Row) bool {
+	inserts := r.listPresenceWrites()
+	if len(inserts) == 0 || slices.ContainsFunc(inserts, func(insert Version) bool {
+		return insert.Kind == commit.KindRevert || insert.Kind == commit.KindResolution || insert.IsDeletion() || !insert.hasCopyMark(RoleCopy, source.ID)
+	}) {
+		return false
+	}
+	isMoved, hasDeletionWithoutCopy := false, false
+	for _, deletion := range original.GetPresence() {
+		switch {
+		// Only a node that runs the migration too copies a row under its new key.
+		case !deletion.isEffectiveDeletion(), source.Drop.Accepted.Covers(deletion.Dot), deletion.GetOwnMove() != nil && !target.HasSeveralCreations:
+		case deletion.hasCopyMark(RoleSeenCopy, target.ID),
+			slices.ContainsFunc(inserts, func(insert Version) bool { return insert.Dot == deletion.Dot }):
+			isMoved = true
+		// It can be the DELETE of a migration that copied other rows, or into another table.
+		case deletion.hasCopyMark(RoleSeenTarget, target.ID), deletion.hasCopyRole(RoleSeenCopy):
+			hasDeletionWithoutCopy = true
+		default:
+			return true
+		}
+	}
+	return hasDeletionWithoutCopy && !isMoved
+}

@@ -1,0 +1,48 @@
+package backend
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+
+	"meshdb/internal/commit"
+	"meshdb/internal/schema"
+	"meshdb/internal/value"
+)
+
+// TraceCopies records the table whose rows insert, which is about to execute, copies under their primary keys; see
+// store.Transaction.MarkCopied. origins has, for each column of its query, the stored column that it shows unchanged, or nil.
+func TraceCopies(ctx *sql.Context, insert *plan.InsertInto, origins []*sql.Column) {
+	tracer, transaction := assignmentTracer{ctx: ctx}, getTransaction(ctx)
+	sources := tracer.listTables(insert.Source)
+	for _, target := range tracer.listTables(insert.Destination) {
+		for _, source := range sources {
+			isComputedKey := func(position int) bool {
+				name := target.definition.Columns[position].Name
+				if len(insert.ColumnNames) > 0 {
+					position = slices.IndexFunc(insert.ColumnNames, func(listed string) bool { return strings.EqualFold(listed, name) })
+				}
+				if position < 0 || position >= len(origins) || origins[position] == nil || !strings.EqualFold(origins[position].Name, name) {
+					return true
+				}
+				// The column of a derived table does not name the stored one.
+				return len(sources) > 1 && !strings.EqualFold(origins[position].Source, source.definition.Name)
+			}
+			if source.branchName != target.branchName || slices.ContainsFunc(target.definition.Primary.Positions, isComputedKey) {
+				continue
+			} else if transaction.Statement.copySources == nil {
+				transaction.Statement.copySources = map[commit.TableID]commit.TableID{}
+			}
+			transaction.Statement.copySources[target.definition.ID] = source.definition.ID
+		}
+	}
+}
+
+// markCopied follows the insert of a row with values into table.
+func (t *Transaction) markCopied(target *source, table *schema.Table, values []value.Value) {
+	if id, isCopy := t.Statement.copySources[table.ID]; isCopy && target.GetCatalog().IsCopyTarget(table.ID, id) {
+		target.MarkCopied(table.ID, table.AppendKey(nil, table.Primary, values), id)
+	}
+}
