@@ -1,9 +1,11 @@
-# A branch's edit of a retyped group column conflicts (open)
+# A branch's edit of a retyped group column conflicted
 
-The core tester, a model, found it on running nodes. The value is in the conflict. It is a regression of the fix that keeps a group write from undoing a conversion, which changed a value silently and was worse.
+The core tester, a model, found it on running nodes. The value was in the conflict. It was a regression of the fix that keeps a group write from undoing a conversion, which changed a value silently and was worse.
 
-**Cause.** `relate` also contests a column that the branch assigned.
+**Cause.** `relate` contested every conversion in a group, also that of a column which the branch had assigned.
 
-**Fix.** None was tried.
+**Fix.** It contests a group's conversions only if the branch repeats a value that one of them changed.
 
-**Test.** `branch_edit_of_retyped_group_column_conflicts.py`, expected to fail.
+**Test.** The last scenario of `internal/sim/testdata/retypes`.
+
+**Cost.** No format changed. Speed was not measured.

@@ -20,6 +20,7 @@ func (d *Draft) MergeBranch(change *BranchChange) {
 		whole.State, whole.Before, whole.IsRefresh = &BranchState{Base: change.State.Base, MergeCommits: change.State.MergeCommits}, new(Row), false
 		change = &whole
 	}
+	change.target = d.stored
 	d.beginChange(change.relate)
 	defer d.alignGroupWrites()
 	// An earlier merge can have given the row another generation than it has on the branch.
@@ -85,6 +86,7 @@ func (d *Draft) MergeColumn(change *BranchChange, id commit.ColumnID) {
 	if column == nil || !change.changesCell(id) {
 		return
 	}
+	change.target = d.stored
 	d.beginChange(change.relate)
 	if d.relations[0] != relationEdit {
 		d.adoptGeneration(change.After.GetGeneration())

@@ -44,6 +44,8 @@ type BranchChange struct {
 	IsRefresh bool
 	// DeliveredDrops lists the dropped columns whose writes the change has like a live one's, and zero for a dropped table.
 	DeliveredDrops []commit.ColumnID
+
+	target *Row // the stored row into which the change is merged
 }
 
 // ListAdded returns the unmerged versions of a register, highest first. A private commit stays the origin only of a
@@ -201,7 +203,7 @@ func (c *BranchChange) changesCell(id commit.ColumnID) bool {
 func (c *BranchChange) relate(version *Version) relation {
 	if before := c.Before.GetRegister(version.Column); !c.State.Held.Covers(version.Dot) && version.isConversionOfShown(before) {
 		// A group's write repeats its unchanged values without their conversions.
-		if column := FindColumn(c.Table, version.Column); column != nil && (column.Group == "" || !c.After.IsShown()) {
+		if column := FindColumn(c.Table, version.Column); column != nil && (column.Group == "" || !c.After.IsShown() || c.assignsConvertedValues(column)) {
 			return relationExpected
 		}
 	}

@@ -106,3 +106,17 @@ func (v *Version) isConversionOf(target *Effect) bool {
 	}
 	return v.Origin.IsZero() && v.Priority == commit.Derived && target.IsInsertion() && v.Generation == target.Written.GetGeneration()
 }
+
+// assignsConvertedValues reports whether the branch changed each column in the group of column whose value a conversion changed on the node.
+func (c *BranchChange) assignsConvertedValues(column *schema.Column) bool {
+	return !slices.ContainsFunc(c.Table.Columns, func(member *schema.Column) bool {
+		before, stored := c.Before.GetRegister(member.ID), member.WrittenFill
+		if len(before) > 0 {
+			stored = before[0].Value
+		}
+		return isInGroupOf(member, column) && HaveSameValue(member, stored, GetShownValue(member, c.After.GetRegister(member.ID))) &&
+			slices.ContainsFunc(c.target.GetRegister(member.ID), func(version Version) bool {
+				return version.isConversionOfShown(before) && !bytes.Equal(version.Value, stored)
+			})
+	})
+}
