@@ -6,7 +6,7 @@ A model that corrected branch merges found it in the code, and it repeated on ru
 also applied to the other node's table.
 
 **Fix.** A merge omits the pair. If the branch undoes the drop later, that merge creates the object from the branch's log, with its rows. The pair is
-still delivered if a change that stays refers to the object, such as an index over a scratch column and another one. That [is still open](bug-indexed-scratch-column-drops-offline-column.md).
+still delivered if a change that stays refers to the object. An index over a scratch column and another one [needed a further fix](bug-indexed-scratch-column-drops-offline-column.md).
 
 **Test.** `internal/sim/testdata/branch_scratch_objects`, and `TestMergeOmitsSchemaChangesThatCancelOut` in `internal/branch`, now with an offline node.
 

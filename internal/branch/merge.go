@@ -89,7 +89,7 @@ func (s source) addUnmergedWork(ctx context.Context, transaction *store.Transact
 	if err != nil {
 		return nil, err
 	}
-	netChanges := transaction.GetView().GetCatalog().OmitUndoneChanges(changes)
+	netChanges := transaction.GetView().GetCatalog().OmitUndoneChanges(work.view.GetCatalog(), changes)
 	if isRefresh { // the new store has no scratch object
 		netChanges = slices.DeleteFunc(netChanges, schema.Change.IsReservation)
 	}

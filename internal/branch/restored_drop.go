@@ -62,7 +62,7 @@ func (w *unmergedWork) addOmittedWork(
 		omitted = append(omitted, omittedWork{restore.Table, restore.Column, state, merged[first:]})
 	}
 	mergedChanges, err := changeset.ListSchemaChanges(merged)
-	return omitted, target.RecreateScratchObjects(changes, omitAcceptances(mergedChanges)), err
+	return omitted, target.RecreateScratchObjects(w.view.GetCatalog(), changes, omitAcceptances(mergedChanges)), err
 }
 
 // findFirstOmittedCommit returns the index of the first commit whose writes to the object of restore no merge has delivered, or else

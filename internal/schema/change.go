@@ -94,8 +94,8 @@ type Change struct {
 	// column becomes a signed BIGINT. Formats 1 and 2 lack it, and their rows can have keys that fit only the first type.
 	PrefersSignedKey bool `json:",omitzero"`
 
-	// isInverse is set by Invert, and is not stored.
-	isInverse bool
+	// isInverse is set by Invert, and isReduced by reduceIndex. Neither is stored.
+	isInverse, isReduced bool
 }
 
 // Expected holds the attributes that the author of a Change saw before it.

@@ -12,11 +12,12 @@ import (
 // The same statement has the same IDs on a branch and on its node. Replaying a change together with its opposite would
 // therefore undo the node's own statement, although the pair leaves the branch as it was.
 
-// OmitUndoneChanges returns changes, which a branch has made since its last merge, without the ones that cancel out. c is
+// OmitUndoneChanges returns changes, which branch has made since its last merge, without the ones that cancel out. c is
 // the catalog that they are merged into. A pair stays if other changes or the branch's rows depend on it.
-func (c *Catalog) OmitUndoneChanges(changes []Change) []Change {
-	net := netChanges{target: c.state}
+func (c *Catalog) OmitUndoneChanges(branch *Catalog, changes []Change) []Change {
+	net := netChanges{target: c.state, branch: branch.state}
 	for _, change := range changes {
+		net.followEarlierReductions(&change)
 		net.addChange(change)
 	}
 	net.omitScratchObjects()
@@ -24,8 +25,8 @@ func (c *Catalog) OmitUndoneChanges(changes []Change) []Change {
 }
 
 type netChanges struct {
-	target  *state
-	changes []Change
+	target, branch *state
+	changes        []Change
 }
 
 func (n *netChanges) addChange(change Change) {

@@ -39,7 +39,7 @@ func (n *netChanges) omitScratchObject(index int) bool {
 		return false
 	}
 	var omitted, remaining []Change
-	for position, change := range n.changes {
+	for position, change := range n.detachScratchColumn(index) {
 		if position <= index && change.isVoidedBy(&drop) {
 			omitted = append(omitted, change)
 			if reserving, hasName := change.newReservation(&drop); hasName {
@@ -88,10 +88,10 @@ func (c *Change) refersToContainer(other *Change) bool {
 	return slices.Contains(ids, other.Column)
 }
 
-// RecreateScratchObjects returns changes, which a branch has made since its last merge, with each restore of an object that a merge
+// RecreateScratchObjects returns changes, which branch has made since its last merge, with each restore of an object that a merge
 // omitted replaced by the changes that made the object. merged holds the branch's earlier changes, and c is the catalog of its node.
-func (c *Catalog) RecreateScratchObjects(changes, merged []Change) []Change {
-	net := netChanges{target: c.state}
+func (c *Catalog) RecreateScratchObjects(branch *Catalog, changes, merged []Change) []Change {
+	net := netChanges{target: c.state, branch: branch.state}
 	for _, change := range changes {
 		if !change.Kind.isRestore() || !net.recreateObject(&change, merged) {
 			net.changes = append(net.changes, change)
@@ -118,6 +118,8 @@ func (n *netChanges) recreateObject(restore *Change, merged []Change) bool {
 	for _, change := range merged[creationIndex:dropIndex] {
 		if change.isVoidedBy(drop) && !isDrop(change) && (change.Kind != restore.Kind || !change.hasSameContainer(restore)) {
 			n.changes = append(n.changes, change)
+		} else if change.NewIndex != nil && slices.Contains(drop.Dependents, change.NewIndex.ID) {
+			n.restoreWholeIndex(change)
 		}
 	}
 	return true
