@@ -50,6 +50,22 @@ func (s *Segment) CanDecodeInParts() bool {
 	return err == nil && size.CommitCount == 1 && size.OperationCount > 1
 }
 
+// IsLargeCommit reports whether s can be decoded in parts, and takes much memory otherwise.
+func (s *Segment) IsLargeCommit() bool {
+	return Batch{Segment: s}.GetDecodedBytes() > LargeApplyBytes/2 && s.CanDecodeInParts()
+}
+
+// PartCoderCount is small because each encoder or decoder takes several times the memory of its part.
+const PartCoderCount = 3
+
+// VerifyCommits is Decode, except that it omits the body if IsLargeCommit.
+func (s *Segment) VerifyCommits() ([]Commit, error) {
+	if !s.IsLargeCommit() {
+		return s.Decode()
+	}
+	return s.DecodeInParts(PartCoderCount, func(*Commit) error { return nil })
+}
+
 // DecodeInParts is Decode if CanDecodeInParts. It omits the body, and passes it to visit in parts of workerCount chunks. The
 // parts are well formed, but verified only once it has returned nil.
 func (s *Segment) DecodeInParts(workerCount int, visit func(part *Commit) error) ([]Commit, error) {

@@ -28,7 +28,7 @@ func (l *Log) Rebuild(ctx context.Context, batch *pebble.Batch) (missing causal.
 	source := kv.State{Snapshot: l.database}
 	missing, held, usedBodies := causal.Coverage{}, causal.Coverage{}, map[uint64]bool{}
 	err = ScanEntries(source, 0, func(position uint64, stored *Entry) error {
-		commits, err := stored.LoadCommits(source)
+		commits, err := stored.VerifyCommits(source)
 		if errors.Is(err, kv.ErrCorrupt) {
 			return batch.Delete(kv.LogSpace.GetKey(kv.EncodeNumbers(position)), nil)
 		} else if err != nil {

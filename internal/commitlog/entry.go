@@ -117,14 +117,41 @@ func decodeLogEntry(encoded []byte) (Entry, error) {
 // loadSegment returns a copy of the entry's whole segment.
 func (e *Entry) loadSegment(source kv.State) (segment *commit.Segment, err error) {
 	segment = &commit.Segment{Headers: bytes.Clone(e.Segment.Headers), Bodies: bytes.Clone(e.Segment.Bodies)}
-	var parts [][]byte
-	if err := e.scanBodyParts(source, func(part []byte) error { segment.Bodies, parts = part, append(parts, part); return nil }); err != nil {
+	if e.laterPartCount == 0 {
+		err = e.scanBodyParts(source, func(part []byte) error { segment.Bodies = part; return nil })
+	} else if bodyBytes, measureErr := e.MeasureBodies(source); measureErr != nil {
+		err = measureErr
+	} else {
+		segment.Bodies = make([]byte, 0, bodyBytes)
+		err = e.scanBodyParts(source, func(part []byte) error { segment.Bodies = append(segment.Bodies, part...); return nil })
+	}
+	if err != nil {
 		return nil, err
 	}
-	if len(parts) > 1 {
-		segment.Bodies = slices.Concat(parts...)
-	}
 	return segment, nil
+}
+
+// IsSplitWithin reports whether the entry's bodies are stored in several parts, and selection has all of its commits.
+func (e *Entry) IsSplitWithin(selection RangeSet) bool {
+	if e.laterPartCount == 0 {
+		return false
+	}
+	held, err := e.getRanges()
+	return err == nil && selection.containsAll(held)
+}
+
+// CountBodyParts returns the number of parts in which the bodies are stored. It is zero if they are inline.
+func (e *Entry) CountBodyParts() int { return len(e.listBodyKeys()) }
+
+// ReadBodyPart returns a copy of the part at index.
+func (e *Entry) ReadBodyPart(source kv.State, index int) ([]byte, error) {
+	return source.Get(kv.BodySpace, e.getBodyKey(uint64(index)))
+}
+
+// MeasureBodies returns the total length of the parts, each of which it reads.
+func (e *Entry) MeasureBodies(source kv.State) (byteCount int, err error) {
+	err = e.scanBodyParts(source, func(part []byte) error { byteCount += len(part); return nil })
+	return byteCount, err
 }
 
 // BodyParts passes a copy of each part of a segment's bodies to visit, until that returns an error. It can be called repeatedly.
@@ -150,6 +177,16 @@ func (e *Entry) LoadCommits(source kv.State) ([]commit.Commit, error) {
 		return nil, err
 	}
 	commits, err := segment.Decode()
+	return commits, kv.MarkCorrupt(err)
+}
+
+// VerifyCommits is LoadCommits, except that it omits the body of a large commit.
+func (e *Entry) VerifyCommits(source kv.State) ([]commit.Commit, error) {
+	segment, err := e.loadSegment(source)
+	if err != nil {
+		return nil, err
+	}
+	commits, err := segment.VerifyCommits()
 	return commits, kv.MarkCorrupt(err)
 }
 

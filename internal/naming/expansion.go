@@ -49,7 +49,12 @@ func (e *Expander) Expand(state derive.State, batch commit.Batch) (*commit.Segme
 	}
 	for ; len(e.unreadSegments) > 0; e.unreadSegments = e.unreadSegments[1:] {
 		// Applying an invalid segment reports its error.
-		if commits, err := e.unreadSegments[0].Decode(); err == nil {
+		if unread := e.unreadSegments[0]; unread.IsLargeCommit() {
+			_, _ = unread.DecodeInParts(commit.PartCoderCount, func(part *commit.Commit) error {
+				e.addNewKeys([]commit.Commit{*part})
+				return nil
+			})
+		} else if commits, err := unread.Decode(); err == nil {
 			e.addNewKeys(commits)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/concurrent"
 	"meshdb/internal/replication"
 	"meshdb/internal/snapshot"
@@ -76,16 +77,8 @@ func (n *Network) WriteBundle(ctx context.Context, output io.Writer, recipient s
 	}
 	if header.IsSnapshot {
 		err = n.writeSnapshot(ctx, writer, base)
-	} else {
-		writeSegment := func(segment *commit.Segment) error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			return writer.writeRecord(replication.EncodeSegment(segment))
-		}
-		if err = n.store.ReadSegments(missing, writeSegment); err == nil && len(trailing) > 0 {
-			err = n.store.ReadSegments(trailing, writeSegment)
-		}
+	} else if err = n.writeSegments(ctx, writer, missing); err == nil && len(trailing) > 0 {
+		err = n.writeSegments(ctx, writer, trailing)
 	}
 	if err == nil {
 		err = writer.finish()
@@ -106,6 +99,19 @@ func (m *membership) listBundleReaders(recipient string, encodedChain []byte) ([
 		return nil, fmt.Errorf("%w %q", ErrUnknownMember, recipient)
 	}
 	return nil, fmt.Errorf("%w: %s is revoked", ErrRefused, recipient)
+}
+
+func (n *Network) writeSegments(ctx context.Context, writer *bundleWriter, ranges []causal.Range) error {
+	return n.store.StreamSegments(ranges, func(segment *commit.Segment) error {
+		return cmp.Or(writer.writeRecord(replication.EncodeSegment(segment)), ctx.Err())
+	}, func(headers []byte, bodies commitlog.BodyParts) error {
+		return writer.writeRecordParts(func(visit func([]byte) error) error {
+			if err := visit(replication.EncodeSegment(&commit.Segment{Headers: headers})); err != nil {
+				return err
+			}
+			return bodies(func(part []byte) error { return cmp.Or(visit(part), ctx.Err()) })
+		})
+	})
 }
 
 func (n *Network) writeSnapshot(ctx context.Context, writer *bundleWriter, base causal.Coverage) error {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
+	"meshdb/internal/commitlog"
 	"meshdb/internal/replication"
 )
 
@@ -52,8 +54,7 @@ type bundleHeader struct {
 type recordChain [sha256.Size]byte
 
 // extend adds a record, and returns the text to sign.
-func (c *recordChain) extend(payload []byte) []byte {
-	payloadDigest := sha256.Sum256(payload)
+func (c *recordChain) extend(payloadDigest [sha256.Size]byte) []byte {
 	*c = sha256.Sum256(append(c[:], payloadDigest[:]...))
 	return append([]byte("meshdb bundle\x00"), c[:]...)
 }
@@ -91,10 +92,23 @@ func newBundleWriter(output io.Writer, identity *Identity, readerKeys []ed25519.
 }
 
 func (w *bundleWriter) writeRecord(payload []byte) error {
-	if err := writeFrame(w.buffer, payload); err != nil {
+	return w.writeRecordParts(func(visit func([]byte) error) error { return visit(payload) })
+}
+
+// writeRecordParts writes the record whose payload is the concatenation of parts, which it reads twice.
+func (w *bundleWriter) writeRecordParts(parts commitlog.BodyParts) error {
+	byteCount, digest := 0, sha256.New()
+	if err := parts(func(part []byte) error { byteCount += len(part); return nil }); err != nil {
 		return err
 	}
-	return writeFrame(w.buffer, ed25519.Sign(w.key, w.records.extend(payload)))
+	if _, err := w.buffer.Write(binary.AppendUvarint(nil, uint64(byteCount))); err != nil {
+		return err
+	}
+	output := io.MultiWriter(w.buffer, digest)
+	if err := parts(func(part []byte) error { _, err := output.Write(part); return err }); err != nil {
+		return err
+	}
+	return writeFrame(w.buffer, ed25519.Sign(w.key, w.records.extend([sha256.Size]byte(digest.Sum(nil)))))
 }
 
 func (w *bundleWriter) finish() error {
@@ -147,7 +161,7 @@ func (r *bundleReader) decodeHeader(encoded []byte) (err error) {
 
 func (r *bundleReader) verifyRecord(payload []byte) error {
 	signature, err := readFrame(r.buffer, ed25519.SignatureSize, nil)
-	if err == nil && !isSignatureValid(r.writer.getLeaf().nodeKey, r.records.extend(payload), signature) {
+	if err == nil && !isSignatureValid(r.writer.getLeaf().nodeKey, r.records.extend(sha256.Sum256(payload)), signature) {
 		err = fmt.Errorf("a record is not signed by %s", r.writer.getLeaf().name)
 	}
 	return err

@@ -239,3 +239,19 @@ func TestRepeatedBundleDoesNotRenewAnAcceptedLoss(t *testing.T) {
 	require.ErrorIs(t, site.tryApplyBundle(files[2]), ErrBundleOutOfOrder)
 	require.NotNil(t, site.network.GetLoss())
 }
+
+func TestBundleAndLinkHoldAtMostOneCopyOfALargeCommit(t *testing.T) {
+	server := createFounder(t, "server")
+	site, laptop := server.addMember("site"), server.addMember("laptop")
+	server.WriteLargeCommit()
+	var file bytes.Buffer
+	file.Grow(2 * storetest.LargeCommitBytes)
+	require.Zero(t, storetest.CountLargeCommitCopies(func() {
+		_, err := server.network.WriteBundle(t.Context(), &file, "site")
+		require.NoError(t, err)
+	}))
+	require.EqualValues(t, 1, storetest.CountLargeCommitCopies(func() { site.applyBundle(file.Bytes()) }))
+	require.EqualValues(t, 1, storetest.CountLargeCommitCopies(func() { laptop.syncWith(server) }))
+	require.Equal(t, server.GetDigest(), site.GetDigest())
+	require.Equal(t, server.GetDigest(), laptop.GetDigest())
+}

@@ -6,7 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+
+	"meshdb/internal/wire"
 )
 
 // writeFrame writes payload after its varint length.
@@ -18,7 +19,7 @@ func writeFrame(writer *bufio.Writer, payload []byte) error {
 	return err
 }
 
-// readFrame returns the next payload, or io.EOF between frames. It allocates only as bytes arrive, and calls
+// readFrame returns the next payload, or io.EOF between frames. It allocates in proportion to the bytes that arrive, and calls
 // reportChunk, if not nil, after each chunk of a long frame.
 func readFrame(reader *bufio.Reader, maxLength uint64, reportChunk func()) ([]byte, error) {
 	length, err := binary.ReadUvarint(reader)
@@ -34,7 +35,7 @@ func readFrame(reader *bufio.Reader, maxLength uint64, reportChunk func()) ([]by
 			reportChunk()
 		}
 		chunkBytes := min(int(length)-start, frameChunkBytes)
-		payload = slices.Grow(payload, chunkBytes)[:start+chunkBytes]
+		payload = wire.GrowToward(payload, chunkBytes, int(length))[:start+chunkBytes]
 		if _, err := io.ReadFull(reader, payload[start:]); err != nil {
 			if errors.Is(err, io.EOF) {
 				err = io.ErrUnexpectedEOF

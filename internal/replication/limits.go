@@ -11,7 +11,7 @@ const (
 	// MaxMessageBytes bounds a message. The largest is a request with a range for each of a million epochs.
 	MaxMessageBytes = 32 << 20
 	// MaxItemBytes bounds a segment or snapshot chunk. It leaves room for a largest commit that does not
-	// compress. The buffer grows only as bytes arrive.
+	// compress. The buffer grows in proportion to the bytes that arrive.
 	MaxItemBytes = commit.MaxSegmentBodyBytes + commit.MaxSegmentHeaderBytes + 64<<20
 	// maxEpochCount bounds the epochs in which a peer can differ from this node: three times as many as
 	// 640 nodes open in 500 restarts each.

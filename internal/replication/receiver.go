@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"meshdb/internal/commit"
+	"meshdb/internal/wire"
 )
 
 // receiver is the part of a link's state that assembles items.
@@ -74,6 +75,9 @@ func (l *Link) assembleItem(a *assembly, data *Data) ([]byte, error) {
 	}
 	if a.item == nil && data.Offset > 0 && a.resumable != nil && uint64(len(a.resumable.bytes)) >= data.Offset {
 		a.item = &partialItem{digest: a.resumable.digest, length: a.resumable.length, bytes: slices.Clip(a.resumable.bytes[:data.Offset])}
+		if data.Offset == uint64(len(a.resumable.bytes)) {
+			a.item.bytes, a.resumable.bytes = a.resumable.bytes, a.item.bytes // only one request can append in place
+		}
 	} else if a.item == nil {
 		a.item = &partialItem{digest: data.Digest, length: data.Length, bytes: make([]byte, 0, min(data.Length, readAheadBytes))}
 	}
@@ -84,7 +88,7 @@ func (l *Link) assembleItem(a *assembly, data *Data) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %d bytes at offset %d do not continue an item with %d of %d bytes",
 			ErrProtocol, len(data.Bytes), data.Offset, len(item.bytes), item.length)
 	}
-	if item.bytes = append(item.bytes, data.Bytes...); uint64(len(item.bytes)) < item.length {
+	if item.bytes = append(wire.GrowToward(item.bytes, len(data.Bytes), int(item.length)), data.Bytes...); uint64(len(item.bytes)) < item.length {
 		return nil, nil
 	}
 	a.item = nil

@@ -53,6 +53,21 @@ func (f *Frame) Encode() []byte {
 	return encoded
 }
 
+// EncodeSegmentFramePrefix returns what precedes the bodies in the encoding of a frame that has one segment and no block.
+func EncodeSegmentFramePrefix(headers []byte, bodyBytes int) []byte {
+	return binary.AppendUvarint(wire.AppendBytes([]byte{0, 1}, headers), uint64(bodyBytes))
+}
+
+// MeasureSegmentFrame returns the length of the frame that starts with prefix, or zero unless prefix includes an EncodeSegmentFramePrefix.
+func MeasureSegmentFrame(prefix []byte) int {
+	reader := wire.NewReader(prefix)
+	blockCount, segmentCount, _, bodyBytes := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadBytes(), reader.ReadNumber(MaxFrameBytes)
+	if reader.Err() != nil || blockCount != 0 || segmentCount != 1 {
+		return 0
+	}
+	return len(prefix) - len(reader.Remaining()) + bodyBytes
+}
+
 // DecodeFrame returns a Frame that aliases encoded. It decompresses nothing.
 func DecodeFrame(encoded []byte) (frame Frame, err error) {
 	reader := wire.NewReader(encoded)

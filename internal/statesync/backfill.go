@@ -69,10 +69,15 @@ func (r *Replica) runBackfillJob(ctx context.Context, segments []*commit.Segment
 	defer j.operations.Remove()
 	for len(segments) > 0 && !j.operations.HasOversizedRow.Load() {
 		count := 0
-		for decodedBytes := 0; count < len(segments) && decodedBytes < stepBytes; count++ {
+		for decodedBytes := 0; count < len(segments) && decodedBytes < stepBytes && !segments[count].IsLargeCommit(); count++ {
 			decodedBytes += commit.Batch{Segment: segments[count]}.GetDecodedBytes()
 		}
-		if err := j.admitSegments(segments[:count]); err != nil {
+		if count > 0 {
+			err = j.admitSegments(segments[:count])
+		} else {
+			count, err = 1, j.admitLargeCommit(segments[0])
+		}
+		if err != nil {
 			return nil, err
 		}
 		if segments = segments[count:]; len(segments) > 0 {
@@ -120,6 +125,27 @@ func (j *backfillJob) admitSegments(segments []*commit.Segment) error {
 		runs[index], err = j.operations.WriteRun(concurrent.Pool{Context: j.Pool.Context, Size: workerCount}, commits)
 		return err
 	})
+}
+
+// admitLargeCommit is admitSegments for a segment with IsLargeCommit.
+func (j *backfillJob) admitLargeCommit(segment *commit.Segment) error {
+	var runs []derive.OperationRun
+	commits, err := segment.DecodeInParts(min(j.Pool.Size, commit.PartCoderCount), func(part *commit.Commit) error {
+		if !j.Admission.RemainingGap.LacksRowHistory {
+			return j.Pool.Context.Err()
+		}
+		written, err := j.operations.WriteRun(j.Pool, []*commit.Commit{part})
+		runs = append(runs, written)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if j.Admission.RemainingGap, commits, err = j.Admission.RemainingGap.Remove(commits); err != nil || len(commits) == 0 {
+		return err
+	}
+	copy(j.operations.AddRuns(len(runs)), runs)
+	return appendToLog(j.MergeJob, j.logSpill, []commit.Batch{{Commits: commits, Segment: segment}})
 }
 
 // rebuildRowHistory adds the history records of j.operations to the job's result.

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"meshdb/internal/snapshot"
+	"meshdb/internal/wire"
 )
 
 // chunkReader reads a staged snapshot from its start, and verifies each chunk again.
@@ -47,14 +47,15 @@ func (r *chunkReader) readFully(buffer []byte) error {
 
 // readFrame returns the next frame.
 func (r *chunkReader) readFrame() ([]byte, error) {
-	var payloads [][]byte
+	var frame []byte
 	for byteCount := 0; byteCount <= snapshot.MaxFrameBytes; {
 		chunk, err := r.readChunk()
-		if err != nil || chunk.EndsFrame && payloads == nil {
+		if err != nil || chunk.EndsFrame && frame == nil {
 			return chunk.Payload, err
 		}
-		if payloads, byteCount = append(payloads, chunk.Payload), byteCount+len(chunk.Payload)+chunkLengthBytes; chunk.EndsFrame {
-			return slices.Concat(payloads...), nil
+		frame = append(wire.GrowToward(frame, len(chunk.Payload), snapshot.MeasureSegmentFrame(frame)), chunk.Payload...)
+		if byteCount += len(chunk.Payload) + chunkLengthBytes; chunk.EndsFrame {
+			return frame, nil
 		}
 	}
 	return nil, fmt.Errorf("%w: a frame is above the limit of %d bytes", snapshot.ErrInvalid, snapshot.MaxFrameBytes)

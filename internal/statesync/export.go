@@ -77,6 +77,7 @@ type exportPosition struct {
 	key         []byte
 	archiveKey  []byte // where the history of the row at key continues, after a history frame
 	logPosition uint64
+	pieceIndex  int // see readSegmentPiece
 }
 
 type exportSection int
@@ -85,6 +86,7 @@ const (
 	sectionManifest exportSection = iota
 	sectionRows
 	sectionLog
+	sectionLargeSegment // interrupts sectionLog
 	sectionEnd
 )
 
@@ -97,7 +99,9 @@ type frameStart struct {
 type pendingFrame struct {
 	position exportPosition
 	isLast   bool
-	result   chan encodedFrame
+	// isPartial means that it is a piece of a frame, which the next one continues.
+	isPartial bool
+	result    chan encodedFrame
 }
 
 type encodedFrame struct {
@@ -224,6 +228,7 @@ func (e *Exporter) advanceFrame(ctx context.Context) error {
 	}
 	e.pending, e.starts = e.pending[1:], append(e.starts, frameStart{first.position, e.nextIndex})
 	e.chunks = snapshot.SplitFrame(e.id, e.nextIndex, result.encoded, first.isLast)
+	e.chunks[len(e.chunks)-1].EndsFrame = !first.isPartial
 	e.nextIndex += uint64(len(e.chunks))
 	return nil
 }
@@ -238,7 +243,7 @@ func (e *Exporter) startFrame(ctx context.Context) error {
 		frameEncoderSlots.Release(1)
 		return err
 	}
-	started := pendingFrame{e.next, next.section == sectionEnd, make(chan encodedFrame, 1)}
+	started := pendingFrame{e.next, next.section == sectionEnd, next.pieceIndex > 0, make(chan encodedFrame, 1)}
 	e.pending, e.next = append(e.pending, started), next
 	go func() {
 		encoded, err := encode()
@@ -249,8 +254,8 @@ func (e *Exporter) startFrame(ctx context.Context) error {
 }
 
 func (e *Exporter) getPendingFrameLimit() int {
-	if e.next.section == sectionLog {
-		// Stored segments need no encoding, and one can hold a commit of any size.
+	if e.next.section >= sectionLog {
+		// Stored segments need no encoding.
 		return 1
 	}
 	// Frames are sent in order, so the encoders must be able to run ahead of a slow one.
@@ -263,6 +268,8 @@ func (e *Exporter) readFrame(position exportPosition) (frameEncoder, exportPosit
 		return func() ([]byte, error) { return e.manifest.Encode(), nil }, exportPosition{section: sectionRows}, e.loadParentKeys()
 	case sectionRows:
 		return e.readRowFrame(position)
+	case sectionLargeSegment:
+		return e.readSegmentPiece(position)
 	default:
 		return e.readLogFrame(position)
 	}
@@ -278,7 +285,10 @@ func (e *Exporter) readLogFrame(position exportPosition) (frameEncoder, exportPo
 	}
 	err := e.view.CombineSegments(e.loggedRanges, addSegment, func(combiner *commitlog.SegmentCombiner) error {
 		err := commitlog.ScanEntries(e.view.GetState().State, position.logPosition, func(logPosition uint64, stored *commitlog.Entry) error {
-			if byteCount > min(logFrameBytes, e.maxFrameBytes) {
+			if stored.IsSplitWithin(e.loggedRanges) {
+				next = exportPosition{section: sectionLargeSegment, logPosition: logPosition}
+				return errStopScan
+			} else if byteCount > min(logFrameBytes, e.maxFrameBytes) {
 				next = exportPosition{section: sectionLog, logPosition: logPosition}
 				return errStopScan
 			}

@@ -146,6 +146,7 @@ func (j *snapshotJoin) joinLog(reader *chunkReader, frame *snapshot.Frame) (err 
 		if reader.staged.IsComplete {
 			break
 		}
+		*frame = snapshot.Frame{} // it can hold a large commit
 		if frame, err = reader.decodeFrame(); err != nil {
 			return err
 		} else if len(frame.Blocks) > 0 {
@@ -268,7 +269,7 @@ func (j *snapshotJoin) compareTips(behind []snapshot.Epoch) error {
 		ranges[index], hashes[remote.GetTip()] = causal.Range{Epoch: remote.Epoch, First: remote.Last, Last: remote.Last}, remote.Hash
 	}
 	return j.job.Base.ReadSegments(ranges, func(segment *commit.Segment) error {
-		commits, err := segment.Decode()
+		commits, err := segment.VerifyCommits()
 		for index := range commits {
 			if held := &commits[index]; held.Hash != hashes[held.Dot] {
 				return newSnapshotMismatch(held.Dot)

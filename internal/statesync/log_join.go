@@ -55,6 +55,9 @@ func (l *logJoin) addSegments(segments []commit.Segment) error {
 		segment.Headers = bytes.Clone(segment.Headers)
 		l.step, l.stepBytes = append(l.step, segment), l.stepBytes+size.DecodedBytes
 	}
+	if l.stepBytes > logStepBytes {
+		return l.runStep() // before the next frame is read, which can be as large
+	}
 	return nil
 }
 
@@ -63,7 +66,7 @@ func (l *logJoin) runStep() error {
 	l.step, l.stepBytes = nil, 0
 	batches := make([]commit.Batch, len(segments))
 	err := l.job.Pool.Run(len(segments), func(index int) error {
-		commits, err := segments[index].Decode()
+		commits, err := segments[index].VerifyCommits()
 		batches[index] = commit.Batch{Commits: commits, Segment: &segments[index]}
 		return markInvalidSnapshot(err)
 	})

@@ -39,10 +39,12 @@ func (f *segmentFile) appendSegment(segment *commit.Segment) {
 	if f.hasWriteFailed {
 		return
 	}
-	record := wire.AppendBytes(wire.AppendBytes(nil, segment.Headers), segment.Bodies)
-	record = binary.BigEndian.AppendUint64(record, xxhash.Sum64(record))
-	err := f.replica.writeRecord(f.path, f.byteCount, record)
-	f.byteCount, f.hasWriteFailed = f.byteCount+int64(len(record)), err != nil
+	prefix, digest := binary.AppendUvarint(wire.AppendBytes(nil, segment.Headers), uint64(len(segment.Bodies))), xxhash.New()
+	_, _ = digest.Write(prefix) // it cannot fail
+	_, _ = digest.Write(segment.Bodies)
+	checksum := digest.Sum(nil)
+	err := f.replica.writeRecord(f.path, f.byteCount, prefix, segment.Bodies, checksum)
+	f.byteCount, f.hasWriteFailed = f.byteCount+int64(len(prefix)+len(segment.Bodies)+len(checksum)), err != nil
 	f.logFailure("writing", err)
 }
 
@@ -76,7 +78,12 @@ func (f *segmentFile) readSegments() (segments []*commit.Segment, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	content, err := io.ReadAll(file)
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	content := make([]byte, info.Size())
+	_, err = io.ReadFull(file, content)
 	for reader := wire.NewReader(content); len(content) > 0; content = reader.Remaining() {
 		segment := &commit.Segment{Headers: reader.ReadBytes(), Bodies: reader.ReadBytes()}
 		if xxhash.Sum64(content[:len(content)-len(reader.Remaining())]) != reader.ReadUint64() || reader.Err() != nil {

@@ -128,9 +128,13 @@ func (r *Replica) StageSnapshotChunk(encoded []byte) (snapshot.Progress, error) 
 	return staged.Progress, nil
 }
 
-// writeRecord writes record durably at offset in the file at path, which it creates if offset is 0.
-func (r *Replica) writeRecord(path string, offset int64, record []byte) (err error) {
-	if err := r.GetDatabase().Disk.CheckSpace(disk.WriterCommit, len(record)); err != nil {
+// writeRecord writes the parts of a record durably at offset in the file at path, which it creates if offset is 0.
+func (r *Replica) writeRecord(path string, offset int64, parts ...[]byte) (err error) {
+	byteCount := 0
+	for _, part := range parts {
+		byteCount += len(part)
+	}
+	if err := r.GetDatabase().Disk.CheckSpace(disk.WriterCommit, byteCount); err != nil {
 		return err
 	}
 	fileSystem := r.GetOptions().FileSystem
@@ -139,8 +143,12 @@ func (r *Replica) writeRecord(path string, offset int64, record []byte) (err err
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	if _, err := file.WriteAt(record, offset); err != nil {
-		return err
+	partOffset := offset
+	for _, part := range parts {
+		if _, err := file.WriteAt(part, partOffset); err != nil {
+			return err
+		}
+		partOffset += int64(len(part))
 	}
 	if err := file.SyncData(); err != nil || offset > 0 {
 		return err

@@ -64,14 +64,14 @@ func (c *localCommit) encodeLogEntry(ctx context.Context, log *commitlog.Log, ta
 		return entry, nil
 	}
 	c.bodyDigest = c.spilled.GetDigest()
-	err := c.spilled.encodeBodies(log, concurrent.Pool{Context: ctx, Size: partCoderCount}, c.commit.Header, &entry, tables)
+	err := c.spilled.encodeBodies(log, concurrent.Pool{Context: ctx, Size: commit.PartCoderCount}, c.commit.Header, &entry, tables)
 	return entry, err
 }
 
 // admitLargeCommit is admitBatches for a segment of one commit. It adds the operations to a spill without holding them all.
 func (m *remoteMerge) admitLargeCommit(segment *commit.Segment, operations *derive.OperationSpill) error {
 	var runs []derive.OperationRun
-	commits, err := segment.DecodeInParts(min(m.Pool.Size, partCoderCount), func(part *commit.Commit) error {
+	commits, err := segment.DecodeInParts(min(m.Pool.Size, commit.PartCoderCount), func(part *commit.Commit) error {
 		written, err := operations.WriteRun(m.Pool, []*commit.Commit{part})
 		runs = append(runs, written)
 		return err

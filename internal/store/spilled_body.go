@@ -16,8 +16,6 @@ const (
 	// maxPartOperationCount.
 	partsPerStep          = 9
 	maxPartOperationCount = 2*commit.SegmentOperationCount - 1
-	// partCoderCount is small because each encoder or decoder takes several times the memory of its part.
-	partCoderCount = 3
 )
 
 // spilledBody is the body of a large local commit, in its transaction's file. The operations ascend by table and key.

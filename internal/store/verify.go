@@ -166,7 +166,7 @@ func (v *View) verifyLog(ctx context.Context, report *VerifyReport) error {
 	}
 	err = commitlog.ScanEntries(v.state.State, 0, func(position uint64, stored *commitlog.Entry) error {
 		skipGaps(position)
-		commits, err := stored.LoadCommits(v.state.State)
+		commits, err := stored.VerifyCommits(v.state.State)
 		for index := range commits {
 			held := &commits[index]
 			record := records[held.Dot.Epoch]

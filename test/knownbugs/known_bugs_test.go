@@ -70,9 +70,7 @@ func TestOpenBugsStillFail(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			needed := requirementsByScript[name]
 			needed.skipUnlessMet(t)
-			if !needed.runsAlone {
-				t.Parallel()
-			}
+			t.Parallel()
 			port := <-freePorts
 			defer func() { freePorts <- port }()
 			switch status, output := runScript(t, name, port); status {

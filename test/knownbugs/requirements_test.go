@@ -9,15 +9,12 @@ import (
 
 // requirements is what a script needs beside Python.
 type requirements struct {
-	// runsAlone is true if the script needs much memory, or the cores to itself.
-	runsAlone bool
-	program   string
+	program string
 	// variable is an environment variable that the script reads, and purpose describes its value.
 	variable, purpose string
 }
 
 var requirementsByScript = map[string]requirements{
-	"bundle_holds_large_commit_in_memory":     {runsAlone: true},
 	"django_autofield_key_out_of_range":       {variable: "CASE_DJANGO_PYTHON", purpose: "a Python interpreter with Django 5 and PyMySQL"},
 	"format_1_key_update_returns_deleted_row": {variable: "MESHDB_FORMAT_1", purpose: "the path of a binary of commit b727b5d"},
 	"upgrade_shows_reverted_value":            {variable: "MESHDB_FORMAT_2", purpose: "the path of a binary of commit be1e750"},
