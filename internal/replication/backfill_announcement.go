@@ -12,7 +12,7 @@ import (
 // the Summary or Announcement that has them, which then does not confirm them.
 type PendingHistory struct{ Ranges []causal.Range }
 
-func (m *PendingHistory) code(c *coder) { codeList(c, &m.Ranges, c.codeRange) }
+func (m *PendingHistory) code(c *coder) { codeEpochList(c, &m.Ranges, c.codeRange) }
 
 // peerHistory is what a link knows of the peer's log.
 type peerHistory struct {

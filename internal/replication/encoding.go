@@ -122,9 +122,18 @@ func (c *coder) codeText(text *string, maxLength int) {
 }
 
 func codeList[T any](c *coder, list *[]T, codeElement func(*T)) {
+	codeBoundedList(c, list, maxListLength, codeElement)
+}
+
+// codeEpochList codes a list that can have an element for each epoch of the cluster.
+func codeEpochList[T any](c *coder, list *[]T, codeElement func(*T)) {
+	codeBoundedList(c, list, maxEpochCount, codeElement)
+}
+
+func codeBoundedList[T any](c *coder, list *[]T, maxLength uint64, codeElement func(*T)) {
 	count := uint64(len(*list))
 	c.codeNumber(&count)
-	c.requireValid(count <= maxEpochCount)
+	c.requireValid(count <= maxLength)
 	for index := 0; uint64(index) < count && (!c.isDecoding || c.input.Err() == nil); index++ {
 		if c.isDecoding {
 			*list = append(*list, *new(T))

@@ -8,14 +8,15 @@ import (
 
 // Sizes. Together they bound the memory that a peer can make this node use.
 const (
-	// MaxMessageBytes bounds a message. The largest is a request with a range for each of a million epochs.
-	MaxMessageBytes = 32 << 20
+	// MaxMessageBytes bounds a message. The largest is a request with a range for each of maxEpochCount epochs.
+	MaxMessageBytes = 32 * maxEpochCount
 	// MaxItemBytes bounds a segment or snapshot chunk. It leaves room for a largest commit that does not
 	// compress. The buffer grows in proportion to the bytes that arrive.
 	MaxItemBytes = commit.MaxSegmentBodyBytes + commit.MaxSegmentHeaderBytes + 64<<20
-	// maxEpochCount bounds the epochs in which a peer can differ from this node: three times as many as
-	// 640 nodes open in 500 restarts each.
-	maxEpochCount = 1 << 20
+	// maxEpochCount bounds the epochs in which a peer can differ from this node. A node needs over 5 GB to hold that many.
+	maxEpochCount = 1 << 23
+	// maxListLength bounds a list that does not have an element for each epoch.
+	maxListLength = 1 << 20
 	// maxDictionaryEpochCount bounds the epochs that a link's announcements can name by index.
 	maxDictionaryEpochCount = 1 << 14
 	// maxTextBytes bounds a name, or the reason in a Close, which ends up in the log.

@@ -159,20 +159,20 @@ func (m *Hello) code(c *coder) {
 
 func (m *Summary) code(c *coder) {
 	c.codeFlag(&m.IsDelta)
-	codeList(c, &m.Tips, c.codeTip)
-	codeList(c, &m.Removed, c.codeEpoch)
+	codeEpochList(c, &m.Tips, c.codeTip)
+	codeEpochList(c, &m.Removed, c.codeEpoch)
 }
 
-func (m *AncestryQuery) code(c *coder) { codeList(c, &m.Epochs, c.codeEpoch) }
-func (m *Ancestry) code(c *coder)      { codeList(c, &m.Dots, c.codeDot) }
+func (m *AncestryQuery) code(c *coder) { codeEpochList(c, &m.Epochs, c.codeEpoch) }
+func (m *Ancestry) code(c *coder)      { codeEpochList(c, &m.Dots, c.codeDot) }
 
 func (m *Comparison) code(c *coder) {
-	codeList(c, &m.Lost, c.codeDot)
+	codeEpochList(c, &m.Lost, c.codeDot)
 	c.codeNumber(&m.SentAtMillis)
 }
 
 func (m *Announcement) code(c *coder) {
-	codeList(c, &m.Tips, c.codeTip)
+	codeEpochList(c, &m.Tips, c.codeTip)
 	codeList(c, &m.Advances, func(advance *Advance) {
 		c.codeNumber(&advance.Index)
 		c.codeSequence(&advance.CommitCount)
@@ -183,7 +183,7 @@ func (m *Announcement) code(c *coder) {
 func (m *LogRequest) code(c *coder) {
 	c.codeNumber(&m.ID)
 	c.codeNumber(&m.Order)
-	codeList(c, &m.Ranges, c.codeRange)
+	codeEpochList(c, &m.Ranges, c.codeRange)
 	c.codeResumePoint(&m.Resume)
 }
 
@@ -235,7 +235,7 @@ func (m *Holders) code(c *coder) {
 
 func (m *Pruned) code(c *coder) {
 	c.codeNumber(&m.ID)
-	codeList(c, &m.Dots, c.codeDot)
+	codeEpochList(c, &m.Dots, c.codeDot)
 }
 
 func (m *Cancel) code(c *coder) { c.codeNumber(&m.ID) }
