@@ -148,13 +148,13 @@ It found these bugs, which are fixed:
 - [A third revert undid a deletion](bug-third-revert-undoes-other-deletion.md).
 
 Of the last five failures, one was fixed afterwards, three are among the README's known issues, and seed 22596 is not traced. Three kinds from an
-earlier run, from seed 10,001, have no fix. `TestOpenWideHistoriesStillFail` replays them:
+earlier run, from seed 10,001, were fixed later. `TestWideIntentRegressions` replays them:
 
 | Seeds | Result |
 |---|---|
-| 13202, 14839 | Full history refuses a `restore` that a node accepts after `gc`. Among deleted rows with one `UNIQUE` value, it seems to take the last for the parent, not the child's own. |
-| 15638 | A merge keeps a parent and deletes its child in a table that the node has dropped. Undoing the drop shows the parent without it. [Fixed since](bug-merge-deletes-children-after-node-drops-foreign-key.md). |
-| 14263 | After `gc`, `restore` opens an `update` conflict for a child that two commits had detached, which full history leaves alone. |
+| 13202, 14839 | Full history refuses a `restore` that a node accepts after `gc`. Among deleted rows with one `UNIQUE` value, it seems to take the last for the parent, not the child's own ([fix](bug-restore-takes-last-holder-of-unique-value.md)). |
+| 15638 | A merge keeps a parent and deletes its child in a table that the node has dropped. Undoing the drop shows the parent without it ([fix](bug-merge-deletes-children-after-node-drops-foreign-key.md)). |
+| 14263 | After `gc`, `restore` opens an `update` conflict for a child that two commits had detached, which full history leaves alone ([fix](bug-late-restore-attaches-separately-detached-child.md)). |
 
 A reviewer, a model, who did not write the change, confirmed the three exemptions that came with the wide workload, because 300 histories of the
 narrow one pass without them. `recordDuplicateDeletion` also covered a resolution that changed the parent's key, and no longer does; 400 wide

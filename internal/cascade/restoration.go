@@ -50,6 +50,8 @@ type Visitor interface {
 	HasSeenDrop(deletion, drop causal.Dot) (hasSeen, isKnown bool, err error)
 	// IsKnownAncestor reports whether the log shows that later depends on earlier.
 	IsKnownAncestor(earlier, later causal.Dot) (bool, error)
+	// HasArrivedBefore reports whether this node is known to have held earlier without later, on which it thus does not depend.
+	HasArrivedBefore(earlier, later causal.Dot) (bool, error)
 }
 
 // Restoration visits deleted rows, their deleted ancestors, and the children that the deletion of any of these removed
@@ -197,10 +199,36 @@ func computeEditedReference(key *schema.ForeignKey, parent []value.Value) (edite
 	return edited
 }
 
-// AddParent adds the row that reference refers to, unless one is shown.
-func (r *Restoration) AddParent(key *schema.ForeignKey, reference string) {
-	if reference != "" {
-		r.steps = append(r.steps, func() error { return r.visitParent(key, reference) })
+// AddParent adds the row that reference, of the shown child at childKey, refers to, unless one is shown. childKey must stay valid, and
+// can be nil if key refers to a primary key.
+func (r *Restoration) AddParent(key *schema.ForeignKey, reference string, childKey []byte) {
+	r.steps = append(r.steps, func() error {
+		var marks merge.ReferenceMarks
+		if key.Parent != nil && !RefersToPrimaryKey(key) {
+			child, err := r.source.GetRow(key.Child.ID, childKey)
+			if err != nil {
+				return err
+			}
+			marks = child.GetReferenceMarks(key.Child, key.ChildIndex, childKey)
+		}
+		return r.visitParent(key, reference, marks)
+	})
+}
+
+// addParents adds the parents of the row in progress, which can show each of contents.
+func (r *Restoration) addParents(table *schema.Table, contents [][]value.Value) {
+	var marks merge.ReferenceMarks
+	for _, versions := range [][]merge.Version{r.row.Versions, r.tombstone.Last.Versions} {
+		for index := range versions {
+			marks = append(marks, versions[index].Marks.GetList()...)
+		}
+	}
+	for _, values := range contents {
+		for _, key := range table.ForeignKeys {
+			if reference := EncodeReference(key, values); reference != "" {
+				r.steps = append(r.steps, func() error { return r.visitParent(key, reference, marks) })
+			}
+		}
 	}
 }
 
@@ -284,11 +312,7 @@ func (r *Restoration) restoreRow(table *schema.Table, key []byte) error {
 	if err != nil {
 		return err
 	}
-	for _, values := range contents {
-		for _, foreignKey := range table.ForeignKeys {
-			r.AddParent(foreignKey, EncodeReference(foreignKey, values))
-		}
-	}
+	r.addParents(table, contents)
 	foreignKeys := r.listReferences(table)
 	if len(foreignKeys) == 0 || len(contents) == 0 {
 		return nil
@@ -315,22 +339,41 @@ func (r *Restoration) restoreRow(table *schema.Table, key []byte) error {
 	return err
 }
 
-func (r *Restoration) visitParent(key *schema.ForeignKey, reference string) error {
-	if key.Parent == nil {
+// visitParent adds the parent of a child with the given marks. Of several deleted rows that had reference, that is the one which
+// the child was written for, or else the last.
+func (r *Restoration) visitParent(key *schema.ForeignKey, reference string, marks merge.ReferenceMarks) error {
+	if reference == "" {
+		return nil
+	} else if key.Parent == nil {
 		return r.visitor.ReportMissingParent(key)
 	}
-	isShown := r.restored[restoredValue{key, reference}]
-	if RefersToPrimaryKey(key) && !isShown {
+	isRestored, isShown := r.restored[restoredValue{key, reference}], false
+	if RefersToPrimaryKey(key) {
+		if isRestored {
+			return nil
+		}
 		return r.visitParentRow(key, reference)
 	}
+	hasMarks := len(marks.SelectMeantParents(key, []byte(reference))) > 0
 	err := r.source.FindRows(key.Parent, key.ParentIndex, []byte(reference), func([]byte) error { isShown = true; return nil })
-	if err != nil || isShown {
+	if err != nil || isShown || isRestored && !hasMarks {
 		return err
 	}
 	found, err := r.searchRows(search{key, searchDeletedParents})
-	parents := found.byReference[reference]
-	if err != nil || len(parents) == 0 {
-		return cmp.Or(err, r.visitor.ReportMissingParent(key))
+	if err != nil {
+		return err
+	}
+	parents := slices.DeleteFunc(slices.Clone(found.byReference[reference]), func(parent candidate) bool {
+		// The restored row that had the value can be another than the child's.
+		return !marks.AcceptsParent(key, []byte(reference), []uint32{parent.identity}) || isRestored && parent.isMoved
+	})
+	if isRestored && (len(parents) == 0 || slices.ContainsFunc(parents, func(parent candidate) bool { return r.visited[rowID{key.Parent.ID, string(parent.key)}] })) {
+		return nil
+	} else if len(parents) == 0 {
+		parents = found.byReference[reference]
+	}
+	if len(parents) == 0 {
+		return r.visitor.ReportMissingParent(key)
 	}
 	parent := slices.MaxFunc(parents, func(left, right candidate) int { return cmp.Compare(left.clock, right.clock) })
 	if parent.isSuppressed {
@@ -396,7 +439,7 @@ func (r *Restoration) scanChildren(key *schema.ForeignKey, parentKey []byte, ref
 			err = r.checkRecordsComplete(key, parentKey, found)
 		}
 		if err == nil && !r.tombstone.HasRetainedChildren {
-			err = r.checkChildrenKnown(key, parentKey, found)
+			err = r.checkChildrenKnown(key, parentKey, reference, found)
 		}
 		if err != nil {
 			return err
@@ -433,7 +476,7 @@ func (r *Restoration) checkRecordsComplete(key *schema.ForeignKey, parentKey []b
 }
 
 // checkChildrenKnown reports the rows of found that the deletions of the row in progress wrote.
-func (r *Restoration) checkChildrenKnown(key *schema.ForeignKey, parentKey []byte, found *searchResult) error {
+func (r *Restoration) checkChildrenKnown(key *schema.ForeignKey, parentKey []byte, reference string, found *searchResult) error {
 	for _, deletion := range r.tombstone.Deletions {
 		for _, childKey := range found.byWriter[deletion] {
 			r.visitor.VisitCandidate(key.Child, childKey)
@@ -443,7 +486,7 @@ func (r *Restoration) checkChildrenKnown(key *schema.ForeignKey, parentKey []byt
 	for pair := range slices.Chunk(r.tombstone.Deletions, 2) {
 		// An origin on a branch is not in the log, so the commit that merged it decides.
 		writer, origin := pair[0], pair[1]
-		if mayPrecede, err := r.mayPrecedeKeyReuse(writer, found); err != nil {
+		if mayPrecede, err := r.mayPrecedeKeyReuse(writer, found.getKeyReuses(reference)); err != nil {
 			return err
 		} else if mayPrecede || (found.unknownWriters[writer] || found.unknownWriters[origin]) && r.source.IsPruned(writer) ||
 			found.unknownWriters[origin] && r.source.IsPruned(origin) {
@@ -453,19 +496,24 @@ func (r *Restoration) checkChildrenKnown(key *schema.ForeignKey, parentKey []byt
 	return nil
 }
 
-// mayPrecedeKeyReuse reports whether deletion, of the row in progress, is a marker that one of found.keyReuses can have followed.
+// mayPrecedeKeyReuse reports whether deletion, of the row in progress, is a marker that one of reuses can have followed.
 // That commit would have superseded the only trace of a child.
-func (r *Restoration) mayPrecedeKeyReuse(deletion causal.Dot, found *searchResult) (bool, error) {
-	if len(found.keyReuses) == 0 || !r.source.IsPruned(deletion) || !slices.ContainsFunc(r.row.GetPresence(), func(version merge.Version) bool {
+func (r *Restoration) mayPrecedeKeyReuse(deletion causal.Dot, reuses map[causal.Epoch]merge.Stamp) (bool, error) {
+	if len(reuses) == 0 || !r.source.IsPruned(deletion) || !slices.ContainsFunc(r.row.GetPresence(), func(version merge.Version) bool {
 		return version.Dot == deletion && version.Clock <= merge.MaxMarkerChecksum
 	}) {
 		return false, nil
 	}
-	for _, reuse := range found.keyReuses {
+	for _, reuse := range reuses {
 		// The deletion has a later clock than the values that it removed.
 		isEarlier := reuse.Clock > merge.MaxMarkerChecksum &&
 			slices.ContainsFunc(r.tombstone.Last.Versions, func(version merge.Version) bool { return reuse.Clock <= version.Clock })
 		if isEarlier || r.source.IsOnPath(reuse.Dot, deletion) {
+			continue
+		}
+		if hasArrived, err := r.visitor.HasArrivedBefore(reuse.Dot, deletion); err != nil {
+			return false, err
+		} else if hasArrived {
 			continue
 		}
 		if isSeen, err := r.isSeenBySurvivingEdit(reuse.Dot); err != nil || !isSeen {

@@ -39,6 +39,10 @@ type candidate struct {
 	previousIndex int
 	// isSuppressed is true for a parent that a deletion under its previous key hides.
 	isSuppressed bool
+	// identity is that of a parent; see merge.ReferenceMarks.
+	identity uint32
+	// isMoved is true for a parent that a primary key update took from key.
+	isMoved bool
 }
 
 type searchResult struct {
@@ -50,7 +54,34 @@ type searchResult struct {
 	// incompleteRows holds, by writer, the keys of those rows that have its record, but not the reference in it.
 	incompleteRows map[causal.Dot][][]byte
 	// keyReuses holds the last pruned commit of each epoch that wrote the presence of a reused key, and whose record is collected.
-	keyReuses map[causal.Epoch]merge.Stamp
+	// They are listed by the reference if that is part of the key, and so the same for all of its rows, or else under the empty one.
+	keyReuses map[string]map[causal.Epoch]merge.Stamp
+}
+
+// getKeyReuses returns the keyReuses whose earlier rows can have had reference.
+func (s *searchResult) getKeyReuses(reference string) map[causal.Epoch]merge.Stamp {
+	if reuses := s.keyReuses[""]; reuses != nil {
+		return reuses
+	}
+	return s.keyReuses[reference]
+}
+
+func (s *searchResult) addKeyReuse(key *schema.ForeignKey, childKey []byte, row *merge.Row, reuse merge.Stamp) error {
+	var reference string
+	if !slices.ContainsFunc(key.ChildIndex.Positions[:key.ColumnCount], func(position int) bool { return !slices.Contains(key.Child.Primary.Positions, position) }) {
+		values, err := new(merge.Projection).GetHiddenValues(key.Child, childKey, row)
+		if err != nil {
+			return err
+		}
+		reference = EncodeReference(key, values)
+	}
+	if s.keyReuses[reference] == nil {
+		s.keyReuses[reference] = map[causal.Epoch]merge.Stamp{}
+	}
+	if reuse.Dot.Sequence > s.keyReuses[reference][reuse.Dot.Epoch].Dot.Sequence {
+		s.keyReuses[reference][reuse.Dot.Epoch] = reuse
+	}
+	return nil
 }
 
 // addIncompleteRow adds the row of timeline at key to incompleteRows if the record of writer lacks the value at one
@@ -74,7 +105,7 @@ func (r *Restoration) searchRows(scan search) (*searchResult, error) {
 		return found, nil
 	}
 	found := &searchResult{
-		map[string][]candidate{}, map[causal.Dot][][]byte{}, map[causal.Dot]bool{}, map[causal.Dot][][]byte{}, map[causal.Epoch]merge.Stamp{},
+		map[string][]candidate{}, map[causal.Dot][][]byte{}, map[causal.Dot]bool{}, map[causal.Dot][][]byte{}, map[string]map[causal.Epoch]merge.Stamp{},
 	}
 	if r.searches[scan] = found; scan.kind == searchDetachedChildren {
 		return found, r.scanDetachedChildren(scan.key, found)
@@ -131,7 +162,9 @@ func (r *Restoration) scanDeletedRows(scan search, found *searchResult) error {
 			values, err := reader.projection.GetHiddenValues(table, key, row)
 			reference := encode(scan.key, values)
 			// It takes precedence over the tombstone under its previous key.
-			found.byReference[reference] = append(found.byReference[reference], candidate{key: bytes.Clone(key), clock: causal.MaxClock, isSuppressed: true})
+			found.byReference[reference] = append(found.byReference[reference], candidate{
+				key: bytes.Clone(key), clock: causal.MaxClock, isSuppressed: true, identity: row.GetIdentity(key),
+			})
 			return err
 		}
 		deleters := listDeleters(row)
@@ -150,9 +183,13 @@ func (r *Restoration) scanDeletedRows(scan search, found *searchResult) error {
 		found.addIncompleteRow(timeline, key, deleters[0], table, index.Positions[:scan.key.ColumnCount])
 		if values == nil {
 			found.unknownWriters[deleters[0]] = true
-		} else {
-			found.addCandidate(encode(scan.key, values), candidate{key: bytes.Clone(key), writers: deleters, clock: row.Versions[0].Clock})
+			return err
 		}
+		deleted := candidate{key: bytes.Clone(key), writers: deleters, clock: row.Versions[0].Clock}
+		if scan.kind == searchDeletedParents {
+			deleted.identity, deleted.isMoved = row.GetIdentity(key), slices.ContainsFunc(row.GetPresence(), isMove)
+		}
+		found.addCandidate(encode(scan.key, values), deleted)
 		return err
 	})
 }
@@ -172,9 +209,10 @@ func (r *Restoration) addPreviousRows(key *schema.ForeignKey, childKey []byte, r
 		}
 	}
 	for _, version := range row.GetPresence() {
-		if version.Generation > 0 && version.Priority != commit.Pending && version.Dot.Sequence > found.keyReuses[version.Dot.Epoch].Dot.Sequence &&
-			!timeline.HasRecord(version.Dot) && r.source.IsPruned(version.Dot) {
-			found.keyReuses[version.Dot.Epoch] = version.Stamp
+		if version.Generation > 0 && version.Priority != commit.Pending && !timeline.HasRecord(version.Dot) && r.source.IsPruned(version.Dot) {
+			if err := found.addKeyReuse(key, childKey, row, version.Stamp); err != nil {
+				return err
+			}
 		}
 	}
 	var projection merge.Projection
@@ -286,7 +324,9 @@ func (r *Restoration) traceDetachment(trace *detachmentTrace, childKey []byte, m
 	} else if !move.IsZero() {
 		row = timeline.ReadRemovedRow(move)
 	}
-	for _, writer := range timeline.TraceDetachment(&trace.Detachment, row.GetRegister(table.Columns[trace.key.ChildIndex.Positions[0]].ID)) {
+	column := table.Columns[trace.key.ChildIndex.Positions[0]]
+	register := row.GetRegister(column.ID)
+	for _, writer := range timeline.TraceDetachment(&trace.Detachment, register) {
 		if source := trace.sources[moveDestination{writer, string(childKey)}]; source != nil && writer != move {
 			trace.previousKeys = append(trace.previousKeys, source)
 			if err := r.traceDetachment(trace, source, writer); err != nil {
@@ -294,6 +334,10 @@ func (r *Restoration) traceDetachment(trace *detachmentTrace, childKey []byte, m
 			}
 		} else if !slices.ContainsFunc(row.GetPresence(), func(presence merge.Version) bool { return presence.GetOrigin() == writer }) {
 			trace.found.unknownWriters[writer] = true
+			// A transaction writes an unchanged NULL only with its group, so this one has cleared the reference.
+			if column.Group == "" && slices.ContainsFunc(register, func(version merge.Version) bool { return version.Dot == writer && version.Kind == commit.KindWrite }) {
+				trace.Writers = append(trace.Writers, writer)
+			}
 			trace.found.addIncompleteRow(timeline, childKey, writer, table, trace.key.ChildIndex.Positions[:1])
 		}
 	}

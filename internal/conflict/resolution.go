@@ -6,6 +6,7 @@ import (
 	"context"
 	"unsafe"
 
+	"meshdb/internal/age"
 	"meshdb/internal/cascade"
 	"meshdb/internal/causal"
 	"meshdb/internal/commit"
@@ -43,6 +44,8 @@ type resolution struct {
 	dropObservers map[causal.Dot]func(causal.Dot) bool
 	// ancestry holds the results of history.IsKnownAncestor.
 	ancestry map[[2]causal.Dot]bool
+	// arrivals is nil until it is needed.
+	arrivals *age.ArrivalOrder
 	// keptRows lists the rows in whose favour a conflict was resolved; see merge.Draft.Affirm.
 	keptRows []*draftRow
 	// affirmedRowCount counts those that the commit does not otherwise change.

@@ -215,7 +215,7 @@ func (r *resolution) resolveConflict(open *openConflict) error {
 		return r.resolveSchemaConflict(open)
 	}
 	if open.Kind == merge.ConflictForeignKey && action == ActionRestore {
-		r.restoration.AddParent(getForeignKey(&open.Conflict), string(open.ConstraintValue))
+		r.restoration.AddParent(getForeignKey(&open.Conflict), string(open.ConstraintValue), open.RowKey)
 		return nil
 	}
 	row, err := r.loadRow(open.Table, open.RowKey)

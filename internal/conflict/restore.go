@@ -176,3 +176,12 @@ func (r restorer) IsKnownAncestor(earlier, later causal.Dot) (isAncestor bool, e
 	}
 	return isAncestor, err
 }
+
+func (r restorer) HasArrivedBefore(earlier, later causal.Dot) (_ bool, err error) {
+	if r.arrivals == nil {
+		if r.arrivals, err = r.view.Store.ReadArrivalOrder(); err != nil {
+			return false, err
+		}
+	}
+	return r.arrivals.IsBefore(earlier, later), nil
+}

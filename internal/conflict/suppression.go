@@ -160,7 +160,7 @@ func (r *resolution) settleSuppressedRow(table *schema.Table, key, sourceKey []b
 		r.restoration.AddMovedChildren(table, sourceKey, values)
 	}
 	for _, key := range table.ForeignKeys {
-		r.restoration.AddParent(key, cascade.EncodeReference(key, values))
+		r.restoration.AddParent(key, cascade.EncodeReference(key, values), row.key)
 	}
 	return err
 }

@@ -22,7 +22,7 @@ func (d *Draft) Restore(tombstone *Tombstone) error {
 		if len(edits) > 0 && column.IsAdded && tombstone.IsComplete && len(tombstone.Last.Versions) > 0 && len(last) == 0 && !isShownEdit(column, &edits[0]) {
 			last = []Version{{Value: column.WrittenFill}} // the deleted row showed that, and the pending value is another row's
 		}
-		if len(last) > 0 && (len(edits) == 0 || !tombstone.overwritten[last[0].GetReference()] && !d.stored.replacesDeletedValue(&edits[0])) {
+		if len(last) > 0 && (len(edits) == 0 || !tombstone.isOverwritten(&last[0], &edits[0]) && !d.stored.replacesDeletedValue(&edits[0])) {
 			if len(edits) > 0 && isShownEdit(column, &edits[0]) {
 				edits = append(edits, last[0])
 			} else {

@@ -14,7 +14,8 @@ type Tombstone struct {
 	// Each commit is followed by the origin of its deletion.
 	Deletions []causal.Dot
 	// OriginalDeletions lists the origins of the deletions that a revert among Deletions put back in effect by undoing the row's return,
-	// and those of the replacements that a merge left pending beside a deletion. Both removed children too.
+	// those of the replacements that a merge left pending beside a deletion, and those of the row's removals that the key's later rows
+	// have superseded. All of them removed children too.
 	OriginalDeletions []causal.Dot
 	// Last holds, for each column, the version that the row showed before the deletions.
 	Last Row
@@ -47,6 +48,9 @@ func (t *Timeline) GetTombstone(table *schema.Table) Tombstone {
 	})
 	if sortVersions(live); len(live) > 0 {
 		tombstone.generation, tombstone.inserts = live[0].Generation, slices.CompactFunc(slices.Clone(live), func(left, right Version) bool { return left.GetID() == right.GetID() })
+	}
+	if t.row.GetGeneration() > tombstone.generation {
+		tombstone.OriginalDeletions = append(tombstone.OriginalDeletions, t.listRemovalsOf(tombstone.inserts, tombstone.generation)...)
 	}
 	// One resolution can have kept a row while another discarded its insertion.
 	if t.row.lacksColumnOf(table, &discarded, tombstone.generation) &&
@@ -88,6 +92,31 @@ func (t *Tombstone) ListDeletionsOfEarlierRows(row *Row) (deletions []causal.Dot
 		}
 	}
 	return deletions
+}
+
+// listRemovalsOf returns the origins of the retained deletions and replacements that superseded one of inserts, which are presence
+// versions, in the row of the given generation.
+func (t *Timeline) listRemovalsOf(inserts []Version, generation uint32) (origins []causal.Dot) {
+	for _, removal := range (&Row{Versions: t.listVersions()}).GetPresence() {
+		record := t.findRecord(removal.Dot)
+		if record == nil || removal.Priority == commit.Pending || !removal.IsDeletion() && removal.Generation <= generation ||
+			getMoveRecord(removal.Value).getDestination(generation) != nil {
+			continue
+		}
+		if slices.ContainsFunc(inserts, func(insert Version) bool {
+			return insert.Generation == generation && slices.ContainsFunc(record.Versions, func(version Version) bool { return version.GetReference() == insert.GetReference() })
+		}) {
+			origins = append(origins, removal.GetOrigin(), removal.Dot)
+		}
+	}
+	return origins
+}
+
+// isOverwritten reports whether a commit other than the deletions superseded last, a version of Last. edit has survived in its column.
+// Without the record of edit, that is known only of an inserted value: a transaction has seen its row's only insert.
+func (t *Tombstone) isOverwritten(last, edit *Version) bool {
+	return t.overwritten[last.GetReference()] || t.IsComplete && len(t.inserts) == 1 && t.inserts[0].Dot == last.Dot &&
+		last.Kind == commit.KindWrite && edit.Kind == commit.KindWrite && edit.Priority == commit.Direct && edit.Origin.IsZero() && !t.inserts[0].isRespelling()
 }
 
 // hasOutlivedRow reports whether presence is a live version without values, such as an affirmation, whose row was

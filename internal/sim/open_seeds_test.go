@@ -13,9 +13,6 @@ import (
 func TestOpenWideHistoriesStillFail(t *testing.T) {
 	t.Parallel()
 	for seed, expectedMessage := range map[int]string{
-		13202: "accepts a request that full history refuses",
-		14263: "gives another result than full history",
-		14839: "accepts a request that full history refuses",
 		22596: "was not shown before",
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -23,6 +23,9 @@ func (s *Store) FindCommitsArrivedBefore(bound time.Time) (causal.Coverage, erro
 	return s.age.FindCommitsArrivedBefore(bound)
 }
 
+// ReadArrivalOrder returns the order in which the store's commits are recorded to have arrived.
+func (s *Store) ReadArrivalOrder() (*age.ArrivalOrder, error) { return s.age.ReadArrivalOrder() }
+
 // GetAge returns the reading of the clock that retention uses.
 func (s *Store) GetAge() time.Duration { return s.age.GetAge() }
 

@@ -25,11 +25,12 @@ type tombstonePins struct {
 	rows      pinnedRows
 }
 
-// pinRule selects the row of table whose key is value, or the parent to which value refers by foreignKey.
+// pinRule selects the row of table whose key is value, or the parent to which value refers by foreignKey. childKey is as in
+// cascade.Restoration.AddParent.
 type pinRule struct {
-	table      *schema.Table
-	foreignKey *schema.ForeignKey
-	value      string
+	table           *schema.Table
+	foreignKey      *schema.ForeignKey
+	value, childKey string
 }
 
 func (p *tombstonePins) contains(table commit.TableID, key []byte) bool {
@@ -65,7 +66,11 @@ func listConflictRules(view *View) (map[pinRule]bool, error) {
 			}
 			for _, key := range table.ForeignKeys {
 				if conflict.Conflict == derive.GetForeignKeyConflict(key) && key.Parent != nil {
-					rules[pinRule{foreignKey: key, value: string(conflict.ConstraintValue)}] = true
+					rule := pinRule{foreignKey: key, value: string(conflict.ConstraintValue)}
+					if !cascade.RefersToPrimaryKey(key) {
+						rule.childKey = string(conflict.RowKey)
+					}
+					rules[rule] = true
 				}
 			}
 			return nil
@@ -84,7 +89,7 @@ func findPinnedRows(view *View, rules map[pinRule]bool) (pinnedRows, error) {
 	restoration := cascade.NewRestoration(readers, rows)
 	for rule := range rules {
 		if rule.foreignKey != nil {
-			restoration.AddParent(rule.foreignKey, rule.value)
+			restoration.AddParent(rule.foreignKey, rule.value, []byte(rule.childKey))
 		} else {
 			restoration.AddRow(rule.table, []byte(rule.value))
 		}
@@ -139,3 +144,5 @@ func (pinnedRows) HasSeenDrop(_, _ causal.Dot) (hasSeen, isKnown bool, _ error) 
 }
 
 func (pinnedRows) IsKnownAncestor(_, _ causal.Dot) (bool, error) { return true, nil }
+
+func (pinnedRows) HasArrivedBefore(_, _ causal.Dot) (bool, error) { return true, nil }

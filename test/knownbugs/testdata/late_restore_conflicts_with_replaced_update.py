@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`restore` opens an update conflict with the value that the surviving edit had replaced, if gc pruned that edit before the deletion arrived.
+"""`restore` opens an update conflict with an earlier update that the surviving edit had replaced, if gc pruned that edit first.
 
 CASE_CONTROL=1 leaves out the collection.
 """
@@ -9,7 +9,10 @@ import os
 from harness import create_cluster, report_result, sync_nodes
 
 server, other_server, laptop = create_cluster(
-    3, "CREATE TABLE patients (id INT PRIMARY KEY, phone TEXT)", "INSERT INTO patients VALUES (1, 'old')"
+    3,
+    "CREATE TABLE patients (id INT PRIMARY KEY, phone TEXT)",
+    "INSERT INTO patients VALUES (1, 'first')",
+    "UPDATE patients SET phone = 'old'",
 )
 laptop.run_query("DELETE FROM patients")
 server.run_query("UPDATE patients SET phone = 'new'")
