@@ -17,7 +17,7 @@ func TestLinkAcceptsAPeerThatIsOverAMillionEpochsAhead(t *testing.T) {
 	const epochCount = 1<<20 + 1
 	dots, tips, ranges := make([]causal.Dot, epochCount), make([]replication.Tip, epochCount), make([]causal.Range, epochCount)
 	for index := range dots {
-		dots[index] = causal.Dot{Epoch: causal.Epoch(index + 1), Sequence: 1}
+		dots[index] = causal.Dot{Epoch: causal.Epoch(1<<32 + index), Sequence: 1}
 		tips[index].Dot, ranges[index] = dots[index], causal.Range{Epoch: dots[index].Epoch, First: 1, Last: 1}
 	}
 	transmit := func(message replication.Message) replication.Message {
