@@ -6,7 +6,7 @@ the same migration. The new table showed the deleted row, with no conflict. A va
 **Cause.** The merge accepted the drop for its own commit. An acceptance counts for every drop of the object, also one whose author had not seen the merge.
 
 **Fix.** The branch's drop itself says that it has seen its own commit (`Change.SeesOwnCommit`). Concurrent drops cover only what all of them had seen, so the
-deletion is in a conflict and hides the stale copy. A merge still uses an acceptance if its branch restored a dropped object and dropped it again, since it then has no drop.
+deletion is in a conflict and hides the stale copy. A branch that restored a dropped object and dropped it again [needed a further fix](bug-repeated-branch-drop-covers-every-drop.md).
 
 **Test.** The copy migrations in `internal/sim/testdata/branch_drops`.
 

@@ -73,7 +73,8 @@ func (w *unmergedWork) selectDroppedWork(
 			target := transaction.GetCatalog()
 			isLive := getDrop(target.Tables[chunk.Table], id) == nil
 			isDrop := func(change schema.Change) bool { return change.Drops(chunk.Table, id) }
-			if !isLive && !slices.ContainsFunc(changes, isDrop) || !target.SharesDrop(branch, chunk.Table, id) {
+			isDroppedByBranch := slices.ContainsFunc(changes, isDrop) || slices.Contains(w.repeatedDrops, droppedObject{chunk.Table, id})
+			if !isLive && !isDroppedByBranch || !target.SharesDrop(branch, chunk.Table, id) {
 				continue
 			}
 			if delivered = append(delivered, droppedObject{chunk.Table, id}); isLive || slices.ContainsFunc(netChanges, isDrop) {
@@ -81,7 +82,7 @@ func (w *unmergedWork) selectDroppedWork(
 			}
 			hasLaterWrite, err := w.hasWriteAfterDrop(branch.Tables[chunk.Table], id)
 			if err == nil && !hasLaterWrite {
-				err = transaction.ChangeSchema(schema.AcceptDrop(chunk.Table, id))
+				err = transaction.ChangeSchema(target.AcceptSeenDrops(chunk.Table, id))
 			}
 			if err != nil {
 				return nil, err

@@ -168,6 +168,11 @@ func (w *unmergedWork) listSchemaChanges(commits []commit.Commit, target *store.
 		}
 		changes = append(changes, added...)
 	}
+	for _, change := range changes {
+		if change.SeenDropCount > 0 {
+			w.repeatedDrops = append(w.repeatedDrops, droppedObject{change.Table, change.Column})
+		}
+	}
 	return omitAcceptances(changes), nil
 }
 

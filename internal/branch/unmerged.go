@@ -70,6 +70,8 @@ type unmergedWork struct {
 	tips []causal.Dot
 	// mergesByPosition has the record of each merge, by its last commit.
 	mergesByPosition map[causal.Dot]mergeRecord
+	// repeatedDrops lists the objects that the branch restored, wrote and dropped again before a refresh. listSchemaChanges sets it.
+	repeatedDrops []droppedObject
 }
 
 func (s source) findUnmergedWorkOn(node *store.Store) (*unmergedWork, error) {

@@ -101,7 +101,7 @@ func (e *editor) changeTable(table *tableState, change *Change) error {
 		e.closeConflicts(ErrTableExists, table.id, 0)
 	case KindRestoreTable:
 		if table.drop != nil {
-			table.dropState = dropState{}
+			table.undoDrop()
 			e.closeConflicts(errTableDropped, table.id, 0)
 			return getFirstError(e.restoreDatabase(table.name.database), e.claimTableName(table, table.name))
 		}

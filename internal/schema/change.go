@@ -79,6 +79,8 @@ type Change struct {
 	Seen map[commit.TableID]causal.Coverage `json:",omitempty"`
 	// SeesOwnCommit lists the tables of Seen in which the author had also seen the writes of the change's own commit, a branch merge.
 	SeesOwnCommit []commit.TableID `json:",omitempty"`
+	// SeenDropCount is set by Catalog.AcceptSeenDrops, to the number of drops of the object that the author had seen.
+	SeenDropCount int `json:",omitzero"`
 	// CopiedTo lists, in the drop of a table, the results of Catalog.ListCopyTargets in which its author had marked copies.
 	CopiedTo []commit.TableID `json:",omitempty"`
 	// SeenChanges lists, in a drop, the changes to its tables or its column that the author had seen. It is nil in
@@ -228,6 +230,11 @@ func DismissConflict(conflict ID) Change { return Change{Kind: KindDismissConfli
 // What that commit writes to the dropped object is then in no conflict.
 func AcceptDrop(table commit.TableID, column commit.ColumnID) Change {
 	return Change{Kind: KindAcceptDrop, Table: table, Column: column}
+}
+
+// AcceptSeenDrops is AcceptDrop for the drops that c has. The commit's writes still conflict with any other.
+func (c *Catalog) AcceptSeenDrops(table commit.TableID, column commit.ColumnID) Change {
+	return Change{Kind: KindAcceptDrop, Table: table, Column: column, SeenDropCount: c.state.tables[table].getDropState(column).dropCount}
 }
 
 // ConfirmDrop is AcceptDrop for a person's decision that the drop stands. It conflicts with a concurrent restore.

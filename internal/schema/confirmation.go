@@ -30,7 +30,7 @@ func (c *Catalog) IsErased(table *Table) bool {
 
 // confirmDrop remembers the Conflict that a concurrent restore opens, and returns its cause if one came first.
 func (e *editor) confirmDrop(table *tableState, change *Change) error {
-	table.acceptDrop(change.Column, e.dot)
+	table.getDropState(change.Column).acceptDrop(change, e.dot)
 	cause := concurrentRestoreErrors[change.Kind]
 	table.confirmations = append(slices.Clip(table.confirmations), e.newChangeConflict(change, cause))
 	if table.getDropState(change.Column).drop == nil {

@@ -180,13 +180,12 @@ func (c *Catalog) FindUndoneDrop(restoring causal.Dot, table commit.TableID, col
 			case change.Column != column:
 			case isDrop:
 				dropped.addDrop(change.getSeenWrites(table, record.Dot), nil)
-			case change.Kind == KindAcceptDrop && change.Table == table && dropped.drop != nil:
-				dropped.drop.Seen.Add(record.Dot)
-				dropped.drop.Accepted.Add(record.Dot)
+			case change.Kind == KindAcceptDrop && change.Table == table:
+				dropped.acceptDrop(&change, record.Dot)
 			case isRestore && record.Dot == restoring:
 				return dropped.drop
 			case isRestore:
-				dropped = dropState{}
+				dropped.undoDrop()
 			}
 		}
 	}

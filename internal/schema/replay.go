@@ -164,7 +164,7 @@ func (e *editor) dispatch(change *Change) error {
 	table := e.editTable(change.Table)
 	switch change.Kind {
 	case KindAcceptDrop:
-		table.acceptDrop(change.Column, e.dot)
+		table.getDropState(change.Column).acceptDrop(change, e.dot)
 		return nil
 	case KindConfirmDrop, KindEraseDropped:
 		return e.confirmDrop(table, change)

@@ -77,9 +77,11 @@ type columnState struct {
 	dropState
 }
 
-// dropState is the zero value for a live table or column.
+// dropState has only dropCount for a live table or column.
 type dropState struct {
 	drop *Drop
+	// dropCount includes the drops that were undone.
+	dropCount int
 	// knownDependents holds the indexes and constraints that an author of the drop chose to lose with it.
 	knownDependents []ID
 	// isUnknownToAuthors is true for a table that only drops of its database, made without it, have dropped.
@@ -112,7 +114,7 @@ func (d *dropState) addDrop(seen causal.Coverage, dependents []ID) {
 			drop.Seen.Add(causal.Dot{Epoch: epoch, Sequence: min(sequence, d.drop.Seen[epoch])})
 		}
 	}
-	*d = dropState{drop: drop, knownDependents: slices.Concat(d.knownDependents, dependents), hasLegacyDrop: d.hasLegacyDrop}
+	*d = dropState{drop: drop, dropCount: d.dropCount + 1, knownDependents: slices.Concat(d.knownDependents, dependents), hasLegacyDrop: d.hasLegacyDrop}
 }
 
 // getDropState returns the state of a column, or of the table if columnID is zero.
@@ -123,15 +125,19 @@ func (t *tableState) getDropState(columnID commit.ColumnID) *dropState {
 	return &t.dropState
 }
 
-// acceptDrop adds dot to what the drop of the table, or of one of its columns, has seen. The coverage gains
+// acceptDrop adds dot, the commit of change, to what the drop has seen. The coverage gains
 // no other commit, because a schema commit is the first of its epoch.
-func (t *tableState) acceptDrop(columnID commit.ColumnID, dot causal.Dot) {
-	if target := t.getDropState(columnID); target.drop != nil {
-		target.drop = &Drop{Seen: maps.Clone(target.drop.Seen), Accepted: maps.Clone(target.drop.Accepted)}
-		target.drop.Seen.Add(dot)
-		target.drop.Accepted.Add(dot)
+func (d *dropState) acceptDrop(change *Change, dot causal.Dot) {
+	if d.drop == nil || change.SeenDropCount > 0 && change.SeenDropCount < d.dropCount {
+		return
+	}
+	d.drop = &Drop{Seen: maps.Clone(d.drop.Seen), Accepted: maps.Clone(d.drop.Accepted)}
+	if d.drop.Seen.Add(dot); change.SeenDropCount == 0 {
+		d.drop.Accepted.Add(dot)
 	}
 }
+
+func (d *dropState) undoDrop() { *d = dropState{dropCount: d.dropCount} }
 
 // member is an index, constraint or stored object. Its ID hashes its definition, so two creations under
 // one ID are identical.
