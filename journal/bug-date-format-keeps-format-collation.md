@@ -1,9 +1,13 @@
-# `DATE_FORMAT` has the collation of a format column
+# `DATE_FORMAT` had the collation of a format column
 
-A model that corrected the collation of digests noticed it. If the format is a column, the result has that column's collation, and in MariaDB the connection's.
+A model that corrected the collation of digests noticed it. In MariaDB the result has the connection's collation.
 
-**Cause.** The function derives its collation from its text arguments.
+**Cause.** The function derived its collation from its text arguments.
 
-**Failed attempt.** Treating the result as a constant, like a digest, changed other comparisons that had agreed with MariaDB, where it is only as coercible as the format.
+**Failed attempt.** Treating the result as a constant, like a digest, changed other comparisons that had agreed with MariaDB.
 
-**Test.** `test/knownbugs/testdata/date_format_keeps_format_collation.py` is expected to fail. The bug is open.
+**Fix.** `DATE_FORMAT` and `TIME_FORMAT` have the connection's collation, and the coercibility of the format.
+
+**Test.** `TestDateFormatHasTheCollationOfTheConnection`.
+
+**Cost.** An existing check or generated column that compares such a result of a case-insensitive column now compares case-sensitively.

@@ -1,9 +1,13 @@
-# A derived table's digest keeps its collation before `IN`
+# A derived table's digest kept its collation in most operators
 
-Found by a developer, a model, in a comparison with MariaDB. On a `utf8mb4_bin` connection, `hashed IN (digest, 'x')` is case-sensitive for a case-insensitive `digest`, if `hashed` is a derived table's `MD5`. `hashed = digest` is right.
+Found by a developer, a model, in a comparison with MariaDB. On a `utf8mb4_bin` connection, `hashed IN (digest, 'x')` was case-sensitive for a case-insensitive `digest`, if `hashed` was a derived table's `MD5`.
+So were 19 other forms, such as `BETWEEN`, `CASE` and `LOCATE`.
 
-**Cause.** `coerceLiteralColumn` coerces a derived table's column only against a single text operand, not a list.
+**Cause.** Such a column was made coercible only as a whole operand of one comparison or `LIKE`.
 
-**Open.** No fix was tried. It would derive the collation from the elements of the list.
+**Fix.** It is marked as coercible wherever it is an operand, and the one function that derives collations reads the mark.
+The first version left the mark in aligned comparisons, which made `NOT EXISTS` compare each pair of rows.
 
-**Test.** `test/knownbugs/testdata/derived_digest_in_list_keeps_collation.py`, which is expected to fail.
+**Test.** `TestDerivedDigestTakesTheCollationOfAColumnInEachOperator`.
+
+**Cost.** None was seen in nine joins and subqueries of 20,000 rows.

@@ -1,9 +1,7 @@
-# `LIKE` ignores a column's collation on a `utf8mb3` connection (open)
+# `LIKE` ignored a column's collation on a `utf8mb3` connection
 
 A tester, a model, found it on running nodes, with a view's digest inside the pattern.
 
-**Cause.** Not traced.
+**Cause, fix and cost.** Those of [the digest in other operators](bug-derived-digest-in-list-keeps-collation.md).
 
-**Fix.** None was tried.
-
-**Test.** `like_ignores_column_collation_on_utf8mb3.py`, expected to fail.
+**Test.** `TestDerivedDigestTakesTheCollationOfAColumnInEachOperator`.

@@ -147,3 +147,27 @@ func TestConstantQuotientKeepsItsDigitsInAFilter(t *testing.T) {
 		}
 	}
 }
+
+func TestDerivedDigestTakesTheCollationOfAColumnInEachOperator(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE t (name TEXT, digest VARCHAR(40) COLLATE utf8mb4_unicode_ci); INSERT INTO t VALUES ('a', UPPER(MD5('a')));
+		CREATE VIEW v AS SELECT MD5(name) AS hashed, 'X' AS letter FROM t; CREATE VIEW nested AS SELECT * FROM v`)
+	for _, connection := range []string{"utf8mb4 COLLATE utf8mb4_bin", "utf8mb3"} {
+		session.execute("SET NAMES " + connection)
+		for _, condition := range []string{
+			"hashed IN (digest, 'x')", "digest IN (hashed, 'x')", "digest LIKE CONCAT(hashed, '%')", "hashed BETWEEN digest AND digest",
+			"CASE hashed WHEN digest THEN 1 END", "STRCMP(hashed, digest) = 0", "LOCATE(hashed, digest)", "(hashed, 1) = (digest, 1)",
+			"hashed IN (SELECT digest FROM t)", "COALESCE(hashed, '') = digest", "CONCAT(letter, digest) = CONCAT('x', hashed)",
+		} {
+			session.requireRows("SELECT COUNT(*) FROM t, nested WHERE "+condition, "1")
+		}
+	}
+}
+
+func TestDateFormatHasTheCollationOfTheConnection(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (folded TEXT COLLATE utf8mb4_unicode_ci, exact TEXT); INSERT INTO t VALUES ('%p', '%p')")
+	const query = "SELECT DATE_FORMAT('2020-01-01', folded) = 'am', DATE_FORMAT('2020-01-01', exact) = 'am', TIME_FORMAT('01:00', exact) = 'am' FROM t"
+	session.requireRows("SET NAMES utf8mb4 COLLATE utf8mb4_bin;"+query, "0 0 0")
+	session.requireRows("SET NAMES utf8mb4 COLLATE utf8mb4_general_ci;"+query, "1 1 1")
+}

@@ -111,7 +111,7 @@ func AlignSortKey(ctx *sql.Context, key sql.Expression) sql.Expression {
 // IsStateless reports whether candidate is one of this package's expressions that depend only on their children.
 func IsStateless(candidate sql.Expression) bool {
 	switch candidate.(type) {
-	case *Conversion, *OpaqueCondition, *comparedTime, *assignedDate, *assignedFloat, *assignedInteger, *searchedOperand, *unroundedValue, *protectedLiteral, *arithmetic, *cast, *choice, *dateShift,
+	case *Conversion, *CoercibleText, *OpaqueCondition, *comparedTime, *assignedDate, *assignedFloat, *assignedInteger, *searchedOperand, *unroundedValue, *protectedLiteral, *arithmetic, *cast, *choice, *dateShift,
 		*correctedCall, *JSONParser, *mutatedOperand, *cancellableMatch, *scaledText, *scaledOrder, *StoredExpression, *Variable, *expression.ProcedureParam: // the last is the child of a Variable
 		return true
 	default:

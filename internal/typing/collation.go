@@ -70,9 +70,19 @@ func isFormattingCall(operand sql.Expression) bool {
 	return isCall && slices.Contains(formattingFunctions, strings.ToLower(call.FunctionName()))
 }
 
-// isFormattedText reports whether operand is coercible text that is computed from a call of one of formattingFunctions.
+// isDateFormatCall reports whether operand has the connection's collation, and the coercibility of its second argument.
+func isDateFormatCall(operand sql.Expression) bool {
+	call, isCall := operand.(sql.FunctionExpression)
+	return isCall && slices.Contains([]string{"date_format", "time_format"}, strings.ToLower(call.FunctionName()))
+}
+
+// isFormattedText reports whether operand is coercible text that is computed from a call of one of formattingFunctions,
+// or from a CoercibleText.
 func isFormattedText(ctx *sql.Context, operand sql.Expression) bool {
-	if !transform.InspectExpr(ctx, operand, func(_ *sql.Context, part sql.Expression) bool { return isFormattingCall(part) }) {
+	if !transform.InspectExpr(ctx, operand, func(_ *sql.Context, part sql.Expression) bool {
+		_, isDerived := part.(*CoercibleText)
+		return isDerived || isFormattingCall(part)
+	}) {
 		return false
 	}
 	_, coercibility := deriveCollation(ctx, operand)
@@ -84,10 +94,14 @@ func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared sql.C
 		return ctx.GetCollation(), literalCoercibility
 	}
 	arguments := operand.Children()
+	if isDateFormatCall(operand) {
+		_, coercibility := deriveCollation(ctx, arguments[1])
+		return ctx.GetCollation(), min(coercibility, literalCoercibility)
+	}
 	switch operand := operand.(type) {
 	case *expression.CollatedExpression:
 		return declared, explicitCoercibility
-	case *expression.Literal:
+	case *expression.Literal, *CoercibleText:
 		return declared, literalCoercibility
 	case *Variable:
 		if declared == sql.Collation_Default { // like its constant
@@ -155,6 +169,8 @@ func collateOperand(ctx *sql.Context, operand sql.Expression, collation sql.Coll
 	switch operand := operand.(type) {
 	case *expression.Literal:
 		return expression.NewLiteral(operand.Value(), target)
+	case *CoercibleText:
+		return collateOperand(ctx, operand.Expression, collation)
 	case *expression.GetField:
 		if getCollation(operand.Type(ctx)) == collation {
 			return RetypeField(ctx, operand, target)
@@ -272,19 +288,12 @@ func (c *Conversion) CollationCoercibility(ctx *sql.Context) (sql.CollationID, b
 // SelectsLiteral reports whether each select list of query has a literal at index, or a call whose text is as coercible.
 func SelectsLiteral(ctx *sql.Context, query sql.Node, index int) bool {
 	return selectsMatch(query, index, func(selected sql.Expression, source sql.Node) bool {
-		return IsLiteral(selected) || selectsFormattedText(ctx, selected, source)
-	})
-}
-
-// selectsFormattedText is isFormattedText for an expression on the rows of source, which may have computed the text.
-func selectsFormattedText(ctx *sql.Context, selected sql.Expression, source sql.Node) bool {
-	field, isField := selected.(*expression.GetField)
-	if !isField {
-		return isFormattedText(ctx, selected)
-	}
-	index := source.Schema(ctx).IndexOf(field.Name(), field.Table())
-	return index >= 0 && selectsMatch(source, index, func(selected sql.Expression, source sql.Node) bool {
-		return selectsFormattedText(ctx, selected, source)
+		field, isField := selected.(*expression.GetField)
+		if !isField {
+			return IsLiteral(selected) || isFormattedText(ctx, selected)
+		}
+		sourceIndex := source.Schema(ctx).IndexOf(field.Name(), field.Table())
+		return sourceIndex >= 0 && SelectsLiteral(ctx, source, sourceIndex)
 	})
 }
 
@@ -357,7 +366,7 @@ func CheckCollations(ctx *sql.Context, operands []sql.Expression, isIgnored func
 
 // listCombinedTexts returns the arguments from which operand takes its collation, if it is a string function or a choice.
 func listCombinedTexts(ctx *sql.Context, operand sql.Expression) (texts []sql.Expression) {
-	if isFormattingCall(operand) {
+	if isFormattingCall(operand) || isDateFormatCall(operand) {
 		return nil
 	}
 	switch operand := operand.(type) {

@@ -112,21 +112,40 @@ func readsCollatedField(ctx *sql.Context, operand sql.Expression, collation sql.
 	})
 }
 
-// coerceLiteralColumn gives a derived table's literal the collation of the operand that it is compared with, as if it were
-// written there. It returns nil if candidate is no such comparison.
-func (a aligner) coerceLiteralColumn(ctx *sql.Context, candidate sql.Expression) sql.Expression {
-	_, isMatch := candidate.(*expression.Like)
-	if _, isComparison := candidate.(expression.Comparer); len(a.isLiteral) == 0 || !isComparison && !isMatch {
+// markLiteralColumns makes each operand of candidate coercible that is a derived table's literal. It returns nil if there is none.
+func (a aligner) markLiteralColumns(ctx *sql.Context, candidate sql.Expression) sql.Expression {
+	switch candidate.(type) {
+	case *expression.Alias, *typing.CoercibleText:
 		return nil
 	}
-	operands := slices.Clone(candidate.Children())
+	if len(a.isLiteral) == 0 {
+		return nil
+	}
+	operands, isMarked := slices.Clone(candidate.Children()), false
 	for i, operand := range operands {
-		field, isField := operand.(*expression.GetField)
-		if target := typing.GetCollatedType(ctx, operands[1-i]); isField && a.isLiteral[field.Id()] && typing.IsCollated(target) && readsInput(operands[1-i]) {
-			operands[i] = &typing.Conversion{Expression: field, Target: target.Promote()}
-			coerced, _ := candidate.WithChildren(ctx, operands...) // fails only on a wrong number of children
-			return coerced
+		if field, isField := operand.(*expression.GetField); isField && a.isLiteral[field.Id()] {
+			operands[i], isMarked = &typing.CoercibleText{Expression: field}, true
 		}
 	}
-	return nil
+	if !isMarked {
+		return nil
+	}
+	marked, _ := candidate.WithChildren(ctx, operands...) // fails only on a wrong number of children
+	return marked
+}
+
+// unmarkComparedColumns removes the marks from the operands of an aligned comparison, which have one collation by then.
+// Some joins use an index or a hash table only for plain columns.
+func unmarkComparedColumns(ctx *sql.Context, aligned sql.Expression) sql.Expression {
+	if _, isComparison := aligned.(expression.Comparer); !isComparison {
+		return aligned
+	}
+	operands := slices.Clone(aligned.Children())
+	for i, operand := range operands {
+		if marked, isMarked := operand.(*typing.CoercibleText); isMarked {
+			operands[i] = marked.Expression
+		}
+	}
+	unmarked, _ := aligned.WithChildren(ctx, operands...) // fails only on a wrong number of children
+	return unmarked
 }

@@ -209,9 +209,9 @@ func (a aligner) alignRoots(
 }
 
 func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	if coerced := a.coerceLiteralColumn(ctx, original); coerced != nil {
-		aligned, _, err := typing.Align(ctx, coerced)
-		return aligned, transform.NewTree, err
+	if marked := a.markLiteralColumns(ctx, original); marked != nil {
+		aligned, _, err := a.alignExpression(ctx, marked)
+		return unmarkComparedColumns(ctx, aligned), transform.NewTree, err
 	} else if err := a.checkCollations(ctx, original); err != nil && !a.allowsCollationMix {
 		return nil, transform.SameTree, err
 	}
