@@ -87,3 +87,36 @@ func TestConvertToCharacterSetChangesColumns(t *testing.T) {
 	session.requireError(conversion, 1062)
 	session.requireRows("DELETE FROM t WHERE id = 2; "+conversion+"; SELECT id, data = 'X' FROM t WHERE name = 'ADA'", "1 0")
 }
+
+func TestCreateTableSelectCopiesTheDefaultOfEachSelectedColumn(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE source (id INT PRIMARY KEY, a INT DEFAULT 1, b VARCHAR(9) DEFAULT 'x', c INT DEFAULT 5, d INT DEFAULT (a + 1));
+		CREATE TABLE other (id INT PRIMARY KEY, e INT DEFAULT 9); CREATE VIEW narrow AS SELECT id, c, b FROM source`)
+	for query, expected := range map[string]string{
+		"id, c FROM source":                          "7 5",
+		"id, b AS renamed, c + 1 AS a FROM source":   "7 x NULL",
+		"* FROM source WHERE 0":                      "7 1 x 5 2",
+		"id, d FROM source":                          "7 NULL",
+		"id, c AS a, d FROM source":                  "7 5 NULL",
+		"id, e, c FROM source JOIN other USING (id)": "7 9 5",
+		"id, b FROM narrow":                          "7 x",
+	} {
+		session.requireRows("CREATE TABLE created (PRIMARY KEY (id)) SELECT "+query+"; INSERT INTO created (id) VALUES (7); SELECT * FROM created", expected)
+		session.execute("SHOW CREATE TABLE created; DROP TABLE created")
+	}
+}
+
+func TestChangedColumnCanBeDeclaredUniqueAgain(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE t (id INT PRIMARY KEY, email VARCHAR(50) UNIQUE, code INT);
+		ALTER TABLE t MODIFY email VARCHAR(99) UNIQUE; ALTER TABLE t CHANGE code number INT UNIQUE KEY; INSERT INTO t VALUES (1, 'a', 1)`)
+	session.requireRows("SELECT GROUP_CONCAT(index_name ORDER BY index_name) FROM information_schema.statistics WHERE table_name = 't'", "email,email_2,number,PRIMARY")
+	session.requireError("INSERT INTO t VALUES (2, 'b', 1)", 1062)
+}
+
+func TestColumnsTableShowsOnUpdate(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (a DATETIME ON UPDATE NOW(), b TIMESTAMP(3) DEFAULT NOW(3) ON UPDATE NOW(3))")
+	session.requireRows("SELECT extra FROM information_schema.columns WHERE table_name = 't' ORDER BY column_name",
+		"on update CURRENT_TIMESTAMP", "DEFAULT_GENERATED on update CURRENT_TIMESTAMP(3)")
+}

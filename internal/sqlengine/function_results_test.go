@@ -171,3 +171,7 @@ func TestDateFormatHasTheCollationOfTheConnection(t *testing.T) {
 	session.requireRows("SET NAMES utf8mb4 COLLATE utf8mb4_bin;"+query, "0 0 0")
 	session.requireRows("SET NAMES utf8mb4 COLLATE utf8mb4_general_ci;"+query, "1 1 1")
 }
+
+func TestQuoteOfNullIsTheWordNull(t *testing.T) {
+	newTestNode(t).root.requireRows("SELECT CONCAT('(', QUOTE(NULL), ',', QUOTE(7), ')')", "(NULL,'7')")
+}

@@ -234,3 +234,35 @@ func TestStoredExpressionsDoNotDependOnTheProcessor(t *testing.T) {
 		require.Error(t, err, assignment)
 	}
 }
+
+func TestOrderedAndLimitedListsKeepEachMatch(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(`CREATE TABLE patients (id INT PRIMARY KEY, flag INT); INSERT INTO patients VALUES (1, 0), (2, 0), (3, 0), (4, 0);
+		CREATE TABLE alerts (id INT PRIMARY KEY, priority INT); INSERT INTO alerts VALUES (1, 7), (2, 8), (4, 9)`)
+	for condition, expected := range map[string]string{
+		"id IN (SELECT id FROM alerts ORDER BY priority DESC)":                           "1,2,4",
+		"id IN (SELECT id FROM alerts ORDER BY priority DESC LIMIT 2)":                   "2,4",
+		"id NOT IN (SELECT id FROM alerts ORDER BY priority DESC)":                       "3",
+		"id IN (SELECT id FROM alerts WHERE priority < 9 ORDER BY id DESC) AND flag < 2": "1,2",
+	} {
+		session.requireRows("SELECT GROUP_CONCAT(id ORDER BY id) FROM patients WHERE "+condition, expected)
+		session.requireRows("UPDATE patients SET flag = 0; UPDATE patients SET flag = 1 WHERE "+condition+
+			"; SELECT GROUP_CONCAT(id ORDER BY id) FROM patients WHERE flag", expected)
+	}
+}
+
+func TestConditionOnASortedAliasOfADerivedTable(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 6), (2, 5)")
+	const derived = "(SELECT id + 1 AS next FROM t ORDER BY n, next) AS d"
+	session.requireRows("SELECT next FROM "+derived+" WHERE next > 2", "3")
+	session.requireRows("UPDATE t JOIN "+derived+" ON next = id SET n = 0 WHERE next IS NOT NULL; SELECT n FROM t ORDER BY id", "6", "0")
+}
+
+func TestWindowOrdersTheRowsOfAQueryWithoutOrderBy(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)")
+	const query = "SELECT id, ROW_NUMBER() OVER (ORDER BY id DESC), COUNT(*) OVER () FROM t "
+	session.requireRows(query+"LIMIT 1", "3 1 3")
+	session.requireRows(query+"ORDER BY id LIMIT 1", "1 3 3")
+}

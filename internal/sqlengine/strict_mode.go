@@ -21,6 +21,9 @@ const errorConcatenationCut, errorWrongValueForType, errorDatetimeOverflow = 126
 // AddStoredExpressionDepth implements typing.StatementSession.
 func (s *sessionState) AddStoredExpressionDepth(increment int) { s.storedExpressionDepth += increment }
 
+// IsInStoredExpression implements typing.StatementSession.
+func (s *sessionState) IsInStoredExpression() bool { return s.storedExpressionDepth > 0 }
+
 // Warn records the first of strictWarnings. A generated column converts as it does for a synced row, without an error.
 func (s *sessionState) Warn(warning *sql.Warning) {
 	if s.strictWarning == nil && strictWarnings[warning.Code] != "" && (s.storedExpressionDepth == 0 || warning.Code == expression.ERDivisionByZero) {

@@ -56,3 +56,16 @@ func TestCurrentTimeIsOneInstantInEveryTimeZone(t *testing.T) {
 	}
 	session.requireRows("SELECT UNIX_TIMESTAMP(at) - seconds FROM t", "0", "0")
 }
+
+func TestOffsetInDateTextIsConvertedToTheSessionZone(t *testing.T) {
+	session := newTestNode(t).root
+	const text = "'2024-01-31 11:00:00+02:00'"
+	session.execute(`CREATE TABLE t (id INT PRIMARY KEY, started DATETIME, source TEXT, derived DATETIME AS (CAST(source AS DATETIME)) STORED);
+		INSERT INTO t (id, started, source) VALUES (1, CAST(` + text + " AS DATETIME), " + text + ")")
+	session.requireRows("SELECT HOUR(started), HOUR(derived) FROM t", "9 11")
+	for zone, expected := range map[string]string{"+00:00": "1", "+01:00": "0"} {
+		for range 5 { // a plan is reused after a few executions
+			session.requireRows("SET time_zone = '"+zone+"'; SELECT COUNT(*) FROM t WHERE started = "+text, expected)
+		}
+	}
+}

@@ -117,7 +117,7 @@ func (t *updateTarget) checkColumns(inputColumns sql.Schema) error {
 	return backend.NewUnsupportedError(fmt.Sprintf("this join in an UPDATE of the table %s", t.node.Name()), "join the tables with ON")
 }
 
-// Next evaluates the assignments in their order. One alias of a table does not see the assignments to another.
+// Next evaluates the assignments in their order. One table or alias does not see the assignments to another.
 func (e *updateExecution) Next(ctx *sql.Context) (sql.Row, error) {
 	oldRow, err := e.RowIter.Next(ctx)
 	if err != nil {
@@ -128,7 +128,7 @@ func (e *updateExecution) Next(ctx *sql.Context) (sql.Row, error) {
 	for index, assignment := range e.assignments {
 		target, visible := e.assignedTargets[index], newRow
 		for _, other := range e.targets {
-			if other != target && other.IsSameTable(target.TriggerTable) {
+			if other != target {
 				visible = slices.Clone(visible)
 				copy(other.getColumnsOf(visible), other.getColumnsOf(oldRow))
 			}

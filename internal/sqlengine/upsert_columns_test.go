@@ -40,3 +40,35 @@ func TestUpsertNeedsSelectForOmittedColumnOfItsTable(t *testing.T) {
 	clerk.execute("INSERT INTO stock (id, n) SELECT id, n FROM deliveries ON DUPLICATE KEY UPDATE n = spare")
 	clerk.requireError("INSERT INTO stock (id, n) SELECT id, n FROM deliveries ON DUPLICATE KEY UPDATE n = reserve", 1142)
 }
+
+func TestUpsertReadsTheInsertedValueOfAQualifiedColumn(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(deliveryTables)
+	const update = " ON DUPLICATE KEY UPDATE n = "
+	for _, source := range []string{"(id, n) VALUES (1, 5)", "(id, n) VALUES (1, 5) AS new(a, b)", "SET id = 1, n = 5", "(id, n) SELECT 1, 5"} {
+		insert := "INSERT INTO stock " + source + update
+		session.requireRows("UPDATE stock SET n = 1; "+insert+"VALUES(stock.n) + VALUES(main.stock.n) + stock.n; SELECT n FROM stock WHERE id = 1", "11")
+		session.requireError(insert+"VALUES(deliveries.n)", mysql.ERBadFieldError)
+		session.requireError(insert+"(SELECT SUM(spare) FROM deliveries WHERE id = VALUES(id))", mysql.ERNotSupportedYet)
+	}
+}
+
+func TestUpsertPrefersAColumnToAnAliasOfItsSelect(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(deliveryTables)
+	const insert, update = "INSERT INTO stock (id, n) SELECT ", " ON DUPLICATE KEY UPDATE n = "
+	for _, test := range []struct{ query, assigned, expected string }{
+		{"id AS id, SUM(spare) AS n FROM deliveries GROUP BY id", "n + VALUES(n) + id", "102,203"},
+		{"1, COUNT(*) AS n FROM deliveries", "n + VALUES(n)", "3,1"},
+		{"id, n AS spare FROM deliveries", "spare", "100,200"},
+		{"id, n AS reserve FROM deliveries", "reserve", "7,7"},
+		{"DISTINCT id, spare AS spare FROM deliveries", "spare", "100,200"},
+		{"id, n + 1 AS total FROM deliveries", "total", "11,21"},
+		{"id, SUM(n) AS spare FROM deliveries GROUP BY id", "spare", "10,20"},
+	} {
+		for range 5 { // a plan is reused after a few executions
+			session.requireRows("UPDATE stock SET n = 1; "+insert+test.query+update+test.assigned+"; SELECT GROUP_CONCAT(n ORDER BY id) FROM stock", test.expected)
+		}
+	}
+	session.requireError(insert+"id, spare AS n FROM deliveries"+update+"n + 1", mysql.ERNonUniq)
+}

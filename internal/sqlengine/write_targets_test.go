@@ -97,3 +97,9 @@ func TestIgnoredUpsertKeepsOtherColumns(t *testing.T) {
 	}
 	root.requireRows("SELECT seen FROM patients", "0000-00-00")
 }
+
+func TestJoinedUpdateReadsTheOldValuesOfOtherTables(t *testing.T) {
+	session := newTestNode(t).root
+	session.execute(deliveryTables + "; UPDATE stock AS s JOIN deliveries AS d USING (id) SET d.n = 0, s.n = s.n + d.n, s.reserve = d.spare, d.spare = s.reserve")
+	session.requireRows("SELECT s.n, d.n, reserve, spare FROM stock AS s JOIN deliveries AS d USING (id) ORDER BY id", "10 0 100 7", "20 0 200 7")
+}

@@ -46,7 +46,7 @@ func Align(ctx *sql.Context, original sql.Expression) (aligned sql.Expression, _
 	case *function.StrCmp:
 		aligned = expandStringComparison(ctx, CoerceToText(ctx, original.LeftChild), CoerceToText(ctx, original.RightChild))
 	case *function.Quote: // it does not report its name
-		aligned = convertChildren(ctx, original, func(_ int, operand sql.Expression) sql.Expression { return CoerceToText(ctx, operand) })
+		aligned = &quotation{function.NewQuote(ctx, CoerceToText(ctx, original.Child)).(*function.Quote)}
 	case *expression.EnumToString: // its operand need no longer be an ENUM
 		aligned = CoerceToText(ctx, original.Enum)
 	case *function.Field:
@@ -111,7 +111,7 @@ func AlignSortKey(ctx *sql.Context, key sql.Expression) sql.Expression {
 // IsStateless reports whether candidate is one of this package's expressions that depend only on their children.
 func IsStateless(candidate sql.Expression) bool {
 	switch candidate.(type) {
-	case *Conversion, *CoercibleText, *OpaqueCondition, *comparedTime, *assignedDate, *assignedFloat, *assignedInteger, *searchedOperand, *unroundedValue, *protectedLiteral, *arithmetic, *cast, *choice, *dateShift,
+	case *Conversion, *CoercibleText, *quotation, *OpaqueCondition, *comparedTime, *assignedDate, *assignedFloat, *assignedInteger, *searchedOperand, *unroundedValue, *protectedLiteral, *arithmetic, *cast, *choice, *dateShift,
 		*correctedCall, *JSONParser, *mutatedOperand, *cancellableMatch, *scaledText, *scaledOrder, *StoredExpression, *Variable, *expression.ProcedureParam: // the last is the child of a Variable
 		return true
 	default:

@@ -23,6 +23,7 @@ import (
 const (
 	explicitCoercibility = 0
 	columnCoercibility   = 2
+	derivedCoercibility  = 3 // below a literal's, to which the builder gives the column's type before alignment
 	literalCoercibility  = 4
 	noCoercibility       = 7 // of an operand that is not text
 )
@@ -86,7 +87,7 @@ func isFormattedText(ctx *sql.Context, operand sql.Expression) bool {
 		return false
 	}
 	_, coercibility := deriveCollation(ctx, operand)
-	return coercibility == literalCoercibility
+	return coercibility == derivedCoercibility || coercibility == literalCoercibility
 }
 
 func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared sql.CollationID) (sql.CollationID, byte) {
@@ -101,7 +102,9 @@ func deriveOwnCollation(ctx *sql.Context, operand sql.Expression, declared sql.C
 	switch operand := operand.(type) {
 	case *expression.CollatedExpression:
 		return declared, explicitCoercibility
-	case *expression.Literal, *CoercibleText:
+	case *CoercibleText:
+		return declared, derivedCoercibility
+	case *expression.Literal:
 		return declared, literalCoercibility
 	case *Variable:
 		if declared == sql.Collation_Default { // like its constant

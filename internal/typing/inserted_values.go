@@ -5,9 +5,16 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// resolveInsertedValues replaces each VALUES(column) of an INSERT ... SELECT. The builder knows it only after VALUES.
+// resolveInsertedValues makes each VALUES(column) read the inserted row. The builder knows that row only after VALUES, and
+// reads the existing one for a qualified name.
 func resolveInsertedValues(insert *sqlparser.Insert) {
 	if _, isQuery := insert.Rows.(sqlparser.SelectStatement); !isQuery {
+		RewriteSyntax(insert.OnDup, func(node any) any {
+			if call, isCall := node.(*sqlparser.ValuesFuncExpr); isCall {
+				call.Name.Qualifier = sqlparser.TableName{}
+			}
+			return node
+		})
 		return
 	}
 	for _, assignment := range insert.OnDup {

@@ -17,6 +17,7 @@ var ErrPartialDate = errors.New("a date with a zero month or day is not supporte
 type StatementSession interface {
 	// AddStoredExpressionDepth adds increment to the number of StoredExpression values that are being evaluated.
 	AddStoredExpressionDepth(increment int)
+	IsInStoredExpression() bool
 }
 
 // partialDateFunctions lists the functions whose result in MariaDB is not NULL for a partial date as the first argument.

@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
@@ -277,4 +278,19 @@ func computeReplacement(c textCall) (any, error) {
 		return nil, ErrValueTooLong
 	}
 	return strings.ReplaceAll(text, pattern, replacement), nil
+}
+
+// quotation is QUOTE, which gives the word NULL for NULL.
+type quotation struct{ *function.Quote }
+
+func (q *quotation) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &quotation{function.NewQuote(ctx, children[0]).(*function.Quote)}, nil
+}
+
+func (q *quotation) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	quoted, err := q.Quote.Eval(ctx, row)
+	if quoted == nil && err == nil {
+		return "NULL", nil
+	}
+	return quoted, err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 )
@@ -161,11 +162,27 @@ func convertToTemporal(ctx *sql.Context, original any, source, target sql.Type) 
 		}
 	} else if fields, ok := readDateFields(text, source); ok {
 		if date, exists := fields.toTime(); exists {
-			return convertToTemporal(ctx, date, source, target)
+			return convertToTemporal(ctx, applyZoneOffset(ctx, date, text), source, target)
 		}
 	}
 	ctx.Warn(mysql.ERTruncatedWrongValue, "Incorrect %s value: '%s'", strings.ToLower(target.Type().String()), text)
 	return nil, nil
+}
+
+var zoneOffsetPattern = regexp.MustCompile(`[T\s]\d+:\d+:[\d.]+([+-]\d\d:\d\d)\s*$`)
+
+// applyZoneOffset converts date to the session's time zone if its text ends in an offset. A CHECK or generated column ignores
+// the offset, because its results are replicated and must not change.
+func applyZoneOffset(ctx *sql.Context, date time.Time, text string) time.Time {
+	match := zoneOffsetPattern.FindStringSubmatch(text)
+	if session, isStatement := ctx.Session.(StatementSession); match == nil || !isStatement || session.IsInStoredExpression() {
+		return date
+	}
+	zone, _ := function.SessionTimeZone(ctx) // fails only if the variable is no string
+	if converted, isValid := sql.ConvertTimeZone(date, match[1], zone); isValid {
+		return converted
+	}
+	return date
 }
 
 func getTimeOfDay(date time.Time) time.Duration { return date.Sub(date.Truncate(day)) }

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -47,11 +48,25 @@ func newDeclaredTable(ctx *sql.Context, definition *schema.Table, branchName str
 			column.Extra = "VIRTUAL GENERATED"
 		} else if column.Generated != nil {
 			column.Extra = "STORED GENERATED"
+		} else if declared := definition.Columns[position]; declared.OnUpdate.IsSet() {
+			column.Extra = describeOnUpdate(declared)
 		}
 	}
 	declared.columns.PkOrdinals = slices.Clone(declared.columns.PkOrdinals)
 	declared.indexes = slices.DeleteFunc(declared.indexes, func(listed sql.Index) bool { return listed.(*Index).definition.Hidden })
 	return declaredTable{table: declared}
+}
+
+// describeOnUpdate returns MySQL's EXTRA for a column with ON UPDATE, which can only be the current time.
+func describeOnUpdate(column *schema.Column) string {
+	extra := "on update CURRENT_TIMESTAMP"
+	if dated, isDated := column.Type.GetDeclaredType().(sql.DatetimeType); isDated && dated.Precision() > 0 {
+		extra += fmt.Sprintf("(%d)", dated.Precision())
+	}
+	if column.Default.IsSet() && !strings.HasPrefix(column.Default.Text, "'") && !strings.EqualFold(column.Default.Text, "NULL") {
+		return "DEFAULT_GENERATED " + extra
+	}
+	return extra
 }
 
 // showAsStored keeps an expression in parentheses from being planned, and then printed as its plan.

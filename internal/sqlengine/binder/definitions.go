@@ -19,8 +19,27 @@ func prepareDefinitions(statement sqlparser.Statement) {
 	case *sqlparser.AlterTable:
 		for _, clause := range statement.Statements {
 			prepareDefinition(clause)
+			if index := extractUniqueIndex(clause); index != nil {
+				statement.Statements = append(statement.Statements, index)
+			}
 		}
 	}
+}
+
+// extractUniqueIndex moves the UNIQUE of the column that clause adds or changes to a clause of its own, or returns nil. The builder
+// would give the index a name that can be taken, and look for the column before it is renamed.
+func extractUniqueIndex(clause *sqlparser.DDL) *sqlparser.DDL {
+	if clause.ColumnAction == "" || clause.TableSpec == nil {
+		return nil
+	}
+	column := clause.TableSpec.Columns[0]
+	if column.Type.KeyOpt != syntax.ColumnUnique && column.Type.KeyOpt != syntax.ColumnUniqueKey {
+		return nil
+	}
+	column.Type.KeyOpt = 0
+	return &sqlparser.DDL{Action: sqlparser.AlterStr, Table: clause.Table, Auth: clause.Auth, IndexSpec: &sqlparser.IndexSpec{
+		Action: sqlparser.CreateStr, Type: sqlparser.UniqueStr, Fields: []*sqlparser.IndexField{{Column: column.Name}},
+	}}
 }
 
 func prepareDefinition(definition *sqlparser.DDL) {

@@ -16,12 +16,15 @@ import (
 	"meshdb/internal/typing"
 )
 
-// This file lets ON DUPLICATE KEY UPDATE read the columns that its SELECT omits. The library's builder knows only the selected ones.
+// This file lets ON DUPLICATE KEY UPDATE read the columns of its SELECT's tables. The library's builder knows only the selected ones,
+// and takes an alias for one of them.
 
 // DeferredColumn is the syntax and the bound form of a name that BuildBlocks resolves.
 type DeferredColumn struct {
 	placeholder
 	Name *sqlparser.ColName
+	// isGrouped is true if the SELECT aggregates rows, which in MySQL hides the columns of its tables.
+	isGrouped bool
 }
 
 // Type is text, which every operator accepts.
@@ -43,10 +46,11 @@ func deferUpsertColumns(statement sqlparser.Statement) {
 	if !isSelect {
 		return
 	}
+	isGrouped := isGroupedQuery(query)
 	for _, assignment := range insert.OnDup {
 		var names []*sqlparser.ColName
 		_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
-			if name, isName := node.(*sqlparser.ColName); isName && name != nil && !isBuilderColumn(insert, query, name) {
+			if name, isName := node.(*sqlparser.ColName); isName && name != nil && !isBuilderColumn(insert, query, name, isGrouped) {
 				names = append(names, name)
 			}
 			_, isSubquery := node.(*sqlparser.Subquery)
@@ -54,21 +58,41 @@ func deferUpsertColumns(statement sqlparser.Statement) {
 		}, assignment.Expr)
 		typing.RewriteSyntax(assignment, func(node any) any {
 			if name, isName := node.(*sqlparser.ColName); isName && slices.Contains(names, name) {
-				return typing.InjectSyntax(&DeferredColumn{placeholder{text: sqlparser.String(name)}, name})
+				return typing.InjectSyntax(&DeferredColumn{placeholder{text: sqlparser.String(name)}, name, isGrouped})
 			}
 			return node
 		})
 	}
 }
 
-// isBuilderColumn reports whether name is a variable, a column that insert writes, or one that query can select.
-func isBuilderColumn(insert *sqlparser.Insert, query *sqlparser.Select, name *sqlparser.ColName) bool {
+func isGroupedQuery(query *sqlparser.Select) (isGrouped bool) {
+	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+		switch node := node.(type) {
+		case *sqlparser.FuncExpr:
+			isGrouped = isGrouped || node.IsAggregate() && node.Over == nil
+		case *sqlparser.GroupConcatExpr:
+			isGrouped = true
+		case *sqlparser.Subquery:
+			return false, nil
+		}
+		return true, nil
+	}, query.SelectExprs)
+	return isGrouped || len(query.GroupBy) > 0
+}
+
+// isBuilderColumn reports whether the builder resolves name correctly: a variable, a column that insert writes, or one that query can select.
+func isBuilderColumn(insert *sqlparser.Insert, query *sqlparser.Select, name *sqlparser.ColName, isGrouped bool) bool {
 	table := name.Qualifier.Name.String()
 	hasTable := func(other sqlparser.TableName) bool {
 		return table == "" || other.IsEmpty() || strings.EqualFold(table, other.Name.String())
 	}
 	if strings.HasPrefix(table+name.Name.String(), "@") || strings.EqualFold(table, insert.Table.Name.String()) {
 		return true
+	} else if table == "" && (isGrouped || slices.ContainsFunc(query.SelectExprs, func(selected sqlparser.SelectExpr) bool {
+		aliased, isAliased := selected.(*sqlparser.AliasedExpr)
+		return isAliased && aliased.As.Equal(name.Name)
+	})) {
+		return false
 	} else if table == "" && (slices.ContainsFunc(insert.Columns, name.Name.Equal) ||
 		slices.ContainsFunc(insert.OnDup, func(assignment *sqlparser.AssignmentExpr) bool { return assignment.Name.Name.Equal(name.Name) })) {
 		return true
@@ -79,14 +103,14 @@ func isBuilderColumn(insert *sqlparser.Insert, query *sqlparser.Select, name *sq
 			return hasTable(selected.TableName)
 		case *sqlparser.AliasedExpr:
 			column, isColumn := selected.Expr.(*sqlparser.ColName)
-			return table == "" && selected.As.Equal(name.Name) || isColumn && selected.As.IsEmpty() && column.Name.Equal(name.Name) && hasTable(column.Qualifier)
+			return isColumn && selected.As.IsEmpty() && column.Name.Equal(name.Name) && hasTable(column.Qualifier)
 		}
 		return false
 	})
 }
 
-// resolveUpsertColumns replaces each DeferredColumn by a column of the table or else of the query's FROM, which it appends
-// to the select list.
+// resolveUpsertColumns replaces each DeferredColumn by a column of the table, of the query's FROM, which it appends to the
+// select list, or of that list.
 func (b *statementBuilder) resolveUpsertColumns(insert *plan.InsertInto) *plan.InsertInto {
 	if !insert.OnDupExprs.HasUpdates() {
 		return insert
@@ -96,11 +120,17 @@ func (b *statementBuilder) resolveUpsertColumns(insert *plan.InsertInto) *plan.I
 		deferred, isDeferred := part.(*DeferredColumn)
 		if !isDeferred {
 			return part, transform.SameTree, nil
-		} else if field, err := findNamedColumn(listInputColumns(ctx, insert.Destination), deferred.Name); err == nil {
-			return field, transform.NewTree, nil
 		}
 		field, err := findNamedColumn(listInputColumns(ctx, source), deferred.Name)
-		if err != nil {
+		alias := findSelectedAlias(source, deferred.Name)
+		if own, ownErr := findNamedColumn(listInputColumns(ctx, insert.Destination), deferred.Name); ownErr == nil {
+			if alias != nil && !deferred.isGrouped && !sql.ErrColumnNotFound.Is(err) {
+				return nil, transform.SameTree, sql.ErrAmbiguousColumnOrAliasName.New(deferred.text)
+			}
+			return own, transform.NewTree, nil
+		} else if alias != nil && (deferred.isGrouped || sql.ErrColumnNotFound.Is(err) || err == nil && isAliasOf(alias, field)) {
+			return expression.NewGetField(int(alias.Id()), alias.Type(ctx), alias.Name(), true), transform.NewTree, nil
+		} else if err != nil {
 			return nil, transform.SameTree, err
 		}
 		source, err = appendSelected(ctx, source, field)
@@ -110,6 +140,26 @@ func (b *statementBuilder) resolveUpsertColumns(insert *plan.InsertInto) *plan.I
 		return insert
 	}
 	return resolved.(*plan.InsertInto).WithSource(source)
+}
+
+// findSelectedAlias returns nil unless name is an alias in the select list of query.
+func findSelectedAlias(query sql.Node, name *sqlparser.ColName) *expression.Alias {
+	switch query := query.(type) {
+	case *plan.Limit, *plan.Offset, *plan.Distinct:
+		return findSelectedAlias(query.Children()[0], name)
+	case *plan.Project:
+		for _, selected := range query.Projections {
+			if alias, isAlias := selected.(*expression.Alias); isAlias && name.Qualifier.IsEmpty() && name.Name.EqualString(alias.Name()) {
+				return alias
+			}
+		}
+	}
+	return nil
+}
+
+func isAliasOf(alias *expression.Alias, column *expression.GetField) bool {
+	selected, isColumn := alias.Child.(*expression.GetField)
+	return isColumn && selected.Id() == column.Id()
 }
 
 func findNamedColumn(columns []inputColumn, name *sqlparser.ColName) (*expression.GetField, error) {

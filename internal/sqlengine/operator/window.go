@@ -44,18 +44,30 @@ func (w *WindowCall) WithChildren(ctx *sql.Context, children ...sql.Expression) 
 // windowSelection is the expressions of a Window node.
 type windowSelection []sql.Expression
 
+// computeRows returns the rows in the order of the last window that sorts them, as MySQL does. Drizzle ORM relies on that for a LIMIT.
 func (w windowSelection) computeRows(ctx *sql.Context, input sql.RowIter) ([]sql.Row, error) {
 	var rows, results []sql.Row
 	err := forEachRow(ctx, input, func(row sql.Row) error {
 		rows, results = append(rows, row), append(results, make(sql.Row, len(w)))
 		return nil
 	})
+	ordered := results
 	for column := 0; err == nil && column < len(w); column++ {
-		err = computeColumn(ctx, w[column], rows, func(rowIndex int, value any) { results[rowIndex][column] = value })
+		call, isWindowed := RemoveAlias(w[column]).(*WindowCall)
+		isSorting := isWindowed && len(call.OrderBy) > 0
+		if isSorting {
+			ordered = make([]sql.Row, 0, len(results))
+		}
+		err = computeColumn(ctx, w[column], rows, func(rowIndex int, value any) {
+			if results[rowIndex][column] = value; isSorting {
+				ordered = append(ordered, results[rowIndex])
+			}
+		})
 	}
-	return results, err
+	return ordered, err
 }
 
+// computeColumn calls setValue for each row. For a WindowCall it does so in the window's order, partition by partition.
 func computeColumn(ctx *sql.Context, selected sql.Expression, rows []sql.Row, setValue func(rowIndex int, value any)) error {
 	call, isWindowed := RemoveAlias(selected).(*WindowCall)
 	if !isWindowed {

@@ -114,7 +114,7 @@ func (a aligner) alignDerivedTable(ctx *sql.Context, derived *plan.SubqueryAlias
 			mapping[id] = field
 		}
 	}
-	if len(mapping) < len(columns) || !canInlineAliases(ctx, derived.Child) || hasRandomValue(ctx, derived.Child) {
+	if len(mapping) < len(columns) || !canInlineAliases(ctx, derived.Child) || hasSortedAlias(derived.Child) || hasRandomValue(ctx, derived.Child) {
 		mapping = nil
 	}
 	return derived.WithScopeMapping(mapping).WithId(a.tables[firstID])
@@ -209,7 +209,10 @@ func (a aligner) alignRoots(
 }
 
 func (a aligner) alignExpression(ctx *sql.Context, original sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	if marked := a.markLiteralColumns(ctx, original); marked != nil {
+	if deferred, isDeferred := original.(*deferredRange); isDeferred {
+		aligned, _, err := a.alignExpression(ctx, deferred.Expression)
+		return aligned, transform.NewTree, err
+	} else if marked := a.markLiteralColumns(ctx, original); marked != nil {
 		aligned, _, err := a.alignExpression(ctx, marked)
 		return unmarkComparedColumns(ctx, aligned), transform.NewTree, err
 	} else if err := a.checkCollations(ctx, original); err != nil && !a.allowsCollationMix {
@@ -283,4 +286,22 @@ func canInlineAliases(ctx *sql.Context, query sql.Node) (canInline bool) {
 		return canInline
 	})
 	return canInline
+}
+
+// hasSortedAlias reports whether query selects, under another alias, a value that is computed for its ORDER BY. The analyzer
+// would replace only the outer alias, and move the condition below the inner one.
+func hasSortedAlias(query sql.Node) bool {
+	selection, isProject := query.(*plan.Project)
+	if !isProject {
+		return len(query.Children()) == 1 && hasSortedAlias(query.Children()[0])
+	}
+	sort, isSort := selection.Child.(*plan.Sort)
+	return isSort && slices.ContainsFunc(selection.Projections, func(selected sql.Expression) bool {
+		field, isField := operator.RemoveAlias(selected).(*expression.GetField)
+		computed, isComputed := sort.Child.(*plan.Project)
+		return isField && isComputed && slices.ContainsFunc(computed.Projections, func(inner sql.Expression) bool {
+			alias, isAlias := inner.(*expression.Alias)
+			return isAlias && alias.Id() == field.Id() && selected != sql.Expression(field)
+		})
+	})
 }

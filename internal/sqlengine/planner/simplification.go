@@ -84,7 +84,9 @@ func protectExpression(ctx *sql.Context, candidate sql.Expression) (sql.Expressi
 		protected, _, err := protectExpression(ctx, folded)
 		return protected, transform.NewTree, err
 	}
-	if _, isRange := candidate.(*expression.Between); !isRange && readsInput(candidate) {
+	if _, isRange := candidate.(*expression.Between); isRange && readsInput(candidate) {
+		return &deferredRange{candidate}, transform.NewTree, nil
+	} else if readsInput(candidate) {
 		return candidate, transform.SameTree, nil
 	}
 	aligned, identity, err := typing.Align(ctx, candidate)
@@ -94,6 +96,14 @@ func protectExpression(ctx *sql.Context, candidate sql.Expression) (sql.Expressi
 		return cancellable, transform.NewTree, err
 	}
 	return aligned, identity, err
+}
+
+// deferredRange hides a BETWEEN from simplification until alignOperands knows the types of the computed columns that it reads.
+type deferredRange struct{ sql.Expression }
+
+func (r *deferredRange) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	test, err := r.Expression.WithChildren(ctx, children...)
+	return &deferredRange{test}, err
 }
 
 // readsInput reports whether candidate depends on a row or a parameter.

@@ -59,7 +59,7 @@ func keepSubqueries(
 			return wrapped
 		}
 		if isComputedKey(condition, filter.Child) && scope.IsEmpty() || summarizesRows(getTestedSubquery(condition)) ||
-			isProbeOfFewRows(ctx, condition, filter) || hasEmptyPart(ctx, getTestedSubquery(condition)) ||
+			isOrderedList(condition) || isProbeOfFewRows(ctx, condition, filter) || hasEmptyPart(ctx, getTestedSubquery(condition)) ||
 			isCorrelatedInside(ctx, getTestedSubquery(condition)) || hasComputedResult(ctx, getTestedSubquery(condition)) ||
 			breaksJoinPlanning(getTestedSubquery(condition), filter.Child) || hasCorrelatedKey(ctx, condition) {
 			return &typing.OpaqueCondition{Expression: condition}
@@ -130,6 +130,24 @@ func summarizesRows(subquery *plan.Subquery) bool {
 	})
 }
 
+// isOrderedList recognizes [NOT] IN (subquery) with ORDER BY or LIMIT. The join planner would apply those to the rows of an
+// index, whose order a merge join needs, or to each lookup.
+func isOrderedList(condition sql.Expression) bool {
+	if negation, isNegation := condition.(*expression.Not); isNegation {
+		condition = negation.Child
+	}
+	_, isList := condition.(*plan.InSubquery)
+	subquery := getTestedSubquery(condition)
+	return isList && subquery != nil && containsNode(subquery.Query, func(node sql.Node) bool {
+		switch node.(type) {
+		case *plan.Sort, *plan.Limit:
+			return true
+		default:
+			return false
+		}
+	})
+}
+
 // hasEmptyPart reports whether subquery, which can be nil, has a table or a LIMIT that can allow no rows. As a join, EXISTS
 // drops the limit, and is false even if the table is the right side of a left join.
 func hasEmptyPart(ctx *sql.Context, subquery *plan.Subquery) bool {
@@ -153,11 +171,11 @@ func comparesWithScalarSubquery(condition sql.Expression) bool {
 	return isComparison && !isList && isConstantSubquery(comparison.Right())
 }
 
-// wrapSummary returns "column IN (SELECT * FROM (query))" for "column IN (query)", if query summarizes rows and an index
+// wrapSummary returns "column IN (SELECT * FROM (query))" for "column IN (query)", if query summarizes or orders rows and an index
 // has column. The join planner accepts a derived table, and can look its rows up. It returns nil for another condition.
 func wrapSummary(ctx *sql.Context, condition sql.Expression, filter *plan.Filter, scope *plan.Scope) sql.Expression {
 	test, isTest := condition.(*plan.InSubquery)
-	if !isTest || !scope.IsEmpty() || !isConstantSubquery(test.RightChild) || !summarizesRows(getTestedSubquery(test)) {
+	if !isTest || !scope.IsEmpty() || !isConstantSubquery(test.RightChild) || !summarizesRows(getTestedSubquery(test)) && !isOrderedList(test) {
 		return nil
 	}
 	subquery := getTestedSubquery(test)

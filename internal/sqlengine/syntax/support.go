@@ -15,6 +15,8 @@ import (
 // The values of ColumnType.KeyOpt, which vitess does not export.
 const (
 	ColumnPrimaryKey  sqlparser.ColumnKeyOption = 1
+	ColumnUnique      sqlparser.ColumnKeyOption = 3
+	ColumnUniqueKey   sqlparser.ColumnKeyOption = 4
 	ColumnKey         sqlparser.ColumnKeyOption = 5
 	columnFulltextKey sqlparser.ColumnKeyOption = 6
 )
@@ -147,7 +149,7 @@ func checkValues(node any) error {
 		if len(node.Returning) > 0 && (len(node.OnDup) > 0 || node.Action == sqlparser.ReplaceStr) {
 			return NewUnsupportedError("RETURNING after REPLACE or ON DUPLICATE KEY UPDATE", "SELECT the rows in the same transaction")
 		}
-		return cmp.Or(checkInsertedDefaults(node), checkDefinitionNames(node, node.With))
+		return cmp.Or(checkInsertedDefaults(node), checkInsertedValues(node), checkDefinitionNames(node, node.With))
 	case *sqlparser.AssignmentExpr:
 		if source, isDefault := node.Expr.(*sqlparser.Default); isDefault && source.ColName != "" && !node.Name.Name.EqualString(source.ColName) {
 			return errOtherDefault
@@ -229,4 +231,25 @@ func checkInsertedDefaults(insert *sqlparser.Insert) error {
 		}
 	}
 	return nil
+}
+
+// checkInsertedValues refuses each VALUES(column) of an upsert that names another table, or that the builder would resolve
+// to a column of its subquery.
+func checkInsertedValues(insert *sqlparser.Insert) error {
+	var checkCalls func(root sqlparser.SQLNode, isNested bool) error
+	checkCalls = func(root sqlparser.SQLNode, isNested bool) error {
+		return sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+			if subquery, isSubquery := node.(*sqlparser.Subquery); isSubquery && !isNested {
+				return false, checkCalls(subquery, true)
+			} else if call, isCall := node.(*sqlparser.ValuesFuncExpr); !isCall {
+				return true, nil
+			} else if table := call.Name.Qualifier; !table.IsEmpty() && !strings.EqualFold(table.Name.String(), insert.Table.Name.String()) {
+				return false, mysql.NewSQLError(mysql.ERBadFieldError, mysql.SSBadFieldError, "Unknown column '%s' in VALUES()", sqlparser.String(call.Name))
+			} else if isNested {
+				return false, NewUnsupportedError("VALUES() in a subquery", "write VALUES (...) AS new, and new.column")
+			}
+			return false, nil
+		}, root)
+	}
+	return checkCalls(sqlparser.AssignmentExprs(insert.OnDup), false)
 }

@@ -1,0 +1,11 @@
+# An offset in date text was ignored
+
+Found by the clients tester, a model. `CAST` stored, and a comparison used, the wrong time for `'2024-01-31 11:00:00+02:00'`.
+
+**Cause.** The parser ignores what follows the seconds, as MariaDB's does.
+
+**Fix.** Statements convert to the session's zone, as in MySQL. Checks and generated columns keep their results, which are replicated.
+
+**Test.** `TestOffsetInDateTextIsConvertedToTheSessionZone`.
+
+**Cost.** One more pattern match for each conversion of text; not measured.
